@@ -1,0 +1,84 @@
+// Package media is the vocabulary that origins, relays and edges share.
+//
+// A broadcast has streams, one per sender. A stream has up to three video
+// layers and optional audio. A group is a keyframe and the deltas after it.
+package media
+
+// StreamID names one sender's stream.
+type StreamID struct {
+	Broadcast string
+	Stream    string
+}
+
+func (id StreamID) String() string { return id.Broadcast + "/" + id.Stream }
+
+// Codec identifies a payload format. The values travel between nodes.
+type Codec uint8
+
+// The codecs that Spillway carries.
+const (
+	H264 Codec = iota + 1
+	VP8
+	Opus
+)
+
+// String returns the codec's name in SDP.
+func (c Codec) String() string {
+	switch c {
+	case H264:
+		return "H264"
+	case VP8:
+		return "VP8"
+	case Opus:
+		return "opus"
+	}
+	return "unknown"
+}
+
+// Track is a slot of a publication: a video layer below MaxLayers, or Audio.
+// The slot says nothing about quality; layers are ranked by what they carry.
+type Track uint8
+
+const (
+	// MaxLayers is the most video layers that a stream can have.
+	MaxLayers = 3
+	// Audio is the slot of a stream's sound.
+	Audio Track = MaxLayers
+	// Tracks is the number of slots.
+	Tracks = MaxLayers + 1
+)
+
+const (
+	// MaxPayload keeps a viewer's packet within 1,200 bytes with every header
+	// that an edge may add: RTP 12, CSRC 4, extensions 12, RTX 2, SRTP tag 16.
+	MaxPayload = 1154
+	// MaxFramePayloads bounds a frame at about 2.3 MB. Browsers buffer no more packets than this.
+	MaxFramePayloads = 2048
+)
+
+// Frame is one whole picture, or one audio packet. The origin lays it out once
+// and nobody changes it afterwards, so any number of goroutines may share it.
+type Frame struct {
+	Track    Track
+	Codec    Codec
+	Position Position
+	// Key marks a frame that needs no earlier one. Audio frames are all keys.
+	// Any other frame depends on the frame before it on its track.
+	Key bool
+	// Preamble marks a keyframe whose first payload holds only parameter sets.
+	Preamble bool
+	// Width and Height are set on video keyframes.
+	Width, Height uint16
+	// Payloads are ready-made RTP payloads of at most MaxPayload bytes, cut
+	// evenly so that they can share a segmented send.
+	Payloads [][]byte
+}
+
+// Size returns the bytes in the frame's payloads.
+func (f *Frame) Size() int {
+	size := 0
+	for _, p := range f.Payloads {
+		size += len(p)
+	}
+	return size
+}

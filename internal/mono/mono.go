@@ -1,0 +1,31 @@
+// Package mono is the monotonic clock that every state machine is driven by.
+//
+// State machines never read a clock: they take the time as an argument, so a
+// test can run them in virtual time, and a step of the wall clock moves nothing.
+package mono
+
+import (
+	"math"
+	"time"
+)
+
+// Time is an instant in nanoseconds. The zero Time lies long in the past.
+type Time int64
+
+const (
+	// Start is where the clock begins, a day after the zero Time. Tests begin there too.
+	Start = Time(24 * time.Hour)
+	// Never is later than every real instant.
+	Never = Time(math.MaxInt64)
+)
+
+var started = time.Now()
+
+// Now reads the clock. It keeps running while the process is stopped.
+func Now() Time { return Start.Add(time.Since(started)) }
+
+// Add returns t+d.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns t-u.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }

@@ -1,0 +1,76 @@
+package signal
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// Reason is the stable, machine-readable cause of a refusal.
+type Reason string
+
+// The reasons that a client can be given.
+const (
+	Full             Reason = "full"
+	Draining         Reason = "draining"
+	Unfed            Reason = "unfed"
+	Unavailable      Reason = "unavailable"
+	NotLive          Reason = "not-live"
+	Unauthorized     Reason = "unauthorized"
+	Forbidden        Reason = "forbidden"
+	BadRequest       Reason = "bad-request"
+	BadOffer         Reason = "bad-offer"
+	UnsupportedCodec Reason = "unsupported-codec"
+	UnsupportedType  Reason = "unsupported-type"
+	TooLarge         Reason = "too-large"
+	NoSession        Reason = "no-session"
+)
+
+// Refusal is an error that is meant for the client.
+type Refusal struct {
+	Reason Reason
+	Detail string
+}
+
+// Refuse returns a refusal whose detail is formatted as by fmt.Sprintf.
+func Refuse(reason Reason, format string, args ...any) *Refusal {
+	return &Refusal{Reason: reason, Detail: fmt.Sprintf(format, args...)}
+}
+
+func (r *Refusal) Error() string { return string(r.Reason) + ": " + r.Detail }
+
+// Status returns the HTTP status that goes with the reason.
+func (r Reason) Status() int {
+	switch r {
+	case Full, Draining, Unfed, Unavailable:
+		return http.StatusServiceUnavailable
+	case NotLive:
+		return http.StatusConflict
+	case Unauthorized:
+		return http.StatusUnauthorized
+	case Forbidden:
+		return http.StatusForbidden
+	case UnsupportedCodec:
+		return http.StatusUnprocessableEntity
+	case UnsupportedType:
+		return http.StatusUnsupportedMediaType
+	case TooLarge:
+		return http.StatusRequestEntityTooLarge
+	case NoSession:
+		return http.StatusNotFound
+	default:
+		return http.StatusBadRequest
+	}
+}
+
+// RetryAfter returns how long to wait before asking again, or zero if waiting does not help.
+func (r Reason) RetryAfter() time.Duration {
+	switch r {
+	case Full:
+		return 2 * time.Second
+	case Draining, Unfed, Unavailable, NotLive:
+		return time.Second
+	default:
+		return 0
+	}
+}

@@ -1,0 +1,42 @@
+// Package signal holds what a front door asks of an origin or an edge, and what it hears back.
+package signal
+
+import "spillway.example/spillway/internal/media"
+
+// MaxStreams is the most streams in one viewer session.
+const MaxStreams = 8
+
+// PublishRequest is an authorised WHIP offer.
+type PublishRequest struct {
+	Stream media.StreamID
+	Offer  string
+}
+
+// WatchRequest is an authorised WHEP offer.
+type WatchRequest struct {
+	Broadcast string
+	Streams   []Wish // one per video line of the offer
+	Moved     bool   // the viewer showed a valid ticket from another session
+	Offer     string
+}
+
+// Wish is what a viewer wants of one stream.
+type Wish struct {
+	Stream string
+	Layer  int     // the highest layer wanted; 0 is the lowest
+	After  *uint32 // the last RTP timestamp seen, if the viewer is resuming
+}
+
+// Grant is an accepted offer.
+type Grant struct {
+	Session string // unguessable; names the session on the node that holds it
+	Answer  string
+	NotLive []string // streams that were asked for and will start when their sender does
+}
+
+// Load is an edge's occupancy, as front doors hear of it.
+type Load struct {
+	Seats   int  // the limit for newcomers; moved viewers may fill a quarter more
+	Viewers int  // seats taken, offers still connecting included
+	Closed  bool // it refuses whatever its seats: draining, unfed or overloaded
+}
