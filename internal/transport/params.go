@@ -1,0 +1,76 @@
+// Package transport carries WebRTC media: ICE-lite, DTLS and SRTP over one port.
+//
+// An Endpoint is a few shards. Each is one goroutine with one socket, and owns
+// the sessions whose packets the kernel steers to it, so the packet path takes
+// no lock. Handshakes run beside the shards. DTLS and Keys also stand alone,
+// for clients and for the links between nodes.
+package transport
+
+import (
+	"crypto/rand"
+	"net/netip"
+)
+
+// Credentials are one side's ICE user name fragment and password.
+type Credentials struct {
+	Ufrag    string
+	Password string
+}
+
+// NewCredentials returns unguessable credentials.
+func NewCredentials() Credentials {
+	return Credentials{Ufrag: rand.Text()[:16], Password: rand.Text()}
+}
+
+// Remote is what an offer says about the peer's transport.
+type Remote struct {
+	Credentials
+	Fingerprint string // as in SDP: "sha-256 AB:CD:..."
+	Passive     bool   // the peer offered a=setup:passive, so we start the handshake
+}
+
+// Local is what the answer says about ours.
+type Local struct {
+	Credentials
+	Fingerprint string
+	Active      bool // a=setup:active; otherwise passive
+	Candidates  []Candidate
+}
+
+// Candidate is an address at which peers can reach the endpoint.
+type Candidate struct {
+	Addr netip.AddrPort
+	TCP  bool
+}
+
+// Kind is the protocol of a datagram.
+type Kind uint8
+
+// The protocols that share a port.
+const (
+	Unknown Kind = iota
+	KindSTUN
+	KindDTLS
+	KindRTP
+	KindRTCP
+)
+
+// Classify tells the protocols apart by their first bytes (RFC 7983, RFC 5761).
+func Classify(datagram []byte) Kind {
+	const shortest = 12
+	if len(datagram) < shortest {
+		return Unknown
+	}
+	switch first := datagram[0]; {
+	case first <= 3:
+		return KindSTUN
+	case 20 <= first && first <= 63:
+		return KindDTLS
+	case first < 128 || first > 191:
+		return Unknown
+	case 192 <= datagram[1] && datagram[1] <= 223:
+		return KindRTCP
+	default:
+		return KindRTP
+	}
+}
