@@ -1,0 +1,116 @@
+// Package record is what the lab's clients write down during a run: the only
+// evidence on which the promises are judged.
+//
+// Every part of a run (the senders, each shard of the audience, whoever
+// injects faults) writes a Record of its own, and Merge joins them.
+package record
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Millis is a moment counted from the run's start, or a length of time.
+type Millis int32
+
+const (
+	// Second is one second.
+	Second Millis = 1000
+	// Never is later than any run, yet safe to add to.
+	Never Millis = math.MaxInt32 / 2
+)
+
+// ToMillis converts a duration, rounding down.
+func ToMillis(d time.Duration) Millis { return Millis(d.Milliseconds()) }
+
+// Duration converts m to a duration.
+func (m Millis) Duration() time.Duration { return time.Duration(m) * time.Millisecond }
+
+// Seconds returns m in seconds.
+func (m Millis) Seconds() float64 { return float64(m) / float64(Second) }
+
+func (m Millis) String() string { return m.Duration().String() }
+
+// Span is a stretch of the run.
+type Span struct {
+	From Millis `json:"from"`
+	To   Millis `json:"to"`
+}
+
+// Length returns how long s lasts, or zero if it ends before it begins.
+func (s Span) Length() Millis { return max(0, s.To-s.From) }
+
+// Contains reports whether t lies in s, ends included.
+func (s Span) Contains(t Millis) bool { return s.From <= t && t <= s.To }
+
+// Overlaps reports whether s and o share a moment.
+func (s Span) Overlaps(o Span) bool { return s.From <= o.To && o.From <= s.To }
+
+// Widen returns s starting earlier and ending later.
+func (s Span) Widen(before, after Millis) Span { return Span{s.From - before, s.To + after} }
+
+// Record is the evidence of a run, or of one part of it.
+type Record struct {
+	Start   time.Time `json:"start"`
+	Parts   []Part    `json:"parts"`
+	Senders []Sender  `json:"senders,omitempty"`
+	Viewers []Viewer  `json:"viewers,omitempty"`
+	Tally   Tally     `json:"tally,omitzero"`
+	Faults  []Fault   `json:"faults,omitempty"`
+	Nodes   []Node    `json:"nodes,omitempty"`
+}
+
+// Part is one lab process's account of its own health.
+type Part struct {
+	Name    string  `json:"name"`
+	Lag     Millis  `json:"lag,omitempty"`     // the longest that it left a packet or a timer waiting
+	Dropped int64   `json:"dropped,omitempty"` // packets lost in its own sockets and queues
+	Cores   float64 `json:"cores,omitempty"`   // the CPU that it used, on average
+	// FastestTrip is the least time from a frame's send stamp to its arrival,
+	// less the link's delay. It bounds how far this machine's clock is ahead of
+	// the senders'; below zero, the clock is behind by at least that much.
+	FastestTrip *time.Duration `json:"fastest_trip,omitempty"`
+}
+
+// Effect is what a fault means for the promises.
+type Effect string
+
+// The effects that a fault can have.
+const (
+	EdgeDead   Effect = "edge-dead" // killed, paused, cut off either way, or unfed
+	EdgeDrain  Effect = "edge-drain"
+	RelayDead  Effect = "relay-dead"
+	OriginDead Effect = "origin-dead"
+	LinkLoss   Effect = "link-loss"   // on a link between nodes
+	ViewerLoss Effect = "viewer-loss" // on the viewers' own links
+	Other      Effect = "other"
+)
+
+// Fault is something that the lab did to the system. Its span ends when it was undone.
+type Fault struct {
+	Span
+	Name   string   `json:"name"`
+	Effect Effect   `json:"effect"`
+	Nodes  []string `json:"nodes,omitempty"` // empty if the lab does not know which were hit
+}
+
+// Node is a server process, and what the operating system charged it.
+type Node struct {
+	Name   string `json:"name"`
+	Role   string `json:"role"`
+	Pinned int    `json:"pinned,omitempty"` // the cores that it was given; zero if it shared them
+	CPU    Series `json:"cpu,omitempty"`    // milliseconds of user and kernel time
+	Memory Series `json:"memory,omitempty"` // resident bytes
+}
+
+// Merge adds another part of the same run to r.
+func (r *Record) Merge(o *Record) {
+	r.Parts = append(r.Parts, o.Parts...)
+	r.Senders = append(r.Senders, o.Senders...)
+	r.Viewers = append(r.Viewers, o.Viewers...)
+	r.Tally.Merge(&o.Tally)
+	r.Faults = append(r.Faults, o.Faults...)
+	r.Nodes = append(r.Nodes, o.Nodes...)
+	slices.SortStableFunc(r.Faults, func(a, b Fault) int { return int(a.From - b.From) })
+}

@@ -1,0 +1,88 @@
+package record
+
+// MaxLayers is the most video layers that a stream has.
+const MaxLayers = 3
+
+// Viewer is one viewer's own account, reduced to what the promises need.
+type Viewer struct {
+	Span               // from its first request until it left
+	ID       int       `json:"id"`
+	Group    string    `json:"group"`
+	Witness  bool      `json:"witness,omitempty"`
+	LinkRate int       `json:"link_rate,omitempty"` // bit/s; zero is unlimited
+	Sessions []Session `json:"sessions"`
+	Lines    []Line    `json:"lines"`
+	// Flaws holds the first few flaws, and FlawCount counts them all.
+	Flaws     []Flaw `json:"flaws,omitempty"`
+	FlawCount int    `json:"flaw_count,omitempty"`
+	// NACKed counts the packets that a witness asked for again, and FirstNACK says when it began.
+	NACKed    int    `json:"nacked,omitempty"`
+	FirstNACK Millis `json:"first_nack,omitempty"`
+}
+
+// Session is one search for an edge, and the stay there if it was admitted.
+type Session struct {
+	Asked    Millis    `json:"asked"`             // the first request
+	Retried  Millis    `json:"retried,omitempty"` // the first request after the last refusal
+	Admitted Millis    `json:"admitted"`          // Never if no edge took it
+	Edge     string    `json:"edge,omitempty"`
+	NotLive  []string  `json:"not_live,omitempty"` // streams that the answer said were not live
+	Refusals []Refusal `json:"refusals,omitempty"`
+	Error    string    `json:"error,omitempty"` // the last failure that came without a reason
+	// Gap is the longest that any picture stood still at the move to this session.
+	Gap Millis `json:"gap,omitempty"`
+}
+
+// Refusal is a run of refusals for one reason, from the first to the last.
+type Refusal struct {
+	Span
+	Reason string `json:"reason"`
+	Count  int    `json:"count"`
+}
+
+// Line is what one viewer saw of one stream.
+type Line struct {
+	Stream string `json:"stream"`
+	Layer  int    `json:"layer"` // the highest wanted
+	// Start lasts from the viewer's first request to its first frame, or until it left.
+	Start Stall `json:"start"`
+	// Gaps are the later times that the picture stood still.
+	Gaps []Stall `json:"gaps,omitempty"`
+	// Late are the times that the picture ran more than a second behind live.
+	Late []Stall `json:"late,omitempty"`
+	// Settled counts verified frames by layer, apart from those soon after a join or a move.
+	Settled [MaxLayers]int32 `json:"settled"`
+}
+
+// Stall is a time without a picture, or with a stale one.
+type Stall struct {
+	Span
+	Frame   int64  `json:"frame,omitempty"`    // the frame last shown when it began
+	Skipped int    `json:"skipped,omitempty"`  // frames that were never shown
+	Behind  Millis `json:"behind,omitempty"`   // of a late picture: the worst delay
+	Open    bool   `json:"open,omitempty"`     // it had not ended when the viewer left
+	OwnLoss bool   `json:"own_loss,omitempty"` // the viewer's link dropped set-up or repair packets meanwhile
+}
+
+// FlawKind names a way in which a frame was wrong.
+type FlawKind string
+
+// The flaws that a viewer can find in a frame.
+const (
+	Damaged     FlawKind = "damaged"
+	BrokenChain FlawKind = "broken-chain"
+	Hole        FlawKind = "hole"
+	Foreign     FlawKind = "foreign"
+	Repeat      FlawKind = "repeat"
+	Reorder     FlawKind = "reorder"
+)
+
+// Flaw is a frame that should not have been delivered.
+type Flaw struct {
+	At     Millis   `json:"at"`
+	Kind   FlawKind `json:"kind"`
+	Stream string   `json:"stream"`
+	Frame  int64    `json:"frame"`
+	Wire   bool     `json:"wire,omitempty"` // seen on the wire, not at the decoder
+	Detail string   `json:"detail"`
+}
