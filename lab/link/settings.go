@@ -1,0 +1,80 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Settings describes a link. The zero value is a perfect one.
+type Settings struct {
+	// Delay is added each way, so the round trip is twice this.
+	Delay time.Duration `yaml:"delay,omitempty"`
+	// Jitter is the most that is added at random to a packet's delay. It keeps packets in order.
+	Jitter time.Duration `yaml:"jitter,omitempty"`
+	// Loss is the share of packets lost in the long run.
+	Loss Share `yaml:"loss,omitempty"`
+	// Burst is the mean number of packets lost in a row. Up to 1, losses are independent.
+	Burst float64 `yaml:"burst,omitempty"`
+	// Reorder is the share of packets that are held 10 ms longer, so that others pass them.
+	Reorder Share `yaml:"reorder,omitempty"`
+	// Duplicate is the share of packets that arrive twice.
+	Duplicate Share `yaml:"duplicate,omitempty"`
+	// Rate is the link's speed, IP and UDP headers included. Zero is no limit.
+	Rate Rate `yaml:"rate,omitempty"`
+	// Queue is the longest that a packet may wait for the Rate; the default is 200 ms.
+	Queue time.Duration `yaml:"queue,omitempty"`
+	// MTU is the largest IP packet that passes. Zero is no limit.
+	MTU int `yaml:"mtu,omitempty"`
+	// Drop chooses single packets to lose, in rising order. They are counted from 1, from the
+	// moment the settings are applied, among those longer than DropOver bytes.
+	Drop     []int `yaml:"drop,omitempty,flow"`
+	DropOver int   `yaml:"drop_over,omitempty"`
+	// Only limits all of the above but Delay to one direction.
+	Only Direction `yaml:"only,omitempty"`
+	// Cut loses every packet in its directions.
+	Cut Direction `yaml:"cut,omitempty"`
+}
+
+// maxWait bounds each source of delay, and with it the packets that a link holds.
+const maxWait = time.Minute
+
+// Validate reports the first setting that makes no sense.
+func (s Settings) Validate() error {
+	switch {
+	case min(s.Delay, s.Jitter, s.Queue) < 0 || max(s.Delay, s.Jitter, s.Queue) > maxWait:
+		return fmt.Errorf("delay, jitter and queue must lie between 0 and %v", maxWait)
+	case !(s.Burst >= 0) || s.MTU < 0 || s.DropOver < 0:
+		return errors.New("burst, mtu and drop_over must not be negative")
+	case len(s.Drop) > 0 && (s.Drop[0] < 1 || !slices.IsSorted(s.Drop)):
+		return errors.New("drop must list packet numbers from 1, in rising order")
+	}
+	return nil
+}
+
+// Parse reads settings written on one line, as in "delay: 20ms, loss: 2%, rate: 3.5Mbit".
+func Parse(line string) (Settings, error) {
+	line = strings.TrimSpace(line)
+	if !strings.HasPrefix(line, "{") {
+		line = "{" + line + "}"
+	}
+	decoder := yaml.NewDecoder(strings.NewReader(line))
+	decoder.KnownFields(true)
+	var s Settings
+	if err := decoder.Decode(&s); err != nil {
+		return Settings{}, fmt.Errorf("link settings are written like \"delay: 20ms, loss: 2%%\": %w", err)
+	}
+	return s, s.Validate()
+}
+
+// toward returns the settings that hold in one direction.
+func (s Settings) toward(direction Direction) Settings {
+	if s.Only != 0 && s.Only&direction == 0 {
+		return Settings{Delay: s.Delay, Cut: s.Cut}
+	}
+	return s
+}
