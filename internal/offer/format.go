@@ -1,0 +1,141 @@
+package offer
+
+import (
+	"strconv"
+	"strings"
+
+	"spillway.example/spillway/internal/media"
+)
+
+// Format is one negotiated codec of a line.
+type Format struct {
+	Codec          media.Codec
+	PayloadType    uint8
+	RTXPayloadType uint8 // zero if repairs are plain resends
+	Feedback       Feedback
+
+	h264 h264Parameters
+}
+
+// Feedback is the set of RTCP feedback messages that both sides may use.
+type Feedback uint8
+
+// The feedback that Spillway negotiates.
+const (
+	NACK Feedback = 1 << iota
+	PLI
+	FIR
+	TransportCC
+)
+
+// feedbackNames holds the rtcp-fb value of each bit of Feedback.
+var feedbackNames = [...]string{"nack", "nack pli", "ccm fir", "transport-cc"}
+
+// Has reports whether kind was negotiated.
+func (f Feedback) Has(kind Feedback) bool { return f&kind != 0 }
+
+func parseFeedback(name string) Feedback {
+	for bit, known := range feedbackNames {
+		if name == known {
+			return 1 << bit
+		}
+	}
+	return 0
+}
+
+// offered is a format with the text of its fmtp line, which points into the offer.
+type offered struct {
+	Format
+	parameters string
+}
+
+// payloadTable is what a section's attributes say about each payload type.
+type payloadTable [128]struct {
+	encoding, parameters string
+	feedback             Feedback
+	rtx                  uint8
+}
+
+// carried returns the formats of s that Spillway carries, in the offerer's order of preference.
+func (s *section) carried() []offered {
+	if !s.open {
+		return nil
+	}
+	var table payloadTable
+	everywhere := table.read(s.attributes)
+	for _, number := range s.formats {
+		if rtx, ok := payloadType(number); ok && strings.EqualFold(table[rtx].encoding, "rtx/90000") {
+			if repaired, ok := payloadType(parameter(table[rtx].parameters, "apt")); ok {
+				table[repaired].rtx = rtx
+			}
+		}
+	}
+	var formats []offered
+	for _, number := range s.formats {
+		pt, ok := payloadType(number)
+		entry := &table[pt]
+		codec := codecOf(s.kind, entry.encoding)
+		if !ok || codec == 0 {
+			continue
+		}
+		entry.encoding = "" // a number that is listed twice counts once
+		format := Format{Codec: codec, PayloadType: pt, RTXPayloadType: entry.rtx, Feedback: entry.feedback | everywhere}
+		switch codec {
+		case media.H264:
+			format.h264, ok = parseH264(entry.parameters)
+		case media.Opus:
+			format.RTXPayloadType = 0
+		}
+		if ok {
+			formats = append(formats, offered{format, entry.parameters})
+		}
+	}
+	return formats
+}
+
+// read fills the table, and returns the feedback that is offered for every payload type.
+func (t *payloadTable) read(as attributes) (everywhere Feedback) {
+	for _, a := range as {
+		if a.Key != "rtpmap" && a.Key != "fmtp" && a.Key != "rtcp-fb" {
+			continue
+		}
+		number, value, _ := strings.Cut(a.Value, " ")
+		value = strings.TrimSpace(value)
+		if number == "*" {
+			everywhere |= parseFeedback(value)
+			continue
+		}
+		switch pt, ok := payloadType(number); {
+		case !ok:
+		case a.Key == "rtpmap":
+			t[pt].encoding = value
+		case a.Key == "fmtp":
+			t[pt].parameters = value
+		default:
+			t[pt].feedback |= parseFeedback(value)
+		}
+	}
+	return everywhere
+}
+
+// payloadType reads a number that cannot be mistaken for RTCP on a shared port (RFC 5761, section 4).
+func payloadType(number string) (uint8, bool) {
+	pt, err := strconv.ParseUint(number, 10, 7)
+	if err != nil || (64 <= pt && pt <= 95) {
+		return 0, false
+	}
+	return uint8(pt), true
+}
+
+// codecOf returns the codec that an rtpmap names, or zero.
+func codecOf(kind, encoding string) media.Codec {
+	switch {
+	case kind == video && strings.EqualFold(encoding, "H264/90000"):
+		return media.H264
+	case kind == video && strings.EqualFold(encoding, "VP8/90000"):
+		return media.VP8
+	case kind == audio && (strings.EqualFold(encoding, "opus/48000/2") || strings.EqualFold(encoding, "opus/48000")):
+		return media.Opus
+	}
+	return 0
+}
