@@ -1,0 +1,175 @@
+// Package h264 is the H.264 payload format in non-interleaved mode (RFC 6184).
+package h264
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"iter"
+)
+
+// NAL unit types (H.264 table 7-1, RFC 6184 section 5.2).
+const (
+	typeSlice     = 1
+	typeIDR       = 5
+	typeSEI       = 6
+	typeSPS       = 7
+	typePPS       = 8
+	typeDelimiter = 9
+	typeSTAPA     = 24
+	typeFUA       = 28
+
+	typeMask     = 0x1f
+	priorityMask = 0x60
+	firstPiece   = 0x80 // in a fragment's second byte
+	lastPiece    = 0x40
+)
+
+var (
+	startCode = []byte{0, 0, 0, 1}
+
+	errMalformed = errors.New("h264: malformed payload")
+)
+
+func isSlice(kind byte) bool { return kind == typeSlice || kind == typeIDR }
+
+// Format implements codec.Format.
+type Format struct{}
+
+// Begins reports whether the payload opens with a first slice, or with a unit that comes before one.
+func (Format) Begins(payload []byte) bool {
+	for kind, body := range starts(payload) {
+		return !isSlice(kind) || firstSlice(body)
+	}
+	return false
+}
+
+// BeginsKey reports whether the payload brings a sequence parameter set.
+func (Format) BeginsKey(payload []byte) bool {
+	for kind := range starts(payload) {
+		if kind == typeSPS {
+			return true
+		}
+	}
+	return false
+}
+
+// IsKey reports whether the frame's leading slice is the first slice of an IDR picture.
+func (Format) IsKey(payloads [][]byte) bool {
+	for _, payload := range payloads {
+		for kind, body := range starts(payload) {
+			if isSlice(kind) {
+				return kind == typeIDR && firstSlice(body)
+			}
+		}
+	}
+	return false
+}
+
+// Unpack appends the frame's NAL units to dst, each behind a start code.
+func (Format) Unpack(dst []byte, payloads [][]byte) ([]byte, error) {
+	return unpack(dst, payloads, func(int) {})
+}
+
+// Pack cuts an Annex B access unit. Leading parameter sets get a payload to themselves.
+func (Format) Pack(frame []byte, limit int) [][]byte {
+	var units [][]byte
+	for unit := range bytes.SplitSeq(frame, startCode[1:]) {
+		// No unit ends in zero, so trailing zeros belong to the next start code.
+		if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 {
+			units = append(units, unit)
+		}
+	}
+	sets := 0
+	for sets < len(units) && isParameterSet(units[sets]) {
+		sets++
+	}
+	return pack(units[:sets], units[sets:], limit)
+}
+
+// firstSlice reports whether first_mb_in_slice is zero, which is coded as a single one bit.
+func firstSlice(body []byte) bool { return len(body) > 0 && body[0]&0x80 != 0 }
+
+// starts yields the type of each NAL unit that starts in the payload, with the bytes after its header.
+func starts(payload []byte) iter.Seq2[byte, []byte] {
+	return func(yield func(byte, []byte) bool) {
+		if len(payload) == 0 {
+			return
+		}
+		switch kind := payload[0] & typeMask; kind {
+		case typeFUA:
+			if len(payload) > 1 && payload[1]&firstPiece != 0 {
+				yield(payload[1]&typeMask, payload[2:])
+			}
+		case typeSTAPA:
+			unit, rest := nextAggregated(payload[1:])
+			for unit != nil && yield(unit[0]&typeMask, unit[1:]) {
+				unit, rest = nextAggregated(rest)
+			}
+		default:
+			yield(kind, payload[1:])
+		}
+	}
+}
+
+// nextAggregated splits off one length-prefixed unit. The unit is nil if there is no whole one.
+func nextAggregated(b []byte) (unit, rest []byte) {
+	if len(b) < 2 {
+		return nil, b
+	}
+	size := int(binary.BigEndian.Uint16(b))
+	if size == 0 || size > len(b)-2 {
+		return nil, b
+	}
+	return b[2 : 2+size], b[2+size:]
+}
+
+// unpack appends the units to dst in Annex B form, and tells mark where each one's start code lies.
+func unpack(dst []byte, payloads [][]byte, mark func(offset int)) ([]byte, error) {
+	begin := func(unit ...byte) {
+		mark(len(dst))
+		dst = append(append(dst, startCode...), unit...)
+	}
+	fragmented := false // a unit's last piece is still to come
+	for _, payload := range payloads {
+		if len(payload) == 0 {
+			return dst, errMalformed
+		}
+		switch kind := payload[0] & typeMask; {
+		case kind == typeFUA:
+			if len(payload) < 2 || (payload[1]&firstPiece != 0) == fragmented || !isPlain(payload[1]) {
+				return dst, errMalformed
+			}
+			if !fragmented {
+				begin(payload[0]&^typeMask | payload[1]&typeMask)
+			}
+			dst = append(dst, payload[2:]...)
+			fragmented = payload[1]&lastPiece == 0
+		case fragmented:
+			return dst, errMalformed
+		case kind == typeSTAPA:
+			for unit, rest := []byte(nil), payload[1:]; len(rest) > 0; {
+				if unit, rest = nextAggregated(rest); unit == nil || !isPlain(unit[0]) {
+					return dst, errMalformed
+				}
+				begin(unit...)
+			}
+		case isPlain(kind):
+			begin(payload...)
+		default:
+			return dst, errMalformed
+		}
+	}
+	if fragmented {
+		return dst, errMalformed
+	}
+	return dst, nil
+}
+
+// isPlain reports whether a header names a unit of H.264 itself, not a wrapper of RFC 6184.
+func isPlain(header byte) bool { return header&typeMask < typeSTAPA }
+
+func isParameterSet(unit []byte) bool {
+	kind := unit[0] & typeMask
+	return kind == typeSPS || kind == typePPS
+}
