@@ -1,0 +1,195 @@
+// Package launch runs a fleet on this machine: a process per node, on loopback.
+package launch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"spillway.example/spillway/internal/secret"
+	"spillway.example/spillway/internal/token"
+)
+
+const (
+	// tokenLife outlasts any rehearsal.
+	tokenLife = 7 * 24 * time.Hour
+	// seedsPerRole is enough that a restarted node finds the fleet with some seeds down.
+	seedsPerRole = 2
+	// maxShards keeps a few edges on a large machine from each claiming all its cores.
+	maxShards = 8
+)
+
+// Config describes a fleet. Its nodes are named origin-1, relay-1, edge-1 and so on.
+type Config struct {
+	Binary                 string // the spillway program
+	Origins, Relays, Edges int
+	Seats                  int  // per edge; 0 is the edge's default
+	Public                 bool // watching needs no token
+	// LANMedia also offers the media ports on this machine's other addresses,
+	// because Firefox ignores loopback candidates. All else stays on loopback.
+	LANMedia bool
+	Secret   string    // the secret file's content; a random secret if empty
+	Log      io.Writer // takes every node's log, from several goroutines; nil discards it
+}
+
+// Fleet is a set of local nodes. Its JSON is the state file of `spillway up`.
+type Fleet struct {
+	PublishToken string  `json:"publish_token"`
+	ViewToken    string  `json:"view_token"`
+	SecretFile   string  `json:"secret_file"`
+	Nodes        []*Node `json:"nodes"` // origins, then relays, then edges
+
+	ports portBlocks
+}
+
+// Plan reserves ports and works out each node's command, but starts nothing,
+// so that the caller can first adjust a node's Argv, CPUs and Log. The caller
+// must Close the fleet.
+func Plan(config Config) (*Fleet, error) {
+	if config.Origins < 1 || config.Relays < 0 || config.Edges < 1 {
+		return nil, errors.New("a fleet needs at least one origin and one edge, and zero or more relays")
+	}
+	f := new(Fleet)
+	if err := f.plan(config); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *Fleet) plan(config Config) error {
+	if err := f.writeSecret(cmp.Or(config.Secret, secret.Generate())); err != nil {
+		return err
+	}
+	var seeds []string
+	for _, tier := range []struct {
+		role  string
+		count int
+	}{{"origin", config.Origins}, {"relay", config.Relays}, {"edge", config.Edges}} {
+		for i := range tier.count {
+			ports, err := f.ports.reserve()
+			if err != nil {
+				return err
+			}
+			node := newNode(tier.role, i+1, ports, config.Log)
+			f.Nodes = append(f.Nodes, node)
+			if i < seedsPerRole {
+				seeds = append(seeds, node.Gossip.String())
+			}
+		}
+	}
+	for _, node := range f.Nodes {
+		node.Argv = append(node.command(config), "--join", strings.Join(seeds, ","), "--secret-file", f.SecretFile)
+	}
+	return nil
+}
+
+func (n *Node) command(config Config) []string {
+	media := n.Media.String()
+	if config.LANMedia {
+		media = fmt.Sprintf("0.0.0.0:%d", n.Media.Port())
+	}
+	shards := 1
+	if n.Role == "edge" {
+		shards = min(max(runtime.GOMAXPROCS(0)/config.Edges, 1), maxShards)
+	}
+	argv := []string{
+		config.Binary, "node", "--role", n.Role, "--name", n.Name,
+		"--http", strings.TrimPrefix(n.HTTP, "http://"), "--admin", strings.TrimPrefix(n.Admin, "http://"),
+		"--media", media, "--gossip", n.Gossip.String(), "--link", n.Link.String(),
+		"--shards", strconv.Itoa(shards), "--log-level", "warn",
+	}
+	if n.Role == "edge" && config.Seats != 0 {
+		argv = append(argv, "--seats", strconv.Itoa(config.Seats))
+	}
+	if config.Public {
+		argv = append(argv, "--public")
+	}
+	return argv
+}
+
+// writeSecret puts the secret in a file that only this user can read, and signs the fleet's tokens.
+func (f *Fleet) writeSecret(text string) error {
+	ring, err := secret.Parse(text)
+	if err != nil {
+		return fmt.Errorf("cluster secret: %w", err)
+	}
+	file, err := os.CreateTemp("", "spillway-*.key")
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(text + "\n")
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if f.SecretFile, err = filepath.Abs(file.Name()); err != nil {
+		return err
+	}
+	expires := time.Now().Add(tokenLife)
+	if f.PublishToken, err = token.Sign(ring, token.Scope{Action: token.Publish, Broadcast: token.AnyBroadcast}, expires); err != nil {
+		return err
+	}
+	f.ViewToken, err = token.Sign(ring, token.Scope{Action: token.Watch, Broadcast: token.AnyBroadcast}, expires)
+	return err
+}
+
+// Start starts every node, and returns once all are ready and know each other.
+// It goes tier by tier, so that no edge settles on an origin for want of a relay.
+func (f *Fleet) Start(ctx context.Context) error {
+	started := 0
+	for _, role := range []string{"origin", "relay", "edge"} {
+		for _, node := range f.Role(role) {
+			if err := node.Start(); err != nil {
+				return err
+			}
+			started++
+		}
+		for _, node := range f.Nodes[:started] {
+			if err := node.await(ctx, started); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Role returns the nodes that have the given role.
+func (f *Fleet) Role(role string) []*Node {
+	var nodes []*Node
+	for _, node := range f.Nodes {
+		if node.Role == role {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// Node returns the node of the given name, or nil.
+func (f *Fleet) Node(name string) *Node {
+	for _, node := range f.Nodes {
+		if node.Name == name {
+			return node
+		}
+	}
+	return nil
+}
+
+// Close ends every node, paused ones too, and gives up the ports and the secret file.
+func (f *Fleet) Close() {
+	for _, node := range f.Nodes {
+		_ = node.Signal(os.Kill) // fails only for a node that has already ended
+	}
+	for _, node := range f.Nodes {
+		<-node.Exited()
+	}
+	f.ports.release()
+	os.Remove(f.SecretFile)
+}

@@ -1,0 +1,60 @@
+package token
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"spillway.example/spillway/internal/secret"
+)
+
+const (
+	// ticketLife outlasts any one sitting.
+	ticketLife = 24 * time.Hour
+	// moveGrace is how long after its token expires a viewer can still move. It
+	// is counted from the token, so a chain of tickets cannot stretch it.
+	moveGrace = 6 * time.Hour
+)
+
+// Ticket shows that a viewer was admitted to a broadcast, and where.
+type Ticket struct {
+	Broadcast string `json:"broadcast"`
+	Edge      string `json:"edge"`
+	Holder    string `json:"holder"` // a digest of the token that the viewer showed
+}
+
+type ticketClaims struct {
+	Ticket
+	jwt.RegisteredClaims
+}
+
+// SignTicket returns the ticket of a viewer that an edge has just admitted on the given token.
+func SignTicket(ring *secret.Ring, broadcast, edge, token string, now time.Time) (string, error) {
+	ticket := Ticket{Broadcast: broadcast, Edge: edge, Holder: digest(token)}
+	return sign(ring, secret.Tickets, ticketClaims{ticket, expiring(now.Add(ticketLife))})
+}
+
+// ReadTicket returns the ticket, or the zero Ticket unless it is good for the broadcast.
+func ReadTicket(ring *secret.Ring, text, broadcast string, now time.Time) Ticket {
+	var claims ticketClaims
+	if text == "" || verify(ring, secret.Tickets, text, &claims, now) != nil || claims.Broadcast != broadcast {
+		return Ticket{}
+	}
+	return claims.Ticket
+}
+
+// CheckViewer is Check for watching, except that a viewer whose ticket was
+// issued on this very token may move for a while after the token has expired.
+func CheckViewer(ring *secret.Ring, token string, ticket Ticket, broadcast string, now time.Time) error {
+	if ticket.Holder == digest(token) {
+		now = now.Add(-moveGrace)
+	}
+	return Check(ring, token, Scope{Watch, broadcast}, now)
+}
+
+func digest(token string) string {
+	sum := sha256.Sum256([]byte(token))
+	return base64.RawURLEncoding.EncodeToString(sum[:16])
+}
