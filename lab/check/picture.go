@@ -1,0 +1,197 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/synth"
+)
+
+const (
+	// shortestGap is the least stall worth keeping. It lies under every limit that a stall is held to.
+	shortestGap = 300 * record.Second / 1000
+	// maxStalls bounds a line's record. Past it the shortest stall makes way.
+	maxStalls = 64
+	// liveLimit is how far behind live a picture may run (P6).
+	liveLimit = record.Second
+	// playoutBuffer is how long the modelled player holds a frame back to ride out repairs.
+	playoutBuffer = 200 * time.Millisecond
+	// lossLead is how long before the picture stops a lost repair can be the cause.
+	lossLead = record.Second / 4
+)
+
+// picture is one line as a viewer's decoder sees it.
+type picture struct {
+	reader       synth.Reader
+	video, audio chain
+	arrived      record.Millis // the last good frame
+	late         record.Stall  // valid while Behind is not zero
+	player       player
+}
+
+// Video judges a frame that reached the decoder, given as its RTP payloads or as its NAL units.
+func (v *Viewer) Video(now time.Time, line int, payloads [][]byte) {
+	v.update(now, func(at record.Millis) {
+		p := &v.pictures[line]
+		for _, payload := range payloads {
+			p.reader.Add(payload)
+		}
+		previous, begun := p.video.last, p.video.begun
+		truth, err := p.reader.Finish()
+		if !v.admit(at, line, &p.video, truth, err) {
+			return
+		}
+		if begun {
+			v.noteGap(at, line, previous, truth)
+		} else {
+			v.account.Lines[line].Start = v.stall(v.account.From, at, 0)
+		}
+		delay := now.Sub(truth.Sent) - v.linkDelay
+		v.noteLateness(at, line, record.ToMillis(delay))
+		v.count(at, line, truth, delay)
+		v.group.Frozen += p.player.show(truth, delay)
+		p.arrived, v.lastFrame = at, at
+	})
+}
+
+// Audio judges an Opus packet that reached the decoder. Its line is that of its stream's video.
+func (v *Viewer) Audio(now time.Time, line int, payload []byte) {
+	v.update(now, func(at record.Millis) {
+		p := &v.pictures[line]
+		truth, err := p.reader.Audio(payload)
+		v.admit(at, line, &p.audio, truth, err)
+	})
+}
+
+// admit counts a frame's bytes as verified, or notes its flaw.
+func (v *Viewer) admit(at record.Millis, line int, c *chain, truth synth.Truth, err error) bool {
+	if kind, detail := c.accept(truth, err); kind != "" {
+		if truth.Audio {
+			detail = "audio: " + detail
+		}
+		v.flaw(record.Flaw{At: at, Kind: kind, Stream: v.account.Lines[line].Stream, Frame: int64(truth.Frame), Detail: detail})
+		return false
+	}
+	v.group.Verified += int64(truth.Length)
+	v.stripe.tally.Verified.Add(at, int64(truth.Length))
+	return true
+}
+
+func (v *Viewer) count(at record.Millis, line int, truth synth.Truth, delay time.Duration) {
+	tally := &v.stripe.tally
+	tally.Frames.Add(at, 1)
+	v.stripe.fastestTrip = min(v.stripe.fastestTrip, delay)
+	if at < v.settledAt {
+		return
+	}
+	v.account.Lines[line].Settled[min(truth.Layer, record.MaxLayers-1)]++
+	if !v.account.Witness {
+		return
+	}
+	added := record.ToMillis(delay)
+	tally.WorstDelay.Raise(at, int64(added))
+	if truth.Key {
+		tally.KeyDelay.Add(added)
+	} else {
+		tally.Delay.Add(added)
+	}
+}
+
+// noteGap looks at the time between the previous frame and the next.
+func (v *Viewer) noteGap(at record.Millis, line int, previous, next synth.Truth) {
+	since := v.pictures[line].arrived
+	skipped := int(next.Frame - previous.Frame - 1)
+	if len(v.account.Sessions) > 1 && since < v.settledAt {
+		v.session().Gap = max(v.session().Gap, at-since)
+	}
+	if v.account.Witness {
+		v.stripe.tally.WorstGap.Raise(at, int64(at-since))
+		v.stripe.tally.Skipped.Add(at, int64(skipped))
+	}
+	stood := at - since
+	if skipped == 0 && stood >= shortestGap {
+		stood -= record.ToMillis(next.Sent.Sub(previous.Sent)) // a slow sender is no stall
+	}
+	if stood >= shortestGap {
+		gap := v.stall(since, at, previous.Frame)
+		gap.Skipped = skipped
+		keep(&v.account.Lines[line].Gaps, gap)
+	}
+}
+
+func (v *Viewer) noteLateness(at record.Millis, line int, behind record.Millis) {
+	p := &v.pictures[line]
+	if behind < liveLimit {
+		v.endLateness(line)
+		return
+	}
+	if p.late.Behind == 0 {
+		p.late = record.Stall{Span: record.Span{From: at}, Frame: int64(p.video.last.Frame)}
+	}
+	p.late.To, p.late.Behind = at, max(p.late.Behind, behind)
+	p.late.OwnLoss = v.lastOwnLoss >= p.late.From-p.late.Behind
+}
+
+func (v *Viewer) endLateness(line int) {
+	if p := &v.pictures[line]; p.late.Behind != 0 {
+		keep(&v.account.Lines[line].Late, p.late)
+		p.late = record.Stall{}
+	}
+}
+
+func (v *Viewer) closePicture(at record.Millis, line int) {
+	p, account := &v.pictures[line], &v.account.Lines[line]
+	if !p.video.begun {
+		account.Start = v.stall(v.account.From, at, 0)
+		account.Start.Open = true
+		return
+	}
+	v.endLateness(line)
+	v.group.Watched += (at - account.Start.To).Duration()
+	if at-p.arrived >= shortestGap {
+		gap := v.stall(p.arrived, at, p.video.last.Frame)
+		gap.Open = true
+		keep(&account.Gaps, gap)
+		v.group.Frozen += gap.Length().Duration() - playoutBuffer
+	}
+}
+
+func (v *Viewer) stall(from, to record.Millis, frame uint32) record.Stall {
+	return record.Stall{Span: record.Span{From: from, To: to}, Frame: int64(frame), OwnLoss: v.lastOwnLoss >= from-lossLead}
+}
+
+// keep appends a stall, in place of the shortest if the list is full.
+func keep(stalls *[]record.Stall, s record.Stall) {
+	*stalls = append(*stalls, s)
+	if len(*stalls) > maxStalls {
+		shortest := slices.MinFunc(*stalls, func(a, b record.Stall) int { return int(a.Length() - b.Length()) })
+		i := slices.Index(*stalls, shortest)
+		*stalls = slices.Delete(*stalls, i, i+1)
+	}
+}
+
+// player models a player that shows each frame playoutBuffer after the quickest
+// that any frame has come, or on arrival if that is later.
+type player struct {
+	begun    bool
+	quickest time.Duration
+	frame    uint32
+	sent     time.Time
+	lag      time.Duration // how long after it was sent the last frame was shown
+}
+
+// show returns how long the picture stood still, beyond its own time, before this frame.
+func (p *player) show(t synth.Truth, delay time.Duration) (frozen time.Duration) {
+	if !p.begun || delay < p.quickest {
+		p.quickest = delay
+	}
+	lag := max(delay, p.quickest+playoutBuffer)
+	if p.begun {
+		elapsed := t.Sent.Sub(p.sent)
+		skipped := elapsed - elapsed/time.Duration(t.Frame-p.frame)
+		frozen = max(0, skipped+lag-p.lag)
+	}
+	p.begun, p.frame, p.sent, p.lag = true, t.Frame, t.Sent, lag
+	return frozen
+}

@@ -1,0 +1,191 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/synth"
+)
+
+const (
+	// settleTime is how long after its join or move a viewer may take to catch up and reach its layer.
+	settleTime = 10 * record.Second
+	// searchTime is how long a viewer with a picture can go without asking and still be looking for an edge.
+	searchTime = 2 * record.Second
+	// maxFlaws and maxRefusals bound one viewer's record, however badly the server behaves.
+	maxFlaws    = 3
+	maxRefusals = 16
+	// longAgo stands for a moment that has not happened in this run.
+	longAgo = -record.Never
+)
+
+// Viewer takes down what happens to one viewer. Any goroutine may call its
+// methods. Those that take frames allocate nothing while the frames are sound.
+type Viewer struct {
+	start     time.Time
+	linkDelay time.Duration
+	stripe    *stripe // guards all below
+	group     *record.GroupTally
+
+	account  record.Viewer
+	pictures []picture // one for each line
+	wires    []wire    // at a witness, one for each session and line
+	left     bool
+
+	lastRequest record.Millis
+	lastFrame   record.Millis
+	lastOwnLoss record.Millis // when its link last dropped a set-up or repair packet
+	settledAt   record.Millis
+	refused     bool // no request has followed the last refusal
+	lossy       bool // its link has dropped something
+}
+
+func newViewer(start, now time.Time, p Profile, s *stripe) *Viewer {
+	v := &Viewer{
+		start: start, linkDelay: p.LinkDelay, stripe: s, group: s.tally.Group(p.Group),
+		account:  record.Viewer{ID: p.ID, Group: p.Group, Witness: p.Witness, LinkRate: p.LinkRate},
+		pictures: make([]picture, len(p.Streams)), lastFrame: longAgo, lastOwnLoss: longAgo,
+	}
+	v.account.From = v.clock(now)
+	for line, want := range p.Streams {
+		v.pictures[line].video.tag = synth.TagOf(want.Stream)
+		v.pictures[line].audio.tag = synth.TagOf(want.Stream)
+		v.account.Lines = append(v.account.Lines, record.Line{Stream: want.Stream, Layer: want.Layer})
+	}
+	v.beginSearch(v.account.From)
+	return v
+}
+
+// Asking notes a request for a session, at joining or at a move.
+func (v *Viewer) Asking(now time.Time) {
+	v.update(now, func(at record.Millis) {
+		gaveUpSearch := v.lastFrame > v.lastRequest && at-v.lastRequest > searchTime
+		if v.session().Admitted != record.Never || gaveUpSearch {
+			v.beginSearch(at)
+		} else if v.refused {
+			v.session().Retried = at
+		}
+		v.lastRequest, v.refused = at, false
+	})
+}
+
+// Refused notes a refusal and its stated reason.
+func (v *Viewer) Refused(now time.Time, reason string) {
+	v.update(now, func(at record.Millis) {
+		s := v.session()
+		n := len(s.Refusals)
+		if n == 0 || (n < maxRefusals && s.Refusals[n-1].Reason != reason) {
+			s.Refusals = append(s.Refusals, record.Refusal{Span: record.Span{From: at}, Reason: reason})
+		}
+		last := &s.Refusals[len(s.Refusals)-1]
+		last.To = at
+		last.Count++
+		v.refused = true
+	})
+}
+
+// Failed notes a request or a handshake that came to nothing, with no reason given.
+func (v *Viewer) Failed(now time.Time, err error) {
+	v.update(now, func(record.Millis) { v.session().Error = err.Error() })
+}
+
+// Admitted notes an answer that the viewer goes on to use, and returns the session's number.
+func (v *Viewer) Admitted(now time.Time, edge string, notLive []string) (session int) {
+	v.update(now, func(at record.Millis) {
+		if v.session().Admitted != record.Never {
+			v.beginSearch(v.lastRequest)
+		}
+		s := v.session()
+		s.Admitted, s.Edge, s.NotLive = at, edge, slices.Clone(notLive)
+		v.settledAt = at + settleTime
+		session = len(v.account.Sessions) - 1
+	})
+	return session
+}
+
+// Drop is what a packet that the viewer's own link lost was for.
+type Drop int
+
+// The kinds of packet that a link can lose. Only the first two can excuse a stall.
+const (
+	SetUp  Drop = iota // STUN or DTLS
+	Repair             // a NACK or a PLI going up, or a retransmission coming down
+	Media              // anything else
+)
+
+// Dropped notes that the viewer's own link lost a packet.
+func (v *Viewer) Dropped(now time.Time, kind Drop) {
+	v.update(now, func(at record.Millis) {
+		v.lossy = true
+		if kind != Media {
+			v.lastOwnLoss = at
+		}
+	})
+}
+
+// NACKed notes that the viewer asked for packets again. It counts against the
+// server only at a witness whose link has lost nothing.
+func (v *Viewer) NACKed(now time.Time, packets int) {
+	v.update(now, func(at record.Millis) {
+		if !v.account.Witness || v.lossy {
+			return
+		}
+		if v.account.NACKed == 0 {
+			v.account.FirstNACK = at
+		}
+		v.account.NACKed += packets
+		v.stripe.tally.NACKed.Add(at, int64(packets))
+	})
+}
+
+// AskedKeyframe notes that the viewer sent a PLI or a FIR.
+func (v *Viewer) AskedKeyframe(now time.Time) {
+	v.update(now, func(at record.Millis) { v.stripe.tally.Asked.Add(at, 1) })
+}
+
+// Leave ends the viewer's record, with the UDP payload and the datagrams that it received in all.
+func (v *Viewer) Leave(now time.Time, wireBytes, wirePackets int64) {
+	v.update(now, func(at record.Millis) {
+		v.group.WireBytes += wireBytes
+		v.group.WirePackets += wirePackets
+		v.close(at)
+	})
+}
+
+// update runs change under the viewer's lock, unless the viewer has left.
+func (v *Viewer) update(now time.Time, change func(at record.Millis)) {
+	at := v.clock(now)
+	v.stripe.Lock()
+	defer v.stripe.Unlock()
+	if !v.left {
+		change(at)
+	}
+}
+
+func (v *Viewer) clock(t time.Time) record.Millis { return record.ToMillis(t.Sub(v.start)) }
+
+func (v *Viewer) session() *record.Session { return &v.account.Sessions[len(v.account.Sessions)-1] }
+
+func (v *Viewer) beginSearch(at record.Millis) {
+	v.account.Sessions = append(v.account.Sessions, record.Session{Asked: at, Admitted: record.Never})
+	v.lastRequest, v.settledAt = at, at+settleTime
+}
+
+func (v *Viewer) flaw(f record.Flaw) {
+	v.account.FlawCount++
+	if len(v.account.Flaws) < maxFlaws {
+		v.account.Flaws = append(v.account.Flaws, f)
+	}
+}
+
+func (v *Viewer) close(at record.Millis) {
+	if v.left {
+		return
+	}
+	v.left, v.account.To = true, at
+	for line := range v.pictures {
+		v.closePicture(at, line)
+	}
+	v.pictures, v.wires = nil, nil
+}
