@@ -1,0 +1,170 @@
+package transport
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// consentLimit ends a session that has sent nothing authentic for this long (RFC 7675).
+	consentLimit = 30 * time.Second
+	// maxEarly bounds the media kept from a peer that finishes its handshake a moment before us.
+	maxEarly = 32
+)
+
+// Conn is a session as its handler sees it. It belongs to the owning shard.
+type Conn struct {
+	session *Session
+	handler Handler
+	closed  bool
+
+	path   path                 // where media goes
+	shared atomic.Pointer[path] // the same, for the handshake's goroutines
+	routes []route              // every path that has passed a check, oldest first
+	heard  mono.Time            // the last authentic packet on path
+
+	dtls    *DTLS
+	keys    *Keys // nil until connected
+	settled bool
+	early   [][]byte
+
+	slot int // in the owner's agenda
+}
+
+func (c *Conn) shard() *shard { return c.session.owner.Load() }
+
+// receive takes anything but STUN from a path that has passed a check.
+func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
+	kind := Classify(datagram)
+	switch {
+	case c.closed || c.dtls == nil:
+	case kind == KindDTLS:
+		c.dtls.Receive(datagram)
+	case c.keys == nil:
+		if len(c.early) < maxEarly {
+			c.early = append(c.early, bytes.Clone(datagram))
+		}
+	case kind == KindRTCP:
+		if compound, err := c.keys.OpenRTCP(datagram); err == nil {
+			c.authentic(now, from)
+			c.handler.RTCP(now, c, compound)
+		}
+	case kind == KindRTP:
+		header := &c.shard().header
+		if payload, err := c.keys.OpenRTP(datagram, header); err == nil {
+			c.authentic(now, from)
+			c.handler.RTP(now, c, header, payload)
+		}
+	}
+}
+
+func (c *Conn) authentic(now mono.Time, from path) {
+	if !c.settled {
+		c.settled = true
+		c.dtls.Settle()
+	}
+	c.heardOn(now, from)
+}
+
+func (c *Conn) startHandshake() {
+	s := c.session
+	c.dtls = StartDTLS(DTLSConfig{
+		Client: s.remote.Passive, Identity: s.endpoint.identity, RemoteFingerprint: s.remote.Fingerprint,
+		Send:       func(datagram []byte) { c.shared.Load().write(c.shard().socket, datagram) },
+		Done:       func(keys *Keys, err error) { s.Do(func(now mono.Time) { c.handshakeDone(now, keys, err) }) },
+		PeerClosed: s.Close,
+	})
+}
+
+func (c *Conn) handshakeDone(now mono.Time, keys *Keys, err error) {
+	if err != nil {
+		c.Close()
+		return
+	}
+	c.keys = keys
+	c.tick(now)
+	for _, datagram := range c.early {
+		c.receive(now, c.path, datagram)
+	}
+	c.early = nil
+}
+
+func (c *Conn) tick(now mono.Time) {
+	expiry := c.heard.Add(consentLimit)
+	if now >= expiry {
+		c.Close()
+		return
+	}
+	if next := c.handler.Tick(now, c); !c.closed {
+		c.shard().agenda.set(c, max(min(next, expiry), now+1))
+	}
+}
+
+// TickBy brings the next Tick forward to t, if it was due later.
+func (c *Conn) TickBy(t mono.Time) {
+	if agenda := &c.shard().agenda; c.slot != unscheduled && t < agenda.due(c) {
+		agenda.set(c, t)
+	}
+}
+
+// Heard returns when the peer last sent something authentic.
+func (c *Conn) Heard() mono.Time { return c.heard }
+
+// Strain returns that of the owning shard.
+func (c *Conn) Strain() Strain { return c.shard().meter.read() }
+
+// Shard returns the index of the owning shard, by which a handler can find state that it shares with its neighbours.
+func (c *Conn) Shard() int { return c.shard().index }
+
+// Backlogged reports whether the peer is on TCP and has stopped taking what we send.
+func (c *Conn) Backlogged() bool { return c.path.stream != nil && c.path.stream.backlogged() }
+
+// NewRTP returns room for an RTP packet of the given size. The caller fills it and passes it to SendRTP.
+func (c *Conn) NewRTP(size int) []byte { return c.queue(size + c.keys.Overhead())[:size] }
+
+// SendRTP encrypts the packet that NewRTP made room for. It leaves with the shard's next flush.
+func (c *Conn) SendRTP(packet []byte) {
+	if _, err := c.keys.SealRTP(packet); err != nil {
+		c.abort(packet)
+	}
+}
+
+// WriteRTCP encrypts and queues a compound packet.
+func (c *Conn) WriteRTCP(compound []byte) {
+	packet := append(c.queue(len(compound) + c.keys.RTCPOverhead())[:0], compound...)
+	if _, err := c.keys.SealRTCP(packet); err != nil {
+		c.abort(packet)
+	}
+}
+
+// abort blanks a queued packet that could not be sealed, and ends the session.
+func (c *Conn) abort(packet []byte) {
+	clear(packet)
+	c.session.Close()
+}
+
+func (c *Conn) queue(size int) []byte { return c.shard().queue(c.path, size) }
+
+// Flush sends all that the shard has queued, for when the moment of sending matters.
+func (c *Conn) Flush() { c.shard().flush() }
+
+// Close ends the session. The handler's Closed is called before it returns.
+func (c *Conn) Close() {
+	if c.closed {
+		return
+	}
+	c.closed = true
+	c.session.endpoint.forget(c.session)
+	c.shard().agenda.remove(c)
+	if c.dtls != nil {
+		c.Flush() // the goodbye follows the last media
+		c.dtls.Close()
+	}
+	for _, r := range c.routes {
+		r.remove(c.session)
+	}
+	c.handler.Closed()
+}

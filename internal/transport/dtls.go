@@ -1,0 +1,149 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/protocol"
+)
+
+// DTLS is one side of a DTLS-SRTP association. Its methods may be called from
+// any goroutine, and none of them blocks.
+//
+// A live Pion connection holds three goroutines and some 40 kB, which is more
+// than all else that a viewer costs. So once the handshake has settled, the
+// connection is closed in private. What remains is the goodbye that it wrote,
+// to be sent when the session ends, and enough state to verify the peer's.
+type DTLS struct {
+	config DTLSConfig
+
+	mu      sync.Mutex
+	pipe    *pipe              // nil once settled
+	stop    context.CancelFunc // ends the live connection
+	state   *dtls.State        // set once the handshake is done
+	settled bool
+	closed  bool
+	goodbye []byte
+}
+
+// StartDTLS begins a handshake.
+func StartDTLS(config DTLSConfig) *DTLS {
+	ctx, stop := context.WithCancel(context.Background())
+	d := &DTLS{config: config, stop: stop}
+	d.pipe = newPipe(d.send)
+	go d.run(ctx, d.pipe)
+	return d
+}
+
+func (d *DTLS) run(ctx context.Context, p *pipe) {
+	conn, err := d.config.open(p)
+	if err != nil {
+		d.config.Done(nil, err)
+		return
+	}
+	defer conn.Close()
+	keys, err := d.handshake(ctx, conn)
+	if d.config.Done(keys, err); err == nil {
+		d.awaitGoodbye(ctx, conn)
+	}
+}
+
+func (d *DTLS) handshake(ctx context.Context, conn *dtls.Conn) (*Keys, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	state, _ := conn.ConnectionState()
+	profile, ok := conn.SelectedSRTPProtectionProfile()
+	if !ok {
+		return nil, errors.New("the peer chose no SRTP profile")
+	}
+	d.mu.Lock()
+	d.state = &state
+	d.mu.Unlock()
+	return newKeys(&state, profile, d.config.Client)
+}
+
+// awaitGoodbye reads until the peer closes the connection or ctx ends.
+func (d *DTLS) awaitGoodbye(ctx context.Context, conn *dtls.Conn) {
+	defer context.AfterFunc(ctx, func() { _ = conn.SetReadDeadline(time.Now()) })()
+	for ctx.Err() == nil {
+		if _, err := conn.Read(nil); errors.Is(err, io.EOF) {
+			if d.config.PeerClosed != nil {
+				d.config.PeerClosed()
+			}
+			return
+		}
+	}
+}
+
+// send passes on what Pion writes, but keeps the goodbye of a connection that is only settling.
+func (d *DTLS) send(datagram []byte) {
+	d.mu.Lock()
+	keep := d.settled && !d.closed && isAlert(datagram)
+	if keep {
+		d.goodbye = bytes.Clone(datagram)
+	}
+	d.mu.Unlock()
+	if !keep {
+		d.config.Send(datagram)
+	}
+}
+
+func isAlert(record []byte) bool { return protocol.ContentType(record[0]) == protocol.ContentTypeAlert }
+
+// Receive takes a datagram that Classify calls KindDTLS. It does not keep it.
+func (d *DTLS) Receive(datagram []byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.pipe == nil && !d.closed && isAlert(datagram) {
+		d.pipe = newPipe(func([]byte) {})
+		go d.verifyAlert(d.pipe)
+	}
+	if d.pipe != nil {
+		d.pipe.receive(datagram)
+	}
+}
+
+// verifyAlert revives the connection for a moment, to learn whether an alert is the peer's.
+// Nothing that the revived connection writes is sent, so no nonce is used twice on the wire.
+func (d *DTLS) verifyAlert(p *pipe) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	if conn, err := dtls.ResumeWithOptions(d.state, p, pipeAddr, d.config.options()...); err == nil {
+		d.awaitGoodbye(ctx, conn)
+		_ = conn.Close()
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.pipe = nil
+}
+
+// Settle frees the connection. Call it once an SRTP or SRTCP packet has shown
+// that the peer finished too, and will not ask for our last flight again.
+func (d *DTLS) Settle() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.settled && d.state != nil {
+		d.settled, d.pipe = true, nil
+		d.stop()
+	}
+}
+
+// Close abandons the handshake, or says goodbye if it was done.
+func (d *DTLS) Close() {
+	d.mu.Lock()
+	goodbye := d.goodbye
+	d.closed, d.goodbye = true, nil
+	d.stop()
+	d.mu.Unlock()
+	if goodbye != nil {
+		d.config.Send(goodbye)
+	}
+}

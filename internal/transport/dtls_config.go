@@ -1,0 +1,83 @@
+package transport
+
+import (
+	"crypto/x509"
+	"net"
+	"time"
+
+	"github.com/pion/dtls/v3"
+	"github.com/pion/logging"
+)
+
+const (
+	// flightInterval is the wait before a flight is first sent again. The usual
+	// second would cost a third of the time that a join may take.
+	flightInterval = 150 * time.Millisecond
+	handshakeLimit = 8 * time.Second
+	handshakeMTU   = 1150 // record headers come on top
+)
+
+// silent keeps failed handshakes, whose number grows with the audience, out of the log.
+var silent = dtls.WithLoggerFactory(&logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled})
+
+// DTLSConfig describes one handshake. Its functions are called from other goroutines.
+type DTLSConfig struct {
+	Client bool // we send the first flight
+
+	// WebRTC peers prove themselves with certificates.
+	Identity          *Identity
+	RemoteFingerprint string
+
+	// Nodes prove themselves with a shared key. The client names the key; both sides look it up.
+	PSKName []byte
+	PSK     func(name []byte) ([]byte, error)
+
+	Profiles []Profile // in order of preference; AESGCM and AESCM if empty
+
+	Send       func(datagram []byte) // must not keep the datagram
+	Done       func(*Keys, error)    // called exactly once
+	PeerClosed func()                // optional: the peer said goodbye
+}
+
+func (c *DTLSConfig) open(conn net.PacketConn) (*dtls.Conn, error) {
+	if c.Client {
+		var options []dtls.ClientOption
+		for _, option := range c.options() {
+			options = append(options, option)
+		}
+		return dtls.ClientWithOptions(conn, pipeAddr, options...)
+	}
+	var options []dtls.ServerOption
+	for _, option := range c.options() {
+		options = append(options, option)
+	}
+	if c.PSK == nil {
+		// An ICE check has proved the address, so a cookie would only cost a round trip.
+		options = append(options, dtls.WithClientAuth(dtls.RequireAnyClientCert), dtls.WithInsecureSkipVerifyHello(true))
+	}
+	return dtls.ServerWithOptions(conn, pipeAddr, options...)
+}
+
+func (c *DTLSConfig) options() []dtls.Option {
+	profiles := c.Profiles
+	if len(profiles) == 0 {
+		profiles = []Profile{AESGCM, AESCM}
+	}
+	options := []dtls.Option{
+		silent, dtls.WithSRTPProtectionProfiles(profiles...), dtls.WithFlightInterval(flightInterval), dtls.WithMTU(handshakeMTU),
+	}
+	if c.PSK == nil {
+		return append(options,
+			dtls.WithCertificates(c.Identity.certificate),
+			dtls.WithInsecureSkipVerify(true), // there is no authority; the fingerprint is the check
+			dtls.WithVerifyPeerCertificate(func(chain [][]byte, _ [][]*x509.Certificate) error {
+				return checkFingerprint(chain, c.RemoteFingerprint)
+			}))
+	}
+	options = append(options, dtls.WithCipherSuites(dtls.TLS_ECDHE_PSK_WITH_AES_128_CBC_SHA256))
+	if !c.Client {
+		return append(options, dtls.WithPSK(c.PSK))
+	}
+	return append(options, dtls.WithPSKIdentityHint(c.PSKName),
+		dtls.WithPSK(func([]byte) ([]byte, error) { return c.PSK(c.PSKName) }))
+}

@@ -1,0 +1,191 @@
+package transport
+
+import (
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"time"
+
+	"spillway.example/spillway/internal/udp"
+)
+
+// ErrClosed is returned by an endpoint that has been closed.
+var ErrClosed = errors.New("the media port is closed")
+
+// Config describes an endpoint.
+type Config struct {
+	Addr     netip.AddrPort // for UDP and TCP alike; port 0 picks a free one
+	Announce []netip.Addr   // where peers are told to send; Addr's own if empty
+	Shards   int            // one per core if zero
+	Log      *slog.Logger
+}
+
+// Endpoint is a node's media port. Its methods may be called from any goroutine.
+type Endpoint struct {
+	identity   *Identity
+	candidates []Candidate
+	shards     []*shard
+	tcp        *net.TCPListener
+	running    sync.WaitGroup
+
+	mu      sync.RWMutex
+	byID    map[string]*Session
+	byUfrag map[string]*Session
+	closed  bool
+}
+
+// Listen opens the port and starts the shards.
+func Listen(config Config) (*Endpoint, error) {
+	identity, err := NewIdentity()
+	if err != nil {
+		return nil, err
+	}
+	e := &Endpoint{identity: identity, byID: map[string]*Session{}, byUfrag: map[string]*Session{}}
+	// TCP binds first and alone, so a second node on this port fails instead of sharing it.
+	if e.tcp, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(config.Addr)); err != nil {
+		return nil, err
+	}
+	addr := netip.AddrPortFrom(config.Addr.Addr(), e.tcp.Addr().(*net.TCPAddr).AddrPort().Port())
+	for range config.shardCount() {
+		socket, err := udp.Listen(addr, udp.Options{ReusePort: true, Log: config.Log})
+		if err != nil {
+			return nil, errors.Join(err, e.Close())
+		}
+		e.shards = append(e.shards, newShard(e, socket))
+	}
+	e.candidates = candidates(addr, config.Announce)
+	for _, s := range e.shards {
+		e.running.Go(s.run)
+	}
+	e.running.Go(e.acceptTCP)
+	return e, nil
+}
+
+func (c Config) shardCount() int {
+	switch {
+	case !udp.SharesPorts:
+		return 1
+	case c.Shards > 0:
+		return c.Shards
+	default:
+		return runtime.GOMAXPROCS(0)
+	}
+}
+
+func candidates(bound netip.AddrPort, announce []netip.Addr) []Candidate {
+	if len(announce) == 0 {
+		announce = []netip.Addr{bound.Addr()}
+	}
+	var list []Candidate
+	for _, tcp := range []bool{false, true} {
+		for _, addr := range announce {
+			list = append(list, Candidate{netip.AddrPortFrom(addr, bound.Port()), tcp})
+		}
+	}
+	return list
+}
+
+// Addr returns the bound address.
+func (e *Endpoint) Addr() netip.AddrPort { return e.shards[0].socket.Addr() }
+
+// Shards returns the number of shards.
+func (e *Endpoint) Shards() int { return len(e.shards) }
+
+// Open prepares a session for a peer whose offer was accepted. Unless it
+// returns an error, the handler's Closed will be called exactly once.
+func (e *Endpoint) Open(remote Remote, handler Handler) (*Session, error) {
+	s := &Session{id: rand.Text(), endpoint: e, remote: remote}
+	s.conn = Conn{session: s, handler: handler, slot: unscheduled}
+	local := NewCredentials()
+	s.local.Store(&local)
+
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.closed {
+		return nil, ErrClosed
+	}
+	e.byID[s.id], e.byUfrag[local.Ufrag] = s, s
+	time.AfterFunc(connectLimit, s.closeUnlessConnected)
+	return s, nil
+}
+
+// Session returns the open session with the given id, or nil.
+func (e *Endpoint) Session(id string) *Session {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	return e.byID[id]
+}
+
+func (e *Endpoint) sessionByUfrag(ufrag []byte) *Session {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	return e.byUfrag[string(ufrag)]
+}
+
+// rename gives a session new credentials, unless it has ended.
+func (e *Endpoint) rename(s *Session, local Credentials) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.byID[s.id] == s {
+		delete(e.byUfrag, s.local.Swap(&local).Ufrag)
+		e.byUfrag[local.Ufrag] = s
+	}
+}
+
+func (e *Endpoint) forget(s *Session) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.byID, s.id)
+	delete(e.byUfrag, s.local.Load().Ufrag)
+}
+
+// Stats describe an endpoint's traffic and strain.
+type Stats struct {
+	udp.Stats
+	Sessions int
+	Strain   // of the worst shard
+}
+
+// Stats returns the endpoint's figures.
+func (e *Endpoint) Stats() Stats {
+	e.mu.RLock()
+	stats := Stats{Sessions: len(e.byID), Strain: e.Strain()}
+	e.mu.RUnlock()
+	for _, s := range e.shards {
+		stats.Stats = stats.Add(s.socket.Stats())
+	}
+	return stats
+}
+
+// Strain returns that of the worst shard.
+func (e *Endpoint) Strain() Strain {
+	var worst Strain
+	for _, s := range e.shards {
+		strain := s.meter.read()
+		worst = Strain{Busy: max(worst.Busy, strain.Busy), Lag: max(worst.Lag, strain.Lag)}
+	}
+	return worst
+}
+
+// Close ends every session and releases the port.
+func (e *Endpoint) Close() error {
+	e.mu.Lock()
+	e.closed = true
+	for _, s := range e.byID {
+		s.Close()
+	}
+	e.mu.Unlock()
+	err := e.tcp.Close()
+	for _, s := range e.shards {
+		s.stop()
+	}
+	e.running.Wait()
+	for _, s := range e.shards {
+		err = errors.Join(err, s.socket.Close())
+	}
+	return err
+}

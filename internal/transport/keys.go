@@ -1,0 +1,124 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/pion/dtls/v3"
+	"github.com/pion/rtp"
+	"github.com/pion/srtp/v3"
+)
+
+// Profile is an SRTP cipher.
+type Profile = dtls.SRTPProtectionProfile
+
+// The ciphers. GCM costs a sixth of what CM does; some encoders have only CM.
+const (
+	AESGCM Profile = dtls.SRTP_AEAD_AES_128_GCM
+	AESCM  Profile = dtls.SRTP_AES128_CM_HMAC_SHA1_80
+)
+
+const (
+	// replayWindow lets in a plain resend that is a second and a half late at 6 Mbit/s.
+	replayWindow = 1024
+	// maxSources bounds the replay state that one peer can make us keep.
+	maxSources = 48
+	// rtcpIndexSize is what SRTCP adds to a packet besides the tag.
+	rtcpIndexSize = 4
+)
+
+var (
+	errTooManySources = errors.New("too many SSRCs")
+	errMalformed      = errors.New("malformed packet")
+)
+
+// Keys protect one session's packets, both ways and in place. They belong to one goroutine.
+type Keys struct {
+	out, in  *srtp.Context
+	overhead int
+	header   rtp.Header // reused, so that sealing allocates nothing
+	sources  []uint32
+}
+
+func newKeys(state *dtls.State, profile Profile, client bool) (*Keys, error) {
+	config := srtp.Config{Profile: srtp.ProtectionProfile(profile)}
+	if err := config.ExtractSessionKeysFromDTLS(state, client); err != nil {
+		return nil, err
+	}
+	master := config.Keys
+	out, outErr := srtp.CreateContext(master.LocalMasterKey, master.LocalMasterSalt, config.Profile)
+	in, inErr := srtp.CreateContext(master.RemoteMasterKey, master.RemoteMasterSalt, config.Profile,
+		srtp.SRTPReplayProtection(replayWindow), srtp.SRTCPReplayProtection(64))
+	tag, tagErr := config.Profile.AuthTagRTPLen()
+	aeadTag, aeadErr := config.Profile.AEADAuthTagLen()
+	return &Keys{out: out, in: in, overhead: tag + aeadTag}, errors.Join(outErr, inErr, tagErr, aeadErr)
+}
+
+// Overhead returns the bytes that sealing adds to an RTP packet.
+func (k *Keys) Overhead() int { return k.overhead }
+
+// RTCPOverhead returns the bytes that sealing adds to an RTCP packet.
+func (k *Keys) RTCPOverhead() int { return k.overhead + rtcpIndexSize }
+
+// SealRTP encrypts a packet: in place, if it has Overhead bytes of spare capacity.
+// Two packets with one SSRC and sequence number must be equal byte for byte, or they give the key away.
+func (k *Keys) SealRTP(packet []byte) ([]byte, error) {
+	return k.out.EncryptRTP(packet, packet, &k.header)
+}
+
+// SealRTCP encrypts a compound packet: in place, if it has RTCPOverhead bytes of spare capacity.
+func (k *Keys) SealRTCP(compound []byte) ([]byte, error) {
+	return k.out.EncryptRTCP(compound, compound, nil)
+}
+
+// OpenRTP decrypts a packet, fills in its header and returns its payload without padding.
+// It refuses a packet that it has seen before.
+func (k *Keys) OpenRTP(packet []byte, header *rtp.Header) (payload []byte, err error) {
+	const ssrcOffset = 8
+	plain, err := k.open(packet, ssrcOffset, func() ([]byte, error) { return k.in.DecryptRTP(packet, packet, header) })
+	if err != nil {
+		return nil, err
+	}
+	payload = plain[headerLength(plain):]
+	if !header.Padding {
+		return payload, nil
+	}
+	if len(payload) == 0 || int(payload[len(payload)-1]) > len(payload) {
+		return nil, errMalformed
+	}
+	return payload[:len(payload)-int(payload[len(payload)-1])], nil
+}
+
+// OpenRTCP decrypts a compound packet.
+func (k *Keys) OpenRTCP(packet []byte) (compound []byte, err error) {
+	const ssrcOffset = 4
+	return k.open(packet, ssrcOffset, func() ([]byte, error) { return k.in.DecryptRTCP(packet, packet, nil) })
+}
+
+// open runs decrypt, unless the packet comes from one source too many.
+func (k *Keys) open(packet []byte, ssrcOffset int, decrypt func() ([]byte, error)) ([]byte, error) {
+	if len(packet) < ssrcOffset+4 {
+		return nil, errMalformed
+	}
+	ssrc := binary.BigEndian.Uint32(packet[ssrcOffset:])
+	known := slices.Contains(k.sources, ssrc)
+	if !known && len(k.sources) == maxSources {
+		return nil, errTooManySources
+	}
+	plain, err := decrypt()
+	if err == nil && !known {
+		k.sources = append(k.sources, ssrc)
+	}
+	return plain, err
+}
+
+// headerLength returns where the payload begins in a packet whose header has been parsed.
+func headerLength(packet []byte) int {
+	const fixed, hasExtension, csrcCount = 12, 0x10, 0x0f
+	length := fixed + 4*int(packet[0]&csrcCount)
+	if packet[0]&hasExtension != 0 {
+		length += 4 + 4*int(binary.BigEndian.Uint16(packet[length+2:]))
+	}
+	return length
+}

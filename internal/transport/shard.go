@@ -1,0 +1,161 @@
+package transport
+
+import (
+	"bytes"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/pion/stun/v4"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/udp"
+)
+
+const (
+	// A shard with more sessions than this naps between passes instead of waking
+	// for each packet: a wake-up costs as much as ten packets do.
+	crowded = 32
+	nap     = 2 * time.Millisecond
+
+	// A pass reads and ticks only so much, so that neither starves the other.
+	batchesPerPass = 4
+	ticksPerPass   = 32
+
+	// maxMail bounds the packets waiting to be handed from one goroutine to another.
+	maxMail = 8192
+)
+
+// shard is one goroutine, its socket and the sessions that it owns.
+type shard struct {
+	endpoint *Endpoint
+	index    int
+	socket   *udp.Socket
+	routes   map[path]*Session
+	agenda   agenda
+	meter    meter
+	tcp      streamBatch
+	stopped  bool
+
+	header            rtp.Header // scratch, like the two below
+	request, response stun.Message
+
+	mu   sync.Mutex
+	mail []func(now mono.Time)
+}
+
+func newShard(e *Endpoint, socket *udp.Socket) *shard {
+	return &shard{endpoint: e, index: len(e.shards), socket: socket, routes: map[path]*Session{}}
+}
+
+func (s *shard) run() {
+	for !s.stopped {
+		start := mono.Now()
+		s.openMail(start)
+		unread := s.read()
+		now := s.tick()
+		s.flush()
+		s.meter.worked(start, now)
+		if idle := s.agenda.next().Sub(now); !unread && idle > 0 && !s.stopped {
+			s.rest(idle)
+		}
+	}
+}
+
+func (s *shard) rest(idle time.Duration) {
+	if s.agenda.len() > crowded {
+		time.Sleep(nap)
+	} else {
+		s.socket.Wait(min(idle, meterPeriod*4))
+	}
+}
+
+// read takes in waiting datagrams, and reports whether there may be more.
+func (s *shard) read() bool {
+	for range batchesPerPass {
+		now := mono.Now()
+		n := s.socket.Read(func(from netip.AddrPort, datagram []byte) { s.receive(now, path{addr: from}, datagram) })
+		if n < udp.ReadBatch {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *shard) receive(now mono.Time, from path, datagram []byte) {
+	if Classify(datagram) == KindSTUN {
+		s.answerCheck(now, from, datagram)
+		return
+	}
+	session := s.routes[from]
+	if session == nil {
+		return
+	}
+	if owner := session.owner.Load(); owner == s {
+		session.conn.receive(now, from, datagram)
+	} else {
+		owner.hand(session.conn.receive, from, datagram)
+	}
+}
+
+// tick serves the sessions that are due, and returns the time afterwards.
+func (s *shard) tick() mono.Time {
+	now := mono.Now()
+	for range ticksPerPass {
+		due := s.agenda.next()
+		if due > now {
+			break
+		}
+		s.meter.late(now.Sub(due))
+		s.agenda.first().tick(now)
+		now = mono.Now()
+	}
+	return now
+}
+
+func (s *shard) queue(to path, size int) []byte {
+	if to.stream == nil {
+		return s.socket.Queue(to.addr, size)
+	}
+	return s.tcp.queue(to.stream, size)
+}
+
+func (s *shard) flush() {
+	s.socket.Flush()
+	s.tcp.flush()
+}
+
+// post has the shard run a task. It may be called from any goroutine.
+func (s *shard) post(task func(now mono.Time)) {
+	s.mu.Lock()
+	s.mail = append(s.mail, task)
+	first := len(s.mail) == 1
+	s.mu.Unlock()
+	if first {
+		s.socket.Wake()
+	}
+}
+
+// hand posts a copy of a datagram, or drops it if the shard is swamped.
+func (s *shard) hand(receive func(mono.Time, path, []byte), from path, datagram []byte) {
+	s.mu.Lock()
+	swamped := len(s.mail) >= maxMail
+	s.mu.Unlock()
+	if !swamped {
+		datagram := bytes.Clone(datagram)
+		s.post(func(now mono.Time) { receive(now, from, datagram) })
+	}
+}
+
+func (s *shard) openMail(now mono.Time) {
+	s.mu.Lock()
+	mail := s.mail
+	s.mail = nil
+	s.mu.Unlock()
+	for _, task := range mail {
+		task(now)
+	}
+}
+
+func (s *shard) stop() { s.post(func(mono.Time) { s.stopped = true }) }
