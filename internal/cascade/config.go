@@ -1,0 +1,66 @@
+package cascade
+
+import (
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/signal"
+)
+
+// The vocabulary of the tree, so that users of a Node need only this package.
+type (
+	// Tier is a node's level in the tree.
+	Tier = tree.Tier
+	// Peer is an origin or a relay that may be dialled.
+	Peer = tree.Peer
+	// Sink takes what an edge receives.
+	Sink = tree.Sink
+	// EdgeLoad is what was last heard of one edge.
+	EdgeLoad = tree.EdgeLoad
+	// Stats is a snapshot of a node, for operators.
+	Stats = tree.Stats
+	// LinkStats describes one link.
+	LinkStats = tree.LinkStats
+	// StreamStats describes one carried publication.
+	StreamStats = tree.StreamStats
+)
+
+// The tiers, from the top.
+const (
+	Origin = tree.Origin
+	Relay  = tree.Relay
+	Edge   = tree.Edge
+)
+
+// Keys are the pre-shared keys of links. They have names so that the cluster secret can rotate.
+type Keys struct {
+	// Current names the key to dial with.
+	Current func() (name []byte)
+	// Lookup returns the key of that name, or an error if this node does not have it.
+	Lookup func(name []byte) (key []byte, err error)
+}
+
+// Config describes one node of the tree.
+type Config struct {
+	Name string
+	Zone string
+	Tier Tier
+	// Listen is the UDP address of the node's links. Nobody dials an edge, which may leave it unset.
+	Listen netip.AddrPort
+	Keys   Keys
+	// Parents lists the fleet's origins and relays, on every tier. It is polled a few times
+	// a second. The node picks among them, and remembers those that drop off the list.
+	Parents func() []Peer
+	// Via gives, by a parent's name, an address to dial instead of its own.
+	Via map[string]netip.AddrPort
+	// Sink is required on an edge. It runs on the node's goroutine, and must not wait for Stats or Close.
+	Sink Sink
+	// Load is required on an edge, and polled for every heartbeat.
+	Load func() signal.Load
+	// WallClock starts epochs and timelines. The default is time.Now.
+	WallClock func() time.Time
+	// Log defaults to slog.Default.
+	Log *slog.Logger
+}

@@ -1,0 +1,58 @@
+package tree
+
+import (
+	"net/netip"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/signal"
+)
+
+// Tier is a node's level in the tree. Parents are always on a higher tier, so there are no loops.
+type Tier uint8
+
+// The tiers, from the top. The values travel between nodes.
+const (
+	Origin Tier = iota + 1
+	Relay
+	Edge
+)
+
+func (t Tier) String() string {
+	switch t {
+	case Origin:
+		return "origin"
+	case Relay:
+		return "relay"
+	case Edge:
+		return "edge"
+	}
+	return "unknown"
+}
+
+// Peer is an origin or a relay that may be dialled.
+type Peer struct {
+	Name string
+	Zone string
+	Tier Tier
+	Addr netip.AddrPort
+}
+
+// Sink takes what an edge receives.
+type Sink interface {
+	// Begin announces a new publication of the stream: the old one's tracks are over.
+	Begin(id media.StreamID)
+	// Frame delivers frames in the origin's order. A delta always follows its predecessor
+	// on its track, and every frame lies after all frames of earlier publications.
+	Frame(now mono.Time, id media.StreamID, frame *media.Frame)
+	// End says that the sender has left, or that its origin has long been out of reach.
+	End(id media.StreamID)
+}
+
+// EdgeLoad is what was last heard of one edge.
+type EdgeLoad struct {
+	Name string
+	Zone string
+	signal.Load
+	At mono.Time // when the edge measured it, on this node's clock
+}
