@@ -94,8 +94,8 @@ func (a *Assembler) Push(now mono.Time, header *rtp.Header, payload []byte) {
 	}
 	seq := a.window.End().Nearest(header.SequenceNumber)
 	if !a.window.Fits(seq) {
-		a.Discard()
 		a.window.SkipTo(seq)
+		a.interrupt()
 	}
 	if a.accept(now, seq, header, payload) {
 		a.reception.received(now, header.Timestamp, a.config.Codec)
@@ -119,12 +119,12 @@ func (a *Assembler) NeedsKey() bool {
 // Break ends the chain, for an owner that could not use a frame. Deliver may call it.
 func (a *Assembler) Break() { a.frames.chained = false }
 
-// Discard drops all that is held, and waits for a keyframe. Deliver and Skip must not call it.
-func (a *Assembler) Discard() {
-	if a.window != nil {
-		a.window.SkipTo(a.window.End())
-		a.interrupt()
-	}
+// Reset drops all that is held and starts afresh at the next packet, without
+// asking for those in between. Deliver and Skip must not call it.
+func (a *Assembler) Reset() {
+	a.window, a.reception = nil, reception{}
+	a.requests = requests{roundTrip: a.requests.roundTrip}
+	a.interrupt()
 }
 
 // Stats returns the counts so far.
