@@ -1,0 +1,95 @@
+import { iceServers } from './links.js';
+import { Pulse } from './pulse.js';
+
+/** @import { Doors, Reply } from './doors.js' */
+
+// Browsers refresh their counters every 50 ms, and reading them costs a millisecond or two.
+const SAMPLE_MS = 100;
+// Enough for a handshake with one lost flight, which is repeated after a second.
+const HANDSHAKE_MS = 2000;
+// A long or lossy path may need more, so each handshake in a row that fails gives the next more time.
+const LONGEST_HANDSHAKE_MS = 10_000;
+
+/** One WHIP or WHEP session, which notices within a set time that its server has gone. */
+export class Connection {
+  peer = new RTCPeerConnection({ bundlePolicy: 'max-bundle' });
+  /** The latest entries of getStats(). @type {any[]} */
+  stats = [];
+  /** @type {Reply | undefined} */
+  reply;
+  #doors;
+  #silenceMs;
+  #handshakeMs = HANDSHAKE_MS;
+  #offer = '';
+  #pulse = new Pulse(0);
+  #nextSampleAt = 0;
+
+  /**
+   * @param {Doors} doors
+   * @param {number} silenceMs how long the server may send nothing before it counts as lost
+   */
+  constructor(doors, silenceMs) {
+    this.#doors = doors;
+    this.#silenceMs = silenceMs;
+  }
+
+  /**
+   * Posts an offer for the peer's transceivers. Nothing flows until `start`.
+   * @param {string} path
+   * @param {(sdp: string) => string} [edit]
+   */
+  async request(path, edit = (sdp) => sdp) {
+    this.#offer = edit((await this.peer.createOffer()).sdp ?? '');
+    this.reply = await this.#doors.ask(path, { method: 'POST', type: 'application/sdp', body: this.#offer });
+    return this.reply;
+  }
+
+  /**
+   * Applies the offer and its answer. The server is ICE-lite and learns our address from our checks,
+   * so no candidate is ever sent, and gathering can wait for the TURN servers that the reply names.
+   * @param {Connection} [previous] the connection that this one replaces
+   */
+  async start(previous) {
+    if (previous && !previous.heard) this.#handshakeMs = Math.min(previous.#handshakeMs * 1.5, LONGEST_HANDSHAKE_MS);
+    const servers = iceServers(this.reply?.headers.get('Link') ?? null);
+    if (servers.length > 0) this.peer.setConfiguration({ ...this.peer.getConfiguration(), iceServers: servers });
+    await this.peer.setLocalDescription({ type: 'offer', sdp: this.#offer });
+    await this.peer.setRemoteDescription({ type: 'answer', sdp: this.reply?.body });
+    this.#pulse = new Pulse(performance.now());
+  }
+
+  /**
+   * Reads the counters if it is time to.
+   * @param {number} now ms
+   */
+  async sample(now) {
+    if (now < this.#nextSampleAt || this.closed) return;
+    this.#nextSampleAt = now + SAMPLE_MS;
+    const report = await this.peer.getStats().catch(() => new Map()); // it rejects if closed meanwhile
+    this.stats = [...report.values()];
+    this.#pulse.sample(now, this.stats);
+  }
+
+  /** Whether the handshake has finished. */
+  get heard() {
+    return this.#pulse.heard;
+  }
+
+  /** Whether the server is silent or has hung up. A silent one may yet come back. */
+  get lost() {
+    if (this.closed) return true;
+    const state = this.peer.getReceivers()[0]?.transport?.state;
+    if (state === 'closed' || state === 'failed') return true;
+    return this.#pulse.silentMs >= (this.heard ? this.#silenceMs : this.#handshakeMs);
+  }
+
+  get closed() {
+    return this.peer.signalingState === 'closed';
+  }
+
+  close() {
+    this.peer.close();
+    if (this.reply) this.#doors.release(this.reply);
+    this.reply = undefined;
+  }
+}

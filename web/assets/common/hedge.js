@@ -1,0 +1,58 @@
+import { sleep } from './sleep.js';
+
+/** @import { Refusal } from './refusal.js' */
+
+// A paused or cut-off door never answers, so the next is asked without waiting to find out.
+export const HEDGE_MS = 250;
+// Once one door has given a reason, a silent one may not hold up the retry for longer than this.
+export const GRACE_MS = 1000;
+
+/**
+ * Runs attempts in order, starting each when the one before has failed or is slow, and resolves
+ * with the first success.
+ * @template T
+ * @param {(() => Promise<T>)[]} attempts at least one; each rejects with a Refusal
+ * @param {(late: T) => void} discard undoes a success that came too late
+ * @returns {Promise<T>}
+ */
+export function hedge(attempts, discard) {
+  return new Promise((resolve, reject) => {
+    let started = 0;
+    let failed = 0;
+    let settled = false;
+    /** @type {Refusal | undefined} */
+    let told;
+
+    function launch() {
+      if (settled || started === attempts.length) return;
+      const index = started++;
+      attempts[index]().then(succeed, fail);
+      sleep(HEDGE_MS).then(() => started === index + 1 && launch());
+    }
+
+    /** @param {T} result */
+    function succeed(result) {
+      if (settled) discard(result);
+      settled = true;
+      resolve(result);
+    }
+
+    /** @param {Refusal} refusal */
+    function fail(refusal) {
+      if (refusal.reason !== 'unreachable') {
+        told = refusal;
+        sleep(GRACE_MS).then(() => giveUp(refusal));
+      }
+      if (!refusal.local || ++failed === attempts.length) giveUp(told ?? refusal);
+      launch();
+    }
+
+    /** @param {Refusal} refusal */
+    function giveUp(refusal) {
+      settled = true;
+      reject(refusal);
+    }
+
+    launch();
+  });
+}

@@ -1,0 +1,47 @@
+// These say that one node cannot help. Any other reason holds for the whole fleet.
+const LOCAL = ['unreachable', 'unfed', 'draining', 'unavailable'];
+const PASSING = [...LOCAL, 'full', 'not-live', 'no-session'];
+
+/** Why a request failed: a server's stable `reason`, or "unreachable" if no server answered. */
+export class Refusal extends Error {
+  /**
+   * @param {string} reason
+   * @param {string} detail
+   * @param {number} [retryAfterMs]
+   */
+  constructor(reason, detail, retryAfterMs = 0) {
+    super(detail);
+    this.name = 'Refusal';
+    this.reason = reason;
+    this.retryAfterMs = retryAfterMs;
+  }
+
+  /**
+   * Reads an RFC 9457 body. Anything else came from a proxy, and counts as a node that cannot help.
+   * @param {Response} response
+   */
+  static async read(response) {
+    const problem = await response.json().catch(() => null);
+    const seconds = Number(response.headers.get('Retry-After')) || 0;
+    return new Refusal(problem?.reason ?? 'unavailable', problem?.detail ?? `HTTP ${response.status}`, seconds * 1000);
+  }
+
+  /**
+   * Files an error of the browser's own under `reason`.
+   * @param {unknown} error
+   * @param {string} reason
+   */
+  static from(error, reason) {
+    return error instanceof Refusal ? error : new Refusal(reason, String(error));
+  }
+
+  /** Whether another front door might say yes. */
+  get local() {
+    return LOCAL.includes(this.reason);
+  }
+
+  /** Whether asking again later might help. */
+  get passing() {
+    return PASSING.includes(this.reason);
+  }
+}

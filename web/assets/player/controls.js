@@ -1,0 +1,71 @@
+import { html, setAttributes, setText, svg } from '../common/dom.js';
+import { describe } from './words.js';
+
+/** @import { Quality, Viewer } from './viewer.js' */
+
+const SPEAKER = 'M4 9.5v5h3.5L12 18.5v-13L7.5 9.5z';
+const ICONS = {
+  sound: `${SPEAKER}M15.5 9a4.5 4.5 0 0 1 0 6M18.2 6.5a8.2 8.2 0 0 1 0 11`,
+  muted: `${SPEAKER}M16 9.5l5 5m0-5l-5 5`,
+  figures: 'M5 19v-6M12 19V5M19 19V9',
+  fullScreen: 'M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5',
+};
+const QUALITIES = { auto: 'Auto', medium: 'Medium', low: 'Low' };
+
+/** @typedef {{toggleSound(): void, toggleFigures(): void, toggleFullScreen(): void}} Actions */
+
+/** The bar under the pictures. */
+export class Controls {
+  #state = html('span', { class: 'spillway-state' });
+  #sound = button('Sound', 'M', ICONS.sound);
+  #volume = html('input', { type: 'range', min: 0, max: 1, step: 0.05, 'aria-label': 'Volume' });
+  #quality = html('select', { 'aria-label': 'Quality', title: 'Quality' });
+  #figures = button('Figures', 'S', ICONS.figures);
+
+  /**
+   * @param {Viewer} viewer
+   * @param {string} title
+   * @param {Actions} actions
+   */
+  constructor(viewer, title, actions) {
+    const fullScreen = button('Full screen', 'F', ICONS.fullScreen);
+    fullScreen.hidden = !document.fullscreenEnabled;
+    this.#quality.append(...Object.entries(QUALITIES).map(([value, label]) => html('option', { value }, label)));
+    this.element = html('div', { class: 'spillway-controls' },
+      this.#state, html('span', { class: 'spillway-title' }, title),
+      this.#sound, this.#volume, this.#quality, this.#figures, fullScreen);
+
+    this.#sound.onclick = () => actions.toggleSound();
+    this.#figures.onclick = () => actions.toggleFigures();
+    fullScreen.onclick = () => actions.toggleFullScreen();
+    this.#quality.onchange = () => (viewer.quality = /** @type {Quality} */ (this.#quality.value));
+    this.#volume.oninput = () => {
+      viewer.sound.volume = this.#volume.valueAsNumber;
+      viewer.sound.muted = false;
+    };
+  }
+
+  /**
+   * @param {Viewer} viewer
+   * @param {boolean} figuresShown
+   */
+  render(viewer, figuresShown) {
+    const { muted, volume } = viewer.sound;
+    setText(this.#state, viewer.state === 'full' ? 'Full' : describe(viewer.state)[0]);
+    setAttributes(this.#sound, { 'aria-pressed': String(!muted), class: muted && 'spillway-invite' });
+    setAttributes(this.#figures, { 'aria-pressed': String(figuresShown) });
+    this.#sound.querySelector('path')?.setAttribute('d', muted ? ICONS.muted : ICONS.sound);
+    this.#volume.valueAsNumber = muted ? 0 : volume;
+    this.#quality.value = viewer.quality;
+  }
+}
+
+/**
+ * @param {string} label
+ * @param {string} key
+ * @param {string} icon an SVG path
+ */
+function button(label, key, icon) {
+  return html('button', { type: 'button', 'aria-label': label, 'aria-keyshortcuts': key, title: `${label} (${key})` },
+    svg('svg', { viewBox: '0 0 24 24', 'aria-hidden': 'true' }, svg('path', { d: icon })));
+}

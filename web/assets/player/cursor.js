@@ -1,0 +1,40 @@
+// A cursor is the RTP timestamp of a picture: 32 bits of a 90 kHz clock that all edges share.
+
+/** After this long without a picture, anything that an edge has cached is newer than the cursor. */
+export const CURSOR_LIFE_MS = 30_000;
+const TICKS_PER_MS = 90;
+
+/**
+ * Whether one timestamp is before another. One that is far before lies on another timeline, as after
+ * a restart of the whole fleet, and does not count.
+ * @param {number} timestamp
+ * @param {number} other
+ */
+export function isBefore(timestamp, other) {
+  const ticks = (other - timestamp) | 0;
+  return ticks > 0 && ticks < CURSOR_LIFE_MS * TICKS_PER_MS;
+}
+
+/**
+ * Returns the later of two cursors, or the second if they cannot be compared.
+ * @param {number | undefined} first
+ * @param {number | undefined} second
+ */
+export function later(first, second) {
+  if (first === undefined || second === undefined) return second ?? first;
+  return isBefore(second, first) ? first : second;
+}
+
+/**
+ * Decides what a picture does when a newer session offers its stream: `keep` the old line running,
+ * `hold` the last frame, or `show` the new line. Nothing older than the last frame is ever shown.
+ * @param {{cursor?: number, running: boolean}} picture its last frame, and whether more may follow
+ * @param {{after?: number, cursor?: number}} next where the new line was told to start, and its last frame
+ * @returns {'keep' | 'hold' | 'show'}
+ */
+export function changeover({ cursor, running }, next) {
+  if (cursor === undefined) return 'show';
+  if (next.cursor !== undefined) return isBefore(next.cursor, cursor) ? 'hold' : 'show';
+  if (running) return 'keep';
+  return next.after === undefined || isBefore(next.after, cursor) ? 'hold' : 'show';
+}

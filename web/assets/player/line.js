@@ -1,0 +1,71 @@
+import { html } from '../common/dom.js';
+import { pickCodecs } from '../common/sdp.js';
+import { later } from './cursor.js';
+
+/** One stream's picture and sound in one session. */
+export class Line {
+  /** The last frame that the decoder delivered. @type {number | undefined} */
+  cursor;
+  /** When `cursor` last moved, in ms. */
+  movedAt = -Infinity;
+  /** Where a draining edge wants the next session to start. @type {number | undefined} */
+  handover;
+  /** The sound has an element of its own because a drain hands it over before the picture. */
+  speaker = html('audio');
+  /** Whether the edge said that the stream had no sender. */
+  notLive = false;
+  closed = false;
+  video;
+  audio;
+
+  /**
+   * @param {RTCPeerConnection} peer
+   * @param {string} name
+   * @param {number | undefined} after the cursor that the session was asked to start after
+   */
+  constructor(peer, name, after) {
+    this.name = name;
+    this.after = after;
+    this.video = addReceiver(peer, 'video', ['H264', 'VP8', 'rtx']);
+    this.audio = addReceiver(peer, 'audio', ['opus']);
+    this.speaker.srcObject = new MediaStream([this.audio.track]);
+  }
+
+  /**
+   * Reads the receiver. Unlike frame callbacks, this goes on working in a hidden tab.
+   * @param {number} now ms
+   */
+  poll(now) {
+    const cursor = later(this.cursor, this.video.getSynchronizationSources()[0]?.rtpTimestamp);
+    if (cursor !== this.cursor) this.movedAt = now;
+    this.cursor = cursor;
+    this.handover ??= this.video.getContributingSources()[0]?.source;
+  }
+
+  /** Whether any sound has come out of this line. */
+  get sounding() {
+    return this.audio.getSynchronizationSources().length > 0;
+  }
+
+  silence() {
+    this.speaker.srcObject = null;
+    this.speaker.remove();
+  }
+
+  close() {
+    this.closed = true;
+    this.silence();
+  }
+}
+
+/**
+ * Offering only the codecs that Spillway carries makes the offer much smaller.
+ * @param {RTCPeerConnection} peer
+ * @param {'audio' | 'video'} kind
+ * @param {string[]} codecs
+ */
+function addReceiver(peer, kind, codecs) {
+  const transceiver = peer.addTransceiver(kind, { direction: 'recvonly' });
+  transceiver.setCodecPreferences?.(pickCodecs(RTCRtpReceiver.getCapabilities(kind), codecs));
+  return transceiver.receiver;
+}

@@ -1,0 +1,56 @@
+/** @import { Doors } from '../common/doors.js' */
+
+// The most streams that an edge puts in one session.
+const MAX_STREAMS = 8;
+// Between one and two times this passes between looks, so that an audience does not look together.
+const LOOK_MS = 4000;
+
+/** The streams to watch: those that were named, or else whichever are seen to be live. */
+export class Lineup {
+  #doors;
+  #path;
+  #fixed;
+  #nextLookAt = 0;
+
+  /**
+   * @param {Doors} doors
+   * @param {string} broadcast
+   * @param {string[]} [names]
+   */
+  constructor(doors, broadcast, names = []) {
+    this.#doors = doors;
+    this.#path = `/streams/${encodeURIComponent(broadcast)}`;
+    this.#fixed = names.length > 0;
+    this.names = [...new Set(names)];
+  }
+
+  /** @param {number} now ms */
+  due(now) {
+    return !this.#fixed && now >= this.#nextLookAt;
+  }
+
+  /**
+   * Asks which streams are live, unless they were named. Rejects with a Refusal.
+   * @param {number} now ms
+   */
+  async look(now) {
+    if (this.#fixed) return;
+    this.#nextLookAt = now + LOOK_MS * (1 + Math.random());
+    /** @type {{streams: {name: string}[] | null}} */
+    const { streams } = JSON.parse((await this.#doors.ask(this.#path)).body);
+    this.names = mergeStreams(this.names, streams?.map((stream) => stream.name) ?? []);
+  }
+}
+
+/**
+ * Adds live streams to the known ones. A stream that has stopped keeps its place, since its sender
+ * is probably coming back, until a live one needs the room.
+ * @param {string[]} known
+ * @param {string[]} live
+ */
+export function mergeStreams(known, live) {
+  const all = [...new Set([...known, ...live])];
+  const stopped = all.filter((name) => !live.includes(name));
+  const dropped = stopped.slice(0, Math.max(0, all.length - MAX_STREAMS));
+  return all.filter((name) => !dropped.includes(name)).slice(0, MAX_STREAMS);
+}

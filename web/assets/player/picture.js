@@ -1,0 +1,94 @@
+import { html } from '../common/dom.js';
+import { CURSOR_LIFE_MS, changeover, later } from './cursor.js';
+
+/** @import { Line } from './line.js' */
+
+// The longest gap that the service promises while a sender sends.
+const STALL_MS = 3000;
+
+/**
+ * One stream on the screen. Its video element lasts through every change of session. Closing or
+ * changing a source blanks that element, so a still copy of the last frame covers it meanwhile.
+ */
+export class Picture {
+  video = html('video', { playsinline: true, autoplay: true });
+  #still = html('canvas', { hidden: true });
+  /** Holds the video and its cover. */
+  element = html('div', { class: 'spillway-picture' }, this.video, this.#still);
+  /** The line that feeds the video, unless it is held. @type {Line | undefined} */
+  line;
+  /** The last frame shown. @type {number | undefined} */
+  cursor;
+  #movedAt = -Infinity;
+  #notLive = false;
+
+  /** @param {string} name */
+  constructor(name) {
+    this.name = name;
+    this.video.muted = true; // which lets it start without a click
+    this.video.dataset.stream = name;
+  }
+
+  /**
+   * Keeps the cursor up to date, and changes over to the newest session's line when that is safe.
+   * @param {number} now ms
+   * @param {Line | undefined} newest
+   */
+  follow(now, newest) {
+    this.#advance();
+    if (now - this.#movedAt > CURSOR_LIFE_MS) this.cursor = undefined;
+    if (!newest || newest.closed || newest === this.line) return;
+    const step = changeover({ cursor: this.cursor, running: this.line !== undefined && this.#moving(now) }, newest);
+    if (step !== 'keep') this.hold();
+    if (step === 'show') this.#show(newest);
+  }
+
+  /** Freezes the picture and lets go of its line. Call it before that line closes. */
+  hold() {
+    if (!this.line) return;
+    this.line.poll(performance.now());
+    this.#advance();
+    if (this.#still.hidden && this.video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA) {
+      this.#still.width = this.video.videoWidth;
+      this.#still.height = this.video.videoHeight;
+      this.#still.getContext('2d')?.drawImage(this.video, 0, 0);
+      this.#still.hidden = false;
+    }
+    this.video.srcObject = null;
+    this.line = undefined;
+  }
+
+  /**
+   * @param {number} now ms
+   * @returns {'starting' | 'not-live' | 'playing' | 'stalled'}
+   */
+  state(now) {
+    if (this.#moving(now)) return 'playing';
+    if (this.#movedAt > -Infinity) return 'stalled';
+    return this.#notLive ? 'not-live' : 'starting';
+  }
+
+  /** @param {number} now ms */
+  #moving(now) {
+    return now - this.#movedAt < STALL_MS;
+  }
+
+  #advance() {
+    if (!this.line || this.line.movedAt <= this.#movedAt) return;
+    this.cursor = later(this.cursor, this.line.cursor);
+    this.#movedAt = this.line.movedAt;
+  }
+
+  /** @param {Line} line */
+  #show(line) {
+    this.line = line;
+    this.#notLive = line.notLive;
+    this.video.srcObject = new MediaStream([line.video.track]);
+    const uncover = () => {
+      if (this.line === line) this.#still.hidden = true;
+    };
+    if (this.video.requestVideoFrameCallback) this.video.requestVideoFrameCallback(uncover);
+    else this.video.addEventListener('loadeddata', uncover, { once: true });
+    this.video.play().catch(() => {}); // rejected when the source changes again first
+  }
+}

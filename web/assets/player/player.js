@@ -1,0 +1,117 @@
+import { html, setAttributes, setText } from '../common/dom.js';
+import { Controls } from './controls.js';
+import { Figures } from './figures.js';
+import { Tile } from './tile.js';
+import { Viewer } from './viewer.js';
+import { describe } from './words.js';
+
+/** @import { Picture } from './picture.js' */
+/** @import { ViewerOptions } from './viewer.js' */
+
+const FIGURES_MS = 1000;
+const STYLESHEET = new URL('player.css', import.meta.url).href;
+
+/** A whole player: a main picture, thumbnails and controls around a Viewer. */
+export class Player {
+  #headline = html('strong');
+  #explanation = html('span');
+  #figures = new Figures();
+  #notice = html('div', { class: 'spillway-notice', role: 'status' }, this.#headline, this.#explanation);
+  #grid = html('div', { class: 'spillway-grid' }, this.#notice, this.#figures.element);
+  /** @type {Map<Picture, Tile>} */
+  #tiles = new Map();
+  #controls;
+  #timer;
+
+  /**
+   * Starts to play inside `container`, whose width it fills.
+   * @param {Element} container
+   * @param {ViewerOptions & {title?: string}} options the title is the broadcast's name by default
+   */
+  constructor(container, options) {
+    const title = options.title ?? options.broadcast;
+    this.viewer = new Viewer(options);
+    this.#controls = new Controls(this.viewer, title, this);
+    this.element = html('section', { class: 'spillway', tabindex: -1, 'aria-label': title },
+      html('link', { rel: 'stylesheet', href: STYLESHEET }), this.#grid, this.#controls.element, this.viewer.sound.element);
+    this.element.onkeydown = (event) => this.#press(event);
+    this.viewer.addEventListener('change', () => this.#render());
+    this.#timer = setInterval(() => this.#figures.render(this.viewer), FIGURES_MS);
+    this.#render();
+    container.append(this.element);
+  }
+
+  toggleSound() {
+    this.viewer.sound.muted = !this.viewer.sound.muted;
+    this.#render();
+  }
+
+  toggleFigures() {
+    this.#figures.element.hidden = !this.#figures.element.hidden;
+    this.#figures.render(this.viewer);
+    this.#render();
+  }
+
+  toggleFullScreen() {
+    if (document.fullscreenElement === this.element) document.exitFullscreen();
+    else if (document.fullscreenEnabled) this.element.requestFullscreen();
+  }
+
+  /** Leaves the broadcast and takes the player off the page. */
+  close() {
+    clearInterval(this.#timer);
+    this.viewer.close();
+    this.element.remove();
+  }
+
+  /** @param {Picture} picture */
+  #choose(picture) {
+    this.viewer.main = picture.name;
+    this.#render();
+  }
+
+  /** @param {KeyboardEvent} event */
+  #press(event) {
+    if (event.ctrlKey || event.metaKey || event.altKey || event.target instanceof HTMLSelectElement) return;
+    const key = event.key.toLowerCase();
+    const picture = this.viewer.pictures[Number(key) - 1];
+    if (picture) this.#choose(picture);
+    else if (key === 'm') this.toggleSound();
+    else if (key === 's') this.toggleFigures();
+    else if (key === 'f') this.toggleFullScreen();
+    else return;
+    event.preventDefault();
+  }
+
+  #render() {
+    const { state, refusal, pictures } = this.viewer;
+    const [headline, explanation] = describe(state, refusal);
+    setText(this.#headline, headline);
+    setText(this.#explanation, explanation);
+    setAttributes(this.element, { 'data-state': state, 'data-single': pictures.length < 2 });
+    this.#grid.style.setProperty('--thumbnails', String(Math.max(pictures.length - 1, 3)));
+    this.#renderTiles(pictures);
+    this.#controls.render(this.viewer, !this.#figures.element.hidden);
+  }
+
+  /**
+   * Tiles change places by style alone, because moving a video in the document pauses it.
+   * @param {Picture[]} pictures
+   */
+  #renderTiles(pictures) {
+    for (const [picture, tile] of this.#tiles) {
+      if (pictures.includes(picture)) continue;
+      tile.element.remove();
+      this.#tiles.delete(picture);
+    }
+    pictures.forEach((picture, index) => {
+      let tile = this.#tiles.get(picture);
+      if (!tile) {
+        tile = new Tile(picture, () => this.#choose(picture));
+        this.#tiles.set(picture, tile);
+        this.#notice.before(tile.element);
+      }
+      tile.render(index + 1, picture.name === this.viewer.main);
+    });
+  }
+}

@@ -1,0 +1,101 @@
+import { Backoff } from '../common/backoff.js';
+import { Connection } from '../common/connection.js';
+import { sessionPath } from '../common/doors.js';
+import { Line } from './line.js';
+import { tuneOffer, watchPath } from './request.js';
+
+/** @import { Doors } from '../common/doors.js' */
+/** @import { Wish } from './request.js' */
+
+// An edge that has no media for us sends a heartbeat every 200 ms: this is three of them missed.
+const SILENCE_MS = 600;
+// A drain marks every line at once, but each mark is seen only when that line's next frame is.
+const COLLECT_MS = 100;
+
+/** One WHEP session with an edge, carrying every stream. */
+export class Session {
+  /** The name of the edge. */
+  edge = '';
+  /** Shown when moving, to be let in ahead of newcomers, on another edge. @type {string | undefined} */
+  ticket;
+  #doors;
+  #wishes;
+  /** The layers that the edge knows of. */
+  #layers;
+  #patching = false;
+  #patchBackoff = new Backoff();
+  #drainSeenAt = Infinity;
+
+  /**
+   * @param {Doors} doors
+   * @param {Wish[]} wishes
+   */
+  constructor(doors, wishes) {
+    this.#doors = doors;
+    this.#wishes = wishes;
+    this.#layers = wishes.map((wish) => wish.layer);
+    this.connection = new Connection(doors, SILENCE_MS);
+    this.lines = wishes.map((wish) => new Line(this.connection.peer, wish.name, wish.after));
+  }
+
+  /**
+   * Asks for a seat. Nothing flows until the connection is started.
+   * @param {string} broadcast
+   * @param {{ticket?: string, edge?: string}} placement
+   */
+  async request(broadcast, placement) {
+    const { headers } = await this.connection.request(watchPath(broadcast, this.#wishes, placement), tuneOffer);
+    this.edge = headers.get('Spillway-Edge') ?? '';
+    this.ticket = headers.get('Spillway-Ticket') ?? undefined;
+    const notLive = headers.get('Spillway-Not-Live')?.split(/\s*,\s*/) ?? [];
+    for (const line of this.lines) line.notLive = notLive.includes(line.name);
+  }
+
+  /** @param {number} now ms */
+  async poll(now) {
+    await this.connection.sample(now);
+    if (this.connection.closed) return;
+    for (const line of this.lines) line.poll(now);
+    if (this.lines.some((line) => line.handover !== undefined)) this.#drainSeenAt = Math.min(this.#drainSeenAt, now);
+  }
+
+  /**
+   * Whether the edge has asked us to move while it goes on sending.
+   * @param {number} now ms
+   */
+  draining(now) {
+    return now - this.#drainSeenAt >= COLLECT_MS || this.lines.every((line) => line.handover !== undefined);
+  }
+
+  /** @param {string} name */
+  line(name) {
+    return this.lines.find((line) => line.name === name);
+  }
+
+  /**
+   * Tells the edge of any change in the wanted layers. One request runs at a time, so that the last
+   * wish wins; call this until there is nothing left to tell.
+   * @param {number} now ms
+   * @param {(name: string) => number} layerOf
+   */
+  async syncLayers(now, layerOf) {
+    const layer = this.lines.map((line) => layerOf(line.name));
+    const path = this.connection.reply && sessionPath(this.connection.reply);
+    if (!path || this.#patching || layer.join() === this.#layers.join() || !this.#patchBackoff.ready(now)) return;
+    this.#patching = true;
+    try {
+      await this.#doors.ask(path, { method: 'PATCH', type: 'application/json', body: JSON.stringify({ layer }) });
+      this.#layers = layer;
+      this.#patchBackoff.reset();
+    } catch {
+      this.#layers = []; // it may or may not have arrived
+      this.#patchBackoff.failed(performance.now());
+    }
+    this.#patching = false;
+  }
+
+  close() {
+    for (const line of this.lines) line.close();
+    this.connection.close();
+  }
+}

@@ -1,0 +1,52 @@
+import { html } from '../common/dom.js';
+
+/** @import { Line } from './line.js' */
+
+/** Plays the sound of every stream together. */
+export class Sound {
+  /** Holds the audio elements. It shows nothing. */
+  element = html('div', { hidden: true });
+  #muted;
+  #volume = 1;
+
+  /** @param {boolean} muted */
+  constructor(muted) {
+    this.#muted = muted;
+  }
+
+  /** It turns true by itself when the browser wants a click before it plays any sound. */
+  get muted() {
+    return this.#muted;
+  }
+
+  set muted(muted) {
+    this.#muted = muted;
+    this.#apply();
+  }
+
+  /** From 0 to 1. */
+  get volume() {
+    return this.#volume;
+  }
+
+  set volume(volume) {
+    this.#volume = Math.min(Math.max(volume, 0), 1);
+    this.#apply();
+  }
+
+  /** @param {Line[]} lines */
+  add(lines) {
+    this.element.append(...lines.map((line) => line.speaker));
+    this.#apply();
+  }
+
+  #apply() {
+    for (const speaker of this.element.querySelectorAll('audio')) {
+      speaker.muted = this.#muted;
+      speaker.volume = this.#volume;
+      speaker.play().catch((error) => {
+        if (error.name === 'NotAllowedError' && !this.#muted) this.muted = true;
+      });
+    }
+  }
+}

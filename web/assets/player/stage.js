@@ -1,0 +1,83 @@
+import { later } from './cursor.js';
+import { Picture } from './picture.js';
+
+/** @import { Session } from './session.js' */
+/** @import { Sound } from './sound.js' */
+
+/**
+ * Feeds the pictures and the sound from the newest session. An older session stays open, and on the
+ * screen, until the newest has taken over each of its lines.
+ */
+export class Stage {
+  /** @type {Map<string, Picture>} */
+  pictures = new Map();
+  /** @type {Session | undefined} */
+  newest;
+  /** @type {Session[]} */
+  #older = [];
+  #sound;
+
+  /** @param {Sound} sound */
+  constructor(sound) {
+    this.#sound = sound;
+  }
+
+  /**
+   * Makes a picture for each name, and drops the others.
+   * @param {string[]} names
+   */
+  arrange(names) {
+    this.pictures = new Map(names.map((name) => [name, this.pictures.get(name) ?? new Picture(name)]));
+  }
+
+  /**
+   * Returns the cursor that a new session should start a stream after.
+   * @param {string} name
+   */
+  resumePoint(name) {
+    const cursor = this.pictures.get(name)?.cursor;
+    return cursor === undefined ? undefined : later(this.newest?.line(name)?.handover, cursor);
+  }
+
+  /** @param {Session} session one that has been started */
+  add(session) {
+    if (this.newest) this.#older.push(this.newest);
+    this.newest = session;
+    this.#sound.add(session.lines);
+    this.#follow(performance.now());
+  }
+
+  /** @param {number} now ms */
+  async poll(now) {
+    await Promise.all([...this.#older, this.newest].map((session) => session?.poll(now)));
+    this.#follow(now);
+  }
+
+  /**
+   * Closes a session, leaving its last pictures up.
+   * @param {Session} session
+   */
+  retire(session) {
+    for (const picture of this.#fedBy(session)) picture.hold();
+    session.close();
+    this.#older = this.#older.filter((other) => other !== session);
+  }
+
+  close() {
+    for (const session of [...this.#older, this.newest]) if (session) this.retire(session);
+  }
+
+  /** @param {number} now ms */
+  #follow(now) {
+    for (const picture of this.pictures.values()) picture.follow(now, this.newest?.line(picture.name));
+    for (const session of this.#older) {
+      for (const line of session.lines) if (this.newest?.line(line.name)?.sounding) line.silence();
+      if (session.connection.lost || this.#fedBy(session).length === 0) this.retire(session);
+    }
+  }
+
+  /** @param {Session} session */
+  #fedBy(session) {
+    return [...this.pictures.values()].filter(({ line }) => line && session.lines.includes(line));
+  }
+}

@@ -1,0 +1,36 @@
+import { html, setAttributes, setText } from '../common/dom.js';
+import { PICTURE_WORDS } from './words.js';
+
+/** @import { Picture } from './picture.js' */
+
+/** A picture with its name, as the main picture or as a thumbnail that can be chosen. */
+export class Tile {
+  #picture;
+  #note = html('span', { class: 'spillway-note' });
+  #key = html('kbd');
+  #button;
+
+  /**
+   * @param {Picture} picture
+   * @param {() => void} choose
+   */
+  constructor(picture, choose) {
+    this.#picture = picture;
+    const label = html('span', { class: 'spillway-label' }, this.#key, picture.name);
+    this.#button = html('button', { type: 'button', 'aria-label': `Watch ${picture.name}` }, label);
+    this.#button.onclick = choose;
+    this.element = html('div', { class: 'spillway-tile' }, picture.element, this.#note, this.#button);
+  }
+
+  /**
+   * @param {number} number the key that chooses it
+   * @param {boolean} main
+   */
+  render(number, main) {
+    const state = this.#picture.state(performance.now());
+    setAttributes(this.element, { 'data-main': main, 'data-state': state });
+    setAttributes(this.#button, { 'aria-pressed': String(main), 'aria-keyshortcuts': number });
+    setText(this.#key, String(number));
+    setText(this.#note, PICTURE_WORDS[state]);
+  }
+}

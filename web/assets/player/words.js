@@ -1,0 +1,36 @@
+/** @import { Refusal } from '../common/refusal.js' */
+/** @import { State } from './viewer.js' */
+
+/** @typedef {[headline: string, explanation: string]} Notice */
+
+/** @type {Record<State, Notice>} */
+const STATES = {
+  connecting: ['Connecting', ''],
+  playing: ['Live', ''],
+  reconnecting: ['Reconnecting', 'The picture will be back by itself.'],
+  'not-live': ['Not live yet', 'The broadcast will start here by itself.'],
+  full: ['The broadcast is full', 'Stay on this page: you will get the next free seat.'],
+  failed: ['Cannot play', ''],
+  closed: ['Stopped', ''],
+};
+
+/** @type {Record<string, string | undefined>} */
+const FAILURES = {
+  unauthorized: 'This link has expired or is incomplete. Ask for a new one.',
+  forbidden: 'This link is not for this broadcast.',
+  'unsupported-codec': 'This browser cannot play this kind of video. Try another browser.',
+};
+
+/** What a picture says about its own stream. */
+export const PICTURE_WORDS = { starting: '', playing: '', 'not-live': 'Not live yet', stalled: 'Waiting for the sender' };
+
+/**
+ * Says in plain words what the viewer is doing.
+ * @param {State} state
+ * @param {Refusal} [refusal]
+ * @returns {Notice}
+ */
+export function describe(state, refusal) {
+  if (state === 'failed' && refusal) return [STATES.failed[0], FAILURES[refusal.reason] ?? refusal.message];
+  return STATES[state];
+}
