@@ -1,0 +1,161 @@
+package dial
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// maxBody bounds what is read of a response. An answer with sixteen lines is about 15 kB.
+const maxBody = 256 << 10
+
+// Signaller makes the HTTP requests of WHIP and WHEP. It is safe for concurrent use.
+type Signaller struct {
+	Client *http.Client // nil means http.DefaultClient
+	Token  string       // sent as a bearer token, if set
+}
+
+// Grant is an accepted offer. Other servers leave Spillway's own fields empty.
+type Grant struct {
+	Answer   *Answer
+	Location string   // the session's absolute URL
+	Node     string   // the edge or origin that holds the session
+	Ticket   string   // shown when moving to another edge
+	NotLive  []string // streams that will start when their sender does
+	Doors    []string // base URLs of other front doors
+}
+
+// RefusedError is a server's refusal of a request.
+type RefusedError struct {
+	Status     int           // the HTTP status
+	Reason     string        // stable, such as "full" or "not-live"; empty if the server gave none
+	Detail     string        // for people
+	RetryAfter time.Duration // zero if the server named no time
+	Doors      []string      // base URLs of other front doors
+}
+
+func (e *RefusedError) Error() string {
+	text := fmt.Sprintf("refused with status %d (%s)", e.Status, cmp.Or(e.Reason, http.StatusText(e.Status)))
+	if e.Detail != "" {
+		text += fmt.Sprintf(": %q", e.Detail)
+	}
+	return text
+}
+
+// Temporary reports whether the same request may succeed later.
+func (e *RefusedError) Temporary() bool {
+	return e.RetryAfter > 0 || e.Status >= http.StatusInternalServerError ||
+		e.Status == http.StatusConflict || e.Status == http.StatusTooManyRequests
+}
+
+// Post sends an offer. A refusal is returned as a *RefusedError.
+func (s Signaller) Post(ctx context.Context, endpoint, offer string) (*Grant, error) {
+	response, err := s.do(ctx, http.MethodPost, endpoint, "application/sdp", offer)
+	if err != nil {
+		return nil, err
+	}
+	grant := &Grant{
+		Node:   cmp.Or(response.header.Get("Spillway-Edge"), response.header.Get("Spillway-Origin")),
+		Ticket: response.header.Get("Spillway-Ticket"),
+		Doors:  alternates(response.header),
+	}
+	if notLive := response.header.Get("Spillway-Not-Live"); notLive != "" {
+		grant.NotLive = strings.Split(notLive, ",")
+	}
+	if location := response.header.Get("Location"); location != "" {
+		if absolute, err := response.from.Parse(location); err == nil {
+			grant.Location = absolute.String()
+		}
+	}
+	if grant.Answer, err = ParseAnswer(string(response.body)); err != nil {
+		return nil, err
+	}
+	return grant, nil
+}
+
+// SetLayers changes the highest wanted layer of each stream in a viewer's session.
+func (s Signaller) SetLayers(ctx context.Context, location string, layers []int) error {
+	body, err := json.Marshal(map[string][]int{"layer": layers})
+	if err != nil {
+		return err
+	}
+	_, err = s.do(ctx, http.MethodPatch, location, "application/json", string(body))
+	return err
+}
+
+// Leave ends a session. It waits a second at most and reports no failure, since
+// a server that misses the request times the session out.
+func (s Signaller) Leave(location string) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	if location != "" {
+		_, _ = s.do(ctx, http.MethodDelete, location, "", "")
+	}
+}
+
+type response struct {
+	from   *url.URL // after any redirects
+	header http.Header
+	body   []byte
+}
+
+func (s Signaller) do(ctx context.Context, method, target, contentType, body string) (response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, target, strings.NewReader(body))
+	if err != nil {
+		return response{}, err
+	}
+	if contentType != "" {
+		request.Header.Set("Content-Type", contentType)
+	}
+	if s.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+s.Token)
+	}
+	reply, err := cmp.Or(s.Client, http.DefaultClient).Do(request)
+	if err != nil {
+		return response{}, err
+	}
+	defer reply.Body.Close()
+	content, err := io.ReadAll(io.LimitReader(reply.Body, maxBody))
+	if err != nil {
+		return response{}, fmt.Errorf("reading the reply to %s: %w", method, err)
+	}
+	if reply.StatusCode >= http.StatusMultipleChoices {
+		return response{}, readRefusal(reply, content)
+	}
+	return response{from: reply.Request.URL, header: reply.Header, body: content}, nil
+}
+
+// readRefusal takes the reason from an RFC 9457 body, or else quotes the start of whatever came.
+func readRefusal(reply *http.Response, body []byte) *RefusedError {
+	const quoted = 200
+	var problem struct{ Reason, Detail string }
+	if json.Unmarshal(body, &problem) != nil {
+		problem.Detail = strings.TrimSpace(string(body[:min(len(body), quoted)]))
+	}
+	refusal := &RefusedError{Status: reply.StatusCode, Reason: problem.Reason, Detail: problem.Detail, Doors: alternates(reply.Header)}
+	if seconds, err := strconv.ParseUint(reply.Header.Get("Retry-After"), 10, 16); err == nil {
+		refusal.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return refusal
+}
+
+// alternates returns the targets of the links whose relation is "alternate" (RFC 8288).
+func alternates(header http.Header) []string {
+	var doors []string
+	for _, value := range header.Values("Link") {
+		for _, link := range strings.Split(value, "<")[1:] {
+			target, parameters, _ := strings.Cut(link, ">")
+			if strings.Contains(strings.ReplaceAll(parameters, `"`, ""), "rel=alternate") {
+				doors = append(doors, target)
+			}
+		}
+	}
+	return doors
+}

@@ -1,0 +1,148 @@
+package dial
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/transport"
+)
+
+const (
+	// ReceiveBuffer is asked for on each UDP socket, so that a burst of keyframes fits.
+	ReceiveBuffer = 4 << 20
+	// MaxDatagram is more than any WebRTC server sends.
+	MaxDatagram = 2048
+	// tcpQueue bounds the datagrams waiting for a TCP connection. More are dropped, as UDP would.
+	tcpQueue = 1024
+)
+
+// Sockets reaches one session's candidates through the standard library: a UDP
+// socket, and a TCP connection per TCP candidate (RFC 4571), each opened at its
+// first use. Send and Close belong to one owner.
+type Sockets struct {
+	deliver func(from transport.Candidate, datagram []byte)
+	ctx     context.Context
+	cancel  context.CancelFunc
+	udp     *net.UDPConn
+	tcp     map[netip.AddrPort]chan []byte
+}
+
+// NewSockets returns sockets that hand what they read to deliver, on goroutines
+// of their own. The datagram is valid only during the call.
+func NewSockets(deliver func(from transport.Candidate, datagram []byte)) *Sockets {
+	s := &Sockets{deliver: deliver, tcp: map[netip.AddrPort]chan []byte{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// Send transmits a datagram without blocking. A failure is a lost datagram,
+// which the protocols above recover from or time out on.
+func (s *Sockets) Send(to transport.Candidate, datagram []byte) {
+	switch {
+	case s.ctx.Err() != nil:
+	case to.TCP:
+		s.sendTCP(to, datagram)
+	case s.udp != nil || s.listen():
+		_, _ = s.udp.WriteToUDPAddrPort(datagram, to.Addr)
+	}
+}
+
+// Close closes every socket. Deliveries already under way may still finish.
+func (s *Sockets) Close() {
+	s.cancel()
+	if s.udp != nil {
+		s.udp.Close()
+	}
+}
+
+func (s *Sockets) listen() bool {
+	udp, err := net.ListenUDP("udp", nil)
+	if err != nil {
+		return false
+	}
+	_ = udp.SetReadBuffer(ReceiveBuffer) // a smaller one only costs repairs
+	s.udp = udp
+	go func() {
+		buffer := make([]byte, MaxDatagram)
+		for {
+			n, from, err := udp.ReadFromUDPAddrPort(buffer)
+			if errors.Is(err, net.ErrClosed) {
+				return
+			} else if err == nil {
+				s.deliver(transport.Candidate{Addr: netip.AddrPortFrom(from.Addr().Unmap(), from.Port())}, buffer[:n])
+			}
+		}
+	}()
+	return true
+}
+
+func (s *Sockets) sendTCP(to transport.Candidate, datagram []byte) {
+	queue, ok := s.tcp[to.Addr]
+	if !ok {
+		queue = make(chan []byte, tcpQueue)
+		s.tcp[to.Addr] = queue
+		go s.writeTCP(to, queue)
+	}
+	framed := binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(datagram)), uint16(len(datagram)))
+	select {
+	case queue <- append(framed, datagram...):
+	default:
+	}
+}
+
+func (s *Sockets) writeTCP(to transport.Candidate, queue <-chan []byte) {
+	conn, err := new(net.Dialer).DialContext(s.ctx, "tcp", to.Addr.String())
+	if err != nil {
+		return
+	}
+	context.AfterFunc(s.ctx, func() { conn.Close() })
+	go s.readTCP(to, bufio.NewReaderSize(conn, 32<<10))
+	for err == nil {
+		select {
+		case framed := <-queue:
+			_, err = conn.Write(framed)
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Sockets) readTCP(from transport.Candidate, stream io.Reader) {
+	buffer := make([]byte, MaxDatagram)
+	for {
+		if _, err := io.ReadFull(stream, buffer[:2]); err != nil {
+			return
+		}
+		size := int(binary.BigEndian.Uint16(buffer))
+		if size > len(buffer) {
+			return
+		}
+		if _, err := io.ReadFull(stream, buffer[:size]); err != nil {
+			return
+		}
+		s.deliver(from, buffer[:size])
+	}
+}
+
+// Receiver is the side of a session that a wire delivers to.
+type Receiver interface {
+	Receive(now mono.Time, from transport.Candidate, datagram []byte)
+}
+
+// Wire returns a wire on real sockets whose receiver is owned by the loop.
+func (l *Loop) Wire(receiver Receiver) Wire {
+	return loopWire{l, NewSockets(func(from transport.Candidate, datagram []byte) {
+		l.Do(func(now mono.Time) { receiver.Receive(now, from, datagram) })
+	})}
+}
+
+type loopWire struct {
+	*Loop
+	*Sockets
+}
