@@ -1,0 +1,161 @@
+// Package client publishes to and watches a Spillway broadcast, or any WHIP or WHEP server.
+//
+// A [Viewer] yields only frames that can be decoded, in the sender's order and
+// never twice. When its edge dies or drains it moves to another by itself, and
+// carries on from a keyframe.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/transport"
+	"spillway.example/spillway/internal/viewer"
+)
+
+// RefusedError is a server's refusal. Its Reason is stable, such as "full", "not-live" or "unauthorized".
+type RefusedError = dial.RefusedError
+
+// ViewerStats are a viewer's figures over all its sessions.
+type ViewerStats = viewer.Stats
+
+// ErrClosed is returned by a viewer after Close.
+var ErrClosed = errors.New("the viewer is closed")
+
+// WatchOptions adjust a viewer. The zero value watches the best layers that fit, with sound.
+type WatchOptions struct {
+	Token string
+	// Layers are the highest wanted, 0 being the lowest: one for all streams, or one for each.
+	Layers []int
+	// Doors are the base URLs of other front doors, tried when the endpoint's does not answer.
+	// Spillway names more in its answers.
+	Doors []string
+	// Wait keeps asking while the broadcast is not live, full or unreachable, until the context ends.
+	Wait bool
+	// Mute leaves out the sound.
+	Mute bool
+	// TCP takes the media over TCP from the start. Otherwise TCP is used when UDP gets no answer.
+	TCP bool
+	// HTTPClient makes the requests; nil means http.DefaultClient.
+	HTTPClient *http.Client
+}
+
+// Viewer is a running subscription. It is safe for concurrent use.
+type Viewer struct {
+	streams []string
+	driver  *watchDriver
+	core    *viewer.Viewer // owned by driver.loop
+}
+
+// Watch subscribes at a WHEP endpoint, such as https://example.com/whep/cup/game, or
+// https://example.com/whep/cup?streams=game,cam1 for several streams. It returns once media can
+// flow; the context bounds only that wait. A refusal is returned as a [*RefusedError].
+func Watch(ctx context.Context, endpoint string, options WatchOptions) (*Viewer, error) {
+	config, err := options.config(endpoint)
+	if err != nil {
+		return nil, err
+	}
+	v := &Viewer{streams: config.Target.Streams()}
+	v.driver = newWatchDriver(dial.Signaller{Client: options.HTTPClient, Token: options.Token}, v.streams)
+	v.core = viewer.New(config, v.driver, v.driver)
+	v.driver.start(v.core)
+	select {
+	case <-v.driver.connected:
+		return v, nil
+	case <-v.driver.life.Done():
+		return nil, context.Cause(v.driver.life)
+	case <-ctx.Done():
+	}
+	v.Close()
+	if setback := v.driver.setback; setback != nil {
+		return nil, fmt.Errorf("%w; the last attempt: %w", ctx.Err(), setback)
+	}
+	return nil, ctx.Err()
+}
+
+func (o WatchOptions) config(endpoint string) (viewer.Config, error) {
+	target, err := viewer.ParseTarget(endpoint, o.Doors)
+	if err == nil && len(o.Layers) > 0 {
+		target, err = target.WithLayers(o.Layers)
+	}
+	if err != nil {
+		return viewer.Config{}, err
+	}
+	streams := len(target.Streams())
+	offer := viewer.NewOffer(streams, streams)
+	if o.Mute {
+		offer = viewer.NewOffer(streams, 0)
+	}
+	identity, err := transport.NewIdentity()
+	return viewer.Config{
+		Target: target, Offer: offer, Options: dial.Options{TCP: o.TCP},
+		Identity: identity, Patient: o.Wait, Seed: rand.Uint64(),
+	}, err
+}
+
+// Streams returns the names of the streams, in the order of the endpoint's "streams" parameter.
+func (v *Viewer) Streams() []string { return slices.Clone(v.streams) }
+
+// Next waits for the next frame of any stream. It goes on waiting through a move to
+// another edge. It fails when the context ends, after Close, and when a server refuses
+// for good, as it does once the token has expired.
+//
+// A caller that falls several seconds behind loses frames up to the next keyframe.
+func (v *Viewer) Next(ctx context.Context) (Frame, error) {
+	if err := context.Cause(v.driver.life); err != nil {
+		return Frame{}, err
+	}
+	select {
+	case frame := <-v.driver.frames:
+		return frame, nil
+	case <-v.driver.life.Done():
+		return Frame{}, context.Cause(v.driver.life)
+	case <-ctx.Done():
+		return Frame{}, ctx.Err()
+	}
+}
+
+// SetLayers changes the highest wanted layers: one for all streams, or one for each.
+// A stream changes at its next keyframe. The choice holds after a move, even if telling the present edge failed.
+func (v *Viewer) SetLayers(ctx context.Context, layers ...int) error {
+	var locations []string
+	err := context.Cause(v.driver.life)
+	if err == nil {
+		v.driver.loop.Do(func(mono.Time) { locations, err = v.core.SetLayers(layers) })
+	}
+	if len(layers) == 1 {
+		layers = slices.Repeat(layers, len(v.streams))
+	}
+	for _, location := range locations {
+		err = errors.Join(err, v.driver.signaller.SetLayers(ctx, location, layers))
+	}
+	return err
+}
+
+// Stats returns the viewer's figures so far.
+func (v *Viewer) Stats() (stats ViewerStats) {
+	v.driver.loop.Do(func(now mono.Time) {
+		stats = v.core.Stats(now)
+		stats.Skipped += v.driver.overrun
+	})
+	return stats
+}
+
+// Close leaves the broadcast and frees the viewer's seat, waiting a second at most for the server.
+func (v *Viewer) Close() {
+	var left chan struct{}
+	v.driver.loop.Do(func(mono.Time) {
+		v.core.Close()
+		left = v.driver.left
+	})
+	v.driver.end(ErrClosed)
+	if left != nil {
+		<-left
+	}
+}

@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+
+	"spillway.example/spillway/internal/assemble"
+	"spillway.example/spillway/internal/codec"
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/viewer"
+)
+
+// framesPerStream sizes the queue to Next: about four seconds of 60 pictures and 50 sounds a second.
+const framesPerStream = 450
+
+// Frame is one picture or one packet of sound, ready for a decoder. The receiver owns it.
+type Frame struct {
+	Stream string
+	Codec  string // "H264", "VP8" or "opus"
+	// Key marks a frame that needs no earlier one. Sound always is.
+	Key bool
+	// Timestamp is the RTP timestamp: 90 kHz for video and 48 kHz for sound.
+	Timestamp uint32
+	// Data is an Annex B access unit, a VP8 frame or an Opus packet.
+	Data []byte
+}
+
+// Audio reports whether the frame is sound.
+func (f Frame) Audio() bool { return f.Codec == media.Opus.String() }
+
+// watchDriver runs a viewer on real sockets and the real clock, and queues its frames.
+type watchDriver struct {
+	signaller dial.Signaller
+	streams   []string
+	loop      *dial.Loop
+	frames    chan Frame
+	connected chan struct{}
+	life      context.Context
+	end       context.CancelCauseFunc
+
+	// The loop owns the rest.
+	left    chan struct{} // closed when the latest DELETE has finished; nil before any
+	setback error         // the latest
+	broken  []bool        // per stream: a picture was not queued, so only a keyframe may follow
+	overrun uint64        // frames that were not queued
+}
+
+func newWatchDriver(signaller dial.Signaller, streams []string) *watchDriver {
+	d := &watchDriver{
+		signaller: signaller, streams: streams, broken: make([]bool, len(streams)),
+		frames: make(chan Frame, framesPerStream*len(streams)), connected: make(chan struct{}, 1),
+	}
+	d.life, d.end = context.WithCancelCause(context.Background())
+	return d
+}
+
+func (d *watchDriver) start(core *viewer.Viewer) {
+	d.loop = dial.NewLoop(core.Tick)
+	d.loop.Do(func(mono.Time) {})
+}
+
+func (d *watchDriver) Request(_ mono.Time, url, offer string, done func(mono.Time, *dial.Grant, error)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(d.life, viewer.RequestTimeout)
+		defer cancel()
+		grant, err := d.signaller.Post(ctx, url, offer)
+		d.loop.Do(func(now mono.Time) { done(now, grant, err) })
+	}()
+}
+
+func (d *watchDriver) Wire(_ string, receiver dial.Receiver) dial.Wire { return d.loop.Wire(receiver) }
+
+func (d *watchDriver) Leave(location string) {
+	done := make(chan struct{})
+	d.left = done
+	go func() {
+		defer close(done)
+		d.signaller.Leave(location)
+	}()
+}
+
+func (d *watchDriver) Frame(_ mono.Time, stream int, c media.Codec, frame *assemble.Frame) {
+	picture := c != media.Opus
+	queued := (frame.Key || !d.broken[stream]) && d.enqueue(stream, c, frame)
+	if !queued {
+		d.overrun++
+	}
+	if picture {
+		d.broken[stream] = !queued
+	}
+}
+
+func (d *watchDriver) enqueue(stream int, c media.Codec, frame *assemble.Frame) bool {
+	data, err := codec.FormatOf(c).Unpack(nil, frame.Payloads)
+	if err != nil {
+		return false
+	}
+	select {
+	case d.frames <- Frame{Stream: d.streams[stream], Codec: c.String(), Key: frame.Key, Timestamp: frame.Timestamp, Data: data}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (d *watchDriver) Connected(mono.Time) {
+	select {
+	case d.connected <- struct{}{}:
+	default: // only the first time is waited for
+	}
+}
+
+func (d *watchDriver) Failed(_ mono.Time, err error)        { d.setback = err }
+func (d *watchDriver) Ended(_ mono.Time, err error)         { d.end(err) }
+func (d *watchDriver) Asking(mono.Time)                     {}
+func (d *watchDriver) Admitted(mono.Time, int, *dial.Grant) {}
+func (d *watchDriver) NACKed(mono.Time, int)                {}
+func (d *watchDriver) AskedKeyframe(mono.Time)              {}

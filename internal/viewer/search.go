@@ -1,0 +1,134 @@
+package viewer
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/signal"
+)
+
+const (
+	// RequestTimeout is how long a driver waits for the answer to an offer.
+	RequestTimeout = 4 * time.Second
+	// hedgeAfter is how long a front door has before the next one is asked as well. It leaves
+	// room for the door's own second try, and keeps the cost of a paused door under a second.
+	hedgeAfter = 450 * time.Millisecond
+	// freeFailures are followed by another door at once: a dead door refuses connections in no time.
+	freeFailures = 2
+	// Later failures wait between half of and the whole of a back-off, which doubles within these
+	// bounds. The upper one leaves time to resume within 5 s of an edge having room again.
+	leastBackOff, mostBackOff = 200 * time.Millisecond, 2 * time.Second
+	// maxLearnedDoors bounds what a server can add to the list.
+	maxLearnedDoors = 8
+)
+
+// search is one effort to find an edge.
+type search struct {
+	nextAt   mono.Time // no offer leaves earlier
+	failures int
+	doors    map[string]doorState // of those that have been asked
+}
+
+type doorState struct {
+	asked  mono.Time
+	freeAt mono.Time // Never while it has an offer
+}
+
+// doors lists front doors by base URL, in the order in which to try them.
+type doors struct{ configured, all []string }
+
+func (d *doors) configure(bases []string) { d.configured, d.all = bases, bases }
+
+// learn puts a server's alternatives first, since the door in use may be the node that
+// fails. They are shuffled so that an edge's viewers do not all turn to the same one.
+func (d *doors) learn(bases []string, random *rand.Rand) {
+	var all []string
+	for _, base := range bases[:min(len(bases), maxLearnedDoors)] {
+		if base, err := parseDoor(base); err == nil && !downgrades(d.configured[0], base) && !slices.Contains(all, base) {
+			all = append(all, base)
+		}
+	}
+	if len(all) == 0 {
+		return
+	}
+	random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	for _, base := range d.configured {
+		if !slices.Contains(all, base) {
+			all = append(all, base)
+		}
+	}
+	d.all = all
+}
+
+func (v *Viewer) beginSearch() { v.search = &search{doors: map[string]doorState{}} }
+
+// choose returns the door to ask next and when: the first to be free, and of those the one asked longest ago.
+func (s *search) choose(now mono.Time, bases []string) (base string, at mono.Time) {
+	at = mono.Never
+	for _, candidate := range bases {
+		state := s.doors[candidate]
+		free := max(state.freeAt, s.nextAt, now)
+		if free < at || free == at && state.asked < s.doors[base].asked {
+			base, at = candidate, free
+		}
+	}
+	return base, at
+}
+
+// ask sends an offer if one is due, and returns when the next is.
+func (v *Viewer) ask(now mono.Time) mono.Time {
+	s := v.search
+	base, at := s.choose(now, v.doors.all)
+	if now < at {
+		return at
+	}
+	s.doors[base] = doorState{asked: now, freeAt: mono.Never}
+	s.nextAt = now.Add(hedgeAfter)
+	local := dial.NewLocal(v.config.Identity)
+	url := v.config.Target.url(base, v.ticket, v.resumeAfter(now))
+	v.observer.Asking(now)
+	v.driver.Request(now, url, local.Offer(v.config.Offer.lines), func(now mono.Time, grant *dial.Grant, err error) {
+		switch {
+		case s == v.search && err == nil:
+			v.admit(now, local, grant)
+		case s == v.search:
+			v.retry(now, base, err)
+		case err == nil: // another door was quicker, or the need has passed
+			v.driver.Leave(grant.Location)
+		}
+	})
+	return s.nextAt
+}
+
+// retry decides when to ask again after a door has failed or refused.
+func (v *Viewer) retry(now mono.Time, base string, err error) {
+	s := v.search
+	s.failures++
+	backOff := v.jitter(min(leastBackOff<<min(max(s.failures-freeFailures-1, 0), 8), mostBackOff) / 2)
+	wait, final := backOff, false
+	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok {
+		v.doors.learn(refusal.Doors, v.random)
+		wait = max(wait, refusal.RetryAfter+v.jitter(refusal.RetryAfter/4)-refusal.RetryAfter/4)
+		// These two are said of the whole fleet. Any other may be the trouble of one node.
+		final = refusal.Reason == string(signal.Full) || refusal.Reason == string(signal.NotLive)
+	}
+	s.doors[base] = doorState{asked: s.doors[base].asked, freeAt: now.Add(wait)}
+	switch {
+	case final:
+		s.nextAt = now.Add(wait)
+	case s.failures > freeFailures:
+		s.nextAt = now.Add(backOff)
+	default:
+		s.nextAt = now
+	}
+	v.setback(now, err, final || s.failures >= len(v.doors.all))
+}
+
+// jitter returns a random duration from d to twice d.
+func (v *Viewer) jitter(d time.Duration) time.Duration {
+	return d + time.Duration(v.random.Int64N(int64(d)+1))
+}

@@ -1,0 +1,110 @@
+package viewer
+
+import (
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/signal"
+)
+
+// Target is what to watch and where to ask. It is immutable.
+type Target struct {
+	doors   []string // base URLs; the first is that of the given endpoint
+	path    string
+	query   url.Values
+	streams int
+}
+
+// ParseTarget takes a WHEP endpoint, and the base URLs of other front doors that serve the same path.
+// The endpoint's "streams" parameter, if it has one, says how many streams there are.
+func ParseTarget(endpoint string, doors []string) (Target, error) {
+	u, err := parseHTTP(endpoint)
+	if err != nil {
+		return Target{}, err
+	}
+	t := Target{path: u.EscapedPath(), query: u.Query()}
+	// A proxy may serve Spillway below a prefix, which then belongs to this door alone.
+	prefix := t.path[:max(strings.Index(t.path, "/whep/"), 0)]
+	t.path = t.path[len(prefix):]
+	t.doors = []string{(&url.URL{Scheme: u.Scheme, User: u.User, Host: u.Host}).String() + prefix}
+	for _, door := range doors {
+		base, err := parseDoor(door)
+		if err != nil {
+			return Target{}, err
+		}
+		if !slices.Contains(t.doors, base) {
+			t.doors = append(t.doors, base)
+		}
+	}
+	if t.streams = len(t.Streams()); t.streams > signal.MaxStreams {
+		return Target{}, fmt.Errorf("%d streams are more than the %d that a session carries", t.streams, signal.MaxStreams)
+	}
+	return t, nil
+}
+
+// Streams returns the streams' names. Without a "streams" parameter there is one, named by the end of the path.
+func (t Target) Streams() []string {
+	if listed := t.query["streams"]; listed != nil {
+		return strings.Split(strings.Join(listed, ","), ",")
+	}
+	return []string{t.path[strings.LastIndex(t.path, "/")+1:]}
+}
+
+// WithLayers returns a target that asks for at most the given layers: one for all streams, or one for each.
+func (t Target) WithLayers(layers []int) (Target, error) {
+	if len(layers) != 1 && len(layers) != t.streams {
+		return Target{}, fmt.Errorf("%d layers were given for %d streams", len(layers), t.streams)
+	}
+	items := make([]string, len(layers))
+	for i, layer := range layers {
+		if layer < 0 || layer >= media.MaxLayers {
+			return Target{}, fmt.Errorf("layer %d is not between 0 and %d", layer, media.MaxLayers-1)
+		}
+		items[i] = strconv.Itoa(layer)
+	}
+	t.query = maps.Clone(t.query)
+	t.query.Set("layer", strings.Join(items, ","))
+	return t, nil
+}
+
+// url returns where to post an offer at one door.
+func (t Target) url(door, ticket string, after []cursor) string {
+	query := maps.Clone(t.query)
+	if ticket != "" {
+		query.Set("ticket", ticket)
+		query.Del("edge") // the first choice has had its turn
+	}
+	if slices.ContainsFunc(after, func(c cursor) bool { return c.set }) {
+		items := make([]string, len(after))
+		for i, c := range after {
+			if c.set {
+				items[i] = strconv.FormatUint(uint64(c.timestamp), 10)
+			}
+		}
+		query.Set("after", strings.Join(items, ","))
+	}
+	return strings.TrimSuffix(door+t.path+"?"+query.Encode(), "?")
+}
+
+func parseDoor(base string) (string, error) {
+	_, err := parseHTTP(base)
+	return strings.TrimSuffix(base, "/"), err
+}
+
+func parseHTTP(text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("%q is not an http or https URL", text)
+	}
+	return u, nil
+}
+
+// downgrades reports whether going from one door to the other would send the token in the clear.
+func downgrades(from, to string) bool {
+	return strings.HasPrefix(from, "https:") && !strings.HasPrefix(to, "https:")
+}
