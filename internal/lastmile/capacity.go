@@ -1,0 +1,126 @@
+package lastmile
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// packetSize is the largest datagram that an edge sends.
+	packetSize = 1200
+	// minRate and maxRate bound the estimate. Faster links are all alike: maxRate
+	// carries six top layers, and is one maxBurst in every burstTime.
+	minRate = 100e3
+	maxRate = 51e6
+	// clockSlack allows for the rounding of two arrival times.
+	clockSlack = 2 * deltaUnit
+	// longTrain is the fewest bytes whose spread counts against the estimate, and
+	// slowTrains is how many such trains in a row must be slow to lower it.
+	longTrain  = 4 * packetSize
+	slowTrains = 12
+	// baselineSpan is how long the least delay is remembered, at least. It is short so
+	// that a longer route, or a drifting clock, soon stops looking like a queue.
+	baselineSpan = 2 * time.Second
+	// maxJitter keeps one stall from counting for much in the mean.
+	maxJitter = 40 * time.Millisecond
+)
+
+// capacity estimates the rate of the link's bottleneck from how trains spread out.
+//
+// It rises and falls on different evidence, because noise cuts both ways. Wi-Fi
+// and busy browsers bunch arrivals, which makes a slow link look fast, but nothing
+// makes a packet arrive early. So the estimate rises only to a rate at which a
+// train arrived, counted from when it could first have begun to. Jitter makes a
+// fast link look slow, but not every time. So it falls only when many trains in a
+// row were slow, and only to the fastest of them.
+type capacity struct {
+	rate     float64       // zero until a train has been measured
+	jitter   time.Duration // the mean wait of a train's head that our own packets do not explain
+	baseline baseline
+	busyTill time.Duration // the last arrival so far
+
+	proof   proof   // the train that last raised the rate
+	slow    int     // long trains in a row that were slower than the rate
+	fastest float64 // of those
+}
+
+// proof is a train's claim that the link has at least some rate.
+type proof struct {
+	bytes int
+	delay time.Duration // of its last packet
+}
+
+func (p proof) rate(least time.Duration) float64 {
+	return rateOf(p.bytes, max(p.delay-least, 0)+2*clockSlack)
+}
+
+// observe takes a train's fate, and returns how long its head was queued.
+func (c *capacity) observe(t *fate) (queue time.Duration) {
+	if t.received == 0 {
+		return 0
+	}
+	least := c.baseline.observe(t.sentAt, t.delay(t.earliest))
+	queue = t.delay(t.earliest) - least
+	c.jitter += (min(queue, max(t.earliest-c.busyTill, 0), maxJitter) - c.jitter) / 8
+	c.busyTill = t.latest
+	if c.baseline.young() && c.rate > 0 {
+		// The first packets may all have been held up, which flattered their train.
+		c.set(min(c.rate, c.proof.rate(least)))
+	}
+	bytes := t.share(t.received)
+	if t.received < 2 || bytes < 3*packetSize/2 {
+		return queue
+	}
+	// The head's own time on the wire is not part of the spread.
+	behindHead, spread := bytes-packetSize, t.latest-t.earliest
+	claim := proof{bytes, t.delay(t.latest)}
+	if rate := min(claim.rate(least), rateOf(behindHead, spread+deltaUnit)); rate > c.rate {
+		c.proof = claim
+		c.set(rate)
+	}
+	if bytes >= longTrain {
+		c.doubt(rateOf(bytes-t.share(1), max(spread-clockSlack, 1)))
+	}
+	return queue
+}
+
+// doubt takes the highest rate that a long train's spread allows.
+func (c *capacity) doubt(rate float64) {
+	c.slow, c.fastest = c.slow+1, max(c.fastest, rate)
+	if c.fastest >= c.rate || c.slow == slowTrains {
+		c.set(min(c.rate, c.fastest))
+		c.slow, c.fastest = 0, 0
+	}
+}
+
+// saturated takes what the link delivered while its queue stood. The margin keeps
+// the pace above that, so that a false alarm starves nobody.
+func (c *capacity) saturated(delivered float64) {
+	const margin = 1.15
+	if c.rate == 0 || margin*delivered < c.rate {
+		c.set(margin * delivered)
+	}
+}
+
+func (c *capacity) set(rate float64) { c.rate = min(max(rate, minRate), maxRate) }
+
+// baseline is the least delay of the current span and of the one before it.
+type baseline struct {
+	spans           int
+	since           mono.Time
+	current, former time.Duration
+}
+
+func (b *baseline) observe(now mono.Time, delay time.Duration) (least time.Duration) {
+	if b.spans == 0 {
+		b.current = delay
+	}
+	if now.Sub(b.since) > baselineSpan {
+		*b = baseline{spans: b.spans + 1, since: now, current: delay, former: b.current}
+	}
+	b.current = min(b.current, delay)
+	return min(b.current, b.former)
+}
+
+func (b *baseline) young() bool { return b.spans == 1 }

@@ -1,0 +1,99 @@
+package lastmile
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// windowSpan is the stretch of sending that is judged at once.
+	windowSpan = 250 * time.Millisecond
+	// longQueue is the wait that every train of two windows must meet for a queue to be
+	// standing. Keyframes, late flushes and stalls delay only some trains, or ever less.
+	longQueue = 80 * time.Millisecond
+	// queueChange is the least change in a queue that is taken for a trend.
+	queueChange = 40 * time.Millisecond
+	// A window is lossy if it lost lossyShare of its packets, from lossyTrains trains or
+	// more, and lossyWindows in a row are congestion. Radio loss hits fewer trains.
+	lossyShare   = 0.1
+	lossyTrains  = 3
+	lossyWindows = 3
+)
+
+// cause is the evidence that a link is congested.
+type cause uint8
+
+const (
+	uncongested cause = iota
+	standingQueue
+	heavyLoss
+)
+
+// detector finds congestion in transport-cc feedback. It reads only when packets
+// were sent and when they arrived, so feedback that is late or lost alarms nobody.
+type detector struct {
+	window window
+	// Of the last window:
+	queue     time.Duration
+	delivered float64
+	endedAt   time.Duration // its last arrival
+
+	lossy   int           // windows in a row
+	alarmAt time.Duration // the queue at the last alarm, while it stands
+}
+
+// window sums up the trains of one windowSpan.
+type window struct {
+	since                 mono.Time
+	packets, lost, struck int32         // struck counts trains with a loss
+	bytes                 int           // not known to be lost
+	heard                 int           // trains of which something arrived
+	queue                 time.Duration // the shortest wait of those
+}
+
+// observe takes a train's fate and how long it was queued. If that shows
+// congestion, it also returns the rate that the link delivered meanwhile.
+func (d *detector) observe(t *fate, queue time.Duration) (cause, float64) {
+	w := &d.window
+	w.packets += t.packets
+	w.lost += t.lost
+	w.struck += min(t.lost, 1)
+	w.bytes += t.share(t.packets - t.lost)
+	if t.received == 0 {
+		return uncongested, 0
+	}
+	if w.heard++; w.heard == 1 || queue < w.queue {
+		w.queue = queue
+	}
+	if t.sentAt.Sub(w.since) < windowSpan {
+		return uncongested, 0
+	}
+	verdict := d.judge(w)
+	delivered := rateOf(w.bytes, max(t.latest-d.endedAt, windowSpan/2))
+	better := max(delivered, d.delivered)
+	d.queue, d.delivered, d.endedAt = w.queue, delivered, t.latest
+	*w = window{since: t.sentAt}
+	return verdict, better
+}
+
+func (d *detector) judge(w *window) cause {
+	d.lossy++
+	if w.struck < lossyTrains || float64(w.lost) < lossyShare*float64(w.packets) {
+		d.lossy = 0
+	}
+	if w.queue < longQueue {
+		d.alarmAt = 0
+	}
+	standing := min(d.queue, w.queue) >= longQueue && w.queue > d.queue-queueChange
+	switch {
+	case standing && w.queue > d.alarmAt+queueChange:
+		// A queue that lower layers neither drain nor lengthen is not ours: one alarm is enough.
+		d.alarmAt = w.queue
+		return standingQueue
+	case d.lossy >= lossyWindows:
+		d.lossy = 0
+		return heavyLoss
+	}
+	return uncongested
+}

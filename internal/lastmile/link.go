@@ -1,0 +1,151 @@
+// Package lastmile fits what an edge sends to each viewer's link.
+//
+// An edge sends a viewer back-to-back trains of packets, and the link's
+// bottleneck spreads each train out. So transport-cc feedback measures the
+// link's capacity from the media alone, within a round trip of the join. The
+// capacity sets the pace and the budget for layers. Policers and cross traffic
+// do not show in a train, so a standing queue or heavy loss lowers the budget
+// further, for a time that grows with every relapse.
+//
+// A Link is a state machine of one goroutine. It does no I/O and does not
+// allocate. Rates are in bit/s.
+package lastmile
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/repair"
+)
+
+const (
+	// patience is how long a new viewer is kept on the lowest layers for want of
+	// a measurement. After that its link counts as fast until it shows otherwise.
+	patience = 500 * time.Millisecond
+	// layerShare is the part of the capacity that layers may be raised to. The rest
+	// is for headers, padding, audio, repairs, and catching up after a keyframe.
+	layerShare = 0.75
+	// congestedShare is the part of what a congested link delivered that layers may
+	// add up to. With Allocate's tolerance, a layer that fills four fifths of it stays.
+	congestedShare = 0.6
+	// backlogLimit is how long media may queue for the pacer before that counts as congestion.
+	backlogLimit = 1200 * time.Millisecond
+	// feedbackTimeout is the silence of transport-cc after which receiver reports steer.
+	feedbackTimeout = 2 * time.Second
+)
+
+// Link is what an edge knows of the path to one viewer.
+type Link struct {
+	joined     mono.Time
+	feedbackAt mono.Time // the last transport-cc feedback; the join, if it was negotiated
+
+	pacer    pacer
+	capacity capacity
+	detector detector
+	reports  reports
+	limit    limit
+	ledger   ledger
+}
+
+// NewLink returns the link of a viewer that connects now. The seed spreads
+// viewers' probes apart; transportCC says whether that feedback was negotiated.
+func NewLink(now mono.Time, seed uint64, transportCC bool) *Link {
+	l := &Link{joined: now, pacer: newPacer(now), limit: newLimit(seed), reports: reports{since: now}}
+	if transportCC {
+		l.feedbackAt = now
+	}
+	return l
+}
+
+// Sent records one train: packets that left back to back at now, numbered from
+// first in the transport-wide sequence. Bytes counts whole datagrams, repairs too.
+func (l *Link) Sent(now mono.Time, first repair.Seq, packets, bytes int) {
+	if packets <= 0 {
+		return
+	}
+	l.ledger.add(train{sentAt: now, first: first, packets: int32(packets), bytes: int32(bytes)})
+	l.reports.sent += bytes
+	l.refill(now)
+	if l.pacer.spend(now, bytes) > backlogLimit {
+		l.limit.impose(now, l.pacer.rate)
+	}
+}
+
+// TransportFeedback takes one RTCP transport-cc packet. It ignores anything else.
+func (l *Link) TransportFeedback(now mono.Time, packet []byte) {
+	report, ok := parseFeedback(packet)
+	if !ok {
+		return
+	}
+	l.feedbackAt = now
+	l.ledger.settle(report, func(t *fate) {
+		queue := l.capacity.observe(t)
+		switch cause, delivered := l.detector.observe(t, queue); cause {
+		case standingQueue:
+			l.capacity.saturated(delivered)
+			l.limit.impose(now, delivered)
+		case heavyLoss:
+			l.limit.impose(now, delivered)
+		case uncongested:
+		}
+	})
+}
+
+// ReceiverReport takes the report block of the viewer's main picture; rtt is zero
+// if unknown. It steers only viewers that send no transport-cc feedback.
+func (l *Link) ReceiverReport(now mono.Time, fractionLost uint8, rtt time.Duration) {
+	delivered, congested := l.reports.observe(now, float64(fractionLost)/256, rtt)
+	if congested && now.Sub(l.feedbackAt) > feedbackTimeout {
+		l.limit.impose(now, delivered)
+	}
+}
+
+// Missing reports whether feedback has passed seq without ever showing it
+// received. It is false for numbers more than about 4,000 packets old.
+func (l *Link) Missing(seq repair.Seq) bool { return l.ledger.missing(seq) }
+
+// Allowance returns the bytes that may leave now. A train may exceed it by one packet.
+func (l *Link) Allowance(now mono.Time) int {
+	l.refill(now)
+	return max(0, int(l.pacer.credit))
+}
+
+// Interval returns how soon to send again: after tick, or sooner if the last
+// train used up the allowance.
+func (l *Link) Interval(tick time.Duration) time.Duration { return l.pacer.interval(tick) }
+
+// Budget returns the rate to pass to Allocate. It is zero until the link is measured.
+func (l *Link) Budget(now mono.Time) int {
+	capacity, known := l.rate(now)
+	if !known {
+		return 0
+	}
+	return int(min(layerShare*capacity, congestedShare*l.limit.at(now)))
+}
+
+// Congested reports whether the link was congested in the last second of sending.
+func (l *Link) Congested() bool { return l.pacer.filledAt.Sub(l.limit.imposedAt) < time.Second }
+
+// rate returns the link's capacity, and whether that is more than an opening guess.
+func (l *Link) rate(now mono.Time) (rate float64, known bool) {
+	switch {
+	case l.capacity.rate > 0:
+		return l.capacity.rate, true
+	case now.Sub(l.joined) < patience:
+		return openingRate, false
+	}
+	return maxRate, true
+}
+
+func (l *Link) refill(now mono.Time) {
+	// A limit must not starve a stream that has no lower layer, so it slows the pace only loosely.
+	const limitSlack = 2
+	rate, _ := l.rate(now)
+	l.pacer.refill(now, min(rate, max(limitSlack*l.limit.at(now), openingRate)), l.capacity.jitter)
+}
+
+// rateOf returns the bit/s of bytes in d, which must be positive.
+func rateOf(bytes int, d time.Duration) float64 { return float64(bytes) * 8e9 / float64(d) }
+
+// bytesIn returns the bytes that rate moves in d.
+func bytesIn(d time.Duration, rate float64) float64 { return float64(d) * rate / 8e9 }

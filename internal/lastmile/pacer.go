@@ -1,0 +1,67 @@
+package lastmile
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// openingRate is the pace until the first feedback: enough for the lowest layers of four streams.
+	openingRate = 2e6
+	// paceShare keeps the pace under the capacity, so that a long keyframe builds no queue.
+	paceShare = 0.95
+	// burstTime is how much of the bottleneck's queue one train may fill.
+	burstTime = 10 * time.Millisecond
+	// jitterBursts lengthens the trains on a jittery link, whose queues must be
+	// deep anyway, until their spread stands out from the noise.
+	jitterBursts = 4
+	// minBurst is enough packets to measure any link by. maxBurst is a usual tick
+	// of media, and half of what a socket buffer of Linux's default size holds.
+	minBurst = 8 * packetSize
+	maxBurst = 64_000
+	// minInterval bounds the sends that pacing may cost.
+	minInterval = 5 * time.Millisecond
+)
+
+// pacer is a token bucket in bytes.
+type pacer struct {
+	rate, burst float64
+	credit      float64 // negative after an overshoot
+	filledAt    mono.Time
+	emptySince  mono.Time // since when every train has used up the credit; zero if the last did not
+}
+
+func newPacer(now mono.Time) pacer {
+	return pacer{rate: openingRate, burst: minBurst, credit: minBurst, filledAt: now}
+}
+
+func (p *pacer) refill(now mono.Time, capacity float64, jitter time.Duration) {
+	p.rate = paceShare * capacity
+	p.burst = min(max(bytesIn(burstTime+jitterBursts*jitter, capacity), minBurst), maxBurst)
+	p.credit = min(p.credit+bytesIn(max(now.Sub(p.filledAt), 0), p.rate), p.burst)
+	p.filledAt = max(p.filledAt, now)
+}
+
+// spend takes a train's bytes, and returns for how long media has been waiting for credit.
+func (p *pacer) spend(now mono.Time, bytes int) (backlog time.Duration) {
+	p.credit = max(p.credit-float64(bytes), -maxBurst)
+	if p.credit > 0 {
+		p.emptySince = 0
+		return 0
+	}
+	if p.emptySince == 0 {
+		p.emptySince = now
+	}
+	return now.Sub(p.emptySince)
+}
+
+// interval returns to a backlog before the bucket is full, so that a late wake-up loses no credit.
+func (p *pacer) interval(tick time.Duration) time.Duration {
+	if p.credit >= 1 {
+		return tick
+	}
+	const fill = 0.75
+	wait := time.Duration((fill*p.burst - p.credit) / bytesIn(1, p.rate))
+	return min(max(wait, minInterval), tick)
+}
