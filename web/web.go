@@ -38,8 +38,8 @@ func MountPublic(mux *http.ServeMux) {
 	mux.HandleFunc("GET /assets/", serveAsset)
 }
 
-// MountAdmin adds the fleet page at / and its /assets/. They need no token: the page takes one
-// from its address and shows it to the API that it reads.
+// MountAdmin adds the fleet page at / and its /assets/. The page reads /fleet.json and posts to
+// /nodes/{name}/drain, with whatever credentials the browser was asked for.
 func MountAdmin(mux *http.ServeMux) {
 	mux.Handle("GET /{$}", page("fleet.html", fleetPolicy))
 	mux.HandleFunc("GET /assets/", serveAsset)

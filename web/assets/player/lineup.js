@@ -36,9 +36,9 @@ export class Lineup {
   async look(now) {
     if (this.#fixed) return;
     this.#nextLookAt = now + LOOK_MS * (1 + Math.random());
-    /** @type {{streams: {name: string}[] | null}} */
+    /** @type {{streams: string[] | null}} */
     const { streams } = JSON.parse((await this.#doors.ask(this.#path)).body);
-    this.names = mergeStreams(this.names, streams?.map((stream) => stream.name) ?? []);
+    this.names = mergeStreams(this.names, streams ?? []);
   }
 }
 

@@ -1,0 +1,116 @@
+import { byId, setAttributes, setText } from '../common/dom.js';
+import { Refusal } from '../common/refusal.js';
+import { Model } from './model.js';
+import * as panels from './panels.js';
+import { drawTree } from './tree.js';
+import { Trend } from './trend.js';
+
+/** @import { View } from './model.js' */
+/** @import { Fleet } from './status.js' */
+
+// The node that serves this page asks every other for each view.
+const REFRESH_MS = 2000;
+const TIMEOUT_MS = 10_000;
+
+const status = byId('status', HTMLElement);
+const tree = byId('tree', HTMLElement);
+const filter = byId('filter', HTMLInputElement);
+const drainButton = byId('drain', HTMLButtonElement);
+const drainResult = byId('drain-result', HTMLElement);
+const model = new Model();
+const viewerTrend = new Trend();
+const firstFrameTrend = new Trend();
+
+/** @type {View | undefined} */
+let view;
+let selected = '';
+
+/**
+ * @param {string} path
+ * @param {string} method
+ */
+async function call(path, method) {
+  // A browser will not fetch relative to an address that has credentials in it.
+  const response = await fetch(location.origin + path, { method, signal: AbortSignal.timeout(TIMEOUT_MS) });
+  if (!response.ok) throw await Refusal.read(response);
+  return response;
+}
+
+async function refresh() {
+  try {
+    /** @type {Fleet} */
+    const fleet = await (await call('/fleet.json', 'GET')).json();
+    view = model.update(fleet);
+    showFigures(view);
+    showNodes();
+    setText(status, `Seen from ${fleet.self} at ${new Date(fleet.time).toLocaleTimeString()}`);
+    setAttributes(status, { 'data-tone': undefined });
+  } catch (error) {
+    setText(status, `Out of date: this node does not answer (${Refusal.from(error, 'unreachable').message})`);
+    setAttributes(status, { 'data-tone': 'bad' });
+  }
+}
+
+async function refreshForever() {
+  if (!document.hidden) await refresh();
+  setTimeout(refreshForever, REFRESH_MS);
+}
+
+/**
+ * @param {string} id
+ * @param {Element[]} contents
+ */
+function fill(id, contents) {
+  byId(id, HTMLElement).replaceChildren(...contents);
+}
+
+/** @param {View} shown */
+function showFigures(shown) {
+  const { totals } = shown;
+  fill('viewers', [...panels.viewers(totals), viewerTrend.plot(totals.viewers)]);
+  fill('first-frame', [...panels.firstFrame(totals), firstFrameTrend.plot(totals.first_frame_ms.p99)]);
+  fill('layers', panels.layers(totals));
+  fill('readiness', panels.readiness(shown.nodes));
+  fill('warnings', panels.warnings(shown.warnings));
+  fill('senders', panels.senders(shown.senders));
+  fill('requests', panels.requests(shown));
+  fill('repairs', panels.repairs(shown.repairs));
+  fill('refusals', panels.refusals(shown.refusals));
+}
+
+function showNodes() {
+  if (!view) return;
+  const focused = document.activeElement?.getAttribute('data-node');
+  fill('tree', [drawTree(view.nodes, tree.clientWidth, selected)]);
+  fill('nodes', panels.nodes(view.nodes, filter.value.trim()));
+  if (focused) /** @type {HTMLElement | null} */ (document.querySelector(`button[data-node="${CSS.escape(focused)}"]`))?.focus();
+
+  const node = view.nodes.find(({ name }) => name === selected);
+  setText(byId('selected', HTMLElement), node?.name ?? 'Choose a node');
+  fill('detail', node ? panels.detail(node) : []);
+  drainButton.hidden = !node;
+  drainButton.disabled = node?.report.state === 'draining' || node?.report.state === 'unreachable';
+}
+
+async function drain() {
+  const name = selected;
+  if (!confirm(`Drain ${name}? Everyone on it moves to other nodes, and it takes nobody new until it is restarted.`)) return;
+  try {
+    await call(`/nodes/${encodeURIComponent(name)}/drain`, 'POST');
+    setText(drainResult, `${name} has been told to drain.`);
+  } catch (error) {
+    setText(drainResult, `${name} was not drained: ${Refusal.from(error, 'unreachable').message}`);
+  }
+}
+
+document.body.onclick = ({ target }) => {
+  const name = target instanceof Element && target.closest('[data-node]')?.getAttribute('data-node');
+  if (!name) return;
+  selected = name;
+  setText(drainResult, '');
+  showNodes();
+};
+drainButton.onclick = drain;
+filter.oninput = showNodes;
+addEventListener('resize', showNodes);
+refreshForever();

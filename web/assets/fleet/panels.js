@@ -1,0 +1,150 @@
+// Each function returns the contents of one card of the fleet page.
+import { html, table } from '../common/dom.js';
+import { UNKNOWN, bitrate, count, duration, size } from '../common/units.js';
+import { TIERS, stateOf, worseFirst } from './model.js';
+
+/** @import { Flow, Node, View } from './model.js' */
+/** @import { Audience } from './status.js' */
+
+const LAYER_NAMES = ['Low', 'Middle', 'Top'];
+const MOST_ROWS = 12;
+const MOST_NAMES = 3;
+
+/** @param {Audience} totals */
+export function viewers(totals) {
+  return figure(count(totals.viewers), `of ${count(totals.seats)} seats`);
+}
+
+/** @param {Audience} totals */
+export function firstFrame({ first_frame_ms: { p50, p99 } }) {
+  return p99 > 0 ? figure(duration(p99), `p99 on the worst edge; p50 ${duration(p50)}`) : figure(UNKNOWN, 'no joins yet');
+}
+
+/** @param {Audience} totals */
+export function layers(totals) {
+  const all = Math.max(totals.layers.reduce((a, b) => a + b), 1);
+  const bars = totals.layers.map((watched, layer) =>
+    html('label', { class: 'bar' }, html('span', {}, LAYER_NAMES[layer]), html('progress', { value: watched, max: all }), html('b', {}, count(watched))));
+  return bars.reverse();
+}
+
+/** @param {Node[]} nodes */
+export function readiness(nodes) {
+  const unready = nodes.filter((node) => node.report.state !== 'ready');
+  const byTier = TIERS.map((tier) => {
+    const all = nodes.filter((node) => node.tier === tier).length;
+    return all > 0 && `${count(all - unready.filter((node) => node.tier === tier).length)}/${count(all)} ${tier}s`;
+  });
+  const states = [...new Set(unready.map(stateOf))].map((state) => {
+    const those = unready.filter((node) => stateOf(node) === state);
+    return html('div', { 'data-tone': those[0].tone }, `${count(those.length)} ${state}`);
+  });
+  return [...figure(count(nodes.length - unready.length), byTier.filter(Boolean).join(', ')), ...states];
+}
+
+/** @param {View['warnings']} list */
+export function warnings(list) {
+  return list.map(({ text, about }) => {
+    const more = about.length > MOST_NAMES ? ` and ${count(about.length - MOST_NAMES)} more` : '';
+    return html('li', {}, html('b', {}, about.slice(0, MOST_NAMES).join(', ') + more), `: ${text}`);
+  });
+}
+
+/** @param {View['senders']} list */
+export function senders(list) {
+  const rows = list.map((sender) => [
+    html('span', { 'data-tone': sender.warnings?.length ? 'warn' : undefined }, sender.name),
+    sender.origin,
+    sender.codec,
+    html('span', { class: 'layers' }, ...(sender.layers ?? []).map((layer) => html('span', {}, `${size(layer.width, layer.height)} ${bitrate(layer.bitrate)}`))),
+    `${count(sender.requests_received)} → ${count(sender.requests_passed)}`,
+    count(sender.repairs),
+  ]);
+  return tableOr('Nobody is sending.', ['Stream', 'Origin', 'Codec', 'Layers', 'Keyframe requests: received → passed on', 'Repairs'], rows);
+}
+
+/** @param {View} view */
+export function requests({ nodes, senders: list }) {
+  /** @param {number[]} values */
+  const total = (values) => count(values.reduce((a, b) => a + b, 0));
+  const received = [...TIERS].reverse().map((tier) => [
+    `Received by ${tier}s`,
+    total(nodes.filter((node) => node.tier === tier).map((node) => node.report.requests_received)),
+  ]);
+  return [table(['', 'In all'], [...received, ['Passed to senders', total(list.map((sender) => sender.requests_passed))]])];
+}
+
+/** @param {View['repairs']} hops */
+export function repairs(hops) {
+  return [table(['Hop', 'A second', 'In all'], Object.entries(hops).map(([hop, flow]) => [hop, ...flowCells(flow)]))];
+}
+
+/** @param {View['refusals']} list */
+export function refusals(list) {
+  return tableOr('Nobody has been refused.', ['Reason', 'A second', 'In all'], list.map((refusal) => [refusal.reason, ...flowCells(refusal)]));
+}
+
+/**
+ * Lists the nodes most in need of attention: those in trouble, then the busiest.
+ * @param {Node[]} all
+ * @param {string} filter part of a name, zone or state
+ */
+export function nodes(all, filter) {
+  const found = all
+    .filter((node) => `${node.name} ${node.report.zone} ${stateOf(node)}`.toLowerCase().includes(filter.toLowerCase()))
+    .sort((a, b) => worseFirst(a.tone, b.tone) || b.report.viewers - a.report.viewers);
+  const rows = found.slice(0, MOST_ROWS).map((node) => [
+    html('button', { type: 'button', class: 'name', 'data-node': node.name }, node.name),
+    html('span', { 'data-tone': node.tone }, stateOf(node)),
+    node.report.zone,
+    occupancy(node.report),
+    duration(node.report.first_frame_ms.p99 || undefined),
+  ]);
+  const rest = found.length > rows.length ? [html('p', { class: 'faint' }, `and ${count(found.length - rows.length)} more`)] : [];
+  return [...tableOr('No node matches.', ['Node', 'State', 'Zone', 'Viewers', 'First frame p99'], rows), ...rest];
+}
+
+/** @param {Node} node */
+export function detail(node) {
+  const { report } = node;
+  const facts = {
+    State: html('span', { 'data-tone': node.tone }, stateOf(node)),
+    Roles: report.roles?.join(', '),
+    'Front door': report.http,
+    Version: report.version,
+    Viewers: occupancy(report),
+    'Layers, low to top': report.seats > 0 && report.layers.map(count).join(' / '),
+    'Keyframe requests': count(report.requests_received),
+    'Repairs to viewers': report.seats > 0 && count(report.viewer_repairs),
+  };
+  const list = Object.entries(facts).flatMap(([name, value]) => (value ? [html('dt', {}, name), html('dd', {}, value)] : []));
+  const links = node.links.map((link) => [link.name, html('span', { 'data-tone': link.tone }, link.state), duration(link.rtt_ms), count(link.repairs)]);
+  return [html('dl', {}, ...list), ...tableOr('It has no parents.', ['Parent', 'Link', 'Round trip', 'Repairs'], links)];
+}
+
+/** @param {Audience} audience */
+function occupancy({ viewers: taken, seats }) {
+  return seats > 0 ? `${count(taken)} of ${count(seats)}` : '';
+}
+
+/**
+ * @param {string} value
+ * @param {string} caption
+ */
+function figure(value, caption) {
+  return [html('strong', {}, value), html('div', { class: 'faint' }, caption)];
+}
+
+/** @param {Flow} flow */
+function flowCells({ total, perSecond }) {
+  return [html('span', { 'data-tone': perSecond > 0 ? 'warn' : 'idle' }, count(Math.ceil(perSecond))), count(total)];
+}
+
+/**
+ * @param {string} otherwise
+ * @param {string[]} headings
+ * @param {(Element | string)[][]} rows
+ */
+function tableOr(otherwise, headings, rows) {
+  return [rows.length > 0 ? table(headings, rows) : html('p', { class: 'faint' }, otherwise)];
+}

@@ -1,0 +1,59 @@
+// The shape of /fleet.json, as package status defines it. Go writes an empty list or map as null.
+
+/**
+ * @typedef {object} Fleet
+ * @property {string} time
+ * @property {string} self
+ * @property {Audience} totals
+ * @property {Sender[] | null} senders
+ * @property {Report[]} nodes
+ */
+
+/**
+ * @typedef {object} Audience
+ * @property {number} viewers
+ * @property {number} seats
+ * @property {number[]} layers
+ * @property {{p50: number, p99: number}} first_frame_ms
+ * @property {number} viewer_repairs
+ * @property {Record<string, number> | null} refusals
+ */
+
+/**
+ * @typedef {object} NodeFields
+ * @property {string} name
+ * @property {string[] | null} roles
+ * @property {string} zone
+ * @property {string} version
+ * @property {string} http
+ * @property {'ready' | 'unfed' | 'draining' | 'unreachable'} state
+ * @property {Link[] | null} parents
+ * @property {number} children
+ * @property {number} requests_received
+ * @property {string[] | null} warnings
+ */
+
+/** @typedef {NodeFields & Audience} Report */
+
+/**
+ * @typedef {object} Link
+ * @property {string} name
+ * @property {'dialling' | 'active' | 'standby' | 'silent'} state
+ * @property {number} rtt_ms
+ * @property {number} repairs
+ */
+
+/**
+ * @typedef {object} Sender
+ * @property {string} broadcast
+ * @property {string} stream
+ * @property {string} origin
+ * @property {string} codec
+ * @property {{width: number, height: number, bitrate: number}[] | null} layers
+ * @property {number} requests_received
+ * @property {number} requests_passed
+ * @property {number} repairs
+ * @property {string[] | null} warnings
+ */
+
+export {};

@@ -1,0 +1,46 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { layOut } from '../assets/fleet/layout.js';
+import { Model } from '../assets/fleet/model.js';
+import { healthyFleet } from './fixtures.js';
+
+test('a link is amber only while it is repairing', () => {
+  const model = new Model();
+  const seen = [10, 50, 50, 0].map((repairs, index) => {
+    const fleet = healthyFleet(2, 1);
+    fleet.time = new Date(index * 2000).toISOString();
+    Object.assign(fleet.nodes[4].parents?.[0] ?? {}, { repairs });
+    const view = model.update(fleet);
+    return [view.nodes[4].links[0].tone, view.repairs['Links to edges'].perSecond];
+  });
+  assert.deepEqual(seen, [['good', 0], ['warn', 20], ['good', 0], ['good', 0]]);
+});
+
+test('a dead edge stays below the parent that last fed it', () => {
+  const model = new Model();
+  const fleet = healthyFleet(2, 1);
+  model.update(fleet);
+  Object.assign(fleet.nodes[4], { state: 'unreachable', parents: null });
+  const { feeder, tone } = model.update(fleet).nodes[4];
+  assert.deepEqual([feeder, tone], ['relay-1', 'bad']);
+});
+
+test('a warning that many nodes share is listed once', () => {
+  const fleet = healthyFleet(2, 100);
+  for (const node of fleet.nodes) node.warnings = ['raise rmem_max'];
+  const { warnings } = new Model().update(fleet);
+  assert.deepEqual(warnings.map(({ text, about }) => [text, about.length]), [['raise rmem_max', 104]]);
+});
+
+for (const [relays, edges] of [[2, 3], [4, 80], [50, 948], [1, 997]]) {
+  test(`${relays} relays and ${edges} edges fit on a screen without overlapping`, () => {
+    const { boxes, wires, height } = layOut(new Model().update(healthyFleet(relays, edges)).nodes, 1200);
+    assert.equal(boxes.length, 2 + relays + edges);
+    assert.ok(height < 600 && wires.length <= 150, `${height} px, ${wires.length} wires`);
+    boxes.forEach((a, index) => {
+      assert.ok(a.x >= 0 && a.x + a.width <= 1200 && a.width >= 8, a.node.name);
+      const covering = boxes.slice(index + 1).find((b) => a.x < b.x + b.width && b.x < a.x + a.width && a.y < b.y + b.height && b.y < a.y + a.height);
+      assert.equal(covering, undefined);
+    });
+  });
+}

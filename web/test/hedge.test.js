@@ -1,0 +1,60 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { GRACE_MS, HEDGE_MS, hedge } from '../assets/common/hedge.js';
+import { Refusal } from '../assets/common/refusal.js';
+import { sleep } from '../assets/common/sleep.js';
+
+const NEVER = 60_000;
+
+/**
+ * Plays doors out in virtual time. Each takes some milliseconds, then answers or gives its reason.
+ * @param {import('node:test').TestContext} t
+ * @param {[ms: number, reason?: string][]} doors
+ */
+async function play(t, doors) {
+  t.mock.timers.enable({ apis: ['setTimeout'] });
+  let now = 0;
+  const result = { outcome: '', at: -1, asked: /** @type {number[]} */ ([]), discarded: /** @type {string[]} */ ([]) };
+  const attempts = doors.map(([ms, reason], index) => async () => {
+    result.asked.push(now);
+    await sleep(ms);
+    if (reason) throw new Refusal(reason, '');
+    return `door ${index}`;
+  });
+  hedge(attempts, (late) => result.discarded.push(late))
+    .catch((refusal) => refusal.reason)
+    .then((outcome) => Object.assign(result, { outcome, at: now }));
+  while (now < 3000) {
+    now += 10;
+    t.mock.timers.tick(10);
+    await new Promise(setImmediate);
+  }
+  return result;
+}
+
+test('a prompt door is the only one asked', async (t) => {
+  assert.deepEqual(await play(t, [[40], [40]]), { outcome: 'door 0', at: 40, asked: [0], discarded: [] });
+});
+
+test('a slow door is overtaken, and its seat given back', async (t) => {
+  const expected = { outcome: 'door 1', at: HEDGE_MS + 40, asked: [0, HEDGE_MS], discarded: ['door 0'] };
+  assert.deepEqual(await play(t, [[900], [40]]), expected);
+});
+
+test('a dead or unfed door costs no waiting', async (t) => {
+  const { outcome, asked } = await play(t, [[10, 'unreachable'], [40, 'unfed'], [40]]);
+  assert.deepEqual([outcome, asked], ['door 2', [0, 10, 50]]);
+});
+
+test('a full fleet is not asked again at every door', async (t) => {
+  assert.deepEqual(await play(t, [[40, 'full'], [40]]), { outcome: 'full', at: 40, asked: [0], discarded: [] });
+});
+
+test("a server's reason is preferred to a network error", async (t) => {
+  assert.equal((await play(t, [[40, 'draining'], [10, 'unreachable']])).outcome, 'draining');
+});
+
+test('a hung door does not hold up the retry', async (t) => {
+  const { outcome, at } = await play(t, [[40, 'unavailable'], [NEVER]]);
+  assert.deepEqual([outcome, at], ['unavailable', 40 + GRACE_MS]);
+});

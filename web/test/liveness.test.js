@@ -1,0 +1,56 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { Backoff } from '../assets/common/backoff.js';
+import { Pulse } from '../assets/common/pulse.js';
+
+/**
+ * @param {number} packetsReceived
+ * @param {string} [dtlsState]
+ */
+const transport = (packetsReceived, dtlsState = 'connected') => [{ type: 'transport', packetsReceived, dtlsState }];
+
+test('silence runs from the last packet of any kind', () => {
+  const pulse = new Pulse(0);
+  pulse.sample(100, transport(5));
+  pulse.sample(200, [...transport(5), { type: 'remote-outbound-rtp', reportsSent: 1 }]);
+  pulse.sample(900, [...transport(5), { type: 'remote-outbound-rtp', reportsSent: 1 }]);
+  assert.deepEqual([pulse.heard, pulse.silentMs], [true, 700]);
+});
+
+test('a page that was busy does not blame the server', () => {
+  const pulse = new Pulse(0);
+  pulse.sample(100, transport(5));
+  pulse.sample(5000, transport(6));
+  assert.equal(pulse.silentMs, 0);
+});
+
+test('half a handshake is not a sign of life', () => {
+  const pulse = new Pulse(0);
+  pulse.sample(100, transport(2, 'connecting'));
+  pulse.sample(800, transport(3, 'connecting'));
+  assert.deepEqual([pulse.heard, pulse.silentMs], [false, 800]);
+});
+
+/**
+ * Returns how long a backoff waits after each of its failures.
+ * @param {number} random
+ * @param {number[]} retryAfters
+ */
+function waits(random, retryAfters) {
+  const backoff = new Backoff(() => random);
+  return retryAfters.map((retryAfter) => {
+    backoff.failed(0, retryAfter);
+    let now = 0;
+    while (!backoff.ready(now)) now++;
+    return now;
+  });
+}
+
+test('retries spread out, up to a limit', () => {
+  assert.deepEqual(waits(0, Array(7).fill(0)), [100, 200, 400, 800, 1600, 2000, 2000]);
+  assert.deepEqual(waits(0.5, [0, 0]), [150, 300]);
+});
+
+test('Retry-After is a floor, with jitter above it', () => {
+  assert.deepEqual([waits(0, [2000]), waits(0.75, [2000])], [[2000], [3500]]);
+});

@@ -1,0 +1,56 @@
+package web_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"spillway.example/spillway/web"
+)
+
+func get(mount func(*http.ServeMux), path, etag string) *httptest.ResponseRecorder {
+	mux := http.NewServeMux()
+	mount(mux)
+	request := httptest.NewRequest(http.MethodGet, path, nil)
+	request.Header.Set("If-None-Match", etag)
+	response := httptest.NewRecorder()
+	mux.ServeHTTP(response, request)
+	return response
+}
+
+func TestOnlyTheWatchPageMayBeFramed(t *testing.T) {
+	for path, mount := range map[string]func(*http.ServeMux){
+		"/watch/cup":        web.MountPublic,
+		"/publish/cup/cam1": web.MountPublic,
+		"/":                 web.MountAdmin,
+	} {
+		response := get(mount, path, "")
+		policy := response.Header().Get("Content-Security-Policy")
+		if response.Code != http.StatusOK || !strings.Contains(policy, "script-src 'self';") || strings.Contains(policy, "unsafe") {
+			t.Errorf("%s: status %d, policy %q", path, response.Code, policy)
+		}
+		if framed := !strings.Contains(policy, "frame-ancestors 'none'"); framed != (path == "/watch/cup") {
+			t.Errorf("%s: may be framed: %v", path, framed)
+		}
+	}
+}
+
+func TestOtherSitesCanImportAndCacheThePlayer(t *testing.T) {
+	const path = "/assets/player/index.js"
+	header := get(web.MountPublic, path, "").Header()
+	if header.Get("Access-Control-Allow-Origin") != "*" || !strings.Contains(header.Get("Content-Type"), "javascript") {
+		t.Errorf("headers: %v", header)
+	}
+	if code := get(web.MountPublic, path, header.Get("ETag")).Code; code != http.StatusNotModified {
+		t.Errorf("revalidation: status %d", code)
+	}
+}
+
+func TestPagesCannotBeHadWithoutTheirPolicy(t *testing.T) {
+	for _, path := range []string{"/assets/", "/assets/player", "/assets/%2e%2e/pages/fleet.html", "/pages/fleet.html"} {
+		if code := get(web.MountPublic, path, "").Code; code != http.StatusNotFound {
+			t.Errorf("%s: status %d", path, code)
+		}
+	}
+}
