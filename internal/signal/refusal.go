@@ -1,6 +1,7 @@
 package signal
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -24,6 +25,11 @@ const (
 	UnsupportedType  Reason = "unsupported-type"
 	TooLarge         Reason = "too-large"
 	NoSession        Reason = "no-session"
+	NotFound         Reason = "not-found"
+	BadMethod        Reason = "bad-method"
+	NeedsETag        Reason = "needs-etag"
+	StaleETag        Reason = "stale-etag"
+	RateLimited      Reason = "rate-limited"
 )
 
 // Refusal is an error that is meant for the client.
@@ -38,6 +44,21 @@ func Refuse(reason Reason, format string, args ...any) *Refusal {
 }
 
 func (r *Refusal) Error() string { return string(r.Reason) + ": " + r.Detail }
+
+// IsRefusal reports whether the error is, or wraps, a refusal.
+func IsRefusal(err error) bool {
+	_, ok := errors.AsType[*Refusal](err)
+	return ok
+}
+
+// AsRefusal returns the refusal in an error, or nil for no error. Any other
+// error is the server's own failure, which a client can only wait out.
+func AsRefusal(err error) *Refusal {
+	if refusal, ok := errors.AsType[*Refusal](err); ok || err == nil {
+		return refusal
+	}
+	return Refuse(Unavailable, "%v", err)
+}
 
 // Status returns the HTTP status that goes with the reason.
 func (r Reason) Status() int {
@@ -56,8 +77,16 @@ func (r Reason) Status() int {
 		return http.StatusUnsupportedMediaType
 	case TooLarge:
 		return http.StatusRequestEntityTooLarge
-	case NoSession:
+	case NoSession, NotFound:
 		return http.StatusNotFound
+	case BadMethod:
+		return http.StatusMethodNotAllowed
+	case NeedsETag:
+		return http.StatusPreconditionRequired
+	case StaleETag:
+		return http.StatusPreconditionFailed
+	case RateLimited:
+		return http.StatusTooManyRequests
 	default:
 		return http.StatusBadRequest
 	}
@@ -68,7 +97,7 @@ func (r Reason) RetryAfter() time.Duration {
 	switch r {
 	case Full:
 		return 2 * time.Second
-	case Draining, Unfed, Unavailable, NotLive:
+	case Draining, Unfed, Unavailable, NotLive, RateLimited:
 		return time.Second
 	default:
 		return 0

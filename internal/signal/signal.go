@@ -40,3 +40,12 @@ type Load struct {
 	Viewers int  // seats taken, offers still connecting included
 	Closed  bool // it refuses whatever its seats: draining, unfed or overloaded
 }
+
+// HasRoom reports whether the edge would admit a newcomer, or a moved viewer.
+func (l Load) HasRoom(moved bool) bool {
+	seats := l.Seats
+	if moved {
+		seats += (l.Seats + 3) / 4
+	}
+	return !l.Closed && l.Viewers < seats
+}

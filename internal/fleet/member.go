@@ -1,0 +1,107 @@
+package fleet
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+)
+
+// Role is a job that a node does. A node may have several.
+type Role string
+
+// The roles, from the sender's end to the viewer's.
+const (
+	Origin Role = "origin"
+	Relay  Role = "relay"
+	Edge   Role = "edge"
+)
+
+// Member is what a node tells the others about itself. The keys are short
+// because every node holds, and now and then sends, the whole list.
+type Member struct {
+	Name    string         `json:"-"`
+	Roles   []Role         `json:"r"`
+	Zone    string         `json:"z,omitempty"`
+	Version string         `json:"v"`
+	Link    netip.AddrPort `json:"l"`           // UDP for media links, TCP for calls
+	URL     string         `json:"u,omitempty"` // its front door, if clients can reach it
+}
+
+// Has reports whether the member has the role.
+func (m Member) Has(role Role) bool { return slices.Contains(m.Roles, role) }
+
+// View is the member list at one moment. It never changes, and nor may its
+// slices, which are sorted by name.
+type View struct {
+	// Alive holds the members that gossip can reach, this node included.
+	Alive []Member
+	// Absent holds those that it lately could. They may well be serving: it can
+	// be gossip alone that is blocked, and nothing that plays depends on gossip.
+	Absent []Member
+
+	byName map[string]Member
+	byRole map[Role][]Member
+	byZone map[roleInZone][]Member
+	doors  []Member
+}
+
+type roleInZone struct {
+	role Role
+	zone string
+}
+
+func newView(alive, absent []Member) *View {
+	v := &View{
+		Alive: alive, Absent: absent,
+		byName: make(map[string]Member, len(alive)+len(absent)),
+		byRole: map[Role][]Member{}, byZone: map[roleInZone][]Member{},
+	}
+	byName := func(a, b Member) int { return cmp.Compare(a.Name, b.Name) }
+	slices.SortFunc(alive, byName)
+	slices.SortFunc(absent, byName)
+	for _, member := range slices.SortedFunc(slices.Values(slices.Concat(alive, absent)), byName) {
+		v.byName[member.Name] = member
+		for _, role := range member.Roles {
+			place := roleInZone{role, member.Zone}
+			v.byRole[role] = append(v.byRole[role], member)
+			v.byZone[place] = append(v.byZone[place], member)
+		}
+	}
+	v.doors = slices.DeleteFunc(slices.Clone(alive), func(m Member) bool { return m.URL == "" })
+	return v
+}
+
+// Find returns the member of the given name, alive or absent.
+func (v *View) Find(name string) (Member, bool) {
+	member, ok := v.byName[name]
+	return member, ok
+}
+
+// WithRole returns the members that have the role, alive or absent.
+func (v *View) WithRole(role Role) []Member { return v.byRole[role] }
+
+// InZone is WithRole for one zone.
+func (v *View) InZone(role Role, zone string) []Member { return v.byZone[roleInZone{role, zone}] }
+
+// Doors returns the live members whose front door clients can reach.
+func (v *View) Doors() []Member { return v.doors }
+
+// Sample returns n of the members at random, or all if there are no more. Its
+// cost does not depend on how many there are.
+func Sample(members []Member, n int) []Member {
+	n = min(n, len(members))
+	picked := make([]int, 0, n)
+	for top := len(members) - n; top < len(members); top++ { // Floyd's algorithm
+		i := rand.N(top + 1)
+		if slices.Contains(picked, i) {
+			i = top
+		}
+		picked = append(picked, i)
+	}
+	sample := make([]Member, n)
+	for to, from := range rand.Perm(n) {
+		sample[to] = members[picked[from]]
+	}
+	return sample
+}

@@ -1,0 +1,131 @@
+// Package frontdoor is a node's public HTTP: WHIP (RFC 9725), WHEP and the pages.
+//
+// A Door checks a request and forwards it to the Desk of the node that is to
+// hold the session, which may be its own. It keeps no sessions, so any door
+// can serve any client at any time.
+package frontdoor
+
+import (
+	"log/slog"
+	"net/http"
+	"strings"
+
+	"spillway.example/spillway/internal/fleet"
+	"spillway.example/spillway/internal/placement"
+	"spillway.example/spillway/internal/rpc"
+	"spillway.example/spillway/internal/secret"
+	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/web"
+)
+
+// Config is what a door needs of its node.
+type Config struct {
+	Name, Zone string
+	Ring       *secret.Ring
+	Public     bool // watching needs no token
+	ICEServers []ICEServer
+	Calls      *rpc.Endpoint
+	Members    func() *fleet.View
+	Hints      func() []placement.Candidate    // the tree's sample of edges
+	Streams    func(broadcast string) []Stream // those that are live
+	Log        *slog.Logger
+}
+
+// Door is the handler of a node's public listener.
+type Door struct {
+	config   Config
+	mux      *http.ServeMux
+	edges    *placement.Pool
+	origins  *placement.Pool
+	limits   *limits
+	refusals tally
+}
+
+// New returns a front door.
+func New(config Config) *Door {
+	d := &Door{config: config, mux: http.NewServeMux(), limits: newLimits()}
+	d.refusals.counts = map[signal.Reason]uint64{}
+	d.edges = d.newPool(fleet.Edge, config.Hints)
+	d.origins = d.newPool(fleet.Origin, func() []placement.Candidate { return nil })
+
+	whip := resource{http.MethodPost: d.publish, http.MethodGet: describeEndpoint}
+	whep := resource{http.MethodPost: d.watch, http.MethodGet: describeEndpoint}
+	d.route("/whip/{broadcast}/{stream}", whip)
+	d.route("/whep/{broadcast}/{stream}", whep)
+	d.route("/whep/{broadcast}", whep)
+	d.route("/session/{node}/{session}", resource{
+		http.MethodGet: d.findSession, http.MethodPatch: d.patchSession, http.MethodDelete: d.endSession,
+	})
+	d.route("/streams/{broadcast}", resource{http.MethodGet: d.listStreams})
+	web.MountPublic(d.mux)
+	d.mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		allowAnyOrigin(w.Header())
+		d.refuse(w, signal.Refuse(signal.NotFound,
+			"publish at /whip/{broadcast}/{stream}; watch at /whep/{broadcast}/{stream}, or on the page /watch/{broadcast}"))
+	})
+	return d
+}
+
+func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) { d.mux.ServeHTTP(w, r) }
+
+// resource maps methods to handlers. A handler writes nothing if it returns an error.
+type resource map[string]func(http.ResponseWriter, *http.Request) error
+
+func (d *Door) route(pattern string, methods resource) {
+	allowed := []string{http.MethodOptions, http.MethodHead}
+	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPatch, http.MethodDelete} {
+		if methods[method] != nil {
+			allowed = append(allowed, method)
+		}
+	}
+	allow := strings.Join(allowed, ", ")
+	methods[http.MethodHead] = methods[http.MethodGet]
+	methods[http.MethodOptions] = func(w http.ResponseWriter, _ *http.Request) error {
+		answerPreflight(w.Header(), allow, methods)
+		return nil
+	}
+	d.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		allowAnyOrigin(w.Header())
+		if methods[r.Method] == nil {
+			w.Header().Set("Allow", allow)
+			d.refuse(w, signal.Refuse(signal.BadMethod, "the methods here are %s", allow))
+			return
+		}
+		leave, err := d.limits.enter(r.RemoteAddr)
+		if err == nil {
+			defer leave()
+			err = methods[r.Method](w, r)
+		}
+		if err != nil {
+			d.refuse(w, err)
+		}
+	})
+}
+
+// allowAnyOrigin is safe because authority lies in tokens and session URLs, never in cookies.
+func allowAnyOrigin(header http.Header) {
+	header.Set("Access-Control-Allow-Origin", "*")
+	header.Set("Access-Control-Expose-Headers",
+		"Location, ETag, Link, Retry-After, Accept-Post, Accept-Patch, WWW-Authenticate, "+
+			"Spillway-Edge, Spillway-Origin, Spillway-Ticket, Spillway-Not-Live")
+	header.Set("Cache-Control", "no-store")
+}
+
+func answerPreflight(header http.Header, allow string, methods resource) {
+	header.Set("Allow", allow)
+	header.Set("Access-Control-Allow-Methods", allow)
+	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
+	header.Set("Access-Control-Max-Age", "7200") // the most that Chromium honours
+	if methods[http.MethodPost] != nil {
+		header.Set("Accept-Post", sdpType)
+	}
+	if methods[http.MethodPatch] != nil {
+		header.Set("Accept-Patch", patchTypes)
+	}
+}
+
+// describeEndpoint answers GET and HEAD, by which clients tell what an address is.
+func describeEndpoint(w http.ResponseWriter, _ *http.Request) error {
+	w.Header().Set("Content-Type", sdpType)
+	return nil
+}

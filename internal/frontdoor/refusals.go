@@ -1,0 +1,33 @@
+package frontdoor
+
+import (
+	"maps"
+	"net/http"
+	"sync"
+
+	"spillway.example/spillway/internal/signal"
+)
+
+// tally counts refusals by reason.
+type tally struct {
+	mu     sync.Mutex
+	counts map[signal.Reason]uint64
+}
+
+func (d *Door) refuse(w http.ResponseWriter, err error) {
+	refusal := signal.AsRefusal(err)
+	d.refusals.mu.Lock()
+	d.refusals.counts[refusal.Reason]++
+	d.refusals.mu.Unlock()
+	if refusal.Reason.RetryAfter() > 0 {
+		d.linkOtherDoors(w.Header(), "")
+	}
+	refusal.Write(w)
+}
+
+// Refusals returns how many requests the door has refused, by reason.
+func (d *Door) Refusals() map[signal.Reason]uint64 {
+	d.refusals.mu.Lock()
+	defer d.refusals.mu.Unlock()
+	return maps.Clone(d.refusals.counts)
+}

@@ -1,0 +1,168 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/signal"
+)
+
+const (
+	// few is how many nodes are compared. Comparing all would send every door's
+	// viewers to the same node until word of its load got round.
+	few = 4
+	// trustReply is how long a node's own reply is preferred to the tree's hint,
+	// which is about that old by the time it has gone up and come down.
+	trustReply = 500 * time.Millisecond
+	// probeEvery spaces out checks on whether a silent node is back.
+	probeEvery = 500 * time.Millisecond
+	// forgetAfter bounds the ledger in a fleet whose nodes come and go.
+	forgetAfter = 10 * time.Minute
+)
+
+// Candidate is a node that might take an offer.
+type Candidate struct {
+	Name string
+	Near bool         // it is in this door's zone
+	Load *signal.Load // the tree's hint, if there is one
+}
+
+// ledger is what a door has learnt at first hand about the nodes that it calls.
+type ledger struct {
+	mu      sync.Mutex
+	entries map[string]*entry
+	sweptAt mono.Time
+}
+
+type entry struct {
+	load     signal.Load
+	heardAt  mono.Time
+	offers   int  // sent and not yet answered
+	silent   bool // it missed a call, and has answered none since
+	probedAt mono.Time
+	usedAt   mono.Time
+}
+
+// update runs change on the node's entry, under the lock.
+func (l *ledger) update(now mono.Time, name string, change func(*entry)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.entries[name] == nil {
+		l.sweep(now)
+		l.entries[name] = new(entry)
+	}
+	l.entries[name].usedAt = now
+	change(l.entries[name])
+}
+
+func (l *ledger) sweep(now mono.Time) {
+	if now.Sub(l.sweptAt) < forgetAfter {
+		return
+	}
+	l.sweptAt = now
+	for name, e := range l.entries {
+		if now.Sub(e.usedAt) > forgetAfter {
+			delete(l.entries, name)
+		}
+	}
+}
+
+func (l *ledger) offered(now mono.Time, name string) {
+	l.update(now, name, func(e *entry) { e.offers++ })
+}
+
+func (l *ledger) settled(now mono.Time, name string) {
+	l.update(now, name, func(e *entry) { e.offers-- })
+}
+
+func (l *ledger) heard(now mono.Time, name string, load signal.Load) {
+	l.update(now, name, func(e *entry) { e.load, e.heardAt, e.silent = load, now, false })
+}
+
+func (l *ledger) missed(now mono.Time, name string) {
+	l.update(now, name, func(e *entry) { e.silent = true })
+}
+
+// dueProbes returns the silent candidates that should be checked on now.
+func (l *ledger) dueProbes(now mono.Time, candidates []Candidate) (names []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, candidate := range candidates {
+		if e := l.entries[candidate.Name]; e != nil && e.silent && now.Sub(e.probedAt) >= probeEvery {
+			e.probedAt = now
+			names = append(names, candidate.Name)
+		}
+	}
+	return names
+}
+
+// prospect ranks candidates, the most promising first.
+type prospect int
+
+const (
+	nearWithRoom prospect = iota
+	nearUnknown
+	farWithRoom
+	farUnknown
+	full
+	closed
+	silent
+)
+
+// hopeful reports whether an offer is likely to be taken.
+func (p prospect) hopeful() bool { return p < full }
+
+// choose returns the least occupied of a few of the most promising candidates, which it reorders.
+func (l *ledger) choose(now mono.Time, candidates []Candidate, moved bool) (name string, best prospect) {
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	best = silent + 1
+	var compared int
+	var lowest float64
+	for _, candidate := range candidates {
+		switch prospect, occupancy := l.assess(now, candidate, moved); {
+		case prospect < best:
+			name, best, lowest, compared = candidate.Name, prospect, occupancy, 1
+		case prospect == best && compared < few:
+			compared++
+			if occupancy < lowest {
+				name, lowest = candidate.Name, occupancy
+			}
+		}
+	}
+	return name, best
+}
+
+// assess returns a candidate's prospect and the share of its seats that is taken or spoken for.
+func (l *ledger) assess(now mono.Time, candidate Candidate, moved bool) (prospect, float64) {
+	var known entry
+	if e := l.entries[candidate.Name]; e != nil {
+		known = *e
+	}
+	load := candidate.Load
+	if now.Sub(known.heardAt) < trustReply {
+		load = &known.load
+	}
+	switch {
+	case known.silent:
+		return silent, 0
+	case load == nil && candidate.Near:
+		return nearUnknown, float64(known.offers)
+	case load == nil:
+		return farUnknown, float64(known.offers)
+	}
+	occupancy := float64(load.Viewers+known.offers) / float64(max(load.Seats, 1))
+	switch {
+	case load.Closed:
+		return closed, occupancy
+	case !load.HasRoom(moved):
+		return full, occupancy
+	case candidate.Near:
+		return nearWithRoom, occupancy
+	default:
+		return farWithRoom, occupancy
+	}
+}

@@ -1,0 +1,115 @@
+// Package placement finds a node for an offer. Front doors hint and nodes
+// decide, so a wrong guess costs one more call and never a refusal.
+package placement
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/signal"
+)
+
+// probeWithin allows for a first call to another continent, handshakes included.
+const probeWithin = 600 * time.Millisecond
+
+// Config describes the nodes of one role.
+type Config struct {
+	Role string // names them in refusals
+	// Candidates returns a bounded sample of the nodes, which the caller may change.
+	Candidates func() []Candidate
+	// Probe asks a node for its load.
+	Probe func(ctx context.Context, node string) (signal.Load, error)
+	Log   *slog.Logger
+}
+
+// Pool places offers on the nodes of one role. It is safe for concurrent use.
+type Pool struct {
+	config   Config
+	ledger   ledger
+	probes   singleflight.Group
+	complain rate.Sometimes
+}
+
+// NewPool returns a pool that knows nothing yet.
+func NewPool(config Config) *Pool {
+	return &Pool{
+		config:   config,
+		ledger:   ledger{entries: map[string]*entry{}},
+		complain: rate.Sometimes{Interval: 10 * time.Second},
+	}
+}
+
+// Reply is a node's answer to an offer. Its Load is set even if the node refused.
+type Reply struct {
+	Grant signal.Grant
+	ETag  string
+	Load  signal.Load
+}
+
+// Offer is a request for a session, and the ways to make it.
+type Offer struct {
+	Prefer string // a node to ask first
+	Avoid  string // a node to ask only if no other will do
+	Moved  bool   // the client may use the seats that are kept for moved viewers
+	// Ask makes the offer to one node. It returns a *signal.Refusal if the node says no.
+	Ask func(ctx context.Context, node string) (Reply, error)
+	// Undo ends a session that is not needed after all.
+	Undo func(node, session string)
+}
+
+// Place returns the node that took the offer, or else a *signal.Refusal.
+func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply, err error) {
+	s := &search{
+		pool: p, offer: offer,
+		asked: map[string]bool{}, waiting: map[string]mono.Time{},
+		outcomes: make(chan outcome), over: make(chan struct{}),
+	}
+	defer close(s.over)
+	s.candidates = p.config.Candidates()
+	for _, name := range p.ledger.dueProbes(mono.Now(), s.candidates) {
+		go p.probe(name)
+	}
+	return s.run(ctx)
+}
+
+// probe brings the ledger up to date on one node. Probes that overlap are one
+// call, so a crowd at a full fleet costs the nodes little.
+func (p *Pool) probe(node string) {
+	<-p.probes.DoChan(node, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), probeWithin)
+		defer cancel()
+		load, err := p.config.Probe(ctx, node)
+		p.learn(node, load, err)
+		return nil, nil
+	})
+}
+
+// probeAll probes the candidates together, and closes the channel when it is done.
+func (p *Pool) probeAll(candidates []Candidate) <-chan struct{} {
+	var probes sync.WaitGroup
+	for _, candidate := range candidates {
+		probes.Go(func() { p.probe(candidate.Name) })
+	}
+	done := make(chan struct{})
+	go func() {
+		probes.Wait()
+		close(done)
+	}()
+	return done
+}
+
+// learn records the outcome of a call.
+func (p *Pool) learn(node string, load signal.Load, err error) {
+	if err == nil || signal.IsRefusal(err) {
+		p.ledger.heard(mono.Now(), node, load)
+		return
+	}
+	p.ledger.missed(mono.Now(), node)
+	p.complain.Do(func() { p.config.Log.Warn("a node does not answer; others are used", "error", err) })
+}

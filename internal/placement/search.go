@@ -1,0 +1,159 @@
+package placement
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/signal"
+)
+
+const (
+	// hedgeAfter is how long a node may take before another is asked as well.
+	hedgeAfter = 250 * time.Millisecond
+	// patience is how long a node may take before the search goes on as if it
+	// were dead: under a second, which is what a paused node may cost a join.
+	patience = 700 * time.Millisecond
+	// giveUpAfter leaves a client time to hear the reason within the 3 s that it is promised.
+	giveUpAfter = 2500 * time.Millisecond
+	// notLiveOpinions is how many nodes must say so: one alone may have just lost its feed.
+	notLiveOpinions = 2
+)
+
+// search is the placing of one offer.
+type search struct {
+	pool       *Pool
+	offer      Offer
+	candidates []Candidate // not yet asked
+
+	asked    map[string]bool
+	waiting  map[string]mono.Time // when each unanswered node was asked
+	outcomes chan outcome
+	over     chan struct{} // closed when nobody reads outcomes any more
+
+	polled  bool
+	polling <-chan struct{} // not nil while a fresh sample is being taken
+
+	refusal *signal.Refusal // the most telling so far
+	notLive int
+}
+
+type outcome struct {
+	node  string
+	reply Reply
+	err   error
+}
+
+func (s *search) run(ctx context.Context) (string, Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	defer cancel()
+	hedge := time.NewTimer(hedgeAfter)
+	defer hedge.Stop()
+	for ctx.Err() == nil && s.advance(mono.Now()) {
+		hedge.Reset(hedgeAfter)
+		select {
+		case o := <-s.outcomes:
+			if o.err == nil {
+				return o.node, o.reply, nil
+			}
+			if final := s.refused(o); final {
+				return "", Reply{}, s.refusal
+			}
+		case <-s.polling:
+			s.polling = nil
+		case <-hedge.C:
+		case <-ctx.Done():
+		}
+	}
+	if s.refusal == nil {
+		return "", Reply{}, signal.Refuse(signal.Unavailable, "no %s can be reached", s.pool.config.Role)
+	}
+	return "", Reply{}, s.refusal
+}
+
+// advance takes the next step, and reports whether there is anything left to wait for.
+func (s *search) advance(now mono.Time) bool {
+	if prefer := s.offer.Prefer; prefer != "" && prefer != s.offer.Avoid && !s.asked[prefer] {
+		s.ask(now, prefer)
+		return true
+	}
+	best, prospect := s.choose(now)
+	if !prospect.hopeful() && !s.polled {
+		// Hints are a moment old, so nobody is turned away on them.
+		s.polled, s.candidates = true, s.pool.config.Candidates()
+		if best, prospect = s.choose(now); len(s.candidates) > 0 {
+			s.polling = s.pool.probeAll(s.candidates)
+		}
+	}
+	switch {
+	case prospect.hopeful():
+		s.ask(now, best)
+	case s.polling != nil || s.expectsAnswer(now):
+	case s.offer.Avoid != "" && !s.asked[s.offer.Avoid]:
+		s.ask(now, s.offer.Avoid)
+	case s.refusal == nil && best != "":
+		s.ask(now, best) // for the true reason, which only the node knows
+	default:
+		return s.refusal == nil && len(s.waiting) > 0
+	}
+	return true
+}
+
+func (s *search) choose(now mono.Time) (string, prospect) {
+	s.candidates = slices.DeleteFunc(s.candidates, func(c Candidate) bool { return s.asked[c.Name] || c.Name == s.offer.Avoid })
+	return s.pool.ledger.choose(now, s.candidates, s.offer.Moved)
+}
+
+func (s *search) expectsAnswer(now mono.Time) bool {
+	for _, askedAt := range s.waiting {
+		if now.Sub(askedAt) < patience {
+			return true
+		}
+	}
+	return false
+}
+
+// ask makes the offer to a node. The call outlives the search: if it were
+// cancelled, a grant that was already on its way would keep its seat.
+func (s *search) ask(now mono.Time, node string) {
+	s.asked[node], s.waiting[node] = true, now
+	ledger := &s.pool.ledger
+	ledger.offered(now, node)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), giveUpAfter)
+		defer cancel()
+		late := time.AfterFunc(hedgeAfter, func() { ledger.missed(mono.Now(), node) })
+		reply, err := s.offer.Ask(ctx, node)
+		late.Stop()
+		s.pool.learn(node, reply.Load, err)
+		ledger.settled(mono.Now(), node)
+		select {
+		case s.outcomes <- outcome{node, reply, err}:
+		case <-s.over:
+			if err == nil {
+				s.offer.Undo(node, reply.Grant.Session)
+			}
+		}
+	}()
+}
+
+// byWeight lists the reasons for which another node is tried, the least telling first.
+var byWeight = []signal.Reason{signal.Unavailable, signal.Draining, signal.Unfed, signal.Full, signal.NotLive}
+
+// refused notes a failed call, and reports whether every other node would say the same.
+func (s *search) refused(o outcome) (final bool) {
+	delete(s.waiting, o.node)
+	if !signal.IsRefusal(o.err) {
+		return false
+	}
+	refusal := signal.AsRefusal(o.err)
+	weight := slices.Index(byWeight, refusal.Reason)
+	if weight < 0 || s.refusal == nil || weight > slices.Index(byWeight, s.refusal.Reason) {
+		s.refusal = refusal
+	}
+	if refusal.Reason == signal.NotLive {
+		s.notLive++
+	}
+	return weight < 0 || s.notLive == notLiveOpinions
+}

@@ -1,0 +1,97 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"spillway.example/spillway/internal/signal"
+)
+
+// ErrUnknownNode is returned for a call to a node that is not in the member list.
+var ErrUnknownNode = errors.New("no such node is known")
+
+// Method names a call and fixes its types.
+type Method[Request, Reply any] string
+
+// Handler answers a call. The caller gets its reply even beside an error, and
+// gets the error as a *signal.Refusal.
+type Handler[Request, Reply any] func(context.Context, Request) (Reply, error)
+
+type envelope[Reply any] struct {
+	Reply   Reply
+	Refusal *signal.Refusal `json:",omitempty"`
+}
+
+func (h Handler[Request, Reply]) answer(ctx context.Context, request Request) envelope[Reply] {
+	reply, err := h(ctx, request)
+	return envelope[Reply]{reply, signal.AsRefusal(err)}
+}
+
+func (e envelope[Reply]) open() (Reply, error) {
+	if e.Refusal != nil {
+		return e.Reply, e.Refusal
+	}
+	return e.Reply, nil
+}
+
+// path names the node too, so that one which has taken over another's address does not answer for it.
+func (m Method[Request, Reply]) path(node string) string { return "/" + node + "/" + string(m) }
+
+// Handle makes the endpoint answer the method.
+func (m Method[Request, Reply]) Handle(e *Endpoint, handler Handler[Request, Reply]) {
+	e.handlers[string(m)] = handler
+	e.mux.HandleFunc("POST "+m.path(e.config.Name), func(w http.ResponseWriter, r *http.Request) {
+		var request Request
+		if err := json.NewDecoder(io.LimitReader(r.Body, maxMessage)).Decode(&request); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(handler.answer(r.Context(), request)) // fails if the caller has gone
+	})
+}
+
+// Call runs the method on the named node, in process if that is this one. The
+// error is a *signal.Refusal if the node answered, and any other if it did not.
+func (m Method[Request, Reply]) Call(ctx context.Context, e *Endpoint, node string, request Request) (Reply, error) {
+	if handler, ok := e.handlers[string(m)].(Handler[Request, Reply]); ok && node == e.config.Name {
+		return handler.answer(ctx, request).open()
+	}
+	var answer envelope[Reply]
+	if err := e.post(ctx, node, m.path(node), request, &answer); err != nil {
+		return answer.Reply, fmt.Errorf("calling %s: %w", node, err)
+	}
+	return answer.open()
+}
+
+func (e *Endpoint) post(ctx context.Context, node, path string, request, answer any) error {
+	address, ok := e.config.Find(node)
+	if !ok {
+		return ErrUnknownNode
+	}
+	body, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	call, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address.String()+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	call.Header.Set(protocolHeader, protocol)
+	response, err := e.keyed.Load().transport.RoundTrip(call)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(response.Body, maxMessage)); err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s: %.200s", response.Status, bytes.TrimSpace(body))
+	}
+	return json.Unmarshal(body, answer)
+}

@@ -1,0 +1,32 @@
+package signal
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+)
+
+// Problem is a refusal as an RFC 9457 body.
+type Problem struct {
+	Type   string `json:"type"`
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Reason Reason `json:"reason"`
+	Detail string `json:"detail"`
+}
+
+// Write sends the refusal as an HTTP response.
+func (r *Refusal) Write(w http.ResponseWriter) {
+	header, status := w.Header(), r.Reason.Status()
+	header.Set("Content-Type", "application/problem+json")
+	header.Set("X-Content-Type-Options", "nosniff")
+	if wait := r.Reason.RetryAfter(); wait > 0 {
+		header.Set("Retry-After", strconv.Itoa(int(wait.Seconds())))
+	}
+	if r.Reason == Unauthorized {
+		header.Set("WWW-Authenticate", `Bearer realm="spillway"`)
+	}
+	w.WriteHeader(status)
+	problem := Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Reason: r.Reason, Detail: r.Detail}
+	_ = json.NewEncoder(w).Encode(problem) // fails only if the client has gone
+}
