@@ -84,6 +84,7 @@ const (
 	OriginDead Effect = "origin-dead"
 	LinkLoss   Effect = "link-loss"   // on a link between nodes
 	ViewerLoss Effect = "viewer-loss" // on the viewers' own links
+	BadViewers Effect = "bad-viewers"
 	Other      Effect = "other"
 )
 
@@ -93,6 +94,7 @@ type Fault struct {
 	Name   string   `json:"name"`
 	Effect Effect   `json:"effect"`
 	Nodes  []string `json:"nodes,omitempty"` // empty if the lab does not know which were hit
+	Count  int      `json:"count,omitempty"` // how many nodes were hit
 }
 
 // Node is a server process, and what the operating system charged it.

@@ -1,0 +1,167 @@
+package check
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Unit says how a figure is written.
+type Unit string
+
+// The units of figures.
+const (
+	Count        Unit = "count"
+	Ratio        Unit = "ratio"
+	Share        Unit = "share" // held as a fraction, written as a percentage
+	Milliseconds Unit = "ms"
+)
+
+// Format writes a value in this unit.
+func (u Unit) Format(value float64) string {
+	switch u {
+	case Share:
+		return strconv.FormatFloat(100*value, 'f', 2, 64) + "%"
+	case Milliseconds:
+		return fmt.Sprintf("%.0f ms", value)
+	case Ratio:
+		return fmt.Sprintf("%.3f", value)
+	default:
+		return fmt.Sprintf("%.0f", value)
+	}
+}
+
+func (u Unit) parse(text string) (float64, error) {
+	if u == Milliseconds {
+		d, err := time.ParseDuration(text)
+		if err != nil || d < 0 {
+			return 0, fmt.Errorf("%q is not a time such as 500ms or 2.5s", text)
+		}
+		return float64(d) / float64(time.Millisecond), nil
+	}
+	number, percent := strings.CutSuffix(text, "%")
+	value, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
+	sound := err == nil && value >= 0 && !math.IsInf(value, 0)
+	switch {
+	case u == Share && (!sound || !percent):
+		return 0, fmt.Errorf("%q is not a percentage such as 99.5%%", text)
+	case u == Share:
+		return value / 100, nil
+	case !sound || percent:
+		return 0, fmt.Errorf("%q is not a number such as 1.15", text)
+	}
+	return value, nil
+}
+
+// Figure is one measurement, and the threshold that it was held to, if any.
+type Figure struct {
+	Name      string   `json:"name"`
+	Label     string   `json:"label"`
+	Unit      Unit     `json:"unit"`
+	AtLeast   bool     `json:"at_least,omitempty"` // its threshold is a floor, not a ceiling
+	Value     *float64 `json:"value"`              // nil if the run did not measure it
+	Threshold *float64 `json:"threshold,omitempty"`
+	Missed    bool     `json:"missed,omitempty"`
+}
+
+// catalogue lists every figure, in the order of a report.
+var catalogue = []Figure{
+	{Name: "viewers", Label: "Viewers who tried", Unit: Count, AtLeast: true},
+	{Name: "clean", Label: "Clean viewers", Unit: Share, AtLeast: true},
+	{Name: "clean_admitted", Label: "Clean viewers among those not refused", Unit: Share, AtLeast: true},
+	{Name: "clean_per_core", Label: "Clean viewers at once, per core given to edges", Unit: Count, AtLeast: true},
+	{Name: "full_bitrate", Label: "Viewers who got 90% of their due bitrate", Unit: Share, AtLeast: true},
+	{Name: "no_picture", Label: "Viewers who never got a picture", Unit: Count},
+	{Name: "refused", Label: "Viewers who were refused", Unit: Count},
+	{Name: "first_frame_p50", Label: "First frame, median", Unit: Milliseconds},
+	{Name: "first_frame_p99", Label: "First frame, p99", Unit: Milliseconds},
+	{Name: "first_frame_max", Label: "First frame, longest", Unit: Milliseconds},
+	{Name: "surge_first_frame_p99", Label: "First frame in the busiest 10 s of joins, p99", Unit: Milliseconds},
+	{Name: "moves", Label: "Moves to another edge", Unit: Count},
+	{Name: "moved", Label: "Share of a dead edge's viewers who moved", Unit: Share},
+	{Name: "edge_gap_p99", Label: "Picture gap when an edge dies, p99", Unit: Milliseconds},
+	{Name: "edge_gap_max", Label: "Picture gap when an edge dies, longest", Unit: Milliseconds},
+	{Name: "drain_gap_p99", Label: "Picture gap in a drain, p99", Unit: Milliseconds},
+	{Name: "relay_stall_max", Label: "Witnesses' stall when a relay dies, longest", Unit: Milliseconds},
+	{Name: "relay_frames_lost", Label: "Witnesses' frames lost when a relay dies", Unit: Count},
+	{Name: "origin_gap_p99", Label: "Picture gap when an origin dies, p99", Unit: Milliseconds},
+	{Name: "origin_moves", Label: "Moves when an origin dies", Unit: Count},
+	{Name: "frozen", Label: "Frozen time behind a 200 ms buffer", Unit: Share},
+	{Name: "frozen_worst_group", Label: "Frozen time of the worst group", Unit: Share},
+	{Name: "witness_gap_max", Label: "Witnesses' longest time between frames", Unit: Milliseconds},
+	{Name: "witness_frames_lost", Label: "Frames that witnesses never saw", Unit: Count},
+	{Name: "witness_nacks", Label: "Packets that witnesses asked for", Unit: Count},
+	{Name: "delay_p50", Label: "Delay added, median", Unit: Milliseconds},
+	{Name: "delay_p99", Label: "Delay added, p99", Unit: Milliseconds},
+	{Name: "keyframe_delay_p99", Label: "Delay added to keyframes, p99", Unit: Milliseconds},
+	{Name: "wire_ratio", Label: "UDP payload per verified byte, at witnesses", Unit: Ratio},
+	{Name: "wire_ratio_ip", Label: "The same with IP and UDP headers", Unit: Ratio},
+	{Name: "imbalance", Label: "Busiest edge above the mean, at the peak", Unit: Share},
+	{Name: "viewer_requests", Label: "Keyframe requests sent by viewers", Unit: Count, AtLeast: true},
+	{Name: "sender_requests", Label: "Keyframe requests that reached senders", Unit: Count},
+	{Name: "request_gap_min", Label: "Least time between requests for a layer", Unit: Milliseconds, AtLeast: true},
+	{Name: "sender_nacks", Label: "Packets that senders were asked for", Unit: Count},
+	{Name: "sender_uplink", Label: "Sender's uplink over its nominal bitrate, worst", Unit: Ratio},
+	{Name: "verified_gbit", Label: "Verified Gbit/s, busiest 5 s", Unit: Ratio, AtLeast: true},
+	{Name: "edge_cores", Label: "Cores used by edges then, kernel included", Unit: Ratio},
+	{Name: "gbit_per_core", Label: "Verified Gbit/s per edge core used", Unit: Ratio, AtLeast: true},
+	{Name: "viewers_per_core", Label: "Viewers per edge core used", Unit: Count, AtLeast: true},
+	{Name: "memory_per_viewer", Label: "Edges' growth in resident kB per viewer", Unit: Count},
+	{Name: "clock_error", Label: "Clock error between machines, about", Unit: Milliseconds},
+}
+
+// FigureNames returns the names that a threshold can have.
+func FigureNames() []string {
+	names := make([]string, len(catalogue))
+	for i, f := range catalogue {
+		names[i] = f.Name
+	}
+	return names
+}
+
+// Thresholds maps a figure's name to its limit.
+type Thresholds map[string]float64
+
+// DefaultThresholds returns what every run is held to unless its scenario says otherwise.
+func DefaultThresholds() Thresholds { return Thresholds{"clean": 0.99} }
+
+// Set reads a limit written in its figure's unit, such as 500ms, 99% or 1.15. The word "none" lifts it.
+func (t Thresholds) Set(name, limit string) error {
+	i := slices.Index(FigureNames(), name)
+	if i < 0 {
+		return fmt.Errorf("no figure is called %q", name)
+	}
+	if limit == "none" {
+		delete(t, name)
+		return nil
+	}
+	value, err := catalogue[i].Unit.parse(limit)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	t[name] = value
+	return nil
+}
+
+// apply returns the figures that were measured or have a threshold. A threshold with no measurement is missed.
+func (t Thresholds) apply(values map[string]float64) []Figure {
+	var figures []Figure
+	for _, f := range catalogue {
+		value, measured := values[f.Name]
+		limit, limited := t[f.Name]
+		if measured {
+			f.Value = &value
+		}
+		if limited {
+			f.Threshold = &limit
+			f.Missed = !measured || (f.AtLeast && value < limit) || (!f.AtLeast && value > limit)
+		}
+		if measured || limited {
+			figures = append(figures, f)
+		}
+	}
+	return figures
+}

@@ -1,0 +1,240 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"spillway.example/spillway/lab/record"
+)
+
+const (
+	// ipHeaders is what IPv4 and UDP add to each datagram.
+	ipHeaders = 28
+	// surgeLength and peakLength are the windows in which joins and load are measured.
+	surgeLength = 10 * record.Second
+	peakLength  = 5 * record.Second
+)
+
+// readings maps a figure's name to its value. A figure that the run says nothing about is absent.
+type readings map[string]float64
+
+func (r readings) ratio(name string, part, whole float64) {
+	if whole > 0 {
+		r[name] = part / whole
+	}
+}
+
+func (r readings) raise(name string, value float64) { r[name] = max(r[name], value) }
+
+func (r readings) millis(name string, of Spread, value record.Millis) {
+	if of.Count > 0 {
+		r[name] = float64(value)
+	}
+}
+
+func (t *trial) measure(v *Verdict) readings {
+	r := readings{}
+	t.measureViewers(r, v)
+	t.measureStarts(r, v)
+	measureFaults(r, v.Faults)
+	t.measureWitnesses(r)
+	t.measureSenders(r)
+	t.measureLoad(r)
+	t.measureBalance(r)
+	t.measureClocks(r)
+	return r
+}
+
+func (t *trial) measureViewers(r readings, v *Verdict) {
+	var clean, full, measured, dark float64
+	var present record.Series
+	for _, g := range v.Groups {
+		clean += float64(g.Clean)
+		r.raise("frozen_worst_group", g.Frozen)
+	}
+	for i := range t.Viewers {
+		viewer := &t.Viewers[i]
+		for at := viewer.From/record.Second*record.Second + record.Second; at <= viewer.To; at += record.Second {
+			present.Add(at, 1)
+		}
+		if _, pictured := firstFrame(viewer); !pictured {
+			dark++
+		}
+		if share, ok := t.bitrateShare(viewer); ok {
+			measured++
+			if share >= fairShare {
+				full++
+			}
+		}
+	}
+	tried, refused := float64(len(t.Viewers)), float64(v.Unclean[Refused])
+	r["viewers"], r["refused"], r["no_picture"] = tried, refused, dark
+	r["moves"] = float64(v.Timeline.Moves.Total())
+	r.ratio("clean", clean, tried)
+	r.ratio("clean_admitted", clean, tried-refused)
+	r.ratio("full_bitrate", full, measured)
+	// With churn more viewers try than ever watch together, so count the clean share of the largest crowd.
+	r.ratio("clean_per_core", r["clean"]*float64(peak(present)), float64(t.fleet.Edges*t.fleet.EdgeCores))
+
+	var all record.GroupTally
+	for _, g := range t.Tally.Groups {
+		all.Merge(g)
+	}
+	r.ratio("frozen", float64(all.Frozen), float64(all.Watched))
+}
+
+func (t *trial) measureStarts(r readings, v *Verdict) {
+	surge := busiest(v.Timeline.Joins, surgeLength)
+	var all, surging []record.Millis
+	for i := range t.Viewers {
+		if wait, pictured := firstFrame(&t.Viewers[i]); pictured {
+			all = append(all, wait)
+			if surge.Contains(t.Viewers[i].From) {
+				surging = append(surging, wait)
+			}
+		}
+	}
+	starts, surgeStarts := spreadOf(all), spreadOf(surging)
+	r.millis("first_frame_p50", starts, starts.P50)
+	r.millis("first_frame_p99", starts, starts.P99)
+	r.millis("first_frame_max", starts, starts.Max)
+	r.millis("surge_first_frame_p99", surgeStarts, surgeStarts.P99)
+}
+
+// busiest returns the latest window of the given length in which the series sums highest.
+func busiest(s record.Series, length record.Millis) record.Span {
+	best := record.Span{To: length}
+	for window := best; window.To <= record.Millis(len(s))*record.Second; window = window.Widen(-record.Second, record.Second) {
+		if s.Sum(window) >= s.Sum(best) {
+			best = window
+		}
+	}
+	return best
+}
+
+func measureFaults(r readings, faults []FaultResult) {
+	gaps, moves := map[record.Effect][]record.Millis{}, map[record.Effect]float64{}
+	for _, f := range faults {
+		gaps[f.Effect] = append(gaps[f.Effect], f.gaps...)
+		moves[f.Effect] += float64(f.Moves)
+		if f.Effect == record.RelayDead && f.WitnessGap > 0 {
+			r.raise("relay_stall_max", float64(f.WitnessGap))
+			r["relay_frames_lost"] += float64(f.FramesLost)
+		}
+	}
+	edge, drain, origin := spreadOf(gaps[record.EdgeDead]), spreadOf(gaps[record.EdgeDrain]), spreadOf(gaps[record.OriginDead])
+	r.millis("edge_gap_p99", edge, edge.P99)
+	r.millis("edge_gap_max", edge, edge.Max)
+	r.ratio("moved", moves[record.EdgeDead], float64(edge.Count))
+	r.millis("drain_gap_p99", drain, drain.P99)
+	r.millis("origin_gap_p99", origin, origin.P99)
+	if origin.Count > 0 {
+		r["origin_moves"] = moves[record.OriginDead]
+	}
+}
+
+func (t *trial) measureWitnesses(r readings) {
+	groups := map[string]bool{}
+	for _, v := range t.Viewers {
+		if v.Witness {
+			groups[v.Group] = true
+		}
+	}
+	if len(groups) == 0 {
+		return
+	}
+	var all record.GroupTally
+	for name := range groups {
+		all.Merge(t.Tally.Group(name))
+	}
+	r.ratio("wire_ratio", float64(all.WireBytes), float64(all.Verified))
+	r.ratio("wire_ratio_ip", float64(all.WireBytes+ipHeaders*all.WirePackets), float64(all.Verified))
+	r["witness_nacks"] = float64(t.Tally.NACKed.Total())
+	r["witness_frames_lost"] = float64(t.Tally.Skipped.Total())
+	r["witness_gap_max"] = float64(peak(t.Tally.WorstGap))
+	if delay := t.Tally.Delay; delay.Count() > 0 {
+		r["delay_p50"], r["delay_p99"] = float64(delay.Quantile(0.5)), float64(delay.Quantile(0.99))
+	}
+	if delay := t.Tally.KeyDelay; delay.Count() > 0 {
+		r["keyframe_delay_p99"] = float64(delay.Quantile(0.99))
+	}
+}
+
+func (t *trial) measureSenders(r readings) {
+	r["viewer_requests"] = float64(t.Tally.Asked.Total())
+	var gaps []time.Duration
+	for i := range t.Senders {
+		s := &t.Senders[i]
+		r["sender_requests"] += float64(len(s.Requests))
+		r["sender_nacks"] += float64(s.NACKed.Total())
+		eachRequestGap(s, func(_ record.Request, gap time.Duration) { gaps = append(gaps, gap) })
+
+		rate, sending := s.Audio, 0.0
+		for _, layer := range s.Layers {
+			rate += layer.Rate
+		}
+		for _, span := range s.Sending {
+			sending += span.Length().Seconds()
+		}
+		if nominal := float64(rate) * sending / 8; nominal > 0 {
+			r.raise("sender_uplink", float64(s.Uplink.Total())/nominal)
+		}
+	}
+	if len(gaps) > 0 {
+		r["request_gap_min"] = float64(slices.Min(gaps)) / float64(time.Millisecond)
+	}
+}
+
+// measureLoad reads what the edges cost while they delivered the most.
+func (t *trial) measureLoad(r readings) {
+	window := busiest(t.Tally.Verified, peakLength)
+	gbit := t.Tally.Verified.Sum(window) * 8 / 1e9 / peakLength.Seconds()
+	r["verified_gbit"] = gbit
+
+	var cores, viewers, growth, seats float64
+	for _, node := range t.Nodes {
+		seated := t.seating[node.Name]
+		if node.Role != "edge" {
+			continue
+		}
+		cores += node.CPU.Sum(window) / float64(peakLength)
+		viewers += seated.Sum(window) / peakLength.Seconds()
+		if len(node.Memory) > 0 {
+			growth += float64(peak(node.Memory) - node.Memory[0])
+			seats += float64(peak(seated))
+		}
+	}
+	if cores > 0 {
+		r["edge_cores"], r["gbit_per_core"], r["viewers_per_core"] = cores, gbit/cores, viewers/cores
+	}
+	r.ratio("memory_per_viewer", growth/1000, seats)
+}
+
+// measureBalance compares the edges that were in service when the audience was largest.
+func (t *trial) measureBalance(r readings) {
+	var total record.Series
+	for _, seated := range t.seating {
+		total.Merge(seated)
+	}
+	second := busiest(total, record.Second)
+	named, unnamed := t.down(second.From, record.EdgeDead, record.EdgeDrain)
+	var most, sum float64
+	for edge, seated := range t.seating {
+		if !named[edge] {
+			most, sum = max(most, seated.Sum(second)), sum+seated.Sum(second)
+		}
+	}
+	if edges := float64(t.fleet.Edges - len(named) - unnamed); edges > 1 {
+		r.ratio("imbalance", most*edges-sum, sum)
+	}
+}
+
+// measureClocks estimates the worst clock error from each audience's fastest frame.
+// That frame's true trip through the servers, a few milliseconds, is part of the estimate.
+func (t *trial) measureClocks(r readings) {
+	for _, part := range t.Parts {
+		if part.FastestTrip != nil {
+			r.raise("clock_error", float64(part.FastestTrip.Abs())/float64(time.Millisecond))
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/lab/record"
+)
+
+const (
+	// requestGap is the least time between two keyframe requests for one layer (P3).
+	requestGap = 2 * time.Second
+	// An origin may ask a few times for each packet that the sender's link lost, and for a few
+	// that were only late. Losses passed up from an audience come in far greater numbers (P7).
+	nacksPerDrop = 10
+	strayNACKs   = 50
+)
+
+func (t *trial) judgeSender(s *record.Sender) {
+	who := "the sender of " + s.Stream
+	t.promise(RequestLimit).Checked += int64(len(s.Requests))
+	eachRequestGap(s, func(r record.Request, gap time.Duration) {
+		if gap < requestGap {
+			t.violate(RequestLimit, Violation{
+				At: record.ToMillis(r.At), Who: who,
+				What: fmt.Sprintf("a keyframe request for layer %d came %v after the last", r.Layer, gap),
+			})
+		}
+	})
+
+	t.promise(LossStays).Checked++
+	allowed := nacksPerDrop*s.LinkDrops + strayNACKs
+	for second, nacked := range s.NACKed {
+		at := record.Millis(second) * record.Second
+		// An origin that was paused has lost packets in its own socket, and rightly asks for them.
+		if t.faultDuring(record.Span{From: at - recovery, To: at + record.Second}, record.OriginDead) {
+			continue
+		}
+		if allowed -= nacked; allowed < 0 {
+			t.violate(LossStays, Violation{
+				At: at, Who: who,
+				What: fmt.Sprintf("it was asked to repair %d packets in all, though its link lost %d", s.NACKed.Total(), s.LinkDrops),
+			})
+			return
+		}
+	}
+}
+
+// eachRequestGap visits every request that follows another for the same layer.
+func eachRequestGap(s *record.Sender, visit func(r record.Request, gap time.Duration)) {
+	last := map[int]time.Duration{}
+	for _, r := range slices.SortedFunc(slices.Values(s.Requests), func(a, b record.Request) int { return cmp.Compare(a.At, b.At) }) {
+		if previous, ok := last[r.Layer]; ok {
+			visit(r, r.At-previous)
+		}
+		last[r.Layer] = r.At
+	}
+}
+
+// sentThroughout reports whether the sender was sending for the whole span.
+func sentThroughout(s *record.Sender, span record.Span) bool {
+	return slices.ContainsFunc(s.Sending, func(sending record.Span) bool {
+		return sending.Contains(span.From) && sending.Contains(span.To)
+	})
+}
+
+// firstRun returns the earliest moment, not before from, that begins an unbroken
+// stretch of sending of the given length. It is Never if there is none.
+func firstRun(s *record.Sender, from, length record.Millis) record.Millis {
+	for _, sending := range s.Sending {
+		if begin := max(from, sending.From); begin+length <= sending.To {
+			return begin
+		}
+	}
+	return record.Never
+}
+
+// nextKeyframe returns when the sender first sent a keyframe, on any layer, after the given moment.
+func nextKeyframe(s *record.Sender, after record.Millis) record.Millis {
+	next := record.Never
+	for _, layer := range s.Layers {
+		if i, _ := slices.BinarySearch(layer.Keyframes, after+1); i < len(layer.Keyframes) {
+			next = min(next, layer.Keyframes[i])
+		}
+	}
+	return next
+}

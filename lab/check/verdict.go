@@ -1,0 +1,221 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"spillway.example/spillway/lab/record"
+)
+
+const (
+	// maxLabLag is the longest that the lab may leave a packet waiting. Any longer,
+	// and its own hesitation would be recorded as the server's stall.
+	maxLabLag = shortestGap
+	// maxEvidence is how many violations of one promise a verdict quotes.
+	maxEvidence = 20
+)
+
+// Fleet is what the operator says of the system under test.
+type Fleet struct {
+	Origins, Relays, Edges int
+	Seats                  int // on each edge; zero if unknown
+	EdgeCores              int // given to each edge; zero if they share the machine
+}
+
+// Outcome is a run's result in one word.
+type Outcome string
+
+// The outcomes of a run.
+const (
+	Passed Outcome = "passed"
+	Failed Outcome = "failed" // a promise is broken or a threshold missed
+	Void   Outcome = "void"   // the lab was at fault, so the run proves nothing either way
+)
+
+// Verdict is the judgement of one run.
+type Verdict struct {
+	Outcome  Outcome       `json:"outcome"`
+	Void     []string      `json:"void,omitempty"` // why the run is void
+	Promises []Promise     `json:"promises"`
+	Figures  []Figure      `json:"figures"`
+	Unclean  map[Taint]int `json:"unclean,omitempty"` // viewers, by the first thing that spoilt their viewing
+	Faults   []FaultResult `json:"faults,omitempty"`
+	Groups   []GroupResult `json:"groups"`
+	Edges    []EdgeResult  `json:"edges"` // the worst first
+	Parts    []record.Part `json:"parts"`
+	Timeline Timeline      `json:"timeline"`
+}
+
+// Broken reports whether a promise was broken or a threshold missed, void or not.
+func (v *Verdict) Broken() bool {
+	return slices.ContainsFunc(v.Promises, func(p Promise) bool { return p.Broken > 0 }) ||
+		slices.ContainsFunc(v.Figures, func(f Figure) bool { return f.Missed })
+}
+
+// PromiseID numbers the promises.
+type PromiseID int
+
+// The promises.
+const (
+	WholeChains PromiseID = iota + 1
+	SenderOrder
+	RequestLimit
+	FirstFrame
+	Resume
+	NoStall
+	LossStays
+)
+
+func (id PromiseID) String() string { return fmt.Sprintf("P%d", int(id)) }
+
+// MarshalText writes the promise's short name.
+func (id PromiseID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// Promise is the verdict on one promise.
+type Promise struct {
+	ID       PromiseID      `json:"id"`
+	Title    string         `json:"title"`
+	Checked  int64          `json:"checked"` // how many cases put it to the test
+	Cases    string         `json:"cases"`   // what a case is
+	Broken   int            `json:"broken"`
+	Excused  map[Excuse]int `json:"excused,omitempty"`
+	Evidence []Violation    `json:"evidence,omitempty"` // the earliest violations
+}
+
+func newPromises() []Promise {
+	return []Promise{
+		{ID: WholeChains, Title: "No delta without its whole chain; nothing damaged", Cases: "frames"},
+		{ID: SenderOrder, Title: "Sender order, no duplicates", Cases: "frames"},
+		{ID: RequestLimit, Title: "One keyframe request per layer per 2 s", Cases: "requests"},
+		{ID: FirstFrame, Title: "First frame in 3 s, or a true reason", Cases: "starts"},
+		{ID: Resume, Title: "Resume in 5 s when an edge dies", Cases: "failovers"},
+		{ID: NoStall, Title: "No long stall, no drifting behind", Cases: "pictures"},
+		{ID: LossStays, Title: "Loss stays on its link", Cases: "witnesses and senders"},
+	}
+}
+
+// Excuse is one of the three reasons for which a late picture is not the server's doing.
+type Excuse string
+
+// The excuses.
+const (
+	OwnLink    Excuse = "own-link"    // the viewer's link dropped its set-up or repair packets
+	SenderDown Excuse = "sender-down" // the sender was not sending
+	NoKeyframe Excuse = "no-keyframe" // the sender ignores requests and had sent no new keyframe
+)
+
+// Violation is one instance of a broken promise.
+type Violation struct {
+	At     record.Millis `json:"at"`
+	Who    string        `json:"who"`
+	Edge   string        `json:"edge,omitempty"`
+	Stream string        `json:"stream,omitempty"`
+	Frame  int64         `json:"frame,omitempty"`
+	What   string        `json:"what"`
+}
+
+func (v Violation) String() string {
+	s := fmt.Sprintf("at %.3f s, %s", v.At.Seconds(), v.Who)
+	if v.Edge != "" {
+		s += " on " + v.Edge
+	}
+	if v.Stream != "" {
+		s += ", " + v.Stream
+	}
+	if v.Frame != 0 {
+		s += fmt.Sprintf(" frame %d", v.Frame)
+	}
+	return s + ": " + v.What
+}
+
+// trial holds the evidence while it is weighed.
+type trial struct {
+	*record.Record
+	fleet    Fleet
+	senders  map[string]*record.Sender
+	seating  seating
+	promises []Promise
+}
+
+// Judge weighs a run's merged record against the promises and the thresholds.
+func Judge(r *record.Record, fleet Fleet, thresholds Thresholds) *Verdict {
+	t := &trial{Record: r, fleet: fleet, senders: map[string]*record.Sender{}, seating: seat(r.Viewers), promises: newPromises()}
+	for i := range r.Senders {
+		t.senders[r.Senders[i].Stream] = &r.Senders[i]
+		t.judgeSender(&r.Senders[i])
+	}
+	t.promise(WholeChains).Checked = r.Tally.Frames.Total()
+	t.promise(SenderOrder).Checked = r.Tally.Frames.Total()
+
+	v := &Verdict{Void: t.doubts(), Parts: r.Parts}
+	taints := make([]Taint, len(r.Viewers))
+	for i := range r.Viewers {
+		t.judgeViewer(&r.Viewers[i])
+		taints[i] = t.taint(&r.Viewers[i])
+	}
+	v.Promises = t.promises
+	t.summarise(v, taints)
+	v.Figures = thresholds.apply(t.measure(v))
+
+	switch {
+	case len(v.Void) > 0:
+		v.Outcome = Void
+	case v.Broken():
+		v.Outcome = Failed
+	default:
+		v.Outcome = Passed
+	}
+	return v
+}
+
+// doubts lists the reasons not to trust the record.
+func (t *trial) doubts() []string {
+	var doubts []string
+	for _, part := range t.Parts {
+		if part.Lag > maxLabLag {
+			doubts = append(doubts, fmt.Sprintf("%s lagged by %v; the limit is %v", part.Name, part.Lag, maxLabLag))
+		}
+		if part.Dropped > 0 {
+			doubts = append(doubts, fmt.Sprintf("%s dropped %d packets in its own sockets", part.Name, part.Dropped))
+		}
+	}
+	if len(t.Viewers) == 0 {
+		doubts = append(doubts, "the record holds no viewer")
+	}
+	missing := map[string]bool{}
+	for _, v := range t.Viewers {
+		for _, line := range v.Lines {
+			if t.senders[line.Stream] == nil && !missing[line.Stream] {
+				missing[line.Stream] = true
+				doubts = append(doubts, fmt.Sprintf("the record holds no sender of %q", line.Stream))
+			}
+		}
+	}
+	return doubts
+}
+
+// sender returns the stream's sender, or one that never sent if the record lacks it.
+func (t *trial) sender(stream string) *record.Sender {
+	if s := t.senders[stream]; s != nil {
+		return s
+	}
+	return &record.Sender{}
+}
+
+func (t *trial) promise(id PromiseID) *Promise { return &t.promises[id-1] }
+
+func (t *trial) violate(id PromiseID, v Violation) {
+	p := t.promise(id)
+	p.Broken++
+	i, _ := slices.BinarySearchFunc(p.Evidence, v.At+1, func(e Violation, at record.Millis) int { return int(e.At - at) })
+	p.Evidence = slices.Insert(p.Evidence, i, v)
+	p.Evidence = p.Evidence[:min(len(p.Evidence), maxEvidence)]
+}
+
+func (t *trial) excuse(id PromiseID, excuse Excuse) {
+	p := t.promise(id)
+	if p.Excused == nil {
+		p.Excused = map[Excuse]int{}
+	}
+	p.Excused[excuse]++
+}
