@@ -9,6 +9,7 @@ import { TIERS, worseFirst } from './model.js';
 // All in pixels.
 const CARD = { width: 150, height: 46, narrowest: 84 };
 const CELL = { largest: 26, smallest: 5 };
+const BLOCK_HEIGHT = 200;
 const GAP = 4;
 const TIER_GAP = 56;
 
@@ -69,7 +70,7 @@ function placeBlocks(edges, parents, y, total) {
   const used = [...groups].filter(([, group]) => group.length > 0);
   const slot = total / used.length;
   const most = Math.max(...used.map(([, group]) => group.length));
-  const columns = Math.max(Math.floor((slot - GAP) / CELL.largest), Math.ceil(Math.sqrt(most) / 3));
+  const columns = Math.max(Math.floor((slot - GAP) / CELL.largest), Math.ceil(Math.sqrt((most * slot) / BLOCK_HEIGHT)));
   const pitch = Math.max(Math.min((slot - GAP) / columns, CELL.largest), CELL.smallest);
 
   return used.map(([feeder, group], index) => {
