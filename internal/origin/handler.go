@@ -1,0 +1,35 @@
+package origin
+
+import (
+	"github.com/pion/rtp"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/transport"
+)
+
+// handler joins a sender to its transport session.
+type handler struct {
+	sender *sender
+	origin *Origin
+}
+
+func (h handler) RTP(now mono.Time, _ *transport.Conn, header *rtp.Header, payload []byte) {
+	h.sender.receiveRTP(now, header, payload)
+}
+
+func (h handler) RTCP(now mono.Time, _ *transport.Conn, compound []byte) {
+	h.sender.receiveRTCP(now, compound)
+}
+
+func (h handler) Tick(now mono.Time, conn *transport.Conn) mono.Time {
+	if err := h.sender.tick(now, conn); err != nil {
+		h.sender.log.Warn("closing a sender's session", "reason", err)
+		conn.Close()
+	}
+	return now.Add(tickEvery)
+}
+
+func (h handler) Closed() {
+	h.sender.end()
+	h.origin.remove(h.sender)
+}

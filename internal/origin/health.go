@@ -1,0 +1,132 @@
+package origin
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/assemble"
+	"spillway.example/spillway/internal/keyframe"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// longInterval is the keyframe period beyond which a viewer that has to wait for the next one breaks a promise.
+	longInterval = 3 * time.Second
+	// verdictTime is how long a track may lack a keyframe or a report before the operator
+	// is told. It outlasts a request's answer, and a browser's wait before reporting on audio.
+	verdictTime = 4500 * time.Millisecond
+	// hugeKeyframe, in bytes, takes over 200 ms to cross a 10 Mbit/s link.
+	hugeKeyframe = 256 << 10
+	// unrepairedLimit is how many packets in a row must stay lost to show that it is not chance.
+	unrepairedLimit = 2
+	// memory is how long a warning outlives the last sign of its trouble.
+	memory = 30 * time.Second
+)
+
+// Problem is the stable name of something that hurts a broadcast.
+type Problem string
+
+// The problems that an origin detects.
+const (
+	BFrames         Problem = "b-frames"
+	NoKeyframes     Problem = "no-keyframes"
+	BadFrames       Problem = "bad-frames"
+	IgnoresRequests Problem = "ignores-requests"
+	NoRepair        Problem = "no-repair"
+	HugeKeyframes   Problem = "huge-keyframes"
+	NoSenderReports Problem = "no-sender-reports"
+)
+
+// Warning tells the operator what is wrong with a track, and what to change.
+type Warning struct {
+	Problem Problem
+	Text    string
+}
+
+func (w Warning) String() string { return w.Text }
+
+// health is what the diagnosis remembers between reviews.
+type health struct {
+	reviewed mono.Time
+	logged   []Problem
+	losses   [media.Tracks]losses
+}
+
+// logNew logs each problem once in a publication's life.
+func (h *health) logNew(log *slog.Logger, warnings []Warning) {
+	for _, w := range warnings {
+		if !slices.Contains(h.logged, w.Problem) {
+			h.logged = append(h.logged, w.Problem)
+			log.Warn("a sender needs attention", "problem", string(w.Problem), "detail", w.Text)
+		}
+	}
+}
+
+// losses follows whether a track's lost packets come back.
+type losses struct {
+	seen       assemble.Stats
+	unrepaired uint64 // given up since the last repair
+	at         mono.Time
+}
+
+func (l *losses) persist(now mono.Time, stats assemble.Stats) bool {
+	if stats.Repaired > l.seen.Repaired || now.Sub(l.at) > memory {
+		l.unrepaired = 0
+	}
+	if stats.Lost > l.seen.Lost {
+		l.unrepaired, l.at = l.unrepaired+stats.Lost-l.seen.Lost, now
+	}
+	l.seen = stats
+	return l.unrepaired >= unrepairedLimit
+}
+
+// h264Settings is what a recutter can tell of its encoder.
+type h264Settings interface {
+	BFrames() bool
+	IntraRefresh() bool
+}
+
+func (s *sender) diagnose(now mono.Time, t *track) (warnings []Warning) {
+	subject := "the audio"
+	if t.slot != media.Audio {
+		subject = "layer " + s.nameOf(t.slot)
+	}
+	warn := func(problem Problem, format string, args ...any) {
+		warnings = append(warnings, Warning{problem, subject + " " + fmt.Sprintf(format, args...)})
+	}
+	overdue := t.heard.Sub(t.began) >= verdictTime
+
+	if now.Sub(t.faultAt) < memory {
+		warn(BadFrames, "has frames that cannot be carried (%v); check the encoder", t.fault)
+	}
+	if overdue && s.timeline.Guessed(t.slot) {
+		warn(NoSenderReports, "is aligned by arrival, so it may be out of step; have the encoder send RTCP sender reports")
+	}
+	if t.slot == media.Audio {
+		return warnings
+	}
+
+	settings, isH264 := t.recutter.(h264Settings)
+	if isH264 && settings.BFrames() {
+		warn(BFrames, "has B-frames, which WebRTC players show out of order; set B-frames to 0 (x264: bframes=0)")
+	}
+	deaf := s.gate.Answers() == keyframe.Ignores || s.gate.Answers() == keyframe.Untested && !s.takesRequests()
+	switch interval := s.gate.Interval(t.slot); {
+	case isH264 && settings.IntraRefresh(), t.keyframes == 0 && (overdue || deaf && t.heard.Sub(t.began) > longInterval):
+		warn(NoKeyframes, "sends no keyframes (IDR), so viewers cannot start; turn off intra refresh and open GOP, and set a keyframe every 2 s")
+	case deaf && interval > longInterval:
+		warn(IgnoresRequests, "ignores keyframe requests and goes %.0f s or more between keyframes; a failover or a lost "+
+			"frame can freeze viewers for that long; set a keyframe every 2 s", interval.Truncate(time.Second).Seconds())
+	}
+	if s.health.losses[t.slot].persist(now, t.assembler.Stats()) {
+		warn(NoRepair, "loses packets that the sender does not send again, and freezes until its next keyframe each time; "+
+			"turn on retransmission (NACK), or use a cleaner uplink")
+	}
+	if t.keyframeSize > hugeKeyframe {
+		warn(HugeKeyframes, "has keyframes of %d kB, which delay every viewer; lower the encoder's buffer size (x264: vbv-bufsize)", t.keyframeSize/1000)
+	}
+	return warnings
+}

@@ -1,0 +1,115 @@
+// Package origin takes senders' WHIP sessions and turns their RTP into frames for the cascade.
+//
+// Each session is a transport.Handler that runs on one shard:
+//
+//	packet -> demux -> assemble -> codec -> timeline -> cascade
+//
+// and answers with NACKs, reports and, through the gate, keyframe requests.
+package origin
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"spillway.example/spillway/internal/cascade"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/offer"
+	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/transport"
+)
+
+// MaxSenders is the most sessions at one origin, those still connecting included.
+const MaxSenders = 64
+
+// Config is what an origin needs.
+type Config struct {
+	Endpoint *transport.Endpoint
+	Cascade  *cascade.Node
+	Log      *slog.Logger
+}
+
+// Origin holds senders' sessions. Its methods may be called from any goroutine.
+type Origin struct {
+	config Config
+
+	mu       sync.Mutex
+	sessions map[*sender]*transport.Session
+	draining bool
+	emptied  chan struct{} // closed once it is draining and has no session
+}
+
+// New returns an origin with no senders.
+func New(config Config) *Origin {
+	if config.Log == nil {
+		config.Log = slog.New(slog.DiscardHandler)
+	}
+	return &Origin{config: config, sessions: map[*sender]*transport.Session{}, emptied: make(chan struct{})}
+}
+
+// Publish answers a WHIP offer. Errors are *signal.Refusal. The new session
+// displaces no other until it delivers a keyframe.
+func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
+	offered, err := offer.ParseSender(request.Offer)
+	if err != nil {
+		return signal.Grant{}, err
+	}
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch {
+	case o.draining:
+		return signal.Grant{}, signal.Refuse(signal.Draining, "this origin is draining")
+	case !o.config.Cascade.Ready():
+		return signal.Grant{}, signal.Refuse(signal.Unavailable, "this origin is not ready for senders")
+	case len(o.sessions) == MaxSenders:
+		return signal.Grant{}, signal.Refuse(signal.Full, "this origin has its limit of %d senders", MaxSenders)
+	}
+	publication, err := o.config.Cascade.Publish(request.Stream)
+	if err != nil {
+		return signal.Grant{}, err
+	}
+	s := newSender(request.Stream, offered, publication, mono.Now, o.config.Log)
+	session, err := o.config.Endpoint.Open(offered.Remote, handler{s, o})
+	if err != nil {
+		publication.End()
+		return signal.Grant{}, signal.Refuse(signal.Unavailable, "this origin is stopping")
+	}
+	o.sessions[s] = session
+	return signal.Grant{Session: session.ID(), Answer: offered.Answer(session.Local())}, nil
+}
+
+// Drain refuses new senders and closes the present ones' sessions, so that they
+// publish again elsewhere. It returns when all have gone.
+func (o *Origin) Drain(ctx context.Context) error {
+	o.mu.Lock()
+	if !o.draining {
+		o.draining = true
+		for _, session := range o.sessions {
+			session.Close()
+		}
+		o.noteEmptied()
+	}
+	o.mu.Unlock()
+
+	select {
+	case <-o.emptied:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (o *Origin) remove(s *sender) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.sessions, s)
+	o.noteEmptied()
+}
+
+// noteEmptied is called with mu held. No session is added while draining, so it closes the channel once.
+func (o *Origin) noteEmptied() {
+	if o.draining && len(o.sessions) == 0 {
+		close(o.emptied)
+	}
+}

@@ -1,0 +1,221 @@
+package origin
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+
+	"spillway.example/spillway/internal/keyframe"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/offer"
+	"spillway.example/spillway/internal/timeline"
+)
+
+const (
+	// MaxBitrate is the most that one sender may average over bitratePeriod, in bit/s. Every node carries it all.
+	MaxBitrate    = 50_000_000
+	bitratePeriod = 5 * time.Second
+
+	// tickEvery bounds the delay of a NACK or a keyframe request. Senders are few, so polling is cheap.
+	tickEvery = 5 * time.Millisecond
+
+	// longPause is a gap between ticks after which the packets that queued up meanwhile are stale.
+	// A shorter one is ridden out, since the backlog costs viewers less than waiting for a keyframe.
+	longPause = time.Second
+	// earlyPause takes its place until the first keyframe. The sender may have given up on us, and a
+	// keyframe from the backlog would win a newer epoch than the publication that replaced this one.
+	earlyPause = 400 * time.Millisecond
+	// backlogTime is ample for a shard to empty its socket.
+	backlogTime = 100 * time.Millisecond
+)
+
+var (
+	errSuperseded = errors.New("a newer publication has taken over the stream")
+	errTooFast    = fmt.Errorf("the sender is over the limit of %d Mbit/s", MaxBitrate/1_000_000)
+)
+
+// publication is the way into the cascade.
+type publication interface {
+	Start() media.Position
+	Send(*media.Frame)
+	Wanted() uint8
+	Superseded() bool
+	End()
+}
+
+// sender is the state of one WHIP session. All but snapshot belongs to the session's shard.
+type sender struct {
+	stream      media.StreamID
+	offered     *offer.Sender
+	publication publication
+	clock       func() mono.Time // for the gate, which must not go by a time read before a pause
+	log         *slog.Logger
+
+	demux    demux
+	tracks   [media.Tracks]*track // nil where nothing was offered
+	timeline *timeline.Timeline
+	gate     keyframe.Gate
+	feedback feedback
+
+	live       bool      // the first keyframe has gone out
+	awake      mono.Time // the last call from the shard
+	staleUntil mono.Time // packets are dropped until then
+	ingress    meter
+	requests   uint64
+
+	health   health
+	snapshot atomic.Pointer[SenderStats]
+}
+
+func newSender(stream media.StreamID, offered *offer.Sender, p publication, clock func() mono.Time, log *slog.Logger) *sender {
+	s := &sender{
+		stream: stream, offered: offered, publication: p, clock: clock,
+		log:      log.With("stream", stream.String()),
+		demux:    demux{video: offered.Video, audio: offered.Audio},
+		feedback: newFeedback(),
+	}
+	s.timeline = timeline.New(s.start, p.Send)
+	for layer := range s.demux.layers() {
+		s.tracks[layer] = newTrack(media.Track(layer), offered.Video, s.timeline, &s.gate)
+	}
+	if offered.Audio != nil {
+		s.tracks[media.Audio] = newTrack(media.Audio, offered.Audio, s.timeline, &s.gate)
+	}
+	return s
+}
+
+func (s *sender) start() media.Position {
+	s.live = true
+	s.log.Info("sender is live", "codec", s.offered.Video.Codec.String(), "layers", s.demux.layers(), "audio", s.offered.Audio != nil)
+	return s.publication.Start()
+}
+
+func (s *sender) end() {
+	if s.live {
+		s.log.Info("sender has gone")
+	}
+	s.publication.End()
+}
+
+func (s *sender) receiveRTP(now mono.Time, header *rtp.Header, payload []byte) {
+	if s.stale(now) {
+		return
+	}
+	s.ingress.add(header.MarshalSize() + len(payload))
+	// Bandwidth probes come on sources that belong to no layer yet, and still need their feedback.
+	s.feedback.arrived(now, header, s.demux.transportCC(header))
+	source, ok := s.demux.route(now, header)
+	if !ok {
+		return
+	}
+	t := s.tracks[source.track]
+	if source.repair {
+		t.assembler.PushRTX(now, header, payload)
+		return
+	}
+	if source.replaced {
+		t.assembler.Reset()
+	}
+	if len(payload) > 0 {
+		s.gate.Media(now, source.track)
+	}
+	t.receive(now, header, payload)
+}
+
+func (s *sender) receiveRTCP(now mono.Time, compound []byte) {
+	if s.stale(now) {
+		return
+	}
+	packets, err := rtcp.Unmarshal(compound)
+	if err != nil {
+		return
+	}
+	for _, packet := range packets {
+		report, ok := packet.(*rtcp.SenderReport)
+		if !ok {
+			continue
+		}
+		if slot, known := s.demux.trackOf(report.SSRC); known {
+			s.tracks[slot].assembler.SenderReport(now, report.NTPTime)
+			s.timeline.Report(slot, report.NTPTime, report.RTPTime)
+		}
+	}
+}
+
+// tick does all that is due. An error means that the session must be closed.
+func (s *sender) tick(now mono.Time, conn rtcpWriter) error {
+	if s.publication.Superseded() {
+		return errSuperseded
+	}
+	if s.stale(now) {
+		return nil
+	}
+	if s.ingress.measure(now, bitratePeriod) > MaxBitrate {
+		return errTooFast
+	}
+	s.feedback.send(now, conn, s.tracks[:])
+	s.timeline.Tick(now)
+	s.askForKeyframes(conn)
+	s.review(now)
+	return nil
+}
+
+// stale reports whether the process has just woken from a pause and is reading its backlog.
+func (s *sender) stale(now mono.Time) bool {
+	limit := longPause
+	if !s.live {
+		limit = earlyPause
+	}
+	if pause := now.Sub(s.awake); s.awake != 0 && pause > limit {
+		s.log.Warn("this process was paused; discarding the sender's backlog", "pause", pause.Round(time.Millisecond))
+		s.staleUntil = now.Add(backlogTime)
+		s.gate.Hush(now)
+		s.timeline.Discard()
+		for _, t := range s.tracks {
+			if t != nil {
+				t.assembler.Reset()
+			}
+		}
+	}
+	s.awake = now
+	return now < s.staleUntil
+}
+
+// askForKeyframes is the only place that sends a keyframe request.
+func (s *sender) askForKeyframes(conn rtcpWriter) {
+	wanted := keyframe.Layers(s.publication.Wanted())
+	for _, t := range s.layers() {
+		// One request tells whether a long keyframe period matters, before a failover finds out.
+		probe := s.gate.Answers() == keyframe.Untested && s.takesRequests() && s.gate.Interval(t.slot) > longInterval
+		if probe || t.assembler.NeedsKey() {
+			wanted |= keyframe.Only(t.slot)
+		}
+	}
+	if wanted == 0 {
+		return
+	}
+	due := s.gate.Due(s.clock(), wanted)
+	if due == 0 {
+		return
+	}
+	s.requests++
+	var requests []rtcp.Packet
+	for _, t := range s.layers() {
+		if due.Has(t.slot) {
+			requests = append(requests, keyframeRequest(s.offered.Video.Feedback, t.ssrc, uint8(s.requests)))
+		}
+	}
+	writeCompound(conn, nil, requests...)
+	conn.Flush()
+	s.gate.Sent(s.clock(), due)
+}
+
+func (s *sender) takesRequests() bool { return s.offered.Video.Feedback.Has(offer.PLI | offer.FIR) }
+
+func (s *sender) layers() []*track { return s.tracks[:s.demux.layers()] }

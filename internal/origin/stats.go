@@ -1,0 +1,103 @@
+package origin
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"time"
+
+	"spillway.example/spillway/internal/assemble"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// reviewEvery is how often a sender's figures and warnings are brought up to date.
+	reviewEvery = 250 * time.Millisecond
+	// ratePeriod spans the usual group, so that keyframes do not make a layer's bitrate swing.
+	ratePeriod = 2 * time.Second
+)
+
+// Stats is a snapshot of an origin.
+type Stats struct {
+	Draining bool
+	Senders  []SenderStats // those that have connected, by stream
+}
+
+// SenderStats describes one publication. Counts run from its start.
+type SenderStats struct {
+	Stream         media.StreamID
+	Codec          media.Codec
+	Live           bool         // it has delivered a keyframe
+	Layers         []TrackStats // those that have sent anything, lowest first
+	Audio          *TrackStats  // nil if none has come
+	RequestsPassed uint64       // keyframe requests; one may name several layers
+	Repairs        uint64       // packets, on all tracks
+	Warnings       []Warning    // empty if the sender is healthy
+}
+
+// TrackStats describes a layer, or the audio.
+type TrackStats struct {
+	Name             string // the rid, or else the layer's place in the offer
+	Width, Height    int
+	Bitrate          int // bit/s
+	Keyframes        uint64
+	KeyframeInterval time.Duration
+	assemble.Stats
+}
+
+// Stats returns figures that are at most a quarter of a second old.
+func (o *Origin) Stats() Stats {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	stats := Stats{Draining: o.draining}
+	for s := range o.sessions {
+		if snapshot := s.snapshot.Load(); snapshot != nil {
+			stats.Senders = append(stats.Senders, *snapshot)
+		}
+	}
+	slices.SortFunc(stats.Senders, func(a, b SenderStats) int { return cmp.Compare(a.Stream.String(), b.Stream.String()) })
+	return stats
+}
+
+// review publishes a new snapshot, if one is due.
+func (s *sender) review(now mono.Time) {
+	if now.Sub(s.health.reviewed) < reviewEvery {
+		return
+	}
+	s.health.reviewed = now
+	stats := &SenderStats{Stream: s.stream, Codec: s.offered.Video.Codec, Live: s.live, RequestsPassed: s.requests}
+	for _, t := range s.tracks {
+		if t == nil || t.began == 0 {
+			continue
+		}
+		figures := TrackStats{
+			Name: s.nameOf(t.slot), Width: int(t.width), Height: int(t.height),
+			Bitrate: t.rate.measure(now, ratePeriod), Keyframes: t.keyframes, Stats: t.assembler.Stats(),
+		}
+		stats.Repairs += figures.Repaired
+		if t.slot == media.Audio {
+			stats.Audio = &figures
+		} else {
+			figures.KeyframeInterval = s.gate.Interval(t.slot)
+			stats.Layers = append(stats.Layers, figures)
+		}
+		stats.Warnings = append(stats.Warnings, s.diagnose(now, t)...)
+	}
+	slices.SortStableFunc(stats.Layers, func(a, b TrackStats) int {
+		return cmp.Or(cmp.Compare(a.Width*a.Height, b.Width*b.Height), cmp.Compare(a.Bitrate, b.Bitrate))
+	})
+	s.health.logNew(s.log, stats.Warnings)
+	s.snapshot.Store(stats)
+}
+
+func (s *sender) nameOf(slot media.Track) string {
+	switch rids := s.offered.Video.RIDs; {
+	case slot == media.Audio:
+		return "audio"
+	case int(slot) < len(rids):
+		return rids[slot]
+	default:
+		return strconv.Itoa(int(slot))
+	}
+}

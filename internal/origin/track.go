@@ -1,0 +1,121 @@
+package origin
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pion/rtp"
+
+	"spillway.example/spillway/internal/assemble"
+	"spillway.example/spillway/internal/codec"
+	"spillway.example/spillway/internal/keyframe"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/offer"
+	"spillway.example/spillway/internal/timeline"
+)
+
+const (
+	// videoPatience allows three tries across an ocean, and keeps viewers within a second of live.
+	videoPatience = 700 * time.Millisecond
+	// audioPatience is short: a decoder hides a lost packet better than a late run of them.
+	audioPatience = 120 * time.Millisecond
+	// reorderPatience is all that a hole gets from a sender that takes no NACKs.
+	reorderPatience = 40 * time.Millisecond
+	// tailWait is longer than the gaps that a browser's pacer usually leaves within a frame.
+	tailWait = 50 * time.Millisecond
+)
+
+var errFrameTooLarge = fmt.Errorf("a frame of more than %d packets", media.MaxFramePayloads)
+
+// track takes one layer, or the audio, from packets to the timeline.
+type track struct {
+	slot      media.Track
+	nack      bool // the sender takes NACKs for it
+	assembler *assemble.Assembler
+	recutter  codec.Recutter
+	timeline  *timeline.Timeline
+	gate      *keyframe.Gate
+
+	ssrc  uint32
+	began mono.Time // of its first packet; zero before
+	heard mono.Time // of its latest
+
+	width, height uint16
+	keyframeSize  int
+	keyframes     uint64
+	rate          meter
+	fault         error // why its latest unusable frame was
+	faultAt       mono.Time
+}
+
+func newTrack(slot media.Track, input *offer.Input, line *timeline.Timeline, gate *keyframe.Gate) *track {
+	t := &track{
+		slot: slot, nack: input.Feedback.Has(offer.NACK), timeline: line, gate: gate,
+		recutter: codec.NewRecutter(input.Codec, input.ParameterSets),
+	}
+	config := assemble.Config{Codec: input.Codec, Primed: len(input.ParameterSets) > 0, Deliver: t.deliver, Skip: t.skip}
+	switch {
+	case !t.nack:
+		config.Patience = reorderPatience
+	case slot == media.Audio:
+		config.Patience = audioPatience
+	default:
+		config.Patience, config.Tail = videoPatience, tailWait
+	}
+	t.assembler = assemble.New(config)
+	return t
+}
+
+func (t *track) receive(now mono.Time, header *rtp.Header, payload []byte) {
+	if t.began == 0 {
+		t.began = now
+	}
+	t.ssrc, t.heard = header.SSRC, now
+	t.rate.add(len(payload))
+	t.assembler.Push(now, header, payload)
+}
+
+func (t *track) deliver(now mono.Time, whole *assemble.Frame) {
+	frame, err := t.recutter.Recut(whole.Payloads)
+	if frame != nil && len(frame.Payloads) > media.MaxFramePayloads {
+		err = errFrameTooLarge
+	}
+	if err != nil {
+		t.fault, t.faultAt = err, now
+		t.assembler.Break()
+		return
+	}
+	if frame == nil {
+		return
+	}
+	frame.Track = t.slot
+	if frame.Key && t.slot != media.Audio {
+		t.width, t.height, t.keyframeSize = frame.Width, frame.Height, frame.Size()
+		t.keyframes++
+		t.gate.Keyframe(now, t.slot)
+	}
+	t.timeline.Add(now, frame, whole.Timestamp, whole.Arrived)
+}
+
+// skip lets the codec see a frame that cannot be sent: it may bring parameter sets, or show a bad setting.
+func (t *track) skip(_ mono.Time, whole *assemble.Frame) { _, _ = t.recutter.Recut(whole.Payloads) }
+
+// meter measures a bitrate over successive periods.
+type meter struct {
+	since mono.Time
+	bytes int
+	rate  int // bit/s over the last whole period
+}
+
+func (m *meter) add(bytes int) { m.bytes += bytes }
+
+func (m *meter) measure(now mono.Time, period time.Duration) int {
+	if m.since == 0 {
+		m.since = now
+	}
+	if elapsed := now.Sub(m.since); elapsed >= period {
+		*m = meter{since: now, rate: int(float64(m.bytes) * 8 / elapsed.Seconds())}
+	}
+	return m.rate
+}
