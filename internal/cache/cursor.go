@@ -1,0 +1,222 @@
+package cache
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// A viewer that is behind is sent its backlog at catchUp times real time, which
+	// browsers take without a freeze. What a late tick has missed, up to burst, goes at once.
+	catchUp = 3
+	burst   = 100 * time.Millisecond
+	// maxLag is how far behind a viewer may be before it skips to a newer keyframe.
+	// It is longer than a relay's failover, which must cost no frame.
+	maxLag = 700 * media.Second / 1000
+	// maxHold is how long a frame waits for another layer to show whether it has a keyframe there.
+	maxHold = 400 * time.Millisecond
+	// oldGroup is the age at which a periodic keyframe is no longer worth waiting for.
+	oldGroup = 3 * media.Second
+	// A mover starts only on a stream that has just shown life: a silent one may
+	// be an old publication whose frames the viewer has already seen past.
+	recently = 500 * time.Millisecond
+	// maxLead is how far ahead of us a mover's last timestamp can really be.
+	maxLead = 5 * media.Second
+
+	beginning = media.Position(math.MinInt64 / 2)
+	forever   = media.Position(math.MaxInt64 / 2)
+)
+
+// Cursor chooses the video frames of one stream for one viewer. Whatever happens
+// to layers and publications, each frame that it returns shows a later picture
+// than the last, and is either a keyframe or depends on that last one alone.
+type Cursor struct {
+	follower
+	resume *uint32 // a mover's last timestamp, until there is a timeline to place it on
+
+	target *Track // the layer to move to; nil for the lowest
+	track  *Track // the layer being sent; nil while waiting for a keyframe
+	next   int64  // the number of its next frame
+
+	position media.Position // of the last frame taken
+	stamp    media.Position // what that frame was stamped with
+	restamp  bool           // the next frame opens the picture, so it is stamped as if live
+	due      mono.Time      // no frame may be taken earlier
+	floor    media.Position // the position before the first frame
+	keys     int            // keyframes taken
+
+	handOver media.Position // another edge sends from the first keyframe after this
+	stop     media.Position // that keyframe
+}
+
+// NewCursor returns a cursor at the cached group, or at the first keyframe after a timestamp.
+func NewCursor(store *Store, id media.StreamID, after *uint32) Cursor {
+	return Cursor{
+		follower: follower{store: store, id: id}, resume: after, restamp: true,
+		position: beginning, stamp: beginning, handOver: forever, stop: forever,
+	}
+}
+
+// Publication returns the stream's current publication, or nil.
+func (c *Cursor) Publication() *Publication {
+	if c.follow() {
+		c.target, c.track = nil, nil
+	}
+	return c.publication
+}
+
+// Layer returns the layer being sent, or nil.
+func (c *Cursor) Layer() *Track { return c.track }
+
+// Rank returns the place of that layer among the publication's, or -1.
+func (c *Cursor) Rank() int { return slices.Index(c.publication.Layers(), c.track) }
+
+// Target returns the layer last aimed at, or nil.
+func (c *Cursor) Target() *Track { return c.target }
+
+// Aim has the cursor move to a layer of the current publication, at that layer's next keyframe.
+func (c *Cursor) Aim(layer *Track) { c.target = layer }
+
+// Rewind starts again from the cached group, for a viewer known to have missed its
+// first keyframe. It refuses once a second has been taken, which the viewer may have decoded.
+func (c *Cursor) Rewind() bool {
+	if c.keys != 1 {
+		return false
+	}
+	c.track, c.position, c.restamp, c.keys = nil, c.floor, true, 0
+	return true
+}
+
+// Next takes the frame that is due, if any, and returns it with the position to stamp it with.
+func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
+	if now < c.due || c.Publication() == nil {
+		return nil, 0
+	}
+	track, f := c.choose(now)
+	if f == nil || c.beyondHandOver(now, f) {
+		return nil, 0
+	}
+	c.take(now, track, f)
+	return f.Frame, c.stamp
+}
+
+func (c *Cursor) choose(now mono.Time) (*Track, *Frame) {
+	if c.track == nil {
+		return c.opening(now)
+	}
+	end := c.track.end.Load() // read first: a frame below it that is not there has gone
+	pending := c.track.at(c.next)
+	if pending == nil && c.next < end {
+		c.track = nil
+		return c.opening(now)
+	}
+	lagging := pending != nil && c.lag(pending) > maxLag
+	if c.target != nil && c.target != c.track {
+		waiting := pending != nil && awaits(now, pending, c.target) // before the look for its keyframe, which may land meanwhile
+		key := c.target.keyAfter(c.position)
+		if key != nil && (pending == nil || lagging || !key.Position.After(pending.Position)) {
+			return c.target, key
+		}
+		if waiting {
+			return nil, nil
+		}
+	}
+	if lagging {
+		if key := c.track.keyAfter(c.position); key != nil {
+			return c.track, key
+		}
+	}
+	return c.track, pending
+}
+
+// awaits reports whether f must wait for another layer to draw level. A big layer's
+// keyframe comes after a small layer's frame of the same instant; once that frame
+// had been sent, the keyframe would repeat its picture and could not be used.
+func awaits(now mono.Time, f *Frame, other *Track) bool {
+	return f.Position.After(other.newest.Load().Position) && now.Sub(f.arrived) < maxHold && other.Running(now)
+}
+
+func (c *Cursor) lag(f *Frame) media.Position { return c.track.newest.Load().Position - f.Position }
+
+// opening finds a keyframe to start at: the target's, or else that of the lowest layer which has one.
+func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
+	if c.resume != nil && !c.place(now) {
+		return nil, nil
+	}
+	if c.target != nil && c.target.Running(now) {
+		if key := c.target.keyAfter(c.position); key != nil {
+			return c.target, key
+		}
+	}
+	for _, layer := range c.publication.Layers() {
+		if key := layer.keyAfter(c.position); key != nil && layer.Running(now) {
+			return layer, key
+		}
+	}
+	return nil, nil
+}
+
+// place puts a mover's timestamp on the timeline, if the stream is alive.
+func (c *Cursor) place(now mono.Time) bool {
+	if now.Sub(mono.Time(c.publication.arrived.Load())) > recently {
+		return false
+	}
+	c.position, c.resume = resumePosition(c.publication, *c.resume), nil
+	return true
+}
+
+// resumePosition places a viewer's last timestamp. One that lies far ahead is
+// from another timeline, and then only what is yet to come is sure to be new.
+func resumePosition(p *Publication, timestamp uint32) media.Position {
+	newest := p.newestPosition()
+	if position := newest.Nearest(timestamp); position <= newest+maxLead {
+		return position
+	}
+	return newest
+}
+
+// take moves past f and stamps it. A cached group is stamped with about the live
+// time at which it is sent, since a browser would otherwise take its age for
+// network delay. The stamps rise more slowly than the positions, until they meet.
+func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
+	newest := track.newest.Load()
+	ceiling := newest.Position - media.Position(max(newest.number-f.number, 0)) // leaves a tick for each frame to come
+	step := min(f.Position-c.position, media.Ticks(burst)*catchUp) / catchUp
+	stamp := min(c.stamp+step, ceiling)
+	if c.restamp {
+		stamp, step, c.due, c.floor = ceiling, 0, now, c.position
+	}
+	if f.Key {
+		c.keys++
+	}
+	c.stamp = max(stamp, f.Position, c.stamp+1)
+	c.due = max(c.due, now.Add(-burst)).Add(step.Duration())
+	c.track, c.next, c.position, c.restamp = track, f.number+1, f.Position, false
+}
+
+// Wish returns the layer on which the viewer needs a keyframe sooner than one is likely to come, or nil.
+func (c *Cursor) Wish(now mono.Time) *Track {
+	target := c.target
+	if target == nil || c.Done() {
+		return nil
+	}
+	newest := target.newest.Load().Position
+	switch key := target.key.Load(); {
+	case c.track == nil:
+		if c.position > newest {
+			return nil // handed over ahead of time: a keyframe now would be too early
+		}
+		return target
+	case target != c.track && (!c.track.Running(now) || target.Rate() < c.track.Rate()):
+		return target // the present layer has stopped, or is too much for the link
+	case key != nil && newest-key.Position < oldGroup:
+		return nil
+	case target != c.track || newest-c.position > maxLag:
+		return target
+	}
+	return nil
+}

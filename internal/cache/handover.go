@@ -1,0 +1,42 @@
+package cache
+
+import (
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+)
+
+// handOverLead is the time that a viewer has to join another edge.
+const handOverLead = media.Second / 2
+
+// HandOver ends the cursor where another edge will begin: at the first keyframe,
+// on any layer, after the position that it returns. The viewer misses no frame and gets none twice.
+func (c *Cursor) HandOver() (after media.Position, live bool) {
+	p := c.Publication()
+	if p == nil {
+		c.handOver, c.stop = beginning, beginning
+		return 0, false
+	}
+	c.handOver = max(p.newestPosition(), c.stamp) + handOverLead
+	return c.handOver, true
+}
+
+// Done reports whether the cursor has reached its hand-over.
+func (c *Cursor) Done() bool { return c.stop == beginning }
+
+// beyondHandOver reports whether f is the next edge's to send, or may yet turn out to be.
+func (c *Cursor) beyondHandOver(now mono.Time, f *Frame) bool {
+	if !f.Position.After(c.handOver) {
+		return false
+	}
+	unsure := false
+	for _, layer := range c.publication.Layers() {
+		unsure = unsure || awaits(now, f, layer)
+		if key := layer.keyAfter(c.handOver); key != nil {
+			c.stop = min(c.stop, key.Position)
+		}
+	}
+	if !c.stop.After(f.Position) {
+		c.handOver, c.stop = beginning, beginning
+	}
+	return unsure || c.Done()
+}

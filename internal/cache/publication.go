@@ -1,0 +1,75 @@
+package cache
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+)
+
+// Publication is what the edge has of one sender's session.
+type Publication struct {
+	tracks [media.Tracks]Track
+	layers atomic.Pointer[[]*Track] // lowest first; replaced, never changed
+	over   atomic.Bool
+
+	newest  atomic.Int64 // the highest position on any track
+	arrived atomic.Int64 // when the latest frame came
+	offset  atomic.Int64 // a position, less the time at which it would arrive undelayed
+}
+
+func newPublication() *Publication {
+	p := &Publication{}
+	for i := range p.tracks {
+		p.tracks[i].slot = media.Track(i)
+	}
+	p.layers.Store(new([]*Track))
+	return p
+}
+
+// Layers returns the video layers that have had a keyframe, lowest first. The caller must not change it.
+func (p *Publication) Layers() []*Track { return *p.layers.Load() }
+
+// Audio returns the sound track, which may be empty.
+func (p *Publication) Audio() *Track { return &p.tracks[media.Audio] }
+
+// PositionAt returns the position that is live at a given time. Unlike the
+// newest frame's, it does not jitter, so sender reports are made from it.
+func (p *Publication) PositionAt(now mono.Time) media.Position {
+	return media.Position(p.offset.Load()) + media.Ticks(now.Sub(0))
+}
+
+func (p *Publication) newestPosition() media.Position { return media.Position(p.newest.Load()) }
+
+func (p *Publication) add(now mono.Time, f *media.Frame) {
+	if p.arrived.Swap(int64(now)) == 0 || f.Position > p.PositionAt(now) {
+		p.offset.Store(int64(f.Position - media.Ticks(now.Sub(0))))
+	}
+	p.newest.Store(int64(max(f.Position, p.newestPosition())))
+	p.tracks[f.Track].add(now, f)
+	if f.Track == media.Audio {
+		return
+	}
+	if f.Key {
+		p.rank()
+	}
+	for _, layer := range p.Layers() {
+		layer.compare(now, f.Position)
+	}
+}
+
+// rank orders the layers by what they carry: their size, then their bitrate.
+func (p *Publication) rank() {
+	var layers []*Track
+	for i := range media.MaxLayers {
+		if p.tracks[i].end.Load() > 0 {
+			layers = append(layers, &p.tracks[i])
+		}
+	}
+	slices.SortStableFunc(layers, func(a, b *Track) int {
+		return cmp.Or(cmp.Compare(a.pixels, b.pixels), cmp.Compare(a.Rate(), b.Rate()))
+	})
+	p.layers.Store(&layers)
+}

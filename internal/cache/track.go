@@ -1,0 +1,126 @@
+package cache
+
+import (
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// A track keeps its last few seconds, and its latest group however long that is, up to these limits.
+	retention = 3 * media.Second
+	maxFrames = 2048 // 34 s at 60 frames a second
+	maxBytes  = 48 << 20
+
+	// stoppedAfter is how long a layer may trail another before it counts as stopped.
+	// It is longer than an uplink's repair takes, and shorter than a freeze.
+	stoppedAfter = 700 * time.Millisecond
+
+	// rateMemory spans two usual groups, so that a keyframe moves the rate by only a few percent.
+	rateMemory = 4 * media.Second
+)
+
+// Frame is a media frame in its place on a track.
+type Frame struct {
+	*media.Frame
+	number  int64
+	arrived mono.Time
+}
+
+// Track is one layer's recent frames, or the sound's.
+type Track struct {
+	slot     media.Track
+	ring     [maxFrames]atomic.Pointer[Frame]
+	end      atomic.Int64          // one past the newest frame's number
+	newest   atomic.Pointer[Frame] // nil while empty
+	key      atomic.Pointer[Frame] // leads the latest group; nil if that has outgrown the track
+	trailing atomic.Int64          // since when another layer has been ahead; zero if none is
+	rate     atomic.Int64
+
+	// The rest is the writer's.
+	first      int64
+	bytes      int
+	pixels     int
+	bits, span float64 // decaying sums; span is in seconds
+}
+
+// Slot returns the track's place in its publication.
+func (t *Track) Slot() media.Track { return t.slot }
+
+// Rate returns the track's recent payload rate in bit/s.
+func (t *Track) Rate() int { return int(t.rate.Load()) }
+
+// Codec returns the codec of a track that has frames.
+func (t *Track) Codec() media.Codec { return t.newest.Load().Codec }
+
+// Running reports whether the layer keeps up with the others. When the whole stream is still, all do.
+func (t *Track) Running(now mono.Time) bool {
+	since := mono.Time(t.trailing.Load())
+	return since == 0 || now.Sub(since) < stoppedAfter
+}
+
+// at returns a frame, or nil if it has not come or has gone.
+func (t *Track) at(number int64) *Frame {
+	if f := t.ring[number%maxFrames].Load(); f != nil && f.number == number {
+		return f
+	}
+	return nil
+}
+
+// keyAfter returns the latest keyframe if it shows a later picture than p.
+func (t *Track) keyAfter(p media.Position) *Frame {
+	if key := t.key.Load(); key != nil && key.Position.After(p) {
+		return key
+	}
+	return nil
+}
+
+func (t *Track) add(now mono.Time, frame *media.Frame) {
+	f := &Frame{Frame: frame, number: t.end.Load(), arrived: now}
+	t.measure(f)
+	t.makeRoom(f)
+	// Readers rely on this order: a layer that they see drawn level has shown its keyframe.
+	t.ring[f.number%maxFrames].Store(f)
+	if f.Key {
+		t.pixels = int(f.Width) * int(f.Height)
+		t.key.Store(f)
+	}
+	t.newest.Store(f)
+	t.end.Add(1)
+	t.trailing.Store(0)
+}
+
+func (t *Track) makeRoom(f *Frame) {
+	t.bytes += f.Size()
+	for ; t.first < f.number; t.first++ {
+		oldest, key := t.at(t.first), t.key.Load()
+		full := f.number-t.first >= maxFrames || t.bytes > maxBytes
+		if !full && (oldest == key || f.Position-oldest.Position < retention) {
+			return
+		}
+		t.key.CompareAndSwap(oldest, nil)
+		t.ring[t.first%maxFrames].Store(nil)
+		t.bytes -= oldest.Size()
+	}
+}
+
+func (t *Track) measure(f *Frame) {
+	var elapsed media.Position
+	if previous := t.newest.Load(); previous != nil {
+		elapsed = min(f.Position-previous.Position, rateMemory/2)
+	}
+	keep := 1 - float64(elapsed)/float64(rateMemory)
+	t.bits = t.bits*keep + float64(8*f.Size())
+	t.span = t.span*keep + elapsed.Duration().Seconds()
+	const shortest = 0.25 // seconds; a lone keyframe then stands for about its layer's rate
+	t.rate.Store(int64(t.bits / max(t.span, shortest)))
+}
+
+// compare notes that some layer has reached a position.
+func (t *Track) compare(now mono.Time, reached media.Position) {
+	if reached.After(t.newest.Load().Position) {
+		t.trailing.CompareAndSwap(0, int64(now))
+	}
+}

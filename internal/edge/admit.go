@@ -1,0 +1,76 @@
+package edge
+
+import (
+	"strings"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/offer"
+	"spillway.example/spillway/internal/signal"
+)
+
+// Watch seats a viewer and answers its offer. Errors are *signal.Refusal, and cost no seat.
+func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
+	// What can be refused without reading the offer is refused first, so that a crowd at a closed door is cheap.
+	if err := e.closedTo(request.Moved); err != nil {
+		return signal.Grant{}, err
+	}
+	limit := e.seats
+	if request.Moved {
+		limit += e.seats / 4
+	}
+	if e.roster.len() >= limit {
+		return signal.Grant{}, errFull
+	}
+	offered, err := offer.ParseViewer(request.Offer)
+	if err != nil {
+		return signal.Grant{}, err
+	}
+	notLive, err := e.match(request, offered)
+	if err != nil {
+		return signal.Grant{}, err
+	}
+	v := newViewer(e, request, offered)
+	video, audio := v.sources()
+	if err := e.roster.seat(v, limit, func() error { return v.open(offered.Remote) }); err != nil {
+		return signal.Grant{}, err
+	}
+	return signal.Grant{Session: v.session.ID(), Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive}, nil
+}
+
+var errFull = signal.Refuse(signal.Full, "every seat is taken")
+
+// closedTo returns why the edge takes no viewer now, whatever its seats.
+func (e *Edge) closedTo(moved bool) error {
+	switch {
+	case e.draining.Load():
+		return signal.Refuse(signal.Draining, "the edge is being emptied")
+	case !e.fed(mono.Now()):
+		return signal.Refuse(signal.Unfed, "the edge reaches no origin")
+	case e.governor.refuses(moved):
+		return signal.Refuse(signal.Full, "the edge is at its limit of processor time or bitrate")
+	}
+	return nil
+}
+
+// match checks an offer against the streams that it is for, and returns those that are not live.
+func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLive []string, err error) {
+	if len(offered.Video) < len(request.Streams) {
+		return nil, signal.Refuse(signal.BadOffer, "the offer has %d video lines to receive %d streams", len(offered.Video), len(request.Streams))
+	}
+	for i, wish := range request.Streams {
+		p := e.Publication(media.StreamID{Broadcast: request.Broadcast, Stream: wish.Stream})
+		if p == nil || len(p.Layers()) == 0 {
+			notLive = append(notLive, wish.Stream)
+			continue
+		}
+		codec := p.Layers()[0].Codec()
+		if _, ok := offered.Video[i].Format(codec); !ok {
+			return nil, signal.Refuse(signal.UnsupportedCodec, "%s is sent as %v, which the offer does not have", wish.Stream, codec)
+		}
+	}
+	if len(notLive) == len(request.Streams) {
+		return nil, signal.Refuse(signal.NotLive, "nobody is sending %s", strings.Join(notLive, ", "))
+	}
+	return notLive, nil
+}

@@ -1,0 +1,72 @@
+package edge
+
+import (
+	"context"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// drainGap spaces the viewers out, so that the other edges see a stream of joins and not a wall.
+	drainGap = 3 * time.Millisecond
+	// A viewer's session ends soon after its last frame, which may still need repair,
+	// or in any case after the longest group that we carry.
+	drainLinger = 500 * time.Millisecond
+	drainLimit  = 11 * time.Second
+)
+
+// Drain refuses newcomers, hands every viewer over to another edge, and returns when none is left.
+func (e *Edge) Drain(ctx context.Context) error {
+	e.draining.Store(true)
+	pace := time.NewTicker(drainGap)
+	defer pace.Stop()
+	for waiting := e.roster.all(); e.roster.len() > 0; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-pace.C:
+		}
+		if len(waiting) == 0 {
+			waiting = e.roster.all() // an offer may have been on its way in
+		}
+		if len(waiting) > 0 {
+			waiting[0].session.Do(waiting[0].depart)
+			waiting = waiting[1:]
+		}
+	}
+	return nil
+}
+
+// depart tells the viewer, on each line, the timestamp after which another edge is to take over.
+func (v *viewer) depart(now mono.Time) {
+	if v.leaveBy != 0 {
+		return
+	}
+	v.leaveBy = now.Add(drainLimit)
+	for i := range v.streams {
+		s := &v.streams[i]
+		after, live := s.frames.HandOver()
+		if live {
+			s.video.Hint(uint32(after))
+		}
+		if s.sound != nil {
+			s.sound.frames.HandOver(after)
+		}
+	}
+}
+
+// hasLeft reports whether a departing viewer has had all that is ours to send.
+func (v *viewer) hasLeft(now mono.Time, fed bool) bool {
+	if v.leaveBy == 0 {
+		return false
+	}
+	done := true
+	for i := range v.streams {
+		done = done && v.streams[i].frames.Done() && v.streams[i].video.Idle()
+	}
+	if done || !fed {
+		v.leaveBy = min(v.leaveBy, now.Add(drainLinger))
+	}
+	return now >= v.leaveBy
+}

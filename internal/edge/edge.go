@@ -1,0 +1,112 @@
+// Package edge serves viewers from the frames that the cascade delivers.
+//
+// An Edge admits viewers and watches its own load. Each viewer then lives on one
+// shard of the media port, which visits it every few tens of milliseconds and
+// sends it all that has become due.
+package edge
+
+import (
+	"cmp"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/cache"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/transport"
+)
+
+const (
+	// SeatsPerShard is the default number of seats: the viewers of a 6.5 Mbit/s
+	// mix that one core carries, with room for a quarter more (docs/performance.md).
+	SeatsPerShard = 600
+	// unfedAfter is how long the cascade may try to reach an origin before the
+	// edge goes silent, which tells its viewers to move.
+	unfedAfter = 1500 * time.Millisecond
+)
+
+// Upstream is the cascade, as an edge uses it. Both methods are called from every shard.
+type Upstream interface {
+	WantKeyframe(media.StreamID, media.Track)
+	// FedAt returns the last moment at which the edge reached an origin and was caught up.
+	FedAt() mono.Time
+}
+
+// Config describes an edge.
+type Config struct {
+	Endpoint *transport.Endpoint
+	Seats    int // SeatsPerShard for each shard if zero
+	Bitrate  int // the most to send in all, in bit/s; unlimited if zero
+	Log      *slog.Logger
+}
+
+// Edge is the role that serves viewers. Its Store is the cascade's sink.
+type Edge struct {
+	cache.Store
+	endpoint *transport.Endpoint
+	seats    int
+	log      *slog.Logger
+	upstream atomic.Pointer[Upstream]
+	shards   []shardState
+
+	roster   roster
+	governor governor
+	draining atomic.Bool
+	starts   recentTimes // from offer to first frame
+
+	stop    chan struct{}
+	running sync.WaitGroup
+}
+
+// New returns an edge, which is unfed until Attach.
+func New(config Config) *Edge {
+	shards := config.Endpoint.Shards()
+	e := &Edge{
+		endpoint: config.Endpoint, seats: cmp.Or(config.Seats, SeatsPerShard*shards), log: cmp.Or(config.Log, slog.Default()),
+		shards: make([]shardState, shards), stop: make(chan struct{}),
+	}
+	e.governor.init(shards, config.Bitrate)
+	e.running.Go(e.govern)
+	return e
+}
+
+// Attach connects the edge to the cascade that feeds it.
+func (e *Edge) Attach(upstream Upstream) { e.upstream.Store(&upstream) }
+
+// Close stops the edge's own work. Its viewers end with the endpoint.
+func (e *Edge) Close() {
+	close(e.stop)
+	e.running.Wait()
+}
+
+func (e *Edge) fed(now mono.Time) bool {
+	upstream := e.upstream.Load()
+	return upstream != nil && now.Sub((*upstream).FedAt()) < unfedAfter
+}
+
+func (e *Edge) wantKeyframe(id media.StreamID, layer *cache.Track) {
+	if upstream := e.upstream.Load(); upstream != nil && layer != nil {
+		(*upstream).WantKeyframe(id, layer.Slot())
+	}
+}
+
+// Load returns the edge's occupancy.
+func (e *Edge) Load() signal.Load {
+	return signal.Load{Seats: e.seats, Viewers: e.roster.len(), Closed: e.closedTo(false) != nil}
+}
+
+// SetLayers changes the highest layers that a viewer wants: one for each of its streams, or one for all.
+func (e *Edge) SetLayers(session string, layers []int) error {
+	v := e.roster.find(session)
+	if v == nil {
+		return signal.Refuse(signal.NoSession, "no such viewer")
+	}
+	if len(layers) != 1 && len(layers) != len(v.streams) {
+		return signal.Refuse(signal.BadRequest, "%d layers for %d streams", len(layers), len(v.streams))
+	}
+	v.session.Do(func(now mono.Time) { v.setLayers(now, layers) })
+	return nil
+}

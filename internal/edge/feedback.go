@@ -1,0 +1,130 @@
+package edge
+
+import (
+	"encoding/binary"
+
+	"github.com/pion/rtcp"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/transport"
+)
+
+// The layout of RTCP (RFC 3550, RFC 4585). It is read in place: a browser sends
+// some twenty packets a second, and unmarshalling them would cost as much as its video.
+const (
+	rtcpHeaderSize  = 4
+	mediaSourceAt   = 8  // in a feedback packet
+	feedbackAt      = 12 // its contents
+	reportBlocksAt  = 8  // in a receiver report
+	reportBlockSize = 24
+	nackSize        = 4
+	firSize         = 8
+)
+
+// RTCP takes a viewer's feedback. None of it goes upstream but a wish for a keyframe.
+func (v *viewer) RTCP(now mono.Time, conn *transport.Conn, compound []byte) {
+	for len(compound) >= rtcpHeaderSize {
+		var header rtcp.Header
+		if header.Unmarshal(compound) != nil {
+			return
+		}
+		size := rtcpHeaderSize + 4*int(header.Length)
+		if size > len(compound) {
+			return
+		}
+		if size >= feedbackAt {
+			v.feedback(now, conn, header, compound[:size])
+		}
+		compound = compound[size:]
+	}
+}
+
+func (v *viewer) feedback(now mono.Time, conn *transport.Conn, header rtcp.Header, packet []byte) {
+	type kind struct {
+		rtcp.PacketType
+		format uint8
+	}
+	switch (kind{header.Type, header.Count}) {
+	case kind{rtcp.TypeTransportSpecificFeedback, rtcp.FormatTCC}:
+		v.feedbacks++
+		v.link.TransportFeedback(now, packet)
+	case kind{rtcp.TypeTransportSpecificFeedback, rtcp.FormatTLN}:
+		if s := v.stream(packet[mediaSourceAt:]); s != nil {
+			v.repair(s, packet[feedbackAt:])
+			v.send(now, conn)
+		}
+	case kind{rtcp.TypePayloadSpecificFeedback, rtcp.FormatPLI}:
+		v.pictureLost(v.stream(packet[mediaSourceAt:]))
+	case kind{rtcp.TypePayloadSpecificFeedback, rtcp.FormatFIR}:
+		for entries := packet[feedbackAt:]; len(entries) >= firSize; entries = entries[firSize:] {
+			v.pictureLost(v.stream(entries))
+		}
+	}
+	if header.Type == rtcp.TypeReceiverReport {
+		v.receiverReport(now, packet[reportBlocksAt:])
+	}
+}
+
+// stream returns the stream whose video has the SSRC at the start of b, or nil.
+func (v *viewer) stream(b []byte) *stream {
+	ssrc := binary.BigEndian.Uint32(b)
+	for i := range v.streams {
+		if s := &v.streams[i]; s.video.SSRC == ssrc {
+			return s
+		}
+	}
+	return nil
+}
+
+// repairBudget counts hundredths of a packet. A viewer earns repairs in step
+// with its media, so one that asks without end costs only a third more.
+type repairBudget int
+
+const (
+	repairCost   repairBudget = 100
+	repairEarned repairBudget = 35
+	firstRepairs              = 64 * repairCost
+	mostRepairs               = 512 * repairCost // two thirds of a second at 7 Mbit/s
+)
+
+func (b *repairBudget) earn(packets int) {
+	*b = min(*b+repairBudget(packets)*repairEarned, mostRepairs)
+}
+
+// repair gathers the packets that a NACK names.
+func (v *viewer) repair(s *stream, nacks []byte) {
+	repaired := 0
+	for ; len(nacks) >= nackSize && v.repairs >= repairCost; nacks = nacks[nackSize:] {
+		pair := rtcp.NackPair{PacketID: binary.BigEndian.Uint16(nacks), LostPackets: rtcp.PacketBitmap(binary.BigEndian.Uint16(nacks[2:]))}
+		for seq := range pair.Range {
+			if v.repairs >= repairCost && v.shard.batch.Repair(&s.video, seq) {
+				v.repairs -= repairCost
+				repaired++
+			}
+		}
+	}
+	v.shard.repairs.Add(uint64(repaired))
+}
+
+// pictureLost answers a keyframe request. A browser never asks for packets before
+// the first that it saw, so one that missed its very first is started again.
+func (v *viewer) pictureLost(s *stream) {
+	if s == nil {
+		return
+	}
+	v.shard.requests.Add(1)
+	if first := s.video.Opened(); first != 0 && v.link.Missing(first) && s.frames.Rewind() {
+		s.video.Reopen()
+		return
+	}
+	v.edge.wantKeyframe(s.id, s.frames.Layer())
+}
+
+func (v *viewer) receiverReport(now mono.Time, blocks []byte) {
+	for main := v.main(); len(blocks) >= reportBlockSize; blocks = blocks[reportBlockSize:] {
+		var block rtcp.ReceptionReport
+		if block.Unmarshal(blocks) == nil && block.SSRC == main.video.SSRC {
+			v.link.ReceiverReport(now, block.FractionLost, roundTrip(now, block))
+		}
+	}
+}

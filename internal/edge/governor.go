@@ -1,0 +1,108 @@
+package edge
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/transport"
+)
+
+const (
+	governEvery = 250 * time.Millisecond
+
+	// A send costs about the same whatever its size, so a busy edge visits each
+	// viewer less often and sends more at a time. A quiet one has no need to.
+	shortestTick  = 10 * time.Millisecond
+	longestTick   = 40 * time.Millisecond
+	tickPerViewer = 300 * time.Microsecond // on one shard
+
+	// Ticks that run this late on average are a load that will not pass by itself.
+	strainedLag = 60 * time.Millisecond
+	easyBusy    = 0.8
+	// Pressure rises faster than it falls. It acts only at the next keyframe, so both steps are small.
+	pressureUp   = 0.05
+	pressureDown = 0.01
+	// Newcomers are refused once half of the viewers have been lowered; moved viewers, once all are at the bottom.
+	refuseNewcomers = 0.5
+	steps           = media.MaxLayers - 1
+)
+
+// governor keeps the edge within its processor time and its bitrate. Under
+// pressure it lowers the layers of the newest viewers first, and then refuses.
+type governor struct {
+	shards, bitrate int
+
+	// pressure is the share of viewers lowered by a layer; what exceeds 1 is the share lowered by two.
+	pressure float64
+
+	tick        atomic.Int64
+	loweredFrom [steps]atomic.Int64 // the first viewer's number for each step down
+	newcomers   atomic.Bool         // refused
+	movers      atomic.Bool         // refused
+}
+
+func (g *governor) init(shards, bitrate int) {
+	g.shards, g.bitrate = shards, bitrate
+	g.update(transport.Strain{}, 0, &roster{})
+}
+
+func (e *Edge) govern() {
+	ticker := time.NewTicker(governEvery)
+	defer ticker.Stop()
+	rate, sent := 0.0, uint64(0)
+	for {
+		select {
+		case <-e.stop:
+			return
+		case <-ticker.C:
+		}
+		stats, wasPressed := e.endpoint.Stats(), e.governor.pressure > 0
+		rate += (float64(stats.Bytes-sent)*8/governEvery.Seconds() - rate) / 8 // smoothed over a group
+		sent = stats.Bytes
+		e.governor.update(stats.Strain, int(rate), &e.roster)
+		if pressed := e.governor.pressure > 0; pressed != wasPressed {
+			e.log.Warn("the edge's load changed", "lowering_layers", pressed, "viewers", e.roster.len(), "lag", stats.Lag, "bitrate", int(rate))
+		}
+	}
+}
+
+func (g *governor) update(strain transport.Strain, rate int, viewers *roster) {
+	switch limited := g.bitrate > 0; {
+	case strain.Lag > strainedLag || limited && rate > g.bitrate:
+		g.pressure = min(g.pressure+pressureUp, steps)
+	case strain.Busy < easyBusy && (!limited || rate < g.bitrate*9/10):
+		g.pressure = max(g.pressure-pressureDown, 0)
+	}
+	for step := range g.loweredFrom {
+		from := int64(math.MaxInt64)
+		if share := g.pressure - float64(step); share > 0 {
+			from = viewers.newest(share)
+		}
+		g.loweredFrom[step].Store(from)
+	}
+	g.newcomers.Store(g.pressure >= refuseNewcomers)
+	g.movers.Store(g.pressure == steps)
+	perShard := time.Duration(viewers.len() / g.shards)
+	g.tick.Store(int64(min(max(perShard*tickPerViewer, shortestTick), longestTick)))
+}
+
+func (g *governor) interval() time.Duration { return time.Duration(g.tick.Load()) }
+
+// lowered returns how many layers a viewer must go without.
+func (g *governor) lowered(number int64) (layers int) {
+	for step := range g.loweredFrom {
+		if number >= g.loweredFrom[step].Load() {
+			layers++
+		}
+	}
+	return layers
+}
+
+func (g *governor) refuses(moved bool) bool {
+	if moved {
+		return g.movers.Load()
+	}
+	return g.newcomers.Load()
+}

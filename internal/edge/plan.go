@@ -1,0 +1,91 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/cache"
+	"spillway.example/spillway/internal/lastmile"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/signal"
+)
+
+// planEvery is how often a viewer's layers are chosen again.
+const planEvery = 150 * time.Millisecond
+
+// menu is scratch space for the layers that a viewer could have.
+type menu struct {
+	layers  [signal.MaxStreams][media.MaxLayers]*cache.Track
+	rates   [signal.MaxStreams][media.MaxLayers]int
+	demands [signal.MaxStreams]lastmile.Demand
+	chosen  [signal.MaxStreams]int
+}
+
+// main returns the main picture: the first of the streams with the highest wanted layer.
+func (v *viewer) main() *stream {
+	main := &v.streams[0]
+	for i := range v.streams {
+		if s := &v.streams[i]; s.wanted > main.wanted {
+			main = s
+		}
+	}
+	return main
+}
+
+// plan aims every stream at the layer that the viewer wants, its link takes and the edge can afford.
+func (v *viewer) plan(now mono.Time) {
+	m, main, lowered := &v.shard.menu, v.main(), v.edge.governor.lowered(v.number)
+	for i := range v.streams {
+		s := &v.streams[i]
+		layers := s.choices(m.layers[i][:0], now, lowered)
+		demand := lastmile.Demand{Rates: m.rates[i][:0], Current: max(slices.Index(layers, s.frames.Target()), 0), Main: s == main}
+		for _, layer := range layers {
+			demand.Rates = append(demand.Rates, layer.Rate())
+		}
+		m.demands[i] = demand
+	}
+	lastmile.Allocate(v.link.Budget(now), m.demands[:len(v.streams)], m.chosen[:len(v.streams)])
+	for i := range v.streams {
+		s, rank := &v.streams[i], -1
+		if len(m.demands[i].Rates) > 0 {
+			s.frames.Aim(m.layers[i][m.chosen[i]])
+			v.edge.wantKeyframe(s.id, s.frames.Wish(now))
+			rank = s.frames.Rank()
+		}
+		v.countLayer(s, rank)
+	}
+	v.planned = now
+}
+
+// choices appends the running layers up to the wanted one, or else the lowest that runs.
+func (s *stream) choices(running []*cache.Track, now mono.Time, lowered int) []*cache.Track {
+	p := s.frames.Publication()
+	if p == nil {
+		return running
+	}
+	layers := p.Layers()
+	highest := min(s.wanted, len(layers)-1) - lowered
+	for rank, layer := range layers {
+		if layer.Running(now) && (rank <= highest || len(running) == 0) {
+			running = append(running, layer)
+		}
+	}
+	return running
+}
+
+// setLayers takes a viewer's new wishes. Someone is waiting for the result, so it asks for keyframes at once.
+func (v *viewer) setLayers(now mono.Time, layers []int) {
+	for i := range v.streams {
+		v.streams[i].wanted = layers[i%len(layers)]
+	}
+	if v.shard == nil {
+		return
+	}
+	v.plan(now)
+	for i := range v.streams {
+		if s := &v.streams[i]; s.frames.Target() != s.frames.Layer() {
+			v.edge.wantKeyframe(s.id, s.frames.Target())
+		}
+	}
+}

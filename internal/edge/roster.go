@@ -1,0 +1,70 @@
+package edge
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+)
+
+// roster is the edge's viewers, in the order in which they came.
+type roster struct {
+	mu        sync.Mutex
+	viewers   []*viewer
+	bySession map[string]*viewer
+	admitted  int64
+}
+
+// seat gives a viewer the next number and opens its session, if fewer than limit seats are taken.
+func (r *roster) seat(v *viewer, limit int, open func() error) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.viewers) >= limit {
+		return errFull
+	}
+	r.admitted++
+	v.number = r.admitted
+	if err := open(); err != nil {
+		return err
+	}
+	if r.bySession == nil {
+		r.bySession = map[string]*viewer{}
+	}
+	r.viewers, r.bySession[v.session.ID()] = append(r.viewers, v), v
+	return nil
+}
+
+func (r *roster) remove(v *viewer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i, _ := slices.BinarySearchFunc(r.viewers, v.number, func(v *viewer, number int64) int { return cmp.Compare(v.number, number) })
+	r.viewers = slices.Delete(r.viewers, i, i+1)
+	delete(r.bySession, v.session.ID())
+}
+
+func (r *roster) len() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.viewers)
+}
+
+func (r *roster) find(session string) *viewer {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.bySession[session]
+}
+
+func (r *roster) all() []*viewer {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.viewers)
+}
+
+// newest returns the number from which viewers make up the newest share of all.
+func (r *roster) newest(share float64) int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if older := int(float64(len(r.viewers)) * max(1-share, 0)); older < len(r.viewers) {
+		return r.viewers[older].number
+	}
+	return r.admitted + 1
+}

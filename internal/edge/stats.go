@@ -1,0 +1,84 @@
+package edge
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/egress"
+	"spillway.example/spillway/internal/media"
+)
+
+// shardState is what the viewers of one shard share. Nobody else writes it, so its counters are never contended.
+type shardState struct {
+	batch   egress.Batch
+	menu    menu
+	reports []byte
+
+	repairs, requests atomic.Uint64
+	layers            [media.MaxLayers]atomic.Int64
+}
+
+// Stats describe an edge's audience. Counts run from its start.
+type Stats struct {
+	Viewers, Seats int
+	Layers         [media.MaxLayers]int // streams being sent on each layer, lowest first
+	Repairs        uint64               // packets sent again
+	Requests       uint64               // keyframe requests from viewers
+	// From an offer to the first frame of its main picture leaving, over the latest joins.
+	FirstFrameP50, FirstFrameP99 time.Duration
+}
+
+// Stats returns the edge's figures.
+func (e *Edge) Stats() Stats {
+	stats := Stats{Viewers: e.roster.len(), Seats: e.seats}
+	stats.FirstFrameP50, stats.FirstFrameP99 = e.starts.percentiles()
+	for i := range e.shards {
+		shard := &e.shards[i]
+		stats.Repairs += shard.repairs.Load()
+		stats.Requests += shard.requests.Load()
+		for rank := range stats.Layers {
+			stats.Layers[rank] += int(shard.layers[rank].Load())
+		}
+	}
+	return stats
+}
+
+// countLayer moves a stream to another rank in the statistics; -1 is none.
+func (v *viewer) countLayer(s *stream, rank int) {
+	if rank == s.rank {
+		return
+	}
+	if s.rank >= 0 {
+		v.shard.layers[s.rank].Add(-1)
+	}
+	if s.rank = rank; rank >= 0 {
+		v.shard.layers[rank].Add(1)
+	}
+}
+
+// recentTimes keeps the latest thousand of some duration.
+type recentTimes struct {
+	mu    sync.Mutex
+	ring  [1000]time.Duration
+	count int
+}
+
+func (r *recentTimes) add(d time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ring[r.count%len(r.ring)] = d
+	r.count++
+}
+
+func (r *recentTimes) percentiles() (p50, p99 time.Duration) {
+	r.mu.Lock()
+	times := slices.Clone(r.ring[:min(r.count, len(r.ring))])
+	r.mu.Unlock()
+	if len(times) == 0 {
+		return 0, 0
+	}
+	slices.Sort(times)
+	return times[len(times)/2], times[len(times)*99/100]
+}

@@ -1,0 +1,199 @@
+package edge
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/pion/rtp"
+
+	"spillway.example/spillway/internal/cache"
+	"spillway.example/spillway/internal/egress"
+	"spillway.example/spillway/internal/lastmile"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/offer"
+	"spillway.example/spillway/internal/repair"
+	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/transport"
+)
+
+const (
+	// settleTime follows a handshake that we finish first. Firefox drops what comes sooner, and never asks for it.
+	settleTime = 30 * time.Millisecond
+	// A viewer that used to acknowledge every packet and has stopped is sent nothing
+	// more, which makes it move if it can still hear us. Later it loses its seat.
+	unansweredSilence = 1500 * time.Millisecond
+	unansweredLimit   = 7 * time.Second
+	// regularFeedback is how many acknowledgements show that a viewer sends them as a rule.
+	regularFeedback = 10
+)
+
+// viewer is one WHEP session. Once it is open, it belongs to its shard.
+type viewer struct {
+	edge    *Edge
+	session *transport.Session
+	number  int64 // in order of admission
+	streams []stream
+	shard   *shardState // nil until connected
+
+	link      *lastmile.Link
+	numbered  repair.Seq // the next transport-wide number
+	repairs   repairBudget
+	feedbacks int
+
+	asked      mono.Time // when the offer came; zero once the first frame has left
+	sent       mono.Time // the latest packet of any kind
+	reported   mono.Time // the latest sender reports
+	unanswered mono.Time // the first media that the viewer has not been heard after
+	planned    mono.Time // the latest choice of layers
+	leaveBy    mono.Time // zero unless the edge is draining and has told the viewer
+}
+
+// stream is one of the streams that a viewer watches.
+type stream struct {
+	id     media.StreamID
+	wanted int // the highest layer
+	rank   int // of the layer being sent, as counted in the statistics; -1 if none
+	frames cache.Cursor
+	video  egress.Line
+	sound  *sound // nil if the offer has no audio line for it
+}
+
+type sound struct {
+	frames cache.AudioCursor
+	line   egress.Line
+}
+
+func newViewer(e *Edge, request signal.WatchRequest, offered *offer.Viewer) *viewer {
+	v := &viewer{edge: e, streams: make([]stream, len(request.Streams)), numbered: 1, asked: mono.Now(), repairs: firstRepairs}
+	for i, wish := range request.Streams {
+		id := media.StreamID{Broadcast: request.Broadcast, Stream: wish.Stream}
+		s := &v.streams[i]
+		*s = stream{id: id, wanted: wish.Layer, rank: -1, frames: cache.NewCursor(&e.Store, id, wish.After), video: egress.NewVideoLine(offered.Video[i])}
+		if i < len(offered.Audio) {
+			s.sound = &sound{cache.NewAudioCursor(&e.Store, id, wish.After), egress.NewAudioLine(offered.Audio[i])}
+		}
+	}
+	return v
+}
+
+// sources returns the viewer's lines, for the answer.
+func (v *viewer) sources() (video, audio []offer.Source) {
+	for i := range v.streams {
+		s := &v.streams[i]
+		video = append(video, offer.Source{Stream: s.id.Stream, SSRC: s.video.SSRC, RTXSSRC: s.video.RTXSSRC})
+		if s.sound != nil {
+			audio = append(audio, offer.Source{Stream: s.id.Stream, SSRC: s.sound.line.SSRC})
+		}
+	}
+	return video, audio
+}
+
+func (v *viewer) open(remote transport.Remote) (err error) {
+	if v.session, err = v.edge.endpoint.Open(remote, v); err != nil {
+		return signal.Refuse(signal.Draining, "%v", err)
+	}
+	return nil
+}
+
+// Tick sends what is due.
+func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
+	if v.shard == nil {
+		v.shard = &v.edge.shards[conn.Shard()]
+		v.link = lastmile.NewLink(now, rand.Uint64(), v.streams[0].video.Numbered())
+		return now.Add(settleTime)
+	}
+	ignored, fed := v.ignoredFor(now, conn), v.edge.fed(now)
+	if ignored > unansweredLimit || v.hasLeft(now, fed) {
+		conn.Close()
+		return mono.Never
+	}
+	tick := v.edge.governor.interval()
+	if !fed || ignored > unansweredSilence {
+		return now.Add(tick)
+	}
+	if now.Sub(v.planned) >= planEvery {
+		v.plan(now)
+	}
+	if !conn.Backlogged() {
+		v.gather(now)
+		v.send(now, conn)
+	}
+	v.report(now, conn)
+	return now.Add(v.link.Interval(tick))
+}
+
+// ignoredFor returns how long a viewer that acknowledges media has failed to.
+func (v *viewer) ignoredFor(now mono.Time, conn *transport.Conn) time.Duration {
+	if v.feedbacks < regularFeedback || conn.Heard() >= v.unanswered {
+		return 0
+	}
+	return now.Sub(v.unanswered)
+}
+
+// gather fills the shard's batch, as far as the link allows. Sound goes first
+// and the main picture last, so that its keyframes hold up nothing else.
+func (v *viewer) gather(now mono.Time) {
+	batch, limit, main := &v.shard.batch, v.link.Allowance(now), v.main()
+	for i := range v.streams {
+		if sound := v.streams[i].sound; sound != nil {
+			sound.gather(batch)
+		}
+	}
+	for i := range v.streams {
+		if s := &v.streams[i]; s != main {
+			s.gather(now, batch, limit)
+		}
+	}
+	main.gather(now, batch, limit)
+	if v.asked != 0 && main.frames.Layer() != nil {
+		v.edge.starts.add(now.Sub(v.asked))
+		v.asked = 0
+	}
+}
+
+func (s *sound) gather(batch *egress.Batch) {
+	for f := s.frames.Next(); f != nil; f = s.frames.Next() {
+		s.line.Begin(f, f.Position)
+		batch.Take(&s.line, egress.Unlimited)
+	}
+}
+
+func (s *stream) gather(now mono.Time, batch *egress.Batch, limit int) {
+	for batch.Bytes() < limit {
+		if s.video.Idle() {
+			f, stamp := s.frames.Next(now)
+			if f == nil {
+				return
+			}
+			s.video.Begin(f, stamp)
+		}
+		batch.Take(&s.video, limit)
+	}
+}
+
+// send sends the shard's batch.
+func (v *viewer) send(now mono.Time, conn *transport.Conn) {
+	sent := v.shard.batch.Send(conn, v.numbered)
+	if sent.Bytes == 0 {
+		return
+	}
+	v.link.Sent(now, v.numbered, sent.Numbered, sent.Bytes)
+	v.numbered += repair.Seq(sent.Numbered)
+	v.repairs.earn(sent.Fresh)
+	v.sent = now
+	if conn.Heard() >= v.unanswered {
+		v.unanswered = now
+	}
+}
+
+// RTP ignores media, which a viewer has no reason to send.
+func (v *viewer) RTP(mono.Time, *transport.Conn, *rtp.Header, []byte) {}
+
+// Closed frees the seat.
+func (v *viewer) Closed() {
+	v.edge.roster.remove(v)
+	for i := range v.streams {
+		v.countLayer(&v.streams[i], -1)
+	}
+}

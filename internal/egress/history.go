@@ -1,0 +1,27 @@
+package egress
+
+import "spillway.example/spillway/internal/repair"
+
+// historyFrames covers two seconds at 60 frames a second. A later repair is of no use to a live viewer.
+const historyFrames = 128
+
+// history is a line's latest frames. They are shared, so it costs 32 bytes a frame and nothing per packet.
+type history struct {
+	frames [historyFrames]sentFrame
+	count  uint
+}
+
+func (h *history) add(f sentFrame) {
+	h.frames[h.count%historyFrames] = f
+	h.count++
+}
+
+// find returns the frame that a packet was part of, or nil. Most requests are for the newest few.
+func (h *history) find(seq repair.Seq) *sentFrame {
+	for back := range min(h.count, historyFrames) {
+		if f := &h.frames[(h.count-1-back)%historyFrames]; f.first <= seq {
+			return f
+		}
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+// Package egress turns shared frames into one viewer's RTP packets, in as few sends as it can.
+package egress
+
+import (
+	"math/rand/v2"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/offer"
+	"spillway.example/spillway/internal/repair"
+)
+
+// Line is one m= line of a viewer's session: an SSRC whose numbers run on
+// without a gap, whichever layer or publication its frames come from.
+type Line struct {
+	SSRC, RTXSSRC uint32
+
+	offered offer.Line
+	// exact is set on a video line without RTX. Its repairs reuse their numbers,
+	// and with them their nonces, so each must equal the first sending byte for
+	// byte. Such a line carries nothing that varies: no padding, no transport numbers.
+	exact bool
+	seq   repair.Seq // of the next packet
+	rtx   uint16
+	hint  hint
+
+	sending sentFrame // the frame in hand
+	offset  int       // how many of its packets have been taken
+	history *history  // nil on an audio line
+
+	opened          repair.Seq // the transport number of the first packet, zero until then, or repaired
+	packets, octets uint32
+}
+
+// repaired marks a line whose first packet has been sent again.
+const repaired repair.Seq = -1
+
+// hint is a CSRC that a line's packets carry. It is the one header field that a browser shows to a page.
+type hint struct {
+	value uint32
+	set   bool
+}
+
+// sentFrame is all that it takes to write a frame's packets again.
+type sentFrame struct {
+	*media.Frame
+	first     repair.Seq
+	timestamp uint32
+	hint      hint
+}
+
+// NewAudioLine returns a line that does not repair.
+func NewAudioLine(offered offer.Line) Line {
+	// Receivers assume that no wrap has happened yet, so numbers start in the lower half.
+	first := func() uint16 { return 1 + rand.N[uint16](1<<15-1) }
+	return Line{SSRC: newSSRC(), RTXSSRC: newSSRC(), offered: offered, seq: repair.Seq(first()), rtx: first()}
+}
+
+// NewVideoLine returns a line that remembers what it has sent.
+func NewVideoLine(offered offer.Line) Line {
+	l := NewAudioLine(offered)
+	l.history = new(history)
+	for _, format := range offered.Formats {
+		l.exact = l.exact || format.RTXPayloadType == 0
+	}
+	return l
+}
+
+// newSSRC avoids 0 and 1, which receivers use for themselves.
+func newSSRC() uint32 { return 2 + rand.Uint32N(1<<32-2) }
+
+// Numbered reports whether the line's packets carry transport-wide numbers.
+func (l *Line) Numbered() bool { return l.offered.TransportCC != 0 && !l.exact }
+
+// Decodes reports whether the viewer can take a codec on this line.
+func (l *Line) Decodes(codec media.Codec) bool {
+	_, ok := l.offered.Format(codec)
+	return ok
+}
+
+// Hint puts a value on every frame from now on.
+func (l *Line) Hint(value uint32) { l.hint = hint{value, true} }
+
+// Idle reports whether the line is ready for another frame.
+func (l *Line) Idle() bool { return l.sending.Frame == nil }
+
+// Begin gives an idle line its next frame. One that the viewer cannot decode is dropped.
+func (l *Line) Begin(f *media.Frame, stamp media.Position) {
+	if !l.Decodes(f.Codec) {
+		return
+	}
+	l.sending, l.offset = sentFrame{f, l.seq, stamp.Timestamp(f.Codec), l.hint}, 0
+	if l.history != nil {
+		l.history.add(l.sending)
+	}
+}
+
+// Opened returns the transport number of the line's very first packet, or zero
+// if it has none or that packet has been repaired.
+func (l *Line) Opened() repair.Seq { return max(l.opened, 0) }
+
+// Reopen gives up all that was sent, so that none of it can be repaired into a
+// picture any more. The next packet counts as the first.
+func (l *Line) Reopen() { l.sending, l.opened, *l.history = sentFrame{}, 0, history{} }

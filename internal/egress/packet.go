@@ -1,0 +1,126 @@
+package egress
+
+import (
+	"encoding/binary"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/repair"
+)
+
+// The RTP header (RFC 3550) and its one-byte extensions (RFC 8285).
+const (
+	fixedHeader  = 12
+	version2     = 0x80
+	hasPadding   = 0x20
+	hasExtension = 0x10
+	markerBit    = 0x80
+	oneByteForm  = 0xbede
+
+	// maxPadding is all that the last byte of a packet can count.
+	maxPadding = 255
+	// rtxPrefix is the original sequence number, at the start of a repair (RFC 4588).
+	rtxPrefix = 2
+)
+
+// playoutDelay asks browsers for a buffer of 200 to 500 ms: two 12-bit fields in
+// units of 10 ms. With less, repairs come too late to be shown.
+var playoutDelay = [3]byte{20 >> 4, 20 & 0xf << 4, 50}
+
+// packet is one packet, decided on but not yet written.
+type packet struct {
+	line        *Line
+	payload     []byte
+	size        int // of the whole packet, without padding
+	timestamp   uint32
+	hint        hint
+	seq         uint16
+	payloadType uint8
+	delayID     uint8 // of the playout-delay extension, if this packet has it
+	marker      bool
+	twice       bool // parameter sets: a browser that gets them late shows a damaged picture
+	rtx         bool
+}
+
+// packet describes the packet at an index of a frame.
+func (l *Line) packet(f *sentFrame, index int, rtx bool) packet {
+	format, _ := l.offered.Format(f.Codec)
+	p := packet{
+		line: l, payload: f.Payloads[index], timestamp: f.timestamp, hint: f.hint, rtx: rtx,
+		seq: uint16(f.first + repair.Seq(index)), payloadType: format.PayloadType,
+	}
+	if f.Track != media.Audio {
+		p.marker, p.twice = index == len(f.Payloads)-1, index == 0 && f.Preamble
+		if f.Key {
+			p.delayID = l.offered.PlayoutDelay
+		}
+	}
+	p.size = fixedHeader + len(p.payload)
+	if p.hint.set {
+		p.size += 4
+	}
+	if words := p.extensionWords(); words > 0 {
+		p.size += 4 + 4*words
+	}
+	if rtx {
+		p.size, p.payloadType, p.twice = p.size+rtxPrefix, format.RTXPayloadType, false
+	}
+	return p
+}
+
+// extensionWords counts the extensions, each of which fills one word.
+func (p *packet) extensionWords() (words int) {
+	if p.line.Numbered() {
+		words++
+	}
+	if p.delayID != 0 {
+		words++
+	}
+	return words
+}
+
+// rigid reports whether the packet may be sent again under its number, and so must never be padded.
+func (p *packet) rigid() bool { return p.twice || p.line.exact }
+
+// write fills out with the packet, padded to the length of out.
+func (p *packet) write(out []byte, number uint16) {
+	b := p.appendHeader(out[:0], number)
+	if p.rtx {
+		b = binary.BigEndian.AppendUint16(b, p.seq)
+	}
+	b = append(b, p.payload...)
+	if padding := out[len(b):]; len(padding) > 0 {
+		out[0] |= hasPadding
+		clear(padding)
+		padding[len(padding)-1] = byte(len(padding))
+	}
+}
+
+func (p *packet) appendHeader(b []byte, number uint16) []byte {
+	seq, ssrc := p.seq, p.line.SSRC
+	if p.rtx {
+		seq, ssrc = p.line.rtx, p.line.RTXSSRC
+	}
+	b = append(b, version2, p.payloadType)
+	b = binary.BigEndian.AppendUint16(b, seq)
+	b = binary.BigEndian.AppendUint32(b, p.timestamp)
+	b = binary.BigEndian.AppendUint32(b, ssrc)
+	if p.marker {
+		b[1] |= markerBit
+	}
+	if p.hint.set {
+		b[0]++ // one CSRC
+		b = binary.BigEndian.AppendUint32(b, p.hint.value)
+	}
+	if words := p.extensionWords(); words > 0 {
+		b[0] |= hasExtension
+		b = binary.BigEndian.AppendUint32(b, oneByteForm<<16|uint32(words))
+	}
+	// An extension begins with its id and its length less one.
+	if p.line.Numbered() {
+		b = append(b, p.line.offered.TransportCC<<4|1, byte(number>>8), byte(number), 0)
+	}
+	if p.delayID != 0 {
+		b = append(b, p.delayID<<4|2, playoutDelay[0], playoutDelay[1], playoutDelay[2])
+	}
+	return b
+}
