@@ -1,0 +1,188 @@
+// Package audience runs thousands of real WHEP viewers in one process, each with
+// its own socket, handshake, keys and lossy link, and tells the checker what they see.
+//
+// A few workers own the viewers and poll their sockets. Packets are not held back
+// to delay them: each viewer's clock runs ahead of the real one by its link's
+// delay, so a packet can be handled at once, at the time when it would have come.
+// Only what the viewer sends has to wait, until it would reach the server.
+package audience
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/transport"
+	"spillway.example/spillway/lab/check"
+	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/record"
+)
+
+const (
+	// Viewers share HTTP connections and keep them open. A connection each would
+	// use up the process's open files, and closing them the machine's ports.
+	connectionsPerDoor = 512
+	idleConnections    = 2048
+	// goodbyeWait bounds how long Close waits for the servers to hear that the viewers left.
+	goodbyeWait = 3 * time.Second
+)
+
+// Config describes an audience.
+type Config struct {
+	Judge   *check.Audience
+	Workers int    // one per core if zero
+	Seed    uint64 // with a viewer's ID, it fixes that viewer's losses and retries
+}
+
+// Audience is the viewers of one process. Any goroutine may use it until Close.
+type Audience struct {
+	config   Config
+	unjudged *check.Audience // takes down the rogues, and is never read
+	identity *transport.Identity
+	http     *http.Client
+	workers  []*worker
+	added    atomic.Uint64
+
+	wall  time.Time // the checker's clock at the instant since
+	since mono.Time
+
+	cutting sync.Mutex
+	cuts    atomic.Pointer[map[string]link.Direction] // by edge name and by door
+
+	life    context.Context
+	end     context.CancelFunc
+	running sync.WaitGroup // the workers
+	leaving atomic.Int64   // the DELETE requests under way
+}
+
+// Start starts the workers of an empty audience.
+func Start(config Config) (*Audience, error) {
+	identity, err := transport.NewIdentity()
+	if err != nil {
+		return nil, err
+	}
+	a := &Audience{config: config, identity: identity, wall: time.Now(), since: mono.Now(), unjudged: check.NewAudience(time.Now())}
+	a.http = &http.Client{Transport: &http.Transport{
+		MaxConnsPerHost: connectionsPerDoor, MaxIdleConnsPerHost: connectionsPerDoor, MaxIdleConns: idleConnections,
+	}}
+	a.cuts.Store(&map[string]link.Direction{})
+	a.life, a.end = context.WithCancel(context.Background())
+	for range cmp.Or(config.Workers, runtime.GOMAXPROCS(0)) {
+		w, err := newWorker()
+		if err != nil {
+			a.Close()
+			return nil, fmt.Errorf("starting the audience: %w", err)
+		}
+		a.workers = append(a.workers, w)
+		a.running.Go(func() { w.run(a.life) })
+	}
+	return a, nil
+}
+
+// Add starts a viewer, which sends its offer at once.
+func (a *Audience) Add(spec Spec) (*Viewer, error) {
+	// Viewers are dealt by a hash, since scenarios deal groups in patterns that would load some workers only.
+	const golden = 0x9e3779b97f4a7c15
+	w := a.workers[(a.added.Add(golden)>>32)*uint64(len(a.workers))>>32]
+	v, err := newViewer(a, w, spec)
+	if err != nil {
+		return nil, fmt.Errorf("viewer %d: %w", spec.ID, err)
+	}
+	v.post(v.join)
+	return v, nil
+}
+
+// SetLink changes the link of every viewer that is now in the group.
+func (a *Audience) SetLink(group string, settings link.Settings) {
+	a.eachViewer(func(v *Viewer) {
+		if v.spec.Group == group {
+			v.do(func(mono.Time) { v.path.set(settings) })
+		}
+	})
+}
+
+// Cut loses all that passes in the given directions between the viewers and one edge: its
+// media, and HTTP at its own front door if that base URL is given. Direction 0 heals the cut.
+func (a *Audience) Cut(edge, door string, direction link.Direction) {
+	a.cutting.Lock()
+	defer a.cutting.Unlock()
+	cuts := maps.Clone(*a.cuts.Load())
+	cuts[edge], cuts[door] = direction, direction
+	maps.DeleteFunc(cuts, func(name string, d link.Direction) bool { return name == "" || d == 0 })
+	a.cuts.Store(&cuts)
+}
+
+// AskKeyframes makes every viewer send one PLI for each of its streams.
+func (a *Audience) AskKeyframes() {
+	a.eachViewer(func(v *Viewer) { v.do(v.core.AskKeyframes) })
+}
+
+// Edges counts the viewers who are playing, by the name of their edge.
+func (a *Audience) Edges() map[string]int {
+	var counting sync.Mutex
+	counts := map[string]int{}
+	a.eachViewer(func(v *Viewer) {
+		if stats := v.core.Stats(v.clock); stats.Playing {
+			counting.Lock()
+			defer counting.Unlock()
+			counts[stats.Edge]++
+		}
+	})
+	return counts
+}
+
+// Health returns the audience's own lag and drops so far, by which a run may be void. It also works after Close.
+func (a *Audience) Health(name string) record.Part {
+	part := record.Part{Name: name}
+	for _, w := range a.workers {
+		part.Lag = max(part.Lag, record.ToMillis(time.Duration(w.worstLag.Load())))
+		part.Dropped += w.dropped.Load()
+	}
+	return part
+}
+
+// Close makes every viewer leave, which completes their records, and stops the workers.
+func (a *Audience) Close() {
+	a.eachWorker(func(w *worker) { w.closing = true })
+	a.eachViewer(func(v *Viewer) { v.do(v.leave) })
+	for giveUp := time.Now().Add(goodbyeWait); a.leaving.Load() > 0 && time.Now().Before(giveUp); {
+		time.Sleep(passInterval)
+	}
+	a.end()
+	a.running.Wait()
+	a.http.CloseIdleConnections()
+}
+
+// eachWorker runs a task on every worker at once, and waits for them.
+func (a *Audience) eachWorker(task func(*worker)) {
+	var pending sync.WaitGroup
+	for _, w := range a.workers {
+		pending.Add(1)
+		w.post(func() {
+			defer pending.Done()
+			task(w)
+		})
+	}
+	pending.Wait()
+}
+
+func (a *Audience) eachViewer(visit func(*Viewer)) {
+	a.eachWorker(func(w *worker) {
+		for v := range w.viewers {
+			visit(v)
+		}
+	})
+}
+
+// cut returns the directions in which an edge or a door is cut off.
+func (a *Audience) cut(name string) link.Direction { return (*a.cuts.Load())[name] }
+
+// time converts an instant to the checker's clock.
+func (a *Audience) time(t mono.Time) time.Time { return a.wall.Add(t.Sub(a.since)) }

@@ -1,0 +1,63 @@
+package audience
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/viewer"
+	"spillway.example/spillway/lab/link"
+)
+
+// driver is the viewer.Driver of one viewer. An HTTP request takes the link's
+// delay each way and suffers its cuts, but not its losses, which TCP would repair.
+type driver struct{ *Viewer }
+
+func (d driver) Request(now mono.Time, url, offer string, done func(mono.Time, *dial.Grant, error)) {
+	door, _, _ := strings.Cut(url, "/whep/")
+	cut := d.path.cut | d.audience.cut(door)
+	d.afterUplink(now, func() {
+		ctx, cancel := context.WithTimeout(d.audience.life, viewer.RequestTimeout)
+		defer cancel()
+		var grant *dial.Grant
+		var err error
+		if cut&link.Up == 0 {
+			grant, err = d.signaller().Post(ctx, url, offer)
+		}
+		if cut != 0 {
+			<-ctx.Done()
+			grant, err = nil, fmt.Errorf("cut off from %s: %w", door, ctx.Err())
+		}
+		d.post(func(now mono.Time) { done(now, grant, err) })
+	})
+}
+
+func (d driver) Wire(edge string, receiver dial.Receiver) dial.Wire {
+	w := &wire{viewer: d.Viewer, edge: edge, receiver: receiver}
+	d.wires = append(d.wires, w)
+	return w
+}
+
+func (d driver) Leave(location string) {
+	door, _, _ := strings.Cut(location, "/session/")
+	if d.spec.Conduct.curt() || (d.path.cut|d.audience.cut(door))&link.Up != 0 {
+		return
+	}
+	d.audience.leaving.Add(1)
+	d.afterUplink(d.clock, func() {
+		defer d.audience.leaving.Add(-1)
+		d.signaller().Leave(location)
+	})
+}
+
+// afterUplink starts a request when it would reach the server.
+func (d driver) afterUplink(sent mono.Time, request func()) {
+	time.AfterFunc(sent.Add(d.path.delay).Sub(mono.Now()), request)
+}
+
+func (d driver) signaller() dial.Signaller {
+	return dial.Signaller{Client: d.audience.http, Token: d.spec.Token}
+}

@@ -1,0 +1,59 @@
+package audience
+
+import (
+	"cmp"
+	"errors"
+	"strconv"
+
+	"github.com/pion/rtp"
+
+	"spillway.example/spillway/internal/assemble"
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/lab/check"
+)
+
+// scribe is the viewer.Observer that passes everything on to the checker.
+type scribe struct {
+	*check.Viewer
+	viewer   *Viewer
+	sessions []int // the checker's number for each of the viewer's sessions
+}
+
+func (s *scribe) Asking(now mono.Time) { s.Viewer.Asking(s.viewer.audience.time(now)) }
+
+func (s *scribe) Failed(now mono.Time, err error) {
+	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok {
+		s.Refused(s.viewer.audience.time(now), cmp.Or(refusal.Reason, "status "+strconv.Itoa(refusal.Status)))
+	} else {
+		s.Viewer.Failed(s.viewer.audience.time(now), err)
+	}
+}
+
+func (s *scribe) Admitted(now mono.Time, _ int, grant *dial.Grant) {
+	s.sessions = append(s.sessions, s.Viewer.Admitted(s.viewer.audience.time(now), grant.Node, grant.NotLive))
+}
+
+func (s *scribe) Connected(now mono.Time) { s.viewer.actAt = s.viewer.spec.Conduct.begins(now) }
+
+func (s *scribe) Frame(now mono.Time, stream int, codec media.Codec, frame *assemble.Frame) {
+	if codec == media.Opus {
+		s.Audio(s.viewer.audience.time(now), stream, frame.Payloads[0])
+	} else {
+		s.Video(s.viewer.audience.time(now), stream, frame.Payloads)
+	}
+}
+
+func (s *scribe) tap(now mono.Time, session, stream int, header *rtp.Header, payload []byte) {
+	s.Packet(s.viewer.audience.time(now), s.sessions[session], stream, header, payload)
+}
+
+func (s *scribe) NACKed(now mono.Time, packets int) {
+	s.Viewer.NACKed(s.viewer.audience.time(now), packets)
+}
+
+func (s *scribe) AskedKeyframe(now mono.Time) { s.Viewer.AskedKeyframe(s.viewer.audience.time(now)) }
+
+// Ended adds nothing: the refusal is on record, and so is the stay without a picture until the viewer leaves.
+func (s *scribe) Ended(mono.Time, error) {}

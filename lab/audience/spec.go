@@ -1,0 +1,64 @@
+package audience
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
+
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/viewer"
+	"spillway.example/spillway/lab/check"
+	"spillway.example/spillway/lab/link"
+)
+
+// Spec describes one viewer.
+type Spec struct {
+	// Profile names the viewer and what it watches. Its LinkRate and LinkDelay are taken from Link.
+	check.Profile
+	// URL is the WHEP endpoint of any server. Endpoint writes one for Spillway.
+	URL string
+	// Doors are the base URLs of other front doors to try.
+	Doors []string
+	Token string
+	// Sounds is how many of the streams, from the first, are also heard.
+	Sounds int
+	Link   link.Settings
+	// Options can limit the viewer to AES-CM or to TCP. Over TCP only the link's delay and rate apply.
+	dial.Options
+	// Offload takes whole trains from the kernel (UDP_GRO), as a network card would split them for the server.
+	Offload bool
+	// FeedbackInterval is the time between transport-cc reports; zero means a browser's.
+	FeedbackInterval time.Duration
+	// Stay is how long after its first request the viewer leaves; zero means when it is told to.
+	Stay    time.Duration
+	Conduct Conduct
+}
+
+// Endpoint returns the URL at which a Spillway front door serves some streams. The edge is a first choice, or empty.
+func Endpoint(door, broadcast string, streams []check.Want, edge string) string {
+	names := make([]string, len(streams))
+	for i, want := range streams {
+		names[i] = want.Stream
+	}
+	query := url.Values{"streams": {strings.Join(names, ",")}}
+	if edge != "" {
+		query.Set("edge", edge)
+	}
+	return strings.TrimSuffix(door, "/") + "/whep/" + url.PathEscape(broadcast) + "?" + query.Encode()
+}
+
+func (s *Spec) target() (viewer.Target, error) {
+	target, err := viewer.ParseTarget(s.URL, s.Doors)
+	if err != nil {
+		return target, err
+	}
+	layers := make([]int, len(s.Streams))
+	for i, want := range s.Streams {
+		layers[i] = want.Layer
+	}
+	if served := len(target.Streams()); served != len(layers) {
+		return target, fmt.Errorf("it wants %d streams, but %s serves %d", len(layers), s.URL, served)
+	}
+	return target.WithLayers(layers)
+}

@@ -1,0 +1,188 @@
+package audience
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+
+	"github.com/pion/rtcp"
+
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/transport"
+	"spillway.example/spillway/internal/udp"
+	"spillway.example/spillway/internal/viewer"
+	"spillway.example/spillway/lab/check"
+	"spillway.example/spillway/lab/link"
+)
+
+// wire is one session's sockets, behind its viewer's link. It is a dial.Wire to
+// the session and a udp.Reader to the worker.
+type wire struct {
+	viewer   *Viewer
+	receiver dial.Receiver
+	edge     string
+	peer     transport.Candidate // where it last sent to
+	greeted  bool                // it has sent a DTLS datagram
+	closing  bool                // the session is over, though its goodbye may still be on the link
+	shut     bool                // the sockets are closed for good
+
+	ipv4, ipv6 *udp.Member
+	tcp        *dial.Sockets
+	deaf       atomic.Pointer[chan struct{}] // if set, TCP is not read until it is closed
+}
+
+// Datagram implements udp.Reader.
+func (w *wire) Datagram(at mono.Time, from netip.AddrPort, datagram []byte) {
+	w.enter(at, transport.Candidate{Addr: from}, datagram)
+}
+
+// Drained implements udp.Reader.
+func (w *wire) Drained() { w.viewer.settle() }
+
+// enter puts a datagram that left the server at the given real time on the downlink.
+func (w *wire) enter(at mono.Time, from transport.Candidate, datagram []byte) {
+	v, path := w.viewer, &w.viewer.path
+	if w.closing || v.stuck || v.audience.cut(w.edge)&link.Down != 0 {
+		return
+	}
+	v.worker.oldest = min(v.worker.oldest, at)
+	path.bytes, path.packets, path.entered = path.bytes+int64(len(datagram)), path.packets+1, max(path.entered, at)
+	arrival, copies := path.down.Send(path.entered, len(datagram))
+	switch {
+	case copies == 0:
+		v.scribe.Dropped(v.audience.time(at.Add(path.delay)), purpose(datagram))
+	case path.overtaking:
+		for range copies {
+			path.inbound.push(parcel{arrival, w, from, v.worker.keep(datagram)})
+		}
+		v.advance(at.Add(path.delay))
+	default: // nothing later can arrive sooner
+		v.advance(arrival)
+		v.clock = max(v.clock, arrival)
+		w.hand(from, datagram)
+	}
+}
+
+func (w *wire) hand(from transport.Candidate, datagram []byte) {
+	w.receiver.Receive(w.viewer.clock, from, datagram)
+}
+
+// Send implements dial.Wire. It puts a datagram on the uplink.
+func (w *wire) Send(to transport.Candidate, datagram []byte) {
+	v := w.viewer
+	if w.closing || w.withholds(datagram) {
+		return
+	}
+	w.peer = to
+	arrival, copies := v.path.up.Send(v.clock, len(datagram))
+	if copies == 0 {
+		v.scribe.Dropped(v.audience.time(v.clock), purpose(datagram))
+	}
+	for range copies {
+		v.path.outbound.push(parcel{arrival, w, to, v.worker.keep(datagram)})
+	}
+}
+
+// Post implements dial.Wire.
+func (w *wire) Post(task func(now mono.Time)) { w.viewer.post(task) }
+
+// Close implements dial.Wire. The sockets stay until the uplink is empty.
+func (w *wire) Close() {
+	v := w.viewer
+	if !w.closing {
+		w.closing = true
+		v.path.outbound.push(parcel{at: v.clock.Add(v.path.delay), wire: w})
+		v.wires = slices.DeleteFunc(v.wires, func(other *wire) bool { return other == w })
+	}
+}
+
+// transmit hands the kernel a parcel that has crossed the uplink.
+func (w *wire) transmit(p parcel) {
+	if p.datagram == nil {
+		w.closeSockets()
+		return
+	}
+	v := w.viewer
+	defer v.worker.release(p.datagram)
+	switch {
+	case w.shut || v.audience.cut(w.edge)&link.Up != 0:
+	case p.peer.TCP:
+		if w.tcp == nil {
+			w.tcp = dial.NewSockets(w.fromTCP)
+		}
+		w.tcp.Send(p.peer, p.datagram)
+	default:
+		w.sendUDP(p.peer.Addr, p.datagram)
+	}
+}
+
+func (w *wire) sendUDP(to netip.AddrPort, datagram []byte) {
+	v, socket := w.viewer, &w.ipv4
+	if to.Addr().Is6() {
+		socket = &w.ipv6
+	}
+	if *socket == nil {
+		var err error
+		if *socket, err = v.worker.sockets.Open(to.Addr(), v.spec.Offload, w); err != nil {
+			v.worker.unopened++
+			v.scribe.Failed(v.clock, err)
+			return
+		}
+	}
+	(*socket).WriteTo(datagram, to)
+}
+
+// fromTCP runs on the connection's own goroutine.
+func (w *wire) fromTCP(from transport.Candidate, datagram []byte) {
+	if deaf := w.deaf.Load(); deaf != nil {
+		<-*deaf
+	}
+	at, kept := mono.Now(), bytes.Clone(datagram)
+	w.viewer.worker.post(func() {
+		w.enter(at, from, kept)
+		w.Drained()
+	})
+}
+
+// rebind gives up the UDP sockets. The next datagram leaves from a new port.
+func (w *wire) rebind() {
+	for _, socket := range []*udp.Member{w.ipv4, w.ipv6} {
+		if socket != nil {
+			socket.Close()
+		}
+	}
+	w.ipv4, w.ipv6 = nil, nil
+}
+
+func (w *wire) closeSockets() {
+	w.rebind()
+	w.shut = true
+	if w.tcp != nil {
+		w.tcp.Close()
+	}
+	if deaf := w.deaf.Load(); deaf != nil {
+		close(*deaf)
+	}
+}
+
+// purpose tells what a datagram was for, from the bytes that are not encrypted.
+func purpose(datagram []byte) check.Drop {
+	const payloadTypeMask, formatMask = 0x7f, 0x1f
+	switch transport.Classify(datagram) {
+	case transport.KindSTUN, transport.KindDTLS:
+		return check.SetUp
+	case transport.KindRTP:
+		if viewer.IsRTX(datagram[1] & payloadTypeMask) {
+			return check.Repair
+		}
+	case transport.KindRTCP:
+		kind := rtcp.PacketType(datagram[1])
+		isNACK := kind == rtcp.TypeTransportSpecificFeedback && datagram[0]&formatMask == rtcp.FormatTLN
+		if isNACK || kind == rtcp.TypePayloadSpecificFeedback {
+			return check.Repair
+		}
+	}
+	return check.Media
+}
