@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/pion/rtp"
@@ -36,7 +37,8 @@ type Call struct {
 	// Silence is how long the server may leave checks unanswered before the
 	// session ends with ErrSilent. A quiet server is checked every 300 ms.
 	Silence time.Duration
-	// Via, if set, maps each of the server's addresses to the one to send to, such as a proxy's.
+	// Via, if set, maps each of the server's UDP addresses to the one to send to, such as a proxy's.
+	// TCP is then not used.
 	Via func(netip.AddrPort) netip.AddrPort
 }
 
@@ -65,6 +67,7 @@ func Connect(ctx context.Context, call Call) (*Conn, error) {
 		return nil, err
 	}
 	if call.Via != nil {
+		grant.Answer.Candidates = slices.DeleteFunc(grant.Answer.Candidates, func(c transport.Candidate) bool { return c.TCP })
 		for i, candidate := range grant.Answer.Candidates {
 			grant.Answer.Candidates[i].Addr = call.Via(candidate.Addr)
 		}

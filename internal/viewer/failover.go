@@ -102,7 +102,7 @@ func (v *Viewer) admit(now mono.Time, local dial.Local, grant *dial.Grant) {
 		v.drop(v.current)
 	}
 	v.ticket = grant.Ticket
-	v.doors.learn(grant.Doors, v.random)
+	v.doors = v.doors.Learn(grant.Doors, v.random)
 	s := newSession(now, v, local, grant)
 	if v.current == nil {
 		v.current = s

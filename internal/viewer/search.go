@@ -2,8 +2,6 @@ package viewer
 
 import (
 	"errors"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/dial"
@@ -22,8 +20,6 @@ const (
 	// Later failures wait between half of and the whole of a back-off, which doubles within these
 	// bounds. The upper one leaves time to resume within 5 s of an edge having room again.
 	leastBackOff, mostBackOff = 200 * time.Millisecond, 2 * time.Second
-	// maxLearnedDoors bounds what a server can add to the list.
-	maxLearnedDoors = 8
 )
 
 // search is one effort to find an edge.
@@ -36,32 +32,6 @@ type search struct {
 type doorState struct {
 	asked  mono.Time
 	freeAt mono.Time // Never while it has an offer
-}
-
-// doors lists front doors by base URL, in the order in which to try them.
-type doors struct{ configured, all []string }
-
-func (d *doors) configure(bases []string) { d.configured, d.all = bases, bases }
-
-// learn puts a server's alternatives first, since the door in use may be the node that
-// fails. They are shuffled so that an edge's viewers do not all turn to the same one.
-func (d *doors) learn(bases []string, random *rand.Rand) {
-	var all []string
-	for _, base := range bases[:min(len(bases), maxLearnedDoors)] {
-		if base, err := parseDoor(base); err == nil && !downgrades(d.configured[0], base) && !slices.Contains(all, base) {
-			all = append(all, base)
-		}
-	}
-	if len(all) == 0 {
-		return
-	}
-	random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	for _, base := range d.configured {
-		if !slices.Contains(all, base) {
-			all = append(all, base)
-		}
-	}
-	d.all = all
 }
 
 func (v *Viewer) beginSearch() { v.search = &search{doors: map[string]doorState{}} }
@@ -82,7 +52,7 @@ func (s *search) choose(now mono.Time, bases []string) (base string, at mono.Tim
 // ask sends an offer if one is due, and returns when the next is.
 func (v *Viewer) ask(now mono.Time) mono.Time {
 	s := v.search
-	base, at := s.choose(now, v.doors.all)
+	base, at := s.choose(now, v.doors.All)
 	if now < at {
 		return at
 	}
@@ -111,7 +81,7 @@ func (v *Viewer) retry(now mono.Time, base string, err error) {
 	backOff := v.jitter(min(leastBackOff<<min(max(s.failures-freeFailures-1, 0), 8), mostBackOff) / 2)
 	wait, final := backOff, false
 	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok {
-		v.doors.learn(refusal.Doors, v.random)
+		v.doors = v.doors.Learn(refusal.Doors, v.random)
 		wait = max(wait, refusal.RetryAfter+v.jitter(refusal.RetryAfter/4)-refusal.RetryAfter/4)
 		// These two are said of the whole fleet. Any other may be the trouble of one node.
 		final = refusal.Reason == string(signal.Full) || refusal.Reason == string(signal.NotLive)
@@ -125,7 +95,7 @@ func (v *Viewer) retry(now mono.Time, base string, err error) {
 	default:
 		s.nextAt = now
 	}
-	v.setback(now, err, final || s.failures >= len(v.doors.all))
+	v.setback(now, err, final || s.failures >= len(v.doors.All))
 }
 
 // jitter returns a random duration from d to twice d.

@@ -8,13 +8,14 @@ import (
 	"strconv"
 	"strings"
 
+	"spillway.example/spillway/internal/dial"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/signal"
 )
 
 // Target is what to watch and where to ask. It is immutable.
 type Target struct {
-	doors   []string // base URLs; the first is that of the given endpoint
+	doors   dial.Doors
 	path    string
 	query   url.Values
 	streams int
@@ -23,24 +24,11 @@ type Target struct {
 // ParseTarget takes a WHEP endpoint, and the base URLs of other front doors that serve the same path.
 // The endpoint's "streams" parameter, if it has one, says how many streams there are.
 func ParseTarget(endpoint string, doors []string) (Target, error) {
-	u, err := parseHTTP(endpoint)
+	all, path, query, err := dial.ParseEndpoint(endpoint, "/whep/", doors)
 	if err != nil {
 		return Target{}, err
 	}
-	t := Target{path: u.EscapedPath(), query: u.Query()}
-	// A proxy may serve Spillway below a prefix, which then belongs to this door alone.
-	prefix := t.path[:max(strings.Index(t.path, "/whep/"), 0)]
-	t.path = t.path[len(prefix):]
-	t.doors = []string{(&url.URL{Scheme: u.Scheme, User: u.User, Host: u.Host}).String() + prefix}
-	for _, door := range doors {
-		base, err := parseDoor(door)
-		if err != nil {
-			return Target{}, err
-		}
-		if !slices.Contains(t.doors, base) {
-			t.doors = append(t.doors, base)
-		}
-	}
+	t := Target{doors: all, path: path, query: query}
 	if t.streams = len(t.Streams()); t.streams > signal.MaxStreams {
 		return Target{}, fmt.Errorf("%d streams are more than the %d that a session carries", t.streams, signal.MaxStreams)
 	}
@@ -89,22 +77,4 @@ func (t Target) url(door, ticket string, after []cursor) string {
 		query.Set("after", strings.Join(items, ","))
 	}
 	return strings.TrimSuffix(door+t.path+"?"+query.Encode(), "?")
-}
-
-func parseDoor(base string) (string, error) {
-	_, err := parseHTTP(base)
-	return strings.TrimSuffix(base, "/"), err
-}
-
-func parseHTTP(text string) (*url.URL, error) {
-	u, err := url.Parse(text)
-	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, fmt.Errorf("%q is not an http or https URL", text)
-	}
-	return u, nil
-}
-
-// downgrades reports whether going from one door to the other would send the token in the clear.
-func downgrades(from, to string) bool {
-	return strings.HasPrefix(from, "https:") && !strings.HasPrefix(to, "https:")
 }

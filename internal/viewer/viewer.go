@@ -71,7 +71,7 @@ type Viewer struct {
 	current *session // nil while there is none
 	heir    *session // during a drain: the session that is taking over from current
 	search  *search  // nil unless an edge is being sought
-	doors   doors
+	doors   dial.Doors
 	ticket  string
 	cursors []cursor // one per line: the streams' video, then their audio
 
@@ -85,7 +85,7 @@ type Viewer struct {
 func New(config Config, driver Driver, observer Observer) *Viewer {
 	v := &Viewer{config: config, driver: driver, observer: observer, random: rand.New(rand.NewPCG(config.Seed, 0))}
 	v.cursors = make([]cursor, len(config.Offer.lines))
-	v.doors.configure(config.Target.doors)
+	v.doors = config.Target.doors
 	return v
 }
 

@@ -1,0 +1,82 @@
+package dial
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// maxLearnedDoors bounds what a server can add to the list.
+const maxLearnedDoors = 8
+
+// Doors lists front doors by base URL. It is immutable.
+type Doors struct {
+	// All is the order in which to try them. Until more are learned, the endpoint's own is first.
+	All        []string
+	configured []string
+}
+
+// ParseEndpoint takes a WHIP or WHEP endpoint, and the base URLs of other front doors that serve
+// the same path. A proxy may serve Spillway below a prefix: whatever precedes root, such as
+// "/whep/", belongs to that door alone and is not part of the path.
+func ParseEndpoint(endpoint, root string, others []string) (doors Doors, path string, query url.Values, err error) {
+	u, err := parseHTTP(endpoint)
+	if err != nil {
+		return Doors{}, "", nil, err
+	}
+	path = u.EscapedPath()
+	prefix := path[:max(strings.Index(path, root), 0)]
+	bases := []string{(&url.URL{Scheme: u.Scheme, User: u.User, Host: u.Host}).String() + prefix}
+	for _, door := range others {
+		base, err := parseDoor(door)
+		if err != nil {
+			return Doors{}, "", nil, err
+		}
+		if !slices.Contains(bases, base) {
+			bases = append(bases, base)
+		}
+	}
+	return Doors{All: bases, configured: bases}, path[len(prefix):], u.Query(), nil
+}
+
+// Learn puts a server's alternatives first, since the door in use may be the node that
+// fails. They are shuffled so that a node's clients do not all turn to the same one.
+func (d Doors) Learn(bases []string, random *rand.Rand) Doors {
+	var all []string
+	for _, base := range bases[:min(len(bases), maxLearnedDoors)] {
+		if base, err := parseDoor(base); err == nil && !downgrades(d.configured[0], base) && !slices.Contains(all, base) {
+			all = append(all, base)
+		}
+	}
+	if len(all) == 0 {
+		return d
+	}
+	random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	for _, base := range d.configured {
+		if !slices.Contains(all, base) {
+			all = append(all, base)
+		}
+	}
+	d.All = all
+	return d
+}
+
+func parseDoor(base string) (string, error) {
+	_, err := parseHTTP(base)
+	return strings.TrimSuffix(base, "/"), err
+}
+
+func parseHTTP(text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("%q is not an http or https URL", text)
+	}
+	return u, nil
+}
+
+// downgrades reports whether going from one door to the other would send the token in the clear.
+func downgrades(from, to string) bool {
+	return strings.HasPrefix(from, "https:") && !strings.HasPrefix(to, "https:")
+}
