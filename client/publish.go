@@ -1,0 +1,142 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"spillway.example/spillway/internal/codec"
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/publish"
+)
+
+// ErrPublisherClosed is returned by a publisher after Close.
+var ErrPublisherClosed = publish.ErrClosed
+
+// payloadBytes keeps packets within 1,200 bytes, which every path carries.
+const payloadBytes = 1200 - publish.Overhead
+
+// PublishOptions describe a stream. The zero value is one layer of H.264 without sound.
+type PublishOptions struct {
+	Token string
+	// Codec is "H264", without B-frames, or "VP8".
+	Codec string
+	// Layers is the number of simulcast layers, up to 3. Spillway ranks them by what they carry.
+	Layers int
+	// Audio adds Opus.
+	Audio bool
+	// Doors are the base URLs of other front doors, tried when the endpoint's does not answer.
+	// Spillway names more in its answers.
+	Doors []string
+	// Wait keeps trying while the server is unreachable or busy, until the context ends.
+	Wait bool
+	// HTTPClient makes the requests; nil means http.DefaultClient.
+	HTTPClient *http.Client
+	// OnLost, if set, hears why a session has ended or an attempt to replace it has failed.
+	// The publisher carries on. It is called from another goroutine, and must not call the publisher.
+	OnLost func(err error)
+}
+
+// Picture is one coded frame of one layer.
+type Picture struct {
+	Layer int
+	// Captured is when the picture was taken: the same for all its layers, and on the same
+	// clock as the sound. The zero value means now.
+	Captured time.Time
+	// Data is an Annex B access unit or a VP8 frame. An H.264 keyframe must bring its parameter sets.
+	Data []byte
+}
+
+// Publisher sends one stream. It repairs lost packets, and when its origin dies, hangs or
+// drains it publishes again through another front door. It is safe for concurrent use.
+type Publisher struct {
+	core     *publish.Publisher
+	format   codec.Format
+	options  PublishOptions
+	requests chan struct{}
+}
+
+// Publish opens a stream at a WHIP endpoint, such as https://example.com/whip/cup/game. It returns
+// once media can flow; the context bounds only that wait. A refusal is returned as a [*RefusedError].
+func Publish(ctx context.Context, endpoint string, options PublishOptions) (*Publisher, error) {
+	options.Layers = cmp.Or(options.Layers, 1)
+	if options.Layers < 1 || options.Layers > media.MaxLayers {
+		return nil, fmt.Errorf("a stream has 1 to %d layers, not %d", media.MaxLayers, options.Layers)
+	}
+	p := &Publisher{options: options, requests: make(chan struct{}, 1)}
+	config := publish.Config{
+		Endpoint: endpoint, Doors: options.Doors, Signaller: dial.Signaller{Client: options.HTTPClient, Token: options.Token},
+		Codec: dial.Format{Name: cmp.Or(options.Codec, "H264")}.Codec(), Audio: options.Audio, Observer: publishEvents{p},
+	}
+	for layer := range options.Layers {
+		config.Layers = append(config.Layers, publish.Layer{RID: strconv.Itoa(layer)})
+	}
+	p.format = codec.FormatOf(config.Codec)
+	var err error
+	if p.core, err = publish.Dial(ctx, config, options.Wait); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// KeyframeRequests yields when the encoder should make a keyframe on every layer: at the start of
+// each session, whose layers send nothing until they have one, and when the server asks.
+// Requests that are not yet received count as one.
+func (p *Publisher) KeyframeRequests() <-chan struct{} { return p.requests }
+
+// WriteVideo sends a picture without blocking, and does not keep its data. Pictures written between
+// two sessions are dropped. It fails on a picture that cannot be sent, after Close, and once a
+// server has refused for good, as it does when the token has expired.
+func (p *Publisher) WriteVideo(picture Picture) error {
+	if picture.Layer < 0 || picture.Layer >= p.options.Layers {
+		return fmt.Errorf("there is no layer %d in a stream of %d", picture.Layer, p.options.Layers)
+	}
+	payloads := p.format.Pack(picture.Data, payloadBytes)
+	if len(payloads) == 0 || len(payloads) > media.MaxFramePayloads {
+		return fmt.Errorf("a picture of %d bytes is empty, malformed or over %d packets", len(picture.Data), media.MaxFramePayloads)
+	}
+	if session := p.core.Session(); session != nil {
+		session.WriteVideo(picture.Layer, cmp.Or(picture.Captured, time.Now()), p.format.IsKey(payloads), payloads)
+	}
+	return p.core.Err()
+}
+
+// WriteAudio is WriteVideo for one Opus packet, whose first sample was captured at the given time.
+func (p *Publisher) WriteAudio(captured time.Time, packet []byte) error {
+	if !p.options.Audio || len(packet) == 0 || len(packet) > media.MaxPayload {
+		return fmt.Errorf("sound needs the Audio option and packets of 1 to %d bytes", media.MaxPayload)
+	}
+	if session := p.core.Session(); session != nil {
+		session.WriteAudio(cmp.Or(captured, time.Now()), packet)
+	}
+	return p.core.Err()
+}
+
+// Close ends the stream, waiting a second at most for the server.
+func (p *Publisher) Close() { p.core.Close() }
+
+// publishEvents keeps the core's callbacks out of Publisher's method set.
+type publishEvents struct{ *Publisher }
+
+func (e publishEvents) Published(string)                 { e.wantKeyframe() }
+func (e publishEvents) KeyframeRequested(mono.Time, int) { e.wantKeyframe() }
+func (e publishEvents) NACKed(int)                       {}
+func (e publishEvents) Sent(int)                         {}
+
+func (e publishEvents) Lost(err error) {
+	if e.options.OnLost != nil {
+		e.options.OnLost(err)
+	}
+}
+
+func (e publishEvents) wantKeyframe() {
+	select {
+	case e.requests <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,130 @@
+package senders
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/synth"
+)
+
+// ledger is a sender's account of itself, and the publisher's observer. Nothing is called
+// while its lock is held, so any goroutine may use it whatever other locks it holds.
+type ledger struct {
+	start time.Time
+	ranks []int // of the layers as they were offered
+	log   *slog.Logger
+
+	mu            sync.Mutex
+	account       record.Sender
+	sending, deaf bool      // the last span of that list is still open
+	asked         time.Time // when the first request came that the encoders have not heard of
+	origin        string
+	lag           time.Duration
+}
+
+func newLedger(config *Config, options Options) *ledger {
+	l := &ledger{
+		start: options.Start, ranks: make([]int, len(config.Layers)), log: options.Log.With("stream", config.Stream),
+		account: record.Sender{Stream: config.Stream, Audio: int(config.Audio)},
+	}
+	for rank, i := range config.byRate() {
+		l.ranks[i] = rank
+		l.account.Layers = append(l.account.Layers, record.Layer{Rate: int(config.Layers[i].Rate)})
+	}
+	l.setDeaf(config.Keyframes.Deaf)
+	return l
+}
+
+// write runs f under the lock, with the time since the run's start.
+func (l *ledger) write(f func(now record.Millis)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f(record.ToMillis(time.Since(l.start)))
+}
+
+func (l *ledger) Published(node string) {
+	l.log.Info("published", "origin", node)
+	l.write(func(record.Millis) { l.origin, l.asked = node, time.Time{} })
+}
+
+func (l *ledger) Lost(err error) {
+	l.log.Warn("not published", "err", err)
+	l.write(func(now record.Millis) {
+		l.origin = ""
+		mark(&l.account.Sending, &l.sending, false, now)
+	})
+}
+
+func (l *ledger) KeyframeRequested(arrived mono.Time, layer int) {
+	at := time.Now().Add(arrived.Sub(mono.Now()))
+	l.write(func(record.Millis) {
+		l.account.Requests = append(l.account.Requests, record.Request{At: at.Sub(l.start), Layer: l.ranks[layer]})
+		if !l.deaf && l.asked.IsZero() {
+			l.asked = at
+		}
+	})
+}
+
+func (l *ledger) NACKed(packets int) {
+	l.write(func(now record.Millis) { l.account.NACKed.Add(now, int64(packets)) })
+}
+
+func (l *ledger) Sent(bytes int) {
+	l.write(func(now record.Millis) { l.account.Uplink.Add(now, int64(bytes)) })
+}
+
+// takeRequest returns when a request came that is still to be answered, if one did.
+func (l *ledger) takeRequest() (at time.Time, ok bool) {
+	l.write(func(record.Millis) { at, l.asked = l.asked, time.Time{} })
+	return at, !at.IsZero()
+}
+
+func (l *ledger) sentFrame(truth synth.Truth, late time.Duration) {
+	l.write(func(now record.Millis) {
+		mark(&l.account.Sending, &l.sending, true, now)
+		l.lag = max(l.lag, late)
+		layer := &l.account.Layers[truth.Layer]
+		layer.Frames.Add(now, 1)
+		layer.Bytes += int64(truth.Length)
+		if truth.Key {
+			layer.Keyframes = append(layer.Keyframes, record.ToMillis(truth.Sent.Sub(l.start)))
+		}
+	})
+}
+
+func (l *ledger) stoppedSending() {
+	l.write(func(now record.Millis) { mark(&l.account.Sending, &l.sending, false, now) })
+}
+
+func (l *ledger) setDeaf(deaf bool) {
+	l.write(func(now record.Millis) { mark(&l.account.Deaf, &l.deaf, deaf, now) })
+}
+
+// mark notes whether a state holds now, in the list of the spans during which it has.
+func mark(spans *[]record.Span, open *bool, holds bool, now record.Millis) {
+	if *open {
+		(*spans)[len(*spans)-1].To = now
+	} else if holds {
+		*spans = append(*spans, record.Span{From: now, To: now})
+	}
+	*open = holds
+}
+
+// snapshot returns a copy of the account, with open spans ending now.
+func (l *ledger) snapshot() (s record.Sender) {
+	l.write(func(now record.Millis) {
+		mark(&l.account.Sending, &l.sending, l.sending, now)
+		mark(&l.account.Deaf, &l.deaf, l.deaf, now)
+		s = l.account
+		s.Sending, s.Deaf, s.Requests = slices.Clone(s.Sending), slices.Clone(s.Deaf), slices.Clone(s.Requests)
+		s.Uplink, s.NACKed, s.Layers = slices.Clone(s.Uplink), slices.Clone(s.NACKed), slices.Clone(s.Layers)
+		for i, layer := range s.Layers {
+			s.Layers[i].Frames, s.Layers[i].Keyframes = slices.Clone(layer.Frames), slices.Clone(layer.Keyframes)
+		}
+	})
+	return s
+}

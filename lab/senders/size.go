@@ -1,0 +1,54 @@
+package senders
+
+import (
+	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/synth"
+)
+
+const (
+	// leastFrameBytes is the mean size that the smallest picture needs for its counter and its truth.
+	leastFrameBytes = 150
+	// sizeSpread is how far a frame's size strays from its mean, either way.
+	sizeSpread = 0.25
+)
+
+// pictures gives, for each height, the rate from which an encoder would use it, and the
+// mean frame size below which its counter and bar code alone would overrun the rate.
+var pictures = []struct {
+	height     int
+	usualFrom  link.Rate
+	leastBytes int
+}{
+	{90, 0, leastFrameBytes},
+	{180, 150 * link.Kbit, 330},
+	{270, 700 * link.Kbit, 680},
+	{360, link.Mbit, 1000},
+	{540, 2500 * link.Kbit, 2000},
+	{720, 4 * link.Mbit, 3000},
+	{1080, 10 * link.Mbit, 6000},
+}
+
+// heightFor returns the usual height for a layer's rate. It goes higher, as far as the rate
+// pays for, to hold the keyframes and to differ from the layer below.
+func (c Config) heightFor(layer Layer, below int) int {
+	_, key := c.frameBytes(layer)
+	height := pictures[0].height
+	for _, next := range pictures[1:] {
+		wanted := layer.Rate >= next.usualFrom || height <= below || key > synth.Capacity(height)
+		if !wanted || float64(layer.Rate)/8/c.FrameRate < float64(next.leastBytes) {
+			break
+		}
+		height = next.height
+	}
+	return height
+}
+
+// frameBytes returns the mean sizes that add up to a layer's rate. Keyframes on request come on top.
+func (c Config) frameBytes(layer Layer) (delta, key int) {
+	mean := float64(layer.Rate) / 8 / c.FrameRate
+	if !c.Keyframes.OnlyAsked {
+		group := max(1, c.Keyframes.Every.Seconds()*c.FrameRate)
+		mean *= group / (group - 1 + c.Keyframes.Ratio)
+	}
+	return int(mean), int(mean * c.Keyframes.Ratio)
+}
