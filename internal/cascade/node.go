@@ -1,58 +1,217 @@
 // Package cascade carries publications from origins, through relays, to edges.
+//
+// It runs the state machine of package tree on one goroutine and one UDP socket,
+// over links that only holders of the cluster secret can open or read.
 package cascade
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
 	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"golang.org/x/time/rate"
+
+	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/udp"
+)
+
+const (
+	// pollInterval is how often a node reads its load and refreshes what others may read of it.
+	pollInterval = 100 * time.Millisecond
+	// pollsPerListing polls pass between looks at the list of parents, once the node is ready.
+	pollsPerListing = 5
+	// readsPerTick lets a busy node empty its socket before it judges who has been silent.
+	readsPerTick = 8
 )
 
 // Node is one role's place in the tree. Its methods may be called from any goroutine.
-type Node struct{}
+type Node struct {
+	config Config
+	socket *udp.Socket
+	links  *links
+	closed atomic.Bool
+	done   chan struct{}
+
+	mu   sync.Mutex // held while the tree runs, and so while the sink does
+	tree *tree.Node
+
+	inbox    inbox
+	fedAt    atomic.Int64
+	snapshot atomic.Pointer[snapshot]
+}
+
+// snapshot is what front doors read for every request, without waiting for the tree.
+type snapshot struct {
+	at      mono.Time
+	ready   bool
+	edges   []EdgeLoad
+	streams []StreamStats
+}
 
 // Start opens the node's socket and begins to dial its parents.
-func Start(Config) (*Node, error) { return nil, errors.ErrUnsupported }
+func Start(config Config) (*Node, error) {
+	if err := config.complete(); err != nil {
+		return nil, err
+	}
+	socket, err := udp.Listen(config.Listen, udp.Options{Coalesce: true, Log: config.Log})
+	if err != nil {
+		return nil, fmt.Errorf("opening the link port: %w", err)
+	}
+	n := &Node{config: config, socket: socket, done: make(chan struct{})}
+	n.inbox.wake = socket.Wake
+	n.links = &links{
+		socket: socket, keys: config.Keys, via: config.Via, log: config.Log, post: n.inbox.post,
+		byID: map[tree.LinkID]*link{}, byKey: map[linkKey]*link{}, failures: rate.Sometimes{Interval: 10 * time.Second},
+	}
+	n.tree = tree.New(tree.Config{
+		Name: config.Name, Zone: config.Zone, Tier: config.Tier, Network: n.links, Sink: config.Sink,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: config.Log,
+	})
+	n.links.node = n.tree
+	n.snapshot.Store(&snapshot{at: mono.Now(), ready: config.Tier == Origin})
+	go n.run()
+	return n, nil
+}
+
+// complete checks the configuration and fills in its defaults.
+func (c *Config) complete() error {
+	switch {
+	case c.Name == "" || len(c.Name) > wire.MaxName || len(c.Zone) > wire.MaxName:
+		return fmt.Errorf("a node needs a name, and its name and zone may have %d bytes each", wire.MaxName)
+	case c.Tier < Origin || c.Tier > Edge:
+		return errors.New("a node must be an origin, a relay or an edge")
+	case c.Keys.Current == nil || c.Keys.Lookup == nil:
+		return errors.New("links need keys")
+	case c.Tier == Edge && (c.Sink == nil || c.Load == nil):
+		return errors.New("an edge needs a sink and a load")
+	}
+	if !c.Listen.IsValid() {
+		c.Listen = netip.AddrPortFrom(netip.IPv6Unspecified(), 0)
+	}
+	if c.Parents == nil {
+		c.Parents = func() []Peer { return nil }
+	}
+	if c.WallClock == nil {
+		c.WallClock = time.Now
+	}
+	c.Log = cmp.Or(c.Log, slog.Default())
+	return nil
+}
+
+func (n *Node) run() {
+	defer close(n.done)
+	var pollAt mono.Time
+	for polls := 0; !n.closed.Load(); {
+		polled := mono.Now() >= pollAt
+		if polled {
+			n.poll(polls%pollsPerListing == 0 || !n.Ready())
+			polls, pollAt = polls+1, mono.Now().Add(pollInterval)
+		}
+		next := n.step(polled)
+		n.socket.Flush()
+		n.socket.Wait(next.Sub(mono.Now()))
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.tree.Close(mono.Now())
+	n.socket.Flush()
+	n.links.closeAll()
+}
+
+// poll asks the node's owner for news. It holds no lock meanwhile, so the owner may take its own.
+func (n *Node) poll(listParents bool) {
+	if listParents {
+		peers := n.config.Parents()
+		n.locked(func(now mono.Time) { n.tree.SetPeers(now, peers) })
+	}
+	if n.config.Tier == Edge {
+		load := n.config.Load()
+		n.locked(func(mono.Time) { n.tree.SetLoad(load) })
+	}
+}
+
+// step feeds the tree all that has come, and returns when it next has work of its own.
+func (n *Node) step(polled bool) (next mono.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := mono.Now()
+	n.inbox.deliver(now, n.tree)
+	for range readsPerTick {
+		if n.socket.Read(func(from netip.AddrPort, datagram []byte) { n.links.receive(now, from, datagram) }) < udp.ReadBatch {
+			break
+		}
+		now = mono.Now()
+	}
+	now = mono.Now()
+	next = n.tree.Tick(now)
+	n.fedAt.Store(int64(n.tree.FedAt()))
+	if ready := n.tree.Ready(now); polled || ready != n.snapshot.Load().ready {
+		n.links.expire(now)
+		n.snapshot.Store(&snapshot{at: now, ready: ready, edges: n.tree.Edges(), streams: n.tree.Streams(now)})
+	}
+	return next
+}
+
+func (n *Node) locked(do func(now mono.Time)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	do(mono.Now())
+}
+
+// current returns the snapshot, or an empty one if the node has been paused or closed since.
+func (n *Node) current() *snapshot {
+	if s := n.snapshot.Load(); mono.Now().Sub(s.at) < time.Second && !n.closed.Load() {
+		return s
+	}
+	return &snapshot{}
+}
 
 // Addr returns the address that children dial.
-func (n *Node) Addr() netip.AddrPort { return netip.AddrPort{} }
+func (n *Node) Addr() netip.AddrPort { return n.socket.Addr() }
 
-// Ready reports whether the node can do its job.
-func (n *Node) Ready() bool { return false }
+// Ready reports whether the node is seeded and fed. An origin is, unless it is cut off from the fleet.
+func (n *Node) Ready() bool { return n.current().ready }
 
-// FedAt returns the last moment at which the node reached an origin and was caught up.
-func (n *Node) FedAt() mono.Time { return 0 }
+// FedAt returns the last moment at which the node was known to reach an origin and to be caught up.
+// A dead sender does not make it age, nor does a dead origin while another lives.
+func (n *Node) FedAt() mono.Time { return mono.Time(n.fedAt.Load()) }
 
-// WantKeyframe asks for a keyframe. The want lasts until one arrives, or for 5 s.
-func (n *Node) WantKeyframe(media.StreamID, media.Track) {}
+// WantKeyframe asks for a new keyframe of a layer. The want stands until one comes, or for 5 s. It never blocks.
+func (n *Node) WantKeyframe(stream media.StreamID, layer media.Track) {
+	n.inbox.want(keyframeWant{stream, layer})
+}
 
-// Edges returns a fresh sample, emptiest first, full and closed edges last. Empty means no sample.
-func (n *Node) Edges() []EdgeLoad { return nil }
+// Edges returns the edges lately heard of, emptiest first, with full and closed ones at the end.
+// If it is empty, nothing is known. The slice is shared and must not be changed.
+func (n *Node) Edges() []EdgeLoad { return n.current().edges }
 
-// Stats returns a snapshot.
-func (n *Node) Stats() Stats { return Stats{} }
+// Streams returns the live publications that the node carries. The slice is shared and must not be changed.
+func (n *Node) Streams() []StreamStats { return n.current().streams }
 
-// Close stops the node.
-func (n *Node) Close() error { return nil }
+// Stats returns a snapshot of the node's links, streams and counters.
+func (n *Node) Stats() (stats Stats) {
+	n.locked(func(now mono.Time) { stats = n.tree.Stats(now) })
+	return stats
+}
 
-// Publish reserves a publication. Errors are *signal.Refusal. End must be called.
-func (n *Node) Publish(media.StreamID) (*Publication, error) { return nil, errors.ErrUnsupported }
+// SocketStats returns the counters of the link port.
+func (n *Node) SocketStats() udp.Stats { return n.socket.Stats() }
 
-// Publication is one sender's session at its origin.
-type Publication struct{}
-
-// Start fixes the epoch and returns where the timeline begins.
-func (p *Publication) Start() media.Position { return 0 }
-
-// Send passes a frame down the tree.
-func (p *Publication) Send(*media.Frame) {}
-
-// Wanted has bit 1<<track set for each layer whose keyframe is wanted.
-func (p *Publication) Wanted() uint8 { return 0 }
-
-// Superseded reports that the sender must publish again.
-func (p *Publication) Superseded() bool { return false }
-
-// End withdraws the publication.
-func (p *Publication) End() {}
+// Close says goodbye to the node's parents and children, and releases its port.
+func (n *Node) Close() error {
+	if n.closed.Swap(true) {
+		return nil
+	}
+	n.socket.Wake()
+	<-n.done
+	return n.socket.Close()
+}

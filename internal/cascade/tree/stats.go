@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
 )
 
 // Stats is a snapshot of a node, for operators.
@@ -57,4 +58,45 @@ type StreamStats struct {
 	Chunks      int64         // the number of the last chunk released
 	CachedBytes int           // kept for children
 	FrameAge    time.Duration // since the origin's newest frame
+}
+
+// Stats returns a snapshot of the node.
+func (n *Node) Stats(now mono.Time) Stats {
+	stats := Stats{Counters: n.counters, Streams: n.Streams(now)}
+	for _, p := range n.linked {
+		l := p.link
+		state := linkState(l.answeredAt != 0, l.alive(now), l.active)
+		stats.Parents = append(stats.Parents, LinkStats{p.Name, p.Zone, p.Tier, state, l.rtt, l.repairs})
+	}
+	for _, c := range n.children {
+		state := linkState(c.greeted, now.Sub(c.heardAt) < unheardLimit, c.active)
+		stats.Children = append(stats.Children, LinkStats{c.name, c.zone, c.tier, state, c.rtt, c.repairs})
+	}
+	return stats
+}
+
+// Streams lists the live publications that the node carries.
+func (n *Node) Streams(now mono.Time) []StreamStats {
+	var streams []StreamStats
+	for _, f := range n.feeds {
+		if taken := f.record.taken; f.endedAt == 0 {
+			streams = append(streams, StreamStats{
+				ID: f.record.stream, Origin: taken.epoch.Origin, Epoch: taken.epoch.Number,
+				Chunks: int64(f.next - firstChunk), CachedBytes: f.log.size(), FrameAge: now.Sub(taken.frameAt),
+			})
+		}
+	}
+	return streams
+}
+
+func linkState(opened, alive, active bool) LinkState {
+	switch {
+	case !opened:
+		return Dialling
+	case !alive:
+		return Silent
+	case active:
+		return Active
+	}
+	return Standby
 }

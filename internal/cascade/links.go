@@ -1,0 +1,201 @@
+package cascade
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/pion/rtp"
+	"golang.org/x/time/rate"
+
+	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/transport"
+	"spillway.example/spillway/internal/udp"
+)
+
+// A link is a DTLS handshake and then SRTP packets, each of which holds one message.
+// The child draws a number for every link that it dials, which is the SSRC of the packets
+// and is put before the handshake's datagrams. So a child that dials again from the same
+// address gets a new link at once, and no unproved handshake can disturb a standing link.
+const (
+	toParent       = 'd' // the first byte of a handshake datagram; RTP starts at 128
+	toChild        = 'a'
+	envelopeSize   = 5
+	rtpHeaderSize  = 12
+	rtpVersion     = 0x80
+	rtpPayloadType = 96
+	rtpSSRCOffset  = 8
+	// maxHandshakes bounds the goroutines and memory that strangers can tie up.
+	// The oldest gives way to a new one, so that a trickle of them locks nobody out.
+	maxHandshakes = 1024
+)
+
+// linkKey is what a datagram says of its link.
+type linkKey struct {
+	peer   netip.AddrPort
+	number uint32
+}
+
+type link struct {
+	id       tree.LinkID
+	key      linkKey
+	dialled  bool
+	openedAt mono.Time
+	dtls     *transport.DTLS
+	keys     *transport.Keys // nil until the handshake is done
+	settled  bool
+	sequence uint16
+}
+
+// links is the tree's Network over one UDP socket. It belongs to the node's goroutine.
+type links struct {
+	socket *udp.Socket
+	keys   Keys
+	via    map[string]netip.AddrPort
+	log    *slog.Logger
+	// post runs a function on the node's goroutine, from any other.
+	post func(func(now mono.Time))
+	node *tree.Node
+
+	byID     map[tree.LinkID]*link
+	byKey    map[linkKey]*link
+	arriving []*link // children's handshakes, oldest first; some may be over
+	lastID   tree.LinkID
+	header   rtp.Header // reused
+	failures rate.Sometimes
+}
+
+// Dial implements tree.Network.
+func (s *links) Dial(peer tree.Peer) tree.LinkID {
+	addr, diverted := s.via[peer.Name]
+	if !diverted {
+		addr = peer.Addr
+	}
+	key := linkKey{peer: netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port()), number: rand.Uint32()}
+	return s.open(mono.Now(), key, true).id
+}
+
+// Send implements tree.Network.
+func (s *links) Send(id tree.LinkID, message []byte) {
+	l := s.byID[id]
+	if l == nil || l.keys == nil {
+		return
+	}
+	size := rtpHeaderSize + len(message)
+	packet := s.socket.Queue(l.key.peer, size+l.keys.Overhead())[:size]
+	l.sequence++
+	packet[0], packet[1] = rtpVersion, rtpPayloadType
+	binary.BigEndian.PutUint16(packet[2:], l.sequence)
+	binary.BigEndian.PutUint32(packet[4:], 0)
+	binary.BigEndian.PutUint32(packet[rtpSSRCOffset:], l.key.number)
+	copy(packet[rtpHeaderSize:], message)
+	if _, err := l.keys.SealRTP(packet); err != nil {
+		clear(packet) // it is already queued, and must not leave as plain text
+	}
+}
+
+// Close implements tree.Network.
+func (s *links) Close(id tree.LinkID) {
+	if l := s.byID[id]; l != nil {
+		l.dtls.Close()
+		delete(s.byID, id)
+		delete(s.byKey, l.key)
+	}
+}
+
+func (s *links) open(now mono.Time, key linkKey, dialled bool) *link {
+	s.lastID++
+	l := &link{id: s.lastID, key: key, dialled: dialled, openedAt: now}
+	config := transport.DTLSConfig{
+		Client: dialled, PSK: s.keys.Lookup, Profiles: []transport.Profile{transport.AESGCM},
+		Done: func(keys *transport.Keys, err error) {
+			s.post(func(now mono.Time) { s.finish(now, l, keys, err) })
+		},
+	}
+	envelope := binary.BigEndian.AppendUint32([]byte{toChild}, key.number)[:envelopeSize:envelopeSize]
+	if dialled {
+		config.PSKName, envelope[0] = s.keys.Current(), toParent
+	}
+	config.Send = func(datagram []byte) { s.socket.WriteTo(append(envelope, datagram...), key.peer) }
+	l.dtls = transport.StartDTLS(config)
+	s.byID[l.id], s.byKey[key] = l, l
+	return l
+}
+
+// finish takes the outcome of a handshake. The tree times out its own dials that fail.
+func (s *links) finish(now mono.Time, l *link, keys *transport.Keys, err error) {
+	switch {
+	case s.byID[l.id] == nil:
+	case err != nil:
+		s.failures.Do(func() {
+			s.log.Warn("a link's handshake failed; do both nodes hold the same cluster secret?", "peer", l.key.peer, "error", err)
+		})
+	default:
+		l.keys = keys
+		s.node.Connected(now, l.id)
+	}
+}
+
+func (s *links) receive(now mono.Time, from netip.AddrPort, datagram []byte) {
+	switch {
+	case len(datagram) <= rtpHeaderSize:
+	case datagram[0] == toParent || datagram[0] == toChild:
+		key := linkKey{peer: from, number: binary.BigEndian.Uint32(datagram[1:])}
+		s.receiveHandshake(now, key, datagram[0] == toChild, datagram[envelopeSize:])
+	case transport.Classify(datagram) == transport.KindRTP:
+		l := s.byKey[linkKey{peer: from, number: binary.BigEndian.Uint32(datagram[rtpSSRCOffset:])}]
+		if l == nil || l.keys == nil {
+			return
+		}
+		message, err := l.keys.OpenRTP(datagram, &s.header)
+		if err != nil {
+			return
+		}
+		if !l.settled {
+			l.settled = true
+			l.dtls.Settle()
+		}
+		s.node.Receive(now, l.id, message)
+	}
+}
+
+func (s *links) receiveHandshake(now mono.Time, key linkKey, dialled bool, record []byte) {
+	l := s.byKey[key]
+	if l == nil && !dialled && s.node.Tier != Edge && isClientHello(record) {
+		l = s.open(now, key, false)
+		s.arriving = append(s.arriving, l)
+		s.expire(now)
+	}
+	if l != nil && l.dialled == dialled && !l.settled {
+		l.dtls.Receive(record)
+	}
+}
+
+// isClientHello reports whether a datagram could open a handshake (RFC 6347, 4.1 and 4.2.2).
+func isClientHello(record []byte) bool {
+	const recordHeaderSize, handshake, clientHello = 13, 22, 1
+	return len(record) > recordHeaderSize && record[0] == handshake && record[recordHeaderSize] == clientHello
+}
+
+// expire abandons the handshakes that have taken too long, or are too many.
+func (s *links) expire(now mono.Time) {
+	for len(s.arriving) > 0 {
+		l := s.arriving[0]
+		if l.keys == nil {
+			if len(s.arriving) <= maxHandshakes && now.Sub(l.openedAt) < tree.DialTimeout+time.Second {
+				return
+			}
+			s.Close(l.id)
+		}
+		s.arriving[0], s.arriving = nil, s.arriving[1:]
+	}
+}
+
+func (s *links) closeAll() {
+	for id := range s.byID {
+		s.Close(id)
+	}
+}

@@ -1,0 +1,215 @@
+package cascade
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/signal"
+)
+
+var (
+	game     = media.StreamID{Broadcast: "cup", Stream: "game"}
+	loopback = netip.MustParseAddrPort("127.0.0.1:0")
+)
+
+// recorder is a sink that keeps what it is given.
+type recorder struct {
+	mu     sync.Mutex
+	frames []*media.Frame
+	ended  bool
+}
+
+func (r *recorder) Begin(media.StreamID) {}
+
+func (r *recorder) Frame(_ mono.Time, _ media.StreamID, frame *media.Frame) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.frames = append(r.frames, frame)
+}
+
+func (r *recorder) End(media.StreamID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ended = true
+}
+
+func (r *recorder) seen() (frames []*media.Frame, ended bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.frames), r.ended
+}
+
+func keysOf(secret string) Keys {
+	return Keys{
+		Current: func() []byte { return []byte("key") },
+		Lookup: func(name []byte) ([]byte, error) {
+			if string(name) != "key" {
+				return nil, errors.New("unknown key")
+			}
+			return []byte(secret), nil
+		},
+	}
+}
+
+// start runs a node under the given parents until the test ends.
+func start(t testing.TB, config Config, parents ...*Node) *Node {
+	t.Helper()
+	var peers []Peer
+	for _, p := range parents {
+		peers = append(peers, Peer{Name: p.config.Name, Tier: p.config.Tier, Addr: p.Addr()})
+	}
+	config.Parents = func() []Peer { return peers }
+	config.Load = func() signal.Load { return signal.Load{Seats: 10, Viewers: 3} }
+	config.Log = slog.New(slog.DiscardHandler)
+	if !config.Listen.IsValid() {
+		config.Listen = loopback
+	}
+	if config.Keys.Lookup == nil {
+		config.Keys = keysOf("the cluster secret")
+	}
+	n, err := Start(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { n.Close() })
+	return n
+}
+
+func await(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(15 * time.Second); !done(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", what)
+		}
+	}
+}
+
+// source publishes one layer of numbered frames, of which the first is the only keyframe.
+type source struct {
+	*Publication
+	sent []*media.Frame
+}
+
+func publish(t testing.TB, origin *Node) *source {
+	t.Helper()
+	p, err := origin.Publish(game)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &source{Publication: p}
+}
+
+func (s *source) send(frames int) {
+	for range frames {
+		i := len(s.sent)
+		frame := &media.Frame{Codec: media.H264, Position: s.Start() + media.Position(i)*1500, Key: i == 0}
+		for j := range 1 + i%7 {
+			frame.Payloads = append(frame.Payloads, bytes.Repeat([]byte{byte(i), byte(j)}, media.MaxPayload/2-j))
+		}
+		s.sent = append(s.sent, frame)
+		s.Send(frame)
+	}
+}
+
+// reaches waits for the sink to have all that was sent, and nothing else.
+func (s *source) reaches(t *testing.T, sink *recorder) {
+	t.Helper()
+	await(t, "every frame has arrived", func() bool { frames, _ := sink.seen(); return len(frames) >= len(s.sent) })
+	frames, _ := sink.seen()
+	if !slices.EqualFunc(frames, s.sent, func(a, b *media.Frame) bool {
+		return a.Position == b.Position && a.Key == b.Key && slices.EqualFunc(a.Payloads, b.Payloads, bytes.Equal)
+	}) {
+		t.Fatal("the sink's frames differ from those sent")
+	}
+}
+
+func TestThreeTiers(t *testing.T) {
+	t.Parallel()
+	origin := start(t, Config{Name: "origin", Tier: Origin})
+	relay := start(t, Config{Name: "relay", Tier: Relay}, origin)
+	s := publish(t, origin)
+	s.send(100)
+
+	var sink recorder
+	edge := start(t, Config{Name: "edge", Tier: Edge, Sink: &sink}, relay)
+	await(t, "the edge is ready", edge.Ready)
+	if frames, _ := sink.seen(); len(frames) != 100 {
+		t.Fatalf("the edge was ready with %d of the group's 100 frames", len(frames))
+	}
+	s.send(100)
+	s.reaches(t, &sink)
+
+	edge.WantKeyframe(game, 1)
+	await(t, "the want reaches the origin", func() bool { return s.Wanted() == 1<<1 })
+	await(t, "the origin knows the edge's load", func() bool {
+		edges := origin.Edges()
+		return len(edges) == 1 && edges[0].Name == "edge" && edges[0].Viewers == 3
+	})
+	s.End()
+	await(t, "the stream ends", func() bool { _, ended := sink.seen(); return ended })
+}
+
+func TestEdgeOutlivesEveryRelay(t *testing.T) {
+	t.Parallel()
+	origin := start(t, Config{Name: "origin", Tier: Origin})
+	parents := []*Node{origin}
+	for i := range 2 {
+		parents = append(parents, start(t, Config{Name: fmt.Sprint("relay-", i), Tier: Relay}, origin))
+	}
+	var sink recorder
+	start(t, Config{Name: "edge", Tier: Edge, Sink: &sink}, parents...)
+	s := publish(t, origin)
+	for _, relay := range parents[1:] {
+		s.send(50)
+		s.reaches(t, &sink)
+		relay.Close()
+	}
+	s.send(50)
+	s.reaches(t, &sink)
+}
+
+func TestRestartAtTheSameAddress(t *testing.T) {
+	t.Parallel()
+	origin := start(t, Config{Name: "origin", Tier: Origin})
+	edge := start(t, Config{Name: "edge", Tier: Edge, Sink: new(recorder)}, origin)
+	await(t, "the edge is ready", edge.Ready)
+	edge.Close()
+	origin.Close()
+
+	origin = start(t, Config{Name: "origin", Tier: Origin, Listen: origin.Addr()})
+	var sink recorder
+	start(t, Config{Name: "edge", Tier: Edge, Sink: &sink, Listen: edge.Addr()}, origin)
+	s := publish(t, origin)
+	s.send(10)
+	s.reaches(t, &sink)
+}
+
+func TestWrongSecretGetsNothing(t *testing.T) {
+	t.Parallel()
+	origin := start(t, Config{Name: "origin", Tier: Origin})
+	s := publish(t, origin)
+	s.send(10)
+	var denied, allowed recorder
+	stranger := start(t, Config{Name: "stranger", Tier: Edge, Sink: &denied, Keys: keysOf("a guess")}, origin)
+	start(t, Config{Name: "edge", Tier: Edge, Sink: &allowed}, origin)
+	s.reaches(t, &allowed)
+	time.Sleep(500 * time.Millisecond)
+
+	if frames, _ := denied.seen(); len(frames) > 0 || stranger.Ready() {
+		t.Errorf("the stranger got %d frames; ready: %v", len(frames), stranger.Ready())
+	}
+	for _, child := range origin.Stats().Children {
+		if child.Name != "edge" {
+			t.Errorf("the origin took %q as a child", child.Name)
+		}
+	}
+}

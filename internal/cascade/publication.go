@@ -1,0 +1,56 @@
+package cascade
+
+import (
+	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+)
+
+// Publication is one sender's session at its origin. Its methods may be called from any goroutine.
+type Publication struct {
+	node  *Node
+	inner *tree.Publication
+}
+
+// Publish reserves a publication, which changes nothing until it starts, and must be ended.
+// The error is a *signal.Refusal: the origin has its limit of senders, or is cut off from the fleet.
+func (n *Node) Publish(stream media.StreamID) (*Publication, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	inner, err := n.tree.Publish(stream)
+	if err != nil {
+		return nil, err
+	}
+	return &Publication{node: n, inner: inner}, nil
+}
+
+// Start fixes the epoch, and returns the position at which the timeline begins. Call it at the first keyframe.
+func (p *Publication) Start() (start media.Position) {
+	p.node.locked(func(now mono.Time) { start = p.inner.Start(now, p.node.config.WallClock()) })
+	return start
+}
+
+// Send passes a frame, whose chain must be whole, down the tree. It copies the payloads.
+func (p *Publication) Send(frame *media.Frame) {
+	p.node.locked(func(now mono.Time) { p.inner.Send(now, frame) })
+	p.node.socket.Wake()
+}
+
+// Wanted returns a mask with bit 1<<layer set for each layer whose keyframe is wanted.
+func (p *Publication) Wanted() (layers uint8) {
+	p.node.locked(func(now mono.Time) { layers = p.inner.Wanted(now) })
+	return layers
+}
+
+// Superseded reports that the publication no longer reaches viewers. The sender's
+// session should be closed, so that a sender that is still there publishes again.
+func (p *Publication) Superseded() (superseded bool) {
+	p.node.locked(func(mono.Time) { superseded = p.inner.Superseded() })
+	return superseded
+}
+
+// End withdraws the publication.
+func (p *Publication) End() {
+	p.node.locked(p.inner.End)
+	p.node.socket.Wake()
+}

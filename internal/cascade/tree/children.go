@@ -1,0 +1,217 @@
+package tree
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// MaxChildren is the most children of one tier that a node takes, standbys included.
+	// Counting by tier keeps edges that fall back on an origin from crowding out its relays.
+	MaxChildren = 512
+	// childTimeout is the silence after which a child is dropped. It will have dialled afresh by then.
+	childTimeout = linkTimeout + unheardLimit
+	// repairRate bounds the chunks a second that all children together get on request, at about
+	// half a core. A crowd of cold children then waits its turn, and the live stream does not.
+	repairRate  = 250_000
+	repairBurst = 4096
+)
+
+// child is a parent's side of one link.
+type child struct {
+	link    LinkID
+	greeted bool // its Hello has come
+	name    string
+	zone    string
+	tier    Tier
+	active  bool
+	rtt     time.Duration
+	clock   mono.Time // its own, in its latest report
+	heardAt mono.Time // when that came
+	beatDue bool
+	repairs uint64
+}
+
+// downstream is the part of a node that faces its children.
+type downstream struct {
+	children    []*child
+	childByLink map[LinkID]*child
+	announceDue bool      // a publication began or ended
+	repairedTo  mono.Time // the repairs sent so far use up the rate until then
+	refusals    *rate.Sometimes
+}
+
+func (n *Node) accept(now mono.Time, link LinkID) {
+	c := &child{link: link, heardAt: now}
+	n.children, n.childByLink[link] = append(n.children, c), c
+}
+
+func (n *Node) dismiss(c *child, refusal string) {
+	n.send(c.link, &wire.Goodbye{Refusal: refusal})
+	n.Network.Close(c.link)
+	n.children = without(n.children, c)
+	delete(n.childByLink, c.link)
+}
+
+func (n *Node) fromChild(now mono.Time, c *child, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Hello:
+		n.takeHello(now, c, message)
+	case *wire.Report:
+		if c.greeted {
+			n.takeReport(now, c, message)
+		}
+	case *wire.Request:
+		n.takeRequest(now, c, message)
+	case *wire.Goodbye:
+		n.dismiss(c, "")
+	default:
+		n.counters.Malformed++
+	}
+}
+
+func (n *Node) takeHello(now mono.Time, c *child, hello *wire.Hello) {
+	if !c.greeted {
+		if refusal := n.admit(hello); refusal != "" {
+			n.counters.Refusals++
+			n.refusals.Do(func() { n.Log.Warn("refused a child", "child", hello.Name, "reason", refusal) })
+			n.dismiss(c, refusal)
+			return
+		}
+		c.greeted, c.name, c.zone, c.tier = true, hello.Name, hello.Zone, Tier(hello.Tier)
+	}
+	if hello.Clock > c.clock {
+		c.clock, c.heardAt, c.beatDue = hello.Clock, now, true
+	}
+}
+
+// admit makes room for a new child, or says why not.
+func (n *Node) admit(hello *wire.Hello) (refusal string) {
+	tier := Tier(hello.Tier)
+	if hello.Version != wire.Version {
+		return fmt.Sprintf("the child speaks link protocol %d and the parent speaks %d", hello.Version, wire.Version)
+	}
+	if tier <= n.Tier || tier > Edge {
+		return fmt.Sprintf("a node of tier %s cannot feed one of tier %s", n.Tier, tier)
+	}
+	var standby *child
+	peers := 0
+	for _, c := range n.children {
+		if c.tier == tier {
+			if peers++; !c.active && c.rtt > 0 {
+				standby = c
+			}
+		}
+	}
+	if peers < MaxChildren {
+		return ""
+	}
+	refusal = fmt.Sprintf("the parent has its limit of %d children", MaxChildren)
+	if !hello.Unfed || standby == nil {
+		return refusal
+	}
+	n.dismiss(standby, refusal)
+	return ""
+}
+
+func (n *Node) takeReport(now mono.Time, c *child, report *wire.Report) {
+	if report.Clock < c.clock {
+		return
+	}
+	c.beatDue = c.beatDue || report.Active && !c.active
+	c.clock, c.heardAt, c.rtt, c.active = report.Clock, now, report.RTT, report.Active
+	sentAt := now.Add(-c.rtt / 2)
+	for i := range report.Heard {
+		n.memory.of(report.Heard[i].Stream).hear(now, sentAt, &report.Heard[i])
+	}
+	for _, want := range report.Wants {
+		n.counters.KeyframeRequests++
+		if f := n.feedByID[want.Publication]; f != nil {
+			n.want(now, f, want.Layer, want.From, passedWantLife)
+		}
+	}
+	n.loads.merge(sentAt, report.Loads, true, n.Random)
+}
+
+// takeRequest answers from the cache. A request never goes further up:
+// what is not here yet is being fetched anyway, and will be pushed.
+func (n *Node) takeRequest(now mono.Time, c *child, request *wire.Request) {
+	const cost = time.Second / repairRate
+	f := n.feedByID[request.Publication]
+	if f == nil || !c.greeted {
+		return
+	}
+	n.repairedTo = max(n.repairedTo, now.Add(-repairBurst*cost))
+	for _, r := range request.Ranges {
+		for _, entry := range f.log.between(r.From, r.To) {
+			if n.repairedTo >= now {
+				return
+			}
+			n.repairedTo = n.repairedTo.Add(cost)
+			n.counters.RepairsSent++
+			c.repairs++
+			n.Network.Send(c.link, entry.chunk.Encoded())
+		}
+	}
+}
+
+// push sends the newly released chunks, child by child, so that each gets them in few sends.
+func (n *Node) push() {
+	if n.Tier == Edge {
+		return
+	}
+	for _, f := range n.feeds {
+		fresh := f.log.between(f.pushed, f.next)
+		if f.pushed = f.next; len(fresh) == 0 {
+			continue
+		}
+		for _, c := range n.children {
+			if !c.active {
+				continue
+			}
+			for _, entry := range fresh {
+				n.Network.Send(c.link, entry.chunk.Encoded())
+			}
+			n.counters.ChunksSent += uint64(len(fresh))
+		}
+	}
+}
+
+// sendBeats serves the children whose turn it is, and drops those that have fallen silent.
+func (n *Node) sendBeats(now mono.Time, beat, round bool) {
+	var message *wire.Beat
+	for _, c := range slices.Backward(n.children) {
+		if now.Sub(c.heardAt) > childTimeout {
+			n.dismiss(c, "")
+			continue
+		}
+		if due := round || beat && c.active || c.beatDue || n.announceDue; !due || !c.greeted {
+			continue
+		}
+		if message == nil {
+			message = n.beat(now)
+		}
+		message.Echo, message.Held, message.Loads = c.clock, now.Sub(c.heardAt), nil
+		if c.active && (round || c.beatDue) {
+			message.Loads = n.loads.sampleFor(now, c.zone)
+		}
+		c.beatDue = false
+		n.send(c.link, message)
+	}
+	n.announceDue = false
+}
+
+// beat returns the part of a beat that is the same for every child.
+func (n *Node) beat(now mono.Time) *wire.Beat {
+	beat := &wire.Beat{FedAge: now.Sub(n.fedAt), Complete: n.complete(now), Publications: len(n.feeds)}
+	for _, f := range n.feeds {
+		beat.Offers = append(beat.Offers, f.offer(now))
+	}
+	return beat
+}

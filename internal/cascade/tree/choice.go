@@ -1,0 +1,206 @@
+package tree
+
+import (
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// keptRelays is how many relays an edge stays linked to: one feeds it and one stands by.
+	keptRelays = 2
+	// trailLimit is how long a relay may lack what another has, before the edge leaves it.
+	trailLimit = 300 * time.Millisecond
+	// stuckLimit is how long an edge may fail to get what its relay has, before it tries another.
+	stuckLimit = time.Second
+	// steadyFor is how long a preferred relay must have been fit, before the edge returns to it.
+	steadyFor = 3 * time.Second
+	// dialPatience is how long an unanswered dial holds up the walk down the list.
+	dialPatience = 200 * time.Millisecond
+	// scoutInterval paces the search for a better relay, and is how long each gets to prove itself.
+	scoutInterval = time.Second
+	// fallbackAfter is how long an edge looks for a relay before it also dials the origins.
+	fallbackAfter = 400 * time.Millisecond
+)
+
+// choice is an edge's selection among its relays.
+type choice struct {
+	primary    *parent // the relay that feeds it
+	chosenAt   mono.Time
+	suppliedAt mono.Time // when a relay was last fit to feed it
+	scoutAt    mono.Time
+	scoutTurn  int
+}
+
+// chooseRelays decides which relay feeds the edge, which others it is linked to,
+// and whether it must feed from the origins themselves.
+func (n *Node) chooseRelays(now mono.Time) {
+	for _, p := range n.linked {
+		if !p.link.good(now) || n.trails(now, p.link) {
+			p.goodAt = 0
+		} else if p.goodAt == 0 {
+			p.goodAt = now
+		}
+	}
+	n.choosePrimary(now)
+	hopeful := n.keepRelays(now)
+	n.scout(now)
+	supplied := n.primary != nil && n.primary.link.good(now)
+	if supplied || n.suppliedAt == 0 {
+		n.suppliedAt = now
+	}
+	switch {
+	case supplied && n.primary.goodAt != 0:
+		n.leaveOrigins(now)
+	case !supplied && (!hopeful || now.Sub(n.suppliedAt) > fallbackAfter):
+		n.useOrigins(now)
+	}
+}
+
+// trails reports whether a parent lacks chunks that another has offered for a while.
+func (n *Node) trails(now mono.Time, l *link) bool {
+	return slices.ContainsFunc(n.feeds, func(f *feed) bool {
+		due := f.horizon.knownAt(now.Add(-trailLimit))
+		if leader, _ := n.source(now, f, (*link).good); leader == nil || f.endedAt != 0 {
+			return false
+		}
+		held := l.offers[f.id]
+		return due > 0 && (held == nil || held.end < due)
+	})
+}
+
+func (n *Node) choosePrimary(now mono.Time) {
+	if n.primary != nil && n.primary.link == nil {
+		n.primary = nil
+	}
+	next, reason := n.successor(now)
+	if next == nil || next == n.primary {
+		return
+	}
+	if n.chosenAt != 0 {
+		n.counters.Switches++
+	}
+	if n.primary != nil {
+		n.primary.link.active, n.primary.goodAt = false, 0
+	}
+	n.Log.Info("feeding from a relay", "relay", next.Name, "reason", reason)
+	n.primary, n.chosenAt, next.link.active = next, now, true
+	n.reviewFeeds(now)
+}
+
+// successor returns the relay that should feed the edge from now on, if that is to change.
+func (n *Node) successor(now mono.Time) (next *parent, reason string) {
+	current := n.primary
+	fit := func(p *parent) bool { return p.goodAt != 0 && p != current }
+	switch {
+	case current == nil || !current.link.good(now):
+		if next = n.bestRelay(fit); next == nil {
+			next = n.bestRelay(func(p *parent) bool { return p.link.good(now) })
+		}
+		return next, "no other was feeding"
+	case current.goodAt == 0:
+		return n.bestRelay(func(p *parent) bool {
+			return fit(p) || now.Sub(n.chosenAt) > trailLimit && p != current && n.leads(now, p.link)
+		}), "the last one trailed"
+	case n.stuck(now):
+		return n.bestRelay(fit), "chunks did not get through"
+	default:
+		return n.bestRelay(func(p *parent) bool { return p == current || fit(p) && now.Sub(p.goodAt) > steadyFor }), "it is preferred"
+	}
+}
+
+// leads reports whether a parent has chunks that the feeding one lacks. When a partition
+// leaves every relay with only some of the streams, the edge takes them in turn.
+func (n *Node) leads(now mono.Time, l *link) bool {
+	return l.good(now) && slices.ContainsFunc(n.feeds, func(f *feed) bool {
+		leader, held := n.source(now, f, (*link).good)
+		return leader == l && held.end > f.next && now.Sub(f.levelAt) > trailLimit
+	})
+}
+
+// stuck reports whether a feed has long been behind on the present relay. One that is being seeded is not.
+func (n *Node) stuck(now mono.Time) bool {
+	return slices.ContainsFunc(n.feeds, func(f *feed) bool {
+		since, blocked := f.window.Blocked()
+		return blocked && now.Sub(max(since, n.chosenAt, f.releasedAt)) > stuckLimit && n.supplier(now, f) != nil
+	})
+}
+
+// bestRelay returns the linked relay that passes the test, preferring one that reaches every origin.
+func (n *Node) bestRelay(passes func(*parent) bool) (best *parent) {
+	for _, p := range n.linked {
+		if p.Tier != Relay || !passes(p) {
+			continue
+		}
+		if best == nil || p.link.complete && !best.link.complete || p.link.complete == best.link.complete && p.rank < best.rank {
+			best = p
+		}
+	}
+	return best
+}
+
+// keepRelays walks down the list until enough relays answer, and hangs up on the rest.
+// It reports whether any relay answers, or may yet.
+func (n *Node) keepRelays(now mono.Time) (hopeful bool) {
+	var promising, alive, good, complete int
+	for _, p := range n.parents {
+		if p.Tier != Relay || p.link == nil && (promising >= keptRelays || !n.dial(now, p)) {
+			continue
+		}
+		l := p.link
+		onTrial := l.answeredAt == 0 || now.Sub(l.answeredAt) < scoutInterval
+		useful := alive < keptRelays || l.good(now) && (good < keptRelays || l.complete && complete == 0)
+		if !useful && !onTrial && p != n.primary {
+			n.hangUp(now, p)
+			continue
+		}
+		// Another try at a relay that has failed must not keep the edge from those further down.
+		if l.alive(now) || l.answeredAt == 0 && p.failures == 0 && now.Sub(l.openedAt) < dialPatience {
+			promising++
+		}
+		alive += count(l.alive(now))
+		good += count(l.good(now))
+		complete += count(l.good(now) && l.complete)
+	}
+	return promising > 0
+}
+
+// scout tries one more relay now and then, while those that are kept are unfed or miss an origin.
+func (n *Node) scout(now mono.Time) {
+	var good, complete int
+	for _, p := range n.linked {
+		if p.Tier == Relay && p.link.good(now) {
+			good, complete = good+1, complete+count(p.link.complete)
+		}
+	}
+	if good >= keptRelays && complete > 0 || n.scoutAt == 0 {
+		n.scoutAt = now.Add(n.jitter(scoutInterval))
+	}
+	if now < n.scoutAt {
+		return
+	}
+	n.scoutAt = now.Add(scoutInterval)
+	for range n.parents {
+		n.scoutTurn = (n.scoutTurn + 1) % len(n.parents)
+		if p := n.parents[n.scoutTurn]; p.Tier == Relay && p.link == nil && n.dial(now, p) {
+			return
+		}
+	}
+}
+
+// leaveOrigins ends a fallback, once the relay has had time to show that it trails no origin.
+func (n *Node) leaveOrigins(now mono.Time) {
+	for _, p := range slices.Backward(n.linked) {
+		if p.Tier == Origin && now.Sub(n.primary.goodAt) > 2*trailLimit {
+			n.hangUp(now, p)
+		}
+	}
+}
+
+func count(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

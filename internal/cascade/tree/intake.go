@@ -1,0 +1,140 @@
+package tree
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/repair"
+)
+
+const (
+	// windowSpan is the most chunks between the first hole and the newest: more than a full cache.
+	windowSpan = 1 << 16
+	// staleAfter is how far behind a node may be and still fetch all that it missed.
+	// Beyond it the viewers have moved, so it skips to the latest groups.
+	staleAfter = 1500 * time.Millisecond
+)
+
+// intake is the receiving side of a feed.
+type intake struct {
+	window     *repair.Window[*wire.Chunk]
+	horizon    horizon
+	levelAt    mono.Time // when the feed last had all that its parents offered
+	movedAt    mono.Time // when it began, or last skipped
+	bulkAt     mono.Time // when it last had more holes than could be asked for at once
+	releasedAt mono.Time // when it last moved forward
+}
+
+// takeOffer digests what a parent said of a publication at the given time.
+func (n *Node) takeOffer(now, at mono.Time, offer *wire.Offer) {
+	r := n.memory.of(offer.Stream)
+	r.hear(now, at, &offer.Heard)
+	if r.overtakes(offer.Epoch, offer.Position) {
+		r.newsAt = now
+	}
+	offered := identity{epoch: offer.Epoch, startedAt: at.Add(-offer.StartAge), frameAt: at.Add(-offer.Age)}
+	f := r.feed
+	if f == nil || offer.Epoch != r.taken.epoch {
+		if f = n.adopt(now, r, offered, offer); f == nil {
+			return
+		}
+	}
+	r.taken.startedAt, r.taken.frameAt = offered.startedAt, max(r.taken.frameAt, offered.frameAt)
+	f.position = max(f.position, offer.Position)
+	f.vouchedAt = max(f.vouchedAt, at.Add(-offer.OriginAge))
+	if offer.Ended && f.next >= offer.End {
+		n.finish(now, f)
+	}
+}
+
+// adopt begins to carry an offered publication, if it should. One that is halfway to being
+// dropped as an orphan is left alone, or a node would drop it and take it up again by turns.
+func (n *Node) adopt(now mono.Time, r *record, offered identity, offer *wire.Offer) *feed {
+	room := r.feed != nil || len(n.feeds) < MaxStreams
+	if !room || offer.Ended || offer.OriginAge > orphanLimit/2 || !r.admits(offered) {
+		return nil
+	}
+	f := n.carry(now, r, offered, offer.Seed)
+	f.intake = intake{window: repair.NewWindow[*wire.Chunk](offer.Seed, windowSpan), movedAt: now}
+	if n.Tier == Edge {
+		n.Sink.Begin(r.stream)
+	}
+	return f
+}
+
+// takeChunk stores a chunk. One that comes on a silent link may have lain in the
+// socket through a long pause; if it is still of use, it will be asked for again.
+func (n *Node) takeChunk(now mono.Time, l *link, chunk *wire.Chunk) {
+	f := n.feedByID[chunk.Publication]
+	if f == nil || f.endedAt != 0 || now.Sub(l.aliveAt) > linkTimeout {
+		return
+	}
+	if held := l.offers[f.id]; held != nil {
+		held.end = max(held.end, chunk.Seq+1)
+	}
+	if !f.window.Put(now, chunk.Seq, chunk) {
+		n.counters.ChunksDuplicate++
+		return
+	}
+	n.counters.ChunksReceived++
+	n.drain(now, f)
+}
+
+func (n *Node) drain(now mono.Time, f *feed) {
+	for chunk, ok := f.window.Pop(); ok; chunk, ok = f.window.Pop() {
+		f.releasedAt = now
+		n.release(now, f, chunk)
+	}
+}
+
+// reviewFeeds compares each feed with what is on offer, and moves fedAt up to the moment
+// at which all of them were level. Chunks that no live parent offers hold nothing back:
+// a dead sender or origin must not make a whole fleet of edges give up their viewers.
+func (n *Node) reviewFeeds(now mono.Time) {
+	var fedAt mono.Time
+	for _, p := range n.linked {
+		if p.link.active && p.link.good(now) {
+			fedAt = max(fedAt, p.link.fedAt)
+		}
+	}
+	for _, f := range n.feeds {
+		if _, furthest := n.source(now, f, (*link).good); furthest != nil && f.endedAt == 0 {
+			f.horizon.note(now, furthest.end)
+			f.levelAt = max(f.levelAt, f.horizon.levelAt(f.next))
+			fedAt = min(fedAt, f.levelAt)
+		}
+		if _, held := n.source(now, f, (*link).feeds); held != nil {
+			n.follow(now, f, held)
+		}
+	}
+	n.fedAt = max(n.fedAt, fedAt)
+}
+
+// follow makes holes of all that the feeding parent has and the feed lacks,
+// or skips to the parent's latest groups if what is missing is gone or stale.
+func (n *Node) follow(now mono.Time, f *feed, held *holding) {
+	stale := now.Sub(max(f.levelAt, f.movedAt)) > staleAfter
+	if f.next < held.oldest || stale && f.next < held.seed {
+		n.counters.Skips++
+		f.movedAt = now
+		f.window.SkipTo(held.seed)
+		f.moveTo(held.seed)
+		n.drain(now, f)
+	}
+	f.window.Expect(now, held.end)
+}
+
+// source returns the link that offers the most of a feed, among those that qualify.
+func (n *Node) source(now mono.Time, f *feed, qualifies func(*link, mono.Time) bool) (best *link, held *holding) {
+	for _, p := range n.linked {
+		offered := p.link.offers[f.id]
+		if offered == nil || !qualifies(p.link, now) {
+			continue
+		}
+		if held == nil || offered.end > held.end {
+			best, held = p.link, offered
+		}
+	}
+	return best, held
+}

@@ -1,0 +1,156 @@
+package tree
+
+import (
+	"maps"
+	"time"
+
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/repair"
+)
+
+const (
+	// linkTimeout is the silence after which a link is dialled afresh: its parent may have restarted.
+	linkTimeout = time.Second
+	// DialTimeout allows the four round trips of a handshake and a Hello, and some lost packets.
+	DialTimeout = 2500 * time.Millisecond
+	// maxRTT is the longest round trip that is believed. Longer ones measure a pause.
+	maxRTT = 600 * time.Millisecond
+	// unheardLimit is how long a parent may go without one of our reports, before its beats stop
+	// counting: it would not hear our requests either. It allows four reports in a row to be lost.
+	unheardLimit = 500 * time.Millisecond
+	// unfedLimit is how long a parent may have been unfed and still be worth feeding from.
+	unfedLimit = 750 * time.Millisecond
+	// offerLife is how long an offer stands that later beats no longer repeat.
+	offerLife = 500 * time.Millisecond
+)
+
+// link is a child's side of one connection to a parent.
+type link struct {
+	id        LinkID
+	openedAt  mono.Time
+	connected bool // the handshake is done
+	active    bool // it feeds us
+	told      bool // what the last report said of active
+
+	answeredAt mono.Time     // when the first beat came
+	aliveAt    mono.Time     // when the newest beat should have come, had it not been held up
+	rtt        time.Duration // near the least of recent samples
+	fedAt      mono.Time     // the parent's own, on our clock
+	complete   bool          // the parent reaches every origin
+	offers     map[wire.PublicationID]*holding
+	repairs    uint64
+}
+
+// holding is the part of a publication that a parent has.
+type holding struct {
+	oldest, seed, end repair.Seq
+	at                mono.Time
+}
+
+func (l *link) alive(now mono.Time) bool { return now.Sub(l.aliveAt) < silence }
+
+func (l *link) feeds(now mono.Time) bool { return l.active && l.alive(now) }
+
+// good reports whether the link could feed us.
+func (l *link) good(now mono.Time) bool {
+	return l != nil && l.alive(now) && l.aliveAt.Sub(l.fedAt) < unfedLimit+l.rtt
+}
+
+func (l *link) expired(now mono.Time) bool {
+	if l.answeredAt == 0 {
+		return now.Sub(l.openedAt) > DialTimeout
+	}
+	return now.Sub(l.aliveAt) > linkTimeout
+}
+
+// time dates a beat by the echo of our own clock, and returns when the parent sent it.
+// Arrival proves nothing: after a pause, the socket is full of beats that are long out of date.
+func (l *link) time(now mono.Time, beat *wire.Beat) (sentAt mono.Time, fresh bool) {
+	sample := max(now.Sub(beat.Echo)-beat.Held, 0)
+	if sample > maxRTT || beat.Held > unheardLimit {
+		return 0, false
+	}
+	if l.answeredAt == 0 {
+		l.answeredAt, l.rtt = now, sample
+	}
+	l.rtt = min(sample, l.rtt+(sample-l.rtt)/4)
+	dueAt := now.Add(l.rtt - sample)
+	l.aliveAt = max(l.aliveAt, dueAt)
+	return dueAt.Add(-l.rtt / 2), true
+}
+
+// note records a beat that was sent at the given time.
+func (l *link) note(at mono.Time, beat *wire.Beat) {
+	for i := range beat.Offers {
+		offer := &beat.Offers[i]
+		held := l.offers[offer.Epoch.Publication]
+		if held == nil {
+			held = new(holding)
+			l.offers[offer.Epoch.Publication] = held
+		}
+		*held = holding{max(held.oldest, offer.Oldest), max(offer.Seed, held.oldest), max(held.end, offer.End), max(held.at, at)}
+	}
+	maps.DeleteFunc(l.offers, func(_ wire.PublicationID, held *holding) bool { return at.Sub(held.at) > offerLife })
+	l.complete = beat.Complete
+	// A node is not caught up with publications of which it has yet to hear.
+	if len(l.offers) >= beat.Publications {
+		l.fedAt = max(l.fedAt, at.Add(-beat.FedAge))
+	}
+}
+
+func (n *Node) fromParent(now mono.Time, p *parent, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Chunk:
+		n.takeChunk(now, p.link, message)
+	case *wire.Beat:
+		n.takeBeat(now, p, message)
+	case *wire.Goodbye:
+		n.takeGoodbye(now, p, message)
+	default:
+		n.counters.Malformed++
+	}
+}
+
+func (n *Node) takeBeat(now mono.Time, p *parent, beat *wire.Beat) {
+	at, fresh := p.link.time(now, beat)
+	if !fresh {
+		return
+	}
+	p.heardAt, p.failures, n.reviewDue = now, 0, true
+	p.link.note(at, beat)
+	for i := range beat.Offers {
+		n.takeOffer(now, at, &beat.Offers[i])
+	}
+	n.loads.merge(at, beat.Loads, false, n.Random)
+}
+
+// sendReports reports to every parent once a round, and at once to those that must hear something.
+func (n *Node) sendReports(now mono.Time, round bool) {
+	for _, p := range n.linked {
+		l := p.link
+		news := l.answeredAt != 0 && (l.active != l.told || l.active && n.reportDue)
+		if l.connected && (round || news) {
+			n.report(now, p)
+		}
+	}
+	n.reportDue = false
+	if round {
+		n.memory.nextRound()
+	}
+}
+
+func (n *Node) report(now mono.Time, p *parent) {
+	l := p.link
+	if l.answeredAt == 0 {
+		n.send(l.id, &wire.Hello{
+			Version: wire.Version, Name: n.Name, Zone: n.Zone, Tier: uint8(n.Tier), Clock: now, Unfed: !n.Ready(now),
+		})
+		return
+	}
+	report := wire.Report{Clock: now, RTT: l.rtt, Active: l.active, Heard: n.memory.tell(now), Loads: n.loadsUp}
+	if l.told = l.active; l.active {
+		report.Wants = n.standingWants(now, l)
+	}
+	n.send(l.id, &report)
+}

@@ -1,0 +1,175 @@
+package tree
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/repair"
+)
+
+const (
+	// forgetAfter is how long a parent is remembered that is neither listed nor heard.
+	forgetAfter = 10 * time.Minute
+	// expectedFor is how long a relay calls itself incomplete for want of an origin. Its
+	// children look for a better relay meanwhile; after that the origin is taken to be gone.
+	expectedFor = 15 * time.Second
+	// A failed parent is dialled again after a jittered wait that doubles between these bounds.
+	firstBackoff = 100 * time.Millisecond
+	lastBackoff  = time.Second
+	// refusedBackoff is the wait after a parent has turned us away.
+	refusedBackoff = 5 * time.Second
+)
+
+// parent is a node that this one may feed from.
+type parent struct {
+	Peer
+	rank     uint64 // lower is preferred
+	link     *link  // nil if there is none
+	knownAt  mono.Time
+	listedAt mono.Time
+	heardAt  mono.Time
+	failures int // links lost since it was last heard
+	dialAt   mono.Time
+	goodAt   mono.Time // since when it has been fit to feed us; zero if it is not
+	refusal  string    // the last one logged
+}
+
+// upstream is the part of a node that faces its parents.
+type upstream struct {
+	parents      []*parent // in order of rank
+	linked       []*parent // those with a link
+	parentByLink map[LinkID]*parent
+	choice
+
+	reviewDue bool // something was heard that may change a decision
+	reportDue bool // a keyframe is newly wanted
+	askAt     mono.Time
+	holes     []repair.Seq // reused
+	loadsUp   []wire.Load  // for this round's reports
+}
+
+// SetPeers tells the node of the fleet's origins and relays. Those that it knew and that
+// are no longer listed stay known, so that nothing depends on the source of the list.
+func (n *Node) SetPeers(now mono.Time, peers []Peer) {
+	for _, peer := range peers {
+		if peer.Tier == Origin && peer.Name != n.Name {
+			n.rivalKnown = true
+		}
+		if peer.Tier >= n.Tier {
+			continue
+		}
+		i := slices.IndexFunc(n.parents, func(p *parent) bool { return p.Name == peer.Name && p.Tier == peer.Tier })
+		if i < 0 {
+			i, n.parents = len(n.parents), append(n.parents, &parent{knownAt: now})
+		}
+		p := n.parents[i]
+		if p.listedAt = now; p.Peer != peer {
+			n.relocate(now, p, peer)
+		}
+	}
+	n.parents = slices.DeleteFunc(n.parents, func(p *parent) bool {
+		return p.link == nil && now.Sub(max(p.listedAt, p.heardAt)) > forgetAfter
+	})
+	slices.SortFunc(n.parents, func(a, b *parent) int { return cmp.Compare(a.rank, b.rank) })
+}
+
+// relocate takes a parent's new description. A link that works is left as it is.
+func (n *Node) relocate(now mono.Time, p *parent, peer Peer) {
+	if p.link != nil && !p.link.alive(now) {
+		n.hangUp(now, p)
+	}
+	p.Peer, p.rank, p.dialAt = peer, rank(n.Name, n.Zone, peer), now
+	n.reviewDue = true
+}
+
+// rank orders a child's parents: its own zone first, then by rendezvous hashing, which spreads
+// children evenly and moves only those of a parent that comes or goes.
+func rank(name, zone string, peer Peer) uint64 {
+	sum := sha256.Sum256([]byte(name + "\x00" + peer.Name))
+	rank := binary.BigEndian.Uint64(sum[:]) >> 1
+	if peer.Zone != zone {
+		rank |= 1 << 63
+	}
+	return rank
+}
+
+func (n *Node) reviewParents(now mono.Time) {
+	for _, p := range slices.Backward(n.linked) {
+		if p.link.expired(now) {
+			if p.failures == 0 {
+				n.Log.Warn("a parent does not answer", "parent", p.Name, "tier", p.Tier, "address", p.Addr)
+			}
+			n.hangUp(now, p)
+			n.backOff(now, p)
+		}
+	}
+	if n.Tier == Relay {
+		n.useOrigins(now)
+	} else {
+		n.chooseRelays(now)
+	}
+}
+
+// useOrigins feeds from every origin: each holds publications of its own.
+func (n *Node) useOrigins(now mono.Time) {
+	for _, p := range n.parents {
+		if p.Tier == Origin && n.dial(now, p) {
+			p.link.active = true
+		}
+	}
+}
+
+// complete reports whether the node reaches every origin that it has reason to expect.
+func (n *Node) complete(now mono.Time) bool {
+	return !slices.ContainsFunc(n.parents, func(p *parent) bool {
+		return !p.link.good(now) && now.Sub(max(p.knownAt, p.heardAt)) < expectedFor
+	})
+}
+
+// dial opens a link to p unless it has one or must wait, and reports whether it has one now.
+func (n *Node) dial(now mono.Time, p *parent) bool {
+	if p.link == nil && now >= p.dialAt {
+		p.link = &link{id: n.Network.Dial(p.Peer), openedAt: now, offers: map[wire.PublicationID]*holding{}}
+		n.linked, n.parentByLink[p.link.id] = append(n.linked, p), p
+	}
+	return p.link != nil
+}
+
+func (n *Node) hangUp(now mono.Time, p *parent) {
+	if p.link.connected {
+		n.send(p.link.id, &wire.Goodbye{})
+	}
+	n.Network.Close(p.link.id)
+	delete(n.parentByLink, p.link.id)
+	n.linked = without(n.linked, p)
+	p.link, p.goodAt, p.dialAt = nil, 0, now
+}
+
+func (n *Node) backOff(now mono.Time, p *parent) {
+	p.dialAt = now.Add(n.jitter(min(firstBackoff<<min(p.failures, 8), lastBackoff)))
+	p.failures++
+}
+
+func (n *Node) takeGoodbye(now mono.Time, p *parent, goodbye *wire.Goodbye) {
+	n.hangUp(now, p)
+	n.backOff(now, p)
+	n.reviewDue = true
+	if goodbye.Refusal == "" {
+		return
+	}
+	p.dialAt = now.Add(n.jitter(refusedBackoff))
+	if p.refusal != goodbye.Refusal {
+		p.refusal = goodbye.Refusal
+		n.Log.Warn("a parent refused this node", "parent", p.Name, "reason", p.refusal)
+	}
+}
+
+// jitter returns between half of d and all of it, so that a fleet does not act in step.
+func (n *Node) jitter(d time.Duration) time.Duration {
+	return d/2 + time.Duration(n.Random.Int64N(int64(d/2)))
+}

@@ -1,0 +1,159 @@
+package tree
+
+import (
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/signal"
+)
+
+const (
+	// MaxPublications is the most senders that one origin takes.
+	MaxPublications = 64
+	// startMargin puts a new timeline clear of the old one, whose layers and ages are not exact.
+	startMargin = 200 * time.Millisecond
+	// cutOffAfter is how long an origin that has lost all its children waits for one to come back.
+	// Edges whose relays have died reach it well within that time.
+	cutOffAfter = 2 * time.Second
+)
+
+// publisher is the part of an origin that faces its senders.
+type publisher struct {
+	publications []*Publication
+	rivalKnown   bool      // the fleet has another origin
+	attendedAt   mono.Time // when a child was last heard
+	crowdedAt    mono.Time // when two were
+	cutOff       bool
+}
+
+// Publication is one sender's session at its origin.
+type Publication struct {
+	node   *Node
+	stream media.StreamID
+	feed   *feed // nil until it starts
+	start  media.Position
+}
+
+// Publish reserves a publication, which changes nothing until it starts. Its error is a *signal.Refusal.
+func (n *Node) Publish(stream media.StreamID) (*Publication, error) {
+	r := n.memory.byStream[stream]
+	switch {
+	case len(stream.Broadcast) > wire.MaxName || len(stream.Stream) > wire.MaxName:
+		return nil, signal.Refuse(signal.BadRequest, "a name is longer than %d bytes", wire.MaxName)
+	case n.Tier != Origin:
+		return nil, signal.Refuse(signal.Unavailable, "this node is not an origin")
+	case n.cutOff:
+		return nil, signal.Refuse(signal.Unavailable, "this origin is cut off from every relay and edge")
+	case len(n.publications) >= MaxPublications && (r == nil || r.feed == nil):
+		return nil, signal.Refuse(signal.Full, "this origin has its limit of %d senders", MaxPublications)
+	}
+	p := &Publication{node: n, stream: stream}
+	n.publications = append(n.publications, p)
+	return p, nil
+}
+
+// Start fixes the publication's epoch, above all that were heard of, and returns the position
+// at which its timeline begins. Call it at the first keyframe. Later calls change nothing.
+func (p *Publication) Start(now mono.Time, wall time.Time) media.Position {
+	if p.feed != nil || !slices.Contains(p.node.publications, p) {
+		return p.start
+	}
+	n := p.node
+	r := n.memory.of(p.stream)
+	epoch := wire.Epoch{
+		Number: max(wall.UnixMilli(), r.epoch.Number+1), Origin: n.Name,
+		Publication: wire.PublicationID(n.Random.Int64N(wire.MaxPublicationID)),
+	}
+	if r.position > 0 {
+		p.start = r.position + media.Ticks(now.Sub(r.positionAt)+startMargin)
+	} else {
+		p.start = max(media.Position(wall.UnixMilli())*(media.Second/1000), media.Second)
+	}
+	p.feed = n.carry(now, r, identity{epoch: epoch, startedAt: now, frameAt: now}, firstChunk)
+	p.feed.position, r.epoch = p.start, epoch
+	r.reach(now, p.start)
+	return p.start
+}
+
+// live reports whether the publication has started, and has neither ended nor been replaced at this origin.
+func (p *Publication) live() bool {
+	return p.feed != nil && p.feed.record.feed == p.feed && p.feed.endedAt == 0
+}
+
+// Send passes a frame down the tree. Its chain must be whole.
+func (p *Publication) Send(now mono.Time, frame *media.Frame) {
+	if !p.live() {
+		return
+	}
+	p.feed.record.taken.frameAt = now
+	chunks := wire.Cut(p.feed.id, p.feed.next, frame)
+	for i := range chunks {
+		p.node.release(now, p.feed, &chunks[i])
+	}
+}
+
+// Wanted returns a mask with bit 1<<layer set for each layer whose keyframe is wanted.
+func (p *Publication) Wanted(now mono.Time) (layers uint8) {
+	for layer := range media.Track(media.MaxLayers) {
+		if p.live() && p.feed.wants.stands(now, layer) {
+			layers |= 1 << layer
+		}
+	}
+	return layers
+}
+
+// Superseded reports that the publication no longer reaches viewers: a later one exists,
+// its timeline lies behind what they have seen, or its origin is cut off. The sender's
+// session should be closed, so that a sender that is still there publishes again.
+func (p *Publication) Superseded() bool {
+	if p.feed == nil {
+		return false
+	}
+	r := p.feed.record
+	return r.feed != p.feed || r.overtakes(r.taken.epoch, p.feed.position) || p.node.cutOff
+}
+
+// End withdraws the publication.
+func (p *Publication) End(now mono.Time) {
+	if p.live() {
+		p.node.finish(now, p.feed)
+	}
+	p.node.publications = without(p.node.publications, p)
+}
+
+// reviewPublications vouches for the origin's publications, and notices if it is cut off.
+//
+// An origin that its senders reach and the fleet does not would keep them for ever. So one
+// that loses several children at a stroke, and all that it had, sends its senders to another.
+// Losing an only child proves nothing, and with no other origin there is nowhere to go.
+func (n *Node) reviewPublications(now mono.Time) {
+	n.fedAt = now
+	for _, f := range n.feeds {
+		f.vouchedAt = now
+	}
+	heard := 0
+	for _, c := range n.children {
+		heard += count(c.greeted && now.Sub(c.heardAt) < silence)
+	}
+	if heard > 0 {
+		n.attendedAt = now
+	}
+	if heard > 1 {
+		n.crowdedAt = now
+	}
+	cutOff := n.rivalKnown && now.Sub(n.attendedAt) > cutOffAfter && n.crowdedAt != 0 && n.attendedAt.Sub(n.crowdedAt) < silence
+	if cutOff && !n.cutOff {
+		n.Log.Warn("cut off from every relay and edge; senders are sent to another origin")
+	}
+	n.cutOff = cutOff
+}
+
+// resume is called after the node itself has been paused, when others' silence was not their doing.
+func (n *Node) resume(now mono.Time) {
+	if !n.cutOff {
+		n.attendedAt, n.crowdedAt = now, 0
+	}
+}

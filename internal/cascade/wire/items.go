@@ -1,0 +1,108 @@
+package wire
+
+import (
+	"cmp"
+	"time"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/repair"
+	"spillway.example/spillway/internal/signal"
+)
+
+// PublicationID names a publication on every link. Its origin draws it at random, below MaxPublicationID.
+type PublicationID int64
+
+// MaxPublicationID keeps an id within seven bytes.
+const MaxPublicationID = 1 << 48
+
+// Epoch orders the publications of a stream. The zero Epoch is below all others.
+type Epoch struct {
+	Number int64 // the origin's wall clock in Unix milliseconds, or one more than it had heard
+	Origin string
+	// Publication tells apart two epochs that an origin chose alike, before and after a restart.
+	Publication PublicationID
+}
+
+// Compare returns -1, 0 or +1 as e is below, equal to or above other.
+func (e Epoch) Compare(other Epoch) int {
+	return cmp.Or(cmp.Compare(e.Number, other.Number), cmp.Compare(e.Origin, other.Origin),
+		cmp.Compare(e.Publication, other.Publication))
+}
+
+// Heard is the most that is known of a stream: its highest epoch and its highest position.
+type Heard struct {
+	Stream   media.StreamID
+	Epoch    Epoch
+	Position media.Position
+	Age      time.Duration // since the frame at that position
+}
+
+func (h *Heard) code(c *coder) {
+	c.text(&h.Stream.Broadcast)
+	c.text(&h.Stream.Stream)
+	number(c, &h.Epoch.Number)
+	c.text(&h.Epoch.Origin)
+	number(c, &h.Epoch.Publication)
+	number(c, &h.Position)
+	c.age(&h.Age)
+}
+
+// Offer describes a publication that a parent carries.
+type Offer struct {
+	Heard                   // of this publication alone
+	StartAge  time.Duration // since its first keyframe
+	OriginAge time.Duration // since its origin last vouched for it
+	Oldest    repair.Seq    // the parent holds every chunk from Oldest up to End
+	Seed      repair.Seq    // where a cold child starts, to get the latest group of each layer
+	End       repair.Seq    // one past the newest chunk
+	Ended     bool          // the sender has left, and End is final
+}
+
+func (o *Offer) code(c *coder) {
+	o.Heard.code(c)
+	c.age(&o.StartAge)
+	c.age(&o.OriginAge)
+	number(c, &o.Oldest)
+	number(c, &o.Seed)
+	number(c, &o.End)
+	c.flags(&o.Ended)
+}
+
+// Want asks for a keyframe of one layer. It is repeated in every Report until one comes.
+type Want struct {
+	Publication PublicationID
+	Layer       media.Track
+	From        repair.Seq // any keyframe with a chunk at or after this number will do
+}
+
+func (w *Want) code(c *coder) {
+	number(c, &w.Publication)
+	number(c, &w.Layer)
+	number(c, &w.From)
+	c.failed = c.failed || w.Layer >= media.MaxLayers
+}
+
+// Load is one edge's occupancy.
+type Load struct {
+	Name string
+	Zone string
+	signal.Load
+	Age time.Duration // since the edge measured it
+}
+
+func (l *Load) code(c *coder) {
+	c.text(&l.Name)
+	c.text(&l.Zone)
+	number(c, &l.Seats)
+	number(c, &l.Viewers)
+	c.flags(&l.Closed)
+	c.age(&l.Age)
+}
+
+// Range is the chunks from From up to, but not including, To.
+type Range struct{ From, To repair.Seq }
+
+func (r *Range) code(c *coder) {
+	number(c, &r.From)
+	number(c, &r.To)
+}

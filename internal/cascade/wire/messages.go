@@ -1,0 +1,134 @@
+package wire
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+// Hello opens a link. The child repeats it until a Beat or a Goodbye answers.
+type Hello struct {
+	Version int
+	Name    string // the fields below it are read only if the version matches
+	Zone    string
+	Tier    uint8
+	Clock   mono.Time // the child's, to be echoed
+	Unfed   bool      // the child has no other parent, and may take a standby's place
+}
+
+func (*Hello) tag() byte { return tagHello }
+
+func (h *Hello) code(c *coder) {
+	number(c, &h.Version)
+	c.text(&h.Name)
+	if h.Version != Version {
+		return
+	}
+	c.text(&h.Zone)
+	number(c, &h.Tier)
+	number(c, &h.Clock)
+	c.flags(&h.Unfed)
+}
+
+// Goodbye closes a link.
+type Goodbye struct {
+	Refusal string // why the child is turned away; empty for an orderly close
+}
+
+func (*Goodbye) tag() byte { return tagGoodbye }
+
+func (g *Goodbye) code(c *coder) { c.text(&g.Refusal) }
+
+// Beat is a parent's heartbeat.
+type Beat struct {
+	Echo         mono.Time     // the latest Clock from the child
+	Held         time.Duration // how long ago the parent received it
+	FedAge       time.Duration // since the parent last reached an origin and was caught up
+	Complete     bool          // it reaches every origin that it expects to
+	Publications int           // how many Offers there are, over all datagrams of this beat
+	Offers       []Offer
+	Loads        []Load
+}
+
+func (*Beat) tag() byte { return tagBeat }
+
+func (b *Beat) code(c *coder) {
+	number(c, &b.Echo)
+	c.age(&b.Held)
+	c.age(&b.FedAge)
+	c.flags(&b.Complete)
+	number(c, &b.Publications)
+}
+
+func (b *Beat) write(p *packer) {
+	writeItems(p, tagOffer, b.Offers)
+	writeItems(p, tagLoad, b.Loads)
+}
+
+func (b *Beat) read(c *coder, tag byte) {
+	switch tag {
+	case tagOffer:
+		readItem(c, &b.Offers)
+	case tagLoad:
+		readItem(c, &b.Loads)
+	default:
+		c.failed = true
+	}
+}
+
+// Report is a child's heartbeat.
+type Report struct {
+	Clock  mono.Time     // the child's, to be echoed
+	RTT    time.Duration // as the child measures it
+	Active bool          // the child wants new chunks pushed, rather than only standing by
+	Wants  []Want
+	Heard  []Heard
+	Loads  []Load
+}
+
+func (*Report) tag() byte { return tagReport }
+
+func (r *Report) code(c *coder) {
+	number(c, &r.Clock)
+	c.age(&r.RTT)
+	c.flags(&r.Active)
+}
+
+func (r *Report) write(p *packer) {
+	writeItems(p, tagWant, r.Wants)
+	writeItems(p, tagHeard, r.Heard)
+	writeItems(p, tagLoad, r.Loads)
+}
+
+func (r *Report) read(c *coder, tag byte) {
+	switch tag {
+	case tagWant:
+		readItem(c, &r.Wants)
+	case tagHeard:
+		readItem(c, &r.Heard)
+	case tagLoad:
+		readItem(c, &r.Loads)
+	default:
+		c.failed = true
+	}
+}
+
+// Request asks for chunks from the parent's cache: to repair a loss, to resume or to be seeded.
+type Request struct {
+	Publication PublicationID
+	Ranges      []Range
+}
+
+func (*Request) tag() byte { return tagRequest }
+
+func (r *Request) code(c *coder) { number(c, &r.Publication) }
+
+func (r *Request) write(p *packer) { writeItems(p, tagRange, r.Ranges) }
+
+func (r *Request) read(c *coder, tag byte) {
+	if tag != tagRange {
+		c.failed = true
+		return
+	}
+	readItem(c, &r.Ranges)
+}
