@@ -1,0 +1,312 @@
+package cache
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	frameTime = 20 * time.Millisecond
+	// The timeline starts 5 s before RTP timestamps wrap.
+	firstPosition = media.Position(7<<32) - 5*media.Second
+)
+
+var game = media.StreamID{Broadcast: "cup", Stream: "game"}
+
+// layerPlan says how a simulated sender treats one layer.
+type layerPlan struct {
+	slot         media.Track
+	period, at   int // a keyframe on every frame n with n%period == at
+	late         int // frames by which it trails
+	stopped      bool
+	skew         media.Position
+	previousSent *media.Frame
+}
+
+// show is a sender, an edge's store and a clock.
+type show struct {
+	Store
+	t          *testing.T
+	now        mono.Time
+	frame      int
+	layers     []*layerPlan // lowest first
+	references map[*media.Frame]*media.Frame
+}
+
+func newShow(t *testing.T, layers ...*layerPlan) *show {
+	s := &show{t: t, now: mono.Start, layers: layers, references: map[*media.Frame]*media.Frame{}}
+	s.Begin(game)
+	return s
+}
+
+func aligned(period int) []*layerPlan {
+	return []*layerPlan{{slot: 2, period: period}, {slot: 0, period: period}, {slot: 1, period: period}}
+}
+
+func instant(f *media.Frame) int {
+	return int((f.Position - firstPosition + media.SameInstant) / media.Ticks(frameTime))
+}
+
+// run plays frames, and lets the watchers look between the arrival of one layer and the next.
+func (s *show) run(frames int, watchers ...*watcher) {
+	for range frames {
+		s.now = s.now.Add(frameTime)
+		position := firstPosition + media.Position(s.frame)*media.Ticks(frameTime)
+		s.Frame(s.now, game, &media.Frame{Track: media.Audio, Codec: media.Opus, Key: true, Position: position})
+		for rank, l := range s.layers {
+			s.emit(rank, l)
+			for _, w := range watchers {
+				w.look()
+			}
+		}
+		s.frame++
+	}
+}
+
+func (s *show) emit(rank int, l *layerPlan) {
+	n := s.frame - l.late
+	key := n%l.period == l.at
+	if n < 0 || l.stopped || !key && l.previousSent == nil {
+		return
+	}
+	f := &media.Frame{
+		Track: l.slot, Codec: media.H264, Key: key, Width: uint16(320 << rank), Height: uint16(180 << rank),
+		Position: firstPosition + media.Position(n)*media.Ticks(frameTime) + l.skew, Payloads: [][]byte{make([]byte, 100<<rank)},
+	}
+	if !key {
+		s.references[f] = l.previousSent
+	}
+	l.previousSent = f
+	s.Frame(s.now, game, f)
+}
+
+// watcher takes frames from a cursor, and fails the test if one breaks a promise.
+type watcher struct {
+	*Cursor
+	show   *show
+	frames []*media.Frame
+	stamp  media.Position
+}
+
+func (s *show) join(after *uint32) *watcher {
+	return &watcher{Cursor: new(NewCursor(&s.Store, game, after)), show: s}
+}
+
+func (w *watcher) aim(rank int) { w.Aim(w.Publication().Layers()[rank]) }
+
+func (w *watcher) last() *media.Frame { return w.frames[len(w.frames)-1] }
+
+func (w *watcher) look() {
+	t := w.show.t
+	for f, stamp := w.Next(w.show.now); f != nil; f, stamp = w.Next(w.show.now) {
+		switch {
+		case !f.Key && (len(w.frames) == 0 || w.show.references[f] != w.last()):
+			t.Fatalf("frame %d came without its reference", instant(f))
+		case len(w.frames) > 0 && instant(f) <= instant(w.last()):
+			t.Fatalf("frame %d came after frame %d", instant(f), instant(w.last()))
+		case stamp <= w.stamp || stamp < f.Position || stamp.After(w.Publication().newestPosition()):
+			t.Fatalf("frame %d at %d was stamped %d, after %d", instant(f), f.Position, stamp, w.stamp)
+		}
+		w.frames, w.stamp = append(w.frames, f), stamp
+	}
+}
+
+func (w *watcher) requireLive(rank int) {
+	w.show.t.Helper()
+	if len(w.frames) == 0 || w.last() != w.show.layers[rank].previousSent || w.stamp != w.last().Position || w.Rank() != rank {
+		w.show.t.Fatalf("not live on layer %d after %d frames", rank, len(w.frames))
+	}
+}
+
+func TestAJoinerCatchesUpFromALongGroup(t *testing.T) {
+	s := newShow(t, aligned(600)...)
+	s.run(300)
+	w := s.join(nil)
+	w.aim(0)
+	s.run(1, w)
+	if len(w.frames) > 3 || instant(w.frames[0]) != 0 || w.Wish(s.now) == nil {
+		t.Fatalf("began with %d frames, or did not wish for a fresher keyframe", len(w.frames))
+	}
+	s.run(100, w)
+	if got := len(w.frames); got < 290 || got > 310 {
+		t.Errorf("%d frames in the time of 100, want three times as many", got)
+	}
+	s.run(60, w)
+	w.requireLive(0)
+}
+
+func TestSwitchesKeepEveryPromise(t *testing.T) {
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		layers := aligned(50)
+		for _, l := range layers {
+			l.skew = media.Position(random.IntN(180))
+			if seed%2 == 1 {
+				l.at, l.late = random.IntN(50), random.IntN(16)
+			}
+		}
+		s := newShow(t, layers...)
+		s.run(80)
+		w := s.join(nil)
+		for range 200 {
+			rank := random.IntN(3)
+			w.aim(rank)
+			s.run(90+random.IntN(20), w)
+			w.requireLive(rank)
+		}
+		if seed%2 == 0 && len(w.frames) != instant(w.last())-instant(w.frames[0])+1 {
+			t.Errorf("seed %d: switches between aligned layers skipped frames", seed)
+		}
+	}
+}
+
+func TestAMoverStartsAfterItsCursorOnWhicheverLayerCan(t *testing.T) {
+	s := newShow(t, &layerPlan{slot: 0, period: 100}, &layerPlan{slot: 1, period: 100, at: 60})
+	old := s.join(nil)
+	s.run(230, old)
+	w := s.join(new(uint32(old.stamp)))
+	w.aim(0)
+	if s.run(20, w); len(w.frames) != 0 || w.Wish(s.now) == nil {
+		t.Fatalf("got %d frames from before the cursor, or wished for none", len(w.frames))
+	}
+	if s.run(60, w); instant(w.frames[0]) != 260 {
+		t.Errorf("started at frame %d, want 260", instant(w.frames[0]))
+	}
+	w.requireLive(0)
+}
+
+func TestACursorFromAnotherTimelineWaitsForAFreshKeyframe(t *testing.T) {
+	s := newShow(t, aligned(100)...)
+	s.run(150)
+	w := s.join(new((firstPosition + 3600*media.Second).Timestamp(media.H264)))
+	if s.run(60, w); len(w.frames) == 0 || instant(w.frames[0]) != 200 {
+		t.Errorf("got %d frames, want them from frame 200", len(w.frames))
+	}
+}
+
+func TestAMoverIsNotStartedOnASilentStream(t *testing.T) {
+	s := newShow(t, aligned(100)...)
+	s.run(150)
+	s.now = s.now.Add(time.Second)
+	mover, joiner := s.join(new(firstPosition.Timestamp(media.H264))), s.join(nil)
+	mover.look()
+	joiner.look()
+	if len(mover.frames) != 0 || len(joiner.frames) == 0 {
+		t.Errorf("the mover got %d frames and the joiner %d", len(mover.frames), len(joiner.frames))
+	}
+}
+
+func TestAStoppedLayerIsLeft(t *testing.T) {
+	s := newShow(t, aligned(100)...)
+	s.run(1)
+	w := s.join(nil)
+	w.aim(2)
+	s.run(120, w)
+	s.layers[2].stopped = true
+	s.run(40, w)
+	if w.aim(1); w.Layer().Running(s.now) || w.Wish(s.now) == nil {
+		t.Fatal("the stopped layer was not noticed")
+	}
+	s.run(45, w)
+	w.requireLive(1)
+}
+
+func TestAStalledViewerSkipsToAKeyframe(t *testing.T) {
+	for _, stall := range []int{20, 120, 1000} {
+		s := newShow(t, aligned(100)...)
+		w := s.join(nil)
+		s.run(90, w)
+		s.run(stall)
+		s.run(30, w)
+		w.requireLive(0)
+		if skipped := len(w.frames) < s.frame; skipped != (stall > 20) {
+			t.Errorf("a stall of %d frames: skipped is %v", stall, skipped)
+		}
+	}
+}
+
+func TestAViewerFollowsANewPublication(t *testing.T) {
+	s := newShow(t, aligned(100)...)
+	w := s.join(nil)
+	s.run(150, w)
+	s.End(game)
+	s.run(10, w)
+	s.Begin(game)
+	s.layers = aligned(30)
+	s.run(60, w)
+	w.requireLive(0)
+}
+
+func TestAHandOverLosesAndRepeatsNothing(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		layers := aligned(100)
+		for _, l := range layers {
+			l.at = random.IntN(100) * int(seed%2)
+		}
+		s := newShow(t, layers...)
+		s.run(100)
+		old := s.join(nil)
+		old.aim(random.IntN(3))
+		s.run(100+random.IntN(100), old)
+		after, _ := old.HandOver()
+		s.run(10, old)
+		next := s.join(new(uint32(after)))
+		s.run(150, old, next)
+		if !old.Done() || instant(next.frames[0]) != instant(old.last())+1 {
+			t.Fatalf("seed %d: the old edge ended at %d and the new began at %d", seed, instant(old.last()), instant(next.frames[0]))
+		}
+	}
+}
+
+func TestRewindIsOnlyForTheFirstGroup(t *testing.T) {
+	s := newShow(t, aligned(100)...)
+	s.run(20)
+	w := s.join(nil)
+	s.run(10, w)
+	first := w.frames[0]
+	if w.frames = nil; !w.Rewind() {
+		t.Fatal("refused within the first group")
+	}
+	if s.run(80, w); w.frames[0] != first || w.Rewind() {
+		t.Error("did not start again from the same keyframe, or would after a second one")
+	}
+}
+
+func TestATrackIsBoundedWhenNoKeyframeComes(t *testing.T) {
+	s := newShow(t, &layerPlan{period: 1 << 30})
+	w := s.join(nil)
+	s.run(2*maxFrames, w)
+	w.requireLive(0)
+	late := s.join(nil)
+	late.aim(0)
+	if s.run(1, late); len(late.frames) != 0 || late.Wish(s.now) == nil {
+		t.Errorf("a joiner got %d frames of a group that is no longer whole", len(late.frames))
+	}
+}
+
+func TestSoundStartsLiveAndHandsOverExactly(t *testing.T) {
+	s := newShow(t, aligned(100)...)
+	s.run(50)
+	after := firstPosition + 60*media.Ticks(frameTime)
+	old, next := NewAudioCursor(&s.Store, game, nil), NewAudioCursor(&s.Store, game, new(uint32(after)))
+	old.HandOver(after)
+	var heard []int
+	for range 15 {
+		s.run(2)
+		for _, c := range []*AudioCursor{&old, &next} {
+			for f := c.Next(); f != nil; f = c.Next() {
+				heard = append(heard, instant(f))
+			}
+		}
+	}
+	if heard[0] != 51 || len(heard) != 29 || !slices.IsSortedFunc(heard, cmp.Compare) || len(slices.Compact(heard)) != 29 {
+		t.Errorf("heard %v", heard)
+	}
+}
