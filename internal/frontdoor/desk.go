@@ -55,7 +55,7 @@ type Origin interface {
 // Session is what a desk needs of a sender's or a viewer's session.
 type Session interface {
 	Local() transport.Local
-	Remote() transport.Remote
+	Peer() transport.Credentials
 	Restart(transport.Credentials) transport.Local
 	Close()
 }
@@ -159,7 +159,7 @@ func (d Desk) patchICE(_ context.Context, request iceRequest) (iceReply, error) 
 	if err != nil {
 		return iceReply{}, err
 	}
-	if fragment.Ufrag == "" || fragment.Credentials == session.Remote().Credentials {
+	if fragment.Ufrag == "" || fragment.Credentials == session.Peer() {
 		return iceReply{}, nil
 	}
 	local := session.Restart(fragment.Credentials)

@@ -27,7 +27,7 @@ type Config struct {
 	Calls      *rpc.Endpoint
 	Members    func() *fleet.View
 	Hints      func() []placement.Candidate    // the tree's sample of edges
-	Streams    func(broadcast string) []Stream // those that are live
+	Streams    func(broadcast string) []string // those that are live
 	Log        *slog.Logger
 }
 

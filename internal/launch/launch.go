@@ -2,25 +2,17 @@
 package launch
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
-	"time"
-
-	"spillway.example/spillway/internal/secret"
-	"spillway.example/spillway/internal/token"
 )
 
 const (
-	// tokenLife outlasts any rehearsal.
-	tokenLife = 7 * 24 * time.Hour
 	// seedsPerRole is enough that a restarted node finds the fleet with some seeds down.
 	seedsPerRole = 2
 	// maxShards keeps a few edges on a large machine from each claiming all its cores.
@@ -33,11 +25,12 @@ type Config struct {
 	Origins, Relays, Edges int
 	Seats                  int  // per edge; 0 is the edge's default
 	Public                 bool // watching needs no token
-	// LANMedia also offers the media ports on this machine's other addresses,
+	// LANMedia offers the media ports on this machine's network addresses,
 	// because Firefox ignores loopback candidates. All else stays on loopback.
 	LANMedia bool
-	Secret   string    // the secret file's content; a random secret if empty
-	Log      io.Writer // takes every node's log, from several goroutines; nil discards it
+	// The cluster secret is that in SecretFile, or else Secret, or else a random one.
+	SecretFile, Secret string
+	Log                io.Writer // takes every node's log, from several goroutines; nil discards it
 }
 
 // Fleet is a set of local nodes. Its JSON is the state file of `spillway up`.
@@ -47,7 +40,8 @@ type Fleet struct {
 	SecretFile   string  `json:"secret_file"`
 	Nodes        []*Node `json:"nodes"` // origins, then relays, then edges
 
-	ports portBlocks
+	ports          portBlocks
+	ownsSecretFile bool
 }
 
 // Plan reserves ports and works out each node's command, but starts nothing,
@@ -66,7 +60,7 @@ func Plan(config Config) (*Fleet, error) {
 }
 
 func (f *Fleet) plan(config Config) error {
-	if err := f.writeSecret(cmp.Or(config.Secret, secret.Generate())); err != nil {
+	if err := f.provideSecret(config); err != nil {
 		return err
 	}
 	var seeds []string
@@ -114,31 +108,6 @@ func (n *Node) command(config Config) []string {
 		argv = append(argv, "--public")
 	}
 	return argv
-}
-
-// writeSecret puts the secret in a file that only this user can read, and signs the fleet's tokens.
-func (f *Fleet) writeSecret(text string) error {
-	ring, err := secret.Parse(text)
-	if err != nil {
-		return fmt.Errorf("cluster secret: %w", err)
-	}
-	file, err := os.CreateTemp("", "spillway-*.key")
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteString(text + "\n")
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	if f.SecretFile, err = filepath.Abs(file.Name()); err != nil {
-		return err
-	}
-	expires := time.Now().Add(tokenLife)
-	if f.PublishToken, err = token.Sign(ring, token.Scope{Action: token.Publish, Broadcast: token.AnyBroadcast}, expires); err != nil {
-		return err
-	}
-	f.ViewToken, err = token.Sign(ring, token.Scope{Action: token.Watch, Broadcast: token.AnyBroadcast}, expires)
-	return err
 }
 
 // Start starts every node, and returns once all are ready and know each other.
@@ -191,5 +160,7 @@ func (f *Fleet) Close() {
 		<-node.Exited()
 	}
 	f.ports.release()
-	os.Remove(f.SecretFile)
+	if f.ownsSecretFile {
+		os.Remove(f.SecretFile)
+	}
 }

@@ -13,9 +13,8 @@ const (
 	// few is how many nodes are compared. Comparing all would send every door's
 	// viewers to the same node until word of its load got round.
 	few = 4
-	// trustReply is how long a node's own reply is preferred to the tree's hint,
-	// which is about that old by the time it has gone up and come down.
-	trustReply = 500 * time.Millisecond
+	// trustReply is how long a node's reply is believed when the tree has nothing newer.
+	trustReply = 1500 * time.Millisecond
 	// probeEvery spaces out checks on whether a silent node is back.
 	probeEvery = 500 * time.Millisecond
 	// forgetAfter bounds the ledger in a fleet whose nodes come and go.
@@ -27,6 +26,7 @@ type Candidate struct {
 	Name string
 	Near bool         // it is in this door's zone
 	Load *signal.Load // the tree's hint, if there is one
+	At   mono.Time    // when the hint was true
 }
 
 // ledger is what a door has learnt at first hand about the nodes that it calls.
@@ -143,7 +143,7 @@ func (l *ledger) assess(now mono.Time, candidate Candidate, moved bool) (prospec
 		known = *e
 	}
 	load := candidate.Load
-	if now.Sub(known.heardAt) < trustReply {
+	if known.heardAt >= candidate.At && now.Sub(known.heardAt) < trustReply {
 		load = &known.load
 	}
 	switch {

@@ -24,7 +24,7 @@ func (r *Refusal) Write(w http.ResponseWriter) {
 		header.Set("Retry-After", strconv.Itoa(int(wait.Seconds())))
 	}
 	if r.Reason == Unauthorized {
-		header.Set("WWW-Authenticate", `Bearer realm="spillway"`)
+		header.Add("WWW-Authenticate", `Bearer realm="spillway"`)
 	}
 	w.WriteHeader(status)
 	problem := Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Reason: r.Reason, Detail: r.Detail}

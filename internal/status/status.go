@@ -19,10 +19,11 @@ const (
 	Unreachable State = "unreachable" // it did not answer the node that gathered the view
 )
 
-// Readiness is the body of /readyz.
+// Readiness is the body of /healthz and /readyz.
 type Readiness struct {
-	State   State `json:"state"`
-	Members int   `json:"members"` // live nodes that this one knows of, itself included
+	Name    string `json:"name"`
+	State   State  `json:"state"`
+	Members int    `json:"members"` // live nodes that this one knows of, itself included
 }
 
 // Fleet is the body of /fleet.json.

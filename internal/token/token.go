@@ -84,7 +84,7 @@ func verify(ring *secret.Ring, purpose secret.Purpose, text string, claims jwt.C
 	return err
 }
 
-// Bearer returns the token that a request shows, or "".
+// Bearer returns the token in a request's Authorization header, or "".
 func Bearer(r *http.Request) string {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {

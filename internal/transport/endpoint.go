@@ -102,6 +102,7 @@ func (e *Endpoint) Open(remote Remote, handler Handler) (*Session, error) {
 	s.conn = Conn{session: s, handler: handler, slot: unscheduled}
 	local := NewCredentials()
 	s.local.Store(&local)
+	s.peer.Store(&s.remote.Credentials)
 
 	e.mu.Lock()
 	defer e.mu.Unlock()

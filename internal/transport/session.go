@@ -30,6 +30,7 @@ type Session struct {
 	endpoint *Endpoint
 	remote   Remote
 	local    atomic.Pointer[Credentials]
+	peer     atomic.Pointer[Credentials] // remote's, until ICE is restarted
 	owner    atomic.Pointer[shard]
 	conn     Conn // belongs to the owner
 }
@@ -45,10 +46,14 @@ func (s *Session) Local() Local {
 	}
 }
 
+// Peer returns the peer's latest credentials. A lite agent sends no checks, so
+// they serve only to tell a restart from trickled candidates.
+func (s *Session) Peer() Credentials { return *s.peer.Load() }
+
 // Restart answers an ICE restart with new credentials. Media keeps to the old
-// path until a check with them nominates another. A lite agent sends no checks,
-// so it has no use for the peer's new credentials.
-func (s *Session) Restart() Local {
+// path until a check with them nominates another.
+func (s *Session) Restart(peer Credentials) Local {
+	s.peer.Store(&peer)
 	s.endpoint.rename(s, NewCredentials())
 	return s.Local()
 }

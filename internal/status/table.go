@@ -1,0 +1,88 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// WriteTable prints the view for a terminal.
+func (f Fleet) WriteTable(out io.Writer) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	f.writeTotals(w)
+	fmt.Fprintln(w, "\nNODE\tROLE\tZONE\tSTATE\tVIEWERS\tCHILDREN\tREQUESTS\tPARENTS (state, round trip, repairs)")
+	for _, node := range f.Nodes {
+		node.writeRow(w)
+	}
+	if len(f.Senders) > 0 {
+		fmt.Fprintln(w, "\nSTREAM\tORIGIN\tCODEC\tREQUESTS\tPASSED\tREPAIRS\tLAYERS")
+	}
+	for _, sender := range f.Senders {
+		sender.writeRow(w)
+	}
+	f.writeWarnings(w)
+	return w.Flush()
+}
+
+func (f Fleet) writeTotals(w io.Writer) {
+	t := f.Totals
+	fmt.Fprintf(w, "Viewers:\t%d of %d seats, on %d nodes\n", t.Viewers, t.Seats, len(f.Nodes))
+	fmt.Fprintf(w, "Layers watched:\t%d, lowest first\n", t.Layers)
+	fmt.Fprintf(w, "First frame:\tp50 %.0f ms, p99 %.0f ms, on the worst edge\n", t.FirstFrame.P50, t.FirstFrame.P99)
+	fmt.Fprintf(w, "Repairs to viewers:\t%d\n", t.ViewerRepairs)
+	var refusals []string
+	for _, reason := range slices.Sorted(maps.Keys(t.Refusals)) {
+		refusals = append(refusals, fmt.Sprintf("%d %s", t.Refusals[reason], reason))
+	}
+	fmt.Fprintf(w, "Refusals:\t%s\n", list(refusals))
+}
+
+func (n Node) writeRow(w io.Writer) {
+	viewers := "-"
+	if n.Seats > 0 {
+		viewers = fmt.Sprintf("%d/%d", n.Viewers, n.Seats)
+	}
+	var parents []string
+	for _, link := range n.Parents {
+		parents = append(parents, fmt.Sprintf("%s (%s, %.0f ms, %d)", link.Name, link.State, link.RTT, link.Repairs))
+	}
+	fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\n",
+		n.Name, strings.Join(n.Roles, ","), cmp.Or(n.Zone, "-"), n.State, viewers, n.Children, n.RequestsReceived, list(parents))
+}
+
+func (s Sender) writeRow(w io.Writer) {
+	var layers []string
+	for _, layer := range s.Layers {
+		layers = append(layers, fmt.Sprintf("%dx%d %d kbit/s", layer.Width, layer.Height, layer.Bitrate/1000))
+	}
+	fmt.Fprintf(w, "%s/%s\t%s\t%s\t%d\t%d\t%d\t%s\n",
+		s.Broadcast, s.Stream, s.Origin, s.Codec, s.RequestsReceived, s.RequestsPassed, s.Repairs, list(layers))
+}
+
+// writeWarnings says each once, since the hosts of a fleet tend to be alike.
+func (f Fleet) writeWarnings(w io.Writer) {
+	subjects := map[string][]string{}
+	for _, sender := range f.Senders {
+		for _, warning := range sender.Warnings {
+			subjects[warning] = append(subjects[warning], sender.Broadcast+"/"+sender.Stream)
+		}
+	}
+	for _, node := range f.Nodes {
+		for _, warning := range node.Warnings {
+			subjects[warning] = append(subjects[warning], node.Name)
+		}
+	}
+	for _, warning := range slices.Sorted(maps.Keys(subjects)) {
+		who := subjects[warning][0]
+		if others := len(subjects[warning]) - 1; others > 0 {
+			who += fmt.Sprintf(" and %d more", others)
+		}
+		fmt.Fprintf(w, "\nWarning, %s: %s\n", who, warning)
+	}
+}
+
+func list(items []string) string { return cmp.Or(strings.Join(items, ", "), "-") }
