@@ -40,8 +40,12 @@ func Allocate(budget int, streams []Demand, chosen []int) {
 			}
 		}
 	}
+	ceiling := int(tolerance * float64(budget))
 	for _, main := range [...]bool{true, false} {
-		raise(main, int(tolerance*float64(budget)), func(s Demand, layer int) bool { return layer <= s.Current })
-		raise(main, budget, func(Demand, int) bool { return true })
+		raise(main, ceiling, func(s Demand, layer int) bool { return layer <= s.Current })
+		kept := total
+		if raise(main, budget, func(Demand, int) bool { return true }); total != kept {
+			ceiling = budget // the others make room for a step up
+		}
 	}
 }

@@ -22,6 +22,8 @@ const (
 	// baselineSpan is how long the least delay is remembered, at least. It is short so
 	// that a longer route, or a drifting clock, soon stops looking like a queue.
 	baselineSpan = 2 * time.Second
+	// unseenSpan is how often the rate doubles while no train shows a bottleneck: two keyframes' time.
+	unseenSpan = 4500 * time.Millisecond
 	// maxJitter keeps one stall from counting for much in the mean.
 	maxJitter = 40 * time.Millisecond
 )
@@ -40,15 +42,17 @@ type capacity struct {
 	baseline baseline
 	busyTill time.Duration // the last arrival so far
 
-	proof   proof   // the train that last raised the rate
-	slow    int     // long trains in a row that were slower than the rate
-	fastest float64 // of those
+	seenAt  mono.Time // when a train last spread out by more than the noise
+	proof   proof     // the train that last raised the rate
+	slow    int       // long trains in a row that were slower than the rate
+	fastest float64   // of those
 }
 
 // proof is a train's claim that the link has at least some rate.
 type proof struct {
 	bytes int
 	delay time.Duration // of its last packet
+	took  time.Duration // that delay less the baseline, as it was known then
 }
 
 func (p proof) rate(least time.Duration) float64 {
@@ -62,8 +66,7 @@ func (c *capacity) observe(t *fate) (queue time.Duration) {
 	}
 	least := c.baseline.observe(t.sentAt, t.delay(t.earliest))
 	queue = t.delay(t.earliest) - least
-	c.jitter += (min(queue, max(t.earliest-c.busyTill, 0), maxJitter) - c.jitter) / 8
-	c.busyTill = t.latest
+	c.observeNoise(t, queue)
 	if c.baseline.young() && c.rate > 0 {
 		// The first packets may all have been held up, which flattered their train.
 		c.set(min(c.rate, c.proof.rate(least)))
@@ -74,15 +77,33 @@ func (c *capacity) observe(t *fate) (queue time.Duration) {
 	}
 	// The head's own time on the wire is not part of the spread.
 	behindHead, spread := bytes-packetSize, t.latest-t.earliest
-	claim := proof{bytes, t.delay(t.latest)}
-	if rate := min(claim.rate(least), rateOf(behindHead, spread+deltaUnit)); rate > c.rate {
+	// The least delay is itself noisy, which a short train would magnify.
+	claim := proof{bytes, t.delay(t.latest), queue + spread + 2*clockSlack}
+	if rate := min(claim.rate(least-c.jitter/4), rateOf(behindHead, spread+deltaUnit)); rate > c.rate {
 		c.proof = claim
 		c.set(rate)
 	}
 	if bytes >= longTrain {
-		c.doubt(rateOf(bytes-t.share(1), max(spread-clockSlack, 1)))
+		c.doubt(rateOf(bytes-t.share(1), max(spread-c.jitter-clockSlack, 1)))
 	}
 	return queue
+}
+
+// observeNoise measures the jitter. Trains that are too short to stand out from it prove
+// too little for a higher layer, and so would never get longer: then the rate is a guess.
+func (c *capacity) observeNoise(t *fate, queue time.Duration) {
+	wait := min(queue, t.earliest-c.busyTill)
+	if c.rate > 0 {
+		wait -= time.Duration(packetSize / bytesIn(1, c.rate))
+	}
+	c.jitter += (min(max(wait, 0), maxJitter) - c.jitter) / 8
+	c.busyTill = t.latest
+	if c.rate == 0 || t.latest-t.earliest > 3*c.jitter+2*clockSlack {
+		c.seenAt = t.sentAt
+	} else if t.sentAt.Sub(c.seenAt) > unseenSpan {
+		c.seenAt = t.sentAt
+		c.set(2 * c.rate)
+	}
 }
 
 // doubt takes the highest rate that a long train's spread allows.
@@ -92,6 +113,16 @@ func (c *capacity) doubt(rate float64) {
 		c.set(min(c.rate, c.fastest))
 		c.slow, c.fastest = 0, 0
 	}
+}
+
+// latitude returns by how much jitter may have made the rate too low. Layers wait for
+// proof, but a pace that is too slow holds back the very trains that would give it.
+func (c *capacity) latitude() float64 {
+	const most = 3
+	if c.proof.took == 0 {
+		return 1
+	}
+	return float64(c.proof.took) / float64(max(c.proof.took-c.jitter*3/2, c.proof.took/most))
 }
 
 // saturated takes what the link delivered while its queue stood. The margin keeps

@@ -14,20 +14,10 @@ const (
 	longQueue = 80 * time.Millisecond
 	// queueChange is the least change in a queue that is taken for a trend.
 	queueChange = 40 * time.Millisecond
-	// A window is lossy if it lost lossyShare of its packets, from lossyTrains trains or
-	// more, and lossyWindows in a row are congestion. Radio loss hits fewer trains.
+	// A window is lossy if it lost lossyShare of its packets, all over it: from trains that hold
+	// half of them. Bursts of radio loss hit fewer. lossyWindows in a row are congestion.
 	lossyShare   = 0.1
-	lossyTrains  = 3
 	lossyWindows = 3
-)
-
-// cause is the evidence that a link is congested.
-type cause uint8
-
-const (
-	uncongested cause = iota
-	standingQueue
-	heavyLoss
 )
 
 // detector finds congestion in transport-cc feedback. It reads only when packets
@@ -45,20 +35,22 @@ type detector struct {
 
 // window sums up the trains of one windowSpan.
 type window struct {
-	since                 mono.Time
-	packets, lost, struck int32         // struck counts trains with a loss
-	bytes                 int           // not known to be lost
-	heard                 int           // trains of which something arrived
-	queue                 time.Duration // the shortest wait of those
+	since         mono.Time
+	packets, lost int32
+	struck        int32         // packets in trains with a loss
+	bytes         int           // not known to be lost
+	heard         int           // trains of which something arrived
+	queue         time.Duration // the shortest wait of those
 }
 
 // observe takes a train's fate and how long it was queued. If that shows
 // congestion, it also returns the rate that the link delivered meanwhile.
-func (d *detector) observe(t *fate, queue time.Duration) (cause, float64) {
+// While wary, one lossy window is enough.
+func (d *detector) observe(t *fate, queue time.Duration, wary bool) (cause, float64) {
 	w := &d.window
 	w.packets += t.packets
 	w.lost += t.lost
-	w.struck += min(t.lost, 1)
+	w.struck += min(t.lost, 1) * t.packets
 	w.bytes += t.share(t.packets - t.lost)
 	if t.received == 0 {
 		return uncongested, 0
@@ -69,7 +61,7 @@ func (d *detector) observe(t *fate, queue time.Duration) (cause, float64) {
 	if t.sentAt.Sub(w.since) < windowSpan {
 		return uncongested, 0
 	}
-	verdict := d.judge(w)
+	verdict := d.judge(w, wary)
 	delivered := rateOf(w.bytes, max(t.latest-d.endedAt, windowSpan/2))
 	better := max(delivered, d.delivered)
 	d.queue, d.delivered, d.endedAt = w.queue, delivered, t.latest
@@ -77,9 +69,9 @@ func (d *detector) observe(t *fate, queue time.Duration) (cause, float64) {
 	return verdict, better
 }
 
-func (d *detector) judge(w *window) cause {
+func (d *detector) judge(w *window, wary bool) cause {
 	d.lossy++
-	if w.struck < lossyTrains || float64(w.lost) < lossyShare*float64(w.packets) {
+	if 2*w.struck < w.packets || float64(w.lost) < lossyShare*float64(w.packets) {
 		d.lossy = 0
 	}
 	if w.queue < longQueue {
@@ -89,10 +81,13 @@ func (d *detector) judge(w *window) cause {
 	switch {
 	case standing && w.queue > d.alarmAt+queueChange:
 		// A queue that lower layers neither drain nor lengthen is not ours: one alarm is enough.
-		d.alarmAt = w.queue
+		d.alarmAt, d.lossy = w.queue, 0
 		return standingQueue
-	case d.lossy >= lossyWindows:
+	case d.lossy >= lossyWindows || (wary && d.lossy > 0):
 		d.lossy = 0
+		if standing {
+			return standingQueue
+		}
 		return heavyLoss
 	}
 	return uncongested

@@ -28,7 +28,7 @@ const (
 	// congestedShare is the part of what a congested link delivered that layers may
 	// add up to. With Allocate's tolerance, a layer that fills four fifths of it stays.
 	congestedShare = 0.6
-	// backlogLimit is how long media may queue for the pacer before that counts as congestion.
+	// backlogLimit is how long media may take all that the pacer allows before that counts as congestion.
 	backlogLimit = 1200 * time.Millisecond
 	// feedbackTimeout is the silence of transport-cc after which receiver reports steer.
 	feedbackTimeout = 2 * time.Second
@@ -57,17 +57,17 @@ func NewLink(now mono.Time, seed uint64, transportCC bool) *Link {
 	return l
 }
 
-// Sent records one train: packets that left back to back at now, numbered from
-// first in the transport-wide sequence. Bytes counts whole datagrams, repairs too.
+// Sent records one train of datagrams that left back to back at now: their bytes,
+// and how many of them carry transport-wide numbers, from first on.
 func (l *Link) Sent(now mono.Time, first repair.Seq, packets, bytes int) {
-	if packets <= 0 {
-		return
+	if packets > 0 {
+		l.ledger.add(train{sentAt: now, first: first, packets: int32(packets), bytes: int32(bytes)})
 	}
-	l.ledger.add(train{sentAt: now, first: first, packets: int32(packets), bytes: int32(bytes)})
 	l.reports.sent += bytes
 	l.refill(now)
-	if l.pacer.spend(now, bytes) > backlogLimit {
-		l.limit.impose(now, l.pacer.rate)
+	l.pacer.spend(bytes)
+	if now.Sub(l.pacer.busySince) > backlogLimit {
+		l.limit.impose(now, longBacklog, l.pacer.rate)
 	}
 }
 
@@ -80,13 +80,12 @@ func (l *Link) TransportFeedback(now mono.Time, packet []byte) {
 	l.feedbackAt = now
 	l.ledger.settle(report, func(t *fate) {
 		queue := l.capacity.observe(t)
-		switch cause, delivered := l.detector.observe(t, queue); cause {
-		case standingQueue:
+		why, delivered := l.detector.observe(t, queue, l.limit.probing(now))
+		if why == standingQueue {
 			l.capacity.saturated(delivered)
-			l.limit.impose(now, delivered)
-		case heavyLoss:
-			l.limit.impose(now, delivered)
-		case uncongested:
+		}
+		if why != uncongested {
+			l.limit.impose(now, why, delivered)
 		}
 	})
 }
@@ -94,9 +93,9 @@ func (l *Link) TransportFeedback(now mono.Time, packet []byte) {
 // ReceiverReport takes the report block of the viewer's main picture; rtt is zero
 // if unknown. It steers only viewers that send no transport-cc feedback.
 func (l *Link) ReceiverReport(now mono.Time, fractionLost uint8, rtt time.Duration) {
-	delivered, congested := l.reports.observe(now, float64(fractionLost)/256, rtt)
-	if congested && now.Sub(l.feedbackAt) > feedbackTimeout {
-		l.limit.impose(now, delivered)
+	why, delivered := l.reports.observe(now, float64(fractionLost)/256, rtt)
+	if why != uncongested && now.Sub(l.feedbackAt) > feedbackTimeout {
+		l.limit.impose(now, why, delivered)
 	}
 }
 
@@ -120,7 +119,8 @@ func (l *Link) Budget(now mono.Time) int {
 	if !known {
 		return 0
 	}
-	return int(min(layerShare*capacity, congestedShare*l.limit.at(now)))
+	delivered, _ := l.limit.at(now)
+	return int(min(layerShare*capacity, congestedShare*delivered))
 }
 
 // Congested reports whether the link was congested in the last second of sending.
@@ -138,10 +138,9 @@ func (l *Link) rate(now mono.Time) (rate float64, known bool) {
 }
 
 func (l *Link) refill(now mono.Time) {
-	// A limit must not starve a stream that has no lower layer, so it slows the pace only loosely.
-	const limitSlack = 2
-	rate, _ := l.rate(now)
-	l.pacer.refill(now, min(rate, max(limitSlack*l.limit.at(now), openingRate)), l.capacity.jitter)
+	capacity, _ := l.rate(now)
+	_, pace := l.limit.at(now)
+	l.pacer.refill(now, min(capacity*l.capacity.latitude(), pace, maxRate), l.capacity.jitter)
 }
 
 // rateOf returns the bit/s of bytes in d, which must be positive.

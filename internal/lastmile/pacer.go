@@ -20,6 +20,8 @@ const (
 	// of media, and half of what a socket buffer of Linux's default size holds.
 	minBurst = 8 * packetSize
 	maxBurst = 64_000
+	// idleTime is how much of its pace a viewer must leave unused to have no backlog.
+	idleTime = 30 * time.Millisecond
 	// minInterval bounds the sends that pacing may cost.
 	minInterval = 5 * time.Millisecond
 )
@@ -29,32 +31,27 @@ type pacer struct {
 	rate, burst float64
 	credit      float64 // negative after an overshoot
 	filledAt    mono.Time
-	emptySince  mono.Time // since when every train has used up the credit; zero if the last did not
+
+	// Since busySince, all credit has been spent but unused bytes, which the full bucket spilled.
+	busySince mono.Time
+	unused    float64
 }
 
 func newPacer(now mono.Time) pacer {
-	return pacer{rate: openingRate, burst: minBurst, credit: minBurst, filledAt: now}
+	return pacer{rate: openingRate, burst: minBurst, credit: minBurst, filledAt: now, busySince: now}
 }
 
 func (p *pacer) refill(now mono.Time, capacity float64, jitter time.Duration) {
 	p.rate = paceShare * capacity
 	p.burst = min(max(bytesIn(burstTime+jitterBursts*jitter, capacity), minBurst), maxBurst)
-	p.credit = min(p.credit+bytesIn(max(now.Sub(p.filledAt), 0), p.rate), p.burst)
-	p.filledAt = max(p.filledAt, now)
+	credit := p.credit + bytesIn(max(now.Sub(p.filledAt), 0), p.rate)
+	p.credit, p.filledAt = min(credit, p.burst), max(p.filledAt, now)
+	if p.unused += credit - p.credit; p.unused > bytesIn(idleTime, p.rate) {
+		p.busySince, p.unused = now, 0
+	}
 }
 
-// spend takes a train's bytes, and returns for how long media has been waiting for credit.
-func (p *pacer) spend(now mono.Time, bytes int) (backlog time.Duration) {
-	p.credit = max(p.credit-float64(bytes), -maxBurst)
-	if p.credit > 0 {
-		p.emptySince = 0
-		return 0
-	}
-	if p.emptySince == 0 {
-		p.emptySince = now
-	}
-	return now.Sub(p.emptySince)
-}
+func (p *pacer) spend(bytes int) { p.credit = max(p.credit-float64(bytes), -maxBurst) }
 
 // interval returns to a backlog before the bucket is full, so that a late wake-up loses no credit.
 func (p *pacer) interval(tick time.Duration) time.Duration {

@@ -22,21 +22,29 @@ type reports struct {
 
 	baseRTT time.Duration // the least round trip, which creeps up to follow a longer route
 	suspect bool          // the last span was lossy or queued
+	alarmed bool          // the last span raised an alarm, whose effect this one cannot show yet
 }
 
 // observe takes one report. If that shows congestion, it also returns the rate that got through.
-func (r *reports) observe(now mono.Time, loss float64, rtt time.Duration) (delivered float64, congested bool) {
+func (r *reports) observe(now mono.Time, loss float64, rtt time.Duration) (why cause, delivered float64) {
 	r.count, r.lossSum = r.count+1, r.lossSum+loss
 	span := now.Sub(r.since)
 	if span < reportSpan {
-		return 0, false
+		return uncongested, 0
 	}
 	loss = r.lossSum / float64(r.count)
 	delivered = rateOf(r.sent, span) * (1 - loss)
-	suspect := r.queued(rtt) || loss >= lossyShare
-	congested = loss >= severeShare || (suspect && r.suspect)
-	*r = reports{since: now, baseRTT: r.baseRTT, suspect: suspect && !congested}
-	return delivered, congested
+	queued := r.queued(rtt)
+	suspect := (queued || loss >= lossyShare) && !r.alarmed
+	switch {
+	case !suspect || (loss < severeShare && !r.suspect):
+	case queued:
+		why = standingQueue
+	default:
+		why = heavyLoss
+	}
+	*r = reports{since: now, baseRTT: r.baseRTT, suspect: suspect && why == uncongested, alarmed: why != uncongested}
+	return why, delivered
 }
 
 func (r *reports) queued(rtt time.Duration) bool {
