@@ -57,10 +57,8 @@ func (a *alignment) remember(timestamp uint32) {
 	a.recent = append(a.recent, timestamp)
 }
 
-// forgetEvidence drops what was learnt about a clock before it jumped.
-func (a *alignment) forgetEvidence() {
-	a.report, a.recent, a.evidence = report{}, a.recent[:0], min(a.evidence, byArrival)
-}
+// doubt makes the track take the next good evidence exactly, since a jump was only estimated.
+func (a *alignment) doubt() { a.evidence = min(a.evidence, byArrival) }
 
 // align adopts better evidence at once, and corrects lasting drift.
 func (k *track) align(now mono.Time, lead *track) {

@@ -57,7 +57,11 @@ func (t *Timeline) Add(now mono.Time, frame *media.Frame, timestamp uint32, arri
 	if k.audio && t.lead == nil {
 		return
 	}
-	k.advance(timestamp, arrived, &t.jump)
+	if jumped := k.advance(timestamp, arrived, &t.jump); jumped {
+		for i := range t.tracks {
+			t.tracks[i].doubt()
+		}
+	}
 	k.held = append(k.held, pending{frame, k.time})
 	switch {
 	case t.lead == nil:

@@ -52,8 +52,8 @@ type jump struct {
 	shift media.Position
 }
 
-// advance moves the track's time to that of a new frame.
-func (k *track) advance(timestamp uint32, arrived mono.Time, latest *jump) {
+// advance moves the track's time to that of a new frame, and reports whether its clock jumped.
+func (k *track) advance(timestamp uint32, arrived mono.Time, latest *jump) (jumped bool) {
 	clock := media.Ticks(arrived.Sub(mono.Start))
 	if k.began == 0 {
 		k.began, k.transit = arrived, floor{since: arrived, current: clock, previous: clock}
@@ -64,15 +64,16 @@ func (k *track) advance(timestamp uint32, arrived mono.Time, latest *jump) {
 		k.ticks += expected + int64(int32(timestamp-k.timestamp-uint32(expected)))
 		step := k.fromTicks(k.ticks) + k.shift - k.time
 		lateness := clock - (k.time + step) - k.transit.least()
-		if lateness < -jumpEarly || step < -jumpBack || elapsed-step > jumpLate {
+		if jumped = lateness < -jumpEarly || step < -jumpBack || elapsed-step > jumpLate; jumped {
 			k.shift += latest.match(arrived, lateness)
-			k.forgetEvidence()
+			k.report, k.recent = report{}, k.recent[:0]
 		}
 		k.time = k.fromTicks(k.ticks) + k.shift
 		k.transit.add(arrived, clock-k.time)
 	}
 	k.arrived, k.timestamp = arrived, timestamp
 	k.remember(timestamp)
+	return jumped
 }
 
 // match returns the shift that another track has just made, if it is much the
