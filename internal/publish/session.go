@@ -13,6 +13,8 @@ import (
 
 	"spillway.example/spillway/internal/dial"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/ntp"
 )
 
 // ErrNotAccepted means that the server's answer leaves out some of the stream's video.
@@ -135,18 +137,11 @@ func (s *Session) sendReports() {
 }
 
 func (s *Session) sendReport(t *track) {
-	// The time is counted from the session's start, so that a step of the wall clock moves nothing.
-	now := s.began.Add(time.Since(s.began))
-	compound, err := rtcp.Marshal([]rtcp.Packet{t.report(now, ntpOf(now)), rtcp.NewCNAMESourceDescription(t.source.SSRC, s.name)})
+	compound, err := rtcp.Marshal([]rtcp.Packet{t.report(time.Now(), ntp.At(mono.Now())), rtcp.NewCNAMESourceDescription(t.source.SSRC, s.name)})
 	if err == nil {
 		s.wire.WriteRTCP(compound)
 		s.observer.Sent(len(compound) + sealBytes)
 	}
-}
-
-func ntpOf(t time.Time) uint64 {
-	const secondsBefore1970 = 2_208_988_800
-	return uint64(t.Unix()+secondsBefore1970)<<32 | uint64(t.Nanosecond())<<32/uint64(time.Second)
 }
 
 // receive acts on the server's RTCP, and ignores what it cannot read.

@@ -4,10 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v3"
+	"spillway.example/spillway/lab/internal/oneline"
 )
 
 // Settings describes a link. The zero value is a perfect one.
@@ -58,14 +57,8 @@ func (s Settings) Validate() error {
 
 // Parse reads settings written on one line, as in "delay: 20ms, loss: 2%, rate: 3.5Mbit".
 func Parse(line string) (Settings, error) {
-	line = strings.TrimSpace(line)
-	if !strings.HasPrefix(line, "{") {
-		line = "{" + line + "}"
-	}
-	decoder := yaml.NewDecoder(strings.NewReader(line))
-	decoder.KnownFields(true)
 	var s Settings
-	if err := decoder.Decode(&s); err != nil {
+	if err := oneline.Decode(line, &s); err != nil {
 		return Settings{}, fmt.Errorf("link settings are written like \"delay: 20ms, loss: 2%%\": %w", err)
 	}
 	return s, s.Validate()

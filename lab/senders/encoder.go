@@ -17,7 +17,7 @@ type encoder struct {
 	video  *synth.Video
 	cutter cutter
 	random *rand.Rand
-	units  [][]byte
+	coded  func(stream string, height int, units [][]byte)
 
 	frame    uint32        // the next one's number
 	keyAt    time.Duration // the first frame captured from then on is a keyframe
@@ -30,11 +30,11 @@ type encoder struct {
 
 const never = time.Duration(math.MaxInt64)
 
-func newEncoder(config *Config, index, rank int, seed uint64) (*encoder, error) {
+func newEncoder(config *Config, index, rank int, options Options) (*encoder, error) {
 	e := &encoder{
-		config: config, layer: config.Layers[index], rank: rank,
+		config: config, layer: config.Layers[index], rank: rank, coded: options.Coded,
 		cutter: cutter{limit: config.PacketSize - publish.Overhead, even: config.Cut == "chromium"},
-		random: rand.New(rand.NewPCG(seed, uint64(synth.TagOf(config.Stream))<<8|uint64(rank))),
+		random: rand.New(rand.NewPCG(options.Seed, uint64(synth.TagOf(config.Stream))<<8|uint64(rank))),
 	}
 	return e, e.resize(e.layer.Height)
 }
@@ -43,7 +43,7 @@ func newEncoder(config *Config, index, rank int, seed uint64) (*encoder, error) 
 func (e *encoder) resize(height int) error {
 	video, err := synth.NewVideo(synth.VideoConfig{Stream: e.config.Stream, Layer: uint8(e.rank), Height: height, Slices: e.config.Slices})
 	if err == nil {
-		e.video = video
+		e.video, e.layer.Height = video, height
 		e.restart()
 	}
 	return err
@@ -78,13 +78,18 @@ func (e *encoder) encode(publication uint16, sent time.Time) ([][]byte, synth.Tr
 	e.frame++
 
 	units, truth := e.video.Encode(shot)
-	e.units = e.units[:0]
-	if mode := e.config.ParameterSets; truth.Key && (mode == "every" || mode == "once" && !e.setsSent) {
+	whole := units
+	if truth.Key {
 		sps, pps := e.video.ParameterSets()
-		e.units, e.setsSent = append(e.units, sps, pps), true
+		whole = append([][]byte{sps, pps}, units...)
 	}
-	e.units = append(e.units, units...)
-	return e.cutter.cut(e.units), truth
+	if e.coded != nil {
+		e.coded(e.config.Stream, e.layer.Height, whole)
+	}
+	if mode := e.config.ParameterSets; mode == "every" || mode == "once" && !e.setsSent {
+		units, e.setsSent = whole, true
+	}
+	return e.cutter.cut(units), truth
 }
 
 // nextIsKey keeps periodic keyframes on a fixed grid, so that requests do not pull the senders into phase.

@@ -30,8 +30,7 @@ func (s *Sender) Restart(down time.Duration, goodbye bool) {
 		}
 		publisher, err := publish.Dial(s.life, s.publishing, true)
 		if err != nil {
-			s.ledger.Lost(err)
-			s.end()
+			s.fail(err)
 		}
 		s.change(func() { s.publisher = publisher })
 	})

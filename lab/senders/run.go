@@ -53,8 +53,7 @@ func (s *Sender) currentSession() *publish.Session {
 		return nil
 	}
 	if err := s.publisher.Err(); err != nil {
-		s.ledger.Lost(err)
-		s.end()
+		s.fail(err)
 	}
 	session := s.publisher.Session()
 	if session == nil || s.paused {

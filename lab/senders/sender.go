@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"spillway.example/spillway/internal/dial"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/publish"
@@ -36,6 +38,9 @@ type Options struct {
 	Start time.Time // what the record's times count from; default now
 	Seed  uint64
 	Log   *slog.Logger // nil is silent
+	// Coded, if set, is shown every frame's NAL units, with the parameter sets before each
+	// keyframe. It must not keep them. Different senders call it at the same time.
+	Coded func(stream string, height int, units [][]byte)
 }
 
 // Sender is one running sender. Any goroutine may use it.
@@ -46,7 +51,7 @@ type Sender struct {
 	uplink     uplink
 	began      time.Time // when frame 0 was captured
 	life       context.Context
-	end        context.CancelFunc
+	end        context.CancelCauseFunc
 	running    sync.WaitGroup
 
 	mu          sync.Mutex
@@ -71,9 +76,38 @@ func Start(ctx context.Context, options Options, config Config) (*Sender, error)
 		return nil, fmt.Errorf("sender %q: %w", config.Stream, err)
 	}
 	s.began = time.Now()
-	s.life, s.end = context.WithCancel(context.Background())
+	s.life, s.end = context.WithCancelCause(context.Background())
 	s.running.Go(s.run)
 	return s, nil
+}
+
+// StartAll starts several senders together, so that their keyframes keep their phases.
+// If one cannot start, it closes the others.
+func StartAll(ctx context.Context, options Options, configs []Config) ([]*Sender, error) {
+	all := make([]*Sender, len(configs))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, config := range configs {
+		group.Go(func() (err error) {
+			all[i], err = Start(ctx, options, config)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		CloseAll(all)
+		return nil, err
+	}
+	return all, nil
+}
+
+// CloseAll closes several senders together.
+func CloseAll(all []*Sender) {
+	var closing sync.WaitGroup
+	for _, s := range all {
+		if s != nil {
+			closing.Go(s.Close)
+		}
+	}
+	closing.Wait()
 }
 
 func newSender(options Options, config Config) (*Sender, error) {
@@ -94,7 +128,7 @@ func newSender(options Options, config Config) (*Sender, error) {
 	}
 	for i, layer := range s.config.Layers {
 		rank := s.ledger.ranks[i]
-		e, err := newEncoder(&s.config, i, rank, options.Seed)
+		e, err := newEncoder(&s.config, i, rank, options)
 		if err != nil {
 			return nil, err
 		}
@@ -158,9 +192,15 @@ func (s *Sender) Record() record.Sender {
 // Done is closed when the sender has ended: by Close, or because a server refused it for good.
 func (s *Sender) Done() <-chan struct{} { return s.life.Done() }
 
+// Err says why the sender has ended, once it has.
+func (s *Sender) Err() error { return context.Cause(s.life) }
+
+// fail ends the sender for good.
+func (s *Sender) fail(err error) { s.end(fmt.Errorf("sender %q: %w", s.config.Stream, err)) }
+
 // Close ends the stream and tells the server.
 func (s *Sender) Close() {
-	s.end()
+	s.end(publish.ErrClosed)
 	s.running.Wait()
 	if publisher := s.takePublisher(); publisher != nil {
 		publisher.Close()
