@@ -20,13 +20,14 @@ import (
 // wire is one session's sockets, behind its viewer's link. It is a dial.Wire to
 // the session and a udp.Reader to the worker.
 type wire struct {
-	viewer   *Viewer
-	receiver dial.Receiver
-	edge     string
-	peer     transport.Candidate // where it last sent to
-	greeted  bool                // it has sent a DTLS datagram
-	closing  bool                // the session is over, though its goodbye may still be on the link
-	shut     bool                // the sockets are closed for good
+	viewer      *Viewer
+	receiver    dial.Receiver
+	edge        string
+	peer        transport.Candidate // where it last sent to
+	greeted     bool                // it has sent a DTLS datagram
+	established bool                // it has sent RTCP, so the handshake is done
+	closing     bool                // the session is over, though its goodbye may still be on the link
+	shut        bool                // the sockets are closed for good
 
 	ipv4, ipv6 *udp.Member
 	tcp        *dial.Sockets
@@ -52,7 +53,7 @@ func (w *wire) enter(at mono.Time, from transport.Candidate, datagram []byte) {
 	arrival, copies := path.down.Send(path.entered, len(datagram))
 	switch {
 	case copies == 0:
-		v.scribe.Dropped(v.audience.time(at.Add(path.delay)), purpose(datagram))
+		v.scribe.Dropped(v.audience.time(at.Add(path.delay)), w.purpose(datagram))
 	case path.overtaking:
 		for range copies {
 			path.inbound.push(parcel{arrival, w, from, v.worker.keep(datagram)})
@@ -75,10 +76,10 @@ func (w *wire) Send(to transport.Candidate, datagram []byte) {
 	if w.closing || w.withholds(datagram) {
 		return
 	}
-	w.peer = to
+	w.peer, w.established = to, w.established || transport.Classify(datagram) == transport.KindRTCP
 	arrival, copies := v.path.up.Send(v.clock, len(datagram))
 	if copies == 0 {
-		v.scribe.Dropped(v.audience.time(v.clock), purpose(datagram))
+		v.scribe.Dropped(v.audience.time(v.clock), w.purpose(datagram))
 	}
 	for range copies {
 		v.path.outbound.push(parcel{arrival, w, to, v.worker.keep(datagram)})
@@ -168,11 +169,13 @@ func (w *wire) closeSockets() {
 }
 
 // purpose tells what a datagram was for, from the bytes that are not encrypted.
-func purpose(datagram []byte) check.Drop {
+func (w *wire) purpose(datagram []byte) check.Drop {
 	const payloadTypeMask, formatMask = 0x7f, 0x1f
 	switch transport.Classify(datagram) {
 	case transport.KindSTUN, transport.KindDTLS:
-		return check.SetUp
+		if !w.established { // a later check only confirms the path, and its loss excuses nothing
+			return check.SetUp
+		}
 	case transport.KindRTP:
 		if viewer.IsRTX(datagram[1] & payloadTypeMask) {
 			return check.Repair

@@ -1,0 +1,203 @@
+package viewer
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/mono"
+)
+
+func within[T int | time.Duration](t *testing.T, what string, got, least, most T) {
+	t.Helper()
+	if got < least || got > most {
+		t.Errorf("%s: %v, want %v to %v", what, got, least, most)
+	}
+}
+
+func TestFeedbackIsABrowsers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.run(time.Second)
+		within(w.t, "first frame", w.frames[0].at.Sub(mono.Start), 0, 9*oneWay)
+		e := w.edges[0]
+		e.feedback, e.checks = nil, 0
+		w.run(10 * time.Second)
+		within(w.t, "transport-cc reports", len(ofType[*rtcp.TransportLayerCC](e.feedback)), 168, 172)
+		within(w.t, "receiver reports", len(ofType[*rtcp.ReceiverReport](e.feedback)), 10, 10)
+		within(w.t, "all RTCP", len(e.feedback), 178, 182)
+		within(w.t, "checks", e.checks, 4, 4)
+		within(w.t, "requests", len(w.requests), 1, 1)
+	})
+}
+
+func TestLossIsRepaired(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.run(time.Second)
+		e := w.edges[0]
+		e.lose = func(number uint16) bool { return number%10 == 0 }
+		w.run(5 * time.Second)
+		stats := w.viewer.Stats(w.now)
+		within(w.t, "frames", len(w.frames), w.live()-3, w.live())
+		within(w.t, "repaired", int(stats.Repaired), 24, 25)
+		within(w.t, "resends", int(e.repairs), 24, 25)
+		within(w.t, "PLIs", len(ofType[*rtcp.PictureLossIndication](e.feedback)), 0, 0)
+	})
+}
+
+func TestLostStartDrawsPLIsAndNoNACK(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.run(time.Millisecond)
+		e := w.edges[0]
+		e.lose = func(number uint16) bool { return number == 1 }
+		w.run(2 * time.Second)
+		within(w.t, "first frame", w.frames[0].number, group, group)
+		within(w.t, "NACKs", len(ofType[*rtcp.TransportLayerNack](e.feedback)), 0, 0)
+		within(w.t, "PLIs", len(ofType[*rtcp.PictureLossIndication](e.feedback)), 4, 5)
+	})
+}
+
+func TestMovesAfterItsCursor(t *testing.T) {
+	for name, fault := range map[string]func(*edge){
+		"dead":                        func(e *edge) { e.dead = true },
+		"unfed, but answering checks": func(e *edge) { e.unfed = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.run(1100 * time.Millisecond)
+				fault(w.edges[0])
+				w.run(oneWay)
+				last := w.frames[len(w.frames)-1]
+				w.run(3 * time.Second) // the next edge starts with a keyframe that has been shown
+
+				move := w.requests[1]
+				within(w.t, "noticed after", move.at.Sub(last.at), watchdog, watchdog)
+				if want := "after=" + strconv.Itoa(last.number*frameTicks) + "&ticket=from-edge-0"; move.RawQuery != want {
+					w.t.Errorf("asked with %s, want %s", move.RawQuery, want)
+				}
+				within(w.t, "gap", w.longestGap(), watchdog, time.Second)
+				if stats := w.viewer.Stats(w.now); stats.Edge != "edge-1" || !stats.Playing || !slices.Equal(w.left, []string{"edge-0"}) {
+					w.t.Errorf("stats %+v, having left %v", stats, w.left)
+				}
+			})
+		})
+	}
+}
+
+func TestStaysWhenItsEdgeWakes(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.run(time.Second)
+		w.edges[0].unfed = true
+		w.run(watchdog - oneWay)
+		w.edges[0].unfed = false // its packets land between the offer and the answer
+		w.run(2 * time.Second)
+		if edge := w.viewer.Stats(w.now).Edge; edge != "edge-0" || !slices.Equal(w.left, []string{"edge-1"}) {
+			w.t.Errorf("is on %s, having left %v", edge, w.left)
+		}
+		within(w.t, "frames", len(w.frames), w.live()-1, w.live())
+	})
+}
+
+func TestBadDoorsCostUnderASecond(t *testing.T) {
+	for name, failure := range map[string]error{
+		"paused": nil,
+		"dead":   errors.New("connection refused"),
+		"unfed":  &dial.RefusedError{Status: http.StatusServiceUnavailable, Reason: "unfed", RetryAfter: time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.door = func(host string) (*dial.Grant, error) {
+					if host == "a" {
+						return nil, failure
+					}
+					return w.grant(), nil
+				}
+				w.run(6 * time.Second)
+				within(w.t, "first frame", w.frames[0].at.Sub(mono.Start), 0, 700*time.Millisecond)
+				within(w.t, "requests", len(w.requests), 2, 2)
+			})
+		})
+	}
+}
+
+func TestEdgeThatDiesWhileConnecting(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.run(time.Millisecond)
+		w.edges[0].dead = true
+		w.run(3 * time.Second)
+		within(w.t, "first frame", w.frames[0].at.Sub(mono.Start), connectSilence, 1300*time.Millisecond)
+	})
+}
+
+func TestRetryAfterHoldsForAllDoors(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.door = func(string) (*dial.Grant, error) {
+			return nil, &dial.RefusedError{Status: http.StatusServiceUnavailable, Reason: "full", RetryAfter: 2 * time.Second}
+		}
+		w.run(12 * time.Second)
+		within(w.t, "requests", len(w.requests), 5, 6)
+		for i, r := range w.requests[1:] {
+			within(w.t, "wait", r.at.Sub(w.requests[i].at), 2*time.Second, 2600*time.Millisecond)
+		}
+	})
+}
+
+func TestBacksOffWhileAllIsDown(t *testing.T) {
+	inWorld(t, func(w *world) {
+		working := w.door
+		w.door = func(string) (*dial.Grant, error) { return nil, errors.New("connection refused") }
+		w.run(30 * time.Second)
+		within(w.t, "requests", len(w.requests), 15, 30)
+		w.door = working
+		w.run(mostBackOff + 300*time.Millisecond)
+		within(w.t, "frames", len(w.frames), 1, 100)
+	})
+}
+
+func TestFinalRefusalEndsIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		refusal := &dial.RefusedError{Status: http.StatusUnauthorized, Reason: "unauthorized"}
+		w.door = func(string) (*dial.Grant, error) { return nil, refusal }
+		w.run(5 * time.Second)
+		if !errors.Is(w.ended, refusal) || len(w.requests) != 1 {
+			w.t.Errorf("ended with %v after %d requests", w.ended, len(w.requests))
+		}
+	})
+}
+
+func TestDrainLosesNoFrame(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.run(1200 * time.Millisecond)
+		cursor := w.live() + 12
+		w.edges[0].drainAfter = cursor
+		w.door = func(string) (*dial.Grant, error) {
+			grant := w.grant()
+			w.edges[1].from = 2 * group
+			return grant, nil
+		}
+		w.run(700 * time.Millisecond)
+		if after := w.requests[1].Query().Get("after"); after != strconv.Itoa(cursor*frameTicks) || len(w.left) != 0 {
+			w.t.Errorf("asked for after=%s, having left %v", after, w.left)
+		}
+		w.run(2 * time.Second)
+		within(w.t, "frames", len(w.frames), w.live(), w.live())
+		within(w.t, "gap", w.longestGap(), 0, frameTime)
+		within(w.t, "sessions left", len(w.left), 1, 1)
+		within(w.t, "requests", len(w.requests), 2, 2)
+	})
+}
+
+func TestMovesAtOnceWhenTheEdgeSaysGoodbye(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.run(time.Second)
+		closed := w.now
+		w.edges[0].close()
+		w.run(2 * time.Second)
+		within(w.t, "noticed after", w.requests[1].at.Sub(closed), oneWay, 2*oneWay)
+	})
+}
