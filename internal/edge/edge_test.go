@@ -1,0 +1,171 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/transport"
+)
+
+func TestRefusalsAreTrueAndCostNoSeat(t *testing.T) {
+	r := newRig(t, 4)
+	offer := func(lines ...dial.Line) string { return dial.NewLocal(identity).Offer(lines) }
+	expect := func(want signal.Reason, request signal.WatchRequest) {
+		t.Helper()
+		before := r.Load().Viewers
+		_, err := r.Watch(request)
+		if refusal, _ := errors.AsType[*signal.Refusal](err); refusal == nil || refusal.Reason != want || r.Load().Viewers != before {
+			t.Errorf("got %v, want %v and no seat taken", err, want)
+		}
+	}
+	good := request(offer(h264Line), "game")
+	expect(signal.BadOffer, request("hello", "game"))
+	expect(signal.BadOffer, request(offer(h264Line), "game", "cam1"))
+	expect(signal.NotLive, request(offer(h264Line), "cam1"))
+	expect(signal.UnsupportedCodec, request(offer(dial.Line{Formats: []dial.Format{{Name: "VP8", PayloadType: 96}}}), "game"))
+	r.unfed.Store(true)
+	expect(signal.Unfed, good)
+	r.unfed.Store(false)
+
+	if grant := must(r.Watch(request(offer(h264Line, h264Line), "cam1", "game"))); !slices.Equal(grant.NotLive, []string{"cam1"}) {
+		t.Errorf("not live: %v", grant.NotLive)
+	}
+	for range 3 {
+		must(r.Watch(good))
+	}
+	expect(signal.Full, good)
+	good.Moved = true
+	must(r.Watch(good))
+	expect(signal.Full, good)
+}
+
+func TestHeartbeatsStopOnlyWhileTheEdgeIsUnfed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	g := r.join(t)
+	eventually(t, "heartbeats come", func() bool { return g.seen().reports >= 3 })
+	r.unfed.Store(true)
+	time.Sleep(500 * time.Millisecond)
+	r.play(false)
+	before := g.seen()
+	if time.Sleep(time.Second); g.seen().reports != before.reports || len(g.seen().packets) != 2 {
+		t.Error("an unfed edge was not silent")
+	}
+	r.unfed.Store(false)
+	g.await(t, 4)
+}
+
+func TestRepairsAreBoundedAndNeverGoUpstream(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	g := r.join(t)
+	first := g.await(t, 2)[0]
+	for range 300 {
+		g.say(&rtcp.TransportLayerNack{MediaSSRC: g.source.SSRC, Nacks: []rtcp.NackPair{{PacketID: first.SequenceNumber, LostPackets: math.MaxUint16}}})
+	}
+	g.await(t, 2+int(firstRepairs/repairCost))
+	time.Sleep(300 * time.Millisecond)
+	if packets := g.seen().packets; len(packets) > 70 || packets[2].SSRC != g.source.RTX || r.wanted.Load() > 1 {
+		t.Errorf("%d packets came, and %d keyframes were asked for", len(packets), r.wanted.Load())
+	}
+}
+
+func TestTheGroupIsSentAgainOnlyIfItsFirstPacketWasLost(t *testing.T) {
+	for name, c := range map[string]struct{ firstReceived, packets uint16 }{"lost": {2, 8}, "received": {1, 4}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1)
+			r.play(false)
+			g := r.join(t)
+			g.await(t, 4)
+			g.say(acknowledge(c.firstReceived, 2), &rtcp.PictureLossIndication{MediaSSRC: g.source.SSRC})
+			eventually(t, "the request is counted", func() bool { return r.Stats().Requests == 1 })
+			g.await(t, int(c.packets))
+			time.Sleep(300 * time.Millisecond)
+			packets := g.seen().packets
+			if len(packets) != int(c.packets) || string(packets[len(packets)-4].Payload) != "key" {
+				t.Fatalf("%d packets came, want %d", len(packets), c.packets)
+			}
+			for i, p := range packets[1:] {
+				if p.SequenceNumber != packets[i].SequenceNumber+1 || p.Timestamp < packets[i].Timestamp {
+					t.Errorf("packet %d does not follow the one before", i+1)
+				}
+			}
+		})
+	}
+}
+
+func TestADrainNamesTheCursorAndEndsBeforeAKeyframe(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	g := r.join(t)
+	drained := make(chan error)
+	go func() { drained <- r.Drain(context.Background()) }()
+	eventually(t, "the hint comes", func() bool {
+		r.play(false)
+		packets := g.await(t, 2*int(r.position/(media.Second/30)))
+		return len(packets[len(packets)-1].CSRC) == 1
+	})
+	for range 20 {
+		r.play(false)
+	}
+	last := uint32(r.position)
+	r.play(true)
+	if err := <-drained; err != nil || !r.Load().Closed {
+		t.Fatalf("drain: %v, load %+v", err, r.Load())
+	}
+	eventually(t, "the edge says goodbye", func() bool { return errors.Is(g.seen().failure, dial.ErrClosedByServer) })
+	packets := g.seen().packets
+	if p := packets[len(packets)-1]; p.Timestamp != last || p.CSRC[0] > last {
+		t.Errorf("the last packet is at %d with cursor %v, want it at %d", p.Timestamp, p.CSRC, last)
+	}
+}
+
+func TestPressureLowersTheNewestFirstAndThenRefuses(t *testing.T) {
+	var g governor
+	var viewers roster
+	for number := range int64(100) {
+		viewers.viewers = append(viewers.viewers, &viewer{number: number})
+	}
+	g.init(1, 1000)
+	press := func(times int, strain transport.Strain, rate int) {
+		for range times {
+			g.update(strain, rate, &viewers)
+		}
+	}
+	if press(4, transport.Strain{Lag: time.Second, Busy: 1}, 0); g.lowered(70) != 0 || g.lowered(90) != 1 || g.refuses(false) {
+		t.Error("light pressure should lower only the newest, and refuse nobody")
+	}
+	if press(22, transport.Strain{}, 2000); g.lowered(0) != 1 || g.lowered(90) != 2 || !g.refuses(false) || g.refuses(true) {
+		t.Error("heavy pressure should lower everyone, and refuse only newcomers")
+	}
+	if press(200, transport.Strain{}, 0); g.lowered(1000) != 0 || g.refuses(false) {
+		t.Error("the pressure did not pass")
+	}
+}
+
+func FuzzNoFeedbackStopsThePicture(f *testing.F) {
+	for _, packet := range []rtcp.Packet{
+		acknowledge(1, 2), &rtcp.ReceiverReport{Reports: []rtcp.ReceptionReport{{LastSenderReport: 1}}},
+		&rtcp.FullIntraRequest{FIR: []rtcp.FIREntry{{}}}, &rtcp.TransportLayerNack{Nacks: []rtcp.NackPair{{}}},
+	} {
+		f.Add(must(packet.Marshal()))
+	}
+	f.Add([]byte("\x81\xcd\xff\xff12345678"))
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		r := newRig(t, 1)
+		g := r.join(t)
+		g.write(append(must((&rtcp.ReceiverReport{}).Marshal()), packet[:min(len(packet), 1000)]...))
+		r.play(false)
+		g.await(t, 4)
+	})
+}

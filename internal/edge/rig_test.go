@@ -1,0 +1,151 @@
+package edge
+
+import (
+	"bytes"
+	"log/slog"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/transport"
+)
+
+var (
+	game     = media.StreamID{Broadcast: "cup", Stream: "game"}
+	identity = must(transport.NewIdentity())
+	h264Line = dial.Line{
+		Formats:    []dial.Format{{Name: "H264", Parameters: "packetization-mode=1;profile-level-id=42e01f", PayloadType: 102, RTX: 103}},
+		Extensions: []string{dial.TransportCCURI},
+	}
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", what)
+		}
+	}
+}
+
+// rig is an edge, and the cascade above it.
+type rig struct {
+	*Edge
+	unfed    atomic.Bool
+	wanted   atomic.Int64
+	position media.Position
+}
+
+func newRig(t testing.TB, seats int) *rig {
+	endpoint := must(transport.Listen(transport.Config{Addr: netip.MustParseAddrPort("127.0.0.1:0"), Shards: 2}))
+	r := &rig{Edge: New(Config{Endpoint: endpoint, Seats: seats, Log: slog.New(slog.DiscardHandler)})}
+	t.Cleanup(func() { endpoint.Close(); r.Close() })
+	r.Attach(r)
+	r.Begin(game)
+	r.play(true)
+	return r
+}
+
+func (r *rig) WantKeyframe(media.StreamID, media.Track) { r.wanted.Add(1) }
+
+func (r *rig) FedAt() mono.Time {
+	if r.unfed.Load() {
+		return 0
+	}
+	return mono.Now()
+}
+
+// play adds a frame of two packets, whose bytes say whether it is a keyframe.
+func (r *rig) play(key bool) {
+	payload := []byte("delta")
+	if key {
+		payload = []byte("key")
+	}
+	r.position += media.Second / 30
+	r.Frame(mono.Now(), game, &media.Frame{Codec: media.H264, Key: key, Position: r.position, Payloads: [][]byte{payload, payload}})
+}
+
+func request(offer string, streams ...string) signal.WatchRequest {
+	request := signal.WatchRequest{Broadcast: game.Broadcast, Offer: offer}
+	for _, stream := range streams {
+		request.Streams = append(request.Streams, signal.Wish{Stream: stream})
+	}
+	return request
+}
+
+// guest is a viewer that records the wire and says only what a test tells it to.
+type guest struct {
+	loop    *dial.Loop
+	peer    *dial.Peer
+	source  dial.Source
+	packets []rtp.Packet
+	reports int
+	failure error
+}
+
+func (r *rig) join(t testing.TB) *guest {
+	local := dial.NewLocal(identity)
+	answer := must(dial.ParseAnswer(must(r.Watch(request(local.Offer([]dial.Line{h264Line}), "game"))).Answer))
+	g := &guest{source: answer.Lines[0].Source}
+	g.loop = dial.NewLoop(func(now mono.Time) mono.Time { return g.peer.Tick(now) })
+	g.loop.Do(func(now mono.Time) { g.peer = dial.NewPeer(now, local, answer, dial.Options{}, g.loop.Wire(g), g) })
+	t.Cleanup(func() { g.loop.Do(func(mono.Time) { g.peer.Close() }) })
+	g.await(t, 2)
+	return g
+}
+
+func (g *guest) Connected(mono.Time)           {}
+func (g *guest) RTCP(mono.Time, []byte)        { g.reports++ }
+func (g *guest) Failed(_ mono.Time, err error) { g.failure = err }
+
+func (g *guest) RTP(_ mono.Time, header *rtp.Header, payload []byte) {
+	g.packets = append(g.packets, rtp.Packet{Header: header.Clone(), Payload: bytes.Clone(payload)})
+}
+
+func (g *guest) Receive(now mono.Time, from transport.Candidate, datagram []byte) {
+	g.peer.Receive(now, from, datagram)
+}
+
+// seen returns a snapshot of what has come.
+func (g *guest) seen() (snapshot guest) {
+	g.loop.Do(func(mono.Time) { snapshot = *g })
+	return snapshot
+}
+
+func (g *guest) await(t testing.TB, packets int) []rtp.Packet {
+	t.Helper()
+	eventually(t, "the packets have come", func() bool { return len(g.seen().packets) >= packets })
+	return g.seen().packets
+}
+
+func (g *guest) say(packets ...rtcp.Packet) { g.write(must(rtcp.Marshal(packets))) }
+
+func (g *guest) write(compound []byte) { g.loop.Do(func(mono.Time) { g.peer.WriteRTCP(compound) }) }
+
+// acknowledge reports that some transport numbers have been received.
+func acknowledge(first, count uint16) *rtcp.TransportLayerCC {
+	feedback := &rtcp.TransportLayerCC{
+		BaseSequenceNumber: first, PacketStatusCount: count,
+		PacketChunks: []rtcp.PacketStatusChunk{&rtcp.RunLengthChunk{PacketStatusSymbol: rtcp.TypeTCCPacketReceivedSmallDelta, RunLength: count}},
+	}
+	for range count {
+		feedback.RecvDeltas = append(feedback.RecvDeltas, &rtcp.RecvDelta{Type: rtcp.TypeTCCPacketReceivedSmallDelta})
+	}
+	feedback.Header = rtcp.Header{Type: rtcp.TypeTransportSpecificFeedback, Count: rtcp.FormatTCC, Length: uint16(feedback.MarshalSize()/4 - 1)}
+	return feedback
+}
