@@ -24,7 +24,7 @@ import (
 type Config struct {
 	Self      Member
 	Listen    netip.AddrPort // UDP and TCP; port 0 picks a free one
-	Advertise netip.Addr     // where others reach Listen
+	Advertise netip.AddrPort // where others reach Listen
 	Seeds     []string       // HOST:PORT of other nodes; any one that answers is enough
 	Ring      *secret.Ring
 	Log       *slog.Logger
@@ -68,7 +68,7 @@ func (f *Fleet) gossipConfig(meta []byte) *memberlist.Config {
 	c := memberlist.DefaultLANConfig()
 	c.Name = f.config.Self.Name
 	c.BindAddr, c.BindPort = f.config.Listen.Addr().String(), int(f.config.Listen.Port())
-	c.AdvertiseAddr, c.AdvertisePort = f.config.Advertise.String(), c.BindPort
+	c.AdvertiseAddr, c.AdvertisePort = f.config.Advertise.Addr().String(), int(f.config.Advertise.Port())
 	c.Keyring = f.keyring
 	c.Delegate, c.Events, c.Ping, c.Conflict = metadata(meta), &f.roster, headcount{f}, f
 	c.Logger = log.New(debugWriter{f.config.Log}, "", 0)

@@ -45,7 +45,7 @@ type Load struct {
 func (l Load) HasRoom(moved bool) bool {
 	seats := l.Seats
 	if moved {
-		seats += (l.Seats + 3) / 4
+		seats += l.Seats / 4
 	}
 	return !l.Closed && l.Viewers < seats
 }

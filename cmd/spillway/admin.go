@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"spillway.example/spillway/internal/admin"
+)
+
+type adminFlags struct {
+	Admin string `default:"127.0.0.1:8081" help:"The admin listener of any node."`
+	Token string `help:"An admin token, if the listener is not on loopback."`
+}
+
+func (f adminFlags) client() admin.Client { return admin.Client{URL: f.Admin, Token: f.Token} }
+
+type statusCommand struct {
+	adminFlags
+	JSON bool `help:"Print JSON instead of tables."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	fleet, err := c.client().Fleet(ctx)
+	if err != nil {
+		return err
+	}
+	if !c.JSON {
+		return fleet.WriteTable(os.Stdout)
+	}
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(fleet)
+}
+
+type drainCommand struct {
+	Node string `arg:"" optional:"" help:"The node's name (default: the node behind --admin)."`
+	adminFlags
+	Timeout time.Duration `default:"30s" help:"How long to wait for it to be empty."`
+}
+
+func (c *drainCommand) Run(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	client := c.client()
+	if c.Node == "" {
+		self, err := client.Self(ctx)
+		if err != nil {
+			return err
+		}
+		c.Node = self.Name
+	}
+	report, err := client.Drain(ctx, c.Node)
+	for err == nil && !report.Empty() {
+		fmt.Printf("%s: %d viewers, %d senders and %d children left\n", c.Node, report.Viewers, len(report.Senders), report.Children)
+		time.Sleep(500 * time.Millisecond)
+		report, err = client.Report(ctx, c.Node)
+	}
+	if err != nil {
+		return fmt.Errorf("draining %s: %w", c.Node, err)
+	}
+	fmt.Printf("%s is empty, and takes nobody new until it is restarted\n", c.Node)
+	return nil
+}

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"spillway.example/spillway/internal/launch"
+	"spillway.example/spillway/lab/senders"
+)
+
+const demoBroadcast = "tidewater"
+
+type demoCommand struct{ fleetFlags }
+
+func (c *demoCommand) Run(ctx context.Context) error {
+	fleet, err := c.start(ctx, launch.Config{Public: true, LANMedia: true})
+	if err != nil {
+		return err
+	}
+	defer fleet.Close()
+	options := senders.Options{Broadcast: demoBroadcast, Token: fleet.PublishToken, Wait: true}
+	for _, node := range fleet.Nodes {
+		options.Doors = append(options.Doors, node.HTTP)
+	}
+	var streams []string
+	for _, config := range senders.Tidewater() {
+		sender, err := senders.Start(ctx, options, config)
+		if err != nil {
+			return err
+		}
+		defer sender.Close()
+		streams = append(streams, config.Stream)
+	}
+	first := fleet.Nodes[0]
+	fmt.Printf("The Tidewater Cup is live: %s.\n\n", strings.Join(streams, ", "))
+	fmt.Printf("  Watch:  %s/watch/%s\n  Fleet:  %s/\n\n", first.HTTP, demoBroadcast, first.Admin)
+	fmt.Println("Kill an edge and its viewers move:")
+	for _, edge := range fleet.Role("edge") {
+		fmt.Printf("  kill -9 %d  # %s\n", edge.PID(), edge.Name)
+	}
+	fmt.Println("\nCtrl-C ends it all.")
+	<-ctx.Done()
+	return nil
+}

@@ -1,0 +1,63 @@
+// Spillway is a live broadcast relay: WHIP in, WHEP out, and a tree of servers between.
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"spillway.example/spillway/internal/node"
+)
+
+type commands struct {
+	Demo    demoCommand    `cmd:"" help:"Start a local fleet and a synthetic Tidewater Cup, and print the watch page's address."`
+	Up      upCommand      `cmd:"" help:"Start a fleet on free loopback ports, a process per node."`
+	Node    nodeCommand    `cmd:"" help:"Run one node."`
+	Secret  secretCommand  `cmd:"" help:"Print a new cluster secret."`
+	Token   tokenCommand   `cmd:"" help:"Sign a token."`
+	Status  statusCommand  `cmd:"" help:"Show the fleet."`
+	Drain   drainCommand   `cmd:"" help:"Empty a node."`
+	Publish publishCommand `cmd:"" help:"Send the test pattern."`
+	Watch   watchCommand   `cmd:"" help:"Watch, with live figures."`
+
+	LogLevel  slog.Level       `default:"info" help:"One of debug, info, warn and error."`
+	LogFormat string           `default:"text" enum:"text,json" help:"One of text and json."`
+	Version   kong.VersionFlag `env:"-" help:"Print the version."`
+}
+
+func main() {
+	var cli commands
+	parser := kong.Must(&cli,
+		kong.Name("spillway"),
+		kong.Description("A live broadcast relay: WHIP in, WHEP out, and a tree of servers between."),
+		kong.DefaultEnvars("SPILLWAY"),
+		kong.Vars{"version": node.Version()},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))
+	arguments := os.Args[1:]
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	command, err := parser.Parse(arguments)
+	parser.FatalIfErrorf(err)
+
+	// The first signal asks the command to finish. A second finds no handler, and ends the process.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	command.BindTo(ctx, (*context.Context)(nil))
+	if err := command.Run(cli.logger()); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+		parser.FatalIfErrorf(err)
+	}
+}
+
+func (c *commands) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}

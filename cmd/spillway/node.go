@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+
+	"spillway.example/spillway/internal/node"
+)
+
+type nodeCommand struct {
+	node.Config
+	secretFlag
+}
+
+func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger) error {
+	ring, err := c.ring()
+	if err != nil {
+		return err
+	}
+	running, err := node.Start(c.Config, ring, log)
+	if err != nil {
+		return err
+	}
+	defer running.Close()
+	select {
+	case err := <-running.Failed():
+		return err
+	case <-ctx.Done():
+		<-running.Drain()
+		return nil
+	}
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"spillway.example/spillway/internal/launch"
+)
+
+// readyWithin is far more than a hundred nodes need on a busy machine.
+const readyWithin = 2 * time.Minute
+
+// fleetFlags size a local fleet.
+type fleetFlags struct {
+	Origins int    `default:"2" help:"How many origins."`
+	Relays  int    `default:"2" help:"How many relays; with none, edges feed from the origins."`
+	Edges   int    `default:"3" help:"How many edges."`
+	Seats   int    `placeholder:"PER_EDGE" help:"The most newcomers that each edge admits."`
+	State   string `placeholder:"FILE" help:"Write the tokens and nodes here, as JSON, once every node is ready."`
+	secretFlag
+}
+
+// start returns a fleet that is ready. The caller must close it.
+func (f fleetFlags) start(ctx context.Context, config launch.Config) (fleet *launch.Fleet, err error) {
+	if config.Binary, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	config.Origins, config.Relays, config.Edges, config.Seats = f.Origins, f.Relays, f.Edges, f.Seats
+	config.Secret, config.SecretFile, config.Log = os.Getenv(secretVariable), f.SecretFile, os.Stderr
+	// Scripts wait for the state file to appear, so one from an earlier run must not fool them.
+	if err := os.Remove(f.State); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if fleet, err = launch.Plan(config); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readyWithin)
+	defer cancel()
+	if err = fleet.Start(ctx); err == nil && f.State != "" {
+		err = fleet.WriteState(f.State)
+	}
+	if err != nil {
+		fleet.Close()
+		return nil, err
+	}
+	return fleet, nil
+}
+
+type upCommand struct {
+	fleetFlags
+	Public   bool `help:"Let anyone watch, without a token."`
+	LANMedia bool `name:"lan-media" help:"Offer media on this machine's network address instead of loopback, which Firefox ignores."`
+}
+
+func (c *upCommand) Run(ctx context.Context) error {
+	fleet, err := c.start(ctx, launch.Config{Public: c.Public, LANMedia: c.LANMedia})
+	if err != nil {
+		return err
+	}
+	defer fleet.Close()
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE\tPID\tFRONT DOOR\tADMIN")
+	for _, node := range fleet.Nodes {
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", node.Name, node.PID(), node.HTTP, node.Admin)
+	}
+	if c.State == "" {
+		fmt.Fprintf(table, "\nPublish token:\t%s\nView token:\t%s\n", fleet.PublishToken, fleet.ViewToken)
+	}
+	fmt.Fprintln(table, "\nAll nodes are ready. Ctrl-C ends them.")
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return nil
+}

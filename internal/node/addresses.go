@@ -1,0 +1,205 @@
+package node
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// maxAnnounced bounds the default: every address is two candidates in every answer.
+	maxAnnounced = 4
+	// resolveWithin keeps a slow name server from holding up the start.
+	resolveWithin = time.Second
+)
+
+var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// addresses are where a node listens, and what it tells others of that.
+type addresses struct {
+	http, admin, media, gossip, link netip.AddrPort
+
+	seeds           []string
+	announce        []netip.Addr // to clients
+	advertise       netip.Addr   // to other nodes
+	gossipAdvertise netip.AddrPort
+}
+
+func (p *plan) readAddresses() (err error) {
+	for _, flag := range []struct {
+		name, text string
+		value      *netip.AddrPort
+	}{
+		{"http", p.HTTP, &p.http}, {"admin", p.Admin, &p.admin}, {"media", p.Media, &p.media},
+		{"gossip", p.Gossip, &p.gossip}, {"link", p.Link, &p.link},
+	} {
+		if *flag.value, err = resolve(flag.text); err != nil {
+			return fmt.Errorf("--%s: %w", flag.name, err)
+		}
+	}
+	for parent, text := range p.Via {
+		if p.via[parent], err = resolve(text); err != nil {
+			return fmt.Errorf("--via: %w", err)
+		}
+	}
+	if p.seeds, err = parseSeeds(p.Join); err != nil {
+		return fmt.Errorf("--join: %w", err)
+	}
+	if p.announce, err = announced(p.Announce, p.media.Addr()); err != nil {
+		return fmt.Errorf("--announce: %w", err)
+	}
+	if p.advertise, err = p.advertised(); err != nil {
+		return fmt.Errorf("--advertise: %w", err)
+	}
+	p.gossipAdvertise = netip.AddrPortFrom(p.advertise, p.gossip.Port())
+	if p.GossipAdvertise != "" {
+		if p.gossipAdvertise, err = netip.ParseAddrPort(p.GossipAdvertise); err != nil {
+			return fmt.Errorf("--gossip-advertise: %w", err)
+		}
+	}
+	return nil
+}
+
+// resolve reads HOST:PORT. No host means every address, of both families if the machine has IPv6.
+func resolve(text string) (netip.AddrPort, error) {
+	if !strings.Contains(text, ":") {
+		return netip.AddrPort{}, fmt.Errorf("%q is not HOST:PORT or :PORT", text)
+	}
+	address, err := net.ResolveTCPAddr("tcp", text)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	host := address.AddrPort().Addr().Unmap()
+	if address.IP == nil {
+		host = netip.IPv4Unspecified()
+		if probe, err := net.ListenPacket("udp6", "[::1]:0"); err == nil {
+			probe.Close()
+			host = netip.IPv6Unspecified()
+		}
+	}
+	return netip.AddrPortFrom(host, uint16(address.Port)), nil
+}
+
+// parseSeeds leaves names unresolved: a seed's name may not exist yet, or may move.
+func parseSeeds(texts []string) (seeds []string, err error) {
+	for _, text := range texts {
+		if text = strings.TrimSpace(text); text == "" {
+			continue
+		}
+		host, port, _ := net.SplitHostPort(text)
+		if number, _ := strconv.ParseUint(port, 10, 32); host == "" || number == 0 || number > 65535 {
+			return nil, fmt.Errorf("%q is not HOST:PORT, such as 10.0.0.1:7946 or [fd00::1]:7946", text)
+		}
+		seeds = append(seeds, text)
+	}
+	return seeds, nil
+}
+
+func announced(texts []string, bound netip.Addr) (announce []netip.Addr, err error) {
+	for _, text := range texts {
+		address, err := parseHost(text)
+		if err != nil {
+			return nil, err
+		}
+		if address.Is6() && bound.Is4() {
+			return nil, fmt.Errorf("%v is IPv6, but --media listens on IPv4 only", address)
+		}
+		announce = append(announce, address)
+	}
+	if len(announce) == 0 {
+		return reachableAt(bound), nil
+	}
+	return announce, nil
+}
+
+func parseHost(text string) (netip.Addr, error) {
+	address, err := netip.ParseAddr(strings.TrimSpace(text))
+	if address = address.Unmap(); err != nil || address.Zone() != "" || !address.IsGlobalUnicast() && !address.IsLoopback() {
+		return netip.Addr{}, fmt.Errorf("%q is not the IP address of one machine, such as 203.0.113.7 or 2001:db8::7, without a port", text)
+	}
+	return address, nil
+}
+
+// reachableAt returns the addresses at which a listener is reached, IPv4 first. There is always one.
+func reachableAt(bound netip.Addr) []netip.Addr {
+	if !bound.IsUnspecified() {
+		return []netip.Addr{bound}
+	}
+	own := interfaceAddresses()
+	found := slices.DeleteFunc(slices.Clone(own), netip.Addr.Is6)
+	found = found[:min(len(found), maxAnnounced-1)]
+	if bound.Is6() {
+		found = append(found, slices.DeleteFunc(own, netip.Addr.Is4)...)
+	}
+	if len(found) == 0 {
+		return []netip.Addr{loopback}
+	}
+	return found[:min(len(found), maxAnnounced)]
+}
+
+func interfaceAddresses() (own []netip.Addr) {
+	interfaces, _ := net.Interfaces() // if they cannot be listed, the host check reports the lack
+	for _, each := range interfaces {
+		networks, _ := each.Addrs()
+		for _, network := range networks {
+			prefix, err := netip.ParsePrefix(network.String())
+			if err == nil && each.Flags&net.FlagRunning != 0 && prefix.Addr().IsGlobalUnicast() {
+				own = append(own, prefix.Addr())
+			}
+		}
+	}
+	return own
+}
+
+func (p *plan) advertised() (netip.Addr, error) {
+	if p.Advertise != "" {
+		return parseHost(p.Advertise)
+	}
+	if p.gossip.Addr().IsUnspecified() {
+		for _, seed := range p.seeds {
+			// Connecting a UDP socket sends nothing, and has the kernel pick the route.
+			if route, err := net.DialTimeout("udp", seed, resolveWithin); err == nil {
+				local := route.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+				route.Close()
+				if local.IsGlobalUnicast() {
+					return local, nil
+				}
+			}
+		}
+	}
+	return reachableAt(p.gossip.Addr())[0], nil
+}
+
+// linkAddress is where other nodes reach the link port.
+func (p *plan) linkAddress() netip.AddrPort {
+	if p.Advertise != "" || p.link.Addr().IsUnspecified() {
+		return netip.AddrPortFrom(p.advertise, p.link.Port())
+	}
+	return p.link
+}
+
+// doorURL is where clients reach the front door, or "" if it is not known that they can.
+func (p *plan) doorURL() string {
+	if p.URL != "" {
+		return p.URL
+	}
+	host, port := reachableAt(p.http.Addr())[0], strconv.Itoa(int(p.http.Port()))
+	if len(p.Announce) > 0 && p.http.Addr().IsUnspecified() {
+		host = p.announce[0]
+	}
+	if p.certificate == nil {
+		return "http://" + net.JoinHostPort(host.String(), port)
+	}
+	machine, _ := os.Hostname()
+	for _, name := range []string{p.Name, machine, host.String()} {
+		if p.certificate.Covers(name) {
+			return "https://" + net.JoinHostPort(name, port)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,128 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"spillway.example/spillway/internal/fleet"
+	"spillway.example/spillway/internal/frontdoor"
+	"spillway.example/spillway/internal/signal"
+)
+
+// Config describes a node. Its tags are for the kong flag parser.
+type Config struct {
+	Role []string `default:"origin,edge" enum:"origin,relay,edge" help:"One or more of origin, relay and edge."`
+	Name string   `help:"Unique in the fleet (default: the host name)."`
+	Zone string   `help:"Viewers and edges stay within their zone while it has room."`
+	Join []string `placeholder:"HOST:PORT" help:"Gossip addresses of other nodes; any one that answers is enough."`
+
+	HTTP            string   `default:":8080" help:"The front door: WHIP, WHEP and the pages."`
+	Admin           string   `default:"127.0.0.1:8081" help:"Health, metrics and the fleet view. Off loopback it needs an admin token."`
+	Media           string   `default:":5004" help:"Senders' and viewers' media, UDP and TCP."`
+	Gossip          string   `default:":7946" help:"Membership, UDP and TCP."`
+	Link            string   `default:":7947" help:"Media between nodes (UDP) and their calls (TCP)."`
+	Announce        []string `placeholder:"IP" help:"Where clients send media, such as the outside address of a NAT (default: this machine's addresses)."`
+	Advertise       string   `placeholder:"IP" help:"Where other nodes reach this one (default: the address that leads to --join)."`
+	GossipAdvertise string   `placeholder:"IP:PORT" help:"Where other nodes reach --gossip, if its port is mapped."`
+	URL             string   `help:"This front door as clients reach it, for others to name as an alternative (default: from --http and --announce)."`
+
+	Seats   int      `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
+	MaxMbit int      `name:"max-mbit" help:"The most that an edge sends in all, in Mbit/s; near it, it lowers layers and then refuses."`
+	Shards  int      `help:"Goroutines that carry media (default: one per core)."`
+	Public  bool     `help:"Let anyone watch at this front door, without a token."`
+	TLSCert string   `name:"tls-cert" placeholder:"FILE" and:"tls" help:"Serve HTTPS with this PEM chain. It is read again when it changes."`
+	TLSKey  string   `name:"tls-key" placeholder:"FILE" and:"tls" help:"The certificate's key."`
+	TURN    []string `placeholder:"turn:USER:PASSWORD@HOST:PORT" help:"TURN or STUN servers to tell clients of."`
+
+	Via         map[string]string `placeholder:"NAME=HOST:PORT" mapsep:"," help:"For rehearsals: dial that parent's link through another address."`
+	ClockOffset time.Duration     `help:"For rehearsals: shift the wall clock that orders publications."`
+}
+
+// maxShards is far above any machine's cores; each shard holds a socket and its buffers.
+const maxShards = 1024
+
+// plan is a Config that has been checked, with its defaults worked out.
+type plan struct {
+	Config
+	addresses
+	roles       []fleet.Role
+	certificate *frontdoor.Certificate // nil without HTTPS
+	iceServers  []frontdoor.ICEServer
+	via         map[string]netip.AddrPort
+}
+
+func (c Config) plan() (*plan, error) {
+	p := &plan{Config: c, via: map[string]netip.AddrPort{}}
+	for _, step := range []func() error{p.identify, p.checkSizes, p.readAddresses, p.readDoor} {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	return p, nil
+}
+
+func (p *plan) has(role fleet.Role) bool { return slices.Contains(p.roles, role) }
+
+func (p *plan) identify() error {
+	for _, role := range []fleet.Role{fleet.Origin, fleet.Relay, fleet.Edge} {
+		// An origin already does all that a relay beside it would.
+		if slices.Contains(p.Role, string(role)) && (role != fleet.Relay || !p.has(fleet.Origin)) {
+			p.roles = append(p.roles, role)
+		}
+	}
+	if len(p.roles) == 0 {
+		return errors.New("--role: give one or more of origin, relay and edge")
+	}
+	host, _ := os.Hostname() // without one, the check below asks for a name
+	p.Name = cmp.Or(p.Name, host)
+	if err := signal.CheckName("node", p.Name); err != nil {
+		return fmt.Errorf("--name: %s", signal.AsRefusal(err).Detail)
+	}
+	if err := signal.CheckName("zone", p.Zone); err != nil && p.Zone != "" {
+		return fmt.Errorf("--zone: %s", signal.AsRefusal(err).Detail)
+	}
+	return nil
+}
+
+func (p *plan) checkSizes() error {
+	if p.Seats < 0 || p.MaxMbit < 0 {
+		return errors.New("--seats and --max-mbit cannot be negative")
+	}
+	if p.Shards < 0 || p.Shards > maxShards {
+		return fmt.Errorf("--shards must be from 1 to %d", maxShards)
+	}
+	if p.Shards == 0 && !p.has(fleet.Edge) {
+		p.Shards = 1 // a handful of senders is little work
+	}
+	return nil
+}
+
+func (p *plan) readDoor() (err error) {
+	for _, text := range p.TURN {
+		server, err := frontdoor.ParseICEServer(text)
+		if err != nil {
+			return fmt.Errorf("--turn: %w", err)
+		}
+		p.iceServers = append(p.iceServers, server)
+	}
+	if p.TLSCert != "" {
+		if p.certificate, err = frontdoor.LoadCertificate(p.TLSCert, p.TLSKey); err != nil {
+			return err
+		}
+	}
+	if p.URL != "" {
+		base, err := url.Parse(p.URL)
+		if err != nil || base.Scheme != "http" && base.Scheme != "https" || base.Host == "" || strings.ContainsAny(p.URL, "<>?#@") {
+			return fmt.Errorf("--url: %q is not like https://edge1.example.com", p.URL)
+		}
+		p.URL = strings.TrimSuffix(base.String(), "/")
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// drainWithin allows for two of the longest groups that an edge carries.
+const drainWithin = 25 * time.Second
+
+type drain struct {
+	once  sync.Once
+	begun atomic.Bool
+	done  chan struct{}
+}
+
+// Drain makes the node refuse new clients and hand over those that it has. The
+// channel is closed once it is empty. Its front door goes on serving.
+func (n *Node) Drain() <-chan struct{} {
+	n.drain.once.Do(func() {
+		n.drain.begun.Store(true)
+		n.log.Info("draining")
+		go func() {
+			defer close(n.drain.done)
+			ctx, cancel := context.WithTimeout(context.Background(), drainWithin)
+			defer cancel()
+			if err := n.drainRoles(ctx); err != nil {
+				n.log.Warn("the drain did not finish", "error", err)
+				return
+			}
+			n.log.Info("drained")
+		}()
+	})
+	return n.drain.done
+}

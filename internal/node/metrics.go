@@ -1,0 +1,161 @@
+package node
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"spillway.example/spillway/internal/cascade"
+	"spillway.example/spillway/internal/edge"
+	"spillway.example/spillway/internal/origin"
+	"spillway.example/spillway/internal/status"
+	"spillway.example/spillway/internal/transport"
+	"spillway.example/spillway/internal/udp"
+)
+
+// metrics reads the roles' own counters when it is scraped, so the packet path
+// pays nothing for it. No label names a viewer or another node; those that name
+// a stream are bounded by origin.MaxSenders.
+type metrics struct{ node *Node }
+
+// Describe says nothing, which makes the collector an unchecked one: its series depend on the roles.
+func (metrics) Describe(chan<- *prometheus.Desc) {}
+
+func (m metrics) Collect(out chan<- prometheus.Metric) {
+	n, s := m.node, series{out: out}
+	s.with("version", n.self.Version).gauge("build_info", "Always 1.", 1)
+	current := n.state()
+	for _, state := range []status.State{status.Ready, status.Unfed, status.Draining} {
+		s.with("state", string(state)).gauge("state", "1 for the state that the node is in.", oneIf(state == current))
+	}
+	view := n.fleet.View()
+	s.gauge("members", "Nodes that gossip reaches, this one included.", float64(len(view.Alive)))
+	s.gauge("members_absent", "Nodes that gossip has lost within the hour.", float64(len(view.Absent)))
+	s.gauge("host_warnings", "Things that the host check would change.", float64(len(n.advice)))
+	for reason, count := range n.door.Refusals() {
+		s.with("reason", string(reason)).counter("refusals_total", "Requests that this front door refused.", count)
+	}
+	var links udp.Stats
+	for i, tree := range n.trees {
+		s.with("role", string(n.plan.roles[i])).tree(tree.Stats())
+		links = links.Add(tree.SocketStats())
+	}
+	s.with("port", "link").socket(links)
+	if n.endpoint != nil {
+		s.endpoint(n.endpoint.Stats())
+	}
+	if n.edge != nil {
+		s.edge(n.edge.Stats())
+	}
+	if n.origin != nil {
+		s.origin(n.origin.Stats())
+	}
+}
+
+func (s series) tree(stats cascade.Stats) {
+	parents := map[string]int{"active": 0}
+	for _, link := range stats.Parents {
+		parents[string(link.State)]++
+	}
+	for state, count := range parents {
+		s.with("state", state).gauge("parents", "Links to parents.", float64(count))
+	}
+	s.gauge("children", "Links to children.", float64(len(stats.Children)))
+	s.gauge("streams", "Publications carried.", float64(len(stats.Streams)))
+	s.counter("link_packets_received_total", "New packets from parents.", stats.ChunksReceived)
+	s.counter("link_packets_sent_total", "First sends to children.", stats.ChunksSent)
+	s.counter("link_repairs_asked_total", "Packets asked of parents again, seeding included.", stats.RepairsAsked)
+	s.counter("link_repairs_sent_total", "Packets sent because a child asked.", stats.RepairsSent)
+	s.counter("link_skips_total", "Times that repair failed and a stream skipped to a keyframe.", stats.Skips)
+	s.counter("link_switches_total", "Changes of the feeding relay.", stats.Switches)
+	s.counter("link_refusals_total", "Children turned away.", stats.Refusals)
+	s.counter("link_keyframe_requests_total", "Keyframe requests from below, before merging.", stats.KeyframeRequests)
+}
+
+func (s series) socket(stats udp.Stats) {
+	s.counter("udp_sends_total", "System calls that sent datagrams.", stats.Sends)
+	s.counter("udp_sent_datagrams_total", "Datagrams sent.", stats.Datagrams)
+	s.counter("udp_sent_bytes_total", "Bytes sent, without UDP and IP headers.", stats.Bytes)
+	s.counter("udp_send_drops_total", "Datagrams that the kernel would not take.", stats.SendDrops)
+	s.counter("udp_receive_drops_total", "Datagrams lost to a full receive buffer.", stats.ReadDrops)
+	s.gauge("udp_unsegmented", "1 if segmented sends were refused.", oneIf(stats.Unsegmented))
+}
+
+func (s series) endpoint(stats transport.Stats) {
+	s.with("port", "media").socket(stats.Stats)
+	s.gauge("sessions", "Senders' and viewers' sessions.", float64(stats.Sessions))
+	s.gauge("shard_busy_ratio", "The share of its time that the busiest shard works.", stats.Busy)
+	s.gauge("shard_lag_seconds", "How late the worst shard runs.", stats.Lag.Seconds())
+}
+
+func (s series) edge(stats edge.Stats) {
+	s.gauge("viewers", "Seats taken.", float64(stats.Viewers))
+	s.gauge("seats", "The limit for newcomers.", float64(stats.Seats))
+	for layer, count := range stats.Layers {
+		s.with("layer", strconv.Itoa(layer)).gauge("watched_streams", "Streams being sent to viewers; layer 0 is the lowest.", float64(count))
+	}
+	s.counter("viewer_repairs_total", "Packets sent to viewers again.", stats.Repairs)
+	s.counter("viewer_keyframe_requests_total", "Keyframe requests from viewers.", stats.Requests)
+	const firstFrame = "From an offer to its first frame leaving, over the latest joins."
+	s.with("quantile", "0.5").gauge("first_frame_seconds", firstFrame, stats.FirstFrameP50.Seconds())
+	s.with("quantile", "0.99").gauge("first_frame_seconds", firstFrame, stats.FirstFrameP99.Seconds())
+}
+
+func (s series) origin(stats origin.Stats) {
+	s.gauge("senders", "Connected senders.", float64(len(stats.Senders)))
+	for i, sender := range stats.Senders {
+		// A stream has two senders for the moment in which one replaces the other.
+		if i == 0 || sender.Stream != stats.Senders[i-1].Stream {
+			s.with("stream", sender.Stream.String()).sender(sender)
+		}
+	}
+}
+
+func (s series) sender(stats origin.SenderStats) {
+	s.counter("sender_keyframe_requests_total", "Keyframe requests passed to the sender.", stats.RequestsPassed)
+	for rank, layer := range stats.Layers {
+		s := s.with("layer", strconv.Itoa(rank))
+		s.gauge("sender_bits_per_second", "A layer's bitrate.", float64(layer.Bitrate))
+		s.gauge("sender_keyframe_interval_seconds", "A layer's keyframe period.", layer.KeyframeInterval.Seconds())
+		s.counter("sender_repaired_packets_total", "Packets that the sender sent again in time.", layer.Repaired)
+		s.counter("sender_lost_packets_total", "Packets that were given up.", layer.Lost)
+		s.counter("sender_skipped_frames_total", "Frames dropped because they or their chain were incomplete.", layer.Skipped)
+	}
+	problems := map[origin.Problem]int{}
+	for _, warning := range stats.Warnings {
+		problems[warning.Problem]++
+	}
+	for problem, count := range problems {
+		s.with("problem", string(problem)).gauge("sender_warnings", "Tracks with a setting that hurts the event.", float64(count))
+	}
+}
+
+// series writes metrics that share some labels.
+type series struct {
+	out           chan<- prometheus.Metric
+	names, values []string
+}
+
+func (s series) with(name, value string) series {
+	return series{s.out, append(slices.Clip(s.names), name), append(slices.Clip(s.values), value)}
+}
+
+func (s series) gauge(name, help string, value float64) {
+	s.write(prometheus.GaugeValue, name, help, value)
+}
+
+func (s series) counter(name, help string, value uint64) {
+	s.write(prometheus.CounterValue, name, help, float64(value))
+}
+
+func (s series) write(kind prometheus.ValueType, name, help string, value float64) {
+	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("spillway_"+name, help, s.names, nil), kind, value, s.values...)
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

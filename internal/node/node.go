@@ -1,0 +1,163 @@
+// Package node puts one process together: its roles, its listeners and its place in the fleet.
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/admin"
+	"spillway.example/spillway/internal/fleet"
+	"spillway.example/spillway/internal/frontdoor"
+	"spillway.example/spillway/internal/hostcheck"
+	"spillway.example/spillway/internal/rpc"
+	"spillway.example/spillway/internal/secret"
+)
+
+// closeWithin is how long requests under way get to finish when the node stops.
+const closeWithin = 500 * time.Millisecond
+
+// Node is a running node.
+type Node struct {
+	plan *plan
+	ring *secret.Ring
+	log  *slog.Logger
+	self fleet.Member
+
+	listeners struct{ http, admin, calls net.Listener }
+	fleet     *fleet.Fleet
+	calls     *rpc.Endpoint
+	door      *frontdoor.Door
+	roles
+	drain  drain
+	advice []string // from the host check
+
+	failed  chan error
+	closers []func() // run last first
+}
+
+// Version returns the release or commit that this program was built from.
+func Version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
+
+// Start opens the node's ports and starts its roles. It does not wait for the fleet.
+func Start(config Config, ring *secret.Ring, log *slog.Logger) (*Node, error) {
+	plan, err := config.plan()
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{plan: plan, ring: ring, log: log.With("node", plan.Name), failed: make(chan error, 1)}
+	n.drain.done = make(chan struct{})
+	for _, step := range []func() error{n.listen, n.join, n.startRoles, n.checkHost, n.serve} {
+		if err := step(); err != nil {
+			n.Close()
+			return nil, err
+		}
+	}
+	n.log.Info("started", "version", n.self.Version, "roles", plan.roles, "door", n.self.URL,
+		"admin", plan.admin, "gossip", n.fleet.Addr(), "announce", plan.announce)
+	return n, nil
+}
+
+// listen opens the TCP ports before anything is said of them, and notes those that the kernel chose.
+func (n *Node) listen() error {
+	for _, port := range []struct {
+		flag     string
+		address  *netip.AddrPort
+		listener *net.Listener
+	}{
+		{"http", &n.plan.http, &n.listeners.http},
+		{"admin", &n.plan.admin, &n.listeners.admin},
+		{"link", &n.plan.link, &n.listeners.calls},
+	} {
+		listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(*port.address))
+		if err != nil {
+			return fmt.Errorf("--%s: %w", port.flag, err)
+		}
+		n.onClose(func() { listener.Close() })
+		*port.listener = listener
+		*port.address = netip.AddrPortFrom(port.address.Addr(), listener.Addr().(*net.TCPAddr).AddrPort().Port())
+	}
+	return nil
+}
+
+func (n *Node) join() (err error) {
+	p := n.plan
+	n.self = fleet.Member{Name: p.Name, Roles: p.roles, Zone: p.Zone, Version: Version(), Link: p.linkAddress(), URL: p.doorURL()}
+	n.fleet, err = fleet.Join(fleet.Config{Self: n.self, Listen: p.gossip, Advertise: p.gossipAdvertise, Seeds: p.seeds, Ring: n.ring, Log: n.log})
+	if err != nil {
+		return fmt.Errorf("--gossip: %w", err)
+	}
+	n.onClose(n.fleet.Leave)
+	n.calls, err = rpc.New(rpc.Config{Name: p.Name, Ring: n.ring, Log: n.log, Find: func(name string) (netip.AddrPort, bool) {
+		member, ok := n.fleet.View().Find(name)
+		return member.Link, ok
+	}})
+	return err
+}
+
+// checkHost never stops the start: a node on a poor host is better than none.
+func (n *Node) checkHost() error {
+	if host, err := hostcheck.Inspect(); err != nil {
+		n.advice = []string{"the host could not be checked: " + err.Error()}
+	} else {
+		n.advice = host.Advice()
+	}
+	if p := n.plan; n.endpoint != nil && len(p.Announce) == 0 && !p.http.Addr().IsLoopback() {
+		n.advice = append(n.advice, hostcheck.AddressAdvice(p.announce)...)
+	}
+	if n.self.URL == "" {
+		n.advice = append(n.advice, "viewers cannot fail over to this front door, because its certificate does not name this host: give its address with --url")
+	}
+	level := slog.LevelWarn
+	if n.plan.http.Addr().IsLoopback() {
+		level = slog.LevelInfo // a trial, in which each of many nodes would say the same
+	}
+	for _, line := range n.advice {
+		n.log.Log(context.Background(), level, "host check", "advice", line)
+	}
+	return nil
+}
+
+func (n *Node) serve() error {
+	p := n.plan
+	n.desk().Open(n.calls)
+	n.door = frontdoor.New(frontdoor.Config{
+		Name: p.Name, Zone: p.Zone, Ring: n.ring, Public: p.Public, ICEServers: p.iceServers,
+		Calls: n.calls, Members: n.fleet.View, Hints: n.hints, Streams: n.liveStreams, Log: n.log,
+	})
+	operators := admin.New(admin.Config{
+		Name: p.Name, Loopback: p.admin.Addr().IsLoopback(), Ring: n.ring, Calls: n.calls, Members: n.fleet.View,
+		State: n.state, Report: n.report, Drain: func() { n.Drain() }, Metrics: metrics{n},
+	})
+	n.run(func() error { return n.calls.Serve(n.listeners.calls) }, n.calls.Close)
+	n.serveAdmin(operators)
+	n.serveDoor()
+
+	ctx, stop := context.WithCancel(context.Background())
+	n.onClose(stop)
+	go n.reloadFiles(ctx)
+	return nil
+}
+
+// Failed yields the error of a listener that has stopped by itself.
+func (n *Node) Failed() <-chan error { return n.failed }
+
+func (n *Node) onClose(closer func()) { n.closers = append(n.closers, closer) }
+
+// Close stops the node. Drain it first to spare its clients.
+func (n *Node) Close() {
+	for _, closer := range slices.Backward(n.closers) {
+		closer()
+	}
+	n.closers = nil
+}

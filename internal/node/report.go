@@ -1,0 +1,72 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/admin"
+	"spillway.example/spillway/internal/cascade"
+	"spillway.example/spillway/internal/edge"
+	"spillway.example/spillway/internal/origin"
+	"spillway.example/spillway/internal/status"
+)
+
+func (n *Node) state() status.State {
+	switch {
+	case n.drain.begun.Load():
+		return status.Draining
+	case slices.ContainsFunc(n.trees, func(tree *cascade.Node) bool { return !tree.Ready() }):
+		return status.Unfed
+	default:
+		return status.Ready
+	}
+}
+
+// report describes the node for the fleet view.
+func (n *Node) report() status.Node {
+	report := admin.BlankReport(n.self, n.state())
+	report.Warnings = append(report.Warnings, n.advice...)
+	highest := n.trees[0].Stats()
+	report.Children, report.RequestsReceived = len(highest.Children), highest.KeyframeRequests
+	for _, tree := range n.trees {
+		for _, link := range tree.Stats().Parents {
+			report.Parents = append(report.Parents, status.Link{
+				Name: link.Name, State: string(link.State), RTT: milliseconds(link.RTT), Repairs: link.Repairs,
+			})
+		}
+	}
+	if n.edge != nil {
+		stats := n.edge.Stats()
+		report.Audience, report.RequestsReceived = describeAudience(stats), stats.Requests
+	}
+	if n.origin != nil {
+		for _, sender := range n.origin.Stats().Senders {
+			report.Senders = append(report.Senders, n.describeSender(sender))
+		}
+	}
+	report.Refusals = n.door.Refusals()
+	return report
+}
+
+func describeAudience(stats edge.Stats) status.Audience {
+	return status.Audience{
+		Viewers: stats.Viewers, Seats: stats.Seats, Layers: stats.Layers, ViewerRepairs: stats.Repairs,
+		FirstFrame: status.Percentiles{P50: milliseconds(stats.FirstFrameP50), P99: milliseconds(stats.FirstFrameP99)},
+	}
+}
+
+func (n *Node) describeSender(stats origin.SenderStats) status.Sender {
+	sender := status.Sender{
+		Broadcast: stats.Stream.Broadcast, Stream: stats.Stream.Stream, Origin: n.plan.Name, Codec: stats.Codec.String(),
+		RequestsPassed: stats.RequestsPassed, Repairs: stats.Repairs, Layers: []status.Layer{}, Warnings: []string{},
+	}
+	for _, layer := range stats.Layers {
+		sender.Layers = append(sender.Layers, status.Layer{Width: layer.Width, Height: layer.Height, Bitrate: layer.Bitrate})
+	}
+	for _, warning := range stats.Warnings {
+		sender.Warnings = append(sender.Warnings, warning.Text)
+	}
+	return sender
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+)
+
+const (
+	// readWithin is ample for the largest offer on the thinnest link that can watch.
+	readWithin = 10 * time.Second
+	// keepIdle is short because every viewer leaves a connection behind, and each is an open file.
+	keepIdle = 5 * time.Second
+	// maxHeader holds a token, a ticket and a browser's own headers several times over.
+	maxHeader = 16 << 10
+)
+
+func (n *Node) newServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: handler, ReadTimeout: readWithin, IdleTimeout: keepIdle, MaxHeaderBytes: maxHeader,
+		// It logs every failed handshake, which would grow with the audience.
+		ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
+	}
+}
+
+func (n *Node) serveDoor() {
+	server := n.newServer(n.door)
+	server.WriteTimeout = 2 * readWithin
+	serve := func() error { return server.Serve(n.listeners.http) }
+	if n.plan.certificate != nil {
+		server.TLSConfig = n.plan.certificate.TLSConfig()
+		serve = func() error { return server.ServeTLS(n.listeners.http, "", "") }
+	}
+	n.run(serve, func(ctx context.Context) {
+		if server.Shutdown(ctx) != nil {
+			server.Close()
+		}
+	})
+}
+
+func (n *Node) serveAdmin(handler http.Handler) {
+	server := n.newServer(handler)
+	server.ReadHeaderTimeout, server.ReadTimeout = readWithin, 0 // a profile takes as long as was asked for
+	server.IdleTimeout = time.Minute
+	n.run(func() error { return server.Serve(n.listeners.admin) }, func(context.Context) { server.Close() })
+}
+
+// run serves until the node closes.
+func (n *Node) run(serve func() error, stop func(context.Context)) {
+	go func() {
+		select {
+		case n.failed <- serve():
+		default:
+		}
+	}()
+	n.onClose(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), closeWithin)
+		defer cancel()
+		stop(ctx)
+	})
+}
