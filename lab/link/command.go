@@ -101,7 +101,7 @@ func obey(link running, line string, out io.Writer) {
 	}
 	settings, err := Parse(line)
 	if err != nil {
-		fmt.Fprintf(out, "unchanged: %v\n", err)
+		fmt.Fprintf(out, "unchanged: %s\n", strings.Join(strings.Fields(err.Error()), " "))
 		return
 	}
 	link.Set(settings)

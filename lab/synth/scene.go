@@ -102,7 +102,8 @@ func (s *scene) drawWave(m mosaic, nearness int, seconds float64) {
 	depth, near := float64(s.foot-s.horizon), float64(nearness)
 	for x := range m.width {
 		phase := float64(x)/float64(m.width)*(5-near) + seconds*(0.15+0.1*near)
-		top := s.horizon + int(depth*(0.25*(near+1)+(0.06+0.03*near)*math.Sin(2*math.Pi*phase)))
+		// The third keeps the result off whole numbers, where processors round differently.
+		top := s.horizon + int(1.0/3+depth*(0.25*(near+1)+(0.06+0.03*near)*math.Sin(2*math.Pi*phase)))
 		m.fill(x, top, 1, s.foot-top, int8(-5-2*nearness))
 	}
 }

@@ -98,7 +98,7 @@ func parseTruth(b []byte) (t Truth, checksum uint64) {
 	b = b[len(truthMarker):]
 	field := func(width int) (value uint64) {
 		for _, digit := range b[:width] {
-			value = value<<7 | uint64(digit^0x80)
+			value = value<<7 + uint64(digit^0x80)
 		}
 		b = b[width:]
 		return value

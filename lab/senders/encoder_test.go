@@ -1,0 +1,149 @@
+package senders
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/publish"
+	"spillway.example/spillway/lab/internal/oneline"
+	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/synth"
+)
+
+func parse(t *testing.T, line string) Config {
+	config := Config{Stream: "game"}
+	if err := oneline.Decode(line, &config); err != nil {
+		t.Fatal(err)
+	}
+	return config
+}
+
+func encodersOf(t testing.TB, config Config) []*encoder {
+	s, err := newSender(Options{Endpoint: "unused"}, config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s.encoders
+}
+
+// frame is what a receiver finds in one frame's payloads.
+type frame struct {
+	synth.Truth
+	sets  bool
+	sizes []int
+}
+
+func encodeUntil(t *testing.T, e *encoder, end time.Duration) (frames []frame) {
+	var r synth.Reader
+	for e.captured() < end {
+		payloads, _ := e.encode(1, time.Now())
+		var f frame
+		for _, payload := range payloads {
+			r.Add(payload)
+			f.sizes = append(f.sizes, len(payload))
+		}
+		var err error
+		f.sets = r.HasParameterSets()
+		if f.Truth, err = r.Finish(); err != nil || slices.Max(f.sizes) > e.config.PacketSize-publish.Overhead {
+			t.Fatalf("frame %d, cut into %v: %v", f.Frame, f.sizes, err)
+		}
+		frames = append(frames, f)
+	}
+	return frames
+}
+
+func numbers(frames []frame, chosen func(frame) bool) (numbers []uint32) {
+	for _, f := range frames {
+		if chosen(f) {
+			numbers = append(numbers, f.Frame)
+		}
+	}
+	return numbers
+}
+
+func TestLayersKeepTheirRatesAndDifferInSize(t *testing.T) {
+	thin := parse(t, "frame_rate: 10, layers: [{rate: 64kbit}, {rate: 16kbit}, {rate: 32kbit}]")
+	for _, config := range append(Tidewater()[:2], thin) {
+		var heights [3]int
+		for _, e := range encodersOf(t, config) {
+			bytes := 0
+			for _, f := range encodeUntil(t, e, 20*time.Second) {
+				bytes += f.Length
+			}
+			if rate := link.Rate(bytes * 8 / 20); rate < e.layer.Rate*95/100 || rate > e.layer.Rate*105/100 {
+				t.Errorf("%s sent %v for %v", config.Stream, rate, e.layer.Rate)
+			}
+			heights[e.rank] = e.layer.Height
+		}
+		if heights[0] >= heights[1] || heights[1] >= heights[2] {
+			t.Errorf("%s has the heights %v", config.Stream, heights)
+		}
+	}
+}
+
+func TestKeyframesAndParameterSets(t *testing.T) {
+	for line, want := range map[string]struct{ keys, sets []uint32 }{
+		"layers: [{rate: 99kbit}]": {[]uint32{0, 20, 33, 40}, []uint32{0, 20, 33, 40}},
+		"layers: [{rate: 99kbit, phase: 200ms}], keyframes: {phase: 500ms}": {[]uint32{0, 7, 27, 33, 47}, []uint32{0, 7, 27, 33, 47}},
+		"layers: [{rate: 99kbit}], keyframes: {only_asked: true}":           {[]uint32{0, 33}, []uint32{0, 33}},
+		"layers: [{rate: 99kbit}], parameter_sets: once":                    {[]uint32{0, 20, 33, 40}, []uint32{0}},
+		"layers: [{rate: 99kbit}], parameter_sets: sdp":                     {[]uint32{0, 20, 33, 40}, nil},
+	} {
+		e := encodersOf(t, parse(t, "frame_rate: 10, "+line))[0]
+		frames := encodeUntil(t, e, 3*time.Second)
+		e.keyAt = 3250 * time.Millisecond
+		frames = append(frames, encodeUntil(t, e, 5*time.Second)...)
+		keys, sets := numbers(frames, func(f frame) bool { return f.Key }), numbers(frames, func(f frame) bool { return f.sets })
+		if !slices.Equal(keys, want.keys) || !slices.Equal(sets, want.sets) {
+			t.Errorf("%s: keyframes %v and parameter sets %v, want %v", line, keys, sets, want)
+		}
+	}
+}
+
+func TestCuts(t *testing.T) {
+	unit := append([]byte{0x65}, make([]byte, 2501)...)
+	for even, want := range map[bool][]int{true: {9, 835, 836, 836}, false: {9, 1002, 1002, 503}} {
+		c := cutter{limit: 1002, even: even}
+		var got []int
+		for _, payload := range c.cut([][]byte{{0x67, 1}, {0x68, 1}, unit}) {
+			got = append(got, len(payload))
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("even %v: cut into %v, want %v", even, got, want)
+		}
+	}
+}
+
+func TestImpossibleSendersAreRefused(t *testing.T) {
+	for line, want := range map[string]string{
+		"":                        "number of layers",
+		"layers: [{rate: 1kbit}]": "a layer's rate",
+		"layers: [{rate: 1Mbit}], frame_rate: .nan":                   "frame_rate",
+		"layers: [{rate: 1Mbit}], cut: obs":                           "cut",
+		"layers: [{rate: 1Mbit}], slices: 99":                         "slices",
+		"layers: [{rate: 1Mbit, height: 100}]":                        "height",
+		"layers: [{rate: 6Mbit, height: 90}]":                         "does not fit",
+		"layers: [{rate: 1Mbit}, {rate: 2Mbit}], parameter_sets: sdp": "one layer",
+	} {
+		if err := parse(t, line).Validate(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want an error with %q", line, err, want)
+		}
+	}
+}
+
+// BenchmarkTidewaterSecond codes and cuts one second of all twelve layers.
+func BenchmarkTidewaterSecond(b *testing.B) {
+	var encoders []*encoder
+	for _, config := range Tidewater() {
+		encoders = append(encoders, encodersOf(b, config)...)
+	}
+	for end := time.Second; b.Loop(); end += time.Second {
+		for _, e := range encoders {
+			for e.captured() < end {
+				e.encode(1, time.Time{})
+			}
+		}
+	}
+}
