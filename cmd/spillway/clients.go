@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"path"
@@ -55,7 +54,7 @@ func (c *publishCommand) Run(ctx context.Context, log *slog.Logger) error {
 	case <-ctx.Done():
 		return nil
 	case <-sender.Done():
-		return errors.New("the server has refused the stream for good")
+		return sender.Err()
 	}
 }
 

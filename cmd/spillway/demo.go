@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"spillway.example/spillway/internal/launch"
 	"spillway.example/spillway/lab/senders"
@@ -23,17 +22,13 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	for _, node := range fleet.Nodes {
 		options.Doors = append(options.Doors, node.HTTP)
 	}
-	var streams []string
-	for _, config := range senders.Tidewater() {
-		sender, err := senders.Start(ctx, options, config)
-		if err != nil {
-			return err
-		}
-		defer sender.Close()
-		streams = append(streams, config.Stream)
+	all, err := senders.StartAll(ctx, options, senders.Tidewater())
+	if err != nil {
+		return err
 	}
+	defer senders.CloseAll(all)
 	first := fleet.Nodes[0]
-	fmt.Printf("The Tidewater Cup is live: %s.\n\n", strings.Join(streams, ", "))
+	fmt.Print("The Tidewater Cup is live.\n\n")
 	fmt.Printf("  Watch:  %s/watch/%s\n  Fleet:  %s/\n\n", first.HTTP, demoBroadcast, first.Admin)
 	fmt.Println("Kill an edge and its viewers move:")
 	for _, edge := range fleet.Role("edge") {

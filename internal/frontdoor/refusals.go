@@ -16,9 +16,12 @@ type tally struct {
 
 func (d *Door) refuse(w http.ResponseWriter, err error) {
 	refusal := signal.AsRefusal(err)
-	d.refusals.mu.Lock()
-	d.refusals.counts[refusal.Reason]++
-	d.refusals.mu.Unlock()
+	// These turn nobody away: a DELETE often follows the close of its session, and crawlers ask for anything.
+	if refusal.Reason != signal.NoSession && refusal.Reason != signal.NotFound {
+		d.refusals.mu.Lock()
+		d.refusals.counts[refusal.Reason]++
+		d.refusals.mu.Unlock()
+	}
 	if refusal.Reason.RetryAfter() > 0 {
 		d.linkOtherDoors(w.Header(), "")
 	}

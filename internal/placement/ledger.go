@@ -114,6 +114,9 @@ const (
 // hopeful reports whether an offer is likely to be taken.
 func (p prospect) hopeful() bool { return p < full }
 
+// assumedEmpty stands in for hints where the tree gives none. Its seats only scale the offers under way.
+var assumedEmpty = signal.Load{Seats: 1000}
+
 // choose returns the least occupied of a few of the most promising candidates, which it reorders.
 func (l *ledger) choose(now mono.Time, candidates []Candidate, moved bool) (name string, best prospect) {
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
@@ -122,7 +125,15 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, moved bool) (name
 	best = silent + 1
 	var compared int
 	var lowest float64
+	hinted := map[bool]bool{} // by Near
 	for _, candidate := range candidates {
+		hinted[candidate.Near] = hinted[candidate.Near] || candidate.Load != nil
+	}
+	for _, candidate := range candidates {
+		if !hinted[candidate.Near] {
+			// Ranked as unknown, the rest would never be tried once one had replied.
+			candidate.Load = &assumedEmpty
+		}
 		switch prospect, occupancy := l.assess(now, candidate, moved); {
 		case prospect < best:
 			name, best, lowest, compared = candidate.Name, prospect, occupancy, 1

@@ -17,6 +17,8 @@ const (
 	patience = 700 * time.Millisecond
 	// giveUpAfter leaves a client time to hear the reason within the 3 s that it is promised.
 	giveUpAfter = 2500 * time.Millisecond
+	// maxPolled covers a small fleet whole. In a large one the tree's hints lead to the last free seats.
+	maxPolled = 24
 	// notLiveOpinions is how many nodes must say so: one alone may have just lost its feed.
 	notLiveOpinions = 2
 )
@@ -83,7 +85,7 @@ func (s *search) advance(now mono.Time) bool {
 		// Hints are a moment old, so nobody is turned away on them.
 		s.polled, s.candidates = true, s.pool.config.Candidates()
 		if best, prospect = s.choose(now); len(s.candidates) > 0 {
-			s.polling = s.pool.probeAll(s.candidates)
+			s.polling = s.pool.probeAll(s.candidates[:min(len(s.candidates), maxPolled)])
 		}
 	}
 	switch {

@@ -200,7 +200,7 @@ func TestOnlyAnAuthenticCheckIsAnsweredOrMovesThePath(t *testing.T) {
 		t.Error("a check with the wrong password was answered")
 	}
 	c.requireEcho(t)
-	if second := c.session.Restart().Credentials; check(t, e, first) || !check(t, e, second) {
+	if second := c.session.Restart(transport.NewCredentials()).Credentials; check(t, e, first) || !check(t, e, second) {
 		t.Error("after a restart only the new credentials may pass")
 	}
 }
