@@ -2,6 +2,7 @@ package assemble
 
 import (
 	"slices"
+	"sync"
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
@@ -9,6 +10,12 @@ import (
 
 // maxFrameBytes bounds the memory that a frame without an end can take.
 const maxFrameBytes = media.MaxFramePayloads * media.MaxPayload
+
+// block holds payloads until their frame is whole. Blocks are pooled because a buffer per track grows to
+// its largest keyframe: 140 kB for each of the lab's thousands of viewers, most of it idle and out of cache.
+type block [16 << 10]byte
+
+var blocks = sync.Pool{New: func() any { return new(block) }}
 
 // Frame is the payloads of one timestamp.
 type Frame struct {
@@ -21,7 +28,9 @@ type Frame struct {
 // framer is the state of the frame that is being gathered from packets in order.
 type framer struct {
 	frame  Frame
-	buffer []byte // holds the frame's payloads
+	size   int // of its payloads
+	blocks []*block
+	room   []byte // the unused end of the last block
 
 	chained   bool // the frame before it was delivered, and nothing is missing since
 	afterGap  bool // packets are missing just before it
@@ -37,7 +46,7 @@ func (a *Assembler) consume(now mono.Time, p *packet) {
 	if len(f.frame.Payloads) > 0 && p.timestamp != f.frame.Timestamp {
 		a.finish(now) // no number is missing, so the sender merely left out the marker
 	}
-	if len(f.buffer)+len(p.payload) > maxFrameBytes || len(f.frame.Payloads) == span {
+	if f.size+len(p.payload) > maxFrameBytes || len(f.frame.Payloads) == span {
 		a.interrupt()
 	}
 	if len(f.frame.Payloads) == 0 {
@@ -45,13 +54,23 @@ func (a *Assembler) consume(now mono.Time, p *packet) {
 	}
 	f.frame.Arrived = min(f.frame.Arrived, p.arrived)
 	f.startable = f.startable || a.format.BeginsKey(p.payload)
-	// If the buffer moves, the earlier payloads keep the old one alive.
-	start := len(f.buffer)
-	f.buffer = append(f.buffer, p.payload...)
-	f.frame.Payloads = append(f.frame.Payloads, slices.Clip(f.buffer[start:]))
-	if p.last {
+	if p.last { // it needs no copy, since the frame is done with before the packet is
+		f.frame.Payloads = append(f.frame.Payloads, slices.Clip(p.payload))
 		a.finish(now)
+	} else {
+		f.frame.Payloads = append(f.frame.Payloads, f.keep(p.payload))
 	}
+}
+
+// keep returns a copy of a payload that lasts until clear.
+func (f *framer) keep(payload []byte) []byte {
+	if len(f.room) < len(payload) {
+		b := blocks.Get().(*block)
+		f.blocks, f.room = append(f.blocks, b), b[:]
+	}
+	kept := append(f.room[:0], payload...)
+	f.size, f.room = f.size+len(payload), f.room[min(len(payload), len(f.room)):]
+	return slices.Clip(kept)
 }
 
 func (a *Assembler) finish(now mono.Time) {
@@ -80,5 +99,10 @@ func (a *Assembler) interrupt() {
 }
 
 func (f *framer) clear() {
-	f.frame.Payloads, f.buffer, f.startable = f.frame.Payloads[:0], f.buffer[:0], false
+	for _, b := range f.blocks {
+		blocks.Put(b)
+	}
+	clear(f.blocks)
+	clear(f.frame.Payloads)
+	f.frame.Payloads, f.blocks, f.room, f.size, f.startable = f.frame.Payloads[:0], f.blocks[:0], nil, 0, false
 }

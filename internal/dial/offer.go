@@ -79,6 +79,7 @@ func NewLocal(identity *transport.Identity) Local {
 // caller's address from its checks.
 func (l Local) Offer(lines []Line) string {
 	var w sdpWriter
+	w.Grow(offerSize(lines))
 	w.line("v=0\r\no=- 1 1 IN IP4 127.0.0.1\r\ns=-\r\nt=0 0")
 	w.WriteString("a=group:BUNDLE")
 	for mid := range lines {
@@ -105,6 +106,15 @@ func (l Local) Offer(lines []Line) string {
 		}
 	}
 	return w.String()
+}
+
+// offerSize is a rough upper bound. Growing the text in steps would allocate four times as much.
+func offerSize(lines []Line) (size int) {
+	const perLine, perFormat = 1300, 280
+	for _, line := range lines {
+		size += perLine + perFormat*len(line.Formats)
+	}
+	return size
 }
 
 type sdpWriter struct{ strings.Builder }
