@@ -82,12 +82,17 @@ func (e *Endpoint) post(ctx context.Context, node, path string, request, answer 
 		return err
 	}
 	call.Header.Set(protocolHeader, protocol)
+	return e.roundTrip(call, answer)
+}
+
+func (e *Endpoint) roundTrip(call *http.Request, answer any) error {
 	response, err := e.keyed.Load().transport.RoundTrip(call)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(response.Body, maxMessage)); err != nil {
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxMessage))
+	if err != nil {
 		return err
 	}
 	if response.StatusCode != http.StatusOK {
