@@ -1,0 +1,36 @@
+# A drain names the frame at which another edge takes over
+
+## The problem
+
+The starting design drained an edge by closing each session just before a keyframe, which the next edge would then have
+cached. That works for one stream. A Tidewater viewer has four in one session, with keyframes at four different phases,
+so closing just before one stream's keyframe leaves the others dark for up to 2 s. The target is 500 ms.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Close before the main picture's keyframe | Thumbnails freeze for up to a group |
+| Ask all senders for a keyframe at once, then close | Fails with a sender that ignores requests (ffmpeg), or whose 2 s window is shut; and a paced drain needs many such moments |
+| Let the next edge continue with deltas | A browser's new connection has a new decoder |
+| Tell the viewer to move, and let it overlap the two sessions | Right idea, but the viewer's own cursor races with frames in flight, so both edges may send one keyframe |
+| **The same, and the old edge chooses the cursor** | Chosen |
+
+The old edge picks a position 500 ms ahead. It sends each stream up to the first keyframe after that position, on any
+layer, and the new edge starts at that keyframe, which is what `after=` already means. Neither edge needs to know of the other.
+
+## How to tell a browser
+
+A page cannot read RTCP APP or BYE packets, and a data channel would cost every viewer an SCTP association. A long poll
+would hold 400,000 connections open. A page can read a stream's CSRCs, with `getContributingSources()`, and a CSRC is
+32 bits, like a timestamp. So a draining edge adds one CSRC to each video line, and its value is the cursor.
+A stock client ignores it, loses the picture at a keyframe, and is sent a DTLS goodbye.
+
+## Two details
+
+- The lead could not be a comfortable second. A moved viewer must have a picture within 3 s of its request, and the
+  keyframe may lie a whole 2 s group after the cursor.
+- Layers with unaligned keyframes: the old edge could send its own layer's frame just before another layer's keyframe of
+  the same instant arrived, and the new edge would then repeat that picture. Past the cursor, the old edge therefore holds
+  each frame until every running layer has drawn level, as it does for a layer switch.
+  `TestAHandOverLosesAndRepeatsNothing` checks 100 seeded phasings.
