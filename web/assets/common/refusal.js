@@ -1,6 +1,6 @@
 // These say that one node cannot help. Any other reason holds for the whole fleet.
-const LOCAL = ['unreachable', 'unfed', 'draining', 'unavailable'];
-const PASSING = [...LOCAL, 'full', 'not-live', 'no-session'];
+const LOCAL = ['unreachable', 'unfed', 'draining', 'unavailable', 'rate-limited'];
+const PASSING = [...LOCAL, 'full', 'not-live'];
 
 /** Why a request failed: a server's stable `reason`, or "unreachable" if no server answered. */
 export class Refusal extends Error {
@@ -42,6 +42,6 @@ export class Refusal extends Error {
 
   /** Whether asking again later might help. */
   get passing() {
-    return PASSING.includes(this.reason);
+    return this.retryAfterMs > 0 || PASSING.includes(this.reason);
   }
 }

@@ -20,6 +20,7 @@ export class Picture {
   /** The last frame shown. @type {number | undefined} */
   cursor;
   #movedAt = -Infinity;
+  #attachedAt = performance.now();
   #notLive = false;
 
   /** @param {string} name */
@@ -64,8 +65,16 @@ export class Picture {
    */
   state(now) {
     if (this.#moving(now)) return 'playing';
-    if (this.#movedAt > -Infinity) return 'stalled';
-    return this.#notLive ? 'not-live' : 'starting';
+    if (now - this.#attachedAt < STALL_MS && !this.#notLive) return 'starting';
+    return this.#movedAt > -Infinity ? 'stalled' : 'not-live';
+  }
+
+  /**
+   * Whether its sender is sending, as far as can be told.
+   * @param {number} now ms
+   */
+  onAir(now) {
+    return ['starting', 'playing'].includes(this.state(now));
   }
 
   /** @param {number} now ms */
@@ -82,13 +91,16 @@ export class Picture {
   /** @param {Line} line */
   #show(line) {
     this.line = line;
+    this.#attachedAt = performance.now();
     this.#notLive = line.notLive;
     this.video.srcObject = new MediaStream([line.video.track]);
     const uncover = () => {
       if (this.line === line) this.#still.hidden = true;
     };
-    if (this.video.requestVideoFrameCallback) this.video.requestVideoFrameCallback(uncover);
-    else this.video.addEventListener('loadeddata', uncover, { once: true });
+    this.video.requestVideoFrameCallback?.(uncover);
+    // A hidden tab gets no frame callbacks, and cannot flash.
+    const loaded = () => (document.hidden || !this.video.requestVideoFrameCallback) && uncover();
+    this.video.addEventListener('loadeddata', loaded, { once: true });
     this.video.play().catch(() => {}); // rejected when the source changes again first
   }
 }

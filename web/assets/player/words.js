@@ -8,8 +8,8 @@ const STATES = {
   connecting: ['Connecting', ''],
   playing: ['Live', ''],
   reconnecting: ['Reconnecting', 'The picture will be back by itself.'],
-  'not-live': ['Not live yet', 'The broadcast will start here by itself.'],
-  full: ['The broadcast is full', 'Stay on this page: you will get the next free seat.'],
+  'not-live': ['Not live', 'The picture will appear here as soon as there is one.'],
+  full: ['The broadcast is full', 'Stay on this page: it keeps trying for a seat.'],
   failed: ['Cannot play', ''],
   closed: ['Stopped', ''],
 };

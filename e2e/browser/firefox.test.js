@@ -1,0 +1,17 @@
+import { test } from 'node:test';
+import { Cluster } from './support/cluster.js';
+import { join, spread, survive } from './support/screen.js';
+import { openSite } from './support/site.js';
+
+test('Firefox gets a picture in 30 joins of 30, and outlives three edges', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 4 });
+  const sender = await openSite(t, 'chromium', cluster.door);
+  await sender('publishVP8', 'game', cluster.publishToken);
+  await cluster.live('game');
+  const call = await openSite(t, 'firefox', cluster.door);
+
+  const times = [];
+  while (times.length < 30) times.push(await join(call, ['game'], { token: cluster.token }));
+  t.diagnostic(`first picture: ${spread(times)}`);
+  for (const fault of /** @type {const} */ (['killed', 'paused', 'drained'])) await survive(t, cluster, call, ['game'], fault);
+});

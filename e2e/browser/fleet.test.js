@@ -1,0 +1,56 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { healthyFleet } from '../../web/test/fixtures.js';
+import { openPage } from './support/browsers.js';
+import { Cluster, LAYERS } from './support/cluster.js';
+import { ROOT } from './support/programs.js';
+
+test('the fleet page follows a surge, a crash and a drain', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 4, seats: 15 });
+  await cluster.send([{ stream: 'game', layers: LAYERS.slice(0, 2) }]);
+  const page = await openPage(t, cluster.node('origin-1').admin);
+  /** @param {string} id @param {RegExp} text */
+  const shows = (id, text) => page.locator(`#${id}`, { hasText: text }).waitFor();
+  await shows('senders', /cup\/game.*320×180/);
+
+  cluster.lab(['audience', `${cluster.door}/whep/cup/game`, '--viewers=70', '--ramp=3s', '--duration=1m']);
+  await shows('viewers', /^60of 60 seats/);
+  await shows('refusals', /full/);
+  await shows('first-frame', /\d m?s/);
+  await page.screenshot({ path: `${ROOT}/reports/browser/fleet-surge.png`, fullPage: true });
+
+  await cluster.inflict('edge-1', 'killed');
+  await cluster.inflict('relay-2', 'killed');
+  await shows('readiness', /2 unreachable/);
+  await page.locator('#tree [data-node="edge-1"][data-tone="bad"]').waitFor();
+  await page.locator('#tree [data-node="edge-2"]').click();
+  await page.screenshot({ path: `${ROOT}/reports/browser/fleet-crash.png`, fullPage: true });
+
+  page.once('dialog', (dialog) => dialog.accept());
+  await page.getByRole('button', { name: 'Drain' }).click();
+  await shows('detail', /draining/);
+});
+
+test('the fleet page stays small at 1,000 nodes, and shows their text as text', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const page = await openPage(t, 'about:blank');
+  const fleet = healthyFleet(50, 948);
+  const markup = '"><img src=x>';
+  Object.assign(fleet.nodes[500], { name: markup, zone: markup, state: 'unfed', warnings: [markup] });
+  await page.route('**/fleet.json', (route) => route.fulfill({ json: fleet }));
+  await page.goto(cluster.node('origin-1').admin);
+
+  await page.getByRole('button', { name: markup }).click();
+  assert.equal(await page.locator('#selected').innerText(), markup);
+  assert.equal(await page.locator('main img').count(), 0);
+  assert.equal(await page.locator('#tree [data-node]').count(), 1000);
+  const { elements, height, ms } = await page.evaluate(() => {
+    const started = performance.now();
+    dispatchEvent(new Event('resize'));
+    return { height: document.body.offsetHeight, ms: performance.now() - started, elements: document.querySelectorAll('*').length };
+  });
+  t.diagnostic(`${elements} elements, redrawn in ${Math.round(ms)} ms`);
+  assert.ok(elements < 5000 && height < 2000);
+  await page.getByLabel('Filter the nodes').fill('edge-777');
+  await page.getByRole('button', { name: 'edge-777' }).waitFor();
+});

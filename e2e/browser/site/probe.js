@@ -1,0 +1,137 @@
+// What a test can do in the page. Pictures are judged by their pixels, not by what the player says.
+import { drawNumber, fingerprint, readNumber } from './barcode.js';
+
+/** @import { ViewerOptions, Quality, Player } from '../../../web/assets/player/index.js' */
+
+/** What a stream's part of the screen changed to, and when. @typedef {{at: number, number: number | null}} Sight */
+
+const LOOK_MS = 20;
+const server = new URLSearchParams(location.search).get('server') ?? '';
+
+/** @type {typeof import('../../../web/assets/player/index.js')} */
+const spillway = await import(`${server}/assets/player/index.js`);
+/** @type {typeof import('../../../web/assets/common/sleep.js')} */
+const { sleep } = await import(`${server}/assets/common/sleep.js`);
+
+const eye = contextOf(160, 90);
+/** @type {Player} */
+let player;
+/** @type {Record<string, Sight[]>} */
+let seen = {};
+/** @type {ReturnType<typeof fingerprint>[]} */
+const fingerprints = [];
+
+/**
+ * Embeds a player in place of any before it, and returns the time.
+ * @param {Partial<ViewerOptions>} options
+ */
+export function join(options) {
+  player?.close();
+  const at = Date.now();
+  player = new spillway.Player(document.body, { server, broadcast: 'cup', ...options });
+  seen = {};
+  keepLooking(player);
+  return at;
+}
+
+export function leave() {
+  player.close();
+}
+
+/** Returns what each stream has shown since its first numbered picture. */
+export function sights() {
+  return seen;
+}
+
+export function status() {
+  const { state, refusal, session, moves, sound } = player.viewer;
+  const stats = session?.connection.stats ?? [];
+  const pair = stats.find((entry) => entry.type === 'candidate-pair' && entry.nominated);
+  return {
+    state, moves, reason: refusal?.reason, retryAfterMs: refusal?.retryAfterMs, edge: session?.edge ?? '', muted: sound.muted,
+    hidden: document.hidden,
+    protocol: stats.find((entry) => entry.id === pair?.remoteCandidateId)?.protocol,
+    heights: [...document.querySelectorAll('video')].map((video) => video.videoHeight),
+    video: stats.filter((entry) => entry.type === 'inbound-rtp' && entry.kind === 'video'),
+  };
+}
+
+/** @param {Quality} quality */
+export function setQuality(quality) {
+  player.viewer.quality = quality;
+}
+
+/** Puts another tab in front of this one. */
+export function hide() {
+  open('about:blank');
+}
+
+/** Acts as a network that blocks UDP: from now on, answers lose their UDP candidates. */
+export function blockUDP() {
+  const original = fetch;
+  window.fetch = async (...args) => {
+    const response = await original(...args);
+    if (response.status !== 201) return response;
+    return new Response((await response.text()).replace(/^a=candidate:\S+ \d+ udp .*\r\n/gim, ''), response);
+  };
+}
+
+/** Starts to fingerprint every picture that the first video presents. */
+export function startFingerprints() {
+  const [{ video }] = player.viewer.pictures;
+  video.requestVideoFrameCallback(async function take() {
+    video.requestVideoFrameCallback(take);
+    const frame = new VideoFrame(video);
+    const planes = new Uint8Array(frame.allocationSize());
+    await frame.copyTo(planes);
+    fingerprints.push(fingerprint(planes, frame.displayWidth, frame.displayHeight));
+    frame.close();
+  });
+}
+
+export function takenFingerprints() {
+  return fingerprints;
+}
+
+/**
+ * Publishes numbered pictures as VP8, which the lab's senders do not make.
+ * @param {string} stream
+ * @param {string} token
+ */
+export async function publishVP8(stream, token) {
+  /** @type {typeof import('../../../web/assets/publish/publisher.js')} */
+  const { Publisher } = await import(`${server}/assets/publish/publisher.js`);
+  const context = contextOf(320, 180);
+  let number = 0;
+  setInterval(() => drawNumber(context, ++number), 1000 / 30);
+  new Publisher({ server, broadcast: 'cup', stream, token, media: context.canvas.captureStream(), codec: 'VP8', simulcast: false });
+}
+
+/** @param {Player} watched */
+async function keepLooking(watched) {
+  for (; watched.viewer.state !== 'closed'; await sleep(LOOK_MS)) {
+    for (const { name, element, video } of watched.viewer.pictures) {
+      const number = numberOn(element.querySelector('canvas:not([hidden])') ?? video);
+      const last = seen[name]?.at(-1)?.number ?? null;
+      if (number !== last) (seen[name] ??= []).push({ at: Date.now(), number });
+    }
+  }
+}
+
+/** @param {Element} topmost a video, or the canvas that covers it */
+function numberOn(topmost) {
+  const { width, height } = eye.canvas;
+  eye.clearRect(0, 0, width, height);
+  eye.drawImage(/** @type {CanvasImageSource} */ (topmost), 0, 0, width, height);
+  const { data } = eye.getImageData(0, 0, width, height);
+  return readNumber(width, height, (x, y) => data[(y * width + x) * 4 + 1]);
+}
+
+/**
+ * @param {number} width
+ * @param {number} height
+ */
+function contextOf(width, height) {
+  const canvas = Object.assign(document.createElement('canvas'), { width, height });
+  return /** @type {CanvasRenderingContext2D} */ (canvas.getContext('2d', { willReadFrequently: true }));
+}

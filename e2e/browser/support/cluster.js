@@ -1,0 +1,101 @@
+import assert from 'node:assert/strict';
+import { existsSync, readFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { Program, built, scratch } from './programs.js';
+import { until } from './wait.js';
+
+/** @import { TestContext } from 'node:test' */
+
+/** @typedef {{name: string, role: string, pid: number, http: string, admin: string}} Node */
+
+/** Small pictures keep two cores free for the browser. */
+export const LAYERS = [{ height: 90, rate: '100kbit' }, { height: 180, rate: '250kbit' }, { height: 270, rate: '500kbit' }];
+
+/** A three-tier fleet, a process to a node, that carries the broadcast "cup". */
+export class Cluster {
+  #t;
+
+  /**
+   * @param {TestContext} t
+   * @param {{edges?: number, seats?: number}} [size]
+   */
+  static async start(t, { edges = 2, seats = 100 } = {}) {
+    const file = join(scratch(), 'state.json');
+    const up = new Program(t, built('spillway'), ['up', '--origins=2', '--relays=2', `--edges=${edges}`, `--seats=${seats}`, `--state=${file}`]);
+    await up.until('the fleet', () => existsSync(file));
+    return new Cluster(t, JSON.parse(readFileSync(file, 'utf8')));
+  }
+
+  /**
+   * @param {TestContext} t
+   * @param {{nodes: Node[], publish_token: string, view_token: string}} state
+   */
+  constructor(t, state) {
+    this.#t = t;
+    this.nodes = state.nodes;
+    this.publishToken = state.publish_token;
+    this.token = state.view_token;
+    /** A front door that no test kills. */
+    this.door = this.node('relay-1').http;
+  }
+
+  /** @param {string} name */
+  node(name) {
+    const node = this.nodes.find((candidate) => candidate.name === name);
+    assert.ok(node, `no node is called "${name}"`);
+    return node;
+  }
+
+  /**
+   * @param {string} name
+   * @param {'killed' | 'paused' | 'drained'} fault
+   */
+  async inflict(name, fault) {
+    const { pid, admin } = this.node(name);
+    if (fault === 'drained') assert.ok((await fetch(`${admin}/nodes/${name}/drain`, { method: 'POST' })).ok);
+    else process.kill(pid, fault === 'killed' ? 'SIGKILL' : 'SIGSTOP');
+  }
+
+  /**
+   * Starts the lab's senders, and waits until they are live.
+   * @param {({stream: string} & Record<string, unknown>)[]} senders as in a scenario
+   * @param {string[]} flags
+   */
+  async send(senders, ...flags) {
+    const described = senders.map((sender) => `--sender=${JSON.stringify({ layers: LAYERS, ...sender })}`);
+    const program = this.lab(['senders', this.door, '--broadcast=cup', ...described, ...flags], this.publishToken);
+    await this.live(...senders.map((sender) => sender.stream));
+    return program;
+  }
+
+  /**
+   * Waits until every edge has the streams.
+   * @param {string[]} names
+   */
+  async live(...names) {
+    for (const edge of this.nodes.filter((node) => node.role === 'edge')) {
+      await until(`${names} on ${edge.name}`, async () => {
+        const response = await fetch(`${edge.http}/streams/cup`, { headers: { Authorization: `Bearer ${this.token}` } });
+        const { streams } = await response.json();
+        return names.every((name) => streams?.includes(name));
+      });
+    }
+  }
+
+  /**
+   * Puts the link proxy in front of the door, for both HTTP and media.
+   * @param {string} settings such as "delay: 20ms, loss: 2%"
+   */
+  async link(settings) {
+    const program = this.lab(['link', this.door, settings]);
+    return { program, door: await program.prints(/http:\S+/) };
+  }
+
+  /**
+   * @param {string[]} args
+   * @param {string} [token]
+   */
+  lab(args, token = this.token) {
+    return new Program(this.#t, built('spillway-lab'), args, { SPILLWAY_TOKEN: token });
+  }
+}

@@ -1,0 +1,90 @@
+import { execFileSync, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { existsSync, mkdtempSync, rmSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { delimiter, join } from 'node:path';
+import { fileURLToPath } from 'node:url';
+import { until } from './wait.js';
+
+/** @import { TestContext } from 'node:test' */
+
+export const ROOT = fileURLToPath(new URL('../../..', import.meta.url));
+
+const SCRATCH = mkdtempSync(join(tmpdir(), 'spillway-browser-'));
+process.on('exit', () => rmSync(SCRATCH, { recursive: true, force: true, maxRetries: 5 }));
+
+/** Returns a new directory, which goes when this test file ends. */
+export function scratch() {
+  return mkdtempSync(join(SCRATCH, 'dir-'));
+}
+
+/**
+ * Returns the path of one of this repository's commands, building it at first use.
+ * @param {'spillway' | 'spillway-lab'} name
+ */
+export function built(name) {
+  const path = join(SCRATCH, name);
+  if (!existsSync(path)) execFileSync('go', ['build', '-buildvcs=false', '-o', path, existsSync(`${ROOT}/cmd/${name}`) ? `./cmd/${name}` : "./.tools/lab"], { cwd: ROOT });
+  return path;
+}
+
+/**
+ * Returns the first of the programs that is on PATH.
+ * @param {string[]} names
+ */
+export function installed(...names) {
+  const directories = process.env.PATH?.split(delimiter) ?? [];
+  const path = names.flatMap((name) => directories.map((directory) => join(directory, name))).find(existsSync);
+  if (!path) throw new Error(`the browser tests need ${names[0]} on PATH`);
+  return path;
+}
+
+/** A process that ends with its test. */
+export class Program {
+  /** Standard output and error so far. */
+  output = '';
+  #child;
+  #exited;
+
+  /**
+   * @param {TestContext} t
+   * @param {string} path
+   * @param {string[]} args
+   * @param {Record<string, string>} [env]
+   */
+  constructor(t, path, args, env = {}) {
+    this.#child = spawn(path, args, { env: { ...process.env, ...env } });
+    this.#exited = once(this.#child, 'exit');
+    for (const stream of [this.#child.stdout, this.#child.stderr]) stream.on('data', (text) => (this.output += text));
+    t.after(() => this.stop());
+  }
+
+  /**
+   * Waits until `check` returns something, and fails with the program's output if it ends first.
+   * @template T
+   * @param {string} what
+   * @param {() => T} check
+   */
+  until(what, check) {
+    return until(what, () => {
+      if (this.#child.exitCode !== null) throw new Error(`${this.#child.spawnargs.join(' ')} ended:\n${this.output}`);
+      return check();
+    }, 30_000);
+  }
+
+  /** @param {RegExp} pattern */
+  async prints(pattern) {
+    return (await this.until(String(pattern), () => pattern.exec(this.output)))[0];
+  }
+
+  /** @param {string} line */
+  type(line) {
+    this.#child.stdin.write(`${line}\n`);
+  }
+
+  async stop() {
+    this.#child.kill('SIGTERM');
+    await this.#exited;
+    for (const stream of this.#child.stdio) stream?.destroy(); // a browser's helpers may hold them a while
+  }
+}
