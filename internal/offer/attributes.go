@@ -11,10 +11,18 @@ import (
 // attributes are the a= lines of the session or of one section.
 type attributes []sdp.Attribute
 
+// trimmed removes stray spaces from a parsed list, in place.
+func trimmed(as []sdp.Attribute) attributes {
+	for i, a := range as {
+		as[i] = sdp.Attribute{Key: strings.TrimSpace(a.Key), Value: strings.TrimSpace(a.Value)}
+	}
+	return as
+}
+
 func (as attributes) all(key string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, a := range as {
-			if a.Key == key && !yield(strings.TrimSpace(a.Value)) {
+			if a.Key == key && !yield(a.Value) {
 				return
 			}
 		}
@@ -35,9 +43,9 @@ func (as attributes) has(key string) bool {
 
 func (as attributes) direction(otherwise string) string {
 	for _, a := range as {
-		switch key := strings.TrimSpace(a.Key); key {
+		switch a.Key {
 		case "sendrecv", "sendonly", "recvonly", "inactive":
-			return key
+			return a.Key
 		}
 	}
 	return otherwise

@@ -71,7 +71,7 @@ func parse(text string) (*description, error) {
 	if count := len(parsed.MediaDescriptions); count > maxSections {
 		return nil, badOffer("the offer has %d m= lines; at most %d are allowed", count, maxSections)
 	}
-	d := &description{session: parsed.Attributes}
+	d := &description{session: trimmed(parsed.Attributes)}
 	for group := range d.session.all("group") {
 		if mids, ok := strings.CutPrefix(group, "BUNDLE "); ok && d.bundle == nil {
 			d.bundle = strings.Fields(mids)
@@ -95,7 +95,7 @@ func tidy(text string) (string, error) {
 
 func (d *description) add(m *sdp.MediaDescription) error {
 	name := m.MediaName
-	s := &section{attributes: m.Attributes, formats: name.Formats}
+	s := &section{attributes: trimmed(m.Attributes), formats: name.Formats}
 	if len(s.formats) == 0 || !isToken(s.formats[0]) {
 		return badOffer("m=%s lists no valid format", name.Media)
 	}

@@ -1,0 +1,61 @@
+package offer
+
+import (
+	"reflect"
+	"testing"
+
+	"spillway.example/spillway/internal/media"
+)
+
+func TestSenderInputs(t *testing.T) {
+	const all = NACK | PLI | FIR | TransportCC
+	ffmpeg := Input{Format: Format{Codec: media.H264, PayloadType: 106, RTXPayloadType: 105, Feedback: NACK}, MID: "1", SSRCs: []SSRCPair{{3173328941, 3173328942}}}
+	withSets := ffmpeg
+	withSets.ParameterSets = [][]byte{{0x67, 0x64}, {0x68}}
+	chromium := func(codec media.Codec, pt uint8) Input {
+		return Input{
+			Format: Format{Codec: codec, PayloadType: pt, RTXPayloadType: pt + 1, Feedback: all},
+			MID:    "1", Extensions: Extensions{4, 10, 11, 3}, RIDs: []string{"l", "m", "h"},
+		}
+	}
+	tests := []struct {
+		name   string
+		edits  []string
+		want   Input
+		answer []string
+	}{
+		{"ffmpeg-sender", nil, ffmpeg, []string{"m=video 9 UDP/TLS/RTP/SAVPF 106 105\r\n", "a=recvonly", "!a=extmap", "!nack pli"}},
+		{"ffmpeg-sender", []string{"42001f", "640028; sprop-parameter-sets=Z2Q=,aA"}, withSets, []string{"profile-level-id=640028\r\n"}},
+		{"ffmpeg-sender", []string{"mode=1", "mode=0", "sendonly", "sendrecv"}, ffmpeg, []string{"packetization-mode=0"}},
+		{"ffmpeg-sender", []string{`\z`, "m=application 9 UDP/DTLS/SCTP webrtc-datachannel\na=mid:2\n"}, ffmpeg, []string{"m=application 0 "}},
+		{"chromium-simulcast-sender", nil, chromium(media.VP8, 96), []string{"a=rid:m recv\r\n", "a=simulcast:recv l;m;h\r\n", "!H264"}},
+		{"chromium-simulcast-sender-h264", []string{"l;m;h", "l,x;~m;h"}, chromium(media.H264, 108), []string{"a=extmap:11 ", "a=rtcp-fb:108 transport-cc"}},
+		{"gstreamer-webrtcbin-sender", nil, Input{
+			Format: Format{Codec: media.VP8, PayloadType: 96, RTXPayloadType: 97, Feedback: all &^ TransportCC},
+			MID:    "video0", SSRCs: []SSRCPair{{3385243317, 1129020158}},
+		}, []string{"a=group:BUNDLE video0 audio1", "m=audio 9 ", "!transport-cc"}},
+		{"obs-style-sender", nil, Input{
+			Format: Format{Codec: media.H264, PayloadType: 96, Feedback: NACK | PLI},
+			MID:    "1", Extensions: Extensions{MID: 1, RID: 2}, RIDs: []string{"0", "1"}, SSRCs: []SSRCPair{{SSRC: 1002}},
+		}, []string{"a=simulcast:recv 0;1", "!rtx"}},
+	}
+	for _, test := range tests {
+		s, err := ParseSender(sample(t, test.name, test.edits...))
+		if err != nil {
+			t.Fatalf("%s %q: %v", test.name, test.edits, err)
+		}
+		wantLines(t, s.Answer(local), test.answer...)
+		s.Video.h264 = h264Parameters{}
+		if !reflect.DeepEqual(*s.Video, test.want) || s.Audio.Codec != media.Opus {
+			t.Errorf("%s %q: got %+v and %+v, want %+v", test.name, test.edits, s.Video, s.Audio, test.want)
+		}
+	}
+}
+
+func TestASilentAudioLineStaysInTheBundle(t *testing.T) {
+	s, err := ParseSender(sample(t, "ffmpeg-sender", `mid:0\na=sendonly`, "mid:0\na=inactive"))
+	if err != nil || s.Audio != nil {
+		t.Fatalf("got %+v, %v", s, err)
+	}
+	wantLines(t, s.Answer(local), "a=group:BUNDLE 0 1", "a=inactive")
+}
