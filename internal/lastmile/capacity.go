@@ -15,8 +15,9 @@ const (
 	maxRate = 51e6
 	// clockSlack allows for the rounding of two arrival times.
 	clockSlack = 2 * deltaUnit
-	// longTrain is the fewest bytes whose spread counts against the estimate, and
-	// slowTrains is how many such trains in a row must be slow to lower it.
+	// shortTrain is the fewest bytes whose spread counts for the estimate, and longTrain
+	// against it. slowTrains is how many long ones in a row must be slow to lower it.
+	shortTrain = packetSize * 3 / 2
 	longTrain  = 4 * packetSize
 	slowTrains = 12
 	// baselineSpan is how long the least delay is remembered, at least. It is short so
@@ -56,7 +57,7 @@ type proof struct {
 }
 
 func (p proof) rate(least time.Duration) float64 {
-	return rateOf(p.bytes, max(p.delay-least, 0)+2*clockSlack)
+	return rateOf(p.bytes, max(p.delay-least, 0)+clockSlack)
 }
 
 // observe takes a train's fate, and returns how long its head was queued.
@@ -71,22 +72,30 @@ func (c *capacity) observe(t *fate) (queue time.Duration) {
 		// The first packets may all have been held up, which flattered their train.
 		c.set(min(c.rate, c.proof.rate(least)))
 	}
-	bytes := t.share(t.received)
-	if t.received < 2 || bytes < 3*packetSize/2 {
-		return queue
+	if bytes := t.share(t.received); t.received > 1 && bytes >= shortTrain {
+		c.measure(t, bytes, least)
 	}
-	// The head's own time on the wire is not part of the spread.
-	behindHead, spread := bytes-packetSize, t.latest-t.earliest
-	// The least delay is itself noisy, which a short train would magnify.
-	claim := proof{bytes, t.delay(t.latest), queue + spread + 2*clockSlack}
-	if rate := min(claim.rate(least-c.jitter/4), rateOf(behindHead, spread+deltaUnit)); rate > c.rate {
+	return queue
+}
+
+func (c *capacity) measure(t *fate, bytes int, least time.Duration) {
+	spread := t.latest - t.earliest
+	claim := proof{bytes, t.delay(t.latest), t.delay(t.latest) - least + clockSlack}
+	// The head's own time on the wire is not part of the spread, and its size is unknown.
+	behindHead := bytes - t.share(1)
+	if bytes >= longTrain {
+		// Some of the tail's delay was probably jitter.
+		claim.delay -= min(c.jitter/2, claim.took/6)
+		c.doubt(rateOf(behindHead, max(spread-c.jitter-clockSlack, 1)))
+	} else {
+		// A short train magnifies every error, in the head's size and in the least delay.
+		behindHead = bytes - packetSize
+		claim.delay += c.jitter / 4
+	}
+	if rate := min(claim.rate(least), rateOf(behindHead, spread+deltaUnit)); rate > c.rate {
 		c.proof = claim
 		c.set(rate)
 	}
-	if bytes >= longTrain {
-		c.doubt(rateOf(bytes-t.share(1), max(spread-c.jitter-clockSlack, 1)))
-	}
-	return queue
 }
 
 // observeNoise measures the jitter. Trains that are too short to stand out from it prove

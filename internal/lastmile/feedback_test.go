@@ -1,0 +1,105 @@
+package lastmile
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pion/interceptor/pkg/twcc"
+	"github.com/pion/rtcp"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/repair"
+)
+
+// reportOf returns feedback in which the given packets arrived, gap milliseconds apart.
+func reportOf(t testing.TB, gap int, received ...repair.Seq) []byte {
+	recorder := twcc.NewRecorder(1)
+	for i, seq := range received {
+		recorder.Record(2, uint16(seq), int64(1e6+1000*gap*i))
+	}
+	raw, err := recorder.BuildFeedbackPacket()[0].Marshal()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return raw
+}
+
+func TestMissing(t *testing.T) {
+	// The second case crosses the wrap of the wire's 16 bits.
+	for _, start := range []repair.Seq{0, 3<<16 - 5} {
+		l := NewLink(mono.Start, 1, true)
+		l.Sent(mono.Start, start+1, 10, 12000)
+		want := func(missing ...repair.Seq) {
+			t.Helper()
+			for n := repair.Seq(1); n <= 12; n++ {
+				if got := l.Missing(start + n); got != slices.Contains(missing, n) {
+					t.Errorf("Missing(%d+%d) = %v", start, n, got)
+				}
+			}
+		}
+		want()
+		l.TransportFeedback(mono.Start, reportOf(t, 1, start+3, start+4, start+7))
+		want(1, 2, 5, 6)
+		l.TransportFeedback(mono.Start, reportOf(t, 1, start+5, start+9, start+12)) // 5 came late; 12 was never sent
+		want(1, 2, 6, 8, 10)
+		l.Sent(mono.Start, start+11, 5000, 5000*packetSize)
+		want()
+	}
+}
+
+func addReports(f *testing.F) {
+	f.Add(reportOf(f, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17))
+	f.Add(reportOf(f, 3, 1, 3, 5, 6, 20, 21, 300))
+	f.Add(reportOf(f, 100, 1, 2, 4, 3, 9))
+}
+
+// FuzzFeedback reads what pion/rtcp reads, wherever both read a packet to its end.
+func FuzzFeedback(f *testing.F) {
+	addReports(f)
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		ours, ok := parseFeedback(packet)
+		if !ok {
+			return
+		}
+		var arrivals []time.Duration
+		visited := 0
+		ours.each(func(received bool, arrival time.Duration) {
+			if visited++; received {
+				arrivals = append(arrivals, arrival)
+			}
+		})
+		var theirs rtcp.TransportLayerCC
+		if visited < ours.count || theirs.Unmarshal(packet) != nil {
+			return
+		}
+		if visited != int(theirs.PacketStatusCount) || ours.base != theirs.BaseSequenceNumber ||
+			ours.reference != theirs.ReferenceTime || len(arrivals) > len(theirs.RecvDeltas) {
+			t.Fatalf("read %+v, want %v", ours, theirs)
+		}
+		var want time.Duration
+		for i, got := range arrivals {
+			if want += time.Duration(theirs.RecvDeltas[i].Delta) * time.Microsecond; got != want {
+				t.Fatalf("arrival %d is %v, want %v", i, got, want)
+			}
+		}
+	})
+}
+
+// FuzzLink shows that no feedback takes a link out of its bounds.
+func FuzzLink(f *testing.F) {
+	addReports(f)
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		l, now := NewLink(mono.Start, 1, true), mono.Start
+		for first := repair.Seq(1); first < 600; first += 10 {
+			l.Sent(now, first, 10, 10*packetSize)
+			if now = now.Add(rigTick); first%100 == 91 {
+				l.TransportFeedback(now, packet)
+			}
+			budget, allowance, interval := l.Budget(now), l.Allowance(now), l.Interval(rigTick)
+			if budget < 0 || budget > maxRate || allowance < 0 || allowance > maxBurst || interval < minInterval || interval > rigTick {
+				t.Fatalf("budget %d, allowance %d, interval %v", budget, allowance, interval)
+			}
+		}
+	})
+}
