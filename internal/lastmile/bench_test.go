@@ -12,15 +12,15 @@ import (
 // BenchmarkTrials reports the picture's quality in every trial, with a seed per iteration.
 func BenchmarkTrials(b *testing.B) {
 	for _, t := range slices.Concat(fastTrials, noisyTrials, thinTrials, squeezedTrials, otherTrials) {
-		b.Run(t.name, func(b *testing.B) { measure(b, t.trial, t.run) })
+		b.Run(t.name, func(b *testing.B) { measure(b, t.trial) })
 	}
 }
 
-func measure(b *testing.B, t trial, run func(seed uint64) outcome) {
+func measure(b *testing.B, t trial) {
 	var rate, frozen, switches float64
 	var slowest time.Duration
 	for seed := uint64(0); b.Loop(); seed++ {
-		o := run(seed)
+		o := t.run(seed)
 		rate, frozen, switches = rate+o.rate, frozen+o.frozen.Seconds(), switches+float64(len(o.switches))
 		slowest = max(slowest, o.firstPicture)
 	}
@@ -34,15 +34,11 @@ func measure(b *testing.B, t trial, run func(seed uint64) outcome) {
 
 // BenchmarkCost reports the time that one viewer of the Tidewater mix costs.
 func BenchmarkCost(b *testing.B) {
-	measureCost(b, func(seed uint64) estimator { return NewLink(mono.Start, seed, true) })
-}
-
-func measureCost(b *testing.B, fresh func(seed uint64) estimator) {
 	t := steady(gameMix, fast.losing(0.002, 1))
-	recorded := &tape{estimator: fresh(1)}
-	t.runWith(1, recorded, false)
+	recorded := &tape{estimator: NewLink(mono.Start, 1, true)}
+	t.runWith(1, recorded)
 	for b.Loop() {
-		recorded.play(fresh(1))
+		recorded.play(NewLink(mono.Start, 1, true))
 	}
 	perRun := float64(b.Elapsed()) / float64(b.N)
 	b.ReportMetric(0, "ns/op")

@@ -131,7 +131,7 @@ func TestAJitteryLinkIsTriedWithoutKeyframesToMeasureBy(t *testing.T) {
 // measured returns the link of a viewer that has watched over p for three seconds, and the time.
 func measured(p path) (*Link, mono.Time) {
 	l, watching := NewLink(mono.Start, 1, true), trial{sources: gameMix, path: p, length: 3 * second}
-	watching.runWith(1, l, false)
+	watching.runWith(1, l)
 	return l, mono.Start.Add(watching.length + rigTick)
 }
 

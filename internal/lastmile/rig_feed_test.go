@@ -40,12 +40,8 @@ type feed struct {
 	cursor        int
 }
 
-func newFeed(line int, s source, random *rand.Rand, startHigh bool) *feed {
-	f := &feed{source: s, line: line, random: random, age: time.Duration(random.Int64N(int64(keyPeriod)))}
-	if startHigh {
-		f.layer, f.target = len(s.rates)-1, len(s.rates)-1
-	}
-	return f
+func newFeed(line int, s source, random *rand.Rand) *feed {
+	return &feed{source: s, line: line, random: random, age: time.Duration(random.Int64N(int64(keyPeriod)))}
 }
 
 // measuredRates wobbles by 15% either way.

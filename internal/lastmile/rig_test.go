@@ -23,7 +23,7 @@ const (
 	mostRepairs = 512
 )
 
-// estimator is what the rig's edge needs of a Link.
+// estimator is what the rig's edge needs of a Link, so that a benchmark can record the calls.
 type estimator interface {
 	Sent(now mono.Time, first repair.Seq, packets, bytes int)
 	TransportFeedback(now mono.Time, packet []byte)
@@ -113,17 +113,17 @@ type rig struct {
 
 // run plays a trial with Link as its estimator.
 func (t trial) run(seed uint64) outcome {
-	return t.runWith(seed, NewLink(mono.Start, seed, t.feedback == withTransportCC), false)
+	return t.runWith(seed, NewLink(mono.Start, seed, t.feedback == withTransportCC))
 }
 
-func (t trial) runWith(seed uint64, e estimator, startHigh bool) outcome {
+func (t trial) runWith(seed uint64, e estimator) outcome {
 	r := &rig{trial: t, now: mono.Start, random: rand.New(rand.NewPCG(seed, 1)), link: e, nextSeq: 1, repairs: mostRepairs / 8}
 	r.audioAt, r.stallAt = r.now, r.now.Add(second)
 	r.net = network{down: link.NewModel(link.Settings{}, link.Down, seed), up: link.NewModel(link.Settings{}, link.Up, seed)}
 	r.net.set(t.path)
 	r.viewer = newViewer(r)
 	for i, s := range t.sources {
-		r.feeds = append(r.feeds, newFeed(i, s, r.random, startHigh))
+		r.feeds = append(r.feeds, newFeed(i, s, r.random))
 	}
 	for ; r.elapsed() < t.length; r.now = r.now.Add(ms) {
 		if changed, ok := t.changes[r.elapsed()]; ok {
