@@ -24,6 +24,9 @@ func ParseFragment(text string) (*Fragment, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkLines(text); err != nil {
+		return nil, err
+	}
 	f := new(Fragment)
 	var ufrag, password string
 	trickles := false
@@ -40,8 +43,6 @@ func ParseFragment(text string) (*Fragment, error) {
 			trickles = true
 		case strings.HasPrefix(line, "m="):
 			f.heading.readMediaLine(line[len("m="):])
-		case line != "" && (len(line) < 2 || line[1] != '='):
-			return nil, badOffer("%.20q is not a line of an SDP fragment", line)
 		}
 	}
 	if trickles && password == "" {

@@ -6,6 +6,7 @@
 package offer
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -61,12 +62,12 @@ func parse(text string) (*description, error) {
 	if !strings.HasPrefix(text, "v=0") {
 		return nil, badOffer("the body is not SDP: it must begin with v=0, not %.20q", text)
 	}
-	if !strings.HasSuffix(text, "\n") {
-		text += "\n"
+	if strings.Count(text, "\n") < 2 {
+		return nil, badOffer("the SDP is one line; its lines must end in CRLF or LF")
 	}
 	var parsed sdp.SessionDescription
 	if err := parsed.UnmarshalString(text); err != nil {
-		return nil, badOffer("the SDP is malformed: %.120q", err.Error())
+		return nil, cmp.Or(checkLines(text), badOffer("the SDP is malformed: %.120q", err.Error()))
 	}
 	if count := len(parsed.MediaDescriptions); count > maxSections {
 		return nil, badOffer("the offer has %d m= lines; at most %d are allowed", count, maxSections)
@@ -85,12 +86,28 @@ func parse(text string) (*description, error) {
 	return d, nil
 }
 
-// tidy bounds a body and removes what editors and shells put in front of it.
+// tidy bounds a body and undoes what editors and shells do to its ends.
 func tidy(text string) (string, error) {
 	if len(text) > MaxSize {
 		return "", signal.Refuse(signal.TooLarge, "the SDP has %d bytes; at most %d are allowed", len(text), MaxSize)
 	}
-	return strings.TrimLeft(text, "\ufeff \t\r\n"), nil
+	text = strings.TrimLeft(text, "\ufeff \t\r\n")
+	if body := strings.TrimRight(text, " \t\r\n"); text[len(body):] != "\r\n" {
+		text = body + "\r\n" // a copy, which the usual offer is spared
+	}
+	return text, nil
+}
+
+// checkLines names the first line that is neither empty nor of the form x=value.
+func checkLines(text string) error {
+	number := 0
+	for line := range strings.Lines(text) {
+		number++
+		if line = strings.TrimRight(line, "\r\n"); line != "" && (len(line) < 2 || line[1] != '=') {
+			return badOffer("line %d of the SDP is not of the form x=value: %.40q", number, line)
+		}
+	}
+	return nil
 }
 
 func (d *description) add(m *sdp.MediaDescription) error {
