@@ -46,6 +46,7 @@ type Node struct {
 
 	inbox    inbox
 	fedAt    atomic.Int64
+	busy     atomic.Int64
 	snapshot atomic.Pointer[snapshot]
 }
 
@@ -111,14 +112,17 @@ func (n *Node) run() {
 	defer close(n.done)
 	var pollAt mono.Time
 	for polls := 0; !n.closed.Load(); {
-		polled := mono.Now() >= pollAt
+		woke := mono.Now()
+		polled := woke >= pollAt
 		if polled {
 			n.poll(polls%pollsPerListing == 0 || !n.Ready())
-			polls, pollAt = polls+1, mono.Now().Add(pollInterval)
+			polls, pollAt = polls+1, woke.Add(pollInterval)
 		}
 		next := n.step(polled)
 		n.socket.Flush()
-		n.socket.Wait(next.Sub(mono.Now()))
+		now := mono.Now()
+		n.busy.Add(int64(now.Sub(woke)))
+		n.socket.Wait(next.Sub(now))
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -202,6 +206,10 @@ func (n *Node) Stats() (stats Stats) {
 	n.locked(func(now mono.Time) { stats = n.tree.Stats(now) })
 	return stats
 }
+
+// Busy returns how long the node's goroutine has worked, rather than waited. A relay
+// for which this rises by nearly a second every second can take no more children.
+func (n *Node) Busy() time.Duration { return time.Duration(n.busy.Load()) }
 
 // SocketStats returns the counters of the link port.
 func (n *Node) SocketStats() udp.Stats { return n.socket.Stats() }

@@ -74,7 +74,8 @@ func (c *DTLSConfig) options() []dtls.Option {
 				return checkFingerprint(chain, c.RemoteFingerprint)
 			}))
 	}
-	options = append(options, dtls.WithCipherSuites(dtls.TLS_ECDHE_PSK_WITH_AES_128_CBC_SHA256))
+	// Nodes are few and keep asking at one pace, so that a restarted parent is found at once.
+	options = append(options, dtls.WithCipherSuites(dtls.TLS_ECDHE_PSK_WITH_AES_128_CBC_SHA256), dtls.WithDisableRetransmitBackoff(true))
 	if !c.Client {
 		return append(options, dtls.WithPSK(c.PSK))
 	}

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/mono"
 )
@@ -44,7 +42,6 @@ type downstream struct {
 	childByLink map[LinkID]*child
 	announceDue bool      // a publication began or ended
 	repairedTo  mono.Time // the repairs sent so far use up the rate until then
-	refusals    *rate.Sometimes
 }
 
 func (n *Node) accept(now mono.Time, link LinkID) {

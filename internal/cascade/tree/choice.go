@@ -16,6 +16,9 @@ const (
 	stuckLimit = time.Second
 	// steadyFor is how long a preferred relay must have been fit, before the edge returns to it.
 	steadyFor = 3 * time.Second
+	// overlap is how long, beyond a round trip, the old relay goes on feeding after a switch.
+	// Were the new one at all ahead, a clean cut would leave a hole that takes a round trip to fill.
+	overlap = 100 * time.Millisecond
 	// dialPatience is how long an unanswered dial holds up the walk down the list.
 	dialPatience = 200 * time.Millisecond
 	// scoutInterval paces the search for a better relay, and is how long each gets to prove itself.
@@ -44,6 +47,11 @@ func (n *Node) chooseRelays(now mono.Time) {
 		}
 	}
 	n.choosePrimary(now)
+	for _, p := range n.linked {
+		if p.Tier == Relay {
+			p.link.active = p == n.primary || now < p.link.releaseAt && p.link.alive(now)
+		}
+	}
 	hopeful := n.keepRelays(now)
 	n.scout(now)
 	supplied := n.primary != nil && n.primary.link.good(now)
@@ -75,14 +83,14 @@ func (n *Node) choosePrimary(now mono.Time) {
 		n.primary = nil
 	}
 	next, reason := n.successor(now)
-	if next == nil || next == n.primary {
+	if next == nil {
 		return
 	}
 	if n.chosenAt != 0 {
 		n.counters.Switches++
 	}
 	if n.primary != nil {
-		n.primary.link.active, n.primary.goodAt = false, 0
+		n.primary.goodAt, n.primary.link.releaseAt = 0, now.Add(next.link.rtt+overlap)
 	}
 	n.Log.Info("feeding from a relay", "relay", next.Name, "reason", reason)
 	n.primary, n.chosenAt, next.link.active = next, now, true
@@ -106,7 +114,9 @@ func (n *Node) successor(now mono.Time) (next *parent, reason string) {
 	case n.stuck(now):
 		return n.bestRelay(fit), "chunks did not get through"
 	default:
-		return n.bestRelay(func(p *parent) bool { return p == current || fit(p) && now.Sub(p.goodAt) > steadyFor }), "it is preferred"
+		return n.bestRelay(func(p *parent) bool {
+			return fit(p) && p.rank < current.rank && now.Sub(p.goodAt) > steadyFor && (p.link.complete || !current.link.complete)
+		}), "it is preferred"
 	}
 }
 
@@ -127,13 +137,10 @@ func (n *Node) stuck(now mono.Time) bool {
 	})
 }
 
-// bestRelay returns the linked relay that passes the test, preferring one that reaches every origin.
+// bestRelay returns the first in rank of the linked relays that pass the test, or nil.
 func (n *Node) bestRelay(passes func(*parent) bool) (best *parent) {
 	for _, p := range n.linked {
-		if p.Tier != Relay || !passes(p) {
-			continue
-		}
-		if best == nil || p.link.complete && !best.link.complete || p.link.complete == best.link.complete && p.rank < best.rank {
+		if p.Tier == Relay && passes(p) && (best == nil || p.rank < best.rank) {
 			best = p
 		}
 	}
@@ -151,12 +158,12 @@ func (n *Node) keepRelays(now mono.Time) (hopeful bool) {
 		l := p.link
 		onTrial := l.answeredAt == 0 || now.Sub(l.answeredAt) < scoutInterval
 		useful := alive < keptRelays || l.good(now) && (good < keptRelays || l.complete && complete == 0)
-		if !useful && !onTrial && p != n.primary {
+		if !useful && !onTrial && !l.active {
 			n.hangUp(now, p)
 			continue
 		}
 		// Another try at a relay that has failed must not keep the edge from those further down.
-		if l.alive(now) || l.answeredAt == 0 && p.failures == 0 && now.Sub(l.openedAt) < dialPatience {
+		if l.alive(now) || l.answeredAt == 0 && !p.failed && now.Sub(l.openedAt) < dialPatience {
 			promising++
 		}
 		alive += count(l.alive(now))

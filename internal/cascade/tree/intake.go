@@ -51,8 +51,13 @@ func (n *Node) takeOffer(now, at mono.Time, offer *wire.Offer) {
 // adopt begins to carry an offered publication, if it should. One that is halfway to being
 // dropped as an orphan is left alone, or a node would drop it and take it up again by turns.
 func (n *Node) adopt(now mono.Time, r *record, offered identity, offer *wire.Offer) *feed {
-	room := r.feed != nil || len(n.feeds) < MaxStreams
-	if !room || offer.Ended || offer.OriginAge > orphanLimit/2 || !r.admits(offered) {
+	if offer.Ended || offer.OriginAge > orphanLimit/2 || !r.admits(offered) {
+		return nil
+	}
+	if r.feed == nil && len(n.feeds) >= MaxStreams {
+		n.refusals.Do(func() {
+			n.Log.Warn("too many live streams; this one is not carried", "stream", r.stream, "limit", MaxStreams)
+		})
 		return nil
 	}
 	f := n.carry(now, r, offered, offer.Seed)

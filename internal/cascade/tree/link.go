@@ -29,9 +29,10 @@ const (
 type link struct {
 	id        LinkID
 	openedAt  mono.Time
-	connected bool // the handshake is done
-	active    bool // it feeds us
-	told      bool // what the last report said of active
+	connected bool      // the handshake is done
+	active    bool      // it feeds us
+	releaseAt mono.Time // when it is to stop, having been replaced
+	told      bool      // what the last report said of active
 
 	answeredAt mono.Time     // when the first beat came
 	aliveAt    mono.Time     // when the newest beat should have come, had it not been held up
@@ -117,7 +118,7 @@ func (n *Node) takeBeat(now mono.Time, p *parent, beat *wire.Beat) {
 	if !fresh {
 		return
 	}
-	p.heardAt, p.failures, n.reviewDue = now, 0, true
+	p.heardAt, p.failed, n.reviewDue = now, false, true
 	p.link.note(at, beat)
 	for i := range beat.Offers {
 		n.takeOffer(now, at, &beat.Offers[i])

@@ -65,6 +65,7 @@ type Node struct {
 	Config
 	counters Counters
 	encoder  wire.Encoder
+	refusals rate.Sometimes // paces the log, and nothing else
 
 	// Maps are only looked into, never walked, so that a run repeats exactly.
 	feeds    []*feed
@@ -87,11 +88,12 @@ type Node struct {
 func New(config Config) *Node {
 	return &Node{
 		Config:     config,
+		refusals:   rate.Sometimes{First: 8, Interval: 10 * time.Second},
 		feedByID:   map[wire.PublicationID]*feed{},
 		memory:     memory{byStream: map[media.StreamID]*record{}},
 		loads:      newLoadTable(),
 		upstream:   upstream{parentByLink: map[LinkID]*parent{}},
-		downstream: downstream{childByLink: map[LinkID]*child{}, refusals: &rate.Sometimes{First: 8, Interval: 10 * time.Second}},
+		downstream: downstream{childByLink: map[LinkID]*child{}},
 	}
 }
 

@@ -18,9 +18,9 @@ const (
 	// expectedFor is how long a relay calls itself incomplete for want of an origin. Its
 	// children look for a better relay meanwhile; after that the origin is taken to be gone.
 	expectedFor = 15 * time.Second
-	// A failed parent is dialled again after a jittered wait that doubles between these bounds.
-	firstBackoff = 100 * time.Millisecond
-	lastBackoff  = time.Second
+	// redialAfter is the wait after a link is lost. It need not grow: a dial that
+	// gets no answer takes DialTimeout, and sends a few small packets meanwhile.
+	redialAfter = 200 * time.Millisecond
 	// refusedBackoff is the wait after a parent has turned us away.
 	refusedBackoff = 5 * time.Second
 )
@@ -33,7 +33,7 @@ type parent struct {
 	knownAt  mono.Time
 	listedAt mono.Time
 	heardAt  mono.Time
-	failures int // links lost since it was last heard
+	failed   bool // a link has been lost since it was last heard
 	dialAt   mono.Time
 	goodAt   mono.Time // since when it has been fit to feed us; zero if it is not
 	refusal  string    // the last one logged
@@ -90,6 +90,9 @@ func (n *Node) relocate(now mono.Time, p *parent, peer Peer) {
 // rank orders a child's parents: its own zone first, then by rendezvous hashing, which spreads
 // children evenly and moves only those of a parent that comes or goes.
 func rank(name, zone string, peer Peer) uint64 {
+	if peer.Name == name {
+		return 0 // a relay in the same process
+	}
 	sum := sha256.Sum256([]byte(name + "\x00" + peer.Name))
 	rank := binary.BigEndian.Uint64(sum[:]) >> 1
 	if peer.Zone != zone {
@@ -101,7 +104,7 @@ func rank(name, zone string, peer Peer) uint64 {
 func (n *Node) reviewParents(now mono.Time) {
 	for _, p := range slices.Backward(n.linked) {
 		if p.link.expired(now) {
-			if p.failures == 0 {
+			if !p.failed {
 				n.Log.Warn("a parent does not answer", "parent", p.Name, "tier", p.Tier, "address", p.Addr)
 			}
 			n.hangUp(now, p)
@@ -151,8 +154,7 @@ func (n *Node) hangUp(now mono.Time, p *parent) {
 }
 
 func (n *Node) backOff(now mono.Time, p *parent) {
-	p.dialAt = now.Add(n.jitter(min(firstBackoff<<min(p.failures, 8), lastBackoff)))
-	p.failures++
+	p.dialAt, p.failed = now.Add(n.jitter(redialAfter)), true
 }
 
 func (n *Node) takeGoodbye(now mono.Time, p *parent, goodbye *wire.Goodbye) {

@@ -19,7 +19,7 @@ const (
 	// Version changes with any change of format or meaning. Hello and Goodbye keep their
 	// tags and first fields for ever, so that any two versions can refuse each other by name.
 	Version = 1
-	// MaxMessage, with SRTP's header and tag, makes 1,232 bytes: what any IPv6 path carries.
+	// MaxMessage makes 1,232 bytes with SRTP's header and tag, which any IPv6 path carries.
 	MaxMessage = 1204
 	// MaxName bounds the names of nodes, zones, broadcasts and streams, in bytes.
 	MaxName = 255

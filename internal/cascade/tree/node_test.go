@@ -1,0 +1,157 @@
+package tree
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/signal"
+)
+
+// These tests face one node. Package simulation has those of whole fleets.
+
+var game = media.StreamID{Broadcast: "cup", Stream: "game"}
+
+// bench is a node, and all that it has sent and logged.
+type bench struct {
+	*Node
+	links  LinkID
+	sent   [][]byte
+	logged strings.Builder
+}
+
+func (b *bench) Dial(Peer) LinkID                              { b.links++; return b.links }
+func (b *bench) Send(_ LinkID, message []byte)                 { b.sent = append(b.sent, bytes.Clone(message)) }
+func (b *bench) Close(LinkID)                                  {}
+func (b *bench) Begin(media.StreamID)                          {}
+func (b *bench) End(media.StreamID)                            {}
+func (b *bench) Frame(mono.Time, media.StreamID, *media.Frame) {}
+
+// newBench returns a node whose link 1 leads to an origin, unless it is one, and whose link 2 leads to a child.
+func newBench(tier Tier) *bench {
+	b := new(bench)
+	b.Node = New(Config{
+		Name: tier.String(), Tier: tier, Network: b, Sink: b,
+		Random: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.NewTextHandler(&b.logged, nil)),
+	})
+	b.SetPeers(mono.Start, []Peer{{Name: "origin", Tier: Origin}})
+	b.Tick(mono.Start)
+	b.Connected(mono.Start, 1)
+	b.Connected(mono.Start, 2)
+	b.sent = nil
+	return b
+}
+
+func encode(message wire.Message) (data []byte) {
+	new(wire.Encoder).Encode(message, func(encoded []byte) { data = encoded })
+	return data
+}
+
+func TestVersionMismatchIsNamedOnBothSides(t *testing.T) {
+	parent, child := newBench(Origin), newBench(Relay)
+	parent.Receive(mono.Start, 2, encode(&wire.Hello{Version: wire.Version + 1, Name: "newcomer"}))
+	child.Receive(mono.Start, 1, parent.sent[0])
+	reason := fmt.Sprintf("link protocol %d and the parent speaks %d", wire.Version+1, wire.Version)
+	for log, peer := range map[string]string{parent.logged.String(): "child=newcomer", child.logged.String(): "parent=origin"} {
+		if !strings.Contains(log, reason) || !strings.Contains(log, peer) {
+			t.Errorf("the log lacks the reason or %s: %s", peer, log)
+		}
+	}
+	if child.Tick(mono.Start.Add(time.Second)); child.links != 1 {
+		t.Error("the child dialled again at once")
+	}
+}
+
+func TestSendersAreLimited(t *testing.T) {
+	origin := newBench(Origin)
+	var last *Publication
+	for i := range MaxPublications {
+		last, _ = origin.Publish(media.StreamID{Stream: fmt.Sprint(i)})
+		last.Start(mono.Start, time.Now())
+	}
+	_, err := origin.Publish(game)
+	if refusal, ok := errors.AsType[*signal.Refusal](err); !ok || refusal.Reason != signal.Full {
+		t.Fatalf("one sender too many got %v", err)
+	}
+	again, err := origin.Publish(last.stream)
+	if err != nil || last.Superseded() {
+		t.Fatalf("a sender that came back got %v; its old publication is superseded too early: %v", err, last.Superseded())
+	}
+	if start := again.Start(mono.Start, time.Time{}); start <= last.start || !last.Superseded() || again.Superseded() {
+		t.Error("the new publication did not take over")
+	}
+}
+
+func TestCacheIsBounded(t *testing.T) {
+	for name, c := range map[string]struct{ bytesPerSecond, limit int }{
+		"by time when the group is too long": {1 << 20, 4 << 20},
+		"by size when the stream is too fat": {16 << 20, maxLogBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			origin := newBench(Origin)
+			p, _ := origin.Publish(game)
+			frame := media.Frame{Key: true, Position: p.Start(mono.Start, time.Now())}
+			for range c.bytesPerSecond / 10 / media.MaxPayload {
+				frame.Payloads = append(frame.Payloads, make([]byte, media.MaxPayload))
+			}
+			now := mono.Start
+			for range 140 {
+				p.Send(now, &frame)
+				origin.Tick(now)
+				now, frame.Position, frame.Key = now.Add(time.Second/10), frame.Position+media.Second/10, false
+			}
+			if cached := origin.Streams(now)[0].CachedBytes; cached > c.limit || cached < c.limit/2 {
+				t.Errorf("%d bytes are cached", cached)
+			}
+		})
+	}
+}
+
+func TestMemoryIsBounded(t *testing.T) {
+	origin := newBench(Origin)
+	live, _ := origin.Publish(game)
+	live.Start(mono.Start, time.Now())
+	origin.Receive(mono.Start, 2, encode(&wire.Hello{Version: wire.Version, Tier: uint8(Relay)}))
+	for i := range 3 * maxRecords {
+		heard := wire.Heard{Stream: media.StreamID{Stream: fmt.Sprint(i)}, Position: 1}
+		origin.Receive(mono.Start.Add(time.Duration(i)), 2, encode(&wire.Report{Heard: []wire.Heard{heard}}))
+	}
+	if kept := len(origin.memory.byStream); kept != maxRecords || origin.memory.byStream[game] == nil {
+		t.Errorf("%d streams are remembered; the live one: %v", kept, origin.memory.byStream[game] != nil)
+	}
+}
+
+// FuzzReceive checks that no messages from a parent or a child can crash or hang a node, or make it send nonsense.
+func FuzzReceive(f *testing.F) {
+	offer := wire.Offer{Heard: wire.Heard{Stream: game, Epoch: wire.Epoch{Number: 1, Publication: 7}}, Oldest: 1, Seed: 1, End: 3}
+	chunks := wire.Cut(7, 1, &media.Frame{Key: true, Position: media.Second, Payloads: [][]byte{{1}, {2}}})
+	beat := encode(&wire.Beat{Echo: mono.Start, Offers: []wire.Offer{offer}})
+	report := encode(&wire.Report{Active: true, Wants: []wire.Want{{Publication: 7, From: 3}}, Heard: []wire.Heard{offer.Heard}})
+	request := encode(&wire.Request{Publication: 7, Ranges: []wire.Range{{From: 1, To: 9}}})
+	f.Add(beat, chunks[0].Encoded(), chunks[1].Encoded(), beat, report)
+	f.Add(beat, chunks[1].Encoded(), chunks[0].Encoded(), report, request)
+	f.Fuzz(func(t *testing.T, a, b, c, d, e []byte) {
+		for _, tier := range []Tier{Relay, Edge} {
+			node, now := newBench(tier), mono.Start
+			node.Receive(now, 2, encode(&wire.Hello{Version: wire.Version, Tier: uint8(Edge)}))
+			for _, data := range [][]byte{a, b, c, d, e} {
+				node.Receive(now, 1, data)
+				node.Receive(now, 2, data)
+				now = node.Tick(now)
+			}
+			for _, data := range node.sent {
+				if _, err := wire.Parse(data); err != nil {
+					t.Fatalf("the %s sent %x: %v", tier, data, err)
+				}
+			}
+		}
+	})
+}
