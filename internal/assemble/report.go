@@ -7,6 +7,7 @@ import (
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/ntp"
 )
 
 // reception is the state behind a receiver report (RFC 3550, section 6.4.1).
@@ -33,9 +34,9 @@ func (r *reception) received(now mono.Time, timestamp uint32, c media.Codec) {
 	r.packets++
 }
 
-// SenderReport notes a sender report, so that the next Report lets the sender measure the round trip.
-func (a *Assembler) SenderReport(now mono.Time, ntp uint64) {
-	a.reception.senderReport, a.reception.senderReportAt = uint32(ntp>>16), now
+// SenderReport notes a sender report's NTP time, so that the next Report lets the sender measure the round trip.
+func (a *Assembler) SenderReport(now mono.Time, sent uint64) {
+	a.reception.senderReport, a.reception.senderReportAt = ntp.Middle(sent), now
 }
 
 // Report returns a reception report that covers the time since the last one, or false before any packet.

@@ -29,6 +29,8 @@ type Input struct {
 	SSRCs []SSRCPair
 	// ParameterSets holds the H.264 NAL units of sprop-parameter-sets.
 	ParameterSets [][]byte
+	// ReducedSize says that the sender takes feedback without a report before it (RFC 5506).
+	ReducedSize bool
 }
 
 // Extensions holds header extension ids from 1 to 14, or zero for none.
@@ -86,6 +88,7 @@ func (sender *Sender) take(d *description, s *section) (slot, error) {
 		MID:        s.mid,
 		Extensions: Extensions{MID: d.extension(s, midURI, "recvonly"), TransportCC: transportCC},
 	}
+	_, input.ReducedSize = s.first("rtcp-rsize")
 	*place, result.line = input, 0
 	var err error
 	if input.ParameterSets, err = parameterSets(chosen.parameters); err != nil {

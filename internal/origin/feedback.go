@@ -17,6 +17,9 @@ const (
 	ownSSRC = 1
 	// reportEvery is short, because a sender takes reports as the sign that its origin is alive.
 	reportEvery = 100 * time.Millisecond
+	// rareReportEvery is for senders that take no keyframe requests. ffmpeg is one: it ignores reports, and reads
+	// only one datagram for each frame that it sends, so frequent ones would queue in front of our NACKs.
+	rareReportEvery = 5 * time.Second
 	// arrivalsEvery is the shortest interval that browsers use for transport-cc, for the quickest ramp.
 	arrivalsEvery = 50 * time.Millisecond
 	// maxCompound keeps feedback within one datagram.
@@ -29,15 +32,21 @@ type rtcpWriter interface {
 	Flush()
 }
 
-// feedback sends all RTCP but keyframe requests.
+// feedback writes the origin's RTCP.
 type feedback struct {
+	video *offer.Input
+
 	arrivals   *twcc.Recorder
 	arrivalsAt mono.Time
 	reportAt   mono.Time
 	missing    []uint16 // scratch
 }
 
-func newFeedback() feedback { return feedback{arrivals: twcc.NewRecorder(ownSSRC)} }
+func newFeedback(video *offer.Input) feedback {
+	return feedback{video: video, arrivals: twcc.NewRecorder(ownSSRC)}
+}
+
+func (f *feedback) takesRequests() bool { return f.video.Feedback.Has(offer.PLI | offer.FIR) }
 
 // arrived records a packet for transport-cc, without which a browser stays near its starting bitrate.
 func (f *feedback) arrived(now mono.Time, header *rtp.Header, number []byte) {
@@ -46,58 +55,59 @@ func (f *feedback) arrived(now mono.Time, header *rtp.Header, number []byte) {
 	}
 }
 
-// send writes what is due. Tracks may have nil entries.
+// send writes all that is due, but keyframe requests.
 func (f *feedback) send(now mono.Time, conn rtcpWriter, tracks []*track) {
-	var blocks []rtcp.ReceptionReport
-	reporting := now >= f.reportAt
 	for _, t := range tracks {
-		if t == nil {
-			continue
-		}
-		f.repair(now, conn, t)
-		if !reporting {
-			continue
-		}
-		if block, ok := t.assembler.Report(now, t.ssrc); ok {
-			blocks = append(blocks, block)
+		if f.missing, _ = t.assembler.Poll(now, f.missing[:0]); len(f.missing) > 0 && t.nack {
+			pairs := rtcp.NackPairsFromSequenceNumbers(f.missing)
+			f.write(conn, &rtcp.TransportLayerNack{SenderSSRC: ownSSRC, MediaSSRC: t.ssrc, Nacks: pairs})
+			conn.Flush()
 		}
 	}
-	if reporting {
-		f.reportAt = now.Add(reportEvery)
-		writeCompound(conn, blocks)
+	if now >= f.reportAt {
+		f.report(now, conn, tracks)
 	}
 	if now >= f.arrivalsAt && f.arrivals.PacketsHeld() > 0 {
 		f.arrivalsAt = now.Add(arrivalsEvery)
 		// Each may end in padding, which only the last packet of a compound may have.
 		for _, packet := range f.arrivals.BuildFeedbackPacket() {
-			writeCompound(conn, nil, packet)
+			f.write(conn, packet)
 		}
 	}
 }
 
-func (f *feedback) repair(now mono.Time, conn rtcpWriter, t *track) {
-	f.missing, _ = t.assembler.Poll(now, f.missing[:0])
-	if len(f.missing) == 0 || !t.nack {
-		return
+func (f *feedback) report(now mono.Time, conn rtcpWriter, tracks []*track) {
+	report := &rtcp.ReceiverReport{SSRC: ownSSRC}
+	for _, t := range tracks {
+		if block, ok := t.assembler.Report(now, t.ssrc); ok {
+			report.Reports = append(report.Reports, block)
+		}
 	}
-	pairs := rtcp.NackPairsFromSequenceNumbers(f.missing)
-	writeCompound(conn, nil, &rtcp.TransportLayerNack{SenderSSRC: ownSSRC, MediaSSRC: t.ssrc, Nacks: pairs})
-	conn.Flush()
+	writeCompound(conn, report)
+	if f.reportAt = now.Add(reportEvery); !f.takesRequests() {
+		f.reportAt = now.Add(rareReportEvery)
+	}
 }
 
 // keyframeRequest returns a PLI, or a FIR for a sender that offered only that.
-func keyframeRequest(offered offer.Feedback, ssrc uint32, number uint8) rtcp.Packet {
-	if offered.Has(offer.FIR) && !offered.Has(offer.PLI) {
+func (f *feedback) keyframeRequest(ssrc uint32, number uint8) rtcp.Packet {
+	if offered := f.video.Feedback; offered.Has(offer.FIR) && !offered.Has(offer.PLI) {
 		return &rtcp.FullIntraRequest{SenderSSRC: ownSSRC, FIR: []rtcp.FIREntry{{SSRC: ssrc, SequenceNumber: number}}}
 	}
 	return &rtcp.PictureLossIndication{SenderSSRC: ownSSRC, MediaSSRC: ssrc}
 }
 
-// writeCompound puts a receiver report first, as senders without reduced-size RTCP require.
-// Only absurd sequence numbers can make feedback fail to fit, and then it is not worth sending.
-func writeCompound(conn rtcpWriter, blocks []rtcp.ReceptionReport, packets ...rtcp.Packet) {
-	report := &rtcp.ReceiverReport{SSRC: ownSSRC, Reports: blocks}
-	if compound, err := rtcp.Marshal(append([]rtcp.Packet{report}, packets...)); err == nil && len(compound) <= maxCompound {
+// write sends feedback bare wherever that is allowed, because ffmpeg ignores a NACK that follows a report.
+func (f *feedback) write(conn rtcpWriter, packets ...rtcp.Packet) {
+	if !f.video.ReducedSize {
+		packets = append([]rtcp.Packet{&rtcp.ReceiverReport{SSRC: ownSSRC}}, packets...)
+	}
+	writeCompound(conn, packets...)
+}
+
+// writeCompound drops what does not fit a datagram, which only absurd sequence numbers can cause.
+func writeCompound(conn rtcpWriter, packets ...rtcp.Packet) {
+	if compound, err := rtcp.Marshal(packets); err == nil && len(compound) <= maxCompound {
 		conn.WriteRTCP(compound)
 	}
 }

@@ -113,7 +113,7 @@ func (s *sender) diagnose(now mono.Time, t *track) (warnings []Warning) {
 	if isH264 && settings.BFrames() {
 		warn(BFrames, "has B-frames, which WebRTC players show out of order; set B-frames to 0 (x264: bframes=0)")
 	}
-	deaf := s.gate.Answers() == keyframe.Ignores || s.gate.Answers() == keyframe.Untested && !s.takesRequests()
+	deaf := s.gate.Answers() == keyframe.Ignores || s.gate.Answers() == keyframe.Untested && !s.feedback.takesRequests()
 	switch interval := s.gate.Interval(t.slot); {
 	case isH264 && settings.IntraRefresh(), t.keyframes == 0 && (overdue || deaf && t.heard.Sub(t.began) > longInterval):
 		warn(NoKeyframes, "sends no keyframes (IDR), so viewers cannot start; turn off intra refresh and open GOP, and set a keyframe every 2 s")

@@ -13,14 +13,16 @@ import (
 	"sync"
 
 	"spillway.example/spillway/internal/cascade"
+	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/offer"
 	"spillway.example/spillway/internal/signal"
 	"spillway.example/spillway/internal/transport"
 )
 
-// MaxSenders is the most sessions at one origin, those still connecting included.
-const MaxSenders = 64
+// MaxSenders is the most sessions at one origin, those still connecting included. It is twice
+// the cascade's limit on streams, so that a restarted encoder can replace its own dead session.
+const MaxSenders = 2 * tree.MaxPublications
 
 // Config is what an origin needs.
 type Config struct {

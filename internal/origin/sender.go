@@ -58,7 +58,7 @@ type sender struct {
 	log         *slog.Logger
 
 	demux    demux
-	tracks   [media.Tracks]*track // nil where nothing was offered
+	tracks   []*track // the layers, then the audio if it was offered
 	timeline *timeline.Timeline
 	gate     keyframe.Gate
 	feedback feedback
@@ -78,14 +78,14 @@ func newSender(stream media.StreamID, offered *offer.Sender, p publication, cloc
 		stream: stream, offered: offered, publication: p, clock: clock,
 		log:      log.With("stream", stream.String()),
 		demux:    demux{video: offered.Video, audio: offered.Audio},
-		feedback: newFeedback(),
+		feedback: newFeedback(offered.Video),
 	}
 	s.timeline = timeline.New(s.start, p.Send)
 	for layer := range s.demux.layers() {
-		s.tracks[layer] = newTrack(media.Track(layer), offered.Video, s.timeline, &s.gate)
+		s.tracks = append(s.tracks, newTrack(media.Track(layer), offered.Video, s.timeline, &s.gate))
 	}
 	if offered.Audio != nil {
-		s.tracks[media.Audio] = newTrack(media.Audio, offered.Audio, s.timeline, &s.gate)
+		s.tracks = append(s.tracks, newTrack(media.Audio, offered.Audio, s.timeline, &s.gate))
 	}
 	return s
 }
@@ -114,7 +114,7 @@ func (s *sender) receiveRTP(now mono.Time, header *rtp.Header, payload []byte) {
 	if !ok {
 		return
 	}
-	t := s.tracks[source.track]
+	t := s.track(source.track)
 	if source.repair {
 		t.assembler.PushRTX(now, header, payload)
 		return
@@ -142,7 +142,7 @@ func (s *sender) receiveRTCP(now mono.Time, compound []byte) {
 			continue
 		}
 		if slot, known := s.demux.trackOf(report.SSRC); known {
-			s.tracks[slot].assembler.SenderReport(now, report.NTPTime)
+			s.track(slot).assembler.SenderReport(now, report.NTPTime)
 			s.timeline.Report(slot, report.NTPTime, report.RTPTime)
 		}
 	}
@@ -159,7 +159,7 @@ func (s *sender) tick(now mono.Time, conn rtcpWriter) error {
 	if s.ingress.measure(now, bitratePeriod) > MaxBitrate {
 		return errTooFast
 	}
-	s.feedback.send(now, conn, s.tracks[:])
+	s.feedback.send(now, conn, s.tracks)
 	s.timeline.Tick(now)
 	s.askForKeyframes(conn)
 	s.review(now)
@@ -178,9 +178,7 @@ func (s *sender) stale(now mono.Time) bool {
 		s.gate.Hush(now)
 		s.timeline.Discard()
 		for _, t := range s.tracks {
-			if t != nil {
-				t.assembler.Reset()
-			}
+			t.assembler.Reset()
 		}
 	}
 	s.awake = now
@@ -192,7 +190,7 @@ func (s *sender) askForKeyframes(conn rtcpWriter) {
 	wanted := keyframe.Layers(s.publication.Wanted())
 	for _, t := range s.layers() {
 		// One request tells whether a long keyframe period matters, before a failover finds out.
-		probe := s.gate.Answers() == keyframe.Untested && s.takesRequests() && s.gate.Interval(t.slot) > longInterval
+		probe := s.gate.Answers() == keyframe.Untested && s.feedback.takesRequests() && s.gate.Interval(t.slot) > longInterval
 		if probe || t.assembler.NeedsKey() {
 			wanted |= keyframe.Only(t.slot)
 		}
@@ -208,14 +206,19 @@ func (s *sender) askForKeyframes(conn rtcpWriter) {
 	var requests []rtcp.Packet
 	for _, t := range s.layers() {
 		if due.Has(t.slot) {
-			requests = append(requests, keyframeRequest(s.offered.Video.Feedback, t.ssrc, uint8(s.requests)))
+			requests = append(requests, s.feedback.keyframeRequest(t.ssrc, uint8(s.requests)))
 		}
 	}
-	writeCompound(conn, nil, requests...)
+	s.feedback.write(conn, requests...)
 	conn.Flush()
 	s.gate.Sent(s.clock(), due)
 }
 
-func (s *sender) takesRequests() bool { return s.offered.Video.Feedback.Has(offer.PLI | offer.FIR) }
+func (s *sender) track(slot media.Track) *track {
+	if slot == media.Audio {
+		return s.tracks[len(s.tracks)-1]
+	}
+	return s.tracks[slot]
+}
 
 func (s *sender) layers() []*track { return s.tracks[:s.demux.layers()] }

@@ -109,6 +109,19 @@ func TestOBSSimulcast(t *testing.T) {
 	}
 }
 
+// ffmpeg takes only a NACK that stands alone, and reads one datagram for each frame that it sends.
+func TestFFmpegGetsBareNACKsAndLittleElse(t *testing.T) {
+	r := newRig(t, 720)
+	video := r.offered.Video
+	video.Feedback, video.ReducedSize, video.Extensions, r.offered.Audio.Extensions = offer.NACK, true, offer.Extensions{}, offer.Extensions{}
+	r.lose = losing(3)
+	r.run(10 * time.Second)
+	r.wantComplete(0)
+	if reports := len(only[*rtcp.ReceiverReport](r.feedback)); reports != 2 {
+		t.Errorf("%d receiver reports in 10 s", reports)
+	}
+}
+
 func TestParameterSetsOnlyInTheSDP(t *testing.T) {
 	r := newRig(t, 360)
 	r.inBand, r.offered.Video.ParameterSets = false, setsFor(360)

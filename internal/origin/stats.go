@@ -68,7 +68,7 @@ func (s *sender) review(now mono.Time) {
 	s.health.reviewed = now
 	stats := &SenderStats{Stream: s.stream, Codec: s.offered.Video.Codec, Live: s.live, RequestsPassed: s.requests}
 	for _, t := range s.tracks {
-		if t == nil || t.began == 0 {
+		if t.began == 0 {
 			continue
 		}
 		figures := TrackStats{
