@@ -143,9 +143,13 @@ func (v *Viewer) dispatch() {
 		p := v.path.outbound.pop()
 		p.wire.transmit(p)
 	}
-	// Timers on the viewer's clock could run a delay sooner. But what they send is not due until
-	// a delay later, and by waiting we let a packet run most of them.
-	if next := min(v.path.outbound.next(), v.path.inbound.next(), v.due); next != mono.Never {
+	// The viewer's timers run late, when what they send is due at the server. They keep their
+	// time on its clock, and one visit then serves for both, unless a packet has run them first.
+	next := v.path.outbound.next()
+	if timer := min(v.path.inbound.next(), v.due); timer != mono.Never {
+		next = min(next, timer.Add(v.path.delay))
+	}
+	if next != mono.Never {
 		v.worker.schedule(v, next)
 	}
 }

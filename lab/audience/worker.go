@@ -14,9 +14,9 @@ const (
 	// passInterval is how often a worker looks at its sockets and timers. Arrival times
 	// come from the kernel, so it only bounds how late a viewer's own packets leave.
 	passInterval = 2 * time.Millisecond
-	// The timer wheel covers about a second. A later timer is woken early and set again.
+	// The timer wheel covers a quarter of a second. A later timer is woken early and set again.
 	wheelStep  = time.Millisecond
-	wheelSlots = 1024
+	wheelSlots = 256
 )
 
 // worker owns some viewers: everything about them happens on its goroutine.
