@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"runtime"
 	"sync"
+	"syscall"
 	"time"
 
 	"spillway.example/spillway/internal/udp"
@@ -40,6 +41,17 @@ type Endpoint struct {
 
 // Listen opens the port and starts the shards.
 func Listen(config Config) (*Endpoint, error) {
+	// The port that the kernel picks for TCP may be taken for UDP.
+	const attempts = 32
+	for attempt := 1; ; attempt++ {
+		e, err := listen(config)
+		if config.Addr.Port() != 0 || !errors.Is(err, syscall.EADDRINUSE) || attempt == attempts {
+			return e, err
+		}
+	}
+}
+
+func listen(config Config) (*Endpoint, error) {
 	identity, err := NewIdentity()
 	if err != nil {
 		return nil, err
