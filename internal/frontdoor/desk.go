@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"spillway.example/spillway/internal/fleet"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/offer"
 	"spillway.example/spillway/internal/placement"
 	"spillway.example/spillway/internal/rpc"
@@ -17,6 +18,7 @@ const (
 	watchCall   rpc.Method[signal.WatchRequest, placement.Reply]   = "watch"
 	publishCall rpc.Method[signal.PublishRequest, placement.Reply] = "publish"
 	loadCall    rpc.Method[fleet.Role, signal.Load]                = "load"
+	streamsCall rpc.Method[struct{}, []media.StreamID]             = "streams"
 	findCall    rpc.Method[string, struct{}]                       = "find"
 	endCall     rpc.Method[string, struct{}]                       = "end"
 	layersCall  rpc.Method[layersRequest, struct{}]                = "layers"
@@ -66,12 +68,15 @@ type Desk struct {
 	Origin   Origin // likewise
 	Session  func(id string) (Session, bool)
 	Draining func() bool
+	// Streams lists what the edge carries, each broadcast's main picture first. It fails on an unfed edge.
+	Streams func() ([]media.StreamID, error)
 }
 
 // Open makes the desk answer calls at the endpoint.
 func (d Desk) Open(calls *rpc.Endpoint) {
 	if d.Edge != nil {
 		watchCall.Handle(calls, d.watch)
+		streamsCall.Handle(calls, func(context.Context, struct{}) ([]media.StreamID, error) { return d.Streams() })
 	}
 	if d.Origin != nil {
 		publishCall.Handle(calls, d.publish)

@@ -26,8 +26,7 @@ type Config struct {
 	ICEServers []ICEServer
 	Calls      *rpc.Endpoint
 	Members    func() *fleet.View
-	Hints      func() []placement.Candidate    // the tree's sample of edges
-	Streams    func(broadcast string) []string // those that are live
+	Hints      func() []placement.Candidate // the tree's sample of edges
 	Log        *slog.Logger
 }
 
@@ -38,6 +37,7 @@ type Door struct {
 	edges    *placement.Pool
 	origins  *placement.Pool
 	limits   *limits
+	lineup   lineup
 	refusals tally
 }
 

@@ -60,6 +60,11 @@ func (n *Node) describeSender(stats origin.SenderStats) status.Sender {
 		Broadcast: stats.Stream.Broadcast, Stream: stats.Stream.Stream, Origin: n.plan.Name, Codec: stats.Codec.String(),
 		RequestsPassed: stats.RequestsPassed, Repairs: stats.Repairs, Layers: []status.Layer{}, Warnings: []string{},
 	}
+	for _, stream := range n.trees[0].Streams() {
+		if stream.ID == stats.Stream {
+			sender.RequestsReceived = stream.Requests
+		}
+	}
 	for _, layer := range stats.Layers {
 		sender.Layers = append(sender.Layers, status.Layer{Width: layer.Width, Height: layer.Height, Bitrate: layer.Bitrate})
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,10 @@ import (
 	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/fleet"
 	"spillway.example/spillway/internal/frontdoor"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/origin"
 	"spillway.example/spillway/internal/placement"
+	"spillway.example/spillway/internal/signal"
 	"spillway.example/spillway/internal/transport"
 )
 
@@ -103,15 +106,23 @@ func (n *Node) hints() []placement.Candidate {
 	return candidates
 }
 
-func (n *Node) liveStreams(broadcast string) (names []string) {
-	for _, stream := range n.lowest().Streams() {
-		if stream.ID.Broadcast == broadcast {
-			names = append(names, stream.ID.Stream)
+// liveStreams puts streams with sound first, as the likeliest main pictures.
+func (n *Node) liveStreams() ([]media.StreamID, error) {
+	if !n.lowest().Ready() {
+		return nil, signal.Refuse(signal.Unfed, "the edge reaches no origin")
+	}
+	var loud, mute []media.StreamID
+	for _, stream := range slices.SortedFunc(slices.Values(n.lowest().Streams()), byStreamName) {
+		if publication := n.edge.Publication(stream.ID); publication != nil && publication.Audio() != nil {
+			loud = append(loud, stream.ID)
+		} else {
+			mute = append(mute, stream.ID)
 		}
 	}
-	slices.Sort(names)
-	return names
+	return append(loud, mute...), nil
 }
+
+func byStreamName(a, b cascade.StreamStats) int { return cmp.Compare(a.ID.Stream, b.ID.Stream) }
 
 func (n *Node) desk() frontdoor.Desk {
 	desk := frontdoor.Desk{Draining: n.drain.begun.Load, Session: func(id string) (frontdoor.Session, bool) {
@@ -122,7 +133,7 @@ func (n *Node) desk() frontdoor.Desk {
 		return session, session != nil
 	}}
 	if n.edge != nil {
-		desk.Edge = n.edge
+		desk.Edge, desk.Streams = n.edge, n.liveStreams
 	}
 	if n.origin != nil {
 		desk.Origin = n.origin

@@ -130,6 +130,7 @@ func (n *Node) takeReport(now mono.Time, c *child, report *wire.Report) {
 	for _, want := range report.Wants {
 		n.counters.KeyframeRequests++
 		if f := n.feedByID[want.Publication]; f != nil {
+			f.requests++
 			n.want(now, f, want.Layer, want.From, passedWantLife)
 		}
 	}

@@ -34,8 +34,9 @@ type feed struct {
 	wants     wants
 
 	// Origins and relays.
-	log    chunkLog
-	pushed repair.Seq // children have been sent every chunk before it
+	log      chunkLog
+	pushed   repair.Seq // children have been sent every chunk before it
+	requests uint64     // wants received from children
 
 	// Relays and edges.
 	intake

@@ -58,6 +58,7 @@ type StreamStats struct {
 	Chunks      int64         // the number of the last chunk released
 	CachedBytes int           // kept for children
 	FrameAge    time.Duration // since the origin's newest frame
+	Requests    uint64        // keyframe wants received from children, before merging
 }
 
 // Stats returns a snapshot of the node.
@@ -82,7 +83,7 @@ func (n *Node) Streams(now mono.Time) []StreamStats {
 		if taken := f.record.taken; f.endedAt == 0 {
 			streams = append(streams, StreamStats{
 				ID: f.record.stream, Origin: taken.epoch.Origin, Epoch: taken.epoch.Number,
-				Chunks: int64(f.next - firstChunk), CachedBytes: f.log.size(), FrameAge: now.Sub(taken.frameAt),
+				Chunks: int64(f.next - firstChunk), CachedBytes: f.log.size(), FrameAge: now.Sub(taken.frameAt), Requests: f.requests,
 			})
 		}
 	}
