@@ -96,6 +96,7 @@ var catalogue = []Figure{
 	{Name: "witness_nacks", Label: "Packets that witnesses asked for", Unit: Count},
 	{Name: "delay_p50", Label: "Delay added, median", Unit: Milliseconds},
 	{Name: "delay_p99", Label: "Delay added, p99", Unit: Milliseconds},
+	{Name: "delay_max", Label: "Delay added, longest", Unit: Milliseconds},
 	{Name: "keyframe_delay_p99", Label: "Delay added to keyframes, p99", Unit: Milliseconds},
 	{Name: "wire_ratio", Label: "UDP payload per verified byte, at witnesses", Unit: Ratio},
 	{Name: "wire_ratio_ip", Label: "The same with IP and UDP headers", Unit: Ratio},
@@ -105,6 +106,9 @@ var catalogue = []Figure{
 	{Name: "request_gap_min", Label: "Least time between requests for a layer", Unit: Milliseconds, AtLeast: true},
 	{Name: "sender_nacks", Label: "Packets that senders were asked for", Unit: Count},
 	{Name: "sender_uplink", Label: "Sender's uplink over its nominal bitrate, worst", Unit: Ratio},
+	{Name: "link_drops", Label: "Packets lost on links from parents", Unit: Count, AtLeast: true},
+	{Name: "repairs_per_drop", Label: "Repairs asked for each of them, by the nodes' own count", Unit: Ratio},
+	{Name: "crashes", Label: "Nodes that ended unbidden", Unit: Count},
 	{Name: "verified_gbit", Label: "Verified Gbit/s, busiest 5 s", Unit: Ratio, AtLeast: true},
 	{Name: "edge_cores", Label: "Cores used by edges then, kernel included", Unit: Ratio},
 	{Name: "gbit_per_core", Label: "Verified Gbit/s per edge core used", Unit: Ratio, AtLeast: true},
@@ -126,7 +130,7 @@ func FigureNames() []string {
 type Thresholds map[string]float64
 
 // DefaultThresholds returns what every run is held to unless its scenario says otherwise.
-func DefaultThresholds() Thresholds { return Thresholds{"clean": 0.99} }
+func DefaultThresholds() Thresholds { return Thresholds{"clean": 0.99, "crashes": 0} }
 
 // Set reads a limit written in its figure's unit, such as 500ms, 99% or 1.15. The word "none" lifts it.
 func (t Thresholds) Set(name, limit string) error {

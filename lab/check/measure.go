@@ -39,6 +39,7 @@ func (t *trial) measure(v *Verdict) readings {
 	measureFaults(r, v.Faults)
 	t.measureWitnesses(r)
 	t.measureSenders(r)
+	t.measureNodes(r)
 	t.measureLoad(r)
 	t.measureBalance(r)
 	t.measureClocks(r)
@@ -74,7 +75,7 @@ func (t *trial) measureViewers(r readings, v *Verdict) {
 	r.ratio("clean_admitted", clean, tried-refused)
 	r.ratio("full_bitrate", full, measured)
 	// With churn more viewers try than ever watch together, so count the clean share of the largest crowd.
-	r.ratio("clean_per_core", r["clean"]*float64(peak(present)), float64(t.fleet.Edges*t.fleet.EdgeCores))
+	r.ratio("clean_per_core", r["clean"]*float64(present.Peak()), float64(t.fleet.Edges*t.fleet.EdgeCores))
 
 	var all record.GroupTally
 	for _, g := range t.Tally.Groups {
@@ -151,9 +152,10 @@ func (t *trial) measureWitnesses(r readings) {
 	r.ratio("wire_ratio_ip", float64(all.WireBytes+ipHeaders*all.WirePackets), float64(all.Verified))
 	r["witness_nacks"] = float64(t.Tally.NACKed.Total())
 	r["witness_frames_lost"] = float64(t.Tally.Skipped.Total())
-	r["witness_gap_max"] = float64(peak(t.Tally.WorstGap))
+	r["witness_gap_max"] = float64(t.Tally.WorstGap.Peak())
 	if delay := t.Tally.Delay; delay.Count() > 0 {
 		r["delay_p50"], r["delay_p99"] = float64(delay.Quantile(0.5)), float64(delay.Quantile(0.99))
+		r["delay_max"] = float64(t.Tally.WorstDelay.Peak())
 	}
 	if delay := t.Tally.KeyDelay; delay.Count() > 0 {
 		r["keyframe_delay_p99"] = float64(delay.Quantile(0.99))
@@ -185,6 +187,20 @@ func (t *trial) measureSenders(r readings) {
 	}
 }
 
+func (t *trial) measureNodes(r readings) {
+	var crashes, drops, repairs float64
+	for _, node := range t.Nodes {
+		if node.Crashed {
+			crashes++
+		}
+		drops, repairs = drops+float64(node.LinkDrops), repairs+float64(node.Repairs)
+	}
+	r["crashes"] = crashes
+	if drops > 0 {
+		r["link_drops"], r["repairs_per_drop"] = drops, repairs/drops
+	}
+}
+
 // measureLoad reads what the edges cost while they delivered the most.
 func (t *trial) measureLoad(r readings) {
 	window := busiest(t.Tally.Verified, peakLength)
@@ -200,8 +216,8 @@ func (t *trial) measureLoad(r readings) {
 		cores += node.CPU.Sum(window) / float64(peakLength)
 		viewers += seated.Sum(window) / peakLength.Seconds()
 		if len(node.Memory) > 0 {
-			growth += float64(peak(node.Memory) - node.Memory[0])
-			seats += float64(peak(seated))
+			growth += float64(node.Memory.Peak() - node.Memory[0])
+			seats += float64(seated.Peak())
 		}
 	}
 	if cores > 0 {

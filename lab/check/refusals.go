@@ -43,13 +43,6 @@ func eachStay(v *record.Viewer, visit func(*record.Session, record.Span)) {
 	}
 }
 
-func peak(s record.Series) int64 {
-	if len(s) == 0 {
-		return 0
-	}
-	return slices.Max(s)
-}
-
 // judgeRefusals holds every reason that the viewer was given to P4's demand that it be true.
 func (t *trial) judgeRefusals(v *record.Viewer) {
 	for i, s := range v.Sessions {
@@ -119,7 +112,7 @@ func (t *trial) hasRoom(at record.Millis, moving bool) bool {
 	free := int64(healthy) * seats
 	for edge, series := range t.seating {
 		if !named[edge] {
-			free -= min(seats, peak(series.During(record.Span{From: at - newsDelay, To: at + record.Second})))
+			free -= min(seats, series.During(record.Span{From: at - newsDelay, To: at + record.Second}).Peak())
 		}
 	}
 	return healthy > 0 && float64(free) > hiddenSeats*float64(int64(healthy)*seats)
@@ -132,7 +125,7 @@ func (t *trial) seats() int64 {
 	}
 	seats := int64(1)
 	for _, series := range t.seating {
-		seats = max(seats, peak(series))
+		seats = max(seats, series.Peak())
 	}
 	return seats
 }

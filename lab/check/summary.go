@@ -143,7 +143,7 @@ func (t *trial) edges(taints []Taint) []EdgeResult {
 	for name, seated := range t.seating {
 		crowd := crowds[name]
 		crowd.Name = name
-		edges = append(edges, EdgeResult{Crowd: crowd, Peak: peak(seated)})
+		edges = append(edges, EdgeResult{Crowd: crowd, Peak: seated.Peak()})
 	}
 	slices.SortFunc(edges, func(a, b EdgeResult) int {
 		return cmp.Or(cmp.Compare(b.Viewers-b.Clean, a.Viewers-a.Clean), cmp.Compare(b.FirstFrame.P99, a.FirstFrame.P99), cmp.Compare(a.Name, b.Name))
@@ -165,7 +165,7 @@ func (t *trial) faultResult(f record.Fault) FaultResult {
 	window := aftermath(&f)
 	result := FaultResult{
 		Fault:       f,
-		WitnessGap:  record.Millis(peak(t.Tally.WorstGap.During(window))),
+		WitnessGap:  record.Millis(t.Tally.WorstGap.During(window).Peak()),
 		FramesLost:  t.Tally.Skipped.During(window).Total(),
 		WitnessNACK: t.Tally.NACKed.During(window).Total(),
 	}

@@ -52,7 +52,7 @@ func Load(paths ...string) (*Record, error) {
 			merged.Start = next.Start
 		}
 		if !next.Start.Equal(merged.Start) {
-			return nil, fmt.Errorf("%s and %s are from different runs: they start at %v and %v", paths[0], path, merged.Start, next.Start)
+			return nil, fmt.Errorf("%s and %s are from different runs: they start at %v and %v; give every part the same --start", paths[0], path, merged.Start, next.Start)
 		}
 		for _, part := range next.Parts {
 			if earlier, repeated := sources[part.Name]; repeated {

@@ -101,9 +101,14 @@ type Fault struct {
 type Node struct {
 	Name   string `json:"name"`
 	Role   string `json:"role"`
-	Pinned int    `json:"pinned,omitempty"` // the cores that it was given; zero if it shared them
 	CPU    Series `json:"cpu,omitempty"`    // milliseconds of user and kernel time
 	Memory Series `json:"memory,omitempty"` // resident bytes
+	// Crashed says that it ended when no fault had told it to.
+	Crashed bool `json:"crashed,omitempty"`
+	// LinkDrops counts the packets that the lab's links from its parents lost.
+	// Repairs is the node's own count of those that it asked for again, and so no evidence.
+	LinkDrops int64 `json:"link_drops,omitempty"`
+	Repairs   int64 `json:"repairs,omitempty"`
 }
 
 // Merge adds another part of the same run to r.

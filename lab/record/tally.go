@@ -103,6 +103,15 @@ func (s Series) Total() int64 {
 	return total
 }
 
+// Peak returns the highest second, or zero if none is higher.
+func (s Series) Peak() int64 {
+	var peak int64
+	for _, n := range s {
+		peak = max(peak, n)
+	}
+	return peak
+}
+
 // During returns the whole seconds that overlap the span.
 func (s Series) During(span Span) Series {
 	from := min(max(0, int(span.From/Second)), len(s))

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"spillway.example/spillway/lab/check"
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/report"
+	"spillway.example/spillway/lab/run"
+	"spillway.example/spillway/lab/scenario"
+)
+
+// scenarioFlags choose a scenario. Every part of one run must be given the same.
+type scenarioFlags struct {
+	Scenario           string `arg:"" help:"A scenario file, or the name of a built-in one, such as tidewater."`
+	scenario.Overrides `embed:""`
+}
+
+func (f scenarioFlags) load() (*scenario.Scenario, error) {
+	return scenario.Load(f.Scenario, f.Overrides)
+}
+
+type reportFlag struct {
+	Report string `default:"lab-report" placeholder:"DIR" help:"Where to write report.json and report.html."`
+}
+
+type runCommand struct {
+	scenarioFlags
+	reportFlag
+	Binary string `placeholder:"FILE" help:"The spillway program. By default: the one beside this one, or built from the checkout, or on PATH."`
+}
+
+func (c *runCommand) Run(ctx context.Context) error {
+	s, err := c.load()
+	if err != nil {
+		return err
+	}
+	if c.Binary == "" {
+		scratch, err := os.MkdirTemp("", "spillway-lab-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(scratch)
+		if c.Binary, err = run.FindServer(ctx, scratch); err != nil {
+			return err
+		}
+	}
+	r, err := run.Whole(ctx, s, run.Local{Binary: c.Binary, Logs: filepath.Join(c.Report, "logs"), Progress: os.Stderr})
+	if err != nil {
+		return err
+	}
+	if err := r.Save(filepath.Join(c.Report, "record.json.gz")); err != nil {
+		return err
+	}
+	return c.judge(s, r)
+}
+
+type checkCommand struct {
+	scenarioFlags
+	Records []string `arg:"" help:"The records of the senders and of every shard, or that of a whole run."`
+	reportFlag
+}
+
+func (c *checkCommand) Run() error {
+	s, err := c.load()
+	if err != nil {
+		return err
+	}
+	r, err := record.Load(c.Records...)
+	if err != nil {
+		return err
+	}
+	if err := s.Complete(r); err != nil {
+		return err
+	}
+	return c.judge(s, r)
+}
+
+// judge writes the report, prints its summary, and returns the exit status unless the run passed.
+func (f reportFlag) judge(s *scenario.Scenario, r *record.Record) error {
+	result := report.New(s, r)
+	if err := result.Save(f.Report); err != nil {
+		return err
+	}
+	result.Print(os.Stdout)
+	fmt.Printf("The report is %s\n", filepath.Join(f.Report, report.PageName))
+	switch {
+	case result.Broken():
+		return exitStatus(exitBroken)
+	case result.Outcome == check.Void:
+		return exitStatus(exitVoid)
+	}
+	return nil
+}

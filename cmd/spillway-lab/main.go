@@ -1,0 +1,58 @@
+// Spillway-lab rehearses a broadcast, and judges the promises from what its clients saw.
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// The exit statuses, besides 0 for a run that passed and 80 for a bad command line.
+const (
+	exitBroken = 1 // a promise is broken or a threshold missed
+	exitError  = 2 // there is no verdict
+	exitVoid   = 3 // the lab itself lagged or dropped packets
+)
+
+type commands struct {
+	Run      runCommand      `cmd:"" help:"Play a scenario on a fleet of local processes, and judge it."`
+	Senders  sendersCommand  `cmd:"" help:"Play a scenario's senders against any WHIP server."`
+	Audience audienceCommand `cmd:"" help:"Play a scenario's viewers, or a shard of them, against any WHEP server."`
+	Link     linkCommand     `cmd:"" help:"Put a lossy link before a server or a UDP port."`
+	Check    checkCommand    `cmd:"" help:"Merge the records of one run, and judge them."`
+}
+
+// exitStatus is an outcome that has been reported already.
+type exitStatus int
+
+func (exitStatus) Error() string { return "the run did not pass" }
+
+func main() {
+	parser := kong.Must(&commands{},
+		kong.Name("spillway-lab"),
+		kong.Description("Rehearse a broadcast, and judge the promises from what its clients saw."),
+		kong.DefaultEnvars("SPILLWAY"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))
+	arguments := os.Args[1:]
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	command, err := parser.Parse(arguments)
+	parser.FatalIfErrorf(err)
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process
+	command.BindTo(ctx, (*context.Context)(nil))
+	if err := command.Run(); err != nil {
+		status, reported := errors.AsType[exitStatus](err)
+		if !reported {
+			parser.Errorf("%v", err)
+			status = exitError
+		}
+		os.Exit(int(status))
+	}
+}

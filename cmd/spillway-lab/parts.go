@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/run"
+	"spillway.example/spillway/lab/scenario"
+)
+
+// defaultLead is how far ahead a part starts when it is told no time.
+const defaultLead = 2 * time.Second
+
+// partFlags are those of a part that runs by itself.
+type partFlags struct {
+	scenarioFlags
+	run.Server `embed:""`
+	Start      moment `placeholder:"TIME" help:"When the run starts, in Unix seconds or RFC 3339. Parts that are to be checked together need the same."`
+	Record     string `placeholder:"FILE" help:"Where to write the record. By default: senders.json.gz, or audience-SHARD.json.gz."`
+}
+
+// play runs a part and saves its record. It opens the file first, so that a bad path costs no run.
+func (f *partFlags) play(name string, part func(*scenario.Scenario, time.Time) (*record.Record, error)) error {
+	s, err := f.load()
+	if err != nil {
+		return err
+	}
+	if f.Record == "" {
+		f.Record = name + ".json.gz"
+	}
+	file, err := os.Create(f.Record)
+	if err != nil {
+		return err
+	}
+	if f.Start.IsZero() {
+		f.Start.Time = time.Now().Add(defaultLead).Truncate(time.Second)
+	}
+	fmt.Fprintf(os.Stderr, "%s of %s: --start %d, in %v\n", name, s.Name, f.Start.Unix(), time.Until(f.Start.Time).Round(time.Second))
+	r, err := part(s, f.Start.Time)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	fmt.Printf("The record is %s\n", f.Record)
+	return errors.Join(r.Write(file), file.Close())
+}
+
+type sendersCommand struct{ partFlags }
+
+func (c *sendersCommand) Run(ctx context.Context) error {
+	return c.play("senders", func(s *scenario.Scenario, start time.Time) (*record.Record, error) {
+		return run.Senders(ctx, s, c.Server, start, os.Stderr)
+	})
+}
+
+type audienceCommand struct {
+	partFlags
+	Shard  int `help:"This process's part of the audience, counted from 0."`
+	Shards int `default:"1" help:"How many processes share the audience."`
+}
+
+func (c *audienceCommand) Run(ctx context.Context) error {
+	return c.play(fmt.Sprintf("audience-%d", c.Shard), func(s *scenario.Scenario, start time.Time) (*record.Record, error) {
+		return run.Audience(ctx, s, c.Server, start, run.Shard{Index: c.Shard, Count: c.Shards}, os.Stderr)
+	})
+}
+
+type linkCommand struct{ link.Command }
+
+func (c *linkCommand) Run(ctx context.Context) error { return c.Serve(ctx, os.Stdin, os.Stdout) }
+
+// moment is a time on the command line.
+type moment struct{ time.Time }
+
+func (m *moment) UnmarshalText(text []byte) error {
+	if seconds, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		m.Time = time.Unix(seconds, 0)
+	} else if m.Time.UnmarshalText(text) != nil {
+		return fmt.Errorf("%q is neither Unix seconds nor a time such as 2027-01-05T20:00:00Z", text)
+	}
+	return nil
+}

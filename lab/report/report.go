@@ -1,0 +1,182 @@
+// Package report presents a verdict: as text, as JSON, and as a page that needs no other file.
+package report
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"spillway.example/spillway/lab/check"
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/scenario"
+)
+
+// The files of a report.
+const (
+	DataName = "report.json"
+	PageName = "report.html"
+)
+
+// quoted is how many violations of each promise the text summary shows.
+const quoted = 3
+
+// Report is a verdict, and what was run to reach it.
+type Report struct {
+	Scenario string        `json:"scenario"`
+	About    string        `json:"about,omitempty"`
+	Seed     uint64        `json:"seed"`
+	Start    time.Time     `json:"start"`
+	Duration record.Millis `json:"duration"`
+	Setup    []string      `json:"setup"`
+	*check.Verdict
+}
+
+// New judges the record of a scenario.
+func New(s *scenario.Scenario, r *record.Record) *Report {
+	return &Report{
+		Scenario: s.Name, About: strings.TrimSpace(s.About), Seed: s.Seed, Start: r.Start.UTC(), Duration: record.ToMillis(s.Duration),
+		Setup: describe(s), Verdict: check.Judge(r, s.Claims(), s.Thresholds),
+	}
+}
+
+// describe says what a reader must know to compare this run's figures with another's.
+func describe(s *scenario.Scenario) []string {
+	fleet := fmt.Sprintf("origins %d, relays %d, edges %d", s.Fleet.Origins, s.Fleet.Relays, s.Fleet.Edges)
+	if seats := s.SeatsPerEdge(); seats > 0 {
+		fleet += fmt.Sprintf(", seats per edge %d", seats)
+	}
+	if s.Fleet.EdgeCores > 0 {
+		fleet += fmt.Sprintf(", cores per edge %d", s.Fleet.EdgeCores)
+	}
+	offload := map[bool]string{true: "on", false: "off"}[s.Offload]
+	setup := []string{fleet, fmt.Sprintf("%d viewers for %v, offload %s, seed %d", s.Viewers, s.Duration, offload, s.Seed)}
+	for _, sender := range s.Senders {
+		var rates []string
+		for _, layer := range sender.Layers {
+			rates = append(rates, layer.Rate.String())
+		}
+		setup = append(setup, sender.Stream+": "+strings.Join(rates, " / "))
+	}
+	return setup
+}
+
+// Save writes the report's files into a directory, which it creates if need be.
+func (r *Report) Save(dir string) error {
+	data, err := json.MarshalIndent(r, "", " ")
+	if err != nil {
+		return err
+	}
+	var html bytes.Buffer
+	if err := page.Execute(&html, r); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(dir, DataName), append(data, '\n'), 0o644); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, PageName), html.Bytes(), 0o644)
+}
+
+// Print writes a summary for a terminal, with the verdict last.
+func (r *Report) Print(w io.Writer) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "\n%s: %s\n\n", r.Scenario, strings.Join(r.Setup, "; "))
+	for _, f := range r.Figures {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", f.Label, value(f), threshold(f), map[bool]string{true: "MISSED"}[f.Missed])
+	}
+	fmt.Fprintln(table)
+	if len(r.Unclean) > 0 {
+		fmt.Fprintf(table, "Not clean: %s\n", counts(r.Unclean))
+	}
+	if len(r.Edges) > 0 {
+		e := r.Edges[0]
+		fmt.Fprintf(table, "Worst edge: %s, with %d of %d viewers clean and first frame p99 %v\n", edgeName(e.Name), e.Clean, e.Viewers, e.FirstFrame.P99)
+	}
+	for _, p := range r.Promises {
+		fmt.Fprintf(table, "%v\t%s\t%s\t%s\n", p.ID, standing(p), p.Title, tally(p))
+	}
+	table.Flush()
+	for _, p := range r.Promises {
+		for _, violation := range p.Evidence[:min(quoted, len(p.Evidence))] {
+			fmt.Fprintf(w, "%v %s\n", p.ID, printable(violation.String()))
+		}
+	}
+	for _, doubt := range r.Void {
+		fmt.Fprintf(w, "Void: %s\n", doubt)
+	}
+	fmt.Fprintf(w, "%s: %s\n", r.Scenario, strings.ToUpper(string(r.Outcome)))
+}
+
+func standing(p check.Promise) string {
+	switch {
+	case p.Broken > 0:
+		return "broken"
+	case p.Checked == 0:
+		return "untested"
+	}
+	return "kept"
+}
+
+func tally(p check.Promise) string {
+	text := fmt.Sprintf("%d %s", p.Checked, p.Cases)
+	if p.Broken > 0 {
+		text += fmt.Sprintf(", %d violations", p.Broken)
+	}
+	if len(p.Excused) > 0 {
+		text += "; excused: " + counts(p.Excused)
+	}
+	return text
+}
+
+func counts[K ~string](byKind map[K]int) string {
+	var parts []string
+	for _, kind := range slices.Sorted(maps.Keys(byKind)) {
+		parts = append(parts, fmt.Sprintf("%d %s", byKind[kind], kind))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func value(f check.Figure) string {
+	if f.Value == nil {
+		return "not measured"
+	}
+	return f.Unit.Format(*f.Value)
+}
+
+func threshold(f check.Figure) string {
+	switch {
+	case f.Threshold == nil:
+		return ""
+	case f.AtLeast:
+		return "at least " + f.Unit.Format(*f.Threshold)
+	}
+	return "at most " + f.Unit.Format(*f.Threshold)
+}
+
+func edgeName(name string) string {
+	if name == "" {
+		return "(unnamed)"
+	}
+	return printable(name)
+}
+
+// printable keeps what a server said from steering the terminal.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) {
+			return ' '
+		}
+		return r
+	}, text)
+}

@@ -1,0 +1,99 @@
+package run
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/scenario"
+	"spillway.example/spillway/lab/senders"
+)
+
+// cast is the scenario's senders.
+type cast struct {
+	configs []senders.Config
+	senders []*senders.Sender // in the same order
+}
+
+// startCast returns once every sender is live. It waits for the server until the run is over.
+func startCast(ctx context.Context, s *scenario.Scenario, server Server, start time.Time) (*cast, error) {
+	c := &cast{configs: slices.Clone(s.Senders)}
+	if slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.DegradeSender }) {
+		for i := range c.configs {
+			c.configs[i].Link = cmp.Or(c.configs[i].Link, &link.Settings{})
+		}
+	}
+	ctx, cancel := context.WithDeadline(ctx, start.Add(s.Duration))
+	defer cancel()
+	var err error
+	c.senders, err = senders.StartAll(ctx, senders.Options{
+		Doors: server.Doors, Broadcast: server.Broadcast, Endpoint: server.URL, Token: server.Token,
+		Wait: true, Start: start, Seed: s.Seed,
+	}, c.configs)
+	if err != nil {
+		return nil, fmt.Errorf("the senders did not go live: %w", err)
+	}
+	return c, nil
+}
+
+// disturb begins a fault on one sender, or on all.
+func (c *cast) disturb(f *scenario.Fault) (undo, error) {
+	set := func(on bool) (err error) {
+		for i, sender := range c.senders {
+			if f.Stream == "" || f.Stream == sender.Stream() {
+				err = errors.Join(err, setFault(sender, c.configs[i], f, on))
+			}
+		}
+		return err
+	}
+	return func() error { return set(false) }, set(true)
+}
+
+func setFault(sender *senders.Sender, config senders.Config, f *scenario.Fault, on bool) error {
+	switch f.Do {
+	case scenario.RestartSender:
+		if on {
+			sender.Restart(f.For, false)
+		}
+	case scenario.PauseSender:
+		sender.SetPaused(on)
+	case scenario.StillPicture:
+		sender.SetStill(on)
+	case scenario.StopLayer:
+		return sender.SetLayerStopped(f.Layer, on)
+	case scenario.DegradeSender:
+		if on {
+			return sender.SetLink(f.Link)
+		}
+		return sender.SetLink(*config.Link)
+	}
+	return nil
+}
+
+// origin returns the name of the origin that holds the first sender.
+func (c *cast) origin() string { return c.senders[0].Origin() }
+
+// sent returns the bytes that the senders have sent so far.
+func (c *cast) sent() (bytes int64) {
+	for _, sender := range c.senders {
+		bytes += sender.Record().Uplink.Total()
+	}
+	return bytes
+}
+
+func (c *cast) close() *record.Record {
+	senders.CloseAll(c.senders)
+	r := &record.Record{}
+	health := record.Part{Name: "senders"}
+	for _, sender := range c.senders {
+		r.Senders = append(r.Senders, sender.Record())
+		health.Lag = max(health.Lag, record.ToMillis(sender.Lag()))
+	}
+	r.Parts = []record.Part{health}
+	return r
+}

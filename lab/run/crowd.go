@@ -1,0 +1,187 @@
+package run
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/lab/audience"
+	"spillway.example/spillway/lab/check"
+	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/scenario"
+)
+
+const (
+	// spareDoors is how many other front doors a viewer knows before it joins, as a DNS answer would list them.
+	spareDoors = 4
+	// firstRogueID keeps misbehaving viewers' seeds apart from the audience's.
+	firstRogueID = 1 << 30
+)
+
+// crowd is this process's shard of the audience.
+type crowd struct {
+	scenario *scenario.Scenario
+	server   Server
+	start    time.Time
+	shard    Shard
+	visits   []scenario.Visit
+	judge    *check.Audience
+	audience *audience.Audience
+
+	mu     sync.Mutex // guards the rest
+	burst  *scenario.Fault
+	rogues int
+	tardy  time.Duration // the longest that an arrival was behind its time
+}
+
+func startCrowd(s *scenario.Scenario, server Server, start time.Time, shard Shard) (*crowd, error) {
+	if server.URL != "" && slices.ContainsFunc(s.Groups, func(g scenario.Group) bool { return len(g.Watch) > 1 }) {
+		return nil, errors.New("a plain WHEP endpoint serves one stream to a viewer, but a group of this scenario watches several")
+	}
+	c := &crowd{
+		scenario: s, server: server, start: start, shard: shard,
+		visits: s.Visits(shard.Index, shard.Count), judge: check.NewAudience(start),
+	}
+	if late := time.Since(start); late > 0 {
+		return nil, fmt.Errorf("the start time passed %v ago", late.Round(time.Millisecond))
+	}
+	var err error
+	c.audience, err = audience.Start(audience.Config{Judge: c.judge, Seed: s.Seed})
+	return c, err
+}
+
+// admit adds each viewer at its time.
+func (c *crowd) admit(ctx context.Context) error {
+	for _, visit := range c.visits {
+		due := c.start.Add(visit.Arrive)
+		if !sleepUntil(ctx, due) {
+			break
+		}
+		if err := c.arrive(visit, due); err != nil {
+			return fmt.Errorf("viewer %d could not start: %w", visit.ID, err)
+		}
+	}
+	return nil
+}
+
+func (c *crowd) arrive(visit scenario.Visit, due time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tardy = max(c.tardy, time.Since(due))
+	spec := c.spec(visit)
+	if visit.Leave < c.scenario.Duration {
+		spec.Stay = visit.Leave - visit.Arrive
+	}
+	_, err := c.audience.Add(spec)
+	return err
+}
+
+func (c *crowd) spec(visit scenario.Visit) audience.Spec {
+	g := visit.Group
+	spec := audience.Spec{
+		Profile: check.Profile{ID: visit.ID, Group: g.Name, Witness: g.Witness},
+		Token:   c.server.Token, Link: c.link(g), Offload: c.scenario.Offload,
+		Options: dial.Options{TCP: g.TCP, CounterMode: g.AESCM}, FeedbackInterval: g.Feedback, Conduct: g.Conduct.Conduct,
+	}
+	for line, watch := range g.Watch {
+		spec.Streams = append(spec.Streams, check.Want(watch))
+		if c.scenario.Sender(watch.Stream).Audio > 0 {
+			spec.Sounds = line + 1
+		}
+	}
+	if c.server.URL != "" {
+		spec.URL = strings.ReplaceAll(c.server.URL, "{stream}", g.Watch[0].Stream)
+		return spec
+	}
+	doors := c.server.Doors
+	first := (visit.ID/c.shard.Count + c.shard.Index) % len(doors)
+	spec.URL = audience.Endpoint(doors[first], c.server.Broadcast, spec.Streams, visit.Edge)
+	for i := range min(spareDoors, len(doors)-1) {
+		spec.Doors = append(spec.Doors, doors[(first+1+i)%len(doors)])
+	}
+	return spec
+}
+
+// link returns a group's link as it is now.
+func (c *crowd) link(g *scenario.Group) link.Settings {
+	settings := g.Link
+	if c.burst != nil && !g.Witness {
+		settings.Loss, settings.Burst = max(settings.Loss, c.burst.Loss), cmp.Or(c.burst.Burst, settings.Burst)
+	}
+	return settings
+}
+
+// disturb begins a fault on the viewers.
+func (c *crowd) disturb(ctx context.Context, f *scenario.Fault) (undo, error) {
+	switch f.Do {
+	case scenario.Loss:
+		c.setBurst(f)
+		return func() error { c.setBurst(nil); return nil }, nil
+	case scenario.AskKeyframes:
+		for at := f.At; at < f.At+f.For && sleepUntil(ctx, c.start.Add(at)); at += f.Every {
+			c.audience.AskKeyframes()
+		}
+		return nil, nil
+	default:
+		return c.addRogues(f)
+	}
+}
+
+func (c *crowd) setBurst(f *scenario.Fault) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.burst = f
+	for i := range c.scenario.Groups {
+		if g := &c.scenario.Groups[i]; !g.Witness {
+			c.audience.SetLink(g.Name, c.link(g))
+		}
+	}
+}
+
+// addRogues adds this shard's part of some misbehaving viewers, who watch what the first group does.
+func (c *crowd) addRogues(f *scenario.Fault) (undo, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	group := scenario.Group{Name: "misbehaving", Watch: c.scenario.Groups[0].Watch, Conduct: f.Conduct}
+	var rogues []*audience.Viewer
+	for i := c.shard.Index; i < f.Count; i += c.shard.Count {
+		rogue, err := c.audience.Add(c.spec(scenario.Visit{ID: firstRogueID + c.rogues + i, Group: &group}))
+		if err != nil {
+			return nil, err
+		}
+		rogues = append(rogues, rogue)
+	}
+	c.rogues += f.Count
+	return func() error {
+		for _, rogue := range rogues {
+			rogue.Leave()
+		}
+		return nil
+	}, nil
+}
+
+// cut parts the viewers from some edges, and from their front doors where those are known.
+func (c *crowd) cut(edges []string, doorOf func(node string) string, way link.Direction) undo {
+	set := func(way link.Direction) error {
+		for _, edge := range edges {
+			c.audience.Cut(edge, doorOf(edge), way)
+		}
+		return nil
+	}
+	_ = set(cmp.Or(way, link.Both))
+	return func() error { return set(0) }
+}
+
+func (c *crowd) close() *record.Record {
+	c.audience.Close()
+	health := c.audience.Health(fmt.Sprintf("audience-%d", c.shard.Index))
+	health.Lag = max(health.Lag, record.ToMillis(c.tardy))
+	return c.judge.Record(time.Now(), health)
+}

@@ -1,0 +1,242 @@
+package run
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/launch"
+	"spillway.example/spillway/internal/status"
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/scenario"
+)
+
+const (
+	startPatience = time.Minute
+	adminPatience = 5 * time.Second
+)
+
+// fleet is the scenario's nodes, as processes on this machine, and the lab's hold on their network.
+type fleet struct {
+	*launch.Fleet
+	nodes   map[string]*node
+	network *network
+	unpin   func()
+	logs    []*os.File
+}
+
+func startFleet(ctx context.Context, s *scenario.Scenario, local Local) (*fleet, error) {
+	plan, err := launch.Plan(launch.Config{
+		Binary: local.Binary, Origins: s.Fleet.Origins, Relays: s.Fleet.Relays, Edges: s.Fleet.Edges, Seats: s.SeatsPerEdge(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	f := &fleet{Fleet: plan, nodes: map[string]*node{}, network: &network{}, unpin: func() {}}
+	if err := f.start(ctx, s, local); err != nil {
+		f.close()
+		return nil, fmt.Errorf("the fleet did not start (its logs are in %s): %w", local.Logs, err)
+	}
+	return f, nil
+}
+
+func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) error {
+	if err := os.MkdirAll(local.Logs, 0o755); err != nil {
+		return err
+	}
+	for _, n := range f.Nodes {
+		log, err := os.Create(filepath.Join(local.Logs, n.Name+".log"))
+		if err != nil {
+			return err
+		}
+		f.logs, n.Log = append(f.logs, log), log
+		f.nodes[n.Name] = &node{Node: n, account: record.Node{Name: n.Name, Role: n.Role}}
+		if zone := s.Fleet.Zone(n.Name); zone != "" {
+			n.Argv = append(n.Argv, "--zone="+zone)
+		}
+		f.nodes[n.Name].shiftClock(s.Fleet.Clocks[n.Name])
+	}
+	if err := f.network.lay(s, f.Fleet); err != nil {
+		return err
+	}
+	if err := f.pin(s.Fleet.EdgeCores); err != nil {
+		fmt.Fprintf(local.Progress, "edges are not pinned: %v\n", err)
+		s.Fleet.EdgeCores = 0
+	}
+	fmt.Fprintf(local.Progress, "starting %d origins, %d relays and %d edges\n", s.Fleet.Origins, s.Fleet.Relays, s.Fleet.Edges)
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	return f.Start(ctx)
+}
+
+// pin gives each edge cores of its own, and confines the lab and the other nodes to the rest.
+func (f *fleet) pin(edgeCores int) error {
+	if edgeCores == 0 {
+		return nil
+	}
+	all, err := allowedCores()
+	if err != nil {
+		return err
+	}
+	edges := f.Role(string(scenario.Edge))
+	// The audience does about as much work as the edges, so with fewer cores than they have it would lag.
+	taken := edgeCores * len(edges)
+	if len(all) < 2*taken {
+		return fmt.Errorf("that takes %d cores and as many for the lab, and this machine has %d", taken, len(all))
+	}
+	if err := confineSelf(all[taken:]); err != nil {
+		return err
+	}
+	f.unpin = func() { _ = confineSelf(all) } // the run is over, so a failure harms nothing
+	for _, n := range f.Nodes {
+		n.CPUs = all[taken:]
+	}
+	for i, edge := range edges {
+		edge.CPUs = all[i*edgeCores : (i+1)*edgeCores]
+		edge.Argv = append(edge.Argv, "--shards", strconv.Itoa(edgeCores))
+	}
+	return nil
+}
+
+func (f *fleet) close() {
+	f.Close()
+	f.network.close()
+	f.unpin()
+	for _, log := range f.logs {
+		log.Close()
+	}
+}
+
+// doors returns the front doors of a role's nodes.
+func (f *fleet) doors(role scenario.Role) []string {
+	var doors []string
+	for _, n := range f.Nodes {
+		if role == scenario.AnyRole || n.Role == string(role) {
+			doors = append(doors, n.HTTP)
+		}
+	}
+	return doors
+}
+
+// door returns a node's front door. A nil fleet is somebody else's, whose doors the lab cannot tell apart.
+func (f *fleet) door(name string) string {
+	if f == nil {
+		return ""
+	}
+	return f.nodes[name].HTTP
+}
+
+// disturb begins a fault on nodes, or on the links between them.
+func (f *fleet) disturb(ctx context.Context, fault *scenario.Fault, names []string) (undo, error) {
+	each := func(do func(*node) error) error {
+		var all errgroup.Group
+		for _, name := range names {
+			all.Go(func() error { return do(f.nodes[name]) })
+		}
+		return all.Wait()
+	}
+	restart := func() error { return each((*node).restart) }
+	switch fault.Do {
+	case scenario.Kill:
+		return restart, each((*node).kill)
+	case scenario.Pause:
+		return func() error { return each((*node).resume) }, each((*node).pause)
+	case scenario.Restart:
+		return nil, each(func(n *node) error { n.shiftClock(fault.Clock); return n.restart() })
+	case scenario.Drain:
+		return restart, each(func(n *node) error { return n.drain(ctx) })
+	case scenario.Terminate:
+		return func() error { return each(func(n *node) error { return n.startOnceGone(ctx) }) }, each((*node).terminate)
+	case scenario.BlockGossip:
+		return f.network.blockGossip(), nil
+	default:
+		return f.network.impair(fault, names), nil
+	}
+}
+
+// meter samples every node's use of the machine, once a second.
+func (f *fleet) meter(ctx context.Context, start time.Time) {
+	for second := record.Millis(0); sleepUntil(ctx, start.Add(second.Duration())); second += record.Second {
+		for _, n := range f.nodes {
+			n.sample(second)
+		}
+	}
+}
+
+// accounts returns what is known of each node at the end of the run.
+func (f *fleet) accounts(ctx context.Context) []record.Node {
+	repairs := map[string]int64{}
+	if len(f.network.links) > 0 {
+		view, _ := f.view(ctx) // with no node to ask, no repairs are known
+		for _, n := range view.Nodes {
+			for _, parent := range n.Parents {
+				repairs[n.Name] += int64(parent.Repairs)
+			}
+		}
+	}
+	var accounts []record.Node
+	for _, n := range f.Nodes {
+		account := f.nodes[n.Name].account
+		account.LinkDrops, account.Repairs = f.network.drops(n.Name), repairs[n.Name]
+		accounts = append(accounts, account)
+	}
+	return accounts
+}
+
+// parents returns each node's parents whose links are in the given states, in the order of those states.
+func (f *fleet) parents(ctx context.Context, states ...tree.LinkState) (map[string][]string, error) {
+	view, err := f.view(ctx)
+	parents := map[string][]string{}
+	for _, state := range states {
+		for _, n := range view.Nodes {
+			for _, parent := range n.Parents {
+				if parent.State == string(state) {
+					parents[n.Name] = append(parents[n.Name], parent.Name)
+				}
+			}
+		}
+	}
+	return parents, err
+}
+
+// view fetches the fleet view from the first node in service.
+func (f *fleet) view(ctx context.Context) (view status.Fleet, err error) {
+	for _, n := range f.Nodes {
+		if f.nodes[n.Name].serving() {
+			err = callAdmin(ctx, http.MethodGet, n.Admin+"/fleet.json", &view)
+			return view, err
+		}
+	}
+	return view, errors.New("no node is in service")
+}
+
+// callAdmin makes a request of an admin listener, and decodes the answer if there is somewhere to put it.
+func callAdmin(ctx context.Context, method, url string, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, adminPatience)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusMultipleChoices {
+		return fmt.Errorf("%s %s: %s", method, url, response.Status)
+	}
+	if answer == nil {
+		return nil
+	}
+	return json.NewDecoder(response.Body).Decode(answer)
+}

@@ -1,0 +1,76 @@
+package run
+
+import (
+	"io"
+	"net"
+	"net/netip"
+	"sync/atomic"
+
+	"spillway.example/spillway/lab/link"
+)
+
+// portTries is how often to look for a port number that is free for both UDP and TCP.
+const portTries = 20
+
+// gate stands before a node's gossip port, which takes UDP and TCP, and can be shut.
+type gate struct {
+	datagrams *link.Proxy
+	streams   net.Listener
+	shut      atomic.Bool
+}
+
+func openGate(target netip.AddrPort) (g *gate, err error) {
+	g = &gate{}
+	for range portTries {
+		if g.datagrams, err = link.Listen(link.ProxyConfig{Target: target}); err != nil {
+			return nil, err
+		}
+		if g.streams, err = net.Listen("tcp", g.datagrams.Addr().String()); err == nil {
+			go g.accept(target)
+			return g, nil
+		}
+		g.datagrams.Close()
+	}
+	return nil, err
+}
+
+func (g *gate) accept(target netip.AddrPort) {
+	for {
+		caller, err := g.streams.Accept()
+		if err != nil {
+			return
+		}
+		go g.forward(caller, target)
+	}
+}
+
+// forward copies both ways until either side closes. Gossip's connections are brief, so shutting leaves open ones alone.
+func (g *gate) forward(caller net.Conn, target netip.AddrPort) {
+	defer caller.Close()
+	if g.shut.Load() {
+		return
+	}
+	callee, err := net.Dial("tcp", target.String())
+	if err != nil {
+		return
+	}
+	go func() {
+		defer callee.Close()
+		_, _ = io.Copy(callee, caller)
+	}()
+	_, _ = io.Copy(caller, callee)
+}
+
+func (g *gate) setShut(shut bool) {
+	g.shut.Store(shut)
+	var settings link.Settings
+	if shut {
+		settings.Cut = link.Both
+	}
+	g.datagrams.Set(settings)
+}
+
+func (g *gate) close() {
+	g.streams.Close()
+	g.datagrams.Close()
+}

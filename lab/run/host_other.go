@@ -1,0 +1,16 @@
+//go:build !linux
+
+package run
+
+import (
+	"errors"
+	"time"
+)
+
+var errNeedsLinux = errors.New("only Linux lets the lab pin and meter processes")
+
+func usage(int) (cpu time.Duration, resident int64, err error) { return 0, 0, errNeedsLinux }
+
+func allowedCores() ([]int, error) { return nil, errNeedsLinux }
+
+func confineSelf([]int) error { return errNeedsLinux }

@@ -1,0 +1,141 @@
+package run
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+
+	"spillway.example/spillway/internal/launch"
+	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/scenario"
+)
+
+// network is the lab's proxies between nodes. It has none unless the scenario needs them.
+type network struct {
+	mu    sync.Mutex // guards the links' faults
+	links []*nodeLink
+	gates []*gate
+}
+
+// nodeLink carries what one child and one parent say to each other.
+type nodeLink struct {
+	*link.Proxy
+	child, parent string
+	base          link.Settings
+	faults        []*scenario.Fault // those in force
+}
+
+// lay puts proxies in the way of the planned nodes, before they start.
+func (n *network) lay(s *scenario.Scenario, plan *launch.Fleet) error {
+	onLinks := func(f scenario.Fault) bool { return f.From == scenario.FromParents || f.From == scenario.FromChildren }
+	if s.Fleet.Link != nil || s.Fleet.ZoneLink != nil || slices.ContainsFunc(s.Faults, onLinks) {
+		if err := n.layLinks(s, plan); err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.BlockGossip }) {
+		return nil
+	}
+	for _, node := range plan.Nodes {
+		gate, err := openGate(node.Gossip)
+		if err != nil {
+			return err
+		}
+		n.gates = append(n.gates, gate)
+		node.Argv = append(node.Argv, "--gossip-advertise", gate.datagrams.Addr().String())
+	}
+	return nil
+}
+
+func (n *network) layLinks(s *scenario.Scenario, plan *launch.Fleet) error {
+	for i, child := range plan.Nodes {
+		for _, parent := range plan.Nodes[:i] {
+			if parent.Role == child.Role {
+				break
+			}
+			l := &nodeLink{child: child.Name, parent: parent.Name, base: s.Fleet.LinkBetween(child.Name, parent.Name)}
+			var err error
+			l.Proxy, err = link.Listen(link.ProxyConfig{Target: parent.Link, Settings: l.base, Seed: s.Seed<<32 + uint64(len(n.links))<<8})
+			if err != nil {
+				return err
+			}
+			n.links = append(n.links, l)
+			child.Argv = append(child.Argv, "--via", fmt.Sprintf("%s=%v", parent.Name, l.Addr()))
+		}
+	}
+	return nil
+}
+
+// impair cuts or degrades the links on one side of the nodes.
+func (n *network) impair(f *scenario.Fault, nodes []string) undo {
+	change := func(edit func([]*scenario.Fault) []*scenario.Fault) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		for _, l := range n.links {
+			near := l.child
+			if f.From == scenario.FromChildren {
+				near = l.parent
+			}
+			if slices.Contains(nodes, near) {
+				l.faults = edit(l.faults)
+				l.Set(l.settings())
+			}
+		}
+	}
+	change(func(faults []*scenario.Fault) []*scenario.Fault { return append(faults, f) })
+	return func() error {
+		change(func(faults []*scenario.Fault) []*scenario.Fault {
+			return slices.DeleteFunc(faults, func(other *scenario.Fault) bool { return other == f })
+		})
+		return nil
+	}
+}
+
+// settings returns the link under its faults. A degraded link keeps its delay unless the fault gives another.
+func (l *nodeLink) settings() link.Settings {
+	settings := l.base
+	var cut link.Direction
+	for _, f := range l.faults {
+		if f.Do == scenario.Cut {
+			cut |= cmp.Or(f.Way, link.Both)
+		} else {
+			settings = f.Link
+			settings.Delay = cmp.Or(f.Link.Delay, l.base.Delay)
+		}
+	}
+	settings.Cut |= cut
+	return settings
+}
+
+// drops counts the packets lost on the way from the child's parents.
+func (n *network) drops(child string) int64 {
+	var drops int64
+	for _, l := range n.links {
+		if l.child == child {
+			drops += l.Counters().Down.Dropped()
+		}
+	}
+	return drops
+}
+
+func (n *network) blockGossip() undo {
+	for _, g := range n.gates {
+		g.setShut(true)
+	}
+	return func() error {
+		for _, g := range n.gates {
+			g.setShut(false)
+		}
+		return nil
+	}
+}
+
+func (n *network) close() {
+	for _, l := range n.links {
+		l.Close()
+	}
+	for _, g := range n.gates {
+		g.close()
+	}
+}

@@ -1,0 +1,141 @@
+package run
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"syscall"
+	"time"
+
+	"spillway.example/spillway/internal/launch"
+	"spillway.example/spillway/lab/record"
+)
+
+// node is a server process, with what the lab has done to it and measured of it.
+type node struct {
+	*launch.Node
+
+	mu      sync.Mutex // guards the rest
+	ending  bool       // a fault has told it to end
+	paused  bool
+	pid     int           // the process that was last sampled
+	cpu     time.Duration // what it had used by then
+	account record.Node
+}
+
+// serving reports whether the node is running and under no fault of its own.
+func (n *node) serving() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.ending && !n.paused && !n.gone()
+}
+
+func (n *node) gone() bool {
+	select {
+	case <-n.Exited():
+		return true
+	default:
+		return false
+	}
+}
+
+// expectEnd notes that the process is about to end for a known reason.
+func (n *node) expectEnd() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.noticeCrash()
+	n.ending = true
+}
+
+func (n *node) noticeCrash() { n.account.Crashed = n.account.Crashed || (!n.ending && n.gone()) }
+
+func (n *node) kill() error {
+	n.expectEnd()
+	n.Kill()
+	return nil
+}
+
+func (n *node) terminate() error {
+	n.expectEnd()
+	return n.Signal(syscall.SIGTERM)
+}
+
+func (n *node) drain(ctx context.Context) error {
+	n.expectEnd()
+	return callAdmin(ctx, http.MethodPost, n.Admin+"/nodes/"+n.Name+"/drain", nil)
+}
+
+func (n *node) pause() error  { return n.setPaused(true, n.Pause) }
+func (n *node) resume() error { return n.setPaused(false, n.Resume) }
+
+func (n *node) setPaused(paused bool, signal func() error) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.paused = paused
+	return signal()
+}
+
+func (n *node) restart() error {
+	n.expectEnd()
+	n.Kill()
+	return n.start()
+}
+
+func (n *node) startOnceGone(ctx context.Context) error {
+	select {
+	case <-n.Exited():
+		return n.start()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// replace restarts the node as an operator would: gently, and waiting until it is ready again.
+func (n *node) replace(ctx context.Context) error {
+	if err := n.terminate(); err != nil {
+		return err
+	}
+	if err := n.startOnceGone(ctx); err != nil {
+		return err
+	}
+	return n.WaitReady(ctx)
+}
+
+func (n *node) start() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.ending, n.paused = false, false
+	return n.Start()
+}
+
+// shiftClock sets the node's wall clock from its next start. Zero leaves it as it is.
+func (n *node) shiftClock(offset time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if offset != 0 {
+		n.Argv = append(n.Argv, "--clock-offset="+offset.String())
+	}
+}
+
+// sample notes the CPU used in the second before now, and the memory held now.
+func (n *node) sample(now record.Millis) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.noticeCrash()
+	if n.gone() {
+		return
+	}
+	pid := n.PID()
+	cpu, resident, err := usage(pid)
+	if err != nil { // it has just ended
+		return
+	}
+	if pid != n.pid {
+		n.cpu = 0
+	}
+	if now > 0 {
+		n.account.CPU.Add(now-record.Second, (cpu - n.cpu).Milliseconds())
+	}
+	n.account.Memory.Raise(now, resident)
+	n.pid, n.cpu = pid, cpu
+}

@@ -1,0 +1,101 @@
+package run
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/scenario"
+)
+
+const progressInterval = 5 * time.Second
+
+// play is a scenario under way. Of fleet, cast and crowd it holds those that this process runs.
+type play struct {
+	scenario *scenario.Scenario
+	start    time.Time
+	fleet    *fleet
+	cast     *cast
+	crowd    *crowd
+
+	mu       sync.Mutex // guards the rest
+	progress io.Writer
+	faults   []record.Fault
+}
+
+// run plays to the end of the scenario, closes the cast and the crowd, and gathers the record.
+func (p *play) run(parent context.Context) (*record.Record, error) {
+	end := p.start.Add(p.scenario.Duration)
+	if p.crowd == nil {
+		end = end.Add(linger)
+	}
+	ctx, cancel := context.WithDeadline(parent, end)
+	defer cancel()
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return p.direct(ctx, tasks) })
+	tasks.Go(func() error { p.showProgress(ctx); return nil })
+	if p.crowd != nil {
+		tasks.Go(func() error { return p.crowd.admit(ctx) })
+	}
+	if p.fleet != nil {
+		tasks.Go(func() error { p.fleet.meter(ctx, p.start); return nil })
+	}
+	err := tasks.Wait()
+
+	r := &record.Record{Start: p.start}
+	if p.crowd != nil {
+		r.Merge(p.crowd.close())
+	}
+	if p.cast != nil {
+		r.Merge(p.cast.close())
+	}
+	if err != nil {
+		return nil, err
+	}
+	if parent.Err() != nil {
+		return nil, fmt.Errorf("the run was cut short: %w", context.Cause(parent))
+	}
+	if p.fleet != nil { // otherwise it saw only some of the faults, and the checker reads them from the scenario
+		r.Merge(&record.Record{Faults: p.faults, Nodes: p.fleet.accounts(parent)})
+	}
+	return r, nil
+}
+
+func (p *play) showProgress(ctx context.Context) {
+	var verified int64
+	for at := progressInterval; sleepUntil(ctx, p.start.Add(at)); at += progressInterval {
+		if p.crowd == nil {
+			p.say("%d senders have sent %d MB", len(p.cast.senders), p.cast.sent()/1e6)
+			continue
+		}
+		now := p.crowd.judge.Progress(time.Now())
+		gbit := float64(now.Verified-verified) * 8 / 1e9 / progressInterval.Seconds()
+		p.say("%d watching of %d joined, %.2f Gbit/s verified, %d flawed frames", now.Watching, now.Joined, gbit, now.Flaws)
+		verified = now.Verified
+	}
+}
+
+func (p *play) say(format string, args ...any) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	fmt.Fprintf(p.progress, "%6.1f s  %s\n", time.Since(p.start).Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (p *play) now() record.Millis { return record.ToMillis(time.Since(p.start)) }
+
+// sleepUntil reports whether the moment came before ctx ended.
+func sleepUntil(ctx context.Context, moment time.Time) bool {
+	select {
+	case <-time.After(time.Until(moment)):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool { return sleepUntil(ctx, time.Now().Add(d)) }

@@ -1,0 +1,99 @@
+// Package run plays scenarios: whole, on real processes on this machine, or one
+// part at a time against any WHIP and WHEP server.
+package run
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"time"
+
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/scenario"
+)
+
+const (
+	// lead is how long senders have to go live before a whole run's clock starts.
+	lead = 3 * time.Second
+	// linger keeps senders going until the last viewer has left, on whichever machine.
+	linger = 2 * time.Second
+	// broadcast is the name under which a whole run publishes.
+	broadcast = "lab"
+)
+
+// Local says how to run a scenario on this machine.
+type Local struct {
+	Binary   string    // the spillway program
+	Logs     string    // a directory for the nodes' logs
+	Progress io.Writer // takes a line every few seconds, and one for each fault
+}
+
+// Whole starts a fleet, plays the scenario on it and returns the record.
+// If the machine is too small to pin the edges, it says so and clears the scenario's EdgeCores.
+func Whole(ctx context.Context, s *scenario.Scenario, local Local) (*record.Record, error) {
+	fleet, err := startFleet(ctx, s, local)
+	if err != nil {
+		return nil, err
+	}
+	defer fleet.close()
+
+	start := time.Now().Add(lead)
+	p := &play{scenario: s, start: start, fleet: fleet, progress: local.Progress}
+	p.cast, err = startCast(ctx, s, Server{Doors: fleet.doors(scenario.AnyRole), Broadcast: broadcast, Token: fleet.PublishToken}, start)
+	if err != nil {
+		return nil, err
+	}
+	p.crowd, err = startCrowd(s, Server{Doors: fleet.doors(scenario.Edge), Broadcast: broadcast, Token: fleet.ViewToken}, start, Shard{Count: 1})
+	if err != nil {
+		p.cast.close()
+		return nil, err
+	}
+	return p.run(ctx)
+}
+
+// Server is a system under test that the lab did not start. Its tags are for the kong flag parser.
+type Server struct {
+	Doors     []string `name:"door" xor:"server" required:"" placeholder:"URL" help:"The base URLs of Spillway front doors."`
+	URL       string   `xor:"server" required:"" help:"Any other server's WHIP or WHEP endpoint, in which {stream} is filled in."`
+	Broadcast string   `default:"lab" help:"The broadcast's name at the front doors."`
+	Token     string   `help:"The token to publish or to watch with."`
+}
+
+// Validate reports an address that is no HTTP URL.
+func (s Server) Validate() error {
+	addresses := s.Doors
+	if s.URL != "" {
+		addresses = []string{s.URL}
+	}
+	for _, address := range addresses {
+		if u, err := url.Parse(address); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
+			return fmt.Errorf("%q is not a URL such as http://10.0.0.5:8080", address)
+		}
+	}
+	return nil
+}
+
+// Shard is one of several processes that share the audience.
+type Shard struct{ Index, Count int }
+
+// Senders plays the scenario's senders, and the faults on them.
+func Senders(ctx context.Context, s *scenario.Scenario, server Server, start time.Time, progress io.Writer) (*record.Record, error) {
+	cast, err := startCast(ctx, s, server, start)
+	if err != nil {
+		return nil, err
+	}
+	return (&play{scenario: s, start: start, cast: cast, progress: progress}).run(ctx)
+}
+
+// Audience plays one shard of the scenario's viewers, and the faults on them.
+func Audience(ctx context.Context, s *scenario.Scenario, server Server, start time.Time, shard Shard, progress io.Writer) (*record.Record, error) {
+	if shard.Index < 0 || shard.Index >= shard.Count {
+		return nil, fmt.Errorf("there is no shard %d of %d: shards are numbered from 0", shard.Index, shard.Count)
+	}
+	crowd, err := startCrowd(s, server, start, shard)
+	if err != nil {
+		return nil, err
+	}
+	return (&play{scenario: s, start: start, crowd: crowd, progress: progress}).run(ctx)
+}

@@ -1,0 +1,166 @@
+package scenario
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/record"
+)
+
+// Action is what a fault does.
+type Action string
+
+// The actions. Those on nodes come first, then those on viewers, then those on senders.
+const (
+	Kill           Action = "kill"            // SIGKILL; started again after For, if that is set
+	Pause          Action = "pause"           // SIGSTOP; woken after For, if that is set
+	Restart        Action = "restart"         // killed and started at once, with its wall clock shifted by Clock
+	CrashLoop      Action = "crash-loop"      // restarted at every interval
+	Drain          Action = "drain"           // through the admin listener; restarted after For, if that is set
+	Terminate      Action = "terminate"       // SIGTERM; started again after For, if that is set
+	RollingRestart Action = "rolling-restart" // SIGTERM, start and wait until ready, one node after another
+	Cut            Action = "cut"             // from its viewers, its parents or its children
+	Degrade        Action = "degrade"         // its links to its parents or its children become Link
+	BlockGossip    Action = "block-gossip"
+
+	Loss         Action = "loss"          // viewers' links lose more; witnesses are spared
+	AskKeyframes Action = "ask-keyframes" // every viewer sends a PLI at every interval
+	Misbehave    Action = "misbehave"     // Count more viewers join, and behave as Conduct says
+
+	RestartSender Action = "restart-sender" // it vanishes, and publishes again after For
+	PauseSender   Action = "pause-sender"
+	StillPicture  Action = "still-picture"
+	StopLayer     Action = "stop-layer"
+	DegradeSender Action = "degrade-sender" // its uplink becomes Link
+)
+
+// Side is whom a node is cut from.
+type Side string
+
+// The sides of a node.
+const (
+	FromViewers  Side = "viewers"
+	FromParents  Side = "parents"
+	FromChildren Side = "children"
+)
+
+// Fault is something done to the system at a set time. Each action takes only some of the fields.
+type Fault struct {
+	At     time.Duration `yaml:"at"`
+	Do     Action        `yaml:"do"`
+	Target Target        `yaml:"target"`
+	For    time.Duration `yaml:"for"`   // zero is to the end of the run
+	Every  time.Duration `yaml:"every"` // an interval
+
+	From Side           `yaml:"from"`
+	Way  link.Direction `yaml:"way"` // up is towards the sender; the default is both
+	Link link.Settings  `yaml:"link"`
+
+	Clock time.Duration `yaml:"clock"`
+
+	Loss    link.Share `yaml:"loss"`
+	Burst   float64    `yaml:"burst"`
+	Conduct Conduct    `yaml:"conduct"`
+	Count   int        `yaml:"count"`
+
+	Stream string `yaml:"stream"` // empty is every sender
+	Layer  int    `yaml:"layer"`
+}
+
+// form lists the keys that an action needs, and those that it may have besides.
+type form struct{ needs, takes string }
+
+var forms = map[Action]form{
+	Kill:           {"target", "for"},
+	Pause:          {"target", "for"},
+	Restart:        {"target", "clock"},
+	CrashLoop:      {"target for every", ""},
+	Drain:          {"target", "for"},
+	Terminate:      {"target", "for"},
+	RollingRestart: {"target", "every"},
+	Cut:            {"target from", "way for"},
+	Degrade:        {"target from link", "for"},
+	BlockGossip:    {"", "for"},
+	Loss:           {"loss", "burst for"},
+	AskKeyframes:   {"for every", ""},
+	Misbehave:      {"conduct count", "for"},
+	RestartSender:  {"for", "stream"},
+	PauseSender:    {"for", "stream"},
+	StillPicture:   {"for", "stream"},
+	StopLayer:      {"layer for", "stream"},
+	DegradeSender:  {"link", "stream for"},
+}
+
+// Name describes the fault in a few words, with the given words for its nodes.
+func (f *Fault) Name(nodes string) string {
+	words := []string{string(f.Do), nodes, f.Stream}
+	switch f.Do {
+	case Cut, Degrade:
+		words = append(words, "from", string(f.From))
+		if f.Way == link.Up || f.Way == link.Down {
+			words = append(words, "("+f.Way.String()+" only)")
+		}
+	case Loss:
+		words = append(words, f.Loss.String())
+	case Misbehave:
+		words = append(words, fmt.Sprintf("(%d viewers, %v)", f.Count, f.Conduct))
+	case StopLayer:
+		words = append(words, fmt.Sprintf("layer %d", f.Layer))
+	}
+	if f.For > 0 {
+		words = append(words, "for", f.For.String())
+	}
+	return strings.Join(strings.Fields(strings.Join(words, " ")), " ")
+}
+
+// Effect says what the fault means for the promises, when it hits nodes of the given role.
+func (f *Fault) Effect(role Role) record.Effect {
+	switch f.Do {
+	case Drain, Terminate, RollingRestart:
+		if role == Edge {
+			return record.EdgeDrain
+		}
+		fallthrough
+	case Kill, Pause, Restart, CrashLoop, Cut:
+		return map[Role]record.Effect{Origin: record.OriginDead, Relay: record.RelayDead, Edge: record.EdgeDead, AnyRole: record.EdgeDead}[role]
+	case Degrade, DegradeSender:
+		return record.LinkLoss
+	case Loss, AskKeyframes:
+		return record.ViewerLoss
+	case Misbehave:
+		return record.BadViewers
+	}
+	return record.Other
+}
+
+// Complete makes sure that a merged record holds the scenario's whole audience. If the lab did not
+// run the fleet, the faults were done by other means, and it adds them at the scenario's times.
+func (s *Scenario) Complete(r *record.Record) error {
+	if planned := len(s.Visits(0, 1)); len(r.Viewers) != planned {
+		return fmt.Errorf("the records hold %d viewers, but the scenario has %d: a shard is missing, or --viewers, --seed or --duration differs from the run's",
+			len(r.Viewers), planned)
+	}
+	if len(r.Nodes) == 0 {
+		r.Faults = s.schedule()
+	}
+	return nil
+}
+
+// schedule returns the faults as the record would have them, had each been done on time.
+func (s *Scenario) schedule() []record.Fault {
+	var faults []record.Fault
+	for i := range s.Faults {
+		f := &s.Faults[i]
+		role, count := f.Target.Hits(s.Fleet)
+		span := record.Span{From: record.ToMillis(f.At), To: record.ToMillis(f.At + f.For)}
+		if f.For == 0 && f.Do != Restart {
+			span.To = record.ToMillis(s.Duration)
+		}
+		faults = append(faults, record.Fault{
+			Span: span, Name: f.Name(f.Target.String()), Effect: f.Effect(role), Nodes: f.Target.Known(s.Fleet), Count: count,
+		})
+	}
+	return faults
+}

@@ -1,0 +1,89 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"spillway.example/spillway/lab/link"
+)
+
+// Fleet describes the nodes, which are named origin-1, relay-1, edge-1 and so on.
+type Fleet struct {
+	Origins int   `yaml:"origins"`
+	Relays  int   `yaml:"relays"`
+	Edges   int   `yaml:"edges"`
+	Seats   Seats `yaml:"seats"`
+	// EdgeCores pins each edge to so many cores of its own. Zero lets all share the machine.
+	EdgeCores int `yaml:"edge_cores"`
+	// Zones are dealt out in turn to the nodes of each tier.
+	Zones []string `yaml:"zones"`
+	// Link lies between every two nodes, and ZoneLink replaces it between zones.
+	Link     *link.Settings `yaml:"link"`
+	ZoneLink *link.Settings `yaml:"zone_link"`
+	// Clocks shifts the wall clocks of the named nodes.
+	Clocks map[string]time.Duration `yaml:"clocks"`
+}
+
+// Size returns how many nodes have the role.
+func (f Fleet) Size(role Role) int {
+	return map[Role]int{Origin: f.Origins, Relay: f.Relays, Edge: f.Edges, AnyRole: f.Origins + f.Relays + f.Edges}[role]
+}
+
+// Role is a tier of the fleet.
+type Role string
+
+// The roles. AnyRole takes in the other three.
+const (
+	Origin  Role = "origin"
+	Relay   Role = "relay"
+	Edge    Role = "edge"
+	AnyRole Role = "node"
+)
+
+// Node returns the name of the role's node of the given number, counted from 1.
+func (r Role) Node(number int) string { return fmt.Sprintf("%s-%d", r, number) }
+
+// Names returns the names of the nodes that have the role, from the top tier down.
+func (f Fleet) Names(role Role) []string {
+	if role == AnyRole {
+		return slices.Concat(f.Names(Origin), f.Names(Relay), f.Names(Edge))
+	}
+	names := make([]string, f.Size(role))
+	for i := range names {
+		names[i] = role.Node(i + 1)
+	}
+	return names
+}
+
+// RoleOf returns the role of the named node.
+func RoleOf(node string) Role {
+	role, _, _ := strings.Cut(node, "-")
+	return Role(role)
+}
+
+// Above returns the tier from which a role's nodes are fed.
+func (f Fleet) Above(role Role) Role {
+	if role == Edge && f.Relays > 0 {
+		return Relay
+	}
+	return Origin
+}
+
+// Zone returns the named node's zone, if the fleet has zones.
+func (f Fleet) Zone(node string) string {
+	if len(f.Zones) == 0 {
+		return ""
+	}
+	return f.Zones[slices.Index(f.Names(RoleOf(node)), node)%len(f.Zones)]
+}
+
+// LinkBetween returns the link between two nodes while no fault is on it.
+func (f Fleet) LinkBetween(a, b string) link.Settings {
+	if f.ZoneLink != nil && f.Zone(a) != f.Zone(b) {
+		return *f.ZoneLink
+	}
+	return *cmp.Or(f.Link, &link.Settings{})
+}

@@ -1,0 +1,181 @@
+package scenario
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"spillway.example/spillway/lab/check"
+	"spillway.example/spillway/lab/senders"
+	"spillway.example/spillway/scenarios"
+)
+
+const maxFileSize = 1 << 20
+
+// Overrides replace what a file says. A nil field leaves it alone.
+type Overrides struct {
+	Viewers   *int           `help:"Scale the audience to this many viewers."`
+	Duration  *time.Duration `help:"Run for this long."`
+	Seed      *uint64        `help:"Draw arrivals, losses and random faults from this seed."`
+	Offload   *bool          `help:"Whether viewers' sockets take segmented sends whole (UDP_GRO)." negatable:""`
+	EdgeCores *int           `help:"Pin each edge to this many cores of its own; 0 pins nothing."`
+}
+
+// Load reads a scenario from a file or, failing that, the built-in one of that name, such as
+// "tidewater" or "faults/edge-kill". Its name is the file's unless it gives one.
+func Load(path string, overrides Overrides) (*Scenario, error) {
+	file, err := open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	if err != nil {
+		return nil, err
+	}
+	s, err := Parse(text, overrides)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	s.Name = cmp.Or(s.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
+	return s, nil
+}
+
+func open(path string) (io.ReadCloser, error) {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if builtIn, err := scenarios.Files.Open(path + ".yaml"); err == nil {
+			return builtIn, nil
+		}
+	}
+	return file, err
+}
+
+// Parse reads a scenario, checks it, fills in its defaults and draws its random faults.
+func Parse(text []byte, overrides Overrides) (*Scenario, error) {
+	if len(text) > maxFileSize {
+		return nil, errors.New("a scenario may not be over 1 MB")
+	}
+	s := &Scenario{Seed: 1, Offload: true, Fleet: Fleet{Origins: 1, Edges: 1}, Thresholds: check.DefaultThresholds()}
+	var root yaml.Node
+	if err := decode(text, s, &root); err != nil {
+		return nil, err
+	}
+	overrides.apply(s)
+	s.fillDefaults()
+	if err := s.validate(&root); err != nil {
+		return nil, err
+	}
+	if s.Random != nil {
+		s.Faults = append(s.Faults, s.drawFaults()...)
+		slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	}
+	return s, nil
+}
+
+func (o Overrides) apply(s *Scenario) {
+	s.Viewers = *cmp.Or(o.Viewers, &s.Viewers)
+	s.Duration = *cmp.Or(o.Duration, &s.Duration)
+	s.Seed = *cmp.Or(o.Seed, &s.Seed)
+	s.Offload = *cmp.Or(o.Offload, &s.Offload)
+	s.Fleet.EdgeCores = *cmp.Or(o.EdgeCores, &s.Fleet.EdgeCores)
+}
+
+func (s *Scenario) fillDefaults() {
+	if len(s.Senders) == 0 {
+		s.Senders = senders.Tidewater()
+	}
+	if len(s.Groups) == 0 {
+		s.Groups = tidewaterMix()
+	}
+	if len(s.Arrivals) == 0 {
+		s.Arrivals = []Wave{{To: s.Duration / 4, Share: 1}}
+	}
+}
+
+// decode reads the text twice: strictly into the scenario, and into a tree that remembers lines.
+func decode(text []byte, s *Scenario, root *yaml.Node) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	err := decoder.Decode(s)
+	if errors.Is(err, io.EOF) {
+		return errors.New("the file is empty")
+	}
+	if err != nil {
+		return explain(err, text)
+	}
+	var next any
+	if err := decoder.Decode(&next); next != nil || (err != nil && !errors.Is(err, io.EOF)) {
+		return errors.New(`the file holds a second document after "---"; it may hold only one scenario`)
+	}
+	return yaml.Unmarshal(text, root)
+}
+
+// plainWords turns the decoder's complaints, which speak of Go types, into the file's terms.
+var plainWords = []struct {
+	pattern *regexp.Regexp
+	with    string
+}{
+	{regexp.MustCompile(`^yaml: (unmarshal errors:\n +)?`), ""},
+	{regexp.MustCompile(`\n +`), "\n"},
+	{regexp.MustCompile(`field (.+) not found in type \S+`), `unknown key "$1"`},
+	{regexp.MustCompile("cannot unmarshal !!\\w+ `(.*)` into time.Duration"), `"$1" is not a time such as 500ms or 30s`},
+	{regexp.MustCompile("cannot unmarshal !!\\w+ `(.*)` into u?int\\d*"), `"$1" is not a whole number such as 5000`},
+	{regexp.MustCompile("cannot unmarshal !!\\w+ `(.*)` into float64"), `"$1" is not a number such as 2.5`},
+	{regexp.MustCompile("cannot unmarshal !!\\w+ `(.*)` into bool"), `"$1" is not true or false`},
+	{regexp.MustCompile(`cannot unmarshal .* into \[\]\S+`), "a list is expected here"},
+	{regexp.MustCompile(`cannot unmarshal .* into (map|scenario\.|senders\.|link\.)\S+`), "keys and values are expected here"},
+	{regexp.MustCompile(`cannot unmarshal .* into \S+`), "a single value is expected here"},
+}
+
+func explain(err error, text []byte) error {
+	var typeError *yaml.TypeError
+	if !errors.As(err, &typeError) {
+		for i, line := range strings.Split(string(text), "\n") {
+			if strings.HasPrefix(strings.TrimLeft(line, " "), "\t") {
+				return fmt.Errorf("line %d is indented with a tab; YAML needs spaces", i+1)
+			}
+		}
+	}
+	message := err.Error()
+	for _, words := range plainWords {
+		message = words.pattern.ReplaceAllString(message, words.with)
+	}
+	return errors.New(message)
+}
+
+// UnmarshalYAML reads a number or a percentage.
+func (s *Seats) UnmarshalYAML(node *yaml.Node) (err error) {
+	if strings.HasSuffix(node.Value, "%") {
+		return s.Share.UnmarshalYAML(node)
+	}
+	if s.Count, err = strconv.Atoi(node.Value); err != nil || s.Count < 0 {
+		return atLine(node, fmt.Errorf("%q is not a number of seats, or a share of the viewers such as 25%%", node.Value))
+	}
+	return nil
+}
+
+// UnmarshalYAML reads a conduct's name.
+func (c *Conduct) UnmarshalYAML(node *yaml.Node) error {
+	return atLine(node, c.UnmarshalText([]byte(node.Value)))
+}
+
+// atLine names the node's line in err, if there is an error.
+func atLine(node *yaml.Node, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("line %d: %w", node.Line, err)
+}

@@ -1,0 +1,125 @@
+package scenario
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Choice is a way to pick a fault's nodes.
+type Choice int
+
+// The ways to pick nodes.
+const (
+	Nobody  Choice = iota
+	Named          // edge-1, or edge-1, edge-4
+	Busiest        // the busiest edge or relay; the active origin
+	Some           // an edge; 3 edges; a third of the edges
+	All            // all edges
+	Parent         // the parent of edge-1: the one that feeds it
+	Parents        // the parents of edge-1: that one and its standby
+	Same           // the same: those of the fault before
+)
+
+// Target says in plain words which nodes a fault hits.
+type Target struct {
+	Choice  Choice
+	Role    Role     // of the nodes hit, or for Parent and Parents of their child
+	Nodes   []string // those named
+	Count   int      // of Some: so many nodes,
+	Divisor int      // or the tier divided by this, rounded up
+	text    string
+}
+
+var (
+	namedTarget    = regexp.MustCompile(`^(origin|relay|edge)-\d+(?:, *(?:origin|relay|edge)-\d+)*$`)
+	busiestTarget  = regexp.MustCompile(`^the (?:busiest (edge|relay)|active (origin))$`)
+	countTarget    = regexp.MustCompile(`^(an?|[1-9]\d{0,3}) (origin|relay|edge)s?$`)
+	fractionTarget = regexp.MustCompile(`^(half|a third|a quarter|a tenth) of the (origin|relay|edge)s$`)
+	allTarget      = regexp.MustCompile(`^all (origin|relay|edge|node)s$`)
+	parentTarget   = regexp.MustCompile(`^the parent(s?) of ((relay|edge)-\d+)$`)
+
+	divisors = map[string]int{"half": 2, "a third": 3, "a quarter": 4, "a tenth": 10}
+)
+
+// ParseTarget reads a target.
+func ParseTarget(text string) (Target, error) {
+	t := Target{text: strings.Join(strings.Fields(text), " ")}
+	var m []string
+	matches := func(pattern *regexp.Regexp) bool {
+		m = pattern.FindStringSubmatch(t.text)
+		return m != nil
+	}
+	switch {
+	case matches(namedTarget):
+		t.Choice, t.Role, t.Nodes = Named, Role(m[1]), strings.Split(strings.ReplaceAll(t.text, " ", ""), ",")
+	case matches(busiestTarget):
+		t.Choice, t.Role = Busiest, Role(m[1]+m[2])
+	case matches(countTarget):
+		count, _ := strconv.Atoi(m[1]) // "a" and "an" give zero
+		t.Choice, t.Role, t.Count = Some, Role(m[2]), max(1, count)
+	case matches(fractionTarget):
+		t.Choice, t.Role, t.Divisor = Some, Role(m[2]), divisors[m[1]]
+	case matches(allTarget):
+		t.Choice, t.Role = All, Role(m[1])
+	case matches(parentTarget):
+		t.Choice, t.Role, t.Nodes = Parent, Role(m[3]), []string{m[2]}
+		if m[1] != "" {
+			t.Choice = Parents
+		}
+	case t.text == "the same":
+		t.Choice = Same
+	default:
+		return t, fmt.Errorf(`%q is not a target such as "edge-1", "the busiest edge", "the active origin", `+
+			`"a relay", "3 edges", "a third of the edges", "all origins", "the parent of edge-1" or "the same"`, text)
+	}
+	return t, nil
+}
+
+// UnmarshalYAML is ParseTarget with errors that name their line.
+func (t *Target) UnmarshalYAML(node *yaml.Node) (err error) {
+	*t, err = ParseTarget(node.Value)
+	return atLine(node, err)
+}
+
+func (t Target) String() string { return t.text }
+
+// Hits returns the role of the nodes that the target picks in the given fleet, and how many it picks.
+func (t Target) Hits(f Fleet) (role Role, count int) {
+	switch t.Choice {
+	case Named, Same:
+		return t.Role, max(len(t.Nodes), t.Count)
+	case Busiest:
+		return t.Role, 1
+	case Some:
+		if t.Divisor > 0 {
+			return t.Role, (f.Size(t.Role) + t.Divisor - 1) / t.Divisor
+		}
+		return t.Role, t.Count
+	case All:
+		return t.Role, f.Size(t.Role)
+	case Parent:
+		return f.Above(t.Role), 1
+	case Parents:
+		return f.Above(t.Role), min(2, f.Size(f.Above(t.Role)))
+	}
+	return "", 0
+}
+
+// Known returns the nodes that the target picks, if that does not depend on how the run goes.
+func (t Target) Known(f Fleet) []string {
+	switch t.Choice {
+	case Named:
+		return t.Nodes
+	case All:
+		return f.Names(t.Role)
+	}
+	return nil
+}
+
+// TargetDraws returns the random numbers with which a run picks among nodes.
+func (s *Scenario) TargetDraws() *rand.Rand { return rand.New(rand.NewPCG(s.Seed, targetDraws)) }

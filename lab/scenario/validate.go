@@ -1,0 +1,250 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"spillway.example/spillway/lab/link"
+)
+
+const (
+	maxViewers  = 10_000_000
+	maxNodes    = 10_000
+	maxDuration = 24 * time.Hour
+	// minInterval keeps a repeated fault from becoming a busy loop.
+	minInterval = 10 * time.Millisecond
+
+	eachEdge = "each"
+)
+
+// place is a part of the file, and the list to which its problems are added.
+type place struct {
+	node     *yaml.Node
+	present  bool
+	problems *[]error
+}
+
+// key returns the place of a key's value or, if the file lacks the key, the enclosing place.
+func (p place) key(name string) place {
+	for i := 0; p.present && p.node.Kind == yaml.MappingNode && i < len(p.node.Content); i += 2 {
+		if p.node.Content[i].Value == name {
+			return place{p.node.Content[i+1], true, p.problems}
+		}
+	}
+	return place{p.node, false, p.problems}
+}
+
+func (p place) item(i int) place {
+	if p.present && i < len(p.node.Content) {
+		return place{p.node.Content[i], true, p.problems}
+	}
+	return place{p.node, false, p.problems}
+}
+
+// require notes a problem here unless the condition holds.
+func (p place) require(holds bool, format string, args ...any) {
+	if !holds {
+		p.report(fmt.Errorf(format, args...))
+	}
+}
+
+func (p place) report(err error) {
+	if err != nil {
+		*p.problems = append(*p.problems, atLine(p.node, err))
+	}
+}
+
+// whole refuses a fraction where a count belongs. The decoder would round it down in silence, and read 5.000 as 5.
+func (p place) whole(keys ...string) {
+	for _, key := range keys {
+		if value := p.key(key); value.present {
+			value.require(value.node.ShortTag() != "!!float", "%s: %q is not a whole number such as 5000", key, value.node.Value)
+		}
+	}
+}
+
+// validate reports every problem, each with its line.
+func (s *Scenario) validate(root *yaml.Node) error {
+	var problems []error
+	file := place{root, true, &problems}.item(0)
+	file.whole("viewers", "seed")
+	file.key("duration").require(s.Duration >= shortestStay && s.Duration <= maxDuration, "duration must be from %v to %v", shortestStay, maxDuration)
+	file.key("viewers").require(s.Viewers >= 1 && s.Viewers <= maxViewers, "viewers must be from 1 to %d", maxViewers)
+	s.validateFleet(file.key("fleet"))
+	if len(problems) > 0 { // all else is measured against these
+		return errors.Join(problems...)
+	}
+	s.validateSenders(file.key("senders"))
+	s.validateGroups(file.key("groups"))
+	s.validateTimes(file)
+	for i := range s.Faults {
+		s.validateFault(file.key("faults").item(i), i)
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Limits)) {
+		file.key("thresholds").key(name).report(s.Thresholds.Set(name, s.Limits[name]))
+	}
+	return errors.Join(problems...)
+}
+
+func (s *Scenario) validateFleet(at place) {
+	f := s.Fleet
+	at.whole("origins", "relays", "edges", "edge_cores")
+	if min(f.Origins, f.Edges) < 1 || f.Relays < 0 || max(f.Origins, f.Relays, f.Edges) > maxNodes {
+		at.report(fmt.Errorf("a fleet needs an origin and an edge, and has at most %d nodes in a tier", maxNodes))
+		return
+	}
+	at.key("edge_cores").require(f.EdgeCores >= 0, "edge_cores cannot be negative")
+	if f.Link != nil {
+		at.key("link").report(f.Link.Validate())
+	}
+	if f.ZoneLink != nil {
+		at.key("zone_link").report(f.ZoneLink.Validate())
+		at.key("zone_link").require(len(f.Zones) > 1, "zone_link needs two zones or more")
+	}
+	for node := range f.Clocks {
+		s.requireNode(at.key("clocks").key(node), node)
+	}
+}
+
+func (s *Scenario) requireNode(at place, node string) {
+	at.require(slices.Contains(s.Fleet.Names(AnyRole), node), "the fleet has no node called %q", node)
+}
+
+func (s *Scenario) validateSenders(at place) {
+	for i, sender := range s.Senders {
+		at.item(i).report(sender.Validate())
+		at.item(i).require(s.Sender(sender.Stream) == &s.Senders[i], "two senders send %q", sender.Stream)
+	}
+}
+
+func (s *Scenario) requireLayer(at place, stream string, layer int) {
+	at.whole("layer")
+	if sender := s.Sender(stream); sender == nil {
+		at.report(fmt.Errorf("no sender sends %q", stream))
+	} else {
+		at.require(layer >= 0 && layer < len(sender.Layers), "%s has layers 0 to %d", stream, len(sender.Layers)-1)
+	}
+}
+
+func (s *Scenario) validateGroups(at place) {
+	var total link.Share
+	names := map[string]bool{}
+	for i, g := range s.Groups {
+		here := at.item(i)
+		here.whole("count")
+		here.require(g.Name != "" && !names[g.Name], "each group needs a name of its own")
+		here.require((g.Share > 0) != (g.Count > 0) && g.Count >= 0 && g.Count <= maxViewers, "a group needs either a share or a count")
+		here.require(len(g.Watch) > 0, "a group needs something to watch")
+		for j, watch := range g.Watch {
+			s.requireLayer(here.key("watch").item(j), watch.Stream, watch.Layer)
+		}
+		here.key("link").report(g.Link.Validate())
+		perfect := g.Link.Loss+g.Link.Reorder+g.Link.Duplicate == 0 && g.Link.Rate == 0 && g.Link.Cut == 0 && len(g.Link.Drop) == 0
+		here.key("link").require(perfect || !g.Witness, "a witness's link may have a delay, but no loss, reordering, duplicates or rate")
+		here.key("conduct").require(g.Conduct.Judged(), "viewers who %v are not judged; add them with the misbehave fault", g.Conduct)
+		here.key("feedback").require(g.Feedback == 0 || g.Feedback >= minInterval, "feedback must be at least %v", minInterval)
+		if g.Edge != "" && g.Edge != eachEdge {
+			s.requireNode(here.key("edge"), g.Edge)
+		}
+		total, names[g.Name] = total+g.Share, true
+	}
+	requireWhole(at, "groups", total)
+}
+
+func requireWhole(at place, what string, total link.Share) {
+	at.require(math.Abs(float64(total)-1) < 1e-9, "the shares of the %s add up to %v, not 100%%", what, total)
+}
+
+func (s *Scenario) validateTimes(file place) {
+	var total link.Share
+	for i, w := range s.Arrivals {
+		last := max(s.Duration-shortestStay, s.Duration/4)
+		file.key("arrivals").item(i).require(0 <= w.From && w.From <= w.To && w.To <= last,
+			"a wave must run forwards and end by %v, so that its first frames can be judged", last)
+		total += w.Share
+	}
+	requireWhole(file.key("arrivals"), "arrivals", total)
+	file.key("churn").require(s.Churn.Share == 0 || (s.Churn.Stay >= shortestStay && s.Churn.Stay <= maxDuration),
+		"churn needs a stay from %v to %v", shortestStay, maxDuration)
+	if r := s.Random; r != nil {
+		file.key("random").require(0 <= r.From && r.From < r.To && r.To < s.Duration, "random faults need from and to, within the run")
+		file.key("random").require(r.Gap >= time.Second && r.Gap <= s.Duration, "random faults need a gap from 1s to the run's duration")
+	}
+}
+
+func (s *Scenario) validateFault(at place, index int) {
+	f := &s.Faults[index]
+	if !validateForm(at, f.Do) {
+		return
+	}
+	at.whole("count")
+	at.key("at").require(f.At >= 0 && f.At < s.Duration, "the fault lies outside the run")
+	at.key("at").require(index == 0 || f.At >= s.Faults[index-1].At, "faults must be in order of time")
+	at.key("for").require(f.For > 0 || !at.key("for").present, "for must be positive")
+	at.key("every").require(f.Every >= minInterval || !at.key("every").present, "every must be at least %v", minInterval)
+	at.key("link").report(f.Link.Validate())
+	at.report(link.Settings{Loss: f.Loss, Burst: f.Burst}.Validate())
+	if f.Do == Misbehave {
+		at.key("conduct").require(!f.Conduct.Judged(), "%v is no misbehaviour; give it to a group", f.Conduct)
+		at.key("count").require(f.Count > 0 && f.Count <= maxViewers, "count must be from 1 to %d", maxViewers)
+	}
+	if f.Stream != "" {
+		s.requireLayer(at, f.Stream, f.Layer)
+	} else if f.Do == StopLayer {
+		for _, sender := range s.Senders {
+			s.requireLayer(at, sender.Stream, f.Layer)
+		}
+	}
+	if at.key("target").present {
+		s.validateTarget(at, index)
+	}
+}
+
+// validateForm checks that a fault has the keys that its action needs, and no others.
+func validateForm(at place, action Action) bool {
+	form, known := forms[action]
+	if !known {
+		at.key("do").report(fmt.Errorf("%q is not one of the actions %v", action, slices.Sorted(maps.Keys(forms))))
+		return false
+	}
+	needs := strings.Fields("at do " + form.needs)
+	for _, key := range needs {
+		at.require(at.key(key).present && at.key(key).node.ShortTag() != "!!null", "%s needs %q", action, key)
+	}
+	for i := 0; i < len(at.node.Content); i += 2 {
+		key := at.node.Content[i].Value
+		at.key(key).require(slices.Contains(needs, key) || slices.Contains(strings.Fields(form.takes), key), "%s does not take %q", action, key)
+	}
+	return true
+}
+
+func (s *Scenario) validateTarget(fault place, index int) {
+	f, at := &s.Faults[index], fault.key("target")
+	if f.Target.Choice == Same {
+		for _, earlier := range s.Faults[:index] {
+			if earlier.Target.Choice != Nobody {
+				f.Target.Role, f.Target.Count = earlier.Target.Hits(s.Fleet)
+			}
+		}
+	}
+	for _, node := range f.Target.Nodes {
+		s.requireNode(at, node)
+		at.require(RoleOf(node) == f.Target.Role, "the nodes of one target must have one role")
+	}
+	role, count := f.Target.Hits(s.Fleet)
+	at.require(count > 0 && count <= s.Fleet.Size(role), "%q does not fit this fleet, or follows no other target", f.Target)
+	if f.Do == Cut || f.Do == Degrade {
+		sides := map[Role][]Side{Origin: {FromChildren}, Relay: {FromParents, FromChildren}, Edge: {FromParents}}[role]
+		if f.Do == Cut && role == Edge {
+			sides = append(sides, FromViewers)
+		}
+		fault.key("from").require(slices.Contains(sides, f.From), "for this target, from must be one of %v", sides)
+	}
+}

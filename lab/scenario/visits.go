@@ -1,0 +1,98 @@
+package scenario
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// shortestStay is long enough for a viewer's first frame to be judged.
+const shortestStay = 4 * time.Second
+
+// Streams of random numbers, so that a change to one part of a scenario leaves the draws of the others alone.
+const (
+	visitDraws = iota + 1
+	faultDraws
+	targetDraws
+)
+
+// Visit is one viewer's time in the audience.
+type Visit struct {
+	ID            int
+	Group         *Group
+	Edge          string // its first choice, if any
+	Arrive, Leave time.Duration
+}
+
+// Visits returns one shard's part of the audience, in order of arrival. Every
+// shard draws the same audience from the seed and takes every shards-th viewer.
+func (s *Scenario) Visits(shard, shards int) []Visit {
+	random := rand.New(rand.NewPCG(s.Seed, visitDraws))
+	seats := s.fillGroups()
+	random.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+
+	var visits []Visit
+	waves := apportion(len(seats), s.Arrivals, func(w Wave) float64 { return float64(w.Share) })
+	for w, wave := range s.Arrivals {
+		for _, visit := range seats[:waves[w]] {
+			visit.Arrive = wave.From + time.Duration(random.Float64()*float64(wave.To-wave.From))
+			visits = s.appendStays(visits, visit, random)
+		}
+		seats = seats[waves[w]:]
+	}
+	slices.SortStableFunc(visits, func(a, b Visit) int { return cmp.Compare(a.Arrive, b.Arrive) })
+
+	var mine []Visit
+	for id := shard; id < len(visits); id += shards {
+		visits[id].ID = id
+		mine = append(mine, visits[id])
+	}
+	return mine
+}
+
+// fillGroups returns a visit, as yet without times, for each place in the audience.
+func (s *Scenario) fillGroups() []Visit {
+	var seats []Visit
+	sizes := apportion(s.Viewers, s.Groups, func(g Group) float64 { return float64(g.Share) })
+	for g := range s.Groups {
+		group := &s.Groups[g]
+		for i := range sizes[g] + group.Count {
+			edge := group.Edge
+			if edge == eachEdge {
+				edge = Edge.Node(i%s.Fleet.Edges + 1)
+			}
+			seats = append(seats, Visit{Group: group, Edge: edge})
+		}
+	}
+	return seats
+}
+
+// appendStays appends the visit, and under churn those of the viewers who take its place in turn.
+func (s *Scenario) appendStays(visits []Visit, visit Visit, random *rand.Rand) []Visit {
+	if random.Float64() < float64(s.Churn.Share) {
+		for {
+			visit.Leave = visit.Arrive + shortestStay + time.Duration(random.ExpFloat64()*float64(s.Churn.Stay-shortestStay))
+			if visit.Leave > s.Duration-shortestStay {
+				break
+			}
+			visits = append(visits, visit)
+			visit.Arrive = visit.Leave
+		}
+	}
+	visit.Leave = s.Duration
+	return append(visits, visit)
+}
+
+// apportion divides a total by shares that add up to one, rounding so that nothing is left over.
+func apportion[T any](total int, parts []T, share func(T) float64) []int {
+	sizes := make([]int, len(parts))
+	sum, given := 0.0, 0
+	for i, part := range parts {
+		sum += share(part)
+		sizes[i] = min(total, int(math.Round(sum*float64(total)))) - given
+		given += sizes[i]
+	}
+	return sizes
+}

@@ -1,0 +1,9 @@
+// Package scenarios holds the rehearsals that are built into spillway-lab.
+package scenarios
+
+import "embed"
+
+// Files holds the scenario files.
+//
+//go:embed *.yaml faults/*.yaml
+var Files embed.FS
