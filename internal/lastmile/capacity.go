@@ -11,7 +11,7 @@ const (
 	packetSize = 1200
 	// minRate and maxRate bound the estimate. Faster links are all alike: maxRate
 	// carries six top layers, and is one maxBurst in every burstTime.
-	minRate = 100e3
+	minRate = 300e3
 	maxRate = 51e6
 	// clockSlack allows for the rounding of two arrival times.
 	clockSlack = 2 * deltaUnit

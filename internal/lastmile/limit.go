@@ -39,12 +39,11 @@ var unlimited = math.Inf(1)
 
 // limit is the rate that a congested link delivered, held for a while. Its end is the probe.
 type limit struct {
-	rate      float64 // for the budget
-	pace      float64 // for the pacer
-	imposedAt mono.Time
-	until     mono.Time
-	relapses  int
-	random    rand.PCG
+	rate     float64 // for the budget
+	pace     float64 // for the pacer
+	until    mono.Time
+	relapses int
+	random   rand.PCG
 }
 
 func newLimit(seed uint64) limit { return limit{random: *rand.NewPCG(seed, 0)} }
@@ -68,7 +67,7 @@ func (l *limit) impose(now mono.Time, why cause, delivered float64) {
 		l.relapses = min(l.relapses+1, len(holds)-1)
 	}
 	jitter := holdJitter * float64(l.random.Uint64()) / math.MaxUint64
-	l.rate, l.pace, l.imposedAt = delivered, pace, now
+	l.rate, l.pace = delivered, pace
 	l.until = now.Add(time.Duration(float64(holds[l.relapses]) * (1 + jitter)))
 }
 

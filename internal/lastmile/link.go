@@ -106,7 +106,7 @@ func (l *Link) Missing(seq repair.Seq) bool { return l.ledger.missing(seq) }
 // Allowance returns the bytes that may leave now. A train may exceed it by one packet.
 func (l *Link) Allowance(now mono.Time) int {
 	l.refill(now)
-	return max(0, int(l.pacer.credit))
+	return l.pacer.allowance()
 }
 
 // Interval returns how soon to send again: after tick, or sooner if the last
@@ -122,9 +122,6 @@ func (l *Link) Budget(now mono.Time) int {
 	delivered, _ := l.limit.at(now)
 	return int(min(layerShare*capacity, congestedShare*delivered))
 }
-
-// Congested reports whether the link was congested in the last second of sending.
-func (l *Link) Congested() bool { return l.pacer.filledAt.Sub(l.limit.imposedAt) < time.Second }
 
 // rate returns the link's capacity, and whether that is more than an opening guess.
 func (l *Link) rate(now mono.Time) (rate float64, known bool) {

@@ -120,6 +120,10 @@ func TestLossThatIsNotOursStarvesNoStream(t *testing.T) {
 	})
 }
 
+func TestALowFirstMeasurementIsOutgrown(t *testing.T) {
+	eachRun(t, other("unlucky start"), func(t *testing.T, o outcome) { wantSettled(t, o, 2, 2*second) })
+}
+
 func TestALongerRouteIsForgiven(t *testing.T) {
 	eachRun(t, other("route 150 ms longer"), func(t *testing.T, o outcome) { wantSettled(t, o, 2, 20*second) })
 }

@@ -51,11 +51,19 @@ func (p *pacer) refill(now mono.Time, capacity float64, jitter time.Duration) {
 	}
 }
 
+// allowance saves up for two packets, because single ones would never show that the pace is too slow.
+func (p *pacer) allowance() int {
+	if p.credit < shortTrain {
+		return 0
+	}
+	return int(p.credit)
+}
+
 func (p *pacer) spend(bytes int) { p.credit = max(p.credit-float64(bytes), -maxBurst) }
 
 // interval returns to a backlog before the bucket is full, so that a late wake-up loses no credit.
 func (p *pacer) interval(tick time.Duration) time.Duration {
-	if p.credit >= 1 {
+	if p.allowance() > 0 {
 		return tick
 	}
 	const fill = 0.75
