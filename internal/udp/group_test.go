@@ -1,0 +1,59 @@
+package udp_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/udp"
+)
+
+type collector struct {
+	sizes []int
+	last  mono.Time
+}
+
+func (c *collector) Datagram(at mono.Time, _ netip.AddrPort, datagram []byte) {
+	c.sizes, c.last = append(c.sizes, len(datagram)), at
+}
+
+func (c *collector) Drained() {}
+
+func TestGroupReadsTrainsWithTheirArrivalTimes(t *testing.T) {
+	server, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"), udp.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	group, err := udp.NewGroup()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer group.Close()
+	want := append(slices.Repeat([]int{300}, udp.ReadBatch+10), 100)
+	for _, coalesce := range []bool{false, true} {
+		var got collector
+		member, err := group.Open(server.Addr().Addr(), coalesce, &got)
+		if err != nil {
+			t.Fatal(err)
+		}
+		member.WriteTo([]byte("hello"), server.Addr())
+		var client netip.AddrPort
+		for deadline := time.Now().Add(5 * time.Second); !client.IsValid() && time.Now().Before(deadline); server.Wait(10 * time.Millisecond) {
+			server.Read(func(from netip.AddrPort, _ []byte) { client = from })
+		}
+		time.Sleep(200 * time.Millisecond) // the kernel turns its time stamps on in the background
+		for _, size := range want {
+			server.Queue(client, size)
+		}
+		server.Flush()
+		time.Sleep(200 * time.Millisecond)
+		read := mono.Now()
+		group.Read()
+		if !slices.Equal(got.sizes, want) || read.Sub(got.last) < 100*time.Millisecond || group.Drops() != 0 {
+			t.Errorf("coalescing %t: got %v, the last stamped %v before it was read", coalesce, got.sizes, read.Sub(got.last))
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package audience
+
+import (
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/transport"
+	"spillway.example/spillway/lab/check"
+	"spillway.example/spillway/lab/link"
+)
+
+// echo stands in for a session. It sends each datagram back, and notes its arrival on the viewer's clock.
+type echo struct {
+	wire     *wire
+	arrivals chan mono.Time
+}
+
+func (e *echo) Receive(now mono.Time, from transport.Candidate, datagram []byte) {
+	e.wire.Send(from, datagram)
+	e.arrivals <- now
+}
+
+// TestDelayIsHonest checks that handling a packet early brings neither it nor its answer forward.
+func TestDelayIsHonest(t *testing.T) {
+	const delay = 30 * time.Millisecond
+	for name, settings := range map[string]link.Settings{
+		"handled at once": {Delay: delay},
+		"held":            {Delay: delay, Reorder: 1e-9},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server, session := echoBehind(t, settings)
+			buffer := make([]byte, 100)
+			_, viewer, err := server.ReadFromUDPAddrPort(buffer)
+			sent := mono.Now()
+			if err == nil {
+				_, err = server.WriteToUDPAddrPort([]byte("ping"), viewer)
+			}
+			written := mono.Now()
+			if err == nil {
+				_, err = server.Read(buffer)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			const clockError = time.Millisecond // in converting the kernel's wall-clock stamp
+			if trip := mono.Now().Sub(sent); trip < 2*delay-clockError {
+				t.Errorf("the round trip took %v", trip)
+			}
+			if arrival := <-session.arrivals; arrival < sent.Add(delay-clockError) || arrival > written.Add(2*delay) {
+				t.Errorf("it arrived after %v", arrival.Sub(sent))
+			}
+		})
+	}
+}
+
+// echoBehind returns a socket that an echo behind the given link has greeted.
+func echoBehind(t *testing.T, settings link.Settings) (*net.UDPConn, *echo) {
+	server, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { server.Close() })
+	_ = server.SetReadDeadline(time.Now().Add(10 * time.Second))
+	a, err := Start(Config{Judge: check.NewAudience(time.Now()), Workers: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(a.Close)
+	spec := Spec{URL: "http://unused.invalid/whep/cup/game", Link: settings, Profile: check.Profile{Streams: []check.Want{{}}}}
+	v, err := newViewer(a, a.workers[0], spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	v.core.Close() // so that it sends no offer
+	session := &echo{arrivals: make(chan mono.Time, 1)}
+	session.wire = &wire{viewer: v, receiver: session}
+	v.post(func(mono.Time) {
+		session.wire.Send(transport.Candidate{Addr: server.LocalAddr().(*net.UDPAddr).AddrPort()}, []byte("hello"))
+	})
+	return server, session
+}
