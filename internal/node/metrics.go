@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -38,7 +39,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	var links udp.Stats
 	for i, tree := range n.trees {
-		s.with("role", string(n.plan.roles[i])).tree(tree.Stats())
+		s.with("role", string(n.plan.roles[i])).tree(tree.Stats(), tree.Busy())
 		links = links.Add(tree.SocketStats())
 	}
 	s.with("port", "link").socket(links)
@@ -53,7 +54,8 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-func (s series) tree(stats cascade.Stats) {
+func (s series) tree(stats cascade.Stats, busy time.Duration) {
+	s.write(prometheus.CounterValue, "link_busy_seconds_total", "Time that the goroutine of the links has worked.", busy.Seconds())
 	parents := map[string]int{"active": 0}
 	for _, link := range stats.Parents {
 		parents[string(link.State)]++

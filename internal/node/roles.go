@@ -113,7 +113,7 @@ func (n *Node) liveStreams() ([]media.StreamID, error) {
 	}
 	var loud, mute []media.StreamID
 	for _, stream := range slices.SortedFunc(slices.Values(n.lowest().Streams()), byStreamName) {
-		if publication := n.edge.Publication(stream.ID); publication != nil && publication.Audio() != nil {
+		if publication := n.edge.Publication(stream.ID); publication != nil && publication.Audio().Rate() > 0 {
 			loud = append(loud, stream.ID)
 		} else {
 			mute = append(mute, stream.ID)

@@ -1,0 +1,212 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/client"
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/secret"
+	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/status"
+	"spillway.example/spillway/internal/token"
+	"spillway.example/spillway/internal/transport"
+	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/senders"
+)
+
+const (
+	ours, theirs = "the secret of our own cluster", "the secret of another cluster"
+	anyPort      = "127.0.0.1:0"
+	// ample bounds every wait. The tests here are of outcomes, not of speed.
+	ample = 20 * time.Second
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// cluster is some nodes in this process, which share a secret file.
+type cluster struct {
+	*testing.T
+	secretFile string
+	nodes      []*Node
+}
+
+func newCluster(t *testing.T) *cluster {
+	c := &cluster{T: t, secretFile: filepath.Join(t.TempDir(), "key")}
+	c.write(c.secretFile, ours)
+	return c
+}
+
+func (c *cluster) write(path, text string) {
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		c.Fatal(err)
+	}
+}
+
+func localConfig(name, roles string) Config {
+	return Config{
+		Name: name, Role: strings.Split(roles, ","), Shards: 1,
+		HTTP: anyPort, Admin: anyPort, Media: anyPort, Gossip: anyPort, Link: anyPort,
+	}
+}
+
+// start returns a node that may not be ready.
+func (c *cluster) start(config Config) *Node {
+	c.Helper()
+	n, err := Start(config, must(secret.Load(c.secretFile)), slog.New(slog.DiscardHandler))
+	if err != nil {
+		c.Fatal(err)
+	}
+	c.Cleanup(n.Close)
+	return n
+}
+
+// add returns a node that is ready, and known to all the others.
+func (c *cluster) add(name, roles string, changes ...func(*Config)) *Node {
+	c.Helper()
+	config := localConfig(name, roles)
+	if len(c.nodes) > 0 {
+		config.Join = []string{c.nodes[0].fleet.Addr()}
+	}
+	for _, change := range changes {
+		change(&config)
+	}
+	added := c.start(config)
+	c.nodes = append(c.nodes, added)
+	for _, n := range c.nodes {
+		c.eventually(n.plan.Name+" knows "+name, func() bool { return len(n.fleet.View().Alive) == len(c.nodes) })
+	}
+	c.eventually(name+" is ready", func() bool { return added.state() == status.Ready })
+	return added
+}
+
+func (c *cluster) eventually(what string, condition func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(ample); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatalf("it never came about that %s", what)
+		}
+	}
+}
+
+func (c *cluster) token(action token.Action, broadcast string) string {
+	return must(token.Sign(must(secret.Load(c.secretFile)), token.Scope{Action: action, Broadcast: broadcast}, time.Now().Add(time.Hour)))
+}
+
+// publish starts a thin stream of the broadcast "cup", and waits until every edge has it.
+func (c *cluster) publish(door *Node, stream string, audio link.Rate) *senders.Sender {
+	c.Helper()
+	sender, err := senders.Start(c.Context(),
+		senders.Options{Doors: []string{door.self.URL}, Broadcast: "cup", Token: c.token(token.Publish, "cup")},
+		senders.Config{
+			Stream: stream, FrameRate: 15, Audio: audio, Layers: []senders.Layer{{Rate: 200 * link.Kbit}},
+			Keyframes: senders.Keyframes{Every: time.Second},
+		})
+	if err != nil {
+		c.Fatal(err)
+	}
+	c.Cleanup(sender.Close)
+	for _, n := range c.nodes {
+		if n.edge != nil {
+			c.eventually(n.plan.Name+" has "+stream, func() bool {
+				publication := n.edge.Publication(media.StreamID{Broadcast: "cup", Stream: stream})
+				return publication != nil && len(publication.Layers()) > 0
+			})
+		}
+	}
+	return sender
+}
+
+// watch returns a viewer that is getting frames.
+func (c *cluster) watch(door *Node, path string) *client.Viewer {
+	c.Helper()
+	viewer, err := client.Watch(c.Context(), door.self.URL+path, client.WatchOptions{Token: c.token(token.Watch, "cup")})
+	if err != nil {
+		c.Fatal(err)
+	}
+	c.Cleanup(viewer.Close)
+	c.play(viewer, 0)
+	return viewer
+}
+
+// play reads frames until one comes after the given time.
+func (c *cluster) play(viewer *client.Viewer, d time.Duration) {
+	c.Helper()
+	ctx, cancel := context.WithTimeout(c.Context(), d+ample)
+	defer cancel()
+	for until := time.Now().Add(d); ; {
+		if _, err := viewer.Next(ctx); err != nil {
+			c.Fatalf("no frame: %v", err)
+		}
+		if time.Now().After(until) {
+			return
+		}
+	}
+}
+
+type response struct {
+	status int
+	header http.Header
+	body   string
+	reason signal.Reason
+}
+
+// do makes a request. The headers are names and values in turn.
+func (c *cluster) do(method, url, body string, headers ...string) response {
+	c.Helper()
+	request := must(http.NewRequestWithContext(c.Context(), method, url, strings.NewReader(body)))
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	request.Host = request.Header.Get("Host")
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		c.Fatal(err)
+	}
+	defer reply.Body.Close()
+	r := response{status: reply.StatusCode, header: reply.Header, body: string(must(io.ReadAll(reply.Body)))}
+	var problem signal.Problem
+	if reply.Header.Get("Content-Type") == "application/problem+json" && json.Unmarshal([]byte(r.body), &problem) == nil {
+		r.reason = problem.Reason
+	}
+	return r
+}
+
+// expect fails the test unless the response has the status and the reason.
+func (c *cluster) expect(r response, status int, reason signal.Reason) response {
+	c.Helper()
+	if r.status != status || r.reason != reason {
+		c.Fatalf("got %d %.200s, want %d %s", r.status, r.body, status, reason)
+	}
+	return r
+}
+
+// viewerOffer has two video lines, and belongs to a viewer that never connects.
+var viewerOffer = dial.NewLocal(must(transport.NewIdentity())).Offer(slices.Repeat([]dial.Line{{
+	Formats: []dial.Format{{Name: "H264", Parameters: "packetization-mode=1;profile-level-id=42e01f", PayloadType: 96}},
+}}, 2))
+
+// offer posts viewerOffer with a good token.
+func (c *cluster) offer(door *Node, path string) response {
+	c.Helper()
+	return c.do(http.MethodPost, door.self.URL+path, viewerOffer,
+		"Content-Type", "application/sdp", "Authorization", "Bearer "+c.token(token.Watch, token.AnyBroadcast))
+}
+
+func (n *Node) adminURL() string { return fmt.Sprintf("http://127.0.0.1:%d", n.plan.admin.Port()) }

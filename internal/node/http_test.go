@@ -1,0 +1,153 @@
+package node
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/token"
+	"spillway.example/spillway/lab/link"
+)
+
+func TestRefusalsGiveTheirReasonToAnyPageAndCostNoSeat(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	door, edge := c.add("origin", "origin"), c.add("edge", "edge")
+	c.publish(door, "game", 0)
+	watch, publish, sdp := c.token(token.Watch, "cup"), c.token(token.Publish, "cup"), "application/sdp"
+	for _, r := range []struct {
+		method, path, token, contentType, body string
+		status                                 int
+		reason                                 signal.Reason
+	}{
+		{"POST", "/whep/cup/game", "", sdp, viewerOffer, 401, signal.Unauthorized},
+		{"POST", "/whep/cup/game", "nonsense", sdp, viewerOffer, 401, signal.Unauthorized},
+		{"POST", "/whep/cup/game", publish, sdp, viewerOffer, 403, signal.Forbidden},
+		{"POST", "/whep/other/game", watch, sdp, viewerOffer, 403, signal.Forbidden},
+		{"POST", "/whep/cup/cam1", watch, sdp, viewerOffer, 409, signal.NotLive},
+		{"POST", "/whep/cup/game", watch, "text/plain", viewerOffer, 415, signal.UnsupportedType},
+		{"POST", "/whep/cup/game", watch, sdp, "hello", 400, signal.BadOffer},
+		{"POST", "/whep/cup/game", watch, sdp, strings.Repeat("a", 200<<10), 413, signal.TooLarge},
+		{"POST", "/whep/cup/game?layer=%zz", watch, sdp, viewerOffer, 400, signal.BadRequest},
+		{"POST", "/whep/cup/a%0Ab", watch, sdp, viewerOffer, 400, signal.BadRequest},
+		{"POST", "/whip/cup/game", "", sdp, viewerOffer, 401, signal.Unauthorized},
+		{"POST", "/whip/cup/game", watch, sdp, viewerOffer, 403, signal.Forbidden},
+		{"POST", "/whip/cup/game", publish, sdp, "hello", 400, signal.BadOffer},
+		{"PUT", "/whip/cup/game", publish, sdp, "", 405, signal.BadMethod},
+		{"GET", "/streams/cup", "", "", "", 401, signal.Unauthorized},
+		{"GET", "/metrics", "", "", "", 404, signal.NotFound},
+		{"DELETE", "/session/edge/GUESS", "", "", "", 404, signal.NoSession},
+		{"DELETE", "/session/nobody/GUESS", "", "", "", 404, signal.NoSession},
+	} {
+		got := c.do(r.method, door.self.URL+r.path, r.body, "Content-Type", r.contentType, "Authorization", "Bearer "+r.token)
+		if got.status != r.status || got.reason != r.reason {
+			t.Errorf("%s %s: got %d %s, want %d %s", r.method, r.path, got.status, got.body, r.status, r.reason)
+		}
+		if got.header.Get("Access-Control-Allow-Origin") != "*" || (got.header.Get("Retry-After") != "") != (r.status == 409) {
+			t.Errorf("%s %s: the headers are %v", r.method, r.path, got.header)
+		}
+	}
+	if viewers := edge.edge.Load().Viewers; viewers != 0 {
+		t.Errorf("%d seats are taken", viewers)
+	}
+}
+
+func TestASessionIsServedAtAnyDoor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	door := c.add("origin", "origin", func(c *Config) { c.TURN = []string{"turn:me:pass@turn.example.com:3478"} })
+	other, edge := c.add("relay", "relay"), c.add("edge", "edge")
+	c.publish(other, "game", 0)
+
+	created := c.expect(c.offer(door, "/whep/cup?streams=game,cam1&layer=0"), 201, "")
+	for name, want := range map[string]string{
+		"Content-Type": "application/sdp", "Spillway-Edge": "edge", "Spillway-Not-Live": "cam1",
+		"Link":                          `<turn:turn.example.com:3478>; rel="ice-server"; username="me"; credential="pass"; credential-type="password",<` + other.self.URL + `>; rel="alternate"`,
+		"Access-Control-Expose-Headers": "Location, ETag, Link, Retry-After",
+	} {
+		if got := strings.Join(created.header.Values(name), ","); !strings.HasPrefix(got, want) {
+			t.Errorf("%s: got %s, want %s", name, got, want)
+		}
+	}
+	session, etag := other.self.URL+created.header.Get("Location"), created.header.Get("ETag")
+	patch := func(ifMatch, body string) response {
+		return c.do(http.MethodPatch, session, body, "Content-Type", "application/trickle-ice-sdpfrag", "If-Match", ifMatch)
+	}
+	const trickle, restart = "a=candidate:1 1 udp 1 127.0.0.1 9 typ host\r\n", "a=ice-ufrag:fresh\r\na=ice-pwd:afreshpasswordof22chars\r\n"
+	c.expect(c.do(http.MethodGet, session, ""), 204, "")
+	c.expect(patch("", trickle), 428, signal.NeedsETag)
+	c.expect(patch(etag, trickle), 204, "")
+	c.expect(patch(etag, "nonsense"), 400, signal.BadOffer)
+	restarted := c.expect(patch(`"*"`, restart), 200, "")
+	if tag := restarted.header.Get("ETag"); tag == etag || !strings.Contains(restarted.body, "a=ice-ufrag:"+strings.Trim(tag, `"`)) {
+		t.Errorf("a restart gave the ETag %s and %s", tag, restarted.body)
+	}
+	c.expect(patch(etag, trickle), 412, signal.StaleETag)
+	c.expect(patch("*", restart+trickle), 204, "") // the same credentials again are no restart
+
+	c.expect(c.do(http.MethodPatch, session, `{"layer":[1,0]}`, "Content-Type", "application/json"), 204, "")
+	c.expect(c.do(http.MethodPatch, session, `{"layer":[-1,0]}`, "Content-Type", "application/json"), 400, signal.BadRequest)
+	c.expect(c.do(http.MethodPatch, session, "", "Content-Type", "text/plain"), 415, signal.UnsupportedType)
+
+	c.expect(c.do(http.MethodDelete, session, ""), 200, "")
+	c.eventually("the seat is free", func() bool { return edge.edge.Load().Viewers == 0 })
+	c.eventually("the session is gone", func() bool { return c.do(http.MethodDelete, session, "").status == 404 })
+}
+
+func TestEndpointsDescribeThemselvesWithoutAToken(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	door := c.add("all", "origin,relay,edge").self.URL
+	for _, path := range []string{"/whip/cup/game", "/whep/cup/game", "/whep/cup?streams=a,b"} {
+		header := c.expect(c.do(http.MethodOptions, door+path, ""), 200, "").header
+		if header.Get("Accept-Post") != "application/sdp" || !strings.Contains(header.Get("Access-Control-Allow-Headers"), "Authorization") {
+			t.Errorf("OPTIONS %s: %v", path, header)
+		}
+		if got := c.expect(c.do(http.MethodHead, door+path, ""), 200, "").header.Get("Content-Type"); got != "application/sdp" {
+			t.Errorf("HEAD %s: %s", path, got)
+		}
+	}
+	c.expect(c.do(http.MethodGet, door+"/watch/cup", ""), 200, "")
+}
+
+func TestSeatsAreForNewcomersAndAQuarterMoreForTheMoved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	fourSeats := func(c *Config) { c.Seats = 4 }
+	door := c.add("origin", "origin")
+	c.add("a", "edge", fourSeats)
+	c.add("b", "edge", fourSeats)
+	c.publish(door, "game", 0)
+	var ticket string
+	for i := range 8 {
+		header := c.expect(c.offer(door, "/whep/cup/game?edge=a"), 201, "").header
+		if edge := header.Get("Spillway-Edge"); (edge == "a") != (i < 4) {
+			t.Errorf("viewer %d is on %s", i, edge)
+		}
+		ticket = header.Get("Spillway-Ticket")
+	}
+	if c.expect(c.offer(door, "/whep/cup/game"), 503, signal.Full).header.Get("Retry-After") == "" {
+		t.Error("a full fleet names no time to come back")
+	}
+	c.expect(c.offer(door, "/whep/cup/game?ticket=forged"), 503, signal.Full)
+	if edge := c.expect(c.offer(door, "/whep/cup/game?ticket="+ticket), 201, "").header.Get("Spillway-Edge"); edge != "a" {
+		t.Errorf("a viewer that left b is on %s", edge)
+	}
+}
+
+func TestEveryDoorListsAllStreamsWithTheMainPictureFirst(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	public := func(c *Config) { c.Public = true }
+	idle, busy, edge := c.add("idle", "origin", public), c.add("busy", "origin"), c.add("edge", "edge", public)
+	<-idle.Drain()
+	c.publish(busy, "cam1", 0)
+	c.publish(busy, "game", 32*link.Kbit)
+	for _, door := range []*Node{idle, edge} {
+		c.eventually(door.plan.Name+" lists both", func() bool {
+			return c.do(http.MethodGet, door.self.URL+"/streams/cup", "").body == `{"streams":["game","cam1"]}`+"\n"
+		})
+	}
+	c.expect(c.do(http.MethodPost, edge.self.URL+"/whip/cup/game", "", "Content-Type", "application/sdp"), 401, signal.Unauthorized)
+}
