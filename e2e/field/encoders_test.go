@@ -31,6 +31,7 @@ func TestADeafEncoder(t *testing.T) {
 }
 
 func TestUnplayableSettingsAreNamed(t *testing.T) {
+	t.Parallel()
 	for warning, spoil := range map[string]func(units [][]byte) [][]byte{
 		// A slice header that begins at macroblock 0 with slice_type 6.
 		"B-frames": func([][]byte) [][]byte { return [][]byte{{0x01, 0x9e, 0x55, 0x80}} },
@@ -61,6 +62,7 @@ func TestUnplayableSettingsAreNamed(t *testing.T) {
 }
 
 func TestALateJoinerGetsTheCurrentParameterSets(t *testing.T) {
+	t.Parallel()
 	for _, mode := range []string{"sdp", "once"} {
 		t.Run(mode, func(t *testing.T) {
 			s := onShared(t)
@@ -114,7 +116,7 @@ func TestRepairOfTheTopLayerOnly(t *testing.T) {
 	settled := top.skipped()
 	s.await("the low layer to skip", 2*patience, func() bool { return low.skipped() > 0 })
 	s.awaitWarning("retransmission", 2*patience)
-	metric := regexp.MustCompile(`(?m)^spillway_sender_skipped_frames_total\{.*"` + s.broadcast + `".*\} [1-9]`)
+	metric := regexp.MustCompile(`(?m)^spillway_sender_skipped_frames_total\{layer="0",stream="` + s.broadcast + `/game"\} [1-9]`)
 	if !metric.MatchString(s.get(s.fleet.Nodes[0].Admin + "/metrics")) {
 		t.Error("no metric shows the skipped frames")
 	}

@@ -78,6 +78,7 @@ func TestAStoppedLayerIsLeftAndTakenUpAgain(t *testing.T) {
 }
 
 func TestLayersAreRankedByWhatTheyCarry(t *testing.T) {
+	t.Parallel()
 	for name, layers := range map[string]string{
 		"misnamed": `{rate: 120kbit, name: q}, {rate: 240kbit, name: "0"}, {rate: 60kbit, name: high, late: 100ms}`,
 		"one-size": `{rate: 400kbit, name: a, height: 180}, {rate: 100kbit, name: b, height: 180}, {rate: 200kbit, name: c, height: 180}`,

@@ -73,11 +73,15 @@ func run(m *testing.M) error {
 	return nil
 }
 
-func startFleet(config launch.Config) (*launch.Fleet, error) {
+// startFleet starts a fleet, after any adjustments to its plan.
+func startFleet(config launch.Config, adjustments ...func(*launch.Fleet)) (*launch.Fleet, error) {
 	config.Binary = binary
 	fleet, err := launch.Plan(config)
 	if err != nil {
 		return nil, err
+	}
+	for _, adjust := range adjustments {
+		adjust(fleet)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
 	defer cancel()
@@ -103,10 +107,10 @@ func onShared(t *testing.T) stage {
 }
 
 // onOwn begins a parallel test on a fleet that it may harm.
-func onOwn(t *testing.T, config launch.Config) stage {
+func onOwn(t *testing.T, config launch.Config, adjustments ...func(*launch.Fleet)) stage {
 	t.Parallel()
 	config.Log = t.Output()
-	fleet, err := startFleet(config)
+	fleet, err := startFleet(config, adjustments...)
 	if err != nil {
 		t.Fatal(err)
 	}

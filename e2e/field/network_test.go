@@ -4,6 +4,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
+	"os/exec"
 	"regexp"
 	"strconv"
 	"strings"
@@ -12,6 +14,7 @@ import (
 
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/launch"
+	"spillway.example/spillway/lab/link"
 )
 
 func TestHugeKeyframesArePacedOverAShortQueue(t *testing.T) {
@@ -20,12 +23,9 @@ func TestHugeKeyframesArePacedOverAShortQueue(t *testing.T) {
 	narrow, front := s.behind("delay: 20ms, rate: 10Mbit, queue: 30ms")
 	v := narrow.watch(0)
 	first := v.awaitFirst()
-	// The first groups are how the edge learns the link's rate.
-	v.await("two groups", patience, func(p picture) bool { return p.Frame >= first.Frame+120 })
-	learning := front.Counters().Down.Overflowed
-	v.await("five more", patience, func(p picture) bool { return p.Frame >= first.Frame+420 })
-	if overflowed := front.Counters().Down.Overflowed - learning; overflowed > 0 || v.skipped() > 0 {
-		t.Errorf("%d packets overflowed the queue (%d before), and %d frames were skipped", overflowed, learning, v.skipped())
+	v.await("seven groups", patience, func(p picture) bool { return p.Frame >= first.Frame+420 })
+	if overflowed := front.Counters().Down.Overflowed; overflowed > 0 || v.skipped() > 0 {
+		t.Errorf("%d packets overflowed the queue, and %d frames were skipped", overflowed, v.skipped())
 	}
 	v.neverStood(freeze)
 }
@@ -58,11 +58,14 @@ func TestLargePacketsReachAViewerWithASmallMTU(t *testing.T) {
 	s := onShared(t)
 	s.publish(`packet_size: 1450, cut: ffmpeg, audio: 64kbit, layers: [{rate: 1Mbit}]`)
 	narrow, _ := s.behind("mtu: 1280, loss: 2%, delay: 10ms")
-	v := narrow.watch(0)
-	first := v.awaitFirst()
-	v.await("three groups", patience, func(p picture) bool { return p.Frame >= first.Frame+180 })
-	if stats := v.Stats(); stats.Repaired == 0 || stats.Lost > 0 || v.skipped() > 0 {
-		t.Errorf("%d frames were skipped: %+v", v.skipped(), stats)
+	// Lost sound is never asked for again, so only the mute viewer must lose no packet.
+	listener, mute := narrow.watch(0), narrow.watchWith("/game", client.WatchOptions{Mute: true})
+	for _, v := range []*screen{listener, mute} {
+		first := v.awaitFirst()
+		v.await("three groups", patience, func(p picture) bool { return p.Frame >= first.Frame+180 })
+		if stats := v.Stats(); stats.Repaired == 0 || v == mute && stats.Lost > 0 || v.skipped() > 0 {
+			t.Errorf("%d frames were skipped: %+v", v.skipped(), stats)
+		}
 	}
 }
 
@@ -114,23 +117,28 @@ func TestAViewerWithoutUDP(t *testing.T) {
 	}
 }
 
-func TestTrickleThenDeleteFreesTheSeat(t *testing.T) {
-	s := onOwn(t, launch.Config{Origins: 1, Edges: 1, Seats: 1})
+func TestAnEdgeBehindANAT(t *testing.T) {
+	const inside, outside = "127.0.0.1", "127.0.0.2"
+	s := onOwn(t, launch.Config{Origins: 1, Edges: 1}, func(fleet *launch.Fleet) {
+		edge := fleet.Node("edge-1")
+		edge.Argv = append(edge.Argv, "--announce", inside+","+outside)
+	})
+	edge := s.fleet.Node("edge-1")
+	nat, err := link.Listen(link.ProxyConfig{Listen: netip.AddrPortFrom(netip.MustParseAddr(outside), edge.Media.Port()), Target: edge.Media})
+	s.must(err)
+	defer nat.Close()
 	s.publish(`layers: [{rate: 60kbit}]`)
-	replies := make(chan http.Header, 1)
-	v := s.watchWith("/game", answerTap(func(header http.Header, answer string) string {
-		replies <- header
-		return answer
-	}).options())
-	header := <-replies
-	session := s.door + header.Get("Location")
-	fragment := "m=video 9 UDP/TLS/RTP/SAVPF 96\r\na=mid:0\r\na=candidate:1 1 udp 1 viewer.local 9 typ host\r\na=end-of-candidates\r\n"
-	if code, _, body := s.request(http.MethodPatch, session, fragment, s.viewToken(),
-		"Content-Type: application/trickle-ice-sdpfrag", "If-Match: "+header.Get("ETag")); code != http.StatusNoContent {
-		t.Errorf("PATCH: %d %s", code, body)
+	for _, unreachable := range []string{outside, inside} {
+		useless := regexp.MustCompile(`a=candidate:.* (` + unreachable + ` |tcptype).*\n`)
+		s.watchWith("/game", answerTap(func(_ http.Header, answer string) string { return useless.ReplaceAllString(answer, "") }).options()).awaitFirst()
+		if crossed := nat.Counters().Down.Packets > 0; crossed != (unreachable == inside) {
+			t.Errorf("with %s unreachable, media crossed the NAT: %v", unreachable, crossed)
+		}
 	}
-	v.awaitFresh(firstFrame)
-	v.Close()
-	// A viewer may not be refused while there is room, so the seat must be free at once.
-	s.watch(0).awaitFirst()
+
+	edge.Kill()
+	output, err := exec.CommandContext(t.Context(), edge.Argv[0], append(edge.Argv[1:], "--announce", "127.0.0")...).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "--announce") || !strings.Contains(string(output), `"127.0.0"`) {
+		t.Errorf("with a malformed address the node said: %s", output)
+	}
 }

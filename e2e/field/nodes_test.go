@@ -65,6 +65,7 @@ func TestAnEdgeDiesAndItsAlternativeHangs(t *testing.T) {
 }
 
 func TestTheSenderFindsAnotherOrigin(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(stage, *launch.Node){
 		"killed":  func(_ stage, origin *launch.Node) { origin.Kill() },
 		"hung":    func(s stage, origin *launch.Node) { s.must(origin.Pause()) },

@@ -25,7 +25,13 @@ type ear struct {
 	failure      error
 }
 
-const earVideoType, earAudioType = 96, 111
+const opusType = 111
+
+// plainLines are the least that a viewer with sound can offer.
+var plainLines = []dial.Line{
+	{Formats: []dial.Format{{Name: "H264", PayloadType: 96, Parameters: "packetization-mode=1;profile-level-id=42e01f"}}},
+	{Audio: true, Formats: []dial.Format{{Name: "opus", PayloadType: opusType}}},
+}
 
 func (e *ear) Connected(mono.Time)           {}
 func (e *ear) Failed(_ mono.Time, err error) { e.failure = err }
@@ -40,7 +46,7 @@ func (e *ear) RTCP(_ mono.Time, compound []byte) {
 }
 
 func (e *ear) RTP(_ mono.Time, header *rtp.Header, payload []byte) {
-	if header.PayloadType == earAudioType {
+	if header.PayloadType == opusType {
 		if truth, err := new(synth.Reader).Audio(payload); err == nil {
 			e.audio = e.presented(header, 48_000) - float64(truth.Frame)*synth.AudioFrame.Seconds()
 		}
@@ -70,10 +76,7 @@ func TestLipSyncWithSlowVideoACachedStartAndASwitch(t *testing.T) {
 	identity, err := transport.NewIdentity()
 	s.must(err)
 	local, signaller := dial.NewLocal(identity), dial.Signaller{Token: s.fleet.ViewToken}
-	grant, err := signaller.Post(t.Context(), s.door+"/whep/"+s.broadcast+"/game?layer=0", local.Offer([]dial.Line{
-		{Formats: []dial.Format{{Name: "H264", PayloadType: earVideoType, Parameters: "packetization-mode=1;profile-level-id=42e01f"}}},
-		{Audio: true, Formats: []dial.Format{{Name: "opus", PayloadType: earAudioType}}},
-	}))
+	grant, err := signaller.Post(t.Context(), s.door+"/whep/"+s.broadcast+"/game?layer=0", local.Offer(plainLines))
 	s.must(err)
 	e := &ear{reports: map[uint32]*rtcp.SenderReport{}}
 	loop := dial.NewLoop(func(now mono.Time) mono.Time { return e.Tick(now) })

@@ -1,0 +1,149 @@
+package field
+
+import (
+	"flag"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/launch"
+	"spillway.example/spillway/internal/transport"
+)
+
+var leakSessions = flag.Int("sessions", 1500, "how many sessions the leak test makes")
+
+func TestTrickleThenDeleteFreesTheSeat(t *testing.T) {
+	s := onOwn(t, launch.Config{Origins: 1, Edges: 1, Seats: 1})
+	s.publish(`layers: [{rate: 60kbit}]`)
+	replies := make(chan http.Header, 1)
+	v := s.watchWith("/game", answerTap(func(header http.Header, answer string) string {
+		replies <- header
+		return answer
+	}).options())
+	header := <-replies
+	session := s.door + header.Get("Location")
+	fragment := "m=video 9 UDP/TLS/RTP/SAVPF 96\r\na=mid:0\r\na=candidate:1 1 udp 1 viewer.local 9 typ host\r\na=end-of-candidates\r\n"
+	if code, _, body := s.request(http.MethodPatch, session, fragment, s.viewToken(),
+		"Content-Type: application/trickle-ice-sdpfrag", "If-Match: "+header.Get("ETag")); code != http.StatusNoContent {
+		t.Errorf("PATCH: %d %s", code, body)
+	}
+	v.awaitFresh(firstFrame)
+	v.Close()
+	// A viewer may not be refused while there is room, so the seat must be free at once.
+	s.watch(0).awaitFirst()
+}
+
+func (s stage) plainOffer() string {
+	identity, err := transport.NewIdentity()
+	s.must(err)
+	return dial.NewLocal(identity).Offer(plainLines)
+}
+
+func TestAPageOnAnotherOriginCanReadEveryReply(t *testing.T) {
+	s := onShared(t)
+	s.publish(`layers: [{rate: 60kbit}]`)
+	s.await("a live stream", patience, s.live)
+	const page = "https://page.example"
+	expect := func(header http.Header, name string, values ...string) {
+		t.Helper()
+		for _, value := range values {
+			if got := header.Get(name); got != "*" && !strings.Contains(strings.ToLower(got), strings.ToLower(value)) {
+				t.Errorf("%s is %q, which lacks %q", name, got, value)
+			}
+		}
+	}
+	// fetch does what a browser does for a script, and checks what the browser would.
+	fetch := func(method, url, kind, body string, want int) (http.Header, string) {
+		t.Helper()
+		_, allowed, _ := s.request(http.MethodOptions, url, "", "Origin: "+page,
+			"Access-Control-Request-Method: "+method, "Access-Control-Request-Headers: authorization,content-type")
+		expect(allowed, "Access-Control-Allow-Origin", page)
+		expect(allowed, "Access-Control-Allow-Methods", method)
+		expect(allowed, "Access-Control-Allow-Headers", "Authorization", "Content-Type")
+		code, header, content := s.request(method, url, body, "Origin: "+page, "Content-Type: "+kind, s.viewToken())
+		expect(header, "Access-Control-Allow-Origin", page)
+		expect(header, "Access-Control-Expose-Headers", "Location", "Retry-After")
+		if code != want {
+			t.Fatalf("%s %s: %d %s", method, url, code, content)
+		}
+		return header, content
+	}
+	base := s.door + "/whep/" + s.broadcast
+	granted, _ := fetch(http.MethodPost, base+"/game", "application/sdp", s.plainOffer(), http.StatusCreated)
+	fetch(http.MethodPatch, s.door+granted.Get("Location"), "application/json", `{"layer":[0]}`, http.StatusNoContent)
+	fetch(http.MethodDelete, s.door+granted.Get("Location"), "", "", http.StatusOK)
+	refused, reason := fetch(http.MethodPost, base+"/other", "application/sdp", s.plainOffer(), http.StatusConflict)
+	if refused.Get("Retry-After") == "" || !strings.Contains(reason, `"not-live"`) {
+		t.Errorf("the refusal is %v %s", refused, reason)
+	}
+}
+
+// footprint is what an edge holds.
+type footprint struct{ seats, goroutines, heap int }
+
+func (s stage) footprint(edge *launch.Node) footprint {
+	number := func(text, name string) int {
+		match := regexp.MustCompile(`(?m)^` + name + ` (\d+)$`).FindStringSubmatch(text)
+		if match == nil {
+			s.Fatalf("the edge does not report %s", name)
+		}
+		n, _ := strconv.Atoi(match[1])
+		return n
+	}
+	metrics := s.get(edge.Admin + "/metrics")
+	profile := edge.Admin + "/debug/pprof/heap?gc=1&debug=1"
+	s.get(profile) // pools give their contents up at the second collection
+	return footprint{number(metrics, "spillway_viewers"), number(metrics, "go_goroutines"), number(s.get(profile), "# HeapAlloc =")}
+}
+
+func TestSessionsLeaveNothingBehind(t *testing.T) {
+	s := onOwn(t, launch.Config{Origins: 1, Edges: 1, Seats: *leakSessions})
+	s.publish(`frame_rate: 2, layers: [{rate: 3kbit}]`)
+	s.await("a live stream", patience, s.live)
+	edge := s.fleet.Node("edge-1")
+	browser := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	call := dial.Call{
+		Signaller: dial.Signaller{Client: browser, Token: s.fleet.ViewToken},
+		URL:       edge.HTTP + "/whep/" + s.broadcast + "/game", Lines: plainLines, Silence: patience,
+	}
+	connectThen := func(end func(*dial.Conn)) func() error {
+		return func() error {
+			conn, err := dial.Connect(t.Context(), call)
+			if err == nil {
+				end(conn)
+			}
+			return err
+		}
+	}
+	leave, vanish := connectThen((*dial.Conn).Close), connectThen((*dial.Conn).Abandon)
+	neverConnect := func() error {
+		_, err := call.Signaller.Post(t.Context(), call.URL, s.plainOffer())
+		return err
+	}
+	visit := func(sessions int, kinds ...func() error) {
+		var visitors errgroup.Group
+		for i := range sessions {
+			visitors.Go(kinds[i%len(kinds)])
+			time.Sleep(10 * time.Millisecond)
+		}
+		s.must(visitors.Wait())
+	}
+
+	visit(300, leave) // fills the caches, and whatever is made at its first use
+	time.Sleep(time.Second)
+	before := s.footprint(edge)
+	visit(*leakSessions, leave, vanish, neverConnect)
+	var after footprint
+	defer func() { t.Logf("from %+v to %+v", before, after) }()
+	s.await("the edge to shrink", 2*patience, func() bool {
+		time.Sleep(time.Second)
+		after = s.footprint(edge)
+		return after.seats == 0 && after.goroutines <= before.goroutines && after.heap <= before.heap*11/10
+	})
+}
