@@ -145,15 +145,15 @@ func (v *screen) awaitFresh(limit time.Duration) picture {
 	return v.await("a fresh picture", limit, func(p picture) bool { return p.Sent.After(now) })
 }
 
-func (v *screen) awaitLayer(layer int) picture {
+func (v *screen) awaitLayer(layer int) {
 	v.stage.Helper()
-	return v.await("layer "+strconv.Itoa(layer), patience, func(p picture) bool { return int(p.Layer) == layer })
+	v.await("layer "+strconv.Itoa(layer), patience, func(p picture) bool { return int(p.Layer) == layer })
 }
 
-func (v *screen) switchTo(layer int) picture {
+func (v *screen) switchTo(layer int) {
 	v.stage.Helper()
 	v.stage.must(v.SetLayers(v.stage.Context(), layer))
-	return v.awaitLayer(layer)
+	v.awaitLayer(layer)
 }
 
 // neverStood fails the test if the game's picture has stood still for longer than the limit, or does now.

@@ -135,7 +135,7 @@ func TestSessionsLeaveNothingBehind(t *testing.T) {
 		s.must(visitors.Wait())
 	}
 
-	visit(300, leave) // fills the caches, and whatever is made at its first use
+	visit(10, leave) // some things are made at their first use
 	time.Sleep(time.Second)
 	before := s.footprint(edge)
 	visit(*leakSessions, leave, vanish, neverConnect)

@@ -40,15 +40,15 @@ func NewLane(model Model, deliver func(datagram []byte)) *Lane {
 	return l
 }
 
-// Send puts a copy of the datagram on its way.
-func (l *Lane) Send(datagram []byte) {
+// Send puts a copy of the datagram on its way, as of the moment, now or past, when it was sent.
+func (l *Lane) Send(sent mono.Time, datagram []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.closed {
 		return
 	}
 	now := mono.Now()
-	arrival, copies := l.model.Send(now, len(datagram))
+	arrival, copies := l.model.Send(sent, len(datagram))
 	for range copies {
 		switch {
 		case arrival <= now && len(l.flying) == 0:

@@ -16,9 +16,6 @@ const (
 	maxClients = 4096
 	// clientIdle is how long a client is kept with no datagram either way. WebRTC gives up sooner.
 	clientIdle = time.Minute
-	// socketBuffer holds a keyframe of every layer at once. The kernel may grant less.
-	socketBuffer = 8 << 20
-	maxDatagram  = 1 << 16
 )
 
 var anyLoopbackPort = netip.MustParseAddrPort("127.0.0.1:0")
@@ -73,12 +70,12 @@ func Listen(config ProxyConfig) (*Proxy, error) {
 	if err != nil {
 		return nil, fmt.Errorf("link: %w", err)
 	}
-	enlarge(socket)
 	p := &Proxy{
 		socket: socket, target: config.Target, settings: config.Settings, seed: config.Seed,
 		clients: map[netip.AddrPort]*client{},
 	}
-	p.running.Go(p.relayUp)
+	reader := newStampedReader(socket)
+	p.running.Go(func() { p.relayUp(reader) })
 	return p, nil
 }
 
@@ -122,11 +119,10 @@ func (p *Proxy) Close() {
 	p.running.Wait()
 }
 
-func (p *Proxy) relayUp() {
+func (p *Proxy) relayUp(reader *stampedReader) {
 	defer p.Rebind() // with nobody to open new sockets, that ends every client
-	buffer := make([]byte, maxDatagram)
 	for {
-		n, from, err := p.socket.ReadFromUDPAddrPort(buffer)
+		datagram, from, at, err := reader.read()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -134,7 +130,7 @@ func (p *Proxy) relayUp() {
 			continue
 		}
 		if c := p.clientAt(from); c != nil {
-			c.up.Send(buffer[:n])
+			c.up.Send(at, datagram)
 		}
 	}
 }
@@ -150,7 +146,7 @@ func (p *Proxy) clientAt(addr netip.AddrPort) *client {
 	if err != nil {
 		return nil
 	}
-	enlarge(socket)
+	reader := newStampedReader(socket)
 	// A write that fails is one more lost packet, which is what UDP's users expect.
 	c := &client{
 		socket: socket,
@@ -160,22 +156,21 @@ func (p *Proxy) clientAt(addr netip.AddrPort) *client {
 	p.seed++
 	p.clients[addr] = c
 	p.running.Go(func() {
-		c.relayDown()
+		c.relayDown(reader)
 		p.remove(addr, c)
 	})
 	return c
 }
 
 // relayDown returns when the client's socket is closed or has long been idle.
-func (c *client) relayDown() {
-	buffer := make([]byte, maxDatagram)
+func (c *client) relayDown(reader *stampedReader) {
 	var last Traffic
 	_ = c.socket.SetReadDeadline(time.Now().Add(clientIdle))
 	for {
-		n, err := c.socket.Read(buffer)
+		datagram, _, at, err := reader.read()
 		switch {
 		case err == nil:
-			c.down.Send(buffer[:n])
+			c.down.Send(at, datagram)
 		case errors.Is(err, net.ErrClosed):
 			return
 		case errors.Is(err, os.ErrDeadlineExceeded):
@@ -196,9 +191,4 @@ func (p *Proxy) remove(addr netip.AddrPort, c *client) {
 	defer p.mu.Unlock()
 	p.departed = p.departed.Plus(c.traffic())
 	delete(p.clients, addr)
-}
-
-func enlarge(socket *net.UDPConn) {
-	_ = socket.SetReadBuffer(socketBuffer)
-	_ = socket.SetWriteBuffer(socketBuffer)
 }

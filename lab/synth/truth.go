@@ -58,14 +58,14 @@ func seal(t Truth, units ...[]byte) Truth {
 	for _, unit := range units {
 		t.Length += len(unit)
 	}
-	room := units[0][bytes.Index(units[0], []byte(truthMarker)):]
-	fields := t.appendFields(room[:len(truthMarker)])
+	before, room, _ := bytes.Cut(units[0], []byte(truthMarker))
+	fields := t.appendFields(room[:0])
 
 	var d digest
 	for _, unit := range units {
 		d.write(unit)
 	}
-	appendField(fields, uint64(d.checksum(len(units[0])-len(room))), checksumBytes)
+	appendField(fields, uint64(d.checksum(len(before))), checksumBytes)
 	return t
 }
 
