@@ -73,12 +73,12 @@ func (c *capacity) observe(t *fate) (queue time.Duration) {
 		c.set(min(c.rate, c.proof.rate(least)))
 	}
 	if bytes := t.share(t.received); t.received > 1 && bytes >= shortTrain {
-		c.measure(t, bytes, least)
+		c.measure(t, bytes, least, queue)
 	}
 	return queue
 }
 
-func (c *capacity) measure(t *fate, bytes int, least time.Duration) {
+func (c *capacity) measure(t *fate, bytes int, least, queue time.Duration) {
 	spread := t.latest - t.earliest
 	claim := proof{bytes, t.delay(t.latest), t.delay(t.latest) - least + clockSlack}
 	// The head's own time on the wire is not part of the spread, and its size is unknown.
@@ -86,7 +86,7 @@ func (c *capacity) measure(t *fate, bytes int, least time.Duration) {
 	if bytes >= longTrain {
 		// Some of the tail's delay was probably jitter.
 		claim.delay -= min(c.jitter/2, claim.took/6)
-		c.doubt(rateOf(behindHead, max(spread-c.jitter-clockSlack, 1)))
+		c.doubt(rateOf(behindHead, max(spread-c.jitter-clockSlack, 1)), queue)
 	} else {
 		// A short train magnifies every error, in the head's size and in the least delay.
 		behindHead = bytes - packetSize
@@ -116,9 +116,13 @@ func (c *capacity) observeNoise(t *fate, queue time.Duration) {
 }
 
 // doubt takes the highest rate that a long train's spread allows.
-func (c *capacity) doubt(rate float64) {
+// A slow train that also had to queue is much stronger evidence.
+func (c *capacity) doubt(rate float64, queue time.Duration) {
 	c.slow, c.fastest = c.slow+1, max(c.fastest, rate)
-	if c.fastest >= c.rate || c.slow == slowTrains {
+	if queue > burstTime+jitterBursts*c.jitter {
+		c.slow += slowTrains / 3
+	}
+	if c.fastest >= c.rate || c.slow >= slowTrains {
 		c.set(min(c.rate, c.fastest))
 		c.slow, c.fastest = 0, 0
 	}

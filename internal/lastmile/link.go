@@ -78,16 +78,25 @@ func (l *Link) TransportFeedback(now mono.Time, packet []byte) {
 		return
 	}
 	l.feedbackAt = now
-	l.ledger.settle(report, func(t *fate) {
-		queue := l.capacity.observe(t)
-		why, delivered := l.detector.observe(t, queue, l.limit.probing(now))
-		if why == standingQueue {
-			l.capacity.saturated(delivered)
-		}
-		if why != uncongested {
-			l.limit.impose(now, why, delivered)
-		}
-	})
+	l.ledger.settle(report, func(t *fate) { l.learn(now, t) })
+}
+
+func (l *Link) learn(now mono.Time, t *fate) {
+	former := l.capacity.rate
+	queue := l.capacity.observe(t)
+	why, delivered := l.detector.observe(t, queue, l.limit.probing(now))
+	if why == standingQueue {
+		l.capacity.saturated(delivered)
+	}
+	if why != uncongested {
+		l.limit.impose(now, why, delivered)
+	}
+	if l.capacity.rate < former/2 && queue > burstTime {
+		// The link has collapsed. What left at the old pace fills its queue, where repairs would be lost too.
+		l.limit.impose(now, standingQueue, l.capacity.rate)
+		l.refill(now)
+		l.pacer.pause(queue + now.Sub(t.sentAt))
+	}
 }
 
 // ReceiverReport takes the report block of the viewer's main picture; rtt is zero

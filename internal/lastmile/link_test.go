@@ -124,6 +124,14 @@ func TestALowFirstMeasurementIsOutgrown(t *testing.T) {
 	eachRun(t, other("unlucky start"), func(t *testing.T, o outcome) { wantSettled(t, o, 2, 2*second) })
 }
 
+func TestASwingingLinkIsNotFollowed(t *testing.T) {
+	eachRun(t, other("swinging"), func(t *testing.T, o outcome) {
+		if len(o.switches) > 10 {
+			t.Error("want at most half of the link's 20 changes followed")
+		}
+	})
+}
+
 func TestALongerRouteIsForgiven(t *testing.T) {
 	eachRun(t, other("route 150 ms longer"), func(t *testing.T, o outcome) { wantSettled(t, o, 2, 20*second) })
 }

@@ -22,6 +22,8 @@ const (
 	maxBurst = 64_000
 	// idleTime is how much of its pace a viewer must leave unused to have no backlog.
 	idleTime = 30 * time.Millisecond
+	// longestPause is less than a player's buffer.
+	longestPause = 150 * time.Millisecond
 	// minInterval bounds the sends that pacing may cost.
 	minInterval = 5 * time.Millisecond
 )
@@ -60,6 +62,11 @@ func (p *pacer) allowance() int {
 }
 
 func (p *pacer) spend(bytes int) { p.credit = max(p.credit-float64(bytes), -maxBurst) }
+
+// pause gives the link some time to empty its queue.
+func (p *pacer) pause(d time.Duration) {
+	p.credit = min(p.credit, 0) - bytesIn(min(d, longestPause), p.rate)
+}
 
 // interval returns to a backlog before the bucket is full, so that a late wake-up loses no credit.
 func (p *pacer) interval(tick time.Duration) time.Duration {

@@ -87,6 +87,12 @@ var otherTrials = []namedTrial{
 	{"huge keyframes", steady([]source{{30, []int{1436e3}, 300, keyPeriod}}, pathOf(10*link.Mbit, 20*ms))},
 	{"rare keyframes, jitter", steady([]source{{30, caster.rates, 8, 20 * second}}, fast.with(func(p *path) { p.Jitter = 30 * ms }))},
 	{"unlucky start", steady(gameOnly, pathOf(100*link.Kbit, 200*ms)).with(func(t *trial) { t.changes = map[time.Duration]path{200 * ms: fast} })},
+	{"swinging", steady(gameOnly, fast).with(func(t *trial) {
+		t.changes = make(map[time.Duration]path)
+		for at := 3 * second; at < t.length; at += 6 * second {
+			t.changes[at], t.changes[at+3*second] = tidewater, fast
+		}
+	})},
 	{"route 150 ms longer", squeezed(fast.with(func(p *path) { p.Delay = 170 * ms }))},
 	{"always policed", steady(gameOnly, fast.with(func(p *path) { p.policer = 3500 * link.Kbit }))},
 	{"one layer, 20% loss", squeezed(fast.losing(0.2, 1)).with(func(t *trial) { t.sources = []source{{60, []int{6e6}, 8, keyPeriod}} })},
