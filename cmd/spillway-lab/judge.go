@@ -73,14 +73,14 @@ func (c *checkCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := s.Complete(r); err != nil {
-		return err
-	}
 	return c.judge(s, r)
 }
 
 // judge writes the report, prints its summary, and returns the exit status unless the run passed.
 func (f reportFlag) judge(s *scenario.Scenario, r *record.Record) error {
+	if err := s.Complete(r); err != nil {
+		return err
+	}
 	result := report.New(s, r)
 	if err := result.Save(f.Report); err != nil {
 		return err

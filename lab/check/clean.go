@@ -13,6 +13,8 @@ const (
 	fairShare = 0.9
 	// shortestMeasure is the least settled viewing from which a bitrate can be told.
 	shortestMeasure = record.Second
+	// climbTime is how long a viewer may take to regain its layer once its link has widened again.
+	climbTime = 20 * record.Second
 	// wireOverhead is what headers, padding and repair add to a stream on a viewer's link.
 	wireOverhead = 1.15
 )
@@ -86,7 +88,7 @@ func (t *trial) froze(v *record.Viewer) bool {
 // allows, apart from the time that its joins and moves took.
 func (t *trial) bitrateShare(v *record.Viewer) (share float64, measured bool) {
 	var got, due float64
-	for i, entitled := range t.entitlement(v) {
+	for i := range v.Lines {
 		line := &v.Lines[i]
 		layers := t.sender(line.Stream).Layers
 		if len(layers) == 0 {
@@ -97,7 +99,7 @@ func (t *trial) bitrateShare(v *record.Viewer) (share float64, measured bool) {
 		}
 		var length record.Millis
 		for _, span := range settled(v, line) {
-			due += layers[entitled].Frames.Sum(span) * frameSize(layers[entitled])
+			due += t.due(v, i, span)
 			length += span.Length()
 		}
 		measured = measured || length >= shortestMeasure
@@ -108,13 +110,30 @@ func (t *trial) bitrateShare(v *record.Viewer) (share float64, measured bool) {
 	return got / due, true
 }
 
+// due returns the bytes that a line was entitled to in a span.
+func (t *trial) due(v *record.Viewer, line int, span record.Span) float64 {
+	at := func(rate int, span record.Span) float64 {
+		layer := t.sender(v.Lines[line].Stream).Layers[t.entitlement(v, rate)[line]]
+		return layer.Frames.Sum(span) * frameSize(layer)
+	}
+	bytes := 0.0
+	for _, f := range t.Faults {
+		narrow := record.Span{From: max(span.From, f.From), To: min(span.To, f.To+climbTime)}
+		if f.Group == v.Group && f.Rate > 0 && narrow.Length() > 0 {
+			bytes += at(v.LinkRate, record.Span{From: span.From, To: narrow.From}) + at(f.Rate, narrow)
+			span.From = narrow.To
+		}
+	}
+	return bytes + at(v.LinkRate, span)
+}
+
 // frameSize is a layer's mean. Weighing frames by it keeps a short stay from being judged on where the keyframes fell.
 func frameSize(l record.Layer) float64 { return float64(l.Bytes) / float64(max(1, l.Frames.Total())) }
 
-// entitlement returns, for each line, the highest wanted layer that fits the link, the main picture first.
-func (t *trial) entitlement(v *record.Viewer) []int {
+// entitlement returns, for each line, the highest wanted layer that fits a link of the given rate, the main picture first.
+func (t *trial) entitlement(v *record.Viewer, linkRate int) []int {
 	entitled := make([]int, len(v.Lines))
-	spare := float64(v.LinkRate) / wireOverhead
+	spare := float64(linkRate) / wireOverhead
 	order := make([]int, len(v.Lines))
 	for i, line := range v.Lines {
 		order[i] = i
@@ -126,7 +145,7 @@ func (t *trial) entitlement(v *record.Viewer) []int {
 	for _, i := range order {
 		layers := t.sender(v.Lines[i].Stream).Layers
 		for l := min(v.Lines[i].Layer, len(layers)-1); l > 0; l-- {
-			if extra := float64(layers[l].Rate - layers[0].Rate); v.LinkRate == 0 || extra <= spare {
+			if extra := float64(layers[l].Rate - layers[0].Rate); linkRate == 0 || extra <= spare {
 				entitled[i], spare = l, spare-extra
 				break
 			}

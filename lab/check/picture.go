@@ -107,6 +107,9 @@ func (v *Viewer) noteGap(at record.Millis, line int, previous, next synth.Truth)
 	}
 	if v.account.Witness {
 		v.stripe.tally.WorstGap.Raise(at, int64(at-since))
+	}
+	// A joiner may leap from the cached group to a newer keyframe, which loses it nothing.
+	if v.account.Witness && at >= v.account.From+settleTime {
 		v.stripe.tally.Skipped.Add(at, int64(skipped))
 	}
 	stood := at - since

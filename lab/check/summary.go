@@ -199,7 +199,11 @@ func (t *trial) timeline() Timeline {
 		line.addViewer(&t.Viewers[i])
 	}
 	for _, s := range t.Senders {
-		line.Uplink[s.Stream] = s.Uplink
+		uplink := slices.Clone(s.Uplink)
+		if len(uplink) > 0 && len(s.Sending) > 0 && s.Sending[0].From < 0 { // the first second holds all that came before it
+			uplink[0] = uplink[0] * int64(record.Second) / int64(record.Second-s.Sending[0].From)
+		}
+		line.Uplink[s.Stream] = uplink
 		for _, r := range s.Requests {
 			line.Requests.Add(record.ToMillis(r.At), 1)
 		}

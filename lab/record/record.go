@@ -95,12 +95,16 @@ type Fault struct {
 	Effect Effect   `json:"effect"`
 	Nodes  []string `json:"nodes,omitempty"` // empty if the lab does not know which were hit
 	Count  int      `json:"count,omitempty"` // how many nodes were hit
+	// Group names viewers whose links it narrowed to Rate bit/s.
+	Group string `json:"group,omitempty"`
+	Rate  int    `json:"rate,omitempty"`
 }
 
 // Node is a server process, and what the operating system charged it.
 type Node struct {
 	Name   string `json:"name"`
 	Role   string `json:"role"`
+	Cores  int    `json:"cores,omitempty"`  // that it had to itself
 	CPU    Series `json:"cpu,omitempty"`    // milliseconds of user and kernel time
 	Memory Series `json:"memory,omitempty"` // resident bytes
 	// Crashed says that it ended when no fault had told it to.

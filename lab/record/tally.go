@@ -16,7 +16,7 @@ type Tally struct {
 	Verified   Series `json:"verified,omitempty"`    // bytes of verified video and audio
 	WorstDelay Series `json:"worst_delay,omitempty"` // milliseconds added, at settled witnesses
 	WorstGap   Series `json:"worst_gap,omitempty"`   // milliseconds between two frames, at witnesses
-	Skipped    Series `json:"skipped,omitempty"`     // frames that witnesses never saw
+	Skipped    Series `json:"skipped,omitempty"`     // frames that witnesses never saw, their first 10 s aside
 	NACKed     Series `json:"nacked,omitempty"`      // packets that witnesses asked for again
 	Asked      Series `json:"asked,omitempty"`       // keyframe requests that viewers sent
 

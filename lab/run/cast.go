@@ -68,7 +68,7 @@ func setFault(sender *senders.Sender, config senders.Config, f *scenario.Fault, 
 		return sender.SetLayerStopped(f.Layer, on)
 	case scenario.DegradeSender:
 		if on {
-			return sender.SetLink(f.Link)
+			return sender.SetLink(degraded(*config.Link, f))
 		}
 		return sender.SetLink(*config.Link)
 	}

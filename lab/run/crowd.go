@@ -35,8 +35,8 @@ type crowd struct {
 	judge    *check.Audience
 	audience *audience.Audience
 
-	mu     sync.Mutex // guards the rest
-	burst  *scenario.Fault
+	mu     sync.Mutex        // guards the rest
+	faults []*scenario.Fault // those in force on the viewers' links
 	rogues int
 	tardy  time.Duration // the longest that an arrival was behind its time
 }
@@ -112,8 +112,12 @@ func (c *crowd) spec(visit scenario.Visit) audience.Spec {
 // link returns a group's link as it is now.
 func (c *crowd) link(g *scenario.Group) link.Settings {
 	settings := g.Link
-	if c.burst != nil && !g.Witness {
-		settings.Loss, settings.Burst = max(settings.Loss, c.burst.Loss), cmp.Or(c.burst.Burst, settings.Burst)
+	for _, f := range c.faults {
+		if f.Do == scenario.Loss && !g.Witness {
+			settings.Loss, settings.Burst = max(settings.Loss, f.Loss), cmp.Or(f.Burst, settings.Burst)
+		} else if f.Group == g.Name {
+			settings = degraded(g.Link, f)
+		}
 	}
 	return settings
 }
@@ -121,9 +125,9 @@ func (c *crowd) link(g *scenario.Group) link.Settings {
 // disturb begins a fault on the viewers.
 func (c *crowd) disturb(ctx context.Context, f *scenario.Fault) (undo, error) {
 	switch f.Do {
-	case scenario.Loss:
-		c.setBurst(f)
-		return func() error { c.setBurst(nil); return nil }, nil
+	case scenario.Loss, scenario.DegradeViewers:
+		c.toggle(f)
+		return func() error { c.toggle(f); return nil }, nil
 	case scenario.AskKeyframes:
 		for at := f.At; at < f.At+f.For && sleepUntil(ctx, c.start.Add(at)); at += f.Every {
 			c.audience.AskKeyframes()
@@ -134,12 +138,13 @@ func (c *crowd) disturb(ctx context.Context, f *scenario.Fault) (undo, error) {
 	}
 }
 
-func (c *crowd) setBurst(f *scenario.Fault) {
+// toggle puts a fault on the viewers' links, or takes it off.
+func (c *crowd) toggle(f *scenario.Fault) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.burst = f
+	c.faults = toggled(c.faults, f)
 	for i := range c.scenario.Groups {
-		if g := &c.scenario.Groups[i]; !g.Witness {
+		if g := &c.scenario.Groups[i]; !g.Witness && (f.Group == "" || f.Group == g.Name) {
 			c.audience.SetLink(g.Name, c.link(g))
 		}
 	}
@@ -169,14 +174,13 @@ func (c *crowd) addRogues(f *scenario.Fault) (undo, error) {
 
 // cut parts the viewers from some edges, and from their front doors where those are known.
 func (c *crowd) cut(edges []string, doorOf func(node string) string, way link.Direction) undo {
-	set := func(way link.Direction) error {
+	set := func(way link.Direction) {
 		for _, edge := range edges {
 			c.audience.Cut(edge, doorOf(edge), way)
 		}
-		return nil
 	}
-	_ = set(cmp.Or(way, link.Both))
-	return func() error { return set(0) }
+	set(cmp.Or(way, link.Both))
+	return func() error { set(0); return nil }
 }
 
 func (c *crowd) close() *record.Record {

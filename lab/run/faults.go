@@ -41,7 +41,7 @@ func (p *play) direct(ctx context.Context, tasks *errgroup.Group) error {
 // inflict does as much of a fault as lies within this process's parts.
 func (p *play) inflict(ctx context.Context, f *scenario.Fault, nodes []string) error {
 	switch f.Do {
-	case scenario.Loss, scenario.AskKeyframes, scenario.Misbehave:
+	case scenario.Loss, scenario.DegradeViewers, scenario.AskKeyframes, scenario.Misbehave:
 		if p.crowd != nil {
 			return p.hold(ctx, f, nil, func() (undo, error) { return p.crowd.disturb(ctx, f) })
 		}
@@ -117,12 +117,12 @@ func (p *play) rollingRestart(ctx context.Context, f *scenario.Fault, nodes []st
 }
 
 func (p *play) announce(f *scenario.Fault, nodes []string) record.Fault {
-	entry := record.Fault{Span: record.Span{From: p.now()}, Name: f.Name(strings.Join(nodes, ", ")), Nodes: nodes, Count: len(nodes)}
 	var role scenario.Role
 	if len(nodes) > 0 {
 		role = scenario.RoleOf(nodes[len(nodes)-1])
 	}
-	entry.Effect = f.Effect(role)
+	entry := f.Entry(role, strings.Join(nodes, ", "))
+	entry.From, entry.Nodes, entry.Count = p.now(), nodes, len(nodes)
 	p.say("fault: %s", entry.Name)
 	return entry
 }

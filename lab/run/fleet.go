@@ -70,7 +70,6 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 	}
 	if err := f.pin(s.Fleet.EdgeCores); err != nil {
 		fmt.Fprintf(local.Progress, "edges are not pinned: %v\n", err)
-		s.Fleet.EdgeCores = 0
 	}
 	fmt.Fprintf(local.Progress, "starting %d origins, %d relays and %d edges\n", s.Fleet.Origins, s.Fleet.Relays, s.Fleet.Edges)
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
@@ -102,6 +101,7 @@ func (f *fleet) pin(edgeCores int) error {
 	}
 	for i, edge := range edges {
 		edge.CPUs = all[i*edgeCores : (i+1)*edgeCores]
+		f.nodes[edge.Name].account.Cores = edgeCores
 		edge.Argv = append(edge.Argv, "--shards", strconv.Itoa(edgeCores))
 	}
 	return nil

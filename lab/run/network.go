@@ -69,7 +69,7 @@ func (n *network) layLinks(s *scenario.Scenario, plan *launch.Fleet) error {
 
 // impair cuts or degrades the links on one side of the nodes.
 func (n *network) impair(f *scenario.Fault, nodes []string) undo {
-	change := func(edit func([]*scenario.Fault) []*scenario.Fault) {
+	toggle := func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		for _, l := range n.links {
@@ -78,21 +78,31 @@ func (n *network) impair(f *scenario.Fault, nodes []string) undo {
 				near = l.parent
 			}
 			if slices.Contains(nodes, near) {
-				l.faults = edit(l.faults)
+				l.faults = toggled(l.faults, f)
 				l.Set(l.settings())
 			}
 		}
 	}
-	change(func(faults []*scenario.Fault) []*scenario.Fault { return append(faults, f) })
-	return func() error {
-		change(func(faults []*scenario.Fault) []*scenario.Fault {
-			return slices.DeleteFunc(faults, func(other *scenario.Fault) bool { return other == f })
-		})
-		return nil
-	}
+	toggle()
+	return func() error { toggle(); return nil }
 }
 
-// settings returns the link under its faults. A degraded link keeps its delay unless the fault gives another.
+// toggled adds the fault to those in force, or removes it if it is among them.
+func toggled(faults []*scenario.Fault, f *scenario.Fault) []*scenario.Fault {
+	if i := slices.Index(faults, f); i >= 0 {
+		return slices.Delete(faults, i, i+1)
+	}
+	return append(faults, f)
+}
+
+// degraded returns the link that a fault makes of another. It keeps the delay unless the fault gives one.
+func degraded(base link.Settings, f *scenario.Fault) link.Settings {
+	settings := f.Link
+	settings.Delay = cmp.Or(settings.Delay, base.Delay)
+	return settings
+}
+
+// settings returns the link under its faults.
 func (l *nodeLink) settings() link.Settings {
 	settings := l.base
 	var cut link.Direction
@@ -100,8 +110,7 @@ func (l *nodeLink) settings() link.Settings {
 		if f.Do == scenario.Cut {
 			cut |= cmp.Or(f.Way, link.Both)
 		} else {
-			settings = f.Link
-			settings.Delay = cmp.Or(f.Link.Delay, l.base.Delay)
+			settings = degraded(l.base, f)
 		}
 	}
 	settings.Cut |= cut

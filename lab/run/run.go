@@ -30,7 +30,7 @@ type Local struct {
 }
 
 // Whole starts a fleet, plays the scenario on it and returns the record.
-// If the machine is too small to pin the edges, it says so and clears the scenario's EdgeCores.
+// If the machine is too small to pin the edges, it says so and runs them unpinned.
 func Whole(ctx context.Context, s *scenario.Scenario, local Local) (*record.Record, error) {
 	fleet, err := startFleet(ctx, s, local)
 	if err != nil {

@@ -25,9 +25,10 @@ const (
 	Degrade        Action = "degrade"         // its links to its parents or its children become Link
 	BlockGossip    Action = "block-gossip"
 
-	Loss         Action = "loss"          // viewers' links lose more; witnesses are spared
-	AskKeyframes Action = "ask-keyframes" // every viewer sends a PLI at every interval
-	Misbehave    Action = "misbehave"     // Count more viewers join, and behave as Conduct says
+	Loss           Action = "loss"            // viewers' links lose more; witnesses are spared
+	DegradeViewers Action = "degrade-viewers" // a group's links become Link
+	AskKeyframes   Action = "ask-keyframes"   // every viewer sends a PLI at every interval
+	Misbehave      Action = "misbehave"       // Count more viewers join, and behave as Conduct says
 
 	RestartSender Action = "restart-sender" // it vanishes, and publishes again after For
 	PauseSender   Action = "pause-sender"
@@ -62,6 +63,7 @@ type Fault struct {
 
 	Loss    link.Share `yaml:"loss"`
 	Burst   float64    `yaml:"burst"`
+	Group   string     `yaml:"group"`
 	Conduct Conduct    `yaml:"conduct"`
 	Count   int        `yaml:"count"`
 
@@ -84,6 +86,7 @@ var forms = map[Action]form{
 	Degrade:        {"target from link", "for"},
 	BlockGossip:    {"", "for"},
 	Loss:           {"loss", "burst for"},
+	DegradeViewers: {"group link", "for"},
 	AskKeyframes:   {"for every", ""},
 	Misbehave:      {"conduct count", "for"},
 	RestartSender:  {"for", "stream"},
@@ -95,7 +98,7 @@ var forms = map[Action]form{
 
 // Name describes the fault in a few words, with the given words for its nodes.
 func (f *Fault) Name(nodes string) string {
-	words := []string{string(f.Do), nodes, f.Stream}
+	words := []string{string(f.Do), nodes, f.Group, f.Stream}
 	switch f.Do {
 	case Cut, Degrade:
 		words = append(words, "from", string(f.From))
@@ -115,8 +118,16 @@ func (f *Fault) Name(nodes string) string {
 	return strings.Join(strings.Fields(strings.Join(words, " ")), " ")
 }
 
-// Effect says what the fault means for the promises, when it hits nodes of the given role.
-func (f *Fault) Effect(role Role) record.Effect {
+// Entry begins the fault's entry in a record, given the role of its nodes and the words for them.
+func (f *Fault) Entry(role Role, nodes string) record.Fault {
+	entry := record.Fault{Name: f.Name(nodes), Effect: f.effect(role)}
+	if f.Do == DegradeViewers {
+		entry.Group, entry.Rate = f.Group, int(f.Link.Rate)
+	}
+	return entry
+}
+
+func (f *Fault) effect(role Role) record.Effect {
 	switch f.Do {
 	case Drain, Terminate, RollingRestart:
 		if role == Edge {
@@ -127,7 +138,7 @@ func (f *Fault) Effect(role Role) record.Effect {
 		return map[Role]record.Effect{Origin: record.OriginDead, Relay: record.RelayDead, Edge: record.EdgeDead, AnyRole: record.EdgeDead}[role]
 	case Degrade, DegradeSender:
 		return record.LinkLoss
-	case Loss, AskKeyframes:
+	case Loss, DegradeViewers, AskKeyframes:
 		return record.ViewerLoss
 	case Misbehave:
 		return record.BadViewers
@@ -144,6 +155,8 @@ func (s *Scenario) Complete(r *record.Record) error {
 	}
 	if len(r.Nodes) == 0 {
 		r.Faults = s.schedule()
+	} else {
+		s.Fleet.EdgeCores = r.Nodes[len(r.Nodes)-1].Cores // an edge's; the machine may have been too small to pin them
 	}
 	return nil
 }
@@ -158,9 +171,9 @@ func (s *Scenario) schedule() []record.Fault {
 		if f.For == 0 && f.Do != Restart {
 			span.To = record.ToMillis(s.Duration)
 		}
-		faults = append(faults, record.Fault{
-			Span: span, Name: f.Name(f.Target.String()), Effect: f.Effect(role), Nodes: f.Target.Known(s.Fleet), Count: count,
-		})
+		entry := f.Entry(role, f.Target.String())
+		entry.Span, entry.Nodes, entry.Count = span, f.Target.Known(s.Fleet), count
+		faults = append(faults, entry)
 	}
 	return faults
 }

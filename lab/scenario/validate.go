@@ -195,6 +195,10 @@ func (s *Scenario) validateFault(at place, index int) {
 		at.key("conduct").require(!f.Conduct.Judged(), "%v is no misbehaviour; give it to a group", f.Conduct)
 		at.key("count").require(f.Count > 0 && f.Count <= maxViewers, "count must be from 1 to %d", maxViewers)
 	}
+	if f.Do == DegradeViewers {
+		ordinary := slices.ContainsFunc(s.Groups, func(g Group) bool { return g.Name == f.Group && !g.Witness })
+		at.key("group").require(ordinary, "%q is not a group, or is one of witnesses", f.Group)
+	}
 	if f.Stream != "" {
 		s.requireLayer(at, f.Stream, f.Layer)
 	} else if f.Do == StopLayer {

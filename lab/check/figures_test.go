@@ -1,0 +1,107 @@
+package check_test
+
+import (
+	"go/build"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/lab/check"
+)
+
+func TestFigures(t *testing.T) {
+	w := newWorld()
+	w.fleet.EdgeCores = 1
+	w.kill("edge-1", 150)
+	w.seat().play(high, 0, 150).move(156, "edge-2").play(high, 160, lastFrame)
+	w.join(18, check.Profile{}).move(19, "edge-2").play(high, 20, lastFrame)
+	w.join(0, check.Profile{}).move(0, "edge-2").play(low, 0, lastFrame)
+	w.join(0, check.Profile{})
+	v := w.judge()
+
+	for name, want := range map[string]float64{
+		"viewers": 4, "clean": 0.5, "clean_per_core": 1, "no_picture": 1, "full_bitrate": 0.5,
+		"first_frame_p50": 10, "first_frame_max": 210, "moves": 1, "moved": 1, "edge_gap_p99": 1100,
+		"witness_frames_lost": 10, "delay_p99": 10, "keyframe_delay_p99": 10,
+		"frozen": 1 / (29.99 + 27.99 + 29.99),
+	} {
+		if got := figure(t, v, name); math.Abs(got-want) > 1e-6 {
+			t.Errorf("%s is %v, want %v", name, got, want)
+		}
+	}
+	if v.Unclean[check.LowBitrate] != 1 || v.Unclean[check.NoPicture] != 1 || v.Edges[0].Name != "edge-2" {
+		t.Errorf("unclean %v; the worst edge is %s", v.Unclean, v.Edges[0].Name)
+	}
+}
+
+func TestThePlayoutBufferHidesOnlyShortDelays(t *testing.T) {
+	for held, frozen := range map[time.Duration]time.Duration{190 * time.Millisecond: 0, 500 * time.Millisecond: 300 * time.Millisecond} {
+		w := newWorld()
+		g := w.seat().play(high, 0, 100)
+		for n := 100; n < lastFrame; n++ { // frame 100 is held up, and those behind it come with it
+			g.delay = trip + max(0, held-time.Duration(n-100)*frameTime)
+			g.play(high, n, n+1)
+		}
+		if got := w.judge().Timeline.Groups["all"].Frozen; got != frozen {
+			t.Errorf("a frame held for %v freezes the picture for %v, want %v", held, got, frozen)
+		}
+	}
+}
+
+func TestThresholds(t *testing.T) {
+	w := newWorld()
+	w.seat().play(high, 0, lastFrame)
+	for name, limit := range map[string]string{"delay_p99": "9ms", "first_frame_max": "10ms", "viewers": "2", "drain_gap_p99": "1s", "clean": "none"} {
+		if err := w.thresholds.Set(name, limit); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got, want := broken(w.judge()), "viewers drain_gap_p99 delay_p99"; got != want {
+		t.Errorf("missed %q, want %q", got, want)
+	}
+	for name, limit := range map[string]string{"clen": "99%", "clean": "0.99", "delay_p99": "100", "moves": "NaN", "wire_ratio": "15%"} {
+		if w.thresholds.Set(name, limit) == nil {
+			t.Errorf("%s: %s was accepted", name, limit)
+		}
+	}
+}
+
+func TestSoundFramesAllocateNothing(t *testing.T) {
+	w := newWorld()
+	w.viewers = -1
+	w.seat().play(high, 0, lastFrame) // grows the series that viewers 0 and 251 share
+	w.viewers = 250
+	g := w.seat().play(high, 0, 1)
+	n := 1
+	if allocations := testing.AllocsPerRun(1, func() { g.play(high, n, n+100); n += 100 }); allocations != 0 {
+		t.Errorf("100 frames allocate %v times", allocations)
+	}
+}
+
+func BenchmarkVideo(b *testing.B) {
+	w := newWorld()
+	b.SetBytes(int64(frameBytes[high]))
+	var g *guest
+	for n := 0; b.Loop(); n = (n + 1) % lastFrame {
+		if n == 0 {
+			g = w.join(0, check.Profile{})
+		}
+		g.Video(when(n), 0, footage[high][n])
+	}
+}
+
+// The checker must not be able to repeat a mistake of the server's.
+func TestTheCheckerImportsNoServerCode(t *testing.T) {
+	for _, dir := range []string{".", "../record", "../synth"} {
+		p, err := build.ImportDir(dir, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, path := range p.Imports {
+			if name, ours := strings.CutPrefix(path, "spillway.example/spillway/"); ours && name != "lab/record" && name != "lab/synth" {
+				t.Errorf("%s imports %s", dir, path)
+			}
+		}
+	}
+}
