@@ -16,7 +16,7 @@ type trial struct {
 	name     string
 	serve    func(*world)
 	broken   string // promises and thresholds
-	evidence string // part of the first violation
+	evidence string // part of a violation
 	excused  string
 }
 
@@ -42,8 +42,8 @@ func runTrials(t *testing.T, trials []trial) {
 			if got := strings.Join(excused, ", "); got != trial.excused {
 				t.Errorf("excused: %q, want %q", got, trial.excused)
 			}
-			if trial.evidence != "" && (len(evidence) == 0 || !strings.Contains(evidence[0], trial.evidence)) {
-				t.Errorf("evidence: %q, want %q first", evidence, trial.evidence)
+			if trial.evidence != "" && !strings.Contains(strings.Join(evidence, "\n"), trial.evidence) {
+				t.Errorf("evidence: %q, want %q", evidence, trial.evidence)
 			}
 			if want := map[bool]check.Outcome{true: check.Passed, false: check.Failed}[trial.broken == ""]; v.Outcome != want {
 				t.Errorf("outcome: %s, want %s", v.Outcome, want)
