@@ -21,6 +21,7 @@ const (
 type commands struct {
 	Run      runCommand      `cmd:"" help:"Play a scenario on a fleet of local processes, and judge it."`
 	Senders  sendersCommand  `cmd:"" help:"Play a scenario's senders against any WHIP server."`
+	Send     sendCommand     `cmd:"" help:"Play senders that are described on the command line, without a scenario."`
 	Audience audienceCommand `cmd:"" help:"Play a scenario's viewers, or a shard of them, against any WHEP server."`
 	Link     linkCommand     `cmd:"" help:"Put a lossy link before a server or a UDP port."`
 	Check    checkCommand    `cmd:"" help:"Merge the records of one run, and judge them."`

@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/run"
 	"spillway.example/spillway/lab/scenario"
+	"spillway.example/spillway/lab/senders"
 )
 
 // defaultLead is how far ahead a part starts when it is told no time.
@@ -69,6 +70,10 @@ func (c *audienceCommand) Run(ctx context.Context) error {
 		return run.Audience(ctx, s, c.Server, start, run.Shard{Index: c.Shard, Count: c.Shards}, os.Stderr)
 	})
 }
+
+type sendCommand struct{ senders.Command }
+
+func (c *sendCommand) Run(ctx context.Context) error { return c.Publish(ctx, os.Stderr) }
 
 type linkCommand struct{ link.Command }
 

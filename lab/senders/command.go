@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/lab/internal/oneline"
-	"spillway.example/spillway/lab/record"
 )
 
 // Command is some senders run from the command line. Its tags are for the kong flag parser.
@@ -27,40 +26,37 @@ type Command struct {
 	Dump      string        `placeholder:"DIR" help:"Also write each layer, as Annex B, to DIR/STREAM-HEIGHT.h264."`
 }
 
-// Publish runs the senders until ctx ends or one of them is refused for good.
-// It logs to out, and returns their accounts with times counted from start.
-func (c Command) Publish(ctx context.Context, start time.Time, out io.Writer) ([]record.Sender, error) {
+// Publish runs the senders until ctx ends or one of them is refused for good. It logs to out.
+func (c Command) Publish(ctx context.Context, out io.Writer) error {
 	configs, err := c.configs()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	options := Options{Broadcast: c.Broadcast, Token: c.Token, Start: start, Seed: c.Seed, Log: slog.New(slog.NewTextHandler(out, nil))}
+	options := Options{Broadcast: c.Broadcast, Token: c.Token, Seed: c.Seed, Log: slog.New(slog.NewTextHandler(out, nil))}
 	if _, path, _ := strings.Cut(strings.Replace(c.URL, "://", "", 1), "/"); path == "" {
 		options.Doors = []string{c.URL}
 	} else if options.Endpoint = c.URL; len(configs) > 1 && !strings.Contains(c.URL, "{stream}") {
-		return nil, errors.New("several senders need {stream} in the URL, or a front door's base URL")
+		return errors.New("several senders need {stream} in the URL, or a front door's base URL")
 	}
 	dump := &dump{dir: c.Dump, files: map[string]*os.File{}}
 	if c.Dump != "" {
 		if err := os.MkdirAll(c.Dump, 0o755); err != nil {
-			return nil, err
+			return err
 		}
 		options.Coded = dump.write
 	}
 	all, err := StartAll(ctx, options, configs)
 	if err != nil {
-		return nil, errors.Join(err, dump.close())
+		return errors.Join(err, dump.close())
 	}
 	err = c.wait(ctx, all)
 	CloseAll(all)
-	var accounts []record.Sender
 	for _, s := range all {
 		account := s.Record()
-		accounts = append(accounts, account)
 		options.Log.Info("ended", "stream", account.Stream, "bytes", account.Uplink.Total(),
 			"keyframe_requests", len(account.Requests), "nacked", account.NACKed.Total())
 	}
-	return accounts, errors.Join(err, dump.close())
+	return errors.Join(err, dump.close())
 }
 
 func (c Command) configs() ([]Config, error) {

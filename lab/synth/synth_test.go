@@ -131,7 +131,7 @@ func TestFramesAddUpToWhatWasAsked(t *testing.T) {
 }
 
 // The tests need no decoder because the streams below are pinned. After changing the encoder, check
-// what `spillway-lab senders --dump` writes with `ffmpeg -xerror -err_detect explode`, then pin them again.
+// what `spillway-lab send --dump` writes with `ffmpeg -xerror -err_detect explode`, then pin them again.
 func TestTheBitstreamIsTheOneThatDecodersAccepted(t *testing.T) {
 	sum := sha256.New()
 	for _, c := range []struct{ height, slices, bytes int }{{90, 1, 150}, {360, 4, 5000}} {

@@ -63,7 +63,7 @@ export class Cluster {
    */
   async send(senders, ...flags) {
     const described = senders.map((sender) => `--sender=${JSON.stringify({ layers: LAYERS, ...sender })}`);
-    const program = this.lab(['senders', this.door, '--broadcast=cup', ...described, ...flags], this.publishToken);
+    const program = this.lab(['send', this.door, '--broadcast=cup', ...described, ...flags], this.publishToken);
     await this.live(...senders.map((sender) => sender.stream));
     return program;
   }
