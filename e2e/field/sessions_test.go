@@ -16,7 +16,7 @@ import (
 	"spillway.example/spillway/internal/transport"
 )
 
-var leakSessions = flag.Int("sessions", 1500, "how many sessions the leak test makes")
+var leakSessions = flag.Int("sessions", 900, "how many sessions each round of the leak test makes")
 
 func TestTrickleThenDeleteFreesTheSeat(t *testing.T) {
 	s := onOwn(t, launch.Config{Origins: 1, Edges: 1, Seats: 1})
@@ -126,24 +126,27 @@ func TestSessionsLeaveNothingBehind(t *testing.T) {
 		_, err := call.Signaller.Post(t.Context(), call.URL, s.plainOffer())
 		return err
 	}
-	visit := func(sessions int, kinds ...func() error) {
+	// A round ends when its seats and goroutines are gone again.
+	cold := s.footprint(edge)
+	round := func() (after footprint) {
 		var visitors errgroup.Group
-		for i := range sessions {
-			visitors.Go(kinds[i%len(kinds)])
-			time.Sleep(10 * time.Millisecond)
+		for i := range *leakSessions {
+			visitors.Go([]func() error{leave, vanish, neverConnect}[i%3])
+			time.Sleep(5 * time.Millisecond)
 		}
 		s.must(visitors.Wait())
+		s.await("seats and goroutines to be freed", 2*patience, func() bool {
+			time.Sleep(time.Second)
+			after = s.footprint(edge)
+			return after.seats == 0 && after.goroutines <= cold.goroutines
+		})
+		return after
 	}
-
-	visit(10, leave) // some things are made at their first use
-	time.Sleep(time.Second)
-	before := s.footprint(edge)
-	visit(*leakSessions, leave, vanish, neverConnect)
-	var after footprint
-	defer func() { t.Logf("from %+v to %+v", before, after) }()
-	s.await("the edge to shrink", 2*patience, func() bool {
-		time.Sleep(time.Second)
-		after = s.footprint(edge)
-		return after.seats == 0 && after.goroutines <= before.goroutines && after.heap <= before.heap*11/10
-	})
+	// The runtime keeps a descriptor for every goroutine of its peak, and maps keep their
+	// buckets, so the heap that must not grow is the one that has seen such a round before.
+	first, second := round(), round()
+	t.Logf("cold %+v, then %+v and %+v", cold, first, second)
+	if second.heap > first.heap*11/10 {
+		t.Error("the heap grew by more than a tenth")
+	}
 }
