@@ -36,7 +36,7 @@ type Fleet struct {
 	list    *memberlist.Memberlist
 	keyring *memberlist.Keyring
 	roster  roster
-	behind  chan string // the gossip address of a node that knows fewer members than we do
+	differs chan string // the gossip address of a node whose member list is not like ours
 	stop    context.CancelFunc
 }
 
@@ -49,7 +49,7 @@ func Join(config Config) (*Fleet, error) {
 	if len(meta) > memberlist.MetaMaxSize {
 		return nil, fmt.Errorf("the zone and URL take %d bytes too many", len(meta)-memberlist.MetaMaxSize)
 	}
-	f := &Fleet{config: config, roster: roster{entries: map[string]entry{}}, behind: make(chan string)}
+	f := &Fleet{config: config, roster: roster{entries: map[string]entry{}}, differs: make(chan string)}
 	keys := config.Ring.Keys(secret.Gossip)
 	if f.keyring, err = memberlist.NewKeyring(keys, keys[0]); err != nil {
 		return nil, err
@@ -70,7 +70,7 @@ func (f *Fleet) gossipConfig(meta []byte) *memberlist.Config {
 	c.BindAddr, c.BindPort = f.config.Listen.Addr().String(), int(f.config.Listen.Port())
 	c.AdvertiseAddr, c.AdvertisePort = f.config.Advertise.Addr().String(), int(f.config.Advertise.Port())
 	c.Keyring = f.keyring
-	c.Delegate, c.Events, c.Ping, c.Conflict = metadata(meta), &f.roster, headcount{f}, f
+	c.Delegate, c.Events, c.Ping, c.Conflict = metadata(meta), &f.roster, comparer{f}, f
 	c.Logger = log.New(debugWriter{f.config.Log}, "", 0)
 	c.TCPTimeout = 3 * time.Second
 	c.UDPBufferSize = 1200                  // fits any tunnel

@@ -1,8 +1,8 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
-	"encoding/binary"
 	"math/rand/v2"
 	"time"
 
@@ -15,6 +15,10 @@ import (
 const (
 	// A node that is alone tries its seeds soon, and then ever less often.
 	firstRetry, lastRetry = 100 * time.Millisecond, time.Second
+	// seedsAtOnce bounds the cost of listing the whole fleet as seeds.
+	seedsAtOnce = 8
+	// complainAfter allows for seeds that are starting too.
+	complainAfter = 5 * time.Second
 	// healEvery is how often a node considers calling on a member that it has lost.
 	healEvery = time.Second
 	// seedCallers is about how many nodes of a fleet call on a seed in each round.
@@ -28,36 +32,34 @@ const (
 func (f *Fleet) reconnect(ctx context.Context) {
 	complain := rate.Sometimes{Interval: time.Minute}
 	began, retry := mono.Now(), firstRetry
-	for {
-		pause := healEvery
-		if len(f.View().Alive) == 1 {
-			pause, retry = retry, min(2*retry, lastRetry)
-			if !f.joinSeed() && len(f.config.Seeds) > 0 && mono.Now().Sub(began) > 5*time.Second {
-				complain.Do(func() {
-					f.config.Log.Warn("no other node has answered; check --join, the firewall, and that all hold the same secret", "join", f.config.Seeds)
-				})
+	// Even if another node has found this one first: the two may be an island.
+	f.callSeeds()
+	for pause := retry; sleep(ctx, pause/2+rand.N(pause)); {
+		pause = healEvery
+		if len(f.View().Alive) == 1 && len(f.config.Seeds) > 0 {
+			retry = min(2*retry, lastRetry)
+			pause = retry
+			f.callSeeds()
+			if mono.Now().Sub(began) > complainAfter {
+				complain.Do(f.warnAlone)
 			}
 		}
 		f.heal()
 		f.roster.forget(mono.Now())
-		if !sleep(ctx, pause/2+rand.N(pause)) {
-			return
-		}
 	}
 }
 
-// joinSeed tries the seeds in random order, without waiting long for a silent one.
-func (f *Fleet) joinSeed() bool {
-	for _, i := range rand.Perm(len(f.config.Seeds)) {
-		select {
-		case <-f.exchange(f.config.Seeds[i]):
-		case <-time.After(2 * firstRetry):
-		}
-		if len(f.View().Alive) > 1 {
-			return true
-		}
+func (f *Fleet) warnAlone() {
+	f.config.Log.Warn("no other node answers; check --join, the firewall, and that all hold the same secret", "join", f.config.Seeds)
+}
+
+// callSeeds calls on the seeds together. Stopping at the first that answers
+// would leave islands around the seeds when a whole fleet starts at once.
+func (f *Fleet) callSeeds() {
+	order := rand.Perm(len(f.config.Seeds))
+	for _, i := range order[:min(len(order), seedsAtOnce)] {
+		f.exchange(f.config.Seeds[i])
 	}
-	return false
 }
 
 // heal calls on each lost member about once a round from the fleet as a whole, whatever its size.
@@ -72,12 +74,12 @@ func (f *Fleet) heal() {
 	}
 }
 
-// catchUp shares the member list with nodes that know too few. Left to
+// catchUp swaps member lists with nodes whose list differs. Left to
 // memberlist, a seed that restarts unnoticed would be alone for half a minute.
 func (f *Fleet) catchUp(ctx context.Context) {
 	for {
 		select {
-		case address := <-f.behind:
+		case address := <-f.differs:
 			<-f.exchange(address)
 			sleep(ctx, time.Duration(len(f.View().Alive))*restPerMember)
 		case <-ctx.Done():
@@ -96,17 +98,15 @@ func (f *Fleet) exchange(address string) <-chan struct{} {
 	return over
 }
 
-// headcount is a memberlist.PingDelegate: each answer to a probe says how many members its sender knows.
-type headcount struct{ fleet *Fleet }
+// comparer is a memberlist.PingDelegate: each answer to a probe carries a digest of its sender's member list.
+type comparer struct{ fleet *Fleet }
 
-func (h headcount) AckPayload() []byte {
-	return binary.AppendUvarint(nil, uint64(len(h.fleet.View().Alive)))
-}
+func (c comparer) AckPayload() []byte { return c.fleet.View().digest }
 
-func (h headcount) NotifyPingComplete(other *memberlist.Node, _ time.Duration, payload []byte) {
-	if theirs, _ := binary.Uvarint(payload); theirs < uint64(len(h.fleet.View().Alive)) {
+func (c comparer) NotifyPingComplete(other *memberlist.Node, _ time.Duration, theirs []byte) {
+	if !bytes.Equal(theirs, c.fleet.View().digest) {
 		select {
-		case h.fleet.behind <- other.Address():
+		case c.fleet.differs <- other.Address():
 		default:
 		}
 	}

@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"cmp"
+	"fmt"
+	"hash/fnv"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -44,6 +46,7 @@ type View struct {
 	byRole map[Role][]Member
 	byZone map[roleInZone][]Member
 	doors  []Member
+	digest []byte // of the names in Alive
 }
 
 type roleInZone struct {
@@ -69,6 +72,11 @@ func newView(alive, absent []Member) *View {
 		}
 	}
 	v.doors = slices.DeleteFunc(slices.Clone(alive), func(m Member) bool { return m.URL == "" })
+	names := fnv.New64a()
+	for _, member := range alive {
+		fmt.Fprintln(names, member.Name)
+	}
+	v.digest = names.Sum(nil)
 	return v
 }
 
