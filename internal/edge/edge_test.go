@@ -13,7 +13,6 @@ import (
 	"spillway.example/spillway/internal/dial"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/signal"
-	"spillway.example/spillway/internal/transport"
 )
 
 func TestRefusalsAreTrueAndCostNoSeat(t *testing.T) {
@@ -137,18 +136,18 @@ func TestPressureLowersTheNewestFirstAndThenRefuses(t *testing.T) {
 		viewers.viewers = append(viewers.viewers, &viewer{number: number})
 	}
 	g.init(1, 1000)
-	press := func(times int, strain transport.Strain, rate int) {
+	press := func(times int, lag time.Duration, rate int) {
 		for range times {
-			g.update(strain, rate, &viewers)
+			g.update(lag, rate, &viewers)
 		}
 	}
-	if press(4, transport.Strain{Lag: time.Second, Busy: 1}, 0); g.lowered(70) != 0 || g.lowered(90) != 1 || g.refuses(false) {
+	if press(3, time.Second, 0); g.lowered(70) != 0 || g.lowered(90) != 1 || g.refuses(false) {
 		t.Error("light pressure should lower only the newest, and refuse nobody")
 	}
-	if press(22, transport.Strain{}, 2000); g.lowered(0) != 1 || g.lowered(90) != 2 || !g.refuses(false) || g.refuses(true) {
+	if press(43, 0, 2000); g.lowered(0) != 1 || g.lowered(90) != 2 || !g.refuses(false) || g.refuses(true) {
 		t.Error("heavy pressure should lower everyone, and refuse only newcomers")
 	}
-	if press(200, transport.Strain{}, 0); g.lowered(1000) != 0 || g.refuses(false) {
+	if press(200, 0, 0); g.lowered(1000) != 0 || g.refuses(false) {
 		t.Error("the pressure did not pass")
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/transport"
 )
 
 const (
@@ -18,11 +17,12 @@ const (
 	longestTick   = 40 * time.Millisecond
 	tickPerViewer = 300 * time.Microsecond // on one shard
 
-	// Ticks that run this late on average are a load that will not pass by itself.
-	strainedLag = 60 * time.Millisecond
-	easyBusy    = 0.8
-	// Pressure rises faster than it falls. It acts only at the next keyframe, so both steps are small.
-	pressureUp   = 0.05
+	// Late ticks send more at a time, which is cheaper, so some lag is an edge adapting.
+	// Beyond strainedLag it no longer keeps up. How busy it is says little, for the same reason.
+	strainedLag = 80 * time.Millisecond
+	easyLag     = 25 * time.Millisecond
+	// Pressure acts only at the next keyframe and shows in the lag a second later, so it moves in small steps.
+	pressureUp   = 0.025 // and up to three times that, in proportion to the lag
 	pressureDown = 0.01
 	// Newcomers are refused once half of the viewers have been lowered; moved viewers, once all are at the bottom.
 	refuseNewcomers = 0.5
@@ -45,7 +45,7 @@ type governor struct {
 
 func (g *governor) init(shards, bitrate int) {
 	g.shards, g.bitrate = shards, bitrate
-	g.update(transport.Strain{}, 0, &roster{})
+	g.update(0, 0, &roster{})
 }
 
 func (e *Edge) govern() {
@@ -61,18 +61,18 @@ func (e *Edge) govern() {
 		stats, wasPressed := e.endpoint.Stats(), e.governor.pressure > 0
 		rate += (float64(stats.Bytes-sent)*8/governEvery.Seconds() - rate) / 8 // smoothed over a group
 		sent = stats.Bytes
-		e.governor.update(stats.Strain, int(rate), &e.roster)
+		e.governor.update(stats.Lag, int(rate), &e.roster)
 		if pressed := e.governor.pressure > 0; pressed != wasPressed {
 			e.log.Warn("the edge's load changed", "lowering_layers", pressed, "viewers", e.roster.len(), "lag", stats.Lag, "bitrate", int(rate))
 		}
 	}
 }
 
-func (g *governor) update(strain transport.Strain, rate int, viewers *roster) {
+func (g *governor) update(lag time.Duration, rate int, viewers *roster) {
 	switch limited := g.bitrate > 0; {
-	case strain.Lag > strainedLag || limited && rate > g.bitrate:
-		g.pressure = min(g.pressure+pressureUp, steps)
-	case strain.Busy < easyBusy && (!limited || rate < g.bitrate*9/10):
+	case lag > strainedLag || limited && rate > g.bitrate:
+		g.pressure = min(g.pressure+pressureUp*min(max(float64(lag)/float64(strainedLag), 1), 3), steps)
+	case lag < easyLag && (!limited || rate < g.bitrate*9/10):
 		g.pressure = max(g.pressure-pressureDown, 0)
 	}
 	for step := range g.loweredFrom {

@@ -52,8 +52,9 @@ type viewer struct {
 // stream is one of the streams that a viewer watches.
 type stream struct {
 	id     media.StreamID
-	wanted int // the highest layer
-	rank   int // of the layer being sent, as counted in the statistics; -1 if none
+	wanted int  // the highest layer
+	rank   int  // of the layer being sent, as counted in the statistics; -1 if none
+	opened bool // its first frame has left
 	frames cache.Cursor
 	video  egress.Line
 	sound  *sound // nil if the offer has no audio line for it
@@ -131,8 +132,8 @@ func (v *viewer) ignoredFor(now mono.Time, conn *transport.Conn) time.Duration {
 	return now.Sub(v.unanswered)
 }
 
-// gather fills the shard's batch, as far as the link allows. Sound goes first
-// and the main picture last, so that its keyframes hold up nothing else.
+// gather fills the shard's batch, as far as the link allows. First pictures go before
+// any backlog. After that the main picture goes last, so that its keyframes hold up nothing else.
 func (v *viewer) gather(now mono.Time) {
 	batch, limit, main := &v.shard.batch, v.link.Allowance(now), v.main()
 	for i := range v.streams {
@@ -140,16 +141,19 @@ func (v *viewer) gather(now mono.Time) {
 			sound.gather(batch)
 		}
 	}
+	if main.open(now, batch, limit); main.opened && v.asked != 0 {
+		v.edge.starts.add(now.Sub(v.asked))
+		v.asked = 0
+	}
+	for i := range v.streams {
+		v.streams[i].open(now, batch, limit)
+	}
 	for i := range v.streams {
 		if s := &v.streams[i]; s != main {
 			s.gather(now, batch, limit)
 		}
 	}
 	main.gather(now, batch, limit)
-	if v.asked != 0 && main.frames.Layer() != nil {
-		v.edge.starts.add(now.Sub(v.asked))
-		v.asked = 0
-	}
 }
 
 func (s *sound) gather(batch *egress.Batch) {
@@ -159,17 +163,31 @@ func (s *sound) gather(batch *egress.Batch) {
 	}
 }
 
+// open gathers the stream's first frame, unless that is done.
+func (s *stream) open(now mono.Time, batch *egress.Batch, limit int) {
+	s.opened = s.opened || s.gatherFrame(now, batch, limit)
+}
+
 func (s *stream) gather(now mono.Time, batch *egress.Batch, limit int) {
-	for batch.Bytes() < limit {
-		if s.video.Idle() {
-			f, stamp := s.frames.Next(now)
-			if f == nil {
-				return
-			}
-			s.video.Begin(f, stamp)
-		}
-		batch.Take(&s.video, limit)
+	for more := s.opened; more; {
+		more = s.gatherFrame(now, batch, limit)
 	}
+}
+
+// gatherFrame gathers the frame in hand or the next, and reports whether it got to the end of one.
+func (s *stream) gatherFrame(now mono.Time, batch *egress.Batch, limit int) bool {
+	if batch.Bytes() >= limit {
+		return false
+	}
+	if s.video.Idle() {
+		f, stamp := s.frames.Next(now)
+		if f == nil {
+			return false
+		}
+		s.video.Begin(f, stamp)
+	}
+	batch.Take(&s.video, limit)
+	return s.video.Idle()
 }
 
 // send sends the shard's batch.

@@ -3,6 +3,7 @@ package egress
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/offer"
@@ -14,7 +15,9 @@ import (
 type Line struct {
 	SSRC, RTXSSRC uint32
 
-	offered offer.Line
+	// What was negotiated is copied here, since every packet needs it and a pointer away is a cache miss away.
+	types             [media.CodecLimit]payloadTypes // by codec
+	numberID, delayID uint8                          // header extensions; zero if not in use
 	// exact is set on a video line without RTX. Its repairs reuse their numbers,
 	// and with them their nonces, so each must equal the first sending byte for
 	// byte. Such a line carries nothing that varies: no padding, no transport numbers.
@@ -29,6 +32,11 @@ type Line struct {
 
 	opened          repair.Seq // the transport number of the first packet, zero until then, or repaired
 	packets, octets uint32
+}
+
+type payloadTypes struct {
+	offered    bool
+	media, rtx uint8
 }
 
 // repaired marks a line whose first packet has been sent again.
@@ -52,15 +60,19 @@ type sentFrame struct {
 func NewAudioLine(offered offer.Line) Line {
 	// Receivers assume that no wrap has happened yet, so numbers start in the lower half.
 	first := func() uint16 { return 1 + rand.N[uint16](1<<15-1) }
-	return Line{SSRC: newSSRC(), RTXSSRC: newSSRC(), offered: offered, seq: repair.Seq(first()), rtx: first()}
+	l := Line{SSRC: newSSRC(), RTXSSRC: newSSRC(), seq: repair.Seq(first()), rtx: first(), numberID: offered.TransportCC}
+	for _, format := range offered.Formats {
+		l.types[format.Codec] = payloadTypes{true, format.PayloadType, format.RTXPayloadType}
+	}
+	return l
 }
 
 // NewVideoLine returns a line that remembers what it has sent.
 func NewVideoLine(offered offer.Line) Line {
 	l := NewAudioLine(offered)
-	l.history = new(history)
-	for _, format := range offered.Formats {
-		l.exact = l.exact || format.RTXPayloadType == 0
+	l.history, l.delayID = new(history), offered.PlayoutDelay
+	if slices.ContainsFunc(offered.Formats, func(f offer.Format) bool { return f.RTXPayloadType == 0 }) {
+		l.exact, l.numberID = true, 0
 	}
 	return l
 }
@@ -69,13 +81,7 @@ func NewVideoLine(offered offer.Line) Line {
 func newSSRC() uint32 { return 2 + rand.Uint32N(1<<32-2) }
 
 // Numbered reports whether the line's packets carry transport-wide numbers.
-func (l *Line) Numbered() bool { return l.offered.TransportCC != 0 && !l.exact }
-
-// Decodes reports whether the viewer can take a codec on this line.
-func (l *Line) Decodes(codec media.Codec) bool {
-	_, ok := l.offered.Format(codec)
-	return ok
-}
+func (l *Line) Numbered() bool { return l.numberID != 0 }
 
 // Hint puts a value on every frame from now on.
 func (l *Line) Hint(value uint32) { l.hint = hint{value, true} }
@@ -85,7 +91,7 @@ func (l *Line) Idle() bool { return l.sending.Frame == nil }
 
 // Begin gives an idle line its next frame. One that the viewer cannot decode is dropped.
 func (l *Line) Begin(f *media.Frame, stamp media.Position) {
-	if !l.Decodes(f.Codec) {
+	if f.Codec >= media.CodecLimit || !l.types[f.Codec].offered {
 		return
 	}
 	l.sending, l.offset = sentFrame{f, l.seq, stamp.Timestamp(f.Codec), l.hint}, 0

@@ -43,15 +43,15 @@ type packet struct {
 
 // packet describes the packet at an index of a frame.
 func (l *Line) packet(f *sentFrame, index int, rtx bool) packet {
-	format, _ := l.offered.Format(f.Codec)
+	types := l.types[f.Codec]
 	p := packet{
 		line: l, payload: f.Payloads[index], timestamp: f.timestamp, hint: f.hint, rtx: rtx,
-		seq: uint16(f.first + repair.Seq(index)), payloadType: format.PayloadType,
+		seq: uint16(f.first + repair.Seq(index)), payloadType: types.media,
 	}
 	if f.Track != media.Audio {
 		p.marker, p.twice = index == len(f.Payloads)-1, index == 0 && f.Preamble
 		if f.Key {
-			p.delayID = l.offered.PlayoutDelay
+			p.delayID = l.delayID
 		}
 	}
 	p.size = fixedHeader + len(p.payload)
@@ -62,7 +62,7 @@ func (l *Line) packet(f *sentFrame, index int, rtx bool) packet {
 		p.size += 4 + 4*words
 	}
 	if rtx {
-		p.size, p.payloadType, p.twice = p.size+rtxPrefix, format.RTXPayloadType, false
+		p.size, p.payloadType, p.twice = p.size+rtxPrefix, types.rtx, false
 	}
 	return p
 }
@@ -117,7 +117,7 @@ func (p *packet) appendHeader(b []byte, number uint16) []byte {
 	}
 	// An extension begins with its id and its length less one.
 	if p.line.Numbered() {
-		b = append(b, p.line.offered.TransportCC<<4|1, byte(number>>8), byte(number), 0)
+		b = append(b, p.line.numberID<<4|1, byte(number>>8), byte(number), 0)
 	}
 	if p.delayID != 0 {
 		b = append(b, p.delayID<<4|2, playoutDelay[0], playoutDelay[1], playoutDelay[2])

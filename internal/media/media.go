@@ -20,6 +20,8 @@ const (
 	H264 Codec = iota + 1
 	VP8
 	Opus
+	// CodecLimit is above every codec.
+	CodecLimit
 )
 
 // String returns the codec's name in SDP.
