@@ -49,9 +49,6 @@ func startCrowd(s *scenario.Scenario, server Server, start time.Time, shard Shar
 		scenario: s, server: server, start: start, shard: shard,
 		visits: s.Visits(shard.Index, shard.Count), judge: check.NewAudience(start),
 	}
-	if late := time.Since(start); late > 0 {
-		return nil, fmt.Errorf("the start time passed %v ago", late.Round(time.Millisecond))
-	}
 	var err error
 	c.audience, err = audience.Start(audience.Config{Judge: c.judge, Seed: s.Seed})
 	return c, err

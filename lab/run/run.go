@@ -91,6 +91,9 @@ func Audience(ctx context.Context, s *scenario.Scenario, server Server, start ti
 	if shard.Index < 0 || shard.Index >= shard.Count {
 		return nil, fmt.Errorf("there is no shard %d of %d: shards are numbered from 0", shard.Index, shard.Count)
 	}
+	if late := time.Since(start); late > 0 {
+		return nil, fmt.Errorf("the start time passed %v ago", late.Round(time.Millisecond))
+	}
 	crowd, err := startCrowd(s, server, start, shard)
 	if err != nil {
 		return nil, err

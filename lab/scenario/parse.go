@@ -132,6 +132,7 @@ var plainWords = []struct {
 	{regexp.MustCompile(`\n +`), "\n"},
 	{regexp.MustCompile(`field (.+) not found in type \S+`), `unknown key "$1"`},
 	{regexp.MustCompile("cannot unmarshal !!\\w+ `(.*)` into time.Duration"), `"$1" is not a time such as 500ms or 30s`},
+	{regexp.MustCompile("cannot unmarshal !!str `([\\d.]+)` into (u?int|float)\\d*"), `"$1" is in quotes; a number takes none`},
 	{regexp.MustCompile("cannot unmarshal !!\\w+ `(.*)` into u?int\\d*"), `"$1" is not a whole number such as 5000`},
 	{regexp.MustCompile("cannot unmarshal !!\\w+ `(.*)` into float64"), `"$1" is not a number such as 2.5`},
 	{regexp.MustCompile("cannot unmarshal !!\\w+ `(.*)` into bool"), `"$1" is not true or false`},
@@ -140,12 +141,23 @@ var plainWords = []struct {
 	{regexp.MustCompile(`cannot unmarshal .* into \S+`), "a single value is expected here"},
 }
 
+// slips are what pasting and other editors do to a line, and what the decoder's own complaint does not name.
+var slips = []struct {
+	pattern *regexp.Regexp
+	cause   string
+}{
+	{regexp.MustCompile(`^ *\t`), "is indented with a tab; YAML needs spaces"},
+	{regexp.MustCompile(`^[^#]*\x{a0}`), "has a no-break space; YAML needs a plain one"},
+	{regexp.MustCompile("^```"), "is a Markdown fence; remove it"},
+}
+
 func explain(err error, text []byte) error {
-	var typeError *yaml.TypeError
-	if !errors.As(err, &typeError) {
+	if _, parsed := errors.AsType[*yaml.TypeError](err); !parsed {
 		for i, line := range strings.Split(string(text), "\n") {
-			if strings.HasPrefix(strings.TrimLeft(line, " "), "\t") {
-				return fmt.Errorf("line %d is indented with a tab; YAML needs spaces", i+1)
+			for _, slip := range slips {
+				if slip.pattern.MatchString(line) {
+					return fmt.Errorf("line %d %s", i+1, slip.cause)
+				}
 			}
 		}
 	}

@@ -1,0 +1,46 @@
+# Judging the promises from the clients' record
+
+## The problem
+
+5,000 viewers of the Tidewater mix receive about 600,000 video frames a second, and the full event has 400,000
+viewers on many machines. The promises are about single frames and single waits, and some can only be judged with
+facts from other machines: whether a sender was down, whether a refusing fleet had room.
+
+## Two steps
+
+A log of every frame was ruled out by arithmetic, not tried: even 4 bytes a frame is 2.4 MB a second for 5,000 viewers.
+
+So each frame is judged where it arrives (checksum, reference, order), and a viewer keeps only its sessions, refusals,
+first three flaws, stalls of 300 ms or more, and frames counted by layer. Everything that needs a second party is
+decided after the merge. Measured:
+
+| | |
+|---|---|
+| Judging a 2 kB frame, checksum included (`BenchmarkVideo`) | 374 ns, no allocation |
+| A made-up record of one stream, a stall for all and a move for an eighth | 33 bytes a viewer: 13 MB for 400,000 |
+
+That was small enough as gzipped JSON, which `zcat` and `jq` can read, so no binary format was built.
+
+## Readings that had to be chosen
+
+- **Bitrate is counted in frames**, each weighed by its layer's mean size. A caster's keyframe is an eighth of its
+  group's bytes, so counting bytes over a short stay would turn on where the keyframes fell, against a margin of 10%.
+- **"What its link allows" is the highest layer that fits**, not the link's rate. A 3.5 Mbit/s link can take only the
+  2 Mbit/s layer, so 90% of its rate is out of any server's reach.
+- **Excuses are bounded.** With an unbounded one, a single lost handshake packet would excuse a server that never sends
+  anything. A cut made by the lab is a fault, and never counts as the viewer's own loss.
+- **Sessions may overlap in time but not in frames.** In a drain two edges send at once, so arrival order across them
+  means nothing; what is judged is that the old session's last frame lies before the new one's first.
+- **A server that sends only the lowest layer breaks no numbered promise.** It is caught by `clean: 99%`, which is
+  therefore a default threshold and not something that a scenario has to remember.
+- **An unmeasured figure misses its threshold**, and `link_drops` has a floor, so that a fault which silently did
+  nothing cannot pass.
+
+## Wrong guesses
+
+- Frames missed by witnesses first counted every skip. The first real run showed 208 where the killed edge accounted
+  for 101; the rest lay outside the fault, with no stall beside them, and fit joiners leaping from the cached group to
+  a newer keyframe. Each viewer's first 10 s are now left out of that figure.
+- Small scenarios were assumed to be cheap, and 13 fleets of 60 viewers were run at once on 32 shared cores. A fleet of
+  nine nodes takes about 3 cores with the Tidewater senders whatever its audience. The senders lagged by up to 3.4 s, and
+  all 13 runs came out void. Most showed violations as well, which without the void rule would have been blamed on the server.
