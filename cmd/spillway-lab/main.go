@@ -2,13 +2,12 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"spillway.example/spillway/internal/cli"
 )
 
 // The exit statuses, besides 0 for a run that passed and 80 for a bad command line.
@@ -33,25 +32,13 @@ type exitStatus int
 func (exitStatus) Error() string { return "the run did not pass" }
 
 func main() {
-	parser := kong.Must(&commands{},
+	_, command := cli.Parse(&commands{},
 		kong.Name("spillway-lab"),
-		kong.Description("Rehearse a broadcast, and judge the promises from what its clients saw."),
-		kong.DefaultEnvars("SPILLWAY"),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))
-	arguments := os.Args[1:]
-	if len(arguments) == 0 {
-		arguments = []string{"--help"}
-	}
-	command, err := parser.Parse(arguments)
-	parser.FatalIfErrorf(err)
-
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // a second signal ends the process
-	command.BindTo(ctx, (*context.Context)(nil))
+		kong.Description("Rehearse a broadcast, and judge the promises from what its clients saw."))
 	if err := command.Run(); err != nil {
 		status, reported := errors.AsType[exitStatus](err)
 		if !reported {
-			parser.Errorf("%v", err)
+			command.Errorf("%v", err)
 			status = exitError
 		}
 		os.Exit(int(status))

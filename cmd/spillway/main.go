@@ -6,11 +6,10 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/alecthomas/kong"
 
+	"spillway.example/spillway/internal/cli"
 	"spillway.example/spillway/internal/node"
 )
 
@@ -31,26 +30,13 @@ type commands struct {
 }
 
 func main() {
-	var cli commands
-	parser := kong.Must(&cli,
+	var flags commands
+	ctx, command := cli.Parse(&flags,
 		kong.Name("spillway"),
 		kong.Description("A live broadcast relay: WHIP in, WHEP out, and a tree of servers between."),
-		kong.DefaultEnvars("SPILLWAY"),
-		kong.Vars{"version": node.Version()},
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))
-	arguments := os.Args[1:]
-	if len(arguments) == 0 {
-		arguments = []string{"--help"}
-	}
-	command, err := parser.Parse(arguments)
-	parser.FatalIfErrorf(err)
-
-	// The first signal asks the command to finish. A second finds no handler, and ends the process.
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
-	command.BindTo(ctx, (*context.Context)(nil))
-	if err := command.Run(cli.logger()); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
-		parser.FatalIfErrorf(err)
+		kong.Vars{"version": node.Version()})
+	if err := command.Run(flags.logger()); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+		command.FatalIfErrorf(err)
 	}
 }
 
