@@ -50,7 +50,7 @@ func (v *viewer) feedback(now mono.Time, conn *transport.Conn, header rtcp.Heade
 		v.link.TransportFeedback(now, packet)
 	case kind{rtcp.TypeTransportSpecificFeedback, rtcp.FormatTLN}:
 		if s := v.stream(packet[mediaSourceAt:]); s != nil {
-			v.repair(s, packet[feedbackAt:])
+			v.repair(now, s, packet[feedbackAt:])
 			v.send(now, conn)
 		}
 	case kind{rtcp.TypePayloadSpecificFeedback, rtcp.FormatPLI}:
@@ -91,13 +91,13 @@ func (b *repairBudget) earn(packets int) {
 	*b = min(*b+repairBudget(packets)*repairEarned, mostRepairs)
 }
 
-// repair gathers the packets that a NACK names.
-func (v *viewer) repair(s *stream, nacks []byte) {
-	repaired := 0
+// repair gathers the packets that a NACK names, as far as the link allows.
+func (v *viewer) repair(now mono.Time, s *stream, nacks []byte) {
+	repaired, batch, limit := 0, &v.shard.batch, v.link.RepairAllowance(now)
 	for ; len(nacks) >= nackSize && v.repairs >= repairCost; nacks = nacks[nackSize:] {
 		pair := rtcp.NackPair{PacketID: binary.BigEndian.Uint16(nacks), LostPackets: rtcp.PacketBitmap(binary.BigEndian.Uint16(nacks[2:]))}
 		for seq := range pair.Range {
-			if v.repairs >= repairCost && v.shard.batch.Repair(&s.video, seq) {
+			if v.repairs >= repairCost && batch.Bytes() < limit && batch.Repair(&s.video, seq) {
 				v.repairs -= repairCost
 				repaired++
 			}

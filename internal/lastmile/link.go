@@ -118,6 +118,14 @@ func (l *Link) Allowance(now mono.Time) int {
 	return l.pacer.allowance()
 }
 
+// RepairAllowance returns the bytes that may be resent now. Repairs go before
+// new media, by borrowing its allowance. Unpaced, they would keep a full queue
+// full, and be lost and asked for again without end.
+func (l *Link) RepairAllowance(now mono.Time) int {
+	l.refill(now)
+	return max(0, int(min(l.pacer.credit, 0)+l.pacer.burst))
+}
+
 // Interval returns how soon to send again: after tick, or sooner if the last
 // train used up the allowance.
 func (l *Link) Interval(tick time.Duration) time.Duration { return l.pacer.interval(tick) }

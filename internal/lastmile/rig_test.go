@@ -29,6 +29,7 @@ type estimator interface {
 	TransportFeedback(now mono.Time, packet []byte)
 	ReceiverReport(now mono.Time, fractionLost uint8, rtt time.Duration)
 	Allowance(now mono.Time) int
+	RepairAllowance(now mono.Time) int
 	Interval(tick time.Duration) time.Duration
 	Budget(now mono.Time) int
 }
@@ -164,13 +165,15 @@ func (r *rig) flush() {
 	r.readFrom, r.flushAt = leaves, max(leaves, r.now.Add(r.link.Interval(rigTick)))
 }
 
-// repair resends packets at once, within the viewer's budget.
+// repair resends packets at once, within the viewer's budget and the link's allowance.
 func (r *rig) repair(f *feed, numbers []repair.Seq) {
 	var packets []packet
+	allowance := r.link.RepairAllowance(r.now)
 	for _, number := range numbers[:min(len(numbers), int(r.repairs))] {
-		p := f.sent[number]
-		p.repair = true
-		packets = append(packets, p)
+		if p := f.sent[number]; allowance > 0 {
+			p.repair = true
+			packets, allowance = append(packets, p), allowance-p.size
+		}
 	}
 	r.repairs -= float64(len(packets))
 	r.send(r.now, packets)
