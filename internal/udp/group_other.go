@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"spillway.example/spillway/internal/mono"
 )
@@ -70,6 +71,9 @@ func (m *Member) receive() {
 		}
 	}
 }
+
+// Wait sleeps.
+func (g *Group) Wait(d time.Duration) { time.Sleep(d) }
 
 // Read hands over every datagram that had arrived when it was called. It never
 // blocks. Readers may open and close members.
