@@ -82,11 +82,6 @@ func (g *Group) Open(to netip.Addr, coalesce bool, reader Reader) (*Member, erro
 	return m, nil
 }
 
-// Wait blocks until a datagram is waiting, or d has passed.
-func (g *Group) Wait(d time.Duration) {
-	poll([]unix.PollFd{{Fd: int32(g.epoll), Events: unix.POLLIN}}, d)
-}
-
 // Read hands over every datagram that had arrived when it was called. It never
 // blocks. Readers may open and close members.
 func (g *Group) Read() {

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
-	"time"
 
 	"spillway.example/spillway/internal/mono"
 )
@@ -71,9 +70,6 @@ func (m *Member) receive() {
 		}
 	}
 }
-
-// Wait sleeps.
-func (g *Group) Wait(d time.Duration) { time.Sleep(d) }
 
 // Read hands over every datagram that had arrived when it was called. It never
 // blocks. Readers may open and close members.

@@ -56,7 +56,7 @@ func (w *worker) run(ctx context.Context) {
 	defer w.sockets.Close()
 	for ctx.Err() == nil {
 		w.pass()
-		w.sockets.Wait(max(w.now.Add(passInterval).Sub(mono.Now()), time.Microsecond)) // even a busy worker lets handshakes run
+		time.Sleep(max(w.now.Add(passInterval).Sub(mono.Now()), time.Microsecond)) // even a busy worker lets handshakes run
 	}
 }
 
