@@ -30,7 +30,10 @@ const (
 	repeatSpan = 60 * int32(media.Second)
 )
 
-var errNoConnection = errors.New("the media port could not be reached")
+var (
+	errNoConnection = errors.New("the media port could not be reached")
+	errNoCodec      = errors.New("the server's answer has no line of H.264, VP8 or Opus")
+)
 
 // cursor is how far a line has been shown, or where a draining edge will stop it.
 type cursor struct {
@@ -101,7 +104,12 @@ func (v *Viewer) admit(now mono.Time, local dial.Local, grant *dial.Grant) {
 	if v.current != nil && now >= v.current.deadline() {
 		v.drop(v.current)
 	}
-	v.ticket = grant.Ticket
+	if !playable(grant.Answer) {
+		v.driver.Leave(grant.Location)
+		v.end(now, errNoCodec)
+		return
+	}
+	v.ticket, v.granted = grant.Ticket, now
 	v.doors = v.doors.Learn(grant.Doors, v.random)
 	s := newSession(now, v, local, grant)
 	if v.current == nil {

@@ -67,3 +67,10 @@ func offerOf(picture dial.Line, streams, sounds int) Offer {
 func IsRTX(payloadType uint8) bool {
 	return slices.ContainsFunc(browserVideo.Formats, func(f dial.Format) bool { return f.RTX == payloadType })
 }
+
+// playable reports whether an answer has anything that a viewer can deliver.
+func playable(answer *dial.Answer) bool {
+	return slices.ContainsFunc(answer.Lines, func(line dial.Line) bool {
+		return slices.ContainsFunc(line.Formats, func(f dial.Format) bool { return f.Codec() != 0 })
+	})
+}

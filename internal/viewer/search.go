@@ -34,7 +34,12 @@ type doorState struct {
 	freeAt mono.Time // Never while it has an offer
 }
 
-func (v *Viewer) beginSearch() { v.search = &search{doors: map[string]doorState{}} }
+// beginSearch asks at once, unless the last session was granted only a moment ago:
+// a server that accepts offers and then fails must not be called in a tight loop.
+func (v *Viewer) beginSearch() {
+	rest := v.jitter(leastBackOff << min(v.stumbles, maxStumbles))
+	v.search = &search{nextAt: v.granted.Add(rest), doors: map[string]doorState{}}
+}
 
 // choose returns the door to ask next and when: the first to be free, and of those the one asked longest ago.
 func (s *search) choose(now mono.Time, bases []string) (base string, at mono.Time) {

@@ -75,9 +75,10 @@ type Viewer struct {
 	ticket  string
 	cursors []cursor // one per line: the streams' video, then their audio
 
-	admitted int   // sessions so far
-	stumbles int   // sessions in a row that never connected
-	past     Stats // of the sessions that are closed
+	admitted int       // sessions so far
+	granted  mono.Time // when the latest of them was
+	stumbles int       // sessions in a row that never connected
+	past     Stats     // of the sessions that are closed
 	closed   bool
 }
 

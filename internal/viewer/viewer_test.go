@@ -201,3 +201,30 @@ func TestMovesAtOnceWhenTheEdgeSaysGoodbye(t *testing.T) {
 		within(w.t, "noticed after", w.requests[1].at.Sub(closed), oneWay, 2*oneWay)
 	})
 }
+
+func TestFailedHandshakesBackOff(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.door = func(string) (*dial.Grant, error) {
+			grant := w.grant()
+			grant.Answer.Fingerprint = "sha-256 00"
+			return grant, nil
+		}
+		w.run(10 * time.Second)
+		within(w.t, "requests", len(w.requests), 4, 9)
+		within(w.t, "frames", len(w.frames), 0, 0)
+	})
+}
+
+func TestAnswerWithoutACodecEndsIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.door = func(string) (*dial.Grant, error) {
+			grant := w.grant()
+			grant.Answer.Lines[0].Formats = []dial.Format{{Name: "AV1", PayloadType: 45}}
+			return grant, nil
+		}
+		w.run(time.Second)
+		if !errors.Is(w.ended, errNoCodec) || len(w.left) != 1 {
+			w.t.Errorf("ended with %v, having left %v", w.ended, w.left)
+		}
+	})
+}

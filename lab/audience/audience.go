@@ -160,8 +160,11 @@ func (a *Audience) Close() {
 	a.http.CloseIdleConnections()
 }
 
-// eachWorker runs a task on every worker at once, and waits for them.
+// eachWorker runs a task on every worker at once, and waits for them. After Close it does nothing.
 func (a *Audience) eachWorker(task func(*worker)) {
+	if a.life.Err() != nil {
+		return
+	}
 	var pending sync.WaitGroup
 	for _, w := range a.workers {
 		pending.Add(1)

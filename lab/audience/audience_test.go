@@ -1,6 +1,7 @@
 package audience_test
 
 import (
+	"bytes"
 	"context"
 	"os/exec"
 	"path/filepath"
@@ -146,10 +147,31 @@ func everyKind(r *rig) {
 	for conduct := audience.FloodNACKs; conduct <= audience.StopReading; conduct++ {
 		r.add(conduct.String(), func(s *audience.Spec) { s.Conduct, s.TCP = conduct, conduct == audience.StopReading })
 	}
-	time.Sleep(3 * time.Second)
+	begun := time.Now()
+	changeLayers(r)
 	r.AskKeyframes()
-	time.Sleep(4 * time.Second)
+	time.Sleep(time.Until(begun.Add(7 * time.Second))) // long enough for one to roam
 	// All but the one that vanished, and the three that flood.
 	r.await("edge-1", len(kinds)-1+3)
 	r.finish(len(kinds), "edge-1", 3*record.Second)
+}
+
+// changeLayers has the public client, among the audience, step up a layer, which shows as another SPS.
+func changeLayers(r *rig) {
+	ctx, cancel := context.WithTimeout(r.Context(), 20*time.Second)
+	defer cancel()
+	viewer := must(client.Watch(ctx, r.fleet.Nodes[0].HTTP+"/whep/cup/game", client.WatchOptions{Layers: []int{0}, Mute: true}))
+	defer viewer.Close()
+	sps := func(f client.Frame) []byte { return bytes.Split(f.Data, []byte{0, 0, 0, 1})[1] }
+	low := sps(must(viewer.Next(ctx)))
+	must(0, viewer.SetLayers(ctx, 1))
+	for {
+		frame, err := viewer.Next(ctx)
+		if err != nil {
+			r.Errorf("the layer did not change: %v", err)
+		}
+		if err != nil || frame.Key && !bytes.Equal(sps(frame), low) {
+			return
+		}
+	}
 }
