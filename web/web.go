@@ -11,6 +11,7 @@ import (
 	"mime"
 	"net/http"
 	"path"
+	"strings"
 	"time"
 )
 
@@ -33,42 +34,75 @@ const (
 // MountPublic adds a front door's pages: /watch/{broadcast}, /publish/{broadcast}/{stream} and
 // /assets/. They hold no secrets, so they need no token.
 func MountPublic(mux *http.ServeMux) {
-	mux.Handle("GET /watch/{broadcast}", page("watch.html", watchPolicy))
+	mux.Handle("GET /watch/{broadcast}", page("watch.html", watchPolicy, "player", "common"))
 	mux.Handle("GET /publish/{broadcast}/{stream}", page("publish.html", publishPolicy))
-	mux.HandleFunc("GET /assets/", serveAsset)
+	mountAssets(mux)
 }
 
 // MountAdmin adds the fleet page at / and its /assets/. The page reads /fleet.json and posts to
 // /nodes/{name}/drain, with whatever credentials the browser was asked for.
 func MountAdmin(mux *http.ServeMux) {
 	mux.Handle("GET /{$}", page("fleet.html", fleetPolicy))
-	mux.HandleFunc("GET /assets/", serveAsset)
+	mountAssets(mux)
 }
 
-func page(name, policy string) http.HandlerFunc {
+// page serves a page that asks at once for the modules in some directories. A browser would
+// otherwise find them one level of imports at a time, at a round trip each.
+func page(name, policy string, preload ...string) http.HandlerFunc {
+	var links strings.Builder
+	for _, directory := range preload {
+		modules, _ := fs.Glob(files, "assets/"+directory+"/*.js") // fails only for a malformed pattern
+		for _, module := range modules {
+			fmt.Fprintf(&links, `<link rel="modulepreload" href="/%s">`, module)
+		}
+	}
+	content, err := files.ReadFile("pages/" + name)
+	if err != nil {
+		panic(err) // the page is missing from the build
+	}
+	html := newFile(name, bytes.Replace(content, []byte("</head>"), []byte(links.String()+"</head>"), 1))
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("Referrer-Policy", "no-referrer") // the address may hold a token
-		serveFile(w, r, "pages/"+name)
+		html.ServeHTTP(w, r)
 	}
 }
 
-func serveAsset(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Access-Control-Allow-Origin", "*") // other sites import the player
-	serveFile(w, r, r.URL.Path[1:])
-}
-
-// serveFile has browsers revalidate every time, so that modules of two releases never mix.
-func serveFile(w http.ResponseWriter, r *http.Request, name string) {
-	content, err := fs.ReadFile(files, name)
+// mountAssets adds a route for each asset. Other sites may import them.
+func mountAssets(mux *http.ServeMux) {
+	err := fs.WalkDir(files, "assets", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := files.ReadFile(name)
+		asset := newFile(name, content)
+		mux.HandleFunc("GET /"+name, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+			asset.ServeHTTP(w, r)
+		})
+		return err
+	})
 	if err != nil {
-		http.NotFound(w, r)
-		return
+		panic(err) // embedded files cannot fail to be read
 	}
+}
+
+// file is ready to be sent to any number of browsers.
+type file struct {
+	content           []byte
+	contentType, etag string
+}
+
+func newFile(name string, content []byte) file {
 	sum := sha256.Sum256(content)
-	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sum[:12]))
+	return file{content: content, contentType: mime.TypeByExtension(path.Ext(name)), etag: fmt.Sprintf(`"%x"`, sum[:12])}
+}
+
+// ServeHTTP has browsers revalidate every time, so that modules of two releases do not mix.
+func (f file) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("ETag", f.etag)
 	w.Header().Set("Cache-Control", "no-cache")
-	w.Header().Set("Content-Type", mime.TypeByExtension(path.Ext(name)))
+	w.Header().Set("Content-Type", f.contentType)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(content))
+	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(f.content))
 }

@@ -28,7 +28,6 @@ export class Line {
     this.after = after;
     this.video = addReceiver(peer, 'video', ['H264', 'VP8', 'rtx']);
     this.audio = addReceiver(peer, 'audio', ['opus']);
-    this.speaker.srcObject = new MediaStream([this.audio.track]);
   }
 
   /**

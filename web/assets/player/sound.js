@@ -34,9 +34,15 @@ export class Sound {
     this.#apply();
   }
 
-  /** @param {Line[]} lines */
+  /**
+   * Starting an audio element can block the page for 80 ms, so call this once the handshake is under way.
+   * @param {Line[]} lines
+   */
   add(lines) {
-    this.element.append(...lines.map((line) => line.speaker));
+    for (const { speaker, audio } of lines) {
+      speaker.srcObject = new MediaStream([audio.track]);
+      this.element.append(speaker);
+    }
     this.#apply();
   }
 
