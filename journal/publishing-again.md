@@ -21,5 +21,7 @@ is backed off from, so that two senders on one stream do not take it from each o
 configured: 0.55 s after SIGKILL and 0.79 s after SIGSTOP. One layer with Opus also went through SRS 7.0.18, with repairs;
 three layers go into a stock Pion `PeerConnection` in the tests.
 
-**Remains.** If only the path up to the origin is cut, the origin's reports still arrive, and the publisher
-stays until the origin ends the session. Packets leave unpaced, as ffmpeg's do.
+**Missed at first.** If only the path up to the origin is cut, its reports still arrive, and the publisher stayed. It now
+also leaves when for 1.5 s they show no new packet and no new sender report.
+
+**Remains.** Packets leave unpaced, as ffmpeg's do. A paused sender whose reports of one second are all lost publishes again needlessly.

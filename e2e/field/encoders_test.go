@@ -160,7 +160,9 @@ func TestAnEncoderThatPauses(t *testing.T) {
 		sender.SetPaused(true)
 		time.Sleep(pause)
 		sender.SetPaused(false)
-		v.awaitFresh(longStall)
+		if p := v.awaitFresh(longStall); p.Publication != 1 {
+			t.Errorf("a pause of %v cost the sender its session", pause)
+		}
 	}
 	v.neverMoved()
 }

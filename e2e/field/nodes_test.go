@@ -8,6 +8,7 @@ import (
 
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/launch"
+	"spillway.example/spillway/lab/link"
 )
 
 const twoLayers = `audio: 32kbit, layers: [{rate: 60kbit}, {rate: 120kbit}]`
@@ -62,6 +63,18 @@ func TestAnEdgeDiesAndItsAlternativeHangs(t *testing.T) {
 	if refusal, ok := errors.AsType[*client.RefusedError](err); !ok || refusal.Reason != "full" || time.Since(asked) > firstFrame {
 		t.Errorf("after %v a newcomer to the full fleet heard: %v", time.Since(asked), err)
 	}
+}
+
+func TestASenderNoticesThatOnlyItsWayUpIsCut(t *testing.T) {
+	s := onShared(t)
+	sender := s.publish(`link: {}, ` + twoLayers)
+	v := s.watch(1)
+	v.awaitLayer(1)
+	s.must(sender.SetLink(link.Settings{Cut: link.Up}))
+	s.await("the sender to give up", longStall, func() bool { return sender.Origin() == "" })
+	s.must(sender.SetLink(link.Settings{}))
+	v.await("the next publication", longStall, func(p picture) bool { return p.Publication == 2 })
+	v.neverMoved()
 }
 
 func TestTheSenderFindsAnotherOrigin(t *testing.T) {

@@ -15,6 +15,9 @@ const (
 	// originSilence is how long a Spillway origin, which sends RTCP ten times a second, may
 	// send none. It leaves time to show a picture again within 2.5 s of the origin's death.
 	originSilence = 600 * time.Millisecond
+	// originDeafness is how long its reports may show nothing new before the path up to it counts
+	// as cut. It must outlast a reportInterval, since a paused sender sends nothing else.
+	originDeafness = 1500 * time.Millisecond
 	// serverSilence is how long any server may leave ICE checks unanswered. Other servers report
 	// once a second or less, and have no second origin to turn to, so haste would gain nothing.
 	serverSilence = 3 * time.Second
@@ -31,6 +34,8 @@ const (
 
 // ErrClosed is the Err of a publisher that was closed or abandoned.
 var ErrClosed = errors.New("the publisher is closed")
+
+var errUnheard = errors.New("the origin no longer hears this sender")
 
 // Publisher keeps a stream published. Any goroutine may use it.
 type Publisher struct {
@@ -134,15 +139,22 @@ func (p *Publisher) serve(c connection) error {
 	defer watch.Stop()
 	defer reports.Stop()
 	// Silence is counted in ticks, which a stall of this process drops: it must not look like the origin's.
-	var silence time.Duration
+	var silence, deafness time.Duration
 	for {
 		select {
 		case feedback := <-c.conn.Feedback():
 			silence = 0
-			c.session.receive(feedback)
+			if c.session.receive(feedback) {
+				deafness = 0
+			}
 		case <-watch.C:
-			if silence += watchInterval; silence >= originSilence && c.conn.Grant.Node != "" {
+			silence, deafness = silence+watchInterval, deafness+watchInterval
+			switch {
+			case c.conn.Grant.Node == "": // not Spillway
+			case silence >= originSilence:
 				return dial.ErrSilent
+			case deafness >= originDeafness:
+				return errUnheard
 			}
 		case <-reports.C:
 			c.session.sendReports()

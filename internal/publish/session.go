@@ -144,8 +144,9 @@ func (s *Session) sendReport(t *track) {
 	}
 }
 
-// receive acts on the server's RTCP, and ignores what it cannot read.
-func (s *Session) receive(feedback dial.Feedback) {
+// receive acts on the server's RTCP, and ignores what it cannot read. It reports whether the
+// server hears us: its reports show something new, or nothing has been sent yet.
+func (s *Session) receive(feedback dial.Feedback) (heard bool) {
 	packets, _ := rtcp.Unmarshal(feedback.Compound)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -157,7 +158,7 @@ func (s *Session) receive(feedback dial.Feedback) {
 			}
 			switch packet := packet.(type) {
 			case *rtcp.ReceiverReport:
-				s.tracks[i].label = nil
+				heard = s.tracks[i].reportedOn(packet.Reports) || heard
 			case *rtcp.TransportLayerNack:
 				s.repair(s.tracks[i], packet.Nacks)
 			case *rtcp.PictureLossIndication, *rtcp.FullIntraRequest:
@@ -167,6 +168,7 @@ func (s *Session) receive(feedback dial.Feedback) {
 			}
 		}
 	}
+	return heard || !slices.ContainsFunc(s.tracks, (*track).started)
 }
 
 func (s *Session) repair(t *track, missing []rtcp.NackPair) {

@@ -36,6 +36,9 @@ type track struct {
 	lastTicks                int64
 	packets, octets          uint32
 
+	// The newest packet and sender report that the server has owned to.
+	ackedSequence, ackedReport uint32
+
 	history []sent // by sequence number; empty if the track is not repaired
 }
 
@@ -120,6 +123,18 @@ func (t *track) report(now time.Time, ntp uint64) *rtcp.SenderReport {
 		SSRC: t.source.SSRC, NTPTime: ntp, RTPTime: t.firstTimestamp + uint32(t.ticks(now)),
 		PacketCount: t.packets, OctetCount: t.octets,
 	}
+}
+
+// reportedOn takes a receiver report that names the track, and returns whether it shows anything new.
+func (t *track) reportedOn(blocks []rtcp.ReceptionReport) (news bool) {
+	t.label = nil
+	for _, block := range blocks {
+		if block.SSRC == t.source.SSRC {
+			news = block.LastSequenceNumber != t.ackedSequence || block.LastSenderReport != t.ackedReport
+			t.ackedSequence, t.ackedReport = block.LastSequenceNumber, block.LastSenderReport
+		}
+	}
+	return news
 }
 
 func appendHeader(b []byte, markerAndType byte, sequence uint16, timestamp, ssrc uint32, extensions []byte) []byte {
