@@ -39,8 +39,10 @@ That was small enough as gzipped JSON, which `zcat` and `jq` can read, so no bin
 ## Wrong guesses
 
 - Frames missed by witnesses first counted every skip. The first real run showed 208 where the killed edge accounted
-  for 101; the rest lay outside the fault, with no stall beside them, and fit joiners leaping from the cached group to
+  for 101; the other 107 fell in the first five seconds, with no stall beside them, and fit joiners leaping from the cached group to
   a newer keyframe. Each viewer's first 10 s are now left out of that figure.
+- A sender's being down first restarted the promise's clock. Then a partitioned origin let its sender go after 2.25 s and
+  the sender was back 30 ms later, which would have bought the server a whole new limit. The clock now only stands still.
 - Small scenarios were assumed to be cheap, and 13 fleets of 60 viewers were run at once on 32 shared cores. A fleet of
   nine nodes takes about 3 cores with the Tidewater senders whatever its audience. The senders lagged by up to 3.4 s, and
   all 13 runs came out void. Most showed violations as well, which without the void rule would have been blamed on the server.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -26,7 +25,7 @@ type partFlags struct {
 	Record     string `placeholder:"FILE" help:"Where to write the record. By default: senders.json.gz, or audience-SHARD.json.gz."`
 }
 
-// play runs a part and saves its record. It opens the file first, so that a bad path costs no run.
+// play runs a part and saves its record. It tries the file first, so that a bad path costs no run.
 func (f *partFlags) play(name string, part func(*scenario.Scenario, time.Time) (*record.Record, error)) error {
 	s, err := f.load()
 	if err != nil {
@@ -35,20 +34,24 @@ func (f *partFlags) play(name string, part func(*scenario.Scenario, time.Time) (
 	if f.Record == "" {
 		f.Record = name + ".json.gz"
 	}
-	file, err := os.Create(f.Record)
+	file, err := os.OpenFile(f.Record, os.O_WRONLY|os.O_CREATE, 0o644)
 	if err != nil {
 		return err
 	}
+	file.Close()
 	if f.Start.IsZero() {
 		f.Start.Time = time.Now().Add(defaultLead).Truncate(time.Second)
 	}
 	fmt.Fprintf(os.Stderr, "%s of %s: --start %d, in %v\n", name, s.Name, f.Start.Unix(), time.Until(f.Start.Time).Round(time.Second))
 	r, err := part(s, f.Start.Time)
 	if err != nil {
-		return errors.Join(err, file.Close())
+		return err
+	}
+	if err := r.Save(f.Record); err != nil {
+		return err
 	}
 	fmt.Printf("The record is %s\n", f.Record)
-	return errors.Join(r.Write(file), file.Close())
+	return nil
 }
 
 type sendersCommand struct{ partFlags }

@@ -118,7 +118,7 @@ func (t *trial) due(v *record.Viewer, line int, span record.Span) float64 {
 	}
 	bytes := 0.0
 	for _, f := range t.Faults {
-		narrow := record.Span{From: max(span.From, f.From), To: min(span.To, f.To+climbTime)}
+		narrow := span.Within(f.Widen(0, climbTime))
 		if f.Group == v.Group && f.Rate > 0 && narrow.Length() > 0 {
 			bytes += at(v.LinkRate, record.Span{From: span.From, To: narrow.From}) + at(f.Rate, narrow)
 			span.From = narrow.To

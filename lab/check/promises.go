@@ -133,14 +133,14 @@ func (t *trial) holdUnlessTold(w wait) {
 func (t *trial) hold(w wait) {
 	sender, end := t.sender(w.stream), w.stall.To
 	deaf := !w.joining && slices.ContainsFunc(sender.Deaf, w.stall.Overlaps)
-	sendingFrom := firstRun(sender, w.from, w.limit)
+	whileSending := sendingTime(sender, record.Span{From: w.from, To: end})
 	switch {
 	case end <= w.from+w.limit:
-	case end <= sendingFrom+w.limit:
+	case whileSending <= w.limit:
 		t.excuse(w.promise, SenderDown)
 	case deaf && end <= nextKeyframe(sender, w.stall.From)+keyframeTrip:
 		t.excuse(w.promise, NoKeyframe)
-	case w.stall.OwnLoss && end <= sendingFrom+w.limit+ownLinkGrace:
+	case w.stall.OwnLoss && whileSending <= w.limit+ownLinkGrace:
 		t.excuse(w.promise, OwnLink)
 	default:
 		t.violate(w.promise, blame(w.viewer, w.from, w.stream, w.stall.Frame, "%s", w.describe()))

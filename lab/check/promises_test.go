@@ -262,6 +262,13 @@ func TestNoStallAndNoDrift(t *testing.T) {
 				w.seat().play(high, 0, 30).play(high, 80, lastFrame)
 			},
 		},
+		{
+			name: "the sender was down for a moment of it", broken: "P6 clean",
+			serve: func(w *world) {
+				w.sender.Sending = []record.Span{span(-100, 55), span(56, 400)}
+				w.seat().play(high, 0, 30).play(high, 80, lastFrame)
+			},
+		},
 		{name: "catching up after a join", serve: drifting(2*time.Second, -50*time.Millisecond)},
 		{name: "never catching up", serve: drifting(2*time.Second, 0), broken: "P6", evidence: "behind live"},
 		{name: "falling behind", serve: drifting(0, 4*time.Millisecond), broken: "P6", evidence: "behind live"},

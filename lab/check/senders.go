@@ -66,15 +66,12 @@ func sentThroughout(s *record.Sender, span record.Span) bool {
 	})
 }
 
-// firstRun returns the earliest moment, not before from, that begins an unbroken
-// stretch of sending of the given length. It is Never if there is none.
-func firstRun(s *record.Sender, from, length record.Millis) record.Millis {
+// sendingTime returns for how much of the span the sender was sending.
+func sendingTime(s *record.Sender, span record.Span) (total record.Millis) {
 	for _, sending := range s.Sending {
-		if begin := max(from, sending.From); begin+length <= sending.To {
-			return begin
-		}
+		total += sending.Within(span).Length()
 	}
-	return record.Never
+	return total
 }
 
 // nextKeyframe returns when the sender first sent a keyframe, on any layer, after the given moment.

@@ -47,6 +47,9 @@ func (s Span) Contains(t Millis) bool { return s.From <= t && t <= s.To }
 // Overlaps reports whether s and o share a moment.
 func (s Span) Overlaps(o Span) bool { return s.From <= o.To && o.From <= s.To }
 
+// Within returns the part of s that lies in o. Its length is zero if there is none.
+func (s Span) Within(o Span) Span { return Span{max(s.From, o.From), min(s.To, o.To)} }
+
 // Widen returns s starting earlier and ending later.
 func (s Span) Widen(before, after Millis) Span { return Span{s.From - before, s.To + after} }
 

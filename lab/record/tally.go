@@ -123,7 +123,7 @@ func (s Series) Sum(span Span) float64 {
 	sum := 0.0
 	from := max(0, span.From/Second) * Second
 	for _, n := range s.During(span) {
-		sum += float64(n) * Span{max(from, span.From), min(from+Second, span.To)}.Length().Seconds()
+		sum += float64(n) * span.Within(Span{from, from + Second}).Length().Seconds()
 		from += Second
 	}
 	return sum
