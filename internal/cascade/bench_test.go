@@ -64,10 +64,10 @@ func (m *mix) playSecond() {
 	defer ticker.Stop()
 	for range rate {
 		<-ticker.C
-		m.send(0, media.Audio, 96_000/rate)
 		for layer, bitrate := range []int{600_000, 2_000_000, 6_000_000} {
 			m.send(0, media.Track(layer), bitrate/rate)
 		}
+		m.send(0, media.Audio, 96_000/rate)
 		for caster := 1; caster < len(m.publications) && m.tick%2 == 0; caster++ {
 			for layer, bitrate := range []int{300_000, 1_500_000, 6_000_000} {
 				m.send(caster, media.Track(layer), bitrate/(rate/2))

@@ -50,6 +50,7 @@ func (w *world) randomSchedule() {
 		e := thin
 		e.interval, e.keyInterval = 200*time.Millisecond, pick(w, []time.Duration{time.Second, 2 * time.Second, time.Hour})
 		e.deaf = e.keyInterval < time.Hour && w.random.IntN(3) == 0
+		e.stagger = w.upTo(700 * time.Millisecond)
 		w.addSender(e)
 	}
 	w.run(w.upTo(2*time.Second) + 100*time.Millisecond)
@@ -82,7 +83,7 @@ func (w *world) randomFault() (heal func()) {
 		h = s.session.origin
 	}
 	restore := func() { w.impairAll(h, link.Settings{}) }
-	switch w.random.IntN(9) {
+	switch w.random.IntN(11) {
 	case 0:
 		log.Info("kill", "node", h.Name)
 		h.kill()
@@ -115,12 +116,33 @@ func (w *world) randomFault() (heal func()) {
 		log.Info("fall silent", "sender", s.stream)
 		s.silent = true
 		return func() { s.silent = false }
+	case 8, 9:
+		return w.stray(s)
 	default:
 		log.Info("block gossip")
 		listed := w.listed
 		w.listed = nil
 		return func() { w.listed = append(w.listed, listed...) }
 	}
+}
+
+// stray sends a sender to a cold origin that has a wrong clock and is cut off, and soon on to any.
+func (w *world) stray(s *sender) (heal func()) {
+	origin := pick(w, w.origins)
+	origin.skew = w.upTo(2*time.Second) - time.Second
+	if w.random.IntN(2) == 0 {
+		origin.skew *= 600
+	}
+	w.log("fault").Info("stray", "sender", s.stream, "node", origin.Name, "clock", origin.skew)
+	w.impairAll(origin, link.Settings{Cut: link.Both})
+	origin.start()
+	s.prefer = origin
+	s.leave(false)
+	w.after(w.upTo(time.Second), func() {
+		s.prefer = nil
+		s.leave(false)
+	})
+	return func() { w.impairAll(origin, link.Settings{}) }
 }
 
 // partition cuts the links between two random sides.

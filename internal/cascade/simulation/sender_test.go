@@ -25,7 +25,8 @@ type encoding struct {
 	layers      int
 	chunks      int // in a delta of the lowest layer; each layer has that many more, and a keyframe three times as many
 	chunkSize   int
-	deaf        bool // it ignores requests
+	deaf        bool          // it ignores requests
+	stagger     time.Duration // between the periodic keyframes of one layer and the next
 }
 
 var thin = encoding{interval: 100 * time.Millisecond, keyInterval: 2 * time.Second, layers: 2, chunks: 1, chunkSize: truthSize}
@@ -62,7 +63,7 @@ type sender struct {
 	dialAt  mono.Time
 
 	number    uint32
-	keyAt     mono.Time // when the next keyframe is due
+	keyAt     [media.MaxLayers]mono.Time // when each layer's next keyframe is due; zero is at once
 	askedAt   mono.Time
 	requests  int
 	published int
@@ -75,7 +76,7 @@ type session struct {
 	publication *tree.Publication
 	gate        keyframe.Gate
 	zero        mono.Time // when the timeline began
-	chained     bool
+	chained     keyframe.Layers
 	answeredAt  mono.Time
 }
 
@@ -96,7 +97,7 @@ func (s *sender) attend() {
 	case c == nil:
 		s.publish()
 	case !c.reachable():
-		c.chained = false
+		c.chained = 0
 		if now.Sub(c.answeredAt) > senderPatience {
 			s.leave(false)
 		}
@@ -107,11 +108,7 @@ func (s *sender) attend() {
 			c.gate.Hush(now)
 		}
 		c.answeredAt = now
-		wanted := keyframe.Layers(c.publication.Wanted(now))
-		if !c.chained {
-			wanted |= keyframe.Only(0)
-		}
-		if due := c.gate.Due(now, wanted); due != 0 {
+		if due := c.gate.Due(now, keyframe.Layers(c.publication.Wanted(now))|^c.chained); due != 0 {
 			c.gate.Sent(now, due)
 			s.ask()
 		}
@@ -123,7 +120,7 @@ func (s *sender) ask() {
 	w.require(w.now.Sub(s.askedAt) >= 2*time.Second, "%s got two keyframe requests within %v", s.stream, w.now.Sub(s.askedAt))
 	s.askedAt = w.now
 	if s.requests++; !s.deaf {
-		s.keyAt = w.now
+		clear(s.keyAt[:])
 	}
 }
 
@@ -138,7 +135,8 @@ func (s *sender) publish() {
 	}
 	if p, err := origin.node.Publish(s.stream); err == nil {
 		w.log(s.stream.Stream).Info("publishing", "origin", origin.Name)
-		s.session, s.keyAt = &session{origin: origin, node: origin.node, publication: p, answeredAt: w.now}, w.now
+		s.session = &session{origin: origin, node: origin.node, publication: p, answeredAt: w.now}
+		clear(s.keyAt[:])
 		s.published++
 	}
 }
@@ -169,31 +167,44 @@ func (s *sender) capture() {
 		return
 	}
 	s.number++
-	key := now >= s.keyAt
-	if key {
-		s.keyAt = now.Add(s.keyInterval)
-	}
-	if c.chained = c.reachable() && (c.chained || key); c.reachable() {
-		for layer := range media.Track(s.layers) {
-			c.gate.Media(now, layer)
-		}
-	}
-	if !c.chained {
+	keys := s.keyframesDue(now)
+	if !c.reachable() {
+		c.chained = 0
 		return
 	}
+	c.chained |= keys
+	c.origin.do(func() {
+		for layer := range media.Track(s.layers) {
+			if c.gate.Media(now, layer); keys.Has(layer) {
+				c.gate.Keyframe(now, layer)
+			}
+			if c.chained.Has(layer) {
+				c.publication.Send(now, s.frame(layer, c.position(now), keys.Has(layer)))
+			}
+		}
+		if c.chained != 0 {
+			c.publication.Send(now, s.frame(media.Audio, c.position(now), true))
+		}
+	})
+}
+
+func (s *sender) keyframesDue(now mono.Time) (keys keyframe.Layers) {
+	for layer := range media.Track(s.layers) {
+		if due := s.keyAt[layer]; now >= due {
+			keys |= keyframe.Only(layer)
+			if s.keyAt[layer] = now.Add(s.keyInterval); due == 0 {
+				s.keyAt[layer] = s.keyAt[layer].Add(-time.Duration(layer) * s.stagger)
+			}
+		}
+	}
+	return keys
+}
+
+func (c *session) position(now mono.Time) media.Position {
 	if c.zero == 0 {
 		c.zero = now
 	}
-	c.origin.do(func() {
-		position := c.publication.Start(now, c.origin.wallClock()) + media.Ticks(now.Sub(c.zero))
-		for layer := range media.Track(s.layers) {
-			if key {
-				c.gate.Keyframe(now, layer)
-			}
-			c.publication.Send(now, s.frame(layer, position, key))
-		}
-		c.publication.Send(now, s.frame(media.Audio, position, true))
-	})
+	return c.publication.Start(now, c.origin.wallClock()) + media.Ticks(now.Sub(c.zero))
 }
 
 func (s *sender) frame(track media.Track, position media.Position, key bool) *media.Frame {
