@@ -95,6 +95,23 @@ func TestEdgeFindsTheOneRelayThatReachesTheSender(t *testing.T) {
 	})
 }
 
+func TestEdgeGoesToAnOriginThatNoRelayReaches(t *testing.T) {
+	eachRoundTrip(t, 5, func(w *world, _ time.Duration) {
+		w.playing(shape{origins: 2, relays: 1 + w.random.IntN(3), edges: 2}, thin)
+		w.requireFed(edgePatience)
+		s := w.senders[0]
+		for _, relay := range w.relays {
+			w.impair(relay, s.session.origin, link.Settings{Cut: link.Both})
+		}
+		w.requireFlow(3*time.Second, 1800*time.Millisecond)
+		w.requireFlow(20*time.Second, 200*time.Millisecond)
+		w.impairAll(s.session.origin, link.Settings{})
+		w.requireFlow(3*time.Second, 200*time.Millisecond)
+		children := s.session.origin.node.Stats(w.now).Children
+		w.require(s.published == 1 && len(children) == len(w.relays), "%d publications; the origin feeds %+v", s.published, children)
+	})
+}
+
 func TestHarshLinksLoseNoFrame(t *testing.T) {
 	eachRoundTrip(t, 2, func(w *world, roundTrip time.Duration) {
 		w.playing(shape{origins: 1, relays: 1, edges: 1}, heavy)

@@ -23,8 +23,6 @@ const (
 	dialPatience = 200 * time.Millisecond
 	// scoutInterval paces the search for a better relay, and is how long each gets to prove itself.
 	scoutInterval = time.Second
-	// fallbackAfter is how long an edge looks for a relay before it also dials the origins.
-	fallbackAfter = 400 * time.Millisecond
 )
 
 // choice is an edge's selection among its relays.
@@ -54,16 +52,7 @@ func (n *Node) chooseRelays(now mono.Time) {
 	}
 	hopeful := n.keepRelays(now)
 	n.scout(now)
-	supplied := n.primary != nil && n.primary.link.good(now)
-	if supplied || n.suppliedAt == 0 {
-		n.suppliedAt = now
-	}
-	switch {
-	case supplied && n.primary.goodAt != 0:
-		n.leaveOrigins(now)
-	case !supplied && (!hopeful || now.Sub(n.suppliedAt) > fallbackAfter):
-		n.useOrigins(now)
-	}
+	n.fallBack(now, hopeful)
 }
 
 // trails reports whether a parent lacks chunks that another has offered for a while.
@@ -192,15 +181,6 @@ func (n *Node) scout(now mono.Time) {
 		n.scoutTurn = (n.scoutTurn + 1) % len(n.parents)
 		if p := n.parents[n.scoutTurn]; p.Tier == Relay && p.link == nil && n.dial(now, p) {
 			return
-		}
-	}
-}
-
-// leaveOrigins ends a fallback, once the relay has had time to show that it trails no origin.
-func (n *Node) leaveOrigins(now mono.Time) {
-	for _, p := range slices.Backward(n.linked) {
-		if p.Tier == Origin && now.Sub(n.primary.goodAt) > 2*trailLimit {
-			n.hangUp(now, p)
 		}
 	}
 }

@@ -111,19 +111,19 @@ func (n *Node) reviewParents(now mono.Time) {
 			n.backOff(now, p)
 		}
 	}
-	if n.Tier == Relay {
-		n.useOrigins(now)
-	} else {
+	if n.Tier == Edge {
 		n.chooseRelays(now)
+		return
+	}
+	for _, origin := range n.parents {
+		n.feedFrom(now, origin)
 	}
 }
 
-// useOrigins feeds from every origin: each holds publications of its own.
-func (n *Node) useOrigins(now mono.Time) {
-	for _, p := range n.parents {
-		if p.Tier == Origin && n.dial(now, p) {
-			p.link.active = true
-		}
+// feedFrom subscribes to an origin. There is no choosing among origins: each holds publications of its own.
+func (n *Node) feedFrom(now mono.Time, origin *parent) {
+	if n.dial(now, origin) {
+		origin.link.active = true
 	}
 }
 

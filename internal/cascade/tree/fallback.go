@@ -1,0 +1,44 @@
+package tree
+
+import (
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// fallbackAfter is how long an edge looks for a relay before it also dials the origins.
+	fallbackAfter = 400 * time.Millisecond
+	// missedAfter is how long an edge goes without word from a publication's origin before it
+	// dials that origin itself. If the origin is dead, that costs it nothing.
+	missedAfter = 700 * time.Millisecond
+	// proofTime is how long a relay must keep level with an origin, before the edge leaves the origin.
+	proofTime = 2 * trailLimit
+)
+
+// fallBack links an edge to the origins that its relays do not stand in for: to all of
+// them when no relay is fit, and to one that holds a publication which no relay reaches.
+func (n *Node) fallBack(now mono.Time, hopeful bool) {
+	supplied := n.primary != nil && n.primary.link.good(now)
+	if supplied || n.suppliedAt == 0 {
+		n.suppliedAt = now
+	}
+	abandoned := !supplied && (!hopeful || now.Sub(n.suppliedAt) > fallbackAfter)
+	for _, p := range n.parents {
+		switch {
+		case p.Tier != Origin:
+		case abandoned || n.misses(now, p):
+			n.feedFrom(now, p)
+		case p.link != nil && supplied && n.primary.goodAt != 0 && now.Sub(max(n.primary.goodAt, p.link.answeredAt)) > proofTime:
+			n.hangUp(now, p)
+		}
+	}
+}
+
+// misses reports whether the node carries a publication of this origin, and has no word of it.
+func (n *Node) misses(now mono.Time, origin *parent) bool {
+	return slices.ContainsFunc(n.feeds, func(f *feed) bool {
+		return f.record.taken.epoch.Origin == origin.Name && f.endedAt == 0 && now.Sub(f.vouchedAt) > missedAfter
+	})
+}
