@@ -1,11 +1,11 @@
 package frontdoor
 
 import (
+	"bytes"
 	"errors"
-	"io"
 	"mime"
 	"net/http"
-	"strings"
+	"sync"
 
 	"spillway.example/spillway/internal/offer"
 	"spillway.example/spillway/internal/signal"
@@ -35,9 +35,14 @@ func readOffer(w http.ResponseWriter, r *http.Request) (string, error) {
 	return readBody(w, r, offer.MaxSize)
 }
 
+// buffers spare each offer the garbage of a buffer that doubles as it fills.
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 func readBody(w http.ResponseWriter, r *http.Request, limit int64) (string, error) {
-	var body strings.Builder
-	_, err := io.Copy(&body, http.MaxBytesReader(w, r.Body, limit))
+	body := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(body)
+	body.Reset()
+	_, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, limit))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return "", signal.Refuse(signal.TooLarge, "the body may be at most %d bytes", limit)
 	}

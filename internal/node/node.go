@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"runtime/debug"
 	"slices"
@@ -29,7 +28,7 @@ type Node struct {
 	log  *slog.Logger
 	self fleet.Member
 
-	listeners struct{ http, admin, calls net.Listener }
+	listeners listeners
 	fleet     *fleet.Fleet
 	calls     *rpc.Endpoint
 	door      *frontdoor.Door
@@ -66,28 +65,6 @@ func Start(config Config, ring *secret.Ring, log *slog.Logger) (*Node, error) {
 	n.log.Info("started", "version", n.self.Version, "roles", plan.roles, "door", n.self.URL,
 		"admin", plan.admin, "gossip", n.fleet.Addr(), "announce", plan.announce)
 	return n, nil
-}
-
-// listen opens the TCP ports before anything is said of them, and notes those that the kernel chose.
-func (n *Node) listen() error {
-	for _, port := range []struct {
-		flag     string
-		address  *netip.AddrPort
-		listener *net.Listener
-	}{
-		{"http", &n.plan.http, &n.listeners.http},
-		{"admin", &n.plan.admin, &n.listeners.admin},
-		{"link", &n.plan.link, &n.listeners.calls},
-	} {
-		listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(*port.address))
-		if err != nil {
-			return fmt.Errorf("--%s: %w", port.flag, err)
-		}
-		n.onClose(func() { listener.Close() })
-		*port.listener = listener
-		*port.address = netip.AddrPortFrom(port.address.Addr(), listener.Addr().(*net.TCPAddr).AddrPort().Port())
-	}
-	return nil
 }
 
 func (n *Node) join() (err error) {

@@ -61,6 +61,7 @@ func (n *Node) startRole(role fleet.Role) error {
 		WallClock: func() time.Time { return time.Now().Add(p.ClockOffset) },
 	}
 	if len(n.trees) == 0 {
+		n.listeners.linkHolder.Close()
 		config.Listen = p.link
 	}
 	if role == fleet.Edge {

@@ -1,4 +1,4 @@
-// Package rpc carries calls between nodes: JSON over HTTP/2, with mutual TLS
+// Package rpc carries calls between nodes: MessagePack over HTTP/2, with mutual TLS
 // under a key that is derived from the cluster secret.
 package rpc
 
@@ -26,7 +26,7 @@ const (
 	// keepIdle spares most calls a handshake, without every node holding a
 	// connection to every other for ever.
 	keepIdle = 2 * time.Minute
-	// maxMessage is room for the largest offer, however JSON escapes it.
+	// maxMessage is several times the largest offer or report.
 	maxMessage = 1 << 20
 )
 

@@ -3,11 +3,13 @@ package rpc
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
+
+	"github.com/hashicorp/go-msgpack/v2/codec"
 
 	"spillway.example/spillway/internal/signal"
 )
@@ -24,7 +26,7 @@ type Handler[Request, Reply any] func(context.Context, Request) (Reply, error)
 
 type envelope[Reply any] struct {
 	Reply   Reply
-	Refusal *signal.Refusal `json:",omitempty"`
+	Refusal *signal.Refusal
 }
 
 func (h Handler[Request, Reply]) answer(ctx context.Context, request Request) envelope[Reply] {
@@ -47,11 +49,17 @@ func (m Method[Request, Reply]) Handle(e *Endpoint, handler Handler[Request, Rep
 	e.handlers[string(m)] = handler
 	e.mux.HandleFunc("POST "+m.path(e.config.Name), func(w http.ResponseWriter, r *http.Request) {
 		var request Request
-		if err := json.NewDecoder(io.LimitReader(r.Body, maxMessage)).Decode(&request); err != nil {
+		if err := decode(r.Body, r.ContentLength, &request); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		_ = json.NewEncoder(w).Encode(handler.answer(r.Context(), request)) // fails if the caller has gone
+		body, err := encode(handler.answer(r.Context(), request))
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		_, _ = w.Write(body) // fails only if the caller has gone
 	})
 }
 
@@ -73,7 +81,7 @@ func (e *Endpoint) post(ctx context.Context, node, path string, request, answer 
 	if !ok {
 		return ErrUnknownNode
 	}
-	body, err := json.Marshal(request)
+	body, err := encode(request)
 	if err != nil {
 		return err
 	}
@@ -91,12 +99,28 @@ func (e *Endpoint) roundTrip(call *http.Request, answer any) error {
 		return err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxMessage))
-	if err != nil {
+	if response.StatusCode != http.StatusOK {
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 200)) // whatever arrives will do for a message
+		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(text))
+	}
+	return decode(response.Body, response.ContentLength, answer)
+}
+
+// format copies an offer as it is, where JSON would scan and escape it at both ends.
+var format = new(codec.MsgpackHandle)
+
+func encode(message any) (body []byte, err error) {
+	err = codec.NewEncoderBytes(&body, format).Encode(message)
+	return body, err
+}
+
+func decode(from io.Reader, size int64, message any) error {
+	if size < 0 || size > maxMessage {
+		return fmt.Errorf("a message must state a length of at most %d bytes", maxMessage)
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(from, body); err != nil {
 		return err
 	}
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %.200s", response.Status, bytes.TrimSpace(body))
-	}
-	return json.Unmarshal(body, answer)
+	return codec.NewDecoderBytes(body, format).Decode(message)
 }
