@@ -1,7 +1,7 @@
 import { test } from 'node:test';
 import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
-import { Program, installed } from './support/programs.js';
+import { Program, ROOT, installed } from './support/programs.js';
 import { plays, sounds } from './support/watch-page.js';
 
 test('video from ffmpeg plays, with sound', async (t) => {
@@ -32,6 +32,7 @@ for (const codec of ['H264', 'VP8']) {
       await plays(page, 'cam1', height);
     }
 
+    await studio.screenshot({ path: `${ROOT}/reports/browser/publish.png` });
     const [, origin] = (await studio.getByText('Live on').innerText()).split('Live on ');
     const killedAt = Date.now();
     await cluster.inflict(origin, 'killed');

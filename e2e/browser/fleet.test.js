@@ -3,7 +3,7 @@ import { test } from 'node:test';
 import { healthyFleet } from '../../web/test/fixtures.js';
 import { openPage } from './support/browsers.js';
 import { Cluster, LAYERS } from './support/cluster.js';
-import { ROOT } from './support/programs.js';
+import { ROOT, scratch } from './support/programs.js';
 
 test('the fleet page follows a surge, a crash and a drain', async (t) => {
   const cluster = await Cluster.start(t, { edges: 4, seats: 15 });
@@ -13,7 +13,7 @@ test('the fleet page follows a surge, a crash and a drain', async (t) => {
   const shows = (id, text) => page.locator(`#${id}`, { hasText: text }).waitFor();
   await shows('senders', /cup\/game.*320×180/);
 
-  cluster.lab(['audience', `${cluster.door}/whep/cup/game`, '--viewers=70', '--ramp=3s', '--duration=1m']);
+  cluster.lab(['audience', `${ROOT}/e2e/browser/surge.yaml`, `--door=${cluster.door}`, '--broadcast=cup', `--record=${scratch()}/audience.json.gz`]);
   await shows('viewers', /^60of 60 seats/);
   await shows('refusals', /full/);
   await shows('first-frame', /\d m?s/);

@@ -50,8 +50,8 @@ test('the page says why it is not playing, and retries by itself', async (t) => 
   const first = await openPage(t, `${cluster.door}/watch/cup`);
   await says(first, 'This link has expired or is incomplete');
   await first.goto(`${cluster.door}/watch/cup#token=${cluster.token}`);
-  await says(first, 'Not live yet');
-  await cluster.send([{ stream: 'game' }]);
+  await says(first, 'Not live');
+  const senders = await cluster.send([{ stream: 'game' }]);
   await plays(first, 'game');
 
   const second = await openPage(t, first.url());
@@ -63,6 +63,9 @@ test('the page says why it is not playing, and retries by itself', async (t) => 
   await cluster.inflict('edge-1', 'paused');
   await says(second, 'Reconnecting');
   process.kill(cluster.node('edge-1').pid, 'SIGCONT');
-  await says(second, 'Live');
   await plays(second, 'game');
+  await says(second, 'Live');
+
+  await senders.stop();
+  await says(second, 'Not live');
 });

@@ -18,6 +18,7 @@ const eye = contextOf(160, 90);
 let player;
 /** @type {Record<string, Sight[]>} */
 let seen = {};
+let interruptions = 0;
 /** @type {ReturnType<typeof fingerprint>[]} */
 const fingerprints = [];
 
@@ -30,6 +31,7 @@ export function join(options) {
   const at = Date.now();
   player = new spillway.Player(document.body, { server, broadcast: 'cup', ...options });
   seen = {};
+  player.viewer.addEventListener('change', () => player.viewer.state === 'reconnecting' && interruptions++);
   keepLooking(player);
   return at;
 }
@@ -49,7 +51,7 @@ export function status() {
   const pair = stats.find((entry) => entry.type === 'candidate-pair' && entry.nominated);
   return {
     state, moves, reason: refusal?.reason, retryAfterMs: refusal?.retryAfterMs, edge: session?.edge ?? '', muted: sound.muted,
-    hidden: document.hidden,
+    interruptions, hidden: document.hidden,
     protocol: stats.find((entry) => entry.id === pair?.remoteCandidateId)?.protocol,
     heights: [...document.querySelectorAll('video')].map((video) => video.videoHeight),
     video: stats.filter((entry) => entry.type === 'inbound-rtp' && entry.kind === 'video'),

@@ -24,7 +24,7 @@ export function scratch() {
  */
 export function built(name) {
   const path = join(SCRATCH, name);
-  if (!existsSync(path)) execFileSync('go', ['build', '-buildvcs=false', '-o', path, existsSync(`${ROOT}/cmd/${name}`) ? `./cmd/${name}` : "./.tools/lab"], { cwd: ROOT });
+  if (!existsSync(path)) execFileSync('go', ['build', '-buildvcs=false', '-o', path, `./cmd/${name}`], { cwd: ROOT });
   return path;
 }
 

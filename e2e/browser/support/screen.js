@@ -81,7 +81,9 @@ export async function survive(t, cluster, call, streams, fault) {
     if (fault === 'drained') assert.ok(ms <= STALL_MS, `the picture stopped for ${ms} ms`);
     else assert.ok(endedAt - faultAt <= RESUME_MS, `the picture came back after ${endedAt - faultAt} ms`);
   }
-  assert.equal((await call('status')).moves, before.moves + 1);
+  const after = await call('status');
+  assert.equal(after.moves, before.moves + 1);
+  if (fault === 'drained') assert.equal(after.interruptions, before.interruptions, 'the old session ended before the new one began');
 }
 
 /**

@@ -49,5 +49,5 @@ export function sounds(page) {
  * @param {string} words
  */
 export function says(page, words) {
-  return page.getByRole('status').getByText(words).waitFor();
+  return page.getByRole('status').getByText(new RegExp(`^${words}`)).waitFor();
 }

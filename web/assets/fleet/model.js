@@ -37,7 +37,8 @@ export class Model {
   /** @param {Fleet} fleet */
   update(fleet) {
     const flow = this.#startReading(Date.parse(fleet.time));
-    const nodes = fleet.nodes.map((report) => this.#node(report, flow));
+    const down = new Set(fleet.nodes.filter((report) => report.state === 'unreachable').map((report) => report.name));
+    const nodes = fleet.nodes.map((report) => this.#node(report, flow, down));
     this.#feeders = new Map(nodes.map((node) => [node.name, node.feeder]));
     const senders = (fleet.senders ?? []).map((sender) => {
       const name = `${sender.broadcast}/${sender.stream}`;
@@ -77,13 +78,14 @@ export class Model {
   /**
    * @param {Report} report
    * @param {(path: string[], total: number) => Flow} flow
+   * @param {Set<string>} down the nodes that are unreachable
    * @returns {Node}
    */
-  #node(report, flow) {
+  #node(report, flow, down) {
     const { name } = report;
     const links = (report.parents ?? []).map((link) => {
       const repaired = flow(['link', name, link.name], link.repairs);
-      return { ...link, repaired, tone: link.state === 'active' && repaired.perSecond > 0 ? 'warn' : LINK_TONES[link.state] };
+      return { ...link, repaired, tone: linkTone(link, repaired, down.has(link.name)) };
     });
     const full = report.seats > 0 && report.viewers >= report.seats;
     return {
@@ -113,6 +115,17 @@ export function worseFirst(a, b) {
  */
 export function stateOf({ report, tone }) {
   return report.state === 'ready' && tone === 'warn' ? 'full' : report.state;
+}
+
+/**
+ * @param {Link} link
+ * @param {Flow} repaired
+ * @param {boolean} parentDown
+ * @returns {Tone}
+ */
+function linkTone({ state }, repaired, parentDown) {
+  if (state === 'active' && repaired.perSecond > 0) return 'warn';
+  return state === 'dialling' && parentDown ? 'bad' : LINK_TONES[state];
 }
 
 /** @param {Flow[]} flows */

@@ -17,7 +17,7 @@ export function viewers(totals) {
 
 /** @param {Audience} totals */
 export function firstFrame({ first_frame_ms: { p50, p99 } }) {
-  return p99 > 0 ? figure(duration(p99), `p99 on the worst edge; p50 ${duration(p50)}`) : figure(UNKNOWN, 'no joins yet');
+  return p99 > 0 ? figure(duration(p99), `p99; p50 ${duration(p50)}; worst edge`) : figure(UNKNOWN, 'no joins yet');
 }
 
 /** @param {Audience} totals */

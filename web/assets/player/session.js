@@ -7,7 +7,7 @@ import { tuneOffer, watchPath } from './request.js';
 /** @import { Doors } from '../common/doors.js' */
 /** @import { Wish } from './request.js' */
 
-// An edge that has no media for us sends a heartbeat every 200 ms: this is three of them missed.
+// An edge that has no media for us sends a heartbeat at least every 200 ms: this is three missed.
 const SILENCE_MS = 600;
 // A drain marks every line at once, but each mark is seen only when that line's next frame is.
 const COLLECT_MS = 100;

@@ -7,9 +7,8 @@ import { sleep } from '../common/sleep.js';
 import { encodings } from './layers.js';
 
 const TICK_MS = 100;
-// An origin acknowledges packets several times a second. Publishing again costs every viewer a
-// keyframe, so a sender is more patient than a viewer.
-const SILENCE_MS = 1000;
+// An origin sends a receiver report every 100 ms: this is six of them missed.
+const SILENCE_MS = 600;
 
 /**
  * @typedef {object} PublisherOptions
