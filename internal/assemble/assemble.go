@@ -2,7 +2,7 @@
 //
 // It decides from standard headers alone, so an origin uses it on a sender's
 // packets and a viewer on an edge's. A packet that arrives in order is copied
-// once and costs no allocation.
+// at most once and costs no allocation.
 package assemble
 
 import (

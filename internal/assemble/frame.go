@@ -68,7 +68,8 @@ func (f *framer) keep(payload []byte) []byte {
 		b := blocks.Get().(*block)
 		f.blocks, f.room = append(f.blocks, b), b[:]
 	}
-	kept := append(f.room[:0], payload...)
+	kept := f.room[:0]
+	kept = append(kept, payload...) // a payload larger than a block gets memory of its own
 	f.size, f.room = f.size+len(payload), f.room[min(len(payload), len(f.room)):]
 	return slices.Clip(kept)
 }
