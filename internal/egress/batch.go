@@ -2,6 +2,7 @@ package egress
 
 import (
 	"math"
+	"slices"
 
 	"spillway.example/spillway/internal/repair"
 )
@@ -19,7 +20,7 @@ type Writer interface {
 // It is scratch space: a shard needs only one, and after the first few uses it allocates nothing.
 type Batch struct {
 	packets []packet
-	queues  []queue   // one for each line, whose packets must keep their order
+	queues  []queue   // one for each run of a line's packets, which must keep their order
 	train   []*packet // the one being made up
 	bytes   int
 }
@@ -95,16 +96,18 @@ func (b *Batch) Send(w Writer, first repair.Seq) Sent {
 // size, which it returns. A train may end in one shorter packet, which is how sound rides for free.
 func (b *Batch) makeTrain() (size int) {
 	b.train = b.train[:0]
-	for _, q := range b.queues {
-		if q.next < q.end {
+	for i, q := range b.queues {
+		if b.ready(i) {
 			size = max(size, b.packets[q.next].size)
 		}
 	}
 	smallest := size
 	var last *queue
 	for i := range b.queues {
-		q := &b.queues[i]
-		for ; q.next < q.end; q.next++ {
+		if !b.ready(i) {
+			continue
+		}
+		for q := &b.queues[i]; q.next < q.end; q.next++ {
 			p := &b.packets[q.next]
 			if max(size, p.size)-min(smallest, p.size) > maxPadding {
 				if p.size < size && (last == nil || p.size < b.packets[last.next].size) {
@@ -121,6 +124,14 @@ func (b *Batch) makeTrain() (size int) {
 		last.next++
 	}
 	return size
+}
+
+// ready reports whether a queue has packets, and no earlier queue has any of the same line.
+func (b *Batch) ready(i int) bool {
+	q := b.queues[i]
+	return q.next < q.end && !slices.ContainsFunc(b.queues[:i], func(earlier queue) bool {
+		return earlier.next < earlier.end && b.packets[earlier.next].line == b.packets[q.next].line
+	})
 }
 
 func (p *packet) send(w Writer, size int, first repair.Seq, sent *Sent) {

@@ -176,3 +176,19 @@ func TestSendingAllocatesNothing(t *testing.T) {
 		t.Errorf("%v allocations a frame", allocations)
 	}
 }
+
+func TestLineTakenTwiceKeepsItsOrder(t *testing.T) {
+	var b Batch
+	var w wire
+	twice, between := NewVideoLine(withRTX), NewVideoLine(withRTX)
+	b.whole(&twice, frame(0, 300, 300))
+	b.whole(&between, frame(0, 1100))
+	b.whole(&twice, frame(0, 1100, 1100))
+	b.Send(&w, 1)
+	packets := slices.DeleteFunc(w.parse(t), func(p rtp.Packet) bool { return p.SSRC != twice.SSRC })
+	for i, p := range packets {
+		if want := packets[0].SequenceNumber + uint16(i); p.SequenceNumber != want || len(packets) != 4 {
+			t.Fatalf("packet %d of %d has number %d, want %d", i, len(packets), p.SequenceNumber, want)
+		}
+	}
+}
