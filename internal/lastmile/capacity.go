@@ -15,6 +15,10 @@ const (
 	maxRate = 51e6
 	// clockSlack allows for the rounding of two arrival times.
 	clockSlack = 2 * deltaUnit
+	// hostNoise is the error in timing that any two machines have.
+	hostNoise = time.Millisecond
+	// hostJitter is the most that was seen between overloaded machines on a quiet link.
+	hostJitter = 5 * time.Millisecond
 	// shortTrain is the fewest bytes whose spread counts for the estimate, and longTrain
 	// against it. slowTrains is how many long ones in a row must be slow to lower it.
 	shortTrain = packetSize * 3 / 2
@@ -41,6 +45,7 @@ type capacity struct {
 	rate     float64       // zero until a train has been measured
 	jitter   time.Duration // the mean wait of a train's head that our own packets do not explain
 	baseline baseline
+	queue    time.Duration // that the last train met
 	busyTill time.Duration // the last arrival so far
 
 	seenAt  mono.Time // when a train last spread out by more than the noise
@@ -53,7 +58,6 @@ type capacity struct {
 type proof struct {
 	bytes int
 	delay time.Duration // of its last packet
-	took  time.Duration // that delay less the baseline, as it was known then
 }
 
 func (p proof) rate(least time.Duration) float64 {
@@ -67,6 +71,7 @@ func (c *capacity) observe(t *fate) (queue time.Duration) {
 	}
 	least := c.baseline.observe(t.sentAt, t.delay(t.earliest))
 	queue = t.delay(t.earliest) - least
+	c.queue = queue
 	c.observeNoise(t, queue)
 	if c.baseline.young() && c.rate > 0 {
 		// The first packets may all have been held up, which flattered their train.
@@ -80,19 +85,21 @@ func (c *capacity) observe(t *fate) (queue time.Duration) {
 
 func (c *capacity) measure(t *fate, bytes int, least, queue time.Duration) {
 	spread := t.latest - t.earliest
-	claim := proof{bytes, t.delay(t.latest), t.delay(t.latest) - least + clockSlack}
+	claim := proof{bytes, t.delay(t.latest)}
 	// The head's own time on the wire is not part of the spread, and its size is unknown.
 	behindHead := bytes - t.share(1)
 	if bytes >= longTrain {
 		// Some of the tail's delay was probably jitter.
-		claim.delay -= min(c.jitter/2, claim.took/6)
+		claim.delay -= min(c.jitter/2, (claim.delay-least)/6)
 		c.doubt(rateOf(behindHead, max(spread-c.jitter-clockSlack, 1)), queue)
 	} else {
 		// A short train magnifies every error, in the head's size and in the least delay.
 		behindHead = bytes - packetSize
 		claim.delay += c.jitter / 4
 	}
-	if rate := min(claim.rate(least), rateOf(behindHead, spread+deltaUnit)); rate > c.rate {
+	// The best of many short spreads is one that noise has shortened.
+	slack := max(hostNoise-spread/10, deltaUnit)
+	if rate := min(claim.rate(least), rateOf(behindHead, spread+slack)); rate > c.rate {
 		c.proof = claim
 		c.set(rate)
 	}
@@ -107,7 +114,7 @@ func (c *capacity) observeNoise(t *fate, queue time.Duration) {
 	}
 	c.jitter += (min(max(wait, 0), maxJitter) - c.jitter) / 8
 	c.busyTill = t.latest
-	if c.rate == 0 || t.latest-t.earliest > 3*c.jitter+2*clockSlack {
+	if c.rate == 0 || t.latest-t.earliest > 3*c.jitter+hostNoise {
 		c.seenAt = t.sentAt
 	} else if t.sentAt.Sub(c.seenAt) > unseenSpan {
 		c.seenAt = t.sentAt
@@ -128,15 +135,20 @@ func (c *capacity) doubt(rate float64, queue time.Duration) {
 	}
 }
 
-// latitude returns by how much jitter may have made the rate too low. Layers wait for
-// proof, but a pace that is too slow holds back the very trains that would give it.
-func (c *capacity) latitude() float64 {
-	const most = 3
-	if c.proof.took == 0 {
-		return 1
-	}
-	return float64(c.proof.took) / float64(max(c.proof.took-c.jitter*3/2, c.proof.took/most))
+// trim returns the factor by which the pace should differ from the rate.
+//
+// Jitter makes the rate too low. Layers wait for proof, but a pace that is too slow
+// holds back the very trains that would give it. A lucky train makes the rate a little
+// too high, which shows as a queue that grows through a long keyframe.
+func (c *capacity) trim() float64 {
+	const mostRaise, mostEase, easeSpan = 3, 0.15, 50 * time.Millisecond
+	raise := min(1+float64(c.radioJitter())/float64(hostJitter), mostRaise)
+	standing := max(c.queue-jitterBursts*c.jitter-hostNoise, 0)
+	return raise * (1 - min(float64(standing)/float64(easeSpan), mostEase))
 }
+
+// radioJitter returns the jitter that busy machines do not explain. Only that hints at a deep queue.
+func (c *capacity) radioJitter() time.Duration { return max(c.jitter-hostJitter, 0) }
 
 // saturated takes what the link delivered while its queue stood. The margin keeps
 // the pace above that, so that a false alarm starves nobody.

@@ -67,7 +67,8 @@ func (l *Link) Sent(now mono.Time, first repair.Seq, packets, bytes int) {
 	l.refill(now)
 	l.pacer.spend(bytes)
 	if now.Sub(l.pacer.busySince) > backlogLimit {
-		l.limit.impose(now, longBacklog, l.pacer.rate)
+		capacity, _ := l.rate(now)
+		l.limit.impose(now, longBacklog, capacity)
 	}
 }
 
@@ -154,7 +155,7 @@ func (l *Link) rate(now mono.Time) (rate float64, known bool) {
 func (l *Link) refill(now mono.Time) {
 	capacity, _ := l.rate(now)
 	_, pace := l.limit.at(now)
-	l.pacer.refill(now, min(capacity*l.capacity.latitude(), pace, maxRate), l.capacity.jitter)
+	l.pacer.refill(now, min(capacity*l.capacity.trim(), pace, maxRate), l.capacity.radioJitter())
 }
 
 // rateOf returns the bit/s of bytes in d, which must be positive.

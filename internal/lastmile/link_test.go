@@ -95,7 +95,7 @@ func TestBurstyLossFreezesUnderHalfAPercent(t *testing.T) {
 }
 
 func TestNeitherStartsNorKeyframesOverflowAQueue(t *testing.T) {
-	trials := append(other("1 Mbit/s", "2.2 Mbit/s, 4 streams", "huge keyframes"), thinTrials[:2]...)
+	trials := append(other("1 Mbit/s", "2.2 Mbit/s, 4 streams", "huge keyframes", "huge keyframes, slight jitter"), thinTrials[:2]...)
 	eachRun(t, trials, func(t *testing.T, o outcome) {
 		if o.overflowed > 0 || o.firstPicture > 500*ms {
 			t.Error("want no overflow, and a picture within 500 ms")

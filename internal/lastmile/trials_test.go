@@ -85,6 +85,7 @@ var otherTrials = []namedTrial{
 	{"2.2 Mbit/s, 4 streams", steady(gameMix, pathOf(2200*link.Kbit, 100*ms))},
 	{"8.5 Mbit/s", steady(gameOnly, pathOf(8500*link.Kbit, 100*ms))},
 	{"huge keyframes", steady([]source{{30, []int{1436e3}, 300, keyPeriod}}, pathOf(10*link.Mbit, 20*ms))},
+	{"huge keyframes, slight jitter", steady([]source{{30, []int{1436e3}, 300, keyPeriod}}, pathOf(10*link.Mbit, 30*ms).with(func(p *path) { p.Jitter = 4 * ms }))},
 	{"rare keyframes, jitter", steady([]source{{30, caster.rates, 8, 20 * second}}, fast.with(func(p *path) { p.Jitter = 30 * ms }))},
 	{"unlucky start", steady(gameOnly, pathOf(100*link.Kbit, 200*ms)).with(func(t *trial) { t.changes = map[time.Duration]path{200 * ms: fast} })},
 	{"swinging", steady(gameOnly, fast).with(func(t *trial) {
