@@ -3,11 +3,9 @@ package audience
 import (
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/viewer"
-	"spillway.example/spillway/lab/link"
 )
 
-// Viewer is one member of an audience. Its exported methods may be called from
-// any goroutine, and take effect within a few milliseconds.
+// Viewer is one member of an audience. It belongs to one worker.
 type Viewer struct {
 	audience *Audience
 	worker   *worker
@@ -48,13 +46,8 @@ func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
 	return v, nil
 }
 
-// Leave ends the viewer's stay and its record.
+// Leave ends the viewer's stay and its record, within a few milliseconds. Any goroutine may call it.
 func (v *Viewer) Leave() { v.post(v.leave) }
-
-// SetLink changes the viewer's link.
-func (v *Viewer) SetLink(settings link.Settings) {
-	v.post(func(mono.Time) { v.path.set(settings) })
-}
 
 func (v *Viewer) join(now mono.Time) {
 	judge := v.audience.config.Judge
