@@ -180,6 +180,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		`"hub"`:                      {good, "node --role hub"},
 		`--announce: "nowhere"`:      {good + ",SPILLWAY_ANNOUNCE=nowhere", "node"},
 		"--broadcast":                {good, "token"},
+		"not a plain file":           {"", "up --state ."},
 		"at least one origin":        {"", "up --origins 0"},
 	} {
 		output, err := run(t, strings.Split(c.environment, ","), strings.Fields(c.command)...)

@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"text/tabwriter"
 	"time"
@@ -32,8 +30,7 @@ func (f fleetFlags) start(ctx context.Context, config launch.Config) (fleet *lau
 	}
 	config.Origins, config.Relays, config.Edges, config.Seats = f.Origins, f.Relays, f.Edges, f.Seats
 	config.Secret, config.SecretFile, config.Log = os.Getenv(secretVariable), f.SecretFile, os.Stderr
-	// Scripts wait for the state file to appear, so one from an earlier run must not fool them.
-	if err := os.Remove(f.State); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := launch.ClearState(f.State); err != nil {
 		return nil, err
 	}
 	if fleet, err = launch.Plan(config); err != nil {

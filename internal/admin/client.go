@@ -48,6 +48,9 @@ func (c Client) Report(ctx context.Context, node string) (report status.Node, er
 
 func (c Client) do(ctx context.Context, method, path string, answer any) error {
 	base := strings.TrimSuffix(c.URL, "/")
+	if strings.HasPrefix(base, ":") {
+		base = "localhost" + base
+	}
 	if !strings.Contains(base, "://") {
 		base = "http://" + base
 	}

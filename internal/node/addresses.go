@@ -192,6 +192,9 @@ func (p *plan) doorURL() string {
 	if len(p.Announce) > 0 && p.http.Addr().IsUnspecified() {
 		host = p.announce[0]
 	}
+	if host.IsLoopback() && !p.advertise.IsLoopback() {
+		return "" // to a client on another machine, that address is its own
+	}
 	if p.certificate == nil {
 		return "http://" + net.JoinHostPort(host.String(), port)
 	}

@@ -89,14 +89,14 @@ func (n *Node) checkHost() error {
 	} else {
 		n.advice = host.Advice()
 	}
-	if p := n.plan; n.endpoint != nil && len(p.Announce) == 0 && !p.http.Addr().IsLoopback() {
+	if p := n.plan; n.endpoint != nil && len(p.Announce) == 0 && !p.advertise.IsLoopback() {
 		n.advice = append(n.advice, hostcheck.AddressAdvice(p.announce)...)
 	}
-	if n.self.URL == "" {
+	if n.self.URL == "" && n.plan.certificate != nil {
 		n.advice = append(n.advice, "viewers cannot fail over to this front door, because its certificate does not name this host: give its address with --url")
 	}
 	level := slog.LevelWarn
-	if n.plan.http.Addr().IsLoopback() {
+	if n.plan.advertise.IsLoopback() {
 		level = slog.LevelInfo // a trial, in which each of many nodes would say the same
 	}
 	for _, line := range n.advice {

@@ -17,7 +17,7 @@ func TestOneMachineIsAWholeInstall(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(*Config){
 		"loopback":      func(*Config) {},
-		"every address": func(c *Config) { c.Media, c.Gossip, c.Link = ":0", ":0", ":0" },
+		"every address": func(c *Config) { c.HTTP, c.Media, c.Gossip, c.Link = ":0", ":0", ":0", ":0" },
 		"behind NAT":    func(c *Config) { c.Media, c.Announce = "0.0.0.0:0", []string{"127.0.0.1", "127.0.0.2"} },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -3,15 +3,18 @@ package node
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// readWithin is ample for the largest offer on the thinnest link that can watch.
 	readWithin = 10 * time.Second
-	// keepIdle is short because every viewer leaves a connection behind, and each is an open file.
-	keepIdle = 5 * time.Second
+	// Every viewer leaves an idle connection behind, and each is an open file.
+	// Beyond maxKept of them, a connection ends with its response.
+	keepIdle, maxKept = time.Minute, 4096
 	// maxHeader holds a token, a ticket and a browser's own headers several times over.
 	maxHeader = 16 << 10
 )
@@ -25,7 +28,21 @@ func (n *Node) newServer(handler http.Handler) *http.Server {
 }
 
 func (n *Node) serveDoor() {
-	server := n.newServer(n.door)
+	var open atomic.Int64
+	server := n.newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if open.Load() > maxKept {
+			w.Header().Set("Connection", "close")
+		}
+		n.door.ServeHTTP(w, r)
+	}))
+	server.ConnState = func(_ net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			open.Add(1)
+		case http.StateClosed:
+			open.Add(-1)
+		}
+	}
 	server.WriteTimeout = 2 * readWithin
 	serve := func() error { return server.Serve(n.listeners.http) }
 	if n.plan.certificate != nil {
@@ -42,7 +59,6 @@ func (n *Node) serveDoor() {
 func (n *Node) serveAdmin(handler http.Handler) {
 	server := n.newServer(handler)
 	server.ReadHeaderTimeout, server.ReadTimeout = readWithin, 0 // a profile takes as long as was asked for
-	server.IdleTimeout = time.Minute
 	n.run(func() error { return server.Serve(n.listeners.admin) }, func(context.Context) { server.Close() })
 }
 

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// few is how many nodes are compared. Comparing all would send every door's
-	// viewers to the same node until word of its load got round.
+	// few is how many nodes are compared. Comparing all would send a whole
+	// surge to an edge that has just restarted (journal/placing-viewers.md).
 	few = 4
 	// trustReply is how long a node's reply is believed when the tree has nothing newer.
 	trustReply = 1500 * time.Millisecond

@@ -273,3 +273,17 @@ func TestNobodyIsRefusedUntilTheLastSeatIsTaken(t *testing.T) {
 		}
 	})
 }
+
+func TestARestartedEdgeFillsWithoutAStampede(t *testing.T) {
+	simulate(t, 80, 5000, func(t *testing.T, w *world) {
+		for _, e := range w.edges[1:] {
+			e.load.Viewers = 2500
+		}
+		const viewers = 2000
+		w.surge(20, viewers, true)
+		share := float64(w.edges[0].load.Viewers) / viewers
+		if t.Logf("the empty edge took %.3f of the joins", share); share < 2.0/80 || share > 0.1 {
+			t.Fail()
+		}
+	})
+}

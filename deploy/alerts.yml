@@ -1,0 +1,78 @@
+# Prometheus alert rules. They expect every node's admin listener to be scraped
+# as the job "spillway", every 15 s or more often.
+groups:
+  - name: spillway-audience
+    rules:
+      - alert: SpillwayRefusingViewers
+        expr: sum by (reason) (rate(spillway_refusals_total{reason=~"full|unfed|draining|unavailable"}[1m])) > 1
+        labels: {severity: page}
+        annotations:
+          summary: "Clients are being refused as {{ $labels.reason }}."
+      - alert: SpillwaySeatsRunningOut
+        expr: sum(spillway_viewers) / sum(spillway_seats and on (instance) spillway_state{state="ready"} == 1) > 0.85
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the seats are taken. Add edges."
+      - alert: SpillwaySlowFirstFrames
+        expr: spillway_first_frame_seconds{quantile="0.99"} > 2 and on (instance) spillway_viewers > 0
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: "The slowest joins on {{ $labels.instance }} take {{ $value | humanizeDuration }}."
+
+  - name: spillway-senders
+    rules:
+      - alert: SpillwaySenderSetting
+        expr: spillway_sender_warnings > 0
+        for: 15s
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.stream }}: {{ $labels.problem }}. `spillway status` says what to change."
+      - alert: SpillwaySenderLosingFrames
+        expr: rate(spillway_sender_skipped_frames_total[1m]) > 1
+        labels: {severity: page}
+        annotations:
+          summary: "Layer {{ $labels.layer }} of {{ $labels.stream }} loses frames on its uplink, for every viewer."
+
+  - name: spillway-nodes
+    rules:
+      - alert: SpillwayNodeDown
+        expr: up{job="spillway"} == 0
+        for: 30s
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: SpillwayNodeUnfed
+        expr: spillway_state{state="unfed"} == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is cut off from the origins, or is an origin cut off from the fleet."
+      - alert: SpillwayLinkSkipping
+        expr: increase(spillway_link_skips_total[1m]) > 3
+        labels: {severity: warn}
+        annotations:
+          summary: "The link into {{ $labels.instance }} loses more than it can repair."
+      - alert: SpillwayShardOverloaded
+        expr: spillway_shard_busy_ratio > 0.9 or spillway_shard_lag_seconds > 0.1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is out of processor time."
+      - alert: SpillwayLinksOverloaded
+        expr: rate(spillway_link_busy_seconds_total[1m]) > 0.8
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} can feed no more children. Add relays."
+      - alert: SpillwaySocketDrops
+        expr: rate(spillway_udp_receive_drops_total[1m]) + rate(spillway_udp_send_drops_total[1m]) > 10
+        labels: {severity: warn}
+        annotations:
+          summary: "The {{ $labels.port }} port of {{ $labels.instance }} drops packets. Check its socket buffers."
+      - alert: SpillwayNoSegmentation
+        expr: spillway_udp_unsegmented{port="media"} == 1
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} sends packet by packet, and can serve far fewer viewers."
