@@ -71,7 +71,7 @@ func (c *capacity) observe(t *fate) (queue time.Duration) {
 	}
 	least := c.baseline.observe(t.sentAt, t.delay(t.earliest))
 	queue = t.delay(t.earliest) - least
-	c.queue = queue
+	c.queue = queue - c.packetTime()
 	c.observeNoise(t, queue)
 	if c.baseline.young() && c.rate > 0 {
 		// The first packets may all have been held up, which flattered their train.
@@ -108,10 +108,7 @@ func (c *capacity) measure(t *fate, bytes int, least, queue time.Duration) {
 // observeNoise measures the jitter. Trains that are too short to stand out from it prove
 // too little for a higher layer, and so would never get longer: then the rate is a guess.
 func (c *capacity) observeNoise(t *fate, queue time.Duration) {
-	wait := min(queue, t.earliest-c.busyTill)
-	if c.rate > 0 {
-		wait -= time.Duration(packetSize / bytesIn(1, c.rate))
-	}
+	wait := min(queue, t.earliest-c.busyTill) - c.packetTime()
 	c.jitter += (min(max(wait, 0), maxJitter) - c.jitter) / 8
 	c.busyTill = t.latest
 	if c.rate == 0 || t.latest-t.earliest > 3*c.jitter+hostNoise {
@@ -157,6 +154,14 @@ func (c *capacity) saturated(delivered float64) {
 	if c.rate == 0 || margin*delivered < c.rate {
 		c.set(margin * delivered)
 	}
+}
+
+// packetTime returns how much later than a tiny packet a full one may arrive.
+func (c *capacity) packetTime() time.Duration {
+	if c.rate == 0 {
+		return 0
+	}
+	return time.Duration(packetSize / bytesIn(1, c.rate))
 }
 
 func (c *capacity) set(rate float64) { c.rate = min(max(rate, minRate), maxRate) }

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// patience is how long a new viewer is kept on the lowest layers for want of
-	// a measurement. After that its link counts as fast until it shows otherwise.
+	// patience is how long a viewer is kept on the lowest layers for want of a measurement,
+	// from its first packet. It is doubled if transport-cc was negotiated and may be on its way.
 	patience = 500 * time.Millisecond
 	// layerShare is the part of the capacity that layers may be raised to. The rest
 	// is for headers, padding, audio, repairs, and catching up after a keyframe.
@@ -36,8 +36,9 @@ const (
 
 // Link is what an edge knows of the path to one viewer.
 type Link struct {
-	joined     mono.Time
-	feedbackAt mono.Time // the last transport-cc feedback; the join, if it was negotiated
+	transportCC bool
+	patientTill mono.Time // Never until the first packet
+	feedbackAt  mono.Time // the last transport-cc feedback; zero if none has come
 
 	pacer    pacer
 	capacity capacity
@@ -50,11 +51,10 @@ type Link struct {
 // NewLink returns the link of a viewer that connects now. The seed spreads
 // viewers' probes apart; transportCC says whether that feedback was negotiated.
 func NewLink(now mono.Time, seed uint64, transportCC bool) *Link {
-	l := &Link{joined: now, pacer: newPacer(now), limit: newLimit(seed), reports: reports{since: now}}
-	if transportCC {
-		l.feedbackAt = now
+	return &Link{
+		transportCC: transportCC, patientTill: mono.Never,
+		pacer: newPacer(now), limit: newLimit(seed), reports: reports{since: now},
 	}
-	return l
 }
 
 // Sent records one train of datagrams that left back to back at now: their bytes,
@@ -62,6 +62,9 @@ func NewLink(now mono.Time, seed uint64, transportCC bool) *Link {
 func (l *Link) Sent(now mono.Time, first repair.Seq, packets, bytes int) {
 	if packets > 0 {
 		l.ledger.add(train{sentAt: now, first: first, packets: int32(packets), bytes: int32(bytes)})
+		l.patientTill = min(l.patientTill, now.Add(2*patience))
+	} else if !l.transportCC {
+		l.patientTill = min(l.patientTill, now.Add(patience))
 	}
 	l.reports.sent += bytes
 	l.refill(now)
@@ -131,7 +134,7 @@ func (l *Link) RepairAllowance(now mono.Time) int {
 // train used up the allowance.
 func (l *Link) Interval(tick time.Duration) time.Duration { return l.pacer.interval(tick) }
 
-// Budget returns the rate to pass to Allocate. It is zero until the link is measured.
+// Budget returns the rate to pass to Allocate. It is zero until the link is measured, or patience ends.
 func (l *Link) Budget(now mono.Time) int {
 	capacity, known := l.rate(now)
 	if !known {
@@ -141,15 +144,18 @@ func (l *Link) Budget(now mono.Time) int {
 	return int(min(layerShare*capacity, congestedShare*delivered))
 }
 
-// rate returns the link's capacity, and whether that is more than an opening guess.
+// rate returns the link's capacity, and whether layers may rise on it.
 func (l *Link) rate(now mono.Time) (rate float64, known bool) {
 	switch {
 	case l.capacity.rate > 0:
 		return l.capacity.rate, true
-	case now.Sub(l.joined) < patience:
+	case now < l.patientTill:
 		return openingRate, false
+	case l.feedbackAt != 0:
+		// Only sound or the thinnest video has been sent. The next keyframe will tell.
+		return openingRate, true
 	}
-	return maxRate, true
+	return maxRate, true // there will be no measurement, so it is fast until it shows otherwise
 }
 
 func (l *Link) refill(now mono.Time) {

@@ -213,6 +213,28 @@ func TestReceiverReportsSteerOnlyWithoutTransportCC(t *testing.T) {
 	}
 }
 
+func TestWaitingForAKeyframeProvesNothing(t *testing.T) {
+	silent, hearing := NewLink(mono.Start, 1, true), NewLink(mono.Start, 1, true)
+	now := mono.Start
+	for seq := repair.Seq(1); now.Sub(mono.Start) < 20*second; seq, now = seq+1, now.Add(20*ms) {
+		hearing.Sent(now, seq, 1, 280)
+		hearing.TransportFeedback(now, reportOf(t, 0, seq))
+	}
+	for _, l := range []*Link{silent, hearing} {
+		if budget, burst := l.Budget(now), l.Allowance(now); budget > openingRate || burst > minBurst {
+			t.Errorf("budget %d and allowance %d before any video", budget, burst)
+		}
+	}
+}
+
+func TestPromisedFeedbackThatNeverComes(t *testing.T) {
+	l := NewLink(mono.Start, 1, true)
+	l.Sent(mono.Start, 1, 8, 8*packetSize)
+	if early, late := l.Budget(mono.Start.Add(900*ms)), l.Budget(mono.Start.Add(second)); early != 0 || late < 30e6 {
+		t.Errorf("budget %d, then %d", early, late)
+	}
+}
+
 func TestALinkDoesNotAllocate(t *testing.T) {
 	l, now, seq := NewLink(mono.Start, 1, true), mono.Start, repair.Seq(1)
 	report := reportOf(t, 1, 1, 2, 4)

@@ -187,7 +187,11 @@ func (r *rig) send(leaves mono.Time, packets []packet) {
 		r.nextSeq, bytes = r.nextSeq+1, bytes+p.size
 	}
 	if bytes > 0 {
-		r.link.Sent(r.now, first, len(packets), bytes)
+		numbered := len(packets)
+		if r.feedback != withTransportCC {
+			numbered = 0
+		}
+		r.link.Sent(r.now, first, numbered, bytes)
 		r.sends, r.longestTrain = r.sends+1, max(r.longestTrain, bytes)
 	}
 }
