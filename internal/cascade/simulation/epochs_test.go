@@ -44,7 +44,7 @@ func TestCutOffOriginSendsItsSenderAway(t *testing.T) {
 		w.senders[0].prefer = origin
 		w.impairAll(origin, link.Settings{Cut: link.Both})
 		got := w.measure(6 * time.Second)
-		w.require(got.stall < 3500*time.Millisecond, "%+v", got)
+		w.require(got.stall < 2500*time.Millisecond, "%+v", got)
 		w.impairAll(origin, link.Settings{})
 		w.requireFlow(4*time.Second, 200*time.Millisecond)
 		w.require(origin.node.Ready(w.now), "the origin has not come back")

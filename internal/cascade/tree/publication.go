@@ -16,8 +16,8 @@ const (
 	// startMargin puts a new timeline clear of the old one, whose layers and ages are not exact.
 	startMargin = 200 * time.Millisecond
 	// cutOffAfter is how long an origin that has lost all its children waits for one to come back.
-	// Edges whose relays have died reach it well within that time.
-	cutOffAfter = 2 * time.Second
+	// With the silence before it, that is time for edges that have lost their relays to dial it from 150 ms away.
+	cutOffAfter = 1250 * time.Millisecond
 )
 
 // publisher is the part of an origin that faces its senders.

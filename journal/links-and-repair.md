@@ -1,0 +1,51 @@
+# One sequence, one mechanism
+
+**Problem.** A loss between nodes must cost one repair on that link, whatever the audience. A relay's
+death must cost no frame. A cold node needs the latest groups. These looked like three protocols.
+
+**Decision.** The origin numbers all of a publication's chunks in one sequence. Each hop releases only the
+gap-free prefix, so a parent's cache is one contiguous range that three numbers describe: oldest, seed
+point, end. Beats carry those numbers, and the child asks for whatever it lacks. That is repair, resumption
+and seeding at once, and the parent keeps no cursor or queue per child. One loss costs two packets, also when it is the
+last one before a silence; `TestOneLossCostsTwoPackets` counts them.
+
+The price is head-of-line blocking: a hole in one layer holds up the publication's other tracks for a round trip.
+Forwarding on arrival at relays would avoid adding up two links' waits, but every edge would then see, and ask
+for, every loss above its relay. That alternative was not built.
+
+## Asking again
+
+With 6% loss each way, about one repair in eight fails, and waiting a whole round trip before each new try
+adds up. So a hole whose first repair is overdue is asked for every 40 ms. Worst lag behind live at a 150 ms round trip
+on both links, 8.3 Mbit/s, 20 s in virtual time (`TestHarshLinksLoseNoFrame`; the first row is `insistBurst = 0`):
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Once per round trip | 1,180 ms | 770 ms | 965 ms |
+| Insisting | 745 ms | 583 ms | 785 ms |
+
+Insisting is off while a node is being seeded, when every hole is old and it would only make duplicates.
+Seeding has a fixed pace and no congestion control. A 15 Mbit/s link under an 8.3 Mbit/s stream still catches up
+(`TestThinLinkStillCatchesUp`); thinner margins were not tried.
+
+## Freshness by echo
+
+A node that wakes from a pause finds its socket full of healthy-looking beats. Rather than detect pauses, each beat
+echoes the child's own clock, and is dated by that. The same echo gives the round trip and shows a one-way cut.
+
+"Behind" is measured in time, from a short history of what was on offer, because a count of chunks means nothing
+across a game feed and a still picture. The first version counted any live parent's offer. The very first test over
+real sockets then found an edge ready with 0 of 100 frames: it had been level with a relay that was itself still being seeded.
+Now only fed parents count.
+
+## Security
+
+Links use the DTLS and SRTP code that viewers use, with a pre-shared key. Each dial draws a number that goes with
+its datagrams. Keyed by address alone, a parent would have to guess whether a ClientHello is a repeat, a restart or a forgery.
+
+## Cost
+
+A relay takes about 1% of a core per edge on the Tidewater mix, and one core delivered every frame to 100 edges at
+95 to 99% busy. In a profile with 10 edges, 68% of the fan-out was the kernel's send and 27% encryption. A frame's chunks are
+padded to one size so that they are one segmented send. Padding across frames, or several sending goroutines, might raise
+the ceiling; neither was built, since a second relay does the same.
