@@ -86,6 +86,18 @@ func TestFFmpegRestarts(t *testing.T) {
 	wantHealthy(t)
 }
 
+// An ffmpeg that hung instead would never be restarted by its supervisor.
+func TestFFmpegExitsWhenItsSessionIsClosed(t *testing.T) {
+	t.Parallel()
+	displaced := publish(t, ffmpeg(t, door(), fleet.PublishToken, picture, x264, "-s 160x90 -b:v 100k"))
+	publish(t, ffmpeg(t, door(), fleet.PublishToken, picture, x264, "-s 160x90 -b:v 100k"))
+	select {
+	case <-displaced.exited:
+	case <-time.After(patience):
+		t.Error("ffmpeg is still running")
+	}
+}
+
 func TestFFmpegNeedsAPublishToken(t *testing.T) {
 	t.Parallel()
 	for token, refusal := range map[string]string{"": "401", fleet.ViewToken: "403"} {

@@ -76,19 +76,27 @@ func eventually(limit time.Duration, done func() bool) bool {
 type process struct {
 	cmd    *exec.Cmd
 	output bytes.Buffer
+	exited chan struct{}
 }
 
 func start(cmd *exec.Cmd) (*process, error) {
-	p := &process{cmd: cmd}
+	p := &process{cmd: cmd, exited: make(chan struct{})}
 	cmd.Stdout, cmd.Stderr = &p.output, &p.output
-	return p, cmd.Start()
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	go func() {
+		_ = cmd.Wait()
+		close(p.exited)
+	}()
+	return p, nil
 }
 
 // stop interrupts the program, kills it if it lingers, and returns its output.
 func (p *process) stop() string {
 	_ = p.cmd.Process.Signal(os.Interrupt)
 	defer time.AfterFunc(10*time.Second, func() { _ = p.cmd.Process.Kill() }).Stop()
-	_ = p.cmd.Wait()
+	<-p.exited
 	return p.output.String()
 }
 
@@ -115,7 +123,7 @@ func uplink(t *testing.T) *link.Front {
 var lossy = link.Settings{Delay: 20 * time.Millisecond, Loss: 0.03}
 
 // publish runs an encoder until the test ends, and returns once the fleet lists it.
-func publish(t *testing.T, cmd *exec.Cmd) {
+func publish(t *testing.T, cmd *exec.Cmd) *process {
 	t.Helper()
 	encoder, err := start(cmd)
 	if err != nil {
@@ -129,6 +137,7 @@ func publish(t *testing.T, cmd *exec.Cmd) {
 	if !eventually(patience, func() bool { return len(senderOf(t).Layers) > 0 }) {
 		t.Fatal("the encoder's video never reached the origin")
 	}
+	return encoder
 }
 
 // senderOf returns what the operator sees of the test's stream.

@@ -22,6 +22,11 @@ func (h handler) RTCP(now mono.Time, _ *transport.Conn, compound []byte) {
 }
 
 func (h handler) Tick(now mono.Time, conn *transport.Conn) mono.Time {
+	// ffmpeg 9, known by its taking no keyframe requests, hangs for good on a close_notify.
+	// Left unanswered it exits within 30 s, and can be started again.
+	if !h.sender.feedback.takesRequests() {
+		conn.OmitGoodbye()
+	}
 	if err := h.sender.tick(now, conn); err != nil {
 		h.sender.log.Warn("closing a sender's session", "reason", err)
 		conn.Close()

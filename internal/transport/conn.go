@@ -26,10 +26,11 @@ type Conn struct {
 	routes []route              // every path that has passed a check, oldest first
 	heard  mono.Time            // the last authentic packet on path
 
-	dtls    *DTLS
-	keys    *Keys // nil until connected
-	settled bool
-	early   [][]byte
+	dtls      *DTLS
+	keys      *Keys // nil until connected
+	settled   bool
+	noGoodbye bool
+	early     [][]byte
 
 	slot int // in the owner's agenda
 }
@@ -151,6 +152,9 @@ func (c *Conn) queue(size int) []byte { return c.shard().queue(c.path, size) }
 // Flush sends all that the shard has queued, for when the moment of sending matters.
 func (c *Conn) Flush() { c.shard().flush() }
 
+// OmitGoodbye makes Close send no close_notify. The peer finds out when its checks go unanswered.
+func (c *Conn) OmitGoodbye() { c.noGoodbye = true }
+
 // Close ends the session. The handler's Closed is called before it returns.
 func (c *Conn) Close() {
 	if c.closed {
@@ -159,7 +163,11 @@ func (c *Conn) Close() {
 	c.closed = true
 	c.session.endpoint.forget(c.session)
 	c.shard().agenda.remove(c)
-	if c.dtls != nil {
+	switch {
+	case c.dtls == nil:
+	case c.noGoodbye:
+		c.dtls.end()
+	default:
 		c.Flush() // the goodbye follows the last media
 		c.dtls.Close()
 	}

@@ -138,12 +138,17 @@ func (d *DTLS) Settle() {
 
 // Close abandons the handshake, or says goodbye if it was done.
 func (d *DTLS) Close() {
-	d.mu.Lock()
-	goodbye := d.goodbye
-	d.closed, d.goodbye = true, nil
-	d.stop()
-	d.mu.Unlock()
-	if goodbye != nil {
+	if goodbye := d.end(); goodbye != nil {
 		d.config.Send(goodbye)
 	}
+}
+
+// end is Close without the sending. It returns the close_notify, if there is one.
+func (d *DTLS) end() (goodbye []byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	goodbye = d.goodbye
+	d.closed, d.goodbye = true, nil
+	d.stop()
+	return goodbye
 }
