@@ -83,6 +83,11 @@ export class Connection {
     return this.#pulse.silentMs >= (this.heard ? this.#silenceMs : this.#handshakeMs);
   }
 
+  /** Whether the server is being heard. */
+  get alive() {
+    return this.heard && !this.lost;
+  }
+
   get closed() {
     return this.peer.signalingState === 'closed';
   }

@@ -22,6 +22,15 @@ export class Stage {
     this.#sound = sound;
   }
 
+  /** Whether any edge is being heard. In a hand-over that is the old one, until the new one connects. */
+  get connected() {
+    return this.#sessions.some((session) => session.connection.alive);
+  }
+
+  get #sessions() {
+    return this.newest ? [...this.#older, this.newest] : [];
+  }
+
   /**
    * Makes a picture for each name, and drops the others.
    * @param {string[]} names
@@ -49,7 +58,7 @@ export class Stage {
 
   /** @param {number} now ms */
   async poll(now) {
-    await Promise.all([...this.#older, this.newest].map((session) => session?.poll(now)));
+    await Promise.all(this.#sessions.map((session) => session.poll(now)));
     this.#follow(now);
   }
 
@@ -64,7 +73,7 @@ export class Stage {
   }
 
   close() {
-    for (const session of [...this.#older, this.newest]) if (session) this.retire(session);
+    for (const session of this.#sessions) this.retire(session);
   }
 
   /** @param {number} now ms */

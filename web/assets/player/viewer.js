@@ -94,7 +94,7 @@ export class Viewer extends EventTarget {
   /** @returns {State} */
   get state() {
     if (this.#closed) return 'closed';
-    if (this.#connected) return this.pictures.some((picture) => picture.onAir(performance.now())) ? 'playing' : 'not-live';
+    if (this.#stage.connected) return this.pictures.some((picture) => picture.onAir(performance.now())) ? 'playing' : 'not-live';
     if (this.refusal && !this.refusal.passing) return 'failed';
     if (this.refusal?.reason === 'full' || this.refusal?.reason === 'not-live') return this.refusal.reason;
     return this.firstPictureMs === undefined && !this.refusal && !this.session?.connection.lost ? 'connecting' : 'reconnecting';
@@ -105,11 +105,6 @@ export class Viewer extends EventTarget {
     this.#closed = true;
     this.#stage.close();
     this.#announce(performance.now());
-  }
-
-  get #connected() {
-    const connection = this.session?.connection;
-    return connection?.heard && !connection.lost;
   }
 
   async #run() {
@@ -127,12 +122,12 @@ export class Viewer extends EventTarget {
     const cause = this.#cause(now);
     if (cause) {
       if (!this.#opening && this.#backoff.ready(now) && this.state !== 'failed') this.#open(cause);
-    } else if (this.#connected) {
+    } else if (this.session?.connection.alive) {
       this.refusal = undefined;
       this.#backoff.reset();
       if (this.#lineup.due(now)) this.#lineup.look(now).catch(() => {}); // there is always the next look
     }
-    if (this.#connected) this.session?.syncLayers(now, (name) => this.#layer(name));
+    if (this.session?.connection.alive) this.session.syncLayers(now, (name) => this.#layer(name));
     this.#announce(now);
   }
 

@@ -42,7 +42,7 @@ export class Publisher {
   /** @returns {'connecting' | 'live' | 'reconnecting' | 'failed'} */
   get state() {
     if (this.refusal && !this.refusal.passing) return 'failed';
-    if (this.connection?.heard && !this.connection.lost) return 'live';
+    if (this.connection?.alive) return 'live';
     return this.refusal || this.connection?.lost ? 'reconnecting' : 'connecting';
   }
 
