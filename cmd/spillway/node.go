@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"spillway.example/spillway/internal/node"
 )
@@ -13,6 +15,7 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger) error {
+	signal.Ignore(syscall.SIGPIPE) // the event must outlive whatever reads the log
 	ring, err := c.ring()
 	if err != nil {
 		return err

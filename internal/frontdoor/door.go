@@ -58,9 +58,9 @@ func New(config Config) *Door {
 	})
 	d.route("/streams/{broadcast}", resource{http.MethodGet: d.listStreams})
 	web.MountPublic(d.mux)
-	d.mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+	d.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		allowAnyOrigin(w.Header())
-		d.refuse(w, signal.Refuse(signal.NotFound,
+		d.refuse(w, r, signal.Refuse(signal.NotFound,
 			"publish at /whip/{broadcast}/{stream}; watch at /whep/{broadcast}/{stream}, or on the page /watch/{broadcast}"))
 	})
 	return d
@@ -88,7 +88,7 @@ func (d *Door) route(pattern string, methods resource) {
 		allowAnyOrigin(w.Header())
 		if methods[r.Method] == nil {
 			w.Header().Set("Allow", allow)
-			d.refuse(w, signal.Refuse(signal.BadMethod, "the methods here are %s", allow))
+			d.refuse(w, r, signal.Refuse(signal.BadMethod, "the methods here are %s", allow))
 			return
 		}
 		leave, err := d.limits.enter(r.RemoteAddr)
@@ -97,7 +97,7 @@ func (d *Door) route(pattern string, methods resource) {
 			err = methods[r.Method](w, r)
 		}
 		if err != nil {
-			d.refuse(w, err)
+			d.refuse(w, r, err)
 		}
 	})
 }

@@ -14,10 +14,10 @@ type tally struct {
 	counts map[signal.Reason]uint64
 }
 
-func (d *Door) refuse(w http.ResponseWriter, err error) {
+func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	refusal := signal.AsRefusal(err)
-	// These turn nobody away: a DELETE often follows the close of its session, and crawlers ask for anything.
-	if refusal.Reason != signal.NoSession && refusal.Reason != signal.NotFound {
+	// Only a refused offer turns somebody away. A DELETE often comes after its session, or its edge, has gone.
+	if r.Method == http.MethodPost {
 		d.refusals.mu.Lock()
 		d.refusals.counts[refusal.Reason]++
 		d.refusals.mu.Unlock()
@@ -28,7 +28,7 @@ func (d *Door) refuse(w http.ResponseWriter, err error) {
 	refusal.Write(w)
 }
 
-// Refusals returns how many requests the door has refused, by reason.
+// Refusals returns how many offers the door has refused, by reason.
 func (d *Door) Refusals() map[signal.Reason]uint64 {
 	d.refusals.mu.Lock()
 	defer d.refusals.mu.Unlock()

@@ -35,7 +35,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	s.gauge("members_absent", "Nodes that gossip has lost within the hour.", float64(len(view.Absent)))
 	s.gauge("host_warnings", "Things that the host check would change.", float64(len(n.advice)))
 	for reason, count := range n.door.Refusals() {
-		s.with("reason", string(reason)).counter("refusals_total", "Requests that this front door refused.", count)
+		s.with("reason", string(reason)).counter("refusals_total", "Offers that this front door refused.", count)
 	}
 	var links udp.Stats
 	for i, tree := range n.trees {

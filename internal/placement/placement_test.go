@@ -157,7 +157,7 @@ func TestOneOffer(t *testing.T) {
 		"not live on one edge only":       {edges{refuse(signal.NotLive), idle}, Offer{Prefer: "0"}, "1"},
 		"a bad offer goes no further":     {edges{refuse(signal.BadOffer), idle}, Offer{Prefer: "0"}, "bad-offer"},
 		"no edge at all":                  {nil, Offer{}, "unavailable"},
-		"a slow edge that alone has room": {edges{func(e *edge) { e.delay = 2 * hedgeAfter }, fill}, Offer{}, "0"},
+		"a slow edge that alone has room": {edges{func(e *edge) { e.delay = 2 * soonestHedge }, fill}, Offer{}, "0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, len(c.edges), seats, func(t *testing.T, w *world) {
@@ -201,7 +201,7 @@ func TestAPausedEdgeDelaysOneViewerAndIsUsedAgainWhenItWakes(t *testing.T) {
 		door := w.door()
 		crowd := func() (delayed int) {
 			for range 100 {
-				if _, took := w.join(door, Offer{}); took >= hedgeAfter {
+				if _, took := w.join(door, Offer{}); took >= soonestHedge {
 					delayed++
 				}
 				time.Sleep(100 * time.Millisecond)
@@ -283,6 +283,24 @@ func TestARestartedEdgeFillsWithoutAStampede(t *testing.T) {
 		w.surge(20, viewers, true)
 		share := float64(w.edges[0].load.Viewers) / viewers
 		if t.Logf("the empty edge took %.3f of the joins", share); share < 2.0/80 || share > 0.1 {
+			t.Fail()
+		}
+	})
+}
+
+func TestAFleetThatIsSlowThroughoutIsNotFloodedWithHedges(t *testing.T) {
+	simulate(t, 20, 5000, func(t *testing.T, w *world) {
+		for _, e := range w.edges {
+			e.delay = 900 * time.Millisecond
+		}
+		const viewers = 10_000
+		w.surge(2, viewers, true)
+		asked := 0
+		for _, e := range w.edges {
+			w.with(e.name, func(e *edge) { asked += e.asked })
+		}
+		each := float64(asked) / viewers
+		if t.Logf("%.2f offers a viewer", each); each > 1.5 {
 			t.Fail()
 		}
 	})

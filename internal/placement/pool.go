@@ -32,6 +32,7 @@ type Config struct {
 type Pool struct {
 	config   Config
 	ledger   ledger
+	pace     pace
 	probes   singleflight.Group
 	complain rate.Sometimes
 }
@@ -66,7 +67,7 @@ type Offer struct {
 // Place returns the node that took the offer, or else a *signal.Refusal.
 func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply, err error) {
 	s := &search{
-		pool: p, offer: offer,
+		pool: p, offer: offer, hedgeAfter: p.pace.hedgeAfter(),
 		asked: map[string]bool{}, waiting: map[string]mono.Time{},
 		outcomes: make(chan outcome), over: make(chan struct{}),
 	}
@@ -104,12 +105,13 @@ func (p *Pool) probeAll(candidates []Candidate) <-chan struct{} {
 	return done
 }
 
-// learn records the outcome of a call.
-func (p *Pool) learn(node string, load signal.Load, err error) {
+// learn records the outcome of a call, and reports whether the node answered.
+func (p *Pool) learn(node string, load signal.Load, err error) bool {
 	if err == nil || signal.IsRefusal(err) {
 		p.ledger.heard(mono.Now(), node, load)
-		return
+		return true
 	}
 	p.ledger.missed(mono.Now(), node)
 	p.complain.Do(func() { p.config.Log.Warn("a node does not answer; others are used", "error", err) })
+	return false
 }

@@ -10,11 +10,9 @@ import (
 )
 
 const (
-	// hedgeAfter is how long a node may take before another is asked as well.
-	hedgeAfter = 250 * time.Millisecond
-	// patience is how long a node may take before the search goes on as if it
-	// were dead: under a second, which is what a paused node may cost a join.
-	patience = 700 * time.Millisecond
+	// patience is how much longer than the hedge a node may take before the search goes
+	// on as if it were dead. Together they are under the second that a pause may cost a join.
+	patience = 450 * time.Millisecond
 	// giveUpAfter leaves a client time to hear the reason within the 3 s that it is promised.
 	giveUpAfter = 2500 * time.Millisecond
 	// maxPolled covers a small fleet whole. In a large one the tree's hints lead to the last free seats.
@@ -27,6 +25,7 @@ const (
 type search struct {
 	pool       *Pool
 	offer      Offer
+	hedgeAfter time.Duration
 	candidates []Candidate // not yet asked
 
 	asked    map[string]bool
@@ -50,10 +49,10 @@ type outcome struct {
 func (s *search) run(ctx context.Context) (string, Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
-	hedge := time.NewTimer(hedgeAfter)
+	hedge := time.NewTimer(s.hedgeAfter)
 	defer hedge.Stop()
 	for ctx.Err() == nil && s.advance(mono.Now()) {
-		hedge.Reset(hedgeAfter)
+		hedge.Reset(s.hedgeAfter)
 		select {
 		case o := <-s.outcomes:
 			if o.err == nil {
@@ -109,7 +108,7 @@ func (s *search) choose(now mono.Time) (string, prospect) {
 
 func (s *search) expectsAnswer(now mono.Time) bool {
 	for _, askedAt := range s.waiting {
-		if now.Sub(askedAt) < patience {
+		if now.Sub(askedAt) < s.hedgeAfter+patience {
 			return true
 		}
 	}
@@ -125,10 +124,12 @@ func (s *search) ask(now mono.Time, node string) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), giveUpAfter)
 		defer cancel()
-		late := time.AfterFunc(hedgeAfter, func() { ledger.missed(mono.Now(), node) })
+		late := time.AfterFunc(s.hedgeAfter, func() { ledger.missed(mono.Now(), node) })
 		reply, err := s.offer.Ask(ctx, node)
 		late.Stop()
-		s.pool.learn(node, reply.Load, err)
+		if s.pool.learn(node, reply.Load, err) {
+			s.pool.pace.replied(mono.Now().Sub(now))
+		}
 		ledger.settled(mono.Now(), node)
 		select {
 		case s.outcomes <- outcome{node, reply, err}:
