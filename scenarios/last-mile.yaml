@@ -1,7 +1,8 @@
 about: >
-  Viewers on eight kinds of last mile. Each must settle on the best layer that its link
+  Viewers on nine kinds of last mile. Each must settle on the best layer that its link
   carries, and loss that is not congestion must neither lower that layer nor freeze it.
-duration: 60s
+  One group's link narrows for 15 s: it must step down, and be back up within 20 s.
+duration: 75s
 viewers: 400
 
 fleet: {origins: 1, relays: 0, edges: 1}
@@ -13,7 +14,7 @@ groups:
     watch: &everything [{stream: game, layer: 2}, {stream: cam1}, {stream: cam2}, {stream: cam3}]
     link: {delay: 20ms}
   - name: bursty
-    share: 25%
+    share: 20%
     watch: *everything
     link: {delay: 20ms, loss: 2%, burst: 4}
   - name: jittery
@@ -36,10 +37,20 @@ groups:
     share: 10%
     watch: *everything
     link: {delay: 20ms, rate: 5Mbit, queue: 100ms}
+  - name: squeezed
+    share: 5%
+    watch: *game
+    link: {delay: 20ms}
   - name: trickle
     share: 10%
     watch: *game
     link: {delay: 20ms, rate: 1Mbit, queue: 200ms}
+
+arrivals:
+  - {from: 0s, to: 15s, share: 100%}
+
+faults:
+  - {at: 28s, do: degrade-viewers, group: squeezed, link: {delay: 20ms, rate: 5Mbit, queue: 200ms}, for: 15s}
 
 thresholds:
   clean: 99%

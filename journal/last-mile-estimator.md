@@ -1,0 +1,76 @@
+# A viewer's link is measured from the spread of its trains
+
+## The problem
+
+A viewer must get the best layer that its link carries within 10 s of joining, and never freeze for a second. The layers
+are far apart (0.6, 2 and 6 Mbit/s), and a switch in either direction waits up to 2 s for a keyframe. So finding the
+limit by exceeding it costs a freeze every time. Padding probes avoid that, but cost sends, which is all that an edge pays for.
+
+The edge already sends back-to-back trains, and a bottleneck spreads a train out. That is a probe for free.
+
+## Three estimators
+
+Commit `9ea25be` has all three and the rig: one viewer of a simplified edge over the lab's link model, in virtual time.
+They share the parser and the pacer. The two rivals are plain versions of their kind, not tuned ones: no padding probes, no hold-down.
+
+- **Loss:** grows by half every 250 ms until the first cut and by 3% after; falls at over 10% loss.
+- **Gradient:** the same, and falls to 85% of the delivered rate when the delay of the last 20 trains rises.
+- **Spread:** capacity from trains; a standing queue or heavy loss as the backstop; a growing, jittered hold.
+
+Mbit/s shown, and share of time in pauses over 167 ms behind a 200 ms buffer; means of ten 60 s runs, at that commit:
+
+| Link | Loss | Gradient | Spread |
+|---|---|---|---|
+| Fast | 5.80, 0% | 5.80, 0% | 5.91, 0% |
+| Fast, 2% loss in bursts of 4 | 5.52, 0% | 5.52, 0% | 5.91, 0.04% |
+| Fast, 2% loss in bursts of 10 | 4.93, 0.14% | 4.93, 0.14% | 5.91, 0.27% |
+| Fast, 30 ms jitter | 5.80, 0% | 5.80, 0% | 5.75, 0% |
+| **3.5 Mbit/s, 1% bursty loss** | 1.32, 10.1% | 1.67, 4.9% | **1.98, 0%** |
+| 6.5 Mbit/s | 4.51, 7.3% | 4.43, 5.6% | 1.98, 0% |
+| Falls to 3.5 for 20 s | 4.01, 3.9% | 3.81, 3.3% | 4.53, 1.3% |
+| The same with a 2 s queue | 3.67, 17.3% | 4.18, 0.6% | 4.57, 0.08% |
+| Policed to 3.5 for 20 s | 3.37, 5.4% | 3.37, 5.4% | 3.93, 4.6% |
+| 12 Mbit/s shared with 9 for 20 s | 4.22, 3.8% | 4.07, 3.4% | 4.25, 4.8% |
+| CPU per viewer and second, warm caches | 8.2 µs | 10.5 µs | 10.0 µs |
+
+Spread wins wherever the bottleneck shows in a train. Where it does not, it is no better, and under cross traffic it is worse.
+CPU decides nothing: at 600 viewers a core, 10 µs is 0.6%.
+
+Estimating by the mean spread, or by the fastest one, was not built. Jitter drags the first down and bunched arrivals
+blow the second up. Hence the two rules in `capacity.go`, one for rising and one for falling.
+
+## Starting low, or at the wanted layer
+
+The slowest first picture after the handshake, and frozen time, in ten 10 s runs:
+
+| Link | Lowest first | Wanted layer first |
+|---|---|---|
+| Fast, four streams | 121 ms, 0% | 130 ms, 0% |
+| 12 Mbit/s, four streams | 128 ms, 0% | 200 ms, 0% |
+| 3.5 Mbit/s | 97 ms, 0% | 340 ms, 1.3% |
+| 1 Mbit/s | 104 ms, 0.17% | 921 ms, 0.35% |
+
+Starting low costs a fast viewer one blurred group (5.5 against 6.6 Mbit/s over those 10 s). It stays.
+
+## What went wrong
+
+| Seen in | Fault | Change |
+|---|---|---|
+| Rig | Behind a policer the pace stayed at twice the limit, and the backlog alarm then raised the limit: 85% frozen | The pace is held at what was delivered, unless that does not stop the loss: 11% |
+| Rig | After one slow first train, the pace allowed only single packets, which measure nothing: top layer after 10.7 s | Credit is saved up for two packets: 0.5 s |
+| Real edge | A fall from unlimited to 3.5 Mbit/s, just before a keyframe, left viewers over 1 s behind live | Slow trains that also queue count fivefold, and the pacer pauses. Frozen time over that 50 s run went from 3.7% to 2.4% |
+| Real edge | In the same fall, unpaced repairs kept the queue full and were lost in it | Repairs borrow from the pace. Frozen time stayed at 2.4%; 54 of 100 viewers froze for over 1 s instead of 93 |
+| Real edge | 300 kB keyframes overflowed a 30 ms queue on a busy machine, in 6 of 16 runs | Raising the pace for jitter was a wrong guess below 5 ms, which is the host's own. Short trains count for less, and the pace eases while a queue stands: 1 of 12 |
+| Real edge | A moved viewer, sent only sound until its keyframe, passed for a fast link with no feedback | Patience runs from the first packet, and feedback without a measurement gives only the opening rate |
+
+An opening burst of 20 packets instead of 8 brought four streams' first pictures 25 ms sooner, but overflowed a
+1 Mbit/s link's 200 ms queue. It was dropped.
+
+## What remains
+
+- **Hidden limits are found by trying.** Behind a lasting policer a viewer is frozen for 11% of its first minute, and with
+  receiver reports only on 3.5 Mbit/s for 17%. Coming back within 20 s and not trying again and again are at odds here.
+  The first four holds favour coming back; later ones are 30 and 60 s.
+- **A step up needs a third of headroom,** so 6 Mbit/s takes a link of about 8.2. The band between stepping up and stepping
+  down must span rates that wobble by 15% either way, and its top is the link's capacity.
+- **A first train whose head was held up** is believed until a later one shows the true least delay.
