@@ -2,8 +2,10 @@ package run
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"time"
 
@@ -19,6 +21,27 @@ func usage(pid int) (cpu time.Duration, resident int64, err error) {
 	}
 	stat, err := process.Stat()
 	return time.Duration(stat.CPUTime() * float64(time.Second)), int64(stat.ResidentMemory()), err
+}
+
+// socketDrops counts the datagrams that overflowed this process's open IPv4 sockets.
+func socketDrops() (int64, error) {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	self, err := system.Self()
+	if err != nil {
+		return 0, err
+	}
+	own, ownErr := self.FileDescriptorTargets()
+	sockets, err := system.NetUDP()
+	var drops int64
+	for _, socket := range sockets {
+		if socket.Drops != nil && *socket.Drops > 0 && slices.Contains(own, fmt.Sprintf("socket:[%d]", socket.Inode)) {
+			drops += int64(*socket.Drops)
+		}
+	}
+	return drops, errors.Join(ownErr, err)
 }
 
 // allowedCores lists the cores that this process may run on.

@@ -11,6 +11,8 @@ var errNeedsLinux = errors.New("only Linux lets the lab pin and meter processes"
 
 func usage(int) (cpu time.Duration, resident int64, err error) { return 0, 0, errNeedsLinux }
 
+func socketDrops() (int64, error) { return 0, errNeedsLinux }
+
 func allowedCores() ([]int, error) { return nil, errNeedsLinux }
 
 func confineSelf([]int) error { return errNeedsLinux }

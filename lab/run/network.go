@@ -8,6 +8,7 @@ import (
 
 	"spillway.example/spillway/internal/launch"
 	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/scenario"
 )
 
@@ -126,6 +127,16 @@ func (n *network) drops(child string) int64 {
 		}
 	}
 	return drops
+}
+
+// health owns up to packets that the proxies lost without being told to. It takes their
+// sockets for the only ones still open, and is empty if there are none or the system cannot tell.
+func (n *network) health() []record.Part {
+	drops, err := socketDrops()
+	if err != nil || len(n.links) == 0 {
+		return nil
+	}
+	return []record.Part{{Name: "links", Dropped: drops}}
 }
 
 func (n *network) blockGossip() undo {

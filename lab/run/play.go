@@ -61,7 +61,7 @@ func (p *play) run(parent context.Context) (*record.Record, error) {
 		return nil, fmt.Errorf("the run was cut short: %w", context.Cause(parent))
 	}
 	if p.fleet != nil { // otherwise it saw only some of the faults, and the checker reads them from the scenario
-		r.Merge(&record.Record{Faults: p.faults, Nodes: p.fleet.accounts(parent)})
+		r.Merge(&record.Record{Faults: p.faults, Nodes: p.fleet.accounts(parent), Parts: p.fleet.network.health()})
 	}
 	return r, nil
 }
