@@ -24,6 +24,9 @@ const (
 	// A mover starts only on a stream that has just shown life: a silent one may
 	// be an old publication whose frames the viewer has already seen past.
 	recently = 500 * time.Millisecond
+	// layersWithin is how long a new publication's layers take to appear. A viewer
+	// who was already watching waits for them, so as not to drop to the first that comes.
+	layersWithin = 100 * time.Millisecond
 	// maxLead is how far ahead of us a mover's last timestamp can really be.
 	maxLead = 5 * media.Second
 
@@ -145,6 +148,9 @@ func (c *Cursor) lag(f *Frame) media.Position { return c.track.newest.Load().Pos
 // opening finds a keyframe to start at: the target's, or else that of the lowest layer which has one.
 func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
 	if c.resume != nil && !c.place(now) {
+		return nil, nil
+	}
+	if c.keys > 0 && now.Sub(mono.Time(c.publication.began.Load())) < layersWithin {
 		return nil, nil
 	}
 	if c.target != nil && c.target.Running(now) {

@@ -14,6 +14,7 @@ type Publication struct {
 	tracks [media.Tracks]Track
 	layers atomic.Pointer[[]*Track] // lowest first; replaced, never changed
 	over   atomic.Bool
+	began  atomic.Int64 // when its first picture came
 
 	newest  atomic.Int64 // the highest position on any track
 	arrived atomic.Int64 // when the latest frame came
@@ -53,6 +54,7 @@ func (p *Publication) add(now mono.Time, f *media.Frame) {
 		return
 	}
 	if f.Key {
+		p.began.CompareAndSwap(0, int64(now))
 		p.rank()
 	}
 	for _, layer := range p.Layers() {

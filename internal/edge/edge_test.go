@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -167,4 +168,19 @@ func FuzzNoFeedbackStopsThePicture(f *testing.F) {
 		r.play(false)
 		g.await(t, 4)
 	})
+}
+
+func TestALostLastPacketIsSentAgainUntilItIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	g := r.join(t)
+	g.say(acknowledge(1, 1))
+	packets := g.await(t, 3)
+	if repair := packets[2]; repair.SSRC != g.source.RTX || binary.BigEndian.Uint16(repair.Payload) != packets[1].SequenceNumber {
+		t.Fatalf("not the last packet again: %v", repair)
+	}
+	g.say(acknowledge(3, 2))
+	if time.Sleep(4 * tailWait); len(g.seen().packets) > 4 {
+		t.Errorf("%d packets came", len(g.seen().packets))
+	}
 }

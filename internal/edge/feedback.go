@@ -76,36 +76,6 @@ func (v *viewer) stream(b []byte) *stream {
 	return nil
 }
 
-// repairBudget counts hundredths of a packet. A viewer earns repairs in step
-// with its media, so one that asks without end costs only a third more.
-type repairBudget int
-
-const (
-	repairCost   repairBudget = 100
-	repairEarned repairBudget = 35
-	firstRepairs              = 64 * repairCost
-	mostRepairs               = 512 * repairCost // two thirds of a second at 7 Mbit/s
-)
-
-func (b *repairBudget) earn(packets int) {
-	*b = min(*b+repairBudget(packets)*repairEarned, mostRepairs)
-}
-
-// repair gathers the packets that a NACK names, as far as the link allows.
-func (v *viewer) repair(now mono.Time, s *stream, nacks []byte) {
-	repaired, batch, limit := 0, &v.shard.batch, v.link.RepairAllowance(now)
-	for ; len(nacks) >= nackSize && v.repairs >= repairCost; nacks = nacks[nackSize:] {
-		pair := rtcp.NackPair{PacketID: binary.BigEndian.Uint16(nacks), LostPackets: rtcp.PacketBitmap(binary.BigEndian.Uint16(nacks[2:]))}
-		for seq := range pair.Range {
-			if v.repairs >= repairCost && batch.Bytes() < limit && batch.Repair(&s.video, seq) {
-				v.repairs -= repairCost
-				repaired++
-			}
-		}
-	}
-	v.shard.repairs.Add(uint64(repaired))
-}
-
 // pictureLost answers a keyframe request. A browser never asks for packets before
 // the first that it saw, so one that missed its very first is started again.
 func (v *viewer) pictureLost(s *stream) {

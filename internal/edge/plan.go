@@ -33,6 +33,16 @@ func (v *viewer) main() *stream {
 	return main
 }
 
+// waiting reports whether a stream is about to start, so that its layer must be chosen now.
+func (v *viewer) waiting() bool {
+	for i := range v.streams {
+		if frames := &v.streams[i].frames; frames.Publication() != nil && frames.Layer() == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // plan aims every stream at the layer that the viewer wants, its link takes and the edge can afford.
 func (v *viewer) plan(now mono.Time) {
 	m, main, lowered := &v.shard.menu, v.main(), v.edge.governor.lowered(v.number)

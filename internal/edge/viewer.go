@@ -51,13 +51,14 @@ type viewer struct {
 
 // stream is one of the streams that a viewer watches.
 type stream struct {
-	id     media.StreamID
-	wanted int  // the highest layer
-	rank   int  // of the layer being sent, as counted in the statistics; -1 if none
-	opened bool // its first frame has left
-	frames cache.Cursor
-	video  egress.Line
-	sound  *sound // nil if the offer has no audio line for it
+	id      media.StreamID
+	wanted  int       // the highest layer
+	rank    int       // of the layer being sent, as counted in the statistics; -1 if none
+	opened  bool      // its first frame has left
+	probeAt mono.Time // when to see whether its last packet has arrived
+	frames  cache.Cursor
+	video   egress.Line
+	sound   *sound // nil if the offer has no audio line for it
 }
 
 type sound struct {
@@ -111,9 +112,10 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	}
 	tick := v.edge.governor.interval()
 	if !fed || ignored > unansweredSilence {
+		conn.Routine()
 		return now.Add(tick)
 	}
-	if now.Sub(v.planned) >= planEvery {
+	if now.Sub(v.planned) >= planEvery || v.waiting() {
 		v.plan(now)
 	}
 	if !conn.Backlogged() {
@@ -121,7 +123,11 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		v.send(now, conn)
 	}
 	v.report(now, conn)
-	return now.Add(v.link.Interval(tick))
+	interval := v.link.Interval(tick)
+	if interval == tick {
+		conn.Routine()
+	}
+	return now.Add(interval)
 }
 
 // ignoredFor returns how long a viewer that acknowledges media has failed to.
@@ -154,6 +160,9 @@ func (v *viewer) gather(now mono.Time) {
 		}
 	}
 	main.gather(now, batch, limit)
+	for i := range v.streams {
+		v.probeTail(now, &v.streams[i])
+	}
 }
 
 func (s *sound) gather(batch *egress.Batch) {
@@ -185,6 +194,7 @@ func (s *stream) gatherFrame(now mono.Time, batch *egress.Batch, limit int) bool
 			return false
 		}
 		s.video.Begin(f, stamp)
+		s.probeAt = now.Add(tailWait)
 	}
 	batch.Take(&s.video, limit)
 	return s.video.Idle()

@@ -151,6 +151,9 @@ func (p *packet) send(w Writer, size int, first repair.Seq, sent *Sent) {
 		if l.opened == 0 {
 			l.opened = number
 		}
+		if p.seq == uint16(l.seq-1) {
+			l.tail = number
+		}
 	}
 	if p.rtx {
 		l.rtx++

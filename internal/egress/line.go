@@ -31,6 +31,7 @@ type Line struct {
 	history *history  // nil on an audio line
 
 	opened          repair.Seq // the transport number of the first packet, zero until then, or repaired
+	tail            repair.Seq // the transport number under which its latest packet last left
 	packets, octets uint32
 }
 
@@ -103,6 +104,9 @@ func (l *Line) Begin(f *media.Frame, stamp media.Position) {
 // Opened returns the transport number of the line's very first packet, or zero
 // if it has none or that packet has been repaired.
 func (l *Line) Opened() repair.Seq { return max(l.opened, 0) }
+
+// Tail returns the line's latest packet, and the transport number under which it last left, or zero.
+func (l *Line) Tail() (seq uint16, number repair.Seq) { return uint16(l.seq - 1), l.tail }
 
 // Reopen gives up all that was sent, so that none of it can be repaired into a
 // picture any more. The next packet counts as the first.

@@ -10,9 +10,9 @@ const (
 	// packetSize is the largest datagram that an edge sends.
 	packetSize = 1200
 	// minRate and maxRate bound the estimate. Faster links are all alike: maxRate
-	// carries six top layers, and is one maxBurst in every burstTime.
+	// is one maxBurst in every burstTime.
 	minRate = 300e3
-	maxRate = 51e6
+	maxRate = 102e6
 	// clockSlack allows for the rounding of two arrival times.
 	clockSlack = 2 * deltaUnit
 	// hostNoise is the error in timing that any two machines have.

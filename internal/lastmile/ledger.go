@@ -68,8 +68,10 @@ func (g *ledger) remembers(seq repair.Seq) bool {
 	return seq >= 0 && seq < g.sent && seq >= g.sent-keptPackets
 }
 
-func (g *ledger) missing(seq repair.Seq) bool {
-	return seq < g.reported && g.remembers(seq) && g.received[seq/64%keptWords]&(1<<(seq%64)) == 0
+func (g *ledger) missing(seq repair.Seq) bool { return seq < g.reported && g.unconfirmed(seq) }
+
+func (g *ledger) unconfirmed(seq repair.Seq) bool {
+	return g.remembers(seq) && g.received[seq/64%keptWords]&(1<<(seq%64)) == 0
 }
 
 // settle enters a report, and calls done for each train that it finishes or passes.

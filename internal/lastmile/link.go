@@ -116,6 +116,9 @@ func (l *Link) ReceiverReport(now mono.Time, fractionLost uint8, rtt time.Durati
 // received. It is false for numbers more than about 4,000 packets old.
 func (l *Link) Missing(seq repair.Seq) bool { return l.ledger.missing(seq) }
 
+// Unconfirmed reports whether seq is a recent packet that no feedback has shown received.
+func (l *Link) Unconfirmed(seq repair.Seq) bool { return l.ledger.unconfirmed(seq) }
+
 // Allowance returns the bytes that may leave now. A train may exceed it by one packet.
 func (l *Link) Allowance(now mono.Time) int {
 	l.refill(now)

@@ -16,10 +16,10 @@ const (
 	// jitterBursts lengthens the trains on a jittery link, whose queues must be
 	// deep anyway, until their spread stands out from the noise.
 	jitterBursts = 4
-	// minBurst is enough packets to measure any link by. maxBurst is a usual tick
-	// of media, and half of what a socket buffer of Linux's default size holds.
+	// minBurst is enough packets to measure any link by. maxBurst is a late tick's
+	// media or a usual keyframe, and fits the socket buffer that a browser gets on Linux.
 	minBurst = 8 * packetSize
-	maxBurst = 64_000
+	maxBurst = 128_000
 	// idleTime is how much of its pace a viewer must leave unused to have no backlog.
 	idleTime = 30 * time.Millisecond
 	// longestPause is less than a player's buffer.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ type roles struct {
 	trees []*cascade.Node
 }
 
+const spareThreads = 2
+
 func (r *roles) lowest() *cascade.Node { return r.trees[len(r.trees)-1] }
 
 func (n *Node) startRoles() (err error) {
@@ -38,6 +41,9 @@ func (n *Node) startRoles() (err error) {
 		if err != nil {
 			return fmt.Errorf("--media: %w", err)
 		}
+		// Busy shards never yield. With a thread each to spare for the feed and for
+		// handshakes, the kernel shares the cores out, far sooner than Go would.
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), n.endpoint.Shards()+spareThreads))
 	}
 	// Sessions close before the trees that they publish to.
 	defer n.onClose(func() {

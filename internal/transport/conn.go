@@ -32,7 +32,8 @@ type Conn struct {
 	noGoodbye bool
 	early     [][]byte
 
-	slot int // in the owner's agenda
+	booking booking
+	routine bool // of the tick being booked
 }
 
 func (c *Conn) shard() *shard { return c.session.owner.Load() }
@@ -99,23 +100,24 @@ func (c *Conn) tick(now mono.Time) {
 		c.Close()
 		return
 	}
+	c.routine = false
 	if next := c.handler.Tick(now, c); !c.closed {
-		c.shard().agenda.set(c, max(min(next, expiry), now+1))
+		c.shard().agenda.set(c, max(min(next, expiry), now+1), c.routine)
 	}
 }
 
 // TickBy brings the next Tick forward to t, if it was due later.
 func (c *Conn) TickBy(t mono.Time) {
-	if agenda := &c.shard().agenda; c.slot != unscheduled && t < agenda.due(c) {
-		agenda.set(c, t)
+	if c.booking.list != nil && t < c.booking.due() {
+		c.shard().agenda.set(c, t, false)
 	}
 }
 
+// Routine says, from within Tick, that the next one loses nothing by waiting for other sessions' ticks.
+func (c *Conn) Routine() { c.routine = true }
+
 // Heard returns when the peer last sent something authentic.
 func (c *Conn) Heard() mono.Time { return c.heard }
-
-// Strain returns that of the owning shard.
-func (c *Conn) Strain() Strain { return c.shard().meter.read() }
 
 // Shard returns the index of the owning shard, by which a handler can find state that it shares with its neighbours.
 func (c *Conn) Shard() int { return c.shard().index }
@@ -135,7 +137,8 @@ func (c *Conn) SendRTP(packet []byte) {
 
 // WriteRTCP encrypts and queues a compound packet.
 func (c *Conn) WriteRTCP(compound []byte) {
-	packet := append(c.queue(len(compound) + c.keys.RTCPOverhead())[:0], compound...)
+	packet := c.queue(len(compound) + c.keys.RTCPOverhead())[:len(compound)]
+	copy(packet, compound)
 	if _, err := c.keys.SealRTCP(packet); err != nil {
 		c.abort(packet)
 	}

@@ -17,6 +17,9 @@ import (
 // ErrClosed is returned by an endpoint that has been closed.
 var ErrClosed = errors.New("the media port is closed")
 
+// cores is read once, before a node adds threads to spare.
+var cores = runtime.GOMAXPROCS(0)
+
 // Config describes an endpoint.
 type Config struct {
 	Addr     netip.AddrPort // for UDP and TCP alike; port 0 picks a free one
@@ -84,7 +87,7 @@ func (c Config) shardCount() int {
 	case c.Shards > 0:
 		return c.Shards
 	default:
-		return runtime.GOMAXPROCS(0)
+		return cores
 	}
 }
 
@@ -111,7 +114,7 @@ func (e *Endpoint) Shards() int { return len(e.shards) }
 // returns an error, the handler's Closed will be called exactly once.
 func (e *Endpoint) Open(remote Remote, handler Handler) (*Session, error) {
 	s := &Session{id: rand.Text(), endpoint: e, remote: remote}
-	s.conn = Conn{session: s, handler: handler, slot: unscheduled}
+	s.conn = Conn{session: s, handler: handler}
 	local := NewCredentials()
 	s.local.Store(&local)
 	s.peer.Store(&s.remote.Credentials)

@@ -108,7 +108,7 @@ func (s *shard) tick() mono.Time {
 			break
 		}
 		s.meter.late(now.Sub(due))
-		s.agenda.first().tick(now)
+		s.agenda.pick(now).tick(now)
 		now = mono.Now()
 	}
 	return now
