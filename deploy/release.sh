@@ -12,6 +12,7 @@ out=$(cd "$out" && pwd)
 cd "$(dirname "$0")/.."
 
 version=$(git describe --tags --match 'v*' --always --dirty)
+ldflags="-s -w -X $(go list ./internal/node).release=$version"
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 
@@ -19,7 +20,7 @@ for platform; do
 	os=${platform%/*} arch=${platform#*/}
 	name=spillway-$version-$os-$arch
 	mkdir "$stage/$name"
-	CGO_ENABLED=0 GOOS=$os GOARCH=$arch go build -trimpath -ldflags='-s -w' -o "$stage/$name/" ./cmd/...
+	CGO_ENABLED=0 GOOS=$os GOARCH=$arch go build -trimpath -ldflags="$ldflags" -o "$stage/$name/" ./cmd/...
 	git ls-files README.md LICENSE CHANGELOG.md deploy docs scenarios | tar -cf - -T - | tar -xf - -C "$stage/$name"
 	tar -czf "$out/$name.tar.gz" -C "$stage" "$name"
 	echo "$out/$name.tar.gz"

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -38,14 +37,6 @@ type Node struct {
 
 	failed  chan error
 	closers []func() // run last first
-}
-
-// Version returns the release or commit that this program was built from.
-func Version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }
 
 // Start opens the node's ports and starts its roles. It does not wait for the fleet.
