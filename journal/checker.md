@@ -46,3 +46,16 @@ That was small enough as gzipped JSON, which `zcat` and `jq` can read, so no bin
 - Small scenarios were assumed to be cheap, and 13 fleets of 60 viewers were run at once on 32 shared cores. A fleet of
   nine nodes takes about 3 cores with the Tidewater senders whatever its audience. The senders lagged by up to 3.4 s, and
   all 13 runs came out void. Most showed violations as well, which without the void rule would have been blamed on the server.
+
+## What it found first
+
+At 60 to 200 viewers, on a machine that was busy with other work:
+
+- Packets of a joiner's last line left the edge out of order, after a change that sent first pictures ahead of any
+  backlog. Every decoder was content, because clients reorder; only the witnesses' wire showed it.
+- On a stream of one frame every 2 s, a viewer that lost a frame's last packet saw no hole until the next frame, and
+  stood still for 4 s (`faults/sender-habits`).
+- After a partition between origins, viewers restarted on the lowest layer, and 6% fell under 90% of their bitrate.
+- Twice, relays asked for far more repairs than their links had lost (50 and 324, for 2), while edges asked once for
+  each loss. A light run showed one request for each. The proxies had dropped nothing in the one such run that counted
+  their drops; the cause was not found.
