@@ -1,0 +1,56 @@
+package edge
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/pion/rtcp"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+// tailWait is how long a line must be idle for feedback on its last packet to be overdue.
+const tailWait = 500 * time.Millisecond
+
+// repairBudget counts hundredths of a packet. A viewer earns repairs in step
+// with its media, so one that asks without end costs only a third more.
+type repairBudget int
+
+const (
+	repairCost   repairBudget = 100
+	repairEarned repairBudget = 35
+	firstRepairs              = 64 * repairCost
+	mostRepairs               = 512 * repairCost // two thirds of a second at 7 Mbit/s
+)
+
+func (b *repairBudget) earn(packets int) {
+	*b = min(*b+repairBudget(packets)*repairEarned, mostRepairs)
+}
+
+// repair gathers the packets that a NACK names, as far as the link allows.
+func (v *viewer) repair(now mono.Time, s *stream, nacks []byte) {
+	repaired, batch, limit := 0, &v.shard.batch, v.link.RepairAllowance(now)
+	for ; len(nacks) >= nackSize && v.repairs >= repairCost; nacks = nacks[nackSize:] {
+		pair := rtcp.NackPair{PacketID: binary.BigEndian.Uint16(nacks), LostPackets: rtcp.PacketBitmap(binary.BigEndian.Uint16(nacks[2:]))}
+		for seq := range pair.Range {
+			if v.repairs >= repairCost && batch.Bytes() < limit && batch.Repair(&s.video, seq) {
+				v.repairs -= repairCost
+				repaired++
+			}
+		}
+	}
+	v.shard.repairs.Add(uint64(repaired))
+}
+
+// probeTail sends an idle line's last packet again, if the viewer acknowledges
+// packets but not that one. It would not miss it before the next frame, which
+// for a still picture may be seconds away.
+func (v *viewer) probeTail(now mono.Time, s *stream) {
+	if now < s.probeAt || v.feedbacks == 0 || !s.video.Idle() {
+		return
+	}
+	s.probeAt = now.Add(tailWait)
+	if seq, number := s.video.Tail(); number != 0 && v.link.Unconfirmed(number) && v.shard.batch.Repair(&s.video, seq) {
+		v.shard.repairs.Add(1)
+	}
+}
