@@ -5,5 +5,5 @@ import "embed"
 
 // Files holds the scenario files.
 //
-//go:embed *.yaml faults/*.yaml
+//go:embed *.yaml faults/*.yaml bench/*.yaml
 var Files embed.FS

@@ -27,10 +27,30 @@ type reportFlag struct {
 	Report string `default:"lab-report" placeholder:"DIR" help:"Where to write report.json and report.html."`
 }
 
+type binaryFlag struct {
+	Binary string `placeholder:"FILE" help:"The spillway program. By default: the one beside this one, or built from the checkout, or on PATH."`
+}
+
+// find fills in the default. The program that it may have built lasts until discard is called.
+func (f *binaryFlag) find(ctx context.Context) (discard func(), err error) {
+	if f.Binary != "" {
+		return func() {}, nil
+	}
+	scratch, err := os.MkdirTemp("", "spillway-lab-")
+	if err != nil {
+		return nil, err
+	}
+	discard = func() { os.RemoveAll(scratch) }
+	if f.Binary, err = run.FindServer(ctx, scratch); err != nil {
+		discard()
+	}
+	return discard, err
+}
+
 type runCommand struct {
 	scenarioFlags
 	reportFlag
-	Binary string `placeholder:"FILE" help:"The spillway program. By default: the one beside this one, or built from the checkout, or on PATH."`
+	binaryFlag
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -38,16 +58,11 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Binary == "" {
-		scratch, err := os.MkdirTemp("", "spillway-lab-")
-		if err != nil {
-			return err
-		}
-		defer os.RemoveAll(scratch)
-		if c.Binary, err = run.FindServer(ctx, scratch); err != nil {
-			return err
-		}
+	discard, err := c.find(ctx)
+	if err != nil {
+		return err
 	}
+	defer discard()
 	r, err := run.Whole(ctx, s, run.Local{Binary: c.Binary, Logs: filepath.Join(c.Report, "logs"), Progress: os.Stderr})
 	if err != nil {
 		return err

@@ -10,6 +10,8 @@ package audience
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"maps"
 	"net/http"
@@ -39,6 +41,8 @@ type Config struct {
 	Judge   *check.Audience
 	Workers int    // one per core if zero
 	Seed    uint64 // with a viewer's ID, it fixes that viewer's losses and retries
+	// Roots, if set, vouch for HTTPS doors. Each request then opens its own connection, as a newcomer's browser does.
+	Roots *x509.CertPool
 }
 
 // Audience is the viewers of one process. Any goroutine may use it until Close.
@@ -71,6 +75,7 @@ func Start(config Config) (*Audience, error) {
 	a := &Audience{config: config, identity: identity, wall: time.Now(), since: mono.Now(), unjudged: check.NewAudience(time.Now())}
 	a.http = &http.Client{Transport: &http.Transport{
 		MaxConnsPerHost: connectionsPerDoor, MaxIdleConnsPerHost: connectionsPerDoor, MaxIdleConns: idleConnections,
+		TLSClientConfig: &tls.Config{RootCAs: config.Roots}, DisableKeepAlives: config.Roots != nil,
 	}}
 	a.cuts.Store(&map[string]link.Direction{})
 	a.life, a.end = context.WithCancel(context.Background())

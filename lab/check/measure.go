@@ -40,7 +40,7 @@ func (t *trial) measure(v *Verdict) readings {
 	t.measureWitnesses(r)
 	t.measureSenders(r)
 	t.measureNodes(r)
-	t.measureLoad(r)
+	t.measureLoad(r, v.Timeline.Joins)
 	t.measureBalance(r)
 	t.measureClocks(r)
 	return r
@@ -202,8 +202,8 @@ func (t *trial) measureNodes(r readings) {
 }
 
 // measureLoad reads what the edges cost while they delivered the most.
-func (t *trial) measureLoad(r readings) {
-	window := busiest(t.Tally.Verified, peakLength)
+func (t *trial) measureLoad(r readings, joins record.Series) {
+	window := busiest(afterJoins(t.Tally.Verified, joins), peakLength)
 	gbit := t.Tally.Verified.Sum(window) * 8 / 1e9 / peakLength.Seconds()
 	r["verified_gbit"] = gbit
 
@@ -216,7 +216,7 @@ func (t *trial) measureLoad(r readings) {
 		cores += node.CPU.Sum(window) / float64(peakLength)
 		viewers += seated.Sum(window) / peakLength.Seconds()
 		if len(node.Memory) > 0 {
-			growth += float64(node.Memory.Peak() - node.Memory[0])
+			growth += float64(node.Memory.Peak() - idle(node.Memory, seated))
 			seats += float64(seated.Peak())
 		}
 	}
@@ -224,6 +224,22 @@ func (t *trial) measureLoad(r readings) {
 		r["edge_cores"], r["gbit_per_core"], r["viewers_per_core"] = cores, gbit/cores, viewers/cores
 	}
 	r.ratio("memory_per_viewer", growth/1000, seats)
+}
+
+// afterJoins blanks the seconds in which viewers were joining or catching up, if a window is left after them.
+func afterJoins(s, joins record.Series) record.Series {
+	const catchUp = 1 // second
+	busy := len(joins) + catchUp
+	if record.Millis(len(s)-busy)*record.Second < peakLength {
+		return s
+	}
+	return append(make(record.Series, busy), s[busy:]...)
+}
+
+// idle returns the most memory that an edge held before its first viewer: its cache, and the collector's room for it.
+func idle(memory, seated record.Series) int64 {
+	first := slices.IndexFunc(seated, func(viewers int64) bool { return viewers > 0 })
+	return memory[:min(max(1, first), len(memory))].Peak()
 }
 
 // measureBalance compares the edges that were in service when the audience was largest.

@@ -2,6 +2,7 @@ package run
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,6 +33,9 @@ type fleet struct {
 	network *network
 	unpin   func()
 	logs    []*os.File
+	// With HTTPS, keyFile holds the edges' certificate and key, and roots trusts it.
+	keyFile string
+	roots   *x509.CertPool
 }
 
 func startFleet(ctx context.Context, s *scenario.Scenario, local Local) (*fleet, error) {
@@ -59,11 +63,16 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 			return err
 		}
 		f.logs, n.Log = append(f.logs, log), log
-		f.nodes[n.Name] = &node{Node: n, account: record.Node{Name: n.Name, Role: n.Role}}
+		f.nodes[n.Name] = &node{Node: n, gauge: gauge{account: record.Node{Name: n.Name, Role: n.Role}}}
 		if zone := s.Fleet.Zone(n.Name); zone != "" {
 			n.Argv = append(n.Argv, "--zone="+zone)
 		}
 		f.nodes[n.Name].shiftClock(s.Fleet.Clocks[n.Name])
+	}
+	if s.Fleet.HTTPS {
+		if err := f.secureEdges(s.Duration + 2*startPatience); err != nil {
+			return err
+		}
 	}
 	if err := f.network.lay(s, f.Fleet); err != nil {
 		return err
@@ -82,7 +91,7 @@ func (f *fleet) pin(edgeCores int) error {
 	if edgeCores == 0 {
 		return nil
 	}
-	all, err := allowedCores()
+	all, err := allowedCores(0)
 	if err != nil {
 		return err
 	}
@@ -111,6 +120,9 @@ func (f *fleet) close() {
 	f.Close()
 	f.network.close()
 	f.unpin()
+	if f.keyFile != "" {
+		os.Remove(f.keyFile)
+	}
 	for _, log := range f.logs {
 		log.Close()
 	}
@@ -165,11 +177,11 @@ func (f *fleet) disturb(ctx context.Context, fault *scenario.Fault, names []stri
 
 // meter samples every node's use of the machine, once a second.
 func (f *fleet) meter(ctx context.Context, start time.Time) {
-	for second := record.Millis(0); sleepUntil(ctx, start.Add(second.Duration())); second += record.Second {
+	eachSecond(ctx, start, func(now record.Millis) {
 		for _, n := range f.nodes {
-			n.sample(second)
+			n.sample(now)
 		}
-	}
+	})
 }
 
 // accounts returns what is known of each node at the end of the run.

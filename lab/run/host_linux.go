@@ -44,10 +44,10 @@ func socketDrops() (int64, error) {
 	return drops, errors.Join(ownErr, err)
 }
 
-// allowedCores lists the cores that this process may run on.
-func allowedCores() ([]int, error) {
+// allowedCores lists the cores that a process may run on. Zero is this one.
+func allowedCores(pid int) ([]int, error) {
 	var set unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &set); err != nil {
+	if err := unix.SchedGetaffinity(pid, &set); err != nil {
 		return nil, err
 	}
 	var cores []int

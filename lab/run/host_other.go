@@ -13,6 +13,6 @@ func usage(int) (cpu time.Duration, resident int64, err error) { return 0, 0, er
 
 func socketDrops() (int64, error) { return 0, errNeedsLinux }
 
-func allowedCores() ([]int, error) { return nil, errNeedsLinux }
+func allowedCores(int) ([]int, error) { return nil, errNeedsLinux }
 
 func confineSelf([]int) error { return errNeedsLinux }

@@ -15,12 +15,10 @@ import (
 type node struct {
 	*launch.Node
 
-	mu      sync.Mutex // guards the rest
-	ending  bool       // a fault has told it to end
-	paused  bool
-	pid     int           // the process that was last sampled
-	cpu     time.Duration // what it had used by then
-	account record.Node
+	mu     sync.Mutex // guards the rest
+	ending bool       // a fault has told it to end
+	paused bool
+	gauge
 }
 
 // serving reports whether the node is running and under no fault of its own.
@@ -122,20 +120,7 @@ func (n *node) sample(now record.Millis) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.noticeCrash()
-	if n.gone() {
-		return
+	if !n.gone() {
+		n.read(now, n.PID())
 	}
-	pid := n.PID()
-	cpu, resident, err := usage(pid)
-	if err != nil { // it has just ended
-		return
-	}
-	if pid != n.pid {
-		n.cpu = 0
-	}
-	if now > 0 {
-		n.account.CPU.Add(now-record.Second, (cpu - n.cpu).Milliseconds())
-	}
-	n.account.Memory.Raise(now, resident)
-	n.pid, n.cpu = pid, cpu
 }

@@ -28,6 +28,17 @@ type play struct {
 	faults   []record.Fault
 }
 
+// open starts the cast and the whole crowd.
+func (p *play) open(ctx context.Context, publishing, watching Server) (err error) {
+	if p.cast, err = startCast(ctx, p.scenario, publishing, p.start); err != nil {
+		return err
+	}
+	if p.crowd, err = startCrowd(p.scenario, watching, p.start, Shard{Count: 1}); err != nil {
+		p.cast.close()
+	}
+	return err
+}
+
 // run plays to the end of the scenario, closes the cast and the crowd, and gathers the record.
 func (p *play) run(parent context.Context) (*record.Record, error) {
 	end := p.start.Add(p.scenario.Duration)

@@ -4,6 +4,7 @@ package run
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"net/url"
@@ -38,15 +39,10 @@ func Whole(ctx context.Context, s *scenario.Scenario, local Local) (*record.Reco
 	}
 	defer fleet.close()
 
-	start := time.Now().Add(lead)
-	p := &play{scenario: s, start: start, fleet: fleet, progress: local.Progress}
-	p.cast, err = startCast(ctx, s, Server{Doors: fleet.doors(scenario.AnyRole), Broadcast: broadcast, Token: fleet.PublishToken}, start)
-	if err != nil {
-		return nil, err
-	}
-	p.crowd, err = startCrowd(s, Server{Doors: fleet.doors(scenario.Edge), Broadcast: broadcast, Token: fleet.ViewToken}, start, Shard{Count: 1})
-	if err != nil {
-		p.cast.close()
+	p := &play{scenario: s, start: time.Now().Add(lead), fleet: fleet, progress: local.Progress}
+	publishing := Server{Doors: fleet.doors(scenario.AnyRole), Broadcast: broadcast, Token: fleet.PublishToken}
+	watching := Server{Doors: fleet.doors(scenario.Edge), Broadcast: broadcast, Token: fleet.ViewToken, roots: fleet.roots}
+	if err := p.open(ctx, publishing, watching); err != nil {
 		return nil, err
 	}
 	return p.run(ctx)
@@ -58,6 +54,8 @@ type Server struct {
 	URL       string   `xor:"server" required:"" help:"Any other server's WHIP or WHEP endpoint, in which {stream} is filled in."`
 	Broadcast string   `default:"lab" help:"The broadcast's name at the front doors."`
 	Token     string   `help:"The token to publish or to watch with."`
+
+	roots *x509.CertPool // vouch for the doors of the lab's own fleet, if it has HTTPS
 }
 
 // Validate reports an address that is no HTTP URL.

@@ -18,6 +18,8 @@ type Fleet struct {
 	Seats   Seats `yaml:"seats"`
 	// EdgeCores pins each edge to so many cores of its own. Zero lets all share the machine.
 	EdgeCores int `yaml:"edge_cores"`
+	// HTTPS puts the edges' front doors on TLS.
+	HTTPS bool `yaml:"https"`
 	// Zones are dealt out in turn to the nodes of each tier.
 	Zones []string `yaml:"zones"`
 	// Link lies between every two nodes, and ZoneLink replaces it between zones.

@@ -18,11 +18,11 @@ const small = "duration: 30s\nviewers: 100\nfleet:\n  edges: 3\n"
 
 func builtIn(t testing.TB) []string {
 	top, _ := fs.Glob(scenarios.Files, "*.yaml")
-	faults, _ := fs.Glob(scenarios.Files, "faults/*.yaml")
-	if len(top) == 0 || len(faults) == 0 {
+	nested, _ := fs.Glob(scenarios.Files, "*/*.yaml")
+	if len(top) == 0 || len(nested) == 0 {
 		t.Fatal("no scenarios are built in")
 	}
-	return append(top, faults...)
+	return append(top, nested...)
 }
 
 func load(t *testing.T, name string, overrides Overrides) *Scenario {

@@ -1,0 +1,152 @@
+package bench
+
+import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/lab/check"
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/run"
+)
+
+func TestEveryRunLoadsAndHasANameOfItsOwn(t *testing.T) {
+	for _, scale := range []float64{0.02, 1, 2} {
+		b := &bench{Options: Options{Scale: scale, Repeat: 1, Rival: Rival{Viewers: 80}}}
+		names := map[string]bool{}
+		for _, r := range runsOf(slices.Concat(targets, extras)) {
+			name := b.name(r, 0)
+			if _, err := b.scenario(r, 0); err != nil || names[name] {
+				t.Errorf("%s at scale %g: repeated %t, error %v", name, scale, names[name], err)
+			}
+			names[name] = true
+		}
+	}
+}
+
+func TestTheTargetsTakeUnderTwelveMinutes(t *testing.T) {
+	const setUp = 5 * time.Second
+	b := &bench{Options: Options{Scale: 1}}
+	var total time.Duration
+	for _, r := range runsOf(targets) {
+		if s, err := b.scenario(r, 0); r.server == spillway && err == nil {
+			total += s.Duration + setUp
+		}
+	}
+	if total < time.Minute || total > 12*time.Minute {
+		t.Errorf("they take %v", total)
+	}
+}
+
+func TestVoidRoundsNeitherMeetNorMiss(t *testing.T) {
+	sound := func(value float64) *Trial { return &Trial{Figures: figures{"gap": value}} }
+	void := func(value float64) *Trial { return &Trial{Figures: figures{"gap": value}, Void: []string{"lag"}} }
+	for want, trials := range map[string][]*Trial{
+		"400ms met":    {sound(900), sound(400), sound(100)},
+		"600ms MISSED": {void(1), sound(600), void(1)},
+		"2ms VOID":     {void(1), void(2), void(3)},
+		"- MISSED":     {{}, {}, {}},
+	} {
+		b := &bench{Options: Options{Repeat: len(trials)}}
+		c := b.sumUpCell(read("", drain, "gap", Milliseconds).atMost(500), map[runSpec][]*Trial{drain: trials})
+		if got := c.figure() + " " + string(c.Verdict); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestTheSummaryFitsTheTailOfALog(t *testing.T) {
+	b := &bench{Options: Options{Scale: 1, Repeat: 1, Rival: Rival{Name: "rival"}}}
+	trials := map[runSpec][]*Trial{}
+	for _, r := range runsOf(targets) {
+		trials[r] = []*Trial{{Figures: figures{"held": 1, "frozen_viewers": 1, "packets_per_drop": 1}}}
+		for _, name := range check.FigureNames() {
+			trials[r][0].Figures[name] = 1234.56
+		}
+	}
+	result := &Result{Machine: machine()}
+	for _, row := range targets {
+		result.Rows = append(result.Rows, b.sumUp(row, trials))
+	}
+	if summary := result.summary(); len(summary) > 1900 || strings.Contains(summary, " - ") {
+		t.Errorf("it has %d characters, or a figure that no run gives:\n%s", len(summary), summary)
+	}
+}
+
+func TestJoinsAreNotChargedForViewing(t *testing.T) {
+	f := figures{"viewers_per_core": 1000}
+	f.measureJoins(2000, 9, 5000)
+	if got := f["joins_per_core"]; got != 500 {
+		t.Errorf("2,000 joins in 4 s of CPU gave %g a second", got)
+	}
+}
+
+func TestDriftIsReadFromTheEnds(t *testing.T) {
+	var memory, delay record.Series
+	for second := range int64(101) {
+		memory, delay = append(memory, second*1e6), append(delay, 30)
+	}
+	delay[95] = 900
+	f := figures{}
+	f.measureDrift(record.Span{To: 100 * record.Second}, memory, delay)
+	if f["memory_first"] != 5 || f["memory_last"] != 95 || f["worst_delay_last"] != 30 {
+		t.Errorf("got %v", f)
+	}
+}
+
+func TestBadOptionsAreRefusedBeforeAnyRun(t *testing.T) {
+	for want, options := range map[string]Options{
+		"--scale":   {Repeat: 1},
+		"--list":    {Scale: 1, Repeat: 1, Only: []string{"heading"}},
+		"duration":  {Scale: 1, Repeat: 1, Only: []string{"soak"}, Duration: time.Second},
+		"not a URL": {Scale: 1, Repeat: 1, Rival: Rival{Foreign: run.Foreign{WHIP: "srs", PID: 1}}},
+	} {
+		if _, err := Measure(t.Context(), "", options, io.Discard); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestARowIsMeasuredSavedAndDrawn(t *testing.T) {
+	binary, err := run.FindServer(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	options := Options{
+		Only: []string{"thin"}, Scale: 0.005, Repeat: 1, Duration: 5 * time.Second, Report: t.TempDir(), Rival: Rival{Name: "<other>", Viewers: 1},
+	}
+	result, err := Measure(t.Context(), binary, options, t.Output())
+	if err == nil {
+		err = result.Save(options.Report)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	loaded, err := Load(filepath.Join(options.Report, DataName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if own := loaded.Trials[0]; own.Figures["viewers"] != 20 || own.Figures["verified_gbit"] == 0 || !loaded.Trials[1].Quoted {
+		t.Errorf("the trials were %+v and %v", own.Figures, loaded.Trials[1])
+	}
+
+	var plot bytes.Buffer
+	if err := Plot(&plot, loaded); err != nil {
+		t.Fatal(err)
+	}
+	var labels struct {
+		Text []string `xml:"g>g>text"`
+	}
+	if err := xml.Unmarshal(plot.Bytes(), &labels); err != nil || !slices.Contains(labels.Text, "<other>, offload") {
+		t.Errorf("the plot's labels are %q, error %v", labels.Text, err)
+	}
+	if err := Plot(io.Discard, &Result{}); !errors.Is(err, errNothingToPlot) {
+		t.Errorf("an empty result gave %v", err)
+	}
+}

@@ -1,0 +1,88 @@
+package bench
+
+import (
+	"slices"
+
+	"spillway.example/spillway/lab/check"
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/scenario"
+)
+
+const (
+	// An audience is held if it gets this share of the frames, with no more than this delay at the 99th percentile.
+	heldFrames = 0.995
+	heldDelay  = 100 // ms
+
+	// settling is how long after the last arrival a soak's first tenth begins: delay is not taken from newcomers.
+	settling = 10 * record.Second
+)
+
+// figures maps a name to its value. What a run says nothing about is absent.
+type figures map[string]float64
+
+func (f figures) ratio(name string, part, whole float64) {
+	if whole > 0 {
+		f[name] = part / whole
+	}
+}
+
+// figuresOf returns the checker's figures, and those that only the benchmark asks for.
+func figuresOf(s *scenario.Scenario, v *check.Verdict) figures {
+	f := figures{"frozen_viewers": float64(v.Unclean[check.Froze])}
+	for _, figure := range v.Figures {
+		if figure.Value != nil {
+			f[figure.Name] = *figure.Value
+		}
+	}
+	if repairs, measured := f["repairs_per_drop"]; measured {
+		f["packets_per_drop"] = 2 * repairs // a request and a resend
+	}
+	if delay, measured := f["delay_p99"]; measured {
+		f["frames"], f["held"] = v.Groups[0].Bitrate, 0
+		if f["frames"] >= heldFrames && delay < heldDelay {
+			f["held"] = f["viewers"] - f["no_picture"]
+		}
+	}
+	for _, part := range v.Parts {
+		f["lab_cores"] += part.Cores
+	}
+	f.ratio("lab_gbit_per_core", float64(v.Timeline.Verified.Total())*8/1e9/s.Duration.Seconds(), f["lab_cores"])
+
+	var cpu, memory, seated record.Series
+	for _, node := range v.Timeline.Nodes {
+		if node.Role == string(scenario.Edge) {
+			cpu.Merge(node.CPU)
+			memory.Merge(node.Memory)
+			seated.Merge(v.Timeline.Seated[node.Name])
+		}
+	}
+	wave := s.Arrivals[len(s.Arrivals)-1]
+	joining := record.Span{From: record.ToMillis(wave.From), To: record.ToMillis(wave.To) + record.Second}
+	f.measureJoins(v.Timeline.Joins.Sum(joining), cpu.Sum(joining)/1000, seated.Sum(joining))
+	f.measureDrift(record.Span{From: joining.To + settling, To: record.ToMillis(s.Duration) - record.Second}, memory, v.Timeline.WorstDelay)
+	return f
+}
+
+// measureJoins charges the joins with the edges' CPU seconds, less what that much steady viewing costs.
+func (f figures) measureJoins(joins, cpu, viewerSeconds float64) {
+	if steady := f["viewers_per_core"]; steady > 0 {
+		f.ratio("joins_per_core", joins, cpu-viewerSeconds/steady)
+	}
+}
+
+// measureDrift compares the first and the last tenth of a span, each by its median second.
+func (f figures) measureDrift(span record.Span, memory, worstDelay record.Series) {
+	tenth := span.Length() / 10
+	for end, part := range map[string]record.Span{
+		"first": {From: span.From, To: span.From + tenth}, "last": {From: span.To - tenth, To: span.To},
+	} {
+		if held, delays := memory.During(part), worstDelay.During(part); tenth > 0 && len(held) > 0 && len(delays) > 0 {
+			f["memory_"+end], f["worst_delay_"+end] = median(held)/1e6, median(delays)
+		}
+	}
+}
+
+func median[S ~[]N, N int64 | float64](values S) float64 {
+	sorted := slices.Sorted(slices.Values(values))
+	return float64(sorted[(len(sorted)-1)/2]+sorted[len(sorted)/2]) / 2
+}

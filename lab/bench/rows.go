@@ -1,0 +1,214 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+)
+
+// The runs. In labels, "on" and "off" say whether they had offload.
+var (
+	tidewater = runSpec{scenario: "tidewater"}
+	mix       = runSpec{scenario: "bench/mix"}
+	stream    = runSpec{scenario: "one-stream", viewers: 2500, elastic: true}
+	streamOff = stream.sized(1000, 0).withoutOffload()
+	thin      = runSpec{scenario: "bench/thin", elastic: true}
+	thinOff   = thin.withoutOffload()
+	storm     = runSpec{scenario: "bench/join-storm"}
+	answered  = runSpec{scenario: "bench/answered-failover"}
+	drain     = runSpec{scenario: "faults/drain"}
+	relay     = runSpec{scenario: "faults/relay-kill"}
+	origin    = runSpec{scenario: "faults/origin-kill"}
+	linkLoss  = runSpec{scenario: "repair-implosion"}
+	loss      = runSpec{scenario: "bench/loss"}
+	joins     = runSpec{scenario: "bench/joins"}
+	soak      = runSpec{scenario: "bench/soak", elastic: true}
+)
+
+// targets are the rows that run by default.
+var targets = []row{
+	{name: "headline", about: "Clean viewers per edge core on the Tidewater mix, through the surge and an edge's death: 99% of 500", cells: []cell{
+		read("on", tidewater, "clean_per_core", Count).atLeast(500 * cleanShare),
+		read("clean", tidewater, "clean", Share).atLeast(cleanShare),
+		read("off", tidewater.withoutOffload(), "clean_per_core", Count),
+		read("off clean", tidewater.withoutOffload(), "clean", Share),
+	}},
+	{name: "mix", about: "Cores that one edge uses for 5,000 viewers of the mix", cells: []cell{
+		read("on", mix, "edge_cores", Number).atMost(8).scaled(),
+		read("clean", mix, "clean", Share).atLeast(cleanShare),
+		read("off", mix.withoutOffload(), "edge_cores", Number),
+		read("off clean", mix.withoutOffload(), "clean", Share),
+	}},
+	{name: "stream", about: "One 6 Mbit/s stream: verified Gbit/s per core used", plotted: true, cells: slices.Concat(
+		streamCells(stream, 6, 0.75), streamCells(streamOff, 2.5, 0.55),
+	)},
+	{name: "held", about: "Viewers of that stream on 4 cores, with 99.5% of frames and p99 delay under 100 ms", cells: []cell{
+		read("on", stream, "held", Count).atLeast(2500).scaled(),
+		read("p99", stream, "delay_p99", Milliseconds),
+		read("off", streamOff, "held", Count).atLeast(1000).scaled(),
+		read("off p99", streamOff, "delay_p99", Milliseconds),
+	}},
+	{name: "thin", about: "One 300 kbit/s stream: viewers per core used", plotted: true, cells: slices.Concat(
+		rivalCells(thin, "viewers_per_core", Count, 2), rivalCells(thinOff, "viewers_per_core", Count, 2),
+	)},
+	{name: "memory", about: "Resident memory that each viewer of the mix adds", cells: []cell{
+		read("", mix, "memory_per_viewer", Kilobytes).atMost(64),
+	}},
+	{name: "first-frame", about: "First frame in the kickoff surge, at a 40 ms round trip", cells: []cell{
+		read("p99", tidewater, "surge_first_frame_p99", Milliseconds).atMost(500),
+		read("max", tidewater, "first_frame_max", Milliseconds).atMost(3000),
+	}},
+	{name: "join-storm", about: "1,000 joins a second onto a loaded edge: first frame, and viewers who froze", cells: []cell{
+		read("p99", storm, "surge_first_frame_p99", Milliseconds).atMost(1000),
+		read("froze", storm, "frozen_viewers", Count).atMost(0),
+	}},
+	{name: "edge-death", about: "Picture gap when an edge dies; and when the sender answers and its window is open", cells: []cell{
+		read("p99", tidewater, "edge_gap_p99", Milliseconds).atMost(2500),
+		read("max", tidewater, "edge_gap_max", Milliseconds).atMost(5000),
+		read("answered", answered, "edge_gap_p99", Milliseconds).atMost(1500),
+	}},
+	{name: "drain", about: "Picture gap in a drain", cells: []cell{
+		read("p99", drain, "drain_gap_p99", Milliseconds).atMost(500),
+	}},
+	{name: "relay-death", about: "Frames lost and the longest stall when a relay dies", cells: []cell{
+		read("lost", relay, "relay_frames_lost", Count).atMost(0),
+		read("stall", relay, "relay_stall_max", Milliseconds).atMost(600),
+	}},
+	{name: "origin-death", about: "Picture gap, and viewers who moved, when an origin dies", cells: []cell{
+		read("p99", origin, "origin_gap_p99", Milliseconds).atMost(2500),
+		read("moves", origin, "origin_moves", Count).atMost(0),
+	}},
+	{name: "link-loss", about: "A loss between nodes: NACKs from witnesses, and extra packets for each loss", cells: []cell{
+		read("NACKs", linkLoss, "witness_nacks", Count).atMost(0),
+		read("packets", linkLoss, "packets_per_drop", Number).atMost(4),
+	}},
+	{name: "loss", about: "2% bursty loss for everyone: the worst group's frozen time, and viewers per core used", cells: []cell{
+		read("frozen", loss, "frozen_worst_group", Share).atMost(0.005),
+		read("per core", loss, "viewers_per_core", Count),
+	}},
+	{name: "delay", about: "Delay added by three tiers", cells: []cell{
+		read("p99", tidewater, "delay_p99", Milliseconds).atMost(100),
+		read("keyframes", tidewater, "keyframe_delay_p99", Milliseconds).atMost(250),
+	}},
+	{name: "wire", about: "Bytes per verified byte on clean links: UDP payload, and with IP and UDP headers", cells: []cell{
+		read("payload", tidewater, "wire_ratio", Number).atMost(1.15),
+		read("IP", tidewater, "wire_ratio_ip", Number).atMost(1.15),
+	}},
+}
+
+// extras are the rows that run only when asked for.
+var extras = []row{
+	{name: "cores", about: "Gbit/s per core used, by the edge's cores, with 400 viewers at 6 Mbit/s on each", plotted: true, cells: coreCells(1, 2, 4, 8, 16)},
+	{name: "viewers", about: "Viewers per core used at 300 kbit/s, by the size of the audience", plotted: true, cells: audienceCells(500, 1500, 5000, 15000)},
+	{name: "joins", about: "Joins a second per edge core, front door included", cells: []cell{
+		read("HTTP", joins, "joins_per_core", Count),
+		read("HTTPS", joins.overHTTPS(), "joins_per_core", Count),
+	}},
+	{name: "aes-cm", about: "Gbit/s per core used, to viewers without AES-GCM", cells: onAndOff(runSpec{scenario: "bench/aes-cm", elastic: true}, "gbit_per_core")},
+	{name: "tcp", about: "Gbit/s per core used, to viewers without UDP", cells: []cell{
+		read("", runSpec{scenario: "bench/tcp", elastic: true}, "gbit_per_core", Number),
+	}},
+	{name: "lab", about: "The lab's own cost: Gbit/s of the mix verified per core, and its mean cores in that run", cells: append(
+		onAndOff(mix, "lab_gbit_per_core"), read("cores on", mix, "lab_cores", Number), read("cores off", mix.withoutOffload(), "lab_cores", Number),
+	)},
+	{name: "soak", about: "The edge's memory and each second's worst delay, in the first and last tenth of 30 minutes with churn", cells: []cell{
+		read("first", soak, "memory_first", Megabytes),
+		read("last", soak, "memory_last", Megabytes),
+		read("growth", soak, "memory_last", Times).per(soak, "memory_first").atMost(flat),
+		read("first", soak, "worst_delay_first", Milliseconds),
+		read("last", soak, "worst_delay_last", Milliseconds),
+		read("drift", soak, "worst_delay_last", Times).per(soak, "worst_delay_first").atMost(flat),
+		read("clean", soak, "clean", Share).atLeast(cleanShare),
+	}},
+}
+
+const (
+	// cleanShare of all who tried must be clean. So 500 viewers on a core are carried if 495 of them are.
+	cleanShare = 0.99
+	// linear is the share of its efficiency that an edge must keep as it grows.
+	linear = 0.8
+	// flat is how much a soak's figures may grow and still count as level.
+	flat = 1.1
+)
+
+func onAndOff(r runSpec, figure string) []cell {
+	return []cell{read("on", r, figure, Number), read("off", r.withoutOffload(), figure, Number)}
+}
+
+// rivalCells reads a figure from Spillway and from the rival, and holds their ratio to a target.
+func rivalCells(r runSpec, figure string, unit Unit, times float64) []cell {
+	return []cell{
+		read(r.offload(), r, figure, unit),
+		read(rivalWord+" "+r.offload(), r.on(rival), figure, unit),
+		read("ratio", r, figure, Times).against(r.on(rival)).atLeast(times),
+	}
+}
+
+func streamCells(r runSpec, timesRival, shareOfCeiling float64) []cell {
+	return append(rivalCells(r, "gbit_per_core", Number, timesRival),
+		read("ceiling "+r.offload(), r.on(ceiling), "gbit_per_core", Number),
+		read("share", r, "gbit_per_core", Share).against(r.on(ceiling)).atLeast(shareOfCeiling))
+}
+
+// coreCells keeps the load on each core the same, so throughput is linear if a core's work stays as cheap.
+func coreCells(counts ...int) []cell {
+	const viewersPerCore = 400
+	var cells []cell
+	first := stream.sized(viewersPerCore*counts[0], counts[0])
+	for _, cores := range counts {
+		r := stream.sized(viewersPerCore*cores, cores)
+		cells = append(cells, read(fmt.Sprintf("on %d", cores), r, "gbit_per_core", Number))
+		if r != first {
+			cells = append(cells, read("linear", r, "gbit_per_core", Share).against(first).atLeast(linear))
+		}
+	}
+	return cells
+}
+
+func audienceCells(sizes ...int) []cell {
+	const viewersPerCore = 2000
+	var cells []cell
+	for _, viewers := range sizes {
+		cells = append(cells, read(fmt.Sprintf("at %d", viewers), thin.sized(viewers, 1+viewers/viewersPerCore), "viewers_per_core", Count))
+	}
+	smallest, largest := cells[0].of.run, cells[len(cells)-1].of.run
+	return append(cells, read("flat", largest, "viewers_per_core", Share).against(smallest).atLeast(linear))
+}
+
+// choose returns the named rows and sets of rows, in the order named.
+func choose(names []string) ([]row, error) {
+	if len(names) == 0 {
+		return targets, nil
+	}
+	sets := map[string][]row{"targets": targets, "extras": extras}
+	for _, r := range slices.Concat(targets, extras) {
+		sets[r.name] = []row{r}
+	}
+	var rows []row
+	for _, name := range names {
+		if sets[name] == nil {
+			return nil, fmt.Errorf("no row is called %q; --list shows them", name)
+		}
+		for _, r := range sets[name] {
+			if !slices.ContainsFunc(rows, func(chosen row) bool { return chosen.name == r.name }) {
+				rows = append(rows, r)
+			}
+		}
+	}
+	return rows, nil
+}
+
+// List writes the name and the meaning of every row.
+func List(w io.Writer) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	list := func(set string, rows []row) {
+		fmt.Fprintf(table, "%s:\t\n", set)
+		for _, r := range rows {
+			fmt.Fprintf(table, "  %s\t%s\n", r.name, r.about)
+		}
+	}
+	list("targets", targets)
+	list("extras", extras)
+}

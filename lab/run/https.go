@@ -1,0 +1,43 @@
+package run
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"spillway.example/spillway/lab/scenario"
+)
+
+// secureEdges puts the planned edges' front doors on HTTPS, under a certificate made for this run.
+func (f *fleet) secureEdges(lifetime time.Duration) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	template := &x509.Certificate{NotAfter: time.Now().Add(lifetime), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return err
+	}
+	private, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	both := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
+	both = append(both, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})...)
+	f.roots = x509.NewCertPool()
+	f.roots.AppendCertsFromPEM(both)
+
+	f.keyFile = f.SecretFile + ".pem"
+	for _, edge := range f.Role(string(scenario.Edge)) {
+		edge.HTTP = strings.Replace(edge.HTTP, "http:", "https:", 1)
+		edge.Argv = append(edge.Argv, "--tls-cert", f.keyFile, "--tls-key", f.keyFile)
+	}
+	return os.WriteFile(f.keyFile, both, 0o600)
+}
