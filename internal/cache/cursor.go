@@ -90,9 +90,12 @@ func (c *Cursor) Rewind() bool {
 	if c.keys != 1 {
 		return false
 	}
-	c.track, c.position, c.restamp, c.keys = nil, c.floor, true, 0
+	c.Restart()
 	return true
 }
+
+// Restart starts again from the cached group, for a viewer known to have decoded nothing.
+func (c *Cursor) Restart() { c.track, c.position, c.restamp, c.keys = nil, c.floor, true, 0 }
 
 // Next takes the frame that is due, if any, and returns it with the position to stamp it with.
 func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {

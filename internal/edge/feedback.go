@@ -50,14 +50,15 @@ func (v *viewer) feedback(now mono.Time, conn *transport.Conn, header rtcp.Heade
 		v.link.TransportFeedback(now, packet)
 	case kind{rtcp.TypeTransportSpecificFeedback, rtcp.FormatTLN}:
 		if s := v.stream(packet[mediaSourceAt:]); s != nil {
+			s.start.repairing()
 			v.repair(now, s, packet[feedbackAt:])
 			v.send(now, conn)
 		}
 	case kind{rtcp.TypePayloadSpecificFeedback, rtcp.FormatPLI}:
-		v.pictureLost(v.stream(packet[mediaSourceAt:]))
+		v.pictureLost(now, v.stream(packet[mediaSourceAt:]))
 	case kind{rtcp.TypePayloadSpecificFeedback, rtcp.FormatFIR}:
 		for entries := packet[feedbackAt:]; len(entries) >= firSize; entries = entries[firSize:] {
-			v.pictureLost(v.stream(entries))
+			v.pictureLost(now, v.stream(entries))
 		}
 	}
 	if header.Type == rtcp.TypeReceiverReport {
@@ -78,16 +79,21 @@ func (v *viewer) stream(b []byte) *stream {
 
 // pictureLost answers a keyframe request. A browser never asks for packets before
 // the first that it saw, so one that missed its very first is started again.
-func (v *viewer) pictureLost(s *stream) {
+func (v *viewer) pictureLost(now mono.Time, s *stream) {
 	if s == nil {
 		return
 	}
 	v.shard.requests.Add(1)
 	if first := s.video.Opened(); first != 0 && v.link.Missing(first) && s.frames.Rewind() {
+		s.start.possible = false // its requests are explained, and more may be on their way
 		s.video.Reopen()
 		return
 	}
 	v.edge.wantKeyframe(s.id, s.frames.Layer())
+	if s.start.shownBy(now) {
+		s.frames.Restart()
+		s.video.Reopen()
+	}
 }
 
 func (v *viewer) receiverReport(now mono.Time, blocks []byte) {

@@ -57,6 +57,7 @@ type stream struct {
 	opened  bool      // its first frame has left
 	probeAt mono.Time // when to see whether its last packet has arrived
 	frames  cache.Cursor
+	start   falseStart
 	video   egress.Line
 	sound   *sound // nil if the offer has no audio line for it
 }
@@ -72,6 +73,7 @@ func newViewer(e *Edge, request signal.WatchRequest, offered *offer.Viewer) *vie
 		id := media.StreamID{Broadcast: request.Broadcast, Stream: wish.Stream}
 		s := &v.streams[i]
 		*s = stream{id: id, wanted: wish.Layer, rank: -1, frames: cache.NewCursor(&e.Store, id, wish.After), video: egress.NewVideoLine(offered.Video[i])}
+		s.start.possible = offered.Firefox
 		if i < len(offered.Audio) {
 			s.sound = &sound{cache.NewAudioCursor(&e.Store, id, wish.After), egress.NewAudioLine(offered.Audio[i])}
 		}
@@ -192,6 +194,9 @@ func (s *stream) gatherFrame(now mono.Time, batch *egress.Batch, limit int) bool
 		f, stamp := s.frames.Next(now)
 		if f == nil {
 			return false
+		}
+		if f.Key {
+			s.start.sentKeyframe(now)
 		}
 		s.video.Begin(f, stamp)
 		s.probeAt = now.Add(tailWait)

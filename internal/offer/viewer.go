@@ -3,6 +3,7 @@ package offer
 import (
 	"net/url"
 	"slices"
+	"strings"
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/signal"
@@ -14,6 +15,8 @@ type Viewer struct {
 	Remote transport.Remote
 	// Video and Audio are the lines on which the viewer can receive, in the offer's order.
 	Video, Audio []Line
+	// Firefox is set if that browser made the offer, which it signs in the o= line.
+	Firefox bool
 
 	outline outline
 }
@@ -50,7 +53,7 @@ func ParseViewer(text string) (*Viewer, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := new(Viewer)
+	v := &Viewer{Firefox: strings.Contains(text, "\no=mozilla")}
 	slots := make([]slot, len(d.sections))
 	for i, s := range d.sections {
 		formats := playable(s.carried())
