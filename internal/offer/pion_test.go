@@ -51,6 +51,20 @@ func TestPionViewer(t *testing.T) {
 	})
 }
 
+func TestPionSenderOfItsSecondCodec(t *testing.T) {
+	unreachable := local
+	unreachable.Candidates = nil
+	negotiate(t, func(peer *webrtc.PeerConnection) {
+		must(peer.AddTrack(must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeH264}, "video", "cam"))))
+	}, func(offer string) string {
+		s := must(ParseSender(offer))
+		if s.Video.Codec != media.VP8 || s.OtherVideo == nil || s.OtherVideo.Codec != media.H264 {
+			t.Errorf("got %+v and %+v", s.Video, s.OtherVideo)
+		}
+		return s.Answer(unreachable)
+	})
+}
+
 func TestPionSimulcastSender(t *testing.T) {
 	unreachable := local
 	unreachable.Candidates = nil

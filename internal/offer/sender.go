@@ -14,6 +14,9 @@ type Sender struct {
 	Remote transport.Remote
 	Video  *Input // never nil
 	Audio  *Input // nil if the sender has no sound
+	// OtherVideo is the video line as it is with the offer's second codec, or nil. Both are answered,
+	// since Pion lists every codec that it knows, whatever its track holds. The packets tell which is sent.
+	OtherVideo *Input
 
 	outline outline
 }
@@ -64,10 +67,15 @@ func ParseSender(text string) (*Sender, error) {
 // take makes s one of the sender's inputs if it sends, and returns its place in the answer.
 func (sender *Sender) take(d *description, s *section) (slot, error) {
 	result := slot{heading: s.heading, line: unused}
-	chosen, carried := preferred(s.carried())
+	formats := s.carried()
+	chosen, carried := preferred(formats)
+	other, hasOther := preferred(slices.DeleteFunc(formats, func(f offered) bool { return f.Codec == chosen.Codec }))
 	var transportCC uint8
 	if carried {
 		result.formats = []Format{chosen.Format}
+		if hasOther {
+			result.formats = append(result.formats, other.Format)
+		}
 		transportCC = settleTransportCC(d.extension(s, transportCCURI, "recvonly"), result.formats)
 	}
 	if !s.open || !s.sends {
@@ -94,7 +102,13 @@ func (sender *Sender) take(d *description, s *section) (slot, error) {
 	if input.ParameterSets, err = parameterSets(chosen.parameters); err != nil {
 		return result, err
 	}
-	return result, input.readLayers(d, s)
+	if err = input.readLayers(d, s); err != nil || !hasOther {
+		return result, err
+	}
+	sender.OtherVideo = new(*input)
+	sender.OtherVideo.Format = result.formats[1]
+	sender.OtherVideo.ParameterSets, err = parameterSets(other.parameters)
+	return result, err
 }
 
 // preferred returns the sender's first format. H.264 that cannot be fragmented,

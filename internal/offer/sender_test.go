@@ -28,7 +28,7 @@ func TestSenderInputs(t *testing.T) {
 		{"ffmpeg-sender", []string{"42001f", "640028; sprop-parameter-sets=Z2Q=,aA"}, withSets, []string{"profile-level-id=640028\r\n"}},
 		{"ffmpeg-sender", []string{"mode=1", "mode=0", "sendonly", "sendrecv"}, ffmpeg, []string{"packetization-mode=0"}},
 		{"ffmpeg-sender", []string{`\z`, "m=application 9 UDP/DTLS/SCTP webrtc-datachannel\na=mid:2\n"}, ffmpeg, []string{"m=application 0 "}},
-		{"chromium-simulcast-sender", nil, chromium(media.VP8, 96), []string{"a=rid:m recv\r\n", "a=simulcast:recv l;m;h\r\n", "!H264"}},
+		{"chromium-simulcast-sender", nil, chromium(media.VP8, 96), []string{"a=rid:m recv\r\n", "a=simulcast:recv l;m;h\r\n", "SAVPF 96 97 102 103\r\n"}},
 		{"chromium-simulcast-sender-h264", []string{"l;m;h", "l,x;~m;h"}, chromium(media.H264, 108), []string{"a=extmap:11 ", "a=rtcp-fb:108 transport-cc"}},
 		{"gstreamer-webrtcbin-sender", nil, Input{
 			Format: Format{Codec: media.VP8, PayloadType: 96, RTXPayloadType: 97, Feedback: all &^ TransportCC},

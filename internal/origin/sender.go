@@ -52,7 +52,7 @@ type publication interface {
 // sender is the state of one WHIP session. All but snapshot belongs to the session's shard.
 type sender struct {
 	stream      media.StreamID
-	offered     *offer.Sender
+	otherVideo  *offer.Input // the codec that may yet come instead; nil once video has
 	publication publication
 	clock       func() mono.Time // for the gate, which must not go by a time read before a pause
 	log         *slog.Logger
@@ -75,24 +75,43 @@ type sender struct {
 
 func newSender(stream media.StreamID, offered *offer.Sender, p publication, clock func() mono.Time, log *slog.Logger) *sender {
 	s := &sender{
-		stream: stream, offered: offered, publication: p, clock: clock,
+		stream: stream, otherVideo: offered.OtherVideo, publication: p, clock: clock,
 		log:      log.With("stream", stream.String()),
 		demux:    demux{video: offered.Video, audio: offered.Audio},
 		feedback: newFeedback(offered.Video),
 	}
 	s.timeline = timeline.New(s.start, p.Send)
-	for layer := range s.demux.layers() {
-		s.tracks = append(s.tracks, newTrack(media.Track(layer), offered.Video, s.timeline, &s.gate))
-	}
+	s.tracks = make([]*track, s.demux.layers())
+	s.expect(offered.Video)
 	if offered.Audio != nil {
 		s.tracks = append(s.tracks, newTrack(media.Audio, offered.Audio, s.timeline, &s.gate))
 	}
 	return s
 }
 
+// expect prepares the layers for one of the answered codecs.
+func (s *sender) expect(video *offer.Input) {
+	s.demux.video, s.feedback.video = video, video
+	for layer := range s.layers() {
+		s.tracks[layer] = newTrack(media.Track(layer), video, s.timeline, &s.gate)
+	}
+}
+
+// settleCodec lets the first video packet choose between two answered codecs.
+func (s *sender) settleCodec(payloadType uint8) {
+	switch {
+	case s.otherVideo == nil:
+	case payloadType == s.otherVideo.PayloadType:
+		s.expect(s.otherVideo)
+		fallthrough
+	case payloadType == s.demux.video.PayloadType:
+		s.otherVideo = nil
+	}
+}
+
 func (s *sender) start() media.Position {
 	s.live = true
-	s.log.Info("sender is live", "codec", s.offered.Video.Codec.String(), "layers", s.demux.layers(), "audio", s.offered.Audio != nil)
+	s.log.Info("sender is live", "codec", s.demux.video.Codec.String(), "layers", s.demux.layers(), "audio", s.demux.audio != nil)
 	return s.publication.Start()
 }
 
@@ -107,6 +126,7 @@ func (s *sender) receiveRTP(now mono.Time, header *rtp.Header, payload []byte) {
 	if s.stale(now) {
 		return
 	}
+	s.settleCodec(header.PayloadType)
 	s.ingress.add(header.MarshalSize() + len(payload))
 	// Bandwidth probes come on sources that belong to no layer yet, and still need their feedback.
 	s.feedback.arrived(now, header, s.demux.transportCC(header))

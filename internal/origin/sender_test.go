@@ -274,3 +274,14 @@ func FuzzPackets(f *testing.F) {
 		}
 	})
 }
+
+func TestTheSecondAnsweredCodecMayBeTheOneSent(t *testing.T) {
+	r := newRig(t, 180, 360)
+	r.offered.Video, r.offered.OtherVideo = new(*r.offered.Video), r.offered.Video
+	r.offered.Video.Format = offer.Format{Codec: media.VP8, PayloadType: 120}
+	r.run(3 * time.Second)
+	r.wantComplete(0, 1)
+	if got := r.sender.snapshot.Load().Codec; got != media.H264 {
+		t.Errorf("the codec is shown as %v", got)
+	}
+}

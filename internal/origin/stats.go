@@ -66,7 +66,7 @@ func (s *sender) review(now mono.Time) {
 		return
 	}
 	s.health.reviewed = now
-	stats := &SenderStats{Stream: s.stream, Codec: s.offered.Video.Codec, Live: s.live, RequestsPassed: s.requests}
+	stats := &SenderStats{Stream: s.stream, Codec: s.demux.video.Codec, Live: s.live, RequestsPassed: s.requests}
 	for _, t := range s.tracks {
 		if t.began == 0 {
 			continue
@@ -92,7 +92,7 @@ func (s *sender) review(now mono.Time) {
 }
 
 func (s *sender) nameOf(slot media.Track) string {
-	switch rids := s.offered.Video.RIDs; {
+	switch rids := s.demux.video.RIDs; {
 	case slot == media.Audio:
 		return "audio"
 	case int(slot) < len(rids):
