@@ -5,5 +5,5 @@ import "embed"
 
 // Files holds the scenario files.
 //
-//go:embed *.yaml faults/*.yaml bench/*.yaml
+//go:embed *.yaml faults/*.yaml bench/*.yaml scale/*.yaml
 var Files embed.FS

@@ -75,7 +75,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 
 type checkCommand struct {
 	scenarioFlags
-	Records []string `arg:"" help:"The records of the senders and of every shard, or that of a whole run."`
+	Records []string `arg:"" help:"The records of the senders, every shard and every machine of nodes, or that of a whole run."`
 	reportFlag
 }
 

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"spillway.example/spillway/internal/launch"
 	"spillway.example/spillway/lab/link"
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/run"
@@ -20,9 +21,8 @@ const defaultLead = 2 * time.Second
 // partFlags are those of a part that runs by itself.
 type partFlags struct {
 	scenarioFlags
-	run.Server `embed:""`
-	Start      moment `placeholder:"TIME" help:"When the run starts, in Unix seconds or RFC 3339. Parts that are to be checked together need the same."`
-	Record     string `placeholder:"FILE" help:"Where to write the record. By default: senders.json.gz, or audience-SHARD.json.gz."`
+	Start  moment `placeholder:"TIME" help:"When the run starts, in Unix seconds or RFC 3339. Parts that are to be checked together need the same."`
+	Record string `placeholder:"FILE" help:"Where to write the record. By default: senders.json.gz, audience-SHARD.json.gz or nodes-MACHINE.json.gz."`
 }
 
 // play runs a part and saves its record. It tries the file first, so that a bad path costs no run.
@@ -54,7 +54,10 @@ func (f *partFlags) play(name string, part func(*scenario.Scenario, time.Time) (
 	return nil
 }
 
-type sendersCommand struct{ partFlags }
+type sendersCommand struct {
+	partFlags
+	run.Server `embed:""`
+}
 
 func (c *sendersCommand) Run(ctx context.Context) error {
 	return c.play("senders", func(s *scenario.Scenario, start time.Time) (*record.Record, error) {
@@ -64,13 +67,34 @@ func (c *sendersCommand) Run(ctx context.Context) error {
 
 type audienceCommand struct {
 	partFlags
-	Shard  int `help:"This process's part of the audience, counted from 0."`
-	Shards int `default:"1" help:"How many processes share the audience."`
+	run.Server `embed:""`
+	Shard      int `help:"This process's part of the audience, counted from 0."`
+	Shards     int `default:"1" help:"How many processes share the audience."`
 }
 
 func (c *audienceCommand) Run(ctx context.Context) error {
 	return c.play(fmt.Sprintf("audience-%d", c.Shard), func(s *scenario.Scenario, start time.Time) (*record.Record, error) {
 		return run.Audience(ctx, s, c.Server, start, run.Shard{Index: c.Shard, Count: c.Shards}, os.Stderr)
+	})
+}
+
+type nodesCommand struct {
+	partFlags
+	binaryFlag
+	launch.Layout `embed:""`
+	SecretFile    string `required:"" placeholder:"FILE" help:"The cluster secret, the same on every machine."`
+	Logs          string `default:"logs" placeholder:"DIR" help:"Where to write the nodes' logs."`
+}
+
+func (c *nodesCommand) Run(ctx context.Context) error {
+	discard, err := c.find(ctx)
+	if err != nil {
+		return err
+	}
+	defer discard()
+	local := run.Local{Binary: c.Binary, Logs: c.Logs, Progress: os.Stderr, Layout: &c.Layout, SecretFile: c.SecretFile}
+	return c.play("nodes-"+c.Self.String(), func(s *scenario.Scenario, start time.Time) (*record.Record, error) {
+		return run.Nodes(ctx, s, local, start)
 	})
 }
 

@@ -1,4 +1,4 @@
-// Package launch runs a fleet on this machine: a process per node, on loopback.
+// Package launch runs a fleet, a process per node: all of it on loopback, or this machine's part of it.
 package launch
 
 import (
@@ -31,6 +31,7 @@ type Config struct {
 	// The cluster secret is that in SecretFile, or else Secret, or else a random one.
 	SecretFile, Secret string
 	Log                io.Writer // takes every node's log, from several goroutines; nil discards it
+	Layout             *Layout   // nil puts every node on this machine's loopback
 }
 
 // Fleet is a set of local nodes. Its JSON is the state file of `spillway up`.
@@ -38,7 +39,8 @@ type Fleet struct {
 	PublishToken string  `json:"publish_token"`
 	ViewToken    string  `json:"view_token"`
 	SecretFile   string  `json:"secret_file"`
-	Nodes        []*Node `json:"nodes"` // origins, then relays, then edges
+	Nodes        []*Node `json:"nodes"` // those on this machine: origins, then relays, then edges
+	All          []*Node `json:"-"`     // the same, with those on other machines
 
 	ports          portBlocks
 	ownsSecretFile bool
@@ -69,31 +71,42 @@ func (f *Fleet) plan(config Config) error {
 		count int
 	}{{"origin", config.Origins}, {"relay", config.Relays}, {"edge", config.Edges}} {
 		for i := range tier.count {
-			ports, err := f.ports.reserve()
+			ports, err := f.place(config.Layout, tier.role, i)
 			if err != nil {
 				return err
 			}
 			node := newNode(tier.role, i+1, ports, config.Log)
-			f.Nodes = append(f.Nodes, node)
+			f.All = append(f.All, node)
+			if config.Layout == nil || ports.host == config.Layout.Self {
+				f.Nodes = append(f.Nodes, node)
+			}
 			if i < seedsPerRole {
 				seeds = append(seeds, node.Gossip.String())
 			}
 		}
 	}
 	for _, node := range f.Nodes {
-		node.Argv = append(node.command(config), "--join", strings.Join(seeds, ","), "--secret-file", f.SecretFile)
+		node.Argv = append(node.command(config, len(f.Role("edge"))), "--join", strings.Join(seeds, ","), "--secret-file", f.SecretFile)
 	}
 	return nil
 }
 
-func (n *Node) command(config Config) []string {
+func (f *Fleet) place(layout *Layout, role string, index int) (block, error) {
+	if layout == nil {
+		return f.ports.reserve()
+	}
+	return layout.place(role, index, f.All)
+}
+
+// command returns the arguments of a node that shares its machine with so many edges.
+func (n *Node) command(config Config, edges int) []string {
 	media := n.Media.String()
 	if config.LANMedia {
 		media = fmt.Sprintf("0.0.0.0:%d", n.Media.Port())
 	}
 	shards := 1
 	if n.Role == "edge" {
-		shards = min(max(runtime.GOMAXPROCS(0)/config.Edges, 1), maxShards)
+		shards = min(max(runtime.GOMAXPROCS(0)/edges, 1), maxShards)
 	}
 	argv := []string{
 		config.Binary, "node", "--role", n.Role, "--name", n.Name,
@@ -122,7 +135,7 @@ func (f *Fleet) Start(ctx context.Context) error {
 			started++
 		}
 		for _, node := range f.Nodes[:started] {
-			if err := node.await(ctx, started); err != nil {
+			if err := node.Await(ctx, started); err != nil {
 				return err
 			}
 		}

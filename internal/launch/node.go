@@ -131,10 +131,10 @@ func (n *Node) Pause() error { return n.Signal(syscall.SIGSTOP) }
 func (n *Node) Resume() error { return n.Signal(syscall.SIGCONT) }
 
 // WaitReady returns once the node calls itself ready.
-func (n *Node) WaitReady(ctx context.Context) error { return n.await(ctx, 1) }
+func (n *Node) WaitReady(ctx context.Context) error { return n.Await(ctx, 1) }
 
-// await returns once the node is ready and knows of at least so many members.
-func (n *Node) await(ctx context.Context, members int) error {
+// Await returns once the node is ready and knows of at least so many members.
+func (n *Node) Await(ctx context.Context, members int) error {
 	for {
 		if answer := n.readiness(ctx); answer.State == status.Ready && answer.Members >= members {
 			return nil

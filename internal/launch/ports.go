@@ -27,11 +27,19 @@ const (
 	blockSize
 )
 
-// block is a run of loopback ports for one node, known by its first.
-type block uint16
+var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// block is a run of ports for one node.
+type block struct {
+	host  netip.Addr
+	first uint16
+}
 
 func (b block) addr(offset uint16) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(b)+offset)
+	if offset == adminPort { // anywhere else it would need a token
+		return netip.AddrPortFrom(loopback, b.first+offset)
+	}
+	return netip.AddrPortFrom(b.host, b.first+offset)
 }
 
 // unused reports whether a node could listen on all of the block's ports.
@@ -58,7 +66,7 @@ func (p *portBlocks) reserve() (block, error) {
 	const blocks = (lastPort - firstPort) / blockSize
 	start := rand.N(blocks)
 	for i := range blocks {
-		candidate := block(firstPort + (start+i)%blocks*blockSize)
+		candidate := block{loopback, uint16(firstPort + (start+i)%blocks*blockSize)}
 		guard, err := net.Listen("tcp", candidate.addr(guardPort).String())
 		if err != nil {
 			continue
@@ -69,7 +77,7 @@ func (p *portBlocks) reserve() (block, error) {
 		}
 		guard.Close()
 	}
-	return 0, errors.New("no free loopback ports are left, or no more files can be opened")
+	return block{}, errors.New("no free loopback ports are left, or no more files can be opened")
 }
 
 func (p *portBlocks) release() {

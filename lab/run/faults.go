@@ -3,6 +3,7 @@ package run
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,6 +24,7 @@ func (p *play) direct(ctx context.Context, tasks *errgroup.Group) error {
 		if !sleepUntil(ctx, p.start.Add(f.At)) {
 			break
 		}
+		p.tardy = max(p.tardy, p.now()-record.ToMillis(f.At))
 		explain := func(err error) error {
 			if err == nil || ctx.Err() != nil {
 				return nil
@@ -63,9 +65,16 @@ func (p *play) inflict(ctx context.Context, f *scenario.Fault, nodes []string) e
 }
 
 func (p *play) inflictOnFleet(ctx context.Context, f *scenario.Fault, nodes []string) error {
-	switch {
-	case p.fleet == nil:
+	if p.fleet == nil {
 		return nil
+	}
+	// The proxy on a link runs beside the child, wherever the parent is.
+	if f.From != scenario.FromChildren && len(nodes) > 0 {
+		if nodes = slices.DeleteFunc(slices.Clone(nodes), func(name string) bool { return !p.fleet.holds(name) }); len(nodes) == 0 {
+			return nil
+		}
+	}
+	switch {
 	case f.Do == scenario.CrashLoop:
 		return p.crashLoop(ctx, f, nodes)
 	case f.Do == scenario.RollingRestart:

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -38,9 +39,11 @@ type fleet struct {
 	roots   *x509.CertPool
 }
 
+// startFleet starts the scenario's nodes, or those that local's layout puts on this machine.
 func startFleet(ctx context.Context, s *scenario.Scenario, local Local) (*fleet, error) {
 	plan, err := launch.Plan(launch.Config{
 		Binary: local.Binary, Origins: s.Fleet.Origins, Relays: s.Fleet.Relays, Edges: s.Fleet.Edges, Seats: s.SeatsPerEdge(),
+		Layout: local.Layout, SecretFile: local.SecretFile,
 	})
 	if err != nil {
 		return nil, err
@@ -80,11 +83,36 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 	if err := f.pin(s.Fleet.EdgeCores); err != nil {
 		fmt.Fprintf(local.Progress, "edges are not pinned: %v\n", err)
 	}
-	fmt.Fprintf(local.Progress, "starting %d origins, %d relays and %d edges\n", s.Fleet.Origins, s.Fleet.Relays, s.Fleet.Edges)
+	fmt.Fprintf(local.Progress, "starting %d origins, %d relays and %d edges\n", len(f.Role("origin")), len(f.Role("relay")), len(f.Role("edge")))
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
+	if local.Layout != nil {
+		return f.startCold(ctx, local.Progress)
+	}
 	return f.Start(ctx)
 }
+
+// startCold starts this machine's nodes all at once, as the other machines do, and says how long they took.
+func (f *fleet) startCold(ctx context.Context, progress io.Writer) error {
+	began := time.Now()
+	for _, n := range f.Nodes {
+		if err := n.Start(); err != nil {
+			return err
+		}
+	}
+	for _, members := range []int{1, len(f.All)} {
+		for _, n := range f.Nodes {
+			if err := n.Await(ctx, members); err != nil {
+				return err
+			}
+		}
+		fmt.Fprintf(progress, "%v after their start, all are ready and know of at least %d nodes\n", time.Since(began).Round(time.Millisecond), members)
+	}
+	return nil
+}
+
+// holds reports whether the node runs on this machine.
+func (f *fleet) holds(name string) bool { return f.nodes[name] != nil }
 
 // pin gives each edge cores of its own, and confines the lab and the other nodes to the rest.
 func (f *fleet) pin(edgeCores int) error {

@@ -50,14 +50,16 @@ func (n *network) lay(s *scenario.Scenario, plan *launch.Fleet) error {
 }
 
 func (n *network) layLinks(s *scenario.Scenario, plan *launch.Fleet) error {
-	for i, child := range plan.Nodes {
-		for _, parent := range plan.Nodes[:i] {
+	for _, child := range plan.Nodes {
+		c := slices.Index(plan.All, child)
+		for p, parent := range plan.All {
 			if parent.Role == child.Role {
 				break
 			}
 			l := &nodeLink{child: child.Name, parent: parent.Name, base: s.Fleet.LinkBetween(child.Name, parent.Name)}
+			seed := s.Seed<<32 + uint64(c*len(plan.All)+p)<<8 // the same on whichever machine the child runs
 			var err error
-			l.Proxy, err = link.Listen(link.ProxyConfig{Target: parent.Link, Settings: l.base, Seed: s.Seed<<32 + uint64(len(n.links))<<8})
+			l.Proxy, err = link.Listen(link.ProxyConfig{Target: parent.Link, Settings: l.base, Seed: seed})
 			if err != nil {
 				return err
 			}

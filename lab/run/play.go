@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ type play struct {
 	fleet    *fleet
 	cast     *cast
 	crowd    *crowd
+	tardy    record.Millis // the longest that a fault was behind its time
 
 	mu       sync.Mutex // guards the rest
 	progress io.Writer
@@ -49,7 +51,9 @@ func (p *play) run(parent context.Context) (*record.Record, error) {
 	defer cancel()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return p.direct(ctx, tasks) })
-	tasks.Go(func() error { p.showProgress(ctx); return nil })
+	if p.cast != nil || p.crowd != nil {
+		tasks.Go(func() error { p.showProgress(ctx); return nil })
+	}
 	if p.crowd != nil {
 		tasks.Go(func() error { return p.crowd.admit(ctx) })
 	}
@@ -71,10 +75,23 @@ func (p *play) run(parent context.Context) (*record.Record, error) {
 	if parent.Err() != nil {
 		return nil, fmt.Errorf("the run was cut short: %w", context.Cause(parent))
 	}
-	if p.fleet != nil { // otherwise it saw only some of the faults, and the checker reads them from the scenario
-		r.Merge(&record.Record{Faults: p.faults, Nodes: p.fleet.accounts(parent), Parts: p.fleet.network.health()})
-	}
+	p.account(parent, r)
 	return r, nil
+}
+
+// account adds what this process knows of the fleet and of its own load.
+func (p *play) account(ctx context.Context, r *record.Record) {
+	if p.fleet != nil {
+		if p.crowd != nil { // otherwise it saw only some of the faults, and the checker reads them from the scenario
+			r.Merge(&record.Record{Faults: p.faults})
+		} else {
+			r.Parts = []record.Part{{Name: "nodes", Lag: p.tardy}}
+		}
+		r.Merge(&record.Record{Nodes: p.fleet.accounts(ctx), Parts: p.fleet.network.health()})
+	}
+	if cpu, _, err := usage(os.Getpid()); err == nil { // the first part stands for the process
+		r.Parts[0].Cores = cpu.Seconds() / time.Since(p.start).Seconds()
+	}
 }
 
 func (p *play) showProgress(ctx context.Context) {

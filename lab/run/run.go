@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"time"
 
+	"spillway.example/spillway/internal/launch"
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/scenario"
 )
@@ -28,6 +29,10 @@ type Local struct {
 	Binary   string    // the spillway program
 	Logs     string    // a directory for the nodes' logs
 	Progress io.Writer // takes a line every few seconds, and one for each fault
+
+	// With a Layout only this machine's nodes run here, and all machines need the same SecretFile.
+	Layout     *launch.Layout
+	SecretFile string
 }
 
 // Whole starts a fleet, plays the scenario on it and returns the record.
@@ -89,12 +94,42 @@ func Audience(ctx context.Context, s *scenario.Scenario, server Server, start ti
 	if shard.Index < 0 || shard.Index >= shard.Count {
 		return nil, fmt.Errorf("there is no shard %d of %d: shards are numbered from 0", shard.Index, shard.Count)
 	}
-	if late := time.Since(start); late > 0 {
-		return nil, fmt.Errorf("the start time passed %v ago", late.Round(time.Millisecond))
+	if err := inTime(start); err != nil {
+		return nil, err
 	}
 	crowd, err := startCrowd(s, server, start, shard)
 	if err != nil {
 		return nil, err
 	}
 	return (&play{scenario: s, start: start, crowd: crowd, progress: progress}).run(ctx)
+}
+
+// Nodes runs the nodes that local's layout puts on this machine, and does the faults on them.
+func Nodes(ctx context.Context, s *scenario.Scenario, local Local, start time.Time) (*record.Record, error) {
+	if err := s.FitsMachines(); err != nil {
+		return nil, err
+	}
+	fleet, err := startFleet(ctx, s, local)
+	if err != nil {
+		return nil, err
+	}
+	defer fleet.close()
+	if err := inTime(start); err != nil {
+		return nil, err
+	}
+	r, err := (&play{scenario: s, start: start, fleet: fleet, progress: local.Progress}).run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for i := range r.Parts {
+		r.Parts[i].Name += "-" + local.Layout.Self.String()
+	}
+	return r, nil
+}
+
+func inTime(start time.Time) error {
+	if late := time.Since(start); late > 0 {
+		return fmt.Errorf("the start time passed %v ago", late.Round(time.Millisecond))
+	}
+	return nil
 }

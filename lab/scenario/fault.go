@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -146,17 +147,34 @@ func (f *Fault) effect(role Role) record.Effect {
 	return record.Other
 }
 
-// Complete makes sure that a merged record holds the scenario's whole audience. If the lab did not
-// run the fleet, the faults were done by other means, and it adds them at the scenario's times.
+// FitsMachines reports a fault that cannot be done when no one process holds the whole fleet.
+func (s *Scenario) FitsMachines() error {
+	for _, f := range s.Faults {
+		if f.Do == BlockGossip || f.Do == RollingRestart {
+			return fmt.Errorf("the fault at %v: %s needs the whole fleet on one machine", f.At, f.Do)
+		}
+		if f.Target.Choice != Nobody && f.Target.Known(s.Fleet) == nil {
+			return fmt.Errorf("the fault at %v: machines cannot agree on which is %q; name the nodes", f.At, f.Target)
+		}
+	}
+	return nil
+}
+
+// Complete makes sure that a merged record holds the scenario's whole audience, and all of its nodes
+// or none. Parts that run apart record no faults, so it adds those at the scenario's times.
 func (s *Scenario) Complete(r *record.Record) error {
 	if planned := len(s.Visits(0, 1)); len(r.Viewers) != planned {
 		return fmt.Errorf("the records hold %d viewers, but the scenario has %d: a shard is missing, or --viewers, --seed or --duration differs from the run's",
 			len(r.Viewers), planned)
 	}
-	if len(r.Nodes) == 0 {
+	if planned := s.Fleet.Size(AnyRole); len(r.Nodes) > 0 && len(r.Nodes) != planned {
+		return fmt.Errorf("the records hold %d nodes, but the scenario has %d: a machine's record is missing", len(r.Nodes), planned)
+	}
+	if len(r.Faults) == 0 {
 		r.Faults = s.schedule()
-	} else {
-		s.Fleet.EdgeCores = r.Nodes[len(r.Nodes)-1].Cores // an edge's; the machine may have been too small to pin them
+	}
+	if edge := slices.IndexFunc(r.Nodes, func(n record.Node) bool { return n.Role == string(Edge) }); edge >= 0 {
+		s.Fleet.EdgeCores = r.Nodes[edge].Cores // the machine may have been too small to pin them
 	}
 	return nil
 }

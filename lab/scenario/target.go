@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,7 +20,7 @@ const (
 	Named          // edge-1, or edge-1, edge-4
 	Busiest        // the busiest edge or relay; the active origin
 	Some           // an edge; 3 edges; a third of the edges
-	All            // all edges
+	All            // all edges; all edges in west
 	Parent         // the parent of edge-1: the one that feeds it
 	Parents        // the parents of edge-1: that one and its standby
 	Same           // the same: those of the fault before
@@ -32,6 +33,7 @@ type Target struct {
 	Nodes   []string // those named
 	Count   int      // of Some: so many nodes,
 	Divisor int      // or the tier divided by this, rounded up
+	Zone    string   // of All, if it is not all zones
 	text    string
 }
 
@@ -40,7 +42,7 @@ var (
 	busiestTarget  = regexp.MustCompile(`^the (?:busiest (edge|relay)|active (origin))$`)
 	countTarget    = regexp.MustCompile(`^(an?|[1-9]\d{0,3}) (origin|relay|edge)s?$`)
 	fractionTarget = regexp.MustCompile(`^(half|a third|a quarter|a tenth) of the (origin|relay|edge)s$`)
-	allTarget      = regexp.MustCompile(`^all (origin|relay|edge|node)s$`)
+	allTarget      = regexp.MustCompile(`^all (origin|relay|edge|node)s(?: in (\S+))?$`)
 	parentTarget   = regexp.MustCompile(`^the parent(s?) of ((relay|edge)-\d+)$`)
 
 	divisors = map[string]int{"half": 2, "a third": 3, "a quarter": 4, "a tenth": 10}
@@ -65,7 +67,7 @@ func ParseTarget(text string) (Target, error) {
 	case matches(fractionTarget):
 		t.Choice, t.Role, t.Divisor = Some, Role(m[2]), divisors[m[1]]
 	case matches(allTarget):
-		t.Choice, t.Role = All, Role(m[1])
+		t.Choice, t.Role, t.Zone = All, Role(m[1]), m[2]
 	case matches(parentTarget):
 		t.Choice, t.Role, t.Nodes = Parent, Role(m[3]), []string{m[2]}
 		if m[1] != "" {
@@ -101,7 +103,7 @@ func (t Target) Hits(f Fleet) (role Role, count int) {
 		}
 		return t.Role, t.Count
 	case All:
-		return t.Role, f.Size(t.Role)
+		return t.Role, len(t.Known(f))
 	case Parent:
 		return f.Above(t.Role), 1
 	case Parents:
@@ -116,7 +118,7 @@ func (t Target) Known(f Fleet) []string {
 	case Named:
 		return t.Nodes
 	case All:
-		return f.Names(t.Role)
+		return slices.DeleteFunc(f.Names(t.Role), func(node string) bool { return t.Zone != "" && f.Zone(node) != t.Zone })
 	}
 	return nil
 }

@@ -1,0 +1,27 @@
+about: >
+  10 nodes in three zones, with six viewers to an edge. An edge dies, and then the zone that holds the
+  active origin falls silent. The delay between zones is the machines' own: see docs/scale.md.
+duration: 70s
+viewers: 30
+
+fleet: {origins: 2, relays: 3, edges: 5, seats: 16, zones: [a, b, c]}
+
+senders:
+  - {stream: game, origin: origin-1, layers: [{rate: 64kbit}, {rate: 128kbit}, {rate: 256kbit}]}
+
+groups:
+  - {name: witnesses, share: 100%, witness: true, watch: [{stream: game, layer: 2}], link: {delay: 20ms}}
+
+arrivals:
+  - {from: 0s, to: 10s, share: 100%}
+
+faults:
+  - {at: 35s, do: kill, target: edge-2, for: 2s}
+  - {at: 50s, do: pause, target: all origins in a}
+  - {at: 50s, do: pause, target: all relays in a}
+  - {at: 50s, do: pause, target: all edges in a}
+
+thresholds:
+  clean: none # it allows a viewer one failover, and here some have two
+  no_picture: 0
+  refused: 0
