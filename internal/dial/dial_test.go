@@ -2,7 +2,6 @@ package dial
 
 import (
 	"errors"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -126,7 +125,7 @@ func TestPost(t *testing.T) {
 
 func TestLearnedDoorsKeepTheTokenSecret(t *testing.T) {
 	doors, _, _, err := ParseEndpoint("https://a/whep/cup/game", "/whep/", nil)
-	doors = doors.Learn([]string{"http://plain", "file:///x", "https://b/", "https://b"}, rand.New(rand.NewPCG(1, 1)))
+	doors = doors.Learn([]string{"http://plain", "file:///x", "https://b/", "https://b"})
 	if want := []string{"https://b", "https://a"}; err != nil || !slices.Equal(doors.All, want) {
 		t.Errorf("got %v and %v, want %v", doors.All, err, want)
 	}

@@ -2,7 +2,6 @@ package dial
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"net/url"
 	"slices"
 	"strings"
@@ -42,8 +41,8 @@ func ParseEndpoint(endpoint, root string, others []string) (doors Doors, path st
 }
 
 // Learn puts a server's alternatives first, since the door in use may be the node that
-// fails. They are shuffled so that a node's clients do not all turn to the same one.
-func (d Doors) Learn(bases []string, random *rand.Rand) Doors {
+// fails. It keeps their order, which the server draws anew for each client.
+func (d Doors) Learn(bases []string) Doors {
 	var all []string
 	for _, base := range bases[:min(len(bases), maxLearnedDoors)] {
 		if base, err := parseDoor(base); err == nil && !downgrades(d.configured[0], base) && !slices.Contains(all, base) {
@@ -53,7 +52,6 @@ func (d Doors) Learn(bases []string, random *rand.Rand) Doors {
 	if len(all) == 0 {
 		return d
 	}
-	random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	for _, base := range d.configured {
 		if !slices.Contains(all, base) {
 			all = append(all, base)

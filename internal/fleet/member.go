@@ -45,8 +45,8 @@ type View struct {
 	byName map[string]Member
 	byRole map[Role][]Member
 	byZone map[roleInZone][]Member
-	doors  []Member
-	digest []byte // of the names in Alive
+	doors  map[string][]Member // by zone
+	digest []byte              // of the names in Alive
 }
 
 type roleInZone struct {
@@ -58,7 +58,7 @@ func newView(alive, absent []Member) *View {
 	v := &View{
 		Alive: alive, Absent: absent,
 		byName: make(map[string]Member, len(alive)+len(absent)),
-		byRole: map[Role][]Member{}, byZone: map[roleInZone][]Member{},
+		byRole: map[Role][]Member{}, byZone: map[roleInZone][]Member{}, doors: map[string][]Member{},
 	}
 	byName := func(a, b Member) int { return cmp.Compare(a.Name, b.Name) }
 	slices.SortFunc(alive, byName)
@@ -71,10 +71,12 @@ func newView(alive, absent []Member) *View {
 			v.byZone[place] = append(v.byZone[place], member)
 		}
 	}
-	v.doors = slices.DeleteFunc(slices.Clone(alive), func(m Member) bool { return m.URL == "" })
 	names := fnv.New64a()
 	for _, member := range alive {
 		fmt.Fprintln(names, member.Name)
+		if member.URL != "" {
+			v.doors[member.Zone] = append(v.doors[member.Zone], member)
+		}
 	}
 	v.digest = names.Sum(nil)
 	return v
@@ -92,8 +94,16 @@ func (v *View) WithRole(role Role) []Member { return v.byRole[role] }
 // InZone is WithRole for one zone.
 func (v *View) InZone(role Role, zone string) []Member { return v.byZone[roleInZone{role, zone}] }
 
-// Doors returns the live members whose front door clients can reach.
-func (v *View) Doors() []Member { return v.doors }
+// SampleDoors picks at random among the live members whose front door clients
+// can reach: up to n in the given zone, and up to n elsewhere.
+func (v *View) SampleDoors(zone string, n int) (near, far []Member) {
+	for other, doors := range v.doors {
+		if other != zone {
+			far = append(far, Sample(doors, n)...)
+		}
+	}
+	return Sample(v.doors[zone], n), Sample(far, n)
+}
 
 // Sample returns n of the members at random, or all if there are no more. Its
 // cost does not depend on how many there are.

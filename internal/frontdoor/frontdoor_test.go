@@ -3,9 +3,11 @@ package frontdoor
 import (
 	"fmt"
 	"net/url"
+	"reflect"
 	"strings"
 	"testing"
 
+	"spillway.example/spillway/internal/fleet"
 	"spillway.example/spillway/internal/signal"
 )
 
@@ -122,5 +124,21 @@ func TestOneAddressCannotTakeTheWholeDoor(t *testing.T) {
 	}
 	if l.underWay != 0 || len(l.byAddress) != 0 {
 		t.Errorf("%d requests and %d addresses are left", l.underWay, len(l.byAddress))
+	}
+}
+
+func TestOtherDoorsAreNearAndFarInTurn(t *testing.T) {
+	doors := func(names string) (members []fleet.Member) {
+		for _, name := range names {
+			members = append(members, fleet.Member{Name: string(name)})
+		}
+		return members
+	}
+	for _, c := range []struct{ near, far, want string }{
+		{"abc", "XYZ", "aXbY"}, {"abcde", "", "abcd"}, {"", "XY", "XY"}, {"a", "XYZ", "aXYZ"}, {"", "", ""},
+	} {
+		if got := inTurn(doors(c.near), doors(c.far)); !reflect.DeepEqual(got, doors(c.want)) {
+			t.Errorf("near %q, far %q: got %v, want %s", c.near, c.far, got, c.want)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -19,13 +20,23 @@ const otherDoors = 4
 // linkOtherDoors lists doors for the client to fail over to. It leaves out the
 // node that holds the session, whose failure is the likeliest reason to need one.
 func (d *Door) linkOtherDoors(header http.Header, holder string) {
-	listed := 0
-	for _, door := range fleet.Sample(d.config.Members().Doors(), otherDoors+2) {
-		if door.Name != d.config.Name && door.Name != holder && listed < otherDoors {
-			header.Add("Link", "<"+door.URL+`>; rel="alternate"`)
-			listed++
-		}
+	unfit := func(door fleet.Member) bool { return door.Name == d.config.Name || door.Name == holder }
+	near, far := d.config.Members().SampleDoors(d.config.Zone, otherDoors+2)
+	for _, door := range inTurn(slices.DeleteFunc(near, unfit), slices.DeleteFunc(far, unfit)) {
+		header.Add("Link", "<"+door.URL+`>; rel="alternate"`)
 	}
+}
+
+// inTurn orders the doors as a client should try them. A viewer is seated in the zone of the door
+// that it asks, so the first is near. If that fails too the zone may be lost, so the second is far.
+func inTurn(near, far []fleet.Member) (doors []fleet.Member) {
+	for len(doors) < otherDoors && len(near)+len(far) > 0 {
+		if len(near) > 0 {
+			doors, near = append(doors, near[0]), near[1:]
+		}
+		near, far = far, near
+	}
+	return doors
 }
 
 // ICEServer is a STUN or TURN server that clients are told of (RFC 9725, section 4.6).

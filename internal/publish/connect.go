@@ -68,14 +68,14 @@ func (p *Publisher) tryDoors(ctx context.Context) (connection, error) {
 			return connection{}, ctx.Err()
 		case o := <-outcomes:
 			if o.err == nil {
-				p.doors = p.doors.Learn(o.conn.Grant.Doors, p.random)
+				p.doors = p.doors.Learn(o.conn.Grant.Doors)
 			}
 			if o.err == nil || isFinal(o.err) {
 				return o.connection, o.err
 			}
 			waiting--
 			if refusal, ok := errors.AsType[*dial.RefusedError](o.err); ok {
-				p.doors = p.doors.Learn(refusal.Doors, p.random)
+				p.doors = p.doors.Learn(refusal.Doors)
 				failure = o.err // it says more than another door's being down
 			} else if failure == nil {
 				failure = o.err

@@ -110,7 +110,7 @@ func (v *Viewer) admit(now mono.Time, local dial.Local, grant *dial.Grant) {
 		return
 	}
 	v.ticket, v.granted = grant.Ticket, now
-	v.doors = v.doors.Learn(grant.Doors, v.random)
+	v.doors = v.doors.Learn(grant.Doors)
 	s := newSession(now, v, local, grant)
 	if v.current == nil {
 		v.current = s

@@ -86,7 +86,7 @@ func (v *Viewer) retry(now mono.Time, base string, err error) {
 	backOff := v.jitter(min(leastBackOff<<min(max(s.failures-freeFailures-1, 0), 8), mostBackOff) / 2)
 	wait, final := backOff, false
 	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok {
-		v.doors = v.doors.Learn(refusal.Doors, v.random)
+		v.doors = v.doors.Learn(refusal.Doors)
 		wait = max(wait, refusal.RetryAfter+v.jitter(refusal.RetryAfter/4)-refusal.RetryAfter/4)
 		// These two are said of the whole fleet. Any other may be the trouble of one node.
 		final = refusal.Reason == string(signal.Full) || refusal.Reason == string(signal.NotLive)
