@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/hashicorp/go-msgpack/v2/codec"
 
@@ -114,13 +116,18 @@ func encode(message any) (body []byte, err error) {
 	return body, err
 }
 
+// scratch holds room for messages while they are decoded. The decoder copies what it keeps.
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
 func decode(from io.Reader, size int64, message any) error {
 	if size < 0 || size > maxMessage {
 		return fmt.Errorf("a message must state a length of at most %d bytes", maxMessage)
 	}
-	body := make([]byte, size)
-	if _, err := io.ReadFull(from, body); err != nil {
+	room := scratch.Get().(*[]byte)
+	defer scratch.Put(room)
+	*room = slices.Grow((*room)[:0], int(size))[:size]
+	if _, err := io.ReadFull(from, *room); err != nil {
 		return err
 	}
-	return codec.NewDecoderBytes(body, format).Decode(message)
+	return codec.NewDecoderBytes(*room, format).Decode(message)
 }

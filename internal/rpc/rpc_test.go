@@ -22,7 +22,7 @@ const double Method[int, int] = "double"
 type addresses map[string]netip.AddrPort
 
 // start serves double, which refuses negative numbers but doubles them all the same.
-func (a addresses) start(t *testing.T, name, secrets string) *Endpoint {
+func (a addresses) start(t testing.TB, name, secrets string) *Endpoint {
 	t.Helper()
 	ring, _ := secret.Parse(secrets)
 	e, err := New(Config{Name: name, Ring: ring, Log: slog.New(slog.DiscardHandler), Find: func(node string) (netip.AddrPort, bool) {
@@ -110,5 +110,20 @@ func TestAnotherProtocolIsRefusedByName(t *testing.T) {
 	err := e.roundTrip(request, new(envelope[int]))
 	if err == nil || !strings.Contains(err.Error(), protocol) || !strings.Contains(err.Error(), "spillway-calls/0") {
 		t.Errorf("got %v, want both versions named", err)
+	}
+}
+
+// BenchmarkForwardedOffer is the call that a join makes: a browser's offer for four streams, and its answer.
+func BenchmarkForwardedOffer(b *testing.B) {
+	const answer Method[string, string] = "answer"
+	nodes := addresses{}
+	caller := nodes.start(b, "a", ours)
+	answer.Handle(nodes.start(b, "b", ours), func(_ context.Context, offer string) (string, error) { return offer[:4<<10], nil })
+	offer := strings.Repeat("a", 16<<10)
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := answer.Call(b.Context(), caller, "b", offer); err != nil {
+			b.Fatal(err)
+		}
 	}
 }
