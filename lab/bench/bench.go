@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"regexp"
 	"runtime"
 	"slices"
 	"time"
@@ -96,6 +98,13 @@ func runsOf(rows []row) []runSpec {
 	return runs
 }
 
+var processorName = regexp.MustCompile(`model name\s*: (.+)`)
+
 func machine() string {
-	return fmt.Sprintf("%d cores, %s/%s, %s", runtime.NumCPU(), runtime.GOOS, runtime.GOARCH, runtime.Version())
+	processor := runtime.GOARCH
+	info, _ := os.ReadFile("/proc/cpuinfo") // only Linux has it
+	if match := processorName.FindSubmatch(info); match != nil {
+		processor = string(match[1])
+	}
+	return fmt.Sprintf("%d cores of %s, %s, %s", runtime.NumCPU(), processor, runtime.GOOS, runtime.Version())
 }

@@ -158,7 +158,7 @@ func coreCells(counts ...int) []cell {
 	first := stream.sized(viewersPerCore*counts[0], counts[0])
 	for _, cores := range counts {
 		r := stream.sized(viewersPerCore*cores, cores)
-		cells = append(cells, read(fmt.Sprintf("on %d", cores), r, "gbit_per_core", Number))
+		cells = append(cells, read(fmt.Sprintf("%d-core edge", cores), r, "gbit_per_core", Number))
 		if r != first {
 			cells = append(cells, read("linear", r, "gbit_per_core", Share).against(first).atLeast(linear))
 		}
@@ -170,7 +170,7 @@ func audienceCells(sizes ...int) []cell {
 	const viewersPerCore = 2000
 	var cells []cell
 	for _, viewers := range sizes {
-		cells = append(cells, read(fmt.Sprintf("at %d", viewers), thin.sized(viewers, 1+viewers/viewersPerCore), "viewers_per_core", Count))
+		cells = append(cells, read(fmt.Sprintf("%d viewers", viewers), thin.sized(viewers, 1+viewers/viewersPerCore), "viewers_per_core", Count))
 	}
 	smallest, largest := cells[0].of.run, cells[len(cells)-1].of.run
 	return append(cells, read("flat", largest, "viewers_per_core", Share).against(smallest).atLeast(linear))
