@@ -28,6 +28,7 @@ type feedback struct {
 	base      uint16 // the first number reported on
 	count     int
 	reference uint32 // 24 bits, in referenceUnit
+	number    uint8  // counts the viewer's reports, from zero
 	chunks    []byte
 	deltas    []byte
 }
@@ -66,6 +67,7 @@ func parseFeedback(packet []byte) (f feedback, ok bool) {
 	f.base = binary.BigEndian.Uint16(packet[12:])
 	f.count = int(binary.BigEndian.Uint16(packet[14:]))
 	f.reference = binary.BigEndian.Uint32(packet[16:]) >> 8
+	f.number = packet[19]
 	body, end := packet[feedbackHeader:size], 0
 	for covered := 0; covered < f.count; end += 2 {
 		if end+2 > len(body) {

@@ -25,6 +25,22 @@ func reportOf(t testing.TB, gap int, received ...repair.Seq) []byte {
 	return raw
 }
 
+// numbered makes a report the viewer's nth, counted from zero.
+func numbered(n byte, report []byte) []byte {
+	report[19] = n
+	return report
+}
+
+// An edge that took the first packet for missing would send frames again that the viewer has shown.
+func TestALostReportShowsNothingMissing(t *testing.T) {
+	l := NewLink(mono.Start, 1, true)
+	l.Sent(mono.Start, 1, 10, 12000)
+	l.TransportFeedback(mono.Start, numbered(1, reportOf(t, 1, 5, 7)))
+	if l.Missing(1) || !l.Missing(6) {
+		t.Errorf("after a lost report on 1 to 4: Missing(1) = %v, Missing(6) = %v", l.Missing(1), l.Missing(6))
+	}
+}
+
 func TestMissing(t *testing.T) {
 	// The second case crosses the wrap of the wire's 16 bits.
 	for _, start := range []repair.Seq{0, 3<<16 - 5} {
@@ -41,7 +57,7 @@ func TestMissing(t *testing.T) {
 		want()
 		l.TransportFeedback(mono.Start, reportOf(t, 1, start+3, start+4, start+7))
 		want(1, 2, 5, 6)
-		l.TransportFeedback(mono.Start, reportOf(t, 1, start+5, start+9, start+12)) // 5 came late; 12 was never sent
+		l.TransportFeedback(mono.Start, numbered(1, reportOf(t, 1, start+5, start+9, start+12))) // 5 came late; 12 was never sent
 		want(1, 2, 6, 8, 10)
 		l.Sent(mono.Start, start+11, 5000, 5000*packetSize)
 		want()

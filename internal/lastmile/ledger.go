@@ -44,6 +44,8 @@ func (f *fate) delay(arrival time.Duration) time.Duration { return arrival - tim
 type ledger struct {
 	sent      repair.Seq // one past the last number sent
 	reported  repair.Seq // one past the last number that feedback has passed
+	unheard   repair.Seq // a report on numbers below this may have been lost
+	expected  uint8      // the next report's number
 	reference int64      // the viewer's clock in referenceUnit, unwrapped
 	open      fate       // the train that feedback has reached; none if it has no packets
 
@@ -68,7 +70,9 @@ func (g *ledger) remembers(seq repair.Seq) bool {
 	return seq >= 0 && seq < g.sent && seq >= g.sent-keptPackets
 }
 
-func (g *ledger) missing(seq repair.Seq) bool { return seq < g.reported && g.unconfirmed(seq) }
+func (g *ledger) missing(seq repair.Seq) bool {
+	return g.unheard <= seq && seq < g.reported && g.unconfirmed(seq)
+}
 
 func (g *ledger) unconfirmed(seq repair.Seq) bool {
 	return g.remembers(seq) && g.received[seq/64%keptWords]&(1<<(seq%64)) == 0
@@ -80,6 +84,10 @@ func (g *ledger) settle(report feedback, done func(*fate)) {
 	if !g.remembers(seq) {
 		return
 	}
+	if report.number != g.expected {
+		g.unheard = max(g.unheard, seq)
+	}
+	g.expected = report.number + 1
 	report.count = min(report.count, int(g.sent-seq))
 	g.reference += int64(int32((report.reference-uint32(g.reference))<<8) >> 8)
 	reference := time.Duration(g.reference) * referenceUnit

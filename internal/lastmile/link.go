@@ -113,7 +113,8 @@ func (l *Link) ReceiverReport(now mono.Time, fractionLost uint8, rtt time.Durati
 }
 
 // Missing reports whether feedback has passed seq without ever showing it
-// received. It is false for numbers more than about 4,000 packets old.
+// received. It is false if a report that could have shown it was lost, and for
+// numbers more than about 4,000 packets old.
 func (l *Link) Missing(seq repair.Seq) bool { return l.ledger.missing(seq) }
 
 // Unconfirmed reports whether seq is a recent packet that no feedback has shown received.
