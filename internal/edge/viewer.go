@@ -12,7 +12,6 @@ import (
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/offer"
-	"spillway.example/spillway/internal/repair"
 	"spillway.example/spillway/internal/signal"
 	"spillway.example/spillway/internal/transport"
 )
@@ -37,7 +36,7 @@ type viewer struct {
 	shard   *shardState // nil until connected
 
 	link      *lastmile.Link
-	numbered  repair.Seq // the next transport-wide number
+	account   egress.Account
 	repairs   repairBudget
 	feedbacks int
 
@@ -68,7 +67,7 @@ type sound struct {
 }
 
 func newViewer(e *Edge, request signal.WatchRequest, offered *offer.Viewer) *viewer {
-	v := &viewer{edge: e, streams: make([]stream, len(request.Streams)), numbered: 1, asked: mono.Now(), repairs: firstRepairs}
+	v := &viewer{edge: e, streams: make([]stream, len(request.Streams)), asked: mono.Now(), repairs: firstRepairs}
 	for i, wish := range request.Streams {
 		id := media.StreamID{Broadcast: request.Broadcast, Stream: wish.Stream}
 		s := &v.streams[i]
@@ -207,12 +206,11 @@ func (s *stream) gatherFrame(now mono.Time, batch *egress.Batch, limit int) bool
 
 // send sends the shard's batch.
 func (v *viewer) send(now mono.Time, conn *transport.Conn) {
-	sent := v.shard.batch.Send(conn, v.numbered)
+	sent := v.shard.batch.Send(conn, &v.account)
 	if sent.Bytes == 0 {
 		return
 	}
-	v.link.Sent(now, v.numbered, sent.Numbered, sent.Bytes)
-	v.numbered += repair.Seq(sent.Numbered)
+	v.link.Sent(now, sent.First, sent.Numbered, sent.Bytes)
 	v.repairs.earn(sent.Fresh)
 	v.sent = now
 	if conn.Heard() >= v.unanswered {

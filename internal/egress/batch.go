@@ -2,7 +2,6 @@ package egress
 
 import (
 	"math"
-	"slices"
 
 	"spillway.example/spillway/internal/repair"
 )
@@ -28,10 +27,24 @@ type Batch struct {
 // queue is a stretch of packets.
 type queue struct{ next, end int }
 
+// Account is what a session carries from one batch to the next. The zero Account is a new session's.
+type Account struct {
+	numbered repair.Seq // the latest transport-wide number
+	padding  int        // the bytes that it may spend on saving sends
+}
+
+const (
+	// paddingPercent is the share of its bytes that a session may spend on padding.
+	// With all headers, 7 Mbit/s of media then takes under 1.15 times that on the wire.
+	paddingPercent = 7
+	maxSaved       = 8000
+)
+
 // Sent describes what a batch sent.
 type Sent struct {
-	Numbered int // packets that took a transport number
-	Fresh    int // packets that were not repairs
+	First    repair.Seq // the first transport number
+	Numbered int        // packets that took one
+	Fresh    int        // packets that were not repairs
 	Bytes    int
 }
 
@@ -75,67 +88,27 @@ func (b *Batch) add(p packet) {
 	b.bytes += p.size
 }
 
-// Send writes and empties the batch. Its packets take transport numbers from first on.
-func (b *Batch) Send(w Writer, first repair.Seq) Sent {
-	var sent Sent
+// Send writes and empties the batch.
+func (b *Batch) Send(w Writer, account *Account) Sent {
+	sent := Sent{First: account.numbered + 1}
 	for left := len(b.packets); left > 0; left -= len(b.train) {
-		size := b.makeTrain()
+		size := b.nextTrain(account.padding > 0)
 		for i, p := range b.train {
-			if i == len(b.train)-1 || p.rigid() {
-				p.send(w, p.size, first, &sent)
+			if i < len(b.train)-1 && p.stretches(size) {
+				p.send(w, size, &sent)
 			} else {
-				p.send(w, size, first, &sent)
+				p.send(w, p.size, &sent)
 			}
 		}
 	}
+	account.numbered += repair.Seq(sent.Numbered)
+	account.padding = min(max(account.padding+b.bytes*paddingPercent/100-(sent.Bytes-b.bytes), -maxSaved), maxSaved)
 	b.packets, b.queues, b.bytes = b.packets[:0], b.queues[:0], 0
 	return sent
 }
 
-// makeTrain takes from the heads of the queues all that padding can bring to one
-// size, which it returns. A train may end in one shorter packet, which is how sound rides for free.
-func (b *Batch) makeTrain() (size int) {
-	b.train = b.train[:0]
-	for i, q := range b.queues {
-		if b.ready(i) {
-			size = max(size, b.packets[q.next].size)
-		}
-	}
-	smallest := size
-	var last *queue
-	for i := range b.queues {
-		if !b.ready(i) {
-			continue
-		}
-		for q := &b.queues[i]; q.next < q.end; q.next++ {
-			p := &b.packets[q.next]
-			if max(size, p.size)-min(smallest, p.size) > maxPadding {
-				if p.size < size && (last == nil || p.size < b.packets[last.next].size) {
-					last = q
-				}
-				break
-			}
-			size, smallest = max(size, p.size), min(smallest, p.size)
-			b.train = append(b.train, p)
-		}
-	}
-	if last != nil {
-		b.train = append(b.train, &b.packets[last.next])
-		last.next++
-	}
-	return size
-}
-
-// ready reports whether a queue has packets, and no earlier queue has any of the same line.
-func (b *Batch) ready(i int) bool {
-	q := b.queues[i]
-	return q.next < q.end && !slices.ContainsFunc(b.queues[:i], func(earlier queue) bool {
-		return earlier.next < earlier.end && b.packets[earlier.next].line == b.packets[q.next].line
-	})
-}
-
-func (p *packet) send(w Writer, size int, first repair.Seq, sent *Sent) {
-	l, number := p.line, first+repair.Seq(sent.Numbered)
+func (p *packet) send(w Writer, size int, sent *Sent) {
+	l, number := p.line, sent.First+repair.Seq(sent.Numbered)
 	copies := 1
 	if p.twice {
 		copies = 2

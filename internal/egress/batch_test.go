@@ -11,7 +11,6 @@ import (
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/offer"
-	"spillway.example/spillway/internal/repair"
 )
 
 var (
@@ -75,8 +74,28 @@ func TestStreamsAndSoundShareSends(t *testing.T) {
 	b.whole(&sound, frame(media.Audio, 240), frame(media.Audio, 250))
 	b.whole(&small, frame(0, 1000), frame(0, 700, 699))
 	b.whole(&big, frame(1, slices.Repeat([]int{1100}, 11)...), frame(1, slices.Repeat([]int{1150}, 12)...))
-	if sent := b.Send(&w, 1); sent.Numbered != 28 || w.sends() != 2 {
+	if sent := b.Send(&w, &Account{}); sent.Numbered != 28 || w.sends() != 2 {
 		t.Errorf("%d packets took %d sends, want 28 in 2", sent.Numbered, w.sends())
+	}
+}
+
+func TestPaddingSavesSendsWithinItsBudget(t *testing.T) {
+	var b Batch
+	var w wire
+	var account Account
+	sound, small, big := NewAudioLine(opus), NewVideoLine(withRTX), NewVideoLine(withRTX)
+	const visits = 1000
+	gathered, sent := 0, 0
+	for range visits {
+		b.whole(&sound, frame(media.Audio, 240), frame(media.Audio, 250))
+		b.whole(&small, frame(0, 700, 699), frame(0, 1000), frame(0, 600, 600))
+		b.whole(&big, frame(1, slices.Repeat([]int{1100}, 24)...))
+		gathered += b.Bytes()
+		sent += b.Send(&w, &account).Bytes
+	}
+	// Without padding in the header a visit takes four sends.
+	if w.parse(t); w.sends() > 5*visits/2 || sent > gathered*(100+paddingPercent)/100+maxSaved {
+		t.Errorf("%d visits took %d sends, and %d bytes became %d", visits, w.sends(), gathered, sent)
 	}
 }
 
@@ -97,7 +116,7 @@ func TestEveryLineGetsItsPayloadsInOrder(t *testing.T) {
 				want[lines[i].SSRC] = append(want[lines[i].SSRC], f.Payloads...)
 			}
 		}
-		b.Send(&w, 65535)
+		b.Send(&w, &Account{numbered: 65534, padding: int(seed % 2)})
 		for i, p := range w.parse(t) {
 			number := binary.BigEndian.Uint16(p.GetExtension(4))
 			if p.SequenceNumber != next[p.SSRC] || !bytes.Equal(p.Payload, want[p.SSRC][0]) || p.Marker != (p.Payload[0] == 3) ||
@@ -118,7 +137,7 @@ func TestAKeyframeCarriesItsParameterSetsTwiceAndThePlayoutDelay(t *testing.T) {
 	l, key := NewVideoLine(withRTX), frame(0, 30, 200, 200)
 	key.Key, key.Preamble = true, true
 	b.whole(&l, key)
-	b.Send(&w, 1)
+	b.Send(&w, &Account{})
 	var delay rtp.PlayoutDelayExtension
 	err := delay.Unmarshal(w.parse(t)[2].GetExtension(5))
 	if len(w) != 4 || !bytes.Equal(w[0], w[1]) || err != nil || delay.MinDelay != 20 || delay.MaxDelay != 50 || l.Opened() != 1 {
@@ -132,11 +151,11 @@ func TestARepairWithoutRTXIsTheSameBytes(t *testing.T) {
 	l := NewVideoLine(withoutRTX)
 	seq := uint16(l.seq)
 	b.whole(&l, frame(0, 900, 1000, 950))
-	b.Send(&first, 1)
+	b.Send(&first, &Account{padding: 1})
 	l.Hint(5)
 	for i := range uint16(3) {
 		b.Repair(&l, seq+i)
-		b.Send(&again, repair.Seq(10+i))
+		b.Send(&again, &Account{padding: int(i)})
 	}
 	if !slices.EqualFunc(first, again, bytes.Equal) {
 		t.Error("a packet changed under its number, which reuses a nonce")
@@ -150,11 +169,11 @@ func TestRepairsNameWhatWasSentAndNothingElse(t *testing.T) {
 	l.seq = 65535
 	l.Begin(frame(0, media.MaxPayload, media.MaxPayload, media.MaxPayload), 0)
 	b.Take(&l, 2000)
-	b.Send(&wire{}, 1)
+	b.Send(&wire{}, &Account{})
 	if b.Repair(&l, 65534) || b.Repair(&l, 1) || !b.Repair(&l, 0) {
 		t.Fatal("only packets 65535 and 0 have been sent")
 	}
-	b.Send(&w, 3)
+	b.Send(&w, &Account{})
 	if p := w.parse(t)[0]; p.SSRC != l.RTXSSRC || p.PayloadType != 103 || !bytes.HasPrefix(p.Payload, []byte{0, 0, 2}) {
 		t.Errorf("repair: %v", p)
 	}
@@ -171,8 +190,8 @@ func (s *sink) SendRTP([]byte)         {}
 
 func TestSendingAllocatesNothing(t *testing.T) {
 	var b Batch
-	l, f, w := NewVideoLine(withRTX), frame(0, slices.Repeat([]int{1100}, 11)...), new(sink)
-	if allocations := testing.AllocsPerRun(100, func() { b.whole(&l, f); b.Send(w, 1) }); allocations != 0 {
+	l, f, w, account := NewVideoLine(withRTX), frame(0, slices.Repeat([]int{1100}, 11)...), new(sink), new(Account)
+	if allocations := testing.AllocsPerRun(100, func() { b.whole(&l, f); b.Send(w, account) }); allocations != 0 {
 		t.Errorf("%v allocations a frame", allocations)
 	}
 }
@@ -184,7 +203,7 @@ func TestLineTakenTwiceKeepsItsOrder(t *testing.T) {
 	b.whole(&twice, frame(0, 300, 300))
 	b.whole(&between, frame(0, 1100))
 	b.whole(&twice, frame(0, 1100, 1100))
-	b.Send(&w, 1)
+	b.Send(&w, &Account{})
 	packets := slices.DeleteFunc(w.parse(t), func(p rtp.Packet) bool { return p.SSRC != twice.SSRC })
 	for i, p := range packets {
 		if want := packets[0].SequenceNumber + uint16(i); p.SequenceNumber != want || len(packets) != 4 {

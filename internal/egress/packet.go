@@ -78,12 +78,16 @@ func (p *packet) extensionWords() (words int) {
 	return words
 }
 
-// rigid reports whether the packet may be sent again under its number, and so must never be padded.
-func (p *packet) rigid() bool { return p.twice || p.line.exact }
+// stretches reports whether the packet can be padded to a size. One that may be sent again under its number never is.
+func (p *packet) stretches(size int) bool {
+	return !p.twice && !p.line.exact && (size-p.size <= maxPadding || p.line.Numbered())
+}
 
-// write fills out with the packet, padded to the length of out.
+// write fills out with the packet, padded to the length of out. What is too
+// much for RTP padding goes after the header extensions, where zeros are skipped.
 func (p *packet) write(out []byte, number uint16) {
-	b := p.appendHeader(out[:0], number)
+	spareWords := max(len(out)-p.size-maxPadding+3, 0) / 4
+	b := p.appendHeader(out[:0], number, spareWords)
 	if p.rtx {
 		b = binary.BigEndian.AppendUint16(b, p.seq)
 	}
@@ -95,7 +99,7 @@ func (p *packet) write(out []byte, number uint16) {
 	}
 }
 
-func (p *packet) appendHeader(b []byte, number uint16) []byte {
+func (p *packet) appendHeader(b []byte, number uint16, spareWords int) []byte {
 	seq, ssrc := p.seq, p.line.SSRC
 	if p.rtx {
 		seq, ssrc = p.line.rtx, p.line.RTXSSRC
@@ -113,7 +117,7 @@ func (p *packet) appendHeader(b []byte, number uint16) []byte {
 	}
 	if words := p.extensionWords(); words > 0 {
 		b[0] |= hasExtension
-		b = binary.BigEndian.AppendUint32(b, oneByteForm<<16|uint32(words))
+		b = binary.BigEndian.AppendUint32(b, oneByteForm<<16|uint32(words+spareWords))
 	}
 	// An extension begins with its id and its length less one.
 	if p.line.Numbered() {
@@ -122,5 +126,6 @@ func (p *packet) appendHeader(b []byte, number uint16) []byte {
 	if p.delayID != 0 {
 		b = append(b, p.delayID<<4|2, playoutDelay[0], playoutDelay[1], playoutDelay[2])
 	}
-	return b
+	clear(b[len(b) : len(b)+4*spareWords])
+	return b[:len(b)+4*spareWords]
 }
