@@ -11,11 +11,12 @@ import (
 const (
 	governEvery = 250 * time.Millisecond
 
-	// A send costs about the same whatever its size, so a busy edge visits each
-	// viewer less often and sends more at a time. A quiet one has no need to.
-	shortestTick  = 10 * time.Millisecond
-	longestTick   = 40 * time.Millisecond
-	tickPerViewer = 300 * time.Microsecond // on one shard
+	// A send costs about the same whatever its size, so a busy edge visits each viewer
+	// less often and sends more at a time. Delay grows with the tick and cost with
+	// viewers per tick, so the best tick grows as the root of a shard's viewers.
+	tickScale    = 2200 * time.Microsecond
+	shortestTick = 10 * time.Millisecond
+	longestTick  = 70 * time.Millisecond
 
 	// Late ticks send more at a time, which is cheaper, so some lag is an edge adapting.
 	// Beyond strainedLag it no longer keeps up. How busy it is says little, for the same reason.
@@ -84,8 +85,8 @@ func (g *governor) update(lag time.Duration, rate int, viewers *roster) {
 	}
 	g.newcomers.Store(g.pressure >= refuseNewcomers)
 	g.movers.Store(g.pressure == steps)
-	perShard := time.Duration(viewers.len() / g.shards)
-	g.tick.Store(int64(min(max(perShard*tickPerViewer, shortestTick), longestTick)))
+	tick := tickScale * time.Duration(math.Sqrt(float64(viewers.len()/g.shards)))
+	g.tick.Store(int64(min(max(tick, shortestTick), longestTick)))
 }
 
 func (g *governor) interval() time.Duration { return time.Duration(g.tick.Load()) }

@@ -112,7 +112,7 @@ func (s *system) send(trains []train) (sent int, err error) {
 		case errno == 0:
 			sent, waited = sent+n, false
 		case errno == unix.EAGAIN && !waited:
-			poll([]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLOUT}}, sendPatience)
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLOUT}}, int(sendPatience.Milliseconds()))
 			waited = true
 		case errno != unix.EINTR:
 			return sent, errno

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,23 +14,28 @@ import (
 // SharesPorts reports whether the kernel spreads a port's peers over several sockets.
 const SharesPorts = true
 
-// system is a raw descriptor, kept out of Go's poller on purpose: a socket in
-// the poller wakes a thread for every datagram received and every send completed.
+// system is a raw, non-blocking descriptor.
 type system struct {
-	fd, wakeFD int
-	family     family
-	in         inbox
-	out        outbox
+	*waiter
+	fd     int
+	family family
+	in     inbox
+	out    outbox
 
 	mu     sync.RWMutex // keeps other goroutines off a descriptor that is being closed
 	closed bool
 }
 
-func open(addr netip.AddrPort, options Options) (*system, netip.AddrPort, error) {
-	s := &system{fd: -1, wakeFD: -1, family: familyOf(addr.Addr())}
-	bound, err := s.bind(addr, options)
+func open(addr netip.AddrPort, options Options) (s *system, bound netip.AddrPort, err error) {
+	s = &system{family: familyOf(addr.Addr())}
+	if s.fd, err = unix.Socket(int(s.family), unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0); err != nil {
+		return nil, bound, fmt.Errorf("listen udp %v: %w", addr, err)
+	}
+	if bound, err = s.bind(addr, options); err == nil {
+		s.waiter, err = newWaiter(s.fd)
+	}
 	if err != nil {
-		_ = s.close()
+		_ = unix.Close(s.fd)
 		return nil, bound, fmt.Errorf("listen udp %v: %w", addr, err)
 	}
 	s.in.init(options.Coalesce)
@@ -39,12 +43,6 @@ func open(addr netip.AddrPort, options Options) (*system, netip.AddrPort, error)
 }
 
 func (s *system) bind(addr netip.AddrPort, options Options) (bound netip.AddrPort, err error) {
-	if s.wakeFD, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err != nil {
-		return bound, err
-	}
-	if s.fd, err = unix.Socket(int(s.family), unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0); err != nil {
-		return bound, err
-	}
 	set := func(level, option, value int) { err = errors.Join(err, unix.SetsockoptInt(s.fd, level, option, value)) }
 	set(unix.SOL_SOCKET, unix.SO_RCVBUF, BufferSize)
 	set(unix.SOL_SOCKET, unix.SO_SNDBUF, BufferSize)
@@ -76,26 +74,6 @@ func (s *system) canSegment() bool {
 
 func refusesSegments(err error) bool {
 	return errors.Is(err, unix.EIO) || errors.Is(err, unix.EINVAL)
-}
-
-func (s *system) wait(d time.Duration) {
-	fds := [...]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLIN}, {Fd: int32(s.wakeFD), Events: unix.POLLIN}}
-	poll(fds[:], d)
-	if fds[1].Revents != 0 {
-		var count [8]byte
-		_, _ = unix.Read(s.wakeFD, count[:])
-	}
-}
-
-// poll may return early, on a signal; every caller looks again.
-func poll(fds []unix.PollFd, d time.Duration) {
-	timeout := unix.NsecToTimespec(d.Nanoseconds())
-	_, _ = unix.Ppoll(fds, &timeout, nil)
-}
-
-func (s *system) wake() {
-	one := [8]byte{1}
-	_ = s.shared(func() error { _, err := unix.Write(s.wakeFD, one[:]); return err })
 }
 
 func (s *system) writeTo(datagram []byte, to netip.AddrPort) error {
@@ -133,5 +111,5 @@ func (s *system) close() error {
 		return nil
 	}
 	s.closed = true
-	return errors.Join(unix.Close(s.fd), unix.Close(s.wakeFD))
+	return errors.Join(unix.Close(s.fd), s.set.Close())
 }
