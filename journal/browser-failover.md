@@ -1,0 +1,57 @@
+# The player watches for silence itself, and keeps one video element
+
+## The problem
+
+A browser needs 5.1 to 7.3 s to report a dead server, and the promise is a picture within 5 s. Closing a connection or
+changing a video's source also turns the picture black, and a hidden tab gets no frame callbacks and one timer a second.
+
+## Choices
+
+| Question | Chosen | The other way |
+|---|---|---|
+| What counts as life | Any packet, from `getStats()` every 100 ms | Decoded frames would move the whole audience when a sender stops |
+| How silence is timed | Between two samples | Up to the present, a page that was busy for a second would blame its edge |
+| The clock | A worker's timer, with the page's as a fallback | In a hidden tab the page's own timers fired once a second |
+| No black flash | One `<video>` for good, under a canvas copy while its source changes | Two videos would lose no frame in a drain, but picture-in-picture and an embedder's references need an element that lasts. Not built: the gap in a drain is about 200 ms against a target of 500 |
+| Sound | An `<audio>` for each line of each session | A drain hands sound over up to a group before the picture, so one element cannot play both |
+| A dead front door | Ask the next after 250 ms and keep both requests | A paused node never refuses, and a short timeout would give up on a slow good one |
+| A stream that appears | The drain's hand-over, to a larger session | Spare lines would need a way to name their streams later. Reconnecting would freeze everyone for up to a group |
+
+A failover, a drain and a new stream share one rule, `changeover` in `player/cursor.js`: a picture keeps its old line
+until the new one has a frame, and shows the new one only once that is not older than what is on the screen.
+
+## What each part is worth
+
+I took one line out at a time and ran `e2e/browser/failover.test.js`, once each. These were experiments on the finished
+player, not rival designs, and were not committed.
+
+| Without | Result |
+|---|---|
+| (nothing taken out) | Gaps of about 0.9 s after a kill and 0.2 s in a drain |
+| The canvas | Black for 188 ms; the test fails |
+| `after=` | Frame 202 is followed by frame 180; the test fails |
+| The drain's mark | Gaps of 490 to 1,359 ms. The test still passed, so it now also checks that a drain never interrupts the session |
+| The worker | No change in a visible tab. In a hidden one the test's own eye, which shares the clock, slowed to once a second, so I have no gap to report |
+
+## What went wrong
+
+- I lifted the canvas in a frame callback. A hidden tab has none, so after a move the still copy stayed on top of a
+  playing video. It is now also lifted when a hidden tab's video has data.
+- In a drain the player said "Reconnecting" for a moment, because it looked only at the newest session. The stricter
+  drain check found this on two cores.
+- Stock Firefox does not run under Playwright, and Playwright's pages stayed visible even when minimised. Those tests
+  use a plain browser whose page fetches its next call from the test.
+
+## The first picture
+
+From opening the watch page at a 40 ms round trip, with four streams, the first picture took over a second, of which
+setting up media was the smaller part. The machine was busy, so compare only within a row.
+
+| Change | Before | After |
+|---|---|---|
+| Preload the modules: time to the first request for streams, median of 7 | 456 ms | 387 ms |
+| Make a throw-away offer early, to warm WebRTC up: the real offer, median of 5 | 128 ms | 124 ms; dropped |
+| Start the audio elements after the handshake has begun: the offer, median of 3 | 97 ms | 18 ms |
+
+The warm-up was a wrong guess. An offer takes 5 ms; it was waiting behind a long task that starting the audio elements caused.
+The current figures are in `docs/player.md`.
