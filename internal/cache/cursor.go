@@ -84,10 +84,13 @@ func (c *Cursor) Target() *Track { return c.target }
 // Aim has the cursor move to a layer of the current publication, at that layer's next keyframe.
 func (c *Cursor) Aim(layer *Track) { c.target = layer }
 
+// CanRewind reports whether the cursor is still in its first group.
+func (c *Cursor) CanRewind() bool { return c.keys == 1 }
+
 // Rewind starts again from the cached group, for a viewer known to have missed its
 // first keyframe. It refuses once a second has been taken, which the viewer may have decoded.
 func (c *Cursor) Rewind() bool {
-	if c.keys != 1 {
+	if !c.CanRewind() {
 		return false
 	}
 	c.Restart()

@@ -104,6 +104,18 @@ func TestTheGroupIsSentAgainOnlyIfItsFirstPacketWasLost(t *testing.T) {
 	}
 }
 
+func TestAFirstPacketThatWasOnlyReadLateIsNotSentAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.play(false)
+	g := r.join(t)
+	g.await(t, 4)
+	g.say(acknowledge(2, 2), &rtcp.PictureLossIndication{MediaSSRC: g.source.SSRC}, acknowledge(1, 4))
+	if time.Sleep(3 * secondOpinion); len(g.seen().packets) != 4 {
+		t.Errorf("%d packets came, want 4", len(g.seen().packets))
+	}
+}
+
 func TestADrainNamesTheCursorAndEndsBeforeAKeyframe(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)

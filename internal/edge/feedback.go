@@ -1,7 +1,9 @@
 package edge
 
 import (
+	"cmp"
 	"encoding/binary"
+	"time"
 
 	"github.com/pion/rtcp"
 
@@ -20,6 +22,10 @@ const (
 	nackSize        = 4
 	firSize         = 8
 )
+
+// secondOpinion is how long a restart waits for one more transport-cc report. Pion reports a packet
+// as lost until the program has read it, and many programs ask for a keyframe as soon as they have.
+const secondOpinion = 150 * time.Millisecond
 
 // RTCP takes a viewer's feedback. None of it goes upstream but a wish for a keyframe.
 func (v *viewer) RTCP(now mono.Time, conn *transport.Conn, compound []byte) {
@@ -48,6 +54,9 @@ func (v *viewer) feedback(now mono.Time, conn *transport.Conn, header rtcp.Heade
 	case kind{rtcp.TypeTransportSpecificFeedback, rtcp.FormatTCC}:
 		v.feedbacks++
 		v.link.TransportFeedback(now, packet)
+		for i := range v.streams {
+			v.settleDoubt(&v.streams[i])
+		}
 	case kind{rtcp.TypeTransportSpecificFeedback, rtcp.FormatTLN}:
 		if s := v.stream(packet[mediaSourceAt:]); s != nil {
 			s.start.repairing()
@@ -84,9 +93,8 @@ func (v *viewer) pictureLost(now mono.Time, s *stream) {
 		return
 	}
 	v.shard.requests.Add(1)
-	if first := s.video.Opened(); first != 0 && v.link.Missing(first) && s.frames.Rewind() {
-		s.start.possible = false // its requests are explained, and more may be on their way
-		s.video.Reopen()
+	if v.lacksStart(s) && s.frames.CanRewind() {
+		s.doubtTill = cmp.Or(s.doubtTill, now.Add(secondOpinion))
 		return
 	}
 	v.edge.wantKeyframe(s.id, s.frames.Layer())
@@ -94,6 +102,20 @@ func (v *viewer) pictureLost(now mono.Time, s *stream) {
 		s.frames.Restart()
 		s.video.Reopen()
 	}
+}
+
+func (v *viewer) lacksStart(s *stream) bool {
+	first := s.video.Opened()
+	return first != 0 && v.link.Missing(first)
+}
+
+// settleDoubt starts a stream again if the viewer asked for a keyframe and still lacks its first packet.
+func (v *viewer) settleDoubt(s *stream) {
+	if s.doubtTill != 0 && v.lacksStart(s) && s.frames.Rewind() {
+		s.start.possible = false // its requests are explained, and more may be on their way
+		s.video.Reopen()
+	}
+	s.doubtTill = 0
 }
 
 func (v *viewer) receiverReport(now mono.Time, blocks []byte) {

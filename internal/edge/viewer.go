@@ -50,15 +50,16 @@ type viewer struct {
 
 // stream is one of the streams that a viewer watches.
 type stream struct {
-	id      media.StreamID
-	wanted  int       // the highest layer
-	rank    int       // of the layer being sent, as counted in the statistics; -1 if none
-	opened  bool      // its first frame has left
-	probeAt mono.Time // when to see whether its last packet has arrived
-	frames  cache.Cursor
-	start   falseStart
-	video   egress.Line
-	sound   *sound // nil if the offer has no audio line for it
+	id        media.StreamID
+	wanted    int       // the highest layer
+	rank      int       // of the layer being sent, as counted in the statistics; -1 if none
+	opened    bool      // its first frame has left
+	probeAt   mono.Time // when to see whether its last packet has arrived
+	doubtTill mono.Time // zero unless it seems to have lost its first packet
+	frames    cache.Cursor
+	start     falseStart
+	video     egress.Line
+	sound     *sound // nil if the offer has no audio line for it
 }
 
 type sound struct {
@@ -162,7 +163,10 @@ func (v *viewer) gather(now mono.Time) {
 	}
 	main.gather(now, batch, limit)
 	for i := range v.streams {
-		v.probeTail(now, &v.streams[i])
+		s := &v.streams[i]
+		if v.probeTail(now, s); now >= s.doubtTill {
+			v.settleDoubt(s)
+		}
 	}
 }
 
