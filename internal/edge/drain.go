@@ -10,10 +10,13 @@ import (
 const (
 	// drainGap spaces the viewers out, so that the other edges see a stream of joins and not a wall.
 	drainGap = 3 * time.Millisecond
-	// A viewer's session ends soon after its last frame, which may still need repair,
-	// or in any case after the longest group that we carry.
-	drainLinger = 500 * time.Millisecond
-	drainLimit  = 11 * time.Second
+	// A viewer's session ends soon after its last frame, which may still need one repair.
+	// A stock client moves only then, so all of this adds to its gap.
+	drainLinger = 100 * time.Millisecond
+	// drainSpread is how long a stream that has ended waits for the others: one usual group.
+	drainSpread = 2100 * time.Millisecond
+	// drainLimit is the longest group that we carry.
+	drainLimit = 11 * time.Second
 )
 
 // Drain refuses newcomers, hands every viewer over to another edge, and returns when none is left.
@@ -63,7 +66,11 @@ func (v *viewer) hasLeft(now mono.Time, fed bool) bool {
 	}
 	done := true
 	for i := range v.streams {
-		done = done && v.streams[i].frames.Done() && v.streams[i].video.Idle()
+		if s := &v.streams[i]; !s.frames.Done() || !s.video.Idle() {
+			done = false
+		} else if s.opened {
+			v.leaveBy = min(v.leaveBy, now.Add(drainSpread))
+		}
 	}
 	if done || !fed {
 		v.leaveBy = min(v.leaveBy, now.Add(drainLinger))
