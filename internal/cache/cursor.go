@@ -225,6 +225,8 @@ func (c *Cursor) Wish(now mono.Time) *Track {
 		return target
 	case target != c.track && (!c.track.Running(now) || target.Rate() < c.track.Rate()):
 		return target // the present layer has stopped, or is too much for the link
+	case target != c.track && key != nil && key.number == 0:
+		return target // nothing yet shows that its keyframes are periodic
 	case key != nil && newest-key.Position < oldGroup:
 		return nil
 	case target != c.track || newest-c.position > maxLag:

@@ -130,7 +130,8 @@ func TestAJoinerCatchesUpFromALongGroup(t *testing.T) {
 	w := s.join(nil)
 	w.aim(0)
 	s.run(1, w)
-	if len(w.frames) > 3 || instant(w.frames[0]) != 0 || w.Wish(s.now) == nil {
+	// Pacing waits after a frame, and the keyframe takes no time, so one delta goes with it.
+	if len(w.frames) != 2 || instant(w.frames[0]) != 0 || w.Wish(s.now) == nil {
 		t.Fatalf("began with %d frames, or did not wish for a fresher keyframe", len(w.frames))
 	}
 	s.run(100, w)
