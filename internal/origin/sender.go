@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -31,6 +32,9 @@ const (
 	// earlyPause takes its place until the first keyframe. The sender may have given up on us, and a
 	// keyframe from the backlog would win a newer epoch than the publication that replaced this one.
 	earlyPause = 400 * time.Millisecond
+	// hushPause is all the slack in the gate's window. After a longer pause, the backlog
+	// may hide that the sender has moved to another origin, whose window is already running.
+	hushPause = keyframe.Window - 2*time.Second
 	// backlogTime is ample for a shard to empty its socket.
 	backlogTime = 100 * time.Millisecond
 )
@@ -192,10 +196,13 @@ func (s *sender) stale(now mono.Time) bool {
 	if !s.live {
 		limit = earlyPause
 	}
-	if pause := now.Sub(s.awake); s.awake != 0 && pause > limit {
+	pause := now.Sub(cmp.Or(s.awake, now))
+	if pause > hushPause {
+		s.gate.Hush(now)
+	}
+	if pause > limit {
 		s.log.Warn("this process was paused; discarding the sender's backlog", "pause", pause.Round(time.Millisecond))
 		s.staleUntil = now.Add(backlogTime)
-		s.gate.Hush(now)
 		s.timeline.Discard()
 		for _, t := range s.tracks {
 			t.assembler.Reset()

@@ -192,6 +192,16 @@ func TestShortPauseLosesNothing(t *testing.T) {
 	r.wantComplete(0)
 }
 
+func TestEvenAShortPauseIsFollowedByAQuietWindow(t *testing.T) {
+	r := newRig(t, 720)
+	r.run(2500 * time.Millisecond)
+	r.now = r.now.Add(300 * time.Millisecond)
+	r.wanted = 1
+	if r.run(2 * time.Second); len(r.requests) > 0 {
+		t.Errorf("%d requests", len(r.requests))
+	}
+}
+
 func TestNewSSRCTakesOverASilentLayer(t *testing.T) {
 	r := newRig(t, 720)
 	r.run(time.Second)
