@@ -20,11 +20,11 @@ const (
 
 	// Late ticks send more at a time, which is cheaper, so some lag is an edge adapting.
 	// Beyond strainedLag it no longer keeps up. How busy it is says little, for the same reason.
-	strainedLag = 80 * time.Millisecond
-	easyLag     = 25 * time.Millisecond
+	strainedLag = 120 * time.Millisecond
+	easyLag     = 50 * time.Millisecond
 	// Pressure acts only at the next keyframe and shows in the lag a second later, so it moves in small steps.
 	pressureUp   = 0.025 // and up to three times that, in proportion to the lag
-	pressureDown = 0.01
+	pressureDown = 0.02
 	// Newcomers are refused once half of the viewers have been lowered; moved viewers, once all are at the bottom.
 	refuseNewcomers = 0.5
 	steps           = media.MaxLayers - 1

@@ -17,7 +17,7 @@ const (
 	// A shard with more sessions than this naps between passes instead of waking
 	// for each packet: a wake-up costs as much as ten packets do.
 	crowded = 32
-	nap     = 2 * time.Millisecond
+	nap     = 3 * time.Millisecond
 
 	// A pass reads and ticks only so much, so that neither starves the other.
 	batchesPerPass = 4
