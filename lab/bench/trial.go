@@ -35,7 +35,7 @@ type runSpec struct {
 	server    server
 	scenario  string
 	viewers   int  // at full scale; zero is the scenario's
-	cores     int  // for the edge, at any scale; zero is the scenario's, scaled
+	cores     int  // for the edge; zero is the scenario's. If set, the run is not scaled
 	noOffload bool // the viewers' sockets lack UDP_GRO
 	https     bool
 	elastic   bool // it can last as long as the user says
@@ -103,7 +103,7 @@ func (b *bench) try(ctx context.Context, r runSpec, round int) *Trial {
 func (b *bench) name(r runSpec, round int) string {
 	name := map[server]string{rival: "rival-", ceiling: "ceiling-"}[r.server] + filepath.Base(r.scenario)
 	if r.cores > 0 {
-		name += fmt.Sprintf("-%d-on-%d", b.scaled(r.viewers), r.cores)
+		name += fmt.Sprintf("-%d-on-%d", r.viewers, r.cores)
 	}
 	if r.https {
 		name += "-https"
@@ -128,7 +128,10 @@ func (b *bench) scenario(r runSpec, round int) (*scenario.Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	viewers, cores := b.scaled(cmp.Or(r.viewers, written.Viewers)), cmp.Or(r.cores, b.scaled(written.Fleet.EdgeCores))
+	viewers, cores := r.viewers, r.cores
+	if cores == 0 {
+		viewers, cores = b.scaled(cmp.Or(viewers, written.Viewers)), b.scaled(written.Fleet.EdgeCores)
+	}
 	if r.server == rival {
 		viewers = b.Rival.Viewers
 		if r.scenario == thin.scenario {

@@ -1,0 +1,29 @@
+# The benchmark
+
+Sixteen targets had to come from one command, in about twelve minutes, with nothing measured by a second route.
+
+## Rows are data
+
+A row is a list of cells, each a figure of one scenario run or the ratio of two. The checker that judges the promises
+makes the figures, so no speed is reported for frames that nobody verified. Equal runs are played once: the headline run
+feeds five rows. The fault rows use the fault scenarios as they are, rather than shorter copies that could drift from them.
+
+Another server and the ceiling are runs like any other, played next to Spillway's in every round, because this machine's
+speed moves by 20 to 30% between runs.
+
+## Two figures were wrong at first
+
+Both were found by reading how they were made, not by a wrong result.
+
+- **Memory per viewer** was the peak less the first sample, taken 3 s after the senders began. The cache keeps 3 s of
+  frames and the collector as much again, so memory that exists with no viewers was still arriving, and was charged to
+  them. The mix now runs empty for 10 s, and the peak of that time is taken off.
+- **Load** was read in the busiest 5 s. Joiners catch up from the cache, so those seconds tend to be the last of the
+  joins, and include their handshakes. It is now read after the last join where the run leaves room.
+
+## Left out
+
+- **A search for the most viewers held.** Each step takes half a minute, and past the limit the lab is often as short of
+  CPU as the edge. The row tries the target's audience, and `--scale` tries others.
+- **The fallback without segmentation.** Nothing outside the server makes loopback refuse a segmented send, short of
+  filtering its system calls, and a switch that exists only for a benchmark would be in every operator's hands.
