@@ -113,16 +113,20 @@ func TestRepairOfTheTopLayerOnly(t *testing.T) {
 	s.publish(`repair: top, link: {loss: 1%, only: up, delay: 10ms}, keyframes: {every: 1s}, layers: [{rate: 200kbit}, {rate: 600kbit}]`)
 	low, top := s.watch(0), s.watch(1)
 	top.awaitLayer(1)
-	settled := top.skipped()
+	settled := len(top.pictures("game")) - 1 // it began on the low layer, which may skip
 	s.await("the low layer to skip", 2*patience, func() bool { return low.skipped() > 0 })
 	s.awaitWarning("retransmission", 2*patience)
 	metric := regexp.MustCompile(`(?m)^spillway_sender_skipped_frames_total\{layer="0",stream="` + s.broadcast + `/game"\} [1-9]`)
 	if !metric.MatchString(s.get(s.fleet.Nodes[0].Admin + "/metrics")) {
 		t.Error("no metric shows the skipped frames")
 	}
-	if skipped := top.skipped() - settled; skipped > 0 {
-		t.Errorf("the top layer skipped %d frames", skipped)
+	shown := top.pictures("game")[settled:]
+	for i, p := range shown[1:] {
+		if p.Layer != 1 || p.Frame != shown[i].Frame+1 {
+			t.Errorf("on the top layer, %+v followed %+v", p.Truth, shown[i].Truth)
+		}
 	}
+	top.neverStood(longStall)
 	low.neverStood(longStall)
 }
 

@@ -58,7 +58,9 @@ func TestLargePacketsReachAViewerWithASmallMTU(t *testing.T) {
 	s := onShared(t)
 	s.publish(`packet_size: 1450, cut: ffmpeg, audio: 64kbit, layers: [{rate: 1Mbit}]`)
 	narrow, _ := s.behind("mtu: 1280, loss: 2%, delay: 10ms")
-	// Lost sound is never asked for again, so only the mute viewer must lose no packet.
+	// Lost sound is never asked for again, so a link that loses nothing else shows whether sound fits.
+	lossless, front := s.behind("mtu: 1280, delay: 10ms")
+	witness := lossless.watch(0)
 	listener, mute := narrow.watch(0), narrow.watchWith("/game", client.WatchOptions{Mute: true})
 	for _, v := range []*screen{listener, mute} {
 		first := v.awaitFirst()
@@ -66,6 +68,10 @@ func TestLargePacketsReachAViewerWithASmallMTU(t *testing.T) {
 		if stats := v.Stats(); stats.Repaired == 0 || v == mute && stats.Lost > 0 || v.skipped() > 0 {
 			t.Errorf("%d frames were skipped: %+v", v.skipped(), stats)
 		}
+	}
+	witness.awaitFresh(longStall)
+	if tooLarge := front.Counters().Down.Lost; tooLarge > 0 {
+		t.Errorf("%d packets did not fit the path", tooLarge)
 	}
 }
 

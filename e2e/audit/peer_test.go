@@ -1,0 +1,85 @@
+//go:build audit
+
+package audit
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"net"
+
+	"github.com/pion/ice/v4"
+	"github.com/pion/interceptor"
+	"github.com/pion/logging"
+	"github.com/pion/webrtc/v4"
+)
+
+const sdpType = "application/sdp"
+
+// stack is how a PeerConnection is set up.
+type stack struct {
+	bare  bool // no interceptors: no reports, NACKs or transport-cc
+	noRTX bool
+}
+
+var (
+	quiet       = &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
+	certificate = must(webrtc.GenerateCertificate(must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
+
+	h264 = webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeH264, ClockRate: 90000, SDPFmtpLine: "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f"}
+	vp8  = webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeVP8, ClockRate: 90000}
+	opus = webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus, ClockRate: 48000, Channels: 2}
+)
+
+func (s stack) newPeer() *webrtc.PeerConnection {
+	media, interceptors := &webrtc.MediaEngine{}, &interceptor.Registry{}
+	if s.noRTX {
+		check(media.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: h264, PayloadType: 102}, webrtc.RTPCodecTypeVideo))
+		check(media.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: vp8, PayloadType: 96}, webrtc.RTPCodecTypeVideo))
+		check(media.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: opus, PayloadType: 111}, webrtc.RTPCodecTypeAudio))
+	} else {
+		check(media.RegisterDefaultCodecs())
+	}
+	if s.bare {
+		check(webrtc.ConfigureSimulcastExtensionHeaders(media))
+	} else {
+		check(webrtc.RegisterDefaultInterceptorsWithOptions(media, interceptors, webrtc.WithInterceptorLoggerFactory(quiet)))
+	}
+	settings := webrtc.SettingEngine{LoggerFactory: quiet}
+	settings.SetIncludeLoopbackCandidate(true)
+	settings.SetIPFilter(net.IP.IsLoopback)
+	settings.SetRemoteIPFilter(net.IP.IsLoopback)
+	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4})
+	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
+	api := webrtc.NewAPI(webrtc.WithMediaEngine(media), webrtc.WithInterceptorRegistry(interceptors), webrtc.WithSettingEngine(settings))
+	return must(api.NewPeerConnection(webrtc.Configuration{Certificates: []webrtc.Certificate{*certificate}}))
+}
+
+// newReceiver returns a peer with video lines and then audio lines.
+func (s stack) newReceiver(videos, audios int) *webrtc.PeerConnection {
+	peer := s.newPeer()
+	for line := range videos + audios {
+		kind := webrtc.RTPCodecTypeVideo
+		if line >= videos {
+			kind = webrtc.RTPCodecTypeAudio
+		}
+		must(peer.AddTransceiverFromKind(kind, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionRecvonly}))
+	}
+	return peer
+}
+
+func offerOf(peer *webrtc.PeerConnection) string {
+	gathered := webrtc.GatheringCompletePromise(peer)
+	check(peer.SetLocalDescription(must(peer.CreateOffer(nil))))
+	<-gathered
+	return peer.LocalDescription().SDP
+}
+
+func accept(peer *webrtc.PeerConnection, answer reply) error {
+	return peer.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: answer.body})
+}
+
+func ended(peer *webrtc.PeerConnection) bool {
+	state := peer.ConnectionState()
+	return state == webrtc.PeerConnectionStateClosed || state == webrtc.PeerConnectionStateFailed
+}
