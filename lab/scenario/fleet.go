@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -79,7 +80,9 @@ func (f Fleet) Zone(node string) string {
 	if len(f.Zones) == 0 {
 		return ""
 	}
-	return f.Zones[slices.Index(f.Names(RoleOf(node)), node)%len(f.Zones)]
+	_, digits, _ := strings.Cut(node, "-")
+	number, _ := strconv.Atoi(digits) // the fleet's own names all have one
+	return f.Zones[(number-1)%len(f.Zones)]
 }
 
 // LinkBetween returns the link between two nodes while no fault is on it.

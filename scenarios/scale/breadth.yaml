@@ -58,8 +58,9 @@ faults:
   - {at: 96s, do: ask-keyframes, every: 2s, for: 10s}
   - {at: 110s, do: degrade, target: all edges, from: parents, link: {loss: 1%}, for: 8s}
   - {at: 122s, do: pause, target: edge-5, for: 8s}
-  - {at: 136s, do: cut, target: &eight "edge-11, edge-12, edge-13, edge-14, edge-15, edge-16, edge-17, edge-18", from: viewers, for: 10s}
-  - {at: 136s, do: cut, target: *eight, from: parents, for: 10s}
+  # Just after a keyframe, so that those who move wait longest for the next.
+  - {at: 136.5s, do: cut, target: &eight "edge-11, edge-12, edge-13, edge-14, edge-15, edge-16, edge-17, edge-18", from: viewers, for: 10s}
+  - {at: 136.5s, do: cut, target: *eight, from: parents, for: 10s}
   - {at: 156s, do: kill, target: relay-1}
   - {at: 167s, do: kill, target: origin-1}
 
