@@ -1,6 +1,7 @@
 package offer
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -63,22 +64,21 @@ func (s *section) carried() []offered {
 	}
 	var table payloadTable
 	everywhere := table.read(s.attributes)
-	for _, number := range s.formats {
-		if rtx, ok := payloadType(number); ok && strings.EqualFold(table[rtx].encoding, "rtx/90000") {
+	listed := s.payloadTypes()
+	for _, rtx := range listed {
+		if strings.EqualFold(table[rtx].encoding, "rtx/90000") {
 			if repaired, ok := payloadType(parameter(table[rtx].parameters, "apt")); ok {
 				table[repaired].rtx = rtx
 			}
 		}
 	}
 	var formats []offered
-	for _, number := range s.formats {
-		pt, ok := payloadType(number)
+	for _, pt := range listed {
 		entry := &table[pt]
-		codec := codecOf(s.kind, entry.encoding)
-		if !ok || codec == 0 {
+		codec, ok := codecOf(s.kind, entry.encoding), true
+		if codec == 0 {
 			continue
 		}
-		entry.encoding = "" // a number that is listed twice counts once
 		format := Format{Codec: codec, PayloadType: pt, RTXPayloadType: entry.rtx, Feedback: entry.feedback | everywhere}
 		switch codec {
 		case media.H264:
@@ -91,6 +91,18 @@ func (s *section) carried() []offered {
 		}
 	}
 	return formats
+}
+
+// payloadTypes returns the usable numbers of the m= line in order, each once.
+// Reading a long fmtp line anew for thousands of repeats would take seconds.
+func (s *section) payloadTypes() []uint8 {
+	var listed []uint8
+	for _, number := range s.formats {
+		if pt, ok := payloadType(number); ok && !slices.Contains(listed, pt) {
+			listed = append(listed, pt)
+		}
+	}
+	return listed
 }
 
 // read fills the table, and returns the feedback that is offered for every payload type.

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pion/sdp/v3"
 
@@ -203,4 +204,19 @@ func FuzzOffer(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Anyone may send an offer to a public door, and the door may pass it to several edges.
+func TestARepeatedFormatIsReadOnce(t *testing.T) {
+	const repeats = MaxSize / 7
+	text := sample(t, "chromium-viewer-1video",
+		`(m=video .*)`, "${1}"+strings.Repeat(" 97", repeats),
+		`a=fmtp:97 `, "a=fmtp:97 "+strings.Repeat("x;", repeats))
+	began := time.Now()
+	if _, err := ParseViewer(text); err != nil {
+		t.Fatal(err)
+	}
+	if took := time.Since(began); took > time.Second {
+		t.Errorf("an offer of %d bytes took %v", len(text), took)
+	}
 }
