@@ -211,3 +211,14 @@ func TestLineTakenTwiceKeepsItsOrder(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkARequestTooOldToRepair costs its viewer no budget, and a datagram holds 6,000 of them.
+func BenchmarkARequestTooOldToRepair(b *testing.B) {
+	var batch Batch
+	l := NewVideoLine(withRTX)
+	old := uint16(l.seq)
+	batch.whole(&l, slices.Repeat([]*media.Frame{frame(0, 100)}, 2*historyFrames)...)
+	for b.Loop() {
+		batch.Repair(&l, old)
+	}
+}

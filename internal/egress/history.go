@@ -18,10 +18,14 @@ func (h *history) add(f sentFrame) {
 
 // find returns the frame that a packet was part of, or nil. Most requests are for the newest few.
 func (h *history) find(seq repair.Seq) *sentFrame {
-	for back := range min(h.count, historyFrames) {
-		if f := &h.frames[(h.count-1-back)%historyFrames]; f.first <= seq {
+	kept := min(h.count, historyFrames)
+	// A request that finds nothing costs its viewer no budget, so it must cost no search.
+	if kept == 0 || seq < h.frames[(h.count-kept)%historyFrames].first {
+		return nil
+	}
+	for number := h.count - 1; ; number-- {
+		if f := &h.frames[number%historyFrames]; f.first <= seq {
 			return f
 		}
 	}
-	return nil
 }

@@ -46,6 +46,8 @@ func (c chunk) length() int {
 	return int(c & 0x1fff)
 }
 
+func (c chunk) missingRun() bool { return c>>13 == notReceived }
+
 func (c chunk) status(i int) int {
 	switch c >> 14 {
 	case 0b10:
@@ -79,17 +81,20 @@ func parseFeedback(packet []byte) (f feedback, ok bool) {
 	return f, true
 }
 
-// each visits the packets reported on, in order, with their arrival after the
-// reference time. It stops at a reserved status or a missing delta.
-func (f feedback) each(visit func(received bool, arrival time.Duration)) {
+// each visits the packets reported on, in order, with their place in the report and their arrival after
+// the reference time. It stops at a reserved status or a missing delta. It passes over runs of missing
+// packets before the place fresh: they say nothing new, and two bytes can name thousands.
+func (f feedback) each(fresh int, visit func(place int, received bool, arrival time.Duration)) {
 	var arrival time.Duration
-	deltas, left := f.deltas, f.count
+	deltas, start := f.deltas, 0
 	for chunks := f.chunks; len(chunks) >= 2; chunks = chunks[2:] {
 		c := chunk(binary.BigEndian.Uint16(chunks))
-		length := min(c.length(), left)
-		left -= length
-		for i := range length {
-			status := c.status(i)
+		from, end := start, min(start+c.length(), f.count)
+		if c.missingRun() {
+			from = max(from, fresh)
+		}
+		for place := from; place < end; place++ {
+			status := c.status(place - start)
 			switch {
 			case status > largeDelta || status > len(deltas):
 				return
@@ -99,7 +104,8 @@ func (f feedback) each(visit func(received bool, arrival time.Duration)) {
 				arrival += time.Duration(int16(binary.BigEndian.Uint16(deltas))) * deltaUnit
 			}
 			deltas = deltas[status:]
-			visit(status != notReceived, arrival)
+			visit(place, status != notReceived, arrival)
 		}
+		start = end
 	}
 }

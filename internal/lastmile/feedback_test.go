@@ -80,7 +80,7 @@ func FuzzFeedback(f *testing.F) {
 		}
 		var arrivals []time.Duration
 		visited := 0
-		ours.each(func(received bool, arrival time.Duration) {
+		ours.each(0, func(_ int, received bool, arrival time.Duration) {
 			if visited++; received {
 				arrivals = append(arrivals, arrival)
 			}
@@ -118,4 +118,13 @@ func FuzzLink(f *testing.F) {
 			}
 		}
 	})
+}
+
+// BenchmarkAReportOfOldLosses is the most work that 24 bytes of feedback can ask for.
+func BenchmarkAReportOfOldLosses(b *testing.B) {
+	l, report := NewLink(mono.Start, 1, true), reportOf(b, 1, 1, 4000)
+	l.Sent(mono.Start, 1, 4000, 4000*packetSize)
+	for b.Loop() {
+		l.TransportFeedback(mono.Start, report)
+	}
 }

@@ -80,18 +80,19 @@ func (g *ledger) unconfirmed(seq repair.Seq) bool {
 
 // settle enters a report, and calls done for each train that it finishes or passes.
 func (g *ledger) settle(report feedback, done func(*fate)) {
-	seq := g.sent.Nearest(report.base)
-	if !g.remembers(seq) {
+	base := g.sent.Nearest(report.base)
+	if !g.remembers(base) {
 		return
 	}
 	if report.number != g.expected {
-		g.unheard = max(g.unheard, seq)
+		g.unheard = max(g.unheard, base)
 	}
 	g.expected = report.number + 1
-	report.count = min(report.count, int(g.sent-seq))
+	report.count = min(report.count, int(g.sent-base))
 	g.reference += int64(int32((report.reference-uint32(g.reference))<<8) >> 8)
 	reference := time.Duration(g.reference) * referenceUnit
-	report.each(func(received bool, arrival time.Duration) {
+	report.each(int(g.reported-base), func(place int, received bool, arrival time.Duration) {
+		seq := base + repair.Seq(place)
 		if received {
 			g.received[uint64(seq)/64%keptWords] |= 1 << (uint64(seq) % 64)
 		}
@@ -102,7 +103,6 @@ func (g *ledger) settle(report feedback, done func(*fate)) {
 				g.open.enter(received, reference+arrival)
 			}
 		}
-		seq++
 	})
 	g.advance(g.reported, done)
 }
