@@ -29,6 +29,9 @@ const (
 	layersWithin = 100 * time.Millisecond
 	// maxLead is how far ahead of us a mover's last timestamp can really be.
 	maxLead = 5 * media.Second
+	// maxRestarts is far more first packets than any link loses in a row. Each restart sends
+	// a keyframe at once, so without a limit a viewer could draw many times its share.
+	maxRestarts = 8
 
 	beginning = media.Position(math.MinInt64 / 2)
 	forever   = media.Position(math.MaxInt64 / 2)
@@ -51,6 +54,7 @@ type Cursor struct {
 	due      mono.Time      // no frame may be taken earlier
 	floor    media.Position // the position before the first frame
 	keys     int            // keyframes taken
+	restarts int
 
 	handOver media.Position // another edge sends from the first keyframe after this
 	stop     media.Position // that keyframe
@@ -84,8 +88,8 @@ func (c *Cursor) Target() *Track { return c.target }
 // Aim has the cursor move to a layer of the current publication, at that layer's next keyframe.
 func (c *Cursor) Aim(layer *Track) { c.target = layer }
 
-// CanRewind reports whether the cursor is still in its first group.
-func (c *Cursor) CanRewind() bool { return c.keys == 1 }
+// CanRewind reports whether the cursor is still in its first group, and has not been started again too often.
+func (c *Cursor) CanRewind() bool { return c.keys == 1 && c.restarts < maxRestarts }
 
 // Rewind starts again from the cached group, for a viewer known to have missed its
 // first keyframe. It refuses once a second has been taken, which the viewer may have decoded.
@@ -98,7 +102,10 @@ func (c *Cursor) Rewind() bool {
 }
 
 // Restart starts again from the cached group, for a viewer known to have decoded nothing.
-func (c *Cursor) Restart() { c.track, c.position, c.restamp, c.keys = nil, c.floor, true, 0 }
+func (c *Cursor) Restart() {
+	c.track, c.position, c.restamp, c.keys = nil, c.floor, true, 0
+	c.restarts++
+}
 
 // Next takes the frame that is due, if any, and returns it with the position to stamp it with.
 func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {

@@ -311,3 +311,17 @@ func TestSoundStartsLiveAndHandsOverExactly(t *testing.T) {
 		t.Errorf("heard %v", heard)
 	}
 }
+
+// Each rewind sends a keyframe at once, so a viewer that could ask for ever would draw many times its share.
+func TestRewindsRunOut(t *testing.T) {
+	s := newShow(t, aligned(100)...)
+	s.run(20)
+	w := s.join(nil)
+	rewinds := 0
+	for s.run(1, w); rewinds < 50 && w.Rewind(); s.run(1, w) {
+		w.frames, rewinds = nil, rewinds+1
+	}
+	if rewinds != maxRestarts {
+		t.Errorf("%d rewinds", rewinds)
+	}
+}
