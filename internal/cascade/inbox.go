@@ -5,16 +5,17 @@ import (
 	"sync"
 
 	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/mailbox"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
 )
 
 // inbox holds work for the node's goroutine, from callers that must not wait for it.
 type inbox struct {
-	wake func()
+	wake  func()
+	calls mailbox.Box[func(now mono.Time)]
 
 	mu    sync.Mutex
-	calls []func(now mono.Time)
 	wants []keyframeWant // each at most once, however many viewers ask
 }
 
@@ -24,9 +25,7 @@ type keyframeWant struct {
 }
 
 func (b *inbox) post(call func(now mono.Time)) {
-	b.mu.Lock()
-	b.calls = append(b.calls, call)
-	b.mu.Unlock()
+	b.calls.Put(call)
 	b.wake()
 }
 
@@ -40,13 +39,13 @@ func (b *inbox) want(want keyframeWant) {
 }
 
 func (b *inbox) deliver(now mono.Time, node *tree.Node) {
-	b.mu.Lock()
-	calls, wants := b.calls, b.wants
-	b.calls, b.wants = nil, nil
-	b.mu.Unlock()
-	for _, call := range calls {
+	for _, call := range b.calls.Take() {
 		call(now)
 	}
+	b.mu.Lock()
+	wants := b.wants
+	b.wants = nil
+	b.mu.Unlock()
 	for _, want := range wants {
 		node.WantKeyframe(now, want.stream, want.layer)
 	}

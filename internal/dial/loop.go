@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"spillway.example/spillway/internal/mailbox"
 	"spillway.example/spillway/internal/mono"
 )
 
@@ -15,8 +16,7 @@ type Loop struct {
 	timer *time.Timer
 	armed mono.Time
 
-	mailbox sync.Mutex
-	posted  []func(now mono.Time)
+	posted mailbox.Box[func(now mono.Time)]
 }
 
 // NewLoop returns a loop that first ticks after the first Do or Post. It holds
@@ -42,19 +42,13 @@ func (l *Loop) Do(f func(now mono.Time)) {
 
 // Post runs f as the owner soon, after whatever was posted before it.
 func (l *Loop) Post(f func(now mono.Time)) {
-	l.mailbox.Lock()
-	defer l.mailbox.Unlock()
-	if l.posted = append(l.posted, f); len(l.posted) == 1 {
+	if l.posted.Put(f) {
 		go l.Do(l.runPosted)
 	}
 }
 
 func (l *Loop) runPosted(now mono.Time) {
-	l.mailbox.Lock()
-	posted := l.posted
-	l.posted = nil
-	l.mailbox.Unlock()
-	for _, f := range posted {
+	for _, f := range l.posted.Take() {
 		f(now)
 	}
 }

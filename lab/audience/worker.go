@@ -2,10 +2,10 @@ package audience
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"spillway.example/spillway/internal/mailbox"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/udp"
 )
@@ -34,8 +34,7 @@ type worker struct {
 	step  int64 // the next step of the wheel to fire
 	spare [][]byte
 
-	mailbox sync.Mutex
-	tasks   []func()
+	tasks mailbox.Box[func()]
 
 	worstLag, dropped atomic.Int64
 }
@@ -46,11 +45,7 @@ func newWorker() (*worker, error) {
 }
 
 // post runs a task in the worker's next pass. Any goroutine may call it.
-func (w *worker) post(task func()) {
-	w.mailbox.Lock()
-	defer w.mailbox.Unlock()
-	w.tasks = append(w.tasks, task)
-}
+func (w *worker) post(task func()) { w.tasks.Put(task) }
 
 func (w *worker) run(ctx context.Context) {
 	defer w.sockets.Close()
@@ -61,11 +56,7 @@ func (w *worker) run(ctx context.Context) {
 }
 
 func (w *worker) pass() {
-	w.mailbox.Lock()
-	tasks := w.tasks
-	w.tasks = nil
-	w.mailbox.Unlock()
-
+	tasks := w.tasks.Take()
 	w.now = mono.Now()
 	w.oldest = w.now
 	w.sockets.Read()
