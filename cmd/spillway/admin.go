@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"spillway.example/spillway/internal/admin"
+	"spillway.example/spillway/internal/status"
 )
 
 type adminFlags struct {
@@ -15,7 +15,7 @@ type adminFlags struct {
 	Token string `help:"An admin token, if the listener is not on loopback."`
 }
 
-func (f adminFlags) client() admin.Client { return admin.Client{URL: f.Admin, Token: f.Token} }
+func (f adminFlags) client() status.Client { return status.Client{URL: f.Admin, Token: f.Token} }
 
 type statusCommand struct {
 	adminFlags

@@ -1,5 +1,5 @@
 // Package admin is a node's listener for operators: health, metrics, profiles,
-// the fleet view and draining. It also holds the client of that listener.
+// the fleet view and draining.
 package admin
 
 import (

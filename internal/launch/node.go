@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -149,21 +148,12 @@ func (n *Node) Await(ctx context.Context, members int) error {
 	}
 }
 
-var prober = http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-
-// readiness returns the zero value for a node that does not answer.
-func (n *Node) readiness(ctx context.Context) (answer status.Readiness) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.Admin+"/readyz", nil)
-	if err != nil {
+// readiness returns the zero value for a node that does not answer within a second.
+func (n *Node) readiness(ctx context.Context) status.Readiness {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if answer, err := (status.Client{URL: n.Admin}).Self(ctx); err == nil {
 		return answer
 	}
-	response, err := prober.Do(request)
-	if err != nil {
-		return answer
-	}
-	defer response.Body.Close()
-	if json.NewDecoder(response.Body).Decode(&answer) != nil {
-		return status.Readiness{}
-	}
-	return answer
+	return status.Readiness{}
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/admin"
 	"spillway.example/spillway/internal/secret"
 	"spillway.example/spillway/internal/signal"
 	"spillway.example/spillway/internal/status"
@@ -63,7 +62,7 @@ func TestTheFleetViewAndMetricsShowTheEvent(t *testing.T) {
 
 	var table strings.Builder
 	c.eventually("the view is whole", func() bool {
-		fleet := must(admin.Client{URL: relay.adminURL()}.Fleet(t.Context()))
+		fleet := must(status.Client{URL: relay.adminURL()}.Fleet(t.Context()))
 		table.Reset()
 		return fleet.WriteTable(&table) == nil && fleet.Totals.Viewers == 1 && len(fleet.Senders) == 1 && len(fleet.Senders[0].Layers) == 1
 	})
@@ -92,7 +91,7 @@ func TestEveryTierCanBeDrainedUnderAViewer(t *testing.T) {
 	}
 	door := c.nodes[0]
 	sender, viewer := c.publish(door, "game", 0), c.watch(door, "/whep/cup/game?edge=edge-1")
-	operator := admin.Client{URL: door.adminURL()}
+	operator := status.Client{URL: door.adminURL()}
 	for _, name := range []string{"edge-1", "relay-1", sender.Origin()} {
 		c.eventually(name+" is empty", func() bool { return must(operator.Drain(t.Context(), name)).Empty() })
 		c.play(viewer, time.Second)

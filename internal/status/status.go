@@ -1,4 +1,5 @@
-// Package status is what nodes say about themselves, and the fleet view that is made of it.
+// Package status is what nodes say about themselves, the fleet view that is made of it,
+// and the client that fetches both.
 package status
 
 import (

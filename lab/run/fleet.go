@@ -3,11 +3,9 @@ package run
 import (
 	"context"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -249,34 +247,11 @@ func (f *fleet) parents(ctx context.Context, states ...tree.LinkState) (map[stri
 }
 
 // view fetches the fleet view from the first node in service.
-func (f *fleet) view(ctx context.Context) (view status.Fleet, err error) {
+func (f *fleet) view(ctx context.Context) (status.Fleet, error) {
 	for _, n := range f.Nodes {
 		if f.nodes[n.Name].serving() {
-			err = callAdmin(ctx, http.MethodGet, n.Admin+"/fleet.json", &view)
-			return view, err
+			return f.nodes[n.Name].view(ctx)
 		}
 	}
-	return view, errors.New("no node is in service")
-}
-
-// callAdmin makes a request of an admin listener, and decodes the answer if there is somewhere to put it.
-func callAdmin(ctx context.Context, method, url string, answer any) error {
-	ctx, cancel := context.WithTimeout(ctx, adminPatience)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode >= http.StatusMultipleChoices {
-		return fmt.Errorf("%s %s: %s", method, url, response.Status)
-	}
-	if answer == nil {
-		return nil
-	}
-	return json.NewDecoder(response.Body).Decode(answer)
+	return status.Fleet{}, errors.New("no node is in service")
 }

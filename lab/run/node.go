@@ -2,12 +2,12 @@ package run
 
 import (
 	"context"
-	"net/http"
 	"sync"
 	"syscall"
 	"time"
 
 	"spillway.example/spillway/internal/launch"
+	"spillway.example/spillway/internal/status"
 	"spillway.example/spillway/lab/record"
 )
 
@@ -60,7 +60,17 @@ func (n *node) terminate() error {
 
 func (n *node) drain(ctx context.Context) error {
 	n.expectEnd()
-	return callAdmin(ctx, http.MethodPost, n.Admin+"/nodes/"+n.Name+"/drain", nil)
+	ctx, cancel := context.WithTimeout(ctx, adminPatience)
+	defer cancel()
+	_, err := status.Client{URL: n.Admin}.Drain(ctx, n.Name)
+	return err
+}
+
+// view fetches the fleet view that the node gathers.
+func (n *node) view(ctx context.Context) (status.Fleet, error) {
+	ctx, cancel := context.WithTimeout(ctx, adminPatience)
+	defer cancel()
+	return status.Client{URL: n.Admin}.Fleet(ctx)
 }
 
 func (n *node) pause() error  { return n.setPaused(true, n.Pause) }

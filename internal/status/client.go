@@ -1,4 +1,4 @@
-package admin
+package status
 
 import (
 	"context"
@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/signal"
-	"spillway.example/spillway/internal/status"
 )
 
 // clientWithin allows for a survey of a large fleet with many nodes down.
@@ -23,25 +22,25 @@ type Client struct {
 }
 
 // Self returns the name and state of the listener's own node.
-func (c Client) Self(ctx context.Context) (self status.Readiness, err error) {
+func (c Client) Self(ctx context.Context) (self Readiness, err error) {
 	err = c.do(ctx, http.MethodGet, "/healthz", &self)
 	return self, err
 }
 
 // Fleet returns the fleet view.
-func (c Client) Fleet(ctx context.Context) (fleet status.Fleet, err error) {
+func (c Client) Fleet(ctx context.Context) (fleet Fleet, err error) {
 	err = c.do(ctx, http.MethodGet, "/fleet.json", &fleet)
 	return fleet, err
 }
 
 // Drain tells a node to empty itself, and returns its report. Telling it again does no harm.
-func (c Client) Drain(ctx context.Context, node string) (report status.Node, err error) {
+func (c Client) Drain(ctx context.Context, node string) (report Node, err error) {
 	err = c.do(ctx, http.MethodPost, "/nodes/"+url.PathEscape(node)+"/drain", &report)
 	return report, err
 }
 
 // Report returns one node's report.
-func (c Client) Report(ctx context.Context, node string) (report status.Node, err error) {
+func (c Client) Report(ctx context.Context, node string) (report Node, err error) {
 	err = c.do(ctx, http.MethodGet, "/nodes/"+url.PathEscape(node), &report)
 	return report, err
 }
@@ -60,6 +59,7 @@ func (c Client) do(ctx context.Context, method, path string, answer any) error {
 	if err != nil {
 		return err
 	}
+	request.Close = true // a kept connection would fail the first request after the node has restarted
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
