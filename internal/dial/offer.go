@@ -9,16 +9,18 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/pion/sdp/v3"
+
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/transport"
 )
 
 // The header extensions that clients act on.
 const (
-	MidURI         = "urn:ietf:params:rtp-hdrext:sdes:mid"
-	RIDURI         = "urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id"
-	RepairedRIDURI = "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id"
-	TransportCCURI = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
+	MidURI         = sdp.SDESMidURI
+	RIDURI         = sdp.SDESRTPStreamIDURI
+	RepairedRIDURI = sdp.SDESRepairRTPStreamIDURI
+	TransportCCURI = sdp.TransportCCURI
 )
 
 // Format is one payload type of a media line.

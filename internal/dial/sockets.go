@@ -3,24 +3,18 @@ package dial
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
-	"io"
 	"net"
 	"net/netip"
+	"slices"
 
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/transport"
+	"spillway.example/spillway/internal/udp"
 )
 
-const (
-	// ReceiveBuffer is asked for on each UDP socket, so that a burst of keyframes fits.
-	ReceiveBuffer = 4 << 20
-	// MaxDatagram is more than any WebRTC server sends.
-	MaxDatagram = 2048
-	// tcpQueue bounds the datagrams waiting for a TCP connection. More are dropped, as UDP would.
-	tcpQueue = 1024
-)
+// tcpQueue bounds the datagrams waiting for a TCP connection. More are dropped, as UDP would.
+const tcpQueue = 1024
 
 // Sockets reaches one session's candidates through the standard library: a UDP
 // socket, and a TCP connection per TCP candidate (RFC 4571), each opened at its
@@ -62,16 +56,16 @@ func (s *Sockets) Close() {
 }
 
 func (s *Sockets) listen() bool {
-	udp, err := net.ListenUDP("udp", nil)
+	conn, err := net.ListenUDP("udp", nil)
 	if err != nil {
 		return false
 	}
-	_ = udp.SetReadBuffer(ReceiveBuffer) // a smaller one only costs repairs
-	s.udp = udp
+	_ = conn.SetReadBuffer(udp.BufferSize) // a smaller one only costs repairs
+	s.udp = conn
 	go func() {
-		buffer := make([]byte, MaxDatagram)
+		buffer := make([]byte, udp.MaxDatagram)
 		for {
-			n, from, err := udp.ReadFromUDPAddrPort(buffer)
+			n, from, err := conn.ReadFromUDPAddrPort(buffer)
 			if errors.Is(err, net.ErrClosed) {
 				return
 			} else if err == nil {
@@ -89,9 +83,8 @@ func (s *Sockets) sendTCP(to transport.Candidate, datagram []byte) {
 		s.tcp[to.Addr] = queue
 		go s.writeTCP(to, queue)
 	}
-	framed := binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(datagram)), uint16(len(datagram)))
 	select {
-	case queue <- append(framed, datagram...):
+	case queue <- transport.AppendFramed(nil, datagram):
 	default:
 	}
 }
@@ -113,20 +106,13 @@ func (s *Sockets) writeTCP(to transport.Candidate, queue <-chan []byte) {
 	}
 }
 
-func (s *Sockets) readTCP(from transport.Candidate, stream io.Reader) {
-	buffer := make([]byte, MaxDatagram)
+func (s *Sockets) readTCP(from transport.Candidate, stream *bufio.Reader) {
 	for {
-		if _, err := io.ReadFull(stream, buffer[:2]); err != nil {
+		packet, err := transport.ReadFramed(stream)
+		if err != nil || len(packet) > udp.MaxDatagram {
 			return
 		}
-		size := int(binary.BigEndian.Uint16(buffer))
-		if size > len(buffer) {
-			return
-		}
-		if _, err := io.ReadFull(stream, buffer[:size]); err != nil {
-			return
-		}
-		s.deliver(from, buffer[:size])
+		s.deliver(from, slices.Clip(packet))
 	}
 }
 

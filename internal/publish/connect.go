@@ -11,13 +11,11 @@ import (
 	"spillway.example/spillway/internal/dial"
 )
 
-const (
-	// hedgeAfter is how long an attempt has before the next door is asked as well. It leaves room
-	// for a door's own second try. The loser sends no media, so it supersedes nothing.
-	hedgeAfter = 450 * time.Millisecond
-	// attemptTimeout covers the request and the handshake.
-	attemptTimeout = 5 * time.Second
-)
+// attemptTimeout covers the request and the handshake.
+const attemptTimeout = 5 * time.Second
+
+// retries spaces out failures in a row.
+var retries = dial.BackOff{Least: 100 * time.Millisecond, Most: time.Second}
 
 // connection is a session and what carries it.
 type connection struct {
@@ -50,6 +48,7 @@ func (p *Publisher) keepTrying(ctx context.Context) (connection, error) {
 }
 
 // tryDoors asks each door once, the next when the last has failed or is slow, and keeps the first session.
+// The loser sends no media, so it supersedes nothing.
 func (p *Publisher) tryDoors(ctx context.Context) (connection, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -60,7 +59,7 @@ func (p *Publisher) tryDoors(ctx context.Context) (connection, error) {
 		var hedge <-chan time.Time
 		if len(untried) > 0 {
 			go p.attempt(ctx, strings.TrimSuffix(untried[0]+p.path+"?"+p.query.Encode(), "?"), outcomes)
-			untried, waiting, hedge = untried[1:], waiting+1, time.After(hedgeAfter)
+			untried, waiting, hedge = untried[1:], waiting+1, time.After(dial.HedgeAfter)
 		}
 		select {
 		case <-hedge:
@@ -120,9 +119,8 @@ func (p *Publisher) backOff(ctx context.Context, failures int) {
 	if failures == 0 {
 		return
 	}
-	wait := min(leastBackOff<<min(failures-1, 8), mostBackOff)
 	select {
-	case <-time.After(wait/2 + time.Duration(p.random.Int64N(int64(wait/2)))):
+	case <-time.After(retries.Draw(failures-1, p.random)):
 	case <-ctx.Done():
 	}
 }

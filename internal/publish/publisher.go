@@ -28,8 +28,6 @@ const (
 	// A session that is lost sooner than steadyAfter counts as a failure and is backed off from,
 	// or two senders on one stream would take it from each other as fast as they could.
 	steadyAfter = 3 * time.Second
-	// Waits between failures double within these bounds.
-	leastBackOff, mostBackOff = 100 * time.Millisecond, time.Second
 )
 
 // ErrClosed is the Err of a publisher that was closed or abandoned.

@@ -15,6 +15,7 @@ import (
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/ntp"
+	"spillway.example/spillway/internal/udp"
 )
 
 // ErrNotAccepted means that the server's answer leaves out some of the stream's video.
@@ -45,7 +46,7 @@ type Session struct {
 func newSession(config *Config, offer []dial.Line, answer *dial.Answer, w wire) (*Session, error) {
 	s := &Session{
 		wire: w, observer: config.Observer, name: rand.Text(), began: time.Now(),
-		layers: len(config.Layers), buffer: make([]byte, 0, dial.MaxDatagram),
+		layers: len(config.Layers), buffer: make([]byte, 0, udp.MaxDatagram),
 	}
 	line, format, ok := accepted(answer, config.Codec)
 	if !ok {

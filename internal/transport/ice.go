@@ -28,7 +28,7 @@ type path struct {
 // write sends a datagram at once, from any goroutine.
 func (p path) write(socket *udp.Socket, datagram []byte) {
 	if p.stream != nil {
-		p.stream.write(appendFramed(nil, datagram))
+		p.stream.write(AppendFramed(nil, datagram))
 	} else {
 		socket.WriteTo(datagram, p.addr)
 	}

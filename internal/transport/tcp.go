@@ -21,8 +21,6 @@ const (
 	// A connection must pass a check soon, and only so many may be waiting to.
 	verifyLimit   = 3 * time.Second
 	maxUnverified = 1024
-
-	lengthSize = 2 // each packet follows its length (RFC 4571)
 )
 
 // stream is an ICE-TCP connection. One goroutine reads it and another writes
@@ -71,30 +69,12 @@ func serveStream(conn *net.TCPConn, home *shard, release func()) {
 	from := path{addr: conn.RemoteAddr().(*net.TCPAddr).AddrPort(), stream: s}
 	reader := bufio.NewReaderSize(conn, lengthSize+udp.MaxDatagram)
 	for {
-		packet, err := readFramed(reader)
+		packet, err := ReadFramed(reader)
 		if err != nil {
 			return
 		}
 		home.hand(home.receive, from, packet)
 	}
-}
-
-// readFramed returns the next packet, which is valid until the next read.
-func readFramed(r *bufio.Reader) ([]byte, error) {
-	length, err := r.Peek(lengthSize)
-	if err != nil {
-		return nil, err
-	}
-	framed, err := r.Peek(lengthSize + int(binary.BigEndian.Uint16(length)))
-	if err != nil {
-		return nil, err
-	}
-	_, err = r.Discard(len(framed))
-	return framed[lengthSize:], err
-}
-
-func appendFramed(to, packet []byte) []byte {
-	return append(binary.BigEndian.AppendUint16(to, uint16(len(packet))), packet...)
 }
 
 // write queues framed packets, or drops them if the peer is far behind.

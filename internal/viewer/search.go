@@ -12,15 +12,12 @@ import (
 const (
 	// RequestTimeout is how long a driver waits for the answer to an offer.
 	RequestTimeout = 4 * time.Second
-	// hedgeAfter is how long a front door has before the next one is asked as well. It leaves
-	// room for the door's own second try, and keeps the cost of a paused door under a second.
-	hedgeAfter = 450 * time.Millisecond
 	// freeFailures are followed by another door at once: a dead door refuses connections in no time.
 	freeFailures = 2
-	// Later failures wait between half of and the whole of a back-off, which doubles within these
-	// bounds. The upper one leaves time to resume within 5 s of an edge having room again.
-	leastBackOff, mostBackOff = 200 * time.Millisecond, 2 * time.Second
 )
+
+// backOff spaces later failures. Its bound leaves time to resume within 5 s of an edge having room again.
+var backOff = dial.BackOff{Least: 200 * time.Millisecond, Most: 2 * time.Second}
 
 // search is one effort to find an edge.
 type search struct {
@@ -37,7 +34,7 @@ type doorState struct {
 // beginSearch asks at once, unless the last session was granted only a moment ago:
 // a server that accepts offers and then fails must not be called in a tight loop.
 func (v *Viewer) beginSearch() {
-	rest := v.jitter(leastBackOff << min(v.stumbles, maxStumbles))
+	rest := v.jitter(backOff.Least << min(v.stumbles, maxStumbles))
 	v.search = &search{nextAt: v.granted.Add(rest), doors: map[string]doorState{}}
 }
 
@@ -62,7 +59,7 @@ func (v *Viewer) ask(now mono.Time) mono.Time {
 		return at
 	}
 	s.doors[base] = doorState{asked: now, freeAt: mono.Never}
-	s.nextAt = now.Add(hedgeAfter)
+	s.nextAt = now.Add(dial.HedgeAfter)
 	local := dial.NewLocal(v.config.Identity)
 	url := v.config.Target.url(base, v.ticket, v.resumeAfter(now))
 	v.observer.Asking(now)
@@ -83,8 +80,8 @@ func (v *Viewer) ask(now mono.Time) mono.Time {
 func (v *Viewer) retry(now mono.Time, base string, err error) {
 	s := v.search
 	s.failures++
-	backOff := v.jitter(min(leastBackOff<<min(max(s.failures-freeFailures-1, 0), 8), mostBackOff) / 2)
-	wait, final := backOff, false
+	pause := backOff.Draw(s.failures-freeFailures-1, v.random)
+	wait, final := pause, false
 	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok {
 		v.doors = v.doors.Learn(refusal.Doors)
 		wait = max(wait, refusal.RetryAfter+v.jitter(refusal.RetryAfter/4)-refusal.RetryAfter/4)
@@ -96,7 +93,7 @@ func (v *Viewer) retry(now mono.Time, base string, err error) {
 	case final:
 		s.nextAt = now.Add(wait)
 	case s.failures > freeFailures:
-		s.nextAt = now.Add(backOff)
+		s.nextAt = now.Add(pause)
 	default:
 		s.nextAt = now
 	}

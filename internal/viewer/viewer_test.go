@@ -154,7 +154,7 @@ func TestBacksOffWhileAllIsDown(t *testing.T) {
 		w.run(30 * time.Second)
 		within(w.t, "requests", len(w.requests), 15, 30)
 		w.door = working
-		w.run(mostBackOff + 300*time.Millisecond)
+		w.run(backOff.Most + 300*time.Millisecond)
 		within(w.t, "frames", len(w.frames), 1, 100)
 	})
 }
