@@ -1,8 +1,6 @@
 package assemble
 
 import (
-	"time"
-
 	"github.com/pion/rtcp"
 
 	"spillway.example/spillway/internal/media"
@@ -58,7 +56,7 @@ func (a *Assembler) Report(now mono.Time, ssrc uint32) (rtcp.ReceptionReport, bo
 		report.FractionLost = uint8(min((due-came)*256/due, 255))
 	}
 	if r.senderReportAt != 0 {
-		report.Delay = uint32(now.Sub(r.senderReportAt) / (time.Second / 65536))
+		report.Delay = ntp.Short(now.Sub(r.senderReportAt))
 	}
 	r.reportedExpected, r.reportedPackets = expected, r.packets
 	return report, true

@@ -15,10 +15,7 @@ func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	if err := e.closedTo(request.Moved); err != nil {
 		return signal.Grant{}, err
 	}
-	limit := e.seats
-	if request.Moved {
-		limit += e.seats / 4
-	}
+	limit := signal.Load{Seats: e.seats}.Limit(request.Moved)
 	if e.roster.len() >= limit {
 		return signal.Grant{}, errFull
 	}

@@ -41,9 +41,9 @@ func (v *viewer) report(now mono.Time, conn *transport.Conn) {
 
 // roundTrip returns the time that a report block implies, or zero if it implies none.
 func roundTrip(now mono.Time, block rtcp.ReceptionReport) time.Duration {
-	units := int32(ntp.Middle(ntp.At(now)) - block.LastSenderReport - block.Delay)
-	if block.LastSenderReport == 0 || units < 0 {
+	trip := ntp.Middle(ntp.At(now)) - block.LastSenderReport - block.Delay
+	if block.LastSenderReport == 0 || int32(trip) < 0 {
 		return 0
 	}
-	return time.Duration(units) * time.Second >> 16
+	return ntp.Duration(trip)
 }

@@ -19,5 +19,11 @@ func At(t mono.Time) uint64 {
 	return (nanoseconds/1e9+unixEpoch)<<32 | nanoseconds%1e9<<32/1e9
 }
 
+// Short returns a duration as a receiver report gives it, in 65,536ths of a second.
+func Short(d time.Duration) uint32 { return uint32(d.Seconds() * (1 << 16)) }
+
+// Duration is the inverse of Short.
+func Duration(short uint32) time.Duration { return time.Duration(short) * time.Second >> 16 }
+
 // Middle returns the 32 bits by which a receiver report names a sender report.
 func Middle(t uint64) uint32 { return uint32(t >> 16) }

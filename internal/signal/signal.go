@@ -41,11 +41,13 @@ type Load struct {
 	Closed  bool // it refuses whatever its seats: draining, unfed or overloaded
 }
 
-// HasRoom reports whether the edge would admit a newcomer, or a moved viewer.
-func (l Load) HasRoom(moved bool) bool {
-	seats := l.Seats
+// Limit returns the number of viewers at which a newcomer, or a moved viewer, is turned away.
+func (l Load) Limit(moved bool) int {
 	if moved {
-		seats += l.Seats / 4
+		return l.Seats + l.Seats/4
 	}
-	return !l.Closed && l.Viewers < seats
+	return l.Seats
 }
+
+// HasRoom reports whether the edge would admit a newcomer, or a moved viewer.
+func (l Load) HasRoom(moved bool) bool { return !l.Closed && l.Viewers < l.Limit(moved) }
