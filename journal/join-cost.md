@@ -35,6 +35,21 @@ A forwarded offer was read into a fresh buffer and then copied into its string. 
 
 The bytes are certain; the times overlap.
 
+## The garbage of joins is the memory of viewers
+
+A viewer of the mix holds about 25 kB of live heap, yet added 73 and 84 kB of resident memory in two runs, against a target
+of 64. Joins make the garbage that fills the collector's headroom, and by default that is as large again as the live heap.
+`bench/mix` with 1,000 viewers on two cores, one run each:
+
+| `GOGC` | Resident kB per viewer | First frame, p99 | Joins a second per core, HTTP and HTTPS |
+|---|---|---|---|
+| 100 | 73 | 384 ms | 339, 258 |
+| 50 | 62 | 379 ms | 430, 296 |
+| 33 | 52 | 374 ms | |
+
+A node now uses 50 unless `GOGC` is set. It should double the 0.11 ms that a join spends on collection; the machine's noise
+hid that, as it turned the 685 above into 339. 33 would triple it, in the surge, when an edge has least to spare.
+
 ## Not built
 
 - **Our own SDP reader**, which would spare the 24 kB that `pion/sdp` copies. It could win 6% of a join at most, for a
