@@ -41,6 +41,17 @@ func TestALostReportShowsNothingMissing(t *testing.T) {
 	}
 }
 
+// An edge that forgot the loss would leave the viewer without a picture until the next keyframe.
+func TestALostReportDoesNotHideAnEarlierLoss(t *testing.T) {
+	l := NewLink(mono.Start, 1, true)
+	l.Sent(mono.Start, 1, 10, 12000)
+	l.TransportFeedback(mono.Start, reportOf(t, 1, 3, 4))
+	l.TransportFeedback(mono.Start, numbered(2, reportOf(t, 1, 8, 9)))
+	if !l.Missing(1) || l.Missing(6) {
+		t.Errorf("after a lost report on 5 to 7: Missing(1) = %v, Missing(6) = %v", l.Missing(1), l.Missing(6))
+	}
+}
+
 func TestMissing(t *testing.T) {
 	// The second case crosses the wrap of the wire's 16 bits.
 	for _, start := range []repair.Seq{0, 3<<16 - 5} {

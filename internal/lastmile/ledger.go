@@ -40,17 +40,26 @@ func (f *fate) share(packets int32) int { return int(f.bytes) * int(packets) / i
 // delay returns how long after the sending an arrival was, plus the unknown offset between the clocks.
 func (f *fate) delay(arrival time.Duration) time.Duration { return arrival - time.Duration(f.sentAt) }
 
+// packetSet holds a bit for each recent packet.
+type packetSet [keptWords]uint64
+
+func (s *packetSet) add(seq repair.Seq) { s[uint64(seq)/64%keptWords] |= 1 << (uint64(seq) % 64) }
+
+func (s *packetSet) has(seq repair.Seq) bool {
+	return s[uint64(seq)/64%keptWords]&(1<<(uint64(seq)%64)) != 0
+}
+
 // ledger matches feedback to the trains that were sent.
 type ledger struct {
 	sent      repair.Seq // one past the last number sent
 	reported  repair.Seq // one past the last number that feedback has passed
-	unheard   repair.Seq // a report on numbers below this may have been lost
 	expected  uint8      // the next report's number
 	reference int64      // the viewer's clock in referenceUnit, unwrapped
 	open      fate       // the train that feedback has reached; none if it has no packets
 
 	oldest, newest uint // trains[oldest:newest], modulo keptTrains, await feedback
-	received       [keptWords]uint64
+	received       packetSet
+	passed         packetSet // by a report that came, so that to be absent from it means to be lost
 	trains         [keptTrains]train
 }
 
@@ -61,7 +70,7 @@ func (g *ledger) add(t train) {
 	g.trains[g.newest%keptTrains] = t
 	g.newest++
 	for word := (g.sent + 63) / 64; word*64 < t.end(); word++ {
-		g.received[word%keptWords] = 0
+		g.received[word%keptWords], g.passed[word%keptWords] = 0, 0
 	}
 	g.sent = t.end()
 }
@@ -71,11 +80,11 @@ func (g *ledger) remembers(seq repair.Seq) bool {
 }
 
 func (g *ledger) missing(seq repair.Seq) bool {
-	return g.unheard <= seq && seq < g.reported && g.unconfirmed(seq)
+	return g.unconfirmed(seq) && g.passed.has(seq)
 }
 
 func (g *ledger) unconfirmed(seq repair.Seq) bool {
-	return g.remembers(seq) && g.received[seq/64%keptWords]&(1<<(seq%64)) == 0
+	return g.remembers(seq) && !g.received.has(seq)
 }
 
 // settle enters a report, and calls done for each train that it finishes or passes.
@@ -84,8 +93,11 @@ func (g *ledger) settle(report feedback, done func(*fate)) {
 	if !g.remembers(base) {
 		return
 	}
-	if report.number != g.expected {
-		g.unheard = max(g.unheard, base)
+	// Numbers that the report leaps over were lost, unless a report on them was.
+	for ; g.reported < base; g.reported++ {
+		if report.number == g.expected && g.remembers(g.reported) {
+			g.passed.add(g.reported)
+		}
 	}
 	g.expected = report.number + 1
 	report.count = min(report.count, int(g.sent-base))
@@ -93,8 +105,8 @@ func (g *ledger) settle(report feedback, done func(*fate)) {
 	reference := time.Duration(g.reference) * referenceUnit
 	report.each(int(g.reported-base), func(place int, received bool, arrival time.Duration) {
 		seq := base + repair.Seq(place)
-		if received {
-			g.received[uint64(seq)/64%keptWords] |= 1 << (uint64(seq) % 64)
+		if g.passed.add(seq); received {
+			g.received.add(seq)
 		}
 		// Browsers report on a packet again when an earlier one arrives late.
 		if seq >= g.reported {
