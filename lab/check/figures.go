@@ -92,7 +92,7 @@ var catalogue = []Figure{
 	{Name: "frozen", Label: "Frozen time behind a 200 ms buffer", Unit: Share},
 	{Name: "frozen_worst_group", Label: "Frozen time of the worst group", Unit: Share},
 	{Name: "witness_gap_max", Label: "Witnesses' longest time between frames", Unit: Milliseconds},
-	{Name: "witness_frames_lost", Label: "Frames that witnesses missed after their first 10 s", Unit: Count},
+	{Name: "witness_frames_lost", Label: "Live frames that witnesses missed", Unit: Count},
 	{Name: "witness_nacks", Label: "Packets that witnesses asked for", Unit: Count},
 	{Name: "delay_p50", Label: "Delay added, median", Unit: Milliseconds},
 	{Name: "delay_p99", Label: "Delay added, p99", Unit: Milliseconds},

@@ -35,6 +35,17 @@ func TestFigures(t *testing.T) {
 	}
 }
 
+func TestOnlyALeapFromTheCachedGroupLosesNoFrames(t *testing.T) {
+	w := newWorld()
+	g := w.join(15, check.Profile{Witness: true}).move(15, "edge-1")
+	g.delay = 16 * frameTime
+	g.play(high, 0, 3).delay = trip
+	g.play(high, 20, 35).play(high, 40, lastFrame)
+	if lost := figure(t, w.judge(), "witness_frames_lost"); lost != 5 {
+		t.Errorf("%v frames are counted as lost, want 5", lost)
+	}
+}
+
 func TestThePlayoutBufferHidesOnlyShortDelays(t *testing.T) {
 	for held, frozen := range map[time.Duration]time.Duration{190 * time.Millisecond: 0, 500 * time.Millisecond: 300 * time.Millisecond} {
 		w := newWorld()

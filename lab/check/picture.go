@@ -108,8 +108,8 @@ func (v *Viewer) noteGap(at record.Millis, line int, previous, next synth.Truth)
 	if v.account.Witness {
 		v.stripe.tally.WorstGap.Raise(at, int64(at-since))
 	}
-	// A joiner may leap from the cached group to a newer keyframe, which loses it nothing.
-	if v.account.Witness && at >= v.account.From+settleTime {
+	// A joiner may leap from the cached group, which was sent before its first picture, to a newer keyframe.
+	if v.account.Witness && v.clock(previous.Sent) >= v.account.Lines[line].Start.To {
 		v.stripe.tally.Skipped.Add(at, int64(skipped))
 	}
 	stood := at - since
