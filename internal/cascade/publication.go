@@ -1,6 +1,8 @@
 package cascade
 
 import (
+	"time"
+
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
@@ -47,6 +49,12 @@ func (p *Publication) Wanted() (layers uint8) {
 func (p *Publication) Superseded() (superseded bool) {
 	p.node.locked(func(mono.Time) { superseded = p.inner.Superseded() })
 	return superseded
+}
+
+// Paused returns the longest that the process has stood still since the publication was reserved.
+func (p *Publication) Paused() (pause time.Duration) {
+	p.node.locked(func(now mono.Time) { pause = p.inner.Paused(now) })
+	return pause
 }
 
 // End withdraws the publication.

@@ -82,6 +82,7 @@ type rig struct {
 	feedback   []rtcp.Packet
 	requests   []mono.Time
 	wanted     uint8
+	paused     time.Duration // before the session's first call
 	superseded bool
 	frames     [media.Tracks][]*media.Frame
 	positions  map[int]media.Position // by instant
@@ -273,6 +274,7 @@ func (r *rig) Send(f *media.Frame) {
 func (r *rig) Start() media.Position { return 1000 * media.Second }
 func (r *rig) Wanted() uint8         { return r.wanted }
 func (r *rig) Superseded() bool      { return r.superseded }
+func (r *rig) Paused() time.Duration { return r.paused }
 func (r *rig) End()                  {}
 func (r *rig) Flush()                {}
 

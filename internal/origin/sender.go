@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -50,6 +49,7 @@ type publication interface {
 	Send(*media.Frame)
 	Wanted() uint8
 	Superseded() bool
+	Paused() time.Duration
 	End()
 }
 
@@ -196,7 +196,10 @@ func (s *sender) stale(now mono.Time) bool {
 	if !s.live {
 		limit = earlyPause
 	}
-	pause := now.Sub(cmp.Or(s.awake, now))
+	pause := now.Sub(s.awake)
+	if s.awake == 0 { // the sender may have finished its handshake, and begun, while we stood still
+		pause = s.publication.Paused()
+	}
 	if pause > hushPause {
 		s.gate.Hush(now)
 	}

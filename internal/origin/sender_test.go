@@ -184,6 +184,18 @@ func TestBacklogIsDiscardedAfterAPause(t *testing.T) {
 	}
 }
 
+// The sender may have gone to another origin meanwhile, whose epoch a stale keyframe would beat.
+func TestAPauseDuringTheHandshakeDiscardsTheFirstKeyframe(t *testing.T) {
+	r := newRig(t, 720)
+	r.paused = 2 * time.Second
+	if r.run(backlogTime); len(r.frames[0]) > 0 {
+		t.Errorf("%d frames of the backlog went out", len(r.frames[0]))
+	}
+	if r.run(3 * time.Second); len(r.frames[0]) == 0 {
+		t.Error("a sender that had stayed never went live")
+	}
+}
+
 func TestShortPauseLosesNothing(t *testing.T) {
 	r := newRig(t, 720)
 	r.run(3 * time.Second)

@@ -51,6 +51,20 @@ func TestCutOffOriginSendsItsSenderAway(t *testing.T) {
 	})
 }
 
+func TestOriginThatStartsBehindACutSendsItsSenderAway(t *testing.T) {
+	eachRoundTrip(t, 5, func(w *world, _ time.Duration) {
+		w.playing(small, thin)
+		s := w.senders[0]
+		s.prefer = w.otherOrigin(0)
+		w.impairAll(s.prefer, link.Settings{Cut: link.Both})
+		s.prefer.start()
+		s.leave(false)
+		w.run(4500 * time.Millisecond)
+		w.require(s.published == 3, "the sender published %d times", s.published)
+		w.requireFlow(3*time.Second, 200*time.Millisecond)
+	})
+}
+
 // A sender visits a cut-off origin whose clock is fast, and goes on to one that never heard of
 // that. When the partition heals, the dead publication has the highest epoch and position.
 func TestDeadPublicationSurfaces(t *testing.T) {

@@ -122,8 +122,8 @@ func (n *Node) Receive(now mono.Time, link LinkID, data []byte) {
 // Tick does what is due, and returns when it should be called again at the latest.
 // It should also be called soon after any other method that changes the node.
 func (n *Node) Tick(now mono.Time) (next mono.Time) {
-	if now.Sub(n.tickedAt) > silence {
-		n.resume(now)
+	if pause := now.Sub(n.tickedAt); pause > silence {
+		n.resume(now, pause)
 	}
 	n.tickedAt = now
 	beat := now >= n.beatAt
@@ -140,6 +140,11 @@ func (n *Node) Tick(now mono.Time) (next mono.Time) {
 		n.review(now)
 	}
 	n.sendReports(now, round)
+	// A beat that went before the chunks which it counts would have a child ask for them all, if they
+	// were then held up. Only a new publication's chunks wait, for the beat that announces it.
+	if !n.announceDue {
+		n.push()
+	}
 	n.sendBeats(now, beat, round)
 	n.push()
 	return min(n.beatAt, n.askForHoles(now))

@@ -155,3 +155,56 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+// attend has children speak to the node until the given time.
+func (b *bench) attend(until time.Duration, children map[LinkID]string) (now mono.Time) {
+	for now = b.tickedAt; now < mono.Start.Add(until); {
+		now = now.Add(beatInterval)
+		for link, name := range children {
+			b.Receive(now, link, encode(&wire.Hello{Version: wire.Version, Name: name, Tier: uint8(Edge), Clock: now}))
+			b.Receive(now, link, encode(&wire.Report{Clock: now, Active: true}))
+		}
+		b.Tick(now)
+	}
+	return now
+}
+
+// A child that hears of chunks before they come asks for them all, if they are 10 ms late.
+func TestChunksGoBeforeTheBeatThatCountsThem(t *testing.T) {
+	origin := newBench(Origin)
+	p, _ := origin.Publish(game)
+	start := p.Start(mono.Start, time.Now())
+	now := origin.attend(time.Second, map[LinkID]string{2: "edge"})
+	p.Send(now, &media.Frame{Codec: media.H264, Key: true, Position: start, Payloads: [][]byte{{1}}})
+	origin.sent = nil
+	origin.Tick(now.Add(beatInterval))
+	first, _ := wire.Parse(origin.sent[0])
+	if _, isChunk := first.(*wire.Chunk); !isChunk || len(origin.sent) != 2 {
+		t.Errorf("the first of %d messages is %T", len(origin.sent), first)
+	}
+}
+
+func TestOriginBesideAnEdgeNoticesThatItIsCutOff(t *testing.T) {
+	origin := newBench(Origin)
+	origin.SetPeers(mono.Start, []Peer{{Name: "rival", Tier: Origin}})
+	origin.Connected(mono.Start, 3)
+	origin.Connected(mono.Start, 4)
+	cutAt := origin.attend(time.Second, map[LinkID]string{2: origin.Name, 3: "edge-1", 4: "edge-2"})
+	own := map[LinkID]string{2: origin.Name}
+	if now := origin.attend(3*time.Second, own); origin.Ready(now) || origin.FedAt().Sub(cutAt) > silence {
+		t.Errorf("2 s after the cut: ready %v, and fed for %v of them", origin.Ready(now), origin.FedAt().Sub(cutAt))
+	}
+	if now := origin.attend(5*time.Second, own); !origin.Ready(now) {
+		t.Error("what may be the last node alive does not serve again")
+	}
+}
+
+func TestPublicationKnowsOfAPauseBeforeAndAfterTheNodeDoes(t *testing.T) {
+	origin := newBench(Origin)
+	p, _ := origin.Publish(game)
+	woke := mono.Start.Add(time.Second)
+	before := p.Paused(woke)
+	if origin.Tick(woke); before != time.Second || p.Paused(woke) != time.Second {
+		t.Errorf("a pause of 1 s was reported as %v and %v", before, p.Paused(woke))
+	}
+}

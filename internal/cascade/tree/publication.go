@@ -18,13 +18,19 @@ const (
 	// cutOffAfter is how long an origin that has lost all its children waits for one to come back.
 	// With the silence before it, that is time for edges that have lost their relays to dial it from 150 ms away.
 	cutOffAfter = 1250 * time.Millisecond
+	// ignoredAfter is how long an origin waits for any child once it knows of a relay: a failed dial and the next.
+	ignoredAfter = DialTimeout + time.Second
+	// aloneAfter is how long an origin with an edge beside it takes itself for cut off. By then all senders
+	// and viewers that have somewhere to go have left. It may be the last node alive, so it then serves again.
+	aloneAfter = 3500 * time.Millisecond
 )
 
 // publisher is the part of an origin that faces its senders.
 type publisher struct {
 	publications []*Publication
 	rivalKnown   bool      // the fleet has another origin
-	attendedAt   mono.Time // when a child was last heard
+	relayAt      mono.Time // when it first knew of a relay; zero if it knows none
+	attendedAt   mono.Time // when a child in another process was last heard
 	crowdedAt    mono.Time // when two were
 	cutOff       bool
 }
@@ -35,6 +41,7 @@ type Publication struct {
 	stream media.StreamID
 	feed   *feed // nil until it starts
 	start  media.Position
+	paused time.Duration // the node's longest pause since the publication was reserved
 }
 
 // Publish reserves a publication, which changes nothing until it starts. Its error is a *signal.Refusal.
@@ -76,6 +83,12 @@ func (p *Publication) Start(now mono.Time, wall time.Time) media.Position {
 	p.feed.position, r.epoch = p.start, epoch
 	r.reach(now, p.start)
 	return p.start
+}
+
+// Paused returns the longest that the node has stood still since the publication was reserved, or a
+// short time if it has not. That tells a session, which has no past yet, whether its first packets are stale.
+func (p *Publication) Paused(now mono.Time) time.Duration {
+	return max(p.paused, now.Sub(p.node.tickedAt))
 }
 
 // live reports whether the publication has started, and has neither ended nor been replaced at this origin.
@@ -125,34 +138,60 @@ func (p *Publication) End(now mono.Time) {
 }
 
 // reviewPublications vouches for the origin's publications, and notices if it is cut off.
-//
-// An origin that its senders reach and the fleet does not would keep them for ever. So one
-// that loses several children at a stroke, and all that it had, sends its senders to another.
-// Losing an only child proves nothing, and with no other origin there is nowhere to go.
+// An origin that its senders reach and the fleet does not would keep them for ever.
 func (n *Node) reviewPublications(now mono.Time) {
-	n.fedAt = now
 	for _, f := range n.feeds {
 		f.vouchedAt = now
 	}
-	heard := 0
-	for _, c := range n.children {
-		heard += count(c.greeted && now.Sub(c.heardAt) < silence)
+	hasEdge := n.countChildren(now)
+	since, deserted := n.deserted(now, hasEdge)
+	// The edge beside a deserted origin misses the other origins' streams, and must let its viewers go.
+	if !deserted || !hasEdge {
+		n.fedAt = now
 	}
-	if heard > 0 {
-		n.attendedAt = now
-	}
-	if heard > 1 {
-		n.crowdedAt = now
-	}
-	cutOff := n.rivalKnown && now.Sub(n.attendedAt) > cutOffAfter && n.crowdedAt != 0 && n.attendedAt.Sub(n.crowdedAt) < silence
+	cutOff := deserted && now.Sub(since) > cutOffAfter
 	if cutOff && !n.cutOff {
 		n.Log.Warn("cut off from every relay and edge; senders are sent to another origin")
 	}
 	n.cutOff = cutOff
 }
 
+// countChildren notes how many children in other processes are heard, and reports whether one in this process is.
+func (n *Node) countChildren(now mono.Time) (hasEdge bool) {
+	others := 0
+	for _, c := range n.children {
+		heard := c.greeted && now.Sub(c.heardAt) < silence
+		others += count(heard && c.name != n.Name)
+		hasEdge = hasEdge || heard && c.name == n.Name
+	}
+	if others > 0 {
+		n.attendedAt = now
+	}
+	if others > 1 {
+		n.crowdedAt = now
+	}
+	return hasEdge
+}
+
+// deserted reports whether the origin lacks children that it should have, and since when: it lost
+// several at a stroke and all that it had, or it knows of a relay and has no child. Losing an only
+// child proves nothing, and with no other origin its senders have nowhere to go.
+func (n *Node) deserted(now mono.Time, hasEdge bool) (since mono.Time, deserted bool) {
+	switch {
+	case !n.rivalKnown || n.attendedAt == now:
+		return now, false
+	case n.crowdedAt != 0 && n.attendedAt.Sub(n.crowdedAt) < silence:
+		return n.attendedAt, !hasEdge || now.Sub(n.attendedAt) < aloneAfter
+	}
+	since = max(n.attendedAt, n.relayAt).Add(ignoredAfter - cutOffAfter)
+	return since, n.relayAt != 0 && !hasEdge
+}
+
 // resume is called after the node itself has been paused, when others' silence was not their doing.
-func (n *Node) resume(now mono.Time) {
+func (n *Node) resume(now mono.Time, pause time.Duration) {
+	for _, p := range n.publications {
+		p.paused = max(p.paused, pause)
+	}
 	if !n.cutOff {
 		n.attendedAt, n.crowdedAt = now, 0
 	}
