@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -35,7 +34,6 @@ type crowd struct {
 	visits   []scenario.Visit
 	judge    *check.Audience
 	audience *audience.Audience
-	spent    time.Duration // this process's CPU time before the run
 
 	mu     sync.Mutex        // guards the rest
 	faults []*scenario.Fault // those in force on the viewers' links
@@ -51,7 +49,6 @@ func startCrowd(s *scenario.Scenario, server Server, start time.Time, shard Shar
 		scenario: s, server: server, start: start, shard: shard,
 		visits: s.Visits(shard.Index, shard.Count), judge: check.NewAudience(start),
 	}
-	c.spent = ownCPU()
 	var err error
 	c.audience, err = audience.Start(audience.Config{Judge: c.judge, Seed: s.Seed, Roots: server.roots})
 	return c, err
@@ -187,12 +184,5 @@ func (c *crowd) close() *record.Record {
 	c.audience.Close()
 	health := c.audience.Health(fmt.Sprintf("audience-%d", c.shard.Index))
 	health.Lag = max(health.Lag, record.ToMillis(c.tardy))
-	health.Cores = (ownCPU() - c.spent).Seconds() / c.scenario.Duration.Seconds()
 	return c.judge.Record(time.Now(), health)
-}
-
-// ownCPU returns the CPU time of this process, or zero where that cannot be read.
-func ownCPU() time.Duration {
-	cpu, _, _ := usage(os.Getpid())
-	return cpu
 }

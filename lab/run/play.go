@@ -43,7 +43,7 @@ func (p *play) open(ctx context.Context, publishing, watching Server) (err error
 
 // run plays to the end of the scenario, closes the cast and the crowd, and gathers the record.
 func (p *play) run(parent context.Context) (*record.Record, error) {
-	end := p.start.Add(p.scenario.Duration)
+	spent, end := ownCPU(), p.start.Add(p.scenario.Duration)
 	if p.crowd == nil {
 		end = end.Add(linger)
 	}
@@ -75,12 +75,12 @@ func (p *play) run(parent context.Context) (*record.Record, error) {
 	if parent.Err() != nil {
 		return nil, fmt.Errorf("the run was cut short: %w", context.Cause(parent))
 	}
-	p.account(parent, r)
+	p.account(parent, r, ownCPU()-spent)
 	return r, nil
 }
 
 // account adds what this process knows of the fleet and of its own load.
-func (p *play) account(ctx context.Context, r *record.Record) {
+func (p *play) account(ctx context.Context, r *record.Record, cpu time.Duration) {
 	if p.fleet != nil {
 		if p.crowd != nil { // otherwise it saw only some of the faults, and the checker reads them from the scenario
 			r.Merge(&record.Record{Faults: p.faults})
@@ -89,9 +89,13 @@ func (p *play) account(ctx context.Context, r *record.Record) {
 		}
 		r.Merge(&record.Record{Nodes: p.fleet.accounts(ctx), Parts: p.fleet.network.health()})
 	}
-	if cpu, _, err := usage(os.Getpid()); err == nil { // the first part stands for the process
-		r.Parts[0].Cores = cpu.Seconds() / time.Since(p.start).Seconds()
-	}
+	r.Parts[0].Cores = cpu.Seconds() / time.Since(p.start).Seconds() // the first part stands for the process
+}
+
+// ownCPU returns the CPU time of this process, earlier runs included, or zero where that cannot be read.
+func ownCPU() time.Duration {
+	cpu, _, _ := usage(os.Getpid())
+	return cpu
 }
 
 func (p *play) showProgress(ctx context.Context) {
