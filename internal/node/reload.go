@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"time"
 )
 
@@ -29,15 +30,21 @@ func (n *Node) reloadFiles(ctx context.Context) {
 		case <-time.After(reloadEvery):
 		}
 		for _, file := range files {
-			switch changed, err := file.reload(); {
-			case err != nil && err.Error() != file.problem:
-				file.problem = err.Error()
-				n.log.Error("the old "+file.name+" stays in use", "error", err)
-			case changed:
-				file.problem = ""
-				n.log.Info("reloaded the " + file.name)
-			}
+			file.check(n.log)
 		}
+	}
+}
+
+func (f *reloadable) check(log *slog.Logger) {
+	changed, err := f.reload()
+	switch {
+	case err == nil:
+		if f.problem = ""; changed {
+			log.Info("reloaded the " + f.name)
+		}
+	case err.Error() != f.problem:
+		f.problem = err.Error()
+		log.Error("the old "+f.name+" stays in use", "error", err)
 	}
 }
 
