@@ -44,12 +44,10 @@ type Config struct {
 
 // Stats counts packets, except where it says frames.
 type Stats struct {
-	Received   uint64 // for the first time, as originals or as repairs
-	Duplicates uint64 // or came too late
-	Repaired   uint64 // filled a hole
-	Lost       uint64 // were given up
-	Delivered  uint64 // frames
-	Skipped    uint64 // frames
+	Received uint64 // for the first time, as originals or as repairs
+	Repaired uint64 // filled a hole
+	Lost     uint64 // were given up
+	Skipped  uint64 // frames
 }
 
 // Assembler reassembles one track. It belongs to one goroutine.
@@ -144,7 +142,6 @@ func (a *Assembler) start(now mono.Time, number uint16, payload []byte) {
 // accept reports whether the packet was new.
 func (a *Assembler) accept(now mono.Time, seq repair.Seq, header *rtp.Header, payload []byte) bool {
 	if !a.window.Wants(seq) {
-		a.stats.Duplicates++
 		return false
 	}
 	p := packet{header.Timestamp, header.Marker || a.config.Codec == media.Opus, now, payload}

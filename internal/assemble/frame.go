@@ -81,7 +81,6 @@ func (a *Assembler) finish(now mono.Time) {
 	f.frame.Key = whole && a.format.IsKey(f.frame.Payloads)
 	f.chained = f.chained || f.frame.Key
 	if f.chained {
-		a.stats.Delivered++
 		a.config.Deliver(now, &f.frame)
 	} else {
 		a.stats.Skipped++

@@ -21,8 +21,6 @@ type (
 	EdgeLoad = tree.EdgeLoad
 	// Stats is a snapshot of a node, for operators.
 	Stats = tree.Stats
-	// LinkStats describes one link.
-	LinkStats = tree.LinkStats
 	// StreamStats describes one carried publication.
 	StreamStats = tree.StreamStats
 )

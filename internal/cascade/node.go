@@ -160,7 +160,7 @@ func (n *Node) step(polled bool) (next mono.Time) {
 	n.fedAt.Store(int64(n.tree.FedAt()))
 	if ready := n.tree.Ready(now); polled || ready != n.snapshot.Load().ready {
 		n.links.expire(now)
-		n.snapshot.Store(&snapshot{at: now, ready: ready, edges: n.tree.Edges(), streams: n.tree.Streams(now)})
+		n.snapshot.Store(&snapshot{at: now, ready: ready, edges: n.tree.Edges(), streams: n.tree.Streams()})
 	}
 	return next
 }

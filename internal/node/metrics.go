@@ -72,6 +72,7 @@ func (s series) tree(stats cascade.Stats, busy time.Duration) {
 	s.counter("link_skips_total", "Times that repair failed and a stream skipped to a keyframe.", stats.Skips)
 	s.counter("link_switches_total", "Changes of the feeding relay.", stats.Switches)
 	s.counter("link_refusals_total", "Children turned away.", stats.Refusals)
+	s.counter("link_malformed_total", "Authentic messages that could not be read.", stats.Malformed)
 	s.counter("link_keyframe_requests_total", "Keyframe requests from below, before merging.", stats.KeyframeRequests)
 }
 

@@ -24,7 +24,6 @@ type Sender struct {
 // Input is one m= line on which a sender sends.
 type Input struct {
 	Format
-	MID        string
 	Extensions Extensions
 	// RIDs names the simulcast layers in the offer's order, which says nothing of their quality.
 	RIDs []string
@@ -93,7 +92,6 @@ func (sender *Sender) take(d *description, s *section) (slot, error) {
 	}
 	input := &Input{
 		Format:     result.formats[0],
-		MID:        s.mid,
 		Extensions: Extensions{MID: d.extension(s, midURI, "recvonly"), TransportCC: transportCC},
 	}
 	_, input.ReducedSize = s.first("rtcp-rsize")

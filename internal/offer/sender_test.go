@@ -9,13 +9,13 @@ import (
 
 func TestSenderInputs(t *testing.T) {
 	const all = NACK | PLI | FIR | TransportCC
-	ffmpeg := Input{Format: Format{Codec: media.H264, PayloadType: 106, RTXPayloadType: 105, Feedback: NACK}, MID: "1", SSRCs: []SSRCPair{{3173328941, 3173328942}}, ReducedSize: true}
+	ffmpeg := Input{Format: Format{Codec: media.H264, PayloadType: 106, RTXPayloadType: 105, Feedback: NACK}, SSRCs: []SSRCPair{{3173328941, 3173328942}}, ReducedSize: true}
 	withSets := ffmpeg
 	withSets.ParameterSets = [][]byte{{0x67, 0x64}, {0x68}}
 	chromium := func(codec media.Codec, pt uint8) Input {
 		return Input{
-			Format: Format{Codec: codec, PayloadType: pt, RTXPayloadType: pt + 1, Feedback: all},
-			MID:    "1", Extensions: Extensions{4, 10, 11, 3}, RIDs: []string{"l", "m", "h"}, ReducedSize: true,
+			Format:     Format{Codec: codec, PayloadType: pt, RTXPayloadType: pt + 1, Feedback: all},
+			Extensions: Extensions{4, 10, 11, 3}, RIDs: []string{"l", "m", "h"}, ReducedSize: true,
 		}
 	}
 	tests := []struct {
@@ -32,11 +32,11 @@ func TestSenderInputs(t *testing.T) {
 		{"chromium-simulcast-sender-h264", []string{"l;m;h", "l,x;~m;h"}, chromium(media.H264, 108), []string{"a=extmap:11 ", "a=rtcp-fb:108 transport-cc"}},
 		{"gstreamer-webrtcbin-sender", nil, Input{
 			Format: Format{Codec: media.VP8, PayloadType: 96, RTXPayloadType: 97, Feedback: all &^ TransportCC},
-			MID:    "video0", SSRCs: []SSRCPair{{3385243317, 1129020158}}, ReducedSize: true,
+			SSRCs:  []SSRCPair{{3385243317, 1129020158}}, ReducedSize: true,
 		}, []string{"a=group:BUNDLE video0 audio1", "m=audio 9 ", "!transport-cc"}},
 		{"obs-style-sender", nil, Input{
-			Format: Format{Codec: media.H264, PayloadType: 96, Feedback: NACK | PLI},
-			MID:    "1", Extensions: Extensions{MID: 1, RID: 2}, RIDs: []string{"0", "1"}, SSRCs: []SSRCPair{{SSRC: 1002}},
+			Format:     Format{Codec: media.H264, PayloadType: 96, Feedback: NACK | PLI},
+			Extensions: Extensions{MID: 1, RID: 2}, RIDs: []string{"0", "1"}, SSRCs: []SSRCPair{{SSRC: 1002}},
 		}, []string{"a=simulcast:recv 0;1", "!rtx"}},
 	}
 	for _, test := range tests {

@@ -20,17 +20,14 @@ const (
 
 // Stats is a snapshot of an origin.
 type Stats struct {
-	Draining bool
-	Senders  []SenderStats // those that have connected, by stream
+	Senders []SenderStats // those that have connected, by stream
 }
 
 // SenderStats describes one publication. Counts run from its start.
 type SenderStats struct {
 	Stream         media.StreamID
 	Codec          media.Codec
-	Live           bool         // it has delivered a keyframe
 	Layers         []TrackStats // those that have sent anything, lowest first
-	Audio          *TrackStats  // nil if none has come
 	RequestsPassed uint64       // keyframe requests; one may name several layers
 	Repairs        uint64       // packets, on all tracks
 	Warnings       []Warning    // empty if the sender is healthy
@@ -50,7 +47,7 @@ type TrackStats struct {
 func (o *Origin) Stats() Stats {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	stats := Stats{Draining: o.draining}
+	var stats Stats
 	for s := range o.sessions {
 		if snapshot := s.snapshot.Load(); snapshot != nil {
 			stats.Senders = append(stats.Senders, *snapshot)
@@ -66,7 +63,7 @@ func (s *sender) review(now mono.Time) {
 		return
 	}
 	s.health.reviewed = now
-	stats := &SenderStats{Stream: s.stream, Codec: s.demux.video.Codec, Live: s.live, RequestsPassed: s.requests}
+	stats := &SenderStats{Stream: s.stream, Codec: s.demux.video.Codec, RequestsPassed: s.requests}
 	for _, t := range s.tracks {
 		if t.began == 0 {
 			continue
@@ -76,9 +73,7 @@ func (s *sender) review(now mono.Time) {
 			Bitrate: t.rate.measure(now, ratePeriod), Keyframes: t.keyframes, Stats: t.assembler.Stats(),
 		}
 		stats.Repairs += figures.Repaired
-		if t.slot == media.Audio {
-			stats.Audio = &figures
-		} else {
+		if t.slot != media.Audio {
 			figures.KeyframeInterval = s.gate.Interval(t.slot)
 			stats.Layers = append(stats.Layers, figures)
 		}

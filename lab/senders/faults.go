@@ -49,9 +49,6 @@ func (s *Sender) SetStill(still bool) {
 	})
 }
 
-// SetDeaf makes the sender ignore keyframe requests, or heed them again.
-func (s *Sender) SetDeaf(deaf bool) { s.ledger.setDeaf(deaf) }
-
 // SetLayerStopped stops a layer, 0 being the lowest, or starts it again with a keyframe.
 func (s *Sender) SetLayerStopped(layer int, stopped bool) error {
 	return s.changeLayer(layer, func(e *encoder) error {

@@ -35,7 +35,7 @@ func newLedger(config *Config, options Options) *ledger {
 		l.ranks[i] = rank
 		l.account.Layers = append(l.account.Layers, record.Layer{Rate: int(config.Layers[i].Rate)})
 	}
-	l.setDeaf(config.Keyframes.Deaf)
+	l.write(func(now record.Millis) { mark(&l.account.Deaf, &l.deaf, config.Keyframes.Deaf, now) })
 	return l
 }
 
@@ -98,10 +98,6 @@ func (l *ledger) sentFrame(truth synth.Truth, late time.Duration) {
 
 func (l *ledger) stoppedSending() {
 	l.write(func(now record.Millis) { mark(&l.account.Sending, &l.sending, false, now) })
-}
-
-func (l *ledger) setDeaf(deaf bool) {
-	l.write(func(now record.Millis) { mark(&l.account.Deaf, &l.deaf, deaf, now) })
 }
 
 // mark notes whether a state holds now, in the list of the spans during which it has.

@@ -79,7 +79,6 @@ func (n *Node) takeChunk(now mono.Time, l *link, chunk *wire.Chunk) {
 		held.end = max(held.end, chunk.Seq+1)
 	}
 	if !f.window.Put(now, chunk.Seq, chunk) {
-		n.counters.ChunksDuplicate++
 		return
 	}
 	n.counters.ChunksReceived++

@@ -108,7 +108,7 @@ func TestCacheIsBounded(t *testing.T) {
 				origin.Tick(now)
 				now, frame.Position, frame.Key = now.Add(time.Second/10), frame.Position+media.Second/10, false
 			}
-			if cached := origin.Streams(now)[0].CachedBytes; cached > c.limit || cached < c.limit/2 {
+			if cached := origin.Streams()[0].CachedBytes; cached > c.limit || cached < c.limit/2 {
 				t.Errorf("%d bytes are cached", cached)
 			}
 		})

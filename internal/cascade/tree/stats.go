@@ -18,7 +18,6 @@ type Stats struct {
 // Counters only ever rise.
 type Counters struct {
 	ChunksReceived   uint64 // new chunks from parents
-	ChunksDuplicate  uint64 // chunks that were already here
 	ChunksSent       uint64 // first sends to children
 	RepairsAsked     uint64 // chunks asked of parents, seeding included
 	RepairsSent      uint64 // chunks sent because a child asked
@@ -43,8 +42,6 @@ const (
 // LinkStats describes a link by the node at its other end.
 type LinkStats struct {
 	Name    string
-	Zone    string
-	Tier    Tier
 	State   LinkState
 	RTT     time.Duration // measured by the child
 	Repairs uint64        // chunks asked for on this link
@@ -53,38 +50,31 @@ type LinkStats struct {
 // StreamStats describes the publication that a node carries for a stream.
 type StreamStats struct {
 	ID          media.StreamID
-	Origin      string
-	Epoch       int64
-	Chunks      int64         // the number of the last chunk released
-	CachedBytes int           // kept for children
-	FrameAge    time.Duration // since the origin's newest frame
-	Requests    uint64        // keyframe wants received from children, before merging
+	CachedBytes int    // kept for children
+	Requests    uint64 // keyframe wants received from children, before merging
 }
 
 // Stats returns a snapshot of the node.
 func (n *Node) Stats(now mono.Time) Stats {
-	stats := Stats{Counters: n.counters, Streams: n.Streams(now)}
+	stats := Stats{Counters: n.counters, Streams: n.Streams()}
 	for _, p := range n.linked {
 		l := p.link
 		state := linkState(l.answeredAt != 0, l.alive(now), l.active)
-		stats.Parents = append(stats.Parents, LinkStats{p.Name, p.Zone, p.Tier, state, l.rtt, l.repairs})
+		stats.Parents = append(stats.Parents, LinkStats{p.Name, state, l.rtt, l.repairs})
 	}
 	for _, c := range n.children {
 		state := linkState(c.greeted, now.Sub(c.heardAt) < unheardLimit, c.active)
-		stats.Children = append(stats.Children, LinkStats{c.name, c.zone, c.tier, state, c.rtt, c.repairs})
+		stats.Children = append(stats.Children, LinkStats{c.name, state, c.rtt, c.repairs})
 	}
 	return stats
 }
 
 // Streams lists the live publications that the node carries.
-func (n *Node) Streams(now mono.Time) []StreamStats {
+func (n *Node) Streams() []StreamStats {
 	var streams []StreamStats
 	for _, f := range n.feeds {
-		if taken := f.record.taken; f.endedAt == 0 {
-			streams = append(streams, StreamStats{
-				ID: f.record.stream, Origin: taken.epoch.Origin, Epoch: taken.epoch.Number,
-				Chunks: int64(f.next - firstChunk), CachedBytes: f.log.size(), FrameAge: now.Sub(taken.frameAt), Requests: f.requests,
-			})
+		if f.endedAt == 0 {
+			streams = append(streams, StreamStats{ID: f.record.stream, CachedBytes: f.log.size(), Requests: f.requests})
 		}
 	}
 	return streams
