@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/recent"
 )
 
 const (
@@ -42,11 +43,11 @@ const (
 // fast link look slow, but not every time. So it falls only when many trains in a
 // row were slow, and only to the fastest of them.
 type capacity struct {
-	rate     float64       // zero until a train has been measured
-	jitter   time.Duration // the mean wait of a train's head that our own packets do not explain
-	baseline baseline
-	queue    time.Duration // that the last train met
-	busyTill time.Duration // the last arrival so far
+	rate     float64                     // zero until a train has been measured
+	jitter   time.Duration               // the mean wait of a train's head that our own packets do not explain
+	baseline recent.Least[time.Duration] // of the delay
+	queue    time.Duration               // that the last train met
+	busyTill time.Duration               // the last arrival so far
 
 	seenAt  mono.Time // when a train last spread out by more than the noise
 	proof   proof     // the train that last raised the rate
@@ -69,11 +70,12 @@ func (c *capacity) observe(t *fate) (queue time.Duration) {
 	if t.received == 0 {
 		return 0
 	}
-	least := c.baseline.observe(t.sentAt, t.delay(t.earliest))
+	c.baseline.Add(t.sentAt, baselineSpan, t.delay(t.earliest))
+	least := c.baseline.Value()
 	queue = t.delay(t.earliest) - least
 	c.queue = queue - c.packetTime()
 	c.observeNoise(t, queue)
-	if c.baseline.young() && c.rate > 0 {
+	if c.baseline.Young() && c.rate > 0 {
 		// The first packets may all have been held up, which flattered their train.
 		c.set(min(c.rate, c.proof.rate(least)))
 	}
@@ -165,23 +167,3 @@ func (c *capacity) packetTime() time.Duration {
 }
 
 func (c *capacity) set(rate float64) { c.rate = min(max(rate, minRate), maxRate) }
-
-// baseline is the least delay of the current span and of the one before it.
-type baseline struct {
-	spans           int
-	since           mono.Time
-	current, former time.Duration
-}
-
-func (b *baseline) observe(now mono.Time, delay time.Duration) (least time.Duration) {
-	if b.spans == 0 {
-		b.current = delay
-	}
-	if now.Sub(b.since) > baselineSpan {
-		*b = baseline{spans: b.spans + 1, since: now, current: delay, former: b.current}
-	}
-	b.current = min(b.current, delay)
-	return min(b.current, b.former)
-}
-
-func (b *baseline) young() bool { return b.spans == 1 }

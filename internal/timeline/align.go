@@ -82,7 +82,7 @@ func (k *track) estimate(lead *track) (media.Position, evidence) {
 	if !k.audio && (slices.Contains(lead.recent, k.timestamp) || slices.Contains(k.recent, lead.timestamp)) {
 		return lead.offset + lead.timeOf(k.timestamp) - k.time, byTimestamps
 	}
-	guess := lead.offset + k.transit.least() - lead.transit.least()
+	guess := lead.offset + k.transit.Value() - lead.transit.Value()
 	if k.report.valid && lead.report.valid {
 		if offset := lead.offset + k.wallAtZero() - lead.wallAtZero(); abs(offset-guess) < plausible {
 			return offset, byReports

@@ -69,7 +69,7 @@ func (t *Timeline) Add(now mono.Time, frame *media.Frame, timestamp uint32, arri
 		t.lead, t.began = k, now
 	case !k.audio && k.placed() && arrived.Sub(t.lead.arrived) > leadSilence:
 		t.lead = k
-		t.margin = k.offset - k.transit.least()
+		t.margin = k.offset - k.transit.Value()
 	}
 	if k == t.lead {
 		t.keepPace(now)
@@ -125,7 +125,7 @@ func (t *Timeline) release(now mono.Time, k *track) {
 // keepPace slews the video layers together when the sender's clock has drifted
 // from ours. Audio follows in rare steps, since decoders conceal any uneven spacing.
 func (t *Timeline) keepPace(now mono.Time) {
-	margin := t.lead.offset - t.lead.transit.least()
+	margin := t.lead.offset - t.lead.transit.Value()
 	if now.Sub(t.began) < settling {
 		t.margin = margin
 	}

@@ -5,6 +5,7 @@ import (
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/recent"
 )
 
 const (
@@ -31,8 +32,8 @@ type track struct {
 	timestamp uint32
 	ticks     int64 // of its own clock since the first frame
 	time      media.Position
-	shift     media.Position // the sum of the jumps taken out
-	transit   floor          // of arrival less time
+	shift     media.Position               // the sum of the jumps taken out
+	transit   recent.Least[media.Position] // of arrival less time
 
 	alignment
 
@@ -56,21 +57,21 @@ type jump struct {
 func (k *track) advance(timestamp uint32, arrived mono.Time, latest *jump) (jumped bool) {
 	clock := media.Ticks(arrived.Sub(mono.Start))
 	if k.began == 0 {
-		k.began, k.transit = arrived, floor{since: arrived, current: clock, previous: clock}
+		k.began = arrived
 	} else {
 		// Unwrapping around the time that has passed survives a pause of any length.
 		elapsed := media.Ticks(arrived.Sub(k.arrived))
 		expected := k.toTicks(elapsed)
 		k.ticks += expected + int64(int32(timestamp-k.timestamp-uint32(expected)))
 		step := k.fromTicks(k.ticks) + k.shift - k.time
-		lateness := clock - (k.time + step) - k.transit.least()
+		lateness := clock - (k.time + step) - k.transit.Value()
 		if jumped = lateness < -jumpEarly || step < -jumpBack || elapsed-step > jumpLate; jumped {
 			k.shift += latest.match(arrived, lateness)
 			k.report, k.recent = report{}, k.recent[:0]
 		}
 		k.time = k.fromTicks(k.ticks) + k.shift
-		k.transit.add(arrived, clock-k.time)
 	}
+	k.transit.Add(arrived, transitPeriod, clock-k.time)
 	k.arrived, k.timestamp = arrived, timestamp
 	k.remember(timestamp)
 	return jumped
@@ -124,19 +125,3 @@ func (k *track) toTicks(p media.Position) int64 { return int64(p) * k.rate() / i
 func (k *track) fromTicks(ticks int64) media.Position {
 	return media.Position(ticks * int64(media.Second) / k.rate())
 }
-
-// floor is the least of the recent samples. Queues only add delay, so the
-// quickest arrival is the best measure of a path.
-type floor struct {
-	since             mono.Time
-	current, previous media.Position
-}
-
-func (f *floor) add(now mono.Time, sample media.Position) {
-	if now.Sub(f.since) > transitPeriod {
-		*f = floor{since: now, current: sample, previous: f.current}
-	}
-	f.current = min(f.current, sample)
-}
-
-func (f *floor) least() media.Position { return min(f.current, f.previous) }
