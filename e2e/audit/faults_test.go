@@ -48,6 +48,14 @@ var (
 			time.Sleep(2500 * time.Millisecond)
 			onNode("origin", kill)(e, f)
 		}},
+		{"storm, and senders flee a short pause", func(e *event, f *fault) {
+			go e.storm(6 * time.Second)
+			time.Sleep(2500 * time.Millisecond)
+			onNode("origin", func(e *event, n *node) func() {
+				defer e.abandon(n)
+				return pause(900*time.Millisecond)(e, n)
+			})(e, f)
+		}},
 		{"storm, and senders restart", func(e *event, _ *fault) {
 			go e.storm(6 * time.Second)
 			time.Sleep(2500 * time.Millisecond)

@@ -23,7 +23,7 @@ import (
 var (
 	seed      = flag.Uint64("seed", 1, "chooses the faults, their times and the viewers")
 	length    = flag.Duration("length", 150*time.Second, "how long faults go on")
-	audience  = flag.Int("viewers", 100, "viewers in each of the three fleets, late joiners aside")
+	audience  = flag.Int("viewers", 100, "viewers in each fleet of thin streams; three times as many come and go")
 	binary    = flag.String("binary", "", "the spillway program; by default it is built")
 	recordDir = flag.String("record", "", "a directory for every packet, request and fault")
 )
@@ -149,9 +149,9 @@ func (f *fleet) restart(n *node) {
 	process.Env, process.Stderr = []string{}, f.log()
 	check(process.Start())
 	n.PID = process.Process.Pid
-	ended := make(chan error, 1)
-	go func() { ended <- process.Wait() }()
-	f.t.Cleanup(func() { <-ended })
+	var running sync.WaitGroup
+	running.Go(func() { _ = process.Wait() })
+	f.t.Cleanup(running.Wait)
 	if !within(patience, n.ready) {
 		f.t.Errorf("%s did not become ready after its restart", n.Name)
 	}

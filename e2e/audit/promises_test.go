@@ -15,7 +15,7 @@ import (
 	"time"
 )
 
-var cast = []habits{
+var thinCast = []habits{
 	{stream: "game", layers: 3, keyEvery: 2 * time.Second, sound: true},
 	{stream: "unaligned", layers: 3, keyEvery: 2 * time.Second, unaligned: true, stack: stack{noRTX: true}},
 	{stream: "unreported", layers: 3, keyEvery: 2 * time.Second, sound: true, stack: stack{bare: true}},
@@ -27,9 +27,17 @@ var cast = []habits{
 // recovery is how long after a fault is undone its effects may last.
 const recovery = 3500 * time.Millisecond
 
-func TestEdgesFail(t *testing.T)        { rehearse(t, 1, edgeHarms) }
-func TestTheTreeFails(t *testing.T)     { rehearse(t, 2, treeHarms) }
-func TestClientsMisbehave(t *testing.T) { rehearse(t, 3, clientHarms) }
+func TestEdgesFail(t *testing.T)        { rehearse(t, 1, thinCast, *audience, edgeHarms) }
+func TestTheTreeFails(t *testing.T)     { rehearse(t, 2, thinCast, *audience, treeHarms) }
+func TestClientsMisbehave(t *testing.T) { rehearse(t, 3, thinCast, *audience, clientHarms) }
+
+func TestAtFullRate(t *testing.T) {
+	cast := slices.Clone(thinCast[:3])
+	for i := range cast {
+		cast[i].heavy = true
+	}
+	rehearse(t, 4, cast, *audience/10, slices.Concat(edgeHarms, treeHarms))
+}
 
 // event is one fleet with its senders and audience.
 type event struct {
@@ -42,22 +50,22 @@ type event struct {
 	viewers []*viewer
 }
 
-func rehearse(t *testing.T, part uint64, harms []harm) {
+func rehearse(t *testing.T, part uint64, cast []habits, viewers int, harms []harm) {
 	t.Parallel()
 	e := &event{
-		fleet:  startFleet(t, fmt.Sprint("--origins 2 --relays 2 --edges 3 --seats ", 4**audience+50)),
+		fleet:  startFleet(t, fmt.Sprint("--origins 2 --relays 2 --edges 3 --seats ", 4*viewers+50)),
 		random: rand.New(rand.NewPCG(*seed, part)), crowd: rand.New(rand.NewPCG(*seed, ^part)),
 	}
 	for i, h := range cast {
-		e.senders = append(e.senders, e.publish(h, e.withRole("origin")[i/4].Name))
+		e.senders = append(e.senders, e.publish(h, e.withRole("origin")[i%3/2].Name))
 		time.Sleep(230 * time.Millisecond) // so that their keyframes differ in phase
 	}
 	time.Sleep(2 * time.Second)
 	var lag atomic.Int64
 	go watchOwnLag(t, &lag)
-	e.admit(*audience, 4*time.Second, time.Hour)
+	e.admit(viewers, 4*time.Second, time.Hour)
 	var latecomers sync.WaitGroup
-	latecomers.Go(func() { e.admit(int(2*length.Seconds()), *length, 12*time.Second) })
+	latecomers.Go(func() { e.admit(3*viewers, *length, 12*time.Second) })
 	faults := e.inflict(harms)
 	latecomers.Wait()
 	time.Sleep(resumeLimit)

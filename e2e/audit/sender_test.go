@@ -32,6 +32,7 @@ type habits struct {
 	stream    string
 	layers    int
 	keyEvery  time.Duration
+	heavy     bool // about 0.7, 2 and 6 Mbit/s
 	vp8       bool
 	sound     bool
 	deaf      bool // ignores keyframe requests
@@ -222,6 +223,9 @@ func (s *sender) writeFrame(t *track, frame truth, first int) {
 		age += 17 * frame.Layer
 	}
 	size := []int{130, 390, 1170}[frame.Layer] * (90 + frame.Index*7%21) / 100
+	if s.heavy {
+		size *= 24
+	}
 	if t.asked.Swap(false) || age%int(s.keyEvery/frameInterval) == 0 {
 		frame.Reference, size = frame.Index, 8*size
 	}

@@ -10,9 +10,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/pion/webrtc/v4"
 )
 
 var plain = habits{stream: "game", layers: 1, keyEvery: 2 * time.Second}
@@ -99,6 +102,27 @@ func TestEveryNodeIsAFrontDoor(t *testing.T) {
 		if get(n.HTTP+"/metrics").status == http.StatusOK || get(n.HTTP+"/debug/pprof/").status == http.StatusOK {
 			t.Errorf("%s shows admin pages at its front door", n.Name)
 		}
+	}
+}
+
+// Pion's own defaults: lines that both send and receive, sound first, and no candidates in the offer.
+func TestAnOfferWithNoCareTaken(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, "--origins 1 --relays 0 --edges 1")
+	f.publishPlain()
+	peer := stack{}.newPeer()
+	defer peer.Close()
+	must(peer.AddTransceiverFromKind(webrtc.RTPCodecTypeAudio))
+	must(peer.AddTransceiverFromKind(webrtc.RTPCodecTypeVideo))
+	var playing atomic.Bool
+	peer.OnTrack(func(track *webrtc.TrackRemote, _ *webrtc.RTPReceiver) {
+		playing.Store(track.Codec().MimeType == h264.MimeType)
+	})
+	offer := must(peer.CreateOffer(nil))
+	check(peer.SetLocalDescription(offer))
+	answer := call(firstFrameLimit, http.MethodPost, f.Nodes[0].HTTP+"/whep/cup/game", f.ViewToken, sdpType, offer.SDP)
+	if err := accept(peer, answer); err != nil || !within(firstFrameLimit, playing.Load) {
+		t.Errorf("no picture after %v: %v", answer, err)
 	}
 }
 
