@@ -13,6 +13,9 @@ const (
 	// Nobody sees less, and some encoders stamp their reports that roughly.
 	driftTolerance = 30 * media.Second / 1000
 	driftTime      = 2 * time.Second
+	// sameCapture is how far a layer is moved to put its frames on the lead's. Pion stamps its reports
+	// by when a frame was written, so on a busy machine they are out by more than media.SameInstant.
+	sameCapture = 20 * media.Second / 1000
 	// plausible is how far reports may contradict arrival. They do so by more
 	// when the sender's wall clock has stepped between one track's and another's.
 	plausible = 2 * media.Second
@@ -63,12 +66,16 @@ func (a *alignment) doubt() { a.evidence = min(a.evidence, byArrival) }
 // align adopts better evidence at once, and corrects lasting drift.
 func (k *track) align(now mono.Time, lead *track) {
 	offset, basis := k.estimate(lead)
+	tolerance := driftTolerance
+	if miss := k.missAt(offset, lead); !k.audio && abs(miss) < sameCapture {
+		offset, tolerance = offset-miss, media.SameInstant
+	}
 	switch {
 	case !k.placed() && basis == byArrival && now.Sub(k.began) < reportWait:
 		// Better evidence may yet come.
 	case basis > k.evidence:
 		k.offset, k.evidence, k.driftSince = offset, basis, 0
-	case basis < k.evidence || abs(offset-k.offset) <= driftTolerance:
+	case basis < k.evidence || abs(offset-k.offset) <= tolerance:
 		k.driftSince = 0
 	case k.driftSince == 0:
 		k.driftSince = now
@@ -89,6 +96,19 @@ func (k *track) estimate(lead *track) (media.Position, evidence) {
 		}
 	}
 	return guess, byArrival
+}
+
+// missAt returns how closely, at best, an offset puts one of k's recent frames on one of the lead's.
+func (k *track) missAt(offset media.Position, lead *track) media.Position {
+	closest := sameCapture
+	for _, ours := range k.recent {
+		for _, theirs := range lead.recent {
+			if miss := k.timeOf(ours) + offset - lead.timeOf(theirs) - lead.offset; abs(miss) < abs(closest) {
+				closest = miss
+			}
+		}
+	}
+	return closest
 }
 
 // wallAtZero returns what the sender's wall clock read when the track's time was zero.

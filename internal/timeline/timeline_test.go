@@ -17,10 +17,11 @@ const (
 
 // source is one track of a simulated sender.
 type source struct {
-	base        uint32
-	delay       time.Duration
-	reportEvery int // frames; zero for never
-	stopped     bool
+	base         uint32
+	delay        time.Duration
+	reportEvery  int // frames; zero for never
+	reportedLate time.Duration
+	stopped      bool
 
 	next      int // the instant to send next
 	positions map[int]media.Position
@@ -81,7 +82,7 @@ func (s *studio) send(slot media.Track, k *source) {
 	s.instants[frame] = k.next
 	s.Add(s.now, frame, timestamp, s.now)
 	if k.reportEvery > 0 && k.next%k.reportEvery == k.reportEvery/2 {
-		wall := 3_900_000_000*time.Second + captured + s.idle + s.wallStep + time.Duration(s.random.IntN(1000))*time.Microsecond
+		wall := 3_900_000_000*time.Second + captured + s.idle + s.wallStep + k.reportedLate + time.Duration(s.random.IntN(1000))*time.Microsecond
 		s.Report(slot, uint64(wall/time.Second)<<32|uint64(wall%time.Second)<<32/uint64(time.Second), timestamp)
 	}
 }
@@ -142,6 +143,18 @@ func TestLateReportsCorrectAGuess(t *testing.T) {
 		}
 		s.run(8 * time.Second)
 		s.wantAllAligned(t, 200)
+	}
+}
+
+func TestAReportThatWasStampedLateMisplacesNoLayer(t *testing.T) {
+	// The smaller error is under half a frame, and must never show. The other lasts until good reports outweigh it.
+	for late, from := range map[time.Duration]int{8 * time.Millisecond: 0, 25 * time.Millisecond: 200} {
+		s := newStudio(t)
+		s.sources[1].reportedLate = late
+		s.run(time.Second)
+		s.sources[1].reportedLate = 0
+		s.run(6 * time.Second)
+		s.wantAligned(t, 1, from, media.SameInstant)
 	}
 }
 
