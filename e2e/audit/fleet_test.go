@@ -25,6 +25,7 @@ var (
 	length    = flag.Duration("length", 150*time.Second, "how long faults go on")
 	audience  = flag.Int("viewers", 100, "viewers in each fleet of thin streams; three times as many come and go")
 	binary    = flag.String("binary", "", "the spillway program; by default it is built")
+	buffer    = flag.Int("buffer", 0, "bytes of receive buffer for each client; 0 is the kernel's default")
 	recordDir = flag.String("record", "", "a directory for every packet, request and fault")
 )
 

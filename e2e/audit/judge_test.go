@@ -122,7 +122,7 @@ func (j *judge) wait(promise string, s *sender, wait span, limit, keyWantedAt ti
 func (j *judge) viewer(v *viewer, who string) {
 	j.counts["viewers"]++
 	for _, a := range v.attempts {
-		recent := span{a.from - firstFrameLimit, a.to}
+		recent := span{a.from - firstFrameLimit, a.to + freeze/4} // a sender learns that it is down a little after the fleet
 		down := !slices.ContainsFunc(v.senders, func(s *sender) bool { return s.sending(recent) >= recent.to-recent.from-frameInterval })
 		if a.status != 0 && a.status != http.StatusCreated && (a.reason() != "not-live" || !down) {
 			j.find("P4 refused while there is room", "at %v (%s) %v: %s", a.from, j.faultIn(a.span).name, a.reply, who)

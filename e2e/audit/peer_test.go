@@ -11,6 +11,8 @@ import (
 	"github.com/pion/ice/v4"
 	"github.com/pion/interceptor"
 	"github.com/pion/logging"
+	"github.com/pion/transport/v5"
+	"github.com/pion/transport/v5/stdnet"
 	"github.com/pion/webrtc/v4"
 )
 
@@ -51,8 +53,20 @@ func (s stack) newPeer() *webrtc.PeerConnection {
 	settings.SetRemoteIPFilter(net.IP.IsLoopback)
 	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4})
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
+	settings.SetNet(roomyNet{must(stdnet.NewNet())})
 	api := webrtc.NewAPI(webrtc.WithMediaEngine(media), webrtc.WithInterceptorRegistry(interceptors), webrtc.WithSettingEngine(settings))
 	return must(api.NewPeerConnection(webrtc.Configuration{Certificates: []webrtc.Certificate{*certificate}}))
+}
+
+// roomyNet enlarges sockets' receive buffers, if that is asked for. Pion leaves them at the kernel's default.
+type roomyNet struct{ transport.Net }
+
+func (n roomyNet) ListenUDP(network string, address *net.UDPAddr) (transport.UDPConn, error) {
+	conn, err := n.Net.ListenUDP(network, address)
+	if err == nil && *buffer > 0 {
+		err = conn.SetReadBuffer(*buffer)
+	}
+	return conn, err
 }
 
 // newReceiver returns a peer with video lines and then audio lines.

@@ -32,6 +32,7 @@ type viewer struct {
 	edge    *Edge
 	session *transport.Session
 	number  int64 // in order of admission
+	browser bool  // it offered the playout delay, so it has a browser's large socket buffer
 	streams []stream
 	shard   *shardState // nil until connected
 
@@ -69,6 +70,7 @@ type sound struct {
 
 func newViewer(e *Edge, request signal.WatchRequest, offered *offer.Viewer) *viewer {
 	v := &viewer{edge: e, streams: make([]stream, len(request.Streams)), asked: mono.Now(), repairs: firstRepairs}
+	v.browser = offered.Video[0].PlayoutDelay != 0
 	for i, wish := range request.Streams {
 		id := media.StreamID{Broadcast: request.Broadcast, Stream: wish.Stream}
 		s := &v.streams[i]
@@ -105,6 +107,9 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	if v.shard == nil {
 		v.shard = &v.edge.shards[conn.Shard()]
 		v.link = lastmile.NewLink(now, rand.Uint64(), v.streams[0].video.Numbered())
+		if !v.browser {
+			v.link.BeGentle()
+		}
 		return now.Add(settleTime)
 	}
 	ignored, fed := v.ignoredFor(now, conn), v.edge.fed(now)

@@ -75,6 +75,15 @@ func TestMissing(t *testing.T) {
 	}
 }
 
+func TestGentleTrainsFitADefaultSocketBuffer(t *testing.T) {
+	l := NewLink(mono.Start, 1, false)
+	l.BeGentle()
+	l.Sent(mono.Start, 0, 0, packetSize)
+	if allowance := l.Allowance(mono.Start.Add(2 * patience)); allowance != gentleBurst {
+		t.Errorf("a train may be %d bytes", allowance)
+	}
+}
+
 func addReports(f *testing.F) {
 	f.Add(reportOf(f, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17))
 	f.Add(reportOf(f, 3, 1, 3, 5, 6, 20, 21, 300))

@@ -57,6 +57,9 @@ func NewLink(now mono.Time, seed uint64, transportCC bool) *Link {
 	}
 }
 
+// BeGentle keeps trains short, for a viewer whose socket may have a small buffer.
+func (l *Link) BeGentle() { l.pacer.longest = gentleBurst }
+
 // Sent records one train of datagrams that left back to back at now: their bytes,
 // and how many of them carry transport-wide numbers, from first on.
 func (l *Link) Sent(now mono.Time, first repair.Seq, packets, bytes int) {

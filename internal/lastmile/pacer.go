@@ -20,6 +20,8 @@ const (
 	// media or a usual keyframe, and fits the socket buffer that a browser gets on Linux.
 	minBurst = 8 * packetSize
 	maxBurst = 128_000
+	// gentleBurst lets a reader be 20 ms late with the kernel's default buffer, which holds about 90 packets.
+	gentleBurst = 32_000
 	// idleTime is how much of its pace a viewer must leave unused to have no backlog.
 	idleTime = 30 * time.Millisecond
 	// longestPause is less than a player's buffer.
@@ -31,6 +33,7 @@ const (
 // pacer is a token bucket in bytes.
 type pacer struct {
 	rate, burst float64
+	longest     float64 // the most that burst may be
 	credit      float64 // negative after an overshoot
 	filledAt    mono.Time
 
@@ -40,12 +43,12 @@ type pacer struct {
 }
 
 func newPacer(now mono.Time) pacer {
-	return pacer{rate: openingRate, burst: minBurst, credit: minBurst, filledAt: now, busySince: now}
+	return pacer{rate: openingRate, burst: minBurst, longest: maxBurst, credit: minBurst, filledAt: now, busySince: now}
 }
 
 func (p *pacer) refill(now mono.Time, capacity float64, jitter time.Duration) {
 	p.rate = paceShare * capacity
-	p.burst = min(max(bytesIn(burstTime+jitterBursts*jitter, capacity), minBurst), maxBurst)
+	p.burst = min(max(bytesIn(burstTime+jitterBursts*jitter, capacity), minBurst), p.longest)
 	credit := p.credit + bytesIn(max(now.Sub(p.filledAt), 0), p.rate)
 	p.credit, p.filledAt = min(credit, p.burst), max(p.filledAt, now)
 	if p.unused += credit - p.credit; p.unused > bytesIn(idleTime, p.rate) {
