@@ -1,10 +1,6 @@
 package fleet
 
 import (
-	"cmp"
-	"fmt"
-	"hash/fnv"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 )
@@ -32,94 +28,3 @@ type Member struct {
 
 // Has reports whether the member has the role.
 func (m Member) Has(role Role) bool { return slices.Contains(m.Roles, role) }
-
-// View is the member list at one moment. It never changes, and nor may its
-// slices, which are sorted by name.
-type View struct {
-	// Alive holds the members that gossip can reach, this node included.
-	Alive []Member
-	// Absent holds those that it lately could. They may well be serving: it can
-	// be gossip alone that is blocked, and nothing that plays depends on gossip.
-	Absent []Member
-
-	byName map[string]Member
-	byRole map[Role][]Member
-	byZone map[roleInZone][]Member
-	doors  map[string][]Member // by zone
-	digest []byte              // of the names in Alive
-}
-
-type roleInZone struct {
-	role Role
-	zone string
-}
-
-func newView(alive, absent []Member) *View {
-	v := &View{
-		Alive: alive, Absent: absent,
-		byName: make(map[string]Member, len(alive)+len(absent)),
-		byRole: map[Role][]Member{}, byZone: map[roleInZone][]Member{}, doors: map[string][]Member{},
-	}
-	byName := func(a, b Member) int { return cmp.Compare(a.Name, b.Name) }
-	slices.SortFunc(alive, byName)
-	slices.SortFunc(absent, byName)
-	for _, member := range slices.SortedFunc(slices.Values(slices.Concat(alive, absent)), byName) {
-		v.byName[member.Name] = member
-		for _, role := range member.Roles {
-			place := roleInZone{role, member.Zone}
-			v.byRole[role] = append(v.byRole[role], member)
-			v.byZone[place] = append(v.byZone[place], member)
-		}
-	}
-	names := fnv.New64a()
-	for _, member := range alive {
-		fmt.Fprintln(names, member.Name)
-		if member.URL != "" {
-			v.doors[member.Zone] = append(v.doors[member.Zone], member)
-		}
-	}
-	v.digest = names.Sum(nil)
-	return v
-}
-
-// Find returns the member of the given name, alive or absent.
-func (v *View) Find(name string) (Member, bool) {
-	member, ok := v.byName[name]
-	return member, ok
-}
-
-// WithRole returns the members that have the role, alive or absent.
-func (v *View) WithRole(role Role) []Member { return v.byRole[role] }
-
-// InZone is WithRole for one zone.
-func (v *View) InZone(role Role, zone string) []Member { return v.byZone[roleInZone{role, zone}] }
-
-// SampleDoors picks at random among the live members whose front door clients
-// can reach: up to n in the given zone, and up to n elsewhere.
-func (v *View) SampleDoors(zone string, n int) (near, far []Member) {
-	for other, doors := range v.doors {
-		if other != zone {
-			far = append(far, Sample(doors, n)...)
-		}
-	}
-	return Sample(v.doors[zone], n), Sample(far, n)
-}
-
-// Sample returns n of the members at random, or all if there are no more. Its
-// cost does not depend on how many there are.
-func Sample(members []Member, n int) []Member {
-	n = min(n, len(members))
-	picked := make([]int, 0, n)
-	for top := len(members) - n; top < len(members); top++ { // Floyd's algorithm
-		i := rand.N(top + 1)
-		if slices.Contains(picked, i) {
-			i = top
-		}
-		picked = append(picked, i)
-	}
-	sample := make([]Member, n)
-	for to, from := range rand.Perm(n) {
-		sample[to] = members[picked[from]]
-	}
-	return sample
-}

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"encoding/json"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -87,14 +86,4 @@ func (r *roster) forget(now mono.Time) {
 			r.view.Store(nil)
 		}
 	}
-}
-
-// covers reports whether live members have all of the member's roles.
-func (v *View) covers(member Member) bool {
-	for _, role := range member.Roles {
-		if !slices.ContainsFunc(v.Alive, func(other Member) bool { return other.Has(role) }) {
-			return false
-		}
-	}
-	return true
 }

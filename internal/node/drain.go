@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"spillway.example/spillway/internal/fleet"
 )
 
 // drainWithin allows for two of the longest groups that an edge carries.
@@ -34,4 +37,19 @@ func (n *Node) Drain() <-chan struct{} {
 		}()
 	})
 	return n.drain.done
+}
+
+// drainRoles empties the edge first, because its viewers need the feed until they have moved.
+func (n *Node) drainRoles(ctx context.Context) (err error) {
+	if n.edge != nil {
+		err = n.edge.Drain(ctx)
+	}
+	if n.origin != nil {
+		err = errors.Join(err, n.origin.Drain(ctx))
+	}
+	if !n.plan.has(fleet.Origin) && !n.plan.has(fleet.Relay) {
+		return err
+	}
+	// Children that hear a goodbye resume at another parent, from their last packet.
+	return errors.Join(err, n.trees[0].Close())
 }

@@ -1,22 +1,14 @@
 package node
 
 import (
-	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/fleet"
-	"spillway.example/spillway/internal/frontdoor"
-	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/origin"
-	"spillway.example/spillway/internal/placement"
-	"spillway.example/spillway/internal/signal"
 	"spillway.example/spillway/internal/transport"
 )
 
@@ -30,6 +22,8 @@ type roles struct {
 	trees []*cascade.Node
 }
 
+// spareThreads are for the feed and for handshakes. Busy shards never yield, and with threads
+// to spare the kernel shares the cores out, far sooner than Go would.
 const spareThreads = 2
 
 func (r *roles) lowest() *cascade.Node { return r.trees[len(r.trees)-1] }
@@ -41,8 +35,6 @@ func (n *Node) startRoles() (err error) {
 		if err != nil {
 			return fmt.Errorf("--media: %w", err)
 		}
-		// Busy shards never yield. With a thread each to spare for the feed and for
-		// handshakes, the kernel shares the cores out, far sooner than Go would.
 		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), n.endpoint.Shards()+spareThreads))
 	}
 	// Sessions close before the trees that they publish to.
@@ -101,64 +93,4 @@ func (n *Node) parents() (peers []cascade.Peer) {
 		}
 	}
 	return peers
-}
-
-// hints returns the tree's sample of edges.
-func (n *Node) hints() []placement.Candidate {
-	sample := n.lowest().Edges()
-	candidates := make([]placement.Candidate, len(sample))
-	for i, edge := range sample {
-		candidates[i] = placement.Candidate{Name: edge.Name, Near: edge.Zone == n.plan.Zone, Load: &sample[i].Load, At: edge.At}
-	}
-	return candidates
-}
-
-// liveStreams puts streams with sound first, as the likeliest main pictures.
-func (n *Node) liveStreams() ([]media.StreamID, error) {
-	if !n.lowest().Ready() {
-		return nil, signal.Refuse(signal.Unfed, "the edge reaches no origin")
-	}
-	var loud, mute []media.StreamID
-	for _, stream := range slices.SortedFunc(slices.Values(n.lowest().Streams()), byStreamName) {
-		if publication := n.edge.Publication(stream.ID); publication != nil && publication.Audio().Rate() > 0 {
-			loud = append(loud, stream.ID)
-		} else {
-			mute = append(mute, stream.ID)
-		}
-	}
-	return append(loud, mute...), nil
-}
-
-func byStreamName(a, b cascade.StreamStats) int { return cmp.Compare(a.ID.Stream, b.ID.Stream) }
-
-func (n *Node) desk() frontdoor.Desk {
-	desk := frontdoor.Desk{Draining: n.drain.begun.Load, Session: func(id string) (frontdoor.Session, bool) {
-		if n.endpoint == nil {
-			return nil, false
-		}
-		session := n.endpoint.Session(id)
-		return session, session != nil
-	}}
-	if n.edge != nil {
-		desk.Edge, desk.Streams = n.edge, n.liveStreams
-	}
-	if n.origin != nil {
-		desk.Origin = n.origin
-	}
-	return desk
-}
-
-// drainRoles empties the edge first, because its viewers need the feed until they have moved.
-func (n *Node) drainRoles(ctx context.Context) (err error) {
-	if n.edge != nil {
-		err = n.edge.Drain(ctx)
-	}
-	if n.origin != nil {
-		err = errors.Join(err, n.origin.Drain(ctx))
-	}
-	if !n.plan.has(fleet.Origin) && !n.plan.has(fleet.Relay) {
-		return err
-	}
-	// Children that hear a goodbye resume at another parent, from their last packet.
-	return errors.Join(err, n.trees[0].Close())
 }

@@ -100,22 +100,3 @@ func (t *track) deliver(now mono.Time, whole *assemble.Frame) {
 
 // skip lets the codec see a frame that cannot be sent: it may bring parameter sets, or show a bad setting.
 func (t *track) skip(_ mono.Time, whole *assemble.Frame) { _, _ = t.recutter.Recut(whole.Payloads) }
-
-// meter measures a bitrate over successive periods.
-type meter struct {
-	since mono.Time
-	bytes int
-	rate  int // bit/s over the last whole period
-}
-
-func (m *meter) add(bytes int) { m.bytes += bytes }
-
-func (m *meter) measure(now mono.Time, period time.Duration) int {
-	if m.since == 0 {
-		m.since = now
-	}
-	if elapsed := now.Sub(m.since); elapsed >= period {
-		*m = meter{since: now, rate: int(float64(m.bytes) * 8 / elapsed.Seconds())}
-	}
-	return m.rate
-}

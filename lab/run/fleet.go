@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -111,36 +110,6 @@ func (f *fleet) startCold(ctx context.Context, progress io.Writer) error {
 
 // holds reports whether the node runs on this machine.
 func (f *fleet) holds(name string) bool { return f.nodes[name] != nil }
-
-// pin gives each edge cores of its own, and confines the lab and the other nodes to the rest.
-func (f *fleet) pin(edgeCores int) error {
-	if edgeCores == 0 {
-		return nil
-	}
-	all, err := allowedCores(0)
-	if err != nil {
-		return err
-	}
-	edges := f.Role(string(scenario.Edge))
-	// The audience does about as much work as the edges, so with fewer cores than they have it would lag.
-	taken := edgeCores * len(edges)
-	if len(all) < 2*taken {
-		return fmt.Errorf("that takes %d cores and as many for the lab, and this machine has %d", taken, len(all))
-	}
-	if err := confineSelf(all[taken:]); err != nil {
-		return err
-	}
-	f.unpin = func() { _ = confineSelf(all) } // the run is over, so a failure harms nothing
-	for _, n := range f.Nodes {
-		n.CPUs = all[taken:]
-	}
-	for i, edge := range edges {
-		edge.CPUs = all[i*edgeCores : (i+1)*edgeCores]
-		f.nodes[edge.Name].account.Cores = edgeCores
-		edge.Argv = append(edge.Argv, "--shards", strconv.Itoa(edgeCores))
-	}
-	return nil
-}
 
 func (f *fleet) close() {
 	f.Close()

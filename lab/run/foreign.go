@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -53,15 +52,4 @@ func Against(ctx context.Context, s *scenario.Scenario, server Foreign, progress
 	}
 	r.Nodes = []record.Node{meter.account}
 	return r, nil
-}
-
-// keepOff confines the lab to the cores that another process may not use, until release is called.
-func keepOff(pid int) (release func()) {
-	ours, _ := allowedCores(0) // where cores cannot be listed there are none to choose among
-	theirs, _ := allowedCores(pid)
-	free := slices.DeleteFunc(slices.Clone(ours), func(core int) bool { return slices.Contains(theirs, core) })
-	if len(free) == 0 || confineSelf(free) != nil {
-		return func() {}
-	}
-	return func() { _ = confineSelf(ours) } // the run is over, so a failure harms nothing
 }

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -145,53 +144,4 @@ func (f *Fault) effect(role Role) record.Effect {
 		return record.BadViewers
 	}
 	return record.Other
-}
-
-// FitsMachines reports a fault that cannot be done when no one process holds the whole fleet.
-func (s *Scenario) FitsMachines() error {
-	for _, f := range s.Faults {
-		if f.Do == BlockGossip || f.Do == RollingRestart {
-			return fmt.Errorf("the fault at %v: %s needs the whole fleet on one machine", f.At, f.Do)
-		}
-		if f.Target.Choice != Nobody && f.Target.Known(s.Fleet) == nil {
-			return fmt.Errorf("the fault at %v: machines cannot agree on which is %q; name the nodes", f.At, f.Target)
-		}
-	}
-	return nil
-}
-
-// Complete makes sure that a merged record holds the scenario's whole audience, and all of its nodes
-// or none. Parts that run apart record no faults, so it adds those at the scenario's times.
-func (s *Scenario) Complete(r *record.Record) error {
-	if planned := len(s.Visits(0, 1)); len(r.Viewers) != planned {
-		return fmt.Errorf("the records hold %d viewers, but the scenario has %d: a shard is missing, or --viewers, --seed or --duration differs from the run's",
-			len(r.Viewers), planned)
-	}
-	if planned := s.Fleet.Size(AnyRole); len(r.Nodes) > 0 && len(r.Nodes) != planned {
-		return fmt.Errorf("the records hold %d nodes, but the scenario has %d: a machine's record is missing", len(r.Nodes), planned)
-	}
-	if len(r.Faults) == 0 {
-		r.Faults = s.schedule()
-	}
-	if edge := slices.IndexFunc(r.Nodes, func(n record.Node) bool { return n.Role == string(Edge) }); edge >= 0 {
-		s.Fleet.EdgeCores = r.Nodes[edge].Cores // the machine may have been too small to pin them
-	}
-	return nil
-}
-
-// schedule returns the faults as the record would have them, had each been done on time.
-func (s *Scenario) schedule() []record.Fault {
-	var faults []record.Fault
-	for i := range s.Faults {
-		f := &s.Faults[i]
-		role, count := f.Target.Hits(s.Fleet)
-		span := record.Span{From: record.ToMillis(f.At), To: record.ToMillis(f.At + f.For)}
-		if f.For == 0 && f.Do != Restart {
-			span.To = record.ToMillis(s.Duration)
-		}
-		entry := f.Entry(role, f.Target.String())
-		entry.Span, entry.Nodes, entry.Count = span, f.Target.Known(s.Fleet), count
-		faults = append(faults, entry)
-	}
-	return faults
 }

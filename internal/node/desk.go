@@ -1,0 +1,57 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+
+	"spillway.example/spillway/internal/cascade"
+	"spillway.example/spillway/internal/frontdoor"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/placement"
+	"spillway.example/spillway/internal/signal"
+)
+
+// hints returns the tree's sample of edges.
+func (n *Node) hints() []placement.Candidate {
+	sample := n.lowest().Edges()
+	candidates := make([]placement.Candidate, len(sample))
+	for i, edge := range sample {
+		candidates[i] = placement.Candidate{Name: edge.Name, Near: edge.Zone == n.plan.Zone, Load: &sample[i].Load, At: edge.At}
+	}
+	return candidates
+}
+
+// liveStreams puts streams with sound first, as the likeliest main pictures.
+func (n *Node) liveStreams() ([]media.StreamID, error) {
+	if !n.lowest().Ready() {
+		return nil, signal.Refuse(signal.Unfed, "the edge reaches no origin")
+	}
+	var loud, mute []media.StreamID
+	for _, stream := range slices.SortedFunc(slices.Values(n.lowest().Streams()), byStreamName) {
+		if publication := n.edge.Publication(stream.ID); publication != nil && publication.Audio().Rate() > 0 {
+			loud = append(loud, stream.ID)
+		} else {
+			mute = append(mute, stream.ID)
+		}
+	}
+	return append(loud, mute...), nil
+}
+
+func byStreamName(a, b cascade.StreamStats) int { return cmp.Compare(a.ID.Stream, b.ID.Stream) }
+
+func (n *Node) desk() frontdoor.Desk {
+	desk := frontdoor.Desk{Draining: n.drain.begun.Load, Session: func(id string) (frontdoor.Session, bool) {
+		if n.endpoint == nil {
+			return nil, false
+		}
+		session := n.endpoint.Session(id)
+		return session, session != nil
+	}}
+	if n.edge != nil {
+		desk.Edge, desk.Streams = n.edge, n.liveStreams
+	}
+	if n.origin != nil {
+		desk.Origin = n.origin
+	}
+	return desk
+}

@@ -1,0 +1,26 @@
+package origin
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+// meter measures a bitrate over successive periods.
+type meter struct {
+	since mono.Time
+	bytes int
+	rate  int // bit/s over the last whole period
+}
+
+func (m *meter) add(bytes int) { m.bytes += bytes }
+
+func (m *meter) measure(now mono.Time, period time.Duration) int {
+	if m.since == 0 {
+		m.since = now
+	}
+	if elapsed := now.Sub(m.since); elapsed >= period {
+		*m = meter{since: now, rate: int(float64(m.bytes) * 8 / elapsed.Seconds())}
+	}
+	return m.rate
+}
