@@ -19,6 +19,7 @@ import (
 	pionmedia "github.com/pion/webrtc/v4/pkg/media"
 
 	"spillway.example/spillway/client"
+	"spillway.example/spillway/internal/testkit"
 )
 
 // otherServer is a WHEP server that shares no code with Spillway: Pion's full ICE agent and PeerConnection.
@@ -40,13 +41,6 @@ func picture(number int) []byte {
 	return append([]byte{0, 0, 0, 1, 0x67, 0x42, 0xe0, 0x1f, 0xda, 0, 0, 0, 1, 0x68, 0xce, 0x3c, 0x80}, slice...)
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func (s *otherServer) start(t *testing.T) (url string) {
 	var settings webrtc.SettingEngine
 	settings.SetIncludeLoopbackCandidate(true)
@@ -55,16 +49,16 @@ func (s *otherServer) start(t *testing.T) (url string) {
 	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4})
 	settings.SetSRTPProtectionProfiles(s.profile)
 	if s.tcp {
-		mux := webrtc.NewICETCPMux(nil, must(net.Listen("tcp4", "127.0.0.1:0")), 64)
+		mux := webrtc.NewICETCPMux(nil, testkit.Must(net.Listen("tcp4", "127.0.0.1:0")), 64)
 		t.Cleanup(func() { mux.Close() })
 		settings.SetICETCPMux(mux)
 		settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeTCP4})
 	}
-	must(0, settings.SetAnsweringDTLSRole(s.role))
-	peer := must(webrtc.NewAPI(webrtc.WithSettingEngine(settings)).NewPeerConnection(webrtc.Configuration{}))
+	testkit.Must(0, settings.SetAnsweringDTLSRole(s.role))
+	peer := testkit.Must(webrtc.NewAPI(webrtc.WithSettingEngine(settings)).NewPeerConnection(webrtc.Configuration{}))
 	t.Cleanup(func() { peer.Close() })
-	track := must(webrtc.NewTrackLocalStaticSample(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeH264}, "video", "game"))
-	must(peer.AddTrack(track))
+	track := testkit.Must(webrtc.NewTrackLocalStaticSample(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeH264}, "video", "game"))
+	testkit.Must(peer.AddTrack(track))
 	go func() {
 		for number := 0; t.Context().Err() == nil; number++ {
 			_ = track.WriteSample(pionmedia.Sample{Data: picture(number), Duration: 10 * time.Millisecond})
@@ -77,7 +71,7 @@ func (s *otherServer) start(t *testing.T) (url string) {
 	mux.HandleFunc("POST /game/whep", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Location", "whep/1")
 		w.WriteHeader(http.StatusCreated)
-		_, _ = io.WriteString(w, s.answer(t, peer, string(must(io.ReadAll(r.Body)))))
+		_, _ = io.WriteString(w, s.answer(t, peer, string(testkit.Must(io.ReadAll(r.Body)))))
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -85,16 +79,16 @@ func (s *otherServer) start(t *testing.T) (url string) {
 }
 
 func (s *otherServer) answer(t *testing.T, peer *webrtc.PeerConnection, offer string) string {
-	must(0, peer.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: offer}))
+	testkit.Must(0, peer.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: offer}))
 	gathered := webrtc.GatheringCompletePromise(peer)
-	must(0, peer.SetLocalDescription(must(peer.CreateAnswer(nil))))
+	testkit.Must(0, peer.SetLocalDescription(testkit.Must(peer.CreateAnswer(nil))))
 	<-gathered
 	answer := peer.LocalDescription().SDP
 	if s.hideSSRC {
 		answer = regexp.MustCompile(`a=ssrc.*\n`).ReplaceAllString(answer, "")
 	}
 	if s.tcp { // a UDP candidate that swallows everything, as behind a firewall
-		silent := must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+		silent := testkit.Must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 		t.Cleanup(func() { silent.Close() })
 		_, port, _ := net.SplitHostPort(silent.LocalAddr().String())
 		answer += "a=candidate:9 1 udp 2130706431 127.0.0.1 " + port + " typ host\r\n"
@@ -116,9 +110,9 @@ func TestWatchesOtherServers(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			first := must(viewer.Next(ctx))
+			first := testkit.Must(viewer.Next(ctx))
 			number := int(first.Data[len(first.Data)-1]) - 10
-			for frame, end := first, number+25; number < end; frame, number = must(viewer.Next(ctx)), number+1 {
+			for frame, end := first, number+25; number < end; frame, number = testkit.Must(viewer.Next(ctx)), number+1 {
 				if !first.Key || frame.Key != (number%10 == 0) || !bytes.Equal(frame.Data, picture(number)) {
 					t.Fatalf("frame %d is not what was sent", number)
 				}

@@ -1,6 +1,10 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"spillway.example/spillway/internal/testkit"
+)
 
 func TestNodesEndEvenIfUpIsKilled(t *testing.T) {
 	t.Parallel()
@@ -9,6 +13,6 @@ func TestNodesEndEvenIfUpIsKilled(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, node := range s.Nodes {
-		eventually(t, node.Name+" is gone", func() bool { return statusOf(node.Admin+"/healthz") == 0 })
+		testkit.Eventually(t, patience, node.Name+" is gone", func() bool { return statusOf(node.Admin+"/healthz") == 0 })
 	}
 }

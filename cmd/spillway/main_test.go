@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"spillway.example/spillway/internal/testkit"
 )
 
 // TestMain makes the test binary the program whenever its first argument is a command.
@@ -69,21 +71,15 @@ func background(t *testing.T, argv ...string) *exec.Cmd {
 	return cmd
 }
 
-func eventually(t *testing.T, what string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("it never came about that %s", what)
-		}
-	}
-}
+// patience is how long a condition may take on a busy machine.
+const patience = 30 * time.Second
 
 func up(t *testing.T, flags ...string) (*exec.Cmd, state) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "state.json")
 	cmd := background(t, append([]string{os.Args[0], "up", "--state", path}, flags...)...)
 	var text []byte
-	eventually(t, "the state file appears", func() bool { text, _ = os.ReadFile(path); return text != nil })
+	testkit.Eventually(t, patience, "the state file appears", func() bool { text, _ = os.ReadFile(path); return text != nil })
 	var s state
 	if err := json.Unmarshal(text, &s); err != nil {
 		t.Fatalf("the state file is not whole: %v", err)
@@ -153,14 +149,14 @@ func TestArgvRestartsANodeThatUpLeavesDead(t *testing.T) {
 	_, s := up(t, "--origins", "1", "--relays", "0", "--edges", "1")
 	for _, node := range s.Nodes {
 		_ = syscall.Kill(node.PID, syscall.SIGKILL)
-		eventually(t, node.Name+" is dead", func() bool { return !alive(node.PID) })
+		testkit.Eventually(t, patience, node.Name+" is dead", func() bool { return !alive(node.PID) })
 	}
 	var restarted []*exec.Cmd
 	for _, node := range s.Nodes {
 		restarted = append(restarted, background(t, node.Argv...))
 	}
 	background(t, os.Args[0], "publish", s.Nodes[1].HTTP+"/whip/cup/game", "--token", s.PublishToken, "--layers", "200kbit", "--wait")
-	eventually(t, "the edge is ready", func() bool { return ready(s.Nodes[1].Admin) })
+	testkit.Eventually(t, patience, "the edge is ready", func() bool { return ready(s.Nodes[1].Admin) })
 	mustRun(t, "First picture", "watch", s.Nodes[0].HTTP+"/whep/cup/game", "--token", s.ViewToken, "--wait", "--duration", "5s")
 	for _, cmd := range restarted {
 		_ = cmd.Process.Signal(syscall.SIGTERM)

@@ -8,6 +8,7 @@ import (
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/testkit"
 )
 
 // counter is a sink that only counts.
@@ -26,7 +27,7 @@ func BenchmarkRelay(b *testing.B) {
 			relay := start(b, Config{Name: "relay", Tier: Relay}, origin)
 			var sink counter
 			for i := range children {
-				await(b, "an edge is ready", start(b, Config{Name: fmt.Sprint("edge-", i), Tier: Edge, Sink: &sink}, relay).Ready)
+				testkit.Eventually(b, patience, "an edge is ready", start(b, Config{Name: fmt.Sprint("edge-", i), Tier: Edge, Sink: &sink}, relay).Ready)
 			}
 			mix := newMix(b, origin)
 			busy := relay.Busy()
@@ -34,7 +35,7 @@ func BenchmarkRelay(b *testing.B) {
 				mix.playSecond()
 			}
 			share := 100 * float64(relay.Busy()-busy) / float64(b.Elapsed())
-			await(b, "every edge has every frame", func() bool { return sink.frames.Load() == mix.frames*int64(children) })
+			testkit.Eventually(b, patience, "every edge has every frame", func() bool { return sink.frames.Load() == mix.frames*int64(children) })
 			b.ReportMetric(share, "%core")
 			b.ReportMetric(share/float64(children), "%core/child")
 		})

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/testkit"
 )
 
 func TestStrangersTieUpLittleAndDisturbNoLink(t *testing.T) {
@@ -43,7 +44,7 @@ func TestStrangersTieUpLittleAndDisturbNoLink(t *testing.T) {
 		t.Fatal("no handshake was begun")
 	}
 	s.reaches(t, &sink)
-	await(t, "the handshakes are abandoned", func() bool { return open() == 1 })
+	testkit.Eventually(t, patience, "the handshakes are abandoned", func() bool { return open() == 1 })
 }
 
 func TestSecretRotatesUnderAStandingLink(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/testkit"
 )
 
 var (
@@ -84,14 +85,8 @@ func start(t testing.TB, config Config, parents ...*Node) *Node {
 	return n
 }
 
-func await(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(15 * time.Second); !done(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", what)
-		}
-	}
-}
+// patience is how long a condition may take on a busy machine.
+const patience = 15 * time.Second
 
 // source publishes one layer of numbered frames, of which the first is the only keyframe.
 type source struct {
@@ -123,7 +118,7 @@ func (s *source) send(frames int) {
 // reaches waits for the sink to have all that was sent, and nothing else.
 func (s *source) reaches(t *testing.T, sink *recorder) {
 	t.Helper()
-	await(t, "every frame has arrived", func() bool { frames, _ := sink.seen(); return len(frames) >= len(s.sent) })
+	testkit.Eventually(t, patience, "every frame has arrived", func() bool { frames, _ := sink.seen(); return len(frames) >= len(s.sent) })
 	frames, _ := sink.seen()
 	if !slices.EqualFunc(frames, s.sent, func(a, b *media.Frame) bool {
 		return a.Position == b.Position && a.Key == b.Key && slices.EqualFunc(a.Payloads, b.Payloads, bytes.Equal)
@@ -141,7 +136,7 @@ func TestThreeTiers(t *testing.T) {
 
 	var sink recorder
 	edge := start(t, Config{Name: "edge", Tier: Edge, Sink: &sink}, relay)
-	await(t, "the edge is ready", edge.Ready)
+	testkit.Eventually(t, patience, "the edge is ready", edge.Ready)
 	if frames, _ := sink.seen(); len(frames) != 100 {
 		t.Fatalf("the edge was ready with %d of the group's 100 frames", len(frames))
 	}
@@ -149,13 +144,13 @@ func TestThreeTiers(t *testing.T) {
 	s.reaches(t, &sink)
 
 	edge.WantKeyframe(game, 1)
-	await(t, "the want reaches the origin", func() bool { return s.Wanted() == 1<<1 })
-	await(t, "the origin knows the edge's load", func() bool {
+	testkit.Eventually(t, patience, "the want reaches the origin", func() bool { return s.Wanted() == 1<<1 })
+	testkit.Eventually(t, patience, "the origin knows the edge's load", func() bool {
 		edges := origin.Edges()
 		return len(edges) == 1 && edges[0].Name == "edge" && edges[0].Viewers == 3
 	})
 	s.End()
-	await(t, "the stream ends", func() bool { _, ended := sink.seen(); return ended })
+	testkit.Eventually(t, patience, "the stream ends", func() bool { _, ended := sink.seen(); return ended })
 }
 
 func TestEdgeOutlivesEveryRelay(t *testing.T) {
@@ -181,7 +176,7 @@ func TestRestartAtTheSameAddress(t *testing.T) {
 	t.Parallel()
 	origin := start(t, Config{Name: "origin", Tier: Origin})
 	edge := start(t, Config{Name: "edge", Tier: Edge, Sink: new(recorder)}, origin)
-	await(t, "the edge is ready", edge.Ready)
+	testkit.Eventually(t, patience, "the edge is ready", edge.Ready)
 	edge.Close()
 	origin.Close()
 

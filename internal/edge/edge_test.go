@@ -14,6 +14,7 @@ import (
 	"spillway.example/spillway/internal/dial"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/testkit"
 )
 
 func TestRefusalsAreTrueAndCostNoSeat(t *testing.T) {
@@ -36,15 +37,15 @@ func TestRefusalsAreTrueAndCostNoSeat(t *testing.T) {
 	expect(signal.Unfed, good)
 	r.unfed.Store(false)
 
-	if grant := must(r.Watch(request(offer(h264Line, h264Line), "cam1", "game"))); !slices.Equal(grant.NotLive, []string{"cam1"}) {
+	if grant := testkit.Must(r.Watch(request(offer(h264Line, h264Line), "cam1", "game"))); !slices.Equal(grant.NotLive, []string{"cam1"}) {
 		t.Errorf("not live: %v", grant.NotLive)
 	}
 	for range 3 {
-		must(r.Watch(good))
+		testkit.Must(r.Watch(good))
 	}
 	expect(signal.Full, good)
 	good.Moved = true
-	must(r.Watch(good))
+	testkit.Must(r.Watch(good))
 	expect(signal.Full, good)
 }
 
@@ -52,7 +53,7 @@ func TestHeartbeatsStopOnlyWhileTheEdgeIsUnfed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	g := r.join(t)
-	eventually(t, "heartbeats come", func() bool { return g.seen().reports >= 3 })
+	testkit.Eventually(t, patience, "heartbeats come", func() bool { return g.seen().reports >= 3 })
 	r.unfed.Store(true)
 	time.Sleep(500 * time.Millisecond)
 	r.play(false)
@@ -88,7 +89,7 @@ func TestTheGroupIsSentAgainOnlyIfItsFirstPacketWasLost(t *testing.T) {
 			g := r.join(t)
 			g.await(t, 4)
 			g.say(acknowledge(c.firstReceived, 2), &rtcp.PictureLossIndication{MediaSSRC: g.source.SSRC})
-			eventually(t, "the request is counted", func() bool { return r.Stats().Requests == 1 })
+			testkit.Eventually(t, patience, "the request is counted", func() bool { return r.Stats().Requests == 1 })
 			g.await(t, int(c.packets))
 			time.Sleep(300 * time.Millisecond)
 			packets := g.seen().packets
@@ -122,7 +123,7 @@ func TestADrainNamesTheCursorAndEndsBeforeAKeyframe(t *testing.T) {
 	g := r.join(t)
 	drained := make(chan error)
 	go func() { drained <- r.Drain(context.Background()) }()
-	eventually(t, "the hint comes", func() bool {
+	testkit.Eventually(t, patience, "the hint comes", func() bool {
 		r.play(false)
 		packets := g.await(t, 2*int(r.position/(media.Second/30)))
 		return len(packets[len(packets)-1].CSRC) == 1
@@ -135,7 +136,7 @@ func TestADrainNamesTheCursorAndEndsBeforeAKeyframe(t *testing.T) {
 	if err := <-drained; err != nil || !r.Load().Closed {
 		t.Fatalf("drain: %v, load %+v", err, r.Load())
 	}
-	eventually(t, "the edge says goodbye", func() bool { return errors.Is(g.seen().failure, dial.ErrClosedByServer) })
+	testkit.Eventually(t, patience, "the edge says goodbye", func() bool { return errors.Is(g.seen().failure, dial.ErrClosedByServer) })
 	packets := g.seen().packets
 	if p := packets[len(packets)-1]; p.Timestamp != last || p.CSRC[0] > last {
 		t.Errorf("the last packet is at %d with cursor %v, want it at %d", p.Timestamp, p.CSRC, last)
@@ -170,13 +171,13 @@ func FuzzNoFeedbackStopsThePicture(f *testing.F) {
 		acknowledge(1, 2), &rtcp.ReceiverReport{Reports: []rtcp.ReceptionReport{{LastSenderReport: 1}}},
 		&rtcp.FullIntraRequest{FIR: []rtcp.FIREntry{{}}}, &rtcp.TransportLayerNack{Nacks: []rtcp.NackPair{{}}},
 	} {
-		f.Add(must(packet.Marshal()))
+		f.Add(testkit.Must(packet.Marshal()))
 	}
 	f.Add([]byte("\x81\xcd\xff\xff12345678"))
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		r := newRig(t, 1)
 		g := r.join(t)
-		g.write(append(must((&rtcp.ReceiverReport{}).Marshal()), packet[:min(len(packet), 1000)]...))
+		g.write(append(testkit.Must((&rtcp.ReceiverReport{}).Marshal()), packet[:min(len(packet), 1000)]...))
 		r.play(false)
 		g.await(t, 4)
 	})

@@ -15,33 +15,21 @@ import (
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/testkit"
 	"spillway.example/spillway/internal/transport"
 )
 
 var (
 	game     = media.StreamID{Broadcast: "cup", Stream: "game"}
-	identity = must(transport.NewIdentity())
+	identity = testkit.Must(transport.NewIdentity())
 	h264Line = dial.Line{
 		Formats:    []dial.Format{{Name: "H264", Parameters: "packetization-mode=1;profile-level-id=42e01f", PayloadType: 102, RTX: 103}},
 		Extensions: []string{dial.TransportCCURI},
 	}
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func eventually(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !holds(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", what)
-		}
-	}
-}
+// patience is how long a condition may take on a busy machine.
+const patience = 20 * time.Second
 
 // rig is an edge, and the cascade above it.
 type rig struct {
@@ -52,7 +40,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB, seats int) *rig {
-	endpoint := must(transport.Listen(transport.Config{Addr: netip.MustParseAddrPort("127.0.0.1:0"), Shards: 2}))
+	endpoint := testkit.Must(transport.Listen(transport.Config{Addr: netip.MustParseAddrPort("127.0.0.1:0"), Shards: 2}))
 	r := &rig{Edge: New(Config{Endpoint: endpoint, Seats: seats, Log: slog.New(slog.DiscardHandler)})}
 	t.Cleanup(func() { endpoint.Close(); r.Close() })
 	r.Attach(r)
@@ -100,7 +88,7 @@ type guest struct {
 
 func (r *rig) join(t testing.TB) *guest {
 	local := dial.NewLocal(identity)
-	answer := must(dial.ParseAnswer(must(r.Watch(request(local.Offer([]dial.Line{h264Line}), "game"))).Answer))
+	answer := testkit.Must(dial.ParseAnswer(testkit.Must(r.Watch(request(local.Offer([]dial.Line{h264Line}), "game"))).Answer))
 	g := &guest{source: answer.Lines[0].Source}
 	g.loop = dial.NewLoop(func(now mono.Time) mono.Time { return g.peer.Tick(now) })
 	g.loop.Do(func(now mono.Time) { g.peer = dial.NewPeer(now, local, answer, dial.Options{}, g.loop.Wire(g), g) })
@@ -129,11 +117,11 @@ func (g *guest) seen() (snapshot guest) {
 
 func (g *guest) await(t testing.TB, packets int) []rtp.Packet {
 	t.Helper()
-	eventually(t, "the packets have come", func() bool { return len(g.seen().packets) >= packets })
+	testkit.Eventually(t, patience, "the packets have come", func() bool { return len(g.seen().packets) >= packets })
 	return g.seen().packets
 }
 
-func (g *guest) say(packets ...rtcp.Packet) { g.write(must(rtcp.Marshal(packets))) }
+func (g *guest) say(packets ...rtcp.Packet) { g.write(testkit.Must(rtcp.Marshal(packets))) }
 
 func (g *guest) write(compound []byte) { g.loop.Do(func(mono.Time) { g.peer.WriteRTCP(compound) }) }
 

@@ -20,6 +20,7 @@ import (
 	"spillway.example/spillway/internal/secret"
 	"spillway.example/spillway/internal/signal"
 	"spillway.example/spillway/internal/status"
+	"spillway.example/spillway/internal/testkit"
 	"spillway.example/spillway/internal/token"
 	"spillway.example/spillway/internal/transport"
 	"spillway.example/spillway/lab/link"
@@ -32,13 +33,6 @@ const (
 	// ample bounds every wait. The tests here are of outcomes, not of speed.
 	ample = 20 * time.Second
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // cluster is some nodes in this process, which share a secret file.
 type cluster struct {
@@ -69,7 +63,7 @@ func localConfig(name, roles string) Config {
 // start returns a node that may not be ready.
 func (c *cluster) start(config Config) *Node {
 	c.Helper()
-	n, err := Start(config, must(secret.Load(c.secretFile)), slog.New(slog.DiscardHandler))
+	n, err := Start(config, testkit.Must(secret.Load(c.secretFile)), slog.New(slog.DiscardHandler))
 	if err != nil {
 		c.Fatal(err)
 	}
@@ -106,7 +100,7 @@ func (c *cluster) eventually(what string, condition func() bool) {
 }
 
 func (c *cluster) token(action token.Action, broadcast string) string {
-	return must(token.Sign(must(secret.Load(c.secretFile)), token.Scope{Action: action, Broadcast: broadcast}, time.Now().Add(time.Hour)))
+	return testkit.Must(token.Sign(testkit.Must(secret.Load(c.secretFile)), token.Scope{Action: action, Broadcast: broadcast}, time.Now().Add(time.Hour)))
 }
 
 // publish starts a thin stream of the broadcast "cup", and waits until every edge has it.
@@ -170,7 +164,7 @@ type response struct {
 // do makes a request. The headers are names and values in turn.
 func (c *cluster) do(method, url, body string, headers ...string) response {
 	c.Helper()
-	request := must(http.NewRequestWithContext(c.Context(), method, url, strings.NewReader(body)))
+	request := testkit.Must(http.NewRequestWithContext(c.Context(), method, url, strings.NewReader(body)))
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
@@ -180,7 +174,7 @@ func (c *cluster) do(method, url, body string, headers ...string) response {
 		c.Fatal(err)
 	}
 	defer reply.Body.Close()
-	r := response{status: reply.StatusCode, header: reply.Header, body: string(must(io.ReadAll(reply.Body)))}
+	r := response{status: reply.StatusCode, header: reply.Header, body: string(testkit.Must(io.ReadAll(reply.Body)))}
 	var problem signal.Problem
 	if reply.Header.Get("Content-Type") == "application/problem+json" && json.Unmarshal([]byte(r.body), &problem) == nil {
 		r.reason = problem.Reason
@@ -198,7 +192,7 @@ func (c *cluster) expect(r response, status int, reason signal.Reason) response 
 }
 
 // viewerOffer has two video lines, and belongs to a viewer that never connects.
-var viewerOffer = dial.NewLocal(must(transport.NewIdentity())).Offer(slices.Repeat([]dial.Line{{
+var viewerOffer = dial.NewLocal(testkit.Must(transport.NewIdentity())).Offer(slices.Repeat([]dial.Line{{
 	Formats: []dial.Format{{Name: "H264", Parameters: "packetization-mode=1;profile-level-id=42e01f", PayloadType: 96}},
 }}, 2))
 

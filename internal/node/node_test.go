@@ -10,6 +10,7 @@ import (
 	"spillway.example/spillway/internal/secret"
 	"spillway.example/spillway/internal/signal"
 	"spillway.example/spillway/internal/status"
+	"spillway.example/spillway/internal/testkit"
 )
 
 func TestOneMachineIsAWholeInstall(t *testing.T) {
@@ -45,7 +46,7 @@ func TestABadSettingStopsTheStartWithItsReason(t *testing.T) {
 	} {
 		config := localConfig("all", "origin,edge")
 		change(&config)
-		if _, err := Start(config, must(secret.Parse(ours)), slog.Default()); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Start(config, testkit.Must(secret.Parse(ours)), slog.Default()); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}
@@ -62,7 +63,7 @@ func TestTheFleetViewAndMetricsShowTheEvent(t *testing.T) {
 
 	var table strings.Builder
 	c.eventually("the view is whole", func() bool {
-		fleet := must(status.Client{URL: relay.adminURL()}.Fleet(t.Context()))
+		fleet := testkit.Must(status.Client{URL: relay.adminURL()}.Fleet(t.Context()))
 		table.Reset()
 		return fleet.WriteTable(&table) == nil && fleet.Totals.Viewers == 1 && len(fleet.Senders) == 1 && len(fleet.Senders[0].Layers) == 1
 	})
@@ -93,13 +94,13 @@ func TestEveryTierCanBeDrainedUnderAViewer(t *testing.T) {
 	sender, viewer := c.publish(door, "game", 0), c.watch(door, "/whep/cup/game?edge=edge-1")
 	operator := status.Client{URL: door.adminURL()}
 	for _, name := range []string{"edge-1", "relay-1", sender.Origin()} {
-		c.eventually(name+" is empty", func() bool { return must(operator.Drain(t.Context(), name)).Empty() })
+		c.eventually(name+" is empty", func() bool { return testkit.Must(operator.Drain(t.Context(), name)).Empty() })
 		c.play(viewer, time.Second)
 	}
 	if got := viewer.Stats().Edge; got != "edge-2" {
 		t.Errorf("the viewer is on %q", got)
 	}
-	c.eventually("the last edge is empty", func() bool { return must(operator.Drain(t.Context(), "edge-2")).Empty() })
+	c.eventually("the last edge is empty", func() bool { return testkit.Must(operator.Drain(t.Context(), "edge-2")).Empty() })
 	c.expect(c.offer(door, "/whep/cup/game"), 503, signal.Draining)
 	c.expect(c.do(http.MethodGet, c.nodes[5].adminURL()+"/readyz", ""), 503, "")
 	c.expect(c.do(http.MethodPost, door.adminURL()+"/nodes/nobody/drain", ""), 404, signal.NotFound)

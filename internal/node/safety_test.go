@@ -22,6 +22,7 @@ import (
 	"spillway.example/spillway/internal/secret"
 	"spillway.example/spillway/internal/signal"
 	"spillway.example/spillway/internal/status"
+	"spillway.example/spillway/internal/testkit"
 	"spillway.example/spillway/internal/token"
 )
 
@@ -35,7 +36,7 @@ func TestTheSecretRotatesWithoutDroppingAViewer(t *testing.T) {
 
 	for _, secrets := range []string{ours + "\n" + theirs, theirs + "\n" + ours, theirs} {
 		c.write(c.secretFile, secrets)
-		want := must(secret.Parse(secrets)).Keys(secret.Tokens)
+		want := testkit.Must(secret.Parse(secrets)).Keys(secret.Tokens)
 		for _, n := range c.nodes {
 			c.eventually("the file is read again", func() bool { return slices.EqualFunc(n.ring.Keys(secret.Tokens), want, bytes.Equal) })
 		}
@@ -97,7 +98,7 @@ func TestNothingIsSentToAnAddressThatAnOfferMerelyNames(t *testing.T) {
 	c := newCluster(t)
 	door := c.add("all", "origin,edge", func(c *Config) { c.Public = true })
 	c.publish(door, "game", 0)
-	bystander := must(net.ListenPacket("udp", anyPort))
+	bystander := testkit.Must(net.ListenPacket("udp", anyPort))
 	defer bystander.Close()
 	candidate := fmt.Sprintf("a=candidate:1 1 udp 2130706431 127.0.0.1 %d typ host\r\n", bystander.LocalAddr().(*net.UDPAddr).Port)
 
@@ -146,11 +147,11 @@ func TestACertificateIsRenewedWithoutARestart(t *testing.T) {
 	issue := func() *x509.CertPool {
 		public, private, _ := ed25519.GenerateKey(nil)
 		template := &x509.Certificate{SerialNumber: big.NewInt(1), IPAddresses: []net.IP{{127, 0, 0, 1}}, NotAfter: time.Now().Add(time.Hour)}
-		der := must(x509.CreateCertificate(rand.Reader, template, template, public, private))
+		der := testkit.Must(x509.CreateCertificate(rand.Reader, template, template, public, private))
 		c.write(certFile, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})))
-		c.write(keyFile, string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(private))})))
+		c.write(keyFile, string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testkit.Must(x509.MarshalPKCS8PrivateKey(private))})))
 		roots := x509.NewCertPool()
-		roots.AddCert(must(x509.ParseCertificate(der)))
+		roots.AddCert(testkit.Must(x509.ParseCertificate(der)))
 		return roots
 	}
 	first := issue()

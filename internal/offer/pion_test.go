@@ -8,24 +8,18 @@ import (
 	"github.com/pion/webrtc/v4"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/testkit"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // negotiate has a stock pion peer make an offer and apply our answer. Nothing is sent: neither side has a candidate.
 func negotiate(t *testing.T, prepare func(*webrtc.PeerConnection), answer func(offer string) string) {
 	var settings webrtc.SettingEngine
 	settings.SetInterfaceFilter(func(string) bool { return false })
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
-	peer := must(webrtc.NewAPI(webrtc.WithSettingEngine(settings)).NewPeerConnection(webrtc.Configuration{}))
+	peer := testkit.Must(webrtc.NewAPI(webrtc.WithSettingEngine(settings)).NewPeerConnection(webrtc.Configuration{}))
 	defer peer.Close()
 	prepare(peer)
-	offer := must(peer.CreateOffer(nil))
+	offer := testkit.Must(peer.CreateOffer(nil))
 	if err := peer.SetLocalDescription(offer); err != nil {
 		t.Fatal(err)
 	}
@@ -39,11 +33,11 @@ func TestPionViewer(t *testing.T) {
 	unreachable.Candidates = nil
 	negotiate(t, func(peer *webrtc.PeerConnection) {
 		for _, kind := range []webrtc.RTPCodecType{webrtc.RTPCodecTypeAudio, webrtc.RTPCodecTypeVideo, webrtc.RTPCodecTypeVideo, webrtc.RTPCodecTypeVideo} {
-			must(peer.AddTransceiverFromKind(kind, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionRecvonly}))
+			testkit.Must(peer.AddTransceiverFromKind(kind, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionRecvonly}))
 		}
-		must(peer.CreateDataChannel("chat", nil))
+		testkit.Must(peer.CreateDataChannel("chat", nil))
 	}, func(offer string) string {
-		v := must(ParseViewer(offer))
+		v := testkit.Must(ParseViewer(offer))
 		if len(v.Video) != 3 || len(v.Audio) != 1 || len(v.Video[0].Formats) != 2 || v.Video[0].TransportCC == 0 {
 			t.Errorf("got %+v", v)
 		}
@@ -55,9 +49,9 @@ func TestPionSenderOfItsSecondCodec(t *testing.T) {
 	unreachable := local
 	unreachable.Candidates = nil
 	negotiate(t, func(peer *webrtc.PeerConnection) {
-		must(peer.AddTrack(must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeH264}, "video", "cam"))))
+		testkit.Must(peer.AddTrack(testkit.Must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeH264}, "video", "cam"))))
 	}, func(offer string) string {
-		s := must(ParseSender(offer))
+		s := testkit.Must(ParseSender(offer))
 		if s.Video.Codec != media.VP8 || s.OtherVideo == nil || s.OtherVideo.Codec != media.H264 {
 			t.Errorf("got %+v and %+v", s.Video, s.OtherVideo)
 		}
@@ -70,17 +64,17 @@ func TestPionSimulcastSender(t *testing.T) {
 	unreachable.Candidates = nil
 	rids := []string{"q", "h", "f"}
 	layer := func(rid string) webrtc.TrackLocal {
-		return must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeVP8}, "video", "cam", webrtc.WithRTPStreamID(rid)))
+		return testkit.Must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeVP8}, "video", "cam", webrtc.WithRTPStreamID(rid)))
 	}
 	negotiate(t, func(peer *webrtc.PeerConnection) {
-		sender := must(peer.AddTrack(layer(rids[0])))
+		sender := testkit.Must(peer.AddTrack(layer(rids[0])))
 		for _, rid := range rids[1:] {
 			if err := sender.AddEncoding(layer(rid)); err != nil {
 				t.Fatal(err)
 			}
 		}
 	}, func(offer string) string {
-		s := must(ParseSender(offer))
+		s := testkit.Must(ParseSender(offer))
 		if v := s.Video; v.Codec != media.VP8 || !slices.Equal(v.RIDs, rids) || len(v.SSRCs) != 3 || v.Extensions.RID == 0 || s.Audio != nil {
 			t.Errorf("got %+v", v)
 		}

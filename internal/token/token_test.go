@@ -8,6 +8,7 @@ import (
 
 	"spillway.example/spillway/internal/secret"
 	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/testkit"
 	"spillway.example/spillway/internal/token"
 )
 
@@ -15,16 +16,9 @@ const ours, theirs = "the secret of our own cluster", "the secret of another clu
 
 var now = time.Date(2030, 1, 1, 20, 0, 0, 0, time.UTC)
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // sign returns a token that expires an hour from now.
 func sign(secrets string, action token.Action, broadcast string) string {
-	return must(token.Sign(must(secret.Parse(secrets)), token.Scope{Action: action, Broadcast: broadcast}, now.Add(time.Hour)))
+	return testkit.Must(token.Sign(testkit.Must(secret.Parse(secrets)), token.Scope{Action: action, Broadcast: broadcast}, now.Add(time.Hour)))
 }
 
 func reason(err error) signal.Reason {
@@ -35,7 +29,7 @@ func reason(err error) signal.Reason {
 }
 
 func TestATokenHoldsForOneActionOneBroadcastAndATime(t *testing.T) {
-	ring, good := must(secret.Parse(ours)), sign(ours, token.Watch, "cup")
+	ring, good := testkit.Must(secret.Parse(ours)), sign(ours, token.Watch, "cup")
 	unsigned := base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + strings.Split(good, ".")[1] + "."
 	for name, c := range map[string]struct {
 		token string
@@ -48,7 +42,7 @@ func TestATokenHoldsForOneActionOneBroadcastAndATime(t *testing.T) {
 		"missing":         {"", 0, signal.Unauthorized},
 		"unsigned":        {unsigned, 0, signal.Unauthorized},
 		"other cluster":   {sign(theirs, token.Watch, "cup"), 0, signal.Unauthorized},
-		"a ticket":        {must(token.SignTicket(ring, "cup", "edge-1", good, now)), 0, signal.Unauthorized},
+		"a ticket":        {testkit.Must(token.SignTicket(ring, "cup", "edge-1", good, now)), 0, signal.Unauthorized},
 		"other broadcast": {sign(ours, token.Watch, "cup2"), 0, signal.Forbidden},
 		"to publish":      {sign(ours, token.Publish, "cup"), 0, signal.Forbidden},
 		"admin":           {sign(ours, token.Admin, token.AnyBroadcast), 0, signal.Forbidden},
@@ -61,21 +55,21 @@ func TestATokenHoldsForOneActionOneBroadcastAndATime(t *testing.T) {
 }
 
 func TestAnySecretOfTheRingVerifies(t *testing.T) {
-	ring := must(secret.Parse(theirs + "\n" + ours))
+	ring := testkit.Must(secret.Parse(theirs + "\n" + ours))
 	if err := token.Check(ring, sign(ours, token.Watch, "cup"), token.Scope{Action: token.Watch, Broadcast: "cup"}, now); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestATicketHoldsForItsBroadcastOnly(t *testing.T) {
-	ring := must(secret.Parse(ours))
-	ticket := must(token.SignTicket(ring, "cup", "edge-1", "", now))
+	ring := testkit.Must(secret.Parse(ours))
+	ticket := testkit.Must(token.SignTicket(ring, "cup", "edge-1", "", now))
 	if got := token.ReadTicket(ring, ticket, "cup", now).Edge; got != "edge-1" {
 		t.Errorf("it names %q", got)
 	}
 	for name, got := range map[string]token.Ticket{
 		"other broadcast": token.ReadTicket(ring, ticket, "cup2", now),
-		"other cluster":   token.ReadTicket(must(secret.Parse(theirs)), ticket, "cup", now),
+		"other cluster":   token.ReadTicket(testkit.Must(secret.Parse(theirs)), ticket, "cup", now),
 		"next week":       token.ReadTicket(ring, ticket, "cup", now.AddDate(0, 0, 7)),
 		"a token":         token.ReadTicket(ring, sign(ours, token.Watch, "cup"), "cup", now),
 	} {
@@ -86,10 +80,10 @@ func TestATicketHoldsForItsBroadcastOnly(t *testing.T) {
 }
 
 func TestAViewerCanMoveForAWhileAfterItsTokenExpires(t *testing.T) {
-	ring, own, other := must(secret.Parse(ours)), sign(ours, token.Watch, "cup"), sign(ours, token.Watch, token.AnyBroadcast)
+	ring, own, other := testkit.Must(secret.Parse(ours)), sign(ours, token.Watch, "cup"), sign(ours, token.Watch, token.AnyBroadcast)
 	move := func(shown, admittedOn string, later time.Duration) signal.Reason {
 		at := now.Add(later)
-		ticket := token.ReadTicket(ring, must(token.SignTicket(ring, "cup", "edge-1", admittedOn, at)), "cup", at)
+		ticket := token.ReadTicket(ring, testkit.Must(token.SignTicket(ring, "cup", "edge-1", admittedOn, at)), "cup", at)
 		return reason(token.CheckViewer(ring, shown, ticket, "cup", at))
 	}
 	if got := move(own, own, 2*time.Hour); got != "" {

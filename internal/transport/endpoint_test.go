@@ -14,17 +14,11 @@ import (
 
 	"spillway.example/spillway/internal/dial"
 	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/testkit"
 	"spillway.example/spillway/internal/transport"
 )
 
 const patience = 20 * time.Second
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func await[T any](t *testing.T, c <-chan T, what string) T {
 	t.Helper()
@@ -47,7 +41,7 @@ func (e echo) Closed()                                 { close(e.closed) }
 func (echo) RTP(_ mono.Time, conn *transport.Conn, header *rtp.Header, payload []byte) {
 	packet := rtp.Packet{Header: *header, Payload: payload}
 	out := conn.NewRTP(packet.MarshalSize())
-	must(packet.MarshalTo(out))
+	testkit.Must(packet.MarshalTo(out))
 	conn.SendRTP(out)
 }
 
@@ -75,16 +69,16 @@ func (c *call) Receive(now mono.Time, from transport.Candidate, datagram []byte)
 }
 
 func listen(t *testing.T, addr string) *transport.Endpoint {
-	e := must(transport.Listen(transport.Config{Addr: netip.MustParseAddrPort(addr), Shards: 3}))
+	e := testkit.Must(transport.Listen(transport.Config{Addr: netip.MustParseAddrPort(addr), Shards: 3}))
 	t.Cleanup(func() { e.Close() })
 	return e
 }
 
-var identity = must(transport.NewIdentity())
+var identity = testkit.Must(transport.NewIdentity())
 
 func open(e *transport.Endpoint, remote transport.Remote) *call {
 	c := &call{closed: make(chan struct{}), connected: make(chan struct{}), echoes: make(chan []byte, 1), failed: make(chan error, 1)}
-	c.session = must(e.Open(remote, echo{c.closed}))
+	c.session = testkit.Must(e.Open(remote, echo{c.closed}))
 	return c
 }
 
@@ -104,7 +98,7 @@ func (c *call) requireEcho(t *testing.T) {
 	await(t, c.connected, "the handshake")
 	c.seq++
 	packet := rtp.Packet{Header: rtp.Header{Version: 2, SSRC: 7, SequenceNumber: c.seq}, Payload: []byte("kickoff")}
-	c.loop.Do(func(mono.Time) { c.peer.WriteRTP(must(packet.Marshal())) })
+	c.loop.Do(func(mono.Time) { c.peer.WriteRTP(testkit.Must(packet.Marshal())) })
 	if got := await(t, c.echoes, "the echo"); string(got) != "kickoff" {
 		t.Fatalf("echo %q", got)
 	}
@@ -158,7 +152,7 @@ func TestSettledSessionsHoldNoGoroutinesAndStillHearAGoodbye(t *testing.T) {
 }
 
 func TestTheWrongCertificateIsRefused(t *testing.T) {
-	c := open(listen(t, "127.0.0.1:0"), transport.Remote{Fingerprint: must(transport.NewIdentity()).Fingerprint()}).dial(dial.Options{})
+	c := open(listen(t, "127.0.0.1:0"), transport.Remote{Fingerprint: testkit.Must(transport.NewIdentity()).Fingerprint()}).dial(dial.Options{})
 	defer c.hangUp()
 	await(t, c.closed, "the session to end")
 	if err := await(t, c.failed, "the handshake to fail"); err == nil {
@@ -177,11 +171,11 @@ func TestAnOfferThatNeverConnectsIsClosed(t *testing.T) {
 
 // check sends a nominating check from a new socket, and reports whether anything at all comes back.
 func check(t *testing.T, e *transport.Endpoint, credentials transport.Credentials) bool {
-	conn := must(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(e.Addr())))
+	conn := testkit.Must(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(e.Addr())))
 	defer conn.Close()
 	request := stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername(credentials.Ufrag+":peer"),
 		stun.RawAttribute{Type: stun.AttrUseCandidate}, stun.NewShortTermIntegrity(credentials.Password), stun.Fingerprint)
-	must(conn.Write(request.Raw))
+	testkit.Must(conn.Write(request.Raw))
 	if err := conn.SetReadDeadline(time.Now().Add(time.Second)); err != nil {
 		t.Fatal(err)
 	}

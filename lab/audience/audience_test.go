@@ -12,6 +12,7 @@ import (
 
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/launch"
+	"spillway.example/spillway/internal/testkit"
 	"spillway.example/spillway/lab/audience"
 	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/link"
@@ -30,26 +31,19 @@ type rig struct {
 	joined int
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newRig(t *testing.T, binary string) *rig {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	r := &rig{T: t, judge: check.NewAudience(time.Now())}
-	r.fleet = must(launch.Plan(launch.Config{Binary: binary, Origins: 1, Edges: 2, Public: true}))
+	r.fleet = testkit.Must(launch.Plan(launch.Config{Binary: binary, Origins: 1, Edges: 2, Public: true}))
 	t.Cleanup(r.fleet.Close)
-	must(0, r.fleet.Start(ctx))
-	sender := must(senders.Start(ctx,
+	testkit.Must(0, r.fleet.Start(ctx))
+	sender := testkit.Must(senders.Start(ctx,
 		senders.Options{Doors: []string{r.fleet.Nodes[0].HTTP}, Broadcast: "cup", Token: r.fleet.PublishToken, Wait: true},
 		senders.Config{Stream: "game", Layers: []senders.Layer{{Rate: 100_000}, {Rate: 300_000}}, Audio: 32_000}))
 	t.Cleanup(sender.Close)
-	must(client.Watch(ctx, r.fleet.Node("edge-1").HTTP+"/whep/cup/game?edge=edge-1", client.WatchOptions{Wait: true})).Close()
-	r.Audience = must(audience.Start(audience.Config{Judge: r.judge, Workers: 2, Seed: 1}))
+	testkit.Must(client.Watch(ctx, r.fleet.Node("edge-1").HTTP+"/whep/cup/game?edge=edge-1", client.WatchOptions{Wait: true})).Close()
+	r.Audience = testkit.Must(audience.Start(audience.Config{Judge: r.judge, Workers: 2, Seed: 1}))
 	return r
 }
 
@@ -59,7 +53,7 @@ func (r *rig) add(group string, adjust func(*audience.Spec)) {
 	spec.Profile = check.Profile{ID: r.joined, Group: group, Streams: []check.Want{{Stream: "game", Layer: 1}}}
 	spec.URL = audience.Endpoint(r.fleet.Nodes[0].HTTP, "cup", spec.Streams, "edge-1")
 	adjust(&spec)
-	must(r.Add(spec))
+	testkit.Must(r.Add(spec))
 	r.joined++
 }
 
@@ -105,7 +99,7 @@ func TestAgainstAFleet(t *testing.T) {
 	t.Run("every kind of viewer", func(t *testing.T) { everyKind(newRig(t, binary)) })
 	for name, fault := range map[string]func(*rig, *launch.Node){
 		"killed":   func(_ *rig, edge *launch.Node) { edge.Kill() },
-		"drained":  func(_ *rig, edge *launch.Node) { must(0, edge.Signal(syscall.SIGTERM)) },
+		"drained":  func(_ *rig, edge *launch.Node) { testkit.Must(0, edge.Signal(syscall.SIGTERM)) },
 		"cut down": func(r *rig, edge *launch.Node) { r.Cut(edge.Name, edge.HTTP, link.Down) },
 		"cut up":   func(r *rig, edge *launch.Node) { r.Cut(edge.Name, edge.HTTP, link.Up) },
 	} {
@@ -160,11 +154,11 @@ func everyKind(r *rig) {
 func changeLayers(r *rig) {
 	ctx, cancel := context.WithTimeout(r.Context(), 20*time.Second)
 	defer cancel()
-	viewer := must(client.Watch(ctx, r.fleet.Nodes[0].HTTP+"/whep/cup/game", client.WatchOptions{Layers: []int{0}, Mute: true}))
+	viewer := testkit.Must(client.Watch(ctx, r.fleet.Nodes[0].HTTP+"/whep/cup/game", client.WatchOptions{Layers: []int{0}, Mute: true}))
 	defer viewer.Close()
 	sps := func(f client.Frame) []byte { return bytes.Split(f.Data, []byte{0, 0, 0, 1})[1] }
-	low := sps(must(viewer.Next(ctx)))
-	must(0, viewer.SetLayers(ctx, 1))
+	low := sps(testkit.Must(viewer.Next(ctx)))
+	testkit.Must(0, viewer.SetLayers(ctx, 1))
 	for {
 		frame, err := viewer.Next(ctx)
 		if err != nil {
