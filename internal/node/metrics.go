@@ -56,12 +56,12 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 
 func (s series) tree(stats cascade.Stats, busy time.Duration) {
 	s.write(prometheus.CounterValue, "link_busy_seconds_total", "Time that the goroutine of the links has worked.", busy.Seconds())
-	parents := map[string]int{"active": 0}
+	parents := map[status.LinkState]int{status.Active: 0}
 	for _, link := range stats.Parents {
-		parents[string(link.State)]++
+		parents[link.State]++
 	}
 	for state, count := range parents {
-		s.with("state", state).gauge("parents", "Links to parents.", float64(count))
+		s.with("state", string(state)).gauge("parents", "Links to parents.", float64(count))
 	}
 	s.gauge("children", "Links to children.", float64(len(stats.Children)))
 	s.gauge("streams", "Publications carried.", float64(len(stats.Streams)))

@@ -31,7 +31,7 @@ func (n *Node) report() status.Node {
 	for _, tree := range n.trees {
 		for _, link := range tree.Stats().Parents {
 			report.Parents = append(report.Parents, status.Link{
-				Name: link.Name, State: string(link.State), RTT: milliseconds(link.RTT), Repairs: link.Repairs,
+				Name: link.Name, State: link.State, RTT: milliseconds(link.RTT), Repairs: link.Repairs,
 			})
 		}
 	}

@@ -70,11 +70,22 @@ type Percentiles struct {
 
 // Link is a node's link to a parent.
 type Link struct {
-	Name    string  `json:"name"`
-	State   string  `json:"state"`
-	RTT     float64 `json:"rtt_ms"`
-	Repairs uint64  `json:"repairs"`
+	Name    string    `json:"name"`
+	State   LinkState `json:"state"`
+	RTT     float64   `json:"rtt_ms"`
+	Repairs uint64    `json:"repairs"`
 }
+
+// LinkState says what a link is doing.
+type LinkState string
+
+// The states of a link.
+const (
+	Dialling LinkState = "dialling"
+	Active   LinkState = "active"
+	Standby  LinkState = "standby"
+	Silent   LinkState = "silent"
+)
 
 // Sender is a publication, as its origin sees it.
 type Sender struct {

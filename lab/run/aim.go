@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/status"
 	"spillway.example/spillway/lab/scenario"
 )
 
@@ -44,7 +44,7 @@ func (a *aim) resolve(ctx context.Context, target scenario.Target) ([]string, er
 // rank lists the nodes that answer to the target, the best match first.
 func (a *aim) rank(ctx context.Context, target scenario.Target) ([]string, error) {
 	if target.Choice == scenario.Parent || target.Choice == scenario.Parents {
-		parents, err := a.fleet.parents(ctx, tree.Active, tree.Standby)
+		parents, err := a.fleet.parents(ctx, status.Active, status.Standby)
 		return parents[target.Nodes[0]], err
 	}
 	nodes := slices.DeleteFunc(a.scenario.Fleet.Names(target.Role), func(name string) bool { return !a.fleet.nodes[name].serving() })
@@ -66,7 +66,7 @@ func (a *aim) load(ctx context.Context, role scenario.Role) (map[string]int, err
 	case scenario.Origin:
 		return map[string]int{a.cast.origin(): 1}, nil
 	}
-	parents, err := a.fleet.parents(ctx, tree.Active)
+	parents, err := a.fleet.parents(ctx, status.Active)
 	load := map[string]int{}
 	for _, feeding := range parents {
 		for _, parent := range feeding {

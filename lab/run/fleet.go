@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/launch"
 	"spillway.example/spillway/internal/status"
 	"spillway.example/spillway/lab/record"
@@ -200,13 +199,13 @@ func (f *fleet) accounts(ctx context.Context) []record.Node {
 }
 
 // parents returns each node's parents whose links are in the given states, in the order of those states.
-func (f *fleet) parents(ctx context.Context, states ...tree.LinkState) (map[string][]string, error) {
+func (f *fleet) parents(ctx context.Context, states ...status.LinkState) (map[string][]string, error) {
 	view, err := f.view(ctx)
 	parents := map[string][]string{}
 	for _, state := range states {
 		for _, n := range view.Nodes {
 			for _, parent := range n.Parents {
-				if parent.State == string(state) {
+				if parent.State == state {
 					parents[n.Name] = append(parents[n.Name], parent.Name)
 				}
 			}

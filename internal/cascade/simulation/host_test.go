@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/status"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -123,9 +124,9 @@ func (h *host) wallClock() time.Time {
 }
 
 // feeder returns the parent that the node feeds from, or nil.
-func (h *host) feeder() *host { return h.parentIn(tree.Active) }
+func (h *host) feeder() *host { return h.parentIn(status.Active) }
 
-func (h *host) parentIn(state tree.LinkState) *host {
+func (h *host) parentIn(state status.LinkState) *host {
 	for _, l := range h.node.Stats(h.world.now).Parents {
 		if l.State == state {
 			return h.world.hostByName[l.Name]

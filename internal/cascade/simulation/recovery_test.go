@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/status"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -69,7 +69,7 @@ func TestBothParentsDie(t *testing.T) {
 				w.playing(shape{origins: 2, relays: relays, edges: 2}, lively)
 				w.requireFed(edgePatience)
 				edge := w.edges[0]
-				first, second := edge.feeder(), edge.parentIn(tree.Standby)
+				first, second := edge.feeder(), edge.parentIn(status.Standby)
 				first.kill()
 				second.kill()
 				w.requireFlow(3*time.Second, 1300*time.Millisecond)

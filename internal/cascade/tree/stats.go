@@ -5,6 +5,7 @@ import (
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/status"
 )
 
 // Stats is a snapshot of a node, for operators.
@@ -28,21 +29,10 @@ type Counters struct {
 	Malformed        uint64 // authentic messages that could not be read
 }
 
-// LinkState says what a link is doing.
-type LinkState string
-
-// The states of a link.
-const (
-	Dialling LinkState = "dialling"
-	Active   LinkState = "active"
-	Standby  LinkState = "standby"
-	Silent   LinkState = "silent"
-)
-
 // LinkStats describes a link by the node at its other end.
 type LinkStats struct {
 	Name    string
-	State   LinkState
+	State   status.LinkState
 	RTT     time.Duration // measured by the child
 	Repairs uint64        // chunks asked for on this link
 }
@@ -80,14 +70,14 @@ func (n *Node) Streams() []StreamStats {
 	return streams
 }
 
-func linkState(opened, alive, active bool) LinkState {
+func linkState(opened, alive, active bool) status.LinkState {
 	switch {
 	case !opened:
-		return Dialling
+		return status.Dialling
 	case !alive:
-		return Silent
+		return status.Silent
 	case active:
-		return Active
+		return status.Active
 	}
-	return Standby
+	return status.Standby
 }

@@ -1,0 +1,113 @@
+// Package spillway_test pins the direction of dependencies that docs/architecture.md describes.
+package spillway_test
+
+import (
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "spillway.example/spillway/"
+
+// side is who may use a package: its own side, or anyone if it is shared.
+type side string
+
+const (
+	shared side = "shared"
+	server side = "server"
+	client side = "client"
+	lab    side = "lab"
+	// The judge uses nothing but itself, so that a mistake in the server cannot hide the same one in the verdict.
+	judge   side = "judge"
+	program side = "program"
+)
+
+var mayUse = map[side][]side{
+	shared:  {shared},
+	server:  {server, shared},
+	client:  {client, shared},
+	judge:   {judge},
+	lab:     {lab, judge, client, shared},
+	program: {lab, judge, client, server, shared},
+}
+
+// layers lists every package, lowest first. A package imports only those before it.
+var layers = []struct {
+	side     side
+	packages string
+}{
+	{shared, `internal/mono internal/media internal/mailbox internal/recent internal/ntp internal/repair internal/signal
+		internal/codec/cut internal/codec/h264 internal/codec/vp8 internal/codec/opus internal/codec internal/assemble
+		internal/udp internal/transport internal/secret internal/token internal/status internal/launch internal/cli`},
+	{server, `internal/offer internal/keyframe internal/timeline internal/cache internal/lastmile internal/egress
+		internal/cascade/wire internal/cascade/tree internal/cascade internal/origin internal/edge
+		web internal/fleet internal/rpc internal/placement internal/frontdoor internal/admin internal/hostcheck internal/node`},
+	{client, `internal/dial internal/publish internal/viewer client`},
+	{judge, `lab/synth lab/record lab/check`},
+	{lab, `scenarios lab/internal/oneline lab/link lab/senders lab/audience lab/scenario lab/report lab/run lab/bench`},
+	{program, `cmd/spillway cmd/spillway-lab`},
+}
+
+func TestDependenciesRunOneWay(t *testing.T) {
+	var order []string
+	sides := map[string]side{}
+	for _, layer := range layers {
+		for name := range strings.FieldsSeq(layer.packages) {
+			order, sides[name] = append(order, name), layer.side
+		}
+	}
+	eachImport(t, func(file, imported string) {
+		importer := filepath.Dir(file)
+		used, ours := strings.CutPrefix(imported, module)
+		switch {
+		case !ours:
+		case sides[importer] == "" || sides[used] == "":
+			t.Errorf("%s imports %s: both need a place in the layers", file, used)
+		case slices.Index(order, used) > slices.Index(order, importer):
+			t.Errorf("%s imports %s, which lies above it", file, used)
+		case !slices.Contains(mayUse[sides[importer]], sides[used]):
+			t.Errorf("%s (%s) imports %s (%s)", file, sides[importer], used, sides[used])
+		}
+	})
+}
+
+// The state machines take the time and packets as arguments, which is what lets a fleet run in virtual time.
+func TestStateMachinesDoNoIO(t *testing.T) {
+	machines := strings.Fields(`internal/repair internal/assemble internal/keyframe internal/timeline
+		internal/cache internal/lastmile internal/egress internal/cascade/wire internal/cascade/tree`)
+	forbidden := []string{"net", "net/http", "os", "syscall", "context", module + "internal/udp", module + "internal/transport"}
+	eachImport(t, func(file, imported string) {
+		if slices.Contains(machines, filepath.Dir(file)) && slices.Contains(forbidden, imported) {
+			t.Errorf("%s imports %s", file, imported)
+		}
+	})
+}
+
+// eachImport visits the imports of every file but tests, for all platforms.
+func eachImport(t *testing.T, visit func(file, imported string)) {
+	err := filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.Name() == "node_modules" || entry.Name() == ".git":
+			return filepath.SkipDir
+		case filepath.Ext(path) != ".go" || strings.HasSuffix(path, "_test.go"):
+			return nil
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.ImportsOnly)
+		if err != nil {
+			return err
+		}
+		for _, spec := range file.Imports {
+			visit(path, strings.Trim(spec.Path.Value, `"`))
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
