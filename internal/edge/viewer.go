@@ -131,7 +131,7 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	}
 	v.report(now, conn)
 	interval := v.link.Interval(tick)
-	if interval == tick {
+	if !v.link.Paced() {
 		conn.Routine()
 	}
 	return now.Add(interval)

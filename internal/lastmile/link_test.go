@@ -251,3 +251,20 @@ func TestALinkDoesNotAllocate(t *testing.T) {
 		t.Errorf("%v allocations; last report read: %v", allocations, l.Missing(seq-2))
 	}
 }
+
+func TestAnEdgeThatComesBackLateStillFillsANarrowLink(t *testing.T) {
+	const late, visits = 60 * time.Millisecond, 10
+	now, sent := mono.Start, 0
+	l := NewLink(now, 1, true)
+	for range visits {
+		bytes := l.Allowance(now)
+		l.Sent(now, 0, 0, bytes)
+		sent += bytes
+		if now = now.Add(l.Interval(rigTick) + late); !l.Paced() {
+			t.Fatal("a backlog on a narrow link does not count as paced")
+		}
+	}
+	if got := rateOf(sent, now.Sub(mono.Start)); got < 0.8*openingRate || got > openingRate {
+		t.Errorf("sent %.0f bit/s at a pace of %.0f", got, openingRate)
+	}
+}

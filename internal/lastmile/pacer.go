@@ -22,6 +22,9 @@ const (
 	maxBurst = 128_000
 	// gentleBurst lets a reader be 20 ms late with the kernel's default buffer, which holds about 90 packets.
 	gentleBurst = 32_000
+	// lateBurst is what a narrow link may be sent at once when the edge returns late to
+	// a backlog. It strains a short queue, but small trains that come late starve the link.
+	lateBurst = 3 * minBurst
 	// idleTime is how much of its pace a viewer must leave unused to have no backlog.
 	idleTime = 30 * time.Millisecond
 	// longestPause is less than a player's buffer.
@@ -36,6 +39,7 @@ type pacer struct {
 	longest     float64 // the most that burst may be
 	credit      float64 // negative after an overshoot
 	filledAt    mono.Time
+	returnAt    mono.Time // when the edge was asked to come back to a backlog; zero if there is none
 
 	// Since busySince, all credit has been spent but unused bytes, which the full bucket spilled.
 	busySince mono.Time
@@ -49,8 +53,11 @@ func newPacer(now mono.Time) pacer {
 func (p *pacer) refill(now mono.Time, capacity float64, jitter time.Duration) {
 	p.rate = paceShare * capacity
 	p.burst = min(max(bytesIn(burstTime+jitterBursts*jitter, capacity), minBurst), p.longest)
-	credit := p.credit + bytesIn(max(now.Sub(p.filledAt), 0), p.rate)
-	p.credit, p.filledAt = min(credit, p.burst), max(p.filledAt, now)
+	credit, most := p.credit+bytesIn(max(now.Sub(p.filledAt), 0), p.rate), p.burst
+	if late := now.Sub(p.returnAt) - burstTime; p.returnAt != 0 && late > 0 {
+		most = max(most, min(most+bytesIn(late, p.rate), lateBurst))
+	}
+	p.credit, p.filledAt = min(credit, most), max(p.filledAt, now)
 	if p.unused += credit - p.credit; p.unused > bytesIn(idleTime, p.rate) {
 		p.busySince, p.unused = now, 0
 	}
@@ -74,9 +81,12 @@ func (p *pacer) pause(d time.Duration) {
 // interval returns to a backlog before the bucket is full, so that a late wake-up loses no credit.
 func (p *pacer) interval(tick time.Duration) time.Duration {
 	if p.allowance() > 0 {
+		p.returnAt = 0
 		return tick
 	}
 	const fill = 0.75
 	wait := time.Duration((fill*p.burst - p.credit) / bytesIn(1, p.rate))
-	return min(max(wait, minInterval), tick)
+	wait = min(max(wait, minInterval), tick)
+	p.returnAt = p.filledAt.Add(wait)
+	return wait
 }
