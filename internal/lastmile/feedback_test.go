@@ -84,6 +84,15 @@ func TestGentleTrainsFitADefaultSocketBuffer(t *testing.T) {
 	}
 }
 
+func TestFeedbackOnSoundAloneHoldsNoLayerDown(t *testing.T) {
+	l := NewLink(mono.Start, 1, false)
+	l.Sent(mono.Start, 1, 1, 8*packetSize)
+	l.TransportFeedback(mono.Start, reportOf(t, 1, 1))
+	if budget := l.Budget(mono.Start.Add(patience)); budget < 10*openingRate {
+		t.Errorf("the budget is %d", budget)
+	}
+}
+
 func addReports(f *testing.F) {
 	f.Add(reportOf(f, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17))
 	f.Add(reportOf(f, 3, 1, 3, 5, 6, 20, 21, 300))

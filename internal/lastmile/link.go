@@ -49,7 +49,7 @@ type Link struct {
 }
 
 // NewLink returns the link of a viewer that connects now. The seed spreads
-// viewers' probes apart; transportCC says whether that feedback was negotiated.
+// viewers' probes apart; transportCC says whether that feedback covers video.
 func NewLink(now mono.Time, seed uint64, transportCC bool) *Link {
 	return &Link{
 		transportCC: transportCC, patientTill: mono.Never,
@@ -63,7 +63,7 @@ func (l *Link) BeGentle() { l.pacer.longest = gentleBurst }
 // Sent records one train of datagrams that left back to back at now: their bytes,
 // and how many of them carry transport-wide numbers, from first on.
 func (l *Link) Sent(now mono.Time, first repair.Seq, packets, bytes int) {
-	if packets > 0 {
+	if packets > 0 && l.transportCC {
 		l.ledger.add(train{sentAt: now, first: first, packets: int32(packets), bytes: int32(bytes)})
 		l.patientTill = min(l.patientTill, now.Add(2*patience))
 	} else if !l.transportCC {
@@ -78,10 +78,11 @@ func (l *Link) Sent(now mono.Time, first repair.Seq, packets, bytes int) {
 	}
 }
 
-// TransportFeedback takes one RTCP transport-cc packet. It ignores anything else.
+// TransportFeedback takes one RTCP transport-cc packet. It ignores anything else,
+// and feedback on sound alone, which says nothing of the room for video.
 func (l *Link) TransportFeedback(now mono.Time, packet []byte) {
 	report, ok := parseFeedback(packet)
-	if !ok {
+	if !ok || !l.transportCC {
 		return
 	}
 	l.feedbackAt = now
