@@ -72,6 +72,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 		return signal.Grant{}, err
 	}
 	s := newSender(request.Stream, offered, publication, mono.Now, o.config.Log)
+	offered.Remote.Sends = true
 	session, err := o.config.Endpoint.Open(offered.Remote, handler{s, o})
 	if err != nil {
 		publication.End()

@@ -11,8 +11,9 @@ import (
 const (
 	// consentLimit ends a session that has sent nothing authentic for this long (RFC 7675).
 	consentLimit = 30 * time.Second
-	// maxEarly bounds the media kept from a peer that finishes its handshake a moment before us.
-	maxEarly = 32
+	// maxEarly bounds the packets kept from a peer that finishes its handshake a moment before us.
+	// A sender begins with a keyframe on every layer, and may not repair what we drop of them.
+	maxEarly, maxEarlyMedia = 32, 512
 )
 
 // Conn is a session as its handler sees it. It belongs to the owning shard.
@@ -46,7 +47,7 @@ func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 	case kind == KindDTLS:
 		c.dtls.Receive(datagram)
 	case c.keys == nil:
-		if len(c.early) < maxEarly {
+		if len(c.early) < maxEarly || c.session.remote.Sends && len(c.early) < maxEarlyMedia {
 			c.early = append(c.early, bytes.Clone(datagram))
 		}
 	case kind == KindRTCP:

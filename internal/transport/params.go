@@ -27,6 +27,7 @@ type Remote struct {
 	Credentials
 	Fingerprint string // as in SDP: "sha-256 AB:CD:..."
 	Passive     bool   // the peer offered a=setup:passive, so we start the handshake
+	Sends       bool   // the peer is a sender, and not a viewer
 }
 
 // Local is what the answer says about ours.
