@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -148,6 +149,29 @@ func TestSettledSessionsHoldNoGoroutinesAndStillHearAGoodbye(t *testing.T) {
 	}
 	if left := e.Stats().Sessions; left != 0 {
 		t.Errorf("%d sessions are left", left)
+	}
+}
+
+func TestForgedAlertsEndNoSessionAndLeaveNoGoroutine(t *testing.T) {
+	const plain, sealed = "\x15\xfe\xfd\x00\x00\x00\x00\x00\x00\x00\x09", "\x15\xfe\xfd\x00\x01\x00\x00\x00\x00\x00\x09"
+	const hello = "\x16\xfe\xfd\x00\x00\x00\x00\x00\x00\x00\x0a\x00\x0c\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
+	e, before := listen(t, "127.0.0.1:0"), runtime.NumGoroutine()
+	var calls []*call
+	for _, forged := range []string{
+		plain + "\x00\x02\x01\x00", plain + "\x00\x02\x02\x28", plain + "\x00\x01\x02", plain + "\xff\xff\x02",
+		plain + "\x00\x02\x01\x00" + hello, sealed + "\x00\x02\x01\x00", sealed + "\x00\x20" + strings.Repeat("x", 32),
+	} {
+		c := open(e, transport.Remote{Fingerprint: identity.Fingerprint()}).dial(dial.Options{})
+		c.requireEcho(t)
+		c.loop.Do(func(mono.Time) { c.wire.Send(c.session.Local().Candidates[0], []byte(forged)) })
+		c.requireEcho(t)
+		calls = append(calls, c)
+	}
+	testkit.Eventually(t, patience, "only the callers' readers are left", func() bool { return runtime.NumGoroutine() <= before+len(calls)+3 })
+	for _, c := range calls {
+		c.requireEcho(t)
+		c.hangUp()
+		await(t, c.closed, "the true goodbye")
 	}
 }
 
