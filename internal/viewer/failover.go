@@ -25,6 +25,9 @@ const (
 	maxStumbles = 3
 	// drainWait is how long a drain's cursors are collected, from the first line that shows one.
 	drainWait = 100 * time.Millisecond
+	// guessedLead stands in for a drain's cursor that has not come: the edge's lead, and the stall
+	// that held it up. The last frame shown will not do, because the old session plays on past it.
+	guessedLead = 700 * uint32(media.Second) / 1000
 	// repeatSpan is how far behind the cursor a frame counts as a repeat. One that is
 	// farther back belongs to a new timeline, as after a restart of the whole fleet.
 	repeatSpan = 60 * int32(media.Second)
@@ -125,11 +128,15 @@ func (v *Viewer) admit(now mono.Time, local dial.Local, grant *dial.Grant) {
 func (v *Viewer) resumeAfter(now mono.Time) []cursor {
 	after := make([]cursor, v.config.Target.streams)
 	copy(after, v.cursors)
-	if v.current != nil && now < v.current.deadline() {
-		for t := range v.current.pictures() {
-			if t.handOver.set && !after[t.stream].covers(t.handOver.timestamp) {
-				after[t.stream] = t.handOver
-			}
+	if v.current == nil || now >= v.current.deadline() {
+		return after
+	}
+	for t := range v.current.pictures() {
+		switch shown := &after[t.stream]; {
+		case !t.handOver.set:
+			shown.timestamp += guessedLead
+		case !shown.covers(t.handOver.timestamp):
+			*shown = t.handOver
 		}
 	}
 	return after

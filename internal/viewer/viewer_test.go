@@ -192,6 +192,20 @@ func TestDrainLosesNoFrame(t *testing.T) {
 	})
 }
 
+// Asked for what follows the last frame shown, the next edge could replay a keyframe that the old one had sent since.
+func TestALineWhoseDrainCursorIsLateResumesAhead(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.run(time.Second)
+		shown := w.viewer.cursors[0].timestamp
+		if after := w.viewer.resumeAfter(w.now)[0]; after != (cursor{shown + guessedLead, true}) {
+			w.t.Errorf("with the edge still sending, it would ask for %+v after showing %d", after, shown)
+		}
+		if after := w.viewer.resumeAfter(w.now.Add(watchdog))[0]; after.timestamp != shown {
+			w.t.Errorf("with the edge silent, it would ask for %+v after showing %d", after, shown)
+		}
+	})
+}
+
 func TestMovesAtOnceWhenTheEdgeSaysGoodbye(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.run(time.Second)

@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { changeover, isBefore, later } from '../assets/player/cursor.js';
+import { changeover, guessHandover, isBefore, later } from '../assets/player/cursor.js';
 
 const LAST = 2 ** 32 - 1;
 
@@ -9,6 +9,10 @@ test('timestamps compare across the wrap', () => {
   assert.ok(!isBefore(5, LAST));
   assert.ok(!isBefore(5, 5));
   assert.deepEqual([later(LAST, 5), later(5, LAST), later(undefined, 0), later(0, undefined)], [5, 5, 0, 0]);
+});
+
+test('a guessed hand-over lies ahead, also across the wrap', () => {
+  assert.equal(guessHandover(LAST), 62_999);
 });
 
 /** @type {[string, Parameters<typeof changeover>, string][]} */

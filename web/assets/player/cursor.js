@@ -3,6 +3,8 @@
 /** After this long without a picture, anything that an edge has cached is newer than the cursor. */
 export const CURSOR_LIFE_MS = 30_000;
 const TICKS_PER_MS = 90;
+/** A draining edge's lead, and the stall that has held up its cursor on one line. */
+const GUESSED_LEAD_MS = 700;
 
 /**
  * Whether one timestamp is before another. One that is far before lies on another timeline, as after
@@ -23,6 +25,15 @@ export function isBefore(timestamp, other) {
 export function later(first, second) {
   if (first === undefined || second === undefined) return second ?? first;
   return isBefore(second, first) ? first : second;
+}
+
+/**
+ * Stands in for a drain's cursor that has not come. The last frame shown will not do, because the old
+ * session plays on past it.
+ * @param {number} cursor
+ */
+export function guessHandover(cursor) {
+  return (cursor + GUESSED_LEAD_MS * TICKS_PER_MS) >>> 0;
 }
 
 /**

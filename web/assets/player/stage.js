@@ -1,4 +1,4 @@
-import { later } from './cursor.js';
+import { guessHandover, later } from './cursor.js';
 import { Picture } from './picture.js';
 
 /** @import { Session } from './session.js' */
@@ -45,7 +45,8 @@ export class Stage {
    */
   resumePoint(name) {
     const cursor = this.pictures.get(name)?.cursor;
-    return cursor === undefined ? undefined : later(this.newest?.line(name)?.handover, cursor);
+    if (cursor === undefined || !this.newest?.lines.some((line) => line.handover !== undefined)) return cursor;
+    return later(this.newest.line(name)?.handover ?? guessHandover(cursor), cursor);
   }
 
   /** @param {Session} session one that has been started */
