@@ -24,8 +24,9 @@ const (
 	// mix that one core carries, with room for a quarter more (docs/performance.md).
 	SeatsPerShard = 600
 	// unfedAfter is how long the cascade may try to reach an origin before the
-	// edge goes silent, which tells its viewers to move.
-	unfedAfter = 1500 * time.Millisecond
+	// edge goes silent, which tells its viewers to move. They need 600 ms to notice and
+	// over 300 ms to resume, and all of it must fit the 2.5 s that a failover may take.
+	unfedAfter = 1250 * time.Millisecond
 )
 
 // Upstream is the cascade, as an edge uses it. Both methods are called from every shard.

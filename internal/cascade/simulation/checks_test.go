@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	edgePatience   = 1500 * time.Millisecond // unfed for this long, an edge goes silent
+	edgePatience   = 1250 * time.Millisecond // unfed for this long, an edge goes silent
 	viewerPatience = 600 * time.Millisecond  // with a silent edge
 )
 
