@@ -24,6 +24,7 @@ import (
 	"spillway.example/spillway/internal/status"
 	"spillway.example/spillway/internal/testkit"
 	"spillway.example/spillway/internal/token"
+	"spillway.example/spillway/lab/link"
 )
 
 func TestTheSecretRotatesWithoutDroppingAViewer(t *testing.T) {
@@ -61,9 +62,11 @@ func TestANodeWithoutTheSecretGetsNothing(t *testing.T) {
 	strangers.write(strangers.secretFile, theirs)
 	config := localConfig("stranger", "edge")
 	config.Join = []string{origin.fleet.Addr(), strangers.add("origin", "origin").fleet.Addr()}
-	config.Via = map[string]string{"origin": origin.self.Link.String()}
+	tap := testkit.Must(link.Listen(link.ProxyConfig{Target: origin.self.Link}))
+	defer tap.Close()
+	config.Via = map[string]string{"origin": tap.Addr().String()}
 	stranger := strangers.start(config)
-	c.eventually("the stranger dials", func() bool { return len(stranger.report().Parents) == 1 })
+	c.eventually("our origin answers the stranger's handshake", func() bool { return tap.Counters().Down.Packets > 0 })
 	time.Sleep(time.Second)
 
 	if stats := stranger.lowest().Stats(); stats.ChunksReceived != 0 || stranger.state() != status.Unfed {
