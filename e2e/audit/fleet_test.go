@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"sync"
@@ -25,7 +26,7 @@ var (
 	length    = flag.Duration("length", 150*time.Second, "how long faults go on")
 	audience  = flag.Int("viewers", 100, "viewers in each fleet of thin streams; three times as many come and go")
 	binary    = flag.String("binary", "", "the spillway program; by default it is built")
-	buffer    = flag.Int("buffer", 0, "bytes of receive buffer for each client; 0 is the kernel's default")
+	buffer    = flag.Int("buffer", 4<<20, "bytes of receive buffer for each client; 0 is the kernel's default, which a late reader overflows")
 	recordDir = flag.String("record", "", "a directory for every packet, request and fault")
 )
 
@@ -40,6 +41,7 @@ func now() time.Duration { return time.Since(began).Round(time.Microsecond) }
 func TestMain(m *testing.M) {
 	_ = flag.Set("test.parallel", "16") // the tests mostly wait
 	flag.Parse()
+	debug.SetGCPercent(400) // collecting a large record would stall the clients
 	if *binary == "" {
 		scratch, err := os.MkdirTemp("", "spillway-audit")
 		check(err)

@@ -58,7 +58,7 @@ func (s stack) newPeer() *webrtc.PeerConnection {
 	return must(api.NewPeerConnection(webrtc.Configuration{Certificates: []webrtc.Certificate{*certificate}}))
 }
 
-// roomyNet enlarges sockets' receive buffers, if that is asked for. Pion leaves them at the kernel's default.
+// roomyNet enlarges sockets' receive buffers, so that a client which reads late is still a witness.
 type roomyNet struct{ transport.Net }
 
 func (n roomyNet) ListenUDP(network string, address *net.UDPAddr) (transport.UDPConn, error) {
