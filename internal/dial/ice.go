@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// checkInterval repeats unanswered checks while connecting.
+	// checkInterval paces checks until the handshake is done. Its own flights are too few
+	// to tell a burst of loss from a dead server within a second.
 	checkInterval = 100 * time.Millisecond
 	// tcpDelay is UDP's head start: enough for a long round trip, or a few lost checks.
 	tcpDelay = 500 * time.Millisecond
@@ -37,6 +38,7 @@ type agent struct {
 
 	path     transport.Candidate
 	selected bool
+	secured  bool      // the handshake on the path is done
 	tcpAt    mono.Time // when TCP candidates join in
 	checked  mono.Time // when the last check left
 	heard    mono.Time // when anything authentic last came
@@ -69,7 +71,7 @@ func (a *agent) tick(now mono.Time) mono.Time {
 }
 
 func (a *agent) due() mono.Time {
-	if !a.selected {
+	if !a.secured {
 		return a.checked.Add(checkInterval)
 	}
 	return min(a.checked.Add(consentInterval), max(a.heard, a.checked).Add(quietInterval))

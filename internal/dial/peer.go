@@ -147,7 +147,7 @@ func (p *Peer) finishHandshake(now mono.Time, keys *transport.Keys, err error) {
 	if p.over {
 		return
 	}
-	p.keys = keys
+	p.keys, p.ice.secured = keys, true
 	p.handler.Connected(now)
 	for _, packet := range p.early {
 		p.Receive(now, p.ice.path, packet)

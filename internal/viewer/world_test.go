@@ -202,6 +202,7 @@ type edge struct {
 
 	dead, unfed bool
 	lose        func(number uint16) bool
+	burst       int // how many of the viewer's datagrams are lost after its first check
 	from        int // if set, the frame to start at
 	drainAfter  int // if set, the frame that it names as the cursor
 
@@ -219,7 +220,9 @@ func (e *edge) Close()                 {}
 func (e *edge) Send(_ transport.Candidate, datagram []byte) {
 	datagram = bytes.Clone(datagram)
 	e.at(e.now.Add(oneWay), func(mono.Time) {
-		if !e.dead {
+		if e.checks > 0 && e.burst > 0 {
+			e.burst--
+		} else if !e.dead {
 			e.receive(datagram)
 		}
 	})
