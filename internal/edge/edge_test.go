@@ -65,6 +65,16 @@ func TestHeartbeatsStopOnlyWhileTheEdgeIsUnfed(t *testing.T) {
 	g.await(t, 4)
 }
 
+func TestHeartbeatsOutnumberABurstOfLossWhileThereIsNoMedia(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1).join(t)
+	began := time.Now()
+	testkit.Eventually(t, patience, "heartbeats come", func() bool { return g.seen().reports >= 40 })
+	if took := time.Since(began); took > 30*heartbeatAfter {
+		t.Errorf("40 heartbeats took %v", took)
+	}
+}
+
 func TestRepairsAreBoundedAndNeverGoUpstream(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)

@@ -15,12 +15,22 @@ const (
 	reportEvery = time.Second
 	// heartbeatAfter leaves room for one to be lost before a viewer's 600 ms of patience run out.
 	heartbeatAfter = 150 * time.Millisecond
+	// After lullAfter without media, heartbeats come faster and in pairs. A few would fit in one burst
+	// of loss, and an origin's death would then move viewers. A pair is one send, and there is no media to send.
+	lullAfter, lullHeartbeat = 250 * time.Millisecond, 50 * time.Millisecond
 )
 
 // report sends sender reports. They keep sound in step with the picture, and
 // tell a viewer that has had no media for a while that its edge is alive.
 func (v *viewer) report(now mono.Time, conn *transport.Conn) {
-	if now.Sub(v.reported) < reportEvery && now.Sub(v.sent) < heartbeatAfter {
+	every, copies := reportEvery, 1
+	switch quiet := now.Sub(v.sent); {
+	case quiet >= lullAfter:
+		every, copies = lullHeartbeat, 2
+	case quiet >= heartbeatAfter:
+		every = heartbeatAfter
+	}
+	if now.Sub(v.reported) < every {
 		return
 	}
 	compound, clock := v.shard.reports[:0], ntp.At(now)
@@ -35,8 +45,10 @@ func (v *viewer) report(now mono.Time, conn *transport.Conn) {
 			compound = s.sound.line.AppendReport(compound, clock, position.Timestamp(media.Opus))
 		}
 	}
-	conn.WriteRTCP(compound)
-	v.shard.reports, v.reported, v.sent = compound, now, now
+	for range copies {
+		conn.WriteRTCP(compound)
+	}
+	v.shard.reports, v.reported = compound, now
 }
 
 // roundTrip returns the time that a report block implies, or zero if it implies none.

@@ -42,7 +42,7 @@ type viewer struct {
 	feedbacks int
 
 	asked      mono.Time // when the offer came; zero once the first frame has left
-	sent       mono.Time // the latest packet of any kind
+	sent       mono.Time // the latest media
 	reported   mono.Time // the latest sender reports
 	unanswered mono.Time // the first media that the viewer has not been heard after
 	planned    mono.Time // the latest choice of layers
