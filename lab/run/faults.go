@@ -74,10 +74,10 @@ func (p *play) inflictOnFleet(ctx context.Context, f *scenario.Fault, nodes []st
 			return nil
 		}
 	}
-	switch {
-	case f.Do == scenario.CrashLoop:
+	switch f.Do {
+	case scenario.CrashLoop:
 		return p.crashLoop(ctx, f, nodes)
-	case f.Do == scenario.RollingRestart:
+	case scenario.RollingRestart:
 		return p.rollingRestart(ctx, f, nodes)
 	}
 	return p.hold(ctx, f, nodes, func() (undo, error) { return p.fleet.disturb(ctx, f, nodes) })
