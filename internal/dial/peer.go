@@ -190,10 +190,13 @@ func (p *Peer) Heard() mono.Time { return p.ice.heard }
 // Close says goodbye to the server and closes the wire. The handler hears no more.
 func (p *Peer) Close() {
 	p.over = true
-	if p.dtls != nil {
-		p.dtls.Close()
+	closeWire := func() { p.wire.Post(func(mono.Time) { p.wire.Close() }) } // behind the goodbye
+	if p.dtls == nil {
+		closeWire()
+		return
 	}
-	p.wire.Post(func(mono.Time) { p.wire.Close() }) // behind the goodbye
+	p.dtls.Close()
+	p.dtls.AfterClose(closeWire)
 }
 
 // Abandon is Close without the goodbye.

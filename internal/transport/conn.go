@@ -167,16 +167,22 @@ func (c *Conn) Close() {
 	c.closed = true
 	c.session.endpoint.forget(c.session)
 	c.shard().agenda.remove(c)
-	switch {
-	case c.dtls == nil:
-	case c.noGoodbye:
+	if c.dtls != nil { // otherwise no check has passed, and there is no route
+		c.hangUp()
+	}
+	c.handler.Closed()
+}
+
+func (c *Conn) hangUp() {
+	if c.noGoodbye {
 		c.dtls.end()
-	default:
+	} else {
 		c.Flush() // the goodbye follows the last media
 		c.dtls.Close()
 	}
-	for _, r := range c.routes {
-		r.remove(c.session)
-	}
-	c.handler.Closed()
+	c.dtls.AfterClose(func() { // removing a TCP route closes its connection
+		for _, r := range c.routes {
+			r.remove(c.session)
+		}
+	})
 }

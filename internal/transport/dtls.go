@@ -21,6 +21,7 @@ import (
 // to be sent when the session ends, and enough state to verify the peer's.
 type DTLS struct {
 	config DTLSConfig
+	over   context.Context // done once the live connection has ended
 
 	mu      sync.Mutex
 	pipe    *pipe              // nil once settled
@@ -34,9 +35,13 @@ type DTLS struct {
 // StartDTLS begins a handshake.
 func StartDTLS(config DTLSConfig) *DTLS {
 	ctx, stop := context.WithCancel(context.Background())
-	d := &DTLS{config: config, stop: stop}
+	over, ended := context.WithCancel(context.Background())
+	d := &DTLS{config: config, over: over, stop: stop}
 	d.pipe = newPipe(d.send)
-	go d.run(ctx, d.pipe)
+	go func(p *pipe) {
+		defer ended()
+		d.run(ctx, p)
+	}(d.pipe)
 	return d
 }
 
@@ -142,6 +147,10 @@ func (d *DTLS) Close() {
 		d.config.Send(goodbye)
 	}
 }
+
+// AfterClose, called after Close, runs f on a goroutine of its own once nothing more will be sent.
+// A connection that was still live says its goodbye only after Close has returned.
+func (d *DTLS) AfterClose(f func()) { context.AfterFunc(d.over, f) }
 
 // end is Close without the sending. It returns the close_notify, if there is one.
 func (d *DTLS) end() (goodbye []byte) {
