@@ -21,6 +21,14 @@ Both were found by reading how they were made, not by a wrong result.
 - **Load** was read in the busiest 5 s. Joiners catch up from the cache, so those seconds tend to be the last of the
   joins, and include their handshakes. It is now read after the last join where the run leaves room.
 
+## A collapse that looked like a good figure
+
+The thin run at first seated 2,000 viewers a core within a few seconds. On one core, at 730 joins a second, five runs of six
+ended with under 10% of them clean: viewers who had a picture lost it, joined again, and kept the core at 99%. The row still
+read about 2,150 viewers per core, because it counted seats. It now counts no more viewers than the verified bytes would serve,
+and marks figures from runs that broke a promise. The thin run joins at 200 a second per core, since it is about steady cost,
+and the load that caused the collapse is kept unchanged as the row `overload`.
+
 ## Left out
 
 - **A search for the most viewers held.** Each step takes half a minute, and past the limit the lab is often as short of

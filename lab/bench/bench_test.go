@@ -5,12 +5,16 @@ import (
 	"encoding/xml"
 	"errors"
 	"io"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/launch"
 	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/run"
@@ -119,7 +123,7 @@ func TestARowIsMeasuredSavedAndDrawn(t *testing.T) {
 		t.Fatal(err)
 	}
 	options := Options{
-		Only: []string{"thin"}, Scale: 0.005, Repeat: 1, Duration: 5 * time.Second, Report: t.TempDir(), Rival: Rival{Name: "<other>", Viewers: 1},
+		Only: []string{"stream"}, Scale: 0.002, Repeat: 1, Duration: 4 * time.Second, Report: t.TempDir(), Rival: Rival{Name: "<other>", Viewers: 1},
 	}
 	result, err := Measure(t.Context(), binary, options, t.Output())
 	if err == nil {
@@ -132,7 +136,7 @@ func TestARowIsMeasuredSavedAndDrawn(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if own := loaded.Trials[0]; own.Figures["viewers"] != 20 || own.Figures["verified_gbit"] == 0 || !loaded.Trials[1].Quoted {
+	if own := loaded.Trials[0]; own.Figures["viewers"] != 5 || own.Figures["verified_gbit"] == 0 || !loaded.Trials[1].Quoted {
 		t.Errorf("the trials were %+v and %v", own.Figures, loaded.Trials[1])
 	}
 
@@ -148,5 +152,38 @@ func TestARowIsMeasuredSavedAndDrawn(t *testing.T) {
 	}
 	if err := Plot(io.Discard, &Result{}); !errors.Is(err, errNothingToPlot) {
 		t.Errorf("an empty result gave %v", err)
+	}
+}
+
+// A one-edge fleet stands in for the other server.
+func TestARivalIsPlayedAgainstAndMetered(t *testing.T) {
+	binary, err := run.FindServer(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	fleet, err := launch.Plan(launch.Config{Binary: binary, Origins: 1, Edges: 1, Public: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer fleet.Close()
+	if err := fleet.Start(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	edge := fleet.Node("edge-1")
+	door, err := url.Parse(edge.HTTP)
+	if err != nil {
+		t.Fatal(err)
+	}
+	authorising := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(door)
+		r.Out.Header.Set("Authorization", "Bearer "+fleet.PublishToken)
+	}})
+	defer authorising.Close()
+
+	other := run.Foreign{WHIP: authorising.URL + "/whip/b/{stream}", WHEP: edge.HTTP + "/whep/b/{stream}", PID: edge.PID()}
+	b := &bench{Options: Options{Scale: 1, Duration: 4 * time.Second, Report: t.TempDir(), Rival: Rival{Foreign: other, Viewers: 4}}}
+	trial := b.try(t.Context(), stream.on(rival), 0)
+	if trial.Figures["viewers"] != 4 || trial.Figures["gbit_per_core"] == 0 {
+		t.Errorf("%v: %v", trial, trial.Figures)
 	}
 }

@@ -87,6 +87,7 @@ func (b *bench) sumUpCell(c cell, trials map[runSpec][]*Trial) Cell {
 		case measured:
 			doubtful = append(doubtful, value)
 		}
+		summed.Broken = summed.Broken || len(trials[c.of.run][round].Broken) > 0
 		if !sound {
 			summed.VoidRounds++
 		}

@@ -34,6 +34,10 @@ func figuresOf(s *scenario.Scenario, v *check.Verdict) figures {
 			f[figure.Name] = *figure.Value
 		}
 	}
+	if seated, measured := f["viewers_per_core"]; measured && len(s.Senders) == 1 {
+		// A seat without a picture is no viewer, so count no more than the verified bytes would serve.
+		f["viewers_per_core"] = min(seated, f["gbit_per_core"]*1e9/float64(s.Senders[0].Layers[0].Rate))
+	}
 	if repairs, measured := f["repairs_per_drop"]; measured {
 		f["packets_per_drop"] = 2 * repairs // a request and a resend
 	}

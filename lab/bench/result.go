@@ -46,6 +46,7 @@ type Cell struct {
 	Verdict    Verdict   `json:"verdict,omitempty"`
 	Other      bool      `json:"other,omitempty"`  // it is the rival's or the ceiling's
 	Quoted     bool      `json:"quoted,omitempty"` // it rests on a reference figure
+	Broken     bool      `json:"broken,omitempty"` // a promise was broken in one of its runs
 }
 
 // Target is a floor or a ceiling for a figure.

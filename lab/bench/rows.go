@@ -23,6 +23,7 @@ var (
 	linkLoss  = runSpec{scenario: "repair-implosion"}
 	loss      = runSpec{scenario: "bench/loss"}
 	joins     = runSpec{scenario: "bench/joins"}
+	overload  = runSpec{scenario: "bench/join-overload"}
 	soak      = runSpec{scenario: "bench/soak", elastic: true}
 )
 
@@ -105,6 +106,10 @@ var extras = []row{
 		read("HTTP", joins, "joins_per_core", Count),
 		read("HTTPS", joins.overHTTPS(), "joins_per_core", Count),
 	}},
+	{name: "overload", about: "730 joins a second onto one core: clean viewers of all who tried, and sessions that were lost", cells: []cell{
+		read("clean", overload, "clean", Share),
+		read("moves", overload, "moves", Count).atMost(0),
+	}},
 	{name: "aes-cm", about: "Gbit/s per core used, to viewers without AES-GCM", cells: onAndOff(runSpec{scenario: "bench/aes-cm", elastic: true}, "gbit_per_core")},
 	{name: "tcp", about: "Gbit/s per core used, to viewers without UDP", cells: []cell{
 		read("", runSpec{scenario: "bench/tcp", elastic: true}, "gbit_per_core", Number),
@@ -167,7 +172,7 @@ func coreCells(counts ...int) []cell {
 }
 
 func audienceCells(sizes ...int) []cell {
-	const viewersPerCore = 2000
+	const viewersPerCore = 1300
 	var cells []cell
 	for _, viewers := range sizes {
 		cells = append(cells, read(fmt.Sprintf("%d viewers", viewers), thin.sized(viewers, 1+viewers/viewersPerCore), "viewers_per_core", Count))

@@ -42,15 +42,19 @@ func (u Unit) format(value float64) string {
 	return u.digits(value) + string(u)
 }
 
-// figure writes the median. A star marks one that rests on a reference figure.
+// figure writes the median, with the marks that the summary's first line explains.
 func (c Cell) figure() string {
-	switch {
-	case len(c.Values) == 0:
+	if len(c.Values) == 0 {
 		return "-"
-	case c.Quoted:
-		return c.Unit.format(median(c.Values)) + "*"
 	}
-	return c.Unit.format(median(c.Values))
+	text := c.Unit.format(median(c.Values))
+	if c.Quoted {
+		text += "*"
+	}
+	if c.Broken {
+		text += "!"
+	}
+	return text
 }
 
 func (c Cell) spread() string {
@@ -89,7 +93,7 @@ func (r *Result) Print(w io.Writer) {
 
 func (r *Result) summary() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s; on/off: offload; *: from a reference figure\n", r.conditions())
+	fmt.Fprintf(&text, "%s; on/off: offload; *: from a reference figure; !: its run broke a promise\n", r.conditions())
 	for _, row := range r.Rows {
 		var cells []string
 		for _, c := range row.Cells {

@@ -162,7 +162,7 @@ func (b *bench) play(ctx context.Context, r runSpec, round int, t *Trial) error 
 	} else {
 		evidence, err = run.Whole(ctx, s, run.Local{Binary: b.binary, Logs: filepath.Join(dir, "logs"), Progress: io.Discard})
 	}
-	if err == nil {
+	if err == nil && r.server == spillway {
 		err = s.Complete(evidence)
 	}
 	if err != nil {
