@@ -131,7 +131,7 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	}
 	v.report(now, conn)
 	interval := v.link.Interval(tick)
-	if !v.link.Paced() {
+	if interval == tick {
 		conn.Routine()
 	}
 	return now.Add(interval)

@@ -142,9 +142,6 @@ func (l *Link) RepairAllowance(now mono.Time) int {
 // train used up the allowance.
 func (l *Link) Interval(tick time.Duration) time.Duration { return l.pacer.interval(tick) }
 
-// Paced reports whether the last Interval was set by a link too narrow to make up for a late return.
-func (l *Link) Paced() bool { return l.pacer.returnAt != 0 && l.pacer.burst < maxBurst/2 }
-
 // Budget returns the rate to pass to Allocate. It is zero until the link is measured, or patience ends.
 func (l *Link) Budget(now mono.Time) int {
 	capacity, known := l.rate(now)

@@ -260,9 +260,7 @@ func TestAnEdgeThatComesBackLateStillFillsANarrowLink(t *testing.T) {
 		bytes := l.Allowance(now)
 		l.Sent(now, 0, 0, bytes)
 		sent += bytes
-		if now = now.Add(l.Interval(rigTick) + late); !l.Paced() {
-			t.Fatal("a backlog on a narrow link does not count as paced")
-		}
+		now = now.Add(l.Interval(rigTick) + late)
 	}
 	if got := rateOf(sent, now.Sub(mono.Start)); got < 0.8*openingRate || got > openingRate {
 		t.Errorf("sent %.0f bit/s at a pace of %.0f", got, openingRate)

@@ -8,7 +8,7 @@ import (
 )
 
 // routineSlack is how much longer than a prompt tick a routine one may be kept waiting.
-const routineSlack = 200 * time.Millisecond
+const routineSlack = 100 * time.Millisecond
 
 // agenda orders a shard's connected sessions by their next tick. When the shard
 // is behind, prompt ticks go first: a routine one just sends more when its turn
