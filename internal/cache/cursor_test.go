@@ -266,6 +266,23 @@ func TestAHandOverLosesAndRepeatsNothing(t *testing.T) {
 	}
 }
 
+// A requested keyframe can come just before a periodic one, and the next edge may start at either.
+func TestAHandOverStopsAtTheFirstOfTwoKeyframes(t *testing.T) {
+	layer := &layerPlan{period: 1000}
+	s := newShow(t, layer)
+	s.run(1)
+	w := s.join(nil)
+	s.run(10, w)
+	w.HandOver()
+	s.run(40, w)
+	last := w.last()
+	layer.period = 1
+	s.run(2)
+	if s.run(2, w); w.last() != last || !w.Done() {
+		t.Errorf("it went on to frame %d; the first keyframe is frame %d", instant(w.last()), instant(last)+1)
+	}
+}
+
 func TestRewindIsOnlyForTheFirstGroup(t *testing.T) {
 	s := newShow(t, aligned(100)...)
 	s.run(20)

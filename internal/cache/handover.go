@@ -31,7 +31,7 @@ func (c *Cursor) beyondHandOver(now mono.Time, f *Frame) bool {
 	unsure := false
 	for _, layer := range c.publication.Layers() {
 		unsure = unsure || awaits(now, f, layer)
-		if key := layer.keyAfter(c.handOver); key != nil {
+		if key := layer.firstKeyAfter(c.handOver); key != nil {
 			c.stop = min(c.stop, key.Position)
 		}
 	}

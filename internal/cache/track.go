@@ -77,6 +77,20 @@ func (t *Track) keyAfter(p media.Position) *Frame {
 	return nil
 }
 
+// firstKeyAfter returns the earliest keyframe that shows a later picture than p, or nil.
+func (t *Track) firstKeyAfter(p media.Position) *Frame {
+	key := t.keyAfter(p)
+	for f := key; f != nil && f.number > 0; {
+		if f = t.at(f.number - 1); f == nil || !f.Position.After(p) {
+			break
+		}
+		if f.Key {
+			key = f
+		}
+	}
+	return key
+}
+
 func (t *Track) add(now mono.Time, frame *media.Frame) {
 	f := &Frame{Frame: frame, number: t.end.Load(), arrived: now}
 	t.measure(f)
