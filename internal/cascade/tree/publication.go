@@ -22,7 +22,7 @@ const (
 	ignoredAfter = DialTimeout + time.Second
 	// aloneAfter is how long an origin with an edge beside it takes itself for cut off. By then all senders
 	// and viewers that have somewhere to go have left. It may be the last node alive, so it then serves again.
-	aloneAfter = 3500 * time.Millisecond
+	aloneAfter = 3 * time.Second
 )
 
 // publisher is the part of an origin that faces its senders.
