@@ -44,10 +44,18 @@ func (e *Edge) closedTo(moved bool) error {
 		return signal.Refuse(signal.Draining, "the edge is being emptied")
 	case !e.fed(mono.Now()):
 		return signal.Refuse(signal.Unfed, "the edge reaches no origin")
-	case e.governor.refuses(moved):
+	case e.governor.refuses(moved) || e.crowded(moved):
 		return signal.Refuse(signal.Full, "the edge is at its limit of processor time or bitrate")
 	}
 	return nil
+}
+
+// crowded reports whether so many handshakes wait that another could not be done in time.
+// A strained shard does 160 a second, and the viewers of a dead edge come all at once.
+func (e *Edge) crowded(moved bool) bool {
+	const newcomers, movers = 200, 350
+	waiting := e.endpoint.Strain().Handshakes
+	return waiting >= movers || waiting >= newcomers && !moved
 }
 
 // match checks an offer against the streams that it is for, and returns those that are not live.

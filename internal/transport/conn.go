@@ -31,6 +31,7 @@ type Conn struct {
 	keys      *Keys // nil until connected
 	settled   bool
 	noGoodbye bool
+	flight    [][]byte // handshake datagrams that wait in the lobby
 	early     [][]byte
 
 	booking booking
@@ -45,7 +46,7 @@ func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 	switch {
 	case c.closed || c.dtls == nil:
 	case kind == KindDTLS:
-		c.dtls.Receive(datagram)
+		c.shard().lobby.hold(c, datagram)
 	case c.keys == nil:
 		if len(c.early) < maxEarly || c.session.remote.Sends && len(c.early) < maxEarlyMedia {
 			c.early = append(c.early, bytes.Clone(datagram))

@@ -182,7 +182,7 @@ func (e *Endpoint) Strain() Strain {
 	var worst Strain
 	for _, s := range e.shards {
 		strain := s.meter.read()
-		worst = Strain{Busy: max(worst.Busy, strain.Busy), Lag: max(worst.Lag, strain.Lag)}
+		worst = Strain{Busy: max(worst.Busy, strain.Busy), Lag: max(worst.Lag, strain.Lag), Handshakes: max(worst.Handshakes, int(s.lobby.length.Load()))}
 	}
 	return worst
 }

@@ -11,8 +11,9 @@ const meterPeriod = 250 * time.Millisecond
 
 // Strain says how hard a shard has worked over the last second or so.
 type Strain struct {
-	Busy float64       // the share of its time spent working, from 0 to 1
-	Lag  time.Duration // how late its ticks run
+	Busy       float64       // the share of its time spent working, from 0 to 1
+	Lag        time.Duration // how late its ticks run
+	Handshakes int           // those that wait for their turn, right now
 }
 
 // meter measures strain. One goroutine feeds it; any may read it.

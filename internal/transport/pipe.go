@@ -19,11 +19,13 @@ type pipe struct {
 	close    func()
 }
 
+// longestFlight is in datagrams. More than this waiting is a flood.
+const longestFlight = 16
+
 // pipeAddr stands in for addresses, which are no business of the handshake's.
 var pipeAddr = &net.UDPAddr{}
 
 func newPipe(send func([]byte)) *pipe {
-	const longestFlight = 16 // datagrams; more than this waiting is a flood
 	p := &pipe{send: send, incoming: make(chan []byte, longestFlight), deadline: deadline.New(), closed: make(chan struct{})}
 	p.close = sync.OnceFunc(func() { close(p.closed) })
 	return p

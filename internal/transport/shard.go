@@ -34,6 +34,7 @@ type shard struct {
 	socket   *udp.Socket
 	routes   map[path]*Session
 	agenda   agenda
+	lobby    lobby
 	meter    meter
 	tcp      streamBatch
 	stopped  bool
@@ -57,7 +58,9 @@ func (s *shard) run() {
 		now := s.tick()
 		s.flush()
 		s.meter.worked(start, now)
-		if idle := s.agenda.next().Sub(now); !unread && idle > 0 && !s.stopped {
+		due := s.agenda.next()
+		turn := s.lobby.admit(now, now.Sub(due))
+		if idle := min(due, turn).Sub(now); !unread && idle > 0 && !s.stopped {
 			s.rest(idle)
 		}
 	}

@@ -1,0 +1,32 @@
+# Handshakes wait their turn
+
+## The problem
+
+2,000 viewers of a thin stream were offered to one core at 730 joins a second (`spillway-lab bench --only overload`).
+Five of six runs ended with under 10% of the viewers clean. Those already watching lost their picture within 1 to 3 s,
+joined again, and kept the core at 99% for the rest of the run.
+
+The design said that handshakes run beside the shards and cannot starve them. Running beside them was not enough. Go takes
+a busy goroutine off its thread every 10 ms and puts it at the back of one queue, and each DTLS flight had put two or three
+goroutines in that queue. The shard waited behind hundreds. After 600 ms its viewers took it for dead, and their new
+handshakes were the next hundreds. This is the explanation that fits the cure; no scheduler trace was taken.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Lower layers and refuse when ticks run late (already there) | It acts on a one-second average and admits movers, who were the load |
+| Cap the sessions that are connecting | Not built: at a long round trip many are connecting and none is computing |
+| Give shard threads a higher priority | Not built: needs privileges, and does nothing about Go's own queue |
+| **The shard holds each flight, and lets them through at a pace** | Chosen. A starved shard lets fewer through, so the loop damps itself |
+
+One run each, alternating, on a busy machine, at a first pace of one flight a millisecond:
+
+| | Sessions lost and joined again | Clean among those not refused | Refused at least once |
+|---|---|---|---|
+| With the lobby | 0 | 100% | 1,090 |
+| Without | 3,260 | 70% of 172 | 1,828 |
+| With the lobby | 0 | 100% | 959 |
+
+When 200 flights wait on a shard, the edge refuses newcomers as full, and at 350 movers too. Lower limits would refuse
+newcomers in the headline test, where 125 movers reach each shard at once.
