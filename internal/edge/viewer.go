@@ -150,8 +150,12 @@ func (v *viewer) ignoredFor(now mono.Time, conn *transport.Conn) time.Duration {
 func (v *viewer) gather(now mono.Time) {
 	batch, limit, main := &v.shard.batch, v.link.Allowance(now), v.main()
 	for i := range v.streams {
-		if sound := v.streams[i].sound; sound != nil {
-			sound.gather(batch)
+		s := &v.streams[i]
+		if now >= s.doubtTill { // before any video is gathered, or that would count as the new start
+			v.settleDoubt(s)
+		}
+		if s.sound != nil {
+			s.sound.gather(batch)
 		}
 	}
 	if main.open(now, batch, limit); main.opened && v.asked != 0 {
@@ -168,10 +172,7 @@ func (v *viewer) gather(now mono.Time) {
 	}
 	main.gather(now, batch, limit)
 	for i := range v.streams {
-		s := &v.streams[i]
-		if v.probeTail(now, s); now >= s.doubtTill {
-			v.settleDoubt(s)
-		}
+		v.probeTail(now, &v.streams[i])
 	}
 }
 
