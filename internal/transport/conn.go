@@ -46,7 +46,9 @@ func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 	switch {
 	case c.closed || c.dtls == nil:
 	case kind == KindDTLS:
-		c.shard().lobby.hold(c, datagram)
+		if !c.settled || isAlert(datagram) { // anything else would only take a turn from a joiner
+			c.shard().lobby.hold(c, datagram)
+		}
 	case c.keys == nil:
 		if len(c.early) < maxEarly || c.session.remote.Sends && len(c.early) < maxEarlyMedia {
 			c.early = append(c.early, bytes.Clone(datagram))
