@@ -22,6 +22,7 @@ type falseStart struct {
 	asked    mono.Time // the first request since the latest keyframe or NACK
 }
 
+// sentKeyframe answers the requests so far.
 func (f *falseStart) sentKeyframe(now mono.Time) {
 	if f.opened == 0 {
 		f.opened = now
@@ -40,6 +41,9 @@ func (f *falseStart) shownBy(now mono.Time) bool {
 	if f.asked == 0 {
 		f.asked = now
 	}
-	f.possible = now.Sub(f.asked) < repeatedAfter
-	return !f.possible
+	if now.Sub(f.asked) < repeatedAfter {
+		return false
+	}
+	f.possible = false
+	return true
 }

@@ -21,8 +21,6 @@ type booking struct {
 	index int
 }
 
-func (b booking) due() mono.Time { return (*b.list)[b.index].due }
-
 func (a *agenda) len() int { return len(a.prompt) + len(a.routine) }
 
 // next returns the time of the earliest tick.

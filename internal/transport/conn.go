@@ -110,13 +110,6 @@ func (c *Conn) tick(now mono.Time) {
 	}
 }
 
-// TickBy brings the next Tick forward to t, if it was due later.
-func (c *Conn) TickBy(t mono.Time) {
-	if c.booking.list != nil && t < c.booking.due() {
-		c.shard().agenda.set(c, t, false)
-	}
-}
-
 // Routine says, from within Tick, that the next one loses nothing by waiting for other sessions' ticks.
 func (c *Conn) Routine() { c.routine = true }
 

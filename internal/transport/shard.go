@@ -3,12 +3,12 @@ package transport
 import (
 	"bytes"
 	"net/netip"
-	"sync"
 	"time"
 
 	"github.com/pion/rtp"
 	"github.com/pion/stun/v4"
 
+	"spillway.example/spillway/internal/mailbox"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/udp"
 )
@@ -42,8 +42,7 @@ type shard struct {
 	header            rtp.Header // scratch, like the two below
 	request, response stun.Message
 
-	mu   sync.Mutex
-	mail []func(now mono.Time)
+	mail mailbox.Box[func(now mono.Time)]
 }
 
 func newShard(e *Endpoint, socket *udp.Socket) *shard {
@@ -131,32 +130,21 @@ func (s *shard) flush() {
 
 // post has the shard run a task. It may be called from any goroutine.
 func (s *shard) post(task func(now mono.Time)) {
-	s.mu.Lock()
-	s.mail = append(s.mail, task)
-	first := len(s.mail) == 1
-	s.mu.Unlock()
-	if first {
+	if s.mail.Put(task) {
 		s.socket.Wake()
 	}
 }
 
 // hand posts a copy of a datagram, or drops it if the shard is swamped.
 func (s *shard) hand(receive func(mono.Time, path, []byte), from path, datagram []byte) {
-	s.mu.Lock()
-	swamped := len(s.mail) >= maxMail
-	s.mu.Unlock()
-	if !swamped {
+	if s.mail.Len() < maxMail {
 		datagram := bytes.Clone(datagram)
 		s.post(func(now mono.Time) { receive(now, from, datagram) })
 	}
 }
 
 func (s *shard) openMail(now mono.Time) {
-	s.mu.Lock()
-	mail := s.mail
-	s.mail = nil
-	s.mu.Unlock()
-	for _, task := range mail {
+	for _, task := range s.mail.Take() {
 		task(now)
 	}
 }

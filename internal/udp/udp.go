@@ -6,6 +6,7 @@
 package udp
 
 import (
+	"cmp"
 	"log/slog"
 	"net/netip"
 	"sync/atomic"
@@ -89,10 +90,7 @@ func Listen(addr netip.AddrPort, options Options) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{sys: sys, addr: bound, log: options.Log, arena: make([]byte, 0, arenaSize)}
-	if s.log == nil {
-		s.log = slog.Default()
-	}
+	s := &Socket{sys: sys, addr: bound, log: cmp.Or(options.Log, slog.Default()), arena: make([]byte, 0, arenaSize)}
 	s.unsegmented.Store(!sys.canSegment())
 	return s, nil
 }
