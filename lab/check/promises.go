@@ -207,11 +207,20 @@ func (t *trial) judgeWitness(v *record.Viewer) {
 func (t *trial) edgeDeath(v *record.Viewer, gap record.Span) (death *record.Fault) {
 	for i := range t.Faults {
 		f := &t.Faults[i]
-		if f.Effect == record.EdgeDead && f.Widen(inFlight, inFlight).Overlaps(gap) && f.From < gap.To && struck(f, v) {
+		if f.Effect == record.EdgeDead && f.Widen(inFlight, inFlight).Overlaps(gap) && f.From < gap.To && struck(f, v) && !t.outlived(f, v, gap) {
 			death = f
 		}
 	}
 	return death
+}
+
+// outlived reports whether the viewer had resumed at another edge since the death,
+// and the gap is a second one, in the time of a fault further up.
+func (t *trial) outlived(death *record.Fault, v *record.Viewer, gap record.Span) bool {
+	resumed := slices.ContainsFunc(v.Sessions, func(s record.Session) bool {
+		return death.From < s.Admitted && s.Admitted < gap.From && !slices.Contains(death.Nodes, s.Edge)
+	})
+	return resumed && t.faultDuring(gap, record.OriginDead, record.RelayDead)
 }
 
 // originDeath returns the latest death of an origin that can have caused the gap.
