@@ -342,3 +342,14 @@ func TestRewindsRunOut(t *testing.T) {
 		t.Errorf("%d rewinds", rewinds)
 	}
 }
+
+func TestAPauseDoesNotLowerALayersRate(t *testing.T) {
+	s := newShow(t, &layerPlan{period: 100})
+	s.run(500)
+	layer := s.Publication(game).Layers()[0]
+	before := layer.Rate()
+	s.frame += 250
+	if s.run(1); layer.Rate() < before*9/10 {
+		t.Errorf("%d bit/s before a pause of 5 s, and %d after", before, layer.Rate())
+	}
+}

@@ -20,6 +20,8 @@ const (
 
 	// rateMemory spans two usual groups, so that a keyframe moves the rate by only a few percent.
 	rateMemory = 4 * media.Second
+	// pauseAfter is the longest gap that counts in full, unless the one before was long too.
+	pauseAfter = media.Second / 4
 )
 
 // Frame is a media frame in its place on a track.
@@ -43,7 +45,8 @@ type Track struct {
 	first      int64
 	bytes      int
 	pixels     int
-	bits, span float64 // decaying sums; span is in seconds
+	interval   media.Position // between the last two frames, as counted
+	bits, span float64        // decaying sums; span is in seconds
 }
 
 // Slot returns the track's place in its publication.
@@ -123,8 +126,10 @@ func (t *Track) makeRoom(f *Frame) {
 func (t *Track) measure(f *Frame) {
 	var elapsed media.Position
 	if previous := t.newest.Load(); previous != nil {
-		elapsed = min(f.Position-previous.Position, rateMemory/2)
+		// A pause is not a lower rate: taken for one, it would lure narrow links to the top layer.
+		elapsed = min(f.Position-previous.Position, rateMemory/2, max(4*t.interval, pauseAfter))
 	}
+	t.interval = elapsed
 	keep := 1 - float64(elapsed)/float64(rateMemory)
 	t.bits = t.bits*keep + float64(8*f.Size())
 	t.span = t.span*keep + elapsed.Duration().Seconds()
