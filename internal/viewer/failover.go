@@ -17,7 +17,7 @@ const (
 	// foreignWatchdog is for other servers, which send no heartbeat and cannot resume a viewer.
 	foreignWatchdog = 5 * time.Second
 	// connectSilence is the wait for any answer to a new session's checks, TCP's late
-	// start included. It doubles with each failure in a row, so that a very long path still works.
+	// start included. It doubles from the second failure in a row, so that a very long path still works.
 	connectSilence = time.Second
 	// handshakeLimit gives up a server that answers checks and never finishes the handshake.
 	handshakeLimit = 5 * time.Second
@@ -145,6 +145,9 @@ func (v *Viewer) resumeAfter(now mono.Time) []cursor {
 // deliver passes on a track's frame unless the viewer is already past it, and reports whether it did.
 func (v *Viewer) deliver(now mono.Time, t *track, frame *assemble.Frame) bool {
 	s := t.session
+	if now >= s.deadline() {
+		return false // it lay behind a hole. The next edge has been given a cursor before it, and may send it too.
+	}
 	if s == v.current && v.heir != nil && v.heir.tracks[t.line].shown {
 		return false
 	}
@@ -162,7 +165,7 @@ func (v *Viewer) deliver(now mono.Time, t *track, frame *assemble.Frame) bool {
 func (s *session) deadline() mono.Time {
 	switch {
 	case !s.connected:
-		return min(s.peer.Heard().Add(connectSilence<<min(s.viewer.stumbles, maxStumbles)), s.granted.Add(handshakeLimit))
+		return min(s.peer.Heard().Add(connectSilence<<min(max(s.viewer.stumbles-1, 0), maxStumbles)), s.granted.Add(handshakeLimit))
 	case s.edge == "":
 		return s.peer.Heard().Add(foreignWatchdog)
 	default:

@@ -206,6 +206,20 @@ func TestALineWhoseDrainCursorIsLateResumesAhead(t *testing.T) {
 	})
 }
 
+func TestNothingIsShownPastTheCursorThatASilentEdgeWasLeftWith(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.run(group*frameTime - frameTime - frameTime/2)
+		old, lost := w.edges[0], w.edges[0].number+1
+		old.lose, old.burst = func(number uint16) bool { return number == lost }, 1000
+		w.run(2 * frameTime)
+		old.dead, w.door = true, func(string) (*dial.Grant, error) { return nil, errNoConnection }
+		w.run(2 * oneWay)
+		shown := len(w.frames)
+		w.run(time.Second)
+		within(w.t, "frames", len(w.frames), shown, shown)
+	})
+}
+
 func TestMovesAtOnceWhenTheEdgeSaysGoodbye(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.run(time.Second)
