@@ -51,6 +51,15 @@ func TestCutOffOriginSendsItsSenderAway(t *testing.T) {
 	})
 }
 
+func TestOriginCutFromItsOnlyRelaySendsItsSenderAway(t *testing.T) {
+	eachRoundTrip(t, 5, func(w *world, _ time.Duration) {
+		w.playing(shape{origins: 2, relays: 1, edges: 2}, thin)
+		w.impairAll(w.senders[0].session.origin, link.Settings{Cut: link.Both})
+		got := w.measure(6 * time.Second)
+		w.require(got.stall < 2500*time.Millisecond, "%+v", got)
+	})
+}
+
 func TestOriginThatStartsBehindACutSendsItsSenderAway(t *testing.T) {
 	eachRoundTrip(t, 5, func(w *world, _ time.Duration) {
 		w.playing(small, thin)

@@ -60,8 +60,8 @@ func (n *Node) SetPeers(now mono.Time, peers []Peer) {
 		if peer.Tier == Origin && peer.Name != n.Name {
 			n.rivalKnown = true
 		}
-		if peer.Tier == Relay && n.relayAt == 0 {
-			n.relayAt = now
+		if peer.Tier == Relay && n.soughtAt == 0 {
+			n.soughtAt = now.Add(DialTimeout)
 		}
 		if peer.Tier >= n.Tier {
 			continue

@@ -18,8 +18,6 @@ const (
 	// cutOffAfter is how long an origin that has lost all its children waits for one to come back.
 	// With the silence before it, that is time for edges that have lost their relays to dial it from 150 ms away.
 	cutOffAfter = 1250 * time.Millisecond
-	// ignoredAfter is how long an origin waits for any child once it knows of a relay: a failed dial and the next.
-	ignoredAfter = DialTimeout + time.Second
 	// aloneAfter is how long an origin with an edge beside it takes itself for cut off. By then all senders
 	// and viewers that have somewhere to go have left. It may be the last node alive, so it then serves again.
 	aloneAfter = 3 * time.Second
@@ -29,7 +27,7 @@ const (
 type publisher struct {
 	publications []*Publication
 	rivalKnown   bool      // the fleet has another origin
-	relayAt      mono.Time // when it first knew of a relay; zero if it knows none
+	soughtAt     mono.Time // by when a relay will have begun a fresh dial; zero if none is known
 	attendedAt   mono.Time // when a child in another process was last heard
 	crowdedAt    mono.Time // when two were
 	cutOff       bool
@@ -174,8 +172,8 @@ func (n *Node) countChildren(now mono.Time) (hasEdge bool) {
 }
 
 // deserted reports whether the origin lacks children that it should have, and since when: it lost
-// several at a stroke and all that it had, or it knows of a relay and has no child. Losing an only
-// child proves nothing, and with no other origin its senders have nowhere to go.
+// several at a stroke and all that it had, or it knows of a relay and has no child. Without relays,
+// losing an only child proves nothing; and with no other origin its senders have nowhere to go.
 func (n *Node) deserted(now mono.Time, hasEdge bool) (since mono.Time, deserted bool) {
 	switch {
 	case !n.rivalKnown || n.attendedAt == now:
@@ -183,8 +181,7 @@ func (n *Node) deserted(now mono.Time, hasEdge bool) (since mono.Time, deserted 
 	case n.crowdedAt != 0 && n.attendedAt.Sub(n.crowdedAt) < silence:
 		return n.attendedAt, !hasEdge || now.Sub(n.attendedAt) < aloneAfter
 	}
-	since = max(n.attendedAt, n.relayAt).Add(ignoredAfter - cutOffAfter)
-	return since, n.relayAt != 0 && !hasEdge
+	return max(n.attendedAt, n.soughtAt), n.soughtAt != 0 && !hasEdge
 }
 
 // resume is called after the node itself has been paused, when others' silence was not their doing.
@@ -194,5 +191,8 @@ func (n *Node) resume(now mono.Time, pause time.Duration) {
 	}
 	if !n.cutOff {
 		n.attendedAt, n.crowdedAt = now, 0
+	}
+	if !n.cutOff && n.soughtAt != 0 {
+		n.soughtAt = now.Add(DialTimeout)
 	}
 }
