@@ -55,6 +55,7 @@ type Edge struct {
 
 	roster   roster
 	governor governor
+	reach    reach
 	draining atomic.Bool
 	starts   recentTimes // from offer to first frame
 
@@ -96,7 +97,7 @@ func (e *Edge) wantKeyframe(id media.StreamID, layer *cache.Track) {
 
 // Load returns the edge's occupancy.
 func (e *Edge) Load() signal.Load {
-	return signal.Load{Seats: e.seats, Viewers: e.roster.len(), Closed: e.closedTo(false) != nil}
+	return signal.Load{Seats: e.seats, Viewers: e.roster.len(), Closed: e.closedTo(false) != nil, Doubted: e.reach.doubted(mono.Now())}
 }
 
 // SetLayers changes the highest layers that a viewer wants: one for each of its streams, or one for all.

@@ -13,6 +13,7 @@ import (
 
 	"spillway.example/spillway/internal/dial"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/signal"
 	"spillway.example/spillway/internal/testkit"
 )
@@ -47,6 +48,22 @@ func TestRefusalsAreTrueAndCostNoSeat(t *testing.T) {
 	good.Moved = true
 	testkit.Must(r.Watch(good))
 	expect(signal.Full, good)
+}
+
+func TestAnEdgeThatViewersFailToReachIsDoubtedUntilOneDoes(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 10)
+	for range lostInARow {
+		grant := testkit.Must(r.Watch(request(dial.NewLocal(identity).Offer([]dial.Line{h264Line}), "game")))
+		r.endpoint.Session(grant.Session).Close()
+	}
+	testkit.Eventually(t, patience, "it is doubted", func() bool { return r.Load().Doubted })
+	if r.reach.doubted(mono.Now().Add(doubtFor)) {
+		t.Error("the doubt does not lapse")
+	}
+	if r.join(t); r.Load().Doubted {
+		t.Error("it is doubted though a viewer has connected")
+	}
 }
 
 func TestHeartbeatsStopOnlyWhileTheEdgeIsUnfed(t *testing.T) {

@@ -24,7 +24,7 @@ const (
 	unansweredSilence = 1500 * time.Millisecond
 	unansweredLimit   = 7 * time.Second
 	// regularFeedback is how many acknowledgements show that a viewer sends them as a rule.
-	regularFeedback = 10
+	regularFeedback = 3
 )
 
 // viewer is one WHEP session. Once it is open, it belongs to its shard.
@@ -40,6 +40,7 @@ type viewer struct {
 	account   egress.Account
 	repairs   repairBudget
 	feedbacks int
+	lost      bool // it has been counted as no longer answering
 
 	asked      mono.Time // when the offer came; zero once the first frame has left
 	sent       mono.Time // the latest media
@@ -106,6 +107,7 @@ func (v *viewer) open(remote transport.Remote) (err error) {
 func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	if v.shard == nil {
 		v.shard = &v.edge.shards[conn.Shard()]
+		v.edge.reach.confirm()
 		v.link = lastmile.NewLink(now, rand.Uint64(), v.streams[0].video.Numbered())
 		if !v.browser {
 			v.link.BeGentle()
@@ -116,6 +118,10 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	if ignored > unansweredLimit || v.hasLeft(now, fed) {
 		conn.Close()
 		return mono.Never
+	}
+	if ignored > unansweredSilence && !v.lost {
+		v.lost = true
+		v.edge.reach.lose(now)
 	}
 	tick := v.edge.governor.interval()
 	if !fed || ignored > unansweredSilence {
@@ -165,6 +171,9 @@ func (v *viewer) RTP(mono.Time, *transport.Conn, *rtp.Header, []byte) {}
 // Closed frees the seat.
 func (v *viewer) Closed() {
 	v.edge.roster.remove(v)
+	if v.shard == nil {
+		v.edge.reach.lose(mono.Now())
+	}
 	for i := range v.streams {
 		v.countLayer(&v.streams[i], -1)
 	}

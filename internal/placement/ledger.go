@@ -106,6 +106,7 @@ const (
 	nearUnknown
 	farWithRoom
 	farUnknown
+	doubted
 	full
 	closed
 	silent
@@ -171,6 +172,8 @@ func (l *ledger) assess(now mono.Time, candidate Candidate, moved bool) (prospec
 		return closed, occupancy
 	case !load.HasRoom(moved):
 		return full, occupancy
+	case load.Doubted:
+		return doubted, occupancy
 	case candidate.Near:
 		return nearWithRoom, occupancy
 	default:

@@ -130,6 +130,7 @@ func TestOneOffer(t *testing.T) {
 	far := func(e *edge) { e.far = true }
 	refuse := func(reason signal.Reason) func(*edge) { return func(e *edge) { e.refusal = reason } }
 	drain := func(e *edge) { e.refusal, e.load.Closed = signal.Draining, true; e.hint = new(e.load) }
+	doubt := func(e *edge) { e.load.Doubted = true; e.hint = new(e.load) }
 	idle := func(*edge) {}
 	type edges = []func(*edge)
 	for name, c := range map[string]struct {
@@ -137,27 +138,29 @@ func TestOneOffer(t *testing.T) {
 		offer Offer
 		want  string
 	}{
-		"the emptiest":                    {edges{lastSeat, idle, lastSeat}, Offer{}, "1"},
-		"the first choice":                {edges{lastSeat, idle}, Offer{Prefer: "0"}, "0"},
-		"a full first choice":             {edges{fill, idle}, Offer{Prefer: "0"}, "1"},
-		"a paused first choice":           {edges{pause, idle}, Offer{Prefer: "0"}, "1"},
-		"the zone while it has room":      {edges{far, lastSeat, far}, Offer{}, "1"},
-		"then another zone":               {edges{far, fill}, Offer{}, "0"},
-		"room that the hints deny":        {edges{fill, seemFull, fill}, Offer{}, "1"},
-		"full":                            {edges{fill, fill, fill}, Offer{}, "full"},
-		"full, with one paused":           {edges{fill, pause, fill}, Offer{}, "full"},
-		"full, with one draining":         {edges{drain, fill}, Offer{}, "full"},
-		"all draining":                    {edges{drain, drain}, Offer{}, "draining"},
-		"a moved viewer's extra seat":     {edges{idle, fill}, Offer{Avoid: "0", Moved: true}, "1"},
-		"not back, though it is chosen":   {edges{idle, lastSeat}, Offer{Avoid: "0", Prefer: "0"}, "1"},
-		"back, if it is the only one":     {edges{idle}, Offer{Avoid: "0"}, "0"},
-		"back, if it alone has room":      {edges{idle, fill}, Offer{Avoid: "0"}, "0"},
-		"away from a pause, to no room":   {edges{pause, fill}, Offer{Avoid: "0"}, "full"},
-		"not live":                        {edges{refuse(signal.NotLive), refuse(signal.NotLive), pause}, Offer{}, "not-live"},
-		"not live on one edge only":       {edges{refuse(signal.NotLive), idle}, Offer{Prefer: "0"}, "1"},
-		"a bad offer goes no further":     {edges{refuse(signal.BadOffer), idle}, Offer{Prefer: "0"}, "bad-offer"},
-		"no edge at all":                  {nil, Offer{}, "unavailable"},
-		"a slow edge that alone has room": {edges{func(e *edge) { e.delay = 2 * soonestHedge }, fill}, Offer{}, "0"},
+		"the emptiest":                       {edges{lastSeat, idle, lastSeat}, Offer{}, "1"},
+		"not one that viewers fail to reach": {edges{doubt, lastSeat}, Offer{}, "1"},
+		"unless it alone has room":           {edges{doubt, fill}, Offer{}, "0"},
+		"the first choice":                   {edges{lastSeat, idle}, Offer{Prefer: "0"}, "0"},
+		"a full first choice":                {edges{fill, idle}, Offer{Prefer: "0"}, "1"},
+		"a paused first choice":              {edges{pause, idle}, Offer{Prefer: "0"}, "1"},
+		"the zone while it has room":         {edges{far, lastSeat, far}, Offer{}, "1"},
+		"then another zone":                  {edges{far, fill}, Offer{}, "0"},
+		"room that the hints deny":           {edges{fill, seemFull, fill}, Offer{}, "1"},
+		"full":                               {edges{fill, fill, fill}, Offer{}, "full"},
+		"full, with one paused":              {edges{fill, pause, fill}, Offer{}, "full"},
+		"full, with one draining":            {edges{drain, fill}, Offer{}, "full"},
+		"all draining":                       {edges{drain, drain}, Offer{}, "draining"},
+		"a moved viewer's extra seat":        {edges{idle, fill}, Offer{Avoid: "0", Moved: true}, "1"},
+		"not back, though it is chosen":      {edges{idle, lastSeat}, Offer{Avoid: "0", Prefer: "0"}, "1"},
+		"back, if it is the only one":        {edges{idle}, Offer{Avoid: "0"}, "0"},
+		"back, if it alone has room":         {edges{idle, fill}, Offer{Avoid: "0"}, "0"},
+		"away from a pause, to no room":      {edges{pause, fill}, Offer{Avoid: "0"}, "full"},
+		"not live":                           {edges{refuse(signal.NotLive), refuse(signal.NotLive), pause}, Offer{}, "not-live"},
+		"not live on one edge only":          {edges{refuse(signal.NotLive), idle}, Offer{Prefer: "0"}, "1"},
+		"a bad offer goes no further":        {edges{refuse(signal.BadOffer), idle}, Offer{Prefer: "0"}, "bad-offer"},
+		"no edge at all":                     {nil, Offer{}, "unavailable"},
+		"a slow edge that alone has room":    {edges{func(e *edge) { e.delay = 2 * soonestHedge }, fill}, Offer{}, "0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, len(c.edges), seats, func(t *testing.T, w *world) {

@@ -39,6 +39,7 @@ type Load struct {
 	Seats   int  // the limit for newcomers; moved viewers may fill a quarter more
 	Viewers int  // seats taken, offers still connecting included
 	Closed  bool // it refuses whatever its seats: draining, unfed or overloaded
+	Doubted bool // viewers have lately failed to reach it, so any other edge is a better choice
 }
 
 // Limit returns the number of viewers at which a newcomer, or a moved viewer, is turned away.

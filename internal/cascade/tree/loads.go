@@ -82,9 +82,9 @@ func (t *loadTable) nextRound(now mono.Time) {
 	clear(t.samples)
 }
 
-// fill is the share of an edge's seats that are taken. A closed edge counts as fuller than any other.
+// fill is the share of an edge's seats that are taken. A closed or doubted edge counts as fuller than any other.
 func fill(load signal.Load) float64 {
-	if load.Closed || load.Seats <= 0 {
+	if load.Closed || load.Doubted || load.Seats <= 0 {
 		return 2
 	}
 	return float64(load.Viewers) / float64(load.Seats)

@@ -95,7 +95,7 @@ func (l *Load) code(c *coder) {
 	c.text(&l.Zone)
 	number(c, &l.Seats)
 	number(c, &l.Viewers)
-	c.flags(&l.Closed)
+	c.flags(&l.Closed, &l.Doubted)
 	c.age(&l.Age)
 }
 

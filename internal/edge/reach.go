@@ -1,0 +1,40 @@
+package edge
+
+import (
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// lostInARow viewers, with none reached between them, are no longer chance.
+	lostInARow = 5
+	// doubtFor is how long an edge is then the last choice. Only new viewers can show that it is reached
+	// again, so the doubt must lapse, and in time for a woken edge to serve within 10 s.
+	doubtFor = 6 * time.Second
+)
+
+// reach notices that viewers cannot reach the edge, or cannot hear it. Such an edge
+// empties and still answers offers, so front doors would send it everyone.
+type reach struct {
+	lost   atomic.Int64 // in a row
+	lostAt atomic.Int64
+}
+
+// lose notes a viewer that never connected, or has stopped answering.
+func (r *reach) lose(now mono.Time) {
+	r.lostAt.Store(int64(now))
+	r.lost.Add(1)
+}
+
+// confirm notes a viewer that connects, or acknowledges media. Every shard calls it, so it seldom writes.
+func (r *reach) confirm() {
+	if r.lost.Load() != 0 {
+		r.lost.Store(0)
+	}
+}
+
+func (r *reach) doubted(now mono.Time) bool {
+	return r.lost.Load() >= lostInARow && now.Sub(mono.Time(r.lostAt.Load())) < doubtFor
+}
