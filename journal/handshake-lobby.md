@@ -30,3 +30,10 @@ One run each, alternating, on a busy machine, at a first pace of one flight a mi
 
 When 200 flights wait on a shard, the edge refuses newcomers as full, and at 350 movers too. Lower limits would refuse
 newcomers in the headline test, where 125 movers reach each shard at once.
+
+## What it cost elsewhere
+
+The first lobby served flights in order of arrival, and slowed to one in 3 ms once the shard was 100 ms behind. In the
+headline test that raised first-frame p99 from 620-780 ms to 1,288 ms, and the picture gap from 1.5 s to 2.35 s (one run):
+newcomers queued behind the dead edge's viewers. Now the slow pace is 2 ms and begins at 200 ms, and a newcomer may pass a
+mover who came up to 300 ms earlier.

@@ -3,7 +3,8 @@ about: >
   The casters send keyframes only when asked, as browsers do, so the gate has to let some through.
 duration: 50s
 viewers: 5000
-fleet: {origins: 2, relays: 2, edges: 5, seats: 26%}
+# The edges are confined, or their bursts of keyframes leave the lab too little of a 32-core machine.
+fleet: {origins: 2, relays: 2, edges: 5, seats: 26%, edge_cores: 2}
 
 senders:
   - stream: game

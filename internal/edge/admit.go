@@ -2,12 +2,17 @@ package edge
 
 import (
 	"strings"
+	"time"
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/offer"
 	"spillway.example/spillway/internal/signal"
 )
+
+// moverPatience lets newcomers' handshakes pass those of a dead edge's viewers, who
+// come all at once, have a picture up, and must mostly wait for a keyframe anyway.
+const moverPatience = 300 * time.Millisecond
 
 // Watch seats a viewer and answers its offer. Errors are *signal.Refusal, and cost no seat.
 func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
@@ -26,6 +31,9 @@ func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	notLive, err := e.match(request, offered)
 	if err != nil {
 		return signal.Grant{}, err
+	}
+	if request.Moved {
+		offered.Remote.Patience = moverPatience
 	}
 	v := newViewer(e, request, offered)
 	video, audio := v.sources()
@@ -51,7 +59,7 @@ func (e *Edge) closedTo(moved bool) error {
 }
 
 // crowded reports whether so many handshakes wait that another could not be done in time.
-// A strained shard does 160 a second, and the viewers of a dead edge come all at once.
+// A strained shard does 250 a second, and the viewers of a dead edge come all at once.
 func (e *Edge) crowded(moved bool) bool {
 	const newcomers, movers = 200, 350
 	waiting := e.endpoint.Strain().Handshakes

@@ -47,7 +47,7 @@ func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 	case c.closed || c.dtls == nil:
 	case kind == KindDTLS:
 		if !c.settled || isAlert(datagram) { // anything else would only take a turn from a joiner
-			c.shard().lobby.hold(c, datagram)
+			c.shard().lobby.hold(now, c, datagram)
 		}
 	case c.keys == nil:
 		if len(c.early) < maxEarly || c.session.remote.Sends && len(c.early) < maxEarlyMedia {

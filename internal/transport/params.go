@@ -9,6 +9,7 @@ package transport
 import (
 	"crypto/rand"
 	"net/netip"
+	"time"
 )
 
 // Credentials are one side's ICE user name fragment and password.
@@ -28,6 +29,8 @@ type Remote struct {
 	Fingerprint string // as in SDP: "sha-256 AB:CD:..."
 	Passive     bool   // the peer offered a=setup:passive, so we start the handshake
 	Sends       bool   // the peer is a sender, and not a viewer
+	// Patience is how long later peers' handshakes may go before this one's, when some must wait.
+	Patience time.Duration
 }
 
 // Local is what the answer says about ours.
