@@ -68,7 +68,7 @@ func (v *viewer) hasLeft(now mono.Time, fed bool) bool {
 	for i := range v.streams {
 		if s := &v.streams[i]; !s.frames.Done() || !s.video.Idle() {
 			done = false
-		} else if s.opened {
+		} else if s.served != 0 {
 			v.leaveBy = min(v.leaveBy, now.Add(drainSpread))
 		}
 	}

@@ -1,12 +1,17 @@
 package edge
 
 import (
+	"time"
+
 	"spillway.example/spillway/internal/egress"
 	"spillway.example/spillway/internal/mono"
 )
 
-// gather fills the shard's batch, as far as the link allows. First pictures go before
-// any backlog. After that the main picture goes last, so that its keyframes hold up nothing else.
+// hungryAfter keeps every picture moving on a link that cannot carry even the lowest layers.
+const hungryAfter = 500 * time.Millisecond
+
+// gather fills the shard's batch, as far as the link allows. A hungry stream's frame goes
+// before any backlog. Otherwise the main picture goes last, so that its keyframes hold up nothing else.
 func (v *viewer) gather(now mono.Time) {
 	batch, limit, main := &v.shard.batch, v.link.Allowance(now), v.main()
 	for i := range v.streams {
@@ -18,12 +23,12 @@ func (v *viewer) gather(now mono.Time) {
 			s.sound.gather(batch)
 		}
 	}
-	if main.open(now, batch, limit); main.opened && v.asked != 0 {
+	if main.feedIfHungry(now, batch, limit); main.served != 0 && v.asked != 0 {
 		v.edge.starts.add(now.Sub(v.asked))
 		v.asked = 0
 	}
 	for i := range v.streams {
-		v.streams[i].open(now, batch, limit)
+		v.streams[i].feedIfHungry(now, batch, limit)
 	}
 	for i := range v.streams {
 		if s := &v.streams[i]; s != main {
@@ -43,13 +48,15 @@ func (s *sound) gather(batch *egress.Batch) {
 	}
 }
 
-// open gathers the stream's first frame, unless that is done.
-func (s *stream) open(now mono.Time, batch *egress.Batch, limit int) {
-	s.opened = s.opened || s.gatherFrame(now, batch, limit)
+// feedIfHungry gathers one frame of a stream that has had none yet, or none for a while.
+func (s *stream) feedIfHungry(now mono.Time, batch *egress.Batch, limit int) {
+	if now.Sub(s.served) > hungryAfter {
+		s.gatherFrame(now, batch, limit)
+	}
 }
 
 func (s *stream) gather(now mono.Time, batch *egress.Batch, limit int) {
-	for more := s.opened; more; {
+	for more := true; more; {
 		more = s.gatherFrame(now, batch, limit)
 	}
 }
@@ -70,6 +77,8 @@ func (s *stream) gatherFrame(now mono.Time, batch *egress.Batch, limit int) bool
 		s.video.Begin(f, stamp)
 		s.probeAt = now.Add(tailWait)
 	}
-	batch.Take(&s.video, limit)
+	if batch.Take(&s.video, limit); s.video.Idle() {
+		s.served = now
+	}
 	return s.video.Idle()
 }

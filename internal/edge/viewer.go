@@ -55,7 +55,7 @@ type stream struct {
 	id        media.StreamID
 	wanted    int       // the highest layer
 	rank      int       // of the layer being sent, as counted in the statistics; -1 if none
-	opened    bool      // its first frame has left
+	served    mono.Time // when a frame last left whole; zero until the first has
 	probeAt   mono.Time // when to see whether its last packet has arrived
 	doubtTill mono.Time // zero unless it seems to have lost its first packet
 	frames    cache.Cursor

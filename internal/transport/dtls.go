@@ -148,7 +148,7 @@ func (d *DTLS) Close() {
 	}
 }
 
-// AfterClose, called after Close, runs f on a goroutine of its own once nothing more will be sent.
+// AfterClose runs f on a goroutine of its own once nothing more will be sent. Call it after Close.
 // A connection that was still live says its goodbye only after Close has returned.
 func (d *DTLS) AfterClose(f func()) { context.AfterFunc(d.over, f) }
 

@@ -1,0 +1,46 @@
+package edge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/lastmile"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/offer"
+	"spillway.example/spillway/internal/testkit"
+)
+
+// nowhere is a writer that keeps nothing.
+type nowhere [1200]byte
+
+func (n *nowhere) NewRTP(size int) []byte { return n[:size] }
+func (n *nowhere) SendRTP([]byte)         {}
+
+func TestNoPictureStallsOnALinkTooNarrowForTheLowestLayers(t *testing.T) {
+	const frameTime = 20 * time.Millisecond
+	e, now, names := &Edge{}, mono.Start, []string{"game", "cam1", "cam2"}
+	offered := testkit.Must(offer.ParseViewer(dial.NewLocal(identity).Offer(slices.Repeat([]dial.Line{h264Line}, len(names)))))
+	v := newViewer(e, request("", names...), offered)
+	v.shard, v.link = new(shardState), lastmile.NewLink(now, 1, true)
+	for i := range v.streams {
+		e.Begin(v.streams[i].id)
+	}
+	payloads := slices.Repeat([][]byte{make([]byte, 1000)}, 5) // each stream alone fills the opening pace
+	for n := range 500 {
+		now = now.Add(frameTime)
+		for i := range v.streams {
+			e.Frame(now, v.streams[i].id, &media.Frame{Codec: media.H264, Key: n%100 == 0, Position: media.Ticks(now.Sub(mono.Start)), Payloads: payloads})
+		}
+		v.gather(now)
+		sent := v.shard.batch.Send(new(nowhere), &v.account)
+		v.link.Sent(now, sent.First, 0, sent.Bytes) // never measured, so the pace stays
+		for i, s := range v.streams {
+			if stalled := now.Sub(max(s.served, mono.Start)); stalled > time.Second {
+				t.Fatalf("%s has had no frame for %v", names[i], stalled)
+			}
+		}
+	}
+}
