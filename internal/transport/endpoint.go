@@ -39,7 +39,6 @@ type Endpoint struct {
 	mu      sync.RWMutex
 	byID    map[string]*Session
 	byUfrag map[string]*Session
-	opened  int // sessions so far; they are dealt to the shards in turn
 	closed  bool
 }
 
@@ -125,8 +124,6 @@ func (e *Endpoint) Open(remote Remote, handler Handler) (*Session, error) {
 	if e.closed {
 		return nil, ErrClosed
 	}
-	e.opened++
-	s.adopt(e.shards[e.opened%len(e.shards)])
 	e.byID[s.id], e.byUfrag[local.Ufrag] = s, s
 	time.AfterFunc(connectLimit, s.closeUnlessConnected)
 	return s, nil
