@@ -14,6 +14,11 @@ import (
 )
 
 const (
+	// A shard with more sessions than this naps between passes instead of waking
+	// for each packet: a wake-up costs as much as ten packets do.
+	crowded = 32
+	nap     = 3 * time.Millisecond
+
 	// A pass reads and ticks only so much, so that neither starves the other.
 	batchesPerPass = 4
 	ticksPerPass   = 32
@@ -61,7 +66,11 @@ func (s *shard) run() {
 }
 
 func (s *shard) rest(idle time.Duration) {
-	s.socket.Wait(min(idle, meterPeriod*4))
+	if s.agenda.len() > crowded {
+		time.Sleep(nap)
+	} else {
+		s.socket.Wait(min(idle, meterPeriod*4))
+	}
 }
 
 // read takes in waiting datagrams, and reports whether there may be more.
