@@ -34,7 +34,8 @@ type viewer struct {
 	number  int64 // in order of admission
 	browser bool  // it offered the playout delay, so it has a browser's large socket buffer
 	streams []stream
-	shard   *shardState // nil until connected
+	conn    *transport.Conn // nil until it has alerts
+	shard   *shardState     // nil until connected
 
 	link      *lastmile.Link
 	account   egress.Account
@@ -59,6 +60,7 @@ type stream struct {
 	probeAt   mono.Time // when to see whether its last packet has arrived
 	doubtTill mono.Time // zero unless it seems to have lost its first packet
 	frames    cache.Cursor
+	alerted   *cache.Track
 	start     falseStart
 	video     egress.Line
 	sound     *sound // nil if the offer has no audio line for it
@@ -135,6 +137,7 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		v.gather(now)
 		v.send(now, conn)
 	}
+	v.subscribe(conn)
 	v.report(now, conn)
 	interval := v.link.Interval(tick)
 	if interval == tick {
@@ -171,6 +174,7 @@ func (v *viewer) RTP(mono.Time, *transport.Conn, *rtp.Header, []byte) {}
 // Closed frees the seat.
 func (v *viewer) Closed() {
 	v.edge.roster.remove(v)
+	v.unsubscribe()
 	if v.shard == nil {
 		v.edge.reach.lose(mono.Now())
 	}

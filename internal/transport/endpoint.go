@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/udp"
 )
 
@@ -205,3 +206,6 @@ func (e *Endpoint) Close() error {
 	}
 	return err
 }
+
+// Post runs a task on a shard.
+func (e *Endpoint) Post(shard int, task func(now mono.Time)) { e.shards[shard].post(task) }
