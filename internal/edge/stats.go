@@ -15,7 +15,6 @@ type shardState struct {
 	batch   egress.Batch
 	menu    menu
 	reports []byte
-	alerts  alerts
 
 	repairs, requests atomic.Uint64
 	layers            [media.MaxLayers]atomic.Int64

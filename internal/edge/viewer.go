@@ -34,8 +34,7 @@ type viewer struct {
 	number  int64 // in order of admission
 	browser bool  // it offered the playout delay, so it has a browser's large socket buffer
 	streams []stream
-	conn    *transport.Conn // nil until it has alerts
-	shard   *shardState     // nil until connected
+	shard   *shardState // nil until connected
 
 	link      *lastmile.Link
 	account   egress.Account
@@ -60,7 +59,6 @@ type stream struct {
 	probeAt   mono.Time // when to see whether its last packet has arrived
 	doubtTill mono.Time // zero unless it seems to have lost its first packet
 	frames    cache.Cursor
-	alerted   *cache.Track
 	start     falseStart
 	video     egress.Line
 	sound     *sound // nil if the offer has no audio line for it
@@ -137,7 +135,6 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		v.gather(now)
 		v.send(now, conn)
 	}
-	v.subscribe(conn)
 	v.report(now, conn)
 	interval := v.link.Interval(tick)
 	if interval == tick {
@@ -174,7 +171,6 @@ func (v *viewer) RTP(mono.Time, *transport.Conn, *rtp.Header, []byte) {}
 // Closed frees the seat.
 func (v *viewer) Closed() {
 	v.edge.roster.remove(v)
-	v.unsubscribe()
 	if v.shard == nil {
 		v.edge.reach.lose(mono.Now())
 	}

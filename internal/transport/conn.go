@@ -182,10 +182,3 @@ func (c *Conn) hangUp() {
 		}
 	})
 }
-
-// TickBy brings the next Tick forward to t, if it was due later.
-func (c *Conn) TickBy(t mono.Time) {
-	if b := c.booking; b.list != nil && t < (*b.list)[b.index].due {
-		c.shard().agenda.set(c, t, false)
-	}
-}

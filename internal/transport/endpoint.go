@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/udp"
 )
 
@@ -206,6 +205,3 @@ func (e *Endpoint) Close() error {
 	}
 	return err
 }
-
-// Post runs a task on a shard.
-func (e *Endpoint) Post(shard int, task func(now mono.Time)) { e.shards[shard].post(task) }
