@@ -50,9 +50,6 @@ func (s *Store) replace(id media.StreamID, p *Publication) {
 	s.streams.Store(&streams)
 	if old != nil {
 		old.over.Store(true)
-		for i := range old.tracks {
-			old.tracks[i].abandon()
-		}
 	}
 }
 

@@ -98,7 +98,6 @@ func (t *Track) add(now mono.Time, frame *media.Frame) {
 	f := &Frame{Frame: frame, number: t.end.Load(), arrived: now}
 	t.measure(f)
 	t.makeRoom(f)
-	t.abandon()
 	// Readers rely on this order: a layer that they see drawn level has shown its keyframe.
 	t.ring[f.number%maxFrames].Store(f)
 	if f.Key {
@@ -111,7 +110,7 @@ func (t *Track) add(now mono.Time, frame *media.Frame) {
 }
 
 func (t *Track) makeRoom(f *Frame) {
-	t.bytes += t.latestSize()
+	t.bytes += f.Size()
 	for ; t.first < f.number; t.first++ {
 		oldest, key := t.at(t.first), t.key.Load()
 		full := f.number-t.first >= maxFrames || t.bytes > maxBytes
@@ -132,7 +131,7 @@ func (t *Track) measure(f *Frame) {
 	}
 	t.interval = elapsed
 	keep := 1 - float64(elapsed)/float64(rateMemory)
-	t.bits = t.bits*keep + float64(8*t.latestSize())
+	t.bits = t.bits*keep + float64(8*f.Size())
 	t.span = t.span*keep + elapsed.Duration().Seconds()
 	const shortest = 0.25 // seconds; a lone keyframe then stands for about its layer's rate
 	t.rate.Store(int64(t.bits / max(t.span, shortest)))
@@ -142,19 +141,5 @@ func (t *Track) measure(f *Frame) {
 func (t *Track) compare(now mono.Time, reached media.Position) {
 	if reached.After(t.newest.Load().Position) {
 		t.trailing.CompareAndSwap(0, int64(now))
-	}
-}
-
-// latestSize is counted when the next frame begins, since only then is it known.
-func (t *Track) latestSize() int {
-	if f := t.newest.Load(); f != nil {
-		return f.Size()
-	}
-	return 0
-}
-
-func (t *Track) abandon() {
-	if f := t.newest.Load(); f != nil {
-		f.Abandon()
 	}
 }

@@ -54,17 +54,9 @@ func (b *Batch) Bytes() int { return b.bytes }
 // Take gathers the line's frame in hand, or as much of it as brings the batch to limit bytes.
 func (b *Batch) Take(l *Line, limit int) {
 	for !l.Idle() && b.bytes < limit {
-		abandoned := l.sending.Growth != nil && l.sending.Growth.Abandoned.Load()
-		run := l.sending.Run()
-		if l.offset == len(run.Payloads) {
-			if abandoned {
-				l.sending = sentFrame{}
-			}
-			return
-		}
 		b.add(l.packet(&l.sending, l.offset, false))
 		l.seq++
-		if l.offset++; l.offset == len(run.Payloads) && run.Whole {
+		if l.offset++; l.offset == len(l.sending.Payloads) {
 			l.sending = sentFrame{}
 		}
 	}

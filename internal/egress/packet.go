@@ -43,13 +43,13 @@ type packet struct {
 
 // packet describes the packet at an index of a frame.
 func (l *Line) packet(f *sentFrame, index int, rtx bool) packet {
-	types, run := l.types[f.Codec], f.Run()
+	types := l.types[f.Codec]
 	p := packet{
-		line: l, payload: run.Payloads[index], timestamp: f.timestamp, hint: f.hint, rtx: rtx,
+		line: l, payload: f.Payloads[index], timestamp: f.timestamp, hint: f.hint, rtx: rtx,
 		seq: uint16(f.first + repair.Seq(index)), payloadType: types.media,
 	}
 	if f.Track != media.Audio {
-		p.marker, p.twice = run.Whole && index == len(run.Payloads)-1, index == 0 && f.Preamble
+		p.marker, p.twice = index == len(f.Payloads)-1, index == 0 && f.Preamble
 		if f.Key {
 			p.delayID = l.delayID
 		}

@@ -4,8 +4,6 @@
 // layers and optional audio. A group is a keyframe and the deltas after it.
 package media
 
-import "sync/atomic"
-
 // StreamID names one sender's stream.
 type StreamID struct {
 	Broadcast string
@@ -76,41 +74,12 @@ type Frame struct {
 	// Payloads are ready-made RTP payloads of at most MaxPayload bytes, cut
 	// evenly so that they can share a segmented send.
 	Payloads [][]byte
-	// Growth is set in place of Payloads on a frame that was released before all of it had come.
-	Growth *Growth
-}
-
-// Growth is what has come of a frame.
-type Growth struct {
-	Run       atomic.Pointer[Run]
-	Abandoned atomic.Bool // no more will come
-}
-
-// Run is a frame's payloads from its first, without a gap.
-type Run struct {
-	Payloads [][]byte
-	Whole    bool
-}
-
-// Run returns what there is of the frame.
-func (f *Frame) Run() Run {
-	if f.Growth == nil {
-		return Run{f.Payloads, true}
-	}
-	return *f.Growth.Run.Load()
-}
-
-// Abandon tells the frame's readers to wait for no more of it.
-func (f *Frame) Abandon() {
-	if f.Growth != nil {
-		f.Growth.Abandoned.Store(true)
-	}
 }
 
 // Size returns the bytes in the frame's payloads.
 func (f *Frame) Size() int {
 	size := 0
-	for _, p := range f.Run().Payloads {
+	for _, p := range f.Payloads {
 		size += len(p)
 	}
 	return size

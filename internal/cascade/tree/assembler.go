@@ -12,28 +12,24 @@ type assembler struct {
 	chained [media.Tracks]bool
 }
 
-// add takes the next chunk, and returns the frame that it begins if that can be decoded
+// add takes the next chunk, and returns the frame that it completes if that can be decoded
 // and lies after floor. Otherwise, stuck reports whether the chunk's track awaits a keyframe.
 func (a *assembler) add(chunk *wire.Chunk, floor media.Position) (frame *media.Frame, stuck bool) {
 	if chunk.First {
 		a.frame = chunk.Frame()
-		a.frame.Growth = &media.Growth{}
-		a.frame.Growth.Run.Store(&media.Run{})
 	}
-	if frame = a.frame; frame == nil {
+	if a.frame == nil {
 		return nil, false
 	}
-	run := media.Run{Payloads: append(frame.Run().Payloads, chunk.Payload), Whole: chunk.Last}
-	if len(run.Payloads) > media.MaxFramePayloads {
+	a.frame.Payloads = append(a.frame.Payloads, chunk.Payload)
+	if len(a.frame.Payloads) > media.MaxFramePayloads {
 		*a = assembler{}
 		return nil, false
 	}
-	if frame.Growth.Run.Store(&run); chunk.Last {
-		a.frame = nil
-	}
-	if !chunk.First {
+	if !chunk.Last {
 		return nil, false
 	}
+	frame, a.frame = a.frame, nil
 	chained := &a.chained[frame.Track]
 	*chained = (*chained || frame.Key) && frame.Position.After(floor)
 	if !*chained {
