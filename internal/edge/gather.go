@@ -77,9 +77,6 @@ func (s *stream) gatherFrame(now mono.Time, batch *egress.Batch, limit int) bool
 		s.video.Begin(f, stamp)
 		s.probeAt = now.Add(tailWait)
 	}
-	if s.video.HasKeyframe() {
-		limit = egress.Unlimited
-	}
 	if batch.Take(&s.video, limit); s.video.Idle() {
 		s.served = now
 	}
