@@ -73,13 +73,9 @@ func (s *stream) gatherFrame(now mono.Time, batch *egress.Batch, limit int) bool
 		}
 		if f.Key {
 			s.start.sentKeyframe(now)
-			s.yieldTill = now.Add(keyframeWait)
 		}
 		s.video.Begin(f, stamp)
 		s.probeAt = now.Add(tailWait)
-	}
-	if s.served != 0 && s.yielding && now < s.yieldTill && s.video.HasKeyframe() {
-		return false
 	}
 	if batch.Take(&s.video, limit); s.video.Idle() {
 		s.served = now

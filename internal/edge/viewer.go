@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// keyframeWait is how long a keyframe gives way to other viewers' deltas.
-	keyframeWait = 80 * time.Millisecond
 	// settleTime follows a handshake that we finish first. Firefox drops what comes sooner, and never asks for it.
 	settleTime = 30 * time.Millisecond
 	// A viewer that used to acknowledge every packet and has stopped is sent nothing
@@ -60,8 +58,6 @@ type stream struct {
 	served    mono.Time // when a frame last left whole; zero until the first has
 	probeAt   mono.Time // when to see whether its last packet has arrived
 	doubtTill mono.Time // zero unless it seems to have lost its first packet
-	yieldTill mono.Time // until when its keyframe may be put off
-	yielding  bool      // the shard is late
 	frames    cache.Cursor
 	start     falseStart
 	video     egress.Line
@@ -136,10 +132,6 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		v.plan(now)
 	}
 	if !conn.Backlogged() {
-		crowded := conn.Crowded(now)
-		for i := range v.streams {
-			v.streams[i].yielding = crowded
-		}
 		v.gather(now)
 		v.send(now, conn)
 	}

@@ -111,6 +111,3 @@ func (l *Line) Tail() (seq uint16, number repair.Seq) { return uint16(l.seq - 1)
 // Reopen gives up all that was sent, so that none of it can be repaired into a
 // picture any more. The next packet counts as the first.
 func (l *Line) Reopen() { l.sending, l.opened, *l.history = sentFrame{}, 0, history{} }
-
-// HasKeyframe reports whether the frame in hand is a keyframe.
-func (l *Line) HasKeyframe() bool { return !l.Idle() && l.sending.Key }

@@ -182,6 +182,3 @@ func (c *Conn) hangUp() {
 		}
 	})
 }
-
-// Crowded reports, from within Tick, whether the shard is late with its ticks by more than its nap explains.
-func (c *Conn) Crowded(now mono.Time) bool { return now.Sub(c.shard().agenda.next()) > 2*nap }
