@@ -17,6 +17,8 @@ const (
 	// ownLinkGrace is the most that lost set-up or repair packets can excuse:
 	// three doubling handshake retries, or a few lost keyframes.
 	ownLinkGrace = 7 * record.Second
+	// steadyPlay is how long a picture must have been back for a failover to be over.
+	steadyPlay = record.Second
 	// inFlight is how far a fault's moment and the last frame before it can lie apart.
 	inFlight = record.Second / 2
 )
@@ -207,20 +209,27 @@ func (t *trial) judgeWitness(v *record.Viewer) {
 func (t *trial) edgeDeath(v *record.Viewer, gap record.Span) (death *record.Fault) {
 	for i := range t.Faults {
 		f := &t.Faults[i]
-		if f.Effect == record.EdgeDead && f.Widen(inFlight, inFlight).Overlaps(gap) && f.From < gap.To && struck(f, v) && !t.outlived(f, v, gap) {
+		if f.Effect == record.EdgeDead && f.Widen(inFlight, inFlight).Overlaps(gap) && f.From < gap.To && struck(f, v) && !outlived(f, v, gap) {
 			death = f
 		}
 	}
 	return death
 }
 
-// outlived reports whether the viewer had resumed at another edge since the death,
-// and the gap is a second one, in the time of a fault further up.
-func (t *trial) outlived(death *record.Fault, v *record.Viewer, gap record.Span) bool {
-	resumed := slices.ContainsFunc(v.Sessions, func(s record.Session) bool {
+// outlived reports whether the viewer had resumed at another edge since the death, and every picture
+// had played there for a while, so that the gap is a new one. A frame or two is no resumption.
+func outlived(death *record.Fault, v *record.Viewer, gap record.Span) bool {
+	move := slices.IndexFunc(v.Sessions, func(s record.Session) bool {
 		return death.From < s.Admitted && s.Admitted < gap.From && !slices.Contains(death.Nodes, s.Edge)
 	})
-	return resumed && t.faultDuring(gap, record.OriginDead, record.RelayDead)
+	return move >= 0 && !slices.ContainsFunc(v.Lines, func(line record.Line) bool {
+		since := record.Span{From: v.Sessions[move].Admitted, To: gap.From}
+		played := since.Length()
+		for _, earlier := range line.Gaps {
+			played -= earlier.Within(since).Length()
+		}
+		return played < steadyPlay
+	})
 }
 
 // originDeath returns the latest death of an origin that can have caused the gap.

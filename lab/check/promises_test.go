@@ -218,17 +218,16 @@ func TestResume(t *testing.T) {
 			arrange(w)
 		}
 	}
-	twice := func(faults ...record.Fault) func(*world) {
+	twice := func(resumed int) func(*world) {
 		return func(w *world) {
 			w.kill("edge-1", 100)
-			w.faults = append(w.faults, faults...)
-			w.seat().play(high, 0, 100).move(106, "edge-2").play(high, 120, 140).move(150, "edge-3").play(high, 160, lastFrame)
+			w.seat().play(high, 0, 100).move(106, "edge-2").play(high, resumed, 145).move(150, "edge-3").play(high, 160, lastFrame)
 		}
 	}
 	asIs := func(*world) {}
 	runTrials(t, []trial{
-		{name: "it resumes, and stops again", serve: twice(), broken: "P5 clean"},
-		{name: "it resumes, and then an origin dies", serve: twice(record.Fault{Span: span(130, 170), Effect: record.OriginDead}), broken: "clean"},
+		{name: "it resumes for only a moment", serve: twice(140), broken: "P4 P5 clean"},
+		{name: "it resumes, and later stops for another reason", serve: twice(120), broken: "clean"},
 		{name: "in time, and still clean", serve: failover(111, 111, 140, 160, asIs)},
 		{name: "late", serve: failover(109, 109, 140, 160, asIs), broken: "P5", evidence: `5.11s after "kill"`},
 		{name: "counted from the fault, not the last frame", serve: failover(105, 135, 140, 160, asIs), broken: "P5"},
