@@ -16,7 +16,7 @@ const (
 	// viewers per tick, so the best tick grows as the root of a shard's viewers.
 	tickScale    = 2200 * time.Microsecond
 	shortestTick = 10 * time.Millisecond
-	longestTick  = 10 * time.Millisecond
+	longestTick  = 70 * time.Millisecond
 
 	// Late ticks send more at a time, which is cheaper, so some lag is an edge adapting.
 	// Beyond strainedLag it no longer keeps up. How busy it is says little, for the same reason.
