@@ -47,7 +47,7 @@ type pacer struct {
 }
 
 func newPacer(now mono.Time) pacer {
-	return pacer{rate: openingRate, burst: minBurst, longest: gentleBurst, credit: minBurst, filledAt: now, busySince: now}
+	return pacer{rate: openingRate, burst: minBurst, longest: maxBurst, credit: minBurst, filledAt: now, busySince: now}
 }
 
 func (p *pacer) refill(now mono.Time, capacity float64, jitter time.Duration) {
