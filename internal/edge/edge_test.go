@@ -66,6 +66,20 @@ func TestAnEdgeThatViewersFailToReachIsDoubtedUntilOneDoes(t *testing.T) {
 	}
 }
 
+// An edge that is cut off downwards still hears its viewers, up to their goodbyes.
+func TestAViewerThatLeavesWithoutHavingHeardCountsAsLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	g := r.join(t)
+	g.say(acknowledge(1, 2), &rtcp.PictureLossIndication{MediaSSRC: g.source.SSRC})
+	testkit.Eventually(t, patience, "the feedback has come", func() bool { return r.Stats().Requests == 1 })
+	time.Sleep(unheardFor)
+	r.play(false)
+	g.await(t, 4)
+	r.roster.all()[0].session.Close()
+	testkit.Eventually(t, patience, "it is counted", func() bool { return r.reach.lost.Load() == 1 })
+}
+
 func TestHeartbeatsStopOnlyWhileTheEdgeIsUnfed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)

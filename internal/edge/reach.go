@@ -10,6 +10,8 @@ import (
 const (
 	// lostInARow viewers, with none reached between them, are no longer chance.
 	lostInARow = 5
+	// A viewer that leaves with this much media unacknowledged has probably left because it heard nothing.
+	unheardFor = 400 * time.Millisecond
 	// doubtFor is how long an edge is then the last choice. Only new viewers can show that it is reached
 	// again, so the doubt must lapse, and in time for a woken edge to serve within 10 s.
 	doubtFor = 6 * time.Second
@@ -22,7 +24,7 @@ type reach struct {
 	lostAt atomic.Int64
 }
 
-// lose notes a viewer that never connected, or has stopped answering.
+// lose notes a viewer that never connected, has stopped answering, or left unable to hear.
 func (r *reach) lose(now mono.Time) {
 	r.lostAt.Store(int64(now))
 	r.lost.Add(1)

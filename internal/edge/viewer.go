@@ -42,12 +42,13 @@ type viewer struct {
 	feedbacks int
 	lost      bool // it has been counted as no longer answering
 
-	asked      mono.Time // when the offer came; zero once the first frame has left
-	sent       mono.Time // the latest media
-	reported   mono.Time // the latest sender reports
-	unanswered mono.Time // the first media that the viewer has not been heard after
-	planned    mono.Time // the latest choice of layers
-	leaveBy    mono.Time // zero unless the edge is draining and has told the viewer
+	asked        mono.Time // when the offer came; zero once the first frame has left
+	sent         mono.Time // the latest media
+	acknowledged mono.Time // the latest transport-cc feedback
+	reported     mono.Time // the latest sender reports
+	unanswered   mono.Time // the first media that the viewer has not been heard after
+	planned      mono.Time // the latest choice of layers
+	leaveBy      mono.Time // zero unless the edge is draining and has told the viewer
 }
 
 // stream is one of the streams that a viewer watches.
@@ -171,7 +172,7 @@ func (v *viewer) RTP(mono.Time, *transport.Conn, *rtp.Header, []byte) {}
 // Closed frees the seat.
 func (v *viewer) Closed() {
 	v.edge.roster.remove(v)
-	if v.shard == nil {
+	if !v.lost && (v.shard == nil || v.acknowledged != 0 && v.sent.Sub(v.acknowledged) > unheardFor) {
 		v.edge.reach.lose(mono.Now())
 	}
 	for i := range v.streams {
