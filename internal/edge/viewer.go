@@ -126,7 +126,7 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	}
 	tick := v.edge.governor.interval()
 	if !fed || ignored > unansweredSilence {
-		conn.Routine()
+		conn.SetUrgency(transport.Routine)
 		return now.Add(tick)
 	}
 	if now.Sub(v.planned) >= planEvery || v.waiting() {
@@ -138,8 +138,12 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	}
 	v.report(now, conn)
 	interval := v.link.Interval(tick)
-	if interval == tick {
-		conn.Routine()
+	switch {
+	case v.link.Narrow():
+	case interval < tick:
+		conn.SetUrgency(transport.Soon)
+	default:
+		conn.SetUrgency(transport.Routine)
 	}
 	return now.Add(interval)
 }

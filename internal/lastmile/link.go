@@ -142,6 +142,9 @@ func (l *Link) RepairAllowance(now mono.Time) int {
 // train used up the allowance.
 func (l *Link) Interval(tick time.Duration) time.Duration { return l.pacer.interval(tick) }
 
+// Narrow reports whether the link, as far as is known, takes too little at once to make up for a late visit.
+func (l *Link) Narrow() bool { return l.pacer.burst < lateBurst }
+
 // Budget returns the rate to pass to Allocate. It is zero until the link is measured, or patience ends.
 func (l *Link) Budget(now mono.Time) int {
 	capacity, known := l.rate(now)

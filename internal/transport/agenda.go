@@ -7,13 +7,22 @@ import (
 	"spillway.example/spillway/internal/mono"
 )
 
-// routineSlack is how much longer than a prompt tick a routine one may be kept waiting.
-const routineSlack = 100 * time.Millisecond
+// Urgency says whose tick goes first when a shard is behind.
+type Urgency int
 
-// agenda orders a shard's connected sessions by their next tick. When the shard
-// is behind, prompt ticks go first: a routine one just sends more when its turn
-// comes, while a late tick of a paced or a new viewer is time lost for good.
-type agenda struct{ prompt, routine entries }
+// The urgencies, greatest first.
+const (
+	Prompt  Urgency = iota // time that the session loses is lost for good
+	Soon                   // it has a backlog, and a link that can make up for a wait
+	Routine                // it just sends more when its turn comes
+	urgencies
+)
+
+// urgencyStep is how much longer a tick may be kept waiting than one of the next greater urgency.
+const urgencyStep = 100 * time.Millisecond
+
+// agenda orders a shard's connected sessions by their next tick.
+type agenda [urgencies]entries
 
 // booking is a session's place in an agenda.
 type booking struct {
@@ -21,24 +30,26 @@ type booking struct {
 	index int
 }
 
-func (a *agenda) len() int { return len(a.prompt) + len(a.routine) }
+func (a *agenda) len() int { return len(a[Prompt]) + len(a[Soon]) + len(a[Routine]) }
 
 // next returns the time of the earliest tick.
-func (a *agenda) next() mono.Time { return min(a.prompt.next(), a.routine.next()) }
+func (a *agenda) next() mono.Time { return min(a[Prompt].next(), a[Soon].next(), a[Routine].next()) }
 
 // pick returns the session to serve, once next has come.
-func (a *agenda) pick(now mono.Time) *Conn {
-	if due := a.prompt.next(); due <= now && due.Add(-routineSlack) <= a.routine.next() {
-		return a.prompt[0].conn
+func (a *agenda) pick(now mono.Time) (c *Conn) {
+	earliest := mono.Never
+	for urgency, list := range a {
+		if due := list.next(); due <= now {
+			if deadline := due.Add(time.Duration(urgency) * urgencyStep); deadline < earliest {
+				c, earliest = list[0].conn, deadline
+			}
+		}
 	}
-	return a.routine[0].conn
+	return c
 }
 
-func (a *agenda) set(c *Conn, due mono.Time, routine bool) {
-	list := &a.prompt
-	if routine {
-		list = &a.routine
-	}
+func (a *agenda) set(c *Conn, due mono.Time, urgency Urgency) {
+	list := &a[urgency]
 	if c.booking.list != list {
 		a.remove(c)
 		// Appending and fixing, unlike heap.Push, allocates nothing.

@@ -35,7 +35,7 @@ type Conn struct {
 	early     [][]byte
 
 	booking booking
-	routine bool // of the tick being booked
+	urgency Urgency // of the tick being booked
 }
 
 func (c *Conn) shard() *shard { return c.session.owner.Load() }
@@ -104,14 +104,14 @@ func (c *Conn) tick(now mono.Time) {
 		c.Close()
 		return
 	}
-	c.routine = false
+	c.urgency = Prompt
 	if next := c.handler.Tick(now, c); !c.closed {
-		c.shard().agenda.set(c, max(min(next, expiry), now+1), c.routine)
+		c.shard().agenda.set(c, max(min(next, expiry), now+1), c.urgency)
 	}
 }
 
-// Routine says, from within Tick, that the next one loses nothing by waiting for other sessions' ticks.
-func (c *Conn) Routine() { c.routine = true }
+// SetUrgency sets, from within Tick, the urgency of the next one. Otherwise it is Prompt.
+func (c *Conn) SetUrgency(u Urgency) { c.urgency = u }
 
 // Heard returns when the peer last sent something authentic.
 func (c *Conn) Heard() mono.Time { return c.heard }

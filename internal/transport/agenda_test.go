@@ -1,0 +1,28 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+func TestUrgentTicksGoFirstButStarveNobody(t *testing.T) {
+	var a agenda
+	book := func(overdue time.Duration, urgency Urgency) *Conn {
+		c := new(Conn)
+		a.set(c, mono.Start.Add(-overdue), urgency)
+		return c
+	}
+	want := []*Conn{book(3*urgencyStep, Routine), book(0, Prompt), book(urgencyStep/2, Soon), book(urgencyStep, Routine)}
+	book(-time.Nanosecond, Prompt) // not due
+	for i, c := range want {
+		if a.pick(mono.Start) != c {
+			t.Fatalf("turn %d went to another session", i)
+		}
+		a.remove(c)
+	}
+	if a.len() != 1 || a.next() <= mono.Start {
+		t.Error("a tick that is due is left")
+	}
+}
