@@ -167,16 +167,26 @@ func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
 		return nil, nil
 	}
 	if c.target != nil && c.target.Running(now) {
-		if key := c.target.keyAfter(c.position); key != nil {
+		if key := c.openingKey(c.target); key != nil {
 			return c.target, key
 		}
 	}
 	for _, layer := range c.publication.Layers() {
-		if key := layer.keyAfter(c.position); key != nil && layer.Running(now) {
+		if key := c.openingKey(layer); key != nil && layer.Running(now) {
 			return layer, key
 		}
 	}
 	return nil, nil
+}
+
+// openingKey returns the layer's latest keyframe that the viewer has not seen. A mover gets one
+// that came just before it instead, since a draining edge will have stopped at that.
+func (c *Cursor) openingKey(layer *Track) *Frame {
+	key := layer.keyAfter(c.position)
+	if key == nil || c.position == beginning {
+		return key
+	}
+	return layer.firstKeyAfter(max(c.position, key.Position-handOverLead))
 }
 
 // place puts a mover's timestamp on the timeline, if the stream is alive.

@@ -283,6 +283,19 @@ func TestAHandOverStopsAtTheFirstOfTwoKeyframes(t *testing.T) {
 	}
 }
 
+func TestAMoverStartsAtTheFirstOfTwoKeyframes(t *testing.T) {
+	layer := &layerPlan{period: 1000}
+	s := newShow(t, layer)
+	s.run(10)
+	after := uint32(layer.previousSent.Position)
+	layer.period = 3
+	s.run(6)
+	w := s.join(&after)
+	if s.run(1, w); instant(w.frames[0]) != 12 {
+		t.Errorf("it started at frame %d; the first keyframe is frame 12", instant(w.frames[0]))
+	}
+}
+
 func TestRewindIsOnlyForTheFirstGroup(t *testing.T) {
 	s := newShow(t, aligned(100)...)
 	s.run(20)
