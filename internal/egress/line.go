@@ -21,10 +21,11 @@ type Line struct {
 	// exact is set on a video line without RTX. Its repairs reuse their numbers,
 	// and with them their nonces, so each must equal the first sending byte for
 	// byte. Such a line carries nothing that varies: no padding, no transport numbers.
-	exact bool
-	seq   repair.Seq // of the next packet
-	rtx   uint16
-	hint  hint
+	exact  bool
+	seq    repair.Seq // of the next packet
+	rtx    uint16
+	hint   hint
+	hinted repair.Seq // the frames that begin here or later carry the hint
 
 	sending sentFrame // the frame in hand
 	offset  int       // how many of its packets have been taken
@@ -54,7 +55,6 @@ type sentFrame struct {
 	*media.Frame
 	first     repair.Seq
 	timestamp uint32
-	hint      hint
 }
 
 // NewAudioLine returns a line that does not repair.
@@ -84,8 +84,12 @@ func newSSRC() uint32 { return 2 + rand.Uint32N(1<<32-2) }
 // Numbered reports whether the line's packets carry transport-wide numbers.
 func (l *Line) Numbered() bool { return l.numberID != 0 }
 
-// Hint puts a value on every frame from now on.
-func (l *Line) Hint(value uint32) { l.hint = hint{value, true} }
+// Hint puts a value on every frame from now on. Only the first call counts, so that a repair equals what it repairs.
+func (l *Line) Hint(value uint32) {
+	if !l.hint.set {
+		l.hint, l.hinted = hint{value, true}, l.seq
+	}
+}
 
 // Idle reports whether the line is ready for another frame.
 func (l *Line) Idle() bool { return l.sending.Frame == nil }
@@ -95,7 +99,7 @@ func (l *Line) Begin(f *media.Frame, stamp media.Position) {
 	if f.Codec >= media.CodecLimit || !l.types[f.Codec].offered {
 		return
 	}
-	l.sending, l.offset = sentFrame{f, l.seq, stamp.Timestamp(f.Codec), l.hint}, 0
+	l.sending, l.offset = sentFrame{f, l.seq, stamp.Timestamp(f.Codec)}, 0
 	if l.history != nil {
 		l.history.add(l.sending)
 	}

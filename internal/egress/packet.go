@@ -45,8 +45,11 @@ type packet struct {
 func (l *Line) packet(f *sentFrame, index int, rtx bool) packet {
 	types := l.types[f.Codec]
 	p := packet{
-		line: l, payload: f.Payloads[index], timestamp: f.timestamp, hint: f.hint, rtx: rtx,
+		line: l, payload: f.Payloads[index], timestamp: f.timestamp, rtx: rtx,
 		seq: uint16(f.first + repair.Seq(index)), payloadType: types.media,
+	}
+	if f.first >= l.hinted {
+		p.hint = l.hint
 	}
 	if f.Track != media.Audio {
 		p.marker, p.twice = index == len(f.Payloads)-1, index == 0 && f.Preamble
