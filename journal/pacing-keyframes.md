@@ -24,7 +24,7 @@ viewers behind 10 Mbit/s with a 20 ms queue. Each loser was removed in the commi
   not clean in two of the three runs.
 - **A smaller burst** spreads the keyframe over more visits, and each is a send.
 - **Deltas first** was our guess for the slowest 1%, and it was wrong. The deltas after a keyframe cannot pass it, so putting it off
-  makes them late too. Keyframes came 70 to 90 ms later, and the p99 of all frames stayed within the noise.
+  makes them late too. Keyframes came 50 to 100 ms later at their p99, and the p99 of all frames stayed within the noise.
 
 **Chosen:** a token bucket for each viewer, and no rule for keyframes as such.
 

@@ -63,3 +63,6 @@ before that commit (several of those runs were void, on a contended host), and 9
 One profile of 1,500 viewers of 300 kbit/s on a core, at 18 sends a viewer-second: the send call 35%, reading feedback 24%,
 sealing 14%, Go's scheduler 8%. We suspected cache misses in a line's history, but describing packets and taking frames, which
 touch it, are 3.6% together. No single function of ours is above 2.5%, and the tick is already as long as a p99 of 100 ms allows.
+
+Keeping the drain hint once for a line, not with each frame, cut a history from 4,864 bytes to 3,200. In three pairs of runs a thin viewer
+then took 28–29 kB where it had taken 30–31. CPU time gave no clear answer: 1 to 5% more on the thin stream, and 6 to 11% less on the mix.
