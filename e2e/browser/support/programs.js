@@ -11,7 +11,7 @@ import { until } from './wait.js';
 export const ROOT = fileURLToPath(new URL('../../..', import.meta.url));
 
 const SCRATCH = mkdtempSync(join(tmpdir(), 'spillway-browser-'));
-process.on('exit', () => rmSync(SCRATCH, { recursive: true, force: true, maxRetries: 5 }));
+process.on('exit', () => rmSync(SCRATCH, { recursive: true, force: true }));
 
 /** Returns a new directory, which goes when this test file ends. */
 export function scratch() {
@@ -44,7 +44,7 @@ export class Program {
   /** Standard output and error so far. */
   output = '';
   #child;
-  #exited;
+  #closed;
 
   /**
    * @param {TestContext} t
@@ -54,7 +54,7 @@ export class Program {
    */
   constructor(t, path, args, env = {}) {
     this.#child = spawn(path, args, { env: { ...process.env, ...env } });
-    this.#exited = once(this.#child, 'exit');
+    this.#closed = once(this.#child, 'close');
     for (const stream of [this.#child.stdout, this.#child.stderr]) stream.on('data', (text) => (this.output += text));
     t.after(() => this.stop());
   }
@@ -82,9 +82,9 @@ export class Program {
     this.#child.stdin.write(`${line}\n`);
   }
 
+  /** Waits for the output to close, and so for a browser's helpers, which go on writing to its profile after it has gone. */
   async stop() {
     this.#child.kill('SIGTERM');
-    await this.#exited;
-    for (const stream of this.#child.stdio) stream?.destroy(); // a browser's helpers may hold them a while
+    await this.#closed;
   }
 }
