@@ -39,6 +39,9 @@ player, not rival designs, and were not committed.
   playing video. It is now also lifted when a hidden tab's video has data.
 - In a drain the player said "Reconnecting" for a moment, because it looked only at the newest session. The stricter
   drain check found this on two cores.
+- Firefox once showed frames 438, 439, 438 across a failover. The still copy was the first suspect, but it matched the
+  video in 5 kills of 5. The cursor did not: `getSynchronizationSources()` was 197 to 232 ms behind the screen in Firefox
+  (0 in Chromium), so a keyframe in that span was sent again. Frame callbacks now move the cursor too: 0 ms in 5 of 5.
 - Stock Firefox does not run under Playwright, and Playwright's pages stayed visible even when minimised. Those tests
   use a plain browser whose page fetches its next call from the test.
 

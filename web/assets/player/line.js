@@ -30,15 +30,20 @@ export class Line {
     this.audio = addReceiver(peer, 'audio', ['opus']);
   }
 
-  /**
-   * Reads the receiver. Unlike frame callbacks, this goes on working in a hidden tab.
-   * @param {number} now ms
-   */
-  poll(now) {
-    const cursor = later(this.cursor, this.video.getSynchronizationSources()[0]?.rtpTimestamp);
-    if (cursor !== this.cursor) this.movedAt = now;
-    this.cursor = cursor;
+  /** Reads the receiver. Unlike frame callbacks, this goes on working in a hidden tab. */
+  poll() {
+    this.reach(this.video.getSynchronizationSources()[0]?.rtpTimestamp);
     this.handover ??= this.video.getContributingSources()[0]?.source;
+  }
+
+  /**
+   * Notes a frame that has been delivered.
+   * @param {number | undefined} timestamp
+   */
+  reach(timestamp) {
+    const cursor = later(this.cursor, timestamp);
+    if (cursor !== this.cursor) this.movedAt = performance.now();
+    this.cursor = cursor;
   }
 
   /** Whether any sound has come out of this line. */

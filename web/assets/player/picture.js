@@ -47,7 +47,7 @@ export class Picture {
   /** Freezes the picture and lets go of its line. Call it before that line closes. */
   hold() {
     if (!this.line) return;
-    this.line.poll(performance.now());
+    this.line.poll();
     this.#advance();
     if (this.#still.hidden && this.video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA) {
       this.#still.width = this.video.videoWidth;
@@ -83,7 +83,7 @@ export class Picture {
   }
 
   #advance() {
-    if (!this.line || this.line.movedAt <= this.#movedAt) return;
+    if (!this.line || this.line.movedAt < this.#movedAt) return;
     this.cursor = later(this.cursor, this.line.cursor);
     this.#movedAt = this.line.movedAt;
   }
@@ -94,13 +94,26 @@ export class Picture {
     this.#attachedAt = performance.now();
     this.#notLive = line.notLive;
     this.video.srcObject = new MediaStream([line.video.track]);
-    const uncover = () => {
-      if (this.line === line) this.#still.hidden = true;
-    };
-    this.video.requestVideoFrameCallback?.(uncover);
+    this.#watchFrames(line);
     // A hidden tab gets no frame callbacks, and cannot flash.
-    const loaded = () => (document.hidden || !this.video.requestVideoFrameCallback) && uncover();
+    const loaded = () => {
+      if (this.line === line && (document.hidden || !this.video.requestVideoFrameCallback)) this.#still.hidden = true;
+    };
     this.video.addEventListener('loadeddata', loaded, { once: true });
     this.video.play().catch(() => {}); // rejected when the source changes again first
+  }
+
+  /**
+   * Uncovers the video at a line's first frame, and tells the line of each. Firefox's receiver trails
+   * the screen by about 200 ms, so a session that started after its timestamp could repeat frames.
+   * @param {Line} line
+   */
+  #watchFrames(line) {
+    this.video.requestVideoFrameCallback?.((_, { rtpTimestamp }) => {
+      if (this.line !== line) return;
+      this.#still.hidden = true;
+      line.reach(rtpTimestamp);
+      this.#watchFrames(line);
+    });
   }
 }

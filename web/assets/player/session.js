@@ -55,7 +55,7 @@ export class Session {
   async poll(now) {
     await this.connection.sample(now);
     if (this.connection.closed) return;
-    for (const line of this.lines) line.poll(now);
+    for (const line of this.lines) line.poll();
     if (this.lines.some((line) => line.handover !== undefined)) this.#drainSeenAt = Math.min(this.#drainSeenAt, now);
   }
 
