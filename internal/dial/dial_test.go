@@ -130,3 +130,18 @@ func TestLearnedDoorsKeepTheTokenSecret(t *testing.T) {
 		t.Errorf("got %v and %v, want %v", doors.All, err, want)
 	}
 }
+
+func TestTheDoorThatAnsweredIsNotForgotten(t *testing.T) {
+	doors, _, _, err := ParseEndpoint("https://a/whep/cup/game", "/whep/", nil)
+	doors = doors.Learn([]string{"https://b", "https://c"})
+	doors = doors.Learn([]string{"https://a"}) // a has died, and c has placed the session at b
+	if want := []string{"https://a", "https://b", "https://c"}; err != nil || !slices.Equal(doors.All, want) {
+		t.Errorf("got %v and %v, want %v", doors.All, err, want)
+	}
+	for letter := 'd'; letter <= 'z'; letter++ {
+		doors = doors.Learn([]string{"https://" + string(letter)})
+	}
+	if len(doors.All) != maxLearnedDoors+1 || !slices.Contains(doors.All, "https://a") {
+		t.Errorf("got %v, want the given door and the latest %d", doors.All, maxLearnedDoors)
+	}
+}

@@ -41,7 +41,8 @@ func ParseEndpoint(endpoint, root string, others []string) (doors Doors, path st
 }
 
 // Learn puts a server's alternatives first, since the door in use may be the node that
-// fails. It keeps their order, which the server draws anew for each client.
+// fails. It keeps their order, which the server draws anew for each client. Doors that were
+// learned before go last: a server does not list itself, and may list only doors that are dead.
 func (d Doors) Learn(bases []string) Doors {
 	var all []string
 	for _, base := range bases[:min(len(bases), maxLearnedDoors)] {
@@ -54,6 +55,11 @@ func (d Doors) Learn(bases []string) Doors {
 	}
 	for _, base := range d.configured {
 		if !slices.Contains(all, base) {
+			all = append(all, base)
+		}
+	}
+	for _, base := range d.All {
+		if len(all) < maxLearnedDoors+len(d.configured) && !slices.Contains(all, base) {
 			all = append(all, base)
 		}
 	}
