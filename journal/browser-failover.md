@@ -42,6 +42,8 @@ player, not rival designs, and were not committed.
 - Firefox once showed frames 438, 439, 438 across a failover. The still copy was the first suspect, but it matched the
   video in 5 kills of 5. The cursor did not: `getSynchronizationSources()` was 197 to 232 ms behind the screen in Firefox
   (0 in Chromium), so a keyframe in that span was sent again. Frame callbacks now move the cursor too: 0 ms in 5 of 5.
+- On crowded cores the reference-decode test saw a picture twice. The fault was in its eye: the callback for one frame
+  read the next, with the same RTP timestamp and browser time as the reading after it. It now counts such a frame once.
 - Stock Firefox does not run under Playwright, and Playwright's pages stayed visible even when minimised. Those tests
   use a plain browser whose page fetches its next call from the test.
 

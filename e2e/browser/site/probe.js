@@ -78,15 +78,23 @@ export function blockUDP() {
   };
 }
 
-/** Starts to fingerprint every picture that the first video presents. */
+/**
+ * Starts to fingerprint every picture that the first video presents. A late callback reads the next
+ * frame, which that frame's own callback then reads again. A picture that was sent twice still counts
+ * twice, because the browser gives each frame that it decodes a time of its own.
+ */
 export function startFingerprints() {
   const [{ video }] = player.viewer.pictures;
+  let lastReading = '';
   video.requestVideoFrameCallback(async function take() {
     video.requestVideoFrameCallback(take);
     const frame = new VideoFrame(video);
     const planes = new Uint8Array(frame.allocationSize());
     await frame.copyTo(planes);
-    fingerprints.push(fingerprint(planes, frame.displayWidth, frame.displayHeight));
+    const picture = fingerprint(planes, frame.displayWidth, frame.displayHeight);
+    const reading = `${frame.timestamp} ${picture.hash}`;
+    if (reading !== lastReading) fingerprints.push(picture);
+    lastReading = reading;
     frame.close();
   });
 }
