@@ -1,6 +1,6 @@
 # An audit from outside
 
-The lab's clients share their transport and their assumptions with the server. So `e2e/audit` was written from the design
+The lab's clients share their transport and their assumptions with the server. So `e2e/audit` was written from the promises
 and the manual alone, on stock `pion/webrtc`; the server's code was read only to explain a failure.
 [docs/promises.md](../docs/promises.md) lists what it checks. The public surface (state file, `argv`, signals, tokens,
 refusals, first choices, seats, environment, admin pages) passed at the first try. The media did not.
@@ -57,3 +57,31 @@ failure may be of the same kind. Neither was traced, and neither is fixed.
 | Viewer: a drain loses no frame | Right. A real edge sends heartbeats while it waits, and more often (150 ms against the script's 200) |
 | Simulation: the model origin | The correction matches the real origin, which tells the gate of every packet. But the model also kept quiet after a pause of 100 ms, and the real one only after 1 s, so a sender that fled a short pause might have been asked twice. The real one now does so after 250 ms, the window's slack |
 | Cache: a long group | Right that one frame was too few: pacing waits after a frame, and the keyframe takes no time. It now demands exactly two |
+
+## A second reading of changed checks
+
+Each was read against the promise behind it, apart from the work that had changed it.
+
+| Change | Verdict |
+|---|---|
+| The checker's `outlived`: a later gap is not timed from an edge's death | Right, and as strict as P5. The gap at the death is still held to 5 s from the fault. A later one is spared only once every picture has played for a second at another edge, and is then held to P4, P5 or P6 by itself. A token frame followed by a stall still fails, and a test says so |
+| `witness_frames_lost` counts from a viewer's first picture | Stricter than before |
+| `keyframe-storm` pins each edge to two cores | Right. The earlier runs were void, so they had no verdict to escape. The storm, the audience and the thresholds are the same, and the edges have fewer cores |
+| The benchmark's `thin` joins at 200 a second a core | Right for a row about steady cost, because `overload` keeps the load that collapsed and the server was changed to bear it. It also seats 1,200 a core where it seated 2,000, so its figure is a cost and not a capacity. The manual now says that |
+| `scale/breadth` and `scale/ten-machines`: 64 kbit/s for 100, keyframes of 3 deltas for 8, feedback every 400 ms for 250, and edges paced at 720 Mbit/s | **Not as strict.** The reason is sound: the machines' network dropped packets, and a witness on a lossy link proves nothing. Sessions, faults and thresholds are the same. But the smaller keyframes take away the burst that hurt most, so a pass says nothing of the earlier load, whose runs stand as failures |
+| The audit: real H.264 headers | Right. No promise covers a stream that is not H.264 |
+| The audit: a higher layer at a move | Right. It is allowed only from a session's first frame, and never at a join or a switch |
+| The audit: 10 s of sending to reach a layer | Right. It is the sender-down excuse |
+| The audit: 10 NACKs at a sender | Right. P7 forbids growth with the audience, and 10 is fixed, and below the lab's 50 |
+| The audit: 250 ms of grace for `not-live` | Right. The sender must still have been down, by its own record |
+| The audit: 4 MB socket buffers | Right for P1, since a client that overflows its own socket is no witness. The 32 kB limit on trains is then guarded by a unit test, and from outside only with `-buffer 0` |
+
+## Following the manual
+
+The README, [operating.md](../docs/operating.md) and [encoders.md](../docs/encoders.md) were followed from a fresh clone and
+from a release archive, on one machine: the demo, one node with ffmpeg and GStreamer, and three nodes with HTTPS through a
+rotation of the secret, a kill and a drain. The systemd unit and the image were not run.
+
+That found one fault. With one of three nodes dead, a publisher went through the third to the second, which was then drained,
+and it never came back. A door lists neither itself nor the session's node, so that answer had named only the dead door, and the Go
+client kept only the latest list. Its viewers shared the code. It now keeps the doors that it knew before.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The starting design drained an edge by closing each session just before a keyframe, which the next edge would then have
+The first plan drained an edge by closing each session just before a keyframe, which the next edge would then have
 cached. That works for one stream. A Tidewater viewer has four in one session, with keyframes at four different phases,
 so closing just before one stream's keyframe leaves the others dark for up to 2 s. The target is 500 ms.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The starting design had origins and relays forward each packet on arrival, and only edges assemble frames. Working
+The first plan had origins and relays forward each packet on arrival, and only edges assemble frames. Working
 through one lost packet on paper showed three costs:
 
 - A loss on a sender's uplink, or between an origin and a relay, is a hole at every node below it. Each of them asks
@@ -34,5 +34,5 @@ have held them. The exception is two losses on successive links, whose repairs n
   they do for H.264, and an edge has nothing to rewrite when it switches layers.
 - One sequence per publication means that a loss on one layer holds up the others for a round trip of that link.
   Between data centres that is cheaper than keeping four windows.
-- The design wanted one transport for senders, viewers and links. Links share the DTLS and SRTP code, but have a port of
+- The first plan had one transport for senders, viewers and links. Links share the DTLS and SRTP code, but have a port of
   their own: an operator can firewall it, and a flood of viewers' feedback cannot overflow the socket that feeds the edge.

@@ -6,7 +6,7 @@
 Five of six runs ended with under 10% of the viewers clean. Those already watching lost their picture within 1 to 3 s,
 joined again, and kept the core at 99% for the rest of the run.
 
-The design said that handshakes run beside the shards and cannot starve them. Running beside them was not enough. Go takes
+We had assumed that handshakes run beside the shards and cannot starve them. Running beside them was not enough. Go takes
 a busy goroutine off its thread every 10 ms and puts it at the back of one queue, and each DTLS flight had put two or three
 goroutines in that queue. The shard waited behind hundreds. After 600 ms its viewers took it for dead, and their new
 handshakes were the next hundreds. This is the explanation that fits the cure; no scheduler trace was taken.

@@ -54,7 +54,7 @@ before that commit (several of those runs were void, on a contended host), and 9
 
 | Option | Why not |
 |---|---|
-| `sendmmsg` without segmentation | Measured before the design at 1.2 times one `sendto` a packet, where segmentation gave 3 to 5 times. It remains as the fallback |
+| `sendmmsg` without segmentation | Measured in a prototype at 1.2 times one `sendto` a packet, where segmentation gave 3 to 5 times. It remains as the fallback |
 | Our own vector AES-GCM | OpenSSL's vector code was four times as fast as its plain code on large buffers. That is at most 1.4 times for an edge, too little for owning a cipher |
 | Sealing SRTP with `crypto/cipher`, without pion/srtp | About 12% by the profile: parsing our own header again 2.7%, the SSRC map 2.4%, rollover 1.8%, wrappers 2.5%, a copy 3%. It means owning SRTP |
 
