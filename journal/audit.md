@@ -69,6 +69,7 @@ Each was read against the promise behind it, apart from the work that had change
 | `keyframe-storm` pins each edge to two cores | Right. The earlier runs were void, so they had no verdict to escape. The storm, the audience and the thresholds are the same, and the edges have fewer cores |
 | The benchmark's `thin` joins at 200 a second a core | Right for a row about steady cost, because `overload` keeps the load that collapsed and the server was changed to bear it. It also seats 1,200 a core where it seated 2,000, so its figure is a cost and not a capacity. The manual now says that |
 | `scale/breadth` and `scale/ten-machines`: 64 kbit/s for 100, keyframes of 3 deltas for 8, feedback every 400 ms for 250, and edges paced at 720 Mbit/s | **Not as strict.** The reason is sound: the machines' network dropped packets, and a witness on a lossy link proves nothing. Sessions, faults and thresholds are the same. But the smaller keyframes take away the burst that hurt most, so a pass says nothing of the earlier load, whose runs stand as failures |
+| The browser test counts a frame once when two callbacks read it | Right, and as strict. It drops a reading only if both its time and its pixels equal the last. A picture that is sent twice has two times, and a damaged one other pixels |
 | The audit: real H.264 headers | Right. No promise covers a stream that is not H.264 |
 | The audit: a higher layer at a move | Right. It is allowed only from a session's first frame, and never at a join or a switch |
 | The audit: 10 s of sending to reach a layer | Right. It is the sender-down excuse |
