@@ -22,6 +22,8 @@ const (
 	// Beyond strainedLag it no longer keeps up. How busy it is says little, for the same reason.
 	strainedLag = 120 * time.Millisecond
 	easyLag     = 50 * time.Millisecond
+	// The same for the mean bitrate, in percent of the most that the port sends. The rest is for keyframes.
+	strainedShare, easyShare = 80, 72
 	// Pressure acts only at the next keyframe and shows in the lag a second later, so it moves in small steps.
 	pressureUp   = 0.025 // and up to three times that, in proportion to the lag
 	pressureDown = 0.02
@@ -71,9 +73,9 @@ func (e *Edge) govern() {
 
 func (g *governor) update(lag time.Duration, rate int, viewers *roster) {
 	switch limited := g.bitrate > 0; {
-	case lag > strainedLag || limited && rate > g.bitrate:
+	case lag > strainedLag || limited && rate > g.bitrate*strainedShare/100:
 		g.pressure = min(g.pressure+pressureUp*min(max(float64(lag)/float64(strainedLag), 1), 3), steps)
-	case lag < easyLag && (!limited || rate < g.bitrate*9/10):
+	case lag < easyLag && (!limited || rate < g.bitrate*easyShare/100):
 		g.pressure = max(g.pressure-pressureDown, 0)
 	}
 	for step := range g.loweredFrom {

@@ -25,6 +25,7 @@ type Config struct {
 	Addr     netip.AddrPort // for UDP and TCP alike; port 0 picks a free one
 	Announce []netip.Addr   // where peers are told to send; Addr's own if empty
 	Shards   int            // one per core if zero
+	Bitrate  int            // the most that sessions are sent in all, in bit/s, over a few milliseconds; unlimited if zero
 	Log      *slog.Logger
 }
 
@@ -70,7 +71,7 @@ func listen(config Config) (*Endpoint, error) {
 		if err != nil {
 			return nil, errors.Join(err, e.Close())
 		}
-		e.shards = append(e.shards, newShard(e, socket))
+		e.shards = append(e.shards, newShard(e, socket, config.Bitrate/config.shardCount()))
 	}
 	e.candidates = candidates(addr, config.Announce)
 	for _, s := range e.shards {

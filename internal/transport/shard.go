@@ -36,6 +36,7 @@ type shard struct {
 	agenda   agenda
 	lobby    lobby
 	meter    meter
+	throttle throttle
 	tcp      streamBatch
 	stopped  bool
 
@@ -45,8 +46,8 @@ type shard struct {
 	mail mailbox.Box[func(now mono.Time)]
 }
 
-func newShard(e *Endpoint, socket *udp.Socket) *shard {
-	return &shard{endpoint: e, index: len(e.shards), socket: socket, routes: map[path]*Session{}}
+func newShard(e *Endpoint, socket *udp.Socket, bitrate int) *shard {
+	return &shard{endpoint: e, index: len(e.shards), socket: socket, throttle: throttle{bitrate: bitrate}, routes: map[path]*Session{}}
 }
 
 func (s *shard) run() {
@@ -57,7 +58,7 @@ func (s *shard) run() {
 		now := s.tick()
 		s.flush()
 		s.meter.worked(start, now)
-		due := s.agenda.next()
+		due := max(s.agenda.next(), s.throttle.freeAt)
 		turn := s.lobby.admit(now, now.Sub(due))
 		if idle := min(due, turn).Sub(now); !unread && idle > 0 && !s.stopped {
 			s.rest(idle)
@@ -106,7 +107,7 @@ func (s *shard) tick() mono.Time {
 	now := mono.Now()
 	for range ticksPerPass {
 		due := s.agenda.next()
-		if due > now {
+		if due > now || !s.throttle.open(now) {
 			break
 		}
 		s.meter.late(now.Sub(due))
@@ -117,6 +118,7 @@ func (s *shard) tick() mono.Time {
 }
 
 func (s *shard) queue(to path, size int) []byte {
+	s.throttle.charge(size)
 	if to.stream == nil {
 		return s.socket.Queue(to.addr, size)
 	}

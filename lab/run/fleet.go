@@ -14,6 +14,7 @@ import (
 
 	"spillway.example/spillway/internal/launch"
 	"spillway.example/spillway/internal/status"
+	"spillway.example/spillway/lab/link"
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/scenario"
 )
@@ -65,6 +66,9 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 		f.nodes[n.Name] = &node{Node: n, gauge: gauge{account: record.Node{Name: n.Name, Role: n.Role}}}
 		if zone := s.Fleet.Zone(n.Name); zone != "" {
 			n.Argv = append(n.Argv, "--zone="+zone)
+		}
+		if mbit := s.Fleet.EdgeRate / link.Mbit; mbit > 0 && n.Role == string(scenario.Edge) {
+			n.Argv = append(n.Argv, fmt.Sprintf("--max-mbit=%d", mbit))
 		}
 		f.nodes[n.Name].shiftClock(s.Fleet.Clocks[n.Name])
 	}

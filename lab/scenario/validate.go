@@ -101,6 +101,7 @@ func (s *Scenario) validateFleet(at place) {
 		return
 	}
 	at.key("edge_cores").require(f.EdgeCores >= 0, "edge_cores cannot be negative")
+	at.key("edge_rate").require(f.EdgeRate == 0 || f.EdgeRate >= link.Mbit, "edge_rate must be 1Mbit or more")
 	if f.Link != nil {
 		at.key("link").report(f.Link.Validate())
 	}

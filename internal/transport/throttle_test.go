@@ -1,0 +1,22 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+func TestAThrottleSpreadsABurstOverTime(t *testing.T) {
+	const size = 1250 - wireOverhead // ten to a millisecond
+	th, sent := throttle{bitrate: 100e6}, 0
+	for elapsed := time.Duration(0); elapsed <= 100*time.Millisecond; elapsed += nap {
+		for th.open(mono.Start.Add(time.Hour + elapsed)) {
+			th.charge(size)
+			sent++
+		}
+		if want := int((elapsed+throttleBurst)/time.Millisecond)*10 + 1; sent != want {
+			t.Fatalf("%d datagrams had left after %v, want %d", sent, elapsed, want)
+		}
+	}
+}
