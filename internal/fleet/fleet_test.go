@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -152,6 +153,19 @@ func TestSampleNeverRepeatsAndReachesAll(t *testing.T) {
 	for name, picked := range ever {
 		if !picked {
 			t.Errorf("member %s is never among three", name)
+		}
+	}
+}
+
+func TestARelaysDoorIsListedOnlyWhileEdgesHaveFew(t *testing.T) {
+	for edges, want := range map[int]bool{enoughDoors - 1: true, enoughDoors: false} {
+		members := []Member{{Name: "relay", Roles: []Role{Relay}, URL: "http://relay"}}
+		for i := range edges {
+			members = append(members, Member{Name: fmt.Sprint("edge-", i), Roles: []Role{Edge}, URL: "http://edge"})
+		}
+		doors, _ := newView(members, nil).SampleDoors("", len(members))
+		if listed := slices.ContainsFunc(doors, func(m Member) bool { return m.Has(Relay) }); listed != want {
+			t.Errorf("beside %d edges, listed is %v", edges, listed)
 		}
 	}
 }

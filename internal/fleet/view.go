@@ -8,6 +8,10 @@ import (
 	"slices"
 )
 
+// enoughDoors is how many edges with doors a zone needs for its origins and relays to be
+// spared. A crowd of moving viewers takes processor time, and many edges depend on theirs.
+const enoughDoors = 4
+
 // View is the member list at one moment. It never changes, and nor may its
 // slices, which are sorted by name.
 type View struct {
@@ -54,6 +58,11 @@ func newView(alive, absent []Member) *View {
 		}
 	}
 	v.digest = names.Sum(nil)
+	for zone, doors := range v.doors {
+		if edges := slices.DeleteFunc(slices.Clone(doors), func(m Member) bool { return !m.Has(Edge) }); len(edges) >= enoughDoors {
+			v.doors[zone] = edges
+		}
+	}
 	return v
 }
 

@@ -100,7 +100,12 @@ func (d Desk) load(role fleet.Role) signal.Load {
 }
 
 func (d Desk) watch(ctx context.Context, request signal.WatchRequest) (placement.Reply, error) {
-	return d.admit(ctx, fleet.Edge, func() (signal.Grant, error) { return d.Edge.Watch(request) })
+	return d.admit(ctx, fleet.Edge, func() (signal.Grant, error) {
+		if err := offers.pass(ctx); err != nil {
+			return signal.Grant{}, err
+		}
+		return d.Edge.Watch(request)
+	})
 }
 
 func (d Desk) publish(ctx context.Context, request signal.PublishRequest) (placement.Reply, error) {

@@ -1,6 +1,8 @@
 package frontdoor
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"reflect"
@@ -140,5 +142,18 @@ func TestOtherDoorsAreNearAndFarInTurn(t *testing.T) {
 		if got := inTurn(doors(c.near), doors(c.far)); !reflect.DeepEqual(got, doors(c.want)) {
 			t.Errorf("near %q, far %q: got %v, want %s", c.near, c.far, got, c.want)
 		}
+	}
+}
+
+func TestAnOfferWhoseClientHasGoneLeavesTheQueue(t *testing.T) {
+	gate := make(turnstile, 1)
+	if err := gate.pass(t.Context()); err != nil {
+		t.Fatalf("on an idle node: %v", err)
+	}
+	gate <- struct{}{} // another offer waits for the scheduler
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := gate.pass(gone); !errors.Is(err, errBusy) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -68,6 +68,9 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if request.Offer, err = readOffer(w, r); err != nil {
 		return err
 	}
+	if err := offers.pass(r.Context()); err != nil {
+		return err
+	}
 	edge, reply, err := d.edges.Place(r.Context(), placement.Offer{
 		Prefer: d.known(query.Get("edge"), fleet.Edge),
 		Avoid:  ticket.Edge,

@@ -13,6 +13,8 @@ const (
 	// few is how many nodes are compared. Comparing all would send a whole
 	// surge to an edge that has just restarted (journal/placing-viewers.md).
 	few = 4
+	// fewForMovers is lower, since they come all at once: thousands on one empty edge would each wait for the others.
+	fewForMovers = 2
 	// trustReply is how long a node's reply is believed when the tree has nothing newer.
 	trustReply = 1500 * time.Millisecond
 	// probeEvery spaces out checks on whether a silent node is back.
@@ -124,7 +126,10 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, moved bool) (name
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	best = silent + 1
-	var compared int
+	compared, enough := 0, few
+	if moved {
+		enough = fewForMovers
+	}
 	var lowest float64
 	hinted := map[bool]bool{} // by Near
 	for _, candidate := range candidates {
@@ -138,7 +143,7 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, moved bool) (name
 		switch prospect, occupancy := l.assess(now, candidate, moved); {
 		case prospect < best:
 			name, best, lowest, compared = candidate.Name, prospect, occupancy, 1
-		case prospect == best && compared < few:
+		case prospect == best && compared < enough:
 			compared++
 			if occupancy < lowest {
 				name, lowest = candidate.Name, occupancy

@@ -51,6 +51,17 @@ func (s *search) choose(now mono.Time, bases []string) (base string, at mono.Tim
 	return base, at
 }
 
+// unanswered counts the offers under way. Two silent doors may be dead ones. More are likelier
+// to be busy, and a crowd that kept asking as often would keep them so.
+func (s *search) unanswered() (offers int) {
+	for _, door := range s.doors {
+		if door.freeAt == mono.Never {
+			offers++
+		}
+	}
+	return offers
+}
+
 // ask sends an offer if one is due, and returns when the next is.
 func (v *Viewer) ask(now mono.Time) mono.Time {
 	s := v.search
@@ -59,7 +70,7 @@ func (v *Viewer) ask(now mono.Time) mono.Time {
 		return at
 	}
 	s.doors[base] = doorState{asked: now, freeAt: mono.Never}
-	s.nextAt = now.Add(dial.HedgeAfter)
+	s.nextAt = now.Add(dial.HedgeAfter * time.Duration(max(s.unanswered()-1, 1)))
 	local := dial.NewLocal(v.config.Identity)
 	url := v.config.Target.url(base, v.ticket, v.resumeAfter(now))
 	v.observer.Asking(now)

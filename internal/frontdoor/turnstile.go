@@ -1,0 +1,39 @@
+package frontdoor
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"spillway.example/spillway/internal/signal"
+)
+
+// longestQueue is how long an offer may wait. By then its client has asked elsewhere too.
+const longestQueue = time.Second
+
+var errBusy = signal.Refuse(signal.Unavailable, "this node is busy; try another")
+
+// turnstile puts offers behind all of a node's other work. Go has no priorities, so the thousand
+// offers of a dead edge's viewers would otherwise starve the media and the handshakes under way,
+// which makes more viewers ask again, for good (journal/scale.md).
+//
+// Offers pass one at a time, each by way of the back of the scheduler's queue. That costs an idle
+// node microseconds, and on a busy one lets an offer in only as often as the queue comes round.
+type turnstile chan struct{}
+
+// offers is one for the process, as the scheduler is.
+var offers = make(turnstile, 1)
+
+// pass waits for the offer's turn. It refuses one that has waited too long, or whose client has gone.
+func (t turnstile) pass(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, longestQueue)
+	defer cancel()
+	select {
+	case t <- struct{}{}:
+		runtime.Gosched()
+		<-t
+		return nil
+	case <-ctx.Done():
+		return errBusy
+	}
+}
