@@ -7,14 +7,14 @@ duration: 180s
 viewers: 400000
 offload: false
 
-fleet: {origins: 2, relays: 8, edges: 80, seats: 1.5%}
+fleet: {origins: 2, relays: 8, edges: 80, seats: 1.5%, edge_rate: 720Mbit}
 
 senders:
   - stream: thin
     origin: origin-1
     frame_rate: 10
-    layers: [{rate: 64kbit}, {rate: 80kbit}, {rate: 100kbit}]
-    keyframes: {every: 2s, phase: 250ms}
+    layers: [{rate: 32kbit}, {rate: 48kbit}, {rate: 64kbit}]
+    keyframes: {every: 2s, phase: 250ms, ratio: 3}
   - stream: game
     origin: origin-1
     frame_rate: 60
@@ -33,13 +33,13 @@ groups:
     share: 99%
     watch: &thin [{stream: thin, layer: 2}]
     link: {delay: 20ms, loss: 0.2%}
-    feedback: 250ms
+    feedback: 400ms
   - name: thin-witnesses
     share: 1%
     witness: true
     watch: *thin
     link: {delay: 20ms}
-    feedback: 250ms
+    feedback: 400ms
   - name: full-mix
     count: 240
     edge: each
