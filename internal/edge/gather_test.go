@@ -1,9 +1,11 @@
 package edge
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"spillway.example/spillway/internal/dial"
 	"spillway.example/spillway/internal/lastmile"
@@ -11,6 +13,7 @@ import (
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/offer"
 	"spillway.example/spillway/internal/testkit"
+	"spillway.example/spillway/internal/transport"
 )
 
 // nowhere is a writer that keeps nothing.
@@ -43,4 +46,27 @@ func TestNoPictureStallsOnALinkTooNarrowForTheLowestLayers(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAViewerWhoHasLeftKeepsNoFrameAlive(t *testing.T) {
+	e, shard, now := &Edge{}, new(shardState), mono.Start
+	offered := testkit.Must(offer.ParseViewer(dial.NewLocal(identity).Offer([]dial.Line{h264Line})))
+	v := newViewer(e, request("", "game"), offered)
+	v.shard, v.link, v.session = shard, lastmile.NewLink(now, 1, true), new(transport.Session)
+	if err := e.roster.seat(v, 1, func() error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	id, key := v.streams[0].id, &media.Frame{Codec: media.H264, Key: true, Payloads: [][]byte{{1}}}
+	frame := weak.Make(key)
+	e.Begin(id)
+	e.Frame(now, id, key)
+	v.gather(now)
+	sent := shard.batch.Send(new(nowhere), &v.account)
+	v.Closed()
+	e.End(id)
+	runtime.GC()
+	if sent.Fresh != 1 || frame.Value() != nil {
+		t.Errorf("%d packets were sent; their frame is kept: %v", sent.Fresh, frame.Value() != nil)
+	}
+	runtime.KeepAlive(shard)
 }

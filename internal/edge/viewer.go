@@ -182,4 +182,6 @@ func (v *viewer) Closed() {
 	for i := range v.streams {
 		v.countLayer(&v.streams[i], -1)
 	}
+	// The shard's batch may point at a line long after, and its history would keep megabytes of old frames alive.
+	clear(v.streams)
 }
