@@ -20,8 +20,9 @@ const (
 	// settleTime follows a handshake that we finish first. Firefox drops what comes sooner, and never asks for it.
 	settleTime = 30 * time.Millisecond
 	// A viewer that used to acknowledge every packet and has stopped is sent nothing
-	// more, which makes it move if it can still hear us. Later it loses its seat.
-	unansweredSilence = 1500 * time.Millisecond
+	// more, which makes it move if it can still hear us. Its picture may have stopped at the
+	// first loss, so this is part of the 2.5 s that a failover may take. Later it loses its seat.
+	unansweredSilence = 1200 * time.Millisecond
 	unansweredLimit   = 7 * time.Second
 	// regularFeedback is how many acknowledgements show that a viewer sends them as a rule.
 	regularFeedback = 3
