@@ -1,0 +1,84 @@
+# Breaking the fleet on purpose
+
+## The problem
+
+The fault scenarios had run with 60 to 200 viewers, and the random one with two seeds. At that size a fault that
+hurts one viewer in a thousand never shows. So every scenario was run with 1,000 viewers of the Tidewater mix, and random
+faults with 2,000, on a machine whose other cores were busy. The figures are in
+[docs/promises.md](../docs/promises.md#measured-under-faults).
+
+2,000 viewers of the mix need about ten cores, and twenty seeds had to fit sixteen. So before the first counted run the
+random workload was fixed as `random-thin`: two streams of 10 frames a second, at most 300 and 150 kbit/s, one of which
+sends keyframes only when asked; a fault every 3 s. It takes three cores. It was not changed afterwards, and no scenario
+or threshold was.
+
+## The random runs
+
+| Round | Seeds | Passed | Void | Failed |
+|---|---|---|---|---|
+| To size the workload | 100 | 1 | | |
+| 1 | 101 to 106 | 4 | 102 | 101 |
+| 2, after the first fixes | 201 to 215 | 5 | 206, 207, 208, 210, 211, 212, 214 | 204, 205, 213 (void too) |
+| 3, after the next | 301 to 324 | 22 | 302 | 319, by the checker's mistake (below) |
+| 3, failed seeds again | 204, 205, 213 | 2 | | 213 |
+| 4, after the next | 401 to 423, and 213 again | 20, with 253 faults; and 213 | 414, 415, 416 | |
+
+A run is void when the audience itself lagged by over 300 ms. Two fleets on eight cores were too many.
+
+Of the scenarios, `origin-partition`, `drain`, `sender-faults` and `edge-long-pause` were each void once. In the last, all
+processes were starved for seconds, and three viewers on thin links ran up to 1.07 s behind; that is not fixed.
+`bad-viewers` once missed its delay of 100 ms with 109, and later met it with 94; nothing was done about it, so it is marginal.
+Every other miss is in the table below. The manual gives each scenario's latest run, and eleven of those predate round 3's fixes.
+
+## What broke, and the fix
+
+Each fix has a test of its own, but for the changed constants, which the scenarios hold.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| Seed 101, P4: a mover waited 3.6 s, through a keyframe | Inferred, not traced: it lost a line's first packet, and any later lost report made the edge forget that | The ledger keeps a bit for each packet that a report has passed. At 8% bursty loss, joins with one of two streams over 2 s late fell from 10 to 5 in 1,606 |
+| `drain` and `rolling-restart`, P2: 9 and 12 frames out of order at one viewer each | By the record, one line was resumed from the last frame shown, as it is when its drain cursor is late. The old session played on, and the new edge replayed a keyframe under newer stamps | Such a line resumes 700 ms ahead, in the Go client and the player |
+| `rolling-restart`, P2 on the wire: one frame twice | Two keyframes 20 ms apart. The old edge looked only at the later | It stops at the first |
+| Seed 204, P2 and P1: a keyframe twice | It came out from behind a hole 100 ms after the viewer had sent its cursor | A silent session delivers nothing |
+| Seeds 205 and 213, P4: 265 waits over 3 s in the first | Two edges were cut from their viewers. They emptied, still answered offers, and were everyone's best choice; a ticket avoids only one | An edge that fails five viewers in a row is the doors' last choice for 6 s. A second try gets 1 s, not 2 |
+| Seed 213 again, P4: one joiner, 3.2 s | An edge cut off downwards still hears goodbyes, so only failed joiners counted against it | So do viewers who leave with media unacknowledged |
+| `rolling-restart`: witnesses lost 3 frames | Guessed from the record: two keyframes 90 ms apart; the old edge stopped at the first, and the new one began at the second | A mover starts at the first. **The next run lost 3 frames again**, so that was not the cause, or not the only one |
+| `edge-cut-from-viewers`: gap 2,747 ms | A viewer that is not heard gets no repairs, so its gap can begin 1.5 s before the edge goes silent | 1.2 s. This came after round 4 |
+| Seed 204, P6: 3.4 s | An origin cut from its only running relay waited 3.5 s to let its sender go | 1.5 s, as when it loses two |
+| Seed 204, P5: a viewer stayed on an edge that could not hear it | It had sent too few reports for their absence to count | Three are enough, not ten |
+| `sender-faults`, P6: thin links 1.1 s behind | A 5 s pause was averaged into the layers' rates, so 6 Mbit/s seemed to fit 3.5 | A lone gap counts as 250 ms at most |
+| `edge-unfed`: gap 2,548 ms | 1.5 s of trying, 600 ms of silence and a join do not fit 2.5 s | 1.25 s of trying |
+| Two moves in every scenario that allows none; joins of 1.4 s | Bursts of loss in two handshakes. Checks slowed to 300 ms once one was answered, so six lost packets were a dead edge | Checks every 100 ms until the handshake is done |
+| `origin-pause`: a viewer moved | One burst of loss can cover three heartbeats | Pairs every 50 ms, after 250 ms without media |
+| `repair-implosion`: a loss-free sender was asked for 29 packets as it began | Inferred: the origin kept only 32 packets while it finished the handshake | 512, for senders |
+| Earlier: a relay asked for 50 and 324 chunks after 2 losses | Inferred: a beat left just before the chunks that it counted, so any 10 ms delay between them made holes of all | Chunks go first. The burst was never seen again, with or without the fix |
+
+Three faults were known from reading, and have tests but no scenario:
+
+- An origin paused during a sender's handshake took the stale first keyframe, and with it the highest epoch. A new session
+  now asks the tree how long the process has stood still.
+- An origin that started behind a cut kept its sender for ever. It now gives up if it knows of a relay and none comes.
+- A node that is origin and edge never knew that it was cut off, because its own edge counted as a child. It cannot tell a
+  cut from being the last node alive, so it sends everyone away once and then serves again. The price is an outage of about
+  2 s for a true last survivor. A quorum would tell the two apart, and would stop a fleet of two at its first loss.
+
+## Not done
+
+- **`rolling-restart` still fails.** Its 100 witnesses lose 3 frames in the 5 s after the second relay's restart, in which
+  the first edge is also being drained. Later drains, with no relay at fault, lose a few too, so the hand-over is the suspect.
+- **A lost first packet whose report is lost too** still costs a wait for the next keyframe. Restarting on repeated
+  requests alone would cover it, but would replay frames to any viewer that asks while it is decoding. Order matters more.
+- **Refusing as `full` for lag, with seats spare.** The edge may do so, and the reason is then true of the machine: one
+  stall counts for at most 250 ms, so it takes seconds of real lag. The checker still calls it false. It has only the
+  clients' record, in which `--seats` is the operator's claim of room, and a fleet that cannot carry its seats should fail.
+
+## Checks that were themselves examined
+
+- The checker timed a viewer's second gap, caused by an origin, from an edge's death that the viewer had outlived: 6.9 s
+  for one that had resumed in 3.1 s. The first correction spared such a gap only while an origin or a relay was at fault. Seed
+  319 then failed the same way, on a 0.7 s stall 4 s after a failover of 1.0 s. A gap is now judged by itself once every picture
+  has played at another edge for a second in all; asking for the very last second blamed seed 323 just as wrongly. Seed 319 was not run again: its record was judged again, like all the others.
+- `witness_frames_lost` left out each viewer's first 10 s. It now leaves out only a leap from the cached group.
+- A sender's being down stops a promise's clock, where it used to restart it. That is the stricter of the two.
+- The test of a node without the secret had come to wait only for its dial to begin, so it would have passed had the dial
+  gone nowhere. It now waits until our origin has answered the handshake.
