@@ -1,0 +1,73 @@
+# Going to scale
+
+**Problem.** Show 400,000 viewers on 80 edges and a tree of 1,000 nodes on real machines. The tree passed. The breadth
+test did not: no run kept every promise, and 400,000 viewers were never watching at once. [docs/scale.md](../docs/scale.md)
+has the current figures; this is every run, in order.
+
+The machines were rented AMD EPYC guests, with an MTU of 1,500. Their traffic passes through a tunnel, one process on each
+machine, behind a queue of 2,000 packets. Sending evenly to four peers, a 4-core machine passed 200,000 packets of 700 bytes
+a second with none dropped. Two requests for machines were refused, and of the 196 asked for to reach full size, 155 came.
+
+## The runs
+
+"Thick" is a top layer of 100 kbit/s, keyframes of 8 deltas and feedback every 250 ms. "Thin" is 64 kbit/s, 3 deltas and 400 ms.
+
+| | Where | Stream | Outcome |
+|---|---|---|---|
+| 1 | One machine, `tree-100` without delay | | Passed |
+| 2 | One machine, 5,000 viewers on one edge | thick | **Failed P2**: one viewer saw 8 frames twice |
+| 3 | One machine, `ten-machines` at 4,000 viewers | thick | Passed |
+| 4 | `ten-machines`, 4-core edges and audience | thick | **Void and failed.** Holes at witnesses from 7 s. At the first crash nearly all lost their picture, and for the remaining 100 s under two thirds had one |
+| 5 | The same | | No run: our launch script was wrong |
+| 6 | The same, with the throttle at 1,100 Mbit/s and the fixes for crowds | thick | **Void and failed.** No drop at the edges for 20 s, then the same collapse, a little less deep |
+| 7 | The same on 8 cores, beside run 6 | thick | **Failed**, by its progress lines; two records were too large to collect. It came through the crash and collapsed in the loss burst |
+| 8 | `ten-machines`, 8-core edges, 7 audience machines, 720 Mbit/s | thin | **Void and failed.** No flaw for 72 s. At the cut the one empty edge was filled to its limit at once; gap p99 9.1 s. It recovered |
+| 9 | `breadth`, 400,000, 720 Mbit/s | thin | **Failed**, by its progress lines. About 330,000 were watching at 70 s, and about 70,000 at 75 s, before any fault. It never recovered |
+| 10 | `tree-10`, `tree-100`, `tree-1000` | | Passed |
+| 11 | `breadth` at 200,000, 400 Mbit/s | thin | **Failed** P1 and P7 on the wire at 138 of 2,240 witnesses, and P6 once, by 12 ms. Thresholds met |
+| 12 | `breadth` at 250,000 with 60,000 in the surge, 470 Mbit/s | thin | **Void** (one shard lagged by 407 ms) **and failed** all but P3; 11 viewers saw a frame twice. Thresholds met |
+| 13 | The same on a later build | thin | **Void** (four shards lagged, by up to 606 ms) **and failed** all but P2 and P3; gap p99 2.6 s. The interfaces dropped twice as many packets as in run 12 |
+
+We went to full size although run 8 had not passed, for want of time. So `ten-machines` has never passed on machines.
+
+**The test was made lighter after run 7.** The stream was to be the thickest that the network carries, and the edges'
+interfaces dropped up to 28,000 packets a second of the thick one. But smaller keyframes also take away much of the burst
+that broke run 4, so the thin test is not as strict. Faults, times, seed and thresholds stayed.
+
+## What broke
+
+**A lost report looked like a lost first packet** (run 2). The edge sends the cached group again if feedback shows that a
+line's first packet never came. A lost first report showed the same. Reports are numbered, so the two are now told apart.
+
+**Every viewer's keyframe left in one tick** (run 4). At a mean of 109 Mbit/s the interface already dropped packets, and
+later so many that edges lost their parents and called themselves unfed. `--max-mbit` limited only the mean; it now spaces the
+sends as well. In the second 10 s, drops per edge went from about 11,000 to none. It has no default, as a node cannot
+tell how fast its path is.
+
+**A crowd of offers kept itself alive** (run 4). In an edge's profile the shards had 6% of the samples, and most of the rest was
+HTTP, calls and their garbage. Starved edges went silent, so their viewers asked again, each at another door every 450 ms.
+Four changes went in together with the pacing of handshakes, and were not measured apart:
+
+- offers pass a turnstile that puts them behind the node's other work;
+- a client waits longer for each door after the second;
+- origins and relays are not listed as doors where edges will do (the relays' machine went from 0.5 to 3.4 cores in run 4);
+- after run 8, a door compares two edges for a mover instead of four, so that an empty edge gets half as many.
+
+They were not enough. Runs 6, 7 and 9 still collapsed once the network dropped packets steadily. **This remains open:**
+an edge cannot see such drops, and each viewer who gives up adds an offer, a handshake and a keyframe request. The
+audience's machines were saturated too, so we cannot say how much of it a real audience would show.
+
+**Moving viewers would have left their zone.** Found by reading: the other doors were drawn from the whole fleet, and the Go
+client shuffled them. They are now listed near and far in turn, and tried in order.
+
+**A frame came out from behind a hole after the cursor had been sent** (run 12), and the next edge sent it again. That had
+been fixed meanwhile ("Show nothing more from a silent edge"), but after the build that we ran. Run 13 had no such frame.
+
+**One viewer waited 10 s in run 13,** until the cut healed, its last error being from a cut-off door. Probably most of the doors that
+it knew were among the eight, and the slower hedging then costs time. That was not traced, and remains.
+
+## Wrong guesses
+
+- We sized the stream by the mean packet rate. It is the keyframes' rate that has to fit.
+- We took the network's limit from a test with four peers. With 87, an edge dropped packets from 50,000 a second.
+- We allowed the audience 1,150 viewers a core. With the tunnel's work, it managed about 750.
