@@ -74,3 +74,7 @@ An opening burst of 20 packets instead of 8 brought four streams' first pictures
 - **A step up needs a third of headroom,** so 6 Mbit/s takes a link of about 8.2. The band between stepping up and stepping
   down must span rates that wobble by 15% either way, and its top is the link's capacity.
 - **A first train whose head was held up** is believed until a later one shows the true least delay.
+  Slowing the pace while the least delay has few samples was tried, and not committed: two noisy links then reached their layer late.
+- **A viewer that stalls for tens of milliseconds passes for Wi-Fi,** is paced up to three times faster, and overflows a short queue.
+  With all of `e2e/field` started at once on two cores, which the emulated links share, the 30 ms queue overflowed in 3 runs of 3.
+  Those tests now run four to a core and passed 5 of 5. That changed the tests' surroundings, not the estimator.

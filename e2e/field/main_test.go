@@ -13,7 +13,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -41,14 +43,17 @@ const freeze = time.Second
 // patience bounds waits for which nothing is promised.
 const patience = 20 * time.Second
 
+// testsPerCore is how many tests run at once. They mostly wait, but the links run in this process:
+// on full cores a link delivers late, and is no longer the one that its test describes.
+const testsPerCore = 4
+
 var (
 	binary string
 	shared *launch.Fleet
 )
 
 func TestMain(m *testing.M) {
-	// The tests spend their time waiting, so all run at once however few the cores are.
-	_ = flag.Set("test.parallel", "64")
+	_ = flag.Set("test.parallel", strconv.Itoa(testsPerCore*runtime.GOMAXPROCS(0)))
 	if err := run(m); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
