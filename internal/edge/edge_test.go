@@ -106,6 +106,19 @@ func TestHeartbeatsOutnumberABurstOfLossWhileThereIsNoMedia(t *testing.T) {
 	}
 }
 
+func TestRepairsDoNotStandInForHeartbeats(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1).join(t)
+	nack := &rtcp.TransportLayerNack{MediaSSRC: g.source.SSRC, Nacks: []rtcp.NackPair{{PacketID: g.await(t, 2)[0].SequenceNumber}}}
+	for range 30 {
+		g.say(nack)
+		time.Sleep(50 * time.Millisecond)
+	}
+	if reports := g.seen().reports; reports < 6 {
+		t.Errorf("%d reports came in 1.5 s of nothing but repairs", reports)
+	}
+}
+
 func TestRepairsAreBoundedAndNeverGoUpstream(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)

@@ -44,7 +44,7 @@ type viewer struct {
 	lost      bool // it has been counted as no longer answering
 
 	asked        mono.Time // when the offer came; zero once the first frame has left
-	sent         mono.Time // the latest media
+	sent         mono.Time // the latest media, repairs aside
 	acknowledged mono.Time // the latest transport-cc feedback
 	reported     mono.Time // the latest sender reports
 	unanswered   mono.Time // the first media that the viewer has not been heard after
@@ -165,7 +165,9 @@ func (v *viewer) send(now mono.Time, conn *transport.Conn) {
 	}
 	v.link.Sent(now, sent.First, sent.Numbered, sent.Bytes)
 	v.repairs.earn(sent.Fresh)
-	v.sent = now
+	if sent.Fresh > 0 { // a client may drop a repair unseen, so that is no sign of life
+		v.sent = now
+	}
 	if conn.Heard() >= v.unanswered {
 		v.unanswered = now
 	}

@@ -75,7 +75,9 @@ func (b *Batch) Repair(l *Line, wire uint16) bool {
 	if seq == l.history.frames[0].first {
 		l.opened = repaired
 	}
-	b.add(l.packet(f, int(seq-f.first), !l.exact))
+	p := l.packet(f, int(seq-f.first), !l.exact)
+	p.repair = true
+	b.add(p)
 	return true
 }
 
@@ -128,10 +130,12 @@ func (p *packet) send(w Writer, size int, sent *Sent) {
 			l.tail = number
 		}
 	}
+	if !p.repair {
+		sent.Fresh++
+	}
 	if p.rtx {
 		l.rtx++
 	} else {
-		sent.Fresh++
 		l.packets, l.octets = l.packets+1, l.octets+uint32(len(p.payload))
 	}
 }

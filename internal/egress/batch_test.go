@@ -155,7 +155,9 @@ func TestARepairWithoutRTXIsTheSameBytes(t *testing.T) {
 	l.Hint(5)
 	for i := range uint16(3) {
 		b.Repair(&l, seq+i)
-		b.Send(&again, &Account{padding: int(i)})
+		if b.Send(&again, &Account{padding: int(i)}).Fresh != 0 {
+			t.Error("a repair was counted as fresh media")
+		}
 	}
 	if !slices.EqualFunc(first, again, bytes.Equal) {
 		t.Error("a packet changed under its number, which reuses a nonce")

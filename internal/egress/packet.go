@@ -38,6 +38,7 @@ type packet struct {
 	delayID     uint8 // of the playout-delay extension, if this packet has it
 	marker      bool
 	twice       bool // parameter sets: a browser that gets them late shows a damaged picture
+	repair      bool // it has been sent before, as RTX or not
 	rtx         bool
 }
 
