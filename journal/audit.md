@@ -70,6 +70,7 @@ Each was read against the promise behind it, apart from the work that had change
 | The benchmark's `thin` joins at 200 a second a core | Right for a row about steady cost, because `overload` keeps the load that collapsed and the server was changed to bear it. It also seats 1,200 a core where it seated 2,000, so its figure is a cost and not a capacity. The manual now says that |
 | `scale/breadth` and `scale/ten-machines`: 64 kbit/s for 100, keyframes of 3 deltas for 8, feedback every 400 ms for 250, and edges paced at 720 Mbit/s | **Not as strict.** The reason is sound: the machines' network dropped packets, and a witness on a lossy link proves nothing. Sessions, faults and thresholds are the same. But the smaller keyframes take away the burst that hurt most, so a pass says nothing of the earlier load, whose runs stand as failures |
 | The browser test counts a frame once when two callbacks read it | Right, and as strict. It drops a reading only if both its time and its pixels equal the last. A picture that is sent twice has two times, and a damaged one other pixels |
+| `e2e/field` runs four tests to a core, not all at once | Right: the links run in the test's process, and on full cores were not the links described. Each test's limits and load are the same. It also stops showing a real weakness, the viewer that stalls behind a short queue, which is now among the manual's limits |
 | The audit: real H.264 headers | Right. No promise covers a stream that is not H.264 |
 | The audit: a higher layer at a move | Right. It is allowed only from a session's first frame, and never at a join or a switch |
 | The audit: 10 s of sending to reach a layer | Right. It is the sender-down excuse |
@@ -86,3 +87,33 @@ rotation of the secret, a kill and a drain. The systemd unit and the image were 
 That found one fault. With one of three nodes dead, a publisher went through the third to the second, which was then drained,
 and it never came back. A door lists neither itself nor the session's node, so that answer had named only the dead door, and the Go
 client kept only the latest list. Its viewers shared the code. It now keeps the doors that it knew before.
+
+## The check repeated
+
+P1 to P7 cover all that is promised under faults: whole chains, order, one request in 2 s, a picture or a true reason in 3 s, resumption
+in 5 s, no long stall, and loss that stays on its link. Every seed was fresh and was run once, on 8 cores of the same busy guest.
+`random` had 1,000 viewers of the mix, and `random-thin` its 2,000.
+
+| Commit | Run | Seed | Faults | Result |
+|---|---|---|---|---|
+| 84589a6 | The audit | 41 | 79 | **Failed.** P1 to P7 held, but one viewer of 1,440 left a healthy edge. Fixed: see below |
+| | | 42 | 83 | Passed |
+| | The audit, `-run FullRate -buffer 0` | 43 | 22 | Passed |
+| | `random` | 901, 903 | 18, 17 | Passed |
+| | | 902 | 19 | Void: the audience lagged by 343 ms. It showed no violation |
+| | `random-thin` | 911, 912, 913 | 11, 13, 12 | Passed |
+| | `bench --only overload` | 1 | | **Broke P4** 1,411 times; those looked at were refused as `full` with seats spare. 53% were clean, and nobody who was seated had to move |
+| 2d2b2ef | The audit | 44 | 82 | Passed |
+| | `random` | 904 | 18 | Passed |
+| | `random-thin` | 914 | 13 | **Failed P4** at one start of 4,033. Open: see below |
+
+**Seed 41.** The viewer was asking for packets that it already had, while its sender changed origins. The edge took its own repairs
+for media and sent no heartbeats; Pion passed on neither, so the viewer heard nothing for 600 ms. With 3,000 such short visits
+across 16 restarts of the sender, 175 viewers moved. Counting only fresh packets left 132, because repairs without RTX were counted as
+fresh, and so also earned further repairs. With both put right (2d2b2ef) none moved.
+
+**Seed 914, open.** A viewer left a paused edge during 2% bursty loss, and was admitted in 111 ms. Others who moved with it resumed at
+the keyframe of 25.0 s. It showed neither that one nor the next, 100 ms later; then the sender paused for 2.1 s. Its picture came 5.5 s after it
+had asked, 3.4 s of them while the sender was sending. Its link had dropped no set-up or repair packet. Probably one burst took the
+first packets of both keyframes, which a viewer never asks for, and the edge did not start it again. The record holds no packets, so
+that was not traced.
