@@ -115,5 +115,5 @@ fresh, and so also earned further repairs. With both put right (2d2b2ef) none mo
 **Seed 914, open.** A viewer left a paused edge during 2% bursty loss, and was admitted in 111 ms. Others who moved with it resumed at
 the keyframe of 25.0 s. It showed neither that one nor the next, 100 ms later; then the sender paused for 2.1 s. Its picture came 5.5 s after it
 had asked, 3.4 s of them while the sender was sending. Its link had dropped no set-up or repair packet. Probably one burst took the
-first packets of both keyframes, which a viewer never asks for, and the edge did not start it again. The record holds no packets, so
-that was not traced.
+first packets of both keyframes, which a viewer never asks for, and the edge starts a viewer again only before its second
+keyframe, lest it repeat frames. The record holds no packets, so that was not traced.
