@@ -22,7 +22,7 @@ import (
 const (
 	// SeatsPerShard is the default number of seats: the viewers of a 6.5 Mbit/s
 	// mix that one core carries, with room for a quarter more (docs/performance.md).
-	SeatsPerShard = 600
+	SeatsPerShard = 500
 	// unfedAfter is how long the cascade may try to reach an origin before the
 	// edge goes silent, which tells its viewers to move. They need 600 ms to notice and
 	// over 300 ms to resume, and all of it must fit the 2.5 s that a failover may take.
