@@ -132,7 +132,11 @@ async function keepLooking(watched) {
 function numberOn(topmost) {
   const { width, height } = eye.canvas;
   eye.clearRect(0, 0, width, height);
-  eye.drawImage(/** @type {CanvasImageSource} */ (topmost), 0, 0, width, height);
+  // An element learns a new layer's size after its first frame, and would be drawn cropped meanwhile. A frame knows its own.
+  const playing = topmost instanceof HTMLVideoElement && topmost.readyState >= topmost.HAVE_CURRENT_DATA;
+  const frame = playing ? new VideoFrame(topmost) : null;
+  eye.drawImage(frame ?? /** @type {CanvasImageSource} */ (topmost), 0, 0, width, height);
+  frame?.close();
   const { data } = eye.getImageData(0, 0, width, height);
   return readNumber(width, height, (x, y) => data[(y * width + x) * 4 + 1]);
 }
