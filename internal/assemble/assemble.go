@@ -24,6 +24,8 @@ const (
 	// lookback is how many earlier numbers are asked for when a track's first
 	// packet is no place to start, which means that the true first ones were lost.
 	lookback = 16
+	// awaited takes its place where those numbers are only waited for, which costs nothing.
+	awaited = 64
 )
 
 // Config describes a track.
@@ -34,6 +36,9 @@ type Config struct {
 	// Tail, unless zero, is how long a frame may stand unfinished before its next packet is asked
 	// for, which finds a lost last packet. It must exceed the pauses that pacing leaves in a frame.
 	Tail time.Duration
+	// AwaitStart treats a lost start as a browser does, which cannot know of packets before the
+	// lowest that it has. They are not asked for, but are taken if they come before another keyframe.
+	AwaitStart bool
 	// Primed says that parameter sets came in the SDP, so the first keyframe need not bring them.
 	Primed bool
 	// Deliver gets each decodable frame, which is good only until it returns.
@@ -58,6 +63,7 @@ type Assembler struct {
 
 	window *repair.Window[*packet] // nil until the first packet
 	first  repair.Seq              // the lowest number received
+	began  repair.Seq              // the number that came first
 	keyAt  repair.Seq              // the highest number at which a decoder could start
 
 	frames    framer
@@ -130,9 +136,13 @@ func (a *Assembler) Stats() Stats { return a.stats }
 
 func (a *Assembler) start(now mono.Time, number uint16, payload []byte) {
 	a.first = repair.Seq(number)
+	a.began = a.first
 	next := a.first
 	if whole := a.format.BeginsKey(payload) || a.config.Primed && a.format.Begins(payload); !whole {
 		next -= lookback
+		if a.config.AwaitStart {
+			next = a.first - awaited
+		}
 	}
 	a.keyAt = next - 1
 	a.window = repair.NewWindow[*packet](next, span)
@@ -181,7 +191,8 @@ func (a *Assembler) release(now mono.Time) {
 		since, _ := a.window.Blocked()
 		// With no chain to save, nothing before the next keyframe is of any use.
 		useless := !a.frames.chained && !a.frames.startable && a.keyAt > hole
-		if !useless && now.Sub(since) < a.config.Patience {
+		early := a.config.AwaitStart && hole < a.began && a.keyAt < hole
+		if !useless && (early || now.Sub(since) < a.config.Patience) {
 			return
 		}
 		if hole > a.first {

@@ -142,6 +142,20 @@ func TestLostFirstPacketsAreAskedFor(t *testing.T) {
 	}
 }
 
+func TestAnAwaitedStartIsNotAskedForButIsTakenLate(t *testing.T) {
+	b := newBench(t, 3)
+	b.config.AwaitStart = true
+	b.send(true, 0, 1, 2)
+	b.send(false)
+	if b.wait(2 * patience); len(b.asked) > 0 || !b.NeedsKey() {
+		t.Fatalf("asked for %v, needs a key: %v", b.asked, b.NeedsKey())
+	}
+	b.repair(3)
+	b.wait(patience / 2) // now it knows of the two that follow
+	b.answer()
+	b.want(0, 1)
+}
+
 func TestLostLastPacketIsAskedFor(t *testing.T) {
 	b := newBench(t, 0)
 	b.send(true, 4)

@@ -45,8 +45,10 @@ func (a *Assembler) Poll(now mono.Time, missing []uint16) (_ []uint16, next mono
 	if _, blocked := a.window.Blocked(); blocked {
 		r.holes = a.window.Due(r.holes[:0], now, repair.Schedule{Reorder: reorderWait, Retry: r.retry(), Limit: maxRequests})
 		for _, hole := range r.holes {
-			missing = append(missing, uint16(hole))
-			r.asked(now, hole, a.window.Next())
+			if hole > a.first || !a.config.AwaitStart {
+				missing = append(missing, uint16(hole))
+				r.asked(now, hole, a.window.Next())
+			}
 		}
 		next = now.Add(pollEvery)
 	}

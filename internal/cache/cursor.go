@@ -52,8 +52,8 @@ type Cursor struct {
 	stamp    media.Position // what that frame was stamped with
 	restamp  bool           // the next frame opens the picture, so it is stamped as if live
 	due      mono.Time      // no frame may be taken earlier
-	floor    media.Position // the position before the first frame
-	keys     int            // keyframes taken
+	floor    media.Position // the position before the latest keyframe
+	begun    bool           // a keyframe has been taken
 	restarts int
 
 	handOver media.Position // another edge sends from the first keyframe after this
@@ -88,23 +88,18 @@ func (c *Cursor) Target() *Track { return c.target }
 // Aim has the cursor move to a layer of the current publication, at that layer's next keyframe.
 func (c *Cursor) Aim(layer *Track) { c.target = layer }
 
-// CanRewind reports whether the cursor is still in its first group, and has not been started again too often.
-func (c *Cursor) CanRewind() bool { return c.keys == 1 && c.restarts < maxRestarts }
+// CanRewind reports whether the cursor has a group to send again, and has not done so too often.
+func (c *Cursor) CanRewind() bool { return c.begun && c.restarts < maxRestarts }
 
-// Rewind starts again from the cached group, for a viewer known to have missed its
-// first keyframe. It refuses once a second has been taken, which the viewer may have decoded.
+// Rewind goes back to before the latest keyframe taken, for a viewer known to have decoded
+// nothing since. Earlier groups, which it may have shown, never come again.
 func (c *Cursor) Rewind() bool {
 	if !c.CanRewind() {
 		return false
 	}
-	c.Restart()
-	return true
-}
-
-// Restart starts again from the cached group, for a viewer known to have decoded nothing.
-func (c *Cursor) Restart() {
-	c.track, c.position, c.restamp, c.keys = nil, c.floor, true, 0
+	c.track, c.position, c.restamp, c.begun = nil, c.floor, true, false
 	c.restarts++
+	return true
 }
 
 // Next takes the frame that is due, if any, and returns it with the position to stamp it with.
@@ -163,7 +158,7 @@ func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
 	if c.resume != nil && !c.place(now) {
 		return nil, nil
 	}
-	if c.keys > 0 && now.Sub(mono.Time(c.publication.began.Load())) < layersWithin {
+	if c.begun && now.Sub(mono.Time(c.publication.began.Load())) < layersWithin {
 		return nil, nil
 	}
 	if c.target != nil && c.target.Running(now) {
@@ -217,10 +212,10 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	step := min(f.Position-c.position, media.Ticks(burst)*catchUp) / catchUp
 	stamp := min(c.stamp+step, ceiling)
 	if c.restamp {
-		stamp, step, c.due, c.floor = ceiling, 0, now, c.position
+		stamp, step, c.due = ceiling, 0, now
 	}
 	if f.Key {
-		c.keys++
+		c.floor, c.begun = c.position, true
 	}
 	c.stamp = max(stamp, f.Position, c.stamp+1)
 	c.due = max(c.due, now.Add(-burst)).Add(step.Duration())

@@ -296,7 +296,7 @@ func TestAMoverStartsAtTheFirstOfTwoKeyframes(t *testing.T) {
 	}
 }
 
-func TestRewindIsOnlyForTheFirstGroup(t *testing.T) {
+func TestRewindRepeatsOnlyTheLatestGroup(t *testing.T) {
 	s := newShow(t, aligned(100)...)
 	s.run(20)
 	w := s.join(nil)
@@ -305,8 +305,20 @@ func TestRewindIsOnlyForTheFirstGroup(t *testing.T) {
 	if w.frames = nil; !w.Rewind() {
 		t.Fatal("refused within the first group")
 	}
-	if s.run(80, w); w.frames[0] != first || w.Rewind() {
-		t.Error("did not start again from the same keyframe, or would after a second one")
+	if s.run(80, w); w.frames[0] != first {
+		t.Error("did not start again from the same keyframe")
+	}
+	// The viewer may have shown all of the first group, and another layer's keyframe lies within that.
+	s.layers[0].at = 95
+	w = s.join(nil)
+	w.aim(1)
+	s.run(95, w)
+	second := slices.IndexFunc(w.frames, func(f *media.Frame) bool { return instant(f) == 200 })
+	w.frames = w.frames[:second]
+	w.Rewind()
+	w.aim(0)
+	if s.run(10, w); instant(w.frames[second]) != 200 {
+		t.Errorf("it went back to frame %d, not to the keyframe at 200", instant(w.frames[second]))
 	}
 }
 

@@ -39,7 +39,7 @@ func (v *viewer) RTCP(now mono.Time, conn *transport.Conn, compound []byte) {
 	}
 }
 
-func (v *viewer) feedback(now mono.Time, conn *transport.Conn, header rtcp.Header, packet []byte) {
+func (v *viewer) feedback(now mono.Time, conn outlet, header rtcp.Header, packet []byte) {
 	type kind struct {
 		rtcp.PacketType
 		format uint8
@@ -50,7 +50,7 @@ func (v *viewer) feedback(now mono.Time, conn *transport.Conn, header rtcp.Heade
 		v.edge.reach.confirm()
 		v.link.TransportFeedback(now, packet)
 		for i := range v.streams {
-			v.settleDoubt(&v.streams[i])
+			v.reviewStart(&v.streams[i])
 		}
 	case kind{rtcp.TypeTransportSpecificFeedback, rtcp.FormatTLN}:
 		if s := v.stream(packet[mediaSourceAt:]); s != nil {

@@ -16,11 +16,11 @@ func (v *viewer) gather(now mono.Time) {
 	batch, limit, main := &v.shard.batch, v.link.Allowance(now), v.main()
 	for i := range v.streams {
 		s := &v.streams[i]
-		if now >= s.doubtTill { // before any video is gathered, or that would count as the new start
-			v.settleDoubt(s)
-		}
 		if s.sound != nil {
 			s.sound.gather(batch)
+		}
+		if !s.opening.done {
+			v.openStream(now, s, limit)
 		}
 	}
 	if main.feedIfHungry(now, batch, limit); main.served != 0 && v.asked != 0 {

@@ -7,38 +7,94 @@ import (
 	"spillway.example/spillway/internal/mono"
 )
 
-// secondOpinion is how long a restart waits for one more transport-cc report. Pion reports a packet
-// as lost until the program has read it, and many programs ask for a keyframe as soon as they have.
-const secondOpinion = 150 * time.Millisecond
+const (
+	// secondOpinion is how long a restart waits for one more transport-cc report. Pion reports a packet
+	// as lost until the program has read it, and many programs ask for a keyframe as soon as they have.
+	secondOpinion = 150 * time.Millisecond
+	// resentPackets is how much of a group is resent unasked: more than a burst of loss takes.
+	resentPackets = 32
+	// maxResends allows for losses among those. A viewer that goes on asking has some other reason.
+	maxResends = 3
+)
 
-// pictureLost answers a keyframe request. A browser never asks for packets before
-// the first that it saw, so one that missed its very first is started again.
+// opening sees to it that a viewer gets the start of a keyframe. A browser never asks for packets
+// before the first that it saw, so if it misses those, it can only ask for another keyframe.
+//
+// If feedback proves that the latest keyframe's first packet is lost, the viewer has decoded nothing
+// of that group, which is sent again as if new. If the report was lost instead, that could show
+// frames twice. Then the first packets go again as repairs, which a viewer that has them ignores.
+type opening struct {
+	done      bool      // the first packet of some keyframe has arrived
+	doubtTill mono.Time // zero unless it seems to have been lost
+
+	resends int
+	next    uint16 // the packet to resend, while any are left
+	left    int
+}
+
+// pictureLost answers a keyframe request.
 func (v *viewer) pictureLost(now mono.Time, s *stream) {
 	if s == nil {
 		return
 	}
 	v.shard.requests.Add(1)
 	if v.lacksStart(s) && s.frames.CanRewind() {
-		s.doubtTill = cmp.Or(s.doubtTill, now.Add(secondOpinion))
+		s.opening.doubtTill = cmp.Or(s.opening.doubtTill, now.Add(secondOpinion))
 		return
 	}
 	v.edge.wantKeyframe(s.id, s.frames.Layer())
 	if s.start.shownBy(now) {
-		s.frames.Restart()
-		s.video.Reopen()
+		s.restart()
+	} else if o := &s.opening; v.mayLackStart(s) && o.resends < maxResends {
+		o.resends, o.next, o.left = o.resends+1, s.video.OpeningPacket(), resentPackets
 	}
 }
 
 func (v *viewer) lacksStart(s *stream) bool {
 	first := s.video.Opened()
-	return first != 0 && v.link.Missing(first)
+	return !s.opening.done && first != 0 && v.link.Missing(first)
 }
 
-// settleDoubt starts a stream again if the viewer asked for a keyframe and still lacks its first packet.
-func (v *viewer) settleDoubt(s *stream) {
-	if s.doubtTill != 0 && v.lacksStart(s) && s.frames.Rewind() {
-		s.start.possible = false // its requests are explained, and more may be on their way
-		s.video.Reopen()
+// mayLackStart reports whether the report on the start was lost. After a resend, there is no telling.
+func (v *viewer) mayLackStart(s *stream) bool {
+	if first := s.video.Opened(); first != 0 {
+		return !s.opening.done && v.link.Unknown(first)
 	}
-	s.doubtTill = 0
+	return !s.opening.done && s.opening.resends > 0
+}
+
+// reviewStart acts on the latest feedback. It starts a stream again if the viewer has asked for a keyframe and still lacks one.
+func (v *viewer) reviewStart(s *stream) {
+	if s.opening.done {
+		return
+	}
+	if s.opening.doubtTill != 0 && v.lacksStart(s) {
+		s.start.possible = false // its requests are explained, and more may be on their way
+		s.restart()
+	}
+	first := s.video.Opened()
+	s.opening.done, s.opening.doubtTill = first != 0 && v.link.Received(first), 0
+}
+
+// openStream does what is due for a stream that may not have started. It comes before
+// any video is gathered, which would otherwise count as the new start.
+func (v *viewer) openStream(now mono.Time, s *stream, limit int) {
+	o := &s.opening
+	if o.doubtTill != 0 && now >= o.doubtTill {
+		v.reviewStart(s)
+	}
+	for ; o.left > 0 && v.shard.batch.Bytes() < limit; o.next, o.left = o.next+1, o.left-1 {
+		if !v.shard.batch.Repair(&s.video, o.next) {
+			o.left = 0 // the rest is yet to be sent
+			return
+		}
+		v.shard.repairs.Add(1)
+	}
+}
+
+func (s *stream) restart() {
+	if s.frames.Rewind() {
+		s.video.Reopen()
+		s.opening.left = 0
+	}
 }

@@ -54,16 +54,16 @@ type viewer struct {
 
 // stream is one of the streams that a viewer watches.
 type stream struct {
-	id        media.StreamID
-	wanted    int       // the highest layer
-	rank      int       // of the layer being sent, as counted in the statistics; -1 if none
-	served    mono.Time // when a frame last left whole; zero until the first has
-	probeAt   mono.Time // when to see whether its last packet has arrived
-	doubtTill mono.Time // zero unless it seems to have lost its first packet
-	frames    cache.Cursor
-	start     falseStart
-	video     egress.Line
-	sound     *sound // nil if the offer has no audio line for it
+	id      media.StreamID
+	wanted  int       // the highest layer
+	rank    int       // of the layer being sent, as counted in the statistics; -1 if none
+	served  mono.Time // when a frame last left whole; zero until the first has
+	probeAt mono.Time // when to see whether its last packet has arrived
+	frames  cache.Cursor
+	opening opening
+	start   falseStart
+	video   egress.Line
+	sound   *sound // nil if the offer has no audio line for it
 }
 
 type sound struct {
@@ -157,8 +157,14 @@ func (v *viewer) ignoredFor(now mono.Time, conn *transport.Conn) time.Duration {
 	return now.Sub(v.unanswered)
 }
 
+// outlet is the part of a transport.Conn that sending needs.
+type outlet interface {
+	egress.Writer
+	Heard() mono.Time
+}
+
 // send sends the shard's batch.
-func (v *viewer) send(now mono.Time, conn *transport.Conn) {
+func (v *viewer) send(now mono.Time, conn outlet) {
 	sent := v.shard.batch.Send(conn, &v.account)
 	if sent.Bytes == 0 {
 		return

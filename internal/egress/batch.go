@@ -72,7 +72,7 @@ func (b *Batch) Repair(l *Line, wire uint16) bool {
 	if f == nil {
 		return false
 	}
-	if seq == l.history.frames[0].first {
+	if seq == l.key {
 		l.opened = repaired
 	}
 	p := l.packet(f, int(seq-f.first), !l.exact)
@@ -123,7 +123,7 @@ func (p *packet) send(w Writer, size int, sent *Sent) {
 	}
 	if l.Numbered() {
 		sent.Numbered++
-		if l.opened == 0 {
+		if l.opened == 0 && p.seq == uint16(l.key) {
 			l.opened = number
 		}
 		if p.seq == uint16(l.seq-1) {

@@ -31,7 +31,8 @@ type Line struct {
 	offset  int       // how many of its packets have been taken
 	history *history  // nil on an audio line
 
-	opened          repair.Seq // the transport number of the first packet, zero until then, or repaired
+	key             repair.Seq // the first packet of the latest keyframe
+	opened          repair.Seq // its transport number, zero until it has left, or repaired
 	tail            repair.Seq // the transport number under which its latest packet last left
 	packets, octets uint32
 }
@@ -41,7 +42,7 @@ type payloadTypes struct {
 	media, rtx uint8
 }
 
-// repaired marks a line whose first packet has been sent again.
+// repaired marks a line whose latest keyframe's first packet has been sent again.
 const repaired repair.Seq = -1
 
 // hint is a CSRC that a line's packets carry. It is the one header field that a browser shows to a page.
@@ -102,16 +103,21 @@ func (l *Line) Begin(f *media.Frame, stamp media.Position) {
 	l.sending, l.offset = sentFrame{f, l.seq, stamp.Timestamp(f.Codec)}, 0
 	if l.history != nil {
 		l.history.add(l.sending)
+		if f.Key {
+			l.key, l.opened = l.seq, 0
+		}
 	}
 }
 
-// Opened returns the transport number of the line's very first packet, or zero
-// if it has none or that packet has been repaired.
+// OpeningPacket returns the first packet of the latest keyframe.
+func (l *Line) OpeningPacket() uint16 { return uint16(l.key) }
+
+// Opened returns the transport number of that packet, or zero if it has none or has been repaired.
 func (l *Line) Opened() repair.Seq { return max(l.opened, 0) }
 
 // Tail returns the line's latest packet, and the transport number under which it last left, or zero.
 func (l *Line) Tail() (seq uint16, number repair.Seq) { return uint16(l.seq - 1), l.tail }
 
 // Reopen gives up all that was sent, so that none of it can be repaired into a
-// picture any more. The next packet counts as the first.
+// picture any more.
 func (l *Line) Reopen() { l.sending, l.opened, *l.history = sentFrame{}, 0, history{} }

@@ -39,6 +39,11 @@ func TestALostReportShowsNothingMissing(t *testing.T) {
 	if l.Missing(1) || !l.Missing(6) {
 		t.Errorf("after a lost report on 1 to 4: Missing(1) = %v, Missing(6) = %v", l.Missing(1), l.Missing(6))
 	}
+	for seq, unknown := range map[repair.Seq]bool{1: true, 4: true, 5: false, 6: false, 8: false} {
+		if l.Unknown(seq) != unknown || l.Received(seq) != (seq == 5) {
+			t.Errorf("Unknown(%d) = %v, Received(%[1]d) = %[3]v", seq, l.Unknown(seq), l.Received(seq))
+		}
+	}
 }
 
 // An edge that forgot the loss would leave the viewer without a picture until the next keyframe.

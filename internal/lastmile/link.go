@@ -121,6 +121,16 @@ func (l *Link) ReceiverReport(now mono.Time, fractionLost uint8, rtt time.Durati
 // numbers more than about 4,000 packets old.
 func (l *Link) Missing(seq repair.Seq) bool { return l.ledger.missing(seq) }
 
+// Unknown reports whether feedback has passed seq, but the report on it was lost.
+func (l *Link) Unknown(seq repair.Seq) bool {
+	return l.ledger.unconfirmed(seq) && seq < l.ledger.reported && !l.ledger.missing(seq)
+}
+
+// Received reports whether seq is a recent packet that feedback has shown received.
+func (l *Link) Received(seq repair.Seq) bool {
+	return l.ledger.remembers(seq) && !l.ledger.unconfirmed(seq)
+}
+
 // Unconfirmed reports whether seq is a recent packet that no feedback has shown received.
 func (l *Link) Unconfirmed(seq repair.Seq) bool { return l.ledger.unconfirmed(seq) }
 

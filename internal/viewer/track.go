@@ -42,7 +42,6 @@ type track struct {
 	line, stream int
 	answered     bool
 	formats      []format
-	first        uint16 // the first sequence number seen
 	handOver     cursor // where a draining edge will stop the line
 }
 
@@ -114,8 +113,9 @@ func (t *track) changeFormat(now mono.Time, header *rtp.Header) bool {
 		return true
 	}
 	t.count(&t.session.viewer.past)
-	t.codec, t.first, t.progressed = t.formats[i].codec, header.SequenceNumber, now
-	config := assemble.Config{Codec: t.codec, Patience: videoPatience, Deliver: t.deliver}
+	t.codec, t.progressed = t.formats[i].codec, now
+	// Asking for a lost start would hide from the lab how a server copes with browsers.
+	config := assemble.Config{Codec: t.codec, Patience: videoPatience, AwaitStart: true, Deliver: t.deliver}
 	if t.audio {
 		config.Patience = audioPatience
 	}
@@ -140,11 +140,6 @@ func (t *track) tick(now mono.Time) (next mono.Time) {
 	s.missing, next = t.assembler.Poll(now, s.missing[:0])
 	if t.audio {
 		return next
-	}
-	if !t.shown {
-		// A browser cannot know of packets before the first that it saw. Asking for
-		// them would hide from the lab how a server copes with a lost start.
-		s.missing = slices.DeleteFunc(s.missing, func(number uint16) bool { return int16(number-t.first) < 0 })
 	}
 	if len(s.missing) > 0 {
 		t.nack(now, s.missing)

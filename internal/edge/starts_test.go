@@ -1,0 +1,235 @@
+package edge
+
+import (
+	"encoding/binary"
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pion/interceptor/pkg/twcc"
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+
+	"spillway.example/spillway/internal/assemble"
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/lastmile"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/offer"
+	"spillway.example/spillway/internal/testkit"
+	"spillway.example/spillway/lab/link"
+)
+
+var startTrials = flag.Int("starts", 4000, "how many starts to try on each kind of lossy link")
+
+// A mover may wait 2 s for its keyframe, so that keyframe must not be wasted. The sender here
+// makes no other for much longer, so a start that falls back on the next one fails.
+func TestNoStartIsLostToBurstsOfLoss(t *testing.T) {
+	for name, c := range map[string]struct {
+		loss    link.Settings
+		slowest time.Duration // of 99.9% of the starts
+	}{
+		"2% in fours":  {link.Settings{Loss: 0.02, Burst: 4}, time.Second},
+		"10% in twos":  {link.Settings{Loss: 0.10, Burst: 2}, 1500 * time.Millisecond},
+		"10% in fours": {link.Settings{Loss: 0.10, Burst: 4}, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c.loss.Delay = 20 * time.Millisecond
+			var waits []time.Duration
+			var lost []uint64
+			for seed := range uint64(*startTrials) {
+				wait, ok := newTrial(t, seed, c.loss).run()
+				if waits = append(waits, wait); !ok {
+					lost = append(lost, seed)
+				}
+			}
+			slices.Sort(waits)
+			n := len(waits)
+			t.Logf("p99 %v, p99.9 %v, longest %v; %d of %d lost", waits[n*99/100], waits[n*999/1000], waits[n-1], len(lost), n)
+			// At a tenth, a burst now and then takes one packet and all its repairs.
+			if len(lost) > 0 && c.loss.Loss < 0.1 || waits[n*999/1000] > c.slowest {
+				t.Errorf("too slow; no picture came with seeds %v", lost[:min(len(lost), 10)])
+			}
+		})
+	}
+}
+
+const (
+	trialStep = 5 * time.Millisecond
+	// A trial goes on for trialTail after the first picture, in case a frame comes twice.
+	trialLimit, trialTail = 4 * time.Second, 800 * time.Millisecond
+	trialRTX              = 97
+)
+
+var trialLine = dial.Line{
+	Formats:    []dial.Format{{Name: "VP8", PayloadType: 96, RTX: trialRTX}},
+	Extensions: []string{dial.TransportCCURI},
+}
+
+var trialOffer = testkit.Must(offer.ParseViewer(dial.NewLocal(identity).Offer([]dial.Line{trialLine})))
+
+// trial is one start in virtual time: a sender, an edge's viewer, a link, and a receiver that behaves as browsers do.
+type trial struct {
+	t    *testing.T
+	seed uint64
+	now  mono.Time
+	edge Edge
+	v    *viewer
+
+	frameTime             time.Duration
+	keyPackets, secondKey int // secondKey is a frame's number; zero if there is none
+	frames                int
+	down, up              lane
+
+	assembler            *assemble.Assembler
+	recorder             *twcc.Recorder
+	reportEvery          time.Duration
+	restless             bool // it asks for keyframes even while it decodes
+	begun                bool
+	reportAt, askAt      mono.Time
+	shown                int // the latest frame's number
+	firstSent, firstSeen mono.Time
+}
+
+// lane is one direction of the link.
+type lane struct {
+	model   link.Model
+	flights []flight
+}
+
+type flight struct {
+	arrival mono.Time
+	packet  []byte
+}
+
+func (l *lane) send(now mono.Time, packet []byte) {
+	if arrival, copies := l.model.Send(now, len(packet)); copies > 0 {
+		l.flights = append(l.flights, flight{arrival, packet})
+	}
+}
+
+func (l *lane) deliver(now mono.Time, to func([]byte)) {
+	for ; len(l.flights) > 0 && l.flights[0].arrival <= now; l.flights = l.flights[1:] {
+		to(l.flights[0].packet)
+	}
+}
+
+func newTrial(t *testing.T, seed uint64, settings link.Settings) *trial {
+	random := rand.New(rand.NewPCG(seed, 0))
+	r := &trial{
+		t: t, seed: seed, now: mono.Start, shown: -1, recorder: twcc.NewRecorder(1),
+		frameTime:  []time.Duration{35, 100}[random.IntN(2)] * time.Millisecond,
+		keyPackets: 1 + random.IntN(12), secondKey: random.IntN(4), restless: random.IntN(4) == 0,
+		reportEvery: []time.Duration{60, 250}[random.IntN(2)] * time.Millisecond,
+		down:        lane{model: link.NewModel(settings, link.Down, seed)}, up: lane{model: link.NewModel(settings, link.Up, seed)},
+	}
+	for range 20 { // the handshake, after which the link may be within a burst
+		r.down.model.Send(r.now, 100)
+		r.up.model.Send(r.now, 100)
+	}
+	r.assembler = assemble.New(assemble.Config{Codec: media.VP8, Patience: 700 * time.Millisecond, AwaitStart: true, Deliver: r.show})
+	r.edge.Begin(game)
+	for range random.IntN(2) * random.IntN(20) { // half are movers, who start at a live keyframe
+		r.play()
+		r.now = r.now.Add(r.frameTime)
+	}
+	r.v = newViewer(&r.edge, request("", "game"), trialOffer)
+	r.v.shard, r.v.link = new(shardState), lastmile.NewLink(r.now, seed, true)
+	return r
+}
+
+// run returns the time from the first packet's leaving to the first picture.
+func (r *trial) run() (wait time.Duration, ok bool) {
+	r.firstSent = r.now
+	for visitAt := r.now; r.firstSeen == 0 || r.now.Sub(r.firstSeen) < trialTail; r.now = r.now.Add(trialStep) {
+		if r.firstSeen == 0 && r.now.Sub(r.firstSent) >= trialLimit {
+			return trialLimit, false
+		}
+		if r.now.Sub(mono.Start) >= time.Duration(r.frames)*r.frameTime {
+			r.play()
+		}
+		r.up.deliver(r.now, r.hear)
+		if r.now >= visitAt {
+			r.v.gather(r.now)
+			r.v.send(r.now, r)
+			visitAt = r.now.Add(r.v.link.Interval(40 * time.Millisecond))
+		}
+		r.down.deliver(r.now, r.receive)
+		r.respond()
+	}
+	return r.firstSeen.Sub(r.firstSent), true
+}
+
+// play adds a VP8 frame whose first payload ends with its number.
+func (r *trial) play() {
+	head := binary.BigEndian.AppendUint16([]byte{0x10, 1, 0, 0, 0x9d, 0x01, 0x2a, 16, 0, 16, 0}, uint16(r.frames))
+	f := &media.Frame{Codec: media.VP8, Position: media.Ticks(r.now.Sub(mono.Start)), Payloads: [][]byte{head}}
+	if f.Key = r.frames == 0 || r.frames == r.secondKey; f.Key {
+		head[1] = 0
+		f.Payloads = append(f.Payloads, slices.Repeat([][]byte{make([]byte, 1000)}, r.keyPackets-1)...)
+	}
+	r.edge.Frame(r.now, game, f)
+	r.frames++
+}
+
+func (r *trial) NewRTP(size int) []byte { return make([]byte, size) }
+func (r *trial) SendRTP(packet []byte)  { r.down.send(r.now, packet) }
+func (r *trial) Heard() mono.Time       { return r.now }
+
+func (r *trial) hear(packet []byte) {
+	var header rtcp.Header
+	if err := header.Unmarshal(packet); err != nil {
+		r.t.Fatal(err)
+	}
+	r.v.feedback(r.now, r, header, packet)
+}
+
+func (r *trial) receive(raw []byte) {
+	var p rtp.Packet
+	if err := p.Unmarshal(raw); err != nil {
+		r.t.Fatal(err)
+	}
+	number := binary.BigEndian.Uint16(p.GetExtension(trialOffer.Video[0].TransportCC))
+	r.recorder.Record(p.SSRC, number, r.now.Sub(0).Microseconds())
+	if p.PayloadType == trialRTX {
+		r.assembler.PushRTX(r.now, &p.Header, p.Payload)
+		return
+	}
+	if !r.begun {
+		r.begun, r.reportAt = true, r.now.Add(r.reportEvery)
+	}
+	r.assembler.Push(r.now, &p.Header, p.Payload)
+}
+
+func (r *trial) respond() {
+	ssrc := r.v.streams[0].video.SSRC
+	if missing, _ := r.assembler.Poll(r.now, nil); len(missing) > 0 {
+		r.say(&rtcp.TransportLayerNack{MediaSSRC: ssrc, Nacks: rtcp.NackPairsFromSequenceNumbers(missing)})
+	}
+	if r.begun && (r.restless || r.assembler.NeedsKey()) && r.now >= r.askAt {
+		r.askAt = r.now.Add(200 * time.Millisecond)
+		r.say(&rtcp.PictureLossIndication{MediaSSRC: ssrc})
+	}
+	if r.begun && r.now >= r.reportAt {
+		r.reportAt = r.now.Add(r.reportEvery)
+		for _, report := range r.recorder.BuildFeedbackPacket() {
+			r.say(report)
+		}
+	}
+}
+
+func (r *trial) say(packet rtcp.Packet) { r.up.send(r.now, testkit.Must(packet.Marshal())) }
+
+func (r *trial) show(now mono.Time, f *assemble.Frame) {
+	head := f.Payloads[0]
+	number := int(binary.BigEndian.Uint16(head[len(head)-2:]))
+	if number <= r.shown || !f.Key && number != r.shown+1 {
+		r.t.Errorf("seed %d: frame %d came after frame %d", r.seed, number, r.shown)
+	}
+	if r.shown = number; r.firstSeen == 0 {
+		r.firstSeen = now
+	}
+}
