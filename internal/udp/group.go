@@ -6,11 +6,6 @@ import (
 	"spillway.example/spillway/internal/mono"
 )
 
-// Reader takes the datagrams of one of a Group's sockets.
-type Reader interface {
-	// Datagram gets one datagram and the time at which the kernel received it.
-	// It may be changed, but is valid only during the call.
-	Datagram(at mono.Time, from netip.AddrPort, datagram []byte)
-	// Drained follows each run of datagrams.
-	Drained()
-}
+// Reader takes one datagram from a Group's socket, and the time at which the kernel received it.
+// The datagram may be changed, but is valid only during the call.
+type Reader func(at mono.Time, from netip.AddrPort, datagram []byte)

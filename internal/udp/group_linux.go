@@ -22,9 +22,10 @@ const groupStride = 1<<16 + 21*64
 // sender would pay for that.
 type Group struct {
 	epoll   int
-	members map[int32]*Member
+	members map[*Member]struct{}
 	events  []unix.EpollEvent
 	drops   uint64
+	epoch   mono.Time // the wall clock's zero, as of the last poll
 
 	headers   [ReadBatch]header
 	envelopes [ReadBatch]envelope
@@ -36,11 +37,9 @@ type Group struct {
 
 // Member is one socket of a group.
 type Member struct {
-	group  *Group
-	fd     int // -1 once closed
-	family family
-	reader Reader
-	drops  uint32
+	group *Group
+	fd    int // -1 once closed
+	drops uint32
 }
 
 // NewGroup returns an empty group.
@@ -49,18 +48,19 @@ func NewGroup() (*Group, error) {
 	if err != nil {
 		return nil, fmt.Errorf("epoll: %w", err)
 	}
-	g := &Group{epoll: epoll, members: map[int32]*Member{}, buffers: make([]byte, ReadBatch*groupStride)}
+	g := &Group{epoll: epoll, members: map[*Member]struct{}{}, buffers: make([]byte, ReadBatch*groupStride)}
 	for i := range ReadBatch {
 		g.reset(i)
 	}
 	return g, nil
 }
 
-// Open adds a socket that can reach the given address. With coalesce it takes whole trains from the kernel (UDP_GRO).
-func (g *Group) Open(to netip.Addr, coalesce bool, reader Reader) (*Member, error) {
-	m := &Member{group: g, family: familyOf(to), reader: reader}
+// Open adds a socket that can reach the given address, and that Poll reports by its tag.
+// With coalesce it takes whole trains from the kernel (UDP_GRO).
+func (g *Group) Open(to netip.Addr, coalesce bool, tag int32) (*Member, error) {
+	m := &Member{group: g}
 	var err error
-	if m.fd, err = unix.Socket(int(m.family), unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0); err != nil {
+	if m.fd, err = unix.Socket(int(familyOf(to)), unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0); err != nil {
 		return nil, fmt.Errorf("udp socket: %w", err)
 	}
 	set := func(level, option, value int) { err = errors.Join(err, unix.SetsockoptInt(m.fd, level, option, value)) }
@@ -70,46 +70,46 @@ func (g *Group) Open(to netip.Addr, coalesce bool, reader Reader) (*Member, erro
 	if coalesce {
 		set(unix.SOL_UDP, unix.UDP_GRO, 1)
 	}
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(m.fd)}
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: tag}
 	if err = errors.Join(err, unix.EpollCtl(g.epoll, unix.EPOLL_CTL_ADD, m.fd, &event)); err != nil {
 		m.Close()
 		return nil, fmt.Errorf("udp socket: %w", err)
 	}
-	g.members[event.Fd] = m
+	g.members[m] = struct{}{}
 	if len(g.events) < len(g.members) {
 		g.events = make([]unix.EpollEvent, 2*len(g.members))
 	}
 	return m, nil
 }
 
-// Read hands over every datagram that had arrived when it was called. It never
-// blocks. Readers may open and close members.
-func (g *Group) Read() {
-	events := g.events
-	if len(events) == 0 {
+// Poll reports the tags of the sockets at which datagrams have arrived since the last call. It never blocks.
+func (g *Group) Poll(ready func(tag int32)) {
+	if len(g.events) == 0 {
 		return
 	}
-	ready, _ := unix.EpollWait(g.epoll, events, 0) // without a wait there is nothing to interrupt
 	// The kernel stamps datagrams with the wall clock.
-	epoch := mono.Now() - mono.Time(time.Now().UnixNano())
-	for _, event := range events[:max(ready, 0)] {
-		if m := g.members[event.Fd]; m != nil {
-			for full := true; full && m.fd >= 0; {
-				full = g.readBatch(m, epoch) == ReadBatch
-			}
-			m.reader.Drained()
-		}
+	g.epoch = mono.Now() - mono.Time(time.Now().UnixNano())
+	count, _ := unix.EpollWait(g.epoll, g.events, 0) // without a wait there is nothing to interrupt
+	for _, event := range g.events[:max(count, 0)] {
+		ready(event.Fd)
 	}
 }
 
-func (g *Group) readBatch(m *Member, epoch mono.Time) int {
+// Read hands over every datagram that is waiting. It never blocks. The reader may open and close members, but not read one.
+func (m *Member) Read(reader Reader) {
+	for full := true; full && m.fd >= 0; {
+		full = m.group.readBatch(m, reader) == ReadBatch
+	}
+}
+
+func (g *Group) readBatch(m *Member, reader Reader) int {
 	n, _ := batchCall(unix.SYS_RECVMMSG, m.fd, g.headers[:])
 	for i := range n {
 		data, from := g.buffers[i*groupStride:][:g.headers[i].length], g.envelopes[i].address.get()
 		stamp, segment := g.readControls(i, m)
 		for len(data) > 0 {
 			size := min(segment, len(data))
-			m.reader.Datagram(epoch+mono.Time(stamp), from, data[:size:size])
+			reader(g.epoch+mono.Time(stamp), from, data[:size:size])
 			data = data[size:]
 		}
 		g.reset(i)
@@ -147,7 +147,7 @@ func (g *Group) Drops() uint64 { return g.drops }
 
 // Close closes the group and its sockets.
 func (g *Group) Close() {
-	for _, m := range g.members {
+	for m := range g.members {
 		m.Close()
 	}
 	unix.Close(g.epoll)
@@ -167,7 +167,7 @@ func (m *Member) WriteTo(datagram []byte, to netip.AddrPort) {
 // Close closes the socket. Its reader may still get the rest of a batch.
 func (m *Member) Close() {
 	if m.fd >= 0 {
-		delete(m.group.members, int32(m.fd))
+		delete(m.group.members, m)
 		unix.Close(m.fd)
 		m.fd = -1
 	}

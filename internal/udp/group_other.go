@@ -12,7 +12,7 @@ import (
 	"spillway.example/spillway/internal/mono"
 )
 
-// groupQueue bounds the datagrams that wait for a group's Read.
+// groupQueue bounds the datagrams that wait for a group's Poll.
 const groupQueue = 1 << 14
 
 // Group is many client sockets that one goroutine reads by polling. Here each has a goroutine behind it.
@@ -24,9 +24,10 @@ type Group struct {
 
 // Member is one socket of a group.
 type Member struct {
-	group  *Group
-	conn   *net.UDPConn
-	reader Reader
+	group   *Group
+	conn    *net.UDPConn
+	tag     int32
+	waiting []arrival // polled, and not yet read
 }
 
 type arrival struct {
@@ -41,14 +42,14 @@ func NewGroup() (*Group, error) {
 	return &Group{members: map[*Member]struct{}{}, queue: make(chan arrival, groupQueue)}, nil
 }
 
-// Open adds a socket. It reaches any address, and never coalesces.
-func (g *Group) Open(_ netip.Addr, _ bool, reader Reader) (*Member, error) {
+// Open adds a socket, which Poll reports by its tag. It reaches any address, and never coalesces.
+func (g *Group) Open(_ netip.Addr, _ bool, tag int32) (*Member, error) {
 	conn, err := net.ListenUDP("udp", nil)
 	if err != nil {
 		return nil, err
 	}
 	_ = conn.SetReadBuffer(BufferSize) // its goroutine keeps a smaller one empty too
-	m := &Member{group: g, conn: conn, reader: reader}
+	m := &Member{group: g, conn: conn, tag: tag}
 	g.members[m] = struct{}{}
 	go m.receive()
 	return m, nil
@@ -71,14 +72,21 @@ func (m *Member) receive() {
 	}
 }
 
-// Read hands over every datagram that had arrived when it was called. It never
-// blocks. Readers may open and close members.
-func (g *Group) Read() {
+// Poll reports the tags of the sockets at which datagrams have arrived since the last call. It never blocks.
+func (g *Group) Poll(ready func(tag int32)) {
 	for range len(g.queue) {
 		a := <-g.queue
-		a.member.reader.Datagram(a.at, a.from, a.datagram)
-		a.member.reader.Drained()
+		a.member.waiting = append(a.member.waiting, a)
+		ready(a.member.tag)
 	}
+}
+
+// Read hands over every datagram that Poll has seen. It never blocks. The reader may open and close members, but not read one.
+func (m *Member) Read(reader Reader) {
+	for _, a := range m.waiting {
+		reader(a.at, a.from, a.datagram)
+	}
+	m.waiting = nil
 }
 
 // Drops returns how many datagrams found the group's queue full.
@@ -96,7 +104,7 @@ func (m *Member) WriteTo(datagram []byte, to netip.AddrPort) {
 	_, _ = m.conn.WriteToUDPAddrPort(datagram, to)
 }
 
-// Close closes the socket. Its reader may still get what was queued.
+// Close closes the socket.
 func (m *Member) Close() {
 	delete(m.group.members, m)
 	m.conn.Close()

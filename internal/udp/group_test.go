@@ -15,11 +15,9 @@ type collector struct {
 	last  mono.Time
 }
 
-func (c *collector) Datagram(at mono.Time, _ netip.AddrPort, datagram []byte) {
+func (c *collector) take(at mono.Time, _ netip.AddrPort, datagram []byte) {
 	c.sizes, c.last = append(c.sizes, len(datagram)), at
 }
-
-func (c *collector) Drained() {}
 
 func TestGroupReadsTrainsWithTheirArrivalTimes(t *testing.T) {
 	server, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"), udp.Options{})
@@ -32,10 +30,11 @@ func TestGroupReadsTrainsWithTheirArrivalTimes(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer group.Close()
+	const tag = 7
 	want := append(slices.Repeat([]int{300}, udp.ReadBatch+10), 100)
 	for _, coalesce := range []bool{false, true} {
 		var got collector
-		member, err := group.Open(server.Addr().Addr(), coalesce, &got)
+		member, err := group.Open(server.Addr().Addr(), coalesce, tag)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -51,7 +50,11 @@ func TestGroupReadsTrainsWithTheirArrivalTimes(t *testing.T) {
 		server.Flush()
 		time.Sleep(200 * time.Millisecond)
 		read := mono.Now()
-		group.Read()
+		group.Poll(func(ready int32) {
+			if ready == tag {
+				member.Read(got.take)
+			}
+		})
 		if !slices.Equal(got.sizes, want) || read.Sub(got.last) < 100*time.Millisecond || group.Drops() != 0 {
 			t.Errorf("coalescing %t: got %v, the last stamped %v before it was read", coalesce, got.sizes, read.Sub(got.last))
 		}

@@ -4,7 +4,8 @@
 // A few workers own the viewers and poll their sockets. Packets are not held back
 // to delay them: each viewer's clock runs ahead of the real one by its link's
 // delay, so a packet can be handled at once, at the time when it would have come.
-// Only what the viewer sends has to wait, until it would reach the server.
+// Only what the viewer sends has to wait, until it would reach the server. So no
+// answer is due for a round trip, and a viewer is visited no more often than that needs.
 package audience
 
 import (
@@ -48,7 +49,6 @@ type Config struct {
 // Audience is the viewers of one process. Any goroutine may use it until Close.
 type Audience struct {
 	config   Config
-	unjudged *check.Audience // takes down the rogues, and is never read
 	identity *transport.Identity
 	http     *http.Client
 	workers  []*worker
@@ -58,7 +58,7 @@ type Audience struct {
 	since mono.Time
 
 	cutting sync.Mutex
-	cuts    atomic.Pointer[map[string]link.Direction] // by edge name and by door
+	cuts    atomic.Pointer[map[string]cut] // by edge name and by door
 
 	life    context.Context
 	end     context.CancelFunc
@@ -72,15 +72,16 @@ func Start(config Config) (*Audience, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Audience{config: config, identity: identity, wall: time.Now(), since: mono.Now(), unjudged: check.NewAudience(time.Now())}
+	a := &Audience{config: config, identity: identity, wall: time.Now(), since: mono.Now()}
 	a.http = &http.Client{Transport: &http.Transport{
 		MaxConnsPerHost: connectionsPerDoor, MaxIdleConnsPerHost: connectionsPerDoor, MaxIdleConns: idleConnections,
 		TLSClientConfig: &tls.Config{RootCAs: config.Roots}, DisableKeepAlives: config.Roots != nil,
 	}}
-	a.cuts.Store(&map[string]link.Direction{})
+	a.cuts.Store(&map[string]cut{})
 	a.life, a.end = context.WithCancel(context.Background())
+	unjudged := check.NewAudience(time.Now()) // takes down the rogues, and is never read
 	for range cmp.Or(config.Workers, runtime.GOMAXPROCS(0)) {
-		w, err := newWorker()
+		w, err := newWorker(config.Judge.Desk(), unjudged.Desk())
 		if err != nil {
 			a.Close()
 			return nil, fmt.Errorf("starting the audience: %w", err)
@@ -100,7 +101,10 @@ func (a *Audience) Add(spec Spec) (*Viewer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("viewer %d: %w", spec.ID, err)
 	}
-	v.post(v.join)
+	w.post(func() {
+		w.admit(v)
+		v.do(v.join)
+	})
 	return v, nil
 }
 
@@ -119,8 +123,10 @@ func (a *Audience) Cut(edge, door string, direction link.Direction) {
 	a.cutting.Lock()
 	defer a.cutting.Unlock()
 	cuts := maps.Clone(*a.cuts.Load())
-	cuts[edge], cuts[door] = direction, direction
-	maps.DeleteFunc(cuts, func(name string, d link.Direction) bool { return name == "" || d == 0 })
+	for _, name := range []string{edge, door} {
+		cuts[name] = cut{since: mono.Now(), before: cuts[name].after, after: direction}
+	}
+	delete(cuts, "")
 	a.cuts.Store(&cuts)
 }
 
@@ -183,14 +189,28 @@ func (a *Audience) eachWorker(task func(*worker)) {
 
 func (a *Audience) eachViewer(visit func(*Viewer)) {
 	a.eachWorker(func(w *worker) {
-		for v := range w.viewers {
-			visit(v)
+		for _, s := range w.seats {
+			if s.viewer != nil {
+				visit(s.viewer)
+			}
 		}
 	})
 }
 
-// cut returns the directions in which an edge or a door is cut off.
-func (a *Audience) cut(name string) link.Direction { return (*a.cuts.Load())[name] }
+// cut is the last change in what is lost to an edge or a door. It has a time, because datagrams are read a little late.
+type cut struct {
+	since         mono.Time
+	before, after link.Direction
+}
+
+// cut returns the directions in which an edge or a door was cut off at a recent moment.
+func (a *Audience) cut(name string, at mono.Time) link.Direction {
+	c := (*a.cuts.Load())[name]
+	if at < c.since {
+		return c.before
+	}
+	return c.after
+}
 
 // time converts an instant to the checker's clock.
 func (a *Audience) time(t mono.Time) time.Time { return a.wall.Add(t.Sub(a.since)) }

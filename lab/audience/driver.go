@@ -18,7 +18,7 @@ type driver struct{ *Viewer }
 
 func (d driver) Request(now mono.Time, url, offer string, done func(mono.Time, *dial.Grant, error)) {
 	door, _, _ := strings.Cut(url, "/whep/")
-	cut := d.path.cut | d.audience.cut(door)
+	cut := d.path.cut | d.audience.cut(door, mono.Now())
 	d.afterUplink(now, func() {
 		ctx, cancel := context.WithTimeout(d.audience.life, viewer.RequestTimeout)
 		defer cancel()
@@ -43,7 +43,7 @@ func (d driver) Wire(edge string, receiver dial.Receiver) dial.Wire {
 
 func (d driver) Leave(location string) {
 	door, _, _ := strings.Cut(location, "/session/")
-	if d.spec.Conduct.curt() || (d.path.cut|d.audience.cut(door))&link.Up != 0 {
+	if d.spec.Conduct.curt() || (d.path.cut|d.audience.cut(door, mono.Now()))&link.Up != 0 {
 		return
 	}
 	d.audience.leaving.Add(1)

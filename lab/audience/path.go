@@ -9,7 +9,7 @@ import (
 	"spillway.example/spillway/lab/link"
 )
 
-// path is a viewer's link, and the packets that are on it.
+// path is a viewer's link, and the packets that it holds back.
 type path struct {
 	delay time.Duration
 	// overtaking means that packets may arrive out of order or twice, so they have to be held until their time.
@@ -18,9 +18,8 @@ type path struct {
 	cut            link.Direction
 	entered        mono.Time // when the last packet entered the downlink
 	bytes, packets int64     // that came from servers
+	held           parcels   // on the downlink, if it is overtaking
 	down, up       link.Model
-
-	inbound, outbound parcels
 }
 
 func (p *path) init(settings link.Settings, reliable bool, seed uint64) {

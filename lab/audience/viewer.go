@@ -1,28 +1,34 @@
 package audience
 
 import (
+	"time"
+
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/viewer"
 )
 
-// Viewer is one member of an audience. It belongs to one worker.
+// maxPatience bounds how long a datagram lies unread behind a long link, since that counts as the lab's lag.
+const maxPatience = 30 * time.Millisecond
+
+// Viewer is one member of an audience. It belongs to one worker. The fields that every packet touches come first.
 type Viewer struct {
 	audience *Audience
 	worker   *worker
 	core     *viewer.Viewer
-	// clock is the viewer's own time: that of the last thing to reach it. It leads the real clock by the link's delay.
-	clock    mono.Time
-	due      mono.Time // the core's next tick, on that clock
-	wakeStep int64     // where it is on the worker's wheel
-	path     path
-
-	scribe  scribe
-	spec    Spec
-	wires   []*wire   // the open ones
+	// clock is the viewer's own time: that of the last thing to reach it. It leads the real clock by up to the link's delay.
+	clock   mono.Time
+	due     mono.Time // the core's next tick, on that clock
 	actAt   mono.Time // when its conduct next calls for something
 	leaveAt mono.Time
+	seat    int32
 	stuck   bool // the core is no longer ticked, so it does not notice that it hears nothing
+	untold  bool // the core has been given packets since its last tick
 	left    bool
+	wires   []*wire  // the open ones
+	room    [2]*wire // for them
+	scribe  scribe
+	path    path
+	spec    Spec
 }
 
 func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
@@ -34,7 +40,7 @@ func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
 	seed := a.config.Seed<<32 ^ uint64(spec.ID)
 	v := &Viewer{audience: a, worker: w, spec: spec, due: mono.Never, actAt: mono.Never, leaveAt: mono.Never}
 	v.path.init(spec.Link, spec.TCP, seed)
-	v.scribe.viewer = v
+	v.scribe.viewer, v.wires = v, v.room[:0]
 	config := viewer.Config{
 		Target: target, Offer: viewer.BrowserOffer(len(spec.Streams), spec.Sounds), Options: spec.Options,
 		Identity: a.identity, Patient: true, FeedbackInterval: spec.FeedbackInterval, Seed: seed,
@@ -50,12 +56,11 @@ func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
 func (v *Viewer) Leave() { v.post(v.leave) }
 
 func (v *Viewer) join(now mono.Time) {
-	judge := v.audience.config.Judge
+	desk := v.worker.judge
 	if !v.spec.Conduct.Judged() {
-		judge = v.audience.unjudged
+		desk = v.worker.unjudged
 	}
-	v.scribe.Viewer = judge.Join(v.audience.time(now), v.spec.Profile)
-	v.worker.viewers[v] = struct{}{}
+	v.scribe.Viewer = desk.Join(v.audience.time(now), v.spec.Profile)
 	if v.spec.Stay > 0 {
 		v.leaveAt = now.Add(v.spec.Stay)
 	}
@@ -68,46 +73,58 @@ func (v *Viewer) leave(now mono.Time) {
 	v.left, v.actAt, v.leaveAt = true, mono.Never, mono.Never
 	v.core.Close()
 	v.scribe.Leave(v.audience.time(now), v.path.bytes, v.path.packets)
-	delete(v.worker.viewers, v)
+	v.worker.seats[v.seat].viewer = nil
 }
 
-// post runs a task on the viewer's worker. Any goroutine may call it.
-func (v *Viewer) post(task func(now mono.Time)) { v.worker.post(func() { v.do(task) }) }
+// post runs a task on the viewer's worker. Any goroutine may call it. Like a packet, the
+// task keeps its time, so a worker that is a little late adds nothing to a join.
+func (v *Viewer) post(task func(now mono.Time)) {
+	at := mono.Now()
+	v.worker.post(func() { v.doAt(at, task) })
+}
 
 // do runs a task at the viewer's present.
-func (v *Viewer) do(task func(now mono.Time)) {
-	v.advance(v.horizon())
-	v.clock = max(v.clock, v.horizon())
+func (v *Viewer) do(task func(now mono.Time)) { v.doAt(v.worker.now, task) }
+
+// doAt runs a task when news of the given real moment reaches the viewer.
+func (v *Viewer) doAt(at mono.Time, task func(now mono.Time)) {
+	v.read()
+	v.advance(at.Add(v.path.delay))
+	v.clock = max(v.clock, at.Add(v.path.delay))
 	task(v.clock)
-	v.settle()
-}
-
-// horizon is the time on the viewer's clock up to which nothing unread can still arrive.
-func (v *Viewer) horizon() mono.Time { return v.worker.now.Add(v.path.delay) }
-
-// catchUp does all that is due.
-func (v *Viewer) catchUp() {
-	v.advance(v.horizon())
-	v.dispatch()
-}
-
-// settle lets the core react to what it has just been given.
-func (v *Viewer) settle() {
 	v.tick()
-	v.dispatch()
+	v.plan()
+}
+
+// catchUp does all that is due, up to the time on the viewer's clock at which an unread packet could arrive.
+func (v *Viewer) catchUp() {
+	v.read()
+	v.advance(v.worker.now.Add(v.path.delay))
+	v.plan()
+}
+
+// read takes what waits in the viewer's sockets.
+func (v *Viewer) read() {
+	if s := &v.worker.seats[v.seat]; s.mail {
+		s.mail = false
+		for _, w := range v.wires {
+			w.read()
+		}
+		v.tick()
+	}
 }
 
 // advance runs the viewer's timers and lands its held packets, in order, up to a time on its clock.
 func (v *Viewer) advance(until mono.Time) {
 	for {
-		held := v.path.inbound.next()
+		held := v.path.held.next()
 		next := min(held, v.due)
 		if next > until {
 			return
 		}
 		v.clock = max(v.clock, next)
 		if next == held {
-			p := v.path.inbound.pop()
+			p := v.path.held.pop()
 			p.wire.hand(p.peer, p.datagram)
 			v.worker.release(p.datagram)
 		}
@@ -123,6 +140,7 @@ func (v *Viewer) tick() {
 		v.actAt = v.act(v.clock)
 	}
 	next := mono.Never
+	v.untold = false
 	if !v.stuck {
 		next = v.core.Tick(v.clock)
 	}
@@ -130,19 +148,17 @@ func (v *Viewer) tick() {
 	v.due = max(min(next, v.actAt, v.leaveAt), v.clock.Add(wheelStep))
 }
 
-// dispatch sends what has crossed the uplink by now, and sets the viewer's timer.
-func (v *Viewer) dispatch() {
-	for v.path.outbound.next() <= v.worker.now {
-		p := v.path.outbound.pop()
-		p.wire.transmit(p)
+// plan puts off the next visit for as long as the server cannot tell. What a timer sends is due there one
+// delay later, and the answer to a packet two, so one visit serves for several trains and timers. Half a
+// delay is left over for a worker that is late.
+func (v *Viewer) plan() {
+	s := &v.worker.seats[v.seat]
+	s.visit, s.patience = mono.Never, 0
+	// A handshake is worked out in real time, and two sessions' packets have to be taken in turn.
+	if len(v.wires) == 1 && v.wires[0].established {
+		s.patience = min(v.path.delay*3/2, maxPatience)
 	}
-	// The viewer's timers run late, when what they send is due at the server. They keep their
-	// time on its clock, and one visit then serves for both, unless a packet has run them first.
-	next := v.path.outbound.next()
-	if timer := min(v.path.inbound.next(), v.due); timer != mono.Never {
-		next = min(next, timer.Add(v.path.delay))
-	}
-	if next != mono.Never {
-		v.worker.schedule(v, next)
+	if timer := min(v.path.held.next(), v.due); timer != mono.Never {
+		v.worker.schedule(v.seat, timer.Add(v.path.delay/2))
 	}
 }

@@ -17,38 +17,42 @@ import (
 	"spillway.example/spillway/lab/link"
 )
 
-// wire is one session's sockets, behind its viewer's link. It is a dial.Wire to
-// the session and a udp.Reader to the worker.
+// wire is one session's sockets, behind its viewer's link. It is a dial.Wire to the session.
 type wire struct {
 	viewer      *Viewer
 	receiver    dial.Receiver
-	edge        string
-	peer        transport.Candidate // where it last sent to
-	greeted     bool                // it has sent a DTLS datagram
-	established bool                // it has sent RTCP, so the handshake is done
-	closing     bool                // the session is over, though its goodbye may still be on the link
-	shut        bool                // the sockets are closed for good
+	ipv4, ipv6  *udp.Member
+	greeted     bool // it has sent a DTLS datagram
+	established bool // it has sent RTCP, so the handshake is done
+	closing     bool // the session is over, though its goodbye may still be on the link
+	shut        bool // the sockets are closed for good
 
-	ipv4, ipv6 *udp.Member
-	tcp        *dial.Sockets
-	deaf       atomic.Pointer[chan struct{}] // if set, TCP is not read until it is closed
+	edge string
+	peer transport.Candidate // where it last sent to
+	tcp  *dial.Sockets
+	deaf atomic.Pointer[chan struct{}] // if set, TCP is not read until it is closed
 }
 
-// Datagram implements udp.Reader.
-func (w *wire) Datagram(at mono.Time, from netip.AddrPort, datagram []byte) {
-	w.enter(at, transport.Candidate{Addr: from}, datagram)
+func (w *wire) read() {
+	for _, socket := range [...]*udp.Member{w.ipv4, w.ipv6} {
+		if socket != nil {
+			socket.Read(func(at mono.Time, from netip.AddrPort, datagram []byte) {
+				w.enter(at, transport.Candidate{Addr: from}, datagram)
+			})
+		}
+	}
 }
-
-// Drained implements udp.Reader.
-func (w *wire) Drained() { w.viewer.settle() }
 
 // enter puts a datagram that left the server at the given real time on the downlink.
 func (w *wire) enter(at mono.Time, from transport.Candidate, datagram []byte) {
 	v, path := w.viewer, &w.viewer.path
-	if w.closing || v.stuck || v.audience.cut(w.edge)&link.Down != 0 {
+	if w.closing || v.stuck || v.audience.cut(w.edge, at)&link.Down != 0 {
 		return
 	}
 	v.worker.oldest = min(v.worker.oldest, at)
+	if v.untold && at.Sub(path.entered) > wheelStep {
+		v.tick() // the core reacts to one train before the next comes
+	}
 	path.bytes, path.packets, path.entered = path.bytes+int64(len(datagram)), path.packets+1, max(path.entered, at)
 	arrival, copies := path.down.Send(path.entered, len(datagram))
 	switch {
@@ -56,7 +60,7 @@ func (w *wire) enter(at mono.Time, from transport.Candidate, datagram []byte) {
 		v.scribe.Dropped(v.audience.time(at.Add(path.delay)), w.purpose(datagram))
 	case path.overtaking:
 		for range copies {
-			path.inbound.push(parcel{arrival, w, from, v.worker.keep(datagram)})
+			path.held.push(parcel{arrival, w, from, v.worker.keep(datagram)})
 		}
 		v.advance(at.Add(path.delay))
 	default: // nothing later can arrive sooner
@@ -67,6 +71,7 @@ func (w *wire) enter(at mono.Time, from transport.Candidate, datagram []byte) {
 }
 
 func (w *wire) hand(from transport.Candidate, datagram []byte) {
+	w.viewer.untold = true
 	w.receiver.Receive(w.viewer.clock, from, datagram)
 }
 
@@ -82,7 +87,7 @@ func (w *wire) Send(to transport.Candidate, datagram []byte) {
 		v.scribe.Dropped(v.audience.time(v.clock), w.purpose(datagram))
 	}
 	for range copies {
-		v.path.outbound.push(parcel{arrival, w, to, v.worker.keep(datagram)})
+		v.worker.dispatch(parcel{arrival, w, to, v.worker.keep(datagram)})
 	}
 }
 
@@ -94,7 +99,7 @@ func (w *wire) Close() {
 	v := w.viewer
 	if !w.closing {
 		w.closing = true
-		v.path.outbound.push(parcel{at: v.clock.Add(v.path.delay), wire: w})
+		v.worker.dispatch(parcel{at: v.clock.Add(v.path.delay), wire: w})
 		v.wires = slices.DeleteFunc(v.wires, func(other *wire) bool { return other == w })
 	}
 }
@@ -108,7 +113,7 @@ func (w *wire) transmit(p parcel) {
 	v := w.viewer
 	defer v.worker.release(p.datagram)
 	switch {
-	case w.shut || v.audience.cut(w.edge)&link.Up != 0:
+	case w.shut || v.audience.cut(w.edge, p.at)&link.Up != 0:
 	case p.peer.TCP:
 		if w.tcp == nil {
 			w.tcp = dial.NewSockets(w.fromTCP)
@@ -126,7 +131,7 @@ func (w *wire) sendUDP(to netip.AddrPort, datagram []byte) {
 	}
 	if *socket == nil {
 		var err error
-		if *socket, err = v.worker.sockets.Open(to.Addr(), v.spec.Offload, w); err != nil {
+		if *socket, err = v.worker.sockets.Open(to.Addr(), v.spec.Offload, v.seat); err != nil {
 			v.worker.unopened++
 			v.scribe.Failed(v.clock, err)
 			return
@@ -142,8 +147,10 @@ func (w *wire) fromTCP(from transport.Candidate, datagram []byte) {
 	}
 	at, kept := mono.Now(), bytes.Clone(datagram)
 	w.viewer.worker.post(func() {
+		w.viewer.read()
 		w.enter(at, from, kept)
-		w.Drained()
+		w.viewer.tick()
+		w.viewer.plan()
 	})
 }
 

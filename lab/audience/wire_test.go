@@ -76,7 +76,12 @@ func echoBehind(t *testing.T, settings link.Settings) (*net.UDPConn, *echo) {
 	}
 	v.core.Close() // so that it sends no offer
 	session := &echo{arrivals: make(chan mono.Time, 1)}
-	session.wire = &wire{viewer: v, receiver: session}
+	v.worker.post(func() {
+		v.worker.admit(v)
+		v.do(v.join)
+		session.wire = driver{v}.Wire("", session).(*wire)
+		session.wire.established = true
+	})
 	v.post(func(mono.Time) {
 		session.wire.Send(transport.Candidate{Addr: server.LocalAddr().(*net.UDPAddr).AddrPort()}, []byte("hello"))
 	})

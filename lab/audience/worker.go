@@ -8,40 +8,48 @@ import (
 	"spillway.example/spillway/internal/mailbox"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/udp"
+	"spillway.example/spillway/lab/check"
 )
 
-const (
-	// passInterval is how often a worker looks at its sockets and timers. Arrival times
-	// come from the kernel, so it only bounds how late a viewer's own packets leave.
-	passInterval = 2 * time.Millisecond
-	// The timer wheel covers a quarter of a second. A later timer is woken early and set again.
-	wheelStep  = time.Millisecond
-	wheelSlots = 256
-)
+// passInterval is how often a worker looks at its sockets and timers. Arrival times
+// come from the kernel, so it only bounds how late a viewer's own packets leave.
+const passInterval = 2 * time.Millisecond
 
 // worker owns some viewers: everything about them happens on its goroutine.
 type worker struct {
-	sockets *udp.Group
-	viewers map[*Viewer]struct{}
-	// now is when the pass began. Every packet that came before it is read before a task or a timer runs,
-	// so however late the worker is, no viewer mistakes that for the server's silence.
+	sockets         *udp.Group
+	judge, unjudged *check.Desk
+	seats           []seat
+	// now is when the pass began. Every packet that came before it is read before its viewer's tasks and
+	// timers run, so however late the worker is, no viewer mistakes that for the server's silence.
 	now      mono.Time
 	oldest   mono.Time // the earliest packet or timer of this pass
 	closing  bool      // the run is over, and the rush of goodbyes is not lag
 	unopened int64     // datagrams that had no socket, for want of files
 
-	wheel [wheelSlots][]*Viewer
-	step  int64 // the next step of the wheel to fire
-	spare [][]byte
+	visits wheel[int32]  // by seat
+	uplink wheel[parcel] // what all the viewers have sent, until it would reach the server
+	spare  [][]byte
 
 	tasks mailbox.Box[func()]
 
 	worstLag, dropped atomic.Int64
 }
 
-func newWorker() (*worker, error) {
+// seat is what a worker needs to plan a viewer's next visit. The seats lie together and stay
+// in the cache, whereas the first touch of a viewer costs more than a dozen of its packets.
+type seat struct {
+	viewer   *Viewer       // nil once it has left
+	visit    mono.Time     // the step of the next visit, or Never
+	patience time.Duration // how long a datagram may lie unread
+	mail     bool          // one does
+}
+
+func newWorker(judge, unjudged *check.Desk) (*worker, error) {
 	sockets, err := udp.NewGroup()
-	return &worker{sockets: sockets, viewers: map[*Viewer]struct{}{}, step: stepOf(mono.Now())}, err
+	w := &worker{sockets: sockets, judge: judge, unjudged: unjudged, now: mono.Now()}
+	w.visits.next, w.uplink.next = stepAfter(w.now), stepAfter(w.now)
+	return w, err
 }
 
 // post runs a task in the worker's next pass. Any goroutine may call it.
@@ -56,14 +64,18 @@ func (w *worker) run(ctx context.Context) {
 }
 
 func (w *worker) pass() {
-	tasks := w.tasks.Take()
+	tasks, previous := w.tasks.Take(), w.now
 	w.now = mono.Now()
 	w.oldest = w.now
-	w.sockets.Read()
+	w.sockets.Poll(func(number int32) {
+		w.seats[number].mail = true
+		w.schedule(number, previous.Add(w.seats[number].patience))
+	})
 	for _, task := range tasks {
 		task()
 	}
-	w.turnWheel()
+	w.send()
+	w.visits.turn(w.now, w.visit)
 
 	if lag := int64(mono.Now().Sub(w.oldest)); !w.closing {
 		w.worstLag.Store(max(w.worstLag.Load(), lag))
@@ -71,31 +83,39 @@ func (w *worker) pass() {
 	}
 }
 
-func stepOf(t mono.Time) int64 { return int64(t) / int64(wheelStep) }
+// admit gives a viewer a seat, whose number is never used again.
+func (w *worker) admit(v *Viewer) {
+	v.seat = int32(len(w.seats))
+	w.seats = append(w.seats, seat{viewer: v, visit: mono.Never})
+}
 
-// schedule wakes a viewer once the real clock has passed at, unless it will be woken earlier.
-func (w *worker) schedule(v *Viewer, at mono.Time) {
-	step := min(max(stepOf(at)+1, w.step), w.step+wheelSlots-2)
-	if v.wakeStep < w.step || step < v.wakeStep {
-		v.wakeStep = step
-		w.wheel[step%wheelSlots] = append(w.wheel[step%wheelSlots], v)
+// schedule visits a viewer once the real clock has passed at, unless it will be visited earlier.
+func (w *worker) schedule(number int32, at mono.Time) {
+	if s, step := &w.seats[number], w.visits.stepFor(at); step < s.visit {
+		s.visit = step
+		w.visits.add(step, number)
 	}
 }
 
-func (w *worker) turnWheel() {
-	for w.step <= stepOf(w.now) {
-		step := w.step
-		slot := &w.wheel[step%wheelSlots]
-		w.step++
-		for _, v := range *slot {
-			if v.wakeStep == step { // otherwise it has been set again since
-				w.oldest = min(w.oldest, mono.Time(step*int64(wheelStep)))
-				v.catchUp()
-			}
-		}
-		clear(*slot)
-		*slot = (*slot)[:0]
+func (w *worker) visit(step mono.Time, number int32) {
+	s := &w.seats[number]
+	if s.visit != step || s.viewer == nil { // it has been visited since, or has left
+		return
 	}
+	w.oldest = min(w.oldest, step)
+	s.viewer.catchUp()
+	w.send() // a long pass holds up nobody's feedback
+}
+
+// dispatch keeps a parcel until it has crossed its uplink.
+func (w *worker) dispatch(p parcel) { w.uplink.add(w.uplink.stepFor(p.at), p) }
+
+// send hands the kernel what has crossed the viewers' uplinks.
+func (w *worker) send() {
+	w.uplink.turn(mono.Now(), func(step mono.Time, p parcel) {
+		w.oldest = min(w.oldest, step)
+		p.wire.transmit(p)
+	})
 }
 
 // keep copies a datagram into a recycled buffer, which goes back through release.

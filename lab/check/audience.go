@@ -16,35 +16,40 @@ import (
 	"spillway.example/spillway/lab/record"
 )
 
-// stripes spreads viewers over enough locks that goroutines seldom meet on one.
-const stripes = 251
-
 // Audience records the viewers of one lab process. Any goroutine may use it.
 type Audience struct {
-	start   time.Time
-	stripes [stripes]stripe
+	start time.Time
+
+	mu    sync.Mutex
+	desks []*Desk
 }
 
-// stripe is a lock, the viewers that it guards, and their sums.
-type stripe struct {
-	sync.Mutex
+// Desk takes down some of an audience's viewers, and their sums. Any goroutine may use it, but
+// every frame takes its lock, so each goroutine that passes on frames should have its own.
+type Desk struct {
+	start time.Time
+
+	mu          sync.Mutex // guards the rest, and the viewers
 	viewers     []*Viewer
 	tally       record.Tally
 	fastestTrip time.Duration
 }
 
 // NewAudience returns an audience whose times count from start.
-func NewAudience(start time.Time) *Audience {
-	a := &Audience{start: start}
-	for i := range a.stripes {
-		a.stripes[i].fastestTrip = math.MaxInt64
-	}
-	return a
+func NewAudience(start time.Time) *Audience { return &Audience{start: start} }
+
+// Desk opens another desk.
+func (a *Audience) Desk() *Desk {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	d := &Desk{start: a.start, fastestTrip: math.MaxInt64}
+	a.desks = append(a.desks, d)
+	return d
 }
 
 // Profile says who a viewer is and what it asks for.
 type Profile struct {
-	ID        int // unique in the run, and not negative
+	ID        int // unique in the run
 	Group     string
 	Witness   bool          // its link is fast and loses nothing
 	LinkRate  int           // bit/s; zero is unlimited
@@ -59,12 +64,11 @@ type Want struct {
 }
 
 // Join begins a viewer's record at its first request.
-func (a *Audience) Join(now time.Time, p Profile) *Viewer {
-	s := &a.stripes[p.ID%stripes]
-	s.Lock()
-	defer s.Unlock()
-	v := newViewer(a.start, now, p, s)
-	s.viewers = append(s.viewers, v)
+func (d *Desk) Join(now time.Time, p Profile) *Viewer {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	v := newViewer(now, p, d)
+	d.viewers = append(d.viewers, v)
 	return v
 }
 
@@ -79,10 +83,10 @@ type Progress struct {
 // Progress sums up the run so far.
 func (a *Audience) Progress(now time.Time) Progress {
 	var p Progress
-	a.eachStripe(func(s *stripe) {
-		p.Joined += len(s.viewers)
-		p.Verified += s.tally.Verified.Total()
-		for _, v := range s.viewers {
+	a.eachDesk(func(d *Desk) {
+		p.Joined += len(d.viewers)
+		p.Verified += d.tally.Verified.Total()
+		for _, v := range d.viewers {
 			p.Flaws += v.account.FlawCount
 			if !v.left && v.clock(now)-v.lastFrame < record.Second {
 				p.Watching++
@@ -97,13 +101,13 @@ func (a *Audience) Progress(now time.Time) Progress {
 func (a *Audience) Record(now time.Time, part record.Part) *record.Record {
 	r := &record.Record{Start: a.start}
 	fastest := time.Duration(math.MaxInt64)
-	a.eachStripe(func(s *stripe) {
-		for _, v := range s.viewers {
+	a.eachDesk(func(d *Desk) {
+		for _, v := range d.viewers {
 			v.close(v.clock(now))
 			r.Viewers = append(r.Viewers, v.account)
 		}
-		r.Tally.Merge(&s.tally)
-		fastest = min(fastest, s.fastestTrip)
+		r.Tally.Merge(&d.tally)
+		fastest = min(fastest, d.fastestTrip)
 	})
 	if fastest != math.MaxInt64 {
 		part.FastestTrip = &fastest
@@ -113,11 +117,12 @@ func (a *Audience) Record(now time.Time, part record.Part) *record.Record {
 	return r
 }
 
-func (a *Audience) eachStripe(visit func(*stripe)) {
-	for i := range a.stripes {
-		s := &a.stripes[i]
-		s.Lock()
-		visit(s)
-		s.Unlock()
+func (a *Audience) eachDesk(visit func(*Desk)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, d := range a.desks {
+		d.mu.Lock()
+		visit(d)
+		d.mu.Unlock()
 	}
 }

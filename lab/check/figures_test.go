@@ -80,9 +80,7 @@ func TestThresholds(t *testing.T) {
 
 func TestSoundFramesAllocateNothing(t *testing.T) {
 	w := newWorld()
-	w.viewers = -1
-	w.seat().play(high, 0, lastFrame) // grows the series that viewers 0 and 251 share
-	w.viewers = 250
+	w.seat().play(high, 0, lastFrame) // grows the series that the desk's viewers share
 	g := w.seat().play(high, 0, 1)
 	n := 1
 	if allocations := testing.AllocsPerRun(1, func() { g.play(high, n, n+100); n += 100 }); allocations != 0 {

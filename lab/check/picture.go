@@ -74,14 +74,14 @@ func (v *Viewer) admit(at record.Millis, line int, c *chain, truth synth.Truth, 
 		return false
 	}
 	v.group.Verified += int64(truth.Length)
-	v.stripe.tally.Verified.Add(at, int64(truth.Length))
+	v.desk.tally.Verified.Add(at, int64(truth.Length))
 	return true
 }
 
 func (v *Viewer) count(at record.Millis, line int, truth synth.Truth, delay time.Duration) {
-	tally := &v.stripe.tally
+	tally := &v.desk.tally
 	tally.Frames.Add(at, 1)
-	v.stripe.fastestTrip = min(v.stripe.fastestTrip, delay)
+	v.desk.fastestTrip = min(v.desk.fastestTrip, delay)
 	if at < v.settledAt {
 		return
 	}
@@ -106,11 +106,11 @@ func (v *Viewer) noteGap(at record.Millis, line int, previous, next synth.Truth)
 		v.session().Gap = max(v.session().Gap, at-since)
 	}
 	if v.account.Witness {
-		v.stripe.tally.WorstGap.Raise(at, int64(at-since))
+		v.desk.tally.WorstGap.Raise(at, int64(at-since))
 	}
 	// A joiner may leap from the cached group, which was sent before its first picture, to a newer keyframe.
 	if v.account.Witness && v.clock(previous.Sent) >= v.account.Lines[line].Start.To {
-		v.stripe.tally.Skipped.Add(at, int64(skipped))
+		v.desk.tally.Skipped.Add(at, int64(skipped))
 	}
 	stood := at - since
 	if skipped == 0 && stood >= shortestGap {

@@ -23,9 +23,8 @@ const (
 // Viewer takes down what happens to one viewer. Any goroutine may call its
 // methods. Those that take frames allocate nothing while the frames are sound.
 type Viewer struct {
-	start     time.Time
 	linkDelay time.Duration
-	stripe    *stripe // guards all below
+	desk      *Desk // its lock guards all below
 	group     *record.GroupTally
 
 	account  record.Viewer
@@ -41,9 +40,9 @@ type Viewer struct {
 	lossy       bool // its link has dropped something
 }
 
-func newViewer(start, now time.Time, p Profile, s *stripe) *Viewer {
+func newViewer(now time.Time, p Profile, d *Desk) *Viewer {
 	v := &Viewer{
-		start: start, linkDelay: p.LinkDelay, stripe: s, group: s.tally.Group(p.Group),
+		linkDelay: p.LinkDelay, desk: d, group: d.tally.Group(p.Group),
 		account:  record.Viewer{ID: p.ID, Group: p.Group, Witness: p.Witness, LinkRate: p.LinkRate},
 		pictures: make([]picture, len(p.Streams)), lastFrame: longAgo, lastOwnLoss: longAgo,
 	}
@@ -135,13 +134,13 @@ func (v *Viewer) NACKed(now time.Time, packets int) {
 			v.account.FirstNACK = at
 		}
 		v.account.NACKed += packets
-		v.stripe.tally.NACKed.Add(at, int64(packets))
+		v.desk.tally.NACKed.Add(at, int64(packets))
 	})
 }
 
 // AskedKeyframe notes that the viewer sent a PLI or a FIR.
 func (v *Viewer) AskedKeyframe(now time.Time) {
-	v.update(now, func(at record.Millis) { v.stripe.tally.Asked.Add(at, 1) })
+	v.update(now, func(at record.Millis) { v.desk.tally.Asked.Add(at, 1) })
 }
 
 // Leave ends the viewer's record, with the UDP payload and the datagrams that it received in all.
@@ -156,14 +155,14 @@ func (v *Viewer) Leave(now time.Time, wireBytes, wirePackets int64) {
 // update runs change under the viewer's lock, unless the viewer has left.
 func (v *Viewer) update(now time.Time, change func(at record.Millis)) {
 	at := v.clock(now)
-	v.stripe.Lock()
-	defer v.stripe.Unlock()
+	v.desk.mu.Lock()
+	defer v.desk.mu.Unlock()
 	if !v.left {
 		change(at)
 	}
 }
 
-func (v *Viewer) clock(t time.Time) record.Millis { return record.ToMillis(t.Sub(v.start)) }
+func (v *Viewer) clock(t time.Time) record.Millis { return record.ToMillis(t.Sub(v.desk.start)) }
 
 func (v *Viewer) session() *record.Session { return &v.account.Sessions[len(v.account.Sessions)-1] }
 

@@ -59,6 +59,7 @@ func span(from, to int) record.Span { return record.Span{From: millis(from), To:
 // world is a run in the making.
 type world struct {
 	audience   *check.Audience
+	desk       *check.Desk
 	sender     record.Sender
 	fleet      check.Fleet
 	faults     []record.Fault
@@ -72,6 +73,7 @@ func newWorld() *world {
 		audience: check.NewAudience(epoch), fleet: check.Fleet{Origins: 1, Edges: 2, Seats: 1}, thresholds: check.DefaultThresholds(),
 		sender: record.Sender{Stream: stream, Sending: []record.Span{span(-100, lastFrame+100)}},
 	}
+	w.desk = w.audience.Desk()
 	for _, size := range frameBytes {
 		layer := record.Layer{Rate: size * 80, Bytes: int64(size) * lastFrame}
 		for n := range lastFrame {
@@ -107,7 +109,7 @@ type guest struct {
 func (w *world) join(at int, p check.Profile) *guest {
 	w.viewers++
 	p.ID, p.Group, p.Streams = w.viewers, "all", []check.Want{{Stream: stream, Layer: high}}
-	return &guest{Viewer: w.audience.Join(when(at), p), witness: p.Witness, sequence: 65_500, delay: trip}
+	return &guest{Viewer: w.desk.Join(when(at), p), witness: p.Witness, sequence: 65_500, delay: trip}
 }
 
 // seat joins a witness at the start, on edge-1.
