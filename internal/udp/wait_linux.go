@@ -15,10 +15,11 @@ import (
 //
 // The socket itself stays out of Go's poller, where every datagram received and
 // every send completed would wake a thread. The poller watches an epoll set
-// instead, in which the socket is armed only while someone waits. Blocking in a
+// instead, which holds the socket only while someone waits. Blocking in a
 // system call would do as well, but keeps the runtime's monitor thread spinning.
 type waiter struct {
 	socket int
+	fd     int // the set's
 	set    *os.File
 	raw    syscall.RawConn
 	woken  atomic.Bool
@@ -29,8 +30,8 @@ func newWaiter(socket int) (*waiter, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(unix.SetNonblock(fd, true), unix.EpollCtl(fd, unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{}))
-	w := &waiter{socket: socket, set: os.NewFile(uintptr(fd), "epoll")}
+	err = unix.SetNonblock(fd, true)
+	w := &waiter{socket: socket, fd: fd, set: os.NewFile(uintptr(fd), "epoll")}
 	if err == nil {
 		w.raw, err = w.set.SyscallConn()
 	}
@@ -42,20 +43,19 @@ func newWaiter(socket int) (*waiter, error) {
 
 func (w *waiter) wait(d time.Duration) {
 	_ = w.set.SetReadDeadline(time.Now().Add(d))
-	if !w.woken.Load() {
-		_ = w.raw.Read(w.fired) // the only error is the deadline
+	if w.woken.Swap(false) || unix.EpollCtl(w.fd, unix.EPOLL_CTL_ADD, w.socket, &unix.EpollEvent{Events: unix.EPOLLIN}) != nil {
+		return
 	}
+	_ = w.raw.Read(fired) // the only error is the deadline
+	_ = unix.EpollCtl(w.fd, unix.EPOLL_CTL_DEL, w.socket, nil)
 	w.woken.Store(false)
 }
 
-// fired reports whether the socket has become readable, and arms it if not.
-func (w *waiter) fired(set uintptr) bool {
+// fired reports whether the socket in a set is readable.
+func fired(set uintptr) bool {
 	var event unix.EpollEvent
-	if n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, set, uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0); n == 1 {
-		return true
-	}
-	event = unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
-	return unix.EpollCtl(int(set), unix.EPOLL_CTL_MOD, w.socket, &event) != nil
+	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, set, uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0)
+	return n == 1
 }
 
 func (w *waiter) wake() {
