@@ -2,6 +2,7 @@ package egress
 
 import (
 	"math"
+	"slices"
 
 	"spillway.example/spillway/internal/repair"
 )
@@ -19,26 +20,16 @@ type Writer interface {
 // It is scratch space: a shard needs only one, and after the first few uses it allocates nothing.
 type Batch struct {
 	packets []packet
-	queues  []queue   // one for each run of a line's packets, which must keep their order
-	train   []*packet // the one being made up
+	lines   []*Line // those that have packets
+	slots   []slot
 	bytes   int
 }
-
-// queue is a stretch of packets.
-type queue struct{ next, end int }
 
 // Account is what a session carries from one batch to the next. The zero Account is a new session's.
 type Account struct {
 	numbered repair.Seq // the latest transport-wide number
 	padding  int        // the bytes that it may spend on saving sends
 }
-
-const (
-	// paddingPercent is the share of its bytes that a session may spend on padding.
-	// With all headers, 7 Mbit/s of media then takes under 1.15 times that on the wire.
-	paddingPercent = 7
-	maxSaved       = 8000
-)
 
 // Sent describes what a batch sent.
 type Sent struct {
@@ -54,7 +45,7 @@ func (b *Batch) Bytes() int { return b.bytes }
 // Take gathers the line's frame in hand, or as much of it as brings the batch to limit bytes.
 func (b *Batch) Take(l *Line, limit int) {
 	for !l.Idle() && b.bytes < limit {
-		b.add(l.packet(&l.sending, l.offset, false))
+		b.add(l, &l.sending, l.offset, false)
 		l.seq++
 		if l.offset++; l.offset == len(l.sending.Payloads) {
 			l.sending = sentFrame{}
@@ -75,37 +66,31 @@ func (b *Batch) Repair(l *Line, wire uint16) bool {
 	if seq == l.key {
 		l.opened = repaired
 	}
-	p := l.packet(f, int(seq-f.first), !l.exact)
-	p.repair = true
-	b.add(p)
+	b.add(l, f, int(seq-f.first), true)
 	return true
 }
 
-func (b *Batch) add(p packet) {
-	if n := len(b.packets); n == 0 || b.packets[n-1].line != p.line {
-		b.queues = append(b.queues, queue{n, n})
+func (b *Batch) add(l *Line, f *sentFrame, index int, repair bool) {
+	if !slices.Contains(b.lines, l) {
+		b.lines = append(b.lines, l)
 	}
-	b.packets = append(b.packets, p)
-	b.queues[len(b.queues)-1].end++
+	b.packets = append(b.packets, packet{})
+	p := &b.packets[len(b.packets)-1]
+	p.describe(l, f, index, repair)
 	b.bytes += p.size
 }
 
 // Send writes and empties the batch.
 func (b *Batch) Send(w Writer, account *Account) Sent {
 	sent := Sent{First: account.numbered + 1}
-	for left := len(b.packets); left > 0; left -= len(b.train) {
-		size := b.nextTrain(account.padding > 0)
-		for i, p := range b.train {
-			if i < len(b.train)-1 && p.stretches(size) {
-				p.send(w, size, &sent)
-			} else {
-				p.send(w, p.size, &sent)
-			}
-		}
+	row := b.lineUp()
+	padToTrains(row, account.price())
+	for _, s := range row {
+		s.send(w, s.size, &sent)
 	}
 	account.numbered += repair.Seq(sent.Numbered)
-	account.padding = min(max(account.padding+b.bytes*paddingPercent/100-(sent.Bytes-b.bytes), -maxSaved), maxSaved)
-	b.packets, b.queues, b.bytes = b.packets[:0], b.queues[:0], 0
+	account.settle(b.bytes, sent.Bytes)
+	b.packets, b.lines, b.bytes = b.packets[:0], b.lines[:0], 0
 	return sent
 }
 

@@ -67,15 +67,17 @@ func (b *Batch) whole(l *Line, frames ...*media.Frame) {
 	}
 }
 
-func TestStreamsAndSoundShareSends(t *testing.T) {
-	var b Batch
-	var w wire
-	sound, small, big := NewAudioLine(opus), NewVideoLine(withRTX), NewVideoLine(withRTX)
-	b.whole(&sound, frame(media.Audio, 240), frame(media.Audio, 250))
-	b.whole(&small, frame(0, 1000), frame(0, 700, 699))
-	b.whole(&big, frame(1, slices.Repeat([]int{1100}, 11)...), frame(1, slices.Repeat([]int{1150}, 12)...))
-	if sent := b.Send(&w, &Account{}); sent.Numbered != 28 || w.sends() != 2 {
-		t.Errorf("%d packets took %d sends, want 28 in 2", sent.Numbered, w.sends())
+func TestARicherSessionPadsMoreAndSendsLessOften(t *testing.T) {
+	for saved, want := range map[int]int{0: 4, 4000: 2, mostSaved: 1} {
+		var b Batch
+		var w wire
+		sound, small, big := NewAudioLine(opus), NewVideoLine(withRTX), NewVideoLine(withRTX)
+		b.whole(&sound, frame(media.Audio, 240), frame(media.Audio, 250))
+		b.whole(&small, frame(0, 1000), frame(0, 700, 699))
+		b.whole(&big, frame(1, slices.Repeat([]int{1100}, 11)...), frame(1, slices.Repeat([]int{1150}, 12)...))
+		if sent := b.Send(&w, &Account{padding: saved}); sent.Numbered != 28 || w.sends() != want {
+			t.Errorf("with %d bytes saved, %d packets took %d sends, want 28 in %d", saved, sent.Numbered, w.sends(), want)
+		}
 	}
 }
 
@@ -94,7 +96,7 @@ func TestPaddingSavesSendsWithinItsBudget(t *testing.T) {
 		sent += b.Send(&w, &account).Bytes
 	}
 	// Without padding in the header a visit takes four sends.
-	if w.parse(t); w.sends() > 5*visits/2 || sent > gathered*(100+paddingPercent)/100+maxSaved {
+	if w.parse(t); w.sends() > 2*visits || sent > gathered*(100+paddingPercent)/100+mostOwed {
 		t.Errorf("%d visits took %d sends, and %d bytes became %d", visits, w.sends(), gathered, sent)
 	}
 }
@@ -116,7 +118,7 @@ func TestEveryLineGetsItsPayloadsInOrder(t *testing.T) {
 				want[lines[i].SSRC] = append(want[lines[i].SSRC], f.Payloads...)
 			}
 		}
-		b.Send(&w, &Account{numbered: 65534, padding: int(seed % 2)})
+		b.Send(&w, &Account{numbered: 65534, padding: int(seed%2) * mostSaved})
 		for i, p := range w.parse(t) {
 			number := binary.BigEndian.Uint16(p.GetExtension(4))
 			if p.SequenceNumber != next[p.SSRC] || !bytes.Equal(p.Payload, want[p.SSRC][0]) || p.Marker != (p.Payload[0] == 3) ||

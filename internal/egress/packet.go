@@ -42,13 +42,13 @@ type packet struct {
 	rtx         bool
 }
 
-// packet describes the packet at an index of a frame.
-func (l *Line) packet(f *sentFrame, index int, rtx bool) packet {
-	types := l.types[f.Codec]
-	p := packet{
-		line: l, payload: f.Payloads[index], timestamp: f.timestamp, rtx: rtx,
-		seq: uint16(f.first + repair.Seq(index)), payloadType: types.media,
-	}
+// describe makes a zero packet the one at an index of a frame. It works in place,
+// since copying a struct that has just been written field by field stalls the processor.
+func (p *packet) describe(l *Line, f *sentFrame, index int, again bool) {
+	types := &l.types[f.Codec]
+	p.line, p.payload, p.payloadType = l, f.Payloads[index], types.media
+	p.seq, p.timestamp = uint16(f.first+repair.Seq(index)), f.timestamp
+	p.repair, p.rtx = again, again && !l.exact
 	if f.first >= l.hinted {
 		p.hint = l.hint
 	}
@@ -65,10 +65,9 @@ func (l *Line) packet(f *sentFrame, index int, rtx bool) packet {
 	if words := p.extensionWords(); words > 0 {
 		p.size += 4 + 4*words
 	}
-	if rtx {
+	if p.rtx {
 		p.size, p.payloadType, p.twice = p.size+rtxPrefix, types.rtx, false
 	}
-	return p
 }
 
 // extensionWords counts the extensions, each of which fills one word.
@@ -82,9 +81,9 @@ func (p *packet) extensionWords() (words int) {
 	return words
 }
 
-// stretches reports whether the packet can be padded to a size. One that may be sent again under its number never is.
+// stretches reports whether the packet can be padded to a size. One that may be repaired under its number never is.
 func (p *packet) stretches(size int) bool {
-	return !p.twice && !p.line.exact && (size-p.size <= maxPadding || p.line.Numbered())
+	return !p.line.exact && (size-p.size <= maxPadding || p.line.Numbered())
 }
 
 // write fills out with the packet, padded to the length of out. What is too

@@ -2,65 +2,71 @@ package egress
 
 import "slices"
 
-// nextTrain chooses the packets of the next send, and returns the size to pad them to.
-// A send costs as much as ten packets, so a session that can spare the bytes has just one.
-func (b *Batch) nextTrain(generous bool) (size int) {
-	b.train = b.train[:0]
-	if generous {
-		return b.takeAll()
-	}
-	return b.takeAlike()
+const (
+	// paddingPercent is the share of its bytes that a session may spend on padding.
+	// With all headers, 7 Mbit/s of media then takes under 1.15 times that on the wire.
+	paddingPercent      = 7
+	mostSaved, mostOwed = 16_000, 8000
+	// Any session pads by leastPrice bytes to save a send, and by a share of its savings more.
+	leastPrice, savingsShare = maxPadding, 4
+)
+
+// price returns how many bytes of padding the session would rather have than another send.
+func (a *Account) price() int { return leastPrice + max(a.padding, 0)/savingsShare }
+
+func (a *Account) settle(gathered, sent int) {
+	a.padding = min(max(a.padding+gathered*paddingPercent/100-(sent-gathered), -mostOwed), mostSaved)
 }
 
-// takeAll takes every packet. Sound, which is gathered first, goes last: the end of a train needs no padding.
-func (b *Batch) takeAll() (size int) {
-	video := max(slices.IndexFunc(b.queues, func(q queue) bool { return b.packets[q.next].line.history != nil }), 0)
-	split := b.queues[video].next
-	for _, packets := range [...][]packet{b.packets[split:], b.packets[:split]} {
-		for i := range packets {
-			b.train, size = append(b.train, &packets[i]), max(size, packets[i].size)
-		}
-	}
-	return size
-}
-
-// takeAlike takes from the heads of the queues all that a little padding brings to
-// one size, and then one shorter packet to end the train.
-func (b *Batch) takeAlike() (size int) {
-	for i, q := range b.queues {
-		if b.ready(i) {
-			size = max(size, b.packets[q.next].size)
-		}
-	}
-	smallest := size
-	var last *queue
-	for i := range b.queues {
-		if !b.ready(i) {
-			continue
-		}
-		for q := &b.queues[i]; q.next < q.end; q.next++ {
-			p := &b.packets[q.next]
-			if max(size, p.size)-min(smallest, p.size) > maxPadding {
-				if p.size < size && (last == nil || p.size < b.packets[last.next].size) {
-					last = q
-				}
-				break
+// lineUp puts the packets in the order of sending: line by line, the last gathered first.
+// That is the main picture, the small ones and the sound, so sizes mostly fall along the way.
+func (b *Batch) lineUp() []slot {
+	b.slots = b.slots[:0]
+	for _, l := range slices.Backward(b.lines) {
+		for i := range b.packets {
+			if p := &b.packets[i]; p.line == l {
+				b.slots = append(b.slots, slot{packet: p, size: p.size})
 			}
-			size, smallest = max(size, p.size), min(smallest, p.size)
-			b.train = append(b.train, p)
 		}
 	}
-	if last != nil {
-		b.train = append(b.train, &b.packets[last.next])
-		last.next++
-	}
-	return size
+	return b.slots
 }
 
-// ready reports whether a queue has packets, and no earlier queue has any of the same line.
-func (b *Batch) ready(i int) bool {
-	q := b.queues[i]
-	return q.next < q.end && !slices.ContainsFunc(b.queues[:i], func(earlier queue) bool {
-		return earlier.next < earlier.end && b.packets[earlier.next].line == b.packets[q.next].line
-	})
+// slot is a packet's place in the order of sending.
+type slot struct {
+	*packet
+	size    int // with padding
+	largest int // scratch: the largest size from here on
+}
+
+// padToTrains pads packets to their neighbours' size, wherever that costs less than the price of a send.
+// It cuts the row where that saves the most padding, and goes on in each part.
+func padToTrains(row []slot, price int) {
+	size := 0
+	for i := len(row) - 1; i >= 0; i-- {
+		size = max(size, row[i].size)
+		row[i].largest = size
+	}
+	// A train's last packet needs no padding, and the row's is left out of every sum.
+	cut, cheapest, largestBefore := 0, size*(len(row)-1)-price, 0
+	for i := 1; i < len(row); i++ {
+		largestBefore = max(largestBefore, row[i-1].size)
+		cost := largestBefore*(i-1) + row[i-1].size + row[i].largest*(len(row)-1-i)
+		if row[i-1].twice && row[i-1].size < largestBefore {
+			cost += price // its copy would need a send of its own
+		}
+		if cost < cheapest {
+			cut, cheapest = i, cost
+		}
+	}
+	if cut > 0 {
+		padToTrains(row[:cut], price)
+		padToTrains(row[cut:], price)
+		return
+	}
+	for i := range len(row) - 1 {
+		if row[i].stretches(size) {
+			row[i].size = size
+		}
+	}
 }
