@@ -213,6 +213,9 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	stamp := min(c.stamp+step, ceiling)
 	if c.restamp {
 		stamp, step, c.due = ceiling, 0, now
+		if ceiling-f.Position <= media.Ticks(burst) {
+			stamp = f.Position // as good as live, and a mover can tell that it follows the old edge's last frame
+		}
 	}
 	if f.Key {
 		c.floor, c.begun = c.position, true

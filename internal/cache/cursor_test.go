@@ -296,6 +296,14 @@ func TestAMoverStartsAtTheFirstOfTwoKeyframes(t *testing.T) {
 	}
 }
 
+func TestAKeyframeThatIsOnlyATickOldKeepsItsTimestamp(t *testing.T) {
+	s := newShow(t, &layerPlan{period: 100})
+	s.run(3)
+	if f, stamp := s.join(nil).Next(s.now); stamp != f.Position {
+		t.Errorf("a keyframe at %d was stamped %d", f.Position, stamp)
+	}
+}
+
 func TestRewindRepeatsOnlyTheLatestGroup(t *testing.T) {
 	s := newShow(t, aligned(100)...)
 	s.run(20)

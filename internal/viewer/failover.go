@@ -23,8 +23,9 @@ const (
 	handshakeLimit = 5 * time.Second
 	// maxStumbles is how many sessions may fail to connect before an impatient viewer gives up.
 	maxStumbles = 3
-	// drainWait is how long a drain's cursors are collected, from the first line that shows one.
-	drainWait = 100 * time.Millisecond
+	// drainWait is how long a drain's cursors are collected, from the first line that shows one. A line's
+	// comes with its next frame, which a keyframe may hold up. The rest of the edge's lead is for the join.
+	drainWait = 250 * time.Millisecond
 	// guessedLead stands in for a drain's cursor that has not come: the edge's lead, and the stall
 	// that held it up. The last frame shown will not do, because the old session plays on past it.
 	guessedLead = 700 * uint32(media.Second) / 1000

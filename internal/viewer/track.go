@@ -36,6 +36,9 @@ type track struct {
 	assembler   *assemble.Assembler // nil until the first packet
 	heard       mono.Time           // when the last packet came
 	progressed  mono.Time           // when the last frame was whole, or else the first packet came
+	timestamp   uint32              // of that frame
+	step        int32               // from the timestamp of the one before
+	held        []assemble.Frame    // an heir's first frames, until the old edge has sent its last
 	asked       mono.Time           // when the last PLI left
 
 	session      *session
@@ -124,12 +127,20 @@ func (t *track) changeFormat(now mono.Time, header *rtp.Header) bool {
 }
 
 func (t *track) deliver(now mono.Time, frame *assemble.Frame) {
-	t.progressed = now
-	if t.session.viewer.deliver(now, t, frame) {
-		t.shown = true
-	} else {
-		t.assembler.Break()
+	t.progressed, t.timestamp, t.step = now, frame.Timestamp, int32(frame.Timestamp-t.timestamp)
+	if !t.hold(now, frame) {
+		t.show(now, frame)
 	}
+}
+
+// show passes a frame on. One that the viewer cannot use ends the chain.
+func (t *track) show(now mono.Time, frame *assemble.Frame) bool {
+	if !t.session.viewer.deliver(now, t, frame) {
+		t.assembler.Break()
+		return false
+	}
+	t.shown = true
+	return true
 }
 
 func (t *track) tick(now mono.Time) (next mono.Time) {
@@ -138,7 +149,7 @@ func (t *track) tick(now mono.Time) (next mono.Time) {
 	}
 	s := t.session
 	s.missing, next = t.assembler.Poll(now, s.missing[:0])
-	if t.audio {
+	if next = min(next, t.release(now)); t.audio {
 		return next
 	}
 	if len(s.missing) > 0 {

@@ -192,6 +192,28 @@ func TestDrainLosesNoFrame(t *testing.T) {
 	})
 }
 
+func TestADrainLosesNoFrameThatTheNextEdgeOvertakes(t *testing.T) {
+	for name, c := range map[string]struct {
+		late, lost int
+	}{"briefly": {3, 0}, "by more than is worth the wait": {10, 3}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.run(time.Second)
+				w.edges[0].late = c.late
+				w.run(200 * time.Millisecond)
+				w.edges[0].drainAfter = w.live() + 12
+				w.door = func(string) (*dial.Grant, error) {
+					grant := w.grant()
+					w.edges[1].from = 2 * group
+					return grant, nil
+				}
+				w.run(2700 * time.Millisecond)
+				within(w.t, "frames lost", w.live()-len(w.frames), c.lost, c.lost)
+			})
+		})
+	}
+}
+
 // Asked for what follows the last frame shown, the next edge could replay a keyframe that the old one had sent since.
 func TestALineWhoseDrainCursorIsLateResumesAhead(t *testing.T) {
 	inWorld(t, func(w *world) {

@@ -204,6 +204,7 @@ type edge struct {
 	lose        func(number uint16) bool
 	burst       int // how many of the viewer's datagrams are lost after its first check
 	from        int // if set, the frame to start at
+	late        int // frames by which it trails
 	drainAfter  int // if set, the frame that it names as the cursor
 
 	next                     int // frame
@@ -299,7 +300,7 @@ func (e *edge) tick() {
 		e.toViewer(sealed)
 		e.spoke = e.now
 	}
-	for ; e.keys != nil && !e.unfed && e.next <= e.live(); e.next++ {
+	for ; e.keys != nil && !e.unfed && e.next <= e.live()-e.late; e.next++ {
 		key := e.next%group == 0
 		if key && e.drainAfter != 0 && e.next > e.drainAfter {
 			return

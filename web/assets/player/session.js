@@ -10,7 +10,7 @@ import { tuneOffer, watchPath } from './request.js';
 // An edge that has no media for us sends a heartbeat at least every 200 ms: this is three missed.
 const SILENCE_MS = 600;
 // A drain marks every line at once, but each mark is seen only when that line's next frame is.
-const COLLECT_MS = 100;
+const COLLECT_MS = 250;
 
 /** One WHEP session with an edge, carrying every stream. */
 export class Session {
