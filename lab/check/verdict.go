@@ -105,28 +105,7 @@ const (
 )
 
 // Violation is one instance of a broken promise.
-type Violation struct {
-	At     record.Millis `json:"at"`
-	Who    string        `json:"who"`
-	Edge   string        `json:"edge,omitempty"`
-	Stream string        `json:"stream,omitempty"`
-	Frame  int64         `json:"frame,omitempty"`
-	What   string        `json:"what"`
-}
-
-func (v Violation) String() string {
-	s := fmt.Sprintf("at %.3f s, %s", v.At.Seconds(), v.Who)
-	if v.Edge != "" {
-		s += " on " + v.Edge
-	}
-	if v.Stream != "" {
-		s += ", " + v.Stream
-	}
-	if v.Frame != 0 {
-		s += fmt.Sprintf(" frame %d", v.Frame)
-	}
-	return s + ": " + v.What
-}
+type Violation = record.Violation
 
 // trial holds the evidence while it is weighed.
 type trial struct {
@@ -153,6 +132,7 @@ func Judge(r *record.Record, fleet Fleet, thresholds Thresholds) *Verdict {
 		t.judgeViewer(&r.Viewers[i])
 		taints[i] = t.taint(&r.Viewers[i])
 	}
+	t.judgeOmitted()
 	v.Promises = t.promises
 	t.summarise(v, taints)
 	v.Figures = thresholds.apply(t.measure(v))
@@ -181,6 +161,9 @@ func (t *trial) doubts() []string {
 	}
 	if len(t.Viewers) == 0 {
 		doubts = append(doubts, "the record holds no viewer")
+	}
+	if omitted := t.Audience() - len(t.Viewers); omitted > 0 {
+		doubts = append(doubts, fmt.Sprintf("the records had no room for %d of %d viewers: their violations are counted, but the figures are those of the rest", omitted, t.Audience()))
 	}
 	missing := map[string]bool{}
 	for _, v := range t.Viewers {

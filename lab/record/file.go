@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,13 @@ import (
 func (r *Record) Write(w io.Writer) error {
 	packed := gzip.NewWriter(w)
 	return errors.Join(json.NewEncoder(packed).Encode(r), packed.Close())
+}
+
+// Size returns how many bytes Write stores.
+func (r *Record) Size() int {
+	var file bytes.Buffer
+	_ = r.Write(&file) // a buffer takes everything, and a record holds only what JSON can
+	return file.Len()
 }
 
 // Read reads what Write wrote.

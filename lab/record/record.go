@@ -59,6 +59,7 @@ type Record struct {
 	Parts   []Part    `json:"parts"`
 	Senders []Sender  `json:"senders,omitempty"`
 	Viewers []Viewer  `json:"viewers,omitempty"`
+	Omitted []Omitted `json:"omitted,omitempty"`
 	Tally   Tally     `json:"tally,omitzero"`
 	Faults  []Fault   `json:"faults,omitempty"`
 	Nodes   []Node    `json:"nodes,omitempty"`
@@ -123,6 +124,7 @@ func (r *Record) Merge(o *Record) {
 	r.Parts = append(r.Parts, o.Parts...)
 	r.Senders = append(r.Senders, o.Senders...)
 	r.Viewers = append(r.Viewers, o.Viewers...)
+	r.Omitted = append(r.Omitted, o.Omitted...)
 	r.Tally.Merge(&o.Tally)
 	r.Faults = append(r.Faults, o.Faults...)
 	r.Nodes = append(r.Nodes, o.Nodes...)

@@ -101,7 +101,12 @@ func Audience(ctx context.Context, s *scenario.Scenario, server Server, start ti
 	if err != nil {
 		return nil, err
 	}
-	return (&play{scenario: s, start: start, crowd: crowd, progress: progress}).run(ctx)
+	r, err := (&play{scenario: s, start: start, crowd: crowd, progress: progress}).run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.Abridge(r, shard.Count)
+	return r, nil
 }
 
 // Nodes runs the nodes that local's layout puts on this machine, and does the faults on them.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/record"
 )
 
@@ -23,9 +24,9 @@ func (s *Scenario) FitsMachines() error {
 // Complete makes sure that a merged record holds the scenario's whole audience, and all of its nodes
 // or none. Parts that run apart record no faults, so it adds those at the scenario's times.
 func (s *Scenario) Complete(r *record.Record) error {
-	if planned := len(s.Visits(0, 1)); len(r.Viewers) != planned {
+	if planned := len(s.Visits(0, 1)); r.Audience() != planned {
 		return fmt.Errorf("the records hold %d viewers, but the scenario has %d: a shard is missing, or --viewers, --seed or --duration differs from the run's",
-			len(r.Viewers), planned)
+			r.Audience(), planned)
 	}
 	if planned := s.Fleet.Size(AnyRole); len(r.Nodes) > 0 && len(r.Nodes) != planned {
 		return fmt.Errorf("the records hold %d nodes, but the scenario has %d: a machine's record is missing", len(r.Nodes), planned)
@@ -37,6 +38,18 @@ func (s *Scenario) Complete(r *record.Record) error {
 		s.Fleet.EdgeCores = r.Nodes[edge].Cores // the machine may have been too small to pin them
 	}
 	return nil
+}
+
+// The records of all shards together take at most recordsLimit bytes, so that they can be collected
+// however badly a run goes. An audience beyond largeAudience gets more in proportion.
+const (
+	recordsLimit  = 56 << 20
+	largeAudience = 400_000
+)
+
+// Abridge makes the record of one of so many shards fit its share of the limit.
+func (s *Scenario) Abridge(r *record.Record, shards int) {
+	check.Abridge(r, max(recordsLimit/shards, recordsLimit/largeAudience*len(r.Viewers)), s.Claims(), s.schedule())
 }
 
 // schedule returns the faults as the record would have them, had each been done on time.
