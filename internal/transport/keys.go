@@ -20,8 +20,6 @@ const (
 )
 
 const (
-	// replayWindow lets in a plain resend that is a second and a half late at 6 Mbit/s.
-	replayWindow = 1024
 	// maxSources bounds the replay state that one peer can make us keep.
 	maxSources = 48
 	// rtcpIndexSize is what SRTCP adds to a packet besides the tag.
@@ -49,7 +47,7 @@ func newKeys(state *dtls.State, profile Profile, client bool) (*Keys, error) {
 	master := config.Keys
 	out, outErr := srtp.CreateContext(master.LocalMasterKey, master.LocalMasterSalt, config.Profile)
 	in, inErr := srtp.CreateContext(master.RemoteMasterKey, master.RemoteMasterSalt, config.Profile,
-		srtp.SRTPReplayProtection(replayWindow), srtp.SRTCPReplayProtection(64))
+		srtp.SRTPReplayDetectorFactory(newReplayRing), srtp.SRTCPReplayProtection(64))
 	tag, tagErr := config.Profile.AuthTagRTPLen()
 	aeadTag, aeadErr := config.Profile.AEADAuthTagLen()
 	return &Keys{out: out, in: in, overhead: tag + aeadTag}, errors.Join(outErr, inErr, tagErr, aeadErr)
