@@ -33,13 +33,14 @@ type Config struct {
 	GossipAdvertise string   `placeholder:"IP:PORT" help:"Where other nodes reach --gossip, if its port is mapped."`
 	URL             string   `help:"This front door as clients reach it, for others to name as an alternative (default: from --http and --announce)."`
 
-	Seats   int      `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
-	MaxMbit int      `name:"max-mbit" help:"The most that an edge sends in all, in Mbit/s; near it, it lowers layers and then refuses."`
-	Shards  int      `help:"Goroutines that carry media (default: one per core)."`
-	Public  bool     `help:"Let anyone watch at this front door, without a token."`
-	TLSCert string   `name:"tls-cert" placeholder:"FILE" and:"tls" help:"Serve HTTPS with this PEM chain. It is read again when it changes."`
-	TLSKey  string   `name:"tls-key" placeholder:"FILE" and:"tls" help:"The certificate's key."`
-	TURN    []string `placeholder:"turn:USER:PASSWORD@HOST:PORT" help:"TURN or STUN servers to tell clients of."`
+	Seats       int      `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
+	MaxMbit     int      `name:"max-mbit" help:"The most that an edge sends in all, in Mbit/s; near it, it lowers layers and then refuses."`
+	Shards      int      `help:"Goroutines that carry media (default: one per core)."`
+	Unsegmented bool     `help:"Send to viewers packet by packet, at several times the CPU cost: for a network card that mishandles segmented sends."`
+	Public      bool     `help:"Let anyone watch at this front door, without a token."`
+	TLSCert     string   `name:"tls-cert" placeholder:"FILE" and:"tls" help:"Serve HTTPS with this PEM chain. It is read again when it changes."`
+	TLSKey      string   `name:"tls-key" placeholder:"FILE" and:"tls" help:"The certificate's key."`
+	TURN        []string `placeholder:"turn:USER:PASSWORD@HOST:PORT" help:"TURN or STUN servers to tell clients of."`
 
 	Via         map[string]string `placeholder:"NAME=HOST:PORT" mapsep:"," help:"For rehearsals: dial that parent's link through another address."`
 	ClockOffset time.Duration     `help:"For rehearsals: shift the wall clock that orders publications."`

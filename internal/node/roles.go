@@ -31,7 +31,9 @@ func (r *roles) lowest() *cascade.Node { return r.trees[len(r.trees)-1] }
 func (n *Node) startRoles() (err error) {
 	p := n.plan
 	if p.has(fleet.Origin) || p.has(fleet.Edge) {
-		n.endpoint, err = transport.Listen(transport.Config{Addr: p.media, Announce: p.announce, Shards: p.Shards, Bitrate: p.MaxMbit * 1e6, Log: n.log})
+		n.endpoint, err = transport.Listen(transport.Config{
+			Addr: p.media, Announce: p.announce, Shards: p.Shards, Bitrate: p.MaxMbit * 1e6, Unsegmented: p.Unsegmented, Log: n.log,
+		})
 		if err != nil {
 			return fmt.Errorf("--media: %w", err)
 		}

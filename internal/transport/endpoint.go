@@ -22,11 +22,12 @@ var cores = runtime.GOMAXPROCS(0)
 
 // Config describes an endpoint.
 type Config struct {
-	Addr     netip.AddrPort // for UDP and TCP alike; port 0 picks a free one
-	Announce []netip.Addr   // where peers are told to send; Addr's own if empty
-	Shards   int            // one per core if zero
-	Bitrate  int            // the most that sessions are sent in all, in bit/s, over a few milliseconds; unlimited if zero
-	Log      *slog.Logger
+	Addr        netip.AddrPort // for UDP and TCP alike; port 0 picks a free one
+	Announce    []netip.Addr   // where peers are told to send; Addr's own if empty
+	Shards      int            // one per core if zero
+	Bitrate     int            // the most that sessions are sent in all, in bit/s, over a few milliseconds; unlimited if zero
+	Unsegmented bool           // send packet by packet, even if the kernel takes trains
+	Log         *slog.Logger
 }
 
 // Endpoint is a node's media port. Its methods may be called from any goroutine.
@@ -67,7 +68,7 @@ func listen(config Config) (*Endpoint, error) {
 	}
 	addr := netip.AddrPortFrom(config.Addr.Addr(), e.tcp.Addr().(*net.TCPAddr).AddrPort().Port())
 	for range config.shardCount() {
-		socket, err := udp.Listen(addr, udp.Options{ReusePort: true, Log: config.Log})
+		socket, err := udp.Listen(addr, udp.Options{ReusePort: true, Unsegmented: config.Unsegmented, Log: config.Log})
 		if err != nil {
 			return nil, errors.Join(err, e.Close())
 		}

@@ -33,9 +33,10 @@ const (
 
 // Options configure a socket.
 type Options struct {
-	ReusePort bool // share the port with other sockets; the kernel spreads peers over them
-	Coalesce  bool // take whole trains from the kernel (UDP_GRO)
-	Log       *slog.Logger
+	ReusePort   bool // share the port with other sockets; the kernel spreads peers over them
+	Coalesce    bool // take whole trains from the kernel (UDP_GRO)
+	Unsegmented bool // send packet by packet, even if the kernel takes trains
+	Log         *slog.Logger
 }
 
 // Stats count a socket's traffic since it opened.
@@ -91,7 +92,7 @@ func Listen(addr netip.AddrPort, options Options) (*Socket, error) {
 		return nil, err
 	}
 	s := &Socket{sys: sys, addr: bound, log: cmp.Or(options.Log, slog.Default()), arena: make([]byte, 0, arenaSize)}
-	s.unsegmented.Store(!sys.canSegment())
+	s.unsegmented.Store(options.Unsegmented || !sys.canSegment())
 	return s, nil
 }
 

@@ -19,6 +19,14 @@ func TestEqualDatagramsShareASend(t *testing.T) {
 	}
 }
 
+func TestSegmentationCanBeTurnedOff(t *testing.T) {
+	from, to := listen(t, "127.0.0.1:0", Options{Unsegmented: true}), listen(t, "127.0.0.1:0", Options{})
+	exchange(t, from, to, 900, 900, 900)
+	if got := from.Stats(); !got.Unsegmented || got.Sends != 3 {
+		t.Errorf("stats %+v", got)
+	}
+}
+
 func TestRefusedSegmentationLosesNothing(t *testing.T) {
 	var log bytes.Buffer
 	from := listen(t, "127.0.0.1:0", Options{Log: slog.New(slog.NewTextHandler(&log, nil))})
