@@ -36,6 +36,7 @@ type Grant struct {
 type RefusedError struct {
 	Status     int           // the HTTP status
 	Reason     string        // stable, such as "full" or "not-live"; empty if the server gave none
+	Limit      string        // what a full edge has run out of: "seats", "processor" or "bitrate"
 	Detail     string        // for people
 	RetryAfter time.Duration // zero if the server named no time
 	Doors      []string      // base URLs of other front doors
@@ -135,11 +136,11 @@ func (s Signaller) do(ctx context.Context, method, target, contentType, body str
 // readRefusal takes the reason from an RFC 9457 body, or else quotes the start of whatever came.
 func readRefusal(reply *http.Response, body []byte) *RefusedError {
 	const quoted = 200
-	var problem struct{ Reason, Detail string }
+	var problem struct{ Reason, Limit, Detail string }
 	if json.Unmarshal(body, &problem) != nil {
 		problem.Detail = strings.TrimSpace(string(body[:min(len(body), quoted)]))
 	}
-	refusal := &RefusedError{Status: reply.StatusCode, Reason: problem.Reason, Detail: problem.Detail, Doors: alternates(reply.Header)}
+	refusal := &RefusedError{Status: reply.StatusCode, Reason: problem.Reason, Limit: problem.Limit, Detail: problem.Detail, Doors: alternates(reply.Header)}
 	if seconds, err := strconv.ParseUint(reply.Header.Get("Retry-After"), 10, 16); err == nil {
 		refusal.RetryAfter = time.Duration(seconds) * time.Second
 	}

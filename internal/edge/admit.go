@@ -36,6 +36,7 @@ func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 		offered.Remote.Patience = moverPatience
 	}
 	v := newViewer(e, request, offered)
+	v.claim.open(v.asked, e.governor.lowering())
 	video, audio := v.sources()
 	if err := e.roster.seat(v, limit, func() error { return v.open(offered.Remote) }); err != nil {
 		return signal.Grant{}, err
@@ -43,7 +44,10 @@ func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	return signal.Grant{Session: v.session.ID(), Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive}, nil
 }
 
-var errFull = signal.Refuse(signal.Full, "every seat is taken")
+var (
+	errFull    = signal.RefuseFull(signal.Seats, "every seat is taken")
+	errCrowded = signal.RefuseFull(signal.Processor, "the edge has more handshakes waiting than it can do in time")
+)
 
 // closedTo returns why the edge takes no viewer now, whatever its seats.
 func (e *Edge) closedTo(moved bool) error {
@@ -52,8 +56,11 @@ func (e *Edge) closedTo(moved bool) error {
 		return signal.Refuse(signal.Draining, "the edge is being emptied")
 	case !e.fed(mono.Now()):
 		return signal.Refuse(signal.Unfed, "the edge reaches no origin")
-	case e.governor.refuses(moved) || e.crowded(moved):
-		return signal.Refuse(signal.Full, "the edge is at its limit of processor time or bitrate")
+	case e.crowded(moved):
+		return errCrowded
+	}
+	if refusal := e.governor.refusal(moved, e.roster.len()); refusal != nil {
+		return refusal
 	}
 	return nil
 }

@@ -197,29 +197,6 @@ func TestADrainNamesTheCursorAndEndsBeforeAKeyframe(t *testing.T) {
 	}
 }
 
-func TestPressureLowersTheNewestFirstAndThenRefuses(t *testing.T) {
-	var g governor
-	var viewers roster
-	for number := range int64(100) {
-		viewers.viewers = append(viewers.viewers, &viewer{number: number})
-	}
-	g.init(1, 1000)
-	press := func(times int, lag time.Duration, rate int) {
-		for range times {
-			g.update(lag, rate, &viewers)
-		}
-	}
-	if press(3, time.Second, 0); g.lowered(70) != 0 || g.lowered(90) != 1 || g.refuses(false) {
-		t.Error("light pressure should lower only the newest, and refuse nobody")
-	}
-	if press(43, 0, 2000); g.lowered(0) != 1 || g.lowered(90) != 2 || !g.refuses(false) || g.refuses(true) {
-		t.Error("heavy pressure should lower everyone, and refuse only newcomers")
-	}
-	if press(200, 0, 0); g.lowered(1000) != 0 || g.refuses(false) {
-		t.Error("the pressure did not pass")
-	}
-}
-
 func FuzzNoFeedbackStopsThePicture(f *testing.F) {
 	for _, packet := range []rtcp.Packet{
 		acknowledge(1, 2), &rtcp.ReceiverReport{Reports: []rtcp.ReceptionReport{{LastSenderReport: 1}}},

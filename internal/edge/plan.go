@@ -45,7 +45,7 @@ func (v *viewer) waiting() bool {
 
 // plan aims every stream at the layer that the viewer wants, its link takes and the edge can afford.
 func (v *viewer) plan(now mono.Time) {
-	m, main, lowered := &v.shard.menu, v.main(), v.edge.governor.lowered(v.number)
+	m, main, lowered := &v.shard.menu, v.main(), v.claim.lowered()
 	for i := range v.streams {
 		s := &v.streams[i]
 		layers := s.choices(m.layers[i][:0], now, lowered)
@@ -55,7 +55,9 @@ func (v *viewer) plan(now mono.Time) {
 		}
 		m.demands[i] = demand
 	}
-	lastmile.Allocate(v.link.Budget(now), m.demands[:len(v.streams)], m.chosen[:len(v.streams)])
+	budget := v.link.Budget(now)
+	v.claim.state(v.streams, budget)
+	lastmile.Allocate(budget, m.demands[:len(v.streams)], m.chosen[:len(v.streams)])
 	for i := range v.streams {
 		s, rank := &v.streams[i], -1
 		if len(m.demands[i].Rates) > 0 {

@@ -59,12 +59,11 @@ func (r *roster) all() []*viewer {
 	return slices.Clone(r.viewers)
 }
 
-// newest returns the number from which viewers make up the newest share of all.
-func (r *roster) newest(share float64) int64 {
+// each visits the viewers, oldest first, while no other can come or go.
+func (r *roster) each(visit func(*viewer)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if older := int(float64(len(r.viewers)) * max(1-share, 0)); older < len(r.viewers) {
-		return r.viewers[older].number
+	for _, v := range r.viewers {
+		visit(v)
 	}
-	return r.admitted + 1
 }

@@ -37,6 +37,7 @@ type viewer struct {
 	streams []stream
 	shard   *shardState // nil until connected
 
+	claim     claim
 	link      *lastmile.Link
 	account   egress.Account
 	repairs   repairBudget
@@ -109,6 +110,7 @@ func (v *viewer) open(remote transport.Remote) (err error) {
 func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	if v.shard == nil {
 		v.shard = &v.edge.shards[conn.Shard()]
+		v.claim.lodge(conn.Shard())
 		v.edge.reach.confirm()
 		v.link = lastmile.NewLink(now, rand.Uint64(), v.streams[0].video.Numbered())
 		if !v.browser {

@@ -12,6 +12,7 @@ type Problem struct {
 	Title  string `json:"title"`
 	Status int    `json:"status"`
 	Reason Reason `json:"reason"`
+	Limit  Limit  `json:"limit,omitempty"`
 	Detail string `json:"detail"`
 }
 
@@ -27,6 +28,6 @@ func (r *Refusal) Write(w http.ResponseWriter) {
 		header.Add("WWW-Authenticate", `Bearer realm="spillway"`)
 	}
 	w.WriteHeader(status)
-	problem := Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Reason: r.Reason, Detail: r.Detail}
+	problem := Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Reason: r.Reason, Limit: r.Limit, Detail: r.Detail}
 	_ = json.NewEncoder(w).Encode(problem) // fails only if the client has gone
 }

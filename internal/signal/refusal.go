@@ -32,10 +32,26 @@ const (
 	RateLimited      Reason = "rate-limited"
 )
 
+// Limit names what an edge that is Full has run out of.
+type Limit string
+
+// The limits of an edge.
+const (
+	Seats     Limit = "seats"
+	Processor Limit = "processor"
+	Bitrate   Limit = "bitrate"
+)
+
 // Refusal is an error that is meant for the client.
 type Refusal struct {
 	Reason Reason
+	Limit  Limit // only beside Full
 	Detail string
+}
+
+// RefuseFull returns the refusal of an edge that has reached a limit.
+func RefuseFull(limit Limit, detail string) *Refusal {
+	return &Refusal{Reason: Full, Limit: limit, Detail: detail}
 }
 
 // Refuse returns a refusal whose detail is formatted as by fmt.Sprintf.

@@ -179,6 +179,12 @@ func (e *Endpoint) Stats() Stats {
 	return stats
 }
 
+// ShardStats returns one shard's figures, but for its sessions.
+func (e *Endpoint) ShardStats(shard int) Stats {
+	s := e.shards[shard]
+	return Stats{Stats: s.socket.Stats(), Strain: s.meter.read()}
+}
+
 // Strain returns that of the worst shard.
 func (e *Endpoint) Strain() Strain {
 	var worst Strain

@@ -25,7 +25,7 @@ func (s *scribe) Asking(now mono.Time) { s.Viewer.Asking(s.viewer.audience.time(
 
 func (s *scribe) Failed(now mono.Time, err error) {
 	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok {
-		s.Refused(s.viewer.audience.time(now), cmp.Or(refusal.Reason, "status "+strconv.Itoa(refusal.Status)))
+		s.Refused(s.viewer.audience.time(now), cmp.Or(refusal.Reason, "status "+strconv.Itoa(refusal.Status)), refusal.Limit)
 	} else {
 		s.Viewer.Failed(s.viewer.audience.time(now), err)
 	}

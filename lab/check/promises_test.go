@@ -148,15 +148,22 @@ func TestRequestLimit(t *testing.T) {
 func TestFirstFrameOrATrueReason(t *testing.T) {
 	refusing := func(reason string, seated int, arrange func(*world)) func(*world) {
 		return func(w *world) {
+			reason, limit, _ := strings.Cut(reason, " ")
 			for i := range seated {
 				w.join(0, check.Profile{}).move(0, fmt.Sprint("edge-", i+1)).play(high, 0, lastFrame)
 			}
-			w.join(150, check.Profile{}).Refused(when(151), reason)
+			w.join(150, check.Profile{}).Refused(when(151), reason, limit)
 			delete(w.thresholds, "clean")
 			arrange(w)
 		}
 	}
 	asIs := func(*world) {}
+	using := func(cores int, milliseconds int64) func(*world) {
+		return func(w *world) {
+			w.fleet.Edges, w.fleet.Seats = 1, 2
+			w.nodes = []record.Node{{Name: "edge-1", Cores: cores, CPU: slices.Repeat(record.Series{milliseconds}, 20)}}
+		}
+	}
 	runTrials(t, []trial{
 		{name: "just in time", serve: func(w *world) { w.join(11, check.Profile{}).move(12, "edge-1").play(high, 40, lastFrame) }},
 		{
@@ -183,6 +190,10 @@ func TestFirstFrameOrATrueReason(t *testing.T) {
 		},
 		{name: "truly full", serve: refusing("full", 2, asIs)},
 		{name: "full with a seat to spare", serve: refusing("full", 1, asIs), broken: "P4", evidence: "there was room"},
+		{name: "truly out of processor time", serve: refusing("full processor", 1, using(2, 1900))},
+		{name: "processor time to spare", serve: refusing("full processor", 1, using(2, 1500)), broken: "P4"},
+		{name: "shared cores prove nothing", serve: refusing("full processor", 1, using(0, 1900)), broken: "P4"},
+		{name: "out of processor time, and says seats", serve: refusing("full seats", 1, using(2, 1900)), broken: "P4"},
 		{name: "full and empty", serve: refusing("full", 0, func(w *world) { w.fleet.Seats = 0 }), broken: "P4"},
 		{name: "the spare seat is on a dead edge", serve: refusing("full", 1, func(w *world) { w.kill("edge-2", 100) })},
 		{name: "unfed while another edge has room", serve: refusing("unfed", 0, func(w *world) { w.kill("edge-2", 100) }), broken: "P4"},
@@ -194,7 +205,7 @@ func TestFirstFrameOrATrueReason(t *testing.T) {
 			serve: func(w *world) {
 				w.fleet.Edges = 1
 				w.seat().play(high, 0, lastFrame)
-				w.join(50, check.Profile{}).Refused(when(90), "full")
+				w.join(50, check.Profile{}).Refused(when(90), "full", "seats")
 			},
 		},
 		{
@@ -203,7 +214,7 @@ func TestFirstFrameOrATrueReason(t *testing.T) {
 				w.fleet.Edges = 1
 				w.seat().play(high, 0, lastFrame)
 				g := w.join(50, check.Profile{})
-				g.Refused(when(51), "full")
+				g.Refused(when(51), "full", "seats")
 				g.move(100, "edge-2").play(high, 140, lastFrame)
 			},
 		},

@@ -13,6 +13,8 @@ const (
 	newsDelay = 3 * record.Second
 	// hiddenSeats is the share of seats that offers still connecting may hold, unseen by the record.
 	hiddenSeats = 0.02
+	// saturation is the share of its cores that an edge must be using to say that it has none to spare.
+	saturation = 0.9
 )
 
 // seating holds, for each edge, how many viewers sat there at some time in each second.
@@ -75,7 +77,7 @@ func (t *trial) isTrue(v *record.Viewer, session int, r record.Refusal) bool {
 		case r.Reason == "not-live":
 			return !slices.ContainsFunc(v.Lines, func(l record.Line) bool { return t.live(l.Stream, at) })
 		case r.Reason == "full" || aboutOneNode(r.Reason):
-			return !t.hasRoom(at, moving)
+			return !t.hasRoom(at, moving, r.Limit == "processor")
 		}
 		return false // the lab's viewers hold valid tokens and make valid offers
 	}
@@ -99,7 +101,8 @@ func (t *trial) fed(at record.Millis) bool {
 }
 
 // hasRoom reports whether healthy edges had seats to spare for a newcomer, or for a moving viewer.
-func (t *trial) hasRoom(at record.Millis, moving bool) bool {
+// Against a claim that the processor is the limit, the seats of an edge that has used up its cores do not count.
+func (t *trial) hasRoom(at record.Millis, moving, byProcessor bool) bool {
 	if !t.fed(at) {
 		return false
 	}
@@ -109,13 +112,24 @@ func (t *trial) hasRoom(at record.Millis, moving bool) bool {
 	}
 	named, unnamed := t.down(at, record.EdgeDead, record.EdgeDrain)
 	healthy := max(1, t.fleet.Edges) - len(named) - unnamed
-	free := int64(healthy) * seats
+	free, lately := int64(healthy)*seats, record.Span{From: at - newsDelay, To: at + record.Second}
 	for edge, series := range t.seating {
-		if !named[edge] {
-			free -= min(seats, series.During(record.Span{From: at - newsDelay, To: at + record.Second}).Peak())
+		switch {
+		case named[edge]:
+		case byProcessor && t.saturated(edge, lately):
+			free -= seats
+		default:
+			free -= min(seats, series.During(lately).Peak())
 		}
 	}
 	return healthy > 0 && float64(free) > hiddenSeats*float64(int64(healthy)*seats)
+}
+
+// saturated reports whether the operating system charged an edge for nearly all of the cores that it had to itself, in some second of a span.
+func (t *trial) saturated(edge string, span record.Span) bool {
+	return slices.ContainsFunc(t.Nodes, func(n record.Node) bool {
+		return n.Name == edge && n.Cores > 0 && float64(n.CPU.During(span).Peak()) >= saturation*float64(n.Cores)*float64(record.Second)
+	})
 }
 
 // seats returns what an edge can hold: what the operator says, or else the most that one was seen to hold.

@@ -69,13 +69,13 @@ func (v *Viewer) Asking(now time.Time) {
 	})
 }
 
-// Refused notes a refusal and its stated reason.
-func (v *Viewer) Refused(now time.Time, reason string) {
+// Refused notes a refusal with its stated reason and limit.
+func (v *Viewer) Refused(now time.Time, reason, limit string) {
 	v.update(now, func(at record.Millis) {
 		s := v.session()
 		n := len(s.Refusals)
-		if n == 0 || (n < maxRefusals && s.Refusals[n-1].Reason != reason) {
-			s.Refusals = append(s.Refusals, record.Refusal{Span: record.Span{From: at}, Reason: reason})
+		if n == 0 || (n < maxRefusals && (s.Refusals[n-1].Reason != reason || s.Refusals[n-1].Limit != limit)) {
+			s.Refusals = append(s.Refusals, record.Refusal{Span: record.Span{From: at}, Reason: reason, Limit: limit})
 		}
 		last := &s.Refusals[len(s.Refusals)-1]
 		last.To = at

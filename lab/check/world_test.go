@@ -63,6 +63,7 @@ type world struct {
 	sender     record.Sender
 	fleet      check.Fleet
 	faults     []record.Fault
+	nodes      []record.Node
 	health     record.Part
 	thresholds check.Thresholds
 	viewers    int
@@ -93,7 +94,7 @@ func (w *world) kill(edge string, at int) {
 
 func (w *world) judge() *check.Verdict {
 	r := w.audience.Record(when(lastFrame), w.health)
-	r.Senders, r.Faults = []record.Sender{w.sender}, w.faults
+	r.Senders, r.Faults, r.Nodes = []record.Sender{w.sender}, w.faults, w.nodes
 	return check.Judge(r, w.fleet, w.thresholds)
 }
 

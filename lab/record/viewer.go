@@ -37,6 +37,7 @@ type Session struct {
 type Refusal struct {
 	Span
 	Reason string `json:"reason"`
+	Limit  string `json:"limit,omitempty"` // what a full edge said that it had run out of
 	Count  int    `json:"count"`
 }
 

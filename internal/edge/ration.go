@@ -1,0 +1,160 @@
+package edge
+
+import (
+	"math"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/transport"
+)
+
+const (
+	// Late ticks send more at a time, which is cheaper, so some lag is a shard adapting. Layers are given
+	// out as far as aimedLag, and taken back only beyond strainedLag.
+	easyLag     = 35 * time.Millisecond
+	aimedLag    = 60 * time.Millisecond
+	strainedLag = 110 * time.Millisecond
+	// Shares of its time for which a shard with little lag is busy. Below the first it denies
+	// no layer, and below the second refuses nobody. At the third it has no time to spare.
+	idleBusy, easyBusy, fullBusy = 0.5, 0.8, 0.9
+	// seatCost is the bit/s that take as much processor time as visiting a viewer and reading its feedback.
+	seatCost = 1.8e6
+
+	// The marks for the mean bitrate, as shares of the most that the port sends. The rest is for keyframes.
+	aimedShare, strainedShare = 0.76, 0.8
+	// Headers, sound, padding and repairs come on top of the layers' rates. They are measured, within these bounds.
+	leastOverhead, mostOverhead = 1.1, 2
+
+	// A viewer is settled once it has watched for this long. Newcomers may crowd out only the layers of those who are not.
+	settledAfter = 10 * time.Second
+	// Until then it is reckoned to cost this many times its lowest layers, which leaves a margin for a wrong budget.
+	startCost = 1.25
+	// While a shard grows by this share a second, its strain is put down to handshakes, which end
+	// by themselves. Settled viewers are then spared, unless the lag threatens their pictures.
+	surgeShare = 0.04
+	direLag    = 200 * time.Millisecond
+	// The handshakes of a dead edge's viewers shrink the budget for about this long, which is no reason to refuse anyone.
+	burstLasts = 4 * time.Second
+	// For this long after it has had no room, a shard admits only those whom it can give all that they ask.
+	waryFor = 10 * time.Second
+	// Moved viewers are refused only when the lowest layers have been too much for this long.
+	hopelessAfter = 3 * time.Second
+)
+
+var (
+	errProcessor = signal.RefuseFull(signal.Processor, "the edge has no processor time to spare")
+	errBitrate   = signal.RefuseFull(signal.Bitrate, "the edge has no bitrate to spare")
+)
+
+// ration shares out one shard's processor time and bitrate, to the oldest viewers first.
+//
+// A change of layer waits for a keyframe, so it shows seconds later. A ration is therefore always
+// reckoned from what is being sent and never from the last ration: waiting does not deepen a cut.
+type ration struct {
+	bitrate float64 // the most that the shard sends; zero if there is no limit
+
+	// Smoothed as the shard's lag is, so that they tell of the same second.
+	viewers, sent, wire float64
+	bytes               uint64
+
+	carried   float64 // the best of the latest budgets, with its seats
+	carriedAt mono.Time
+
+	hopeful, shut mono.Time // when it last could carry the lowest layers, and last had no room
+}
+
+// budget is what a shard can send.
+type budget struct {
+	rate     float64 // bit/s of layers
+	perSeat  float64 // what a further viewer takes from that, besides its layers
+	strained bool    // viewers must give up what they have
+	ample    bool    // the limit is too far off to refuse anyone by
+	limit    *signal.Refusal
+}
+
+// cost returns what viewers take, seats included, so many steps down.
+func (b budget) cost(cs claims, steps int) float64 {
+	return cs.rate(steps) + b.perSeat*float64(len(cs))
+}
+
+// verdict is what a ration means for the door.
+type verdict struct {
+	lowered  int
+	room     float64 // for newcomers; it may be infinite
+	hopeless bool    // there is none for moved viewers either
+	limit    *signal.Refusal
+}
+
+// draw sets the steps of a shard's claims.
+func (r *ration) draw(now mono.Time, all claims, stats transport.Stats) verdict {
+	r.measure(all, stats)
+	b := r.budget(len(all), stats.Strain)
+	settled, recent := all.split(now.Add(-settledAfter))
+	spare := b.rate - all.begin()
+	if b.strained {
+		surging := float64(len(all)) > r.viewers*(1+surgeShare)
+		if spare = recent.lower(spare); !surging || stats.Lag > direLag {
+			spare = settled.lower(spare)
+		}
+	} else {
+		spare = all.raise(spare)
+	}
+	if !b.strained || spare >= 0 {
+		r.hopeful = now
+	}
+	return verdict{lowered: all.publish(), room: r.room(now, b, all), hopeless: now.Sub(r.hopeful) > hopelessAfter, limit: b.limit}
+}
+
+// room returns how many newcomers fit without any cost to settled viewers.
+func (r *ration) room(now mono.Time, b budget, all claims) float64 {
+	viewers := float64(len(all))
+	if b.ample || viewers == 0 {
+		return math.Inf(1)
+	}
+	if carries := b.rate + b.perSeat*viewers; carries >= r.carried || now.Sub(r.carriedAt) > burstLasts || b.perSeat == 0 {
+		r.carried, r.carriedAt = carries, now
+	}
+	settled, recent := all.split(now.Add(-settledAfter))
+	spare := r.carried - b.cost(settled, 0) - startCost*b.cost(recent, bottom)
+	each := startCost * b.cost(all, bottom) / viewers
+	if now.Sub(r.shut) < waryFor {
+		spare, each = b.rate-all.rate(0), b.cost(all, 0)/viewers
+	}
+	if spare <= each {
+		r.shut = now
+		return 0
+	}
+	return spare / each
+}
+
+func (r *ration) measure(all claims, stats transport.Stats) {
+	// Lag outlasts its cause by the time that the backlog takes, so under strain a fall counts slowly.
+	sent, weight := all.sent(), 1.0/4
+	if stats.Lag > strainedLag && sent < r.sent {
+		weight = 1.0 / 16
+	}
+	r.sent += (sent - r.sent) * weight
+	r.viewers += (float64(len(all)) - r.viewers) / 4
+	r.wire += (float64(stats.Bytes-r.bytes)*8/governEvery.Seconds() - r.wire) / 4
+	r.bytes = stats.Bytes
+}
+
+// budget returns the tighter of the two limits, for so many viewers.
+func (r *ration) budget(viewers int, strain transport.Strain) budget {
+	b := budget{rate: math.Inf(1), perSeat: seatCost, strained: strain.Lag > strainedLag, limit: errProcessor}
+	b.ample = strain.Lag < easyLag && strain.Busy < easyBusy
+	if !b.ample || strain.Busy > idleBusy {
+		// The time between visits grows about as the cube of the load (journal/shedding.md).
+		growth := math.Cbrt(float64(longestTick+aimedLag) / float64(longestTick+strain.Lag))
+		if !b.strained {
+			growth = max(growth, fullBusy/strain.Busy)
+		}
+		b.rate = (r.sent+seatCost*r.viewers)*growth - seatCost*float64(viewers)
+	}
+	overhead := min(max(r.wire/max(r.sent, 1), leastOverhead), mostOverhead)
+	if most := aimedShare * r.bitrate / overhead; r.bitrate > 0 && most < b.rate {
+		return budget{rate: most, strained: b.strained || r.wire > strainedShare*r.bitrate, limit: errBitrate}
+	}
+	return b
+}

@@ -1,0 +1,121 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/transport"
+)
+
+// model is a governor over one simulated shard. Its viewers change layers only
+// at keyframes 2 s apart, and its lag rises steeply as the work nears its capacity.
+type model struct {
+	governor
+	viewers  roster
+	now      mono.Time
+	capacity float64 // in viewers of the top layer
+	stats    transport.Stats
+	deepest  int64 // the oldest viewer that has ever been lowered
+}
+
+var modelRates = [bottom + 1]int64{7e6, 3e6, 1.5e6}
+
+func newModel(capacity float64, bitrate int) *model {
+	m := &model{now: mono.Time(time.Hour), capacity: capacity, deepest: 1 << 30}
+	m.init(1, bitrate)
+	return m
+}
+
+// offer seats as many of n viewers as the governor admits.
+func (m *model) offer(n int, moved bool) {
+	for ; n > 0 && m.refusal(moved, m.viewers.len()) == nil; n-- {
+		v := &viewer{number: int64(m.viewers.len())}
+		v.claim.open(m.now, m.lowering())
+		v.claim.lodge(0)
+		for steps, rate := range modelRates {
+			v.claim.rates[steps].Store(rate)
+		}
+		v.claim.sent.Store(modelRates[bottom])
+		m.viewers.viewers = append(m.viewers.viewers, v)
+	}
+}
+
+// run lets time pass while so many newcomers ask each second.
+func (m *model) run(d time.Duration, perSecond int) {
+	for end := m.now.Add(d); m.now < end; {
+		m.now = m.now.Add(governEvery)
+		m.offer(perSecond/4, false)
+		var work float64
+		for _, v := range m.viewers.viewers {
+			if time.Duration(m.now)%(2*time.Second) == 0 {
+				v.claim.sent.Store(modelRates[v.claim.lowered()])
+			}
+			if v.claim.sent.Load() < modelRates[0] && m.now.Sub(v.claim.came) > 3*time.Second {
+				m.deepest = min(m.deepest, v.number)
+			}
+			work += float64(v.claim.sent.Load()) + seatCost
+			m.stats.Bytes += uint64(float64(v.claim.sent.Load()) * leastOverhead * governEvery.Seconds() / 8)
+		}
+		load := work / (m.capacity * (float64(modelRates[0]) + seatCost))
+		lag := min(max(load-0.85, 0)*float64(strainedLag)/0.15, float64(250*time.Millisecond))
+		m.stats.Lag += (time.Duration(lag) - m.stats.Lag) / 4
+		m.stats.Busy += (min(load/0.95, 1) - m.stats.Busy) / 4
+		m.update(m.now, &m.viewers, func(int) transport.Stats { return m.stats })
+	}
+}
+
+func TestASurgePastCapacityIsRefusedBeforeItCostsEarlierViewersALayer(t *testing.T) {
+	m := newModel(600, 0)
+	m.run(10*time.Second, 44)
+	m.run(12*time.Second, 0)
+	earlier := int64(m.viewers.len())
+	m.run(40*time.Second, 100)
+	if m.deepest < earlier || m.viewers.len() < 550 {
+		t.Errorf("viewer %d of the earlier %d was lowered, and %d were seated", m.deepest, earlier, m.viewers.len())
+	}
+	if refusal := m.refusal(false, m.viewers.len()); refusal == nil || refusal.Limit != signal.Processor || m.refusal(true, 0) != nil {
+		t.Errorf("newcomers alone should be refused, for the processor: %v", refusal)
+	}
+}
+
+func TestASlowerHostLowersAboutAsFewAsItMustAndOnlyWhileItMust(t *testing.T) {
+	m := newModel(700, 0)
+	m.run(15*time.Second, 40)
+	m.run(15*time.Second, 0)
+	m.capacity = 540
+	m.run(30*time.Second, 0)
+	const needed = 96 // each spares five eighths of its cost, and 60 whole viewers are too many
+	if harmed := 600 - m.deepest; harmed < needed || harmed > 2*needed || m.stats.Lag > strainedLag {
+		t.Errorf("%d were lowered where %d would do, and the lag is %v", harmed, needed, m.stats.Lag)
+	}
+	m.capacity = 700
+	if m.run(6*time.Second, 0); m.lowering() {
+		t.Errorf("%d are still lowered", m.door.Load().lowered)
+	}
+}
+
+func TestMoversAreRefusedOnlyWhenTheLowestLayersAreTooMuch(t *testing.T) {
+	m := newModel(100, 0)
+	m.offer(200, true)
+	if m.run(20*time.Second, 0); m.refusal(true, 200) != nil {
+		t.Error("movers were refused while lowering was enough")
+	}
+	m.offer(200, true)
+	if m.run(20*time.Second, 0); m.refusal(true, 400) == nil {
+		t.Error("movers were admitted to a shard that cannot keep up")
+	}
+}
+
+func TestTheBitrateIsKeptAndNamedAsTheLimit(t *testing.T) {
+	const limit = 1e9
+	m := newModel(1000, limit)
+	m.run(60*time.Second, 8)
+	if wire := m.rations[0].wire; wire > strainedShare*limit || wire < 0.7*limit {
+		t.Errorf("%.0f bit/s are sent", wire)
+	}
+	if refusal := m.refusal(false, m.viewers.len()); refusal == nil || refusal.Limit != signal.Bitrate {
+		t.Errorf("a newcomer is told %v", refusal)
+	}
+}
