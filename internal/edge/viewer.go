@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// settleTime follows a handshake that we finish first. Firefox drops what comes sooner, and never asks for it.
+	// settleTime follows the handshake, which we finish first. Firefox drops what comes sooner, and
+	// never asks for it. Other browsers take media right behind our last flight; of the rest we cannot know.
 	settleTime = 30 * time.Millisecond
 	// A viewer that used to acknowledge every packet and has stopped is sent nothing
 	// more, which makes it move if it can still hear us. Its picture may have stopped at the
@@ -34,6 +35,7 @@ type viewer struct {
 	session *transport.Session
 	number  int64 // in order of admission
 	browser bool  // it offered the playout delay, so it has a browser's large socket buffer
+	eager   bool  // it needs no settleTime
 	streams []stream
 	shard   *shardState // nil until connected
 
@@ -75,6 +77,7 @@ type sound struct {
 func newViewer(e *Edge, request signal.WatchRequest, offered *offer.Viewer) *viewer {
 	v := &viewer{edge: e, streams: make([]stream, len(request.Streams)), asked: mono.Now(), repairs: firstRepairs}
 	v.browser = offered.Video[0].PlayoutDelay != 0
+	v.eager = v.browser && !offered.Firefox
 	for i, wish := range request.Streams {
 		id := media.StreamID{Broadcast: request.Broadcast, Stream: wish.Stream}
 		s := &v.streams[i]
@@ -116,7 +119,9 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		if !v.browser {
 			v.link.BeGentle()
 		}
-		return now.Add(settleTime)
+		if !v.eager {
+			return now.Add(settleTime)
+		}
 	}
 	ignored, fed := v.ignoredFor(now, conn), v.edge.fed(now)
 	if ignored > unansweredLimit || v.hasLeft(now, fed) {
