@@ -33,6 +33,10 @@ const (
 	// use up the process's open files, and closing them the machine's ports.
 	connectionsPerDoor = 512
 	idleConnections    = 2048
+	// A join leaves about joinGarbage bytes behind, and a collection in the middle of a surge doubles the workers'
+	// lag. The collector runs when the heap has doubled, so an untouched ballast puts it off until all have joined.
+	joinGarbage = 200 << 10
+	maxBallast  = 2 << 30
 	// goodbyeWait bounds how long Close waits for the servers to hear that the viewers left.
 	goodbyeWait = 3 * time.Second
 )
@@ -40,6 +44,7 @@ const (
 // Config describes an audience.
 type Config struct {
 	Judge   *check.Audience
+	Viewers int    // how many are expected at once
 	Workers int    // one per core if zero
 	Seed    uint64 // with a viewer's ID, it fixes that viewer's losses and retries
 	// Roots, if set, vouch for HTTPS doors. Each request then opens its own connection, as a newcomer's browser does.
@@ -53,6 +58,7 @@ type Audience struct {
 	http     *http.Client
 	workers  []*worker
 	added    atomic.Uint64
+	ballast  []byte
 
 	wall  time.Time // the checker's clock at the instant since
 	since mono.Time
@@ -73,6 +79,7 @@ func Start(config Config) (*Audience, error) {
 		return nil, err
 	}
 	a := &Audience{config: config, identity: identity, wall: time.Now(), since: mono.Now()}
+	a.ballast = make([]byte, min(config.Viewers*joinGarbage, maxBallast))
 	a.http = &http.Client{Transport: &http.Transport{
 		MaxConnsPerHost: connectionsPerDoor, MaxIdleConnsPerHost: connectionsPerDoor, MaxIdleConns: idleConnections,
 		TLSClientConfig: &tls.Config{RootCAs: config.Roots}, DisableKeepAlives: config.Roots != nil,
@@ -169,6 +176,7 @@ func (a *Audience) Close() {
 	a.end()
 	a.running.Wait()
 	a.http.CloseIdleConnections()
+	a.ballast = nil
 }
 
 // eachWorker runs a task on every worker at once, and waits for them. After Close it does nothing.

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"strings"
 
@@ -155,6 +156,7 @@ func (b *bench) play(ctx context.Context, r runSpec, round int, t *Trial) error 
 	if err != nil {
 		return err
 	}
+	debug.FreeOSMemory() // so that no run pays for the garbage of the one before
 	dir := filepath.Join(b.Report, t.Name)
 	var evidence *record.Record
 	if r.server == rival {
