@@ -33,5 +33,13 @@ and the load that caused the collapse is kept unchanged as the row `overload`.
 
 - **A search for the most viewers held.** Each step takes half a minute, and past the limit the lab is often as short of
   CPU as the edge. The row tries the target's audience, and `--scale` tries others.
-- **The fallback without segmentation.** Nothing outside the server makes loopback refuse a segmented send, short of
-  filtering its system calls, and a switch that exists only for a benchmark would be in every operator's hands.
+
+## Rows that came later
+
+- **The fallback without segmentation** was left out at first, because nothing outside the server makes loopback refuse a
+  segmented send, and a switch for a benchmark's sake would be in every operator's hands. But an operator whose card takes such
+  sends and mishandles them needs that very switch, so `--unsegmented` now exists and the row uses it.
+- **`cores` was void at 16.** It gave each core 400 viewers, all witnesses and so verified twice, who arrived at 900 a second,
+  and left the lab no more cores than the edge. It now has a scenario of its own: 300 a core, a tenth of them witnesses, at a
+  40 ms round trip, arriving over 12 s. That is a lighter load, so its figures do not compare with the earlier ones. `viewers` was
+  changed likewise, and its 15,000 arrive over 20 s instead of 6.

@@ -82,7 +82,7 @@ func (s series) socket(stats udp.Stats) {
 	s.counter("udp_sent_bytes_total", "Bytes sent, without UDP and IP headers.", stats.Bytes)
 	s.counter("udp_send_drops_total", "Datagrams that the kernel would not take.", stats.SendDrops)
 	s.counter("udp_receive_drops_total", "Datagrams lost to a full receive buffer.", stats.ReadDrops)
-	s.gauge("udp_unsegmented", "1 if segmented sends were refused.", oneIf(stats.Unsegmented))
+	s.gauge("udp_unsegmented", "1 if segmented sends were refused, or are turned off.", oneIf(stats.Unsegmented))
 }
 
 func (s series) endpoint(stats transport.Stats) {

@@ -52,9 +52,12 @@ func figuresOf(s *scenario.Scenario, v *check.Verdict) figures {
 	}
 	f.ratio("lab_gbit_per_core", float64(v.Timeline.Verified.Total())*8/1e9/s.Duration.Seconds(), f["lab_cores"])
 
-	var cpu, memory, seated record.Series
+	var cpu, relayCPU, memory, seated record.Series
 	for _, node := range v.Timeline.Nodes {
-		if node.Role == string(scenario.Edge) {
+		switch scenario.Role(node.Role) {
+		case scenario.Relay:
+			relayCPU.Merge(node.CPU)
+		case scenario.Edge:
 			cpu.Merge(node.CPU)
 			memory.Merge(node.Memory)
 			seated.Merge(v.Timeline.Seated[node.Name])
@@ -63,7 +66,9 @@ func figuresOf(s *scenario.Scenario, v *check.Verdict) figures {
 	wave := s.Arrivals[len(s.Arrivals)-1]
 	joining := record.Span{From: record.ToMillis(wave.From), To: record.ToMillis(wave.To) + record.Second}
 	f.measureJoins(v.Timeline.Joins.Sum(joining), cpu.Sum(joining)/1000, seated.Sum(joining))
-	f.measureDrift(record.Span{From: joining.To + settling, To: record.ToMillis(s.Duration) - record.Second}, memory, v.Timeline.WorstDelay)
+	steady := record.Span{From: joining.To, To: record.ToMillis(s.Duration) - record.Second}
+	f.ratio("children_per_core", float64(s.Fleet.Edges)*steady.Length().Seconds(), relayCPU.Sum(steady)/1000)
+	f.measureDrift(steady.Widen(-settling, 0), memory, v.Timeline.WorstDelay)
 	return f
 }
 

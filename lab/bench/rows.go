@@ -24,6 +24,8 @@ var (
 	loss      = runSpec{scenario: "bench/loss"}
 	joins     = runSpec{scenario: "bench/joins"}
 	overload  = runSpec{scenario: "bench/join-overload"}
+	scaling   = runSpec{scenario: "bench/cores"}
+	crowd     = runSpec{scenario: "bench/crowd"}
 	soak      = runSpec{scenario: "bench/soak", elastic: true}
 )
 
@@ -100,7 +102,7 @@ var targets = []row{
 
 // extras are the rows that run only when asked for.
 var extras = []row{
-	{name: "cores", about: "Gbit/s per core used, by the edge's cores, with 400 viewers at 6 Mbit/s on each", plotted: true, cells: coreCells(1, 2, 4, 8, 16)},
+	{name: "cores", about: "Gbit/s per core used, by the edge's cores, with 300 viewers at 6 Mbit/s on each", plotted: true, cells: coreCells(1, 2, 4, 8, 16)},
 	{name: "viewers", about: "Viewers per core used at 300 kbit/s, by the size of the audience", plotted: true, cells: audienceCells(500, 1500, 5000, 15000)},
 	{name: "joins", about: "Joins a second per edge core, front door included", cells: []cell{
 		read("HTTP", joins, "joins_per_core", Count),
@@ -113,6 +115,12 @@ var extras = []row{
 	{name: "aes-cm", about: "Gbit/s per core used, to viewers without AES-GCM", cells: onAndOff(runSpec{scenario: "bench/aes-cm", elastic: true}, "gbit_per_core")},
 	{name: "tcp", about: "Gbit/s per core used, to viewers without UDP", cells: []cell{
 		read("", runSpec{scenario: "bench/tcp", elastic: true}, "gbit_per_core", Number),
+	}},
+	{name: "unsegmented", about: "Gbit/s per core used, by an edge that sends packet by packet", cells: []cell{
+		read("", runSpec{scenario: "bench/unsegmented", elastic: true}, "gbit_per_core", Number),
+	}},
+	{name: "relay", about: "Children per core used by a relay, each taking all layers of the four Tidewater streams", cells: []cell{
+		read("", runSpec{scenario: "bench/relay"}, "children_per_core", Count),
 	}},
 	{name: "lab", about: "The lab's own cost: Gbit/s of the mix verified per core, and its mean cores in that run", cells: append(
 		onAndOff(mix, "lab_gbit_per_core"), read("cores on", mix, "lab_cores", Number), read("cores off", mix.withoutOffload(), "lab_cores", Number),
@@ -158,11 +166,11 @@ func streamCells(r runSpec, timesRival, shareOfCeiling float64) []cell {
 
 // coreCells keeps the load on each core the same, so throughput is linear if a core's work stays as cheap.
 func coreCells(counts ...int) []cell {
-	const viewersPerCore = 400
+	const viewersPerCore = 300
 	var cells []cell
-	first := stream.sized(viewersPerCore*counts[0], counts[0])
+	first := scaling.sized(viewersPerCore*counts[0], counts[0])
 	for _, cores := range counts {
-		r := stream.sized(viewersPerCore*cores, cores)
+		r := scaling.sized(viewersPerCore*cores, cores)
 		cells = append(cells, read(fmt.Sprintf("%d-core edge", cores), r, "gbit_per_core", Number))
 		if r != first {
 			cells = append(cells, read("linear", r, "gbit_per_core", Share).against(first).atLeast(linear))
@@ -175,7 +183,7 @@ func audienceCells(sizes ...int) []cell {
 	const viewersPerCore = 1300
 	var cells []cell
 	for _, viewers := range sizes {
-		cells = append(cells, read(fmt.Sprintf("%d viewers", viewers), thin.sized(viewers, 1+viewers/viewersPerCore), "viewers_per_core", Count))
+		cells = append(cells, read(fmt.Sprintf("%d viewers", viewers), crowd.sized(viewers, 1+viewers/viewersPerCore), "viewers_per_core", Count))
 	}
 	smallest, largest := cells[0].of.run, cells[len(cells)-1].of.run
 	return append(cells, read("flat", largest, "viewers_per_core", Share).against(smallest).atLeast(linear))

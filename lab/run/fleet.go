@@ -70,6 +70,9 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 		if mbit := s.Fleet.EdgeRate / link.Mbit; mbit > 0 && n.Role == string(scenario.Edge) {
 			n.Argv = append(n.Argv, fmt.Sprintf("--max-mbit=%d", mbit))
 		}
+		if s.Fleet.Unsegmented && n.Role == string(scenario.Edge) {
+			n.Argv = append(n.Argv, "--unsegmented")
+		}
 		f.nodes[n.Name].shiftClock(s.Fleet.Clocks[n.Name])
 	}
 	if s.Fleet.HTTPS {

@@ -21,6 +21,8 @@ type Fleet struct {
 	EdgeCores int `yaml:"edge_cores"`
 	// HTTPS puts the edges' front doors on TLS.
 	HTTPS bool `yaml:"https"`
+	// Unsegmented makes the edges send packet by packet.
+	Unsegmented bool `yaml:"unsegmented"`
 	// EdgeRate is the speed of each edge's link, which the edge is told of. Zero is unlimited.
 	EdgeRate link.Rate `yaml:"edge_rate"`
 	// Zones are dealt out in turn to the nodes of each tier.
