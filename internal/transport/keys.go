@@ -34,7 +34,6 @@ var (
 // Keys protect one session's packets, both ways and in place. They belong to one goroutine.
 type Keys struct {
 	out, in  *srtp.Context
-	sealer   *sealer // nil without AES-GCM
 	overhead int
 	header   rtp.Header // reused, so that sealing allocates nothing
 	sources  []uint32
@@ -51,12 +50,7 @@ func newKeys(state *dtls.State, profile Profile, client bool) (*Keys, error) {
 		srtp.SRTPReplayDetectorFactory(newReplayRing), srtp.SRTCPReplayProtection(64))
 	tag, tagErr := config.Profile.AuthTagRTPLen()
 	aeadTag, aeadErr := config.Profile.AEADAuthTagLen()
-	k := &Keys{out: out, in: in, overhead: tag + aeadTag}
-	var sealerErr error
-	if profile == AESGCM {
-		k.sealer, sealerErr = newSealer(master.LocalMasterKey, master.LocalMasterSalt)
-	}
-	return k, errors.Join(outErr, inErr, tagErr, aeadErr, sealerErr)
+	return &Keys{out: out, in: in, overhead: tag + aeadTag}, errors.Join(outErr, inErr, tagErr, aeadErr)
 }
 
 // Overhead returns the bytes that sealing adds to an RTP packet.
@@ -68,9 +62,6 @@ func (k *Keys) RTCPOverhead() int { return k.overhead + rtcpIndexSize }
 // SealRTP encrypts a packet: in place, if it has Overhead bytes of spare capacity.
 // Two packets with one SSRC and sequence number must be equal byte for byte, or they give the key away.
 func (k *Keys) SealRTP(packet []byte) ([]byte, error) {
-	if k.sealer != nil {
-		return k.sealer.seal(packet), nil
-	}
 	return k.out.EncryptRTP(packet, packet, &k.header)
 }
 
