@@ -49,7 +49,8 @@ func (g *Gate) Media(now mono.Time, track media.Track) {
 	if track == media.Audio {
 		return
 	}
-	g.video, g.layers[track].heard = now, now
+	g.video = now
+	g.layers[track].hear(now)
 	if g.layers[track].ignored() {
 		g.answers = Ignores
 	}

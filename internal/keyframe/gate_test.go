@@ -151,3 +151,16 @@ func TestDeafSenderIsFoundOut(t *testing.T) {
 		t.Errorf("Answers = %v, Interval = %v", e.Answers(), e.Interval(0))
 	}
 }
+
+func TestAPauseIsNeitherAnIgnoredRequestNorALongInterval(t *testing.T) {
+	for _, pause := range []time.Duration{1100 * time.Millisecond, 5 * time.Second} {
+		e := newEncoder(2*time.Second, true)
+		e.run(Window+step, all)
+		e.wantRequests(t, 1)
+		e.now = e.now.Add(pause)
+		e.Media(e.now, 0)
+		if e.Answers() == Ignores || e.Interval(0) > 2*time.Second+step {
+			t.Errorf("after a pause of %v: Answers = %v, Interval = %v", pause, e.Answers(), e.Interval(0))
+		}
+	}
+}

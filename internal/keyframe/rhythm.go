@@ -13,6 +13,8 @@ const (
 	slack = 100 * time.Millisecond
 	// answerTime is how long after a request a keyframe counts as its answer.
 	answerTime = time.Second
+	// pauseAfter is a silence longer than the slowest frame rate explains.
+	pauseAfter = 1500 * time.Millisecond
 )
 
 // rhythm learns when one layer's keyframes come.
@@ -22,6 +24,18 @@ type rhythm struct {
 	last     mono.Time // its latest keyframe
 	interval time.Duration
 	periodic bool // the last two intervals agreed, and not because we asked at that pace
+}
+
+// hear notes a packet. A layer that stands still is neither ignoring a request nor stretching its interval.
+func (r *rhythm) hear(now mono.Time) {
+	silence := now.Sub(r.heard)
+	if r.asked != 0 && silence > senderSilence {
+		r.asked = min(r.asked.Add(silence-senderSilence), now)
+	}
+	if r.last != 0 && silence > pauseAfter {
+		r.last, r.asked = r.last.Add(silence), 0
+	}
+	r.heard = now
 }
 
 // keyframe reports whether the keyframe answers a request.
