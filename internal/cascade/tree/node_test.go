@@ -194,8 +194,16 @@ func TestOriginBesideAnEdgeNoticesThatItIsCutOff(t *testing.T) {
 	if now := origin.attend(3*time.Second, own); origin.Ready(now) || origin.FedAt().Sub(cutAt) > silence {
 		t.Errorf("2 s after the cut: ready %v, and fed for %v of them", origin.Ready(now), origin.FedAt().Sub(cutAt))
 	}
-	if now := origin.attend(5*time.Second, own); !origin.Ready(now) {
-		t.Error("what may be the last node alive does not serve again")
+	if now := origin.attend(5*time.Second, own); origin.Ready(now) {
+		t.Error("it is ready again, though no sender has come back")
+	}
+	p, err := origin.Publish(game)
+	if now := origin.attend(6*time.Second, own); err != nil || !origin.Ready(now) {
+		t.Fatalf("what may be the last node alive does not serve a sender that comes back: %v", err)
+	}
+	p.End(mono.Start.Add(6 * time.Second))
+	if now := origin.attend(7*time.Second, own); origin.Ready(now) {
+		t.Error("it stays ready once the sender has left")
 	}
 }
 

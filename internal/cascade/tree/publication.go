@@ -18,8 +18,8 @@ const (
 	// cutOffAfter is how long an origin that has lost all its children waits for one to come back.
 	// With the silence before it, that is time for edges that have lost their relays to dial it from 150 ms away.
 	cutOffAfter = 1250 * time.Millisecond
-	// aloneAfter is how long an origin with an edge beside it takes itself for cut off. By then all senders
-	// and viewers that have somewhere to go have left. It may be the last node alive, so it then serves again.
+	// aloneAfter is how long a cut-off origin with an edge beside it refuses senders. By then all that have
+	// somewhere to go have left, so one that still comes suggests that this is the last node alive.
 	aloneAfter = 3 * time.Second
 )
 
@@ -31,6 +31,7 @@ type publisher struct {
 	attendedAt   mono.Time // when a child in another process was last heard
 	crowdedAt    mono.Time // when two were
 	cutOff       bool
+	mayBeLast    bool // it is cut off, and would serve alone for a sender
 }
 
 // Publication is one sender's session at its origin.
@@ -50,13 +51,13 @@ func (n *Node) Publish(stream media.StreamID) (*Publication, error) {
 		return nil, signal.Refuse(signal.BadRequest, "a name is longer than %d bytes", wire.MaxName)
 	case n.Tier != Origin:
 		return nil, signal.Refuse(signal.Unavailable, "this node is not an origin")
-	case n.cutOff:
+	case n.cutOff && !n.mayBeLast:
 		return nil, signal.Refuse(signal.Unavailable, "this origin is cut off from every relay and edge")
 	case len(n.publications) >= MaxPublications && (r == nil || r.feed == nil):
 		return nil, signal.Refuse(signal.Full, "this origin has its limit of %d senders", MaxPublications)
 	}
 	p := &Publication{node: n, stream: stream}
-	n.publications = append(n.publications, p)
+	n.publications, n.cutOff = append(n.publications, p), false
 	return p, nil
 }
 
@@ -143,6 +144,9 @@ func (n *Node) reviewPublications(now mono.Time) {
 	}
 	hasEdge := n.countChildren(now)
 	since, deserted := n.deserted(now, hasEdge)
+	if n.mayBeLast = deserted && hasEdge && now.Sub(since) >= aloneAfter; n.mayBeLast && len(n.publications) > 0 {
+		deserted = false
+	}
 	// The edge beside a deserted origin misses the other origins' streams, and must let its viewers go.
 	if !deserted || !hasEdge {
 		n.fedAt = now
@@ -179,7 +183,7 @@ func (n *Node) deserted(now mono.Time, hasEdge bool) (since mono.Time, deserted 
 	case !n.rivalKnown || n.attendedAt == now:
 		return now, false
 	case n.crowdedAt != 0 && n.attendedAt.Sub(n.crowdedAt) < silence:
-		return n.attendedAt, !hasEdge || now.Sub(n.attendedAt) < aloneAfter
+		return n.attendedAt, true
 	}
 	return max(n.attendedAt, n.soughtAt), n.soughtAt != 0 && !hasEdge
 }
