@@ -54,7 +54,7 @@ func (e *Edge) closedTo(moved bool) error {
 	switch {
 	case e.draining.Load():
 		return signal.Refuse(signal.Draining, "the edge is being emptied")
-	case !e.fed(mono.Now()):
+	case !e.fed(mono.Now()), moved && !e.fedWithin(mono.Now(), starvedAfter):
 		return signal.Refuse(signal.Unfed, "the edge reaches no origin")
 	case e.crowded(moved):
 		return errCrowded

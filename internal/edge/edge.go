@@ -23,9 +23,11 @@ const (
 	// SeatsPerShard is the default number of seats: the viewers of a 6.5 Mbit/s
 	// mix that one core carries, with room for a quarter more (docs/performance.md).
 	SeatsPerShard = 500
-	// unfedAfter is how long the cascade may try to reach an origin before the
-	// edge goes silent, which tells its viewers to move. They need 600 ms to notice and
-	// over 300 ms to resume, and all of it must fit the 2.5 s that a failover may take.
+	// An edge that has reached no origin for starvedAfter, twice what a change of relay takes, stops its
+	// heartbeats. Unless media comes, its viewers look elsewhere 600 ms later, and are back within the 2.5 s
+	// that a failover may take. It takes no mover either, so that nobody moves when all edges starve alike.
+	starvedAfter = 700 * time.Millisecond
+	// After unfedAfter it sends nothing and admits nobody, since what it has is stale.
 	unfedAfter = 1250 * time.Millisecond
 )
 
@@ -84,10 +86,13 @@ func (e *Edge) Close() {
 	e.running.Wait()
 }
 
-func (e *Edge) fed(now mono.Time) bool {
+// fedWithin reports whether the edge has reached an origin in the given time.
+func (e *Edge) fedWithin(now mono.Time, d time.Duration) bool {
 	upstream := e.upstream.Load()
-	return upstream != nil && now.Sub((*upstream).FedAt()) < unfedAfter
+	return upstream != nil && now.Sub((*upstream).FedAt()) < d
 }
+
+func (e *Edge) fed(now mono.Time) bool { return e.fedWithin(now, unfedAfter) }
 
 func (e *Edge) wantKeyframe(id media.StreamID, layer *cache.Track) {
 	if upstream := e.upstream.Load(); upstream != nil && layer != nil {

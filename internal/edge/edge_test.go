@@ -96,6 +96,48 @@ func TestHeartbeatsStopOnlyWhileTheEdgeIsUnfed(t *testing.T) {
 	g.await(t, 4)
 }
 
+func TestAStarvingEdgeSendsOnlyMediaAndTakesNoMover(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	g := r.join(t)
+	r.hunger.Store(int64(starvedAfter + 100*time.Millisecond))
+	r.play(false)
+	g.await(t, 4)
+	before := g.seen().reports
+	if time.Sleep(time.Second); g.seen().reports != before {
+		t.Error("its heartbeats kept the viewer from moving")
+	}
+	if refusal := signal.AsRefusal(r.closedTo(true)); refusal == nil || refusal.Reason != signal.Unfed || r.closedTo(false) != nil {
+		t.Errorf("a mover is told %v, and a newcomer %v", refusal, r.closedTo(false))
+	}
+}
+
+func TestAnEdgeThatHearsNobodyGoesSilentSooner(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, lostInARow)
+	var guests []*guest
+	for range lostInARow {
+		guests = append(guests, r.join(t))
+	}
+	for _, g := range guests {
+		g.say(acknowledge(1, 2), acknowledge(1, 2), acknowledge(1, 2), &rtcp.PictureLossIndication{MediaSSRC: g.source.SSRC})
+	}
+	testkit.Eventually(t, patience, "the feedback has come", func() bool { return r.Stats().Requests == lostInARow })
+	for _, g := range guests {
+		g.loop.Do(func(mono.Time) { g.peer.Abandon() })
+	}
+	r.play(false)
+	time.Sleep(unansweredDoubt)
+	testkit.Eventually(t, patience, "it doubts itself", func() bool { return r.Load().Doubted })
+	for _, v := range r.roster.all() {
+		silentAfter := make(chan time.Duration)
+		v.session.Do(func(mono.Time) { silentAfter <- v.reported.Sub(v.unanswered) })
+		if d := <-silentAfter; d > (unansweredDoubt+unansweredSilence)/2 {
+			t.Errorf("heartbeats went on for %v", d)
+		}
+	}
+}
+
 func TestHeartbeatsOutnumberABurstOfLossWhileThereIsNoMedia(t *testing.T) {
 	t.Parallel()
 	g := newRig(t, 1).join(t)

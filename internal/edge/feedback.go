@@ -46,7 +46,7 @@ func (v *viewer) feedback(now mono.Time, conn outlet, header rtcp.Header, packet
 	}
 	switch (kind{header.Type, header.Count}) {
 	case kind{rtcp.TypeTransportSpecificFeedback, rtcp.FormatTCC}:
-		v.feedbacks, v.acknowledged = v.feedbacks+1, now
+		v.feedbacks, v.acknowledged, v.lost = v.feedbacks+1, now, false
 		v.edge.reach.confirm()
 		v.link.TransportFeedback(now, packet)
 		for i := range v.streams {

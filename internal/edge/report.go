@@ -30,7 +30,7 @@ func (v *viewer) report(now mono.Time, conn *transport.Conn) {
 	case quiet >= heartbeatAfter:
 		every = heartbeatAfter
 	}
-	if now.Sub(v.reported) < every {
+	if now.Sub(v.reported) < every || !v.edge.fedWithin(now, starvedAfter) {
 		return
 	}
 	compound, clock := v.shard.reports[:0], ntp.At(now)

@@ -35,6 +35,7 @@ const patience = 20 * time.Second
 type rig struct {
 	*Edge
 	unfed    atomic.Bool
+	hunger   atomic.Int64 // how long ago it was fed, if it is not unfed
 	wanted   atomic.Int64
 	position media.Position
 }
@@ -55,7 +56,7 @@ func (r *rig) FedAt() mono.Time {
 	if r.unfed.Load() {
 		return 0
 	}
-	return mono.Now()
+	return mono.Now().Add(-time.Duration(r.hunger.Load()))
 }
 
 // play adds a frame of two packets, whose bytes say whether it is a keyframe.

@@ -25,6 +25,8 @@ const (
 	// first loss, so this is part of the 2.5 s that a failover may take. Later it loses its seat.
 	unansweredSilence = 1200 * time.Millisecond
 	unansweredLimit   = 7 * time.Second
+	// If no viewer at all answers, the fault is the edge's, and it waits only this long.
+	unansweredDoubt = 500 * time.Millisecond
 	// regularFeedback is how many acknowledgements show that a viewer sends them as a rule.
 	regularFeedback = 3
 )
@@ -128,12 +130,12 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		conn.Close()
 		return mono.Never
 	}
-	if ignored > unansweredSilence && !v.lost {
+	if ignored > unansweredDoubt && !v.lost {
 		v.lost = true
 		v.edge.reach.lose(now)
 	}
 	tick := v.edge.governor.interval()
-	if !fed || ignored > unansweredSilence {
+	if !fed || ignored > unansweredSilence || ignored > unansweredDoubt && v.edge.reach.doubted(now) {
 		conn.SetUrgency(transport.Routine)
 		return now.Add(tick)
 	}
