@@ -28,9 +28,6 @@ const (
 	rtpVersion     = 0x80
 	rtpPayloadType = 96
 	rtpSSRCOffset  = 8
-	// maxHandshakes bounds the goroutines and memory that strangers can tie up.
-	// The oldest gives way to a new one, so that a trickle of them locks nobody out.
-	maxHandshakes = 1024
 )
 
 // linkKey is what a datagram says of its link.
@@ -62,7 +59,7 @@ type links struct {
 
 	byID     map[tree.LinkID]*link
 	byKey    map[linkKey]*link
-	arriving []*link // children's handshakes, oldest first; some may be over
+	arriving transport.Foyer[*link] // children's unfinished handshakes
 	lastID   tree.LinkID
 	header   rtp.Header // reused
 	failures rate.Sometimes
@@ -101,6 +98,7 @@ func (s *links) Send(id tree.LinkID, message []byte) {
 func (s *links) Close(id tree.LinkID) {
 	if l := s.byID[id]; l != nil {
 		l.dtls.Close()
+		s.arriving.Leave(l)
 		delete(s.byID, id)
 		delete(s.byKey, l.key)
 	}
@@ -135,6 +133,7 @@ func (s *links) finish(now mono.Time, l *link, keys *transport.Keys, err error) 
 		})
 	default:
 		l.keys = keys
+		s.arriving.Leave(l)
 		s.node.Connected(now, l.id)
 	}
 }
@@ -166,8 +165,9 @@ func (s *links) receiveHandshake(now mono.Time, key linkKey, dialled bool, recor
 	l := s.byKey[key]
 	if l == nil && !dialled && s.node.Tier != Edge && isClientHello(record) {
 		l = s.open(now, key, false)
-		s.arriving = append(s.arriving, l)
-		s.expire(now)
+		if displaced, ok := s.arriving.Enter(key.peer.Addr(), l); ok {
+			s.Close(displaced.id)
+		}
 	}
 	if l != nil && l.dialled == dialled && !l.settled {
 		l.dtls.Receive(record)
@@ -180,17 +180,10 @@ func isClientHello(record []byte) bool {
 	return len(record) > recordHeaderSize && record[0] == handshake && record[recordHeaderSize] == clientHello
 }
 
-// expire abandons the handshakes that have taken too long, or are too many.
+// expire abandons the handshakes that have taken too long.
 func (s *links) expire(now mono.Time) {
-	for len(s.arriving) > 0 {
-		l := s.arriving[0]
-		if l.keys == nil {
-			if len(s.arriving) <= maxHandshakes && now.Sub(l.openedAt) < tree.DialTimeout+time.Second {
-				return
-			}
-			s.Close(l.id)
-		}
-		s.arriving[0], s.arriving = nil, s.arriving[1:]
+	for l, ok := s.arriving.Oldest(); ok && now.Sub(l.openedAt) >= tree.DialTimeout+time.Second; l, ok = s.arriving.Oldest() {
+		s.Close(l.id)
 	}
 }
 

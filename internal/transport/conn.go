@@ -26,6 +26,8 @@ type Conn struct {
 	shared atomic.Pointer[path] // the same, for the handshake's goroutines
 	routes []route              // every path that has passed a check, oldest first
 	heard  mono.Time            // the last authentic packet on path
+	// challenge is nil until the peer has asked for its media at another host.
+	challenge *challenge
 
 	dtls      *DTLS
 	keys      *Keys // nil until connected
@@ -40,11 +42,13 @@ type Conn struct {
 
 func (c *Conn) shard() *shard { return c.session.owner.Load() }
 
-// receive takes anything but STUN from a path that has passed a check.
+// receive takes anything but a check from a path that has passed a check.
 func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 	kind := Classify(datagram)
 	switch {
 	case c.closed || c.dtls == nil:
+	case kind == KindSTUN:
+		c.consented(now, from, datagram)
 	case kind == KindDTLS:
 		if !c.settled || isAlert(datagram) { // anything else would only take a turn from a joiner
 			c.shard().lobby.hold(now, c, datagram)

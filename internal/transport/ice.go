@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"time"
@@ -49,6 +50,11 @@ func (r route) remove(s *Session) {
 	})
 }
 
+// isResponse reports whether a STUN message is a success response.
+func isResponse(datagram []byte) bool {
+	return len(datagram) >= 2 && binary.BigEndian.Uint16(datagram) == stun.BindingSuccess.Value()
+}
+
 // answerCheck answers a connectivity check, if it proves that its sender has
 // read our answer. Nothing else ever makes the endpoint send to an address.
 func (s *shard) answerCheck(now mono.Time, from path, datagram []byte) {
@@ -91,7 +97,7 @@ func (c *Conn) checked(now mono.Time, r route, nominated bool) {
 	}
 	c.remember(r)
 	if nominated || c.dtls == nil {
-		c.moveTo(r.path)
+		c.follow(now, r.path)
 	}
 	c.heardOn(now, r.path)
 	if c.dtls == nil {
@@ -115,16 +121,9 @@ func (c *Conn) remember(r route) {
 // heardOn notes an authentic packet from a checked path.
 func (c *Conn) heardOn(now mono.Time, from path) {
 	if now.Sub(c.heard) > abandonedAfter {
-		c.moveTo(from)
+		c.follow(now, from)
 	}
 	if from == c.path {
 		c.heard = now
-	}
-}
-
-func (c *Conn) moveTo(p path) {
-	if p != c.path {
-		c.path = p
-		c.shared.Store(new(p))
 	}
 }

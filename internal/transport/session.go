@@ -46,8 +46,7 @@ func (s *Session) Local() Local {
 	}
 }
 
-// Peer returns the peer's latest credentials. A lite agent sends no checks, so
-// they serve only to tell a restart from trickled candidates.
+// Peer returns the peer's latest credentials. They tell a restart from trickled candidates, and sign our challenges.
 func (s *Session) Peer() Credentials { return *s.peer.Load() }
 
 // Restart answers an ICE restart with new credentials. Media keeps to the old

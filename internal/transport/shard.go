@@ -87,7 +87,7 @@ func (s *shard) read() bool {
 }
 
 func (s *shard) receive(now mono.Time, from path, datagram []byte) {
-	if Classify(datagram) == KindSTUN {
+	if Classify(datagram) == KindSTUN && !isResponse(datagram) {
 		s.answerCheck(now, from, datagram)
 		return
 	}

@@ -18,9 +18,8 @@ const (
 	backlogBytes = 64 << 10
 	// kernelBuffer bounds what a peer that has stopped reading holds in the kernel.
 	kernelBuffer = 256 << 10
-	// A connection must pass a check soon, and only so many may be waiting to.
-	verifyLimit   = 3 * time.Second
-	maxUnverified = 1024
+	// verifyLimit is how long a connection has to pass a check.
+	verifyLimit = 3 * time.Second
 )
 
 // stream is an ICE-TCP connection. One goroutine reads it and another writes
@@ -38,7 +37,7 @@ type stream struct {
 }
 
 func (e *Endpoint) acceptTCP() {
-	unverified := make(chan struct{}, maxUnverified)
+	var unverified strangers
 	for {
 		conn, err := e.tcp.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
@@ -48,13 +47,30 @@ func (e *Endpoint) acceptTCP() {
 			time.Sleep(10 * time.Millisecond) // out of descriptors, most likely
 			continue
 		}
-		select {
-		case unverified <- struct{}{}:
-			go serveStream(conn, e.shards[rand.N(len(e.shards))], func() { <-unverified })
-		default:
-			_ = conn.Close()
-		}
+		unverified.enter(conn)
+		go serveStream(conn, e.shards[rand.N(len(e.shards))], func() { unverified.leave(conn) })
 	}
+}
+
+// strangers are the connections that have yet to pass a check.
+type strangers struct {
+	mu    sync.Mutex
+	foyer Foyer[*net.TCPConn]
+}
+
+func (s *strangers) enter(conn *net.TCPConn) {
+	s.mu.Lock()
+	displaced, ok := s.foyer.Enter(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), conn)
+	s.mu.Unlock()
+	if ok {
+		_ = displaced.Close()
+	}
+}
+
+func (s *strangers) leave(conn *net.TCPConn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.foyer.Leave(conn)
 }
 
 func serveStream(conn *net.TCPConn, home *shard, release func()) {
