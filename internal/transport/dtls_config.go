@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
 	"github.com/pion/logging"
 )
 
@@ -54,6 +55,8 @@ func (c *DTLSConfig) open(conn net.PacketConn) (*dtls.Conn, error) {
 	if c.PSK == nil {
 		// An ICE check has proved the address, so a cookie would only cost a round trip.
 		options = append(options, dtls.WithClientAuth(dtls.RequireAnyClientCert), dtls.WithInsecureSkipVerifyHello(true))
+		// Every WebRTC peer has P-256 (RFC 8827, 6.5), and in Go it takes half the time of X25519.
+		options = append(options, dtls.WithEllipticCurves(elliptic.P256))
 	}
 	return dtls.ServerWithOptions(conn, pipeAddr, options...)
 }
