@@ -39,6 +39,7 @@ func (v *viewer) gather(now mono.Time) {
 	for i := range v.streams {
 		v.probeTail(now, &v.streams[i])
 	}
+	batch.Fill(&main.video, v.link.Filler(now, batch.Bytes()))
 }
 
 func (s *sound) gather(batch *egress.Batch) {

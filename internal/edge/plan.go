@@ -55,6 +55,7 @@ func (v *viewer) plan(now mono.Time) {
 		}
 		m.demands[i] = demand
 	}
+	v.link.Probe(now, m.demands[:len(v.streams)], m.chosen[:len(v.streams)])
 	budget := v.link.Budget(now)
 	v.claim.state(v.streams, budget)
 	lastmile.Allocate(budget, m.demands[:len(v.streams)], m.chosen[:len(v.streams)])

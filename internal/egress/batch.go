@@ -23,6 +23,7 @@ type Batch struct {
 	lines   []*Line // those that have packets
 	slots   []slot
 	bytes   int
+	filler  filler
 }
 
 // Account is what a session carries from one batch to the next. The zero Account is a new session's.
@@ -88,8 +89,9 @@ func (b *Batch) Send(w Writer, account *Account) Sent {
 	for _, s := range row {
 		s.send(w, s.size, &sent)
 	}
-	account.numbered += repair.Seq(sent.Numbered)
 	account.settle(b.bytes, sent.Bytes)
+	b.filler.send(w, &sent)
+	account.numbered += repair.Seq(sent.Numbered)
 	b.packets, b.lines, b.bytes = b.packets[:0], b.lines[:0], 0
 	return sent
 }

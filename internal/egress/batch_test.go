@@ -186,6 +186,31 @@ func TestRepairsNameWhatWasSentAndNothingElse(t *testing.T) {
 	}
 }
 
+func TestFillerGoesLastAndCarriesOnlyANumber(t *testing.T) {
+	var b Batch
+	var w wire
+	l, exact := NewVideoLine(withRTX), NewVideoLine(withoutRTX)
+	if b.Fill(&l, 5000); b.Send(&w, &Account{}).Bytes > 0 {
+		t.Error("a line with no frame was filled")
+	}
+	b.whole(&exact, frame(0, 100))
+	if b.Fill(&exact, 5000); b.Send(&wire{}, &Account{}).Bytes > 200 {
+		t.Error("a line without RTX was filled")
+	}
+	b.whole(&l, frame(0, 100))
+	b.Fill(&l, 2*fillerSize+500)
+	sent, packets := b.Send(&w, &Account{}), w.parse(t)
+	if len(packets) != 3 || sent.Numbered != 3 || sent.Fresh != 1 {
+		t.Fatalf("%d packets, counted as %+v", len(packets), sent)
+	}
+	for i, p := range packets[1:] {
+		number := p.GetExtension(withRTX.TransportCC)
+		if p.SSRC != l.RTXSSRC || len(p.Payload) > 0 || len(w[i+1]) != fillerSize || !bytes.Equal(number, []byte{0, byte(i + 2)}) {
+			t.Errorf("filler %d, with number %v: %v", i, number, p)
+		}
+	}
+}
+
 // sink is a Writer that keeps nothing.
 type sink [1200]byte
 

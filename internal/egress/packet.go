@@ -94,8 +94,12 @@ func (p *packet) write(out []byte, number uint16) {
 	if p.rtx {
 		b = binary.BigEndian.AppendUint16(b, p.seq)
 	}
-	b = append(b, p.payload...)
-	if padding := out[len(b):]; len(padding) > 0 {
+	pad(out, len(append(b, p.payload...)))
+}
+
+// pad makes the rest of a packet its padding.
+func pad(out []byte, used int) {
+	if padding := out[used:]; len(padding) > 0 {
 		out[0] |= hasPadding
 		clear(padding)
 		padding[len(padding)-1] = byte(len(padding))

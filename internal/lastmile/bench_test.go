@@ -11,7 +11,7 @@ import (
 
 // BenchmarkTrials reports the picture's quality in every trial, with a seed per iteration.
 func BenchmarkTrials(b *testing.B) {
-	for _, t := range slices.Concat(fastTrials, noisyTrials, thinTrials, squeezedTrials, otherTrials) {
+	for _, t := range slices.Concat(fastTrials, noisyTrials, thinTrials, squeezedTrials, stallingTrials, otherTrials) {
 		b.Run(t.name, func(b *testing.B) { measure(b, t.trial) })
 	}
 }

@@ -30,8 +30,15 @@ const (
 	baselineSpan = 2 * time.Second
 	// unseenSpan is how often the rate doubles while no train shows a bottleneck: two keyframes' time.
 	unseenSpan = 4500 * time.Millisecond
+	// evenMargin is how much faster than the rate an even train may be, and still confirm it.
+	evenMargin = 1.2
+	// evenSpan is how long that is believed. Only keyframes may make long trains, and a late viewer spoils most.
+	evenSpan = 20 * time.Second
 	// maxJitter keeps one stall from counting for much in the mean.
 	maxJitter = 40 * time.Millisecond
+	// stallGap is a silence that no bottleneck makes: at minRate, it has room for two packets.
+	// The viewer's process or its radio stood still.
+	stallGap = 65 * time.Millisecond
 )
 
 // capacity estimates the rate of the link's bottleneck from how trains spread out.
@@ -49,10 +56,13 @@ type capacity struct {
 	queue    time.Duration               // that the last train met
 	busyTill time.Duration               // the last arrival so far
 
-	seenAt  mono.Time // when a train last spread out by more than the noise
-	proof   proof     // the train that last raised the rate
-	slow    int       // long trains in a row that were slower than the rate
-	fastest float64   // of those
+	lastAt    mono.Time // when the last train left
+	seenAt    mono.Time // when a train last spread out by more than the noise
+	evenAt    mono.Time // when a long train last came evenly spaced, at about the rate
+	stalledAt mono.Time // when the last train left that met a stall
+	proof     proof     // the train that last raised the rate
+	slow      int       // long trains in a row that were slower than the rate
+	fastest   float64   // of those
 }
 
 // proof is a train's claim that the link has at least some rate.
@@ -79,7 +89,7 @@ func (c *capacity) observe(t *fate) (queue time.Duration) {
 		// The first packets may all have been held up, which flattered their train.
 		c.set(min(c.rate, c.proof.rate(least)))
 	}
-	if bytes := t.share(t.received); t.received > 1 && bytes >= shortTrain {
+	if bytes := t.share(t.received); t.received > 1 && bytes >= shortTrain && c.stalledAt != t.sentAt {
 		c.measure(t, bytes, least, queue)
 	}
 	return queue
@@ -94,6 +104,9 @@ func (c *capacity) measure(t *fate, bytes int, least, queue time.Duration) {
 		// Some of the tail's delay was probably jitter.
 		claim.delay -= min(c.jitter/2, (claim.delay-least)/6)
 		c.doubt(rateOf(behindHead, max(spread-c.jitter-clockSlack, 1)), queue)
+		if t.even() && queue < hostJitter && rateOf(behindHead, spread) < evenMargin*c.rate {
+			c.evenAt = t.sentAt
+		}
 	} else {
 		// A short train magnifies every error, in the head's size and in the least delay.
 		behindHead = bytes - packetSize
@@ -107,12 +120,21 @@ func (c *capacity) measure(t *fate, bytes int, least, queue time.Duration) {
 	}
 }
 
+// even reports whether a train's packets came one by one, as from a bottleneck. Jitter lets them come in clumps.
+func (f *fate) even() bool {
+	spread := f.latest - f.earliest
+	return spread > hostJitter && f.gap < min(spread/time.Duration(f.received-1)+hostNoise, spread/3)
+}
+
 // observeNoise measures the jitter. Trains that are too short to stand out from it prove
 // too little for a higher layer, and so would never get longer: then the rate is a guess.
 func (c *capacity) observeNoise(t *fate, queue time.Duration) {
 	wait := min(queue, t.earliest-c.busyTill) - c.packetTime()
+	if silence := t.earliest - c.busyTill - t.sentAt.Sub(c.lastAt); max(min(silence, queue), t.gap) > stallGap {
+		c.stalledAt = t.sentAt
+	}
 	c.jitter += (min(max(wait, 0), maxJitter) - c.jitter) / 8
-	c.busyTill = t.latest
+	c.busyTill, c.lastAt = t.latest, t.sentAt
 	if c.rate == 0 || t.latest-t.earliest > 3*c.jitter+hostNoise {
 		c.seenAt = t.sentAt
 	} else if t.sentAt.Sub(c.seenAt) > unseenSpan {
@@ -147,7 +169,13 @@ func (c *capacity) trim() float64 {
 }
 
 // radioJitter returns the jitter that busy machines do not explain. Only that hints at a deep queue.
-func (c *capacity) radioJitter() time.Duration { return max(c.jitter-hostJitter, 0) }
+// Nor does it count while trains show the bottleneck through it: then it is the viewer that is late.
+func (c *capacity) radioJitter() time.Duration {
+	if c.evenAt != 0 && c.lastAt.Sub(c.evenAt) < evenSpan {
+		return 0
+	}
+	return max(c.jitter-hostJitter, 0)
+}
 
 // saturated takes what the link delivered while its queue stood. The margin keeps
 // the pace above that, so that a false alarm starves nobody.

@@ -32,6 +32,7 @@ type fate struct {
 	received, lost int32
 	// earliest and latest are arrivals on the viewer's clock, if anything was received.
 	earliest, latest time.Duration
+	gap              time.Duration // the longest between two of them
 }
 
 // share returns the bytes in some of the train's packets, at their mean size.
@@ -64,11 +65,11 @@ type ledger struct {
 }
 
 func (g *ledger) add(t train) {
-	if g.newest-g.oldest == keptTrains {
-		g.oldest++
+	// Feedback that lags by more than is kept would never reach a train, if the oldest made way.
+	if g.newest-g.oldest < keptTrains {
+		g.trains[g.newest%keptTrains] = t
+		g.newest++
 	}
-	g.trains[g.newest%keptTrains] = t
-	g.newest++
 	for word := (g.sent + 63) / 64; word*64 < t.end(); word++ {
 		g.received[word%keptWords], g.passed[word%keptWords] = 0, 0
 	}
@@ -145,5 +146,6 @@ func (f *fate) enter(received bool, arrival time.Duration) {
 		f.earliest, f.latest = arrival, arrival
 	}
 	f.received++
+	f.gap = max(f.gap, arrival-f.latest)
 	f.earliest, f.latest = min(f.earliest, arrival), max(f.latest, arrival)
 }

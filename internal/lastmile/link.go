@@ -5,7 +5,7 @@
 // link's capacity from the media alone, within a round trip of the join. The
 // capacity sets the pace and the budget for layers. Policers and cross traffic
 // do not show in a train, so a standing queue or heavy loss lowers the budget
-// further, for a time that grows with every relapse.
+// further, for a time that grows with every relapse, and then until a probe gets through.
 //
 // A Link is a state machine of one goroutine. It does no I/O and does not
 // allocate. Rates are in bit/s.
@@ -45,6 +45,7 @@ type Link struct {
 	detector detector
 	reports  reports
 	limit    limit
+	probe    probe
 	ledger   ledger
 }
 
@@ -72,9 +73,12 @@ func (l *Link) Sent(now mono.Time, first repair.Seq, packets, bytes int) {
 	l.reports.sent += bytes
 	l.refill(now)
 	l.pacer.spend(bytes)
+	l.probe.owed -= float64(bytes)
 	if now.Sub(l.pacer.busySince) > backlogLimit {
 		capacity, _ := l.rate(now)
-		l.limit.impose(now, longBacklog, capacity)
+		if _, pace := l.limit.at(now); capacity < pace || !l.limit.unproven { // else it only puts off the probe
+			l.impose(now, longBacklog, capacity)
+		}
 	}
 }
 
@@ -92,19 +96,33 @@ func (l *Link) TransportFeedback(now mono.Time, packet []byte) {
 func (l *Link) learn(now mono.Time, t *fate) {
 	former := l.capacity.rate
 	queue := l.capacity.observe(t)
-	why, delivered := l.detector.observe(t, queue, l.limit.probing(now))
+	why, delivered := l.detector.observe(t, queue, l.limit.wary(now))
 	if why == standingQueue {
 		l.capacity.saturated(delivered)
 	}
+	if why == uncongested {
+		why, delivered = l.probe.observe(t, queue)
+	}
 	if why != uncongested {
-		l.limit.impose(now, why, delivered)
+		l.impose(now, why, delivered)
+	}
+	if l.limit.outlived(now, l.capacity.stalledAt == t.sentAt) || l.probe.passed() {
+		l.limit.lift(now)
+		l.probe = probe{}
 	}
 	if l.capacity.rate < former/2 && queue > burstTime {
 		// The link has collapsed. What left at the old pace fills its queue, where repairs would be lost too.
-		l.limit.impose(now, standingQueue, l.capacity.rate)
+		l.impose(now, standingQueue, l.capacity.rate)
 		l.refill(now)
 		l.pacer.pause(queue + now.Sub(t.sentAt))
 	}
+}
+
+// impose limits the link, and ends any probe. Only transport-cc can judge the next.
+func (l *Link) impose(now mono.Time, why cause, delivered float64) {
+	l.limit.impose(now, why, delivered)
+	l.limit.unproven = l.limit.unproven || why != longBacklog && now.Sub(l.feedbackAt) < feedbackTimeout
+	l.probe = probe{}
 }
 
 // ReceiverReport takes the report block of the viewer's main picture; rtt is zero
@@ -112,7 +130,7 @@ func (l *Link) learn(now mono.Time, t *fate) {
 func (l *Link) ReceiverReport(now mono.Time, fractionLost uint8, rtt time.Duration) {
 	why, delivered := l.reports.observe(now, float64(fractionLost)/256, rtt)
 	if why != uncongested && now.Sub(l.feedbackAt) > feedbackTimeout {
-		l.limit.impose(now, why, delivered)
+		l.impose(now, why, delivered)
 	}
 }
 

@@ -15,16 +15,20 @@ const seeds = 4
 // eachRun checks every trial with every seed.
 func eachRun(t *testing.T, trials []namedTrial, check func(t *testing.T, o outcome)) {
 	for _, trial := range trials {
-		t.Run(trial.name, func(t *testing.T) {
-			t.Parallel()
-			for seed := range uint64(seeds) {
-				o := trial.run(seed)
-				if check(t, o); t.Failed() {
-					t.Fatalf("seed %d: %+v", seed, o)
-				}
-			}
-		})
+		eachRunOf(t, trial, seeds, check)
 	}
+}
+
+func eachRunOf(t *testing.T, trial namedTrial, runs uint64, check func(t *testing.T, o outcome)) {
+	t.Run(trial.name, func(t *testing.T) {
+		t.Parallel()
+		for seed := range runs {
+			o := trial.run(seed)
+			if check(t, o); t.Failed() {
+				t.Fatalf("seed %d: %+v", seed, o)
+			}
+		}
+	})
 }
 
 func other(names ...string) []namedTrial {
@@ -138,6 +142,31 @@ func TestALongerRouteIsForgiven(t *testing.T) {
 
 func TestAJitteryLinkIsTriedWithoutKeyframesToMeasureBy(t *testing.T) {
 	eachRun(t, other("rare keyframes, jitter"), func(t *testing.T, o outcome) { wantSettled(t, o, 2, 25*second) })
+}
+
+func TestAViewerThatStallsHasItsLayerBackSoonAfter(t *testing.T) {
+	for _, trial := range stallingTrials {
+		by := trial.stalls.till + trial.stalls.stall + 2*second
+		eachRunOf(t, trial, 5*seeds, func(t *testing.T, o outcome) { wantSettled(t, o, 2, by) })
+	}
+}
+
+func TestAViewerThatStallsIsNotPacedAsIfOnWiFi(t *testing.T) {
+	eachRun(t, other("huge keyframes, stalling viewer"), func(t *testing.T, o outcome) {
+		if o.overflowed > 250 {
+			t.Error("want no more overflow than one of the 30 keyframes has packets")
+		}
+	})
+}
+
+func TestAPolicerIsProbedWithoutChangingLayersUntilItGoes(t *testing.T) {
+	eachRun(t, other("policed for 70 s"), func(t *testing.T, o outcome) {
+		wantSettled(t, o, 2, 90*second-keyPeriod)
+		wantFrozenUnder(t, o, 3*second)
+		if len(o.switches) > 3 {
+			t.Error("want the top layer tried only at the start")
+		}
+	})
 }
 
 // measured returns the link of a viewer that has watched over p for three seconds, and the time.

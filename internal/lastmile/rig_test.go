@@ -32,6 +32,8 @@ type estimator interface {
 	RepairAllowance(now mono.Time) int
 	Interval(tick time.Duration) time.Duration
 	Budget(now mono.Time) int
+	Probe(now mono.Time, streams []Demand, chosen []int)
+	Filler(now mono.Time, gathered int) int
 }
 
 // trial is one viewer's circumstances. Its first source is the main picture.
@@ -44,6 +46,15 @@ type trial struct {
 	feedback  feedbackKind
 	edgeStall time.Duration // the edge stops for this long every 1.7 s, after reading its clock
 	clockLag  time.Duration // the most by which the edge's clock reading is stale, at random
+	stalls    stalls
+}
+
+// stalls describes a viewer whose process is starved for a while. It notes a packet's arrival when it reads it.
+type stalls struct {
+	from, till     time.Duration // since the join
+	stall, between time.Duration // each lasts from half of this to all of it
+	buffer         int           // packets that its socket holds; zero is no limit
+	busy           bool          // it is stopped while it reads a train, and otherwise at any time
 }
 
 type feedbackKind int
@@ -161,6 +172,13 @@ func (r *rig) flush() {
 		packets, allowance = append(packets, p), allowance-p.size
 	}
 	r.repairs = min(r.repairs+repairShare*float64(len(packets)), mostRepairs)
+	gathered := 0
+	for _, p := range packets {
+		gathered += p.size
+	}
+	for filler := r.link.Filler(r.now, gathered); filler >= packetSize; filler -= packetSize {
+		packets = append(packets, packet{size: packetSize})
+	}
 	r.send(leaves, packets)
 	r.readFrom, r.flushAt = leaves, max(leaves, r.now.Add(r.link.Interval(rigTick)))
 }
@@ -201,6 +219,7 @@ func (r *rig) choose() {
 	for i, f := range r.feeds {
 		demands[i] = Demand{Rates: f.measuredRates(r.elapsed()), Current: f.target, Main: i == 0}
 	}
+	r.link.Probe(r.now, demands, chosen)
 	Allocate(r.link.Budget(r.now), demands, chosen)
 	if chosen[0] != r.feeds[0].target {
 		r.choices = append(r.choices, layerChange{r.elapsed(), chosen[0]})

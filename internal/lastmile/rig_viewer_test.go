@@ -14,6 +14,8 @@ const (
 	playoutDelay     = 200 * ms
 	// freezeGap is the pause between pictures that browsers count as a freeze at 60 frames a second.
 	freezeGap = 167 * ms
+	// readTime is what a packet costs a viewer that is catching up.
+	readTime = 100 * time.Microsecond
 	// viewerClock puts the wrap of the feedback's 24-bit reference time 5 s after the join.
 	viewerClock = referenceUnit<<24 - 5*second
 )
@@ -29,6 +31,10 @@ type viewer struct {
 	reportedEnd repair.Seq
 	received    int
 	delay       time.Duration
+
+	stalledTill, stallsAgain time.Duration
+	unread                   []packet
+	readAt                   mono.Time
 }
 
 func newViewer(r *rig) *viewer {
@@ -40,7 +46,17 @@ func newViewer(r *rig) *viewer {
 }
 
 func (v *viewer) step() {
-	v.net.toViewer.due(v.now, v.receive)
+	v.net.toViewer.due(v.now, v.arrive)
+	if !v.stalls.busy {
+		v.mayStall()
+	}
+	if v.stalled() {
+		return
+	}
+	for ; len(v.unread) > 0 && v.readAt <= v.now && !v.stalled(); v.unread = v.unread[1:] {
+		v.readAt = max(v.readAt, v.now.Add(-ms)).Add(readTime)
+		v.receive(v.unread[0], v.readAt)
+	}
 	if v.elapsed()%(10*ms) == 0 {
 		v.askForRepairs()
 	}
@@ -57,9 +73,28 @@ func (v *viewer) step() {
 	}
 }
 
-func (v *viewer) receive(p packet) {
-	arrival := v.net.toViewer.at
+func (v *viewer) stalled() bool { return v.elapsed() < v.stalledTill }
+
+func (v *viewer) mayStall() {
+	about := func(d time.Duration) time.Duration { return time.Duration((1 + v.random.Float64()) / 2 * float64(d)) }
+	if s, at := v.stalls, v.elapsed(); at >= max(s.from, v.stallsAgain) && at < s.till && v.random.IntN(3) == 0 {
+		v.stalledTill = at + about(s.stall)
+		v.stallsAgain = v.stalledTill + about(s.between)
+	}
+}
+
+func (v *viewer) arrive(p packet) {
+	switch {
+	case len(v.unread) == 0 && !v.stalled():
+		v.receive(p, v.net.toViewer.at)
+	case v.stalls.buffer == 0 || len(v.unread) < v.stalls.buffer:
+		v.unread = append(v.unread, p)
+	}
+}
+
+func (v *viewer) receive(p packet, arrival mono.Time) {
 	v.recorder.Record(2, uint16(p.seq), (arrival.Sub(mono.Start) + viewerClock).Microseconds())
+	v.mayStall()
 	v.delay = arrival.Sub(p.sentAt)
 	if p.frame == nil {
 		return

@@ -80,12 +80,30 @@ var squeezedTrials = []namedTrial{
 	{"falls to 3.5, reports only", squeezed(tidewater).with(func(t *trial) { t.feedback = reportsOnly })},
 }
 
+// stallingTrials are fast links to a viewer whose process is starved, until second 13 at the latest.
+var stallingTrials = []namedTrial{
+	{"stalls as it joins", stalling(stalls{0, 200 * ms, 1500 * ms, 0, 0, true})},
+	{"starved as it joins", stalling(stalls{0, 3 * second, 400 * ms, 40 * ms, 0, true})},
+	{"stalls once", stalling(stalls{10 * second, 11 * second, 2 * second, 0, 0, true})},
+	{"stalls once, small buffer", stalling(stalls{10 * second, 11 * second, 2 * second, 0, 90, true})},
+	{"starved", stalling(stalls{4 * second, 12 * second, 400 * ms, 60 * ms, 0, true})},
+	{"starved briefly", stalling(stalls{4 * second, 12 * second, 120 * ms, 20 * ms, 0, true})},
+	{"starved, small buffer", stalling(stalls{4 * second, 12 * second, 300 * ms, 200 * ms, 90, true})},
+}
+
+func stalling(s stalls) trial {
+	return trial{sources: []source{game, caster, caster}, path: fast, length: 20 * second, stalls: s}
+}
+
 var otherTrials = []namedTrial{
 	{"1 Mbit/s", steady(gameOnly, pathOf(link.Mbit, 200*ms))},
 	{"2.2 Mbit/s, 4 streams", steady(gameMix, pathOf(2200*link.Kbit, 100*ms))},
 	{"8.5 Mbit/s", steady(gameOnly, pathOf(8500*link.Kbit, 100*ms))},
 	{"huge keyframes", steady([]source{{30, []int{1436e3}, 300, keyPeriod}}, pathOf(10*link.Mbit, 20*ms))},
 	{"huge keyframes, slight jitter", steady([]source{{30, []int{1436e3}, 300, keyPeriod}}, pathOf(10*link.Mbit, 30*ms).with(func(p *path) { p.Jitter = 4 * ms }))},
+	{"huge keyframes, stalling viewer", steady([]source{{30, []int{1436e3}, 300, keyPeriod}}, pathOf(10*link.Mbit, 30*ms)).with(func(t *trial) {
+		t.stalls = stalls{till: t.length, stall: 40 * ms, between: 40 * ms}
+	})},
 	{"rare keyframes, jitter", steady([]source{{30, caster.rates, 8, 20 * second}}, fast.with(func(p *path) { p.Jitter = 30 * ms }))},
 	{"unlucky start", steady(gameOnly, pathOf(100*link.Kbit, 200*ms)).with(func(t *trial) { t.changes = map[time.Duration]path{200 * ms: fast} })},
 	{"swinging", steady(gameOnly, fast).with(func(t *trial) {
@@ -96,6 +114,8 @@ var otherTrials = []namedTrial{
 	})},
 	{"route 150 ms longer", squeezed(fast.with(func(p *path) { p.Delay = 170 * ms }))},
 	{"always policed", steady(gameOnly, fast.with(func(p *path) { p.policer = 3500 * link.Kbit }))},
+	{"policed for 70 s", trial{sources: gameOnly, path: fast.with(func(p *path) { p.policer = 3500 * link.Kbit }), length: 100 * second,
+		changes: map[time.Duration]path{70 * second: fast}}},
 	{"one layer, 20% loss", squeezed(fast.losing(0.2, 1)).with(func(t *trial) { t.sources = []source{{60, []int{6e6}, 8, keyPeriod}} })},
 	{"reports only, 2% bursty", steady(gameOnly, fast.losing(0.02, 4)).with(func(t *trial) { t.feedback = reportsOnly })},
 	{"reports only, 3.5", steady(gameOnly, tidewater).with(func(t *trial) { t.feedback = reportsOnly })},
