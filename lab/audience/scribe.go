@@ -35,7 +35,9 @@ func (s *scribe) Admitted(now mono.Time, _ int, grant *dial.Grant) {
 	s.sessions = append(s.sessions, s.Viewer.Admitted(s.viewer.audience.time(now), grant.Node, grant.NotLive))
 }
 
-func (s *scribe) Connected(now mono.Time) { s.viewer.actAt = s.viewer.spec.Conduct.begins(now) }
+func (s *scribe) Connected(now mono.Time) {
+	s.viewer.actAt, s.viewer.surveyAt = s.viewer.spec.Conduct.begins(now), now.Add(surveyAfter)
+}
 
 func (s *scribe) Frame(now mono.Time, stream int, codec media.Codec, frame *assemble.Frame) {
 	if codec == media.Opus {
