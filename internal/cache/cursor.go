@@ -2,6 +2,7 @@ package cache
 
 import (
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -249,3 +250,5 @@ func (c *Cursor) Wish(now mono.Time) *Track {
 	}
 	return nil
 }
+
+func (c *Cursor) Warm() { runtime.KeepAlive(int64(c.stop) + c.next); runtime.KeepAlive(c.publication) }

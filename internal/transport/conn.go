@@ -186,3 +186,5 @@ func (c *Conn) hangUp() {
 		}
 	})
 }
+
+func (c *Conn) Warm(ssrc uint32) { c.keys.out.ROC(ssrc) }
