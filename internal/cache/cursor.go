@@ -2,7 +2,6 @@ package cache
 
 import (
 	"math"
-	"runtime"
 	"slices"
 	"time"
 
@@ -250,5 +249,3 @@ func (c *Cursor) Wish(now mono.Time) *Track {
 	}
 	return nil
 }
-
-func (c *Cursor) Warm() { runtime.KeepAlive(int64(c.stop) + c.next); runtime.KeepAlive(c.publication) }

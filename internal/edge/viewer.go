@@ -125,7 +125,6 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 			return now.Add(settleTime)
 		}
 	}
-	v.warm(conn)
 	ignored, fed := v.ignoredFor(now, conn), v.edge.fed(now)
 	if ignored > unansweredLimit || v.hasLeft(now, fed) {
 		conn.Close()
@@ -203,19 +202,4 @@ func (v *viewer) Closed() {
 	}
 	// The shard's batch may point at a line long after, and its history would keep megabytes of old frames alive.
 	clear(v.streams)
-}
-
-func (v *viewer) warm(conn *transport.Conn) {
-	v.link.Warm()
-	for i := range v.streams {
-		s := &v.streams[i]
-		s.frames.Warm()
-		s.video.Warm()
-		if s.sound != nil {
-			s.sound.line.Warm()
-		}
-	}
-	for i := range v.streams {
-		conn.Warm(v.streams[i].video.SSRC)
-	}
 }

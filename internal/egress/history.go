@@ -6,20 +6,14 @@ import "spillway.example/spillway/internal/repair"
 const historyFrames = 128
 
 // history is a line's latest frames. They are shared, so it costs 24 bytes a frame and nothing per packet.
-// The count stays beside the line, so that adding a frame waits for no memory that has gone cold.
 type history struct {
-	frames *[historyFrames]sentFrame // nil on an audio line
+	frames [historyFrames]sentFrame
 	count  uint
 }
 
 func (h *history) add(f sentFrame) {
 	h.frames[h.count%historyFrames] = f
 	h.count++
-}
-
-func (h *history) forget() {
-	clear(h.frames[:])
-	h.count = 0
 }
 
 // find returns the frame that a packet was part of, or nil. Most requests are for the newest few.

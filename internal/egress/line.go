@@ -3,7 +3,6 @@ package egress
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"slices"
 
 	"spillway.example/spillway/internal/media"
@@ -30,7 +29,7 @@ type Line struct {
 
 	sending sentFrame // the frame in hand
 	offset  int       // how many of its packets have been taken
-	history history
+	history *history  // nil on an audio line
 
 	key             repair.Seq // the first packet of the latest keyframe
 	opened          repair.Seq // its transport number, zero until it has left, or repaired
@@ -73,7 +72,7 @@ func NewAudioLine(offered offer.Line) Line {
 // NewVideoLine returns a line that remembers what it has sent.
 func NewVideoLine(offered offer.Line) Line {
 	l := NewAudioLine(offered)
-	l.history.frames, l.delayID = new([historyFrames]sentFrame), offered.PlayoutDelay
+	l.history, l.delayID = new(history), offered.PlayoutDelay
 	if slices.ContainsFunc(offered.Formats, func(f offer.Format) bool { return f.RTXPayloadType == 0 }) {
 		l.exact, l.numberID = true, 0
 	}
@@ -102,7 +101,7 @@ func (l *Line) Begin(f *media.Frame, stamp media.Position) {
 		return
 	}
 	l.sending, l.offset = sentFrame{f, l.seq, stamp.Timestamp(f.Codec)}, 0
-	if l.history.frames != nil {
+	if l.history != nil {
 		l.history.add(l.sending)
 		if f.Key {
 			l.key, l.opened = l.seq, 0
@@ -121,15 +120,4 @@ func (l *Line) Tail() (seq uint16, number repair.Seq) { return uint16(l.seq - 1)
 
 // Reopen gives up all that was sent, so that none of it can be repaired into a
 // picture any more.
-func (l *Line) Reopen() {
-	l.sending, l.opened = sentFrame{}, 0
-	l.history.forget()
-}
-
-func (l *Line) Warm() {
-	x := l.seq + l.tail + repair.Seq(l.SSRC)
-	if l.history.frames != nil {
-		x += l.history.frames[l.history.count%historyFrames].first
-	}
-	runtime.KeepAlive(x)
-}
+func (l *Line) Reopen() { l.sending, l.opened, *l.history = sentFrame{}, 0, history{} }

@@ -12,7 +12,6 @@
 package lastmile
 
 import (
-	"runtime"
 	"time"
 
 	"spillway.example/spillway/internal/mono"
@@ -209,7 +208,3 @@ func rateOf(bytes int, d time.Duration) float64 { return float64(bytes) * 8e9 / 
 
 // bytesIn returns the bytes that rate moves in d.
 func bytesIn(d time.Duration, rate float64) float64 { return float64(d) * rate / 8e9 }
-
-func (l *Link) Warm() {
-	runtime.KeepAlive(l.pacer.rate + l.pacer.unused + l.capacity.rate + float64(l.reports.sent) + float64(l.ledger.trains[l.ledger.newest%keptTrains].first) + float64(l.ledger.received[uint64(l.ledger.sent)/64%keptWords]&1) + float64(l.ledger.passed[uint64(l.ledger.sent)/64%keptWords]&1))
-}

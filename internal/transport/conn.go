@@ -186,5 +186,3 @@ func (c *Conn) hangUp() {
 		}
 	})
 }
-
-func (c *Conn) Warm(ssrc uint32) { c.keys.out.ROC(ssrc) }
