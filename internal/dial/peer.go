@@ -55,10 +55,16 @@ type Peer struct {
 	config  transport.DTLSConfig
 	dtls    *transport.DTLS
 	keys    *transport.Keys
-	early   [][]byte
+	early   []earlyPacket
 	header  rtp.Header
 	settled bool
 	over    bool
+}
+
+// earlyPacket keeps its time. Reported as having come all at once, a viewer's first packets would make any link look fast.
+type earlyPacket struct {
+	arrived  mono.Time
+	datagram []byte
 }
 
 // NewPeer prepares a session. Its first Tick sends the first checks.
@@ -115,7 +121,7 @@ func (p *Peer) Receive(now mono.Time, from transport.Candidate, datagram []byte)
 		if p.keys != nil {
 			p.open(now, kind, datagram)
 		} else if p.dtls != nil && len(p.early) < maxEarly {
-			p.early = append(p.early, bytes.Clone(datagram))
+			p.early = append(p.early, earlyPacket{now, bytes.Clone(datagram)})
 		}
 	}
 }
@@ -150,7 +156,7 @@ func (p *Peer) finishHandshake(now mono.Time, keys *transport.Keys, err error) {
 	p.keys, p.ice.secured = keys, true
 	p.handler.Connected(now)
 	for _, packet := range p.early {
-		p.Receive(now, p.ice.path, packet)
+		p.Receive(packet.arrived, p.ice.path, packet.datagram)
 	}
 	p.early = nil
 }

@@ -252,6 +252,22 @@ func TestMovesAtOnceWhenTheEdgeSaysGoodbye(t *testing.T) {
 	})
 }
 
+func TestPacketsThatBeatTheKeysAreReportedAsTheyCame(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.door = func(string) (*dial.Grant, error) {
+			grant := w.grant()
+			w.edges[0].slowKeys = 2*frameTime + oneWay
+			return grant, nil
+		}
+		w.run(2 * time.Second)
+		var spread time.Duration
+		for _, delta := range ofType[*rtcp.TransportLayerCC](w.edges[0].feedback)[0].RecvDeltas[1:] {
+			spread += time.Duration(delta.Delta) * time.Microsecond
+		}
+		within(w.t, "spread of the first report", spread, frameTime, 3*frameTime)
+	})
+}
+
 func TestABurstOfLossInTheHandshakeIsNoDeadEdge(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.door = func(string) (*dial.Grant, error) {

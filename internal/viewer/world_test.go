@@ -202,10 +202,11 @@ type edge struct {
 
 	dead, unfed bool
 	lose        func(number uint16) bool
-	burst       int // how many of the viewer's datagrams are lost after its first check
-	from        int // if set, the frame to start at
-	late        int // frames by which it trails
-	drainAfter  int // if set, the frame that it names as the cursor
+	burst       int           // how many of the viewer's datagrams are lost after its first check
+	from        int           // if set, the frame to start at
+	slowKeys    time.Duration // how long each of its flights is held up
+	late        int           // frames by which it trails
+	drainAfter  int           // if set, the frame that it names as the cursor
 
 	next                     int // frame
 	number, repairs, overall uint16
@@ -269,7 +270,7 @@ func (e *edge) handshake(datagram []byte) {
 			Identity: e.identity, RemoteFingerprint: e.identity.Fingerprint(),
 			Send: func(datagram []byte) {
 				datagram = bytes.Clone(datagram)
-				e.Post(func(mono.Time) { e.toViewer(datagram) })
+				e.at(e.now.Add(e.slowKeys), func(mono.Time) { e.toViewer(datagram) })
 			},
 			Done: func(keys *transport.Keys, _ error) {
 				e.Post(func(mono.Time) { e.keys, e.next = keys, max(e.from, e.live()/group*group) })
