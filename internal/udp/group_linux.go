@@ -13,9 +13,13 @@ import (
 	"spillway.example/spillway/internal/mono"
 )
 
-// groupStride holds the largest train. It is no power of two, so that the
-// buffers' first bytes do not all fall into the same cache sets.
-const groupStride = 1<<16 + 21*64
+const (
+	// groupStride holds the largest train. It is no power of two, so that the
+	// buffers' first bytes do not all fall into the same cache sets.
+	groupStride = 1<<16 + 21*64
+	// expectedFiles is about what one process can keep busy. Where the limit is lower, the table grows as needed.
+	expectedFiles = 1 << 14
+)
 
 // Group is thousands of client sockets that one goroutine reads by polling.
 // Nothing ever waits on them, so a datagram wakes no thread; on loopback the
@@ -47,6 +51,10 @@ func NewGroup() (*Group, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("epoll: %w", err)
+	}
+	// Each doubling of the table of open files would hold up every Open for some 30 ms, so it is grown now.
+	if highest, err := unix.FcntlInt(uintptr(epoll), unix.F_DUPFD_CLOEXEC, expectedFiles); err == nil {
+		unix.Close(highest)
 	}
 	g := &Group{epoll: epoll, members: map[*Member]struct{}{}, buffers: make([]byte, ReadBatch*groupStride)}
 	for i := range ReadBatch {

@@ -160,7 +160,9 @@ func (a *Audience) Edges() map[string]int {
 func (a *Audience) Health(name string) record.Part {
 	part := record.Part{Name: name}
 	for _, w := range a.workers {
-		part.Lag = max(part.Lag, record.ToMillis(time.Duration(w.worstLag.Load())))
+		if lag := record.ToMillis(time.Duration(w.worstLag.Load())); lag > part.Lag {
+			part.Lag, part.LagAt = lag, a.config.Judge.Clock(a.time(mono.Time(w.worstLagAt.Load())))
+		}
 		part.Dropped += w.dropped.Load()
 	}
 	return part

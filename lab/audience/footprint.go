@@ -4,7 +4,6 @@ import (
 	"reflect"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 	"unsafe"
 )
@@ -21,7 +20,7 @@ const (
 // seldom names the fields, here and in the packages below, that a sound packet does not touch. They are left out for speed alone.
 var seldom = []string{
 	"spec", "up", "config", "doors", "random", "past", "formats", "slots", "Sessions", "Gaps", "Late",
-	"candidates", "sent", "out", "mkis", "dec", "srtcpCipher", "srtcpSessionSalt", "srtcpSSRCStates",
+	"candidates", "sent", "out", "dec", "srtcpCipher", "srtcpSessionSalt", "srtcpSSRCStates",
 }
 
 // footprint points into each cache line of the objects that make up a viewer.
@@ -87,7 +86,7 @@ func (s *surveyor) walk(v reflect.Value) {
 			}
 		}
 	case reflect.Map:
-		if s.meets(v) {
+		if v.Type().Key().Kind() == reflect.Uint32 && s.meets(v) { // only maps by SSRC: to walk one that is shared would be fatal
 			s.list(v.UnsafePointer(), 1)
 			for _, value := range v.Seq2() {
 				s.walk(value)
@@ -114,7 +113,7 @@ func (s *surveyor) list(start unsafe.Pointer, size uintptr) {
 
 func hasLock(t reflect.Type) bool {
 	for i := 0; t.Kind() == reflect.Struct && i < t.NumField(); i++ {
-		if t.Field(i).Type == reflect.TypeFor[sync.Mutex]() {
+		if t.Field(i).Type.PkgPath() == "sync" {
 			return true
 		}
 	}

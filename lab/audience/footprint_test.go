@@ -15,14 +15,14 @@ func TestSurveyKeepsToWhatIsOwned(t *testing.T) {
 	type whole struct {
 		self           *whole
 		boxed          any
-		keyed          map[int]*part
+		keyed          map[uint32]*part
 		listed         []*part
 		config, worker *part
 		shared         *shared
 	}
 	parts := make([]part, 6)
 	w := &whole{
-		boxed: &parts[0], keyed: map[int]*part{1: &parts[1]}, listed: []*part{nil, &parts[2]},
+		boxed: &parts[0], keyed: map[uint32]*part{1: &parts[1]}, listed: []*part{nil, &parts[2]},
 		config: &parts[3], worker: &parts[4], shared: &shared{mu: sync.Mutex{}, part: &parts[5]},
 	}
 	w.self = w

@@ -16,9 +16,10 @@ type path struct {
 	overtaking     bool
 	reliable       bool // the viewer uses TCP
 	cut            link.Direction
-	entered        mono.Time // when the last packet entered the downlink
-	bytes, packets int64     // that came from servers
-	held           parcels   // on the downlink, if it is overtaking
+	entered        mono.Time     // when the last packet entered the downlink
+	pause          time.Duration // before its train
+	bytes, packets int64         // that came from servers
+	held           parcels       // on the downlink, if it is overtaking
 	down, up       link.Model
 }
 

@@ -7,8 +7,12 @@ import (
 	"spillway.example/spillway/internal/viewer"
 )
 
-// maxPatience bounds how long a datagram lies unread behind a long link, since that counts as the lab's lag.
-const maxPatience = 30 * time.Millisecond
+const (
+	// maxPatience bounds how long a datagram lies unread behind a long link, since that counts as the lab's lag.
+	maxPatience = 30 * time.Millisecond
+	// sparse is a pause between trains after which waiting for another does not pay: the kernel's copy only goes cold.
+	sparse = 2 * maxPatience
+)
 
 // Viewer is one member of an audience. It belongs to one worker. The fields that every packet touches come first.
 type Viewer struct {
@@ -160,7 +164,7 @@ func (v *Viewer) plan() {
 	s := &v.worker.seats[v.seat]
 	s.visit, s.patience = mono.Never, 0
 	// A handshake is worked out in real time, and two sessions' packets have to be taken in turn.
-	if len(v.wires) == 1 && v.wires[0].established {
+	if len(v.wires) == 1 && v.wires[0].established && v.path.pause < sparse {
 		s.patience = min(v.path.delay*3/2, maxPatience)
 	}
 	if timer := min(v.path.held.next(), v.due); timer != mono.Never {

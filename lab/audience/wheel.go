@@ -39,7 +39,7 @@ func (w *wheel[T]) turn(now mono.Time, fire func(step mono.Time, thing T)) {
 	for w.next <= now {
 		step, slot, kept := w.next, w.slot(w.next), 0
 		w.next = step.Add(wheelStep)
-		for i := 0; i < len(*slot); i++ {
+		for i := 0; i < len(*slot); i++ { //nolint:intrange // fire may lengthen the slot
 			if e := (*slot)[i]; e.step == step {
 				fire(step, e.thing)
 			} else {

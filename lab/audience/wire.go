@@ -50,8 +50,11 @@ func (w *wire) enter(at mono.Time, from transport.Candidate, datagram []byte) {
 		return
 	}
 	v.worker.oldest = min(v.worker.oldest, at)
-	if v.untold && at.Sub(path.entered) > wheelStep {
-		v.tick() // the core reacts to one train before the next comes
+	if pause := at.Sub(path.entered); pause > wheelStep {
+		path.pause = pause
+		if v.untold {
+			v.tick() // the core reacts to one train before the next comes
+		}
 	}
 	path.bytes, path.packets, path.entered = path.bytes+int64(len(datagram)), path.packets+1, max(path.entered, at)
 	arrival, copies := path.down.Send(path.entered, len(datagram))

@@ -33,7 +33,7 @@ type worker struct {
 
 	tasks mailbox.Box[func()]
 
-	worstLag, dropped atomic.Int64
+	worstLag, worstLagAt, dropped atomic.Int64
 }
 
 // seat is what a worker needs to plan a viewer's next visit. The seats lie together and stay
@@ -79,7 +79,10 @@ func (w *worker) pass() {
 	w.visits.turn(w.now, w.visit)
 
 	if lag := int64(mono.Now().Sub(w.oldest)); !w.closing {
-		w.worstLag.Store(max(w.worstLag.Load(), lag))
+		if lag > w.worstLag.Load() {
+			w.worstLag.Store(lag)
+			w.worstLagAt.Store(int64(w.oldest))
+		}
 		w.dropped.Store(int64(w.sockets.Drops()) + w.unopened)
 	}
 }

@@ -38,6 +38,9 @@ type Desk struct {
 // NewAudience returns an audience whose times count from start.
 func NewAudience(start time.Time) *Audience { return &Audience{start: start} }
 
+// Clock returns a moment as the record has it.
+func (a *Audience) Clock(t time.Time) record.Millis { return record.ToMillis(t.Sub(a.start)) }
+
 // Desk opens another desk.
 func (a *Audience) Desk() *Desk {
 	a.mu.Lock()

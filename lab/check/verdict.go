@@ -153,7 +153,11 @@ func (t *trial) doubts() []string {
 	var doubts []string
 	for _, part := range t.Parts {
 		if part.Lag > maxLabLag {
-			doubts = append(doubts, fmt.Sprintf("%s lagged by %v; the limit is %v", part.Name, part.Lag, maxLabLag))
+			when := ""
+			if part.LagAt != 0 {
+				when = fmt.Sprintf(" at %.1f s", part.LagAt.Seconds())
+			}
+			doubts = append(doubts, fmt.Sprintf("%s lagged by %v%s; the limit is %v", part.Name, part.Lag, when, maxLabLag))
 		}
 		if part.Dropped > 0 {
 			doubts = append(doubts, fmt.Sprintf("%s dropped %d packets in its own sockets", part.Name, part.Dropped))

@@ -69,6 +69,7 @@ type Record struct {
 type Part struct {
 	Name    string  `json:"name"`
 	Lag     Millis  `json:"lag,omitempty"`     // the longest that it left a packet or a timer waiting
+	LagAt   Millis  `json:"lag_at,omitempty"`  // when that was, if it knows
 	Dropped int64   `json:"dropped,omitempty"` // packets lost in its own sockets and queues
 	Cores   float64 `json:"cores,omitempty"`   // the CPU that it used, on average
 	// FastestTrip is the least time from a frame's send stamp to its arrival,

@@ -183,6 +183,8 @@ func (c *crowd) cut(edges []string, doorOf func(node string) string, way link.Di
 func (c *crowd) close() *record.Record {
 	c.audience.Close()
 	health := c.audience.Health(fmt.Sprintf("audience-%d", c.shard.Index))
-	health.Lag = max(health.Lag, record.ToMillis(c.tardy))
+	if tardy := record.ToMillis(c.tardy); tardy > health.Lag {
+		health.Lag, health.LagAt = tardy, 0
+	}
 	return c.judge.Record(time.Now(), health)
 }
