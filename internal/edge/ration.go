@@ -13,8 +13,8 @@ const (
 	// Late ticks send more at a time, which is cheaper, so some lag is a shard adapting. Layers are given
 	// out as far as aimedLag, and taken back only beyond strainedLag.
 	easyLag     = 35 * time.Millisecond
-	aimedLag    = 60 * time.Millisecond
-	strainedLag = 110 * time.Millisecond
+	aimedLag    = 80 * time.Millisecond
+	strainedLag = 160 * time.Millisecond
 	// Shares of its time for which a shard with little lag is busy. Below the first it denies
 	// no layer, and below the second refuses nobody. At the third it has no time to spare.
 	idleBusy, easyBusy, fullBusy = 0.5, 0.8, 0.9
@@ -33,7 +33,7 @@ const (
 	// While a shard grows by this share a second, its strain is put down to handshakes, which end
 	// by themselves. Settled viewers are then spared, unless the lag threatens their pictures.
 	surgeShare = 0.04
-	direLag    = 200 * time.Millisecond
+	direLag    = 220 * time.Millisecond
 	// The handshakes of a dead edge's viewers shrink the budget for about this long, which is no reason to refuse anyone.
 	burstLasts = 4 * time.Second
 	// For this long after it has had no room, a shard admits only those whom it can give all that they ask.
@@ -145,8 +145,8 @@ func (r *ration) budget(viewers int, strain transport.Strain) budget {
 	b := budget{rate: math.Inf(1), perSeat: seatCost, strained: strain.Lag > strainedLag, limit: errProcessor}
 	b.ample = strain.Lag < easyLag && strain.Busy < easyBusy
 	if !b.ample || strain.Busy > idleBusy {
-		// The time between visits grows about as the cube of the load (journal/shedding.md).
-		growth := math.Cbrt(float64(longestTick+aimedLag) / float64(longestTick+strain.Lag))
+		// The time between visits grows about as the fourth power of the load (journal/shedding.md).
+		growth := math.Pow(float64(longestTick+aimedLag)/float64(longestTick+strain.Lag), 0.25)
 		if !b.strained {
 			growth = max(growth, fullBusy/strain.Busy)
 		}
