@@ -56,6 +56,8 @@ func (e *Edge) closedTo(moved bool) error {
 		return signal.Refuse(signal.Draining, "the edge is being emptied")
 	case !e.fed(mono.Now()), moved && !e.fedWithin(mono.Now(), starvedAfter):
 		return signal.Refuse(signal.Unfed, "the edge reaches no origin")
+	case e.shedder.refuses(e.roster.len()):
+		return errBitrate
 	case e.crowded(moved):
 		return errCrowded
 	}

@@ -42,7 +42,6 @@ type Upstream interface {
 type Config struct {
 	Endpoint *transport.Endpoint
 	Seats    int // SeatsPerShard for each shard if zero
-	Bitrate  int // the most to send in all, in bit/s; unlimited if zero
 	Log      *slog.Logger
 }
 
@@ -57,6 +56,7 @@ type Edge struct {
 
 	roster   roster
 	governor governor
+	shedder  shedder
 	reach    reach
 	draining atomic.Bool
 	starts   recentTimes // from offer to first frame
@@ -72,7 +72,7 @@ func New(config Config) *Edge {
 		endpoint: config.Endpoint, seats: cmp.Or(config.Seats, SeatsPerShard*shards), log: cmp.Or(config.Log, slog.Default()),
 		shards: make([]shardState, shards), stop: make(chan struct{}),
 	}
-	e.governor.init(shards, config.Bitrate)
+	e.governor.init(shards)
 	e.running.Go(e.govern)
 	return e
 }

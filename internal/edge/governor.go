@@ -37,11 +37,8 @@ type door struct {
 	most float64 // viewers beyond which newcomers are refused
 }
 
-func (g *governor) init(shards, bitrate int) {
+func (g *governor) init(shards int) {
 	g.rations, g.claims = make([]ration, shards), make([]claims, shards)
-	for i := range g.rations {
-		g.rations[i].bitrate = float64(bitrate / shards)
-	}
 	g.tick.Store(int64(shortestTick))
 	g.door.Store(&door{most: math.Inf(1)})
 }
@@ -55,6 +52,7 @@ func (e *Edge) govern() {
 			return
 		case <-ticker.C:
 		}
+		e.shed(e.endpoint.Stats().Held)
 		wasLowering := e.governor.lowering()
 		e.governor.update(mono.Now(), &e.roster, e.endpoint.ShardStats)
 		if lowering := e.governor.lowering(); lowering != wasLowering {

@@ -136,8 +136,8 @@ func (r *ration) measure(all claims, stats transport.Stats) {
 	}
 	r.sent += (sent - r.sent) * weight
 	r.viewers += (float64(len(all)) - r.viewers) / 4
-	r.wire += (float64(stats.Bytes-r.bytes)*8/governEvery.Seconds() - r.wire) / 4
-	r.bytes = stats.Bytes
+	r.wire += (float64(stats.Charged-r.bytes)*8/governEvery.Seconds() - r.wire) / 4
+	r.bytes, r.bitrate = stats.Charged, float64(stats.Limit)
 }
 
 // budget returns the tighter of the two limits, for so many viewers.

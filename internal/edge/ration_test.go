@@ -24,7 +24,8 @@ var modelRates = [bottom + 1]int64{7e6, 3e6, 1.5e6}
 
 func newModel(capacity float64, bitrate int) *model {
 	m := &model{now: mono.Time(time.Hour), capacity: capacity, deepest: 1 << 30}
-	m.init(1, bitrate)
+	m.init(1)
+	m.stats.Limit = bitrate
 	return m
 }
 
@@ -56,7 +57,7 @@ func (m *model) run(d time.Duration, perSecond int) {
 				m.deepest = min(m.deepest, v.number)
 			}
 			work += float64(v.claim.sent.Load()) + seatCost
-			m.stats.Bytes += uint64(float64(v.claim.sent.Load()) * leastOverhead * governEvery.Seconds() / 8)
+			m.stats.Charged += uint64(float64(v.claim.sent.Load()) * leastOverhead * governEvery.Seconds() / 8)
 		}
 		load := work / (m.capacity * (float64(modelRates[0]) + seatCost))
 		lag := min(max(load-0.85, 0)*float64(strainedLag)/0.15, float64(250*time.Millisecond))

@@ -16,6 +16,8 @@ type shardState struct {
 	menu    menu
 	reports []byte
 
+	repairDebt repairBudget // never above zero
+
 	repairs, requests atomic.Uint64
 	layers            [media.MaxLayers]atomic.Int64
 }

@@ -118,6 +118,7 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		v.claim.lodge(conn.Shard())
 		v.edge.reach.confirm()
 		v.link = lastmile.NewLink(now, rand.Uint64(), v.streams[0].video.Numbered())
+		v.link.Observer = conn
 		if !v.browser {
 			v.link.BeGentle()
 		}
@@ -179,7 +180,8 @@ func (v *viewer) send(now mono.Time, conn outlet) {
 		return
 	}
 	v.link.Sent(now, sent.First, sent.Numbered, sent.Bytes)
-	v.repairs.earn(sent.Fresh)
+	v.repairs.earn(sent.Fresh, mostRepairs)
+	v.shard.repairDebt.earn(sent.Fresh, 0)
 	if sent.Fresh > 0 { // a client may drop a repair unseen, so that is no sign of life
 		v.sent = now
 	}

@@ -34,8 +34,15 @@ const (
 	feedbackTimeout = 2 * time.Second
 )
 
+// Observer hears what feedback says of each train.
+type Observer interface {
+	Delivered(sentAt mono.Time, received, lost int)
+}
+
 // Link is what an edge knows of the path to one viewer.
 type Link struct {
+	Observer Observer // may be nil
+
 	transportCC bool
 	patientTill mono.Time // Never until the first packet
 	feedbackAt  mono.Time // the last transport-cc feedback; zero if none has come
@@ -94,6 +101,9 @@ func (l *Link) TransportFeedback(now mono.Time, packet []byte) {
 }
 
 func (l *Link) learn(now mono.Time, t *fate) {
+	if l.Observer != nil {
+		l.Observer.Delivered(t.sentAt, int(t.received), int(t.lost))
+	}
 	former := l.capacity.rate
 	queue := l.capacity.observe(t)
 	why, delivered := l.detector.observe(t, queue, l.limit.wary(now))

@@ -90,6 +90,7 @@ func (s series) endpoint(stats transport.Stats) {
 	s.gauge("sessions", "Senders' and viewers' sessions.", float64(stats.Sessions))
 	s.gauge("shard_busy_ratio", "The share of its time that the busiest shard works.", stats.Busy)
 	s.gauge("shard_lag_seconds", "How late the worst shard runs.", stats.Lag.Seconds())
+	s.gauge("send_limit_bits_per_second", "What sending is held to, by --max-mbit or by loss on the path; 0 if nothing.", float64(stats.Limit))
 }
 
 func (s series) edge(stats edge.Stats) {

@@ -36,6 +36,7 @@ type Conn struct {
 	flight    [][]byte // handshake datagrams that wait in the lobby
 	early     [][]byte
 
+	voter   voter
 	booking booking
 	urgency Urgency // of the tick being booked
 }
@@ -122,6 +123,11 @@ func (c *Conn) Heard() mono.Time { return c.heard }
 
 // Shard returns the index of the owning shard, by which a handler can find state that it shares with its neighbours.
 func (c *Conn) Shard() int { return c.shard().index }
+
+// Delivered takes the peer's word on packets that left together. The shard slows down if many peers lose theirs at once.
+func (c *Conn) Delivered(sentAt mono.Time, received, lost int) {
+	c.shard().throttle.report(&c.voter, sentAt, received, lost)
+}
 
 // Backlogged reports whether the peer is on TCP and has stopped taking what we send.
 func (c *Conn) Backlogged() bool { return c.path.stream != nil && c.path.stream.backlogged() }

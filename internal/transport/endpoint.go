@@ -67,12 +67,13 @@ func listen(config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	addr := netip.AddrPortFrom(config.Addr.Addr(), e.tcp.Addr().(*net.TCPAddr).AddrPort().Port())
-	for range config.shardCount() {
+	shared := &bottleneck{stated: float64(config.Bitrate), shards: config.shardCount()}
+	for range shared.shards {
 		socket, err := udp.Listen(addr, udp.Options{ReusePort: true, Unsegmented: config.Unsegmented, Log: config.Log})
 		if err != nil {
 			return nil, errors.Join(err, e.Close())
 		}
-		e.shards = append(e.shards, newShard(e, socket, config.Bitrate/config.shardCount()))
+		e.shards = append(e.shards, newShard(e, socket, shared))
 	}
 	e.candidates = candidates(addr, config.Announce)
 	for _, s := range e.shards {
@@ -165,7 +166,8 @@ func (e *Endpoint) forget(s *Session) {
 type Stats struct {
 	udp.Stats
 	Sessions int
-	Strain   // of the worst shard
+	Pace
+	Strain // of the worst shard
 }
 
 // Stats returns the endpoint's figures.
@@ -175,6 +177,7 @@ func (e *Endpoint) Stats() Stats {
 	e.mu.RUnlock()
 	for _, s := range e.shards {
 		stats.Stats = stats.Add(s.socket.Stats())
+		stats.Pace = stats.with(s.throttle.read())
 	}
 	return stats
 }
@@ -182,7 +185,7 @@ func (e *Endpoint) Stats() Stats {
 // ShardStats returns one shard's figures, but for its sessions.
 func (e *Endpoint) ShardStats(shard int) Stats {
 	s := e.shards[shard]
-	return Stats{Stats: s.socket.Stats(), Strain: s.meter.read()}
+	return Stats{Stats: s.socket.Stats(), Strain: s.meter.read(), Pace: s.throttle.read()}
 }
 
 // Strain returns that of the worst shard.

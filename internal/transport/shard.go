@@ -46,8 +46,8 @@ type shard struct {
 	mail mailbox.Box[func(now mono.Time)]
 }
 
-func newShard(e *Endpoint, socket *udp.Socket, bitrate int) *shard {
-	return &shard{endpoint: e, index: len(e.shards), socket: socket, throttle: throttle{bitrate: bitrate}, routes: map[path]*Session{}}
+func newShard(e *Endpoint, socket *udp.Socket, shared *bottleneck) *shard {
+	return &shard{endpoint: e, index: len(e.shards), socket: socket, throttle: throttle{path: shared}, routes: map[path]*Session{}}
 }
 
 func (s *shard) run() {
@@ -58,6 +58,7 @@ func (s *shard) run() {
 		now := s.tick()
 		s.flush()
 		s.meter.worked(start, now)
+		s.throttle.publish(now, s.agenda.next())
 		due := max(s.agenda.next(), s.throttle.freeAt)
 		turn := s.lobby.admit(now, now.Sub(due))
 		if idle := min(due, turn).Sub(now); !unread && idle > 0 && !s.stopped {
@@ -105,6 +106,7 @@ func (s *shard) receive(now mono.Time, from path, datagram []byte) {
 // tick serves the sessions that are due, and returns the time afterwards.
 func (s *shard) tick() mono.Time {
 	now := mono.Now()
+	s.throttle.advance(now, s.agenda.len())
 	for range ticksPerPass {
 		due := s.agenda.next()
 		if due > now || !s.throttle.open(now) {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/mono"
@@ -11,20 +12,46 @@ const (
 	throttleBurst = 4 * time.Millisecond
 	// wireOverhead is what UDP and IPv6 add to a datagram.
 	wireOverhead = 48
+	// leastCharge is for the many paths that limit packets as well as bits. Without it, the
+	// heartbeats of a lull would leave at ten times the packet rate of any media.
+	leastCharge = 600
 )
 
-// throttle holds a shard to its share of the machine's link. A keyframe falls due for every
-// viewer at once, at several times the mean rate, and a link that is slower than the
+// throttle holds a shard to its share of the machine's path. A keyframe falls due for every
+// viewer at once, at several times the mean rate, and a path that is slower than the
 // processor would drop it, together with this node's reports to its parents.
 type throttle struct {
-	bitrate int       // zero is unlimited
-	freeAt  mono.Time // when the link will have taken all that was charged
+	path    *bottleneck // shared by all shards
+	bitrate float64     // this shard's share; zero if there is no limit
+	freeAt  mono.Time   // when the path will have taken all that was charged
+	bytes   int64       // charged so far
+
+	slots   [slotsToWait]slot // those whose feedback may still come
+	current int64             // the number of the slot being sent
+	peers   int               // as last told to the path
+
+	limit, charged, held atomic.Int64 // a Pace, for other goroutines
+}
+
+// Pace says how sending is being held back.
+type Pace struct {
+	Limit   int           // in bit/s, stated or learnt from loss; zero if there is none
+	Charged uint64        // the bytes that have counted against it
+	Held    time.Duration // how long the next tick has waited for it, right now
+}
+
+// with returns the pace of two shards.
+func (p Pace) with(q Pace) Pace {
+	return Pace{Limit: p.Limit + q.Limit, Charged: p.Charged + q.Charged, Held: max(p.Held, q.Held)}
 }
 
 // charge counts a datagram.
 func (t *throttle) charge(size int) {
+	size = max(size+wireOverhead, leastCharge)
+	t.bytes += int64(size)
+	t.slots[t.current%slotsToWait].bytes += size
 	if t.bitrate > 0 {
-		t.freeAt = t.freeAt.Add(time.Duration(size+wireOverhead) * 8 * time.Second / time.Duration(t.bitrate))
+		t.freeAt = t.freeAt.Add(time.Duration(float64(8*size) * float64(time.Second) / t.bitrate))
 	}
 }
 
@@ -32,4 +59,39 @@ func (t *throttle) charge(size int) {
 func (t *throttle) open(now mono.Time) bool {
 	t.freeAt = max(t.freeAt, now.Add(-throttleBurst))
 	return t.freeAt <= now
+}
+
+// report takes a peer's word on some packets that left together.
+func (t *throttle) report(v *voter, sentAt mono.Time, received, lost int) {
+	number := slotAt(sentAt)
+	if part := v.cast(number, received, lost); number > t.current-slotsToWait && number <= t.current {
+		t.slots[number%slotsToWait].add(part)
+	}
+}
+
+// advance passes on the slots whose wait is over, and takes up the share that is due to so many peers.
+func (t *throttle) advance(now mono.Time, peers int) {
+	number := slotAt(now)
+	for next := max(t.current, number-slotsToWait) + 1; next <= number; next++ {
+		ripe := &t.slots[next%slotsToWait]
+		t.bitrate = t.path.enter(next-slotsToWait, *ripe, t.peers, peers)
+		*ripe, t.peers = slot{}, peers
+	}
+	t.current = number
+}
+
+// publish updates what read returns. The shard's next tick is due at the given time.
+func (t *throttle) publish(now, due mono.Time) {
+	var held time.Duration
+	if t.freeAt > now && due < now {
+		held = now.Sub(due)
+	}
+	t.limit.Store(int64(t.bitrate))
+	t.charged.Store(t.bytes)
+	t.held.Store(int64(held))
+}
+
+// read may be called from any goroutine.
+func (t *throttle) read() Pace {
+	return Pace{Limit: int(t.limit.Load()), Charged: uint64(t.charged.Load()), Held: time.Duration(t.held.Load())}
 }

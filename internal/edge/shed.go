@@ -1,0 +1,68 @@
+package edge
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Viewers whose visits are heldLimit late take one lost train for the edge's death, and all join again.
+	heldLimit = 200 * time.Millisecond
+	// heldLooks in a row, by the governor, are more than the backlog of a keyframe or two.
+	heldLooks = 5
+	// The share that is sent away at once grows with the wait, between these bounds.
+	leastShed, mostShed = 0.15, 0.3
+	// groupLooks of the governor are a group of pictures. Those who stay need that long to skip their
+	// backlog, so a second shedding waits for it. After as long a calm, seats return by regainShare a look.
+	groupLooks  = 9
+	regainShare = 0.01
+)
+
+// shedder sends some viewers away when the path does not carry all, so that the rest can stay.
+// Lower layers come only with the next keyframe, and on a thin stream they are no fewer packets.
+type shedder struct {
+	most atomic.Int64 // viewers, moved ones included; zero if there is no such limit
+	late int          // looks in a row beyond heldLimit
+	calm int          // and within it
+	rest int          // looks until the next shedding may be
+}
+
+// look takes how long the throttle is holding up visits, and returns how many viewers must go.
+func (s *shedder) look(held time.Duration, viewers int) (shed int) {
+	s.late, s.calm, s.rest = s.late+1, s.calm+1, s.rest-1
+	if held > heldLimit {
+		s.calm = 0
+	} else {
+		s.late = 0
+	}
+	most := float64(s.most.Load())
+	switch {
+	case s.late >= heldLooks && s.rest <= 0:
+		shed = int(min(max(1-float64(heldLimit)/float64(held), leastShed), mostShed) * float64(viewers))
+		most, s.rest = float64(viewers-shed), groupLooks
+	case s.calm < groupLooks:
+	case most > 2*float64(viewers):
+		most = 0
+	default:
+		most += math.Ceil(regainShare * most)
+	}
+	s.most.Store(int64(most))
+	return shed
+}
+
+func (s *shedder) refuses(viewers int) bool {
+	most := int(s.most.Load())
+	return most > 0 && viewers >= most
+}
+
+// shed closes the newest viewers that are too many. They ask again at once, and find another edge or the reason.
+func (e *Edge) shed(held time.Duration) {
+	if count := e.shedder.look(held, e.roster.len()); count > 0 {
+		viewers := e.roster.all()
+		for _, v := range viewers[max(len(viewers)-count, 0):] {
+			v.session.Close()
+		}
+		e.log.Warn("the path to the viewers is too slow; some are sent away", "viewers", len(viewers), "sent_away", count)
+	}
+}

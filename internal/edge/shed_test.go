@@ -1,0 +1,50 @@
+package edge
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAKeyframesBacklogShedsNobody(t *testing.T) {
+	var s shedder
+	for look := range 100 {
+		held := time.Duration(max(400-50*(look%8), 0)) * time.Millisecond // it drains between keyframes
+		if shed := s.look(held, 1000); shed != 0 || s.refuses(1000) {
+			t.Fatalf("look %d sent %d viewers away, or closed the door", look, shed)
+		}
+	}
+}
+
+func TestAPathThatIsTooSlowKeepsThoseWhoFitAndNoMore(t *testing.T) {
+	var s shedder
+	viewers, fit, least := 1000, 700, 1000
+	step := func() {
+		var held time.Duration
+		if viewers > fit {
+			held = 250 * time.Millisecond * time.Duration(viewers) / time.Duration(fit)
+		}
+		viewers -= s.look(held, viewers)
+		least = min(least, viewers)
+		for viewers < 1000 && !s.refuses(viewers) { // those who were sent away keep asking
+			viewers++
+		}
+	}
+	for range 2 * time.Second / governEvery {
+		step()
+	}
+	if viewers > fit {
+		t.Fatalf("%d viewers are left after 2 s, and %d fit", viewers, fit)
+	}
+	for range time.Minute / governEvery {
+		if step(); viewers > fit*11/10 || least < fit*2/3 {
+			t.Fatalf("there are %d viewers, there were %d, and %d fit", viewers, least, fit)
+		}
+	}
+	fit = 10_000
+	for range 40 * time.Second / governEvery {
+		step()
+	}
+	if viewers != 1000 || s.refuses(fit) {
+		t.Errorf("after the path widened there are %d viewers, and the door is closed: %v", viewers, s.refuses(fit))
+	}
+}

@@ -1,0 +1,114 @@
+package transport
+
+import "sync"
+
+const (
+	// slotsToGather is how long the shards have to hand in their parts of a slot.
+	slotsToGather = 2
+	// keptSlots spans a usual group of pictures, so that its mean includes a keyframe.
+	keptSlots = 40
+
+	// One overflow may be a stall. Another within repeatSlots is a bottleneck that even keyframes show.
+	repeatSlots = 50
+
+	// The limit is set this far under what the path delivered, so that its queue drains.
+	limitShare = 0.85
+	// The first limit only flattens bursts: it leaves firstHeadroom over the mean. Later ones fall by deepestCut at most.
+	firstHeadroom, deepestCut = 1.25, 0.7
+	// A bottleneck delivers the same however much it is sent. If a path delivers only futileShare
+	// of what it did, its loss has another cause, and is ignored for deafSlots.
+	futileShare = 0.6
+	deafSlots   = 400
+
+	// A limit rises with each clean slot that used bindingShare of it, ever faster: by
+	// 8% in the first two seconds of those, and fivefold in eight.
+	bindingShare = 0.8
+	firstRise    = 0.0015
+	riseSlots    = 40
+)
+
+// bottleneck learns how fast the machine may send, from loss that its peers share.
+//
+// A queue between the machine and its peers drops silently. To each peer that looks like a bad
+// link or a dead server, so it asks for repairs and then joins again, and both add to the load.
+// Only the sender can see that packets which left together were lost together.
+type bottleneck struct {
+	stated float64 // by the operator, in bit/s; zero if nothing was
+	shards int
+
+	mu    sync.Mutex // each shard takes it once a slot
+	limit float64    // learnt, in bit/s; zero if there is none
+	peers int
+
+	slots  [keptSlots]slot
+	newest int64 // the number of the last slot entered
+
+	overflowed int64   // the last slot that did, unless it has led to a cut; else zero
+	heedFrom   int64   // earlier slots say nothing of the present limit
+	proven     float64 // the most that the path has delivered under a limit, while it kept overflowing
+	rises      int     // since the last loss
+}
+
+// enter takes one shard's part of a slot, and how many peers the shard had and has. It returns the shard's bitrate, or zero.
+func (b *bottleneck) enter(number int64, part slot, had, has int) float64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for b.newest = max(b.newest, number-keptSlots); b.newest < number; {
+		b.newest++
+		b.slots[b.newest%keptSlots] = slot{}
+		if whole := b.newest - slotsToGather; whole >= b.heedFrom {
+			b.judge(whole, &b.slots[whole%keptSlots])
+		}
+	}
+	if s := &b.slots[number%keptSlots]; number > b.newest-keptSlots {
+		s.add(part)
+	}
+	b.peers += has - had
+	bitrate := b.stated
+	if b.limit > 0 && (bitrate == 0 || b.limit < bitrate) {
+		bitrate = b.limit
+	}
+	return bitrate * float64(has+1) / float64(b.peers+b.shards) // each has room for its next peer
+}
+
+func (b *bottleneck) judge(number int64, s *slot) {
+	switch {
+	case s.down():
+	case s.overflowed() && b.overflowed != 0 && number-b.overflowed <= repeatSlots:
+		b.cut(s.delivered())
+	case s.overflowed():
+		b.overflowed, b.rises = number, 0
+	case s.lossy():
+		b.rises = 0
+	case b.limit > 0 && s.rate() >= bindingShare*b.limit:
+		b.rise()
+	}
+}
+
+// cut lowers the limit, after the path has overflowed and delivered some rate.
+func (b *bottleneck) cut(delivered float64) {
+	b.overflowed, b.heedFrom, b.rises = 0, b.newest+slotsToWait, 0
+	switch headroom := firstHeadroom * b.mean(); {
+	case b.limit == 0 || deepestCut*b.limit > headroom:
+		b.limit, b.proven = max(limitShare*delivered, headroom), 0
+	case delivered < futileShare*b.proven:
+		b.limit, b.heedFrom = 0, b.newest+deafSlots
+	default:
+		b.limit, b.proven = max(limitShare*delivered, deepestCut*b.limit), max(b.proven, delivered)
+	}
+}
+
+func (b *bottleneck) rise() {
+	b.rises++
+	haste := float64(b.rises) / riseSlots
+	if b.limit *= 1 + firstRise*(1+haste*haste); b.rises >= riseSlots {
+		b.proven = 0
+	}
+}
+
+func (b *bottleneck) mean() (rate float64) {
+	for i := range b.slots {
+		rate += b.slots[i].rate() / keptSlots
+	}
+	return rate
+}

@@ -1,0 +1,165 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+// crowd is one shard's viewers of a thin stream, behind a queue that they share.
+type crowd struct {
+	throttle throttle
+	random   *rand.Rand
+	now      mono.Time
+	viewers  []member
+	turn     int
+	feedback []outcome // in order of time
+
+	capacity float64               // of the shared path, in bit/s
+	ownLoss  func(who int) float64 // of a viewer's own link
+	drained  mono.Time             // when the shared queue will be empty
+
+	sent, overflowed int
+}
+
+type member struct {
+	voter
+	frame int // the next to send
+}
+
+type outcome struct {
+	who            int
+	sentAt         mono.Time
+	received, lost int
+}
+
+const (
+	crowdSize   = 1000
+	crowdPacket = 750
+	// A frame of one packet every 100 ms, and of five every 2 s.
+	crowdRate  = crowdSize * 12 * crowdPacket * 8
+	crowdQueue = 20 * time.Millisecond
+)
+
+func newCrowd(capacity float64) *crowd {
+	return &crowd{
+		throttle: throttle{path: &bottleneck{shards: 1}}, random: rand.New(rand.NewPCG(1, 2)), now: mono.Start,
+		viewers: make([]member, crowdSize), capacity: capacity, ownLoss: func(int) float64 { return 0.002 },
+	}
+}
+
+// run plays for a while, and returns the share that the queue dropped and the rate that it passed.
+func (c *crowd) run(d time.Duration) (dropped, passed float64) {
+	c.sent, c.overflowed = 0, 0
+	for end := c.now.Add(d); c.now < end; c.now = c.now.Add(time.Millisecond) {
+		for ; len(c.feedback) > 0 && c.now.Sub(c.feedback[0].sentAt) > 200*time.Millisecond; c.feedback = c.feedback[1:] {
+			o := c.feedback[0]
+			c.throttle.report(&c.viewers[o.who].voter, o.sentAt, o.received, o.lost)
+		}
+		c.throttle.advance(c.now, crowdSize)
+		for visits := 0; visits < crowdSize/50 && c.throttle.open(c.now); visits++ {
+			c.turn = (c.turn + 1) % crowdSize
+			c.visit(c.turn)
+		}
+	}
+	return float64(c.overflowed) / float64(c.sent), rateOf(c.sent-c.overflowed, d)
+}
+
+func rateOf(packets int, d time.Duration) float64 {
+	return float64(packets) * crowdPacket * 8 / d.Seconds()
+}
+
+func (c *crowd) visit(who int) {
+	v, live, packets, lost := &c.viewers[who], int(c.now.Sub(mono.Start)/(100*time.Millisecond)), 0, 0
+	for v.frame = max(v.frame, live-3); v.frame < live; v.frame++ {
+		if packets++; v.frame%20 == 0 {
+			packets += 4
+		}
+	}
+	for range packets {
+		c.throttle.charge(crowdPacket - wireOverhead)
+		if c.sent++; c.drained.Sub(c.now) > crowdQueue {
+			c.overflowed++
+			lost++
+			continue
+		}
+		c.drained = max(c.drained, c.now).Add(time.Duration(crowdPacket * 8 / c.capacity * float64(time.Second)))
+		if c.random.Float64() < c.ownLoss(who) {
+			lost++
+		}
+	}
+	if packets > 0 {
+		c.feedback = append(c.feedback, outcome{who, c.now, packets - lost, lost})
+	}
+}
+
+func TestAPathThatDropsIsSentWhatItCarries(t *testing.T) {
+	for _, share := range []float64{0.3, 0.75, 1.3, 2.5} { // of the mean rate; above 1, only bursts overflow
+		c := newCrowd(share * crowdRate)
+		c.run(6 * time.Second)
+		dropped, passed := c.run(time.Minute)
+		if want := 0.85 * min(share, 1) * crowdRate; dropped > 0.04 || passed < want {
+			t.Errorf("a path of %v times the mean dropped %.1f%% and passed %.0f bit/s; want under 4%% and over %.0f", share, 100*dropped, passed, want)
+		}
+	}
+}
+
+func TestALimitLiftsOnceThePathHasWidened(t *testing.T) {
+	c := newCrowd(0.3 * crowdRate)
+	c.run(10 * time.Second)
+	c.capacity = 100 * crowdRate
+	c.run(10 * time.Second)
+	if limit := int(c.throttle.bitrate); limit < 1.5*crowdRate {
+		t.Errorf("10 s after the path widened the limit is %d bit/s, for a mean of %d", limit, crowdRate)
+	}
+}
+
+func TestLossOnViewersOwnLinksSetsNoLimit(t *testing.T) {
+	for name, loss := range map[string]func(who int) float64{
+		"all lose 5%":            func(int) float64 { return 0.05 },
+		"a third lose half":      func(who int) float64 { return 0.5 * float64(1-min(who%3, 1)) },
+		"a third lose 30%":       func(who int) float64 { return 0.3 * float64(1-min(who%3, 1)) },
+		"a tenth claim anything": func(who int) float64 { return 0.99 * float64(1-min(who%10, 1)) },
+	} {
+		c := newCrowd(100 * crowdRate)
+		c.ownLoss = loss
+		for range 60 {
+			if c.run(time.Second); c.throttle.bitrate != 0 {
+				t.Fatalf("%s: the shard was held to %.0f bit/s", name, c.throttle.bitrate)
+			}
+		}
+	}
+}
+
+func TestLossThatSlowingDoesNotEndIsIgnored(t *testing.T) {
+	c := newCrowd(100 * crowdRate)
+	c.ownLoss = func(int) float64 { return 0.3 }
+	if _, passed := c.run(time.Minute); passed < 0.9*crowdRate {
+		t.Errorf("%.0f of %d bit/s were sent", passed, crowdRate)
+	}
+}
+
+func TestAnOutageSetsNoLimit(t *testing.T) {
+	c := newCrowd(100 * crowdRate)
+	for _, loss := range []float64{0, 1, 0} {
+		c.ownLoss = func(int) float64 { return loss }
+		c.run(3*time.Second + 20*time.Millisecond)
+	}
+	if c.throttle.bitrate != 0 {
+		t.Errorf("the shard was held to %.0f bit/s", c.throttle.bitrate)
+	}
+}
+
+func TestShardsShareAStatedRateByTheirPeers(t *testing.T) {
+	path := &bottleneck{stated: 100e6, shards: 2}
+	small, large := throttle{path: path}, throttle{path: path}
+	for _, now := range []mono.Time{mono.Start, mono.Start.Add(slotSpan)} {
+		small.advance(now, 99)
+		large.advance(now, 299)
+	}
+	if small.bitrate != 25e6 || large.bitrate != 75e6 {
+		t.Errorf("the shards have %.0f and %.0f bit/s", small.bitrate, large.bitrate)
+	}
+}

@@ -1,0 +1,83 @@
+package transport
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// Sending is judged in slots, each once its feedback has had time to come.
+	slotSpan    = 50 * time.Millisecond
+	slotsToWait = 10
+
+	// Loss is shared only if it strikes leastStruck peers in one slot.
+	leastStruck = 12
+	// cleanVotes in a row make a peer a juror, so that those whose own links lose have little say.
+	cleanVotes = 2
+	// A slot has overflowed if struckShare of its jurors lost packets, and jurors lost jurorsLoss on average.
+	// Their own links do not lose that much at one and the same moment.
+	struckShare, jurorsLoss = 0.2, 0.12
+	// A queue may drop the same peers' packets again and again, so heavyLoss of all packets needs no jury.
+	heavyLoss = 0.25
+	// Above outageLoss the path was down, which says nothing of its rate.
+	outageLoss = 0.9
+	// Above slightLoss a limit may be a little too high already.
+	slightLoss = 0.03
+)
+
+// slot is what left in one slotSpan, and what peers said of it.
+type slot struct {
+	bytes          int
+	received, lost int // packets
+	struck         int // peers
+
+	jurors, struckJurors int
+	jurorsLoss           float64 // the sum of the shares that they lost
+}
+
+func slotAt(t mono.Time) int64 { return int64(t) / int64(slotSpan) }
+
+func (s *slot) add(t slot) {
+	*s = slot{
+		s.bytes + t.bytes, s.received + t.received, s.lost + t.lost, s.struck + t.struck,
+		s.jurors + t.jurors, s.struckJurors + t.struckJurors, s.jurorsLoss + t.jurorsLoss,
+	}
+}
+
+func (s *slot) rate() float64 { return float64(8*s.bytes) / slotSpan.Seconds() }
+
+func (s *slot) loss() float64 { return float64(s.lost) / float64(max(s.received+s.lost, 1)) }
+
+func (s *slot) delivered() float64 { return s.rate() * (1 - s.loss()) }
+
+func (s *slot) down() bool { return s.loss() > outageLoss }
+
+func (s *slot) lossy() bool { return s.struck >= leastStruck && s.loss() > slightLoss }
+
+func (s *slot) overflowed() bool {
+	jurors := float64(s.jurors)
+	return s.struck >= leastStruck && s.loss() >= heavyLoss ||
+		s.struckJurors >= leastStruck && float64(s.struckJurors) >= struckShare*jurors && s.jurorsLoss >= jurorsLoss*jurors
+}
+
+// voter is a peer's standing. It has one vote on each slot, however often it is sent to.
+type voter struct {
+	slot  int64 // of its last vote
+	clean int   // votes in a row without loss
+}
+
+// cast returns what a report on some packets adds to their slot.
+func (v *voter) cast(number int64, received, lost int) slot {
+	part := slot{received: received, lost: lost}
+	if number <= v.slot || received+lost == 0 {
+		return part
+	}
+	if part.struck = min(lost, 1); v.clean >= cleanVotes {
+		part.jurors, part.struckJurors, part.jurorsLoss = 1, part.struck, part.loss()
+	}
+	if v.slot, v.clean = number, v.clean+1; lost > 0 {
+		v.clean = 0
+	}
+	return part
+}
