@@ -7,7 +7,7 @@ duration: 180s
 viewers: 400000
 offload: false
 
-fleet: {origins: 2, relays: 8, edges: 80, seats: 1.5%, edge_rate: 720Mbit}
+fleet: {origins: 2, relays: 8, edges: 80, seats: 1.5%, edge_rate: 900Mbit}
 
 senders:
   - stream: thin

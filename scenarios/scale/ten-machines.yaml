@@ -4,7 +4,7 @@ duration: 125s
 viewers: 17000
 offload: false
 
-fleet: {origins: 2, relays: 2, edges: 4, seats: 35%, edge_rate: 720Mbit}
+fleet: {origins: 2, relays: 2, edges: 4, seats: 35%, edge_rate: 900Mbit}
 
 senders:
   - stream: thin
