@@ -67,6 +67,13 @@ func (d Doors) Learn(bases []string) Doors {
 	return d
 }
 
+// Prefer puts a door first.
+func (d Doors) Prefer(base string) Doors {
+	others := slices.DeleteFunc(slices.Clone(d.All), func(other string) bool { return other == base })
+	d.All = slices.Insert(others, 0, base)
+	return d
+}
+
 func parseDoor(base string) (string, error) {
 	_, err := parseHTTP(base)
 	return strings.TrimSuffix(base, "/"), err

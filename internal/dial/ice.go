@@ -17,7 +17,7 @@ const (
 	// to tell a burst of loss from a dead server within a second.
 	checkInterval = 100 * time.Millisecond
 	// tcpDelay is UDP's head start: enough for a long round trip, or a few lost checks.
-	tcpDelay = 500 * time.Millisecond
+	tcpDelay = 400 * time.Millisecond
 	// consentInterval is how often a browser confirms a working path.
 	consentInterval = 2500 * time.Millisecond
 	// quietInterval is the silence that prompts an early check. It exceeds an edge's

@@ -137,7 +137,7 @@ func TestOtherDoorsAreNearAndFarInTurn(t *testing.T) {
 		return members
 	}
 	for _, c := range []struct{ near, far, want string }{
-		{"abc", "XYZ", "aXbY"}, {"abcde", "", "abcd"}, {"", "XY", "XY"}, {"a", "XYZ", "aXYZ"}, {"", "", ""},
+		{"abcde", "VWXYZ", "aVbWcXdY"}, {"abcdefghi", "", "abcdefgh"}, {"", "XY", "XY"}, {"a", "XYZ", "aXYZ"}, {"", "", ""},
 	} {
 		if got := inTurn(doors(c.near), doors(c.far)); !reflect.DeepEqual(got, doors(c.want)) {
 			t.Errorf("near %q, far %q: got %v, want %s", c.near, c.far, got, c.want)

@@ -7,9 +7,9 @@ import (
 	"spillway.example/spillway/internal/fleet"
 )
 
-// otherDoors is how many alternatives a client is given. With a third of the
-// fleet lost, about one client in eighty finds all four gone.
-const otherDoors = 4
+// otherDoors is how many alternatives a client is given. With a tenth of the fleet lost,
+// one in ten thousand would find four all gone, and a large event has several such viewers.
+const otherDoors = 8
 
 // linkOtherDoors lists doors for the client to fail over to. It leaves out the
 // node that holds the session, whose failure is the likeliest reason to need one.

@@ -74,6 +74,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	edge, reply, err := d.edges.Place(r.Context(), placement.Offer{
 		Prefer: d.known(query.Get("edge"), fleet.Edge),
 		Avoid:  ticket.Edge,
+		Doubt:  ticket.Before,
 		Moved:  request.Moved,
 		Ask: func(ctx context.Context, node string) (placement.Reply, error) {
 			return watchCall.Call(ctx, d.config.Calls, node, request)
@@ -83,7 +84,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	next, err := token.SignTicket(d.config.Ring, broadcast, edge, token.Bearer(r), time.Now())
+	next, err := token.SignTicket(d.config.Ring, broadcast, edge, token.Bearer(r), ticket, time.Now())
 	if err != nil {
 		d.abandon(edge, reply.Grant.Session)
 		return err

@@ -121,13 +121,13 @@ func (p prospect) hopeful() bool { return p < full }
 var assumedEmpty = signal.Load{Seats: 1000}
 
 // choose returns the least occupied of a few of the most promising candidates, which it reorders.
-func (l *ledger) choose(now mono.Time, candidates []Candidate, moved bool) (name string, best prospect) {
+func (l *ledger) choose(now mono.Time, candidates []Candidate, offer Offer) (name string, best prospect) {
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	best = silent + 1
 	compared, enough := 0, few
-	if moved {
+	if offer.Moved {
 		enough = fewForMovers
 	}
 	var lowest float64
@@ -140,7 +140,11 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, moved bool) (name
 			// Ranked as unknown, the rest would never be tried once one had replied.
 			candidate.Load = &assumedEmpty
 		}
-		switch prospect, occupancy := l.assess(now, candidate, moved); {
+		prospect, occupancy := l.assess(now, candidate, offer.Moved)
+		if candidate.Name == offer.Doubt {
+			prospect = max(prospect, doubted)
+		}
+		switch {
 		case prospect < best:
 			name, best, lowest, compared = candidate.Name, prospect, occupancy, 1
 		case prospect == best && compared < enough:

@@ -138,29 +138,31 @@ func TestOneOffer(t *testing.T) {
 		offer Offer
 		want  string
 	}{
-		"the emptiest":                       {edges{lastSeat, idle, lastSeat}, Offer{}, "1"},
-		"not one that viewers fail to reach": {edges{doubt, lastSeat}, Offer{}, "1"},
-		"unless it alone has room":           {edges{doubt, fill}, Offer{}, "0"},
-		"the first choice":                   {edges{lastSeat, idle}, Offer{Prefer: "0"}, "0"},
-		"a full first choice":                {edges{fill, idle}, Offer{Prefer: "0"}, "1"},
-		"a paused first choice":              {edges{pause, idle}, Offer{Prefer: "0"}, "1"},
-		"the zone while it has room":         {edges{far, lastSeat, far}, Offer{}, "1"},
-		"then another zone":                  {edges{far, fill}, Offer{}, "0"},
-		"room that the hints deny":           {edges{fill, seemFull, fill}, Offer{}, "1"},
-		"full":                               {edges{fill, fill, fill}, Offer{}, "full"},
-		"full, with one paused":              {edges{fill, pause, fill}, Offer{}, "full"},
-		"full, with one draining":            {edges{drain, fill}, Offer{}, "full"},
-		"all draining":                       {edges{drain, drain}, Offer{}, "draining"},
-		"a moved viewer's extra seat":        {edges{idle, fill}, Offer{Avoid: "0", Moved: true}, "1"},
-		"not back, though it is chosen":      {edges{idle, lastSeat}, Offer{Avoid: "0", Prefer: "0"}, "1"},
-		"back, if it is the only one":        {edges{idle}, Offer{Avoid: "0"}, "0"},
-		"back, if it alone has room":         {edges{idle, fill}, Offer{Avoid: "0"}, "0"},
-		"away from a pause, to no room":      {edges{pause, fill}, Offer{Avoid: "0"}, "full"},
-		"not live":                           {edges{refuse(signal.NotLive), refuse(signal.NotLive), pause}, Offer{}, "not-live"},
-		"not live on one edge only":          {edges{refuse(signal.NotLive), idle}, Offer{Prefer: "0"}, "1"},
-		"a bad offer goes no further":        {edges{refuse(signal.BadOffer), idle}, Offer{Prefer: "0"}, "bad-offer"},
-		"no edge at all":                     {nil, Offer{}, "unavailable"},
-		"a slow edge that alone has room":    {edges{func(e *edge) { e.delay = 2 * soonestHedge }, fill}, Offer{}, "0"},
+		"the emptiest":                             {edges{lastSeat, idle, lastSeat}, Offer{}, "1"},
+		"not one that viewers fail to reach":       {edges{doubt, lastSeat}, Offer{}, "1"},
+		"unless it alone has room":                 {edges{doubt, fill}, Offer{}, "0"},
+		"not one that this viewer failed to reach": {edges{idle, lastSeat}, Offer{Doubt: "0"}, "1"},
+		"unless that alone has room":               {edges{idle, fill}, Offer{Doubt: "0"}, "0"},
+		"the first choice":                         {edges{lastSeat, idle}, Offer{Prefer: "0"}, "0"},
+		"a full first choice":                      {edges{fill, idle}, Offer{Prefer: "0"}, "1"},
+		"a paused first choice":                    {edges{pause, idle}, Offer{Prefer: "0"}, "1"},
+		"the zone while it has room":               {edges{far, lastSeat, far}, Offer{}, "1"},
+		"then another zone":                        {edges{far, fill}, Offer{}, "0"},
+		"room that the hints deny":                 {edges{fill, seemFull, fill}, Offer{}, "1"},
+		"full":                                     {edges{fill, fill, fill}, Offer{}, "full"},
+		"full, with one paused":                    {edges{fill, pause, fill}, Offer{}, "full"},
+		"full, with one draining":                  {edges{drain, fill}, Offer{}, "full"},
+		"all draining":                             {edges{drain, drain}, Offer{}, "draining"},
+		"a moved viewer's extra seat":              {edges{idle, fill}, Offer{Avoid: "0", Moved: true}, "1"},
+		"not back, though it is chosen":            {edges{idle, lastSeat}, Offer{Avoid: "0", Prefer: "0"}, "1"},
+		"back, if it is the only one":              {edges{idle}, Offer{Avoid: "0"}, "0"},
+		"back, if it alone has room":               {edges{idle, fill}, Offer{Avoid: "0"}, "0"},
+		"away from a pause, to no room":            {edges{pause, fill}, Offer{Avoid: "0"}, "full"},
+		"not live":                                 {edges{refuse(signal.NotLive), refuse(signal.NotLive), pause}, Offer{}, "not-live"},
+		"not live on one edge only":                {edges{refuse(signal.NotLive), idle}, Offer{Prefer: "0"}, "1"},
+		"a bad offer goes no further":              {edges{refuse(signal.BadOffer), idle}, Offer{Prefer: "0"}, "bad-offer"},
+		"no edge at all":                           {nil, Offer{}, "unavailable"},
+		"a slow edge that alone has room":          {edges{func(e *edge) { e.delay = 2 * soonestHedge }, fill}, Offer{}, "0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, len(c.edges), seats, func(t *testing.T, w *world) {
@@ -305,6 +307,24 @@ func TestAFleetThatIsSlowThroughoutIsNotFloodedWithHedges(t *testing.T) {
 		each := float64(asked) / viewers
 		if t.Logf("%.2f offers a viewer", each); each > 1.5 {
 			t.Fail()
+		}
+	})
+}
+
+func TestMoversDoNotAllGoToTheOneEmptyEdge(t *testing.T) {
+	const edges, movers = 4, 900
+	simulate(t, edges, 5000, func(t *testing.T, w *world) {
+		for _, e := range w.edges[1:] {
+			e.load.Viewers = 4000
+		}
+		w.refreshHints()
+		door := w.door()
+		for range movers {
+			w.join(door, Offer{Avoid: "3", Moved: true})
+		}
+		// It is among two of the three that are left in two cases of three.
+		if share := float64(w.edges[0].load.Viewers) / movers; share < 0.55 || share > 0.78 {
+			t.Errorf("the empty edge took %.2f of the movers", share)
 		}
 	})
 }

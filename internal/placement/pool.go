@@ -57,6 +57,7 @@ type Reply struct {
 type Offer struct {
 	Prefer string // a node to ask first
 	Avoid  string // a node to ask only if no other will do
+	Doubt  string // a node that the client could not reach a moment ago
 	Moved  bool   // the client may use the seats that are kept for moved viewers
 	// Ask makes the offer to one node. It returns a *signal.Refusal if the node says no.
 	Ask func(ctx context.Context, node string) (Reply, error)

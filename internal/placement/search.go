@@ -103,7 +103,7 @@ func (s *search) advance(now mono.Time) bool {
 
 func (s *search) choose(now mono.Time) (string, prospect) {
 	s.candidates = slices.DeleteFunc(s.candidates, func(c Candidate) bool { return s.asked[c.Name] || c.Name == s.offer.Avoid })
-	return s.pool.ledger.choose(now, s.candidates, s.offer.Moved)
+	return s.pool.ledger.choose(now, s.candidates, s.offer)
 }
 
 func (s *search) expectsAnswer(now mono.Time) bool {

@@ -13,6 +13,8 @@ import (
 const (
 	// ticketLife outlasts any one sitting.
 	ticketLife = 24 * time.Hour
+	// briefStay is how soon a viewer must leave an edge for the next ticket to remember that.
+	briefStay = 10 * time.Second
 	// moveGrace is how long after its token expires a viewer can still move. It
 	// is counted from the token, so a chain of tickets cannot stretch it.
 	moveGrace = 6 * time.Hour
@@ -22,7 +24,10 @@ const (
 type Ticket struct {
 	Broadcast string `json:"broadcast"`
 	Edge      string `json:"edge"`
-	Holder    string `json:"holder"` // a digest of the token that the viewer showed
+	Before    string `json:"before,omitempty"` // the edge that the viewer had just left, if it stayed only briefly
+	Holder    string `json:"holder"`           // a digest of the token that the viewer showed
+
+	brief bool // it was read within briefStay of its issue
 }
 
 type ticketClaims struct {
@@ -30,9 +35,13 @@ type ticketClaims struct {
 	jwt.RegisteredClaims
 }
 
-// SignTicket returns the ticket of a viewer that an edge has just admitted on the given token.
-func SignTicket(ring *secret.Ring, broadcast, edge, token string, now time.Time) (string, error) {
+// SignTicket returns the ticket of a viewer that an edge has just admitted on the given token and
+// its last ticket, which may be the zero Ticket.
+func SignTicket(ring *secret.Ring, broadcast, edge, token string, last Ticket, now time.Time) (string, error) {
 	ticket := Ticket{Broadcast: broadcast, Edge: edge, Holder: digest(token)}
+	if last.brief {
+		ticket.Before = last.Edge
+	}
 	return sign(ring, secret.Tickets, ticketClaims{ticket, expiring(now.Add(ticketLife))})
 }
 
@@ -41,6 +50,10 @@ func ReadTicket(ring *secret.Ring, text, broadcast string, now time.Time) Ticket
 	var claims ticketClaims
 	if text == "" || verify(ring, secret.Tickets, text, &claims, now) != nil || claims.Broadcast != broadcast {
 		return Ticket{}
+	}
+	claims.brief = claims.ExpiresAt.Sub(now) > ticketLife-briefStay
+	if !claims.brief {
+		claims.Before = ""
 	}
 	return claims.Ticket
 }

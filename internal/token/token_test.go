@@ -42,7 +42,7 @@ func TestATokenHoldsForOneActionOneBroadcastAndATime(t *testing.T) {
 		"missing":         {"", 0, signal.Unauthorized},
 		"unsigned":        {unsigned, 0, signal.Unauthorized},
 		"other cluster":   {sign(theirs, token.Watch, "cup"), 0, signal.Unauthorized},
-		"a ticket":        {testkit.Must(token.SignTicket(ring, "cup", "edge-1", good, now)), 0, signal.Unauthorized},
+		"a ticket":        {testkit.Must(token.SignTicket(ring, "cup", "edge-1", good, token.Ticket{}, now)), 0, signal.Unauthorized},
 		"other broadcast": {sign(ours, token.Watch, "cup2"), 0, signal.Forbidden},
 		"to publish":      {sign(ours, token.Publish, "cup"), 0, signal.Forbidden},
 		"admin":           {sign(ours, token.Admin, token.AnyBroadcast), 0, signal.Forbidden},
@@ -61,9 +61,29 @@ func TestAnySecretOfTheRingVerifies(t *testing.T) {
 	}
 }
 
+func TestATicketRemembersAnEdgeThatWasLeftAtOnce(t *testing.T) {
+	ring := testkit.Must(secret.Parse(ours))
+	for stays, want := range map[[2]time.Duration]string{
+		{time.Second, time.Second}: "edge-1",
+		{time.Minute, time.Second}: "",
+		{time.Second, time.Minute}: "",
+	} {
+		var ticket token.Ticket
+		at := now
+		for i, edge := range []string{"edge-1", "edge-2"} {
+			text := testkit.Must(token.SignTicket(ring, "cup", edge, "", ticket, at))
+			at = at.Add(stays[i])
+			ticket = token.ReadTicket(ring, text, "cup", at)
+		}
+		if ticket.Edge != "edge-2" || ticket.Before != want {
+			t.Errorf("after stays of %v the ticket is %+v", stays, ticket)
+		}
+	}
+}
+
 func TestATicketHoldsForItsBroadcastOnly(t *testing.T) {
 	ring := testkit.Must(secret.Parse(ours))
-	ticket := testkit.Must(token.SignTicket(ring, "cup", "edge-1", "", now))
+	ticket := testkit.Must(token.SignTicket(ring, "cup", "edge-1", "", token.Ticket{}, now))
 	if got := token.ReadTicket(ring, ticket, "cup", now).Edge; got != "edge-1" {
 		t.Errorf("it names %q", got)
 	}
@@ -83,7 +103,7 @@ func TestAViewerCanMoveForAWhileAfterItsTokenExpires(t *testing.T) {
 	ring, own, other := testkit.Must(secret.Parse(ours)), sign(ours, token.Watch, "cup"), sign(ours, token.Watch, token.AnyBroadcast)
 	move := func(shown, admittedOn string, later time.Duration) signal.Reason {
 		at := now.Add(later)
-		ticket := token.ReadTicket(ring, testkit.Must(token.SignTicket(ring, "cup", "edge-1", admittedOn, at)), "cup", at)
+		ticket := token.ReadTicket(ring, testkit.Must(token.SignTicket(ring, "cup", "edge-1", admittedOn, token.Ticket{}, at)), "cup", at)
 		return reason(token.CheckViewer(ring, shown, ticket, "cup", at))
 	}
 	if got := move(own, own, 2*time.Hour); got != "" {

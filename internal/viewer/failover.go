@@ -16,9 +16,13 @@ const (
 	watchdog = 600 * time.Millisecond
 	// foreignWatchdog is for other servers, which send no heartbeat and cannot resume a viewer.
 	foreignWatchdog = 5 * time.Second
-	// connectSilence is the wait for any answer to a new session's checks, TCP's late
-	// start included. It doubles from the second failure in a row, so that a very long path still works.
+	// connectSilence is the longest that a new session may hear nothing. It doubles from the
+	// second failure in a row, so that a very long path still works.
 	connectSilence = time.Second
+	// The very first answer has firstAnswer, which allows for TCP's late start, and answerTrips times
+	// what the offer took. Two edges that are cut from their viewers then still leave time for a third.
+	firstAnswer = 500 * time.Millisecond
+	answerTrips = 3
 	// handshakeLimit gives up a server that answers checks and never finishes the handshake.
 	handshakeLimit = 5 * time.Second
 	// maxStumbles is how many sessions may fail to connect before an impatient viewer gives up.
@@ -92,6 +96,10 @@ func (v *Viewer) reap(now mono.Time, s *session) {
 	case !s.connected:
 		v.drop(s)
 		v.stumbles++
+		v.doors = v.doors.Prefer(s.door) // it answered a moment ago, which is more than is known of the others
+		if s.failure == nil {
+			v.granted = 0 // the wait was rest enough
+		}
 		v.setback(now, cmp.Or(s.failure, errNoConnection), v.stumbles >= maxStumbles)
 	case s.failure != nil || v.heir != nil:
 		v.drop(s)
@@ -99,7 +107,7 @@ func (v *Viewer) reap(now mono.Time, s *session) {
 }
 
 // admit takes up a granted session, unless the old one has come back to life.
-func (v *Viewer) admit(now mono.Time, local dial.Local, grant *dial.Grant) {
+func (v *Viewer) admit(now mono.Time, asked offered, grant *dial.Grant) {
 	v.search = nil
 	if now < v.moveAt() {
 		v.driver.Leave(grant.Location)
@@ -115,7 +123,7 @@ func (v *Viewer) admit(now mono.Time, local dial.Local, grant *dial.Grant) {
 	}
 	v.ticket, v.granted = grant.Ticket, now
 	v.doors = v.doors.Learn(grant.Doors)
-	s := newSession(now, v, local, grant)
+	s := newSession(now, v, asked, grant)
 	if v.current == nil {
 		v.current = s
 	} else {
@@ -166,7 +174,11 @@ func (v *Viewer) deliver(now mono.Time, t *track, frame *assemble.Frame) bool {
 func (s *session) deadline() mono.Time {
 	switch {
 	case !s.connected:
-		return min(s.peer.Heard().Add(connectSilence<<min(max(s.viewer.stumbles-1, 0), maxStumbles)), s.granted.Add(handshakeLimit))
+		silence := connectSilence
+		if _, answered := s.peer.Path(); !answered {
+			silence = min(silence, firstAnswer+answerTrips*s.offerTook)
+		}
+		return min(s.peer.Heard().Add(silence<<min(max(s.viewer.stumbles-1, 0), maxStumbles)), s.granted.Add(handshakeLimit))
 	case s.edge == "":
 		return s.peer.Heard().Add(foreignWatchdog)
 	default:

@@ -14,6 +14,9 @@ const (
 	RequestTimeout = 4 * time.Second
 	// freeFailures are followed by another door at once: a dead door refuses connections in no time.
 	freeFailures = 2
+	// promptOffers are sent at even intervals, which takes nearly all of the 3 s that a start is promised.
+	// Beyond those, silent doors are likelier to be busy than dead, and a crowd that kept asking would keep them so.
+	promptOffers = 6
 )
 
 // backOff spaces later failures. Its bound leaves time to resume within 5 s of an edge having room again.
@@ -22,6 +25,7 @@ var backOff = dial.BackOff{Least: 200 * time.Millisecond, Most: 2 * time.Second}
 // search is one effort to find an edge.
 type search struct {
 	nextAt   mono.Time // no offer leaves earlier
+	offers   int
 	failures int
 	doors    map[string]doorState // of those that have been asked
 }
@@ -29,6 +33,13 @@ type search struct {
 type doorState struct {
 	asked  mono.Time
 	freeAt mono.Time // Never while it has an offer
+}
+
+// offered is an offer that has been sent.
+type offered struct {
+	local dial.Local
+	door  string
+	at    mono.Time
 }
 
 // beginSearch asks at once, unless the last session was granted only a moment ago:
@@ -51,17 +62,6 @@ func (s *search) choose(now mono.Time, bases []string) (base string, at mono.Tim
 	return base, at
 }
 
-// unanswered counts the offers under way. Two silent doors may be dead ones. More are likelier
-// to be busy, and a crowd that kept asking as often would keep them so.
-func (s *search) unanswered() (offers int) {
-	for _, door := range s.doors {
-		if door.freeAt == mono.Never {
-			offers++
-		}
-	}
-	return offers
-}
-
 // ask sends an offer if one is due, and returns when the next is.
 func (v *Viewer) ask(now mono.Time) mono.Time {
 	s := v.search
@@ -70,14 +70,18 @@ func (v *Viewer) ask(now mono.Time) mono.Time {
 		return at
 	}
 	s.doors[base] = doorState{asked: now, freeAt: mono.Never}
-	s.nextAt = now.Add(dial.HedgeAfter * time.Duration(max(s.unanswered()-1, 1)))
-	local := dial.NewLocal(v.config.Identity)
+	if s.offers++; s.offers < promptOffers {
+		s.nextAt = now.Add(dial.HedgeAfter)
+	} else {
+		s.nextAt = now.Add(backOff.Most)
+	}
+	asked := offered{dial.NewLocal(v.config.Identity), base, now}
 	url := v.config.Target.url(base, v.ticket, v.resumeAfter(now))
 	v.observer.Asking(now)
-	v.driver.Request(now, url, local.Offer(v.config.Offer.lines), func(now mono.Time, grant *dial.Grant, err error) {
+	v.driver.Request(now, url, asked.local.Offer(v.config.Offer.lines), func(now mono.Time, grant *dial.Grant, err error) {
 		switch {
 		case s == v.search && err == nil:
-			v.admit(now, local, grant)
+			v.admit(now, asked, grant)
 		case s == v.search:
 			v.retry(now, base, err)
 		case err == nil: // another door was quicker, or the need has passed

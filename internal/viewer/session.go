@@ -36,6 +36,8 @@ type session struct {
 	tracks   []track // one per offered line
 	bytes    uint64
 
+	door       string // that granted it
+	offerTook  time.Duration
 	granted    mono.Time
 	connected  bool
 	failure    error
@@ -52,10 +54,10 @@ type session struct {
 	missing     []uint16
 }
 
-func newSession(now mono.Time, v *Viewer, local dial.Local, grant *dial.Grant) *session {
+func newSession(now mono.Time, v *Viewer, asked offered, grant *dial.Grant) *session {
 	s := &session{
 		viewer: v, number: v.admitted, edge: grant.Node, location: grant.Location,
-		granted: now, handOverAt: mono.Never, interval: cmp.Or(v.config.FeedbackInterval, browserFeedback),
+		door: asked.door, offerTook: now.Sub(asked.at), granted: now, handOverAt: mono.Never, interval: cmp.Or(v.config.FeedbackInterval, browserFeedback),
 		tracks: make([]track, len(v.config.Offer.lines)),
 	}
 	for i, offered := range v.config.Offer.lines {
@@ -72,7 +74,7 @@ func newSession(now mono.Time, v *Viewer, local dial.Local, grant *dial.Grant) *
 		}
 		s.transportCC = cmp.Or(s.transportCC, line.Extension(dial.TransportCCURI))
 	}
-	s.peer = dial.NewPeer(now, local, grant.Answer, v.config.Options, v.driver.Wire(s.edge, s), s)
+	s.peer = dial.NewPeer(now, asked.local, grant.Answer, v.config.Options, v.driver.Wire(s.edge, s), s)
 	return s
 }
 

@@ -130,7 +130,59 @@ func TestEdgeThatDiesWhileConnecting(t *testing.T) {
 		w.run(time.Millisecond)
 		w.edges[0].dead = true
 		w.run(3 * time.Second)
-		within(w.t, "first frame", w.frames[0].at.Sub(mono.Start), connectSilence, 1300*time.Millisecond)
+		within(w.t, "first frame", w.frames[0].at.Sub(mono.Start), firstAnswer, 1300*time.Millisecond)
+	})
+}
+
+func TestTwoEdgesThatAreCutOffLeaveTimeForAThird(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.door = func(host string) (*dial.Grant, error) {
+			if host != "c" { // the cut-off edges' own doors
+				return nil, nil
+			}
+			grant := w.grant()
+			grant.Doors, w.edges[len(w.edges)-1].dead = []string{"http://a", "http://b"}, len(w.edges) <= 2
+			return grant, nil
+		}
+		w.run(6 * time.Second)
+		within(w.t, "first frame", w.frames[0].at.Sub(mono.Start), 0, 2600*time.Millisecond)
+	})
+}
+
+// silentDoors has the viewer learn of eight doors and then lose its edge. Only the given door answers after that.
+func (w *world) silentDoors(but string) (lostAt mono.Time) {
+	w.door = func(string) (*dial.Grant, error) {
+		grant := w.grant()
+		for _, host := range "12345678" {
+			grant.Doors = append(grant.Doors, "http://"+string(host))
+		}
+		return grant, nil
+	}
+	w.run(time.Second)
+	w.edges[0].dead = true
+	w.door = func(host string) (*dial.Grant, error) {
+		if host != but {
+			return nil, nil
+		}
+		return w.grant(), nil
+	}
+	return w.now
+}
+
+func TestAMoverReachesItsSixthDoorInTime(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.silentDoors("6")
+		w.run(8 * time.Second)
+		within(w.t, "longest gap", w.longestGap(), 0, watchdog+2700*time.Millisecond)
+	})
+}
+
+func TestSilentDoorsAreSoonAskedLessOften(t *testing.T) {
+	inWorld(t, func(w *world) {
+		lostAt := w.silentDoors("")
+		w.run(20 * time.Second)
+		later := slices.DeleteFunc(w.requests, func(r request) bool { return r.at.Sub(lostAt) < 4*time.Second })
+		within(w.t, "offers in the last 16 s", len(later), 6, 16)
 	})
 }
 

@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { GRACE_MS, HEDGE_MS, hedge } from '../assets/common/hedge.js';
+import { GRACE_MS, HEDGE_MS, LATER_HEDGE_MS, hedge } from '../assets/common/hedge.js';
 import { Refusal } from '../assets/common/refusal.js';
 import { sleep } from '../assets/common/sleep.js';
 
@@ -57,4 +57,9 @@ test("a server's reason is preferred to a network error", async (t) => {
 test('a hung door does not hold up the retry', async (t) => {
   const { outcome, at } = await play(t, [[40, 'unavailable'], [NEVER]]);
   assert.deepEqual([outcome, at], ['unavailable', 40 + GRACE_MS]);
+});
+
+test('silent doors are asked less often, yet the sixth within 3 s', async (t) => {
+  const { outcome, asked } = await play(t, [...Array(5).fill([NEVER]), [40]]);
+  assert.deepEqual([outcome, asked.slice(1)], ['door 5', [0, 1, 2, 3, 4].map((n) => HEDGE_MS + n * LATER_HEDGE_MS)]);
 });

@@ -54,3 +54,11 @@ test('retries spread out, up to a limit', () => {
 test('Retry-After is a floor, with jitter above it', () => {
   assert.deepEqual([waits(0, [2000]), waits(0.75, [2000])], [[2000], [3500]]);
 });
+
+test('a check that was only sent is no answer', () => {
+  const pulse = new Pulse(0);
+  pulse.sample(100, [{ type: 'candidate-pair', state: 'in-progress', responsesReceived: 0 }]);
+  assert.equal(pulse.answered, false);
+  pulse.sample(200, [{ type: 'candidate-pair', state: 'in-progress', responsesReceived: 1 }]);
+  assert.deepEqual([pulse.answered, pulse.heard], [true, false]);
+});

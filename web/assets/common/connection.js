@@ -7,6 +7,10 @@ import { Pulse } from './pulse.js';
 const SAMPLE_MS = 100;
 // Enough for a handshake with one lost flight, which is repeated after a second.
 const HANDSHAKE_MS = 2000;
+// An edge that answers no check is given up sooner, so that two such leave time for a third. That
+// holds for ANSWER_TRIES in a row, and not through TURN, which takes several round trips to begin.
+const ANSWER_MS = 1000;
+const ANSWER_TRIES = 2;
 // A long or lossy path may need more, so each handshake in a row that fails gives the next more time.
 const LONGEST_HANDSHAKE_MS = 10_000;
 
@@ -20,6 +24,7 @@ export class Connection {
   #doors;
   #silenceMs;
   #handshakeMs = HANDSHAKE_MS;
+  #answerTries = ANSWER_TRIES;
   #offer = '';
   #pulse = new Pulse(0);
   #nextSampleAt = 0;
@@ -50,9 +55,15 @@ export class Connection {
    * @param {Connection} [previous] the connection that this one replaces
    */
   async start(previous) {
-    if (previous && !previous.heard) this.#handshakeMs = Math.min(previous.#handshakeMs * 1.5, LONGEST_HANDSHAKE_MS);
+    if (previous && !previous.heard) {
+      this.#handshakeMs = Math.min(previous.#handshakeMs * 1.5, LONGEST_HANDSHAKE_MS);
+      this.#answerTries = previous.#answerTries - 1;
+    }
     const servers = iceServers(this.reply?.headers.get('Link') ?? null);
-    if (servers.length > 0) this.peer.setConfiguration({ ...this.peer.getConfiguration(), iceServers: servers });
+    if (servers.length > 0) {
+      this.peer.setConfiguration({ ...this.peer.getConfiguration(), iceServers: servers });
+      this.#answerTries = 0;
+    }
     await this.peer.setLocalDescription({ type: 'offer', sdp: this.#offer });
     await this.peer.setRemoteDescription({ type: 'answer', sdp: this.reply?.body });
     this.#pulse = new Pulse(performance.now());
@@ -80,7 +91,8 @@ export class Connection {
     if (this.closed) return true;
     const state = this.peer.getReceivers()[0]?.transport?.state;
     if (state === 'closed' || state === 'failed') return true;
-    return this.#pulse.silentMs >= (this.heard ? this.#silenceMs : this.#handshakeMs);
+    if (this.heard) return this.#pulse.silentMs >= this.#silenceMs;
+    return this.#pulse.silentMs >= (this.#pulse.answered || this.#answerTries <= 0 ? this.#handshakeMs : ANSWER_MS);
   }
 
   /** Whether the server is being heard. */

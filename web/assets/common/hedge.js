@@ -4,6 +4,8 @@ import { sleep } from './sleep.js';
 
 // A paused or cut-off door never answers, so the next is asked without waiting to find out.
 export const HEDGE_MS = 250;
+// Two silent doors are likelier to be busy, and a crowd that kept asking as often would keep them so.
+export const LATER_HEDGE_MS = 450;
 // Once one door has given a reason, a silent one may not hold up the retry for longer than this.
 export const GRACE_MS = 1000;
 
@@ -27,7 +29,7 @@ export function hedge(attempts, discard) {
       if (settled || started === attempts.length) return;
       const index = started++;
       attempts[index]().then(succeed, fail);
-      sleep(HEDGE_MS).then(() => started === index + 1 && launch());
+      sleep(index === 0 ? HEDGE_MS : LATER_HEDGE_MS).then(() => started === index + 1 && launch());
     }
 
     /** @param {T} result */

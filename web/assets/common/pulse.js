@@ -5,6 +5,8 @@
 export class Pulse {
   /** Whether anything has arrived since the connection was set up. */
   heard = false;
+  /** Whether one of the browser's checks has been answered, which comes before any handshake. */
+  answered = false;
   #count = 0;
   #changedAt;
   #sampledAt;
@@ -24,6 +26,7 @@ export class Pulse {
     for (const entry of stats) {
       count += arrivals(entry);
       media += evidenceOfKeys(entry);
+      this.answered ||= entry.type === 'candidate-pair' && (entry.responsesReceived > 0 || entry.state === 'succeeded');
     }
     this.#sampledAt = now;
     this.heard ||= media > 0;
