@@ -52,7 +52,7 @@ func (e *Edge) govern() {
 			return
 		case <-ticker.C:
 		}
-		e.shed(e.endpoint.Stats().Held)
+		e.shed(e.endpoint.Stats().Pace)
 		wasLowering := e.governor.lowering()
 		e.governor.update(mono.Now(), &e.roster, e.endpoint.ShardStats)
 		if lowering := e.governor.lowering(); lowering != wasLowering {

@@ -4,11 +4,15 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"spillway.example/spillway/internal/transport"
 )
 
 const (
 	// Viewers whose visits are heldLimit late take one lost train for the edge's death, and all join again.
 	heldLimit = 200 * time.Millisecond
+	// saturated is the share of its limit that the port must be sending, or else the wait is for the processor.
+	saturated = 0.9
 	// heldLooks in a row, by the governor, are more than the backlog of a keyframe or two.
 	heldLooks = 5
 	// The share that is sent away at once grows with the wait, between these bounds.
@@ -22,14 +26,19 @@ const (
 // shedder sends some viewers away when the path does not carry all, so that the rest can stay.
 // Lower layers come only with the next keyframe, and on a thin stream they are no fewer packets.
 type shedder struct {
-	most atomic.Int64 // viewers, moved ones included; zero if there is no such limit
-	late int          // looks in a row beyond heldLimit
-	calm int          // and within it
-	rest int          // looks until the next shedding may be
+	most    atomic.Int64 // viewers, moved ones included; zero if there is no such limit
+	charged uint64       // at the last look
+	late    int          // looks in a row beyond heldLimit
+	calm    int          // and within it
+	rest    int          // looks until the next shedding may be
 }
 
-// look takes how long the throttle is holding up visits, and returns how many viewers must go.
-func (s *shedder) look(held time.Duration, viewers int) (shed int) {
+// look takes the port's pace, and returns how many viewers must go.
+func (s *shedder) look(pace transport.Pace, viewers int) (shed int) {
+	held, sent := pace.Held, float64(8*(pace.Charged-s.charged))/governEvery.Seconds()
+	if s.charged = pace.Charged; sent < saturated*float64(pace.Limit) {
+		held = 0
+	}
 	s.late, s.calm, s.rest = s.late+1, s.calm+1, s.rest-1
 	if held > heldLimit {
 		s.calm = 0
@@ -57,8 +66,8 @@ func (s *shedder) refuses(viewers int) bool {
 }
 
 // shed closes the newest viewers that are too many. They ask again at once, and find another edge or the reason.
-func (e *Edge) shed(held time.Duration) {
-	if count := e.shedder.look(held, e.roster.len()); count > 0 {
+func (e *Edge) shed(pace transport.Pace) {
+	if count := e.shedder.look(pace, e.roster.len()); count > 0 {
 		viewers := e.roster.all()
 		for _, v := range viewers[max(len(viewers)-count, 0):] {
 			v.session.Close()

@@ -3,13 +3,15 @@ package edge
 import (
 	"testing"
 	"time"
+
+	"spillway.example/spillway/internal/transport"
 )
 
 func TestAKeyframesBacklogShedsNobody(t *testing.T) {
 	var s shedder
 	for look := range 100 {
 		held := time.Duration(max(400-50*(look%8), 0)) * time.Millisecond // it drains between keyframes
-		if shed := s.look(held, 1000); shed != 0 || s.refuses(1000) {
+		if shed := s.look(transport.Pace{Held: held}, 1000); shed != 0 || s.refuses(1000) {
 			t.Fatalf("look %d sent %d viewers away, or closed the door", look, shed)
 		}
 	}
@@ -23,7 +25,7 @@ func TestAPathThatIsTooSlowKeepsThoseWhoFitAndNoMore(t *testing.T) {
 		if viewers > fit {
 			held = 250 * time.Millisecond * time.Duration(viewers) / time.Duration(fit)
 		}
-		viewers -= s.look(held, viewers)
+		viewers -= s.look(transport.Pace{Held: held}, viewers)
 		least = min(least, viewers)
 		for viewers < 1000 && !s.refuses(viewers) { // those who were sent away keep asking
 			viewers++
@@ -46,5 +48,15 @@ func TestAPathThatIsTooSlowKeepsThoseWhoFitAndNoMore(t *testing.T) {
 	}
 	if viewers != 1000 || s.refuses(fit) {
 		t.Errorf("after the path widened there are %d viewers, and the door is closed: %v", viewers, s.refuses(fit))
+	}
+}
+
+func TestAWaitForTheProcessorShedsNobody(t *testing.T) {
+	var s shedder
+	pace := transport.Pace{Limit: 800e6, Held: time.Second}
+	for range 100 {
+		if pace.Charged += uint64(400e6 / 8 * governEvery.Seconds()); s.look(pace, 1000) != 0 {
+			t.Fatal("viewers were sent away with half of the path unused")
+		}
 	}
 }

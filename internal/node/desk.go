@@ -7,16 +7,22 @@ import (
 	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/frontdoor"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/placement"
 	"spillway.example/spillway/internal/signal"
 )
 
-// hints returns the tree's sample of edges.
+// hints returns the tree's sample of edges, and this node's own load if it is one.
 func (n *Node) hints() []placement.Candidate {
 	sample := n.lowest().Edges()
-	candidates := make([]placement.Candidate, len(sample))
+	candidates := make([]placement.Candidate, 0, len(sample)+1)
+	if n.edge != nil {
+		candidates = append(candidates, placement.Candidate{Name: n.plan.Name, Own: true, Near: true, Load: new(n.edge.Load()), At: mono.Now()})
+	}
 	for i, edge := range sample {
-		candidates[i] = placement.Candidate{Name: edge.Name, Near: edge.Zone == n.plan.Zone, Load: &sample[i].Load, At: edge.At}
+		if edge.Name != n.plan.Name {
+			candidates = append(candidates, placement.Candidate{Name: edge.Name, Near: edge.Zone == n.plan.Zone, Load: &sample[i].Load, At: edge.At})
+		}
 	}
 	return candidates
 }

@@ -15,6 +15,9 @@ const (
 	few = 4
 	// fewForMovers is lower, since they come all at once: thousands on one empty edge would each wait for the others.
 	fewForMovers = 2
+	// A door seats a viewer on its own node, which halves the cost of the offer, unless that is so much
+	// fuller than the emptiest compared. For a mover it is the fullest: in a rush, hints trail its own count.
+	ownMargin, ownMarginForMovers = 1.03, 1.15
 	// trustReply is how long a node's reply is believed when the tree has nothing newer.
 	trustReply = 1500 * time.Millisecond
 	// probeEvery spaces out checks on whether a silent node is back.
@@ -26,6 +29,7 @@ const (
 // Candidate is a node that might take an offer.
 type Candidate struct {
 	Name string
+	Own  bool         // it is this door's node, and Load is no hint but its very load
 	Near bool         // it is in this door's zone
 	Load *signal.Load // the tree's hint, if there is one
 	At   mono.Time    // when the hint was true
@@ -120,41 +124,58 @@ func (p prospect) hopeful() bool { return p < full }
 // assumedEmpty stands in for hints where the tree gives none. Its seats only scale the offers under way.
 var assumedEmpty = signal.Load{Seats: 1000}
 
-// choose returns the least occupied of a few of the most promising candidates, which it reorders.
+// rating is how a candidate stands.
+type rating struct {
+	name      string
+	prospect  prospect
+	occupancy float64 // the share of its seats that is taken or spoken for
+}
+
+// choose returns the least occupied of a few of the most promising candidates, or else the door's
+// own node if that is about as good. It reorders the candidates.
 func (l *ledger) choose(now mono.Time, candidates []Candidate, offer Offer) (name string, best prospect) {
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	best = silent + 1
 	compared, enough := 0, few
 	if offer.Moved {
 		enough = fewForMovers
 	}
-	var lowest float64
 	hinted := map[bool]bool{} // by Near
 	for _, candidate := range candidates {
-		hinted[candidate.Near] = hinted[candidate.Near] || candidate.Load != nil
+		hinted[candidate.Near] = hinted[candidate.Near] || candidate.Load != nil && !candidate.Own
 	}
+	emptiest := rating{prospect: silent + 1}
+	own, fullest := emptiest, 0.0
 	for _, candidate := range candidates {
-		if !hinted[candidate.Near] {
+		if !hinted[candidate.Near] && !candidate.Own {
 			// Ranked as unknown, the rest would never be tried once one had replied.
 			candidate.Load = &assumedEmpty
 		}
-		prospect, occupancy := l.assess(now, candidate, offer.Moved)
-		if candidate.Name == offer.Doubt {
-			prospect = max(prospect, doubted)
+		r := rating{name: candidate.Name}
+		if r.prospect, r.occupancy = l.assess(now, candidate, offer.Moved); candidate.Name == offer.Doubt {
+			r.prospect = max(r.prospect, doubted)
 		}
 		switch {
-		case prospect < best:
-			name, best, lowest, compared = candidate.Name, prospect, occupancy, 1
-		case prospect == best && compared < enough:
-			compared++
-			if occupancy < lowest {
-				name, lowest = candidate.Name, occupancy
+		case candidate.Own:
+			own = r
+		case r.prospect < emptiest.prospect:
+			emptiest, fullest, compared = r, r.occupancy, 1
+		case r.prospect == emptiest.prospect && compared < enough:
+			compared, fullest = compared+1, max(fullest, r.occupancy)
+			if r.occupancy < emptiest.occupancy {
+				emptiest = r
 			}
 		}
 	}
-	return name, best
+	bar := ownMargin * emptiest.occupancy
+	if offer.Moved {
+		bar = ownMarginForMovers * fullest
+	}
+	if own.prospect < emptiest.prospect || own.prospect == emptiest.prospect && own.occupancy <= bar {
+		return own.name, own.prospect
+	}
+	return emptiest.name, emptiest.prospect
 }
 
 // assess returns a candidate's prospect and the share of its seats that is taken or spoken for.
