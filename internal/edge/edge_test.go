@@ -16,6 +16,7 @@ import (
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/signal"
 	"spillway.example/spillway/internal/testkit"
+	"spillway.example/spillway/internal/transport"
 )
 
 func TestRefusalsAreTrueAndCostNoSeat(t *testing.T) {
@@ -268,5 +269,28 @@ func TestALostLastPacketIsSentAgainUntilItIsAcknowledged(t *testing.T) {
 	g.say(acknowledge(3, 2))
 	if time.Sleep(4 * tailWait); len(g.seen().packets) > 4 {
 		t.Errorf("%d packets came", len(g.seen().packets))
+	}
+}
+
+func TestShardsAndTheCascadeDoNotWaitBehindOffers(t *testing.T) {
+	var r roster
+	v := &viewer{session: new(transport.Session)}
+	if err := r.seat(v, 1, func() error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	r.mu.Lock() // as an offer that has lost its thread would hold it
+	defer r.mu.Unlock()
+	left := make(chan int)
+	go func() {
+		r.remove(v)
+		left <- r.len()
+	}()
+	select {
+	case viewers := <-left:
+		if viewers != 0 {
+			t.Errorf("%d seats are still taken", viewers)
+		}
+	case <-time.After(5 * time.Second):
+		t.Error("a viewer could not leave, or the seats could not be counted")
 	}
 }

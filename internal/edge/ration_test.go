@@ -40,6 +40,7 @@ func (m *model) offer(n int, moved bool) {
 		}
 		v.claim.sent.Store(modelRates[bottom])
 		m.viewers.viewers = append(m.viewers.viewers, v)
+		m.viewers.taken.Add(1)
 	}
 }
 

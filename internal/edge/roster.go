@@ -1,31 +1,37 @@
 package edge
 
 import (
-	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // roster is the edge's viewers, in the order in which they came.
+//
+// Shards and the cascade never take its lock. In a rush hundreds of offers queue for it, and
+// whoever queued behind them would be silent long enough for the seated viewers to leave too.
 type roster struct {
+	taken atomic.Int64 // seats
+
 	mu        sync.Mutex
-	viewers   []*viewer
+	viewers   []*viewer // with those who have left since the last sweep
 	bySession map[string]*viewer
 	admitted  int64
 }
 
-// seat gives a viewer the next number and opens its session, if fewer than limit seats are taken.
+// seat opens a viewer's session and gives it the next number, if fewer than limit seats are taken.
 func (r *roster) seat(v *viewer, limit int, open func() error) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.viewers) >= limit {
+	if !r.reserve(limit) {
 		return errFull
 	}
-	r.admitted++
-	v.number = r.admitted
 	if err := open(); err != nil {
+		r.taken.Add(-1)
 		return err
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.admitted++
+	v.number = r.admitted
 	if r.bySession == nil {
 		r.bySession = map[string]*viewer{}
 	}
@@ -33,37 +39,47 @@ func (r *roster) seat(v *viewer, limit int, open func() error) error {
 	return nil
 }
 
-func (r *roster) remove(v *viewer) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	i, _ := slices.BinarySearchFunc(r.viewers, v.number, func(v *viewer, number int64) int { return cmp.Compare(v.number, number) })
-	r.viewers = slices.Delete(r.viewers, i, i+1)
-	delete(r.bySession, v.session.ID())
+func (r *roster) reserve(limit int) bool {
+	for taken := r.taken.Load(); taken < int64(limit); taken = r.taken.Load() {
+		if r.taken.CompareAndSwap(taken, taken+1) {
+			return true
+		}
+	}
+	return false
 }
 
-func (r *roster) len() int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return len(r.viewers)
+// remove frees a viewer's seat.
+func (r *roster) remove(v *viewer) {
+	v.left.Store(true)
+	r.taken.Add(-1)
 }
+
+func (r *roster) len() int { return int(r.taken.Load()) }
 
 func (r *roster) find(session string) *viewer {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.bySession[session]
+	if v := r.bySession[session]; v != nil && !v.left.Load() {
+		return v
+	}
+	return nil
 }
 
-func (r *roster) all() []*viewer {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.Clone(r.viewers)
+func (r *roster) all() (viewers []*viewer) {
+	r.each(func(v *viewer) { viewers = append(viewers, v) })
+	return viewers
 }
 
-// each visits the viewers, oldest first, while no other can come or go.
+// each visits the viewers, oldest first, and sweeps out those who have left. The governor calls it several times a second.
 func (r *roster) each(visit func(*viewer)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, v := range r.viewers {
+	r.viewers = slices.DeleteFunc(r.viewers, func(v *viewer) bool {
+		if v.left.Load() {
+			delete(r.bySession, v.session.ID())
+			return true
+		}
 		visit(v)
-	}
+		return false
+	})
 }

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/rtp"
@@ -36,8 +37,9 @@ type viewer struct {
 	edge    *Edge
 	session *transport.Session
 	number  int64 // in order of admission
-	browser bool  // it offered the playout delay, so it has a browser's large socket buffer
-	eager   bool  // it needs no settleTime
+	left    atomic.Bool
+	browser bool // it offered the playout delay, so it has a browser's large socket buffer
+	eager   bool // it needs no settleTime
 	streams []stream
 	shard   *shardState // nil until connected
 

@@ -171,7 +171,7 @@ func (c *Conn) Close() {
 		return
 	}
 	c.closed = true
-	c.session.endpoint.forget(c.session)
+	c.session.endpoint.sessions.remove(c.session)
 	c.shard().agenda.remove(c)
 	if c.dtls != nil { // otherwise no check has passed, and there is no route
 		c.hangUp()

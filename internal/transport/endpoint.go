@@ -38,10 +38,9 @@ type Endpoint struct {
 	tcp        *net.TCPListener
 	running    sync.WaitGroup
 
-	mu      sync.RWMutex
-	byID    map[string]*Session
-	byUfrag map[string]*Session
-	closed  bool
+	sessions directory
+	closing  sync.RWMutex // keeps Close from missing a session that is being opened
+	closed   bool
 }
 
 // Listen opens the port and starts the shards.
@@ -61,7 +60,7 @@ func listen(config Config) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Endpoint{identity: identity, byID: map[string]*Session{}, byUfrag: map[string]*Session{}}
+	e := &Endpoint{identity: identity}
 	// TCP binds first and alone, so a second node on this port fails instead of sharing it.
 	if e.tcp, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(config.Addr)); err != nil {
 		return nil, err
@@ -122,45 +121,18 @@ func (e *Endpoint) Open(remote Remote, handler Handler) (*Session, error) {
 	s.local.Store(&local)
 	s.peer.Store(&s.remote.Credentials)
 
-	e.mu.Lock()
-	defer e.mu.Unlock()
+	e.closing.RLock()
+	defer e.closing.RUnlock()
 	if e.closed {
 		return nil, ErrClosed
 	}
-	e.byID[s.id], e.byUfrag[local.Ufrag] = s, s
+	e.sessions.add(s)
 	time.AfterFunc(connectLimit, s.closeUnlessConnected)
 	return s, nil
 }
 
 // Session returns the open session with the given id, or nil.
-func (e *Endpoint) Session(id string) *Session {
-	e.mu.RLock()
-	defer e.mu.RUnlock()
-	return e.byID[id]
-}
-
-func (e *Endpoint) sessionByUfrag(ufrag []byte) *Session {
-	e.mu.RLock()
-	defer e.mu.RUnlock()
-	return e.byUfrag[string(ufrag)]
-}
-
-// rename gives a session new credentials, unless it has ended.
-func (e *Endpoint) rename(s *Session, local Credentials) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.byID[s.id] == s {
-		delete(e.byUfrag, s.local.Swap(&local).Ufrag)
-		e.byUfrag[local.Ufrag] = s
-	}
-}
-
-func (e *Endpoint) forget(s *Session) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	delete(e.byID, s.id)
-	delete(e.byUfrag, s.local.Load().Ufrag)
-}
+func (e *Endpoint) Session(id string) *Session { return e.sessions.withID(id) }
 
 // Stats describe an endpoint's traffic and strain.
 type Stats struct {
@@ -172,9 +144,7 @@ type Stats struct {
 
 // Stats returns the endpoint's figures.
 func (e *Endpoint) Stats() Stats {
-	e.mu.RLock()
-	stats := Stats{Sessions: len(e.byID), Strain: e.Strain()}
-	e.mu.RUnlock()
+	stats := Stats{Sessions: int(e.sessions.count.Load()), Strain: e.Strain()}
 	for _, s := range e.shards {
 		stats.Stats = stats.Add(s.socket.Stats())
 		stats.Pace = stats.with(s.throttle.read())
@@ -200,12 +170,10 @@ func (e *Endpoint) Strain() Strain {
 
 // Close ends every session and releases the port.
 func (e *Endpoint) Close() error {
-	e.mu.Lock()
+	e.closing.Lock()
 	e.closed = true
-	for _, s := range e.byID {
-		s.Close()
-	}
-	e.mu.Unlock()
+	e.closing.Unlock()
+	e.sessions.closeAll()
 	err := e.tcp.Close()
 	for _, s := range e.shards {
 		s.stop()

@@ -65,7 +65,7 @@ func (s *shard) answerCheck(now mono.Time, from path, datagram []byte) {
 	}
 	username, _ := request.Get(stun.AttrUsername)
 	ufrag, _, _ := bytes.Cut(username, []byte(":"))
-	session := s.endpoint.sessionByUfrag(ufrag)
+	session := s.endpoint.sessions.withUfrag(ufrag)
 	if session == nil {
 		return
 	}

@@ -53,7 +53,7 @@ func (s *Session) Peer() Credentials { return *s.peer.Load() }
 // path until a check with them nominates another.
 func (s *Session) Restart(peer Credentials) Local {
 	s.peer.Store(&peer)
-	s.endpoint.rename(s, NewCredentials())
+	s.endpoint.sessions.rename(s, NewCredentials())
 	return s.Local()
 }
 
