@@ -33,7 +33,9 @@ type Conn struct {
 	keys      *Keys // nil until connected
 	settled   bool
 	noGoodbye bool
-	flight    [][]byte // handshake datagrams that wait in the lobby
+	flight    [][]byte  // handshake datagrams that wait in the lobby
+	turns     int       // that it has asked of the lobby
+	place     mono.Time // its deadline there
 	early     [][]byte
 
 	voter   voter
