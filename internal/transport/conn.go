@@ -33,9 +33,7 @@ type Conn struct {
 	keys      *Keys // nil until connected
 	settled   bool
 	noGoodbye bool
-	flight    [][]byte  // handshake datagrams that wait in the lobby
-	turns     int       // that it has asked of the lobby
-	place     mono.Time // its deadline there
+	flight    [][]byte // handshake datagrams that wait in the lobby
 	early     [][]byte
 
 	voter   voter

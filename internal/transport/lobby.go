@@ -16,10 +16,7 @@ const (
 	flightGap       = 700 * time.Microsecond
 	behindFlightGap = 2 * time.Millisecond
 	behind          = 200 * time.Millisecond
-	// A handshake keeps its place in the queue for this many flights: its two, and one that is sent again.
-	// Waiting anew for each, it would outlast the timers of both sides, and their repeats would take turns too.
-	turnsInPlace = 3
-	flightBurst  = 8 * flightGap
+	flightBurst     = 8 * flightGap
 )
 
 // lobby paces the handshakes of a shard's sessions.
@@ -40,10 +37,7 @@ type guest struct {
 // hold keeps a handshake datagram until its session's turn.
 func (l *lobby) hold(now mono.Time, c *Conn, datagram []byte) {
 	if len(c.flight) == 0 {
-		if c.turns++; c.turns == 1 || c.turns > turnsInPlace {
-			c.place = now.Add(c.session.remote.Patience)
-		}
-		deadline := c.place
+		deadline := now.Add(c.session.remote.Patience)
 		place := sort.Search(len(l.waiting), func(i int) bool { return l.waiting[i].deadline > deadline })
 		l.waiting = slices.Insert(l.waiting, place, guest{c, deadline})
 	}
