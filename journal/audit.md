@@ -43,9 +43,9 @@ Each is 150 s of faults on 8 cores of a shared 32-core AMD EPYC guest.
 
 The median first frame is 240 ms even on loopback. Most of that is probably Pion's 200 ms between ICE checks; it was not traced.
 
-**Open.** A viewer whose process stalled for about a second while it joined then stayed on the lowest layers, with one of its three
+**Stalls.** A viewer whose process stalled for about a second while it joined then stayed on the lowest layers, with one of its three
 0.7 Mbit/s streams starved for 3.5 s. Pion times arrivals when it reads them, so the stall probably passed for a narrow link. Seed 3's
-failure may be of the same kind. Neither was traced, and neither is fixed.
+failure may be of the same kind. Neither was traced; [the estimator's rig](last-mile-estimator.md#a-viewer-that-stalls) later showed such faults, and they were fixed there.
 
 ## Tests that had been changed after failing
 
@@ -105,15 +105,15 @@ in 5 s, no long stall, and loss that stays on its link. Every seed was fresh and
 | | `bench --only overload` | 1 | | **Broke P4** 1,411 times; those looked at were refused as `full` with seats spare. 53% were clean, and nobody who was seated had to move |
 | 2d2b2ef | The audit | 44 | 82 | Passed |
 | | `random` | 904 | 18 | Passed |
-| | `random-thin` | 914 | 13 | **Failed P4** at one start of 4,033. Open: see below |
+| | `random-thin` | 914 | 13 | **Failed P4** at one start of 4,033. Fixed: see below |
 
 **Seed 41.** The viewer was asking for packets that it already had, while its sender changed origins. The edge took its own repairs
 for media and sent no heartbeats; Pion passed on neither, so the viewer heard nothing for 600 ms. With 3,000 such short visits
 across 16 restarts of the sender, 175 viewers moved. Counting only fresh packets left 132, because repairs without RTX were counted as
 fresh, and so also earned further repairs. With both put right (2d2b2ef) none moved.
 
-**Seed 914, open.** A viewer left a paused edge during 2% bursty loss, and was admitted in 111 ms. Others who moved with it resumed at
+**Seed 914.** A viewer left a paused edge during 2% bursty loss, and was admitted in 111 ms. Others who moved with it resumed at
 the keyframe of 25.0 s. It showed neither that one nor the next, 100 ms later; then the sender paused for 2.1 s. Its picture came 5.5 s after it
 had asked, 3.4 s of them while the sender was sending. Its link had dropped no set-up or repair packet. Probably one burst took the
 first packets of both keyframes, which a viewer never asks for, and the edge starts a viewer again only before its second
-keyframe, lest it repeat frames. The record holds no packets, so that was not traced.
+keyframe, lest it repeat frames. The record holds no packets, so that was not traced. A simulation then [showed the fault, and it is fixed](lost-starts.md).

@@ -67,3 +67,6 @@ The hidden-tab test failed once, on one unreadable sample between frames 59 and 
 steps up a layer. The suspected cause, not traced, is that drawing a video element uses the size that the element last learned, which
 crops the first frame of a larger layer. The probe now draws a `VideoFrame`, which has its own size. The assertions are unchanged, and
 a second reader found the test as strict, except that a crop which really reached the screen would now go unseen.
+
+That guess did not survive a test. In a hidden tab, 8,410 samples across 100 switches were each read both ways. The element's size did trail the frame's in 14
+of them, yet every sample was readable both ways. So the one failure has no known cause, and it was not seen again. A black or damaged frame would still fail the test.

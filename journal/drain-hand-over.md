@@ -34,3 +34,26 @@ A stock client ignores it, loses the picture at a keyframe, and is sent a DTLS g
   the same instant arrived, and the new edge would then repeat that picture. Past the cursor, the old edge therefore holds
   each frame until every running layer has drawn level, as it does for a layer switch.
   `TestAHandOverLosesAndRepeatsNothing` checks 100 seeded phasings.
+
+## The new edge overtakes the old
+
+Both edges were exact, and witnesses still lost a few frames in every drain. Logging each loss showed the old edge's last one to three frames
+arriving 16 to 66 ms of picture behind the new edge's keyframe, so the client dropped them as too old. The two send on unrelated ticks, and only
+the old one waits for every layer to draw level. The relay's restart, which `rolling-restart` blamed, had no part in it.
+
+| Option | Verdict |
+|---|---|
+| The new edge waits before its first keyframe | Adds that wait to every gap, and is still a race |
+| The old edge ends each line with an RTCP BYE | Exact, but what a browser does to a track on a BYE is not ours to choose |
+| **The client holds the keyframe until the old line is one step short of it** | Chosen (ff985e1), for 250 ms at most; the others were not built |
+
+That needs the keyframe's true timestamp, so one that is under 100 ms old is no longer stamped as live. Clients also wait 250 ms for all lines' cursors, not
+100: six were guessed in one run, and a guess that lands beyond a keyframe skips its whole group. The player in a browser holds nothing back, and may still skip a frame or two.
+
+| `faults/rolling-restart` on 6 cores | Viewers | Frames that witnesses lost in the five drains | Verdict |
+|---|---|---|---|
+| Before | 1,000 | 240 | Void, and missed |
+| Before, logged, 60 s | 1,000 | 29 | Missed |
+| After, logged | 1,000 | 69, in gaps of 250 ms or more | Void, with the audience 410 ms late |
+| After, logged | 600 | 0 | Passed |
+| After, with a lighter lab | 1,000 | 0 | Void, with the audience 514 ms late |

@@ -64,10 +64,8 @@ Three faults were known from reading, and have tests but no scenario:
 
 ## Not done
 
-- **`rolling-restart` still fails.** Its 100 witnesses lose 3 frames in the 5 s after the second relay's restart, in which
-  the first edge is also being drained. Later drains, with no relay at fault, lose a few too, so the hand-over is the suspect.
-- **A lost first packet whose report is lost too** still costs a wait for the next keyframe. Restarting on repeated
-  requests alone would cover it, but would replay frames to any viewer that asks while it is decoding. Order matters more.
+- Two faults outlasted this campaign, and were fixed later: [the frames lost in `rolling-restart`](drain-hand-over.md#the-new-edge-overtakes-the-old),
+  and [a lost first packet whose report is lost too](lost-starts.md).
 - **Refusing as `full` for lag, with seats spare.** The edge may do so, and the reason is then true of the machine: one
   stall counts for at most 250 ms, so it takes seconds of real lag. The checker still calls it false. It has only the
   clients' record, in which `--seats` is the operator's claim of room, and a fleet that cannot carry its seats should fail.

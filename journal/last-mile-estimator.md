@@ -66,15 +66,44 @@ Starting low costs a fast viewer one blurred group (5.5 against 6.6 Mbit/s over 
 An opening burst of 20 packets instead of 8 brought four streams' first pictures 25 ms sooner, but overflowed a
 1 Mbit/s link's 200 ms queue. It was dropped.
 
+## A viewer that stalls
+
+Pion notes an arrival when it reads the packet, so a starved process looks like a link. The audit failed on that, and so did a field test on full cores.
+The rig's viewer can now stall, and showed four faults (69e323c). Times are the latest of 40 seeds at which the top layer was chosen for good.
+
+| Viewer | Cause | Change | Before | After |
+|---|---|---|---|---|
+| Starved for its first 3 s | A limit outlived the stalls by its whole hold, and a backlog renewed it | A limit imposed within 1 s of a stall ends 1 s after the last. A train that met a stall measures nothing | 9.9 s | 4.5 s |
+| Starved until second 12 | The same. Also, feedback that lagged by 128 trains matched none, so the estimator was blind | A full ledger drops the newest train, not the oldest | 18.4 s | 13.4 s |
+| Stalls of 20 to 40 ms, before a 30 ms queue | They passed for Wi-Fi, which triples the pace | One evenly spaced train shows the bottleneck, and overrules jitter for 20 s | 1,786 packets overflowed a minute | 18 |
+| The same with 40 to 80 ms | | | 4,183 | 496 |
+
+Two first tries were wrong. Calling a train even if no gap was half its spread let real jitter pass, and fast noisy links lost their layer. Calling any long silence
+a stall mistook a shared queue's losses for one; the silence must now exceed the pause in sending.
+
+## Probing with filler
+
+Behind a policer, every try of the higher layer froze the picture until the lower one's next keyframe. So holds had to grow to a minute, and coming back took as long.
+The opening of this file dropped padding for its cost, but here it is paid only by a link that has been congested, for under a second in twelve.
+After a hold the edge now tops the media up to the higher layers' rate with empty repairs, last in each train, and steps up only if 750 ms of that get through.
+
+| Link, ten runs | Trying the layer: frozen, switches, Mbit/s | Filler |
+|---|---|---|
+| Always policed to 3.5 | 11.7%, 9.2, 1.98 | 3.2%, 2.0, 1.94 |
+| Policed for 70 s of 100 | 8.4%, 11.0, 2.21 | 1.9%, 3.0, 2.99 |
+| Policed for 20 s | 5.6%, 6.0, 3.99 | 2.4%, 3.0, 3.91 |
+| 12 Mbit/s shared with 9 for 20 s | 6.5%, 5.5, 4.37 | 3.5%, 4.3, 3.49 |
+
+The last row is the price: in a shared queue the old tries pushed the other traffic aside for a while, and a probe gives way. It ends at three queued trains; waiting for
+the detector left that row at 6.1% frozen. With filler forced on, Chromium, Firefox and Pion all acknowledged it and played on, and the audit's full-rate fleet passed.
+
 ## What remains
 
-- **Hidden limits are found by trying.** Behind a lasting policer a viewer is frozen for 11% of its first minute, and with
-  receiver reports only on 3.5 Mbit/s for 17%. Coming back within 20 s and not trying again and again are at odds here.
-  The first four holds favour coming back; later ones are 30 and 60 s.
+- **Without transport-cc, hidden limits are found by trying.** With receiver reports only, a viewer on 3.5 Mbit/s is frozen for 17% of its
+  first minute, and its later holds are 30 and 60 s. Such a viewer's stalls cannot be told from congestion either.
 - **A step up needs a third of headroom,** so 6 Mbit/s takes a link of about 8.2. The band between stepping up and stepping
   down must span rates that wobble by 15% either way, and its top is the link's capacity.
-- **A first train whose head was held up** is believed until a later one shows the true least delay.
-  Slowing the pace while the least delay has few samples was tried, and not committed: two noisy links then reached their layer late.
-- **A viewer that stalls for tens of milliseconds passes for Wi-Fi,** is paced up to three times faster, and overflows a short queue.
-  With all of `e2e/field` started at once on two cores, which the emulated links share, the 30 ms queue overflowed in 3 runs of 3.
-  Those tests now run four to a core and passed 5 of 5. That changed the tests' surroundings, not the estimator.
+- **A first train whose head was held up** is believed until a later one shows the true least delay. When media began to follow the handshake at once,
+  the Go client stamped all that came before its keys alike, and the lab's 1 Mbit/s viewers were frozen for 10% of a 20 s run. It now keeps their times: 0.3%.
+  Two cures in the estimator were tried, and not committed. Slowing the pace while the least delay has few samples made two noisy links reach their layer late.
+  Letting an early even train lower the rate only halved the freeze, and unsettled a link that reorders.

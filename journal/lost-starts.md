@@ -1,0 +1,49 @@
+# A start must not hang on one packet, or on one report
+
+## The problem
+
+A browser never asks for packets before the first that it saw. If a burst of loss takes the head of its first keyframe, it
+can only ask for another, and a sender may take 2 s over that. A mover has already waited up to 2 s, so it misses its 3 s.
+
+The edge sent the group again when transport-cc showed the very first packet lost, but only until a second keyframe had left.
+A [random run](audit.md#the-check-repeated) broke P4 at one start in 4,033, and its record held no packets. So
+`TestNoStartIsLostToBurstsOfLoss` plays starts in virtual time: the edge's own viewer, the lab's link, Pion's feedback, and a receiver
+that asks as browsers do. The sender makes one or two keyframes, close together, and no more. A quarter of the receivers ask for
+keyframes even while they decode, and the test fails if any gets a frame twice.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Start again on repeated requests alone | Shows frames twice to a viewer that asks while it decodes |
+| Send one packet, and the rest once it is acknowledged | Adds a round trip and a report's interval to every join |
+| Lead in with padding, so that a lost head is a hole | Any lead-in is shorter than some burst, and Chromium shows no picture if the parameter sets are repaired after their slices |
+| Let the Go client ask for numbers before its first | Helps no browser, and blinds the lab |
+| **Prove the loss of the *latest* keyframe's head, and resend that group** | Chosen. Whatever the viewer made of earlier groups, it has decoded nothing of this one |
+| **Without proof, resend the first 32 packets as repairs** | Chosen, for when the report was lost. A viewer that has them ignores them, so no proof is needed |
+
+Only the last two were built (cfc7212). The group is still sent anew where there is proof, because that also works for a client that
+drops packets older than its first.
+
+## Measured
+
+Starts with no picture after 4 s, of 50,000, with the same loss in both directions: `go test ./internal/edge -run NoStartIsLost -v -starts 50000`
+
+| Link | Before | With the edge's two rules | And the receiver keeping room | p99.9 then |
+|---|---|---|---|---|
+| 2% in bursts of 4 | 105 | 5 | 0 | 0.9 s |
+| 10% in bursts of 2 | 380 | 45 | 0 | 1.0 s |
+| 10% in bursts of 4 | 631 | 118 | 8 | 1.6 s |
+
+The Go client gave up on a lost head after 700 ms, or 16 packets, which one burst among its requests could outlast. It now keeps
+room for 64 until another keyframe comes, and asks for what is missing above the lowest that it has.
+
+Whether browsers use repairs of packets that they never knew of was tried with a patched edge, which dropped each session's first three
+packets and ignored its first report. All 24 joins had a picture, in 0.5 to 1.2 s at a 40 ms round trip: eight each of Chromium with H.264, Chromium with VP8 and
+Firefox with VP8. Only the H.264 sender was deaf, so a VP8 join could have been saved by a new keyframe.
+
+## What remains
+
+- The slowest of the 50,000 at 2% took 2.8 s. The model's bursts are counted in packets, so they last longest on thin streams.
+  A mover that meets both that and the longest wait for a keyframe misses its 3 s.
+- A client without RTX or transport-cc gives no evidence, and waits for the next keyframe.
