@@ -50,13 +50,29 @@ a line must be kept, and each change of size ends a train. On the quiet 32-core 
 before that commit (several of those runs were void, on a contended host), and 99.96 to 100% clean in three runs after it,
 `e156a08` and `d37fbbc`.
 
+## One rule for the trains
+
+That budget was spent in two modes: pad everything while any was left, and otherwise next to nothing. A visit then took one send or
+four. We recorded 36,000 visits of the mix from a loaded edge and replayed a third of its viewers through other rules.
+
+| Order of the packets | Cuts | Sends a visit | Padding |
+|---|---|---|---|
+| Two modes, as measured on the edge | | 1.7 | 7% |
+| Largest head of any line first | The best possible, by dynamic programming | 1.43 | 6.4% |
+| The same | Where most is saved, and again in each part | 1.45 | 6.6% |
+| **Line by line, the main picture first** | **The same** | 1.47 | 6.5% |
+
+A cut is made if it saves more padding than the *price of a send*, which rises with the session's savings. With the whole of the
+savings as the price, where we now take a quarter, it was 1.57: a session spent all on one visit and had nothing for the next.
+The simplest rule is within 3% of the best, and replaced both modes. Parameter sets, which go twice, are now padded into their
+keyframe's train; they had cost two sends for every keyframe. On the edge, sends fell from 36 to 31 for a viewer-second.
+
 ## Considered and not built
 
 | Option | Why not |
 |---|---|
 | `sendmmsg` without segmentation | Measured in a prototype at 1.2 times one `sendto` a packet, where segmentation gave 3 to 5 times. It remains as the fallback |
 | Our own vector AES-GCM | OpenSSL's vector code was four times as fast as its plain code on large buffers. That is at most 1.4 times for an edge, too little for owning a cipher |
-| Sealing SRTP with `crypto/cipher`, without pion/srtp | About 12% by the profile: parsing our own header again 2.7%, the SSRC map 2.4%, rollover 1.8%, wrappers 2.5%, a copy 3%. It means owning SRTP |
 
 ## What limits a thin stream
 

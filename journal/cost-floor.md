@@ -1,0 +1,47 @@
+# How cheap a viewer can get
+
+**Problem.** After an edge's death the headline scenario has 625 viewers on each core, so a viewer may cost 1.6 ms a second.
+It cost 1.3 to 1.7, depending on the host's other guests, and we wanted a fifth off.
+
+## Measuring a few percent
+
+One binary gave 635 to 804 viewers a core in runs a minute apart. Running two builds at once on different cores did not help, as each
+core has its own noisy neighbour. What worked was two edges **on the same core**, 200 viewers of the mix each, comparing their
+processor time over the same 7 s. Repeats then agree within about 2%.
+
+## Tried
+
+| Change | Processor time, three or four runs | Kept |
+|---|---|---|
+| [One rule for the trains](send-on-a-tick.md#one-rule-for-the-trains), packets described in place, and the socket out of its epoll set | 0.93 to 0.94 | Yes |
+| Sealing on `crypto/cipher` without pion/srtp (`498909d`) | 0.93 to 0.94 | No: it means owning SRTP's key derivation and nonces, beside Pion's for all else |
+| Touching a viewer's state before its visit, so that cache misses overlap (`1b98876`) | 0.96 to 0.98 | No: four packages must know each other's access patterns |
+| A tick a quarter longer | 0.96 to 0.97 | No: a quarter more delay |
+| Profile-guided compilation | 0.98 to 1.00 | No |
+| Header padding as unknown extensions, which Pion skips 17 bytes at a time | 0.99 to 1.00 | No |
+| A padding budget of 8% | 0.99 to 1.00 | No: 1.146 wire bytes a byte, against 1.137 |
+| A line's history count beside the line | 1.00 | No |
+| Flushing at 512 kB, not 192 | 1.02 to 1.04 | No |
+
+**Wrong guesses.** The profile put 60% of `gatherFrame` on loading the history's count. Moving the count moved the stall to the
+store after it. Compilation by profile gains little because most of the time is in assembly and the kernel.
+
+**Not built.**
+
+- *Payloads in multiples of 128 bytes.* Go's GCM seals 1,152 bytes in 524 ns and 1,136 in 609, as it takes the last blocks one by
+  one. The padding to get there is worth as much when it is spent on saving sends.
+- *Transport numbers on every fourth visit only,* so that browsers send less feedback. They send nearly five reports a second in any case,
+  which leaves about 4% to gain, and an edge would take longer to notice that it is cut off.
+- *A newer Go.* The standard library of 1.27.3 has no vector AES either.
+
+## The limit
+
+Seven tenths of an edge's time are now outside our code: AES-GCM 31%, the kernel's sends 26%, Pion's SRTP 9%, and one copy 4%.
+Everything in the table together would give about another 15%, and hosts differ by more than that from hour to hour.
+The one large gain left is a vector AES-GCM in Go's standard library.
+
+**Delay has a floor too.** The game's keyframe is seven deltas' worth of extra bytes for nearly every viewer at once. On a core that is
+75% busy this is about 63 ms of work, and the round that carries it also carries what falls due meanwhile:
+T = 63 + 0.75 (50 + T) / 2, or 131 ms. We measured 115 to 200 ms as each keyframe's worst wait at 550 viewers a core, and 55 to 60 between
+keyframes. No order of service helps, since the deltas behind a keyframe cannot pass it ([pacing-keyframes.md](pacing-keyframes.md)).
+By this model a p99 of 100 ms needs a core that is under two thirds busy.
