@@ -14,6 +14,12 @@ type Publication struct {
 	inner *tree.Publication
 }
 
+// TakesSenders reports whether the origin is ready, or may be the last node alive.
+func (n *Node) TakesSenders() (takes bool) {
+	n.locked(func(now mono.Time) { takes = n.tree.TakesSenders(now) })
+	return takes
+}
+
 // Publish reserves a publication, which changes nothing until it starts, and must be ended.
 // The error is a *signal.Refusal: the origin has its limit of senders, or is cut off from the fleet.
 func (n *Node) Publish(stream media.StreamID) (*Publication, error) {

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// Late ticks send more at a time, which is cheaper, so some lag is a shard adapting. Layers are given
-	// out as far as aimedLag, and taken back only beyond strainedLag.
+	// Late ticks send more at a time, which is cheaper, so some lag is a shard adapting. Below easyLag it
+	// has hardly begun to. Layers are given out as far as aimedLag, and taken back only beyond strainedLag.
 	easyLag     = 35 * time.Millisecond
 	aimedLag    = 80 * time.Millisecond
 	strainedLag = 160 * time.Millisecond
@@ -38,7 +38,7 @@ const (
 	burstLasts = 4 * time.Second
 	// For this long after it has had no room, a shard admits only those whom it can give all that they ask.
 	waryFor = 10 * time.Second
-	// Moved viewers are refused only when the lowest layers have been too much for this long.
+	// Moved viewers are refused only when the lowest layers have been too much for this long after a surge.
 	hopelessAfter = 3 * time.Second
 )
 
@@ -91,16 +91,15 @@ func (r *ration) draw(now mono.Time, all claims, stats transport.Stats) verdict 
 	r.measure(all, stats)
 	b := r.budget(len(all), stats.Strain)
 	settled, recent := all.split(now.Add(-settledAfter))
-	spare := b.rate - all.begin()
+	spare, surging := b.rate-all.begin(), float64(len(all)) > r.viewers*(1+surgeShare)
 	if b.strained {
-		surging := float64(len(all)) > r.viewers*(1+surgeShare)
 		if spare = recent.lower(spare); !surging || stats.Lag > direLag {
 			spare = settled.lower(spare)
 		}
 	} else {
 		spare = all.raise(spare)
 	}
-	if !b.strained || spare >= 0 {
+	if !b.strained || spare >= 0 || surging {
 		r.hopeful = now
 	}
 	return verdict{lowered: all.publish(), room: r.room(now, b, all), hopeless: now.Sub(r.hopeful) > hopelessAfter, limit: b.limit}

@@ -105,3 +105,24 @@ func TestEveryTierCanBeDrainedUnderAViewer(t *testing.T) {
 	c.expect(c.do(http.MethodGet, c.nodes[5].adminURL()+"/readyz", ""), 503, "")
 	c.expect(c.do(http.MethodPost, door.adminURL()+"/nodes/nobody/drain", ""), 404, signal.NotFound)
 }
+
+func TestANodeThatHasLostItsFleetIsReadyOnlyOnceASenderComes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	last, others := c.add("last", "origin,edge"), []*Node{c.add("a", "origin,edge"), c.add("b", "origin,edge")}
+	c.eventually("all are linked", func() bool { return len(last.trees[0].Stats().Children) == 3 })
+	time.Sleep(500 * time.Millisecond)
+	for _, n := range others {
+		n.trees[1].Close()
+	}
+	c.eventually("it knows that it is cut off", func() bool { return !last.trees[0].TakesSenders() })
+	for _, n := range others {
+		n.Close()
+	}
+	c.nodes = c.nodes[:1]
+	c.eventually("it may be the last", last.trees[0].TakesSenders)
+	c.expect(c.do(http.MethodGet, last.adminURL()+"/readyz", ""), 503, "")
+	c.expect(c.offer(last, "/whep/cup/game"), 503, signal.Unfed)
+	c.publish(last, "game", 0)
+	c.watch(last, "/whep/cup/game")
+}

@@ -62,7 +62,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	switch {
 	case o.draining:
 		return signal.Grant{}, signal.Refuse(signal.Draining, "this origin is draining")
-	case !o.config.Cascade.Ready():
+	case !o.config.Cascade.TakesSenders():
 		return signal.Grant{}, signal.Refuse(signal.Unavailable, "this origin is not ready for senders")
 	case len(o.sessions) == MaxSenders:
 		return signal.Grant{}, signal.Refuse(signal.Full, "this origin has its limit of %d senders", MaxSenders)

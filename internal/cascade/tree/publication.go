@@ -43,6 +43,9 @@ type Publication struct {
 	paused time.Duration // the node's longest pause since the publication was reserved
 }
 
+// TakesSenders reports whether the origin is ready, or may be the last node alive.
+func (n *Node) TakesSenders(now mono.Time) bool { return n.Ready(now) || n.mayBeLast }
+
 // Publish reserves a publication, which changes nothing until it starts. Its error is a *signal.Refusal.
 func (n *Node) Publish(stream media.StreamID) (*Publication, error) {
 	r := n.memory.byStream[stream]
