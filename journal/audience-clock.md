@@ -68,6 +68,6 @@ and the rest spread thinly over first touches of its state, which look like cach
 | 15,000 | 3.9 | 375 ms | void, though all had a picture |
 | 15,000, transport-cc every 300 ms | 3.5 | 355 ms | void |
 
-So plan on 2,000 thin viewers a core. Running a viewer's timers when what they send is due, which saves a visit, took
+So we planned on 2,000 thin viewers a core; [audience-cost.md](audience-cost.md) has what came after. Running a viewer's timers when what they send is due, which saves a visit, took
 the 15,000 from 3.97 to 3.89 cores, both at saturation. Asking for huge pages with `MADV_COLLAPSE` was refused by the
 kernel, so their effect is unknown.

@@ -1,0 +1,104 @@
+# What the lab's audience costs
+
+## The problem
+
+A viewer of the mix cost the lab more than it cost the edge, so runs of 5,000 on 32 cores were often void, and the lab's lag showed
+up as slow first frames. On machines, the lab and the machines' tunnel together carried only 750 thin viewers a core, and the records of a
+collapsed run were too large to collect. The aims were half the cost on the mix, and several times less on the thin stream.
+**Both were missed:** the mix costs a fifth less and the thin stream 13% less. The lag, and the records, were put right.
+
+All figures are from four cores of a shared AMD EPYC guest, two for the edge and two for the lab. The same run's cost varies by a
+third from minute to minute, so costs were compared by running two builds at once on the same cores. Nothing was measured on 32 cores.
+
+## The profile
+
+Shares of the lab's process, kernel included, in the steady state, to the nearest few points.
+
+| | The mix | Thin (64 kbit/s) |
+|---|---|---|
+| AES-GCM | 18% | 6% |
+| The rest of SRTP | 13% | 10% |
+| Assembling and verifying frames | 21% | 13% |
+| Reading and polling sockets | 14% | 25% |
+| Sending feedback, with its delivery over loopback | 11% | 20% |
+| Link model, timers, writing feedback, sleeping | 13% | 26% |
+| The senders, a fixed cost | 10% | |
+
+The mix pays by the byte. The thin stream pays for waiting: its profile is flat, with about 1% at the first load in each of some thirty
+functions, because a viewer has left the caches by the time of its next packet.
+
+## The steady cost
+
+| Option | The mix | Thin | |
+|---|---|---|---|
+| Visit a viewer only as often as its round trip needs (2f9621c) | -9% | +3% | Kept |
+| But read at once if its trains are far apart (3a2817c) | | -3% | Kept |
+| A replay window that is a ring, not a shifted number (a03b01e) | Pion's was 4% | 3% | Kept |
+| Fetch a viewer's cache lines side by side, all 295 that can be reached | -2% | -9% | |
+| The same, with the 86 that a thin packet touches (26632a8) | -8% | -20% | Kept |
+| Visits gathered on a grid of 12 ms | +1% | 0% | |
+| Sockets read in the order of their opening, viewers dealt in blocks | | 0% | |
+| The IEEE checksum, for its AVX-512 loop | 101 ns a packet, not 82 | | |
+| **All that was kept, with the ballast below** | 902 to 740 and 869 to 730 ms/s | 534 to 463 and 623 to 541 | 350 and 2,000 viewers |
+
+The options that lost were changes of a few lines, and were not committed. The thin gains do not add up, probably because viewers lie
+farther apart in a heap that is not being collected.
+
+**Visits.** A viewer's clock already ran ahead of the real one ([audience-clock.md](audience-clock.md)). It follows that nothing it says in
+answer to a packet is due at the server for a whole round trip, so the packet can lie in the kernel for most of that time, and one visit can
+take two trains and a timer. What viewers send now waits on a wheel of its own, and leaves between visits. The server gets the same feedback,
+and more punctually. With 500 viewers of the mix, twice each:
+
+| | Before | After |
+|---|---|---|
+| Reports sent; their lateness in ms, median and p99 | 136,837 and 136,848; 4; 23 and 35 | 137,229 and 137,003; 2; 8 |
+| NACKs and PLIs sent; the same | 9,717 and 9,809; 3; 30 and 47 | 9,524 and 9,461; 1; 7 and 5 |
+
+The wait is deliberate, but it still counts as lag, so the limit of 300 ms is up to 30 ms tighter than it was.
+
+**Footprints.** The usual cure for cache misses is to pack a viewer into one allocation. That would have bent five packages that the
+server and the public client share, and could not reach into Pion, which has a quarter of the objects. A list of addresses, taken once by
+reflection, stays inside the lab and cannot change a result. Its price is a list of field names that can go out of date unnoticed.
+
+**A tally for each worker.** The checker had 251 locks, each with its tally, shared by all workers, and every frame wrote to one. That
+cannot show on two cores. It was changed on reasoning alone.
+
+## The lag
+
+4,000 thin viewers, the last 1,600 in 2 s, on two cores; three rounds in turn. A trace of the collector showed a cycle every half second
+in the surge, each over 100 ms long, and the worst passes inside them. A join leaves about 190 kB of garbage.
+
+| | Worst lag, ms | First frame p99, ms |
+|---|---|---|
+| Before | 297, 329, 261 | 1,156, 1,160, 899 |
+| Visits as above; answers to offers and steps of handshakes keep their time | 174, 650, 131 | 493, 3,069, 762 |
+| And twice as many threads as workers | 144, 226, 265 | 409, 642, 682 |
+| **A ballast instead (6a65468)** | **98, 123, 89** | **333, 449, 353** |
+| Both | 157, 245, 144 | 568, 2,593, 803 |
+
+The ballast costs about 200 kB of resident memory a viewer, up to 2 GiB, and page faults are then 9% of a surge. Turning the collector off
+under a memory limit would need the right limit for every machine and run. Spare threads were tried again on the mix, where they gave
+quicker first frames and no less lag; with results both ways they were left out.
+
+The kernel's table of open files doubles seven times on the way to 16,000 sockets, and each time held up new sockets for 16 to 38 ms. It is
+now grown before the run.
+
+Handshakes still share the workers' cores. At about 1.3 ms each, 700 a second beside a steady load saturate two cores, and then the lab lags
+by up to a second, and says so.
+
+## The records
+
+A viewer who loses its edge every few seconds has no bounded account. Packing the fields more tightly would only have moved the limit, and
+cost the records their plain JSON. Cutting each account short would hide violations. A shard cannot give the final verdict either, since it
+knows neither when the senders paused nor how full the edges were. But those two facts can only acquit. So a shard that is over its share
+judges some viewers, drawn at random, by the real rules without them, and keeps the counts and the earliest evidence. The figures are then a
+sample's, which is why such a run is void.
+
+## What is left, and wrong guesses
+
+- I expected fewer visits to halve the cost of the mix. Visits were a small part of it. AES-GCM, the kernel's copy and the checksum are now a
+  third, and a faster cipher would mean an SRTP of our own.
+- Passes of 30 ms first seemed to save 38% on the thin stream. The run before had had the profiler on, and a busier host.
+- The thin stream is now half kernel. Two designs were not built. Viewers of different edges could share a socket, which might save a fifth,
+  but not with one edge. Packets that arrive in order could be held until the next report, which might save as much, but the
+  lab would have to know which packets a browser answers at once. Together they would not make it several times cheaper.
