@@ -12,7 +12,7 @@ third from minute to minute, so costs were compared by running two builds at onc
 
 ## The profile
 
-Shares of the lab's process, kernel included, in the steady state, to the nearest few points.
+Shares of the lab's process, kernel included, in the steady state, to the nearest few points. They were taken after the first option below.
 
 | | The mix | Thin (64 kbit/s) |
 |---|---|---|
