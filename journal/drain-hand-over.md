@@ -52,8 +52,8 @@ That needs the keyframe's true timestamp, so one that is under 100 ms old is no 
 
 | `faults/rolling-restart` on 6 cores | Viewers | Frames that witnesses lost in the five drains | Verdict |
 |---|---|---|---|
-| Before | 1,000 | 240 | Void, and missed |
-| Before, logged, 60 s | 1,000 | 29 | Missed |
-| After, logged | 1,000 | 69, in gaps of 250 ms or more | Void, with the audience 410 ms late |
+| Before | 1,000 | 241 | Void, and missed |
+| Before, logged, 60 s | 1,000 | 24 | Missed |
+| After, logged | 1,000 | 64, in gaps of 250 ms or more | Void, with the audience 410 ms late |
 | After, logged | 600 | 0 | Passed |
 | After, with a lighter lab | 1,000 | 0 | Void, with the audience 514 ms late |
