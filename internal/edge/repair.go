@@ -21,26 +21,27 @@ const (
 	repairEarned repairBudget = 35
 	firstRepairs              = 64 * repairCost
 	mostRepairs               = 512 * repairCost // two thirds of a second at 7 Mbit/s
-	// A shard's repairs may run only this far ahead of its earnings. When its own path overflows,
-	// all its viewers would spend their savings at once, and on a thin stream those are many seconds of media.
+	// When a shard's own path overflows, all its viewers would spend their savings at once, and on a thin stream
+	// those are many seconds of media. So while its repairs are mostShardDebt ahead of its earnings, a viewer
+	// who asks keeps only leanRepairs of its savings. What it earns stays its own, whatever others spend.
 	mostShardDebt = 2 * mostRepairs
+	leanRepairs   = 4 * repairCost
 )
 
 func (b *repairBudget) earn(packets int, most repairBudget) {
 	*b = min(*b+repairBudget(packets)*repairEarned, most)
 }
 
-func (v *viewer) affordsRepair() bool {
-	return v.repairs >= repairCost && v.shard.repairDebt > -mostShardDebt
-}
-
 // repair gathers the packets that a NACK names, as far as the link allows.
 func (v *viewer) repair(now mono.Time, s *stream, nacks []byte) {
+	if v.shard.repairDebt <= -mostShardDebt {
+		v.repairs = min(v.repairs, leanRepairs)
+	}
 	repaired, batch, limit := 0, &v.shard.batch, v.link.RepairAllowance(now)
-	for ; len(nacks) >= nackSize && v.affordsRepair(); nacks = nacks[nackSize:] {
+	for ; len(nacks) >= nackSize && v.repairs >= repairCost; nacks = nacks[nackSize:] {
 		pair := rtcp.NackPair{PacketID: binary.BigEndian.Uint16(nacks), LostPackets: rtcp.PacketBitmap(binary.BigEndian.Uint16(nacks[2:]))}
 		for seq := range pair.Range {
-			if v.affordsRepair() && batch.Bytes() < limit && batch.Repair(&s.video, seq) {
+			if v.repairs >= repairCost && batch.Bytes() < limit && batch.Repair(&s.video, seq) {
 				v.repairs -= repairCost
 				v.shard.repairDebt -= repairCost
 				repaired++
