@@ -124,5 +124,6 @@ func TestANodeThatHasLostItsFleetIsReadyOnlyOnceASenderComes(t *testing.T) {
 	c.expect(c.do(http.MethodGet, last.adminURL()+"/readyz", ""), 503, "")
 	c.expect(c.offer(last, "/whep/cup/game"), 503, signal.Unfed)
 	c.publish(last, "game", 0)
+	c.eventually("it is ready", func() bool { return last.state() == status.Ready })
 	c.watch(last, "/whep/cup/game")
 }
