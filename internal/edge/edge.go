@@ -102,7 +102,12 @@ func (e *Edge) wantKeyframe(id media.StreamID, layer *cache.Track) {
 
 // Load returns the edge's occupancy.
 func (e *Edge) Load() signal.Load {
-	return signal.Load{Seats: e.seats, Viewers: e.roster.len(), Closed: e.closedTo(false) != nil, Doubted: e.reach.doubted(mono.Now())}
+	load := signal.Load{Seats: e.seats, Viewers: e.roster.len(), Doubted: e.reach.doubted(mono.Now())}
+	if e.closedTo(false) != nil {
+		// A rush of movers closes every edge to newcomers. If that read as closed, doors would poll the fleet for each mover.
+		load.Seats, load.Closed = min(load.Seats, load.Viewers), e.closedTo(true) != nil
+	}
+	return load
 }
 
 // SetLayers changes the highest layers that a viewer wants: one for each of its streams, or one for all.

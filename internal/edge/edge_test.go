@@ -294,3 +294,13 @@ func TestShardsAndTheCascadeDoNotWaitBehindOffers(t *testing.T) {
 		t.Error("a viewer could not leave, or the seats could not be counted")
 	}
 }
+
+func TestAnEdgeThatRefusesOnlyNewcomersStillShowsRoomForMovers(t *testing.T) {
+	e := &Edge{seats: 5000, endpoint: new(transport.Endpoint)}
+	e.Attach(new(rig))
+	e.roster.taken.Store(1000)
+	e.governor.door.Store(&door{verdict: verdict{limit: errProcessor}})
+	if load := e.Load(); load.HasRoom(false) || !load.HasRoom(true) {
+		t.Errorf("its load is %+v", load)
+	}
+}

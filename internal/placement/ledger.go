@@ -16,8 +16,11 @@ const (
 	// fewForMovers is lower, since they come all at once: thousands on one empty edge would each wait for the others.
 	fewForMovers = 2
 	// A door seats a viewer on its own node, which halves the cost of the offer, unless that is so much
-	// fuller than the emptiest compared. For a mover it is the fullest: in a rush, hints trail its own count.
-	ownMargin, ownMarginForMovers = 1.03, 1.15
+	// fuller than the emptiest compared. For a mover it is the fullest, and the margin is wide: movers
+	// come to all doors alike, and so fast that hints trail the node's own count.
+	ownMargin, ownMarginForMovers = 1.03, 1.4
+	// Beyond ownOccupancyForMovers it keeps only those for whom it finds nothing emptier.
+	ownOccupancyForMovers = 1.08
 	// trustReply is how long a node's reply is believed when the tree has nothing newer.
 	trustReply = 1500 * time.Millisecond
 	// probeEvery spaces out checks on whether a silent node is back.
@@ -170,7 +173,7 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer Offer) (nam
 	}
 	bar := ownMargin * emptiest.occupancy
 	if offer.Moved {
-		bar = ownMarginForMovers * fullest
+		bar = max(bar, min(ownMarginForMovers*fullest, ownOccupancyForMovers))
 	}
 	if own.prospect < emptiest.prospect || own.prospect == emptiest.prospect && own.occupancy <= bar {
 		return own.name, own.prospect
@@ -189,7 +192,7 @@ func (l *ledger) assess(now mono.Time, candidate Candidate, moved bool) (prospec
 		load = &known.load
 	}
 	switch {
-	case known.silent:
+	case known.silent && !candidate.Own:
 		return silent, 0
 	case load == nil && candidate.Near:
 		return nearUnknown, float64(known.offers)

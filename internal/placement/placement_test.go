@@ -16,13 +16,13 @@ import (
 
 // edge is a model of one. Its hint changes only when the test says so.
 type edge struct {
-	name    string
-	far     bool
-	load    signal.Load
-	hint    *signal.Load
-	refusal signal.Reason // given whatever its seats
-	delay   time.Duration
-	asked   int
+	name     string
+	far, own bool
+	load     signal.Load
+	hint     *signal.Load
+	refusal  signal.Reason // given whatever its seats
+	delay    time.Duration
+	asked    int
 }
 
 const paused = time.Hour
@@ -60,7 +60,11 @@ func (w *world) candidates() (candidates []Candidate) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, e := range w.edges {
-		candidates = append(candidates, Candidate{Name: e.name, Near: !e.far, Load: e.hint, At: w.hintedAt})
+		candidate := Candidate{Name: e.name, Near: !e.far, Load: e.hint, At: w.hintedAt}
+		if e.own {
+			candidate.Own, candidate.Load, candidate.At = true, new(e.load), mono.Now()
+		}
+		candidates = append(candidates, candidate)
 	}
 	return candidates
 }
@@ -327,4 +331,50 @@ func TestMoversDoNotAllGoToTheOneEmptyEdge(t *testing.T) {
 			t.Errorf("the empty edge took %.2f of the movers", share)
 		}
 	})
+}
+
+func TestADoorSeatsViewersItselfWhileItsNodeIsAboutAsEmpty(t *testing.T) {
+	for name, c := range map[string]struct {
+		own   int // viewers, beside three edges of 1,000
+		delay time.Duration
+		offer Offer
+		kept  bool
+	}{
+		"a newcomer":                {own: 1020, kept: true},
+		"a newcomer, if fuller":     {own: 1100},
+		"a mover, though fuller":    {own: 1300, offer: Offer{Moved: true}, kept: true},
+		"a mover, if much fuller":   {own: 1500, offer: Offer{Moved: true}},
+		"a mover from this node":    {own: 0, offer: Offer{Moved: true, Avoid: "0"}},
+		"however slowly it answers": {own: 1000, delay: 3 * soonestHedge, kept: true},
+	} {
+		simulate(t, 4, 5000, func(t *testing.T, w *world) {
+			for _, e := range w.edges {
+				e.load.Viewers = 1000
+			}
+			own := w.edges[0]
+			own.own, own.load.Viewers, own.delay = true, c.own, c.delay
+			w.refreshHints()
+			got, _ := w.join(w.door(), c.offer)
+			if asked := own.asked + w.edges[1].asked + w.edges[2].asked + w.edges[3].asked; (got == "0") != c.kept || asked != 1 {
+				t.Errorf("%s went to edge %s, after %d offers", name, got, asked)
+			}
+		})
+	}
+}
+
+func TestASurgeAtOneEdgesDoorIsSpreadEvenly(t *testing.T) {
+	for _, hints := range []bool{true, false} {
+		simulate(t, 5, 5000, func(t *testing.T, w *world) {
+			w.edges[0].own = true
+			for _, e := range w.edges {
+				if !hints {
+					e.hint = nil
+				}
+			}
+			w.surge(1, 2000, hints)
+			if own := w.edges[0].load.Viewers; own < 360 || own > 440 {
+				t.Errorf("the door's own edge has %d viewers, and the mean is 400", own)
+			}
+		})
+	}
 }

@@ -5,6 +5,7 @@ package placement
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,6 +75,9 @@ func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply
 	}
 	defer close(s.over)
 	s.candidates = p.config.Candidates()
+	if i := slices.IndexFunc(s.candidates, func(c Candidate) bool { return c.Own }); i >= 0 {
+		s.own = s.candidates[i].Name
+	}
 	for _, name := range p.ledger.dueProbes(mono.Now(), s.candidates) {
 		go p.probe(name)
 	}

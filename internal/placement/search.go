@@ -27,6 +27,7 @@ type search struct {
 	offer      Offer
 	hedgeAfter time.Duration
 	candidates []Candidate // not yet asked
+	own        string      // the door's own node, if it is a candidate
 
 	asked    map[string]bool
 	waiting  map[string]mono.Time // when each unanswered node was asked
@@ -75,6 +76,9 @@ func (s *search) run(ctx context.Context) (string, Reply, error) {
 
 // advance takes the next step, and reports whether there is anything left to wait for.
 func (s *search) advance(now mono.Time) bool {
+	if _, waiting := s.waiting[s.own]; waiting {
+		return true // the door's own node is slow only when it is busy, and asking another would add to that
+	}
 	if prefer := s.offer.Prefer; prefer != "" && prefer != s.offer.Avoid && !s.asked[prefer] {
 		s.ask(now, prefer)
 		return true

@@ -36,7 +36,7 @@ type Grant struct {
 
 // Load is an edge's occupancy, as front doors hear of it.
 type Load struct {
-	Seats   int  // the limit for newcomers; moved viewers may fill a quarter more
+	Seats   int  // the limit for newcomers, lower while it is under strain; moved viewers may fill a quarter more
 	Viewers int  // seats taken, offers still connecting included
 	Closed  bool // it refuses whatever its seats: draining, unfed or overloaded
 	Doubted bool // viewers have lately failed to reach it, so any other edge is a better choice

@@ -8,13 +8,15 @@ const (
 	// keptSlots spans a usual group of pictures, so that its mean includes a keyframe.
 	keptSlots = 40
 
-	// One overflow may be a stall. Another within repeatSlots is a bottleneck that even keyframes show.
+	// Overflows count together while no more than repeatSlots lie between them, so that keyframes' do.
 	repeatSlots = 50
+	// After burstOverflows the limit flattens bursts, but leaves headroom over the mean and so costs no
+	// viewer a layer or a seat. A stall or two of the path cannot make up steadyOverflows, which take it lower.
+	burstOverflows, steadyOverflows = 2, 5
+	headroom                        = 1.6
 
-	// The limit is set this far under what the path delivered, so that its queue drains.
-	limitShare = 0.85
-	// The first limit only flattens bursts: it leaves firstHeadroom over the mean. Later ones fall by deepestCut at most.
-	firstHeadroom, deepestCut = 1.25, 0.7
+	// The limit is set this far under what the path delivered, so that its queue drains, but falls by deepestCut at most.
+	limitShare, deepestCut = 0.85, 0.6
 	// A bottleneck delivers the same however much it is sent. If a path delivers only futileShare
 	// of what it did, its loss has another cause, and is ignored for deafSlots.
 	futileShare = 0.6
@@ -43,7 +45,9 @@ type bottleneck struct {
 	slots  [keptSlots]slot
 	newest int64 // the number of the last slot entered
 
-	overflowed int64   // the last slot that did, unless it has led to a cut; else zero
+	overflows  int     // since the last cut
+	overflowed int64   // the last slot that did
+	steady     bool    // the limit may lie within the headroom
 	heedFrom   int64   // earlier slots say nothing of the present limit
 	proven     float64 // the most that the path has delivered under a limit, while it kept overflowing
 	rises      int     // since the last loss
@@ -72,30 +76,38 @@ func (b *bottleneck) enter(number int64, part slot, had, has int) float64 {
 }
 
 func (b *bottleneck) judge(number int64, s *slot) {
+	roomy := headroom * b.mean()
 	switch {
 	case s.down():
-	case s.overflowed() && b.overflowed != 0 && number-b.overflowed <= repeatSlots:
-		b.cut(s.delivered())
 	case s.overflowed():
-		b.overflowed, b.rises = number, 0
+		if number-b.overflowed > repeatSlots {
+			b.overflows = 0
+		}
+		b.overflows, b.overflowed, b.rises = b.overflows+1, number, 0
+		b.cut(s.delivered(), roomy)
 	case s.lossy():
 		b.rises = 0
 	case b.limit > 0 && s.rate() >= bindingShare*b.limit:
 		b.rise()
 	}
+	if b.steady = b.steady && b.rises < 3*riseSlots; b.limit > 0 && !b.steady {
+		b.limit = max(b.limit, roomy)
+	}
 }
 
-// cut lowers the limit, after the path has overflowed and delivered some rate.
-func (b *bottleneck) cut(delivered float64) {
-	b.overflowed, b.heedFrom, b.rises = 0, b.newest+slotsToWait, 0
-	switch headroom := firstHeadroom * b.mean(); {
-	case b.limit == 0 || deepestCut*b.limit > headroom:
-		b.limit, b.proven = max(limitShare*delivered, headroom), 0
+// cut lowers the limit, if the path has overflowed often enough. It has just delivered the given rate.
+func (b *bottleneck) cut(delivered, roomy float64) {
+	switch flat := b.limit > 0 && limitShare*b.limit < roomy; {
+	case !flat && b.overflows >= burstOverflows:
+		b.limit, b.proven = max(limitShare*delivered, roomy), 0
+	case b.overflows < steadyOverflows:
+		return
 	case delivered < futileShare*b.proven:
 		b.limit, b.heedFrom = 0, b.newest+deafSlots
 	default:
-		b.limit, b.proven = max(limitShare*delivered, deepestCut*b.limit), max(b.proven, delivered)
+		b.limit, b.proven, b.steady = max(limitShare*delivered, deepestCut*b.limit), max(b.proven, delivered), true
 	}
+	b.overflows, b.heedFrom = 0, max(b.heedFrom, b.newest+slotsToWait)
 }
 
 func (b *bottleneck) rise() {

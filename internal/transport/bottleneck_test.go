@@ -163,3 +163,14 @@ func TestShardsShareAStatedRateByTheirPeers(t *testing.T) {
 		t.Errorf("the shards have %.0f and %.0f bit/s", small.bitrate, large.bitrate)
 	}
 }
+
+func TestStallsOfThePathCostNoCapacity(t *testing.T) {
+	c := newCrowd(100 * crowdRate)
+	for range 20 {
+		c.run(2950 * time.Millisecond)
+		c.drained = c.now.Add(90 * time.Millisecond)
+		if limit := c.throttle.bitrate; limit != 0 && limit < 1.4*crowdRate {
+			t.Fatalf("the shard was held to %.0f bit/s, for a mean of %d", limit, crowdRate)
+		}
+	}
+}

@@ -31,9 +31,11 @@ groups:
     watch: &thin [{stream: thin, layer: 2}]
     link: {delay: 20ms, loss: 0.2%}
     feedback: 400ms
+  # A witness needs a link that loses nothing. Between machines only TCP gives it one.
   - name: thin-witnesses
     share: 1%
     witness: true
+    tcp: true
     watch: *thin
     link: {delay: 20ms}
     feedback: 400ms
@@ -41,6 +43,7 @@ groups:
     count: 12
     edge: each
     witness: true
+    tcp: true
     watch: [{stream: game, layer: 2}, {stream: cam1}, {stream: cam2}, {stream: cam3}]
     link: {delay: 20ms}
 
