@@ -100,7 +100,7 @@ func (b *bottleneck) cut(delivered, roomy float64) {
 	switch flat := b.limit > 0 && limitShare*b.limit < roomy; {
 	case !flat && b.overflows >= burstOverflows:
 		b.limit, b.proven = max(limitShare*delivered, roomy), 0
-	case b.overflows < steadyOverflows:
+	case b.overflows < burstOverflows || b.overflows < steadyOverflows && !b.steady:
 		return
 	case delivered < futileShare*b.proven:
 		b.limit, b.heedFrom = 0, b.newest+deafSlots
