@@ -14,7 +14,8 @@ const (
 	// saturated is the share of its limit that the port must be sending, or else the wait is for the processor.
 	saturated = 0.9
 	// heldLooks in a row, by the governor, are more than the backlog of a keyframe or two.
-	heldLooks = 5
+	// Fewer will do while the limit is falling, since the path has then just shown that it is too slow.
+	heldLooks, heldLooksAfterCut = 5, 2
 	// The share that is sent away at once grows with the wait, between these bounds.
 	leastShed, mostShed = 0.15, 0.3
 	// groupLooks of the governor are a group of pictures. Those who stay need that long to skip their
@@ -26,17 +27,21 @@ const (
 // shedder sends some viewers away when the path does not carry all, so that the rest can stay.
 // Lower layers come only with the next keyframe, and on a thin stream they are no fewer packets.
 type shedder struct {
-	most    atomic.Int64 // viewers, moved ones included; zero if there is no such limit
-	charged uint64       // at the last look
-	late    int          // looks in a row beyond heldLimit
-	calm    int          // and within it
-	rest    int          // looks until the next shedding may be
+	most atomic.Int64 // viewers, moved ones included; zero if there is no such limit
+	last transport.Pace
+	cut  int // looks for which the last fall of the limit still counts
+	late int // looks in a row beyond heldLimit
+	calm int // and within it
+	rest int // looks until the next shedding may be
 }
 
 // look takes the port's pace, and returns how many viewers must go.
 func (s *shedder) look(pace transport.Pace, viewers int) (shed int) {
-	held, sent := pace.Held, float64(8*(pace.Charged-s.charged))/governEvery.Seconds()
-	if s.charged = pace.Charged; sent < saturated*float64(pace.Limit) {
+	held, sent := pace.Held, float64(8*(pace.Charged-s.last.Charged))/governEvery.Seconds()
+	if s.cut--; float64(pace.Limit) < saturated*float64(s.last.Limit) {
+		s.cut = heldLooks
+	}
+	if s.last = pace; sent < saturated*float64(pace.Limit) {
 		held = 0
 	}
 	s.late, s.calm, s.rest = s.late+1, s.calm+1, s.rest-1
@@ -47,7 +52,7 @@ func (s *shedder) look(pace transport.Pace, viewers int) (shed int) {
 	}
 	most := float64(s.most.Load())
 	switch {
-	case s.late >= heldLooks && s.rest <= 0:
+	case s.rest <= 0 && (s.late >= heldLooks || s.late >= heldLooksAfterCut && s.cut > 0):
 		shed = int(min(max(1-float64(heldLimit)/float64(held), leastShed), mostShed) * float64(viewers))
 		most, s.rest = float64(viewers-shed), groupLooks
 	case s.calm < groupLooks:

@@ -14,9 +14,11 @@ const (
 	RequestTimeout = 4 * time.Second
 	// freeFailures are followed by another door at once: a dead door refuses connections in no time.
 	freeFailures = 2
-	// promptOffers are sent at even intervals, which takes nearly all of the 3 s that a start is promised.
-	// Beyond those, silent doors are likelier to be busy than dead, and a crowd that kept asking would keep them so.
+	// A viewer has promptOffers in hand, which at even intervals take nearly all of the 3 s that a start
+	// is promised, and earns one more every offerEvery, whatever becomes of its sessions. A crowd that
+	// asked more often would keep busy doors busy, and would push out those who still have a picture.
 	promptOffers = 6
+	offerEvery   = 2500 * time.Millisecond
 )
 
 // backOff spaces later failures. Its bound leaves time to resume within 5 s of an edge having room again.
@@ -25,7 +27,6 @@ var backOff = dial.BackOff{Least: 200 * time.Millisecond, Most: 2 * time.Second}
 // search is one effort to find an edge.
 type search struct {
 	nextAt   mono.Time // no offer leaves earlier
-	offers   int
 	failures int
 	doors    map[string]doorState // of those that have been asked
 }
@@ -66,19 +67,18 @@ func (s *search) choose(now mono.Time, bases []string) (base string, at mono.Tim
 func (v *Viewer) ask(now mono.Time) mono.Time {
 	s := v.search
 	base, at := s.choose(now, v.doors.All)
-	if now < at {
+	if at = max(at, v.spent.Add(-(promptOffers-1)*offerEvery)); now < at {
 		return at
 	}
 	s.doors[base] = doorState{asked: now, freeAt: mono.Never}
-	if s.offers++; s.offers < promptOffers {
-		s.nextAt = now.Add(dial.HedgeAfter)
-	} else {
-		s.nextAt = now.Add(backOff.Most)
-	}
+	s.nextAt, v.spent = now.Add(dial.HedgeAfter), max(v.spent, now).Add(offerEvery)
 	asked := offered{dial.NewLocal(v.config.Identity), base, now}
 	url := v.config.Target.url(base, v.ticket, v.resumeAfter(now))
 	v.observer.Asking(now)
 	v.driver.Request(now, url, asked.local.Offer(v.config.Offer.lines), func(now mono.Time, grant *dial.Grant, err error) {
+		if err != nil && now.Sub(asked.at) < dial.HedgeAfter {
+			v.spent = v.spent.Add(-offerEvery) // that door is not busy, and the back-off sets the pace
+		}
 		switch {
 		case s == v.search && err == nil:
 			v.admit(now, asked, grant)

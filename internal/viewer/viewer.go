@@ -77,6 +77,7 @@ type Viewer struct {
 
 	admitted int       // sessions so far
 	granted  mono.Time // when the latest of them was
+	spent    mono.Time // when it will have earned back every offer that it has sent
 	stumbles int       // sessions in a row that never connected
 	past     Stats     // of the sessions that are closed
 	closed   bool

@@ -359,3 +359,13 @@ func TestAnswerWithoutACodecEndsIt(t *testing.T) {
 		}
 	})
 }
+
+func TestSessionsThatKeepFailingAreNotAskedForInARush(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for range 60 { // each edge is too busy to be heard for long
+			w.run(500 * time.Millisecond)
+			w.edges[len(w.edges)-1].dead = true
+		}
+		within(w.t, "offers in 30 s", len(w.requests), 12, promptOffers+int(30*time.Second/offerEvery))
+	})
+}

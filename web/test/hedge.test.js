@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { GRACE_MS, HEDGE_MS, LATER_HEDGE_MS, hedge } from '../assets/common/hedge.js';
+import { GRACE_MS, HEDGE_MS, LATER_HEDGE_MS, WEARY_HEDGE_MS, hedge } from '../assets/common/hedge.js';
 import { Refusal } from '../assets/common/refusal.js';
 import { sleep } from '../assets/common/sleep.js';
 
@@ -10,8 +10,9 @@ const NEVER = 60_000;
  * Plays doors out in virtual time. Each takes some milliseconds, then answers or gives its reason.
  * @param {import('node:test').TestContext} t
  * @param {[ms: number, reason?: string][]} doors
+ * @param {() => boolean} [mayHurry]
  */
-async function play(t, doors) {
+async function play(t, doors, mayHurry) {
   t.mock.timers.enable({ apis: ['setTimeout'] });
   let now = 0;
   const result = { outcome: '', at: -1, asked: /** @type {number[]} */ ([]), discarded: /** @type {string[]} */ ([]) };
@@ -21,7 +22,7 @@ async function play(t, doors) {
     if (reason) throw new Refusal(reason, '');
     return `door ${index}`;
   });
-  hedge(attempts, (late) => result.discarded.push(late))
+  hedge(attempts, (late) => result.discarded.push(late), mayHurry)
     .catch((refusal) => refusal.reason)
     .then((outcome) => Object.assign(result, { outcome, at: now }));
   while (now < 3000) {
@@ -62,4 +63,8 @@ test('a hung door does not hold up the retry', async (t) => {
 test('silent doors are asked less often, yet the sixth within 3 s', async (t) => {
   const { outcome, asked } = await play(t, [...Array(5).fill([NEVER]), [40]]);
   assert.deepEqual([outcome, asked.slice(1)], ['door 5', [0, 1, 2, 3, 4].map((n) => HEDGE_MS + n * LATER_HEDGE_MS)]);
+});
+
+test('a client that has spent its offers waits long for a silent door', async (t) => {
+  assert.deepEqual((await play(t, [[NEVER], [40]], () => false)).asked, [0, WEARY_HEDGE_MS]);
 });

@@ -1,8 +1,10 @@
-import { hedge } from './hedge.js';
+import { LATER_HEDGE_MS, WEARY_HEDGE_MS, hedge } from './hedge.js';
 import { parseLinks } from './links.js';
 import { Refusal } from './refusal.js';
 
 const REQUEST_TIMEOUT_MS = 4000;
+// A client has this many offers in hand, and earns one more every WEARY_HEDGE_MS.
+const PROMPT_OFFERS = 6;
 
 /**
  * @typedef {object} Reply
@@ -19,6 +21,8 @@ export class Doors {
   #token;
   /** In the order in which to ask them. */
   #doors;
+  /** When it will have earned back the offers that it has sent, in ms. */
+  #spent = 0;
 
   /**
    * @param {string} home base URL of any node
@@ -38,7 +42,8 @@ export class Doors {
    */
   async ask(path, message = {}) {
     const attempts = this.#doors.map((door) => () => this.#send(door, path, message));
-    const reply = await hedge(attempts, (late) => this.release(late));
+    const mayHurry = () => message.method !== 'POST' || this.#spendOffer();
+    const reply = await hedge(attempts, (late) => this.release(late), mayHurry);
     this.#doors = [...new Set([reply.door, ...this.#doors])];
     return reply;
   }
@@ -57,6 +62,14 @@ export class Doors {
     if (session) this.#send(reply.door, session, { method: 'DELETE', keepalive: true }).catch(() => {});
   }
 
+  /** Counts an offer, and tells whether another is in hand. */
+  #spendOffer() {
+    const now = performance.now();
+    const most = PROMPT_OFFERS * WEARY_HEDGE_MS;
+    this.#spent = Math.min(Math.max(this.#spent, now) + WEARY_HEDGE_MS, now + most);
+    return this.#spent - now <= most - WEARY_HEDGE_MS;
+  }
+
   /**
    * @param {string} door
    * @param {string} path
@@ -64,6 +77,7 @@ export class Doors {
    * @returns {Promise<Reply>}
    */
   async #send(door, path, { type, ...init }) {
+    const began = performance.now();
     try {
       const headers = new Headers();
       if (type) headers.set('Content-Type', type);
@@ -73,6 +87,7 @@ export class Doors {
       if (!response.ok) throw await Refusal.read(response);
       return { door, headers: response.headers, body: await response.text() };
     } catch (error) {
+      if (init.method === 'POST' && performance.now() - began < LATER_HEDGE_MS) this.#spent -= WEARY_HEDGE_MS; // that door is not busy
       throw Refusal.from(error, 'unreachable');
     }
   }

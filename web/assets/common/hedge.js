@@ -6,6 +6,8 @@ import { sleep } from './sleep.js';
 export const HEDGE_MS = 250;
 // Two silent doors are likelier to be busy, and a crowd that kept asking as often would keep them so.
 export const LATER_HEDGE_MS = 450;
+// A client that has been failing for a while asks more slowly still.
+export const WEARY_HEDGE_MS = 2500;
 // Once one door has given a reason, a silent one may not hold up the retry for longer than this.
 export const GRACE_MS = 1000;
 
@@ -15,9 +17,10 @@ export const GRACE_MS = 1000;
  * @template T
  * @param {(() => Promise<T>)[]} attempts at least one; each rejects with a Refusal
  * @param {(late: T) => void} discard undoes a success that came too late
+ * @param {() => boolean} [mayHurry] called for each attempt: whether it may soon be overtaken
  * @returns {Promise<T>}
  */
-export function hedge(attempts, discard) {
+export function hedge(attempts, discard, mayHurry = () => true) {
   return new Promise((resolve, reject) => {
     let started = 0;
     let failed = 0;
@@ -29,7 +32,8 @@ export function hedge(attempts, discard) {
       if (settled || started === attempts.length) return;
       const index = started++;
       attempts[index]().then(succeed, fail);
-      sleep(index === 0 ? HEDGE_MS : LATER_HEDGE_MS).then(() => started === index + 1 && launch());
+      const soon = index === 0 ? HEDGE_MS : LATER_HEDGE_MS;
+      sleep(mayHurry() ? soon : WEARY_HEDGE_MS).then(() => started === index + 1 && launch());
     }
 
     /** @param {T} result */
