@@ -8,6 +8,9 @@ const (
 	// keptSlots spans a usual group of pictures, so that its mean includes a keyframe.
 	keptSlots = 40
 
+	// leastPeers is the smallest crowd that is judged. Fewer may well share a link of their own, and each one's pacing will do.
+	leastPeers = 100
+
 	// Overflows count together while no more than repeatSlots lie between them, so that keyframes' do.
 	repeatSlots = 50
 	// After burstOverflows the limit flattens bursts, but leaves headroom over the mean and so costs no
@@ -21,6 +24,8 @@ const (
 	// of what it did, its loss has another cause, and is ignored for deafSlots.
 	futileShare = 0.6
 	deafSlots   = 400
+	// So is loss that has spared the witnesses this often in a row.
+	enoughAcquittals = 20
 
 	// A limit rises with each clean slot that used bindingShare of it, ever faster: by
 	// 8% in the first two seconds of those, and fivefold in eight.
@@ -47,6 +52,7 @@ type bottleneck struct {
 
 	overflows  int     // since the last cut
 	overflowed int64   // the last slot that did
+	acquittals int     // since the last overflow that struck witnesses
 	steady     bool    // the limit may lie within the headroom
 	heedFrom   int64   // earlier slots say nothing of the present limit
 	proven     float64 // the most that the path has delivered under a limit, while it kept overflowing
@@ -68,24 +74,45 @@ func (b *bottleneck) enter(number int64, part slot, had, has int) float64 {
 		s.add(part)
 	}
 	b.peers += has - had
-	bitrate := b.stated
-	if b.limit > 0 && (bitrate == 0 || b.limit < bitrate) {
-		bitrate = b.limit
+	if has == 0 {
+		return b.bitrate() / float64(b.shards) // for its first peer; it takes nothing from the others meanwhile
 	}
-	return bitrate * float64(has+1) / float64(b.peers+b.shards) // each has room for its next peer
+	return b.bitrate() * float64(has) / float64(b.peers)
+}
+
+// bitrate returns the lower of the stated and the learnt limit, or zero.
+func (b *bottleneck) bitrate() float64 {
+	if b.limit > 0 && (b.stated == 0 || b.limit < b.stated) {
+		return b.limit
+	}
+	return b.stated
+}
+
+// read returns the same to any goroutine.
+func (b *bottleneck) read() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return int(b.bitrate())
 }
 
 func (b *bottleneck) judge(number int64, s *slot) {
 	roomy := headroom * b.mean()
+	// A queue can spare the same peers in every burst, so witnesses are heard only once bursts have been flattened.
+	blameless := b.peers < leastPeers || b.flat(roomy) && s.acquitted()
 	switch {
 	case s.down():
-	case s.overflowed():
+	case s.overflowed() && !blameless:
 		if number-b.overflowed > repeatSlots {
 			b.overflows = 0
 		}
+		if !s.acquitted() {
+			b.acquittals = 0
+		}
 		b.overflows, b.overflowed, b.rises = b.overflows+1, number, 0
 		b.cut(s.delivered(), roomy)
-	case s.lossy():
+	case s.overflowed() && !b.steady:
+		b.acquit()
+	case s.lossy() && !s.acquitted():
 		b.rises = 0
 	case b.limit > 0 && s.rate() >= bindingShare*b.limit:
 		b.rise()
@@ -95,10 +122,13 @@ func (b *bottleneck) judge(number int64, s *slot) {
 	}
 }
 
+// flat reports whether the limit leaves little more than the given rate for bursts.
+func (b *bottleneck) flat(roomy float64) bool { return b.limit > 0 && limitShare*b.limit < roomy }
+
 // cut lowers the limit, if the path has overflowed often enough. It has just delivered the given rate.
 func (b *bottleneck) cut(delivered, roomy float64) {
-	switch flat := b.limit > 0 && limitShare*b.limit < roomy; {
-	case !flat && b.overflows >= burstOverflows:
+	switch {
+	case !b.flat(roomy) && b.overflows >= burstOverflows:
 		b.limit, b.proven = max(limitShare*delivered, roomy), 0
 	case b.overflows < burstOverflows || b.overflows < steadyOverflows && !b.steady:
 		return
@@ -108,6 +138,13 @@ func (b *bottleneck) cut(delivered, roomy float64) {
 		b.limit, b.proven, b.steady = max(limitShare*delivered, deepestCut*b.limit), max(b.proven, delivered), true
 	}
 	b.overflows, b.heedFrom = 0, max(b.heedFrom, b.newest+slotsToWait)
+}
+
+// acquit notes heavy loss that is not the path's. A limit that was set because of it is lifted.
+func (b *bottleneck) acquit() {
+	if b.acquittals++; b.limit > 0 && b.acquittals >= enoughAcquittals {
+		b.limit, b.heedFrom = 0, b.newest+deafSlots
+	}
 }
 
 func (b *bottleneck) rise() {

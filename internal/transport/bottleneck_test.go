@@ -156,8 +156,8 @@ func TestShardsShareAStatedRateByTheirPeers(t *testing.T) {
 	path := &bottleneck{stated: 100e6, shards: 2}
 	small, large := throttle{path: path}, throttle{path: path}
 	for _, now := range []mono.Time{mono.Start, mono.Start.Add(slotSpan)} {
-		small.advance(now, 99)
-		large.advance(now, 299)
+		small.advance(now, 100)
+		large.advance(now, 300)
 	}
 	if small.bitrate != 25e6 || large.bitrate != 75e6 {
 		t.Errorf("the shards have %.0f and %.0f bit/s", small.bitrate, large.bitrate)
@@ -172,5 +172,12 @@ func TestStallsOfThePathCostNoCapacity(t *testing.T) {
 		if limit := c.throttle.bitrate; limit != 0 && limit < 1.4*crowdRate {
 			t.Fatalf("the shard was held to %.0f bit/s, for a mean of %d", limit, crowdRate)
 		}
+	}
+}
+
+func TestEmptyShardsTakeNothingFromAStatedRate(t *testing.T) {
+	shard := throttle{path: &bottleneck{stated: 100e6, shards: 32}}
+	if shard.advance(mono.Start, 1); shard.bitrate != 100e6 {
+		t.Errorf("the only viewer has %.0f bit/s", shard.bitrate)
 	}
 }

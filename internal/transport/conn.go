@@ -126,7 +126,9 @@ func (c *Conn) Shard() int { return c.shard().index }
 
 // Delivered takes the peer's word on packets that left together. The shard slows down if many peers lose theirs at once.
 func (c *Conn) Delivered(sentAt mono.Time, received, lost int) {
-	c.shard().throttle.report(&c.voter, sentAt, received, lost)
+	if c.path.stream == nil { // TCP hides loss
+		c.shard().throttle.report(&c.voter, sentAt, received, lost)
+	}
 }
 
 // Backlogged reports whether the peer is on TCP and has stopped taking what we send.

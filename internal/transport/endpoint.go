@@ -35,6 +35,7 @@ type Endpoint struct {
 	identity   *Identity
 	candidates []Candidate
 	shards     []*shard
+	path       bottleneck
 	tcp        *net.TCPListener
 	running    sync.WaitGroup
 
@@ -66,13 +67,13 @@ func listen(config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	addr := netip.AddrPortFrom(config.Addr.Addr(), e.tcp.Addr().(*net.TCPAddr).AddrPort().Port())
-	shared := &bottleneck{stated: float64(config.Bitrate), shards: config.shardCount()}
-	for range shared.shards {
+	e.path.stated, e.path.shards = float64(config.Bitrate), config.shardCount()
+	for range e.path.shards {
 		socket, err := udp.Listen(addr, udp.Options{ReusePort: true, Unsegmented: config.Unsegmented, Log: config.Log})
 		if err != nil {
 			return nil, errors.Join(err, e.Close())
 		}
-		e.shards = append(e.shards, newShard(e, socket, shared))
+		e.shards = append(e.shards, newShard(e, socket))
 	}
 	e.candidates = candidates(addr, config.Announce)
 	for _, s := range e.shards {
@@ -144,7 +145,7 @@ type Stats struct {
 
 // Stats returns the endpoint's figures.
 func (e *Endpoint) Stats() Stats {
-	stats := Stats{Sessions: int(e.sessions.count.Load()), Strain: e.Strain()}
+	stats := Stats{Sessions: int(e.sessions.count.Load()), Pace: Pace{Limit: e.path.read()}, Strain: e.Strain()}
 	for _, s := range e.shards {
 		stats.Stats = stats.Add(s.socket.Stats())
 		stats.Pace = stats.with(s.throttle.read())

@@ -46,8 +46,8 @@ type shard struct {
 	mail mailbox.Box[func(now mono.Time)]
 }
 
-func newShard(e *Endpoint, socket *udp.Socket, shared *bottleneck) *shard {
-	return &shard{endpoint: e, index: len(e.shards), socket: socket, throttle: throttle{path: shared}, routes: map[path]*Session{}}
+func newShard(e *Endpoint, socket *udp.Socket) *shard {
+	return &shard{endpoint: e, index: len(e.shards), socket: socket, throttle: throttle{path: &e.path}, routes: map[path]*Session{}}
 }
 
 func (s *shard) run() {

@@ -24,24 +24,32 @@ const (
 	outageLoss = 0.9
 	// Above slightLoss a limit may be a little too high already.
 	slightLoss = 0.03
+
+	// A witness has lost no more than slightLoss over its last recordVotes or so. It takes a quorum of the voters to acquit the path.
+	recordVotes            = 16
+	quorum, acquittingLoss = 0.05, jurorsLoss / 2
 )
 
 // slot is what left in one slotSpan, and what peers said of it.
 type slot struct {
 	bytes          int
 	received, lost int // packets
-	struck         int // peers
+	voters, struck int // peers
 
 	jurors, struckJurors int
 	jurorsLoss           float64 // the sum of the shares that they lost
+
+	witnesses     int
+	witnessesLoss float64 // likewise
 }
 
 func slotAt(t mono.Time) int64 { return int64(t) / int64(slotSpan) }
 
 func (s *slot) add(t slot) {
 	*s = slot{
-		s.bytes + t.bytes, s.received + t.received, s.lost + t.lost, s.struck + t.struck,
+		s.bytes + t.bytes, s.received + t.received, s.lost + t.lost, s.voters + t.voters, s.struck + t.struck,
 		s.jurors + t.jurors, s.struckJurors + t.struckJurors, s.jurorsLoss + t.jurorsLoss,
+		s.witnesses + t.witnesses, s.witnessesLoss + t.witnessesLoss,
 	}
 }
 
@@ -61,10 +69,17 @@ func (s *slot) overflowed() bool {
 		s.struckJurors >= leastStruck && float64(s.struckJurors) >= struckShare*jurors && s.jurorsLoss >= jurorsLoss*jurors
 }
 
+// acquitted reports whether the peers with good links were spared, so that what the others lost was their own.
+func (s *slot) acquitted() bool {
+	witnesses := float64(s.witnesses)
+	return witnesses > quorum*float64(s.voters) && s.witnessesLoss < acquittingLoss*witnesses
+}
+
 // voter is a peer's standing. It has one vote on each slot, however often it is sent to.
 type voter struct {
-	slot  int64 // of its last vote
-	clean int   // votes in a row without loss
+	slot   int64   // of its last vote
+	clean  int     // votes in a row without loss
+	record float64 // the share that it has lately received; a newcomer starts from nothing
 }
 
 // cast returns what a report on some packets adds to their slot.
@@ -73,9 +88,13 @@ func (v *voter) cast(number int64, received, lost int) slot {
 	if number <= v.slot || received+lost == 0 {
 		return part
 	}
-	if part.struck = min(lost, 1); v.clean >= cleanVotes {
+	if part.voters, part.struck = 1, min(lost, 1); v.clean >= cleanVotes {
 		part.jurors, part.struckJurors, part.jurorsLoss = 1, part.struck, part.loss()
 	}
+	if v.record >= 1-slightLoss {
+		part.witnesses, part.witnessesLoss = 1, part.loss()
+	}
+	v.record += (1 - part.loss() - v.record) / recordVotes
 	if v.slot, v.clean = number, v.clean+1; lost > 0 {
 		v.clean = 0
 	}

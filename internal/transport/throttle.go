@@ -40,9 +40,9 @@ type Pace struct {
 	Held    time.Duration // how long the next tick has waited for it, right now
 }
 
-// with returns the pace of two shards.
+// with adds a shard's pace to the whole port's.
 func (p Pace) with(q Pace) Pace {
-	return Pace{Limit: p.Limit + q.Limit, Charged: p.Charged + q.Charged, Held: max(p.Held, q.Held)}
+	return Pace{Limit: p.Limit, Charged: p.Charged + q.Charged, Held: max(p.Held, q.Held)}
 }
 
 // charge counts a datagram.
