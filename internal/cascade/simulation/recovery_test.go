@@ -187,6 +187,26 @@ func TestWokenEdgeDiscardsItsBacklog(t *testing.T) {
 	})
 }
 
+// The first parent to answer may be an origin that has nothing to offer, which says nothing of the other origin's streams.
+func TestWokenEdgeServesOnlyOnceItHasCaughtUp(t *testing.T) {
+	eachRoundTrip(t, 40, func(w *world, _ time.Duration) {
+		w.playing(small, thin)
+		edge, s := w.edges[0], w.senders[0]
+		edge.paused = true
+		w.run(3 * time.Second)
+		s.leave(true)
+		w.run(5 * time.Second)
+		pick(w, w.relays).kill()
+		w.run(w.upTo(200 * time.Millisecond))
+		edge.wake()
+		for woken := w.now; w.now.Sub(woken) < 3*time.Second && w.failure == nil; w.run(time.Millisecond) {
+			p, age := edge.sink.Publication(s.stream), w.now.Sub(edge.sink.tracks(s.stream)[0].last.capturedAt)
+			w.require(!edge.serving() || p != nil && len(p.Layers()) > 0 && age < 3*time.Second, "it serves %v after waking, with a frame %v old", w.now.Sub(woken), age)
+		}
+		w.require(edge.serving(), "it does not serve")
+	})
+}
+
 func TestQuietSendersLeaveEdgesFed(t *testing.T) {
 	eachSeed(t, 5, func(w *world) {
 		still := thin

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/cascade/wire"
@@ -98,7 +99,7 @@ func (n *Node) drain(now mono.Time, f *feed) {
 func (n *Node) reviewFeeds(now mono.Time) {
 	var fedAt mono.Time
 	for _, p := range n.linked {
-		if p.link.active && p.link.good(now) {
+		if p.link.active && p.link.good(now) && !n.awaitsOtherOrigins(now, p) {
 			fedAt = max(fedAt, p.link.fedAt)
 		}
 	}
@@ -113,6 +114,15 @@ func (n *Node) reviewFeeds(now mono.Time) {
 		}
 	}
 	n.fedAt = max(n.fedAt, fedAt)
+}
+
+// awaitsOtherOrigins reports whether p is only the first origin to answer a node that is cold or
+// has been out of touch. It speaks for its own streams alone, and the node's others are missing or stale.
+func (n *Node) awaitsOtherOrigins(now mono.Time, p *parent) bool {
+	if p.Tier != Origin || now.Sub(n.fedAt) < staleAfter || now.Sub(p.link.answeredAt) > dialPatience {
+		return false
+	}
+	return slices.ContainsFunc(n.linked, func(other *parent) bool { return other.Tier == Origin && !other.link.good(now) })
 }
 
 // follow makes holes of all that the feeding parent has and the feed lacks,
