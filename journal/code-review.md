@@ -46,9 +46,19 @@ Some likenesses stay, on purpose:
 | SDP in `offer` and in `dial` | Both parse with `pion/sdp`. One refuses all that is doubtful in an offer; the other takes any server's answer |
 | RTCP read in place at the edge, and by `pion/rtcp` elsewhere | Only the edge has thousands of peers |
 
+## Strangers
+
+**Forged addresses.** A check proves who wrote it, not where from, so a viewer could aim its stream at anyone. We had thought that an
+ICE-lite server cannot ask for consent. It is not expected to, but every full agent answers a check that is signed with its password.
+So before media moves to another host, that host must return a random id. Asked on every session for one run, Chromium and Firefox
+answered 34 times of 34. Asking always would cost each join a round trip; the first path needs none, as the handshake must be heard there.
+A new port on the same host is followed at once, as before.
+
+**Places for the unproved.** TCP refused the newest connection when 1,024 waited, and the link port dropped the oldest handshake. One host
+could win at either. Both now share a `Foyer`, in which the source with the most places loses its oldest.
+
 ## Left open
 
-- An ICE-lite server cannot ask an address for consent. A viewer who can forge its source address can aim its own stream elsewhere.
-- Anyone who reaches the media port can hold its 1,024 places for unchecked TCP connections, and so keep TCP viewers from joining.
-  The same goes for handshakes at the link port, which belongs on a private network.
+- A flood from over a thousand addresses still displaces real clients. At the link port they can be forged; it belongs on a private network.
+- A viewer who forges another's exact address and port takes that one's feedback until its next check.
 - Offers that never connect hold a seat for 6 s each. At a public door only the limit on requests under way slows that.

@@ -62,13 +62,26 @@ Three faults were known from reading, and have tests but no scenario:
   cut from being the last node alive, so it sends everyone away once and then serves again. The price is an outage of about
   2 s for a true last survivor. A quorum would tell the two apart, and would stop a fleet of two at its first loss.
 
+## Two gaps that were too near their target
+
+`edge-unfed` and `edge-cut-from-viewers` met 2.5 s with 53 and 23 ms to spare, and a later, void, run of the first took 3,024 ms. The
+records showed viewers asking for another edge only 1.8 s after the fault: 1.2 s of the edge's patience, then 0.6 s of their own.
+
+| Option | Verdict |
+|---|---|
+| Close the sessions, which saves the viewer's 600 ms | Not built: when the only origin dies, every viewer would lose its session |
+| Go wholly silent sooner | Not built: an edge far from its origin would hold back media that it has |
+| **Stop only the heartbeats after 700 ms unfed, and refuse movers from then** | Gap p99 1,790 ms, and 1,709 in a void run. Nobody moved in `origin-kill`, `origin-pause`, `origin-partition`, `origin-all-down`, `relay-both-parents` or `sender-faults` |
+| **Go silent after 500 ms if no viewer at all is heard** | 1,599 ms, and 1,647 in a void run. One viewer's bad uplink still gets 1.2 s |
+
+The origin and edge that was cut off said that it was ready after 3 s, and told viewers that live streams were not. Now a sender breaks
+the tie: the node stays unfed until one comes. The first version passed its unit test and never served again, because the origin took
+senders only when ready. Killing two real nodes of three showed that, and a test of whole nodes now holds it.
+
 ## Not done
 
 - Two faults outlasted this campaign, and were fixed later: [the frames lost in `rolling-restart`](drain-hand-over.md#the-new-edge-overtakes-the-old),
   and [a lost first packet whose report is lost too](lost-starts.md).
-- **Refusing as `full` for lag, with seats spare.** The edge may do so, and the reason is then true of the machine: one
-  stall counts for at most 250 ms, so it takes seconds of real lag. The checker still calls it false. It has only the
-  clients' record, in which `--seats` is the operator's claim of room, and a fleet that cannot carry its seats should fail.
 
 ## Checks that were themselves examined
 

@@ -50,6 +50,16 @@ of 64. Joins make the garbage that fills the collector's headroom, and by defaul
 A node now uses 50 unless `GOGC` is set. It should double the 0.11 ms that a join spends on collection; the machine's noise
 hid that, as it turned the 685 above into 339. 33 would triple it, in the surge, when an edge has least to spare.
 
+## The key exchange, and the order of flights
+
+Pion works out the X25519 public key twice, and Go has no tables for that curve. A server's share of the exchange took 193 to 216 µs,
+and 100 to 104 µs with P-256, which every WebRTC peer must have. So a node now accepts only that. It is about 5% of a join,
+which the machine's noise hides in a whole run. The rest of the profile is flat: no part but the collector and the offer is over a tenth.
+
+Commit `87b4c94` let a handshake keep its place in the lobby for its second flight. 174 viewers came in 0.1 s to a core that carried 446,
+in four alternating pairs of runs. The median first frame was better in three (378 to 406 ms against 420 to 516), and p99
+in two. It was taken out again.
+
 ## Not built
 
 - **Our own SDP reader**, which would spare the 24 kB that `pion/sdp` copies. It could win 6% of a join at most, for a

@@ -102,6 +102,17 @@ func (c *Cursor) Rewind() bool {
 	return true
 }
 
+// SkipStale gives up the rest of a group if a viewer that had caught up is kept waiting
+// for longer than maxLag. Its picture then stands still until the next keyframe.
+func (c *Cursor) SkipStale(now mono.Time) {
+	if c.track == nil || c.stamp != c.position {
+		return
+	}
+	if f := c.track.at(c.next); f != nil && !f.Key && now.Sub(f.arrived) > maxLag.Duration() {
+		c.track = nil
+	}
+}
+
 // Next takes the frame that is due, if any, and returns it with the position to stamp it with.
 func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
 	if now < c.due || c.Publication() == nil {

@@ -232,6 +232,22 @@ func TestAStalledViewerSkipsToAKeyframe(t *testing.T) {
 	}
 }
 
+func TestOnlyAViewerThatHadCaughtUpGivesUpAStaleGroup(t *testing.T) {
+	s := newShow(t, aligned(200)...)
+	kept, joiner := s.join(nil), s.join(nil)
+	s.run(10, kept)
+	s.run(int(maxLag.Duration()/frameTime) + 2)
+	s.run(1, joiner)
+	kept.SkipStale(s.now)
+	joiner.SkipStale(s.now)
+	s.run(80, kept, joiner)
+	if joiner.requireLive(0); len(kept.frames) != 10 || len(joiner.frames) != s.frame {
+		t.Errorf("of %d frames, one that was kept waiting got %d, and a joiner %d", s.frame, len(kept.frames), len(joiner.frames))
+	}
+	s.run(100, kept)
+	kept.requireLive(0)
+}
+
 func TestAViewerFollowsANewPublication(t *testing.T) {
 	s := newShow(t, aligned(100)...)
 	w := s.join(nil)

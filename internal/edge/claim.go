@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"sort"
 	"sync/atomic"
 
@@ -50,7 +51,7 @@ func (c *claim) state(streams []stream, budget int) {
 	sent := 0
 	for i := range streams {
 		s := &streams[i]
-		if playing := s.frames.Layer(); playing != nil {
+		if playing := cmp.Or(s.frames.Layer(), s.frames.Target()); playing != nil {
 			sent += playing.Rate()
 		}
 		p := s.frames.Publication()

@@ -73,7 +73,8 @@ func (g *governor) update(now mono.Time, viewers *roster, stats func(shard int) 
 		if v.room < d.room {
 			d.room, d.limit = v.room, v.limit
 		}
-		d.lowered, d.hopeless, d.most = d.lowered+v.lowered, d.hopeless || v.hopeless, d.most+float64(len(own))
+		d.lowered, d.most = d.lowered+v.lowered, d.most+float64(len(own))
+		d.behind, d.hopeless = d.behind || v.behind, d.hopeless || v.hopeless
 		clear(own)
 		g.claims[shard] = own[:0]
 	}
@@ -86,6 +87,9 @@ func (g *governor) update(now mono.Time, viewers *roster, stats func(shard int) 
 func (g *governor) interval() time.Duration { return time.Duration(g.tick.Load()) }
 
 func (g *governor) lowering() bool { return g.door.Load().lowered > 0 }
+
+// behind reports whether viewers are better off skipping what they are late for. Unlike a change of layer, that saves work at once.
+func (g *governor) behind() bool { return g.door.Load().behind }
 
 // refusal returns why a viewer may not join so many others, or nil.
 func (g *governor) refusal(moved bool, others int) *signal.Refusal {

@@ -82,6 +82,7 @@ func (b budget) cost(cs claims, steps int) float64 {
 type verdict struct {
 	lowered  int
 	room     float64 // for newcomers; it may be infinite
+	behind   bool    // it is later than it aims to be
 	hopeless bool    // there is none for moved viewers either
 	limit    *signal.Refusal
 }
@@ -102,7 +103,10 @@ func (r *ration) draw(now mono.Time, all claims, stats transport.Stats) verdict 
 	if !b.strained || spare >= 0 || surging {
 		r.hopeful = now
 	}
-	return verdict{lowered: all.publish(), room: r.room(now, b, all), hopeless: now.Sub(r.hopeful) > hopelessAfter, limit: b.limit}
+	return verdict{
+		lowered: all.publish(), room: r.room(now, b, all), limit: b.limit,
+		behind: stats.Lag > aimedLag, hopeless: now.Sub(r.hopeful) > hopelessAfter,
+	}
 }
 
 // room returns how many newcomers fit without any cost to settled viewers.

@@ -142,6 +142,11 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		conn.SetUrgency(transport.Routine)
 		return now.Add(tick)
 	}
+	if v.edge.governor.behind() {
+		for i := range v.streams {
+			v.streams[i].frames.SkipStale(now)
+		}
+	}
 	if now.Sub(v.planned) >= planEvery || v.waiting() {
 		v.plan(now)
 	}
