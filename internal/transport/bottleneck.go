@@ -17,6 +17,8 @@ const (
 	// viewer a layer or a seat. A stall or two of the path cannot make up steadyOverflows, which take it lower.
 	burstOverflows, steadyOverflows = 2, 5
 	headroom                        = 1.6
+	// Such a limit goes once the crowd has outgrown the one that last overflowed, or a blip would hold back the next surge.
+	outgrown = 1.2
 
 	// The limit is set this far under what the path delivered, so that its queue drains, but falls by deepestCut at most.
 	limitShare, deepestCut = 0.85, 0.6
@@ -50,17 +52,18 @@ type bottleneck struct {
 	slots  [keptSlots]slot
 	newest int64 // the number of the last slot entered
 
-	overflows  int     // since the last cut
-	overflowed int64   // the last slot that did
-	acquittals int     // since the last overflow that struck witnesses
-	steady     bool    // the limit may lie within the headroom
-	heedFrom   int64   // earlier slots say nothing of the present limit
-	proven     float64 // the most that the path has delivered under a limit, while it kept overflowing
-	rises      int     // since the last loss
+	overflows   int     // since the last cut
+	overflowed  int64   // the last slot that did
+	struckPeers int     // how many there were then
+	acquittals  int     // since the last overflow that struck witnesses
+	steady      bool    // the limit may lie within the headroom
+	heedFrom    int64   // earlier slots say nothing of the present limit
+	proven      float64 // the most that the path has delivered under a limit, while it kept overflowing
+	rises       int     // since the last loss
 }
 
-// enter takes one shard's part of a slot, and how many peers the shard had and has. It returns the shard's bitrate, or zero.
-func (b *bottleneck) enter(number int64, part slot, had, has int) float64 {
+// enter takes one shard's part of a slot, and how many peers the shard had and has. It returns the shard's share.
+func (b *bottleneck) enter(number int64, part slot, had, has int) share {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for b.newest = max(b.newest, number-keptSlots); b.newest < number; {
@@ -73,11 +76,23 @@ func (b *bottleneck) enter(number int64, part slot, had, has int) float64 {
 	if s := &b.slots[number%keptSlots]; number > b.newest-keptSlots {
 		s.add(part)
 	}
-	b.peers += has - had
-	if has == 0 {
-		return b.bitrate() / float64(b.shards) // for its first peer; it takes nothing from the others meanwhile
+	if b.peers += has - had; !b.steady && float64(b.peers) > outgrown*float64(b.struckPeers) {
+		b.limit = 0
 	}
-	return b.bitrate() * float64(has) / float64(b.peers)
+	portion := 1 / float64(b.shards) // for an empty shard's first peer; it takes nothing from the others meanwhile
+	if has > 0 {
+		portion = float64(has) / float64(b.peers)
+	}
+	if b.steady {
+		return share{portion * b.bitrate(), portion * b.bitrate()}
+	}
+	return share{portion * b.bitrate(), portion * b.stated}
+}
+
+// share is a shard's part of the path, in bit/s. Zero is no limit.
+type share struct {
+	bitrate  float64 // at which it sends
+	capacity float64 // what its viewers must fit into; a limit that only flattens bursts says nothing of that
 }
 
 // bitrate returns the lower of the stated and the learnt limit, or zero.
@@ -108,7 +123,7 @@ func (b *bottleneck) judge(number int64, s *slot) {
 		if !s.acquitted() {
 			b.acquittals = 0
 		}
-		b.overflows, b.overflowed, b.rises = b.overflows+1, number, 0
+		b.overflows, b.overflowed, b.struckPeers, b.rises = b.overflows+1, number, b.peers, 0
 		b.cut(s.delivered(), roomy)
 	case s.overflowed() && !b.steady:
 		b.acquit()
@@ -133,7 +148,7 @@ func (b *bottleneck) cut(delivered, roomy float64) {
 	case b.overflows < burstOverflows || b.overflows < steadyOverflows && !b.steady:
 		return
 	case delivered < futileShare*b.proven:
-		b.limit, b.heedFrom = 0, b.newest+deafSlots
+		b.limit, b.steady, b.heedFrom = 0, false, b.newest+deafSlots
 	default:
 		b.limit, b.proven, b.steady = max(limitShare*delivered, deepestCut*b.limit), max(b.proven, delivered), true
 	}

@@ -181,3 +181,20 @@ func TestEmptyShardsTakeNothingFromAStatedRate(t *testing.T) {
 		t.Errorf("the only viewer has %.0f bit/s", shard.bitrate)
 	}
 }
+
+func TestABlipOfLossClosesNoDoorAndHoldsBackNoSurge(t *testing.T) {
+	c := newCrowd(100 * crowdRate)
+	for _, spell := range []struct {
+		loss   float64
+		length time.Duration
+	}{{0, 5 * time.Second}, {0.4, 300 * time.Millisecond}, {0, 10 * time.Second}} {
+		c.ownLoss = func(int) float64 { return spell.loss }
+		c.run(spell.length)
+	}
+	if c.throttle.publish(c.now, c.now); c.throttle.read().Limit != 0 {
+		t.Errorf("viewers must fit into %d bit/s", c.throttle.read().Limit)
+	}
+	if c.throttle.advance(c.now.Add(slotSpan), 2*crowdSize); c.throttle.bitrate != 0 {
+		t.Errorf("twice the crowd is held to %.0f bit/s", c.throttle.bitrate)
+	}
+}

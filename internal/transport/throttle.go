@@ -21,10 +21,10 @@ const (
 // viewer at once, at several times the mean rate, and a path that is slower than the
 // processor would drop it, together with this node's reports to its parents.
 type throttle struct {
-	path    *bottleneck // shared by all shards
-	bitrate float64     // this shard's share; zero if there is no limit
-	freeAt  mono.Time   // when the path will have taken all that was charged
-	bytes   int64       // charged so far
+	path *bottleneck // shared by all shards
+	share
+	freeAt mono.Time // when the path will have taken all that was charged
+	bytes  int64     // charged so far
 
 	slots   [slotsToWait]slot // those whose feedback may still come
 	current int64             // the number of the slot being sent
@@ -35,7 +35,7 @@ type throttle struct {
 
 // Pace says how sending is being held back.
 type Pace struct {
-	Limit   int           // in bit/s, stated or learnt from loss; zero if there is none
+	Limit   int           // in bit/s, stated or learnt from loss, or zero; a shard leaves out one that only flattens bursts
 	Charged uint64        // the bytes that have counted against it
 	Held    time.Duration // how long the next tick has waited for it, right now
 }
@@ -74,7 +74,7 @@ func (t *throttle) advance(now mono.Time, peers int) {
 	number := slotAt(now)
 	for next := max(t.current, number-slotsToWait) + 1; next <= number; next++ {
 		ripe := &t.slots[next%slotsToWait]
-		t.bitrate = t.path.enter(next-slotsToWait, *ripe, t.peers, peers)
+		t.share = t.path.enter(next-slotsToWait, *ripe, t.peers, peers)
 		*ripe, t.peers = slot{}, peers
 	}
 	t.current = number
@@ -83,10 +83,10 @@ func (t *throttle) advance(now mono.Time, peers int) {
 // publish updates what read returns. The shard's next tick is due at the given time.
 func (t *throttle) publish(now, due mono.Time) {
 	var held time.Duration
-	if t.freeAt > now && due < now {
+	if t.capacity > 0 && t.freeAt > now && due < now {
 		held = now.Sub(due)
 	}
-	t.limit.Store(int64(t.bitrate))
+	t.limit.Store(int64(t.capacity))
 	t.charged.Store(t.bytes)
 	t.held.Store(int64(held))
 }

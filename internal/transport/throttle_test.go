@@ -9,7 +9,7 @@ import (
 
 func TestAThrottleSpreadsABurstOverTime(t *testing.T) {
 	const size = 1250 - wireOverhead // ten to a millisecond
-	th, sent := throttle{bitrate: 100e6}, 0
+	th, sent := throttle{share: share{bitrate: 100e6}}, 0
 	for elapsed := time.Duration(0); elapsed <= 100*time.Millisecond; elapsed += nap {
 		for th.open(mono.Start.Add(time.Hour + elapsed)) {
 			th.charge(size)
