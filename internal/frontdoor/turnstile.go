@@ -8,8 +8,12 @@ import (
 	"spillway.example/spillway/internal/signal"
 )
 
-// longestQueue is how long an offer may wait. By then its client has asked elsewhere too.
-const longestQueue = time.Second
+const (
+	// longestQueue is how long an offer may wait. By then its client has asked elsewhere too.
+	longestQueue = time.Second
+	// abreast offers pass together. With one, a node that was busy refusing would never get to admit.
+	abreast = 8
+)
 
 var errBusy = signal.Refuse(signal.Unavailable, "this node is busy; try another")
 
@@ -17,12 +21,12 @@ var errBusy = signal.Refuse(signal.Unavailable, "this node is busy; try another"
 // offers of a dead edge's viewers would otherwise starve the media and the handshakes under way,
 // which makes more viewers ask again, for good (journal/scale.md).
 //
-// Offers pass one at a time, each by way of the back of the scheduler's queue. That costs an idle
-// node microseconds, and on a busy one lets an offer in only as often as the queue comes round.
+// Offers pass a few at a time, each by way of the back of the scheduler's queue. That costs an idle
+// node microseconds, and on a busy one lets them in only as often as the queue comes round.
 type turnstile chan struct{}
 
 // offers is one for the process, as the scheduler is.
-var offers = make(turnstile, 1)
+var offers = make(turnstile, abreast)
 
 // pass waits for the offer's turn. It refuses one that has waited too long, or whose client has gone.
 func (t turnstile) pass(ctx context.Context) error {

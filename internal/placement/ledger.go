@@ -23,6 +23,8 @@ const (
 	ownOccupancyForMovers = 1.08
 	// trustReply is how long a node's reply is believed when the tree has nothing newer.
 	trustReply = 1500 * time.Millisecond
+	// justHeard is how long a node's own word spares it a poll. A crowd at a full fleet would otherwise poll without a pause.
+	justHeard = 50 * time.Millisecond
 	// probeEvery spaces out checks on whether a silent node is back.
 	probeEvery = 500 * time.Millisecond
 	// forgetAfter bounds the ledger in a fleet whose nodes come and go.
@@ -107,6 +109,23 @@ func (l *ledger) dueProbes(now mono.Time, candidates []Candidate) (names []strin
 	return names
 }
 
+// stale returns the candidates whose load is not known at first hand.
+func (l *ledger) stale(now mono.Time, candidates []Candidate) (names []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, candidate := range candidates {
+		if e := l.entries[candidate.Name]; !candidate.Own && (e == nil || now.Sub(e.heardAt) > justHeard) {
+			names = append(names, candidate.Name)
+		}
+	}
+	return names
+}
+
+func (l *ledger) isSilent(now mono.Time, name string) (silent bool) {
+	l.update(now, name, func(e *entry) { silent = e.silent })
+	return silent
+}
+
 // prospect ranks candidates, the most promising first.
 type prospect int
 
@@ -175,7 +194,7 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer Offer) (nam
 	if offer.Moved {
 		bar = max(bar, min(ownMarginForMovers*fullest, ownOccupancyForMovers))
 	}
-	if own.prospect < emptiest.prospect || own.prospect == emptiest.prospect && own.occupancy <= bar {
+	if own.prospect < emptiest.prospect || own.prospect == emptiest.prospect && (own.occupancy <= bar || !own.prospect.hopeful()) {
 		return own.name, own.prospect
 	}
 	return emptiest.name, emptiest.prospect

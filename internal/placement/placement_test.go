@@ -378,3 +378,20 @@ func TestASurgeAtOneEdgesDoorIsSpreadEvenly(t *testing.T) {
 		})
 	}
 }
+
+func TestAFleetThatIsTooBusyIsNotAskedAgainAndAgain(t *testing.T) {
+	simulate(t, 10, 5000, func(t *testing.T, w *world) {
+		for _, e := range w.edges {
+			e.refusal = signal.Unavailable
+		}
+		const viewers = 3000
+		w.surge(1, viewers, true)
+		asked := 0
+		for _, e := range w.edges {
+			asked += e.asked
+		}
+		if asked > viewers*5/4 {
+			t.Errorf("%d viewers cost %d offers", viewers, asked)
+		}
+	})
+}

@@ -16,8 +16,13 @@ import (
 	"spillway.example/spillway/internal/signal"
 )
 
-// probeWithin allows for a first call to another continent, handshakes included.
-const probeWithin = 600 * time.Millisecond
+const (
+	// probeWithin allows for a first call to another continent, handshakes included.
+	probeWithin = 600 * time.Millisecond
+	// A door repeats only so many offers because a node is slow or busy. The burst covers all that are
+	// under way when one pauses. When all are busy, repeats would crowd out the offers themselves.
+	repeatsPerSecond, repeatBurst = 50, 300
+)
 
 // Config describes the nodes of one role.
 type Config struct {
@@ -34,6 +39,7 @@ type Pool struct {
 	config   Config
 	ledger   ledger
 	pace     pace
+	repeats  *rate.Limiter
 	probes   singleflight.Group
 	complain rate.Sometimes
 }
@@ -43,6 +49,7 @@ func NewPool(config Config) *Pool {
 	return &Pool{
 		config:   config,
 		ledger:   ledger{entries: map[string]*entry{}},
+		repeats:  rate.NewLimiter(repeatsPerSecond, repeatBurst),
 		complain: rate.Sometimes{Interval: 10 * time.Second},
 	}
 }
@@ -96,11 +103,11 @@ func (p *Pool) probe(node string) {
 	})
 }
 
-// probeAll probes the candidates together, and closes the channel when it is done.
-func (p *Pool) probeAll(candidates []Candidate) <-chan struct{} {
+// probeAll probes the nodes together, and closes the channel when it is done.
+func (p *Pool) probeAll(nodes []string) <-chan struct{} {
 	var probes sync.WaitGroup
-	for _, candidate := range candidates {
-		probes.Go(func() { p.probe(candidate.Name) })
+	for _, node := range nodes {
+		probes.Go(func() { p.probe(node) })
 	}
 	done := make(chan struct{})
 	go func() {

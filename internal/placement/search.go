@@ -39,6 +39,7 @@ type search struct {
 
 	refusal *signal.Refusal // the most telling so far
 	notLive int
+	busy    bool // the last node to refuse had no time for the offer
 }
 
 type outcome struct {
@@ -88,14 +89,16 @@ func (s *search) advance(now mono.Time) bool {
 		// Hints are a moment old, so nobody is turned away on them.
 		s.polled, s.candidates = true, s.pool.config.Candidates()
 		if best, prospect = s.choose(now); len(s.candidates) > 0 {
-			s.polling = s.pool.probeAll(s.candidates[:min(len(s.candidates), maxPolled)])
+			s.polling = s.pool.probeAll(s.pool.ledger.stale(now, s.candidates[:min(len(s.candidates), maxPolled)]))
 		}
 	}
 	switch {
+	case prospect.hopeful() && (len(s.waiting) > 0 || s.busy) && !s.pool.repeats.Allow():
+		return len(s.waiting) > 0
 	case prospect.hopeful():
 		s.ask(now, best)
 	case s.polling != nil || s.expectsAnswer(now):
-	case s.offer.Avoid != "" && !s.asked[s.offer.Avoid]:
+	case s.offer.Avoid != "" && !s.asked[s.offer.Avoid] && (best == "" || !s.pool.ledger.isSilent(now, s.offer.Avoid)):
 		s.ask(now, s.offer.Avoid)
 	case s.refusal == nil && best != "":
 		s.ask(now, best) // for the true reason, which only the node knows
@@ -155,6 +158,7 @@ func (s *search) refused(o outcome) (final bool) {
 		return false
 	}
 	refusal := signal.AsRefusal(o.err)
+	s.busy = refusal.Reason == signal.Unavailable
 	weight := slices.Index(byWeight, refusal.Reason)
 	if weight < 0 || s.refusal == nil || weight > slices.Index(byWeight, s.refusal.Reason) {
 		s.refusal = refusal
