@@ -117,3 +117,36 @@ the keyframe of 25.0 s. It showed neither that one nor the next, 100 ms later; t
 had asked, 3.4 s of them while the sender was sending. Its link had dropped no set-up or repair packet. Probably one burst took the
 first packets of both keyframes, which a viewer never asks for, and the edge starts a viewer again only before its second
 keyframe, lest it repeat frames. The record holds no packets, so that was not traced. A simulation then [showed the fault, and it is fixed](lost-starts.md).
+
+## A review of the changes since 0.1.0
+
+The whole diff was read apart from the work that made it. The mechanisms that act on a whole edge got the most attention,
+with one question: can viewers who lose packets, or misbehave, cost the others anything? Four times they could.
+
+| Seen | Cause | Change |
+|---|---|---|
+| 18 of 30 viewers lost 45% on their own links. The edge sent 19 away, witnesses among them, and broke P4, P5 and P7 | A dozen peers who lost a quarter of all packets counted as the edge's own path | No limit is learnt from under 100 peers. Once bursts are flat, peers with a good record who are still spared acquit the path. With 240 of 400 lossy, no witness lost a frame or its seat |
+| After 300 ms of 40% loss among 200 viewers, 631 of the next 800 were refused, 18 s later | The limit that flattens bursts never went, and the door took it for the path's capacity | It no longer reaches the door or the shedder, and goes when the crowd has grown by a fifth. None is refused |
+| With `--max-mbit 100` and 32 shards, one viewer of 6 Mbit/s closed the door | Empty shards kept a share, and the fullest shard decides | The rate is shared among the shards that have peers |
+| Four viewers who spent their saved repairs left a fifth with none | The shard's debt stopped all repairs | A debt only trims savings; what a viewer earns stays its own |
+
+Letting peers with a good record decide alone was tried first. A tail-drop queue spares the same peers in every round, so in
+the model a path of three quarters of the mean then dropped 29.5%, against under 4%. Hence they are heard only after pacing has begun.
+
+Two faults are left. When *all* of 200 viewers lost 40% for 2 s, the edge could not tell that from a narrow path and sent 90 away.
+And 27 times in the run of 400, a viewer at 45% loss stood still for longer than its own link excuses.
+
+A fleet of 0.1.0 was upgraded node by node under 150 viewers with the client of 0.1.0 (`faults/rolling-restart`). It kept every promise
+and threshold. The links' format is unchanged, and what tickets and refusals have gained an older node ignores, so the version stays.
+
+| Changed check | Verdict |
+|---|---|
+| `full` for the processor is true with seats free | **Weaker, and right.** An edge without processor time has no room. The evidence is the operating system's and needs pinned cores, and a refused viewer is still not clean. But an edge that wastes its cores is excused too, so only the throughput rows guard that |
+| Abridged records | As strict. Such a run is void, so it cannot pass, and those left out are judged with fewer excuses |
+| `scale/*`: witnesses on TCP, edges paced at 900 Mbit/s for 720 | **Not as strict.** The reason is sound, as the machines' network drops packets. A hole that an edge passes on still shows, but no witness sees what it sends by UDP; those viewers are judged at their decoders alone. The earlier failures stand |
+| The benchmark's `cores` (300 viewers a core for 400) and `viewers` (slower joins) | **Lighter.** They compare sizes with each other under an unchanged target, and say nothing of the earlier loads |
+| Cache: rewinding after a second keyframe is now allowed | As strict for P2. The new test demands that no earlier group comes again, and thousands of lossy starts fail on any repeated frame |
+| The governor's test of pressure, replaced by four | Stricter. Newest first, newcomers before movers and recovery are all kept, with bounds on how many are harmed |
+| An origin beside an edge is no longer ready after 3 s | The behaviour changed on purpose, with an upgrade step. The test demands more |
+| Egress: four sends, not two, for a session with no padding saved | Weaker for that one visit; the bound on steady sends fell from 2.5 a visit to 2 |
+| A session that gets no answer is left after 0.5 s, not 1 s; eight other doors, not four; shards share a rate by their peers alone | Each follows a changed rule, and is as exact as before |

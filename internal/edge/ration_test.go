@@ -32,7 +32,7 @@ func newModel(capacity float64, bitrate int) *model {
 // offer seats as many of n viewers as the governor admits.
 func (m *model) offer(n int, moved bool) {
 	for ; n > 0 && m.refusal(moved, m.viewers.len()) == nil; n-- {
-		v := &viewer{number: int64(m.viewers.len())}
+		v := new(viewer)
 		v.claim.open(m.now, m.lowering())
 		v.claim.lodge(0)
 		for steps, rate := range modelRates {
@@ -50,12 +50,12 @@ func (m *model) run(d time.Duration, perSecond int) {
 		m.now = m.now.Add(governEvery)
 		m.offer(perSecond/4, false)
 		var work float64
-		for _, v := range m.viewers.viewers {
+		for number, v := range m.viewers.viewers {
 			if time.Duration(m.now)%(2*time.Second) == 0 {
 				v.claim.sent.Store(modelRates[v.claim.lowered()])
 			}
 			if v.claim.sent.Load() < modelRates[0] && m.now.Sub(v.claim.came) > 3*time.Second {
-				m.deepest = min(m.deepest, v.number)
+				m.deepest = min(m.deepest, int64(number))
 			}
 			work += float64(v.claim.sent.Load()) + seatCost
 			m.stats.Charged += uint64(float64(v.claim.sent.Load()) * leastOverhead * governEvery.Seconds() / 8)

@@ -16,10 +16,9 @@ type roster struct {
 	mu        sync.Mutex
 	viewers   []*viewer // with those who have left since the last sweep
 	bySession map[string]*viewer
-	admitted  int64
 }
 
-// seat opens a viewer's session and gives it the next number, if fewer than limit seats are taken.
+// seat opens a viewer's session, if fewer than limit seats are taken.
 func (r *roster) seat(v *viewer, limit int, open func() error) error {
 	if !r.reserve(limit) {
 		return errFull
@@ -30,8 +29,6 @@ func (r *roster) seat(v *viewer, limit int, open func() error) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.admitted++
-	v.number = r.admitted
 	if r.bySession == nil {
 		r.bySession = map[string]*viewer{}
 	}

@@ -36,7 +36,6 @@ const (
 type viewer struct {
 	edge    *Edge
 	session *transport.Session
-	number  int64 // in order of admission
 	left    atomic.Bool
 	browser bool // it offered the playout delay, so it has a browser's large socket buffer
 	eager   bool // it needs no settleTime
