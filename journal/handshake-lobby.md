@@ -28,7 +28,7 @@ One run each, alternating, on a busy machine, at a first pace of one flight a mi
 | Without | 3,260 | 70% of 172 | 1,828 |
 | With the lobby | 0 | 100% | 959 |
 
-When 200 flights wait on a shard, the edge refuses newcomers as full, and at 350 movers too. Lower limits would refuse
+When 200 flights wait on a shard, the edge refuses newcomers as full ([of processor time](shedding.md#the-reason-that-is-given)), and at 350 movers too. Lower limits would refuse
 newcomers in the headline test, where 125 movers reach each shard at once.
 
 ## What it cost elsewhere

@@ -1,0 +1,53 @@
+# Shedding as little as will do
+
+## The problem
+
+The first governor added to a pressure while ticks ran late, and lowered that share of the viewers by one layer. A change of layer
+waits up to 2 s for a keyframe, and the lag is a mean over another second, so the pressure went on rising long after it was enough.
+Between 50 and 120 ms of lag it did not fall. It refused newcomers only once half of all viewers had been lowered.
+
+Two loads of the Tidewater mix showed it. In *past capacity*, 450 viewers watch on one core and 550 more come in 6 s. In *burst*, two cores
+carry 672, 448 more come in 10 s, and in the middle of that 280 come at once: 700 a core, a ninth more than the headline test leaves.
+
+The host was shared. A fixed AES loop inside the edge took from 32 to 57 µs from one second to the next, so a core's capacity moved
+by as much during a run. Single runs below show directions, not sizes.
+
+## What was built
+
+Each shard has a budget, reckoned every 250 ms from what it is sending and how late it is, and never from the last budget. Waiting for a
+keyframe therefore deepens no cut. Viewers state what they would take, and the budget goes to the oldest first. The newest go all the way
+down before the next is touched: by the layers' rates that harms a quarter fewer than a step each, though it harms them more.
+
+| Version | Past capacity: clean of all | Burst: clean | What was wrong |
+|---|---|---|---|
+| Pressure | 10%, 4%; in the second, none of the earlier viewers kept its layer | 26%, 68%, 17% | P6 broken in three of the five, and P4 in one |
+| Budget, growing as the square root of the lag's ratio | 20% | | It swung. The door opened at each dip, and all who had been refused came at once |
+| Cube root; the door is a number of seats, and wary after it has shut | 37%, 29% | 59% | The door shut on the burst's handshakes, which are over in 2 s |
+| The door goes by the best budget of 4 s; lag aimed at 60 ms, cut at 110 | 28% | 45%, 49%, 80% | It cut for lag that would have passed |
+| Aimed at 80 ms, cut at 160 | 72%, 39%; 100% and 87% of the earlier viewers kept their layer | 100%, 74%, 100%, 98% | A simulated shard admitted too many |
+| **The fourth root, and skipping (below)** | 27%, 37%; 100% and 78% of the earlier viewers kept their layer | 100%, 100% | Past capacity, 267 and 49 viewers froze once for over 1 s. No promise was broken |
+
+The wrong guess was that lag grows smoothly with load. It stays under 30 ms until the core is nine tenths busy, and passes 200 ms a tenth
+later. A join also costs more than we had thought: at about 2.5 ms on this host, 90 a second take a quarter of the core.
+
+## When a core slows suddenly
+
+No budget helps in the 2 s before the next keyframe. So while a shard is behind, a picture that has waited 0.7 s gives up the rest of its
+group, which saves work at once. One or two busy loops were put on the core of an edge with 600 viewers for 5 to 7 s, in five alternating pairs:
+
+| | Runs that broke P6 | Viewers who froze for over 1 s |
+|---|---|---|
+| Send late | 3, with 131 to 630 violations | None |
+| **Skip to the keyframe** | 0 | 0, 0, 38, 66, 137 |
+
+## The reason that is given
+
+An edge out of processor time said `full`, as the manual had it, and the lab called that false because seats were free. A new reason
+would have been plainer, but released clients wait on `full`, and an older front door would pass an unknown reason on as status 400.
+So `full` gained a `limit`. The lab holds `seats` to the old rule. It believes `processor` only if the operating system charged the edge
+90% of cores that it had to itself, which is no counter of the server's. It cannot check `bitrate`, and counts that as false.
+
+## Not done
+
+Skipping falls on whoever is late, so earlier viewers can freeze for newcomers' sake. Less patience for those who are to be lowered anyway
+might spare them. It was not tried: the host's noise was larger than the effect could be.
