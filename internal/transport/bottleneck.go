@@ -124,7 +124,7 @@ func (b *bottleneck) judge(number int64, s *slot) {
 			b.acquittals = 0
 		}
 		b.overflows, b.overflowed, b.struckPeers, b.rises = b.overflows+1, number, b.peers, 0
-		b.cut(s.delivered(), roomy)
+		b.cut(s.delivered(), b.sustained(number), roomy)
 	case s.overflowed() && !b.steady:
 		b.acquit()
 	case s.lossy() && !s.acquitted():
@@ -140,17 +140,17 @@ func (b *bottleneck) judge(number int64, s *slot) {
 // flat reports whether the limit leaves little more than the given rate for bursts.
 func (b *bottleneck) flat(roomy float64) bool { return b.limit > 0 && limitShare*b.limit < roomy }
 
-// cut lowers the limit, if the path has overflowed often enough. It has just delivered the given rate.
-func (b *bottleneck) cut(delivered, roomy float64) {
+// cut lowers the limit, if the path has overflowed often enough. The rates are what it delivered in the last slot, and over several.
+func (b *bottleneck) cut(delivered, sustained, roomy float64) {
 	switch {
 	case !b.flat(roomy) && b.overflows >= burstOverflows:
 		b.limit, b.proven = max(limitShare*delivered, roomy), 0
 	case b.overflows < burstOverflows || b.overflows < steadyOverflows && !b.steady:
 		return
-	case delivered < futileShare*b.proven:
+	case max(delivered, sustained) < futileShare*b.proven:
 		b.limit, b.steady, b.heedFrom = 0, false, b.newest+deafSlots
 	default:
-		b.limit, b.proven, b.steady = max(limitShare*delivered, deepestCut*b.limit), max(b.proven, delivered), true
+		b.limit, b.proven, b.steady = max(limitShare*delivered, deepestCut*b.limit), max(b.proven, min(delivered, sustained)), true
 	}
 	b.overflows, b.heedFrom = 0, max(b.heedFrom, b.newest+slotsToWait)
 }
@@ -173,6 +173,14 @@ func (b *bottleneck) rise() {
 func (b *bottleneck) mean() (rate float64) {
 	for i := range b.slots {
 		rate += b.slots[i].rate() / keptSlots
+	}
+	return rate
+}
+
+// sustained returns the rate delivered over the slots up to one. A single slot flatters a path whose queue was still filling.
+func (b *bottleneck) sustained(last int64) (rate float64) {
+	for number := last - steadyOverflows + 1; number <= last; number++ {
+		rate += b.slots[number%keptSlots].delivered() / steadyOverflows
 	}
 	return rate
 }

@@ -198,3 +198,17 @@ func TestABlipOfLossClosesNoDoorAndHoldsBackNoSurge(t *testing.T) {
 		t.Errorf("twice the crowd is held to %.0f bit/s", c.throttle.bitrate)
 	}
 }
+
+func TestAPathThatNarrowsIsNotTakenForOneThatLosesAnyway(t *testing.T) {
+	for warm := 10 * time.Second; warm < 12*time.Second; warm += 130 * time.Millisecond {
+		for _, share := range []float64{0.3, 0.5, 0.75} {
+			c := newCrowd(100 * crowdRate)
+			c.run(warm)
+			c.capacity = share * crowdRate
+			c.run(6 * time.Second)
+			if dropped, _ := c.run(20 * time.Second); dropped > 0.08 {
+				t.Errorf("a path that narrowed to %v of the mean after %v went on to drop %.0f%%", share, warm, 100*dropped)
+			}
+		}
+	}
+}
