@@ -68,13 +68,14 @@ func (c *sendersCommand) Run(ctx context.Context) error {
 type audienceCommand struct {
 	partFlags
 	run.Server `embed:""`
-	Shard      int `help:"This process's part of the audience, counted from 0."`
-	Shards     int `default:"1" help:"How many processes share the audience."`
+	Shard      int  `help:"This process's part of the audience, counted from 0."`
+	Shards     int  `default:"1" help:"How many processes share the audience."`
+	Whole      bool `help:"Keep every viewer in the record, however large that makes it."`
 }
 
 func (c *audienceCommand) Run(ctx context.Context) error {
 	return c.play(fmt.Sprintf("audience-%d", c.Shard), func(s *scenario.Scenario, start time.Time) (*record.Record, error) {
-		return run.Audience(ctx, s, c.Server, start, run.Shard{Index: c.Shard, Count: c.Shards}, os.Stderr)
+		return run.Audience(ctx, s, c.Server, start, run.Shard{Index: c.Shard, Count: c.Shards, Whole: c.Whole}, os.Stderr)
 	})
 }
 

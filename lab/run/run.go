@@ -78,7 +78,10 @@ func (s Server) Validate() error {
 }
 
 // Shard is one of several processes that share the audience.
-type Shard struct{ Index, Count int }
+type Shard struct {
+	Index, Count int
+	Whole        bool // its record keeps every viewer, however large that makes it
+}
 
 // Senders plays the scenario's senders, and the faults on them.
 func Senders(ctx context.Context, s *scenario.Scenario, server Server, start time.Time, progress io.Writer) (*record.Record, error) {
@@ -105,7 +108,9 @@ func Audience(ctx context.Context, s *scenario.Scenario, server Server, start ti
 	if err != nil {
 		return nil, err
 	}
-	s.Abridge(r, shard.Count)
+	if !shard.Whole {
+		s.Abridge(r, shard.Count)
+	}
 	return r, nil
 }
 

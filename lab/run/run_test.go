@@ -116,7 +116,7 @@ thresholds: {clean: none, no_picture: 0}
 		{URL: fleet.door("edge-2") + "/whep/cup/{stream}?edge=edge-1", Token: fleet.ViewToken},
 	} {
 		all.Go(func() (err error) {
-			parts[shard], err = Audience(t.Context(), s, server, start, Shard{shard, 2}, io.Discard)
+			parts[shard], err = Audience(t.Context(), s, server, start, Shard{Index: shard, Count: 2}, io.Discard)
 			return err
 		})
 	}

@@ -1,0 +1,46 @@
+# A queue that drops on an edge's path
+
+**Problem.** On rented machines, an edge whose interface dropped packets steadily never recovered ([scale.md](scale.md), runs 4 to 9).
+The edge could not see the drops, and `--max-mbit` has no default, as a node cannot know its path.
+
+To reproduce it, edges went into network namespaces behind `tbf`, which passed about three quarters of their packets from 14 s on.
+With 1,000 viewers of a thin stream on each of two edges, and both paths narrowed, the queue dropped 54,000 packets a second of
+which 15,000 passed, and still 2,000 to 12,000 a second half a minute later. The edge had sent 97,000 repairs in two seconds: a
+viewer may save up 512, which is two thirds of a second of the full stream but half a minute of the thin one.
+
+## What was tried
+
+One run each, both paths narrowed, 2,000 viewers. About 700 fit on each edge.
+
+| Design | Outcome |
+|---|---|
+| Pace every edge at twice its mean, always | Not built. It would delay every keyframe on paths that need no pacing |
+| Each shard learns a rate from its viewers' loss, and a shard's repairs are bounded | The drops end, but visits run 300 ms late, so one lost train is 600 ms of silence. 2,056 moves, against 80 before |
+| And the newest 10% are sent away every 250 ms while visits are late | No more moves in circles, but only 390 of 1,000 stayed: the backlog of those who stay takes a group to clear |
+| Sending away once a group | 229 stayed. One shard had given up its limit and took the path from the other |
+| **One rate for the whole port, and sending away only after 1 s of lateness** | 540 to 670 stay, and the queue drops a few hundred packets a second |
+
+`scenarios/scale/bottleneck.sh` narrows one edge of two, so that those who are sent away have somewhere to go:
+
+| | Dropped by the queue | Clean viewers | Violations of P6 |
+|---|---|---|---|
+| Release 0.1.0 | 76,627 | 74% | 72 |
+| Three builds of this design, as it changed | 10,505; 15,478; 8,650 | 92%; 68%; 98% | 28; 22; 14 |
+
+**It is not a pass.** The violations that we looked at lie within 3 s of the narrowing, before feedback has come and the limit has fallen.
+
+## Telling the path's loss from viewers' own
+
+Loss on a viewer's link must not slow the others, and 2% everywhere is not congestion. So loss is counted by the 50 ms in which the
+packets left, and each viewer has one vote on each such slot. `internal/transport/bottleneck_test.go` is the model that was used.
+
+| Wrong guess | How it showed | Now |
+|---|---|---|
+| Only viewers with a clean record need vote | A full queue drops the same viewers' packets each time, and they lose their vote. The model took 4 s to notice | A quarter of all packets lost needs no jury |
+| Two overflows prove a bottleneck | On the rented machines a stalled tunnel cut an edge's rate, and it turned newcomers away | Two only flatten bursts. It takes five to go below 1.6 times the mean |
+| One slot shows what the path delivers | A queue that is still filling flatters it. The next cut then looked futile, and the model went on dropping 45 to 79% | Five slots |
+| A late visit at a closed throttle means a slow path | An edge that was short of processor time sent away 1,124 viewers | The port must also be using 90% of its rate |
+| Bits are what a path limits | The heartbeats of a lull are three times the thin stream's packets | A datagram counts as 600 bytes at least |
+
+**Remains.** Heavy loss for everyone that lasts a second or two looks the same as a path that narrows. The edge then sends viewers
+away, and takes some 20 s to give their seats back.
