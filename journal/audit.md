@@ -130,6 +130,14 @@ with one question: can viewers who lose packets, or misbehave, cost the others a
 | With `--max-mbit 100` and 32 shards, one viewer of 6 Mbit/s closed the door | Empty shards kept a share, and the fullest shard decides | The rate is shared among the shards that have peers |
 | Four viewers who spent their saved repairs left a fifth with none | The shard's debt stopped all repairs | A debt only trims savings; what a viewer earns stays its own |
 
+Two more were found with 110 viewers of 1 Mbit/s under `--max-mbit 180`, half of whom came in one second, late in a group of 10 s.
+Version 0.1.0 served them all cleanly.
+
+| Seen | Cause | Change |
+|---|---|---|
+| 30 were refused, the first with 50 seated | Catching up was taken for overhead that every viewer would have for good, and the margin for a wrong guess of the processor was applied to a known rate | Neither is now. 3 are refused, from the 103rd |
+| Once they were admitted, 48 froze | A joiner that had been held up passed for one that had caught up, and gave up its group | Only a viewer that has been live skips, and only if no keyframe is known to be over 2 s off. None froze |
+
 Letting peers with a good record decide alone was tried first. A tail-drop queue spares the same peers in every round, so in
 the model a path of three quarters of the mean then dropped 29.5%, against under 4%. Hence they are heard only after pacing has begun.
 

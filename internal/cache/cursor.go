@@ -17,6 +17,8 @@ const (
 	// maxLag is how far behind a viewer may be before it skips to a newer keyframe.
 	// It is longer than a relay's failover, which must cost no frame.
 	maxLag = 700 * media.Second / 1000
+	// longestSkip keeps a skip, with the lag before it, within the 3 s that a picture may stand still.
+	longestSkip = 2 * media.Second
 	// maxHold is how long a frame waits for another layer to show whether it has a keyframe there.
 	maxHold = 400 * time.Millisecond
 	// oldGroup is the age at which a periodic keyframe is no longer worth waiting for.
@@ -54,6 +56,7 @@ type Cursor struct {
 	due      mono.Time      // no frame may be taken earlier
 	floor    media.Position // the position before the latest keyframe
 	begun    bool           // a keyframe has been taken
+	caughtUp bool           // since it opened the picture, it has taken a frame that was live
 	restarts int
 
 	handOver media.Position // another edge sends from the first keyframe after this
@@ -85,6 +88,14 @@ func (c *Cursor) Rank() int { return slices.Index(c.publication.Layers(), c.trac
 // Target returns the layer last aimed at, or nil.
 func (c *Cursor) Target() *Track { return c.target }
 
+// Haste returns the bit/s that the viewer takes beyond its layer's rate, while it catches up.
+func (c *Cursor) Haste() int {
+	if c.track == nil || c.caughtUp {
+		return 0
+	}
+	return (catchUp - 1) * c.track.Rate()
+}
+
 // Aim has the cursor move to a layer of the current publication, at that layer's next keyframe.
 func (c *Cursor) Aim(layer *Track) { c.target = layer }
 
@@ -103,9 +114,9 @@ func (c *Cursor) Rewind() bool {
 }
 
 // SkipStale gives up the rest of a group if a viewer that had caught up is kept waiting
-// for longer than maxLag. Its picture then stands still until the next keyframe.
+// for longer than maxLag. Its picture then stands still until the next keyframe, so that must not be far off.
 func (c *Cursor) SkipStale(now mono.Time) {
-	if c.track == nil || c.stamp != c.position {
+	if c.track == nil || !c.caughtUp || c.track.untilKeyframe() > longestSkip {
 		return
 	}
 	if f := c.track.at(c.next); f != nil && !f.Key && now.Sub(f.arrived) > maxLag.Duration() {
@@ -233,6 +244,7 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	}
 	c.stamp = max(stamp, f.Position, c.stamp+1)
 	c.due = max(c.due, now.Add(-burst)).Add(step.Duration())
+	c.caughtUp = !c.restamp && c.caughtUp || newest.Position-f.Position <= media.Ticks(burst)
 	c.track, c.next, c.position, c.restamp = track, f.number+1, f.Position, false
 }
 

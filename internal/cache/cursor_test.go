@@ -248,6 +248,32 @@ func TestOnlyAViewerThatHadCaughtUpGivesUpAStaleGroup(t *testing.T) {
 	kept.requireLive(0)
 }
 
+func TestAStaleGroupIsKeptIfTheNextIsFarOff(t *testing.T) {
+	s := newShow(t, aligned(1000)...)
+	w := s.join(nil)
+	s.run(1010, w)
+	s.run(int(maxLag.Duration()/frameTime) + 2)
+	w.SkipStale(s.now)
+	if s.run(80, w); len(w.frames) != s.frame {
+		t.Errorf("it got %d of %d frames", len(w.frames), s.frame)
+	}
+}
+
+func TestAJoinerThatIsHeldUpKeepsItsGroup(t *testing.T) {
+	s := newShow(t, aligned(1000)...)
+	s.run(150)
+	w := s.join(nil)
+	s.run(1, w)
+	s.run(2 * int(maxLag.Duration()/frameTime))
+	for range 200 {
+		w.SkipStale(s.now)
+		s.run(1, w)
+	}
+	if len(w.frames) != s.frame {
+		t.Errorf("it got %d of %d frames", len(w.frames), s.frame)
+	}
+}
+
 func TestAViewerFollowsANewPublication(t *testing.T) {
 	s := newShow(t, aligned(100)...)
 	w := s.join(nil)

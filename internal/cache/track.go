@@ -67,8 +67,13 @@ func (t *Track) Running(now mono.Time) bool {
 
 // KeyframeWithin reports whether a periodic keyframe is about to come.
 func (t *Track) KeyframeWithin(d time.Duration) bool {
-	ahead := media.Position(t.nextKey.Load()) - t.newest.Load().Position
+	ahead := t.untilKeyframe()
 	return 0 < ahead && ahead <= media.Ticks(d)
+}
+
+// untilKeyframe returns how far off the next periodic keyframe is. It is not above zero if none is expected.
+func (t *Track) untilKeyframe() media.Position {
+	return media.Position(t.nextKey.Load()) - t.newest.Load().Position
 }
 
 // at returns a frame, or nil if it has not come or has gone.

@@ -20,6 +20,7 @@ type claim struct {
 	shard atomic.Int32             // its index plus one; zero until the viewer has connected
 	rates [bottom + 1]atomic.Int64 // what the viewer would take, by steps down
 	sent  atomic.Int64             // of the layers that it is on
+	haste atomic.Int64             // on top of that, while it catches up
 
 	// The governor writes these.
 	steps  atomic.Int32 // how many layers the viewer must go without
@@ -48,11 +49,11 @@ func (c *claim) rate(steps int) float64 { return float64(c.rates[steps].Load()) 
 // state tells the governor what the viewer takes and would take. The budget is its link's, or zero if that is not known yet.
 func (c *claim) state(streams []stream, budget int) {
 	var rates [bottom + 1]int
-	sent := 0
+	sent, haste := 0, 0
 	for i := range streams {
 		s := &streams[i]
 		if playing := cmp.Or(s.frames.Layer(), s.frames.Target()); playing != nil {
-			sent += playing.Rate()
+			sent, haste = sent+playing.Rate(), haste+s.frames.Haste()
 		}
 		p := s.frames.Publication()
 		if p == nil {
@@ -70,6 +71,7 @@ func (c *claim) state(streams []stream, budget int) {
 		c.rates[steps].Store(int64(rate))
 	}
 	c.sent.Store(int64(sent))
+	c.haste.Store(int64(haste))
 }
 
 // claims are those of one shard, oldest first. The governor begins a draft, changes it and publishes it.
@@ -89,11 +91,11 @@ func (cs claims) rate(steps int) (sum float64) {
 	return sum
 }
 
-func (cs claims) sent() (sum float64) {
+func (cs claims) sent() (layers, haste float64) {
 	for _, c := range cs {
-		sum += float64(c.sent.Load())
+		layers, haste = layers+float64(c.sent.Load()), haste+float64(c.haste.Load())
 	}
-	return sum
+	return layers, haste
 }
 
 // begin drafts what each has been granted, and returns the rate of that. A newcomer has been granted nothing.

@@ -28,7 +28,7 @@ const (
 
 	// A viewer is settled once it has watched for this long. Newcomers may crowd out only the layers of those who are not.
 	settledAfter = 10 * time.Second
-	// Until then it is reckoned to cost this many times its lowest layers, which leaves a margin for a wrong budget.
+	// Until then it is reckoned to cost this many times its lowest layers, which leaves a margin for a wrong guess of the processor's budget.
 	startCost = 1.25
 	// While a shard grows by this share a second, its strain is put down to handshakes, which end
 	// by themselves. Settled viewers are then spared, unless the lag threatens their pictures.
@@ -55,8 +55,8 @@ type ration struct {
 	bitrate float64 // the most that the shard sends; zero if there is no limit
 
 	// Smoothed as the shard's lag is, so that they tell of the same second.
-	viewers, sent, wire float64
-	bytes               uint64
+	viewers, sent, haste, wire float64
+	bytes                      uint64
 
 	carried   float64 // the best of the latest budgets, with its seats
 	carriedAt mono.Time
@@ -68,6 +68,7 @@ type ration struct {
 type budget struct {
 	rate     float64 // bit/s of layers
 	perSeat  float64 // what a further viewer takes from that, besides its layers
+	margin   float64 // by which a recent viewer's cost is multiplied
 	strained bool    // viewers must give up what they have
 	ample    bool    // the limit is too far off to refuse anyone by
 	limit    *signal.Refusal
@@ -119,8 +120,8 @@ func (r *ration) room(now mono.Time, b budget, all claims) float64 {
 		r.carried, r.carriedAt = carries, now
 	}
 	settled, recent := all.split(now.Add(-settledAfter))
-	spare := r.carried - b.cost(settled, 0) - startCost*b.cost(recent, bottom)
-	each := startCost * b.cost(all, bottom) / viewers
+	spare := r.carried - b.cost(settled, 0) - b.margin*b.cost(recent, bottom)
+	each := b.margin * b.cost(all, bottom) / viewers
 	if now.Sub(r.shut) < waryFor {
 		spare, each = b.rate-all.rate(0), b.cost(all, 0)/viewers
 	}
@@ -132,8 +133,10 @@ func (r *ration) room(now mono.Time, b budget, all claims) float64 {
 }
 
 func (r *ration) measure(all claims, stats transport.Stats) {
+	sent, haste := all.sent()
+	r.haste += (haste - r.haste) / 4
 	// Lag outlasts its cause by the time that the backlog takes, so under strain a fall counts slowly.
-	sent, weight := all.sent(), 1.0/4
+	weight := 1.0 / 4
 	if stats.Lag > strainedLag && sent < r.sent {
 		weight = 1.0 / 16
 	}
@@ -145,7 +148,7 @@ func (r *ration) measure(all claims, stats transport.Stats) {
 
 // budget returns the tighter of the two limits, for so many viewers.
 func (r *ration) budget(viewers int, strain transport.Strain) budget {
-	b := budget{rate: math.Inf(1), perSeat: seatCost, strained: strain.Lag > strainedLag, limit: errProcessor}
+	b := budget{rate: math.Inf(1), perSeat: seatCost, margin: startCost, strained: strain.Lag > strainedLag, limit: errProcessor}
 	b.ample = strain.Lag < easyLag && strain.Busy < easyBusy
 	if !b.ample || strain.Busy > idleBusy {
 		// The time between visits grows about as the fourth power of the load (journal/shedding.md).
@@ -155,9 +158,9 @@ func (r *ration) budget(viewers int, strain transport.Strain) budget {
 		}
 		b.rate = (r.sent+seatCost*r.viewers)*growth - seatCost*float64(viewers)
 	}
-	overhead := min(max(r.wire/max(r.sent, 1), leastOverhead), mostOverhead)
+	overhead := min(max(r.wire/max(r.sent+r.haste, 1), leastOverhead), mostOverhead)
 	if most := aimedShare * r.bitrate / overhead; r.bitrate > 0 && most < b.rate {
-		return budget{rate: most, strained: b.strained || r.wire > strainedShare*r.bitrate, limit: errBitrate}
+		return budget{rate: most, margin: 1, strained: b.strained || r.wire > strainedShare*r.bitrate, limit: errBitrate}
 	}
 	return b
 }

@@ -121,3 +121,21 @@ func TestTheBitrateIsKeptAndNamedAsTheLimit(t *testing.T) {
 		t.Errorf("a newcomer is told %v", refusal)
 	}
 }
+
+func TestJoinersWhoCatchUpDoNotCloseTheDoorOfALinkWithRoom(t *testing.T) {
+	const viewers = 100
+	lowest := modelRates[bottom]
+	m := newModel(1000, 2*viewers*int(lowest))
+	m.offer(viewers, false)
+	for _, v := range m.viewers.viewers {
+		v.claim.haste.Store(lowest / 2)
+	}
+	for range 12 {
+		m.now = m.now.Add(governEvery)
+		m.stats.Charged += uint64(1.5 * viewers * float64(lowest) * leastOverhead * governEvery.Seconds() / 8)
+		m.update(m.now, &m.viewers, func(int) transport.Stats { return m.stats })
+	}
+	if refusal := m.refusal(false, viewers); refusal != nil {
+		t.Errorf("with half of the link taken for good, a newcomer is told %v", refusal)
+	}
+}
