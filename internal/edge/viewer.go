@@ -162,17 +162,7 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	default:
 		conn.SetUrgency(transport.Routine)
 	}
-	if v.awaitsLargeKeyframe(tick) {
-		interval = min(interval, tick/2)
-	}
 	return now.Add(interval)
-}
-
-// awaitsLargeKeyframe reports whether the round that will carry one is near. That round is a
-// shard's longest, and it is shorter if viewers have little else waiting when it begins.
-func (v *viewer) awaitsLargeKeyframe(tick time.Duration) bool {
-	layer := v.main().frames.Layer()
-	return layer != nil && layer.Rate() > seatCost && layer.KeyframeWithin(3*tick)
 }
 
 // ignoredFor returns how long a viewer that acknowledges media has failed to.
