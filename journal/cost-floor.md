@@ -45,3 +45,7 @@ The one large gain left is a vector AES-GCM in Go's standard library.
 T = 63 + 0.75 (50 + T) / 2, or 131 ms. We measured 115 to 200 ms as each keyframe's worst wait at 550 viewers a core, and 55 to 60 between
 keyframes. No order of service helps, since the deltas behind a keyframe cannot pass it ([pacing-keyframes.md](pacing-keyframes.md)).
 By this model a p99 of 100 ms needs a core that is under two thirds busy.
+
+We tried to start that round with less waiting, by visiting viewers twice as often just before a periodic keyframe (`74974f6`). The model
+promised 15 ms. In alternating runs of the headline scenario the p99 was 102, 112, 114 and 163 ms, against 111, 119 and 123 without it
+(a fourth was void). That is within the noise, so it was removed.

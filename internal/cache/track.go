@@ -40,6 +40,7 @@ type Track struct {
 	key      atomic.Pointer[Frame] // leads the latest group; nil if that has outgrown the track
 	trailing atomic.Int64          // since when another layer has been ahead; zero if none is
 	rate     atomic.Int64
+	nextKey  atomic.Int64 // where the next keyframe will be, if the last two set the period
 
 	// The rest is the writer's.
 	first      int64
@@ -64,20 +65,11 @@ func (t *Track) Running(now mono.Time) bool {
 	return since == 0 || now.Sub(since) < stoppedAfter
 }
 
-<<<<<<< HEAD
-// KeyframeWithin reports whether a periodic keyframe is about to come.
-func (t *Track) KeyframeWithin(d time.Duration) bool {
-	ahead := t.untilKeyframe()
-	return 0 < ahead && ahead <= media.Ticks(d)
-}
-
 // untilKeyframe returns how far off the next periodic keyframe is. It is not above zero if none is expected.
 func (t *Track) untilKeyframe() media.Position {
 	return media.Position(t.nextKey.Load()) - t.newest.Load().Position
 }
 
-=======
->>>>>>> parent of 74974f6 (Visit viewers twice as often just before a large keyframe)
 // at returns a frame, or nil if it has not come or has gone.
 func (t *Track) at(number int64) *Frame {
 	if f := t.ring[number%maxFrames].Load(); f != nil && f.number == number {
@@ -116,7 +108,9 @@ func (t *Track) add(now mono.Time, frame *media.Frame) {
 	t.ring[f.number%maxFrames].Store(f)
 	if f.Key {
 		t.pixels = int(f.Width) * int(f.Height)
-		t.key.Store(f)
+		if last := t.key.Swap(f); last != nil {
+			t.nextKey.Store(int64(2*f.Position - last.Position))
+		}
 	}
 	t.newest.Store(f)
 	t.end.Add(1)
