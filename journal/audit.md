@@ -142,7 +142,7 @@ Letting peers with a good record decide alone was tried first. A tail-drop queue
 the model a path of three quarters of the mean then dropped 29.5%, against under 4%. Hence they are heard only after pacing has begun.
 
 Two faults are left. When *all* of 200 viewers lost 40% for 2 s, the edge could not tell that from a narrow path and sent 90 away.
-And 27 times in the run of 400, a viewer at 45% loss stood still for longer than its own link excuses.
+And in the runs of 400, viewers at 45% loss stood still for longer than their own links excuse: 27, 19 and 14 times, and 8 times with 0.1.0.
 
 A fleet of 0.1.0 was upgraded node by node under 150 viewers with the client of 0.1.0 (`faults/rolling-restart`). It kept every promise
 and threshold. The links' format is unchanged, and what tickets and refusals have gained an older node ignores, so the version stays.
