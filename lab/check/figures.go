@@ -106,6 +106,7 @@ var catalogue = []Figure{
 	{Name: "request_gap_min", Label: "Least time between requests for a layer", Unit: Milliseconds, AtLeast: true},
 	{Name: "sender_nacks", Label: "Packets that senders were asked for", Unit: Count},
 	{Name: "sender_uplink", Label: "Sender's uplink over its nominal bitrate, worst", Unit: Ratio},
+	{Name: "sender_outage_max", Label: "Time that a willing sender was off the air, longest", Unit: Milliseconds},
 	{Name: "link_drops", Label: "Packets lost on links from parents", Unit: Count, AtLeast: true},
 	{Name: "repairs_per_drop", Label: "Repairs asked for each of them, by the nodes' own count", Unit: Ratio},
 	{Name: "crashes", Label: "Nodes that ended unbidden", Unit: Count},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/lab/check"
+	"spillway.example/spillway/lab/record"
 )
 
 func TestFigures(t *testing.T) {
@@ -32,6 +33,27 @@ func TestFigures(t *testing.T) {
 	}
 	if v.Unclean[check.LowBitrate] != 1 || v.Unclean[check.NoPicture] != 1 || v.Edges[0].Name != "edge-2" {
 		t.Errorf("unclean %v; the worst edge is %s", v.Unclean, v.Edges[0].Name)
+	}
+}
+
+func TestASenderThatIsKeptOutShowsThoughEveryWaitIsExcused(t *testing.T) {
+	for name, c := range map[string]struct {
+		sending []record.Span
+		paused  record.Span
+		want    float64
+	}{
+		"never away":        {sending: []record.Span{span(-10, lastFrame+10)}},
+		"back after 7 s":    {sending: []record.Span{span(-10, 100), span(170, lastFrame+10)}, want: 7000},
+		"paused for 6 of 7": {sending: []record.Span{span(-10, 100), span(170, lastFrame+10)}, paused: span(100, 160), want: 1000},
+		"never back":        {sending: []record.Span{span(-10, 100)}, want: 20_000},
+	} {
+		w := newWorld()
+		w.sender.Sending = c.sending
+		w.faults = []record.Fault{{Span: c.paused, Name: "pause-sender", Effect: record.SenderIdle}}
+		w.seat().play(high, 0, 100)
+		if got := figure(t, w.judge(), "sender_outage_max"); got != c.want {
+			t.Errorf("%s: the outage is %v ms, want %v", name, got, c.want)
+		}
 	}
 }
 

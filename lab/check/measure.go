@@ -169,6 +169,7 @@ func (t *trial) measureSenders(r readings) {
 		s := &t.Senders[i]
 		r["sender_requests"] += float64(len(s.Requests))
 		r["sender_nacks"] += float64(s.NACKed.Total())
+		r.raise("sender_outage_max", float64(t.longestOutage(s)))
 		eachRequestGap(s, func(_ record.Request, gap time.Duration) { gaps = append(gaps, gap) })
 
 		rate, sending := s.Audio, 0.0

@@ -48,6 +48,27 @@ func (t *trial) judgeSender(s *record.Sender) {
 	}
 }
 
+// longestOutage returns the longest that a sender did not send while viewers were there, less the time
+// that senders were told not to. Such time excuses every wait, so a fleet that keeps a sender out shows only here.
+func (t *trial) longestOutage(s *record.Sender) (longest record.Millis) {
+	watched := record.Span{From: record.Never}
+	for i := range t.Viewers {
+		watched = record.Span{From: min(watched.From, t.Viewers[i].From), To: max(watched.To, t.Viewers[i].To)}
+	}
+	var stopped record.Millis
+	for _, next := range slices.Concat(s.Sending, []record.Span{{From: record.Never}}) {
+		outage := record.Span{From: stopped, To: next.From}.Within(watched)
+		length := outage.Length()
+		for _, f := range t.Faults {
+			if f.Effect == record.SenderIdle {
+				length -= f.Within(outage).Length()
+			}
+		}
+		longest, stopped = max(longest, length), next.To
+	}
+	return longest
+}
+
 // eachRequestGap visits every request that follows another for the same layer.
 func eachRequestGap(s *record.Sender, visit func(r record.Request, gap time.Duration)) {
 	last := map[int]time.Duration{}

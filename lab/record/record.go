@@ -90,6 +90,7 @@ const (
 	LinkLoss   Effect = "link-loss"   // on a link between nodes
 	ViewerLoss Effect = "viewer-loss" // on the viewers' own links
 	BadViewers Effect = "bad-viewers"
+	SenderIdle Effect = "sender-idle" // a sender was told to pause or to restart
 	Other      Effect = "other"
 )
 

@@ -142,6 +142,8 @@ func (f *Fault) effect(role Role) record.Effect {
 		return record.ViewerLoss
 	case Misbehave:
 		return record.BadViewers
+	case PauseSender, RestartSender:
+		return record.SenderIdle
 	}
 	return record.Other
 }

@@ -13,3 +13,4 @@ faults:
 thresholds:
   clean: none # there is nothing to watch meanwhile
   no_picture: 0
+  sender_outage_max: 15s # 5 s to recover
