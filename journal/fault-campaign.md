@@ -78,6 +78,20 @@ The origin and edge that was cut off said that it was ready after 3 s, and told 
 the tie: the node stays unfed until one comes. The first version passed its unit test and never served again, because the origin took
 senders only when ready. Killing two real nodes of three showed that, and a test of whole nodes now holds it.
 
+## Later seeds
+
+After [lost starts](lost-starts.md) were fixed, `random-thin` was run again on 6 cores.
+
+| Commit | Seeds | Passed | Void | Failed |
+|---|---|---|---|---|
+| f16780f, two at a time | 914, 1001 to 1009 | | All, with no violation | |
+| 8b32f56 | 914, 1011 to 1020 | 10 | | 1017 |
+| c4076fe | 1017 again, 1031 to 1052 | 1017; and 17, with 217 faults | 1040, 1044, 1050 to 1052, with no violation | |
+
+In seed 1017 an edge had woken 80 ms earlier, and told a joiner that a live stream was not. The simulation showed how that can be: a woken edge dials every
+origin at once, and counted itself fed if one with no sender answered first. It then also served frames 8 s old. It now gives the others
+200 ms (c4076fe). An origin that is slower than that to answer can still leave such a moment.
+
 ## Not done
 
 - Two faults outlasted this campaign, and were fixed later: [the frames lost in `rolling-restart`](drain-hand-over.md#the-new-edge-overtakes-the-old),

@@ -81,6 +81,8 @@ The rig's viewer can now stall, and showed four faults (69e323c). Times are the 
 Two first tries were wrong. Calling a train even if no gap was half its spread let real jitter pass, and fast noisy links lost their layer. Calling any long silence
 a stall mistook a shared queue's losses for one; the silence must now exceed the pause in sending.
 
+The audit's seed 3, which had failed on such a viewer, then passed, with its clients up to 165 ms late.
+
 ## Probing with filler
 
 Behind a policer, every try of the higher layer froze the picture until the lower one's next keyframe. So holds had to grow to a minute, and coming back took as long.
