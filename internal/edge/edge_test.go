@@ -304,3 +304,14 @@ func TestAnEdgeThatRefusesOnlyNewcomersStillShowsRoomForMovers(t *testing.T) {
 		t.Errorf("its load is %+v", load)
 	}
 }
+
+func TestALullCostsAThinViewerNoMorePacketsThanItsMedia(t *testing.T) {
+	g := newRig(t, 1).join(t)
+	g.await(t, 2)
+	time.Sleep(lullAfter)
+	began, before := time.Now(), g.seen().reports
+	time.Sleep(2 * time.Second)
+	if perSecond := float64(g.seen().reports-before) / time.Since(began).Seconds(); perSecond > 17 {
+		t.Errorf("%.0f heartbeats came a second", perSecond)
+	}
+}

@@ -15,6 +15,9 @@ const (
 	reportEvery = time.Second
 	// heartbeatAfter leaves room for one to be lost before a viewer's 600 ms of patience run out.
 	heartbeatAfter = 150 * time.Millisecond
+	// Below thinRate, in bit/s, that would be more packets than the media. A path that has just lost
+	// the edge its feed by overflowing would then never clear. Such a viewer gets one every thinHeartbeat.
+	thinRate, thinHeartbeat = 200_000, 70 * time.Millisecond
 	// After lullAfter without media, heartbeats come faster and in pairs. A few would fit in one burst
 	// of loss, and an origin's death would then move viewers. A pair is one send, and there is no media to send.
 	lullAfter, lullHeartbeat = 250 * time.Millisecond, 50 * time.Millisecond
@@ -25,6 +28,8 @@ const (
 func (v *viewer) report(now mono.Time, conn *transport.Conn) {
 	every, copies := reportEvery, 1
 	switch quiet := now.Sub(v.sent); {
+	case quiet >= lullAfter && v.claim.rate(0) < thinRate:
+		every = thinHeartbeat
 	case quiet >= lullAfter:
 		every, copies = lullHeartbeat, 2
 	case quiet >= heartbeatAfter:
