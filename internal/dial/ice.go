@@ -16,6 +16,8 @@ const (
 	// checkInterval paces checks until the handshake is done. Its own flights are too few
 	// to tell a burst of loss from a dead server within a second.
 	checkInterval = 100 * time.Millisecond
+	// Once a first check is overdue, up to hurriedChecks follow faster, since a viewer gives up sooner still on a server that has never answered.
+	hurriedInterval, hurriedChecks = 30 * time.Millisecond, 16
 	// tcpDelay is UDP's head start: enough for a long round trip, or a few lost checks.
 	tcpDelay = 400 * time.Millisecond
 	// consentInterval is how often a browser confirms a working path.
@@ -71,6 +73,9 @@ func (a *agent) tick(now mono.Time) mono.Time {
 }
 
 func (a *agent) due() mono.Time {
+	if !a.selected && len(a.sent) > 1 && len(a.sent) < hurriedChecks {
+		return a.checked.Add(hurriedInterval)
+	}
 	if !a.secured {
 		return a.checked.Add(checkInterval)
 	}
@@ -79,7 +84,7 @@ func (a *agent) due() mono.Time {
 
 // check nominates in every request, which saves a round trip.
 func (a *agent) check(now mono.Time) {
-	const remembered = 16
+	const remembered = 2 * hurriedChecks
 	request := stun.MustBuild(stun.TransactionID, stun.BindingRequest,
 		stun.NewUsername(a.remote.Ufrag+":"+a.local.Ufrag),
 		stun.RawAttribute{Type: stun.AttrICEControlling, Value: a.tieBreaker[:]},

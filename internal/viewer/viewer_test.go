@@ -333,6 +333,19 @@ func TestABurstOfLossInTheHandshakeIsNoDeadEdge(t *testing.T) {
 	})
 }
 
+func TestABurstOfLossOnTheFirstChecksIsNoDeadEdge(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.door = func(string) (*dial.Grant, error) {
+			grant := w.grant()
+			w.edges[0].deaf = 12
+			return grant, nil
+		}
+		w.run(2 * time.Second)
+		within(w.t, "requests", len(w.requests), 1, 1)
+		within(w.t, "frames", len(w.frames), 1, w.live()+1)
+	})
+}
+
 func TestFailedHandshakesBackOff(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.door = func(string) (*dial.Grant, error) {

@@ -203,6 +203,7 @@ type edge struct {
 	dead, unfed bool
 	lose        func(number uint16) bool
 	burst       int           // how many of the viewer's datagrams are lost after its first check
+	deaf        int           // and how many before it
 	from        int           // if set, the frame to start at
 	slowKeys    time.Duration // how long each of its flights is held up
 	late        int           // frames by which it trails
@@ -222,9 +223,12 @@ func (e *edge) Close()                 {}
 func (e *edge) Send(_ transport.Candidate, datagram []byte) {
 	datagram = bytes.Clone(datagram)
 	e.at(e.now.Add(oneWay), func(mono.Time) {
-		if e.checks > 0 && e.burst > 0 {
+		switch {
+		case e.deaf > 0:
+			e.deaf--
+		case e.checks > 0 && e.burst > 0:
 			e.burst--
-		} else if !e.dead {
+		case !e.dead:
 			e.receive(datagram)
 		}
 	})
