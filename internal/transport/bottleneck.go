@@ -29,6 +29,10 @@ const (
 	// So is loss that has spared the witnesses this often in a row.
 	enoughAcquittals = 20
 
+	// Loss may end by itself just as a steady limit begins. So the first is lifted again on
+	// trial, and viewers must fit into it only if the path then overflows within trialSlots.
+	trialSlots = 100
+
 	// A limit rises with each clean slot that used bindingShare of it, ever faster: by
 	// 8% in the first two seconds of those, and fivefold in eight.
 	bindingShare = 0.8
@@ -57,6 +61,9 @@ type bottleneck struct {
 	struckPeers int     // how many there were then
 	acquittals  int     // since the last overflow that struck witnesses
 	steady      bool    // the limit may lie within the headroom
+	sure        bool    // and the path has overflowed again without it
+	aside       float64 // the limit before a steady one that is not sure, or that one during its trial
+	trialEnds   int64
 	heedFrom    int64   // earlier slots say nothing of the present limit
 	proven      float64 // the most that the path has delivered under a limit, while it kept overflowing
 	rises       int     // since the last loss
@@ -83,7 +90,7 @@ func (b *bottleneck) enter(number int64, part slot, had, has int) share {
 	if has > 0 {
 		portion = float64(has) / float64(b.peers)
 	}
-	if b.steady {
+	if b.sure {
 		return share{portion * b.bitrate(), portion * b.bitrate()}
 	}
 	return share{portion * b.bitrate(), portion * b.stated}
@@ -116,6 +123,9 @@ func (b *bottleneck) judge(number int64, s *slot) {
 	blameless := b.peers < leastPeers || b.flat(roomy) && s.acquitted()
 	switch {
 	case s.down():
+	case s.overflowed() && !blameless && number < b.trialEnds:
+		b.limit, b.steady, b.sure, b.trialEnds = b.aside, true, true, 0
+		b.overflows, b.rises, b.heedFrom = 0, 0, b.newest+slotsToWait
 	case s.overflowed() && !blameless:
 		if number-b.overflowed > repeatSlots {
 			b.overflows = 0
@@ -129,12 +139,15 @@ func (b *bottleneck) judge(number int64, s *slot) {
 		b.acquit()
 	case s.lossy() && !s.acquitted():
 		b.rises = 0
+	case b.steady && !b.sure:
+		b.limit, b.aside, b.steady, b.trialEnds = b.aside, b.limit, false, number+trialSlots
 	case b.limit > 0 && s.rate() >= bindingShare*b.limit:
 		b.rise()
 	}
 	if b.steady = b.steady && b.rises < 3*riseSlots; b.limit > 0 && !b.steady {
 		b.limit = max(b.limit, roomy)
 	}
+	b.sure = b.sure && b.steady
 }
 
 // flat reports whether the limit leaves little more than the given rate for bursts.
@@ -150,6 +163,9 @@ func (b *bottleneck) cut(delivered, sustained, roomy float64) {
 	case max(delivered, sustained) < futileShare*b.proven:
 		b.limit, b.steady, b.heedFrom = 0, false, b.newest+deafSlots
 	default:
+		if !b.steady {
+			b.aside = b.limit
+		}
 		b.limit, b.proven, b.steady = max(limitShare*delivered, deepestCut*b.limit), max(b.proven, min(delivered, sustained)), true
 	}
 	b.overflows, b.heedFrom = 0, max(b.heedFrom, b.newest+slotsToWait)

@@ -212,3 +212,20 @@ func TestAPathThatNarrowsIsNotTakenForOneThatLosesAnyway(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondsOfHeavyLossSendNobodyAway(t *testing.T) {
+	for length := time.Second; length < 6*time.Second; length += 230 * time.Millisecond {
+		for _, loss := range []float64{0.15, 0.4, 0.7} {
+			c := newCrowd(100 * crowdRate)
+			c.run(5 * time.Second)
+			for end := c.now.Add(length); c.now < end.Add(10*time.Second); c.run(slotSpan) {
+				if c.ownLoss = func(int) float64 { return loss }; c.now >= end {
+					c.ownLoss = func(int) float64 { return 0 }
+				}
+				if c.throttle.capacity != 0 {
+					t.Fatalf("%v of %v loss: viewers must fit into %.0f bit/s", length, loss, c.throttle.capacity)
+				}
+			}
+		}
+	}
+}
