@@ -1,5 +1,6 @@
 about: >
-  The breadth test on about ten machines: as many viewers to an edge, and the same faults, on four edges.
+  The breadth test's faults on four edges and about ten machines. Each fault moves a quarter of the audience
+  or more, where the breadth test moves a tenth at most.
 duration: 125s
 viewers: 17000
 offload: false
