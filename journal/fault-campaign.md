@@ -28,7 +28,7 @@ A run is void when the audience itself lagged by over 300 ms. Two fleets on eigh
 Of the scenarios, `origin-partition`, `drain`, `sender-faults` and `edge-long-pause` were each void once. In the last, all
 processes were starved for seconds, and three viewers on thin links ran up to 1.07 s behind; that is not fixed.
 `bad-viewers` once missed its delay of 100 ms with 109, and later met it with 94; nothing was done about it, so it is marginal.
-Every other miss is in the table below. The manual gives each scenario's latest run, and eleven of those predate round 3's fixes.
+Every other miss is in the table below. The manual gives the figures of [the last campaign](#the-campaign-repeated).
 
 ## What broke, and the fix
 
@@ -91,6 +91,58 @@ After [lost starts](lost-starts.md) were fixed, `random-thin` was run again on 6
 In seed 1017 an edge had woken 80 ms earlier, and told a joiner that a live stream was not. The simulation showed how that can be: a woken edge dials every
 origin at once, and counted itself fed if one with no sender answered first. It then also served frames 8 s old. It now gives the others
 200 ms (c4076fe). An origin that is slower than that to answer can still leave such a moment.
+
+## The campaign repeated
+
+The checker was first read against each promise. It had one hole: a sender that is down excuses every wait, so a fleet that never took a
+sender back would have passed the random scenarios. `sender_outage_max` now measures that, and they allow 5 s. The longest was 402 ms.
+Each record was also read by a throwaway script that shares nothing with the checker and knows no excuse but a sender's being down. It found no violation either.
+
+| Commit | Scenarios, at 1,000 viewers on 8 or 10 cores | Result |
+|---|---|---|
+| f9c233e | `bad-viewers` | **Missed** `moves: 0` by one, and kept P1 to P7. A joiner lost its first checks in one burst and gave up after 634 ms: the wait for a first answer had been halved. fb1a3c4 checks faster in that time |
+| f9c233e | 19 more: all but `edge-kill`, `gossip-blocked`, `origin-all-down`, `-clocks`, `-pause`, `relay-kill`, `-both-parents` and `-last-packet`, which it did not reach | Passed |
+| bd24892 | All 25 of `faults/`, `keyframe-storm`, `repair-implosion` and `last-mile` | Passed; none void |
+
+Then, at bd24892, seeds drawn from `/dev/urandom` beforehand. A first start was given up within half a minute, as a mistake in the driving script kept
+every random run from reading its scenario; the `bad-viewers` and two audits that it had begun were stopped without a verdict, and new seeds were drawn.
+Times are the run's worst, in ms, less the time that the sender was down.
+
+| Run | Seed | Faults | Result | The lab's lag | Least between requests | First frame | After asking to move | Failover |
+|---|---|---|---|---|---|---|---|---|
+| `random` | 420347539 | 17 | Passed | 294 | 2,246 | 1,747 | 1,225 | 2,063 |
+| `random` | 279413572 | 19 | Passed | 191 | 2,248 | 1,614 | 1,458 | 2,058 |
+| `random` | 953688122 | 18 | Passed | 143 | 2,248 | 1,062 | 1,673 | 2,333 |
+| `random-thin` | 211540224 | 12 | Passed | 113 | 2,224 | 885 | 1,470 | 2,680 |
+| `random-thin` | 438794102 | 14 | Passed | 110 | 2,248 | 1,735 | 1,353 | 2,002 |
+| `random-thin` | 413593583 | 13 | Passed | 145 | 2,250 | 1,402 | 1,502 | 2,283 |
+| `random-thin` | 985995917 | 14 | Passed | 133 | 2,250 | 979 | 1,414 | 2,014 |
+| `random-thin` | 339892690 | 12 | Passed | 60 | 2,250 | 1,338 | 1,282 | 1,882 |
+| `random-thin` | 394801205 | 13 | Passed | 62 | 2,250 | 1,301 | 1,241 | 1,841 |
+| `random-thin` | 578131405 | 11 | Passed | 53 | 2,251 | 1,723 | 1,428 | 2,048 |
+| `random-thin` | 713804851 | 11 | Passed | 88 | 2,251 | 1,266 | 868 | 2,136 |
+| `random-thin` | 342520665 | 13 | Passed | 92 | 2,250 | 1,307 | 1,281 | 1,881 |
+| `random-thin` | 153583188 | 12 | Passed | 52 | 2,250 | 901 | 1,077 | 2,037 |
+| `random-thin` | 791519894 | 13 | Passed | 52 | 2,250 | 1,749 | 1,684 | 2,284 |
+| `random-thin` | 256238084 | 13 | Passed | 65 | 2,250 | 1,396 | 1,700 | 2,344 |
+| `random-thin` | 715547081 | 13 | Passed | 46 | 2,250 | 1,245 | 1,381 | 2,345 |
+| `random-thin` | 392473667 | 12 | Passed | 101 | 2,249 | 703 | 1,646 | 2,246 |
+| `random-thin` | 340585461 | 13 | Passed | 66 | 2,250 | 1,719 | 1,266 | 1,866 |
+| `random-thin` | 422123671 | 13 | Passed | 71 | 2,250 | 1,268 | 1,299 | 1,899 |
+| `random-thin` | 808977170 | 12 | Passed | 130 | 2,250 | 868 | 1,468 | 2,068 |
+| `random-thin` | 480168972 | 13 | Passed | 73 | 2,250 | 656 | 1,662 | 2,332 |
+| `random-thin` | 341040379 | 12 | Passed | 85 | 2,250 | 1,717 | 1,107 | 1,756 |
+| `random-thin` | 890928307 | 14 | Passed | 118 | 2,250 | 1,042 | 1,774 | 2,374 |
+| The audit | 935180956 | 81 | Passed | 89 | | 1,712 | | |
+| The audit | 387136843 | 79 | Passed | 55 | | 1,472 | | |
+
+Seen in the records, and no broken promise:
+
+- In `random-thin`, up to 46 viewers a run asked to leave a healthy edge, nearly all during 2% bursty loss. At 10 frames a second one burst probably outlasts
+  600 ms. It is not the doing of the sparser heartbeats for thin viewers: seeds 985995917 and 422123671 had 44 each, and 46 and 49 at f9c233e, where both passed too.
+- An origin cut from its children downwards only is the slowest fault: in seed 715547081 the longest gap was 3.06 s, of the 5 s allowed.
+- The first `random` lagged by 294 ms, 6 ms short of void. Sixteen cores are barely enough for it.
+- No threshold holds an edge's memory under bad viewers. At f9c233e each edge grew by 2 to 6 MB of about 64 in those 24 s, which is too short to show a slow leak.
 
 ## Not done
 
