@@ -78,7 +78,7 @@ func Start(config Config) (*Node, error) {
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: config.Log,
 	})
 	n.links.node = n.tree
-	n.snapshot.Store(&snapshot{at: mono.Now(), ready: config.Tier == Origin})
+	n.step(true) // so that an origin is ready, and takes senders, as soon as Start returns
 	go n.run()
 	return n, nil
 }
