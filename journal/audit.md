@@ -141,7 +141,7 @@ Version 0.1.0 served them all cleanly.
 Letting peers with a good record decide alone was tried first. A tail-drop queue spares the same peers in every round, so in
 the model a path of three quarters of the mean then dropped 29.5%, against under 4%. Hence they are heard only after pacing has begun.
 
-Two faults are left. When *all* of 200 viewers lost 40% for 2 s, the edge could not tell that from a narrow path and sent 90 away.
+Two faults are left. When *all* of 200 viewers lost 40% for 2 s, the edge could not tell that from a narrow path and sent 90 away ([since fixed](shared-bottleneck.md#loss-that-ends-by-itself)).
 And in the runs of 400, viewers at 45% loss stood still for longer than their own links excuse: 27, 19 and 14 times, and 8 times with 0.1.0.
 
 A fleet of 0.1.0 was upgraded node by node under 150 viewers with the client of 0.1.0 (`faults/rolling-restart`). It kept every promise
@@ -158,3 +158,4 @@ and threshold. The links' format is unchanged, and what tickets and refusals hav
 | An origin beside an edge is no longer ready after 3 s | The behaviour changed on purpose, with an upgrade step. The test demands more |
 | Egress: four sends, not two, for a session with no padding saved | Weaker for that one visit; the bound on steady sends fell from 2.5 a visit to 2 |
 | A session that gets no answer is left after 0.5 s, not 1 s; eight other doors, not four; shards share a rate by their peers alone | Each follows a changed rule, and is as exact as before |
+| `sender_outage_max`, a new threshold; 100 and 300 peers for 99 and 299 in the test of shares | The first only adds a check, and the second asserts the same exact shares |

@@ -49,3 +49,17 @@ By this model a p99 of 100 ms needs a core that is under two thirds busy.
 We tried to start that round with less waiting, by visiting viewers twice as often just before a periodic keyframe (`74974f6`). The model
 promised 15 ms. In alternating runs of the headline scenario the p99 was 102, 112, 114 and 163 ms, against 111, 119 and 123 without it
 (a fourth was void). That is within the noise, so it was removed.
+
+## The headline scenario, run by run
+
+On a 32-core guest, release 0.1.0 (`c4e1b9b`) and the candidate in turn, each with its own lab, whose cost and lag also fell. "Waited" is the
+time that the guest's cores waited for the host's, in a run of 74 s.
+
+| Candidate | Clean: release | Clean: candidate | Waited: release; candidate (s) |
+|---|---|---|---|
+| `dba34b2`, shedding from a lag of 110 ms | void (27%), 39%, 36% | all void (60%, 73%, 54%) | 140, 32, 41; 98, 16, 65 |
+| `433e5e5`, riding out more lag | 100%, void (99.9%), 100% | void (64%), 100%, 100% | 4, 148, 1; 137, 0, 0 |
+| `bd24892` | 100%, 82%, void (0.4%), 94%, 100% | 100%, void (13%), void (99.0%), 100%, 100% | 1, 60, 445, 2, 0; 1, 453, 84, 0, 1 |
+
+Eight runs of `bbb8ed1` and `74974f6` gave 99.5 to 100%, one of them void. Two more of the last candidate's server gave 99.98%, and a void run after
+246 s of waiting. The release broke P6 in three valid runs; no valid run of a candidate broke a promise. Of the candidates' eight void runs, six broke P6, and two of those P4.

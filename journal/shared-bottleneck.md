@@ -42,5 +42,12 @@ packets left, and each viewer has one vote on each such slot. `internal/transpor
 | A late visit at a closed throttle means a slow path | An edge that was short of processor time sent away 1,124 viewers | The port must also be using 90% of its rate |
 | Bits are what a path limits | The heartbeats of a lull are three times the thin stream's packets | A datagram counts as 600 bytes at least |
 
-**Remains.** Heavy loss for everyone that lasts a second or two looks the same as a path that narrows. The edge then sends viewers
-away, and takes some 20 s to give their seats back.
+## Loss that ends by itself
+
+Heavy loss for everyone that lasts a second or two ends just as the limit takes hold, and so looks like a bottleneck that the limit has cured.
+After 2 s of 40%, an edge sent away 90 of 200 viewers and took 20 s to give their seats back. The release before had done no such harm.
+
+The first steady limit is now lifted again as soon as the loss stops. Only if the path then overflows within 5 s does it refuse or send away anyone.
+In the same run nobody moved. **It costs a real bottleneck a second spell of loss:** in one run of `bottleneck.sh` the queue dropped 15,691
+packets, 87% were clean, and P6 broke 37 times and P4 once. We accept that, since it is still half the harm of having no limit, and a
+mechanism meant for a rare fault must not turn a common one into evictions.

@@ -21,4 +21,10 @@ and left other late holders of a viewer, such as the handshake's timer.
 | Before | From 31 MB up to 40 |
 | After | 29 to 31 MB throughout |
 
-The half hour itself has not been run again since the fix.
+## Run again
+
+At `bd24892`, with `--scale 0.2`: 400 viewers on one core. Memory went from 77 to 79 MB (1.02) and the worst delay from 92 to 87 ms.
+99.99% were clean, and no promise was broken.
+
+An attempt before that ran the full 2,000 viewers, the fleet and the lab on four cores, by mistake. It was void, with the lab up to 11 s late, and
+broke all promises but P2 and P3.

@@ -321,29 +321,18 @@ func TestPacketsThatBeatTheKeysAreReportedAsTheyCame(t *testing.T) {
 }
 
 func TestABurstOfLossInTheHandshakeIsNoDeadEdge(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.door = func(string) (*dial.Grant, error) {
-			grant := w.grant()
-			w.edges[0].burst = 8
-			return grant, nil
-		}
-		w.run(2 * time.Second)
-		within(w.t, "requests", len(w.requests), 1, 1)
-		within(w.t, "frames", len(w.frames), 1, w.live()+1)
-	})
-}
-
-func TestABurstOfLossOnTheFirstChecksIsNoDeadEdge(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.door = func(string) (*dial.Grant, error) {
-			grant := w.grant()
-			w.edges[0].deaf = 12
-			return grant, nil
-		}
-		w.run(2 * time.Second)
-		within(w.t, "requests", len(w.requests), 1, 1)
-		within(w.t, "frames", len(w.frames), 1, w.live()+1)
-	})
+	for _, lost := range []struct{ first, later int }{{0, 8}, {12, 0}} {
+		inWorld(t, func(w *world) {
+			w.door = func(string) (*dial.Grant, error) {
+				grant := w.grant()
+				w.edges[0].deaf, w.edges[0].burst = lost.first, lost.later
+				return grant, nil
+			}
+			w.run(2 * time.Second)
+			within(w.t, "requests", len(w.requests), 1, 1)
+			within(w.t, "frames", len(w.frames), 1, w.live()+1)
+		})
+	}
 }
 
 func TestFailedHandshakesBackOff(t *testing.T) {
