@@ -149,6 +149,21 @@ Seen in the records, and no broken promise:
 - Two faults outlasted this campaign, and were fixed later: [the frames lost in `rolling-restart`](drain-hand-over.md#the-new-edge-overtakes-the-old),
   and [a lost first packet whose report is lost too](lost-starts.md).
 
+## The campaign repeated
+
+One more change reached the server, to an origin's first moment, so the campaign was run again at `e49a9a3` with new seeds: 3 of `random`,
+20 of `random-thin` (303 faults together), two audits and four scenarios. None was void, and all passed but one.
+
+**`random --seed 226061435` broke P4 once: 3.006 s.** Edge-3 was cut from its viewers, and one of them moved to edge-4 at 55.0 s. Three of its
+pictures came back. Just before the fourth's keyframe, at 55.9 s, edge-4 lost its parents. The viewer left it at 57.2 s, waited 0.5 s for an
+answer, perhaps at the door of edge-3, and had the picture at 58.0 s. Some 130 others had gaps of over 3 s then, within the promises.
+
+This is not fixed. Avoiding the slow door would have saved this run, but not the case: a wait of 2 s for a keyframe, 1.25 s to leave an unfed edge and a join
+are over 3 s by themselves. A mover that still lacks a picture would have to give up a quiet edge sooner than others do, without moving when only the sender has paused.
+
+Apart from the campaign, one of 14 runs of `bench/join-storm` (seed 606) broke P6 once among 14,500 pictures. Its record was not kept, and six more runs
+of that seed, made to trace it, showed nothing.
+
 ## Checks that were themselves examined
 
 - The checker timed a viewer's second gap, caused by an origin, from an edge's death that the viewer had outlived: 6.9 s
