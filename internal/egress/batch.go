@@ -87,7 +87,7 @@ func (b *Batch) Send(w Writer, account *Account) Sent {
 	row := b.lineUp()
 	padToTrains(row, account.price())
 	for _, s := range row {
-		s.send(w, s.size, &sent)
+		s.send(w, s.padded, &sent)
 	}
 	account.settle(b.bytes, sent.Bytes)
 	b.filler.send(w, &sent)

@@ -25,7 +25,7 @@ func (b *Batch) lineUp() []slot {
 	for _, l := range slices.Backward(b.lines) {
 		for i := range b.packets {
 			if p := &b.packets[i]; p.line == l {
-				b.slots = append(b.slots, slot{packet: p, size: p.size})
+				b.slots = append(b.slots, slot{packet: p, padded: p.size})
 			}
 		}
 	}
@@ -35,7 +35,7 @@ func (b *Batch) lineUp() []slot {
 // slot is a packet's place in the order of sending.
 type slot struct {
 	*packet
-	size    int // with padding
+	padded  int // the size that it is sent at
 	largest int // scratch: the largest size from here on
 }
 
@@ -66,7 +66,7 @@ func padToTrains(row []slot, price int) {
 	}
 	for i := range len(row) - 1 {
 		if row[i].stretches(size) {
-			row[i].size = size
+			row[i].padded = size
 		}
 	}
 }
