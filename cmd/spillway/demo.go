@@ -2,13 +2,21 @@ package main
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
+	"time"
 
 	"spillway.example/spillway/internal/launch"
 	"spillway.example/spillway/lab/senders"
 )
 
-const demoBroadcast = "tidewater"
+const (
+	demoBroadcast = "tidewater"
+	// lineupWait is far longer than the senders' first frames take to reach an edge.
+	lineupWait, lineupPoll = 10 * time.Second, 50 * time.Millisecond
+)
 
 type demoCommand struct{ fleetFlags }
 
@@ -22,12 +30,16 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	for _, node := range fleet.Nodes {
 		options.Doors = append(options.Doors, node.HTTP)
 	}
-	all, err := senders.StartAll(ctx, options, senders.Tidewater())
+	cast := senders.Tidewater()
+	all, err := senders.StartAll(ctx, options, cast)
 	if err != nil {
 		return err
 	}
 	defer senders.CloseAll(all)
 	first := fleet.Nodes[0]
+	if err := awaitLineup(ctx, first.HTTP, cast); err != nil && ctx.Err() == nil {
+		return err
+	}
 	fmt.Print("The Tidewater Cup is live.\n\n")
 	fmt.Printf("  Watch:  %s/watch/%s\n  Fleet:  %s/\n\n", first.HTTP, demoBroadcast, first.Admin)
 	fmt.Println("Kill an edge and its viewers move:")
@@ -37,4 +49,37 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	fmt.Println("\nCtrl-C ends it all.")
 	<-ctx.Done()
 	return nil
+}
+
+// awaitLineup waits until a door lists every sender, with the first in front.
+// A page that was opened sooner would keep whichever had come first as its main picture.
+func awaitLineup(ctx context.Context, door string, cast []senders.Config) error {
+	ctx, cancel := context.WithTimeout(ctx, lineupWait)
+	defer cancel()
+	for {
+		live, err := lineup(ctx, door)
+		if len(live) == len(cast) && live[0] == cast[0].Stream {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(fmt.Errorf("the demo's streams did not all go live, only %q", live), err)
+		case <-time.After(lineupPoll):
+		}
+	}
+}
+
+func lineup(ctx context.Context, door string) ([]string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, door+"/streams/"+demoBroadcast, nil)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Body.Close()
+	var listed struct{ Streams []string }
+	err = json.NewDecoder(reply.Body).Decode(&listed)
+	return listed.Streams, err
 }
