@@ -33,7 +33,7 @@ type Conn struct {
 	keys      *Keys // nil until connected
 	settled   bool
 	noGoodbye bool
-	flight    [][]byte // handshake datagrams that wait in the lobby
+	guest     guest
 	early     [][]byte
 
 	voter   voter
@@ -52,7 +52,7 @@ func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 		c.consented(now, from, datagram)
 	case kind == KindDTLS:
 		if !c.settled || isAlert(datagram) { // anything else would only take a turn from a joiner
-			c.shard().lobby.hold(now, c, datagram)
+			c.shard().lobby.hold(now, &c.guest, datagram)
 		}
 	case c.keys == nil:
 		if len(c.early) < maxEarly || c.session.remote.Sends && len(c.early) < maxEarlyMedia {
@@ -82,12 +82,16 @@ func (c *Conn) authentic(now mono.Time, from path) {
 
 func (c *Conn) startHandshake() {
 	s := c.session
-	c.dtls = StartDTLS(DTLSConfig{
+	c.dtls = newDTLS(DTLSConfig{
 		Client: s.remote.Passive, Identity: s.endpoint.identity, RemoteFingerprint: s.remote.Fingerprint,
 		Send:       func(datagram []byte) { c.shared.Load().write(c.shard().socket, datagram) },
 		Done:       func(keys *Keys, err error) { s.Do(func(now mono.Time) { c.handshakeDone(now, keys, err) }) },
 		PeerClosed: s.Close,
 	})
+	c.guest.dtls, c.guest.patience = c.dtls, s.remote.Patience
+	if s.remote.Passive { // otherwise it starts when the peer's hello has its turn
+		c.dtls.start()
+	}
 }
 
 func (c *Conn) handshakeDone(now mono.Time, keys *Keys, err error) {
@@ -175,6 +179,7 @@ func (c *Conn) Close() {
 	c.closed = true
 	c.session.endpoint.sessions.remove(c.session)
 	c.shard().agenda.remove(c)
+	c.guest.leave()
 	if c.dtls != nil { // otherwise no check has passed, and there is no route
 		c.hangUp()
 	}

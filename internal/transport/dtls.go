@@ -22,6 +22,7 @@ import (
 type DTLS struct {
 	config DTLSConfig
 	over   context.Context // done once the live connection has ended
+	start  func()          // begins it, once
 
 	mu      sync.Mutex
 	pipe    *pipe              // nil once settled
@@ -34,18 +35,28 @@ type DTLS struct {
 
 // StartDTLS begins a handshake.
 func StartDTLS(config DTLSConfig) *DTLS {
+	d := newDTLS(config)
+	d.start()
+	return d
+}
+
+// newDTLS returns a handshake that has no goroutine and no connection until it is started.
+func newDTLS(config DTLSConfig) *DTLS {
 	ctx, stop := context.WithCancel(context.Background())
 	over, ended := context.WithCancel(context.Background())
 	d := &DTLS{config: config, over: over, stop: stop}
-	d.pipe = newPipe(d.send)
-	go func(p *pipe) {
-		defer ended()
-		d.run(ctx, p)
-	}(d.pipe)
+	p := newPipe(d.send)
+	d.pipe, d.start = p, sync.OnceFunc(func() {
+		go func() {
+			defer ended()
+			d.run(ctx, p)
+		}()
+	})
 	return d
 }
 
 func (d *DTLS) run(ctx context.Context, p *pipe) {
+	defer p.close()
 	conn, err := d.config.open(p)
 	if err != nil {
 		d.config.Done(nil, err)
@@ -116,6 +127,19 @@ func (d *DTLS) Receive(datagram []byte) {
 	}
 }
 
+// digest receives a flight, and waits until it has been worked through and answered.
+func (d *DTLS) digest(flight [][]byte) {
+	d.mu.Lock()
+	p := d.pipe
+	d.mu.Unlock()
+	for _, datagram := range flight {
+		d.Receive(datagram)
+	}
+	if d.start(); p != nil {
+		p.awaitRead()
+	}
+}
+
 // verifyAlert revives the connection for a moment, to learn whether an alert is the peer's.
 // Nothing that the revived connection writes is sent, so no nonce is used twice on the wire.
 func (d *DTLS) verifyAlert(p *pipe) {
@@ -159,5 +183,6 @@ func (d *DTLS) end() (goodbye []byte) {
 	goodbye = d.goodbye
 	d.closed, d.goodbye = true, nil
 	d.stop()
+	d.start() // so that it ends, if it never began
 	return goodbye
 }

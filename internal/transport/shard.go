@@ -47,10 +47,14 @@ type shard struct {
 }
 
 func newShard(e *Endpoint, socket *udp.Socket) *shard {
-	return &shard{endpoint: e, index: len(e.shards), socket: socket, throttle: throttle{path: &e.path}, routes: map[path]*Session{}}
+	return &shard{
+		endpoint: e, index: len(e.shards), socket: socket, routes: map[path]*Session{},
+		lobby: lobby{called: make(chan flight, flightsAhead)}, throttle: throttle{path: &e.path},
+	}
 }
 
 func (s *shard) run() {
+	defer close(s.lobby.called)
 	for !s.stopped {
 		start := mono.Now()
 		s.openMail(start)
