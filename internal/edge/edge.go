@@ -86,11 +86,15 @@ func (e *Edge) Close() {
 	e.running.Wait()
 }
 
-// fedWithin reports whether the edge has reached an origin in the given time.
-func (e *Edge) fedWithin(now mono.Time, d time.Duration) bool {
-	upstream := e.upstream.Load()
-	return upstream != nil && now.Sub((*upstream).FedAt()) < d
+// fedAt returns when the edge last reached an origin and was caught up, or zero if it never has.
+func (e *Edge) fedAt() mono.Time {
+	if upstream := e.upstream.Load(); upstream != nil {
+		return (*upstream).FedAt()
+	}
+	return 0
 }
+
+func (e *Edge) fedWithin(now mono.Time, d time.Duration) bool { return now.Sub(e.fedAt()) < d }
 
 func (e *Edge) fed(now mono.Time) bool { return e.fedWithin(now, unfedAfter) }
 

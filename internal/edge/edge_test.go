@@ -113,6 +113,21 @@ func TestAStarvingEdgeSendsOnlyMediaAndTakesNoMover(t *testing.T) {
 	}
 }
 
+func TestAMoverWithNoPictureHearsNothingOnceTheFeedStops(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	g := r.seat(t, new(uint32(r.position)))
+	testkit.Eventually(t, patience, "heartbeats come", func() bool { return g.seen().reports >= 5 })
+	r.cutAt.Store(int64(mono.Now()))
+	before := g.seen().reports
+	// One may be on its way, and one more brings the last news.
+	if time.Sleep(starvedAfter); g.seen().reports > before+2 {
+		t.Errorf("%d more heartbeats came", g.seen().reports-before)
+	}
+	r.cutAt.Store(0)
+	testkit.Eventually(t, patience, "heartbeats come again", func() bool { return g.seen().reports >= before+5 })
+}
+
 func TestAnEdgeThatHearsNobodyGoesSilentSooner(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, lostInARow)

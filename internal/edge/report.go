@@ -35,7 +35,7 @@ func (v *viewer) report(now mono.Time, conn *transport.Conn) {
 	case quiet >= heartbeatAfter:
 		every = heartbeatAfter
 	}
-	if now.Sub(v.reported) < every || !v.edge.fedWithin(now, starvedAfter) {
+	if now.Sub(v.reported) < every || !v.worthStaying(now) {
 		return
 	}
 	compound, clock := v.shard.reports[:0], ntp.At(now)
@@ -53,7 +53,24 @@ func (v *viewer) report(now mono.Time, conn *transport.Conn) {
 	for range copies {
 		conn.WriteRTCP(compound)
 	}
-	v.shard.reports, v.reported = compound, now
+	v.shard.reports, v.reported, v.vouched = compound, now, v.edge.fedAt()
+}
+
+// worthStaying reports whether the viewer should hear that its edge is alive. One that has yet to get a
+// picture may have spent most of its 3 s waiting for a keyframe, and cannot also wait for a feed to come
+// back. It gets a heartbeat only if the edge has been fed since the last.
+func (v *viewer) worthStaying(now mono.Time) bool {
+	return v.edge.fedWithin(now, starvedAfter) && (v.edge.fedAt() > v.vouched || !v.lacksPicture())
+}
+
+// lacksPicture reports whether a live stream has yet to start.
+func (v *viewer) lacksPicture() bool {
+	for i := range v.streams {
+		if s := &v.streams[i]; s.served == 0 && s.frames.Publication() != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // roundTrip returns the time that a report block implies, or zero if it implies none.

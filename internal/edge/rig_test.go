@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"cmp"
 	"log/slog"
 	"net/netip"
 	"sync/atomic"
@@ -36,6 +37,7 @@ type rig struct {
 	*Edge
 	unfed    atomic.Bool
 	hunger   atomic.Int64 // how long ago it was fed, if it is not unfed
+	cutAt    atomic.Int64 // when its feed stopped, if it has
 	wanted   atomic.Int64
 	position media.Position
 }
@@ -56,7 +58,7 @@ func (r *rig) FedAt() mono.Time {
 	if r.unfed.Load() {
 		return 0
 	}
-	return mono.Now().Add(-time.Duration(r.hunger.Load()))
+	return cmp.Or(mono.Time(r.cutAt.Load()), mono.Now().Add(-time.Duration(r.hunger.Load())))
 }
 
 // play adds a frame of two packets, whose bytes say whether it is a keyframe.
@@ -87,14 +89,23 @@ type guest struct {
 	failure error
 }
 
+// join returns a guest that has had the first keyframe.
 func (r *rig) join(t testing.TB) *guest {
+	g := r.seat(t, nil)
+	g.await(t, 2)
+	return g
+}
+
+// seat returns a guest that wants what follows a timestamp, if one is given.
+func (r *rig) seat(t testing.TB, after *uint32) *guest {
 	local := dial.NewLocal(identity)
-	answer := testkit.Must(dial.ParseAnswer(testkit.Must(r.Watch(request(local.Offer([]dial.Line{h264Line}), "game"))).Answer))
+	asked := request(local.Offer([]dial.Line{h264Line}), "game")
+	asked.Streams[0].After = after
+	answer := testkit.Must(dial.ParseAnswer(testkit.Must(r.Watch(asked)).Answer))
 	g := &guest{source: answer.Lines[0].Source}
 	g.loop = dial.NewLoop(func(now mono.Time) mono.Time { return g.peer.Tick(now) })
 	g.loop.Do(func(now mono.Time) { g.peer = dial.NewPeer(now, local, answer, dial.Options{}, g.loop.Wire(g), g) })
 	t.Cleanup(func() { g.loop.Do(func(mono.Time) { g.peer.Close() }) })
-	g.await(t, 2)
 	return g
 }
 

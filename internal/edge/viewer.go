@@ -53,6 +53,7 @@ type viewer struct {
 	sent         mono.Time // the latest media, repairs aside
 	acknowledged mono.Time // the latest transport-cc feedback
 	reported     mono.Time // the latest sender reports
+	vouched      mono.Time // when the edge had last been fed, as of those
 	unanswered   mono.Time // the first media that the viewer has not been heard after
 	planned      mono.Time // the latest choice of layers
 	leaveBy      mono.Time // zero unless the edge is draining and has told the viewer

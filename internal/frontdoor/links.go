@@ -11,11 +11,12 @@ import (
 // one in ten thousand would find four all gone, and a large event has several such viewers.
 const otherDoors = 8
 
-// linkOtherDoors lists doors for the client to fail over to. It leaves out the
-// node that holds the session, whose failure is the likeliest reason to need one.
-func (d *Door) linkOtherDoors(header http.Header, holder string) {
-	unfit := func(door fleet.Member) bool { return door.Name == d.config.Name || door.Name == holder }
-	near, far := d.config.Members().SampleDoors(d.config.Zone, otherDoors+2)
+// linkOtherDoors lists doors for the client to fail over to. It leaves out itself and the given
+// nodes: the one that holds the session, whose failure is the likeliest reason to need a door,
+// and those that the client has just fled, which membership is slow to miss.
+func (d *Door) linkOtherDoors(header http.Header, except ...string) {
+	unfit := func(door fleet.Member) bool { return door.Name == d.config.Name || slices.Contains(except, door.Name) }
+	near, far := d.config.Members().SampleDoors(d.config.Zone, otherDoors+1+len(except))
 	for _, door := range inTurn(slices.DeleteFunc(near, unfit), slices.DeleteFunc(far, unfit)) {
 		header.Add("Link", "<"+door.URL+`>; rel="alternate"`)
 	}

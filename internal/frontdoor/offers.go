@@ -94,7 +94,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if len(reply.Grant.NotLive) > 0 {
 		w.Header().Set("Spillway-Not-Live", strings.Join(reply.Grant.NotLive, ","))
 	}
-	d.created(w, edge, reply)
+	d.created(w, edge, reply, ticket.Edge, ticket.Before)
 	return nil
 }
 
@@ -109,7 +109,8 @@ func (d *Door) admitViewer(r *http.Request, query url.Values) (token.Ticket, err
 	return ticket, token.CheckViewer(d.config.Ring, token.Bearer(r), ticket, broadcast, now)
 }
 
-func (d *Door) created(w http.ResponseWriter, node string, reply placement.Reply) {
+// created answers with the session that a node has granted, to a client that may have fled others.
+func (d *Door) created(w http.ResponseWriter, node string, reply placement.Reply, fled ...string) {
 	header := w.Header()
 	header.Set("Location", "/session/"+node+"/"+url.PathEscape(reply.Grant.Session))
 	header.Set("ETag", reply.ETag)
@@ -119,7 +120,7 @@ func (d *Door) created(w http.ResponseWriter, node string, reply placement.Reply
 	for _, server := range d.config.ICEServers {
 		header.Add("Link", server.link)
 	}
-	d.linkOtherDoors(header, node)
+	d.linkOtherDoors(header, append(fled, node)...)
 	w.WriteHeader(http.StatusCreated)
 	_, _ = io.WriteString(w, reply.Grant.Answer) // if the client has gone, its seat times out
 }

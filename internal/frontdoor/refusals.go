@@ -23,7 +23,7 @@ func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 		d.refusals.mu.Unlock()
 	}
 	if refusal.Reason.RetryAfter() > 0 {
-		d.linkOtherDoors(w.Header(), "")
+		d.linkOtherDoors(w.Header())
 	}
 	refusal.Write(w)
 }

@@ -136,6 +136,25 @@ func TestSeatsAreForNewcomersAndAQuarterMoreForTheMoved(t *testing.T) {
 	}
 }
 
+func TestAMoverIsNotToldOfTheDoorsThatItHasFled(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	door := c.add("origin", "origin")
+	doors := map[string]string{}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		doors[name] = c.add(name, "edge").self.URL
+	}
+	c.publish(door, "game", 0)
+	var ticket, links string
+	for _, edge := range []string{"a", "b", "c"} {
+		header := c.expect(c.offer(door, "/whep/cup/game?edge="+edge+"&ticket="+ticket), 201, "").header
+		ticket, links = header.Get("Spillway-Ticket"), strings.Join(header.Values("Link"), ",")
+	}
+	if want := "<" + doors["d"] + `>; rel="alternate"`; links != want {
+		t.Errorf("got %s, want %s", links, want)
+	}
+}
+
 func TestEveryDoorListsAllStreamsWithTheMainPictureFirst(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)

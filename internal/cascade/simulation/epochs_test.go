@@ -38,17 +38,21 @@ func TestOriginFails(t *testing.T) {
 }
 
 func TestCutOffOriginSendsItsSenderAway(t *testing.T) {
-	eachRoundTrip(t, 5, func(w *world, _ time.Duration) {
-		w.playing(small, thin)
-		origin := w.senders[0].session.origin
-		w.senders[0].prefer = origin
-		w.impairAll(origin, link.Settings{Cut: link.Both})
-		got := w.measure(6 * time.Second)
-		w.require(got.stall < 2500*time.Millisecond, "%+v", got)
-		w.impairAll(origin, link.Settings{})
-		w.requireFlow(4*time.Second, 200*time.Millisecond)
-		w.require(origin.node.Ready(w.now), "the origin has not come back")
-	})
+	for name, way := range map[string]link.Direction{"both ways": link.Both, "up": link.Up, "down": link.Down} {
+		t.Run(name, func(t *testing.T) {
+			eachRoundTrip(t, 5, func(w *world, _ time.Duration) {
+				w.playing(small, thin)
+				origin := w.senders[0].session.origin
+				w.senders[0].prefer = origin
+				w.impairAll(origin, link.Settings{Cut: way})
+				got := w.measure(6 * time.Second)
+				w.require(got.stall < 2500*time.Millisecond, "%+v", got)
+				w.impairAll(origin, link.Settings{})
+				w.requireFlow(4*time.Second, 200*time.Millisecond)
+				w.require(origin.node.Ready(w.now), "the origin has not come back")
+			})
+		})
+	}
 }
 
 func TestOriginCutFromItsOnlyRelaySendsItsSenderAway(t *testing.T) {

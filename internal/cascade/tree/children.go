@@ -29,6 +29,7 @@ type child struct {
 	zone    string
 	tier    Tier
 	active  bool
+	deaf    bool // it no longer hears us
 	rtt     time.Duration
 	clock   mono.Time // its own, in its latest report
 	heardAt mono.Time // when that came
@@ -122,7 +123,7 @@ func (n *Node) takeReport(now mono.Time, c *child, report *wire.Report) {
 		return
 	}
 	c.beatDue = c.beatDue || report.Active && !c.active
-	c.clock, c.heardAt, c.rtt, c.active = report.Clock, now, report.RTT, report.Active
+	c.clock, c.heardAt, c.rtt, c.active, c.deaf = report.Clock, now, report.RTT, report.Active, report.Deaf
 	sentAt := now.Add(-c.rtt / 2)
 	for i := range report.Heard {
 		n.memory.of(report.Heard[i].Stream).hear(now, sentAt, &report.Heard[i])

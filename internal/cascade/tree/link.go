@@ -149,7 +149,7 @@ func (n *Node) report(now mono.Time, p *parent) {
 		})
 		return
 	}
-	report := wire.Report{Clock: now, RTT: l.rtt, Active: l.active, Heard: n.memory.tell(now), Loads: n.loadsUp}
+	report := wire.Report{Clock: now, RTT: l.rtt, Active: l.active, Deaf: !l.alive(now), Heard: n.memory.tell(now), Loads: n.loadsUp}
 	if l.told = l.active; l.active {
 		report.Wants = n.standingWants(now, l)
 	}

@@ -17,7 +17,8 @@ const (
 	startMargin = 200 * time.Millisecond
 	// cutOffAfter is how long an origin that has lost all its children waits for one to come back.
 	// With the silence before it, that is time for edges that have lost their relays to dial it from 150 ms away.
-	cutOffAfter = 1250 * time.Millisecond
+	// Any longer, and a mover that was waiting for a keyframe would miss its 3 s.
+	cutOffAfter = time.Second
 	// aloneAfter is how long a cut-off origin with an edge beside it refuses senders. By then all that have
 	// somewhere to go have left, so one that still comes suggests that this is the last node alive.
 	aloneAfter = 3 * time.Second
@@ -161,11 +162,11 @@ func (n *Node) reviewPublications(now mono.Time) {
 	n.cutOff = cutOff
 }
 
-// countChildren notes how many children in other processes are heard, and reports whether one in this process is.
+// countChildren notes how many children in other processes are in touch both ways, and reports whether one in this process is.
 func (n *Node) countChildren(now mono.Time) (hasEdge bool) {
 	others := 0
 	for _, c := range n.children {
-		heard := c.greeted && now.Sub(c.heardAt) < silence
+		heard := c.greeted && !c.deaf && now.Sub(c.heardAt) < silence
 		others += count(heard && c.name != n.Name)
 		hasEdge = hasEdge || heard && c.name == n.Name
 	}

@@ -81,6 +81,7 @@ type Report struct {
 	Clock  mono.Time     // the child's, to be echoed
 	RTT    time.Duration // as the child measures it
 	Active bool          // the child wants new chunks pushed, rather than only standing by
+	Deaf   bool          // it has stopped hearing the parent
 	Wants  []Want
 	Heard  []Heard
 	Loads  []Load
@@ -91,7 +92,7 @@ func (*Report) tag() byte { return tagReport }
 func (r *Report) code(c *coder) {
 	number(c, &r.Clock)
 	c.age(&r.RTT)
-	c.flags(&r.Active)
+	c.flags(&r.Active, &r.Deaf)
 }
 
 func (r *Report) write(p *packer) {
