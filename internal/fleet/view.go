@@ -72,6 +72,12 @@ func (v *View) Find(name string) (Member, bool) {
 	return member, ok
 }
 
+// IsAbsent reports whether the member of the given name is among the absent.
+func (v *View) IsAbsent(name string) bool {
+	_, found := slices.BinarySearchFunc(v.Absent, name, func(m Member, name string) int { return cmp.Compare(m.Name, name) })
+	return found
+}
+
 // WithRole returns the members that have the role, alive or absent.
 func (v *View) WithRole(role Role) []Member { return v.byRole[role] }
 

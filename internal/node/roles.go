@@ -91,7 +91,9 @@ func (n *Node) parents() (peers []cascade.Peer) {
 	view := n.fleet.View()
 	for _, role := range []fleet.Role{fleet.Origin, fleet.Relay} {
 		for _, member := range view.WithRole(role) {
-			peers = append(peers, cascade.Peer{Name: member.Name, Zone: member.Zone, Tier: tiers[role], Addr: member.Link})
+			peers = append(peers, cascade.Peer{
+				Name: member.Name, Zone: member.Zone, Tier: tiers[role], Addr: member.Link, Absent: view.IsAbsent(member.Name),
+			})
 		}
 	}
 	return peers

@@ -29,11 +29,8 @@ type nodeLink struct {
 
 // lay puts proxies in the way of the planned nodes, before they start.
 func (n *network) lay(s *scenario.Scenario, plan *launch.Fleet) error {
-	onLinks := func(f scenario.Fault) bool { return f.From == scenario.FromParents || f.From == scenario.FromChildren }
-	if s.Fleet.Link != nil || s.Fleet.ZoneLink != nil || slices.ContainsFunc(s.Faults, onLinks) {
-		if err := n.layLinks(s, plan); err != nil {
-			return err
-		}
+	if err := n.layLinks(s, plan); err != nil {
+		return err
 	}
 	if !slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.BlockGossip }) {
 		return nil
@@ -49,12 +46,17 @@ func (n *network) lay(s *scenario.Scenario, plan *launch.Fleet) error {
 	return nil
 }
 
+// layLinks puts a proxy on each link that a node might dial, if the scenario does anything to it.
 func (n *network) layLinks(s *scenario.Scenario, plan *launch.Fleet) error {
+	faulted := slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool {
+		return f.From == scenario.FromParents || f.From == scenario.FromChildren
+	})
 	for _, child := range plan.Nodes {
 		c := slices.Index(plan.All, child)
 		for p, parent := range plan.All {
-			if parent.Role == child.Role {
-				break
+			mayDial := child.Role != string(scenario.Origin) && parent.Role != string(scenario.Edge) && parent != child
+			if !mayDial || !faulted && !s.Fleet.HasLink(child.Name, parent.Name) {
+				continue
 			}
 			l := &nodeLink{child: child.Name, parent: parent.Name, base: s.Fleet.LinkBetween(child.Name, parent.Name)}
 			seed := s.Seed<<32 + uint64(c*len(plan.All)+p)<<8 // the same on whichever machine the child runs

@@ -89,6 +89,11 @@ func (f Fleet) Zone(node string) string {
 	return f.Zones[(number-1)%len(f.Zones)]
 }
 
+// HasLink reports whether the scenario describes the link between two nodes.
+func (f Fleet) HasLink(a, b string) bool {
+	return f.Link != nil || f.ZoneLink != nil && f.Zone(a) != f.Zone(b)
+}
+
 // LinkBetween returns the link between two nodes while no fault is on it.
 func (f Fleet) LinkBetween(a, b string) link.Settings {
 	if f.ZoneLink != nil && f.Zone(a) != f.Zone(b) {

@@ -88,7 +88,7 @@ func TestLargeTree(t *testing.T) {
 		}
 		for _, origin := range w.origins {
 			children := len(origin.node.Stats(w.now).Children)
-			w.require(children == len(w.relays), "%s has %d children", origin.Name, children)
+			w.require(children == trunks, "%s has %d children", origin.Name, children)
 		}
 		for _, relay := range w.relays {
 			if relay.Zone == "zone-1" {

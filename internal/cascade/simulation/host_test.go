@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/cascade/tree"
@@ -25,9 +26,10 @@ const (
 // host is a machine that runs one node. It is that node's network.
 type host struct {
 	tree.Peer
-	world *world
-	skew  time.Duration // of its wall clock
-	load  signal.Load
+	world  *world
+	skew   time.Duration // of its wall clock
+	load   signal.Load
+	doubts []*host // those that its gossip has lost
 
 	node    *tree.Node // nil while it is down
 	sink    *sink      // an edge's
@@ -70,11 +72,20 @@ func (h *host) start() {
 	var list func()
 	list = func() {
 		if h.node == node {
-			h.do(func() { node.SetPeers(w.now, w.listed) })
+			h.do(func() { node.SetPeers(w.now, h.view()) })
 			w.after(500*time.Millisecond, list)
 		}
 	}
 	list()
+}
+
+// view returns what membership tells this node.
+func (h *host) view() []tree.Peer {
+	peers := slices.Clone(h.world.listed)
+	for i := range peers {
+		peers[i].Absent = slices.Contains(h.doubts, h.world.hostByName[peers[i].Name])
+	}
+	return peers
 }
 
 func (h *host) kill() {

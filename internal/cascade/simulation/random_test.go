@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"flag"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,19 +23,37 @@ var harsh = link.Settings{Loss: 0.06, Burst: 4, Reorder: 0.05, Duplicate: 0.02, 
 // TestRandomFaults checks every frame at every edge and viewer, and every request at every
 // sender, while faults overlap at random. Once they have ended, all must play again.
 func TestRandomFaults(t *testing.T) {
-	eachSeed(t, *schedules, func(w *world) { w.randomSchedule() })
+	eachSeed(t, *schedules, func(w *world) { w.randomSchedule(w.fewRelays, w.randomFault) })
+}
+
+// TestRandomFaultsAmongBranches does so where relays feed relays, and disagree about which of them should.
+func TestRandomFaultsAmongBranches(t *testing.T) {
+	eachSeed(t, *schedules/20, func(w *world) { w.randomSchedule(w.manyRelays, w.branchFault) })
 }
 
 func TestSeedRepeatsItsRun(t *testing.T) {
-	eachSeed(t, 10, func(w *world) {
+	eachSeed(t, 20, func(w *world) {
 		again := newWorld(w.seed)
-		w.randomSchedule()
-		again.randomSchedule()
+		for _, w := range []*world{w, again} {
+			if w.seed%2 == 0 {
+				w.randomSchedule(w.manyRelays, w.branchFault)
+			} else {
+				w.randomSchedule(w.fewRelays, w.randomFault)
+			}
+		}
 		w.require(w.posted == again.posted, "one run had %d events and the other %d", w.posted, again.posted)
 	})
 }
 
-func (w *world) randomSchedule() {
+func (w *world) fewRelays() shape {
+	return shape{origins: 2, relays: w.random.IntN(4), edges: 2, zones: 1 + w.random.IntN(2)}
+}
+
+func (w *world) manyRelays() shape {
+	return shape{origins: 2, relays: trunks + 2 + w.random.IntN(5), edges: 4, zones: 1 + w.random.IntN(3)}
+}
+
+func (w *world) randomSchedule(fleet func() shape, fault func() (heal func())) {
 	longest := pick(w, []time.Duration{2 * time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond})
 	w.delay = func(a, b *host) time.Duration {
 		if a.Zone == b.Zone {
@@ -42,7 +61,7 @@ func (w *world) randomSchedule() {
 		}
 		return longest / 2
 	}
-	w.build(shape{origins: 2, relays: w.random.IntN(4), edges: 2, zones: 1 + w.random.IntN(2)})
+	w.build(fleet())
 	if w.random.IntN(3) == 0 {
 		w.origins[0].skew = w.upTo(20*time.Minute) - 10*time.Minute
 	}
@@ -62,7 +81,7 @@ func (w *world) randomSchedule() {
 		if w.random.IntN(50) == 0 {
 			length += 10 * time.Second
 		}
-		w.after(from, func() { w.after(length, w.randomFault()) })
+		w.after(from, func() { w.after(length, fault()) })
 		healed = max(healed, from+length)
 	}
 	w.run(healed + recovery)
@@ -124,6 +143,44 @@ func (w *world) randomFault() (heal func()) {
 		w.listed = nil
 		return func() { w.listed = append(w.listed, listed...) }
 	}
+}
+
+// branchFault begins any fault, or one that changes which relays feed from the origins.
+func (w *world) branchFault() (heal func()) {
+	switch w.random.IntN(6) {
+	case 0:
+		w.log("fault").Info("views differ")
+		w.confuse()
+		return func() {
+			for _, relay := range w.relays {
+				relay.doubts = nil
+			}
+		}
+	case 1:
+		dead := w.someRelays()
+		for _, relay := range dead {
+			w.log("fault").Info("kill", "node", relay.Name)
+			relay.kill()
+		}
+		return func() {
+			for _, relay := range dead {
+				relay.start()
+			}
+		}
+	}
+	return w.randomFault()
+}
+
+// confuse gives every relay its own idea of which others are alive.
+func (w *world) confuse() {
+	for _, relay := range w.relays {
+		relay.doubts = w.someRelays()
+	}
+}
+
+// someRelays draws about a third of the relays.
+func (w *world) someRelays() []*host {
+	return slices.DeleteFunc(slices.Clone(w.relays), func(*host) bool { return w.random.IntN(3) > 0 })
 }
 
 // stray sends a sender to a cold origin that has a wrong clock and is cut off, and soon on to any.

@@ -19,7 +19,10 @@ import (
 	"spillway.example/spillway/lab/link"
 )
 
-var onlySeed = flag.Uint64("seed", 0, "run this seed alone, and print what happens")
+var (
+	onlySeed = flag.Uint64("seed", 0, "run this seed alone, and print what happens")
+	times    = flag.Int("times", 1, "run so many times the usual number of seeds")
+)
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(1000) // a world is small and makes much garbage
@@ -55,7 +58,7 @@ func eachSeed(t *testing.T, seeds int, scenario func(*world)) {
 	t.Helper()
 	t.Parallel()
 	var next, failures atomic.Uint64
-	last := uint64(seeds)
+	last := uint64(seeds * *times)
 	if *onlySeed != 0 {
 		next.Store(*onlySeed - 1)
 		last = *onlySeed
@@ -170,12 +173,18 @@ func (w *world) impair(child, parent *host, settings link.Settings) {
 // impairAll does so for every link of a node.
 func (w *world) impairAll(h *host, settings link.Settings) {
 	for _, other := range w.hosts {
-		if other.Tier < h.Tier {
+		if other.Tier < h.Tier || w.mayBranch(h, other) {
 			w.impair(h, other, settings)
-		} else if other.Tier > h.Tier {
+		}
+		if other.Tier > h.Tier || w.mayBranch(other, h) {
 			w.impair(other, h, settings)
 		}
 	}
+}
+
+// mayBranch reports whether both are relays, in a fleet with so many that one may feed from the other.
+func (w *world) mayBranch(child, parent *host) bool {
+	return len(w.relays) > trunks && child.Tier == tree.Relay && parent.Tier == tree.Relay
 }
 
 type event struct {

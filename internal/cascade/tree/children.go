@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -10,9 +9,6 @@ import (
 )
 
 const (
-	// MaxChildren is the most children of one tier that a node takes, standbys included.
-	// Counting by tier keeps edges that fall back on an origin from crowding out its relays.
-	MaxChildren = 512
 	// childTimeout is the silence after which a child is dropped. It will have dialled afresh by then.
 	childTimeout = linkTimeout + unheardLimit
 	// repairRate bounds the chunks a second that all children together get on request, at about
@@ -24,7 +20,7 @@ const (
 // child is a parent's side of one link.
 type child struct {
 	link    LinkID
-	greeted bool // its Hello has come
+	greeted bool // its Hello has been accepted
 	name    string
 	zone    string
 	tier    Tier
@@ -35,6 +31,11 @@ type child struct {
 	heardAt mono.Time // when that came
 	beatDue bool
 	repairs uint64
+}
+
+// inTouch reports whether the child and its parent hear each other.
+func (c *child) inTouch(now mono.Time) bool {
+	return c.greeted && !c.deaf && now.Sub(c.heardAt) < silence
 }
 
 // downstream is the part of a node that faces its children.
@@ -72,50 +73,6 @@ func (n *Node) fromChild(now mono.Time, c *child, message wire.Message) {
 	default:
 		n.counters.Malformed++
 	}
-}
-
-func (n *Node) takeHello(now mono.Time, c *child, hello *wire.Hello) {
-	if !c.greeted {
-		if refusal := n.admit(hello); refusal != "" {
-			n.counters.Refusals++
-			n.refusals.Do(func() { n.Log.Warn("refused a child", "child", hello.Name, "reason", refusal) })
-			n.dismiss(c, refusal)
-			return
-		}
-		c.greeted, c.name, c.zone, c.tier = true, hello.Name, hello.Zone, Tier(hello.Tier)
-	}
-	if hello.Clock > c.clock {
-		c.clock, c.heardAt, c.beatDue = hello.Clock, now, true
-	}
-}
-
-// admit makes room for a new child, or says why not.
-func (n *Node) admit(hello *wire.Hello) (refusal string) {
-	tier := Tier(hello.Tier)
-	if hello.Version != wire.Version {
-		return fmt.Sprintf("the child speaks link protocol %d and the parent speaks %d", hello.Version, wire.Version)
-	}
-	if tier <= n.Tier || tier > Edge {
-		return fmt.Sprintf("a node of tier %s cannot feed one of tier %s", n.Tier, tier)
-	}
-	var standby *child
-	peers := 0
-	for _, c := range n.children {
-		if c.tier == tier {
-			if peers++; !c.active && c.rtt > 0 {
-				standby = c
-			}
-		}
-	}
-	if peers < MaxChildren {
-		return ""
-	}
-	refusal = fmt.Sprintf("the parent has its limit of %d children", MaxChildren)
-	if !hello.Unfed || standby == nil {
-		return refusal
-	}
-	n.dismiss(standby, refusal)
-	return ""
 }
 
 func (n *Node) takeReport(now mono.Time, c *child, report *wire.Report) {

@@ -10,11 +10,11 @@ import (
 const (
 	// keptRelays is how many relays an edge stays linked to: one feeds it and one stands by.
 	keptRelays = 2
-	// trailLimit is how long a relay may lack what another has, before the edge leaves it.
+	// trailLimit is how long a relay may lack what another has, before the node leaves it.
 	trailLimit = 300 * time.Millisecond
-	// stuckLimit is how long an edge may fail to get what its relay has, before it tries another.
+	// stuckLimit is how long a node may fail to get what its relay has, before it tries another.
 	stuckLimit = time.Second
-	// steadyFor is how long a preferred relay must have been fit, before the edge returns to it.
+	// steadyFor is how long a preferred relay must have been fit, before the node returns to it.
 	steadyFor = 3 * time.Second
 	// overlap is how long, beyond a round trip, the old relay goes on feeding after a switch.
 	// Were the new one at all ahead, a clean cut would leave a hole that takes a round trip to fill.
@@ -25,7 +25,7 @@ const (
 	scoutInterval = time.Second
 )
 
-// choice is an edge's selection among its relays.
+// choice is the selection that an edge or a branch makes among its relays.
 type choice struct {
 	primary    *parent // the relay that feeds it
 	chosenAt   mono.Time
@@ -34,7 +34,7 @@ type choice struct {
 	scoutTurn  int
 }
 
-// chooseRelays decides which relay feeds the edge, which others it is linked to,
+// chooseRelays decides which relay feeds the node, which others it is linked to,
 // and whether it must feed from the origins themselves.
 func (n *Node) chooseRelays(now mono.Time) {
 	for _, p := range n.linked {
@@ -55,15 +55,19 @@ func (n *Node) chooseRelays(now mono.Time) {
 	n.fallBack(now, hopeful)
 }
 
-// trails reports whether a parent lacks chunks that another has offered for a while.
+// trails reports whether a parent lacks chunks that another has offered for a while. If the feeding one
+// has lost their origin, the while counts from then: the other may have lost them too, under the same trunk.
 func (n *Node) trails(now mono.Time, l *link) bool {
 	return slices.ContainsFunc(n.feeds, func(f *feed) bool {
-		due := f.horizon.knownAt(now.Add(-trailLimit))
-		if leader, _ := n.source(now, f, (*link).good); leader == nil || f.endedAt != 0 {
+		leader, ahead := n.source(now, f, (*link).good)
+		if leader == nil || f.endedAt != 0 {
 			return false
 		}
-		held := l.offers[f.id]
-		return due > 0 && (held == nil || held.end < due)
+		due, held := f.horizon.knownAt(now.Add(-trailLimit)), l.offers[f.id]
+		if held == nil {
+			return due > 0
+		}
+		return held.end < due || l.active && held.end < ahead.end && ahead.vouchedAt.Sub(held.vouchedAt) > trailLimit
 	})
 }
 
@@ -86,7 +90,7 @@ func (n *Node) choosePrimary(now mono.Time) {
 	n.reviewFeeds(now)
 }
 
-// successor returns the relay that should feed the edge from now on, if that is to change.
+// successor returns the relay that should feed the node from now on, if that is to change.
 func (n *Node) successor(now mono.Time) (next *parent, reason string) {
 	current := n.primary
 	fit := func(p *parent) bool { return p.goodAt != 0 && p != current }
@@ -110,7 +114,7 @@ func (n *Node) successor(now mono.Time) (next *parent, reason string) {
 }
 
 // leads reports whether a parent has chunks that the feeding one lacks. When a partition
-// leaves every relay with only some of the streams, the edge takes them in turn.
+// leaves every relay with only some of the streams, the node takes them in turn.
 func (n *Node) leads(now mono.Time, l *link) bool {
 	return l.good(now) && slices.ContainsFunc(n.feeds, func(f *feed) bool {
 		leader, held := n.source(now, f, (*link).good)
@@ -136,22 +140,26 @@ func (n *Node) bestRelay(passes func(*parent) bool) (best *parent) {
 	return best
 }
 
+// kept returns how many relays the node stays linked to. The branches of a zone all share its
+// two trunks, so each keeps a third, lest the loss of those two stall every edge there.
+func (n *Node) kept() int { return keptRelays + count(n.Tier == Relay) }
+
 // keepRelays walks down the list until enough relays answer, and hangs up on the rest.
 // It reports whether any relay answers, or may yet.
 func (n *Node) keepRelays(now mono.Time) (hopeful bool) {
 	var promising, alive, good, complete int
 	for _, p := range n.parents {
-		if p.Tier != Relay || p.link == nil && (promising >= keptRelays || !n.dial(now, p)) {
+		if p.Tier != Relay || p.link == nil && (promising >= n.kept() || !n.dial(now, p)) {
 			continue
 		}
 		l := p.link
 		onTrial := l.answeredAt == 0 || now.Sub(l.answeredAt) < scoutInterval
-		useful := alive < keptRelays || l.good(now) && (good < keptRelays || l.complete && complete == 0)
+		useful := alive < n.kept() || l.good(now) && (good < keptRelays || l.complete && complete == 0)
 		if !useful && !onTrial && !l.active {
 			n.hangUp(now, p)
 			continue
 		}
-		// Another try at a relay that has failed must not keep the edge from those further down.
+		// Another try at a relay that has failed must not keep the node from those further down.
 		if l.alive(now) || l.answeredAt == 0 && !p.failed && now.Sub(l.openedAt) < dialPatience {
 			promising++
 		}

@@ -8,7 +8,7 @@ import (
 	"spillway.example/spillway/internal/signal"
 )
 
-// Tier is a node's level in the tree. Parents are always on a higher tier, so there are no loops.
+// Tier is a node's level in the tree. A parent is on a higher tier than its child, unless both are relays.
 type Tier uint8
 
 // The tiers, from the top. The values travel between nodes.
@@ -36,6 +36,8 @@ type Peer struct {
 	Zone string
 	Tier Tier
 	Addr netip.AddrPort
+	// Absent says that gossip has lost it. It is dialled like any other, since links know better who is alive.
+	Absent bool
 }
 
 // Sink takes what an edge receives.

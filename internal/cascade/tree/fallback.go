@@ -8,19 +8,19 @@ import (
 )
 
 const (
-	// fallbackAfter is how long an edge looks for a relay before it also dials the origins.
+	// fallbackAfter is how long a node looks for a relay before it also dials the origins.
 	fallbackAfter = 400 * time.Millisecond
-	// missedAfter is how long an edge goes without word from a publication's origin before it
+	// missedAfter is how long a node goes without word from a publication's origin before it
 	// dials that origin itself. If the origin is dead, that costs it nothing.
 	missedAfter = 700 * time.Millisecond
-	// proofTime is how long a relay must keep level with an origin, before the edge leaves the origin.
+	// proofTime is how long a relay must keep level with an origin, before the node leaves the origin.
 	proofTime = 2 * trailLimit
 )
 
-// fallBack links an edge to the origins that its relays do not stand in for: to all of
-// them when no relay is fit, and to one that holds a publication which no relay reaches.
+// fallBack links a node to the origins that its relays do not stand in for: to all of
+// them when no relay is fit or it has become a trunk, and to one that holds a publication which no relay reaches.
 func (n *Node) fallBack(now mono.Time, hopeful bool) {
-	supplied := n.primary != nil && n.primary.link.good(now)
+	supplied := n.supplied(now)
 	if supplied || n.suppliedAt == 0 {
 		n.suppliedAt = now
 	}
@@ -28,13 +28,16 @@ func (n *Node) fallBack(now mono.Time, hopeful bool) {
 	for _, p := range n.parents {
 		switch {
 		case p.Tier != Origin:
-		case abandoned || n.misses(now, p):
+		case abandoned || n.trunkAt != 0 || n.misses(now, p):
 			n.feedFrom(now, p)
 		case p.link != nil && supplied && n.primary.goodAt != 0 && now.Sub(max(n.primary.goodAt, p.link.answeredAt)) > proofTime:
 			n.hangUp(now, p)
 		}
 	}
 }
+
+// supplied reports whether a fit relay feeds the node.
+func (n *Node) supplied(now mono.Time) bool { return n.primary != nil && n.primary.link.good(now) }
 
 // misses reports whether the node carries a publication of this origin, and has no word of it.
 func (n *Node) misses(now mono.Time, origin *parent) bool {

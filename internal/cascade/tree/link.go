@@ -47,6 +47,7 @@ type link struct {
 type holding struct {
 	oldest, seed, end repair.Seq
 	at                mono.Time
+	vouchedAt         mono.Time // when it last had word from the origin
 }
 
 func (l *link) alive(now mono.Time) bool { return now.Sub(l.aliveAt) < silence }
@@ -90,7 +91,10 @@ func (l *link) note(at mono.Time, beat *wire.Beat) {
 			held = new(holding)
 			l.offers[offer.Epoch.Publication] = held
 		}
-		*held = holding{max(held.oldest, offer.Oldest), max(offer.Seed, held.oldest), max(held.end, offer.End), max(held.at, at)}
+		*held = holding{
+			oldest: max(held.oldest, offer.Oldest), seed: max(offer.Seed, held.oldest), end: max(held.end, offer.End),
+			at: max(held.at, at), vouchedAt: max(held.vouchedAt, at.Add(-offer.OriginAge)),
+		}
 	}
 	maps.DeleteFunc(l.offers, func(_ wire.PublicationID, held *holding) bool { return at.Sub(held.at) > offerLife })
 	l.complete = beat.Complete

@@ -67,7 +67,7 @@ type Node struct {
 	encoder  wire.Encoder
 	refusals rate.Sometimes // paces the log, and nothing else
 
-	// Maps are only looked into, never walked, so that a run repeats exactly.
+	// The order of a map never matters, so that a run repeats exactly.
 	feeds    []*feed
 	feedByID map[wire.PublicationID]*feed
 	memory   memory
@@ -96,6 +96,8 @@ func New(config Config) *Node {
 		downstream: downstream{childByLink: map[LinkID]*child{}},
 	}
 }
+
+func (n *Node) self() Peer { return Peer{Name: n.Name, Zone: n.Zone, Tier: n.Tier} }
 
 // Connected says that a link's handshake is done, whichever side dialled.
 func (n *Node) Connected(now mono.Time, link LinkID) {

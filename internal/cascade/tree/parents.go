@@ -44,6 +44,7 @@ type upstream struct {
 	parents      []*parent // in order of rank
 	linked       []*parent // those with a link
 	parentByLink map[LinkID]*parent
+	trunkAt      mono.Time // since when it has been a trunk; zero on branches and edges
 	choice
 
 	reviewDue bool // something was heard that may change a decision
@@ -63,45 +64,59 @@ func (n *Node) SetPeers(now mono.Time, peers []Peer) {
 		if peer.Tier == Relay && n.soughtAt == 0 {
 			n.soughtAt = now.Add(DialTimeout)
 		}
-		if peer.Tier >= n.Tier {
-			continue
-		}
-		i := slices.IndexFunc(n.parents, func(p *parent) bool { return p.Name == peer.Name && p.Tier == peer.Tier })
-		if i < 0 {
-			i, n.parents = len(n.parents), append(n.parents, &parent{knownAt: now})
-		}
-		p := n.parents[i]
-		if p.listedAt = now; p.Peer != peer {
-			n.relocate(now, p, peer)
+		if mayFeed(peer, n.self()) {
+			n.remember(now, peer)
 		}
 	}
 	n.parents = slices.DeleteFunc(n.parents, func(p *parent) bool {
 		return p.link == nil && now.Sub(max(p.listedAt, p.heardAt)) > forgetAfter
 	})
+	var trunks map[string]bool
+	if n.Tier == Relay {
+		trunks = n.takePlace(now, peers)
+	}
+	for _, p := range n.parents {
+		p.rank = n.rank(p.Peer, trunks)
+	}
 	slices.SortFunc(n.parents, func(a, b *parent) int { return cmp.Compare(a.rank, b.rank) })
 }
 
-// relocate takes a parent's new description. A link that works is left as it is.
-func (n *Node) relocate(now mono.Time, p *parent, peer Peer) {
-	if p.link != nil && !p.link.alive(now) {
-		n.hangUp(now, p)
+// remember takes a parent's description. If it has moved, a link that works is left as it is.
+func (n *Node) remember(now mono.Time, peer Peer) {
+	i := slices.IndexFunc(n.parents, func(p *parent) bool { return p.Name == peer.Name && p.Tier == peer.Tier })
+	if i < 0 {
+		i, n.parents, n.reviewDue = len(n.parents), append(n.parents, &parent{knownAt: now}), true
 	}
-	p.Peer, p.rank, p.dialAt = peer, rank(n.Name, n.Zone, peer), now
-	n.reviewDue = true
+	p := n.parents[i]
+	if p.Addr != peer.Addr {
+		if p.link != nil && !p.link.alive(now) {
+			n.hangUp(now, p)
+		}
+		p.dialAt, n.reviewDue = now, true
+	}
+	p.Peer, p.listedAt = peer, now
 }
 
-// rank orders a child's parents: its own zone first, then by rendezvous hashing, which spreads
-// children evenly and moves only those of a parent that comes or goes.
-func rank(name, zone string, peer Peer) uint64 {
-	if peer.Name == name {
-		return 0 // a relay in the same process
+// rank orders a node's parents: for a relay the trunks first, then its own zone, then by rendezvous
+// hashing, which spreads children evenly and moves only those of a parent that comes or goes.
+func (n *Node) rank(peer Peer, trunks map[string]bool) uint64 {
+	if peer.Name == n.Name {
+		return 0 // a parent in the same process
 	}
-	sum := sha256.Sum256([]byte(name + "\x00" + peer.Name))
-	rank := binary.BigEndian.Uint64(sum[:]) >> 1
-	if peer.Zone != zone {
+	rank := lot(n.Name, peer.Name) >> 2
+	if peer.Zone != n.Zone {
+		rank |= 1 << 62
+	}
+	if !trunks[peer.Name] {
 		rank |= 1 << 63
 	}
 	return rank
+}
+
+// lot is a random number for a pair of names, on which all nodes agree.
+func lot(chooser, chosen string) uint64 {
+	sum := sha256.Sum256([]byte(chooser + "\x00" + chosen))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 func (n *Node) reviewParents(now mono.Time) {
@@ -114,12 +129,10 @@ func (n *Node) reviewParents(now mono.Time) {
 			n.backOff(now, p)
 		}
 	}
-	if n.Tier == Edge {
+	if n.needsRelays(now) {
 		n.chooseRelays(now)
-		return
-	}
-	for _, origin := range n.parents {
-		n.feedFrom(now, origin)
+	} else {
+		n.feedTrunk(now)
 	}
 }
 
@@ -130,10 +143,15 @@ func (n *Node) feedFrom(now mono.Time, origin *parent) {
 	}
 }
 
-// complete reports whether the node reaches every origin that it has reason to expect.
+// complete reports whether the node reaches every origin that it has reason to expect, itself or through its relay.
 func (n *Node) complete(now mono.Time) bool {
+	if n.supplied(now) && n.primary.link.complete {
+		return true
+	}
 	return !slices.ContainsFunc(n.parents, func(p *parent) bool {
-		return !p.link.good(now) && now.Sub(max(p.knownAt, p.heardAt)) < expectedFor
+		// A branch hears an origin only now and then, so it cannot tell that one is gone.
+		expected := n.trunkAt == 0 || now.Sub(max(p.knownAt, p.heardAt, n.trunkAt)) < expectedFor
+		return p.Tier == Origin && expected && !p.link.good(now)
 	})
 }
 

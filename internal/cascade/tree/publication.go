@@ -166,9 +166,8 @@ func (n *Node) reviewPublications(now mono.Time) {
 func (n *Node) countChildren(now mono.Time) (hasEdge bool) {
 	others := 0
 	for _, c := range n.children {
-		heard := c.greeted && !c.deaf && now.Sub(c.heardAt) < silence
-		others += count(heard && c.name != n.Name)
-		hasEdge = hasEdge || heard && c.name == n.Name
+		others += count(c.inTouch(now) && c.name != n.Name)
+		hasEdge = hasEdge || c.inTouch(now) && c.name == n.Name
 	}
 	if others > 0 {
 		n.attendedAt = now

@@ -24,7 +24,7 @@ type Counters struct {
 	RepairsSent      uint64 // chunks sent because a child asked
 	KeyframeRequests uint64 // wants received from children or viewers, before merging
 	Skips            uint64 // times that chunks were given up
-	Switches         uint64 // changes of an edge's feeding relay
+	Switches         uint64 // changes of the feeding relay
 	Refusals         uint64 // children turned away
 	Malformed        uint64 // authentic messages that could not be read
 }

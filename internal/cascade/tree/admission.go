@@ -1,0 +1,83 @@
+package tree
+
+import (
+	"fmt"
+
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// MaxChildren is the most children of one tier that a node takes, standbys included.
+	// Counting by tier keeps edges that fall back on an origin from crowding out its relays.
+	MaxChildren = 512
+	// MaxStrays is the most edges that an origin feeds while it also feeds relays that could. An edge that
+	// loses them all is likely overloaded itself, and a crowd of such edges must not take the origin with it.
+	MaxStrays = 8
+)
+
+func (n *Node) takeHello(now mono.Time, c *child, hello *wire.Hello) {
+	if hello.Clock > c.clock {
+		c.clock, c.heardAt, c.beatDue = hello.Clock, now, true
+	}
+	if c.greeted {
+		return
+	}
+	// No answer, rather than a refusal: the edge goes on asking, and gets in the moment that the relays fall silent.
+	if n.hasEnoughStrays(now, hello) {
+		n.refusals.Do(func() {
+			n.Log.Warn("an edge that has no relay must wait, since this origin feeds enough such", "child", hello.Name, "limit", MaxStrays)
+		})
+		return
+	}
+	if refusal := n.admit(hello); refusal != "" {
+		n.counters.Refusals++
+		n.refusals.Do(func() { n.Log.Warn("refused a child", "child", hello.Name, "reason", refusal) })
+		n.dismiss(c, refusal)
+		return
+	}
+	c.greeted, c.name, c.zone, c.tier = true, hello.Name, hello.Zone, Tier(hello.Tier)
+}
+
+// hasEnoughStrays reports whether an origin should leave one more edge to the relays. A lone
+// relay does not count, since the origins are its standby; nor does the edge in the origin's own process.
+func (n *Node) hasEnoughStrays(now mono.Time, hello *wire.Hello) bool {
+	if n.Tier != Origin || Tier(hello.Tier) != Edge || hello.Name == n.Name {
+		return false
+	}
+	var relays, strays int
+	for _, c := range n.children {
+		relays += count(c.tier == Relay && c.inTouch(now))
+		strays += count(c.tier == Edge && c.name != n.Name)
+	}
+	return relays >= keptRelays && strays >= MaxStrays
+}
+
+// admit makes room for a new child, or says why not.
+func (n *Node) admit(hello *wire.Hello) (refusal string) {
+	tier := Tier(hello.Tier)
+	if hello.Version != wire.Version {
+		return fmt.Sprintf("the child speaks link protocol %d and the parent speaks %d", hello.Version, wire.Version)
+	}
+	if tier > Edge || !mayFeed(n.self(), Peer{Name: hello.Name, Tier: tier}) {
+		return fmt.Sprintf("this %s cannot feed that %s", n.Tier, tier)
+	}
+	var standby *child
+	peers := 0
+	for _, c := range n.children {
+		if c.tier == tier {
+			if peers++; !c.active && c.rtt > 0 {
+				standby = c
+			}
+		}
+	}
+	if peers < MaxChildren {
+		return ""
+	}
+	refusal = fmt.Sprintf("the parent has its limit of %d children", MaxChildren)
+	if !hello.Unfed || standby == nil {
+		return refusal
+	}
+	n.dismiss(standby, refusal)
+	return ""
+}
