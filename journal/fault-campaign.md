@@ -149,7 +149,7 @@ Seen in the records, and no broken promise:
 - Two faults outlasted this campaign, and were fixed later: [the frames lost in `rolling-restart`](drain-hand-over.md#the-new-edge-overtakes-the-old),
   and [a lost first packet whose report is lost too](lost-starts.md).
 
-## The campaign repeated
+## The campaign repeated once more
 
 One more change reached the server, to an origin's first moment, so the campaign was run again at `e49a9a3` with new seeds: 3 of `random`,
 20 of `random-thin` (303 faults together), two audits and four scenarios. None was void, and all passed but one.
@@ -158,8 +158,8 @@ One more change reached the server, to an origin's first moment, so the campaign
 pictures came back. Just before the fourth's keyframe, at 55.9 s, edge-4 lost its parents. The viewer left it at 57.2 s, waited 0.5 s for an
 answer, perhaps at the door of edge-3, and had the picture at 58.0 s. Some 130 others had gaps of over 3 s then, within the promises.
 
-This is not fixed. Avoiding the slow door would have saved this run, but not the case: a wait of 2 s for a keyframe, 1.25 s to leave an unfed edge and a join
-are over 3 s by themselves. A mover that still lacks a picture would have to give up a quiet edge sooner than others do, without moving when only the sender has paused.
+Avoiding the slow door would have saved this run, but not the case: a wait for a keyframe, 1.25 s to leave an unfed edge and a join
+are over 3 s by themselves. [second-faults.md](second-faults.md) has the fix.
 
 Apart from the campaign, one of 14 runs of `bench/join-storm` (seed 606) broke P6 once among 14,500 pictures. Its record was not kept, and six more runs
 of that seed, made to trace it, showed nothing.

@@ -1,0 +1,44 @@
+# A second fault while a mover waits
+
+**Problem.** One of 46 random runs broke P4 by 6 ms ([fault-campaign.md](fault-campaign.md#the-campaign-repeated-once-more)): a mover's new edge
+lost its feed just before the keyframe that the mover was waiting for. Random faults seldom land there, so more seeds would have told us little.
+
+A mover asks 0.6 s after its last frame, and the gate's window is 2.25 s, so it waits at most about 1.7 s for a keyframe. **Whatever fails next may
+therefore cost 1.3 s.** That turned a rare failure into a budget, which every kind of fault could be held against. `faults/edge-twice` and
+`faults/origin-after-edge` close the window just before the first fault, and place the second 100 ms before the keyframe.
+
+The longest wait after asking to move, less any time that the sender was down; 600 viewers, a 40 ms round trip, one run each:
+
+| The second fault | Before | After |
+|---|---|---|
+| The new edge loses its feed | **3,258 ms** | 2,276 ms |
+| It pauses | 2,688 | 2,244 |
+| It is cut from its viewers | 2,673 | 2,260 |
+| It is killed | 2,686 | 2,315 |
+| The origin pauses | 1,999 | 2,084 |
+| The origin is cut off | 2,943 | 2,730 |
+| The same, downwards only | **3,702** | 2,768 |
+
+The last row was a broken promise that no random run had found.
+
+## An edge that loses its feed
+
+| Option | Verdict |
+|---|---|
+| A mover that has waited 2 s asks another edge by itself | Not built. It cannot tell an unfed edge from a sender with a long keyframe period, and would double every rush. It would also be written twice, in Go and in the player |
+| The edge closes such sessions | Not built. A stock client would lose a session that a change of relay would have saved |
+| No heartbeat for such a viewer after 150 ms unfed | Not built. On long links a healthy edge's last word from an origin is always older than that |
+| **A heartbeat only if the edge has been fed since the last one** | Chosen. It needs no threshold, and works with every client that moves |
+
+## The door of the first edge
+
+The other 450 ms in the first four rows went on asking the paused edge's own door, which the second answer had listed because membership had not
+missed it yet. The ticket already names that edge, so doors now leave it out.
+
+## An origin that is cut off
+
+Its children went on reporting for a second after they had stopped hearing it, so it thought itself attended. A report now says so, in a flag that
+older nodes ignore. The wait before it sends its senders away fell from 1.25 to 1 s, which still lets an edge 150 ms away dial it when every relay has died.
+
+**Not built:** an origin that stops its reports as soon as it is deserted, so that our publishers leave after their 600 ms. It would gain 0.4 s. But OBS and ffmpeg
+would not notice, and a distant fleet that had only lost its relays would lose frames to a needless change of origin.
