@@ -35,7 +35,7 @@ functions, because a viewer has left the caches by the time of its next packet.
 | But read at once if its trains are far apart (3a2817c) | | -3% | Kept |
 | A replay window that is a ring, not a shifted number (a03b01e) | Pion's was 4% | 3% | Kept |
 | Fetch a viewer's cache lines side by side, all 295 that can be reached | -2% | -9% | |
-| The same, with the 86 that a thin packet touches (26632a8) | -8% | -20% | Kept |
+| The same, with the 86 that a thin packet touches (26632a8) | -8% | -20% | Kept, and later removed |
 | Visits gathered on a grid of 12 ms | +1% | 0% | |
 | Sockets read in the order of their opening, viewers dealt in blocks | | 0% | |
 | The IEEE checksum, for its AVX-512 loop | 101 ns a packet, not 82 | | |
@@ -59,6 +59,19 @@ The wait is deliberate, but it still counts as lag, so the limit of 300 ms is up
 **Footprints.** The usual cure for cache misses is to pack a viewer into one allocation. That would have bent five packages that the
 server and the public client share, and could not reach into Pion, which has a quarter of the objects. A list of addresses, taken once by
 reflection, stays inside the lab and cannot change a result. Its price is a list of field names that can go out of date unnoticed.
+
+It was removed again; 2951a00 is the last release with it. It needed `unsafe` and the names of Pion's private fields, and measured by itself
+it bought less than the table says. These are cores used by the lab, with and without it, in runs of 20 s on two cores:
+
+| | With | Without | Saved |
+|---|---|---|---|
+| 400 of the mix, in turn | 0.70, 0.83, 0.84 | 0.79, 1.02, 0.92 | 13% |
+| 3,000 thin, in turn | 1.02, 0.93, 0.99 | 1.11, 0.87, 1.04 | 2% |
+| 300 of the mix, both builds at once | 0.54, 0.69, 0.68 | 0.57, 0.74, 0.74 | 6% |
+| 2,000 thin, both at once | 0.71, 0.67 | 0.77, 0.72 | 8% |
+
+Runs in turn differ among themselves by more than the gain, so the last two rows decided. They crowded the cores, and five of their ten runs
+were void or failed, in both builds. The worst lag in turn was 53 to 83 ms with the footprints and 57 to 73 ms without.
 
 **A tally for each worker.** The checker had 251 locks, each with its tally, shared by all workers, and every frame wrote to one. That
 cannot show on two cores. It was changed on reasoning alone.

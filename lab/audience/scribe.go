@@ -36,7 +36,7 @@ func (s *scribe) Admitted(now mono.Time, _ int, grant *dial.Grant) {
 }
 
 func (s *scribe) Connected(now mono.Time) {
-	s.viewer.actAt, s.viewer.surveyAt = s.viewer.spec.Conduct.begins(now), now.Add(surveyAfter)
+	s.viewer.actAt = s.viewer.spec.Conduct.begins(now)
 }
 
 func (s *scribe) Frame(now mono.Time, stream int, codec media.Codec, frame *assemble.Frame) {

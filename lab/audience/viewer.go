@@ -20,20 +20,19 @@ type Viewer struct {
 	worker   *worker
 	core     *viewer.Viewer
 	// clock is the viewer's own time: that of the last thing to reach it. It leads the real clock by up to the link's delay.
-	clock    mono.Time
-	due      mono.Time // the core's next tick, on that clock
-	actAt    mono.Time // when its conduct next calls for something
-	leaveAt  mono.Time
-	surveyAt mono.Time // when to take its footprint
-	seat     int32
-	stuck    bool // the core is no longer ticked, so it does not notice that it hears nothing
-	untold   bool // the core has been given packets since its last tick
-	left     bool
-	wires    []*wire  // the open ones
-	room     [2]*wire // for them
-	scribe   scribe
-	path     path
-	spec     Spec
+	clock   mono.Time
+	due     mono.Time // the core's next tick, on that clock
+	actAt   mono.Time // when its conduct next calls for something
+	leaveAt mono.Time
+	seat    int32
+	stuck   bool // the core is no longer ticked, so it does not notice that it hears nothing
+	untold  bool // the core has been given packets since its last tick
+	left    bool
+	wires   []*wire  // the open ones
+	room    [2]*wire // for them
+	scribe  scribe
+	path    path
+	spec    Spec
 }
 
 func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
@@ -43,7 +42,7 @@ func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
 	}
 	spec.LinkRate, spec.LinkDelay = int(spec.Link.Rate), spec.Link.Delay
 	seed := a.config.Seed<<32 ^ uint64(spec.ID)
-	v := &Viewer{audience: a, worker: w, spec: spec, due: mono.Never, actAt: mono.Never, surveyAt: mono.Never, leaveAt: mono.Never}
+	v := &Viewer{audience: a, worker: w, spec: spec, due: mono.Never, actAt: mono.Never, leaveAt: mono.Never}
 	v.path.init(spec.Link, spec.TCP, seed)
 	v.scribe.viewer, v.wires = v, v.room[:0]
 	config := viewer.Config{
@@ -105,10 +104,6 @@ func (v *Viewer) doAt(at mono.Time, task func(now mono.Time)) {
 func (v *Viewer) catchUp() {
 	v.read()
 	v.advance(v.worker.now.Add(v.path.delay))
-	if v.clock >= v.surveyAt && !v.left {
-		v.surveyAt = mono.Never
-		v.worker.seats[v.seat].footprint = survey(v, v.worker, v.worker.sockets)
-	}
 	v.plan()
 }
 

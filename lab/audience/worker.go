@@ -39,11 +39,10 @@ type worker struct {
 // seat is what a worker needs to plan a viewer's next visit. The seats lie together and stay
 // in the cache, whereas the first touch of a viewer costs more than a dozen of its packets.
 type seat struct {
-	viewer    *Viewer       // nil once it has left
-	visit     mono.Time     // the step of the next visit, or Never
-	patience  time.Duration // how long a datagram may lie unread
-	mail      bool          // one does
-	footprint footprint
+	viewer   *Viewer       // nil once it has left
+	visit    mono.Time     // the step of the next visit, or Never
+	patience time.Duration // how long a datagram may lie unread
+	mail     bool          // one does
 }
 
 func newWorker(judge, unjudged *check.Desk) (*worker, error) {
@@ -107,7 +106,6 @@ func (w *worker) visit(step mono.Time, number int32) {
 		return
 	}
 	w.oldest = min(w.oldest, step)
-	s.footprint.fetch()
 	s.viewer.catchUp()
 	if mono.Now().Sub(w.uplink.next) >= passInterval { // a long pass holds up nobody's feedback
 		w.send()
