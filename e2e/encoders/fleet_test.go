@@ -43,11 +43,12 @@ func withFleet(m *testing.M) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	binary, state := filepath.Join(dir, "spillway"), filepath.Join(dir, "state.json")
-	if output, err := exec.Command("go", "build", "-o", binary, "../../cmd/spillway").CombinedOutput(); err != nil {
-		return fmt.Errorf("building spillway: %w\n%s", err, output)
+	binary, err := launch.Build(context.Background(), dir)
+	if err != nil {
+		return err
 	}
 
+	state := filepath.Join(dir, "state.json")
 	up, err := start(exec.Command(binary, "up", "--origins", "1", "--relays", "1", "--edges", "1", "--state", state))
 	if err != nil {
 		return err

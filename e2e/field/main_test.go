@@ -11,8 +11,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -35,6 +33,7 @@ const (
 	firstFrame = 3 * time.Second
 	longStall  = 3 * time.Second
 	resume     = 5 * time.Second
+	recovery   = 10 * time.Second // of a woken edge
 )
 
 // freeze is the longest that a clean viewer's picture stands still.
@@ -66,9 +65,8 @@ func run(m *testing.M) error {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	binary = filepath.Join(scratch, "spillway")
-	if output, err := exec.Command("go", "build", "-o", binary, "spillway.example/spillway/cmd/spillway").CombinedOutput(); err != nil {
-		return fmt.Errorf("building spillway: %w\n%s", err, output)
+	if binary, err = launch.Build(context.Background(), scratch); err != nil {
+		return err
 	}
 	if shared, err = startFleet(launch.Config{Origins: 1, Relays: 1, Edges: 1, Seats: 200}); err != nil {
 		return err

@@ -3,8 +3,6 @@ package audience_test
 import (
 	"bytes"
 	"context"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -92,10 +90,7 @@ func (r *rig) finish(viewers int, edges string, longestGap record.Millis) {
 }
 
 func TestAgainstAFleet(t *testing.T) {
-	binary := filepath.Join(t.TempDir(), "spillway")
-	if output, err := exec.Command("go", "build", "-o", binary, "spillway.example/spillway/cmd/spillway").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	binary := testkit.Must(launch.Build(t.Context(), t.TempDir()))
 	t.Run("every kind of viewer", func(t *testing.T) { everyKind(newRig(t, binary)) })
 	for name, fault := range map[string]func(*rig, *launch.Node){
 		"killed":   func(_ *rig, edge *launch.Node) { edge.Kill() },

@@ -1,19 +1,16 @@
 package run
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+
+	"spillway.example/spillway/internal/launch"
 )
 
-const (
-	serverName    = "spillway"
-	serverPackage = "spillway.example/spillway/cmd/spillway"
-)
+const serverName = "spillway"
 
 // FindServer returns the spillway program: the one beside this program, or else one built
 // into scratch from the checkout around the working directory, or else the one on PATH.
@@ -24,12 +21,8 @@ func FindServer(ctx context.Context, scratch string) (string, error) {
 			return beside, nil
 		}
 	}
-	if exec.CommandContext(ctx, "go", "list", "-find", serverPackage).Run() == nil {
-		built := filepath.Join(scratch, serverName)
-		if output, err := exec.CommandContext(ctx, "go", "build", "-o", built, serverPackage).CombinedOutput(); err != nil {
-			return "", fmt.Errorf("building spillway: %w\n%s", err, bytes.TrimSpace(output))
-		}
-		return built, nil
+	if exec.CommandContext(ctx, "go", "list", "-find", launch.Program).Run() == nil {
+		return launch.Build(ctx, scratch)
 	}
 	if found, err := exec.LookPath(serverName); err == nil {
 		return found, nil
