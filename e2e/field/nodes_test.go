@@ -35,7 +35,7 @@ func TestAHungEdge(t *testing.T) {
 	s.must(edge.Resume())
 
 	var back *screen
-	s.await("the edge to take viewers again", patience, func() bool {
+	s.await("the edge to take viewers again", recovery, func() bool {
 		back = s.watchWith("/game?edge=edge-1", client.WatchOptions{})
 		back.awaitFirst()
 		return back.Stats().Edge == "edge-1"
