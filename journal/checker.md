@@ -33,6 +33,11 @@ That was small enough as gzipped JSON, which `zcat` and `jq` can read, so no bin
   means nothing; what is judged is that the old session's last frame lies before the new one's first.
 - **A server that sends only the lowest layer breaks no numbered promise.** It is caught by `clean: 99%`, which is
   therefore a default threshold and not something that a scenario has to remember.
+- **A link is full at three quarters of its rate.** At first every `bitrate` refusal counted as false unless the seats were gone too. Working out
+  what the seated viewers were due would have needed no new evidence, but it must guess the overhead and cannot see catching up. So viewers count
+  the bytes that each edge sends them. A mean cannot come near 100%, since a keyframe falls due for all at once; the edge aims at 76%, and the
+  seats' 2% of slack is taken from that. `faults/overload-bitrate` was written to try the rule. All 341 refusals were true, and the edges
+  failed otherwise: they had admitted viewers faster than they could lower them, and sent 32 of 112 away.
 - **An unmeasured figure misses its threshold**, and `link_drops` has a floor, so that a fault which silently did
   nothing cannot pass.
 

@@ -47,6 +47,7 @@ type Config struct {
 	Viewers int    // how many are expected at once
 	Workers int    // one per core if zero
 	Seed    uint64 // with a viewer's ID, it fixes that viewer's losses and retries
+	Metered bool   // tell the checker of every datagram, so that it knows how full the edges' links are
 	// Roots, if set, vouch for HTTPS doors. Each request then opens its own connection, as a newcomer's browser does.
 	Roots *x509.CertPool
 }

@@ -25,10 +25,18 @@ func (s *scribe) Asking(now mono.Time) { s.Viewer.Asking(s.viewer.audience.time(
 
 func (s *scribe) Failed(now mono.Time, err error) {
 	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok {
-		s.Refused(s.viewer.audience.time(now), cmp.Or(refusal.Reason, "status "+strconv.Itoa(refusal.Status)), refusal.Limit)
+		s.Refused(s.viewer.audience.time(now), reasonOf(refusal), refusal.Limit)
 	} else {
 		s.Viewer.Failed(s.viewer.audience.time(now), err)
 	}
+}
+
+// reasonOf words a refusal for the checker, which takes any reason that it does not know for a false one.
+func reasonOf(refusal *dial.RefusedError) string {
+	if refusal.Reason == "full" && refusal.RetryAfter == 0 {
+		return "full, with no Retry-After"
+	}
+	return cmp.Or(refusal.Reason, "status "+strconv.Itoa(refusal.Status))
 }
 
 func (s *scribe) Admitted(now mono.Time, _ int, grant *dial.Grant) {

@@ -57,6 +57,9 @@ func (w *wire) enter(at mono.Time, from transport.Candidate, datagram []byte) {
 		}
 	}
 	path.bytes, path.packets, path.entered = path.bytes+int64(len(datagram)), path.packets+1, max(path.entered, at)
+	if v.audience.config.Metered {
+		v.scribe.Carried(v.audience.time(at), w.edge, len(datagram))
+	}
 	arrival, copies := path.down.Send(path.entered, len(datagram))
 	switch {
 	case copies == 0:

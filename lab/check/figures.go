@@ -70,6 +70,7 @@ type Figure struct {
 // catalogue lists every figure, in the order of a report.
 var catalogue = []Figure{
 	{Name: "viewers", Label: "Viewers who tried", Unit: Count, AtLeast: true},
+	{Name: "seated", Label: "Most viewers seated at once", Unit: Count, AtLeast: true},
 	{Name: "clean", Label: "Clean viewers", Unit: Share, AtLeast: true},
 	{Name: "clean_admitted", Label: "Clean viewers among those not refused", Unit: Share, AtLeast: true},
 	{Name: "clean_per_core", Label: "Clean viewers at once, per core given to edges", Unit: Count, AtLeast: true},
@@ -81,6 +82,7 @@ var catalogue = []Figure{
 	{Name: "first_frame_max", Label: "First frame, longest", Unit: Milliseconds},
 	{Name: "surge_first_frame_p99", Label: "First frame in the busiest 10 s of joins, p99", Unit: Milliseconds},
 	{Name: "moves", Label: "Moves to another edge", Unit: Count},
+	{Name: "needless_moves", Label: "Moves from an edge that no fault had struck", Unit: Count},
 	{Name: "moved", Label: "Share of a dead edge's viewers who moved", Unit: Share},
 	{Name: "edge_gap_p99", Label: "Picture gap when an edge dies, p99", Unit: Milliseconds},
 	{Name: "edge_gap_max", Label: "Picture gap when an edge dies, longest", Unit: Milliseconds},
@@ -89,6 +91,9 @@ var catalogue = []Figure{
 	{Name: "relay_frames_lost", Label: "Witnesses' frames lost when a relay dies", Unit: Count},
 	{Name: "origin_gap_p99", Label: "Picture gap when an origin dies, p99", Unit: Milliseconds},
 	{Name: "origin_moves", Label: "Moves when an origin dies", Unit: Count},
+	{Name: "outage_offers", Label: "Offers a second from each viewer, with every origin down", Unit: Ratio},
+	{Name: "outage_cpu", Label: "Edges' CPU then, over that of the 5 s before", Unit: Ratio},
+	{Name: "behind_max", Label: "Furthest that a picture ran behind live, if over 1 s", Unit: Milliseconds},
 	{Name: "frozen", Label: "Frozen time behind a 200 ms buffer", Unit: Share},
 	{Name: "frozen_worst_group", Label: "Frozen time of the worst group", Unit: Share},
 	{Name: "witness_gap_max", Label: "Witnesses' longest time between frames", Unit: Milliseconds},

@@ -3,6 +3,7 @@ package check_test
 import (
 	"go/build"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +23,7 @@ func TestFigures(t *testing.T) {
 	v := w.judge()
 
 	for name, want := range map[string]float64{
-		"viewers": 4, "clean": 0.5, "clean_per_core": 1, "no_picture": 1, "full_bitrate": 0.5,
+		"viewers": 4, "seated": 4, "needless_moves": 0, "behind_max": 0, "clean": 0.5, "clean_per_core": 1, "no_picture": 1, "full_bitrate": 0.5,
 		"first_frame_p50": 10, "first_frame_max": 210, "moves": 1, "moved": 1, "edge_gap_p99": 1100,
 		"witness_frames_lost": 10, "delay_p99": 10, "keyframe_delay_p99": 10,
 		"frozen": 1 / (29.99 + 27.99 + 29.99),
@@ -33,6 +34,42 @@ func TestFigures(t *testing.T) {
 	}
 	if v.Unclean[check.LowBitrate] != 1 || v.Unclean[check.NoPicture] != 1 || v.Edges[0].Name != "edge-2" {
 		t.Errorf("unclean %v; the worst edge is %s", v.Unclean, v.Edges[0].Name)
+	}
+}
+
+func TestAMoveIsNeedlessIfOnlyAnotherEdgeDied(t *testing.T) {
+	w := newWorld()
+	w.kill("edge-3", 150)
+	w.seat().play(high, 0, 150).move(156, "edge-2").play(high, 160, lastFrame)
+	w.seat().move(10, "edge-2").play(high, 20, lastFrame) // a second try at joining
+	if moves := figure(t, w.judge(), "needless_moves"); moves != 1 {
+		t.Errorf("%v moves are needless, want 1", moves)
+	}
+}
+
+func TestAStaleStartShowsThoughCatchingUpIsAllowed(t *testing.T) {
+	w := newWorld()
+	g := w.join(90, check.Profile{}).move(90, "edge-1")
+	g.delay = 9 * time.Second
+	g.play(high, 0, 3).delay = trip
+	g.play(high, 100, lastFrame)
+	if behind := figure(t, w.judge(), "behind_max"); behind != 9000 {
+		t.Errorf("the picture was %v ms behind, want 9000", behind)
+	}
+}
+
+func TestWhatRetriesCostWithEveryOriginDown(t *testing.T) {
+	w := newWorld()
+	w.faults = []record.Fault{{Span: span(100, 200), Effect: record.OriginDead, Count: 1}}
+	w.nodes = []record.Node{{Role: "edge", CPU: slices.Concat(slices.Repeat(record.Series{200}, 10), slices.Repeat(record.Series{300}, 10))}}
+	w.seat()
+	g := w.seat()
+	for at := 100; at < 200; at += 2 {
+		g.Asking(when(at))
+	}
+	v := w.judge()
+	if offers, cpu := figure(t, v, "outage_offers"), figure(t, v, "outage_cpu"); offers != 2.5 || math.Abs(cpu-1.5) > 1e-6 {
+		t.Errorf("%v offers a second at %v times the CPU, want 2.5 and 1.5", offers, cpu)
 	}
 }
 

@@ -37,6 +37,8 @@ func (t *trial) measure(v *Verdict) readings {
 	t.measureViewers(r, v)
 	t.measureStarts(r, v)
 	measureFaults(r, v.Faults)
+	t.measureMoves(r, v.Timeline.Moves)
+	t.measureOutages(r)
 	t.measureWitnesses(r)
 	t.measureSenders(r)
 	t.measureNodes(r)
@@ -61,6 +63,7 @@ func (t *trial) measureViewers(r readings, v *Verdict) {
 		if _, pictured := firstFrame(viewer); !pictured {
 			dark++
 		}
+		r.raise("behind_max", float64(furthestBehind(viewer)))
 		if share, ok := t.bitrateShare(viewer); ok {
 			measured++
 			if share >= fairShare {
@@ -70,7 +73,6 @@ func (t *trial) measureViewers(r readings, v *Verdict) {
 	}
 	tried, refused := float64(len(t.Viewers)), float64(v.Unclean[Refused])
 	r["viewers"], r["refused"], r["no_picture"] = tried, refused, dark
-	r["moves"] = float64(v.Timeline.Moves.Total())
 	r.ratio("clean", clean, tried)
 	r.ratio("clean_admitted", clean, tried-refused)
 	r.ratio("full_bitrate", full, measured)
@@ -82,6 +84,15 @@ func (t *trial) measureViewers(r readings, v *Verdict) {
 		all.Merge(g)
 	}
 	r.ratio("frozen", float64(all.Frozen), float64(all.Watched))
+}
+
+func furthestBehind(v *record.Viewer) (behind record.Millis) {
+	for _, line := range v.Lines {
+		for _, late := range line.Late {
+			behind = max(behind, late.Behind)
+		}
+	}
+	return behind
 }
 
 func (t *trial) measureStarts(r readings, v *Verdict) {
@@ -111,27 +122,6 @@ func busiest(s record.Series, length record.Millis) record.Span {
 		}
 	}
 	return best
-}
-
-func measureFaults(r readings, faults []FaultResult) {
-	gaps, moves := map[record.Effect][]record.Millis{}, map[record.Effect]float64{}
-	for _, f := range faults {
-		gaps[f.Effect] = append(gaps[f.Effect], f.gaps...)
-		moves[f.Effect] += float64(f.Moves)
-		if f.Effect == record.RelayDead && f.WitnessGap > 0 {
-			r.raise("relay_stall_max", float64(f.WitnessGap))
-			r["relay_frames_lost"] += float64(f.FramesLost)
-		}
-	}
-	edge, drain, origin := spreadOf(gaps[record.EdgeDead]), spreadOf(gaps[record.EdgeDrain]), spreadOf(gaps[record.OriginDead])
-	r.millis("edge_gap_p99", edge, edge.P99)
-	r.millis("edge_gap_max", edge, edge.Max)
-	r.ratio("moved", moves[record.EdgeDead], float64(edge.Count))
-	r.millis("drain_gap_p99", drain, drain.P99)
-	r.millis("origin_gap_p99", origin, origin.P99)
-	if origin.Count > 0 {
-		r["origin_moves"] = moves[record.OriginDead]
-	}
 }
 
 func (t *trial) measureWitnesses(r readings) {
@@ -199,66 +189,6 @@ func (t *trial) measureNodes(r readings) {
 	r["crashes"] = crashes
 	if drops > 0 {
 		r["link_drops"], r["repairs_per_drop"] = drops, repairs/drops
-	}
-}
-
-// measureLoad reads what the edges cost while they delivered the most.
-func (t *trial) measureLoad(r readings, joins record.Series) {
-	window := busiest(afterJoins(t.Tally.Verified, joins), peakLength)
-	gbit := t.Tally.Verified.Sum(window) * 8 / 1e9 / peakLength.Seconds()
-	r["verified_gbit"] = gbit
-
-	var cores, viewers, growth, seats float64
-	for _, node := range t.Nodes {
-		seated := t.seating[node.Name]
-		if node.Role != "edge" {
-			continue
-		}
-		cores += node.CPU.Sum(window) / float64(peakLength)
-		viewers += seated.Sum(window) / peakLength.Seconds()
-		if len(node.Memory) > 0 {
-			growth += float64(node.Memory.Peak() - idle(node.Memory, seated))
-			seats += float64(seated.Peak())
-		}
-	}
-	if cores > 0 {
-		r["edge_cores"], r["gbit_per_core"], r["viewers_per_core"] = cores, gbit/cores, viewers/cores
-	}
-	r.ratio("memory_per_viewer", growth/1000, seats)
-}
-
-// afterJoins blanks the seconds in which viewers were joining or catching up, if a window is left after them.
-func afterJoins(s, joins record.Series) record.Series {
-	const catchUp = 1 // second
-	busy := len(joins) + catchUp
-	if record.Millis(len(s)-busy)*record.Second < peakLength {
-		return s
-	}
-	return append(make(record.Series, busy), s[busy:]...)
-}
-
-// idle returns the most memory that an edge held before its first viewer: its cache, and the collector's room for it.
-func idle(memory, seated record.Series) int64 {
-	first := slices.IndexFunc(seated, func(viewers int64) bool { return viewers > 0 })
-	return memory[:min(max(1, first), len(memory))].Peak()
-}
-
-// measureBalance compares the edges that were in service when the audience was largest.
-func (t *trial) measureBalance(r readings) {
-	var total record.Series
-	for _, seated := range t.seating {
-		total.Merge(seated)
-	}
-	second := busiest(total, record.Second)
-	named, unnamed := t.down(second.From, record.EdgeDead, record.EdgeDrain)
-	var most, sum float64
-	for edge, seated := range t.seating {
-		if !named[edge] {
-			most, sum = max(most, seated.Sum(second)), sum+seated.Sum(second)
-		}
-	}
-	if edges := float64(t.fleet.Edges - len(named) - unnamed); edges > 1 {
-		r.ratio("imbalance", most*edges-sum, sum)
 	}
 }
 

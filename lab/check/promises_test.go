@@ -164,6 +164,18 @@ func TestFirstFrameOrATrueReason(t *testing.T) {
 			w.nodes = []record.Node{{Name: "edge-1", Cores: cores, CPU: slices.Repeat(record.Series{milliseconds}, 20)}}
 		}
 	}
+	// Ten viewers sit on the first edge, and each is sent 100 kbit in one second.
+	carrying := func(edges, rate, at int) func(*world) {
+		return func(w *world) {
+			w.fleet.Edges, w.fleet.Seats, w.fleet.EdgeRate = edges, 100, rate
+			for range 10 {
+				g := w.seat().play(high, 0, lastFrame)
+				for range 10 {
+					g.Carried(when(at), "edge-1", 1202)
+				}
+			}
+		}
+	}
 	runTrials(t, []trial{
 		{name: "just in time", serve: func(w *world) { w.join(11, check.Profile{}).move(12, "edge-1").play(high, 40, lastFrame) }},
 		{
@@ -197,6 +209,12 @@ func TestFirstFrameOrATrueReason(t *testing.T) {
 		{name: "full and empty", serve: refusing("full", 0, func(w *world) { w.fleet.Seats = 0 }), broken: "P4"},
 		{name: "the spare seat is on a dead edge", serve: refusing("full", 1, func(w *world) { w.kill("edge-2", 100) })},
 		{name: "unfed while another edge has room", serve: refusing("unfed", 0, func(w *world) { w.kill("edge-2", 100) }), broken: "P4"},
+		{name: "no bitrate, and one more would pass three quarters of the link", serve: refusing("full bitrate", 0, carrying(1, 1_450_000, 140))},
+		{name: "no bitrate, but one more would fit", serve: refusing("full bitrate", 0, carrying(1, 1_500_000, 140)), broken: "P4"},
+		{name: "no bitrate, as was true 5 s ago", serve: refusing("full bitrate", 0, carrying(1, 1_000_000, 100)), broken: "P4"},
+		{name: "no bitrate, but another edge is idle", serve: refusing("full bitrate", 0, carrying(2, 1_000_000, 140)), broken: "P4"},
+		{name: "no bitrate, on a link without a limit", serve: refusing("full bitrate", 0, carrying(1, 0, 140)), broken: "P4"},
+		{name: "no seats, when it is the link that is full", serve: refusing("full seats", 0, carrying(1, 1_000_000, 140)), broken: "P4"},
 		{name: "not live while live", serve: refusing("not-live", 0, asIs), broken: "P4"},
 		{name: "truly not live", serve: refusing("not-live", 0, func(w *world) { w.sender.Sending = []record.Span{span(0, 100)} })},
 		{name: "unauthorized with a good token", serve: refusing("unauthorized", 2, asIs), broken: "P4"},

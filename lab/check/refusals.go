@@ -15,6 +15,8 @@ const (
 	hiddenSeats = 0.02
 	// saturation is the share of its cores that an edge must be using to say that it has none to spare.
 	saturation = 0.9
+	// linkShare is the same for its link's rate. A mean cannot come nearer, since a keyframe falls due for all viewers at once.
+	linkShare = 0.75
 )
 
 // seating holds, for each edge, how many viewers sat there at some time in each second.
@@ -77,7 +79,7 @@ func (t *trial) isTrue(v *record.Viewer, session int, r record.Refusal) bool {
 		case r.Reason == "not-live":
 			return !slices.ContainsFunc(v.Lines, func(l record.Line) bool { return t.live(l.Stream, at) })
 		case r.Reason == "full" || aboutOneNode(r.Reason):
-			return !t.hasRoom(at, moving, r.Limit == "processor")
+			return !t.hasRoom(at, moving, r.Limit)
 		}
 		return false // the lab's viewers hold valid tokens and make valid offers
 	}
@@ -101,8 +103,8 @@ func (t *trial) fed(at record.Millis) bool {
 }
 
 // hasRoom reports whether healthy edges had seats to spare for a newcomer, or for a moving viewer.
-// Against a claim that the processor is the limit, the seats of an edge that has used up its cores do not count.
-func (t *trial) hasRoom(at record.Millis, moving, byProcessor bool) bool {
+// The seats of an edge that has used up what the refusal names as its limit do not count.
+func (t *trial) hasRoom(at record.Millis, moving bool, limit string) bool {
 	if !t.fed(at) {
 		return false
 	}
@@ -116,7 +118,7 @@ func (t *trial) hasRoom(at record.Millis, moving, byProcessor bool) bool {
 	for edge, series := range t.seating {
 		switch {
 		case named[edge]:
-		case byProcessor && t.saturated(edge, lately):
+		case limit == "processor" && t.saturated(edge, lately), limit == "bitrate" && t.linkFull(edge, lately):
 			free -= seats
 		default:
 			free -= min(seats, series.During(lately).Peak())
@@ -130,6 +132,13 @@ func (t *trial) saturated(edge string, span record.Span) bool {
 	return slices.ContainsFunc(t.Nodes, func(n record.Node) bool {
 		return n.Name == edge && n.Cores > 0 && float64(n.CPU.During(span).Peak()) >= saturation*float64(n.Cores)*float64(record.Second)
 	})
+}
+
+// linkFull reports whether, in some second of a span, an edge's viewers were sent so much that one more would not have fitted its link.
+func (t *trial) linkFull(edge string, span record.Span) bool {
+	sent := 8 * float64(t.Tally.Traffic[edge].During(span).Peak())
+	each := sent / float64(max(1, t.seating[edge].During(span).Peak()))
+	return t.fleet.EdgeRate > 0 && sent+each >= linkShare*float64(t.fleet.EdgeRate)
 }
 
 // seats returns what an edge can hold: what the operator says, or else the most that one was seen to hold.

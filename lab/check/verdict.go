@@ -20,6 +20,7 @@ type Fleet struct {
 	Origins, Relays, Edges int
 	Seats                  int // on each edge; zero if unknown
 	EdgeCores              int // given to each edge; zero if they share the machine
+	EdgeRate               int // of each edge's link, in bit/s; zero if it has no known limit
 }
 
 // Outcome is a run's result in one word.

@@ -66,6 +66,7 @@ func (v *Viewer) Asking(now time.Time) {
 			v.session().Retried = at
 		}
 		v.lastRequest, v.refused = at, false
+		v.desk.tally.Offers.Add(at, 1)
 	})
 }
 
@@ -101,6 +102,13 @@ func (v *Viewer) Admitted(now time.Time, edge string, notLive []string) (session
 		session = len(v.account.Sessions) - 1
 	})
 	return session
+}
+
+// Carried notes a datagram of the given payload size that an edge sent to the viewer, whether or not the viewer's link lost it.
+func (v *Viewer) Carried(now time.Time, edge string, size int) {
+	// This is how the manual says that a datagram counts against --max-mbit.
+	const headers, leastSize = 48, 600
+	v.update(now, func(at record.Millis) { v.desk.tally.AddTraffic(edge, at, int64(max(size+headers, leastSize))) })
 }
 
 // Drop is what a packet that the viewer's own link lost was for.

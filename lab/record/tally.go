@@ -19,6 +19,10 @@ type Tally struct {
 	Skipped    Series `json:"skipped,omitempty"`     // frames that witnesses never saw, their first 10 s aside
 	NACKed     Series `json:"nacked,omitempty"`      // packets that witnesses asked for again
 	Asked      Series `json:"asked,omitempty"`       // keyframe requests that viewers sent
+	Offers     Series `json:"offers,omitempty"`      // requests for a session that viewers sent
+
+	// Traffic is the bytes that came from each edge, as they count against its link's rate. It is kept only if that rate is known.
+	Traffic map[string]Series `json:"traffic,omitempty"`
 
 	Groups map[string]*GroupTally `json:"groups,omitempty"`
 }
@@ -43,6 +47,16 @@ func (t *Tally) Group(name string) *GroupTally {
 	return t.Groups[name]
 }
 
+// AddTraffic counts bytes that left an edge.
+func (t *Tally) AddTraffic(edge string, at Millis, bytes int64) {
+	if t.Traffic == nil {
+		t.Traffic = map[string]Series{}
+	}
+	traffic := t.Traffic[edge]
+	traffic.Add(at, bytes)
+	t.Traffic[edge] = traffic
+}
+
 // Merge adds o to t.
 func (t *Tally) Merge(o *Tally) {
 	t.Delay.Merge(o.Delay)
@@ -54,6 +68,12 @@ func (t *Tally) Merge(o *Tally) {
 	t.Skipped.Merge(o.Skipped)
 	t.NACKed.Merge(o.NACKed)
 	t.Asked.Merge(o.Asked)
+	t.Offers.Merge(o.Offers)
+	for edge, traffic := range o.Traffic {
+		for second, bytes := range traffic {
+			t.AddTraffic(edge, Millis(second)*Second, bytes)
+		}
+	}
 	for name, group := range o.Groups {
 		t.Group(name).Merge(group)
 	}

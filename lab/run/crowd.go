@@ -50,7 +50,9 @@ func startCrowd(s *scenario.Scenario, server Server, start time.Time, shard Shar
 		visits: s.Visits(shard.Index, shard.Count), judge: check.NewAudience(start),
 	}
 	var err error
-	c.audience, err = audience.Start(audience.Config{Judge: c.judge, Viewers: s.Viewers / shard.Count, Seed: s.Seed, Roots: server.roots})
+	c.audience, err = audience.Start(audience.Config{
+		Judge: c.judge, Viewers: s.Viewers / shard.Count, Seed: s.Seed, Metered: s.Fleet.EdgeRate > 0, Roots: server.roots,
+	})
 	return c, err
 }
 

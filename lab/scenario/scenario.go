@@ -100,7 +100,10 @@ func (s *Scenario) Sender(stream string) *senders.Config {
 // Claims returns what the checker is to assume of the fleet.
 func (s *Scenario) Claims() check.Fleet {
 	f := s.Fleet
-	return check.Fleet{Origins: f.Origins, Relays: f.Relays, Edges: f.Edges, Seats: s.SeatsPerEdge(), EdgeCores: f.EdgeCores}
+	return check.Fleet{
+		Origins: f.Origins, Relays: f.Relays, Edges: f.Edges,
+		Seats: s.SeatsPerEdge(), EdgeCores: f.EdgeCores, EdgeRate: int(f.EdgeRate),
+	}
 }
 
 // tidewaterMix is the audience of the Tidewater Cup.

@@ -12,3 +12,4 @@ faults:
 
 thresholds:
   edge_gap_p99: 2.5s
+  needless_moves: 0 # its front door dies too, by which others had come

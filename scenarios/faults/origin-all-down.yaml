@@ -14,3 +14,5 @@ thresholds:
   clean: none # there is nothing to watch meanwhile
   no_picture: 0
   sender_outage_max: 15s # 5 s to recover
+  outage_offers: 1
+  outage_cpu: 1 # waiting costs the edges no more than watching did

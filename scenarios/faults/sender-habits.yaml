@@ -22,3 +22,4 @@ faults:
 thresholds:
   clean: none # a mover must wait for the deaf sender's keyframe
   first_frame_max: 3s
+  needless_moves: 0

@@ -1,0 +1,68 @@
+package check
+
+import (
+	"slices"
+
+	"spillway.example/spillway/lab/record"
+)
+
+func measureFaults(r readings, faults []FaultResult) {
+	gaps, moves := map[record.Effect][]record.Millis{}, map[record.Effect]float64{}
+	for _, f := range faults {
+		gaps[f.Effect] = append(gaps[f.Effect], f.gaps...)
+		moves[f.Effect] += float64(f.Moves)
+		if f.Effect == record.RelayDead && f.WitnessGap > 0 {
+			r.raise("relay_stall_max", float64(f.WitnessGap))
+			r["relay_frames_lost"] += float64(f.FramesLost)
+		}
+	}
+	edge, drain, origin := spreadOf(gaps[record.EdgeDead]), spreadOf(gaps[record.EdgeDrain]), spreadOf(gaps[record.OriginDead])
+	r.millis("edge_gap_p99", edge, edge.P99)
+	r.millis("edge_gap_max", edge, edge.Max)
+	r.ratio("moved", moves[record.EdgeDead], float64(edge.Count))
+	r.millis("drain_gap_p99", drain, drain.P99)
+	r.millis("origin_gap_p99", origin, origin.P99)
+	if origin.Count > 0 {
+		r["origin_moves"] = moves[record.OriginDead]
+	}
+}
+
+// measureMoves counts the moves, and those among them that no fault on the viewer's own edge explains.
+func (t *trial) measureMoves(r readings, moves record.Series) {
+	r["moves"], r["needless_moves"] = float64(moves.Total()), 0
+	for i := range t.Viewers {
+		v := &t.Viewers[i]
+		for _, s := range v.Sessions {
+			// Before its first picture a viewer is still joining, and may try again because its own link lost the handshake.
+			watching := slices.ContainsFunc(v.Lines, func(l record.Line) bool { return l.Start.To < s.Asked })
+			if left, _ := edgeAt(v, s.Admitted-1); watching && s.Admitted != record.Never && !t.troubled(left, s.Asked) {
+				r["needless_moves"]++
+			}
+		}
+	}
+}
+
+// troubled reports whether an edge may have been under a fault, or was still recovering from one.
+func (t *trial) troubled(edge string, at record.Millis) bool {
+	named, unnamed := t.down(at, record.EdgeDead, record.EdgeDrain)
+	return named[edge] || unnamed > 0
+}
+
+// measureOutages reads what the viewers' retries cost while every origin was down.
+func (t *trial) measureOutages(r readings) {
+	for _, f := range t.Faults {
+		if f.Effect != record.OriginDead || f.Count < t.fleet.Origins || f.Length() < peakLength {
+			continue
+		}
+		waited := 0.0 // seconds, summed over viewers
+		for i := range t.Viewers {
+			waited += t.Viewers[i].Within(f.Span).Length().Seconds()
+		}
+		if waited > 0 {
+			r.raise("outage_offers", t.Tally.Offers.Sum(f.Span)/waited)
+		}
+		if before := t.edgeCores(record.Span{From: f.From - peakLength, To: f.From}); before > 0 {
+			r.raise("outage_cpu", t.edgeCores(f.Span)/before)
+		}
+	}
+}
