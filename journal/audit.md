@@ -159,3 +159,19 @@ and threshold. The links' format is unchanged, and what tickets and refusals hav
 | Egress: four sends, not two, for a session with no padding saved | Weaker for that one visit; the bound on steady sends fell from 2.5 a visit to 2 |
 | A session that gets no answer is left after 0.5 s, not 1 s; eight other doors, not four; shards share a rate by their peers alone | Each follows a changed rule, and is as exact as before |
 | `sender_outage_max`, a new threshold; 100 and 300 peers for 99 and 299 in the test of shares | The first only adds a check, and the second asserts the same exact shares |
+
+## Floods, drains, and what had never been tried
+
+**Memory under floods** had no check. `TestFloodsGrowNoMemory` compares an edge's live heap after 15 s of each flood with a later look, and allows
+a twentieth. With a leak of 16 bytes a datagram and 1 kB a session planted in the server, all four cases failed. Without it, over 6 minutes, the heaps of
+4 to 5 MB changed by -0.6% to +1.8%.
+
+**The longest gap in a drain,** 2.4 s, was traced in the record of `TestEdgesFail` (seed 7, 60 viewers). All 26 gaps over 500 ms were in sessions of three
+streams. In each the stream had ended first, and the viewer asked again within 200 ms of the last stream's end, or of the 2.1 s for which one waits. The 51 gaps of
+viewers with one stream were at most 449 ms. That is the stated limit for stock clients, and nothing was changed.
+
+| Tried for the first time | Result |
+|---|---|
+| coturn on loopback, Chromium limited to relayed candidates | The watch and publish pages work over UDP and TCP, at the first try; first picture in 0.7 s, page load included. The manual had no recipe, and now has one |
+| The arm64 build under `qemu-user` | `node`, `publish`, `watch` and `status` work, and four such nodes kept every promise through a drain. `up` could not start its children, since the host does not run arm64 programs by itself |
+| `systemd-analyze verify` | No finding. The unit has still not been run |

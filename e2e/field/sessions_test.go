@@ -1,22 +1,14 @@
 package field
 
 import (
-	"flag"
 	"net/http"
-	"regexp"
-	"strconv"
 	"strings"
 	"testing"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"spillway.example/spillway/internal/dial"
 	"spillway.example/spillway/internal/launch"
 	"spillway.example/spillway/internal/transport"
 )
-
-var leakSessions = flag.Int("sessions", 900, "how many sessions each round of the leak test makes")
 
 func TestTrickleThenDeleteFreesTheSeat(t *testing.T) {
 	s := onOwn(t, launch.Config{Origins: 1, Edges: 1, Seats: 1})
@@ -81,72 +73,5 @@ func TestAPageOnAnotherOriginCanReadEveryReply(t *testing.T) {
 	refused, reason := fetch(http.MethodPost, base+"/other", "application/sdp", s.plainOffer(), http.StatusConflict)
 	if refused.Get("Retry-After") == "" || !strings.Contains(reason, `"not-live"`) {
 		t.Errorf("the refusal is %v %s", refused, reason)
-	}
-}
-
-// footprint is what an edge holds.
-type footprint struct{ seats, goroutines, heap int }
-
-func (s stage) footprint(edge *launch.Node) footprint {
-	number := func(text, name string) int {
-		match := regexp.MustCompile(`(?m)^` + name + ` (\d+)$`).FindStringSubmatch(text)
-		if match == nil {
-			s.Fatalf("the edge does not report %s", name)
-		}
-		n, _ := strconv.Atoi(match[1])
-		return n
-	}
-	metrics := s.get(edge.Admin + "/metrics")
-	profile := edge.Admin + "/debug/pprof/heap?gc=1&debug=1"
-	s.get(profile) // pools give their contents up at the second collection
-	return footprint{number(metrics, "spillway_viewers"), number(metrics, "go_goroutines"), number(s.get(profile), "# HeapAlloc =")}
-}
-
-func TestSessionsLeaveNothingBehind(t *testing.T) {
-	s := onOwn(t, launch.Config{Origins: 1, Edges: 1, Seats: *leakSessions})
-	s.publish(`frame_rate: 2, layers: [{rate: 3kbit}]`)
-	s.await("a live stream", patience, s.live)
-	edge := s.fleet.Node("edge-1")
-	browser := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-	call := dial.Call{
-		Signaller: dial.Signaller{Client: browser, Token: s.fleet.ViewToken},
-		URL:       edge.HTTP + "/whep/" + s.broadcast + "/game", Lines: plainLines, Silence: patience,
-	}
-	connectThen := func(end func(*dial.Conn)) func() error {
-		return func() error {
-			conn, err := dial.Connect(t.Context(), call)
-			if err == nil {
-				end(conn)
-			}
-			return err
-		}
-	}
-	leave, vanish := connectThen((*dial.Conn).Close), connectThen((*dial.Conn).Abandon)
-	neverConnect := func() error {
-		_, err := call.Signaller.Post(t.Context(), call.URL, s.plainOffer())
-		return err
-	}
-	// A round ends when its seats and goroutines are gone again.
-	cold := s.footprint(edge)
-	round := func() (after footprint) {
-		var visitors errgroup.Group
-		for i := range *leakSessions {
-			visitors.Go([]func() error{leave, vanish, neverConnect}[i%3])
-			time.Sleep(5 * time.Millisecond)
-		}
-		s.must(visitors.Wait())
-		s.await("seats and goroutines to be freed", 2*patience, func() bool {
-			time.Sleep(time.Second)
-			after = s.footprint(edge)
-			return after.seats == 0 && after.goroutines <= cold.goroutines
-		})
-		return after
-	}
-	// The runtime keeps a descriptor for every goroutine of its peak, and maps keep their
-	// buckets, so the heap that must not grow is the one that has seen such a round before.
-	first, second := round(), round()
-	t.Logf("cold %+v, then %+v and %+v", cold, first, second)
-	if second.heap > first.heap*11/10 {
-		t.Error("the heap grew by more than a tenth")
 	}
 }

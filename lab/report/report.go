@@ -57,6 +57,9 @@ func describe(s *scenario.Scenario) []string {
 	if s.Fleet.EdgeCores > 0 {
 		fleet += fmt.Sprintf(", cores per edge %d", s.Fleet.EdgeCores)
 	}
+	if s.Fleet.EdgeRate > 0 {
+		fleet += fmt.Sprintf(", rate per edge %v", s.Fleet.EdgeRate)
+	}
 	offload := map[bool]string{true: "on", false: "off"}[s.Offload]
 	setup := []string{fleet, fmt.Sprintf("%d viewers for %v, offload %s, seed %d", s.Viewers, s.Duration, offload, s.Seed)}
 	for _, sender := range s.Senders {

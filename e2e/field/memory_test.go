@@ -1,0 +1,150 @@
+package field
+
+import (
+	"flag"
+	"math"
+	"net/http"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/launch"
+	"spillway.example/spillway/lab/audience"
+	"spillway.example/spillway/lab/check"
+)
+
+var (
+	leakSessions = flag.Int("sessions", 900, "how many sessions each round of the leak test makes")
+	floodLength  = flag.Duration("flood", 15*time.Second, "how long each flood goes on between the two looks at the heap")
+)
+
+// footprint is what an edge holds.
+type footprint struct{ seats, goroutines, heap int }
+
+func (s stage) footprint(edge *launch.Node) footprint {
+	number := func(text, name string) int {
+		match := regexp.MustCompile(`(?m)^` + name + ` (\d+)$`).FindStringSubmatch(text)
+		if match == nil {
+			s.Fatalf("the edge does not report %s", name)
+		}
+		n, _ := strconv.Atoi(match[1])
+		return n
+	}
+	metrics := s.get(edge.Admin + "/metrics")
+	profile := edge.Admin + "/debug/pprof/heap?gc=1&debug=1"
+	s.get(profile) // pools give their contents up at the second collection
+	return footprint{number(metrics, "spillway_viewers"), number(metrics, "go_goroutines"), number(s.get(profile), "# HeapAlloc =")}
+}
+
+func TestSessionsLeaveNothingBehind(t *testing.T) {
+	s := onOwn(t, launch.Config{Origins: 1, Edges: 1, Seats: *leakSessions})
+	s.publish(`frame_rate: 2, layers: [{rate: 3kbit}]`)
+	s.await("a live stream", patience, s.live)
+	edge := s.fleet.Node("edge-1")
+	browser := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	call := dial.Call{
+		Signaller: dial.Signaller{Client: browser, Token: s.fleet.ViewToken},
+		URL:       edge.HTTP + "/whep/" + s.broadcast + "/game", Lines: plainLines, Silence: patience,
+	}
+	connectThen := func(end func(*dial.Conn)) func() error {
+		return func() error {
+			conn, err := dial.Connect(t.Context(), call)
+			if err == nil {
+				end(conn)
+			}
+			return err
+		}
+	}
+	leave, vanish := connectThen((*dial.Conn).Close), connectThen((*dial.Conn).Abandon)
+	neverConnect := func() error {
+		_, err := call.Signaller.Post(t.Context(), call.URL, s.plainOffer())
+		return err
+	}
+	// A round ends when its seats and goroutines are gone again.
+	cold := s.footprint(edge)
+	round := func() (after footprint) {
+		var visitors errgroup.Group
+		for i := range *leakSessions {
+			visitors.Go([]func() error{leave, vanish, neverConnect}[i%3])
+			time.Sleep(5 * time.Millisecond)
+		}
+		s.must(visitors.Wait())
+		s.await("seats and goroutines to be freed", 2*patience, func() bool {
+			time.Sleep(time.Second)
+			after = s.footprint(edge)
+			return after.seats == 0 && after.goroutines <= cold.goroutines
+		})
+		return after
+	}
+	// The runtime keeps a descriptor for every goroutine of its peak, and maps keep their
+	// buckets, so the heap that must not grow is the one that has seen such a round before.
+	first, second := round(), round()
+	t.Logf("cold %+v, then %+v and %+v", cold, first, second)
+	if second.heap > first.heap*11/10 {
+		t.Error("the heap grew by more than a tenth")
+	}
+}
+
+func TestFloodsGrowNoMemory(t *testing.T) {
+	t.Parallel()
+	// An unfinished session keeps its seat until it times out, so the heap is level only after that long.
+	const warmUp = 15 * time.Second
+	for conduct, rogues := range map[audience.Conduct]int{
+		audience.FloodNACKs: 4, audience.FloodPLIs: 10, audience.Garbage: 4, audience.HalfHandshake: 40,
+	} {
+		t.Run(conduct.String(), func(t *testing.T) {
+			s := onOwn(t, launch.Config{Origins: 1, Edges: 1, Seats: 1000})
+			s.publish(`layers: [{rate: 60kbit}]`)
+			v := s.watch(0)
+			v.awaitFirst()
+			s.flood(conduct, rogues)
+			edge := s.fleet.Node("edge-1")
+
+			time.Sleep(warmUp)
+			early := s.leastFootprint(edge)
+			time.Sleep(*floodLength)
+			late := s.leastFootprint(edge)
+			t.Logf("%+v, then %+v", early, late)
+			if late.seats <= rogues {
+				t.Errorf("only %d seats are taken, so the flood has ended", late.seats)
+			}
+			if late.heap > early.heap*21/20 {
+				t.Error("the heap grew by more than a twentieth")
+			}
+			v.neverMoved()
+		})
+	}
+}
+
+// flood adds viewers who misbehave until the test ends.
+func (s stage) flood(conduct audience.Conduct, rogues int) {
+	s.Helper()
+	crowd, err := audience.Start(audience.Config{Judge: check.NewAudience(time.Now()), Workers: 1})
+	s.must(err)
+	s.Cleanup(crowd.Close)
+	streams := []check.Want{{Stream: "game"}}
+	for id := range rogues {
+		_, err := crowd.Add(audience.Spec{
+			Profile: check.Profile{ID: id, Streams: streams}, Conduct: conduct,
+			URL: audience.Endpoint(s.door, s.broadcast, streams, ""), Token: s.fleet.ViewToken,
+		})
+		s.must(err)
+		time.Sleep(50 * time.Millisecond) // so that their retries do not come in waves
+	}
+}
+
+// leastFootprint looks several times, to leave out whatever was passing through.
+func (s stage) leastFootprint(edge *launch.Node) footprint {
+	least := footprint{heap: math.MaxInt}
+	for range 4 {
+		if now := s.footprint(edge); now.heap < least.heap {
+			least = now
+		}
+		time.Sleep(500 * time.Millisecond)
+	}
+	return least
+}
