@@ -17,6 +17,8 @@ type Random struct {
 	From time.Duration `yaml:"from"`
 	To   time.Duration `yaml:"to"`
 	Gap  time.Duration `yaml:"gap"` // the mean time from one fault to the next
+	// SecondWithin, if set, follows each of them with another, while viewers are still getting over the first.
+	SecondWithin time.Duration `yaml:"second_within"`
 }
 
 // drawer remembers what is still recovering from an earlier draw.
@@ -30,9 +32,18 @@ func (s *Scenario) drawFaults() []Fault {
 	d := drawer{Scenario: s, random: rand.New(rand.NewPCG(s.Seed, faultDraws)), busyUntil: map[string]time.Duration{}}
 	var faults []Fault
 	for at := s.Random.From; at <= s.Random.To; at += d.between(s.Random.Gap/2, s.Random.Gap*3/2) {
-		if options := d.options(at); len(options) > 0 {
-			faults = append(faults, d.commit(at, pick(d.random, options)))
+		faults = d.draw(faults, at)
+		if s.Random.SecondWithin > 0 {
+			faults = d.draw(faults, at+d.between(0, s.Random.SecondWithin))
 		}
+	}
+	return faults
+}
+
+// draw appends a fault, if the system can bear one at that moment.
+func (d *drawer) draw(faults []Fault, at time.Duration) []Fault {
+	if options := d.options(at); len(options) > 0 {
+		faults = append(faults, d.commit(at, pick(d.random, options)))
 	}
 	return faults
 }

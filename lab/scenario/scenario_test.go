@@ -156,10 +156,16 @@ func TestShardsShareOutOneAudience(t *testing.T) {
 }
 
 func TestRandomFaultsLeaveThePromisesAttainable(t *testing.T) {
+	for _, name := range []string{"random", "random-pairs"} {
+		t.Run(name, func(t *testing.T) { checkDraws(t, name) })
+	}
+}
+
+func checkDraws(t *testing.T, name string) {
 	actions := map[Action]bool{}
 	for seed := range uint64(200) {
-		s := load(t, "random", Overrides{Seed: &seed})
-		if len(s.Faults) < 10 || !reflect.DeepEqual(s.Faults, load(t, "random", Overrides{Seed: &seed}).Faults) {
+		s := load(t, name, Overrides{Seed: &seed})
+		if len(s.Faults) < 10 || !reflect.DeepEqual(s.Faults, load(t, name, Overrides{Seed: &seed}).Faults) {
 			t.Fatalf("seed %d draws %d faults, or not the same twice", seed, len(s.Faults))
 		}
 		for _, f := range s.Faults {

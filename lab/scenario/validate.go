@@ -177,6 +177,7 @@ func (s *Scenario) validateTimes(file place) {
 	if r := s.Random; r != nil {
 		file.key("random").require(0 <= r.From && r.From < r.To && r.To < s.Duration, "random faults need from and to, within the run")
 		file.key("random").require(r.Gap >= time.Second && r.Gap <= s.Duration, "random faults need a gap from 1s to the run's duration")
+		file.key("random").require(0 <= r.SecondWithin && r.SecondWithin <= r.Gap/2, "second_within can be half the gap at most")
 	}
 }
 
