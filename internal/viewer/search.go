@@ -28,6 +28,7 @@ var backOff = dial.BackOff{Least: 200 * time.Millisecond, Most: 2 * time.Second}
 type search struct {
 	nextAt   mono.Time // no offer leaves earlier
 	failures int
+	unfed    int                  // of those, how many found no fed edge. Several mean that the origins are down.
 	doors    map[string]doorState // of those that have been asked
 }
 
@@ -102,10 +103,13 @@ func (v *Viewer) retry(now mono.Time, base string, err error) {
 		wait = max(wait, refusal.RetryAfter+v.jitter(refusal.RetryAfter/4)-refusal.RetryAfter/4)
 		// These two are said of the whole fleet. Any other may be the trouble of one node.
 		final = refusal.Reason == string(signal.Full) || refusal.Reason == string(signal.NotLive)
+		if refusal.Reason == string(signal.Unfed) {
+			s.unfed++
+		}
 	}
 	s.doors[base] = doorState{asked: s.doors[base].asked, freeAt: now.Add(wait)}
 	switch {
-	case final:
+	case final, s.unfed > freeFailures:
 		s.nextAt = now.Add(wait)
 	case s.failures > freeFailures:
 		s.nextAt = now.Add(pause)

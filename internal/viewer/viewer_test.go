@@ -199,6 +199,17 @@ func TestRetryAfterHoldsForAllDoors(t *testing.T) {
 	})
 }
 
+func TestRetryAfterHoldsForAllDoorsOnceThreeAreUnfed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.silentDoors("")
+		w.door = func(string) (*dial.Grant, error) {
+			return nil, &dial.RefusedError{Status: http.StatusServiceUnavailable, Reason: "unfed", RetryAfter: time.Second}
+		}
+		w.run(watchdog + time.Second)
+		within(w.t, "offers since the first", len(w.requests)-1, 3, 3)
+	})
+}
+
 func TestBacksOffWhileAllIsDown(t *testing.T) {
 	inWorld(t, func(w *world) {
 		working := w.door

@@ -51,6 +51,11 @@ test('a full fleet is not asked again at every door', async (t) => {
   assert.deepEqual(await play(t, [[40, 'full'], [40]]), { outcome: 'full', at: 40, asked: [0], discarded: [] });
 });
 
+test('nor is a fleet without origins', async (t) => {
+  const { outcome, asked } = await play(t, Array(9).fill([40, 'unfed']));
+  assert.deepEqual([outcome, asked], ['unfed', [0, 40, 80]]);
+});
+
 test("a server's reason is preferred to a network error", async (t) => {
   assert.equal((await play(t, [[40, 'draining'], [10, 'unreachable']])).outcome, 'draining');
 });

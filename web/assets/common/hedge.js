@@ -10,6 +10,8 @@ export const LATER_HEDGE_MS = 450;
 export const WEARY_HEDGE_MS = 2500;
 // Once one door has given a reason, a silent one may not hold up the retry for longer than this.
 export const GRACE_MS = 1000;
+// One door that finds no fed edge may be cut off itself. This many mean that the origins are down.
+const UNFED_DOORS = 3;
 
 /**
  * Runs attempts in order, starting each when the one before has failed or is slow, and resolves
@@ -24,6 +26,7 @@ export function hedge(attempts, discard, mayHurry = () => true) {
   return new Promise((resolve, reject) => {
     let started = 0;
     let failed = 0;
+    let unfed = 0;
     let settled = false;
     /** @type {Refusal | undefined} */
     let told;
@@ -49,7 +52,8 @@ export function hedge(attempts, discard, mayHurry = () => true) {
         told = refusal;
         sleep(GRACE_MS).then(() => giveUp(refusal));
       }
-      if (!refusal.local || ++failed === attempts.length) giveUp(told ?? refusal);
+      if (refusal.reason === 'unfed') unfed++;
+      if (!refusal.local || unfed === UNFED_DOORS || ++failed === attempts.length) giveUp(told ?? refusal);
       launch();
     }
 
