@@ -308,6 +308,20 @@ func TestAHandOverLosesAndRepeatsNothing(t *testing.T) {
 	}
 }
 
+func TestAMoverThatIsHandedOverBeforeItsKeyframeGetsItFromTheNextEdgeAlone(t *testing.T) {
+	layer := &layerPlan{period: 30}
+	s := newShow(t, layer)
+	s.run(10)
+	after := uint32(layer.previousSent.Position)
+	old := s.join(&after)
+	s.run(15, old)
+	old.HandOver()
+	next := s.join(&after)
+	if s.run(10, old, next); len(old.frames) > 0 || !old.Done() || instant(next.frames[0]) != 30 {
+		t.Errorf("the old edge sent %d frames, and the new began at %d", len(old.frames), instant(next.frames[0]))
+	}
+}
+
 // A requested keyframe can come just before a periodic one, and the next edge may start at either.
 func TestAHandOverStopsAtTheFirstOfTwoKeyframes(t *testing.T) {
 	layer := &layerPlan{period: 1000}

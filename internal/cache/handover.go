@@ -10,9 +10,12 @@ const handOverLead = media.Second / 2
 
 // HandOver ends the cursor where another edge will begin: at the first keyframe,
 // on any layer, after the position that it returns. The viewer misses no frame and gets none twice.
-func (c *Cursor) HandOver() (after media.Position, live bool) {
+//
+// A cursor that is waiting for a keyframe ends at once. It has no frame on which to tell the
+// viewer the position, so the viewer will ask the next edge for that very keyframe.
+func (c *Cursor) HandOver() (after media.Position, playing bool) {
 	p := c.Publication()
-	if p == nil {
+	if c.track == nil {
 		c.handOver, c.stop = beginning, beginning
 		return 0, false
 	}

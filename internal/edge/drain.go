@@ -49,8 +49,8 @@ func (v *viewer) depart(now mono.Time) {
 	v.leaveBy = now.Add(drainLimit)
 	for i := range v.streams {
 		s := &v.streams[i]
-		after, live := s.frames.HandOver()
-		if live {
+		after, playing := s.frames.HandOver()
+		if playing {
 			s.video.Hint(uint32(after))
 		}
 		if s.sound != nil {

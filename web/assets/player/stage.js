@@ -46,7 +46,9 @@ export class Stage {
   resumePoint(name) {
     const cursor = this.pictures.get(name)?.cursor;
     if (cursor === undefined || !this.newest?.lines.some((line) => line.handover !== undefined)) return cursor;
-    return later(this.newest.line(name)?.handover ?? guessHandover(cursor), cursor);
+    const line = this.newest.line(name);
+    // A draining edge does not start a line that has yet to play.
+    return later(line?.handover ?? (line?.cursor === undefined ? line?.after : guessHandover(cursor)), cursor);
   }
 
   /** @param {Session} session one that has been started */
