@@ -30,6 +30,8 @@ type Fleet struct {
 	// Link lies between every two nodes, and ZoneLink replaces it between zones.
 	Link     *link.Settings `yaml:"link"`
 	ZoneLink *link.Settings `yaml:"zone_link"`
+	// ZonePairs replaces that in turn between two zones, which are named like "a-b".
+	ZonePairs map[string]*link.Settings `yaml:"zone_pairs"`
 	// Clocks shifts the wall clocks of the named nodes.
 	Clocks map[string]time.Duration `yaml:"clocks"`
 }
@@ -90,14 +92,25 @@ func (f Fleet) Zone(node string) string {
 }
 
 // HasLink reports whether the scenario describes the link between two nodes.
-func (f Fleet) HasLink(a, b string) bool {
-	return f.Link != nil || f.ZoneLink != nil && f.Zone(a) != f.Zone(b)
-}
+func (f Fleet) HasLink(a, b string) bool { return f.describedLink(a, b) != nil }
 
 // LinkBetween returns the link between two nodes while no fault is on it.
 func (f Fleet) LinkBetween(a, b string) link.Settings {
-	if f.ZoneLink != nil && f.Zone(a) != f.Zone(b) {
-		return *f.ZoneLink
+	return *cmp.Or(f.describedLink(a, b), &link.Settings{})
+}
+
+func (f Fleet) describedLink(a, b string) *link.Settings {
+	here, there := f.Zone(a), f.Zone(b)
+	if here == there {
+		return f.Link
 	}
-	return *cmp.Or(f.Link, &link.Settings{})
+	return cmp.Or(f.ZonePairs[here+"-"+there], f.ZonePairs[there+"-"+here], f.ZoneLink, f.Link)
+}
+
+// isZonePair reports whether text names two different zones of the fleet.
+func (f Fleet) isZonePair(text string) bool {
+	return slices.ContainsFunc(f.Zones, func(first string) bool {
+		second, found := strings.CutPrefix(text, first+"-")
+		return found && second != first && slices.Contains(f.Zones, second)
+	})
 }

@@ -33,3 +33,19 @@ func TestMachinesNeedTargetsThatAreKnownBeforehand(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAPairOfZonesHasItsOwnLink(t *testing.T) {
+	const fleet = "duration: 30s\nviewers: 10\nfleet: {edges: 4, zones: [a, b, c], zone_link: {delay: 9ms}, zone_pairs: "
+	s, err := Parse([]byte(fleet+"{b-a: {delay: 20ms}}}"), Overrides{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for edge, want := range map[string]string{"edge-2": "20ms", "edge-3": "9ms", "edge-4": "0s"} {
+		if got := s.Fleet.LinkBetween(edge, "origin-1").Delay.String(); got != want {
+			t.Errorf("%s is %s from origin-1, want %s", edge, got, want)
+		}
+	}
+	if _, err := Parse([]byte(fleet+"{a-d: {delay: 20ms}}}"), Overrides{}); err == nil {
+		t.Error("a zone that the fleet lacks was taken")
+	}
+}

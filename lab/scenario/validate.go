@@ -109,6 +109,13 @@ func (s *Scenario) validateFleet(at place) {
 		at.key("zone_link").report(f.ZoneLink.Validate())
 		at.key("zone_link").require(len(f.Zones) > 1, "zone_link needs two zones or more")
 	}
+	for pair, settings := range f.ZonePairs {
+		here := at.key("zone_pairs").key(pair)
+		here.require(f.isZonePair(pair), "%q is not two of the fleet's zones, joined by a hyphen", pair)
+		if settings != nil {
+			here.report(settings.Validate())
+		}
+	}
 	for node := range f.Clocks {
 		s.requireNode(at.key("clocks").key(node), node)
 	}

@@ -1,10 +1,16 @@
 about: >
   100 nodes in three zones, with six viewers to an edge. An edge dies, and then the zone that holds the
-  active origin falls silent. The delay between zones is the machines' own: see docs/scale.md.
+  active origin falls silent. The zones are 40, 110 and 150 ms apart by round trip.
 duration: 70s
 viewers: 552
 
-fleet: {origins: 2, relays: 6, edges: 92, seats: 16, zones: [a, b, c]}
+fleet:
+  origins: 2
+  relays: 6
+  edges: 92
+  seats: 16
+  zones: [a, b, c]
+  zone_pairs: {a-b: {delay: 20ms}, a-c: {delay: 55ms}, b-c: {delay: 75ms}}
 
 senders:
   - {stream: game, origin: origin-1, layers: [{rate: 64kbit}, {rate: 128kbit}, {rate: 256kbit}]}
