@@ -21,6 +21,9 @@ const (
 	ownMargin, ownMarginForMovers = 1.03, 1.4
 	// Beyond ownOccupancyForMovers it keeps only those for whom it finds nothing emptier.
 	ownOccupancyForMovers = 1.08
+	// window is how many offers a door has under way to one node before movers go elsewhere, even to its own
+	// fuller node. An empty edge thus gets as many as it answers promptly, whatever its processor.
+	window = 64
 	// trustReply is how long a node's reply is believed when the tree has nothing newer.
 	trustReply = 1500 * time.Millisecond
 	// justHeard is how long a node's own word spares it a poll. A crowd at a full fleet would otherwise poll without a pause.
@@ -92,8 +95,17 @@ func (l *ledger) heard(now mono.Time, name string, load signal.Load) {
 	l.update(now, name, func(e *entry) { e.load, e.heardAt, e.silent = load, now, false })
 }
 
-func (l *ledger) missed(now mono.Time, name string) {
-	l.update(now, name, func(e *entry) { e.silent = true })
+// missed notes a call that has had no answer, unless the node has answered another since the given time.
+func (l *ledger) missed(now mono.Time, name string, since mono.Time) {
+	l.update(now, name, func(e *entry) { e.silent = e.silent || e.heardAt <= since })
+}
+
+// heardSince reports whether the node has answered a call after the given time.
+func (l *ledger) heardSince(name string, since mono.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e := l.entries[name]
+	return e != nil && e.heardAt > since
 }
 
 // dueProbes returns the silent candidates that should be checked on now.
@@ -131,6 +143,7 @@ type prospect int
 
 const (
 	nearWithRoom prospect = iota
+	nearSwamped
 	nearUnknown
 	farWithRoom
 	farUnknown
@@ -226,6 +239,8 @@ func (l *ledger) assess(now mono.Time, candidate Candidate, moved bool) (prospec
 		return full, occupancy
 	case load.Doubted:
 		return doubted, occupancy
+	case candidate.Near && moved && known.offers >= window && !candidate.Own:
+		return nearSwamped, occupancy
 	case candidate.Near:
 		return nearWithRoom, occupancy
 	default:

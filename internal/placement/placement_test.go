@@ -395,3 +395,58 @@ func TestAFleetThatIsTooBusyIsNotAskedAgainAndAgain(t *testing.T) {
 		}
 	})
 }
+
+// queue has the model's edge take offers one at a time, and returns the way to make one.
+func (w *world) queue(each time.Duration) func(ctx context.Context, node string) (Reply, error) {
+	free := map[string]time.Time{}
+	return func(_ context.Context, node string) (reply Reply, err error) {
+		var done time.Time
+		w.with(node, func(e *edge) {
+			if e.asked++; e.own {
+				return
+			}
+			free[node] = time.Now().Add(max(time.Until(free[node]), 0) + each)
+			done = free[node]
+		})
+		time.Sleep(max(time.Until(done), 0))
+		w.with(node, func(e *edge) { e.load.Viewers++; reply.Load = e.load })
+		return reply, nil
+	}
+}
+
+// rush places so many movers at once, on edges that take a millisecond for each.
+func (w *world) rush(t *testing.T, movers int) {
+	t.Helper()
+	door, ask := w.door(), w.queue(time.Millisecond)
+	var all sync.WaitGroup
+	for range movers {
+		all.Go(func() {
+			if _, _, err := door.Place(context.Background(), Offer{Moved: true, Ask: ask, Undo: func(string, string) {}}); err != nil {
+				t.Errorf("a mover is refused: %v", err)
+			}
+		})
+		time.Sleep(50 * time.Microsecond)
+	}
+	all.Wait()
+}
+
+func TestAnEdgeThatWorksThroughItsQueueIsNotHedged(t *testing.T) {
+	simulate(t, 2, 5000, func(t *testing.T, w *world) {
+		const movers = 1600
+		w.rush(t, movers)
+		if asked := w.edges[0].asked + w.edges[1].asked; asked != movers {
+			t.Errorf("%d offers for %d movers", asked, movers)
+		}
+	})
+}
+
+func TestAnEmptyEdgeIsSentNoMoreMoversThanItAnswersPromptly(t *testing.T) {
+	simulate(t, 2, 5000, func(t *testing.T, w *world) {
+		w.edges[0].own, w.edges[0].load.Viewers = true, 5000
+		began := time.Now()
+		w.rush(t, 1200)
+		if took, sent := time.Since(began), w.edges[1].asked; took > 400*time.Millisecond || sent < window {
+			t.Errorf("the empty edge was sent %d movers, and the last waited until %v", sent, took)
+		}
+	})
+}

@@ -123,7 +123,7 @@ func (p *Pool) learn(node string, load signal.Load, err error) bool {
 		p.ledger.heard(mono.Now(), node, load)
 		return true
 	}
-	p.ledger.missed(mono.Now(), node)
+	p.ledger.missed(mono.Now(), node, mono.Now())
 	p.complain.Do(func() { p.config.Log.Warn("a node does not answer; others are used", "error", err) })
 	return false
 }

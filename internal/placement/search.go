@@ -77,8 +77,8 @@ func (s *search) run(ctx context.Context) (string, Reply, error) {
 
 // advance takes the next step, and reports whether there is anything left to wait for.
 func (s *search) advance(now mono.Time) bool {
-	if _, waiting := s.waiting[s.own]; waiting {
-		return true // the door's own node is slow only when it is busy, and asking another would add to that
+	if s.inQueue(now) {
+		return true
 	}
 	if prefer := s.offer.Prefer; prefer != "" && prefer != s.offer.Avoid && !s.asked[prefer] {
 		s.ask(now, prefer)
@@ -108,6 +108,16 @@ func (s *search) advance(now mono.Time) bool {
 	return true
 }
 
+// inQueue reports whether the offer is with a node that is only busy: the door's own, or one that answers others.
+func (s *search) inQueue(now mono.Time) bool {
+	for node, askedAt := range s.waiting {
+		if node == s.own || s.pool.ledger.heardSince(node, max(askedAt, now.Add(-s.hedgeAfter))) {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *search) choose(now mono.Time) (string, prospect) {
 	s.candidates = slices.DeleteFunc(s.candidates, func(c Candidate) bool { return s.asked[c.Name] || c.Name == s.offer.Avoid })
 	return s.pool.ledger.choose(now, s.candidates, s.offer)
@@ -131,7 +141,7 @@ func (s *search) ask(now mono.Time, node string) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), giveUpAfter)
 		defer cancel()
-		late := time.AfterFunc(s.hedgeAfter, func() { ledger.missed(mono.Now(), node) })
+		late := time.AfterFunc(s.hedgeAfter, func() { ledger.missed(mono.Now(), node, now) })
 		reply, err := s.offer.Ask(ctx, node)
 		late.Stop()
 		if s.pool.learn(node, reply.Load, err) {
