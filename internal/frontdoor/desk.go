@@ -101,8 +101,10 @@ func (d Desk) load(role fleet.Role) signal.Load {
 
 func (d Desk) watch(ctx context.Context, request signal.WatchRequest) (placement.Reply, error) {
 	return d.admit(ctx, fleet.Edge, func() (signal.Grant, error) {
-		if err := offers.pass(ctx); err != nil {
-			return signal.Grant{}, err
+		if ctx.Value(passed{}) == nil {
+			if err := offers.pass(ctx); err != nil {
+				return signal.Grant{}, err
+			}
 		}
 		return d.Edge.Watch(request)
 	})

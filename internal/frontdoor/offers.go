@@ -52,6 +52,9 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 
 // watch answers a WHEP offer.
 func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
+	if err := offers.pass(r.Context()); err != nil {
+		return err
+	}
 	broadcast := r.PathValue("broadcast")
 	query, malformed := url.ParseQuery(r.URL.RawQuery)
 	ticket, err := d.admitViewer(r, query)
@@ -68,16 +71,13 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if request.Offer, err = readOffer(w, r); err != nil {
 		return err
 	}
-	if err := offers.pass(r.Context()); err != nil {
-		return err
-	}
 	edge, reply, err := d.edges.Place(r.Context(), placement.Offer{
 		Prefer: d.known(query.Get("edge"), fleet.Edge),
 		Avoid:  ticket.Edge,
 		Doubt:  ticket.Before,
 		Moved:  request.Moved,
 		Ask: func(ctx context.Context, node string) (placement.Reply, error) {
-			return watchCall.Call(ctx, d.config.Calls, node, request)
+			return watchCall.Call(context.WithValue(ctx, passed{}, true), d.config.Calls, node, request)
 		},
 		Undo: d.abandon,
 	})

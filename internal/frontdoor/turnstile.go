@@ -28,16 +28,20 @@ type turnstile chan struct{}
 // offers is one for the process, as the scheduler is.
 var offers = make(turnstile, abreast)
 
+// passed marks the context of an offer that has been through this process's turnstile, and need not queue again.
+type passed struct{}
+
 // pass waits for the offer's turn. It refuses one that has waited too long, or whose client has gone.
 func (t turnstile) pass(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, longestQueue)
-	defer cancel()
+	limit := time.NewTimer(longestQueue)
+	defer limit.Stop()
 	select {
 	case t <- struct{}{}:
 		runtime.Gosched()
 		<-t
 		return nil
 	case <-ctx.Done():
-		return errBusy
+	case <-limit.C:
 	}
+	return errBusy
 }
