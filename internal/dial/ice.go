@@ -16,6 +16,8 @@ const (
 	// checkInterval paces checks until the handshake is done. Its own flights are too few
 	// to tell a burst of loss from a dead server within a second.
 	checkInterval = 100 * time.Millisecond
+	// answeredInterval follows an answer. In a rush thousands wait for their handshake, and each answer displaces media.
+	answeredInterval = 250 * time.Millisecond
 	// Once a first check is overdue, up to hurriedChecks follow faster, since a viewer gives up sooner still on a server that has never answered.
 	hurriedInterval, hurriedChecks = 30 * time.Millisecond, 16
 	// tcpDelay is UDP's head start: enough for a long round trip, or a few lost checks.
@@ -43,6 +45,7 @@ type agent struct {
 	secured  bool      // the handshake on the path is done
 	tcpAt    mono.Time // when TCP candidates join in
 	checked  mono.Time // when the last check left
+	answered mono.Time // when the last answer came
 	heard    mono.Time // when anything authentic last came
 	rtt      time.Duration
 
@@ -77,7 +80,7 @@ func (a *agent) due() mono.Time {
 		return a.checked.Add(hurriedInterval)
 	}
 	if !a.secured {
-		return a.checked.Add(checkInterval)
+		return max(a.checked.Add(checkInterval), a.answered.Add(answeredInterval))
 	}
 	return min(a.checked.Add(consentInterval), max(a.heard, a.checked).Add(quietInterval))
 }
@@ -137,7 +140,7 @@ func (a *agent) confirm(now mono.Time, from transport.Candidate, reply *stun.Mes
 	if i < 0 || stun.NewShortTermIntegrity(a.remote.Password).Check(reply) != nil {
 		return
 	}
-	a.heard, a.rtt = now, now.Sub(a.sent[i].at)
+	a.answered, a.heard, a.rtt = now, now, now.Sub(a.sent[i].at)
 	switch {
 	case !a.selected:
 		a.path, a.selected = from, true

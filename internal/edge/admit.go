@@ -70,7 +70,7 @@ func (e *Edge) closedTo(moved bool) error {
 // crowded reports whether so many handshakes wait that another could not be done in time.
 // A strained shard does 250 a second, and the viewers of a dead edge come all at once.
 func (e *Edge) crowded(moved bool) bool {
-	const newcomers, movers = 200, 350
+	const newcomers, movers = 200, 500
 	waiting := e.endpoint.Strain().Handshakes
 	return waiting >= movers || waiting >= newcomers && !moved
 }

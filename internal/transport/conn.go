@@ -90,6 +90,7 @@ func (c *Conn) startHandshake() {
 	})
 	c.guest.dtls, c.guest.patience = c.dtls, s.remote.Patience
 	if s.remote.Passive { // otherwise it starts when the peer's hello has its turn
+		c.Flush() // our hello must not overtake the answer to the check
 		c.dtls.start()
 	}
 }

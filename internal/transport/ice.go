@@ -101,7 +101,6 @@ func (c *Conn) checked(now mono.Time, r route, nominated bool) {
 	}
 	c.heardOn(now, r.path)
 	if c.dtls == nil {
-		c.Flush() // our ClientHello must not overtake the answer to the check
 		c.startHandshake()
 	}
 }

@@ -22,6 +22,7 @@ const (
 	// A pass reads and ticks only so much, so that neither starves the other.
 	batchesPerPass = 4
 	ticksPerPass   = 32
+	longestTicks   = 10 * time.Millisecond
 
 	// maxMail bounds the packets waiting to be handed from one goroutine to another.
 	maxMail = 8192
@@ -59,7 +60,7 @@ func (s *shard) run() {
 		start := mono.Now()
 		s.openMail(start)
 		unread := s.read()
-		now := s.tick()
+		now := s.tick(start)
 		s.flush()
 		s.meter.worked(start, now)
 		s.throttle.publish(now, s.agenda.next())
@@ -107,11 +108,13 @@ func (s *shard) receive(now mono.Time, from path, datagram []byte) {
 	}
 }
 
-// tick serves the sessions that are due, and returns the time afterwards.
-func (s *shard) tick() mono.Time {
+// tick serves the sessions that are due, and returns the time afterwards. It may take twice as long as the pass has
+// so far: a viewer who hears nothing sends checks, and a shard that only answered those would never be heard again.
+func (s *shard) tick(passBegan mono.Time) mono.Time {
 	now := mono.Now()
+	fairEnd := now.Add(min(2*now.Sub(passBegan), longestTicks))
 	s.throttle.advance(now, s.agenda.len())
-	for range ticksPerPass {
+	for ticks := 0; ticks < ticksPerPass || now < fairEnd; ticks++ {
 		due := s.agenda.next()
 		if due > now || !s.throttle.open(now) {
 			break
