@@ -5,15 +5,10 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"spillway.example/spillway/internal/node"
 )
-
-// garbagePercent is how far the heap may grow between collections. Go's 100 doubles what each
-// viewer holds, to save collections that are rare anyway: sending makes no garbage.
-const garbagePercent = 50
 
 type nodeCommand struct {
 	node.Config
@@ -22,9 +17,6 @@ type nodeCommand struct {
 
 func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger) error {
 	signal.Ignore(syscall.SIGPIPE) // the event must outlive whatever reads the log
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(garbagePercent)
-	}
 	ring, err := c.ring()
 	if err != nil {
 		return err
@@ -34,6 +26,9 @@ func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	defer running.Close()
+	if os.Getenv("GOGC") == "" {
+		go steerCollector(ctx, running.Sessions)
+	}
 	select {
 	case err := <-running.Failed():
 		return err

@@ -120,6 +120,14 @@ func (n *Node) serve() error {
 // Failed yields the error of a listener that has stopped by itself.
 func (n *Node) Failed() <-chan error { return n.failed }
 
+// Sessions returns how many viewers and senders the node holds, those still connecting included.
+func (n *Node) Sessions() int {
+	if n.endpoint == nil {
+		return 0
+	}
+	return n.endpoint.Stats().Sessions
+}
+
 func (n *Node) onClose(closer func()) { n.closers = append(n.closers, closer) }
 
 // Close stops the node. Drain it first to spare its clients.

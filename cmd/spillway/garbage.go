@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"runtime/debug"
+	"slices"
+	"time"
+)
+
+const (
+	// garbagePercent is how far the heap may grow between collections. Go's 100 doubles what each
+	// viewer holds, to save collections that are rare anyway: sending makes no garbage.
+	garbagePercent = 50
+	// Joins do, and in a rush the collector would run without a pause and take a fifth of the time.
+	// So the heap may grow by rushPercent until the rush is over.
+	rushPercent = 300
+
+	// A rush is rushSessions more than half a second before. Their handshakes are done within rushLasts.
+	lookEvery, rushLooks = 50 * time.Millisecond, 10
+	rushSessions         = 300
+	rushLasts            = 3 * time.Second
+)
+
+// rushWatch tells a rush from the number of sessions, read every lookEvery.
+type rushWatch struct {
+	counts [rushLooks]int // a ring of the latest
+	looks  int
+	left   time.Duration
+}
+
+// percent takes the next reading, and returns how far the heap may grow.
+func (w *rushWatch) percent(sessions int) int {
+	if w.left -= lookEvery; sessions-slices.Min(w.counts[:]) >= rushSessions {
+		w.left = rushLasts
+	}
+	w.counts[w.looks%rushLooks], w.looks = sessions, w.looks+1
+	if w.left > 0 {
+		return rushPercent
+	}
+	return garbagePercent
+}
+
+// steerCollector sets the collector's pace until the context ends.
+func steerCollector(ctx context.Context, sessions func() int) {
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	var watch rushWatch
+	for set := 0; ; {
+		if percent := watch.percent(sessions()); percent != set {
+			set = percent
+			debug.SetGCPercent(percent)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
