@@ -36,22 +36,26 @@ type detector struct {
 // window sums up the trains of one windowSpan.
 type window struct {
 	since         mono.Time
-	packets, lost int32
+	packets, lost int32         // of those reported on: a link that loses much loses its feedback too
 	struck        int32         // packets in trains with a loss
-	bytes         int           // not known to be lost
+	bytes         int           // of all
 	heard         int           // trains of which something arrived
 	queue         time.Duration // the shortest wait of those
 }
+
+// loss returns the share of packets lost. The window must have heard of a train.
+func (w *window) loss() float64 { return float64(w.lost) / float64(w.packets) }
 
 // observe takes a train's fate and how long it was queued. If that shows
 // congestion, it also returns the rate that the link delivered meanwhile.
 // While wary, one lossy window is enough.
 func (d *detector) observe(t *fate, queue time.Duration, wary bool) (cause, float64) {
 	w := &d.window
-	w.packets += t.packets
+	known := t.received + t.lost
+	w.packets += known
 	w.lost += t.lost
-	w.struck += min(t.lost, 1) * t.packets
-	w.bytes += t.share(t.packets - t.lost)
+	w.struck += min(t.lost, 1) * known
+	w.bytes += int(t.bytes)
 	if t.received == 0 {
 		return uncongested, 0
 	}
@@ -62,7 +66,7 @@ func (d *detector) observe(t *fate, queue time.Duration, wary bool) (cause, floa
 		return uncongested, 0
 	}
 	verdict := d.judge(w, wary)
-	delivered := rateOf(w.bytes, max(t.latest-d.endedAt, windowSpan/2))
+	delivered := rateOf(w.bytes, max(t.latest-d.endedAt, windowSpan/2)) * (1 - w.loss())
 	better := max(delivered, d.delivered)
 	d.queue, d.delivered, d.endedAt = w.queue, delivered, t.latest
 	*w = window{since: t.sentAt}
@@ -71,7 +75,7 @@ func (d *detector) observe(t *fate, queue time.Duration, wary bool) (cause, floa
 
 func (d *detector) judge(w *window, wary bool) cause {
 	d.lossy++
-	if 2*w.struck < w.packets || float64(w.lost) < lossyShare*float64(w.packets) {
+	if 2*w.struck < w.packets || w.loss() < lossyShare {
 		d.lossy = 0
 	}
 	if w.queue < longQueue {

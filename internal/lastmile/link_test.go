@@ -295,3 +295,12 @@ func TestAnEdgeThatComesBackLateStillFillsANarrowLink(t *testing.T) {
 		t.Errorf("sent %.0f bit/s at a pace of %.0f", got, openingRate)
 	}
 }
+
+func TestALinkThatLosesItsFeedbackTooIsSoonOnTheLowestLayer(t *testing.T) {
+	lossy := steady(gameOnly, fast).with(func(t *trial) { t.changes = map[time.Duration]path{5 * second: fast.losing(0.45, 1)} })
+	eachRunOf(t, namedTrial{"45% loss", lossy}, 10, func(t *testing.T, o outcome) {
+		if layer := o.chosenAt(10 * second); layer != 0 {
+			t.Errorf("after 5 s of loss it is on layer %d", layer)
+		}
+	})
+}
