@@ -113,16 +113,38 @@ func (c *Cursor) Rewind() bool {
 	return true
 }
 
-// SkipStale gives up the rest of a group if a viewer that had caught up is kept waiting
-// for longer than maxLag. Its picture then stands still until the next keyframe, so that must not be far off.
+// Waited returns how long a viewer that had caught up has been kept waiting for its next frame.
+func (c *Cursor) Waited(now mono.Time) time.Duration {
+	if c.track == nil || !c.caughtUp {
+		return 0
+	}
+	if f := c.track.at(c.next); f != nil {
+		return now.Sub(f.arrived)
+	}
+	return 0
+}
+
+// SkipStale gives up the rest of a group if the wait for it has been longer than maxLag.
+// It passes over other layers' stale keyframes too, each of which would show one late picture.
 func (c *Cursor) SkipStale(now mono.Time) {
-	if c.track == nil || !c.caughtUp || c.track.untilKeyframe() > longestSkip {
+	if c.Waited(now) <= maxLag.Duration() || !c.canSkip() {
 		return
 	}
-	if f := c.track.at(c.next); f != nil && !f.Key && now.Sub(f.arrived) > maxLag.Duration() {
-		c.track = nil
+	if f := c.track.at(c.next); f != nil && !f.Key {
+		c.track, c.position = nil, max(f.Position, c.track.newest.Load().Position-maxLag)
 	}
 }
+
+// Stale reports whether a frame that was taken earlier is by now better given up than completed.
+func (c *Cursor) Stale(f *media.Frame) bool {
+	if f.Key || c.track == nil {
+		return !f.Key // its group has been given up
+	}
+	return c.track.newest.Load().Position-f.Position >= maxLag && c.canSkip()
+}
+
+// canSkip reports whether the picture was live, and would not stand still for too long until the next keyframe.
+func (c *Cursor) canSkip() bool { return c.caughtUp && c.track.untilKeyframe() <= longestSkip }
 
 // Next takes the frame that is due, if any, and returns it with the position to stamp it with.
 func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {

@@ -442,3 +442,19 @@ func TestAPauseDoesNotLowerALayersRate(t *testing.T) {
 		t.Errorf("%d bit/s before a pause of 5 s, and %d after", before, layer.Rate())
 	}
 }
+
+func TestAViewerThatSkipsIsNotSentAnotherLayersStaleKeyframe(t *testing.T) {
+	s := newShow(t, &layerPlan{slot: 0, period: 100, at: 12}, &layerPlan{slot: 1, period: 100})
+	s.run(101)
+	w := s.join(nil)
+	w.aim(1)
+	s.run(9, w)
+	s.run(int(maxLag.Duration()/frameTime) + 10)
+	had := len(w.frames)
+	w.SkipStale(s.now)
+	if s.run(1, w); len(w.frames) != had {
+		t.Errorf("at frame %d it was sent frame %d", s.frame, instant(w.frames[had]))
+	}
+	s.run(60, w)
+	w.requireLive(1)
+}

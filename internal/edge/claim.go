@@ -44,6 +44,11 @@ func (c *claim) home() (shard int, connected bool) {
 
 func (c *claim) lowered() int { return int(c.steps.Load()) }
 
+// protected reports whether the viewer has settled, and is to keep its layers.
+func (c *claim) protected(now mono.Time) bool {
+	return c.lowered() == 0 && now.Sub(c.came) >= settledAfter
+}
+
 func (c *claim) rate(steps int) float64 { return float64(c.rates[steps].Load()) }
 
 // state tells the governor what the viewer takes and would take. The budget is its link's, or zero if that is not known yet.

@@ -28,6 +28,7 @@ type governor struct {
 	claims  []claims // scratch, by shard
 
 	tick atomic.Int64
+	late atomic.Bool
 	door atomic.Pointer[door]
 }
 
@@ -74,12 +75,13 @@ func (g *governor) update(now mono.Time, viewers *roster, stats func(shard int) 
 			d.room, d.limit = v.room, v.limit
 		}
 		d.lowered, d.most = d.lowered+v.lowered, d.most+float64(len(own))
-		d.behind, d.hopeless = d.behind || v.behind, d.hopeless || v.hopeless
+		d.behind, d.easing, d.hopeless = d.behind || v.behind, d.easing || v.easing, d.hopeless || v.hopeless
 		clear(own)
 		g.claims[shard] = own[:0]
 	}
 	d.most += d.room * float64(len(g.rations)) // the kernel deals viewers out evenly, so the fullest shard decides
 	g.door.Store(&d)
+	g.late.Store(d.behind)
 	tick := tickScale * time.Duration(math.Sqrt(float64(viewers.len()/len(g.rations))))
 	g.tick.Store(int64(min(max(tick, shortestTick), longestTick)))
 }
@@ -89,7 +91,7 @@ func (g *governor) interval() time.Duration { return time.Duration(g.tick.Load()
 func (g *governor) lowering() bool { return g.door.Load().lowered > 0 }
 
 // behind reports whether viewers are better off skipping what they are late for. Unlike a change of layer, that saves work at once.
-func (g *governor) behind() bool { return g.door.Load().behind }
+func (g *governor) behind() bool { return g.late.Load() }
 
 // refusal returns why a viewer may not join so many others, or nil.
 func (g *governor) refusal(moved bool, others int) *signal.Refusal {

@@ -55,8 +55,12 @@ type ration struct {
 	bitrate float64 // the most that the shard sends; zero if there is no limit
 
 	// Smoothed as the shard's lag is, so that they tell of the same second.
-	viewers, sent, haste, wire float64
-	bytes                      uint64
+	viewers, sent, haste float64
+
+	// The rates on the wire and of the layers, smoothed over two groups of pictures.
+	// Over less, the door would open and layers would rise between one keyframe and the next.
+	wire, payload float64
+	bytes         uint64
 
 	carried   float64 // the best of the latest budgets, with its seats
 	carriedAt mono.Time
@@ -84,6 +88,7 @@ type verdict struct {
 	lowered  int
 	room     float64 // for newcomers; it may be infinite
 	behind   bool    // it is later than it aims to be
+	easing   bool    // its load is about to fall, as viewers catch up or reach the layers that they have been lowered to
 	hopeless bool    // there is none for moved viewers either
 	limit    *signal.Refusal
 }
@@ -104,10 +109,16 @@ func (r *ration) draw(now mono.Time, all claims, stats transport.Stats) verdict 
 	if !b.strained || spare >= 0 || surging {
 		r.hopeful = now
 	}
-	return verdict{
+	v := verdict{
 		lowered: all.publish(), room: r.room(now, b, all), limit: b.limit,
-		behind: stats.Lag > aimedLag, hopeless: now.Sub(r.hopeful) > hopelessAfter,
+		behind:   stats.Lag > aimedLag || stats.Overflowing,
+		easing:   b.rate-spare < (1-leastShed)*(r.sent+r.haste),
+		hopeless: now.Sub(r.hopeful) > hopelessAfter,
 	}
+	if stats.Held > heldLimit && b.limit == errBitrate {
+		v.room = 0 // whatever will fit later, a newcomer's catching up does not fit now
+	}
+	return v
 }
 
 // room returns how many newcomers fit without any cost to settled viewers.
@@ -142,7 +153,8 @@ func (r *ration) measure(all claims, stats transport.Stats) {
 	}
 	r.sent += (sent - r.sent) * weight
 	r.viewers += (float64(len(all)) - r.viewers) / 4
-	r.wire += (float64(stats.Charged-r.bytes)*8/governEvery.Seconds() - r.wire) / 4
+	r.wire += (float64(stats.Charged-r.bytes)*8/governEvery.Seconds() - r.wire) / 16
+	r.payload += (sent + haste - r.payload) / 16
 	r.bytes, r.bitrate = stats.Charged, float64(stats.Limit)
 }
 
@@ -150,7 +162,8 @@ func (r *ration) measure(all claims, stats transport.Stats) {
 func (r *ration) budget(viewers int, strain transport.Strain) budget {
 	b := budget{rate: math.Inf(1), perSeat: seatCost, margin: startCost, strained: strain.Lag > strainedLag, limit: errProcessor}
 	b.ample = strain.Lag < easyLag && strain.Busy < easyBusy
-	if !b.ample || strain.Busy > idleBusy {
+	// A shard that is late and yet idle is waiting for its link.
+	if strain.Busy > idleBusy || !b.ample && r.bitrate == 0 {
 		// The time between visits grows about as the fourth power of the load (journal/shedding.md).
 		growth := math.Pow(float64(longestTick+aimedLag)/float64(longestTick+strain.Lag), 0.25)
 		if !b.strained {
@@ -158,9 +171,9 @@ func (r *ration) budget(viewers int, strain transport.Strain) budget {
 		}
 		b.rate = (r.sent+seatCost*r.viewers)*growth - seatCost*float64(viewers)
 	}
-	overhead := min(max(r.wire/max(r.sent+r.haste, 1), leastOverhead), mostOverhead)
+	overhead := min(max(r.wire/max(r.payload, 1), leastOverhead), mostOverhead)
 	if most := aimedShare * r.bitrate / overhead; r.bitrate > 0 && most < b.rate {
-		return budget{rate: most, margin: 1, strained: b.strained || r.wire > strainedShare*r.bitrate, limit: errBitrate}
+		return budget{rate: most, margin: 1, strained: b.strained || r.sent*overhead > strainedShare*r.bitrate, limit: errBitrate}
 	}
 	return b
 }

@@ -139,3 +139,24 @@ func TestJoinersWhoCatchUpDoNotCloseTheDoorOfALinkWithRoom(t *testing.T) {
 		t.Errorf("with half of the link taken for good, a newcomer is told %v", refusal)
 	}
 }
+
+func TestAWaitForTheLinkIsNotPutDownToTheProcessor(t *testing.T) {
+	m := newModel(10_000, 200e6)
+	m.run(20*time.Second, 40)
+	m.stats.Lag, m.stats.Held = direLag, 2*heldLimit
+	m.update(m.now, &m.viewers, func(int) transport.Stats { return m.stats })
+	if refusal := m.refusal(false, m.viewers.len()); refusal == nil || refusal.Limit != signal.Bitrate {
+		t.Errorf("a newcomer is told %v", refusal)
+	}
+}
+
+func TestTheDoorIsShutWhileTheLinkIsJammed(t *testing.T) {
+	m := newModel(10_000, 1e9)
+	m.run(5*time.Second, 8)
+	for _, held := range []time.Duration{2 * heldLimit, 0} {
+		m.stats.Held = held
+		if m.run(governEvery, 0); (m.refusal(false, m.viewers.len()) != nil) != (held > 0) || m.refusal(true, 0) != nil {
+			t.Errorf("with visits held for %v, a newcomer is told %v", held, m.refusal(false, m.viewers.len()))
+		}
+	}
+}

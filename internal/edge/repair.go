@@ -6,6 +6,7 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
 )
 
@@ -21,6 +22,9 @@ const (
 	repairEarned repairBudget = 35
 	firstRepairs              = 64 * repairCost
 	mostRepairs               = 512 * repairCost // two thirds of a second at 7 Mbit/s
+	// keyOverdraft is what a viewer may owe for each further packet of a keyframe:
+	// enough for half of all to be lost, and each asked for twice.
+	keyOverdraft = 3 * repairCost
 	// When a shard's own path overflows, all its viewers would spend their savings at once, and on a thin stream
 	// those are many seconds of media. So while its repairs are mostShardDebt ahead of its earnings, a viewer
 	// who asks keeps only leanRepairs of its savings. What it earns stays its own, whatever others spend.
@@ -38,10 +42,10 @@ func (v *viewer) repair(now mono.Time, s *stream, nacks []byte) {
 		v.repairs = min(v.repairs, leanRepairs)
 	}
 	repaired, batch, limit := 0, &v.shard.batch, v.link.RepairAllowance(now)
-	for ; len(nacks) >= nackSize && v.repairs >= repairCost; nacks = nacks[nackSize:] {
+	for ; len(nacks) >= nackSize && batch.Bytes() < limit; nacks = nacks[nackSize:] {
 		pair := rtcp.NackPair{PacketID: binary.BigEndian.Uint16(nacks), LostPackets: rtcp.PacketBitmap(binary.BigEndian.Uint16(nacks[2:]))}
 		for seq := range pair.Range {
-			if v.repairs >= repairCost && batch.Bytes() < limit && batch.Repair(&s.video, seq) {
+			if f := v.repairable(s, seq); f != nil && v.repairs.affords(f) && batch.Bytes() < limit && batch.Repair(&s.video, seq) {
 				v.repairs -= repairCost
 				v.shard.repairDebt -= repairCost
 				repaired++
@@ -49,6 +53,25 @@ func (v *viewer) repair(now mono.Time, s *stream, nacks []byte) {
 		}
 	}
 	v.shard.repairs.Add(uint64(repaired))
+}
+
+// affords reports whether the budget has a repair for a frame. At heavy loss it has
+// too little for every frame, and the others are no use without their keyframe.
+func (b repairBudget) affords(f *media.Frame) bool {
+	if f.Key {
+		b += keyOverdraft * repairBudget(len(f.Payloads)-1)
+	}
+	return b >= repairCost
+}
+
+// repairable returns the frame of a packet, or nil if that is no longer to be repaired. While the edge
+// is behind, a stale frame is given up here just as it would be if it were yet to be sent.
+func (v *viewer) repairable(s *stream, seq uint16) *media.Frame {
+	f := s.video.FrameOf(seq)
+	if f != nil && v.edge.governor.behind() && s.frames.Stale(f) {
+		return nil
+	}
+	return f
 }
 
 // probeTail sends an idle line's last packet again, if the viewer acknowledges
@@ -59,7 +82,8 @@ func (v *viewer) probeTail(now mono.Time, s *stream) {
 		return
 	}
 	s.probeAt = now.Add(tailWait)
-	if seq, number := s.video.Tail(); number != 0 && v.link.Unconfirmed(number) && v.shard.batch.Repair(&s.video, seq) {
+	seq, number := s.video.Tail()
+	if number != 0 && v.link.Unconfirmed(number) && v.repairable(s, seq) != nil && v.shard.batch.Repair(&s.video, seq) {
 		v.shard.repairs.Add(1)
 	}
 }

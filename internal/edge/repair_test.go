@@ -1,7 +1,9 @@
 package edge
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/pion/rtcp"
 
@@ -30,8 +32,12 @@ func savers(count int) []*viewer {
 
 // askFor has a viewer ask for its packet so many times, and returns how often it was sent.
 func askFor(v *viewer, times int) int {
+	return askForPacket(v, v.streams[0].video.OpeningPacket(), times)
+}
+
+func askForPacket(v *viewer, seq uint16, times int) int {
 	s, before := &v.streams[0], v.shard.repairs.Load()
-	nack := rtcp.TransportLayerNack{Nacks: []rtcp.NackPair{{PacketID: s.video.OpeningPacket()}}}
+	nack := rtcp.TransportLayerNack{Nacks: []rtcp.NackPair{{PacketID: seq}}}
 	for range times {
 		v.repair(mono.Start, s, testkit.Must(nack.Marshal())[feedbackAt:])
 		v.send(mono.Start, new(nowhere))
@@ -56,5 +62,44 @@ func TestACrowdCannotSpendItsSavingsAtOnce(t *testing.T) {
 	}
 	if repaired > 200*10 {
 		t.Errorf("200 viewers got %d repairs", repaired)
+	}
+}
+
+// lateViewer has been sent a keyframe of ten packets and a second of other frames, of one packet each.
+func lateViewer() (v *viewer, key uint16) {
+	e := new(Edge)
+	e.Begin(game)
+	v = newViewer(e, request("", "game"), trialOffer)
+	v.shard, v.link = new(shardState), lastmile.NewLink(mono.Start, 1, true)
+	payloads := slices.Repeat([][]byte{{1}}, 10)
+	for n := range 11 {
+		now := mono.Start.Add(time.Duration(n) * 100 * time.Millisecond)
+		e.Frame(now, game, &media.Frame{Codec: media.VP8, Key: n == 0, Position: 1 + media.Position(n)*media.Second/10, Payloads: payloads})
+		v.gather(now)
+		v.send(now, new(nowhere))
+		payloads = payloads[:1]
+	}
+	return v, v.streams[0].video.OpeningPacket()
+}
+
+func TestAKeyframeIsRepairedWhenOtherFramesHaveSpentTheBudget(t *testing.T) {
+	v, key := lateViewer()
+	if deltas := askForPacket(v, key+19, 1000); deltas > 100 {
+		t.Errorf("another frame was repaired %d times", deltas)
+	}
+	if repaired := askForPacket(v, key, 1000); repaired < 10 || repaired > 30 {
+		t.Errorf("a keyframe of 10 packets then got %d repairs", repaired)
+	}
+}
+
+func TestAnEdgeThatIsBehindRepairsNoStaleFrameButAKeyframe(t *testing.T) {
+	v, key := lateViewer()
+	stale, fresh := key+10, key+15
+	if askForPacket(v, stale, 1) != 1 {
+		t.Error("an edge that keeps up did not repair a frame of 0.9 s ago")
+	}
+	v.edge.governor.late.Store(true)
+	if got := [...]int{askForPacket(v, key, 1), askForPacket(v, stale, 1), askForPacket(v, fresh, 1)}; got != [...]int{1, 0, 1} {
+		t.Errorf("the keyframe, a frame of 0.9 s ago and one of 0.4 s ago got %v repairs", got)
 	}
 }

@@ -35,8 +35,8 @@ type shedder struct {
 	rest int // looks until the next shedding may be
 }
 
-// look takes the port's pace, and returns how many viewers must go.
-func (s *shedder) look(pace transport.Pace, viewers int) (shed int) {
+// look takes the port's pace and whether the load is about to ease by itself, and returns how many viewers must go.
+func (s *shedder) look(pace transport.Pace, viewers int, easing bool) (shed int) {
 	held, sent := pace.Held, float64(8*(pace.Charged-s.last.Charged))/governEvery.Seconds()
 	if s.cut--; float64(pace.Limit) < saturated*float64(s.last.Limit) {
 		s.cut = heldLooks
@@ -52,7 +52,7 @@ func (s *shedder) look(pace transport.Pace, viewers int) (shed int) {
 	}
 	most := float64(s.most.Load())
 	switch {
-	case s.rest <= 0 && (s.late >= heldLooks || s.late >= heldLooksAfterCut && s.cut > 0):
+	case s.rest <= 0 && s.late >= s.patience(easing):
 		shed = int(min(max(1-float64(heldLimit)/float64(held), leastShed), mostShed) * float64(viewers))
 		most, s.rest = float64(viewers-shed), groupLooks
 	case s.calm < groupLooks:
@@ -65,6 +65,17 @@ func (s *shedder) look(pace transport.Pace, viewers int) (shed int) {
 	return shed
 }
 
+// patience returns how many late looks in a row it takes to send viewers away.
+func (s *shedder) patience(easing bool) int {
+	switch {
+	case s.cut > 0:
+		return heldLooksAfterCut
+	case easing:
+		return heldLooks + groupLooks
+	}
+	return heldLooks
+}
+
 func (s *shedder) refuses(viewers int) bool {
 	most := int(s.most.Load())
 	return most > 0 && viewers >= most
@@ -72,7 +83,7 @@ func (s *shedder) refuses(viewers int) bool {
 
 // shed closes the newest viewers that are too many. They ask again at once, and find another edge or the reason.
 func (e *Edge) shed(pace transport.Pace) {
-	if count := e.shedder.look(pace, e.roster.len()); count > 0 {
+	if count := e.shedder.look(pace, e.roster.len(), e.governor.door.Load().easing); count > 0 {
 		viewers := e.roster.all()
 		for _, v := range viewers[max(len(viewers)-count, 0):] {
 			v.session.Close()

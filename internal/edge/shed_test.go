@@ -11,7 +11,7 @@ func TestAKeyframesBacklogShedsNobody(t *testing.T) {
 	var s shedder
 	for look := range 100 {
 		held := time.Duration(max(400-50*(look%8), 0)) * time.Millisecond // it drains between keyframes
-		if shed := s.look(transport.Pace{Held: held}, 1000); shed != 0 || s.refuses(1000) {
+		if shed := s.look(transport.Pace{Held: held}, 1000, false); shed != 0 || s.refuses(1000) {
 			t.Fatalf("look %d sent %d viewers away, or closed the door", look, shed)
 		}
 	}
@@ -25,7 +25,7 @@ func TestAPathThatIsTooSlowKeepsThoseWhoFitAndNoMore(t *testing.T) {
 		if viewers > fit {
 			held = 250 * time.Millisecond * time.Duration(viewers) / time.Duration(fit)
 		}
-		viewers -= s.look(transport.Pace{Held: held}, viewers)
+		viewers -= s.look(transport.Pace{Held: held}, viewers, false)
 		least = min(least, viewers)
 		for viewers < 1000 && !s.refuses(viewers) { // those who were sent away keep asking
 			viewers++
@@ -55,8 +55,19 @@ func TestAWaitForTheProcessorShedsNobody(t *testing.T) {
 	var s shedder
 	pace := transport.Pace{Limit: 800e6, Held: time.Second}
 	for range 100 {
-		if pace.Charged += uint64(400e6 / 8 * governEvery.Seconds()); s.look(pace, 1000) != 0 {
+		if pace.Charged += uint64(400e6 / 8 * governEvery.Seconds()); s.look(pace, 1000, false) != 0 {
 			t.Fatal("viewers were sent away with half of the path unused")
 		}
+	}
+}
+
+func TestALoadThatIsEasingHasAGroupOfPicturesToDoSo(t *testing.T) {
+	var s shedder
+	looks := 1
+	for s.look(transport.Pace{Held: 2 * heldLimit}, 1000, true) == 0 && looks < 100 {
+		looks++
+	}
+	if waited := time.Duration(looks) * governEvery; waited < 3*time.Second || waited > 4*time.Second {
+		t.Errorf("viewers were sent away after %v", waited)
 	}
 }

@@ -28,6 +28,8 @@ const (
 	unansweredLimit   = 7 * time.Second
 	// If no viewer at all answers, the fault is the edge's, and it waits only this long.
 	unansweredDoubt = 500 * time.Millisecond
+	// slipAfter is a backlog that the next visit, if it is on time, can still make up.
+	slipAfter = 100 * time.Millisecond
 	// regularFeedback is how many acknowledgements show that a viewer sends them as a rule.
 	regularFeedback = 3
 )
@@ -156,14 +158,33 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	}
 	v.report(now, conn)
 	interval := v.link.Interval(tick)
-	switch {
-	case v.link.Narrow():
-	case interval < tick:
-		conn.SetUrgency(transport.Soon)
-	default:
-		conn.SetUrgency(transport.Routine)
-	}
+	conn.SetUrgency(v.urgency(now, interval < tick))
 	return now.Add(interval)
+}
+
+// urgency returns that of the next visit, given whether the pacer has held something back.
+func (v *viewer) urgency(now mono.Time, paced bool) transport.Urgency {
+	switch {
+	case v.link.Narrow(), v.slipping(now):
+		return transport.Prompt
+	case paced:
+		return transport.Soon
+	}
+	return transport.Routine
+}
+
+// slipping reports whether the edge is behind with a viewer that it means to keep whole.
+// That one goes first, so that it is the newest who run out of time and skip.
+func (v *viewer) slipping(now mono.Time) bool {
+	if !v.edge.governor.behind() || !v.claim.protected(now) {
+		return false
+	}
+	for i := range v.streams {
+		if v.streams[i].frames.Waited(now) > slipAfter {
+			return true
+		}
+	}
+	return false
 }
 
 // ignoredFor returns how long a viewer that acknowledges media has failed to.

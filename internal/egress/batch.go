@@ -56,11 +56,7 @@ func (b *Batch) Take(l *Line, limit int) {
 
 // Repair gathers a packet that the viewer asks for again, and reports whether the line still has it.
 func (b *Batch) Repair(l *Line, wire uint16) bool {
-	seq := l.seq.Nearest(wire)
-	if l.history == nil || seq >= l.seq {
-		return false
-	}
-	f := l.history.find(seq)
+	f, seq := l.recall(wire)
 	if f == nil {
 		return false
 	}

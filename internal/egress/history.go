@@ -1,6 +1,10 @@
 package egress
 
-import "spillway.example/spillway/internal/repair"
+import (
+	"sort"
+
+	"spillway.example/spillway/internal/repair"
+)
 
 // historyFrames covers two seconds at 60 frames a second. A later repair is of no use to a live viewer.
 const historyFrames = 128
@@ -16,16 +20,13 @@ func (h *history) add(f sentFrame) {
 	h.count++
 }
 
-// find returns the frame that a packet was part of, or nil. Most requests are for the newest few.
+// find returns the frame that a packet was part of, or nil. A request that is
+// refused costs its viewer no budget, so the search must be short for any packet.
 func (h *history) find(seq repair.Seq) *sentFrame {
-	kept := min(h.count, historyFrames)
-	// A request that finds nothing costs its viewer no budget, so it must cost no search.
-	if kept == 0 || seq < h.frames[(h.count-kept)%historyFrames].first {
-		return nil
+	kept := int(min(h.count, historyFrames))
+	newest := func(back int) *sentFrame { return &h.frames[(h.count-1-uint(back))%historyFrames] }
+	if back := sort.Search(kept, func(back int) bool { return newest(back).first <= seq }); back < kept {
+		return newest(back)
 	}
-	for number := h.count - 1; ; number-- {
-		if f := &h.frames[number%historyFrames]; f.first <= seq {
-			return f
-		}
-	}
+	return nil
 }

@@ -109,6 +109,22 @@ func (l *Line) Begin(f *media.Frame, stamp media.Position) {
 	}
 }
 
+// FrameOf returns the frame of a packet that the line can still repair, or nil.
+func (l *Line) FrameOf(wire uint16) *media.Frame {
+	if f, _ := l.recall(wire); f != nil {
+		return f.Frame
+	}
+	return nil
+}
+
+func (l *Line) recall(wire uint16) (*sentFrame, repair.Seq) {
+	seq := l.seq.Nearest(wire)
+	if l.history == nil || seq >= l.seq {
+		return nil, seq
+	}
+	return l.history.find(seq), seq
+}
+
 // OpeningPacket returns the first packet of the latest keyframe.
 func (l *Line) OpeningPacket() uint16 { return uint16(l.key) }
 

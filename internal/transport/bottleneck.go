@@ -90,16 +90,18 @@ func (b *bottleneck) enter(number int64, part slot, had, has int) share {
 	if has > 0 {
 		portion = float64(has) / float64(b.peers)
 	}
+	own := share{bitrate: portion * b.bitrate(), capacity: portion * b.stated, dropping: b.dropping()}
 	if b.sure {
-		return share{portion * b.bitrate(), portion * b.bitrate()}
+		own.capacity = own.bitrate
 	}
-	return share{portion * b.bitrate(), portion * b.stated}
+	return own
 }
 
 // share is a shard's part of the path, in bit/s. Zero is no limit.
 type share struct {
 	bitrate  float64 // at which it sends
 	capacity float64 // what its viewers must fit into; a limit that only flattens bursts says nothing of that
+	dropping bool    // the path has lately overflowed
 }
 
 // bitrate returns the lower of the stated and the learnt limit, or zero.
@@ -109,6 +111,9 @@ func (b *bottleneck) bitrate() float64 {
 	}
 	return b.stated
 }
+
+// dropping reports whether the path has overflowed lately.
+func (b *bottleneck) dropping() bool { return b.overflowed > 0 && b.newest-b.overflowed <= repeatSlots }
 
 // read returns the same to any goroutine.
 func (b *bottleneck) read() int {
@@ -144,7 +149,8 @@ func (b *bottleneck) judge(number int64, s *slot) {
 	case b.limit > 0 && s.rate() >= bindingShare*b.limit:
 		b.rise()
 	}
-	if b.steady = b.steady && b.rises < 3*riseSlots; b.limit > 0 && !b.steady {
+	// While the path drops, it is repairs that raise the mean, and they must not raise the limit that is to end them.
+	if b.steady = b.steady && b.rises < 3*riseSlots; b.limit > 0 && !b.steady && !b.dropping() {
 		b.limit = max(b.limit, roomy)
 	}
 	b.sure = b.sure && b.steady

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -227,5 +228,22 @@ func TestSecondsOfHeavyLossSendNobodyAway(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestRepairsDoNotRaiseTheLimitOfAPathThatDrops(t *testing.T) {
+	path, first := &bottleneck{shards: 1}, 0.0
+	for number := range int64(keptSlots + 2*slotsToWait) {
+		part := slot{bytes: 600_000, received: 1000}
+		if number >= keptSlots {
+			part = slot{bytes: 1_200_000, received: 500, lost: 500, voters: 500, struck: 400}
+		}
+		got := path.enter(number, part, path.peers, 1000)
+		if first = cmp.Or(first, got.bitrate); got.bitrate > first || got.bitrate > 0 && !got.dropping {
+			t.Fatalf("the limit went from %.0f to %+v", first, got)
+		}
+	}
+	if first == 0 {
+		t.Error("no limit was set")
 	}
 }

@@ -30,19 +30,22 @@ type throttle struct {
 	current int64             // the number of the slot being sent
 	peers   int               // as last told to the path
 
-	limit, charged, held atomic.Int64 // a Pace, for other goroutines
+	// A Pace, for other goroutines.
+	limit, charged, held atomic.Int64
+	overflowing          atomic.Bool
 }
 
 // Pace says how sending is being held back.
 type Pace struct {
-	Limit   int           // in bit/s, stated or learnt from loss, or zero; a shard leaves out one that only flattens bursts
-	Charged uint64        // the bytes that have counted against it
-	Held    time.Duration // how long the next tick has waited for it, right now
+	Limit       int           // in bit/s, stated or learnt from loss, or zero; a shard leaves out one that only flattens bursts
+	Charged     uint64        // the bytes that have counted against it
+	Held        time.Duration // how long the next tick has waited for it, right now
+	Overflowing bool          // the path has lately dropped many peers' packets at once
 }
 
 // with adds a shard's pace to the whole port's.
 func (p Pace) with(q Pace) Pace {
-	return Pace{Limit: p.Limit, Charged: p.Charged + q.Charged, Held: max(p.Held, q.Held)}
+	return Pace{Limit: p.Limit, Charged: p.Charged + q.Charged, Held: max(p.Held, q.Held), Overflowing: p.Overflowing || q.Overflowing}
 }
 
 // charge counts a datagram.
@@ -89,9 +92,10 @@ func (t *throttle) publish(now, due mono.Time) {
 	t.limit.Store(int64(t.capacity))
 	t.charged.Store(t.bytes)
 	t.held.Store(int64(held))
+	t.overflowing.Store(t.dropping)
 }
 
 // read may be called from any goroutine.
 func (t *throttle) read() Pace {
-	return Pace{Limit: int(t.limit.Load()), Charged: uint64(t.charged.Load()), Held: time.Duration(t.held.Load())}
+	return Pace{Limit: int(t.limit.Load()), Charged: uint64(t.charged.Load()), Held: time.Duration(t.held.Load()), Overflowing: t.overflowing.Load()}
 }

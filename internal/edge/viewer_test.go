@@ -1,0 +1,43 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/lastmile"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/transport"
+)
+
+func TestAnEdgeThatIsBehindServesEarlierViewersBacklogsFirst(t *testing.T) {
+	arrived := mono.Start.Add(1100 * time.Millisecond)
+	now := arrived.Add(2 * slipAfter)
+	for name, c := range map[string]struct {
+		behind, lowered bool
+		watched         time.Duration
+		want            transport.Urgency
+	}{
+		"settled":              {true, false, time.Minute, transport.Prompt},
+		"recent":               {true, false, settledAfter / 2, transport.Routine},
+		"lowered":              {true, true, time.Minute, transport.Routine},
+		"the edge is not late": {false, false, time.Minute, transport.Routine},
+	} {
+		v, _ := lateViewer()
+		v.edge.Frame(arrived, game, &media.Frame{Codec: media.VP8, Position: 2 * media.Second, Payloads: [][]byte{{1}}})
+		v.edge.governor.late.Store(c.behind)
+		v.claim.open(now.Add(-c.watched), c.lowered)
+		v.link = fastLink()
+		if got := v.urgency(now, false); got != c.want {
+			t.Errorf("%s: the urgency is %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+// fastLink returns a link that is taken to be fast, for want of feedback.
+func fastLink() *lastmile.Link {
+	link := lastmile.NewLink(mono.Start, 1, false)
+	link.Sent(mono.Start, 0, 0, 1)
+	link.Allowance(mono.Start.Add(time.Second))
+	return link
+}
