@@ -89,8 +89,8 @@ func TestSessionsLeaveNothingBehind(t *testing.T) {
 	}
 }
 
+// The floods take about a core, so they run beside each other and not beside the tests whose links must keep time.
 func TestFloodsGrowNoMemory(t *testing.T) {
-	t.Parallel()
 	// An unfinished session keeps its seat until it times out, so the heap is level only after that long.
 	const warmUp = 15 * time.Second
 	for conduct, rogues := range map[audience.Conduct]int{
