@@ -57,3 +57,17 @@ That needs the keyframe's true timestamp, so one that is under 100 ms old is no 
 | After, logged | 1,000 | 64, in gaps of 250 ms or more | Void, with the audience 410 ms late |
 | After, logged | 600 | 0 | Passed |
 | After, with a lighter lab | 1,000 | 0 | Void, with the audience 514 ms late |
+
+## Lines that cannot carry the cursor
+
+The cursor rides on a line's frames, so a line with none to send cannot tell it. Runs of [faults in pairs](second-faults.md#faults-in-pairs) found three ways
+in which both edges then sent the same frames. The clients dropped them, but P2 is judged on the wire too.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| An edge paused, and the next was drained 0.8 s later: 6 viewers got a group twice | They were still waiting for their keyframe, and asked the third edge for it. The second sent it too, as it lay before the cursor | A line that has not begun ends at once |
+| A layer stopped, then a drain: 52 viewers in three runs | The client guessed 700 ms past its last frame, and the edge meant 500 ms past the newest of any layer | The edge's cursor is never later than that guess |
+| The stopped layer came back during the hand-over: one frame twice at 31 viewers | The old edge did not wait for a stopped layer, and the new one began at its keyframe | It waits for every layer, up to 400 ms a frame, until one has brought the keyframe |
+
+The last fix delays a picture by 400 ms in a drain, if one of its layers has stopped. The other way, for both edges to pass over the first keyframe of a layer that has
+come back, would have kept the viewers of a dead edge from using it.

@@ -192,7 +192,12 @@ func (c *Cursor) choose(now mono.Time) (*Track, *Frame) {
 // keyframe comes after a small layer's frame of the same instant; once that frame
 // had been sent, the keyframe would repeat its picture and could not be used.
 func awaits(now mono.Time, f *Frame, other *Track) bool {
-	return f.Position.After(other.newest.Load().Position) && now.Sub(f.arrived) < maxHold && other.Running(now)
+	return trails(now, f, other) && other.Running(now)
+}
+
+// trails reports whether a layer has yet to reach f, and may be only a little late.
+func trails(now mono.Time, f *Frame, other *Track) bool {
+	return f.Position.After(other.newest.Load().Position) && now.Sub(f.arrived) < maxHold
 }
 
 func (c *Cursor) lag(f *Frame) media.Position { return c.track.newest.Load().Position - f.Position }

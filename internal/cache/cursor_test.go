@@ -308,6 +308,34 @@ func TestAHandOverLosesAndRepeatsNothing(t *testing.T) {
 	}
 }
 
+func TestAHandOverRepeatsNothingWhileLayersStopAndComeBack(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		layers := aligned(100)
+		s := newShow(t, layers...)
+		s.run(100)
+		old := s.join(nil)
+		old.aim(random.IntN(3))
+		s.run(100+random.IntN(100), old)
+		halting := layers[1+random.IntN(2)]
+		halting.stopped = true
+		s.run(random.IntN(100), old)
+
+		after, _ := old.HandOver()
+		sent := len(old.frames)
+		if s.run(12, old); len(old.frames) == sent { // no frame has told the viewer
+			after = old.stamp + guessedLead
+		}
+		next := s.join(new(uint32(after)))
+		s.run(random.IntN(100), old, next)
+		halting.stopped, halting.at = false, s.frame%100
+		s.run(150, old, next)
+		if !old.Done() || instant(next.frames[0]) <= instant(old.last()) {
+			t.Fatalf("seed %d: the old edge ended at %d and the new began at %d", seed, instant(old.last()), instant(next.frames[0]))
+		}
+	}
+}
+
 func TestAMoverThatIsHandedOverBeforeItsKeyframeGetsItFromTheNextEdgeAlone(t *testing.T) {
 	layer := &layerPlan{period: 30}
 	s := newShow(t, layer)

@@ -5,21 +5,24 @@ import (
 	"spillway.example/spillway/internal/mono"
 )
 
-// handOverLead is the time that a viewer has to join another edge.
-const handOverLead = media.Second / 2
+const (
+	// handOverLead is the time that a viewer has to join another edge.
+	handOverLead = media.Second / 2
+	// guessedLead is how far past its last frame a viewer takes the hand-over to be, if the line has
+	// stalled and no frame has come to tell it. Were the hand-over later, both edges could send a group.
+	guessedLead = 700 * media.Second / 1000
+)
 
 // HandOver ends the cursor where another edge will begin: at the first keyframe,
 // on any layer, after the position that it returns. The viewer misses no frame and gets none twice.
-//
-// A cursor that is waiting for a keyframe ends at once. It has no frame on which to tell the
-// viewer the position, so the viewer will ask the next edge for that very keyframe.
+// A cursor that has yet to begin ends at once, since its viewer will ask for the same start elsewhere.
 func (c *Cursor) HandOver() (after media.Position, playing bool) {
 	p := c.Publication()
-	if c.track == nil {
+	if p == nil || !c.begun {
 		c.handOver, c.stop = beginning, beginning
 		return 0, false
 	}
-	c.handOver = max(p.newestPosition(), c.stamp) + handOverLead
+	c.handOver = min(max(p.newestPosition(), c.stamp)+handOverLead, c.stamp+guessedLead)
 	return c.handOver, true
 }
 
@@ -33,7 +36,8 @@ func (c *Cursor) beyondHandOver(now mono.Time, f *Frame) bool {
 	}
 	unsure := false
 	for _, layer := range c.publication.Layers() {
-		unsure = unsure || awaits(now, f, layer)
+		// Even a layer that has stopped may come back with the keyframe, until another has brought one.
+		unsure = unsure || trails(now, f, layer) && (layer.Running(now) || c.stop == forever)
 		if key := layer.firstKeyAfter(c.handOver); key != nil {
 			c.stop = min(c.stop, key.Position)
 		}
