@@ -30,9 +30,12 @@ token() { spillway token --action "$1" --broadcast lab --secret-file cluster.key
 spillway secret >cluster.key
 start=$(($(date +%s) + warm_up))
 set -- "$scenario" --start "$start"
+fleet="--secret-file cluster.key --origins $(list 10.9.0.%s "$origins") --relays $(list 10.9.0.%s "$relays") --edges $(list 10.9.0.%s "$edges")"
 for machine in $origins $relays $edges; do
-	GOMAXPROCS=2 ip netns exec "m$machine" spillway-lab nodes "$@" --secret-file cluster.key --machine "10.9.0.$machine" \
-		--origins "$(list 10.9.0.%s "$origins")" --relays "$(list 10.9.0.%s "$relays")" --edges "$(list 10.9.0.%s "$edges")" &
+	# The few origins and relays go before the many edges, as they would on machines of their own.
+	# shellcheck disable=SC2086 # the flags are to be split
+	GOMAXPROCS=2 GOGC=400 ip netns exec "m$machine" nice -n $((machine > 20 ? 15 : 0)) \
+		spillway-lab nodes "$@" $fleet --machine "10.9.0.$machine" &
 done
 
 # sample waits for a second of the scenario, and saves the metrics of the first origin, relay and edge.
