@@ -68,6 +68,9 @@ func TestMembersLearnWhoTheOthersAre(t *testing.T) {
 	}
 	c.Leave()
 	awaitAlive(t, 2, b)
+	if view := b.View(); !view.IsAbsent("c") || view.IsAbsent("a") {
+		t.Errorf("the absent are %v", view.Absent)
+	}
 	if _, ok := b.View().Find("c"); !ok {
 		t.Error("an absent member can no longer be found")
 	}

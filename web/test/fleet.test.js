@@ -32,6 +32,15 @@ test('a warning that many nodes share is listed once', () => {
   assert.deepEqual(warnings.map(({ text, about }) => [text, about.length]), [['raise rmem_max', 104]]);
 });
 
+test('a relay that feeds from another hangs below it', () => {
+  const fleet = healthyFleet(2, 1);
+  const [, , , branch, edge] = fleet.nodes;
+  branch.parents = edge.parents?.slice(0, 1) ?? null;
+  const { boxes, wires } = layOut(new Model().update(fleet).nodes, 1200);
+  const [trunkBox, branchBox] = ['relay-1', 'relay-2'].map((name) => boxes.find((box) => box.node.name === name));
+  assert.ok(wires.some(({ from, to }) => from === trunkBox && to === branchBox));
+});
+
 for (const [relays, edges] of [[2, 3], [4, 80], [50, 948], [1, 997]]) {
   test(`${relays} relays and ${edges} edges fit on a screen without overlapping`, () => {
     const { boxes, wires, height } = layOut(new Model().update(healthyFleet(relays, edges)).nodes, 1200);

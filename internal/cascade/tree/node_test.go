@@ -70,6 +70,19 @@ func TestVersionMismatchIsNamedOnBothSides(t *testing.T) {
 	}
 }
 
+// A parent checks for itself, so that not even a stale address can close a loop.
+func TestOfTwoRelaysOnlyOneFeedsTheOther(t *testing.T) {
+	feeds := func(parent, child string) int {
+		relay := newBench(Relay)
+		relay.Name = parent
+		relay.Receive(mono.Start, 2, encode(&wire.Hello{Version: wire.Version, Name: child, Tier: uint8(Relay)}))
+		return len(relay.Stats(mono.Start).Children)
+	}
+	if links := feeds("a", "b") + feeds("b", "a") + feeds("a", "a"); links != 1 {
+		t.Errorf("%d links were accepted", links)
+	}
+}
+
 func TestSendersAreLimited(t *testing.T) {
 	origin := newBench(Origin)
 	var last *Publication

@@ -14,14 +14,14 @@ const GAP = 4;
 const TIER_GAP = 56;
 
 /**
- * Places the tree, one tier to a row. Edges that are too many for a row become blocks of cells, each
+ * Places the tree in rows. Edges that are too many for a row become blocks of cells, each
  * below the parent that feeds it and joined to it by one wire, in the tone of its worst link.
  * @param {Node[]} nodes
  * @param {number} width
  * @returns {{boxes: Box[], wires: Wire[], height: number}}
  */
 export function layOut(nodes, width) {
-  const rows = TIERS.map((tier) => nodes.filter((node) => node.tier === tier)).filter((row) => row.length > 0);
+  const rows = sortIntoRows(nodes);
   const last = rows.at(-1) ?? [];
   const crowd = last[0]?.tier === 'edge' && last.length * (CARD.narrowest + GAP) > width ? (rows.pop() ?? []) : [];
   const top = rows.length * (CARD.height + TIER_GAP);
@@ -34,6 +34,17 @@ export function layOut(nodes, width) {
 
   const boxes = [...cards, ...blocks.flatMap((block) => block.boxes)];
   return { boxes, wires: [...wires, ...trunks], height: Math.max(0, ...boxes.map((box) => box.y + box.height)) };
+}
+
+/**
+ * Gives each tier a row, and another to the relays that feed from relays.
+ * @param {Node[]} nodes
+ */
+function sortIntoRows(nodes) {
+  const [origins, relays, edges] = TIERS.map((tier) => nodes.filter((node) => node.tier === tier));
+  const branches = relays.filter((relay) => relays.some((other) => other.name === relay.feeder));
+  const trunks = relays.filter((relay) => !branches.includes(relay));
+  return [origins, trunks, branches, edges].filter((row) => row.length > 0);
 }
 
 /**
