@@ -17,8 +17,12 @@ const (
 	// maxLag is how far behind a viewer may be before it skips to a newer keyframe.
 	// It is longer than a relay's failover, which must cost no frame.
 	maxLag = 700 * media.Second / 1000
+	// lastRepair is less, since a repair has still to cross the queue that dropped the packet.
+	lastRepair = 600 * media.Second / 1000
 	// longestSkip keeps a skip, with the lag before it, within the 3 s that a picture may stand still.
 	longestSkip = 2 * media.Second
+	// anchorEvery is the rest of those 3 s. A viewer that loses a keyframe so soon after another is no worse off than after a skip.
+	anchorEvery = media.Second
 	// maxHold is how long a frame waits for another layer to show whether it has a keyframe there.
 	maxHold = 400 * time.Millisecond
 	// oldGroup is the age at which a periodic keyframe is no longer worth waiting for.
@@ -55,6 +59,7 @@ type Cursor struct {
 	restamp  bool           // the next frame opens the picture, so it is stamped as if live
 	due      mono.Time      // no frame may be taken earlier
 	floor    media.Position // the position before the latest keyframe
+	anchor   media.Position // of the latest vital keyframe
 	begun    bool           // a keyframe has been taken
 	caughtUp bool           // since it opened the picture, it has taken a frame that was live
 	restarts int
@@ -67,7 +72,7 @@ type Cursor struct {
 func NewCursor(store *Store, id media.StreamID, after *uint32) Cursor {
 	return Cursor{
 		follower: follower{store: store, id: id}, resume: after, restamp: true,
-		position: beginning, stamp: beginning, handOver: forever, stop: forever,
+		position: beginning, stamp: beginning, anchor: beginning, handOver: forever, stop: forever,
 	}
 }
 
@@ -130,17 +135,19 @@ func (c *Cursor) SkipStale(now mono.Time) {
 	if c.Waited(now) <= maxLag.Duration() || !c.canSkip() {
 		return
 	}
-	if f := c.track.at(c.next); f != nil && !f.Key {
+	if f := c.track.at(c.next); f != nil && !c.vital(f.Frame) {
 		c.track, c.position = nil, max(f.Position, c.track.newest.Load().Position-maxLag)
 	}
 }
 
 // Stale reports whether a frame that was taken earlier is by now better given up than completed.
 func (c *Cursor) Stale(f *media.Frame) bool {
-	if f.Key || c.track == nil {
-		return !f.Key // its group has been given up
-	}
-	return c.track.newest.Load().Position-f.Position >= maxLag && c.canSkip()
+	return !c.vital(f) && (c.track == nil || c.track.newest.Load().Position-f.Position >= lastRepair && c.canSkip())
+}
+
+// vital reports whether a frame is worth having however late: it is a keyframe, and not on the heels of another.
+func (c *Cursor) vital(f *media.Frame) bool {
+	return f.Key && (f.Position == c.anchor || f.Position-c.anchor >= anchorEvery)
 }
 
 // canSkip reports whether the picture was live, and would not stand still for too long until the next keyframe.
@@ -268,6 +275,9 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	}
 	if f.Key {
 		c.floor, c.begun = c.position, true
+	}
+	if c.vital(f.Frame) {
+		c.anchor = f.Position
 	}
 	c.stamp = max(stamp, f.Position, c.stamp+1)
 	c.due = max(c.due, now.Add(-burst)).Add(step.Duration())

@@ -486,3 +486,14 @@ func TestAViewerThatSkipsIsNotSentAnotherLayersStaleKeyframe(t *testing.T) {
 	s.run(60, w)
 	w.requireLive(1)
 }
+
+func TestAKeyframeOnTheHeelsOfAnotherGoesStaleLikeAnyFrame(t *testing.T) {
+	s := newShow(t, &layerPlan{period: 100})
+	w := s.join(nil)
+	s.run(105, w)
+	s.layers[0].at = 10
+	s.run(50, w)
+	if first, second := w.frames[100], w.frames[110]; !second.Key || w.Stale(first) || !w.Stale(second) {
+		t.Errorf("of two keyframes 0.2 s apart, stale are the first: %v, the second: %v", w.Stale(first), w.Stale(second))
+	}
+}

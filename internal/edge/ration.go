@@ -56,6 +56,7 @@ type ration struct {
 
 	// Smoothed as the shard's lag is, so that they tell of the same second.
 	viewers, sent, haste float64
+	managed              float64 // the layers' rate that has really left, which is less than sent if viewers fall behind
 
 	// The rates on the wire and of the layers, smoothed over two groups of pictures.
 	// Over less, the door would open and layers would rise between one keyframe and the next.
@@ -153,7 +154,9 @@ func (r *ration) measure(all claims, stats transport.Stats) {
 	}
 	r.sent += (sent - r.sent) * weight
 	r.viewers += (float64(len(all)) - r.viewers) / 4
-	r.wire += (float64(stats.Charged-r.bytes)*8/governEvery.Seconds() - r.wire) / 16
+	wire := float64(stats.Charged-r.bytes) * 8 / governEvery.Seconds()
+	r.wire += (wire - r.wire) / 16
+	r.managed += (wire/leastOverhead - r.managed) / 4
 	r.payload += (sent + haste - r.payload) / 16
 	r.bytes, r.bitrate = stats.Charged, float64(stats.Limit)
 }
@@ -169,7 +172,11 @@ func (r *ration) budget(viewers int, strain transport.Strain) budget {
 		if !b.strained {
 			growth = max(growth, fullBusy/strain.Busy)
 		}
-		b.rate = (r.sent+seatCost*r.viewers)*growth - seatCost*float64(viewers)
+		sent := r.sent
+		if strain.Lag > direLag { // it cannot grow much further, and so no longer shows how much is too much
+			sent = min(sent, r.managed)
+		}
+		b.rate = (sent+seatCost*r.viewers)*growth - seatCost*float64(viewers)
 	}
 	overhead := min(max(r.wire/max(r.payload, 1), leastOverhead), mostOverhead)
 	if most := aimedShare * r.bitrate / overhead; r.bitrate > 0 && most < b.rate {

@@ -160,3 +160,18 @@ func TestTheDoorIsShutWhileTheLinkIsJammed(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardThatSendsAThirdOfWhatItShouldLowersMostViewersAtOnce(t *testing.T) {
+	m := newModel(700, 0)
+	m.run(15*time.Second, 40)
+	m.run(15*time.Second, 0)
+	m.stats.Lag, m.stats.Busy = 240*time.Millisecond, 1
+	for range 6 {
+		m.now = m.now.Add(governEvery)
+		m.stats.Charged += uint64(200 * float64(modelRates[0]) * leastOverhead * governEvery.Seconds() / 8)
+		m.update(m.now, &m.viewers, func(int) transport.Stats { return m.stats })
+	}
+	if lowered := m.door.Load().lowered; lowered < 450 {
+		t.Errorf("%d of %d are lowered after 1.5 s", lowered, m.viewers.len())
+	}
+}

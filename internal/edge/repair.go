@@ -23,8 +23,8 @@ const (
 	firstRepairs              = 64 * repairCost
 	mostRepairs               = 512 * repairCost // two thirds of a second at 7 Mbit/s
 	// keyOverdraft is what a viewer may owe for each further packet of a keyframe:
-	// enough for half of all to be lost, and each asked for twice.
-	keyOverdraft = 3 * repairCost
+	// enough for half of all to be lost, and each asked for several times.
+	keyOverdraft = 4 * repairCost
 	// When a shard's own path overflows, all its viewers would spend their savings at once, and on a thin stream
 	// those are many seconds of media. So while its repairs are mostShardDebt ahead of its earnings, a viewer
 	// who asks keeps only leanRepairs of its savings. What it earns stays its own, whatever others spend.

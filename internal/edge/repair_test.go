@@ -87,7 +87,7 @@ func TestAKeyframeIsRepairedWhenOtherFramesHaveSpentTheBudget(t *testing.T) {
 	if deltas := askForPacket(v, key+19, 1000); deltas > 100 {
 		t.Errorf("another frame was repaired %d times", deltas)
 	}
-	if repaired := askForPacket(v, key, 1000); repaired < 10 || repaired > 30 {
+	if repaired := askForPacket(v, key, 1000); repaired < 10 || repaired > 40 {
 		t.Errorf("a keyframe of 10 packets then got %d repairs", repaired)
 	}
 }
@@ -101,5 +101,11 @@ func TestAnEdgeThatIsBehindRepairsNoStaleFrameButAKeyframe(t *testing.T) {
 	v.edge.governor.late.Store(true)
 	if got := [...]int{askForPacket(v, key, 1), askForPacket(v, stale, 1), askForPacket(v, fresh, 1)}; got != [...]int{1, 0, 1} {
 		t.Errorf("the keyframe, a frame of 0.9 s ago and one of 0.4 s ago got %v repairs", got)
+	}
+	now := mono.Start.Add(1100 * time.Millisecond)
+	v.edge.Frame(now, game, &media.Frame{Codec: media.VP8, Key: true, Position: 11 * media.Second / 10, Payloads: [][]byte{{1}}})
+	v.gather(now)
+	if v.send(now, new(nowhere)); askForPacket(v, key, 1) != 0 {
+		t.Error("a stale keyframe was repaired after a newer one had been sent")
 	}
 }

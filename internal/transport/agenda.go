@@ -18,8 +18,12 @@ const (
 	urgencies
 )
 
-// urgencyStep is how much longer a tick may be kept waiting than one of the next greater urgency.
-const urgencyStep = 100 * time.Millisecond
+const (
+	// urgencyStep is how much longer a tick may be kept waiting than one of the next greater urgency.
+	urgencyStep = 100 * time.Millisecond
+	// A tick that is this late is passed over no more, or its viewer would take the silence for the edge's death.
+	longestWait = 300 * time.Millisecond
+)
 
 // agenda orders a shard's connected sessions by their next tick.
 type agenda [urgencies]entries
@@ -39,10 +43,15 @@ func (a *agenda) next() mono.Time { return min(a[Prompt].next(), a[Soon].next(),
 func (a *agenda) pick(now mono.Time) (c *Conn) {
 	earliest := mono.Never
 	for urgency, list := range a {
-		if due := list.next(); due <= now {
-			if deadline := due.Add(time.Duration(urgency) * urgencyStep); deadline < earliest {
-				c, earliest = list[0].conn, deadline
-			}
+		deadline := list.next()
+		if deadline > now {
+			continue
+		}
+		if now.Sub(deadline) < longestWait {
+			deadline = deadline.Add(time.Duration(urgency) * urgencyStep)
+		}
+		if deadline < earliest {
+			c, earliest = list[0].conn, deadline
 		}
 	}
 	return c

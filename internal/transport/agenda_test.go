@@ -26,3 +26,13 @@ func TestUrgentTicksGoFirstButStarveNobody(t *testing.T) {
 		t.Error("a tick that is due is left")
 	}
 }
+
+func TestATickThatIsVeryLateIsPassedOverNoMore(t *testing.T) {
+	var a agenda
+	routine, prompt := new(Conn), new(Conn)
+	a.set(routine, mono.Start.Add(-longestWait), Routine)
+	a.set(prompt, mono.Start.Add(-longestWait+time.Millisecond), Prompt)
+	if a.pick(mono.Start) != routine {
+		t.Error("a later tick went first")
+	}
+}
