@@ -130,14 +130,15 @@ func (c *Cursor) Waited(now mono.Time) time.Duration {
 }
 
 // SkipStale gives up the rest of a group if the wait for it has been longer than maxLag.
-// It passes over other layers' stale keyframes too, each of which would show one late picture.
+// Unless a vital keyframe awaits, it passes over other layers' stale ones too, each of which would show one late picture.
 func (c *Cursor) SkipStale(now mono.Time) {
 	if c.Waited(now) <= maxLag.Duration() || !c.canSkip() {
 		return
 	}
-	if f := c.track.at(c.next); f != nil && !c.vital(f.Frame) {
-		c.track, c.position = nil, max(f.Position, c.track.newest.Load().Position-maxLag)
+	if key := c.track.keyAfter(c.position); key == nil || !c.vital(key.Frame) {
+		c.position = max(c.position, c.track.newest.Load().Position-maxLag)
 	}
+	c.track = nil
 }
 
 // Stale reports whether a frame that was taken earlier is by now better given up than completed.

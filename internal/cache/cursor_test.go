@@ -497,3 +497,14 @@ func TestAKeyframeOnTheHeelsOfAnotherGoesStaleLikeAnyFrame(t *testing.T) {
 		t.Errorf("of two keyframes 0.2 s apart, stale are the first: %v, the second: %v", w.Stale(first), w.Stale(second))
 	}
 }
+
+func TestAViewerThatSkipsKeepsItsOwnLayersKeyframeHoweverLate(t *testing.T) {
+	s := newShow(t, aligned(100)...)
+	w := s.join(nil)
+	s.run(95, w)
+	s.run(int(maxLag.Duration()/frameTime) + 10)
+	w.SkipStale(s.now)
+	if s.run(1, w); instant(w.last()) < 100 {
+		t.Errorf("at frame %d it stands at frame %d", s.frame, instant(w.last()))
+	}
+}
