@@ -42,3 +42,25 @@ older nodes ignore. The wait before it sends its senders away fell from 1.25 to 
 
 **Not built:** an origin that stops its reports as soon as it is deserted, so that our publishers leave after their 600 ms. It would gain 0.4 s. But OBS and ffmpeg
 would not notice, and a distant fleet that had only lost its relays would lose frames to a needless change of origin.
+
+## Faults in pairs
+
+One bad pair suggested others. A throwaway script drew pairs of faults up to 2.4 s apart, eight pairs a run, for 360 witnesses on thin streams.
+`random-pairs` now does much the same.
+
+| Runs | Pairs | Result |
+|---|---|---|
+| 24 | Any two of edge, relay, origin and sender | One broke P2 on the wire; two were void |
+| 11, after its fix | A drain and anything else | Three broke P2 on the wire, one of them void; three more were void |
+| Those four seeds again and six new ones, after the fixes | | All passed |
+
+All four were [hand-overs of a line with no frame to send](drain-hand-over.md#lines-that-cannot-carry-the-cursor). No viewer's decoder saw them.
+
+A second search, with layers that leave the sender up to 90 ms apart, found one that decoders did see. An origin was drained, the sender was back within 50 ms, and its slow
+layer opened the new publication with frame 1199 when the fast one had sent 1201. Viewers on their way up from the fast layer stepped back.
+
+| Option | Verdict |
+|---|---|
+| The origin drops frames that lie before its first | Not built. It costs the slow layer a group, and fails if that layer's keyframe is the first to come |
+| Compare sender reports across publications | Not built. None has come by the first frame |
+| **Enter a new publication on the same layer** | Chosen. Each layer is in order by itself, and a later switch compares aligned positions |

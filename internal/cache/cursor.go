@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -53,6 +54,7 @@ type Cursor struct {
 	target *Track // the layer to move to; nil for the lowest
 	track  *Track // the layer being sent; nil while waiting for a keyframe
 	next   int64  // the number of its next frame
+	heir   *Track // in a new publication, the layer in the place of the one that was being sent
 
 	position media.Position // of the last frame taken
 	stamp    media.Position // what that frame was stamped with
@@ -79,7 +81,11 @@ func NewCursor(store *Store, id media.StreamID, after *uint32) Cursor {
 // Publication returns the stream's current publication, or nil.
 func (c *Cursor) Publication() *Publication {
 	if c.follow() {
-		c.target, c.track = nil, nil
+		playing := cmp.Or(c.track, c.heir)
+		c.target, c.track, c.heir = nil, nil, nil
+		if playing != nil && c.publication != nil {
+			c.heir = &c.publication.tracks[playing.slot]
+		}
 	}
 	return c.publication
 }
@@ -211,6 +217,8 @@ func trails(now mono.Time, f *Frame, other *Track) bool {
 func (c *Cursor) lag(f *Frame) media.Position { return c.track.newest.Load().Position - f.Position }
 
 // opening finds a keyframe to start at: the target's, or else that of the lowest layer which has one.
+// A new publication is entered on the same layer as before, if it can be. A sender may be back within
+// milliseconds, and a slower layer then opens with a picture that a faster one has already shown.
 func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
 	if c.resume != nil && !c.place(now) {
 		return nil, nil
@@ -218,9 +226,11 @@ func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
 	if c.begun && now.Sub(mono.Time(c.publication.began.Load())) < layersWithin {
 		return nil, nil
 	}
-	if c.target != nil && c.target.Running(now) {
-		if key := c.openingKey(c.target); key != nil {
-			return c.target, key
+	for _, layer := range [...]*Track{c.heir, c.target} {
+		if layer != nil && layer.Running(now) {
+			if key := c.openingKey(layer); key != nil {
+				return layer, key
+			}
 		}
 	}
 	for _, layer := range c.publication.Layers() {
@@ -283,7 +293,7 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	c.stamp = max(stamp, f.Position, c.stamp+1)
 	c.due = max(c.due, now.Add(-burst)).Add(step.Duration())
 	c.caughtUp = !c.restamp && c.caughtUp || newest.Position-f.Position <= media.Ticks(burst)
-	c.track, c.next, c.position, c.restamp = track, f.number+1, f.Position, false
+	c.track, c.heir, c.next, c.position, c.restamp = track, nil, f.number+1, f.Position, false
 }
 
 // Wish returns the layer on which the viewer needs a keyframe sooner than one is likely to come, or nil.

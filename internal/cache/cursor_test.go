@@ -286,6 +286,24 @@ func TestAViewerFollowsANewPublication(t *testing.T) {
 	w.requireLive(0)
 }
 
+func TestASenderThatIsBackAtOnceShowsNoOlderPictureOnASlowerLayer(t *testing.T) {
+	layers := aligned(100)
+	layers[2].late = 4
+	s := newShow(t, layers...)
+	w := s.join(nil)
+	s.run(50, w)
+	s.Begin(game)
+	for _, l := range layers {
+		l.at, l.skew = s.frame-l.late, media.Second/5 // the new timeline begins a little later
+	}
+	s.run(1, w)
+	w.aim(2)
+	shown := len(w.frames)
+	if s.run(10, w); w.frames[shown].Track != layers[0].slot {
+		t.Error("it began again on the slower layer")
+	}
+}
+
 func TestAHandOverLosesAndRepeatsNothing(t *testing.T) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 2))
