@@ -4,6 +4,7 @@ package audit
 
 import (
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -80,12 +81,44 @@ func nodeHarms(role string) []harm {
 	}
 }
 
+// pairHarms follows each blow to an edge with every kind of second fault, and a blow to an origin with one to an edge.
+func pairHarms() (harms []harm) {
+	const hang = stallLimit + time.Second
+	onEdge := []harm{
+		{"kill edge", onNode("edge", kill)}, {"SIGTERM edge", onNode("edge", terminate)}, {"pause edge", onNode("edge", pause(hang))},
+	}
+	for _, second := range slices.Concat(onEdge, []harm{
+		{"kill origin", onNode("origin", kill)},
+		{"pause relay", onNode("relay", pause(hang))},
+		{"senders restart", func(e *event, _ *fault) { e.restartSenders(0) }},
+	}) {
+		harms = append(harms, pair("kill", "edge", kill, second), pair("SIGTERM", "edge", terminate, second))
+	}
+	for _, second := range onEdge {
+		harms = append(harms, pair("kill", "origin", kill, second))
+	}
+	return harms
+}
+
+// pair does a second harm while viewers are still getting over a blow.
+func pair(name, role string, first blow, second harm) harm {
+	const longestLull = 2500 * time.Millisecond
+	return harm{name + " " + role + ", then " + second.name, func(e *event, f *fault) {
+		onNode(role, func(e *event, n *node) func() {
+			undo := first(e, n)
+			time.Sleep(time.Duration(e.random.Int64N(int64(longestLull))))
+			second.do(e, f)
+			return undo
+		})(e, f)
+	}}
+}
+
 // blow harms a node, and returns what undoes that.
 type blow func(*event, *node) (undo func())
 
 func onNode(role string, b blow) func(*event, *fault) {
 	return func(e *event, f *fault) {
-		nodes := e.withRole(role)
+		nodes := slices.DeleteFunc(e.withRole(role), func(n *node) bool { return slices.Contains(f.edges, n.Name) })
 		target := nodes[e.random.IntN(len(nodes))]
 		for _, n := range nodes {
 			if n.Name == e.senders[0].currentOrigin() {

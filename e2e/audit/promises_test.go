@@ -30,6 +30,7 @@ const recovery = 3500 * time.Millisecond
 func TestEdgesFail(t *testing.T)        { rehearse(t, 1, thinCast, *audience, edgeHarms) }
 func TestTheTreeFails(t *testing.T)     { rehearse(t, 2, thinCast, *audience, treeHarms) }
 func TestClientsMisbehave(t *testing.T) { rehearse(t, 3, thinCast, *audience, clientHarms) }
+func TestFaultsInPairs(t *testing.T)    { rehearse(t, 5, thinCast, *audience/2, pairHarms()) }
 
 func TestAtFullRate(t *testing.T) {
 	cast := slices.Clone(thinCast[:3])
