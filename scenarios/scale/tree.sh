@@ -7,7 +7,7 @@ scenario=$1
 warm_up=${WARM_UP:-20} # seconds from the nodes' start to the sender's
 
 if [ "${2-}" != inside ]; then
-	exec unshare --map-root-user --net --mount "$0" "$scenario" inside
+	exec unshare --map-root-user --net --pid --kill-child --mount-proc "$0" "$scenario" inside
 fi
 mount -t tmpfs none /run
 ip link set lo up
