@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -54,7 +53,7 @@ type Cursor struct {
 	target *Track // the layer to move to; nil for the lowest
 	track  *Track // the layer being sent; nil while waiting for a keyframe
 	next   int64  // the number of its next frame
-	heir   *Track // in a new publication, the layer in the place of the one that was being sent
+	former *Frame // between publications, the latest keyframe of the layer that was being sent
 
 	position media.Position // of the last frame taken
 	stamp    media.Position // what that frame was stamped with
@@ -81,11 +80,10 @@ func NewCursor(store *Store, id media.StreamID, after *uint32) Cursor {
 // Publication returns the stream's current publication, or nil.
 func (c *Cursor) Publication() *Publication {
 	if c.follow() {
-		playing := cmp.Or(c.track, c.heir)
-		c.target, c.track, c.heir = nil, nil, nil
-		if playing != nil && c.publication != nil {
-			c.heir = &c.publication.tracks[playing.slot]
+		if c.track != nil {
+			c.former = c.track.key.Load()
 		}
+		c.target, c.track = nil, nil
 	}
 	return c.publication
 }
@@ -216,9 +214,7 @@ func trails(now mono.Time, f *Frame, other *Track) bool {
 
 func (c *Cursor) lag(f *Frame) media.Position { return c.track.newest.Load().Position - f.Position }
 
-// opening finds a keyframe to start at: the target's, or else that of the lowest layer which has one.
-// A new publication is entered on the same layer as before, if it can be. A sender may be back within
-// milliseconds, and a slower layer then opens with a picture that a faster one has already shown.
+// opening finds a keyframe to start at: the heir's, the target's, or else that of the lowest layer which has one.
 func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
 	if c.resume != nil && !c.place(now) {
 		return nil, nil
@@ -226,7 +222,7 @@ func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
 	if c.begun && now.Sub(mono.Time(c.publication.began.Load())) < layersWithin {
 		return nil, nil
 	}
-	for _, layer := range [...]*Track{c.heir, c.target} {
+	for _, layer := range [...]*Track{c.heir(), c.target} {
 		if layer != nil && layer.Running(now) {
 			if key := c.openingKey(layer); key != nil {
 				return layer, key
@@ -239,6 +235,20 @@ func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
 		}
 	}
 	return nil, nil
+}
+
+// heir returns the layer of a new publication that carries on the one that was being sent, or nil. A sender
+// may be back within milliseconds, and a slower layer then opens with a picture that this one has already shown.
+// Another sender may have put a bigger picture in its place, which the viewer has not asked for.
+func (c *Cursor) heir() *Track {
+	if c.former == nil {
+		return nil
+	}
+	layer := &c.publication.tracks[c.former.Track]
+	if key := layer.key.Load(); key == nil || key.Height > c.former.Height {
+		return nil
+	}
+	return layer
 }
 
 // openingKey returns the layer's latest keyframe that the viewer has not seen. A mover gets one
@@ -293,7 +303,7 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	c.stamp = max(stamp, f.Position, c.stamp+1)
 	c.due = max(c.due, now.Add(-burst)).Add(step.Duration())
 	c.caughtUp = !c.restamp && c.caughtUp || newest.Position-f.Position <= media.Ticks(burst)
-	c.track, c.heir, c.next, c.position, c.restamp = track, nil, f.number+1, f.Position, false
+	c.track, c.former, c.next, c.position, c.restamp = track, nil, f.number+1, f.Position, false
 }
 
 // Wish returns the layer on which the viewer needs a keyframe sooner than one is likely to come, or nil.

@@ -304,6 +304,32 @@ func TestASenderThatIsBackAtOnceShowsNoOlderPictureOnASlowerLayer(t *testing.T) 
 	}
 }
 
+func TestAViewerKeepsItsLayerThroughTheEndOfAPublication(t *testing.T) {
+	s := newShow(t, aligned(50)...)
+	w := s.join(nil)
+	s.run(50, w)
+	s.End(game)
+	w.look()
+	s.Begin(game)
+	s.run(1, w)
+	w.aim(2)
+	s.run(10, w)
+	w.requireLive(0)
+}
+
+func TestAViewerDoesNotFollowItsSlotToABiggerLayer(t *testing.T) {
+	layers := aligned(50)
+	s := newShow(t, layers...)
+	w := s.join(nil)
+	s.run(50, w)
+	s.Begin(game)
+	layers[0].slot, layers[2].slot = layers[2].slot, layers[0].slot // another sender names its layers in another order
+	s.run(1, w)
+	w.aim(0)
+	s.run(10, w)
+	w.requireLive(0)
+}
+
 func TestAHandOverLosesAndRepeatsNothing(t *testing.T) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 2))
