@@ -10,8 +10,13 @@ import (
 	"spillway.example/spillway/internal/mono"
 )
 
-// tailWait is how long a line must be idle for feedback on its last packet to be overdue.
-const tailWait = 500 * time.Millisecond
+const (
+	// tailWait is how long a line must be idle for feedback on its last packet to be overdue.
+	tailWait = 500 * time.Millisecond
+	// A request that is refused costs its viewer no budget, and one datagram holds 6,000.
+	// So only mostNamed packets are looked up within namedWithin, twice what a browser keeps track of.
+	mostNamed, namedWithin = 2048, 20 * time.Millisecond
+)
 
 // repairBudget counts hundredths of a packet. A viewer earns repairs in step
 // with its media, so one that asks without end costs only a third more.
@@ -41,10 +46,14 @@ func (v *viewer) repair(now mono.Time, s *stream, nacks []byte) {
 	if v.shard.repairDebt <= -mostShardDebt {
 		v.repairs = min(v.repairs, leanRepairs)
 	}
+	if now.Sub(v.namedSince) >= namedWithin {
+		v.named, v.namedSince = 0, now
+	}
 	repaired, batch, limit := 0, &v.shard.batch, v.link.RepairAllowance(now)
-	for ; len(nacks) >= nackSize && batch.Bytes() < limit; nacks = nacks[nackSize:] {
+	for ; len(nacks) >= nackSize && batch.Bytes() < limit && v.named < mostNamed; nacks = nacks[nackSize:] {
 		pair := rtcp.NackPair{PacketID: binary.BigEndian.Uint16(nacks), LostPackets: rtcp.PacketBitmap(binary.BigEndian.Uint16(nacks[2:]))}
 		for seq := range pair.Range {
+			v.named++
 			if f := v.repairable(s, seq); f != nil && v.repairs.affords(f) && batch.Bytes() < limit && batch.Repair(&s.video, seq) {
 				v.repairs -= repairCost
 				v.shard.repairDebt -= repairCost

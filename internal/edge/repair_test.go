@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -62,6 +63,19 @@ func TestACrowdCannotSpendItsSavingsAtOnce(t *testing.T) {
 	}
 	if repaired > 200*10 {
 		t.Errorf("200 viewers got %d repairs", repaired)
+	}
+}
+
+func TestRequestsThatAreRefusedAreNotLookedUpWithoutEnd(t *testing.T) {
+	v := savers(1)[0]
+	s := &v.streams[0]
+	askForPacket(v, s.video.OpeningPacket()-1, mostNamed)
+	if askFor(v, 1) != 0 {
+		t.Error("a request was looked up after a flood of them")
+	}
+	v.repair(mono.Start.Add(namedWithin), s, binary.BigEndian.AppendUint32(nil, uint32(s.video.OpeningPacket())<<16))
+	if v.shard.repairs.Load() == 0 {
+		t.Error("a later request was not answered")
 	}
 }
 

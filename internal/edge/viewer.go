@@ -48,6 +48,7 @@ type viewer struct {
 	link      *lastmile.Link
 	account   egress.Account
 	repairs   repairBudget
+	named     int // the packets that it has asked for since namedSince
 	feedbacks int
 	lost      bool // it has been counted as no longer answering
 
@@ -57,6 +58,7 @@ type viewer struct {
 	reported     mono.Time // the latest sender reports
 	vouched      mono.Time // when the edge had last been fed, as of those
 	unanswered   mono.Time // the first media that the viewer has not been heard after
+	namedSince   mono.Time // the first of those requests that are counted
 	planned      mono.Time // the latest choice of layers
 	leaveBy      mono.Time // zero unless the edge is draining and has told the viewer
 }

@@ -20,8 +20,7 @@ func (h *history) add(f sentFrame) {
 	h.count++
 }
 
-// find returns the frame that a packet was part of, or nil. A request that is
-// refused costs its viewer no budget, so the search must be short for any packet.
+// find returns the frame that a packet was part of, or nil.
 func (h *history) find(seq repair.Seq) *sentFrame {
 	kept := int(min(h.count, historyFrames))
 	newest := func(back int) *sentFrame { return &h.frames[(h.count-1-uint(back))%historyFrames] }
