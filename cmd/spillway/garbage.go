@@ -15,7 +15,8 @@ const (
 	// So the heap may grow by rushPercent until the rush is over.
 	rushPercent = 300
 
-	// A rush is rushSessions more than half a second before. Their handshakes are done within rushLasts.
+	// It is a rush if the sessions grow by rushSessions within rushLooks, which take half a second.
+	// Their handshakes are done within rushLasts.
 	lookEvery, rushLooks = 50 * time.Millisecond, 10
 	rushSessions         = 300
 	rushLasts            = 3 * time.Second
@@ -25,7 +26,7 @@ const (
 type rushWatch struct {
 	counts [rushLooks]int // a ring of the latest
 	looks  int
-	left   time.Duration
+	left   time.Duration // of the rush
 }
 
 // percent takes the next reading, and returns how far the heap may grow.

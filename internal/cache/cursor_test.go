@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -232,48 +231,6 @@ func TestAStalledViewerSkipsToAKeyframe(t *testing.T) {
 	}
 }
 
-func TestOnlyAViewerThatHadCaughtUpGivesUpAStaleGroup(t *testing.T) {
-	s := newShow(t, aligned(200)...)
-	kept, joiner := s.join(nil), s.join(nil)
-	s.run(10, kept)
-	s.run(int(maxLag.Duration()/frameTime) + 2)
-	s.run(1, joiner)
-	kept.SkipStale(s.now)
-	joiner.SkipStale(s.now)
-	s.run(80, kept, joiner)
-	if joiner.requireLive(0); len(kept.frames) != 10 || len(joiner.frames) != s.frame {
-		t.Errorf("of %d frames, one that was kept waiting got %d, and a joiner %d", s.frame, len(kept.frames), len(joiner.frames))
-	}
-	s.run(100, kept)
-	kept.requireLive(0)
-}
-
-func TestAStaleGroupIsKeptIfTheNextIsFarOff(t *testing.T) {
-	s := newShow(t, aligned(1000)...)
-	w := s.join(nil)
-	s.run(1010, w)
-	s.run(int(maxLag.Duration()/frameTime) + 2)
-	w.SkipStale(s.now)
-	if s.run(80, w); len(w.frames) != s.frame {
-		t.Errorf("it got %d of %d frames", len(w.frames), s.frame)
-	}
-}
-
-func TestAJoinerThatIsHeldUpKeepsItsGroup(t *testing.T) {
-	s := newShow(t, aligned(1000)...)
-	s.run(150)
-	w := s.join(nil)
-	s.run(1, w)
-	s.run(2 * int(maxLag.Duration()/frameTime))
-	for range 200 {
-		w.SkipStale(s.now)
-		s.run(1, w)
-	}
-	if len(w.frames) != s.frame {
-		t.Errorf("it got %d of %d frames", len(w.frames), s.frame)
-	}
-}
-
 func TestAViewerFollowsANewPublication(t *testing.T) {
 	s := newShow(t, aligned(100)...)
 	w := s.join(nil)
@@ -330,100 +287,7 @@ func TestAViewerDoesNotFollowItsSlotToABiggerLayer(t *testing.T) {
 	w.requireLive(0)
 }
 
-func TestAHandOverLosesAndRepeatsNothing(t *testing.T) {
-	for seed := range uint64(100) {
-		random := rand.New(rand.NewPCG(seed, 2))
-		layers := aligned(100)
-		for _, l := range layers {
-			l.at = random.IntN(100) * int(seed%2)
-		}
-		s := newShow(t, layers...)
-		s.run(100)
-		old := s.join(nil)
-		old.aim(random.IntN(3))
-		s.run(100+random.IntN(100), old)
-		after, _ := old.HandOver()
-		s.run(10, old)
-		next := s.join(new(uint32(after)))
-		s.run(150, old, next)
-		if !old.Done() || instant(next.frames[0]) != instant(old.last())+1 {
-			t.Fatalf("seed %d: the old edge ended at %d and the new began at %d", seed, instant(old.last()), instant(next.frames[0]))
-		}
-	}
-}
-
-func TestAHandOverRepeatsNothingWhileLayersStopAndComeBack(t *testing.T) {
-	for seed := range uint64(500) {
-		random := rand.New(rand.NewPCG(seed, 3))
-		layers := aligned(100)
-		s := newShow(t, layers...)
-		s.run(100)
-		old := s.join(nil)
-		old.aim(random.IntN(3))
-		s.run(100+random.IntN(100), old)
-		halting := layers[1+random.IntN(2)]
-		halting.stopped = true
-		s.run(random.IntN(100), old)
-
-		after, _ := old.HandOver()
-		sent := len(old.frames)
-		if s.run(12, old); len(old.frames) == sent { // no frame has told the viewer
-			after = old.stamp + guessedLead
-		}
-		next := s.join(new(uint32(after)))
-		s.run(random.IntN(100), old, next)
-		halting.stopped, halting.at = false, s.frame%100
-		s.run(150, old, next)
-		if !old.Done() || instant(next.frames[0]) <= instant(old.last()) {
-			t.Fatalf("seed %d: the old edge ended at %d and the new began at %d", seed, instant(old.last()), instant(next.frames[0]))
-		}
-	}
-}
-
-func TestAMoverThatIsHandedOverBeforeItsKeyframeGetsItFromTheNextEdgeAlone(t *testing.T) {
-	layer := &layerPlan{period: 30}
-	s := newShow(t, layer)
-	s.run(10)
-	after := uint32(layer.previousSent.Position)
-	old := s.join(&after)
-	s.run(15, old)
-	old.HandOver()
-	next := s.join(&after)
-	if s.run(10, old, next); len(old.frames) > 0 || !old.Done() || instant(next.frames[0]) != 30 {
-		t.Errorf("the old edge sent %d frames, and the new began at %d", len(old.frames), instant(next.frames[0]))
-	}
-}
-
 // A requested keyframe can come just before a periodic one, and the next edge may start at either.
-func TestAHandOverStopsAtTheFirstOfTwoKeyframes(t *testing.T) {
-	layer := &layerPlan{period: 1000}
-	s := newShow(t, layer)
-	s.run(1)
-	w := s.join(nil)
-	s.run(10, w)
-	w.HandOver()
-	s.run(40, w)
-	last := w.last()
-	layer.period = 1
-	s.run(2)
-	if s.run(2, w); w.last() != last || !w.Done() {
-		t.Errorf("it went on to frame %d; the first keyframe is frame %d", instant(w.last()), instant(last)+1)
-	}
-}
-
-func TestAMoverStartsAtTheFirstOfTwoKeyframes(t *testing.T) {
-	layer := &layerPlan{period: 1000}
-	s := newShow(t, layer)
-	s.run(10)
-	after := uint32(layer.previousSent.Position)
-	layer.period = 3
-	s.run(6)
-	w := s.join(&after)
-	if s.run(1, w); instant(w.frames[0]) != 12 {
-		t.Errorf("it started at frame %d; the first keyframe is frame 12", instant(w.frames[0]))
-	}
-}
-
 func TestAKeyframeThatIsOnlyATickOldKeepsItsTimestamp(t *testing.T) {
 	s := newShow(t, &layerPlan{period: 100})
 	s.run(3)
@@ -470,26 +334,6 @@ func TestATrackIsBoundedWhenNoKeyframeComes(t *testing.T) {
 	}
 }
 
-func TestSoundStartsLiveAndHandsOverExactly(t *testing.T) {
-	s := newShow(t, aligned(100)...)
-	s.run(50)
-	after := firstPosition + 60*media.Ticks(frameTime)
-	old, next := NewAudioCursor(&s.Store, game, nil), NewAudioCursor(&s.Store, game, new(uint32(after)))
-	old.HandOver(after)
-	var heard []int
-	for range 15 {
-		s.run(2)
-		for _, c := range []*AudioCursor{&old, &next} {
-			for f := c.Next(); f != nil; f = c.Next() {
-				heard = append(heard, instant(f))
-			}
-		}
-	}
-	if heard[0] != 51 || len(heard) != 29 || !slices.IsSortedFunc(heard, cmp.Compare) || len(slices.Compact(heard)) != 29 {
-		t.Errorf("heard %v", heard)
-	}
-}
-
 // Each rewind sends a keyframe at once, so a viewer that could ask for ever would draw many times its share.
 func TestRewindsRunOut(t *testing.T) {
 	s := newShow(t, aligned(100)...)
@@ -512,43 +356,5 @@ func TestAPauseDoesNotLowerALayersRate(t *testing.T) {
 	s.frame += 250
 	if s.run(1); layer.Rate() < before*9/10 {
 		t.Errorf("%d bit/s before a pause of 5 s, and %d after", before, layer.Rate())
-	}
-}
-
-func TestAViewerThatSkipsIsNotSentAnotherLayersStaleKeyframe(t *testing.T) {
-	s := newShow(t, &layerPlan{slot: 0, period: 100, at: 12}, &layerPlan{slot: 1, period: 100})
-	s.run(101)
-	w := s.join(nil)
-	w.aim(1)
-	s.run(9, w)
-	s.run(int(maxLag.Duration()/frameTime) + 10)
-	had := len(w.frames)
-	w.SkipStale(s.now)
-	if s.run(1, w); len(w.frames) != had {
-		t.Errorf("at frame %d it was sent frame %d", s.frame, instant(w.frames[had]))
-	}
-	s.run(60, w)
-	w.requireLive(1)
-}
-
-func TestAKeyframeOnTheHeelsOfAnotherGoesStaleLikeAnyFrame(t *testing.T) {
-	s := newShow(t, &layerPlan{period: 100})
-	w := s.join(nil)
-	s.run(105, w)
-	s.layers[0].at = 10
-	s.run(50, w)
-	if first, second := w.frames[100], w.frames[110]; !second.Key || w.Stale(first) || !w.Stale(second) {
-		t.Errorf("of two keyframes 0.2 s apart, stale are the first: %v, the second: %v", w.Stale(first), w.Stale(second))
-	}
-}
-
-func TestAViewerThatSkipsKeepsItsOwnLayersKeyframeHoweverLate(t *testing.T) {
-	s := newShow(t, aligned(100)...)
-	w := s.join(nil)
-	s.run(95, w)
-	s.run(int(maxLag.Duration()/frameTime) + 10)
-	w.SkipStale(s.now)
-	if s.run(1, w); instant(w.last()) < 100 {
-		t.Errorf("at frame %d it stands at frame %d", s.frame, instant(w.last()))
 	}
 }

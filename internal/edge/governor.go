@@ -28,7 +28,6 @@ type governor struct {
 	claims  []claims // scratch, by shard
 
 	tick atomic.Int64
-	late atomic.Bool
 	door atomic.Pointer[door]
 }
 
@@ -81,7 +80,6 @@ func (g *governor) update(now mono.Time, viewers *roster, stats func(shard int) 
 	}
 	d.most += d.room * float64(len(g.rations)) // the kernel deals viewers out evenly, so the fullest shard decides
 	g.door.Store(&d)
-	g.late.Store(d.behind)
 	tick := tickScale * time.Duration(math.Sqrt(float64(viewers.len()/len(g.rations))))
 	g.tick.Store(int64(min(max(tick, shortestTick), longestTick)))
 }
@@ -91,7 +89,7 @@ func (g *governor) interval() time.Duration { return time.Duration(g.tick.Load()
 func (g *governor) lowering() bool { return g.door.Load().lowered > 0 }
 
 // behind reports whether viewers are better off skipping what they are late for. Unlike a change of layer, that saves work at once.
-func (g *governor) behind() bool { return g.late.Load() }
+func (g *governor) behind() bool { return g.door.Load().behind }
 
 // refusal returns why a viewer may not join so many others, or nil.
 func (g *governor) refusal(moved bool, others int) *signal.Refusal {

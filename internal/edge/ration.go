@@ -88,7 +88,7 @@ func (b budget) cost(cs claims, steps int) float64 {
 type verdict struct {
 	lowered  int
 	room     float64 // for newcomers; it may be infinite
-	behind   bool    // it is later than it aims to be
+	behind   bool    // it is later than it aims to be, or its path overflows
 	easing   bool    // its load is about to fall, as viewers catch up or reach the layers that they have been lowered to
 	hopeless bool    // there is none for moved viewers either
 	limit    *signal.Refusal

@@ -25,7 +25,7 @@ func TestAnEdgeThatIsBehindServesEarlierViewersBacklogsFirst(t *testing.T) {
 	} {
 		v, _ := lateViewer()
 		v.edge.Frame(arrived, game, &media.Frame{Codec: media.VP8, Position: 2 * media.Second, Payloads: [][]byte{{1}}})
-		v.edge.governor.late.Store(c.behind)
+		v.edge.governor.door.Load().behind = c.behind
 		v.claim.open(now.Add(-c.watched), c.lowered)
 		v.link = fastLink()
 		if got := v.urgency(now, false); got != c.want {

@@ -31,7 +31,7 @@ var offers = make(turnstile, abreast)
 // passed marks the context of an offer that has been through this process's turnstile, and need not queue again.
 type passed struct{}
 
-// pass waits for the offer's turn. It refuses one that has waited too long, or whose client has gone.
+// pass waits for the offer's turn. It refuses one that has waited too long, or whose client is known to have gone.
 func (t turnstile) pass(ctx context.Context) error {
 	limit := time.NewTimer(longestQueue)
 	defer limit.Stop()

@@ -13,7 +13,7 @@ import (
 )
 
 // DTLS is one side of a DTLS-SRTP association. Its methods may be called from
-// any goroutine, and none of them blocks.
+// any goroutine, and none but digest blocks.
 //
 // A live Pion connection holds three goroutines and some 40 kB, which is more
 // than all else that a viewer costs. So once the handshake has settled, the

@@ -39,9 +39,9 @@ type lobby struct {
 // guest is a session's standing in the lobby.
 type guest struct {
 	flight
-	patience time.Duration
-	deadline mono.Time
-	turns    int
+	patience time.Duration // how long later guests may go first
+	deadline mono.Time     // its place in the queue
+	turns    int           // those that it has had
 }
 
 // flight is the datagrams that have come for a handshake since its last turn.

@@ -22,7 +22,7 @@ const (
 	// A pass reads and ticks only so much, so that neither starves the other.
 	batchesPerPass = 4
 	ticksPerPass   = 32
-	longestTicks   = 10 * time.Millisecond
+	longestTicks   = 10 * time.Millisecond // for those beyond ticksPerPass
 
 	// maxMail bounds the packets waiting to be handed from one goroutine to another.
 	maxMail = 8192

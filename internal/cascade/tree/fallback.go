@@ -18,7 +18,8 @@ const (
 )
 
 // fallBack links a node to the origins that its relays do not stand in for: to all of
-// them when no relay is fit or it has become a trunk, and to one that holds a publication which no relay reaches.
+// them when no relay is fit or it has become a trunk, and to one that holds a publication
+// which no relay reaches.
 func (n *Node) fallBack(now mono.Time, hopeful bool) {
 	supplied := n.supplied(now)
 	if supplied || n.suppliedAt == 0 {

@@ -30,10 +30,10 @@ export function layOut(nodes, width) {
   const named = new Map(cards.map((box) => [box.node.name, box]));
   const wires = cards.flatMap((to) => to.node.links.flatMap((link) => wire(named.get(link.name), to, link.tone)));
   const blocks = placeBlocks(crowd, [...named.keys()], top, width);
-  const trunks = blocks.flatMap((block) => wire(named.get(block.feeder), block, block.tone));
+  const feeds = blocks.flatMap((block) => wire(named.get(block.feeder), block, block.tone));
 
   const boxes = [...cards, ...blocks.flatMap((block) => block.boxes)];
-  return { boxes, wires: [...wires, ...trunks], height: Math.max(0, ...boxes.map((box) => box.y + box.height)) };
+  return { boxes, wires: [...wires, ...feeds], height: Math.max(0, ...boxes.map((box) => box.y + box.height)) };
 }
 
 /**
