@@ -108,6 +108,18 @@ func (l *ledger) heardSince(name string, since mono.Time) bool {
 	return e != nil && e.heardAt > since
 }
 
+// hidesRoom reports whether a node that had room a moment ago is failing to answer.
+func (l *ledger) hidesRoom(now mono.Time, moved bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range l.entries {
+		if e.silent && now.Sub(e.heardAt) < trustReply && e.load.HasRoom(moved) {
+			return true
+		}
+	}
+	return false
+}
+
 // dueProbes returns the silent candidates that should be checked on now.
 func (l *ledger) dueProbes(now mono.Time, candidates []Candidate) (names []string) {
 	l.mu.Lock()

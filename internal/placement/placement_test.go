@@ -450,3 +450,19 @@ func TestAnEmptyEdgeIsSentNoMoreMoversThanItAnswersPromptly(t *testing.T) {
 		}
 	})
 }
+
+func TestTheFleetIsNotCalledFullWhileTheEdgeWithRoomHasJustGoneQuiet(t *testing.T) {
+	simulate(t, 2, 4, func(t *testing.T, w *world) {
+		w.edges[0].load.Viewers = 4
+		w.refreshHints()
+		door := w.door()
+		w.join(door, Offer{})
+		w.with("1", func(e *edge) { e.delay = paused })
+		for _, want := range []signal.Reason{signal.Unavailable, signal.Full} {
+			if got, _ := w.join(door, Offer{}); got != string(want) {
+				t.Errorf("got %q, want %q", got, want)
+			}
+			time.Sleep(trustReply)
+		}
+	})
+}

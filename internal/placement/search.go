@@ -72,6 +72,10 @@ func (s *search) run(ctx context.Context) (string, Reply, error) {
 	if s.refusal == nil {
 		return "", Reply{}, signal.Refuse(signal.Unavailable, "no %s can be reached", s.pool.config.Role)
 	}
+	if s.refusal.Reason == signal.Full && s.pool.ledger.hidesRoom(mono.Now(), s.offer.Moved) {
+		// It may only have lost a few packets. A client that is told "full" would not try another door.
+		return "", Reply{}, signal.Refuse(signal.Unavailable, "the %s that has room does not answer", s.pool.config.Role)
+	}
 	return "", Reply{}, s.refusal
 }
 
