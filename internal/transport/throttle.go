@@ -10,6 +10,8 @@ import (
 const (
 	// throttleBurst is how much unused time a shard may make up for: a nap, and some to spare.
 	throttleBurst = 4 * time.Millisecond
+	// backlogBurst holds while ticks are overdue. In a rush a shard waits that long for a thread, and would lose a third of its path.
+	backlogBurst = 12 * time.Millisecond
 	// wireOverhead is what UDP and IPv6 add to a datagram.
 	wireOverhead = 48
 	// leastCharge is for the many paths that limit packets as well as bits. Without it, the
@@ -25,6 +27,7 @@ type throttle struct {
 	share
 	freeAt mono.Time // when the path will have taken all that was charged
 	bytes  int64     // charged so far
+	behind bool      // the last pass left ticks overdue
 
 	slots   [slotsToWait]slot // those whose feedback may still come
 	current int64             // the number of the slot being sent
@@ -60,7 +63,11 @@ func (t *throttle) charge(size int) {
 
 // open reports whether more may be sent.
 func (t *throttle) open(now mono.Time) bool {
-	t.freeAt = max(t.freeAt, now.Add(-throttleBurst))
+	burst := throttleBurst
+	if t.behind {
+		burst = backlogBurst
+	}
+	t.freeAt = max(t.freeAt, now.Add(-burst))
 	return t.freeAt <= now
 }
 
@@ -86,7 +93,7 @@ func (t *throttle) advance(now mono.Time, peers int) {
 // publish updates what read returns. The shard's next tick is due at the given time.
 func (t *throttle) publish(now, due mono.Time) {
 	var held time.Duration
-	if t.capacity > 0 && t.freeAt > now && due < now {
+	if t.behind = due < now; t.behind && t.capacity > 0 && t.freeAt > now {
 		held = now.Sub(due)
 	}
 	t.limit.Store(int64(t.capacity))

@@ -20,3 +20,18 @@ func TestAThrottleSpreadsABurstOverTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardThatWaitsForAThreadKeepsItsShareOfThePath(t *testing.T) {
+	const size, passes, apart = 1250 - wireOverhead, 100, 10 * time.Millisecond // ten to a millisecond
+	th, sent := throttle{share: share{bitrate: 100e6}}, 0
+	for pass := range time.Duration(passes) {
+		now := mono.Start.Add(time.Hour + pass*apart)
+		for ; th.open(now); sent++ {
+			th.charge(size)
+		}
+		th.publish(now, mono.Start)
+	}
+	if want := passes * 100; sent < want*99/100 || sent > want {
+		t.Errorf("%d datagrams left, want about %d", sent, want)
+	}
+}
