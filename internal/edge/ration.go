@@ -67,6 +67,7 @@ type ration struct {
 	carriedAt mono.Time
 
 	hopeful, shut mono.Time // when it last could carry the lowest layers, and last had no room
+	held          bool      // at the last look, its ticks had waited too long for its link
 }
 
 // budget is what a shard can send.
@@ -116,9 +117,12 @@ func (r *ration) draw(now mono.Time, all claims, stats transport.Stats) verdict 
 		easing:   b.rate-spare < (1-leastShed)*(r.sent+r.haste),
 		hopeless: now.Sub(r.hopeful) > hopelessAfter,
 	}
-	if stats.Held > heldLimit && b.limit == errBitrate {
+	// One look is not enough: a keyframe holds up every edge of a fleet at the same moment.
+	held := stats.Held > heldLimit && b.limit == errBitrate
+	if held && r.held {
 		v.room = 0 // whatever will fit later, a newcomer's catching up does not fit now
 	}
+	r.held = held
 	return v
 }
 
