@@ -22,6 +22,9 @@ const (
 	// backlog, so a second shedding waits for it. After as long a calm, seats return by regainShare a look.
 	groupLooks  = 9
 	regainShare = 0.01
+	// A look that finds rushViewers more, and rushShare more, is in a rush. Its backlog is the newest catching up,
+	// which takes a group. Sent away, they would only wait and catch up again at an edge that is in the same rush.
+	rushViewers, rushShare = 100, 0.05
 )
 
 // shedder sends some viewers away when the path does not carry all, so that the rest can stay.
@@ -29,6 +32,7 @@ const (
 type shedder struct {
 	most atomic.Int64 // viewers, moved ones included; zero if there is no such limit
 	last transport.Pace
+	had  int // viewers, at the last look
 	cut  int // looks for which the last fall of the limit still counts
 	late int // looks in a row beyond heldLimit
 	calm int // and within it
@@ -45,7 +49,10 @@ func (s *shedder) look(pace transport.Pace, viewers int, easing bool) (shed int)
 		held = 0
 	}
 	s.late, s.calm, s.rest = s.late+1, s.calm+1, s.rest-1
-	if held > heldLimit {
+	if s.had > 0 && viewers-s.had >= max(rushViewers, int(rushShare*float64(s.had))) {
+		s.rest = groupLooks
+	}
+	if s.had = viewers; held > heldLimit {
 		s.calm = 0
 	} else {
 		s.late = 0

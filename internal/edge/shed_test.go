@@ -71,3 +71,15 @@ func TestALoadThatIsEasingHasAGroupOfPicturesToDoSo(t *testing.T) {
 		t.Errorf("viewers were sent away after %v", waited)
 	}
 }
+
+func TestMoversWhoHaveJustComeInARushAreGivenTimeToCatchUp(t *testing.T) {
+	var s shedder
+	s.look(transport.Pace{}, 5500, false)
+	looks := 0
+	for s.look(transport.Pace{Held: 2 * heldLimit}, 7400, false) == 0 && looks < 100 {
+		looks++
+	}
+	if looks != groupLooks {
+		t.Errorf("viewers were sent away after %d looks, want %d", looks, groupLooks)
+	}
+}
