@@ -117,9 +117,9 @@ func (r *ration) draw(now mono.Time, all claims, stats transport.Stats) verdict 
 		easing:   b.rate-spare < (1-leastShed)*(r.sent+r.haste),
 		hopeless: now.Sub(r.hopeful) > hopelessAfter,
 	}
-	// One look is not enough: a keyframe holds up every edge of a fleet at the same moment.
+	// One look at a short wait is not enough: a keyframe holds up every edge of a fleet at the same moment.
 	held := stats.Held > heldLimit && b.limit == errBitrate
-	if held && r.held {
+	if held && (r.held || stats.Held >= 2*heldLimit) {
 		v.room = 0 // whatever will fit later, a newcomer's catching up does not fit now
 	}
 	r.held = held

@@ -161,6 +161,17 @@ func TestTheDoorIsShutWhileTheLinkIsJammed(t *testing.T) {
 	}
 }
 
+func TestOneKeyframesWaitDoesNotShutTheDoor(t *testing.T) {
+	m := newModel(10_000, 1e9)
+	m.run(5*time.Second, 8)
+	m.stats.Held = heldLimit * 5 / 4
+	for look, shut := range []bool{false, true} {
+		if m.run(governEvery, 0); (m.refusal(false, m.viewers.len()) != nil) != shut {
+			t.Errorf("at look %d, a newcomer is told %v", look, m.refusal(false, m.viewers.len()))
+		}
+	}
+}
+
 func TestAShardThatSendsAThirdOfWhatItShouldLowersMostViewersAtOnce(t *testing.T) {
 	m := newModel(700, 0)
 	m.run(15*time.Second, 40)
