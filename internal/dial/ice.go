@@ -13,11 +13,12 @@ import (
 )
 
 const (
-	// checkInterval paces checks until the handshake is done. Its own flights are too few
-	// to tell a burst of loss from a dead server within a second.
+	// checkInterval paces the first checks. They go on until the handshake is done, whose
+	// own flights are too few to tell a burst of loss from a dead server within a second.
 	checkInterval = 100 * time.Millisecond
 	// answeredInterval follows an answer. In a rush thousands wait for their handshake, and each answer displaces media.
-	answeredInterval = 250 * time.Millisecond
+	// Checks that go unanswered then follow at recheckInterval, so that as many fit in the second.
+	answeredInterval, recheckInterval = 250 * time.Millisecond, 75 * time.Millisecond
 	// Once a first check is overdue, up to hurriedChecks follow faster, since a viewer gives up sooner still on a server that has never answered.
 	hurriedInterval, hurriedChecks = 30 * time.Millisecond, 16
 	// tcpDelay is UDP's head start: enough for a long round trip, or a few lost checks.
@@ -79,8 +80,11 @@ func (a *agent) due() mono.Time {
 	if !a.selected && len(a.sent) > 1 && len(a.sent) < hurriedChecks {
 		return a.checked.Add(hurriedInterval)
 	}
+	if !a.selected {
+		return a.checked.Add(checkInterval)
+	}
 	if !a.secured {
-		return max(a.checked.Add(checkInterval), a.answered.Add(answeredInterval))
+		return max(a.checked.Add(recheckInterval), a.answered.Add(answeredInterval))
 	}
 	return min(a.checked.Add(consentInterval), max(a.heard, a.checked).Add(quietInterval))
 }
