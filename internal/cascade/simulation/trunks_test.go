@@ -180,6 +180,27 @@ func TestOriginsFeedFewEdgesWhileRelaysLive(t *testing.T) {
 	})
 }
 
+// Were such an edge kept waiting by the sender's origin, it would hold its viewers before a still picture.
+func TestAnEdgeThatOneOriginFeedsIsTakenByTheOther(t *testing.T) {
+	eachSeed(t, 3, func(w *world) {
+		w.delay = zoned
+		w.playing(shape{origins: 2, relays: 3, edges: 3 * tree.MaxStrays, zones: 3}, thin)
+		for _, edge := range w.edges {
+			for _, relay := range w.relays {
+				w.impair(edge, relay, link.Settings{Cut: link.Both})
+			}
+		}
+		w.run(3 * time.Second)
+		served := w.childrenOf(w.senders[0].session.origin, w.edges)
+		for _, edge := range w.edges {
+			w.require(!edge.node.Ready(w.now) || slices.Contains(served, edge), "%s is ready, and gets no stream", edge.Name)
+		}
+		w.run(10 * time.Second)
+		served = w.childrenOf(w.senders[0].session.origin, w.edges)
+		w.require(len(served) <= len(w.origins)*tree.MaxStrays, "the origin feeds %d edges", len(served))
+	})
+}
+
 func TestEveryRelayDies(t *testing.T) {
 	eachRoundTrip(t, 2, func(w *world, _ time.Duration) {
 		w.playing(shape{origins: 2, relays: 3, edges: 3 * tree.MaxStrays}, lively)

@@ -11,7 +11,7 @@ const (
 	// MaxChildren is the most children of one tier that a node takes, standbys included.
 	// Counting by tier keeps edges that fall back on an origin from crowding out its relays.
 	MaxChildren = 512
-	// MaxStrays is the most edges that an origin feeds while it also feeds relays that could. An edge that
+	// MaxStrays is the most unfed edges that an origin takes while it also feeds relays that could. An edge that
 	// loses them all is likely overloaded itself, and a crowd of such edges must not take the origin with it.
 	MaxStrays = 8
 )
@@ -23,8 +23,12 @@ func (n *Node) takeHello(now mono.Time, c *child, hello *wire.Hello) {
 	if c.greeted {
 		return
 	}
+	if hello.Unfed {
+		c.unfedAt = now
+	}
 	// No answer, rather than a refusal: the edge goes on asking, and gets in the moment that the relays fall silent.
-	if n.hasEnoughStrays(now, hello) {
+	// So does one that stays fed meanwhile, as by another origin: it would keep its viewers, without our streams.
+	if n.hasEnoughStrays(now, hello) && now.Sub(c.unfedAt) <= readyWithin {
 		n.refusals.Do(func() {
 			n.Log.Warn("an edge that has no relay must wait, since this origin feeds enough such", "child", hello.Name, "limit", MaxStrays)
 		})

@@ -29,6 +29,7 @@ type child struct {
 	rtt     time.Duration
 	clock   mono.Time // its own, in its latest report
 	heardAt mono.Time // when that came
+	unfedAt mono.Time // until it is greeted: when it connected, or last said that it is unfed
 	beatDue bool
 	repairs uint64
 }
@@ -47,7 +48,7 @@ type downstream struct {
 }
 
 func (n *Node) accept(now mono.Time, link LinkID) {
-	c := &child{link: link, heardAt: now}
+	c := &child{link: link, heardAt: now, unfedAt: now}
 	n.children, n.childByLink[link] = append(n.children, c), c
 }
 
