@@ -57,8 +57,27 @@ A new port on the same host is followed at once, as before.
 **Places for the unproved.** TCP refused the newest connection when 1,024 waited, and the link port dropped the oldest handshake. One host
 could win at either. Both now share a `Foyer`, in which the source with the most places loses its oldest.
 
+## A second reading
+
+All that changed after 0.2.0 was read again in the same way. Each of the first four has a test that failed before.
+
+| Fault | How it was shown | Now |
+|---|---|---|
+| Each origin took its own eight edges that had lost their relays. With zones these were different ones. An edge that only an idle origin had taken called itself fed, and so held its viewers before a still picture | The simulation, in 3 seeds of 3. The test of that limit had equal links, and only counted the edges | An origin also takes an edge that stays fed for a second while it asks. That needs no new message, so it holds for old edges too. The limit is in effect eight for each origin in the fleet |
+| The layer on which to enter a new publication was forgotten if a visit came between the old one's end and the new one's beginning, as when an origin is drained | A cursor's test | It is kept until a frame is taken |
+| That layer was known by its slot, where another sender may put its biggest picture | A viewer of the lowest layer got the highest | A bigger picture is not taken for the same layer |
+| Repairing keyframes on credit undid the bound on refused NACKs: an empty budget no longer ended the search | 17 ns for a forgotten packet, where it had been 4 | 2,048 look-ups in 20 ms for each viewer |
+| The governor kept one verdict twice, and the manual had an old limit on movers' handshakes | By reading | Mended |
+
+For the first, the edge could instead have called itself unfed while any origin kept it waiting. That was not built: with two different eights, none of the sixteen would play.
+
+Suspected and found sound by reading: an origin that wakes to its children's reports of deafness (a pause resets its count), the new flag in a report that an old
+node reads (unknown bits are ignored), and the collector's pace (only the program sets it, and only if `GOGC` is unset).
+
 ## Left open
 
 - A flood from over a thousand addresses still displaces real clients. At the link port they can be forged; it belongs on a private network.
 - A viewer who forges another's exact address and port takes that one's feedback until its next check.
 - Offers that never connect hold a seat for 6 s each. At a public door only the limit on requests under way slows that.
+- An offer now queues before its body is read, so over HTTP/1 the door may not notice that its client has gone meanwhile. Its seat is then held for those 6 s.
+- A peer that makes Pion's reader hang holds up its shard's other handshakes for 20 ms, once for each session.

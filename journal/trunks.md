@@ -50,4 +50,4 @@ With 24 edges cut from three living relays an origin fed 8, and 24 without the b
 at a round trip of 1 ms, and 1,264 ms at 150.
 
 The price: if many edges reach the origins and no relay, all but eight stay unfed, where before they played. Eight is a judgement, which about doubles an origin's
-load. The run with 260,000 viewers has not been repeated.
+load. Each origin counts for itself, so it [also takes those that another has taken](code-review.md#a-second-reading). The run with 260,000 viewers has not been repeated.

@@ -77,13 +77,12 @@ func (a *agent) tick(now mono.Time) mono.Time {
 }
 
 func (a *agent) due() mono.Time {
-	if !a.selected && len(a.sent) > 1 && len(a.sent) < hurriedChecks {
+	switch {
+	case !a.selected && len(a.sent) > 1 && len(a.sent) < hurriedChecks:
 		return a.checked.Add(hurriedInterval)
-	}
-	if !a.selected {
+	case !a.selected:
 		return a.checked.Add(checkInterval)
-	}
-	if !a.secured {
+	case !a.secured:
 		return max(a.checked.Add(recheckInterval), a.answered.Add(answeredInterval))
 	}
 	return min(a.checked.Add(consentInterval), max(a.heard, a.checked).Add(quietInterval))

@@ -52,7 +52,8 @@ func (s *shedder) look(pace transport.Pace, viewers int, easing bool) (shed int)
 	if s.had > 0 && viewers-s.had >= max(rushViewers, int(rushShare*float64(s.had))) {
 		s.rest = groupLooks
 	}
-	if s.had = viewers; held > heldLimit {
+	s.had = viewers
+	if held > heldLimit {
 		s.calm = 0
 	} else {
 		s.late = 0

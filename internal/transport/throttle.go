@@ -93,7 +93,8 @@ func (t *throttle) advance(now mono.Time, peers int) {
 // publish updates what read returns. The shard's next tick is due at the given time.
 func (t *throttle) publish(now, due mono.Time) {
 	var held time.Duration
-	if t.behind = due < now; t.behind && t.capacity > 0 && t.freeAt > now {
+	t.behind = due < now
+	if t.behind && t.capacity > 0 && t.freeAt > now {
 		held = now.Sub(due)
 	}
 	t.limit.Store(int64(t.capacity))
