@@ -109,3 +109,19 @@ the detector left that row at 6.1% frozen. With filler forced on, Chromium, Fire
   the Go client stamped all that came before its keys alike, and the lab's 1 Mbit/s viewers were frozen for 10% of a 20 s run. It now keeps their times: 0.3%.
   Two cures in the estimator were tried, and not committed. Slowing the pace while the least delay has few samples made two noisy links reach their layer late.
   Letting an early even train lower the rate only halved the freeze, and unsettled a link that reorders.
+
+## Nearly half of all packets lost
+
+Viewers at 45% loss had seemed to stall more than in 0.1.0. With 240 of 400 losing that much for 30 s, we could not confirm it: both were bad.
+Such a link needs 82% more packets in repairs and earns 35%, which went on whichever frame came first. It also loses its feedback, and the detector
+took unreported packets for delivered ones, so viewers stayed for 10 to 20 s on layers whose keyframes they could never complete.
+
+| One run each | Stalls over 5 s | Over 10 s, which breaks P6 |
+|---|---|---|
+| 0.1.0 | 419 | 136 |
+| 0.2.0 | 423 | 104 |
+| A keyframe may overdraw the repair budget by its size | 370 | 69 |
+| By three times that, and loss is judged by the packets that were reported on | 245 | 27 |
+| **By four times, and so is the rate delivered** | 206 | 14 |
+
+The time frozen is the same, 70%. More repairs were not tried: a client gives a hole about ten requests, which at this loss fail for one hole in 35.

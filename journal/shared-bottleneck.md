@@ -51,3 +51,23 @@ The first steady limit is now lifted again as soon as the loss stops. Only if th
 In the same run nobody moved. **It costs a real bottleneck a second spell of loss:** in one run of `bottleneck.sh` the queue dropped 15,691
 packets, 87% were clean, and P6 broke 37 times and P4 once. We accept that, since it is still half the harm of having no limit, and a
 mechanism meant for a rare fault must not turn a common one into evictions.
+
+## The onset
+
+Nearly all of the 70 violations in a run were single pictures 1.0 to 1.3 s late, and no gaps. The edge already skipped frames that it had not sent
+within 0.7 s, but went on repairing those that it had. Each step below was found in the record of the one before.
+
+| Change | Violations of P6, in each run |
+|---|---|
+| None | 70, 76 |
+| A path that drops counts as being behind, stale frames are not repaired, and keyframes may overdraw the repair budget | 9 |
+| The probe of a line's last packet obeys that too | 0, 0, 0 |
+| Those runs had taken the mean from what was delivered, so that repairs do not raise the limit. In the model, viewers' own loss then held a shard to 2% of its need. Instead the limit does not rise while the path drops | 3, 0, 0 |
+| A skip passes over other layers' stale keyframes | 1, 2, 6 |
+| Repairs end at 0.6 s. The guess, a queue's delay, was wrong | 6, 9, 0 |
+| The late frame was a requested keyframe, just behind the periodic one. Only the latest keyframe is exempt | 0, 6, 0 |
+| Only the *first* of two keyframes within a second is | 0, 1, 0, 0 |
+| **A skip keeps the viewer's own keyframe** | 0, 0, 0, 0 |
+
+The price is more freezes: 70 to 83% of viewers are clean, where 86% were, since a picture that used to run late now stands until its keyframe.
+In two of the last four runs one viewer also lost that keyframe and stood for 2.8 or 2.9 s, so a run can still fail.

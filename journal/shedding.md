@@ -45,9 +45,37 @@ group, which saves work at once. One or two busy loops were put on the core of a
 An edge out of processor time said `full`, as the manual had it, and the lab called that false because seats were free. A new reason
 would have been plainer, but released clients wait on `full`, and an older front door would pass an unknown reason on as status 400.
 So `full` gained a `limit`. The lab holds `seats` to the old rule. It believes `processor` only if the operating system charged the edge
-90% of cores that it had to itself, which is no counter of the server's. It cannot check `bitrate`, and counts that as false.
+90% of cores that it had to itself, which is no counter of the server's.
 
-## Not done
+## Who skips
 
-Skipping falls on whoever is late, so earlier viewers can freeze for newcomers' sake. Less patience for those who are to be lowered anyway
-might spare them. It was not tried: the host's noise was larger than the effect could be.
+Skipping fell on whoever was late, and that was the earlier viewers. A visit sends at most 128 kB, which is 146 ms of the top layers, so once
+visits come less often than that it is exactly those on the top layers who fall behind. Newcomers on the lowest kept up.
+
+Now a settled viewer who is to keep its layers goes first when it has a backlog. With 494 watching on one core and 806 more coming in 6 s:
+
+| | Earlier viewers who froze for over 1 s, in each run |
+|---|---|
+| Before | 220 (and P6 broke once), 36, 25 |
+| **Earlier viewers' backlogs first** | 3, 0, 30 |
+
+The 30 froze mostly 10 s after the surge, in a run that got a quarter less out of its core than the one before. We did not trace them further.
+
+**The first version made a starved core worse.** Against two busy loops, those who were passed over heard nothing for 600 ms, and 246 of 500
+joined again; none had before. So no visit is passed over beyond 300 ms. The budget also fell too slowly, because the measured lag stops at 250 ms;
+beyond 220 ms it now goes by what has really left. After that, 6 and 0 of the older 233 froze against two loops and one, where 16 and 1 did in the
+release, and nobody moved. The host was faster by then, so that is weak evidence.
+
+## A limit on the bitrate
+
+A wait for `--max-mbit` shows as lag too, and was taken for the processor's: refusals named the wrong limit. An idle shard's lag is now the link's.
+In `faults/overload-bitrate` the edges also admitted by the lowest layers while viewers were still on higher ones, and then sent 61 away.
+
+| Change | Moves | Frozen |
+|---|---|---|
+| None | 27 | 20% |
+| The door shuts while visits are held, and shedding waits for lowering to take hold | 40 | 9% |
+| Overhead is averaged over 4 s, not 1 s; it had dipped between keyframes and let 19 more in | 0 | 4.0% |
+| **Strain goes by the layers' rates, so that a keyframe is none** | 0 | 3.3% |
+
+What is left is one keyframe for everyone, which takes 250 to 300 ms to leave a link that is three quarters full.
