@@ -67,7 +67,7 @@ within 0.7 s, but went on repairing those that it had. Each step below was found
 | Repairs end at 0.6 s. The guess, a queue's delay, was wrong | 6, 9, 0 |
 | The late frame was a requested keyframe, just behind the periodic one. Only the latest keyframe is exempt | 0, 6, 0 |
 | Only the *first* of two keyframes within a second is | 0, 1, 0, 0 |
-| **A skip keeps the viewer's own keyframe** | 0 in all seven |
+| **A skip keeps the viewer's own keyframe** | 0 in seven runs, then 1 |
 
 The price is more freezes: 70 to 83% of viewers are clean, where 86% were, since a picture that used to run late now stands until its keyframe.
-In four of those seven runs up to three viewers also lost that keyframe and stood for 2.6 to 2.98 s, so a run can still fail.
+In four of those seven runs up to three viewers also lost that keyframe and stood for 2.6 to 2.98 s. **In the eighth one stood for 3.02 s, which broke P6.** That is not fixed.
