@@ -243,6 +243,24 @@ func TestAViewerFollowsANewPublication(t *testing.T) {
 	w.requireLive(0)
 }
 
+func TestAMoverPassesOverTheOpeningOfASenderThatWasBackAtOnce(t *testing.T) {
+	for away, first := range map[int]int{2: 152, 30: 80} { // in frames
+		layer := &layerPlan{period: 100}
+		s := newShow(t, layer)
+		s.run(50)
+		after := uint32(layer.previousSent.Position)
+		s.End(game)
+		s.frame += away
+		s.Begin(game)
+		layer.at = s.frame
+		s.run(10)
+		w := s.join(&after)
+		if s.run(100, w); instant(w.frames[0]) != first {
+			t.Errorf("after %d frames away, it began at frame %d, not %d", away, instant(w.frames[0]), first)
+		}
+	}
+}
+
 func TestASenderThatIsBackAtOnceShowsNoOlderPictureOnASlowerLayer(t *testing.T) {
 	layers := aligned(100)
 	layers[2].late = 4
