@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"spillway.example/spillway/internal/mono"
@@ -83,4 +85,37 @@ func TestAHandshakeThatHasBegunKeepsItsPlaceButNotForEver(t *testing.T) {
 		}
 		l.hold(now, first, record(turn, "more"))
 	}
+}
+
+func TestADigestedFlightHasBeenAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		identity, err := NewIdentity()
+		if err != nil {
+			t.Fatal(err)
+		}
+		hellos, replies := make(chan []byte, longestFlight), make(chan []byte, longestFlight)
+		config := func(client bool, out chan []byte) DTLSConfig {
+			return DTLSConfig{Client: client, Identity: identity, Send: func(d []byte) { out <- bytes.Clone(d) }, Done: func(*Keys, error) {}}
+		}
+		client, server := StartDTLS(config(true, hellos)), newDTLS(config(false, replies))
+		defer client.Close()
+		defer server.Close()
+		began := time.Now()
+		if server.digest([][]byte{<-hellos}); len(replies) == 0 || time.Since(began) > 0 {
+			t.Errorf("%d datagrams had been sent after %v", len(replies), time.Since(began))
+		}
+	})
+}
+
+func TestAReaderThatHangsIsWaitedForOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, began := newPipe(nil), time.Now()
+		for range 10 {
+			p.receive(record(0, "never read"))
+			p.awaitRead()
+		}
+		if waited := time.Since(began); waited != longestRead {
+			t.Errorf("the usher waited %v", waited)
+		}
+	})
 }
