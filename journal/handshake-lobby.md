@@ -37,3 +37,18 @@ The first lobby served flights in order of arrival, and slowed to one in 3 ms on
 headline test that raised first-frame p99 from 620-780 ms to 1,288 ms, and the picture gap from 1.5 s to 2.35 s (one run):
 newcomers queued behind the dead edge's viewers. Now the slow pace is 2 ms and begins at 200 ms, and a newcomer may pass a
 mover who came up to 300 ms earlier.
+
+## An usher
+
+The pace bounded how fast flights were let in, and not how many were being worked on. Six shards let in 8,500 a second, which six slow cores cannot do, so in
+[a rush](rush-of-movers.md#the-second-attempt) the queue formed in Go's scheduler again, in front of the offers.
+
+| Option | Outcome |
+|---|---|
+| A slower pace | Not built. The right one depends on the processor |
+| Answer offers only as fast as handshakes are done | Not built. A client asks a second door after 450 ms, but waits 5 s for a handshake |
+| **A goroutine for each shard feeds Pion one flight, and waits until it reads again** | Chosen. Pion reads again only once it has replied, so the loop needs no clock |
+
+Waiting had to be made free. A handshake now gets its connection and goroutines at its first turn, a repeated hello is dropped, and the second flight keeps the
+first one's place. [That had been tried](join-cost.md#the-key-exchange-and-the-order-of-flights) with 174 viewers, when the queue was too short for it to matter.
+Movers are refused at 500 waiting, not 350. In one pair of local runs with this alone, the gap's p99 fell from 9.2 to 3.5 s, and violations of P4 from 3,992 to 326.

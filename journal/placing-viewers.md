@@ -43,6 +43,7 @@ they had no time to spare. In the model, with every edge taking 900 ms:
 | 250 ms | 3.74 |
 | **Three times the quicker recent replies, from 250 ms to 1.2 s** | 1.12 |
 
+No second edge is asked while the first [answers other calls](rush-of-movers.md#the-second-attempt).
 The loser's call is not cancelled, because a grant that is already on its way would then keep its seat. It runs out, and its
 session is deleted. An edge that has missed a call is ranked last until it answers a probe, so no viewer is spent on finding
 out that it is still away. With one of five edge processes stopped and 300 offers a second at four doors, the median answer

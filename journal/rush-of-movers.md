@@ -21,8 +21,47 @@ That was near the limit of four cores, and the longer `ten-machines` went over i
 | A door repeats 50 offers a second at most; eight pass the turnstile together | Gap p99 8.5 s |
 | Polls skip nodes that were just heard, **and three edges have six cores** | Gap p99 1.4 s, no violation. The two changes were not measured apart |
 
-**Remains.** By the traces a join costs these machines 3 to 4 ms, half of it in the handshake. An edge that is sent more than its spare cores do in
-a second misses the 3 s for some, and hedged offers hold seats meanwhile. It recovers by itself.
+By the traces a join cost these machines 3 to 4 ms, half of it in the handshake, and the cut of `ten-machines` still broke P4 and P5.
+
+## The second attempt
+
+We set out to make a join cheaper, and found that joins were the smaller part. In the record of the failed cut, 6,000 viewers had to move, and **14,000 times a viewer
+of a healthy edge asked as well**: the rush had made its edge silent for 600 ms. In local profiles, offers took about twice the time of handshakes. Each part fed the next:
+
+| Seen | Change |
+|---|---|
+| Thousands of handshakes were half done at once, each with its goroutines, its timers and a second wait in the lobby | [An usher](handshake-lobby.md#an-usher) does one flight at a time, behind the offers |
+| Doors took a busy edge for a dead one after 250 ms, and offered the viewer again | A door hedges only against a node that has answered nothing since |
+| The empty edge was sent most of the movers | A door has at most 64 offers under way to it, and keeps the rest. 160 and 400 were no better, in one run each |
+| An offer passed the turnstile twice on one node, after its token had been checked | Once, and first |
+| A starved shard spent half of its time on the checks of viewers who heard nothing, and a seventh on visits | Visits get twice the time that reading took. A client that waits for its handshake checks every 250 ms, not 100 |
+| The collector never paused, and took a fifth of the time | The heap may grow by 300% in a rush. Without that, on machines: gap p99 3.2 s for 1.7 to 2.5, and shards stood for up to 214 ms |
+| Shards got a thread every 7 ms or less often, and the throttle let them make up 4: they sent 600 Mbit/s of 900 | 12 ms while ticks are overdue. In one run the needless offers after the cut fell from thousands to 800 |
+| An edge took its movers' catching up for a slow path, and sent them away | It waits a group of pictures after a rush |
+
+The local test has 4,800 viewers on four edges of one core each, with the same pause, cut and rate for each viewer. Three alternating pairs, on a busy machine:
+
+| | Gap p99 | Violations of P4 | Of P5 | Viewers refused |
+|---|---|---|---|---|
+| Release 0.2.0 | 5.5, 11.8 (void), 9.2 s | 1,782; 5,687; 2,650 | 249; 1,804; 681 | 1,486; 2,966; 1,745 |
+| Now | 2.3, 2.3, 2.2 s | None | None | None |
+
+The changes were not measured apart, beyond what the first table says. With the first five alone the local test still failed, and with the first six it failed once
+in a profiled run, at a load average of 100. [scale.md](scale.md#the-runs) has the runs on machines. Those were faster than the first ones, and the old release
+came close to passing on them, so the local pairs are the better evidence.
+
+**A single join is hardly cheaper.** `bench --only joins`, three alternating pairs: 322, 310 and 294 joins a second per core before, and 363, 350 and 299 after; over HTTPS
+300, 258 and 298, and 273, 283 and 286. The host was so loaded that the edge ran out of time and refused some in two of the new runs, one of which broke P4, and in a fourth run of the old
+release. In `bench/join-storm` at 2,000 viewers on four cores, first frame p99 was 351, 339 and 364 ms before, and 372, 355 and 375 after: flights now wait for each other.
+
+| Not taken | Why |
+|---|---|
+| Resuming the DTLS session at the new edge | Not built. It would spare only our own client, and not browsers |
+| At most 200 ms of media in a visit while the port is held, so that nobody is left in silence | It turns the silence into delay, and broke P6 twice here and twice on machines |
+| Fewer threads than shards | As good as the 12 ms in one run, but shards that are busy sending need the spare ones |
+
+**Remains.** An edge at its `--max-mbit` still keeps 900 to 1,400 earlier viewers waiting long enough to move for nothing. The rush's garbage shows as memory: 73 to 78 kB a viewer at the peak,
+against 46 in the run of the old release.
 
 ## Two edges cut off, and many silent doors
 

@@ -39,7 +39,30 @@ a second with none dropped. Two requests for machines were refused, and of the 1
 | 26 | 154,000 on 44, without the eight machines that had dropped most | thin | **Failed** P6 once. Thresholds met |
 | 27 | 129,000 on 43, without one more | thin | **Passed** |
 
-We went on to larger sizes although `ten-machines` has never passed on machines. It asks more of each edge than the breadth test does:
+Runs 28 to 43 had 13 other machines, with all four edges on 6 cores, and the thin stream. "Short" has only the pause and the cut of `ten-machines`, in 34 s.
+Runs 28 to 31 and 33 to 37 had counters and switches that were never committed. [The rush of movers](rush-of-movers.md#the-second-attempt) has the causes.
+
+| | What | Gap p99 | Outcome |
+|---|---|---|---|
+| 28 | Short, with ushers, a window of 64 and the collector held back | 2.5 s | **Void, and failed** P4: five false refusals |
+| 29 | Short, a window of 400 | 2.8 s | **Void, and failed** P5 twice |
+| 30 | Short, as 28 | 1.7 s | **Void** |
+| 31 | `ten-machines`, as 28 | 2.0 s | Passed |
+| 32 | `ten-machines`, release 0.2.0 | 2.0 s | **Void.** No violation. The pause had emptied a third of the edge that was then cut, so only 3,965 moved |
+| 33 | Short, at most 200 ms of media in a visit while the port is held | 2.2 s | **Void, and failed** P6 twice |
+| 34 | Short, a window of 160 | 2.0 s | Passed, though two edges sent 2,200 away each |
+| 35 | Short, four threads for six shards | 1.6 s | **Void** |
+| 36 | Short, a throttle that makes up 12 ms | 1.9 s | **Void** |
+| 37 | Short, the collector not held back | 3.2 s | **Void, and failed** P4 once |
+| 38 | `ten-machines` | | No run: we set the start too soon |
+| 39 | `ten-machines`, with the 12 ms, and no false `full` for a silent edge | 1.8 s | **Void, and failed** P4: 128 newcomers were refused in one keyframe |
+| 40 | That fixed. From here on the audience had `GOGC=off` and huge pages | 2.6 s | **Failed** the gap: an edge sent away the 2,229 that it had just seated |
+| 41 to 43 | That fixed; three runs, planned together | 1.8, 2.1, 2.0 s | **Void, passed, void.** No violation |
+
+Every void run of these had an audience machine that lagged by 306 to 569 ms in a rush, against a limit of 300. After run 43, a wait of 400 ms was made to shut an
+edge's door at once again, and the client's repeated checks came closer together; neither was run on machines.
+
+We went on to larger sizes although `ten-machines` had not passed on machines. It asks more of each edge than the breadth test does:
 its cut takes two edges to 7,400 viewers, or 130,000 packets a second.
 
 Runs 24 to 27 are steps down to a size that passes, and the machines were picked by the runs before. They cut off five edges, about the same
