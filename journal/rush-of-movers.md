@@ -54,6 +54,9 @@ came close to passing on them, so the local pairs are the better evidence.
 300, 258 and 298, and 273, 283 and 286. The host was so loaded that the edge ran out of time and refused some in two of the new runs, one of which broke P4, and in a fourth run of the old
 release. In `bench/join-storm` at 2,000 viewers on four cores, first frame p99 was 351, 339 and 364 ms before, and 372, 355 and 375 after: flights now wait for each other.
 
+Checking less often first cost something: one viewer of `faults/front-door`, and the same one in another scenario, gave up a healthy edge after a second of silence,
+probably in one long burst of loss. Unanswered checks now follow every 50 ms, and that scenario passes again.
+
 | Not taken | Why |
 |---|---|
 | Resuming the DTLS session at the new edge | Not built. It would spare only our own client, and not browsers |

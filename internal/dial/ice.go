@@ -17,8 +17,8 @@ const (
 	// own flights are too few to tell a burst of loss from a dead server within a second.
 	checkInterval = 100 * time.Millisecond
 	// answeredInterval follows an answer. In a rush thousands wait for their handshake, and each answer displaces media.
-	// Checks that go unanswered then follow at recheckInterval, so that as many fit in the second.
-	answeredInterval, recheckInterval = 250 * time.Millisecond, 75 * time.Millisecond
+	// Checks that go unanswered then follow at recheckInterval, so that more fit in the second than a burst takes.
+	answeredInterval, recheckInterval = 250 * time.Millisecond, 50 * time.Millisecond
 	// Once a first check is overdue, up to hurriedChecks follow faster, since a viewer gives up sooner still on a server that has never answered.
 	hurriedInterval, hurriedChecks = 30 * time.Millisecond, 16
 	// tcpDelay is UDP's head start: enough for a long round trip, or a few lost checks.
