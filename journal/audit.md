@@ -175,3 +175,37 @@ viewers with one stream were at most 449 ms. That is the stated limit for stock 
 | coturn on loopback, Chromium limited to relayed candidates | The watch and publish pages work over UDP and TCP, at the first try; first picture in 0.7 s, page load included. The manual had no recipe, and now has one |
 | The arm64 build under `qemu-user` | `node`, `publish`, `watch` and `status` work, and four such nodes kept every promise through a drain. `up` could not start its children, since the host does not run arm64 programs by itself |
 | `systemd-analyze verify` | No finding. The unit has still not been run |
+
+## The checks changed since 0.2.0
+
+Each was read apart from the work that changed it. New tests and scenarios that only add a demand are not listed.
+
+| Change | Verdict |
+|---|---|
+| `full` for the bitrate is true once one more viewer would pass 75% of the link | **Weaker, and right.** Before, every such refusal counted as false, so no run could hold one. The evidence is what viewers received, a rate must be stated, and six tests guard its edges. But a quarter of a link may lie idle, and the fullest of the last seconds decides; only `seated` in `overload-bitrate` guards that. A `full` without `Retry-After` now fails, which is stricter |
+| `needless_moves`, narrowed after its first run to viewers who had a picture | Right. It is a new figure and replaces nothing: `moves: 0` still counts second tries at joining wherever it did, and P4 times them. It cannot see a needless move within 10 s of that edge's own fault |
+| `TestAHungEdge` gives a woken edge 10 s, not 20 | Stricter, and now the stated figure |
+| The floods run apart from the other field tests, after `TestHugeKeyframesArePacedOverAShortQueue` failed once beside them | As strict as the release, which had no floods: that test's link, load and limit are untouched, and so are the floods'. The overflow was put down to the link model sharing a process with them, which is likely and was not traced |
+| `TestCutOffOriginSendsItsSenderAway` | Stricter: the same limits, for three ways of cutting |
+| `TestLargeTree` wants six children at an origin, not every relay | The rule changed on purpose; the count is as exact |
+| `TestSeedRepeatsItsRun` | As strict: still ten seeds with few relays, and ten more with many |
+| The lobby's tests, rewritten for the usher | As strict: the same pace, tolerance (5.6 ms), order and bound on what is held |
+| A keyframe of 10 packets may get 40 repairs, not 30 | **Weaker,** by the same third as the overdraft that it bounds. The test is newer than the release, and the one on a crowd's repairs is unchanged |
+| `scale/tree-*` state the delays between zones; `tree.sh` runs edges at a lower priority | The first is the same load, written down. The second is **lighter** for origins and relays, so such a run shows their traffic and not their behaviour when starved |
+| The test of the audience's prefetching is gone | With the code that it tested |
+| `origin-all-down` missed its new `outage_offers`, and `overload-bitrate` its `frozen` | Neither limit was changed. The client was fixed for the first; the second still misses |
+
+## Pairs of faults, on odd senders and links
+
+`random-pairs` has ordinary senders and one shape of fleet. A throwaway generator crossed the rest with a second fault within 2.5 s: late, unaligned,
+deaf and slow senders, long groups, still pictures and stopped layers; TCP, roaming, thin and narrowing viewers; zones, nine relays, none, full seats and rolling restarts.
+It made 38 runs of 150 viewers and 818 faults in all, at 738389a, e142419 and 4a78cfd. None was void, and 26 passed. Earlier runs, four and five at a time on four cores, were void
+or were stopped. Two of those ended when a node vanished with an empty log, both in the same half second; a signal from outside is likely, and it did not recur.
+
+| Broken | Runs | Cause | Outcome |
+|---|---|---|---|
+| P2, also on the wire: a step back of one or two pictures, whose dropped keyframe then counted against P1 | 2 | The sender published again within 50 ms, and a layer that is 60 to 90 ms late opened with a picture that a quicker one had already sent | Fixed: a viewer enters a publication on its own layer, and a mover passes over such an opening. It was not seen in the 22 later runs |
+| P6: 1.0 to 1.2 s behind live, once 1.5 s, for under 1.5 s | 10, one of them among those two | Only on links of 600 kbit/s, or narrowed to 350. A viewer skips when 700 ms behind, and a 200 ms queue and a keyframe's own time come on top | **Not fixed**; among the manual's limits |
+| P4: `full` with 2 of 90 seats free for 6 s, after a drain | 1 | Not traced | Doors have since changed, and it was not seen in the four later runs with full seats |
+
+The audit has gained a fleet that takes its faults in pairs, which also covers senders without reports. Seeds 51 to 59 of it passed, with 119 pairs.
