@@ -49,5 +49,28 @@ and when all relays die the edge and the origin notice at the same moment, so th
 With 24 edges cut from three living relays an origin fed 8, and 24 without the bound. With all three dead, no edge lost a frame; the longest stall was 518 ms
 at a round trip of 1 ms, and 1,264 ms at 150.
 
-The price: if many edges reach the origins and no relay, all but eight stay unfed, where before they played. Eight is a judgement, which about doubles an origin's
+That first version was wrong with zones: each origin took a different eight, and an edge that only the idle origin took called itself fed and showed a frozen
+picture. An origin now also takes an edge that another feeds (0586b9f), so the bound is eight for each origin.
+
+The price: if many edges reach the origins and no relay, all but those few stay unfed, where before they played. Eight is a judgement, which about doubles an origin's
 load. Each origin counts for itself, so it [also takes those that another has taken](code-review.md#a-second-reading). The run with 260,000 viewers has not been repeated.
+
+## On real processes
+
+One 32-core machine, whose kernel has no netem, so the lab's proxies made the delays. The builds were from before 0586b9f. [docs/scale.md](../docs/scale.md#tree) has the figures.
+
+| Nodes (relays), cores | Outcome |
+|---|---|
+| 10 (3), 6 | Passed twice |
+| 100 (6), 6 | **Void**: the lab lagged by 390 ms, and the cold start took 15 s. The last release took 13 s, and passed |
+| The same with `GOGC=400`; then also with edges at a lower priority | Passed both times |
+| 187 (24), 6, all at one priority | **Not ready in 60 s**, and nor was the last release. Handshakes timed out for want of processor time, and were begun again |
+| The same, edges at a lower priority | Passed. The origin sent 407 kB/s, and 1,622 in the last release |
+| 1,000 (24), 32 | **Stopped after 116 s** with every core busy. Origins and relays were ready in 0.7 s, but no group of 108 edges ever all were |
+| 500 and 650 (24), 32 | Passed |
+
+The extra hop may slow a cold start on a starved machine. In five alternating starts of 187 nodes on 6 cores, all were ready after 4.0 to 8.8 s (median 7.0),
+against 4.4 to 7.0 s (5.4) before; one earlier start took 21 s.
+
+`random` with 12 relays and 400 viewers kept every promise in 4 seeds, with 79 faults. `relay-trunks` passed at 500 viewers. At 800 on 6 cores it was void,
+and one viewer on a lossy link moved while joining, before any fault.
