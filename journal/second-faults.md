@@ -67,7 +67,7 @@ layer opened the new publication with frame 1199 when the fast one had sent 1201
 
 We first wrote off the viewer that changes edge at that very moment as too rare. It turned up within the hour: three movers saw frame 624 twice. A mover has no layer to
 keep to, so it now passes over a publication's first keyframes if they lie within 400 ms of its cursor. That costs it one group, and only after a sender was away for under 200 ms.
-A drained viewer is placed before the publication opens, and is not made to wait: its old edge stops at that keyframe, so it would miss its 3 s.
+At first that left out drains: the old edge stopped at that keyframe, so a viewer that waited would have missed its 3 s. Now both edges pass over it, and the old one plays on.
 
 **Tried and dropped.** Viewers on links of 600 kbit/s or less sometimes ran 1.0 to 1.2 s behind for a moment. We had narrow links skip to the next keyframe after 500 ms of waiting.
 In one pair of runs each, all void, the same three violations remained, and in the other scenario 74 viewers froze where 22 had. We did not trace those that remained.

@@ -27,9 +27,6 @@ const (
 	// layersWithin is how long a new publication's layers take to appear. A viewer
 	// who was already watching waits for them, so as not to drop to the first that comes.
 	layersWithin = 100 * time.Millisecond
-	// A publication that opens within reopening of a mover's last frame is of a sender that was back at once.
-	// Its first keyframes may repeat a picture, and a mover has no layer to keep to, so it waits for the next.
-	reopening = 400 * media.Second / 1000
 	// maxLead is how far ahead of us a mover's last timestamp can really be.
 	maxLead = 5 * media.Second
 	// maxRestarts is far more first packets than any link loses in a row. Each restart sends
@@ -219,7 +216,11 @@ func (c *Cursor) openingKey(layer *Track) *Frame {
 	if key == nil || c.position == beginning {
 		return key
 	}
-	return layer.firstKeyAfter(max(c.position, key.Position-handOverLead))
+	from := c.position
+	if !c.begun {
+		from = layer.pastOpening(from)
+	}
+	return layer.firstKeyAfter(max(from, key.Position-handOverLead))
 }
 
 // place puts a mover's timestamp on the timeline, if the stream is alive.
@@ -227,13 +228,7 @@ func (c *Cursor) place(now mono.Time) bool {
 	if now.Sub(mono.Time(c.publication.arrived.Load())) > recently {
 		return false
 	}
-	last := resumePosition(c.publication, *c.resume)
-	c.position, c.resume = last, nil
-	for _, layer := range c.publication.Layers() {
-		if first := layer.at(0); first != nil && first.Position < last+reopening {
-			c.position = max(c.position, first.Position)
-		}
-	}
+	c.position, c.resume = resumePosition(c.publication, *c.resume), nil
 	return true
 }
 

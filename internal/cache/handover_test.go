@@ -59,6 +59,22 @@ func TestAHandOverRepeatsNothingWhileLayersStopAndComeBack(t *testing.T) {
 	}
 }
 
+func TestAHandOverPassesOverTheOpeningOfASenderThatWasBackAtOnce(t *testing.T) {
+	layer := &layerPlan{period: 100}
+	s := newShow(t, layer)
+	old := s.join(nil)
+	s.run(50, old)
+	after, _ := old.HandOver()
+	next := s.join(new(uint32(after)))
+	s.run(30, old, next)
+	s.Begin(game)
+	layer.at = s.frame
+	s.run(150, old, next)
+	if instant(old.last()) != 179 || instant(next.frames[0]) != 180 {
+		t.Errorf("the old edge ended at %d and the new began at %d; the sender was back at 80", instant(old.last()), instant(next.frames[0]))
+	}
+}
+
 func TestAMoverThatIsHandedOverBeforeItsKeyframeGetsItFromTheNextEdgeAlone(t *testing.T) {
 	layer := &layerPlan{period: 30}
 	s := newShow(t, layer)
