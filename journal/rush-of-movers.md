@@ -53,7 +53,7 @@ came close to passing on them, so the local pairs are the better evidence.
 **A single join is hardly cheaper.** `bench --only joins`, three alternating pairs: 322, 310 and 294 joins a second per core before, and 363, 350 and 299 after; over HTTPS
 300, 258 and 298, and 273, 283 and 286. The host was so loaded that the edge ran out of time and refused some in two of the new runs, one of which broke P4, and in a fourth run of the old
 release. In `bench/join-storm` at 2,000 viewers on four cores, first frame p99 was 351, 339 and 364 ms before, and 372, 355 and 375 after: flights now wait for each other.
-At 2,500 viewers, on a host that was busier still, all nine runs failed P4: the edge refused 156 to 920 for want of processor time, the most in the one run of the old release.
+At 2,500 viewers, on cores that another test was using too, all nine runs failed P4: the edge refused 156 to 920 for want of processor time, the most in the one run of the old release.
 None of these 15 runs broke P6, so [that one violation](fault-campaign.md) is still untraced.
 
 Checking less often first cost something: one viewer of `faults/front-door`, and the same one in another scenario, gave up a healthy edge after a second of silence,
