@@ -67,7 +67,13 @@ layer opened the new publication with frame 1199 when the fast one had sent 1201
 
 We first wrote off the viewer that changes edge at that very moment as too rare. It turned up within the hour: three movers saw frame 624 twice. A mover has no layer to
 keep to, so it now passes over a publication's first keyframes if they lie within 400 ms of its cursor. That costs it one group, and only after a sender was away for under 200 ms.
-At first that left out drains: the old edge stopped at that keyframe, so a viewer that waited would have missed its 3 s. Now both edges pass over it, and the old one plays on.
+Drains took three tries:
+
+| In a drain | Outcome |
+|---|---|
+| Neither edge passes over that keyframe (`7ee3584`) | The repeat remains possible |
+| Both do, and the old edge plays on (`0477b35`) | No gap. But in one run of six, 12 viewers got three frames twice on the wire: the new edge had begun at the old publication's last keyframe, which the old edge's slower layer never reached |
+| **The old edge stops there, and the new one waits** | Chosen. It can only cost time |
 
 **Tried and dropped.** Viewers on links of 600 kbit/s or less sometimes ran 1.0 to 1.2 s behind for a moment. We had narrow links skip to the next keyframe after 500 ms of waiting.
 In one pair of runs each, all void, the same three violations remained, and in the other scenario 74 viewers froze where 22 had. We did not trace those that remained.

@@ -27,6 +27,9 @@ const (
 	// layersWithin is how long a new publication's layers take to appear. A viewer
 	// who was already watching waits for them, so as not to drop to the first that comes.
 	layersWithin = 100 * time.Millisecond
+	// A publication that opens within reopening of a mover's last frame is of a sender that was back at once.
+	// Its first keyframes may repeat a picture, and a mover has no layer to keep to, so it waits for the next.
+	reopening = 400 * media.Second / 1000
 	// maxLead is how far ahead of us a mover's last timestamp can really be.
 	maxLead = 5 * media.Second
 	// maxRestarts is far more first packets than any link loses in a row. Each restart sends
@@ -216,11 +219,11 @@ func (c *Cursor) openingKey(layer *Track) *Frame {
 	if key == nil || c.position == beginning {
 		return key
 	}
-	from := c.position
-	if !c.begun {
-		from = layer.pastOpening(from)
+	from := max(c.position, key.Position-handOverLead)
+	if first := layer.at(0); !c.begun && first != nil && first.Position < c.position+reopening {
+		from = max(from, first.Position)
 	}
-	return layer.firstKeyAfter(max(from, key.Position-handOverLead))
+	return layer.firstKeyAfter(from)
 }
 
 // place puts a mover's timestamp on the timeline, if the stream is alive.

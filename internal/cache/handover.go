@@ -11,8 +11,6 @@ const (
 	// guessedLead is how far past its last frame a viewer takes the hand-over to be, if the line has
 	// stalled and no frame has come to tell it. Were the hand-over later, both edges could send a group.
 	guessedLead = 700 * media.Second / 1000
-	// A publication that opens within reopening of a viewer's last frame is of a sender that was back at once.
-	reopening = 400 * media.Second / 1000
 )
 
 // HandOver ends the cursor where another edge will begin: at the first keyframe,
@@ -40,7 +38,7 @@ func (c *Cursor) beyondHandOver(now mono.Time, f *Frame) bool {
 	for _, layer := range c.publication.Layers() {
 		// Even a layer that has stopped may come back with the keyframe, until another has brought one.
 		unsure = unsure || trails(now, f, layer) && (layer.Running(now) || c.stop == forever)
-		if key := layer.firstKeyAfter(layer.pastOpening(c.handOver)); key != nil {
+		if key := layer.firstKeyAfter(c.handOver); key != nil {
 			c.stop = min(c.stop, key.Position)
 		}
 	}
@@ -48,13 +46,4 @@ func (c *Cursor) beyondHandOver(now mono.Time, f *Frame) bool {
 		c.handOver, c.stop = beginning, beginning
 	}
 	return unsure || c.Done()
-}
-
-// pastOpening moves a viewer's last position past the layer's very first keyframe, if that follows closely.
-// It may show a picture that another layer has shown already, so nobody changes edge there.
-func (t *Track) pastOpening(last media.Position) media.Position {
-	if first := t.at(0); first != nil && first.Position < last+reopening {
-		return max(last, first.Position)
-	}
-	return last
 }

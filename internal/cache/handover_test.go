@@ -59,7 +59,8 @@ func TestAHandOverRepeatsNothingWhileLayersStopAndComeBack(t *testing.T) {
 	}
 }
 
-func TestAHandOverPassesOverTheOpeningOfASenderThatWasBackAtOnce(t *testing.T) {
+// The next edge may have started at the old publication's last keyframe, which this one never got to.
+func TestNeitherEdgeOfAHandOverSendsTheOpeningOfASenderThatWasBackAtOnce(t *testing.T) {
 	layer := &layerPlan{period: 100}
 	s := newShow(t, layer)
 	old := s.join(nil)
@@ -70,7 +71,7 @@ func TestAHandOverPassesOverTheOpeningOfASenderThatWasBackAtOnce(t *testing.T) {
 	s.Begin(game)
 	layer.at = s.frame
 	s.run(150, old, next)
-	if instant(old.last()) != 179 || instant(next.frames[0]) != 180 {
+	if instant(old.last()) != 79 || instant(next.frames[0]) != 180 {
 		t.Errorf("the old edge ended at %d and the new began at %d; the sender was back at 80", instant(old.last()), instant(next.frames[0]))
 	}
 }
