@@ -200,11 +200,11 @@ Each was read apart from the work that changed it. New tests and scenarios that 
 `random-pairs` has ordinary senders and one shape of fleet. A throwaway generator crossed the rest with a second fault within 2.5 s: late, unaligned,
 deaf and slow senders, long groups, still pictures and stopped layers; TCP, roaming, thin and narrowing viewers; zones, nine relays, none, full seats and rolling restarts.
 It made 38 runs of 150 viewers and 818 faults in all, at 738389a, e142419 and 4a78cfd. None was void, and 26 passed. Earlier runs, four and five at a time on four cores, were void
-or were stopped. Two of those ended when a node vanished with an empty log, both in the same half second; a signal from outside is likely, and it did not recur.
+or were stopped. Two of those ended when a node vanished with an empty log, both in the same half second; each was paused just as [the shell that had started it ended](fault-campaign.md#the-campaign-with-pairs).
 
 | Broken | Runs | Cause | Outcome |
 |---|---|---|---|
-| P2, also on the wire: a step back of one or two pictures, whose dropped keyframe then counted against P1 | 2 | The sender published again within 50 ms, and a layer that is 60 to 90 ms late opened with a picture that a quicker one had already sent | Fixed: a viewer enters a publication on its own layer, and a mover passes over such an opening. It was not seen in the 22 later runs |
+| P2, also on the wire: a step back of one or two pictures, whose dropped keyframe then counted against P1 | 2 | The sender published again within 50 ms, and a layer that is 60 to 90 ms late opened with a picture that a quicker one had already sent | Fixed: a viewer enters a publication on its own layer, and a mover passes over such an opening. It was not seen in the 22 later runs, nor in five more aimed at it at 3d0e225 |
 | P6: 1.0 to 1.2 s behind live, once 1.5 s, for under 1.5 s | 10, one of them among those two | Only on links of 600 kbit/s, or narrowed to 350. A viewer skips when 700 ms behind, and a 200 ms queue and a keyframe's own time come on top | **Not fixed**; among the manual's limits |
 | P4: `full` with 2 of 90 seats free for 6 s, after a drain | 1 | Not traced | **Not fixed.** It was not seen in the four later runs with full seats |
 

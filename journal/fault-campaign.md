@@ -28,7 +28,7 @@ A run is void when the audience itself lagged by over 300 ms. Two fleets on eigh
 Of the scenarios, `origin-partition`, `drain`, `sender-faults` and `edge-long-pause` were each void once. In the last, all
 processes were starved for seconds, and three viewers on thin links ran up to 1.07 s behind; that is not fixed.
 `bad-viewers` once missed its delay of 100 ms with 109, and later met it with 94; nothing was done about it, so it is marginal.
-Every other miss is in the table below. The manual gives the figures of [the last campaign](#the-campaign-repeated).
+Every other miss is in the table below. The manual gives the figures of [the last campaign](#the-campaign-with-pairs).
 
 ## What broke, and the fix
 
@@ -163,6 +163,55 @@ are over 3 s by themselves. [second-faults.md](second-faults.md) has the fix.
 
 Apart from the campaign, one of 14 runs of `bench/join-storm` (seed 606) broke P6 once among 14,500 pictures. Its record was not kept, and six more runs
 of that seed, made to trace it, showed nothing.
+
+## The campaign with pairs
+
+At 3d0e225, after [a search among pairs of faults](audit.md#pairs-of-faults-on-odd-senders-and-links). Seeds came from `/dev/urandom`, and each ran once.
+Times are the run's worst, in ms, less the time that the sender was down, as read by a script that shares nothing with the checker.
+
+| Run | Seed | Faults | Result | The lab's lag | Least between requests | First frame | After asking to move | Failover |
+|---|---|---|---|---|---|---|---|---|
+| `random` | 132539085 | 18 | Passed | 95 | 2,250 | 1,264 | 1,218 | 1,818 |
+| `random` | 304602653 | 20 | Passed | 147 | 2,227 | 711 | 909 | 1,759 |
+| `random` | 345110042 | 17 | Passed | 153 | 2,244 | 1,384 | 1,033 | 1,658 |
+| `random-pairs` | 319288648 | 17 | Passed | 146 | 2,250 | 1,027 | 1,380 | 2,018 |
+| `random-pairs` | 347185005 | 13 | Passed | 240 | 2,237 | 1,719 | 1,385 | 2,014 |
+| `random-pairs` | 331761528 | 17 | Passed | 177 | 2,239 | 1,720 | 1,683 | 2,283 |
+| `random-pairs` | 474354207 | 15 | Passed | 190 | 2,246 | 1,750 | 1,474 | 2,103 |
+| `random-thin` | 624010123 | 13 | Passed | 132 | 2,249 | 1,346 | 1,186 | 1,786 |
+| `random-thin` | 528333299 | 13 | Passed | 143 | 2,251 | 1,719 | 1,390 | 2,042 |
+| `random-thin` | 724671738 | 13 | Passed | 264 | 2,238 | 1,074 | 1,520 | 2,165 |
+| `random-thin` | 179443967 | 12 | Passed | 154 | 2,242 | 931 | 1,460 | 2,146 |
+| `random-thin` | 533963976 | 16 | Passed | 119 | 2,237 | 1,239 | 1,433 | 2,116 |
+| `random-thin` | 297662497 | 11 | Passed | 183 | 2,246 | 817 | 915 | 1,545 |
+| `random-thin` | 270211312 | 11 | Passed | 168 | 2,250 | 1,297 | 1,223 | 2,236 |
+| `random-thin` | 172921088 | 12 | Void | 364 | 2,246 | 1,316 | 1,469 | 2,363 |
+| `random-thin` | 762699360 | 12 | Passed | 98 | 2,250 | 756 | 1,551 | 2,151 |
+| `random-thin` | 264169231 | 10 | Passed | 119 | 2,250 | 743 | 953 | 2,136 |
+| `random-thin` | 350899142 | 13 | Passed | 59 | 2,250 | 1,909 | 1,131 | 1,818 |
+| `random-thin` | 443682094 | 13 | Passed | 298 | 2,244 | 1,605 | 1,239 | 1,906 |
+| `random-thin` | 512321376 | 11 | Passed | 72 | 2,250 | 892 | 1,522 | 2,122 |
+| `random-thin` | 569813245 | 12 | Passed | 82 | 2,250 | 716 | 1,642 | 2,242 |
+| `random-thin` | 934359246 | 14 | Passed | 85 | 2,250 | 949 | 1,402 | 2,044 |
+| `random-thin` | 159972288 | 12 | Passed | 82 | 2,250 | 1,271 | 1,679 | 2,279 |
+| `random-thin` | 341469705 | 13 | Passed | 56 | 2,250 | 820 | 1,611 | 2,271 |
+| `random-thin` | 979612858 | 11 | Passed | 109 | 2,250 | 1,271 | 1,068 | 1,672 |
+| `random-thin` | 214602170 | 15 | Passed | 51 | 2,248 | 989 | 1,114 | 2,330 |
+| `random-thin` | 712743048 | 12 | Passed | 74 | 2,250 | 828 | 1,204 | 1,804 |
+| `random-thin` | 210815369 | 11 | Passed | 80 | 2,250 | 1,304 | 856 | 1,456 |
+| `random-thin` | 505967576, 946929214 | | No verdict | | | | | |
+| The audit | 496030182 | 94 | Passed | 108 | | 1,522 | | |
+| The audit | 623024882 | 95 | Passed | 180 | | 1,466 | | |
+
+The void run showed no violation; other load was on its cores. In the two without a verdict a paused node vanished. The shell that had started the
+campaign ended at that moment, and that sends SIGHUP to its stopped processes, as a trial with `sleep` showed. Three new seeds took their places.
+
+All 31 of `faults/`, `keyframe-storm`, `repair-implosion`, `last-mile` and `join-surge` ran once. None was void or broke a promise, and two missed a threshold:
+
+- **`overload-bitrate`: frozen 2.8%, of 0.5% allowed.** On a link three quarters full, a keyframe for everyone takes longer to leave than the 200 ms buffer lasts.
+- **`edge-woken`: 3 viewers were refused,** of none allowed. They had asked just before the edge woke, and were told `full` 130 ms after it, when the other
+  edges had about 48 of 1,040 seats free. The checker counts all who sat there at some time in a second, so under this churn it took the refusals as true; they probably
+  were not. The cause was not traced: the woken door may judge by old hints, or its backlog of dead offers may hold the seats.
 
 ## Checks that were themselves examined
 
