@@ -11,18 +11,18 @@ const (
 	// garbagePercent is how far the heap may grow between collections. Go's 100 doubles what each
 	// viewer holds, to save collections that are rare anyway: sending makes no garbage.
 	garbagePercent = 50
-	// Joins do, and in a rush the collector would run without a pause and take a fifth of the time.
-	// So the heap may grow by rushPercent until the rush is over.
+	// Joins do, and in a rush of movers the collector would run without a pause and take a fifth of the time.
+	// So the heap may grow by rushPercent until the rush is over. Newcomers are not worth that memory: they can be refused.
 	rushPercent = 300
 
-	// It is a rush if the sessions grow by rushSessions within rushLooks, which take half a second.
+	// It is a rush if rushMovers come within rushLooks, which take half a second.
 	// Their handshakes are done within rushLasts.
 	lookEvery, rushLooks = 50 * time.Millisecond, 10
-	rushSessions         = 300
+	rushMovers           = 300
 	rushLasts            = 3 * time.Second
 )
 
-// rushWatch tells a rush from the number of sessions, read every lookEvery.
+// rushWatch tells a rush from the number of movers so far, read every lookEvery.
 type rushWatch struct {
 	counts [rushLooks]int // a ring of the latest
 	looks  int
@@ -30,11 +30,11 @@ type rushWatch struct {
 }
 
 // percent takes the next reading, and returns how far the heap may grow.
-func (w *rushWatch) percent(sessions int) int {
-	if w.left -= lookEvery; sessions-slices.Min(w.counts[:]) >= rushSessions {
+func (w *rushWatch) percent(movers int) int {
+	if w.left -= lookEvery; movers-slices.Min(w.counts[:]) >= rushMovers {
 		w.left = rushLasts
 	}
-	w.counts[w.looks%rushLooks], w.looks = sessions, w.looks+1
+	w.counts[w.looks%rushLooks], w.looks = movers, w.looks+1
 	if w.left > 0 {
 		return rushPercent
 	}
@@ -42,12 +42,12 @@ func (w *rushWatch) percent(sessions int) int {
 }
 
 // steerCollector sets the collector's pace until the context ends.
-func steerCollector(ctx context.Context, sessions func() int) {
+func steerCollector(ctx context.Context, movers func() int) {
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
 	var watch rushWatch
 	for set := 0; ; {
-		if percent := watch.percent(sessions()); percent != set {
+		if percent := watch.percent(movers()); percent != set {
 			set = percent
 			debug.SetGCPercent(percent)
 		}

@@ -4,14 +4,14 @@ import "testing"
 
 func TestTheCollectorIsHeldBackInARushAndOnlyThen(t *testing.T) {
 	var watch rushWatch
-	sessions := 0
-	for range 1000 { // a kickoff: 400 joins a second
-		if sessions += 20; watch.percent(sessions) != garbagePercent {
-			t.Fatalf("a steady surge is taken for a rush at %d sessions", sessions)
+	movers := 0
+	for range 1000 { // a drain: 400 a second
+		if movers += 20; watch.percent(movers) != garbagePercent {
+			t.Fatalf("a drain is taken for a rush at %d movers", movers)
 		}
 	}
 	looks := 0
-	for sessions += 1000; watch.percent(sessions) == rushPercent && looks < 1000; {
+	for movers += 1000; watch.percent(movers) == rushPercent && looks < 1000; {
 		looks++
 	}
 	if least := int(rushLasts / lookEvery); looks < least || looks > least+rushLooks {

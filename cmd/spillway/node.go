@@ -27,7 +27,7 @@ func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	defer running.Close()
 	if os.Getenv("GOGC") == "" {
-		go steerCollector(ctx, running.Sessions)
+		go steerCollector(ctx, running.Movers)
 	}
 	select {
 	case err := <-running.Failed():

@@ -34,6 +34,7 @@ func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	}
 	if request.Moved {
 		offered.Remote.Patience = moverPatience
+		e.movers.Add(1)
 	}
 	v := newViewer(e, request, offered)
 	v.claim.open(v.asked, e.governor.lowering())

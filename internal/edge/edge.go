@@ -59,6 +59,7 @@ type Edge struct {
 	shedder  shedder
 	reach    reach
 	draining atomic.Bool
+	movers   atomic.Int64
 	starts   recentTimes // from offer to first frame
 
 	stop    chan struct{}
@@ -113,6 +114,9 @@ func (e *Edge) Load() signal.Load {
 	}
 	return load
 }
+
+// Movers returns how many viewers the edge has taken from others so far.
+func (e *Edge) Movers() int { return int(e.movers.Load()) }
 
 // SetLayers changes the highest layers that a viewer wants: one for each of its streams, or one for all.
 func (e *Edge) SetLayers(session string, layers []int) error {

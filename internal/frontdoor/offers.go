@@ -52,6 +52,8 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 
 // watch answers a WHEP offer.
 func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
+	// Until the body has been read, nothing shows that the client has gone, as most have after a pause.
+	offer, unreadable := readOffer(w, r)
 	if err := offers.pass(r.Context()); err != nil {
 		return err
 	}
@@ -64,12 +66,12 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if malformed != nil {
 		return signal.Refuse(signal.BadRequest, "the query is malformed")
 	}
-	request := signal.WatchRequest{Broadcast: broadcast, Moved: ticket.Edge != ""}
+	request := signal.WatchRequest{Broadcast: broadcast, Offer: offer, Moved: ticket.Edge != ""}
 	if request.Streams, err = parseWishes(broadcast, r.PathValue("stream"), query); err != nil {
 		return err
 	}
-	if request.Offer, err = readOffer(w, r); err != nil {
-		return err
+	if unreadable != nil {
+		return unreadable
 	}
 	edge, reply, err := d.edges.Place(r.Context(), placement.Offer{
 		Prefer: d.known(query.Get("edge"), fleet.Edge),

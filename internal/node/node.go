@@ -120,12 +120,12 @@ func (n *Node) serve() error {
 // Failed yields the error of a listener that has stopped by itself.
 func (n *Node) Failed() <-chan error { return n.failed }
 
-// Sessions returns how many viewers and senders the node holds, those still connecting included.
-func (n *Node) Sessions() int {
-	if n.endpoint == nil {
+// Movers returns how many viewers the node has taken from other edges so far.
+func (n *Node) Movers() int {
+	if n.edge == nil {
 		return 0
 	}
-	return n.endpoint.Stats().Sessions
+	return n.edge.Movers()
 }
 
 func (n *Node) onClose(closer func()) { n.closers = append(n.closers, closer) }
