@@ -63,3 +63,14 @@ time that the guest's cores waited for the host's, in a run of 74 s.
 
 Eight runs of `bbb8ed1` and `74974f6` gave 99.5 to 100%, one of them void. Two more of the last candidate's server gave 99.98%, and a void run after
 246 s of waiting. The release broke P6 in three valid runs; no valid run of a candidate broke a promise. Of the candidates' eight void runs, six broke P6, and two of those P4.
+
+After the work on second faults, rushes and overload, release 0.2.0 (`2951a00`) and three builds in turn. No run broke a promise.
+
+| Candidate | Clean: release; candidate | Delay p99, ms | First frame in the surge, p99, ms |
+|---|---|---|---|
+| `3be3c18` | 99.98, 99.44, 100, 100; 99.98, 99.66, 100, 100 | 155, 159, 155, 129; 139, 183, 93, 110 | 541, 441, 461, 453; 434, 453, 414, 413 |
+| `28be01d` | 100 four times; 100, 100, void (80), 99.92 | 147, 122, 141, 129; 135, 119, 181, 151 | 457, 444, 430, 416; 436, 439, 1,603, 429 |
+| `ccb60e1` | 99.98, 100, 100; 100, 100, void (82) | 145, 133, 135; 127, 135, 247 | 439, 432, 518; 412, 423, 1,204 |
+
+The guest's cores waited 26 and 54 s in the two void turns, and at most 7 s in any other. The release met no such host, so we cannot say which bears one better.
+It had measured 103 to 124 ms of delay some hours before, so these hosts were slower.

@@ -117,3 +117,9 @@ it knew were among the eight, and the slower hedging then costs time. Clients [n
 - We allowed the audience 1,150 viewers a core. With the tunnel's work, it managed about 750.
 - We did it again. With five peers, and our processes at a lower priority than the tunnel, a 4-core edge sent 100,000 packets a second without a drop.
   With 82, that was the most that passed, and we had planned run 24 on it.
+
+## Eighty edges on one machine
+
+The rented machines had not shown 80 edges, a cut of eight, or witnesses on UDP. Loopback loses nothing, so one 32-core machine can, with fewer viewers: 16,000, as the
+lab's process may open 20,000 files. `ffec32d` passed with seeds 7101 to 7103. Release 0.2.0 passed twice in turn with it, and was void once with no violation.
+That says nothing of 5,000 viewers to an edge.
