@@ -18,9 +18,11 @@ const (
 	// Below thinRate, in bit/s, that would be more packets than the media. A path that has just lost
 	// the edge its feed by overflowing would then never clear. Such a viewer gets one every thinHeartbeat.
 	thinRate, thinHeartbeat = 200_000, 70 * time.Millisecond
-	// After lullAfter without media, heartbeats come faster and in pairs. A few would fit in one burst
-	// of loss, and an origin's death would then move viewers. A pair is one send, and there is no media to send.
+	// After lullAfter without media, heartbeats come faster and in copies. A dozen can fit in one burst
+	// of loss, and an origin's death would then move viewers. The copies are one send, and there is no media to send.
 	lullAfter, lullHeartbeat = 250 * time.Millisecond, 50 * time.Millisecond
+	// Each copy takes about copyRate of a path that limits packets. Together they take no more than the media did.
+	copyRate, mostCopies = thinRate / 2, 4
 )
 
 // report sends sender reports. They keep sound in step with the picture, and
@@ -31,7 +33,7 @@ func (v *viewer) report(now mono.Time, conn *transport.Conn) {
 	case quiet >= lullAfter && v.claim.rate(0) < thinRate:
 		every = thinHeartbeat
 	case quiet >= lullAfter:
-		every, copies = lullHeartbeat, 2
+		every, copies = lullHeartbeat, min(int(v.claim.rate(0)/copyRate), mostCopies)
 	case quiet >= heartbeatAfter:
 		every = heartbeatAfter
 	}
