@@ -213,6 +213,24 @@ All 31 of `faults/`, `keyframe-storm`, `repair-implosion`, `last-mile` and `join
   edges had about 48 of 1,040 seats free. The checker counts all who sat there at some time in a second, so under this churn it took the refusals as true; they probably
   were not. The cause was not traced: the woken door may judge by old hints, or its backlog of dead offers may hold the seats.
 
+## After the last fixes
+
+The `full` in `edge-woken` came of [dead offers](rush-of-movers.md#what-the-rushs-fixes-cost-elsewhere). With that fixed, the whole campaign ran again at `ccb60e1`, and a part of it at `bcd83eb`. No run was void, and none broke a promise.
+
+| Run | Seeds at `ccb60e1` | At `bcd83eb` |
+|---|---|---|
+| `random` | 194456813, 663225771, 137316848 | 487321604 |
+| `random-pairs` | 201356258, 713142982, 574531056, 861264858 | 973711495, 169102929, 475080080, 822561747 |
+| `random-thin` | 979409944, 462649439, 459038273, 556191285, 434250203, 441987093, 284709715, 936640971, 202006937, 310826239, 178392590, 902631123, 749600399, 559277248, 356987396, 277868115, 309858974, 993997974, 856531037, 658355026 | 118151876, 100030863, 596572017, 762889639, 302761359, 687963258, 602158091, 870303151 |
+| The audit | 633860868, 731332525 | 457894490 |
+| Scenarios | 33 of 35 passed | 6 of 7 passed |
+
+- `overload-bitrate` missed again, with 3.6% frozen.
+- **`origin-clocks` had one move,** of none allowed, by a viewer with 1% bursty loss. We infer that one burst took the 13 heartbeats of the lull; the packets were not recorded.
+  `bcd83eb` sends twice as many where the stream is thick enough, and the scenario then passed. One run says little about so rare an event.
+- **`origin-all-down` then missed `outage_cpu`:** 1.07, after 0.70 and 0.92 in the two campaigns before. Heartbeats stop within its first second, and the excess lies later, so
+  it is the refused offers, at about 2 ms each. That is not fixed, and was not run again.
+
 ## Checks that were themselves examined
 
 - The checker timed a viewer's second gap, caused by an origin, from an edge's death that the viewer had outlived: 6.9 s

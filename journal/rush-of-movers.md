@@ -86,4 +86,4 @@ learn eight doors, and ask six within 2.3 s where they used to ask four.
 | Found by | Cost | Now |
 |---|---|---|
 | `bench/join-storm`, four alternating pairs | Holding the collector back for any rush took memory from 44-46 kB a viewer to 87-95, past its target of 64 | Only movers count. A kickoff's newcomers did without it before, and can be refused |
-| `faults/edge-woken` | Offers queued before their bodies were read, and until then Go's server cannot see that an HTTP/1 client has gone. A woken door placed 20 s of dead offers, which filled the fleet: live viewers were told `full` in 3 runs of 3 | The body is read first. None was refused in the same two seeds that had just failed |
+| `faults/edge-woken` | Offers queued before their bodies were read, and until then Go's server cannot see that an HTTP/1 client has gone. A woken door placed 20 s of dead offers, which filled the fleet: live viewers were told `full` in 3 runs of 3 | The body is read first. None was refused in the two seeds that had just failed, nor in the next campaign |
