@@ -5,13 +5,8 @@ import (
 	"spillway.example/spillway/internal/mono"
 )
 
-const (
-	// handOverLead is the time that a viewer has to join another edge.
-	handOverLead = media.Second / 2
-	// guessedLead is how far past its last frame a viewer takes the hand-over to be, if the line has
-	// stalled and no frame has come to tell it. Were the hand-over later, both edges could send a group.
-	guessedLead = 700 * media.Second / 1000
-)
+// handOverLead is the time that a viewer has to join another edge.
+const handOverLead = media.Second / 2
 
 // HandOver ends the cursor where another edge will begin: at the first keyframe,
 // on any layer, after the position that it returns. The viewer misses no frame and gets none twice.
@@ -22,7 +17,7 @@ func (c *Cursor) HandOver() (after media.Position, playing bool) {
 		c.handOver, c.stop = beginning, beginning
 		return 0, false
 	}
-	c.handOver = min(max(p.newestPosition(), c.stamp)+handOverLead, c.stamp+guessedLead)
+	c.handOver = min(max(p.newestPosition(), c.stamp)+handOverLead, c.stamp+media.GuessedLead)
 	return c.handOver, true
 }
 

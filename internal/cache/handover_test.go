@@ -47,7 +47,7 @@ func TestAHandOverRepeatsNothingWhileLayersStopAndComeBack(t *testing.T) {
 		after, _ := old.HandOver()
 		sent := len(old.frames)
 		if s.run(12, old); len(old.frames) == sent { // no frame has told the viewer
-			after = old.stamp + guessedLead
+			after = old.stamp + media.GuessedLead
 		}
 		next := s.join(new(uint32(after)))
 		s.run(random.IntN(100), old, next)

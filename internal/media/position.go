@@ -36,3 +36,7 @@ func (p Position) Timestamp(c Codec) uint32 {
 func (p Position) Nearest(timestamp uint32) Position {
 	return p + Position(int32(timestamp-uint32(p)))
 }
+
+// GuessedLead is how far past its last frame a viewer takes a drain's hand-over to be, if no frame has come
+// to tell it: the edge's lead, and the stall. An edge never hands over later, or both edges could send a group.
+const GuessedLead = 700 * Second / 1000

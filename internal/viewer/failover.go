@@ -30,9 +30,6 @@ const (
 	// drainWait is how long a drain's cursors are collected, from the first line that shows one. A line's
 	// comes with its next frame, which a keyframe may hold up. The rest of the edge's lead is for the join.
 	drainWait = 250 * time.Millisecond
-	// guessedLead stands in for a drain's cursor that has not come: the edge's lead, and the stall
-	// that held it up. The last frame shown will not do, because the old session plays on past it.
-	guessedLead = 700 * uint32(media.Second) / 1000
 	// repeatSpan is how far behind the cursor a frame counts as a repeat. One that is
 	// farther back belongs to a new timeline, as after a restart of the whole fleet.
 	repeatSpan = 60 * int32(media.Second)
@@ -143,7 +140,7 @@ func (v *Viewer) resumeAfter(now mono.Time) []cursor {
 	for t := range v.current.pictures() {
 		switch shown := &after[t.stream]; {
 		case !t.handOver.set:
-			shown.timestamp += guessedLead
+			shown.timestamp += uint32(media.GuessedLead)
 		case !shown.covers(t.handOver.timestamp):
 			*shown = t.handOver
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/pion/rtcp"
 
 	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
 )
 
@@ -282,7 +283,7 @@ func TestALineWhoseDrainCursorIsLateResumesAhead(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.run(time.Second)
 		shown := w.viewer.cursors[0].timestamp
-		if after := w.viewer.resumeAfter(w.now)[0]; after != (cursor{shown + guessedLead, true}) {
+		if after := w.viewer.resumeAfter(w.now)[0]; after != (cursor{shown + uint32(media.GuessedLead), true}) {
 			w.t.Errorf("with the edge still sending, it would ask for %+v after showing %d", after, shown)
 		}
 		if after := w.viewer.resumeAfter(w.now.Add(watchdog))[0]; after.timestamp != shown {
