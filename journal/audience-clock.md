@@ -29,6 +29,17 @@ I had expected the copies to matter, and at this size the difference is within t
 The design stays for its other effect: a worker reads every socket before it runs any timer, and does both in the order of the
 kernel's stamps, so a late worker does not make its viewers think that their edge is dead.
 
+## The kernel's stamps start late
+
+The test of the round trip failed once in CI: a packet behind a link of 30 ms "arrived" after 60. Linux turns stamping on
+from a work queue, and until that has run a datagram gets the time at which it is read. A probe saw the first true stamp
+about 6 ms after the socket had asked. The switch is one for the whole machine, so any lab run or neighbouring test hid
+the fault, and on our own busy machine it never showed. On an idle one the test's 60 cases failed 2 times, and 52 times
+when pinned to one core.
+
+The socket test had a sleep of 200 ms for this, which was the hint that we had left lying. Now a group holds one socket
+of its own, and sends itself datagrams until one is stamped before it is read. The test is unchanged and the sleep is gone.
+
 ## Polling against waking
 
 Workers call `epoll_wait` without a timeout every 2 ms and sleep in between. The usual way, blocking until a datagram

@@ -60,12 +60,33 @@ func NewGroup() (*Group, error) {
 	for i := range ReadBatch {
 		g.reset(i)
 	}
+	if err := g.holdStamps(); err != nil {
+		g.Close()
+		return nil, err
+	}
 	return g, nil
 }
 
 // Open adds a socket that can reach the given address, and that Poll reports by its tag.
 // With coalesce it takes whole trains from the kernel (UDP_GRO).
 func (g *Group) Open(to netip.Addr, coalesce bool, tag int32) (*Member, error) {
+	m, err := g.socket(to, coalesce)
+	if err != nil {
+		return nil, err
+	}
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: tag}
+	if err := unix.EpollCtl(g.epoll, unix.EPOLL_CTL_ADD, m.fd, &event); err != nil {
+		m.Close()
+		return nil, fmt.Errorf("udp socket: %w", err)
+	}
+	if len(g.events) < len(g.members) {
+		g.events = make([]unix.EpollEvent, 2*len(g.members))
+	}
+	return m, nil
+}
+
+// socket adds a socket that Poll does not watch.
+func (g *Group) socket(to netip.Addr, coalesce bool) (*Member, error) {
 	m := &Member{group: g}
 	var err error
 	if m.fd, err = unix.Socket(int(familyOf(to)), unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0); err != nil {
@@ -78,15 +99,11 @@ func (g *Group) Open(to netip.Addr, coalesce bool, tag int32) (*Member, error) {
 	if coalesce {
 		set(unix.SOL_UDP, unix.UDP_GRO, 1)
 	}
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: tag}
-	if err = errors.Join(err, unix.EpollCtl(g.epoll, unix.EPOLL_CTL_ADD, m.fd, &event)); err != nil {
+	if err != nil {
 		m.Close()
 		return nil, fmt.Errorf("udp socket: %w", err)
 	}
 	g.members[m] = struct{}{}
-	if len(g.events) < len(g.members) {
-		g.events = make([]unix.EpollEvent, 2*len(g.members))
-	}
 	return m, nil
 }
 

@@ -43,7 +43,6 @@ func TestGroupReadsTrainsWithTheirArrivalTimes(t *testing.T) {
 		for deadline := time.Now().Add(5 * time.Second); !client.IsValid() && time.Now().Before(deadline); server.Wait(10 * time.Millisecond) {
 			server.Read(func(from netip.AddrPort, _ []byte) { client = from })
 		}
-		time.Sleep(200 * time.Millisecond) // the kernel turns its time stamps on in the background
 		for _, size := range want {
 			server.Queue(client, size)
 		}
