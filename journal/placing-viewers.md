@@ -60,5 +60,23 @@ took 2.4 ms and the slowest 254 ms. With two killed, the slowest took 6 ms.
 In the model, 1,600 viewers at 1,500 seats on 30 edges get exactly 100 refusals. "Not live" needs two edges to say so,
 since one may have just lost its feed.
 
+## A crowd that is turned away
+
+We had judged the price of one refusal, and not of a thousand a second. `faults/origin-all-down` showed it: with nothing
+to send, the edges once used 1.07 times the processor time that sending had taken. A profile had no hot spot, only HTTP/2, TLS
+and wake-ups, so the cure was fewer calls. Each refused mover cost a poll and an offer to its old edge. In a large fleet it
+is worse, since every offer draws a new sample, and the 50 ms for which a node's word spares it a poll seldom help.
+
+Now a search that ends in `unfed`, or in `full` for a newcomer, answers for those behind it. One offer in 100 ms searches
+again, and so does every offer for which a hint, a reply or the door's own node shows room. A mover's `full` is not shared, because
+the edge that it left may take it back.
+
+| | Every offer searches | Shared |
+|---|---|---|
+| Model: calls for 1,000 offers in 2 s, at a door that samples 24 of 100 edges | 4,157 to 4,559 | 603 to 618 |
+| Processes: `outage_cpu`, 1,000 viewers on 5 cores, three seeds in turn | 0.85, 0.82, 0.85 | 0.48, 0.57, 0.58 |
+
+The calls no longer grow with the crowd. The price is that a seat which no hint shows yet is found up to 100 ms later.
+
 **Remains.** While an edge is silent, a refusal waits up to 600 ms for its probe. Beyond 24 edges, finding the last seat rests
 on the tree's sample.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -118,6 +119,16 @@ func (l *ledger) hidesRoom(now mono.Time, moved bool) bool {
 		}
 	}
 	return false
+}
+
+// knowsRoom reports whether a hint or a reply says that one of the candidates has room.
+func (l *ledger) knowsRoom(now mono.Time, candidates []Candidate, moved bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(candidates, func(candidate Candidate) bool {
+		prospect, _ := l.assess(now, candidate, moved)
+		return prospect.hopeful() && prospect != nearUnknown && prospect != farUnknown
+	})
 }
 
 // dueProbes returns the silent candidates that should be checked on now.

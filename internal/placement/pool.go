@@ -39,6 +39,7 @@ type Pool struct {
 	config   Config
 	ledger   ledger
 	pace     pace
+	verdicts map[bool]*verdict // by Moved
 	repeats  *rate.Limiter
 	probes   singleflight.Group
 	complain rate.Sometimes
@@ -49,6 +50,7 @@ func NewPool(config Config) *Pool {
 	return &Pool{
 		config:   config,
 		ledger:   ledger{entries: map[string]*entry{}},
+		verdicts: map[bool]*verdict{false: {}, true: {}},
 		repeats:  rate.NewLimiter(repeatsPerSecond, repeatBurst),
 		complain: rate.Sometimes{Interval: 10 * time.Second},
 	}
@@ -88,7 +90,15 @@ func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply
 	for _, name := range p.ledger.dueProbes(mono.Now(), s.candidates) {
 		go p.probe(name)
 	}
-	return s.run(ctx)
+	verdict := p.verdicts[offer.Moved]
+	if offer.Prefer == "" && !p.ledger.knowsRoom(mono.Now(), s.candidates, offer.Moved) {
+		if refusal := verdict.share(mono.Now()); refusal != nil {
+			return "", Reply{}, refusal
+		}
+	}
+	node, reply, err = s.run(ctx)
+	verdict.reach(mono.Now(), offer.Moved, err)
+	return node, reply, err
 }
 
 // probe brings the ledger up to date on one node. Probes that overlap are one
