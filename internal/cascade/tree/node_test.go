@@ -197,13 +197,32 @@ func TestChunksGoBeforeTheBeatThatCountsThem(t *testing.T) {
 	}
 }
 
-func TestOriginBesideAnEdgeNoticesThatItIsCutOff(t *testing.T) {
-	origin := newBench(Origin)
+// besideAnEdge returns an origin that has had two children for a second, and the edge in its own process.
+func besideAnEdge() (origin *bench, now mono.Time, own map[LinkID]string) {
+	origin = newBench(Origin)
 	origin.SetPeers(mono.Start, []Peer{{Name: "rival", Tier: Origin}})
 	origin.Connected(mono.Start, 3)
 	origin.Connected(mono.Start, 4)
-	cutAt := origin.attend(time.Second, map[LinkID]string{2: origin.Name, 3: "edge-1", 4: "edge-2"})
-	own := map[LinkID]string{2: origin.Name}
+	now = origin.attend(time.Second, map[LinkID]string{2: origin.Name, 3: "edge-1", 4: "edge-2"})
+	return origin, now, map[LinkID]string{2: origin.Name}
+}
+
+func TestAPauseDoesNotMakeAnOriginForgetThatItIsCutOff(t *testing.T) {
+	for pausedAt := time.Second + 2*silence; pausedAt < 5*time.Second; pausedAt += silence {
+		origin, _, own := besideAnEdge()
+		woke := origin.attend(pausedAt, own).Add(2 * silence)
+		knew, fedAt := !origin.Ready(origin.tickedAt), origin.FedAt()
+		if origin.Tick(woke); knew && origin.FedAt() != fedAt {
+			t.Errorf("paused at %v, it tells its edge that it is fed", pausedAt)
+		}
+		if now := origin.attend(woke.Sub(mono.Start)+cutOffAfter+beatInterval, own); origin.Ready(now) {
+			t.Errorf("paused at %v, it takes itself for ready", pausedAt)
+		}
+	}
+}
+
+func TestOriginBesideAnEdgeNoticesThatItIsCutOff(t *testing.T) {
+	origin, cutAt, own := besideAnEdge()
 	if now := origin.attend(3*time.Second, own); origin.Ready(now) || origin.FedAt().Sub(cutAt) > silence {
 		t.Errorf("2 s after the cut: ready %v, and fed for %v of them", origin.Ready(now), origin.FedAt().Sub(cutAt))
 	}

@@ -162,12 +162,12 @@ func (n *Node) reviewPublications(now mono.Time) {
 	n.cutOff = cutOff
 }
 
-// countChildren notes how many children in other processes are in touch both ways, and reports whether one in this process is.
+// countChildren notes how many children in other processes are in touch both ways, and reports whether it has one in this process.
 func (n *Node) countChildren(now mono.Time) (hasEdge bool) {
 	others := 0
 	for _, c := range n.children {
 		others += count(c.inTouch(now) && c.name != n.Name)
-		hasEdge = hasEdge || c.inTouch(now) && c.name == n.Name
+		hasEdge = hasEdge || c.name == n.Name // which is silent only while the whole process is paused
 	}
 	if others > 0 {
 		n.attendedAt = now
@@ -196,10 +196,16 @@ func (n *Node) resume(now mono.Time, pause time.Duration) {
 	for _, p := range n.publications {
 		p.paused = max(p.paused, pause)
 	}
-	if !n.cutOff {
-		n.attendedAt, n.crowdedAt = now, 0
+	if n.cutOff {
+		return
 	}
-	if !n.cutOff && n.soughtAt != 0 {
+	if n.crowdedAt != 0 && n.tickedAt.Sub(n.attendedAt) > beatInterval {
+		n.crowdedAt = n.crowdedAt.Add(now.Sub(n.attendedAt)) // they had gone before the pause: only the wait begins again
+	} else {
+		n.crowdedAt = 0
+	}
+	n.attendedAt = now
+	if n.soughtAt != 0 {
 		n.soughtAt = now.Add(DialTimeout)
 	}
 }
