@@ -92,6 +92,8 @@ func (s *otherServer) answer(t *testing.T, peer *webrtc.PeerConnection, offer st
 		t.Cleanup(func() { silent.Close() })
 		_, port, _ := net.SplitHostPort(silent.LocalAddr().String())
 		answer += "a=candidate:9 1 udp 2130706431 127.0.0.1 " + port + " typ host\r\n"
+		// After an instant answer TCP has under 100 ms, a race that package viewer runs in virtual time.
+		time.Sleep(200 * time.Millisecond)
 	}
 	return answer
 }
