@@ -27,16 +27,18 @@ func (n *Node) hints() []placement.Candidate {
 	return candidates
 }
 
-// liveStreams puts streams with sound first, as the likeliest main pictures.
+// liveStreams lists the streams that an offer would be granted. Those with sound come first, as the likeliest main pictures.
 func (n *Node) liveStreams() ([]media.StreamID, error) {
 	if !n.lowest().Ready() {
 		return nil, signal.Refuse(signal.Unfed, "the edge reaches no origin")
 	}
 	var loud, mute []media.StreamID
 	for _, stream := range slices.SortedFunc(slices.Values(n.lowest().Streams()), byStreamName) {
-		if publication := n.edge.Publication(stream.ID); publication != nil && publication.Audio().Rate() > 0 {
+		switch publication := n.edge.Publication(stream.ID); {
+		case publication == nil || len(publication.Layers()) == 0:
+		case publication.Audio().Rate() > 0:
 			loud = append(loud, stream.ID)
-		} else {
+		default:
 			mute = append(mute, stream.ID)
 		}
 	}

@@ -5,7 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/testkit"
 	"spillway.example/spillway/internal/token"
 	"spillway.example/spillway/lab/link"
 )
@@ -153,6 +155,23 @@ func TestAMoverIsNotToldOfTheDoorsThatItHasFled(t *testing.T) {
 	if want := "<" + doors["d"] + `>; rel="alternate"`; links != want {
 		t.Errorf("got %s, want %s", links, want)
 	}
+}
+
+func TestAStreamIsListedOnlyOnceItCanBeWatched(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	n := c.add("all", "origin,edge", func(c *Config) { c.Public = true })
+	listed := func() bool { return strings.Contains(c.do(http.MethodGet, n.self.URL+"/streams/cup", "").body, "game") }
+	publication := testkit.Must(n.trees[0].Publish(media.StreamID{Broadcast: "cup", Stream: "game"}))
+	defer publication.End()
+	start := publication.Start()
+	c.eventually("the edge has heard of it", func() bool { return len(n.lowest().Streams()) == 1 })
+	if c.expect(c.offer(n, "/whep/cup/game"), 409, signal.NotLive); listed() {
+		t.Error("it is listed before its first keyframe")
+	}
+	publication.Send(&media.Frame{Codec: media.H264, Key: true, Position: start, Payloads: [][]byte{{0x65, 0x88}}})
+	c.eventually("it is listed", listed)
+	c.expect(c.offer(n, "/whep/cup/game"), 201, "")
 }
 
 func TestEveryDoorListsAllStreamsWithTheMainPictureFirst(t *testing.T) {
