@@ -23,6 +23,8 @@ import (
 	"spillway.example/spillway/internal/launch"
 	_ "spillway.example/spillway/internal/node" // so that a change to the server runs these tests again
 	"spillway.example/spillway/internal/status"
+	"spillway.example/spillway/lab/audience"
+	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/link"
 	"spillway.example/spillway/lab/senders"
 )
@@ -165,6 +167,25 @@ func (s stage) behind(settings string) (stage, *link.Front) {
 	s.Cleanup(front.Close)
 	s.door = front.URL()
 	return s, front
+}
+
+// crowd returns an empty audience of the lab's viewers, and their judge.
+func (s stage) crowd() (*audience.Audience, *check.Audience) {
+	s.Helper()
+	judge := check.NewAudience(time.Now())
+	crowd, err := audience.Start(audience.Config{Judge: judge, Workers: 1})
+	s.must(err)
+	s.Cleanup(crowd.Close)
+	return crowd, judge
+}
+
+// seat adds a viewer of the game to a crowd.
+func (s stage) seat(crowd *audience.Audience, spec audience.Spec) {
+	s.Helper()
+	spec.Streams = []check.Want{{Stream: "game"}}
+	spec.URL, spec.Token = audience.Endpoint(s.door, s.broadcast, spec.Streams, ""), s.fleet.ViewToken
+	_, err := crowd.Add(spec)
+	s.must(err)
 }
 
 // await fails the test unless the condition comes to hold in time.

@@ -123,16 +123,9 @@ func TestFloodsGrowNoMemory(t *testing.T) {
 // flood adds viewers who misbehave until the test ends.
 func (s stage) flood(conduct audience.Conduct, rogues int) {
 	s.Helper()
-	crowd, err := audience.Start(audience.Config{Judge: check.NewAudience(time.Now()), Workers: 1})
-	s.must(err)
-	s.Cleanup(crowd.Close)
-	streams := []check.Want{{Stream: "game"}}
+	crowd, _ := s.crowd()
 	for id := range rogues {
-		_, err := crowd.Add(audience.Spec{
-			Profile: check.Profile{ID: id, Streams: streams}, Conduct: conduct,
-			URL: audience.Endpoint(s.door, s.broadcast, streams, ""), Token: s.fleet.ViewToken,
-		})
-		s.must(err)
+		s.seat(crowd, audience.Spec{Profile: check.Profile{ID: id}, Conduct: conduct})
 		time.Sleep(50 * time.Millisecond) // so that their retries do not come in waves
 	}
 }

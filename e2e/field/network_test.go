@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,20 +15,35 @@ import (
 
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/launch"
+	"spillway.example/spillway/lab/audience"
+	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/record"
 )
 
+// The viewer is the lab's, which reports the times at which its link would have delivered. A proxy that
+// runs late delivers in bunches, and the edge then rightly takes the link for a faster one.
 func TestHugeKeyframesArePacedOverAShortQueue(t *testing.T) {
 	s := onShared(t)
 	s.publish(`keyframes: {ratio: 300}, layers: [{rate: 1436kbit, height: 720}]`) // 300 kB and 1 kB
-	narrow, front := s.behind("delay: 20ms, rate: 10Mbit, queue: 30ms")
-	v := narrow.watch(0)
-	first := v.awaitFirst()
-	v.await("seven groups", patience, func(p picture) bool { return p.Frame >= first.Frame+420 })
-	if overflowed := front.Counters().Down.Overflowed; overflowed > 0 || v.skipped() > 0 {
-		t.Errorf("%d packets overflowed the queue, and %d frames were skipped", overflowed, v.skipped())
+	s.await("a live stream", patience, s.live)
+	crowd, judge := s.crowd()
+	s.seat(crowd, audience.Spec{
+		Profile: check.Profile{Witness: true},
+		Link:    link.Settings{Delay: 20 * time.Millisecond, Rate: 10 * link.Mbit, Queue: 30 * time.Millisecond},
+	})
+	time.Sleep(14 * time.Second) // seven groups
+	overflowed := crowd.Traffic().Down.Overflowed
+	crowd.Close()
+	seen := judge.Record(time.Now(), crowd.Health("test"))
+	if skipped := seen.Tally.Skipped.Total(); overflowed > 0 || skipped > 0 {
+		t.Errorf("%d packets overflowed the queue, and %d frames were skipped", overflowed, skipped)
 	}
-	v.neverStood(freeze)
+	v := seen.Viewers[0]
+	froze := slices.ContainsFunc(v.Lines[0].Gaps, func(gap record.Stall) bool { return gap.Length() > record.ToMillis(freeze) })
+	if froze || v.FlawCount > 0 || v.Lines[0].Start.Length() > record.ToMillis(firstFrame) {
+		t.Errorf("the viewer saw %+v", v)
+	}
 }
 
 func TestSequenceNumbersWrap(t *testing.T) {

@@ -168,10 +168,11 @@ func (v *screen) neverStood(limit time.Duration) {
 }
 
 // skipped counts the game's frames that were never shown, apart from those at a change of layer.
+// A joiner may also leap to a newer keyframe from the cached frames, which were sent before its first picture came.
 func (v *screen) skipped() (frames int) {
 	shown := v.pictures("game")
 	for i := 1; i < len(shown); i++ {
-		if shown[i].Layer == shown[i-1].Layer {
+		if shown[i].Layer == shown[i-1].Layer && shown[i-1].Sent.After(shown[0].arrived) {
 			frames += int(shown[i].Frame - shown[i-1].Frame - 1)
 		}
 	}
