@@ -27,9 +27,6 @@ const (
 	// layersWithin is how long a new publication's layers take to appear. A viewer
 	// who was already watching waits for them, so as not to drop to the first that comes.
 	layersWithin = 100 * time.Millisecond
-	// A publication that opens within reopening of a mover's last frame is of a sender that was back at once.
-	// Its first keyframes may repeat a picture, and a mover has no layer to keep to, so it waits for the next.
-	reopening = 400 * media.Second / 1000
 	// maxLead is how far ahead of us a mover's last timestamp can really be.
 	maxLead = 5 * media.Second
 	// maxRestarts is far more first packets than any link loses in a row. Each restart sends
@@ -50,7 +47,8 @@ type Cursor struct {
 	target *Track // the layer to move to; nil for the lowest
 	track  *Track // the layer being sent; nil while waiting for a keyframe
 	next   int64  // the number of its next frame
-	former *Frame // between publications, the latest keyframe of the layer that was being sent
+	former former // between publications, what is known of the last
+	inside bool   // it has found its place in the current one
 
 	position media.Position // of the last frame taken
 	stamp    media.Position // what that frame was stamped with
@@ -76,11 +74,11 @@ func NewCursor(store *Store, id media.StreamID, after *uint32) Cursor {
 
 // Publication returns the stream's current publication, or nil.
 func (c *Cursor) Publication() *Publication {
-	if c.follow() {
+	if old := c.publication; c.follow() {
 		if c.track != nil {
-			c.former = c.track.key.Load()
+			c.former = former{c.track.key.Load(), old.spread()}
 		}
-		c.target, c.track = nil, nil
+		c.target, c.track, c.inside = nil, nil, false
 	}
 	return c.publication
 }
@@ -183,47 +181,33 @@ func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
 	if c.begun && now.Sub(mono.Time(c.publication.began.Load())) < layersWithin {
 		return nil, nil
 	}
-	for _, layer := range [...]*Track{c.heir(), c.target} {
-		if layer != nil && layer.Running(now) {
-			if key := c.openingKey(layer); key != nil {
+	layers := c.publication.Layers()
+	seen := c.position
+	if !c.inside {
+		seen = c.former.seenUpTo(seen, layers, c.publication.offered())
+	}
+	for _, choice := range [...][]*Track{{c.former.heir(layers), c.target}, layers} {
+		for _, layer := range choice {
+			if !slices.Contains(layers, layer) || !layer.Running(now) {
+				continue
+			}
+			if key := openingKey(layer, seen); key != nil {
+				c.position, c.inside = seen, true
 				return layer, key
 			}
-		}
-	}
-	for _, layer := range c.publication.Layers() {
-		if key := c.openingKey(layer); key != nil && layer.Running(now) {
-			return layer, key
 		}
 	}
 	return nil, nil
 }
 
-// heir returns the layer of a new publication that carries on the one that was being sent, or nil. A sender
-// may be back within milliseconds, and a slower layer then opens with a picture that this one has already shown.
-// Another sender may have put a bigger picture in its place, which the viewer has not asked for.
-func (c *Cursor) heir() *Track {
-	if c.former == nil {
-		return nil
-	}
-	layer := &c.publication.tracks[c.former.Track]
-	if key := layer.key.Load(); key == nil || key.Height > c.former.Height {
-		return nil
-	}
-	return layer
-}
-
 // openingKey returns the layer's latest keyframe that the viewer has not seen. A mover gets one
 // that came just before it instead, since a draining edge will have stopped at that.
-func (c *Cursor) openingKey(layer *Track) *Frame {
-	key := layer.keyAfter(c.position)
-	if key == nil || c.position == beginning {
+func openingKey(layer *Track, seen media.Position) *Frame {
+	key := layer.keyAfter(seen)
+	if key == nil || seen == beginning {
 		return key
 	}
-	from := max(c.position, key.Position-handOverLead)
-	if first := layer.at(0); !c.begun && first != nil && first.Position < c.position+reopening {
-		from = max(from, first.Position)
-	}
-	return layer.firstKeyAfter(from)
+	return layer.firstKeyAfter(max(seen, key.Position-handOverLead))
 }
 
 // place puts a mover's timestamp on the timeline, if the stream is alive.
@@ -268,7 +252,7 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	c.stamp = max(stamp, f.Position, c.stamp+1)
 	c.due = max(c.due, now.Add(-burst)).Add(step.Duration())
 	c.caughtUp = !c.restamp && c.caughtUp || newest.Position-f.Position <= media.Ticks(burst)
-	c.track, c.former, c.next, c.position, c.restamp = track, nil, f.number+1, f.Position, false
+	c.track, c.former, c.next, c.position, c.restamp = track, former{}, f.number+1, f.Position, false
 }
 
 // Wish returns the layer on which the viewer needs a keyframe sooner than one is likely to come, or nil.

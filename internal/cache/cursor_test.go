@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -35,11 +36,12 @@ type show struct {
 	now        mono.Time
 	frame      int
 	layers     []*layerPlan // lowest first
+	told       uint8        // what the origin says of their number
 	references map[*media.Frame]*media.Frame
 }
 
 func newShow(t *testing.T, layers ...*layerPlan) *show {
-	s := &show{t: t, now: mono.Start, layers: layers, references: map[*media.Frame]*media.Frame{}}
+	s := &show{t: t, now: mono.Start, layers: layers, told: uint8(len(layers)), references: map[*media.Frame]*media.Frame{}}
 	s.Begin(game)
 	return s
 }
@@ -48,8 +50,12 @@ func aligned(period int) []*layerPlan {
 	return []*layerPlan{{slot: 2, period: period}, {slot: 0, period: period}, {slot: 1, period: period}}
 }
 
+// instant returns the number of the picture, whatever position its publication gave it.
 func instant(f *media.Frame) int {
-	return int((f.Position - firstPosition + media.SameInstant) / media.Ticks(frameTime))
+	if f.Track == media.Audio {
+		return int((f.Position - firstPosition) / media.Ticks(frameTime))
+	}
+	return int(binary.BigEndian.Uint32(f.Payloads[0]))
 }
 
 // run plays frames, and lets the watchers look between the arrival of one layer and the next.
@@ -75,9 +81,10 @@ func (s *show) emit(rank int, l *layerPlan) {
 		return
 	}
 	f := &media.Frame{
-		Track: l.slot, Codec: media.H264, Key: key, Width: uint16(320 << rank), Height: uint16(180 << rank),
+		Track: l.slot, Codec: media.H264, Key: key, Width: uint16(320 << rank), Height: uint16(180 << rank), Layers: s.told,
 		Position: firstPosition + media.Position(n)*media.Ticks(frameTime) + l.skew, Payloads: [][]byte{make([]byte, 100<<rank)},
 	}
+	binary.BigEndian.PutUint32(f.Payloads[0], uint32(n))
 	if !key {
 		s.references[f] = l.previousSent
 	}
@@ -241,24 +248,6 @@ func TestAViewerFollowsANewPublication(t *testing.T) {
 	s.layers = aligned(30)
 	s.run(60, w)
 	w.requireLive(0)
-}
-
-func TestAMoverPassesOverTheOpeningOfASenderThatWasBackAtOnce(t *testing.T) {
-	for away, first := range map[int]int{2: 152, 30: 80} { // in frames
-		layer := &layerPlan{period: 100}
-		s := newShow(t, layer)
-		s.run(50)
-		after := uint32(layer.previousSent.Position)
-		s.End(game)
-		s.frame += away
-		s.Begin(game)
-		layer.at = s.frame
-		s.run(10)
-		w := s.join(&after)
-		if s.run(100, w); instant(w.frames[0]) != first {
-			t.Errorf("after %d frames away, it began at frame %d, not %d", away, instant(w.frames[0]), first)
-		}
-	}
 }
 
 func TestASenderThatIsBackAtOnceShowsNoOlderPictureOnASlowerLayer(t *testing.T) {

@@ -60,19 +60,22 @@ func TestAHandOverRepeatsNothingWhileLayersStopAndComeBack(t *testing.T) {
 }
 
 // The next edge may have started at the old publication's last keyframe, which this one never got to.
-func TestNeitherEdgeOfAHandOverSendsTheOpeningOfASenderThatWasBackAtOnce(t *testing.T) {
-	layer := &layerPlan{period: 100}
-	s := newShow(t, layer)
-	old := s.join(nil)
-	s.run(50, old)
-	after, _ := old.HandOver()
-	next := s.join(new(uint32(after)))
-	s.run(30, old, next)
-	s.Begin(game)
-	layer.at = s.frame
-	s.run(150, old, next)
-	if instant(old.last()) != 79 || instant(next.frames[0]) != 180 {
-		t.Errorf("the old edge ended at %d and the new began at %d; the sender was back at 80", instant(old.last()), instant(next.frames[0]))
+func TestTheOldEdgeOfAHandOverStopsAtTheOpeningOfASenderThatWasBackAtOnce(t *testing.T) {
+	for told, first := range map[uint8]int{0: 180, 1: 80} { // zero: a faster layer may yet come
+		layer := &layerPlan{period: 100}
+		s := newShow(t, layer)
+		s.told = told
+		old := s.join(nil)
+		s.run(50, old)
+		after, _ := old.HandOver()
+		next := s.join(new(uint32(after)))
+		s.run(30, old, next)
+		s.Begin(game)
+		layer.at = s.frame
+		s.run(150, old, next)
+		if instant(old.last()) != 79 || instant(next.frames[0]) != first {
+			t.Errorf("told of %d layers, the old edge ended at %d and the new began at %d, not %d", told, instant(old.last()), instant(next.frames[0]), first)
+		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 type Publication struct {
 	tracks [media.Tracks]Track
 	layers atomic.Pointer[[]*Track] // lowest first; replaced, never changed
+	told   atomic.Int32             // how many layers the sender offered; zero if its origin does not say
 	over   atomic.Bool
 	began  atomic.Int64 // when its first picture came
 
@@ -44,6 +45,17 @@ func (p *Publication) PositionAt(now mono.Time) media.Position {
 
 func (p *Publication) newestPosition() media.Position { return media.Position(p.newest.Load()) }
 
+// offered returns how many layers the publication may come to have.
+func (p *Publication) offered() int { return cmp.Or(int(p.told.Load()), media.MaxLayers) }
+
+// spread returns how far the slowest layer trails the newest frame.
+func (p *Publication) spread() (spread media.Position) {
+	for _, layer := range p.Layers() {
+		spread = max(spread, p.newestPosition()-layer.newest.Load().Position)
+	}
+	return spread
+}
+
 func (p *Publication) add(now mono.Time, f *media.Frame) {
 	if p.arrived.Swap(int64(now)) == 0 || f.Position > p.PositionAt(now) {
 		p.offset.Store(int64(f.Position - media.Ticks(now.Sub(0))))
@@ -55,6 +67,7 @@ func (p *Publication) add(now mono.Time, f *media.Frame) {
 	}
 	if f.Key {
 		p.began.CompareAndSwap(0, int64(now))
+		p.told.Store(int32(f.Layers))
 		p.rank()
 	}
 	for _, layer := range p.Layers() {

@@ -34,6 +34,7 @@ type Frame struct {
 // Track is one layer's recent frames, or the sound's.
 type Track struct {
 	slot     media.Track
+	opening  media.Position // of its first frame; set before it is listed as a layer
 	ring     [maxFrames]atomic.Pointer[Frame]
 	end      atomic.Int64          // one past the newest frame's number
 	newest   atomic.Pointer[Frame] // nil while empty
@@ -102,6 +103,9 @@ func (t *Track) firstKeyAfter(p media.Position) *Frame {
 
 func (t *Track) add(now mono.Time, frame *media.Frame) {
 	f := &Frame{Frame: frame, number: t.end.Load(), arrived: now}
+	if f.number == 0 {
+		t.opening = f.Position
+	}
 	t.measure(f)
 	t.makeRoom(f)
 	// Readers rely on this order: a layer that they see drawn level has shown its keyframe.

@@ -71,6 +71,8 @@ type Frame struct {
 	Preamble bool
 	// Width and Height are set on video keyframes.
 	Width, Height uint16
+	// Layers, on video keyframes, is how many layers the sender offered. Zero means that it is not known.
+	Layers uint8
 	// Payloads are ready-made RTP payloads of at most MaxPayload bytes, cut
 	// evenly so that they can share a segmented send.
 	Payloads [][]byte

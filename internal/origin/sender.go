@@ -88,7 +88,7 @@ func newSender(stream media.StreamID, offered *offer.Sender, p publication, cloc
 	s.tracks = make([]*track, s.demux.layers())
 	s.expect(offered.Video)
 	if offered.Audio != nil {
-		s.tracks = append(s.tracks, newTrack(media.Audio, offered.Audio, s.timeline, &s.gate))
+		s.tracks = append(s.tracks, newTrack(media.Audio, 0, offered.Audio, s.timeline, &s.gate))
 	}
 	return s
 }
@@ -97,7 +97,7 @@ func newSender(stream media.StreamID, offered *offer.Sender, p publication, cloc
 func (s *sender) expect(video *offer.Input) {
 	s.demux.video, s.feedback.video = video, video
 	for layer := range s.layers() {
-		s.tracks[layer] = newTrack(media.Track(layer), video, s.timeline, &s.gate)
+		s.tracks[layer] = newTrack(media.Track(layer), len(s.layers()), video, s.timeline, &s.gate)
 	}
 }
 

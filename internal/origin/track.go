@@ -31,7 +31,8 @@ var errFrameTooLarge = fmt.Errorf("a frame of more than %d packets", media.MaxFr
 // track takes one layer, or the audio, from packets to the timeline.
 type track struct {
 	slot      media.Track
-	nack      bool // the sender takes NACKs for it
+	layers    uint8 // that the sender offered
+	nack      bool  // the sender takes NACKs for it
 	assembler *assemble.Assembler
 	recutter  codec.Recutter
 	timeline  *timeline.Timeline
@@ -49,9 +50,9 @@ type track struct {
 	faultAt       mono.Time
 }
 
-func newTrack(slot media.Track, input *offer.Input, line *timeline.Timeline, gate *keyframe.Gate) *track {
+func newTrack(slot media.Track, layers int, input *offer.Input, line *timeline.Timeline, gate *keyframe.Gate) *track {
 	t := &track{
-		slot: slot, nack: input.Feedback.Has(offer.NACK), timeline: line, gate: gate,
+		slot: slot, layers: uint8(layers), nack: input.Feedback.Has(offer.NACK), timeline: line, gate: gate,
 		recutter: codec.NewRecutter(input.Codec, input.ParameterSets),
 	}
 	config := assemble.Config{Codec: input.Codec, Primed: len(input.ParameterSets) > 0, Deliver: t.deliver, Skip: t.skip}
@@ -92,6 +93,7 @@ func (t *track) deliver(now mono.Time, whole *assemble.Frame) {
 	frame.Track = t.slot
 	if frame.Key && t.slot != media.Audio {
 		t.width, t.height, t.keyframeSize = frame.Width, frame.Height, frame.Size()
+		frame.Layers = t.layers
 		t.keyframes++
 		t.gate.Keyframe(now, t.slot)
 	}

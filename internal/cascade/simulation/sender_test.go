@@ -214,6 +214,7 @@ func (s *sender) frame(track media.Track, position media.Position, key bool) *me
 		frame.Codec, chunks, size = media.Opus, 1, truthSize
 	} else if key {
 		frame.Width, frame.Height, chunks = 320<<track, 180<<track, 3*chunks
+		frame.Layers = uint8(s.layers)
 	}
 	for i := range chunks {
 		frame.Payloads = append(frame.Payloads, truth{s.world.now, s.number, uint16(i), uint16(chunks)}.payload(size))

@@ -18,6 +18,7 @@ type Chunk struct {
 	Key, Preamble bool
 	Width, Height uint16
 	Payload       []byte // points into the encoded message
+	Layers        uint8
 
 	encoded []byte
 }
@@ -27,7 +28,8 @@ func (k *Chunk) Encoded() []byte { return k.encoded }
 
 func (*Chunk) tag() byte { return tagChunk }
 
-// code leaves unread whatever follows the payload: that is padding.
+// code leaves the padding unread. Layers comes last, since some nodes of this version
+// do not know it: they pass it on as padding, and their own padding reads as zero.
 func (k *Chunk) code(c *coder) {
 	number(c, &k.Publication)
 	number(c, &k.Seq)
@@ -38,7 +40,10 @@ func (k *Chunk) code(c *coder) {
 	number(c, &k.Width)
 	number(c, &k.Height)
 	c.bytes(&k.Payload, media.MaxPayload)
-	c.failed = c.failed || k.Track >= media.Tracks
+	if !c.reading || c.more() {
+		number(c, &k.Layers)
+	}
+	c.failed = c.failed || k.Track >= media.Tracks || k.Layers > media.MaxLayers
 }
 
 // maxPadding is the most that a chunk is padded by. Sending that many bytes
@@ -56,11 +61,12 @@ func Cut(publication PublicationID, first repair.Seq, frame *media.Frame) []Chun
 		*k = Chunk{
 			Publication: publication, Seq: first + repair.Seq(i), First: i == 0, Last: i == len(chunks)-1,
 			Track: frame.Track, Codec: frame.Codec, Position: frame.Position, Key: frame.Key, Preamble: frame.Preamble,
-			Width: frame.Width, Height: frame.Height, Payload: payload,
+			Width: frame.Width, Height: frame.Height, Layers: frame.Layers, Payload: payload,
 		}
 		c := coder{buf: append(make([]byte, 0, maxHeader+len(payload)), tagChunk)}
 		k.code(&c)
-		k.encoded, k.Payload = c.buf, c.buf[len(c.buf)-len(payload):]
+		end := len(c.buf) - 1 // Layers takes one byte
+		k.encoded, k.Payload = c.buf, c.buf[end-len(payload):end]
 		largest = max(largest, len(k.encoded))
 	}
 	for i := range chunks {
@@ -75,6 +81,6 @@ func Cut(publication PublicationID, first repair.Seq, frame *media.Frame) []Chun
 func (k *Chunk) Frame() *media.Frame {
 	return &media.Frame{
 		Track: k.Track, Codec: k.Codec, Position: k.Position, Key: k.Key, Preamble: k.Preamble,
-		Width: k.Width, Height: k.Height,
+		Width: k.Width, Height: k.Height, Layers: k.Layers,
 	}
 }

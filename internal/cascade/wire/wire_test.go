@@ -73,7 +73,7 @@ func TestAnotherVersionIsReadAsFarAsItsName(t *testing.T) {
 }
 
 func TestChunksOfAFrameAreOfOneSize(t *testing.T) {
-	frame := &media.Frame{Track: 2, Codec: media.H264, Position: 1 << 58, Key: true, Preamble: true, Width: math.MaxUint16, Height: math.MaxUint16}
+	frame := &media.Frame{Track: 2, Codec: media.H264, Position: 1 << 58, Key: true, Preamble: true, Width: math.MaxUint16, Height: math.MaxUint16, Layers: media.MaxLayers}
 	for _, size := range []int{30, media.MaxPayload - 1, media.MaxPayload, media.MaxPayload} {
 		frame.Payloads = append(frame.Payloads, bytes.Repeat([]byte{byte(size)}, size))
 	}

@@ -1,0 +1,89 @@
+package cache
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"spillway.example/spillway/internal/media"
+)
+
+// comeBack publishes again after some frames. The origin starts the timeline 200 ms late, at the first frame of the lead.
+func (s *show) comeBack(away int, lead *layerPlan) {
+	s.End(game)
+	s.frame += away
+	s.Begin(game)
+	skew := lead.skew + media.Second/5 + media.Position(lead.late)*media.Ticks(frameTime)
+	for _, l := range s.layers {
+		l.at, l.skew, l.previousSent = (s.frame-l.late)%l.period, skew, nil
+	}
+}
+
+// hold keeps a layer back at the origin for some frames, as for want of reports, and then releases them all.
+func (s *show) hold(rank, frames int, watchers ...*watcher) {
+	l := s.layers[rank]
+	l.stopped = true
+	s.run(frames, watchers...)
+	l.stopped = false
+	for l.late += frames; frames > 0; frames-- {
+		s.emit(rank, l)
+		l.late--
+	}
+}
+
+func TestNobodySeesAPictureAgainHoweverSoonTheSenderIsBack(t *testing.T) {
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 4))
+		layers := aligned(100)[:2+random.IntN(2)]
+		for _, l := range layers {
+			l.late = random.IntN(2) * random.IntN(45)
+		}
+		s := newShow(t, layers...)
+		s.told *= uint8(min(seed%4, 1))
+		s.run(50)
+		stayer := s.join(nil)
+		stayer.aim(random.IntN(len(layers)))
+		s.run(100+random.IntN(100), stayer)
+		mover, seen := s.join(new(uint32(stayer.stamp))), stayer.last()
+
+		lead := random.IntN(len(layers))
+		s.comeBack(random.IntN(2)*random.IntN(60), layers[lead])
+		s.hold((lead+1)%len(layers), random.IntN(2)*random.IntN(75), stayer, mover)
+		s.run(150, stayer, mover)
+		if instant(mover.frames[0]) <= instant(seen) || instant(stayer.last()) < s.frame-50 {
+			t.Fatalf("seed %d: after frame %d the mover got %d; the other viewer has reached %d of %d",
+				seed, instant(seen), instant(mover.frames[0]), instant(stayer.last()), s.frame)
+		}
+	}
+}
+
+func TestAMoverWaitsForAnotherGroupOnlyWhileALayerIsMissing(t *testing.T) {
+	for _, c := range []struct {
+		told        uint8
+		away, first int // in frames
+	}{{2, 2, 52}, {3, 2, 152}, {0, 2, 152}, {3, 60, 110}} {
+		s := newShow(t, &layerPlan{slot: 0, period: 100, late: 15}, &layerPlan{slot: 1, period: 100})
+		s.told = c.told
+		s.run(50)
+		w := s.join(new(uint32(s.layers[1].previousSent.Position)))
+		s.comeBack(c.away, s.layers[1])
+		s.layers[0].period = 1000
+		if s.run(110, w); instant(w.frames[0]) != c.first {
+			t.Errorf("%+v: it began at frame %d", c, instant(w.frames[0]))
+		}
+	}
+}
+
+// A browser starts its top layer only once it has found the bandwidth.
+func TestAViewerOfLevelLayersDoesNotWaitForItsOwn(t *testing.T) {
+	s := newShow(t, aligned(100)...)
+	s.run(1)
+	w := s.join(nil)
+	w.aim(2)
+	s.run(49, w)
+	s.comeBack(5, s.layers[0])
+	s.layers[2].stopped = true
+	s.run(10, w)
+	if w.Rank() != 0 {
+		t.Errorf("it is on layer %d", w.Rank())
+	}
+}
