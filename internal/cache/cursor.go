@@ -21,14 +21,9 @@ const (
 	maxHold = 400 * time.Millisecond
 	// oldGroup is the age at which a periodic keyframe is no longer worth waiting for.
 	oldGroup = 3 * media.Second
-	// A mover starts only on a stream that has just shown life: a silent one may
-	// be an old publication whose frames the viewer has already seen past.
-	recently = 500 * time.Millisecond
 	// layersWithin is how long a new publication's layers take to appear. A viewer
 	// who was already watching waits for them, so as not to drop to the first that comes.
 	layersWithin = 100 * time.Millisecond
-	// maxLead is how far ahead of us a mover's last timestamp can really be.
-	maxLead = 5 * media.Second
 	// maxRestarts is far more first packets than any link loses in a row. Each restart sends
 	// a keyframe at once, so without a limit a viewer could draw many times its share.
 	maxRestarts = 8
@@ -42,7 +37,7 @@ const (
 // than the last, and is either a keyframe or depends on that last one alone.
 type Cursor struct {
 	follower
-	resume *uint32 // a mover's last timestamp, until there is a timeline to place it on
+	resumption
 
 	target *Track // the layer to move to; nil for the lowest
 	track  *Track // the layer being sent; nil while waiting for a keyframe
@@ -67,7 +62,7 @@ type Cursor struct {
 // NewCursor returns a cursor at the cached group, or at the first keyframe after a timestamp.
 func NewCursor(store *Store, id media.StreamID, after *uint32) Cursor {
 	return Cursor{
-		follower: follower{store: store, id: id}, resume: after, restamp: true,
+		follower: follower{store: store, id: id}, resumption: resumption{after: after, resumed: beginning}, restamp: true,
 		position: beginning, stamp: beginning, anchor: beginning, handOver: forever, stop: forever,
 	}
 }
@@ -119,7 +114,7 @@ func (c *Cursor) Rewind() bool {
 
 // Next takes the frame that is due, if any, and returns it with the position to stamp it with.
 func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
-	if now < c.due || c.Publication() == nil {
+	if now < c.due || !c.placed(now) || c.Publication() == nil {
 		return nil, 0
 	}
 	track, f := c.choose(now)
@@ -127,7 +122,7 @@ func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
 		return nil, 0
 	}
 	c.take(now, track, f)
-	return f.Frame, c.stamp
+	return f.Frame, c.stamp + c.shift
 }
 
 func (c *Cursor) choose(now mono.Time) (*Track, *Frame) {
@@ -175,9 +170,6 @@ func (c *Cursor) lag(f *Frame) media.Position { return c.track.newest.Load().Pos
 
 // opening finds a keyframe to start at: the heir's, the target's, or else that of the lowest layer which has one.
 func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
-	if c.resume != nil && !c.place(now) {
-		return nil, nil
-	}
 	if c.begun && now.Sub(mono.Time(c.publication.began.Load())) < layersWithin {
 		return nil, nil
 	}
@@ -208,25 +200,6 @@ func openingKey(layer *Track, seen media.Position) *Frame {
 		return key
 	}
 	return layer.firstKeyAfter(max(seen, key.Position-handOverLead))
-}
-
-// place puts a mover's timestamp on the timeline, if the stream is alive.
-func (c *Cursor) place(now mono.Time) bool {
-	if now.Sub(mono.Time(c.publication.arrived.Load())) > recently {
-		return false
-	}
-	c.position, c.resume = resumePosition(c.publication, *c.resume), nil
-	return true
-}
-
-// resumePosition places a viewer's last timestamp. One that lies far ahead is
-// from another timeline, and then only what is yet to come is sure to be new.
-func resumePosition(p *Publication, timestamp uint32) media.Position {
-	newest := p.newestPosition()
-	if position := newest.Nearest(timestamp); position <= newest+maxLead {
-		return position
-	}
-	return newest
 }
 
 // take moves past f and stamps it. A cached group is stamped with about the live

@@ -116,7 +116,7 @@ func (w *watcher) look() {
 			t.Fatalf("frame %d came without its reference", instant(f))
 		case len(w.frames) > 0 && instant(f) <= instant(w.last()):
 			t.Fatalf("frame %d came after frame %d", instant(f), instant(w.last()))
-		case stamp <= w.stamp || stamp < f.Position || stamp.After(w.Publication().newestPosition()):
+		case stamp <= w.stamp || stamp < f.Position || stamp.After(w.Publication().newestPosition()+w.shift):
 			t.Fatalf("frame %d at %d was stamped %d, after %d", instant(f), f.Position, stamp, w.stamp)
 		}
 		w.frames, w.stamp = append(w.frames, f), stamp

@@ -18,7 +18,7 @@ func (c *Cursor) HandOver() (after media.Position, playing bool) {
 		return 0, false
 	}
 	c.handOver = min(max(p.newestPosition(), c.stamp)+handOverLead, c.stamp+media.GuessedLead)
-	return c.handOver, true
+	return c.handOver + c.shift, true
 }
 
 // Done reports whether the cursor has reached its hand-over.

@@ -126,13 +126,14 @@ func TestSoundStartsLiveAndHandsOverExactly(t *testing.T) {
 	s := newShow(t, aligned(100)...)
 	s.run(50)
 	after := firstPosition + 60*media.Ticks(frameTime)
-	old, next := NewAudioCursor(&s.Store, game, nil), NewAudioCursor(&s.Store, game, new(uint32(after)))
+	mover := s.join(new(uint32(after)))
+	old, next := NewAudioCursor(s.join(nil).Cursor), NewAudioCursor(mover.Cursor)
 	old.HandOver(after)
 	var heard []int
 	for range 15 {
-		s.run(2)
+		s.run(2, mover)
 		for _, c := range []*AudioCursor{&old, &next} {
-			for f := c.Next(); f != nil; f = c.Next() {
+			for f, _ := c.Next(); f != nil; f, _ = c.Next() {
 				heard = append(heard, instant(f))
 			}
 		}

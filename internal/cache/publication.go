@@ -17,9 +17,9 @@ type Publication struct {
 	over   atomic.Bool
 	began  atomic.Int64 // when its first picture came
 
-	newest  atomic.Int64 // the highest position on any track
-	arrived atomic.Int64 // when the latest frame came
-	offset  atomic.Int64 // a position, less the time at which it would arrive undelayed
+	newest atomic.Int64 // the highest position on any track
+	liveAt atomic.Int64 // when the origin had the latest frame
+	offset atomic.Int64 // a position, less the time at which it would arrive undelayed
 }
 
 func newPublication() *Publication {
@@ -37,9 +37,9 @@ func (p *Publication) Layers() []*Track { return *p.layers.Load() }
 // Audio returns the sound track, which may be empty.
 func (p *Publication) Audio() *Track { return &p.tracks[media.Audio] }
 
-// PositionAt returns the position that is live at a given time. Unlike the
+// positionAt returns the position that is live at a given time. Unlike the
 // newest frame's, it does not jitter, so sender reports are made from it.
-func (p *Publication) PositionAt(now mono.Time) media.Position {
+func (p *Publication) positionAt(now mono.Time) media.Position {
 	return media.Position(p.offset.Load()) + media.Ticks(now.Sub(0))
 }
 
@@ -57,10 +57,12 @@ func (p *Publication) spread() (spread media.Position) {
 }
 
 func (p *Publication) add(now mono.Time, f *media.Frame) {
-	if p.arrived.Swap(int64(now)) == 0 || f.Position > p.PositionAt(now) {
+	liveAt := p.liveAt.Load()
+	if liveAt == 0 || f.Position > p.positionAt(now) {
 		p.offset.Store(int64(f.Position - media.Ticks(now.Sub(0))))
 	}
 	p.newest.Store(int64(max(f.Position, p.newestPosition())))
+	p.liveAt.Store(max(liveAt, int64(now.Add(-f.Age))))
 	p.tracks[f.Track].add(now, f)
 	if f.Track == media.Audio {
 		return

@@ -43,8 +43,8 @@ func (v *viewer) gather(now mono.Time) {
 }
 
 func (s *sound) gather(batch *egress.Batch) {
-	for f := s.frames.Next(); f != nil; f = s.frames.Next() {
-		s.line.Begin(f, f.Position)
+	for f, stamp := s.frames.Next(); f != nil; f, stamp = s.frames.Next() {
+		s.line.Begin(f, stamp)
 		batch.Take(&s.line, egress.Unlimited)
 	}
 }

@@ -43,10 +43,7 @@ func (v *viewer) report(now mono.Time, conn *transport.Conn) {
 	compound, clock := v.shard.reports[:0], ntp.At(now)
 	for i := range v.streams {
 		s := &v.streams[i]
-		var position media.Position
-		if p := s.frames.Publication(); p != nil {
-			position = p.PositionAt(now)
-		}
+		position := s.frames.StampAt(now)
 		compound = s.video.AppendReport(compound, clock, uint32(position))
 		if s.sound != nil {
 			compound = s.sound.line.AppendReport(compound, clock, position.Timestamp(media.Opus))

@@ -92,7 +92,7 @@ func newViewer(e *Edge, request signal.WatchRequest, offered *offer.Viewer) *vie
 		*s = stream{id: id, wanted: wish.Layer, rank: -1, frames: cache.NewCursor(&e.Store, id, wish.After), video: egress.NewVideoLine(offered.Video[i])}
 		s.start.possible = offered.Firefox
 		if i < len(offered.Audio) {
-			s.sound = &sound{cache.NewAudioCursor(&e.Store, id, wish.After), egress.NewAudioLine(offered.Audio[i])}
+			s.sound = &sound{cache.NewAudioCursor(&s.frames), egress.NewAudioLine(offered.Audio[i])}
 		}
 	}
 	return v

@@ -4,6 +4,8 @@
 // layers and optional audio. A group is a keyframe and the deltas after it.
 package media
 
+import "time"
+
 // StreamID names one sender's stream.
 type StreamID struct {
 	Broadcast string
@@ -73,6 +75,8 @@ type Frame struct {
 	Width, Height uint16
 	// Layers, on video keyframes, is how many layers the sender offered. Zero means that it is not known.
 	Layers uint8
+	// Age, at an edge, is how long before its arrival there the origin had it.
+	Age time.Duration
 	// Payloads are ready-made RTP payloads of at most MaxPayload bytes, cut
 	// evenly so that they can share a segmented send.
 	Payloads [][]byte

@@ -99,6 +99,55 @@ func TestDeadPublicationSurfaces(t *testing.T) {
 	})
 }
 
+// An edge that starts on the dead publication's side of the cut has nothing to refuse it by.
+func TestMoverIsNotShownADeadPublication(t *testing.T) {
+	eachRoundTrip(t, 10, func(w *world, roundTrip time.Duration) {
+		w.playing(shape{origins: 2, edges: 2}, thin)
+		w.addViewers()
+		s, cold, mover := w.senders[0], w.edges[0], w.viewers[1]
+		home, away := s.session.origin, w.otherOrigin(pick(w, []time.Duration{3 * time.Second, 5 * time.Minute}))
+		w.impairAll(away, link.Settings{Cut: link.Both})
+		away.start()
+		for _, origin := range []*host{away, home} {
+			s.prefer = origin
+			s.leave(false)
+			w.run(700 * time.Millisecond)
+		}
+		w.impair(cold, away, link.Settings{})
+		w.impair(cold, home, link.Settings{Cut: link.Both})
+		for cold.start(); !cold.serving() && w.failure == nil; {
+			w.run(10 * time.Millisecond)
+		}
+		w.require(cold.sink.Publication(s.stream) != nil, "the edge has not taken the dead publication")
+		mover.join(cold)
+		w.run(500 * time.Millisecond)
+		w.impair(cold, home, link.Settings{})
+		w.run(recovery + 4*roundTrip)
+		w.require(w.now.Sub(mover.arrivedAt) < 200*time.Millisecond, "the mover has no picture")
+	})
+}
+
+// Only the viewers remember the stream, and the clock that its timeline starts from has gone back.
+func TestViewersOutliveTheWholeFleet(t *testing.T) {
+	eachRoundTrip(t, 10, func(w *world, _ time.Duration) {
+		w.playing(small, thin)
+		w.addViewers()
+		w.run(time.Second)
+		skew := -10*time.Second - w.upTo(pick(w, []time.Duration{time.Minute, 6 * time.Hour}))
+		for _, h := range w.hosts {
+			h.skew = skew
+			h.start()
+		}
+		for _, edge := range w.edges {
+			w.run(2 * recovery)
+			for _, v := range w.viewers {
+				w.require(w.now.Sub(v.arrivedAt) < 200*time.Millisecond, "a viewer on %s has no picture", v.edge.Name)
+			}
+			edge.start()
+		}
+	})
+}
+
 func TestEveryOriginIsDownForLong(t *testing.T) {
 	eachRoundTrip(t, 3, func(w *world, _ time.Duration) {
 		w.playing(shape{origins: 2, relays: 4, edges: 3}, thin)

@@ -89,6 +89,7 @@ func (n *Node) release(now mono.Time, f *feed, chunk *wire.Chunk) {
 	frame, stuck := f.assembler.add(chunk, f.floor)
 	if frame != nil {
 		f.record.delivered = max(f.record.delivered, frame.Position)
+		frame.Age = max(now.Sub(f.record.taken.frameAt)+(f.offered-frame.Position).Duration(), 0)
 		n.Sink.Frame(now, f.record.stream, frame)
 	} else if stuck && chunk.Track != media.Audio {
 		n.want(now, f, chunk.Track, f.next, passedWantLife)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/repair"
 )
@@ -21,10 +22,11 @@ const (
 type intake struct {
 	window     *repair.Window[*wire.Chunk]
 	horizon    horizon
-	levelAt    mono.Time // when the feed last had all that its parents offered
-	movedAt    mono.Time // when it began, or last skipped
-	bulkAt     mono.Time // when it last had more holes than could be asked for at once
-	releasedAt mono.Time // when it last moved forward
+	offered    media.Position // the highest that a parent has named; it is the one that frameAt dates
+	levelAt    mono.Time      // when the feed last had all that its parents offered
+	movedAt    mono.Time      // when it began, or last skipped
+	bulkAt     mono.Time      // when it last had more holes than could be asked for at once
+	releasedAt mono.Time      // when it last moved forward
 }
 
 // takeOffer digests what a parent said of a publication at the given time.
@@ -42,7 +44,7 @@ func (n *Node) takeOffer(now, at mono.Time, offer *wire.Offer) {
 		}
 	}
 	r.taken.startedAt, r.taken.frameAt = offered.startedAt, max(r.taken.frameAt, offered.frameAt)
-	f.position = max(f.position, offer.Position)
+	f.position, f.offered = max(f.position, offer.Position), max(f.offered, offer.Position)
 	f.vouchedAt = max(f.vouchedAt, at.Add(-offer.OriginAge))
 	if offer.Ended && f.next >= offer.End {
 		n.finish(now, f)

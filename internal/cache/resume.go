@@ -1,0 +1,56 @@
+package cache
+
+import (
+	"cmp"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// maxLead is how far ahead of us a mover's last timestamp can really be.
+	maxLead = 5 * media.Second
+	// A timestamp further ahead is from a timeline that was lost. That viewer's stamps are shifted past it, by a whole
+	// number of shiftSteps (12 minutes), so that any later edge can tell the shift from the timestamp alone.
+	shiftStep media.Position = 1 << 26
+)
+
+// resumption is how a viewer's timestamps carry on from its last session.
+type resumption struct {
+	after   *uint32        // a mover's last timestamp, until it is placed
+	came    mono.Time      // when the mover was first looked after
+	resumed media.Position // where it was placed
+	shift   media.Position // added to all that the viewer is told
+}
+
+// placed puts a mover on the timeline if it can, and reports whether that is done. It takes a frame that the origin has
+// had since the mover came. A publication without one may be dead, and older than what the viewer has seen, whatever its positions.
+func (c *Cursor) placed(now mono.Time) bool {
+	if c.after == nil {
+		return true
+	}
+	c.came = cmp.Or(c.came, now)
+	p := c.Publication()
+	if p == nil || mono.Time(p.liveAt.Load()) < c.came {
+		return false
+	}
+	newest := p.newestPosition()
+	limit := newest + maxLead
+	position := limit.Nearest(*c.after)
+	if position > limit {
+		c.shift = (position - limit + shiftStep - 1) / shiftStep * shiftStep
+		if position -= c.shift; position < newest-maxLead {
+			position = newest // its first move to this timeline: only what is yet to come is sure to be new
+		}
+	}
+	c.position, c.resumed, c.after = position, position, nil
+	return true
+}
+
+// StampAt returns the stamp that is live at a given time, or zero if the stream is not.
+func (c *Cursor) StampAt(now mono.Time) media.Position {
+	if p := c.Publication(); p != nil {
+		return p.positionAt(now) + c.shift
+	}
+	return 0
+}
