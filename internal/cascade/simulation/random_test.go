@@ -31,6 +31,11 @@ func TestRandomFaultsAmongBranches(t *testing.T) {
 	eachSeed(t, *schedules/20, func(w *world) { w.randomSchedule(w.manyRelays, w.branchFault) })
 }
 
+// TestRandomLossOfMemory dwells on wrong clocks and cold nodes, where only viewers know what came before.
+func TestRandomLossOfMemory(t *testing.T) {
+	eachSeed(t, *schedules/8, func(w *world) { w.randomSchedule(w.fewRelays, w.forgetfulFault) })
+}
+
 func TestSeedRepeatsItsRun(t *testing.T) {
 	eachSeed(t, 20, func(w *world) {
 		again := newWorld(w.seed)
@@ -169,6 +174,29 @@ func (w *world) branchFault() (heal func()) {
 		}
 	}
 	return w.randomFault()
+}
+
+// forgetfulFault sends a sender astray, restarts an edge or most of the fleet, or cuts it in two.
+func (w *world) forgetfulFault() (heal func()) {
+	restart := func(h *host) {
+		w.log("fault").Info("restart", "node", h.Name)
+		h.start()
+	}
+	switch w.random.IntN(5) {
+	case 0:
+		restart(pick(w, w.edges))
+	case 1:
+		for _, h := range w.hosts {
+			if w.random.IntN(5) > 0 {
+				restart(h)
+			}
+		}
+	case 2:
+		return w.partition()
+	default:
+		return w.stray(pick(w, w.senders))
+	}
+	return func() {}
 }
 
 // confuse gives every relay its own idea of which others are alive.

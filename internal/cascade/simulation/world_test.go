@@ -21,6 +21,7 @@ import (
 
 var (
 	onlySeed = flag.Uint64("seed", 0, "run this seed alone, and print what happens")
+	skip     = flag.Uint64("skip", 0, "pass over so many seeds, for fresh ones")
 	times    = flag.Int("times", 1, "run so many times the usual number of seeds")
 )
 
@@ -58,7 +59,8 @@ func eachSeed(t *testing.T, seeds int, scenario func(*world)) {
 	t.Helper()
 	t.Parallel()
 	var next, failures atomic.Uint64
-	last := uint64(seeds * *times)
+	next.Store(*skip)
+	last := *skip + uint64(seeds**times)
 	if *onlySeed != 0 {
 		next.Store(*onlySeed - 1)
 		last = *onlySeed

@@ -32,6 +32,18 @@ type child struct {
 	unfedAt mono.Time // until it is greeted: when it connected, or last said that it is unfed
 	beatDue bool
 	repairs uint64
+
+	request   *wire.Request // its latest
+	requestAt mono.Time
+}
+
+// repeats reports whether a request is only a copy of the last, and notes it if not.
+func (c *child) repeats(now mono.Time, request *wire.Request) bool {
+	if now.Sub(c.requestAt) < reorderWait && request.Publication == c.request.Publication && slices.Equal(request.Ranges, c.request.Ranges) {
+		return true
+	}
+	c.request, c.requestAt = request, now
+	return false
 }
 
 // inTouch reports whether the child and its parent hear each other.
@@ -101,7 +113,7 @@ func (n *Node) takeReport(now mono.Time, c *child, report *wire.Report) {
 func (n *Node) takeRequest(now mono.Time, c *child, request *wire.Request) {
 	const cost = time.Second / repairRate
 	f := n.feedByID[request.Publication]
-	if f == nil || !c.greeted {
+	if f == nil || !c.greeted || c.repeats(now, request) {
 		return
 	}
 	n.repairedTo = max(n.repairedTo, now.Add(-repairBurst*cost))

@@ -79,6 +79,7 @@ func (n *Node) takeChunk(now mono.Time, l *link, chunk *wire.Chunk) {
 		return
 	}
 	if held := l.offers[f.id]; held != nil {
+		l.pace.answered += count(chunk.Seq < held.end)
 		held.end = max(held.end, chunk.Seq+1)
 	}
 	if !f.window.Put(now, chunk.Seq, chunk) {

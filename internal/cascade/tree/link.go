@@ -41,6 +41,7 @@ type link struct {
 	complete   bool          // the parent reaches every origin
 	offers     map[wire.PublicationID]*holding
 	repairs    uint64
+	pace       pace
 }
 
 // holding is the part of a publication that a parent has.

@@ -19,6 +19,10 @@ const (
 	// another round trip. The first loss costs one request; only a lost repair costs more.
 	insistInterval = 40 * time.Millisecond
 	insistBurst    = 8
+	// Little else goes up a link, so one burst of loss can take every request for half a second. One for an overdue
+	// hole goes in copies, one more for each copyAfter that the feed has stood still. The parent answers only the first.
+	copyAfter  = 20 * time.Millisecond
+	mostCopies = 8
 )
 
 // askForHoles requests missing chunks at a steady pace, shared evenly
@@ -41,7 +45,7 @@ func (n *Node) askForHoles(now mono.Time) (next mono.Time) {
 	}
 	for _, f := range n.feeds {
 		if l := n.supplier(now, f); l != nil {
-			n.ask(now, f, l, max(askBurst/blocked, 1))
+			n.ask(now, f, l, max(l.pace.allowance(now, l.rtt)/blocked, 1))
 		}
 	}
 	n.askAt = now.Add(askInterval)
@@ -72,7 +76,15 @@ func (n *Node) ask(now mono.Time, f *feed, l *link, limit int) {
 	}
 	n.counters.RepairsAsked += uint64(len(holes))
 	l.repairs += uint64(len(holes))
-	n.send(l.id, &wire.Request{Publication: f.id, Ranges: ranges(holes)})
+	l.pace.asked += len(holes)
+	copies := 1
+	if since, _ := f.window.Blocked(); now.Sub(f.bulkAt) > retry && now.Sub(since) > retry {
+		copies = min(1+int(now.Sub(max(since, f.releasedAt))/copyAfter), mostCopies)
+	}
+	request := &wire.Request{Publication: f.id, Ranges: ranges(holes)}
+	for range copies {
+		n.send(l.id, request)
+	}
 }
 
 // ranges joins neighbouring numbers.

@@ -1,0 +1,50 @@
+package tree
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// answerWait is how long an answer may take beyond the round trip, before it counts as lost.
+	answerWait = 50 * time.Millisecond
+	// leastShare of the answers get through even a bad link, unless they overflow it.
+	leastShare = 0.75
+	// paceMemory is how long a slow pace outlasts the need to ask. It may have been the parent that was slow.
+	paceMemory = time.Second
+)
+
+// pace slows a child's requests to what its link carries. Answers that overflow it take live chunks and beats
+// with them. It starts at full speed, since a node that resumes at another parent has no time to find out.
+type pace struct {
+	slack    float64 // the part of askBurst that is held back
+	asked    int     // chunks since the last review
+	due      int     // those from before it
+	answered int
+	reviewAt mono.Time
+}
+
+// allowance returns how many chunks may be asked for at once.
+func (p *pace) allowance(now mono.Time, rtt time.Duration) int {
+	if now.Sub(p.reviewAt) > paceMemory {
+		*p = pace{}
+	}
+	if now >= p.reviewAt {
+		p.review()
+		p.reviewAt = now.Add(rtt + answerWait)
+	}
+	return int(askBurst - p.slack)
+}
+
+func (p *pace) review() {
+	burst := askBurst - p.slack
+	if share := float64(p.answered) / float64(p.due); p.due >= askBurst && share < leastShare {
+		burst *= max(share*leastShare, 0.125)
+		p.asked = 0 // at the old pace, so their loss would be no news
+	} else {
+		burst *= 1.25
+	}
+	p.slack = askBurst - min(max(burst, 1), askBurst)
+	p.due, p.asked, p.answered = p.asked, 0, min(max(p.answered-p.due, 0), p.asked)
+}
