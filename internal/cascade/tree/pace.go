@@ -23,6 +23,7 @@ type pace struct {
 	due      int     // those from before it
 	answered int
 	reviewAt mono.Time
+	fullAt   mono.Time // when the link last overflowed
 }
 
 // allowance returns how many chunks may be asked for at once.
@@ -31,17 +32,20 @@ func (p *pace) allowance(now mono.Time, rtt time.Duration) int {
 		*p = pace{}
 	}
 	if now >= p.reviewAt {
-		p.review()
+		p.review(now)
 		p.reviewAt = now.Add(rtt + answerWait)
 	}
 	return int(askBurst - p.slack)
 }
 
-func (p *pace) review() {
+// strained reports whether the link has lately overflowed.
+func (p *pace) strained(now mono.Time) bool { return now.Sub(p.fullAt) < paceMemory }
+
+func (p *pace) review(now mono.Time) {
 	burst := askBurst - p.slack
 	if share := float64(p.answered) / float64(p.due); p.due >= askBurst && share < leastShare {
 		burst *= max(share*leastShare, 0.125)
-		p.asked = 0 // at the old pace, so their loss would be no news
+		p.fullAt, p.asked = now, 0 // the rest went at the old pace, so their loss would be no news
 	} else {
 		burst *= 1.25
 	}

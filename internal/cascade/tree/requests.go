@@ -68,7 +68,9 @@ func (n *Node) ask(now mono.Time, f *feed, l *link, limit int) {
 	holes := f.window.Due(n.holes[:0], now, repair.Schedule{Reorder: reorderWait, Retry: retry, Limit: limit})
 	if len(holes) == limit {
 		f.bulkAt = now
-	} else if now.Sub(f.bulkAt) > retry {
+	}
+	insistent := now.Sub(f.bulkAt) > retry && !l.pace.strained(now)
+	if insistent {
 		holes = f.window.Due(holes, now, repair.Schedule{Reorder: reorderWait + retry, Retry: insistInterval, Limit: insistBurst})
 	}
 	if n.holes = holes; len(holes) == 0 {
@@ -78,7 +80,7 @@ func (n *Node) ask(now mono.Time, f *feed, l *link, limit int) {
 	l.repairs += uint64(len(holes))
 	l.pace.asked += len(holes)
 	copies := 1
-	if since, _ := f.window.Blocked(); now.Sub(f.bulkAt) > retry && now.Sub(since) > retry {
+	if since, _ := f.window.Blocked(); insistent && now.Sub(since) > retry {
 		copies = min(1+int(now.Sub(max(since, f.releasedAt))/copyAfter), mostCopies)
 	}
 	request := &wire.Request{Publication: f.id, Ranges: ranges(holes)}
