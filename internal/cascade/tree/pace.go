@@ -9,8 +9,8 @@ import (
 const (
 	// answerWait is how long an answer may take beyond the round trip, before it counts as lost.
 	answerWait = 50 * time.Millisecond
-	// leastShare of the answers get through even a bad link, unless they overflow it.
-	leastShare = 0.75
+	// Of leastSample answers or more, leastShare get through even a bad link, unless they overflow it.
+	leastSample, leastShare = 100, 0.75
 	// paceMemory is how long a slow pace outlasts the need to ask. It may have been the parent that was slow.
 	paceMemory = time.Second
 )
@@ -43,7 +43,7 @@ func (p *pace) strained(now mono.Time) bool { return now.Sub(p.fullAt) < paceMem
 
 func (p *pace) review(now mono.Time) {
 	burst := askBurst - p.slack
-	if share := float64(p.answered) / float64(p.due); p.due >= askBurst && share < leastShare {
+	if share := float64(p.answered) / float64(p.due); p.due >= leastSample && share < leastShare {
 		burst *= max(share*leastShare, 0.125)
 		p.fullAt, p.asked = now, 0 // the rest went at the old pace, so their loss would be no news
 	} else {
