@@ -264,3 +264,25 @@ func TestRandomLinks(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsKeepTheirPaceWhenMostAreLost(t *testing.T) {
+	const roundTrip = 40 * time.Millisecond
+	b, random := newBench(t, 1), rand.New(rand.NewPCG(1, 1))
+	b.send(true)
+	var slowest time.Duration
+	for range 300 {
+		b.send(true, 1)
+		for began := b.now; b.now.Sub(began) < patience; b.wait(pollEvery) {
+			if len(b.asked) > 0 && random.Float64() < 0.3 {
+				b.wait(roundTrip)
+				b.answer()
+				break
+			}
+			b.asked = nil
+		}
+		slowest = max(slowest, b.requests.retry())
+	}
+	if slowest > 4*roundTrip {
+		t.Errorf("requests came to be %v apart", slowest)
+	}
+}

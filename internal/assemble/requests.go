@@ -92,8 +92,9 @@ func (r *requests) filled(now mono.Time, hole repair.Seq) {
 	if r.timedAt == 0 || hole != r.timed {
 		return
 	}
-	// A lost repair makes a sample too long, so none may more than double the estimate.
-	sample := min(now.Sub(r.timedAt), 2*r.retry())
-	r.roundTrip += (sample - r.roundTrip) / 8
+	// A lost request or repair makes a sample too long by whole retries. Were those averaged in, heavy
+	// loss would space the requests ever further apart. So the estimate rises slowly and falls at once.
+	sample := min(max(now.Sub(r.timedAt), r.roundTrip/2), 2*r.retry())
+	r.roundTrip = min(sample, r.roundTrip+(sample-r.roundTrip)/16)
 	r.timedAt = 0
 }
