@@ -51,8 +51,10 @@ type Cursor struct {
 	due      mono.Time      // no frame may be taken earlier
 	floor    media.Position // the position before the latest keyframe
 	anchor   media.Position // of the latest vital keyframe
+	joined   media.Position // the newest when it opened the picture
 	begun    bool           // a keyframe has been taken
-	caughtUp bool           // since it opened the picture, it has taken a frame that was live
+	caughtUp bool           // since it opened the picture, it has taken a frame that was live, or a keyframe that came later
+	skipping bool           // it has given up the rest of the group
 	restarts int
 
 	handOver media.Position // another edge sends from the first keyframe after this
@@ -128,6 +130,9 @@ func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
 func (c *Cursor) choose(now mono.Time) (*Track, *Frame) {
 	if c.track == nil {
 		return c.opening(now)
+	}
+	if c.skipping {
+		return c.nextKey()
 	}
 	end := c.track.end.Load() // read first: a frame below it that is not there has gone
 	pending := c.track.at(c.next)
@@ -211,7 +216,7 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	step := min(f.Position-c.position, media.Ticks(burst)*catchUp) / catchUp
 	stamp := min(c.stamp+step, ceiling)
 	if c.restamp {
-		stamp, step, c.due = ceiling, 0, now
+		stamp, step, c.due, c.joined = ceiling, 0, now, c.publication.newestPosition()
 		if ceiling-f.Position <= media.Ticks(burst) {
 			stamp = f.Position // as good as live, and a mover can tell that it follows the old edge's last frame
 		}
@@ -224,8 +229,8 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	}
 	c.stamp = max(stamp, f.Position, c.stamp+1)
 	c.due = max(c.due, now.Add(-burst)).Add(step.Duration())
-	c.caughtUp = !c.restamp && c.caughtUp || newest.Position-f.Position <= media.Ticks(burst)
-	c.track, c.former, c.next, c.position, c.restamp = track, former{}, f.number+1, f.Position, false
+	c.caughtUp = !c.restamp && c.caughtUp || newest.Position-f.Position <= media.Ticks(burst) || f.Key && f.Position > c.joined
+	c.track, c.former, c.next, c.position, c.restamp, c.skipping = track, former{}, f.number+1, f.Position, false, false
 }
 
 // Wish returns the layer on which the viewer needs a keyframe sooner than one is likely to come, or nil.
@@ -236,7 +241,7 @@ func (c *Cursor) Wish(now mono.Time) *Track {
 	}
 	newest := target.newest.Load().Position
 	switch key := target.key.Load(); {
-	case c.track == nil:
+	case c.track == nil || c.skipping:
 		if c.position > newest {
 			return nil // handed over ahead of time: a keyframe now would be too early
 		}

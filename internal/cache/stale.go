@@ -7,11 +7,15 @@ import (
 	"spillway.example/spillway/internal/mono"
 )
 
-// An edge that is behind gives up what its viewers are late for, within these limits.
+// A viewer gives up what would reach it too late, within these limits.
 const (
-	// lastRepair is how old a frame may be and still be repaired. It is less than maxLag,
-	// since a repair has still to cross the queue that dropped the packet.
-	lastRepair = 600 * media.Second / 1000
+	// lastFrame is how late a frame may be expected at the viewer. The rest of the
+	// second that a picture may run behind is for the tiers above, and for bad guesses.
+	lastFrame = 800 * time.Millisecond
+	// lastRepair is the same for a repair, of which less has to be guessed.
+	lastRepair = 850 * time.Millisecond
+	// lastKey is how late a backlog may make a keyframe. It is less, since a leap to a keyframe stops no picture.
+	lastKey = 500 * time.Millisecond
 	// longestSkip keeps a skip, with the lag before it, within the 3 s that a picture may stand still.
 	longestSkip = 2 * media.Second
 	// anchorEvery is the rest of those 3 s. A viewer that loses a keyframe so soon
@@ -24,27 +28,70 @@ func (c *Cursor) Waited(now mono.Time) time.Duration {
 	if c.track == nil || !c.caughtUp {
 		return 0
 	}
-	if f := c.track.at(c.next); f != nil {
-		return now.Sub(f.arrived)
+	f := c.track.at(c.next)
+	if c.skipping {
+		_, f = c.nextKey()
 	}
-	return 0
+	if f == nil {
+		return 0
+	}
+	return now.Sub(f.arrived)
 }
 
-// SkipStale gives up the rest of a group if the wait for it has been longer than maxLag.
-// Unless a vital keyframe awaits, it passes over other layers' stale ones too, each of which would show one late picture.
-func (c *Cursor) SkipStale(now mono.Time) {
-	if c.Waited(now) <= maxLag.Duration() || !c.canSkip() {
+// SkipStale leaps to a keyframe that the backlog would make late, or gives up the rest of a group that is.
+// The newest frame is never given up, since the picture may rest on it.
+// Transit says how long some bytes would take to reach the viewer, beyond its path's own delay.
+func (c *Cursor) SkipStale(now mono.Time, transit func(bytes int) time.Duration) {
+	if c.track == nil {
 		return
 	}
-	if key := c.track.keyAfter(c.position); key == nil || !c.vital(key.Frame) {
-		c.position = max(c.position, c.track.newest.Load().Position-maxLag)
+	late := func(f *Frame) bool { return c.canSkip(c.track) && now.Sub(f.arrived)+transit(f.Size()) > lastFrame }
+	if next := c.track.at(c.next); next != nil && next != c.track.newest.Load() && !c.skipping {
+		key := c.track.keyAfter(c.position)
+		c.skipping = late(next) || key != nil && key != next && now.Sub(key.arrived)+transit(c.bytesThrough(key)) > lastKey
 	}
-	c.track = nil
+	if !c.skipping {
+		return
+	}
+	if _, key := c.nextKey(); key != nil && !c.vital(key.Frame) && late(key) {
+		c.position = key.Position
+	}
 }
 
-// Stale reports whether a frame that was taken earlier is by now better given up than completed.
-func (c *Cursor) Stale(f *media.Frame) bool {
-	return !c.vital(f) && (c.track == nil || c.track.newest.Load().Position-f.Position >= lastRepair && c.canSkip())
+// nextKey returns the latest keyframe that is yet to be taken, of the target or else of the layer being sent.
+func (c *Cursor) nextKey() (*Track, *Frame) {
+	if c.target != nil {
+		if key := c.target.keyAfter(c.position); key != nil {
+			return c.target, key
+		}
+	}
+	return c.track, c.track.keyAfter(c.position)
+}
+
+// bytesThrough returns the size of the frames from the next one to last.
+func (c *Cursor) bytesThrough(last *Frame) (bytes int) {
+	for f := last; f != nil && f.number >= c.next; f = c.track.at(f.number - 1) {
+		bytes += f.Size()
+	}
+	return bytes
+}
+
+// Stale reports whether a frame that was taken earlier is by now better given up than completed
+// by a repair that is so long in transit. A keyframe is not vital once its layer is too much for the viewer.
+func (c *Cursor) Stale(f *media.Frame, transit time.Duration) bool {
+	if c.publication == nil || f.Position < c.joined { // the cached group was late from the start
+		return false
+	}
+	layer := &c.publication.tracks[f.Track]
+	newest, tooMuch := layer.newest.Load(), c.tooMuch(layer)
+	if newest == nil || c.vital(f) && !tooMuch {
+		return false
+	}
+	limit := lastRepair
+	if tooMuch && c.target.keyAfter(f.Position) != nil {
+		limit = lastKey
+	}
+	return (newest.Position-f.Position).Duration()+transit >= limit && c.canSkip(layer)
 }
 
 // vital reports whether a frame is worth having however late: it is a keyframe, and not on the heels of another.
@@ -52,5 +99,11 @@ func (c *Cursor) vital(f *media.Frame) bool {
 	return f.Key && (f.Position == c.anchor || f.Position-c.anchor >= anchorEvery)
 }
 
-// canSkip reports whether the picture was live, and would not stand still for too long until the next keyframe.
-func (c *Cursor) canSkip() bool { return c.caughtUp && c.track.untilKeyframe() <= longestSkip }
+// canSkip reports whether the picture was live, and would not stand still for too long until the
+// layer's next keyframe. A layer that is too much is not worth keeping to, however far off that is.
+func (c *Cursor) canSkip(layer *Track) bool {
+	return c.caughtUp && (layer.untilKeyframe() <= longestSkip || c.tooMuch(layer))
+}
+
+// tooMuch reports whether the cursor is aimed at a thinner layer.
+func (c *Cursor) tooMuch(layer *Track) bool { return c.target != nil && c.target.Rate() < layer.Rate() }

@@ -1,6 +1,12 @@
 package cache
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
+
+// taking is a path on which anything takes d.
+func taking(d time.Duration) func(int) time.Duration { return func(int) time.Duration { return d } }
 
 func TestOnlyAViewerThatHadCaughtUpGivesUpAStaleGroup(t *testing.T) {
 	s := newShow(t, aligned(200)...)
@@ -8,8 +14,8 @@ func TestOnlyAViewerThatHadCaughtUpGivesUpAStaleGroup(t *testing.T) {
 	s.run(10, kept)
 	s.run(int(maxLag.Duration()/frameTime) + 2)
 	s.run(1, joiner)
-	kept.SkipStale(s.now)
-	joiner.SkipStale(s.now)
+	kept.SkipStale(s.now, taking(100*time.Millisecond))
+	joiner.SkipStale(s.now, taking(100*time.Millisecond))
 	s.run(80, kept, joiner)
 	if joiner.requireLive(0); len(kept.frames) != 10 || len(joiner.frames) != s.frame {
 		t.Errorf("of %d frames, one that was kept waiting got %d, and a joiner %d", s.frame, len(kept.frames), len(joiner.frames))
@@ -23,7 +29,7 @@ func TestAStaleGroupIsKeptIfTheNextIsFarOff(t *testing.T) {
 	w := s.join(nil)
 	s.run(1010, w)
 	s.run(int(maxLag.Duration()/frameTime) + 2)
-	w.SkipStale(s.now)
+	w.SkipStale(s.now, taking(100*time.Millisecond))
 	if s.run(80, w); len(w.frames) != s.frame {
 		t.Errorf("it got %d of %d frames", len(w.frames), s.frame)
 	}
@@ -36,7 +42,7 @@ func TestAJoinerThatIsHeldUpKeepsItsGroup(t *testing.T) {
 	s.run(1, w)
 	s.run(2 * int(maxLag.Duration()/frameTime))
 	for range 200 {
-		w.SkipStale(s.now)
+		w.SkipStale(s.now, taking(100*time.Millisecond))
 		s.run(1, w)
 	}
 	if len(w.frames) != s.frame {
@@ -52,7 +58,7 @@ func TestAViewerThatSkipsIsNotSentAnotherLayersStaleKeyframe(t *testing.T) {
 	s.run(9, w)
 	s.run(int(maxLag.Duration()/frameTime) + 10)
 	had := len(w.frames)
-	w.SkipStale(s.now)
+	w.SkipStale(s.now, taking(100*time.Millisecond))
 	if s.run(1, w); len(w.frames) != had {
 		t.Errorf("at frame %d it was sent frame %d", s.frame, instant(w.frames[had]))
 	}
@@ -66,8 +72,8 @@ func TestAKeyframeOnTheHeelsOfAnotherGoesStaleLikeAnyFrame(t *testing.T) {
 	s.run(105, w)
 	s.layers[0].at = 10
 	s.run(50, w)
-	if first, second := w.frames[100], w.frames[110]; !second.Key || w.Stale(first) || !w.Stale(second) {
-		t.Errorf("of two keyframes 0.2 s apart, stale are the first: %v, the second: %v", w.Stale(first), w.Stale(second))
+	if first, second := w.frames[100], w.frames[110]; !second.Key || w.Stale(first, 0) || !w.Stale(second, 0) {
+		t.Errorf("of two keyframes 0.2 s apart, stale are the first: %v, the second: %v", w.Stale(first, 0), w.Stale(second, 0))
 	}
 }
 
@@ -76,8 +82,61 @@ func TestAViewerThatSkipsKeepsItsOwnLayersKeyframeHoweverLate(t *testing.T) {
 	w := s.join(nil)
 	s.run(95, w)
 	s.run(int(maxLag.Duration()/frameTime) + 10)
-	w.SkipStale(s.now)
+	w.SkipStale(s.now, taking(100*time.Millisecond))
 	if s.run(1, w); instant(w.last()) < 100 {
 		t.Errorf("at frame %d it stands at frame %d", s.frame, instant(w.last()))
+	}
+}
+
+// at returns a path of so many bytes a second.
+func at(rate int) func(int) time.Duration {
+	return func(bytes int) time.Duration { return time.Duration(bytes) * time.Second / time.Duration(rate) }
+}
+
+func TestABacklogIsLeftForAKeyframeOnlyOnASlowPath(t *testing.T) {
+	s := newShow(t, &layerPlan{period: 100})
+	slow, quick := s.join(nil), s.join(nil)
+	s.run(85, slow, quick)
+	s.run(16)
+	slow.SkipStale(s.now, at(2500))
+	quick.SkipStale(s.now, at(1e6))
+	if s.run(20, slow, quick); len(quick.frames) != s.frame || instant(slow.frames[85]) != 100 {
+		t.Errorf("of %d frames the quick one got %d, and the slow one went on with frame %d", s.frame, len(quick.frames), instant(slow.frames[85]))
+	}
+}
+
+func TestAViewerThatSkipsWishesForAKeyframeAndTakesNoHigherLayers(t *testing.T) {
+	s := newShow(t, &layerPlan{slot: 0, period: 100}, &layerPlan{slot: 1, period: 100, at: 60})
+	s.run(1)
+	w := s.join(nil)
+	w.aim(0)
+	s.run(10, w)
+	s.run(2)
+	w.SkipStale(s.now, taking(time.Second))
+	if s.run(80, w); len(w.frames) != 11 || w.Wish(s.now) != w.Target() {
+		t.Errorf("it has %d frames, and wishes for a keyframe: %v", len(w.frames), w.Wish(s.now) != nil)
+	}
+	s.run(20, w)
+	w.requireLive(0)
+}
+
+func TestTheLastFrameOfAPictureThatRestsIsSentHoweverLate(t *testing.T) {
+	s := newShow(t, &layerPlan{period: 100})
+	w := s.join(nil)
+	s.run(10, w)
+	s.run(1)
+	s.now = s.now.Add(2 * time.Second)
+	w.SkipStale(s.now, taking(0))
+	w.look()
+	w.requireLive(0)
+}
+
+func TestTheCachedGroupIsRepairedAfterAJoinerHasLeaptFromIt(t *testing.T) {
+	s := newShow(t, &layerPlan{period: 100})
+	s.run(90)
+	w := s.join(nil)
+	s.run(30, w)
+	if w.requireLive(0); w.Stale(w.frames[1], 0) {
+		t.Error("a hole in it would hold up the keyframe behind it")
 	}
 }

@@ -7,11 +7,18 @@ import (
 	"spillway.example/spillway/internal/mono"
 )
 
-// hungryAfter keeps every picture moving on a link that cannot carry even the lowest layers.
-const hungryAfter = 500 * time.Millisecond
+const (
+	// hungryAfter keeps every picture moving on a link that cannot carry even the lowest layers.
+	hungryAfter = 500 * time.Millisecond
+	// shareAfter is a wait that no keyframe explains. From then on the streams share the shortage.
+	shareAfter = 300 * time.Millisecond
+	// While the edge is behind, a frame is expected to take at least this long, whatever the viewer's own link.
+	frameTransitBehind = 100 * time.Millisecond
+)
 
-// gather fills the shard's batch, as far as the link allows. A hungry stream's frame goes
-// before any backlog. Otherwise the main picture goes last, so that its keyframes hold up nothing else.
+// gather fills the shard's batch, as far as the link allows. A late frame that has been begun goes first,
+// then a hungry stream's, then any long backlog in the order of its age. Otherwise the main picture goes last,
+// so that its keyframes hold up nothing else.
 func (v *viewer) gather(now mono.Time) {
 	batch, limit, main := &v.shard.batch, v.link.Allowance(now), v.main()
 	for i := range v.streams {
@@ -22,6 +29,12 @@ func (v *viewer) gather(now mono.Time) {
 		if !s.opening.done {
 			v.openStream(now, s, limit)
 		}
+		if limit > 0 {
+			s.frames.SkipStale(now, v.transit)
+		}
+		if !s.video.Idle() && now >= s.lateAt {
+			s.gatherFrame(now, batch, limit)
+		}
 	}
 	if main.feedIfHungry(now, batch, limit); main.served != 0 && v.asked != 0 {
 		v.edge.starts.add(now.Sub(v.asked))
@@ -29,6 +42,9 @@ func (v *viewer) gather(now mono.Time) {
 	}
 	for i := range v.streams {
 		v.streams[i].feedIfHungry(now, batch, limit)
+	}
+	for s := v.mostDelayed(now); s != nil && s.gatherFrame(now, batch, limit); {
+		s = v.mostDelayed(now)
 	}
 	for i := range v.streams {
 		if s := &v.streams[i]; s != main {
@@ -40,6 +56,25 @@ func (v *viewer) gather(now mono.Time) {
 		v.probeTail(now, &v.streams[i])
 	}
 	batch.Fill(&main.video, v.link.Filler(now, batch.Bytes()))
+}
+
+// mostDelayed returns the stream whose next frame has waited longest, if that is over shareAfter.
+func (v *viewer) mostDelayed(now mono.Time) (most *stream) {
+	longest := shareAfter
+	for i := range v.streams {
+		if waited := v.streams[i].frames.Waited(now); waited > longest {
+			most, longest = &v.streams[i], waited
+		}
+	}
+	return most
+}
+
+// transit returns how long some bytes of new frames would take to reach the viewer.
+func (v *viewer) transit(bytes int) time.Duration {
+	if v.edge.governor.behind() {
+		return max(v.link.Transit(bytes), frameTransitBehind)
+	}
+	return v.link.Transit(bytes)
 }
 
 func (s *sound) gather(batch *egress.Batch) {
@@ -68,6 +103,7 @@ func (s *stream) gatherFrame(now mono.Time, batch *egress.Batch, limit int) bool
 		return false
 	}
 	if s.video.Idle() {
+		waited := s.frames.Waited(now)
 		f, stamp := s.frames.Next(now)
 		if f == nil {
 			return false
@@ -76,7 +112,7 @@ func (s *stream) gatherFrame(now mono.Time, batch *egress.Batch, limit int) bool
 			s.start.sentKeyframe(now)
 		}
 		s.video.Begin(f, stamp)
-		s.probeAt = now.Add(tailWait)
+		s.probeAt, s.lateAt = now.Add(tailWait), now.Add(hungryAfter-waited)
 	}
 	if batch.Take(&s.video, limit); s.video.Idle() {
 		s.served = now

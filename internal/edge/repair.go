@@ -16,6 +16,8 @@ const (
 	// A request that is refused costs its viewer no budget, and one datagram holds 6,000.
 	// So only mostNamed packets are looked up within namedWithin, twice what a browser keeps track of.
 	mostNamed, namedWithin = 2048, 20 * time.Millisecond
+	// While the edge is behind, a repair is expected to take at least this long: it has to cross the queue that dropped the packet.
+	repairTransitBehind = 250 * time.Millisecond
 )
 
 // repairBudget counts hundredths of a packet. A viewer earns repairs in step
@@ -43,7 +45,7 @@ func (b *repairBudget) earn(packets int, most repairBudget) {
 
 // repair gathers the packets that a NACK names, as far as the link allows.
 func (v *viewer) repair(now mono.Time, s *stream, nacks []byte) {
-	if v.shard.repairDebt <= -mostShardDebt {
+	if v.shard.inDebt() {
 		v.repairs = min(v.repairs, leanRepairs)
 	}
 	if now.Sub(v.namedSince) >= namedWithin {
@@ -54,15 +56,43 @@ func (v *viewer) repair(now mono.Time, s *stream, nacks []byte) {
 		pair := rtcp.NackPair{PacketID: binary.BigEndian.Uint16(nacks), LostPackets: rtcp.PacketBitmap(binary.BigEndian.Uint16(nacks[2:]))}
 		for seq := range pair.Range {
 			v.named++
-			if f := v.repairable(s, seq); f != nil && v.repairs.affords(f) && batch.Bytes() < limit && batch.Repair(&s.video, seq) {
-				v.repairs -= repairCost
-				v.shard.repairDebt -= repairCost
-				repaired++
+			f := v.repairable(s, seq)
+			if f == nil || batch.Bytes() >= limit || s.resent.Within(now, seq, v.link.Queue()) {
+				continue
+			}
+			for range v.copies(f) {
+				if v.repairs.affords(f) && batch.Repair(&s.video, seq) {
+					s.resent.Note(now, seq)
+					v.spend(1)
+					repaired++
+				}
 			}
 		}
 	}
 	v.shard.repairs.Add(uint64(repaired))
 }
+
+// copies returns how often to send a repair. A receiver asks about ten times,
+// which at heavy loss is too few to complete most keyframes.
+func (v *viewer) copies(f *media.Frame) int {
+	if f.Key && v.link.Lossy() && !v.shard.inDebt() {
+		return 2
+	}
+	return 1
+}
+
+// spend charges the viewer and its shard for packets beyond the media.
+func (v *viewer) spend(packets int) {
+	v.repairs -= repairBudget(packets) * repairCost
+	v.shard.repairDebt -= repairBudget(packets) * repairCost
+}
+
+// canSpare reports whether the viewer may have packets that it has not asked for, and still afford a few repairs.
+func (v *viewer) canSpare(packets int) bool {
+	return !v.shard.inDebt() && v.repairs >= leanRepairs+repairBudget(packets)*repairCost
+}
+
+func (s *shardState) inDebt() bool { return s.repairDebt <= -mostShardDebt }
 
 // affords reports whether the budget has a repair for a frame. At heavy loss it has
 // too little for every frame, and the others are no use without their keyframe.
@@ -73,11 +103,14 @@ func (b repairBudget) affords(f *media.Frame) bool {
 	return b >= repairCost
 }
 
-// repairable returns the frame of a packet, or nil if that is no longer to be repaired. While the edge
-// is behind, a stale frame is given up here just as it would be if it were yet to be sent.
+// repairable returns the frame of a packet, or nil if that is no longer to be repaired.
+// A stale frame is given up here just as it would be if it were yet to be sent.
 func (v *viewer) repairable(s *stream, seq uint16) *media.Frame {
-	f := s.video.FrameOf(seq)
-	if f != nil && v.edge.governor.behind() && s.frames.Stale(f) {
+	f, transit := s.video.FrameOf(seq), v.link.Transit(media.MaxPayload)
+	if v.edge.governor.behind() {
+		transit = max(transit, repairTransitBehind)
+	}
+	if f != nil && s.frames.Stale(f, transit) {
 		return nil
 	}
 	return f

@@ -110,13 +110,13 @@ func TestAKeyframeIsRepairedWhenOtherFramesHaveSpentTheBudget(t *testing.T) {
 
 func TestAnEdgeThatIsBehindRepairsNoStaleFrameButAKeyframe(t *testing.T) {
 	v, key := lateViewer()
-	stale, fresh := key+10, key+15
-	if askForPacket(v, stale, 1) != 1 {
-		t.Error("an edge that keeps up did not repair a frame of 0.9 s ago")
+	hopeless, stale, fresh := key+10, key+12, key+15
+	if got := [...]int{askForPacket(v, key, 1), askForPacket(v, hopeless, 1), askForPacket(v, stale, 1)}; got != [...]int{1, 0, 1} {
+		t.Errorf("at an edge that keeps up, the keyframe and frames of 0.9 and 0.7 s ago got %v repairs", got)
 	}
 	v.edge.governor.door.Load().behind = true
 	if got := [...]int{askForPacket(v, key, 1), askForPacket(v, stale, 1), askForPacket(v, fresh, 1)}; got != [...]int{1, 0, 1} {
-		t.Errorf("the keyframe, a frame of 0.9 s ago and one of 0.4 s ago got %v repairs", got)
+		t.Errorf("the keyframe, a frame of 0.7 s ago and one of 0.4 s ago got %v repairs", got)
 	}
 	now := mono.Start.Add(1100 * time.Millisecond)
 	v.edge.Frame(now, game, &media.Frame{Codec: media.VP8, Key: true, Position: 11 * media.Second / 10, Payloads: [][]byte{{1}}})

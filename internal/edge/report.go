@@ -8,7 +8,6 @@ import (
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/ntp"
-	"spillway.example/spillway/internal/transport"
 )
 
 const (
@@ -27,9 +26,13 @@ const (
 
 // report sends sender reports. They keep sound in step with the picture, and
 // tell a viewer that has had no media for a while that its edge is alive.
-func (v *viewer) report(now mono.Time, conn *transport.Conn) {
+func (v *viewer) report(now mono.Time, conn interface{ WriteRTCP(compound []byte) }) {
 	every, copies := reportEvery, 1
+	// On a stream of few packets, one burst of loss is as long a silence as a dead edge's.
+	unheard := v.link.Overdue(now) && v.canSpare(mostCopies) && !v.edge.governor.behind()
 	switch quiet := now.Sub(v.sent); {
+	case unheard:
+		every, copies = lullHeartbeat, mostCopies
 	case quiet >= lullAfter && v.claim.rate(0) < thinRate:
 		every = thinHeartbeat
 	case quiet >= lullAfter:
@@ -48,6 +51,9 @@ func (v *viewer) report(now mono.Time, conn *transport.Conn) {
 		if s.sound != nil {
 			compound = s.sound.line.AppendReport(compound, clock, position.Timestamp(media.Opus))
 		}
+	}
+	if unheard {
+		v.spend(copies)
 	}
 	for range copies {
 		conn.WriteRTCP(compound)

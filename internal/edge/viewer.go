@@ -13,6 +13,7 @@ import (
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/offer"
+	"spillway.example/spillway/internal/repair"
 	"spillway.example/spillway/internal/signal"
 	"spillway.example/spillway/internal/transport"
 )
@@ -70,10 +71,12 @@ type stream struct {
 	rank    int       // of the layer being sent, as counted in the statistics; -1 if none
 	served  mono.Time // when a frame last left whole; zero until the first has
 	probeAt mono.Time // when to see whether its last packet has arrived
+	lateAt  mono.Time // when the frame in hand can wait for no other
 	frames  cache.Cursor
 	opening opening
 	start   falseStart
 	video   egress.Line
+	resent  repair.Resent
 	sound   *sound // nil if the offer has no audio line for it
 }
 
@@ -145,11 +148,6 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	if !fed || ignored > unansweredSilence || ignored > unansweredDoubt && v.edge.reach.doubted(now) {
 		conn.SetUrgency(transport.Routine)
 		return now.Add(tick)
-	}
-	if v.edge.governor.behind() {
-		for i := range v.streams {
-			v.streams[i].frames.SkipStale(now)
-		}
 	}
 	if now.Sub(v.planned) >= planEvery || v.waiting() {
 		v.plan(now)

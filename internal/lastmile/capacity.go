@@ -12,7 +12,7 @@ const (
 	packetSize = 1200
 	// minRate and maxRate bound the estimate. Faster links are all alike: maxRate
 	// is one maxBurst in every burstTime.
-	minRate = 300e3
+	minRate = 100e3
 	maxRate = 102e6
 	// clockSlack allows for the rounding of two arrival times.
 	clockSlack = 2 * deltaUnit
@@ -36,8 +36,8 @@ const (
 	evenSpan = 20 * time.Second
 	// maxJitter keeps one stall from counting for much in the mean.
 	maxJitter = 40 * time.Millisecond
-	// stallGap is a silence that no bottleneck makes: at minRate, it has room for two packets.
-	// The viewer's process or its radio stood still.
+	// stallGap is a silence that only the thinnest bottleneck makes, and then between all packets alike.
+	// Otherwise the viewer's process or its radio stood still.
 	stallGap = 65 * time.Millisecond
 )
 
@@ -130,7 +130,7 @@ func (f *fate) even() bool {
 // too little for a higher layer, and so would never get longer: then the rate is a guess.
 func (c *capacity) observeNoise(t *fate, queue time.Duration) {
 	wait := min(queue, t.earliest-c.busyTill) - c.packetTime()
-	if silence := t.earliest - c.busyTill - t.sentAt.Sub(c.lastAt); max(min(silence, queue), t.gap) > stallGap {
+	if silence := t.earliest - c.busyTill - t.sentAt.Sub(c.lastAt); max(min(silence, queue), t.gap) > max(stallGap, 2*c.packetTime()) && !t.even() {
 		c.stalledAt = t.sentAt
 	}
 	c.jitter += (min(max(wait, 0), maxJitter) - c.jitter) / 8

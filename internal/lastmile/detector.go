@@ -29,6 +29,7 @@ type detector struct {
 	delivered float64
 	endedAt   time.Duration // its last arrival
 
+	loss    float64       // the share, over the last few windows
 	lossy   int           // windows in a row
 	alarmAt time.Duration // the queue at the last alarm, while it stands
 }
@@ -65,6 +66,7 @@ func (d *detector) observe(t *fate, queue time.Duration, wary bool) (cause, floa
 	if t.sentAt.Sub(w.since) < windowSpan {
 		return uncongested, 0
 	}
+	d.loss += (w.loss() - d.loss) / 4
 	verdict := d.judge(w, wary)
 	delivered := rateOf(w.bytes, max(t.latest-d.endedAt, windowSpan/2)) * (1 - w.loss())
 	better := max(delivered, d.delivered)
@@ -80,6 +82,10 @@ func (d *detector) judge(w *window, wary bool) cause {
 	}
 	if w.queue < longQueue {
 		d.alarmAt = 0
+	}
+	if d.lossy > 0 && d.queue < longQueue && w.queue >= longQueue {
+		// A new queue that already overflows needs no second window, and the one before says nothing of its rate.
+		d.queue, d.delivered = w.queue, 0
 	}
 	standing := min(d.queue, w.queue) >= longQueue && w.queue > d.queue-queueChange
 	switch {

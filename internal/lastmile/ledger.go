@@ -76,6 +76,14 @@ func (g *ledger) add(t train) {
 	g.sent = t.end()
 }
 
+// waited returns the age of the oldest train that feedback has yet to reach, or zero.
+func (g *ledger) waited(now mono.Time) time.Duration {
+	if g.oldest == g.newest {
+		return 0
+	}
+	return now.Sub(g.trains[g.oldest%keptTrains].sentAt)
+}
+
 func (g *ledger) remembers(seq repair.Seq) bool {
 	return seq >= 0 && seq < g.sent && seq >= g.sent-keptPackets
 }

@@ -32,6 +32,10 @@ const (
 	backlogLimit = 1200 * time.Millisecond
 	// feedbackTimeout is the silence of transport-cc after which receiver reports steer.
 	feedbackTimeout = 2 * time.Second
+	// leastOverdue lets a browser lose one report without a stir.
+	leastOverdue = 200 * time.Millisecond
+	// heavyShare is the loss at which nearly half of all requests for a repair fail.
+	heavyShare = 0.25
 )
 
 // Observer hears what feedback says of each train.
@@ -44,8 +48,9 @@ type Link struct {
 	Observer Observer // may be nil
 
 	transportCC bool
-	patientTill mono.Time // Never until the first packet
-	feedbackAt  mono.Time // the last transport-cc feedback; zero if none has come
+	patientTill mono.Time     // Never until the first packet
+	feedbackAt  mono.Time     // the last transport-cc feedback; zero if none has come
+	usualWait   time.Duration // of the oldest train, until feedback comes
 
 	pacer    pacer
 	capacity capacity
@@ -96,6 +101,11 @@ func (l *Link) TransportFeedback(now mono.Time, packet []byte) {
 	if !ok || !l.transportCC {
 		return
 	}
+	if waited := l.ledger.waited(now); l.feedbackAt == 0 {
+		l.usualWait = waited
+	} else {
+		l.usualWait += (min(waited, max(2*l.usualWait, leastOverdue)) - l.usualWait) / 8
+	}
 	l.feedbackAt = now
 	l.ledger.settle(report, func(t *fate) { l.learn(now, t) })
 }
@@ -123,6 +133,7 @@ func (l *Link) learn(now mono.Time, t *fate) {
 	if l.capacity.rate < former/2 && queue > burstTime {
 		// The link has collapsed. What left at the old pace fills its queue, where repairs would be lost too.
 		l.impose(now, standingQueue, l.capacity.rate)
+		l.capacity.jitter = 0 // it was that queue, and must not raise the pace
 		l.refill(now)
 		l.pacer.pause(queue + now.Sub(t.sentAt))
 	}
@@ -161,6 +172,22 @@ func (l *Link) Received(seq repair.Seq) bool {
 
 // Unconfirmed reports whether seq is a recent packet that no feedback has shown received.
 func (l *Link) Unconfirmed(seq repair.Seq) bool { return l.ledger.unconfirmed(seq) }
+
+// Overdue reports whether feedback on a train should have come by now, so that the viewer may be hearing nothing.
+func (l *Link) Overdue(now mono.Time) bool {
+	return l.feedbackAt != 0 && l.ledger.waited(now) > max(l.usualWait*4/3, leastOverdue)+l.Queue()
+}
+
+// Lossy reports whether the link loses much, and not because its queue is full.
+func (l *Link) Lossy() bool { return l.detector.loss > heavyShare && l.Queue() < longQueue/2 }
+
+// Queue returns how long the latest train that feedback has reached was queued.
+func (l *Link) Queue() time.Duration { return max(l.capacity.queue, 0) }
+
+// Transit returns how long some bytes would take to arrive if they were the next to leave, beyond the path's own delay.
+func (l *Link) Transit(bytes int) time.Duration {
+	return l.Queue() + time.Duration((float64(bytes)-min(l.pacer.credit, 0))/bytesIn(1, l.pacer.rate))
+}
 
 // Allowance returns the bytes that may leave now. A train may exceed it by one packet.
 func (l *Link) Allowance(now mono.Time) int {

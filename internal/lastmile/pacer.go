@@ -20,6 +20,8 @@ const (
 	// media or a usual keyframe, and fits the socket buffer that a browser gets on Linux.
 	minBurst = 8 * packetSize
 	maxBurst = 128_000
+	// On a thin link minBurst would overflow the queue, so a train there lasts thinBurstTime, or is the shortest that counts as long.
+	thinBurstTime = 100 * time.Millisecond
 	// gentleBurst lets a reader be 20 ms late with the kernel's default buffer, which holds about 90 packets.
 	gentleBurst = 32_000
 	// lateBurst is what a narrow link may be sent at once when the edge returns late to
@@ -52,7 +54,8 @@ func newPacer(now mono.Time) pacer {
 
 func (p *pacer) refill(now mono.Time, capacity float64, jitter time.Duration) {
 	p.rate = paceShare * capacity
-	p.burst = min(max(bytesIn(burstTime+jitterBursts*jitter, capacity), minBurst), p.longest)
+	least := min(minBurst, max(bytesIn(thinBurstTime, capacity), longTrain))
+	p.burst = min(max(bytesIn(burstTime+jitterBursts*jitter, capacity), least), p.longest)
 	credit, most := p.credit+bytesIn(max(now.Sub(p.filledAt), 0), p.rate), p.burst
 	if late := now.Sub(p.returnAt) - burstTime; p.returnAt != 0 && late > 0 {
 		most = max(most, min(most+bytesIn(late, p.rate), lateBurst))

@@ -24,6 +24,8 @@ const (
 	reportInterval = time.Second
 	// idleFeedback is the longest that a browser goes without RTCP of some kind.
 	idleFeedback = 250 * time.Millisecond
+	// copiesWithin is how close together the copies of a heartbeat come.
+	copiesWithin = 10 * time.Millisecond
 )
 
 // session is a viewer's stay at one edge.
@@ -36,13 +38,14 @@ type session struct {
 	tracks   []track // one per offered line
 	bytes    uint64
 
-	door       string // that granted it
-	offerTook  time.Duration
-	granted    mono.Time
-	connected  bool
-	failure    error
-	heard      mono.Time // when the last RTP or RTCP packet came
-	handOverAt mono.Time // when to seek an heir; Never unless the edge is draining
+	door           string // that granted it
+	offerTook      time.Duration
+	granted        mono.Time
+	connected      bool
+	failure        error
+	heard          mono.Time // when the last RTP or RTCP packet came
+	played, beaten mono.Time // the same, of each kind
+	handOverAt     mono.Time // when to seek an heir; Never unless the edge is draining
 
 	transportCC uint8 // the extension's id; 0 if it was not negotiated
 	arrivals    arrivals
@@ -95,7 +98,7 @@ func (s *session) Failed(_ mono.Time, err error) { s.failure = err }
 
 // RTP implements dial.Handler.
 func (s *session) RTP(now mono.Time, header *rtp.Header, payload []byte) {
-	s.heard = now
+	s.heard, s.played = now, now
 	s.bytes += uint64(len(payload))
 	if number := header.GetExtension(s.transportCC); s.transportCC != 0 && len(number) >= 2 {
 		s.noteArrival(now, header.SSRC, binary.BigEndian.Uint16(number))
@@ -118,7 +121,12 @@ func (s *session) RTP(now mono.Time, header *rtp.Header, payload []byte) {
 
 // RTCP implements dial.Handler.
 func (s *session) RTCP(now mono.Time, compound []byte) {
-	s.heard = now
+	// An edge that misses our feedback sends heartbeats in copies between its media, and soon falls silent.
+	// A burst of loss can take a second of sparse feedback, so we answer those.
+	if now.Sub(s.beaten) < copiesWithin && now.Sub(s.played) < idleFeedback && now.Sub(s.spoke) > copiesWithin && s.edge != "" {
+		s.sendReport(now)
+	}
+	s.heard, s.beaten = now, now
 	packets, _ := rtcp.Unmarshal(compound) // one that cannot be read is still a sign of life
 	for _, packet := range packets {
 		report, ok := packet.(*rtcp.SenderReport)

@@ -383,3 +383,24 @@ func TestSessionsThatKeepFailingAreNotAskedForInARush(t *testing.T) {
 		within(w.t, "offers in 30 s", len(w.requests), 12, promptOffers+int(30*time.Second/offerEvery))
 	})
 }
+
+func TestHeartbeatsInCopiesAreAnsweredOnlyAmidMedia(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.run(time.Second)
+		e := w.edges[0]
+		answers := func() int {
+			e.feedback = nil
+			for range 10 {
+				for range 4 {
+					e.beat()
+				}
+				w.run(50 * time.Millisecond)
+			}
+			return len(ofType[*rtcp.ReceiverReport](e.feedback))
+		}
+		within(w.t, "reports amid media", answers(), 7, 11)
+		e.unfed = true
+		w.run(300 * time.Millisecond)
+		within(w.t, "reports in a lull", answers(), 1, 3)
+	})
+}

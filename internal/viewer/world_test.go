@@ -298,12 +298,16 @@ func (e *edge) repair(nack *rtcp.TransportLayerNack) {
 	}
 }
 
+func (e *edge) beat() {
+	report, _ := (&rtcp.SenderReport{SSRC: 7}).Marshal()
+	sealed, _ := e.keys.SealRTCP(report)
+	e.toViewer(sealed)
+	e.spoke = e.now
+}
+
 func (e *edge) tick() {
 	if e.keys != nil && !e.unfed && e.now.Sub(e.spoke) >= heartbeat {
-		report, _ := (&rtcp.SenderReport{SSRC: 7}).Marshal()
-		sealed, _ := e.keys.SealRTCP(report)
-		e.toViewer(sealed)
-		e.spoke = e.now
+		e.beat()
 	}
 	for ; e.keys != nil && !e.unfed && e.next <= e.live()-e.late; e.next++ {
 		key := e.next%group == 0

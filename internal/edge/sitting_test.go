@@ -1,0 +1,269 @@
+package edge
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pion/interceptor/pkg/twcc"
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+
+	"spillway.example/spillway/internal/assemble"
+	"spillway.example/spillway/internal/codec/vp8"
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/lastmile"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/offer"
+	"spillway.example/spillway/internal/testkit"
+	"spillway.example/spillway/internal/transport"
+	"spillway.example/spillway/lab/link"
+)
+
+const (
+	ms = time.Millisecond
+	// A sitting's link changes at sittingChange or in the 2 s after, and what the viewer sees counts from sittingWarmUp.
+	sittingWarmUp, sittingChange, sittingLength = 6 * time.Second, 8 * time.Second, 30 * time.Second
+)
+
+// camera describes a sender as the lab makes them: a keyframe of eight deltas every 2 s, or only when asked.
+type camera struct {
+	fps       int
+	rates     []int
+	onlyAsked bool
+}
+
+// sitting is one viewer's circumstances.
+type sitting struct {
+	cameras     []camera
+	link, later link.Settings // later is zero if the link does not change
+	reportEvery time.Duration // between transport-cc reports
+}
+
+// seen is what a viewer saw of its pictures, and heard of its edge.
+type seen struct {
+	behind, gap, silence time.Duration // the worst
+	frames               int
+	late, drifts         int // frames that came 1 s late, and the times that this befell a moving picture
+	stalls               int // of over 3 s
+	bytes                int // that the edge sent
+}
+
+func (s *seen) add(o seen) {
+	s.behind, s.gap, s.silence = max(s.behind, o.behind), max(s.gap, o.gap), max(s.silence, o.silence)
+	s.frames, s.late, s.drifts = s.frames+o.frames, s.late+o.late, s.drifts+o.drifts
+	s.stalls, s.bytes = s.stalls+o.stalls, s.bytes+o.bytes
+}
+
+// theatre plays a sitting in virtual time: senders, an edge's viewer, a link, and a receiver that behaves as browsers do.
+type theatre struct {
+	seen
+	now      mono.Time
+	delay    time.Duration
+	random   *rand.Rand
+	edge     Edge
+	v        *viewer
+	screens  []*screen
+	down, up lane
+	recorder *twcc.Recorder
+
+	heardAt, answeredAt mono.Time // the latest packets that reached the viewer, and the edge
+}
+
+// screen is one stream, at its sender and at the viewer.
+type screen struct {
+	camera
+	id               media.StreamID
+	frame            int
+	wanted, late     bool
+	gate             mono.Time
+	assembler        *assemble.Assembler
+	shownAt, askedAt mono.Time
+}
+
+// runs sums up so many seeds.
+func (s sitting) runs(seeds uint64) (all seen) {
+	for seed := range seeds {
+		all.add(s.run(seed))
+	}
+	return all
+}
+
+func (s sitting) run(seed uint64) seen {
+	r := &theatre{
+		now: mono.Start, delay: s.link.Delay, random: rand.New(rand.NewPCG(seed, 0)), recorder: twcc.NewRecorder(1),
+		down: lane{model: link.NewModel(s.link, link.Down, seed)}, up: lane{model: link.NewModel(s.link, link.Up, seed)},
+	}
+	r.open(s.cameras, seed)
+	join := r.now.Add(time.Duration(r.random.IntN(2000)) * ms)
+	change := r.now.Add(sittingChange + time.Duration(r.random.IntN(2000))*ms)
+	for visitAt, reportAt := join, join; r.now.Sub(mono.Start) < sittingLength; r.now = r.now.Add(ms) {
+		if r.now == change && s.later.Delay != 0 {
+			r.down.model.Set(s.later)
+			r.up.model.Set(s.later)
+		}
+		r.film()
+		r.up.deliver(r.now, r.hear)
+		if r.now >= visitAt {
+			visitAt = r.visit()
+		}
+		r.down.deliver(r.now, r.receive)
+		r.ask()
+		if r.now >= reportAt {
+			reportAt = r.now.Add(max(s.reportEvery, 60*ms))
+			for _, report := range r.recorder.BuildFeedbackPacket() {
+				r.say(report)
+			}
+		}
+	}
+	for _, s := range r.screens {
+		r.noteGap(s)
+	}
+	return r.seen
+}
+
+func (r *theatre) open(cameras []camera, seed uint64) {
+	r.edge.governor.init(1)
+	r.edge.Attach(r)
+	var names []string
+	for i, c := range cameras {
+		s := &screen{camera: c, id: media.StreamID{Broadcast: game.Broadcast, Stream: fmt.Sprint(i)}, frame: r.random.IntN(2 * c.fps), wanted: true}
+		s.assembler = assemble.New(assemble.Config{
+			Codec: media.VP8, Patience: 700 * ms, AwaitStart: true, Deliver: func(_ mono.Time, f *assemble.Frame) { r.show(s, f) },
+		})
+		r.screens, names = append(r.screens, s), append(names, s.id.Stream)
+		r.edge.Begin(s.id)
+	}
+	offered := testkit.Must(offer.ParseViewer(dial.NewLocal(identity).Offer(slices.Repeat([]dial.Line{trialLine}, len(names)))))
+	r.v = newViewer(&r.edge, request("", names...), offered)
+	r.v.shard, r.v.link = new(shardState), lastmile.NewLink(r.now, seed, true)
+	for i := range r.v.streams {
+		r.v.streams[i].wanted = len(cameras[i].rates) - 1
+	}
+}
+
+func (r *theatre) FedAt() mono.Time { return r.now }
+
+func (r *theatre) WantKeyframe(id media.StreamID, _ media.Track) {
+	for _, s := range r.screens {
+		s.wanted = s.wanted || s.id == id
+	}
+}
+
+// film adds the frames that are due. Each carries the time, after its VP8 header.
+func (r *theatre) film() {
+	const keyRatio, window = 8, 2250 * ms
+	elapsed := r.now.Sub(mono.Start)
+	for _, s := range r.screens {
+		if elapsed*time.Duration(s.fps)%time.Second >= time.Duration(s.fps)*ms {
+			continue
+		}
+		key, deltas := !s.onlyAsked && s.frame%(2*s.fps) == 0, 0.7+0.6*r.random.Float64()
+		if s.wanted && r.now >= s.gate {
+			key, s.gate = true, r.now.Add(window)
+		}
+		head := binary.BigEndian.AppendUint64([]byte{1, 0, 0, 0x9d, 0x01, 0x2a, 16, 0, 16, 0}, uint64(r.now))
+		if s.frame++; key {
+			head[0], deltas, s.wanted = 0, keyRatio, false
+		}
+		for layer, rate := range s.rates {
+			size := int(deltas * float64(rate/4) / float64(2*s.fps-1+keyRatio))
+			r.edge.Frame(r.now, s.id, &media.Frame{
+				Track: media.Track(layer), Codec: media.VP8, Key: key, Width: 320 << layer, Height: 180 << layer,
+				Position: media.Ticks(elapsed), Payloads: vp8.Format{}.Pack(append(head, make([]byte, size)...), media.MaxPayload),
+			})
+		}
+	}
+}
+
+func (r *theatre) visit() (next mono.Time) {
+	if r.now.Sub(r.v.planned) >= planEvery || r.v.waiting() {
+		r.v.plan(r.now)
+	}
+	r.v.gather(r.now)
+	r.v.send(r.now, r)
+	r.v.report(r.now, r)
+	return r.now.Add(r.v.link.Interval(25 * ms))
+}
+
+func (r *theatre) Heard() mono.Time          { return r.answeredAt }
+func (r *theatre) NewRTP(size int) []byte    { return make([]byte, size) }
+func (r *theatre) WriteRTCP(compound []byte) { r.SendRTP(bytes.Clone(compound)) }
+
+func (r *theatre) SendRTP(packet []byte) {
+	r.bytes += len(packet)
+	r.down.send(r.now, packet)
+}
+
+func (r *theatre) hear(packet []byte) {
+	var header rtcp.Header
+	if header.Unmarshal(packet) == nil {
+		r.answeredAt = r.now
+		r.v.feedback(r.now, r, header, packet)
+	}
+}
+
+func (r *theatre) warm() bool { return r.now.Sub(mono.Start) >= sittingWarmUp }
+
+func (r *theatre) receive(raw []byte) {
+	if r.warm() {
+		r.silence = max(r.silence, r.now.Sub(r.heardAt))
+	}
+	r.heardAt = r.now
+	var p rtp.Packet
+	if transport.Classify(raw) != transport.KindRTP || p.Unmarshal(raw) != nil {
+		return
+	}
+	r.recorder.Record(p.SSRC, binary.BigEndian.Uint16(p.GetExtension(trialOffer.Video[0].TransportCC)), r.now.Sub(0).Microseconds())
+	for i, s := range r.screens {
+		switch line := &r.v.streams[i].video; p.SSRC {
+		case line.SSRC:
+			s.assembler.Push(r.now, &p.Header, p.Payload)
+		case line.RTXSSRC:
+			s.assembler.PushRTX(r.now, &p.Header, p.Payload)
+		}
+	}
+}
+
+func (r *theatre) ask() {
+	for i, s := range r.screens {
+		ssrc := r.v.streams[i].video.SSRC
+		if missing, _ := s.assembler.Poll(r.now, nil); len(missing) > 0 {
+			r.say(&rtcp.TransportLayerNack{MediaSSRC: ssrc, Nacks: rtcp.NackPairsFromSequenceNumbers(missing)})
+		}
+		if s.assembler.NeedsKey() && r.now.Sub(s.askedAt) >= 200*ms {
+			s.askedAt = r.now
+			r.say(&rtcp.PictureLossIndication{MediaSSRC: ssrc})
+		}
+	}
+}
+
+func (r *theatre) say(packet rtcp.Packet) { r.up.send(r.now, testkit.Must(packet.Marshal())) }
+
+func (r *theatre) show(s *screen, f *assemble.Frame) {
+	const timeAt = 11
+	if r.warm() {
+		behind := r.now.Sub(mono.Time(binary.BigEndian.Uint64(f.Payloads[0][timeAt:])))
+		r.frames, r.behind = r.frames+1, max(r.behind, behind)
+		late := behind-r.delay >= time.Second
+		if late && !s.late && r.now.Sub(s.shownAt) < 400*ms {
+			r.drifts++
+		}
+		if s.late = late; late {
+			r.late++
+		}
+		r.noteGap(s)
+	}
+	s.shownAt = r.now
+}
+
+func (r *theatre) noteGap(s *screen) {
+	gap := r.now.Sub(max(s.shownAt, mono.Start))
+	if r.gap = max(r.gap, gap); gap > 3*time.Second {
+		r.stalls++
+	}
+}

@@ -1,0 +1,76 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"spillway.example/spillway/lab/link"
+)
+
+var (
+	thinGame  = camera{fps: 30, rates: []int{330e3, 1e6}}
+	thinCam   = camera{fps: 15, rates: []int{150e3, 450e3}}
+	askedCam  = camera{fps: 10, rates: []int{80e3, 300e3}, onlyAsked: true}
+	fullGame  = camera{fps: 60, rates: []int{600e3, 2e6, 6e6}}
+	clearLink = link.Settings{Delay: 20 * ms}
+)
+
+func thinLink(kbit link.Rate) link.Settings {
+	return link.Settings{Delay: 20 * ms, Rate: kbit * link.Kbit, Queue: 200 * ms}
+}
+
+func eachSitting(t *testing.T, sittings map[string]sitting, seeds uint64, fine func(seen) bool) {
+	for name, s := range sittings {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if all := s.runs(seeds); !fine(all) {
+				t.Errorf("in %d runs: %+v", seeds, all)
+			}
+		})
+	}
+}
+
+func TestOnALinkThatIsTooThinPicturesSkipAndStayLive(t *testing.T) {
+	eachSitting(t, map[string]sitting{
+		"one stream":    {cameras: []camera{fullGame}, link: thinLink(600)},
+		"two":           {cameras: []camera{thinGame, thinCam}, link: thinLink(550)},
+		"three":         {cameras: []camera{thinGame, thinCam, askedCam}, link: thinLink(550)},
+		"at 200 kbit/s": {cameras: []camera{thinCam}, link: thinLink(200)},
+	}, 10, func(s seen) bool { return s.late == 0 && s.gap < 2*time.Second })
+}
+
+func TestWhenALinkNarrowsNoMovingPictureFallsBehind(t *testing.T) {
+	eachSitting(t, map[string]sitting{
+		"to its lowest layer": {cameras: []camera{thinGame}, link: clearLink, later: thinLink(330)},
+		"under two streams":   {cameras: []camera{thinCam, askedCam}, link: clearLink, later: thinLink(350)},
+		"to 200 kbit/s":       {cameras: []camera{thinCam}, link: clearLink, later: thinLink(200)},
+	}, 20, func(s seen) bool { return s.drifts == 0 && s.stalls == 0 && s.behind < 1300*ms })
+}
+
+func TestKeyframesComeThroughWhenNearlyHalfIsLost(t *testing.T) {
+	lossy := link.Settings{Delay: 20 * ms, Loss: 0.45}
+	eachSitting(t, map[string]sitting{
+		"one stream": {cameras: []camera{thinGame}, link: clearLink, later: lossy},
+		"two":        {cameras: []camera{thinGame, thinCam}, link: clearLink, later: lossy},
+	}, 20, func(s seen) bool { return s.stalls <= 2 && s.gap < 5*time.Second })
+}
+
+func TestABurstOfLossOnASparseStreamIsNoSilence(t *testing.T) {
+	const watchdog = 600 * ms
+	bursty := link.Settings{Delay: 20 * ms, Loss: 0.02, Burst: 4}
+	eachSitting(t, map[string]sitting{
+		"a packet a frame": {cameras: []camera{{fps: 10, rates: []int{80e3}}}, link: bursty},
+		"few reports":      {cameras: []camera{{fps: 10, rates: []int{300e3}}}, link: bursty, reportEvery: 250 * ms},
+	}, 50, func(s seen) bool { return s.silence < watchdog })
+}
+
+func TestAViewerThatReportsSeldomGetsNoHeartbeatsForIt(t *testing.T) {
+	often := sitting{cameras: []camera{{fps: 10, rates: []int{80e3}}}, link: clearLink}
+	usual := often.runs(5).bytes
+	for _, every := range []time.Duration{250 * ms, time.Second} {
+		seldom := often
+		if seldom.reportEvery = every; seldom.runs(5).bytes > usual+usual/500 {
+			t.Errorf("with a report every %v it was sent %d bytes, not %d", every, seldom.runs(5).bytes, usual)
+		}
+	}
+}
