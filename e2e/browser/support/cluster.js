@@ -6,7 +6,10 @@ import { until } from './wait.js';
 
 /** @import { TestContext } from 'node:test' */
 
-/** @typedef {{name: string, role: string, pid: number, http: string, admin: string}} Node */
+/** @typedef {{name: string, role: string, pid: number, http: string, admin: string, argv: string[]}} Node */
+/** @typedef {keyof typeof SIGNALS | 'drained'} Fault */
+
+const SIGNALS = { killed: 'SIGKILL', paused: 'SIGSTOP', terminated: 'SIGTERM' };
 
 /** Small pictures keep two cores free for the browser. */
 export const LAYERS = [{ height: 90, rate: '100kbit' }, { height: 180, rate: '250kbit' }, { height: 270, rate: '500kbit' }];
@@ -48,12 +51,32 @@ export class Cluster {
 
   /**
    * @param {string} name
-   * @param {'killed' | 'paused' | 'drained'} fault
+   * @param {Fault} fault
    */
   async inflict(name, fault) {
     const { pid, admin } = this.node(name);
     if (fault === 'drained') assert.ok((await fetch(`${admin}/nodes/${name}/drain`, { method: 'POST' })).ok);
-    else process.kill(pid, fault === 'killed' ? 'SIGKILL' : 'SIGSTOP');
+    else process.kill(pid, SIGNALS[fault]);
+  }
+
+  /**
+   * Wakes a paused node, or starts an ended one again, and waits until it is ready.
+   * @param {string} name
+   * @param {keyof typeof SIGNALS} fault
+   */
+  async revive(name, fault) {
+    const node = this.node(name);
+    if (fault === 'paused') process.kill(node.pid, 'SIGCONT');
+    else {
+      await until(`${name} to end`, () => !existsSync(`/proc/${node.pid}`), 60_000);
+      node.pid = new Program(this.#t, node.argv[0], node.argv.slice(1)).pid;
+    }
+    await until(`${name} to be ready`, () => fetch(`${node.admin}/readyz`).then(({ ok }) => ok, () => false), 10_000);
+  }
+
+  /** @returns {Promise<number>} how many viewers the fleet has */
+  async viewers() {
+    return (await (await fetch(`${this.nodes[0].admin}/fleet.json`)).json()).totals.viewers;
   }
 
   /**

@@ -59,6 +59,10 @@ export class Program {
     t.after(() => this.stop());
   }
 
+  get pid() {
+    return Number(this.#child.pid);
+  }
+
   /**
    * Waits until `check` returns something, and fails with the program's output if it ends first.
    * @template T
@@ -85,6 +89,7 @@ export class Program {
   /** Waits for the output to close, and so for a browser's helpers, which go on writing to its profile after it has gone. */
   async stop() {
     this.#child.kill('SIGTERM');
+    this.#child.kill('SIGCONT');
     await this.#closed;
   }
 }

@@ -9,8 +9,8 @@ import { until } from './wait.js';
 /** @import { Call } from './site.js' */
 
 export const FIRST_PICTURE_MS = 3000;
-const RESUME_MS = 5000;
-const STALL_MS = 3000;
+export const RESUME_MS = 5000;
+export const STALL_MS = 3000;
 
 /**
  * Waits until each stream has shown some new pictures, and returns all that they have shown.

@@ -1,0 +1,99 @@
+// Real browsers watch and publish, beside a crowd, while nodes of every tier fail at random. SEED draws the faults.
+import assert from 'node:assert/strict';
+import { createHash } from 'node:crypto';
+import { test } from 'node:test';
+import { Cluster } from './support/cluster.js';
+import { ROOT, scratch } from './support/programs.js';
+import { RESUME_MS, STALL_MS, assertRising, join, longestGap, moving, spread } from './support/screen.js';
+import { openSite } from './support/site.js';
+import { sleep, until } from './support/wait.js';
+
+/** @import { Call } from './support/site.js' */
+
+const SEED = process.env.SEED ?? '1';
+const FAULTS = 20;
+const ROLES = ['edge', 'edge', 'relay', 'origin'];
+const KINDS = /** @type {const} */ (['killed', 'paused', 'terminated']);
+const LENGTHS_MS = [300, 500, 700, 1500, 3000, 8000];
+const SETTLE_MS = 3000;
+const CROWD = 500;
+const FRAME_RATE = 30;
+const BEHIND_MS = 1000;
+
+let draws = 0;
+
+/**
+ * @template T
+ * @param {readonly T[]} choices
+ */
+function draw(choices) {
+  return choices[createHash('sha256').update(`${SEED} ${draws++}`).digest().readUInt32BE() % choices.length];
+}
+
+test(`browsers keep the promises through ${FAULTS} random faults of seed ${SEED}`, async (t) => {
+  const cluster = await Cluster.start(t, { edges: 4, seats: 300 });
+  await cluster.send([{ stream: 'game', audio: '32kbit', frame_rate: FRAME_RATE }]);
+  const sender = await openSite(t, 'chromium', cluster.door);
+  await sender('publishVP8', 'cam1', cluster.publishToken);
+  await cluster.live('cam1');
+  cluster.lab(['audience', `${ROOT}/e2e/browser/crowd.yaml`, `--viewers=${CROWD}`, `--door=${cluster.door}`,
+    '--broadcast=cup', `--record=${scratch()}/audience.json.gz`]);
+
+  const viewers = [
+    { browser: 'Chromium', streams: ['game', 'cam1'], call: await openSite(t, 'chromium', cluster.door) },
+    { browser: 'Firefox', streams: ['cam1'], call: await openSite(t, 'firefox', cluster.door) },
+  ];
+  for (const { call, streams } of viewers) await join(call, streams, { token: cluster.token, streams });
+  await until('the crowd', async () => (await cluster.viewers()) >= CROWD);
+  const live = await lateness(viewers[0].call);
+
+  /** @type {Record<string, number[]>} */
+  const gaps = {};
+  for (let made = 1; made <= FAULTS; made++) {
+    const before = await Promise.all(viewers.map(({ call }) => call('status')));
+    const role = draw(ROLES);
+    const name = draw(role === 'edge' ? before.map(({ edge }) => edge) : [`${role}-1`, `${role}-2`]);
+    const [kind, lengthMs] = [draw(KINDS), draw(LENGTHS_MS)];
+
+    await t.test(`${made}: ${name} is ${kind} for ${lengthMs} ms`, async () => {
+      const faultAt = Date.now();
+      await cluster.inflict(name, kind);
+      await sleep(lengthMs);
+      await cluster.revive(name, kind);
+      await sleep(SETTLE_MS);
+      for (const [index, { browser, streams, call }] of viewers.entries()) {
+        const struck = before[index].edge === name;
+        const ms = await longestGapSince(faultAt, call, streams);
+        (gaps[`${browser}, ${role !== 'edge' ? role : struck ? 'its edge' : 'another edge'} ${kind}`] ??= []).push(ms);
+        assert.ok(ms <= (struck && kind !== 'terminated' ? RESUME_MS : STALL_MS), `${browser}'s picture stopped for ${ms} ms`);
+        if (!struck) assert.equal((await call('status')).moves, before[index].moves, `${browser} moved for nothing`);
+      }
+      const behind = (await lateness(viewers[0].call)) - live;
+      assert.ok(behind <= BEHIND_MS, `the picture has fallen ${behind} ms behind`);
+    });
+  }
+  assert.ok((await cluster.viewers()) >= CROWD, 'the crowd has gone');
+  for (const what of Object.keys(gaps).sort()) t.diagnostic(`${what}: longest gap ${spread(gaps[what])}`);
+});
+
+/**
+ * Checks the order of the pictures since a fault, and returns the longest gap in any stream.
+ * @param {number} faultAt
+ * @param {Call} call
+ * @param {string[]} streams
+ */
+async function longestGapSince(faultAt, call, streams) {
+  const shown = await moving(call, streams, 5);
+  for (const sights of shown) assertRising(sights.slice(sights.findLastIndex(({ at }) => at < faultAt - SETTLE_MS)));
+  return Math.max(...shown.map((sights) => longestGap(sights, faultAt).ms));
+}
+
+/**
+ * Returns the delay of the game's picture in ms, plus a constant.
+ * @param {Call} call
+ */
+async function lateness(call) {
+  const [sights] = await moving(call, ['game'], 1);
+  const { at, number } = sights[sights.length - 1];
+  return at - (Number(number) * 1000) / FRAME_RATE;
+}
