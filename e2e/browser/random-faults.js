@@ -13,6 +13,7 @@ import { sleep, until } from './support/wait.js';
 const SEED = process.env.SEED ?? '1';
 const FAULTS = 20;
 const ROLES = ['edge', 'edge', 'relay', 'origin'];
+const TOGETHER = [false, false, true];
 const KINDS = /** @type {const} */ (['killed', 'paused', 'terminated']);
 const LENGTHS_MS = [300, 500, 700, 1500, 3000, 8000];
 const SETTLE_MS = 3000;
@@ -52,28 +53,31 @@ test(`browsers keep the promises through ${FAULTS} random faults of seed ${SEED}
   for (let made = 1; made <= FAULTS; made++) {
     const before = await Promise.all(viewers.map(({ call }) => call('status')));
     const role = draw(ROLES);
-    const name = draw(role === 'edge' ? before.map(({ edge }) => edge) : [`${role}-1`, `${role}-2`]);
+    const pair = role === 'edge' ? before.map(({ edge }) => edge) : [`${role}-1`, `${role}-2`];
+    const names = draw(TOGETHER) ? [...new Set(pair)] : [draw(pair)];
+    const what = role === 'edge' ? 'another edge' : `${names.length === 1 ? 'one' : 'every'} ${role}`;
     const [kind, lengthMs] = [draw(KINDS), draw(LENGTHS_MS)];
 
-    await t.test(`${made}: ${name} is ${kind} for ${lengthMs} ms`, async () => {
+    await t.test(`${made}: ${names.join(' and ')} ${kind} for ${lengthMs} ms`, async () => {
       const faultAt = Date.now();
-      await cluster.inflict(name, kind);
+      for (const name of names) await cluster.inflict(name, kind);
       await sleep(lengthMs);
-      await cluster.revive(name, kind);
+      await Promise.all(names.map((name) => cluster.revive(name, kind)));
+      const darkMs = what === 'every origin' ? Date.now() - faultAt : 0;
       await sleep(SETTLE_MS);
       for (const [index, { browser, streams, call }] of viewers.entries()) {
-        const struck = before[index].edge === name;
-        const ms = await longestGapSince(faultAt, call, streams);
-        (gaps[`${browser}, ${role !== 'edge' ? role : struck ? 'its edge' : 'another edge'} ${kind}`] ??= []).push(ms);
-        assert.ok(ms <= (struck && kind !== 'terminated' ? RESUME_MS : STALL_MS), `${browser}'s picture stopped for ${ms} ms`);
-        if (!struck) assert.equal((await call('status')).moves, before[index].moves, `${browser} moved for nothing`);
+        const struck = names.includes(before[index].edge);
+        const ms = Math.max((await longestGapSince(faultAt, call, streams)) - darkMs, 0);
+        (gaps[`${browser}, ${struck ? 'its edge' : what} ${kind}`] ??= []).push(ms);
+        assert.ok(ms <= (darkMs || (struck && kind !== 'terminated') ? RESUME_MS : STALL_MS), `${browser}'s picture stopped for ${ms} ms`);
+        if (!struck && !what.startsWith('every')) assert.equal((await call('status')).moves, before[index].moves, `${browser} moved for nothing`);
       }
       const behind = (await lateness(viewers[0].call)) - live;
       assert.ok(behind <= BEHIND_MS, `the picture has fallen ${behind} ms behind`);
     });
   }
   assert.ok((await cluster.viewers()) >= CROWD, 'the crowd has gone');
-  for (const what of Object.keys(gaps).sort()) t.diagnostic(`${what}: longest gap ${spread(gaps[what])}`);
+  for (const fault of Object.keys(gaps).sort()) t.diagnostic(`${fault}: longest gap ${spread(gaps[fault])}`);
 });
 
 /**
