@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/launch"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/signal"
@@ -75,7 +76,7 @@ func start(t testing.TB, config Config, parents ...*Node) *Node {
 		config.Listen = loopback
 	}
 	if config.Keys.Lookup == nil {
-		config.Keys = keysOf("the cluster secret")
+		config.Keys = keysOf(t.Name()) // a child goes on dialling a closed port, which another test may be given
 	}
 	n, err := Start(config)
 	if err != nil {
@@ -174,8 +175,10 @@ func TestEdgeOutlivesEveryRelay(t *testing.T) {
 
 func TestRestartAtTheSameAddress(t *testing.T) {
 	t.Parallel()
-	origin := start(t, Config{Name: "origin", Tier: Origin})
-	edge := start(t, Config{Name: "edge", Tier: Edge, Sink: new(recorder)}, origin)
+	kept := testkit.Must(launch.Plan(launch.Config{Origins: 1, Edges: 1})) // for ports that nobody else is given meanwhile
+	defer kept.Close()
+	origin := start(t, Config{Name: "origin", Tier: Origin, Listen: kept.Nodes[0].Link})
+	edge := start(t, Config{Name: "edge", Tier: Edge, Sink: new(recorder), Listen: kept.Nodes[1].Link}, origin)
 	testkit.Eventually(t, patience, "the edge is ready", edge.Ready)
 	edge.Close()
 	origin.Close()

@@ -10,11 +10,23 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/launch"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/secret"
+	"spillway.example/spillway/internal/testkit"
 )
 
-const ours, theirs, anyPort = "the secret of our own cluster", "the secret of another cluster", "127.0.0.1:0"
+const anyPort = "127.0.0.1:0"
+
+// keptPort returns an address that nobody else is given while its member is down.
+func keptPort(t *testing.T) string {
+	plan := testkit.Must(launch.Plan(launch.Config{Origins: 1, Edges: 1}))
+	t.Cleanup(plan.Close)
+	return plan.Nodes[0].Gossip.String()
+}
+
+// newRing returns a secret for one test: members go on calling a port that was closed, and another test may be given it.
+func newRing(t *testing.T) *secret.Ring { return ringOf(t, secret.Generate()) }
 
 func ringOf(t *testing.T, text string) *secret.Ring {
 	t.Helper()
@@ -59,7 +71,7 @@ func awaitAlive(t *testing.T, want int, nodes ...*Fleet) {
 
 func TestMembersLearnWhoTheOthersAre(t *testing.T) {
 	t.Parallel()
-	ring := ringOf(t, ours)
+	ring := newRing(t)
 	a := start(t, "a", anyPort, ring)
 	b, c := start(t, "b", anyPort, ring, a.Addr()), start(t, "c", anyPort, ring, a.Addr())
 	awaitAlive(t, 3, a, b, c)
@@ -82,8 +94,8 @@ func TestMembersLearnWhoTheOthersAre(t *testing.T) {
 
 func TestASeedThatStartsLateIsJoined(t *testing.T) {
 	t.Parallel()
-	ring := ringOf(t, ours)
-	early := start(t, "seed", anyPort, ring)
+	ring := newRing(t)
+	early := start(t, "seed", keptPort(t), ring)
 	early.crash()
 	waiting := start(t, "waiting", anyPort, ring, early.Addr())
 	time.Sleep(3 * firstRetry)
@@ -95,8 +107,8 @@ func TestASeedThatRestartsIsFoundAgain(t *testing.T) {
 	for name, stop := range map[string]func(*Fleet){"unnoticed": (*Fleet).crash, "after a goodbye": (*Fleet).Leave} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			ring := ringOf(t, ours)
-			seed := start(t, "seed", anyPort, ring)
+			ring := newRing(t)
+			seed := start(t, "seed", keptPort(t), ring)
 			a, b := start(t, "a", anyPort, ring, seed.Addr()), start(t, "b", anyPort, ring, seed.Addr())
 			awaitAlive(t, 3, seed, a, b)
 			stop(seed)
@@ -107,8 +119,8 @@ func TestASeedThatRestartsIsFoundAgain(t *testing.T) {
 
 func TestANodeWithoutTheSecretLearnsNothing(t *testing.T) {
 	t.Parallel()
-	member := start(t, "member", anyPort, ringOf(t, ours))
-	stranger := start(t, "stranger", anyPort, ringOf(t, theirs), member.Addr())
+	member := start(t, "member", anyPort, newRing(t))
+	stranger := start(t, "stranger", anyPort, newRing(t), member.Addr())
 	<-stranger.exchange(member.Addr())
 	<-member.exchange(stranger.Addr())
 	if len(stranger.View().Alive) != 1 || len(member.View().Alive) != 1 {
@@ -118,7 +130,7 @@ func TestANodeWithoutTheSecretLearnsNothing(t *testing.T) {
 
 func TestRekeyAdmitsTheNewSecretAndDropsTheOld(t *testing.T) {
 	t.Parallel()
-	path := filepath.Join(t.TempDir(), "key")
+	path, ours, theirs := filepath.Join(t.TempDir(), "key"), secret.Generate(), secret.Generate()
 	if err := os.WriteFile(path, []byte(ours), 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -28,22 +28,23 @@ import (
 )
 
 const (
-	ours, theirs = "the secret of our own cluster", "the secret of another cluster"
-	anyPort      = "127.0.0.1:0"
+	anyPort = "127.0.0.1:0"
 	// ample bounds every wait. The tests here are of outcomes, not of speed.
 	ample = 20 * time.Second
 )
 
-// cluster is some nodes in this process, which share a secret file.
+// cluster is some nodes in this process, which share a secret file. The secret is their own,
+// since nodes go on calling a port that was closed, and another test's node may be given it.
 type cluster struct {
 	*testing.T
+	secret     string
 	secretFile string
 	nodes      []*Node
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{T: t, secretFile: filepath.Join(t.TempDir(), "key")}
-	c.write(c.secretFile, ours)
+	c := &cluster{T: t, secret: secret.Generate(), secretFile: filepath.Join(t.TempDir(), "key")}
+	c.write(c.secretFile, c.secret)
 	return c
 }
 

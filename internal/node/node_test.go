@@ -46,7 +46,7 @@ func TestABadSettingStopsTheStartWithItsReason(t *testing.T) {
 	} {
 		config := localConfig("all", "origin,edge")
 		change(&config)
-		if _, err := Start(config, testkit.Must(secret.Parse(ours)), slog.Default()); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Start(config, testkit.Must(secret.Parse(secret.Generate())), slog.Default()); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}

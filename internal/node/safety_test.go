@@ -35,7 +35,8 @@ func TestTheSecretRotatesWithoutDroppingAViewer(t *testing.T) {
 	c.publish(door, "game", 0)
 	viewer, oldToken := c.watch(door, "/whep/cup/game"), c.token(token.Watch, "cup")
 
-	for _, secrets := range []string{ours + "\n" + theirs, theirs + "\n" + ours, theirs} {
+	old, next := c.secret, secret.Generate()
+	for _, secrets := range []string{old + "\n" + next, next + "\n" + old, next} {
 		c.write(c.secretFile, secrets)
 		want := testkit.Must(secret.Parse(secrets)).Keys(secret.Tokens)
 		for _, n := range c.nodes {
@@ -59,7 +60,6 @@ func TestANodeWithoutTheSecretGetsNothing(t *testing.T) {
 	c.publish(origin, "game", 0)
 
 	// The stranger's fleet has an origin of the same name, whose link leads to ours.
-	strangers.write(strangers.secretFile, theirs)
 	config := localConfig("stranger", "edge")
 	config.Join = []string{origin.fleet.Addr(), strangers.add("origin", "origin").fleet.Addr()}
 	tap := testkit.Must(link.Listen(link.ProxyConfig{Target: origin.self.Link}))
@@ -101,9 +101,10 @@ func TestNothingIsSentToAnAddressThatAnOfferMerelyNames(t *testing.T) {
 	c := newCluster(t)
 	door := c.add("all", "origin,edge", func(c *Config) { c.Public = true })
 	c.publish(door, "game", 0)
-	bystander := testkit.Must(net.ListenPacket("udp", anyPort))
+	bystander := testkit.Must(net.ListenPacket("udp", testkit.Quiet))
 	defer bystander.Close()
-	candidate := fmt.Sprintf("a=candidate:1 1 udp 2130706431 127.0.0.1 %d typ host\r\n", bystander.LocalAddr().(*net.UDPAddr).Port)
+	named := bystander.LocalAddr().(*net.UDPAddr)
+	candidate := fmt.Sprintf("a=candidate:1 1 udp 2130706431 %s %d typ host\r\n", named.IP, named.Port)
 
 	// A passive offer has the node start the handshake, which is its best excuse to send first.
 	offer := strings.ReplaceAll(viewerOffer, "a=setup:actpass\r\n", "a=setup:passive\r\n"+candidate)

@@ -6,6 +6,10 @@ import (
 	"time"
 )
 
+// Quiet is where a test listens if it counts datagrams. Edges in other tests go on
+// sending to viewers that have vanished from 127.0.0.1, whose ports the kernel hands out again.
+const Quiet = "127.0.0.3:0"
+
 // Must returns the value of a step that only sets a test up, and panics if that step failed.
 func Must[T any](value T, err error) T {
 	if err != nil {

@@ -7,20 +7,25 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/testkit"
 	"spillway.example/spillway/internal/udp"
 )
 
+// collector takes what one sender sent. A member listens on every address, where strays come too.
 type collector struct {
+	from  netip.AddrPort
 	sizes []int
 	last  mono.Time
 }
 
-func (c *collector) take(at mono.Time, _ netip.AddrPort, datagram []byte) {
-	c.sizes, c.last = append(c.sizes, len(datagram)), at
+func (c *collector) take(at mono.Time, from netip.AddrPort, datagram []byte) {
+	if from == c.from {
+		c.sizes, c.last = append(c.sizes, len(datagram)), at
+	}
 }
 
 func TestGroupReadsTrainsWithTheirArrivalTimes(t *testing.T) {
-	server, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"), udp.Options{})
+	server, err := udp.Listen(netip.MustParseAddrPort(testkit.Quiet), udp.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -33,7 +38,7 @@ func TestGroupReadsTrainsWithTheirArrivalTimes(t *testing.T) {
 	const tag = 7
 	want := append(slices.Repeat([]int{300}, udp.ReadBatch+10), 100)
 	for _, coalesce := range []bool{false, true} {
-		var got collector
+		got := collector{from: server.Addr()}
 		member, err := group.Open(server.Addr().Addr(), coalesce, tag)
 		if err != nil {
 			t.Fatal(err)

@@ -9,10 +9,12 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"spillway.example/spillway/internal/testkit"
 )
 
 func TestEqualDatagramsShareASend(t *testing.T) {
-	from, to := listen(t, "127.0.0.1:0", Options{}), listen(t, "127.0.0.1:0", Options{})
+	from, to := listen(t, testkit.Quiet, Options{}), listen(t, testkit.Quiet, Options{})
 	exchange(t, from, to, append(slices.Repeat([]int{1000}, 70), 240)...)
 	if got := from.Stats(); got.Sends != 2 || got.Datagrams != 71 {
 		t.Errorf("%d datagrams took %d sends, want 71 in 2", got.Datagrams, got.Sends)
@@ -20,7 +22,7 @@ func TestEqualDatagramsShareASend(t *testing.T) {
 }
 
 func TestSegmentationCanBeTurnedOff(t *testing.T) {
-	from, to := listen(t, "127.0.0.1:0", Options{Unsegmented: true}), listen(t, "127.0.0.1:0", Options{})
+	from, to := listen(t, testkit.Quiet, Options{Unsegmented: true}), listen(t, testkit.Quiet, Options{})
 	exchange(t, from, to, 900, 900, 900)
 	if got := from.Stats(); !got.Unsegmented || got.Sends != 3 {
 		t.Errorf("stats %+v", got)
@@ -29,8 +31,8 @@ func TestSegmentationCanBeTurnedOff(t *testing.T) {
 
 func TestRefusedSegmentationLosesNothing(t *testing.T) {
 	var log bytes.Buffer
-	from := listen(t, "127.0.0.1:0", Options{Log: slog.New(slog.NewTextHandler(&log, nil))})
-	to := listen(t, "127.0.0.1:0", Options{})
+	from := listen(t, testkit.Quiet, Options{Log: slog.New(slog.NewTextHandler(&log, nil))})
+	to := listen(t, testkit.Quiet, Options{})
 	exchange(t, from, to, 900, 900, 900)
 	// Without checksums the kernel answers a segmented send with EINVAL, as it does for some cards.
 	if err := unix.SetsockoptInt(from.sys.fd, unix.SOL_SOCKET, unix.SO_NO_CHECK, 1); err != nil {
@@ -44,7 +46,7 @@ func TestRefusedSegmentationLosesNothing(t *testing.T) {
 }
 
 func TestOneBadAddressLeavesSegmentationOn(t *testing.T) {
-	from, to := listen(t, "127.0.0.1:0", Options{}), listen(t, "127.0.0.1:0", Options{})
+	from, to := listen(t, testkit.Quiet, Options{}), listen(t, testkit.Quiet, Options{})
 	for range 3 {
 		from.Queue(netip.MustParseAddrPort("127.0.0.1:0"), 500)
 	}
@@ -55,7 +57,7 @@ func TestOneBadAddressLeavesSegmentationOn(t *testing.T) {
 }
 
 func TestReceiveOverflowIsCounted(t *testing.T) {
-	from, to := listen(t, "127.0.0.1:0", Options{}), listen(t, "127.0.0.1:0", Options{})
+	from, to := listen(t, testkit.Quiet, Options{}), listen(t, testkit.Quiet, Options{})
 	for range 3 * BufferSize / 1200 {
 		from.Queue(to.Addr(), 1200)
 	}

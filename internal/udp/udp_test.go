@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"spillway.example/spillway/internal/testkit"
 )
 
 func listen(t *testing.T, addr string, options Options) *Socket {
@@ -44,10 +46,10 @@ func TestDatagramsKeepTheirBoundaries(t *testing.T) {
 		from, to string
 		options  Options
 	}{
-		"IPv4":      {"127.0.0.1:0", "127.0.0.1:0", Options{}},
+		"IPv4":      {testkit.Quiet, testkit.Quiet, Options{}},
 		"IPv6":      {"[::1]:0", "[::1]:0", Options{}},
-		"dual":      {"[::]:0", "127.0.0.1:0", Options{}},
-		"coalesced": {"127.0.0.1:0", "127.0.0.1:0", Options{Coalesce: true}},
+		"dual":      {"[::]:0", testkit.Quiet, Options{}},
+		"coalesced": {testkit.Quiet, testkit.Quiet, Options{Coalesce: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			exchange(t, listen(t, c.from, Options{}), listen(t, c.to, c.options), 1200, 1200, 300, 300, 1200, 20, 21, 21)
@@ -56,7 +58,7 @@ func TestDatagramsKeepTheirBoundaries(t *testing.T) {
 }
 
 func TestWakeEndsWait(t *testing.T) {
-	s := listen(t, "127.0.0.1:0", Options{})
+	s := listen(t, testkit.Quiet, Options{})
 	go s.Wake()
 	start := time.Now()
 	if s.Wait(time.Minute); time.Since(start) > 30*time.Second {

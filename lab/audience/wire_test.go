@@ -7,20 +7,23 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/testkit"
 	"spillway.example/spillway/internal/transport"
 	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/link"
 )
 
-// echo stands in for a session. It sends each datagram back, and notes its arrival on the viewer's clock.
+// echo stands in for a session. It sends a ping back, and notes its arrival on the viewer's clock.
 type echo struct {
 	wire     *wire
 	arrivals chan mono.Time
 }
 
 func (e *echo) Receive(now mono.Time, from transport.Candidate, datagram []byte) {
-	e.wire.Send(from, datagram)
-	e.arrivals <- now
+	if string(datagram) == "ping" { // its socket listens on every address, where strays come too
+		e.wire.Send(from, datagram)
+		e.arrivals <- now
+	}
 }
 
 // TestDelayIsHonest checks that handling a packet early brings neither it nor its answer forward.
@@ -58,7 +61,7 @@ func TestDelayIsHonest(t *testing.T) {
 
 // echoBehind returns a socket that an echo behind the given link has greeted.
 func echoBehind(t *testing.T, settings link.Settings) (*net.UDPConn, *echo) {
-	server, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0")))
+	server, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(testkit.Quiet)))
 	if err != nil {
 		t.Fatal(err)
 	}

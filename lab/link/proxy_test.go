@@ -13,7 +13,11 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"spillway.example/spillway/internal/testkit"
 )
+
+var quiet = netip.MustParseAddrPort(testkit.Quiet)
 
 // listenMirror starts a server that answers each datagram with the address that it came from.
 func listenMirror(t *testing.T) netip.AddrPort {
@@ -53,7 +57,7 @@ func dialMirror(t *testing.T, addr string) func(patience time.Duration) string {
 const short, long = 100 * time.Millisecond, 10 * time.Second
 
 func TestProxy(t *testing.T) {
-	p, err := Listen(ProxyConfig{Target: listenMirror(t), Settings: Settings{Delay: 30 * time.Millisecond}})
+	p, err := Listen(ProxyConfig{Listen: quiet, Target: listenMirror(t), Settings: Settings{Delay: 30 * time.Millisecond}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -93,7 +97,7 @@ func TestFrontLeavesNoWayAroundTheLink(t *testing.T) {
 		fmt.Fprintf(w, "v=0\r\na=candidate:1 1 UDP 9 %s %d typ host\r\na=candidate:2 1 tcp 8 %[1]s %[2]d typ host\r\n", mirror.Addr(), mirror.Port())
 	}))
 	defer server.Close()
-	front, err := ListenFront(FrontConfig{Server: server.URL, Settings: Settings{Delay: 30 * time.Millisecond}})
+	front, err := ListenFront(FrontConfig{Listen: quiet, Server: server.URL, Settings: Settings{Delay: 30 * time.Millisecond}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -109,8 +113,8 @@ func TestFrontLeavesNoWayAroundTheLink(t *testing.T) {
 	if took := time.Since(began); took < 60*time.Millisecond || reply.Header.Get("Link") != "" || reply.Header.Get("Location") != "/session/1" {
 		t.Errorf("after %v came the headers %v", took, reply.Header)
 	}
-	port := regexp.MustCompile(`^v=0\r\na=candidate:1 1 UDP 9 127.0.0.1 (\d+) typ host\r\n$`).FindSubmatch(answer)
-	if port == nil || dialMirror(t, "127.0.0.1:"+string(port[1]))(long) == "" || front.Counters().Down.Packets != 1 {
+	port := regexp.MustCompile(`^v=0\r\na=candidate:1 1 UDP 9 ` + quiet.Addr().String() + ` (\d+) typ host\r\n$`).FindSubmatch(answer)
+	if port == nil || dialMirror(t, quiet.Addr().String()+":"+string(port[1]))(long) == "" || front.Counters().Down.Packets != 1 {
 		t.Errorf("the answer %q does not lead through the link", answer)
 	}
 }
@@ -129,7 +133,7 @@ func TestCommandTakesSettingsFromItsInput(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	in, keyboard := io.Pipe()
 	screen, out := io.Pipe()
-	command := Command{Target: listenMirror(t).String(), Listen: "127.0.0.1:0", Settings: "cut: both"}
+	command := Command{Target: listenMirror(t).String(), Listen: testkit.Quiet, Settings: "cut: both"}
 	go func() { out.CloseWithError(command.Serve(ctx, in, out)) }()
 	defer keyboard.Close()
 	lines := bufio.NewScanner(screen)
