@@ -21,9 +21,10 @@ import (
 	"spillway.example/spillway/lab/record"
 )
 
-// The viewer is the lab's, which reports the times at which its link would have delivered. A proxy that
-// runs late delivers in bunches, and the edge then rightly takes the link for a faster one.
-func TestHugeKeyframesArePacedOverAShortQueue(t *testing.T) {
+// The viewer is the lab's, which reports the times at which its link would have delivered: a proxy that runs late
+// makes a link look faster than it is. An edge that runs late strains the queue on purpose, so package edge
+// checks in virtual time that it never overflows.
+func TestHugeKeyframesCrossAShortQueue(t *testing.T) {
 	s := onShared(t)
 	s.publish(`keyframes: {ratio: 300}, layers: [{rate: 1436kbit, height: 720}]`) // 300 kB and 1 kB
 	s.await("a live stream", patience, s.live)
@@ -33,15 +34,15 @@ func TestHugeKeyframesArePacedOverAShortQueue(t *testing.T) {
 		Link:    link.Settings{Delay: 20 * time.Millisecond, Rate: 10 * link.Mbit, Queue: 30 * time.Millisecond},
 	})
 	time.Sleep(14 * time.Second) // seven groups
-	overflowed := crowd.Traffic().Down.Overflowed
 	crowd.Close()
 	seen := judge.Record(time.Now(), crowd.Health("test"))
-	if skipped := seen.Tally.Skipped.Total(); overflowed > 0 || skipped > 0 {
-		t.Errorf("%d packets overflowed the queue, and %d frames were skipped", overflowed, skipped)
+	if skipped := seen.Tally.Skipped.Total(); skipped > 0 {
+		t.Errorf("%d frames were skipped", skipped)
 	}
 	v := seen.Viewers[0]
 	froze := slices.ContainsFunc(v.Lines[0].Gaps, func(gap record.Stall) bool { return gap.Length() > record.ToMillis(freeze) })
-	if froze || v.FlawCount > 0 || v.Lines[0].Start.Length() > record.ToMillis(firstFrame) {
+	flawed := slices.ContainsFunc(v.Flaws, func(flaw record.Flaw) bool { return !flaw.Wire }) // an overflow shows on the wire
+	if froze || flawed || v.Lines[0].Start.Length() > record.ToMillis(firstFrame) {
 		t.Errorf("the viewer saw %+v", v)
 	}
 }

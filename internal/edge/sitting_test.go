@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -35,6 +36,7 @@ type camera struct {
 	fps       int
 	rates     []int
 	onlyAsked bool
+	keyRatio  float64 // if not eight
 }
 
 // sitting is one viewer's circumstances.
@@ -48,15 +50,18 @@ type sitting struct {
 type seen struct {
 	behind, gap, silence time.Duration // the worst
 	frames               int
-	late, drifts         int // frames that came 1 s late, and the times that this befell a moving picture
-	stalls               int // of over 3 s
-	bytes                int // that the edge sent
+	late, drifts         int   // frames that came 1 s late, and the times that this befell a moving picture
+	stalls               int   // of over 3 s
+	bytes                int   // that the edge sent
+	overflowed           int64 // packets that found the link's queue full, from the start
+	skips                int   // likewise from the start, a joiner's leap from the cached frames aside
 }
 
 func (s *seen) add(o seen) {
 	s.behind, s.gap, s.silence = max(s.behind, o.behind), max(s.gap, o.gap), max(s.silence, o.silence)
 	s.frames, s.late, s.drifts = s.frames+o.frames, s.late+o.late, s.drifts+o.drifts
 	s.stalls, s.bytes = s.stalls+o.stalls, s.bytes+o.bytes
+	s.overflowed, s.skips = s.overflowed+o.overflowed, s.skips+o.skips
 }
 
 // theatre plays a sitting in virtual time: senders, an edge's viewer, a link, and a receiver that behaves as browsers do.
@@ -83,6 +88,8 @@ type screen struct {
 	gate             mono.Time
 	assembler        *assemble.Assembler
 	shownAt, askedAt mono.Time
+	openedAt         mono.Time // when the first frame was shown
+	filmedAt         mono.Time // of the latest frame shown
 }
 
 // runs sums up so many seeds.
@@ -123,6 +130,7 @@ func (s sitting) run(seed uint64) seen {
 	for _, s := range r.screens {
 		r.noteGap(s)
 	}
+	r.overflowed = r.down.model.Counters().Overflowed
 	return r.seen
 }
 
@@ -156,12 +164,13 @@ func (r *theatre) WantKeyframe(id media.StreamID, _ media.Track) {
 
 // film adds the frames that are due. Each carries the time, after its VP8 header.
 func (r *theatre) film() {
-	const keyRatio, window = 8, 2250 * ms
+	const window = 2250 * ms
 	elapsed := r.now.Sub(mono.Start)
 	for _, s := range r.screens {
 		if elapsed*time.Duration(s.fps)%time.Second >= time.Duration(s.fps)*ms {
 			continue
 		}
+		keyRatio := cmp.Or(s.keyRatio, 8)
 		key, deltas := !s.onlyAsked && s.frame%(2*s.fps) == 0, 0.7+0.6*r.random.Float64()
 		if s.wanted && r.now >= s.gate {
 			key, s.gate = true, r.now.Add(window)
@@ -171,7 +180,7 @@ func (r *theatre) film() {
 			head[0], deltas, s.wanted = 0, keyRatio, false
 		}
 		for layer, rate := range s.rates {
-			size := int(deltas * float64(rate/4) / float64(2*s.fps-1+keyRatio))
+			size := int(deltas * float64(rate/4) / (float64(2*s.fps-1) + keyRatio))
 			r.edge.Frame(r.now, s.id, &media.Frame{
 				Track: media.Track(layer), Codec: media.VP8, Key: key, Width: 320 << layer, Height: 180 << layer,
 				Position: media.Ticks(elapsed), Payloads: vp8.Format{}.Pack(append(head, make([]byte, size)...), media.MaxPayload),
@@ -246,8 +255,12 @@ func (r *theatre) say(packet rtcp.Packet) { r.up.send(r.now, testkit.Must(packet
 
 func (r *theatre) show(s *screen, f *assemble.Frame) {
 	const timeAt = 11
-	if r.warm() {
-		behind := r.now.Sub(mono.Time(binary.BigEndian.Uint64(f.Payloads[0][timeAt:])))
+	filmedAt := mono.Time(binary.BigEndian.Uint64(f.Payloads[0][timeAt:]))
+	if s.openedAt = cmp.Or(s.openedAt, r.now); s.filmedAt > s.openedAt && filmedAt.Sub(s.filmedAt) > time.Second/time.Duration(s.fps)+ms {
+		r.skips++
+	}
+	if s.filmedAt = filmedAt; r.warm() {
+		behind := r.now.Sub(filmedAt)
 		r.frames, r.behind = r.frames+1, max(r.behind, behind)
 		late := behind-r.delay >= time.Second
 		if late && !s.late && r.now.Sub(s.shownAt) < 400*ms {

@@ -47,6 +47,13 @@ func TestWhenALinkNarrowsNoMovingPictureFallsBehind(t *testing.T) {
 	}, 20, func(s seen) bool { return s.drifts == 0 && s.stalls == 0 && s.behind < 1300*ms })
 }
 
+func TestHugeKeyframesArePacedOverAShortQueue(t *testing.T) {
+	huge := camera{fps: 30, rates: []int{1436e3}, keyRatio: 300} // 300 kB and 1 kB
+	eachSitting(t, map[string]sitting{
+		"10 Mbit/s": {cameras: []camera{huge}, link: link.Settings{Delay: 20 * ms, Rate: 10 * link.Mbit, Queue: 30 * ms}},
+	}, 50, func(s seen) bool { return s.overflowed == 0 && s.skips == 0 && s.gap < time.Second })
+}
+
 func TestKeyframesComeThroughWhenNearlyHalfIsLost(t *testing.T) {
 	lossy := link.Settings{Delay: 20 * ms, Loss: 0.45}
 	eachSitting(t, map[string]sitting{

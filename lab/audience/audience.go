@@ -157,17 +157,6 @@ func (a *Audience) Edges() map[string]int {
 	return counts
 }
 
-// Traffic sums what the links of the viewers who are present have done.
-func (a *Audience) Traffic() (total link.Traffic) {
-	var counting sync.Mutex
-	a.eachViewer(func(v *Viewer) {
-		counting.Lock()
-		defer counting.Unlock()
-		total = total.Plus(link.Traffic{Up: v.path.up.Counters(), Down: v.path.down.Counters()})
-	})
-	return total
-}
-
 // Health returns the audience's own lag and drops so far, by which a run may be void. It also works after Close.
 func (a *Audience) Health(name string) record.Part {
 	part := record.Part{Name: name}
