@@ -241,7 +241,7 @@ func (c *Cursor) Wish(now mono.Time) *Track {
 	}
 	newest := target.newest.Load().Position
 	switch key := target.key.Load(); {
-	case c.track == nil || c.skipping:
+	case c.track == nil:
 		if c.position > newest {
 			return nil // handed over ahead of time: a keyframe now would be too early
 		}
@@ -250,6 +250,8 @@ func (c *Cursor) Wish(now mono.Time) *Track {
 		return target // the present layer has stopped, or is too much for the link
 	case target != c.track && key != nil && key.number == 0:
 		return target // nothing yet shows that its keyframes are periodic
+	case c.skipping && (key == nil || newest-key.Position > longestSkip+media.Ticks(burst)):
+		return target // no sooner, or one thin link would have every viewer sent twice the keyframes
 	case key != nil && newest-key.Position < oldGroup:
 		return nil
 	case target != c.track || newest-c.position > maxLag:

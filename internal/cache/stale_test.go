@@ -105,19 +105,35 @@ func TestABacklogIsLeftForAKeyframeOnlyOnASlowPath(t *testing.T) {
 	}
 }
 
-func TestAViewerThatSkipsWishesForAKeyframeAndTakesNoHigherLayers(t *testing.T) {
-	s := newShow(t, &layerPlan{slot: 0, period: 100}, &layerPlan{slot: 1, period: 100, at: 60})
+func TestAViewerThatSkipsWaitsForItsOwnLayerAndWishesOnlyAfterAUsualGroup(t *testing.T) {
+	s := newShow(t, &layerPlan{slot: 0, period: 150}, &layerPlan{slot: 1, period: 150, at: 60})
 	s.run(1)
 	w := s.join(nil)
 	w.aim(0)
 	s.run(10, w)
 	s.run(2)
 	w.SkipStale(s.now, taking(time.Second))
-	if s.run(80, w); len(w.frames) != 11 || w.Wish(s.now) != w.Target() {
+	if s.run(80, w); len(w.frames) != 11 || w.Wish(s.now) != nil {
 		t.Errorf("it has %d frames, and wishes for a keyframe: %v", len(w.frames), w.Wish(s.now) != nil)
 	}
-	s.run(20, w)
+	if s.run(20, w); w.Wish(s.now) != w.Target() {
+		t.Error("it has no wish after 2.2 s")
+	}
+	s.run(50, w)
 	w.requireLive(0)
+}
+
+func TestOneLongGroupIsNotTakenForThePeriod(t *testing.T) {
+	s := newShow(t, &layerPlan{period: 100})
+	w := s.join(nil)
+	s.run(101, w)
+	s.layers[0].period = 600
+	s.run(510, w)
+	s.run(2)
+	w.SkipStale(s.now, taking(time.Second))
+	if s.run(10, w); len(w.frames) != 611 {
+		t.Errorf("it went on to frame %d", instant(w.last()))
+	}
 }
 
 func TestTheLastFrameOfAPictureThatRestsIsSentHoweverLate(t *testing.T) {

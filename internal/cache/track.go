@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -41,13 +42,14 @@ type Track struct {
 	key      atomic.Pointer[Frame] // leads the latest group; nil if that has outgrown the track
 	trailing atomic.Int64          // since when another layer has been ahead; zero if none is
 	rate     atomic.Int64
-	nextKey  atomic.Int64 // where the next keyframe will be, if the last two set the period
+	nextKey  atomic.Int64 // where the next keyframe will be, if the shorter of the last two groups sets the period
 
 	// The rest is the writer's.
 	first      int64
 	bytes      int
 	pixels     int
 	interval   media.Position // between the last two frames, as counted
+	group      media.Position // between the last two keyframes
 	bits, span float64        // decaying sums; span is in seconds
 }
 
@@ -113,7 +115,10 @@ func (t *Track) add(now mono.Time, frame *media.Frame) {
 	if f.Key {
 		t.pixels = int(f.Width) * int(f.Height)
 		if last := t.key.Swap(f); last != nil {
-			t.nextKey.Store(int64(2*f.Position - last.Position))
+			// One long group may only mean that nobody asked for a keyframe meanwhile.
+			group := f.Position - last.Position
+			t.nextKey.Store(int64(f.Position + min(group, cmp.Or(t.group, group))))
+			t.group = group
 		}
 	}
 	t.newest.Store(f)

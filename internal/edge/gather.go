@@ -10,14 +10,15 @@ import (
 const (
 	// hungryAfter keeps every picture moving on a link that cannot carry even the lowest layers.
 	hungryAfter = 500 * time.Millisecond
-	// shareAfter is a wait that no keyframe explains. From then on the streams share the shortage.
-	shareAfter = 300 * time.Millisecond
+	// If a second of all the streams takes over turnsAbove to send, the main picture would get next to nothing.
+	// Then frames that have waited turnsAfter go in the order of their age. With less need, that only spreads the freezes.
+	turnsAbove, turnsAfter = 1500 * time.Millisecond, 300 * time.Millisecond
 	// While the edge is behind, a frame is expected to take at least this long, whatever the viewer's own link.
 	frameTransitBehind = 100 * time.Millisecond
 )
 
 // gather fills the shard's batch, as far as the link allows. A late frame that has been begun goes first,
-// then a hungry stream's, then any long backlog in the order of its age. Otherwise the main picture goes last,
+// then a hungry stream's, then a starved one's. Otherwise the main picture goes last,
 // so that its keyframes hold up nothing else.
 func (v *viewer) gather(now mono.Time) {
 	batch, limit, main := &v.shard.batch, v.link.Allowance(now), v.main()
@@ -43,8 +44,8 @@ func (v *viewer) gather(now mono.Time) {
 	for i := range v.streams {
 		v.streams[i].feedIfHungry(now, batch, limit)
 	}
-	for s := v.mostDelayed(now); s != nil && s.gatherFrame(now, batch, limit); {
-		s = v.mostDelayed(now)
+	for s := v.starved(now); s != nil && s.gatherFrame(now, batch, limit); {
+		s = v.starved(now)
 	}
 	for i := range v.streams {
 		if s := &v.streams[i]; s != main {
@@ -58,13 +59,20 @@ func (v *viewer) gather(now mono.Time) {
 	batch.Fill(&main.video, v.link.Filler(now, batch.Bytes()))
 }
 
-// mostDelayed returns the stream whose next frame has waited longest, if that is over shareAfter.
-func (v *viewer) mostDelayed(now mono.Time) (most *stream) {
-	longest := shareAfter
+// starved returns the stream whose next frame has waited longest, if the link is so short that the streams must take turns.
+func (v *viewer) starved(now mono.Time) (most *stream) {
+	longest, rate := turnsAfter, 0
 	for i := range v.streams {
-		if waited := v.streams[i].frames.Waited(now); waited > longest {
-			most, longest = &v.streams[i], waited
+		s := &v.streams[i]
+		if layer := s.frames.Layer(); layer != nil {
+			rate += layer.Rate()
 		}
+		if waited := s.frames.Waited(now); waited > longest {
+			most, longest = s, waited
+		}
+	}
+	if most == nil || v.link.Transit(rate/8) < turnsAbove {
+		return nil
 	}
 	return most
 }

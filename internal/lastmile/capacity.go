@@ -180,7 +180,7 @@ func (c *capacity) radioJitter() time.Duration {
 // saturated takes what the link delivered while its queue stood. The margin keeps
 // the pace above that, so that a false alarm starves nobody.
 func (c *capacity) saturated(delivered float64) {
-	const margin = 1.15
+	const margin = 1.05
 	if c.rate == 0 || margin*delivered < c.rate {
 		c.set(margin * delivered)
 	}
