@@ -33,8 +33,6 @@ type Config struct {
 	Codec media.Codec
 	// Patience is how long a hole may hold up the packets behind it.
 	Patience time.Duration
-	// KeyPatience, unless zero, takes its place once those hold a whole keyframe.
-	KeyPatience time.Duration
 	// Tail, unless zero, is how long a frame may stand unfinished before its next packet is asked
 	// for, which finds a lost last packet. It must exceed the pauses that pacing leaves in a frame.
 	Tail time.Duration
@@ -194,7 +192,7 @@ func (a *Assembler) release(now mono.Time) {
 		// With no chain to save, nothing before the next keyframe is of any use.
 		useless := !a.frames.chained && !a.frames.startable && a.keyAt > hole
 		early := a.config.AwaitStart && hole < a.began && a.keyAt < hole
-		if !useless && (early || a.patient(now.Sub(since))) {
+		if !useless && (early || now.Sub(since) < a.config.Patience) {
 			return
 		}
 		if hole > a.first {
@@ -202,20 +200,5 @@ func (a *Assembler) release(now mono.Time) {
 		}
 		a.window.SkipTo(hole + 1)
 		a.interrupt()
-	}
-}
-
-// patient reports whether the first hole is still worth waiting for, after so long.
-func (a *Assembler) patient(waited time.Duration) bool {
-	overtaken := a.config.KeyPatience != 0 && waited >= a.config.KeyPatience && a.holdsKey()
-	return waited < a.config.Patience && !overtaken
-}
-
-// holdsKey reports whether a whole keyframe waits in the window.
-func (a *Assembler) holdsKey() bool {
-	for seq := a.keyAt; ; seq++ {
-		if p, ok := a.window.Peek(seq); !ok || p.last {
-			return ok
-		}
 	}
 }

@@ -286,19 +286,3 @@ func TestRequestsKeepTheirPaceWhenMostAreLost(t *testing.T) {
 		t.Errorf("requests came to be %v apart", slowest)
 	}
 }
-
-func TestOnlyAWholeKeyframeShortensTheWaitForAHole(t *testing.T) {
-	const keyPatience = 100 * time.Millisecond
-	b := newBench(t, 1)
-	b.config.KeyPatience = keyPatience
-	b.send(true)
-	b.send(false, 0)
-	missing := b.next + 2
-	b.send(true, 2)
-	b.wait(2 * keyPatience)
-	if b.Stats().Lost != 0 {
-		t.Error("the hole was given up for part of a keyframe")
-	}
-	b.repair(missing)
-	b.want(0, 2)
-}

@@ -141,7 +141,7 @@ func (r *theatre) open(cameras []camera, seed uint64) {
 	for i, c := range cameras {
 		s := &screen{camera: c, id: media.StreamID{Broadcast: game.Broadcast, Stream: fmt.Sprint(i)}, frame: r.random.IntN(2 * c.fps), wanted: true}
 		s.assembler = assemble.New(assemble.Config{
-			Codec: media.VP8, Patience: 700 * ms, KeyPatience: 200 * ms, AwaitStart: true, Deliver: func(_ mono.Time, f *assemble.Frame) { r.show(s, f) },
+			Codec: media.VP8, Patience: 700 * ms, AwaitStart: true, Deliver: func(_ mono.Time, f *assemble.Frame) { r.show(s, f) },
 		})
 		r.screens, names = append(r.screens, s), append(names, s.id.Stream)
 		r.edge.Begin(s.id)

@@ -79,14 +79,6 @@ func (w *Window[T]) Pop() (packet T, ok bool) {
 	return packet, true
 }
 
-// Peek returns a packet that is held.
-func (w *Window[T]) Peek(seq Seq) (packet T, ok bool) {
-	if seq < w.next || seq >= w.end {
-		return packet, false
-	}
-	return w.at(seq).packet, w.at(seq).present
-}
-
 // Blocked reports whether a hole holds up the window, and when it was noticed.
 func (w *Window[T]) Blocked() (since mono.Time, blocked bool) {
 	if w.next == w.end || w.at(w.next).present {

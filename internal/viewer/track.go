@@ -16,8 +16,6 @@ import (
 const (
 	// videoPatience gives a hole about the ten requests that a browser makes at a 40 ms round trip.
 	videoPatience = 700 * time.Millisecond
-	// keyPatience is a player's buffer. After that, a whole keyframe behind a hole is due to be shown.
-	keyPatience = 200 * time.Millisecond
 	// audioPatience only waits out reordering, since browsers ask for no audio again.
 	audioPatience = 20 * time.Millisecond
 	// A browser asks for a keyframe every keyRetry while it needs one, and after
@@ -120,7 +118,7 @@ func (t *track) changeFormat(now mono.Time, header *rtp.Header) bool {
 	t.count(&t.session.viewer.past)
 	t.codec, t.progressed = t.formats[i].codec, now
 	// Asking for a lost start would hide from the lab how a server copes with browsers.
-	config := assemble.Config{Codec: t.codec, Patience: videoPatience, KeyPatience: keyPatience, AwaitStart: true, Deliver: t.deliver}
+	config := assemble.Config{Codec: t.codec, Patience: videoPatience, AwaitStart: true, Deliver: t.deliver}
 	if t.audio {
 		config.Patience = audioPatience
 	}
