@@ -9,6 +9,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/testkit"
 	"spillway.example/spillway/internal/transport"
 )
@@ -38,25 +39,30 @@ func TestMediaGoesToAnotherHostOnlyWithItsConsent(t *testing.T) {
 		return buffer[:testkit.Must(host.Read(buffer))]
 	}
 	local := c.session.Local()
-	testkit.Must(host.Write(stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername(local.Ufrag+":"+peer.Ufrag),
-		stun.RawAttribute{Type: stun.AttrUseCandidate}, stun.NewShortTermIntegrity(local.Password)).Raw))
-	var challenge stun.Message
-	for challenge.Type != stun.BindingRequest {
-		if err := stun.Decode(read(), &challenge); err != nil {
-			t.Fatalf("a host that had not consented was sent something but STUN: %v", err)
+	challenge := func() *stun.Message {
+		testkit.Must(host.Write(stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername(local.Ufrag+":"+peer.Ufrag),
+			stun.RawAttribute{Type: stun.AttrUseCandidate}, stun.NewShortTermIntegrity(local.Password)).Raw))
+		message := new(stun.Message)
+		for message.Type != stun.BindingRequest {
+			if err := stun.Decode(read(), message); err != nil {
+				t.Fatalf("a host that had not consented was sent something but STUN: %v", err)
+			}
 		}
+		return message
 	}
-	if err := stun.NewShortTermIntegrity(peer.Password).Check(&challenge); err != nil {
+	if err := stun.NewShortTermIntegrity(peer.Password).Check(challenge()); err != nil {
 		t.Errorf("the peer would not answer the challenge: %v", err)
 	}
 	testkit.Must(host.Write(stun.MustBuild(stun.TransactionID, stun.BindingSuccess).Raw))
 	time.Sleep(50 * time.Millisecond)
 	c.requireEcho(t) // a guess has moved nothing
 
-	testkit.Must(host.Write(stun.MustBuild(&challenge, stun.BindingSuccess).Raw))
-	time.Sleep(50 * time.Millisecond)
-	if c.session.Close(); transport.Classify(read()) != transport.KindDTLS {
-		t.Error("the goodbye did not go to the host that had consented")
+	c.loop.Do(func(mono.Time) { c.peer.Abandon() }) // or its next check would take the path back
+	time.Sleep(50 * time.Millisecond)               // and its last has been read
+	testkit.Must(host.Write(stun.MustBuild(challenge(), stun.BindingSuccess).Raw))
+	testkit.Eventually(t, patience, "the path has moved", func() bool { return c.session.Destination().Addr() == other.Addr() })
+	c.session.Close()
+	for transport.Classify(read()) != transport.KindDTLS { // the goodbye, perhaps behind the answer to a check
 	}
 }
 
