@@ -105,13 +105,10 @@ func TestFloodsGrowNoMemory(t *testing.T) {
 			edge := s.fleet.Node("edge-1")
 
 			time.Sleep(warmUp)
-			early := s.leastFootprint(edge)
+			early := s.leastFootprint(edge, rogues+1)
 			time.Sleep(*floodLength)
-			late := s.leastFootprint(edge)
+			late := s.leastFootprint(edge, rogues+1)
 			t.Logf("%+v, then %+v", early, late)
-			if late.seats <= rogues {
-				t.Errorf("only %d seats are taken, so the flood has ended", late.seats)
-			}
 			if late.heap > early.heap*21/20 {
 				t.Error("the heap grew by more than a twentieth")
 			}
@@ -130,11 +127,18 @@ func (s stage) flood(conduct audience.Conduct, rogues int) {
 	}
 }
 
-// leastFootprint looks several times, to leave out whatever was passing through.
-func (s stage) leastFootprint(edge *launch.Node) footprint {
+// leastFootprint looks several times, to leave out whatever was passing through. It looks only while every
+// client has one seat: with fewer the flood has ended, and a client that retried early has two for some seconds.
+func (s stage) leastFootprint(edge *launch.Node, clients int) footprint {
+	s.Helper()
 	least := footprint{heap: math.MaxInt}
 	for range 4 {
-		if now := s.footprint(edge); now.heap < least.heap {
+		var now footprint
+		s.await("a seat for each client", patience, func() bool {
+			now = s.footprint(edge)
+			return now.seats == clients
+		})
+		if now.heap < least.heap {
 			least = now
 		}
 		time.Sleep(500 * time.Millisecond)
