@@ -70,7 +70,9 @@ test(`browsers keep the promises through ${FAULTS} random faults of seed ${SEED}
         const ms = Math.max((await longestGapSince(faultAt, call, streams)) - darkMs, 0);
         (gaps[`${browser}, ${struck ? 'its edge' : what} ${kind}`] ??= []).push(ms);
         assert.ok(ms <= (darkMs || (struck && kind !== 'terminated') ? RESUME_MS : STALL_MS), `${browser}'s picture stopped for ${ms} ms`);
-        if (!struck && !what.startsWith('every')) assert.equal((await call('status')).moves, before[index].moves, `${browser} moved for nothing`);
+        const moved = (await call('status')).moves > before[index].moves;
+        if (!struck && !what.startsWith('every')) assert.ok(!moved, `${browser} moved for nothing`);
+        if (struck && lengthMs >= STALL_MS) assert.ok(moved, `${browser} did not move`);
       }
       const behind = (await lateness(viewers[0].call)) - live;
       assert.ok(behind <= BEHIND_MS, `the picture has fallen ${behind} ms behind`);

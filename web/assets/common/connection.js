@@ -28,6 +28,7 @@ export class Connection {
   #offer = '';
   #pulse = new Pulse(0);
   #nextSampleAt = 0;
+  #abandonSample = () => {};
 
   /**
    * @param {Doors} doors
@@ -76,7 +77,12 @@ export class Connection {
   async sample(now) {
     if (now < this.#nextSampleAt || this.closed) return;
     this.#nextSampleAt = now + SAMPLE_MS;
-    const report = await this.peer.getStats().catch(() => new Map()); // it rejects if closed meanwhile
+    /** @type {RTCStatsReport} */
+    const report = await new Promise((resolve) => {
+      // Once the peer is closed, a reading under way may be rejected, and in Firefox it never settles.
+      this.#abandonSample = () => resolve(new Map());
+      this.peer.getStats().then(resolve, this.#abandonSample);
+    });
     this.stats = [...report.values()];
     this.#pulse.sample(now, this.stats);
   }
@@ -106,6 +112,7 @@ export class Connection {
 
   close() {
     this.peer.close();
+    this.#abandonSample();
     if (this.reply) this.#doors.release(this.reply);
     this.reply = undefined;
   }
