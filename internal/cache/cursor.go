@@ -241,6 +241,8 @@ func (c *Cursor) Wish(now mono.Time) *Track {
 	}
 	newest := target.newest.Load().Position
 	switch key := target.key.Load(); {
+	case c.position == beginning && c.after == nil && key != nil && newest-key.Position < oldGroup:
+		return nil // a new viewer is about to start from the cache, and everyone would be sent the keyframe
 	case c.track == nil:
 		if c.position > newest {
 			return nil // handed over ahead of time: a keyframe now would be too early

@@ -173,6 +173,18 @@ func TestSwitchesKeepEveryPromise(t *testing.T) {
 	}
 }
 
+// Each keyframe that is asked for goes to the whole audience.
+func TestAJoinerAsksForAKeyframeOnlyIfTheGroupIsOld(t *testing.T) {
+	for frames, want := range map[int]bool{80: false, 300: true} {
+		s := newShow(t, aligned(600)...)
+		s.run(frames)
+		w := s.join(nil)
+		if w.aim(0); (w.Wish(s.now) != nil) != want {
+			t.Errorf("%d frames into a group, it wishes for a keyframe: %v", frames, !want)
+		}
+	}
+}
+
 func TestAMoverStartsAfterItsCursorOnWhicheverLayerCan(t *testing.T) {
 	s := newShow(t, &layerPlan{slot: 0, period: 100}, &layerPlan{slot: 1, period: 100, at: 60})
 	old := s.join(nil)
