@@ -21,16 +21,17 @@ type claim struct {
 	rates [bottom + 1]atomic.Int64 // what the viewer would take, by steps down
 	sent  atomic.Int64             // of the layers that it is on
 	haste atomic.Int64             // on top of that, while it catches up
+	got   atomic.Int64             // bytes of video, since the governor last collected them
 
 	// The governor writes these.
-	steps  atomic.Int32 // how many layers the viewer must go without
-	draft  int          // the same, while a ration is drawn up
-	judged bool
+	steps  atomic.Int32   // how many layers the viewer must go without
+	drafts [resources]int // the same, for each resource alone
 }
 
 // open starts a claim. A viewer who comes while others go without is the first to do so too.
 func (c *claim) open(now mono.Time, lowering bool) {
-	if c.came = now; lowering {
+	c.came, c.drafts = now, [...]int{bottom, bottom} // it has been granted nothing
+	if lowering {
 		c.steps.Store(bottom)
 	}
 }
@@ -50,6 +51,8 @@ func (c *claim) protected(now mono.Time) bool {
 }
 
 func (c *claim) rate(steps int) float64 { return float64(c.rates[steps].Load()) }
+
+func (c *claim) load() int { return int(c.sent.Load()) }
 
 // state tells the governor what the viewer takes and would take. The budget is its link's, or zero if that is not known yet.
 func (c *claim) state(streams []stream, budget int) {
@@ -79,7 +82,7 @@ func (c *claim) state(streams []stream, budget int) {
 	c.haste.Store(int64(haste))
 }
 
-// claims are those of one shard, oldest first. The governor begins a draft, changes it and publishes it.
+// claims are those of one shard or of all, oldest first.
 type claims []*claim
 
 // split parts those who came before a moment from the rest.
@@ -103,32 +106,44 @@ func (cs claims) sent() (layers, haste float64) {
 	return layers, haste
 }
 
-// begin drafts what each has been granted, and returns the rate of that. A newcomer has been granted nothing.
-func (cs claims) begin() (sum float64) {
+// collect returns the bytes of video that they have got since the last call.
+func (cs claims) collect() (bytes float64) {
 	for _, c := range cs {
-		if !c.judged {
-			c.draft, c.judged = bottom, true
-		}
-		sum += c.rate(c.draft)
+		bytes += float64(c.got.Swap(0))
+	}
+	return bytes
+}
+
+// draft is some claims, as one resource's ration sees them.
+type draft struct {
+	claims
+	of resource
+}
+
+// granted returns the rate of what they have.
+func (d draft) granted() (sum float64) {
+	for _, c := range d.claims {
+		sum += c.rate(c.drafts[d.of])
 	}
 	return sum
 }
 
 // lower makes up a shortfall from as few as it can, the newest first, and returns what is then spare.
-func (cs claims) lower(spare float64) float64 {
-	for i := len(cs) - 1; i >= 0 && spare < 0; i-- {
-		for c := cs[i]; c.draft < bottom && spare < 0; c.draft++ {
-			spare += c.rate(c.draft) - c.rate(c.draft+1)
+func (d draft) lower(spare float64) float64 {
+	for i := len(d.claims) - 1; i >= 0 && spare < 0; i-- {
+		c := d.claims[i]
+		for steps := &c.drafts[d.of]; *steps < bottom && spare < 0; *steps++ {
+			spare += c.rate(*steps) - c.rate(*steps+1)
 		}
 	}
 	return spare
 }
 
 // raise gives out what is spare, the oldest first, and returns the rest.
-func (cs claims) raise(spare float64) float64 {
-	for _, c := range cs {
-		for ; c.draft > 0; c.draft-- {
-			more := c.rate(c.draft-1) - c.rate(c.draft)
+func (d draft) raise(spare float64) float64 {
+	for _, c := range d.claims {
+		for steps := &c.drafts[d.of]; *steps > 0; *steps-- {
+			more := c.rate(*steps-1) - c.rate(*steps)
 			if more > max(spare, 0) {
 				return spare
 			}
@@ -138,10 +153,11 @@ func (cs claims) raise(spare float64) float64 {
 	return spare
 }
 
-// publish puts the draft in force, and returns how many get less for it.
+// publish puts the stricter of each claim's drafts in force, and returns how many get less for it.
 func (cs claims) publish() (lowered int) {
 	for _, c := range cs {
-		if c.steps.Store(int32(c.draft)); c.rate(c.draft) < c.rate(0) {
+		steps := max(c.drafts[processor], c.drafts[bitrate])
+		if c.steps.Store(int32(steps)); c.rate(steps) < c.rate(0) {
 			lowered++
 		}
 	}

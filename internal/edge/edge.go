@@ -73,6 +73,7 @@ func New(config Config) *Edge {
 		endpoint: config.Endpoint, seats: cmp.Or(config.Seats, SeatsPerShard*shards), log: cmp.Or(config.Log, slog.Default()),
 		shards: make([]shardState, shards), stop: make(chan struct{}),
 	}
+	e.governor.seats = e.seats
 	e.governor.init(shards)
 	e.running.Go(e.govern)
 	return e

@@ -314,7 +314,7 @@ func TestAnEdgeThatRefusesOnlyNewcomersStillShowsRoomForMovers(t *testing.T) {
 	e := &Edge{seats: 5000, endpoint: new(transport.Endpoint)}
 	e.Attach(new(rig))
 	e.roster.taken.Store(1000)
-	e.governor.door.Store(&door{verdict: verdict{limit: errProcessor}})
+	e.governor.door.Store(&door{limit: errProcessor})
 	if load := e.Load(); load.HasRoom(false) || !load.HasRoom(true) {
 		t.Errorf("its load is %+v", load)
 	}

@@ -49,10 +49,10 @@ func (v *viewer) gather(now mono.Time) {
 	}
 	for i := range v.streams {
 		if s := &v.streams[i]; s != main {
-			s.gather(now, batch, limit)
+			s.gather(now, v.queued, batch, limit)
 		}
 	}
-	main.gather(now, batch, limit)
+	main.gather(now, v.queued, batch, limit)
 	for i := range v.streams {
 		v.probeTail(now, &v.streams[i])
 	}
@@ -99,8 +99,8 @@ func (s *stream) feedIfHungry(now mono.Time, batch *egress.Batch, limit int) {
 	}
 }
 
-func (s *stream) gather(now mono.Time, batch *egress.Batch, limit int) {
-	for more := true; more; {
+func (s *stream) gather(now mono.Time, queued time.Duration, batch *egress.Batch, limit int) {
+	for more := true; more && s.hasTurn(now, queued); {
 		more = s.gatherFrame(now, batch, limit)
 	}
 }
@@ -120,6 +120,7 @@ func (s *stream) gatherFrame(now mono.Time, batch *egress.Batch, limit int) bool
 			s.start.sentKeyframe(now)
 		}
 		s.video.Begin(f, stamp)
+		s.turn.take(now, f)
 		s.probeAt, s.lateAt = now.Add(tailWait), now.Add(hungryAfter-waited)
 	}
 	if batch.Take(&s.video, limit); s.video.Idle() {

@@ -21,11 +21,14 @@ const (
 	longestTick  = 70 * time.Millisecond
 )
 
-// governor keeps the edge within its processor time and its bitrate. Each shard's
-// ration says who must go without layers; the governor draws them up and minds the door.
+// governor keeps the edge within its processor time and its bitrate. The
+// rations say who must go without layers; the governor draws them up and minds the door.
 type governor struct {
-	rations []ration
+	seats   int
+	rations []ration // of processor time, by shard
+	link    ration
 	claims  []claims // scratch, by shard
+	all     claims   // likewise
 
 	tick atomic.Int64
 	door atomic.Pointer[door]
@@ -33,11 +36,29 @@ type governor struct {
 
 // door is what all rations mean for admission.
 type door struct {
-	verdict
-	most float64 // viewers beyond which newcomers are refused
+	most     float64         // viewers beyond which newcomers are refused
+	limit    *signal.Refusal // and why
+	hopeless *signal.Refusal // not nil if moved viewers are refused too
+	shut     bool            // there is no room, even if some have left since
+
+	lowered int
+	behind  bool // a shard is later than it aims to be, or the path overflows
+	easing  bool
+}
+
+// heed adds the verdict of a ration that has room for so many viewers in all.
+func (d *door) heed(v verdict, most float64, limit *signal.Refusal) {
+	if most <= d.most {
+		d.most, d.limit = most, limit
+	}
+	if v.hopeless {
+		d.hopeless = limit
+	}
+	d.shut, d.easing = d.shut || v.room == 0, d.easing || v.easing
 }
 
 func (g *governor) init(shards int) {
+	g.link.of = bitrate
 	g.rations, g.claims = make([]ration, shards), make([]claims, shards)
 	g.tick.Store(int64(shortestTick))
 	g.door.Store(&door{most: math.Inf(1)})
@@ -64,21 +85,27 @@ func (e *Edge) govern() {
 func (g *governor) update(now mono.Time, viewers *roster, stats func(shard int) transport.Stats) {
 	viewers.each(func(v *viewer) {
 		if shard, connected := v.claim.home(); connected {
-			g.claims[shard] = append(g.claims[shard], &v.claim)
+			g.claims[shard], g.all = append(g.claims[shard], &v.claim), append(g.all, &v.claim)
 		}
 	})
-	d := door{verdict: verdict{room: math.Inf(1)}}
+	d, port := door{most: math.Inf(1)}, transport.Stats{}
 	for shard, own := range g.claims {
-		v := g.rations[shard].draw(now, own, stats(shard))
-		if v.room < d.room {
-			d.room, d.limit = v.room, v.limit
+		s := stats(shard)
+		// The kernel deals viewers out evenly, so the fullest shard decides.
+		v := g.rations[shard].draw(now, own, s, 0)
+		d.heed(v, float64(len(g.all))+v.room*float64(len(g.rations)), errProcessor)
+		if port.Charged += s.Charged; len(own) > 0 { // an idle shard's news is old
+			port.Limit, port.Held, port.Lag = max(port.Limit, s.Limit), max(port.Held, s.Held), max(port.Lag, s.Lag)
 		}
-		d.lowered, d.most = d.lowered+v.lowered, d.most+float64(len(own))
-		d.behind, d.easing, d.hopeless = d.behind || v.behind, d.easing || v.easing, d.hopeless || v.hopeless
+		d.behind = d.behind || s.Lag > aimedLag || s.Overflowing
 		clear(own)
 		g.claims[shard] = own[:0]
 	}
-	d.most += d.room * float64(len(g.rations)) // the kernel deals viewers out evenly, so the fullest shard decides
+	v := g.link.draw(now, g.all, port, max(g.seats-len(g.all), 0))
+	d.heed(v, float64(len(g.all))+v.room, errBitrate)
+	d.lowered = g.all.publish()
+	clear(g.all)
+	g.all = g.all[:0]
 	g.door.Store(&d)
 	tick := tickScale * time.Duration(math.Sqrt(float64(viewers.len()/len(g.rations))))
 	g.tick.Store(int64(min(max(tick, shortestTick), longestTick)))
@@ -93,8 +120,9 @@ func (g *governor) behind() bool { return g.door.Load().behind }
 
 // refusal returns why a viewer may not join so many others, or nil.
 func (g *governor) refusal(moved bool, others int) *signal.Refusal {
-	if d := g.door.Load(); d.hopeless || !moved && (d.room == 0 || float64(others) >= d.most) {
+	d := g.door.Load()
+	if !moved && (d.shut || float64(others) >= d.most) {
 		return d.limit
 	}
-	return nil
+	return d.hopeless
 }

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/mono"
@@ -23,6 +24,9 @@ const (
 
 	// The marks for the mean bitrate, as shares of the most that the port sends. The rest is for keyframes.
 	aimedShare, strainedShare = 0.76, 0.8
+	// A layer's measured rate ebbs between keyframes, to about this share of its peak at most.
+	// Between surges the budget ebbs with it, or the link would be topped up at each lowest point.
+	lowestEbb = 0.93
 	// Headers, sound, padding and repairs come on top of the layers' rates. They are measured, within these bounds.
 	leastOverhead, mostOverhead = 1.1, 2
 
@@ -34,6 +38,9 @@ const (
 	// by themselves. Settled viewers are then spared, unless the lag threatens their pictures.
 	surgeShare = 0.04
 	direLag    = 220 * time.Millisecond
+	// The link is then kept free for those who will come in the 2.5 s that lowering may take. The smoothed
+	// number of viewers trails the real one by three looks, so they are this many times the difference.
+	surgeAhead = 10.0 / 3
 	// The handshakes of a dead edge's viewers shrink the budget for about this long, which is no reason to refuse anyone.
 	burstLasts = 4 * time.Second
 	// For this long after it has had no room, a shard admits only those whom it can give all that they ask.
@@ -47,12 +54,21 @@ var (
 	errBitrate   = signal.RefuseFull(signal.Bitrate, "the edge has no bitrate to spare")
 )
 
-// ration shares out one shard's processor time and bitrate, to the oldest viewers first.
+// resource is what viewers can run short of. Each shard has a processor of its own, and all share the link.
+type resource int
+
+const (
+	processor resource = iota
+	bitrate
+	resources
+)
+
+// ration shares out one resource, to the oldest viewers first.
 //
 // A change of layer waits for a keyframe, so it shows seconds later. A ration is therefore always
 // reckoned from what is being sent and never from the last ration: waiting does not deepen a cut.
 type ration struct {
-	bitrate float64 // the most that the shard sends; zero if there is no limit
+	of resource
 
 	// Smoothed as the shard's lag is, so that they tell of the same second.
 	viewers, sent, haste float64
@@ -62,23 +78,26 @@ type ration struct {
 	// Over less, the door would open and layers would rise between one keyframe and the next.
 	wire, payload float64
 	bytes         uint64
+	wanted        [groupLooks]float64 // by the mean viewer, at the latest looks
 
 	carried   float64 // the best of the latest budgets, with its seats
 	carriedAt mono.Time
 
 	hopeful, shut mono.Time // when it last could carry the lowest layers, and last had no room
-	held          bool      // at the last look, its ticks had waited too long for its link
+	held          bool      // at the last look, ticks had waited too long for the link
 }
 
-// budget is what a shard can send.
+// budget is what can be sent.
 type budget struct {
 	rate     float64 // bit/s of layers
-	perSeat  float64 // what a further viewer takes from that, besides its layers
+	reserved float64 // of rate, for those who will have come by then
+	perSeat  float64 // what a further viewer takes from rate, besides its layers
 	margin   float64 // by which a recent viewer's cost is multiplied
 	strained bool    // viewers must give up what they have
 	ample    bool    // the limit is too far off to refuse anyone by
-	limit    *signal.Refusal
 }
+
+var boundless = budget{rate: math.Inf(1), ample: true}
 
 // cost returns what viewers take, seats included, so many steps down.
 func (b budget) cost(cs claims, steps int) float64 {
@@ -87,38 +106,48 @@ func (b budget) cost(cs claims, steps int) float64 {
 
 // verdict is what a ration means for the door.
 type verdict struct {
-	lowered  int
 	room     float64 // for newcomers; it may be infinite
-	behind   bool    // it is later than it aims to be, or its path overflows
 	easing   bool    // its load is about to fall, as viewers catch up or reach the layers that they have been lowered to
 	hopeless bool    // there is none for moved viewers either
-	limit    *signal.Refusal
 }
 
-// draw sets the steps of a shard's claims.
-func (r *ration) draw(now mono.Time, all claims, stats transport.Stats) verdict {
+// draw drafts the steps of the claims. So many seats are free.
+func (r *ration) draw(now mono.Time, all claims, stats transport.Stats, free int) verdict {
 	r.measure(all, stats)
-	b := r.budget(len(all), stats.Strain)
-	settled, recent := all.split(now.Add(-settledAfter))
-	spare, surging := b.rate-all.begin(), float64(len(all)) > r.viewers*(1+surgeShare)
-	if b.strained {
-		if spare = recent.lower(spare); !surging || stats.Lag > direLag {
-			spare = settled.lower(spare)
+	surging := float64(len(all)) > r.viewers*(1+surgeShare)
+	b := r.processorBudget(len(all), stats)
+	if r.of == bitrate {
+		b = r.linkBudget(stats)
+		if surging {
+			b.reserved = min(surgeAhead*(float64(len(all))-r.viewers), float64(free)) * all.rate(bottom) / float64(len(all))
+		} else {
+			b.rate *= max(r.wanted[0]/max(slices.Max(r.wanted[:]), 1), lowestEbb)
 		}
-	} else {
-		spare = all.raise(spare)
+	}
+	settled, recent := all.split(now.Add(-settledAfter))
+	spare := b.rate - b.reserved - draft{all, r.of}.granted()
+	if b.strained || b.reserved > 0 {
+		spare = draft{recent, r.of}.lower(spare)
+	}
+	if !b.strained {
+		spare = draft{all, r.of}.raise(spare)
+	}
+	if spare += b.reserved; b.strained && (!surging || stats.Lag > direLag) {
+		spare = draft{settled, r.of}.lower(spare)
 	}
 	if !b.strained || spare >= 0 || surging {
 		r.hopeful = now
 	}
 	v := verdict{
-		lowered: all.publish(), room: r.room(now, b, all), limit: b.limit,
-		behind:   stats.Lag > aimedLag || stats.Overflowing,
+		room:     r.room(now, b, all),
 		easing:   b.rate-spare < (1-leastShed)*(r.sent+r.haste),
 		hopeless: now.Sub(r.hopeful) > hopelessAfter,
 	}
+	if r.of == bitrate && b.strained && spare >= 0 {
+		v.easing = true // the layers fit, so what waits is a backlog that is draining
+	}
 	// One look at a short wait is not enough: a keyframe holds up every edge of a fleet at the same moment.
-	held := stats.Held > heldLimit && b.limit == errBitrate
+	held := r.of == bitrate && stats.Held > heldLimit
 	if held && (r.held || stats.Held >= 2*heldLimit) {
 		v.room = 0 // whatever will fit later, a newcomer's catching up does not fit now
 	}
@@ -138,14 +167,14 @@ func (r *ration) room(now mono.Time, b budget, all claims) float64 {
 	settled, recent := all.split(now.Add(-settledAfter))
 	spare := r.carried - b.cost(settled, 0) - b.margin*b.cost(recent, bottom)
 	each := b.margin * b.cost(all, bottom) / viewers
-	if now.Sub(r.shut) < waryFor {
+	if r.of == processor && now.Sub(r.shut) < waryFor {
 		spare, each = b.rate-all.rate(0), b.cost(all, 0)/viewers
 	}
 	if spare <= each {
 		r.shut = now
 		return 0
 	}
-	return spare / each
+	return spare / max(each, 1)
 }
 
 func (r *ration) measure(all claims, stats transport.Stats) {
@@ -161,30 +190,40 @@ func (r *ration) measure(all claims, stats transport.Stats) {
 	wire := float64(stats.Charged-r.bytes) * 8 / governEvery.Seconds()
 	r.wire += (wire - r.wire) / 16
 	r.managed += (wire/leastOverhead - r.managed) / 4
-	r.payload += (sent + haste - r.payload) / 16
-	r.bytes, r.bitrate = stats.Charged, float64(stats.Limit)
+	if r.of == bitrate {
+		r.payload += (all.collect()*8/governEvery.Seconds() - r.payload) / 16
+		copy(r.wanted[1:], r.wanted[:])
+		r.wanted[0] = all.rate(0) / float64(max(len(all), 1))
+	}
+	r.bytes = stats.Charged
 }
 
-// budget returns the tighter of the two limits, for so many viewers.
-func (r *ration) budget(viewers int, strain transport.Strain) budget {
-	b := budget{rate: math.Inf(1), perSeat: seatCost, margin: startCost, strained: strain.Lag > strainedLag, limit: errProcessor}
-	b.ample = strain.Lag < easyLag && strain.Busy < easyBusy
-	// A shard that is late and yet idle is waiting for its link.
-	if strain.Busy > idleBusy || !b.ample && r.bitrate == 0 {
-		// The time between visits grows about as the fourth power of the load (journal/shedding.md).
-		growth := math.Pow(float64(longestTick+aimedLag)/float64(longestTick+strain.Lag), 0.25)
-		if !b.strained {
-			growth = max(growth, fullBusy/strain.Busy)
-		}
-		sent := r.sent
-		if strain.Lag > direLag { // it cannot grow much further, and so no longer shows how much is too much
-			sent = min(sent, r.managed)
-		}
-		b.rate = (sent+seatCost*r.viewers)*growth - seatCost*float64(viewers)
+// processorBudget returns what a shard has time for, with so many viewers.
+func (r *ration) processorBudget(viewers int, stats transport.Stats) budget {
+	ample := stats.Lag < easyLag && stats.Busy < easyBusy
+	// A shard that is late and yet idle is waiting for the link.
+	if stats.Busy <= idleBusy && (ample || stats.Limit > 0) {
+		return boundless
 	}
-	overhead := min(max(r.wire/max(r.payload, 1), leastOverhead), mostOverhead)
-	if most := aimedShare * r.bitrate / overhead; r.bitrate > 0 && most < b.rate {
-		return budget{rate: most, margin: 1, strained: b.strained || r.sent*overhead > strainedShare*r.bitrate, limit: errBitrate}
+	b := budget{perSeat: seatCost, margin: startCost, strained: stats.Lag > strainedLag, ample: ample}
+	// The time between visits grows about as the fourth power of the load (journal/shedding.md).
+	growth := math.Pow(float64(longestTick+aimedLag)/float64(longestTick+stats.Lag), 0.25)
+	if !b.strained {
+		growth = max(growth, fullBusy/stats.Busy)
 	}
+	sent := r.sent
+	if stats.Lag > direLag { // it cannot grow much further, and so no longer shows how much is too much
+		sent = min(sent, r.managed)
+	}
+	b.rate = (sent+seatCost*r.viewers)*growth - seatCost*float64(viewers)
 	return b
+}
+
+// linkBudget returns what the port's limit leaves for layers.
+func (r *ration) linkBudget(stats transport.Stats) budget {
+	if stats.Limit == 0 {
+		return boundless
+	}
+	whole := float64(stats.Limit) / min(max(r.wire/max(r.payload, 1), leastOverhead), mostOverhead)
+	return budget{rate: aimedShare * whole, margin: 1, strained: stats.Lag > strainedLag || r.sent > strainedShare*whole}
 }

@@ -25,6 +25,7 @@ var modelRates = [bottom + 1]int64{7e6, 3e6, 1.5e6}
 func newModel(capacity float64, bitrate int) *model {
 	m := &model{now: mono.Time(time.Hour), capacity: capacity, deepest: 1 << 30}
 	m.init(1)
+	m.seats = 1 << 20
 	m.stats.Limit = bitrate
 	return m
 }
@@ -58,6 +59,7 @@ func (m *model) run(d time.Duration, perSecond int) {
 				m.deepest = min(m.deepest, int64(number))
 			}
 			work += float64(v.claim.sent.Load()) + seatCost
+			v.claim.got.Add(v.claim.sent.Load() / int64(8*time.Second/governEvery))
 			m.stats.Charged += uint64(float64(v.claim.sent.Load()) * leastOverhead * governEvery.Seconds() / 8)
 		}
 		load := work / (m.capacity * (float64(modelRates[0]) + seatCost))
@@ -114,7 +116,7 @@ func TestTheBitrateIsKeptAndNamedAsTheLimit(t *testing.T) {
 	const limit = 1e9
 	m := newModel(1000, limit)
 	m.run(60*time.Second, 8)
-	if wire := m.rations[0].wire; wire > strainedShare*limit || wire < 0.7*limit {
+	if wire := m.link.wire; wire > strainedShare*limit || wire < 0.7*limit {
 		t.Errorf("%.0f bit/s are sent", wire)
 	}
 	if refusal := m.refusal(false, m.viewers.len()); refusal == nil || refusal.Limit != signal.Bitrate {
@@ -132,6 +134,7 @@ func TestJoinersWhoCatchUpDoNotCloseTheDoorOfALinkWithRoom(t *testing.T) {
 	}
 	for range 12 {
 		m.now = m.now.Add(governEvery)
+		m.viewers.viewers[0].claim.got.Add(int64(1.5 * viewers * float64(lowest) * governEvery.Seconds() / 8))
 		m.stats.Charged += uint64(1.5 * viewers * float64(lowest) * leastOverhead * governEvery.Seconds() / 8)
 		m.update(m.now, &m.viewers, func(int) transport.Stats { return m.stats })
 	}
@@ -185,4 +188,37 @@ func TestAShardThatSendsAThirdOfWhatItShouldLowersMostViewersAtOnce(t *testing.T
 	if lowered := m.door.Load().lowered; lowered < 450 {
 		t.Errorf("%d of %d are lowered after 1.5 s", lowered, m.viewers.len())
 	}
+}
+
+func TestASurgeOntoALinkFindsItFreeAndFillsIt(t *testing.T) {
+	const limit = 300e6
+	m := newModel(10_000, limit)
+	var most float64
+	for range 32 {
+		m.run(governEvery, 60)
+		sent, _ := m.claimed().sent()
+		most = max(most, sent*leastOverhead)
+	}
+	if fit := int(aimedShare * limit / leastOverhead / float64(modelRates[bottom])); m.viewers.len() < fit*95/100 || most > strainedShare*limit {
+		t.Errorf("%d were seated where %d fit, and up to %.0f bit/s were sent", m.viewers.len(), fit, most)
+	}
+}
+
+func TestALinkIsNotFilledWhileRatesEbbBetweenKeyframes(t *testing.T) {
+	m := newModel(10_000, 300e6)
+	m.run(8*time.Second, 60)
+	seated := m.viewers.len()
+	for _, c := range m.claimed() {
+		for steps, rate := range modelRates {
+			c.rates[steps].Store(rate * 95 / 100)
+		}
+	}
+	if m.run(time.Second, 60); m.viewers.len() > seated {
+		t.Errorf("%d more were seated", m.viewers.len()-seated)
+	}
+}
+
+func (m *model) claimed() (all claims) {
+	m.viewers.each(func(v *viewer) { all = append(all, &v.claim) })
+	return all
 }

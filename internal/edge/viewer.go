@@ -46,6 +46,7 @@ type viewer struct {
 	shard   *shardState // nil until connected
 
 	claim     claim
+	queued    time.Duration // how long this visit has waited for the edge's own link
 	link      *lastmile.Link
 	account   egress.Account
 	repairs   repairBudget
@@ -72,6 +73,7 @@ type stream struct {
 	served  mono.Time // when a frame last left whole; zero until the first has
 	probeAt mono.Time // when to see whether its last packet has arrived
 	lateAt  mono.Time // when the frame in hand can wait for no other
+	turn    turn
 	frames  cache.Cursor
 	opening opening
 	start   falseStart
@@ -151,7 +153,9 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	}
 	if now.Sub(v.planned) >= planEvery || v.waiting() {
 		v.plan(now)
+		conn.Expect(v.claim.load())
 	}
+	v.queued = conn.Queued()
 	if !conn.Backlogged() {
 		v.gather(now)
 		v.send(now, conn)
@@ -159,7 +163,7 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	v.report(now, conn)
 	interval := v.link.Interval(tick)
 	conn.SetUrgency(v.urgency(now, interval < tick))
-	return now.Add(interval)
+	return now.Add(interval - v.queued)
 }
 
 // urgency returns that of the next visit, given whether the pacer has held something back.
@@ -208,6 +212,7 @@ func (v *viewer) send(now mono.Time, conn outlet) {
 		return
 	}
 	v.link.Sent(now, sent.First, sent.Numbered, sent.Bytes)
+	v.claim.got.Add(int64(sent.Video))
 	v.repairs.earn(sent.Fresh, mostRepairs)
 	v.shard.repairDebt.earn(sent.Fresh, 0)
 	if sent.Fresh > 0 { // a client may drop a repair unseen, so that is no sign of life

@@ -38,6 +38,7 @@ type Sent struct {
 	Numbered int        // packets that took one
 	Fresh    int        // packets that were not repairs
 	Bytes    int
+	Video    int // of those, the payload of fresh video
 }
 
 // Bytes returns the size of what has been gathered.
@@ -115,6 +116,9 @@ func (p *packet) send(w Writer, size int, sent *Sent) {
 	}
 	if !p.repair {
 		sent.Fresh++
+		if l.history != nil {
+			sent.Video += len(p.payload)
+		}
 	}
 	if p.rtx {
 		l.rtx++

@@ -34,6 +34,8 @@ type booking struct {
 	index int
 }
 
+func (b booking) due() mono.Time { return (*b.list)[b.index].due }
+
 func (a *agenda) len() int { return len(a[Prompt]) + len(a[Soon]) + len(a[Routine]) }
 
 // next returns the time of the earliest tick.

@@ -8,6 +8,9 @@ const (
 	// keptSlots spans a usual group of pictures, so that its mean includes a keyframe.
 	keptSlots = 40
 
+	// peerRate is a datagram ten times a second, in bit/s.
+	peerRate = 10 * 8 * leastCharge
+
 	// leastPeers is the smallest crowd that is judged. Fewer may well share a link of their own, and each one's pacing will do.
 	leastPeers = 100
 
@@ -51,7 +54,7 @@ type bottleneck struct {
 
 	mu    sync.Mutex // each shard takes it once a slot
 	limit float64    // learnt, in bit/s; zero if there is none
-	peers int
+	load             // of all shards
 
 	slots  [keptSlots]slot
 	newest int64 // the number of the last slot entered
@@ -69,8 +72,17 @@ type bottleneck struct {
 	rises       int     // since the last loss
 }
 
-// enter takes one shard's part of a slot, and how many peers the shard had and has. It returns the shard's share.
-func (b *bottleneck) enter(number int64, part slot, had, has int) share {
+// load is what some peers are expected to take.
+type load struct {
+	peers int
+	rate  int // bit/s
+}
+
+// weight counts every peer for something, since it is sent reports whatever its rate.
+func (l load) weight() float64 { return float64(l.rate + l.peers*peerRate) }
+
+// enter takes one shard's part of a slot, and the load that the shard had and has. It returns the shard's share.
+func (b *bottleneck) enter(number int64, part slot, had, has load) share {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for b.newest = max(b.newest, number-keptSlots); b.newest < number; {
@@ -83,16 +95,17 @@ func (b *bottleneck) enter(number int64, part slot, had, has int) share {
 	if s := &b.slots[number%keptSlots]; number > b.newest-keptSlots {
 		s.add(part)
 	}
-	if b.peers += has - had; !b.steady && float64(b.peers) > outgrown*float64(b.struckPeers) {
+	b.load = load{b.peers + has.peers - had.peers, b.rate + has.rate - had.rate}
+	if !b.steady && float64(b.peers) > outgrown*float64(b.struckPeers) {
 		b.limit = 0
 	}
 	portion := 1 / float64(b.shards) // for an empty shard's first peer; it takes nothing from the others meanwhile
-	if has > 0 {
-		portion = float64(has) / float64(b.peers)
+	if has.peers > 0 {
+		portion = has.weight() / b.weight()
 	}
-	own := share{bitrate: portion * b.bitrate(), capacity: portion * b.stated, dropping: b.dropping()}
+	own := share{bitrate: portion * b.bitrate(), capacity: b.stated, dropping: b.dropping()}
 	if b.sure {
-		own.capacity = own.bitrate
+		own.capacity = b.bitrate()
 	}
 	return own
 }
@@ -100,7 +113,7 @@ func (b *bottleneck) enter(number int64, part slot, had, has int) share {
 // share is a shard's part of the path, in bit/s. Zero is no limit.
 type share struct {
 	bitrate  float64 // at which it sends
-	capacity float64 // what its viewers must fit into; a limit that only flattens bursts says nothing of that
+	capacity float64 // what the whole port's viewers must fit into; a limit that only flattens bursts says nothing of that
 	dropping bool    // the path has lately overflowed
 }
 

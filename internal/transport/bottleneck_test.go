@@ -238,7 +238,7 @@ func TestRepairsDoNotRaiseTheLimitOfAPathThatDrops(t *testing.T) {
 		if number >= keptSlots {
 			part = slot{bytes: 1_200_000, received: 500, lost: 500, voters: 500, struck: 400}
 		}
-		got := path.enter(number, part, path.peers, 1000)
+		got := path.enter(number, part, path.load, load{peers: 1000})
 		if first = cmp.Or(first, got.bitrate); got.bitrate > first || got.bitrate > 0 && !got.dropping {
 			t.Fatalf("the limit went from %.0f to %+v", first, got)
 		}

@@ -39,6 +39,8 @@ type Conn struct {
 	voter   voter
 	booking booking
 	urgency Urgency // of the tick being booked
+	queued  time.Duration
+	rate    int // as expected
 }
 
 func (c *Conn) shard() *shard { return c.session.owner.Load() }
@@ -101,27 +103,37 @@ func (c *Conn) handshakeDone(now mono.Time, keys *Keys, err error) {
 		return
 	}
 	c.keys = keys
-	c.tick(now)
+	c.tick(now, 0)
 	for _, datagram := range c.early {
 		c.receive(now, c.path, datagram)
 	}
 	c.early = nil
 }
 
-func (c *Conn) tick(now mono.Time) {
+func (c *Conn) tick(now mono.Time, queued time.Duration) {
 	expiry := c.heard.Add(consentLimit)
 	if now >= expiry {
 		c.Close()
 		return
 	}
-	c.urgency = Prompt
+	c.urgency, c.queued = Prompt, queued
 	if next := c.handler.Tick(now, c); !c.closed {
-		c.shard().agenda.set(c, max(min(next, expiry), now+1), c.urgency)
+		c.shard().agenda.set(c, max(min(next, expiry), now.Add(1-queued)), c.urgency)
 	}
 }
 
 // SetUrgency sets, from within Tick, the urgency of the next one. Otherwise it is Prompt.
 func (c *Conn) SetUrgency(u Urgency) { c.urgency = u }
+
+// Queued returns, from within Tick, how long that has waited for the machine's path. A handler that sends only what it had
+// when the tick fell due, and books the next from then, makes the shard a queue in which the oldest media leaves first.
+func (c *Conn) Queued() time.Duration { return c.queued }
+
+// Expect states the bit/s that the peer will be sent. Shards divide a limited path by their peers' rates.
+func (c *Conn) Expect(rate int) {
+	c.shard().throttle.rate += rate - c.rate
+	c.rate = rate
+}
 
 // Heard returns when the peer last sent something authentic.
 func (c *Conn) Heard() mono.Time { return c.heard }
@@ -180,6 +192,7 @@ func (c *Conn) Close() {
 	c.closed = true
 	c.session.endpoint.sessions.remove(c.session)
 	c.shard().agenda.remove(c)
+	c.Expect(0)
 	c.guest.leave()
 	if c.dtls != nil { // otherwise no check has passed, and there is no route
 		c.hangUp()

@@ -120,7 +120,8 @@ func (s *shard) tick(passBegan mono.Time) mono.Time {
 			break
 		}
 		s.meter.late(now.Sub(due))
-		s.agenda.pick(now).tick(now)
+		c := s.agenda.pick(now)
+		c.tick(now, s.throttle.queued(now, c.booking.due()))
 		now = mono.Now()
 	}
 	return now

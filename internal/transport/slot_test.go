@@ -37,7 +37,7 @@ func TestAFewViewersSetNoLimit(t *testing.T) {
 		for i := range voters {
 			part.add(voters[i].cast(number, 5, 5))
 		}
-		if got := path.enter(number, part, path.peers, len(voters)); got.bitrate != 0 {
+		if got := path.enter(number, part, path.load, load{peers: len(voters)}); got.bitrate != 0 {
 			t.Fatalf("the shard was held to %.0f bit/s", got.bitrate)
 		}
 	}

@@ -12,6 +12,8 @@ const (
 	throttleBurst = 4 * time.Millisecond
 	// backlogBurst holds while ticks are overdue. In a rush a shard waits that long for a thread, and would lose a third of its path.
 	backlogBurst = 12 * time.Millisecond
+	// A shard that has not had to wait for its path within bindingFor is late for want of a processor.
+	bindingFor = 25 * time.Millisecond
 	// wireOverhead is what UDP and IPv6 add to a datagram.
 	wireOverhead = 48
 	// leastCharge is for the many paths that limit packets as well as bits. Without it, the
@@ -28,10 +30,12 @@ type throttle struct {
 	freeAt mono.Time // when the path will have taken all that was charged
 	bytes  int64     // charged so far
 	behind bool      // the last pass left ticks overdue
+	shutAt mono.Time // when a tick last had to wait for the path
+	rate   int       // the bit/s that its peers are expected to take
 
 	slots   [slotsToWait]slot // those whose feedback may still come
 	current int64             // the number of the slot being sent
-	peers   int               // as last told to the path
+	told    load              // to the path
 
 	// A Pace, for other goroutines.
 	limit, charged, held atomic.Int64
@@ -40,7 +44,7 @@ type throttle struct {
 
 // Pace says how sending is being held back.
 type Pace struct {
-	Limit       int           // in bit/s, stated or learnt from loss, or zero; a shard leaves out one that only flattens bursts
+	Limit       int           // the whole port's, in bit/s: stated or learnt from loss, or zero; a shard leaves out one that only flattens bursts
 	Charged     uint64        // the bytes that have counted against it
 	Held        time.Duration // how long the next tick has waited for it, right now
 	Overflowing bool          // the path has lately dropped many peers' packets at once
@@ -68,7 +72,19 @@ func (t *throttle) open(now mono.Time) bool {
 		burst = backlogBurst
 	}
 	t.freeAt = max(t.freeAt, now.Add(-burst))
+	if t.freeAt > now {
+		t.shutAt = now
+	}
 	return t.freeAt <= now
+}
+
+// queued returns how long a tick has waited for the path. It is zero while the path drops packets:
+// the limit is then too high to mean anything, and sending in order would only make every peer late.
+func (t *throttle) queued(now, due mono.Time) time.Duration {
+	if t.bitrate == 0 || t.dropping || now.Sub(t.shutAt) > bindingFor {
+		return 0
+	}
+	return now.Sub(due)
 }
 
 // report takes a peer's word on some packets that left together.
@@ -81,11 +97,11 @@ func (t *throttle) report(v *voter, sentAt mono.Time, received, lost int) {
 
 // advance passes on the slots whose wait is over, and takes up the share that is due to so many peers.
 func (t *throttle) advance(now mono.Time, peers int) {
-	number := slotAt(now)
+	number, has := slotAt(now), load{peers, t.rate}
 	for next := max(t.current, number-slotsToWait) + 1; next <= number; next++ {
 		ripe := &t.slots[next%slotsToWait]
-		t.share = t.path.enter(next-slotsToWait, *ripe, t.peers, peers)
-		*ripe, t.peers = slot{}, peers
+		t.share = t.path.enter(next-slotsToWait, *ripe, t.told, has)
+		*ripe, t.told = slot{}, has
 	}
 	t.current = number
 }

@@ -35,3 +35,32 @@ func TestAShardThatWaitsForAThreadKeepsItsShareOfThePath(t *testing.T) {
 		t.Errorf("%d datagrams left, want about %d", sent, want)
 	}
 }
+
+func TestOnlyABurstThatWaitsForThePathIsSentInOrder(t *testing.T) {
+	now := mono.Start.Add(time.Hour)
+	for name, c := range map[string]struct {
+		share
+		shutAgo, late, want time.Duration
+	}{
+		"a burst":             {share{bitrate: 1e6}, nap, 150 * time.Millisecond, 150 * time.Millisecond},
+		"short of processor":  {share{bitrate: 1e6}, 2 * bindingFor, 150 * time.Millisecond, 0},
+		"the path is lossy":   {share{bitrate: 1e6, dropping: true}, nap, 150 * time.Millisecond, 0},
+		"the path is unbound": {share{}, nap, 150 * time.Millisecond, 0},
+	} {
+		th, then := throttle{share: c.share}, now.Add(-c.shutAgo)
+		th.open(then)
+		th.charge(1200)
+		th.open(then)
+		if got := th.queued(now, now.Add(-c.late)); got != c.want {
+			t.Errorf("%s: a tick counts as queued for %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestShardsDivideThePathByWhatTheirPeersTake(t *testing.T) {
+	path, thick, thin := bottleneck{stated: 100e6, shards: 2}, load{10, 60e6}, load{10, 20e6}
+	path.enter(0, slot{}, load{}, thick)
+	if got := path.enter(0, slot{}, load{}, thin); got.bitrate < 25e6 || got.bitrate > 26e6 || got.capacity != path.stated {
+		t.Errorf("a shard with half of the peers and a quarter of the load has %+v", got)
+	}
+}

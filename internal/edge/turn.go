@@ -1,0 +1,41 @@
+package edge
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+)
+
+const (
+	// A link for which visits wait longer than spareWithin has nothing to spare for catching up.
+	spareWithin = 20 * time.Millisecond
+	// turnSlack is how much of real time a stream that is held to it may make up for: a visit that came late.
+	turnSlack = 2 * longestTick
+)
+
+// turn holds a stream to real time.
+type turn struct {
+	at       mono.Time      // when the next frame may go
+	position media.Position // of the last
+}
+
+func (t *turn) take(now mono.Time, f *media.Frame) {
+	step := min(max(f.Position-t.position, 0), media.Ticks(turnSlack))
+	t.at, t.position = min(max(t.at, now.Add(-turnSlack)), now).Add(step.Duration()), f.Position
+}
+
+// hasTurn reports whether the stream's next frame may go in a visit that has waited so long for the edge's own link.
+//
+// A keyframe is due to every viewer at once, and a nearly full link takes a tenth of a group to carry it. Newer frames
+// must not pass the last viewer's copy, nor must anyone's catching up, or it comes too late for a player's buffer.
+func (s *stream) hasTurn(now mono.Time, queued time.Duration) bool {
+	switch {
+	case queued == 0 || !s.video.Idle():
+		return true
+	case s.frames.Haste() > 0:
+		return queued <= spareWithin || now >= s.turn.at
+	}
+	waited := s.frames.Waited(now)
+	return waited == 0 || waited >= queued
+}

@@ -1,0 +1,72 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/dial"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/offer"
+	"spillway.example/spillway/internal/testkit"
+)
+
+// queue is one viewer of a stream of one packet a frame, whose visits wait for the edge's link.
+type queue struct {
+	*viewer
+	now    mono.Time
+	played int
+}
+
+const queueFrame = 20 * time.Millisecond
+
+func newQueue() *queue {
+	offered := testkit.Must(offer.ParseViewer(dial.NewLocal(identity).Offer([]dial.Line{h264Line})))
+	q := &queue{viewer: newViewer(new(Edge), request("", "game"), offered), now: mono.Start.Add(time.Second)}
+	q.shard, q.link = new(shardState), fastLink()
+	q.edge.governor.init(1)
+	q.edge.Begin(game)
+	return q
+}
+
+func (q *queue) play(frames int) {
+	for range frames {
+		q.now = q.now.Add(queueFrame)
+		q.edge.Frame(q.now, game, &media.Frame{Codec: media.H264, Key: q.played == 0, Position: media.Ticks(q.now.Sub(mono.Start)), Payloads: [][]byte{{1}}})
+		q.played++
+	}
+}
+
+// visit returns how many frames leave.
+func (q *queue) visit(queued time.Duration) int {
+	q.queued = queued
+	q.gather(q.now)
+	return q.shard.batch.Send(new(nowhere), &q.account).Fresh
+}
+
+func TestAVisitThatWaitedForTheLinkSendsOnlyWhatWasDueThen(t *testing.T) {
+	q := newQueue()
+	q.play(1)
+	q.visit(0)
+	q.play(9)
+	for _, step := range []struct{ queued, want int }{{7, 2}, {7, 0}, {3, 4}, {0, 3}} {
+		if got := q.visit(time.Duration(step.queued) * queueFrame); got != step.want {
+			t.Errorf("a visit that waited for %d frames' time sent %d, want %d", step.queued, got, step.want)
+		}
+	}
+}
+
+func TestAJoinerCatchesUpOnlyWhileTheLinkHasTimeToSpare(t *testing.T) {
+	for queued, want := range map[time.Duration]int{spareWithin: 150, 2 * spareWithin: 50} {
+		q, got := newQueue(), 0
+		q.play(140)
+		q.visit(queued)
+		for range 50 {
+			q.play(1)
+			got += q.visit(queued)
+		}
+		if got < want-3 || got > want+3 {
+			t.Errorf("with visits waiting %v, %d frames left in the time of 50, want about %d", queued, got, want)
+		}
+	}
+}
