@@ -32,11 +32,12 @@ func (s Layers) Has(layer media.Track) bool { return s&Only(layer) != 0 }
 
 // Gate serves one publication. Its zero value is ready to use.
 type Gate struct {
-	opens   mono.Time // zero until the first media
-	heard   mono.Time // the latest packet of any track
-	video   mono.Time // the latest of any layer
-	layers  [media.MaxLayers]rhythm
-	answers Answers
+	opens    mono.Time // zero until the first media
+	heard    mono.Time // the latest packet of any track
+	video    mono.Time // the latest of any layer
+	layers   [media.MaxLayers]rhythm
+	answers  Answers
+	answered mono.Time // the end of the last answered request's window; zero if one has been ignored since
 }
 
 // Media notes a packet of a track. The first starts a quiet window, since
@@ -52,15 +53,20 @@ func (g *Gate) Media(now mono.Time, track media.Track) {
 	g.video = now
 	g.layers[track].hear(now)
 	if g.layers[track].ignored() {
-		g.answers = Ignores
+		g.answers, g.answered = Ignores, 0
 	}
 }
 
-// Keyframe notes a whole keyframe.
+// Keyframe notes a whole keyframe. A sender that has ignored a request must
+// answer two in a row, since a periodic keyframe may follow one by chance.
 func (g *Gate) Keyframe(now mono.Time, layer media.Track) {
-	if g.layers[layer].keyframe(now) {
+	if !g.layers[layer].keyframe(now) {
+		return
+	}
+	if g.answers != Ignores || g.answered != 0 && g.answered != g.opens {
 		g.answers = Obeys
 	}
+	g.answered = g.opens
 }
 
 // Hush starts a quiet window, as after a pause in which anything may have happened.
@@ -97,14 +103,14 @@ func (g *Gate) Sent(now mono.Time, layers Layers) {
 // Answers is what a sender does when asked.
 type Answers uint8
 
-// What the latest request showed.
+// What the latest requests showed.
 const (
 	Untested Answers = iota
 	Obeys
 	Ignores
 )
 
-// Answers returns what the sender did with the latest request.
+// Answers returns what the sender did with the latest requests.
 func (g *Gate) Answers() Answers { return g.answers }
 
 // Interval returns the time between a layer's last two keyframes, or the time

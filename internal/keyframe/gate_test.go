@@ -152,6 +152,17 @@ func TestDeafSenderIsFoundOut(t *testing.T) {
 	}
 }
 
+func TestOneKeyframeByChanceDoesNotClearADeafSender(t *testing.T) {
+	e := newEncoder(2*Window+300*time.Millisecond, false)
+	if e.run(2*Window+400*time.Millisecond, all); e.Answers() != Ignores {
+		t.Errorf("after a keyframe that followed the second request by chance, Answers = %v", e.Answers())
+	}
+	e.obeys = true
+	if e.run(2*Window, all); e.Answers() != Obeys {
+		t.Errorf("after two answers, Answers = %v", e.Answers())
+	}
+}
+
 func TestAPauseIsNeitherAnIgnoredRequestNorALongInterval(t *testing.T) {
 	for _, pause := range []time.Duration{1100 * time.Millisecond, 5 * time.Second} {
 		e := newEncoder(2*time.Second, true)
