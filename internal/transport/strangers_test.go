@@ -62,8 +62,7 @@ func TestMediaGoesToAnotherHostOnlyWithItsConsent(t *testing.T) {
 	testkit.Must(host.Write(stun.MustBuild(challenge(), stun.BindingSuccess).Raw))
 	testkit.Eventually(t, patience, "the path has moved", func() bool { return c.session.Destination().Addr() == other.Addr() })
 	c.session.Close()
-	for transport.Classify(read()) != transport.KindDTLS { // the goodbye, perhaps behind the answer to a check
-	}
+	testkit.Eventually(t, patience, "the goodbye comes there", func() bool { return transport.Classify(read()) == transport.KindDTLS })
 }
 
 func TestIdleTCPConnectionsKeepNobodyOut(t *testing.T) {
