@@ -261,6 +261,9 @@ func (r *rig) Send(f *media.Frame) {
 	if _, err := codec.FormatOf(media.H264).Unpack(nil, f.Payloads); err != nil || f.Key != f.Preamble || len(f.Payloads[0]) > media.MaxPayload {
 		r.t.Fatalf("layer %d: a bad frame (%v)", f.Track, err)
 	}
+	if f.Key && int(f.Layers) != len(r.layers) {
+		r.t.Fatalf("a keyframe tells of %d layers, of %d", f.Layers, len(r.layers))
+	}
 	instant := instantOf(f)
 	if !f.Key && (len(earlier) == 0 || instantOf(earlier[len(earlier)-1]) != instant-1) {
 		r.t.Fatalf("layer %d: delta %d is off its chain", f.Track, instant)

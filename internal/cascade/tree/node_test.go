@@ -197,6 +197,24 @@ func TestChunksGoBeforeTheBeatThatCountsThem(t *testing.T) {
 	}
 }
 
+func TestCopiesOfARequestAreAnsweredOnce(t *testing.T) {
+	origin := newBench(Origin)
+	p, _ := origin.Publish(game)
+	start := p.Start(mono.Start, time.Now())
+	now := origin.attend(time.Second, map[LinkID]string{2: "edge"})
+	p.Send(now, &media.Frame{Codec: media.H264, Key: true, Position: start, Payloads: [][]byte{{1}}})
+	request := encode(&wire.Request{Publication: p.feed.id, Ranges: []wire.Range{{From: firstChunk, To: firstChunk + 1}}})
+	for _, at := range []mono.Time{now, now.Add(2 * reorderWait)} { // the soonest that a child asks again
+		origin.sent = nil
+		for range mostCopies {
+			origin.Receive(at, 2, request)
+		}
+		if len(origin.sent) != 1 {
+			t.Errorf("%d answers", len(origin.sent))
+		}
+	}
+}
+
 // besideAnEdge returns an origin that has had two children for a second, and the edge in its own process.
 func besideAnEdge() (origin *bench, now mono.Time, own map[LinkID]string) {
 	origin = newBench(Origin)
