@@ -20,7 +20,7 @@ const (
 	insistInterval = 40 * time.Millisecond
 	insistBurst    = 8
 	// Little else goes up a link, so one burst of loss can take every request for half a second. One for an overdue
-	// hole goes in copies, one more for each copyAfter that the feed has stood still. The parent answers only the first.
+	// hole goes in copies, one more for each copyAfter of its age. The parent answers only the first.
 	copyAfter  = 20 * time.Millisecond
 	mostCopies = 8
 )
@@ -81,7 +81,7 @@ func (n *Node) ask(now mono.Time, f *feed, l *link, limit int) {
 	l.pace.asked += len(holes)
 	copies := 1
 	if since, _ := f.window.Blocked(); insistent && now.Sub(since) > retry {
-		copies = min(1+int(now.Sub(max(since, f.releasedAt))/copyAfter), mostCopies)
+		copies = min(1+int(now.Sub(since)/copyAfter), mostCopies)
 	}
 	request := &wire.Request{Publication: f.id, Ranges: ranges(holes)}
 	for range copies {
