@@ -21,7 +21,7 @@ all of several children at once. The wait began at 2 s, which made a gap of 2.8 
 showed it too. It is now 1.25 s after the silence, just over what an edge needs to dial in from 150 ms away. The rule can misfire: if every relay and edge
 dies at once, a sender that does not reconnect is lost.
 
-`docs/tree.md` lists the cases that remain. They come from reasoning; no random schedule has produced one.
+What epochs leave open is settled at the edge: see [keeping-order.md](keeping-order.md).
 
 ## Testing the simulation
 

@@ -25,8 +25,23 @@ on both links, 8.3 Mbit/s, 20 s in virtual time (`TestHarshLinksLoseNoFrame`; th
 | Insisting | 745 ms | 583 ms | 785 ms |
 
 Insisting is off while a node is being seeded, when every hole is old and it would only make duplicates.
-Seeding has a fixed pace and no congestion control. A 15 Mbit/s link under an 8.3 Mbit/s stream still catches up
-(`TestThinLinkStillCatchesUp`); thinner margins were not tried.
+
+Two tests passed on their usual seeds and failed on others. Little goes up a link, so one burst of loss took every request for hundreds of milliseconds.
+And seeding at a fixed 110 Mbit/s overflowed a 15 Mbit/s link; we noticed when one more byte in each chunk failed a usual seed.
+
+| Runs that fail, of 300 | `Harsh` | `ThinLink` |
+|---|---|---|
+| Before | 26 | 54 |
+| Overdue requests go in copies, and the pace follows the share of answers | 0 | 0 |
+| The same under a parent that answers every copy, as the last release does | 0 | 1 |
+
+Slow start was not built: a node that resumes at another relay needs full speed at once. Longer runs found three more causes.
+
+| Found | Change |
+|---|---|
+| Insisting alone kept a thin link full for five seconds | No insisting for a second after an overflow |
+| Bursty loss passed for overflow in 2 runs of 3,600 | It takes 100 answers to judge, not 48 |
+| The copies fell back to one whenever an earlier hole was filled, in 1 run of those | They follow the hole's own age |
 
 ## Freshness by echo
 

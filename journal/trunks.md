@@ -40,7 +40,7 @@ A branch that happens to be senior to every trunk of the other zones has no such
 12,000 random schedules with 8 to 12 relays, differing views and a third of the relays killed at once broke nothing. Of 30,000 with up to
 three relays one failed, seed 20339, as it does in the last release: every node that remembered a stream had restarted, the origin's clock was ten minutes
 slow, and a viewer's timestamp did not rise. `TestHarshLinksLoseNoFrame` exceeds its bound on lag in 13 of 90 runs, with the same figures before
-and after, and loses no frame. Neither is fixed.
+and after, and loses no frame. Both were fixed later: see [keeping-order.md](keeping-order.md) and [links-and-repair.md](links-and-repair.md#asking-again).
 
 ## Edges at the origins
 

@@ -1,0 +1,51 @@
+# When positions do not show the order
+
+**Problem.** Three known cases gave a viewer a wrong picture or timestamp. Each was reproduced first.
+
+| Case | How it showed |
+|---|---|
+| Layers leave 300 ms apart, and the sender is back at once | `faults/sender-back-at-once`: 7,421 violations of P2 among 400 viewers |
+| A cold edge takes a dead publication | `TestMoverIsNotShownADeadPublication`: older pictures, on the first seed |
+| No node remembers the stream, and the clock is slow | Seed 20339 of `TestRandomFaults`; `TestRandomLossOfMemory` then found it ten times in its first 127 seeds |
+
+## A sender that is back at once
+
+There were [two rules](second-faults.md#faults-in-pairs): a viewer kept its layer, and a mover passed over an opening within 400 ms of its cursor.
+But a slow layer that comes first puts the whole timeline late by its delay, so no small distance is safe.
+
+| Option | Verdict |
+|---|---|
+| A greater distance | Not built. Every mover near an origin's death would lose a group, which P4 cannot spare |
+| The origin holds all layers until it can compare them | Not built. That is up to 1.5 s for every viewer, and protects nobody whose origin is of the last release |
+| **Start no earlier than the opening of the layer watched, or of every layer** | Chosen. It compares positions within one publication only, and both old rules follow from it |
+
+It needs to know when every layer has come, since the origin may be holding the fastest for want of reports. Keyframes now carry the count, behind
+the payload, where older nodes see padding. With level layers a mover now takes the opening that it used to pass over, so a drain at that moment costs no group.
+
+A browser starts its top layer late, and cannot repeat a picture. So that its viewers do not wait for that layer, one that stays on its edge
+doubts only as far as the last publication's layers were apart.
+
+**Wrong at first.** The rule applied at every opening. A viewer that had lost its first packet then waited for layers that did not exist:
+`TestNoStartIsLostToBurstsOfLoss` lost 10 starts of 4,000. It now applies once for each publication.
+
+## A dead publication
+
+A mover already waited for a stream that had shown life in the last 500 ms, but a cold edge's seeding counted as life. Frames are now dated at their
+origin, from the ages that beats already had. Any fixed allowance would be too short for a long path or too long for a drain, so the frame must
+be later than the mover's arrival. A sender has one session at a time, so a publication that is live then is the latest.
+
+## A lost timeline
+
+| Option | Verdict |
+|---|---|
+| Pass `after=` up, so that the origin starts above it | Not built. Any viewer could have a sender's session closed |
+| Let the client wait, as it did | Up to 60 s without a picture; beyond that the timestamps fell |
+| Shift the viewer's stamps by just enough | Not built. The next edge could not undo the shift, and a drain would repeat frames |
+| **Shift by a multiple of 2²⁶** | Chosen. Any edge recovers it from `after=`, and hand-overs stay exact |
+
+A timeline under 5 s behind still costs the wait. We left that limit wide: a mover wrongly taken for one from a lost timeline could see a repeat.
+
+## Not changed
+
+An origin that cannot know that it is cut off keeps its sender. It could send the sender away whenever it has no child, but
+the restart of a small fleet's only edge looks the same, and many encoders do not publish again. Viewers lose time there, and no order.
