@@ -62,9 +62,9 @@ type Cursor struct {
 }
 
 // NewCursor returns a cursor at the cached group, or at the first keyframe after a timestamp.
-func NewCursor(store *Store, id media.StreamID, after *uint32) Cursor {
+func NewCursor(now mono.Time, store *Store, id media.StreamID, after *uint32) Cursor {
 	return Cursor{
-		follower: follower{store: store, id: id}, resumption: resumption{after: after, resumed: beginning}, restamp: true,
+		follower: follower{store: store, id: id}, resumption: resumption{after: after, came: now, resumed: beginning}, restamp: true,
 		position: beginning, stamp: beginning, anchor: beginning, handOver: forever, stop: forever,
 	}
 }
@@ -116,7 +116,7 @@ func (c *Cursor) Rewind() bool {
 
 // Next takes the frame that is due, if any, and returns it with the position to stamp it with.
 func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
-	if now < c.due || !c.placed(now) || c.Publication() == nil {
+	if now < c.due || !c.placed() || c.Publication() == nil {
 		return nil, 0
 	}
 	track, f := c.choose(now)

@@ -101,7 +101,7 @@ type watcher struct {
 }
 
 func (s *show) join(after *uint32) *watcher {
-	return &watcher{Cursor: new(NewCursor(&s.Store, game, after)), show: s}
+	return &watcher{Cursor: new(NewCursor(s.now, &s.Store, game, after)), show: s}
 }
 
 func (w *watcher) aim(rank int) { w.Aim(w.Publication().Layers()[rank]) }

@@ -1,8 +1,6 @@
 package cache
 
 import (
-	"cmp"
-
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
 )
@@ -18,18 +16,17 @@ const (
 // resumption is how a viewer's timestamps carry on from its last session.
 type resumption struct {
 	after   *uint32        // a mover's last timestamp, until it is placed
-	came    mono.Time      // when the mover was first looked after
+	came    mono.Time      // when the mover asked
 	resumed media.Position // where it was placed
 	shift   media.Position // added to all that the viewer is told
 }
 
 // placed puts a mover on the timeline if it can, and reports whether that is done. It takes a frame that the origin has
 // had since the mover came. A publication without one may be dead, and older than what the viewer has seen, whatever its positions.
-func (c *Cursor) placed(now mono.Time) bool {
+func (c *Cursor) placed() bool {
 	if c.after == nil {
 		return true
 	}
-	c.came = cmp.Or(c.came, now)
 	p := c.Publication()
 	if p == nil || mono.Time(p.liveAt.Load()) < c.came {
 		return false

@@ -94,7 +94,7 @@ func newViewer(e *Edge, request signal.WatchRequest, offered *offer.Viewer) *vie
 	for i, wish := range request.Streams {
 		id := media.StreamID{Broadcast: request.Broadcast, Stream: wish.Stream}
 		s := &v.streams[i]
-		*s = stream{id: id, wanted: wish.Layer, rank: -1, frames: cache.NewCursor(&e.Store, id, wish.After), video: egress.NewVideoLine(offered.Video[i])}
+		*s = stream{id: id, wanted: wish.Layer, rank: -1, frames: cache.NewCursor(v.asked, &e.Store, id, wish.After), video: egress.NewVideoLine(offered.Video[i])}
 		s.start.possible = offered.Firefox
 		if i < len(offered.Audio) {
 			s.sound = &sound{cache.NewAudioCursor(&s.frames), egress.NewAudioLine(offered.Audio[i])}

@@ -117,7 +117,7 @@ func (v *viewer) join(edge *host) {
 		after = new(uint32(v.at))
 	}
 	v.edge, v.sink, v.heardAt = edge, edge.sink, v.world.now
-	v.cursor = cache.NewCursor(&v.sink.Store, v.stream, after)
+	v.cursor = cache.NewCursor(v.world.now, &v.sink.Store, v.stream, after)
 }
 
 func (v *viewer) watch() {
