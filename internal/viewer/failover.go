@@ -141,6 +141,7 @@ func (v *Viewer) resumeAfter(now mono.Time) []cursor {
 		switch shown := &after[t.stream]; {
 		case !t.handOver.set:
 			shown.timestamp += uint32(media.GuessedLead)
+			t.guess = cmp.Or(t.guess, cursor{shown.timestamp, shown.set})
 		case !shown.covers(t.handOver.timestamp):
 			*shown = t.handOver
 		}
@@ -156,6 +157,9 @@ func (v *Viewer) deliver(now mono.Time, t *track, frame *assemble.Frame) bool {
 	}
 	if s == v.current && v.heir != nil && v.heir.tracks[t.line].shown {
 		return false
+	}
+	if t.guess.set && !t.guess.covers(frame.Timestamp) && (!t.handOver.set || !t.guess.covers(t.handOver.timestamp)) {
+		return false // the guess fell short, so the next edge may start at a keyframe that this one plays past
 	}
 	if s.edge != "" { // only Spillway's timestamps mean the same in every session
 		if v.cursors[t.line].covers(frame.Timestamp) {

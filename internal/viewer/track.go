@@ -46,6 +46,7 @@ type track struct {
 	answered     bool
 	formats      []format
 	handOver     cursor // where a draining edge will stop the line
+	guess        cursor // what the next edge was first told instead, for want of that
 }
 
 type format struct {

@@ -292,6 +292,25 @@ func TestALineWhoseDrainCursorIsLateResumesAhead(t *testing.T) {
 	})
 }
 
+// The edge counts from the last frame that it sent, which on a slow link is well past the last one shown.
+// The next edge may then start at a keyframe between the two cursors, and stamp it as live.
+func TestNothingIsShownPastAGuessThatFallsShortOfTheDrainCursor(t *testing.T) {
+	for _, short := range []bool{true, false} {
+		inWorld(t, func(w *world) {
+			w.run(200 * time.Millisecond)
+			w.door = func(string) (*dial.Grant, error) { return nil, errNoConnection }
+			guess := int(w.viewer.resumeAfter(w.now)[0].timestamp) / frameTicks
+			if w.edges[0].drainAfter = guess; short {
+				w.edges[0].drainAfter += 2
+			}
+			w.run(time.Second)
+			if shown := int(w.viewer.cursors[0].timestamp) / frameTicks; shown < guess || (shown == guess) != short {
+				w.t.Errorf("having guessed %d for %d, it showed frame %d", guess, w.edges[0].drainAfter, shown)
+			}
+		})
+	}
+}
+
 func TestNothingIsShownPastTheCursorThatASilentEdgeWasLeftWith(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.run(group*frameTime - frameTime - frameTime/2)
