@@ -34,7 +34,8 @@ A mover already waited for a stream that had shown life in the last 500 ms, but 
 origin, from the ages that beats already had. Any fixed allowance would be too short for a long path or too long for a drain, so the frame must
 be later than the mover's arrival. A sender has one session at a time, so a publication that is live then is the latest.
 
-We first counted from the end of the mover's handshake. A drain's gap p99 was then 250, 282 and 435 ms against 250, 250 and 155 ms, so it counts from the offer.
+We first counted from the end of the mover's handshake. A drain's gap p99 was then 250, 282 and 435 ms against 250, 250 and 155 ms, and `edge-twice`'s was 40 to 80 ms longer.
+Counted from the offer, the drain's is 250, 227 and 174 ms against 186, 169 and 216 ms, and `edge-twice` is no longer slower. All with 200 viewers.
 
 ## A lost timeline
 
