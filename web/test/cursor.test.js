@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { changeover, guessHandover, isBefore, later } from '../assets/player/cursor.js';
+import { changeover, guessHandover, isBefore, later, outrunsGuess } from '../assets/player/cursor.js';
 
 const LAST = 2 ** 32 - 1;
 
@@ -13,6 +13,16 @@ test('timestamps compare across the wrap', () => {
 
 test('a guessed hand-over lies ahead, also across the wrap', () => {
   assert.equal(guessHandover(LAST), 62_999);
+});
+
+test('a drained line stops before a guess, unless its own cursor is no later', () => {
+  const guess = 63_000;
+  assert.ok(!outrunsGuess({ cursor: 90_000, handover: 45_000 }));
+  assert.ok(!outrunsGuess({ cursor: 50_000, guess }));
+  assert.ok(outrunsGuess({ cursor: 60_000, guess }));
+  assert.ok(outrunsGuess({ cursor: 60_000, guess, handover: guess + 1 }));
+  assert.ok(!outrunsGuess({ cursor: 90_000, guess, handover: guess }));
+  assert.ok(outrunsGuess({ cursor: LAST, guess: 5 }));
 });
 
 /** @type {[string, Parameters<typeof changeover>, string][]} */

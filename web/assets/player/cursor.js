@@ -5,6 +5,8 @@ export const CURSOR_LIFE_MS = 30_000;
 const TICKS_PER_MS = 90;
 /** A draining edge's lead, and the stall that has held up its cursor on one line. */
 const GUESSED_LEAD_MS = 700;
+/** How far a picture may play on between two looks at it. */
+const OVERSHOOT_MS = 100;
 
 /**
  * Whether one timestamp is before another. One that is far before lies on another timeline, as after
@@ -34,6 +36,16 @@ export function later(first, second) {
  */
 export function guessHandover(cursor) {
   return (cursor + GUESSED_LEAD_MS * TICKS_PER_MS) >>> 0;
+}
+
+/**
+ * Whether a drained line must stop at the guess that stood in for its cursor. If the guess fell short,
+ * the next edge may start at a keyframe that this one plays past, and stamp it as live.
+ * @param {{cursor?: number, guess?: number, handover?: number}} line
+ */
+export function outrunsGuess({ cursor, guess, handover }) {
+  if (cursor === undefined || guess === undefined) return false;
+  return isBefore(guess, cursor + OVERSHOOT_MS * TICKS_PER_MS) && (handover === undefined || isBefore(guess, handover));
 }
 
 /**

@@ -10,6 +10,8 @@ export class Line {
   movedAt = -Infinity;
   /** Where a draining edge wants the next session to start. @type {number | undefined} */
   handover;
+  /** What the next session was first told instead, for want of that. @type {number | undefined} */
+  guess;
   /** The sound has an element of its own because a drain hands it over before the picture. */
   speaker = html('audio');
   /** Whether the edge said that the stream had no sender. */

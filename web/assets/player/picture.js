@@ -1,5 +1,5 @@
 import { html } from '../common/dom.js';
-import { CURSOR_LIFE_MS, changeover, later } from './cursor.js';
+import { CURSOR_LIFE_MS, changeover, later, outrunsGuess } from './cursor.js';
 
 /** @import { Line } from './line.js' */
 
@@ -38,7 +38,8 @@ export class Picture {
   follow(now, newest) {
     this.#advance();
     if (now - this.#movedAt > CURSOR_LIFE_MS) this.cursor = undefined;
-    if (!newest || newest.closed || newest === this.line) return;
+    if (this.line && outrunsGuess(this.line)) this.hold();
+    if (!newest || newest.closed || newest === this.line || outrunsGuess(newest)) return;
     const step = changeover({ cursor: this.cursor, running: this.line !== undefined && this.#moving(now) }, newest);
     if (step !== 'keep') this.hold();
     if (step === 'show') this.#show(newest);

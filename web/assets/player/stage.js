@@ -48,7 +48,9 @@ export class Stage {
     if (cursor === undefined || !this.newest?.lines.some((line) => line.handover !== undefined)) return cursor;
     const line = this.newest.line(name);
     // A draining edge does not start a line that has yet to play.
-    return later(line?.handover ?? (line?.cursor === undefined ? line?.after : guessHandover(cursor)), cursor);
+    if (line?.handover !== undefined || line?.cursor === undefined) return later(line?.handover ?? line?.after, cursor);
+    line.guess ??= guessHandover(cursor);
+    return guessHandover(cursor);
   }
 
   /** @param {Session} session one that has been started */
