@@ -79,8 +79,17 @@ sparse feedback, and the edge then falls silent on purpose. So the Go client ans
 Having the client call out after every short silence was not built: all the viewers of an edge that is briefly overloaded would do it at once. For the same reason the
 heartbeats come out of the repair budget, and stop while the edge is behind or its shard in debt.
 
+## Three regressions, found in review
+
+| What the changes had broken | Before the fix | After | Fix |
+|---|---|---|---|
+| Behind a keyframe that takes the link 0.8 s, every delta was "late", though the link carried the stream. Frames of 7,200 in the rig | 120 | 7,198 | They may be as late as their keyframe while the backlog shrinks |
+| A viewer that skipped as the picture came to rest counted its wait in positions, which had stopped | No wish in 60 s | A wish after 2.1 s | It counts time |
+| A packet that was only overtaken passed for a quick repair. Requests for a real loss, with 30% such holes and a round trip of 100 ms | 3.3 | 1.7 | Only an RTX packet lowers the estimate at once |
+
 ## What remains
 
+- A keyframe that alone takes the link over a second is that late, and so are the frames just behind it. Skipping those left a picture every 2 s, as late.
 - A viewer may be sent a high layer's keyframe just before its link's collapse is known. If the next is a whole window away, its picture stands for up to 3.3 s.
 - Two runs of twelve had a frame or two of a moving picture 1.05 to 1.15 s late after such a collapse, until the last cause in the table was fixed. The margin there is small.
 - On 360 kbit/s under three streams that need 560, drains leave gaps of up to 4.8 s, as before: the old session and the new overflow the link together.

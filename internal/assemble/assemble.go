@@ -101,7 +101,7 @@ func (a *Assembler) Push(now mono.Time, header *rtp.Header, payload []byte) {
 		a.window.SkipTo(seq)
 		a.interrupt()
 	}
-	if a.accept(now, seq, header, payload) {
+	if a.accept(now, seq, header, payload, false) {
 		a.reception.received(now, header.Timestamp, a.config.Codec)
 	}
 }
@@ -110,7 +110,7 @@ func (a *Assembler) Push(now mono.Time, header *rtp.Header, payload []byte) {
 func (a *Assembler) PushRTX(now mono.Time, header *rtp.Header, payload []byte) {
 	const originalNumber = 2 // bytes; a shorter payload is only a bandwidth probe
 	if a.window != nil && len(payload) >= originalNumber {
-		a.accept(now, a.window.End().Nearest(binary.BigEndian.Uint16(payload)), header, payload[originalNumber:])
+		a.accept(now, a.window.End().Nearest(binary.BigEndian.Uint16(payload)), header, payload[originalNumber:], true)
 	}
 }
 
@@ -150,7 +150,7 @@ func (a *Assembler) start(now mono.Time, number uint16, payload []byte) {
 }
 
 // accept reports whether the packet was new.
-func (a *Assembler) accept(now mono.Time, seq repair.Seq, header *rtp.Header, payload []byte) bool {
+func (a *Assembler) accept(now mono.Time, seq repair.Seq, header *rtp.Header, payload []byte, rtx bool) bool {
 	if !a.window.Wants(seq) {
 		return false
 	}
@@ -159,7 +159,7 @@ func (a *Assembler) accept(now mono.Time, seq repair.Seq, header *rtp.Header, pa
 	a.first = min(a.first, seq)
 	if seq < a.window.End() {
 		a.stats.Repaired++
-		a.requests.filled(now, seq)
+		a.requests.filled(now, seq, rtx)
 	} else {
 		a.requests.advanced(now, !p.last && len(payload) > 0)
 	}

@@ -286,3 +286,26 @@ func TestRequestsKeepTheirPaceWhenMostAreLost(t *testing.T) {
 		t.Errorf("requests came to be %v apart", slowest)
 	}
 }
+
+func TestPacketsThatWereOnlyOvertakenDoNotMultiplyRequests(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	b, random := newBench(t, 1), rand.New(rand.NewPCG(1, 1))
+	b.send(true)
+	losses, requests := 0, 0
+	for range 1000 {
+		b.asked = nil
+		late := b.next + 1
+		if b.send(true, 1); random.Float64() < 0.3 {
+			p := b.sent[late]
+			b.Push(b.now, &p.Header, p.Payload)
+			continue
+		}
+		b.wait(roundTrip - 10*time.Millisecond)
+		losses, requests = losses+1, requests+len(b.asked)
+		b.answer()
+	}
+	t.Logf("%d requests for %d losses", requests, losses)
+	if requests > 2*losses {
+		t.Error("that is over two each")
+	}
+}

@@ -88,13 +88,16 @@ func (r *requests) asked(now mono.Time, hole, next repair.Seq) {
 	}
 }
 
-func (r *requests) filled(now mono.Time, hole repair.Seq) {
+func (r *requests) filled(now mono.Time, hole repair.Seq, rtx bool) {
 	if r.timedAt == 0 || hole != r.timed {
 		return
 	}
-	// A lost request or repair makes a sample too long by whole retries. Were those averaged in, heavy
-	// loss would space the requests ever further apart. So the estimate rises slowly and falls at once.
 	sample := min(max(now.Sub(r.timedAt), r.roundTrip/2), 2*r.retry())
-	r.roundTrip = min(sample, r.roundTrip+(sample-r.roundTrip)/16)
+	r.roundTrip += (sample - r.roundTrip) / 16
+	// A lost request or repair makes a sample too long by whole retries, so heavy loss would space the requests
+	// ever further apart. A short sample therefore counts at once, unless its packet may only have been overtaken.
+	if rtx {
+		r.roundTrip = min(r.roundTrip, sample)
+	}
 	r.timedAt = 0
 }

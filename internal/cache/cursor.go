@@ -252,7 +252,7 @@ func (c *Cursor) Wish(now mono.Time) *Track {
 		return target // the present layer has stopped, or is too much for the link
 	case target != c.track && key != nil && key.number == 0:
 		return target // nothing yet shows that its keyframes are periodic
-	case c.skipping && (key == nil || newest-key.Position > longestSkip+media.Ticks(burst)):
+	case c.skipping && (key == nil || now.Sub(key.arrived) > longestSkip.Duration()+burst):
 		return target // no sooner, or one thin link would have every viewer sent twice the keyframes
 	case key != nil && newest-key.Position < oldGroup:
 		return nil

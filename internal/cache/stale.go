@@ -16,6 +16,8 @@ const (
 	lastRepair = 850 * time.Millisecond
 	// lastKey is how late a backlog may make a keyframe. It is less, since a leap to a keyframe stops no picture.
 	lastKey = 500 * time.Millisecond
+	// The frames behind a huge keyframe may be keySlack later than it, and must gain a second in every leastGain.
+	keySlack, leastGain = 150 * time.Millisecond, 4
 	// longestSkip keeps a skip, with the lag before it, within the 3 s that a picture may stand still.
 	longestSkip = 2 * media.Second
 	// anchorEvery is the rest of those 3 s. A viewer that loses a keyframe so soon
@@ -45,7 +47,7 @@ func (c *Cursor) SkipStale(now mono.Time, transit func(bytes int) time.Duration)
 	if c.track == nil {
 		return
 	}
-	late := func(f *Frame) bool { return c.canSkip(c.track) && now.Sub(f.arrived)+transit(f.Size()) > lastFrame }
+	late := func(f *Frame) bool { return c.canSkip(c.track) && now.Sub(f.arrived)+transit(f.Size()) > c.latest(f, transit) }
 	if next := c.track.at(c.next); next != nil && next != c.track.newest.Load() && !c.skipping {
 		key := c.track.keyAfter(c.position)
 		c.skipping = late(next) || key != nil && key != next && now.Sub(key.arrived)+transit(c.bytesThrough(key)) > lastKey
@@ -56,6 +58,16 @@ func (c *Cursor) SkipStale(now mono.Time, transit func(bytes int) time.Duration)
 	if _, key := c.nextKey(); key != nil && !c.vital(key.Frame) && late(key) {
 		c.position = key.Position
 	}
+}
+
+// latest returns how late a frame may be expected. Behind a keyframe that alone takes the link about that long,
+// it may be as late as that while the backlog shrinks. Otherwise such a viewer would see nothing but keyframes.
+func (c *Cursor) latest(f *Frame, transit func(bytes int) time.Duration) time.Duration {
+	key := c.track.key.Load()
+	if key == nil || f.Key || f.Position < key.Position || c.tooMuch(c.track) {
+		return lastFrame
+	}
+	return max(lastFrame, transit(key.Size())-transit(0)+keySlack-(f.Position-key.Position).Duration()/leastGain)
 }
 
 // nextKey returns the latest keyframe that is yet to be taken, of the target or else of the layer being sent.

@@ -147,6 +147,18 @@ func TestTheLastFrameOfAPictureThatRestsIsSentHoweverLate(t *testing.T) {
 	w.requireLive(0)
 }
 
+func TestAViewerThatSkipsAsThePictureComesToRestWishesForAKeyframe(t *testing.T) {
+	s := newShow(t, &layerPlan{period: 1 << 30})
+	w := s.join(nil)
+	s.run(10, w)
+	w.aim(0)
+	s.run(2)
+	s.now = s.now.Add(3 * time.Second)
+	if w.SkipStale(s.now, taking(0)); w.Wish(s.now) != w.Target() {
+		t.Error("it would never see the picture that the sender rests on")
+	}
+}
+
 func TestTheCachedGroupIsRepairedAfterAJoinerHasLeaptFromIt(t *testing.T) {
 	s := newShow(t, &layerPlan{period: 100})
 	s.run(90)

@@ -54,6 +54,15 @@ func TestHugeKeyframesArePacedOverAShortQueue(t *testing.T) {
 	}, 50, func(s seen) bool { return s.overflowed == 0 && s.skips == 0 && s.gap < time.Second })
 }
 
+func TestALinkThatCarriesTheStreamLosesNoGroupBehindASlowKeyframe(t *testing.T) {
+	const seeds, frames = 10, 10 * 24 * 30
+	withKeys := func(ratio float64) []camera { return []camera{{fps: 30, rates: []int{1436e3}, keyRatio: ratio}} }
+	eachSitting(t, map[string]sitting{
+		"180 kB at 1.7 Mbit/s": {cameras: withKeys(60), link: thinLink(1700)},
+		"300 kB at 3 Mbit/s":   {cameras: withKeys(300), link: thinLink(3000)},
+	}, seeds, func(s seen) bool { return s.frames > frames*99/100 && s.late == 0 })
+}
+
 func TestKeyframesComeThroughWhenNearlyHalfIsLost(t *testing.T) {
 	lossy := link.Settings{Delay: 20 * ms, Loss: 0.45}
 	eachSitting(t, map[string]sitting{
