@@ -47,7 +47,9 @@ func (c *Cursor) SkipStale(now mono.Time, transit func(bytes int) time.Duration)
 	if c.track == nil {
 		return
 	}
-	late := func(f *Frame) bool { return c.canSkip(c.track) && now.Sub(f.arrived)+transit(f.Size()) > c.latest(f, transit) }
+	late := func(f *Frame) bool {
+		return c.canSkip(c.track) && now.Sub(f.arrived)+transit(f.Size()) > c.latest(f, transit)
+	}
 	if next := c.track.at(c.next); next != nil && next != c.track.newest.Load() && !c.skipping {
 		key := c.track.keyAfter(c.position)
 		c.skipping = late(next) || key != nil && key != next && now.Sub(key.arrived)+transit(c.bytesThrough(key)) > lastKey
