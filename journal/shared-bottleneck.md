@@ -71,3 +71,25 @@ within 0.7 s, but went on repairing those that it had. Each step below was found
 
 The price is more freezes: 70 to 83% of viewers are clean, where 86% were, since a picture that used to run late now stands until its keyframe.
 In four of those seven runs up to three viewers also lost that keyframe and stood for 2.6 to 2.98 s. **In the eighth one stood for 3.02 s, which broke P6.** That is not fixed.
+
+## The lost keyframe, traced
+
+On a faster host P6 broke in about a third of all runs, for one to six viewers. Every request for a keyframe's packet was logged, and showed three causes:
+
+- A keyframe within a second of another is given up. That second, a 2 s group and the next keyframe's own delay are over 3 s.
+- A viewer that lacks the first of two keyframes drops it when the second begins, and the edge then refuses to repair the second.
+- For 0.6 s, until feedback has set a limit, repairs leave unpaced: some 14,000 for one keyframe. They are dropped in turn, and leave their viewers too deep in debt for the next keyframe.
+
+| Tried | Runs that broke P6 |
+|---|---|
+| Only a keyframe within 0.5 s is given up | 2 of 6 |
+| None is | 1 of 4 |
+| None is refused repair while the edge is behind | 1 of 4 |
+| That, a debt is forgiven at each keyframe, and a packet is repeated every 150 ms at most | 5 of 6, mostly by keyframes 1.0 to 1.1 s late. One run dropped five times the usual packets, and had gaps of 6 s |
+| 0.5 s, debts forgiven, and any keyframe is repaired for a viewer that has asked for one | 2 of 8 |
+
+None is clearly better than the rule as it stands, so **none was kept.** Each trades gaps for late pictures, or closes one way to lose a keyframe and leaves the others.
+The third cause is the one to remove: repairs would have to wait for the path as visits do, and the limit would have to come sooner.
+
+Four alternating pairs, before and after [the work on full links](full-link.md): the longest gaps were 2.23, 3.12, 3.25 and 3.32 s, and then 2.99, 2.74, 2.96 and 2.95 s.
+That is no cure, as one of two earlier runs of the latter had 3.39 s. Clean viewers fell from 64–78% to 62–76%.

@@ -79,3 +79,15 @@ In `faults/overload-bitrate` the edges also admitted by the lowest layers while 
 | **Strain goes by the layers' rates, so that a keyframe is none** | 0 | 3.3% |
 
 What is left is one keyframe for everyone, which takes 250 to 300 ms to leave a link that is three quarters full.
+
+## Past capacity, traced
+
+On a faster host the same test needs 1,140 viewers on one core, and 1,860 more in 6 s. A log of each budget shows two moments at which earlier viewers freeze:
+
+- **The first two seconds of the surge.** The door goes by the best budget of 4 s, and lets in 300 a second while their handshakes take up to 40% of the core.
+- **About 13 s later.** The cut was too deep, the lag falls to 30 ms, and layers are given back until it runs away again.
+
+Keeping room for the surge, as the link does, and giving layers back only up to 35 ms of lag froze 388 and 162 earlier viewers, against 148 and 107 without. It was not kept.
+In the first of those runs the core lost about half of its speed, so this says little either way.
+
+Once joins no longer [asked for keyframes](full-link.md#every-join-asked-for-a-keyframe), 31 and 72 froze where 258 and 338 had in the runs between them. Later runs of that design froze 35, 148 and 107. **It is not fixed.**

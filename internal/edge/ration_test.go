@@ -222,3 +222,16 @@ func (m *model) claimed() (all claims) {
 	m.viewers.each(func(v *viewer) { all = append(all, &v.claim) })
 	return all
 }
+
+func TestABacklogIsLeftToDrainOnlyIfTheLayersFitTheLink(t *testing.T) {
+	for movers, want := range map[int]bool{100: true, 200: false} {
+		m := newModel(10_000, 300e6)
+		m.offer(movers, true)
+		m.run(20*time.Second, 0)
+		m.stats.Lag = direLag
+		m.update(m.now, &m.viewers, func(int) transport.Stats { return m.stats })
+		if got := m.door.Load().easing; got != want {
+			t.Errorf("with %d viewers where 138 fit, the load counts as easing: %v", movers, got)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+# A keyframe for everyone, on a full link
+
+**Problem.** `faults/overload-bitrate` froze its viewers 3 to 4% of the time, where 0.5% is allowed. With `--viewers 1000` it also seated only 185, where 200 must fit.
+
+A keyframe there is eight deltas' worth. One for each of 130 viewers takes a 100 Mbit/s link 170 ms, give or take a quarter, and the player's buffer is 200 ms.
+Yet keyframes came up to 411 ms late. A visit that had waited for the link took everything that had come meanwhile, so newer deltas passed the last viewers' keyframes.
+
+## What was tried
+
+Each row adds to the one before. All have 1,000 viewers; a figure is one run.
+
+| Change | Seated | Frozen, % | What it showed |
+|---|---|---|---|
+| None | 185 | 4.19 | |
+| A visit sends only what was due when it was, and books the next from then. Joiners are held to real time meanwhile. One ration covers the link, and shards divide it by their viewers' rates. The door shuts while lowering has yet to take hold | 185 | 0.20 | **P4 broke 638 times.** Lowering emptied the link a moment later, so the refusals were false |
+| The door goes by the lowest layers again, and the link's is not wary after it has shut | 268 to 272 | 0.80, 0.50, 0.28 | Without room kept for a surge: 1.36, 1.07, 0.64 |
+| The overhead is measured against the video that has left | 259 to 264 | 0.88, 0.47, 0.91, 0.34, 0.76, 0.71 | Joiners' catching up had counted as overhead, and halved the budget for seconds. The freezes came where two keyframes lay close together |
+| A joiner asks for no keyframe if the cached group is young | 266 to 278 | 0.21, 0.34, 0.21, 0.23, 0.47, 0.25 | The link was topped up whenever the layers' measured rates ebbed |
+| The budget ebbs with them | 254 to 265 | 0.09, 0.08, 0.12, 0.06, 0.22, 0.07, 0.14, 0.06, 0.13 | **P4 broke in one run,** 3 times: a stream's first rates are too high, and the door shut at 72% |
+| **Only between surges** | 258 to 272 | 0.08, 0.04, 0.13, 0.16, 0.19, 0.49 | With 500 viewers: 0.03, 0.06, 0.08 |
+
+Three new seeds then gave 0.28, 0.04 and 0.08. The margin is thin on both sides. The 0.49 is seed 7, which was the worst in the two rows before as well. A refusal is true from 75% of the link, and the emptiest link at one had 77%.
+
+**A steady lag for each viewer** would spread the keyframes, and was not built. It helps only if a viewer has it from its first frame, when the edge does not yet know that it
+will fill; and we reckon that without ordering it takes lags of 300 ms or more. Ordering adds no delay. A lag is what is left to try for keyframes that are larger still.
+
+## Every join asked for a keyframe
+
+A viewer's layers are planned before its first frame, when it has no layer yet, and that counted as waiting for a keyframe. So while joins went on, the whole audience
+got one every 2.25 s on top of the periodic ones. Nobody had meant that. Without those requests `TestADeafEncoder` failed, since one periodic keyframe that
+followed a request by chance cleared the sender of ignoring them. It now takes two in a row.
+
+## When order does not help
+
+| Case | Ordered | Not ordered | Chosen |
+|---|---|---|---|
+| The path drops packets (`scale/bottleneck.sh`): clean viewers | 55, 54, 63, 59% | 82, 75% | No order while it drops |
+| Visits are over 300 ms late, as 200 movers land on two full links: viewers who froze for over 1 s | 0, 0, 0 | 26, 18, 1 | Order. Unordered visits are so long that movers hear nothing and move again |
+
+In one of those three ordered runs the edges sent viewers away and refused 117, because an ordered backlog keeps visits late for longer. Before any of this they did so in all three.
+A link whose layers fit now counts as easing, which gives the backlog 2 s more. In three more runs nobody was sent away, and pictures were frozen 1.8 to 2.0% of the time, for 7.7 to 10.4% before.
