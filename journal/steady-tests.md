@@ -61,3 +61,20 @@ and 50 seeds; it fails if trains are made 35 ms long. The real processes must st
 - With stops of 300 ms, a roaming viewer once began to look for another edge.
 - Firefox once did not leave a paused edge. The program that made the stops could then wake that edge by mistake; once it could not, 8 runs of 8 passed.
 - With 32 field tests on one core, eight times what the package allows, 3 of 7 runs failed with stalls of 350 to 500 ms. A run with a stall detector showed none, so their source is unknown.
+- With `GOMAXPROCS=32` on two cores, beside seven other packages, 2 of 3 runs failed. The first to go is the leak test, whose
+  200 joins a second the edge truly refuses for want of a processor. The field tests alone passed so on four cores, twice.
+
+## Tally
+
+Runs that failed, of all runs. They span the fixes above, and each failure is one of those described.
+
+| | Failed | Runs |
+|---|---|---|
+| All Go tests on two cores, cold or shuffled or as `nobody`, and on one | 0 | 10 |
+| With `-race`, the simulations aside | 0 | 2 |
+| Eight packages at once with `GOMAXPROCS=8` on two cores | 5, and none of the last 4 | 15 |
+| The packages in real time, field tests aside, with stops of 150 ms | 2, and none of the last 6 | 12 |
+| Encoders, five times with stops | 0 | 12 |
+| Browsers, on two cores or one | 0 | 15 |
+| Browsers, with stops | 2 | 6 |
+| Packages in virtual time, one at a time | 0 | about 22,000 |
