@@ -30,6 +30,15 @@ A viewer's layers are planned before its first frame, when it has no layer yet, 
 got one every 2.25 s on top of the periodic ones. Nobody had meant that. Without those requests `TestADeafEncoder` failed, since one periodic keyframe that
 followed a request by chance cleared the sender of ignoring them. It now takes two in a row.
 
+## Shares by rate starved joiners
+
+Dividing the link among shards by their viewers' rates was right only for a full link with many viewers. A joiner has no rate yet, and
+then takes three times its layer's. Alone on one of 16 shards it got 48 kbit/s worth of the link, and its first train silenced the shard
+for up to 1,253 ms, where it had been 42. `faults/overload-catch-up` broke P4 in two runs of three on one seed, by refusals at under half of the link's rate.
+
+Now only one and a half times the viewers' rates is divided by rate, and the rest by heads. A joiner counts for the layers that it will take, and a
+shard's debt is kept in bytes when its share grows. The longest silence is 44 ms, and `overload-catch-up` passed on nine new seeds.
+
 ## When order does not help
 
 | Case | Ordered | Not ordered | Chosen |

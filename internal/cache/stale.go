@@ -41,7 +41,7 @@ func (c *Cursor) Waited(now mono.Time) time.Duration {
 }
 
 // SkipStale leaps to a keyframe that the backlog would make late, or gives up the rest of a group that is.
-// The newest frame is never given up, since the picture may rest on it.
+// A frame with none behind it is never given up, since the picture may rest on it.
 // Transit says how long some bytes would take to reach the viewer, beyond its path's own delay.
 func (c *Cursor) SkipStale(now mono.Time, transit func(bytes int) time.Duration) {
 	if c.track == nil {

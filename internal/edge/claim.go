@@ -52,7 +52,8 @@ func (c *claim) protected(now mono.Time) bool {
 
 func (c *claim) rate(steps int) float64 { return float64(c.rates[steps].Load()) }
 
-func (c *claim) load() int { return int(c.sent.Load()) }
+// load returns the bit/s that the viewer takes, or will once it has begun.
+func (c *claim) load() int { return int(max(c.sent.Load(), c.rates[c.steps.Load()].Load())) }
 
 // state tells the governor what the viewer takes and would take. The budget is its link's, or zero if that is not known yet.
 func (c *claim) state(streams []stream, budget int) {

@@ -10,6 +10,8 @@ const (
 
 	// peerRate is a datagram ten times a second, in bit/s.
 	peerRate = 10 * 8 * leastCharge
+	// peakRatio allows for headers and keyframes on top of a peer's rate.
+	peakRatio = 1.5
 
 	// leastPeers is the smallest crowd that is judged. Fewer may well share a link of their own, and each one's pacing will do.
 	leastPeers = 100
@@ -99,15 +101,21 @@ func (b *bottleneck) enter(number int64, part slot, had, has load) share {
 	if !b.steady && float64(b.peers) > outgrown*float64(b.struckPeers) {
 		b.limit = 0
 	}
-	portion := 1 / float64(b.shards) // for an empty shard's first peer; it takes nothing from the others meanwhile
-	if has.peers > 0 {
-		portion = has.weight() / b.weight()
-	}
-	own := share{bitrate: portion * b.bitrate(), capacity: b.stated, dropping: b.dropping()}
+	own := share{bitrate: b.portion(has), capacity: b.stated, dropping: b.dropping()}
 	if b.sure {
 		own.capacity = b.bitrate()
 	}
 	return own
+}
+
+// portion returns the bit/s that are due to a load. What the peers are expected to take goes by their
+// rates. The rest goes by heads, since it is for joiners' catching up, which no rate foretells.
+func (b *bottleneck) portion(l load) float64 {
+	if l.peers == 0 {
+		return b.bitrate() / float64(b.shards) // for its first peer; it takes nothing from the others meanwhile
+	}
+	expected := min(peakRatio*b.weight(), b.bitrate())
+	return expected*l.weight()/b.weight() + (b.bitrate()-expected)*float64(l.peers)/float64(b.peers)
 }
 
 // share is a shard's part of the path, in bit/s. Zero is no limit.

@@ -97,13 +97,16 @@ func (t *throttle) report(v *voter, sentAt mono.Time, received, lost int) {
 
 // advance passes on the slots whose wait is over, and takes up the share that is due to so many peers.
 func (t *throttle) advance(now mono.Time, peers int) {
-	number, has := slotAt(now), load{peers, t.rate}
+	number, has, before := slotAt(now), load{peers, t.rate}, t.bitrate
 	for next := max(t.current, number-slotsToWait) + 1; next <= number; next++ {
 		ripe := &t.slots[next%slotsToWait]
 		t.share = t.path.enter(next-slotsToWait, *ripe, t.told, has)
 		*ripe, t.told = slot{}, has
 	}
 	t.current = number
+	if t.freeAt > now && t.bitrate > before { // the debt is in bytes, and a larger share pays it sooner
+		t.freeAt = now.Add(time.Duration(float64(t.freeAt.Sub(now)) * before / t.bitrate))
+	}
 }
 
 // publish updates what read returns. The shard's next tick is due at the given time.

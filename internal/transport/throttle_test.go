@@ -64,3 +64,23 @@ func TestShardsDivideThePathByWhatTheirPeersTake(t *testing.T) {
 		t.Errorf("a shard with half of the peers and a quarter of the load has %+v", got)
 	}
 }
+
+func TestAJoinerAloneOnItsShardHasItsPartOfAnIdlePath(t *testing.T) {
+	path := bottleneck{stated: 50e6, shards: 16}
+	path.enter(0, slot{}, load{}, load{3, 12e6})
+	if got := path.enter(0, slot{}, load{}, load{1, 0}); got.bitrate < 7e6 {
+		t.Errorf("one of four peers, on a path that is a quarter full, has %+v", got)
+	}
+}
+
+func TestADebtIsPaidSoonerOnceTheShareHasGrown(t *testing.T) {
+	now, th := mono.Start.Add(time.Hour), throttle{path: &bottleneck{stated: 50e6, shards: 2}}
+	th.path.enter(slotAt(now), slot{}, load{}, load{10, 40e6})
+	th.advance(now, 1)
+	th.open(now)
+	th.charge(30_000)
+	th.rate, now = 4e6, now.Add(100*time.Millisecond)
+	if th.advance(now, 1); !th.open(now.Add(60 * time.Millisecond)) {
+		t.Errorf("at %.0f bit/s, 30 kB hold it up for %v more", th.bitrate, th.freeAt.Sub(now))
+	}
+}
