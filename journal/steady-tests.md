@@ -21,8 +21,9 @@ The aim was a suite that survives stops of 150 ms. It cannot survive much more: 
 |---|---|---|
 | `409 not-live` just after `/streams` had listed the stream, in 2 of 18 runs with stops. Every field test and browser test waits on that list | A stream was listed from its announcement and granted from its first keyframe | It is listed once it would be granted |
 | A node that had lost its fleet answered `not-live` for `unfed`, or never noticed the loss | After a pause its own edge seemed silent, so for one beat it vouched for a feed. And a pause wiped the memory of children that had gone before it | The edge in its process always counts, and the wait only begins again |
+| In Chromium the picture went back by a frame when a stream was added, once in about 25 runs and with no stops | The new session asked for what follows the last frame, while the old one played on. A keyframe in between came twice, the second time stamped as live | It asks for what lies 700 ms ahead, as in a drain. With a keyframe every 400 ms and a 50 ms round trip, 7 of 8 runs failed before and none of 12 after |
 
-With stops of 220 ms that test failed in 18 of 36 runs, and in 2 afterwards. Those two were probably stopped at the
+With stops of 220 ms the lost node's test failed in 18 of 36 runs, and in 2 afterwards. Those two were probably stopped at the
 moment of the loss, which an origin cannot tell from its children leaving because of the pause.
 
 ## Faults of the tests
@@ -76,5 +77,6 @@ Runs that failed, of all runs. They span the fixes above, and each failure is on
 | The packages in real time, field tests aside, with stops of 150 ms | 2, and none of the last 6 | 12 |
 | Encoders, five times with stops | 0 | 12 |
 | Browsers, on two cores or one | 0 | 15 |
+| Browsers, on six cores | 1 | 2 |
 | Browsers, with stops | 2 | 6 |
 | Packages in virtual time, one at a time | 0 | about 22,000 |

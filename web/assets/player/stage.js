@@ -42,11 +42,15 @@ export class Stage {
   /**
    * Returns the cursor that a new session should start a stream after.
    * @param {string} name
+   * @param {boolean} playsOn whether the old session is sound, and only the lineup changes
    */
-  resumePoint(name) {
+  resumePoint(name, playsOn) {
     const cursor = this.pictures.get(name)?.cursor;
-    if (cursor === undefined || !this.newest?.lines.some((line) => line.handover !== undefined)) return cursor;
-    const line = this.newest.line(name);
+    if (cursor === undefined) return cursor;
+    const line = this.newest?.line(name);
+    // The old line may show a keyframe before the new one is up, which would bring it again, stamped as live.
+    if (playsOn && line?.cursor !== undefined) return guessHandover(cursor);
+    if (!this.newest?.lines.some(({ handover }) => handover !== undefined)) return cursor;
     // A draining edge does not start a line that has yet to play.
     if (line?.handover !== undefined || line?.cursor === undefined) return later(line?.handover ?? line?.after, cursor);
     line.guess ??= guessHandover(cursor);

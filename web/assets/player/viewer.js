@@ -165,7 +165,8 @@ export class Viewer extends EventTarget {
     const moving = cause === 'lost' || cause === 'drain';
     if (moving) this.#doors.preferOthers();
     this.#stage.arrange(this.#lineup.names);
-    const wishes = this.#lineup.names.map((name) => ({ name, layer: this.#layer(name), after: this.#stage.resumePoint(name) }));
+    const playsOn = cause === 'lineup';
+    const wishes = this.#lineup.names.map((name) => ({ name, layer: this.#layer(name), after: this.#stage.resumePoint(name, playsOn) }));
     const session = new Session(this.#doors, wishes);
     try {
       await session.request(this.#options.broadcast, moving ? { ticket: old?.ticket } : { edge: old?.edge ?? this.#options.edge });
