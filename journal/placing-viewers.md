@@ -78,5 +78,8 @@ the edge that it left may take it back.
 
 The calls no longer grow with the crowd. The price is that a seat which no hint shows yet is found up to 100 ms later.
 
+Sharing made an older fault plain. A mover whose own edge was unfed or draining was given that edge's reason, though the rest of the fleet was
+full: 9 of 83 refused movers in one run were told `unfed` at three doors. The search now also asks one of the full edges, and on that seed none was.
+
 **Remains.** While an edge is silent, a refusal waits up to 600 ms for its probe. Beyond 24 edges, finding the last seat rests
 on the tree's sample.

@@ -130,6 +130,7 @@ func TestOneOffer(t *testing.T) {
 	fill := func(e *edge) { e.load.Viewers = seats }
 	pause := func(e *edge) { e.delay = paused }
 	seemFull := func(e *edge) { e.hint = &signal.Load{Seats: seats, Viewers: seats} }
+	knownFull := func(e *edge) { fill(e); seemFull(e) }
 	lastSeat := func(e *edge) { e.load.Viewers = seats - 1; e.hint = new(e.load) }
 	far := func(e *edge) { e.far = true }
 	refuse := func(reason signal.Reason) func(*edge) { return func(e *edge) { e.refusal = reason } }
@@ -162,6 +163,8 @@ func TestOneOffer(t *testing.T) {
 		"back, if it is the only one":              {edges{idle}, Offer{Avoid: "0"}, "0"},
 		"back, if it alone has room":               {edges{idle, fill}, Offer{Avoid: "0"}, "0"},
 		"away from a pause, to no room":            {edges{pause, fill}, Offer{Avoid: "0"}, "full"},
+		"away from an unfed edge, to no room":      {edges{unfeed, knownFull}, Offer{Avoid: "0"}, "full"},
+		"away from a drain, to no room":            {edges{drain, knownFull}, Offer{Avoid: "0"}, "full"},
 		"not live":                                 {edges{refuse(signal.NotLive), refuse(signal.NotLive), pause}, Offer{}, "not-live"},
 		"not live on one edge only":                {edges{refuse(signal.NotLive), idle}, Offer{Prefer: "0"}, "1"},
 		"a bad offer goes no further":              {edges{refuse(signal.BadOffer), idle}, Offer{Prefer: "0"}, "bad-offer"},

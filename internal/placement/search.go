@@ -104,12 +104,17 @@ func (s *search) advance(now mono.Time) bool {
 	case s.polling != nil || s.expectsAnswer(now):
 	case s.offer.Avoid != "" && !s.asked[s.offer.Avoid] && (best == "" || !s.pool.ledger.isSilent(now, s.offer.Avoid)):
 		s.ask(now, s.offer.Avoid)
-	case s.refusal == nil && best != "":
+	case s.refusal == nil && best != "", prospect == full && s.heardOnlyOfClosedNodes():
 		s.ask(now, best) // for the true reason, which only the node knows
 	default:
 		return s.refusal == nil && len(s.waiting) > 0
 	}
 	return true
+}
+
+// heardOnlyOfClosedNodes reports whether the refusal in hand is true of a node, and perhaps not of the fleet.
+func (s *search) heardOnlyOfClosedNodes() bool {
+	return s.refusal != nil && !s.busy && (s.refusal.Reason == signal.Unfed || s.refusal.Reason == signal.Draining)
 }
 
 // inQueue reports whether the offer is with a node that is only busy: the door's own, or one that answers others.
