@@ -73,10 +73,13 @@ the edge that it left may take it back.
 
 | | Every offer searches | Shared |
 |---|---|---|
-| Model: calls for 1,000 offers in 2 s, at a door that samples 24 of 100 edges | 4,157 to 4,559 | 603 to 618 |
+| Model: calls for 1,000 offers in 2 s, at a door that samples 24 of 100 edges | 4,157 to 4,559 | 604 to 636 |
 | Processes: `outage_cpu`, 1,000 viewers on 5 cores, three seeds in turn | 0.85, 0.82, 0.85 | 0.48, 0.57, 0.58 |
 
 The calls no longer grow with the crowd. The price is that a seat which no hint shows yet is found up to 100 ms later.
+
+**Wrong at first.** That price was charged with no crowd too. The audit frees a seat and asks 50 ms later, and was told `full`, which is a false
+reason; the lab's slack of 2% could not see it. A door now has ten searches in hand, so only a crowd shares, and one of that crowd gets the seat.
 
 Sharing made an older fault plain. A mover whose own edge was unfed or draining was given that edge's reason, though the rest of the fleet was
 full: 9 of 83 refused movers in one run were told `unfed` at three doors. The search now also asks one of the full edges, and on that seed none was.

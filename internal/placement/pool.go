@@ -50,7 +50,7 @@ func NewPool(config Config) *Pool {
 	return &Pool{
 		config:   config,
 		ledger:   ledger{entries: map[string]*entry{}},
-		verdicts: map[bool]*verdict{false: {}, true: {}},
+		verdicts: map[bool]*verdict{false: newVerdict(), true: newVerdict()},
 		repeats:  rate.NewLimiter(repeatsPerSecond, repeatBurst),
 		complain: rate.Sometimes{Interval: 10 * time.Second},
 	}

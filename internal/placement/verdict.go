@@ -4,31 +4,37 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/signal"
 )
 
-// searchEvery is how often a door looks through a fleet that has just turned somebody away.
-const searchEvery = 100 * time.Millisecond
+// A door looks through a fleet that has just turned somebody away once in searchEvery, and has searchBurst in hand.
+// So only a crowd shares a refusal, and one of that crowd finds a freed seat within searchEvery.
+const searchEvery, searchBurst = 100 * time.Millisecond, 10
 
 // verdict is the refusal in which the last search ended, if that holds for the whole fleet. A crowd that
 // is turned away shares it, so the nodes' work does not grow with the crowd (journal/placing-viewers.md).
 type verdict struct {
-	mu         sync.Mutex
-	refusal    *signal.Refusal
-	reachedAt  mono.Time
-	searchedAt mono.Time // when the latest search began
+	mu        sync.Mutex
+	refusal   *signal.Refusal
+	reachedAt mono.Time
+	searches  *rate.Limiter
+}
+
+func newVerdict() *verdict {
+	return &verdict{searches: rate.NewLimiter(rate.Every(searchEvery), searchBurst)}
 }
 
 // share returns the refusal, or nil if it is this offer's turn to search.
 func (v *verdict) share(now mono.Time) *signal.Refusal {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.refusal != nil && now.Sub(v.searchedAt) < searchEvery && now.Sub(v.reachedAt) < trustReply {
-		return v.refusal
+	if v.refusal == nil || now.Sub(v.reachedAt) >= trustReply || v.searches.Allow() {
+		return nil
 	}
-	v.searchedAt = now
-	return nil
+	return v.refusal
 }
 
 // reach records how a search ended. One mover's "full" is not the next one's, whose old edge may take it back.

@@ -88,8 +88,10 @@ func TestARefusalIsNotSharedWithThoseWhomItMayWrong(t *testing.T) {
 				w.with("1", seatAll)
 				w.refreshHints()
 				door := w.door()
-				if got, _ := w.join(door, Offer{}); got != "full" {
-					t.Fatalf("the first got %s", got)
+				for range 2 * searchBurst {
+					if got, _ := w.join(door, Offer{}); got != "full" {
+						t.Fatalf("one of the crowd got %s", got)
+					}
 				}
 				c.then(w)
 				if got, _ := w.join(door, c.offer); got != "1" {
@@ -98,4 +100,19 @@ func TestARefusalIsNotSharedWithThoseWhomItMayWrong(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWithoutACrowdAFreedSeatIsFoundAtOnce(t *testing.T) {
+	simulate(t, 2, 4, func(t *testing.T, w *world) {
+		w.with("0", seatAll)
+		w.with("1", seatAll)
+		w.refreshHints()
+		door := w.door()
+		refused, _ := w.join(door, Offer{})
+		w.with("1", func(e *edge) { e.load.Viewers-- })
+		time.Sleep(justHeard + time.Millisecond)
+		if got, _ := w.join(door, Offer{}); refused != "full" || got != "1" {
+			t.Errorf("got %s, and then %s", refused, got)
+		}
+	})
 }
