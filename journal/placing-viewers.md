@@ -84,5 +84,19 @@ reason; the lab's slack of 2% could not see it. A door now has ten searches in h
 Sharing made an older fault plain. A mover whose own edge was unfed or draining was given that edge's reason, though the rest of the fleet was
 full: 9 of 83 refused movers in one run were told `unfed` at three doors. The search now also asks one of the full edges, and on that seed none was.
 
+## A door that wakes
+
+In `faults/edge-woken`, two viewers were told `full` just after the edge had woken, with 45 seats free. We guessed that the woken door could reach no other edge.
+A log of every refusal showed the opposite: it reached them all, with the offers that had waited at it, and for a moment those held every free seat.
+Their clients had long been seated through another door. `faults/door-woken` has more of them:
+
+| After a pause of over a second, the door | Viewers refused, on the same eight seeds |
+|---|---|
+| Places its backlog at once | 0, 4, 3, 1, 0, 0, 0, 4 |
+| Says `unavailable` for 250 ms | 13 to 18 in each, since some clients were still waiting |
+| **Lets one through every 10 ms** | None |
+
+The wrong guess was a fault too, though only the model has shown it: a door that is cut off called the fleet full by its own seats. If most edges do not answer it, it now says `unavailable`.
+
 **Remains.** While an edge is silent, a refusal waits up to 600 ms for its probe. Beyond 24 edges, finding the last seat rests
 on the tree's sample.

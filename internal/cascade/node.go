@@ -46,6 +46,7 @@ type Node struct {
 
 	inbox    inbox
 	fedAt    atomic.Int64
+	waking   waking
 	busy     atomic.Int64
 	snapshot atomic.Pointer[snapshot]
 }
@@ -113,6 +114,7 @@ func (n *Node) run() {
 	var pollAt mono.Time
 	for polls := 0; !n.closed.Load(); {
 		woke := mono.Now()
+		n.waking.step(woke)
 		polled := woke >= pollAt
 		if polled {
 			n.poll(polls%pollsPerListing == 0 || !n.Ready())

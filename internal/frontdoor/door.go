@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"time"
 
 	"spillway.example/spillway/internal/fleet"
 	"spillway.example/spillway/internal/placement"
@@ -27,6 +28,7 @@ type Config struct {
 	Calls      *rpc.Endpoint
 	Members    func() *fleet.View
 	Hints      func() []placement.Candidate // the tree's sample of edges
+	AwakeFor   func() time.Duration         // since the process last stood still for long
 	Log        *slog.Logger
 }
 
@@ -39,11 +41,12 @@ type Door struct {
 	limits   *limits
 	lineup   lineup
 	refusals tally
+	backlog  turnstile
 }
 
 // New returns a front door.
 func New(config Config) *Door {
-	d := &Door{config: config, mux: http.NewServeMux(), limits: newLimits()}
+	d := &Door{config: config, mux: http.NewServeMux(), limits: newLimits(), backlog: make(turnstile, 1)}
 	d.refusals.counts = map[signal.Reason]uint64{}
 	d.edges = d.newPool(fleet.Edge, config.Hints)
 	d.origins = d.newPool(fleet.Origin, func() []placement.Candidate { return nil })

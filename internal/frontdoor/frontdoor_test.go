@@ -7,7 +7,11 @@ import (
 	"net/url"
 	"reflect"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"spillway.example/spillway/internal/fleet"
 	"spillway.example/spillway/internal/signal"
@@ -156,4 +160,24 @@ func TestAnOfferWhoseClientHasGoneLeavesTheQueue(t *testing.T) {
 	if err := gate.pass(gone); !errors.Is(err, errBusy) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestADoorThatHasWokenLetsItsBacklogTrickle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		door := Door{config: Config{AwakeFor: func() time.Duration { return 0 }}, backlog: make(turnstile, 1)}
+		var placed atomic.Int32
+		var waiting sync.WaitGroup
+		for range 50 {
+			waiting.Go(func() {
+				if door.queue(t.Context()) == nil {
+					placed.Add(1)
+				}
+			})
+		}
+		time.Sleep(45 * time.Millisecond)
+		early := placed.Load()
+		if waiting.Wait(); early != 4 || placed.Load() != 50 {
+			t.Errorf("of 50 offers, %d went within a round trip, and %d in the end", early, placed.Load())
+		}
+	})
 }

@@ -54,7 +54,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	// Until the body has been read, nothing shows that the client has gone, as most have after a pause.
 	offer, unreadable := readOffer(w, r)
-	if err := offers.pass(r.Context()); err != nil {
+	if err := d.queue(r.Context()); err != nil {
 		return err
 	}
 	broadcast := r.PathValue("broadcast")

@@ -13,6 +13,10 @@ const (
 	longestQueue = time.Second
 	// abreast offers pass together. With one, a node that was busy refusing would never get to admit.
 	abreast = 8
+
+	// A door that has woken from a long pause reads the offers that came meanwhile within backlogRead. Most of their clients have
+	// a seat elsewhere, and give a second one back only after a round trip. So they go backlogGap apart, or they would take every free seat.
+	backlogRead, backlogGap = 100 * time.Millisecond, 10 * time.Millisecond
 )
 
 var errBusy = signal.Refuse(signal.Unavailable, "this node is busy; try another")
@@ -32,16 +36,27 @@ var offers = make(turnstile, abreast)
 type passed struct{}
 
 // pass waits for the offer's turn. It refuses one that has waited too long, or whose client is known to have gone.
-func (t turnstile) pass(ctx context.Context) error {
+func (t turnstile) pass(ctx context.Context) error { return t.hold(ctx, runtime.Gosched) }
+
+// hold is pass, for an offer that keeps its place in the turnstile during a wait of its own.
+func (t turnstile) hold(ctx context.Context, wait func()) error {
 	limit := time.NewTimer(longestQueue)
 	defer limit.Stop()
 	select {
 	case t <- struct{}{}:
-		runtime.Gosched()
+		wait()
 		<-t
 		return nil
 	case <-ctx.Done():
 	case <-limit.C:
 	}
 	return errBusy
+}
+
+// queue holds a viewer's offer until it is its turn to be placed.
+func (d *Door) queue(ctx context.Context) error {
+	if d.config.AwakeFor() < backlogRead {
+		return d.backlog.hold(ctx, func() { time.Sleep(backlogGap) })
+	}
+	return offers.pass(ctx)
 }

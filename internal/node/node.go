@@ -101,7 +101,7 @@ func (n *Node) serve() error {
 	n.desk().Open(n.calls)
 	n.door = frontdoor.New(frontdoor.Config{
 		Name: p.Name, Zone: p.Zone, Ring: n.ring, Public: p.Public, ICEServers: p.iceServers,
-		Calls: n.calls, Members: n.fleet.View, Hints: n.hints, Log: n.log,
+		Calls: n.calls, Members: n.fleet.View, Hints: n.hints, AwakeFor: n.lowest().AwakeFor, Log: n.log,
 	})
 	operators := admin.New(admin.Config{
 		Name: p.Name, Loopback: p.admin.Addr().IsLoopback(), Ring: n.ring, Calls: n.calls, Members: n.fleet.View,
