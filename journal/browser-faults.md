@@ -34,3 +34,5 @@ So any move in Firefox could end the loop, if the answer to its offer came durin
 | **Closing ends the reading under way** | Chosen. A unit test has a peer that never answers |
 
 A stopped loop had also passed a pause of 3 s, because the gap was under P5's 5 s. The check now demands a move after such a fault.
+
+After the fix, seed 112 and the new seeds 115 to 130 passed, each run once. [The manual](../docs/player.md#measured) has their gaps.
