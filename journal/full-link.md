@@ -48,3 +48,19 @@ shard's debt is kept in bytes when its share grows. The longest silence is 44 ms
 
 In one of those three ordered runs the edges sent viewers away and refused 117, because an ordered backlog keeps visits late for longer. Before any of this they did so in all three.
 A link whose layers fit now counts as easing, which gives the backlog 2 s more. In three more runs nobody was sent away, and pictures were frozen 1.8 to 2.0% of the time, for 7.7 to 10.4% before.
+
+## What it costs at normal load
+
+This work and that on [thin links](thin-links.md) add to every visit. Three alternating runs each of `49ca8c8` and `f0fd0cd`, on an otherwise idle 32-core guest:
+
+| | Before | After |
+|---|---|---|
+| `tidewater`: clean | 99.98%, void, 100% | 99.92, 100, 100% |
+| First frame in the surge, p99 | 486 ms, void, 400 ms | **601**, 420, 410 ms |
+| Delay added, p99 | 135 ms, void, 117 ms | 163, 157, 127 ms |
+| Viewers per edge core, in the busiest 5 s | 759, void, 818 | 720, 676, 696 |
+| 2,000 steady on two edges: the same | 687, 724, 828 | 927, 844, 969 |
+| Seconds of an edge's processor in 11 s, and of those in `gather` | 15.6, 15.2, 13.9; 0.79, 0.69, 0.75 | 13.7, 14.1, 14.1; 0.87, 0.89, 0.78 |
+
+The fall in `tidewater` looked like a cost of a tenth, but the profile shows under 1% more in `gather`, and the steady load moved the other way. We suspect that the busiest 5 s
+fall elsewhere, now that joins bring no keyframes, and did not check. The delay misses its 100 ms before and after, and may have grown.
