@@ -28,7 +28,7 @@ A run is void when the audience itself lagged by over 300 ms. Two fleets on eigh
 Of the scenarios, `origin-partition`, `drain`, `sender-faults` and `edge-long-pause` were each void once. In the last, all
 processes were starved for seconds, and three viewers on thin links ran up to 1.07 s behind; that is not fixed.
 `bad-viewers` once missed its delay of 100 ms with 109, and later met it with 94; nothing was done about it, so it is marginal.
-Every other miss is in the table below. The manual gives the figures of [the last campaign](#the-campaign-with-pairs).
+Every other miss is in the table below. The manual gives the figures of [the last campaign](#three-campaigns-after-the-work-on-thin-and-full-links).
 
 ## What broke, and the fix
 
@@ -230,6 +230,39 @@ The `full` in `edge-woken` came of [dead offers](rush-of-movers.md#what-the-rush
   `bcd83eb` sends twice as many where the stream is thick enough, and the scenario then passed. One run says little about so rare an event.
 - **`origin-all-down` then missed `outage_cpu`:** 1.07, after 0.70 and 0.92 in the two campaigns before. Heartbeats stop within its first second, and the excess lies later, so
   it is the refused offers, at about 2 ms each. That is not fixed, and was not run again.
+
+## Three campaigns after the work on thin and full links
+
+Seeds came from `/dev/urandom`, and each ran once, on cores of its own. No run was void; the lab lagged by 269 ms at most. Each record was also read by a script
+that shares nothing with the checker. The manual gives the figures of the last campaign.
+
+| Run | Seeds at `d661d9e` | At `fe23166`, given up for the next fix | At `bc319e7` |
+|---|---|---|---|
+| `random` | 550550909, 346254623, 204037914 | | 950071936, 105889170, 400874751 |
+| `random-pairs` | 195432983, 393143115, 907366934 | 179263131, 462632882, 371987254 | 336487693, 200693827, 789972758 |
+| `random-thin` | 163669691, 376141509, 956098039, 699176653, 455761631, 192364450, 173481314, 188661548, 641960029, 535472678, 311154138, 274505298, 251403365, 652832710, 430980257 | 598871973, 244613900 | 949781413, 917037412, 306380300, 708674789, 373859292, 989017517, 772179093, 199320892, 215845271, 376729009, 770884155, 253485432, 986454227, 739281982, 519982181 |
+| Faults in those; all passed | 290 | 74 | 291 |
+| The audit | 534537237, 539470217: **both failed** `TestSeats` | | 238926089, 399180830: passed |
+| Scenarios | 37 of 39 passed | 9 of 9 | 39 of 40 |
+
+Before them came a search of 34 runs from `cb1c451` on: 14 random seeds, scenarios with fewer viewers, and three throwaway ones. In three runs every other
+node was of the last release, under `rolling-restart`, `origin-clocks` and `random-thin`; they passed.
+
+| Where | Seen | Cause | Then |
+|---|---|---|---|
+| The search, `overload-catch-up`, seed 425833440 | **P4, 35 times:** `full` with half of the link idle, and 31 moves from a healthy edge | A shard of joiners got too small a share of the link | Fixed in `d661d9e`; passed three times since |
+| The search, a full fleet with churn, seed 221734049 | Gap p99 3.2 s, as the movers' seats were truly gone. But 9 of 83 refused movers were told `unfed` | The door gave the old edge's reason for the fleet's | Fixed in `f675f28` |
+| `d661d9e`, the audit | **A false `full`** 50 ms after a seat was freed | A door repeated its last refusal for 100 ms. The test passes before `895a130` and fails at it | Fixed in `fe23166`; the test is unchanged |
+| `d661d9e`, `edge-woken`, seed 205858479 | **A false `full`** for two viewers, with 45 seats free | [The woken door's backlog](placing-viewers.md#a-door-that-wakes) | Fixed in `bc319e7` |
+| `d661d9e`, `sender-faults`, seed 253554708 | **One move,** of none allowed | A joiner with 1% bursty loss lost set-up packets, gave up after 1.04 s, and had a picture from another edge at 1.39 s. No sender was at fault then | **Not fixed.** That the last campaign's run passed says nothing about it |
+| `bc319e7`, `repair-implosion`, seed 837042759 | **35 requests a loss,** of 2 allowed. One edge counted 1,036 for 6 losses; the other nodes one each | Not traced: the counter has no times. No witness sent a NACK or waited over 118 ms, so we infer that the edge fetched a backlog before the audience came. In 8 of 48 starts of that fleet with no loss at all, a node counted requests, but 48 at most | **Not fixed,** and not run again |
+
+What the checks cannot see:
+
+- The checker took the refusals in `edge-woken` for true, as it weighs each edge's fullest second. Only `refused: 0` caught them. Counting seats at the very moment
+  of each refusal finds those two, and none among the 490 of `overload` in either campaign.
+- `door-woken` passed on four fresh seeds at `fe23166`, which has the fault that it is meant to catch. One pass of it shows little.
+- `heavy-loss` keeps P6 only by the excuse of the viewer's own link, 38 to 56 times a run. So did `thin-links` in two runs of five, with gaps of up to 3.2 s.
 
 ## Checks that were themselves examined
 
