@@ -96,7 +96,8 @@ Their clients had long been seated through another door. `faults/door-woken` has
 | Says `unavailable` for 250 ms | 13 to 18 in each, since some clients were still waiting |
 | **Lets one through every 10 ms** | None |
 
-The wrong guess was a fault too, though only the model has shown it: a door that is cut off called the fleet full by its own seats. If most edges do not answer it, it now says `unavailable`.
+The wrong guess is a fault too, though only the model has shown it: a door that is cut off calls the fleet full by its own seats. Commit `bc319e7` had it say `unavailable` if most edges
+did not answer. That broke `TestAnEdgeDiesAndItsAlternativeHangs`, in which two of three edges really are gone and `full` is true, so the rule was removed with its test. A door cannot tell the two cases apart by its calls alone.
 
 **Remains.** While an edge is silent, a refusal waits up to 600 ms for its probe. Beyond 24 edges, finding the last seat rests
 on the tree's sample.

@@ -121,19 +121,6 @@ func (l *ledger) hidesRoom(now mono.Time, moved bool) bool {
 	return false
 }
 
-// mostlySilent reports whether more than half of the candidates have missed their last call.
-func (l *ledger) mostlySilent(candidates []Candidate) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	silent := 0
-	for _, candidate := range candidates {
-		if e := l.entries[candidate.Name]; e != nil && e.silent && !candidate.Own {
-			silent++
-		}
-	}
-	return 2*silent > len(candidates)
-}
-
 // knowsRoom reports whether a hint or a reply says that one of the candidates has room.
 func (l *ledger) knowsRoom(now mono.Time, candidates []Candidate, moved bool) bool {
 	l.mu.Lock()

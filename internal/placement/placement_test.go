@@ -469,17 +469,3 @@ func TestTheFleetIsNotCalledFullWhileTheEdgeWithRoomHasJustGoneQuiet(t *testing.
 		}
 	})
 }
-
-func TestADoorThatReachesFewOfTheEdgesDoesNotCallTheFleetFull(t *testing.T) {
-	simulate(t, 3, 4, func(t *testing.T, w *world) {
-		w.with("0", func(e *edge) { seatAll(e); e.own = true })
-		w.with("1", func(e *edge) { e.delay = paused })
-		w.with("2", func(e *edge) { e.delay = paused })
-		door := w.door()
-		for range 3 {
-			if got, _ := w.join(door, Offer{}); got != "unavailable" {
-				t.Errorf("got %s", got)
-			}
-		}
-	})
-}

@@ -76,10 +76,6 @@ func (s *search) run(ctx context.Context) (string, Reply, error) {
 		// It may only have lost a few packets. A client that is told "full" would not try another door.
 		return "", Reply{}, signal.Refuse(signal.Unavailable, "the %s that has room does not answer", s.pool.config.Role)
 	}
-	if s.refusal.Reason == signal.Full && s.pool.ledger.mostlySilent(s.pool.config.Candidates()) {
-		// It is likelier that this door is cut off, or has just woken, than that they have all failed.
-		return "", Reply{}, signal.Refuse(signal.Unavailable, "most %ss do not answer this door", s.pool.config.Role)
-	}
 	return "", Reply{}, s.refusal
 }
 
