@@ -264,6 +264,10 @@ What the checks cannot see:
 - `door-woken` passed on four fresh seeds at `fe23166`, which has the fault that it is meant to catch. One pass of it shows little.
 - `heavy-loss` keeps P6 only by the excuse of the viewer's own link, 38 to 56 times a run. So did `thin-links` in two runs of five, with gaps of up to 3.2 s.
 
+After the last campaign, `65b574f` [removed a rule of the door](placing-viewers.md#a-door-that-wakes). Part of the campaign then ran again on fresh seeds, and all of it passed:
+14 seeds of `random-thin` with 169 faults, one audit, the three overload scenarios, `edge-woken`, `door-woken`, `front-door`, `origin-all-down`, `edge-third-lost`,
+`edge-cold-surge` and `rolling-restart`.
+
 ## Checks that were themselves examined
 
 - The checker timed a viewer's second gap, caused by an origin, from an edge's death that the viewer had outlived: 6.9 s
