@@ -68,13 +68,24 @@ func (v *Viewer) supervise(now mono.Time) mono.Time {
 	}
 	moveAt := v.moveAt()
 	if now < moveAt {
-		v.search = nil // if there was one, the edge has come back to life
+		v.stay()
 		return moveAt
 	}
 	if v.search == nil {
 		v.beginSearch()
 	}
 	return mono.Never
+}
+
+// stay calls the search off, if there is one: the edge has come back to life.
+func (v *Viewer) stay() {
+	if v.search == nil {
+		return
+	}
+	v.search = nil
+	for i := range v.current.tracks {
+		v.current.tracks[i].told = nil
+	}
 }
 
 // moveAt returns when another edge should be sought, unless something is heard before.
@@ -105,11 +116,12 @@ func (v *Viewer) reap(now mono.Time, s *session) {
 
 // admit takes up a granted session, unless the old one has come back to life.
 func (v *Viewer) admit(now mono.Time, asked offered, grant *dial.Grant) {
-	v.search = nil
 	if now < v.moveAt() {
+		v.stay()
 		v.driver.Leave(grant.Location)
 		return
 	}
+	v.search = nil
 	if v.current != nil && now >= v.current.deadline() {
 		v.drop(v.current)
 	}
@@ -134,19 +146,32 @@ func (v *Viewer) admit(now mono.Time, asked offered, grant *dial.Grant) {
 func (v *Viewer) resumeAfter(now mono.Time) []cursor {
 	after := make([]cursor, v.config.Target.streams)
 	copy(after, v.cursors)
-	if v.current == nil || now >= v.current.deadline() {
+	if v.current == nil {
 		return after
 	}
-	for t := range v.current.pictures() {
-		switch shown := &after[t.stream]; {
+	for line := range after {
+		t, shown := &v.current.tracks[line], &after[line]
+		switch {
+		case t.assembler == nil || now >= v.current.deadline():
 		case !t.handOver.set:
 			shown.timestamp += uint32(media.GuessedLead)
-			t.guess = cmp.Or(t.guess, cursor{shown.timestamp, shown.set})
 		case !shown.covers(t.handOver.timestamp):
 			*shown = t.handOver
 		}
+		if t.told == nil || t.told.covers(shown.timestamp) {
+			t.told = new(*shown)
+		}
 	}
 	return after
+}
+
+// overlaps reports whether a draining edge's frame may also come from the next edge, which was
+// told to start earlier than this one ends. It would be stamped as live there, and pass for new.
+func (t *track) overlaps(frame *assemble.Frame) bool {
+	if t.told == nil || t.session.handOverAt == mono.Never {
+		return false
+	}
+	return !t.told.covers(frame.Timestamp) && (!t.handOver.set || !t.told.covers(t.handOver.timestamp))
 }
 
 // deliver passes on a track's frame unless the viewer is already past it, and reports whether it did.
@@ -158,8 +183,8 @@ func (v *Viewer) deliver(now mono.Time, t *track, frame *assemble.Frame) bool {
 	if s == v.current && v.heir != nil && v.heir.tracks[t.line].shown {
 		return false
 	}
-	if t.guess.set && !t.guess.covers(frame.Timestamp) && (!t.handOver.set || !t.guess.covers(t.handOver.timestamp)) {
-		return false // the guess fell short, so the next edge may start at a keyframe that this one plays past
+	if t.overlaps(frame) {
+		return false
 	}
 	if s.edge != "" { // only Spillway's timestamps mean the same in every session
 		if v.cursors[t.line].covers(frame.Timestamp) {

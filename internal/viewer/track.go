@@ -45,8 +45,8 @@ type track struct {
 	line, stream int
 	answered     bool
 	formats      []format
-	handOver     cursor // where a draining edge will stop the line
-	guess        cursor // what the next edge was first told instead, for want of that
+	handOver     cursor  // where a draining edge will stop the line
+	told         *cursor // the earliest start that the next edge has been asked for
 }
 
 type format struct {
