@@ -20,6 +20,23 @@ changing a video's source also turns the picture black, and a hidden tab gets no
 A failover, a drain and a new stream share one rule, `changeover` in `player/cursor.js`: a picture keeps its old line
 until the new one has a frame, and shows the new one only once that is not older than what is on the screen.
 
+## A line that plays on
+
+A session for a new stream was asked to start 700 ms past the last frame. If it took longer to connect and a keyframe came meanwhile, it began at that
+keyframe, stamped as live, and the picture stepped back: by 39 to 47 frames in three runs of three, with set-up held for 2.7 s. A drain's guess had the same flaw, and ended the old line to avoid it.
+
+| Option | Verdict |
+|---|---|
+| End the old line at the guess, as in a drain | Not built. Every added stream would freeze the others until their next keyframe, for up to 10 s |
+| Send true positions beside the stamps | Not built. A page can read only CSRCs, which mean a drain to every client of the last release |
+| **Guess nothing, and wait until the new line must be level** | Chosen. It began after its `after=`, and its pictures advance three times as fast as their stamps until they meet |
+
+The longest gap with the slow set-up is now 67 to 69 ms. The price is that two sessions overlap for half as long again, and that a drained line whose cursor
+came late stands for up to a third of a group. A line that was asked for before the first frame has no such bound, so the player asks again.
+
+The Go client adds no streams, but had the flaw in two corners of a drain: an edge that woke to drain while a failover's offer was under way, and a line on which nothing had come yet.
+It hands every frame to its caller and so cannot wait for a line to draw level. It now ends a draining line at the earliest cursor of any offer, not only at a guess.
+
 ## What each part is worth
 
 I took one line out at a time and ran `e2e/browser/failover.test.js`, once each. These were experiments on the finished

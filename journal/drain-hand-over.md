@@ -70,8 +70,8 @@ in which both edges then sent the same frames. The clients dropped them, but P2 
 | The stopped layer came back during the hand-over: one frame twice at 31 viewers | The old edge did not wait for a stopped layer, and the new one began at its keyframe | It waits for every layer, up to 400 ms a frame, until one has brought the keyframe |
 
 A fourth showed on a link of 360 kbit/s, as frame 1080 from the new edge after 1087 from the old. The client guesses from the last frame shown and the edge counts from the last one sent, so the guess
-can fall short. We inferred that cause and did not trace it. The Go client and the player now end the old line at such a guess, which can cost the rest of a group. The player
-looks only every 50 ms, so it stops 100 ms short.
+can fall short. We inferred that cause and did not trace it. The Go client now ends the old line at such a guess, which can cost the rest of a group. The player
+[no longer guesses](browser-failover.md#a-line-that-plays-on).
 
 The third fix delays a picture by 400 ms in a drain, if one of its layers has stopped. The other way, for both edges to pass over the first keyframe of a layer that has
 come back, would have kept the viewers of a dead edge from using it.

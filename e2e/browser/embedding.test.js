@@ -56,3 +56,18 @@ for (const [how, streams] of /** @type {[string, string[]?][]} */ ([['named', ['
     assert.ok(ms < 1000);
   });
 }
+
+test('the picture does not step back when the session for a later stream is slow to connect', async (t) => {
+  const cluster = await Cluster.start(t);
+  await cluster.send([{ stream: 'game' }]);
+  const call = await openSite(t, 'chromium', cluster.door);
+  await join(call, ['game'], { token: cluster.token });
+  await call('delaySetUp', 2700); // the old session plays past a keyframe meanwhile, whatever its phase
+
+  await cluster.send([{ stream: 'cam1' }]);
+  await moving(call, ['cam1'], 1);
+  await until('the old session to close', async () => (await cluster.viewers()) === 1);
+  const [game] = await moving(call, ['game'], 30);
+  assertRising(game);
+  t.diagnostic(`longest gap in the stream that was playing: ${longestGap(game, 0).ms} ms`);
+});

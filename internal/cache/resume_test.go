@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -42,5 +43,32 @@ func TestAMoverIsNotStartedOnFramesThatWereOldWhenTheyCame(t *testing.T) {
 	picture, _ := w.Next(s.now)
 	if heard, _ := sound.Next(); picture != nil || heard != nil {
 		t.Errorf("it got the picture %v and the sound %v", picture, heard)
+	}
+}
+
+// The browser player counts on this to change over from a session that has played on.
+func TestPicturesGainOnTheirStampsThreefoldUntilTheyMeet(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 6))
+		s := newShow(t, &layerPlan{slot: 0, period: 200}, &layerPlan{slot: 1, period: 200, at: random.IntN(200)})
+		s.run(250)
+		after := s.Publication(game).newestPosition()
+		w := s.join(new(uint32(after)))
+		s.run(random.IntN(400))
+		var first media.Position
+		for range 400 {
+			w.aim(random.IntN(2))
+			if s.run(1 + random.IntN(3)); random.IntN(4) == 0 {
+				continue
+			}
+			for f, stamp := w.Next(s.now); f != nil; f, stamp = w.Next(s.now) {
+				if first = cmp.Or(first, stamp); f.Position < min(stamp, after+3*(stamp-first)) {
+					t.Fatalf("seed %d: the frame %d past the cursor was stamped %d past the first", seed, f.Position-after, stamp-first)
+				}
+			}
+		}
+		if first == 0 {
+			t.Fatalf("seed %d: no frame came", seed)
+		}
 	}
 }

@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { changeover, guessHandover, isBefore, later, outrunsGuess } from '../assets/player/cursor.js';
+import { changeover, isBefore, later } from '../assets/player/cursor.js';
 
 const LAST = 2 ** 32 - 1;
 
@@ -11,29 +11,41 @@ test('timestamps compare across the wrap', () => {
   assert.deepEqual([later(LAST, 5), later(5, LAST), later(undefined, 0), later(0, undefined)], [5, 5, 0, 0]);
 });
 
-test('a guessed hand-over lies ahead, also across the wrap', () => {
-  assert.equal(guessHandover(LAST), 62_999);
-});
-
-test('a drained line stops before a guess, unless its own cursor is no later', () => {
-  const guess = 63_000;
-  assert.ok(!outrunsGuess({ cursor: 90_000, handover: 45_000 }));
-  assert.ok(!outrunsGuess({ cursor: 50_000, guess }));
-  assert.ok(outrunsGuess({ cursor: 60_000, guess }));
-  assert.ok(outrunsGuess({ cursor: 60_000, guess, handover: guess + 1 }));
-  assert.ok(!outrunsGuess({ cursor: 90_000, guess, handover: guess }));
-  assert.ok(outrunsGuess({ cursor: LAST, guess: 5 }));
-});
-
 /** @type {[string, Parameters<typeof changeover>, string][]} */
 const CHANGEOVERS = [
   ['a first session is shown at once', [{ running: false }, {}], 'show'],
   ['a drained line plays until the new one starts', [{ cursor: 100, running: true }, { after: 900 }], 'keep'],
-  ['a new line that is ahead takes over', [{ cursor: 100, running: true }, { after: 50, cursor: 200 }], 'show'],
-  ['a new line that trails is waited for', [{ cursor: 300, running: true }, { after: 50, cursor: 200 }], 'hold'],
+  ['and gives way to its first frame', [{ cursor: 990, handover: 900, running: true }, { after: 900, first: 999, cursor: 999 }], 'show'],
+  ['unless its cursor came too late', [{ cursor: 990, handover: 900, running: true }, { after: 800, first: 999, cursor: 999 }], 'keep'],
+  ['a new line that is ahead takes over', [{ cursor: 100, running: true }, { after: 50, first: 180, cursor: 200 }], 'show'],
+  ['but not if its stamps alone may be ahead', [{ cursor: 100, running: true }, { after: 50, first: 190, cursor: 200 }], 'keep'],
+  ['a new line that trails is waited for', [{ cursor: 300, running: true }, { after: 50, first: 60, cursor: 200 }], 'hold'],
   ['a failover starts after the last frame', [{ cursor: 100, running: false }, { after: 100 }], 'show'],
   ['frames shown since the request are not repeated', [{ cursor: 150, running: false }, { after: 100 }], 'hold'],
   ['nor are they when the request had no cursor', [{ cursor: 150, running: false }, {}], 'hold'],
-  ['another timeline is not waited for', [{ cursor: 1e9, running: false }, { after: 1e9, cursor: 7 }], 'show'],
+  ['however far that line has come', [{ cursor: 150, running: false }, { first: 160, cursor: 900_000 }], 'hold'],
+  ['another timeline is not waited for', [{ cursor: 1e9, running: false }, { after: 1e9, first: 7, cursor: 7 }], 'show'],
 ];
 for (const [name, input, expected] of CHANGEOVERS) test(name, () => assert.equal(changeover(...input), expected));
+
+test('a line that plays on gives way without a step back or a pause, however long the new one takes', () => {
+  const FRAME = 3000;
+  const GROUP = 60;
+  /** The timestamps wrap soon after the request. @param {number} frame */
+  const stampOf = (frame) => (LAST + (frame - 70) * FRAME) >>> 0;
+  for (let asked = 0; asked < GROUP; asked++) {
+    for (let up = asked + 1; up < asked + 1200; up += 7) {
+      const key = Math.max(up - (up % GROUP), GROUP);
+      const begun = Math.max(up, key);
+      /** @param {number} live the frame that the old line shows, and that the new one stamps its own as */
+      const decide = (live) => changeover(
+        { cursor: stampOf(live), running: true },
+        { after: stampOf(asked), ...(live >= begun && { first: stampOf(begun), cursor: stampOf(live) }) },
+      );
+      let live = up;
+      while (decide(live) === 'keep' && live <= 2 * begun) live++;
+      const brought = Math.min(key + 3 * (live - begun), live);
+      assert.deepEqual([decide(live), brought], ['show', live], `asked at frame ${asked}, up at ${up}`);
+    }
+  }
+});

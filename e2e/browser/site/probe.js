@@ -79,6 +79,18 @@ export function blockUDP() {
 }
 
 /**
+ * From now on, a session that has been granted waits before it connects.
+ * @param {number} ms
+ */
+export function delaySetUp(ms) {
+  const { setRemoteDescription } = RTCPeerConnection.prototype;
+  RTCPeerConnection.prototype.setRemoteDescription = async function (description) {
+    await sleep(ms);
+    return Reflect.apply(setRemoteDescription, this, [description]);
+  };
+}
+
+/**
  * Starts to fingerprint every picture that the first video presents. A late callback reads the next
  * frame, which that frame's own callback then reads again. A picture that was sent twice still counts
  * twice, because the browser gives each frame that it decodes a time of its own.

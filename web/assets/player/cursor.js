@@ -3,10 +3,8 @@
 /** After this long without a picture, anything that an edge has cached is newer than the cursor. */
 export const CURSOR_LIFE_MS = 30_000;
 const TICKS_PER_MS = 90;
-/** A draining edge's lead, and the stall that has held up its cursor on one line. */
-const GUESSED_LEAD_MS = 700;
-/** How far a picture may play on between two looks at it. */
-const OVERSHOOT_MS = 100;
+/** An edge stamps a cached group as live. Until it has caught up, the pictures advance this many times as fast as their stamps. */
+const CATCH_UP = 3;
 
 /**
  * Whether one timestamp is before another. One that is far before lies on another timeline, as after
@@ -30,34 +28,37 @@ export function later(first, second) {
 }
 
 /**
- * Stands in for a drain's cursor that has not come. The last frame shown will not do, because the old
- * session plays on past it.
- * @param {number} cursor
+ * What has been on the screen: the last frame, and the drain's cursor on the line that brought it.
+ * @typedef {{cursor?: number, handover?: number}} Shown
  */
-export function guessHandover(cursor) {
-  return (cursor + GUESSED_LEAD_MS * TICKS_PER_MS) >>> 0;
-}
 
 /**
- * Whether a drained line must stop at the guess that stood in for its cursor. If the guess fell short,
- * the next edge may start at a keyframe that this one plays past, and stamp it as live.
- * @param {{cursor?: number, guess?: number, handover?: number}} line
+ * A newer session's line: where it was told to start, and its first and last frames so far.
+ * @typedef {{after?: number, first?: number, cursor?: number}} Next
  */
-export function outrunsGuess({ cursor, guess, handover }) {
-  if (cursor === undefined || guess === undefined) return false;
-  return isBefore(guess, cursor + OVERSHOOT_MS * TICKS_PER_MS) && (handover === undefined || isBefore(guess, handover));
+
+/**
+ * Whether a new line may be bringing pictures that the old one has shown since the request. Its own
+ * stamps do not tell, but it began after the cursor that it was given, and has gained on them since.
+ * @param {Shown} shown
+ * @param {Next} next
+ */
+function mayRepeat({ cursor = 0, handover }, { after, first = 0, cursor: last = 0 }) {
+  if (after === undefined) return true;
+  if (handover !== undefined && ((handover - after) | 0) <= 0) return false; // the old line ends where this one begins
+  return CATCH_UP * ((last - first) | 0) < ((cursor - after) | 0);
 }
 
 /**
  * Decides what a picture does when a newer session offers its stream: `keep` the old line running,
  * `hold` the last frame, or `show` the new line. Nothing older than the last frame is ever shown.
- * @param {{cursor?: number, running: boolean}} picture its last frame, and whether more may follow
- * @param {{after?: number, cursor?: number}} next where the new line was told to start, and its last frame
+ * @param {Shown & {running: boolean}} picture and whether more may follow
+ * @param {Next} next
  * @returns {'keep' | 'hold' | 'show'}
  */
-export function changeover({ cursor, running }, next) {
-  if (cursor === undefined) return 'show';
-  if (next.cursor !== undefined) return isBefore(next.cursor, cursor) ? 'hold' : 'show';
-  if (running) return 'keep';
-  return next.after === undefined || isBefore(next.after, cursor) ? 'hold' : 'show';
+export function changeover(picture, next) {
+  if (picture.cursor === undefined) return 'show';
+  if (mayRepeat(picture, next)) return picture.running ? 'keep' : 'hold';
+  if (next.cursor === undefined) return picture.running ? 'keep' : 'show';
+  return isBefore(next.cursor, picture.cursor) ? 'hold' : 'show';
 }

@@ -6,12 +6,12 @@ import { later } from './cursor.js';
 export class Line {
   /** The last frame that the decoder delivered. @type {number | undefined} */
   cursor;
+  /** The first value of `cursor`. @type {number | undefined} */
+  first;
   /** When `cursor` last moved, in ms. */
   movedAt = -Infinity;
   /** Where a draining edge wants the next session to start. @type {number | undefined} */
   handover;
-  /** What the next session was first told instead, for want of that. @type {number | undefined} */
-  guess;
   /** The sound has an element of its own because a drain hands it over before the picture. */
   speaker = html('audio');
   /** Whether the edge said that the stream had no sender. */
@@ -46,6 +46,7 @@ export class Line {
     const cursor = later(this.cursor, timestamp);
     if (cursor !== this.cursor) this.movedAt = performance.now();
     this.cursor = cursor;
+    this.first ??= cursor;
   }
 
   /** Whether any sound has come out of this line. */

@@ -1,5 +1,5 @@
 import { html } from '../common/dom.js';
-import { CURSOR_LIFE_MS, changeover, later, outrunsGuess } from './cursor.js';
+import { CURSOR_LIFE_MS, changeover, later } from './cursor.js';
 
 /** @import { Line } from './line.js' */
 
@@ -19,6 +19,8 @@ export class Picture {
   line;
   /** The last frame shown. @type {number | undefined} */
   cursor;
+  /** The drain's cursor on the line that brought that frame. @type {number | undefined} */
+  #handover;
   #movedAt = -Infinity;
   #attachedAt = performance.now();
   #notLive = false;
@@ -30,6 +32,19 @@ export class Picture {
     this.video.dataset.stream = name;
   }
 
+  /** The cursor that a new session should start after. */
+  get resumePoint() {
+    return this.cursor === undefined ? undefined : later(this.#handover, this.cursor);
+  }
+
+  /**
+   * Whether it can ever change over to a line. One that was asked for before the first frame starts nobody knows where.
+   * @param {Line | undefined} line
+   */
+  accepts(line) {
+    return line !== undefined && (line === this.line || line.after !== undefined || this.cursor === undefined);
+  }
+
   /**
    * Keeps the cursor up to date, and changes over to the newest session's line when that is safe.
    * @param {number} now ms
@@ -38,9 +53,9 @@ export class Picture {
   follow(now, newest) {
     this.#advance();
     if (now - this.#movedAt > CURSOR_LIFE_MS) this.cursor = undefined;
-    if (this.line && outrunsGuess(this.line)) this.hold();
-    if (!newest || newest.closed || newest === this.line || outrunsGuess(newest)) return;
-    const step = changeover({ cursor: this.cursor, running: this.line !== undefined && this.#moving(now) }, newest);
+    if (!newest || newest.closed || newest === this.line) return;
+    const running = this.line !== undefined && this.#moving(now);
+    const step = changeover({ cursor: this.cursor, handover: this.#handover, running }, newest);
     if (step !== 'keep') this.hold();
     if (step === 'show') this.#show(newest);
   }
@@ -48,7 +63,6 @@ export class Picture {
   /** Freezes the picture and lets go of its line. Call it before that line closes. */
   hold() {
     if (!this.line) return;
-    this.line.poll();
     this.#advance();
     if (this.#still.hidden && this.video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA) {
       this.#still.width = this.video.videoWidth;
@@ -84,9 +98,11 @@ export class Picture {
   }
 
   #advance() {
-    if (!this.line || this.line.movedAt < this.#movedAt) return;
+    this.line?.poll();
+    if (this.line?.cursor === undefined) return;
     this.cursor = later(this.cursor, this.line.cursor);
-    this.#movedAt = this.line.movedAt;
+    this.#handover = this.line.handover;
+    this.#movedAt = Math.max(this.#movedAt, this.line.movedAt);
   }
 
   /** @param {Line} line */

@@ -1,4 +1,3 @@
-import { guessHandover, later } from './cursor.js';
 import { Picture } from './picture.js';
 
 /** @import { Session } from './session.js' */
@@ -40,21 +39,11 @@ export class Stage {
   }
 
   /**
-   * Returns the cursor that a new session should start a stream after.
+   * Whether the newest session will do for a stream.
    * @param {string} name
-   * @param {boolean} playsOn whether the old session is sound, and only the lineup changes
    */
-  resumePoint(name, playsOn) {
-    const cursor = this.pictures.get(name)?.cursor;
-    if (cursor === undefined) return cursor;
-    const line = this.newest?.line(name);
-    // The old line may show a keyframe before the new one is up, which would bring it again, stamped as live.
-    if (playsOn && line?.cursor !== undefined) return guessHandover(cursor);
-    if (!this.newest?.lines.some(({ handover }) => handover !== undefined)) return cursor;
-    // A draining edge does not start a line that has yet to play.
-    if (line?.handover !== undefined || line?.cursor === undefined) return later(line?.handover ?? line?.after, cursor);
-    line.guess ??= guessHandover(cursor);
-    return guessHandover(cursor);
+  serves(name) {
+    return this.pictures.get(name)?.accepts(this.newest?.line(name)) ?? false;
   }
 
   /** @param {Session} session one that has been started */

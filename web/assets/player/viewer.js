@@ -140,7 +140,7 @@ export class Viewer extends EventTarget {
     if (!session) return 'join';
     if (session.connection.lost) return 'lost';
     if (session.draining(now)) return 'drain';
-    return this.#lineup.names.every((name) => session.line(name)) ? undefined : 'lineup';
+    return this.#lineup.names.every((name) => this.#stage.serves(name)) ? undefined : 'lineup';
   }
 
   /** @param {Cause} cause */
@@ -165,8 +165,7 @@ export class Viewer extends EventTarget {
     const moving = cause === 'lost' || cause === 'drain';
     if (moving) this.#doors.preferOthers();
     this.#stage.arrange(this.#lineup.names);
-    const playsOn = cause === 'lineup';
-    const wishes = this.#lineup.names.map((name) => ({ name, layer: this.#layer(name), after: this.#stage.resumePoint(name, playsOn) }));
+    const wishes = this.pictures.map(({ name, resumePoint }) => ({ name, layer: this.#layer(name), after: resumePoint }));
     const session = new Session(this.#doors, wishes);
     try {
       await session.request(this.#options.broadcast, moving ? { ticket: old?.ticket } : { edge: old?.edge ?? this.#options.edge });
