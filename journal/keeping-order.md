@@ -46,7 +46,23 @@ Counted from the offer, the drain's is 250, 227 and 174 ms against 186, 169 and 
 | Shift the viewer's stamps by just enough | Not built. The next edge could not undo the shift, and a drain would repeat frames |
 | **Shift by a multiple of 2²⁶** | Chosen. Any edge recovers it from `after=`, and hand-overs stay exact |
 
-A timeline under 5 s behind still costs the wait. We left that limit wide: a mover wrongly taken for one from a lost timeline could see a repeat.
+**How far ahead is lost.** The limit was 5 s at first, since a mover wrongly taken for one from a lost timeline could see a repeat. A timeline less far behind cost the wait, and broke P4.
+Right clocks do not rule that out: each new publication moves a timeline 200 ms ahead of them.
+
+The width dated from before frames had ages. A mover is now placed only once the edge has all that the origin had when it came, so an edge that is behind no longer
+looks like a lost timeline. Only a drain's cursor lies ahead then, by 500 ms, or by 700 ms where a player of the last release guessed one. The limit is now that.
+`TestHandOverIsNeverTakenForALostTimeline` hands over in no time, under pauses, cuts and 300 ms of jitter: 1,500 schedules pass with a limit of 500 ms, and 450 ms fails on the ninth.
+
+`TestMoverFromATimelineJustAheadHasAPictureInTime`, with every node restarted and clocks up to 9 s behind, on 3,000 fresh seeds:
+
+| Sender | Movers | Over 3 s, before | Longest | Over 3 s, after | Longest |
+|---|---|---|---|---|---|
+| A keyframe every 2 s, deaf or not | 4,500 | 1,451 | 7.0 s | 0 | 2.65 s |
+| Keyframes only when asked | 1,500 | 489 | 7.35 s | **2** | 3.06 s |
+
+**What cannot be had.** A cursor under 700 ms ahead may be a drain's, and then a keyframe before it is the old edge's to send. The two requests are the same, so the edge must pass
+that keyframe over, and P3 allows the next one 2.25 s later. A limit of 500 ms would only just fit, and leave nothing for an error in the ages. A new query parameter, by which a client says that it has really seen
+its cursor, would close the rest for our own clients. We did not add one for 60 ms in one move of 750, after the loss of a whole fleet.
 
 ## Not changed
 

@@ -6,8 +6,11 @@ import (
 )
 
 const (
-	// maxLead is how far ahead of us a mover's last timestamp can really be.
-	maxLead = 5 * media.Second
+	// maxLead is how far ahead of us a mover's timestamp can really be, once we have all that the origin had when
+	// it came. Only a drain's lies ahead at all, by handOverLead at most; the rest is for the error in frames' ages.
+	maxLead = media.GuessedLead
+	// longestMove is how long a move takes at most. A shifted timestamp that is older may not lie on this timeline.
+	longestMove = 5 * media.Second
 	// A timestamp further ahead is from a timeline that was lost. That viewer's stamps are shifted past it, by a whole
 	// number of shiftSteps (12 minutes), so that any later edge can tell the shift from the timestamp alone.
 	shiftStep media.Position = 1 << 26
@@ -36,7 +39,7 @@ func (c *Cursor) placed() bool {
 	position := limit.Nearest(*c.after)
 	if position > limit {
 		c.shift = (position - limit + shiftStep - 1) / shiftStep * shiftStep
-		if position -= c.shift; position < newest-maxLead {
+		if position -= c.shift; position < newest-longestMove {
 			position = newest // its first move to this timeline: only what is yet to come is sure to be new
 		}
 	}

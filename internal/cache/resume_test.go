@@ -10,11 +10,14 @@ import (
 )
 
 func TestAViewerFromALostTimelineGetsRisingStampsAndIsHandedOverExactly(t *testing.T) {
-	for seed := range uint64(200) {
+	const spread, justPast = 4 * media.Second, maxLead + media.Second/10
+	// The last two lie on either side of the furthest that a timestamp can be ahead.
+	leads := []media.Position{justPast, 6 * media.Second, shiftStep, 1<<31 + maxLead - spread, -1<<31 + justPast}
+	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 5))
 		s := newShow(t, aligned(100)...)
 		s.run(150)
-		lead := []media.Position{6 * media.Second, shiftStep, 1 << 31}[seed%3] + media.Position(random.Int64N(int64(4*media.Second)))
+		lead := leads[seed%5] + media.Position(random.Int64N(int64(spread)))
 		last := s.Publication(game).newestPosition() + lead
 		old := s.join(new(uint32(last)))
 		old.stamp = last

@@ -91,6 +91,7 @@ type viewer struct {
 	layer   int
 	heardAt mono.Time
 	moves   int
+	absent  bool // it is backing off, and asks nobody
 }
 
 // addViewers gives every edge a viewer of every stream.
@@ -123,7 +124,7 @@ func (v *viewer) join(edge *host) {
 func (v *viewer) watch() {
 	w := v.world
 	if !v.edge.serving() || v.edge.sink != v.sink {
-		if other := pick(w, w.edges); w.now.Sub(v.heardAt) > viewerPatience && other.serving() {
+		if other := pick(w, w.edges); w.now.Sub(v.heardAt) > viewerPatience && !v.absent && other.serving() {
 			w.log("viewer").Info("moving", "stream", v.stream, "from", v.edge.Name, "to", other.Name)
 			v.moves++
 			v.join(other)
