@@ -46,7 +46,6 @@ type Node struct {
 
 	inbox    inbox
 	fedAt    atomic.Int64
-	waking   waking
 	busy     atomic.Int64
 	snapshot atomic.Pointer[snapshot]
 }
@@ -114,7 +113,6 @@ func (n *Node) run() {
 	var pollAt mono.Time
 	for polls := 0; !n.closed.Load(); {
 		woke := mono.Now()
-		n.waking.step(woke)
 		polled := woke >= pollAt
 		if polled {
 			n.poll(polls%pollsPerListing == 0 || !n.Ready())
@@ -190,6 +188,9 @@ func (n *Node) Ready() bool { return n.current().ready }
 // FedAt returns the last moment at which the node was known to reach an origin and to be caught up.
 // A dead sender does not make it age, nor does a dead origin while another lives.
 func (n *Node) FedAt() mono.Time { return mono.Time(n.fedAt.Load()) }
+
+// AwakeFor returns how long ago the process last stood still for over a second.
+func (n *Node) AwakeFor() time.Duration { return n.tree.AwakeFor(mono.Now()) }
 
 // WantKeyframe asks for a new keyframe of a layer. The want stands until one comes, or for 5 s. It never blocks.
 func (n *Node) WantKeyframe(stream media.StreamID, layer media.Track) {

@@ -77,11 +77,11 @@ type Node struct {
 	upstream
 	downstream
 	publisher
+	waking
 
-	fedAt    mono.Time
-	beats    int
-	beatAt   mono.Time // when the next beat is due
-	tickedAt mono.Time
+	fedAt  mono.Time
+	beats  int
+	beatAt mono.Time // when the next beat is due
 }
 
 // New returns a cold node.
@@ -124,10 +124,10 @@ func (n *Node) Receive(now mono.Time, link LinkID, data []byte) {
 // Tick does what is due, and returns when it should be called again at the latest.
 // It should also be called soon after any other method that changes the node.
 func (n *Node) Tick(now mono.Time) (next mono.Time) {
-	if pause := now.Sub(n.tickedAt); pause > silence {
+	if pause := now.Sub(n.tickedAt()); pause > silence {
 		n.resume(now, pause)
 	}
-	n.tickedAt = now
+	n.noteTick(now)
 	beat := now >= n.beatAt
 	round := beat && n.beats%beatsPerRound == 0
 	if beat {

@@ -171,7 +171,7 @@ func FuzzReceive(f *testing.F) {
 
 // attend has children speak to the node until the given time.
 func (b *bench) attend(until time.Duration, children map[LinkID]string) (now mono.Time) {
-	for now = b.tickedAt; now < mono.Start.Add(until); {
+	for now = b.tickedAt(); now < mono.Start.Add(until); {
 		now = now.Add(beatInterval)
 		for link, name := range children {
 			b.Receive(now, link, encode(&wire.Hello{Version: wire.Version, Name: name, Tier: uint8(Edge), Clock: now}))
@@ -229,7 +229,7 @@ func TestAPauseDoesNotMakeAnOriginForgetThatItIsCutOff(t *testing.T) {
 	for pausedAt := time.Second + 2*silence; pausedAt < 5*time.Second; pausedAt += silence {
 		origin, _, own := besideAnEdge()
 		woke := origin.attend(pausedAt, own).Add(2 * silence)
-		knew, fedAt := !origin.Ready(origin.tickedAt), origin.FedAt()
+		knew, fedAt := !origin.Ready(origin.tickedAt()), origin.FedAt()
 		if origin.Tick(woke); knew && origin.FedAt() != fedAt {
 			t.Errorf("paused at %v, it tells its edge that it is fed", pausedAt)
 		}

@@ -91,7 +91,7 @@ func (p *Publication) Start(now mono.Time, wall time.Time) media.Position {
 // Paused returns the longest that the node has stood still since the publication was reserved, or a
 // short time if it has not. That tells a session, which has no past yet, whether its first packets are stale.
 func (p *Publication) Paused(now mono.Time) time.Duration {
-	return max(p.paused, now.Sub(p.node.tickedAt))
+	return max(p.paused, now.Sub(p.node.tickedAt()))
 }
 
 // live reports whether the publication has started, and has neither ended nor been replaced at this origin.
@@ -199,7 +199,7 @@ func (n *Node) resume(now mono.Time, pause time.Duration) {
 	if n.cutOff {
 		return
 	}
-	if n.crowdedAt != 0 && n.tickedAt.Sub(n.attendedAt) > beatInterval {
+	if n.crowdedAt != 0 && n.tickedAt().Sub(n.attendedAt) > beatInterval {
 		n.crowdedAt = n.crowdedAt.Add(now.Sub(n.attendedAt)) // they had gone before the pause: only the wait begins again
 	} else {
 		n.crowdedAt = 0

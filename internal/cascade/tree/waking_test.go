@@ -1,4 +1,4 @@
-package cascade
+package tree
 
 import (
 	"testing"
@@ -12,14 +12,14 @@ func TestOnlyALongPauseCountsAsWaking(t *testing.T) {
 	now := mono.Start
 	for _, gap := range []time.Duration{0, 50 * time.Millisecond, longPause} {
 		now = now.Add(gap)
-		if w.step(now); w.awakeFor(now) < time.Hour {
-			t.Errorf("after a gap of %v it has been awake for %v", gap, w.awakeFor(now))
+		if w.noteTick(now); w.AwakeFor(now) < time.Hour {
+			t.Errorf("after a gap of %v it has been awake for %v", gap, w.AwakeFor(now))
 		}
 	}
 	now = now.Add(2 * longPause)
-	unnoticed := w.awakeFor(now)
-	w.step(now)
-	if later := w.awakeFor(now.Add(time.Millisecond)); unnoticed != 0 || later != time.Millisecond {
+	unnoticed := w.AwakeFor(now)
+	w.noteTick(now)
+	if later := w.AwakeFor(now.Add(time.Millisecond)); unnoticed != 0 || later != time.Millisecond {
 		t.Errorf("awake for %v before the loop has run, and for %v a millisecond after", unnoticed, later)
 	}
 }
