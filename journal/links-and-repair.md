@@ -64,3 +64,17 @@ A relay takes about 1% of a core per edge on the Tidewater mix, and one core del
 95 to 99% busy. In a profile with 10 edges, 68% of the fan-out was the kernel's send and 27% encryption. A frame's chunks are
 padded to one size so that they are one segmented send. Padding across frames, or several sending goroutines, might raise
 the ceiling; neither was built, since a second relay does the same.
+
+## Requests without a loss
+
+In one run of `repair-implosion` an edge counted 1,036 requests for 6 losses. We guessed at a socket that overflowed while the edge was seeded, and were wrong.
+That fleet was started some hundreds of times with every request logged, and two causes showed, both in its first second.
+
+| Cause | Requests | Change |
+|---|---|---|
+| A starting node read the list of members while that was still coming in, and found one origin. Fed by that one, it called itself ready, and looked at the list again only 500 ms later. **Meanwhile it lacked the other origin's streams,** which it then fetched | 288 to 1,550 | A cold node acts on a list only once it has read it twice, and for its first second reads it every 20 ms |
+| The beat that announces a publication goes before the chunks of that moment, and counted them. If they were 10 ms behind it, the child asked for them all | Up to 146 | A beat counts only the chunks that have left |
+
+The first was more than a wrong figure: an edge restarted during an event could have told viewers for half a second that a live stream was not.
+Reading twice was not enough alone. On a starved machine one start in 179 still saw the same partial list twice, which led to the quicker reading.
+The record of the failed run has no times, so that it had the first cause is an inference from its size. Records now hold the count of every second.

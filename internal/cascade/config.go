@@ -49,7 +49,7 @@ type Config struct {
 	Listen netip.AddrPort
 	Keys   Keys
 	// Parents lists the fleet's origins and relays, on every tier. It is polled a few times
-	// a second. The node picks among them, and remembers those that drop off the list.
+	// a second, and keeps one order. The node picks among them, and remembers those that drop off the list.
 	Parents func() []Peer
 	// Via gives, by a parent's name, an address to dial instead of its own.
 	Via map[string]netip.AddrPort

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ import (
 const (
 	// pollInterval is how often a node reads its load and refreshes what others may read of it.
 	pollInterval = 100 * time.Millisecond
+	// Until youthSpan after it was first fed, a node is still learning of the fleet. It polls and lists every youngInterval.
+	youthSpan, youngInterval = time.Second, 20 * time.Millisecond
 	// pollsPerListing polls pass between looks at the list of parents, once the node is ready.
 	pollsPerListing = 5
 	// readsPerTick lets a busy node empty its socket before it judges who has been silent.
@@ -44,6 +47,7 @@ type Node struct {
 	mu   sync.Mutex // held while the tree runs, and so while the sink does
 	tree *tree.Node
 
+	listed   []Peer // the parents as last read; only the node's goroutine uses it
 	inbox    inbox
 	fedAt    atomic.Int64
 	busy     atomic.Int64
@@ -110,15 +114,21 @@ func (c *Config) complete() error {
 
 func (n *Node) run() {
 	defer close(n.done)
-	var pollAt mono.Time
+	var pollAt, youngUntil mono.Time
 	for polls := 0; !n.closed.Load(); {
 		woke := mono.Now()
 		polled := woke >= pollAt
 		if polled {
-			n.poll(polls%pollsPerListing == 0 || !n.Ready())
-			polls, pollAt = polls+1, woke.Add(pollInterval)
+			if n.cold() {
+				youngUntil = woke.Add(youthSpan)
+			}
+			young := woke < youngUntil
+			n.poll(young || polls%pollsPerListing == 0 || !n.Ready())
+			if polls, pollAt = polls+1, woke.Add(pollInterval); young {
+				pollAt = woke.Add(youngInterval)
+			}
 		}
-		next := n.step(polled)
+		next := min(n.step(polled), pollAt)
 		n.socket.Flush()
 		now := mono.Now()
 		n.busy.Add(int64(now.Sub(woke)))
@@ -134,14 +144,26 @@ func (n *Node) run() {
 // poll asks the node's owner for news. It holds no lock meanwhile, so the owner may take its own.
 func (n *Node) poll(listParents bool) {
 	if listParents {
-		peers := n.config.Parents()
-		n.locked(func(now mono.Time) { n.tree.SetPeers(now, peers) })
+		n.listParents()
 	}
 	if n.config.Tier == Edge {
 		load := n.config.Load()
 		n.locked(func(mono.Time) { n.tree.SetLoad(load) })
 	}
 }
+
+// listParents passes the fleet's origins and relays to the tree. A cold node waits until it has read the same list twice, since
+// members come in one by one. Knowing of one origin alone, it would call itself ready without the streams of the others.
+func (n *Node) listParents() {
+	peers := n.config.Parents()
+	if !n.cold() || slices.Equal(peers, n.listed) {
+		n.locked(func(now mono.Time) { n.tree.SetPeers(now, peers) })
+	}
+	n.listed = peers
+}
+
+// cold reports whether the node has never been fed.
+func (n *Node) cold() bool { return n.FedAt() == 0 }
 
 // step feeds the tree all that has come, and returns when it next has work of its own.
 func (n *Node) step(polled bool) (next mono.Time) {

@@ -62,14 +62,18 @@ func keysOf(secret string) Keys {
 	}
 }
 
+func (n *Node) peer() Peer { return Peer{Name: n.config.Name, Tier: n.config.Tier, Addr: n.Addr()} }
+
 // start runs a node under the given parents until the test ends.
 func start(t testing.TB, config Config, parents ...*Node) *Node {
 	t.Helper()
 	var peers []Peer
 	for _, p := range parents {
-		peers = append(peers, Peer{Name: p.config.Name, Tier: p.config.Tier, Addr: p.Addr()})
+		peers = append(peers, p.peer())
 	}
-	config.Parents = func() []Peer { return peers }
+	if config.Parents == nil {
+		config.Parents = func() []Peer { return peers }
+	}
 	config.Load = func() signal.Load { return signal.Load{Seats: 10, Viewers: 3} }
 	config.Log = slog.New(slog.DiscardHandler)
 	if !config.Listen.IsValid() {
@@ -152,6 +156,29 @@ func TestThreeTiers(t *testing.T) {
 	})
 	s.End()
 	testkit.Eventually(t, patience, "the stream ends", func() bool { _, ended := sink.seen(); return ended })
+}
+
+// Fed by the first origin alone, the edge would be ready and tell viewers that the other's streams are not live.
+func TestAColdNodeDialsNobodyFromAListThatIsStillComingIn(t *testing.T) {
+	t.Parallel()
+	idle, busy := start(t, Config{Name: "idle", Tier: Origin}), start(t, Config{Name: "busy", Tier: Origin})
+	s := publish(t, busy)
+	s.send(10)
+	var sink recorder
+	lists := make(chan []Peer)
+	edge := start(t, Config{Name: "edge", Tier: Edge, Sink: &sink, Parents: func() []Peer {
+		if list, more := <-lists; more {
+			return list
+		}
+		return []Peer{busy.peer(), idle.peer()}
+	}})
+	lists <- []Peer{idle.peer()}
+	lists <- nil // which is taken only once the edge has acted on the first
+	if dialled := edge.Stats().Parents; len(dialled) > 0 {
+		t.Errorf("the edge dialled %v", dialled)
+	}
+	close(lists)
+	s.reaches(t, &sink)
 }
 
 func TestEdgeOutlivesEveryRelay(t *testing.T) {

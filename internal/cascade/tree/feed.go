@@ -121,12 +121,12 @@ func (n *Node) retireFeeds(now mono.Time) {
 	}
 }
 
-// offer describes the feed to children.
+// offer describes the feed to children. It counts only the chunks that have left: a child would ask for the others, if they were then held up.
 func (f *feed) offer(now mono.Time) wire.Offer {
 	taken := f.record.taken
 	return wire.Offer{
 		Heard:    wire.Heard{Stream: f.record.stream, Epoch: taken.epoch, Position: f.position, Age: now.Sub(taken.frameAt)},
 		StartAge: now.Sub(taken.startedAt), OriginAge: now.Sub(f.vouchedAt),
-		Oldest: f.log.oldest, Seed: f.log.seed(), End: f.next, Ended: f.endedAt != 0,
+		Oldest: f.log.oldest, Seed: f.log.seed(), End: f.pushed, Ended: f.endedAt != 0 && f.pushed == f.next,
 	}
 }

@@ -142,8 +142,7 @@ func (n *Node) Tick(now mono.Time) (next mono.Time) {
 		n.review(now)
 	}
 	n.sendReports(now, round)
-	// A beat that went before the chunks which it counts would have a child ask for them all, if they
-	// were then held up. Only a new publication's chunks wait, for the beat that announces it.
+	// Chunks go first, so that the beat counts them. But a child drops those of a publication that has yet to be announced.
 	if !n.announceDue {
 		n.push()
 	}

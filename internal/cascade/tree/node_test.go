@@ -197,6 +197,29 @@ func TestChunksGoBeforeTheBeatThatCountsThem(t *testing.T) {
 	}
 }
 
+func TestAnAnnouncementCountsNoChunkThatFollowsIt(t *testing.T) {
+	origin := newBench(Origin)
+	now := origin.attend(time.Second, map[LinkID]string{2: "edge"})
+	p, _ := origin.Publish(game)
+	p.Send(now, &media.Frame{Codec: media.H264, Key: true, Position: p.Start(now, time.Now()), Payloads: [][]byte{{1}, {2}}})
+	origin.sent = nil
+	origin.Tick(now)
+
+	edge := newBench(Edge)
+	announcement, _ := wire.Parse(origin.sent[0])
+	announcement.(*wire.Beat).Echo = mono.Start
+	edge.Receive(mono.Start, 1, encode(announcement))
+	edge.Tick(mono.Start)
+	late := mono.Start.Add(2 * reorderWait)
+	edge.Tick(late)
+	for _, chunk := range origin.sent[1:] {
+		edge.Receive(late, 1, chunk)
+	}
+	if got := edge.counters; got.RepairsAsked != 0 || got.ChunksReceived != 2 {
+		t.Errorf("the edge asked for %d chunks, and got %d", got.RepairsAsked, got.ChunksReceived)
+	}
+}
+
 func TestCopiesOfARequestAreAnsweredOnce(t *testing.T) {
 	origin := newBench(Origin)
 	p, _ := origin.Publish(game)
