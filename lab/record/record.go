@@ -119,6 +119,8 @@ type Node struct {
 	// Repairs is the node's own count of those that it asked for again, and so no evidence.
 	LinkDrops int64 `json:"link_drops,omitempty"`
 	Repairs   int64 `json:"repairs,omitempty"`
+	// RepairsSoFar is that count as each second began. So its first value is what the node asked for before the run.
+	RepairsSoFar Series `json:"repairs_so_far,omitempty"`
 }
 
 // Merge adds another part of the same run to r.

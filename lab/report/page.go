@@ -22,9 +22,9 @@ var page = template.Must(template.New("page").Funcs(template.FuncMap{
 // plots chooses what to draw. A plot with nothing in it is left out.
 func plots(r *Report) []plot {
 	t := r.Timeline
-	cpu, memory := map[string]record.Series{}, map[string]record.Series{}
+	cpu, memory, repairs := map[string]record.Series{}, map[string]record.Series{}, map[string]record.Series{}
 	for _, node := range t.Nodes {
-		cpu[node.Name], memory[node.Name] = node.CPU, node.Memory
+		cpu[node.Name], memory[node.Name], repairs[node.Name] = node.CPU, node.Memory, node.RepairsSoFar
 	}
 	var drawn []plot
 	for _, c := range []chart{
@@ -38,6 +38,7 @@ func plots(r *Report) []plot {
 		{"Keyframe requests reaching senders", 1, []curve{{"a second, all layers", t.Requests}}},
 		{"Senders' uplink, Mbit/s", 8e-6, byName(t.Uplink)},
 		{"Packets that witnesses asked for", 1, []curve{{"a second", t.NACKed}}},
+		{"Packets that nodes have asked their parents for so far, by their own count", 1, byName(repairs)},
 		{"Cores used, kernel included", 1e-3, byName(cpu)},
 		{"Resident memory, MB", 1e-6, byName(memory)},
 	} {

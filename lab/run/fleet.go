@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -185,15 +186,25 @@ func (f *fleet) meter(ctx context.Context, start time.Time) {
 	})
 }
 
+// followRepairs reads every node's count of repairs once a second, if the links between them are the lab's.
+func (f *fleet) followRepairs(ctx context.Context, start time.Time) {
+	if len(f.network.links) == 0 {
+		return
+	}
+	var all sync.WaitGroup
+	for _, n := range f.nodes {
+		all.Go(func() { eachSecond(ctx, start, func(now record.Millis) { n.sampleRepairs(ctx, now) }) })
+	}
+	all.Wait()
+}
+
 // accounts returns what is known of each node at the end of the run.
 func (f *fleet) accounts(ctx context.Context) []record.Node {
 	repairs := map[string]int64{}
 	if len(f.network.links) > 0 {
 		view, _ := f.view(ctx) // with no node to ask, no repairs are known
 		for _, n := range view.Nodes {
-			for _, parent := range n.Parents {
-				repairs[n.Name] += int64(parent.Repairs)
-			}
+			repairs[n.Name] = repairsOf(n)
 		}
 	}
 	var accounts []record.Node

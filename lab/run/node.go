@@ -134,3 +134,26 @@ func (n *node) sample(now record.Millis) {
 		n.read(now, n.PID())
 	}
 }
+
+// sampleRepairs notes the node's count of repairs. One that does not answer within the second leaves it at zero.
+func (n *node) sampleRepairs(ctx context.Context, now record.Millis) {
+	if !n.serving() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	report, _ := status.Client{URL: n.Admin}.Report(ctx, n.Name)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if repairs := repairsOf(report); repairs > 0 {
+		n.account.RepairsSoFar.Raise(now, repairs)
+	}
+}
+
+// repairsOf returns how many packets a node has asked for on the links that it has now.
+func repairsOf(n status.Node) (repairs int64) {
+	for _, parent := range n.Parents {
+		repairs += int64(parent.Repairs)
+	}
+	return repairs
+}

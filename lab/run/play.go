@@ -59,6 +59,7 @@ func (p *play) run(parent context.Context) (*record.Record, error) {
 	}
 	if p.fleet != nil {
 		tasks.Go(func() error { p.fleet.meter(ctx, p.start); return nil })
+		tasks.Go(func() error { p.fleet.followRepairs(ctx, p.start); return nil })
 	}
 	err := tasks.Wait()
 

@@ -85,6 +85,9 @@ thresholds: {clean: none, no_picture: 0, link_drops: 1, viewer_requests: 100}
 	if want := []record.Effect{record.EdgeDead, record.LinkLoss, record.OriginDead, record.RelayDead, record.ViewerLoss}; !slices.Equal(effects, want) {
 		t.Errorf("the faults were %v, want %v", effects, want)
 	}
+	if !slices.ContainsFunc(r.Nodes, func(n record.Node) bool { return n.RepairsSoFar.Peak() > 0 }) {
+		t.Error("no node's repairs were seen while it ran")
+	}
 }
 
 func TestPartsRunApartAndMerge(t *testing.T) {
