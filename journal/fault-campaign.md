@@ -254,8 +254,8 @@ node was of the last release, under `rolling-restart`, `origin-clocks` and `rand
 | The search, a full fleet with churn, seed 221734049 | Gap p99 3.2 s, as the movers' seats were truly gone. But 9 of 83 refused movers were told `unfed` | The door gave the old edge's reason for the fleet's | Fixed in `f675f28` |
 | `d661d9e`, the audit | **A false `full`** 50 ms after a seat was freed | A door repeated its last refusal for 100 ms. The test passes before `895a130` and fails at it | Fixed in `fe23166`; the test is unchanged |
 | `d661d9e`, `edge-woken`, seed 205858479 | **A false `full`** for two viewers, with 45 seats free | [The woken door's backlog](placing-viewers.md#a-door-that-wakes) | Fixed in `bc319e7` |
-| `d661d9e`, `sender-faults`, seed 253554708 | **One move,** of none allowed | A joiner with 1% bursty loss lost set-up packets, gave up after 1.04 s, and had a picture from another edge at 1.39 s. No sender was at fault then | **Not fixed.** That the last campaign's run passed says nothing about it |
-| `bc319e7`, `repair-implosion`, seed 837042759 | **35 requests a loss,** of 2 allowed. One edge counted 1,036 for 6 losses; the other nodes one each | Not traced: the counter has no times. No witness sent a NACK or waited over 118 ms, so we infer that the edge fetched a backlog before the audience came. In 8 of 48 starts of that fleet with no loss at all, a node counted requests, but 48 at most | **Not fixed,** and not run again |
+| `d661d9e`, `sender-faults`, seed 253554708 | **One move,** of none allowed | A joiner with 1% bursty loss lost set-up packets, gave up after 1.04 s, and had a picture from another edge at 1.39 s. No sender was at fault then | [Traced and fixed later](lossy-set-up.md) |
+| `bc319e7`, `repair-implosion`, seed 837042759 | **35 requests a loss,** of 2 allowed. One edge counted 1,036 for 6 losses; the other nodes one each | Not traced: the counter has no times. No witness sent a NACK or waited over 118 ms, so we infer that the edge fetched a backlog before the audience came. In 8 of 48 starts of that fleet with no loss at all, a node counted requests, but 48 at most | [Traced and fixed later](links-and-repair.md#requests-without-a-loss) |
 
 What the checks cannot see:
 

@@ -21,6 +21,8 @@ const (
 	answeredInterval, recheckInterval = 250 * time.Millisecond, 50 * time.Millisecond
 	// Once a first check is overdue, up to hurriedChecks follow faster, since a viewer gives up sooner still on a server that has never answered.
 	hurriedInterval, hurriedChecks = 30 * time.Millisecond, 16
+	// The last of them goes in lastCallCopies. It is far cheaper than the second join that would follow.
+	lastCallCopies = 12
 	// tcpDelay is UDP's head start: enough for a long round trip, or a few lost checks.
 	tcpDelay = 400 * time.Millisecond
 	// consentInterval is how often a browser confirms a working path.
@@ -108,6 +110,9 @@ func (a *agent) check(now mono.Time) {
 	}
 	for _, candidate := range a.candidates {
 		if !candidate.TCP || now >= a.tcpAt {
+			a.wire.Send(candidate, request.Raw)
+		}
+		for i := 1; i < lastCallCopies && !candidate.TCP && len(a.sent) == hurriedChecks; i++ {
 			a.wire.Send(candidate, request.Raw)
 		}
 	}

@@ -19,6 +19,10 @@ var ErrClosedByServer = errors.New("the server closed the session")
 // server may send from the moment that its own side of the handshake is done.
 const maxEarly = 512
 
+// lostAfter is the silence from which the handshake's last flight goes again with every check.
+// An edge that is only busy answers checks sooner, however long its handshakes wait.
+const lostAfter = 400 * time.Millisecond
+
 // Wire carries one session's datagrams.
 type Wire interface {
 	// Send transmits a datagram, which it must not keep.
@@ -98,6 +102,9 @@ func NewPeer(now mono.Time, local Local, answer *Answer, options Options, wire W
 func (p *Peer) Tick(now mono.Time) mono.Time {
 	if p.over {
 		return mono.Never
+	}
+	if p.dtls != nil && now >= p.ice.due() && now.Sub(p.ice.heard) >= lostAfter {
+		p.dtls.Repeat()
 	}
 	return p.ice.tick(now)
 }

@@ -12,6 +12,10 @@ import (
 	"github.com/pion/dtls/v3/pkg/protocol"
 )
 
+// A peer that has checked more than patientChecks times and not answered our flight has probably lost it.
+// It gets the flight again with each check, but only up to lastCheck, since a check is far smaller.
+const patientChecks, lastCheck = 3, 20
+
 // DTLS is one side of a DTLS-SRTP association. Its methods may be called from
 // any goroutine, and none but digest blocks.
 //
@@ -31,6 +35,8 @@ type DTLS struct {
 	settled bool
 	closed  bool
 	goodbye []byte
+	flight  []byte // the last that we sent, until the handshake is done; each of ours is one datagram
+	checks  int    // by the peer, since that flight first left
 }
 
 // StartDTLS begins a handshake.
@@ -81,7 +87,7 @@ func (d *DTLS) handshake(ctx context.Context, conn *dtls.Conn) (*Keys, error) {
 		return nil, errors.New("the peer chose no SRTP profile")
 	}
 	d.mu.Lock()
-	d.state = &state
+	d.state, d.flight = &state, nil
 	d.mu.Unlock()
 	return newKeys(&state, profile, d.config.Client)
 }
@@ -106,9 +112,34 @@ func (d *DTLS) send(datagram []byte) {
 	if keep {
 		d.goodbye = bytes.Clone(datagram)
 	}
+	if d.state == nil && len(datagram) != len(d.flight) { // one of the same length is Pion's own repeat
+		d.flight, d.checks = bytes.Clone(datagram), 0
+	}
 	d.mu.Unlock()
 	if !keep {
 		d.config.Send(datagram)
+	}
+}
+
+// Repeat sends the last flight again, if the handshake is under way. It costs no computing, and a peer that has the flight ignores it.
+// Pion's own repeats come ever more rarely: too few to outlast a burst of loss, and long after one has ended.
+func (d *DTLS) Repeat() {
+	d.mu.Lock()
+	flight := d.flight
+	d.mu.Unlock()
+	if flight != nil {
+		d.config.Send(flight)
+	}
+}
+
+// Checked notes a connectivity check by the peer, and repeats a flight that seems lost.
+func (d *DTLS) Checked() {
+	d.mu.Lock()
+	d.checks++
+	lost := patientChecks < d.checks && d.checks <= lastCheck
+	d.mu.Unlock()
+	if lost {
+		d.Repeat()
 	}
 }
 

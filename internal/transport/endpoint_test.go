@@ -54,6 +54,7 @@ type call struct {
 	wire    dial.Wire
 	peer    *dial.Peer
 	seq     uint16
+	lose    func(datagram []byte) bool // if set, of those from the server
 
 	connected chan struct{}
 	echoes    chan []byte
@@ -66,7 +67,9 @@ func (c *call) RTCP(mono.Time, []byte)                   {}
 func (c *call) Failed(_ mono.Time, err error)            { c.failed <- err }
 
 func (c *call) Receive(now mono.Time, from transport.Candidate, datagram []byte) {
-	c.peer.Receive(now, from, datagram)
+	if c.lose == nil || !c.lose(datagram) {
+		c.peer.Receive(now, from, datagram)
+	}
 }
 
 func listen(t *testing.T, addr string) *transport.Endpoint {
@@ -126,6 +129,20 @@ func TestMediaFlowsOnEveryKindOfSession(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Pion numbers its own repeats anew, so only a copy is ever seen twice.
+func TestAPeerThatGoesOnCheckingGetsACopyOfTheLostFlight(t *testing.T) {
+	c := open(listen(t, "127.0.0.1:0"), transport.Remote{Fingerprint: identity.Fingerprint()})
+	seen, copied := map[string]bool{}, false
+	c.lose = func(datagram []byte) bool {
+		if transport.Classify(datagram) == transport.KindDTLS {
+			copied, seen[string(datagram)] = copied || seen[string(datagram)], true
+		}
+		return len(seen) > 0 && !copied
+	}
+	defer c.dial(dial.Options{}).hangUp()
+	c.requireEcho(t)
 }
 
 func TestSettledSessionsHoldNoGoroutinesAndStillHearAGoodbye(t *testing.T) {

@@ -209,7 +209,7 @@ func (s *session) deadline() mono.Time {
 		return s.peer.Heard().Add(foreignWatchdog)
 	default:
 		// Answered checks do not count: an edge that has lost its feed goes on answering them.
-		return s.heard.Add(watchdog)
+		return max(s.played, s.beaten).Add(watchdog)
 	}
 }
 

@@ -43,8 +43,7 @@ type session struct {
 	granted        mono.Time
 	connected      bool
 	failure        error
-	heard          mono.Time // when the last RTP or RTCP packet came
-	played, beaten mono.Time // the same, of each kind
+	played, beaten mono.Time // when the last RTP and RTCP packets came; the end of the handshake counts as RTCP
 	handOverAt     mono.Time // when to seek an heir; Never unless the edge is draining
 
 	transportCC uint8 // the extension's id; 0 if it was not negotiated
@@ -88,7 +87,7 @@ func (s *session) Receive(now mono.Time, from transport.Candidate, datagram []by
 
 // Connected implements dial.Handler.
 func (s *session) Connected(now mono.Time) {
-	s.connected, s.heard = true, now
+	s.connected, s.beaten = true, now
 	s.viewer.stumbles, s.viewer.config.Patient = 0, true
 	s.viewer.observer.Connected(now)
 }
@@ -98,7 +97,7 @@ func (s *session) Failed(_ mono.Time, err error) { s.failure = err }
 
 // RTP implements dial.Handler.
 func (s *session) RTP(now mono.Time, header *rtp.Header, payload []byte) {
-	s.heard, s.played = now, now
+	s.played = now
 	s.bytes += uint64(len(payload))
 	if number := header.GetExtension(s.transportCC); s.transportCC != 0 && len(number) >= 2 {
 		s.noteArrival(now, header.SSRC, binary.BigEndian.Uint16(number))
@@ -126,7 +125,7 @@ func (s *session) RTCP(now mono.Time, compound []byte) {
 	if now.Sub(s.beaten) < copiesWithin && now.Sub(s.played) < idleFeedback && now.Sub(s.spoke) > copiesWithin && s.edge != "" {
 		s.sendReport(now)
 	}
-	s.heard, s.beaten = now, now
+	s.beaten = now
 	packets, _ := rtcp.Unmarshal(compound) // one that cannot be read is still a sign of life
 	for _, packet := range packets {
 		report, ok := packet.(*rtcp.SenderReport)

@@ -204,6 +204,7 @@ type edge struct {
 	lose        func(number uint16) bool
 	burst       int           // how many of the viewer's datagrams are lost after its first check
 	deaf        int           // and how many before it
+	up, down    func() bool   // if set, whether the next datagram is lost on its way to the edge, or from it
 	from        int           // if set, the frame to start at
 	slowKeys    time.Duration // how long each of its flights is held up
 	late        int           // frames by which it trails
@@ -213,6 +214,7 @@ type edge struct {
 	number, repairs, overall uint16
 	sent                     map[uint16][]byte
 	feedback                 []rtcp.Packet
+	flights                  []string // the viewer's
 	checks                   int
 	spoke                    mono.Time
 }
@@ -224,6 +226,7 @@ func (e *edge) Send(_ transport.Candidate, datagram []byte) {
 	datagram = bytes.Clone(datagram)
 	e.at(e.now.Add(oneWay), func(mono.Time) {
 		switch {
+		case e.up != nil && e.up():
 		case e.deaf > 0:
 			e.deaf--
 		case e.checks > 0 && e.burst > 0:
@@ -241,7 +244,7 @@ func (e *edge) close() {
 }
 
 func (e *edge) toViewer(datagram []byte) {
-	if !e.dead {
+	if !e.dead && (e.down == nil || !e.down()) {
 		e.at(e.now.Add(oneWay), func(now mono.Time) { e.viewer.Receive(now, transport.Candidate{}, datagram) })
 	}
 }
@@ -253,6 +256,9 @@ func (e *edge) receive(datagram []byte) {
 		_ = stun.Decode(datagram, &check)
 		e.checks++
 		e.toViewer(stun.MustBuild(&check, stun.BindingSuccess, stun.NewShortTermIntegrity(password)).Raw)
+		if e.dtls != nil {
+			e.dtls.Checked()
+		}
 	case transport.KindDTLS:
 		e.handshake(datagram)
 	case transport.KindRTCP:
@@ -281,6 +287,7 @@ func (e *edge) handshake(datagram []byte) {
 			},
 		})
 	}
+	e.flights = append(e.flights, string(datagram))
 	e.dtls.Receive(datagram)
 }
 
