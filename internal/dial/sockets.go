@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/transport"
@@ -15,6 +16,9 @@ import (
 
 // tcpQueue bounds the datagrams waiting for a TCP connection. More are dropped, as UDP would.
 const tcpQueue = 1024
+
+// tcpLinger is how long those that are waiting at the close may take to leave. The last is the goodbye, which frees the seat.
+const tcpLinger = time.Second
 
 // Sockets reaches one session's candidates through the standard library: a UDP
 // socket, and a TCP connection per TCP candidate (RFC 4571), each opened at its
@@ -94,14 +98,14 @@ func (s *Sockets) writeTCP(to transport.Candidate, queue <-chan []byte) {
 	if err != nil {
 		return
 	}
-	context.AfterFunc(s.ctx, func() { conn.Close() })
+	defer conn.Close()
+	context.AfterFunc(s.ctx, func() { _ = conn.SetWriteDeadline(time.Now().Add(tcpLinger)) })
 	go s.readTCP(to, bufio.NewReaderSize(conn, 32<<10))
-	for err == nil {
+	for err == nil && (s.ctx.Err() == nil || len(queue) > 0) {
 		select {
 		case framed := <-queue:
 			_, err = conn.Write(framed)
 		case <-s.ctx.Done():
-			return
 		}
 	}
 }
@@ -109,7 +113,7 @@ func (s *Sockets) writeTCP(to transport.Candidate, queue <-chan []byte) {
 func (s *Sockets) readTCP(from transport.Candidate, stream *bufio.Reader) {
 	for {
 		packet, err := transport.ReadFramed(stream)
-		if err != nil || len(packet) > udp.MaxDatagram {
+		if err != nil || len(packet) > udp.MaxDatagram || s.ctx.Err() != nil {
 			return
 		}
 		s.deliver(from, slices.Clip(packet))
