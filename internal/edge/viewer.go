@@ -137,7 +137,7 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 			return now.Add(settleTime)
 		}
 	}
-	ignored, fed := v.ignoredFor(now, conn), v.edge.fed(now)
+	ignored, fed := v.ignoredFor(now, conn.Heard()), v.edge.fed(now)
 	if ignored > unansweredLimit || v.hasLeft(now, fed) {
 		conn.Close()
 		return mono.Never
@@ -191,12 +191,15 @@ func (v *viewer) slipping(now mono.Time) bool {
 	return false
 }
 
-// ignoredFor returns how long a viewer that acknowledges media has failed to.
-func (v *viewer) ignoredFor(now mono.Time, conn *transport.Conn) time.Duration {
-	if v.feedbacks < regularFeedback || conn.Heard() >= v.unanswered {
+// ignoredFor returns how long a viewer that acknowledges media has failed to. One that has only offered to
+// has until unansweredLimit, by when it would have checked its consent, since it may have gone just as it began.
+func (v *viewer) ignoredFor(now, heard mono.Time) time.Duration {
+	ignored := now.Sub(v.unanswered)
+	expected := v.feedbacks >= regularFeedback || v.streams[0].video.Numbered() && ignored > unansweredLimit
+	if !expected || heard >= v.unanswered {
 		return 0
 	}
-	return now.Sub(v.unanswered)
+	return ignored
 }
 
 // outlet is the part of a transport.Conn that sending needs.

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/egress"
 	"spillway.example/spillway/internal/lastmile"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/offer"
 	"spillway.example/spillway/internal/transport"
 )
 
@@ -30,6 +32,25 @@ func TestAnEdgeThatIsBehindServesEarlierViewersBacklogsFirst(t *testing.T) {
 		v.link = fastLink()
 		if got := v.urgency(now, false); got != c.want {
 			t.Errorf("%s: the urgency is %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestAViewerThatGoesBeforeItsFirstReportLosesItsSeatLikeAnyOther(t *testing.T) {
+	sent := mono.Start.Add(time.Second)
+	for name, c := range map[string]struct {
+		transportCC uint8
+		heard       mono.Time
+		after, want time.Duration
+	}{
+		"at the limit":                 {transportCC: 3, after: unansweredLimit + time.Second, want: unansweredLimit + time.Second},
+		"but no sooner":                {transportCC: 3, after: unansweredLimit},
+		"not if it checks its consent": {transportCC: 3, heard: sent.Add(5 * time.Second), after: unansweredLimit + time.Second},
+		"nor if it offered no reports": {after: 2 * unansweredLimit},
+	} {
+		v := viewer{unanswered: sent, streams: []stream{{video: egress.NewVideoLine(offer.Line{TransportCC: c.transportCC})}}}
+		if got := v.ignoredFor(sent.Add(c.after), c.heard); got != c.want {
+			t.Errorf("%s: ignored for %v, want %v", name, got, c.want)
 		}
 	}
 }
