@@ -82,8 +82,8 @@ func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLiv
 		return nil, signal.Refuse(signal.BadOffer, "the offer has %d video lines to receive %d streams", len(offered.Video), len(request.Streams))
 	}
 	for i, wish := range request.Streams {
-		p := e.Publication(media.StreamID{Broadcast: request.Broadcast, Stream: wish.Stream})
-		if p == nil || len(p.Layers()) == 0 {
+		p := e.Live(media.StreamID{Broadcast: request.Broadcast, Stream: wish.Stream})
+		if p == nil {
 			notLive = append(notLive, wish.Stream)
 			continue
 		}

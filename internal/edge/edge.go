@@ -106,6 +106,14 @@ func (e *Edge) wantKeyframe(id media.StreamID, layer *cache.Track) {
 	}
 }
 
+// Live returns a stream's publication if it has a layer to watch, and otherwise nil.
+func (e *Edge) Live(id media.StreamID) *cache.Publication {
+	if p := e.Publication(id); p != nil && len(p.Layers()) > 0 {
+		return p
+	}
+	return nil
+}
+
 // Load returns the edge's occupancy.
 func (e *Edge) Load() signal.Load {
 	load := signal.Load{Seats: e.seats, Viewers: e.roster.len(), Doubted: e.reach.doubted(mono.Now())}

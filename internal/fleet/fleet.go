@@ -17,6 +17,7 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
+	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/secret"
 )
 
@@ -81,8 +82,14 @@ func (f *Fleet) gossipConfig(meta []byte) *memberlist.Config {
 // View returns the members as they are known now. It is cheap enough to call for every request.
 func (f *Fleet) View() *View { return f.roster.current() }
 
+// LostAt returns when gossip gave a member up, if it is absent.
+func (f *Fleet) LostAt(name string) (at mono.Time, lost bool) {
+	at = f.roster.find(name).absentSince
+	return at, at != 0
+}
+
 // Addr returns the address at which others can join this node.
-func (f *Fleet) Addr() string { return f.roster.gossipAddress(f.config.Self.Name) }
+func (f *Fleet) Addr() string { return f.roster.find(f.config.Self.Name).gossip }
 
 // Rekey takes up the secrets that are now in the ring.
 func (f *Fleet) Rekey() error {

@@ -67,7 +67,7 @@ func (f *Fleet) heal() {
 	view := f.View()
 	alive := float64(len(view.Alive))
 	if rand.Float64() < float64(len(view.Absent))/alive {
-		f.exchange(f.roster.gossipAddress(Sample(view.Absent, 1)[0].Name))
+		f.exchange(f.roster.find(Sample(view.Absent, 1)[0].Name).gossip)
 	}
 	if seeds := f.config.Seeds; len(seeds) > 0 && rand.Float64() < seedCallers/alive {
 		f.exchange(seeds[rand.N(len(seeds))])

@@ -65,10 +65,10 @@ func (r *roster) current() *View {
 	return view
 }
 
-func (r *roster) gossipAddress(name string) string {
+func (r *roster) find(name string) entry {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.entries[name].gossip
+	return r.entries[name]
 }
 
 // forget drops the long absent. A node that hears from nobody drops nobody,

@@ -21,15 +21,16 @@ import (
 
 // Config is what a door needs of its node.
 type Config struct {
-	Name, Zone string
-	Ring       *secret.Ring
-	Public     bool // watching needs no token
-	ICEServers []ICEServer
-	Calls      *rpc.Endpoint
-	Members    func() *fleet.View
-	Hints      func() []placement.Candidate // the tree's sample of edges
-	AwakeFor   func() time.Duration         // since the process last stood still for long
-	Log        *slog.Logger
+	Name, Zone  string
+	Ring        *secret.Ring
+	Public      bool // watching needs no token
+	ICEServers  []ICEServer
+	Calls       *rpc.Endpoint
+	Members     func() *fleet.View
+	Hints       func() []placement.Candidate // the tree's sample of edges
+	Unaccounted func(edge string) bool       // whether it might have room though the hints do not say so
+	AwakeFor    func() time.Duration         // since the process last stood still for long
+	Log         *slog.Logger
 }
 
 // Door is the handler of a node's public listener.
@@ -48,8 +49,8 @@ type Door struct {
 func New(config Config) *Door {
 	d := &Door{config: config, mux: http.NewServeMux(), limits: newLimits(), backlog: make(turnstile, 1)}
 	d.refusals.counts = map[signal.Reason]uint64{}
-	d.edges = d.newPool(fleet.Edge, config.Hints)
-	d.origins = d.newPool(fleet.Origin, func() []placement.Candidate { return nil })
+	d.edges = d.newPool(fleet.Edge, config.Hints, config.Unaccounted)
+	d.origins = d.newPool(fleet.Origin, func() []placement.Candidate { return nil }, func(string) bool { return false })
 
 	whip := resource{http.MethodPost: d.publish, http.MethodGet: describeEndpoint}
 	whep := resource{http.MethodPost: d.watch, http.MethodGet: describeEndpoint}

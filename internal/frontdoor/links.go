@@ -14,10 +14,22 @@ const otherDoors = 8
 // linkOtherDoors lists doors for the client to fail over to. It leaves out itself and the given
 // nodes: the one that holds the session, whose failure is the likeliest reason to need a door,
 // and those that the client has just fled, which membership is slow to miss.
-func (d *Door) linkOtherDoors(header http.Header, except ...string) {
-	unfit := func(door fleet.Member) bool { return door.Name == d.config.Name || slices.Contains(except, door.Name) }
-	near, far := d.config.Members().SampleDoors(d.config.Zone, otherDoors+1+len(except))
-	for _, door := range inTurn(slices.DeleteFunc(near, unfit), slices.DeleteFunc(far, unfit)) {
+// The doors of the nodes in first lead the list, even if membership has given them up.
+func (d *Door) linkOtherDoors(header http.Header, first []string, except ...string) {
+	view := d.config.Members()
+	var doors []fleet.Member
+	for _, name := range first {
+		if member, ok := view.Find(name); ok && member.URL != "" {
+			doors = append(doors, member)
+		}
+	}
+	doors = fleet.Sample(doors, otherDoors/2)
+	unfit := func(door fleet.Member) bool {
+		return door.Name == d.config.Name || slices.Contains(except, door.Name) || slices.Contains(first, door.Name)
+	}
+	near, far := view.SampleDoors(d.config.Zone, otherDoors+1+len(except))
+	doors = append(doors, inTurn(slices.DeleteFunc(near, unfit), slices.DeleteFunc(far, unfit))...)
+	for _, door := range doors[:min(len(doors), otherDoors)] {
 		header.Add("Link", "<"+door.URL+`>; rel="alternate"`)
 	}
 }

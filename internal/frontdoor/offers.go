@@ -122,7 +122,7 @@ func (d *Door) created(w http.ResponseWriter, node string, reply placement.Reply
 	for _, server := range d.config.ICEServers {
 		header.Add("Link", server.link)
 	}
-	d.linkOtherDoors(header, append(fled, node)...)
+	d.linkOtherDoors(header, nil, append(fled, node)...)
 	w.WriteHeader(http.StatusCreated)
 	_, _ = io.WriteString(w, reply.Grant.Answer) // if the client has gone, its seat times out
 }

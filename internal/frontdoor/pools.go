@@ -13,14 +13,14 @@ import (
 // tree's hints, from this zone and again from all. A small fleet is seen whole.
 const membersSampled = 8
 
-func (d *Door) newPool(role fleet.Role, hints func() []placement.Candidate) *placement.Pool {
+func (d *Door) newPool(role fleet.Role, hints func() []placement.Candidate, unaccounted func(string) bool) *placement.Pool {
 	return placement.NewPool(placement.Config{
 		Role:       string(role),
 		Candidates: func() []placement.Candidate { return d.withMembers(role, hints()) },
 		Probe: func(ctx context.Context, node string) (signal.Load, error) {
 			return loadCall.Call(ctx, d.config.Calls, node, role)
 		},
-		Log: d.config.Log,
+		Unaccounted: unaccounted, Log: d.config.Log,
 	})
 }
 

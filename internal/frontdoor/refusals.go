@@ -1,10 +1,12 @@
 package frontdoor
 
 import (
+	"errors"
 	"maps"
 	"net/http"
 	"sync"
 
+	"spillway.example/spillway/internal/placement"
 	"spillway.example/spillway/internal/signal"
 )
 
@@ -23,7 +25,11 @@ func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 		d.refusals.mu.Unlock()
 	}
 	if refusal.Reason.RetryAfter() > 0 {
-		d.linkOtherDoors(w.Header())
+		var first []string
+		if cutOff, ok := errors.AsType[*placement.OutOfReach](err); ok {
+			first = cutOff.Nodes
+		}
+		d.linkOtherDoors(w.Header(), first)
 	}
 	refusal.Write(w)
 }

@@ -28,6 +28,8 @@ type addresses struct {
 	announce        []netip.Addr // to clients
 	advertise       netip.Addr   // to other nodes
 	gossipAdvertise netip.AddrPort
+
+	via, callVia map[string]netip.AddrPort // by the other node's name
 }
 
 func (p *plan) readAddresses() (err error) {
@@ -42,10 +44,11 @@ func (p *plan) readAddresses() (err error) {
 			return fmt.Errorf("--%s: %w", flag.name, err)
 		}
 	}
-	for parent, text := range p.Via {
-		if p.via[parent], err = resolve(text); err != nil {
-			return fmt.Errorf("--via: %w", err)
-		}
+	if p.via, err = resolveEach(p.Via); err != nil {
+		return fmt.Errorf("--via: %w", err)
+	}
+	if p.callVia, err = resolveEach(p.CallVia); err != nil {
+		return fmt.Errorf("--call-via: %w", err)
 	}
 	if p.seeds, err = parseSeeds(p.Join); err != nil {
 		return fmt.Errorf("--join: %w", err)
@@ -83,6 +86,16 @@ func resolve(text string) (netip.AddrPort, error) {
 		}
 	}
 	return netip.AddrPortFrom(host, uint16(address.Port)), nil
+}
+
+func resolveEach(texts map[string]string) (resolved map[string]netip.AddrPort, err error) {
+	resolved = map[string]netip.AddrPort{}
+	for name, text := range texts {
+		if resolved[name], err = resolve(text); err != nil {
+			return nil, err
+		}
+	}
+	return resolved, nil
 }
 
 // parseSeeds leaves names unresolved: a seed's name may not exist yet, or may move.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/netip"
 	"net/url"
 	"os"
 	"slices"
@@ -43,6 +42,7 @@ type Config struct {
 	TURN        []string `placeholder:"turn:USER:PASSWORD@HOST:PORT" help:"TURN or STUN servers to tell clients of."`
 
 	Via         map[string]string `placeholder:"NAME=HOST:PORT" mapsep:"," help:"For rehearsals: dial that parent's link through another address."`
+	CallVia     map[string]string `placeholder:"NAME=HOST:PORT" mapsep:"," help:"For rehearsals: call that node through another address."`
 	ClockOffset time.Duration     `help:"For rehearsals: shift the wall clock that orders publications."`
 }
 
@@ -56,11 +56,10 @@ type plan struct {
 	roles       []fleet.Role
 	certificate *frontdoor.Certificate // nil without HTTPS
 	iceServers  []frontdoor.ICEServer
-	via         map[string]netip.AddrPort
 }
 
 func (c Config) plan() (*plan, error) {
-	p := &plan{Config: c, via: map[string]netip.AddrPort{}}
+	p := &plan{Config: c}
 	for _, step := range []func() error{p.identify, p.checkSizes, p.readAddresses, p.readDoor} {
 		if err := step(); err != nil {
 			return nil, err

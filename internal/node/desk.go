@@ -27,6 +27,17 @@ func (n *Node) hints() []placement.Candidate {
 	return candidates
 }
 
+// unaccounted reports whether an edge might be serving although the tree does not tell of it. While this node
+// is fed none is, since all that could serve hang from the same origins. Nor is one that was gone before then.
+func (n *Node) unaccounted(edge string) bool {
+	tree := n.lowest()
+	if tree.Ready() && len(tree.Edges()) > 0 {
+		return false
+	}
+	lostAt, lost := n.fleet.LostAt(edge)
+	return !lost || lostAt > tree.FedAt()
+}
+
 // liveStreams lists the streams that an offer would be granted. Those with sound come first, as the likeliest main pictures.
 func (n *Node) liveStreams() ([]media.StreamID, error) {
 	if !n.lowest().Ready() {
@@ -34,8 +45,8 @@ func (n *Node) liveStreams() ([]media.StreamID, error) {
 	}
 	var loud, mute []media.StreamID
 	for _, stream := range slices.SortedFunc(slices.Values(n.lowest().Streams()), byStreamName) {
-		switch publication := n.edge.Publication(stream.ID); {
-		case publication == nil || len(publication.Layers()) == 0:
+		switch publication := n.edge.Live(stream.ID); {
+		case publication == nil:
 		case publication.Audio().Rate() > 0:
 			loud = append(loud, stream.ID)
 		default:

@@ -120,8 +120,7 @@ func (c *cluster) publish(door *Node, stream string, audio link.Rate) *senders.S
 	for _, n := range c.nodes {
 		if n.edge != nil {
 			c.eventually(n.plan.Name+" has "+stream, func() bool {
-				publication := n.edge.Publication(media.StreamID{Broadcast: "cup", Stream: stream})
-				return publication != nil && len(publication.Layers()) > 0
+				return n.edge.Live(media.StreamID{Broadcast: "cup", Stream: stream}) != nil
 			})
 		}
 	}

@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -68,7 +69,7 @@ func (n *Node) join() (err error) {
 	n.onClose(n.fleet.Leave)
 	n.calls, err = rpc.New(rpc.Config{Name: p.Name, Ring: n.ring, Log: n.log, Find: func(name string) (netip.AddrPort, bool) {
 		member, ok := n.fleet.View().Find(name)
-		return member.Link, ok
+		return cmp.Or(p.callVia[name], member.Link), ok
 	}})
 	return err
 }
@@ -101,7 +102,7 @@ func (n *Node) serve() error {
 	n.desk().Open(n.calls)
 	n.door = frontdoor.New(frontdoor.Config{
 		Name: p.Name, Zone: p.Zone, Ring: n.ring, Public: p.Public, ICEServers: p.iceServers,
-		Calls: n.calls, Members: n.fleet.View, Hints: n.hints, AwakeFor: n.lowest().AwakeFor, Log: n.log,
+		Calls: n.calls, Members: n.fleet.View, Hints: n.hints, Unaccounted: n.unaccounted, AwakeFor: n.lowest().AwakeFor, Log: n.log,
 	})
 	operators := admin.New(admin.Config{
 		Name: p.Name, Loopback: p.admin.Addr().IsLoopback(), Ring: n.ring, Calls: n.calls, Members: n.fleet.View,

@@ -1,9 +1,11 @@
 package placement
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"spillway.example/spillway/internal/mono"
@@ -27,6 +29,8 @@ const (
 	window = 64
 	// trustReply is how long a node's reply is believed when the tree has nothing newer.
 	trustReply = 1500 * time.Millisecond
+	// freshHint is how old the hint of a live edge usually is at most, having crossed four links.
+	freshHint = 500 * time.Millisecond
 	// justHeard is how long a node's own word spares it a poll. A crowd at a full fleet would otherwise poll without a pause.
 	justHeard = 50 * time.Millisecond
 	// probeEvery spaces out checks on whether a silent node is back.
@@ -52,12 +56,22 @@ type ledger struct {
 }
 
 type entry struct {
-	load     signal.Load
-	heardAt  mono.Time
-	offers   int  // sent and not yet answered
-	silent   bool // it missed a call, and has answered none since
-	probedAt mono.Time
-	usedAt   mono.Time
+	load        signal.Load
+	heardAt     mono.Time
+	offers      int       // sent and not yet answered
+	silent      bool      // it missed a call, and has answered none since
+	silentSince mono.Time // when it did
+	stopped     bool      // its machine said, at the last call, that nothing listens there
+	probedAt    mono.Time
+	usedAt      mono.Time
+}
+
+// latest returns the node's own word or the tree's hint, whichever is newer, or nil if there is neither.
+func (e *entry) latest(now mono.Time, candidate Candidate) *signal.Load {
+	if e.heardAt >= candidate.At && now.Sub(e.heardAt) < trustReply {
+		return &e.load
+	}
+	return candidate.Load
 }
 
 // update runs change on the node's entry, under the lock.
@@ -93,12 +107,27 @@ func (l *ledger) settled(now mono.Time, name string) {
 }
 
 func (l *ledger) heard(now mono.Time, name string, load signal.Load) {
-	l.update(now, name, func(e *entry) { e.load, e.heardAt, e.silent = load, now, false })
+	l.update(now, name, func(e *entry) { e.load, e.heardAt, e.silent, e.stopped = load, now, false, false })
 }
 
 // missed notes a call that has had no answer, unless the node has answered another since the given time.
 func (l *ledger) missed(now mono.Time, name string, since mono.Time) {
-	l.update(now, name, func(e *entry) { e.silent = e.silent || e.heardAt <= since })
+	l.update(now, name, func(e *entry) {
+		if !e.silent && e.heardAt <= since {
+			e.silent, e.silentSince = true, since
+		}
+	})
+}
+
+// failed notes a call that has ended without an answer.
+func (l *ledger) failed(now mono.Time, name string, err error) {
+	l.missed(now, name, now)
+	l.update(now, name, func(e *entry) { e.stopped = errors.Is(err, syscall.ECONNREFUSED) })
+}
+
+func (l *ledger) isStopped(now mono.Time, name string) (stopped bool) {
+	l.update(now, name, func(e *entry) { stopped = e.stopped })
+	return stopped
 }
 
 // heardSince reports whether the node has answered a call after the given time.
@@ -109,16 +138,21 @@ func (l *ledger) heardSince(name string, since mono.Time) bool {
 	return e != nil && e.heardAt > since
 }
 
-// hidesRoom reports whether a node that had room a moment ago is failing to answer.
-func (l *ledger) hidesRoom(now mono.Time, moved bool) bool {
+// silentLoads returns the latest loads of the candidates that fail to answer, by name. A load is nil if none is known.
+func (l *ledger) silentLoads(now mono.Time, candidates []Candidate) map[string]*signal.Load {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, e := range l.entries {
-		if e.silent && now.Sub(e.heardAt) < trustReply && e.load.HasRoom(moved) {
-			return true
+	loads := map[string]*signal.Load{}
+	for _, candidate := range candidates {
+		if e := l.entries[candidate.Name]; e != nil && e.silent && !candidate.Own {
+			if candidate.At <= min(e.silentSince, now.Add(-freshHint)) {
+				candidate.Load = nil // it is no sign of life
+			}
+			known := *e
+			loads[candidate.Name] = known.latest(now, candidate)
 		}
 	}
-	return false
+	return loads
 }
 
 // knowsRoom reports whether a hint or a reply says that one of the candidates has room.
@@ -129,6 +163,17 @@ func (l *ledger) knowsRoom(now mono.Time, candidates []Candidate, moved bool) bo
 		prospect, _ := l.assess(now, candidate, moved)
 		return prospect.hopeful() && prospect != nearUnknown && prospect != farUnknown
 	})
+}
+
+// isDoubted reports whether the latest word of a candidate is that viewers fail to reach it.
+func (l *ledger) isDoubted(now mono.Time, candidates []Candidate, name string) (doubted bool) {
+	if i := slices.IndexFunc(candidates, func(c Candidate) bool { return c.Name == name }); i >= 0 {
+		l.update(now, name, func(e *entry) {
+			load := e.latest(now, candidates[i])
+			doubted = load != nil && load.Doubted
+		})
+	}
+	return doubted
 }
 
 // dueProbes returns the silent candidates that should be checked on now.
@@ -242,10 +287,7 @@ func (l *ledger) assess(now mono.Time, candidate Candidate, moved bool) (prospec
 	if e := l.entries[candidate.Name]; e != nil {
 		known = *e
 	}
-	load := candidate.Load
-	if known.heardAt >= candidate.At && now.Sub(known.heardAt) < trustReply {
-		load = &known.load
-	}
+	load := known.latest(now, candidate)
 	switch {
 	case known.silent && !candidate.Own:
 		return silent, 0

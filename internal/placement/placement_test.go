@@ -31,6 +31,7 @@ type world struct {
 	mu       sync.Mutex
 	edges    []*edge
 	hintedAt mono.Time
+	unfed    bool // the doors get no hints
 }
 
 // simulate runs a test in virtual time, with empty edges that are named 0, 1 and so on.
@@ -92,7 +93,8 @@ func (w *world) call(ctx context.Context, name string, change func(*edge)) (load
 func (w *world) door() *Pool {
 	return NewPool(Config{
 		Role: "edge", Candidates: w.candidates, Log: slog.New(slog.DiscardHandler),
-		Probe: func(ctx context.Context, node string) (signal.Load, error) { return w.call(ctx, node, func(*edge) {}) },
+		Unaccounted: func(string) bool { return w.unfed },
+		Probe:       func(ctx context.Context, node string) (signal.Load, error) { return w.call(ctx, node, func(*edge) {}) },
 	})
 }
 
@@ -148,6 +150,10 @@ func TestOneOffer(t *testing.T) {
 		"unless it alone has room":                 {edges{doubt, fill}, Offer{}, "0"},
 		"not one that this viewer failed to reach": {edges{idle, lastSeat}, Offer{Doubt: "0"}, "1"},
 		"unless that alone has room":               {edges{idle, fill}, Offer{Doubt: "0"}, "0"},
+		"but not if others fail to reach it too":   {edges{doubt, fill}, Offer{Doubt: "0"}, "full"},
+		"nor back there a second time":             {edges{doubt, fill}, Offer{Avoid: "0", Doubt: "0"}, "full"},
+		"though back there once":                   {edges{doubt, fill}, Offer{Avoid: "0"}, "0"},
+		"and always if there is no other":          {edges{doubt}, Offer{Avoid: "0", Doubt: "0"}, "0"},
 		"the first choice":                         {edges{lastSeat, idle}, Offer{Prefer: "0"}, "0"},
 		"a full first choice":                      {edges{fill, idle}, Offer{Prefer: "0"}, "1"},
 		"a paused first choice":                    {edges{pause, idle}, Offer{Prefer: "0"}, "1"},

@@ -31,7 +31,9 @@ type Config struct {
 	Candidates func() []Candidate
 	// Probe asks a node for its load.
 	Probe func(ctx context.Context, node string) (signal.Load, error)
-	Log   *slog.Logger
+	// Unaccounted reports whether a node might have room although no hint says so, because the door has lost its feed.
+	Unaccounted func(node string) bool
+	Log         *slog.Logger
 }
 
 // Pool places offers on the nodes of one role. It is safe for concurrent use.
@@ -75,7 +77,7 @@ type Offer struct {
 	Undo func(node, session string)
 }
 
-// Place returns the node that took the offer, or else a *signal.Refusal.
+// Place returns the node that took the offer, or else a *signal.Refusal, which may be wrapped in an *OutOfReach.
 func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply, err error) {
 	s := &search{
 		pool: p, offer: offer, hedgeAfter: p.pace.hedgeAfter(),
@@ -86,6 +88,10 @@ func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply
 	s.candidates = p.config.Candidates()
 	if i := slices.IndexFunc(s.candidates, func(c Candidate) bool { return c.Own }); i >= 0 {
 		s.own = s.candidates[i].Name
+	}
+	// A seat there would bring neither a picture nor a reason, time after time.
+	if offer.Doubt != "" && p.ledger.isDoubted(mono.Now(), s.candidates, offer.Doubt) {
+		s.shunned = offer.Doubt
 	}
 	for _, name := range p.ledger.dueProbes(mono.Now(), s.candidates) {
 		go p.probe(name)
@@ -133,7 +139,7 @@ func (p *Pool) learn(node string, load signal.Load, err error) bool {
 		p.ledger.heard(mono.Now(), node, load)
 		return true
 	}
-	p.ledger.missed(mono.Now(), node, mono.Now())
+	p.ledger.failed(mono.Now(), node, err)
 	p.complain.Do(func() { p.config.Log.Warn("a node does not answer; others are used", "error", err) })
 	return false
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ type search struct {
 	offer      Offer
 	hedgeAfter time.Duration
 	candidates []Candidate // not yet asked
+	shunned    string      // the node that this client has just failed to reach, if others fail to as well
 	own        string      // the door's own node, if it is a candidate
 
 	asked    map[string]bool
@@ -34,8 +36,9 @@ type search struct {
 	outcomes chan outcome
 	over     chan struct{} // closed when nobody reads outcomes any more
 
-	polled  bool
-	polling <-chan struct{} // not nil while a fresh sample is being taken
+	resampled bool
+	polled    []string        // the nodes of that sample that were asked for their load
+	polling   <-chan struct{} // not nil while a fresh sample is being taken
 
 	refusal *signal.Refusal // the most telling so far
 	notLive int
@@ -69,14 +72,20 @@ func (s *search) run(ctx context.Context) (string, Reply, error) {
 		case <-ctx.Done():
 		}
 	}
+	return "", Reply{}, s.reason()
+}
+
+// reason returns what to tell a client for whom no node was found.
+func (s *search) reason() error {
+	if s.refusal == nil || s.refusal.Reason != signal.NotLive {
+		if refusal := s.pool.outOfReach(slices.AppendSeq(s.polled, maps.Keys(s.asked)), s.offer.Moved); refusal != nil {
+			return refusal
+		}
+	}
 	if s.refusal == nil {
-		return "", Reply{}, signal.Refuse(signal.Unavailable, "no %s can be reached", s.pool.config.Role)
+		return signal.Refuse(signal.Unavailable, "no %s can be reached", s.pool.config.Role)
 	}
-	if s.refusal.Reason == signal.Full && s.pool.ledger.hidesRoom(mono.Now(), s.offer.Moved) {
-		// It may only have lost a few packets. A client that is told "full" would not try another door.
-		return "", Reply{}, signal.Refuse(signal.Unavailable, "the %s that has room does not answer", s.pool.config.Role)
-	}
-	return "", Reply{}, s.refusal
+	return s.refusal
 }
 
 // advance takes the next step, and reports whether there is anything left to wait for.
@@ -89,11 +98,12 @@ func (s *search) advance(now mono.Time) bool {
 		return true
 	}
 	best, prospect := s.choose(now)
-	if !prospect.hopeful() && !s.polled {
+	if !prospect.hopeful() && !s.resampled {
 		// Hints are a moment old, so nobody is turned away on them.
-		s.polled, s.candidates = true, s.pool.config.Candidates()
+		s.resampled, s.candidates = true, s.pool.config.Candidates()
 		if best, prospect = s.choose(now); len(s.candidates) > 0 {
-			s.polling = s.pool.probeAll(s.pool.ledger.stale(now, s.candidates[:min(len(s.candidates), maxPolled)]))
+			s.polled = s.pool.ledger.stale(now, s.candidates[:min(len(s.candidates), maxPolled)])
+			s.polling = s.pool.probeAll(s.polled)
 		}
 	}
 	switch {
@@ -102,7 +112,7 @@ func (s *search) advance(now mono.Time) bool {
 	case prospect.hopeful():
 		s.ask(now, best)
 	case s.polling != nil || s.expectsAnswer(now):
-	case s.offer.Avoid != "" && !s.asked[s.offer.Avoid] && (best == "" || !s.pool.ledger.isSilent(now, s.offer.Avoid)):
+	case s.offer.Avoid != "" && !s.asked[s.offer.Avoid] && s.mayGoBack(now, best == ""):
 		s.ask(now, s.offer.Avoid)
 	case s.refusal == nil && best != "", prospect == full && s.heardOnlyOfClosedNodes():
 		s.ask(now, best) // for the true reason, which only the node knows
@@ -110,6 +120,14 @@ func (s *search) advance(now mono.Time) bool {
 		return s.refusal == nil && len(s.waiting) > 0
 	}
 	return true
+}
+
+// mayGoBack reports whether to ask the node that the client has left, given whether it is the last one to ask.
+func (s *search) mayGoBack(now mono.Time, last bool) bool {
+	if s.offer.Avoid == s.shunned {
+		return last && s.refusal == nil
+	}
+	return last || !s.pool.ledger.isSilent(now, s.offer.Avoid)
 }
 
 // heardOnlyOfClosedNodes reports whether the refusal in hand is true of a node, and perhaps not of the fleet.
@@ -128,7 +146,7 @@ func (s *search) inQueue(now mono.Time) bool {
 }
 
 func (s *search) choose(now mono.Time) (string, prospect) {
-	s.candidates = slices.DeleteFunc(s.candidates, func(c Candidate) bool { return s.asked[c.Name] || c.Name == s.offer.Avoid })
+	s.candidates = slices.DeleteFunc(s.candidates, func(c Candidate) bool { return s.asked[c.Name] || c.Name == s.offer.Avoid || c.Name == s.shunned })
 	return s.pool.ledger.choose(now, s.candidates, s.offer)
 }
 

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -14,11 +15,11 @@ import (
 // So only a crowd shares a refusal, and one of that crowd finds a freed seat within searchEvery.
 const searchEvery, searchBurst = 100 * time.Millisecond, 10
 
-// verdict is the refusal in which the last search ended, if that holds for the whole fleet. A crowd that
+// verdict is the refusal in which the last search ended, if the next would end in it too. A crowd that
 // is turned away shares it, so the nodes' work does not grow with the crowd (journal/placing-viewers.md).
 type verdict struct {
 	mu        sync.Mutex
-	refusal   *signal.Refusal
+	refusal   error
 	reachedAt mono.Time
 	searches  *rate.Limiter
 }
@@ -28,7 +29,7 @@ func newVerdict() *verdict {
 }
 
 // share returns the refusal, or nil if it is this offer's turn to search.
-func (v *verdict) share(now mono.Time) *signal.Refusal {
+func (v *verdict) share(now mono.Time) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.refusal == nil || now.Sub(v.reachedAt) >= trustReply || v.searches.Allow() {
@@ -45,7 +46,8 @@ func (v *verdict) reach(now mono.Time, moved bool, err error) {
 	if !signal.IsRefusal(err) {
 		return
 	}
-	if refusal := signal.AsRefusal(err); refusal.Reason == signal.Unfed || refusal.Reason == signal.Full && !moved {
-		v.refusal = refusal
+	_, cutOff := errors.AsType[*OutOfReach](err)
+	if reason := signal.AsRefusal(err).Reason; cutOff || reason == signal.Unfed || reason == signal.Full && !moved {
+		v.refusal = err
 	}
 }

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"spillway.example/spillway/internal/signal"
+	"spillway.example/spillway/internal/testkit"
+)
+
+// void returns an address that takes connections and never answers.
+func (c *cluster) void() string {
+	listener := testkit.Must(net.Listen("tcp", anyPort))
+	c.Cleanup(func() { listener.Close() })
+	return listener.Addr().String()
+}
+
+func TestADoorThatIsCutOffFromTheRoomNamesIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	origin := c.add("origin", "origin")
+	roomy := c.add("roomy", "edge")
+	door := c.add("door", "edge", func(config *Config) { config.Seats, config.CallVia = 1, map[string]string{"roomy": c.void()} })
+	c.publish(origin, "game", 0)
+	c.watch(origin, "/whep/cup/game?edge=door")
+	refusedAs := func(reason signal.Reason) response {
+		var r response
+		c.eventually("the door says "+string(reason), func() bool { r = c.offer(door, "/whep/cup/game"); return r.reason == reason })
+		return r
+	}
+	if first := refusedAs(signal.Unavailable).header.Get("Link"); !strings.Contains(first, roomy.self.URL) {
+		t.Errorf("the first other door is %s", first)
+	}
+	c.watch(door, "/whep/cup/game")
+
+	roomy.Close()
+	refusedAs(signal.Full)
+}
+
+func TestADoorWithoutAFeedSaysUnfedOnlyIfTheSilentEdgesWereGoneBefore(t *testing.T) {
+	t.Parallel()
+	for want, goneBefore := range map[signal.Reason]bool{signal.Unfed: true, signal.Unavailable: false} {
+		t.Run(string(want), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			origin := c.add("origin", "origin")
+			other := c.add("other", "edge")
+			door := c.add("door", "edge", func(config *Config) { config.CallVia = map[string]string{"other": c.void()} })
+			if goneBefore {
+				other.Close()
+				c.eventually("the door has been fed since it lost the other", func() bool {
+					at, lost := door.fleet.LostAt("other")
+					return lost && door.lowest().FedAt() > at
+				})
+			}
+			origin.Close()
+			c.eventually("the door knows only of its own edge, which is closed", func() bool {
+				return door.edge.Load().Closed && len(door.lowest().Edges()) == 1
+			})
+			c.expect(c.offer(door, "/whep/cup/game"), http.StatusServiceUnavailable, want)
+		})
+	}
+}

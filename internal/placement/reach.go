@@ -1,0 +1,45 @@
+package placement
+
+import (
+	"slices"
+
+	"spillway.example/spillway/internal/mono"
+	"spillway.example/spillway/internal/signal"
+)
+
+// OutOfReach is the refusal of a door that cannot speak for the fleet, because nodes that may have room do not answer it.
+type OutOfReach struct {
+	*signal.Refusal
+	Nodes []string // their own doors are the best to ask next
+}
+
+func (o *OutOfReach) Unwrap() error { return o.Refusal }
+
+// outOfReach returns the refusal that is due in place of a node's own, or nil if that holds for the whole fleet.
+//
+// A door's calls cannot tell a node that is dead from one that it is cut off from, but the tree can: it
+// brings the loads of the emptiest edges to every node that it feeds, and soon forgets those of the dead.
+func (p *Pool) outOfReach(called []string, moved bool) *OutOfReach {
+	candidates := p.config.Candidates()
+	for _, name := range called {
+		if !slices.ContainsFunc(candidates, func(c Candidate) bool { return c.Name == name }) {
+			candidates = append(candidates, Candidate{Name: name})
+		}
+	}
+	var withRoom, unknown []string
+	for name, load := range p.ledger.silentLoads(mono.Now(), candidates) {
+		switch {
+		case load != nil && load.HasRoom(moved):
+			withRoom = append(withRoom, name)
+		case load == nil && slices.Contains(called, name) && p.config.Unaccounted(name) && !p.ledger.isStopped(mono.Now(), name):
+			unknown = append(unknown, name)
+		}
+	}
+	switch {
+	case len(withRoom) > 0:
+		return &OutOfReach{signal.Refuse(signal.Unavailable, "the %s that has room does not answer this door", p.config.Role), withRoom}
+	case len(unknown) > 0:
+		return &OutOfReach{signal.Refuse(signal.Unavailable, "this door reaches no origin, nor every %s", p.config.Role), unknown}
+	}
+	return nil
+}
