@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/dial"
 	"spillway.example/spillway/internal/mono"
 	"spillway.example/spillway/internal/viewer"
+	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -31,7 +32,10 @@ func (d driver) Request(now mono.Time, url, offer string, done func(mono.Time, *
 			<-ctx.Done()
 			grant, err = nil, fmt.Errorf("cut off from %s: %w", door, ctx.Err())
 		}
-		d.post(func(now mono.Time) { done(now, grant, err) })
+		d.post(func(answeredAt mono.Time) {
+			d.scribe.answered = check.Request{At: d.audience.time(now), Door: door}
+			done(answeredAt, grant, err)
+		})
 	})
 }
 

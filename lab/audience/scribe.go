@@ -18,14 +18,15 @@ import (
 type scribe struct {
 	*check.Viewer
 	viewer   *Viewer
-	sessions []int // the checker's number for each of the viewer's sessions
+	sessions []int         // the checker's number for each of the viewer's sessions
+	answered check.Request // the one whose answer the viewer is being given
 }
 
 func (s *scribe) Asking(now mono.Time) { s.Viewer.Asking(s.viewer.audience.time(now)) }
 
 func (s *scribe) Failed(now mono.Time, err error) {
 	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok {
-		s.Refused(s.viewer.audience.time(now), reasonOf(refusal), refusal.Limit)
+		s.Refused(s.viewer.audience.time(now), s.answered, reasonOf(refusal), refusal.Limit)
 	} else {
 		s.Viewer.Failed(s.viewer.audience.time(now), err)
 	}

@@ -119,9 +119,11 @@ func (t *trial) holdUnlessTold(w wait) {
 			}
 			switch {
 			case j+1 < len(session.Refusals):
-				w.from = session.Refusals[j+1].From
+				w.from = max(refusal.To, session.Refusals[j+1].From-session.Refusals[j+1].Took)
 			case session.Retried >= refusal.To:
 				w.from = session.Retried
+			case session.Admitted != record.Never:
+				w.from = refusal.To // another request was already under way
 			default:
 				return // it never asked again
 			}

@@ -152,7 +152,7 @@ func TestFirstFrameOrATrueReason(t *testing.T) {
 			for i := range seated {
 				w.join(0, check.Profile{}).move(0, fmt.Sprint("edge-", i+1)).play(high, 0, lastFrame)
 			}
-			w.join(150, check.Profile{}).Refused(when(151), reason, limit)
+			w.join(150, check.Profile{}).Refused(when(151), check.Request{At: when(150)}, reason, limit)
 			delete(w.thresholds, "clean")
 			arrange(w)
 		}
@@ -223,7 +223,7 @@ func TestFirstFrameOrATrueReason(t *testing.T) {
 			serve: func(w *world) {
 				w.fleet.Edges = 1
 				w.seat().play(high, 0, lastFrame)
-				w.join(50, check.Profile{}).Refused(when(90), "full", "seats")
+				w.join(50, check.Profile{}).Refused(when(90), check.Request{At: when(50)}, "full", "seats")
 			},
 		},
 		{
@@ -232,7 +232,7 @@ func TestFirstFrameOrATrueReason(t *testing.T) {
 				w.fleet.Edges = 1
 				w.seat().play(high, 0, lastFrame)
 				g := w.join(50, check.Profile{})
-				g.Refused(when(51), "full", "seats")
+				g.Refused(when(51), check.Request{At: when(50)}, "full", "seats")
 				g.move(100, "edge-2").play(high, 140, lastFrame)
 			},
 		},

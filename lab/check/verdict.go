@@ -114,12 +114,13 @@ type trial struct {
 	fleet    Fleet
 	senders  map[string]*record.Sender
 	seating  seating
+	holdings holdings
 	promises []Promise
 }
 
 // Judge weighs a run's merged record against the promises and the thresholds.
 func Judge(r *record.Record, fleet Fleet, thresholds Thresholds) *Verdict {
-	t := &trial{Record: r, fleet: fleet, senders: map[string]*record.Sender{}, seating: seat(r.Viewers), promises: newPromises()}
+	t := &trial{Record: r, fleet: fleet, senders: map[string]*record.Sender{}, seating: seat(r.Viewers), holdings: holdingsOf(r), promises: newPromises()}
 	for i := range r.Senders {
 		t.senders[r.Senders[i].Stream] = &r.Senders[i]
 		t.judgeSender(&r.Senders[i])

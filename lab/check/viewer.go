@@ -15,7 +15,9 @@ const (
 	searchTime = 2 * record.Second
 	// maxFlaws and maxRefusals bound one viewer's record, however badly the server behaves.
 	maxFlaws    = 3
-	maxRefusals = 16
+	maxRefusals = 24
+	// singleRefusals of a session are kept one by one, and later ones in runs.
+	singleRefusals = 16
 	// longAgo stands for a moment that has not happened in this run.
 	longAgo = -record.Never
 )
@@ -70,16 +72,22 @@ func (v *Viewer) Asking(now time.Time) {
 	})
 }
 
-// Refused notes a refusal with its stated reason and limit.
-func (v *Viewer) Refused(now time.Time, reason, limit string) {
+// Request is an offer that a viewer has sent.
+type Request struct {
+	At   time.Time
+	Door string // its URL
+}
+
+// Refused notes the refusal of a request, with its stated reason and limit.
+func (v *Viewer) Refused(now time.Time, request Request, reason, limit string) {
 	v.update(now, func(at record.Millis) {
 		s := v.session()
 		n := len(s.Refusals)
-		if n == 0 || (n < maxRefusals && (s.Refusals[n-1].Reason != reason || s.Refusals[n-1].Limit != limit)) {
-			s.Refusals = append(s.Refusals, record.Refusal{Span: record.Span{From: at}, Reason: reason, Limit: limit})
+		if n < singleRefusals || (n < maxRefusals && (s.Refusals[n-1].Reason != reason || s.Refusals[n-1].Limit != limit)) {
+			s.Refusals = append(s.Refusals, record.Refusal{Span: record.Span{From: at}, Door: request.Door, Reason: reason, Limit: limit})
 		}
 		last := &s.Refusals[len(s.Refusals)-1]
-		last.To = at
+		last.To, last.Took = at, max(last.Took, at-v.clock(request.At))
 		last.Count++
 		v.refused = true
 	})

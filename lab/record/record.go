@@ -87,6 +87,7 @@ const (
 	EdgeDrain  Effect = "edge-drain"
 	RelayDead  Effect = "relay-dead"
 	OriginDead Effect = "origin-dead"
+	CallsCut   Effect = "calls-cut"   // the nodes and all others cannot pass offers to each other
 	LinkLoss   Effect = "link-loss"   // on a link between nodes
 	ViewerLoss Effect = "viewer-loss" // on the viewers' own links
 	BadViewers Effect = "bad-viewers"
@@ -110,6 +111,7 @@ type Fault struct {
 type Node struct {
 	Name   string `json:"name"`
 	Role   string `json:"role"`
+	Door   string `json:"door,omitempty"`   // its front door's URL
 	Cores  int    `json:"cores,omitempty"`  // that it had to itself
 	CPU    Series `json:"cpu,omitempty"`    // milliseconds of user and kernel time
 	Memory Series `json:"memory,omitempty"` // resident bytes

@@ -33,9 +33,11 @@ type Session struct {
 	Gap Millis `json:"gap,omitempty"`
 }
 
-// Refusal is a run of refusals for one reason, from the first to the last.
+// Refusal is one refusal or, once a session has had many, a run of them for one reason, from the first to the last.
 type Refusal struct {
 	Span
+	Took   Millis `json:"took,omitempty"` // from the request to its refusal; in a run, the longest
+	Door   string `json:"door,omitempty"` // the URL of the front door that said it; in a run, the first
 	Reason string `json:"reason"`
 	Limit  string `json:"limit,omitempty"` // what a full edge said that it had run out of
 	Count  int    `json:"count"`

@@ -68,8 +68,8 @@ func (p *play) inflictOnFleet(ctx context.Context, f *scenario.Fault, nodes []st
 	if p.fleet == nil {
 		return nil
 	}
-	// The proxy on a link runs beside the child, wherever the parent is.
-	if f.From != scenario.FromChildren && len(nodes) > 0 {
+	// The proxy on a link runs beside the child, wherever the parent is, and that on calls beside the caller.
+	if f.From != scenario.FromChildren && f.From != scenario.FromPeers && len(nodes) > 0 {
 		if nodes = slices.DeleteFunc(slices.Clone(nodes), func(name string) bool { return !p.fleet.holds(name) }); len(nodes) == 0 {
 			return nil
 		}

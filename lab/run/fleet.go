@@ -210,6 +210,7 @@ func (f *fleet) accounts(ctx context.Context) []record.Node {
 	var accounts []record.Node
 	for _, n := range f.Nodes {
 		account := f.nodes[n.Name].account
+		account.Door = n.HTTP
 		account.LinkDrops, account.Repairs = f.network.drops(n.Name), repairs[n.Name]
 		accounts = append(accounts, account)
 	}

@@ -1,7 +1,6 @@
 package run
 
 import (
-	"io"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -26,7 +25,7 @@ func openGate(target netip.AddrPort) (g *gate, err error) {
 			return nil, err
 		}
 		if g.streams, err = net.Listen("tcp", g.datagrams.Addr().String()); err == nil {
-			go g.accept(target)
+			go serve(g.streams, func(caller net.Conn) { g.forward(caller, target) })
 			return g, nil
 		}
 		g.datagrams.Close()
@@ -34,31 +33,11 @@ func openGate(target netip.AddrPort) (g *gate, err error) {
 	return nil, err
 }
 
-func (g *gate) accept(target netip.AddrPort) {
-	for {
-		caller, err := g.streams.Accept()
-		if err != nil {
-			return
-		}
-		go g.forward(caller, target)
-	}
-}
-
-// forward copies both ways until either side closes. Gossip's connections are brief, so shutting leaves open ones alone.
+// forward passes a caller on. Gossip's connections are brief, so shutting leaves open ones alone.
 func (g *gate) forward(caller net.Conn, target netip.AddrPort) {
-	defer caller.Close()
-	if g.shut.Load() {
-		return
+	if !g.shut.Load() {
+		splice(caller, target)
 	}
-	callee, err := net.Dial("tcp", target.String())
-	if err != nil {
-		return
-	}
-	go func() {
-		defer callee.Close()
-		_, _ = io.Copy(callee, caller)
-	}()
-	_, _ = io.Copy(caller, callee)
 }
 
 func (g *gate) setShut(shut bool) {

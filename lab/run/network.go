@@ -16,6 +16,7 @@ import (
 type network struct {
 	mu    sync.Mutex // guards the links' faults
 	links []*nodeLink
+	lines []*callLine
 	gates []*gate
 }
 
@@ -30,6 +31,9 @@ type nodeLink struct {
 // lay puts proxies in the way of the planned nodes, before they start.
 func (n *network) lay(s *scenario.Scenario, plan *launch.Fleet) error {
 	if err := n.layLinks(s, plan); err != nil {
+		return err
+	}
+	if err := n.layCallLines(s, plan); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.BlockGossip }) {
@@ -74,6 +78,9 @@ func (n *network) layLinks(s *scenario.Scenario, plan *launch.Fleet) error {
 
 // impair cuts or degrades the links on one side of the nodes.
 func (n *network) impair(f *scenario.Fault, nodes []string) undo {
+	if f.From == scenario.FromPeers {
+		return n.cutCalls(nodes)
+	}
 	toggle := func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -158,6 +165,9 @@ func (n *network) blockGossip() undo {
 func (n *network) close() {
 	for _, l := range n.links {
 		l.Close()
+	}
+	for _, line := range n.lines {
+		line.close()
 	}
 	for _, g := range n.gates {
 		g.close()

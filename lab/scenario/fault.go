@@ -21,7 +21,7 @@ const (
 	Drain          Action = "drain"           // through the admin listener; restarted after For, if that is set
 	Terminate      Action = "terminate"       // SIGTERM; started again after For, if that is set
 	RollingRestart Action = "rolling-restart" // SIGTERM, start and wait until ready, one node after another
-	Cut            Action = "cut"             // from its viewers, its parents or its children
+	Cut            Action = "cut"             // from its viewers, its parents, its children or its peers
 	Degrade        Action = "degrade"         // its links to its parents or its children become Link
 	BlockGossip    Action = "block-gossip"
 
@@ -45,6 +45,7 @@ const (
 	FromViewers  Side = "viewers"
 	FromParents  Side = "parents"
 	FromChildren Side = "children"
+	FromPeers    Side = "peers" // calls between the target and all other nodes, both ways
 )
 
 // Fault is something done to the system at a set time. Each action takes only some of the fields.
@@ -128,6 +129,9 @@ func (f *Fault) Entry(role Role, nodes string) record.Fault {
 }
 
 func (f *Fault) effect(role Role) record.Effect {
+	if f.From == FromPeers {
+		return record.CallsCut
+	}
 	switch f.Do {
 	case Drain, Terminate, RollingRestart:
 		if role == Edge {

@@ -97,7 +97,7 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		fault("do: kill, target: edge-4"):                 `line 6: the fleet has no node called "edge-4"`,
 		fault("do: kill, target: a relay"):                `line 6: "a relay" does not fit this fleet`,
 		fault("do: kill, target: the same"):               "follows no other target",
-		fault("do: cut, target: origin-1, from: viewers"): "line 6: for this target, from must be one of [children]",
+		fault("do: cut, target: origin-1, from: viewers"): "line 6: for this target, from must be one of [children peers]",
 	} {
 		if _, err := Parse([]byte(text), Overrides{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)

@@ -258,6 +258,9 @@ func (s *Scenario) validateTarget(fault place, index int) {
 		if f.Do == Cut && role == Edge {
 			sides = append(sides, FromViewers)
 		}
+		if f.Do == Cut && f.Way == 0 {
+			sides = append(sides, FromPeers)
+		}
 		fault.key("from").require(slices.Contains(sides, f.From), "for this target, from must be one of %v", sides)
 	}
 }

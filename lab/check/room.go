@@ -1,0 +1,113 @@
+package check
+
+import (
+	"slices"
+
+	"spillway.example/spillway/lab/record"
+)
+
+const (
+	// recovery is how long a node that was woken or restarted may take to serve again.
+	recovery = 10 * record.Second
+	// seatNews is how old a front door's knowledge of the seats may be, when a request comes.
+	seatNews = record.Second / 4
+	// hiddenSeats is the largest share of seats that may be put down to offers which the record does not show.
+	hiddenSeats = 0.02
+	// saturation is the share of its cores that an edge must be using to say that it has none to spare.
+	saturation = 0.9
+	// linkShare is the same for its link's rate. A mean cannot come nearer, since a keyframe falls due for all viewers at once.
+	linkShare = 0.75
+)
+
+// demand is a request for a seat that was refused.
+type demand struct {
+	record.Span        // from the request to the refusal
+	moving      bool   // it may use the seats that are kept for movers
+	limit       string // what the refusal says has run out
+}
+
+// hasRoom reports whether healthy edges within reach had seats to spare all the while that a request was under way.
+// The seats of an edge that has used up what the refusal names as its limit do not count.
+func (t *trial) hasRoom(d demand, outOfReach func(edge string) bool) bool {
+	healthy, down := t.healthyEdges(d.To)
+	seats := t.seats()
+	if d.moving && t.fleet.Seats > 0 {
+		seats += seats / 4
+	}
+	lately := record.Span{From: d.To - newsDelay, To: d.To + record.Second}
+	meanwhile := d.Widen(seatNews, 0).Within(lately.Widen(-release, 0))
+	free := int64(healthy) * seats
+	for edge, taken := range t.holdings.byEdge {
+		switch {
+		case down[edge]:
+		case outOfReach(edge), d.limit == "processor" && t.saturated(edge, lately), d.limit == "bitrate" && t.linkFull(edge, lately):
+			free -= seats
+		default:
+			free -= min(seats, taken.peak(meanwhile))
+		}
+	}
+	hidden := int64(hiddenSeats * float64(int64(healthy)*seats))
+	if !t.faultDuring(meanwhile.Widen(abandoned, 0), record.BadViewers) {
+		hidden = min(hidden, t.holdings.unseen.peak(meanwhile))
+	}
+	return healthy > 0 && free > hidden
+}
+
+// healthyEdges returns how many edges had a feed and no fault, and the names of those known to have had a fault.
+func (t *trial) healthyEdges(at record.Millis) (healthy int, down map[string]bool) {
+	down, unnamed := t.down(at, record.EdgeDead, record.EdgeDrain)
+	if !t.fed(at) {
+		return 0, down
+	}
+	return max(0, max(1, t.fleet.Edges)-len(down)-unnamed), down
+}
+
+// fed reports whether a path from origins to edges stood.
+func (t *trial) fed(at record.Millis) bool {
+	tierStood := func(size int, effect record.Effect) bool {
+		named, unnamed := t.down(at, effect)
+		return size == 0 || len(named)+unnamed < size
+	}
+	return tierStood(t.fleet.Origins, record.OriginDead) && tierStood(t.fleet.Relays, record.RelayDead)
+}
+
+// saturated reports whether the operating system charged an edge for nearly all of the cores that it had to itself, in some second of a span.
+func (t *trial) saturated(edge string, span record.Span) bool {
+	return slices.ContainsFunc(t.Nodes, func(n record.Node) bool {
+		return n.Name == edge && n.Cores > 0 && float64(n.CPU.During(span).Peak()) >= saturation*float64(n.Cores)*float64(record.Second)
+	})
+}
+
+// linkFull reports whether, in some second of a span, an edge's viewers were sent so much that one more would not have fitted its link.
+func (t *trial) linkFull(edge string, span record.Span) bool {
+	sent := 8 * float64(t.Tally.Traffic[edge].During(span).Peak())
+	each := sent / float64(max(1, t.seating[edge].During(span).Peak()))
+	return t.fleet.EdgeRate > 0 && sent+each >= linkShare*float64(t.fleet.EdgeRate)
+}
+
+// seats returns what an edge can hold: what the operator says, or else the most that one was seen to hold.
+func (t *trial) seats() int64 {
+	if t.fleet.Seats > 0 {
+		return int64(t.fleet.Seats)
+	}
+	seats := int64(1)
+	for _, series := range t.seating {
+		seats = max(seats, series.Peak())
+	}
+	return seats
+}
+
+// down returns the nodes that faults with the given effects had put out of service, or that were still recovering.
+func (t *trial) down(at record.Millis, effects ...record.Effect) (named map[string]bool, unnamed int) {
+	named = map[string]bool{}
+	for _, f := range t.Faults {
+		if !slices.Contains(effects, f.Effect) || !f.Widen(0, recovery).Contains(at) {
+			continue
+		}
+		unnamed += max(0, f.Count-len(f.Nodes))
+		for _, node := range f.Nodes {
+			named[node] = true
+		}
+	}
+	return named, unnamed
+}

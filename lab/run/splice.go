@@ -1,0 +1,34 @@
+package run
+
+import (
+	"io"
+	"net"
+	"net/netip"
+)
+
+// serve handles each of a listener's connections and then closes it, until the listener is closed.
+func serve(listener net.Listener, handle func(net.Conn)) {
+	for {
+		caller, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer caller.Close()
+			handle(caller)
+		}()
+	}
+}
+
+// splice copies both ways between a caller and a TCP port, until either side closes.
+func splice(caller io.ReadWriter, target netip.AddrPort) {
+	callee, err := net.Dial("tcp", target.String())
+	if err != nil {
+		return
+	}
+	go func() {
+		defer callee.Close()
+		_, _ = io.Copy(callee, caller)
+	}()
+	_, _ = io.Copy(caller, callee)
+}
