@@ -55,6 +55,7 @@ type Cursor struct {
 	begun    bool           // a keyframe has been taken
 	caughtUp bool           // since it opened the picture, it has taken a frame that was live, or a keyframe that came later
 	skipping bool           // it has given up the rest of the group
+	skipAt   mono.Time      // when it did
 	restarts int
 
 	handOver media.Position // another edge sends from the first keyframe after this

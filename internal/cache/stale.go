@@ -42,23 +42,29 @@ func (c *Cursor) Waited(now mono.Time) time.Duration {
 
 // SkipStale leaps to a keyframe that the backlog would make late, or gives up the rest of a group that is.
 // A frame with none behind it is never given up, since the picture may rest on it.
+// If the keyframe that it counted on does not come, the viewer takes the group up again, and catches up as a joiner does.
 // Transit says how long some bytes would take to reach the viewer, beyond its path's own delay.
 func (c *Cursor) SkipStale(now mono.Time, transit func(bytes int) time.Duration) {
 	if c.track == nil {
 		return
 	}
 	late := func(f *Frame) bool {
-		return c.canSkip(c.track) && now.Sub(f.arrived)+transit(f.Size()) > c.latest(f, transit)
+		return c.canSkip(c.track, f.Position) && now.Sub(f.arrived)+transit(f.Size()) > c.latest(f, transit)
 	}
-	if next := c.track.at(c.next); next != nil && next != c.track.newest.Load() && !c.skipping {
+	next := c.track.at(c.next)
+	if next != nil && next != c.track.newest.Load() && !c.skipping {
 		key := c.track.keyAfter(c.position)
 		c.skipping = late(next) || key != nil && key != next && now.Sub(key.arrived)+transit(c.bytesThrough(key)) > lastKey
+		c.skipAt = now
 	}
 	if !c.skipping {
 		return
 	}
-	if _, key := c.nextKey(); key != nil && !c.vital(key.Frame) && late(key) {
+	switch _, key := c.nextKey(); {
+	case key != nil && !c.vital(key.Frame) && late(key):
 		c.position = key.Position
+	case key == nil && now.Sub(c.skipAt) > answerWithin.Duration() && next != nil && next.Position > c.position:
+		c.skipping, c.caughtUp = false, false
 	}
 }
 
@@ -105,7 +111,7 @@ func (c *Cursor) Stale(f *media.Frame, transit time.Duration) bool {
 	if tooMuch && c.target.keyAfter(f.Position) != nil {
 		limit = lastKey
 	}
-	return (newest.Position-f.Position).Duration()+transit >= limit && c.canSkip(layer)
+	return (newest.Position-f.Position).Duration()+transit >= limit && c.canSkip(layer, f.Position)
 }
 
 // vital reports whether a frame is worth having however late: it is a keyframe, and not on the heels of another.
@@ -113,10 +119,14 @@ func (c *Cursor) vital(f *media.Frame) bool {
 	return f.Key && (f.Position == c.anchor || f.Position-c.anchor >= anchorEvery)
 }
 
-// canSkip reports whether the picture was live, and would not stand still for too long until the
-// layer's next keyframe. A layer that is too much is not worth keeping to, however far off that is.
-func (c *Cursor) canSkip(layer *Track) bool {
-	return c.caughtUp && (layer.untilKeyframe() <= longestSkip || c.tooMuch(layer))
+// canSkip reports whether the picture was live, and would not stand still for too long
+// if the layer's frames were given up from a position on.
+func (c *Cursor) canSkip(layer *Track, from media.Position) bool {
+	if !c.caughtUp {
+		return false
+	}
+	return layer.untilKeyframe() <= longestSkip ||
+		c.tooMuch(layer) && (c.target.keyAfter(from) != nil || c.target.untilKeyframe() <= longestSkip || c.target.justAnswered())
 }
 
 // tooMuch reports whether the cursor is aimed at a thinner layer.

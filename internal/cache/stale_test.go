@@ -168,3 +168,48 @@ func TestTheCachedGroupIsRepairedAfterAJoinerHasLeaptFromIt(t *testing.T) {
 		t.Error("a hole in it would hold up the keyframe behind it")
 	}
 }
+
+// lowered returns a viewer of layer 1 that has just been aimed at layer 0, and is 0.8 s late.
+func (s *show) lowered(frames int) *watcher {
+	s.run(1)
+	w := s.join(nil)
+	w.aim(1)
+	s.run(frames, w)
+	s.run(40)
+	w.aim(0)
+	w.SkipStale(s.now, taking(100*time.Millisecond))
+	return w
+}
+
+func TestALoweredViewerPlaysOnIfNoKeyframeIsInSight(t *testing.T) {
+	for frames := 1010; frames < 1350; frames += 20 {
+		s := newShow(t, aligned(500)...)
+		w := s.lowered(frames)
+		if s.run(30, w); len(w.frames) != s.frame || w.Wish(s.now) != w.Target() {
+			t.Errorf("it got %d of %d frames, and wishes for a keyframe: %v", len(w.frames), s.frame, w.Wish(s.now) != nil)
+		}
+		s.run(500, w)
+		w.requireLive(0)
+	}
+}
+
+func TestALoweredViewerWaitsForASenderThatHasJustAnsweredButNotForEver(t *testing.T) {
+	s := newShow(t, aligned(500)...)
+	s.run(1001)
+	for _, layer := range s.layers {
+		layer.at = 200
+	}
+	w := s.lowered(210)
+	had := len(w.frames)
+	play := func(frames int) {
+		for range frames {
+			w.SkipStale(s.now, taking(100*time.Millisecond))
+			s.run(1, w)
+		}
+	}
+	if play(120); len(w.frames) != had {
+		t.Errorf("it was sent %d late frames while an answer could still come", len(w.frames)-had)
+	}
+	play(100)
+	w.requireLive(1)
+}

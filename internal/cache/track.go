@@ -19,6 +19,11 @@ const (
 	// It is longer than an uplink's repair takes, and shorter than a freeze.
 	stoppedAfter = 700 * time.Millisecond
 
+	// beatTolerance is how much the groups of a periodic sender may differ.
+	beatTolerance = media.Second / 10
+	// answerWithin is how long after one requested keyframe the next can be had: the gate's window, and a round trip.
+	answerWithin = 5 * media.Second / 2
+
 	// rateMemory spans two usual groups, so that a keyframe moves the rate by only a few percent.
 	rateMemory = 4 * media.Second
 	// pauseAfter is the longest gap that counts in full, unless the one before was long too.
@@ -43,6 +48,7 @@ type Track struct {
 	trailing atomic.Int64          // since when another layer has been ahead; zero if none is
 	rate     atomic.Int64
 	nextKey  atomic.Int64 // where the next keyframe will be, if the shorter of the last two groups sets the period
+	offBeat  atomic.Bool  // the last two groups differ, so the latest keyframe may have been asked for
 
 	// The rest is the writer's.
 	first      int64
@@ -71,6 +77,13 @@ func (t *Track) Running(now mono.Time) bool {
 // untilKeyframe returns how far off the next periodic keyframe is. It is not above zero if none is expected.
 func (t *Track) untilKeyframe() media.Position {
 	return media.Position(t.nextKey.Load()) - t.newest.Load().Position
+}
+
+// justAnswered reports whether the latest keyframe may have been asked for, so lately that the next request has
+// to wait. At other times a sender answers at once or never, and nothing is gained by waiting for it.
+func (t *Track) justAnswered() bool {
+	key := t.key.Load()
+	return key != nil && t.offBeat.Load() && t.newest.Load().Position-key.Position < answerWithin
 }
 
 // at returns a frame, or nil if it has not come or has gone.
@@ -118,6 +131,7 @@ func (t *Track) add(now mono.Time, frame *media.Frame) {
 			// One long group may only mean that nobody asked for a keyframe meanwhile.
 			group := f.Position - last.Position
 			t.nextKey.Store(int64(f.Position + min(group, cmp.Or(t.group, group))))
+			t.offBeat.Store(max(group-t.group, t.group-group) > beatTolerance)
 			t.group = group
 		}
 	}

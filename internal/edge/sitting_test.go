@@ -37,6 +37,25 @@ type camera struct {
 	rates     []int
 	onlyAsked bool
 	keyRatio  float64 // if not eight
+	groups    []int   // the seconds between its own keyframes, in turn, if not two
+	deaf      bool    // it ignores requests
+}
+
+// cycle returns the seconds after which its keyframes repeat.
+func (c camera) cycle() (seconds int) {
+	for _, group := range c.groups {
+		seconds += group
+	}
+	return cmp.Or(seconds, 2)
+}
+
+// periodic reports whether a frame is a keyframe unasked.
+func (c camera) periodic(frame int) bool {
+	frame %= c.cycle() * c.fps
+	for i := 0; frame > 0 && i < len(c.groups); i++ {
+		frame -= c.groups[i] * c.fps
+	}
+	return frame == 0 && !c.onlyAsked
 }
 
 // sitting is one viewer's circumstances.
@@ -44,6 +63,7 @@ type sitting struct {
 	cameras     []camera
 	link, later link.Settings // later is zero if the link does not change
 	reportEvery time.Duration // between transport-cc reports
+	earlier     time.Duration // whole seconds for which the senders and the viewer have been there before the start
 }
 
 // seen is what a viewer saw of its pictures, and heard of its edge.
@@ -67,14 +87,14 @@ func (s *seen) add(o seen) {
 // theatre plays a sitting in virtual time: senders, an edge's viewer, a link, and a receiver that behaves as browsers do.
 type theatre struct {
 	seen
-	now      mono.Time
-	delay    time.Duration
-	random   *rand.Rand
-	edge     Edge
-	v        *viewer
-	screens  []*screen
-	down, up lane
-	recorder *twcc.Recorder
+	now, began mono.Time
+	delay      time.Duration
+	random     *rand.Rand
+	edge       Edge
+	v          *viewer
+	screens    []*screen
+	down, up   lane
+	recorder   *twcc.Recorder
 
 	heardAt, answeredAt mono.Time // the latest packets that reached the viewer, and the edge
 }
@@ -102,12 +122,12 @@ func (s sitting) runs(seeds uint64) (all seen) {
 
 func (s sitting) run(seed uint64) seen {
 	r := &theatre{
-		now: mono.Start, delay: s.link.Delay, random: rand.New(rand.NewPCG(seed, 0)), recorder: twcc.NewRecorder(1),
+		now: mono.Start.Add(-s.earlier), began: mono.Start.Add(-s.earlier), delay: s.link.Delay, random: rand.New(rand.NewPCG(seed, 0)), recorder: twcc.NewRecorder(1),
 		down: lane{model: link.NewModel(s.link, link.Down, seed)}, up: lane{model: link.NewModel(s.link, link.Up, seed)},
 	}
 	r.open(s.cameras, seed)
 	join := r.now.Add(time.Duration(r.random.IntN(2000)) * ms)
-	change := r.now.Add(sittingChange + time.Duration(r.random.IntN(2000))*ms)
+	change := mono.Start.Add(sittingChange + time.Duration(r.random.IntN(2000))*ms)
 	for visitAt, reportAt := join, join; r.now.Sub(mono.Start) < sittingLength; r.now = r.now.Add(ms) {
 		if r.now == change && s.later.Delay != 0 {
 			r.down.model.Set(s.later)
@@ -139,7 +159,7 @@ func (r *theatre) open(cameras []camera, seed uint64) {
 	r.edge.Attach(r)
 	var names []string
 	for i, c := range cameras {
-		s := &screen{camera: c, id: media.StreamID{Broadcast: game.Broadcast, Stream: fmt.Sprint(i)}, frame: r.random.IntN(2 * c.fps), wanted: true}
+		s := &screen{camera: c, id: media.StreamID{Broadcast: game.Broadcast, Stream: fmt.Sprint(i)}, frame: r.random.IntN(c.cycle() * c.fps), wanted: true}
 		s.assembler = assemble.New(assemble.Config{
 			Codec: media.VP8, Patience: 700 * ms, AwaitStart: true, Deliver: func(_ mono.Time, f *assemble.Frame) { r.show(s, f) },
 		})
@@ -158,20 +178,20 @@ func (r *theatre) FedAt() mono.Time { return r.now }
 
 func (r *theatre) WantKeyframe(id media.StreamID, _ media.Track) {
 	for _, s := range r.screens {
-		s.wanted = s.wanted || s.id == id
+		s.wanted = s.wanted || s.id == id && !s.deaf
 	}
 }
 
 // film adds the frames that are due. Each carries the time, after its VP8 header.
 func (r *theatre) film() {
 	const window = 2250 * ms
-	elapsed := r.now.Sub(mono.Start)
+	elapsed := r.now.Sub(r.began)
 	for _, s := range r.screens {
 		if elapsed*time.Duration(s.fps)%time.Second >= time.Duration(s.fps)*ms {
 			continue
 		}
 		keyRatio := cmp.Or(s.keyRatio, 8)
-		key, deltas := !s.onlyAsked && s.frame%(2*s.fps) == 0, 0.7+0.6*r.random.Float64()
+		key, deltas := s.periodic(s.frame), 0.7+0.6*r.random.Float64()
 		if s.wanted && r.now >= s.gate {
 			key, s.gate = true, r.now.Add(window)
 		}
