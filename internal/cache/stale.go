@@ -122,11 +122,8 @@ func (c *Cursor) vital(f *media.Frame) bool {
 // canSkip reports whether the picture was live, and would not stand still for too long
 // if the layer's frames were given up from a position on.
 func (c *Cursor) canSkip(layer *Track, from media.Position) bool {
-	if !c.caughtUp {
-		return false
-	}
-	return layer.untilKeyframe() <= longestSkip ||
-		c.tooMuch(layer) && (c.target.keyAfter(from) != nil || c.target.untilKeyframe() <= longestSkip || c.target.justAnswered())
+	leaving := c.tooMuch(layer) && (c.target.keyAfter(from) != nil || c.target.keyframeInSight())
+	return c.caughtUp && (layer.untilKeyframe() <= longestSkip || leaving)
 }
 
 // tooMuch reports whether the cursor is aimed at a thinner layer.

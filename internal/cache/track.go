@@ -79,11 +79,11 @@ func (t *Track) untilKeyframe() media.Position {
 	return media.Position(t.nextKey.Load()) - t.newest.Load().Position
 }
 
-// justAnswered reports whether the latest keyframe may have been asked for, so lately that the next request has
-// to wait. At other times a sender answers at once or never, and nothing is gained by waiting for it.
-func (t *Track) justAnswered() bool {
+// keyframeInSight reports whether one is due within a gate's window: by the period, or because the latest may have been
+// asked for, so that the next request is waiting. At other times a sender answers at once or never.
+func (t *Track) keyframeInSight() bool {
 	key := t.key.Load()
-	return key != nil && t.offBeat.Load() && t.newest.Load().Position-key.Position < answerWithin
+	return t.untilKeyframe() <= answerWithin || key != nil && t.offBeat.Load() && t.newest.Load().Position-key.Position < answerWithin
 }
 
 // at returns a frame, or nil if it has not come or has gone.
