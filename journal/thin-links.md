@@ -33,7 +33,7 @@ In the rig that befalls the same 18 of 2,800 seeds before and after, so it is an
 | A collapse took two windows of queue to notice | One is enough if it also overflows |
 | The pace after congestion was 1.09 times the link's rate. Once the least delay had forgotten the empty queue, it overflowed for good | 1.0 times |
 | No estimate could fall below 300 kbit/s, and the least train was 9.6 kB. At 140 kbit/s there was no picture at all | 100 kbit/s, and 4.8 kB |
-| After one long group, a sender that makes keyframes only when asked seemed to have a long period, so nothing was skipped | The shorter of the last two groups counts, and a layer that is being left may always be skipped |
+| After one long group, a sender that makes keyframes only when asked seemed to have a long period, so nothing was skipped | The shorter of the last two groups counts, and a layer that is being left may be skipped [if a keyframe is in sight](#a-sender-that-ignores-requests) |
 
 **Wrong at first.** A viewer that skipped asked for a keyframe, as a mover does. A few thin links thereby raised everyone's keyframes from 46 to 59 a minute, and another
 group's frozen time from 13 to 19%. Refusing late repairs also hit joiners' cached groups, and took the 1 Mbit/s group of `last-mile` from 0.07 to 0.21% frozen.
@@ -86,6 +86,32 @@ heartbeats come out of the repair budget, and stop while the edge is behind or i
 | Behind a keyframe that takes the link 0.8 s, every delta was "late", though the link carried the stream. Frames of 7,200 in the rig | 120 | 7,198 | They may be as late as their keyframe while the backlog shrinks |
 | A viewer that skipped as the picture came to rest counted its wait in positions, which had stopped | No wish in 60 s | A wish after 2.1 s | It counts time |
 | A packet that was only overtaken passed for a quick repair. Requests for a real loss, with 30% such holes and a round trip of 100 ms | 3.3 | 1.7 | Only an RTX packet lowers the estimate at once |
+
+## A sender that ignores requests
+
+A layer that was being left could always be skipped, since its viewer asks for a keyframe. If the sender ignores that, the picture stood for up to a whole period.
+No picture can be both moving and live then: the thinner layer's group began with pictures that the viewer has seen. We chose moving.
+
+An edge does not know whether a sender answers, and seldom needs to. One that does answers at once, unless it has just done so. So a viewer skips only if the thinner layer's keyframe is
+in hand, is due within 2.5 s, or may be waiting for the gate because the last came off the beat. If none has come after 2.5 s, it takes its group up again.
+
+In the rig, 40 seeds of a 1 Mbit/s layer on a link that narrows:
+
+| Sender | Link | Figure | Always skip | Never skip | **If one is in sight** |
+|---|---|---|---|---|---|
+| Deaf, every 10 s | 650 kbit/s, deep queue | Gaps over 3 s; the longest | 21; 9.0 s | | 0; 2.1 s |
+| | | Furthest behind | 1.2 s | | **3.4 s** |
+| Deaf, every 7 to 10 s | The same | Gaps over 3 s; the longest | 25; 8.0 s | | 0; 2.5 s (24 without taking the group up again) |
+| | | Furthest behind | 1.1 s | | **4.9 s** |
+| Deaf, every 10 s | 650 kbit/s, queue of 200 ms | Gaps over 3 s | 22 | 7 | 7 |
+| | 450 kbit/s, likewise | Gaps over 3 s | 25 | 25 | **25** |
+| Answers, every 10 s | The same | Frames over 1 s late | 0 | 1.8% | 0 |
+
+In the lab, 180 viewers of a deaf sender met three such links, on three seeds. Before, each stood for over 3 s and at worst 5.4 s, which the checker excuses. Now none stands for over 2.2 s, and
+frozen time is 4.2% for 7.6%. But each runs up to 1.7 s behind, which the checker counts against P6.
+
+**The rest is the client's.** A sharp fall overflows a short queue, and our assembler gives a hole up after 700 ms, before the repairs can cross the narrowed link. With 3 s of patience in the
+rig, the longest gap at 450 kbit/s was 3.1 s for 9.2 s. We left that alone: it is also what keeps late keyframes off the screen in every other scenario.
 
 ## What remains
 
