@@ -36,3 +36,20 @@ So any move in Firefox could end the loop, if the answer to its offer came durin
 A stopped loop had also passed a pause of 3 s, because the gap was under P5's 5 s. The check now demands a move after such a fault.
 
 After the fix, seed 112 and the new seeds 115 to 130 passed, each run once. [The manual](../docs/player.md#measured) has their gaps.
+
+## A timeline that lost eight seconds
+
+Seed 202 failed once, with Chromium 1,147 ms behind after a short pause of one origin. Logging the delay, the browser's buffer and the timestamps against the
+frame numbers caught it again in one run of four, and showed the cause a fault earlier. After both origins had been paused for 8 s, the timestamps had gone on from where they
+stopped. Chromium's buffer fell to nothing, and at the next publication it grew by a third of a second every second.
+
+The origin that did not hold the sender had woken to its children's old reports, and dated the position in them as new. The simulation had always allowed that,
+since positions still rose. `TestTimelineKeepsTimeThroughAPauseOfEveryOrigin` now fails on it in over half of its seeds.
+
+| Option | Outcome |
+|---|---|
+| Let a later report of the same position correct the date | Not built. The sender is often back before any child |
+| Date each report by the child's clock | Not built. It leaves out a frame that the pause caught inside the origin |
+| **Date a position no later than the timeline can have got there** | Chosen. It covers every source, in one place |
+
+A sender whose timestamps fall behind by up to 2 s looks the same. If it publishes again within half a minute, its timeline leaps by what is left of that.

@@ -191,3 +191,21 @@ func TestStreamEnds(t *testing.T) {
 		})
 	}
 }
+
+// Reports that lay in a paused origin's socket must not pass for news of where the timeline is now. A browser
+// takes timestamps that have lost the length of the pause for a slow clock, and later drifts behind.
+func TestTimelineKeepsTimeThroughAPauseOfEveryOrigin(t *testing.T) {
+	eachRoundTrip(t, 20, func(w *world, _ time.Duration) {
+		w.playing(small, thin)
+		track := &w.edges[0].sink.tracks(w.senders[0].stream)[0]
+		lead := func() time.Duration { return track.at.Duration() - track.last.capturedAt.Sub(0) }
+		before := lead()
+		for _, origin := range w.origins {
+			origin.paused = true
+			w.after(8*time.Second, origin.wake)
+		}
+		w.run(8*time.Second + recovery)
+		gained := lead() - before
+		w.require(w.now.Sub(track.arrivedAt) < time.Second && gained >= 0 && gained < time.Second, "the timeline has gained %v", gained)
+	})
+}

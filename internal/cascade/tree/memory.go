@@ -62,10 +62,17 @@ func (r *record) hear(now, at mono.Time, heard *wire.Heard) {
 	r.reach(at.Add(-heard.Age), heard.Position)
 }
 
+// reach notes a position that seems to have been live at the given time. It may have lain in a socket through a
+// pause, so it is dated no later than the timeline can have got there. The allowance is for a sender that runs slow.
 func (r *record) reach(at mono.Time, position media.Position) {
-	if position > r.position {
-		r.position, r.positionAt = position, at
+	if position <= r.position {
+		return
 	}
+	gained := position - r.position
+	if longest := gained + gained/16; r.position > 0 && longest < media.Ticks(at.Sub(r.positionAt)) {
+		at = r.positionAt.Add(longest.Duration())
+	}
+	r.position, r.positionAt = position, at
 }
 
 // overtakes reports whether what was heard rules a publication out: a higher epoch exists,
