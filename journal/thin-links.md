@@ -97,15 +97,17 @@ in hand, is due within 2.5 s, or may be waiting for the gate because the last ca
 
 In the rig, 40 seeds of a 1 Mbit/s layer on a link that narrows:
 
-| Sender | Link | Figure | Always skip | Never skip | **If one is in sight** |
+| Sender | Link | Figure | Always skip | Only by its own layer's period | **If one is in sight** |
 |---|---|---|---|---|---|
-| Deaf, every 10 s | 650 kbit/s, deep queue | Gaps over 3 s; the longest | 21; 9.0 s | | 0; 2.1 s |
-| | | Furthest behind | 1.2 s | | **3.4 s** |
-| Deaf, every 7 to 10 s | The same | Gaps over 3 s; the longest | 25; 8.0 s | | 0; 2.5 s (24 without taking the group up again) |
-| | | Furthest behind | 1.1 s | | **4.9 s** |
+| Deaf, every 10 s | 650 kbit/s, deep queue | Gaps over 3 s; the longest | 21; 9.0 s | 0; 2.1 s | 0; 2.6 s |
+| | | Furthest behind | 1.2 s | 3.4 s | **3.2 s** |
+| Deaf, every 7 to 10 s | The same | Gaps over 3 s; the longest | 25; 8.0 s | 19; 5.1 s | 0; 2.5 s |
+| | | Furthest behind | 1.1 s | 2.9 s | **4.9 s** |
 | Deaf, every 10 s | 650 kbit/s, queue of 200 ms | Gaps over 3 s | 22 | 7 | 7 |
 | | 450 kbit/s, likewise | Gaps over 3 s | 25 | 25 | **25** |
 | Answers, every 10 s | The same | Frames over 1 s late | 0 | 1.8% | 0 |
+
+With senders that make keyframes only when asked, 600 runs of the rig gave the same frames as before, to the byte. `faults/thin-links` passed on four new seeds, frozen 11.8 to 12.5% against 11.8 to 12.3%.
 
 In the lab, 180 viewers of a deaf sender met three such links, on three seeds. Before, each stood for over 3 s and at worst 5.4 s, which the checker excuses. Now none stands for over 2.2 s, and
 frozen time is 4.2% for 7.6%. But each runs up to 1.7 s behind, which the checker counts against P6.
