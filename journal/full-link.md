@@ -64,3 +64,26 @@ This work and that on [thin links](thin-links.md) add to every visit. Three alte
 
 The fall in `tidewater` looked like a cost of a tenth, but the profile shows under 1% more in `gather`, and the steady load moved the other way. We suspect that the busiest 5 s
 fall elsewhere, now that joins bring no keyframes, and did not check. The delay misses its 100 ms before and after, and may have grown.
+
+## Faults on full links
+
+`faults/full-links` kills an edge, drains another, and kills a relay and an origin, while the links have room for the movers only at the lower layer. Everyone fits, and yet
+the edges sent 133 to 147 of 400 viewers away in three runs. Those piled onto the next edge, which did the same. The gap's p99 reached 5.3 s in one run, and 1.0 s for the drain in the others.
+
+| Seen | Change |
+|---|---|
+| An edge sent viewers away with 88 Mbit/s granted, where their lowest layers took 58. A surge spared the settled viewers, which was meant for the processor | The link lowers them at once |
+| An edge took 181 viewers where 150 fit, since movers were refused only after 3 s of too much | It refuses them by count |
+| With every edge at that count, a drained viewer was told `draining`, which broke P4. The edges read as closed, and a door asks no closed edge | Such an edge reads as full |
+| The count went by the measured overhead, which doubles while movers wait for a keyframe. An edge refused at 85 viewers, falsely | It goes by the least overhead |
+| A new publication's first rates are 60% too high, so an origin's death had edges send viewers away | Rates count at their least over a group, and a link that the lowest layers fit is given 2 s more |
+
+| Movers are refused when the lowest layers fill | Runs in which viewers were still sent away, after the origin's death |
+|---|---|
+| 88% of the link, before the last change | 3 of 3 |
+| 84% | 3 of 3 before it, and 1 of 3 after |
+| **80%** | 0 of 6; gap p99 1,070 to 1,171 ms, and 250 to 290 ms in the drain |
+
+Counting ten newcomers in a look as a rush, where it takes 100, cured the kill and not the drain. Telling doors of fewer seats on a full link did not keep movers from it, and was removed.
+
+**The price** is paid by a fleet that is a little too small. With 440 viewers on three links, 19 were refused for as long as the fourth edge was away. At 84% those were 0 and 4.

@@ -77,4 +77,5 @@ That fleet was started some hundreds of times with every request logged, and two
 
 The first was more than a wrong figure: an edge restarted during an event could have told viewers for half a second that a live stream was not.
 Reading twice was not enough alone. On a starved machine one start in 179 still saw the same partial list twice, which led to the quicker reading.
+Side by side on busy cores, a node asked for chunks in 53 of 164 starts before, for over 250 in five of them, and in none of 164 after.
 The record of the failed run has no times, so that it had the first cause is an inference from its size. Records now hold the count of every second.

@@ -51,6 +51,18 @@ func TestRefusalsAreTrueAndCostNoSeat(t *testing.T) {
 	expect(signal.Full, good)
 }
 
+func TestAnEdgeWhoseLinkTakesNoMoverIsFullAndNotClosed(t *testing.T) {
+	r := newRig(t, 100)
+	for range 5 {
+		testkit.Must(r.Watch(request(dial.NewLocal(identity).Offer([]dial.Line{h264Line}), "game")))
+	}
+	testkit.Eventually(t, patience, "it reads as full", func() bool {
+		r.shedder.most.Store(5) // which the governor raises again
+		load := r.Load()
+		return !load.Closed && !load.HasRoom(true)
+	})
+}
+
 func TestAnEdgeThatViewersFailToReachIsDoubtedUntilOneDoes(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 10)

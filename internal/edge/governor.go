@@ -39,6 +39,7 @@ type door struct {
 	most     float64         // viewers beyond which newcomers are refused
 	limit    *signal.Refusal // and why
 	hopeless *signal.Refusal // not nil if moved viewers are refused too
+	brim     float64         // viewers beyond which the link takes none of them; zero if there is no such limit
 	shut     bool            // there is no room, even if some have left since
 
 	lowered int
@@ -103,7 +104,7 @@ func (g *governor) update(now mono.Time, viewers *roster, stats func(shard int) 
 	}
 	v := g.link.draw(now, g.all, port, max(g.seats-len(g.all), 0))
 	d.heed(v, float64(len(g.all))+v.room, errBitrate)
-	d.lowered = g.all.publish()
+	d.brim, d.lowered = g.link.brim(port.Limit), g.all.publish()
 	clear(g.all)
 	g.all = g.all[:0]
 	g.door.Store(&d)
@@ -123,6 +124,9 @@ func (g *governor) refusal(moved bool, others int) *signal.Refusal {
 	d := g.door.Load()
 	if !moved && (d.shut || float64(others) >= d.most) {
 		return d.limit
+	}
+	if d.brim > 0 && float64(others) >= d.brim {
+		return errBitrate
 	}
 	return d.hopeless
 }

@@ -35,7 +35,7 @@ const (
 	// Until then it is reckoned to cost this many times its lowest layers, which leaves a margin for a wrong guess of the processor's budget.
 	startCost = 1.25
 	// While a shard grows by this share a second, its strain is put down to handshakes, which end
-	// by themselves. Settled viewers are then spared, unless the lag threatens their pictures.
+	// by themselves. Settled viewers are then spared, unless the lag threatens their pictures or the link is what is short.
 	surgeShare = 0.04
 	direLag    = 220 * time.Millisecond
 	// The link is then kept free for those who will come in the 2.5 s that lowering may take. The smoothed
@@ -79,6 +79,7 @@ type ration struct {
 	wire, payload float64
 	bytes         uint64
 	wanted        [groupLooks]float64 // by the mean viewer, at the latest looks
+	lowest        []float64           // what its lowest layers took, likewise
 
 	carried   float64 // the best of the latest budgets, with its seats
 	carriedAt mono.Time
@@ -132,7 +133,7 @@ func (r *ration) draw(now mono.Time, all claims, stats transport.Stats, free int
 	if !b.strained {
 		spare = draft{all, r.of}.raise(spare)
 	}
-	if spare += b.reserved; b.strained && (!surging || stats.Lag > direLag) {
+	if spare += b.reserved; b.strained && (!surging || stats.Lag > direLag || r.of == bitrate) {
 		spare = draft{settled, r.of}.lower(spare)
 	}
 	if !b.strained || spare >= 0 || surging {
@@ -143,8 +144,8 @@ func (r *ration) draw(now mono.Time, all claims, stats transport.Stats, free int
 		easing:   b.rate-spare < (1-leastShed)*(r.sent+r.haste),
 		hopeless: now.Sub(r.hopeful) > hopelessAfter,
 	}
-	if r.of == bitrate && b.strained && spare >= 0 {
-		v.easing = true // the layers fit, so what waits is a backlog that is draining
+	if r.of == bitrate && b.strained && (spare >= 0 || r.need()*float64(len(all)) < b.rate/aimedShare) {
+		v.easing = true // the layers fit, or the lowest will, so what waits is a backlog that is draining
 	}
 	// One look at a short wait is not enough: a keyframe holds up every edge of a fleet at the same moment.
 	held := r.of == bitrate && stats.Held > heldLimit
@@ -194,6 +195,9 @@ func (r *ration) measure(all claims, stats transport.Stats) {
 		r.payload += (all.collect()*8/governEvery.Seconds() - r.payload) / 16
 		copy(r.wanted[1:], r.wanted[:])
 		r.wanted[0] = all.rate(0) / float64(max(len(all), 1))
+		if lowest := all.rate(bottom); lowest > 0 {
+			r.lowest = append(r.lowest[max(len(r.lowest)-groupLooks+1, 0):], lowest/float64(len(all)))
+		}
 	}
 	r.bytes = stats.Charged
 }
@@ -226,4 +230,22 @@ func (r *ration) linkBudget(stats transport.Stats) budget {
 	}
 	whole := float64(stats.Limit) / min(max(r.wire/max(r.payload, 1), leastOverhead), mostOverhead)
 	return budget{rate: aimedShare * whole, margin: 1, strained: stats.Lag > strainedLag || r.sent > strainedShare*whole}
+}
+
+// need returns the bit/s of the mean viewer's lowest layers, or zero if that is not known. It is the least
+// of a group of pictures, since a new publication's first keyframes make its rates seem far higher.
+func (r *ration) need() float64 {
+	if len(r.lowest) == 0 {
+		return 0
+	}
+	return slices.Min(r.lowest)
+}
+
+// brim returns the most viewers, moved ones included, whose lowest layers do not strain a link of so many bit/s; zero if that is not known.
+// It does not go by the measured overhead, which doubles while a crowd of movers has heartbeats and no keyframe yet.
+func (r *ration) brim(limit int) float64 {
+	if r.need() == 0 {
+		return 0
+	}
+	return strainedShare * float64(limit) / (r.need() * leastOverhead)
 }

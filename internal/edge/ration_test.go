@@ -204,6 +204,49 @@ func TestASurgeOntoALinkFindsItFreeAndFillsIt(t *testing.T) {
 	}
 }
 
+// Otherwise the link stays jammed for so long that the edge sends viewers away, though it has layers left to lower.
+func TestARushOfMoversOntoAFullLinkLowersSettledViewersAtOnce(t *testing.T) {
+	const limit = 1e9
+	m := newModel(10_000, limit)
+	m.run(12*time.Second, 8)
+	m.run(20*time.Second, 0)
+	m.offer(100, true)
+	m.run(3*governEvery, 0)
+	if granted := (draft{m.claimed(), bitrate}).granted() * leastOverhead; granted > strainedShare*limit {
+		t.Errorf("%.0f bit/s are granted", granted)
+	}
+}
+
+func TestALinkTakesNoMoreMoversThanItsLowestLayersFit(t *testing.T) {
+	const limit = 300e6
+	m := newModel(10_000, limit)
+	m.run(8*time.Second, 60)
+	newcomers := m.viewers.len()
+	m.offer(newcomers, true)
+	if wire := m.claimed().rate(bottom) * leastOverhead; wire > 0.81*limit || m.viewers.len() < newcomers*104/100 {
+		t.Errorf("%d movers joined %d viewers, and all take %.0f bit/s", m.viewers.len()-newcomers, newcomers, wire)
+	}
+	if refusal := m.refusal(true, m.viewers.len()); refusal != errBitrate {
+		t.Errorf("the next is told %v", refusal)
+	}
+}
+
+func TestANewPublicationsFirstRatesTurnNobodyAwayFromALinkThatTheyFit(t *testing.T) {
+	m := newModel(10_000, 300e6)
+	m.run(8*time.Second, 60)
+	m.run(12*time.Second, 0)
+	for _, c := range m.claimed() {
+		for steps, rate := range modelRates {
+			c.rates[steps].Store(rate * 8 / 5)
+		}
+		c.sent.Store(c.rates[bottom].Load())
+	}
+	m.run(5*governEvery, 0)
+	if refusal, easing := m.refusal(true, m.viewers.len()), m.door.Load().easing; refusal != nil || !easing {
+		t.Errorf("a mover is told %v; the shedder is told to wait: %v", refusal, easing)
+	}
+}
+
 func TestALinkIsNotFilledWhileRatesEbbBetweenKeyframes(t *testing.T) {
 	m := newModel(10_000, 300e6)
 	m.run(8*time.Second, 60)
