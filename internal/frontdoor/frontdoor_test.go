@@ -162,6 +162,18 @@ func TestAnOfferWhoseClientHasGoneLeavesTheQueue(t *testing.T) {
 	}
 }
 
+func TestABacklogStillTricklesIfABusyDoorIsSlowToReadIt(t *testing.T) {
+	for awake, want := range map[time.Duration]time.Duration{400 * time.Millisecond: backlogGap, time.Second: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			door := Door{config: Config{AwakeFor: func() time.Duration { return awake }}, backlog: make(turnstile, 1)}
+			began := time.Now()
+			if err := door.queue(t.Context()); err != nil || time.Since(began) != want {
+				t.Errorf("%v after waking, an offer waited %v (%v), want %v", awake, time.Since(began), err, want)
+			}
+		})
+	}
+}
+
 func TestADoorThatHasWokenLetsItsBacklogTrickle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		door := Door{config: Config{AwakeFor: func() time.Duration { return 0 }}, backlog: make(turnstile, 1)}

@@ -14,9 +14,9 @@ const (
 	// abreast offers pass together. With one, a node that was busy refusing would never get to admit.
 	abreast = 8
 
-	// A door that has woken from a long pause reads the offers that came meanwhile within backlogRead. Most of their clients have
+	// A door that has woken from a long pause reads the offers that came meanwhile within backlogRead, even on a busy machine. Most of their clients have
 	// a seat elsewhere, and give a second one back only after a round trip. So they go backlogGap apart, or they would take every free seat.
-	backlogRead, backlogGap = 100 * time.Millisecond, 10 * time.Millisecond
+	backlogRead, backlogGap = 500 * time.Millisecond, 10 * time.Millisecond
 )
 
 var errBusy = signal.Refuse(signal.Unavailable, "this node is busy; try another")
