@@ -268,6 +268,12 @@ After the last campaign, `65b574f` [removed a rule of the door](placing-viewers.
 14 seeds of `random-thin` with 169 faults, one audit, the three overload scenarios, `edge-woken`, `door-woken`, `front-door`, `origin-all-down`, `edge-third-lost`,
 `edge-cold-surge` and `rolling-restart`.
 
+## Upgrades
+
+600 viewers of two thin streams watched while every node was replaced in turn, once from `cb2fcf4` and once from 0.2.0. Halfway, edges, a relay and origins were paused, killed and cut off.
+Both runs kept every promise: gap p99 was 1,664 and 1,688 ms for an edge's fault, and 259 and 299 ms for a drain. So did two earlier runs, but they missed the drain's 500 ms, with 2,120 and 846 ms.
+There an edge was paused within 1.4 s of a drain's end, and the longest gaps began at that pause. `random-thin` passed with 800 viewers and every other node of each old release (seeds 402220039 and 59199257).
+
 ## Checks that were themselves examined
 
 - The checker timed a viewer's second gap, caused by an origin, from an edge's death that the viewer had outlived: 6.9 s

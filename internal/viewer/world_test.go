@@ -37,6 +37,7 @@ const (
 type world struct {
 	t        *testing.T
 	now      mono.Time
+	began    time.Time // by which other goroutines tell the time
 	viewer   *Viewer
 	identity *transport.Identity
 	// door answers an offer at a host; returning nil and nil leaves it unanswered.
@@ -76,7 +77,7 @@ func inWorld(t *testing.T, test func(w *world)) {
 		if err != nil || targetErr != nil {
 			t.Fatal(err, targetErr)
 		}
-		w := &world{t: t, now: mono.Start, identity: identity}
+		w := &world{t: t, now: mono.Start, began: time.Now(), identity: identity}
 		w.door = func(string) (*dial.Grant, error) { return w.grant(), nil }
 		w.viewer = New(Config{Target: target, Offer: NewOffer(1, 0), Identity: identity, Patient: true, Seed: 1}, w, w)
 		defer func() {
@@ -280,7 +281,7 @@ func (e *edge) handshake(datagram []byte) {
 			Identity: e.identity, RemoteFingerprint: e.identity.Fingerprint(),
 			Send: func(datagram []byte) {
 				datagram = bytes.Clone(datagram)
-				e.at(e.now.Add(e.slowKeys), func(mono.Time) { e.toViewer(datagram) })
+				e.at(mono.Start.Add(time.Since(e.began)+e.slowKeys), func(mono.Time) { e.toViewer(datagram) })
 			},
 			Done: func(keys *transport.Keys, _ error) {
 				e.Post(func(mono.Time) { e.keys, e.next = keys, max(e.from, e.live()/group*group) })
