@@ -41,6 +41,23 @@ That was small enough as gzipped JSON, which `zcat` and `jq` can read, so no bin
 - **An unmeasured figure misses its threshold**, and `link_drops` has a floor, so that a fault which silently did
   nothing cannot pass.
 
+## Refusals
+
+A refusal used to be weighed against all who sat at an edge at some time in its fullest second of the last three, with 2% of the seats forgiven. Under churn that
+excused any `full`. And `unfed`, `draining` and `unavailable` were tolerated at every door during any fault, and true whenever the fleet was full.
+
+| Was | Is | Found |
+|---|---|---|
+| Whole seconds | The seats taken at each millisecond, while the request was under way | |
+| 2% always forgiven | One seat for each slow offer or move of the last 7 s, up to 2% | Two seats held for 30 s |
+| The ends of a run of refusals | Each of a session's first 16, with its door and how long it took | |
+| Any door during any fault | The struck door, a busy one, or one cut off from the room | A door that took a restarted edge for silent |
+| Any of the four reasons in a full fleet | `unfed` and `draining` need every edge to be so | `draining` at a door that was cut off |
+| A true refusal ended the wait if no request followed | A request already under way must still bring a picture | |
+
+[Placing viewers](placing-viewers.md#a-door-that-is-cut-off) has the fixes. Two allowances remain. A seat may count as taken for 500 ms after its viewer left, so where 15% of the audience
+changes each second, a false `full` with 6% of the seats free still passes; `refused: 0` guards those scenarios. And an edge's seats do not count until 10 s after its fault, which is what is promised.
+
 ## Wrong guesses
 
 - Frames missed by witnesses first counted every skip. The first real run showed 208 where the killed edge accounted

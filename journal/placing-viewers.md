@@ -96,8 +96,49 @@ Their clients had long been seated through another door. `faults/door-woken` has
 | Says `unavailable` for 250 ms | 13 to 18 in each, since some clients were still waiting |
 | **Lets one through every 10 ms** | None |
 
-The wrong guess is a fault too, though only the model has shown it: a door that is cut off calls the fleet full by its own seats. Commit `bc319e7` had it say `unavailable` if most edges
-did not answer. That broke `TestAnEdgeDiesAndItsAlternativeHangs`, in which two of three edges really are gone and `full` is true, so the rule was removed with its test. A door cannot tell the two cases apart by its calls alone.
+That scenario later passed without the trickle too, as the woken edge seated much of its backlog itself. Now it wakes a second before its feed, with twice the churn and fewer doors.
+This showed that the fix was too weak: a busy machine had not read the backlog within the 100 ms for which offers trickled.
 
-**Remains.** While an edge is silent, a refusal waits up to 600 ms for its probe. Beyond 24 edges, finding the last seat rests
+| Offers trickle for | Viewers refused, one run a seed on 3 or 4 busy cores | Longest first frame |
+|---|---|---|
+| No time | 5, 13, 14 | |
+| 100 ms | 0, 11, 0; then 7, 7, 4, 6, 22 | 2.8 to 3.0 s in those five |
+| **500 ms** | None, on the seeds of those five | 1.7 s |
+
+## A door that is cut off
+
+The wrong guess above is a fault too: a door that reached only full edges called the fleet full. The lab could not cut calls, so `cut` gained `from: peers`,
+and `faults/door-cut-off` was written first. With seed 101 it broke P4 48 times, and first frames took up to 3.8 s.
+
+| Option | Outcome |
+|---|---|
+| Say `unavailable` if most edges are silent (commit `bc319e7`) | Removed. In `TestAnEdgeDiesAndItsAlternativeHangs` two of three edges really are gone, and `full` is true. Calls alone cannot tell the two cases apart |
+| Say it if any hint shows room at a silent edge | Failed two cases of the model: a dead edge's last hint lives for 1.5 s |
+| Pass the offer on through a third node | Not built. It would seat a stock client too, but every later call of the session needs the same detour, and a door without a feed often reaches nobody |
+| **Believe a hint that is newer than the silence, or under 500 ms old. Say `unavailable`, and list that edge's door first** | Chosen. No violation on that seed, and the longest first frame took 1.1 s |
+
+Every edge that could serve a stream hangs from the same origin as a door that is fed, and the emptiest are in every sample. So such a door knows of all room, and silence without a hint is death.
+A door without a feed knows nothing, and says `unavailable` if any edge is silent. That would also replace the cheaper `unfed` whenever the origins are down and one edge is dead,
+so it passes over an edge that refuses connections, or that gossip had lost before the feed went. Nothing between nodes changed.
+
+**Wrong at first.** A mover's old edge is never polled, so just after its restart the door took it for out of reach; it now asks as soon as a hint shows life. And a draining door that was
+cut off from a full fleet said `draining`.
+
+Refusing costs no more than it did. In turn with the last release, on three seeds: `outage_cpu` 0.69, 0.64 and 0.69 against 0.71, 0.84 and 0.74, at 0.90 offers a second in both (600 viewers);
+in `faults/overload` the edges used 1.25, 1.34 and 1.33 cores against 1.63, 1.47 and 1.41 (800 viewers). The machine was shared, so the differences mean little.
+
+## Seats that nobody sits in
+
+One run had once shown [`full` with 2 of 90 seats free](audit.md#pairs-of-faults-on-odd-senders-and-links) after a drain. Its record is gone. With [the stricter checker](checker.md#refusals), we drew
+small full fleets with churn, TCP and roaming viewers and pairs of faults. Two of the first 12 runs failed, and `faults/full-and-cut`, made of their causes, found a third.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| Four seats stayed taken after their viewers had left, all over TCP | The Go client closed the connection with its goodbye still queued. Only the `DELETE` freed the seat, and that needs the door that it came by. With a door ended by SIGTERM, this gave a false `full` in one run of three, as in that old run | The queue is sent first |
+| Viewers had neither picture nor reason for as long as an edge was cut from them: 80 to 151 violations of P4 a run | That edge had the only free seats, so doors sent them there again and again | A viewer that has just failed at an edge which others fail to reach is told `full`. Newcomers still try it, which lifts the doubt, and the ticket forgets after 10 s |
+| Two seats were still taken 10 s after the cut | Their viewers had connected just before it. With under three reports they counted as clients that send none, and had 30 s | One that offered transport-cc, and is not heard at all, has 7 s |
+
+## What remains
+
+A door that has no feed, and whose calls a firewall rejects, takes the edges behind it for stopped. While an edge is silent, a refusal waits up to 600 ms for its probe. Beyond 24 edges, finding the last seat rests
 on the tree's sample.

@@ -48,6 +48,14 @@ type Candidate struct {
 	At   mono.Time    // when the hint was true
 }
 
+// find returns the candidate of the given name, which has no hint if it is not among them.
+func find(candidates []Candidate, name string) Candidate {
+	if i := slices.IndexFunc(candidates, func(c Candidate) bool { return c.Name == name }); i >= 0 {
+		return candidates[i]
+	}
+	return Candidate{Name: name}
+}
+
 // ledger is what a door has learnt at first hand about the nodes that it calls.
 type ledger struct {
 	mu      sync.Mutex
@@ -72,6 +80,10 @@ func (e *entry) latest(now mono.Time, candidate Candidate) *signal.Load {
 		return &e.load
 	}
 	return candidate.Load
+}
+
+func (e *entry) seemsDead(now mono.Time, candidate Candidate) bool {
+	return e.silent && candidate.At <= min(e.silentSince, now.Add(-freshHint))
 }
 
 // update runs change on the node's entry, under the lock.
@@ -145,8 +157,8 @@ func (l *ledger) silentLoads(now mono.Time, candidates []Candidate) map[string]*
 	loads := map[string]*signal.Load{}
 	for _, candidate := range candidates {
 		if e := l.entries[candidate.Name]; e != nil && e.silent && !candidate.Own {
-			if candidate.At <= min(e.silentSince, now.Add(-freshHint)) {
-				candidate.Load = nil // it is no sign of life
+			if e.seemsDead(now, candidate) {
+				candidate.Load = nil
 			}
 			known := *e
 			loads[candidate.Name] = known.latest(now, candidate)
@@ -165,14 +177,12 @@ func (l *ledger) knowsRoom(now mono.Time, candidates []Candidate, moved bool) bo
 	})
 }
 
-// isDoubted reports whether the latest word of a candidate is that viewers fail to reach it.
-func (l *ledger) isDoubted(now mono.Time, candidates []Candidate, name string) (doubted bool) {
-	if i := slices.IndexFunc(candidates, func(c Candidate) bool { return c.Name == name }); i >= 0 {
-		l.update(now, name, func(e *entry) {
-			load := e.latest(now, candidates[i])
-			doubted = load != nil && load.Doubted
-		})
-	}
+// isDoubted reports whether the latest word of a node is that viewers fail to reach it.
+func (l *ledger) isDoubted(now mono.Time, candidate Candidate) (doubted bool) {
+	l.update(now, candidate.Name, func(e *entry) {
+		load := e.latest(now, candidate)
+		doubted = load != nil && load.Doubted
+	})
 	return doubted
 }
 
@@ -201,9 +211,10 @@ func (l *ledger) stale(now mono.Time, candidates []Candidate) (names []string) {
 	return names
 }
 
-func (l *ledger) isSilent(now mono.Time, name string) (silent bool) {
-	l.update(now, name, func(e *entry) { silent = e.silent })
-	return silent
+// seemsDead reports whether a node is silent, and the tree has no sign of life from it either.
+func (l *ledger) seemsDead(now mono.Time, candidate Candidate) (dead bool) {
+	l.update(now, candidate.Name, func(e *entry) { dead = e.seemsDead(now, candidate) })
+	return dead
 }
 
 // prospect ranks candidates, the most promising first.

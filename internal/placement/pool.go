@@ -89,8 +89,9 @@ func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply
 	if i := slices.IndexFunc(s.candidates, func(c Candidate) bool { return c.Own }); i >= 0 {
 		s.own = s.candidates[i].Name
 	}
+	s.left = find(s.candidates, offer.Avoid)
 	// A seat there would bring neither a picture nor a reason, time after time.
-	if offer.Doubt != "" && p.ledger.isDoubted(mono.Now(), s.candidates, offer.Doubt) {
+	if offer.Doubt != "" && p.ledger.isDoubted(mono.Now(), find(s.candidates, offer.Doubt)) {
 		s.shunned = offer.Doubt
 	}
 	for _, name := range p.ledger.dueProbes(mono.Now(), s.candidates) {

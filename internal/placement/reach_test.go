@@ -39,15 +39,16 @@ func TestADoorThatIsCutOffDoesNotSpeakForTheFleet(t *testing.T) {
 		unfed      bool
 		want       string
 	}{
-		"the tree tells of room":          {near: seatAll, last: idle, alive: []string{"1", "2", "3"}, age: 300 * time.Millisecond, want: "unavailable"},
-		"over long links":                 {near: seatAll, last: idle, alive: []string{"1", "2", "3"}, age: 600 * time.Millisecond, want: "unavailable"},
-		"while the door's side drains":    {near: drain, last: idle, alive: []string{"1", "2", "3"}, want: "unavailable"},
-		"the tree tells of none":          {near: seatAll, last: seatAll, alive: []string{"1", "2", "3"}, want: "full"},
-		"the edge with room is dead":      {near: seatAll, last: idle, alive: []string{"1", "2"}, want: "full"},
-		"no feed, and full edges":         {near: seatAll, last: idle, unfed: true, want: "unavailable"},
-		"no feed, and unfed edges":        {near: unfeed, last: idle, unfed: true, want: "unavailable"},
-		"nobody sends, whoever has room":  {near: notLive, last: idle, alive: []string{"1", "2", "3"}, want: "not-live"},
-		"room within reach, with no feed": {near: idle, last: idle, unfed: true, want: "0"},
+		"the tree tells of room":              {near: seatAll, last: idle, alive: []string{"1", "2", "3"}, age: 300 * time.Millisecond, want: "unavailable"},
+		"over long links":                     {near: seatAll, last: idle, alive: []string{"1", "2", "3"}, age: 600 * time.Millisecond, want: "unavailable"},
+		"while the door's side drains":        {near: drain, last: idle, alive: []string{"1", "2", "3"}, want: "unavailable"},
+		"no room, and the door's side drains": {near: drain, last: seatAll, alive: []string{"1", "2", "3"}, want: "unavailable"},
+		"the tree tells of none":              {near: seatAll, last: seatAll, alive: []string{"1", "2", "3"}, want: "full"},
+		"the edge with room is dead":          {near: seatAll, last: idle, alive: []string{"1", "2"}, want: "full"},
+		"no feed, and full edges":             {near: seatAll, last: idle, unfed: true, want: "unavailable"},
+		"no feed, and unfed edges":            {near: unfeed, last: idle, unfed: true, want: "unavailable"},
+		"nobody sends, whoever has room":      {near: notLive, last: idle, alive: []string{"1", "2", "3"}, want: "not-live"},
+		"room within reach, with no feed":     {near: idle, last: idle, unfed: true, want: "0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 4, 4, func(t *testing.T, w *world) {
@@ -112,6 +113,24 @@ func TestACrowdAtADoorThatIsCutOffIsSentOnAtOnceUntilTheCutHeals(t *testing.T) {
 		w.with("1", func(e *edge) { e.delay = time.Millisecond })
 		if got, _ := w.join(door, Offer{}); got != "1" || waited > searchBurst {
 			t.Errorf("%d of the crowd waited, and once the cut had healed a viewer got %s", waited, got)
+		}
+	})
+}
+
+func TestAMoverGoesBackToItsEdgeAsSoonAsTheTreeSaysThatItHasRestarted(t *testing.T) {
+	simulate(t, 2, 4, func(t *testing.T, w *world) {
+		w.edges[0].delay, w.edges[1].load.Viewers = paused, 5
+		door, mover := w.door(), Offer{Avoid: "0", Moved: true}
+		w.hintsOf(door, 0, "1")
+		w.join(door, mover)
+		time.Sleep(2 * giveUpAfter)
+		if got, took := w.join(door, mover); got != "full" || took >= soonestHedge {
+			t.Errorf("while its edge is dead: got %s after %v", got, took)
+		}
+		w.with("0", func(e *edge) { e.delay = time.Millisecond })
+		w.hintsOf(door, 0, "0", "1")
+		if got, _ := w.join(door, mover); got != "0" {
+			t.Errorf("once it is back: got %s", got)
 		}
 	})
 }

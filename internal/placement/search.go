@@ -28,6 +28,7 @@ type search struct {
 	offer      Offer
 	hedgeAfter time.Duration
 	candidates []Candidate // not yet asked
+	left       Candidate   // the node to avoid
 	shunned    string      // the node that this client has just failed to reach, if others fail to as well
 	own        string      // the door's own node, if it is a candidate
 
@@ -78,7 +79,11 @@ func (s *search) run(ctx context.Context) (string, Reply, error) {
 // reason returns what to tell a client for whom no node was found.
 func (s *search) reason() error {
 	if s.refusal == nil || s.refusal.Reason != signal.NotLive {
-		if refusal := s.pool.outOfReach(slices.AppendSeq(s.polled, maps.Keys(s.asked)), s.offer.Moved); refusal != nil {
+		tried := slices.AppendSeq(append(s.polled, s.offer.Avoid), maps.Keys(s.asked))
+		better := func(load signal.Load) bool {
+			return load.HasRoom(s.offer.Moved) || !load.Closed && s.heardOnlyOfClosedNodes()
+		}
+		if refusal := s.pool.outOfReach(tried, better); refusal != nil {
 			return refusal
 		}
 	}
@@ -124,10 +129,7 @@ func (s *search) advance(now mono.Time) bool {
 
 // mayGoBack reports whether to ask the node that the client has left, given whether it is the last one to ask.
 func (s *search) mayGoBack(now mono.Time, last bool) bool {
-	if s.offer.Avoid == s.shunned {
-		return last && s.refusal == nil
-	}
-	return last || !s.pool.ledger.isSilent(now, s.offer.Avoid)
+	return last && s.refusal == nil || s.offer.Avoid != s.shunned && !s.pool.ledger.seemsDead(now, s.left)
 }
 
 // heardOnlyOfClosedNodes reports whether the refusal in hand is true of a node, and perhaps not of the fleet.
