@@ -52,4 +52,6 @@ since positions still rose. `TestTimelineKeepsTimeThroughAPauseOfEveryOrigin` no
 | Date each report by the child's clock | Not built. It leaves out a frame that the pause caught inside the origin |
 | **Date a position no later than the timeline can have got there** | Chosen. It covers every source, in one place |
 
+After the fix, seed 202 and the new seed 203 passed, as 201 had before it, and five more logged runs lost no time.
+
 A sender whose timestamps fall behind by up to 2 s looks the same. If it publishes again within half a minute, its timeline leaps by what is left of that.

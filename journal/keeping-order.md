@@ -60,6 +60,8 @@ looks like a lost timeline. Only a drain's cursor lies ahead then, by 500 ms, or
 | A keyframe every 2 s, deaf or not | 4,500 | 1,451 | 7.0 s | 0 | 2.65 s |
 | Keyframes only when asked | 1,500 | 489 | 7.35 s | **2** | 3.06 s |
 
+On real processes, with 300 witnesses and every node restarted 5 s behind, all 300 broke P4 in three runs of three, with a gap of 5.1 s. Now none does, and the gap is 3.0 s from the fault.
+
 **What cannot be had.** A cursor under 700 ms ahead may be a drain's, and then a keyframe before it is the old edge's to send. The two requests are the same, so the edge must pass
 that keyframe over, and P3 allows the next one 2.25 s later. A limit of 500 ms would only just fit, and leave nothing for an error in the ages. A new query parameter, by which a client says that it has really seen
 its cursor, would close the rest for our own clients. We did not add one for 60 ms in one move of 750, after the loss of a whole fleet.

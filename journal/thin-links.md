@@ -109,8 +109,8 @@ In the rig, 40 seeds of a 1 Mbit/s layer on a link that narrows:
 
 With senders that make keyframes only when asked, 600 runs of the rig gave the same frames as before, to the byte. `faults/thin-links` passed on four new seeds, frozen 11.8 to 12.5% against 11.8 to 12.3%.
 
-In the lab, 180 viewers of a deaf sender met three such links, on three seeds. Before, each stood for over 3 s and at worst 5.4 s, which the checker excuses. Now none stands for over 2.2 s, and
-frozen time is 4.2% for 7.6%. But each runs up to 1.7 s behind, which the checker counts against P6.
+In the lab, 180 viewers of a deaf sender met three such links. Before, on three seeds, each stood for over 3 s and at worst 5.4 s, which the checker excuses, and 7.5 to 7.8% of all time was frozen.
+Now, on two, 0 and 12 stand for that long, all behind a short queue, and 4.7 and 5.0% is frozen. But the pictures run up to 1.5 s behind, which the checker counts against P6.
 
 **The rest is the client's.** A sharp fall overflows a short queue, and our assembler gives a hole up after 700 ms, before the repairs can cross the narrowed link. With 3 s of patience in the
 rig, the longest gap at 450 kbit/s was 3.1 s for 9.2 s. We left that alone: it is also what keeps late keyframes off the screen in every other scenario.
