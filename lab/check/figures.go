@@ -73,6 +73,7 @@ var catalogue = []Figure{
 	{Name: "seated", Label: "Most viewers seated at once", Unit: Count, AtLeast: true},
 	{Name: "clean", Label: "Clean viewers", Unit: Share, AtLeast: true},
 	{Name: "clean_admitted", Label: "Clean viewers among those not refused", Unit: Share, AtLeast: true},
+	{Name: "clean_before_surge", Label: "Clean viewers among those who came before the busiest 10 s of joins", Unit: Share, AtLeast: true},
 	{Name: "clean_per_core", Label: "Clean viewers at once, per core given to edges", Unit: Count, AtLeast: true},
 	{Name: "full_bitrate", Label: "Viewers who got 90% of their due bitrate", Unit: Share, AtLeast: true},
 	{Name: "no_picture", Label: "Viewers who never got a picture", Unit: Count},

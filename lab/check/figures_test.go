@@ -37,6 +37,18 @@ func TestFigures(t *testing.T) {
 	}
 }
 
+func TestThoseWhoCameBeforeTheSurgeAreCountedApart(t *testing.T) {
+	w := newWorld()
+	w.seat().play(high, 0, lastFrame)
+	w.seat().play(high, 0, 99).play(high, 120, lastFrame)
+	for range 3 {
+		w.join(158, check.Profile{}).move(159, "edge-2").play(high, 160, lastFrame)
+	}
+	if v := w.judge(); figure(t, v, "clean_before_surge") != 0.5 || figure(t, v, "clean") != 0.8 {
+		t.Errorf("%v of the earlier viewers are clean, and %v of all", figure(t, v, "clean_before_surge"), figure(t, v, "clean"))
+	}
+}
+
 func TestAMoveIsNeedlessIfOnlyAnotherEdgeDied(t *testing.T) {
 	w := newWorld()
 	w.kill("edge-3", 150)

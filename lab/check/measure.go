@@ -32,10 +32,12 @@ func (r readings) millis(name string, of Spread, value record.Millis) {
 	}
 }
 
-func (t *trial) measure(v *Verdict) readings {
+func (t *trial) measure(v *Verdict, taints []Taint) readings {
 	r := readings{}
 	t.measureViewers(r, v)
-	t.measureStarts(r, v)
+	surge := busiest(v.Timeline.Joins, surgeLength)
+	t.measureEarlier(r, surge, taints)
+	t.measureStarts(r, surge)
 	measureFaults(r, v.Faults)
 	t.measureMoves(r, v.Timeline.Moves)
 	t.measureOutages(r)
@@ -95,8 +97,21 @@ func furthestBehind(v *record.Viewer) (behind record.Millis) {
 	return behind
 }
 
-func (t *trial) measureStarts(r readings, v *Verdict) {
-	surge := busiest(v.Timeline.Joins, surgeLength)
+// measureEarlier measures those who were already watching when the surge began.
+func (t *trial) measureEarlier(r readings, surge record.Span, taints []Taint) {
+	var clean, earlier float64
+	for i, taint := range taints {
+		if t.Viewers[i].From < surge.From {
+			earlier++
+			if taint == "" {
+				clean++
+			}
+		}
+	}
+	r.ratio("clean_before_surge", clean, earlier)
+}
+
+func (t *trial) measureStarts(r readings, surge record.Span) {
 	var all, surging []record.Millis
 	for i := range t.Viewers {
 		if wait, pictured := firstFrame(&t.Viewers[i]); pictured {

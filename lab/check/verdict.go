@@ -137,7 +137,7 @@ func Judge(r *record.Record, fleet Fleet, thresholds Thresholds) *Verdict {
 	t.judgeOmitted()
 	v.Promises = t.promises
 	t.summarise(v, taints)
-	v.Figures = thresholds.apply(t.measure(v))
+	v.Figures = thresholds.apply(t.measure(v, taints))
 
 	switch {
 	case len(v.Void) > 0:
