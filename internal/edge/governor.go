@@ -89,11 +89,11 @@ func (g *governor) update(now mono.Time, viewers *roster, stats func(shard int) 
 			g.claims[shard], g.all = append(g.claims[shard], &v.claim), append(g.all, &v.claim)
 		}
 	})
-	d, port := door{most: math.Inf(1)}, transport.Stats{}
+	d, port, free := door{most: math.Inf(1)}, transport.Stats{}, max(g.seats-len(g.all), 0)
 	for shard, own := range g.claims {
 		s := stats(shard)
 		// The kernel deals viewers out evenly, so the fullest shard decides.
-		v := g.rations[shard].draw(now, own, s, 0)
+		v := g.rations[shard].draw(now, own, s, free/len(g.rations))
 		d.heed(v, float64(len(g.all))+v.room*float64(len(g.rations)), errProcessor)
 		if port.Charged += s.Charged; len(own) > 0 { // an idle shard's news is old
 			port.Limit, port.Held, port.Lag = max(port.Limit, s.Limit), max(port.Held, s.Held), max(port.Lag, s.Lag)
@@ -102,7 +102,7 @@ func (g *governor) update(now mono.Time, viewers *roster, stats func(shard int) 
 		clear(own)
 		g.claims[shard] = own[:0]
 	}
-	v := g.link.draw(now, g.all, port, max(g.seats-len(g.all), 0))
+	v := g.link.draw(now, g.all, port, free)
 	d.heed(v, float64(len(g.all))+v.room, errBitrate)
 	d.brim, d.lowered = g.link.brim(port.Limit), g.all.publish()
 	clear(g.all)

@@ -38,12 +38,12 @@ const (
 	// by themselves. Settled viewers are then spared, unless the lag threatens their pictures or the link is what is short.
 	surgeShare = 0.04
 	direLag    = 220 * time.Millisecond
-	// The link is then kept free for those who will come in the 2.5 s that lowering may take. The smoothed
+	// Room is then kept for those who will come in the 2.5 s that lowering may take. The smoothed
 	// number of viewers trails the real one by three looks, so they are this many times the difference.
 	surgeAhead = 10.0 / 3
 	// The handshakes of a dead edge's viewers shrink the budget for about this long, which is no reason to refuse anyone.
 	burstLasts = 4 * time.Second
-	// For this long after it has had no room, a shard admits only those whom it can give all that they ask.
+	// For this long after it has had no room, a shard admits only those whom it can give all that they ask, and aims at easyLag.
 	waryFor = 10 * time.Second
 	// Moved viewers are refused only when the lowest layers have been too much for this long after a surge.
 	hopelessAfter = 3 * time.Second
@@ -78,8 +78,11 @@ type ration struct {
 	// Over less, the door would open and layers would rise between one keyframe and the next.
 	wire, payload float64
 	bytes         uint64
-	wanted        [groupLooks]float64 // by the mean viewer, at the latest looks
-	lowest        []float64           // what its lowest layers took, likewise
+
+	// At the latest looks:
+	wanted [groupLooks]float64 // by the mean viewer
+	lowest []float64           // what its lowest layers took
+	lags   [groupLooks]time.Duration
 
 	carried   float64 // the best of the latest budgets, with its seats
 	carriedAt mono.Time
@@ -116,18 +119,16 @@ type verdict struct {
 func (r *ration) draw(now mono.Time, all claims, stats transport.Stats, free int) verdict {
 	r.measure(all, stats)
 	surging := float64(len(all)) > r.viewers*(1+surgeShare)
-	b := r.processorBudget(len(all), stats)
+	b := r.processorBudget(now, len(all), stats)
 	if r.of == bitrate {
-		b = r.linkBudget(stats)
-		if surging {
-			b.reserved = min(surgeAhead*(float64(len(all))-r.viewers), float64(free)) * all.rate(bottom) / float64(len(all))
-		} else {
-			b.rate *= max(r.wanted[0]/max(slices.Max(r.wanted[:]), 1), lowestEbb)
-		}
+		b = r.linkBudget(stats, surging)
+	}
+	if surging {
+		b.reserved = min(surgeAhead*(float64(len(all))-r.viewers), float64(free)) * b.cost(all, bottom) / float64(len(all))
 	}
 	settled, recent := all.split(now.Add(-settledAfter))
 	spare := b.rate - b.reserved - draft{all, r.of}.granted()
-	if b.strained || b.reserved > 0 {
+	if b.strained || b.reserved > 0 && r.of == bitrate { // a processor can fall behind for a moment, and lowering asks for keyframes
 		spare = draft{recent, r.of}.lower(spare)
 	}
 	if !b.strained {
@@ -168,7 +169,7 @@ func (r *ration) room(now mono.Time, b budget, all claims) float64 {
 	settled, recent := all.split(now.Add(-settledAfter))
 	spare := r.carried - b.cost(settled, 0) - b.margin*b.cost(recent, bottom)
 	each := b.margin * b.cost(all, bottom) / viewers
-	if r.of == processor && now.Sub(r.shut) < waryFor {
+	if r.of == processor && r.wary(now) {
 		spare, each = b.rate-all.rate(0), b.cost(all, 0)/viewers
 	}
 	if spare <= each {
@@ -177,6 +178,8 @@ func (r *ration) room(now mono.Time, b budget, all claims) float64 {
 	}
 	return spare / max(each, 1)
 }
+
+func (r *ration) wary(now mono.Time) bool { return now.Sub(r.shut) < waryFor }
 
 func (r *ration) measure(all claims, stats transport.Stats) {
 	sent, haste := all.sent()
@@ -199,20 +202,25 @@ func (r *ration) measure(all claims, stats transport.Stats) {
 			r.lowest = append(r.lowest[max(len(r.lowest)-groupLooks+1, 0):], lowest/float64(len(all)))
 		}
 	}
-	r.bytes = stats.Charged
+	copy(r.lags[1:], r.lags[:])
+	r.bytes, r.lags[0] = stats.Charged, stats.Lag
 }
 
 // processorBudget returns what a shard has time for, with so many viewers.
-func (r *ration) processorBudget(viewers int, stats transport.Stats) budget {
+func (r *ration) processorBudget(now mono.Time, viewers int, stats transport.Stats) budget {
 	ample := stats.Lag < easyLag && stats.Busy < easyBusy
 	// A shard that is late and yet idle is waiting for the link.
 	if stats.Busy <= idleBusy && (ample || stats.Limit > 0) {
 		return boundless
 	}
 	b := budget{perSeat: seatCost, margin: startCost, strained: stats.Lag > strainedLag, ample: ample}
-	// The time between visits grows about as the fourth power of the load (journal/shedding.md).
-	growth := math.Pow(float64(longestTick+aimedLag)/float64(longestTick+stats.Lag), 0.25)
+	growth := growthBetween(stats.Lag, aimedLag)
 	if !b.strained {
+		// A shard that cannot give all that is asked would be topped up at each lull between keyframes, until it falls
+		// behind. So it goes by the worst of a group, and takes half steps towards a lag that leaves it some slack.
+		if r.wary(now) {
+			growth = math.Sqrt(growthBetween(slices.Max(r.lags[:]), easyLag))
+		}
 		growth = max(growth, fullBusy/stats.Busy)
 	}
 	sent := r.sent
@@ -223,13 +231,23 @@ func (r *ration) processorBudget(viewers int, stats transport.Stats) budget {
 	return b
 }
 
+// growthBetween returns by what factor a shard's load must change to take it from one lag to another.
+// The time between visits grows about as the fourth power of the load (journal/shedding.md).
+func growthBetween(from, to time.Duration) float64 {
+	return math.Pow(float64(longestTick+to)/float64(longestTick+from), 0.25)
+}
+
 // linkBudget returns what the port's limit leaves for layers.
-func (r *ration) linkBudget(stats transport.Stats) budget {
+func (r *ration) linkBudget(stats transport.Stats, surging bool) budget {
 	if stats.Limit == 0 {
 		return boundless
 	}
 	whole := float64(stats.Limit) / min(max(r.wire/max(r.payload, 1), leastOverhead), mostOverhead)
-	return budget{rate: aimedShare * whole, margin: 1, strained: stats.Lag > strainedLag || r.sent > strainedShare*whole}
+	b := budget{rate: aimedShare * whole, margin: 1, strained: stats.Lag > strainedLag || r.sent > strainedShare*whole}
+	if !surging {
+		b.rate *= max(r.wanted[0]/max(slices.Max(r.wanted[:]), 1), lowestEbb)
+	}
+	return b
 }
 
 // need returns the bit/s of the mean viewer's lowest layers, or zero if that is not known. It is the least

@@ -18,6 +18,9 @@ type model struct {
 	capacity float64 // in viewers of the top layer
 	stats    transport.Stats
 	deepest  int64 // the oldest viewer that has ever been lowered
+
+	queues  bool // its lag is instead the backlog of work, to which each keyframe adds
+	backlog time.Duration
 }
 
 var modelRates = [bottom + 1]int64{7e6, 3e6, 1.5e6}
@@ -64,9 +67,52 @@ func (m *model) run(d time.Duration, perSecond int) {
 		}
 		load := work / (m.capacity * (float64(modelRates[0]) + seatCost))
 		lag := min(max(load-0.85, 0)*float64(strainedLag)/0.15, float64(250*time.Millisecond))
+		if m.queues {
+			lag = m.queue(load)
+		}
 		m.stats.Lag += (time.Duration(lag) - m.stats.Lag) / 4
 		m.stats.Busy += (min(load/0.95, 1) - m.stats.Busy) / 4
 		m.update(m.now, &m.viewers, func(int) transport.Stats { return m.stats })
+	}
+}
+
+// queue adds a look's work to the backlog, and returns the lag. A tenth of a group's work is its keyframe.
+func (m *model) queue(load float64) (lag float64) {
+	share := 0.9
+	if time.Duration(m.now)%(2*time.Second) == 0 {
+		share += 0.8
+	}
+	m.backlog = max(m.backlog+time.Duration((load*share-1)*float64(governEvery)), 0)
+	return float64(min(m.backlog, 250*time.Millisecond))
+}
+
+func TestAShardWithMoreToSendThanItCanNeverFallsBehindAgain(t *testing.T) {
+	for capacity := 560.0; capacity < 700; capacity += 20 {
+		m := newModel(capacity, 0)
+		m.queues = true
+		m.run(10*time.Second, 44)
+		m.run(12*time.Second, 0)
+		m.run(15*time.Second, 300)
+		for range 240 {
+			if m.run(governEvery, 100); m.stats.Lag > strainedLag {
+				t.Fatalf("with time for %v viewers, %d ran %v late", capacity, m.viewers.len(), m.stats.Lag)
+			}
+		}
+		if m.stats.Busy < fullBusy {
+			t.Errorf("with time for %v viewers, it is busy for only %.2f of the time", capacity, m.stats.Busy)
+		}
+	}
+}
+
+func TestASurgeIsGivenNoLayersThatItsOwnTailWillNeed(t *testing.T) {
+	m := newModel(600, 0)
+	m.queues = true
+	m.run(10*time.Second, 44)
+	m.run(12*time.Second, 0)
+	earlier := m.viewers.len()
+	m.run(time.Second, 300)
+	if newcomers, lowered := m.viewers.len()-earlier, m.door.Load().lowered; newcomers < 200 || lowered != newcomers {
+		t.Errorf("%d newcomers are seated, and %d viewers lowered", newcomers, lowered)
 	}
 }
 
