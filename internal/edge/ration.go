@@ -43,7 +43,7 @@ const (
 	surgeAhead = 10.0 / 3
 	// The handshakes of a dead edge's viewers shrink the budget for about this long, which is no reason to refuse anyone.
 	burstLasts = 4 * time.Second
-	// For this long after it has had no room, a shard admits only those whom it can give all that they ask, and aims at easyLag.
+	// For this long after it has had no room, a shard admits only those whom it can give all that they ask.
 	waryFor = 10 * time.Second
 	// Moved viewers are refused only when the lowest layers have been too much for this long after a surge.
 	hopelessAfter = 3 * time.Second
@@ -95,6 +95,7 @@ type ration struct {
 type budget struct {
 	rate     float64 // bit/s of layers
 	reserved float64 // of rate, for those who will have come by then
+	slack    float64 // of rate, which is used only if everyone then has all that it asks
 	perSeat  float64 // what a further viewer takes from rate, besides its layers
 	margin   float64 // by which a recent viewer's cost is multiplied
 	strained bool    // viewers must give up what they have
@@ -119,9 +120,13 @@ type verdict struct {
 func (r *ration) draw(now mono.Time, all claims, stats transport.Stats, free int) verdict {
 	r.measure(all, stats)
 	surging := float64(len(all)) > r.viewers*(1+surgeShare)
-	b := r.processorBudget(now, len(all), stats)
+	b := r.processorBudget(len(all), stats)
 	if r.of == bitrate {
 		b = r.linkBudget(stats, surging)
+	}
+	kept := 0.0
+	if all.rate(0) > b.rate {
+		kept = b.slack
 	}
 	if surging {
 		b.reserved = min(surgeAhead*(float64(len(all))-r.viewers), float64(free)) * b.cost(all, bottom) / float64(len(all))
@@ -132,7 +137,7 @@ func (r *ration) draw(now mono.Time, all claims, stats transport.Stats, free int
 		spare = draft{recent, r.of}.lower(spare)
 	}
 	if !b.strained {
-		spare = draft{all, r.of}.raise(spare)
+		spare = draft{all, r.of}.raise(spare-kept) + kept
 	}
 	if spare += b.reserved; b.strained && (!surging || stats.Lag > direLag || r.of == bitrate) {
 		spare = draft{settled, r.of}.lower(spare)
@@ -169,8 +174,8 @@ func (r *ration) room(now mono.Time, b budget, all claims) float64 {
 	settled, recent := all.split(now.Add(-settledAfter))
 	spare := r.carried - b.cost(settled, 0) - b.margin*b.cost(recent, bottom)
 	each := b.margin * b.cost(all, bottom) / viewers
-	if r.of == processor && r.wary(now) {
-		spare, each = b.rate-all.rate(0), b.cost(all, 0)/viewers
+	if r.of == processor && now.Sub(r.shut) < waryFor {
+		spare, each = b.rate-b.slack-all.rate(0), b.cost(all, 0)/viewers
 	}
 	if spare <= each {
 		r.shut = now
@@ -178,8 +183,6 @@ func (r *ration) room(now mono.Time, b budget, all claims) float64 {
 	}
 	return spare / max(each, 1)
 }
-
-func (r *ration) wary(now mono.Time) bool { return now.Sub(r.shut) < waryFor }
 
 func (r *ration) measure(all claims, stats transport.Stats) {
 	sent, haste := all.sent()
@@ -207,27 +210,26 @@ func (r *ration) measure(all claims, stats transport.Stats) {
 }
 
 // processorBudget returns what a shard has time for, with so many viewers.
-func (r *ration) processorBudget(now mono.Time, viewers int, stats transport.Stats) budget {
+func (r *ration) processorBudget(viewers int, stats transport.Stats) budget {
 	ample := stats.Lag < easyLag && stats.Busy < easyBusy
 	// A shard that is late and yet idle is waiting for the link.
 	if stats.Busy <= idleBusy && (ample || stats.Limit > 0) {
 		return boundless
 	}
 	b := budget{perSeat: seatCost, margin: startCost, strained: stats.Lag > strainedLag, ample: ample}
-	growth := growthBetween(stats.Lag, aimedLag)
-	if !b.strained {
-		// A shard that cannot give all that is asked would be topped up at each lull between keyframes, until it falls
-		// behind. So it goes by the worst of a group, and takes half steps towards a lag that leaves it some slack.
-		if r.wary(now) {
-			growth = math.Sqrt(growthBetween(slices.Max(r.lags[:]), easyLag))
-		}
-		growth = max(growth, fullBusy/stats.Busy)
-	}
 	sent := r.sent
 	if stats.Lag > direLag { // it cannot grow much further, and so no longer shows how much is too much
 		sent = min(sent, r.managed)
 	}
-	b.rate = (sent+seatCost*r.viewers)*growth - seatCost*float64(viewers)
+	load, growth := sent+seatCost*r.viewers, growthBetween(stats.Lag, aimedLag)
+	if !b.strained {
+		// Topped up at each lull between keyframes, a shard ends by falling behind. The
+		// steady growth goes by the worst lag of a group, in half steps towards easyLag.
+		steady := max(math.Sqrt(growthBetween(slices.Max(r.lags[:]), easyLag)), fullBusy/stats.Busy)
+		growth = max(growth, steady)
+		b.slack = load * (growth - steady)
+	}
+	b.rate = load*growth - seatCost*float64(viewers)
 	return b
 }
 

@@ -104,6 +104,15 @@ func TestAShardWithMoreToSendThanItCanNeverFallsBehindAgain(t *testing.T) {
 	}
 }
 
+func TestAShardUsesUpItsSlackIfThatGivesEveryoneItsLayers(t *testing.T) {
+	m := newModel(600, 0)
+	m.run(10*time.Second, 40)
+	m.offer(150, true)
+	if m.run(10*time.Second, 0); m.lowering() || m.stats.Lag < easyLag {
+		t.Errorf("%d are lowered, at a lag of %v", m.door.Load().lowered, m.stats.Lag)
+	}
+}
+
 func TestASurgeIsGivenNoLayersThatItsOwnTailWillNeed(t *testing.T) {
 	m := newModel(600, 0)
 	m.queues = true
