@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -124,4 +125,19 @@ func TestAFaultExcusesOnlyTheDoorsThatItStruck(t *testing.T) {
 		{name: "unavailable, on the side with room", serve: says("relay-1", "unavailable", 0, 10, record.CallsCut, "edge-1", 100, 200), broken: "P4"},
 		{name: "long after the cut", serve: says("edge-1", "unavailable", 0, 10, record.CallsCut, "edge-1", 100, 110), broken: "P4"},
 	})
+}
+
+func TestAFalseReasonIsFoundAfterManyTrueOnes(t *testing.T) {
+	runTrials(t, []trial{{
+		name: "the 16th reason in a row", broken: "P4", evidence: `"draining"`,
+		serve: func(w *world) {
+			w.crowded(0)
+			reasons := slices.Concat(slices.Repeat([]string{"full"}, 20), slices.Repeat([]string{"unavailable", "full"}, 7), []string{"draining"})
+			g := w.join(100, check.Profile{})
+			for i, reason := range reasons {
+				g.Refused(when(100+i), check.Request{At: when(100 + i), Door: "edge-1"}, reason, "")
+			}
+			g.Leave(when(100+len(reasons)), 0, 0)
+		},
+	}})
 }

@@ -15,7 +15,7 @@ const (
 	searchTime = 2 * record.Second
 	// maxFlaws and maxRefusals bound one viewer's record, however badly the server behaves.
 	maxFlaws    = 3
-	maxRefusals = 24
+	maxRefusals = 32
 	// singleRefusals of a session are kept one by one, and later ones in runs.
 	singleRefusals = 16
 	// longAgo stands for a moment that has not happened in this run.
