@@ -28,7 +28,8 @@ That was small enough as gzipped JSON, which `zcat` and `jq` can read, so no bin
 - **"What its link allows" is the highest layer that fits**, not the link's rate. A 3.5 Mbit/s link can take only the
   2 Mbit/s layer, so 90% of its rate is out of any server's reach.
 - **Excuses are bounded.** With an unbounded one, a single lost handshake packet would excuse a server that never sends
-  anything. A cut made by the lab is a fault, and never counts as the viewer's own loss.
+  anything. A cut made by the lab is a fault, and never counts as the viewer's own loss. When a witness sat through a cut, as the fleet was full,
+  the server was blamed for the packets that the cut had dropped. Now that session's later packets are not judged on the wire, and nothing else changes.
 - **Sessions may overlap in time but not in frames.** In a drain two edges send at once, so arrival order across them
   means nothing; what is judged is that the old session's last frame lies before the new one's first.
 - **A server that sends only the lowest layer breaks no numbered promise.** It is caught by `clean: 99%`, which is

@@ -46,7 +46,13 @@ func (w *wire) read() {
 // enter puts a datagram that left the server at the given real time on the downlink.
 func (w *wire) enter(at mono.Time, from transport.Candidate, datagram []byte) {
 	v, path := w.viewer, &w.viewer.path
-	if w.closing || v.stuck || v.audience.cut(w.edge, at)&link.Down != 0 {
+	if w.closing || v.stuck {
+		return
+	}
+	if v.audience.cut(w.edge, at)&link.Down != 0 {
+		if transport.Classify(datagram) == transport.KindRTP {
+			v.scribe.CutOff(v.audience.time(at), w.edge)
+		}
 		return
 	}
 	v.worker.oldest = min(v.worker.oldest, at)

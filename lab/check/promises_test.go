@@ -370,3 +370,36 @@ func TestATroubledLabVoidsTheRun(t *testing.T) {
 		t.Errorf("with no viewers the outcome is %s", v.Outcome)
 	}
 }
+
+func TestACutSpoilsTheWireOfItsOwnSessionAlone(t *testing.T) {
+	// gap loses a frame on the wire, and has it asked for and repaired.
+	gap := func(g *guest, frame int) *guest {
+		g.send(frame, make([][]byte, len(footage[high][frame])))
+		g.NACKed(when(frame), 1)
+		g.Video(when(frame).Add(g.delay), 0, footage[high][frame])
+		return g
+	}
+	cut := func(w *world, edge string) *guest {
+		g := w.seat().play(high, 0, 105)
+		g.CutOff(when(105), edge)
+		return gap(g, 105).play(high, 106, 120)
+	}
+	runTrials(t, []trial{
+		{name: "the session that was cut", serve: func(w *world) { cut(w, "edge-1").play(high, 120, lastFrame) }},
+		{name: "another edge was", serve: func(w *world) { cut(w, "edge-2").play(high, 120, lastFrame) }, broken: "P1 P7 clean"},
+		{
+			name: "the next session on that edge", broken: "P1 P7 clean",
+			serve: func(w *world) {
+				gap(cut(w, "edge-1").move(119, "edge-1").play(high, 120, 125), 125).play(high, 126, lastFrame)
+			},
+		},
+		{
+			name: "the next session repeats a frame from before the cut", broken: "P2 clean", evidence: "the previous edge had already sent",
+			serve: func(w *world) {
+				g := cut(w, "edge-1").move(119, "edge-2")
+				g.send(100, footage[high][100])
+				g.play(high, 120, lastFrame)
+			},
+		},
+	})
+}

@@ -32,6 +32,7 @@ type Viewer struct {
 	account  record.Viewer
 	pictures []picture // one for each line
 	wires    []wire    // at a witness, one for each session and line
+	severed  []int     // the sessions of which a cut has dropped media
 	left     bool
 
 	lastRequest record.Millis
@@ -139,11 +140,39 @@ func (v *Viewer) Dropped(now time.Time, kind Drop) {
 	})
 }
 
+// CutOff notes that the lab's cut between an edge and its viewers dropped media of the viewer's latest session there.
+// That session's later packets prove nothing. Unlike a loss on the viewer's link, it excuses no wait.
+func (v *Viewer) CutOff(now time.Time, edge string) {
+	v.update(now, func(record.Millis) {
+		for session, s := range slices.Backward(v.account.Sessions) {
+			if s.Edge == edge {
+				if !slices.Contains(v.severed, session) {
+					v.severed = append(v.severed, session)
+				}
+				return
+			}
+		}
+	})
+}
+
+// lostNothing reports whether all that the edge has sent in a session has reached the viewer.
+func (v *Viewer) lostNothing(session int) bool {
+	return !v.lossy && !slices.Contains(v.severed, session)
+}
+
+// playing returns the number of the latest session that the viewer was admitted to.
+func (v *Viewer) playing() int {
+	if v.session().Admitted == record.Never {
+		return len(v.account.Sessions) - 2
+	}
+	return len(v.account.Sessions) - 1
+}
+
 // NACKed notes that the viewer asked for packets again. It counts against the
 // server only at a witness whose link has lost nothing.
 func (v *Viewer) NACKed(now time.Time, packets int) {
 	v.update(now, func(at record.Millis) {
-		if !v.account.Witness || v.lossy {
+		if !v.account.Witness || !v.lostNothing(v.playing()) {
 			return
 		}
 		if v.account.NACKed == 0 {

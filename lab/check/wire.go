@@ -25,10 +25,10 @@ type wire struct {
 
 // Packet judges a video packet at a witness, as it arrives: decrypted, without
 // padding, and not a retransmission. The session is the one that Admitted returned.
-// Once the witness's own link has lost a packet, the wire proves nothing and is ignored.
+// Once the witness's own link or a cut has lost a packet, the wire proves nothing and is ignored.
 func (v *Viewer) Packet(now time.Time, session, line int, header *rtp.Header, payload []byte) {
 	v.update(now, func(at record.Millis) {
-		if v.lossy {
+		if !v.lostNothing(session) {
 			return
 		}
 		w := v.wire(session, line)
