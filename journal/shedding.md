@@ -90,4 +90,36 @@ On a faster host the same test needs 1,140 viewers on one core, and 1,860 more i
 Keeping room for the surge, as the link does, and giving layers back only up to 35 ms of lag froze 388 and 162 earlier viewers, against 148 and 107 without. It was not kept.
 In the first of those runs the core lost about half of its speed, so this says little either way.
 
-Once joins no longer [asked for keyframes](full-link.md#every-join-asked-for-a-keyframe), 31 and 72 froze where 258 and 338 had in the runs between them. Later runs of that design froze 35, 148 and 107. **It is not fixed.**
+Once joins no longer [asked for keyframes](full-link.md#every-join-asked-for-a-keyframe), 31 and 72 froze where 258 and 338 had in the runs between them. Later runs of that design froze 35, 148 and 107.
+
+## The edge kept filling itself up
+
+A longer log showed that the second moment comes again every 10 to 12 s, for as long as the overload lasts. Lag swings between a lull and each keyframe, by
+a factor of three. Layers were given at every look and taken back only under strain, so the budget was in effect that of the best lull. It grew until the core was 99%
+busy, and a backlog then forced a cut of a fifth. Our model of a shard had hidden this, as its lag followed the load at once. With a backlog and
+keyframes in it, it falls behind 5 to 14 times a minute at any load above its capacity.
+
+`faults/overload-processor` has 500 viewers on one core, and 1,500 more come in 5 s. Variants ran side by side on an idle machine, whose cores' speed still moved by up to a third.
+
+| Design | Earlier viewers who froze for over 1 s, in each run | Cost in `tidewater` |
+|---|---|---|
+| Release 0.3.0 | 0, 169, 39, 12, 12, 0, 0, 21 | |
+| Give by the worst lag of a group, in half steps towards 35 ms | 0, 1, 1, 0, 3, 37, 0, 0 | |
+| That, and keep room for the rest of a surge, as the link does | 0, 0, 0, 1, 0, 0, 0, 7 | The door's margin fell from 10–13% to 1–4%, and senders were asked for twice the keyframes |
+| The first only once the door has been shut; the room is kept, but not made by lowering (`a99ac10`) | 0, 0, 1, 0, 0, 0, 26, 1, 36, against 134, 12, 9, 43, 10, 1, 80, 0, 34 | On a slow host 2% never had their layers back: a shut door kept itself shut |
+| **The first only if not all can have their layers; the door is cautious only once it has been shut** | 1, 15, 0, 0, 4, 0, 27, 18, 0, against 13, 4, 2, 62, 4, 0, 12, 20, 0 | 100% clean twice. A third run was void, on a stalling host, and 79% clean |
+
+The last is the weakest of the four here, and is kept because the others tax an edge that is merely full. In the model it falls behind only if the load is within 2% of
+the capacity. Its nine runs left 69, 81, 89 and six times over 99% of the earlier viewers clean; the release's left 88, 96, 97, 98, 98 and four times over 99%.
+Viewers were frozen for a median 2.6% of the time, against 5.4%. The three misses were not traced. In two traced runs of an earlier variant, earlier
+viewers were lowered because the core had slowed by up to a quarter after the door had shut.
+
+| Also tried | Outcome |
+|---|---|
+| Newcomers' handshakes at a third of the pace from 35 ms of lag | More were admitted before the lag showed, and no fewer froze |
+| Lowered viewers go first too, once they are 300 ms behind | 29, 7, 0, 18, 71, 0 froze, against 0, 2, 0, 0, 0, 0 |
+| The door counts newcomers at their middle layers | 42 were refused in one of three runs of `tidewater` |
+| All get their layers only if the worst lag of a group allows it | In the model it lowered 15% of the viewers at 95% of the capacity |
+
+**What is left is the core's own speed.** An edge that has filled a core and then loses a fifth of it must lower earlier viewers, and some of those freeze until
+their keyframe. Only `--seats` can keep that much in hand.
