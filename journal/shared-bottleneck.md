@@ -89,7 +89,71 @@ On a faster host P6 broke in about a third of all runs, for one to six viewers. 
 | 0.5 s, debts forgiven, and any keyframe is repaired for a viewer that has asked for one | 2 of 8 |
 
 None is clearly better than the rule as it stands, so **none was kept.** Each trades gaps for late pictures, or closes one way to lose a keyframe and leaves the others.
-The third cause is the one to remove: repairs would have to wait for the path as visits do, and the limit would have to come sooner.
+The third cause seemed the one to remove: repairs would have to wait for the path as visits do, and the limit would have to come sooner.
 
 Four alternating pairs, before and after [the work on full links](full-link.md): the longest gaps were 2.23, 3.12, 3.25 and 3.32 s, and then 2.99, 2.74, 2.96 and 2.95 s.
 That is no cure, as one of two earlier runs of the latter had 3.39 s. Clean viewers fell from 64–78% to 62–76%.
+
+## The queue's delay
+
+A trace of the edge by tenths of a second showed that the first 0.6 s were the least of it. The limit came in three steps, each waiting for all its feedback:
+158 Mbit/s after 0.5 s, 102 after 1.5 s, 158 again on trial, and 102 for good after 2.7 s. Viewers were sent away after 3.4 s. Until then the path dropped a third of all it was
+sent, and the trial struck viewers who were already 400 ms late. Loss alone cannot be judged much sooner. It shows only once a later packet has come, and it may be the viewers' own.
+
+But every packet that the queue spared had waited in it, 30 to 80 ms, and those are the first to be reported. So the edge now **brakes** to its former mean
+when a slot has overflowed and its survivors were delayed, and **gauges** the queue from two slots 100 ms apart: what entered between them left in that time plus the growth of the wait.
+If the queue stands, that rate is the limit, with no trial. If it drains, nothing is set. Loss with no queue takes the old way, unchanged.
+Repairs still leave at once, but a shard's may not exceed its share of the path.
+
+Two or three runs shared eight cores, so these are rough. Runs of under 50 s overstate lowered layers, so they give only the viewers of 2,000 who froze for over 1 s.
+
+| Design | Froze, in each run | What it showed |
+|---|---|---|
+| None | 444, 515 | |
+| The old steps, each taken as soon as 40 votes show loss and delay. A train counts only once a later one has arrived, or early reports would hide loss | 277, 126, 227 | Visits under a limit are 400 ms apart, so the second step still took 0.8 s |
+| The same with slots pooled, and more savings for repairs | 50, 175, 108, 135 | One run of four more broke P6, by a keyframe 1.01 s late |
+| Brake and gauge, and a limit of 85% of what was gauged | 4, 96, 81, 16 | Only 54 to 72% were clean in 30 s. The queue is gauged while it carries lone repairs, its worst load, so layers stayed low |
+| All of what was gauged, and a limit that rises sooner | 36, 15, 16, 3, 96, 124 | 62 to 95% clean in 50 s. The brake passed for a cut, and sent viewers away again |
+| **It rises by 1% with each slot that meets no queue,** and the brake is no cut | 89, 5, 8, 69, 87, 53 | 95 to 99.6% clean |
+| That, with repairs unpaced | 232, 39, 259, 54, 41, 14 | Paced they stay |
+| Visits in order once the limit is sure, though the path has lately dropped | 96, 180, 50, 230, 67, 87 | Against 49, 42, 20, 69, 19, 47. Unordered they stay |
+| A flood of requests brakes too | 84, 27, 60, 31, 1, 216 | No gain for a second signal |
+| That, with a brake at 85% of the mean | 10, 254, 51, 108, 7, 105 | The queue often drained, and nothing was learnt |
+| Sending 30% away at the first late look | 36, 127, 47, 62, 254, 53, 9, 73, 6 | No gain |
+
+No rule in `repair.go` could go. Leaving viewers 30 saved repairs instead of 4 changed nothing that we could measure, but the cap is all that bounds repairs until there is a limit.
+Repairing frames 100 ms older froze fewer, but lets a late keyframe follow a late frame with no gap between, which is what breaks P6.
+
+| Wrong guess | How it showed | Now |
+|---|---|---|
+| The median wait shows a shared queue | In the model, five viewers in six with full links of their own braked the sixth | The wait must spare no more than one train in twenty |
+| One slot shows that | Between two frames a slot holds only repairs, which go to those who lose | The gauge pools two. Asking that of the brake too made it later: 28 to 338 viewers' gaps passed 1 s |
+| One gauging is enough | In one run of 12 the limit came as late as before, and five pictures stood for up to 2.96 s. That run had no trace. Others showed a queue that had drained and was filling again, and the code had two ways for the old steps to block a second try | The brake stays on while the queue fills, and only a limit that is sure blocks it |
+
+Full runs, each with a new seed and moment of narrowing. The old ones ran beside the two builds before the last.
+
+| | Runs that broke P6 | Longest gap of a viewer that stayed | Clean | Dropped by the queue |
+|---|---|---|---|---|
+| Before | 6 of 12 | 2.1 to 3.5 s | 65 to 78% | 10,900 to 16,800 |
+| After | 0 of 15 | 1.3 to 1.9 s | 90 to 99.6% | 2,200 to 7,700 |
+
+Three pairs each, old and new side by side, showed no cost. The first pairs had the build before the last change to the brake.
+
+| | Before | After |
+|---|---|---|
+| `heavy-loss`: frozen | 41.5 to 41.7% | 41.5 to 41.8%, the last in a void run |
+| `keyframe-storm`, with 400 viewers on two edges | 0.02 to 0.03% | 0.02 to 0.04% |
+| `last-mile`: the worst group | 0.08 to 0.10% | 0.08 to 0.10% |
+| `overload-bitrate`; and with 2% bursty loss | 0.04 to 0.11%; 0.55 to 0.75% | 0.05 to 0.07%; 0.54 to 0.76% |
+| `sparse-bursts`: moves | 0, 3, 0 | 1, 1, 0 |
+| 2 s of 40% loss for all, on a thin and a thick stream | Nobody sent away | Nobody |
+| The links of 85% narrow at once | Nobody sent away; P6 broke in two runs | Nobody; P6 held |
+
+**What is left.**
+
+- In each run up to 39 viewers who stay, and up to 112 who move, see a picture 1.0 to 1.4 s late as a stall ends, which P6 allows. Those that we looked at were keyframes. It seems that the Go client holds one for 0.7 s behind a hole that the edge has given up.
+- Behind a policer nothing is gained. With a queue of 20 kB the longest gaps were 2.7, 2.1 and 2.1 s, and before 1.7, 2.4 and 2.8 s.
+- A real queue that overflows for only a second can now send viewers away, where it took three.
+- In the spell of 40% on the thin stream, 74 to 228 of 1,000 viewers joined again by themselves, before and after.
+
+The lab's viewers in one process all report at the same instants, here every 400 ms. That is harder than a real audience, and was left so.

@@ -39,7 +39,13 @@ func (v *viewer) RTCP(now mono.Time, conn *transport.Conn, compound []byte) {
 	}
 }
 
-func (v *viewer) feedback(now mono.Time, conn outlet, header rtcp.Header, packet []byte) {
+// repairOutlet is the part of a transport.Conn that answering feedback needs.
+type repairOutlet interface {
+	outlet
+	MayRepair(now mono.Time) bool
+}
+
+func (v *viewer) feedback(now mono.Time, conn repairOutlet, header rtcp.Header, packet []byte) {
 	type kind struct {
 		rtcp.PacketType
 		format uint8
@@ -54,9 +60,10 @@ func (v *viewer) feedback(now mono.Time, conn outlet, header rtcp.Header, packet
 		}
 	case kind{rtcp.TypeTransportSpecificFeedback, rtcp.FormatTLN}:
 		if s := v.stream(packet[mediaSourceAt:]); s != nil {
-			s.start.repairing()
-			v.repair(now, s, packet[feedbackAt:])
-			v.send(now, conn)
+			if s.start.repairing(); conn.MayRepair(now) {
+				v.repair(now, s, packet[feedbackAt:])
+				v.send(now, conn)
+			}
 		}
 	case kind{rtcp.TypePayloadSpecificFeedback, rtcp.FormatPLI}:
 		v.pictureLost(now, v.stream(packet[mediaSourceAt:]))

@@ -125,3 +125,25 @@ func TestAnEdgeThatIsBehindRepairsNoStaleFrameButAKeyframe(t *testing.T) {
 		t.Error("a stale keyframe was repaired after a newer one had been sent")
 	}
 }
+
+// path is an outlet that has room for repairs, or has none.
+type path struct {
+	nowhere
+	room bool
+}
+
+func (p *path) MayRepair(mono.Time) bool { return p.room }
+
+func TestARequestThatFindsTheEdgesPathFullCostsNothingAndIsAnsweredLater(t *testing.T) {
+	v := savers(1)[0]
+	line := &v.streams[0].video
+	nack := rtcp.TransportLayerNack{MediaSSRC: line.SSRC, Nacks: []rtcp.NackPair{{PacketID: line.OpeningPacket()}}}
+	v.feedback(mono.Start, &path{room: false}, nack.Header(), testkit.Must(nack.Marshal()))
+	if sent := v.shard.repairs.Load(); sent != 0 || v.repairs != mostRepairs {
+		t.Errorf("%d repairs were sent to a full path, and the budget is %d", sent, v.repairs)
+	}
+	v.feedback(mono.Start, &path{room: true}, nack.Header(), testkit.Must(nack.Marshal()))
+	if sent := v.shard.repairs.Load(); sent != 1 {
+		t.Errorf("then %d repairs were sent", sent)
+	}
+}

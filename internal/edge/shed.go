@@ -14,7 +14,7 @@ const (
 	// saturated is the share of its limit that the port must be sending, or else the wait is for the processor.
 	saturated = 0.9
 	// heldLooks in a row, by the governor, are more than the backlog of a keyframe or two.
-	// Fewer will do while the limit is falling, since the path has then just shown that it is too slow.
+	// Fewer will do while the limit is new or falling, since the path has then just shown that it is too slow.
 	heldLooks, heldLooksAfterCut = 5, 2
 	// The share that is sent away at once grows with the wait, between these bounds.
 	leastShed, mostShed = 0.15, 0.3
@@ -42,7 +42,7 @@ type shedder struct {
 // look takes the port's pace and whether the load is about to ease by itself, and returns how many viewers must go.
 func (s *shedder) look(pace transport.Pace, viewers int, easing bool) (shed int) {
 	held, sent := pace.Held, float64(8*(pace.Charged-s.last.Charged))/governEvery.Seconds()
-	if s.cut--; float64(pace.Limit) < saturated*float64(s.last.Limit) {
+	if s.cut--; float64(pace.Limit) < saturated*float64(s.last.Limit) || s.last.Limit == 0 && pace.Limit > 0 {
 		s.cut = heldLooks
 	}
 	if s.last = pace; sent < saturated*float64(pace.Limit) {

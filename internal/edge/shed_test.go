@@ -83,3 +83,16 @@ func TestMoversWhoHaveJustComeInARushAreGivenTimeToCatchUp(t *testing.T) {
 		t.Errorf("viewers were sent away after %d looks, want %d", looks, groupLooks)
 	}
 }
+
+func TestAFirstLimitThatKeepsVisitsLateShedsWithinHalfASecond(t *testing.T) {
+	var s shedder
+	s.look(transport.Pace{}, 1000, true)
+	pace, shed := transport.Pace{Limit: 80e6, Held: 2 * heldLimit}, 0
+	for range heldLooksAfterCut {
+		pace.Charged += uint64(80e6 / 8 * governEvery.Seconds())
+		shed += s.look(pace, 1000, true)
+	}
+	if shed != 300 {
+		t.Errorf("%d of 1,000 viewers were sent away", shed)
+	}
+}

@@ -220,6 +220,7 @@ func (r *theatre) visit() (next mono.Time) {
 }
 
 func (r *theatre) Heard() mono.Time          { return r.answeredAt }
+func (r *theatre) MayRepair(mono.Time) bool  { return true }
 func (r *theatre) NewRTP(size int) []byte    { return make([]byte, size) }
 func (r *theatre) WriteRTCP(compound []byte) { r.SendRTP(bytes.Clone(compound)) }
 

@@ -176,9 +176,10 @@ func (r *trial) play() {
 	r.frames++
 }
 
-func (r *trial) NewRTP(size int) []byte { return make([]byte, size) }
-func (r *trial) SendRTP(packet []byte)  { r.down.send(r.now, packet) }
-func (r *trial) Heard() mono.Time       { return r.now }
+func (r *trial) NewRTP(size int) []byte   { return make([]byte, size) }
+func (r *trial) SendRTP(packet []byte)    { r.down.send(r.now, packet) }
+func (r *trial) MayRepair(mono.Time) bool { return true }
+func (r *trial) Heard() mono.Time         { return r.now }
 
 func (r *trial) hear(packet []byte) {
 	var header rtcp.Header

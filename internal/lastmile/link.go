@@ -38,9 +38,9 @@ const (
 	heavyShare = 0.25
 )
 
-// Observer hears what feedback says of each train.
+// Observer hears what feedback says of each train. The wait is how long its head was queued, if any of it was received.
 type Observer interface {
-	Delivered(sentAt mono.Time, received, lost int)
+	Delivered(sentAt mono.Time, received, lost int, wait time.Duration)
 }
 
 // Link is what an edge knows of the path to one viewer.
@@ -111,11 +111,11 @@ func (l *Link) TransportFeedback(now mono.Time, packet []byte) {
 }
 
 func (l *Link) learn(now mono.Time, t *fate) {
-	if l.Observer != nil {
-		l.Observer.Delivered(t.sentAt, int(t.received), int(t.lost))
-	}
 	former := l.capacity.rate
 	queue := l.capacity.observe(t)
+	if l.Observer != nil {
+		l.Observer.Delivered(t.sentAt, int(t.received), int(t.lost), queue)
+	}
 	why, delivered := l.detector.observe(t, queue, l.limit.wary(now))
 	if why == standingQueue {
 		l.capacity.saturated(delivered)

@@ -58,15 +58,17 @@ type bottleneck struct {
 	limit float64    // learnt, in bit/s; zero if there is none
 	load             // of all shards
 
-	slots  [keptSlots]slot
-	newest int64 // the number of the last slot entered
+	slots  [keptSlots + slotsToWait]slot // up to the newest, and those since
+	newest int64                         // the number of the last slot whose wait is over
+	brake  brake
 
 	overflows   int     // since the last cut
 	overflowed  int64   // the last slot that did
 	struckPeers int     // how many there were then
 	acquittals  int     // since the last overflow that struck witnesses
 	steady      bool    // the limit may lie within the headroom
-	sure        bool    // and the path has overflowed again without it
+	sure        bool    // and the path has overflowed again without it, or its queue has stood under the brake
+	gauged      bool    // the latter
 	aside       float64 // the limit before a steady one that is not sure, or that one during its trial
 	trialEnds   int64
 	heedFrom    int64   // earlier slots say nothing of the present limit
@@ -83,19 +85,28 @@ type load struct {
 // weight counts every peer for something, since it is sent reports whatever its rate.
 func (l load) weight() float64 { return float64(l.rate + l.peers*peerRate) }
 
-// enter takes one shard's part of a slot, and the load that the shard had and has. It returns the shard's share.
-func (b *bottleneck) enter(number int64, part slot, had, has load) share {
+// enter takes what a shard has newly learnt of a slot whose wait is over and of those
+// after it, and the load that the shard had and has. It returns the shard's share.
+func (b *bottleneck) enter(number int64, news []slot, had, has load) share {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for b.newest = max(b.newest, number-keptSlots); b.newest < number; {
+	for b.newest = max(b.newest, number-int64(len(b.slots))); b.newest < number; {
 		b.newest++
-		b.slots[b.newest%keptSlots] = slot{}
+		*b.slot(b.present()) = slot{}
 		if whole := b.newest - slotsToGather; whole >= b.heedFrom {
-			b.judge(whole, &b.slots[whole%keptSlots])
+			b.judge(whole, b.slot(whole))
 		}
 	}
-	if s := &b.slots[number%keptSlots]; number > b.newest-keptSlots {
-		s.add(part)
+	for i := range news {
+		if n := number + int64(i); n > b.newest-keptSlots {
+			b.slot(n).add(news[i].tally)
+			b.slot(n).waits.add(&news[i].waits)
+		}
+	}
+	if b.brake.rate > 0 {
+		b.gauge()
+	} else if b.peers >= leastPeers {
+		b.glance()
 	}
 	b.load = load{b.peers + has.peers - had.peers, b.rate + has.rate - had.rate}
 	if !b.steady && float64(b.peers) > outgrown*float64(b.struckPeers) {
@@ -103,9 +114,17 @@ func (b *bottleneck) enter(number int64, part slot, had, has load) share {
 	}
 	own := share{bitrate: b.portion(has), capacity: b.stated, dropping: b.dropping()}
 	if b.sure {
-		own.capacity = b.bitrate()
+		own.capacity = lower(b.stated, b.limit)
 	}
 	return own
+}
+
+// present returns the number of the slot being sent.
+func (b *bottleneck) present() int64 { return b.newest + slotsToWait }
+
+func (b *bottleneck) slot(number int64) *slot {
+	size := int64(len(b.slots))
+	return &b.slots[(number%size+size)%size]
 }
 
 // portion returns the bit/s that are due to a load. What the peers are expected to take goes by their
@@ -125,22 +144,25 @@ type share struct {
 	dropping bool    // the path has lately overflowed
 }
 
-// bitrate returns the lower of the stated and the learnt limit, or zero.
-func (b *bottleneck) bitrate() float64 {
-	if b.limit > 0 && (b.stated == 0 || b.limit < b.stated) {
-		return b.limit
+// bitrate returns the lowest of the stated limit, the learnt one and the brake, or zero.
+func (b *bottleneck) bitrate() float64 { return lower(lower(b.stated, b.limit), b.brake.rate) }
+
+// lower returns the stricter of two limits, where zero is none.
+func lower(a, b float64) float64 {
+	if a == 0 || b == 0 {
+		return a + b
 	}
-	return b.stated
+	return min(a, b)
 }
 
 // dropping reports whether the path has overflowed lately.
 func (b *bottleneck) dropping() bool { return b.overflowed > 0 && b.newest-b.overflowed <= repeatSlots }
 
-// read returns the same to any goroutine.
+// read returns the limit to any goroutine. The brake is too brief to count.
 func (b *bottleneck) read() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return int(b.bitrate())
+	return int(lower(b.stated, b.limit))
 }
 
 func (b *bottleneck) judge(number int64, s *slot) {
@@ -151,7 +173,7 @@ func (b *bottleneck) judge(number int64, s *slot) {
 	case s.down():
 	case s.overflowed() && !blameless && number < b.trialEnds:
 		b.limit, b.steady, b.sure, b.trialEnds = b.aside, true, true, 0
-		b.overflows, b.rises, b.heedFrom = 0, 0, b.newest+slotsToWait
+		b.overflows, b.rises, b.heedFrom = 0, 0, b.present()
 	case s.overflowed() && !blameless:
 		if number-b.overflowed > repeatSlots {
 			b.overflows = 0
@@ -160,7 +182,7 @@ func (b *bottleneck) judge(number int64, s *slot) {
 			b.acquittals = 0
 		}
 		b.overflows, b.overflowed, b.struckPeers, b.rises = b.overflows+1, number, b.peers, 0
-		b.cut(s.delivered(), b.sustained(number), roomy)
+		b.cut(s.delivered(), b.sustained(number, steadyOverflows), roomy)
 	case s.overflowed() && !b.steady:
 		b.acquit()
 	case s.lossy() && !s.acquitted():
@@ -168,13 +190,13 @@ func (b *bottleneck) judge(number int64, s *slot) {
 	case b.steady && !b.sure:
 		b.limit, b.aside, b.steady, b.trialEnds = b.aside, b.limit, false, number+trialSlots
 	case b.limit > 0 && s.rate() >= bindingShare*b.limit:
-		b.rise()
+		b.rise(s)
 	}
 	// While the path drops, it is repairs that raise the mean, and they must not raise the limit that is to end them.
 	if b.steady = b.steady && b.rises < 3*riseSlots; b.limit > 0 && !b.steady && !b.dropping() {
 		b.limit = max(b.limit, roomy)
 	}
-	b.sure = b.sure && b.steady
+	b.sure, b.gauged = b.sure && b.steady, b.gauged && b.steady
 }
 
 // flat reports whether the limit leaves little more than the given rate for bursts.
@@ -195,7 +217,7 @@ func (b *bottleneck) cut(delivered, sustained, roomy float64) {
 		}
 		b.limit, b.proven, b.steady = max(limitShare*delivered, deepestCut*b.limit), max(b.proven, min(delivered, sustained)), true
 	}
-	b.overflows, b.heedFrom = 0, max(b.heedFrom, b.newest+slotsToWait)
+	b.overflows, b.heedFrom = 0, max(b.heedFrom, b.present())
 }
 
 // acquit notes heavy loss that is not the path's. A limit that was set because of it is lifted.
@@ -205,25 +227,29 @@ func (b *bottleneck) acquit() {
 	}
 }
 
-func (b *bottleneck) rise() {
+func (b *bottleneck) rise(s *slot) {
 	b.rises++
 	haste := float64(b.rises) / riseSlots
-	if b.limit *= 1 + firstRise*(1+haste*haste); b.rises >= riseSlots {
+	step := firstRise * (1 + haste*haste)
+	if b.unqueued(s) {
+		step = max(step, quickRise)
+	}
+	if b.limit *= 1 + step; b.rises >= riseSlots {
 		b.proven = 0
 	}
 }
 
 func (b *bottleneck) mean() (rate float64) {
-	for i := range b.slots {
-		rate += b.slots[i].rate() / keptSlots
+	for age := range int64(keptSlots) {
+		rate += b.slot(b.newest-age).rate() / keptSlots
 	}
 	return rate
 }
 
-// sustained returns the rate delivered over the slots up to one. A single slot flatters a path whose queue was still filling.
-func (b *bottleneck) sustained(last int64) (rate float64) {
-	for number := last - steadyOverflows + 1; number <= last; number++ {
-		rate += b.slots[number%keptSlots].delivered() / steadyOverflows
+// sustained returns the rate delivered over so many slots up to one. A single slot flatters a path whose queue was still filling.
+func (b *bottleneck) sustained(last, slots int64) (rate float64) {
+	for number := last - slots + 1; number <= last; number++ {
+		rate += b.slot(number).delivered() / float64(slots)
 	}
 	return rate
 }

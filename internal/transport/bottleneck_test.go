@@ -18,9 +18,12 @@ type crowd struct {
 	turn     int
 	feedback []outcome // in order of time
 
-	capacity float64               // of the shared path, in bit/s
-	ownLoss  func(who int) float64 // of a viewer's own link
-	drained  mono.Time             // when the shared queue will be empty
+	capacity float64                     // of the shared path, in bit/s
+	ownLoss  func(who int) float64       // of a viewer's own link
+	ownWait  func(who int) time.Duration // on that link; nil is none
+	depth    time.Duration               // of its queue
+	policed  bool                        // it drops as that queue would, but delays nothing
+	drained  mono.Time                   // when the shared queue will be empty
 
 	sent, overflowed int
 }
@@ -34,6 +37,7 @@ type outcome struct {
 	who            int
 	sentAt         mono.Time
 	received, lost int
+	wait           time.Duration
 }
 
 const (
@@ -47,7 +51,7 @@ const (
 func newCrowd(capacity float64) *crowd {
 	return &crowd{
 		throttle: throttle{path: &bottleneck{shards: 1}}, random: rand.New(rand.NewPCG(1, 2)), now: mono.Start,
-		viewers: make([]member, crowdSize), capacity: capacity, ownLoss: func(int) float64 { return 0.002 },
+		viewers: make([]member, crowdSize), capacity: capacity, depth: crowdQueue, ownLoss: func(int) float64 { return 0.002 },
 	}
 }
 
@@ -57,13 +61,9 @@ func (c *crowd) run(d time.Duration) (dropped, passed float64) {
 	for end := c.now.Add(d); c.now < end; c.now = c.now.Add(time.Millisecond) {
 		for ; len(c.feedback) > 0 && c.now.Sub(c.feedback[0].sentAt) > 200*time.Millisecond; c.feedback = c.feedback[1:] {
 			o := c.feedback[0]
-			c.throttle.report(&c.viewers[o.who].voter, o.sentAt, o.received, o.lost)
+			c.throttle.report(&c.viewers[o.who].voter, o.sentAt, o.received, o.lost, o.wait)
 		}
-		c.throttle.advance(c.now, crowdSize)
-		for visits := 0; visits < crowdSize/50 && c.throttle.open(c.now); visits++ {
-			c.turn = (c.turn + 1) % crowdSize
-			c.visit(c.turn)
-		}
+		c.tick(func(o outcome) { c.feedback = append(c.feedback, o) })
 	}
 	return float64(c.overflowed) / float64(c.sent), rateOf(c.sent-c.overflowed, d)
 }
@@ -72,16 +72,40 @@ func rateOf(packets int, d time.Duration) float64 {
 	return float64(packets) * crowdPacket * 8 / d.Seconds()
 }
 
-func (c *crowd) visit(who int) {
-	v, live, packets, lost := &c.viewers[who], int(c.now.Sub(mono.Start)/(100*time.Millisecond)), 0, 0
+// tick makes a millisecond's visits, and tells what became of each train.
+func (c *crowd) tick(sent func(outcome)) {
+	c.throttle.advance(c.now, crowdSize)
+	for visits := 0; visits < crowdSize/50 && c.throttle.open(c.now); visits++ {
+		c.turn = (c.turn + 1) % crowdSize
+		if packets := c.due(c.turn); packets > 0 {
+			sent(c.send(c.turn, packets))
+		}
+	}
+}
+
+// due takes the packets that a viewer has yet to be sent.
+func (c *crowd) due(who int) (packets int) {
+	v, live := &c.viewers[who], int(c.now.Sub(mono.Start)/(100*time.Millisecond))
 	for v.frame = max(v.frame, live-3); v.frame < live; v.frame++ {
 		if packets++; v.frame%20 == 0 {
 			packets += 4
 		}
 	}
+	return packets
+}
+
+func (c *crowd) send(who, packets int) outcome {
+	var wait time.Duration
+	if !c.policed {
+		wait = max(c.drained.Sub(c.now), 0)
+	}
+	if c.ownWait != nil {
+		wait += c.ownWait(who)
+	}
+	lost := 0
 	for range packets {
 		c.throttle.charge(crowdPacket - wireOverhead)
-		if c.sent++; c.drained.Sub(c.now) > crowdQueue {
+		if c.sent++; c.drained.Sub(c.now) > c.depth {
 			c.overflowed++
 			lost++
 			continue
@@ -91,30 +115,45 @@ func (c *crowd) visit(who int) {
 			lost++
 		}
 	}
-	if packets > 0 {
-		c.feedback = append(c.feedback, outcome{who, c.now, packets - lost, lost})
+	return outcome{who, c.now, packets - lost, lost, wait}
+}
+
+// eitherPath runs a test behind a queue and behind a policer, which only loss gives away.
+func eitherPath(t *testing.T, test func(t *testing.T, newCrowd func(capacity float64) *crowd)) {
+	for name, policed := range map[string]bool{"queue": false, "policer": true} {
+		t.Run(name, func(t *testing.T) {
+			test(t, func(capacity float64) *crowd {
+				c := newCrowd(capacity)
+				c.policed = policed
+				return c
+			})
+		})
 	}
 }
 
 func TestAPathThatDropsIsSentWhatItCarries(t *testing.T) {
-	for _, share := range []float64{0.3, 0.75, 1.3, 2.5} { // of the mean rate; above 1, only bursts overflow
-		c := newCrowd(share * crowdRate)
-		c.run(6 * time.Second)
-		dropped, passed := c.run(time.Minute)
-		if want := 0.85 * min(share, 1) * crowdRate; dropped > 0.04 || passed < want {
-			t.Errorf("a path of %v times the mean dropped %.1f%% and passed %.0f bit/s; want under 4%% and over %.0f", share, 100*dropped, passed, want)
+	eitherPath(t, func(t *testing.T, newCrowd func(float64) *crowd) {
+		for _, share := range []float64{0.3, 0.75, 1.3, 2.5} { // of the mean rate; above 1, only bursts overflow
+			c := newCrowd(share * crowdRate)
+			c.run(6 * time.Second)
+			dropped, passed := c.run(time.Minute)
+			if want := 0.85 * min(share, 1) * crowdRate; dropped > 0.04 || passed < want {
+				t.Errorf("a path of %v times the mean dropped %.1f%% and passed %.0f bit/s; want under 4%% and over %.0f", share, 100*dropped, passed, want)
+			}
 		}
-	}
+	})
 }
 
 func TestALimitLiftsOnceThePathHasWidened(t *testing.T) {
-	c := newCrowd(0.3 * crowdRate)
-	c.run(10 * time.Second)
-	c.capacity = 100 * crowdRate
-	c.run(10 * time.Second)
-	if limit := int(c.throttle.bitrate); limit < 1.5*crowdRate {
-		t.Errorf("10 s after the path widened the limit is %d bit/s, for a mean of %d", limit, crowdRate)
-	}
+	eitherPath(t, func(t *testing.T, newCrowd func(float64) *crowd) {
+		c := newCrowd(0.3 * crowdRate)
+		c.run(10 * time.Second)
+		c.capacity = 100 * crowdRate
+		c.run(10 * time.Second)
+		if limit := int(c.throttle.bitrate); limit < 1.5*crowdRate {
+			t.Errorf("10 s after the path widened the limit is %d bit/s, for a mean of %d", limit, crowdRate)
+		}
+	})
 }
 
 func TestLossOnViewersOwnLinksSetsNoLimit(t *testing.T) {
@@ -201,17 +240,19 @@ func TestABlipOfLossClosesNoDoorAndHoldsBackNoSurge(t *testing.T) {
 }
 
 func TestAPathThatNarrowsIsNotTakenForOneThatLosesAnyway(t *testing.T) {
-	for warm := 10 * time.Second; warm < 12*time.Second; warm += 130 * time.Millisecond {
-		for _, share := range []float64{0.3, 0.5, 0.75} {
-			c := newCrowd(100 * crowdRate)
-			c.run(warm)
-			c.capacity = share * crowdRate
-			c.run(6 * time.Second)
-			if dropped, _ := c.run(20 * time.Second); dropped > 0.08 {
-				t.Errorf("a path that narrowed to %v of the mean after %v went on to drop %.0f%%", share, warm, 100*dropped)
+	eitherPath(t, func(t *testing.T, newCrowd func(float64) *crowd) {
+		for warm := 10 * time.Second; warm < 12*time.Second; warm += 130 * time.Millisecond {
+			for _, share := range []float64{0.3, 0.5, 0.75} {
+				c := newCrowd(100 * crowdRate)
+				c.run(warm)
+				c.capacity = share * crowdRate
+				c.run(6 * time.Second)
+				if dropped, _ := c.run(20 * time.Second); dropped > 0.08 {
+					t.Errorf("a path that narrowed to %v of the mean after %v went on to drop %.0f%%", share, warm, 100*dropped)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestSecondsOfHeavyLossSendNobodyAway(t *testing.T) {
@@ -234,11 +275,11 @@ func TestSecondsOfHeavyLossSendNobodyAway(t *testing.T) {
 func TestRepairsDoNotRaiseTheLimitOfAPathThatDrops(t *testing.T) {
 	path, first := &bottleneck{shards: 1}, 0.0
 	for number := range int64(keptSlots + 2*slotsToWait) {
-		part := slot{bytes: 600_000, received: 1000}
+		part := tally{bytes: 600_000, received: 1000}
 		if number >= keptSlots {
-			part = slot{bytes: 1_200_000, received: 500, lost: 500, voters: 500, struck: 400}
+			part = tally{bytes: 1_200_000, received: 500, lost: 500, voters: 500, struck: 400}
 		}
-		got := path.enter(number, part, path.load, load{peers: 1000})
+		got := path.enter(number, []slot{{tally: part}}, path.load, load{peers: 1000})
 		if first = cmp.Or(first, got.bitrate); got.bitrate > first || got.bitrate > 0 && !got.dropping {
 			t.Fatalf("the limit went from %.0f to %+v", first, got)
 		}

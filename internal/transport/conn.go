@@ -63,7 +63,10 @@ func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 	case kind == KindRTCP:
 		if compound, err := c.keys.OpenRTCP(datagram); err == nil {
 			c.authentic(now, from)
+			t := &c.shard().throttle
+			charged := t.bytes
 			c.handler.RTCP(now, c, compound)
+			t.repaired(charged)
 		}
 	case kind == KindRTP:
 		header := &c.shard().header
@@ -141,12 +144,16 @@ func (c *Conn) Heard() mono.Time { return c.heard }
 // Shard returns the index of the owning shard, by which a handler can find state that it shares with its neighbours.
 func (c *Conn) Shard() int { return c.shard().index }
 
-// Delivered takes the peer's word on packets that left together. The shard slows down if many peers lose theirs at once.
-func (c *Conn) Delivered(sentAt mono.Time, received, lost int) {
+// Delivered takes the peer's word on packets that left together, and how long they were queued on their way.
+// The shard slows down if many peers lose theirs at once.
+func (c *Conn) Delivered(sentAt mono.Time, received, lost int, wait time.Duration) {
 	if c.path.stream == nil { // TCP hides loss
-		c.shard().throttle.report(&c.voter, sentAt, received, lost)
+		c.shard().throttle.report(&c.voter, sentAt, received, lost, wait)
 	}
 }
+
+// MayRepair reports, from within RTCP, whether the machine's path has room for an answer. If not, the peer will ask again.
+func (c *Conn) MayRepair(now mono.Time) bool { return c.shard().throttle.mayRepair(now) }
 
 // Backlogged reports whether the peer is on TCP and has stopped taking what we send.
 func (c *Conn) Backlogged() bool { return c.path.stream != nil && c.path.stream.backlogged() }

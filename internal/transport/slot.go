@@ -30,8 +30,8 @@ const (
 	quorum, acquittingLoss = 0.05, jurorsLoss / 2
 )
 
-// slot is what left in one slotSpan, and what peers said of it.
-type slot struct {
+// tally is what left in one slotSpan, and what peers said of its loss.
+type tally struct {
 	bytes          int
 	received, lost int // packets
 	voters, struck int // peers
@@ -43,34 +43,40 @@ type slot struct {
 	witnessesLoss float64 // likewise
 }
 
+// slot is all that is known of one slotSpan.
+type slot struct {
+	tally
+	waits waits
+}
+
 func slotAt(t mono.Time) int64 { return int64(t) / int64(slotSpan) }
 
-func (s *slot) add(t slot) {
-	*s = slot{
+func (s *tally) add(t tally) {
+	*s = tally{
 		s.bytes + t.bytes, s.received + t.received, s.lost + t.lost, s.voters + t.voters, s.struck + t.struck,
 		s.jurors + t.jurors, s.struckJurors + t.struckJurors, s.jurorsLoss + t.jurorsLoss,
 		s.witnesses + t.witnesses, s.witnessesLoss + t.witnessesLoss,
 	}
 }
 
-func (s *slot) rate() float64 { return float64(8*s.bytes) / slotSpan.Seconds() }
+func (s *tally) rate() float64 { return float64(8*s.bytes) / slotSpan.Seconds() }
 
-func (s *slot) loss() float64 { return float64(s.lost) / float64(max(s.received+s.lost, 1)) }
+func (s *tally) loss() float64 { return float64(s.lost) / float64(max(s.received+s.lost, 1)) }
 
-func (s *slot) delivered() float64 { return s.rate() * (1 - s.loss()) }
+func (s *tally) delivered() float64 { return s.rate() * (1 - s.loss()) }
 
-func (s *slot) down() bool { return s.loss() > outageLoss }
+func (s *tally) down() bool { return s.loss() > outageLoss }
 
-func (s *slot) lossy() bool { return s.struck >= leastStruck && s.loss() > slightLoss }
+func (s *tally) lossy() bool { return s.struck >= leastStruck && s.loss() > slightLoss }
 
-func (s *slot) overflowed() bool {
+func (s *tally) overflowed() bool {
 	jurors := float64(s.jurors)
 	return s.struck >= leastStruck && s.loss() >= heavyLoss ||
 		s.struckJurors >= leastStruck && float64(s.struckJurors) >= struckShare*jurors && s.jurorsLoss >= jurorsLoss*jurors
 }
 
 // acquitted reports whether the peers with good links were spared, so that what the others lost was their own.
-func (s *slot) acquitted() bool {
+func (s *tally) acquitted() bool {
 	witnesses := float64(s.witnesses)
 	return witnesses > quorum*float64(s.voters) && s.witnessesLoss < acquittingLoss*witnesses
 }
@@ -83,8 +89,8 @@ type voter struct {
 }
 
 // cast returns what a report on some packets adds to their slot.
-func (v *voter) cast(number int64, received, lost int) slot {
-	part := slot{received: received, lost: lost}
+func (v *voter) cast(number int64, received, lost int) tally {
+	part := tally{received: received, lost: lost}
 	if number <= v.slot || received+lost == 0 {
 		return part
 	}

@@ -33,11 +33,11 @@ func TestAFewViewersSetNoLimit(t *testing.T) {
 	path := &bottleneck{shards: 1}
 	voters := make([]voter, leastPeers-1)
 	for number := range int64(100) {
-		part := slot{bytes: 100_000}
+		part := tally{bytes: 100_000}
 		for i := range voters {
 			part.add(voters[i].cast(number, 5, 5))
 		}
-		if got := path.enter(number, part, path.load, load{peers: len(voters)}); got.bitrate != 0 {
+		if got := path.enter(number, []slot{{tally: part}}, path.load, load{peers: len(voters)}); got.bitrate != 0 {
 			t.Fatalf("the shard was held to %.0f bit/s", got.bitrate)
 		}
 	}

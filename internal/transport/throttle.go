@@ -33,7 +33,10 @@ type throttle struct {
 	shutAt mono.Time // when a tick last had to wait for the path
 	rate   int       // the bit/s that its peers are expected to take
 
-	slots   [slotsToWait]slot // those whose feedback may still come
+	repairDebt float64 // in bytes, as of repairedAt
+	repairedAt mono.Time
+
+	news    [slotsToWait]slot // what the path has yet to be told of those whose feedback may still come, oldest first
 	current int64             // the number of the slot being sent
 	told    load              // to the path
 
@@ -59,7 +62,7 @@ func (p Pace) with(q Pace) Pace {
 func (t *throttle) charge(size int) {
 	size = max(size+wireOverhead, leastCharge)
 	t.bytes += int64(size)
-	t.slots[t.current%slotsToWait].bytes += size
+	t.news[slotsToWait-1].bytes += size
 	if t.bitrate > 0 {
 		t.freeAt = t.freeAt.Add(time.Duration(float64(8*size) * float64(time.Second) / t.bitrate))
 	}
@@ -78,6 +81,19 @@ func (t *throttle) open(now mono.Time) bool {
 	return t.freeAt <= now
 }
 
+// mayRepair reports whether the shard's repairs are within its share. They leave
+// at once and the ticks wait for them, but on their own they must not overflow the path.
+func (t *throttle) mayRepair(now mono.Time) bool {
+	paid, credit := now.Sub(t.repairedAt).Seconds()*t.bitrate/8, backlogBurst.Seconds()*t.bitrate/8
+	if t.repairDebt, t.repairedAt = max(t.repairDebt-paid, -credit), now; t.bitrate == 0 {
+		t.repairDebt = 0
+	}
+	return t.repairDebt <= 0
+}
+
+// repaired counts as repairs what has been charged beyond so many bytes.
+func (t *throttle) repaired(since int64) { t.repairDebt += float64(t.bytes - since) }
+
 // queued returns how long a tick has waited for the path. It is zero while the path drops packets:
 // the limit is then too high to mean anything, and sending in order would only make every peer late.
 func (t *throttle) queued(now, due mono.Time) time.Duration {
@@ -88,22 +104,29 @@ func (t *throttle) queued(now, due mono.Time) time.Duration {
 }
 
 // report takes a peer's word on some packets that left together.
-func (t *throttle) report(v *voter, sentAt mono.Time, received, lost int) {
+func (t *throttle) report(v *voter, sentAt mono.Time, received, lost int, wait time.Duration) {
 	number := slotAt(sentAt)
-	if part := v.cast(number, received, lost); number > t.current-slotsToWait && number <= t.current {
-		t.slots[number%slotsToWait].add(part)
+	part, age := v.cast(number, received, lost), t.current-number
+	if age < 0 || age >= slotsToWait {
+		return
+	}
+	news := &t.news[slotsToWait-1-age]
+	if news.add(part); received > 0 {
+		news.waits.count(wait)
 	}
 }
 
-// advance passes on the slots whose wait is over, and takes up the share that is due to so many peers.
+// advance passes on the news once a slot, and takes up the share that is due to so many peers.
 func (t *throttle) advance(now mono.Time, peers int) {
 	number, has, before := slotAt(now), load{peers, t.rate}, t.bitrate
-	for next := max(t.current, number-slotsToWait) + 1; next <= number; next++ {
-		ripe := &t.slots[next%slotsToWait]
-		t.share = t.path.enter(next-slotsToWait, *ripe, t.told, has)
-		*ripe, t.told = slot{}, has
+	if number <= t.current {
+		return
 	}
-	t.current = number
+	t.share = t.path.enter(t.current+1-slotsToWait, t.news[:], t.told, has)
+	if number > t.current+1 {
+		t.share = t.path.enter(number-slotsToWait, nil, has, has)
+	}
+	t.news, t.current, t.told = [slotsToWait]slot{}, number, has
 	if t.freeAt > now && t.bitrate > before { // the debt is in bytes, and a larger share pays it sooner
 		t.freeAt = now.Add(time.Duration(float64(t.freeAt.Sub(now)) * before / t.bitrate))
 	}

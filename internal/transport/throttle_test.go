@@ -59,28 +59,46 @@ func TestOnlyABurstThatWaitsForThePathIsSentInOrder(t *testing.T) {
 
 func TestShardsDivideThePathByWhatTheirPeersTake(t *testing.T) {
 	path, thick, thin := bottleneck{stated: 100e6, shards: 2}, load{10, 60e6}, load{10, 20e6}
-	path.enter(0, slot{}, load{}, thick)
-	if got := path.enter(0, slot{}, load{}, thin); got.bitrate < 25e6 || got.bitrate > 26e6 || got.capacity != path.stated {
+	path.enter(0, nil, load{}, thick)
+	if got := path.enter(0, nil, load{}, thin); got.bitrate < 25e6 || got.bitrate > 26e6 || got.capacity != path.stated {
 		t.Errorf("a shard with half of the peers and a quarter of the load has %+v", got)
 	}
 }
 
 func TestAJoinerAloneOnItsShardHasItsPartOfAnIdlePath(t *testing.T) {
 	path := bottleneck{stated: 50e6, shards: 16}
-	path.enter(0, slot{}, load{}, load{3, 12e6})
-	if got := path.enter(0, slot{}, load{}, load{1, 0}); got.bitrate < 7e6 {
+	path.enter(0, nil, load{}, load{3, 12e6})
+	if got := path.enter(0, nil, load{}, load{1, 0}); got.bitrate < 7e6 {
 		t.Errorf("one of four peers, on a path that is a quarter full, has %+v", got)
 	}
 }
 
 func TestADebtIsPaidSoonerOnceTheShareHasGrown(t *testing.T) {
 	now, th := mono.Start.Add(time.Hour), throttle{path: &bottleneck{stated: 50e6, shards: 2}}
-	th.path.enter(slotAt(now), slot{}, load{}, load{10, 40e6})
+	th.path.enter(slotAt(now), nil, load{}, load{10, 40e6})
 	th.advance(now, 1)
 	th.open(now)
 	th.charge(30_000)
 	th.rate, now = 4e6, now.Add(100*time.Millisecond)
 	if th.advance(now, 1); !th.open(now.Add(60 * time.Millisecond)) {
 		t.Errorf("at %.0f bit/s, 30 kB hold it up for %v more", th.bitrate, th.freeAt.Sub(now))
+	}
+}
+
+func TestRepairsPassTheTicksButNotThePathsRate(t *testing.T) {
+	const size = 1250 - wireOverhead // ten to a millisecond
+	th, start, repaired := throttle{share: share{bitrate: 100e6}}, mono.Start.Add(time.Hour), 0
+	th.open(start)
+	th.charge(1_000_000) // a train that holds up the ticks for 80 ms
+	for elapsed := time.Duration(0); elapsed <= 60*time.Millisecond; elapsed += nap {
+		for asked := 0; asked < 1000 && th.mayRepair(start.Add(elapsed)); asked++ {
+			charged := th.bytes
+			th.charge(size)
+			th.repaired(charged)
+			repaired++
+		}
+		if want := int((elapsed+backlogBurst)/time.Millisecond) * 10; repaired < want || repaired > want+1 {
+			t.Fatalf("%d repairs had left after %v, want %d", repaired, elapsed, want)
+		}
 	}
 }
