@@ -92,6 +92,7 @@ func (d *drawer) nodeFaults(node string) []Fault {
 		{Do: Pause, For: d.between(200*time.Millisecond, 2*time.Second)},
 		{Do: Pause, For: d.length()},
 		{Do: Terminate, For: d.length()},
+		{Do: Cut, From: FromPeers, For: d.length()},
 	}
 	if RoleOf(node) == Origin {
 		faults = append(faults,
