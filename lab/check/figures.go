@@ -87,6 +87,7 @@ var catalogue = []Figure{
 	{Name: "moved", Label: "Share of a dead edge's viewers who moved", Unit: Share},
 	{Name: "edge_gap_p99", Label: "Picture gap when an edge dies, p99", Unit: Milliseconds},
 	{Name: "edge_gap_max", Label: "Picture gap when an edge dies, longest", Unit: Milliseconds},
+	{Name: "edge_return_max", Label: "Time until an edge that was dead shows a newcomer a picture, longest", Unit: Milliseconds},
 	{Name: "drain_gap_p99", Label: "Picture gap in a drain, p99", Unit: Milliseconds},
 	{Name: "relay_stall_max", Label: "Witnesses' stall when a relay dies, longest", Unit: Milliseconds},
 	{Name: "relay_frames_lost", Label: "Witnesses' frames lost when a relay dies", Unit: Count},
@@ -121,6 +122,7 @@ var catalogue = []Figure{
 	{Name: "gbit_per_core", Label: "Verified Gbit/s per edge core used", Unit: Ratio, AtLeast: true},
 	{Name: "viewers_per_core", Label: "Viewers per edge core used", Unit: Count, AtLeast: true},
 	{Name: "memory_per_viewer", Label: "Edges' growth in resident kB per viewer", Unit: Count},
+	{Name: "flood_memory", Label: "An edge's memory while viewers misbehave, over its most before, worst", Unit: Ratio},
 	{Name: "clock_error", Label: "Clock error between machines, about", Unit: Milliseconds},
 }
 

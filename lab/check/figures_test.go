@@ -85,6 +85,27 @@ func TestWhatRetriesCostWithEveryOriginDown(t *testing.T) {
 	}
 }
 
+func TestHowSoonAnEdgeServesAgain(t *testing.T) {
+	w := newWorld()
+	w.faults = []record.Fault{{Span: span(50, 100), Effect: record.EdgeDead, Nodes: []string{"edge-1"}, Count: 1}}
+	w.join(105, check.Profile{}).move(105, "edge-2").play(high, 110, lastFrame)
+	w.join(108, check.Profile{}).move(108, "edge-1").move(115, "edge-2").play(high, 120, lastFrame)
+	w.join(125, check.Profile{}).move(125, "edge-1").play(high, 140, lastFrame)
+	if took := figure(t, w.judge(), "edge_return_max"); took != 4010 {
+		t.Errorf("it took %v ms, want 4010", took)
+	}
+}
+
+func TestWhatAFloodCostsInMemory(t *testing.T) {
+	w := newWorld()
+	w.faults = []record.Fault{{Span: span(20, 40), Effect: record.BadViewers}}
+	w.nodes = []record.Node{{Role: "edge", Memory: record.Series{40, 30, 45, 50, 45, 90}}, {Role: "relay", Memory: record.Series{1, 1, 9}}}
+	w.seat()
+	if growth := figure(t, w.judge(), "flood_memory"); growth != 1.25 {
+		t.Errorf("the memory grew %v times, want 1.25", growth)
+	}
+}
+
 func TestASenderThatIsKeptOutShowsThoughEveryWaitIsExcused(t *testing.T) {
 	for name, c := range map[string]struct {
 		sending []record.Span

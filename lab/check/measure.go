@@ -41,6 +41,8 @@ func (t *trial) measure(v *Verdict, taints []Taint) readings {
 	measureFaults(r, v.Faults)
 	t.measureMoves(r, v.Timeline.Moves)
 	t.measureOutages(r)
+	t.measureReturns(r)
+	t.measureFloods(r)
 	t.measureWitnesses(r)
 	t.measureSenders(r)
 	t.measureNodes(r)

@@ -66,3 +66,38 @@ func (t *trial) measureOutages(r readings) {
 		}
 	}
 }
+
+// measureReturns reads how soon an edge that was dead gave a newcomer all its pictures.
+func (t *trial) measureReturns(r readings) {
+	for _, f := range t.Faults {
+		if f.Effect != record.EdgeDead {
+			continue
+		}
+		for _, edge := range f.Nodes {
+			first := record.Never
+			for i := range t.Viewers {
+				v := &t.Viewers[i]
+				if wait, pictured := firstFrame(v); pictured && v.From >= f.To && len(v.Sessions) == 1 && v.Sessions[0].Edge == edge {
+					first = min(first, v.From+wait)
+				}
+			}
+			if first != record.Never {
+				r.raise("edge_return_max", float64(first-f.To))
+			}
+		}
+	}
+}
+
+// measureFloods reads what viewers who misbehave cost the edges in memory.
+func (t *trial) measureFloods(r readings) {
+	for _, f := range t.Faults {
+		if f.Effect != record.BadViewers {
+			continue
+		}
+		for _, node := range t.Nodes {
+			if before := node.Memory.During(record.Span{To: f.From - record.Second}).Peak(); node.Role == "edge" && before > 0 {
+				r.raise("flood_memory", float64(node.Memory.During(f.Span).Peak())/float64(before))
+			}
+		}
+	}
+}

@@ -21,3 +21,4 @@ thresholds:
   delay_p99: 100ms
   sender_uplink: 1.15
   moves: 0
+  flood_memory: 1.2 # they are 160 more sessions

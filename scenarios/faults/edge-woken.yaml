@@ -15,5 +15,6 @@ faults:
 
 thresholds:
   behind_max: 3s # a group of 2 s, and the second that any picture may lag
+  edge_return_max: 10s
   needless_moves: 0
   refused: 0
