@@ -103,7 +103,7 @@ func (b *bottleneck) enter(number int64, news []slot, had, has load) share {
 			b.slot(n).waits.add(&news[i].waits)
 		}
 	}
-	if b.brake.rate > 0 {
+	if b.review(); b.brake.rate > 0 {
 		b.gauge()
 	} else if b.peers >= leastPeers {
 		b.glance()

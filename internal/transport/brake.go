@@ -5,6 +5,9 @@ import "time"
 const (
 	// gaugeSlots lie between the two looks at a queue that show how fast it drains.
 	gaugeSlots = 2
+	// The first reports are those of the nearest peers, who may share a queue of their own. So a brake
+	// sets no limit until the slot that caused it has heardShare of the feedback that is usual for its size.
+	heardShare = 0.25
 	// A limit that was gauged rises by quickRise with each slot that used it and met no queue.
 	quickRise = 0.01
 )
@@ -18,16 +21,25 @@ type brake struct {
 	rate  float64       // bit/s; zero while it is off
 	from  int64         // the first slot that all shards send under it, or without it once it is off
 	usual time.Duration // the wait before the overflow
+	cause int64         // the slot that showed the queue
+	last  int64         // the last that a limit was gauged by, or zero
+	was   belief        // before that limit
+}
+
+// belief is a learnt limit, and how far it is trusted.
+type belief struct {
+	limit                float64
+	steady, sure, gauged bool
 }
 
 // glance looks at the slots whose feedback has only begun to come, and brakes if they show a queue that overflows.
 func (b *bottleneck) glance() {
-	overflowed, longest := false, time.Duration(0)
+	overflowed, longest, cause := false, time.Duration(0), int64(0)
 	for number := max(b.newest, b.brake.from); number < b.present(); number++ {
 		s := b.slot(number)
 		overflowed = overflowed || s.overflowed() && !s.down()
-		if overflowed {
-			longest = max(longest, s.waits.shared())
+		if wait := s.waits.shared(); overflowed && wait > longest {
+			longest, cause = wait, number
 		}
 	}
 	if deaf := b.heedFrom > b.present()+1; deaf || longest == 0 {
@@ -36,8 +48,17 @@ func (b *bottleneck) glance() {
 	rate, usual := max(b.mean(), float64(b.rate)), b.usualWait() // after a lull or a rush, the mean is too low
 	// A limit that is sure and already about as low is left to be judged by loss.
 	if (!b.sure || rate < limitShare*b.bitrate()) && longest >= usual+leastQueue {
-		b.brake = brake{rate: rate, from: b.present() + 1, usual: usual}
+		b.brake = brake{rate: rate, from: b.present() + 1, usual: usual, cause: cause}
 	}
+}
+
+// heard reports whether heardShare of a slot's feedback has come.
+func (b *bottleneck) heard(s *slot) bool {
+	var all tally
+	for age := range int64(keptSlots) {
+		all.add(b.slot(b.newest - age).tally)
+	}
+	return float64(s.received+s.lost)*float64(all.bytes) >= heardShare*float64(all.received+all.lost)*float64(s.bytes)
 }
 
 func (b *bottleneck) usualWait() time.Duration {
@@ -59,9 +80,14 @@ func (b *bottleneck) gauge() {
 	first, last := b.brake.from, b.brake.from+gaugeSlots
 	early, knownEarly := b.slot(first).waits.median()
 	late, knownLate := b.slot(last).waits.median()
-	switch {
+	cause := b.slot(b.brake.cause)
+	wait, _ := cause.waits.median()
+	switch heard := b.heard(cause); {
+	case heard && wait <= b.brake.usual:
+		b.falseAlarm()
+		return
 	case first <= b.newest: // feedback is too sparse to tell
-	case last >= b.present() || !knownEarly || !knownLate:
+	case last >= b.present() || !knownEarly || !knownLate || !heard:
 		return
 	// One slot may hold only repairs, and so say nothing of those whose links lose none.
 	case early > b.brake.usual && b.waits(last, gaugeSlots).shared() >= b.brake.usual+leastQueue:
@@ -69,15 +95,33 @@ func (b *bottleneck) gauge() {
 		took := max(gaugeSlots*slotSpan+late-early, waitStep)
 		carried := b.sustained(last-1, gaugeSlots) * float64(gaugeSlots*slotSpan) / float64(took)
 		if carried < headroom*b.brake.rate {
+			b.brake.last, b.brake.was = last, belief{b.limit, b.steady, b.sure, b.gauged}
 			b.limit = lower(b.limit, max(carried, deepestCut*b.brake.rate))
 			b.steady, b.sure, b.gauged, b.trialEnds, b.proven = true, true, true, 0, 0
 			b.overflows, b.overflowed, b.rises, b.heedFrom = 0, b.newest, 0, b.present()+1
 		}
 	case late > early && b.slot(last).waits.shared() > b.brake.usual: // it had drained, and is filling even so
-		b.brake.from = b.present()
+		b.brake.from, b.brake.cause = b.present(), last
 		return
 	}
 	b.brake.rate, b.brake.from = 0, b.present()+1
+}
+
+// review takes a gauged limit back if the rest of the feedback shows that most peers met no queue.
+func (b *bottleneck) review() {
+	if b.brake.last == 0 || b.brake.last < b.newest {
+		return
+	}
+	if wait, _ := b.waits(b.brake.last, b.brake.last-b.brake.cause+1).median(); wait < b.brake.usual+leastQueue {
+		was := b.brake.was
+		b.limit, b.steady, b.sure, b.gauged = was.limit, was.steady, was.sure, was.gauged
+		b.falseAlarm()
+	}
+}
+
+// falseAlarm lets the brake off for deafSlots, since the peers who caused it would do so again. Loss is still judged.
+func (b *bottleneck) falseAlarm() {
+	b.brake = brake{from: b.present() + deafSlots, usual: b.brake.usual}
 }
 
 // unqueued reports whether a slot went straight through a queue that has been gauged.

@@ -232,3 +232,36 @@ func TestTheBrakeStaysOnWhileAQueueThatHadDrainedFillsAgain(t *testing.T) {
 		}
 	}
 }
+
+// The first reports on a slot come from the nearest viewers, who may have queues of their own, and draw many repairs.
+func TestQueuesOnTheNearestViewersLinksHoldTheOthersOnlyUntilTheyReport(t *testing.T) {
+	const nearTrip, trains = 30 * time.Millisecond, 3
+	for _, oneIn := range []int{25, 10, 7} {
+		for _, farTrip := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond} {
+			c := newCrowd(100 * crowdRate)
+			c.run(7 * time.Second)
+			near := func(who int) int { return 1 - min(who%oneIn, 1) }
+			c.ownLoss = func(who int) float64 { return 0.4 * float64(near(who)) }
+			c.ownWait = func(who int) time.Duration { return 20 * time.Millisecond * time.Duration(near(who)) }
+			report := func(o outcome) (heard bool) {
+				if age := c.now.Sub(o.sentAt); age <= nearTrip || age <= farTrip && near(o.who) == 0 {
+					return false
+				}
+				for range 1 + (trains-1)*near(o.who) {
+					c.throttle.report(&c.viewers[o.who].voter, o.sentAt, o.received, o.lost, o.wait)
+				}
+				return true
+			}
+			var held time.Duration
+			for end := c.now.Add(10 * time.Second); c.now < end; c.now = c.now.Add(time.Millisecond) {
+				c.feedback = slices.DeleteFunc(c.feedback, report)
+				if c.tick(func(o outcome) { c.feedback = append(c.feedback, o) }); c.throttle.bitrate != 0 {
+					held += time.Millisecond
+				}
+			}
+			if held > farTrip+3*slotSpan {
+				t.Errorf("with one in %d near and the rest %v away, all were held for %v of 10 s", oneIn, farTrip, held)
+			}
+		}
+	}
+}

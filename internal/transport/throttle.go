@@ -111,7 +111,7 @@ func (t *throttle) report(v *voter, sentAt mono.Time, received, lost int, wait t
 		return
 	}
 	news := &t.news[slotsToWait-1-age]
-	if news.add(part); received > 0 {
+	if news.add(part); received > 0 && part.voters > 0 { // one wait for each peer, however many repairs it draws
 		news.waits.count(wait)
 	}
 }

@@ -102,3 +102,14 @@ func TestRepairsPassTheTicksButNotThePathsRate(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatDrawsManyRepairsTellsOfOneWait(t *testing.T) {
+	now, th, v := mono.Start, throttle{path: &bottleneck{shards: 1}}, voter{}
+	th.advance(now, 1)
+	for range leastWaits {
+		th.report(&v, now, 1, 0, leastQueue)
+	}
+	if got := th.news[slotsToWait-1].waits[leastQueue/waitStep]; got != 1 {
+		t.Errorf("%d waits were counted", got)
+	}
+}

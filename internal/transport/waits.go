@@ -11,7 +11,7 @@ const (
 	leastQueue = 3 * waitStep
 )
 
-// waits counts trains by how long they were queued on their way to a peer.
+// waits counts trains by how long they were queued on their way to a peer. A slot has one from each voter.
 type waits [waitSteps]int32
 
 func (w *waits) count(wait time.Duration) { w[min(max(wait/waitStep, 0), waitSteps-1)]++ }
