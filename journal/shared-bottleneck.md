@@ -129,6 +129,7 @@ Repairing frames 100 ms older froze fewer, but lets a late keyframe follow a lat
 | The median wait shows a shared queue | In the model, five viewers in six with full links of their own braked the sixth | The wait must spare no more than one train in twenty |
 | One slot shows that | Between two frames a slot holds only repairs, which go to those who lose | The gauge pools two. Asking that of the brake too made it later: 28 to 338 viewers' gaps passed 1 s |
 | The first reports speak for all | They are the nearest viewers'. With 150 of 1,000 near and on links too thin, and no bottleneck, the edge sent three quarters away | Each peer tells of one wait a slot. No limit is set until a quarter of the feedback is in, and it is taken back if most of the rest met no queue. After such a false alarm nothing brakes for 20 s |
+| A crowd always has witnesses | That audience was still sent away in about one run of four, and by the last release in one of seven. A witness took 55 votes, so a crowd that had just come had none | It takes 8, and five slots are pooled to acquit, since one may hold only repairs. None of 12 runs sent anyone away, and two of `scale/bottleneck`, one for each fix, kept every promise |
 | One gauging is enough | In one run of 12 the limit came as late as before, and five pictures stood for up to 2.96 s. That run had no trace. Others showed a queue that had drained and was filling again, and the code had two ways for the old steps to block a second try | The brake stays on while the queue fills, and only a limit that is sure blocks it |
 
 Full runs, each with a new seed and moment of narrowing. The old ones ran beside the two builds before the last.

@@ -168,7 +168,7 @@ func (b *bottleneck) read() int {
 func (b *bottleneck) judge(number int64, s *slot) {
 	roomy := headroom * b.mean()
 	// A queue can spare the same peers in every burst, so witnesses are heard only once bursts have been flattened.
-	blameless := b.peers < leastPeers || b.flat(roomy) && s.acquitted()
+	blameless := b.peers < leastPeers || b.flat(roomy) && (s.acquitted() || b.pooled(number, steadyOverflows).acquitted())
 	switch {
 	case s.down():
 	case s.overflowed() && !blameless && number < b.trialEnds:
@@ -244,6 +244,15 @@ func (b *bottleneck) mean() (rate float64) {
 		rate += b.slot(b.newest-age).rate() / keptSlots
 	}
 	return rate
+}
+
+// pooled returns the sum of so many slots up to one. A single slot may hold only repairs, which go to no witness.
+func (b *bottleneck) pooled(last, slots int64) *tally {
+	var all tally
+	for number := last - slots + 1; number <= last; number++ {
+		all.add(b.slot(number).tally)
+	}
+	return &all
 }
 
 // sustained returns the rate delivered over so many slots up to one. A single slot flatters a path whose queue was still filling.

@@ -54,10 +54,7 @@ func (b *bottleneck) glance() {
 
 // heard reports whether heardShare of a slot's feedback has come.
 func (b *bottleneck) heard(s *slot) bool {
-	var all tally
-	for age := range int64(keptSlots) {
-		all.add(b.slot(b.newest - age).tally)
-	}
+	all := b.pooled(b.newest, keptSlots)
 	return float64(s.received+s.lost)*float64(all.bytes) >= heardShare*float64(all.received+all.lost)*float64(s.bytes)
 }
 

@@ -25,9 +25,9 @@ const (
 	// Above slightLoss a limit may be a little too high already.
 	slightLoss = 0.03
 
-	// A witness has lost no more than slightLoss over its last recordVotes or so. It takes a quorum of the voters to acquit the path.
-	recordVotes            = 16
-	quorum, acquittingLoss = 0.05, jurorsLoss / 2
+	// A witness has lost no more than slightLoss over its last recordVotes or so, and has cast leastVotes. It takes a quorum of the voters to acquit the path.
+	recordVotes, leastVotes = 16, 8
+	quorum, acquittingLoss  = 0.05, jurorsLoss / 2
 )
 
 // tally is what left in one slotSpan, and what peers said of its loss.
@@ -85,7 +85,8 @@ func (s *tally) acquitted() bool {
 type voter struct {
 	slot   int64   // of its last vote
 	clean  int     // votes in a row without loss
-	record float64 // the share that it has lately received; a newcomer starts from nothing
+	votes  int     // that its record rests on, up to recordVotes
+	record float64 // the share that it has lately received
 }
 
 // cast returns what a report on some packets adds to their slot.
@@ -97,10 +98,11 @@ func (v *voter) cast(number int64, received, lost int) tally {
 	if part.voters, part.struck = 1, min(lost, 1); v.clean >= cleanVotes {
 		part.jurors, part.struckJurors, part.jurorsLoss = 1, part.struck, part.loss()
 	}
-	if v.record >= 1-slightLoss {
+	if v.votes >= leastVotes && v.record >= 1-slightLoss {
 		part.witnesses, part.witnessesLoss = 1, part.loss()
 	}
-	v.record += (1 - part.loss() - v.record) / recordVotes
+	v.votes = min(v.votes+1, recordVotes)
+	v.record += (1 - part.loss() - v.record) / float64(v.votes)
 	if v.slot, v.clean = number, v.clean+1; lost > 0 {
 		v.clean = 0
 	}

@@ -42,3 +42,35 @@ func TestAFewViewersSetNoLimit(t *testing.T) {
 		}
 	}
 }
+
+// Their repairs are a large share of all packets, and all that leaves between two frames.
+func TestAFewWhoLoseMostBindNobody(t *testing.T) {
+	const lossy = crowdSize / 7
+	path, voters := &bottleneck{shards: 1}, make([]voter, crowdSize)
+	for number := int64(1); number < 400; number++ {
+		part := tally{bytes: 1_000_000}
+		for who := range voters {
+			if who < lossy {
+				part.add(voters[who].cast(number, 5, 10))
+			} else if number%3 == 0 {
+				part.add(voters[who].cast(number, 2, 0))
+			}
+		}
+		if got := path.enter(number, []slot{{tally: part}}, path.load, load{peers: crowdSize}); got.capacity != 0 {
+			t.Fatalf("after %d slots, viewers must fit into %.0f bit/s", number, got.capacity)
+		}
+	}
+}
+
+// Otherwise a crowd that has just come has nobody to acquit its path.
+func TestANewcomerThatLosesNothingIsSoonAWitness(t *testing.T) {
+	var clean, lossy voter
+	for number := int64(1); number <= 2*recordVotes; number++ {
+		if got := clean.cast(number, 5, 0).witnesses == 1; got != (number > leastVotes) {
+			t.Errorf("at vote %d it is a witness: %v", number, got)
+		}
+		if lossy.cast(number, 19, 1).witnesses != 0 {
+			t.Errorf("at vote %d one that loses 5%% is a witness", number)
+		}
+	}
+}
