@@ -128,7 +128,7 @@ Repairing frames 100 ms older froze fewer, but lets a late keyframe follow a lat
 |---|---|---|
 | The median wait shows a shared queue | In the model, five viewers in six with full links of their own braked the sixth | The wait must spare no more than one train in twenty |
 | One slot shows that | Between two frames a slot holds only repairs, which go to those who lose | The gauge pools two. Asking that of the brake too made it later: 28 to 338 viewers' gaps passed 1 s |
-| The first reports speak for all | They are the nearest viewers'. With 150 of 1,000 near and on links too thin, and no bottleneck, the edge sent three quarters away | Each peer tells of one wait a slot. No limit is set until a quarter of the feedback is in, and it is taken back if most of the rest met no queue. After such a false alarm nothing brakes for 20 s |
+| The first reports speak for all | They are the nearest viewers'. With 150 of 1,000 near and on links too thin, and no bottleneck, the edge sent three quarters away | Each peer tells of one wait a slot. No limit is set while [others vouch for the path](#alibis). After a false alarm nothing brakes for 20 s |
 | A crowd always has witnesses | That audience was still sent away in about one run of four, and by the last release in one of seven. A witness took 55 votes, so a crowd that had just come had none | It takes 8, and five slots are pooled to acquit, since one may hold only repairs. None of 12 runs sent anyone away, and two of `scale/bottleneck`, one for each fix, kept every promise |
 | One gauging is enough | In one run of 12 the limit came as late as before, and five pictures stood for up to 2.96 s. That run had no trace. Others showed a queue that had drained and was filling again, and the code had two ways for the old steps to block a second try | The brake stays on while the queue fills, and only a limit that is sure blocks it |
 
@@ -159,3 +159,25 @@ Three pairs each, old and new side by side, showed no cost. The first pairs had 
 - In the spell of 40% on the thin stream, 74 to 228 of 1,000 viewers joined again by themselves, before and after.
 
 The lab's viewers in one process all report at the same instants, here every 400 ms. That is harder than a real audience, and was left so.
+
+## Alibis
+
+The audiences that had tested this all reported at about the same distance. So we gave 15 to 85% of an edge's viewers clean links 20 to 250 ms away, and narrowed
+the links of the others, who were near. There was no bottleneck. In three of six such audiences release 0.3.0 stalled nearly every clean viewer, and moved a fifth to a third of them. The brake did worse.
+
+A log of each slot showed two causes. A report that comes over 0.5 s after its train was dropped, so a far viewer had no vote at all. And the gauge set its limit
+on the near viewers' reports, although a hundred witnesses were about to say that nothing was wrong.
+
+| Design | Outcome |
+|---|---|
+| Wait for a quarter of the feedback, and take the limit back if most met no queue (`67fcca6`) | It helps only while most viewers are well. Three audiences still failed |
+| Eight acquittals lift a limit, not twenty | In the model a real bottleneck was then acquitted, and went on dropping up to 79% |
+| A late report counts in the oldest open slot, and the gauge also hears the reports of the last 100 ms | One of the three passed. Far reports come in clumps, and the slots between them convicted the path |
+| Each witness's latest word stands until its next | All three passed. But a viewer that loses everything says nothing, so in the model a collapsed path was vouched for, and took 4 s to find |
+| The word lapses when the next report is due | A report can renew it with trains from before the collapse |
+| **It lapses 250 ms after the report on the next train is due** | The model passes with 200 or 250 ms. At 150 the brake's own delay silences the far viewers, and at 300 one collapse is left to the slow way |
+
+While one peer in twenty has such an alibi the gauge sets no limit, and far peers' alibis count as witnesses in every slot. `faults/bad-neighbours` is one of those
+audiences. In one run each, the release moved 77 of its viewers and broke P4, P5 and P7, and `67fcca6` moved 105.
+
+The brake still holds everyone to the mean rate for up to 0.5 s before it knows, once in 20 s at most. If a keyframe falls into that, good viewers' pictures stand for about 0.35 s.

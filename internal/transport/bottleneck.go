@@ -76,10 +76,11 @@ type bottleneck struct {
 	rises       int     // since the last loss
 }
 
-// load is what some peers are expected to take.
+// load is what some peers are expected to take, and what they last said of the path.
 type load struct {
 	peers int
 	rate  int // bit/s
+	alibis
 }
 
 // weight counts every peer for something, since it is sent reports whatever its rate.
@@ -103,12 +104,12 @@ func (b *bottleneck) enter(number int64, news []slot, had, has load) share {
 			b.slot(n).waits.add(&news[i].waits)
 		}
 	}
-	if b.review(); b.brake.rate > 0 {
+	if b.brake.rate > 0 {
 		b.gauge()
 	} else if b.peers >= leastPeers {
 		b.glance()
 	}
-	b.load = load{b.peers + has.peers - had.peers, b.rate + has.rate - had.rate}
+	b.load = load{b.peers + has.peers - had.peers, b.rate + has.rate - had.rate, b.plus(has.alibis).minus(had.alibis)}
 	if !b.steady && float64(b.peers) > outgrown*float64(b.struckPeers) {
 		b.limit = 0
 	}
@@ -166,9 +167,9 @@ func (b *bottleneck) read() int {
 }
 
 func (b *bottleneck) judge(number int64, s *slot) {
-	roomy := headroom * b.mean()
+	roomy, acquitted := headroom*b.mean(), s.acquitted(b.far)
 	// A queue can spare the same peers in every burst, so witnesses are heard only once bursts have been flattened.
-	blameless := b.peers < leastPeers || b.flat(roomy) && (s.acquitted() || b.pooled(number, steadyOverflows).acquitted())
+	blameless := b.peers < leastPeers || b.flat(roomy) && (acquitted || b.pooled(number, steadyOverflows).acquitted(0))
 	switch {
 	case s.down():
 	case s.overflowed() && !blameless && number < b.trialEnds:
@@ -178,14 +179,14 @@ func (b *bottleneck) judge(number int64, s *slot) {
 		if number-b.overflowed > repeatSlots {
 			b.overflows = 0
 		}
-		if !s.acquitted() {
+		if !acquitted {
 			b.acquittals = 0
 		}
 		b.overflows, b.overflowed, b.struckPeers, b.rises = b.overflows+1, number, b.peers, 0
 		b.cut(s.delivered(), b.sustained(number, steadyOverflows), roomy)
 	case s.overflowed() && !b.steady:
 		b.acquit()
-	case s.lossy() && !s.acquitted():
+	case s.lossy() && !acquitted:
 		b.rises = 0
 	case b.steady && !b.sure:
 		b.limit, b.aside, b.steady, b.trialEnds = b.aside, b.limit, false, number+trialSlots

@@ -5,9 +5,6 @@ import "time"
 const (
 	// gaugeSlots lie between the two looks at a queue that show how fast it drains.
 	gaugeSlots = 2
-	// The first reports are those of the nearest peers, who may share a queue of their own. So a brake
-	// sets no limit until the slot that caused it has heardShare of the feedback that is usual for its size.
-	heardShare = 0.25
 	// A limit that was gauged rises by quickRise with each slot that used it and met no queue.
 	quickRise = 0.01
 )
@@ -22,14 +19,6 @@ type brake struct {
 	from  int64         // the first slot that all shards send under it, or without it once it is off
 	usual time.Duration // the wait before the overflow
 	cause int64         // the slot that showed the queue
-	last  int64         // the last that a limit was gauged by, or zero
-	was   belief        // before that limit
-}
-
-// belief is a learnt limit, and how far it is trusted.
-type belief struct {
-	limit                float64
-	steady, sure, gauged bool
 }
 
 // glance looks at the slots whose feedback has only begun to come, and brakes if they show a queue that overflows.
@@ -52,12 +41,6 @@ func (b *bottleneck) glance() {
 	}
 }
 
-// heard reports whether heardShare of a slot's feedback has come.
-func (b *bottleneck) heard(s *slot) bool {
-	all := b.pooled(b.newest, keptSlots)
-	return float64(s.received+s.lost)*float64(all.bytes) >= heardShare*float64(all.received+all.lost)*float64(s.bytes)
-}
-
 func (b *bottleneck) usualWait() time.Duration {
 	wait, _ := b.waits(b.newest-1, keptSlots-1).median()
 	return wait
@@ -77,22 +60,20 @@ func (b *bottleneck) gauge() {
 	first, last := b.brake.from, b.brake.from+gaugeSlots
 	early, knownEarly := b.slot(first).waits.median()
 	late, knownLate := b.slot(last).waits.median()
-	cause := b.slot(b.brake.cause)
-	wait, _ := cause.waits.median()
-	switch heard := b.heard(cause); {
-	case heard && wait <= b.brake.usual:
-		b.falseAlarm()
+	// One slot may hold only repairs, and so say nothing of those whose links lose none.
+	stands := early > b.brake.usual && b.waits(last, gaugeSlots).shared() >= b.brake.usual+leastQueue
+	switch caused, _ := b.slot(b.brake.cause).waits.median(); {
+	case caused <= b.brake.usual, first <= b.newest && stands: // the queues were some peers' own, who would brake it again
+		b.brake.rate, b.brake.from = 0, b.present()+deafSlots
 		return
 	case first <= b.newest: // feedback is too sparse to tell
-	case last >= b.present() || !knownEarly || !knownLate || !heard:
+	case last >= b.present() || !knownEarly || !knownLate || stands && b.vouchedFor():
 		return
-	// One slot may hold only repairs, and so say nothing of those whose links lose none.
-	case early > b.brake.usual && b.waits(last, gaugeSlots).shared() >= b.brake.usual+leastQueue:
+	case stands:
 		// What entered the queue between the two looks left it in that time and the growth of the wait.
 		took := max(gaugeSlots*slotSpan+late-early, waitStep)
 		carried := b.sustained(last-1, gaugeSlots) * float64(gaugeSlots*slotSpan) / float64(took)
 		if carried < headroom*b.brake.rate {
-			b.brake.last, b.brake.was = last, belief{b.limit, b.steady, b.sure, b.gauged}
 			b.limit = lower(b.limit, max(carried, deepestCut*b.brake.rate))
 			b.steady, b.sure, b.gauged, b.trialEnds, b.proven = true, true, true, 0, 0
 			b.overflows, b.overflowed, b.rises, b.heedFrom = 0, b.newest, 0, b.present()+1
@@ -104,22 +85,9 @@ func (b *bottleneck) gauge() {
 	b.brake.rate, b.brake.from = 0, b.present()+1
 }
 
-// review takes a gauged limit back if the rest of the feedback shows that most peers met no queue.
-func (b *bottleneck) review() {
-	if b.brake.last == 0 || b.brake.last < b.newest {
-		return
-	}
-	if wait, _ := b.waits(b.brake.last, b.brake.last-b.brake.cause+1).median(); wait < b.brake.usual+leastQueue {
-		was := b.brake.was
-		b.limit, b.steady, b.sure, b.gauged = was.limit, was.steady, was.sure, was.gauged
-		b.falseAlarm()
-	}
-}
-
-// falseAlarm lets the brake off for deafSlots, since the peers who caused it would do so again. Loss is still judged.
-func (b *bottleneck) falseAlarm() {
-	b.brake = brake{from: b.present() + deafSlots, usual: b.brake.usual}
-}
+// vouchedFor reports whether a quorum of all peers has yet to meet a queue. The first
+// reports on a slot are those of the nearest, who may share a queue of their own.
+func (b *bottleneck) vouchedFor() bool { return float64(b.spared) > quorum*float64(b.peers) }
 
 // unqueued reports whether a slot went straight through a queue that has been gauged.
 func (b *bottleneck) unqueued(s *slot) bool {

@@ -265,3 +265,40 @@ func TestQueuesOnTheNearestViewersLinksHoldTheOthersOnlyUntilTheyReport(t *testi
 		}
 	}
 }
+
+// playApart plays a crowd of which the far viewers' reports take longer than the others'.
+func (c *crowd) playApart(d, farTrip time.Duration, far func(who int) bool, each func()) {
+	report := func(o outcome) (heard bool) {
+		if age := c.now.Sub(o.sentAt); age <= 30*time.Millisecond || age <= farTrip && far(o.who) {
+			return false
+		}
+		c.throttle.report(&c.viewers[o.who].voter, o.sentAt, o.received, o.lost, o.wait)
+		return true
+	}
+	for end := c.now.Add(d); c.now < end; c.now = c.now.Add(time.Millisecond) {
+		c.feedback = slices.DeleteFunc(c.feedback, report)
+		c.tick(func(o outcome) { c.feedback = append(c.feedback, o) })
+		each()
+	}
+}
+
+func TestAFewFarViewersWithGoodLinksSpeakForThePath(t *testing.T) {
+	t.Parallel()
+	for _, oneIn := range []int{2, 7} {
+		for _, farTrip := range []time.Duration{220 * time.Millisecond, 700 * time.Millisecond} {
+			c, far := newCrowd(100*crowdRate), func(who int) bool { return who%oneIn == 0 }
+			c.playApart(7*time.Second, farTrip, far, func() {})
+			near := func(who int) int { return min(who%oneIn, 1) }
+			c.ownLoss = func(who int) float64 { return 0.6 * float64(near(who)) }
+			c.ownWait = func(who int) time.Duration { return 80 * time.Millisecond * time.Duration(near(who)) }
+			c.playApart(8*time.Second, farTrip, far, func() {
+				if c.throttle.capacity != 0 {
+					t.Fatalf("with one in %d %v away, viewers must fit into %.2f times their mean", oneIn, farTrip, c.throttle.capacity/crowdRate)
+				}
+			})
+			if c.throttle.bitrate != 0 {
+				t.Errorf("with one in %d %v away, the shard is still held to %.2f times its mean", oneIn, farTrip, c.throttle.bitrate/crowdRate)
+			}
+		}
+	}
+}

@@ -76,9 +76,10 @@ func (s *tally) overflowed() bool {
 }
 
 // acquitted reports whether the peers with good links were spared, so that what the others lost was their own.
-func (s *tally) acquitted() bool {
-	witnesses := float64(s.witnesses)
-	return witnesses > quorum*float64(s.voters) && s.witnessesLoss < acquittingLoss*witnesses
+// So many far ones were, whose votes come too late.
+func (s *tally) acquitted(far int) bool {
+	witnesses := float64(s.witnesses + far)
+	return witnesses > quorum*float64(s.voters+far) && s.witnessesLoss < acquittingLoss*witnesses
 }
 
 // voter is a peer's standing. It has one vote on each slot, however often it is sent to.
@@ -87,6 +88,7 @@ type voter struct {
 	clean  int     // votes in a row without loss
 	votes  int     // that its record rests on, up to recordVotes
 	record float64 // the share that it has lately received
+	alibi  alibi
 }
 
 // cast returns what a report on some packets adds to their slot.
@@ -98,7 +100,7 @@ func (v *voter) cast(number int64, received, lost int) tally {
 	if part.voters, part.struck = 1, min(lost, 1); v.clean >= cleanVotes {
 		part.jurors, part.struckJurors, part.jurorsLoss = 1, part.struck, part.loss()
 	}
-	if v.votes >= leastVotes && v.record >= 1-slightLoss {
+	if v.witness() {
 		part.witnesses, part.witnessesLoss = 1, part.loss()
 	}
 	v.votes = min(v.votes+1, recordVotes)
@@ -108,3 +110,5 @@ func (v *voter) cast(number int64, received, lost int) tally {
 	}
 	return part
 }
+
+func (v *voter) witness() bool { return v.votes >= leastVotes && v.record >= 1-slightLoss }

@@ -38,7 +38,8 @@ type throttle struct {
 
 	news    [slotsToWait]slot // what the path has yet to be told of those whose feedback may still come, oldest first
 	current int64             // the number of the slot being sent
-	told    load              // to the path
+	alibis  alibiBook
+	told    load // to the path
 
 	// A Pace, for other goroutines.
 	limit, charged, held atomic.Int64
@@ -107,6 +108,7 @@ func (t *throttle) queued(now, due mono.Time) time.Duration {
 func (t *throttle) report(v *voter, sentAt mono.Time, received, lost int, wait time.Duration) {
 	number := slotAt(sentAt)
 	part, age := v.cast(number, received, lost), t.current-number
+	t.alibis.enter(t.current, &v.alibi, age, v.witness() && lost == 0 && wait < leastQueue)
 	if age < 0 || age >= slotsToWait {
 		return
 	}
@@ -118,10 +120,11 @@ func (t *throttle) report(v *voter, sentAt mono.Time, received, lost int, wait t
 
 // advance passes on the news once a slot, and takes up the share that is due to so many peers.
 func (t *throttle) advance(now mono.Time, peers int) {
-	number, has, before := slotAt(now), load{peers, t.rate}, t.bitrate
+	number, before := slotAt(now), t.bitrate
 	if number <= t.current {
 		return
 	}
+	has := load{peers, t.rate, t.alibis.advance(t.current, number)}
 	t.share = t.path.enter(t.current+1-slotsToWait, t.news[:], t.told, has)
 	if number > t.current+1 {
 		t.share = t.path.enter(number-slotsToWait, nil, has, has)

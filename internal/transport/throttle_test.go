@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,7 +59,7 @@ func TestOnlyABurstThatWaitsForThePathIsSentInOrder(t *testing.T) {
 }
 
 func TestShardsDivideThePathByWhatTheirPeersTake(t *testing.T) {
-	path, thick, thin := bottleneck{stated: 100e6, shards: 2}, load{10, 60e6}, load{10, 20e6}
+	path, thick, thin := bottleneck{stated: 100e6, shards: 2}, load{peers: 10, rate: 60e6}, load{peers: 10, rate: 20e6}
 	path.enter(0, nil, load{}, thick)
 	if got := path.enter(0, nil, load{}, thin); got.bitrate < 25e6 || got.bitrate > 26e6 || got.capacity != path.stated {
 		t.Errorf("a shard with half of the peers and a quarter of the load has %+v", got)
@@ -67,15 +68,15 @@ func TestShardsDivideThePathByWhatTheirPeersTake(t *testing.T) {
 
 func TestAJoinerAloneOnItsShardHasItsPartOfAnIdlePath(t *testing.T) {
 	path := bottleneck{stated: 50e6, shards: 16}
-	path.enter(0, nil, load{}, load{3, 12e6})
-	if got := path.enter(0, nil, load{}, load{1, 0}); got.bitrate < 7e6 {
+	path.enter(0, nil, load{}, load{peers: 3, rate: 12e6})
+	if got := path.enter(0, nil, load{}, load{peers: 1, rate: 0}); got.bitrate < 7e6 {
 		t.Errorf("one of four peers, on a path that is a quarter full, has %+v", got)
 	}
 }
 
 func TestADebtIsPaidSoonerOnceTheShareHasGrown(t *testing.T) {
 	now, th := mono.Start.Add(time.Hour), throttle{path: &bottleneck{stated: 50e6, shards: 2}}
-	th.path.enter(slotAt(now), nil, load{}, load{10, 40e6})
+	th.path.enter(slotAt(now), nil, load{}, load{peers: 10, rate: 40e6})
 	th.advance(now, 1)
 	th.open(now)
 	th.charge(30_000)
@@ -111,5 +112,28 @@ func TestAPeerThatDrawsManyRepairsTellsOfOneWait(t *testing.T) {
 	}
 	if got := th.news[slotsToWait-1].waits[leastQueue/waitStep]; got != 1 {
 		t.Errorf("%d waits were counted", got)
+	}
+}
+
+func TestAnAlibiLastsUntilThePeerMeetsAQueueOrFallsSilent(t *testing.T) {
+	now, th, v := mono.Start, throttle{path: &bottleneck{shards: 1}}, voter{}
+	report := func(age, wait time.Duration) alibis {
+		now = now.Add(200 * time.Millisecond)
+		th.advance(now, 1)
+		th.report(&v, now.Add(-age), 1, 0, wait)
+		th.advance(now.Add(slotSpan), 1)
+		return th.path.alibis
+	}
+	for range leastVotes {
+		report(0, 0)
+	}
+	got := []alibis{report(0, 0), report(700*time.Millisecond, 0), report(0, leastQueue), report(0, 0)}
+	for _, silence := range []time.Duration{200 * time.Millisecond, 250 * time.Millisecond} {
+		th.advance(now.Add(silence), 1)
+		got = append(got, th.path.alibis)
+	}
+	far := alibis{spared: 1, far: 1}
+	if want := []alibis{{spared: 1}, far, {}, far, far, {}}; !slices.Equal(got, want) {
+		t.Errorf("the path has %v, want %v", got, want)
 	}
 }
