@@ -119,13 +119,13 @@ func (e *Edge) Load() signal.Load {
 	load := signal.Load{Seats: e.seats, Viewers: e.roster.len(), Doubted: e.reach.doubted(mono.Now())}
 	if e.closedTo(false) != nil {
 		// A rush of movers closes every edge to newcomers. If that read as closed, doors would poll the fleet for each mover.
-		load.Seats = min(load.Seats, load.Viewers)
+		load = load.Filled(false)
 	}
 	switch err := e.closedTo(true); {
 	case err == nil:
 	case signal.AsRefusal(err).Reason == signal.Full:
 		// A door asks no closed edge for its reason, so a mover would be told that of the edge it left.
-		load.Seats = min(load.Seats, load.Viewers*4/5)
+		load = load.Filled(true)
 	default:
 		load.Closed = true
 	}

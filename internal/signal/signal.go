@@ -34,6 +34,9 @@ type Grant struct {
 	NotLive []string // streams that were asked for and will start when their sender does
 }
 
+// seatsPerMover seats give room for one moved viewer more.
+const seatsPerMover = 4
+
 // Load is an edge's occupancy, as front doors hear of it.
 type Load struct {
 	Seats   int  // the limit for newcomers, lower while it is under strain; moved viewers may fill a quarter more
@@ -45,9 +48,17 @@ type Load struct {
 // Limit returns the number of viewers at which a newcomer, or a moved viewer, is turned away.
 func (l Load) Limit(moved bool) int {
 	if moved {
-		return l.Seats + l.Seats/4
+		return l.Seats + l.Seats/seatsPerMover
 	}
 	return l.Seats
+}
+
+// Filled returns the load with so few seats that it has no room for a newcomer, or even for a moved viewer.
+func (l Load) Filled(moved bool) Load {
+	if l.Seats = min(l.Seats, l.Viewers); moved {
+		l.Seats = min(l.Seats, l.Viewers*seatsPerMover/(seatsPerMover+1))
+	}
+	return l
 }
 
 // HasRoom reports whether the edge would admit a newcomer, or a moved viewer.
