@@ -62,6 +62,10 @@ looks like a lost timeline. Only a drain's cursor lies ahead then, by 500 ms, or
 
 On real processes, with 300 witnesses and every node restarted 5 s behind, all 300 broke P4 in three runs of three, with a gap of 5.1 s. Now none does, and the gap is 3.0 s from the fault.
 
+**Only while the timeline is young.** One run of `tidewater`, on a host that took away over half of the processor time, showed 48 violations of P2. Its record was lost, and three starved
+runs did not repeat it, so the cause is unknown. But reading the code showed two ways in which a starved edge can misjudge a frame's age by over 700 ms: a link whose first round trips all
+spanned a stall, and an origin that forwards a backlog at once. So the narrow limit holds only for a publication's first 10 s at an edge. After that it is 5 s again.
+
 **What cannot be had.** A cursor under 700 ms ahead may be a drain's, and then a keyframe before it is the old edge's to send. The two requests are the same, so the edge must pass
 that keyframe over, and P3 allows the next one 2.25 s later. A limit of 500 ms would only just fit, and leave nothing for an error in the ages. A new query parameter, by which a client says that it has really seen
 its cursor, would close the rest for our own clients. We did not add one for 60 ms in one move of 750, after the loss of a whole fleet.

@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"time"
+
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/mono"
 )
@@ -9,6 +11,9 @@ const (
 	// maxLead is how far ahead of us a mover's timestamp can really be, once we have all that the origin had when
 	// it came. Only a drain's lies ahead at all, by handOverLead at most; the rest is for the error in frames' ages.
 	maxLead = media.GuessedLead
+	// A starved edge can misjudge those ages by more. So once a publication has run for youngFor, by when
+	// the viewers of a lost timeline have come, a timestamp may be oldLead ahead: a wait is better than a repeat.
+	youngFor, oldLead = 10 * time.Second, 5 * media.Second
 	// longestMove is how long a move takes at most. A shifted timestamp that is older may not lie on this timeline.
 	longestMove = 5 * media.Second
 	// A timestamp further ahead is from a timeline that was lost. That viewer's stamps are shifted past it, by a whole
@@ -36,6 +41,9 @@ func (c *Cursor) placed() bool {
 	}
 	newest := p.newestPosition()
 	limit := newest + maxLead
+	if began := mono.Time(p.began.Load()); began != 0 && c.came.Sub(began) > youngFor {
+		limit = newest + oldLead
+	}
 	position := limit.Nearest(*c.after)
 	if position > limit {
 		c.shift = (position - limit + shiftStep - 1) / shiftStep * shiftStep

@@ -75,3 +75,16 @@ func TestPicturesGainOnTheirStampsThreefoldUntilTheyMeet(t *testing.T) {
 		}
 	}
 }
+
+// A starved edge can believe that it is level while it is seconds behind the mover's last one.
+func TestAMoverAheadOfATimelineThatHasLongRunIsNotSentWhatItHasSeen(t *testing.T) {
+	s := newShow(t, aligned(100)...)
+	for from := s.now; s.now.Sub(from) < 2*youngFor; {
+		s.run(100)
+	}
+	seen := s.Publication(game).newestPosition() + 3*media.Second
+	w := s.join(new(uint32(seen)))
+	if s.run(600, w); len(w.frames) == 0 || w.frames[0].Position <= seen || w.shift != 0 {
+		t.Errorf("it got %d frames, shifted by %d", len(w.frames), w.shift)
+	}
+}
