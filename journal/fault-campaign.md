@@ -28,7 +28,7 @@ A run is void when the audience itself lagged by over 300 ms. Two fleets on eigh
 Of the scenarios, `origin-partition`, `drain`, `sender-faults` and `edge-long-pause` were each void once. In the last, all
 processes were starved for seconds, and three viewers on thin links ran up to 1.07 s behind; that is not fixed.
 `bad-viewers` once missed its delay of 100 ms with 109, and later met it with 94; nothing was done about it, so it is marginal.
-Every other miss is in the table below. The manual gives the figures of [the last campaign](#three-campaigns-after-the-work-on-thin-and-full-links).
+Every other miss is in the table below. The manual gives the figures of [the last campaign](#the-campaign-under-a-stricter-judge).
 
 ## What broke, and the fix
 
@@ -234,7 +234,7 @@ The `full` in `edge-woken` came of [dead offers](rush-of-movers.md#what-the-rush
 ## Three campaigns after the work on thin and full links
 
 Seeds came from `/dev/urandom`, and each ran once, on cores of its own. No run was void; the lab lagged by 269 ms at most. Each record was also read by a script
-that shares nothing with the checker. The manual gives the figures of the last campaign.
+that shares nothing with the checker.
 
 | Run | Seeds at `d661d9e` | At `fe23166`, given up for the next fix | At `bc319e7` |
 |---|---|---|---|
@@ -267,6 +267,38 @@ What the checks cannot see:
 After the last campaign, `65b574f` [removed a rule of the door](placing-viewers.md#a-door-that-wakes). Part of the campaign then ran again on fresh seeds, and all of it passed:
 14 seeds of `random-thin` with 169 faults, one audit, the three overload scenarios, `edge-woken`, `door-woken`, `front-door`, `origin-all-down`, `edge-third-lost`,
 `edge-cold-surge` and `rolling-restart`.
+
+## The campaign under a stricter judge
+
+The judge now weighs each refusal at its own moment and door, and random faults include cuts between peers. Seeds came from `/dev/urandom`, and each ran once, on cores of its own.
+The records of `spillway-lab run` were also read by a script that shares nothing with the checker. Two changes landed during the campaign, so it spans three commits; every scenario
+ran at one or more of them, and the manual gives its worst run. Before it, 32 runs from `a98a850` to `9d3ac5c` all passed, six of them random seeds.
+
+| Run | Seeds at `67fcca6` | At `df3227f` | At `436f096` |
+|---|---|---|---|
+| `random` | 432654964, 655462930, 269914235 |  |  |
+| `random-pairs` | 578306716, 275538880 (void), 841124129 (void) | 999199895, 529885830 | 328411766, 290842238, 802520384 (**failed**) |
+| `random-thin` | 515490496, 610509163, 259999182, 178231906, 242395185, 947483569, 747891365, 145233618, 145393931, 670964412, 109947799, 377660127, 958250597, 979564601, 615606927 | 488947595, 685084805, 539802663, 652647996, 904426299, 252104529, 620111455, 805205925, 778256245, 430415392, 122106546, 286640414, 907133533, 545485300, 479651339, 118154703, 111679654, 630342621 | 613549346, 853171236, 755424784 |
+| Faults in those that passed | 253 | 266 | 67 |
+| The audit; all passed | 736477175, 763516653 | 203408484 |  |
+| Runs of scenarios that passed | 23 of 23 | 37 of 38 | 11 of 11 |
+| `scale/bottleneck.sh` | 4 of 4; 89 to 98% clean | 6 of 6; 97 to 99% clean | |
+
+| Where | Seen | Cause |
+|---|---|---|
+| `436f096`, `random-pairs`, seed 802520384 | **P5, five times:** a picture back 7.2 to 7.6 s after a cut from viewers, upwards only | All five had joined 0.35 to 0.7 s before the cut. An edge goes silent only for a viewer that has sent three reports, so it played on for these. Since `3a8e9a4` it closes such a session after 7 s, not 30, which fell within this cut of 7.55 s. The gaps were 0.6 s, but P5 runs from the fault. Read from the record and the code; not fixed in this campaign |
+| `df3227f`, `overload-processor`, seed 847137441 | **95.6% of earlier viewers clean,** of 99% | The 500 already took about 71% of the core, against 55 to 70% in the runs that passed. The edge let in 205 more, and 11 s later its visits ran 175 ms late. It lowered the newest 21 earlier viewers for 4 s, and another froze for 1.4 s. Not fixed in this campaign |
+| `67fcca6`, `random-pairs`, two seeds | Void, with no violation | The lab lagged by 411 and 559 ms, at about the time that the host took a fifth of the machine's time |
+| A throwaway scenario, three runs: 150 near viewers on 130 kbit/s with a 40 ms queue, a stream of 200 kbit/s, and 850 far witnesses | **P4, 146 to 149 times a run:** the 150 had no picture within 3 s, and no reason. P6, one to five times | No layer fits their links, and an edge does not refuse for that. The run was meant for the 850, who were all clean and never moved |
+
+What the checks do not show:
+
+- A version mismatch has unit tests but no scenario, and a running origin's clock is stepped only in the simulation.
+- Random faults leave seats for all, so only the fixed scenarios meet a full fleet.
+- `bad-neighbours` and `heavy-loss` keep P6 only by the excuse of the viewer's own link, and so did one of two runs of `thin-links`.
+
+The judge once blamed a witness for the packets that the lab's own cut had dropped, when a full fleet left it nowhere to move. It now stops judging the wire of that one session.
+Counting the cut as loss on the viewer's link was rejected: that would have left every mover's later sessions unjudged.
 
 ## Upgrades
 
