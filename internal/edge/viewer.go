@@ -31,8 +31,8 @@ const (
 	unansweredDoubt = 500 * time.Millisecond
 	// slipAfter is a backlog that the next visit, if it is on time, can still make up.
 	slipAfter = 100 * time.Millisecond
-	// regularFeedback is how many acknowledgements show that a viewer sends them as a rule.
-	regularFeedback = 3
+	// regularFeedback is how many acknowledgements show that a viewer sends them as a rule. They come within regularWithin of its offer.
+	regularFeedback, regularWithin = 3, 3 * time.Second
 )
 
 // viewer is one WHEP session. Once it is open, it belongs to its shard.
@@ -193,9 +193,13 @@ func (v *viewer) slipping(now mono.Time) bool {
 
 // ignoredFor returns how long a viewer that acknowledges media has failed to. One that has only offered to
 // has until unansweredLimit, by when it would have checked its consent, since it may have gone just as it began.
+// If nobody else is heard either, it is the edge that was cut off just then, and the viewer must move with the rest.
 func (v *viewer) ignoredFor(now, heard mono.Time) time.Duration {
 	ignored := now.Sub(v.unanswered)
-	expected := v.feedbacks >= regularFeedback || v.streams[0].video.Numbered() && ignored > unansweredLimit
+	expected := v.feedbacks >= regularFeedback
+	if !expected && v.streams[0].video.Numbered() {
+		expected = ignored > unansweredLimit || v.unanswered.Sub(v.claim.came) < regularWithin && v.edge.reach.doubted(now)
+	}
 	if !expected || heard >= v.unanswered {
 		return 0
 	}

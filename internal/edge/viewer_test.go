@@ -48,7 +48,7 @@ func TestAViewerThatGoesBeforeItsFirstReportLosesItsSeatLikeAnyOther(t *testing.
 		"not if it checks its consent": {transportCC: 3, heard: sent.Add(5 * time.Second), after: unansweredLimit + time.Second},
 		"nor if it offered no reports": {after: 2 * unansweredLimit},
 	} {
-		v := viewer{unanswered: sent, streams: []stream{{video: egress.NewVideoLine(offer.Line{TransportCC: c.transportCC})}}}
+		v := viewer{edge: new(Edge), unanswered: sent, streams: []stream{{video: egress.NewVideoLine(offer.Line{TransportCC: c.transportCC})}}}
 		if got := v.ignoredFor(sent.Add(c.after), c.heard); got != c.want {
 			t.Errorf("%s: ignored for %v, want %v", name, got, c.want)
 		}
@@ -61,4 +61,26 @@ func fastLink() *lastmile.Link {
 	link.Sent(mono.Start, 0, 0, 1)
 	link.Allowance(mono.Start.Add(time.Second))
 	return link
+}
+
+func TestAViewerThatJoinsJustBeforeItsEdgeIsCutOffMovesWithTheRest(t *testing.T) {
+	sent := mono.Start.Add(time.Minute)
+	now := sent.Add(time.Second)
+	for name, c := range map[string]struct {
+		othersLost    int
+		watched, want time.Duration
+	}{
+		"nobody is heard":           {lostInARow, 500 * time.Millisecond, time.Second},
+		"the others are":            {0, 500 * time.Millisecond, 0},
+		"it has never sent reports": {lostInARow, 2 * regularWithin, 0},
+	} {
+		v := viewer{edge: new(Edge), unanswered: sent, streams: []stream{{video: egress.NewVideoLine(offer.Line{TransportCC: 3})}}}
+		v.claim.open(sent.Add(-c.watched), false)
+		for range c.othersLost {
+			v.edge.reach.lose(now)
+		}
+		if got := v.ignoredFor(now, 0); got != c.want {
+			t.Errorf("%s: ignored for %v, want %v", name, got, c.want)
+		}
+	}
 }
