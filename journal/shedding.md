@@ -123,3 +123,6 @@ viewers were lowered because the core had slowed by up to a quarter after the do
 
 **What is left is the core's own speed.** An edge that has filled a core and then loses a fifth of it must lower earlier viewers, and some of those freeze until
 their keyframe. Only `--seats` can keep that much in hand.
+
+After that and [the brake](shared-bottleneck.md#alibis), three alternating pairs of `tidewater` gave 803, 881 and 846 viewers a core, against the release's 768, 844 and 796. All were over 99.9% clean.
+The added delay's p99 was 101, 147 and 102 ms, against 108, 93 and 124, so neither build reliably meets its 100 ms.
