@@ -288,7 +288,7 @@ ran at one or more of them, and the manual gives its worst run. Before it, 32 ru
 |---|---|---|
 | `436f096`, `random-pairs`, seed 802520384 | **P5, five times:** a picture back 7.2 to 7.6 s after a cut from viewers, upwards only | All five had joined 0.35 to 0.7 s before the cut. An edge went silent only for a viewer that had sent three reports, so it played on for these. Since `3a8e9a4` it closes such a session after 7 s, not 30, which fell within this cut of 7.55 s. The gaps were 0.6 s, but P5 runs from the fault. Fixed in `758dfaf`, where the seed passes. A seed does not replay timing exactly, so a throwaway scenario had 1,000 viewers join 1,000 in 6 s, across such a cut of 10 s: P5 broke 15 times at `436f096`, and never at `758dfaf`, in one run each |
 | `758dfaf`, the audit, seed 212021878, on 6 cores | **One viewer of 400 moved for nothing,** about 0.85 s after a paused relay woke | Not traced. The audit lagged by up to 332 ms. The viewer sent reports and had watched for 80 s, so the rule that `758dfaf` added did not apply to it |
-| The same, run again to keep its record | Nobody moved for nothing, but **one viewer was off its wanted layer for 10 s,** in two streams at full rate | Not traced. The audit lagged by up to 799 ms, and a Pion viewer that stalls is known to get lower layers. The first run's failure stands |
+| The same, run again to keep its record | Nobody moved for nothing, but **one viewer was off its wanted layer for 10 s,** in two streams at full rate | Not traced. The audit lagged by up to 799 ms, and a Pion viewer that stalls is known to get lower layers. The first run's failure stands. On 16 cores this seed passed once, with a lag of 143 ms, and so did 661203947 |
 | `df3227f`, `overload-processor`, seed 847137441 | **95.6% of earlier viewers clean,** of 99% | The 500 already took about 71% of the core, against 55 to 70% in the runs that passed. The edge let in 205 more, and 11 s later its visits ran 175 ms late. It lowered the newest 21 earlier viewers for 4 s, and another froze for 1.4 s. Not fixed in this campaign |
 | `67fcca6`, `random-pairs`, two seeds | Void, with no violation | The lab lagged by 411 and 559 ms, at about the time that the host took a fifth of the machine's time |
 | A throwaway scenario, three runs: 150 near viewers on 130 kbit/s with a 40 ms queue, a stream of 200 kbit/s, and 850 far witnesses | **P4, 146 to 149 times a run:** the 150 had no picture within 3 s, and no reason. P6, one to five times | No layer fits their links, and an edge does not refuse for that. The run was meant for the 850, who were all clean and never moved |
