@@ -100,8 +100,7 @@ func (b *bottleneck) enter(number int64, news []slot, had, has load) share {
 	}
 	for i := range news {
 		if n := number + int64(i); n > b.newest-keptSlots {
-			b.slot(n).add(news[i].tally)
-			b.slot(n).waits.add(&news[i].waits)
+			b.slot(n).merge(&news[i])
 		}
 	}
 	if b.brake.rate > 0 {
@@ -248,10 +247,10 @@ func (b *bottleneck) mean() (rate float64) {
 }
 
 // pooled returns the sum of so many slots up to one. A single slot may hold only repairs, which go to no witness.
-func (b *bottleneck) pooled(last, slots int64) *tally {
-	var all tally
+func (b *bottleneck) pooled(last, slots int64) *slot {
+	var all slot
 	for number := last - slots + 1; number <= last; number++ {
-		all.add(b.slot(number).tally)
+		all.merge(b.slot(number))
 	}
 	return &all
 }

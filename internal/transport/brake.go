@@ -42,17 +42,8 @@ func (b *bottleneck) glance() {
 }
 
 func (b *bottleneck) usualWait() time.Duration {
-	wait, _ := b.waits(b.newest-1, keptSlots-1).median()
+	wait, _ := b.pooled(b.newest-1, keptSlots-1).waits.median()
 	return wait
-}
-
-// waits returns those of so many slots up to one.
-func (b *bottleneck) waits(last, slots int64) *waits {
-	var all waits
-	for number := last - slots + 1; number <= last; number++ {
-		all.add(&b.slot(number).waits)
-	}
-	return &all
 }
 
 // gauge lets the brake off once it is known what the queue did under it. If that stood, a limit takes over.
@@ -61,7 +52,7 @@ func (b *bottleneck) gauge() {
 	early, knownEarly := b.slot(first).waits.median()
 	late, knownLate := b.slot(last).waits.median()
 	// One slot may hold only repairs, and so say nothing of those whose links lose none.
-	stands := early > b.brake.usual && b.waits(last, gaugeSlots).shared() >= b.brake.usual+leastQueue
+	stands := early > b.brake.usual && b.pooled(last, gaugeSlots).waits.shared() >= b.brake.usual+leastQueue
 	switch caused, _ := b.slot(b.brake.cause).waits.median(); {
 	case caused <= b.brake.usual, first <= b.newest && stands: // the queues were some peers' own, who would brake it again
 		b.brake.rate, b.brake.from = 0, b.present()+deafSlots

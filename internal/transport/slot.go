@@ -49,6 +49,11 @@ type slot struct {
 	waits waits
 }
 
+func (s *slot) merge(more *slot) {
+	s.add(more.tally)
+	s.waits.add(&more.waits)
+}
+
 func slotAt(t mono.Time) int64 { return int64(t) / int64(slotSpan) }
 
 func (s *tally) add(t tally) {
