@@ -18,10 +18,11 @@ import (
 
 // Config describes a node. Its tags are for the kong flag parser.
 type Config struct {
-	Role []string `default:"origin,edge" enum:"origin,relay,edge" help:"One or more of origin, relay and edge."`
-	Name string   `help:"Unique in the fleet (default: the host name)."`
-	Zone string   `help:"Viewers and edges stay within their zone while it has room."`
-	Join []string `placeholder:"HOST:PORT" help:"Gossip addresses of other nodes; any one that answers is enough."`
+	Role     []string `default:"origin,edge" enum:"origin,relay,edge" help:"One or more of origin, relay and edge."`
+	Name     string   `help:"Unique in the fleet (default: the host name)."`
+	Zone     string   `help:"Viewers and edges stay within their zone while it has room."`
+	ZoneOnly bool     `help:"Have this front door seat viewers only in its zone, and refuse them when that has no room."`
+	Join     []string `placeholder:"HOST:PORT" help:"Gossip addresses of other nodes; any one that answers is enough."`
 
 	HTTP            string   `default:":8080" help:"The front door: WHIP, WHEP and the pages."`
 	Admin           string   `default:"127.0.0.1:8081" help:"Health, metrics and the fleet view. Off loopback it needs an admin token."`
@@ -90,6 +91,9 @@ func (p *plan) identify() error {
 	}
 	if err := signal.CheckName("zone", p.Zone); err != nil && p.Zone != "" {
 		return fmt.Errorf("--zone: %s", signal.AsRefusal(err).Detail)
+	}
+	if p.ZoneOnly && p.Zone == "" {
+		return errors.New("--zone-only needs --zone")
 	}
 	return nil
 }

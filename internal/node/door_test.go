@@ -195,3 +195,19 @@ func TestAPrefixInTheURLWorksWhetherOrNotTheBalancerStripsIt(t *testing.T) {
 		c.expect(c.do(http.MethodGet, n.self.URL+path.Join(path.Dir(page), script), ""), 200, "")
 	}
 }
+
+func TestAZoneOnlyDoorSeatsNobodyInAnotherZone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	origin := c.add("origin", "origin")
+	near := c.add("near", "edge", func(c *Config) { c.Seats, c.Zone, c.ZoneOnly = 1, "here", true })
+	far := c.add("far", "edge", func(c *Config) { c.Seats, c.Zone = 10, "there" })
+	c.publish(origin, "game", 0)
+	ticket := c.expect(c.offer(far, "/whep/cup/game"), 201, "").header.Get("Spillway-Ticket")
+	if edge := c.expect(c.offer(near, "/whep/cup/game?edge=far"), 201, "").header.Get("Spillway-Edge"); edge != "near" {
+		t.Errorf("the viewer is on %s", edge)
+	}
+	for _, query := range []string{"", "?edge=far", "?avoid=" + ticket} {
+		c.expect(c.offer(near, "/whep/cup/game"+query), 503, signal.Full)
+	}
+}

@@ -129,7 +129,7 @@ func (n *Node) serve() error {
 	n.holders = frontdoor.NewHolders(p.revocations, n.session)
 	n.service().Open(n.calls)
 	n.door = frontdoor.New(frontdoor.Config{
-		Name: p.Name, Zone: p.Zone, URL: n.self.URL, Budget: n.budget, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
+		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Budget: n.budget, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
 		Calls: n.calls, Members: n.fleet.View, Hints: n.hints, Unaccounted: n.unaccounted, Draining: n.drain.begun.Load, Log: n.log,
 	})
 	operators := admin.New(admin.Config{

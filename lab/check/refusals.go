@@ -33,9 +33,9 @@ func (t *trial) isTrue(v *record.Viewer, session int, r record.Refusal) bool {
 	return t.rebuttal(v, session, r) == ""
 }
 
-// rebuttal returns what the record holds against a refusal as a statement about the whole fleet, if anything.
+// rebuttal returns what the record holds against a refusal as a statement about all the edges that its door may use, if anything.
 func (t *trial) rebuttal(v *record.Viewer, session int, r record.Refusal) string {
-	for _, d := range demands(v, session, r) {
+	for _, d := range t.demands(v, session, r) {
 		switch r.Reason {
 		case "not-live":
 			if slices.ContainsFunc(v.Lines, func(l record.Line) bool { return t.live(l.Stream, d.To) }) {
@@ -46,7 +46,7 @@ func (t *trial) rebuttal(v *record.Viewer, session int, r record.Refusal) string
 				return "there was room"
 			}
 		case "unfed", "draining":
-			if healthy, _ := t.healthyEdges(d.To); healthy > 0 {
+			if healthy, _ := t.healthyEdges(d.To, d.reach); healthy > 0 {
 				return "an edge was fed and in service"
 			}
 		default:
@@ -57,11 +57,11 @@ func (t *trial) rebuttal(v *record.Viewer, session int, r record.Refusal) string
 }
 
 // demands returns the request behind a refusal, or those at both ends of a run.
-func demands(v *record.Viewer, session int, r record.Refusal) (ends []demand) {
+func (t *trial) demands(v *record.Viewer, session int, r record.Refusal) (ends []demand) {
 	// A mover is a viewer that has played. One whose first session came to nothing is still a newcomer.
 	moving := slices.ContainsFunc(v.Lines, func(l record.Line) bool { return !l.Start.Open && l.Start.To <= v.Sessions[session].Asked })
 	for _, at := range slices.Compact([]record.Millis{r.From, r.To}) {
-		ends = append(ends, demand{record.Span{From: at - r.Took, To: at}, moving, r.Limit})
+		ends = append(ends, demand{record.Span{From: at - r.Took, To: at}, moving, r.Limit, t.fleet.Reach[t.nodeBehind(r.Door)]})
 	}
 	return ends
 }
@@ -87,7 +87,7 @@ func (t *trial) isTrueOfItsDoor(v *record.Viewer, session int, r record.Refusal)
 				(door == "" || slices.Contains(f.Nodes, door) != slices.Contains(f.Nodes, edge))
 		})
 	}
-	return r.Reason == "unavailable" && !slices.ContainsFunc(demands(v, session, r), func(d demand) bool { return t.hasRoom(d, cutOff) })
+	return r.Reason == "unavailable" && !slices.ContainsFunc(t.demands(v, session, r), func(d demand) bool { return t.hasRoom(d, cutOff) })
 }
 
 // nodeBehind returns the name of the node that has a front door, or "" if the record does not tell.

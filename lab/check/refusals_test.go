@@ -41,6 +41,9 @@ func TestFullIsWeighedAgainstTheSeatsOfThatMoment(t *testing.T) {
 		}
 	}
 	leaving := func(at int) func(*world) { return func(w *world) { w.stay("edge-2", 0, at) } }
+	reaching := func(edges ...string) func(*world) {
+		return func(w *world) { w.fleet.Reach = map[string][]string{"edge-1": edges} }
+	}
 	slowlySeated := func(viewers, at int) func(*world) {
 		return func(w *world) {
 			for range viewers {
@@ -51,6 +54,8 @@ func TestFullIsWeighedAgainstTheSeatsOfThatMoment(t *testing.T) {
 	runTrials(t, []trial{
 		{name: "no seat is free", serve: full(0, 0, func(*world) {})},
 		{name: "one of 200 is", serve: full(1, 0, func(*world) {}), broken: "P4", evidence: `"full" by edge-1 until 15s, though there was room`},
+		{name: "it is in a zone that the door does not use", serve: full(1, 0, reaching("edge-1"))},
+		{name: "it is in the door's own zone", serve: full(1, 0, reaching("edge-1", "edge-2")), broken: "P4"},
 		{name: "it was freed just now", serve: full(1, 0, leaving(146))},
 		{name: "it was freed 0.6 s ago", serve: full(1, 0, leaving(144)), broken: "P4"},
 		{name: "it was freed while the door searched", serve: full(1, time.Second, leaving(140))},

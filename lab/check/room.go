@@ -26,28 +26,29 @@ const (
 
 // demand is a request for a seat that was refused.
 type demand struct {
-	record.Span        // from the request to the refusal
-	moving      bool   // it may use the seats that are kept for movers
-	limit       string // what the refusal says has run out
+	record.Span          // from the request to the refusal
+	moving      bool     // it may use the seats that are kept for movers
+	limit       string   // what the refusal says has run out
+	reach       []string // the edges that the door may use; nil for all
 }
 
 // hasRoom reports whether healthy edges within reach had seats to spare all the while that a request was under way.
 // The seats of an edge that has used up what the refusal names as its limit do not count.
 func (t *trial) hasRoom(d demand, outOfReach func(edge string) bool) bool {
-	healthy, down := t.healthyEdges(d.To)
+	healthy, down := t.healthyEdges(d.To, d.reach)
 	seats := t.seats()
 	if d.moving && t.fleet.Seats > 0 {
 		seats += seats / 4
 	}
 	lately := record.Span{From: d.To - newsDelay, To: d.To + record.Second}
-	if d.limit == "joins" && t.admitting(healthy, lately) {
+	if d.limit == "joins" && t.admitting(lately, d.To) {
 		return false
 	}
 	meanwhile := d.Widen(seatNews, 0).Within(lately.Widen(-release, 0))
 	free := int64(healthy) * seats
 	for edge, taken := range t.holdings.byEdge {
 		switch {
-		case down[edge]:
+		case down[edge], d.reach != nil && !slices.Contains(d.reach, edge):
 		case outOfReach(edge), t.exhausted(edge, d.limit, lately):
 			free -= seats
 		default:
@@ -62,10 +63,14 @@ func (t *trial) hasRoom(d demand, outOfReach func(edge string) bool) bool {
 }
 
 // healthyEdges returns how many edges had a feed and no fault, and the names of those known to have had a fault.
-func (t *trial) healthyEdges(at record.Millis) (healthy int, down map[string]bool) {
+// It counts among the given edges, or among all if that is nil.
+func (t *trial) healthyEdges(at record.Millis, among []string) (healthy int, down map[string]bool) {
 	down, unnamed := t.down(at, record.EdgeDead, record.EdgeDrain)
 	if !t.fed(at) {
 		return 0, down
+	}
+	if among != nil {
+		return max(0, len(slices.DeleteFunc(slices.Clone(among), func(edge string) bool { return down[edge] }))-unnamed), down
 	}
 	return max(0, max(1, t.fleet.Edges)-len(down)-unnamed), down
 }
@@ -93,9 +98,11 @@ func (t *trial) exhausted(edge, limit string, span record.Span) bool {
 }
 
 // admitting reports whether the fleet admitted viewers at its stated rate, in some second of a span.
-func (t *trial) admitting(edges int, span record.Span) bool {
+func (t *trial) admitting(span record.Span, at record.Millis) bool {
+	edges, _ := t.healthyEdges(at, nil)
 	cores := max(1, t.fleet.EdgeCores)
-	if !t.fleet.SharedCores {
+	// Across machines each edge counts as having its machine's cores to itself, which excuses fewer refusals.
+	if !t.fleet.SharedCores || len(t.Machines) > 0 {
 		cores *= max(1, edges)
 	}
 	return t.rushes.During(span).Peak() >= int64(joinRate*cores)
@@ -110,12 +117,14 @@ func (t *trial) pathFull(edge string, span record.Span) bool {
 	return seen >= linkShare && load >= seenShare*seen
 }
 
-// saturated reports whether the operating system charged an edge for nearly all of the cores that it had to itself, or with the other edges, in some second of a span.
+// saturated reports whether the operating system charged an edge for nearly all of the cores that it had to itself, or with its machine's other edges, in some second of a span.
 func (t *trial) saturated(edge string, span record.Span) bool {
 	var used record.Series
 	cores := 0
+	machine := slices.IndexFunc(t.Machines, func(m record.Machine) bool { return slices.Contains(m.Nodes, edge) })
 	for _, n := range t.Nodes {
-		if n.Name == edge || t.fleet.SharedCores && n.Role == "edge" {
+		beside := len(t.Machines) == 0 || machine >= 0 && slices.Contains(t.Machines[machine].Nodes, n.Name)
+		if n.Name == edge || t.fleet.SharedCores && n.Role == "edge" && beside {
 			used.Merge(n.CPU.During(span))
 			cores = max(cores, n.Cores)
 		}

@@ -20,8 +20,10 @@ type Fleet struct {
 	Origins, Relays, Edges int
 	Seats                  int  // on each edge; zero if unknown
 	EdgeCores              int  // given to each edge; zero if they share the machine
-	SharedCores            bool // all edges were given the same ones
+	SharedCores            bool // all edges of a machine were given the same ones
 	EdgeRate               int  // of each edge's link, in bit/s; zero if it has no known limit
+	// Reach lists, by node, the edges at which its door seats viewers. A door that is not listed seats them at any.
+	Reach map[string][]string
 }
 
 // Outcome is a run's result in one word.

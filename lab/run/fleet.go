@@ -62,6 +62,7 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 	if err := os.MkdirAll(local.Logs, 0o755); err != nil {
 		return err
 	}
+	reach := s.Reach()
 	for _, n := range f.Nodes {
 		file, err := os.Create(filepath.Join(local.Logs, n.Name+".log"))
 		if err != nil {
@@ -75,6 +76,9 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 		f.nodes[n.Name] = &node{Node: n, gauge: gauge{account: record.Node{Name: n.Name, Role: n.Role}}}
 		if zone := s.Fleet.Zone(n.Name); zone != "" {
 			n.Argv = append(n.Argv, "--zone="+zone)
+		}
+		if reach[n.Name] != nil {
+			n.Argv = append(n.Argv, "--zone-only")
 		}
 		if mbit := s.Fleet.EdgeRate / link.Mbit; mbit > 0 && n.Role == string(scenario.Edge) {
 			n.Argv = append(n.Argv, fmt.Sprintf("--max-mbit=%d", mbit))

@@ -33,10 +33,29 @@ type Machine struct {
 
 // Layout says how an audience is spread over a list of machines. Without one it has no effect.
 type Layout struct {
-	// Confined viewers know only the doors of their own machine. Targets are then drawn so that it keeps an edge.
+	// Confined viewers know only the doors of their own machine, which seat them in its zone unless there are Visitors.
+	// Targets are then drawn so that it keeps an edge.
 	Confined bool `yaml:"confined"`
 	// Visitors is the share of a failing edge's viewers who sit on other machines, and ask for that edge by name.
 	Visitors link.Share `yaml:"visitors"`
+}
+
+// Reach returns, for each edge whose door keeps viewers in its zone, the edges of that zone.
+func (s *Scenario) Reach() map[string][]string {
+	if s.Machines == nil || !s.Layout.Confined || s.Layout.Visitors > 0 {
+		return nil
+	}
+	zones, reach := map[string][]string{}, map[string][]string{}
+	for _, edge := range s.Fleet.Names(Edge) {
+		zone := s.Fleet.Zone(edge)
+		zones[zone] = append(zones[zone], edge)
+	}
+	for _, edges := range zones {
+		for _, edge := range edges {
+			reach[edge] = edges
+		}
+	}
+	return reach
 }
 
 // Size returns how many of its nodes have the role.

@@ -111,8 +111,7 @@ func (s *Scenario) Claims() check.Fleet {
 	return check.Fleet{
 		Origins: f.Origins, Relays: f.Relays, Edges: f.Edges,
 		Seats: s.SeatsPerEdge(), EdgeCores: f.EdgeCores, EdgeRate: int(f.EdgeRate),
-		// Across machines each edge counts as having its machine's cores to itself, which excuses fewer refusals.
-		SharedCores: f.EdgesShareCores && s.Machines == nil,
+		SharedCores: f.EdgesShareCores, Reach: s.Reach(),
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 // Config is what a door needs of its node.
 type Config struct {
 	Name, Zone  string
+	ZoneOnly    bool   // viewers are seated in no other zone
 	URL         string // as clients reach it, if that is known. A path in it is a prefix of all of the door's.
 	Budget      *overload.Budget
 	Tokens      token.Verifier

@@ -86,8 +86,8 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	}
 	left := caller.left()
 	edge, reply, err := d.edges.Place(r.Context(), placement.Offer{
-		Prefer: d.known(caller.prefer, fleet.Edge),
-		Avoid:  left.Edge,
+		Prefer: d.allowed(d.known(caller.prefer, fleet.Edge)),
+		Avoid:  d.allowed(left.Edge),
 		Doubt:  left.Before,
 		Moved:  request.Moved,
 		Ask: func(ctx context.Context, node string) (placement.Reply, error) {

@@ -15,8 +15,14 @@ const membersSampled = 8
 
 func (d *Door) newPool(role fleet.Role, hints func() []placement.Candidate, unaccounted func(string) bool) *placement.Pool {
 	return placement.NewPool(placement.Config{
-		Role:       string(role),
-		Candidates: func() []placement.Candidate { return d.withMembers(role, hints()) },
+		Role: string(role),
+		Candidates: func() []placement.Candidate {
+			candidates := d.withMembers(role, hints())
+			if role == fleet.Edge && d.config.ZoneOnly {
+				return slices.DeleteFunc(candidates, func(c placement.Candidate) bool { return !c.Near })
+			}
+			return candidates
+		},
 		Probe: func(ctx context.Context, node string) (signal.Load, error) {
 			return loadCall.Call(ctx, d.config.Calls, node, role)
 		},
@@ -43,4 +49,14 @@ func (d *Door) known(name string, role fleet.Role) string {
 		return name
 	}
 	return ""
+}
+
+// allowed returns an edge's name, unless it is in a zone where this door seats nobody.
+func (d *Door) allowed(edge string) string {
+	if d.config.ZoneOnly {
+		if member, ok := d.config.Members().Find(edge); ok && member.Zone != d.config.Zone {
+			return ""
+		}
+	}
+	return edge
 }
