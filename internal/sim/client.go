@@ -31,10 +31,14 @@ type wire struct {
 	post   func(func(now mono.Time))
 }
 
-// newWire returns a wire whose owner runs what is given to post.
-func newWire(machine *simnet.Machine, post func(func(now mono.Time)), receiver dial.Receiver) dial.Wire {
-	return wire{post: post, socket: machine.Open(0, func(from netip.AddrPort, datagram []byte) {
-		post(func(now mono.Time) { receiver.Receive(now, transport.Candidate{Addr: from}, datagram) })
+// newWire returns a wire whose owner runs what is given to do at once, and what is given to post soon.
+func newWire(machine *simnet.Machine, do, post func(func(now mono.Time)), receiver dial.Receiver) dial.Wire {
+	var from transport.Candidate
+	var datagram []byte
+	receive := func(now mono.Time) { receiver.Receive(now, from, datagram) }
+	return wire{post: post, socket: machine.Open(0, func(addr netip.AddrPort, data []byte) {
+		from.Addr, datagram = addr, data
+		do(receive)
 	})}
 }
 

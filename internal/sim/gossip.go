@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -29,7 +30,7 @@ func newGossip(machine *simnet.Machine) (*gossip, error) {
 	g := &gossip{machine: machine, listener: listener, packets: make(chan *memberlist.Packet, 64), streams: make(chan net.Conn)}
 	g.socket = machine.Open(gossipPort, func(from netip.AddrPort, datagram []byte) {
 		if len(g.packets) < cap(g.packets) {
-			g.packets <- &memberlist.Packet{Buf: datagram, From: net.UDPAddrFromAddrPort(from), Timestamp: time.Now()}
+			g.packets <- &memberlist.Packet{Buf: bytes.Clone(datagram), From: net.UDPAddrFromAddrPort(from), Timestamp: time.Now()}
 		}
 	})
 	go func() {

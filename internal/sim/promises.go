@@ -77,8 +77,7 @@ func (w *world) joinsMayFillPath(at time.Duration) bool {
 // Only then is a reason of the client's own a true one, since no viewer's link is thin here.
 func (w *world) doorsAreSwamped() bool {
 	lately := span{now() - startWithin - time.Second, now()}
-	come := w.viewers.where(func(v *watcher) bool { return lately.holds(v.came) })
-	return w.layout.https && len(come) > statedConnections*len(w.edges)
+	return w.layout.https && w.viewers.count(func(v *watcher) bool { return lately.holds(v.came) }) > statedConnections*len(w.edges)
 }
 
 // resumeBy returns when a gap must end: 3 s after it began, or 5 s after a fault that caused it.

@@ -158,6 +158,15 @@ func (a audience) where(holds func(*watcher) bool) audience {
 	return slices.DeleteFunc(slices.Clone(a), func(v *watcher) bool { return !holds(v) })
 }
 
+func (a audience) count(holds func(*watcher) bool) (count int) {
+	for _, v := range a {
+		if holds(v) {
+			count++
+		}
+	}
+	return count
+}
+
 func (a audience) watchingAt(t time.Duration) audience {
 	return a.where(func(v *watcher) bool { return v.watchesAt(t) })
 }

@@ -97,7 +97,9 @@ func (w *world) publish() *sender {
 			Client: httpClient(machine),
 			Token:  must(token.Sign(w.ring, token.Scope{Action: token.Publish, Broadcast: broadcast}, time.Now().Add(time.Hour))),
 		},
-		Options: dial.Options{Wire: func(loop *dial.Loop, receiver dial.Receiver) dial.Wire { return newWire(machine, loop.Post, receiver) }},
+		Options: dial.Options{Wire: func(loop *dial.Loop, receiver dial.Receiver) dial.Wire {
+			return newWire(machine, loop.Do, loop.Post, receiver)
+		}},
 	}
 	for layer := range media.MaxLayers {
 		config.Layers = append(config.Layers, publish.Layer{RID: strconv.Itoa(layer)})

@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/pprof"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -41,7 +42,7 @@ func TestMain(m *testing.M) {
 }
 
 var worker = sync.OnceValues(func() (string, error) {
-	program, err := buildWorker(workDir, determinism)
+	program, err := buildWorker(workDir, slices.Concat(determinism, shortcuts))
 	return program, errors.Join(err, writeCertificate(workDir))
 })
 
@@ -53,7 +54,7 @@ func run(t *testing.T, schedule string, seed uint64, verbose bool) (output strin
 	}
 	command := exec.Command(program, "-test.run=^TestWorker$", fmt.Sprint("-test.v=", verbose),
 		"-work="+schedule, fmt.Sprint("-seed=", seed), "-profile="+*profile)
-	command.Dir, command.Env = workDir, []string{"GOMAXPROCS=1", "GOGC=off"}
+	command.Dir, command.Env = workDir, []string{"GOMAXPROCS=1", "GOGC=off", "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1"}
 	text, err := command.CombinedOutput()
 	return string(text), err == nil
 }

@@ -15,8 +15,9 @@ import (
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
-// collectEvery is the time between garbage collections. The runtime's own would stop a goroutine at a moment of their choosing.
-const collectEvery = 5 * time.Second
+// collectEvery is the network's events between garbage collections, which comes to some hundreds of megabytes.
+// The runtime's own collections would stop a goroutine at a moment of their choosing.
+const collectEvery = 300_000
 
 // world is one run. A schedule is a function that sets it up, lets time pass, and says what must hold.
 type world struct {
@@ -64,9 +65,11 @@ func (w *world) newLog(level slog.Leveler) *slog.Logger {
 func now() time.Duration { return mono.Now().Sub(mono.Start) }
 
 func (w *world) keepTime() {
+	var collected uint64
 	for range time.Tick(time.Second) {
 		w.seconds = append(w.seconds, w.takeSecond())
-		if now()%collectEvery == 0 {
+		if events := w.network.Events(); events-collected > collectEvery {
+			collected = events
 			synctest.Wait()
 			runtime.GC()
 		}

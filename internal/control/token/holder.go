@@ -4,17 +4,23 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"regexp"
+	"unicode/utf8"
 
 	"spillway.example/spillway/internal/control/signal"
 )
 
 // nameForm admits a person's name, an e-mail address or a ticketing site's id. It has no space, comma
 // or quote, so a name stands as it is in a table or a log, and a note in a list cannot pass for one.
-var nameForm = regexp.MustCompile(`^[\pL\pN_][\pL\pM\pN_.@+:|/=-]{0,127}$`)
+var nameForm = regexp.MustCompile(`^[\pL\pN_][\pL\pM\pN_.@+:|/=-]*$`)
+
+// isName counts the characters itself: a pattern that did would take 6 ms to compile, at every start of the program.
+func isName(text string) bool {
+	return utf8.RuneCountInString(text) <= 128 && nameForm.MatchString(text)
+}
 
 // CheckName refuses a name that no holder can have.
 func CheckName(name string) error {
-	if !nameForm.MatchString(name) {
+	if !isName(name) {
 		return signal.Refuse(signal.BadRequest, "%.140q is no holder's name: use 1 to 128 letters, digits and _ . @ + : | / = -, with no space", name)
 	}
 	return nil
@@ -23,7 +29,7 @@ func CheckName(name string) error {
 // holderOf ignores a subject that is no name, since tokens that other sites signed may have any.
 func holderOf(token, subject string) signal.Holder {
 	holder := signal.Holder{Token: fingerprint(token)}
-	if nameForm.MatchString(subject) {
+	if isName(subject) {
 		holder.Name = subject
 	}
 	return holder

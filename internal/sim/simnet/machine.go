@@ -18,7 +18,7 @@ type Machine struct {
 	shard     *task // that of the socket on the media port
 	dead      bool
 
-	receivers map[uint16]func(from netip.AddrPort, datagram []byte)
+	receivers map[uint16]func(*packet)
 	listeners map[uint16]*listener
 	conns     []*conn
 	lastPort  uint16
@@ -29,9 +29,9 @@ func (n *Network) Add(addr netip.Addr, way Path, costs Costs) *Machine {
 	const firstEphemeralPort = 32768
 	m := &Machine{
 		network: n, addr: addr, costs: costs, lastPort: firstEphemeralPort,
-		receivers: map[uint16]func(netip.AddrPort, []byte){}, listeners: map[uint16]*listener{},
+		receivers: map[uint16]func(*packet){}, listeners: map[uint16]*listener{},
 	}
-	m.path, m.processor = path{Path: way, usage: &m.usage}, processor{network: n, usage: &m.usage}
+	m.path, m.processor = path{Path: way, usage: &m.usage}, processor{usage: &m.usage, planned: n.newTimer(m.processor.finish)}
 	n.machines[addr] = m
 	return m
 }

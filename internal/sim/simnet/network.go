@@ -25,20 +25,26 @@ type Network struct {
 	machines map[netip.Addr]*Machine
 	events   eventHeap
 	serial   uint64
-	alarms   []mono.Time // when run will be woken, soonest last
-	wake     chan struct{}
-	ring     func() // wakes it
+	alarms   []alarm       // that are set, soonest last
+	spare    []*time.Timer // of those that have rung
+	running  bool
+	now      mono.Time // while it is
+	packets  []*packet // that are not in use
+}
+
+// alarm is a timer that starts run.
+type alarm struct {
+	at    mono.Time
+	timer *time.Timer
 }
 
 // New returns an empty network. The seed decides which packets a lossy path loses.
 func New(seed uint64) *Network {
-	n := &Network{
-		Thinning: 1, random: rand.New(rand.NewPCG(seed, 0)), machines: map[netip.Addr]*Machine{}, alarms: []mono.Time{mono.Never}, wake: make(chan struct{}, 1),
-	}
-	n.ring = func() { notify(n.wake) }
-	go n.run()
-	return n
+	return &Network{Thinning: 1, random: rand.New(rand.NewPCG(seed, 0)), machines: map[netip.Addr]*Machine{}, alarms: []alarm{{at: mono.Never}}}
 }
+
+// Events returns how many functions it has been given to run, which measures a run's work.
+func (n *Network) Events() uint64 { return n.serial }
 
 // At runs f at the given time, or at once if that has passed. Functions of one time run in order, and must not block.
 func (n *Network) At(at mono.Time, f func()) {
@@ -52,30 +58,48 @@ func (n *Network) After(d time.Duration, f func()) { n.At(mono.Now().Add(d), f) 
 
 // setAlarm never moves a timer forward, which would make the runtime go through all of them.
 func (n *Network) setAlarm(at mono.Time) {
-	if at < n.alarms[len(n.alarms)-1] {
-		n.alarms = append(n.alarms, at)
-		time.AfterFunc(at.Sub(mono.Now()), n.ring)
+	if n.running || at >= n.alarms[len(n.alarms)-1].at {
+		return
 	}
+	next, wait := alarm{at: at}, at.Sub(mono.Now())
+	if last := len(n.spare) - 1; last < 0 {
+		next.timer = time.AfterFunc(wait, n.run)
+	} else {
+		next.timer, n.spare = n.spare[last], n.spare[:last]
+		next.timer.Reset(wait)
+	}
+	n.alarms = append(n.alarms, next)
 }
 
+// run is started by the soonest alarm.
 func (n *Network) run() {
-	for range n.wake {
-		now := mono.Now()
-		for n.events.next() <= now {
-			n.events.pop().run()
-		}
-		for n.alarms[len(n.alarms)-1] <= now {
-			n.alarms = n.alarms[:len(n.alarms)-1]
-		}
-		n.setAlarm(n.events.next())
+	last := len(n.alarms) - 1
+	n.alarms, n.spare = n.alarms[:last], append(n.spare, n.alarms[last].timer)
+	if n.running {
+		return // an event is waiting for a mutex
 	}
+	n.running = true
+	for n.now = mono.Now(); n.events.next() <= n.now; {
+		n.events.pop().run()
+	}
+	n.running = false
+	n.setAlarm(n.events.next())
 }
 
 // carry takes a packet from one machine to an address. Unless it is lost, it calls arrive with the machine that is there by then.
-func (n *Network) carry(from *Machine, address netip.Addr, size int, media bool, arrive func(*Machine)) (lost bool) {
+func (n *Network) carry(from *Machine, address netip.Addr, size int, arrive func(*Machine)) (lost bool) {
+	at := n.arrival(from, address, size, false)
+	if at != mono.Never {
+		n.At(at, func() { arrive(n.machines[address]) })
+	}
+	return at == mono.Never
+}
+
+// arrival puts a packet through both machines' paths. It returns when the packet arrives, or Never if it is lost.
+func (n *Network) arrival(from *Machine, address netip.Addr, size int, media bool) mono.Time {
 	to := n.machines[address]
 	if to == nil || n.Lost != nil && n.Lost(from, to) {
-		return true
+		return mono.Never
 	}
 	now := mono.Now()
 	at, weight := now, 1.0
@@ -84,17 +108,16 @@ func (n *Network) carry(from *Machine, address netip.Addr, size int, media bool,
 	}
 	if to != from {
 		if at = from.path.send(now, size, weight); at == mono.Never || n.loses(from) || n.loses(to) {
-			return true
+			return mono.Never
 		}
 		// The receiver's queue is judged as of now, which spares every packet a second event.
 		wait := to.path.receive(now, weight)
 		if wait == mono.Never {
-			return true
+			return mono.Never
 		}
 		at = at.Add(from.path.Delay + to.path.Delay + wait.Sub(now))
 	}
-	n.At(at, func() { arrive(n.machines[address]) })
-	return false
+	return at
 }
 
 func (n *Network) isMedia(from, to netip.AddrPort, datagram []byte) bool {

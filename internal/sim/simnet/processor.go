@@ -30,13 +30,12 @@ type Costs struct {
 
 // processor is one core, and Go's scheduler on it: work waits in line for a thread.
 type processor struct {
-	network *Network
 	usage   *Usage
 	stopped bool
 	running []*task // at most threads
 	waiting []*task
 	since   mono.Time // when the running tasks were last credited
-	round   int       // voids the events that were planned before a change
+	planned *timer    // for finish
 }
 
 // task is a goroutine's demand for the processor.
@@ -113,7 +112,7 @@ func (p *processor) credit(now mono.Time) {
 
 // plan fills the free threads, and books the next moment at which one may come free.
 func (p *processor) plan(now mono.Time) {
-	p.round++
+	p.planned.stop()
 	for len(p.running) < threads && len(p.waiting) > 0 {
 		p.waiting[0].began = now
 		p.running, p.waiting = append(p.running, p.waiting[0]), p.waiting[1:]
@@ -130,12 +129,7 @@ func (p *processor) plan(now mono.Time) {
 	case active < len(p.running) && len(p.waiting) > 0:
 		next = 1 // by when a finished task has come back, if it ever will
 	}
-	round := p.round
-	p.network.At(now.Add(next), func() {
-		if round == p.round {
-			p.finish()
-		}
-	})
+	p.planned.set(now.Add(next))
 }
 
 func (p *processor) finish() {

@@ -75,8 +75,8 @@ func (m *Machine) Dial(ctx context.Context, address string) (net.Conn, error) {
 	c := m.newConn(m.choosePort(0), to)
 	answered := make(chan struct{}, 1)
 	for timeout := firstSYNTimeout; ; timeout *= 2 {
-		m.network.carry(m, to.Addr(), 0, false, func(there *Machine) {
-			there.network.carry(there, m.addr, 0, false, func(*Machine) {
+		m.network.carry(m, to.Addr(), 0, func(there *Machine) {
+			there.network.carry(there, m.addr, 0, func(*Machine) {
 				if c.peer == nil && c.ended == nil && there.admit(c) {
 					notify(answered)
 				}
@@ -184,7 +184,7 @@ func (c *conn) send(s *segment) {
 
 func (c *conn) transmit(s *segment, timeout time.Duration) {
 	network := c.machine.network
-	lost := network.carry(c.machine, c.remote.Addr(), len(s.data), false, func(*Machine) {
+	lost := network.carry(c.machine, c.remote.Addr(), len(s.data), func(*Machine) {
 		s.arrived = true
 		c.peer.collect()
 	})

@@ -1,13 +1,13 @@
 package simnet
 
 import (
-	"bytes"
 	"net/netip"
 	"slices"
 	"syscall"
 	"time"
 
 	"spillway.example/spillway/internal/base/host"
+	"spillway.example/spillway/internal/base/mono"
 )
 
 // handshakeRecord is the first byte of a DTLS or TLS handshake record, and changeCipher that of the one that ends a handshake.
@@ -20,8 +20,15 @@ type Socket struct {
 	closed  bool
 }
 
-// Open opens a socket on the given port, or on any if that is zero. The receiver owns its datagrams, and must not block.
+// Open opens a socket on the given port, or on any if that is zero. The receiver must neither block nor keep the datagram.
 func (m *Machine) Open(port uint16, receive func(from netip.AddrPort, datagram []byte)) *Socket {
+	return m.open(port, func(p *packet) {
+		receive(p.From, p.Data)
+		p.release()
+	})
+}
+
+func (m *Machine) open(port uint16, receive func(*packet)) *Socket {
 	s := &Socket{machine: m, addr: m.choosePort(port)}
 	m.receivers[s.addr.Port()] = receive
 	return s
@@ -32,13 +39,10 @@ func (s *Socket) Send(to netip.AddrPort, datagram []byte) {
 	if s.closed || s.machine.dead {
 		return
 	}
-	sent := bytes.Clone(datagram)
 	network := s.machine.network
-	network.carry(s.machine, to.Addr(), len(sent), network.isMedia(s.addr, to, sent), func(there *Machine) {
-		if receive := there.receivers[to.Port()]; receive != nil {
-			receive(s.addr, sent)
-		}
-	})
+	if at := network.arrival(s.machine, to.Addr(), len(datagram), network.isMedia(s.addr, to, datagram)); at != mono.Never {
+		network.At(at, network.newPacket(s.addr, to, datagram).arrive)
+	}
 }
 
 // Close frees the port.
@@ -54,12 +58,12 @@ func (s *Socket) Close() error {
 type port struct {
 	*Socket
 	owner   task
-	queue   []host.Datagram
-	batch   []host.Datagram
+	queue   []*packet
+	batch   []host.Datagram // the first of the queue, which the owner is reading
 	drops   uint64
 	woken   bool
 	signal  chan struct{}
-	waits   int             // voids the timeouts of those that are over
+	timeout *timer          // of Wait
 	flights map[flight]bool // those that have been paid for
 }
 
@@ -75,30 +79,35 @@ func (m *Machine) Bind(addr netip.AddrPort) (host.Port, error) {
 		return nil, syscall.EADDRINUSE
 	}
 	p := &port{owner: task{timed: true}, signal: make(chan struct{}, 1), flights: map[flight]bool{}}
-	p.Socket = m.Open(addr.Port(), p.arrive)
+	p.timeout = m.network.newTimer(func() { notify(p.signal) })
+	p.Socket = m.open(addr.Port(), p.arrive)
 	if addr.Port() == m.network.MediaPort {
 		m.shard = &p.owner
 	}
 	return p, nil
 }
 
-func (p *port) arrive(from netip.AddrPort, datagram []byte) {
+func (p *port) arrive(datagram *packet) {
 	const receiveBuffer = 4096 // datagrams
-	if len(p.queue) == receiveBuffer {
+	if p.waiting() == receiveBuffer {
 		p.drops++
 		return
 	}
-	p.queue = append(p.queue, host.Datagram{From: from, Data: datagram})
+	p.queue = append(p.queue, datagram)
 	notify(p.signal)
 }
 
+func (p *port) waiting() int { return len(p.queue) - len(p.batch) }
+
 func (p *port) Receive(limit int) []host.Datagram {
 	p.machine.processor.spend(&p.owner, 0)
-	n := min(limit, len(p.queue))
-	p.batch = append(p.batch[:0], p.queue[:n]...)
-	p.queue = slices.Delete(p.queue, 0, n)
+	for _, read := range p.queue[:len(p.batch)] {
+		read.release()
+	}
+	p.queue, p.batch = slices.Delete(p.queue, 0, len(p.batch)), p.batch[:0]
 	var cost time.Duration
-	for _, d := range p.batch {
+	for _, d := range p.queue[:min(limit, len(p.queue))] {
+		p.batch = append(p.batch, d.Datagram)
 		cost += p.machine.network.thickened(p.machine.costs.Receive, d.From, p.addr, d.Data)
 	}
 	p.machine.processor.spend(&p.owner, cost)
@@ -109,15 +118,10 @@ func (p *port) Wait(d time.Duration) {
 	if len(p.signal) > 0 {
 		<-p.signal
 	}
-	if len(p.queue) == 0 && !p.woken && d > 0 {
-		this := p.waits
-		p.machine.network.After(d, func() {
-			if p.waits == this {
-				notify(p.signal)
-			}
-		})
+	if p.waiting() == 0 && !p.woken && d > 0 {
+		p.timeout.set(mono.Now().Add(d))
 		<-p.signal
-		p.waits++
+		p.timeout.stop()
 	}
 	p.woken = false
 }
