@@ -289,7 +289,7 @@ func (r *theatre) upload(s *screen, f *media.Frame) {
 
 func (r *theatre) serve() (next mono.Time) {
 	r.v.follow()
-	if r.now.Sub(r.v.planned) >= planEvery || r.v.waiting() {
+	if r.v.planDue(r.now, false) {
 		r.v.plan(r.now)
 	}
 	before := r.bytes
@@ -298,7 +298,8 @@ func (r *theatre) serve() (next mono.Time) {
 		r.sends++
 	}
 	r.v.report(r.now, r)
-	return r.now.Add(r.v.link.Interval(r.tick))
+	interval, _ := r.v.nextTick(r.now, r.tick)
+	return r.now.Add(interval)
 }
 
 func (r *theatre) Heard() mono.Time            { return r.answeredAt }

@@ -15,7 +15,7 @@ type stream struct {
 	rank        int       // of the layer being sent, as counted in the statistics; -1 if none
 	served      mono.Time // when a frame last left whole; zero until the first has
 	probeAt     mono.Time // when to see whether its last packet has arrived
-	lateAt      mono.Time // when the frame in hand can wait for no other
+	arrived     mono.Time // when the frame in hand began to wait
 	turn        turn
 	frames      cache.Cursor
 	opening     opening

@@ -14,8 +14,8 @@ const (
 	roomyShare, roomySpan, roomyQueue, roomyLoss = 3, 500 * time.Millisecond, 30 * time.Millisecond, 0.02
 	// Under sparseRate one burst of loss can be a long silence, which the edge must notice at once.
 	sparseRate = 500_000
-	// unreadFor is how much later its feedback comes, if only one report in three is read.
-	unreadFor = 150 * time.Millisecond
+	// unreadFor is how much later its feedback comes, if only one report in three is read, or in five while the shard is behind.
+	unreadFor = 250 * time.Millisecond
 	// heavyShare is the loss at which nearly half of all requests for a repair fail.
 	heavyShare = 0.25
 )

@@ -15,6 +15,8 @@ const (
 	// maxEarly bounds the packets kept from a peer that finishes its handshake a moment before us.
 	// A sender begins with a keyframe on every layer, and may not repair what we drop of them.
 	maxEarly, maxEarlyMedia = 32, 512
+	// skippedBehind is how much longer than it was asked to a shard skips reports, while it is behind.
+	skippedBehind = 100 * time.Millisecond
 )
 
 // Conn is a session as its handler sees it. It belongs to the owning shard.
@@ -65,7 +67,7 @@ func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 		if kind == KindRTP {
 			c.dtls.overhear(datagram)
 		}
-	case kind == KindRTCP && now < c.skipUntil && from == c.path && c.keys.loneReport(datagram):
+	case kind == KindRTCP && c.skips(now) && from == c.path && c.keys.loneReport(datagram):
 		c.heard = now // it is not authentic, but the last that was came a moment ago
 	case kind == KindRTCP:
 		prefetch.Value(c.keys.in)
@@ -154,6 +156,14 @@ func (c *Conn) Traffic() Traffic { return c.shard().throttle.Traffic }
 // SkipReports has the peer's transport-cc reports dropped unopened until a moment that is at most a fraction of a second away.
 // Opening one costs a dozen cache misses. All other feedback still comes, and so does a report that shares its packet.
 func (c *Conn) SkipReports(until mono.Time) { c.skipUntil = until }
+
+// skips reports whether a report may go unread. While the shard is behind, the next one or two may as well.
+func (c *Conn) skips(now mono.Time) bool {
+	return now < c.skipUntil || now.Sub(c.skipUntil) < skippedBehind && c.Behind()
+}
+
+// Behind reports whether the shard has a backlog of ticks, as after a keyframe, so that other work is best put off.
+func (c *Conn) Behind() bool { return c.shard().behind }
 
 // Heard returns when the peer last sent something authentic, or a report that was skipped just after that.
 func (c *Conn) Heard() mono.Time { return c.heard }

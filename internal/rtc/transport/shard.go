@@ -43,6 +43,7 @@ type shard struct {
 	throttle   throttle
 	tcp        streamBatch
 	stopped    bool
+	behind     bool // its ticks are later than a nap explains
 	wokeAt     mono.Time
 
 	header            rtp.Header // scratch, like the two below
@@ -76,6 +77,7 @@ func (s *shard) run() {
 		now := mono.Now()
 		s.throttle.settle(now)
 		s.throttle.behind = s.timers.next() < now
+		s.behind = s.timers.next() < now.Add(-2*nap)
 		s.meter.worked(s, start, now)
 		due, turn := max(s.timers.next(), s.throttle.freeAt), s.handshakes.admit(now)
 		if idle := min(due, turn).Sub(now); !unread && idle > 0 && !s.stopped {
