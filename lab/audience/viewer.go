@@ -7,6 +7,7 @@ import (
 	"spillway.example/spillway/internal/base/prefetch"
 	"spillway.example/spillway/internal/client/viewer"
 	"spillway.example/spillway/lab/handshake"
+	"spillway.example/spillway/lab/synth"
 )
 
 const (
@@ -46,6 +47,7 @@ func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
 	seed := a.config.Seed<<32 ^ uint64(spec.ID)
 	spec.Link = spec.Link.Drawn(seed)
 	spec.LinkRate, spec.LinkDelay, spec.LinkVaries = int(spec.Link.Rate), spec.Link.Delay, spec.Link.Swing > 1
+	spec.Condensed = !spec.Witness
 	v := &Viewer{audience: a, worker: w, spec: spec, due: mono.Never, actAt: mono.Never, leaveAt: mono.Never}
 	v.path.init(spec.Link, spec.TCP, seed)
 	v.scribe.viewer, v.wires = v, v.room[:0]
@@ -60,6 +62,7 @@ func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
 		config.Tap = v.scribe.tap
 	} else {
 		config.Options.Opened, config.Options.Handshake = &w.opened, handshake.Start
+		config.Condense = synth.Condense
 	}
 	v.core = viewer.New(config, driver{v}, &v.scribe)
 	return v, nil

@@ -63,6 +63,7 @@ type Profile struct {
 	ID         int // unique in the run
 	Group      string
 	Witness    bool          // its link is fast and loses nothing
+	Condensed  bool          // its video payloads have been through synth.Condense
 	LinkRate   int           // bit/s; zero is unlimited
 	LinkVaries bool          // LinkRate is then its slowest
 	LinkDelay  time.Duration // one way

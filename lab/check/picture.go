@@ -35,7 +35,11 @@ func (v *Viewer) Video(now time.Time, line int, payloads [][]byte) {
 	v.update(now, func(at record.Millis) {
 		p := &v.pictures[line]
 		for _, payload := range payloads {
-			p.reader.Add(payload)
+			if v.condensed {
+				p.reader.AddCondensed(payload)
+			} else {
+				p.reader.Add(payload)
+			}
 		}
 		previous, begun := p.video.last, p.video.begun
 		truth, err := p.reader.Finish()

@@ -26,6 +26,7 @@ const (
 // methods. Those that take frames allocate nothing while the frames are sound.
 type Viewer struct {
 	linkDelay time.Duration
+	condensed bool
 	recorder  *Recorder // its lock guards all below
 	group     *record.GroupTally
 
@@ -48,7 +49,7 @@ type Viewer struct {
 
 func newViewer(now time.Time, p Profile, d *Recorder) *Viewer {
 	v := &Viewer{
-		linkDelay: p.LinkDelay, recorder: d, group: d.tally.Group(p.Group),
+		linkDelay: p.LinkDelay, condensed: p.Condensed, recorder: d, group: d.tally.Group(p.Group),
 		account:  record.Viewer{ID: p.ID, Group: p.Group, Witness: p.Witness, LinkRate: p.LinkRate, LinkVaries: p.LinkVaries},
 		pictures: make([]picture, len(p.Streams)), lastFrame: longAgo, lastNACK: longAgo,
 	}

@@ -100,10 +100,16 @@ func (r *Reader) addAggregate(units []byte) {
 }
 
 func (r *Reader) addFragment(payload []byte) {
-	if len(payload) < 2 {
+	if len(payload) < fragmentHeader {
 		r.malformed = true
 		return
 	}
+	r.beginFragment(payload)
+	r.addPart(r.header[0], payload[fragmentHeader:])
+}
+
+// beginFragment takes a fragment's header.
+func (r *Reader) beginFragment(payload []byte) {
 	starts, ends := payload[1]&fragmentStart != 0, payload[1]&fragmentEnd != 0
 	r.malformed = r.malformed || starts == r.fragmenting
 	r.fragmenting = !ends
@@ -111,11 +117,17 @@ func (r *Reader) addFragment(payload []byte) {
 		r.header[0] = payload[0]&^nalTypeMask | payload[1]&nalTypeMask
 		r.addPart(r.header[0], r.header[:])
 	}
-	r.addPart(r.header[0], payload[2:])
 }
 
-// addPart takes some of a NAL unit, and leaves out the kinds that a server may add or repeat.
+// addPart takes some of a NAL unit.
 func (r *Reader) addPart(header byte, part []byte) {
+	if r.counts(header) {
+		r.digest.write(part)
+	}
+}
+
+// counts notes a unit's kind, and reports whether the checksum covers it. It leaves out those that a server may add or repeat.
+func (r *Reader) counts(header byte) bool {
 	switch header & nalTypeMask {
 	case nalSPS:
 		r.sps = true
@@ -123,6 +135,7 @@ func (r *Reader) addPart(header byte, part []byte) {
 		r.pps = true
 	case nalDelimiter, nalFiller:
 	default:
-		r.digest.write(part)
+		return true
 	}
+	return false
 }

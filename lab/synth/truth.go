@@ -46,8 +46,6 @@ const (
 	audioFlag = 0x20
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // blankTruth reserves the room that seal fills in.
 var blankTruth = append([]byte(truthMarker), bytes.Repeat([]byte{0x80}, truthBytes-len(truthMarker))...)
 
@@ -128,7 +126,9 @@ func (d *digest) write(b []byte) {
 		kept = copy(d.head[d.length:], b)
 	}
 	d.length += len(b)
-	d.rest = crc32.Update(d.rest, castagnoli, b[kept:])
+	if kept < len(b) {
+		d.rest = update(d.rest, b[kept:])
+	}
 }
 
 func (d *digest) kept() []byte { return d.head[:min(d.length, headBytes)] }

@@ -19,3 +19,6 @@ func Slice[T any](s []T) {
 func Until[T, F any](p *T, field *F) {
 	fetch(unsafe.Pointer(p), uintptr(unsafe.Pointer(field))-uintptr(unsafe.Pointer(p)))
 }
+
+// Closure fetches the start of what a function value has captured.
+func Closure[A, B any](f func(A, B)) { fetch(*(*unsafe.Pointer)(unsafe.Pointer(&f)), 1) }

@@ -99,13 +99,23 @@ func (t *receiveTrack) receive(now mono.Time, header *rtp.Header, payload []byte
 	if t.heard = now; t.backlog.since == 0 && !t.audio {
 		t.backlog = backlog{since: now, bytes: s.bytes}
 	}
-	t.assembler.Push(now, header, payload)
+	t.assembler.Push(now, header, t.condensed(payload, 0))
 }
 
 func (t *receiveTrack) receiveRepair(now mono.Time, header *rtp.Header, payload []byte) {
+	const originalNumber = 2 // bytes
 	if t.assembler != nil {
-		t.assembler.PushRTX(now, header, payload)
+		t.assembler.PushRTX(now, header, t.condensed(payload, originalNumber))
 	}
+}
+
+// condensed applies Config.Condense to what follows a packet's first bytes.
+func (t *receiveTrack) condensed(payload []byte, first int) []byte {
+	condense := t.session.viewer.config.Condense
+	if condense == nil || t.codec != media.H264 || len(payload) < first {
+		return payload
+	}
+	return payload[:first+len(condense(payload[first:]))]
 }
 
 // changeFormat follows the payload type, which changes when a sender comes back

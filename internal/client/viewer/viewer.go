@@ -61,6 +61,8 @@ type Config struct {
 	Seed uint64
 	// Tap, if set, sees each original video packet as it arrives, before any filtering.
 	Tap func(now mono.Time, session, stream int, header *rtp.Header, payload []byte)
+	// Condense, if set, shortens each H.264 payload in place before it is kept for its frame. It must leave the headers.
+	Condense func(payload []byte) []byte
 }
 
 // Viewer watches a few streams through one edge at a time. It belongs to one

@@ -84,6 +84,11 @@ type packet struct {
 	payload   []byte
 }
 
+// set fills in the fields one by one. A literal is built elsewhere and copied, which stalls the processor for each packet.
+func (p *packet) set(arrived mono.Time, timestamp uint32, last bool, payload []byte) {
+	p.timestamp, p.last, p.arrived, p.payload = timestamp, last, arrived, payload
+}
+
 // held recycles the copies of packets that wait behind a hole.
 var held = sync.Pool{New: func() any { return new(packet) }}
 
@@ -179,7 +184,8 @@ func (a *Assembler) accept(now mono.Time, seq repair.Seq, header *rtp.Header, pa
 	if !a.window.Wants(seq) {
 		return false
 	}
-	p := packet{header.Timestamp, header.Marker || a.config.Codec == media.Opus, now, payload}
+	var p packet
+	p.set(now, header.Timestamp, header.Marker || a.config.Codec == media.Opus, payload)
 	a.stats.Received++
 	a.first = min(a.first, seq)
 	if seq < a.window.End() {
@@ -197,7 +203,7 @@ func (a *Assembler) accept(now mono.Time, seq repair.Seq, header *rtp.Header, pa
 		a.consume(now, &p)
 	} else {
 		kept := held.Get().(*packet)
-		*kept = packet{p.timestamp, p.last, now, append(kept.payload[:0], payload...)}
+		kept.set(now, p.timestamp, p.last, append(kept.payload[:0], payload...))
 		a.window.Put(now, seq, kept)
 	}
 	a.release(now)
@@ -232,6 +238,7 @@ func (a *Assembler) release(now mono.Time) {
 // Prefetch starts loading what a packet will touch beyond the Assembler itself.
 func (a *Assembler) Prefetch() {
 	prefetch.Value(a.window)
+	prefetch.Closure(a.config.Deliver)
 	payloads := a.frames.frame.Payloads
 	prefetch.Slice(payloads[:min(cap(payloads), len(payloads)+16)])
 	prefetch.Slice(a.frames.blocks[:min(1, cap(a.frames.blocks))])
