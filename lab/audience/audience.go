@@ -68,7 +68,7 @@ type Audience struct {
 	queues sync.Map // of *queue, by edge name
 
 	cutting sync.Mutex
-	cuts    atomic.Pointer[map[string]cut] // by edge name and by door
+	cuts    atomic.Pointer[map[string]cut] // by edge name and by door; nil until the first
 
 	life    context.Context
 	end     context.CancelFunc
@@ -89,7 +89,6 @@ func Start(config Config) (*Audience, error) {
 	}
 	a.ballast = make([]byte, ballast)
 	hugepages.Prepare(len(a.ballast)+config.Viewers*heapPerViewer, len(a.ballast))
-	a.cuts.Store(&map[string]cut{})
 	a.life, a.end = context.WithCancel(context.Background())
 	unjudged := check.NewAudience(time.Now()) // takes down the rogues, and is never read
 	for range cmp.Or(config.Workers, runtime.GOMAXPROCS(0)) {
@@ -134,7 +133,10 @@ func (a *Audience) SetLink(group string, settings link.Settings) {
 func (a *Audience) Cut(edge, door string, direction link.Direction) {
 	a.cutting.Lock()
 	defer a.cutting.Unlock()
-	cuts := maps.Clone(*a.cuts.Load())
+	cuts := map[string]cut{}
+	if before := a.cuts.Load(); before != nil {
+		cuts = maps.Clone(*before)
+	}
 	for _, name := range []string{edge, door} {
 		cuts[name] = cut{since: mono.Now(), before: cuts[name].after, after: direction}
 	}
@@ -225,11 +227,11 @@ type cut struct {
 
 // cut returns the directions in which an edge or a door was cut off at a recent moment.
 func (a *Audience) cut(name string, at mono.Time) link.Direction {
-	cuts := *a.cuts.Load()
-	if len(cuts) == 0 {
+	cuts := a.cuts.Load()
+	if cuts == nil {
 		return 0
 	}
-	c := cuts[name]
+	c := (*cuts)[name]
 	if at < c.since {
 		return c.before
 	}

@@ -18,6 +18,7 @@ import (
 type scribe struct {
 	*check.Viewer
 	viewer     *Viewer
+	witness    bool
 	sessions   []int         // the checker's number for each of the viewer's sessions
 	sources    []dial.Source // of the latest session's pictures
 	overflowed int64         // packets that the link's queues had dropped by its last loss

@@ -50,7 +50,7 @@ func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
 	spec.Condensed = !spec.Witness
 	v := &Viewer{audience: a, worker: w, spec: spec, due: mono.Never, actAt: mono.Never, leaveAt: mono.Never}
 	v.path.init(spec.Link, spec.TCP, seed)
-	v.scribe.viewer, v.wires = v, v.room[:0]
+	v.scribe.viewer, v.scribe.witness, v.wires = v, spec.Witness, v.room[:0]
 	v.browser = newBrowser(spec.URL, a.config.Roots, 2*spec.Link.Delay)
 	// One that roams stands for the Go client, to test that an edge follows a session. The player would move instead.
 	spec.Browser = spec.Conduct != Roam
@@ -129,6 +129,9 @@ func (v *Viewer) prefetch() {
 		prefetch.Value(w)
 	}
 	v.core.Prefetch()
+	for _, w := range v.wires {
+		prefetch.Value(w.ipv4)
+	}
 	pictures, lines := v.scribe.Touches()
 	prefetch.Slice(pictures)
 	prefetch.Slice(lines)
@@ -156,7 +159,7 @@ func (v *Viewer) advance(until mono.Time) {
 		v.clock = max(v.clock, next)
 		if next == held {
 			p := v.path.held.pop()
-			p.wire.hand(p.peer, p.datagram)
+			p.wire.hand(&p.peer, p.datagram)
 			v.worker.release(p.datagram)
 		}
 		v.tick()

@@ -1,6 +1,7 @@
 package audience
 
 import (
+	"iter"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -32,6 +33,20 @@ func (w *wheel[T]) stepFor(at mono.Time) mono.Time { return max(stepAfter(at), w
 func (w *wheel[T]) add(step mono.Time, thing T) {
 	slot := w.slot(step)
 	*slot = append(*slot, entry[T]{step, thing})
+}
+
+// due yields what the next few steps up to now would fire, and changes nothing.
+func (w *wheel[T]) due(now mono.Time) iter.Seq[*T] {
+	const mostSteps = 8
+	return func(yield func(*T) bool) {
+		for step := w.next; step <= min(now, w.next.Add(mostSteps*wheelStep)); step = step.Add(wheelStep) {
+			for slot, i := *w.slot(step), 0; i < len(slot); i++ {
+				if slot[i].step == step && !yield(&slot[i].thing) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // turn fires all that is due by now. The function may add more.

@@ -31,17 +31,21 @@ type wire struct {
 }
 
 func (w *wire) read() {
+	var source transport.Candidate
 	for _, socket := range [...]*udp.Member{w.ipv4, w.ipv6} {
 		if socket != nil {
 			socket.Read(func(at mono.Time, from netip.AddrPort, datagram []byte) {
-				w.enter(at, transport.Candidate{Addr: from}, datagram)
+				if from != source.Addr { // copying what has just been written would stall the processor for each packet
+					source.Addr = from
+				}
+				w.enter(at, &source, datagram)
 			})
 		}
 	}
 }
 
 // enter puts a datagram that left the server at the given real time on the downlink.
-func (w *wire) enter(at mono.Time, from transport.Candidate, datagram []byte) {
+func (w *wire) enter(at mono.Time, from *transport.Candidate, datagram []byte) {
 	v, path := w.viewer, &w.viewer.path
 	if w.closing || v.stuck {
 		return
@@ -76,7 +80,7 @@ func (w *wire) enter(at mono.Time, from transport.Candidate, datagram []byte) {
 		v.scribe.Dropped(v.audience.time(at.Add(path.delay)), w.dropped(datagram))
 	case path.overtaking:
 		for range copies {
-			path.held.push(parcel{at: arrival, wire: w, peer: from, datagram: v.worker.keep(datagram)})
+			path.held.push(parcel{at: arrival, wire: w, peer: *from, datagram: v.worker.keep(datagram)})
 		}
 		v.advance(at.Add(path.delay))
 	default: // nothing later can arrive sooner
@@ -86,9 +90,9 @@ func (w *wire) enter(at mono.Time, from transport.Candidate, datagram []byte) {
 	}
 }
 
-func (w *wire) hand(from transport.Candidate, datagram []byte) {
+func (w *wire) hand(from *transport.Candidate, datagram []byte) {
 	w.viewer.untold = true
-	w.receiver.Receive(w.viewer.clock, from, datagram)
+	w.receiver.Receive(w.viewer.clock, *from, datagram)
 }
 
 // Send implements dial.Wire. It puts a datagram on the uplink.
@@ -171,6 +175,9 @@ func (w *wire) sendUDP(to netip.AddrPort, datagram []byte) {
 			return
 		}
 	}
+	if w.established && !v.scribe.witness { // before Linux 6.14, connecting can lose a packet
+		(*socket).Connect(to)
+	}
 	(*socket).WriteTo(datagram, to)
 }
 
@@ -182,7 +189,7 @@ func (w *wire) fromTCP(from transport.Candidate, datagram []byte) {
 	at, kept := mono.Now(), bytes.Clone(datagram)
 	w.viewer.worker.post(func() {
 		w.viewer.read()
-		w.enter(at, from, kept)
+		w.enter(at, &from, kept)
 		w.viewer.tick()
 		w.viewer.plan()
 	})

@@ -7,6 +7,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mailbox"
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/prefetch"
 	"spillway.example/spillway/internal/rtc/transport"
 	"spillway.example/spillway/internal/rtc/udp"
 	"spillway.example/spillway/lab/check"
@@ -119,7 +120,17 @@ func (w *worker) dispatch(p parcel) { w.uplink.add(w.uplink.stepFor(p.at), p) }
 
 // send hands the kernel what has crossed the viewers' uplinks.
 func (w *worker) send() {
-	w.uplink.turn(mono.Now(), func(step mono.Time, p parcel) {
+	now := mono.Now()
+	// All that a parcel needs has left the caches while it waited.
+	for p := range w.uplink.due(now) {
+		prefetch.Value(p.wire)
+		prefetch.Slice(p.datagram)
+	}
+	for p := range w.uplink.due(now) {
+		prefetch.Until(p.wire.viewer, &p.wire.viewer.path)
+		prefetch.Value(p.wire.ipv4)
+	}
+	w.uplink.turn(now, func(step mono.Time, p parcel) {
 		w.oldest = min(w.oldest, step)
 		p.wire.transmit(p)
 	})

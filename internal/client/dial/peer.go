@@ -59,7 +59,7 @@ type Options struct {
 	TCP bool
 	// Browser does nothing that a page cannot make a browser do: checks keep to a browser's pace, and nothing is sent in copies.
 	Browser bool
-	// Opened, if set, is where RTP is opened, with a transport.Opener. Peers of one owner may share it.
+	// Opened, if set, is where RTP is opened and RTCP sealed, with a transport.Opener. Peers of one owner may share it.
 	Opened *transport.Opened
 	// Handshake, if set, starts a client's handshake in place of transport.StartDTLS.
 	Handshake func(transport.DTLSConfig) Handshake
@@ -216,7 +216,14 @@ func (p *Peer) fail(now mono.Time, err error) {
 func (p *Peer) WriteRTP(packet []byte) { p.write((*transport.Keys).SealRTP, packet) }
 
 // WriteRTCP is WriteRTP for a compound RTCP packet.
-func (p *Peer) WriteRTCP(compound []byte) { p.write((*transport.Keys).SealRTCP, compound) }
+func (p *Peer) WriteRTCP(compound []byte) { p.write(p.sealRTCP, compound) }
+
+func (p *Peer) sealRTCP(keys *transport.Keys, compound []byte) ([]byte, error) {
+	if p.opener != nil {
+		return p.opener.SealRTCP(compound, p.opened)
+	}
+	return keys.SealRTCP(compound)
+}
 
 func (p *Peer) write(seal func(*transport.Keys, []byte) ([]byte, error), packet []byte) {
 	if p.keys == nil || p.over {

@@ -3,17 +3,37 @@ package gcm
 import (
 	"crypto/aes"
 	"encoding/binary"
+	"unsafe"
+
+	"spillway.example/spillway/internal/base/prefetch"
 )
 
-// The labels of RTP's key and salt (RFC 3711, section 4.3.2).
+// The labels of the keys (RFC 3711, section 4.3.2). A salt's is toSalt higher.
 const (
-	keyLabel  = 0
-	saltLabel = 2
+	rtpLabel  = 0
+	rtcpLabel = 3
+	toSalt    = 2
 )
 
 // Init derives the key for RTP from one direction's master key and salt.
 // It works in place, so that a Key can lie beside its user's other state.
 func (k *Key) Init(masterKey [16]byte, masterSalt [12]byte) {
+	k.derive(masterKey, masterSalt, rtpLabel)
+}
+
+// InitRTCP is Init for RTCP.
+func (k *Key) InitRTCP(masterKey [16]byte, masterSalt [12]byte) {
+	k.derive(masterKey, masterSalt, rtcpLabel)
+}
+
+// PrefetchShort starts loading what a packet of up to 200 bytes will touch, which is the key's end.
+func (k *Key) PrefetchShort() {
+	const touched = 448
+	whole := unsafe.Slice((*byte)(unsafe.Pointer(k)), unsafe.Sizeof(*k))
+	prefetch.Slice(whole[max(0, len(whole)-touched):])
+}
+
+func (k *Key) derive(masterKey [16]byte, masterSalt [12]byte, keyLabel byte) {
 	master, _ := aes.NewCipher(masterKey[:]) // the size is right
 	derive := func(label byte) (block [blockSize]byte) {
 		const labelAt = 7
@@ -22,7 +42,7 @@ func (k *Key) Init(masterKey [16]byte, masterSalt [12]byte) {
 		master.Encrypt(block[:], block[:])
 		return block
 	}
-	salt := derive(saltLabel)
+	salt := derive(keyLabel + toSalt)
 	k.init(derive(keyLabel), Nonce(salt[:]), chosen())
 }
 

@@ -46,8 +46,8 @@ type Keys struct {
 	out, in *srtp.Context
 	sources []uint32
 
-	remoteKey  [16]byte // the peer's master key and salt, likewise, for an Opener
-	remoteSalt [12]byte
+	remoteKey, localKey   [16]byte // the master keys and salts, likewise, for an Opener
+	remoteSalt, localSalt [12]byte
 }
 
 // NewKeys derives one side's keys from a finished handshake.
@@ -67,7 +67,8 @@ func NewKeys(state srtp.KeyingMaterialExporter, profile Profile, client bool) (*
 	}
 	keys := &Keys{out: out, in: in, profile: profile, overhead: tag + aeadTag}
 	if profile == AESGCM {
-		keys.trains.Init([16]byte(master.LocalMasterKey), [12]byte(master.LocalMasterSalt))
+		keys.localKey, keys.localSalt = [16]byte(master.LocalMasterKey), [12]byte(master.LocalMasterSalt)
+		keys.trains.Init(keys.localKey, keys.localSalt)
 		keys.remoteKey, keys.remoteSalt = [16]byte(master.RemoteMasterKey), [12]byte(master.RemoteMasterSalt)
 	}
 	return keys, nil

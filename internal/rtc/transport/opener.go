@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/pion/rtp"
@@ -10,34 +12,40 @@ import (
 	"spillway.example/spillway/internal/rtc/gcm"
 )
 
-// Opener opens RTP with the vector cipher, in a sixth of the time that Keys take. It is for the lab's audience:
+// Opener opens RTP and seals RTCP with the vector cipher, in a sixth of the time that Keys take. It is for the lab's audience:
 // servers and witnesses open with Pion, so that a mistake in the cipher cannot hide itself.
 type Opener struct {
-	ssrcs   []uint32
-	replays []replayRing // in the same order
-	key     gcm.Key
+	ssrcs     []uint32
+	replays   []replayRing // in the same order
+	reports   uint32       // RTCP packets sealed
+	key       gcm.Key
+	reportKey gcm.Key
 }
 
 // Opened is room for one opened packet. Many Openers of one goroutine may share it, so that it stays in the cache.
 type Opened struct {
 	Header rtp.Header
+	head   [32]byte // a padded header without its padding
 	text   [gcm.MaxSize + gcm.Slack]byte
+	report [1]gcm.Packet
+	sealed [gcm.MaxSize + gcm.Slack]byte
 }
 
-// Opener returns an Opener for the peer's RTP, or nil if the session's cipher is not GCM. It then takes the place of OpenRTP.
+// Opener returns an Opener for the peer's RTP, or nil if the session's cipher is not GCM. It then takes the place of OpenRTP and SealRTCP.
 func (k *Keys) Opener() *Opener {
 	if k.profile != AESGCM {
 		return nil
 	}
 	o := new(Opener)
 	o.key.Init(k.remoteKey, k.remoteSalt)
+	o.reportKey.InitRTCP(k.localKey, k.localSalt)
 	return o
 }
 
 // Open is Keys.OpenRTP, but leaves the packet as it is. The header and the payload lie in into.
 func (o *Opener) Open(packet []byte, into *Opened) (payload []byte, err error) {
 	header := &into.Header
-	if _, err := header.Unmarshal(packet); err != nil {
+	if err := into.parse(packet); err != nil {
 		return nil, err
 	}
 	source, index := slices.Index(o.ssrcs, header.SSRC), repair.Seq(header.SequenceNumber)
@@ -63,11 +71,52 @@ func (o *Opener) Open(packet []byte, into *Opened) (payload []byte, err error) {
 	return unpadded(header, text)
 }
 
+// parse fills in the header. An edge pads headers with hundreds of zeros, which Pion would read one by one.
+func (o *Opened) parse(packet []byte) error {
+	const lengthAt, firstAt, plainlyExtended, wordSize = 14, 16, 0x90, 4
+	if len(packet) > len(o.head) && packet[0]&^0x20 == plainlyExtended {
+		if end := headerLength(packet); firstAt+wordSize < end && end <= min(len(packet), len(zeros)) &&
+			(end <= len(o.head) || bytes.Equal(packet[len(o.head):end], zeros[len(o.head):end])) {
+			o.head, end = [len(o.head)]byte(packet), min(end, len(o.head))
+			for end > firstAt && binary.NativeEndian.Uint32(packet[end-wordSize:]) == 0 {
+				end -= wordSize
+			}
+			binary.BigEndian.PutUint16(o.head[lengthAt:], uint16(end-firstAt)/wordSize)
+			if _, err := o.Header.Unmarshal(o.head[:]); err == nil && o.Header.ExtensionProfile == rtp.ExtensionProfileOneByte {
+				return nil
+			} // the zeros may have been part of a value
+		}
+	}
+	_, err := o.Header.Unmarshal(packet)
+	return err
+}
+
+var zeros [gcm.MaxSize]byte
+
+// SealRTCP is Keys.SealRTCP, and takes its place. The packet needs RTCPOverhead bytes of spare capacity to be sealed in place.
+func (o *Opener) SealRTCP(compound []byte, room *Opened) ([]byte, error) {
+	const plain, encrypted, ssrcAt = 8, 1 << 31, 4
+	if len(compound) < plain || len(compound)+rtcpIndexSize > gcm.MaxSize-gcm.TagSize || o.reports == encrypted-1 {
+		return nil, errMalformed
+	}
+	// One index counts the packets of all sources, so no nonce comes twice.
+	o.reports++
+	p := &room.report[0]
+	p.HeaderSize, p.Payload = plain+rtcpIndexSize, compound[plain:]
+	copy(p.Header[:], compound[:plain])
+	binary.BigEndian.PutUint32(p.Header[plain:], encrypted|o.reports)
+	p.Nonce.Set(binary.BigEndian.Uint32(compound[ssrcAt:]), uint64(o.reports))
+	size := o.reportKey.Seal(room.sealed[:], room.report[:])
+	// The index is authenticated with the header, but travels last (RFC 7714, section 9.2).
+	return append(append(compound[:plain], room.sealed[p.HeaderSize:size]...), p.Header[plain:p.HeaderSize]...), nil
+}
+
 // Prefetch starts loading what Open will touch. The Opener may be nil.
 func (o *Opener) Prefetch() {
 	if o != nil {
 		prefetch.Slice(o.ssrcs)
 		prefetch.Slice(o.replays)
 		prefetch.Value(&o.key)
+		o.reportKey.PrefetchShort()
 	}
 }

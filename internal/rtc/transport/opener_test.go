@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -54,4 +55,34 @@ func TestAnOpenerAgreesWithPion(t *testing.T) {
 	if opened < 3000 {
 		t.Errorf("only %d packets were opened", opened)
 	}
+}
+
+func TestAnOpenerSealsRTCPAsPionDoes(t *testing.T) {
+	keys := &Keys{profile: AESGCM, localKey: [16]byte{1, 2, 3}, localSalt: [12]byte{4, 5, 6}}
+	keys.out = testkit.Must(srtp.CreateContext(keys.localKey[:], keys.localSalt[:], srtp.ProtectionProfile(AESGCM)))
+	opener, room := keys.Opener(), new(Opened)
+	for size := 8; size <= 1400; size += 4 {
+		compound := append([]byte{0x80, 201, 0, 0, 0, 0, 0, 1}, bytes.Repeat([]byte{byte(size)}, size-8)...)
+		want := testkit.Must(keys.SealRTCP(slices.Clone(compound)))
+		if got := testkit.Must(opener.SealRTCP(compound, room)); !bytes.Equal(got, want) {
+			t.Fatalf("%d bytes: got %x, want %x", size, got, want)
+		}
+	}
+}
+
+func FuzzAPaddedHeaderIsParsedAsPionDoes(f *testing.F) {
+	f.Add([]byte{0x31, 7, 7}, uint8(40))
+	f.Add([]byte{0x10, 1, 0x31}, uint8(40)) // the value is zero, and begins a word
+	f.Add(append(make([]byte, 30), 0x31, 7, 7), uint8(9))
+	f.Fuzz(func(t *testing.T, extensions []byte, words uint8) {
+		packet := append([]byte{0x90, 96, 0, 1, 0, 0, 0, 2, 0, 0, 0, 3, 0xbe, 0xde, 0, words}, extensions...)
+		packet = append(packet, make([]byte, 300)...)
+		var got Opened
+		var want rtp.Header
+		_, wantErr := want.Unmarshal(packet)
+		if err := got.parse(packet); (err == nil) != (wantErr == nil) || err == nil && !reflect.DeepEqual(got.Header.Clone(), want.Clone()) &&
+			len(got.Header.Extensions)+len(want.Extensions) > 0 {
+			t.Errorf("got %+v (%v), want %+v (%v)", got.Header, err, want, wantErr)
+		}
+	})
 }

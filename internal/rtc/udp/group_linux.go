@@ -34,8 +34,7 @@ type Group struct {
 	headers   [ReadBatch]header
 	envelopes [ReadBatch]envelope
 	buffers   []byte
-	out       envelope
-	outHeader [1]header
+	out       rawAddress
 }
 
 // Member is one socket of a group.
@@ -43,6 +42,7 @@ type Member struct {
 	group *Group
 	fd    int // -1 once closed
 	drops uint32
+	peer  netip.AddrPort // if it is connected
 }
 
 // NewGroup returns an empty group.
@@ -127,7 +127,10 @@ func (m *Member) Read(reader Reader) {
 }
 
 func (g *Group) readBatch(m *Member, reader Reader) int {
-	n, _ := batchCall(unix.SYS_RECVMMSG, m.fd, g.headers[:])
+	n, errno := batchCall(unix.SYS_RECVMMSG, m.fd, g.headers[:])
+	if errno != 0 && errno != unix.EAGAIN { // a connected socket reports a closed port once, ahead of its datagrams
+		n, _ = batchCall(unix.SYS_RECVMMSG, m.fd, g.headers[:])
+	}
 	for i := range n {
 		data, from := g.buffers[i*groupStride:][:g.headers[i].length], g.envelopes[i].address.get()
 		stamp, segment := g.readControls(i, m)
@@ -173,13 +176,29 @@ func (g *Group) Close() {
 	unix.Close(g.epoll)
 }
 
+// Connect makes writing to one peer cheaper. From then on the socket hears only the address that it last wrote to.
+func (m *Member) Connect(to netip.AddrPort) {
+	if m.peer != to && unix.Connect(m.fd, familyOf(to.Addr()).sockaddr(to)) == nil {
+		m.peer = to
+	}
+}
+
 // WriteTo sends one datagram.
 func (m *Member) WriteTo(datagram []byte, to netip.AddrPort) {
 	g := m.group
-	g.out.address.set(to)
-	g.outHeader[0] = g.out.header(datagram, nil)
+	if m.peer.IsValid() {
+		m.Connect(to)
+	}
+	var address *rawAddress
+	var size uintptr
+	if m.peer != to {
+		address, size = &g.out, unsafe.Sizeof(g.out)
+		address.set(to)
+	}
+	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(m.fd), uintptr(unsafe.Pointer(unsafe.SliceData(datagram))), uintptr(len(datagram)),
+		0, uintptr(unsafe.Pointer(address)), size)
 	// Other errors mean that the address cannot be reached, which is no fault of the socket.
-	if _, errno := batchCall(unix.SYS_SENDMMSG, m.fd, g.outHeader[:]); errno == unix.EAGAIN || errno == unix.ENOBUFS {
+	if errno == unix.EAGAIN || errno == unix.ENOBUFS {
 		g.drops++
 	}
 }

@@ -99,6 +99,9 @@ func (g *Group) Close() {
 	}
 }
 
+// Connect does nothing here.
+func (m *Member) Connect(netip.AddrPort) {}
+
 // WriteTo sends one datagram.
 func (m *Member) WriteTo(datagram []byte, to netip.AddrPort) {
 	_, _ = m.conn.WriteToUDPAddrPort(datagram, to)
