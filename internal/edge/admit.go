@@ -3,47 +3,32 @@ package edge
 import (
 	"math"
 	"strings"
-	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/signal"
-	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/offer"
 )
 
-// moverPatience lets newcomers' handshakes pass those of a dead edge's viewers, who
-// come all at once, have a picture up, and must mostly wait for a keyframe anyway.
-// It outlasts their rush on a busy core. They lose little by it, as the work is the same in any order and nearly all theirs.
-const moverPatience = time.Second
-
-// longestOfferWait is how much of its wait for the budget a join spends before the answer, and not before its handshake.
-// Work that waits is not in the shards' way, but a client that has no answer after 450 ms asks another door as well.
-const longestOfferWait = 300 * time.Millisecond
-
 // Watch seats a viewer and answers its offer. Errors are *signal.Refusal, and cost no seat.
 func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	// What can be refused without reading the offer is refused first, so that a crowd at a closed door is cheap.
-	limit, err := e.roomFor(request)
-	if err != nil {
+	if _, err := e.roomFor(request); err != nil {
 		return signal.Grant{}, err
 	}
-	class := overload.Newcomer
+	class := admission.Newcomer
 	if request.Moved || request.Replaces != "" {
-		class = overload.Mover
+		class = admission.Mover
 	}
-	wait, err := e.budget.Seat(mono.Now(), class)
+	join, done, err := e.joins.Offer(class)
 	if err != nil {
 		return signal.Grant{}, err
 	}
-	turn := mono.Now().Add(wait)
-	if wait > 0 {
-		if time.Sleep(min(wait, longestOfferWait)); e.control.decided().Pressed {
-			time.Sleep(turn.Sub(mono.Now()))
-		}
-		if limit, err = e.roomFor(request); err != nil {
-			return signal.Grant{}, err
-		}
+	defer done()
+	limit, err := e.roomFor(request) // again, since it may have waited
+	if err != nil {
+		return signal.Grant{}, err
 	}
 	offered, err := offer.ParseViewer(request.Offer)
 	if err != nil {
@@ -53,15 +38,12 @@ func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	if err != nil {
 		return signal.Grant{}, err
 	}
-	offered.Remote.Turn = turn
-	if class == overload.Mover {
-		offered.Remote.Patience = moverPatience
-	}
+	offered.Remote.Turns = join
 	if request.Moved {
 		e.movers.Add(1)
 	}
 	v := newViewer(e, request, offered)
-	v.demand.open(max(turn, v.asked), class == overload.Mover, e.control.decided().Lowered > 0)
+	v.demand.open(max(join.Due, v.asked), class == admission.Mover, e.control.decided().Lowered > 0)
 	if request.Replaces != "" {
 		v.demand.inherit(e.roster.find(request.Replaces))
 	}

@@ -41,12 +41,6 @@ func (c *controlLoop) decided() *overload.Decision { return c.decision.Load() }
 // behind reports whether viewers are better off skipping what they are late for. Unlike a change of layer, that saves work at once.
 func (c *controlLoop) behind() bool { return c.decided().Behind }
 
-// Strain tells the join budget how the edge stands.
-func (e *Edge) Strain() (behind bool, joins overload.Room) {
-	d := e.control.decided()
-	return d.Pressed, d.Joins
-}
-
 // SetRoomElsewhere tells the edge how many more viewers the other edges have room for.
 func (e *Edge) SetRoomElsewhere(seats int) { e.control.elsewhere.Store(int64(seats)) }
 
@@ -110,6 +104,7 @@ func (e *Edge) carryOut(d overload.Decision) {
 		e.log.Warn("the edge's load changed", "lowering_layers", d.Lowered > 0, "viewers", len(c.viewers))
 	}
 	e.endpoint.Limit(d.Path.Bits, d.Path.Packets)
+	e.joins.LimitPath(d.Joins.Viewers, d.Joins.Limit)
 	handOver := d.HandOver
 	for i, v := range slices.Backward(c.viewers) {
 		v.demand.steps.Store(int32(c.sample.Viewers[i].Steps))

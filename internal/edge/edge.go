@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/cache"
-	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/gcm"
 	"spillway.example/spillway/internal/rtc/transport"
@@ -45,7 +45,7 @@ type Config struct {
 	Endpoint *transport.Endpoint
 	Seats    int // by the shards and the processor if zero
 	Bitrate  int // of its path, in bit/s; zero if unknown
-	Budget   *overload.Budget
+	Joins    *admission.Queue
 	Log      *slog.Logger
 }
 
@@ -60,7 +60,7 @@ type Edge struct {
 
 	roster   roster
 	control  controlLoop
-	budget   *overload.Budget
+	joins    *admission.Queue
 	reach    reach
 	draining atomic.Bool
 	movers   atomic.Int64
@@ -75,7 +75,7 @@ func New(config Config) *Edge {
 	shards := config.Endpoint.Shards()
 	e := &Edge{
 		endpoint: config.Endpoint, seats: cmp.Or(config.Seats, defaultSeats(shards)), log: cmp.Or(config.Log, slog.Default()),
-		shards: make([]shardState, shards), budget: config.Budget, stop: make(chan struct{}),
+		shards: make([]shardState, shards), joins: config.Joins, stop: make(chan struct{}),
 	}
 	e.control.controller.Bitrate = float64(config.Bitrate)
 	e.control.init(shards)

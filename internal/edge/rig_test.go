@@ -15,8 +15,8 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
+	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/signal"
-	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -45,7 +45,7 @@ type rig struct {
 
 func newRig(t testing.TB, seats int) *rig {
 	endpoint := testkit.Must(transport.Listen(transport.Config{Addr: netip.MustParseAddrPort("127.0.0.1:0"), Shards: 2}))
-	r := &rig{Edge: New(Config{Endpoint: endpoint, Seats: seats, Budget: overload.NewBudget(2), Log: slog.New(slog.DiscardHandler)})}
+	r := &rig{Edge: New(Config{Endpoint: endpoint, Seats: seats, Joins: admission.NewQueue(2, func() bool { return false }), Log: slog.New(slog.DiscardHandler)})}
 	t.Cleanup(func() { endpoint.Close(); r.Close() })
 	r.Attach(r)
 	r.Begin(game)

@@ -13,12 +13,12 @@ import (
 	"github.com/hashicorp/memberlist"
 
 	"spillway.example/spillway/internal/base/host"
+	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/token"
-	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/hostcheck"
 	"spillway.example/spillway/internal/rtc/gcm"
@@ -40,7 +40,7 @@ type Node struct {
 	calls     *rpc.Endpoint
 	door      *frontdoor.Door
 	holders   *frontdoor.Holders
-	budget    *overload.Budget // for joins; the door and the edge share it
+	joins     *admission.Queue // the door and the edge share it
 	roles
 	drain  drain
 	advice []string // from the host check
@@ -67,9 +67,9 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 		return nil, err
 	}
 	n := &Node{machine: m, plan: plan, ring: ring, log: log.With("node", plan.Name), failed: make(chan error, 1)}
-	n.budget = overload.NewBudget(m.Host.Cores())
+	n.joins = admission.NewQueue(m.Host.Cores(), n.mediaIsLate)
 	n.drain.done = make(chan struct{})
-	for _, step := range []func() error{n.listen, n.join, n.startRoles, n.calibrate, n.checkHost, n.serve} {
+	for _, step := range []func() error{n.listen, n.join, n.startRoles, n.watchRoom, n.checkHost, n.serve} {
 		if err := step(); err != nil {
 			n.Close()
 			return nil, err
@@ -129,7 +129,7 @@ func (n *Node) serve() error {
 	n.holders = frontdoor.NewHolders(p.revocations, n.session)
 	n.service().Open(n.calls)
 	n.door = frontdoor.New(frontdoor.Config{
-		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Budget: n.budget, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
+		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Joins: n.joins, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
 		Calls: n.calls, Members: n.fleet.View, Hints: n.hints, Unaccounted: n.unaccounted, Draining: n.drain.begun.Load, Log: n.log,
 	})
 	operators := admin.New(admin.Config{

@@ -66,7 +66,7 @@ func (n *Node) startRole(role fleet.Role) error {
 		config.Listen = p.link
 	}
 	if role == fleet.Edge {
-		n.edge = edge.New(edge.Config{Endpoint: n.endpoint, Seats: p.Seats, Bitrate: p.MaxMbit * 1e6, Budget: n.budget, Log: n.log})
+		n.edge = edge.New(edge.Config{Endpoint: n.endpoint, Seats: p.Seats, Bitrate: p.MaxMbit * 1e6, Joins: n.joins, Log: n.log})
 		n.onClose(n.edge.Close)
 		config.Sink, config.Load = n.edge, n.edge.Load
 	}

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/intake"
 )
 
@@ -31,7 +30,7 @@ func (n *Node) newServer(handler http.Handler) *http.Server {
 func (n *Node) serveDoor() {
 	server := n.newServer(n.door)
 	server.WriteTimeout = 2 * readWithin
-	listener := intake.Guard(server, n.listeners.http, n.connectionPace())
+	listener := intake.Guard(server, n.listeners.http, intake.Pace{Turn: n.joins.Connection, Secure: n.plan.certificate != nil})
 	serve := func() error { return server.Serve(listener) }
 	if n.plan.certificate != nil {
 		server.TLSConfig = n.plan.certificate.TLSConfig()
@@ -42,16 +41,6 @@ func (n *Node) serveDoor() {
 			server.Close()
 		}
 	})
-}
-
-// connectionPace books new connections with the budget.
-func (n *Node) connectionPace() intake.Pace {
-	secure := n.plan.certificate != nil
-	pace := intake.Pace{Book: func() time.Duration { return n.budget.Connect(mono.Now(), secure) }}
-	if secure {
-		pace.Handshakes = n.machine.Host.Cores()
-	}
-	return pace
 }
 
 func (n *Node) serveAdmin(handler http.Handler) {

@@ -6,9 +6,9 @@ import (
 	"net/url"
 	"time"
 
+	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
-	"spillway.example/spillway/internal/edge/overload"
 )
 
 // caller is what the head of a request says of a viewer.
@@ -36,11 +36,11 @@ func (d *Door) identify(r *http.Request, query url.Values) (c caller, err error)
 }
 
 // class ranks those who have played above newcomers.
-func (c caller) class() overload.Class {
+func (c caller) class() admission.Class {
 	if c.played {
-		return overload.Mover
+		return admission.Mover
 	}
-	return overload.Newcomer
+	return admission.Newcomer
 }
 
 // moved reports whether the viewer may take one of the seats that are kept for those who have lost theirs.

@@ -11,12 +11,12 @@ import (
 	"net/url"
 	"strings"
 
+	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
-	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/web"
 )
 
@@ -25,7 +25,7 @@ type Config struct {
 	Name, Zone  string
 	ZoneOnly    bool   // viewers are seated in no other zone
 	URL         string // as clients reach it, if that is known. A path in it is a prefix of all of the door's.
-	Budget      *overload.Budget
+	Joins       *admission.Queue
 	Tokens      token.Verifier
 	Public      bool // watching needs no token
 	ICEServers  []ICEServer

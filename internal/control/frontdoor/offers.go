@@ -1,7 +1,6 @@
 package frontdoor
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -10,12 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
-	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -34,7 +31,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(d.limits.publish(), d.config.Budget.Admit(mono.Now(), overload.Vital)); err != nil {
+	if err := d.limits.publish(); err != nil {
 		return err
 	}
 	offer, err := readOffer(w, r)
@@ -78,8 +75,8 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	if err := d.config.Budget.Admit(mono.Now(), caller.class()); err != nil {
-		return d.config.Budget.Defer(err)
+	if err := d.config.Joins.Check(caller.class()); err != nil {
+		return d.config.Joins.Defer(err)
 	}
 	if request.Offer, err = readOffer(w, r); err != nil {
 		return err
@@ -96,7 +93,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 		Undo: d.abandon,
 	})
 	if err != nil {
-		return d.config.Budget.Defer(err)
+		return d.config.Joins.Defer(err)
 	}
 	next, err := token.SignTicket(d.config.Tokens.Ring, broadcast, edge, caller.holder, left, time.Now())
 	if err != nil {

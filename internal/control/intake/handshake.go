@@ -5,23 +5,13 @@ import (
 	"sync"
 )
 
-// workers bounds the TLS handshakes that are being computed at once. The budget's pace rests on an estimate of their cost,
-// and Go has no priorities: if that is too low, as it is at first with an RSA key, media would queue behind all the excess.
-type workers chan struct{}
-
-// awaitIdle returns once the handshakes that are ready now have been done.
-func (w workers) awaitIdle() {
-	w <- struct{}{}
-	<-w
-}
-
-// handshakeConn holds a worker while the server computes its first flight, and never while it waits for the client.
+// handshakeConn has a turn while the server computes its first TLS flight, and never while it waits for the client.
 type handshakeConn struct {
 	net.Conn
-	workers workers
+	turn Turn
 
 	mu       sync.Mutex
-	holding  bool
+	done     func() // nil unless it has a turn
 	answered bool
 }
 
@@ -29,9 +19,9 @@ func (c *handshakeConn) Read(p []byte) (int, error) {
 	answered := c.release(false)
 	n, err := c.Conn.Read(p)
 	if err == nil && !answered {
-		c.workers <- struct{}{}
+		done := c.turn()
 		c.mu.Lock()
-		c.holding = true
+		c.done = done
 		c.mu.Unlock()
 	}
 	return n, err
@@ -48,28 +38,26 @@ func (c *handshakeConn) Close() error {
 	return c.Conn.Close()
 }
 
-// release gives the worker back, if one is held, and reports whether the first flight is over.
+// release ends the turn, if it has one, and reports whether the first flight is over.
 func (c *handshakeConn) release(answered bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.holding {
-		<-c.workers
+	if c.done != nil {
+		c.done()
 	}
-	c.holding, c.answered = false, c.answered || answered
+	c.done, c.answered = nil, c.answered || answered
 	return c.answered
 }
 
-// handshakeListener accepts no connection while handshakes wait for a worker, so that the backlog stays in the queue.
 type handshakeListener struct {
 	net.Listener
-	workers workers
+	turn Turn
 }
 
 func (l handshakeListener) Accept() (net.Conn, error) {
-	l.workers.awaitIdle()
 	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &handshakeConn{Conn: accepted, workers: l.workers}, nil
+	return &handshakeConn{Conn: accepted, turn: l.turn}, nil
 }

@@ -10,7 +10,6 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"time"
 )
 
 const (
@@ -19,12 +18,13 @@ const (
 	requestMemory    = 64 << 20
 )
 
-// Pace says how fast a server takes new connections. The zero Pace takes them as they come.
+// Turn waits for the processor, and returns the function that gives it back.
+type Turn func() (done func())
+
+// Pace says how a server takes new connections. The zero Pace takes them as they come.
 type Pace struct {
-	// Book books the next one, and returns how long until its handshake may begin. One goroutine calls it.
-	Book func() time.Duration
-	// Handshakes is how many TLS handshakes may be computed at once. It is zero without TLS.
-	Handshakes int
+	Turn   Turn // taken for each connection
+	Secure bool // and once more for its TLS handshake
 }
 
 // Guard puts a server's handler under the bounds, and returns the listener that it must serve.
@@ -38,11 +38,11 @@ func Guard(server *http.Server, listener net.Listener, pace Pace) net.Listener {
 	}
 	// By default HTTP/2 buffers a megabyte for a frame, and another for bodies that nobody has read.
 	server.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10}
-	if pace.Book != nil {
-		listener = newQueue(listener, pace.Book)
+	if pace.Turn != nil {
+		listener = newQueue(listener, pace.Turn)
 	}
-	if pace.Handshakes > 0 {
-		listener = handshakeListener{listener, make(workers, pace.Handshakes)}
+	if pace.Secure {
+		listener = handshakeListener{listener, pace.Turn}
 	}
 	return chargingListener{listener, newLedger(connectionMemory)}
 }

@@ -70,7 +70,7 @@ func rush(t *testing.T, count int) (waits []time.Duration, closed int) {
 	synctest.Test(t, func(*testing.T) {
 		var turnedAway atomic.Int32
 		incoming := make(callers)
-		q := newQueue(incoming, func() time.Duration { return 10 * time.Millisecond })
+		q := newQueue(incoming, func() func() { time.Sleep(10 * time.Millisecond); return func() {} })
 		go func() {
 			for range count {
 				incoming <- caller{at: time.Now(), closed: &turnedAway}
@@ -117,11 +117,11 @@ func TestTheTimeInTheKernelsQueueCounts(t *testing.T) {
 
 func readByte(conn net.Conn) { _, _ = conn.Read(make([]byte, 1)) }
 
-func TestAHandshakeHoldsAWorkerOnlyWhileItComputes(t *testing.T) {
+func TestAHandshakeHasATurnOnlyWhileItComputes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := make(workers, 1)
+		pool := make(chan struct{}, 1)
 		client, server := net.Pipe()
-		conn := &handshakeConn{Conn: server, workers: pool}
+		conn := &handshakeConn{Conn: server, turn: func() func() { pool <- struct{}{}; return func() { <-pool } }}
 		held := func(when string, want int) {
 			if synctest.Wait(); len(pool) != want {
 				t.Errorf("%s it holds %d", when, len(pool))

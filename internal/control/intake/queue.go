@@ -3,6 +3,7 @@ package intake
 import (
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -22,7 +23,7 @@ const (
 // queue is a listener that holds new connections until it is their turn for a handshake. One that waits costs no goroutine.
 type queue struct {
 	net.Listener
-	pace    func() time.Duration
+	turn    Turn
 	arrived chan struct{} // holds a signal while waiting may have grown
 	closed  chan struct{}
 
@@ -35,8 +36,8 @@ type arrival struct {
 	at time.Time
 }
 
-func newQueue(listener net.Listener, pace func() time.Duration) *queue {
-	q := &queue{Listener: listener, pace: pace, arrived: make(chan struct{}, 1), closed: make(chan struct{})}
+func newQueue(listener net.Listener, turn Turn) *queue {
+	q := &queue{Listener: listener, turn: turn, arrived: make(chan struct{}, 1), closed: make(chan struct{})}
 	go q.fill()
 	return q
 }
@@ -97,7 +98,8 @@ func (q *queue) Accept() (net.Conn, error) {
 				return nil, net.ErrClosed
 			}
 		}
-		time.Sleep(q.pace())
+		runtime.Gosched() // behind the last one, which has yet to be read
+		q.turn()()
 		if next := q.take(time.Now()); next != nil {
 			return next, nil
 		}

@@ -201,3 +201,5 @@ func (m *model) during(d time.Duration, check func()) {
 		check()
 	}
 }
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

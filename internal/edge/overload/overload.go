@@ -1,6 +1,6 @@
 // Package overload keeps a node within its processor time and its path.
 //
-// A Budget gives joins the processor time that is left over. A Controller shares out an edge's processor time,
+// A Controller shares out an edge's processor time,
 // bits and packets among its viewers, by what it measures of the processor and learns of the path.
 // Nothing here reads a clock or touches a socket: the time and a sample come in, and a decision goes out.
 // journal/overload-control.md has the measurements behind the numbers.

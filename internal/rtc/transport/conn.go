@@ -38,7 +38,7 @@ type Conn struct {
 	keys      *Keys // nil until connected
 	settled   bool
 	noGoodbye bool
-	pending   pendingHandshake
+	flight    heldFlight
 	early     [][]byte
 
 	booking booking
@@ -58,7 +58,7 @@ func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 		c.consented(now, from, datagram)
 	case kind == KindDTLS:
 		if !c.settled || isAlert(datagram) { // anything else would only take a turn from a joiner
-			c.shard().handshakes.hold(now, &c.pending, datagram)
+			c.flight.hold(datagram, c.session.remote.Turns, c.dtls.digest)
 		}
 	case c.keys == nil:
 		if len(c.early) < maxEarly || c.session.remote.Sends && len(c.early) < maxEarlyMedia {
@@ -103,7 +103,6 @@ func (c *Conn) startHandshake() {
 		Done:       func(keys *Keys, err error) { s.Do(func(now mono.Time) { c.handshakeDone(now, keys, err) }) },
 		PeerClosed: s.Close,
 	})
-	c.pending.dtls, c.pending.turn, c.pending.patience = c.dtls, s.remote.Turn, s.remote.Patience
 	if s.remote.Passive { // otherwise it starts when the peer's hello has its turn
 		c.Flush() // our hello must not overtake the answer to the check
 		c.dtls.start()
@@ -194,7 +193,7 @@ func (c *Conn) Close() {
 	c.closed = true
 	c.session.endpoint.sessions.remove(c.session)
 	c.shard().timers.remove(c)
-	c.pending.leave()
+	c.flight.take()
 	if c.dtls != nil { // otherwise no check has passed, and there is no route
 		c.hangUp()
 	}

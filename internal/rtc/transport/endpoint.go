@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/host"
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/rtc/udp"
 )
 
@@ -78,7 +79,6 @@ func listen(config Config) (*Endpoint, error) {
 	e.candidates = candidates(addr, config.Announce)
 	for _, s := range e.shards {
 		e.running.Go(s.run)
-		e.running.Go(s.handshakes.work)
 	}
 	e.running.Go(e.acceptTCP)
 	return e, nil
@@ -157,6 +157,17 @@ func (e *Endpoint) Stats() Stats {
 func (e *Endpoint) Work(shard int) Work {
 	work, _ := e.shards[shard].meter.read()
 	return work
+}
+
+// Lag returns for how long the latest of the shards has kept a tick waiting for the processor.
+func (e *Endpoint) Lag() (lag time.Duration) {
+	now := mono.Now()
+	for _, s := range e.shards {
+		if due := mono.Time(s.meter.due.Load()); due != 0 && due < now {
+			lag = max(lag, now.Sub(due))
+		}
+	}
+	return lag
 }
 
 // Limit holds sending to so many bits a second, and so many packets with those that are received. Either may be infinite.

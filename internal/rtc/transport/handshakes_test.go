@@ -7,76 +7,44 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"spillway.example/spillway/internal/base/mono"
 )
 
 // record returns a datagram with the given record number and content.
 func record(number int, content string) []byte { return fmt.Appendf(nil, "%13d%s", number, content) }
 
-func newPending(patience time.Duration) *pendingHandshake {
-	return &pendingHandshake{flight: flight{dtls: new(DTLS)}, patience: patience}
-}
+type turnsOf func() func()
 
-func TestAFlightWaitsForItsTurnAndHoldsUpNoOther(t *testing.T) {
-	q, late, soon := handshakeQueue{called: make(chan flight, flightsAhead)}, newPending(0), newPending(2*time.Second)
-	late.turn = mono.Start.Add(time.Second)
-	for i := range 10 * longestFlight {
-		q.hold(mono.Start, late, record(i, fmt.Sprint("one more without end: ", i)))
-	}
-	q.hold(mono.Start, soon, record(0, "hello"))
-	if q.admit(late.turn - 1); len(q.called) != 1 || (<-q.called).dtls != soon.dtls {
-		t.Fatal("the flight whose turn had come was not the one that was called")
-	}
-	if next := q.admit(late.turn); next != mono.Never || len((<-q.called).datagrams) != longestFlight {
-		t.Error("the other was not called in its turn, with one flight's datagrams")
-	}
-}
+func (f turnsOf) Flight() func() { return f() }
 
-func TestAPatientPeerIsPassedOnlyForSoLong(t *testing.T) {
-	var q handshakeQueue
-	arrive := func(after, patience time.Duration) *pendingHandshake {
-		p := newPending(patience)
-		q.hold(mono.Start.Add(after), p, record(0, "hello"))
-		return p
-	}
-	patient, soon, late := arrive(0, time.Second), arrive(time.Second/2, 0), arrive(2*time.Second, 0)
-	if !slices.Equal(q.waiting, []*pendingHandshake{soon, patient, late}) {
-		t.Error("the flights wait in the wrong order")
-	}
-}
-
-func TestFlightsWaitForASlowWorkerWithoutTheirRepeats(t *testing.T) {
-	q := handshakeQueue{called: make(chan flight, flightsAhead)}
-	for range 3 * flightsAhead {
-		p := newPending(0)
+func TestFlightsWaitForTheirTurnsWithoutRepeatsOrFloods(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var held heldFlight
+		var sizes []int
+		turns, ended := make(chan struct{}), 0
+		hold := func(number int, content string) {
+			held.hold(record(number, content), turnsOf(func() func() { <-turns; return func() { ended++ } }), func(flight [][]byte) { sizes = append(sizes, len(flight)) })
+		}
+		giveTurn := func() {
+			if synctest.Wait(); len(sizes) > ended {
+				t.Error("a flight was digested outside a turn")
+			}
+			turns <- struct{}{}
+			synctest.Wait()
+		}
 		for number := range 3 {
-			q.hold(mono.Start, p, record(number, "hello"))
+			hold(number, "hello")
 		}
-	}
-	for second := range 10 {
-		q.admit(mono.Start.Add(time.Duration(second) * time.Second))
-	}
-	if held := len((<-q.called).datagrams); len(q.waiting) != 2*flightsAhead || held != 1 {
-		t.Errorf("%d flights wait, and one has %d copies of its hello", len(q.waiting), held)
-	}
-}
-
-func TestAHandshakeThatHasBegunKeepsItsPlaceButNotForEver(t *testing.T) {
-	q := handshakeQueue{called: make(chan flight, 1)}
-	first := newPending(0)
-	q.hold(mono.Start, first, record(0, "hello"))
-	for range 2 * keptTurns {
-		q.hold(mono.Start.Add(time.Millisecond), newPending(0), record(0, "hello"))
-	}
-	for turn := range keptTurns + 1 {
-		now := mono.Start.Add(time.Duration(turn+1) * time.Second)
-		q.admit(now)
-		if called := (<-q.called).dtls == first.dtls; called != (turn < keptTurns) {
-			t.Errorf("turn %d: called is %v", turn, called)
+		giveTurn()
+		for i := range 10 * longestFlight {
+			hold(i, fmt.Sprint("one more without end: ", i))
 		}
-		q.hold(now, first, record(turn, "more"))
-	}
+		giveTurn()
+		hold(0, "for a session that then ends")
+		held.take()
+		if giveTurn(); !slices.Equal(sizes, []int{1, longestFlight}) || ended != 3 || held.tended {
+			t.Errorf("%d turns ended, and digested flights of %v datagrams", ended, sizes)
+		}
+	})
 }
 
 func TestADigestedFlightHasBeenAnswered(t *testing.T) {

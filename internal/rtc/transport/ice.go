@@ -101,7 +101,7 @@ func (c *Conn) checked(now mono.Time, r route, nominated bool) {
 	c.heardOn(now, r.path)
 	if c.dtls == nil {
 		c.startHandshake()
-	} else if len(c.pending.datagrams) == 0 { // otherwise it is the peer that waits for us
+	} else if !c.flight.waiting() { // otherwise it is the peer that waits for us
 		c.dtls.Checked()
 	}
 }

@@ -33,6 +33,7 @@ type meter struct {
 	Work
 	at    mono.Time
 	began atomic.Int64 // the present pass; zero while it rests
+	due   atomic.Int64 // when its next tick is, and the path has room for it; zero before its first pass
 
 	mu        sync.Mutex
 	published Work

@@ -9,9 +9,6 @@ package transport
 import (
 	"crypto/rand"
 	"net/netip"
-	"time"
-
-	"spillway.example/spillway/internal/base/mono"
 )
 
 // Credentials are one side's ICE user name fragment and password.
@@ -31,10 +28,13 @@ type Remote struct {
 	Fingerprint string // as in SDP: "sha-256 AB:CD:..."
 	Passive     bool   // the peer offered a=setup:passive, so we start the handshake
 	Sends       bool   // the peer is a sender, and not a viewer
-	// Turn is the soonest that its handshake is worked on.
-	Turn mono.Time
-	// Patience is how long later peers' handshakes may go before this one's, when some must wait.
-	Patience time.Duration
+	Turns       Turns  // nil if its handshake need not wait
+}
+
+// Turns paces a handshake.
+type Turns interface {
+	// Flight waits until the next flight may be worked on, and returns what to call when that is over.
+	Flight() (done func())
 }
 
 // Local is what the answer says about ours.

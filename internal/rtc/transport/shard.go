@@ -33,18 +33,17 @@ const (
 
 // shard is one goroutine, its socket and the sessions that it owns.
 type shard struct {
-	endpoint   *Endpoint
-	index      int
-	socket     *udp.Socket
-	routes     map[path]*Session
-	timers     timerHeap
-	handshakes handshakeQueue
-	meter      meter
-	throttle   throttle
-	tcp        streamBatch
-	stopped    bool
-	behind     bool // its ticks are later than a nap explains
-	wokeAt     mono.Time
+	endpoint *Endpoint
+	index    int
+	socket   *udp.Socket
+	routes   map[path]*Session
+	timers   timerHeap
+	meter    meter
+	throttle throttle
+	tcp      streamBatch
+	stopped  bool
+	behind   bool // its ticks are later than a nap explains
+	wokeAt   mono.Time
 
 	header            rtp.Header // scratch, like the two below
 	request, response stun.Message
@@ -55,7 +54,7 @@ type shard struct {
 func newShard(e *Endpoint, socket *udp.Socket) *shard {
 	return &shard{
 		endpoint: e, index: len(e.shards), socket: socket, routes: map[path]*Session{},
-		handshakes: handshakeQueue{called: make(chan flight, flightsAhead)}, throttle: throttle{bytes: &e.bytes, packets: &e.packets},
+		throttle: throttle{bytes: &e.bytes, packets: &e.packets},
 	}
 }
 
@@ -63,7 +62,6 @@ func (s *shard) run() {
 	runtime.LockOSThread() // so that the thread's clock tells the cost of media from that of joins
 	defer runtime.UnlockOSThread()
 	s.meter.ThreadID = host.ThreadID()
-	defer close(s.handshakes.called)
 	for !s.stopped {
 		start := mono.Now()
 		s.meter.began.Store(int64(start))
@@ -79,8 +77,9 @@ func (s *shard) run() {
 		s.throttle.behind = s.timers.next() < now
 		s.behind = s.timers.next() < now.Add(-2*nap)
 		s.meter.worked(s, start, now)
-		due, turn := max(s.timers.next(), s.throttle.freeAt), s.handshakes.admit(now)
-		if idle := min(due, turn).Sub(now); !unread && idle > 0 && !s.stopped {
+		due := max(s.timers.next(), s.throttle.freeAt)
+		s.meter.due.Store(int64(due))
+		if idle := due.Sub(now); !unread && idle > 0 && !s.stopped {
 			s.rest(idle)
 			s.wokeAt = mono.Now()
 		}

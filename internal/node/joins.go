@@ -3,12 +3,20 @@ package node
 import (
 	"time"
 
-	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/overload"
 )
 
-// calibrate samples the node for its overload control, until the node closes.
-func (n *Node) calibrate() error {
+// lateFrom is a lag that a shard's naps do not explain.
+const lateFrom = 10 * time.Millisecond
+
+// mediaIsLate reports whether joins should make way.
+func (n *Node) mediaIsLate() bool { return n.endpoint != nil && n.endpoint.Lag() > lateFrom }
+
+// watchRoom tells an edge of the room on others, until the node closes.
+func (n *Node) watchRoom() error {
+	if n.edge == nil {
+		return nil
+	}
 	stop := make(chan struct{})
 	n.onClose(func() { close(stop) })
 	go func() {
@@ -17,23 +25,11 @@ func (n *Node) calibrate() error {
 			case <-stop:
 				return
 			case <-ticks:
-				n.sample()
+				n.edge.SetRoomElsewhere(n.roomElsewhere())
 			}
 		}
 	}()
 	return nil
-}
-
-func (n *Node) sample() {
-	usage := overload.Usage{Process: n.machine.Host.ProcessTime()}
-	for shard := 0; n.endpoint != nil && shard < n.endpoint.Shards(); shard++ {
-		usage.Shards += n.endpoint.Work(shard).Thread
-	}
-	if n.edge != nil {
-		usage.Behind, usage.Path = n.edge.Strain()
-		n.edge.SetRoomElsewhere(n.roomElsewhere())
-	}
-	n.budget.Calibrate(mono.Now(), usage)
 }
 
 // roomElsewhere returns how many more viewers the other edges of the zone are known to have room for.

@@ -1,0 +1,172 @@
+package admission
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
+)
+
+// Class ranks viewers.
+type Class int
+
+// Newcomers are served first and refused first. Movers come all at once, have a picture up, and must wait for a keyframe anyway.
+const (
+	Newcomer Class = iota
+	Mover          // a viewer that has played on another edge
+	classes
+)
+
+// StatedJoins is how many viewers a second each core admits at least, while it has processor time to spare.
+const StatedJoins = 250
+
+const (
+	// A join takes a turn for its offer and one for each of its two DTLS flights.
+	joinTurns = 3
+	// keptTurns have the join's first place in the queue, which allows for a stray datagram of each flight.
+	keptTurns = joinTurns + 2
+	// Newcomers may pass a mover's offer for offerPatience, and its flights for as long as it may wait at all.
+	offerPatience = 600 * time.Millisecond
+	// A join is refused if it would wait longer than this, and a newcomer also if passing the movers would make them.
+	newcomerWait, moverWait = 600 * time.Millisecond, 2 * time.Second
+	// The refused wait for as long as it takes to admit them, at retriesWanted a second and core at least.
+	retriesWanted = 50
+	// longestRetry leaves time to be admitted within 10 s of an overload's end.
+	longestRetry = 6 * time.Second
+)
+
+func (c Class) longestWait() time.Duration {
+	return [...]time.Duration{Newcomer: newcomerWait, Mover: moverWait}[c]
+}
+
+// Join is one viewer's way through the queue. It takes one turn at a time.
+type Join struct {
+	// Due is about when its handshake will be worked on.
+	Due mono.Time
+
+	queue     *Queue
+	class     Class
+	came      mono.Time
+	notBefore mono.Time // when the path has room for it
+	turns     int
+}
+
+// Check returns the *signal.Refusal that an offer would meet, if any, so that a door need not read it.
+func (q *Queue) Check(class Class) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := mono.Now()
+	q.offered.add(now)
+	_, err := q.expectedWait(now, class)
+	return err
+}
+
+// Offer waits for the turn in which an offer is read and answered, or returns a *signal.Refusal. Unless it does, the caller must call done.
+func (q *Queue) Offer(class Class) (j *Join, done func(), err error) {
+	j = &Join{queue: q, class: class, came: mono.Now()}
+	if err := j.book(); err != nil {
+		return nil, nil, err
+	}
+	return j, j.await(j.came, min(offerPatience, j.patience())), nil
+}
+
+// Flight waits for the turn in which a flight of the handshake is answered. A handshake that
+// has begun keeps its place: at the back again, both sides would repeat themselves.
+func (j *Join) Flight() (done func()) {
+	time.Sleep(j.notBefore.Sub(mono.Now()))
+	if j.turns >= keptTurns {
+		return j.await(mono.Now(), moverWait)
+	}
+	return j.await(j.came, j.patience())
+}
+
+// patience is how long later joins may go first.
+func (j *Join) patience() time.Duration { return [...]time.Duration{Mover: moverWait}[j.class] }
+
+func (j *Join) await(since mono.Time, patience time.Duration) (done func()) {
+	j.turns++
+	return j.queue.await(&turn{deadline: since.Add(patience), join: j, owed: max(joinTurns+1-j.turns, 1)})
+}
+
+// book finds the join room on the processor and on the path.
+func (j *Join) book() error {
+	q := j.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	wait, err := q.expectedWait(j.came, j.class)
+	if err != nil {
+		return err
+	}
+	room := q.path.Reserve()
+	if room.Delay() > j.class.longestWait() {
+		room.Cancel()
+		return refuse(q.pathLimit)
+	}
+	q.admitted.add(j.came)
+	j.notBefore = j.came.Add(room.Delay())
+	j.Due = max(j.notBefore, j.came.Add(wait))
+	return nil
+}
+
+// expectedWait returns how long a join would take, if the queue went on draining as it has. It refuses one that would take too long.
+func (q *Queue) expectedWait(now mono.Time, class Class) (time.Duration, error) {
+	all := time.Duration(q.owed[Newcomer]+q.owed[Mover]) * q.gap
+	wait := all
+	if class == Newcomer {
+		wait = time.Duration(q.owed[Newcomer]) * q.gap
+		if first := slices.IndexFunc(q.joins, func(t *turn) bool { return t.join.class == Mover }); first >= 0 {
+			all += now.Sub(q.joins[first].join.came)
+		}
+	}
+	switch {
+	case wait <= class.longestWait() && all <= moverWait:
+		return wait, nil
+	case q.admitted.at(now) >= float64(StatedJoins*q.cores):
+		return 0, refuse(signal.Joins)
+	}
+	return 0, refuse(signal.Processor)
+}
+
+func refuse(limit signal.Limit) error {
+	return signal.RefuseFull(limit, "viewers come faster than the node can admit them")
+}
+
+// LimitPath spaces handshakes to the joins a second that the path has room for, and names what it is short of.
+func (q *Queue) LimitPath(joins int, limit signal.Limit) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.pathLimit = limit
+	q.path.SetLimit(rate.Limit(cmp.Or(joins, math.MaxInt32)))
+	q.path.SetBurst(int(float64(q.path.Limit())*newcomerWait.Seconds()) + 1)
+}
+
+// Defer gives a refusal for want of room a wait that grows with the crowd being refused. It returns any other error as it is.
+func (q *Queue) Defer(err error) error {
+	refusal := *signal.AsRefusal(err)
+	if refusal.Reason != signal.Full {
+		return err
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := mono.Now()
+	q.refused.add(now)
+	taken := min(max(q.offered.at(now)-q.refused.at(now), float64(retriesWanted*q.cores)), float64(q.path.Limit()))
+	refusal.Wait = min(time.Duration(1+math.Round(q.refused.at(now)/taken))*time.Second, longestRetry)
+	return &refusal
+}
+
+// frequency is how often something has happened in about the last second.
+type frequency struct {
+	count float64
+	last  mono.Time
+}
+
+func (f *frequency) at(now mono.Time) float64 {
+	return f.count * math.Exp(-now.Sub(f.last).Seconds())
+}
+func (f *frequency) add(now mono.Time) { f.count, f.last = f.at(now)+1, now }
