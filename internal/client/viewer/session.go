@@ -101,6 +101,7 @@ func (s *session) Connected(now mono.Time) {
 		return
 	}
 	s.connected, s.beaten = true, now
+	s.feedbackAt = now // its beat begins here, or all the viewers of a process would report at the same instant
 	s.viewer.stumbles, s.viewer.config.Patient = 0, true
 	s.viewer.observer.Connected(now)
 }
