@@ -41,7 +41,6 @@ type Conn struct {
 	flight    heldFlight
 	early     [][]byte
 
-	booking booking
 	urgency Urgency // of the tick being booked
 	late    time.Duration
 	queued  time.Duration
@@ -126,7 +125,7 @@ func (c *Conn) tick(now mono.Time, late time.Duration) {
 	prefetch.Value(c)
 	prefetch.Value(c.keys)
 	expiry := c.heard.Add(consentLimit)
-	if now >= expiry {
+	if c.closed || now >= expiry {
 		c.Close()
 		return
 	}
@@ -135,7 +134,7 @@ func (c *Conn) tick(now mono.Time, late time.Duration) {
 		c.queued = late
 	}
 	if next := c.handler.Tick(now, c); !c.closed {
-		c.shard().timers.set(c, max(min(next, expiry), now.Add(1-c.queued)), c.urgency)
+		c.shard().timers.push(c, max(min(next, expiry), now.Add(1-c.queued)), c.urgency)
 	}
 }
 
@@ -192,7 +191,6 @@ func (c *Conn) Close() {
 	}
 	c.closed = true
 	c.session.endpoint.sessions.remove(c.session)
-	c.shard().timers.remove(c)
 	c.flight.take()
 	if c.dtls != nil { // otherwise no check has passed, and there is no route
 		c.hangUp()

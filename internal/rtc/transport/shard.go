@@ -143,8 +143,8 @@ func (s *shard) tick(passBegan mono.Time) {
 			break
 		}
 		s.meter.ticked(now.Sub(due))
-		c := s.timers.pick(now)
-		c.tick(now, now.Sub(c.booking.due()))
+		next := s.timers.pop(now)
+		next.conn.tick(now, now.Sub(next.due))
 		now = mono.Now()
 	}
 }

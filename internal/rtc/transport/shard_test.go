@@ -29,7 +29,7 @@ func TestTicksGetTwiceTheTimeThatReadingTook(t *testing.T) {
 			for range 1000 {
 				session := &Session{conn: Conn{handler: handler, heard: mono.Now()}}
 				session.conn.session = session
-				session.adopt(s).timers.set(&session.conn, mono.Now(), Routine)
+				session.adopt(s).timers.push(&session.conn, mono.Now(), Routine)
 			}
 			began := mono.Now()
 			time.Sleep(reading)

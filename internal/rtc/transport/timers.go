@@ -25,27 +25,26 @@ const (
 	longestWait = 300 * time.Millisecond
 )
 
-// timerHeap orders a shard's connected sessions by their next tick.
-type timerHeap [urgencies]entries
+// timerHeap orders a shard's connected sessions by their next tick. A session does not know its place, since
+// keeping that up to date would touch ten other sessions at every tick. So one that closes stays until it is due.
+type timerHeap [urgencies]timers
 
-// booking is a session's place in a timerHeap.
-type booking struct {
-	list  *entries // nil if it has none
-	index int
+type timer struct {
+	due  mono.Time
+	conn *Conn
 }
-
-func (b booking) due() mono.Time { return (*b.list)[b.index].due }
 
 func (a *timerHeap) len() int { return len(a[Prompt]) + len(a[Soon]) + len(a[Routine]) }
 
 // next returns the time of the earliest tick.
 func (a *timerHeap) next() mono.Time { return min(a[Prompt].next(), a[Soon].next(), a[Routine].next()) }
 
-// pick returns the session to serve, once next has come.
-func (a *timerHeap) pick(now mono.Time) (c *Conn) {
+// pop takes the tick to run, once next has come.
+func (a *timerHeap) pop(now mono.Time) timer {
+	var first *timers
 	earliest := mono.Never
-	for urgency, list := range a {
-		deadline := list.next()
+	for urgency := range a {
+		deadline := a[urgency].next()
 		if deadline > now {
 			continue
 		}
@@ -53,59 +52,39 @@ func (a *timerHeap) pick(now mono.Time) (c *Conn) {
 			deadline = deadline.Add(time.Duration(urgency) * urgencyStep)
 		}
 		if deadline < earliest {
-			c, earliest = list[0].conn, deadline
+			first, earliest = &a[urgency], deadline
 		}
 	}
-	return c
+	due := (*first)[0]
+	heap.Pop(first)
+	return due
 }
 
-func (a *timerHeap) set(c *Conn, due mono.Time, urgency Urgency) {
-	list := &a[urgency]
-	if c.booking.list != list {
-		a.remove(c)
-		// Appending and fixing, unlike heap.Push, allocates nothing.
-		*list = append(*list, entry{conn: c})
-		c.booking = booking{list, len(*list) - 1}
-	}
-	(*list)[c.booking.index].due = due
-	heap.Fix(list, c.booking.index)
+// push books the tick of a session that has none.
+func (a *timerHeap) push(c *Conn, due mono.Time, urgency Urgency) {
+	// Appending and fixing, unlike heap.Push, allocates nothing.
+	a[urgency] = append(a[urgency], timer{due, c})
+	heap.Fix(&a[urgency], len(a[urgency])-1)
 }
 
-func (a *timerHeap) remove(c *Conn) {
-	if c.booking.list != nil {
-		heap.Remove(c.booking.list, c.booking.index)
-		c.booking = booking{}
-	}
-}
+// timers is a heap.Interface.
+type timers []timer
 
-type entry struct {
-	due  mono.Time
-	conn *Conn
-}
-
-// entries is a heap.Interface.
-type entries []entry
-
-func (e entries) next() mono.Time {
-	if len(e) == 0 {
+func (t timers) next() mono.Time {
+	if len(t) == 0 {
 		return mono.Never
 	}
-	return e[0].due
+	return t[0].due
 }
 
-func (e entries) Len() int           { return len(e) }
-func (e entries) Less(i, j int) bool { return e[i].due < e[j].due }
+func (t timers) Len() int           { return len(t) }
+func (t timers) Less(i, j int) bool { return t[i].due < t[j].due }
+func (t timers) Swap(i, j int)      { t[i], t[j] = t[j], t[i] }
+func (t *timers) Push(x any)        { *t = append(*t, x.(timer)) }
 
-func (e entries) Swap(i, j int) {
-	e[i], e[j] = e[j], e[i]
-	e[i].conn.booking.index, e[j].conn.booking.index = i, j
-}
-
-func (e *entries) Push(x any) { *e = append(*e, x.(entry)) }
-
-func (e *entries) Pop() any {
-	last := len(*e) - 1
-	(*e)[last] = entry{}
-	*e = (*e)[:last]
+func (t *timers) Pop() any {
+	last := len(*t) - 1
+	(*t)[last] = timer{}
+	*t = (*t)[:last]
 	return nil
 }

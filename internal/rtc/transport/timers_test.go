@@ -11,16 +11,15 @@ func TestUrgentTicksGoFirstButStarveNobody(t *testing.T) {
 	var a timerHeap
 	book := func(overdue time.Duration, urgency Urgency) *Conn {
 		c := new(Conn)
-		a.set(c, mono.Start.Add(-overdue), urgency)
+		a.push(c, mono.Start.Add(-overdue), urgency)
 		return c
 	}
 	want := []*Conn{book(3*urgencyStep, Routine), book(0, Prompt), book(urgencyStep/2, Soon), book(urgencyStep, Routine)}
 	book(-time.Nanosecond, Prompt) // not due
 	for i, c := range want {
-		if a.pick(mono.Start) != c {
+		if a.pop(mono.Start).conn != c {
 			t.Fatalf("turn %d went to another session", i)
 		}
-		a.remove(c)
 	}
 	if a.len() != 1 || a.next() <= mono.Start {
 		t.Error("a tick that is due is left")
@@ -30,9 +29,9 @@ func TestUrgentTicksGoFirstButStarveNobody(t *testing.T) {
 func TestATickThatIsVeryLateIsPassedOverNoMore(t *testing.T) {
 	var a timerHeap
 	routine, prompt := new(Conn), new(Conn)
-	a.set(routine, mono.Start.Add(-longestWait), Routine)
-	a.set(prompt, mono.Start.Add(-longestWait+time.Millisecond), Prompt)
-	if a.pick(mono.Start) != routine {
+	a.push(routine, mono.Start.Add(-longestWait), Routine)
+	a.push(prompt, mono.Start.Add(-longestWait+time.Millisecond), Prompt)
+	if a.pop(mono.Start).conn != routine {
 		t.Error("a later tick went first")
 	}
 }
