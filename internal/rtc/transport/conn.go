@@ -25,7 +25,8 @@ type Conn struct {
 	handler Handler
 	closed  bool
 
-	skipUntil mono.Time
+	skipUntil    mono.Time
+	rtcpOverhead int // that of the keys, so that a skipped report does not fetch them
 
 	path   path                 // where media goes
 	shared atomic.Pointer[path] // the same, for the handshake's goroutines
@@ -66,7 +67,7 @@ func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 		if kind == KindRTP {
 			c.dtls.overhear(datagram)
 		}
-	case kind == KindRTCP && c.skips(now) && from == c.path && c.keys.loneReport(datagram):
+	case kind == KindRTCP && c.skips(now) && from == c.path && loneReport(datagram, c.rtcpOverhead):
 		c.heard = now // it is not authentic, but the last that was came a moment ago
 	case kind == KindRTCP:
 		prefetch.Value(c.keys.in)
@@ -113,7 +114,7 @@ func (c *Conn) handshakeDone(now mono.Time, keys *Keys, err error) {
 		c.Close()
 		return
 	}
-	c.keys = keys
+	c.keys, c.rtcpOverhead = keys, keys.RTCPOverhead()
 	c.tick(now, 0)
 	for _, datagram := range c.early {
 		c.receive(now, c.path, datagram)
