@@ -25,8 +25,7 @@ type Conn struct {
 	handler Handler
 	closed  bool
 
-	skipUntil    mono.Time
-	rtcpOverhead int // that of the keys, so that a skipped report does not fetch them
+	skipUntil mono.Time
 
 	path   path                 // where media goes
 	shared atomic.Pointer[path] // the same, for the handshake's goroutines
@@ -67,7 +66,7 @@ func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 		if kind == KindRTP {
 			c.dtls.overhear(datagram)
 		}
-	case kind == KindRTCP && c.skips(now) && from == c.path && loneReport(datagram, c.rtcpOverhead):
+	case kind == KindRTCP && c.skips(now) && from == c.path && c.keys.loneReport(datagram):
 		c.heard = now // it is not authentic, but the last that was came a moment ago
 	case kind == KindRTCP:
 		prefetch.Value(c.keys.in)
@@ -114,7 +113,7 @@ func (c *Conn) handshakeDone(now mono.Time, keys *Keys, err error) {
 		c.Close()
 		return
 	}
-	c.keys, c.rtcpOverhead = keys, keys.RTCPOverhead()
+	c.keys = keys
 	c.tick(now, 0)
 	for _, datagram := range c.early {
 		c.receive(now, c.path, datagram)

@@ -135,10 +135,10 @@ func (k *Keys) OpenRTCP(packet []byte) (compound []byte, err error) {
 }
 
 // loneReport reports whether a sealed RTCP packet holds a transport-cc report and nothing else. Its first header is not encrypted.
-func loneReport(packet []byte, overhead int) bool {
+func (k *Keys) loneReport(packet []byte) bool {
 	var header rtcp.Header
 	return header.Unmarshal(packet) == nil && header.Type == rtcp.TypeTransportSpecificFeedback && header.Count == rtcp.FormatTCC &&
-		len(packet) == 4*(int(header.Length)+1)+overhead
+		len(packet) == 4*(int(header.Length)+1)+k.RTCPOverhead()
 }
 
 // open runs decrypt, unless the packet comes from one source too many.

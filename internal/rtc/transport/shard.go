@@ -11,7 +11,6 @@ import (
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mailbox"
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/base/prefetch"
 	"spillway.example/spillway/internal/rtc/udp"
 )
 
@@ -46,16 +45,10 @@ type shard struct {
 	behind   bool // its ticks are later than a nap explains
 	wokeAt   mono.Time
 
-	arrivals          []arrival // scratch, like the three below
-	header            rtp.Header
+	header            rtp.Header // scratch, like the two below
 	request, response stun.Message
 
 	mail mailbox.Box[func(now mono.Time)]
-}
-
-type arrival struct {
-	from     udp.Path
-	datagram []byte
 }
 
 func newShard(e *Endpoint, socket *udp.Socket) *shard {
@@ -113,16 +106,8 @@ func (s *shard) rest(idle time.Duration) {
 // read takes in waiting datagrams, and reports whether there may be more.
 func (s *shard) read() bool {
 	for range batchesPerPass {
-		// Each datagram is from another peer, whose state is in no cache. Fetched for the whole batch first, the misses overlap.
-		s.arrivals = s.arrivals[:0]
-		n := s.socket.Read(func(from udp.Path, datagram []byte) {
-			s.arrivals = append(s.arrivals, arrival{from, datagram})
-			prefetch.Value(s.routes[path{Path: from}])
-		})
 		now := mono.Now()
-		for _, a := range s.arrivals {
-			s.receive(now, path{Path: a.from}, a.datagram)
-		}
+		n := s.socket.Read(func(from udp.Path, datagram []byte) { s.receive(now, path{Path: from}, datagram) })
 		if n < udp.ReadBatch {
 			return false
 		}

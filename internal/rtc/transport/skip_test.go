@@ -25,7 +25,7 @@ func TestOnlyAReportThatIsAloneInItsPacketMayBeSkipped(t *testing.T) {
 			compound []byte
 			lone     bool
 		}{{report, true}, {nack, false}, {slices.Concat(report, nack), false}, {slices.Concat(nack, report), false}} {
-			if sealed := testkit.Must(keys.SealRTCP(slices.Clone(c.compound))); loneReport(sealed, keys.RTCPOverhead()) != c.lone {
+			if sealed := testkit.Must(keys.SealRTCP(slices.Clone(c.compound))); keys.loneReport(sealed) != c.lone {
 				t.Errorf("%v: %x is a lone report: %v", profile, c.compound, !c.lone)
 			}
 		}
