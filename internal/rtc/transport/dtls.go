@@ -2,14 +2,18 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"net"
+	"os"
 	"sync"
 	"time"
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/protocol"
+	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 
 	"spillway.example/spillway/internal/base/mono"
 )
@@ -18,34 +22,36 @@ import (
 // It gets the flight again with each check, but only up to lastCheck, since a check is far smaller.
 const patientChecks, lastCheck = 3, 20
 
-var errOverheard = errors.New("the peer has finished the handshake")
-
 // DTLS is one side of a DTLS-SRTP association. Its methods may be called from
 // any goroutine, and none but digest blocks.
 //
-// A live Pion connection holds three goroutines and some 40 kB, which is more
-// than all else that a viewer costs. So once the handshake has settled, the
-// connection is closed in private. What remains is the goodbye that it wrote,
-// to be sent when the session ends, and enough state to verify the peer's.
+// A live Pion connection holds three goroutines and some 40 kB, which is more than all else that a viewer costs.
+// So it is closed in private as soon as it has given the keys, while it is still in the cache. What remains is
+// our last flight, in case that was lost; the close_notify that Pion wrote, to be sent when the session ends;
+// and enough state for Pion to verify the peer's.
 type DTLS struct {
 	config DTLSConfig
-	over   context.Context // done once the live connection has ended
-	start  func()          // begins it, once
 
 	mu      sync.Mutex
-	pipe    *pipe              // nil once settled
-	stop    context.CancelFunc // ends the live connection
-	state   *dtls.State        // set once the handshake is done
-	settled bool
+	live    *liveHandshake // nil once Pion's connection is gone
+	state   *dtls.State    // set if the handshake has succeeded
 	closed  bool
 	goodbye []byte
-	flight  []byte // the last that we sent, until the handshake is done; each of ours is one datagram
+	flight  []byte // the last that we sent, until the peer surely has it; each of ours is one datagram
 	checks  int    // by the peer, since that flight first left
 	last    lastFlight
+	alerts  *pipe // the peer's sealed alerts, while any wait to be verified
+}
 
-	conn        *dtls.Conn              // while the handshake is under way
-	finish      context.CancelCauseFunc // ends that
+// liveHandshake is what a DTLS needs only while it has Pion's connection.
+type liveHandshake struct {
+	pipe        *pipe
+	ctx         context.Context
+	interrupt   context.CancelCauseFunc
+	started     bool
+	conn        *dtls.Conn // nil until it is open
 	overhearing bool
+	afterwards  func() // see AfterClose
 }
 
 // StartDTLS begins a handshake.
@@ -57,84 +63,86 @@ func StartDTLS(config DTLSConfig) *DTLS {
 
 // newDTLS returns a handshake that has no goroutine and no connection until it is started.
 func newDTLS(config DTLSConfig) *DTLS {
-	ctx, stop := context.WithCancel(context.Background())
-	over, ended := context.WithCancel(context.Background())
-	d := &DTLS{config: config, over: over, stop: stop}
-	p := newPipe(d.send)
-	d.pipe, d.start = p, sync.OnceFunc(func() {
-		go func() {
-			defer ended()
-			d.run(ctx, p)
-		}()
-	})
+	d := &DTLS{config: config}
+	d.live = &liveHandshake{pipe: newPipe(d.send)}
+	d.live.ctx, d.live.interrupt = context.WithCancelCause(context.Background())
 	return d
 }
 
-func (d *DTLS) run(ctx context.Context, p *pipe) {
-	defer p.close()
-	conn, err := d.config.open(p)
-	if err != nil {
-		d.config.Done(nil, err)
-		return
-	}
-	defer conn.Close()
-	keys, confirmed, err := d.handshake(ctx, conn)
-	if d.config.Done(keys, err); err == nil && confirmed {
-		d.awaitGoodbye(ctx, conn)
+// start begins the handshake, unless it has begun.
+func (d *DTLS) start() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if live := d.live; live != nil && !live.started {
+		live.started = true
+		go d.run(live)
 	}
 }
 
-// handshake returns the keys, and whether Pion's connection has been completed too.
-func (d *DTLS) handshake(ctx context.Context, conn *dtls.Conn) (keys *Keys, confirmed bool, err error) {
-	ctx, finish := context.WithCancelCause(ctx)
-	defer finish(nil)
-	ctx, cancel := context.WithTimeout(ctx, HandshakeLimit)
-	defer cancel()
+func (d *DTLS) run(live *liveHandshake) {
+	keys, err := d.handshake(live)
+	live.pipe.close()
 	d.mu.Lock()
-	d.conn, d.finish = conn, finish
+	d.live = nil
+	if d.config.Client || err != nil {
+		d.flight = nil // only a server's last flight goes unanswered
+	}
+	if d.alerts != nil && err == nil {
+		defer d.verifyAlerts(d.alerts)
+	}
 	d.mu.Unlock()
-	err = conn.HandshakeContext(ctx)
-	if confirmed = err == nil; !confirmed && !errors.Is(context.Cause(ctx), errOverheard) {
-		return nil, false, err
+	d.config.Done(keys, err)
+	if live.afterwards != nil {
+		live.afterwards()
+	}
+}
+
+// handshake takes Pion's connection through its whole life.
+func (d *DTLS) handshake(live *liveHandshake) (*Keys, error) {
+	conn, err := d.config.open(live.pipe)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	d.mu.Lock()
+	live.conn = conn
+	d.mu.Unlock()
+	limit := time.AfterFunc(HandshakeLimit, func() { live.interrupt(os.ErrDeadlineExceeded) })
+	defer limit.Stop()
+	if err := conn.HandshakeContext(live.ctx); err != nil {
+		if cause := context.Cause(live.ctx); !errors.Is(cause, errOverheard) {
+			return nil, cmp.Or(cause, err)
+		}
 	}
 	state, _ := conn.ConnectionState()
 	profile, ok := conn.SelectedSRTPProtectionProfile()
 	if !ok {
-		return nil, false, errors.New("the peer chose no SRTP profile")
+		return nil, errors.New("the peer chose no SRTP profile")
 	}
+	state.PeerCertificates = nil // they have been checked
 	d.mu.Lock()
-	d.state, d.flight, d.conn = &state, nil, nil
+	d.state = &state
 	d.mu.Unlock()
-	keys, err = NewKeys(&state, profile, d.config.Client)
-	return keys, confirmed, err
+	return NewKeys(&state, profile, d.config.Client)
 }
 
-// awaitGoodbye reads until the peer closes the connection or ctx ends.
-func (d *DTLS) awaitGoodbye(ctx context.Context, conn *dtls.Conn) {
-	defer context.AfterFunc(ctx, func() { _ = conn.SetReadDeadline(time.Now()) })()
-	for ctx.Err() == nil {
-		if _, err := conn.Read(nil); errors.Is(err, io.EOF) {
-			if d.config.PeerClosed != nil {
-				d.config.PeerClosed()
-			}
-			return
-		}
-	}
-}
-
-// send passes on what Pion writes, but keeps the goodbye of a connection that is only settling.
+// send passes on what Pion writes, but keeps its close_notify for the end of the session.
 func (d *DTLS) send(datagram []byte) {
 	d.mu.Lock()
-	keep := d.settled && !d.closed && isAlert(datagram)
-	if keep {
-		d.goodbye = bytes.Clone(datagram)
-	}
-	if d.state == nil && len(datagram) != len(d.flight) { // one of the same length is Pion's own repeat
+	allowed := true
+	switch {
+	case isAlert(datagram):
+		if d.state != nil && !d.closed {
+			d.goodbye, allowed = bytes.Clone(datagram), false
+		}
+	case d.state == nil && len(datagram) != len(d.flight): // one of the same length is Pion's own repeat
 		d.flight, d.checks = bytes.Clone(datagram), 0
+		fallthrough
+	default:
+		allowed = !d.config.Sparing || d.last.allows(mono.Now(), datagram)
 	}
-	allowed := !d.config.Sparing || isAlert(datagram) || d.last.allows(mono.Now(), datagram)
 	d.mu.Unlock()
-	if !keep && allowed {
+	if allowed {
 		d.config.Send(datagram)
 	}
 }
@@ -143,9 +151,9 @@ func (d *DTLS) send(datagram []byte) {
 // Pion's own repeats come ever more rarely: too few to outlast a burst of loss, and long after one has ended.
 func (d *DTLS) Repeat() {
 	d.mu.Lock()
-	flight := d.flight
+	flight, done := d.flight, d.state != nil
 	d.mu.Unlock()
-	if flight != nil {
+	if flight != nil && !done {
 		d.send(flight)
 	}
 }
@@ -163,55 +171,88 @@ func (d *DTLS) Checked() {
 
 func isAlert(record []byte) bool { return protocol.ContentType(record[0]) == protocol.ContentTypeAlert }
 
+func isSealed(record []byte) bool {
+	var header recordlayer.Header
+	return header.Unmarshal(record) == nil && header.Epoch > 0
+}
+
 // Receive takes a datagram that Classify calls KindDTLS. It does not keep it.
 func (d *DTLS) Receive(datagram []byte) {
+	var again []byte
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.pipe == nil && !d.closed && isAlert(datagram) {
-		d.pipe = newPipe(func([]byte) {})
-		go d.verifyAlert(d.pipe)
+	switch {
+	case d.closed:
+	case isAlert(datagram) && isSealed(datagram):
+		d.holdAlert(datagram)
+	case d.live != nil:
+		d.live.pipe.receive(datagram)
+	case changesCipher(datagram): // the client repeats its last flight, so ours was lost (RFC 6347, section 4.2.4)
+		again = d.flight
 	}
-	if d.pipe != nil {
-		d.pipe.receive(datagram)
+	d.mu.Unlock()
+	if again != nil {
+		d.send(again)
 	}
 }
 
 // digest receives a flight, and waits until it has been worked through and answered.
 func (d *DTLS) digest(flight [][]byte) {
 	d.mu.Lock()
-	p := d.pipe
+	live, heard := d.live, false
 	d.mu.Unlock()
 	for _, datagram := range flight {
 		d.Receive(datagram)
+		heard = heard || !isAlert(datagram)
 	}
-	if d.start(); p != nil {
-		p.awaitRead()
+	if d.start(); live != nil && heard {
+		live.pipe.awaitRead()
 	}
 }
 
-// verifyAlert revives the connection for a moment, to learn whether an alert is the peer's.
+// holdAlert has a sealed alert verified, once the handshake has succeeded. It needs the lock.
+func (d *DTLS) holdAlert(datagram []byte) {
+	if d.config.PeerClosed == nil {
+		return
+	}
+	if d.alerts == nil {
+		if d.alerts = newPipe(func([]byte) {}); d.live == nil && d.state != nil {
+			go d.verifyAlerts(d.alerts)
+		}
+	}
+	d.alerts.receive(datagram)
+}
+
+// verifyAlerts revives the connection for a moment, to learn whether an alert is the peer's.
 // Nothing that the revived connection writes is sent, so no nonce is used twice on the wire.
-func (d *DTLS) verifyAlert(p *pipe) {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
+func (d *DTLS) verifyAlerts(p *pipe) {
 	if conn, err := dtls.ResumeWithOptions(d.state, p, pipeAddr, d.config.options()...); err == nil {
-		d.awaitGoodbye(ctx, conn)
+		if endsWithin(conn, time.Second) {
+			d.config.PeerClosed()
+		}
 		_ = conn.Close()
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.pipe = nil
+	d.alerts = nil
 }
 
-// Settle frees the connection. Call it once an SRTP or SRTCP packet has shown
-// that the peer finished too, and will not ask for our last flight again.
+// endsWithin reads a connection, and reports whether the peer closed it in time.
+func endsWithin(conn *dtls.Conn, limit time.Duration) bool {
+	end := time.Now().Add(limit)
+	_ = conn.SetReadDeadline(end) // it never fails
+	for time.Now().Before(end) {
+		if _, err := conn.Read(nil); errors.Is(err, io.EOF) {
+			return true
+		}
+	}
+	return false
+}
+
+// Settle drops our last flight. Call it once an SRTP or SRTCP packet has shown that the peer has finished too.
 func (d *DTLS) Settle() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !d.settled && d.state != nil {
-		d.settled, d.pipe = true, nil
-		d.stop()
-	}
+	d.flight = nil
 }
 
 // Close abandons the handshake, or says goodbye if it was done.
@@ -221,17 +262,27 @@ func (d *DTLS) Close() {
 	}
 }
 
-// AfterClose runs f on a goroutine of its own once nothing more will be sent. Call it after Close.
-// A connection that was still live says its goodbye only after Close has returned.
-func (d *DTLS) AfterClose(f func()) { context.AfterFunc(d.over, f) }
+// AfterClose runs f once nothing more will be sent, which is at once unless the handshake was under way. Call it once, after Close.
+func (d *DTLS) AfterClose(f func()) {
+	d.mu.Lock()
+	live := d.live
+	if live != nil {
+		live.afterwards = f
+	}
+	d.mu.Unlock()
+	if live == nil {
+		f()
+	}
+}
 
 // end is Close without the sending. It returns the close_notify, if there is one.
 func (d *DTLS) end() (goodbye []byte) {
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	goodbye = d.goodbye
-	d.closed, d.goodbye = true, nil
-	d.stop()
+	goodbye, d.goodbye, d.closed = d.goodbye, nil, true
+	if d.live != nil {
+		d.live.interrupt(net.ErrClosed)
+	}
+	d.mu.Unlock()
 	d.start() // so that it ends, if it never began
 	return goodbye
 }

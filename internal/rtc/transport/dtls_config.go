@@ -26,7 +26,7 @@ var silent = dtls.WithLoggerFactory(&logging.DefaultLoggerFactory{DefaultLogLeve
 // DTLSConfig describes one handshake. Its functions are called from other goroutines.
 type DTLSConfig struct {
 	Client bool // we send the first flight
-	// Sparing repeats our last flight only when it has surely been lost. That is slower, and some encoders need it.
+	// Sparing is for senders, some of which take no record once they are done, and repeat none. See dtls_last.go.
 	Sparing bool
 
 	// WebRTC peers prove themselves with certificates.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -58,23 +59,26 @@ func changesCipher(datagram []byte) bool {
 	})
 }
 
-// overhear takes an RTP packet that has come before the end of the handshake. If the server's Finished does not follow,
-// an authentic packet stands in for it: the server has the keys, which we derive only from a key exchange that
-// the certificate in its SDP has signed, and it sends only once our Finished has confirmed the whole transcript.
+// errOverheard ends a handshake in which media has stood in for the server's Finished.
+var errOverheard = errors.New("the peer has finished the handshake")
+
+// overhear takes a sender's RTP packet that has come before the end of the handshake. If the server's Finished does not follow,
+// an authentic packet stands in for it. Pion exports keys only once it has written our Finished, and so has checked that
+// the certificate in the SDP signed the key exchange. The server sends only once our Finished has confirmed the whole transcript.
 func (d *DTLS) overhear(packet []byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !d.config.Client || d.conn == nil || d.overhearing {
+	live := d.live
+	if !d.config.Client || !d.config.Sparing || live == nil || live.conn == nil || live.overhearing {
 		return
 	}
-	d.overhearing = true
-	conn, packet := d.conn, bytes.Clone(packet)
+	live.overhearing, packet = true, bytes.Clone(packet)
 	time.AfterFunc(finishedGrace, func() {
-		authentic := opens(conn, packet)
+		authentic := opens(live.conn, packet)
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		if d.overhearing = authentic; authentic {
-			d.finish(errOverheard)
+		if live.overhearing = authentic; authentic {
+			live.interrupt(errOverheard)
 		}
 	})
 }

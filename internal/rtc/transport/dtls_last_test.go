@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pion/dtls/v3/pkg/protocol"
+
 	"spillway.example/spillway/internal/base/testkit"
 )
 
@@ -18,12 +20,19 @@ type brittle struct {
 	crossed, lateCount atomic.Int32
 }
 
+var brittleIdentity = testkit.Must(NewIdentity())
+
 // shakeWithBrittle loses the given datagram, counted over both directions.
 func shakeWithBrittle(client bool, roundTrip time.Duration, lost int32) *brittle {
-	identity, b := testkit.Must(NewIdentity()), new(brittle)
+	return shakeThrough(client, brittleIdentity, roundTrip, func(number int32, _ []byte) bool { return number != lost })
+}
+
+// shakeThrough has the peer show the given identity, and lets each datagram be changed or lost.
+func shakeThrough(client bool, shown *Identity, roundTrip time.Duration, passes func(number int32, datagram []byte) bool) *brittle {
+	identity, b := brittleIdentity, new(brittle)
 	way := func(arrive func([]byte)) func([]byte) {
 		return func(datagram []byte) {
-			if datagram := bytes.Clone(datagram); b.crossed.Add(1) != lost {
+			if datagram := bytes.Clone(datagram); passes(b.crossed.Add(1), datagram) {
 				time.AfterFunc(roundTrip/2, func() { arrive(datagram) })
 			}
 		}
@@ -40,7 +49,7 @@ func shakeWithBrittle(client bool, roundTrip time.Duration, lost int32) *brittle
 		}),
 	})
 	b.peer = newDTLS(DTLSConfig{
-		Client: !client, Identity: identity, RemoteFingerprint: identity.Fingerprint(),
+		Client: !client, Identity: shown, RemoteFingerprint: identity.Fingerprint(),
 		Done: func(keys *Keys, _ error) { b.peerKeys.Store(keys) },
 		Send: way(func(datagram []byte) { b.ours.Receive(datagram) }),
 	})
@@ -55,6 +64,23 @@ func (b *brittle) close() {
 	time.Sleep(time.Second)
 }
 
+// sendMedia has the peer send for a while, from when it has keys.
+func (b *brittle) sendMedia(lasting, roundTrip time.Duration) {
+	const interval = 20 * time.Millisecond
+	for range lasting / interval {
+		time.Sleep(interval)
+		if keys := b.peerKeys.Load(); keys != nil {
+			packet := testkit.Must(keys.SealRTP(somePacket()))
+			time.AfterFunc(roundTrip/2, func() { b.ours.overhear(packet) })
+		}
+	}
+}
+
+// isFinishedAlone reports whether a datagram is a server's last flight.
+func isFinishedAlone(datagram []byte) bool {
+	return protocol.ContentType(datagram[0]) == protocol.ContentTypeChangeCipherSpec
+}
+
 func somePacket() []byte {
 	return []byte("\x80\x60\x00\x01\x00\x00\x00\x00\x00\x00\x00\x07a packet with room for a tag")
 }
@@ -67,13 +93,7 @@ func TestASenderGetsNoRecordAfterItsHandshake(t *testing.T) {
 					synctest.Test(t, func(t *testing.T) {
 						b := shakeWithBrittle(client, roundTrip, lost)
 						defer b.close()
-						for range 5 * time.Second / (20 * time.Millisecond) {
-							time.Sleep(20 * time.Millisecond)
-							if keys := b.peerKeys.Load(); keys != nil {
-								packet := testkit.Must(keys.SealRTP(somePacket()))
-								time.AfterFunc(roundTrip/2, func() { b.ours.overhear(packet) })
-							}
-						}
+						b.sendMedia(5*time.Second, roundTrip)
 						if b.ourKeys.Load() == nil || b.peerKeys.Load() == nil || b.lateCount.Load() > 0 {
 							t.Errorf("our keys %p, the peer's %p, and %d late datagrams", b.ourKeys.Load(), b.peerKeys.Load(), b.lateCount.Load())
 						}
@@ -95,6 +115,83 @@ func TestOnlyAuthenticMediaStandsInForTheFinished(t *testing.T) {
 		}
 		if b.peerKeys.Load() == nil || b.ourKeys.Load() != nil {
 			t.Errorf("our keys %p, the peer's %p", b.ourKeys.Load(), b.peerKeys.Load())
+		}
+	})
+}
+
+// The server's Finished would have shown that both sides saw the same handshake. Without it,
+// whichever byte of the flights before is changed on the way, we must not get keys that the peer does not share.
+func TestMediaCannotConfirmAHandshakeThatWasTamperedWith(t *testing.T) {
+	const hello, serverFlight, stride = 1, 2, 3
+	var confirmed, refused int
+	for _, changed := range []int32{hello, serverFlight} {
+		for at, more := 0, true; more; at += stride {
+			synctest.Test(t, func(t *testing.T) {
+				b := shakeThrough(true, brittleIdentity, 10*time.Millisecond, func(number int32, datagram []byte) bool {
+					if number == changed {
+						if more = at < len(datagram); more {
+							datagram[at] ^= 1
+						}
+					}
+					return !isFinishedAlone(datagram)
+				})
+				defer b.close()
+				b.sendMedia(time.Second, 10*time.Millisecond)
+				switch ours, theirs := b.ourKeys.Load(), b.peerKeys.Load(); {
+				case ours == nil:
+					refused++
+				case theirs == nil || ours.profile != theirs.profile:
+					t.Errorf("byte %d of flight %d: the peer does not share our keys", at, changed)
+				default:
+					confirmed++ // a record's own header is no part of the transcript, and a flight that is dropped comes again
+				}
+			})
+		}
+	}
+	t.Logf("%d confirmed, %d refused", confirmed, refused)
+	if confirmed == 0 || refused < 3*confirmed {
+		t.Errorf("%d handshakes were confirmed and %d refused", confirmed, refused)
+	}
+}
+
+func TestMediaDoesNotVouchForTheWrongCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := shakeThrough(true, testkit.Must(NewIdentity()), 10*time.Millisecond, func(_ int32, datagram []byte) bool {
+			if changesCipher(datagram) {
+				t.Error("we sent our key share, from which the impostor could derive keys")
+			}
+			return true
+		})
+		defer b.close()
+		if b.sendMedia(time.Second, 10*time.Millisecond); b.ourKeys.Load() != nil {
+			t.Error("we have keys")
+		}
+	})
+}
+
+// A server is done before its client, and by the time that it learns of the loss it has no connection left.
+func TestALostLastFlightIsSentAgainUntilThePeerHasIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lost = 3
+		var copies atomic.Int32
+		var clientFlight atomic.Pointer[[]byte]
+		b := shakeThrough(false, brittleIdentity, 10*time.Millisecond, func(_ int32, datagram []byte) bool {
+			if isFinishedAlone(datagram) {
+				return copies.Add(1) > lost
+			}
+			if changesCipher(datagram) {
+				clientFlight.Store(&datagram)
+			}
+			return true
+		})
+		defer b.close()
+		if time.Sleep(7 * time.Second); b.peerKeys.Load() == nil {
+			t.Fatal("the peer has no keys")
+		}
+		b.ours.Settle()
+		b.ours.Receive(*clientFlight.Load())
+		if time.Sleep(time.Second); b.lateCount.Load() > 0 {
+			t.Error("a settled server still answers")
 		}
 	})
 }
