@@ -229,7 +229,7 @@ No run broke P1, P2 or P3.
 | `bad-neighbours` broke P6 75 times, for up to 8 s | A viewer overdrew its repairs for the thick layer's keyframe, and on the thin layer could then afford none | Fixed |
 | The audit, seed 370188: on loopback, edges sent 62 away and said `full` 641 times | By the logs, clients that read late together passed for a queue on the edge's path | Much rarer, but not gone; see below |
 | `overload-processor`: 79 false refusals | After a surge the edge raised layers before it admitted anyone | Changed; see below |
-| With a session's first 20 packets lost, a browser's picture comes in 0.4 to 0.7 s and then stands for up to 3 s; cb59949 never stood over 0.33 s | Frames arrive and are not decoded. Probably the resent ones, which come after their successors, mislead the browser's clock | Open, and among the limits. With 1 or 3 lost, Chromium and Firefox play |
+| With a session's first 20 packets lost, a browser's picture comes in 0.4 to 0.7 s and then stands for up to 3 s; cb59949 never stood over 0.33 s | Frames arrive and are not decoded. Probably the resent ones, which come after their successors, mislead the browser's clock | [Fixed](lost-starts.md#the-resent-start-stood-still) |
 
 A GStreamer 1.22 viewer gets sender reports for picture and sound, and a libdatachannel viewer gets no padded Opus. With cb59949 neither held.
 

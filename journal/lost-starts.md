@@ -63,3 +63,38 @@ A trial in which the first packet comes 100 to 700 ms late repeated frames at on
 
 It costs nothing that we can measure. Of 20,000 starts on each of the three links above, the p99.9 was 0.82, 0.94 and 1.86 s before, and 0.82, 0.94 and 1.78 s after.
 A client that drops packets older than its first now waits for the keyframe that its next request brings.
+
+## The resent start stood still
+
+That last change did cost something, which no test of ours could see, since the Go client has no clock to upset. With a session's first 20 packets lost, a browser showed its
+picture and then stood for up to 3 s. cb59949 never stood over 0.33 s.
+
+We read libwebrtc's `timestamp_extrapolator.cc` and `video_stream_buffer_controller.cc`. A frame is due when a line says so, which is fitted by least squares to the
+timestamps and arrivals of all frames so far, and forgets nothing. Frames with a repair that the browser *asked* for are left out. Ours were unasked, so the oldest
+frames counted as the last to arrive. With about as many resent frames as others the line is flat, the next frame is due in the far future, and
+the browser waits its 3 s at most. A frame that has been scheduled is not scheduled again, so later evidence does not help.
+
+The limit was not 20 packets. What matters is the share of resent frames: at 10 frames a second, 6 lost packets gave 0.4 s and 12 gave 3 s. Our first try at
+a test showed nothing, because its keyframe was large, and the loss took few frames.
+
+| Option | Verdict |
+|---|---|
+| New numbers again, if much was lost | A long run of packets can be late too, and then frames repeat |
+| Hold the deltas until the keyframe is acknowledged | Needs a timeout for clients that never report, and starves the first estimate of every join. Not built |
+| Pace the resent frames, or stamp them anew | Their successors have arrived already, with the times that make the line wrong |
+| Make the browser ask for them | It asks only for numbers above its first |
+| **The resent keyframe asks for a playout delay of zero, and a later frame for the usual one** | Chosen. At zero, frames are shown as they come and the line is not used |
+
+A browser takes the delay from a frame's first packet, which is just the one that is resent; one that has that packet already drops the repair and keeps its buffer.
+The buffer returns after ten times the resend's lateness, usually 2 to 5 s, when the resent frames are a tenth of the evidence. Its return stops the picture for the same 0.2 s that every join has after its
+first frame. Until then a lost packet shows as a hitch of a round trip.
+
+Longest gap after the first picture, at a round trip of 40 ms, with up to 50 first packets lost:
+
+| | Joins | Over 0.4 s | Longest |
+|---|---|---|---|
+| Before: Chromium, H.264 at 100 and 600 kbit/s and at 10 frames a second | 36 | 15 | 3.13 s |
+| After: the same, for 9 s each | 33 | 0 | 0.26 s |
+| After: Chromium and Firefox with VP8 and sound, Chromium with H.264; our player and a bare page, for 50 frames | 72 | 0 | 0.25 s |
+
+A network that itself delivers a session's first frames some hundreds of milliseconds after their successors can still tilt the line, as it could with any server.

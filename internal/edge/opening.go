@@ -16,6 +16,10 @@ const (
 	leastResent, mostResent = 32, 256
 	// maxResends allows for losses among those. A viewer that goes on asking has some other reason.
 	maxResends = 6
+	// A resent start no longer upsets a browser's timing once dilution times its lateness has been played. See journal/lost-starts.md.
+	dilution = 10
+	// longestUnbuffered bounds that for a viewer who asks long after its start, and so probably has it.
+	longestUnbuffered = 15 * time.Second
 )
 
 // opening sees to it that a viewer gets the start of a keyframe. A browser never asks for packets
@@ -23,9 +27,16 @@ const (
 //
 // They go again as repairs, which a viewer that has them ignores. Under new numbers they would
 // show frames twice whenever a packet that was reported as lost was only late.
+//
+// A browser times its frames by a line that it fits to their timestamps and arrivals, leaving out only the repairs
+// that it asked for. These come after their successors, so the line may be flat, and the next frame due in seconds.
+// It is therefore told to play without a buffer, and so without that line, until enough frames have come on time.
 type opening struct {
-	done      bool      // the first packet of some keyframe has arrived
+	done      bool      // the start has arrived, and the viewer has its buffer
+	arrived   bool      // the first packet of some keyframe has
 	doubtTill mono.Time // zero unless it seems to have been lost
+	began     mono.Time // when the stream's first packet left, or soon after
+	bufferAt  mono.Time // zero unless the viewer plays without a buffer
 
 	resends int
 	span    int    // of each, in packets
@@ -60,19 +71,20 @@ func (v *viewer) resendStart(s *stream) {
 	}
 	o.span = max(o.span, lost, leastResent)
 	o.resends, o.next, o.left = o.resends+1, s.video.OpeningPacket(), o.span
+	s.video.Unbuffer()
 }
 
 func (v *viewer) lacksStart(s *stream) bool {
 	first := s.video.Opened()
-	return !s.opening.done && first != 0 && v.link.Missing(first)
+	return !s.opening.arrived && first != 0 && v.link.Missing(first)
 }
 
 // mayLackStart reports whether the report on the start was lost. After a resend, there is no telling.
 func (v *viewer) mayLackStart(s *stream) bool {
 	if first := s.video.Opened(); first != 0 {
-		return !s.opening.done && v.link.Unknown(first)
+		return !s.opening.arrived && v.link.Unknown(first)
 	}
-	return !s.opening.done && s.opening.resends > 0
+	return !s.opening.arrived && s.opening.resends > 0
 }
 
 // reviewStarts reviews every stream's start, and reports whether all have arrived.
@@ -84,21 +96,21 @@ func (v *viewer) reviewStarts() bool {
 	for i := range v.streams {
 		s := &v.streams[i]
 		v.reviewStart(s)
-		v.started = v.started && s.opening.done
+		v.started = v.started && s.opening.arrived
 	}
 	return v.started
 }
 
 // reviewStart acts on the latest feedback. It resends a stream's start if the viewer has asked for a keyframe and still lacks one.
 func (v *viewer) reviewStart(s *stream) {
-	if s.opening.done {
+	if s.opening.arrived {
 		return
 	}
 	if s.opening.doubtTill != 0 && v.lacksStart(s) {
 		v.resendStart(s)
 	}
 	first := s.video.Opened()
-	s.opening.done, s.opening.doubtTill = first != 0 && v.link.Received(first), 0
+	s.opening.arrived, s.opening.doubtTill = first != 0 && v.link.Received(first), 0
 }
 
 // openStream does what is due for a stream that may not have started. It comes before any video is gathered.
@@ -107,6 +119,16 @@ func (v *viewer) openStream(now mono.Time, s *stream, limit int) {
 	if o.doubtTill != 0 && now >= o.doubtTill {
 		v.reviewStart(s)
 	}
+	if o.began == 0 && (s.served != 0 || !s.video.Idle()) {
+		o.began = now
+	}
+	if o.left > 0 {
+		o.bufferAt = now.Add(min(dilution*now.Sub(o.began), longestUnbuffered))
+	} else if o.bufferAt != 0 && now >= o.bufferAt {
+		o.bufferAt = 0
+		s.video.Rebuffer()
+	}
+	o.done = o.arrived && o.bufferAt == 0
 	for ; o.left > 0 && v.shard.batch.Bytes() < limit; o.next, o.left = o.next+1, o.left-1 {
 		if !v.shard.batch.Repair(&s.video, o.next) {
 			o.left = 0 // the rest is yet to be sent

@@ -198,7 +198,7 @@ func (r *theatre) open(cameras []camera, browser bool, seed uint64) {
 	var names []string
 	picture := trialLine
 	if browser {
-		picture.Extensions = []string{dial.TransportCCURI, "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"}
+		picture.Extensions = []string{dial.TransportCCURI, playoutDelayURI}
 	}
 	lines := slices.Repeat([]dial.Line{picture}, len(cameras))
 	for i, c := range cameras {

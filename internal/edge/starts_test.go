@@ -18,6 +18,7 @@ import (
 	"spillway.example/spillway/internal/edge/bwe"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/assemble"
+	"spillway.example/spillway/internal/media/codec/vp8"
 	"spillway.example/spillway/internal/rtc/gcm"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/lab/link"
@@ -79,11 +80,42 @@ func TestAFirstPacketThatIsOnlyLateRepeatsNoFrame(t *testing.T) {
 	}
 }
 
+// A browser that times the resent frames would stand for seconds, and one that is left without a buffer would show no repair in time.
+func TestABrowserPlaysAResentStartWithoutItsBufferAndThenGetsItBack(t *testing.T) {
+	line := trialLine
+	line.Extensions = []string{dial.TransportCCURI, playoutDelayURI}
+	browser := testkit.Must(offer.ParseViewer(dial.NewLocal(identity).Offer([]dial.Line{line})))
+	for seed := range uint64(100) {
+		lost := int(seed % 25)
+		settings := link.Settings{Delay: 20 * time.Millisecond, Only: link.Down}
+		for i := range lost {
+			settings.Drop = append(settings.Drop, trialHandshake+1+i)
+		}
+		r := newTrial(t, seed, settings, browser)
+		r.delayID, r.secondKey, r.tail = browser.Video[0].PlayoutDelay, 0, longestUnbuffered+trialLimit
+		wait, _ := r.run()
+		var delays []string
+		for _, d := range r.delays {
+			delays = append(delays, d.value)
+		}
+		const none, usual = "\x00\x00\x00", "\x01\x40\x32"
+		switch {
+		case lost == 0 && !slices.Equal(delays, []string{usual}):
+			t.Errorf("seed %d lost nothing, and had the delays %x", seed, delays)
+		case lost > 0 && (!slices.Equal(delays, []string{none, usual}) || r.delays[1].at.Sub(r.delays[0].at) < 5*wait):
+			t.Errorf("seed %d had its picture after %v, and the delays %x at %v", seed, wait, delays, r.delays)
+		}
+	}
+}
+
 const (
+	playoutDelayURI = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
+
 	trialStep = 5 * time.Millisecond
 	// A trial goes on for trialTail after the first picture, in case a frame comes twice.
 	trialLimit, trialTail = 4 * time.Second, 800 * time.Millisecond
 	trialRTX              = 97
+	trialHandshake        = 20 // packets each way, after which the link may be within a burst
 )
 
 var trialLine = dial.Line{
@@ -116,6 +148,14 @@ type trial struct {
 	reportAt, askAt      mono.Time
 	shown                int // the latest frame's number
 	firstSent, firstSeen mono.Time
+	tail                 time.Duration
+	delayID              uint8
+	delays               []statedDelay // each change of the playout delay, which a browser takes from a frame's first packet
+}
+
+type statedDelay struct {
+	at    mono.Time
+	value string
 }
 
 // lane is one direction of the link.
@@ -144,13 +184,13 @@ func (l *lane) deliver(now mono.Time, to func([]byte)) {
 func newTrial(t *testing.T, seed uint64, settings link.Settings, offered *offer.Viewer) *trial {
 	random := rand.New(rand.NewPCG(seed, 0))
 	r := &trial{
-		t: t, seed: seed, now: mono.Start, shown: -1, recorder: twcc.NewRecorder(1),
+		t: t, seed: seed, now: mono.Start, shown: -1, tail: trialTail, recorder: twcc.NewRecorder(1),
 		frameTime:  []time.Duration{35, 100}[random.IntN(2)] * time.Millisecond,
 		keyPackets: 1 + random.IntN(12), secondKey: random.IntN(4), restless: random.IntN(4) == 0,
 		reportEvery: []time.Duration{60, 250}[random.IntN(2)] * time.Millisecond,
 		down:        lane{model: link.NewModel(settings, link.Down, seed)}, up: lane{model: link.NewModel(settings, link.Up, seed)},
 	}
-	for range 20 { // the handshake, after which the link may be within a burst
+	for range trialHandshake {
 		r.down.model.Send(r.now, 100)
 		r.up.model.Send(r.now, 100)
 	}
@@ -169,7 +209,7 @@ func newTrial(t *testing.T, seed uint64, settings link.Settings, offered *offer.
 // run returns the time from the first packet's leaving to the first picture.
 func (r *trial) run() (wait time.Duration, ok bool) {
 	r.firstSent = r.now
-	for tickAt := r.now; r.firstSeen == 0 || r.now.Sub(r.firstSeen) < trialTail; r.now = r.now.Add(trialStep) {
+	for tickAt := r.now; r.firstSeen == 0 || r.now.Sub(r.firstSeen) < r.tail; r.now = r.now.Add(trialStep) {
 		if r.firstSeen == 0 && r.now.Sub(r.firstSent) >= trialLimit {
 			return trialLimit, false
 		}
@@ -231,6 +271,7 @@ func (r *trial) receive(raw []byte) {
 	}
 	number := binary.BigEndian.Uint16(p.GetExtension(trialOffer.Video[0].TransportCC))
 	r.recorder.Record(p.SSRC, number, r.now.Sub(0).Microseconds())
+	r.noteDelay(&p)
 	if p.PayloadType == trialRTX {
 		r.assembler.PushRTX(r.now, &p.Header, p.Payload)
 		return
@@ -239,6 +280,16 @@ func (r *trial) receive(raw []byte) {
 		r.begun, r.reportAt = true, r.now.Add(r.reportEvery)
 	}
 	r.assembler.Push(r.now, &p.Header, p.Payload)
+}
+
+func (r *trial) noteDelay(p *rtp.Packet) {
+	payload, value := p.Payload, string(p.GetExtension(r.delayID))
+	if p.PayloadType == trialRTX {
+		payload = payload[min(2, len(payload)):]
+	}
+	if value != "" && (vp8.Format{}).Begins(payload) && (len(r.delays) == 0 || r.delays[len(r.delays)-1].value != value) {
+		r.delays = append(r.delays, statedDelay{r.now, value})
+	}
 }
 
 func (r *trial) respond() {

@@ -70,11 +70,23 @@ export function hide() {
 
 /** Acts as a network that blocks UDP: from now on, answers lose their UDP candidates. */
 export function blockUDP() {
+  editAnswers((answer) => answer.replace(/^a=candidate:\S+ \d+ udp .*\r\n/gim, ''));
+}
+
+/**
+ * From now on, sessions send their media to another port of the edge's host.
+ * @param {number} port
+ */
+export function divertMedia(port) {
+  editAnswers((answer) => answer.replace(/^(a=candidate:(?:\S+ ){5})\d+/gm, `$1${port}`));
+}
+
+/** @param {(answer: string) => string} edit */
+function editAnswers(edit) {
   const original = fetch;
   window.fetch = async (...args) => {
     const response = await original(...args);
-    if (response.status !== 201) return response;
-    return new Response((await response.text()).replace(/^a=candidate:\S+ \d+ udp .*\r\n/gim, ''), response);
+    return response.status === 201 ? new Response(edit(await response.text()), response) : response;
   };
 }
 

@@ -28,6 +28,8 @@ type DownTrack struct {
 	rtx      repair.Seq
 	hint     hint
 	hinted   repair.Seq // the frames that begin here or later carry the hint
+	// The first packets of the keyframe that asks for no playout delay, zero unless that holds, and of the frame that ended it.
+	unbuffered, rebuffered repair.Seq
 
 	sending sentFrame // the frame in hand
 	largest int32     // scratch, while a batch is lined up
@@ -106,6 +108,24 @@ func (l *DownTrack) Numbered() bool { return l.numberID != 0 }
 func (l *DownTrack) Hint(value uint32) {
 	if !l.hint.set {
 		l.hint, l.hinted = hint{value, true}, l.seq
+	}
+}
+
+// Unbuffer has the repairs of the latest keyframe ask a browser to show frames as they come, and not by their timestamps.
+// One that does not need them keeps its buffer. An exact track, whose repairs must equal what they repair, asks nothing.
+func (l *DownTrack) Unbuffer() {
+	if !l.exact {
+		l.unbuffered = l.key
+	}
+}
+
+// Rebuffer asks for the usual delay again, with the next frame.
+func (l *DownTrack) Rebuffer() {
+	if l.unbuffered == 0 {
+		return
+	}
+	if l.unbuffered, l.rebuffered = 0, l.seq; !l.Idle() {
+		l.rebuffered = l.sending.first + repair.Seq(len(l.sending.Payloads))
 	}
 }
 

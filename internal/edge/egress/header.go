@@ -20,7 +20,7 @@ const (
 
 // playoutDelay asks browsers for a buffer of 200 to 500 ms: two 12-bit fields in
 // units of 10 ms. With less, repairs come too late to be shown.
-var playoutDelay = [3]byte{20 >> 4, 20 & 0xf << 4, 50}
+const playoutDelay = 20<<12 | 50
 
 // header is what the headers of one frame's packets share.
 type header struct {
@@ -32,6 +32,14 @@ type header struct {
 
 // wordsBeforeNumber is how far before the transport number the extensions' length lies.
 const wordsBeforeNumber = 3
+
+// statesDelay reports whether a frame carries the playout delay, which a browser keeps until it gets another.
+func (l *DownTrack) statesDelay(f *sentFrame) bool {
+	if l.unbuffered != 0 {
+		return f.first == l.unbuffered
+	}
+	return f.Key || f.first == l.rebuffered
+}
 
 // set makes a zero header that of a frame on a track, sent as RTX or not.
 func (h *header) set(l *DownTrack, f *sentFrame, rtx bool) {
@@ -55,8 +63,12 @@ func (h *header) set(l *DownTrack, f *sentFrame, rtx bool) {
 		b[end], h.numberAt = l.numberID<<4|1, uint8(end+1)
 		end += 4
 	}
-	if f.Key && l.delayID != 0 {
-		*(*[4]byte)(b[end:]) = [4]byte{l.delayID<<4 | 2, playoutDelay[0], playoutDelay[1], playoutDelay[2]}
+	if l.delayID != 0 && l.statesDelay(f) {
+		element := uint32(l.delayID<<4|2) << 24
+		if l.unbuffered == 0 {
+			element |= playoutDelay
+		}
+		binary.BigEndian.PutUint32(b[end:], element)
 		end += 4
 	}
 	if words := (end-size)/4 - 1; words > 0 {
