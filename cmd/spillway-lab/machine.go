@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -37,12 +38,22 @@ func (c *machineCommand) Run(ctx context.Context) error {
 	})
 }
 
-type speedCommand struct{}
+type speedCommand struct{ binaryFlag }
 
-func (speedCommand) Run(ctx context.Context) error {
-	speed, err := run.Speed(ctx)
+func (c *speedCommand) Run(ctx context.Context) error {
+	discard, err := c.find(ctx)
+	if err != nil {
+		return err
+	}
+	defer discard()
+	logs, err := os.MkdirTemp("", "spillway-lab-")
+	if err != nil {
+		return err
+	}
+	speed, err := run.Speed(ctx, run.Local{Binary: c.Binary, Logs: logs, Progress: io.Discard})
 	if err == nil {
 		fmt.Printf("speed: %.1f\n", speed)
+		os.RemoveAll(logs) // an error names them
 	}
 	return err
 }

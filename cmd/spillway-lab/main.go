@@ -23,7 +23,7 @@ type commands struct {
 	BenchOnCard cardCommand     `cmd:"" hidden:""`
 	Plot        plotCommand     `cmd:"" help:"Draw the results of benchmarks as SVG."`
 	Machine     machineCommand  `cmd:"" help:"Play all that a list of machines puts on this one. Run it on each, and then check."`
-	Speed       speedCommand    `cmd:"" help:"Measure this machine for a list of machines, in three seconds."`
+	Speed       speedCommand    `cmd:"" help:"Measure this machine for a list of machines, in 20 seconds."`
 	Nodes       nodesCommand    `cmd:"" help:"Run this machine's part of a scenario's fleet, and the faults on it."`
 	Senders     sendersCommand  `cmd:"" help:"Play a scenario's senders against any WHIP server."`
 	Send        sendCommand     `cmd:"" help:"Play senders that are described on the command line, without a scenario."`

@@ -58,11 +58,15 @@ func newWorker(judge, unjudged *check.Recorder) (*worker, error) {
 // post runs a task in the worker's next pass. Any goroutine may call it.
 func (w *worker) post(task func()) { w.tasks.Put(task) }
 
-func (w *worker) run(ctx context.Context) {
+func (w *worker) run(ctx context.Context, yielding bool) {
 	defer w.sockets.Close()
+	sleep := time.Sleep
+	if yielding {
+		sleep = yield()
+	}
 	for ctx.Err() == nil {
 		w.pass()
-		time.Sleep(max(w.now.Add(passInterval).Sub(mono.Now()), time.Microsecond)) // even a busy worker lets handshakes run
+		sleep(max(w.now.Add(passInterval).Sub(mono.Now()), time.Microsecond)) // even a busy worker lets handshakes run
 	}
 }
 

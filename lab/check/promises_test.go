@@ -164,6 +164,12 @@ func TestFirstFrameOrATrueReason(t *testing.T) {
 			w.nodes = []record.Node{{Name: "edge-1", Cores: cores, CPU: slices.Repeat(record.Series{milliseconds}, 20)}}
 		}
 	}
+	sharded := func(milliseconds int64) func(*world) {
+		return func(w *world) {
+			using(0, milliseconds)(w)
+			w.nodes[0].Shards = 2
+		}
+	}
 	// Ten viewers sit on the first edge, and each is sent 100 kbit in one second.
 	carrying := func(edges, rate, at int) func(*world) {
 		return func(w *world) {
@@ -195,6 +201,8 @@ func TestFirstFrameOrATrueReason(t *testing.T) {
 		{name: "full with a seat to spare", serve: refusing("full", 1, asIs), broken: "P4", evidence: "there was room"},
 		{name: "truly out of processor time", serve: refusing("full processor", 1, using(2, 1900))},
 		{name: "processor time to spare", serve: refusing("full processor", 1, using(2, 1500)), broken: "P4"},
+		{name: "its shards are full", serve: refusing("full processor", 1, sharded(1900))},
+		{name: "its shards have time to spare", serve: refusing("full processor", 1, sharded(1500)), broken: "P4"},
 		{name: "shared cores prove nothing", serve: refusing("full processor", 1, using(0, 1900)), broken: "P4"},
 		{name: "out of processor time, and says seats", serve: refusing("full seats", 1, using(2, 1900)), broken: "P4"},
 		{name: "full and empty", serve: refusing("full", 0, func(w *world) { w.fleet.Seats = 0 }), broken: "P4"},

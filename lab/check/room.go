@@ -118,18 +118,25 @@ func (t *trial) pathFull(edge string, span record.Span) bool {
 }
 
 // saturated reports whether the operating system charged an edge for nearly all of the cores that it had to itself, or with its machine's other edges, in some second of a span.
+// An edge that has shards and no cores is saturated once those are, or its machine is.
 func (t *trial) saturated(edge string, span record.Span) bool {
 	var used record.Series
 	cores := 0
 	machine := slices.IndexFunc(t.Machines, func(m record.Machine) bool { return slices.Contains(m.Nodes, edge) })
+	full := func(used record.Series, cores int) bool {
+		return cores > 0 && float64(used.Peak()) >= saturation*float64(cores)*float64(record.Second)
+	}
 	for _, n := range t.Nodes {
+		if n.Name == edge && n.Shards > 0 {
+			return full(n.CPU.During(span), n.Shards) || machine >= 0 && full(t.Machines[machine].Busy.During(span), t.Machines[machine].Cores)
+		}
 		beside := len(t.Machines) == 0 || machine >= 0 && slices.Contains(t.Machines[machine].Nodes, n.Name)
 		if n.Name == edge || t.fleet.SharedCores && n.Role == "edge" && beside {
 			used.Merge(n.CPU.During(span))
 			cores = max(cores, n.Cores)
 		}
 	}
-	return cores > 0 && float64(used.Peak()) >= saturation*float64(cores)*float64(record.Second)
+	return full(used, cores)
 }
 
 // linkFull reports whether, in some second of a span, an edge's viewers were sent so much that one more would not have fitted its link.

@@ -116,6 +116,7 @@ type Node struct {
 	Role   string `json:"role"`
 	Door   string `json:"door,omitempty"`   // its front door's URL
 	Cores  int    `json:"cores,omitempty"`  // that it had to itself
+	Shards int    `json:"shards,omitempty"` // if it had no cores to itself, and was given so many shards
 	CPU    Series `json:"cpu,omitempty"`    // milliseconds of user and kernel time
 	Memory Series `json:"memory,omitempty"` // resident bytes
 	// Crashed says that it ended when no fault had told it to.

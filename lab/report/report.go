@@ -57,6 +57,9 @@ func describe(s *scenario.Scenario, fleet string) []string {
 	if seats := s.SeatsPerEdge(); seats > 0 {
 		fleet += fmt.Sprintf(", seats per edge %d", seats)
 	}
+	if s.Fleet.EdgeShards > 0 {
+		fleet += fmt.Sprintf(", shards per edge %d", s.Fleet.EdgeShards)
+	}
 	if s.Fleet.EdgeCores > 0 {
 		fleet += fmt.Sprintf(", cores per edge %d", s.Fleet.EdgeCores)
 	}

@@ -35,12 +35,13 @@ type crowd struct {
 	judge    *check.Audience
 	audience *audience.Audience
 
-	mu     sync.Mutex        // guards the rest
-	faults []*scenario.Fault // those in force on the viewers' links
-	turn   int               // of the doors
-	rogues int
-	gaveUp bool
-	tardy  time.Duration // the longest that an arrival was behind its time
+	mu      sync.Mutex        // guards the rest
+	faults  []*scenario.Fault // those in force on the viewers' links
+	turn    int               // of the doors
+	rogues  int
+	gaveUp  bool
+	tardy   time.Duration // the longest that an arrival was behind its time
+	tardyAt time.Time     // when that one was due
 }
 
 func startCrowd(s *scenario.Scenario, server Server, start time.Time, visits []scenario.Visit, shard Shard) (*crowd, error) {
@@ -57,8 +58,8 @@ func startCrowd(s *scenario.Scenario, server Server, start time.Time, visits []s
 		only = server.Doors
 	}
 	c.audience, err = audience.Start(audience.Config{
-		OnlyDoors: only,
-		Judge:     c.judge, Viewers: min(len(visits), s.Viewers), Seed: s.Seed, Roots: server.roots,
+		OnlyDoors: only, Yield: s.Fleet.EdgeShards > 0,
+		Judge: c.judge, Viewers: min(len(visits), s.Viewers), Seed: s.Seed, Roots: server.roots,
 		EdgePath: s.Fleet.EdgePath, Metered: s.Fleet.EdgeRate > 0 || s.Fleet.EdgePath.Limits(),
 	})
 	return c, err
@@ -84,7 +85,9 @@ func (c *crowd) arrive(visit scenario.Visit, due time.Time) error {
 	if c.gaveUp {
 		return nil
 	}
-	c.tardy = max(c.tardy, time.Since(due))
+	if late := time.Since(due); late > c.tardy {
+		c.tardy, c.tardyAt = late, due
+	}
 	spec := c.spec(visit)
 	if visit.Leave < c.scenario.Duration {
 		spec.Stay = visit.Leave - visit.Arrive
@@ -214,7 +217,7 @@ func (c *crowd) close() *record.Record {
 	c.audience.Close()
 	health := c.audience.Health(fmt.Sprintf("audience-%d", c.shard.Index))
 	if tardy := record.ToMillis(c.tardy); tardy > health.Lag {
-		health.Lag, health.LagAt = tardy, 0
+		health.Lag, health.LagAt = tardy, c.judge.Clock(c.tardyAt)
 	}
 	return c.judge.Record(time.Now(), health)
 }

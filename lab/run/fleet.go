@@ -83,6 +83,9 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 		if mbit := s.Fleet.EdgeRate / link.Mbit; mbit > 0 && n.Role == string(scenario.Edge) {
 			n.Argv = append(n.Argv, fmt.Sprintf("--max-mbit=%d", mbit))
 		}
+		if shards := s.Fleet.EdgeShards; shards > 0 && n.Role == string(scenario.Edge) {
+			n.Argv, f.nodes[n.Name].account.Shards = append(n.Argv, fmt.Sprintf("--shards=%d", shards)), shards
+		}
 		if s.Fleet.Unsegmented && n.Role == string(scenario.Edge) {
 			n.Argv = append(n.Argv, "--unsegmented")
 		}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"spillway.example/spillway/internal/ops/launch"
@@ -51,6 +52,11 @@ func OnMachine(ctx context.Context, s *scenario.Scenario, self Machine, local Lo
 	if err != nil {
 		return nil, err
 	}
+	// Dealing out a large audience takes seconds, which go by while the nodes find each other.
+	visits := sync.OnceValue(func() []scenario.Visit { return s.VisitsOn(m) })
+	if m.HasAudience() {
+		go visits()
+	}
 	room := float64(self.Room) * (1 << 20) / float64(len(s.Machines))
 	local.Layout, local.logLimit = layout, int(logShare*room)
 	ready, cancel := context.WithDeadlineCause(ctx, start, fmt.Errorf("the start time came; is the lab running on all %d machines?", len(s.Machines)))
@@ -63,9 +69,10 @@ func OnMachine(ctx context.Context, s *scenario.Scenario, self Machine, local Lo
 	load.edgeCores = fleet.edgeCores
 
 	p := &play{scenario: s, start: start, fleet: fleet, load: load, progress: local.Progress}
-	if err := p.openOn(ctx, m); err != nil {
+	if err := p.openOn(ctx, m, visits); err != nil {
 		return nil, err
 	}
+	fmt.Fprintf(local.Progress, "ready %v before the start\n", time.Until(start).Round(time.Millisecond))
 	r, err := p.run(ctx)
 	if err != nil {
 		return nil, err
@@ -100,12 +107,12 @@ func layOut(ctx context.Context, s *scenario.Scenario, self Machine) (*launch.La
 }
 
 // openOn starts the cast and the crowd, if the machine has them.
-func (p *play) openOn(ctx context.Context, m *scenario.Machine) (err error) {
+func (p *play) openOn(ctx context.Context, m *scenario.Machine, visits func() []scenario.Visit) (err error) {
 	s, f := p.scenario, p.fleet
 	if m.HasAudience() {
 		near, far := doorsOf(s, m, f)
 		server := Server{Doors: near, farDoors: far, confined: s.Layout.Confined, Broadcast: broadcast, Token: f.ViewToken}
-		if p.crowd, err = startCrowd(s, server, p.start, s.VisitsOn(m), shardOf(s, m)); err != nil {
+		if p.crowd, err = startCrowd(s, server, p.start, visits(), shardOf(s, m)); err != nil {
 			return err
 		}
 	}

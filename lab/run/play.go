@@ -25,6 +25,7 @@ type play struct {
 	cast     *cast
 	crowd    *crowd
 	load     *load         // of this machine, if it is one of a list
+	own      *gauge        // of this process, if anyone asks
 	tardy    record.Millis // the longest that a fault was behind its time
 
 	mu       sync.Mutex // guards the rest
@@ -62,6 +63,12 @@ func (p *play) run(parent context.Context) (*record.Record, error) {
 	}
 	if p.load != nil {
 		tasks.Go(func() error { p.load.follow(ctx, p.start, p.crowd); return nil })
+	}
+	if p.own != nil {
+		tasks.Go(func() error {
+			eachSecond(ctx, p.start, func(now record.Millis) { p.own.read(now, os.Getpid()) })
+			return nil
+		})
 	}
 	err := tasks.Wait()
 

@@ -36,7 +36,8 @@ type Local struct {
 	Layout     *launch.Layout
 	SecretFile string
 
-	logLimit int // bytes, for all the nodes' logs together; zero is no limit
+	logLimit int    // bytes, for all the nodes' logs together; zero is no limit
+	own      *gauge // if set, a whole run keeps the lab's own account there
 }
 
 // NAT is an address that nodes bind, and the one by which viewers reach it.
@@ -51,7 +52,7 @@ func Whole(ctx context.Context, s *scenario.Scenario, local Local) (*record.Reco
 	}
 	defer fleet.close()
 
-	p := &play{scenario: s, start: time.Now().Add(lead), whole: true, fleet: fleet, progress: local.Progress}
+	p := &play{scenario: s, start: time.Now().Add(lead), whole: true, fleet: fleet, own: local.own, progress: local.Progress}
 	publishing := Server{Doors: fleet.doors(scenario.AnyRole), Broadcast: broadcast, Token: fleet.PublishToken}
 	watching := Server{Doors: fleet.doors(scenario.Edge), Broadcast: broadcast, Token: fleet.ViewToken, roots: fleet.roots}
 	if err := p.open(ctx, publishing, watching); err != nil {

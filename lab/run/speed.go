@@ -2,84 +2,61 @@ package run
 
 import (
 	"context"
-	"crypto/aes"
-	"crypto/cipher"
-	"hash/crc32"
-	"net"
-	"runtime"
-	"slices"
-	"sync/atomic"
-	"time"
+	"errors"
+	"fmt"
 
-	"golang.org/x/sync/errgroup"
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/scenario"
 )
 
-const (
-	speedTime = 3 * time.Second
-	// Each core serves so many viewers in turn, so that it misses its caches as it would in a run.
-	speedViewers = 256
-	speedPacket  = 1200
-	speedTrain   = 12 // packets
+// speedViewers on each core fill its caches as a run does, and still leave time to spare on a slow machine.
+const speedViewers = 250
+
+// speedScenario leaves the first seconds to the senders and the origin, whose cost is then taken off.
+const speedScenario = `
+duration: 14s
+viewers: %d
+fleet: {origins: 1, relays: 0, edges: 1, edge_shards: %d, seats: 100%%}
+senders:
+  - {stream: game, frame_rate: 60, layers: [{rate: 600kbit}, {rate: 2Mbit}, {rate: 6Mbit}], audio: 96kbit}
+  - {stream: cam1, layers: &caster [{rate: 300kbit}, {rate: 1.5Mbit}, {rate: 6Mbit}], keyframes: {phase: 500ms}}
+  - {stream: cam2, layers: *caster, keyframes: {phase: 1s}}
+  - {stream: cam3, layers: *caster, keyframes: {phase: 1.5s}}
+arrivals:
+  - {from: 2s, to: 6s, share: 100%%}
+`
+
+// Both spans are whole groups of pictures.
+var (
+	speedIdle   = record.Span{From: 0, To: 2 * record.Second}
+	speedSteady = record.Span{From: 7 * record.Second, To: 13 * record.Second}
 )
 
-// Speed returns the Gbit/s that this machine seals, sends over loopback, opens and checksums with all
-// its cores busy. That is most of what an edge and its audience do, so it ranks machines for a run.
-func Speed(ctx context.Context) (float64, error) {
-	ctx, cancel := context.WithTimeout(ctx, speedTime)
-	defer cancel()
-	var trains atomic.Int64
-	var cores errgroup.Group
-	began := time.Now()
-	for range runtime.GOMAXPROCS(0) {
-		cores.Go(func() error { return serveSelf(ctx, &trains) })
+// Speed plays the Tidewater mix on this machine, with a real edge and audience. It returns
+// the Gbit/s that they would verify with all its cores busy, at the cost that it measured.
+func Speed(ctx context.Context, local Local) (float64, error) {
+	cores, err := allowedCores(0)
+	if err != nil {
+		return 0, err
 	}
-	err := cores.Wait()
-	return float64(trains.Load()) * speedTrain * speedPacket * 8 / 1e9 / time.Since(began).Seconds(), err
-}
-
-// echoViewer is a socket that sends to itself, and a key.
-type echoViewer struct {
-	*net.UDPConn
-	cipher.AEAD
-}
-
-func serveSelf(ctx context.Context, trains *atomic.Int64) error {
-	viewers := make([]echoViewer, speedViewers)
-	for i := range viewers {
-		socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-		if err != nil {
-			return err
-		}
-		defer socket.Close()
-		_ = socket.SetReadDeadline(time.Now().Add(2 * speedTime))
-		block, _ := aes.NewCipher(make([]byte, 16)) // the size is right
-		gcm, _ := cipher.NewGCM(block)
-		viewers[i] = echoViewer{socket, gcm}
+	s, err := scenario.Parse(fmt.Appendf(nil, speedScenario, speedViewers*len(cores), (len(cores)+1)/2), scenario.Overrides{})
+	if err != nil {
+		return 0, err
 	}
-	payload, nonce, train := make([]byte, speedPacket), make([]byte, 12), []byte(nil)
-	for ctx.Err() == nil {
-		for _, v := range viewers {
-			train = train[:0]
-			for range speedTrain {
-				train = v.Seal(train, nonce, payload, nil)
-			}
-			if _, err := v.WriteTo(train, v.LocalAddr()); err != nil {
-				return err
-			}
-		}
-		for _, v := range viewers {
-			if _, err := v.Read(train); err != nil {
-				return err
-			}
-			for packet := range slices.Chunk(train, len(train)/speedTrain) {
-				plain, err := v.Open(packet[:0], nonce, packet, nil)
-				if err != nil {
-					return err
-				}
-				crc32.ChecksumIEEE(plain)
-			}
-		}
-		trains.Add(speedViewers)
+	var own gauge
+	local.own = &own
+	r, err := Whole(ctx, s, local)
+	if err != nil {
+		return 0, err
 	}
-	return nil
+	used := own.account.CPU
+	for _, n := range r.Nodes {
+		used.Merge(n.CPU)
+	}
+	mean := func(s record.Series, span record.Span) float64 { return s.Sum(span) / span.Length().Seconds() }
+	busy, gbit := (mean(used, speedSteady)-mean(used, speedIdle))/float64(record.Second), mean(r.Tally.Verified, speedSteady)*8/1e9
+	if busy <= 0 || gbit == 0 {
+		return 0, errors.New("no viewer got a picture")
+	}
+	return gbit / busy * float64(len(cores)), nil
 }

@@ -26,12 +26,13 @@ const maxFileSize = 1 << 20
 
 // Overrides replace what a file says. A nil field leaves it alone.
 type Overrides struct {
-	Viewers   *int           `help:"Scale the audience to this many viewers."`
-	Duration  *time.Duration `help:"Run for this long."`
-	Seed      *uint64        `help:"Draw arrivals, losses and random faults from this seed."`
-	Offload   *bool          `help:"Whether viewers' sockets take segmented sends whole (UDP_GRO)." negatable:""`
-	EdgeCores *int           `help:"Pin each edge to this many cores of its own; 0 pins nothing."`
-	Machines  string         `placeholder:"FILE" help:"Spread the scenario over this list of machines, which sets the size of its fleet."`
+	Viewers    *int           `help:"Scale the audience to this many viewers."`
+	Duration   *time.Duration `help:"Run for this long."`
+	Seed       *uint64        `help:"Draw arrivals, losses and random faults from this seed."`
+	Offload    *bool          `help:"Whether viewers' sockets take segmented sends whole (UDP_GRO)." negatable:""`
+	EdgeCores  *int           `help:"Pin each edge to this many cores of its own; 0 pins nothing."`
+	EdgeShards *int           `help:"Give each edge this many shards, pin nothing, and let the audience have the time that is left."`
+	Machines   string         `placeholder:"FILE" help:"Spread the scenario over this list of machines, which sets the size of its fleet."`
 }
 
 // Load reads a scenario from a file or, failing that, the built-in one of that name, such as
@@ -100,7 +101,9 @@ func (o Overrides) apply(s *Scenario) {
 	s.Duration = *cmp.Or(o.Duration, &s.Duration)
 	s.Seed = *cmp.Or(o.Seed, &s.Seed)
 	s.Offload = *cmp.Or(o.Offload, &s.Offload)
-	s.Fleet.EdgeCores = *cmp.Or(o.EdgeCores, &s.Fleet.EdgeCores)
+	if o.EdgeCores != nil || o.EdgeShards != nil { // either replaces both
+		s.Fleet.EdgeCores, s.Fleet.EdgeShards = *cmp.Or(o.EdgeCores, new(0)), *cmp.Or(o.EdgeShards, new(0))
+	}
 }
 
 func (s *Scenario) fillDefaults() {

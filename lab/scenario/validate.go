@@ -113,6 +113,8 @@ func (s *Scenario) validateFleet(at place) {
 	}
 	at.require(!f.HTTPS || s.Machines == nil, "https needs the whole fleet on one machine")
 	at.key("edge_cores").require(f.EdgeCores >= 0, "edge_cores cannot be negative")
+	at.key("edge_shards").require(f.EdgeShards >= 0, "edge_shards cannot be negative")
+	at.key("edge_shards").require(f.EdgeShards == 0 || f.EdgeCores == 0, "give edge_cores or edge_shards, not both")
 	at.key("edge_rate").require(f.EdgeRate == 0 || f.EdgeRate >= link.Mbit, "edge_rate must be 1Mbit or more")
 	at.key("rsa").require(f.HTTPS || !f.RSA, "rsa needs https")
 	if path := at.key("edge_path"); path.present {

@@ -11,8 +11,7 @@ fleet:
   relays: 2
   edges: 4
   seats: 10000 # the processor is the limit
-  edge_cores: 3
-  edges_share_cores: true
+  edge_shards: 4 # on 8 cores that it shares with its audience
 layout: {confined: true}
 
 senders:
