@@ -35,8 +35,6 @@ const (
 	maxBallast    = 2 << 30
 	// tlsGarbage times as much is left over HTTPS, where a viewer at a flooded door begins several handshakes.
 	tlsGarbage = 3
-	// spareThreads run the joins of an audience whose workers keep their own, even while they wait for a core.
-	spareThreads = 4
 	// goodbyeWait bounds how long Close waits for the servers to hear that the viewers left.
 	goodbyeWait = 3 * time.Second
 )
@@ -48,9 +46,6 @@ type Config struct {
 	Workers int    // one per core if zero
 	Seed    uint64 // with a viewer's ID, it fixes that viewer's losses and retries
 	Metered bool   // tell the checker of every datagram, so that it knows how full the edges' links are
-	// Yield puts the workers behind other programs on the same cores. An edge that waits for a core lowers
-	// its viewers' layers at once, whereas the audience can be late by its whole limit and still judge rightly.
-	Yield bool
 	// EdgePath lies between each edge and its viewers in this audience.
 	EdgePath Bottleneck
 	// OnlyDoors, if set, hides from the viewers all other doors that servers name.
@@ -66,7 +61,6 @@ type Audience struct {
 	workers  []*worker
 	added    atomic.Uint64
 	ballast  []byte
-	threads  int // GOMAXPROCS before Start, if that changed it
 
 	wall  time.Time // the checker's clock at the instant since
 	since mono.Time
@@ -97,18 +91,14 @@ func Start(config Config) (*Audience, error) {
 	hugepages.Prepare(len(a.ballast)+config.Viewers*heapPerViewer, len(a.ballast))
 	a.life, a.end = context.WithCancel(context.Background())
 	unjudged := check.NewAudience(time.Now()) // takes down the rogues, and is never read
-	workers := cmp.Or(config.Workers, runtime.GOMAXPROCS(0))
-	if config.Yield {
-		a.threads = runtime.GOMAXPROCS(workers + spareThreads)
-	}
-	for range workers {
+	for range cmp.Or(config.Workers, runtime.GOMAXPROCS(0)) {
 		w, err := newWorker(config.Judge.Recorder(), unjudged.Recorder())
 		if err != nil {
 			a.Close()
 			return nil, fmt.Errorf("starting the audience: %w", err)
 		}
 		a.workers = append(a.workers, w)
-		a.running.Go(func() { w.run(a.life, config.Yield) })
+		a.running.Go(func() { w.run(a.life) })
 	}
 	return a, nil
 }
@@ -201,7 +191,6 @@ func (a *Audience) Close() {
 	a.running.Wait()
 	a.notePaths()
 	a.ballast = nil
-	runtime.GOMAXPROCS(a.threads) // zero changes nothing
 }
 
 // eachWorker runs a task on every worker at once, and waits for them. After Close it does nothing.

@@ -58,15 +58,11 @@ func newWorker(judge, unjudged *check.Recorder) (*worker, error) {
 // post runs a task in the worker's next pass. Any goroutine may call it.
 func (w *worker) post(task func()) { w.tasks.Put(task) }
 
-func (w *worker) run(ctx context.Context, yielding bool) {
+func (w *worker) run(ctx context.Context) {
 	defer w.sockets.Close()
-	sleep := time.Sleep
-	if yielding {
-		sleep = yield()
-	}
 	for ctx.Err() == nil {
 		w.pass()
-		sleep(max(w.now.Add(passInterval).Sub(mono.Now()), time.Microsecond)) // even a busy worker lets handshakes run
+		time.Sleep(max(w.now.Add(passInterval).Sub(mono.Now()), time.Microsecond)) // even a busy worker lets handshakes run
 	}
 }
 

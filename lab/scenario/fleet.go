@@ -24,7 +24,7 @@ type Fleet struct {
 	EdgeCores int `yaml:"edge_cores"`
 	// EdgesShareCores pins all edges to the same EdgeCores, so that a small machine can overload several.
 	EdgesShareCores bool `yaml:"edges_share_cores"`
-	// EdgeShards, in place of EdgeCores, gives each edge so many shards and pins nothing. The audience takes what the edges leave.
+	// EdgeShards, in place of EdgeCores, gives each edge so many shards and pins nothing. Edges and audience then share all the cores.
 	EdgeShards int `yaml:"edge_shards"`
 	// HTTPS puts the edges' front doors on TLS, with an ECDSA key, or with an RSA key of 2,048 bits.
 	HTTPS bool `yaml:"https"`

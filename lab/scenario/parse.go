@@ -31,7 +31,7 @@ type Overrides struct {
 	Seed       *uint64        `help:"Draw arrivals, losses and random faults from this seed."`
 	Offload    *bool          `help:"Whether viewers' sockets take segmented sends whole (UDP_GRO)." negatable:""`
 	EdgeCores  *int           `help:"Pin each edge to this many cores of its own; 0 pins nothing."`
-	EdgeShards *int           `help:"Give each edge this many shards, pin nothing, and let the audience have the time that is left."`
+	EdgeShards *int           `help:"Give each edge this many shards and pin nothing, so that it shares all cores with the audience."`
 	Machines   string         `placeholder:"FILE" help:"Spread the scenario over this list of machines, which sets the size of its fleet."`
 }
 
