@@ -6,6 +6,7 @@ package synth
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/crc32"
 	"time"
 )
@@ -93,13 +94,13 @@ func appendField(b []byte, value uint64, width int) []byte {
 
 // parseTruth reads the truthBytes that b starts with.
 func parseTruth(b []byte) (t Truth, checksum uint64) {
-	b = b[len(truthMarker):]
-	field := func(width int) (value uint64) {
-		for _, digit := range b[:width] {
-			value = value<<7 + uint64(digit^0x80)
-		}
-		b = b[width:]
-		return value
+	end := len(truthMarker)
+	field := func(width int) uint64 { // all its digits at once, from the word that ends with it
+		end += width
+		value := (binary.BigEndian.Uint64(b[end-8:]) ^ 0x8080808080808080) & (1<<(8*width) - 1)
+		value = value>>8&0x00ff00ff00ff00ff<<7 + value&0x00ff00ff00ff00ff
+		value = value>>16&0x0000ffff0000ffff<<14 + value&0x0000ffff0000ffff
+		return value>>32<<28 + value&0xffffffff
 	}
 	t.Stream = StreamTag(field(4))
 	t.Frame = uint32(field(5))

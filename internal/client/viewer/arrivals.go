@@ -71,24 +71,25 @@ func (a *arrivals) appendReport(packet []byte) []byte {
 	packet = binary.BigEndian.AppendUint16(packet, uint16(a.start))
 	packet = binary.BigEndian.AppendUint16(packet, uint16(count))
 	packet = binary.BigEndian.AppendUint32(packet, reference<<8|uint32(a.reports))
-	for range (count + perChunk - 1) / perChunk {
-		packet = binary.BigEndian.AppendUint16(packet, twoBitVector)
-	}
-	previous := reference * referenceUnits
-	for i := range count {
-		at := *a.at(a.start + repair.Seq(i))
-		if at == 0 {
-			continue
+	chunks := (count + perChunk - 1) / perChunk
+	packet = append(packet, make([]byte, 2*chunks)...)
+	previous, seq := reference*referenceUnits, a.start
+	for i := range chunks {
+		chunk := uint16(twoBitVector)
+		for shift := 2 * (perChunk - 1); shift >= 0 && seq < a.end; shift, seq = shift-2, seq+1 {
+			at := *a.at(seq)
+			if at == 0 {
+				continue
+			}
+			if delta := at - previous; delta <= 255 {
+				packet, chunk = append(packet, byte(delta)), chunk|rtcp.TypeTCCPacketReceivedSmallDelta<<shift
+			} else {
+				packet = binary.BigEndian.AppendUint16(packet, uint16(min(max(int32(delta), -maxDelta), maxDelta)))
+				chunk |= rtcp.TypeTCCPacketReceivedLargeDelta << shift
+			}
+			previous = at
 		}
-		delta, symbol := min(max(int32(at-previous), -maxDelta), maxDelta), rtcp.TypeTCCPacketReceivedSmallDelta
-		if 0 <= delta && delta <= 255 {
-			packet = append(packet, byte(delta))
-		} else {
-			packet, symbol = binary.BigEndian.AppendUint16(packet, uint16(delta)), rtcp.TypeTCCPacketReceivedLargeDelta
-		}
-		chunk := packet[header+i/perChunk*2:]
-		binary.BigEndian.PutUint16(chunk, binary.BigEndian.Uint16(chunk)|symbol<<(12-i%perChunk*2))
-		previous = at
+		binary.BigEndian.PutUint16(packet[header+2*i:], chunk)
 	}
 	a.start = a.end
 	a.reports++

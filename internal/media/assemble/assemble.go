@@ -80,13 +80,14 @@ type Assembler struct {
 type packet struct {
 	timestamp uint32
 	last      bool // of its frame, by its marker
+	beginsKey bool
 	arrived   mono.Time
 	payload   []byte
 }
 
 // set fills in the fields one by one. A literal is built elsewhere and copied, which stalls the processor for each packet.
-func (p *packet) set(arrived mono.Time, timestamp uint32, last bool, payload []byte) {
-	p.timestamp, p.last, p.arrived, p.payload = timestamp, last, arrived, payload
+func (p *packet) set(arrived mono.Time, timestamp uint32, last, beginsKey bool, payload []byte) {
+	p.timestamp, p.last, p.beginsKey, p.arrived, p.payload = timestamp, last, beginsKey, arrived, payload
 }
 
 // held recycles the copies of packets that wait behind a hole.
@@ -185,7 +186,7 @@ func (a *Assembler) accept(now mono.Time, seq repair.Seq, header *rtp.Header, pa
 		return false
 	}
 	var p packet
-	p.set(now, header.Timestamp, header.Marker || a.config.Codec == media.Opus, payload)
+	p.set(now, header.Timestamp, header.Marker || a.config.Codec == media.Opus, a.format.BeginsKey(payload), payload)
 	a.stats.Received++
 	a.first = min(a.first, seq)
 	if seq < a.window.End() {
@@ -194,7 +195,7 @@ func (a *Assembler) accept(now mono.Time, seq repair.Seq, header *rtp.Header, pa
 	} else {
 		a.requests.advanced(now, !p.last && len(payload) > 0)
 	}
-	if a.format.BeginsKey(payload) {
+	if p.beginsKey {
 		a.keyAt = max(a.keyAt, seq)
 	}
 
@@ -203,10 +204,12 @@ func (a *Assembler) accept(now mono.Time, seq repair.Seq, header *rtp.Header, pa
 		a.consume(now, &p)
 	} else {
 		kept := held.Get().(*packet)
-		kept.set(now, p.timestamp, p.last, append(kept.payload[:0], payload...))
+		kept.set(now, p.timestamp, p.last, p.beginsKey, append(kept.payload[:0], payload...))
 		a.window.Put(now, seq, kept)
 	}
-	a.release(now)
+	if a.window.Next() < a.window.End() {
+		a.release(now)
+	}
 	return true
 }
 

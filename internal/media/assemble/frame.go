@@ -60,7 +60,7 @@ func (a *Assembler) consume(now mono.Time, p *packet) {
 		f.frame.Timestamp, f.frame.Arrived = p.timestamp, p.arrived
 	}
 	f.frame.Arrived = min(f.frame.Arrived, p.arrived)
-	f.startable = f.startable || a.format.BeginsKey(p.payload)
+	f.startable = f.startable || p.beginsKey
 	if a.endsWith(p) { // it needs no copy, since the frame is done with before the packet is
 		f.frame.Payloads = append(f.frame.Payloads, slices.Clip(p.payload))
 		a.finish(now)

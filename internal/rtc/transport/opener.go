@@ -25,7 +25,7 @@ type Opener struct {
 // Opened is room for one opened packet. Many Openers of one goroutine may share it, so that it stays in the cache.
 type Opened struct {
 	Header rtp.Header
-	head   [32]byte // a padded header without its padding
+	head   [20]byte // the latest header, without its padding, if parse took the short way
 	text   [gcm.MaxSize + gcm.Slack]byte
 	report [1]gcm.Packet
 	sealed [gcm.MaxSize + gcm.Slack]byte
@@ -71,24 +71,33 @@ func (o *Opener) Open(packet []byte, into *Opened) (payload []byte, err error) {
 	return unpadded(header, text)
 }
 
-// parse fills in the header. An edge pads headers with hundreds of zeros, which Pion would read one by one.
+// parse fills in the header. Nearly every packet's has the transport number alone, and then up to hundreds of zeros
+// that Pion would read one by one. So Pion parses the first of those, and only their fixed fields are read after that.
 func (o *Opened) parse(packet []byte) error {
-	const lengthAt, firstAt, plainlyExtended, wordSize = 14, 16, 0x90, 4
-	if len(packet) > len(o.head) && packet[0]&^0x20 == plainlyExtended {
-		if end := headerLength(packet); firstAt+wordSize < end && end <= min(len(packet), len(zeros)) &&
-			(end <= len(o.head) || bytes.Equal(packet[len(o.head):end], zeros[len(o.head):end])) {
-			o.head, end = [len(o.head)]byte(packet), min(end, len(o.head))
-			for end > firstAt && binary.NativeEndian.Uint32(packet[end-wordSize:]) == 0 {
-				end -= wordSize
-			}
-			binary.BigEndian.PutUint16(o.head[lengthAt:], uint16(end-firstAt)/wordSize)
-			if _, err := o.Header.Unmarshal(o.head[:]); err == nil && o.Header.ExtensionProfile == rtp.ExtensionProfileOneByte {
-				return nil
-			} // the zeros may have been part of a value
-		}
+	const profileAt, extensionAt, size = 12, 16, len(o.head)
+	const plainlyExtended, paddingBit, markerBit, lengthMask, twoBytes = 0x90, 0x20, 0x80, 0x0f, 1
+	end := 0
+	if len(packet) >= size && packet[0]&^paddingBit == plainlyExtended && binary.BigEndian.Uint16(packet[profileAt:]) == rtp.ExtensionProfileOneByte {
+		end = headerLength(packet)
 	}
-	_, err := o.Header.Unmarshal(packet)
-	return err
+	h := &o.Header
+	if end < size || end > min(len(packet), len(zeros)) || packet[extensionAt]&lengthMask != twoBytes || packet[size-1] != 0 ||
+		end > size && !bytes.Equal(packet[size:end], zeros[size:end]) {
+		o.head[extensionAt] = 0
+		_, err := h.Unmarshal(packet)
+		return err
+	}
+	known := packet[extensionAt] == o.head[extensionAt]
+	*(*[4]byte)(o.head[extensionAt:]) = [4]byte(packet[extensionAt:]) // the Header's extension points here
+	if !known {
+		copy(o.head[:], packet[:profileAt+2])
+		binary.BigEndian.PutUint16(o.head[profileAt+2:], 1) // word
+		_, err := h.Unmarshal(o.head[:])
+		return err
+	}
+	h.Padding, h.Marker, h.PayloadType = packet[0]&paddingBit != 0, packet[1]&markerBit != 0, packet[1]&^markerBit
+	h.SequenceNumber, h.Timestamp, h.SSRC = binary.BigEndian.Uint16(packet[2:]), binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint32(packet[8:])
+	return nil
 }
 
 var zeros [gcm.MaxSize]byte

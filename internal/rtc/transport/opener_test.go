@@ -2,8 +2,8 @@ package transport
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -71,18 +71,19 @@ func TestAnOpenerSealsRTCPAsPionDoes(t *testing.T) {
 }
 
 func FuzzAPaddedHeaderIsParsedAsPionDoes(f *testing.F) {
-	f.Add([]byte{0x31, 7, 7}, uint8(40))
-	f.Add([]byte{0x10, 1, 0x31}, uint8(40)) // the value is zero, and begins a word
-	f.Add(append(make([]byte, 30), 0x31, 7, 7), uint8(9))
-	f.Fuzz(func(t *testing.T, extensions []byte, words uint8) {
-		packet := append([]byte{0x90, 96, 0, 1, 0, 0, 0, 2, 0, 0, 0, 3, 0xbe, 0xde, 0, words}, extensions...)
-		packet = append(packet, make([]byte, 300)...)
+	f.Add([]byte{0x31, 7, 7}, []byte{0x31, 0, 0}, uint8(40))
+	f.Add([]byte{0x31, 7, 7}, []byte{0x31, 8, 8, 0, 0x52, 1, 2, 3}, uint8(2))
+	f.Add([]byte{0x41, 7, 7}, append(make([]byte, 30), 0x31, 7, 7), uint8(9))
+	f.Fuzz(func(t *testing.T, first, second []byte, words uint8) {
 		var got Opened
-		var want rtp.Header
-		_, wantErr := want.Unmarshal(packet)
-		if err := got.parse(packet); (err == nil) != (wantErr == nil) || err == nil && !reflect.DeepEqual(got.Header.Clone(), want.Clone()) &&
-			len(got.Header.Extensions)+len(want.Extensions) > 0 {
-			t.Errorf("got %+v (%v), want %+v (%v)", got.Header, err, want, wantErr)
+		for i, extensions := range [][]byte{first, first, second, second, first} {
+			n := byte(i)
+			packet := slices.Concat([]byte{0x90 | n&1<<5, n<<7 | n, n, 1, n, 0, 0, 2, n, 0, 0, 3, 0xbe, 0xde, 0, words}, extensions, make([]byte, 300))
+			var want rtp.Header
+			_, wantErr := want.Unmarshal(packet)
+			if err := got.parse(packet); (err == nil) != (wantErr == nil) || err == nil && fmt.Sprint(got.Header) != fmt.Sprint(want) {
+				t.Errorf("packet %d: got %+v (%v), want %+v (%v)", i, got.Header, err, want, wantErr)
+			}
 		}
 	})
 }

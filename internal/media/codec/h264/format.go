@@ -89,6 +89,9 @@ func (Format) Plausible(payload []byte) bool {
 
 // BeginsKey reports whether the payload brings a sequence parameter set.
 func (Format) BeginsKey(payload []byte) bool {
+	if len(payload) > 1 && payload[0]&typeMask == typeFUA && payload[1]&firstPiece == 0 { // as most are
+		return false
+	}
 	for kind := range starts(payload) {
 		if kind == typeSPS {
 			return true
