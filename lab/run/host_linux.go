@@ -98,6 +98,7 @@ func readCounters(device string) (counters, error) {
 	c := counters{
 		busy: map[int]time.Duration{}, sent: int64(d.TxBytes), received: int64(d.RxBytes),
 		packets: int64(d.TxPackets + d.RxPackets), dropped: int64(d.TxDropped + d.RxDropped),
+		backlogDropped: int64(devices["lo"].RxDropped),
 	}
 	for core, t := range stat.CPU {
 		c.busy[int(core)] = time.Duration((t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal) * float64(time.Second))

@@ -25,6 +25,7 @@ type counters struct {
 	busy                             map[int]time.Duration // by core
 	memoryUsed, memoryTotal          int64
 	sent, received, packets, dropped int64
+	backlogDropped                   int64 // on loopback, before any socket could count them
 }
 
 // load keeps the account of a whole machine.
@@ -33,6 +34,7 @@ type load struct {
 	device           string
 	cores, edgeCores []int
 	last             counters
+	backlogDropped   int64 // in the run
 }
 
 func newLoad(m *scenario.Machine, address netip.Addr) (*load, error) {
@@ -104,6 +106,7 @@ func (l *load) sample(now record.Millis) {
 		a.Received.Add(second, next.received-l.last.received)
 		a.Packets.Add(second, next.packets-l.last.packets)
 		a.Dropped += next.dropped - l.last.dropped
+		l.backlogDropped += next.backlogDropped - l.last.backlogDropped
 	}
 	l.last = next
 }

@@ -80,6 +80,9 @@ func OnMachine(ctx context.Context, s *scenario.Scenario, self Machine, local Lo
 	for i := range r.Parts {
 		r.Parts[i].Name = m.Host + " " + r.Parts[i].Name
 	}
+	if p.crowd != nil { // a hole at a witness would then be the machine's fault, not the edge's
+		r.Parts[0].Dropped += load.backlogDropped
+	}
 	r.Machines = []record.Machine{load.close(r.Viewers)}
 	s.AbridgeTo(r, int((1-logShare)*room))
 	return r, nil
