@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"spillway.example/spillway/internal/base/stack"
 )
 
 const (
@@ -50,6 +52,12 @@ func (c *conn) closeIfUnused() {
 			c.Close()
 		}
 	})
+}
+
+// RemoteAddr is the first call that net/http makes on a connection's goroutine.
+func (c *conn) RemoteAddr() net.Addr {
+	stack.Reserve()
+	return c.Conn.RemoteAddr()
 }
 
 func (c *conn) Read(p []byte) (int, error) {

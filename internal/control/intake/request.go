@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"spillway.example/spillway/internal/base/stack"
 )
 
 const (
@@ -24,6 +26,7 @@ type handler struct {
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	stack.Reserve() // HTTP/2 gives each request a new goroutine
 	c := r.Context().Value(connKey{}).(*conn)
 	c.serving.Add(1)
 	defer c.serving.Add(-1)

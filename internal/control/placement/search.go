@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/stack"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -168,6 +169,7 @@ func (s *search) ask(now mono.Time, node string) {
 	ledger := &s.pool.ledger
 	ledger.offered(now, node)
 	go func() {
+		stack.Reserve()
 		ctx, cancel := context.WithTimeout(context.Background(), giveUpAfter)
 		defer cancel()
 		late := time.AfterFunc(s.hedgeAfter, func() { ledger.missed(mono.Now(), node, now) })

@@ -16,6 +16,7 @@ import (
 	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/stack"
 )
 
 // A peer that has checked more than patientChecks times and not answered our flight has probably lost it.
@@ -80,6 +81,7 @@ func (d *DTLS) start() {
 }
 
 func (d *DTLS) run(live *liveHandshake) {
+	stack.Reserve()
 	keys, err := d.handshake(live)
 	live.pipe.close()
 	d.mu.Lock()

@@ -3,12 +3,15 @@ package transport
 import (
 	"crypto/x509"
 	"errors"
+	"io"
 	"net"
 	"time"
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
 	"github.com/pion/logging"
+
+	"spillway.example/spillway/internal/base/stack"
 )
 
 const (
@@ -20,8 +23,15 @@ const (
 	handshakeMTU   = 1150 // record headers come on top
 )
 
-// silent keeps failed handshakes, whose number grows with the audience, out of the log.
-var silent = dtls.WithLoggerFactory(&logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled})
+var silent = dtls.WithLoggerFactory(silentLogger{logging.NewDefaultLeveledLoggerForScope("", logging.LogLevelDisabled, io.Discard)})
+
+// silentLogger keeps failed handshakes, whose number grows with the audience, out of the log. All connections share one.
+type silentLogger struct{ logging.LeveledLogger }
+
+func (l silentLogger) NewLogger(string) logging.LeveledLogger { return l }
+
+// Tracef is the first call that Pion makes on the goroutine that does its cryptography.
+func (silentLogger) Tracef(string, ...any) { stack.Reserve() }
 
 // DTLSConfig describes one handshake. Its functions are called from other goroutines.
 type DTLSConfig struct {
