@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"runtime/debug"
+	"runtime/metrics"
 	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/host"
+	"spillway.example/spillway/internal/node"
 )
 
 const (
@@ -14,17 +16,20 @@ const (
 	// viewer holds, to save collections that are rare anyway: sending makes no garbage.
 	garbagePercent = 50
 	// Joins do, and in a rush of movers the collector would run without a pause and take a fifth of the time.
-	// So the heap may grow by rushPercent until the rush is over. Newcomers are not worth that memory: they can be refused.
+	// So the heap may grow by rushPercent until the rush is over.
 	rushPercent = 300
+	// Newcomers are not worth more memory than a full edge takes, since they can be refused. Their
+	// garbage may lie where the viewers of the empty seats will, each of which holds about viewerHeap.
+	viewerHeap = 24 << 10
 
-	// It is a rush if rushMovers for each core, or mostMovers in all, come within rushLooks, which take half a second.
+	// It is a rush if rushJoins for each core, or mostJoins in all, come within rushLooks, which take half a second.
 	// Their handshakes are done within rushLasts.
-	lookEvery, rushLooks   = 50 * time.Millisecond, 10
-	rushMovers, mostMovers = 50, 300
-	rushLasts              = 3 * time.Second
+	lookEvery, rushLooks = 50 * time.Millisecond, 10
+	rushJoins, mostJoins = 50, 300
+	rushLasts            = 3 * time.Second
 )
 
-// rushWatch tells a rush from the number of movers so far, read every lookEvery.
+// rushWatch tells a rush from a count of viewers, read every lookEvery.
 type rushWatch struct {
 	cores  int
 	counts [rushLooks]int // a ring of the latest
@@ -32,25 +37,45 @@ type rushWatch struct {
 	left   time.Duration // of the rush
 }
 
-// percent takes the next reading, and returns how far the heap may grow.
-func (w *rushWatch) percent(movers int) int {
-	if w.left -= lookEvery; movers-slices.Min(w.counts[:]) >= min(rushMovers*w.cores, mostMovers) {
+// rushing takes the next reading.
+func (w *rushWatch) rushing(count int) bool {
+	if w.left -= lookEvery; count-slices.Min(w.counts[:]) >= min(rushJoins*w.cores, mostJoins) {
 		w.left = rushLasts
 	}
-	w.counts[w.looks%rushLooks], w.looks = movers, w.looks+1
-	if w.left > 0 {
-		return rushPercent
-	}
-	return garbagePercent
+	w.counts[w.looks%rushLooks], w.looks = count, w.looks+1
+	return w.left > 0
+}
+
+// fillingPercent lets a heap of so many live bytes grow to what it will once the empty seats are taken.
+// It moves in steps, because each change stops the world.
+func fillingPercent(live, emptySeats int) int {
+	const step = 25
+	spare := (100 + garbagePercent) * int64(max(emptySeats, 0)) * viewerHeap / int64(max(live, 1))
+	return int(min(garbagePercent+spare/step*step, rushPercent))
+}
+
+func liveHeap() int {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(sample)
+	return int(sample[0].Value.Uint64())
 }
 
 // steerCollector sets the collector's pace until the context ends.
-func steerCollector(ctx context.Context, movers func() int) {
+func steerCollector(ctx context.Context, edge *node.Node) {
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
-	watch := rushWatch{cores: host.Host{}.Cores()}
+	seats, cores := edge.Seats(), host.Host{}.Cores()
+	moving, filling := rushWatch{cores: cores}, rushWatch{cores: cores}
 	for set := 0; ; {
-		if percent := watch.percent(movers()); percent != set {
+		viewers, movers := edge.Audience()
+		percent := garbagePercent
+		if filling.rushing(viewers) {
+			percent = fillingPercent(liveHeap(), seats-viewers)
+		}
+		if moving.rushing(movers) {
+			percent = rushPercent
+		}
+		if percent != set {
 			set = percent
 			debug.SetGCPercent(percent)
 		}

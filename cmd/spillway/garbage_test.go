@@ -6,12 +6,12 @@ func TestTheCollectorIsHeldBackInARushAndOnlyThen(t *testing.T) {
 	watch := rushWatch{cores: 8}
 	movers := 0
 	for range 1000 { // a drain: 400 a second
-		if movers += 20; watch.percent(movers) != garbagePercent {
+		if movers += 20; watch.rushing(movers) {
 			t.Fatalf("a drain is taken for a rush at %d movers", movers)
 		}
 	}
 	looks := 0
-	for movers += 1000; watch.percent(movers) == rushPercent && looks < 1000; {
+	for movers += 1000; watch.rushing(movers) && looks < 1000; {
 		looks++
 	}
 	if least := int(rushLasts / lookEvery); looks < least || looks > least+rushLooks {
@@ -22,10 +22,24 @@ func TestTheCollectorIsHeldBackInARushAndOnlyThen(t *testing.T) {
 // When one of five edges dies, a quarter of a core's viewers come to each core of the others.
 func TestARushIsInProportionToTheCores(t *testing.T) {
 	watch := rushWatch{cores: 1}
-	if got := watch.percent(20); got != garbagePercent {
-		t.Errorf("20 movers: %d%%", got)
+	if watch.rushing(20) {
+		t.Error("20 movers are a rush")
 	}
-	if got := watch.percent(250); got != rushPercent {
-		t.Errorf("250 movers: %d%%", got)
+	if !watch.rushing(250) {
+		t.Error("250 movers are none")
+	}
+}
+
+func TestAFillingEdgeTakesNoMoreMemoryThanAFullOne(t *testing.T) {
+	const frames, seats = 20 << 20, 2000
+	goal := func(viewers, percent int) int { return (frames + viewers*viewerHeap) / 100 * (100 + percent) }
+	full := goal(seats, garbagePercent)
+	for viewers := 0; viewers <= seats; viewers += 50 {
+		if got := goal(viewers, fillingPercent(frames+viewers*viewerHeap, seats-viewers)); got > full || got < full*3/4 {
+			t.Errorf("with %d viewers the heap may reach %d bytes; a full edge's reaches %d", viewers, got, full)
+		}
+	}
+	if got := fillingPercent(frames, -500); got != garbagePercent {
+		t.Errorf("with movers beyond the seats: %d%%", got)
 	}
 }

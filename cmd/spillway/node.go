@@ -39,7 +39,7 @@ func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger) error {
 		go favourShards(ctx, running, log)
 	}
 	if os.Getenv("GOGC") == "" {
-		go steerCollector(ctx, running.Movers)
+		go steerCollector(ctx, running)
 	}
 	select {
 	case err := <-running.Failed():

@@ -165,12 +165,12 @@ func (n *Node) Shards() (threads []int, busy float64) {
 // Failed yields the error of a listener that has stopped by itself.
 func (n *Node) Failed() <-chan error { return n.failed }
 
-// Movers returns how many viewers the node has taken from other edges so far.
-func (n *Node) Movers() int {
+// Audience returns how many viewers the node has, and how many it has taken from other edges so far.
+func (n *Node) Audience() (viewers, movers int) {
 	if n.edge == nil {
-		return 0
+		return 0, 0
 	}
-	return n.edge.Movers()
+	return n.edge.Load().Viewers, n.edge.Movers()
 }
 
 func (n *Node) onClose(closer func()) { n.closers = append(n.closers, closer) }
