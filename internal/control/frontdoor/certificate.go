@@ -40,5 +40,9 @@ func (c *Certificate) Covers(host string) bool {
 
 // TLSConfig returns a configuration that always presents the latest pair.
 func (c *Certificate) TLSConfig() *tls.Config {
-	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current.Load(), nil }}
+	return &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current.Load(), nil },
+		// Small first records let a page be parsed early. An answer is of no use until it is whole, and each record is a system call.
+		DynamicRecordSizingDisabled: true,
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/stack"
 )
 
@@ -16,6 +17,8 @@ const (
 	// An idle connection takes a third as much memory as its viewer, and one that has only asked for a session is seldom used
 	// again. lingerAfterGrant leaves time to trickle candidates. A page's connection stays, since the page goes on looking for streams.
 	lingerAfterGrant = 1500 * time.Millisecond
+	// Such connections are closed together, which wakes the node's threads once for all of them.
+	closeEvery = 100 * time.Millisecond
 )
 
 // chargingListener opens an account for each connection.
@@ -47,7 +50,7 @@ type conn struct {
 // closeIfUnused closes the connection unless another request comes soon.
 func (c *conn) closeIfUnused() {
 	served := c.served.Load()
-	time.AfterFunc(lingerAfterGrant, func() {
+	time.AfterFunc(lingerAfterGrant+closeEvery-time.Duration(mono.Now())%closeEvery, func() {
 		if c.served.Load() == served && c.serving.Load() == 0 {
 			c.Close()
 		}
