@@ -48,13 +48,13 @@ type secureLink struct {
 	sequence uint16
 }
 
-// links is the tree's Network over one UDP socket. It belongs to the node's goroutine.
+// links is the tree's Network over one UDP socket. It belongs to whoever runs the tree.
 type links struct {
 	socket *udp.Socket
 	keys   Keys
 	via    map[string]netip.AddrPort
 	log    *slog.Logger
-	// post runs a function on the node's goroutine, from any other.
+	// post has that one run a function, from any other goroutine.
 	post func(func(now mono.Time))
 	node *tree.Node
 

@@ -1,6 +1,6 @@
 // Package cascade carries publications from origins, through relays, to edges.
 //
-// It runs the state machine of package tree on one goroutine and one UDP socket,
+// It runs the state machine of package tree on one goroutine at a time and one UDP socket,
 // over links that only holders of the cluster secret can open or read.
 package cascade
 
@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +33,8 @@ const (
 	pollsPerListing = 5
 	// readsPerTick lets a busy node empty its socket before it judges who has been silent.
 	readsPerTick = 8
+	// Pump does its work every pumpEvery at most. After pumpLapse without it, the node's own goroutine takes over again.
+	pumpEvery, pumpLapse = 2 * time.Millisecond, 25 * time.Millisecond
 )
 
 // Node is one role's place in the tree. Its methods may be called from any goroutine.
@@ -44,11 +45,12 @@ type Node struct {
 	closed atomic.Bool
 	done   chan struct{}
 
-	mu   sync.Mutex // held while the tree runs, and so while the sink does
+	turn chan struct{} // full while the tree runs, and so while the socket and the sink are in use
 	tree *tree.Node
 
 	listed   []Peer // the parents as last read; only the node's goroutine uses it
 	inbox    inbox
+	pumpedAt atomic.Int64
 	fedAt    atomic.Int64
 	busy     atomic.Int64
 	snapshot atomic.Pointer[snapshot]
@@ -71,7 +73,7 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the link port: %w", err)
 	}
-	n := &Node{config: config, socket: socket, done: make(chan struct{})}
+	n := &Node{config: config, socket: socket, done: make(chan struct{}), turn: make(chan struct{}, 1)}
 	n.inbox.wake = socket.Wake
 	n.links = &links{
 		socket: socket, keys: config.Keys, via: config.Via, log: config.Log, post: n.inbox.post,
@@ -82,7 +84,7 @@ func Start(config Config) (*Node, error) {
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: config.Log,
 	})
 	n.links.node = n.tree
-	n.step(true) // so that an origin is ready, and takes senders, as soon as Start returns
+	n.locked(func(now mono.Time) { n.step(now, true) }) // so that an origin is ready, and takes senders, as soon as Start returns
 	go n.run()
 	return n, nil
 }
@@ -128,17 +130,37 @@ func (n *Node) run() {
 				pollAt = woke.Add(youngInterval)
 			}
 		}
-		next := min(n.step(polled), pollAt)
-		n.socket.Flush()
-		now := mono.Now()
-		n.busy.Add(int64(now.Sub(woke)))
-		n.socket.Wait(next.Sub(now))
+		var next mono.Time
+		n.locked(func(now mono.Time) { next = min(n.step(now, polled), pollAt) })
+		if now, lapse := mono.Now(), mono.Time(n.pumpedAt.Load()).Add(pumpLapse); now < lapse {
+			time.Sleep(min(lapse, pollAt).Sub(now))
+		} else {
+			n.socket.Wait(next.Sub(now))
+		}
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.tree.Close(mono.Now())
-	n.socket.Flush()
-	n.links.closeAll()
+	n.locked(func(now mono.Time) {
+		n.tree.Close(now)
+		n.socket.Flush()
+		n.links.closeAll()
+	})
+}
+
+// Pump does the node's work on the caller's goroutine, unless that has just been done or is being done. It is for a busy
+// edge's shards, which come by every few milliseconds anyway. The feed then takes no wake-ups, and never waits behind joins.
+func (n *Node) Pump() {
+	now := mono.Now()
+	if now.Sub(mono.Time(n.pumpedAt.Load())) < pumpEvery {
+		return
+	}
+	select {
+	case n.turn <- struct{}{}:
+		defer func() { <-n.turn }()
+	default:
+		return
+	}
+	if n.pumpedAt.Store(int64(now)); !n.closed.Load() {
+		n.step(now, false)
+	}
 }
 
 // poll asks the node's owner for news. It holds no lock meanwhile, so the owner may take its own.
@@ -165,11 +187,9 @@ func (n *Node) listParents() {
 // cold reports whether the node has never been fed.
 func (n *Node) cold() bool { return n.FedAt() == 0 }
 
-// step feeds the tree all that has come, and returns when it next has work of its own.
-func (n *Node) step(polled bool) (next mono.Time) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	now := mono.Now()
+// step feeds the tree all that has come, and returns when it next has work of its own. The caller has the turn.
+func (n *Node) step(now mono.Time, polled bool) (next mono.Time) {
+	began := now
 	n.inbox.deliver(now, n.tree)
 	for range readsPerTick {
 		if n.socket.Read(func(from udp.Path, datagram []byte) { n.links.receive(now, from, datagram) }) < udp.ReadBatch {
@@ -184,12 +204,14 @@ func (n *Node) step(polled bool) (next mono.Time) {
 		n.links.expire(now)
 		n.snapshot.Store(&snapshot{at: now, ready: ready, edges: n.tree.Edges(), streams: n.tree.Streams()})
 	}
+	n.socket.Flush()
+	n.busy.Add(int64(mono.Now().Sub(began)))
 	return next
 }
 
 func (n *Node) locked(do func(now mono.Time)) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.turn <- struct{}{}
+	defer func() { <-n.turn }()
 	do(mono.Now())
 }
 
@@ -229,7 +251,7 @@ func (n *Node) Stats() (stats Stats) {
 	return stats
 }
 
-// Busy returns how long the node's goroutine has worked, rather than waited. A relay
+// Busy returns how long the node has worked, rather than waited. A relay
 // for which this rises by nearly a second every second can take no more children.
 func (n *Node) Busy() time.Duration { return time.Duration(n.busy.Load()) }
 

@@ -24,13 +24,12 @@ func (n *Node) TakesSenders() (takes bool) {
 // Publish reserves a publication, which changes nothing until it starts, and must be ended.
 // The error is a *signal.Refusal: the origin has its limit of senders, is cut off from the fleet, or has a higher sender on air.
 func (n *Node) Publish(stream media.StreamID, rank signal.Rank) (*Publication, error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	inner, err := n.tree.Publish(mono.Now(), stream, rank)
-	if err != nil {
+	p := &Publication{node: n}
+	var err error
+	if n.locked(func(now mono.Time) { p.inner, err = n.tree.Publish(now, stream, rank) }); err != nil {
 		return nil, err
 	}
-	return &Publication{node: n, inner: inner}, nil
+	return p, nil
 }
 
 // Deliver takes the sender's next frame, as tree.Publication.Deliver does. The frame is the publication's from then on.

@@ -81,6 +81,7 @@ func (n *Node) startRole(role fleet.Role) error {
 		n.origin = origin.New(origin.Config{Endpoint: n.endpoint, Cascade: tree, Log: n.log})
 	case fleet.Edge:
 		n.edge.Attach(tree)
+		n.endpoint.SetChore(tree.Pump)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,6 +41,7 @@ type Endpoint struct {
 	bytes, packets bucket
 	tcp            net.Listener
 	running        sync.WaitGroup
+	chore          atomic.Pointer[func()]
 
 	sessions directory
 	closing  sync.RWMutex // keeps Close from missing a session that is being opened
@@ -113,6 +115,9 @@ func (e *Endpoint) Addr() netip.AddrPort { return e.shards[0].socket.Addr() }
 
 // Shards returns the number of shards.
 func (e *Endpoint) Shards() int { return len(e.shards) }
+
+// SetChore has each crowded shard call a function before it serves its sessions, so every few milliseconds. It must not block.
+func (e *Endpoint) SetChore(chore func()) { e.chore.Store(&chore) }
 
 // Open prepares a session for a peer whose offer was accepted. Unless it
 // returns an error, the handler's Closed will be called exactly once.

@@ -17,8 +17,8 @@ import (
 const (
 	// A shard with more sessions than this naps between passes instead of waking
 	// for each packet: a wake-up costs as much as ten packets do.
-	crowded = 32
-	nap     = 3 * time.Millisecond
+	crowd = 32
+	nap   = 3 * time.Millisecond
 
 	longestRun = 4 * time.Millisecond // between two sleeps
 
@@ -67,6 +67,9 @@ func (s *shard) run() {
 		s.meter.began.Store(int64(start))
 		s.openMail(start)
 		unread := s.read()
+		if chore := s.endpoint.chore.Load(); chore != nil && s.crowded() {
+			(*chore)()
+		}
 		s.throttle.ticking = true
 		s.tick(start)
 		s.throttle.ticking = false
@@ -95,8 +98,10 @@ func (s *shard) renewSlice() {
 	}
 }
 
+func (s *shard) crowded() bool { return s.timers.len() > crowd }
+
 func (s *shard) rest(idle time.Duration) {
-	if s.timers.len() > crowded {
+	if s.crowded() {
 		s.socket.Nap(nap)
 	} else {
 		s.socket.Wait(min(idle, time.Second))
