@@ -2,6 +2,7 @@ package cascade
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -238,4 +239,28 @@ func TestWrongSecretGetsNothing(t *testing.T) {
 			t.Errorf("the origin took %q as a child", child.Name)
 		}
 	}
+}
+
+func TestAnEdgeIsFedWhileShardsPumpItAndAfterTheyStop(t *testing.T) {
+	t.Parallel()
+	origin, sink := start(t, Config{Name: "origin", Tier: Origin}), &recorder{}
+	edge := start(t, Config{Name: "edge", Tier: Edge, Sink: sink}, origin)
+	s := publish(t, origin)
+	pumping, stop := context.WithCancel(t.Context())
+	var shards sync.WaitGroup
+	for range 3 {
+		shards.Go(func() {
+			for ; pumping.Err() == nil; time.Sleep(time.Millisecond) {
+				edge.Pump()
+			}
+		})
+	}
+	for range 20 {
+		s.send(10)
+		s.reaches(t, sink)
+	}
+	stop()
+	shards.Wait()
+	s.send(10)
+	s.reaches(t, sink)
 }
