@@ -126,7 +126,8 @@ func (e *Edge) carryOut(d overload.Decision) {
 // collect passes a shard's feedback on, whenever it has a slot of that.
 func (c *controlLoop) collect(now mono.Time, shard *shardState, conn *transport.Conn) {
 	traffic := conn.Traffic()
-	if finished := shard.feedback.Advance(now, amount(traffic), float64(traffic.Received)); finished != nil {
+	heard := float64(traffic.Received)
+	if finished := shard.feedback.Advance(now, amount(traffic).Plus(overload.Rate{Packets: -heard}), heard); finished != nil {
 		c.feedback.Put(finished)
 	}
 }

@@ -29,7 +29,8 @@ const (
 	feedbackTimeout = 2 * time.Second
 )
 
-// Observer hears what feedback says of each train. The wait is how long its head was queued, if any of it was received.
+// Observer hears what feedback says of each train. The wait is how long its head was queued.
+// It is negative if nothing was received, or if the link was still busy with the train before.
 type Observer interface {
 	Delivered(sentAt mono.Time, received, lost int, wait time.Duration)
 }
@@ -122,16 +123,19 @@ func (l *Link) TransportFeedback(now mono.Time, packet []byte) {
 }
 
 func (l *Link) learn(now mono.Time, t *result) {
-	seen := passage{result: t}
+	seen, wait := passage{result: t}, time.Duration(-1)
 	if t.received > 0 {
-		seen = l.delays.observe(t, l.capacity.packetTime())
+		idle := t.sentAt >= l.delays.idleAt
+		if seen = l.delays.observe(t, l.capacity.packetTime()); idle {
+			wait = seen.queue
+		}
 		l.capacity.observe(&seen, &l.delays)
 	}
 	if l.pacer.depth.observe(t); t.received+t.lost < t.packets {
 		l.capacity.interrupt()
 	}
 	if l.Observer != nil && t.received+t.lost > 0 {
-		l.Observer.Delivered(t.sentAt, int(t.received), int(t.lost), seen.queue)
+		l.Observer.Delivered(t.sentAt, int(t.received), int(t.lost), wait)
 	}
 	// The pacer itself keeps a queue on a jittery link.
 	excess := seen.queue - l.delays.radioJitter()

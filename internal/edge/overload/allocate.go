@@ -33,12 +33,18 @@ const (
 
 var limits = [...]signal.Limit{processor: signal.Processor, bits: signal.Bitrate, packets: signal.Packets}
 
-// The marks for the mean load. A path must leave more for keyframes than a core, which sends them in longer trains.
+// The marks for the mean load. The rest is for keyframes, which fall due for everyone at once.
 var (
-	aim  = load{0.88, 0.77, 0.77} // newcomers are admitted, and layers given, up to here
-	door = load{0.91, 0.77, 0.77} // newcomers are admitted while layers are owed, which would otherwise take all that comes free
-	keep = load{0.95, 0.82, 0.82} // movers are admitted, and layers kept
-	most = load{1.00, 0.94, 0.94} // the viewers beyond this are surplus
+	aim  = load{0.88, 0.85, 0.85} // newcomers are admitted, and layers given, up to here
+	keep = load{0.95, 0.89, 0.89} // movers are admitted, and layers kept
+	most = load{1.00, 0.96, 0.96} // the viewers beyond this are surplus
+)
+
+const (
+	// Newcomers get the processor up to owedMark while layers are owed, which would otherwise take all that comes free.
+	owedMark = 0.91
+	// They get a path that has lately overflowed only up to waryMark. A seat that was given on a lucky probe cannot be taken back.
+	waryMark = 0.76
 )
 
 func (l load) plus(k float64, m load) load {
@@ -82,14 +88,13 @@ type prices struct {
 func (p *prices) of(r Rate) load { return p.seat.plus(r.Bits, p.bit).plus(r.Packets, p.packet) }
 
 func (p *prices) overhead(extra Rate) load {
-	return load{bits: min(extra.Bits*p.bit[bits], 0.5), packets: min(extra.Packets*p.packet[packets], 0.5)}
+	return load{bits: min(extra.Bits*p.bit[bits], 0.6), packets: min(extra.Packets*p.packet[packets], 0.6)}
 }
 
 // totals are the loads of all viewers together.
 type totals struct {
 	lowest, wanted    load
 	allotted, sending Rate
-	least             Rate    // of the lowest layers
 	promised          load    // what newcomers may not take
 	recent            int     // viewers who came less than settledAfter ago
 	arrivals          float64 // newcomers, in the last group
@@ -101,7 +106,7 @@ func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 		v := &viewers[i]
 		lowest, wanted := p.of(v.Demand[Bottom]), p.of(v.Demand[0])
 		t.lowest, t.wanted = t.lowest.plus(1, lowest), t.wanted.plus(1, wanted)
-		t.least, t.allotted, t.sending = t.least.Plus(v.Demand[Bottom]), t.allotted.Plus(v.Demand[v.Steps]), t.sending.Plus(v.Sending)
+		t.allotted, t.sending = t.allotted.Plus(v.Demand[v.Steps]), t.sending.Plus(v.Sending)
 		if now.Sub(v.Since) < settledAfter {
 			t.recent++
 		}

@@ -23,6 +23,8 @@ const (
 	shedMargin = 0.04
 	// The viewers' demand may be reckoned too high by so much.
 	leastOverhead = 0.05
+	// A stated rate counts for statedShare of itself: unlike a learnt one, it has to carry the feed and the front door too.
+	statedShare = 0.915
 	// handOverShare of the viewers may be handed to other edges in a second.
 	handOverShare = 0.025
 )
@@ -41,6 +43,8 @@ type Sample struct {
 	Elsewhere int // how many more viewers other edges have room for
 }
 
+func (s *Sample) rate() Rate { return s.Sent.Times(1 / s.Span.Seconds()) }
+
 // stalled reports whether the process stood still, which says nothing of what it or its path carries.
 func (s *Sample) stalled() bool { return s.Span > 4*Interval }
 
@@ -51,7 +55,6 @@ type Decision struct {
 
 	Lowered           int  // viewers who get less than they asked for. While there are any, joiners start low
 	Newcomers, Movers Room // beyond which they are refused
-	Pressed           bool // a shard is late for want of processor time, so joins get the least
 	Joins             Room // a second, that the path has room for
 	Behind            bool // frames leave so late that a viewer is better off skipping what is stale
 
@@ -87,35 +90,47 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 		d.Behind = d.Behind || shard.Lag > Late
 	}
 	c.measure(now, s, d.Behind)
-	d.Pressed = c.costs.pressed
-	pace, firm := c.path.limits(c.Bitrate, c.needed(s.Viewers))
-	d.Path = pace
-	p, paced := c.prices(firm), c.prices(pace)
+	stated := Rate{cmp.Or(c.Bitrate, math.Inf(1)), math.Inf(1)}
+	capacity := stated.Times(statedShare)
+	if c.path.engaged {
+		capacity = capacity.atMost(c.path.capacity())
+	}
+	p := c.prices(capacity)
 	viewers, t := len(s.Viewers), p.total(now, c.wholeAt, s.Viewers)
 
 	c.tick = min(max(tickScale*time.Duration(math.Sqrt(float64(viewers/len(s.Shards)))), shortestTick), usualTick)
 	pressure := min(max((t.wanted[processor]-stretchFrom)/(keep[processor]-stretchFrom), 0), 1)
 	c.tick += time.Duration(pressure * float64(LongestTick-c.tick))
-	d.Tick = c.tick
+	d.Tick, d.Path = c.tick, stated
 
-	c.measureExtra(s, &t)
-	overhead, base := p.overhead(c.extra), paced.of(t.least).plus(float64(viewers-1), paced.seat)
-	reserved := load{}.plus(min(t.arrivals, float64(s.FreeSeats))/float64(max(viewers, 1)), base)
-	lowest := t.lowest.plus(1, overhead)
-	d.Lowered = paced.allocate(now, s.Viewers, base.plus(1, paced.overhead(c.extra)), reserved)
-	p.markSurplus(s.Viewers, most.plus(-1, overhead))
-
-	d.Joins = p.joins(p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead))
-	mark := aim
-	if d.Lowered > 0 {
-		mark = door
+	heard := Rate{Packets: c.received * float64(viewers)}
+	c.measureExtra(s, t.sending.atLeast(t.allotted).Plus(heard))
+	if c.path.engaged {
+		d.Path = stated.atMost(c.path.pacer.next(c.path.capacity(), s.rate(), t.allotted.Plus(heard).Plus(c.extra)))
 	}
-	d.Newcomers, d.Movers = t.room(viewers, t.promised.plus(1, overhead), mark), t.room(viewers, lowest, keep)
+
+	overhead := p.overhead(c.extra)
+	lowest, reserved := t.lowest.plus(1, overhead), load{}.plus(min(t.arrivals, float64(s.FreeSeats))/float64(max(viewers, 1)), t.lowest)
+	d.Lowered = p.allocate(now, s.Viewers, lowest, reserved)
+	p.markSurplus(s.Viewers, most.plus(-1, overhead))
+	d.Joins = p.joins(p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead))
+	d.Newcomers, d.Movers = t.room(viewers, t.promised.plus(1, overhead), c.newcomersMark(d.Lowered)), t.room(viewers, lowest, keep)
 	if p.seat[processor] > 0 && c.costs.saturated() { // the prices are too low, or joins take what they leave
 		d.Newcomers = Room{Limit: limits[processor]}
 	}
 	d.Shed, d.HandOver = c.shed(now, s.Span, lowest, &t, viewers), c.evenOut(now, s, d.Lowered)
 	return d
+}
+
+func (c *Controller) newcomersMark(lowered int) load {
+	mark := aim
+	if lowered > 0 {
+		mark[processor] = owedMark
+	}
+	if c.path.engaged && c.path.present-c.path.cutAt < lapse {
+		mark[bits], mark[packets] = waryMark, waryMark
+	}
+	return mark
 }
 
 func (c *Controller) prices(path Rate) prices {
@@ -127,18 +142,9 @@ func (c *Controller) prices(path Rate) prices {
 	}
 }
 
-// needed returns the path on which everyone just fits, on the lowest layers.
-func (c *Controller) needed(viewers []Viewer) Rate {
-	sum := Rate{Packets: c.received * float64(len(viewers))}.Plus(c.extra.atLeast(Rate{}))
-	for i := range viewers {
-		sum = sum.Plus(viewers[i].Demand[Bottom])
-	}
-	return sum.Times(1 / most[bits])
-}
-
 func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
 	if s.stalled() {
-		c.path.heedFrom = slotAt(now) + 1
+		c.path.observe(now, s, true)
 		return
 	}
 	if behind {
@@ -163,12 +169,10 @@ func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
 
 // measureExtra learns what the path carries beyond the viewers' layers: repairs, heartbeats, checks and the answers to them.
 // Viewers who lose packets or hear nothing make far more of those.
-func (c *Controller) measureExtra(s *Sample, t *totals) {
-	if span := s.Span.Seconds(); !s.stalled() {
-		expected := Rate{max(t.sending.Bits, t.allotted.Bits), max(t.sending.Packets, t.allotted.Packets) + c.received*float64(len(s.Viewers))}
-		c.extra = c.extra.Plus(s.Sent.Times(1 / span).Plus(expected.Times(-1)).Plus(c.extra.Times(-1)).Times(weight(span)))
-		// Less than expected may only mean that viewers are starting or the sender has stopped.
-		c.extra = Rate{max(c.extra.Bits, -leastOverhead*expected.Bits), max(c.extra.Packets, -leastOverhead*expected.Packets)}
+func (c *Controller) measureExtra(s *Sample, expected Rate) {
+	if !s.stalled() { // over more than a group, or it would swing with the keyframes, and the layers with it
+		c.extra = c.extra.Plus(s.rate().minus(expected).minus(c.extra).Times(weight(s.Span.Seconds() / 1.5)))
+		c.extra = c.extra.atLeast(expected.Times(-leastOverhead)) // less may only mean that viewers are starting or the sender has stopped
 	}
 }
 

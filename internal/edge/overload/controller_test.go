@@ -86,7 +86,7 @@ func TestTheNewestWaitAtOnceAndAreShedOnlyAfterAWhile(t *testing.T) {
 	m := newModel(1).carrying(1000).seat(800)
 	m.core = 0.35 // for 580 on the lowest layer
 	m.run(time.Second)
-	if !m.viewers[799].Surplus || m.viewers[300].Surplus || m.shed > 0 || !m.Behind || !m.Pressed || m.offer(1, false) > 0 {
+	if !m.viewers[799].Surplus || m.viewers[300].Surplus || m.shed > 0 || !m.Behind || m.offer(1, false) > 0 {
 		t.Errorf("after a second: %+v, with %d shed", m.Decision, m.shed)
 	}
 	if m.run(30 * time.Second); len(m.viewers) < 480 || len(m.viewers) > 620 {

@@ -12,8 +12,12 @@ import (
 // layers are what a viewer of the model takes, by steps down.
 var layers = [Bottom + 1]Rate{{2e6, 200}, {1e6, 110}, {0.4e6, 50}}
 
-// keyframeSlots is how many slots' worth a keyframe adds to its group.
-const keyframeSlots = 4
+const (
+	// keyframeSlots is how many slots' worth a keyframe adds to its group.
+	keyframeSlots = 20
+	// A viewer is sent a train in one of tickSlots.
+	tickSlots = 5
+)
 
 // model is an edge of one shard, its path and its viewers, in steps of a slot. The whole loop is in internal/sim.
 type model struct {
@@ -27,6 +31,7 @@ type model struct {
 	queueLimit              float64 // seconds
 	link                    func(who int) link
 	deaf                    bool // no feedback arrives
+	smooth                  bool // keyframes are no larger than other frames
 	elsewhere               int
 
 	viewers   []Viewer
@@ -35,9 +40,10 @@ type model struct {
 	queue     float64 // seconds, on the path
 	feedback  Feedback
 	traffic   Rate
-	reports   map[int64][]report // by the slot in which they arrive
+	reports   map[int64][]sentReport // by the slot in which they arrive
 	sample    Sample
 
+	everLimited      bool
 	shed, handedOver int
 	offered, dropped float64 // packets
 	busy             float64 // seconds
@@ -49,7 +55,7 @@ type link struct {
 	wait, trip time.Duration
 }
 
-type report struct {
+type sentReport struct {
 	who, received, lost int
 	sentAt              mono.Time
 	wait                time.Duration
@@ -57,7 +63,7 @@ type report struct {
 
 func newModel(seed uint64) *model {
 	return &model{
-		Decision: Idle(), now: mono.Start, random: rand.New(rand.NewPCG(seed, 0)), core: 1, reports: map[int64][]report{},
+		Decision: Idle(), now: mono.Start, random: rand.New(rand.NewPCG(seed, 0)), core: 1, reports: map[int64][]sentReport{},
 		capacity: Rate{math.Inf(1), math.Inf(1)}, queueLimit: 0.06, link: func(int) link { return link{} },
 	}
 }
@@ -125,6 +131,9 @@ func (m *model) send() {
 
 	const slots = int64(group / slotSpan)
 	due, key := span*float64(slots-keyframeSlots)/float64(slots), slot%slots == 0
+	if m.smooth {
+		due = span
+	}
 	var rate Rate
 	served := 0
 	for i := range m.viewers {
@@ -136,7 +145,7 @@ func (m *model) send() {
 			rate, served = rate.Plus(v.Sending), served+1
 		}
 	}
-	if m.backlog = min(m.backlog+due, 0.8); key { // what is older is skipped
+	if m.backlog = min(m.backlog+due, 0.8); key && !m.smooth { // what is older is skipped
 		m.backlog += keyframeSlots * span
 	}
 	seats := m.seatCost * float64(served) * span
@@ -162,17 +171,20 @@ func (m *model) deliver(sent Rate, viewers int) {
 	loss := overflow / max(takes, 1e-9)
 	m.queue = max(m.queue+takes-overflow-slotSpan.Seconds(), 0)
 	m.offered, m.dropped = m.offered+sent.Packets, m.dropped+loss*sent.Packets
-	for who := range viewers {
-		own, r := m.link(who), report{who: who, sentAt: m.now}
-		packets := int(sent.Packets/float64(viewers) + m.random.Float64())
+	for who := int(slotAt(m.now) % tickSlots); who < viewers; who += tickSlots {
+		sooner := m.random.Float64()
+		own, r := m.link(who), sentReport{who: who, sentAt: m.now.Add(seconds(sooner * slotSpan.Seconds()))}
+		packets := int(tickSlots*sent.Packets/float64(viewers) + m.random.Float64())
 		for range packets {
 			if m.random.Float64() < 1-(1-loss)*(1-own.loss) {
 				r.lost++
 			}
 		}
-		r.received, r.wait = packets-r.lost, own.wait+seconds(before+(m.queue-before)*m.random.Float64())
-		m.feedback.Sent(packets)
-		arrives := slotAt(m.now.Add(own.trip+r.wait)) + 1 + m.random.Int64N(2)
+		r.received, r.wait = packets-r.lost, own.wait+seconds(before+(m.queue-before)*sooner)
+		arrives := slotAt(m.now.Add(own.trip+r.wait)) + tickSlots + m.random.Int64N(2*tickSlots)
+		if r.received == 0 {
+			r.wait = -1
+		}
 		m.reports[arrives] = append(m.reports[arrives], r)
 	}
 }
@@ -181,6 +193,7 @@ func (m *model) decide() {
 	m.sample.Viewers, m.sample.FreeSeats, m.sample.Elsewhere = m.viewers, math.MaxInt32, m.elsewhere
 	m.Decision = m.Step(m.now, &m.sample)
 	m.sample, m.shed, m.handedOver = Sample{}, m.shed+m.Shed, m.handedOver+m.HandOver
+	m.everLimited = m.everLimited || !math.IsInf(m.Path.Packets, 1)
 	m.leave(m.Shed + m.HandOver)
 }
 

@@ -11,7 +11,10 @@ const crowd = 200
 
 // learnt returns the share of the crowd's traffic that the path is taken to carry.
 func (m *model) learnt() float64 {
-	return min(m.Path.Bits/layers[0].Bits, m.Path.Packets/layers[0].Packets) / crowd
+	if math.IsInf(m.Path.Packets, 1) {
+		return math.Inf(1)
+	}
+	return 1 / layers[0].Times(crowd).share(m.path.capacity())
 }
 
 // narrow leaves the path a share of the crowd's bits, or of its packets.
@@ -47,6 +50,83 @@ func TestAPathIsLearntAndThenNeitherDropsNorShedsNorLiesIdle(t *testing.T) {
 	}
 }
 
+func TestKeyframesMeasureAPathBeforeACrowdFillsIt(t *testing.T) {
+	t.Parallel()
+	for seed, share := range []float64{1.4, 1.4, 2.5, 2.5} {
+		m := newModel(uint64(seed))
+		m.queueLimit = 0.2
+		m.narrow(share, seed%2 == 0)
+		if m.seat(crowd); m.learnt() < 0.9*share || m.learnt() > 1.05*share || m.Lowered > 0 {
+			t.Errorf("%v of the load is taken for %.2f, and %d are lowered", share, m.learnt(), m.Lowered)
+		}
+		for range 50 {
+			m.offer(min(100, m.Joins.Viewers/10), false)
+			if dropped, _ := m.run(Interval); dropped > 0 || m.shed > 0 || m.whole() < crowd {
+				t.Fatalf("%v of the load: with %d viewers it drops %.1f%%, %d were shed and %d are whole", share, len(m.viewers), 100*dropped, m.shed, m.whole())
+			}
+		}
+	}
+}
+
+// crossed returns a model whose path has been learnt and filled, and then loses a quarter to other traffic.
+func crossed() *model {
+	m := newModel(1)
+	m.queueLimit = 0.3
+	m.narrow(1.2, true)
+	m.seat(crowd).narrow(0.9, true)
+	return m
+}
+
+func TestOtherTrafficOnAKnownPathIsAnsweredBeforeAnythingIsLost(t *testing.T) {
+	m := crossed()
+	if dropped, _ := m.run(10 * time.Second); dropped > 0 || m.learnt() > 0.93 || m.shed > 0 {
+		t.Errorf("it is taken for %.2f of the load, with %.1f%% dropped and %d shed", m.learnt(), 100*dropped, m.shed)
+	}
+}
+
+func TestNewcomersGetLessOfAPathThatHasLatelyOverflowed(t *testing.T) {
+	m := crossed()
+	m.run(5 * time.Second)
+	m.leave(crowd / 2)
+	m.run(5 * time.Second)
+	wary := float64(m.Newcomers.Viewers-crowd/2) / m.learnt()
+	if m.run(12 * time.Second); wary > 0.85*float64(m.Newcomers.Viewers-crowd/2)/m.learnt() {
+		t.Errorf("its room has not grown since, and is %+v", m.Newcomers)
+	}
+}
+
+func TestALimitThatIsWrongRisesWithoutKeyframes(t *testing.T) {
+	m := newModel(1).seat(crowd)
+	m.smooth = true
+	m.path.cut(layers[0].Times(1.15 * crowd))
+	if m.run(4 * time.Second); m.offer(1, false) == 0 || m.Lowered > 0 {
+		t.Errorf("it is taken for %.2f of the load, and %d are lowered", m.learnt(), m.Lowered)
+	}
+	if m.run(20 * time.Second); !math.IsInf(m.learnt(), 1) {
+		t.Errorf("it is still held to %.2f of the load", m.learnt())
+	}
+}
+
+func TestReadersThatStallAndLosePacketsTogetherSetNoLimit(t *testing.T) {
+	t.Parallel()
+	for _, stall := range []time.Duration{250 * time.Millisecond, 450 * time.Millisecond, 900 * time.Millisecond} {
+		m := newModel(1).seat(crowd)
+		for range 20 {
+			from, wakes := m.now.Add(20*time.Millisecond), m.now.Add(stall)
+			m.link = func(int) link {
+				if m.now < from || m.now > wakes {
+					return link{}
+				}
+				return link{wait: wakes.Sub(m.now) + 20*time.Millisecond, loss: 0.1}
+			}
+			m.run(stall + 650*time.Millisecond)
+		}
+		if m.everLimited {
+			t.Errorf("stalls of %v: a limit was set, and is now %+v", stall, m.Path)
+		}
+	}
+}
+
 func TestADeepQueueIsLearntBeforeItDrops(t *testing.T) {
 	m := newModel(1).seat(crowd)
 	m.queueLimit = 2
@@ -69,7 +149,7 @@ func TestALimitRisesOnceThePathHasWidenedAndLapsesOnceItIsUnused(t *testing.T) {
 	m.narrow(0.35, true)
 	m.run(10 * time.Second)
 	m.narrow(100, true)
-	if m.run(13 * time.Second); m.Lowered > 0 {
+	if m.run(10 * time.Second); m.Lowered > 0 {
 		t.Errorf("%d viewers are still lowered, at %.2f of their load", m.Lowered, m.learnt())
 	}
 	m.leave(crowd)
@@ -105,7 +185,7 @@ func TestViewersOwnLinksSetNoLimit(t *testing.T) {
 			m.link = c.before
 		}
 		m.seat(crowd).link = c.after
-		if m.during(30*time.Second, func() {}); !math.IsInf(m.learnt(), 1) || m.path.heedFrom > 0 {
+		if m.during(30*time.Second, func() {}); !math.IsInf(m.learnt(), 1) || m.everLimited {
 			t.Errorf("%s: a limit was set, and is now %+v", name, m.Path)
 		}
 	}
@@ -159,7 +239,7 @@ func TestViewersThatHiccupTogetherSetNoLimit(t *testing.T) {
 		m.link = func(int) link { return link{} }
 		m.run(400 * time.Millisecond)
 	}
-	if m.path.heedFrom > 0 {
+	if m.everLimited {
 		t.Errorf("a limit was set, and is now %+v", m.Path)
 	}
 }
@@ -197,15 +277,15 @@ func TestDelayAloneCostsNobodyASeat(t *testing.T) {
 	}
 }
 
-func TestLinksThatJitterGainNoVoteByLuck(t *testing.T) {
+func TestLinksThatJitterSetNoLimit(t *testing.T) {
 	m := newModel(1)
 	m.link = func(int) link { // and each queues its own keyframes
-		if slotAt(m.now)%int64(group/slotSpan) < 8 {
+		if slotAt(m.now)%slotsIn(group) < slotsIn(400*time.Millisecond) {
 			return link{wait: 80 * time.Millisecond}
 		}
 		return link{wait: time.Duration(m.random.IntN(20)) * time.Millisecond}
 	}
-	if m.seat(crowd).run(2 * time.Minute); m.path.heedFrom > 0 {
+	if m.seat(crowd).run(2 * time.Minute); m.everLimited {
 		t.Errorf("a limit was set, and is now %+v", m.Path)
 	}
 }
@@ -220,7 +300,7 @@ func TestFeedbackThatIsOnlyLateLeavesNoLimit(t *testing.T) {
 }
 
 func TestSilenceSetsALimitAfterACrowdButNotInAnOutage(t *testing.T) {
-	for _, newcomers := range []int{0, 3 * crowd} {
+	for _, newcomers := range []int{0, 100 * crowd} {
 		m := newModel(1).seat(crowd)
 		m.deaf = true
 		m.offer(newcomers, false)
@@ -231,6 +311,16 @@ func TestSilenceSetsALimitAfterACrowdButNotInAnOutage(t *testing.T) {
 	}
 }
 
+func TestAFullPathThatLetsNoFeedbackThroughIsCut(t *testing.T) {
+	m := newModel(1)
+	m.narrow(1.2, true)
+	m.seat(crowd).deaf = true
+	before := m.learnt()
+	if m.run(2 * time.Second); m.learnt() > 0.9*before {
+		t.Errorf("it was taken for %.2f of the load, and now for %.2f", before, m.learnt())
+	}
+}
+
 func TestAShardThatIsShortOfTimeDoesNotBlameThePath(t *testing.T) {
 	m := newModel(1).carrying(250).seat(crowd)
 	m.core = 0.5
@@ -238,7 +328,7 @@ func TestAShardThatIsShortOfTimeDoesNotBlameThePath(t *testing.T) {
 	m.link = func(int) link { return link{wait: 40 * time.Millisecond} } // between a packet's stamp and its flush
 	m.run(500 * time.Millisecond)
 	m.core, m.link = 1, func(int) link { return link{} }
-	if m.run(2 * time.Second); m.path.heedFrom > 0 {
+	if m.run(2 * time.Second); m.everLimited {
 		t.Errorf("a limit was set, and is now %+v", m.Path)
 	}
 }

@@ -16,7 +16,7 @@ const (
 	// repairLead is how far repairs, which leave at once, may run ahead of the path.
 	repairLead = 25 * time.Millisecond
 	// While ticks are overdue, they have half of the packets at least, give or take creditLimit.
-	creditLimit = 256
+	creditLimit = 1024
 	// A shard that has not had to wait for its path within bindingFor is late for want of a processor.
 	bindingFor = 25 * time.Millisecond
 

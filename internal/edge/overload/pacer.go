@@ -1,0 +1,37 @@
+package overload
+
+const (
+	// The pace cycles as BBR's does: it probes for an Interval, drains the queue that this made, and cruises for cruiseFor.
+	probeGain, drainGain, cruiseGain, cruiseFor = 1.2, 0.85, 0.96, 6
+	// It cruises only so much faster than the viewers need, since others use the path too, such as a crowd at the front door.
+	needGain = 1.12
+	// A probe waits for a burst. If none comes and the viewers need holdFrom of the capacity, it holds media back to make one.
+	holdFrom = 0.65
+)
+
+// pacer chooses the rate at which bursts leave. Probes are made with media that is due anyway, and never with seats.
+type pacer struct {
+	ceiling Rate // the capacity when the path was last full
+	resting int  // intervals until the next probe; below zero, those since
+}
+
+// rest puts the next probe off, as the path is full.
+func (p *pacer) rest(capacity Rate) { p.ceiling, p.resting = capacity, 2*cruiseFor }
+
+// next returns the pace for an Interval, given the rate of the last and the mean that viewers need.
+func (p *pacer) next(capacity, sent, need Rate) Rate {
+	share := need.share(capacity)
+	switch p.resting--; {
+	case p.resting > 0:
+		return capacity.Times(min(max(needGain*share, 1/near), cruiseGain))
+	case p.resting < 0 && sent.share(capacity) > 1:
+		p.resting = cruiseFor
+		return capacity.Times(drainGain)
+	case p.resting < -cruiseFor && share > holdFrom:
+		p.resting = 1
+		return capacity.Times(share / 2)
+	}
+	// The further the capacity has risen since it was last full, the likelier that the path has widened.
+	probe := func(c, ceiling float64) float64 { return c * min(probeGain*max(c*c/(ceiling*ceiling), 1), 2) }
+	return Rate{probe(capacity.Bits, p.ceiling.Bits), probe(capacity.Packets, p.ceiling.Packets)}
+}
