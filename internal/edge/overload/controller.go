@@ -113,10 +113,6 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	lowest, reserved := t.lowest.plus(1, overhead), load{}.plus(min(t.arrivals, float64(s.FreeSeats))/float64(max(viewers, 1)), t.lowest)
 	d.Lowered = p.allocate(now, s.Viewers, lowest, reserved)
 	p.markSurplus(s.Viewers, most.plus(-1, overhead))
-	if proven := c.path.capacity(); !c.path.engaged && viewers >= leastViewers && c.path.present-c.path.heardAt < slotsIn(group) {
-		slowStart := c.prices(capacity.atMost(proven))
-		slowStart.markSurplus(s.Viewers, most.plus(-1, overhead))
-	}
 	d.Joins = p.joins(p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead))
 	d.Newcomers, d.Movers = t.room(viewers, t.promised.plus(1, overhead), c.newcomersMark(d.Lowered)), t.room(viewers, lowest, keep)
 	if p.seat[processor] > 0 && c.costs.saturated() { // the prices are too low, or joins take what they leave
@@ -191,9 +187,6 @@ func (c *Controller) shed(now mono.Time, span time.Duration, lowest load, t *tot
 		c.unfit += time.Duration(float64(min(span, Interval)) * min(max(excess*excess*excess, 1), 4))
 	} else {
 		c.unfit = max(c.unfit-span, 0)
-	}
-	if over := max(lowest[bits], lowest[packets]) > most[bits]; over && t.arrivals > 0 && c.unfit < group { // they have yet to start
-		return min(max(viewers-t.room(viewers, lowest, keep).Viewers, 0), int(t.arrivals))
 	}
 	if c.unfit < group {
 		return 0
