@@ -54,9 +54,9 @@ async function play(t, { doors, replies, random = 0, from = 0, for: length }) {
 
 const table = JSON.parse(readFileSync(new URL('retry.json', import.meta.url), 'utf8'));
 
-for (const { name, trains, silence } of table.silences) {
+for (const { name, trains, stagger, silence } of table.silences) {
   test(name, () => {
-    const watchdog = new Watchdog();
+    const watchdog = new Watchdog(stagger);
     let now = 0;
     for (const train of trains) {
       for (const end = now + train.for; now < end;) {

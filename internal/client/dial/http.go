@@ -35,6 +35,8 @@ type Grant struct {
 	Doors    []string // base URLs of other front doors
 	// MinBitrate is what the pictures' lowest layers take together, in bit/s.
 	MinBitrate int
+	// Stagger is how much longer than others a viewer should bear its edge's silence, so that they do not all move at once.
+	Stagger time.Duration
 }
 
 // The reasons that a viewer gives by itself.
@@ -82,6 +84,9 @@ func (s Signaller) Post(ctx context.Context, endpoint, offer string) (*Grant, er
 		Doors:  alternates(response.header),
 	}
 	grant.MinBitrate, _ = strconv.Atoi(response.header.Get("Spillway-Min-Bitrate")) // zero if there is none
+	if ms, err := strconv.ParseUint(response.header.Get("Spillway-Stagger"), 10, 16); err == nil {
+		grant.Stagger = time.Duration(ms) * time.Millisecond
+	}
 	if notLive := response.header.Get("Spillway-Not-Live"); notLive != "" {
 		grant.NotLive = strings.Split(notLive, ",")
 	}

@@ -55,9 +55,9 @@ func play(p *Policy, doors []string, length int, sent func(door string, at int) 
 
 type table struct {
 	Silences []struct {
-		Name    string
-		Trains  []struct{ Packets, Every, For int }
-		Silence int
+		Name             string
+		Trains           []struct{ Packets, Every, For int }
+		Stagger, Silence int
 	}
 	Cases []struct {
 		Name, Offers string
@@ -78,7 +78,7 @@ func sharedTable(t *testing.T) (shared table) {
 
 func TestTheSilencesThatThePlayerAllows(t *testing.T) {
 	for _, c := range sharedTable(t).Silences {
-		var watchdog Watchdog
+		watchdog := Watchdog{Stagger: ms(c.Stagger)}
 		now := mono.Start
 		for _, train := range c.Trains {
 			for range train.For / train.Every {

@@ -15,10 +15,15 @@ const (
 	mostSilence  = 1250 * time.Millisecond
 	// The packets' spacing is measured over spacingSpan.
 	spacingSpan = time.Second
+	// mostStagger bounds what a server may ask for.
+	mostStagger = 2 * time.Second
 )
 
 // Watchdog says how long a session may be silent before its edge counts as dead. The zero value is for a new session.
 type Watchdog struct {
+	// Stagger is added once the session has played for a span. Until then the viewer has no picture to keep, and none of its 3 s to spare.
+	Stagger time.Duration
+
 	since, last mono.Time // the span's first and last counts
 	packets     int
 	silence     time.Duration
@@ -32,9 +37,10 @@ func (w *Watchdog) Count(now mono.Time, packets int) {
 	}
 	w.last, w.packets = now, w.packets+packets
 	if span := now.Sub(w.since); span >= spacingSpan {
-		w.since, w.packets, w.silence = now, 0, burstPackets*span/time.Duration(w.packets)
+		w.silence = min(max(burstPackets*span/time.Duration(w.packets), LeastSilence), mostSilence) + min(w.Stagger, mostStagger)
+		w.since, w.packets = now, 0
 	}
 }
 
 // Silence returns the longest silence that is no sign of a dead edge.
-func (w *Watchdog) Silence() time.Duration { return min(max(w.silence, LeastSilence), mostSilence) }
+func (w *Watchdog) Silence() time.Duration { return max(w.silence, LeastSilence) }

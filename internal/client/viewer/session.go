@@ -68,7 +68,7 @@ func newSession(now, startAt mono.Time, v *Viewer, asked offered, grant *dial.Gr
 	s := &session{
 		viewer: v, edge: grant.Node, location: grant.Location,
 		door: asked.Door, offerTook: now.Sub(asked.At), soughtAt: cmp.Or(v.wait.since, asked.At), granted: now, startAt: startAt,
-		tentative: grant, ticket: grant.Ticket, minBitrate: grant.MinBitrate,
+		tentative: grant, ticket: grant.Ticket, minBitrate: grant.MinBitrate, watchdog: retry.Watchdog{Stagger: grant.Stagger},
 		handOverAt: mono.Never, interval: cmp.Or(v.config.FeedbackInterval, browserFeedback),
 		tracks: make([]receiveTrack, len(v.config.Offer.lines)),
 	}

@@ -77,13 +77,17 @@ type SessionService struct {
 	// MinBitrate returns the rate of a stream's lowest layer in bit/s, or zero if it is not live.
 	MinBitrate func(media.StreamID) int
 
+	Cores int
+
 	replacements *replacements
+	places       *places
 }
 
 // Open makes the session service answer calls at the endpoint.
 func (d SessionService) Open(calls *rpc.Endpoint) {
 	if d.Edge != nil {
 		d.replacements = &replacements{session: d.Session, partners: map[string]string{}}
+		d.places = new(places)
 		watchCall.Handle(calls, d.watch)
 		streamsCall.Handle(calls, func(context.Context, struct{}) ([]media.StreamID, error) { return d.Streams() })
 	}
@@ -118,7 +122,7 @@ func (d SessionService) watch(ctx context.Context, request signal.WatchRequest) 
 	}
 	reply, err := d.admit(ctx, fleet.Edge, request.Holder, func() (signal.Grant, error) { return d.Edge.Watch(request) })
 	if err == nil {
-		granted = reply.Grant.Session
+		granted, reply.Grant.Place = reply.Grant.Session, d.places.next(reply.Load.Viewers)/max(d.Cores, 1)
 		for _, wanted := range request.Streams {
 			reply.Grant.MinBitrate += d.MinBitrate(media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream})
 		}

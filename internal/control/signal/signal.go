@@ -38,6 +38,8 @@ type Grant struct {
 	NotLive []string // streams that were asked for and will start when their sender does
 	// MinBitrate is what the pictures' lowest layers take together, in bit/s. A viewer that gets less can tell that its link is too thin.
 	MinBitrate int
+	// Place is the viewer's among those of its edge, for each of the edge's cores. If the edge dies, they move in that order.
+	Place int
 }
 
 // seatsPerMover seats give room for one moved viewer more.

@@ -67,7 +67,7 @@ export class Connection {
     }
     await this.peer.setLocalDescription({ type: 'offer', sdp: this.#offer });
     await this.peer.setRemoteDescription({ type: 'answer', sdp: this.reply?.body });
-    this.#pulse = new Pulse(performance.now());
+    this.#pulse = new Pulse(performance.now(), Number(this.reply?.headers.get('Spillway-Stagger')));
   }
 
   /**

@@ -11,7 +11,6 @@ export class Pulse {
   answered = false;
   /** Whether one of them has not been. Firefox does not say. */
   unanswered = false;
-  watchdog = new Watchdog();
   #count = 0;
   #packets = 0;
   #answers = 0;
@@ -19,8 +18,12 @@ export class Pulse {
   #changedAt;
   #sampledAt;
 
-  /** @param {number} now ms */
-  constructor(now) {
+  /**
+   * @param {number} now ms
+   * @param {number} [staggerMs]
+   */
+  constructor(now, staggerMs) {
+    this.watchdog = new Watchdog(staggerMs);
     this.#startedAt = this.#changedAt = this.#sampledAt = now;
   }
 

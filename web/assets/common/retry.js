@@ -12,6 +12,7 @@ const OFFER_EVERY_MS = 2500;
 const QUICK_EVERY_MS = 1000;
 const LEAST_SILENCE_MS = 600;
 const MOST_SILENCE_MS = 1250;
+const MOST_STAGGER_MS = 2000;
 const BURST_PACKETS = 24;
 const SPACING_SPAN_MS = 1000;
 
@@ -136,6 +137,12 @@ export class Watchdog {
   #since = -Infinity;
   #last = -Infinity;
   #packets = 0;
+  #staggerMs;
+
+  /** @param {number} [staggerMs] what its edge asks it to add once it plays, so that not all viewers move at once */
+  constructor(staggerMs = 0) {
+    this.#staggerMs = staggerMs > 0 ? Math.min(staggerMs, MOST_STAGGER_MS) : 0;
+  }
 
   /**
    * Notes media packets that have just come.
@@ -148,7 +155,7 @@ export class Watchdog {
     this.#last = now;
     this.#packets += packets;
     if (!paused && span < SPACING_SPAN_MS) return;
-    if (!paused) this.silenceMs = Math.min(Math.max((BURST_PACKETS * span) / this.#packets, LEAST_SILENCE_MS), MOST_SILENCE_MS);
+    if (!paused) this.silenceMs = Math.min(Math.max((BURST_PACKETS * span) / this.#packets, LEAST_SILENCE_MS), MOST_SILENCE_MS) + this.#staggerMs;
     this.#since = now;
     this.#packets = 0;
   }
