@@ -9,19 +9,23 @@ import (
 	"spillway.example/spillway/internal/node"
 )
 
-// favourFrom is the load at which joins and the collector begin to cost viewers time. Below it nothing is
+// favourFrom is the load, of a shard or of all cores, at which joins and the collector begin to cost viewers time. Below it nothing is
 // changed, since the threads that yield to the shards also yield to other programs on the same cores.
 const favourFrom = 0.4
 
 // favourShards lets an edge's media go before its handshakes, HTTP and garbage collection, once it is busy (journal/keyframe-round.md).
 func favourShards(ctx context.Context, edge *node.Node, log *slog.Logger) {
-	for looks := time.Tick(time.Second / 4); ; {
+	const every = 100 * time.Millisecond
+	cores := float64(host.Host{}.Cores())
+	for looks, used := time.Tick(every), host.ProcessTime(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-looks:
 		}
-		if threads, busy := edge.Shards(); busy >= favourFrom {
+		before := used
+		used = host.ProcessTime()
+		if threads, busy := edge.Shards(); max(busy, (used-before).Seconds()/every.Seconds()/cores) >= favourFrom {
 			if err := host.Favour(threads); err != nil {
 				log.Warn("media could not be given priority over joins", "error", err)
 			}

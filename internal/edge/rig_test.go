@@ -12,6 +12,7 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
+	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
@@ -45,7 +46,7 @@ type rig struct {
 
 func newRig(t testing.TB, seats int) *rig {
 	endpoint := testkit.Must(transport.Listen(transport.Config{Addr: netip.MustParseAddrPort("127.0.0.1:0"), Shards: 2}))
-	r := &rig{Edge: New(Config{Endpoint: endpoint, Seats: seats, Joins: admission.NewQueue(2, func() bool { return false }), Log: slog.New(slog.DiscardHandler)})}
+	r := &rig{Edge: New(Config{Endpoint: endpoint, Seats: seats, Joins: admission.NewQueue(host.Host{}, func() bool { return false }), Log: slog.New(slog.DiscardHandler)})}
 	t.Cleanup(func() { endpoint.Close(); r.Close() })
 	r.Attach(r)
 	r.Begin(game)

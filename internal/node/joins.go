@@ -12,6 +12,13 @@ const lateFrom = 10 * time.Millisecond
 // mediaIsLate reports whether joins should make way.
 func (n *Node) mediaIsLate() bool { return n.endpoint != nil && n.endpoint.Lag() > lateFrom }
 
+// makeWay has media leave room on the node's path for the bytes of requests and calls.
+func (n *Node) makeWay(bytes int) {
+	if n.endpoint != nil {
+		n.endpoint.MakeWay(bytes)
+	}
+}
+
 // watchRoom tells an edge of the room on others, until the node closes.
 func (n *Node) watchRoom() error {
 	if n.edge == nil {

@@ -67,7 +67,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 		return nil, err
 	}
 	n := &Node{machine: m, plan: plan, ring: ring, log: log.With("node", plan.Name), failed: make(chan error, 1)}
-	n.joins = admission.NewQueue(m.Host.Cores(), n.mediaIsLate)
+	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
 	for _, step := range []func() error{n.listen, n.join, n.startRoles, n.watchRoom, n.checkHost, n.serve} {
 		if err := step(); err != nil {
@@ -90,7 +90,7 @@ func (n *Node) join() (err error) {
 		return fmt.Errorf("--gossip: %w", err)
 	}
 	n.onClose(n.fleet.Leave)
-	n.calls, err = rpc.New(rpc.Config{Name: p.Name, Ring: n.ring, Host: n.machine.Host, Log: n.log, Find: func(name string) (netip.AddrPort, bool) {
+	n.calls, err = rpc.New(rpc.Config{Name: p.Name, Ring: n.ring, Host: n.machine.Host, Exchanged: n.makeWay, Log: n.log, Find: func(name string) (netip.AddrPort, bool) {
 		member, ok := n.fleet.View().Find(name)
 		return cmp.Or(p.callVia[name], member.Link), ok
 	}})

@@ -53,7 +53,7 @@ func (w *world) checkProcessor() {
 	m.Resume()
 	all.Wait()
 	w.expectNear("the time that the work took", (now() - began - pause).Seconds(), ((sends + flights) * cost).Seconds())
-	w.expectNear("the process's time", m.ProcessTime().Seconds(), ((sends + flights) * cost).Seconds())
+	w.expectNear("the process's time", m.Usage().Busy.Seconds(), ((sends + flights) * cost).Seconds())
 	w.expectNear("the shard's time", port.ThreadTime().Seconds(), (sends * cost).Seconds())
 }
 

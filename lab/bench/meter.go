@@ -29,7 +29,7 @@ func startMeter() *meter {
 	m := &meter{stop: func() { cancel(); sampling.Wait() }}
 	sampling.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(meterGap) {
-			m.samples = append(m.samples, sample{time.Now(), host.Host{}.ProcessTime()})
+			m.samples = append(m.samples, sample{time.Now(), host.ProcessTime()})
 		}
 	})
 	return m

@@ -18,13 +18,17 @@ func (h Host) Cores() int {
 	return cores
 }
 
-// ProcessTime returns the processor time that all of the node's threads have used.
-func (h Host) ProcessTime() time.Duration {
+// Yield lets the goroutines that are ready to run go first.
+func (h Host) Yield() {
 	if h.Simulated != nil {
-		return h.Simulated.ProcessTime()
+		h.Simulated.Yield()
+	} else {
+		runtime.Gosched()
 	}
-	return readClock(unix.CLOCK_PROCESS_CPUTIME_ID)
 }
+
+// ProcessTime returns the processor time that all threads of the real process have used.
+func ProcessTime() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
 
 // ThreadTime returns the processor time that the calling thread of the real machine has used.
 func ThreadTime() time.Duration { return readClock(unix.CLOCK_THREAD_CPUTIME_ID) }

@@ -21,8 +21,8 @@ type Machine interface {
 	// Bind opens a UDP port. It has one core, so no two sockets share one.
 	Bind(addr netip.AddrPort) (Port, error)
 	Cores() int
-	// ProcessTime returns the processor time that the node has used.
-	ProcessTime() time.Duration
+	// Yield waits behind the work that is ready for the processor.
+	Yield()
 }
 
 // Port is a simulated machine's UDP socket, as package udp uses it.

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 )
@@ -20,18 +21,27 @@ type node struct {
 	callers sync.WaitGroup
 
 	mu          sync.Mutex
-	took        [classes][]time.Duration // from the offer to the end of the handshake
-	refusals    [classes][]*signal.Refusal
+	took        [Mover + 1][]time.Duration // from the offer to the end of the handshake
+	refusals    [Mover + 1][]*signal.Refusal
 	connections int
 }
+
+// machine has cores on which nothing else runs.
+type machine struct {
+	host.Machine
+	cores int
+}
+
+func (m machine) Cores() int { return m.cores }
+func (machine) Yield()       {}
 
 func run(t *testing.T, cores int, step time.Duration, late bool, script func(*node)) (n *node) {
 	synctest.Test(t, func(*testing.T) {
 		mono.Restart()
-		n = &node{Queue: NewQueue(cores, func() bool { return late }), step: step}
+		n = &node{Queue: NewQueue(host.Host{Simulated: machine{cores: cores}}, func() bool { return late }), step: step}
 		script(n)
 		n.callers.Wait()
-		time.Sleep(mostRest)
+		time.Sleep(mostCost)
 	})
 	return n
 }
@@ -123,7 +133,7 @@ func TestAFloodIsAdmittedAsFastAsItCanBeServedAndTheRestAreToldWhy(t *testing.T)
 
 func TestNewcomersPassARushOfMovers(t *testing.T) {
 	n := run(t, 1, 2*ms, false, func(n *node) {
-		n.arrive(Mover, 180, 50*ms)
+		n.arrive(Mover, 180, 400*ms)
 		n.arrive(Newcomer, 100, 2*time.Second)
 	})
 	if len(n.took[Mover]) != 180 || len(n.took[Newcomer]) != 100 || slices.Max(n.took[Newcomer]) > 200*ms {
@@ -137,7 +147,7 @@ func TestAFloodOfNewcomersKeepsNoMoverOut(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		n.arrive(Mover, 200, 50*ms)
 	})
-	if took := n.took[Mover]; len(took) != 200 || slices.Max(took) > moverWait+newcomerWait {
+	if took := n.took[Mover]; len(took) != 200 || slices.Max(took) > flightPatience+200*joinTurns*n.step+300*ms {
 		t.Errorf("%d movers joined, in up to %v", len(took), slices.Max(took))
 	}
 }
@@ -161,7 +171,7 @@ func TestAFloodOfConnectionsAndOneOfJoinsEachLeaveTheOtherHalf(t *testing.T) {
 
 func TestANodeWhoseMediaIsLateStillTakesItsStatedConnections(t *testing.T) {
 	n := run(t, 1, 600*time.Microsecond, true, func(n *node) { n.flood(time.Second) })
-	if n.connections < 300 || n.connections > 400 {
+	if n.connections < 300 || n.connections > 450 {
 		t.Errorf("it took %d in a second", n.connections)
 	}
 }
@@ -183,7 +193,7 @@ func TestAHandshakeThatHasBegunKeepsItsPlaceButNotForEver(t *testing.T) {
 }
 
 func TestRetryAfterGrowsWithTheCrowdThatIsRefused(t *testing.T) {
-	q, full := NewQueue(1, nil), signal.RefuseFull(signal.Seats, "")
+	q, full := NewQueue(host.Host{Simulated: machine{cores: 1}}, nil), signal.RefuseFull(signal.Seats, "")
 	first := signal.AsRefusal(q.Defer(full))
 	for range 1000 {
 		_ = q.Defer(full)

@@ -3,7 +3,6 @@ package admission
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -19,7 +18,6 @@ type Class int
 const (
 	Newcomer Class = iota
 	Mover          // a viewer that has played on another edge
-	classes
 )
 
 // StatedJoins is how many viewers a second each core admits at least, while it has processor time to spare.
@@ -30,9 +28,9 @@ const (
 	joinTurns = 3
 	// keptTurns have the join's first place in the queue, which allows for a stray datagram of each flight.
 	keptTurns = joinTurns + 2
-	// Newcomers may pass a mover's offer for offerPatience, and its flights for as long as it may wait at all.
-	offerPatience = 600 * time.Millisecond
-	// A join is refused if it would wait longer than this, and a newcomer also if passing the movers would make them.
+	// Newcomers may pass a mover's flights for as long as a failover can spare, but its offer only briefly: it would send another.
+	flightPatience, offerPatience = 1400 * time.Millisecond, 100 * time.Millisecond
+	// A join that would wait longer than this is refused.
 	newcomerWait, moverWait = 600 * time.Millisecond, 2 * time.Second
 	// The refused wait for as long as it takes to admit them, at retriesWanted a second and core at least.
 	retriesWanted = 50
@@ -61,7 +59,7 @@ func (q *Queue) Check(class Class) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := mono.Now()
-	q.offered.add(now)
+	q.offered.add(now, 1)
 	_, err := q.expectedWait(now, class)
 	return err
 }
@@ -86,7 +84,7 @@ func (j *Join) Flight() (done func()) {
 }
 
 // patience is how long later joins may go first.
-func (j *Join) patience() time.Duration { return [...]time.Duration{Mover: moverWait}[j.class] }
+func (j *Join) patience() time.Duration { return [...]time.Duration{Mover: flightPatience}[j.class] }
 
 func (j *Join) await(since mono.Time, patience time.Duration) (done func()) {
 	j.turns++
@@ -107,26 +105,27 @@ func (j *Join) book() error {
 		room.Cancel()
 		return refuse(q.pathLimit)
 	}
-	q.admitted.add(j.came)
+	q.admitted.add(j.came, 1)
 	j.notBefore = j.came.Add(room.Delay())
 	j.Due = max(j.notBefore, j.came.Add(wait))
 	return nil
 }
 
-// expectedWait returns how long a join would take, if the queue went on draining as it has. It refuses one that would take too long.
+// expectedWait returns how long a join would take, and refuses one that would take too long.
 func (q *Queue) expectedWait(now mono.Time, class Class) (time.Duration, error) {
-	all := time.Duration(q.owed[Newcomer]+q.owed[Mover]) * q.gap
-	wait := all
-	if class == Newcomer {
-		wait = time.Duration(q.owed[Newcomer]) * q.gap
-		if first := slices.IndexFunc(q.joins, func(t *turn) bool { return t.join.class == Mover }); first >= 0 {
-			all += now.Sub(q.joins[first].join.came)
+	turns := 0
+	for _, t := range q.joins {
+		if class == Newcomer && t.deadline > now {
+			break
+		}
+		if turns++; class == Mover || t.join.class == Newcomer || t.owed < joinTurns { // a newcomer passes what follows a mover's offer
+			turns += t.owed - 1
 		}
 	}
-	switch {
-	case wait <= class.longestWait() && all <= moverWait:
+	switch wait := q.timeFor(now, turns); {
+	case wait <= class.longestWait():
 		return wait, nil
-	case q.admitted.at(now) >= float64(StatedJoins*q.cores):
+	case q.admitted.perSecond(now) >= float64(StatedJoins*q.cores):
 		return 0, refuse(signal.Joins)
 	}
 	return 0, refuse(signal.Processor)
@@ -154,19 +153,8 @@ func (q *Queue) Defer(err error) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := mono.Now()
-	q.refused.add(now)
-	taken := min(max(q.offered.at(now)-q.refused.at(now), float64(retriesWanted*q.cores)), float64(q.path.Limit()))
-	refusal.Wait = min(time.Duration(1+math.Round(q.refused.at(now)/taken))*time.Second, longestRetry)
+	q.refused.add(now, 1)
+	taken := min(max(q.offered.perSecond(now)-q.refused.perSecond(now), float64(retriesWanted*q.cores)), float64(q.path.Limit()))
+	refusal.Wait = min(time.Duration(1+math.Round(q.refused.perSecond(now)/taken))*time.Second, longestRetry)
 	return &refusal
 }
-
-// frequency is how often something has happened in about the last second.
-type frequency struct {
-	count float64
-	last  mono.Time
-}
-
-func (f *frequency) at(now mono.Time) float64 {
-	return f.count * math.Exp(-now.Sub(f.last).Seconds())
-}
-func (f *frequency) add(now mono.Time) { f.count, f.last = f.at(now)+1, now }

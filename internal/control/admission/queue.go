@@ -5,6 +5,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -12,24 +13,30 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 )
 
 const (
-	// While media is late, a turn is followed by a rest of restFactor times its length. The bounds leave each core
+	// While media is late, a turn is paid for with lateCost times its length. The bounds leave each core
 	// over 300 turns a second, so that movers get in and a full node can say so.
-	restFactor          = 4
-	leastRest, mostRest = 400 * time.Microsecond, 2 * time.Millisecond
+	lateCost            = 5
+	leastCost, mostCost = 500 * time.Microsecond, 2500 * time.Microsecond
+	// Turns that are due may run up a debt, so that the few newcomers of a keyframe's round wait for nothing.
+	mostDebt = 100 * time.Millisecond
 	// Connections may be connectionLead ahead of joins in the time that they take, or a flood would leave none to admit anyone with.
 	connectionLead = 20 * time.Millisecond
-	// The time from one turn to the next is a mean of about turnsRemembered, from firstGap on. Beyond longestGap the process stood still.
-	turnsRemembered      = 200
-	firstGap, longestGap = time.Millisecond, 50 * time.Millisecond
+	// The time from one turn to the next is a mean over drainSpan, which takes in a keyframe's round and the time between two.
+	// It has usualTurns of usualGap mixed in, for want of others. Beyond longestGap the process stood still.
+	drainSpan            = 2 * time.Second
+	usualTurns           = 100
+	usualGap, longestGap = time.Millisecond, 50 * time.Millisecond
 )
 
 // Queue orders the work of a node's joins. Any goroutine may use it.
 type Queue struct {
+	host  host.Host
 	cores int
 	late  func() bool
 	path  *rate.Limiter // of joins
@@ -39,12 +46,14 @@ type Queue struct {
 	joins       []*turn       // by deadline
 	connections []*turn       // in order
 	lead        time.Duration // of connections over joins
-	owed        [classes]int  // turns, to the joins that wait
-	gap         time.Duration // between those turns, while some wait
-	passedAt    mono.Time     // when one last began while others waited; zero if none did
+	paidAt      mono.Time     // when the turns that were taken from late media will have been paid for
+	resting     bool          // a timer will dispatch again
+
+	passedAt       mono.Time // when a join's turn last began while others waited; zero if none did
+	passed, waited recentSum // the turns that followed such a one, and the seconds between them
 
 	pathLimit                  signal.Limit
-	offered, admitted, refused frequency
+	offered, admitted, refused recentSum
 }
 
 // turn is a step that waits for the processor.
@@ -56,11 +65,12 @@ type turn struct {
 }
 
 // NewQueue returns the queue of a node. Late reports whether its media is waiting for the processor.
-func NewQueue(cores int, late func() bool) *Queue {
-	return &Queue{cores: cores, late: late, path: rate.NewLimiter(rate.Inf, 0), free: cores, gap: firstGap / time.Duration(cores)}
+func NewQueue(machine host.Host, late func() bool) *Queue {
+	cores := machine.Cores()
+	return &Queue{host: machine, cores: cores, late: late, path: rate.NewLimiter(rate.Inf, 0), free: cores}
 }
 
-// Connection waits for a turn to take a new connection, or to answer its TLS hello. The caller must call
+// Connection waits for a turn to take some new connections, or to answer a TLS hello. The caller must call
 // done once, and before it waits for anyone. None is refused: the listener asks for one at a time, and holds the rest.
 func (q *Queue) Connection() (done func()) { return q.await(&turn{}) }
 
@@ -72,26 +82,23 @@ func (q *Queue) await(t *turn) (done func()) {
 	} else {
 		place := sort.Search(len(q.joins), func(i int) bool { return q.joins[i].deadline > t.deadline })
 		q.joins = slices.Insert(q.joins, place, t)
-		q.owed[t.join.class] += t.owed
 	}
 	q.dispatch()
 	q.mu.Unlock()
 	<-t.begun
+	// What the last turns have set going outside the queue, such as reading and writing HTTP, goes first. So it slows the queue too.
+	q.host.Yield()
 	began := mono.Now()
-	return func() {
-		took := mono.Now().Sub(began)
-		if !q.late() {
-			q.finish(t, took)
-			return
-		}
-		rest := min(max(restFactor*took, leastRest), mostRest)
-		time.AfterFunc(rest, func() { q.finish(t, took+rest) })
-	}
+	return func() { q.finish(t, mono.Now().Sub(began)) }
 }
 
 func (q *Queue) finish(t *turn, took time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if q.late() {
+		took = min(max(lateCost*took, leastCost), mostCost)
+		q.paidAt = max(q.paidAt, mono.Now()).Add(took / time.Duration(q.cores))
+	}
 	if t.join != nil {
 		took = -took
 	}
@@ -103,14 +110,20 @@ func (q *Queue) finish(t *turn, took time.Duration) {
 // dispatch begins as many turns as it may.
 func (q *Queue) dispatch() {
 	for ; q.free > 0 && len(q.joins)+len(q.connections) > 0; q.free-- {
+		now := mono.Now()
+		due := len(q.connections) > 0 || q.joins[0].deadline <= now
+		if debt := q.paidAt.Sub(now); (debt > mostDebt || debt > 0 && !due) && q.late() {
+			q.rest()
+			return
+		}
 		if len(q.connections) > 0 && (len(q.joins) == 0 || q.lead < connectionLead) {
 			close(pop(&q.connections).begun)
 			continue
 		}
-		t, now := pop(&q.joins), mono.Now()
-		q.owed[t.join.class] -= t.owed
+		t := pop(&q.joins)
 		if q.passedAt != 0 {
-			q.gap += (min(now.Sub(q.passedAt), longestGap) - q.gap) / turnsRemembered
+			q.passed.add(now, 1)
+			q.waited.add(now, min(now.Sub(q.passedAt), longestGap).Seconds())
 		}
 		if q.passedAt = now; len(q.joins) == 0 {
 			q.passedAt = 0
@@ -118,6 +131,40 @@ func (q *Queue) dispatch() {
 		close(t.begun)
 	}
 }
+
+// rest has the queue look again soon.
+func (q *Queue) rest() {
+	if q.resting {
+		return
+	}
+	q.resting = true
+	time.AfterFunc(mostCost, func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.resting = false
+		q.dispatch()
+	})
+}
+
+// timeFor returns how long so many turns would take, if the queue went on draining as it has.
+func (q *Queue) timeFor(now mono.Time, turns int) time.Duration {
+	gap := (q.waited.at(now) + usualTurns*usualGap.Seconds()/float64(q.cores)) / (q.passed.at(now) + usualTurns)
+	return time.Duration(float64(turns) * gap * float64(time.Second))
+}
+
+// recentSum adds up what has happened in about the last drainSpan.
+type recentSum struct {
+	sum  float64
+	last mono.Time
+}
+
+func (s *recentSum) at(now mono.Time) float64 {
+	return s.sum * math.Exp(-now.Sub(s.last).Seconds()/drainSpan.Seconds())
+}
+
+func (s *recentSum) add(now mono.Time, more float64) { s.sum, s.last = s.at(now)+more, now }
+
+func (s *recentSum) perSecond(now mono.Time) float64 { return s.at(now) / drainSpan.Seconds() }
 
 func pop(turns *[]*turn) *turn {
 	first := (*turns)[0]

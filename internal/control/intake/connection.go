@@ -19,12 +19,15 @@ const (
 	lingerAfterGrant = 1500 * time.Millisecond
 	// Such connections are closed together, which wakes the node's threads once for all of them.
 	closeEvery = 100 * time.Millisecond
+	// Opening and closing a connection take three packets each way, as so many bytes would.
+	emptyConnection = 4000
 )
 
 // chargingListener opens an account for each connection.
 type chargingListener struct {
 	net.Listener
-	memory *ledger
+	memory    *ledger
+	exchanged func(bytes int)
 }
 
 func (l chargingListener) Accept() (net.Conn, error) {
@@ -32,7 +35,8 @@ func (l chargingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: accepted, account: l.memory.open(func() { go accepted.Close() })}
+	c := &conn{Conn: accepted, account: l.memory.open(func() { go accepted.Close() }), exchanged: l.exchanged}
+	c.exchanged(emptyConnection)
 	c.account.charge(connectionSize)
 	return c, nil
 }
@@ -40,11 +44,12 @@ func (l chargingListener) Accept() (net.Conn, error) {
 // conn is charged for what it reads while no request is being served: a TLS handshake, or a request's head.
 type conn struct {
 	net.Conn
-	account *account
-	serving atomic.Int32 // requests
-	served  atomic.Int64 // requests so far, those included
-	browsed atomic.Bool  // one of them was a GET
-	wrote   atomic.Bool
+	account   *account
+	exchanged func(bytes int)
+	serving   atomic.Int32 // requests
+	served    atomic.Int64 // requests so far, those included
+	browsed   atomic.Bool  // one of them was a GET
+	wrote     atomic.Bool
 }
 
 // closeIfUnused closes the connection unless another request comes soon.
@@ -65,6 +70,7 @@ func (c *conn) RemoteAddr() net.Addr {
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	c.exchanged(n)
 	if n > 0 && c.serving.Load() == 0 {
 		c.account.charge(n * parsedSize)
 	}
@@ -76,6 +82,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	if !c.wrote.Swap(true) {
 		c.account.renew(connectionSize)
 	}
+	c.exchanged(len(p))
 	return c.Conn.Write(p)
 }
 

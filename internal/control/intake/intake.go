@@ -23,8 +23,10 @@ type Turn func() (done func())
 
 // Pace says how a server takes new connections. The zero Pace takes them as they come.
 type Pace struct {
-	Turn   Turn // taken for each connection
-	Secure bool // and once more for its TLS handshake
+	Turn   Turn // taken for every few connections
+	Secure bool // and for each TLS handshake
+	// Exchanged, if set, is told of the bytes that the connections send and receive.
+	Exchanged func(bytes int)
 }
 
 // Guard puts a server's handler under the bounds, and returns the listener that it must serve.
@@ -39,12 +41,15 @@ func Guard(server *http.Server, listener net.Listener, pace Pace) net.Listener {
 	// By default HTTP/2 buffers a megabyte for a frame, and another for bodies that nobody has read.
 	server.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10}
 	if pace.Turn != nil {
-		listener = newQueue(listener, pace.Turn)
+		listener = newQueue(listener, pace.Turn, mostPerTurn)
 	}
 	if pace.Secure {
 		listener = handshakeListener{listener, pace.Turn}
 	}
-	return chargingListener{listener, newLedger(connectionMemory)}
+	if pace.Exchanged == nil {
+		pace.Exchanged = func(int) {}
+	}
+	return chargingListener{listener, newLedger(connectionMemory), pace.Exchanged}
 }
 
 // connKey finds a request's *conn in its context.

@@ -70,7 +70,7 @@ func rush(t *testing.T, count int) (waits []time.Duration, closed int) {
 	synctest.Test(t, func(*testing.T) {
 		var turnedAway atomic.Int32
 		incoming := make(callers)
-		q := newQueue(incoming, func() func() { time.Sleep(10 * time.Millisecond); return func() {} })
+		q := newQueue(incoming, func() func() { time.Sleep(10 * time.Millisecond); return func() {} }, 1)
 		go func() {
 			for range count {
 				incoming <- caller{at: time.Now(), closed: &turnedAway}
@@ -101,6 +101,26 @@ func TestAboveItThoseWhoAreTakenHaveNotWaitedAndTheRestAreClosed(t *testing.T) {
 			t.Errorf("of %d, %d were taken and %d closed; they waited %v", count, len(waits), closed, waits)
 		}
 	}
+}
+
+func TestATurnTakesSeveralOfThoseWhoWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		incoming, turns := make(callers), 0
+		q := newQueue(incoming, func() func() { turns++; return func() {} }, mostPerTurn)
+		defer q.Close()
+		for _, crowd := range []int{1, 1, 2*mostPerTurn + 1} {
+			for range crowd {
+				incoming <- caller{closed: new(atomic.Int32)}
+			}
+			synctest.Wait()
+			for range crowd {
+				testkit.Must(q.Accept())
+			}
+		}
+		if turns != 5 {
+			t.Errorf("it took %d turns", turns)
+		}
+	})
 }
 
 func TestTheTimeInTheKernelsQueueCounts(t *testing.T) {

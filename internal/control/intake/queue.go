@@ -3,7 +3,6 @@ package intake
 import (
 	"errors"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 )
@@ -14,6 +13,8 @@ const (
 	longestWait = 2 * time.Second
 	// Once the oldest has waited fairWait, the newest goes first. In order, all would wait until they had asked elsewhere too.
 	fairWait = 200 * time.Millisecond
+	// A turn takes mostPerTurn, since each may cost no more than its refusal, which is a fraction of a join's turn.
+	mostPerTurn = 8
 	// maxQueued bounds the open files.
 	maxQueued = 8192
 	// acceptRetry is the pause after an error such as running out of files.
@@ -24,8 +25,10 @@ const (
 type queue struct {
 	net.Listener
 	turn    Turn
+	perTurn int
 	arrived chan struct{} // holds a signal while waiting may have grown
 	closed  chan struct{}
+	allowed int // by the last turn; it belongs to Accept
 
 	mu      sync.Mutex
 	waiting []arrival // oldest first
@@ -36,8 +39,8 @@ type arrival struct {
 	at time.Time
 }
 
-func newQueue(listener net.Listener, turn Turn) *queue {
-	q := &queue{Listener: listener, turn: turn, arrived: make(chan struct{}, 1), closed: make(chan struct{})}
+func newQueue(listener net.Listener, turn Turn, perTurn int) *queue {
+	q := &queue{Listener: listener, turn: turn, perTurn: perTurn, arrived: make(chan struct{}, 1), closed: make(chan struct{})}
 	go q.fill()
 	return q
 }
@@ -98,12 +101,21 @@ func (q *queue) Accept() (net.Conn, error) {
 				return nil, net.ErrClosed
 			}
 		}
-		runtime.Gosched() // behind the last one, which has yet to be read
-		q.turn()()
+		if q.allowed == 0 {
+			q.turn()()
+			q.allowed = min(q.len(), q.perTurn)
+		}
+		q.allowed = max(q.allowed-1, 0)
 		if next := q.take(time.Now()); next != nil {
 			return next, nil
 		}
 	}
+}
+
+func (q *queue) len() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting)
 }
 
 func (q *queue) take(now time.Time) net.Conn {

@@ -42,6 +42,8 @@ type Config struct {
 	Find func(node string) (netip.AddrPort, bool) // where a node takes calls
 	Host host.Host
 	Log  *slog.Logger
+	// Exchanged, if set, is told the size of each message to or from another node.
+	Exchanged func(bytes int)
 }
 
 // Endpoint makes and takes calls. Register its methods before any is called.
@@ -61,6 +63,9 @@ type keyed struct {
 
 // New returns an endpoint that can call at once, and takes calls once it serves.
 func New(config Config) (*Endpoint, error) {
+	if config.Exchanged == nil {
+		config.Exchanged = func(int) {}
+	}
 	e := &Endpoint{config: config, handlers: map[string]any{}, mux: http.NewServeMux()}
 	e.server = &http.Server{
 		Handler:           http.HandlerFunc(e.admit),

@@ -50,6 +50,7 @@ func (m Method[Request, Reply]) path(node string) string { return "/" + node + "
 func (m Method[Request, Reply]) Handle(e *Endpoint, handler Handler[Request, Reply]) {
 	e.handlers[string(m)] = handler
 	e.mux.HandleFunc("POST "+m.path(e.config.Name), func(w http.ResponseWriter, r *http.Request) {
+		e.config.Exchanged(int(r.ContentLength))
 		var request Request
 		if err := decode(r.Body, r.ContentLength, &request); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
@@ -60,6 +61,7 @@ func (m Method[Request, Reply]) Handle(e *Endpoint, handler Handler[Request, Rep
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
 		}
+		e.config.Exchanged(len(body))
 		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		_, _ = w.Write(body) // fails only if the caller has gone
 	})
@@ -92,6 +94,7 @@ func (e *Endpoint) post(ctx context.Context, node, path string, request, answer 
 		return err
 	}
 	call.Header.Set(protocolHeader, protocol)
+	e.config.Exchanged(len(body))
 	return e.roundTrip(call, answer)
 }
 
@@ -105,6 +108,7 @@ func (e *Endpoint) roundTrip(call *http.Request, answer any) error {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 200)) // whatever arrives will do for a message
 		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(text))
 	}
+	e.config.Exchanged(int(response.ContentLength))
 	return decode(response.Body, response.ContentLength, answer)
 }
 

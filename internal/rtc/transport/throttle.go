@@ -58,7 +58,7 @@ func (b *bucket) charge(now mono.Time, units int64, burst time.Duration) mono.Ti
 // mean rate, and a path that is slower than the processor would drop it, together with this node's reports to its parents.
 type throttle struct {
 	bytes, packets *bucket      // shared by all shards
-	aside          atomic.Int64 // datagrams that handshakes have sent, and that have yet to be counted
+	aside          atomic.Int64 // packets that handshakes and TCP have sent, and that have yet to be counted
 	Traffic
 	charged Traffic
 	freeAt  mono.Time
@@ -66,6 +66,13 @@ type throttle struct {
 	credit  int       // the packets that they have sent beyond all others
 	behind  bool      // the last pass left ticks overdue
 	shutAt  mono.Time // when a tick last had to wait for the path
+}
+
+// MakeWay counts bytes that the node has sent or received by TCP against the limit, as a packet sent for each segment or its
+// acknowledgement. A rush of offers cannot be paced, and media that waits for it is better off than media that is dropped beside it.
+func (e *Endpoint) MakeWay(bytes int) {
+	const segment = 1400
+	e.shards[0].throttle.aside.Add(int64((bytes + segment - 1) / segment))
 }
 
 // countSent counts some datagrams of about one size, which have so many bytes together.

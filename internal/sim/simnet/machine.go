@@ -45,11 +45,11 @@ func (m *Machine) Usage() Usage {
 	return m.usage
 }
 
-// Cores implements host.Machine, as ProcessTime does.
+// Cores implements host.Machine, as Yield does.
 func (m *Machine) Cores() int { return 1 }
 
-// ProcessTime returns the processor time used so far.
-func (m *Machine) ProcessTime() time.Duration { return m.Usage().Busy }
+// Yield waits for a thread, behind the work that is waiting already.
+func (m *Machine) Yield() { m.spend(1) }
 
 // HasDropped reports whether its path has ever overflowed.
 func (m *Machine) HasDropped() bool { return m.usage.Dropped > 0 }
