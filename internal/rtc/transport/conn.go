@@ -38,7 +38,6 @@ type Conn struct {
 	keys      *Keys // nil until connected
 	settled   bool
 	noGoodbye bool
-	flight    heldFlight
 	early     [][]byte
 
 	urgency Urgency // of the tick being booked
@@ -56,9 +55,7 @@ func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 	case kind == KindSTUN:
 		c.consented(now, from, datagram)
 	case kind == KindDTLS:
-		if !c.settled || isAlert(datagram) { // anything else would only take a turn from a joiner
-			c.flight.hold(datagram, c.session.remote.Turns, c.dtls.digest)
-		}
+		c.dtls.Receive(datagram)
 	case c.keys == nil:
 		if len(c.early) < maxEarly || c.session.remote.Sends && len(c.early) < maxEarlyMedia {
 			c.early = append(c.early, bytes.Clone(datagram))
@@ -95,6 +92,7 @@ func (c *Conn) startHandshake() {
 	s := c.session
 	c.dtls = newDTLS(DTLSConfig{
 		Client: s.remote.Passive, Sparing: s.remote.Sends, Identity: s.endpoint.identity, RemoteFingerprint: s.remote.Fingerprint,
+		Turns: s.remote.Turns,
 		Send: func(datagram []byte) {
 			c.shared.Load().write(c.shard().socket, datagram)
 			c.shard().throttle.aside.Add(1)
@@ -102,7 +100,7 @@ func (c *Conn) startHandshake() {
 		Done:       func(keys *Keys, err error) { s.Do(func(now mono.Time) { c.handshakeDone(now, keys, err) }) },
 		PeerClosed: s.Close,
 	})
-	if s.remote.Passive { // otherwise it starts when the peer's hello has its turn
+	if s.remote.Passive { // otherwise it starts with the peer's hello
 		c.Flush() // our hello must not overtake the answer to the check
 		c.dtls.start()
 	}
@@ -114,6 +112,7 @@ func (c *Conn) handshakeDone(now mono.Time, keys *Keys, err error) {
 		return
 	}
 	c.keys = keys
+	c.session.unconnected.Stop()
 	c.tick(now, 0)
 	for _, datagram := range c.early {
 		c.receive(now, c.path, datagram)
@@ -191,7 +190,6 @@ func (c *Conn) Close() {
 	}
 	c.closed = true
 	c.session.endpoint.sessions.remove(c.session)
-	c.flight.take()
 	if c.dtls != nil { // otherwise no check has passed, and there is no route
 		c.hangUp()
 	}

@@ -24,7 +24,7 @@ import (
 const patientChecks, lastCheck = 3, 20
 
 // DTLS is one side of a DTLS-SRTP association. Its methods may be called from
-// any goroutine, and none but digest blocks.
+// any goroutine, and none blocks.
 //
 // A live Pion connection holds three goroutines and some 40 kB, which is more than all else that a viewer costs.
 // So it is closed in private as soon as it has given the keys, while it is still in the cache. What remains is
@@ -62,10 +62,10 @@ func StartDTLS(config DTLSConfig) *DTLS {
 	return d
 }
 
-// newDTLS returns a handshake that has no goroutine and no connection until it is started.
+// newDTLS returns a handshake that has no goroutine and no connection until it is started, or receives a datagram.
 func newDTLS(config DTLSConfig) *DTLS {
 	d := &DTLS{config: config}
-	d.live = &liveHandshake{pipe: newPipe(d.send)}
+	d.live = &liveHandshake{pipe: newPipe(d.send, config.Turns)}
 	d.live.ctx, d.live.interrupt = context.WithCancelCause(context.Background())
 	return d
 }
@@ -74,6 +74,10 @@ func newDTLS(config DTLSConfig) *DTLS {
 func (d *DTLS) start() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.startLocked()
+}
+
+func (d *DTLS) startLocked() {
 	if live := d.live; live != nil && !live.started {
 		live.started = true
 		go d.run(live)
@@ -81,9 +85,10 @@ func (d *DTLS) start() {
 }
 
 func (d *DTLS) run(live *liveHandshake) {
+	live.pipe.takeTurn()
 	stack.Reserve()
 	keys, err := d.handshake(live)
-	live.pipe.close()
+	_ = live.pipe.Close()
 	d.mu.Lock()
 	d.live = nil
 	if d.config.Client || err != nil {
@@ -101,6 +106,9 @@ func (d *DTLS) run(live *liveHandshake) {
 
 // handshake takes Pion's connection through its whole life.
 func (d *DTLS) handshake(live *liveHandshake) (*Keys, error) {
+	if err := context.Cause(live.ctx); err != nil {
+		return nil, err
+	}
 	conn, err := d.config.open(live.pipe)
 	if err != nil {
 		return nil, err
@@ -163,8 +171,11 @@ func (d *DTLS) Repeat() {
 // Checked notes a connectivity check by the peer, and repeats a flight that seems lost.
 func (d *DTLS) Checked() {
 	d.mu.Lock()
-	d.checks++
-	lost := patientChecks < d.checks && d.checks <= lastCheck
+	lost := false
+	if d.live != nil && !d.live.pipe.waiting() { // otherwise it is the peer that waits for us
+		d.checks++
+		lost = patientChecks < d.checks && d.checks <= lastCheck
+	}
 	d.mu.Unlock()
 	if lost {
 		d.Repeat()
@@ -188,6 +199,7 @@ func (d *DTLS) Receive(datagram []byte) {
 		d.holdAlert(datagram)
 	case d.live != nil:
 		d.live.pipe.receive(datagram)
+		d.startLocked()
 	case changesCipher(datagram): // the client repeats its last flight, so ours was lost (RFC 6347, section 4.2.4)
 		again = d.flight
 	}
@@ -197,27 +209,13 @@ func (d *DTLS) Receive(datagram []byte) {
 	}
 }
 
-// digest receives a flight, and waits until it has been worked through and answered.
-func (d *DTLS) digest(flight [][]byte) {
-	d.mu.Lock()
-	live, heard := d.live, false
-	d.mu.Unlock()
-	for _, datagram := range flight {
-		d.Receive(datagram)
-		heard = heard || !isAlert(datagram)
-	}
-	if d.start(); live != nil && heard {
-		live.pipe.awaitRead()
-	}
-}
-
 // holdAlert has a sealed alert verified, once the handshake has succeeded. It needs the lock.
 func (d *DTLS) holdAlert(datagram []byte) {
 	if d.config.PeerClosed == nil {
 		return
 	}
 	if d.alerts == nil {
-		if d.alerts = newPipe(func([]byte) {}); d.live == nil && d.state != nil {
+		if d.alerts = newPipe(func([]byte) {}, nil); d.live == nil && d.state != nil {
 			go d.verifyAlerts(d.alerts)
 		}
 	}
@@ -280,11 +278,11 @@ func (d *DTLS) AfterClose(f func()) {
 // end is Close without the sending. It returns the close_notify, if there is one.
 func (d *DTLS) end() (goodbye []byte) {
 	d.mu.Lock()
+	defer d.mu.Unlock()
 	goodbye, d.goodbye, d.closed = d.goodbye, nil, true
 	if d.live != nil {
 		d.live.interrupt(net.ErrClosed)
+		d.startLocked() // so that it ends, if it never began
 	}
-	d.mu.Unlock()
-	d.start() // so that it ends, if it never began
 	return goodbye
 }

@@ -49,6 +49,8 @@ type DTLSConfig struct {
 
 	Profiles []Profile // in order of preference; AESGCM and AESCM if empty
 
+	Turns Turns // nil if its flights need not wait
+
 	Send       func(datagram []byte) // must not keep the datagram
 	Done       func(*Keys, error)    // called exactly once
 	PeerClosed func()                // optional: the peer said goodbye

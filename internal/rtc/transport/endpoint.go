@@ -133,8 +133,8 @@ func (e *Endpoint) Open(remote Remote, handler Handler) (*Session, error) {
 	if e.closed {
 		return nil, ErrClosed
 	}
+	s.unconnected = time.AfterFunc(connectLimit, s.closeUnlessConnected)
 	e.sessions.add(s)
-	time.AfterFunc(connectLimit, s.closeUnlessConnected)
 	return s, nil
 }
 

@@ -101,7 +101,7 @@ func (c *Conn) checked(now mono.Time, r route, nominated bool) {
 	c.heardOn(now, r.path)
 	if c.dtls == nil {
 		c.startHandshake()
-	} else if !c.flight.waiting() { // otherwise it is the peer that waits for us
+	} else {
 		c.dtls.Checked()
 	}
 }

@@ -4,84 +4,131 @@ import (
 	"bytes"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 	"github.com/pion/transport/v5/deadline"
 )
-
-// pipe is the net.PacketConn that Pion's DTLS wants, on datagrams that someone else moves.
-type pipe struct {
-	send     func([]byte)
-	incoming chan []byte
-	asking   chan struct{} // holds a token once the reader has come back for more than there is
-	stuck    bool          // the reader once failed to; only awaitRead uses it
-	deadline *deadline.Deadline
-	closed   chan struct{}
-	close    func()
-}
 
 const (
 	// longestFlight is in datagrams. More than this waiting is a flood.
 	longestFlight = 16
-	// longestRead is far more than a flight takes, even on a busy node.
-	longestRead = 20 * time.Millisecond
+	// longestTurn is far more than a flight takes, even on a busy node. It bounds what a peer gains by making the reader hang.
+	longestTurn = 20 * time.Millisecond
 )
 
 // pipeAddr stands in for addresses, which are no business of the handshake's.
 var pipeAddr = &net.UDPAddr{}
 
-func newPipe(send func([]byte)) *pipe {
-	p := &pipe{
-		send: send, incoming: make(chan []byte, longestFlight), asking: make(chan struct{}, 1),
-		deadline: deadline.New(), closed: make(chan struct{}),
-	}
-	p.close = sync.OnceFunc(func() { close(p.closed) })
-	return p
+// pipe is the net.PacketConn that Pion's DTLS wants, on datagrams that someone else moves.
+//
+// The reader gets each flight in a turn, which lasts until it asks for more: Pion does so only when it has sent its reply.
+// Flights computed by the hundred at once would keep the shard and the offers waiting for a thread until viewers gave up.
+type pipe struct {
+	send     func([]byte)
+	turns    Turns         // nil if flights need not wait
+	arrived  chan struct{} // holds a token once held has grown
+	closed   chan struct{}
+	deadline *deadline.Deadline
+	flight   [][]byte // what is left to read in this turn; it belongs to the reader
+
+	mu       sync.Mutex
+	held     [][]byte // for the next turn
+	done     func()   // ends the turn, if there is one
+	overtime *time.Timer
+	isClosed bool
 }
 
+func newPipe(send func([]byte), turns Turns) *pipe {
+	return &pipe{send: send, turns: turns, arrived: make(chan struct{}, 1), closed: make(chan struct{}), deadline: deadline.New()}
+}
+
+// receive keeps a copy of a datagram for the reader.
 func (p *pipe) receive(datagram []byte) {
-	select {
-	case <-p.asking:
-	default:
-	}
-	select {
-	case p.incoming <- bytes.Clone(datagram):
-	default:
-	}
-}
-
-// awaitRead waits until the reader has taken all that was received and asks for more, which Pion
-// does only when it has sent its reply. A peer that makes the reader hang is waited for only once.
-func (p *pipe) awaitRead() {
-	if p.stuck {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.held) == longestFlight || slices.ContainsFunc(p.held, func(held []byte) bool { return repeats(datagram, held) }) {
 		return
 	}
-	limit := time.NewTimer(longestRead)
-	defer limit.Stop()
+	p.held = append(p.held, bytes.Clone(datagram))
 	select {
-	case <-p.asking:
-	case <-p.closed:
-	case <-limit.C:
-		p.stuck = true
+	case p.arrived <- struct{}{}:
+	default:
+	}
+}
+
+// repeats reports whether two datagrams differ in their first record's header at most, as a hello and its retransmission do.
+func repeats(a, b []byte) bool {
+	const header = recordlayer.FixedHeaderSize
+	return len(a) == len(b) && len(a) > header && bytes.Equal(a[header:], b[header:])
+}
+
+// waiting reports whether the peer is waiting for us.
+func (p *pipe) waiting() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.held) > 0
+}
+
+// takeTurn waits for the turn of the datagrams that are held, if there are any.
+func (p *pipe) takeTurn() {
+	if !p.waiting() {
+		return
+	}
+	var done func()
+	if p.turns != nil {
+		done = p.turns.Flight()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch p.flight, p.held = p.held, nil; {
+	case done == nil:
+	case p.isClosed:
+		done()
+	default:
+		p.done, p.overtime = done, time.AfterFunc(longestTurn, p.endTurn)
+	}
+}
+
+func (p *pipe) endTurn() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.done != nil {
+		p.overtime.Stop()
+		p.done()
+		p.done = nil
 	}
 }
 
 func (p *pipe) ReadFrom(b []byte) (int, net.Addr, error) {
-	if len(p.incoming) == 0 {
+	for len(p.flight) == 0 {
+		p.endTurn()
 		select {
-		case p.asking <- struct{}{}:
-		default:
+		case <-p.arrived:
+			p.takeTurn()
+		case <-p.deadline.Done():
+			return 0, nil, os.ErrDeadlineExceeded
+		case <-p.closed:
+			return 0, nil, net.ErrClosed
 		}
 	}
-	select {
-	case datagram := <-p.incoming:
-		return copy(b, datagram), pipeAddr, nil
-	case <-p.deadline.Done():
-		return 0, nil, os.ErrDeadlineExceeded
-	case <-p.closed:
-		return 0, nil, net.ErrClosed
+	n := copy(b, p.flight[0])
+	p.flight = p.flight[1:]
+	return n, pipeAddr, nil
+}
+
+// Close drops what is held, and ends the turn.
+func (p *pipe) Close() error {
+	defer p.endTurn()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.isClosed {
+		p.isClosed, p.held = true, nil
+		close(p.closed)
 	}
+	return nil
 }
 
 // WriteToNonBlock spares Pion the watching of a context for each write.
@@ -91,7 +138,6 @@ func (p *pipe) WriteToNonBlock(b []byte, to net.Addr) (n int, ok bool, err error
 }
 
 func (p *pipe) WriteTo(b []byte, _ net.Addr) (int, error) { p.send(b); return len(b), nil }
-func (p *pipe) Close() error                              { p.close(); return nil }
 func (p *pipe) LocalAddr() net.Addr                       { return pipeAddr }
 func (p *pipe) SetDeadline(t time.Time) error             { return p.SetReadDeadline(t) }
 func (p *pipe) SetReadDeadline(t time.Time) error         { p.deadline.Set(t); return nil }

@@ -26,13 +26,14 @@ type Handler interface {
 
 // Session is a peer as the rest of the node sees it. Its methods may be called from any goroutine.
 type Session struct {
-	id       string
-	endpoint *Endpoint
-	remote   Remote
-	local    atomic.Pointer[Credentials]
-	peer     atomic.Pointer[Credentials] // remote's, until ICE is restarted
-	owner    atomic.Pointer[shard]
-	conn     Conn // belongs to the owner
+	id          string
+	endpoint    *Endpoint
+	remote      Remote
+	local       atomic.Pointer[Credentials]
+	peer        atomic.Pointer[Credentials] // remote's, until ICE is restarted
+	owner       atomic.Pointer[shard]
+	unconnected *time.Timer // closes it at the connectLimit
+	conn        Conn        // belongs to the owner
 }
 
 // ID returns the session's unguessable name.
