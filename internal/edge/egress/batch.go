@@ -65,13 +65,13 @@ func (b *Batch) Take(l *DownTrack, limit int) {
 // Repair gathers a packet that the viewer asks for again, and reports whether the track still has it.
 func (b *Batch) Repair(l *DownTrack, wire uint16) bool {
 	f, seq := l.recall(wire)
-	if f == nil {
+	if f.Frame == nil {
 		return false
 	}
 	if seq == l.key {
 		l.opened = repaired
 	}
-	r := b.add(l, f, int(seq-f.first), 0, !l.exact)
+	r := b.add(l, &f, int(seq-f.first), 0, !l.exact)
 	if r.repair = true; r.rtx {
 		start := len(b.copies)
 		b.copies = append(binary.BigEndian.AppendUint16(b.copies, wire), r.payloads[0]...)

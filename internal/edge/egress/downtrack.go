@@ -84,7 +84,7 @@ func newTrack(offered offer.Line) DownTrack {
 // NewVideoTrack returns a track that remembers what it has sent.
 func NewVideoTrack(offered offer.Line) DownTrack {
 	l := newTrack(offered)
-	l.history.frames, l.delayID = new([historyFrames]sentFrame), offered.PlayoutDelay
+	l.history.historyRing, l.delayID = new(historyRing), offered.PlayoutDelay
 	if slices.ContainsFunc(offered.Formats, func(f offer.Format) bool { return f.RTXPayloadType == 0 }) {
 		l.exact, l.unpadded, l.numberID = true, true, 0
 	}
@@ -99,7 +99,7 @@ func init() { ssrcs.Store(uint64(rand.Uint32())) }
 // newSSRC avoids 0 and 1, which receivers use for themselves.
 func newSSRC() uint32 { return uint32(2 + ssrcs.Add(1)%(1<<32-2)) }
 
-func (l *DownTrack) video() bool { return l.history.frames != nil }
+func (l *DownTrack) video() bool { return l.history.historyRing != nil }
 
 // Numbered reports whether the track's packets carry transport-wide numbers.
 func (l *DownTrack) Numbered() bool { return l.numberID != 0 }
@@ -148,16 +148,14 @@ func (l *DownTrack) Begin(f *media.Frame, stamp media.Position) {
 
 // FrameOf returns the frame of a packet that the track can still repair, or nil.
 func (l *DownTrack) FrameOf(wire uint16) *media.Frame {
-	if f, _ := l.recall(wire); f != nil {
-		return f.Frame
-	}
-	return nil
+	f, _ := l.recall(wire)
+	return f.Frame
 }
 
-func (l *DownTrack) recall(wire uint16) (*sentFrame, repair.Seq) {
+func (l *DownTrack) recall(wire uint16) (sentFrame, repair.Seq) {
 	seq := l.seq.Nearest(wire)
 	if seq >= l.seq {
-		return nil, seq
+		return sentFrame{}, seq
 	}
 	return l.history.find(seq), seq
 }

@@ -4,35 +4,48 @@ import (
 	"sort"
 
 	"spillway.example/spillway/internal/base/prefetch"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/repair"
 )
 
 // historyFrames covers two seconds at 60 frames a second. A later repair is of no use to a live viewer.
 const historyFrames = 128
 
-// history is a track's latest frames. They are shared, so it costs 24 bytes a frame and nothing per packet.
+// history is a track's latest frames. They are shared, so it costs 16 bytes a frame and nothing per packet.
 type history struct {
-	frames *[historyFrames]sentFrame // nil on an audio track
-	count  uint
+	*historyRing // nil on an audio track
+	count        uint
+}
+
+// historyRing is a third of a viewer's memory. Its pointers come first, because the collector reads up to the last.
+type historyRing struct {
+	frames [historyFrames]*media.Frame
+	marks  [historyFrames]struct{ first, timestamp uint32 }
 }
 
 func (h *history) add(f sentFrame) {
-	h.frames[h.count%historyFrames] = f
+	at := h.count % historyFrames
+	h.frames[at], h.marks[at].first, h.marks[at].timestamp = f.Frame, uint32(f.first), f.timestamp
 	h.count++
 }
 
-// find returns the frame that a packet was part of, or nil.
-func (h *history) find(seq repair.Seq) *sentFrame {
+// find returns the frame that a recent packet was part of. Its Frame is nil if it is not kept.
+func (h *history) find(seq repair.Seq) sentFrame {
 	kept := int(min(h.count, historyFrames))
-	newest := func(back int) *sentFrame { return &h.frames[(h.count-1-uint(back))%historyFrames] }
+	newest := func(back int) sentFrame {
+		at := (h.count - 1 - uint(back)) % historyFrames
+		return sentFrame{h.frames[at], seq + repair.Seq(int32(h.marks[at].first-uint32(seq))), h.marks[at].timestamp}
+	}
 	if back := sort.Search(kept, func(back int) bool { return newest(back).first <= seq }); back < kept {
 		return newest(back)
 	}
-	return nil
+	return sentFrame{}
 }
 
 // Prefetch starts loading the place where a video track will note its next few frames.
 func (l *DownTrack) Prefetch() {
 	next := l.history.count % historyFrames
-	prefetch.Slice(l.history.frames[next:min(next+4, historyFrames)])
+	end := min(next+4, historyFrames)
+	prefetch.Slice(l.history.frames[next:end])
+	prefetch.Slice(l.history.marks[next:end])
 }

@@ -12,8 +12,8 @@ func (b *Batch) Probe(l *DownTrack, bytes int) {
 	if bytes < probeSize || !l.Numbered() {
 		return
 	}
-	if latest := l.history.find(l.seq); latest != nil {
+	if latest := l.history.find(l.seq); latest.Frame != nil {
 		b.probes = run{track: l, payloads: noPayloads[:min(bytes/probeSize, len(noPayloads))], padded: probeSize, rtx: true, probe: true}
-		b.probes.header.set(l, latest, true)
+		b.probes.header.set(l, &latest, true)
 	}
 }
