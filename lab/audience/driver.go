@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/stack"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/client/viewer"
 	"spillway.example/spillway/lab/check"
@@ -23,6 +24,7 @@ func (d driver) Request(now mono.Time, url, offer string, done func(mono.Time, *
 	d.scribe.Calling(d.audience.time(now), door)
 	cut := d.path.cut | d.audience.cut(door, mono.Now())
 	d.afterUplink(now, func() {
+		stack.Reserve()
 		ctx, cancel := context.WithTimeout(d.audience.life, viewer.RequestTimeout)
 		defer cancel()
 		var grant *dial.Grant

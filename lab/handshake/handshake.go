@@ -6,7 +6,6 @@
 package handshake
 
 import (
-	"crypto/ecdh"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -41,7 +40,6 @@ type exchange struct {
 	advanced   bool   // since the last datagram
 
 	ours, theirs   [message.RandomLength]byte
-	share          *ecdh.PrivateKey
 	peerShare      []byte
 	peerKey        peerKey
 	extendedMaster bool

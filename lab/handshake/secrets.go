@@ -17,12 +17,12 @@ var (
 )
 
 // deriveKeys follows the ClientKeyExchange, with which the extended master secret's transcript ends (RFC 7627, section 3).
-func (c *conn) deriveKeys() error {
+func (c *conn) deriveKeys(share *ecdh.PrivateKey) error {
 	peer, err := ecdh.P256().NewPublicKey(c.peerShare)
 	if err != nil {
 		return err
 	}
-	shared, err := c.share.ECDH(peer)
+	shared, err := share.ECDH(peer)
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (c *conn) deriveKeys() error {
 	}
 	c.records.ours = writeKey{[keySize]byte(keys.ClientWriteKey), [saltSize]byte(keys.ClientWriteIV)}
 	c.records.theirs = writeKey{[keySize]byte(keys.ServerWriteKey), [saltSize]byte(keys.ServerWriteIV)}
-	c.records.keyed, c.share = true, nil
+	c.records.keyed = true
 	return nil
 }
 

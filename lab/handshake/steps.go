@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
@@ -26,6 +27,10 @@ var (
 	errSuite   = errors.New("the server chose a cipher suite or a curve that was not offered")
 	errProfile = errors.New("the server chose none of our SRTP profiles")
 )
+
+// crowdShare is the one key share of all of a process's handshakes. Test pictures need no forward
+// secrecy, and a server has the same work. Each session still has keys of its own, from the server's share.
+var crowdShare = sync.OnceValues(func() (*ecdh.PrivateKey, error) { return ecdh.P256().GenerateKey(rand.Reader) })
 
 func (c *conn) writeHello(cookie []byte) error {
 	hello := &message.MessageClientHello{
@@ -112,18 +117,19 @@ func (c *conn) serverHelloDone(m whole, prove bool) (err error) {
 	if err = c.accept(m, new(message.MessageServerHelloDone)); err != nil {
 		return err
 	}
-	if c.share, err = ecdh.P256().GenerateKey(rand.Reader); err != nil {
+	share, err := crowdShare()
+	if err != nil {
 		return err
 	}
 	c.newFlight((*conn).serverFinished)
-	messages := []message.Message{c.certificate(), &message.MessageClientKeyExchange{PublicKey: c.share.PublicKey().Bytes()}}
+	messages := []message.Message{c.certificate(), &message.MessageClientKeyExchange{PublicKey: share.PublicKey().Bytes()}}
 	if !prove {
 		messages = messages[1:]
 	}
 	if err = c.write(messages...); err != nil {
 		return err
 	}
-	if err = c.deriveKeys(); err != nil {
+	if err = c.deriveKeys(share); err != nil {
 		return err
 	}
 	if prove {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hashicorp/go-msgpack/v2/codec"
 
+	"spillway.example/spillway/internal/base/stack"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -51,6 +52,7 @@ func (m Method[Request, Reply]) Handle(e *Endpoint, handler Handler[Request, Rep
 	e.handlers[string(m)] = handler
 	e.mux.HandleFunc("POST "+m.path(e.config.Name), func(w http.ResponseWriter, r *http.Request) {
 		e.config.Exchanged(int(r.ContentLength))
+		stack.Reserve()
 		var request Request
 		if err := decode(r.Body, r.ContentLength, &request); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
