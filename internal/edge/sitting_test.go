@@ -71,7 +71,7 @@ type sitting struct {
 	length      time.Duration // if not sittingLength
 	tick        time.Duration // if not 25 ms
 	shared      time.Duration // for so long after the join, an old session fills the link too
-	skimming    bool          // two reports in three go unread while the link is roomy
+	skimming    bool          // most reports go unread while the link is roomy
 	browser     bool          // it offers the playout delay
 }
 
@@ -194,6 +194,7 @@ func (s sitting) play(seed uint64, watch func(*theatre)) *theatre {
 
 func (r *theatre) open(cameras []camera, browser bool, seed uint64) {
 	r.edge.control.init(1)
+	r.edge.control.decided().Tick = r.tick
 	r.edge.Attach(r)
 	var names []string
 	picture := trialLine

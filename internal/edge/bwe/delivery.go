@@ -14,8 +14,8 @@ const (
 	roomyShare, roomySpan, roomyQueue, roomyLoss = 3, 500 * time.Millisecond, 30 * time.Millisecond, 0.02
 	// Under sparseRate one burst of loss can be a long silence, which the edge must notice at once.
 	sparseRate = 500_000
-	// unreadFor is how much later its feedback comes, if only one report in three is read, or in five while the shard is behind.
-	unreadFor = 250 * time.Millisecond
+	// unreadFor is how much later its feedback comes, at most, since most of its reports go unread.
+	unreadFor = 350 * time.Millisecond
 	// heavyShare is the loss at which nearly half of all requests for a repair fail.
 	heavyShare = 0.25
 )
@@ -52,7 +52,7 @@ func (l *Link) Overdue(now mono.Time) bool {
 	return l.feedbackAt != 0 && l.ledger.waited(now) > max(l.usualWait*4/3, least)+l.delays.queue
 }
 
-// Roomy reports whether the link has so much to spare that two of its reports in three need not be read.
+// Roomy reports whether the link has so much to spare that most of its reports need not be read.
 func (l *Link) Roomy(now mono.Time) bool {
 	return now.Sub(l.roomyAt) < roomySpan && l.delays.queue < roomyQueue && l.detector.loss < roomyLoss
 }
