@@ -34,7 +34,7 @@ const (
 	// readsPerTick lets a busy node empty its socket before it judges who has been silent.
 	readsPerTick = 8
 	// Pump does its work every pumpEvery at most. After pumpLapse without it, the node's own goroutine takes over again.
-	pumpEvery, pumpLapse = 2 * time.Millisecond, 25 * time.Millisecond
+	pumpEvery, pumpLapse = 2 * time.Millisecond, 50 * time.Millisecond
 )
 
 // Node is one role's place in the tree. Its methods may be called from any goroutine.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -42,12 +41,4 @@ func (v *viewer) backlog(now mono.Time) (waited time.Duration, live bool) {
 		}
 	}
 	return waited, true
-}
-
-// overdue reports whether a tick is later than a keyframe's round explains. On a full path that takes longer than on a full core.
-func overdue(conn *transport.Conn) bool {
-	if conn.Queued() > 0 {
-		return conn.Late() > 2*overload.Late
-	}
-	return conn.Late() > overload.Late
 }

@@ -25,11 +25,11 @@ func TestALateShardPassesOverASurplusViewerUntilItIsOnTime(t *testing.T) {
 			late := make(chan bool, 1)
 			v.session.Do(func(stalledAt mono.Time) {
 				r.play(false)
-				time.Sleep(2 * overload.Late)
+				time.Sleep(overload.Overdue + overload.Late)
 				// The shard ticks before it opens its mail again.
 				v.session.Do(func(mono.Time) {
 					served = v.sent > stalledAt
-					late <- overdue(v.receiver.conn)
+					late <- v.receiver.conn.Late() > overload.Overdue
 				})
 			})
 			select {

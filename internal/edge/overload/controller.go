@@ -13,12 +13,13 @@ const (
 	// Delay grows with the tick and cost with viewers per tick, so the best tick grows as the root of a shard's viewers.
 	tickScale               = 2200 * time.Microsecond
 	shortestTick, usualTick = 10 * time.Millisecond, 54 * time.Millisecond
-	// LongestTick is reached when the processor is short, before anyone loses a layer. It lengthens from stretchFrom on.
+	// LongestTick is reached when the processor is short, before anyone loses a layer. It lengthens between these loads.
 	// Any longer, and a 6 Mbit/s viewer's media would outgrow one send, so that it took more sends and not fewer.
-	LongestTick = 66 * time.Millisecond
-	stretchFrom = 0.85
-	// Late is a lag beyond that of a keyframe's round. Surplus viewers wait from then on.
-	Late = 120 * time.Millisecond
+	LongestTick            = 66 * time.Millisecond
+	stretchFrom, stretchTo = 0.6, 0.8
+	// Late is a lag beyond that of a keyframe's round, with time to spare. Overdue is beyond it even on a full
+	// core or path. Surplus viewers wait from then on; any sooner, they would freeze for what costs the others a moment.
+	Late, Overdue = 120 * time.Millisecond, 240 * time.Millisecond
 	// Shedding goes so much further than it must.
 	shedMargin = 0.04
 	// The viewers' demand may be reckoned too high by so much.
@@ -99,7 +100,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	viewers, t := len(s.Viewers), p.total(now, c.wholeAt, s.Viewers)
 
 	c.tick = min(max(tickScale*time.Duration(math.Sqrt(float64(viewers/len(s.Shards)))), shortestTick), usualTick)
-	pressure := min(max((t.wanted[processor]-stretchFrom)/(keep[processor]-stretchFrom), 0), 1)
+	pressure := min(max((t.wanted[processor]-stretchFrom)/(stretchTo-stretchFrom), 0), 1)
 	c.tick += time.Duration(pressure * float64(LongestTick-c.tick))
 	d.Tick, d.Path = c.tick, stated
 
