@@ -42,6 +42,8 @@ type opening struct {
 	span    int    // of each, in packets
 	next    uint16 // the packet to resend, while any are left
 	left    int
+	// resentBy is when a request can be an answer to the latest resend. Sooner ones would only have it begin again, and fill a thin link.
+	resentBy mono.Time
 }
 
 // pictureLost answers a keyframe request.
@@ -59,7 +61,7 @@ func (v *viewer) pictureLost(now mono.Time, s *stream) {
 	if !s.frames.KeyframeAhead() && !v.link.Awaited(now, s.video.Opened()) {
 		v.edge.requestKeyframe(s.id, s.frames.Layer())
 	}
-	if v.mayLackStart(s) && s.opening.resends < maxResends {
+	if v.mayLackStart(s) && s.opening.resends < maxResends && now >= s.opening.resentBy {
 		v.resendStart(s)
 	}
 }
@@ -123,6 +125,7 @@ func (v *viewer) openStream(now mono.Time, s *stream, limit int) {
 		o.began = now
 	}
 	if o.left > 0 {
+		o.resentBy = now.Add(v.link.UnderWay())
 		o.bufferAt = now.Add(min(dilution*now.Sub(o.began), longestUnbuffered))
 	} else if o.bufferAt != 0 && now >= o.bufferAt {
 		o.bufferAt = 0

@@ -60,7 +60,7 @@ var populations = map[string]population{
 	"phones": phones,
 	"jitter": always(40*time.Second, link.Settings{Delay: 50 * ms, Rate: 7 * link.Mbit, Queue: 300 * ms, Jitter: 30 * ms, Loss: 0.02, Burst: 4},
 		camera{fps: 60, rates: []int{500e3, 4e6}, groups: []int{6}, deaf: true, keyRatio: 12}),
-	"snug": always(15*time.Second, link.Settings{Delay: 100 * ms, Rate: 700 * link.Kbit, Queue: 800 * ms, Jitter: 50 * ms, Loss: 0.025, Burst: 3},
+	"snug": always(25*time.Second, link.Settings{Delay: 100 * ms, Rate: 700 * link.Kbit, Queue: 800 * ms, Jitter: 50 * ms, Loss: 0.025, Burst: 3},
 		camera{fps: 20, rates: []int{500e3}, groups: []int{4}, crowded: true}),
 	"uplink": always(40*time.Second, link.Settings{Delay: 60 * ms, Rate: 2500 * link.Kbit, Jitter: 20 * ms, Loss: 0.02, Burst: 3},
 		camera{fps: 20, rates: []int{300e3, 1e6}, keyRatio: 9, uplink: link.Settings{Delay: 80 * ms, Jitter: 40 * ms, Loss: 0.005, Rate: 1900 * link.Kbit, Queue: 600 * ms}}),

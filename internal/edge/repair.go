@@ -41,7 +41,7 @@ func (b *repairBudget) earn(packets int, most repairBudget) {
 	*b = min(*b+repairBudget(packets)*repairEarned, most)
 }
 
-// repair gathers the packets that a NACK names, as far as the link allows.
+// repair gathers the packets that a NACK names, and queues those for which the link has no room yet.
 func (v *viewer) repair(now mono.Time, s *stream, nacks []byte) {
 	if v.shard.inDebt() {
 		v.repairs = min(v.repairs, leanRepairs)
@@ -49,32 +49,47 @@ func (v *viewer) repair(now mono.Time, s *stream, nacks []byte) {
 	if now.Sub(v.namedSince) >= namedWithin {
 		v.named, v.namedSince = 0, now
 	}
-	repaired, batch, limit := 0, &v.shard.batch, v.link.RepairAllowance(now)
-	for ; len(nacks) >= nackSize && batch.Bytes() < limit && v.named < mostNamed; nacks = nacks[nackSize:] {
+	limit := v.link.RepairAllowance(now)
+	v.resendQueued(now, s, limit)
+	for ; len(nacks) >= nackSize && v.named < mostNamed; nacks = nacks[nackSize:] {
 		pair := rtcp.NackPair{PacketID: binary.BigEndian.Uint16(nacks), LostPackets: rtcp.PacketBitmap(binary.BigEndian.Uint16(nacks[2:]))}
 		for seq := range pair.Range {
-			v.named++
-			if batch.Bytes() >= limit || s.resent.Within(now, seq, v.link.UnderWay()) {
-				continue
-			}
-			f := v.repairable(now, s, seq)
-			if f == nil {
-				continue
-			}
-			if f.Key && f.Position > s.repairedKey {
-				// Whatever is owed, each keyframe has half of its overdraft, or one bad group would cost the next ones too.
-				s.repairedKey, v.repairs = f.Position, max(v.repairs, -overdraft(f)/2)
-			}
-			for range v.copies(f) {
-				if v.repairs.affords(f) && batch.Repair(&s.video, seq) {
-					s.resent.Note(now, seq)
-					v.spend(1)
-					repaired++
-				}
+			switch v.named++; {
+			case s.resent.Within(now, seq, v.link.UnderWay()):
+			case v.shard.batch.Bytes() < limit:
+				v.resend(now, s, seq)
+			default:
+				s.asked.Add(seq)
 			}
 		}
 	}
-	v.shard.repairs.Add(uint64(repaired))
+}
+
+// resendQueued gathers the repairs that had to wait for the link. Were they left for the viewer to ask for
+// again, each few packets of a burst would cost a round trip, in which new frames that it cannot use would fill the link.
+func (v *viewer) resendQueued(now mono.Time, s *stream, limit int) {
+	for len(s.asked) > 0 && v.shard.batch.Bytes() < limit {
+		v.resend(now, s, s.asked.Pop())
+	}
+}
+
+// resend gathers a repair, if it is still of use and the viewer can afford it.
+func (v *viewer) resend(now mono.Time, s *stream, seq uint16) {
+	f := v.repairable(now, s, seq)
+	if f == nil {
+		return
+	}
+	if f.Key && f.Position > s.repairedKey {
+		// Whatever is owed, each keyframe has half of its overdraft, or one bad group would cost the next ones too.
+		s.repairedKey, v.repairs = f.Position, max(v.repairs, -overdraft(f)/2)
+	}
+	for range v.copies(f) {
+		if v.repairs.affords(f) && v.shard.batch.Repair(&s.video, seq) {
+			s.resent.Note(now, seq)
+			v.spend(1)
+			v.shard.repairs.Add(1)
+		}
+	}
 }
 
 // copies returns how often to send a repair. A receiver asks about ten times,

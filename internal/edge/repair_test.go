@@ -111,21 +111,48 @@ func TestAKeyframeIsRepairedWhenOtherFramesHaveSpentTheBudget(t *testing.T) {
 	}
 }
 
-func TestALateRepairIsOnlyForAPictureThatStands(t *testing.T) {
-	asks := func(v *viewer, at time.Duration, seq uint16) bool {
-		return v.repairable(mono.Start.Add(at), &v.streams[0], seq) != nil
-	}
+func TestALateRepairGoesAtOnceIfTheLinkHasRoom(t *testing.T) {
 	v, key := lateViewer()
 	v.link = fastLink()
-	first, second := key+10, key+11 // of 100 and 200 ms
-	if !asks(v, 1000*ms, second) || asks(v, 1000*ms, first) || asks(v, 1200*ms, first) {
-		t.Error("want a frame repaired 0.8 s late, and none later while the picture may be moving")
+	if v.repairable(mono.Start.Add(time.Second), &v.streams[0], key+10) == nil {
+		t.Error("a frame of 0.9 s ago was not repaired, although those behind it have arrived")
 	}
-	if !asks(v, 1400*ms, first) {
-		t.Error("a picture that had stood for 0.4 s was not repaired")
+	for n := range media.Position(12) {
+		v.edge.Frame(mono.Start.Add(time.Duration(11+n)*100*ms), game, &media.Frame{Codec: media.VP8, Position: 1 + (11+n)*media.Second/10, Payloads: [][]byte{{1}}})
 	}
-	if v.streams[0].resent.Note(mono.Start.Add(1400*ms), first); !asks(v, 1400*ms, second) || asks(v, 1450*ms, second) {
-		t.Error("want the next frame repaired along with that one, and not just after it")
+	if v.repairable(mono.Start.Add(2200*ms), &v.streams[0], key+10) != nil {
+		t.Error("a frame of 2.1 s ago was repaired")
+	}
+}
+
+func TestALongBurstIsRepairedOnOneRequestAndBeforeNewFrames(t *testing.T) {
+	const lost = 17 // more than the link takes at once
+	v := savers(1)[0]
+	s, now := &v.streams[0], mono.Start
+	film := func(n media.Position) {
+		v.edge.Frame(now, game, &media.Frame{Codec: media.VP8, Position: n * media.Second / 20, Payloads: slices.Repeat([][]byte{make([]byte, 1100)}, lost)})
+	}
+	tick := func() {
+		now = now.Add(10 * ms)
+		v.gather(now)
+		v.send(now, new(nowhere))
+	}
+	film(1)
+	for range 20 {
+		tick()
+	}
+	last, _ := s.video.Tail()
+	nack := rtcp.TransportLayerNack{Nacks: []rtcp.NackPair{{PacketID: last + 1 - lost, LostPackets: 0xffff}}}
+	v.repair(now, s, testkit.Must(nack.Marshal())[feedbackAt:])
+	if v.send(now, new(nowhere)); v.shard.repairs.Load() == lost {
+		t.Fatal("the repairs were not paced")
+	}
+	film(2)
+	for tail := last; tail == last; tail, _ = s.video.Tail() {
+		tick()
+	}
+	if repaired := v.shard.repairs.Load(); repaired != lost {
+		t.Errorf("the next frame began after %d repairs of %d", repaired, lost)
 	}
 }
 
@@ -144,9 +171,9 @@ func TestARequestThatCrossedAKeyframeGoesNoFurther(t *testing.T) {
 
 func TestAnEdgeThatIsBehindRepairsNoStaleFrameButAKeyframe(t *testing.T) {
 	v, key := lateViewer()
-	hopeless, stale, fresh := key+10, key+12, key+15
-	if got := [...]int{askForPacket(v, key, 1), askForPacket(v, hopeless, 1), askForPacket(v, stale, 1)}; got != [...]int{1, 0, 1} {
-		t.Errorf("at an edge that keeps up, the keyframe and frames of 0.9 and 0.7 s ago got %v repairs", got)
+	stale, fresh := key+12, key+15
+	if got := [...]int{askForPacket(v, key, 1), askForPacket(v, stale, 1)}; got != [...]int{1, 1} {
+		t.Errorf("at an edge that keeps up, the keyframe and a frame of 0.7 s ago got %v repairs", got)
 	}
 	v.edge.control.decided().Behind = true
 	if got := [...]int{askForPacket(v, key, 1), askForPacket(v, stale, 1), askForPacket(v, fresh, 1)}; got != [...]int{1, 0, 1} {

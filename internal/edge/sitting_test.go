@@ -205,7 +205,7 @@ func (r *theatre) open(cameras []camera, browser bool, seed uint64) {
 	for i, c := range cameras {
 		s := &screen{camera: c, id: media.StreamID{Broadcast: game.Broadcast, Stream: fmt.Sprint(i)}, frame: r.random.IntN(c.cycle() * c.fps), wanted: true}
 		s.assembler = assemble.New(assemble.Config{
-			Codec: media.VP8, Patience: 700 * ms, AwaitStart: true, Deliver: func(_ mono.Time, f *assemble.Frame) { r.show(s, f) },
+			Codec: media.VP8, Patience: 700 * ms, Persistence: min(12*r.delay, 1500*ms), AwaitStart: true, Deliver: func(_ mono.Time, f *assemble.Frame) { r.show(s, f) },
 		})
 		if s.toEdge = link.NewModel(c.uplink, link.Up, seed+1); c.sound > 0 {
 			lines = append(lines, dial.Line{Audio: true, Formats: []dial.Format{{Name: "opus", PayloadType: 111}}, Extensions: trialLine.Extensions})
@@ -243,17 +243,23 @@ func (r *theatre) film() {
 		if elapsed*time.Duration(s.fps)%time.Second >= time.Duration(s.fps)*ms {
 			continue
 		}
-		keyRatio := cmp.Or(s.keyRatio, 8)
+		keyRatio, group := cmp.Or(s.keyRatio, 8), 2
+		if s.crowded {
+			group = s.cycle() // as in the lab, the keyframes that it is asked for come on top of its rate
+		}
 		key, deltas := s.periodic(s.frame), 0.7+0.6*r.random.Float64()
 		if (s.wanted || s.crowded) && r.now >= s.gate {
 			key, s.gate = true, r.now.Add(window)
+		}
+		if s.crowded && s.periodic(s.frame) {
+			s.gate = max(s.gate, r.now.Add(2050*ms)) // the gate counts it as an answer
 		}
 		head := binary.BigEndian.AppendUint64([]byte{1, 0, 0, 0x9d, 0x01, 0x2a, 16, 0, 16, 0}, uint64(r.now))
 		if s.frame++; key {
 			head[0], deltas, s.wanted = 0, keyRatio, false
 		}
 		for layer, rate := range s.rates {
-			size := int(deltas * float64(rate/4) / (float64(2*s.fps-1) + keyRatio))
+			size := int(deltas * float64(rate/8*group) / (float64(group*s.fps-1) + keyRatio))
 			r.coded = slices.Grow(append(append(r.coded[:0], head...), byte(layer)), size)
 			r.upload(s, &media.Frame{
 				Track: media.TrackID(layer), Codec: media.VP8, Key: key, Width: 320 << layer, Height: 180 << layer,

@@ -17,11 +17,12 @@ type stream struct {
 	probeAt     mono.Time // when to see whether its last packet has arrived
 	arrived     mono.Time // when the frame in hand began to wait
 	turn        turn
+	asked       repair.Queue
+	protection  protection
 	frames      cache.Cursor
 	opening     opening
 	video       egress.DownTrack
 	resent      repair.Resent
-	late        lateHole
 	repairedKey media.Position // the latest keyframe that was asked for
 	sound       *sound         // nil if the offer has no audio line for it
 	listening   bool           // the offer has no video line for it

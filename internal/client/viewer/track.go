@@ -16,6 +16,8 @@ import (
 const (
 	// videoPatience gives a hole about the ten requests that a browser makes at a 40 ms round trip.
 	videoPatience = 700 * time.Millisecond
+	// A browser asks as often on a long path, so there a hole gets persistentTrips round trips, up to longestPersistence.
+	persistentTrips, longestPersistence = 6, 1500 * time.Millisecond
 	// audioPatience only waits out reordering, since browsers ask for no audio again.
 	audioPatience = 20 * time.Millisecond
 	// A browser asks for a keyframe every keyRetry while it needs one, and after
@@ -135,6 +137,8 @@ func (t *receiveTrack) changeFormat(now mono.Time, header *rtp.Header) bool {
 	config := assemble.Config{Codec: t.codec, Patience: videoPatience, AwaitStart: true, Deliver: t.deliver}
 	if t.audio {
 		config.Patience = audioPatience
+	} else {
+		config.Persistence = min(persistentTrips*t.session.peer.RTT(), longestPersistence)
 	}
 	t.assembler = assemble.New(config)
 	return true

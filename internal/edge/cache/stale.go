@@ -14,8 +14,6 @@ const (
 	lastFrame = 800 * time.Millisecond
 	// lastRepair is the same for a repair, of which less has to be guessed.
 	lastRepair = 850 * time.Millisecond
-	// lastLive is the most that leaves a moving picture under a second behind, after the sender's own path and the viewer's jitter.
-	lastLive = 900 * time.Millisecond
 	// restsAfter is the longest that the next frame may be held up above. After that the picture is at rest, and grows no later.
 	restsAfter = 400 * time.Millisecond
 	// lastKey is how late a backlog may make a keyframe. It is less, since a leap to a keyframe stops no picture.
@@ -118,21 +116,32 @@ func (c *Cursor) Stale(now mono.Time, f *media.Frame, transit time.Duration) boo
 	if tooMuch && c.target.keyAfter(f.Position) != nil {
 		limit = lastKey
 	}
-	return layer.lateness(now, f)+transit >= limit && c.canSkip(layer, f.Position)
+	return layer.lateness(now, f.Position)+transit >= limit && c.canSkip(layer, f.Position)
 }
 
-// Late reports whether a repair that is so long in transit would complete a frame a second behind the sender, for a viewer that was live.
-func (c *Cursor) Late(now mono.Time, f *media.Frame, transit time.Duration) bool {
-	return c.caughtUp && c.publication != nil && f.Position >= c.joined && c.publication.tracks[f.Track].lateness(now, f)+transit >= lastLive
+// Lateness returns how far behind the sender a frame that has been taken is by now. It is zero unless the viewer was live.
+func (c *Cursor) Lateness(now mono.Time, f *media.Frame) time.Duration {
+	if !c.caughtUp || c.publication == nil || f.Position < c.joined {
+		return 0
+	}
+	return c.publication.tracks[f.Track].lateness(now, f.Position)
 }
 
-// lateness returns how far behind the sender one of the track's frames is by now.
-func (t *Track) lateness(now mono.Time, f *media.Frame) time.Duration {
+// Behind is the lateness of the last frame taken, whether or not the viewer was live.
+func (c *Cursor) Behind(now mono.Time) time.Duration {
+	if c.track == nil {
+		return 0
+	}
+	return c.track.lateness(now, c.position)
+}
+
+// lateness returns how far behind the sender a position of the track is by now.
+func (t *Track) lateness(now mono.Time, at media.Position) time.Duration {
 	newest := t.newest.Load()
 	if newest == nil {
 		return 0
 	}
-	return (newest.Position - f.Position).Duration() + newest.delayed + min(max(now.Sub(newest.arrived), 0), restsAfter)
+	return (newest.Position - at).Duration() + newest.delayed + min(max(now.Sub(newest.arrived), 0), restsAfter)
 }
 
 // vital reports whether a frame is worth having however late: it is a keyframe, and not on the heels of another.

@@ -34,6 +34,8 @@ type Config struct {
 	Codec media.Codec
 	// Patience is how long a hole may hold up the packets behind it.
 	Patience time.Duration
+	// Persistence, if longer, takes its place while no keyframe has come behind the hole, so that waiting delays nothing.
+	Persistence time.Duration
 	// Tail, unless zero, is how long a frame may stand unfinished before its next packet is asked
 	// for, which finds a lost last packet. It must exceed the pauses that pacing leaves in a frame.
 	Tail time.Duration
@@ -227,7 +229,11 @@ func (a *Assembler) release(now mono.Time) {
 		useless := !a.frames.chained && !a.frames.startable && a.keyAt > hole
 		early := a.config.AwaitStart && hole < a.began && a.keyAt < hole
 		useless = useless || a.screen.hopeless() && now.Sub(since) > 2*reorderWait
-		if !useless && (early || now.Sub(since) < a.config.Patience) {
+		patience := a.config.Patience
+		if a.keyAt < hole {
+			patience = max(patience, a.config.Persistence)
+		}
+		if !useless && (early || now.Sub(since) < patience) {
 			return
 		}
 		if hole > a.first {

@@ -200,6 +200,20 @@ func TestKeyframeDoesNotWaitForUselessHoles(t *testing.T) {
 	b.want(0, 3)
 }
 
+func TestPersistenceEndsWhenAKeyframeIsHeldUp(t *testing.T) {
+	b := newBench(t, 0)
+	b.config.Persistence = 4 * patience
+	b.send(true)
+	b.send(false, 0)
+	b.wait(2 * patience)
+	b.answer()
+	b.want(0, 1)
+	b.send(false, 0)
+	b.wait(2 * patience)
+	b.send(true)
+	b.want(0, 1, 3)
+}
+
 func TestPaddingAndMissingMarkers(t *testing.T) {
 	b := newBench(t, 0)
 	for _, p := range b.cut(true) {

@@ -77,7 +77,8 @@ func (g *Gate) Frame(arrived mono.Time, layer media.TrackID, key bool, transit t
 // Keyframe notes a whole keyframe. A sender that has ignored a request must
 // answer two in a row, since a periodic keyframe may follow one by chance.
 func (g *Gate) Keyframe(now mono.Time, layer media.TrackID) {
-	if !g.layers[layer].keyframe(now) {
+	if r := &g.layers[layer]; !r.keyframe(now) {
+		r.unasked(now, now < g.opens)
 		return
 	}
 	if g.answers != Ignores || g.answered != 0 && g.answered != g.opens {
@@ -96,6 +97,7 @@ func (g *Gate) Due(now mono.Time, wanted Layers) Layers {
 		return 0
 	}
 	var due Layers
+	var pressing bool
 	var took time.Duration // by the largest keyframe, since any request may bring one on every layer
 	for layer := range g.layers {
 		took = max(took, g.layers[layer].took)
@@ -104,8 +106,11 @@ func (g *Gate) Due(now mono.Time, wanted Layers) Layers {
 		r := &g.layers[layer]
 		running := r.heard != 0 && g.video.Sub(r.heard) <= layerSilence
 		if wanted.Has(layer) && running && !r.awaitsBeat(now, took) {
-			due |= Only(layer)
+			due, pressing = due|Only(layer), pressing || now >= r.restsTill
 		}
+	}
+	if !pressing {
+		return 0
 	}
 	return due
 }

@@ -91,6 +91,28 @@ func TestStormIsAnsweredEveryWindow(t *testing.T) {
 	}
 }
 
+func TestInAStormTheKeyframesOfALongPeriodCountAsAnswers(t *testing.T) {
+	var g Gate
+	var keys []time.Duration
+	answerAt := time.Duration(-1)
+	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += step {
+		now := mono.Start.Add(elapsed)
+		if g.Media(now, 0); elapsed%(4*time.Second) == 0 || elapsed == answerAt {
+			g.Keyframe(now, 0)
+			keys = append(keys, elapsed)
+		}
+		if g.Due(now, Only(0)) != 0 {
+			g.Sent(now, Only(0))
+			answerAt = elapsed + 80*time.Millisecond
+		}
+	}
+	for i := 2; i < len(keys); i++ {
+		if gap := keys[i] - keys[i-1]; gap < 1500*time.Millisecond || gap > Window {
+			t.Fatalf("keyframes came at %v", keys)
+		}
+	}
+}
+
 func TestWindowCountsFromAfterTheWrite(t *testing.T) {
 	e := newEncoder(100*time.Second, true)
 	e.run(5*time.Second, 0)

@@ -34,6 +34,19 @@ type rhythm struct {
 	beat   mono.Time     // the latest periodic keyframe
 	period time.Duration // zero if there is no beat
 	recent [5]mono.Time  // keyframes, the latest first
+
+	own       mono.Time // the latest keyframe that answered no request
+	restsTill mono.Time // no request is made for this layer's sake before
+}
+
+// unasked notes a keyframe that the sender made by itself. While the audience keeps asking, that counts as an answer. Otherwise
+// a long period's keyframes would come on top of one in every window, some right behind another, which no snug link takes.
+// With a short period, requests still halve the wait of those who move.
+func (r *rhythm) unasked(now mono.Time, askedLately bool) {
+	if askedLately && r.own != 0 && now.Sub(r.own) > Window+slack {
+		r.restsTill = now.Add(promised)
+	}
+	r.own = now
 }
 
 // hear notes a packet. A layer that stands still is neither ignoring a request nor stretching its interval.
@@ -43,7 +56,7 @@ func (r *rhythm) hear(now mono.Time) {
 		r.asked = min(r.asked.Add(silence-senderSilence), now)
 	}
 	if r.last != 0 && silence > pauseAfter {
-		r.last, r.asked = r.last.Add(silence), 0
+		r.last, r.asked, r.own = r.last.Add(silence), 0, 0
 	}
 	r.heard = now
 }

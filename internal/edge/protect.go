@@ -1,0 +1,66 @@
+package edge
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+)
+
+const (
+	// A picture must stay within a second of its sender. Of that, lastLive is left after the sender's own path,
+	// the viewer's jitter, and the time that the viewer takes to notice a loss.
+	lastLive = 800 * time.Millisecond
+	// tooLate is the lateness from which a picture is catching up anyway, and onTime that below which no frame of a tick is at risk.
+	tooLate, onTime = time.Second, 250 * time.Millisecond
+	// lossMemory is how long after a NACK a link counts as one that loses packets.
+	lossMemory = 10 * time.Second
+	// copyGap keeps a copy out of the burst of loss that takes its original.
+	copyGap = 40 * time.Millisecond
+)
+
+// protection sends a second copy, unasked, of packets that leave too late to be repaired in time. That befalls the few frames
+// behind a keyframe that was slow on the sender's uplink. A viewer that loses one then neither waits nor falls a second behind.
+type protection struct {
+	next   uint16 // the first packet that has not been considered
+	copies []plannedCopy
+}
+
+type plannedCopy struct {
+	seq uint16
+	due mono.Time
+}
+
+// protect plans copies of what has just been gathered, for a link that loses packets and has the room.
+func (v *viewer) protect(now mono.Time, s *stream) {
+	p := &s.protection
+	last, _ := s.video.Tail()
+	seq := p.next
+	if p.next = last + 1; now.Sub(v.namedSince) > lossMemory || s.frames.Behind(now) < onTime {
+		return
+	}
+	if v.edge.control.behind() || v.repairGrace() < ampleGrace {
+		return
+	}
+	transit := v.link.Transit(v.shard.batch.Bytes())
+	for ; seq != p.next; seq++ {
+		f := s.video.FrameOf(seq)
+		if f == nil {
+			return
+		}
+		if late := s.frames.Lateness(now, f) + transit; !f.Key && late < tooLate && late+v.link.RoundTrip() >= lastLive {
+			p.copies = append(p.copies, plannedCopy{seq, now.Add(copyGap)})
+		}
+	}
+}
+
+// sendCopies gathers those that are due. They are charged to the viewer alone: a late keyframe brings
+// them to the whole shard at once, which would pass for a storm of requests and cut everyone's savings.
+func (v *viewer) sendCopies(now mono.Time, s *stream, limit int) {
+	p, batch := &s.protection, &v.shard.batch
+	for ; len(p.copies) > 0 && now >= p.copies[0].due && batch.Bytes() < limit; p.copies = p.copies[1:] {
+		if v.canSpare(1) && batch.Repair(&s.video, p.copies[0].seq) {
+			v.repairs -= repairCost
+			v.shard.repairs.Add(1)
+		}
+	}
+}
