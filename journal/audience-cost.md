@@ -156,3 +156,68 @@ at once, beside the client's own, and then the lab would no longer test the clie
 **Wrong guesses.** I took the first profile, with the cipher at 36%, to promise a half. It gave a fifth: the witnesses keep Pion, and probably part of what was charged to the cipher was
 the first touch of each packet, which moved to the next function. And I expected the comparison with a copy to be four times as fast as the checksum. It was twice, and
 finding the copy took much of the rest.
+
+# The third attempt: the floor, and whose cores they are
+
+The whole event needs about 0.55 ms a second for a viewer. **That was missed.** The lab got 13% cheaper, and sharing the cores gave a machine more than that did.
+
+## The floor
+
+A profile of 3,100 viewers beside their edge, kernel included, at 1,070 µs a viewer-second. A viewer takes 830 kB in 780 packets, and sends about 20 datagrams.
+
+| | Before | After | Could go? |
+|---|---|---|---|
+| The kernel: reading, of which half is the copy; polling | 18%; 2% | 20%; 2% | No |
+| The kernel: sending feedback, with its delivery to the edge | 15% | 14% | No: it is a browser's |
+| AES-GCM: ours; the standard library's, for the tenth who are witnesses | 7%; 3% | 9%; 5% | No |
+| The checksum | 8% | 5% | No |
+| The client and the checker around them | 47% | 45% | In part |
+
+So the floor is about 0.5 ms on this machine: the event's figure would leave nothing for a client. No function in the last row has over 3%.
+
+## Each change
+
+One build's cost moved by a third from run to run, so two builds ran at once on the same four cores, with 800 viewers and an edge each.
+
+| Change | µs a second: without, with | |
+|---|---|---|
+| Checksum a fragment as it is opened, with a vector CRC, and keep 72 bytes of it (c6b672c) | 1,152, 1,092; 1,200, 1,176 | -4% |
+| Skip a header's padding; seal reports with the vector cipher; connect the socket; fetch parcels ahead (9ea5e33) | 1,104, 1,035; 1,083, 980 | -8% |
+| Parse the usual header once; write reports and read truths by the word (2fcac13) | 858, 842; 906, 886 | -2% |
+| Read at once unless trains are under 15 ms apart, while they may still be in a cache | 1,073, 1,091; 1,061, 1,069; 1,105, 1,083 | Nothing, for the edge either; not committed |
+| Profile-guided optimization | 1,002, 969; 1,046, 1,004 | -4%, for 27 s more in each cold build and a profile to keep fresh; not used |
+| **All that was kept** | 1,182, 1,027; 1,159, 1,019; 1,147, 1,006 | **-13%** |
+
+The parts of the second row were not measured apart.
+
+**Condensing.** A CRC is linear, so a piece's remainder can be worked out before its place in the frame is known. The checker comes to the same 32 bits as before, and a test
+holds the two ways equal on frames with one bit wrong. Witnesses still assemble whole payloads, so the client's copies stay tested.
+
+**Not built.** Without epoll a viewer needs two blind reads for each report, which by the profile cost what polling does. One socket for many viewers would
+need a buffer of hundreds of MB to ride out the lag that is allowed. A path for whole trains beside the client's might save 8% more.
+
+## Whose cores
+
+The records of the large runs put the worst lags in the loss burst, not in the surge. A keyframe is due for every viewer at once, so edge and lab are both busiest in the
+same 100 ms, and with fixed parts one runs out while the other has time left. These runs had that burst on 8 cores, with three at once on one host; one run for each cell.
+
+| Clean viewers; the lab's lag | 3,600 | 4,000 | 4,400 |
+|---|---|---|---|
+| Edge on 3 cores, lab on 5 | 38%; 87 ms | 35%; 156 ms | 39%; 115 ms |
+| 4 and 4 | 23%; 2.8 s | 20%; 3.6 s | 3%; 3.3 s |
+| Edge on 4, lab on all 8 | 32%; 239 ms | 39%; 206 ms | 37%; 131 ms |
+| The same, the lab nicer by 10 | 86%; 435 ms | 78%; 360 ms | 58%; 452 ms |
+| 8 shards, nothing pinned | 38%; 914 ms | 35%; 202 ms | 31%; 334 ms |
+| **4 shards, nothing pinned** | 76%; 89 ms | 65%; 94 ms | 48%; 96 ms |
+
+All are overloaded, on purpose; [machines.md](../docs/machines.md#how-many-viewers) has the loads that pass. More shards cost more, since a shard with time to spare makes more and smaller sends.
+An unpinned lab that was nicer by 5 kept 98.6 to 99.9% of 4,200 clean, but lagged by 404 to 889 ms, and one such machine voids a run. 1f4a3a2 has that design for the workers, and 4340ac9 removes it.
+Five or six workers in place of eight made no difference that six runs each could show. The runs in machines.md are those, a third with each number.
+
+When 2,000 viewers moved at once, with the lab on four cores, it lagged by 178, 114 and 93 ms.
+
+## Wrong guesses
+
+- I expected the copies and the checksum to give a tenth. They gave 4%: a frame's blocks had been in the second-level cache, not in memory.
+- I expected a third from all the changes, by adding up the profile's shares. Much of a share is a wait for the step before, and moves to the next function.
+- I took the lab for the limit of a machine. With the cores shared it is the edge's round of keyframes, and the lab stays within its limit well beyond that.

@@ -49,3 +49,24 @@ The price is that witnesses, who must not cross, sit where no edge fails; only `
 | `breadth`, 1,600 viewers, 13 machines | Every promise kept. But in the loss burst 7% of viewers asked to leave a healthy edge: six packets in a row are 600 ms of the thin stream |
 | `tree`, 38 nodes, 11 machines | **Broke P1 and P2** at one witness of 180, whose session crossed machines: a keyframe's first packet came after its ninth. The likely cause is the namespaces' network, which can reorder between cores; that was not shown |
 | 3,100 of the mix and three edges on 8 cores, 56 s | Every promise kept, lag 162 ms. The audience took 3.6 to 4.4 cores and the edges 2.4 to 2.8. With 1,450 moves at once the edges' three cores were full, and the gap p99 was 2.8 s |
+
+## What the large runs' records showed
+
+**The witnesses' holes were the tunnel's.** In the records of 234,000 and 400,000 viewers, every one of the recorded flaws was at a witness who had had a session on another machine.
+Overloading 8 local cores gave none, in any of some fifty runs, nor did a collapse on two cores with a lag of 7 s. One earlier run, of 19,000, had a hole at a witness whose sessions were all
+local. Its edge was also sending into a full tunnel; the likely cause is the send buffer that all of a shard's viewers share, and that was not shown.
+Drops in loopback's backlog reach no socket's counter, so a machine now counts those too, and they make the run void.
+
+**So a confined audience's doors keep to their zone,** with `--zone-only`. The lab could have refused such a grant itself, but no browser would. An operator whose sites are joined by
+thin links needs the same setting. The judge weighs that door's refusals against its own zone.
+
+**Nine shards "lagged at their start" because they were not ready.** The command reached them 5 s before the start, and they dealt out 234,000 viewers only after the nodes had found each other.
+That now goes on meanwhile, and the machine says how early it was.
+
+**The records were not too large for their room.** It was 950 kB a machine, and they were collected in a batch that allowed 820.
+
+**The speed is now that of the real thing.** The old test sealed, sent and opened trains in a loop, and left out the feedback, the planning and the client, which are half of the cost.
+The new one runs an edge and 250 viewers a core. A full edge makes fewer sends, so a machine carries about as many viewers as that figure says with all its cores, in spite of the keyframes' peaks.
+
+**A full origin link does not recover.** In a rehearsal that starved 23 nodes on six cores, the relays stalled for a moment and eight edges fell back on the origin. That filled its
+400 Mbit/s, so the relays lost their feed, and the edges stayed. It lasted until the origin was killed, 50 s later, and began again at the next.
