@@ -31,8 +31,8 @@ const (
 	youthSpan, youngInterval = time.Second, 20 * time.Millisecond
 	// pollsPerListing polls pass between looks at the list of parents, once the node is ready.
 	pollsPerListing = 5
-	// readsPerTick lets a busy node empty its socket before it judges who has been silent.
-	readsPerTick = 8
+	// datagramsPerTick lets a busy node empty its socket before it judges who has been silent.
+	datagramsPerTick = 512
 	// Pump does its work every pumpEvery at most. After pumpLapse without it, the node's own goroutine takes over again.
 	pumpEvery, pumpLapse = 2 * time.Millisecond, 50 * time.Millisecond
 )
@@ -191,8 +191,10 @@ func (n *Node) cold() bool { return n.FedAt() == 0 }
 func (n *Node) step(now mono.Time, polled bool) (next mono.Time) {
 	began := now
 	n.inbox.deliver(now, n.tree)
-	for range readsPerTick {
-		if n.socket.Read(func(from udp.Path, datagram []byte) { n.links.receive(now, from, datagram) }) < udp.ReadBatch {
+	// A short batch does not show that the socket is empty: it holds a few trains, and a network may make each datagram a train of its own.
+	for left := datagramsPerTick; left > 0; {
+		read := n.socket.Read(func(from udp.Path, datagram []byte) { n.links.receive(now, from, datagram) })
+		if left -= read; read == 0 {
 			break
 		}
 		now = mono.Now()

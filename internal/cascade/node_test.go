@@ -18,6 +18,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/launch"
+	"spillway.example/spillway/internal/rtc/udp"
 )
 
 var (
@@ -263,4 +264,19 @@ func TestAnEdgeIsFedWhileShardsPumpItAndAfterTheyStop(t *testing.T) {
 	shards.Wait()
 	s.send(10)
 	s.reaches(t, sink)
+}
+
+func TestOneStepTakesManyDatagramsThatCameSingly(t *testing.T) {
+	t.Parallel()
+	edge := start(t, Config{Name: "edge", Tier: Edge, Sink: &recorder{}})
+	edge.locked(func(now mono.Time) {
+		for range udp.ReadBatch {
+			edge.socket.WriteTo([]byte("stray"), udp.Path{Peer: edge.Addr()})
+		}
+		time.Sleep(20 * time.Millisecond) // not every system's loopback delivers at once
+		edge.step(now, false)
+		if left := edge.socket.Read(func(udp.Path, []byte) {}); left > 0 {
+			t.Errorf("%d datagrams or more are left", left)
+		}
+	})
 }
