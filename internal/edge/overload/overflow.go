@@ -22,8 +22,8 @@ type standingQueue struct {
 }
 
 // follow takes the first and last timed slots of another round, and returns the rate at which the queue is served.
-// It is full if it does not drain, as one of late readers does at once, and either overflows or is known to be the path's.
-func (q *standingQueue) follow(h *history, first, last int64, known bool) (rate Rate, full bool) {
+// It takes less to call it full if the edge is sending at the pace of a limit.
+func (q *standingQueue) follow(h *history, first, last int64, atPace bool) (rate Rate, full bool) {
 	wait := h.slot(last).witness().wait
 	if q.growing++; wait < q.longest+slack {
 		q.growing = 0
@@ -33,8 +33,11 @@ func (q *standingQueue) follow(h *history, first, last int64, known bool) (rate 
 		q.from++
 	}
 	t, span, took := h.sum(q.from, last), startOf(last).Sub(startOf(q.from)), h.slot(last).witness().leftAt().Sub(h.slot(q.from).witness().leftAt())
-	overflows := t.loss() >= leastLoss && wait >= q.longest*2/3
-	return t.over(max(took, span)), known && span >= lasting && (overflows || took > span+leastQueue) || overflows && span >= 2*lasting || q.growing >= deepRounds
+	overflows := t.loss() >= leastLoss && wait >= q.longest*2/3 // that of late readers drains at once
+	if full = overflows && span >= 2*lasting || q.growing >= deepRounds; atPace && span >= lasting {
+		full = overflows || t.loss() > heavyLoss || took > span+leastQueue
+	}
+	return t.over(max(took, span)), full
 }
 
 // policer finds a path that drops without queueing. Unlike noise, it takes a greater share of what is sent faster.

@@ -2,6 +2,7 @@ package overload
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -152,13 +153,14 @@ func (p *path) endGroup(at int64) {
 }
 
 // cut takes a rate for all that the path has. Of bits and packets, the one that came nearer its limit is likely the short one,
-// and the other falls only as much.
+// and the other falls only half of the way to its rate.
 func (p *path) cut(to Rate) {
 	if to.Bits == 0 {
 		return
 	}
 	if c := p.capacity(); p.limited {
-		to = c.Times(min(to.share(c), 1))
+		alike := c.Times(min(to.share(c), 1))
+		to = Rate{math.Sqrt(alike.Bits * to.Bits), math.Sqrt(alike.Packets * to.Packets)}.atMost(c)
 	}
 	p.best, p.limited, p.cutAt, p.fullAt = [len(p.best)]Rate{to}, true, p.present, p.present
 	p.judged = p.present / round * round // what was sent before says nothing of the new limit
