@@ -1,5 +1,7 @@
 package overload
 
+import "time"
+
 const (
 	// The pace cycles as BBR's does: it probes for an Interval, drains the queue that this made, and cruises for cruiseFor.
 	probeGain, drainGain, cruiseGain, cruiseFor = 1.2, 0.85, 0.96, 6
@@ -11,8 +13,9 @@ const (
 
 // pacer chooses the rate at which bursts leave. Probes are made with media that is due anyway, and never with seats.
 type pacer struct {
-	ceiling Rate // the capacity when the path was last full
-	resting int  // intervals until the next probe; below zero, those since
+	ceiling Rate          // the capacity when the path was last full
+	queued  time.Duration // on the path at a cut. Until that is drained it drops feedback, and receivers take it for their own delay
+	resting int           // intervals until the next probe; below zero, those since
 }
 
 // rest puts the next probe off, as the path is full.
@@ -22,6 +25,9 @@ func (p *pacer) rest(capacity Rate) { p.ceiling, p.resting = capacity, 2*cruiseF
 func (p *pacer) next(capacity, sent, need Rate) Rate {
 	share := need.share(capacity)
 	switch p.resting--; {
+	case p.queued >= Interval/2:
+		p.queued -= Interval / 2
+		return capacity.Times(0.5)
 	case p.resting > 0:
 		return capacity.Times(min(max(needGain*share, 1/near), cruiseGain))
 	case p.resting < 0 && sent.share(capacity) > 1:
