@@ -22,12 +22,12 @@ func calm(scarce ...resource) func(*world) {
 // fill brings an idle edge nearly all that its processor carries, within a second.
 func fill(w *world) { w.seat(w.startSmall(processor, 1), 0.9) }
 
-// surge brings twice or ten times the capacity within a few seconds.
-func surge(scarce resource) func(*world) {
+// surge brings one of some multiples of the capacity within a few seconds.
+func surge(scarce resource, times ...int) func(*world) {
 	return func(w *world) {
 		capacity := w.startSmall(scarce, between(w, 1, 2))
 		first := w.seat(capacity, between(w, 0.3, 0.7))
-		w.overload(scarce, capacity, first, oneOf(w, 2, 2, 10), between(w, time.Second, 5*time.Second))
+		w.overload(scarce, capacity, first, oneOf(w, times...), between(w, time.Second, 5*time.Second))
 	}
 }
 

@@ -19,9 +19,13 @@ var schedules = map[string]schedule{
 	"machines":          {machines, 1},
 	"calm":              {calm(processor, statedBits, seats), 60},
 	"swell-processor":   {swell(processor), 60},
-	"swell-bits":        {swell(bits), 3},
-	"surge-stated-bits": {surge(statedBits), 40},
-	"surge-seats":       {surge(seats), 30},
+	"calm-learnt":       {calm(bits, packets), 6},
+	"swell-bits":        {swell(bits), 4},
+	"swell-packets":     {swell(packets), 4},
+	"surge-bits":        {surge(bits, 2), 4},
+	"surge-packets":     {surge(packets, 2), 4},
+	"surge-stated-bits": {surge(statedBits, 2, 2, 10), 40},
+	"surge-seats":       {surge(seats, 2, 2, 10), 30},
 	"handshake-rush":    {handshakeRush, 6},
 	"newcomer-rush":     {newcomerRush(2), 2},
 	"mover-rush":        {moverRush, 2},
@@ -31,8 +35,10 @@ var schedules = map[string]schedule{
 	"all-edges-killed":  {allEdgesKilled, 50},
 	"hiccup":            {hiccup, 100},
 	"even-out":          {evenOut(processor, statedBits), 30},
+	"even-out-learnt":   {evenOut(bits, packets), 3},
 	"tree-fails":        {treeFails, 120},
 	"medley":            {medley, 80},
+	"collapse-surge":    {collapseSurge, 1},
 	"collapse-https":    {collapseHTTPS, 1},
 	"spread":            {spread, 1},
 
@@ -42,15 +48,11 @@ var schedules = map[string]schedule{
 
 	// The fleet still fails some seeds of these, so CI does not run them. journal/simulation.md says how many, and why.
 	"fill":            {fill, 0},
-	"calm-learnt":     {calm(bits, packets), 0},
-	"swell-packets":   {swell(packets), 0},
-	"surge-processor": {surge(processor), 0},
-	"surge-bits":      {surge(bits), 0},
-	"surge-packets":   {surge(packets), 0},
+	"surge-processor": {surge(processor, 2, 2, 10), 0},
+	"flood-bits":      {surge(bits, 10), 0},
+	"flood-packets":   {surge(packets, 10), 0},
 	"newcomer-flood":  {newcomerRush(6), 0},
 	"squeeze-bits":    {squeeze(bits), 0},
-	"even-out-learnt": {evenOut(bits, packets), 0},
-	"collapse-surge":  {collapseSurge, 0},
 }
 
 func TestASeedGivesTheSameRunEveryTime(t *testing.T) {

@@ -35,7 +35,7 @@ func (q *standingQueue) follow(h *history, first, last int64, atPace bool) (rate
 	t, span, took := h.sum(q.from, last), startOf(last).Sub(startOf(q.from)), h.slot(last).witness().leftAt().Sub(h.slot(q.from).witness().leftAt())
 	overflows := t.loss() >= leastLoss && wait >= q.longest*2/3 // that of late readers drains at once
 	if full = overflows && span >= 2*lasting || q.growing >= deepRounds; atPace && span >= lasting {
-		full = overflows || t.loss() > heavyLoss || took > span+leastQueue
+		full = overflows || t.loss() > heavyLoss || took > span+slack
 	}
 	return t.over(max(took, span)), full
 }

@@ -17,8 +17,8 @@ const (
 	slack = 5 * time.Millisecond
 	// A shorter wait than leastQueue is noise, and so is less loss than leastLoss.
 	leastQueue, leastLoss = 15 * time.Millisecond, 0.04
-	// Rates within a factor of near are alike.
-	near = 1.25
+	// Rates within a factor of near are alike. A burst has outrun the path if it was faster by outrunBy.
+	near, outrunBy = 1.25, 1.1
 	// A limit lapses when the path has not been full for so many slots.
 	lapse = int64(20 * time.Second / slotSpan)
 )
@@ -118,7 +118,7 @@ func (p *path) judge(from, to int64) {
 	c, mean := p.capacity(), lately.over(time.Duration(window)*slotSpan)
 	heeded := to-p.heardAt < 2*slotsIn(group)
 	silent := heeded && lately.timed < leastTrains // a full path drops feedback too
-	outrun := heeded && to-p.noiseAt > round && r.offered.exceeds(c.Times(near)) || silent && mean.exceeds(c.Times(near))
+	outrun := heeded && to-p.noiseAt > round && r.offered.exceeds(c.Times(outrunBy)) || silent && mean.exceeds(c.Times(near))
 	p.limited = p.limited || outrun
 	atPace := p.limited && mean.share(c) > holdFrom
 	if outrun || (atPace || p.nears(r.delivered)) && (r.queued > 0 || t.loss() >= leastLoss) {
