@@ -19,7 +19,7 @@ const (
 	leastQueue, leastLoss = 15 * time.Millisecond, 0.04
 	// Rates within a factor of near are alike. A burst has outrun the path if it was faster by outrunBy.
 	near, outrunBy = 1.25, 1.1
-	// A limit lapses when the path has not been full for so many slots.
+	// A limit lapses when the path has not been full for so many slots, and sooner if it has since been outgrown.
 	lapse = int64(20 * time.Second / slotSpan)
 )
 
@@ -60,7 +60,9 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 	for ; startOf(p.judged+round+1) <= now.Add(-p.delay); p.judged += round {
 		p.judge(p.judged, p.judged+round)
 	}
-	p.limited = p.limited && p.present-p.fullAt < lapse
+	if quiet := p.present - p.fullAt; quiet > lapse || quiet > lapse/4 && p.capacity().share(p.pacer.ceiling) > near {
+		p.limited = false
+	}
 	p.engaged = p.limited && (p.engaged || len(s.Viewers) >= leastViewers)
 }
 
