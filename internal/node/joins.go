@@ -12,9 +12,10 @@ const lateFrom = 10 * time.Millisecond
 // mediaIsLate reports whether joins should make way.
 func (n *Node) mediaIsLate() bool { return n.endpoint != nil && n.endpoint.Lag() > lateFrom }
 
-// makeWay has media leave room on the node's path for the bytes of requests and calls.
+// makeWay has media leave room within --max-mbit for the bytes of requests and calls.
+// A learnt rate is what they leave already, and they need not even take the same path.
 func (n *Node) makeWay(bytes int) {
-	if n.endpoint != nil {
+	if n.endpoint != nil && n.plan.MaxMbit > 0 {
 		n.endpoint.MakeWay(bytes)
 	}
 }
