@@ -7,7 +7,8 @@ const (
 	probeGain, drainGain, cruiseGain, cruiseFor = 1.2, 0.85, 0.96, 6
 	// It cruises only so much faster than the viewers need, since others use the path too, such as a crowd at the front door.
 	needGain = 1.12
-	// A probe waits for a burst. If none comes and the viewers need holdFrom of the capacity, it holds media back to make one.
+	// A probe waits for a burst. If none comes and the viewers need holdFrom of the capacity, it holds media back to make one:
+	// soon if the capacity is unsure, and otherwise once it is clear that no keyframe does.
 	holdFrom = 0.65
 )
 
@@ -15,11 +16,12 @@ const (
 type pacer struct {
 	ceiling Rate          // the capacity when the path was last full
 	queued  time.Duration // on the path at a cut. Until that is drained it drops feedback, and receivers take it for their own delay
+	unsure  bool          // no burst has filled the path since the last cut or probe
 	resting int           // intervals until the next probe; below zero, those since
 }
 
 // rest puts the next probe off, as the path is full.
-func (p *pacer) rest(capacity Rate) { p.ceiling, p.resting = capacity, 2*cruiseFor }
+func (p *pacer) rest(capacity Rate) { p.ceiling, p.resting, p.unsure = capacity, 2*cruiseFor, false }
 
 // next returns the pace for an Interval, given the rate of the last and the mean that viewers need.
 func (p *pacer) next(capacity, sent, need Rate) Rate {
@@ -33,8 +35,8 @@ func (p *pacer) next(capacity, sent, need Rate) Rate {
 	case p.resting < 0 && sent.share(capacity) > 1:
 		p.resting = cruiseFor
 		return capacity.Times(drainGain)
-	case p.resting < -cruiseFor && share > holdFrom:
-		p.resting = 1
+	case p.resting < -cruiseFor && share > holdFrom && (p.unsure || p.resting < -int(group/Interval)):
+		p.resting, p.unsure = 1, true
 		return capacity.Times(share / 2)
 	}
 	// The further the capacity has risen since it was last full, the likelier that the path has widened.

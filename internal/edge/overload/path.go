@@ -166,6 +166,6 @@ func (p *path) cut(to Rate) {
 	}
 	p.best, p.limited, p.cutAt, p.fullAt = [len(p.best)]Rate{to}, true, p.present, p.present
 	p.judged = p.present / round * round // what was sent before says nothing of the new limit
-	p.queue, p.pacer.queued = standingQueue{from: p.judged + round}, p.queue.longest
 	p.pacer.rest(to)
+	p.queue, p.pacer.queued, p.pacer.unsure = standingQueue{from: p.judged + round}, p.queue.longest, true
 }
