@@ -112,3 +112,21 @@ func TestTheMixStaysWithinItsSendsAndItsWireBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestThinLayersTakeNoMoreSendsThanThickOnesIfBytesAreFree(t *testing.T) {
+	sends := func(game int, free bool) int {
+		var batch Batch
+		var m meter
+		v := newMixViewer(3)
+		v.sources[len(v.sources)-1], v.account.PadFreely = newSource(v.random, game, 60, 0), free
+		for range 2000 {
+			v.tick(&batch, &m, 66*time.Millisecond)
+		}
+		return m.sends
+	}
+	for _, game := range []int{600_000, 2_000_000} {
+		if thick, thin, padded := sends(6_000_000, false), sends(game, false), sends(game, true); thin <= thick || padded > thick {
+			t.Errorf("%d sends at the top; at %d bit/s %d, and %d with free padding", thick, game, thin, padded)
+		}
+	}
+}

@@ -8,7 +8,9 @@ import (
 const (
 	// paddingPercent is the share of its bytes that a session may spend on padding.
 	// With all headers, 7 Mbit/s of media then takes under 1.15 times that on the wire.
-	paddingPercent      = 8
+	paddingPercent = 8
+	// Thin layers have frames of every size, and on that share would take more sends than thick ones.
+	freePaddingPercent  = 50
 	mostSaved, mostOwed = 64_000, 8000
 	// trainPackets of the largest size fill one segmented send.
 	trainPackets = 54
@@ -20,7 +22,11 @@ const (
 func (a *Account) price() int32 { return leastPrice + int32(max(a.padding, 0))/savingsShare }
 
 func (a *Account) settle(gathered, sent int) {
-	a.padding = min(max(a.padding+gathered*paddingPercent/100-(sent-gathered), -mostOwed), mostSaved)
+	percent := paddingPercent
+	if a.PadFreely {
+		percent = freePaddingPercent
+	}
+	a.padding = min(max(a.padding+gathered*percent/100-(sent-gathered), -mostOwed), mostSaved)
 }
 
 // slot is a run's place in the order of sending.

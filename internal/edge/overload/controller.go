@@ -17,9 +17,10 @@ const (
 	// Any longer, and a 6 Mbit/s viewer's media would outgrow one send, so that it took more sends and not fewer.
 	LongestTick            = 66 * time.Millisecond
 	stretchFrom, stretchTo = 0.6, 0.8
-	// Late is a lag beyond that of a keyframe's round, with time to spare. Overdue is beyond it even on a full
-	// core or path. Surplus viewers wait from then on; any sooner, they would freeze for what costs the others a moment.
-	Late, Overdue = 120 * time.Millisecond, 240 * time.Millisecond
+	// Late is a lag beyond that of a keyframe's round, on a core with time to spare.
+	Late = 120 * time.Millisecond
+	// Overdue is beyond it even on a full core or path. Surplus viewers wait from then on: any sooner, they would freeze to spare the others a moment.
+	Overdue = 2 * Late
 	// Shedding goes so much further than it must.
 	shedMargin = 0.04
 	// The viewers' demand may be reckoned too high by so much.
@@ -57,6 +58,7 @@ type Decision struct {
 	Lowered           int  // viewers who get less than they asked for. While there are any, joiners start low
 	Newcomers, Movers Room // beyond which they are refused
 	Joins             Room // a second, that the path has room for
+	SpareBits         bool // the path has room for all that was asked for, so padding may save sends
 	Behind            bool // frames leave so late that a viewer is better off skipping what is stale
 
 	HandOver int // viewers to pass on to edges with room
@@ -102,7 +104,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	c.tick = min(max(tickScale*time.Duration(math.Sqrt(float64(viewers/len(s.Shards)))), shortestTick), usualTick)
 	pressure := min(max((t.wanted[processor]-stretchFrom)/(stretchTo-stretchFrom), 0), 1)
 	c.tick += time.Duration(pressure * float64(LongestTick-c.tick))
-	d.Tick, d.Path = c.tick, stated
+	d.Tick, d.Path, d.SpareBits = c.tick, stated, t.wanted[bits] < aim[bits]
 
 	heard := Rate{Packets: c.received * float64(viewers)}
 	c.measureExtra(s, t.sending.atLeast(t.allotted).Plus(heard))
