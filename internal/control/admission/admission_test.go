@@ -145,16 +145,16 @@ func TestAFloodOfNewcomersKeepsNoMoverOut(t *testing.T) {
 	n := run(t, 1, 2*ms, false, func(n *node) {
 		n.arrive(Newcomer, 10_000, 10*time.Second)
 		time.Sleep(3 * time.Second)
-		n.arrive(Mover, 200, 50*ms)
+		n.arrive(Mover, 100, 50*ms)
 	})
-	if took := n.took[Mover]; len(took) != 200 || slices.Max(took) > flightPatience+200*joinTurns*n.step+300*ms {
+	if took := n.took[Mover]; len(took) != 100 || slices.Max(took) > moverWait+newcomerWait+100*joinTurns*n.step {
 		t.Errorf("%d movers joined, in up to %v", len(took), slices.Max(took))
 	}
 }
 
 func TestMoversWhoWouldWaitTooLongAreRefusedAtOnce(t *testing.T) {
 	n := run(t, 1, ms, false, func(n *node) { n.arrive(Mover, 2000, 50*ms) })
-	if took := n.took[Mover]; len(took) < 600 || slices.Max(took) > moverWait+100*ms {
+	if took := n.took[Mover]; len(took) < 380 || slices.Max(took) > moverWait+100*ms {
 		t.Errorf("%d movers joined, in up to %v", len(took), slices.Max(took))
 	}
 }

@@ -28,10 +28,10 @@ const (
 	joinTurns = 3
 	// keptTurns have the join's first place in the queue, which allows for a stray datagram of each flight.
 	keptTurns = joinTurns + 2
-	// Newcomers may pass a mover's flights for as long as a failover can spare, but its offer only briefly: it would send another.
-	flightPatience, offerPatience = 1400 * time.Millisecond, 100 * time.Millisecond
-	// A join that would wait longer than this is refused.
-	newcomerWait, moverWait = 600 * time.Millisecond, 2 * time.Second
+	// A join that would wait longer than this is refused. A client counts on its picture within 1.6 s of an answer.
+	newcomerWait, moverWait = 600 * time.Millisecond, 1200 * time.Millisecond
+	// Newcomers may pass a mover's flights for all that time, but its offer only for offerPatience: it would send another.
+	offerPatience = 100 * time.Millisecond
 	// The refused wait for as long as it takes to admit them, at retriesWanted a second and core at least.
 	retriesWanted = 50
 	// longestRetry leaves time to be admitted within 10 s of an overload's end.
@@ -84,7 +84,7 @@ func (j *Join) Flight() (done func()) {
 }
 
 // patience is how long later joins may go first.
-func (j *Join) patience() time.Duration { return [...]time.Duration{Mover: flightPatience}[j.class] }
+func (j *Join) patience() time.Duration { return [...]time.Duration{Mover: moverWait}[j.class] }
 
 func (j *Join) await(since mono.Time, patience time.Duration) (done func()) {
 	j.turns++
