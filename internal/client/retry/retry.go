@@ -42,7 +42,8 @@ type search struct {
 	nextAt    mono.Time // when the next door's turn comes
 	heldUntil mono.Time // by a refusal that holds for the whole fleet
 	failures  int
-	unfed     int // of those, how many found no fed edge. Several mean that the origins are down.
+	unfed     int  // of those, how many found no fed edge. Several mean that the origins are down.
+	told      bool // some door has given a reason
 	doors     map[string]doorState
 }
 
@@ -120,7 +121,9 @@ func (p *Policy) Failed(now mono.Time, offer Offer, reason signal.Reason, retryA
 	freeAt := now.Add(max(pause, retryAfter+p.share(retryAfter/4)))
 	state := s.doors[offer.Door]
 	s.doors[offer.Door] = doorState{asked: state.asked, freeAt: freeAt, underWay: state.underWay - 1}
-	if s.nextAt = now; s.failures > freeFailures {
+	// The wait for a reason began with this offer. So one that brought none is followed at once, if some door has had one to give.
+	s.told = s.told || reason != ""
+	if s.nextAt = now; s.failures > freeFailures && (reason != "" || !s.told) {
 		s.nextAt = now.Add(pause)
 	}
 	// These two are said of the whole fleet. Any other may be the trouble of one node.

@@ -42,7 +42,7 @@ func play(p *Policy, doors []string, length int, sent func(door string, at int) 
 		}
 		events[at+r.MS] = append(events[at+r.MS], func(now mono.Time) {
 			if r.Reason != "" {
-				p.Failed(now, offer, r.Reason, ms(r.RetryAfter), len(doors))
+				p.Failed(now, offer, signal.Reason(strings.TrimPrefix(string(r.Reason), "unreachable")), ms(r.RetryAfter), len(doors))
 			} else if p.Wants(offer) {
 				p.Granted(now)
 				if end := at + r.MS + r.Lasts; r.Lasts > 0 {

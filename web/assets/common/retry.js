@@ -17,7 +17,7 @@ const BURST_PACKETS = 24;
 const SPACING_SPAN_MS = 1000;
 
 /** @typedef {{asked: number, freeAt: number, underWay: number}} DoorState */
-/** @typedef {{nextAt: number, heldUntil: number, failures: number, unfed: number, doors: Map<string, DoorState>}} Search */
+/** @typedef {{nextAt: number, heldUntil: number, failures: number, unfed: number, told: boolean, doors: Map<string, DoorState>}} Search */
 /** @typedef {{door: string, at: number, search: Search}} Offer */
 
 /** @type {DoorState} */
@@ -43,7 +43,7 @@ export class Policy {
    */
   begin(failedSessions) {
     const nextAt = this.#grantedAt + this.#jitter(2 * LEAST_PAUSE_MS * 2 ** Math.min(failedSessions, 3));
-    this.#search = { nextAt, heldUntil: -Infinity, failures: 0, unfed: 0, doors: new Map() };
+    this.#search = { nextAt, heldUntil: -Infinity, failures: 0, unfed: 0, told: false, doors: new Map() };
   }
 
   /** Calls the search off. */
@@ -119,7 +119,9 @@ export class Policy {
     const freeAt = now + Math.max(pause, retryAfterMs * (1 + this.#random() / 4));
     const { asked, underWay } = search.doors.get(door) ?? UNASKED;
     search.doors.set(door, { asked, freeAt, underWay: underWay - 1 });
-    search.nextAt = search.failures > FREE_FAILURES ? now + pause : now;
+    const told = reason !== 'unreachable';
+    search.told ||= told;
+    search.nextAt = search.failures > FREE_FAILURES && (told || !search.told) ? now + pause : now;
     const final = reason === 'full' || reason === 'not-live';
     if (final || search.unfed > FREE_FAILURES) search.heldUntil = Math.max(search.heldUntil, freeAt);
     return final || search.failures >= doors;
