@@ -70,3 +70,7 @@ The new one runs an edge and 250 viewers a core. A full edge makes fewer sends, 
 
 **A full origin link does not recover.** In a rehearsal that starved 23 nodes on six cores, the relays stalled for a moment and eight edges fell back on the origin. That filled its
 400 Mbit/s, so the relays lost their feed, and the edges stayed. It lasted until the origin was killed, 50 s later, and began again at the next.
+
+**The rehearsal found a fault that no shorter run had.** Once shards read the feed, a step took eight trains and stopped. The lab's link, which the event puts before every edge, passes
+datagrams singly, so edges with over 32 sessions on a shard fell behind by 300 ms a second and lost their parents. It is fixed in 676833c. The starved rehearsal above had that build too, with few shards so crowded.
+After the fix, 1,800 viewers on two machines of three edges kept every promise. The worst lag, 221 ms, came when an edge's viewers moved: the cores are then full for most of a second, and a worker gets under half of one.
