@@ -188,7 +188,8 @@ One build's cost moved by a third from run to run, so two builds ran at once on 
 | Profile-guided optimization | 1,002, 969; 1,046, 1,004 | -4%, for 27 s more in each cold build and a profile to keep fresh; not used |
 | **All that was kept** | 1,182, 1,027; 1,159, 1,019; 1,147, 1,006 | **-13%** |
 
-The parts of the second row were not measured apart.
+The parts of the second row were not measured apart. The benchmark's own figure, which includes the senders, was taken in turn on a busy host: 1,293, 1,438 and 1,314 µs before,
+and 1,114, 1,241 and 1,170 after. Its figure for a join ran from 1.0 to 2.1 ms before and from 1.3 to 2.6 after, which settles nothing.
 
 **Condensing.** A CRC is linear, so a piece's remainder can be worked out before its place in the frame is known. The checker comes to the same 32 bits as before, and a test
 holds the two ways equal on frames with one bit wrong. Witnesses still assemble whole payloads, so the client's copies stay tested.
