@@ -21,6 +21,9 @@ const (
 	// Newcomers are not worth more memory than a full edge takes, since they can be refused. Their
 	// garbage may lie where the viewers of the empty seats will, each of which holds about viewerHeap.
 	viewerHeap = 24 << 10
+	// A collection takes 40 ms of a core, which shards that are busier than busyShards need two rounds to make up for. The feed alone starts one
+	// every 4 s on a small edge. So until busyLasts later, the heap may grow by busyGarbage at least (journal/keyframe-round.md).
+	busyShards, busyLasts, busyGarbage = 0.7, time.Minute, 128 << 20
 
 	// It is a rush if rushJoins for each core, or mostJoins in all, come within rushLooks, which take half a second.
 	// Their handshakes are done within rushLasts.
@@ -47,11 +50,14 @@ func (w *rushWatch) rushing(count int) bool {
 }
 
 // fillingPercent lets a heap of so many live bytes grow to what it will once the empty seats are taken.
-// It moves in steps, because each change stops the world.
 func fillingPercent(live, emptySeats int) int {
+	return growthPercent(live, (live*garbagePercent+(100+garbagePercent)*max(emptySeats, 0)*viewerHeap)/100)
+}
+
+// growthPercent lets a heap grow by about so many bytes. It moves in steps, because each change stops the world.
+func growthPercent(live, growth int) int {
 	const step = 25
-	spare := (100 + garbagePercent) * int64(max(emptySeats, 0)) * viewerHeap / int64(max(live, 1))
-	return int(min(garbagePercent+spare/step*step, rushPercent))
+	return min(max(100*growth/max(live, 1)/step*step, garbagePercent), rushPercent)
 }
 
 func liveHeap() int {
@@ -66,11 +72,18 @@ func steerCollector(ctx context.Context, edge *node.Node) {
 	defer ticker.Stop()
 	seats, cores := edge.Seats(), host.Host{}.Cores()
 	moving, filling := rushWatch{cores: cores}, rushWatch{cores: cores}
+	var busyAt time.Time
 	for set := 0; ; {
 		viewers, movers := edge.Audience()
 		percent := garbagePercent
 		if filling.rushing(viewers) {
 			percent = fillingPercent(liveHeap(), seats-viewers)
+		}
+		if _, busy := edge.Shards(); busy >= busyShards {
+			busyAt = time.Now()
+		}
+		if time.Since(busyAt) < busyLasts {
+			percent = max(percent, growthPercent(liveHeap(), busyGarbage))
 		}
 		if moving.rushing(movers) {
 			percent = rushPercent
