@@ -20,6 +20,9 @@ beside the build before it, as two edges on the same core with 400 or 450 viewer
 | Fetch the *next* viewer's state during this one's tick, from a list of its regions (`0c819bd`) | Nine pairs, from +1% to −2%; median 0 | No |
 | The feed's goroutine naps for 4 ms and does not wake for each packet | 856, 850 | No: it adds delay |
 | Flush at 100 kB, not 192 | 815, 815 | No |
+| Sessions no longer know their place in the timer heap, so a swap touches none | 697, 702 and 765, 781: within the noise | Yes: it is less code |
+| Look up and fetch the sessions of a whole batch of datagrams before handling any (`0600fdd`) | 833, 832 and 787, 778. Reading was 11.9% of the profile, and 11.8% | No |
+| On a busy edge, open one report in five | Opening fell from 2.9% of the profile to 2.1% | Yes |
 
 **Wrong guess.** The profile showed 4.8% in the three waits that are left at a tick's start, and fetching a viewer ahead should have hidden them. It hid nothing.
 We did not find out why; the guest has no hardware counters. A viewer is sealed out of the second cache while the kernel clears and fills 50 kB, so the

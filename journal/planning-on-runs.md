@@ -36,3 +36,11 @@ outgrows the 65 kB of a send: 16.5 at 62 ms, and **22 at 85 ms**. That is why se
 three viewers in five, or 3% of an edge, for eight copies of every frame and codec work in the edge. Joining two Opus frames in one packet would change what the sender coded.
 
 Cutting frames into full packets and a short tail, so that a tail could ride with the sound, took more sends than the even cut: 31.2 against 27.8 at 50 ms, and 32 if only small or only large frames were cut so.
+
+## Lowered viewers
+
+Sends still rose under pressure. An edge that had lowered a quarter of its viewers made 42 sends for each, not 29: padding is a share of the bytes, and thin layers have frames of every size.
+At a 66 ms tick, a viewer of four streams takes 26 sends a second with the game on top, 48 on the middle layer and 63 on the lowest. So lowering saved the processor far less than its price said.
+
+A second send to a viewer costs 3 µs, as much as 10 kB of padding. While the path has room for all that was asked for, a lowered viewer on a roomy link may now pad by half.
+It then takes 17 and 19 sends. Two overloaded edges on one core, 950 viewers each: 543 and 501 µs a viewer, 551 and 499, 520 and 495, without and with.
