@@ -156,6 +156,9 @@ func (n *Node) Seats() int {
 
 // Shards returns the threads that send an edge's media, and the mean share of their time for which they work.
 func (n *Node) Shards() (threads []int, busy float64) {
+	if n.edge == nil {
+		return nil, 0
+	}
 	for shard := range n.endpoint.Shards() {
 		threads = append(threads, n.endpoint.Work(shard).ThreadID)
 	}
