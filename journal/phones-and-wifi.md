@@ -116,8 +116,48 @@ A keyframe's delay on the uplink is the same for the whole audience, and we take
 Fresh seeds also showed two faults, each leaving under 30% clean. The edge took itself for overloaded at a fifth of a core, and then gave no repair extra time. And two requests
 before the beat was known hid it for good, so the gate now looks for it among the last five keyframes.
 
+## The hold was the wrong cure
+
+Holding a repair kept the letter of P6 at the viewer's cost, and the snug link missed its 90% with it: 90.1, 89.0 and 86.3% clean on three fresh seeds, two of which broke a promise.
+
+The rig had said 97%, and we had put the difference down to set-up and churn. It was the sender. The lab's makes its stated rate with its own keyframes, so those that it is asked for come on top, 16% in all; the rig's
+had been scaled for a keyframe every 2 s. With that mended, and stays of 20 s, the rig gave 84%. Traces of its frozen viewers then showed three things.
+
+- **A request beyond the pacer's allowance was dropped.** The link takes four or five repairs at once. The rest waited for the viewer to ask again, a quarter of a second later, while frames that it could not use filled the link.
+- **The Go client gave a hole two requests,** since its 700 ms were chosen for a 40 ms round trip. That also lost whole starts.
+- **The gate asked every 2.25 s beside a period of 4 s,** so keyframes came every 1.4 s, some 50 ms apart. The link was 96% full, and its backlog of 0.5 to 0.7 s left no time for a repair.
+
+Clean viewers of the rig's snug link, of 1,000 to 6,000:
+
+| | Clean | Verdict |
+|---|---|---|
+| With the hold | 84.0% | |
+| Without it | 88.3% | It made viewers run out of patience, and as many frames were late with it as without |
+| **And repairs queue ahead of new frames** | 94.3% | Kept. With the hold, 90.0% |
+| **And the client asks for six round trips,** unless a keyframe waits behind the hole | 96.8% | Kept |
+| **And the gate counts a long period's keyframes as answers** | 98.8% | Kept; frozen time fell from 21 to 17% |
+| With the queue, a second request gets two copies | 90.5% | Our first idea. This link has no room for them |
+| Without the queue, every repair goes twice | 81.6% | The same |
+| With the queue, repeated requests are ignored for a whole round trip | 89.8% | It also ignores the request that follows a lost repair |
+| Or for only 0.4 of one | 96.2% | Not taken: four times as many viewers had a late frame |
+
+The gate's change is for periods over its window only. With a period of 2 s the same rule would stop all requests in a storm, and movers would wait longer for it.
+
+On the tight uplink the queue alone gave 96.5 to 100% clean, but four runs of eight broke P6, each for three viewers and by 0 to 94 ms. All were the first or second frame behind a keyframe that had come 0.8 s late, and had one
+repair. Once that loss has happened nothing is right: sending is late, holding is later, and refusing costs the group. So those frames **go twice beforehand** (`protect.go`), on links that lose packets and have room.
+That left one viewer in eight runs, 3 ms late. On the snug link, where there is no room, such copies cost 6 points.
+
+Ten fresh seeds of each in the lab, with everything:
+
+| | Clean | Runs that broke a promise |
+|---|---|---|
+| `links/snug` | 95.6 to 96.7% | None |
+| `links/tight-uplink` | 97 to 100% | None |
+
+One more fault showed in the traces of slow starts. A viewer without its start asks for a keyframe every 200 ms, and each request began the resend of 32 packets again, which takes this link 400 ms. Requests that crossed a resend are now ignored.
+
 ## What remains
 
-- The snug link is 89 to 93% clean in the lab, against 97% in the rig, which has no set-up and no churn. In about half of the runs one viewer breaks P4 or P6, by 0.1 to 0.3 s.
-- On that link, 1.1 to 1.6% of joins take over 3 s. Nearly all lost a burst of set-up packets, where each retry has two chances in three of being lost too.
+- A late frame is rare, not impossible: the rig still has 5 in 3,000 viewers of the snug link, counting those that a lost repair would excuse.
+- On that link, 1 to 2% of joins take over 3 s. Nearly all lost a burst of set-up packets, where each retry has two chances in three of being lost too.
 - Two of the four links in 3,000 that froze in the rig played in Chromium with gaps of at most 0.6 and 0.97 s, and five and seven switches in 40 s.
