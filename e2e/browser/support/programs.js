@@ -13,19 +13,21 @@ export const ROOT = fileURLToPath(new URL('../../..', import.meta.url));
 const SCRATCH = mkdtempSync(join(tmpdir(), 'spillway-browser-'));
 process.on('exit', () => rmSync(SCRATCH, { recursive: true, force: true }));
 
+let current = false;
+
 /** Returns a new directory, which goes when this test file ends. */
 export function scratch() {
   return mkdtempSync(join(SCRATCH, 'dir-'));
 }
 
 /**
- * Returns the path of one of this repository's commands, building it at first use.
+ * Returns the path of one of this repository's commands, bringing it up to date at first use.
  * @param {'spillway' | 'spillway-lab'} name
  */
 export function built(name) {
-  const path = join(SCRATCH, name);
-  if (!existsSync(path)) execFileSync('go', ['build', '-buildvcs=false', '-o', path, `./cmd/${name}`], { cwd: ROOT });
-  return path;
+  if (!current) execFileSync('go', ['build', '-buildvcs=false', '-o', 'bin/', './cmd/...'], { cwd: ROOT });
+  current = true;
+  return join(ROOT, 'bin', name);
 }
 
 /**
