@@ -21,8 +21,8 @@ and all dependencies, about 100 core-seconds with a cold cache. A test runs seed
 The product's one seam is `host.Host`: listen, dial, bind, and the processor's clocks. The send path pays one branch for each batch. An interface there would have
 moved the shard's read closure to the heap. Each run is a process of its own, so nothing lazily initialised carries over, and killed nodes need never be stopped.
 
-**Cryptography stayed real.** We had expected handshakes to dominate, and to need a stand-in. In a profile of 15 small runs DTLS was 10%, TLS 3% and SRTP 3%,
-in a flat profile. It was not worth a seam.
+**Cryptography has no seam.** We had expected handshakes to dominate. In a profile of 15 small runs DTLS was 10%, TLS 3% and SRTP 3%.
+The overlay [later replaced](#thousands-of-runs) the public-key operations, which needs none.
 
 ## The model
 
@@ -118,3 +118,34 @@ One at a time, where it is wired in, and with the first test that then failed:
 | The shard's renewal of its time slice | `handshake-rush`, 1 of 3 |
 | The longer tick; the path's overhead; a limit's lapse; skipping when behind | Unit tests of `edge/overload` and `edge`. No schedule noticed |
 | Holding back surplus viewers | No schedule; a unit test of `edge` was added for it. On a core squeezed to a quarter, the oldest third stood for over 1 s in 3 runs of 60 without it, and in 4 of 150 with it |
+
+## Thousands of runs
+
+We wanted runs several times cheaper, and got **1.5 to 1.7 times**. Thirty runs of ten kinds took 5.3 and 4.1 core-seconds before, and 3.1 and 2.8 after, in alternation on one core of a busy machine.
+No function had over 4% of the profile, so the gain is many small ones. Their shares are from the profile before; they were not timed one by one.
+
+| Was | Share | Now |
+|---|---|---|
+| Signatures and key agreement, for DTLS and for calls between nodes | 14% | Stand-ins of the right size, by the overlay. The model charges for them anyway |
+| Locks of channels and timers, and the search for an idle P | 9% | Skipped, since there is one P |
+| A new timer, a goroutine and a channel for each instant | 7% | Timers are reused, and run the events themselves. A wait that keeps moving books one event |
+| A garbage collection every 5 s | 6% | After 300,000 events, which a small run never reaches |
+| Growing stacks | 5% | They start at 8 kB. That costs the largest runs about as much in page faults |
+| A copy and two closures for each datagram; 64 kB of tables for each packet of gossip | 28% of the bytes allocated | Reused |
+| Compiling the pattern for a holder's name, and reading the system's file types | 9 ms a run | The first slowed every start of the real program too, and is gone from it |
+
+What is left is the product's own work: shards, the tree, HTTP and Pion's state machine, at about 8 µs for each instant at which anything happens.
+
+| Not built | Why |
+|---|---|
+| Forking a world once its first viewers are seated | The only way that we saw to several times, since seating is over half of a short run. But the copies would share their world, and the faults found so far came of odd worlds, not of odd moments |
+| Fewer viewers, frames or seconds | An edge learns nothing from less |
+
+CI now runs over 2,000, in about 5 core-minutes, at the lowest priority beside [the tests that mostly wait](ci-time.md). The small kinds were multiplied alike, so their mix is the same.
+
+**More seeds found rarer faults.** On the day's builds between one and two runs in a thousand failed, and mostly the same seeds from build to build, since a seed fixes the world.
+
+| Seed | Fault |
+|---|---|
+| `calm` 136 and 768 | A burst of joins is placed 11 to 5. An edge's advertised seats fall from the default to its estimate within its first second, so a door compares its own fresh 7 of 13 with another's stale 3 of 900 |
+| `medley` 88 | The same kind, on paths: two edges had learnt their limits, and the third was sent their whole crowd, 231 on a path for 64 |
