@@ -192,6 +192,14 @@ func TestAHandshakeThatHasBegunKeepsItsPlaceButNotForEver(t *testing.T) {
 	})
 }
 
+func TestMoversAreSpacedByTheCoresOrByAThinPath(t *testing.T) {
+	q := NewQueue(host.Host{Simulated: machine{cores: 2}}, nil)
+	byCores := q.MoverGap()
+	if q.LimitPath(50, signal.Bitrate); byCores != ms || q.MoverGap() != time.Second/150 {
+		t.Errorf("they come every %v, and on the path every %v", byCores, q.MoverGap())
+	}
+}
+
 func TestRetryAfterGrowsWithTheCrowdThatIsRefused(t *testing.T) {
 	q, full := NewQueue(host.Host{Simulated: machine{cores: 1}}, nil), signal.RefuseFull(signal.Seats, "")
 	first := signal.AsRefusal(q.Defer(full))

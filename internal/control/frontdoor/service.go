@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/placement"
@@ -77,7 +78,8 @@ type SessionService struct {
 	// MinBitrate returns the rate of a stream's lowest layer in bit/s, or zero if it is not live.
 	MinBitrate func(media.StreamID) int
 
-	Cores int
+	// MoverGap is the least time between movers' offers that an edge like this one is comfortable with.
+	MoverGap func() time.Duration
 
 	replacements *replacements
 	places       *places
@@ -122,7 +124,7 @@ func (d SessionService) watch(ctx context.Context, request signal.WatchRequest) 
 	}
 	reply, err := d.admit(ctx, fleet.Edge, request.Holder, func() (signal.Grant, error) { return d.Edge.Watch(request) })
 	if err == nil {
-		granted, reply.Grant.Place = reply.Grant.Session, d.places.next(reply.Load.Viewers)/max(d.Cores, 1)
+		granted, reply.Grant.Stagger = reply.Grant.Session, time.Duration(d.places.next(reply.Load.Viewers))*d.MoverGap()
 		for _, wanted := range request.Streams {
 			reply.Grant.MinBitrate += d.MinBitrate(media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream})
 		}

@@ -1,7 +1,11 @@
 // Package signal holds what a front door asks of an origin or an edge, and what it hears back.
 package signal
 
-import "spillway.example/spillway/internal/media"
+import (
+	"time"
+
+	"spillway.example/spillway/internal/media"
+)
 
 // MaxStreams is the most streams in one viewer session.
 const MaxStreams = 8
@@ -38,8 +42,8 @@ type Grant struct {
 	NotLive []string // streams that were asked for and will start when their sender does
 	// MinBitrate is what the pictures' lowest layers take together, in bit/s. A viewer that gets less can tell that its link is too thin.
 	MinBitrate int
-	// Place is the viewer's among those of its edge, for each of the edge's cores. If the edge dies, they move in that order.
-	Place int
+	// Stagger is when the viewer's turn to move would come, if this edge died and one other like it had to take everyone.
+	Stagger time.Duration
 }
 
 // seatsPerMover seats give room for one moved viewer more.
