@@ -41,20 +41,29 @@ func (n *Node) takeHello(now mono.Time, c *child, hello *wire.Hello) {
 		return
 	}
 	c.greeted, c.name, c.zone, c.tier = true, hello.Name, hello.Zone, Tier(hello.Tier)
+	n.seat(c)
 }
 
-// hasEnoughStrays reports whether an origin should leave one more edge to the relays. A lone
+// isStray reports whether a child is an edge at an origin whose relays could feed it. A lone
 // relay does not count, since the origins are its standby; nor does the edge in the origin's own process.
-func (n *Node) hasEnoughStrays(now mono.Time, hello *wire.Hello) bool {
-	if n.Tier != Origin || Tier(hello.Tier) != Edge || hello.Name == n.Name {
+func (n *Node) isStray(now mono.Time, tier Tier, name string) bool {
+	if n.Tier != Origin || tier != Edge || name == n.Name {
 		return false
 	}
-	var relays, strays int
+	relays := 0
 	for _, c := range n.children {
 		relays += count(c.tier == Relay && c.inTouch(now))
+	}
+	return relays >= keptRelays
+}
+
+// hasEnoughStrays reports whether an origin should leave one more edge to the relays.
+func (n *Node) hasEnoughStrays(now mono.Time, hello *wire.Hello) bool {
+	strays := 0
+	for _, c := range n.children {
 		strays += count(c.tier == Edge && c.name != n.Name)
 	}
-	return relays >= keptRelays && strays >= MaxStrays
+	return strays >= MaxStrays && n.isStray(now, Tier(hello.Tier), hello.Name)
 }
 
 // admit makes room for a new child, or says why not.

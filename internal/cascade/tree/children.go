@@ -14,24 +14,30 @@ const (
 	// repairRate bounds the chunks a second that all children together get on request, at about
 	// half a core. A crowd of cold children then waits its turn, and the live stream does not.
 	repairRate  = 250_000
-	repairBurst = 4096
+	repairBurst = 16 * time.Millisecond
+	// leastRepairBurst chunks may go at once at any rate: what a keyframe loses to a short queue.
+	leastRepairBurst = 8 * askBurst
 )
 
 // child is a parent's side of one link.
 type child struct {
-	link    LinkID
-	greeted bool // its Hello has been accepted
-	name    string
-	zone    string
-	tier    Tier
-	active  bool
-	deaf    bool // it no longer hears us
-	rtt     time.Duration
-	clock   mono.Time // its own, in its latest report
-	heardAt mono.Time // when that came
-	unfedAt mono.Time // until it is greeted: when it connected, or last said that it is unfed
-	beatDue bool
-	repairs uint64
+	link       LinkID
+	greeted    bool // its Hello has been accepted
+	name       string
+	zone       string
+	tier       Tier
+	trunk      bool
+	active     bool // it asks to be fed
+	full       bool // there is no room for it
+	deaf       bool // it no longer hears us
+	rtt        time.Duration
+	clock      mono.Time // its own, in its latest report
+	heardAt    mono.Time // when that came
+	unfedAt    mono.Time // until it is greeted: when it connected, or last said that it is unfed
+	unseatedAt mono.Time // when it was last not fed
+	beatDue    bool
+	repairs    uint64
+	flow
 
 	request   *wire.Request // its latest
 	requestAt mono.Time
@@ -46,6 +52,9 @@ func (c *child) repeats(now mono.Time, request *wire.Request) bool {
 	return false
 }
 
+// fed reports whether the child is sent new chunks.
+func (c *child) fed() bool { return c.active && !c.full }
+
 // inTouch reports whether the child and its parent hear each other.
 func (c *child) inTouch(now mono.Time) bool {
 	return c.greeted && !c.deaf && now.Sub(c.heardAt) < silence
@@ -53,14 +62,14 @@ func (c *child) inTouch(now mono.Time) bool {
 
 // downstream is the part of a node that faces its children.
 type downstream struct {
-	children    []*child
+	children    []*child // in order of precedence
 	childByLink map[LinkID]*child
 	announceDue bool      // a publication began or ended
 	repairedTo  mono.Time // the repairs sent so far use up the rate until then
 }
 
 func (n *Node) accept(now mono.Time, link LinkID) {
-	c := &child{link: link, heardAt: now, unfedAt: now}
+	c := &child{link: link, heardAt: now, unfedAt: now, flow: flow{leastRTT: maxRTT}}
 	n.children, n.childByLink[link] = append(n.children, c), c
 }
 
@@ -92,8 +101,14 @@ func (n *Node) takeReport(now mono.Time, c *child, report *wire.Report) {
 	if report.Clock < c.clock {
 		return
 	}
-	c.beatDue = c.beatDue || report.Active && !c.active
+	turned := report.Active != c.active
+	c.beatDue = c.beatDue || turned && report.Active
 	c.clock, c.heardAt, c.rtt, c.active, c.deaf = report.Clock, now, report.RTT, report.Active, report.Deaf
+	c.trunk = report.Trunk
+	c.sample(report)
+	if turned {
+		n.seat(c)
+	}
 	sentAt := now.Add(-c.rtt / 2)
 	for i := range report.Heard {
 		n.memory.of(report.Heard[i].Stream).hear(now, sentAt, &report.Heard[i])
@@ -112,26 +127,28 @@ func (n *Node) takeReport(now mono.Time, c *child, report *wire.Report) {
 // takeRequest answers from the cache. A request never goes further up:
 // what is not here yet is being fetched anyway, and will be pushed.
 func (n *Node) takeRequest(now mono.Time, c *child, request *wire.Request) {
-	const cost = time.Second / repairRate
 	f := n.feedByID[request.Publication]
-	if f == nil || !c.greeted || c.repeats(now, request) {
+	if f == nil || !c.greeted || c.full || c.repeats(now, request) {
 		return
 	}
-	n.repairedTo = max(n.repairedTo, now.Add(-repairBurst*cost))
+	cost, credit := n.repairTerms(now, c)
+	n.repairedTo = max(n.repairedTo, now.Add(-max(repairBurst, leastRepairBurst*cost)))
 	for _, r := range request.Ranges {
 		for _, entry := range f.log.between(r.From, r.To) {
-			if n.repairedTo >= now {
+			if n.repairedTo >= now.Add(credit) {
 				return
 			}
 			n.repairedTo = n.repairedTo.Add(cost)
 			n.counters.RepairsSent++
 			c.repairs++
+			c.sent++
 			n.Network.Send(c.link, entry.chunk.Encoded())
 		}
 	}
 }
 
 // push sends the newly released chunks, child by child, so that each gets them in few sends.
+// A queue that overflows drops the end of a burst, which is for the children that matter least.
 func (n *Node) push() {
 	if n.Tier == Edge {
 		return
@@ -141,13 +158,15 @@ func (n *Node) push() {
 		if f.pushed = f.next; len(fresh) == 0 {
 			continue
 		}
+		n.uplink.pushed += len(fresh)
 		for _, c := range n.children {
-			if !c.active {
+			if !c.fed() {
 				continue
 			}
 			for _, entry := range fresh {
 				n.Network.Send(c.link, entry.chunk.Encoded())
 			}
+			c.sent += int64(len(fresh))
 			n.counters.ChunksSent += uint64(len(fresh))
 		}
 	}
@@ -168,6 +187,7 @@ func (n *Node) sendBeats(now mono.Time, beat, round bool) {
 			message = n.beat(now)
 		}
 		message.Echo, message.Held, message.Loads = c.clock, now.Sub(c.heardAt), nil
+		message.Full, message.Sent = c.full, c.sent
 		if c.active && (round || c.beatDue) {
 			message.Loads = n.loads.sampleFor(now, c.zone)
 		}

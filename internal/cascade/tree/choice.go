@@ -38,7 +38,7 @@ type choice struct {
 // and whether it must feed from the origins themselves.
 func (n *Node) chooseRelays(now mono.Time) {
 	for _, p := range n.linked {
-		if !p.link.good(now) || n.trails(now, p.link) {
+		if !p.link.usable(now) || n.trails(now, p.link) {
 			p.goodAt = 0
 		} else if p.goodAt == 0 {
 			p.goodAt = now
@@ -95,9 +95,9 @@ func (n *Node) successor(now mono.Time) (next *parent, reason string) {
 	current := n.primary
 	fit := func(p *parent) bool { return p.goodAt != 0 && p != current }
 	switch {
-	case current == nil || !current.link.good(now):
+	case current == nil || !current.link.usable(now):
 		if next = n.bestRelay(fit); next == nil {
-			next = n.bestRelay(func(p *parent) bool { return p.link.good(now) })
+			next = n.bestRelay(func(p *parent) bool { return p.link.usable(now) })
 		}
 		return next, "no other was feeding"
 	case current.goodAt == 0:
@@ -116,7 +116,7 @@ func (n *Node) successor(now mono.Time) (next *parent, reason string) {
 // leads reports whether a parent has chunks that the feeding one lacks. When a partition
 // leaves every relay with only some of the streams, the node takes them in turn.
 func (n *Node) leads(now mono.Time, l *parentLink) bool {
-	return l.good(now) && slices.ContainsFunc(n.feeds, func(f *feed) bool {
+	return l.usable(now) && slices.ContainsFunc(n.feeds, func(f *feed) bool {
 		leader, held := n.source(now, f, (*parentLink).good)
 		return leader == l && held.end > f.next && now.Sub(f.levelAt) > trailLimit
 	})
@@ -144,7 +144,7 @@ func (n *Node) bestRelay(passes func(*parent) bool) (best *parent) {
 // two trunks, so each keeps a third, lest the loss of those two stall every edge there.
 func (n *Node) kept() int { return keptRelays + count(n.Tier == Relay) }
 
-// keepRelays walks down the list until enough relays answer, and hangs up on the rest.
+// keepRelays walks down the list until enough relays answer and have room, and hangs up on the rest.
 // It reports whether any relay answers, or may yet.
 func (n *Node) keepRelays(now mono.Time) (hopeful bool) {
 	var promising, alive, good, complete int
@@ -154,18 +154,19 @@ func (n *Node) keepRelays(now mono.Time) (hopeful bool) {
 		}
 		l := p.link
 		onTrial := l.answeredAt == 0 || now.Sub(l.answeredAt) < scoutInterval
-		useful := alive < n.kept() || l.good(now) && (good < keptRelays || l.complete && complete == 0)
+		useful := alive < n.kept() || l.usable(now) && (good < keptRelays || l.complete && complete == 0)
 		if !useful && !onTrial && !l.active {
 			n.hangUp(now, p)
 			continue
 		}
 		// Another try at a relay that has failed must not keep the node from those further down.
-		if l.alive(now) || l.answeredAt == 0 && !p.failed && now.Sub(l.openedAt) < dialPatience {
+		answers := l.alive(now) && !l.full
+		if answers || l.answeredAt == 0 && !p.failed && now.Sub(l.openedAt) < dialPatience {
 			promising++
 		}
-		alive += count(l.alive(now))
-		good += count(l.good(now))
-		complete += count(l.good(now) && l.complete)
+		alive += count(answers)
+		good += count(l.usable(now))
+		complete += count(l.usable(now) && l.complete)
 	}
 	return promising > 0
 }
@@ -174,7 +175,7 @@ func (n *Node) keepRelays(now mono.Time) (hopeful bool) {
 func (n *Node) scout(now mono.Time) {
 	var good, complete int
 	for _, p := range n.linked {
-		if p.Tier == Relay && p.link.good(now) {
+		if p.Tier == Relay && p.link.usable(now) {
 			good, complete = good+1, complete+count(p.link.complete)
 		}
 	}

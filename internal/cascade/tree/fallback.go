@@ -38,7 +38,7 @@ func (n *Node) fallBack(now mono.Time, hopeful bool) {
 }
 
 // supplied reports whether a fit relay feeds the node.
-func (n *Node) supplied(now mono.Time) bool { return n.primary != nil && n.primary.link.good(now) }
+func (n *Node) supplied(now mono.Time) bool { return n.primary != nil && n.primary.link.usable(now) }
 
 // misses reports whether the node carries a publication of this origin, and has no word of it.
 func (n *Node) misses(now mono.Time, origin *parent) bool {

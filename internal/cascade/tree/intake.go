@@ -119,7 +119,10 @@ func (n *Node) reviewFeeds(now mono.Time) {
 	for _, f := range n.feeds {
 		if _, furthest := n.source(now, f, (*parentLink).good); furthest != nil && f.endedAt == 0 {
 			f.horizon.note(now, furthest.end)
-			f.levelAt = max(f.levelAt, f.horizon.levelAt(f.next))
+			// Skipping alone brings no picture, so it counts only once a chunk has followed.
+			if f.releasedAt >= f.movedAt || f.next >= furthest.end {
+				f.levelAt = max(f.levelAt, f.horizon.levelAt(f.next))
+			}
 			fedAt = min(fedAt, f.levelAt)
 		}
 		if _, held := n.source(now, f, (*parentLink).feeds); held != nil {

@@ -76,6 +76,7 @@ type Node struct {
 
 	upstream
 	downstream
+	uplink uplink
 	publisher
 
 	airChanged bool // the origins must hear at once who is on air, or who claims to be
@@ -138,6 +139,7 @@ func (n *Node) Tick(now mono.Time) (next mono.Time) {
 	}
 	if round {
 		n.refreshLoads(now)
+		n.reviewUplink(now)
 	}
 	if beat || n.reviewDue {
 		n.reviewDue = false

@@ -34,14 +34,16 @@ type parentLink struct {
 	releaseAt mono.Time // when it is to stop, having been replaced
 	told      bool      // what the last report said of active
 
-	answeredAt mono.Time     // when the first beat came
-	aliveAt    mono.Time     // when the newest beat should have come, had it not been held up
-	rtt        time.Duration // near the least of recent samples
-	fedAt      mono.Time     // the parent's own, on our clock
-	complete   bool          // the parent reaches every origin
-	offers     map[wire.PublicationID]*holding
-	repairs    uint64
-	pace       repairPace
+	answeredAt     mono.Time     // when the first beat came
+	aliveAt        mono.Time     // when the newest beat should have come, had it not been held up
+	rtt            time.Duration // near the least of recent samples
+	fedAt          mono.Time     // the parent's own, on our clock
+	complete       bool          // the parent reaches every origin
+	full           bool          // the parent's own link has no room for us
+	received, lost int64         // chunks
+	offers         map[wire.PublicationID]*holding
+	repairs        uint64
+	pace           repairPace
 }
 
 // holding is the part of a publication that a parent has.
@@ -53,12 +55,15 @@ type holding struct {
 
 func (l *parentLink) alive(now mono.Time) bool { return now.Sub(l.aliveAt) < silence }
 
-func (l *parentLink) feeds(now mono.Time) bool { return l.active && l.alive(now) }
+func (l *parentLink) feeds(now mono.Time) bool { return l.active && !l.full && l.alive(now) }
 
-// good reports whether the link could feed us.
+// good reports whether the parent is alive and fed, so that what it offers counts.
 func (l *parentLink) good(now mono.Time) bool {
 	return l != nil && l.alive(now) && l.aliveAt.Sub(l.fedAt) < unfedLimit+l.rtt
 }
+
+// usable reports whether the link could feed us.
+func (l *parentLink) usable(now mono.Time) bool { return l.good(now) && !l.full }
 
 func (l *parentLink) expired(now mono.Time) bool {
 	if l.answeredAt == 0 {
@@ -98,7 +103,7 @@ func (l *parentLink) note(at mono.Time, beat *wire.Beat) {
 		}
 	}
 	maps.DeleteFunc(l.offers, func(_ wire.PublicationID, held *holding) bool { return at.Sub(held.at) > offerLife })
-	l.complete = beat.Complete
+	l.complete, l.full, l.lost = beat.Complete, beat.Full, beat.Sent-min(l.received, beat.Sent)
 	// A node is not caught up with publications of which it has yet to hear.
 	if len(l.offers) >= beat.Publications {
 		l.fedAt = max(l.fedAt, at.Add(-beat.FedAge))
@@ -108,6 +113,7 @@ func (l *parentLink) note(at mono.Time, beat *wire.Beat) {
 func (n *Node) fromParent(now mono.Time, p *parent, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Chunk:
+		p.link.received++
 		n.takeChunk(now, p.link, message)
 	case *wire.Beat:
 		n.takeBeat(now, p, message)
@@ -157,7 +163,10 @@ func (n *Node) report(now mono.Time, p *parent) {
 		})
 		return
 	}
-	report := wire.Report{Clock: now, RTT: l.rtt, Active: l.active, Deaf: !l.alive(now), Heard: n.memory.tell(now), Loads: n.loadsUp}
+	report := wire.Report{
+		Clock: now, RTT: l.rtt, Active: l.active, Deaf: !l.alive(now), Trunk: n.trunkAt != 0,
+		Received: l.received, Lost: l.lost, Heard: n.memory.tell(now), Loads: n.loadsUp,
+	}
 	if p.Tier == Origin {
 		report.OnAir, report.Fed = n.onAir(now), n.Ready(now)
 	}

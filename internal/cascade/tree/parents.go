@@ -151,7 +151,7 @@ func (n *Node) complete(now mono.Time) bool {
 	return !slices.ContainsFunc(n.parents, func(p *parent) bool {
 		// A branch hears an origin only now and then, so it cannot tell that one is gone.
 		expected := n.trunkAt == 0 || now.Sub(max(p.knownAt, p.heardAt, n.trunkAt)) < expectedFor
-		return p.Tier == Origin && expected && !p.link.good(now)
+		return p.Tier == Origin && expected && !p.link.usable(now)
 	})
 }
 

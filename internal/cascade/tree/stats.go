@@ -49,11 +49,11 @@ func (n *Node) Stats(now mono.Time) Stats {
 	stats := Stats{Counters: n.counters, Streams: n.Streams()}
 	for _, p := range n.linked {
 		l := p.link
-		state := linkState(l.answeredAt != 0, l.alive(now), l.active)
+		state := linkState(l.answeredAt != 0, l.alive(now), l.active && !l.full)
 		stats.Parents = append(stats.Parents, LinkStats{p.Name, state, l.rtt, l.repairs})
 	}
 	for _, c := range n.children {
-		state := linkState(c.greeted, now.Sub(c.heardAt) < unheardLimit, c.active)
+		state := linkState(c.greeted, now.Sub(c.heardAt) < unheardLimit, c.fed())
 		stats.Children = append(stats.Children, LinkStats{c.name, state, c.rtt, c.repairs})
 	}
 	return stats

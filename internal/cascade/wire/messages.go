@@ -45,6 +45,8 @@ type Beat struct {
 	Held         time.Duration // how long ago the parent received it
 	FedAge       time.Duration // since the parent last reached an origin and was caught up
 	Complete     bool          // it reaches every origin that it expects to
+	Full         bool          // its link has no room to feed this child
+	Sent         int64         // chunks sent on this link so far
 	Publications int           // how many Offers there are, over all datagrams of this beat
 	Offers       []Offer
 	Claims       []Claim // only from an origin
@@ -57,7 +59,8 @@ func (b *Beat) code(c *coder) {
 	number(c, &b.Echo)
 	c.age(&b.Held)
 	c.age(&b.FedAge)
-	c.flags(&b.Complete)
+	c.flags(&b.Complete, &b.Full)
+	number(c, &b.Sent)
 	number(c, &b.Publications)
 }
 
@@ -87,6 +90,9 @@ type Report struct {
 	Active           bool          // the child wants new chunks pushed, rather than only standing by
 	Deaf             bool          // it has stopped hearing the parent
 	Fed              bool          // it is ready, so what it leaves out of OnAir is not on air
+	Trunk            bool          // it is a relay that has no parents but the origins
+	Received         int64         // chunks that have come on this link so far
+	Lost             int64         // those that a beat has counted, and that have not
 	KeyframeRequests []KeyframeRequest
 	Heard            []Heard
 	OnAir            []OnAir // only to an origin
@@ -98,7 +104,9 @@ func (*Report) tag() byte { return tagReport }
 func (r *Report) code(c *coder) {
 	number(c, &r.Clock)
 	c.age(&r.RTT)
-	c.flags(&r.Active, &r.Deaf, &r.Fed)
+	c.flags(&r.Active, &r.Deaf, &r.Fed, &r.Trunk)
+	number(c, &r.Received)
+	number(c, &r.Lost)
 }
 
 func (r *Report) write(p *packer) {

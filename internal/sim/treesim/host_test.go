@@ -29,7 +29,8 @@ type host struct {
 	world  *world
 	skew   time.Duration // of its wall clock
 	load   signal.Load
-	doubts []*host // those that its gossip has lost
+	uplink *link.Model // shared by all that it sends; nil is unlimited
+	doubts []*host     // those that its gossip has lost
 
 	node    *tree.Node // nil while it is down
 	sink    *sink      // an edge's
@@ -196,6 +197,15 @@ func (e *end) open() bool { return e.host.ends[e.id] == e }
 
 // carry takes a datagram to the far end. A repeat is passed on, though SRTP would drop it.
 func (e *end) carry(size int, arrive func()) {
+	w := e.host.world
+	if e.host.uplink == nil {
+		e.travel(size, arrive)
+	} else if at, copies := e.host.uplink.Send(w.now, size); copies > 0 {
+		w.at(at, func() { e.travel(size, arrive) })
+	}
+}
+
+func (e *end) travel(size int, arrive func()) {
 	w := e.host.world
 	at, copies := e.out.Send(w.now, size)
 	for range copies {

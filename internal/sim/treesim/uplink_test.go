@@ -1,0 +1,149 @@
+package treesim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/lab/link"
+)
+
+// heavyFeed is what one child takes of a link for a heavy stream, with all headers.
+const heavyFeed = 9_200_000
+
+// limit gives each of these hosts a link that carries so many heavy feeds.
+func limit(hosts []*host, feeds float64, queue time.Duration) {
+	for _, h := range hosts {
+		h.uplink = new(link.NewModel(link.Settings{Rate: link.Rate(feeds * heavyFeed), Queue: queue}, link.Up, 0))
+	}
+}
+
+// eachQueue runs a scenario behind a shallow queue and a deep one. Odd seeds have short links, and even ones longer.
+func eachQueue(t *testing.T, scenario func(w *world, queue time.Duration)) {
+	for _, queue := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond} {
+		t.Run(fmt.Sprint(queue), func(t *testing.T) {
+			eachSeed(t, 2, func(w *world) {
+				w.delay = everywhere([]time.Duration{40 * time.Millisecond, 2 * time.Millisecond}[w.seed%2])
+				scenario(w, queue)
+			})
+		})
+	}
+}
+
+// flowing lets time pass, and counts the edges that missed no frame and never stalled for a viewer's patience.
+func (w *world) flowing(d time.Duration) (edges int) {
+	w.measure(d)
+	for _, edge := range w.edges {
+		got := edge.sink.tracks(w.senders[0].stream)[0]
+		if got.missed == 0 && max(got.stall, w.now.Sub(got.arrivedAt)) < viewerPatience {
+			edges++
+		}
+	}
+	w.log("measured").Info("flowing", "edges", edges)
+	return edges
+}
+
+func TestTheTreeReturnsAfterAllRelaysStall(t *testing.T) {
+	eachQueue(t, func(w *world, queue time.Duration) {
+		w.playing(shape{origins: 2, relays: 3, edges: 18}, heavy)
+		limit(w.hosts, 11.5, queue)
+		for _, relay := range w.relays {
+			relay.paused = true
+			w.after(time.Second+w.upTo(500*time.Millisecond), relay.wake)
+		}
+		w.run(10 * time.Second)
+		w.requireFlow(4*time.Second, viewerPatience)
+		w.requireOriginsFeed(len(w.relays), 0)
+	})
+}
+
+func TestOrphanedEdgesDoNotStarveTheTrunks(t *testing.T) {
+	eachQueue(t, func(w *world, queue time.Duration) {
+		w.playing(shape{origins: 2, relays: trunks, edges: 16}, heavy)
+		limit(w.origins, 11.5, queue)
+		all := w.edges
+		cut := func(settings link.Settings) {
+			for _, edge := range all[:10] {
+				for _, relay := range w.relays {
+					w.impair(edge, relay, settings)
+				}
+			}
+		}
+		cut(link.Settings{Cut: link.Both})
+		w.edges = all[10:]
+		w.requireFlow(10*time.Second, viewerPatience)
+		w.edges = all
+		for _, edge := range all {
+			age := w.now.Sub(edge.sink.tracks(w.senders[0].stream)[0].arrivedAt)
+			w.require(!edge.serving() || age < edgePatience+time.Second, "%s keeps its viewers before a picture %v old", edge.Name, age)
+		}
+		cut(link.Settings{})
+		w.run(5 * time.Second)
+		w.requireFlow(2*time.Second, viewerPatience)
+		w.requireOriginsFeed(trunks, 0)
+	})
+}
+
+func TestAFullRelayShedsToOthers(t *testing.T) {
+	eachQueue(t, func(w *world, queue time.Duration) {
+		w.playing(shape{origins: 2, relays: 3, edges: 18}, heavy)
+		limit(w.relays[:1], 7.5, queue)
+		w.relays[1].kill()
+		w.requireFlow(3*time.Second, time.Second)
+		w.requireFlow(10*time.Second, viewerPatience)
+		w.requireOriginsFeed(2, 0)
+	})
+}
+
+func TestAFleetWithTooLittleRoomFeedsWhatFits(t *testing.T) {
+	eachQueue(t, func(w *world, queue time.Duration) {
+		w.playing(shape{origins: 1, relays: 2, edges: 18}, heavy)
+		limit(w.hosts, 7.5, queue)
+		w.relays[1].kill()
+		w.run(10 * time.Second)
+		got := w.flowing(5 * time.Second)
+		w.require(got >= 9, "%d edges play, where the links have room for 13", got)
+		w.relays[1].start()
+		limit(w.hosts, 30, queue)
+		w.run(8 * time.Second)
+		w.requireFlow(2*time.Second, viewerPatience)
+	})
+}
+
+func TestALossyLinkIsNotTakenForAFullOne(t *testing.T) {
+	eachSeed(t, 2, func(w *world) {
+		w.playing(shape{origins: 1, relays: 2, edges: 6}, heavy)
+		for _, relay := range w.relays {
+			w.impairAll(relay, harsh)
+		}
+		w.requireFlow(10*time.Second, viewerPatience)
+	})
+}
+
+// Edges that are short of processor time overflow their sockets all at once, which looks like a full link.
+func TestStarvedEdgesAreNotShed(t *testing.T) {
+	eachSeed(t, 2, func(w *world) {
+		w.playing(shape{origins: 1, relays: 2, edges: 12}, heavy)
+		w.every(time.Second, func() {
+			for _, edge := range w.edges {
+				edge.paused = true
+				w.after(130*time.Millisecond+w.upTo(50*time.Millisecond), edge.wake)
+			}
+		})
+		w.requireFlow(6*time.Second, viewerPatience)
+		w.requireOriginsFeed(len(w.relays), 0)
+	})
+}
+
+func TestAFleetStartsAndLosesATrunkBehindTightLinks(t *testing.T) {
+	eachQueue(t, func(w *world, queue time.Duration) {
+		w.build(shape{origins: 2, relays: 9, edges: 45})
+		limit(w.hosts, 11.5, queue)
+		w.addSender(heavy)
+		w.run(8 * time.Second)
+		w.requireFlow(2*time.Second, viewerPatience)
+		w.trunkInUse().kill()
+		w.run(3 * time.Second)
+		w.requireFlow(2*time.Second, viewerPatience)
+	})
+}
