@@ -3,7 +3,7 @@
 A kickoff brings 200 joins a second, and an edge's death a thousand at once, onto cores that are busy sending. A heap
 profile showed about 200 kB allocated for each, so the guess was that copies of the offer were the cost.
 
-They are not. All figures are from a 32-core AMD EPYC guest that was busy with other work; they show sizes only.
+They are not. [The third look](#third-look-every-microsecond) has today's account. All figures are from a 32-core AMD EPYC guest that was busy with other work; they show sizes only.
 
 ## Where the time goes
 
@@ -140,3 +140,104 @@ The target is 0.6 ms, and it was missed too. The same runs, with each change add
 
 The last moves work rather than saves it. It took page faults from 0.45 ms of a join to nothing on a machine short of backed memory, and hardly shows on this one.
 What is left is the cryptography, a quarter, and the viewer's own sockets and connection. Over HTTPS a join costs the lab 2.3 ms.
+
+## Third look: every microsecond
+
+**The target is still missed, by half over HTTP and by more over HTTPS.** `spillway-lab bench --only joins` with today's lab and `--binary`, on an idle
+32-core EPYC guest: three alternating rounds, each of two runs side by side on ten cores each.
+
+| Joins a second per core | HTTP (target 1,500) | HTTPS (target 900) |
+|---|---|---|
+| cb59949 | 560, 554, 680, 699, 527, 591: median 575 | 315, 311, 336, 309, 362, 389: median 326 |
+| Now | 716, 726, 784, 693, 628, 665: median 705 | 347, 348, 436, 408, 345, 356: median 352 |
+
+The gain over HTTPS lies within the spread. The edge's growth for each of these viewers fell from 70 to 53 kB over HTTP, and from 138 to 70 kB over HTTPS.
+
+On five cores of a busy guest, alternately: 866, 569, 564 against 672, 411, 516 over HTTP, and 419, 385, 422 against 454, 319, 308 over HTTPS.
+
+### Is the benchmark wrong?
+
+It takes the cost of watching from a straight line between 840 and 2,400 viewers, and watching is over half of the time. The guess was that the line should be a
+curve, since a busy edge sends less often, and that joins were charged for the difference. They are not. With a third step between the two, the steady cost was
+385, 580 and 860 ms a second, and 555, 790 and 1,040 for cb59949. A profile that counts only a join's own stacks comes to the same 1.4 ms, once it is scaled to a quiet host. The benchmark stays as it is.
+
+It does measure joins at their dearest. At 310 a second on two cores each one comes alone, finds no code or data in the cache, and wakes sleeping threads.
+At 1,200 a second a join cost about a fifth less. The benchmark leaves out three things: a mover's preflight, leaving, and forwarding.
+A forwarded offer costs the two nodes 0.2 to 0.3 ms together in a warm loop, a quarter of it in system calls. A peer's `close_notify` costs about 0.05 ms to verify.
+
+### The account
+
+`perf record -e cpu-clock -g` on the edge, kernel included, while 2,400 viewers came in 7.7 s. Each sample goes to one row, and the rate of the idle
+seconds afterwards is taken away. Means of two runs each, in µs. The host was busy and everything on it 1.4 times slower, going by the first row, which is 210 µs on a quiet one.
+That speed changes by the minute, so the changes below are judged as multiples of that row in the same profile.
+
+| Part | HTTP | HTTPS | Whose code |
+|---|---|---|---|
+| DTLS's P-256: key share, exchange, signature, verification | 297 | 294 | Go's |
+| The rest of DTLS: messages, certificate, transcript, key derivation, SRTP contexts | 407 | 387 | Pion's |
+| Sending its two flights | 49 | 46 | The kernel's |
+| TLS's X25519, ML-KEM and signature | | 302 | Go's |
+| The rest of TLS's handshake | | 149 | Go's |
+| TCP: accept, options, reads, writes, close | 205 | 319 | The kernel's |
+| `net/http`, HTTP/2 and the bounds on connections | 147 | 377 | Mostly Go's |
+| Checking the token and signing the ticket, mostly JSON | 80 | 86 | `golang-jwt`'s |
+| Query, limits and placement | 77 | 81 | Ours |
+| Reading the offer and writing the answer | 116 | 121 | Ours |
+| The viewer's state and its seat | 42 | 43 | Ours |
+| On the shard: checks, passing flights on, the first tick | 46 | 30 | Ours |
+| Collecting garbage | 213 | 357 | The runtime's |
+| Waking threads and putting them to sleep | 154 | 128 | The runtime's |
+| Growing stacks | 31 | 44 | The runtime's |
+| First touch of the viewer's memory | 180 | 235 | The host's |
+| Error of the subtraction | -18 | -20 | |
+| **All** | **2,026** | **2,979** | |
+| The same on a quiet host | 1,430 | 2,130 | |
+
+The idle guest's 352 joins a second over HTTPS are 2,840 µs, so 700 of those are not explained. A guess is that its lab had more sleeping cores for each write to wake.
+A profile of cb59949 over HTTPS came to 11.8 times the first row without first touches, and today's to 8.8.
+
+Our own code is a seventh of it. The first touch is 15 µs when the host has the guest's memory at hand, and 350 when it has not: a huge page then takes 8 ms.
+A join allocates about 165 kB, of which 28 stay. Pion's handshake takes half, and the offer's text a tenth. That goal was missed too.
+
+So the 667 µs of the target are less than what Pion's handshake, the kernel and `net/http` take on a quiet host, which is 780 with nothing else.
+It cannot be had with those three, one join at a time.
+
+### What each change gains
+
+Shares of a join over HTTP, from one or two profiles each. Totals vary by 4% between runs, so each gain is read from the rows that it touches.
+
+| Change | Gain by itself | |
+|---|---|---|
+| Garbage may use the memory of empty seats in a rush | Collection from 1.49 to 1.02-1.22 times the P-256 row: 4% | Kept. Peak memory is the same. It gains nothing on an edge that is nearly full |
+| Stacks grow to 16 kB in one step (`base/stack`) | Growing from 97 to 31 µs: 3% | Kept, though the second look dropped it: a whole run's noise had hidden it |
+| Pion's reader waits for a flight's turn itself; a connected session stops its timer | The scheduler from 1.47-1.67 to 1.19 times that row in one profile, and far less in two later ones: 1 to 3% | Kept. It is less code, too |
+| Pion's connection is closed with the keys, and not at the peer's first packet | None that could be measured | Kept. The shard no longer does it, and a rush holds 40 kB less for a round trip for each viewer |
+| Spent connections are closed together, every 100 ms | `close` from 50 to 23 µs: 1% | Kept |
+| A track's history takes 16 bytes a frame, pointers first | 3.6 kB less for a viewer, and 8 kB less to scan; too small to time | Kept |
+| Full-sized TLS records from the start | Not timed by itself | Kept |
+
+Meanwhile the queue of `control/admission` came in. All together, and without first touches, a join went from 6.7 to 6.2 times the P-256 row.
+
+### Tried, and not kept
+
+| Option | Gain | Why not |
+|---|---|---|
+| `pion/dtls` v4.0.5 and its `DetachedConn`, which needs no pipe | Both sides in a loop: 658, 598, 607 µs and 172 kB, against 734, 756, 623 µs and 222 kB. About 4% of a join | Only a `Conn` can export its state, so we could not verify a viewer's `close_notify` without keeping its goroutines. Worth another look when that changes |
+| One spare thread, not two | 5%, in fewer wake-ups | The feed would share its thread with every handshake and the collector |
+| Profile-guided optimisation | 8.4 and 8.5 times the P-256 row, against 8.9 and 9.9 | Half a minute more for each first build, and a profile that goes stale |
+| The program's text copied to huge pages | 8.9 and 9.2, against the same | Within the noise, for a program that remaps itself |
+
+Not built, with estimates from the profiles:
+
+- **HTTP/1.1 in place of HTTP/2**, 14% over HTTPS. The watch page's files would then come over up to six connections, each with its handshake.
+- **Joining HTTP/2's writes,** of which a join makes eight, 3%. It takes a buffer and a timer under TLS.
+- **Resuming TLS sessions across doors.** TLS 1.3 still does both key exchanges, so it saves the signature, 3% with ECDSA. A viewer that comes back to the same door resumes already.
+- **Reading the offer in a pooled buffer,** 2%. One string kept by mistake would show a viewer another's offer.
+- **A cache of checked tokens,** 2% in the lab, whose viewers share one, and nothing where each has its own.
+- **Holding joins back to do several at once,** up to a fifth. It would add delay when there is time to spare, and a rush does it anyway.
+
+### The lab's join
+
+It costs 0.79 ms (0.74 to 0.94) in those runs, against a target of 0.6, and 2.5 to 4.0 ms over HTTPS. A third is the handshake, a third the TCP connection and its request, and the rest
+sockets, the viewer and wake-ups. The crowd now uses one key share and grows its stacks in one step, an estimated 2% each.
+Not verifying the edge's signature would save an eighth, still miss the target, and leave that check to the witnesses alone. It was left in.

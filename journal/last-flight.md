@@ -18,6 +18,19 @@ If ffmpeg's own last flight is lost, nothing that we send brings it again, and a
 the handshake's keys shows what its Finished would: the keys come from an exchange signed by the certificate in the offer, and the peer sends only
 after it has checked our Finished, which covers the whole transcript. Such a session has no `close_notify`, which ffmpeg is not sent anyway.
 
+Taking media for the Finished is a handshake step of our own, so it had a second look.
+
+- **It is needed.** Without it, and with ffmpeg's Finished lost at a 40 ms round trip, there was no picture after 40 s. With it that case plays.
+- **It is now only for senders** that make us the DTLS client. Before, a viewer that offered `setup:passive` could use it too, and none needs to.
+- **An impostor gets no keys.** Pion derives the master secret before it checks the signature and the fingerprint, which looked like a hole. But it exports
+  nothing until it has written our Finished, and sends our key share only then. A test shows a wrong certificate, and fails if that share leaves.
+- **A changed transcript gets none.** A test changes every third byte of the hello and of the server's flight in turn, and loses every Finished.
+  Of 320 handshakes 287 gave no keys, and the other 33 gave keys only once the peer had finished too.
+- **It rests on one thing:** that the sender checks our Finished before it sends media. Every DTLS stack must. With one that did not, and had no extended master secret, we would not notice a hello that was changed on the way.
+
+As a server we no longer keep Pion's connection to repeat the last flight. We keep its bytes, and send them again when the client's ChangeCipherSpec comes again.
+After that change all four encoders played with each of their first seven packets lost, each way, at 40 ms, but for the case below.
+
 `go test -tags e2e ./e2e/encoders -run Afar -sweep` loses each packet in turn, each way. At 40 and 500 ms, with the first seven or eight packets,
 ffmpeg in both roles, GStreamer 1.22 and libdatachannel play in every case but one.
 
