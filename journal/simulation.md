@@ -149,3 +149,6 @@ CI now runs over 2,000, in about 5 core-minutes, at the lowest priority beside [
 |---|---|
 | `calm` 136 and 768 | A burst of joins is placed 11 to 5. An edge's advertised seats fall from the default to its estimate within its first second, so a door compares its own fresh 7 of 13 with another's stale 3 of 900 |
 | `medley` 88 | The same kind, on paths: two edges had learnt their limits, and the third was sent their whole crowd, 231 on a path for 64 |
+| `even-out`, 7 seeds of 70 | A new bound of 1.2 s on a mover's wait also applied to its wait for the path. The seventh mover was told `full` at 48% of the path. Fixed |
+
+The first two are open, and do not fail on every build. An edge that advertised its stated seats until it was short passed 1,000 seeds of `calm`, against one failure without, but hand-overs need the estimate.
