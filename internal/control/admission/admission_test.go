@@ -195,7 +195,7 @@ func TestAHandshakeThatHasBegunKeepsItsPlaceButNotForEver(t *testing.T) {
 func TestMoversAreSpacedByTheCoresOrByAThinPath(t *testing.T) {
 	q := NewQueue(host.Host{Simulated: machine{cores: 2}}, nil)
 	byCores := q.MoverGap()
-	if q.LimitPath(50, signal.Bitrate); byCores != ms || q.MoverGap() != time.Second/150 {
+	if q.LimitPath(50, signal.Bitrate); byCores != ms || q.MoverGap() != time.Second/50 {
 		t.Errorf("they come every %v, and on the path every %v", byCores, q.MoverGap())
 	}
 }

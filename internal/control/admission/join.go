@@ -30,12 +30,10 @@ const (
 	keptTurns = joinTurns + 2
 	// A join that would wait longer than this is refused. A client counts on its picture within 1.6 s of an answer.
 	newcomerWait, moverWait = 600 * time.Millisecond, 1200 * time.Millisecond
-	// For the path a mover may wait longer, since its refusal and its next offer would take more of that than its handshake.
-	moverPathWait = 1800 * time.Millisecond
 	// Newcomers may pass a mover's flights for all that time, but its offer only for offerPatience: it would send another.
 	offerPatience = 100 * time.Millisecond
-	// Movers may come at moversPerCore a second. A path takes offersPerJoin of their offers for each whole join that it has room for.
-	moversPerCore, offersPerJoin = 500, 3
+	// Movers may come at moversPerCore a second.
+	moversPerCore = 500
 	// The refused wait for as long as it takes to admit them, at retriesWanted a second and core at least.
 	retriesWanted = 50
 	// longestRetry leaves time to be admitted within 10 s of an overload's end.
@@ -105,7 +103,7 @@ func (j *Join) book() error {
 		return err
 	}
 	room := q.path.Reserve()
-	if room.Delay() > [...]time.Duration{Newcomer: newcomerWait, Mover: moverPathWait}[j.class] {
+	if room.Delay() > j.class.longestWait() {
 		room.Cancel()
 		return refuse(q.pathLimit)
 	}
@@ -150,7 +148,7 @@ func (q *Queue) LimitPath(joins int, limit signal.Limit) {
 
 // MoverGap returns the least time between movers' offers that the node is comfortable with.
 func (q *Queue) MoverGap() time.Duration {
-	return time.Duration(float64(time.Second) / min(float64(moversPerCore*q.cores), offersPerJoin*float64(q.path.Limit())))
+	return time.Duration(float64(time.Second) / min(float64(moversPerCore*q.cores), float64(q.path.Limit())))
 }
 
 // Defer gives a refusal for want of room a wait that grows with the crowd being refused. It returns any other error as it is.

@@ -103,8 +103,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Spillway-Edge", edge)
 	w.Header().Set("Spillway-Ticket", next)
 	w.Header().Set("Spillway-Min-Bitrate", strconv.Itoa(reply.Grant.MinBitrate))
-	edges := len(d.config.Members().InZone(fleet.Edge, d.config.Zone))
-	w.Header().Set("Spillway-Stagger", strconv.FormatInt(stagger(reply.Grant.Stagger, edges).Milliseconds(), 10))
+	w.Header().Set("Spillway-Stagger", strconv.FormatInt(stagger(reply.Grant.Stagger, d.neighbours()).Milliseconds(), 10))
 	if len(reply.Grant.NotLive) > 0 {
 		w.Header().Set("Spillway-Not-Live", strings.Join(reply.Grant.NotLive, ","))
 	}

@@ -20,7 +20,7 @@ func TestAnEdgesViewersMoveNoFasterThanTheOthersCanTakeThem(t *testing.T) {
 		var numbering places
 		var waits []time.Duration
 		for i := range c.viewers + c.turnover {
-			waits = append(waits, stagger(time.Duration(numbering.next(min(i+1, c.viewers)))*2*time.Millisecond, c.edges))
+			waits = append(waits, stagger(time.Duration(numbering.next(min(i+1, c.viewers)))*2*time.Millisecond, c.edges-1))
 		}
 		waits = slices.Sorted(slices.Values(waits[c.turnover:]))
 		if median, last := waits[c.viewers/2], waits[c.viewers-1]; (last-c.last).Abs() > c.last/10 || (median-c.last/2).Abs() > c.last/10 {
