@@ -11,7 +11,7 @@ import (
 
 // favourFrom is the load, of a shard or of all cores, at which joins and the collector begin to cost viewers time. Below it nothing is
 // changed, since the threads that yield to the shards also yield to other programs on the same cores.
-const favourFrom = 0
+const favourFrom = 0.4
 
 // favourShards lets an edge's media go before its handshakes, HTTP and garbage collection, once it is busy (journal/keyframe-round.md).
 func favourShards(ctx context.Context, edge *node.Node, log *slog.Logger) {

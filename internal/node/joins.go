@@ -10,7 +10,7 @@ import (
 const lateFrom = 10 * time.Millisecond
 
 // mediaIsLate reports whether joins should make way.
-func (n *Node) mediaIsLate() bool { return false }
+func (n *Node) mediaIsLate() bool { return n.endpoint != nil && n.endpoint.Lag() > lateFrom }
 
 // makeWay has media leave room within --max-mbit for the bytes of requests and calls.
 // A learnt rate is what they leave already, and they need not even take the same path.

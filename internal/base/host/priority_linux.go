@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// yielded is how much nicer the other threads become. Each then gets a seventieth of what a favoured one does, if both want the same core.
-const yielded = 19
+// yielded is how much nicer the other threads become. Each then gets a ninth of what a favoured one does, if both want the same core.
+const yielded = 10
 
 // ThreadID returns that of the calling thread.
 func ThreadID() int { return unix.Gettid() }
