@@ -38,6 +38,8 @@ var (
 	aim  = load{0.88, 0.85, 0.85} // newcomers are admitted, and layers given, up to here
 	keep = load{0.95, 0.89, 0.89} // movers are admitted, and layers kept
 	most = load{1.00, 0.96, 0.96} // the viewers beyond this are surplus
+
+	leastForJoins = load{bits: 0.14, packets: 0.07} // so that movers get in; their packets cannot be paced
 )
 
 const (
@@ -175,7 +177,7 @@ func (p *prices) markSurplus(viewers []Viewer, mark load) {
 func (p *prices) joins(sending load) Room {
 	each, room := p.of(joinTraffic).plus(-1, p.seat), Room{Viewers: math.MaxInt32}
 	for _, r := range []int{bits, packets} {
-		if fit := max((most[r]-sending[r])/2, most[r]-keep[r]) / each[r]; fit < float64(room.Viewers) {
+		if fit := max((most[r]-sending[r])/2, leastForJoins[r]) / each[r]; fit < float64(room.Viewers) {
 			room = Room{int(fit) + 1, limits[r]}
 		}
 	}

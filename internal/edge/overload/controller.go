@@ -104,13 +104,11 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	c.tick = min(max(tickScale*time.Duration(math.Sqrt(float64(viewers/len(s.Shards)))), shortestTick), usualTick)
 	pressure := min(max((t.wanted[processor]-stretchFrom)/(stretchTo-stretchFrom), 0), 1)
 	c.tick += time.Duration(pressure * float64(LongestTick-c.tick))
-	d.Tick, d.Path, d.SpareBits = c.tick, stated, t.wanted[bits] < aim[bits]
+	d.Tick, d.SpareBits = c.tick, t.wanted[bits] < aim[bits]
 
 	heard := Rate{Packets: c.received * float64(viewers)}
 	c.measureExtra(s, t.sending.atLeast(t.allotted).Plus(heard))
-	if c.path.engaged {
-		d.Path = stated.atMost(c.path.pacer.next(c.path.capacity(), s.rate(), t.allotted.Plus(heard).Plus(c.extra)))
-	}
+	d.Path = stated.atMost(c.path.pace(s, t.allotted.Plus(heard).Plus(c.extra)))
 
 	overhead := p.overhead(c.extra)
 	lowest, reserved := t.lowest.plus(1, overhead), load{}.plus(min(t.arrivals, float64(s.FreeSeats))/float64(max(viewers, 1)), t.lowest)

@@ -29,6 +29,7 @@ type model struct {
 	core, seatCost, bitCost float64 // the share of a core that the shard gets, and what takes it
 	capacity                Rate    // of the path
 	queueLimit              float64 // seconds
+	bucket                  float64 // seconds of traffic that pass at once
 	link                    func(who int) link
 	deaf                    bool // no feedback arrives
 	smooth                  bool // keyframes are no larger than other frames
@@ -169,7 +170,7 @@ func (m *model) deliver(sent Rate, viewers int) {
 	takes, before := max(sent.Bits/m.capacity.Bits, sent.Packets/m.capacity.Packets), m.queue
 	overflow := max(m.queue+takes-slotSpan.Seconds()-m.queueLimit, 0)
 	loss := overflow / max(takes, 1e-9)
-	m.queue = max(m.queue+takes-overflow-slotSpan.Seconds(), 0)
+	m.queue = max(m.queue+takes-overflow-slotSpan.Seconds(), -m.bucket)
 	m.offered, m.dropped = m.offered+sent.Packets, m.dropped+loss*sent.Packets
 	for who := int(slotAt(m.now) % tickSlots); who < viewers; who += tickSlots {
 		sooner := m.random.Float64()
@@ -180,7 +181,7 @@ func (m *model) deliver(sent Rate, viewers int) {
 				r.lost++
 			}
 		}
-		r.received, r.wait = packets-r.lost, own.wait+seconds(before+(m.queue-before)*sooner)
+		r.received, r.wait = packets-r.lost, max(own.wait+seconds(max(before+(m.queue-before)*sooner, 0)), 0)
 		arrives := slotAt(m.now.Add(own.trip+r.wait)) + tickSlots + m.random.Int64N(2*tickSlots)
 		if r.received == 0 {
 			r.wait = -1

@@ -36,8 +36,9 @@ type path struct {
 	best             [4]Rate // delivered, in this group and those before
 	limited, engaged bool    // the path is the bottleneck; and there have been enough viewers to tell
 
-	// The latest slots that had enough feedback, found the path full, met a wait that the traffic does not explain, and saw a cut.
-	heardAt, fullAt, noiseAt, cutAt int64
+	// The latest slots that had enough feedback, found the path full, met a wait that the traffic does not explain,
+	// lost packets behind a queue, and saw a cut.
+	heardAt, fullAt, noiseAt, overflowAt, cutAt int64
 
 	queue   standingQueue
 	policer policer
@@ -64,6 +65,18 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 		p.limited = false
 	}
 	p.engaged = p.limited && (p.engaged || len(s.Viewers) >= leastViewers)
+}
+
+// pace returns the rate at which to send for an Interval. It is infinite where there is no limit.
+// The first sign of an overflow evens out bursts for a moment, which costs little if it proves to be none.
+func (p *path) pace(s *Sample, need Rate) Rate {
+	switch {
+	case p.engaged:
+		return p.pacer.next(p.capacity(), s.rate(), need)
+	case p.present-p.overflowAt < 2*window && len(s.Viewers) >= leastViewers:
+		return need.Times(near)
+	}
+	return Rate{math.Inf(1), math.Inf(1)}
 }
 
 // rate returns the least at which the path must run, for all that was sent before a slot to have passed it by some time.
@@ -128,6 +141,10 @@ func (p *path) judge(from, to int64) {
 		p.pacer.rest(c)
 	}
 
+	if heeded && r.queued > r.timed/2 && t.loss() >= leastLoss {
+		p.overflowAt = p.present
+	}
+
 	switch {
 	case silent && atPace && to-max(p.heardAt, p.cutAt) > window+round:
 		p.cut(c.Times(drainGain))
@@ -148,7 +165,7 @@ func (p *path) judge(from, to int64) {
 func (p *path) endGroup(at int64) {
 	if rate, policed := p.policer.endGroup(); policed {
 		p.cut(rate)
-	} else if began := at - slotsIn(group); p.best[0].Bits > 0 && p.noiseAt <= began && (!p.limited || p.fullAt > began) {
+	} else if p.best[0].Bits > 0 && p.queue.from == 0 && (!p.limited || at-p.fullAt < slotsIn(group)) {
 		copy(p.best[1:], p.best[:])
 		p.best[0] = Rate{}
 	}

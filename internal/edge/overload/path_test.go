@@ -11,7 +11,7 @@ const crowd = 200
 
 // learnt returns the share of the crowd's traffic that the path is taken to carry.
 func (m *model) learnt() float64 {
-	if math.IsInf(m.Path.Packets, 1) {
+	if !m.path.engaged {
 		return math.Inf(1)
 	}
 	return 1 / layers[0].Times(crowd).share(m.path.capacity())
@@ -98,11 +98,11 @@ func TestNewcomersGetLessOfAPathThatHasLatelyOverflowed(t *testing.T) {
 func TestALimitThatIsWrongRisesWithoutKeyframes(t *testing.T) {
 	m := newModel(1).seat(crowd)
 	m.smooth = true
-	m.path.cut(layers[0].Times(1.15 * crowd))
+	m.path.cut(layers[0].Times(1.1 * crowd))
 	if m.run(4 * time.Second); m.offer(1, false) == 0 || m.Lowered > 0 {
 		t.Errorf("it is taken for %.2f of the load, and %d are lowered", m.learnt(), m.Lowered)
 	}
-	if m.run(20 * time.Second); !math.IsInf(m.learnt(), 1) {
+	if m.run(8 * time.Second); !math.IsInf(m.learnt(), 1) {
 		t.Errorf("it is still held to %.2f of the load", m.learnt())
 	}
 }
@@ -119,11 +119,109 @@ func TestReadersThatStallAndLosePacketsTogetherSetNoLimit(t *testing.T) {
 				}
 				return link{wait: wakes.Sub(m.now) + 20*time.Millisecond, loss: 0.1}
 			}
-			m.run(stall + 650*time.Millisecond)
+			m.during(stall+650*time.Millisecond, func() {
+				if m.path.limited || m.Path.Bits < crowd*layers[0].Bits {
+					t.Fatalf("stalls of %v: it is held to %+v", stall, m.Path)
+				}
+			})
 		}
-		if m.everLimited {
-			t.Errorf("stalls of %v: a limit was set, and is now %+v", stall, m.Path)
+	}
+}
+
+func TestALimitOutlastsALullButNotForEver(t *testing.T) {
+	m := crossed()
+	m.leave(crowd)
+	if m.run(15 * time.Second); math.IsInf(m.learnt(), 1) {
+		t.Error("it has lapsed")
+	}
+	if m.run(7 * time.Second); !math.IsInf(m.learnt(), 1) {
+		t.Errorf("an idle edge is held to %+v", m.Path)
+	}
+}
+
+func TestAPathThatNarrowsAndStillFitsIsMeasuredAgain(t *testing.T) {
+	m := newModel(1).seat(crowd)
+	m.queueLimit = 0.3
+	m.narrow(3, false)
+	if m.run(12 * time.Second); m.learnt() > 3.1 {
+		t.Errorf("it is taken for %.2f of the load", m.learnt())
+	}
+}
+
+func TestWhatATokenBucketPassesAtOnceRaisesNoLimit(t *testing.T) {
+	m := crossed()
+	m.bucket = 0.012
+	m.run(4 * time.Second)
+	m.during(20*time.Second, func() {
+		if m.learnt() > 1 {
+			t.Fatalf("it is taken for %.2f of the load", m.learnt())
 		}
+	})
+}
+
+func TestAQueueIsFoundThoughReceiversTakeItForTheirOwnDelay(t *testing.T) {
+	for name, misled := range map[string]func(m *model, who int) bool{
+		"newcomers":        func(_ *model, who int) bool { return who >= crowd },
+		"all, after a cut": func(m *model, _ int) bool { return m.path.cutAt > 0 },
+	} {
+		m := newModel(1).seat(crowd)
+		began := m.now
+		m.link = func(who int) link {
+			if misled(m, who) {
+				return link{wait: -time.Second}
+			}
+			return link{}
+		}
+		m.narrow(0.7, false)
+		m.offer(crowd, false)
+		for m.path.cutAt == 0 && m.now.Sub(began) < time.Second {
+			m.run(Interval)
+		}
+		m.narrow(0.4, false)
+		if m.run(time.Second); m.learnt() > 0.5 {
+			t.Errorf("%s: it is taken for %.2f of the load", name, m.learnt())
+		}
+	}
+}
+
+func TestAFullQueueWhoseLossIsNotReportedRaisesNoLimit(t *testing.T) {
+	m := crossed()
+	m.queueLimit = 0.03
+	m.run(6 * time.Second)
+	m.narrow(0.5, true)
+	before := m.learnt()
+	m.link, m.smooth = func(int) link { return link{loss: -100} }, true
+	m.run(time.Second)
+	m.during(3*time.Second, func() { m.Path, m.backlog = Rate{}, m.backlog+0.05 }) // as if viewers' requests came on top
+	if m.learnt() > before {
+		t.Errorf("it was taken for %.2f of the load, and now for %.2f", before, m.learnt())
+	}
+}
+
+func TestBurstsAreEvenedOutBeforeAnOverflowHasLastedLongEnoughForACut(t *testing.T) {
+	m := newModel(1).seat(crowd)
+	m.narrow(0.5, false)
+	if m.run(400 * time.Millisecond); m.path.limited || m.Path.Bits > 1.5*crowd*layers[0].Bits {
+		t.Errorf("it is held to %+v", m.Path)
+	}
+}
+
+func TestACutDrainsTheQueue(t *testing.T) {
+	m := newModel(1).seat(crowd)
+	m.queueLimit = 0.2
+	for m.narrow(0.3, false); m.path.cutAt == 0; {
+		m.run(Interval)
+	}
+	if m.run(500 * time.Millisecond); m.queue > 0.05 {
+		t.Errorf("%.2f s are still queued", m.queue)
+	}
+}
+
+func TestACutSparesTheRateThatWasFarFromItsLimit(t *testing.T) {
+	p := path{limited: true}
+	p.best[0] = Rate{100, 100}
+	if p.cut(Rate{45, 80}); p.capacity() != (Rate{60, 80}) {
+		t.Errorf("the capacity is %+v", p.capacity())
 	}
 }
 
@@ -325,8 +423,8 @@ func TestAShardThatIsShortOfTimeDoesNotBlameThePath(t *testing.T) {
 	m := newModel(1).carrying(250).seat(crowd)
 	m.core = 0.5
 	m.run(300 * time.Millisecond)
-	m.link = func(int) link { return link{wait: 40 * time.Millisecond} } // between a packet's stamp and its flush
-	m.run(500 * time.Millisecond)
+	m.link = func(int) link { return link{wait: 40 * time.Millisecond, loss: 0.1} } // between a packet's stamp and its flush
+	m.run(700 * time.Millisecond)
 	m.core, m.link = 1, func(int) link { return link{} }
 	if m.run(2 * time.Second); m.everLimited {
 		t.Errorf("a limit was set, and is now %+v", m.Path)
