@@ -35,9 +35,10 @@ var limits = [...]signal.Limit{processor: signal.Processor, bits: signal.Bitrate
 
 // The marks for the mean load. The rest is for keyframes, which fall due for everyone at once.
 var (
-	aim  = load{0.88, 0.85, 0.85} // newcomers are admitted, and layers given, up to here
-	keep = load{0.95, 0.89, 0.89} // movers are admitted, and layers kept
-	most = load{1.00, 0.96, 0.96} // the viewers beyond this are surplus
+	aim  = load{0.88, 0.85, 0.85}  // newcomers are admitted, and layers given, up to here
+	keep = load{0.95, 0.89, 0.89}  // layers are kept
+	move = load{0.95, 0.915, 0.89} // movers are admitted, on their lowest layers
+	most = load{1.00, 0.96, 0.96}  // the viewers beyond this are surplus
 
 	leastForJoins = load{bits: 0.14, packets: 0.07} // so that movers get in; their packets cannot be paced
 )

@@ -115,7 +115,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	d.Lowered = p.allocate(now, s.Viewers, lowest, reserved)
 	p.markSurplus(s.Viewers, most.plus(-1, overhead))
 	d.Joins = p.joins(p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead))
-	d.Newcomers, d.Movers = t.room(viewers, t.promised.plus(1, overhead), c.newcomersMark(d.Lowered)), t.room(viewers, lowest, keep)
+	d.Newcomers, d.Movers = t.room(viewers, t.promised.plus(1, overhead), c.newcomersMark(d.Lowered)), t.room(viewers, lowest, move)
 	if p.seat[processor] > 0 && c.costs.saturated() { // the prices are too low, or joins take what they leave
 		d.Newcomers = Room{Limit: limits[processor]}
 	}
