@@ -68,27 +68,28 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 }
 
 // pace returns the rate at which to send for an Interval. It is infinite where there is no limit.
-// The first sign of an overflow evens out bursts for a moment, which costs little if it proves to be none.
+// The first sign of an overflow slows everything for a moment, which costs little if it proves to be none.
 func (p *path) pace(s *Sample, need Rate) Rate {
 	switch {
 	case p.engaged:
 		return p.pacer.next(p.capacity(), s.rate(), need)
 	case p.present-p.overflowAt < 2*window && len(s.Viewers) >= leastViewers:
-		return need.Times(near)
+		return need.Times(drainGain)
 	}
 	return Rate{math.Inf(1), math.Inf(1)}
 }
 
 // rate returns the least at which the path must run, for all that was sent before a slot to have passed it by some time.
-// Once there is a limit, only a whole Interval can raise it: the best of many shorter spans would be the noisiest.
+// The best of many short spans would be the noisiest, so none counts as very short, and only a whole Interval can raise a limit.
 func (p *path) rate(n int64, by mono.Time) (least Rate) {
 	var t tally
+	shortest := 2 * leastQueue
+	if p.limited {
+		shortest = Interval
+	}
 	for from := n - 1; from >= n-window; from-- {
-		span := by.Sub(startOf(from))
-		if t.add(p.slot(from).tally); p.limited {
-			span = max(span, Interval)
-		}
-		least = least.atLeast(t.over(span + slack))
+		t.add(p.slot(from).tally)
+		least = least.atLeast(t.over(max(by.Sub(startOf(from)), shortest) + slack))
 	}
 	return least
 }

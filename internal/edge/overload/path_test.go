@@ -120,7 +120,7 @@ func TestReadersThatStallAndLosePacketsTogetherSetNoLimit(t *testing.T) {
 				return link{wait: wakes.Sub(m.now) + 20*time.Millisecond, loss: 0.1}
 			}
 			m.during(stall+650*time.Millisecond, func() {
-				if m.path.limited || m.Path.Bits < crowd*layers[0].Bits {
+				if m.path.limited || m.Path.Bits < 0.75*crowd*layers[0].Bits {
 					t.Fatalf("stalls of %v: it is held to %+v", stall, m.Path)
 				}
 			})
