@@ -16,12 +16,18 @@ const (
 type pacer struct {
 	ceiling Rate          // the capacity when the path was last full
 	queued  time.Duration // on the path at a cut. Until that is drained it drops feedback, and receivers take it for their own delay
-	unsure  bool          // no burst has filled the path since the last cut or probe
-	resting int           // intervals until the next probe; below zero, those since
+	unsure  bool          // no probe has found the path full
+	probed  bool
+	resting int // intervals until the next probe; below zero, those since
 }
 
 // rest puts the next probe off, as the path is full.
-func (p *pacer) rest(capacity Rate) { p.ceiling, p.resting, p.unsure = capacity, 2*cruiseFor, false }
+func (p *pacer) rest(capacity Rate) {
+	p.ceiling, p.resting, p.unsure = capacity, cruiseFor, p.unsure && !p.probed
+	if !p.unsure {
+		p.resting *= 2
+	}
+}
 
 // next returns the pace for an Interval, given the rate of the last and the mean that viewers need.
 func (p *pacer) next(capacity, sent, need Rate) Rate {
@@ -32,11 +38,11 @@ func (p *pacer) next(capacity, sent, need Rate) Rate {
 		return capacity.Times(0.5)
 	case p.resting > 0:
 		return capacity.Times(min(max(needGain*share, 1/near), cruiseGain))
-	case p.resting < 0 && sent.share(capacity) > 1:
-		p.resting = cruiseFor
+	case p.resting < 0 && sent.share(capacity) > outrunBy:
+		p.resting, p.probed = cruiseFor, true
 		return capacity.Times(drainGain)
-	case p.resting < -cruiseFor && share > holdFrom && (p.unsure || p.resting < -int(group/Interval)):
-		p.resting, p.unsure = 1, true
+	case share > holdFrom && (p.unsure && p.resting < -1 || p.resting < -int(group/Interval)):
+		p.resting, p.unsure, p.probed = 1, true, true
 		return capacity.Times(share / 2)
 	}
 	// The further the capacity has risen since it was last full, the likelier that the path has widened.

@@ -19,7 +19,7 @@ const (
 	leastQueue, leastLoss = 15 * time.Millisecond, 0.04
 	// Rates within a factor of near are alike. A burst has outrun the path if it was faster by outrunBy.
 	near, outrunBy = 1.25, 1.1
-	// A limit lapses when the path has not been full for so many slots, and sooner if it has since been outgrown.
+	// A limit lapses when the path has not been full for so many slots.
 	lapse = int64(20 * time.Second / slotSpan)
 )
 
@@ -61,9 +61,7 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 	for ; startOf(p.judged+round+1) <= now.Add(-p.delay); p.judged += round {
 		p.judge(p.judged, p.judged+round)
 	}
-	if quiet := p.present - p.fullAt; quiet > lapse || quiet > lapse/4 && p.capacity().share(p.pacer.ceiling) > near {
-		p.limited = false
-	}
+	p.limited = p.limited && p.present-p.fullAt < lapse
 	p.engaged = p.limited && (p.engaged || len(s.Viewers) >= leastViewers)
 }
 
@@ -113,15 +111,26 @@ func (p *path) read(from, to int64) (r reading) {
 			r.delivered, r.offered = r.delivered.atLeast(p.rate(n, w.leftAt())), r.offered.atLeast(p.rate(n, w.sentAt.Add(leastQueue)))
 			p.best[0] = p.best[0].atLeast(r.delivered)
 		}
-		if w.wait < leastQueue {
-			continue
+		if w.wait >= leastQueue {
+			r.queued, r.first = r.queued+1, cmp.Or(r.first, n)
 		}
-		r.queued, r.first = r.queued+1, cmp.Or(r.first, n)
-		if !p.limited && !p.rate(n, w.sentAt.Add(leastQueue/2)).exceeds(p.capacity()) {
+	}
+	for n := from; n < to && !p.limited; n++ {
+		if p.slot(n).timed > 0 && p.slot(n).witness().wait > leastQueue+2*p.expectedWait(n) {
 			p.noiseAt = to
 		}
 	}
 	return r
+}
+
+// expectedWait returns the queue that a slot's witness would have met on a path of just the capacity.
+func (p *path) expectedWait(n int64) (wait time.Duration) {
+	ahead, c := p.slot(n).sent.Times(1.0/quickShare), p.capacity()
+	for from := n; from > n-window; from-- {
+		wait = max(wait, time.Duration(ahead.share(c)*float64(time.Second))-time.Duration(n-from)*slotSpan)
+		ahead = ahead.Plus(p.slot(from - 1).over(time.Second))
+	}
+	return wait
 }
 
 func (p *path) nears(r Rate) bool { return r.Times(near).exceeds(p.capacity()) }
@@ -135,7 +144,9 @@ func (p *path) judge(from, to int64) {
 	heeded := to-p.heardAt < 2*slotsIn(group)
 	silent := heeded && lately.timed < leastTrains // a full path drops feedback too
 	outrun := heeded && to-p.noiseAt > round && r.offered.exceeds(c.Times(outrunBy)) || silent && mean.exceeds(c.Times(near))
-	p.limited = p.limited || outrun
+	if outrun && !p.limited {
+		p.limited, p.pacer = true, pacer{unsure: true} // a short burst understates the path
+	}
 	atPace := p.limited && mean.share(c) > holdFrom
 	if outrun || (atPace || p.nears(r.delivered)) && (r.queued > 0 || t.loss() >= leastLoss) {
 		p.fullAt = to
@@ -184,6 +195,5 @@ func (p *path) cut(to Rate) {
 	}
 	p.best, p.limited, p.cutAt, p.fullAt = [len(p.best)]Rate{to}, true, p.present, p.present
 	p.judged = p.present / round * round // what was sent before says nothing of the new limit
-	p.pacer.rest(to)
-	p.queue, p.pacer.queued, p.pacer.unsure = standingQueue{from: p.judged + round}, p.queue.longest, true
+	p.queue, p.pacer = standingQueue{from: p.judged + round}, pacer{ceiling: to, queued: p.queue.longest, resting: 2 * cruiseFor, unsure: true}
 }

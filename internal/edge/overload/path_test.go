@@ -102,7 +102,7 @@ func TestALimitThatIsWrongRisesWithoutKeyframes(t *testing.T) {
 	if m.run(4 * time.Second); m.offer(1, false) == 0 || m.Lowered > 0 {
 		t.Errorf("it is taken for %.2f of the load, and %d are lowered", m.learnt(), m.Lowered)
 	}
-	if m.run(8 * time.Second); !math.IsInf(m.learnt(), 1) {
+	if m.run(20 * time.Second); !math.IsInf(m.learnt(), 1) {
 		t.Errorf("it is still held to %.2f of the load", m.learnt())
 	}
 }
