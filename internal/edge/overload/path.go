@@ -178,8 +178,11 @@ func (p *path) endGroup(at int64) {
 	if rate, policed := p.policer.endGroup(); policed {
 		p.cut(rate)
 	} else if p.best[0].Bits > 0 && p.queue.from == 0 && (!p.limited || at-p.fullAt < slotsIn(group)) {
+		was := p.capacity()
 		copy(p.best[1:], p.best[:])
-		p.best[0] = Rate{}
+		if p.best[0] = (Rate{}); p.limited { // a keyframe's large packets say little of how many small ones pass
+			p.best[1] = was.Times(p.capacity().share(was))
+		}
 	}
 }
 

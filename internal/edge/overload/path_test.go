@@ -217,6 +217,13 @@ func TestACutDrainsTheQueue(t *testing.T) {
 	}
 }
 
+func TestBurstsOfLargerPacketsDoNotLowerTheLimitOnPackets(t *testing.T) {
+	p := path{limited: true, best: [4]Rate{{90, 50}, 3: {100, 100}}}
+	if p.endGroup(0); p.capacity() != (Rate{90, 90}) {
+		t.Errorf("the capacity is %+v", p.capacity())
+	}
+}
+
 func TestACutSparesTheRateThatWasFarFromItsLimit(t *testing.T) {
 	p := path{limited: true}
 	p.best[0] = Rate{100, 100}
