@@ -4,6 +4,8 @@ Code: `internal/edge/overload`, fed by `edge/governor.go` and `transport/meter.g
 It replaces the mechanisms of [shedding.md](shedding.md), [shared-bottleneck.md](shared-bottleneck.md), [full-link.md](full-link.md),
 [rush-of-movers.md](rush-of-movers.md) and [handshake-queue.md](handshake-queue.md). Their measurements still explain the problems.
 
+The estimate of the path that is described here has been [replaced](measuring-the-path.md), and with it the marks and results for bits and packets.
+
 Figures from real processes are single runs on a shared machine, with builds from several stages of the work.
 Figures of the form "3 of 12" count failing seeds of [the simulation](simulation.md).
 
