@@ -33,9 +33,11 @@ func (q *standingQueue) follow(h *history, first, last int64, atPace bool) (rate
 		q.from++
 	}
 	t, span, took := h.sum(q.from, last), startOf(last).Sub(startOf(q.from)), h.slot(last).witness().leftAt().Sub(h.slot(q.from).witness().leftAt())
-	overflows := t.loss() >= leastLoss && wait >= q.longest*2/3 // that of late readers drains at once
+	latest := h.sum(last-round/2, last+1)
+	stands := wait >= q.longest*2/3 // that of late readers drains at once, and so does one that a burst of other traffic made
+	overflows := stands && t.loss() >= leastLoss
 	if full = overflows && span >= 2*lasting || q.growing >= deepRounds; atPace && span >= lasting {
-		full = overflows || t.loss() > heavyLoss || took > span+slack
+		full = overflows || stands && took > span+slack || latest.loss() > heavyLoss
 	}
 	return t.over(max(took, span)), full
 }

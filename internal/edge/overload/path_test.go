@@ -84,6 +84,20 @@ func TestOtherTrafficOnAKnownPathIsAnsweredBeforeAnythingIsLost(t *testing.T) {
 	}
 }
 
+func TestABurstOfOtherTrafficCutsNothing(t *testing.T) {
+	m := newModel(1)
+	m.narrow(1.3, true)
+	m.seat(crowd)
+	for range 10 {
+		m.narrow(0.2, true)
+		m.run(120 * time.Millisecond)
+		m.narrow(1.3, true)
+		if m.run(2410 * time.Millisecond); m.learnt() < 0.9 {
+			t.Fatalf("it is taken for %.2f of the load", m.learnt())
+		}
+	}
+}
+
 func TestNewcomersGetLessOfAPathThatHasLatelyOverflowed(t *testing.T) {
 	m := crossed()
 	m.run(5 * time.Second)
