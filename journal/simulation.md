@@ -72,7 +72,7 @@ A small run takes 0.1 to 0.4 core-seconds. CI's 900 or so take about 4 core-minu
 the profile is flat, and what is left is the product's own work. With 300 seeds of each of CI's twelve small kinds, 4 of 3,600 failed, all in `edge-fails` and `medley` on a path that must be learnt.
 Any change to the product makes every seed a new run, so such a failure can appear after an unrelated commit. It is still a fault, and its seed shows it.
 
-These are as strict, still fail, and are not run by CI. Seeds 1 to 30, at commit bcaf662:
+These were as strict, failed, and were not run by CI. Seeds 1 to 30, at commit bcaf662. For those on a path that must be learnt, see [what became of them](measuring-the-path.md#what-each-step-gained).
 
 | Schedule | Failed | What happens |
 |---|---|---|
