@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"path"
 	"runtime"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/rtc/transport"
 )
 
 // leaveUnfinished sends the start of a request, and keeps its connection open.
@@ -209,5 +212,37 @@ func TestAZoneOnlyDoorSeatsNobodyInAnotherZone(t *testing.T) {
 	}
 	for _, query := range []string{"", "?edge=far", "?avoid=" + ticket} {
 		c.expect(c.offer(near, "/whep/cup/game"+query), 503, signal.Full)
+	}
+}
+
+func TestEachAnswerGivesItsViewerALaterTurnToMove(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	door := c.add("all", "origin,edge", func(c *Config) { c.Public, c.MaxMbit = true, 20 })
+	c.publish(door, "game", 0)
+	var staggers []int
+	c.eventually("four viewers are seated", func() bool {
+		if r := c.offer(door, "/whep/cup/game"); r.status == http.StatusCreated {
+			staggers = append(staggers, testkit.Must(strconv.Atoi(r.header.Get("Spillway-Stagger"))))
+		}
+		return len(staggers) == 4
+	})
+	if !slices.IsSorted(staggers) || staggers[3] < 40 { // the processor alone would space them by 2 ms
+		t.Errorf("they are to wait %v ms", staggers)
+	}
+}
+
+func TestRequestsAndCallsCountAgainstAStatedRate(t *testing.T) {
+	t.Parallel()
+	const offers, packetsEach = 5, 50
+	c := newCluster(t)
+	origin := c.add("origin", "origin", func(c *Config) { c.Public = true })
+	edge := c.add("edge", "edge", func(c *Config) { c.Public, c.MaxMbit = true, 1000 })
+	for _, door := range []*Node{edge, origin} {
+		before := edge.endpoint.Work(0).Bytes
+		c.eventually("the edge has counted the offers at "+door.plan.Name, func() bool {
+			c.do("POST", "http://"+door.plan.http.String()+"/whep/cup/game", strings.Repeat("a", packetsEach*1400), "Content-Type", "application/sdp")
+			return edge.endpoint.Work(0).Bytes-before >= offers*packetsEach*transport.LeastCharge
+		})
 	}
 }

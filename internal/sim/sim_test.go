@@ -28,6 +28,7 @@ var schedules = map[string]schedule{
 	"surge-seats":       {surge(seats, 2, 2, 10), 70},
 	"handshake-rush":    {handshakeRush, 6},
 	"newcomer-rush":     {newcomerRush(2), 2},
+	"newcomer-flood":    {newcomerRush(6), 1},
 	"mover-rush":        {moverRush, 2},
 	"squeeze-processor": {squeeze(processor), 150},
 	"silent-sessions":   {silentSessions, 330},
@@ -51,7 +52,6 @@ var schedules = map[string]schedule{
 	"even-out-learnt": {evenOut(bits, packets), 0},
 	"flood-bits":      {surge(bits, 10), 0},
 	"flood-packets":   {surge(packets, 10), 0},
-	"newcomer-flood":  {newcomerRush(6), 0},
 	"squeeze-bits":    {squeeze(bits), 0},
 }
 

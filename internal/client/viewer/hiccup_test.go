@@ -51,3 +51,19 @@ func TestABrowserSendsNoMoreThanItsChecksToASilentEdge(t *testing.T) {
 		within(t, "frames from the next edge", len(w.frames), 1, w.live())
 	})
 }
+
+func TestAViewerWaitsForItsTurnToLeaveADeadEdge(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.door = func(string) (*dial.Grant, error) {
+			grant := w.grant()
+			grant.Stagger = 900 * time.Millisecond
+			return grant, nil
+		}
+		w.run(2 * time.Second)
+		w.edges[0].dead = true
+		w.run(1400 * time.Millisecond)
+		within(t, "requests before its turn", len(w.requests), 1, 1)
+		w.run(200 * time.Millisecond)
+		within(t, "requests after it", len(w.requests), 2, 2)
+	})
+}

@@ -26,14 +26,14 @@ type node struct {
 	connections int
 }
 
-// machine has cores on which nothing else runs.
 type machine struct {
 	host.Machine
-	cores int
+	cores   int
+	backlog time.Duration // of work outside the queue
 }
 
 func (m machine) Cores() int { return m.cores }
-func (machine) Yield()       {}
+func (m machine) Yield()     { time.Sleep(m.backlog) }
 
 func run(t *testing.T, cores int, step time.Duration, late bool, script func(*node)) (n *node) {
 	synctest.Test(t, func(*testing.T) {
@@ -190,6 +190,16 @@ func TestAHandshakeThatHasBegunKeepsItsPlaceButNotForEver(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestWorkOutsideTheQueueSlowsItToo(t *testing.T) {
+	n := run(t, 1, ms, false, func(n *node) {
+		n.host.Simulated = machine{cores: 1, backlog: 4 * ms}
+		n.arrive(Newcomer, 3000, 10*time.Second)
+	})
+	if joined := len(n.took[Newcomer]); joined > 800 {
+		t.Errorf("%d joined", joined)
+	}
 }
 
 func TestMoversAreSpacedByTheCoresOrByAThinPath(t *testing.T) {
