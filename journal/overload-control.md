@@ -21,7 +21,7 @@ With two edges short of processor time and packets, taking one away for 2 s cost
 |---|---|
 | The gauge and the governor's gates | `processor.go`: the cost of a viewer and of a bit, from the shards' own processor time |
 | Rations, the shedder, and the marks of slipping and protected viewers | `allocate.go`: one pass over the viewers, oldest first, for processor, bits and packets alike |
-| The lobby's pace and limits, the detectors of a rush, the door's turnstile | `budget.go`: joins get the time that is left, by class |
+| The lobby's pace and limits, the detectors of a rush, the door's turnstile | A budget that gave joins the time that was left, by class; since then [a queue](join-queue.md) |
 | The bottleneck, the brake, their slots, waits and alibis | `feedback.go`, `history.go`, `path.go`: one estimate for the edge |
 | Each shard's share of the link | One bucket for all shards |
 

@@ -33,9 +33,15 @@ Its own viewers lost a third of their packets and asked for them ten times each.
 | 1 s | Yes | Late | 20% |
 | 1 s | Yes | From the start | 50%, and 48% with each segment counted twice |
 | 2 s | Yes | From the start | 50% |
-| **By place, over 1.4 s** | **Yes** | **At 40% of the process** | @REAL@ |
+| By place, over 1.4 s | Yes | At 40% of the process | 26 and 44%, and 48 to 50% in seven runs |
+| By place and the path's room, over 2 s, most of them early | Yes | The same | 30, 35, 50% |
+| The same, evenly over 2.5 s | Yes | The same | 50% in four runs, but the lab's scenario broke P5 |
+| **The same, evenly over 2 s** | **Yes** | **The same** | **50 to 51% in ten runs** |
 
-Half a second of delay costs these viewers nothing, and a lost packet can cost them 2 s. So media makes way. That holds for a stated rate only:
+Half a second of delay costs these viewers nothing, and a lost packet can cost them 2 s. So media makes way. But at 0.8 s it is stale and is skipped, which is how the runs failed
+that had no loss: the offers, two keyframes and the movers' starts need the path's spare packets for about 1.7 s.
+
+Making way holds for a stated rate only:
 counted against a learnt one, the requests made the path seem wider than it was.
 
 ## How long to wait
@@ -46,9 +52,12 @@ counted against a learnt one, the requests made the path seem wider than it was.
 | A random wait up to a bound from the edge's count of viewers | Not built. The first viewers join an empty edge, so a third of a crowd would move in the first tenth |
 | **A place in a count that wraps at the number of viewers** | Chosen. It is even for a crowd that grows and for one that turns over, and a small edge's viewers hardly wait |
 
-The rate is 500 a second for each core of the other edges. The headline's 850 movers are then spread over 0.42 s. With 1 s, their gap reached 3.9 s on a busy machine,
+The rate is 500 a second for each core of the other edges, or the joins that the edge's own path has room for, if those are fewer. The wait wraps at 2 s. With the longest
+watchdog and the longest wait for a handshake, that leaves 0.2 s of P5's 5 s.
+
+The headline's 850 movers are then spread over 0.42 s. With 1 s, their gap reached 3.9 s on a busy machine,
 and with 0.6 s it was 1.8 to 2.0 s where no spread gave 1.7 to 1.8. A viewer that has not yet played does not wait, having none of its 3 s to spare.
-Other clients ignore the header, and a crowd of those is the first row of the table with requests counted.
+Other clients ignore the header, and a crowd of those is the row with no spread and requests counted.
 
 ## Wrong guesses
 
