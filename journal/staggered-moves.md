@@ -36,7 +36,8 @@ Its own viewers lost a third of their packets and asked for them ten times each.
 | By place, over 1.4 s | Yes | At 40% of the process | 26 and 44%, and 48 to 50% in seven runs |
 | By place and the path's room, over 2 s, most of them early | Yes | The same | 30, 35, 50% |
 | The same, evenly over 2.5 s | Yes | The same | 50% in four runs, but the lab's scenario broke P5 |
-| **The same, evenly over 2 s** | **Yes** | **The same** | **50 to 51% in ten runs** |
+| **The same, evenly over 2 s** | **Yes** | **The same** | **50 to 51% in thirteen runs** |
+| That, with twice the burst of handshakes on the path | Yes | The same | 22, 47, 6% |
 
 Half a second of delay costs these viewers nothing, and a lost packet can cost them 2 s. So media makes way. But at 0.8 s it is stale and is skipped, which is how the runs failed
 that had no loss: the offers, two keyframes and the movers' starts need the path's spare packets for about 1.7 s.
@@ -58,6 +59,9 @@ watchdog and the longest wait for a handshake, that leaves 0.2 s of P5's 5 s.
 The headline's 850 movers are then spread over 0.42 s. With 1 s, their gap reached 3.9 s on a busy machine,
 and with 0.6 s it was 1.8 to 2.0 s where no spread gave 1.7 to 1.8. A viewer that has not yet played does not wait, having none of its 3 s to spare.
 Other clients ignore the header, and a crowd of those is the row with no spread and requests counted.
+
+The table's last row shows how little slack there is. We tried it for `faults/full-links`, whose drain brings 100 movers in a third of a second to paths that are nearly full, and
+**which fails**: 19 were refused, and the drain's gap was 2.2 s where 0.5 s is asked. With the larger burst nobody waited or was refused, but the gap was still 1.9 s. That was not traced.
 
 ## Wrong guesses
 
