@@ -48,7 +48,8 @@ It takes one delay and no difference of two, so a late reader can only lower a s
 | Filling to 0.86, not 0.90, and to 0.76 after a cut | 95% | 100% |
 | Probes that wait for a burst, once clients no longer reported in step; two runs | 19%, 29% | 96%, 99% |
 | Timing only receivers that are a second older than the queue; six runs | 99, 66, 99, 82, 99, 75% | 100, 99, 99, 99, 100, **75%** |
-| No cut for a queue that has drained, which was the cause of that miss | 98, 98% | 98, 100% |
+| No cut for a queue that has drained, which was the cause of that miss | 98, 98, 55, 43% | 98, 100, 100, **70%** |
+| A queue that stands for 0.4 s at the pace is cut even if it does not grow, and the bits fall less with the packets | LAST |
 | Charging TCP to the learnt limit too. Dropped, see below | 80% | 100% |
 
 The rate was known to 4% in all of these. What overflowed the path was the refused crowd's HTTP, up to a third of its packets, which the edge sees only as a queue.
@@ -59,8 +60,8 @@ The rate was known to 4% in all of these. What overflowed the path was the refus
 | `even-out-learnt` | 3 | 0 of 40. But seed 3 failed in several builds, by one hand-over of over 0.5 s, so CI does not run it |
 | `collapse-surge` | 2 of 2 | 0 of 6 |
 | Twice the capacity in bits; in packets | 4; 19, with ten times mixed in | 1 of 40; 2 of 40 |
-| Ten times the packets (`flood-packets`) | | Most. **Missed** |
-| A path that narrows to a seventh (`squeeze-bits`) | 7 | 13 of 50. **Missed** |
+| Ten times the bits; the packets (`flood-*`) | | 1 of 20; 14 of 20. **Missed** |
+| A path that narrows to a seventh (`squeeze-bits`) | 7 | 2 of 20, and 13 of 50 a little earlier. **Missed** |
 
 In the floods, 20 to 50 viewers of 10 frames a second have not measured the path. Their keyframe leaves within one slot, and its queue is gone before the next train can time it.
 Then 200 to 400 a second come to a path for 130. In the squeeze, requests for repairs keep the queue full for seconds, and receivers take it for their own delay.
@@ -79,11 +80,12 @@ A longer wait at the door would have to end in `full`, which is untrue wherever 
   Replayed, the logs of two audits, `tidewater`, `links/phones`, `links/tight-uplink` and `faults/bad-neighbours` set no limit. One of an audit that itself lagged by 1.3 s, with small socket buffers, still does.
 - **Then a cut can wait.** In `scale/bottleneck` a keyframe left unpaced meanwhile: 776 viewers froze and P6 broke 93 times, where the old estimator had 33 and none.
   Cutting after 0.2 s of heavy loss gave 479 and 417, and one more false cut in the replay. Now the first sign of an overflow slows the edge for 0.6 s, which costs no seat.
-  At 1.25 times the need 476 froze, and at 0.85 times 300, with P6 kept. **That is still worse than the old estimator.**
+  At 1.25 times the need 476 froze, and at 0.85 times 300 and 554, with P6 kept in one run and broken once in the other.
+  It takes heavy loss: at 4% it slowed `links/snug` for a fifth of the time. **That is still worse than the old estimator.**
 - **The best of short spans is the best estimate.** One newcomer's low wait made a path of 2,400 packets a second 4,200. Once there is a limit, only 100 ms can raise it.
   Before that, one such sample hid the keyframes' queues in `edge-returns`, and half of the bystanders froze. In replays a least span of 30 ms cured that, and 40 ms missed real paths.
 - **A cut scales bits and packets alike.** On a path that narrowed in bits, inbound requests held the packets at their limit, so nothing was cut. Cutting both to what was delivered
-  took a path that was short of packets down to a quarter of its bits. The one that was further from its limit now falls half of the way.
+  took a path that was short of packets down to a quarter of its bits. The one that was further from its limit now falls a quarter of the way; at half, three cuts still starved it.
 - **A cut to just under the rate drains the queue.** It does, but too slowly for feedback. Draining at half the rate left as many failing seeds, 13 for 15, with a third as many earlier viewers standing over 3 s.
 - **Counting TCP helps.** Where it takes another path, as in the lab, it inflated the estimate and shut the door: `overload/surge` broke P4 1,887 times. It counts only against `--max-mbit`.
 - **Filling to 0.90 is what P4 needs.** The judge wants 90% of the fullest second, and since no second now overflows, 0.85 meets that. At 0.90 and 0.94, keyframes were late for most of each group.
@@ -97,4 +99,4 @@ A longer wait at the door would have to end in `full`, which is untrue wherever 
 ## Size
 
 The estimator has about 490 lines, for 520. The aim was half, and it was missed. The bound itself is a dozen lines; the rest is for paths that narrow, policers, late readers and probing.
-Each of 30 parts was disconnected in turn, and each time a test of the package failed.
+Each of 32 parts was disconnected in turn, and each time a test of the package failed.

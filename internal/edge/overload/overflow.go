@@ -37,7 +37,7 @@ func (q *standingQueue) follow(h *history, first, last int64, atPace bool) (rate
 	stands := wait >= q.longest*2/3 // that of late readers drains at once, and so does one that a burst of other traffic made
 	overflows := stands && t.loss() >= leastLoss
 	if full = overflows && span >= 2*lasting || q.growing >= deepRounds; atPace && span >= lasting {
-		full = overflows || stands && took > span+slack || latest.loss() > heavyLoss
+		full = overflows || stands && took > span+slack || span >= 2*lasting && took > span-leastQueue || latest.loss() > heavyLoss
 	}
 	return t.over(max(took, span)), full
 }

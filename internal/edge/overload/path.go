@@ -153,7 +153,7 @@ func (p *path) judge(from, to int64) {
 		p.pacer.rest(c)
 	}
 
-	if heeded && r.queued > r.timed/2 && t.loss() >= leastLoss {
+	if heeded && r.queued > r.timed/2 && t.loss() > heavyLoss {
 		p.overflowAt = p.present
 	}
 
@@ -187,14 +187,14 @@ func (p *path) endGroup(at int64) {
 }
 
 // cut takes a rate for all that the path has. Of bits and packets, the one that came nearer its limit is likely the short one,
-// and the other falls only half of the way to its rate.
+// and the other falls little further: viewers who ask for repairs crowd out the bits of a path that is short of packets.
 func (p *path) cut(to Rate) {
 	if to.Bits == 0 {
 		return
 	}
 	if c := p.capacity(); p.limited {
 		alike := c.Times(min(to.share(c), 1))
-		to = Rate{math.Sqrt(alike.Bits * to.Bits), math.Sqrt(alike.Packets * to.Packets)}.atMost(c)
+		to = Rate{alike.Bits * math.Pow(to.Bits/alike.Bits, 0.25), alike.Packets * math.Pow(to.Packets/alike.Packets, 0.25)}.atMost(c)
 	}
 	p.best, p.limited, p.cutAt, p.fullAt = [len(p.best)]Rate{to}, true, p.present, p.present
 	p.judged = p.present / round * round // what was sent before says nothing of the new limit

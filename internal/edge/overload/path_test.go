@@ -173,6 +173,14 @@ func TestWhatATokenBucketPassesAtOnceRaisesNoLimit(t *testing.T) {
 	})
 }
 
+func TestOneShortSpanDoesNotOverstateAPath(t *testing.T) {
+	var p path
+	p.slot(99).sent = Rate{1000, 100}
+	if r := p.rate(100, startOf(100)); r.Packets > 100/(2*leastQueue).Seconds() {
+		t.Errorf("100 packets in one slot show a rate of %.0f a second", r.Packets)
+	}
+}
+
 func TestAQueueIsFoundThoughReceiversTakeItForTheirOwnDelay(t *testing.T) {
 	for name, misled := range map[string]func(m *model, who int) bool{
 		"newcomers":        func(_ *model, who int) bool { return who >= crowd },
@@ -241,7 +249,7 @@ func TestBurstsOfLargerPacketsDoNotLowerTheLimitOnPackets(t *testing.T) {
 func TestACutSparesTheRateThatWasFarFromItsLimit(t *testing.T) {
 	p := path{limited: true}
 	p.best[0] = Rate{100, 100}
-	if p.cut(Rate{45, 80}); p.capacity() != (Rate{60, 80}) {
+	if p.cut(Rate{5, 80}); p.capacity() != (Rate{40, 80}) {
 		t.Errorf("the capacity is %+v", p.capacity())
 	}
 }
