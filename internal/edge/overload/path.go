@@ -162,7 +162,10 @@ func (p *path) judge(from, to int64) {
 		p.cut(c.Times(drainGain))
 	case r.queued > r.timed*2/3, r.timed > 0 && p.queue.from > 0 && lately.loss() > heavyLoss:
 		if rate, full := p.queue.follow(&p.history, cmp.Or(r.first, r.last), r.last, atPace); full && heeded {
-			p.cut(rate.Times(cruiseGain))
+			if rate = rate.Times(cruiseGain); atPace && !p.queue.wasCut { // other traffic may have caused it, and be gone by now
+				rate = rate.Times(max(1/near/rate.share(c), 1))
+			}
+			p.cut(rate)
 		}
 	case r.timed > 0 || p.queue.from == 0:
 		p.queue, p.calmAt = standingQueue{}, startOf(from).Add(-time.Second)
@@ -198,5 +201,5 @@ func (p *path) cut(to Rate) {
 	}
 	p.best, p.limited, p.cutAt, p.fullAt = [len(p.best)]Rate{to}, true, p.present, p.present
 	p.judged = p.present / round * round // what was sent before says nothing of the new limit
-	p.queue, p.pacer = standingQueue{from: p.judged + round}, pacer{ceiling: to, queued: p.queue.longest, resting: 2 * cruiseFor, unsure: true}
+	p.queue, p.pacer = standingQueue{from: p.judged + round, wasCut: true}, pacer{ceiling: to, queued: p.queue.longest, resting: 2 * cruiseFor, unsure: true}
 }

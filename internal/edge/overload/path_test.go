@@ -84,16 +84,21 @@ func TestOtherTrafficOnAKnownPathIsAnsweredBeforeAnythingIsLost(t *testing.T) {
 	}
 }
 
-func TestABurstOfOtherTrafficCutsNothing(t *testing.T) {
-	m := newModel(1)
-	m.narrow(1.3, true)
-	m.seat(crowd)
-	for range 10 {
-		m.narrow(0.2, true)
-		m.run(120 * time.Millisecond)
+func TestABurstOfOtherTrafficCutsLittle(t *testing.T) {
+	for length, bursts := range map[time.Duration]int{120 * time.Millisecond: 10, 350 * time.Millisecond: 1} {
+		m := newModel(1)
 		m.narrow(1.3, true)
-		if m.run(2410 * time.Millisecond); m.learnt() < 0.9 {
-			t.Fatalf("it is taken for %.2f of the load", m.learnt())
+		m.seat(crowd)
+		for range bursts {
+			m.narrow(0.2, true)
+			m.run(length)
+			m.narrow(1.3, true)
+			m.during(2400*time.Millisecond, func() {
+				if m.learnt() < 0.9 {
+					t.Fatalf("after %v it is taken for %.2f of the load", length, m.learnt())
+				}
+			})
+			m.run(slotSpan)
 		}
 	}
 }
@@ -104,7 +109,7 @@ func TestNewcomersGetLessOfAPathThatHasLatelyOverflowed(t *testing.T) {
 	m.leave(crowd / 2)
 	m.run(5 * time.Second)
 	wary := float64(m.Newcomers.Viewers-crowd/2) / m.learnt()
-	if m.run(12 * time.Second); wary > 0.85*float64(m.Newcomers.Viewers-crowd/2)/m.learnt() {
+	if m.run(16 * time.Second); wary > 0.85*float64(m.Newcomers.Viewers-crowd/2)/m.learnt() {
 		t.Errorf("its room has not grown since, and is %+v", m.Newcomers)
 	}
 }
