@@ -49,9 +49,11 @@ It takes one delay and no difference of two, so a late reader can only lower a s
 | Probes that wait for a burst, once clients no longer reported in step; two runs | 19%, 29% | 96%, 99% |
 | Timing only receivers that are a second older than the queue; six runs | 99, 66, 99, 82, 99, 75% | 100, 99, 99, 99, 100, **75%** |
 | No cut for a queue that has drained, which was the cause of that miss | 98, 98, 55, 43% | 98, 100, 100, **70%** |
-| A queue that stands for 0.4 s at the pace is cut even if it does not grow, and the bits fall less with the packets | LAST |
+| A queue that stands for 0.4 s at the pace is cut even if it does not grow, and the bits fall less with the packets | 63, 96, 93, 90% | **63**, 100, 96, 100% |
+| A first cut takes a fifth at most | 91, 82, 43, 73% | **91**, 100, 98, 100% |
 | Charging TCP to the learnt limit too. Dropped, see below | 80% | 100% |
 
+**So it passes about three runs in four.** Both of the last misses came 20 s after the surge, as the whole crowd closed its connections at once.
 The rate was known to 4% in all of these. What overflowed the path was the refused crowd's HTTP, up to a third of its packets, which the edge sees only as a queue.
 
 | Schedule | Old, of 30 | Now |
@@ -88,7 +90,8 @@ A longer wait at the door would have to end in `full`, which is untrue wherever 
   took a path that was short of packets down to a quarter of its bits. The one that was further from its limit now falls a quarter of the way; at half, three cuts still starved it.
 - **A cut to just under the rate drains the queue.** It does, but too slowly for feedback. Draining at half the rate left as many failing seeds, 13 for 15, with a third as many earlier viewers standing over 3 s.
 - **Counting TCP helps.** Where it takes another path, as in the lab, it inflated the estimate and shut the door: `overload/surge` broke P4 1,887 times. It counts only against `--max-mbit`.
-- **Filling to 0.90 is what P4 needs.** The judge wants 90% of the fullest second, and since no second now overflows, 0.85 meets that. At 0.90 and 0.94, keyframes were late for most of each group.
+- **Filling to 0.90 is what P4 needs.** The judge wants 90% of the fullest second, and since no second now overflows, 0.85 mostly meets that:
+  the last of some ten runs of `overload/surge` broke P4 207 times, with no cut. At 0.90 and 0.94, keyframes were late for most of each group.
 - **A wait is noise unless earlier slots explain it.** A keyframe that leaves within one slot explains its own, and `packets-10x` failed once for that. Excusing all waits under 30 ms
   found a false path in `links/tight-uplink`. Now the wait is compared with the one that the capacity predicts.
 - **A queue that lost much was a narrow path.** When the crowd of `collapse.py surge` closed its connections, 0.15 s of loss cut an edge to 3,400 packets a second, and a quarter of the pictures stood.
