@@ -131,3 +131,14 @@ The starved shard also reads its feedback late, which passes for a choked path a
 
 After a path widens, all layers are back in 10.5 to 12 s, and a path for 120 keeps 79 to 83. The old estimator's tests asked for 10 s. A gentler rise did not clearly
 help `collapse-surge`, and took over 16 s; a quicker one was not tried, since trying higher rates is already what freezes viewers there.
+
+## Raising layers on a guess
+
+An edge without offload, offered five times its first audience, came through the surge and froze its newest 90 viewers ten seconds later. After one cheap second it raised layers
+to a predicted 0.88 of the core, and got 0.99. Without offload nearly all of the cost goes with the bytes, and the fit allows 0.7 at most.
+
+Layers are now raised into half of the spare time, and further once they are being sent. Doing that always failed four calm schedules of the simulation, in which a burst of joins had lowered
+a few viewers for a moment, and they came back too slowly. So it holds only after 10 s with someone lowered, by when the fit has forgotten the top layers.
+
+In four runs of that case on a busy machine, two with each form, no picture stood for 3 s. Two passed. One lowered a fifth of the first viewers, and in one 3.5% of them stood for over 1 s and 11 refusals were false.
+So the overshoot is smaller, and the case is not yet reliable.

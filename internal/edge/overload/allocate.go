@@ -46,7 +46,9 @@ var (
 const (
 	// Newcomers get the processor up to owedMark while layers are owed, which would otherwise take all that comes free.
 	owedMark = 0.91
-	// They get a path that has lately overflowed only up to waryMark. A seat that was given on a lucky probe cannot be taken back.
+	// leastRaise lets the last of the spare time be given out.
+	leastRaise = 0.02
+	// Newcomers get a path that has lately overflowed only up to waryMark. A seat that was given on a lucky probe cannot be taken back.
 	waryMark = 0.76
 )
 
@@ -140,7 +142,7 @@ func (v *Viewer) settled(now mono.Time) bool { return v.Moved || now.Sub(v.Since
 //
 // It goes by demand and never by the last allocation, so waiting for a keyframe deepens no cut. Such a wait also makes
 // a cut come late, so unsettled viewers get nothing of what is reserved for those who will have come by then.
-func (p *prices) allocate(now mono.Time, viewers []Viewer, used, reserved load) (lowered int) {
+func (p *prices) allocate(now mono.Time, viewers []Viewer, used, reserved, raiseTo load) (lowered int) {
 	for i := range viewers {
 		v := &viewers[i]
 		lowest, had, taken := p.of(v.Demand[Bottom]), v.Steps, used
@@ -150,7 +152,7 @@ func (p *prices) allocate(now mono.Time, viewers []Viewer, used, reserved load) 
 		for v.Steps = 0; v.Steps < Bottom; v.Steps++ {
 			more, mark := p.of(v.Demand[v.Steps]).plus(-1, lowest), keep
 			if v.Steps < had {
-				mark = aim
+				mark = raiseTo
 			}
 			if taken.fits(more, mark) {
 				used = used.plus(1, more)
@@ -162,6 +164,16 @@ func (p *prices) allocate(now mono.Time, viewers []Viewer, used, reserved load) 
 		}
 	}
 	return lowered
+}
+
+// raiseMark returns the load up to which layers are raised. Once viewers have been low for long, the price of their
+// higher layers is a guess. Those then get half of the processor time that is spare, and more when that has been measured.
+func raiseMark(sending load, lowFor time.Duration) load {
+	mark := aim
+	if lowFor >= settledAfter {
+		mark[processor] = min(aim[processor], (aim[processor]+sending[processor])/2+leastRaise)
+	}
+	return mark
 }
 
 // markSurplus finds the newest viewers, whose present layers do not fit under a mark. Holding those back saves work at once.

@@ -112,9 +112,10 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 
 	overhead := p.overhead(c.extra)
 	lowest, reserved := t.lowest.plus(1, overhead), load{}.plus(min(t.arrivals, float64(s.FreeSeats))/float64(max(viewers, 1)), t.lowest)
-	d.Lowered = p.allocate(now, s.Viewers, lowest, reserved)
+	sending := p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead)
+	d.Lowered = p.allocate(now, s.Viewers, lowest, reserved, raiseMark(sending, now.Sub(c.wholeAt)))
 	p.markSurplus(s.Viewers, most.plus(-1, overhead))
-	d.Joins = p.joins(p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead))
+	d.Joins = p.joins(sending)
 	d.Newcomers, d.Movers = t.room(viewers, t.promised.plus(1, overhead), c.newcomersMark(d.Lowered)), t.room(viewers, lowest, move)
 	if p.seat[processor] > 0 && c.costs.saturated() { // the prices are too low, or joins take what they leave
 		d.Newcomers = Room{Limit: limits[processor]}

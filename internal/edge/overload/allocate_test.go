@@ -1,0 +1,28 @@
+package overload
+
+import (
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+)
+
+func TestLayersAreRaisedIntoHalfOfTheSpareTimeUntilTheyAreSent(t *testing.T) {
+	p := prices{bit: load{processor: 0.001}}
+	viewers := make([]Viewer, 400)
+	for i := range viewers {
+		viewers[i] = Viewer{Since: mono.Start, Steps: Bottom, Demand: [...]Rate{{Bits: 3}, {Bits: 3}, {Bits: 1}}}
+	}
+	lowest := load{processor: 0.4}
+	sending := lowest
+	for group, want := range []float64{0.66, 0.79, 0.854, 0.88} {
+		lowered := 0
+		for range 20 {
+			lowered = p.allocate(mono.Start.Add(time.Minute), viewers, lowest, load{}, raiseMark(sending, settledAfter))
+		}
+		sending[processor] = 0.4 + 0.002*float64(len(viewers)-lowered)
+		if got := sending[processor]; got > want+0.001 || got < want-0.005 {
+			t.Errorf("group %d: %.3f of a core is given out, want %.3f", group, got, want)
+		}
+	}
+}
