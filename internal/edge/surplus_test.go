@@ -46,3 +46,17 @@ func TestALateShardPassesOverASurplusViewerUntilItIsOnTime(t *testing.T) {
 		g.await(t, 2*frames)
 	}
 }
+
+func TestTheControllersChoicesReachTheViewers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.Close() // ends the control loop, so that the test takes its place
+	r.stop = make(chan struct{})
+	r.join(t)
+	r.sampleViewers(mono.Now())
+	r.control.sample.Viewers[0].Steps, r.control.sample.Viewers[0].Surplus = 1, true
+	r.carryOut(overload.Idle())
+	if d := &r.roster.all()[0].demand; d.lowered() != 1 || !d.surplus.Load() {
+		t.Errorf("the viewer is lowered by %d, and surplus: %v", d.lowered(), d.surplus.Load())
+	}
+}
