@@ -17,8 +17,27 @@ The guests had 8 cores of Zen 5 on shared hosts. No machine was left out. Shards
 | 160,000; 130 | **Passed** | 1,071 Gbit/s, on 813cb95. The worst lag was 275 ms, so this pass had little to spare too |
 | 400,000; 130 | Collapsed, not judged | 28 records were not collected: they were over the size that could be copied at once, and we gave the machines back. The other 102 had 288,125 watching of 316,812 at the end, and 907 Gbit/s. On 43 of them witnesses counted flaws. Every recorded flaw was on a witness's wire (holes, and 22 reorderings), none at a decoder |
 
-We made only one attempt at the full size. The sizes below it had shown that it could not pass: edge and lab together cost 1.9 to 3.3 ms a viewer-second on these hosts, and 3,100
-viewers on 8 cores leave 2.6 with every core full. The lab's share is over half, so [its cost](../docs/performance.md#other-figures) is the thing to cut next.
+We concluded that the full size could not pass: edge and lab together cost 1.9 to 3.3 ms a viewer-second on these hosts, and 3,100 viewers on 8 cores leave 2.6.
+
+### Two more attempts
+
+That conclusion was wrong. The edge had used 1.1 of its 3 cores while the lab ran out on its 5, so [nothing is pinned now](audience-cost.md). Doors keep their viewers on their machine, and `speed` plays the real mix.
+All three runs were valid, on 6c4f864 and the same 158 machines, whose speeds were 18.2 to 41.5 with a median of 28.3. None had a flawed frame, at a decoder or on a wire.
+
+| Viewers; seed | Shares | Clean | Refused | Violations | Where |
+|---|---|---|---|---|---|
+| 400,000; 1 | By `speed`, capped at 1.1 times the median | 98.45% | 348 | P4 980, P6 8, P7 536 | Ten machines had over 100 viewers who were not clean. One had 2,335, and all the P4 and P7 violations that the report lists |
+| 400,000; 2 | Corrected by each machine's load in that run | 99.12% | 377 | P6 3, P7 240 | Three machines, of which none was among those ten. The worst had been given 3,916 |
+| 340,000; 3 | By both runs, and capped lower | 99.60% | 0 | P7 11 | One edge, whose newest witnesses stood for a little over 1 s in the loss burst. On another, 1,078 were not clean, and it lost its parent for a moment |
+
+The false refusals of the first run came from an edge whose machine was under 7 cores busy: it counts the time that its shards wait for a core, and the judge does not.
+For this layout the judge takes `full` for true when the whole machine is 90% busy, the audience's share included. That is laxer than elsewhere, so the counts of refusals are given.
+
+**A correction by the last run does not hold.** The troubled machines were others each time, so it is the hosts that drift. A pass needs either room for the worst of 130 hosts, or
+an edge that sheds a fifth of its load without a picture standing for 1 s. Lowering a layer takes until the next keyframe, so until then the edge can only pass its newest viewers over.
+
+We meant to go on down to a size that passes, and did not get there: the machines stood idle between runs for longer than they ran, and the allowance ended. One start was also lost to
+copying files, which took 160 s where we had allowed 70. So the largest pass is still 160,000, though 340,000 missed by eleven pictures.
 
 ## Breadth
 
@@ -44,8 +63,8 @@ the viewer showed it twice. No report can tell late from lost, so the edge [no l
 
 **The origin's death took too long to notice.** The Go publisher now gives up a silent origin after 400 ms and not 600 (813cb95).
 
-**Still open: a door that is short of processor time seats viewers on other machines.** In a real fleet that is right. Here it puts 6.5 Mbit/s a viewer on a tunnel that carries 60 of them, so the
-loss reaches other machines. That is probably how one slow machine became thousands of violations at 234,000.
+**A door that is short of processor time seats viewers on other machines.** In a real fleet that is right. Here it puts 6.5 Mbit/s a viewer on a tunnel that carries 60 of them, so the
+loss reaches other machines. That is probably how one slow machine became thousands of violations at 234,000: every flaw on a wire was at a witness whose session had crossed. `--zone-only` ended it.
 
 ## Wrong guesses
 
