@@ -30,7 +30,7 @@ All three runs were valid, on 6c4f864 and the same 158 machines, whose speeds we
 | 400,000; 2 | Corrected by each machine's load in that run | 99.12% | 377 | P6 3, P7 240 | Three machines, of which none was among those ten. The worst had been given 3,916 |
 | 340,000; 3 | By both runs, and capped lower | 99.60% | 0 | P7 11 | One edge, whose newest witnesses stood for a little over 1 s in the loss burst. On another, 1,078 were not clean, and it lost its parent for a moment |
 
-The false refusals of the first run came from an edge whose machine was under 7 cores busy: it counts the time that its shards wait for a core, and the judge does not.
+The false refusals of the first run came from an edge whose machine was under 7 cores busy: presumably because it counts the time that its shards wait for a core, which the judge does not.
 For this layout the judge takes `full` for true when the whole machine is 90% busy, the audience's share included. That is laxer than elsewhere, so the counts of refusals are given.
 
 **A correction by the last run does not hold.** The troubled machines were others each time, so it is the hosts that drift. A pass needs either room for the worst of 130 hosts, or
