@@ -12,8 +12,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"spillway.example/spillway/internal/control/signal"
 )
 
 // maxBody bounds what is read of a response. An answer with sixteen lines is about 15 kB.
@@ -119,17 +117,6 @@ func (s Signaller) Leave(location string) {
 	if location != "" {
 		_, _ = s.do(ctx, http.MethodDelete, location, "", "")
 	}
-}
-
-// Ending asks a Spillway origin why it has closed a sender's session, waiting as long as ctx allows.
-// It returns nil if there is no answer, or no reason that publishing again would meet again.
-func (s Signaller) Ending(ctx context.Context, location string) *RefusedError {
-	var status signal.SenderStatus
-	response, err := s.do(ctx, http.MethodGet, location, "", "")
-	if err != nil || json.Unmarshal(response.body, &status) != nil || status.Reason == "" {
-		return nil
-	}
-	return &RefusedError{Status: status.Reason.Status(), Reason: string(status.Reason), Detail: status.Detail, RetryAfter: status.Reason.RetryAfter()}
 }
 
 type response struct {

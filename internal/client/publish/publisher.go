@@ -143,7 +143,7 @@ func (p *Publisher) ending(conn *dial.Conn, err error) error {
 	}
 	ctx, cancel := context.WithTimeout(p.life, endingWithin)
 	defer cancel()
-	if refusal := p.config.Signaller.Ending(ctx, conn.Grant.Location); refusal != nil {
+	if refusal := p.config.Signaller.Ending(ctx, conn.Grant.Location, p.doors); refusal != nil {
 		return refusal
 	}
 	return err
@@ -192,6 +192,7 @@ func (p *Publisher) serve(c connection) (connection, error) {
 			c.session.sendReports()
 		case <-done:
 			if done, trouble = nil, c.conn.Err(); !errors.Is(trouble, dial.ErrSilent) {
+				next.stop()
 				return connection{}, p.ending(c.conn, trouble)
 			}
 		case o := <-next.found:

@@ -1,0 +1,56 @@
+package dial
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
+
+	"spillway.example/spillway/internal/control/signal"
+)
+
+// endingDoors are asked at once. The sender is off the air until one answers, and the session's own may be hung.
+const endingDoors = 3
+
+// Ending asks a Spillway origin why it has closed a sender's session, waiting as long as ctx allows.
+// It returns nil if there is no answer, or no reason that publishing again would meet again.
+func (s Signaller) Ending(ctx context.Context, location string, doors Doors) *RefusedError {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	urls := doors.sessionURLs(location, endingDoors)
+	answers := make(chan *signal.SenderStatus, len(urls))
+	for _, url := range urls {
+		go func() { answers <- s.senderStatus(ctx, url) }()
+	}
+	for range urls {
+		switch status := <-answers; {
+		case status == nil:
+		case status.Reason == "":
+			return nil
+		default:
+			return &RefusedError{Status: status.Reason.Status(), Reason: string(status.Reason), Detail: status.Detail, RetryAfter: status.Reason.RetryAfter()}
+		}
+	}
+	return nil
+}
+
+// senderStatus returns nil if the door gives none.
+func (s Signaller) senderStatus(ctx context.Context, url string) *signal.SenderStatus {
+	var status signal.SenderStatus
+	if response, err := s.do(ctx, http.MethodGet, url, "", ""); err != nil || json.Unmarshal(response.body, &status) != nil {
+		return nil
+	}
+	return &status
+}
+
+// sessionURLs returns a session's location, and the same at other doors, up to so many in all.
+func (d Doors) sessionURLs(location string, most int) []string {
+	urls, path := []string{location}, strings.LastIndex(location, "/session/")
+	for _, door := range d.All {
+		if path >= 0 && len(urls) < most && !slices.Contains(urls, door+location[path:]) {
+			urls = append(urls, door+location[path:])
+		}
+	}
+	return urls
+}
