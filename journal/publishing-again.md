@@ -31,3 +31,11 @@ also leaves when for 1.5 s they show no new packet and no new sender report.
 The publisher dropped its session after 600 ms without feedback. With only the way down cut for 5 s, no new session could be made either, and viewers lost a picture
 that would have got through. It now goes on sending while it looks, and calls the search off if the old session is heard again. In `faults/sender-hears-nothing`
 the longest gap at a witness is 201 ms. The page attaches its tracks to the new connection only after closing the old, so that the two never carry the same picture.
+
+## Asking why, through a door that hangs
+
+`faults/origin-after-edge` broke P4 by 0.8 s in three runs of three. A sender whose origin closes its session first asks why, since it must not come back if it was replaced. It asked
+at its session's door, and waited a second if that was the paused edge. We did not find out why that door had become the usual one.
+
+It now asks three doors at once. Our first form waited for a status, and was worse: an origin that closes a session without a reason answers 404, so the sender went on waiting for the hung door whenever that
+was any of the three. Now any reason ends the wait, and so does a majority with none.

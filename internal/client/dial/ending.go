@@ -3,6 +3,7 @@ package dial
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -23,11 +24,15 @@ func (s Signaller) Ending(ctx context.Context, location string, doors Doors) *Re
 	for _, url := range urls {
 		go func() { answers <- s.senderStatus(ctx, url) }()
 	}
+	// A door that has yet to hear of the origin gives no reason either, and a replaced sender must not come back on its word.
+	reasonless := 0
 	for range urls {
 		switch status := <-answers; {
 		case status == nil:
 		case status.Reason == "":
-			return nil
+			if reasonless++; reasonless > len(urls)/2 {
+				return nil
+			}
 		default:
 			return &RefusedError{Status: status.Reason.Status(), Reason: string(status.Reason), Detail: status.Detail, RetryAfter: status.Reason.RetryAfter()}
 		}
@@ -38,7 +43,11 @@ func (s Signaller) Ending(ctx context.Context, location string, doors Doors) *Re
 // senderStatus returns nil if the door gives none.
 func (s Signaller) senderStatus(ctx context.Context, url string) *signal.SenderStatus {
 	var status signal.SenderStatus
-	if response, err := s.do(ctx, http.MethodGet, url, "", ""); err != nil || json.Unmarshal(response.body, &status) != nil {
+	response, err := s.do(ctx, http.MethodGet, url, "", "")
+	if refusal, refused := errors.AsType[*RefusedError](err); refused && refusal.Reason == string(signal.NoSession) {
+		return &status // an origin keeps no record of a session that it closed without a reason
+	}
+	if err != nil || json.Unmarshal(response.body, &status) != nil {
 		return nil
 	}
 	return &status
