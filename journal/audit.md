@@ -246,3 +246,71 @@ A GStreamer 1.22 viewer gets sender reports for picture and sound, and a libdata
 After a change of names (9ae6fd1), `random` and `random-pairs` passed with one more seed each. The audit, seed 602135, **failed** P4: two edges of three were killed, and the
 last, with 62 thin viewers on loopback, lowered layers and refused two newcomers as `full` for the bitrate, 24 times in 1.9 s. Nobody was sent away. It had again learnt a limit
 that was not there; whether from late reports or from packets that Pion reported lost before reading them was not traced.
+
+## After the join queue and the new path estimator
+
+The checker was again a model that had written none of the product. It held the fleet to P1 to P7, to the manual's promises on standby senders and revocation,
+and to the aims for overload: at 2 and 10 times capacity 99% keep their picture and frames stay above 90% of their peak; an edge's death disturbs under 1% of
+the others' viewers; the fleet admits again within 10 s and evens out within 60 s; a pause of 0.6 s moves under 5%; and each part, if disconnected, fails a test.
+
+### The checks changed since ede5a94
+
+| Change | Verdict |
+|---|---|
+| The judge weighs a `--zone-only` door's refusal against its own zone, and sums edges by machine | Right. Tests guard both sides of the first |
+| With `edge_shards`, `full` for the processor is true once the machine is 90% busy | **Laxer.** The audience's own time counts, so such a run must also give its number of refusals. Only `scale/event` uses it |
+| Each Go viewer reports on its own beat | Right: browsers do not report in one instant. The load is less bursty than in earlier runs, also in the collapse cases |
+| The Go viewer asks for a hole for six round trips, 1.5 s at most | No better than a browser, which asks ten times |
+| Staggered moves | The player does the same, from one shared table. P5 is still timed from the fault |
+| Viewers that are no witnesses checksum on arrival, share a key share and connect their sockets | As strict: the checksum and the server's work are the same, and a closed port's error is dropped, so a dead edge is noticed no sooner |
+| The simulation fakes public-key cryptography | Right: the model charges for it |
+| Surges on learnt paths are split into twice and ten times, and CI runs 4 seeds of the first | More than before, but it hides failures: see below |
+| The budget's and the handshake queue's tests went with their code | Replaced by as strict ones, except that none now says that senders are never refused. They bypass the queue of joins |
+| Path: silence is tested after 100 times the crowd, not 3; room may take 16 s to grow, not 12 | **Laxer.** The first because bursts prove 14 times in advance; a new test covers a full path that is silent |
+| Path: tests read the capacity and the decisions; a widened path is found in 10 s, not 13 | As strict, and stricter |
+| The tests of the late hold on repairs; the surplus test's longer stall | They follow rules that changed on purpose, and are as exact |
+| The rig's snug sender is heavier, and its sitting longer | Stricter in those; it also makes fewer keyframes, as the gate now does. The limit is the same |
+| `.ci/run` runs untimed checks in the background | The same checks, and a failure there still fails the script |
+
+### Runs
+
+Each ran once, on 2 to 12 cores of a 32-core guest that was busy with other runs, whose cores' speed varied by up to 1.5 times. "At" gives the viewers of
+a scenario that was scaled down, and six digits are a seed. `no-offload` is one edge of one core with the default seats and `offload: false`: 200 of the mix watch, and 800 come in 5 s.
+6803c12 had the full pass. The two later commits each changed one thing, and had only the runs that it touches.
+
+| Commit | Result | Runs |
+|---|---|---|
+| c9f5c4d | 19 passed | `audit` 602135. `collapse.py` kill-one, steady, surge. `faults/` overload-processor. `overload/` all-edges-killed, bits-10x, bits-2x, edge-returns, even-out, hiccup, https-2x, https-rush, kill-one, packets-10x, packets-2x, processor-10x, steady, tabs-closed |
+| c9f5c4d | 3 failed | `no-offload`. `overload/` processor-2x, surge |
+| c9f5c4d | 1 void | `overload/` https-10x |
+| 6803c12 | 1 void | `overload/` https-10x |
+| 6803c12 | 11 failed | `audit` 721865, 788629. `faults/` origin-after-edge at 400, overload-processor. `links/` phones, tight-uplink. `no-offload`. `overload/` all-edges-killed, kill-one, processor-10x. `random` 471101 at 200 |
+| 6803c12 | 83 passed | `collapse.py` kill-one, steady, surge. `faults/` bad-neighbours, bad-viewers at 200, door-cut-off at 400, door-woken, drain at 150, edge-cold-surge at 150, edge-crash-loop at 150, edge-cut-from-viewers at 150, edge-kill at 150, edge-long-pause at 150, edge-short-pause at 150, edge-third-lost at 150, edge-twice at 400, edge-unfed at 150, edge-woken at 150, front-door at 150, full-and-cut, full-links, gossip-blocked at 150, heavy-loss at 150, lost-timeline, misreported-layers, odd-packets, origin-all-down at 150, origin-clocks at 150, origin-kill at 150, origin-partition at 150, origin-pause at 150, overload at 150, overload-bitrate, overload-catch-up, relay-bad-link at 150, relay-both-parents at 150, relay-kill at 150, relay-last-packet at 150, relay-trunks at 100, requests-bunch-up, rolling-restart at 150, sender-back-at-once, sender-faults at 150, sender-habits at 150, sender-hears-nothing, sparse-bursts, standby, standby-requests, thin-links. `links/` jitter, snug. `overload/` bits-10x, bits-2x, edge-returns, even-out, hiccup, https-2x, https-rush, packets-10x, packets-2x, processor-2x, steady, surge, tabs-closed. `random` 405054 at 200, 619237 at 200, 824358 at 200. `random-pairs` 123261 at 600, 216597 at 600, 266689 at 600, 326127 at 600, 428343 at 600, 535303 at 600, 685618 at 600, 920331 at 600. `random-thin` 164677 at 600, 278702 at 600, 369488 at 600, 594241 at 600, 597312 at 600, 630459 at 600, 713692 at 600, 811938 at 600 |
+| 0f338e7 | 1 failed and void | `faults/` overload-processor |
+| 0f338e7 | 4 passed | `audit` 598500. `overload/` even-out, processor-10x, processor-2x |
+| 0f338e7 | 1 failed | `no-offload` |
+| c5be56b | 8 passed | `faults/` origin-after-edge at 400, origin-all-down at 150, origin-clocks at 150, origin-kill at 150, origin-partition at 150, origin-pause at 150, standby, standby-requests |
+
+No run broke P1, P2, P3 or P5.
+
+| Failed | Seen | Cause |
+|---|---|---|
+| The audit, 788629 and 721865 | Three nodes were gone that should have been up. No finding on P1 to P7 | The checker's own mistake: each was paused just as [the shell that had started the run ended](fault-campaign.md#the-campaign-with-pairs). These seeds were not repeated |
+| `faults/origin-after-edge` | P4 96 times, 3.8 s | The sender waited 1 s on a hung door to learn why it was closed. Fixed in c5be56b |
+| `faults/overload-processor` | 44% of the first viewers clean, and 82% kept their picture. On 0f338e7 98.2% clean and P6 7 times, in a run void by 1 ms | Going by its processor time, the edge raised layers after some cheap seconds, and overshot. 0f338e7 raises them by halves. **No valid run has passed since** |
+| `no-offload` | Of the first viewers 98.5%, 99.5% and 99.0% kept their picture, and 98.5%, 45.5% and 79.5% were clean. P6 once in the first run | The same overshoot in the first. In the others, earlier viewers mostly lost layers. **Open** |
+| `overload/processor-2x`, c9f5c4d | P4 14 times; frames fell to 85% | `full` comes at a predicted 88% of the core, and the judge wants 90%. The core then slowed, and 61 were sent away |
+| `overload/processor-10x`, 6803c12 | 98.7% kept their picture, P4 5 times, P6 once, and `full` for 13.7 s after the end | On a slow core the first viewers alone took up to 100%, not the intended 70% |
+| `overload/surge`, c9f5c4d | P4 147 times | `full` at 73 to 81% of a path that had been seen to pass 95%. The margin is thin, so the later pass proves little |
+| `overload/kill-one`, 6803c12 | 2.15% of bystanders froze, of 1% allowed; P6 once, by 10 ms | The gaps came 8 s and more after the kill. Not traced |
+| `overload/all-edges-killed`, 6803c12 | P4 33 times, at 3.03 s in the one read | 1,500 come at once to two edges on one core. Not traced further |
+| `links/phones`, `links/tight-uplink` | P6 3 times and once: 1.23 and 1.02 s behind live in the first of each, for under 0.1 s | Probably late repairs, which are no longer held back. Not traced |
+| `random`, 471101 | P7 once: a witness stood for 1.02 s | It began 0.7 s after an origin's restart, in a burst of loss. Not traced further |
+| `overload/https-10x` | Void twice; the first viewers all kept their picture | The lab lagged by over 750 ms on 7 cores. It has had no valid run in any of these passes |
+
+**The simulation,** at c1ac228, seeds 1 to 20 of schedules that CI runs thinly or not at all: `flood-packets` failed 13, `squeeze-bits` 5, `surge-packets` 2, and `surge-bits`,
+`flood-bits` and `surge-processor` 1 each. `calm-learnt`, `swell-bits`, `swell-packets`, `fill` and `even-out-learnt` failed none.
+
+**Disconnecting** 18 parts in turn at c9f5c4d failed a test for 16: shedding, layers, the pace, hand-overs, feedback, room, the longer tick, the first limit from bursts,
+and the queue's wait, flights, connections, movers, path, early check, stagger and `Retry-After`. Nothing noticed the queue's test of lateness or the surplus mark.
+Each has since been given a test, which fails at c5be56b when it is disconnected.
