@@ -314,3 +314,10 @@ No run broke P1, P2, P3 or P5.
 **Disconnecting** 18 parts in turn at c9f5c4d failed a test for 16: shedding, layers, the pace, hand-overs, feedback, room, the longer tick, the first limit from bursts,
 and the queue's wait, flights, connections, movers, path, early check, stagger and `Retry-After`. Nothing noticed the queue's test of lateness or the surplus mark.
 Each has since been given a test, which fails at c5be56b when it is disconnected.
+
+### Two of those failures, read from their records
+
+- **`all-edges-killed`.** The one core that both edges share was full for 5 s after the restart. The viewer that we read was admitted within 0.2 s of its offer, and then waited 2.85 s for its handshake,
+  where the queue admits only those whom it expects to serve in 1.2 s. So the queue's measure of its own pace is too hopeful in a cold edge's first second.
+- **`overload/kill-one`.** Nobody froze at the edge's death or return. The bystanders stood for 1.0 to 1.9 s in two later episodes, at 24 s and from 39 to 42 s, old and new viewers alike, with the core about
+  a third busy and the survivor still lowering layers for its path. That points to the path overflowing at its measured limit, and not to the joins. We did not find what tipped it.
