@@ -18,6 +18,7 @@ type schedule struct {
 var schedules = map[string]schedule{
 	"machines":          {machines, 1},
 	"calm":              {calm(processor, statedBits, seats), 150},
+	"fill":              {fill, 100},
 	"swell-processor":   {swell(processor), 150},
 	"calm-learnt":       {calm(bits, packets), 6},
 	"swell-bits":        {swell(bits), 4},
@@ -47,7 +48,6 @@ var schedules = map[string]schedule{
 	"collapse-steady":   {collapseSteady, 0},
 
 	// The fleet still fails some seeds of these, so CI does not run them. journal/simulation.md says how many, and why.
-	"fill":            {fill, 0},
 	"surge-processor": {surge(processor, 2, 2, 10), 0},
 	"even-out-learnt": {evenOut(bits, packets), 0},
 	"flood-bits":      {surge(bits, 10), 0},

@@ -15,8 +15,9 @@ const Bottom = media.MaxLayers - 1
 // settledAfter is how long a newcomer's layers may be taken for other newcomers' seats.
 const settledAfter = 10 * time.Second
 
-// newcomerMargin allows for an error in the price of a seat, which would otherwise cost settled viewers their layers.
-const newcomerMargin = 0.4
+// headroom is set aside beside the processor time of a crowd's lowest layers. It is spent on the crowd's higher layers,
+// which can be taken back when the core slows. A seat cannot, and earlier viewers would pay for it with their layers.
+const headroom = 0.5
 
 // joinTraffic is what a join takes of a path, with its request, checks and handshake.
 var joinTraffic = Rate{Bits: 200e3, Packets: 40}
@@ -44,8 +45,6 @@ var (
 )
 
 const (
-	// Newcomers get the processor up to owedMark while layers are owed, which would otherwise take all that comes free.
-	owedMark = 0.91
 	// leastRaise lets the last of the spare time be given out.
 	leastRaise = 0.02
 	// Newcomers get a path that has lately overflowed only up to waryMark. A seat that was given on a lucky probe cannot be taken back.
@@ -101,11 +100,12 @@ type totals struct {
 	lowest, wanted    load
 	allotted, sending Rate
 	promised          load    // what newcomers may not take
+	crowd             float64 // the processor time of the crowd's lowest layers
 	recent            int     // viewers who came less than settledAfter ago
-	arrivals          float64 // newcomers, in the last group
+	arrivals          int     // newcomers, in the last group
 }
 
-// total adds the viewers up. Those who had not settled at wholeAt, when nobody was last lowered, are promised only the processor time that they have.
+// total adds the viewers up. Those who had not settled at wholeAt, when nobody was last lowered, are the crowd.
 func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 	for i := range viewers {
 		v := &viewers[i]
@@ -115,18 +115,16 @@ func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 		if now.Sub(v.Since) < settledAfter {
 			t.recent++
 		}
-		if v.settled(now) {
-			if !v.Moved && wholeAt.Sub(v.Since) < settledAfter {
-				wanted[processor] = p.of(v.Demand[v.Steps])[processor]
+		promised := wanted
+		if !v.settled(now) {
+			if promised = lowest; now.Sub(v.Since) < group {
+				t.arrivals++
 			}
-			t.promised = t.promised.plus(1, wanted)
-			continue
 		}
-		doubt := 1 - now.Sub(v.Since).Seconds()/settledAfter.Seconds() // it fades as the prices are measured with the viewer
-		lowest[processor] = min((1+doubt*newcomerMargin)*lowest[processor], wanted[processor])
-		if t.promised = t.promised.plus(1, lowest); now.Sub(v.Since) < group {
-			t.arrivals++
+		if !v.settled(wholeAt) {
+			promised[processor], t.crowd = lowest[processor], t.crowd+lowest[processor]
 		}
+		t.promised = t.promised.plus(1, promised)
 	}
 	return t
 }

@@ -76,6 +76,7 @@ type Controller struct {
 	extra    Rate    // a second, beyond what the viewers are reckoned to take
 
 	behindAt mono.Time     // when it was last late
+	fairAt   mono.Time     // when the processor last had room for newcomers, or was measured to be full
 	wholeAt  mono.Time     // when nobody was last lowered
 	unfit    time.Duration // for how long the lowest layers have been too much
 	handOver float64
@@ -111,23 +112,30 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	d.Path = stated.atMost(c.path.pace(s, t.allotted.Plus(heard).Plus(c.extra)))
 
 	overhead := p.overhead(c.extra)
-	lowest, reserved := t.lowest.plus(1, overhead), load{}.plus(min(t.arrivals, float64(s.FreeSeats))/float64(max(viewers, 1)), t.lowest)
-	sending := p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead)
-	d.Lowered = p.allocate(now, s.Viewers, lowest, reserved, raiseMark(sending, now.Sub(c.wholeAt)))
-	p.markSurplus(s.Viewers, most.plus(-1, overhead))
-	d.Joins = p.joins(sending)
-	d.Newcomers, d.Movers = t.room(viewers, t.promised.plus(1, overhead), c.newcomersMark(d.Lowered)), t.room(viewers, lowest, move)
+	lowest, sending := t.lowest.plus(1, overhead), p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead)
+	d.Newcomers, d.Movers = t.room(viewers, t.promised.plus(1, overhead), c.newcomersMark(now, &t, sending)), t.room(viewers, lowest, move)
 	if p.seat[processor] > 0 && c.costs.saturated() { // the prices are too low, or joins take what they leave
 		d.Newcomers = Room{Limit: limits[processor]}
 	}
+	coming := min(t.arrivals, s.FreeSeats, max(d.Newcomers.Viewers-viewers, 0))
+	reserved := load{}.plus(float64(coming)/float64(max(viewers, 1)), t.lowest)
+	d.Lowered = p.allocate(now, s.Viewers, lowest, reserved, raiseMark(sending, now.Sub(c.wholeAt)))
+	p.markSurplus(s.Viewers, most.plus(-1, overhead))
+	d.Joins = p.joins(sending)
 	d.Shed, d.HandOver = c.shed(now, s.Span, lowest, &t, viewers), c.evenOut(now, s, d.Lowered)
 	return d
 }
 
-func (c *Controller) newcomersMark(lowered int) load {
+// newcomersMark returns how much may be promised. Headroom is kept only as far as all that is wanted does not fit.
+// If the prices have kept the door shut for a group and no shard was full in that time, newcomers get the time that lies idle.
+func (c *Controller) newcomersMark(now mono.Time, t *totals, sending load) load {
 	mark := aim
-	if lowered > 0 {
-		mark[processor] = owedMark
+	mark[processor] -= min(headroom*t.crowd, max(t.wanted[processor]-keep[processor], 0))
+	if t.promised[processor] < mark[processor]-leastRaise || c.costs.busy >= fullBusy {
+		c.fairAt = now
+	}
+	if now.Sub(c.fairAt) >= group {
+		mark[processor] = max(mark[processor], fullBusy-max(sending[processor]-t.promised[processor], 0))
 	}
 	if c.path.engaged && c.path.present-c.path.cutAt < lapse {
 		mark[bits], mark[packets] = waryMark, waryMark

@@ -206,3 +206,23 @@ func TestLoadEvensOutSlowlyAndOnlyIfOthersHaveRoom(t *testing.T) {
 		t.Errorf("%d viewers stay, and %d are lowered", len(m.viewers), m.Lowered)
 	}
 }
+
+func TestACrowdsLayersPayForASlowerCoreBeforeThoseOfEarlierViewers(t *testing.T) {
+	m := newModel(1).carrying(1000).seat(400)
+	m.surge(200, 2*settledAfter)
+	m.core = 0.9
+	m.during(settledAfter, func() {
+		if m.whole() < 400 || m.shed > 0 {
+			t.Fatalf("%d of the first viewers keep their layers, and %d were shed", m.whole(), m.shed)
+		}
+	})
+}
+
+func TestADoorThatStaysShutHasAFullCoreBehindIt(t *testing.T) {
+	m := newModel(1).carrying(1000)
+	m.layers, m.smooth = [...]Rate{layers[0], layers[0], layers[0]}, true // no layer can be raised into idle time
+	m.seat(700).surge(100, 2*settledAfter)
+	if _, busy := m.run(2 * group); m.offer(1, false) == 0 && busy < 0.9 {
+		t.Errorf("it refuses with the core %.1f%% busy", 100*busy)
+	}
+}

@@ -26,6 +26,7 @@ type model struct {
 	now    mono.Time
 	random *rand.Rand
 
+	layers                  [Bottom + 1]Rate
 	core, seatCost, bitCost float64 // the share of a core that the shard gets, and what takes it
 	capacity                Rate    // of the path
 	queueLimit              float64 // seconds
@@ -64,7 +65,7 @@ type sentReport struct {
 
 func newModel(seed uint64) *model {
 	return &model{
-		Decision: Idle(), now: mono.Start, random: rand.New(rand.NewPCG(seed, 0)), core: 1, reports: map[int64][]sentReport{},
+		Decision: Idle(), now: mono.Start, random: rand.New(rand.NewPCG(seed, 0)), core: 1, layers: layers, reports: map[int64][]sentReport{},
 		capacity: Rate{math.Inf(1), math.Inf(1)}, queueLimit: 0.06, link: func(int) link { return link{} },
 	}
 }
@@ -82,7 +83,7 @@ func (m *model) offer(count int, moved bool) (admitted int) {
 		room = m.Movers
 	}
 	for ; admitted < count && len(m.viewers) < room.Viewers; admitted++ {
-		v := Viewer{Since: m.now, Moved: moved, Playing: true, Demand: layers, Sending: layers[Bottom]}
+		v := Viewer{Since: m.now, Moved: moved, Playing: true, Demand: m.layers, Sending: m.layers[Bottom]}
 		if m.Lowered > 0 {
 			v.Steps = Bottom
 		}

@@ -8,6 +8,8 @@ import (
 const (
 	// Below idleBusy a shard's time goes on waking up, and says nothing about the cost of a viewer. From loadedBusy on it counts in full.
 	idleBusy, loadedBusy = 0.05, 0.2
+	// A shard is full from fullBusy on.
+	fullBusy = 0.91
 	// The part of the cost that grows with the bitrate is fitted within these bounds.
 	leastBitShare, mostBitShare = 0.35, 0.7
 	// patience is how many times more slowly time that is taken from a shard counts while the shard keeps up.
@@ -29,6 +31,7 @@ type costs struct {
 	pressed bool          // such a shard was late in the last sample
 	lag     float64       // in seconds, of the worst shard that had no rest, over the last half second
 	lateFor time.Duration // for how long that has been high
+	busy    float64       // of the busiest shard, over the same time
 
 	// Moving means, each second.
 	seats, bits float64
@@ -43,7 +46,7 @@ type shardTime struct{ used, stolen float64 }
 // measure takes a sample in which so many viewers were being served.
 func (c *costs) measure(s *Sample, seats float64, behind bool) {
 	span := s.Span.Seconds()
-	w, t, lag := weight(span), 0.0, 0.0
+	w, t, lag, busy := weight(span), 0.0, 0.0, 0.0
 	c.shards = append(c.shards, make([]shardTime, len(s.Shards)-len(c.shards))...)
 	for i, shard := range s.Shards {
 		mean, used := &c.shards[i], shard.Thread.Seconds()/span
@@ -54,7 +57,7 @@ func (c *costs) measure(s *Sample, seats float64, behind bool) {
 		if change > 0 && !behind {
 			change /= patience
 		}
-		mean.stolen, t = mean.stolen+change, t+used
+		mean.stolen, t, busy = mean.stolen+change, t+used, max(busy, used+stolen)
 		if used+stolen > aim[processor] {
 			lag = max(lag, shard.Lag.Seconds())
 		}
@@ -65,6 +68,7 @@ func (c *costs) measure(s *Sample, seats float64, behind bool) {
 	} else {
 		c.lateFor = 0
 	}
+	c.busy += (busy - c.busy) * weight(4*span)
 	v, b := float64(s.Ticks)/span, s.Sent.Bits/span
 	c.seats, c.ticks, c.bits = c.seats+(seats-c.seats)*w, c.ticks+(v-c.ticks)*w, c.bits+(b-c.bits)*w
 	old := 1 - w/patience
