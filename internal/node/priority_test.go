@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/client/dial"
+	"spillway.example/spillway/internal/control/admission"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/rtc/transport"
+)
+
+// senderOffer belongs to a sender that never connects.
+var senderOffer = dial.NewLocal(testkit.Must(transport.NewIdentity())).Offer([]dial.Line{{
+	Send: true, Formats: []dial.Format{{Name: "H264", Parameters: "packetization-mode=1;profile-level-id=42e01f", PayloadType: 96}},
+}})
+
+// expectSendersAdmitted makes each offer once, just after a viewer was refused, so that no retry can hide a refusal.
+// Then a whole sender must get on air.
+func (c *cluster) expectSendersAdmitted(n *Node) {
+	c.Helper()
+	for i := range 5 {
+		c.eventually("a viewer is refused", func() bool { return c.offer(n, "/whep/cup/game").reason == signal.Full })
+		c.expect(c.do(http.MethodPost, fmt.Sprint(n.self.URL, "/whip/cup/cam", i), senderOffer,
+			"Content-Type", "application/sdp", "Authorization", "Bearer "+c.token(token.Publish, "cup")), http.StatusCreated, "")
+	}
+	c.publish(n, "late", 0)
+}
+
+func TestSendersAreAdmittedWhileEverySeatIsTaken(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	n := c.add("all", "origin,edge", func(c *Config) { c.Seats = 1 })
+	c.publish(n, "game", 0)
+	c.watch(n, "/whep/cup/game")
+	c.expectSendersAdmitted(n)
+}
+
+func TestSendersAreAdmittedWhileTheQueueOfJoinsIsFull(t *testing.T) {
+	t.Parallel()
+	const turn = 20 * time.Millisecond
+	c := newCluster(t)
+	n := c.add("all", "origin,edge")
+	c.publish(n, "game", 0)
+
+	// More keep asking than the queue serves in a second, so each place that comes free is taken at once.
+	var rush sync.WaitGroup
+	defer rush.Wait()
+	ctx, stop := context.WithCancel(c.Context())
+	defer stop()
+	for range n.machine.Host.Cores() * int(time.Second/turn) {
+		rush.Go(func() {
+			for ctx.Err() == nil {
+				_, done, err := n.joins.Offer(admission.Newcomer)
+				if time.Sleep(turn); err == nil {
+					done()
+				}
+			}
+		})
+	}
+	c.expectSendersAdmitted(n)
+}
