@@ -109,7 +109,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 
 	heard := Rate{Packets: c.received * float64(viewers)}
 	c.measureExtra(s, t.sending.atLeast(t.allotted).Plus(heard))
-	d.Path = stated.atMost(c.path.pace(s, t.allotted.Plus(heard).Plus(c.extra)))
+	d.Path = stated.atMost(c.path.pace(s, t.allotted.Plus(heard).Plus(c.extra), d.Behind))
 
 	overhead := p.overhead(c.extra)
 	lowest, sending := t.lowest.plus(1, overhead), p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead)

@@ -49,10 +49,13 @@ func (f *Feedback) Advance(now mono.Time, sent Rate, heard float64) (finished *F
 	if slotAt(now) <= f.slot {
 		return nil
 	}
-	finished = &Feedback{f.slot, tally{sent: sent.minus(f.traffic.sent), heard: heard - f.traffic.heard}, f.reports}
+	finished = &Feedback{f.slot, tally{sent: sent.minus(f.traffic.sent), heard: heard - f.traffic.heard, trains: f.traffic.trains}, f.reports}
 	*f = Feedback{slotAt(now), tally{sent: sent, heard: heard}, make([]report, 0, len(f.reports))}
 	return finished
 }
+
+// Sent notes a train on which a report is due. None is on heartbeats, which may be all that a late edge sends.
+func (f *Feedback) Sent() { f.traffic.trains++ }
 
 // Report takes a receiver's word on packets that left together. The wait is how long they were queued, or negative if that is unknown.
 func (f *Feedback) Report(r *Receiver, sentAt mono.Time, received, lost int, wait time.Duration) {

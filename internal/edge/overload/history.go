@@ -20,11 +20,11 @@ type tally struct {
 	sent           Rate
 	heard          float64 // packets that came in, which many paths count too
 	received, lost float64
-	timed          int // trains
+	trains, timed  int // sent, and timed by their receivers
 }
 
 func (t *tally) add(u tally) {
-	*t = tally{t.sent.Plus(u.sent), t.heard + u.heard, t.received + u.received, t.lost + u.lost, t.timed + u.timed}
+	*t = tally{t.sent.Plus(u.sent), t.heard + u.heard, t.received + u.received, t.lost + u.lost, t.trains + u.trains, t.timed + u.timed}
 }
 
 func (t *tally) loss() float64 { return t.lost / max(t.received+t.lost, lossyWeight) }

@@ -33,6 +33,7 @@ type model struct {
 	bucket                  float64 // seconds of traffic that pass at once
 	link                    func(who int) link
 	deaf                    bool // no feedback arrives
+	heartbeats              bool // only packets are sent on which none is due
 	smooth                  bool // keyframes are no larger than other frames
 	elsewhere               int
 
@@ -174,6 +175,10 @@ func (m *model) deliver(sent Rate, viewers int) {
 	m.queue = max(m.queue+takes-overflow-slotSpan.Seconds(), -m.bucket)
 	m.offered, m.dropped = m.offered+sent.Packets, m.dropped+loss*sent.Packets
 	for who := int(slotAt(m.now) % tickSlots); who < viewers; who += tickSlots {
+		if m.heartbeats {
+			break
+		}
+		m.feedback.Sent()
 		sooner := m.random.Float64()
 		own, r := m.link(who), sentReport{who: who, sentAt: m.now.Add(seconds(sooner * slotSpan.Seconds()))}
 		packets := int(tickSlots*sent.Packets/float64(viewers) + m.random.Float64())

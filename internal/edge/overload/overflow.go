@@ -18,7 +18,6 @@ const (
 type standingQueue struct {
 	from    int64         // its first slot, or zero if there is none
 	longest time.Duration // of its waits
-	wasCut  bool          // it has outlasted a cut
 	growing int           // rounds in a row
 }
 

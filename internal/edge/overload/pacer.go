@@ -8,7 +8,7 @@ const (
 	// It cruises only so much faster than the viewers need, since others use the path too, such as a crowd at the front door.
 	needGain = 1.12
 	// A probe waits for a burst. If none comes and the viewers need holdFrom of the capacity, it holds media back to make one:
-	// soon if the capacity is unsure, and otherwise once it is clear that no keyframe does.
+	// soon if the capacity is unsure, and otherwise once it is clear that no keyframe does. Media that is behind is a burst already.
 	holdFrom = 0.65
 )
 
@@ -30,7 +30,7 @@ func (p *pacer) rest(capacity Rate) {
 }
 
 // next returns the pace for an Interval, given the rate of the last and the mean that viewers need.
-func (p *pacer) next(capacity, sent, need Rate) Rate {
+func (p *pacer) next(capacity, sent, need Rate, behind bool) Rate {
 	share := need.share(capacity)
 	switch p.resting--; {
 	case p.queued >= Interval/2:
@@ -41,7 +41,7 @@ func (p *pacer) next(capacity, sent, need Rate) Rate {
 	case p.resting < 0 && sent.share(capacity) > outrunBy:
 		p.resting, p.probed = cruiseFor, true
 		return capacity.Times(drainGain)
-	case share > holdFrom && (p.unsure && p.resting < -1 || p.resting < -int(group/Interval)):
+	case share > holdFrom && !behind && (p.unsure && p.resting < -1 || p.resting < -int(group/Interval)):
 		p.resting, p.unsure, p.probed = 1, true, true
 		return capacity.Times(share / 2)
 	}

@@ -13,6 +13,8 @@ const (
 	leastViewers = 50
 	// Slots are judged a round at a time, with the window before them. It takes leastTrains timed trains to tell anything.
 	round, window, leastTrains = int64(Interval / slotSpan), 3 * round, 12
+	// Viewers are silent if they also time fewer than one train in silentShare.
+	silentShare = 8
 	// slack is added to the time over which a rate is measured, for what a token bucket passes at once.
 	slack = 5 * time.Millisecond
 	// A shorter wait than leastQueue is noise, and so is less loss than leastLoss.
@@ -67,10 +69,10 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 
 // pace returns the rate at which to send for an Interval. It is infinite where there is no limit.
 // The first sign of an overflow slows everything for a moment, which costs little if it proves to be none.
-func (p *path) pace(s *Sample, need Rate) Rate {
+func (p *path) pace(s *Sample, need Rate, behind bool) Rate {
 	switch {
 	case p.engaged:
-		return p.pacer.next(p.capacity(), s.rate(), need)
+		return p.pacer.next(p.capacity(), s.rate(), need, behind)
 	case p.present-p.overflowAt < 2*window && len(s.Viewers) >= leastViewers:
 		return need.Times(drainGain)
 	}
@@ -142,8 +144,10 @@ func (p *path) judge(from, to int64) {
 	}
 	c, mean := p.capacity(), lately.over(time.Duration(window)*slotSpan)
 	heeded := to-p.heardAt < 2*slotsIn(group)
-	silent := heeded && lately.timed < leastTrains // a full path drops feedback too
-	outrun := heeded && to-p.noiseAt > round && r.offered.exceeds(c.Times(outrunBy)) || silent && mean.exceeds(c.Times(near))
+	silent := heeded && lately.timed < min(leastTrains, lately.trains/silentShare) // a full path drops feedback too
+	// A short queue drops what a long one would have delayed.
+	spilt := r.queued > r.timed/2 && t.loss() >= leastLoss && r.delivered.Times(outrunBy).exceeds(c)
+	outrun := heeded && to-p.noiseAt > round && (spilt || r.offered.exceeds(c.Times(outrunBy))) || silent && mean.exceeds(c.Times(near))
 	if outrun && !p.limited {
 		p.limited, p.pacer = true, pacer{unsure: true} // a short burst understates the path
 	}
@@ -162,7 +166,7 @@ func (p *path) judge(from, to int64) {
 		p.cut(c.Times(drainGain))
 	case r.queued > r.timed*2/3, r.timed > 0 && p.queue.from > 0 && lately.loss() > heavyLoss:
 		if rate, full := p.queue.follow(&p.history, cmp.Or(r.first, r.last), r.last, atPace); full && heeded {
-			if rate = rate.Times(cruiseGain); atPace && !p.queue.wasCut { // other traffic may have caused it, and be gone by now
+			if rate = rate.Times(cruiseGain); atPace && p.present-p.cutAt > 2*slotsIn(group) { // other traffic may have caused it, and be gone by now
 				rate = rate.Times(max(1/near/rate.share(c), 1))
 			}
 			p.cut(rate)
@@ -201,5 +205,5 @@ func (p *path) cut(to Rate) {
 	}
 	p.best, p.limited, p.cutAt, p.fullAt = [len(p.best)]Rate{to}, true, p.present, p.present
 	p.judged = p.present / round * round // what was sent before says nothing of the new limit
-	p.queue, p.pacer = standingQueue{from: p.judged + round, wasCut: true}, pacer{ceiling: to, queued: p.queue.longest, resting: 2 * cruiseFor, unsure: true}
+	p.queue, p.pacer = standingQueue{from: p.judged + round}, pacer{ceiling: to, queued: p.queue.longest, resting: 2 * cruiseFor, unsure: true}
 }

@@ -464,3 +464,36 @@ func TestAShardThatIsShortOfTimeDoesNotBlameThePath(t *testing.T) {
 		t.Errorf("a limit was set, and is now %+v", m.Path)
 	}
 }
+
+func TestHeartbeatsThatFillThePaceAreNoSilence(t *testing.T) {
+	m := newModel(1)
+	m.narrow(1.2, true)
+	m.seat(crowd).heartbeats = true
+	before := m.learnt()
+	if m.run(2 * time.Second); m.learnt() < before {
+		t.Errorf("it was taken for %.2f of the load, and now for %.2f", before, m.learnt())
+	}
+}
+
+func TestAShortQueueThatSpillsSetsALimitWithoutACut(t *testing.T) {
+	m := newModel(1)
+	m.queueLimit, m.Bitrate = 0.02, 1.4*crowd*layers[0].Bits // bursts leave only a little too fast
+	m.narrow(1.3, false)
+	if m.seat(crowd); m.path.cutAt != 0 || m.learnt() < 1.15 || m.learnt() > 1.4 {
+		t.Errorf("it is taken for %.2f of the load, with a cut in slot %d", m.learnt(), m.path.cutAt)
+	}
+}
+
+func TestNoMediaIsHeldBackForAProbeWhileItIsBehind(t *testing.T) {
+	capacity := Rate{1e6, 100}
+	need := capacity.Times(0.85)
+	for _, behind := range []bool{false, true} {
+		p, held := pacer{ceiling: capacity, unsure: true}, false
+		for range 2 * group / Interval { // a stated rate keeps every probe from going out faster
+			held = need.Times(drainGain).exceeds(p.next(capacity, capacity, need, behind)) || held
+		}
+		if held == behind {
+			t.Errorf("behind: %v, held back: %v", behind, held)
+		}
+	}
+}
