@@ -139,6 +139,12 @@ type receiver struct {
 	feedback *overload.Feedback
 }
 
+func (r *receiver) sent(numbered int) {
+	if r.conn != nil && numbered > 0 && !r.onTCP() {
+		r.feedback.Sent()
+	}
+}
+
 func (r *receiver) Delivered(sentAt mono.Time, received, lost int, wait time.Duration) {
 	if !r.onTCP() {
 		r.feedback.Report(&r.Receiver, sentAt, received, lost, wait)
