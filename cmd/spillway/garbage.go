@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/host"
+	"spillway.example/spillway/internal/base/hugepages"
 	"spillway.example/spillway/internal/node"
 )
 
@@ -21,9 +22,9 @@ const (
 	// Newcomers are not worth more memory than a full edge takes, since they can be refused. Their
 	// garbage may lie where the viewers of the empty seats will, each of which holds about viewerHeap.
 	viewerHeap = 24 << 10
-	// A collection takes 40 ms of a core, which shards that are busier than busyShards need two rounds to make up for. The feed alone starts one
-	// every 4 s on a small edge. So until busyLasts later, the heap may grow by busyGarbage at least (journal/keyframe-round.md).
-	busyShards, busyLasts, busyGarbage = 0.7, time.Minute, 128 << 20
+	// Shards that are busier than busyShards would have no time, after a neighbour's death, for collections or for the first touch of fresh pages.
+	// So until busyLasts later the heap may grow by busyGarbage for each core, and is backed in advance (journal/warm-heap.md).
+	busyShards, busyLasts, busyGarbage = 0.5, time.Minute, 48 << 20
 
 	// It is a rush if rushJoins for each core, or mostJoins in all, come within rushLooks, which take half a second.
 	// Their handshakes are done within rushLasts.
@@ -60,14 +61,24 @@ func growthPercent(live, growth int) int {
 	return min(max(100*growth/max(live, 1)/step*step, garbagePercent), rushPercent)
 }
 
-func liveHeap() int {
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(sample)
-	return int(sample[0].Value.Uint64())
+func liveHeap() int { return sumMetrics("/gc/heap/live:bytes") }
+
+// rushHeap returns how far the heap will reach once a quarter more viewers have come.
+func rushHeap() int {
+	return sumMetrics("/gc/heap/goal:bytes", "/memory/classes/heap/unused:bytes", "/memory/classes/heap/stacks:bytes") * 5 / 4
+}
+
+func sumMetrics(names ...string) (sum int) {
+	for _, name := range names {
+		sample := []metrics.Sample{{Name: name}}
+		metrics.Read(sample)
+		sum += int(sample[0].Value.Uint64())
+	}
+	return sum
 }
 
 // steerCollector sets the collector's pace until the context ends.
-func steerCollector(ctx context.Context, edge *node.Node) {
+func steerCollector(ctx context.Context, edge *node.Node, heap *hugepages.Heap) {
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
 	seats, cores := edge.Seats(), host.Host{}.Cores()
@@ -75,18 +86,19 @@ func steerCollector(ctx context.Context, edge *node.Node) {
 	var busyAt time.Time
 	for set := 0; ; {
 		viewers, movers := edge.Audience()
-		percent := garbagePercent
-		if filling.rushing(viewers) {
-			percent = fillingPercent(liveHeap(), seats-viewers)
-		}
+		newcomersRush, moversRush := filling.rushing(viewers), moving.rushing(movers)
 		if _, busy := edge.Shards(); busy >= busyShards {
 			busyAt = time.Now()
 		}
-		if time.Since(busyAt) < busyLasts {
-			percent = max(percent, growthPercent(liveHeap(), busyGarbage))
-		}
-		if moving.rushing(movers) {
+		percent := garbagePercent
+		switch {
+		case time.Since(busyAt) < busyLasts:
+			percent = growthPercent(liveHeap(), busyGarbage*cores)
+			heap.Back(rushHeap())
+		case moversRush:
 			percent = rushPercent
+		case newcomersRush:
+			percent = fillingPercent(liveHeap(), seats-viewers)
 		}
 		if percent != set {
 			set = percent

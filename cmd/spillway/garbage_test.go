@@ -44,8 +44,8 @@ func TestAFillingEdgeTakesNoMoreMemoryThanAFullOne(t *testing.T) {
 	}
 }
 
-func TestOnlyASmallEdgeTakesMoreMemoryForBeingBusy(t *testing.T) {
-	for live, want := range map[int]int{1 << 20: rushPercent, 64 << 20: 200, 400 << 20: garbagePercent} {
+func TestABusyEdgesHeapGrowsByItsShareOfGarbage(t *testing.T) {
+	for live, want := range map[int]int{1 << 20: rushPercent, busyGarbage / 2: 200, 400 << 20: garbagePercent} {
 		if got := growthPercent(live, busyGarbage); got != want {
 			t.Errorf("a heap of %d MB may grow by %d%%, want %d%%", live>>20, got, want)
 		}

@@ -34,12 +34,13 @@ func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	defer running.Close()
+	heap := new(hugepages.Heap)
 	if seats := running.Seats(); seats >= fewSeats {
-		hugepages.Use(heapForFrames + seats*heapPerSeat)
+		heap = hugepages.Use(heapForFrames + seats*heapPerSeat)
 		go favourShards(ctx, running, log)
 	}
 	if os.Getenv("GOGC") == "" {
-		go steerCollector(ctx, running)
+		go steerCollector(ctx, running, heap)
 	}
 	select {
 	case err := <-running.Failed():

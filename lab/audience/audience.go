@@ -88,7 +88,12 @@ func Start(config Config) (*Audience, error) {
 		ballast *= tlsGarbage
 	}
 	a.ballast = make([]byte, ballast)
-	hugepages.Prepare(len(a.ballast)+config.Viewers*heapPerViewer, len(a.ballast))
+	heap := hugepages.Use(ballast + config.Viewers*heapPerViewer)
+	go func() {
+		for done := false; !done; {
+			done = heap.Back(ballast)
+		}
+	}()
 	a.life, a.end = context.WithCancel(context.Background())
 	unjudged := check.NewAudience(time.Now()) // takes down the rogues, and is never read
 	for range cmp.Or(config.Workers, runtime.GOMAXPROCS(0)) {

@@ -2,8 +2,7 @@
 
 package hugepages
 
-// Use does nothing: only Linux can be asked.
-func Use(int) {}
+// Use returns a heap of no length: only Linux can be asked.
+func Use(int) *Heap { return new(Heap) }
 
-// Prepare does nothing here.
-func Prepare(_, _ int) {}
+func populate(uintptr, int) {}

@@ -1,2 +1,0 @@
-// Package hugepages puts the heap on huge pages.
-package hugepages
