@@ -3,6 +3,7 @@ package edge
 import (
 	"math"
 	"strings"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/admission"
@@ -53,7 +54,10 @@ func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	if err := e.roster.seat(v, limit, func() error { return v.open(offered.Remote) }); err != nil {
 		return signal.Grant{}, err
 	}
-	return signal.Grant{Session: v.session.ID(), Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive}, nil
+	return signal.Grant{
+		Session: v.session.ID(), Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive,
+		Stagger: time.Duration(v.number) * e.joins.MoverGap(),
+	}, nil
 }
 
 var errFull = signal.RefuseFull(signal.Seats, "every seat is taken")

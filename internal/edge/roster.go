@@ -17,6 +17,7 @@ type roster struct {
 	mu        sync.Mutex
 	viewers   []*viewer // with those who have left since the last sweep
 	bySession map[string]*viewer
+	numbered  []bool // the seat numbers that those viewers have
 }
 
 // seat opens a viewer's session, if fewer than limit seats are taken.
@@ -33,9 +34,20 @@ func (r *roster) seat(v *viewer, limit int, open func() error) error {
 	if r.bySession == nil {
 		r.bySession = map[string]*viewer{}
 	}
+	v.number = r.takeNumber()
 	place := sort.Search(len(r.viewers), func(i int) bool { return r.viewers[i].demand.since > v.demand.since })
 	r.viewers, r.bySession[v.session.ID()] = slices.Insert(r.viewers, place, v), v
 	return nil
+}
+
+// takeNumber returns the lowest seat number that is free, so that the numbers stay dense however viewers come and go.
+func (r *roster) takeNumber() int {
+	number := slices.Index(r.numbered, false)
+	if number < 0 {
+		number, r.numbered = len(r.numbered), append(r.numbered, false)
+	}
+	r.numbered[number] = true
+	return number
 }
 
 // hold gives a viewer a seat unless it has one, and reports whether it then has.
@@ -88,6 +100,7 @@ func (r *roster) each(visit func(*viewer)) {
 	r.viewers = slices.DeleteFunc(r.viewers, func(v *viewer) bool {
 		if v.left.Load() {
 			delete(r.bySession, v.session.ID())
+			r.numbered[v.number] = false
 			return true
 		}
 		visit(v)

@@ -78,7 +78,7 @@ func (n *Node) session(id string) (frontdoor.Session, bool) {
 }
 
 func (n *Node) service() frontdoor.SessionService {
-	service := frontdoor.SessionService{Draining: n.drain.begun.Load, Session: n.session, Holders: n.holders, MoverGap: n.joins.MoverGap}
+	service := frontdoor.SessionService{Draining: n.drain.begun.Load, Session: n.session, Holders: n.holders}
 	if n.edge != nil {
 		service.Edge, service.Streams, service.MinBitrate = n.edge, n.liveStreams, n.minBitrate
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/placement"
@@ -78,18 +77,13 @@ type SessionService struct {
 	// MinBitrate returns the rate of a stream's lowest layer in bit/s, or zero if it is not live.
 	MinBitrate func(media.StreamID) int
 
-	// MoverGap is the least time between movers' offers that an edge like this one is comfortable with.
-	MoverGap func() time.Duration
-
 	replacements *replacements
-	places       *places
 }
 
 // Open makes the session service answer calls at the endpoint.
 func (d SessionService) Open(calls *rpc.Endpoint) {
 	if d.Edge != nil {
 		d.replacements = &replacements{session: d.Session, partners: map[string]string{}}
-		d.places = new(places)
 		watchCall.Handle(calls, d.watch)
 		streamsCall.Handle(calls, func(context.Context, struct{}) ([]media.StreamID, error) { return d.Streams() })
 	}
@@ -124,7 +118,7 @@ func (d SessionService) watch(ctx context.Context, request signal.WatchRequest) 
 	}
 	reply, err := d.admit(ctx, fleet.Edge, request.Holder, func() (signal.Grant, error) { return d.Edge.Watch(request) })
 	if err == nil {
-		granted, reply.Grant.Stagger = reply.Grant.Session, time.Duration(d.places.next(reply.Load.Viewers))*d.MoverGap()
+		granted = reply.Grant.Session
 		for _, wanted := range request.Streams {
 			reply.Grant.MinBitrate += d.MinBitrate(media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream})
 		}

@@ -1,7 +1,6 @@
 package frontdoor
 
 import (
-	"sync"
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
@@ -12,19 +11,6 @@ import (
 //
 // With longestStagger, the longest watchdog and the longest wait for a handshake, the last is still back within the 5 s that are promised.
 const longestStagger = 2 * time.Second
-
-// places numbers an edge's viewers from zero to about their count, however many have come and gone.
-type places struct {
-	mu   sync.Mutex
-	last int
-}
-
-func (p *places) next(viewers int) int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.last = (p.last + 1) % (viewers + 1)
-	return p.last
-}
 
 // stagger returns how much longer than others a viewer should bear its edge's silence, given what the edge says and how many others there are.
 func stagger(alone time.Duration, others int) time.Duration {
