@@ -130,9 +130,12 @@ func (e *Edge) Load() signal.Load {
 	load := signal.Load{Seats: e.seats, Viewers: e.roster.len(), Doubted: e.reach.doubted(mono.Now())}
 	decided := e.control.decided()
 	load.Seats, load.Short = min(load.Seats, max(decided.Newcomers.Viewers, load.Viewers)), decided.Lowered > 0
-	if e.closedTo(false) != nil {
+	if err := e.closedTo(false); err != nil {
 		// A rush of movers closes every edge to newcomers. If that read as closed, doors would poll the fleet for each mover.
 		load = load.Filled(false)
+		if load.Viewers < e.seats {
+			load.Shortage = signal.AsRefusal(err).Limit
+		}
 	}
 	switch err := e.closedTo(true); {
 	case err == nil:

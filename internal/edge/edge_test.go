@@ -55,7 +55,7 @@ func TestRefusalsAreTrueAndCostNoSeat(t *testing.T) {
 
 func TestAnEdgeWhoseLinkTakesNoMoverIsFullAndNotClosed(t *testing.T) {
 	e := edgeWith(5, overload.Decision{Newcomers: overload.Room{Viewers: 4, Limit: signal.Bitrate}, Movers: overload.Room{Viewers: 5, Limit: signal.Bitrate}})
-	if load := e.Load(); load.Closed || load.HasRoom(true) {
+	if load := e.Load(); load.Closed || load.HasRoom(true) || load.Shortage != signal.Bitrate {
 		t.Errorf("its load is %+v", load)
 	}
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -160,6 +161,20 @@ func (l *ledger) knowsRoom(now mono.Time, candidates []Candidate, moved bool) bo
 		prospect, _ := l.assess(now, candidate, moved)
 		return prospect.hopeful() && prospect != nearUnknown && prospect != farUnknown
 	})
+}
+
+// shortage returns what one of the candidates has lately said that it lacks for its free seats, if any has.
+func (l *ledger) shortage(now mono.Time, candidates []Candidate) (limit signal.Limit) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, candidate := range candidates {
+		if e := l.entries[candidate.Name]; candidate.Own {
+			limit = cmp.Or(limit, candidate.Load.Shortage)
+		} else if e != nil && now.Sub(e.heardAt) < trustReply {
+			limit = cmp.Or(limit, e.load.Shortage)
+		}
+	}
+	return limit
 }
 
 // isDoubted reports whether the latest word of a node is that viewers fail to reach it.

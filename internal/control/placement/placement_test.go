@@ -190,6 +190,34 @@ func TestOneOffer(t *testing.T) {
 	}
 }
 
+func TestAFleetIsNotSaidToLackSeatsWhileAnEdgeHasSomeThatItCannotFill(t *testing.T) {
+	const seats = 4
+	for name, c := range map[string]struct {
+		second edge
+		want   signal.Limit
+	}{
+		"no seat anywhere":    {edge{load: signal.Load{Seats: seats, Viewers: seats}}, signal.Seats},
+		"a short edge":        {edge{load: signal.Load{Seats: 2, Viewers: 2, Shortage: signal.Processor}}, signal.Processor},
+		"the door's own":      {edge{load: signal.Load{Seats: 2, Viewers: 2, Shortage: signal.Processor}, own: true}, signal.Processor},
+		"one busy with joins": {edge{load: signal.Load{Seats: seats}}, signal.Processor},
+	} {
+		simulate(t, 2, seats, func(t *testing.T, w *world) {
+			w.edges[0].load.Viewers, w.edges[1].load, w.edges[1].own = seats, c.second.load, c.second.own
+			w.refreshHints()
+			w.edges[1].hint.Shortage = ""
+			_, _, err := w.door().Place(context.Background(), Offer{Prefer: "0", Ask: func(_ context.Context, node string) (Reply, error) {
+				if node == "1" && c.want != signal.Seats {
+					return Reply{Load: c.second.load}, signal.RefuseFull(signal.Processor, "")
+				}
+				return Reply{Load: w.edges[0].load}, signal.RefuseFull(signal.Seats, "")
+			}})
+			if got := signal.AsRefusal(err).Limit; got != c.want {
+				t.Errorf("%s: the limit is %q, want %q", name, got, c.want)
+			}
+		})
+	}
+}
+
 func TestAClientHearsTheReasonInTimeWhenNothingAnswers(t *testing.T) {
 	simulate(t, 20, 1, func(t *testing.T, w *world) {
 		for _, e := range w.edges {

@@ -91,6 +91,11 @@ func (s *search) reason() error {
 	if s.refusal == nil {
 		return signal.Refuse(signal.Unavailable, "no %s can be reached", s.pool.config.Role)
 	}
+	if s.refusal.Limit == signal.Seats { // which is true of the fleet only if it is true of every node
+		if limit := s.pool.ledger.shortage(mono.Now(), s.candidates); limit != "" {
+			return signal.RefuseFull(limit, "the edges that have free seats can carry no more")
+		}
+	}
 	return s.refusal
 }
 
@@ -201,7 +206,7 @@ func (s *search) refused(o outcome) (final bool) {
 	refusal := signal.AsRefusal(o.err)
 	s.busy = refusal.Reason == signal.Unavailable
 	weight := slices.Index(byWeight, refusal.Reason)
-	if weight < 0 || s.refusal == nil || weight > slices.Index(byWeight, s.refusal.Reason) {
+	if weight < 0 || s.refusal == nil || weight > slices.Index(byWeight, s.refusal.Reason) || refusal.Reason == signal.Full && s.refusal.Limit == signal.Seats {
 		s.refusal = refusal
 	}
 	if refusal.Reason == signal.NotLive {

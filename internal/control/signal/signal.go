@@ -56,6 +56,8 @@ type Load struct {
 	Closed  bool // it refuses whatever its seats: draining or unfed
 	Short   bool // it keeps viewers below the layers that they asked for
 	Doubted bool // viewers have lately failed to reach it, so any other edge is a better choice
+	// Shortage is what keeps newcomers from seats that are free. The tree's hints leave it out.
+	Shortage Limit
 }
 
 // Limit returns the number of viewers at which a newcomer, or a moved viewer, is turned away.
