@@ -58,6 +58,7 @@ func (l *Link) Choose(now mono.Time, sound int, streams []Demand, chosen []int) 
 	capacity, known := l.rate(now)
 	if !known {
 		clear(chosen)
+		l.lowestRate = total(streams, chosen) + sound
 		return 0
 	}
 	for i, s := range streams {

@@ -46,6 +46,7 @@ type Link struct {
 	usualWait   time.Duration // of the oldest train, until feedback comes
 	roundTrip   time.Duration // without a queue
 	mediaRate   int           // of the layers and sound last chosen
+	lowestRate  int           // of those that it began on
 	sentBytes   int
 	roomyAt     mono.Time // when the layers last took under a third of the capacity
 	snugSince   mono.Time // from when higher layers have just fitted; zero if they do not
@@ -175,7 +176,7 @@ func (l *Link) rate(now mono.Time) (rate float64, known bool) {
 	case l.capacity.rate > 0:
 		return l.capacity.rate, true
 	case now < l.patientTill:
-		return openingRate, false
+		return min(max(openingGain*float64(l.lowestRate), openingRate), fastestOpening), false
 	case l.feedbackAt != 0:
 		// Only sound or the thinnest video has been sent. The next keyframe will tell.
 		return openingRate, true

@@ -256,6 +256,27 @@ func TestWaitingForAKeyframeProvesNothing(t *testing.T) {
 	}
 }
 
+func TestFirstKeyframesLeaveBeforeTheFirstFeedbackCanCome(t *testing.T) {
+	const keyframe = 250 * ms // of the stream's rate: a large one
+	for _, lowest := range [][]int{{600e3}, {600e3, 300e3, 300e3, 300e3}} {
+		l, now, demands, left := NewLink(mono.Start, 1, true), mono.Start, []Demand{}, 0
+		for _, rate := range lowest {
+			demands, left = append(demands, Demand{Rates: []int{rate, 6e6}}), left+int(bytesIn(keyframe, float64(rate)))
+		}
+		l.Choose(now, 96e3, demands, make([]int, len(demands)))
+		for seq := repair.Seq(1); left > 0; seq++ {
+			bytes := l.Allowance(now)
+			l.Sent(now, seq, 1, bytes)
+			if left -= bytes; left > 0 {
+				now = now.Add(l.Interval(rigTick))
+			}
+		}
+		if took := now.Sub(mono.Start); took > 90*ms {
+			t.Errorf("those of %v took %v", lowest, took)
+		}
+	}
+}
+
 func TestPromisedFeedbackThatNeverComes(t *testing.T) {
 	l := NewLink(mono.Start, 1, true)
 	l.Sent(mono.Start, 1, 8, 8*packetSize)

@@ -49,7 +49,7 @@ func (l *Link) retune(now mono.Time) {
 	rate, known := l.rate(now)
 	jitter, firm := l.delays.radioJitter(), l.capacity.firm(now)
 	switch {
-	case !known && l.ledger.sent > 0 && l.feedbackAt == 0 && l.sentBytes >= openingBytes:
+	case !known && l.ledger.sent > 0 && l.feedbackAt == 0 && l.sentBytes >= max(openingBytes, int(bytesIn(openingTime, rate))):
 		rate = waitingRate
 	case jitter > 0 && !firm:
 		rate *= searchGain

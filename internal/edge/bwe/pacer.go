@@ -7,12 +7,13 @@ import (
 )
 
 const (
-	// openingRate is the pace until the first feedback: enough for the lowest layers of four streams.
-	openingRate = 1.9e6
-	// openingBytes is what leaves at that pace before a near viewer's first feedback. A far one
-	// may be on a thin link, where more would only hold up the repairs of its first keyframe.
+	// The pace until the first feedback is openingGain times the lowest layers, from openingRate to fastestOpening.
+	// Their keyframes then take as long to leave for four streams as for one, and fill as much of a link that just carries them.
+	openingGain, openingRate, fastestOpening = 2.5, 1.9e6, 5e6
+	// That pace lasts for openingTime, or openingBytes at least, by when a near viewer's first feedback has come.
+	// A far one may be on a thin link, where more would only hold up the repairs of its first keyframe.
 	// So the rest goes at waitingRate.
-	openingBytes, waitingRate = 32_000, 400e3
+	openingTime, openingBytes, waitingRate = 100 * time.Millisecond, 32_000, 400e3
 	// burstTime is how much of the bottleneck's queue the edge may fill. The link's jitter is added,
 	// since its queue must be that deep anyway, and a shorter one could not be told from the noise.
 	burstTime = 10 * time.Millisecond
