@@ -65,7 +65,7 @@ func liveHeap() int { return sumMetrics("/gc/heap/live:bytes") }
 
 // rushHeap returns how far the heap will reach once a quarter more viewers have come.
 func rushHeap() int {
-	return sumMetrics("/gc/heap/goal:bytes", "/memory/classes/heap/unused:bytes", "/memory/classes/heap/stacks:bytes") * 5 / 4
+	return sumMetrics("/gc/heap/goal:bytes", "/memory/classes/heap/unused:bytes", "/memory/classes/heap/stacks:bytes") + liveHeap()/4
 }
 
 func sumMetrics(names ...string) (sum int) {
@@ -94,7 +94,9 @@ func steerCollector(ctx context.Context, edge *node.Node, heap *hugepages.Heap) 
 		switch {
 		case time.Since(busyAt) < busyLasts:
 			percent = growthPercent(liveHeap(), busyGarbage*cores)
-			heap.Back(rushHeap())
+			if !edge.JoinsWait() {
+				heap.Back(rushHeap())
+			}
 		case moversRush:
 			percent = rushPercent
 		case newcomersRush:

@@ -58,13 +58,14 @@ type Edge struct {
 	upstream atomic.Pointer[Upstream]
 	shards   []shardState
 
-	roster   roster
-	control  controlLoop
-	joins    *admission.Queue
-	reach    reach
-	draining atomic.Bool
-	movers   atomic.Int64
-	starts   recentTimes // from offer to first frame
+	roster    roster
+	control   controlLoop
+	joins     *admission.Queue
+	joinsWait func(mono.Time) bool
+	reach     reach
+	draining  atomic.Bool
+	movers    atomic.Int64
+	starts    recentTimes // from offer to first frame
 
 	stop    chan struct{}
 	running sync.WaitGroup
@@ -75,7 +76,7 @@ func New(config Config) *Edge {
 	shards := config.Endpoint.Shards()
 	e := &Edge{
 		endpoint: config.Endpoint, seats: cmp.Or(config.Seats, defaultSeats(shards)), log: cmp.Or(config.Log, slog.Default()),
-		shards: make([]shardState, shards), joins: config.Joins, stop: make(chan struct{}),
+		shards: make([]shardState, shards), joins: config.Joins, joinsWait: config.Joins.Backlogged, stop: make(chan struct{}),
 	}
 	e.control.controller.Bitrate = float64(config.Bitrate)
 	e.control.init(shards)

@@ -227,7 +227,7 @@ func TestEachAnswerGivesItsViewerALaterTurnToMove(t *testing.T) {
 		}
 		return len(staggers) == 4
 	})
-	if !slices.IsSorted(staggers) || staggers[3] < 40 { // the processor alone would space them by 2 ms
+	if !slices.IsSorted(staggers) || staggers[3] < 40 { // the processor alone would space them by 3 ms
 		t.Errorf("they are to wait %v ms", staggers)
 	}
 }

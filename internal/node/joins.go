@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/overload"
 )
 
@@ -11,6 +12,9 @@ const lateFrom = 10 * time.Millisecond
 
 // mediaIsLate reports whether joins should make way.
 func (n *Node) mediaIsLate() bool { return n.endpoint != nil && n.endpoint.Lag() > lateFrom }
+
+// JoinsWait reports whether joins have lately had to wait for the processor.
+func (n *Node) JoinsWait() bool { return n.joins.Backlogged(mono.Now()) }
 
 // makeWay has media leave room within --max-mbit for the bytes of requests and calls.
 // A learnt rate is what they leave already, and they need not even take the same path.

@@ -141,6 +141,21 @@ func TestNewcomersPassARushOfMovers(t *testing.T) {
 	}
 }
 
+func TestTheQueueIsBackloggedDuringARushAndOnlyThen(t *testing.T) {
+	run(t, 1, 2*ms, false, func(n *node) {
+		after := func(wait time.Duration) bool {
+			time.Sleep(wait)
+			return n.Backlogged(mono.Now())
+		}
+		n.arrive(Newcomer, 200, 4*time.Second)
+		calm := after(time.Second)
+		n.arrive(Mover, 100, 0)
+		if rush, later := after(300*ms), after(2*time.Second); calm || !rush || later {
+			t.Errorf("backlogged before: %v; in the rush: %v; after it: %v", calm, rush, later)
+		}
+	})
+}
+
 func TestAFloodOfNewcomersKeepsNoMoverOut(t *testing.T) {
 	n := run(t, 1, 2*ms, false, func(n *node) {
 		n.arrive(Newcomer, 10_000, 10*time.Second)
@@ -205,7 +220,7 @@ func TestWorkOutsideTheQueueSlowsItToo(t *testing.T) {
 func TestMoversAreSpacedByTheCoresOrByAThinPath(t *testing.T) {
 	q := NewQueue(host.Host{Simulated: machine{cores: 2}}, nil)
 	byCores := q.MoverGap()
-	if q.LimitPath(50, signal.Bitrate); byCores != ms || q.MoverGap() != time.Second/50 {
+	if q.LimitPath(50, signal.Bitrate); byCores != time.Second/(2*moversPerCore) || q.MoverGap() != time.Second/50 {
 		t.Errorf("they come every %v, and on the path every %v", byCores, q.MoverGap())
 	}
 }

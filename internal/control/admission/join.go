@@ -32,8 +32,9 @@ const (
 	newcomerWait, moverWait = 600 * time.Millisecond, 1200 * time.Millisecond
 	// Newcomers may pass a mover's flights for all that time, but its offer only for offerPatience: it would send another.
 	offerPatience = 100 * time.Millisecond
-	// Movers may come at moversPerCore a second.
-	moversPerCore = 500
+	// Movers may come at moversPerCore a second. Their requests are read in no order, so any faster they would hold up
+	// newcomers' on a busy core. Any slower, the gap would pass 2.5 s where one edge takes all of another's viewers.
+	moversPerCore = 300
 	// The refused wait for as long as it takes to admit them, at retriesWanted a second and core at least.
 	retriesWanted = 50
 	// longestRetry leaves time to be admitted within 10 s of an overload's end.

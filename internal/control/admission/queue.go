@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -32,6 +33,9 @@ const (
 	drainSpan            = 2 * time.Second
 	usualTurns           = 100
 	usualGap, longestGap = time.Millisecond, 50 * time.Millisecond
+
+	// The queue is backlogged for backlogLasts after a join has waited backlogWait for a turn.
+	backlogWait, backlogLasts = 50 * time.Millisecond, 500 * time.Millisecond
 )
 
 // Queue orders the work of a node's joins. Any goroutine may use it.
@@ -40,6 +44,8 @@ type Queue struct {
 	cores int
 	late  func() bool
 	path  *rate.Limiter // of joins
+
+	backloggedTill atomic.Int64
 
 	mu          sync.Mutex
 	free        int           // turns that may begin now
@@ -74,8 +80,12 @@ func NewQueue(machine host.Host, late func() bool) *Queue {
 // done once, and before it waits for anyone. None is refused: the listener asks for one at a time, and holds the rest.
 func (q *Queue) Connection() (done func()) { return q.await(&turn{}) }
 
+// Backlogged reports whether joins have lately had to wait for the processor. It takes no lock.
+func (q *Queue) Backlogged(now mono.Time) bool { return now < mono.Time(q.backloggedTill.Load()) }
+
 func (q *Queue) await(t *turn) (done func()) {
 	t.begun = make(chan struct{})
+	asked := mono.Now()
 	q.mu.Lock()
 	if t.join == nil {
 		q.connections = append(q.connections, t)
@@ -89,6 +99,9 @@ func (q *Queue) await(t *turn) (done func()) {
 	// What the last turns have set going outside the queue, such as reading and writing HTTP, goes first. So it slows the queue too.
 	q.host.Yield()
 	began := mono.Now()
+	if t.join != nil && began.Sub(asked) > backlogWait {
+		q.backloggedTill.Store(int64(began.Add(backlogLasts)))
+	}
 	return func() { q.finish(t, mono.Now().Sub(began)) }
 }
 

@@ -1,0 +1,27 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/lab/link"
+)
+
+func TestANewViewerRisesOnlyOnceOtherJoinsNoLongerWaitOrItHasYieldedEnough(t *testing.T) {
+	t.Parallel()
+	const group = 2 * time.Second
+	for _, backlog := range []time.Duration{0, 3 * time.Second, time.Hour} {
+		var rose time.Duration
+		sitting{cameras: []camera{fullGame}, link: link.Settings{Delay: 20 * ms}, length: 15 * time.Second}.play(1, func(r *theatre) {
+			r.v.demand.since = r.joinedAt
+			r.edge.joinsWait = func(now mono.Time) bool { return now.Sub(r.joinedAt) < backlog }
+			if rose == 0 && r.v.streams[0].rank > 0 {
+				rose = r.now.Sub(r.joinedAt)
+			}
+		})
+		if held := min(backlog, yieldFor); rose <= held || rose > held+group+2*planEvery {
+			t.Errorf("joins waited for %v, and it rose after %v", backlog, rose)
+		}
+	}
+}
