@@ -31,7 +31,7 @@ type costs struct {
 	pressed bool          // such a shard was late in the last sample
 	lag     float64       // in seconds, of the worst shard that had no rest, over the last half second
 	lateFor time.Duration // for how long that has been high
-	busy    float64       // of the busiest shard, over the same time
+	busy    float64       // of the busiest shard, over the last second: longer than a keyframe fills it
 
 	// Moving means, each second.
 	seats, bits float64
@@ -68,7 +68,7 @@ func (c *costs) measure(s *Sample, seats float64, behind bool) {
 	} else {
 		c.lateFor = 0
 	}
-	c.busy += (busy - c.busy) * weight(4*span)
+	c.busy += (busy - c.busy) * weight(2*span)
 	v, b := float64(s.Ticks)/span, s.Sent.Bits/span
 	c.seats, c.ticks, c.bits = c.seats+(seats-c.seats)*w, c.ticks+(v-c.ticks)*w, c.bits+(b-c.bits)*w
 	old := 1 - w/patience
