@@ -99,6 +99,42 @@ A longer wait at the door would have to end in `full`, which is untrue wherever 
 - **Bits and packets can age apart.** Keyframes have large packets, so the limit on packets sank until `bits-10x` said `full` with room to spare.
 - **The stated link's marks could be scaled with the rest.** That halved the joins that a full link takes, and left `faults/full-links` two seats short an edge.
 
+## Four faults at the limit
+
+`overload/kill-one` froze bystanders long after the kill, and the simulation's squeezed edges sometimes emptied themselves. A log of every round showed four causes.
+
+| Seen | Cause | Now |
+|---|---|---|
+| 20 s after the kill, media ran 0.3 to 0.4 s late on a path with room | `--max-mbit` kept each probe from going out faster, so it never counted, and every third interval held media back for another | Nothing is held back while media is behind |
+| Up to 22% loss for 1.4 s with no limit set, and then a cut of the bits by a quarter | A queue of 20 ms drops a burst's excess, and only a wait counted as outrunning the path | Loss behind a queue, at the best rate seen, sets a limit too |
+| A path had widened and dropped nothing, yet the edge went from 47 viewers to 4 | Viewers who wait for a keyframe get only heartbeats. Those filled the pace and drew no feedback, which passed for silence | Silence is measured against the trains that were sent |
+| A path of 2.3 Mbit/s was taken for 10.2, 7.9, 5.1, 4.1, 3.3 and 2.7 over 9 s | The queue emptied after each cut, so each was a first cut and took a fifth | A cut is gentle only if there was none for 4 s. No test in CI notices if all are gentle |
+
+| Failing seeds | Before | After |
+|---|---|---|
+| `squeeze-bits`, of 100 | 18 | 12 |
+| `flood-bits`, of 120 | 15 | 11 |
+| `surge-bits`, `surge-packets`, of 120 | 2, 8 | 2, 8 |
+| `flood-packets`, of 40 | 27 | 27 |
+
+The third change alone took `squeeze-bits` from 6 of 40 to 10, since false cuts had been doing the work of true ones. The fourth took it to 4.
+
+`overload/kill-one` froze 4.6% of its bystanders before. With only an early form of the first change, two runs side by side froze 20% and 73%; both edges were kept off their cores at the move.
+With the first two changes or all four, four runs passed and **one froze 37%** and broke P5 18 times. There the survivor's shard was kept off its core for much of the 2 s after the kill, and ran 0.4 s late. What took the core was not traced.
+`overload/` surge, packets-10x, bits-10x, edge-returns and steady passed once each, and `links/tight-uplink` and `links/phones` set no limit. The early `full` of `overload/surge` did not recur in two runs, and was not traced.
+
+**The floods are still missed.** Joiners' catching up fills so small a path 0.4 s after the crowd comes, and the feedback on that takes 0.4 s more. By then 170 to 330 are seated where about 130 fit,
+and their checks and requests alone can fill it. Only a bound on joins before the path is known could prevent that. In what is left of the squeeze, either the cut is a third too deep and older viewers are sent away,
+or the edge stays half a second late with room by its prices.
+
+These gained too little to keep:
+
+| Tried | Failing seeds |
+|---|---|
+| A limit as soon as a queue stands at the best rate seen, without loss | `flood-packets` 25 of 40, for 27 |
+| Heartbeats only every 200 ms while the edge is behind | `flood-packets` 29 of 40, for 27; `squeeze-bits` 3, for 4 |
+| Sending away at most a half, or a third, at a time | `squeeze-bits` 12 and 10 of 100, for 12 |
+
 ## Size
 
 The estimator has about 490 lines, for 520. The aim was half, and it was missed. The bound itself is a dozen lines; the rest is for paths that narrow, policers, late readers and probing.

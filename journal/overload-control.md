@@ -141,4 +141,50 @@ Layers are now raised into half of the spare time, and further once they are bei
 a few viewers for a moment, and they came back too slowly. So it holds only after 10 s with someone lowered, by when the fit has forgotten the top layers.
 
 In four runs of that case on a busy machine, two with each form, no picture stood for 3 s. Two passed. One lowered a fifth of the first viewers, and in one 3.5% of them stood for over 1 s and 11 refusals were false.
-So the overshoot is smaller, and the case is not yet reliable.
+So the overshoot is smaller, and the case was not yet reliable.
+
+## Headroom in the crowd's layers
+
+We logged every sample in `overload/no-offload`. The first viewers did not lose their layers in the surge, nor to a raise. They lost them 13 s later, when the same traffic took a fifth more time.
+On this shared machine, 200 steady viewers took from 0.31 to 0.44 of a core within ten seconds. The door had filled the core with seats to 0.91, layers are taken from 0.95, and the crowd had none to give.
+Then it got worse: layers were raised only to 0.88, so whatever came free went to more newcomers while the first viewers stayed low.
+
+| Change | Why |
+|---|---|
+| A crowd is promised its lowest layers and half as much again, for good | The difference goes on its higher layers, so the core is still full, and they can be taken back. It replaces the fading margin, the door's higher mark and the promise of what the crowd has |
+| That headroom is at most what all the wanted layers exceed 0.95 by | An edge that can carry everyone, as in the headline, refuses nobody for it |
+| A door that has been shut for 2 s with no shard 91% busy admits into the idle time | `full` came at a predicted 0.88, and a stream of one layer has nothing to raise |
+| No layers are reserved for arrivals that the door will refuse | The reserve kept the core idle for those 2 s, and the rule above then spent the headroom on seats |
+
+Failing seeds of 200 in the simulation:
+
+| Design | `fill` | `surge-processor` |
+|---|---|---|
+| Before | 11 | 15 |
+| Headroom of 0.4 for every crowd | 28 | 1 |
+| At most the earlier viewers' own higher layers | 0 | 62 |
+| Headroom of 0.4, and a joiner counts as up to three seats while it sends more than its lowest layers | 5 | 4 |
+| **Headroom of 0.5, at most what does not fit** | 0 | 6 |
+
+The fourth underprices a surge that steps up, and was dropped. `fill` is now in CI. One seed of 200 of `calm` kept four viewers low for too long, where none had.
+
+With real processes, every run. Those after the change are from several stages of it.
+
+| Scenario | Before | After |
+|---|---|---|
+| `overload/no-offload`, first viewers clean | 100%, 75.5% | 100% in seven runs, 99.0% in one, and **51%** in one, with P4 broken 79 times. In that one the cost of a bit rose by over half for 6 s, and then fell again |
+| `faults/overload-processor` | Passed | Three passed, with all clean. In one of them the core carried nearly all 2,000 |
+| The same with 3,000 | P4 broke 124 times | Two passed, with 100% and 99.3% clean |
+| `overload/processor-2x` | Passed | Three passed |
+| `overload/processor-10x` | One passed; one sent 17 away | **One of five passed.** Three sent 30 to 74 away, as the cost of a viewer rose by a quarter to a half; no seat there was given for idle time. One broke P4 287 times while the core sped up |
+| Two edges with 1,250 of the mix, one killed | Not run | Two runs refused nobody, and all were clean. In one, some were lowered for 1.4 s |
+
+In the run that broke P4, each keyframe filled the core for half a second, which counted as full. It now takes a whole second, and none of the four later runs broke P4.
+A stream of one layer has no headroom to give: it must fill 90% of the core before `full` is true, so a core that slows by a fifth sends viewers away.
+
+The price is seats: `no-offload` ended with 655 to 900 viewers, where it had 900.
+
+Two guesses were wrong:
+
+- **Lateness inflates the price of a seat, and so deepens the cut.** It does, by up to 60%, but the core had really slowed by about as much as was cut. Counting lateness only from 120 ms left the shard 130 to 230 ms late for seconds on end.
+- **The door can simply go to 0.91.** Refusing a flood takes a tenth of the core, which no price shows when the door shuts. The one run of `processor-10x` that tried it, on a core that slowed as well, sent 45 away.
