@@ -152,7 +152,7 @@ Then it got worse: layers were raised only to 0.88, so whatever came free went t
 | Change | Why |
 |---|---|
 | A crowd is promised its lowest layers and half as much again, for good | The difference goes on its higher layers, so the core is still full, and they can be taken back. It replaces the fading margin, the door's higher mark and the promise of what the crowd has |
-| That headroom is at most what all the wanted layers exceed 0.95 by | An edge that can carry everyone, as in the headline, refuses nobody for it |
+| That headroom is at most what all the wanted layers exceed a whole core by | An edge that can carry everyone, as in the headline, refuses nobody for it. Counted from 0.95, it shut the door a little sooner than the old rules |
 | A door that has been shut for 2 s with no shard 91% busy admits into the idle time | `full` came at a predicted 0.88, and a stream of one layer has nothing to raise |
 | No layers are reserved for arrivals that the door will refuse | The reserve kept the core idle for those 2 s, and the rule above then spent the headroom on seats |
 
@@ -172,17 +172,17 @@ With real processes, every run. Those after the change are from several stages o
 
 | Scenario | Before | After |
 |---|---|---|
-| `overload/no-offload`, first viewers clean | 100%, 75.5% | 100% in seven runs, 99.0% in one, and **51%** in one, with P4 broken 79 times. In that one the cost of a bit rose by over half for 6 s, and then fell again |
+| `overload/no-offload`, first viewers clean | 100%, 75.5% | 100% in eight runs, 99.0% in one, and **51%** in one, with P4 broken 79 times. In that one the cost of a bit rose by over half for 6 s, and then fell again |
 | `faults/overload-processor` | Passed | Three passed, with all clean. In one of them the core carried nearly all 2,000 |
 | The same with 3,000 | P4 broke 124 times | Two passed, with 100% and 99.3% clean |
 | `overload/processor-2x` | Passed | Three passed |
 | `overload/processor-10x` | One passed; one sent 17 away | **One of five passed.** Three sent 30 to 74 away, as the cost of a viewer rose by a quarter to a half; no seat there was given for idle time. One broke P4 287 times while the core sped up |
-| Two edges with 1,250 of the mix, one killed | Not run | Two runs refused nobody, and all were clean. In one, some were lowered for 1.4 s |
+| Two edges with 1,250 of the mix, one killed | Passed, with all layers priced at 0.97 of the core at most | Three refused nobody; in one of them some were lowered for 1.4 s. **Two refused 117 and 76,** on a slower core that priced all layers at 1.06, and in the second 244 froze. By their logs the old rules would have refused there too, but that was not run |
 
 In the run that broke P4, each keyframe filled the core for half a second, which counted as full. It now takes a whole second, and none of the four later runs broke P4.
 A stream of one layer has no headroom to give: it must fill 90% of the core before `full` is true, so a core that slows by a fifth sends viewers away.
 
-The price is seats: `no-offload` ended with 655 to 900 viewers, where it had 900.
+The price is seats: `no-offload` ended with 648 to 900 viewers, where it had 900.
 
 Two guesses were wrong:
 

@@ -130,7 +130,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 // If the prices have kept the door shut for a group and no shard was full in that time, newcomers get the time that lies idle.
 func (c *Controller) newcomersMark(now mono.Time, t *totals, sending load) load {
 	mark := aim
-	mark[processor] -= min(headroom*t.crowd, max(t.wanted[processor]-keep[processor], 0))
+	mark[processor] -= min(headroom*t.crowd, max(t.wanted[processor]-most[processor], 0))
 	if t.promised[processor] < mark[processor]-leastRaise || c.costs.busy >= fullBusy {
 		c.fairAt = now
 	}
