@@ -35,7 +35,7 @@ func TestWhatIsAllocatedAfterwardsMayHaveHugePages(t *testing.T) {
 func TestTheFirstBytesAreBackedAndBackedAgainOnceTheyAreGivenBack(t *testing.T) {
 	const wanted = 2*step + step/2
 	memory := testkit.Must(unix.Mmap(-1, 0, 4*step, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON))
-	defer unix.Munmap(memory)
+	t.Cleanup(func() { _ = unix.Munmap(memory) })
 	if unix.Madvise(memory[:1], unix.MADV_POPULATE_WRITE) != nil {
 		t.Skip("this kernel cannot back memory in advance")
 	}
@@ -44,7 +44,8 @@ func TestTheFirstBytesAreBackedAndBackedAgainOnceTheyAreGivenBack(t *testing.T) 
 		_ = unix.Madvise(memory, unix.MADV_DONTNEED)
 		memory[0] = 7
 		steps := 1
-		for ; !heap.Back(wanted); steps++ {
+		for !heap.Back(wanted) {
+			steps++
 		}
 		_, _, _ = unix.Syscall(unix.SYS_MINCORE, heap.start, uintptr(len(memory)), uintptr(unsafe.Pointer(&pages[0])))
 		if backed := bytes.IndexByte(pages, 0) * os.Getpagesize(); steps != 3 || backed < wanted || backed > 3*step || memory[0] != 7 {
