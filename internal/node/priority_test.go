@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"sync"
@@ -42,18 +41,12 @@ func TestSendersAreAdmittedWhileEverySeatIsTaken(t *testing.T) {
 	c.expectSendersAdmitted(n)
 }
 
-func TestSendersAreAdmittedWhileTheQueueOfJoinsIsFull(t *testing.T) {
-	t.Parallel()
+// fillJoinQueue has more keep asking than the queue serves in a second, so each place that comes free is taken at once.
+func (c *cluster) fillJoinQueue(n *Node) {
 	const turn = 20 * time.Millisecond
-	c := newCluster(t)
-	n := c.add("all", "origin,edge")
-	c.publish(n, "game", 0)
-
-	// More keep asking than the queue serves in a second, so each place that comes free is taken at once.
 	var rush sync.WaitGroup
-	defer rush.Wait()
-	ctx, stop := context.WithCancel(c.Context())
-	defer stop()
+	c.Cleanup(rush.Wait)
+	ctx := c.Context()
 	for range n.machine.Host.Cores() * int(time.Second/turn) {
 		rush.Go(func() {
 			for ctx.Err() == nil {
@@ -64,5 +57,27 @@ func TestSendersAreAdmittedWhileTheQueueOfJoinsIsFull(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSendersAreAdmittedWhileTheQueueOfJoinsIsFull(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	n := c.add("all", "origin,edge")
+	c.publish(n, "game", 0)
+	c.fillJoinQueue(n)
 	c.expectSendersAdmitted(n)
+}
+
+func TestADoorWhoseOwnQueueIsFullDoesNotCallTheFleetFull(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	busy, idle := c.add("busy", "origin,edge"), c.add("idle", "edge")
+	c.publish(busy, "game", 0)
+	c.watch(idle, "/whep/cup/game?edge=idle")
+	c.eventually("the busy door knows of the room", func() bool { return busy.roomElsewhere() > 0 })
+	c.fillJoinQueue(busy)
+	for range 10 {
+		c.eventually("its queue is full", func() bool { return busy.joins.Check(admission.Newcomer) != nil })
+		c.expect(c.offer(busy, "/whep/cup/game"), http.StatusCreated, "")
+	}
 }

@@ -108,6 +108,16 @@ func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply
 	return node, reply, err
 }
 
+// MayPassOn reports whether to place an offer for which the door's own node has no time. To refuse it unread is
+// cheaper, but speaks for the fleet. So that is done only if the fleet has just been found full, or to a flood.
+func (p *Pool) MayPassOn(moved bool) bool {
+	now := mono.Now()
+	if p.verdicts[moved].foundFull(now) || !p.repeats.Allow() {
+		return false
+	}
+	return p.ledger.knowsRoom(now, slices.DeleteFunc(p.config.Candidates(), func(c Candidate) bool { return c.Own }), moved)
+}
+
 // probe brings the ledger up to date on one node. Probes that overlap are one
 // call, so a crowd at a full fleet costs the nodes little.
 func (p *Pool) probe(node string) {

@@ -21,6 +21,7 @@ type verdict struct {
 	mu        sync.Mutex
 	refusal   error
 	reachedAt mono.Time
+	fullTill  mono.Time // whatever later searches have found
 	searches  *rate.Limiter
 }
 
@@ -38,6 +39,13 @@ func (v *verdict) share(now mono.Time) error {
 	return v.refusal
 }
 
+// foundFull reports whether any search has lately found no room.
+func (v *verdict) foundFull(now mono.Time) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return now < v.fullTill
+}
+
 // reach records how a search ended. One mover's "full" is not the next one's, whose old edge may take it back.
 func (v *verdict) reach(now mono.Time, moved bool, err error) {
 	v.mu.Lock()
@@ -46,8 +54,12 @@ func (v *verdict) reach(now mono.Time, moved bool, err error) {
 	if !signal.IsRefusal(err) {
 		return
 	}
+	reason := signal.AsRefusal(err).Reason
+	if reason == signal.Full {
+		v.fullTill = now.Add(trustReply)
+	}
 	_, cutOff := errors.AsType[*OutOfReach](err)
-	if reason := signal.AsRefusal(err).Reason; cutOff || reason == signal.Unfed || reason == signal.Full && !moved {
+	if cutOff || reason == signal.Unfed || reason == signal.Full && !moved {
 		v.refusal = err
 	}
 }
