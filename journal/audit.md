@@ -321,3 +321,50 @@ Each has since been given a test, which fails at c5be56b when it is disconnected
   where the queue admits only those whom it expects to serve in 1.2 s. So the queue's measure of its own pace is too hopeful in a cold edge's first second.
 - **`overload/kill-one`.** Nobody froze at the edge's death or return. The bystanders stood for 1.0 to 1.9 s in two later episodes, at 24 s and from 39 to 42 s, old and new viewers alike, with the core about
   a third busy and the survivor still lowering layers for its path. That points to the path overflowing at its measured limit, and not to the joins. We did not find what tipped it.
+
+## After the headroom and the seat numbers
+
+The checker was a model that had written none of the product. It held 03f41f7 to the same promises and aims as the pass before.
+Of 94 runs 85 passed, 8 failed and 1 was void. No run broke P1, P2, P3 or P5, and no node crashed. Reading the product's changes since 79550f8 found no crash, race or wrong frame.
+
+### The checks changed since 79550f8
+
+| Change | Verdict |
+|---|---|
+| The simulation counts an edge as down in any second that it was (4352f2b) | The old test was wrong: it missed an outage between two samples. The new one is **laxer than it need be**, since it also excuses a refusal for a second longer after every outage. An as strict form keeps the sampled `down`, and has `hadRoom` skip an edge that failed between the first and last sample. That form and the old one both pass CI's seeds of `edge-fails`, `all-edges-killed`, `hiccup`, `medley`, `tree-fails`, `even-out` and `spread` |
+| The stagger's turnover cases moved to `roster_test.go` | Right, and stricter: numbers must be exactly dense, on a real edge, though for 60 viewers. It fails if numbers are not freed |
+| `MoverGap` is 300 a second, not 500 | The change is meant, but the test is **laxer**: it now reads the constant, and passes with 3,000. The manual states 300, so it should expect `time.Second/600` |
+| `garbage_test.go` | **Laxer** in the same way: it passes with 4 MB for 48. A heap of `24 << 20` would pin it. Nothing in it covers that being busy now overrides a rush of movers |
+| The overload model counts trains, and can vary its layers | Right and as strict. Two tests of silence fail if trains are not counted |
+| The rest | New tests, one stricter assertion, `no-offload` as a scenario, and `fill` in CI. No threshold and nothing in the judge changed |
+
+### Runs
+
+Each ran once, on 3 to 8 cores of its own in a 32-core guest. Six digits are a seed, and "at" gives the viewers of a scenario that was scaled down. No scenario in these folders was left out.
+
+| Passed | Runs |
+|---|---|
+| `audit` | 343311 |
+| `collapse.py` | kill-one, steady, surge |
+| `faults/` | bad-viewers 151156 at 200, door-cut-off 154274 at 400, door-woken 601505, drain 894294 at 150, edge-cold-surge 497848 at 150, edge-crash-loop 410449 at 150, edge-cut-from-viewers 167802 at 150, edge-kill 333889 at 150, edge-long-pause 702472 at 150, edge-short-pause 799616 at 150, edge-third-lost 527249 at 150, edge-twice 698240 at 400, edge-unfed 536898 at 150, edge-woken 532592 at 150, front-door 411696 at 150, gossip-blocked 572898 at 150, heavy-loss 762127 at 150, lost-timeline 181713, misreported-layers 215335, odd-packets 543262, origin-after-edge 828680 at 400, origin-all-down 803622 at 150, origin-clocks 252250 at 150, origin-kill 373642 at 150, origin-partition 369709 at 150, origin-pause 636448 at 150, overload 714975 at 150, relay-bad-link 743763 at 150, relay-both-parents 881409 at 150, relay-kill 758726 at 150, relay-last-packet 389457 at 150, relay-trunks 202982 at 100, requests-bunch-up 491802, rolling-restart 715094 at 150, sender-back-at-once 556665, sender-faults 553377 at 150, sender-habits 816558 at 150, sender-hears-nothing 343122, sparse-bursts 942539, standby 705409, standby-requests 553604, thin-links 283725 |
+| `links/` | jitter 320118, phones 136795, snug 941751, tight-uplink 599404 |
+| `overload/` | all-edges-killed 847025, bits-10x 156614, bits-2x 184859, edge-returns 310324, even-out 316124, hiccup 790688, https-2x 884958, https-rush 353340, kill-one 330590, no-offload 994567, packets-10x 102804, packets-2x 380268, steady 250745, surge 940894, tabs-closed 750171 |
+| `random` | 114000 at 200, 676618 at 200, 684895 at 200, 889933 at 200 |
+| `random-pairs` | 190335 at 600, 235817 at 600, 474265 at 600, 572674 at 600, 639718 at 600, 644693 at 600, 654044 at 600, 875111 at 600 |
+| `random-thin` | 103028 at 600, 278352 at 600, 365379 at 600, 377778 at 600, 473083 at 600, 667066 at 600, 978370 at 600, 993045 at 600 |
+
+In `overload/kill-one`, 61 waits for a picture lasted over 5 s, and the longest gap was 5.9 s. P5 held because 140 viewers were told why.
+
+| Failed | Seen | Cause |
+|---|---|---|
+| `faults/overload-catch-up` 182265 | 88% of the admitted were clean. 15 of the crowd stood for 2.2 to 2.8 s just after they joined | Probably the faster opening pace of f479533. The seed passed on 79550f8, and on 03f41f7 with the pace held to 1.9 Mbit/s |
+| `faults/full-links` 156676 | The drain's gap was 1.85 s at p99, of 0.5 allowed, and 2 moved for nothing | The four long gaps were of viewers who moved to the edge that had restarted. Not traced further. The seed passed on 79550f8 |
+| `faults/full-and-cut` 450558 | P4 once | A newcomer was twice admitted to the edge that was cut off, and heard `full` 3.4 s after it asked again. The seed passed on 79550f8 |
+| `faults/bad-neighbours` 953291 | P6 once: one frame was 1.18 s behind live | That viewer's link had narrowed 2.3 s before. The seed passed on 79550f8 |
+| `faults/overload-bitrate` 181618 | Frozen 0.83% of the time, of 0.5% allowed | Not traced. The seed also failed on 79550f8, with 0.55% |
+| `faults/overload-processor` 838926 | 98.4% of the first viewers clean; every promise kept | Eight stood for 1.2 to 1.5 s at 40 s, with the core full and 1,902 seated, 77 of them just admitted |
+| `overload/processor-10x` 772711 | 85.7% of the first viewers kept their picture, and `full` came 12.4 s after the end | 8 s after the crowd had left, the same 154 viewers went from about 70% of the core to all of it for 4 s, and 22 were sent away. The host may have slowed; not traced |
+| `overload/processor-2x` 940901 | 1 moved for nothing | The core was full for 2 s with 216 seated, and one was sent away |
+| `overload/https-10x` 184416, void | P4 64 times; the first viewers all kept their picture | The lab lagged by 908 ms on 8 cores, and ran out of file descriptors. It still has had no valid run |
+
+The six runs for comparison were also made once each, and runs of one seed differ, so they only suggest which failures are new.
