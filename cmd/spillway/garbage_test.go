@@ -45,7 +45,7 @@ func TestAFillingEdgeTakesNoMoreMemoryThanAFullOne(t *testing.T) {
 }
 
 func TestABusyEdgesHeapGrowsByItsShareOfGarbage(t *testing.T) {
-	for live, want := range map[int]int{1 << 20: rushPercent, busyGarbage / 2: 200, 400 << 20: garbagePercent} {
+	for live, want := range map[int]int{1 << 20: rushPercent, 24 << 20: 200, 400 << 20: garbagePercent} {
 		if got := growthPercent(live, busyGarbage); got != want {
 			t.Errorf("a heap of %d MB may grow by %d%%, want %d%%", live>>20, got, want)
 		}

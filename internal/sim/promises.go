@@ -51,8 +51,8 @@ func (w *world) hadRoom(at time.Duration) bool {
 	const before, after = 4, 2
 	n := int(at / time.Second)
 	around := w.seconds[max(n-before, 0):min(n+after, len(w.seconds))]
-	for i := range w.edges {
-		if !slices.ContainsFunc(around, func(s second) bool {
+	for i, edge := range w.edges {
+		if !w.failedIn(edge, span{around[0].at, around[len(around)-1].at}) && !slices.ContainsFunc(around, func(s second) bool {
 			e := s.edges[i]
 			return e.down || max(e.busy, e.bits, e.packets) > 0.5 || w.layout.seats > 0 && e.seated+1 >= w.layout.seats
 		}) {

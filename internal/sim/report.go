@@ -21,8 +21,8 @@ type second struct {
 
 // edgeSecond has shares of what an edge has, but for its viewers and its dropped packets.
 type edgeSecond struct {
-	down                bool // at any time in it
-	viewers, seated     int  // who have a picture; who have a seat, or went a moment ago
+	down                bool
+	viewers, seated     int // who have a picture; who have a seat, or went a moment ago
 	busy, bits, packets float64
 	dropped             int
 }
@@ -38,7 +38,7 @@ func (w *world) takeSecond() second {
 	for i, edge := range w.edges {
 		used, before := edge.machine.Usage(), edge.counted
 		edge.counted, s.edges[i] = used, edgeSecond{
-			down: w.failedIn(edge, last), busy: (used.Busy - before.Busy).Seconds(), dropped: used.Dropped - before.Dropped,
+			down: edge.down, busy: (used.Busy - before.Busy).Seconds(), dropped: used.Dropped - before.Dropped,
 			bits: share(used.Bits-before.Bits, w.layout.path.Bitrate), packets: share(used.Packets-before.Packets, w.layout.path.Packets),
 		}
 	}

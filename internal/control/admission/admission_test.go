@@ -220,7 +220,7 @@ func TestWorkOutsideTheQueueSlowsItToo(t *testing.T) {
 func TestMoversAreSpacedByTheCoresOrByAThinPath(t *testing.T) {
 	q := NewQueue(host.Host{Simulated: machine{cores: 2}}, nil)
 	byCores := q.MoverGap()
-	if q.LimitPath(50, signal.Bitrate); byCores != time.Second/(2*moversPerCore) || q.MoverGap() != time.Second/50 {
+	if q.LimitPath(50, signal.Bitrate); byCores != time.Second/600 || q.MoverGap() != time.Second/50 {
 		t.Errorf("they come every %v, and on the path every %v", byCores, q.MoverGap())
 	}
 }
