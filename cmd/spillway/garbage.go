@@ -23,8 +23,10 @@ const (
 	// garbage may lie where the viewers of the empty seats will, each of which holds about viewerHeap.
 	viewerHeap = 24 << 10
 	// Shards that are busier than busyShards would have no time, after a neighbour's death, for collections or for the first touch of fresh pages.
-	// So until busyLasts later the heap may grow by busyGarbage for each core, and is backed in advance (journal/warm-heap.md).
+	// So until busyLasts later a heap of under smallHeap may grow by busyGarbage, and is backed in advance. A larger
+	// one grows by more anyway, and as much for each core would double what its viewers take (journal/warm-heap.md).
 	busyShards, busyLasts, busyGarbage = 0.5, time.Minute, 48 << 20
+	smallHeap                          = busyGarbage * 100 / garbagePercent
 
 	// It is a rush if rushJoins for each core, or mostJoins in all, come within rushLooks, which take half a second.
 	// Their handshakes are done within rushLasts.
@@ -90,17 +92,17 @@ func steerCollector(ctx context.Context, edge *node.Node, heap *hugepages.Heap) 
 		if _, busy := edge.Shards(); busy >= busyShards {
 			busyAt = time.Now()
 		}
-		percent := garbagePercent
+		percent, live := garbagePercent, liveHeap()
 		switch {
-		case time.Since(busyAt) < busyLasts:
-			percent = growthPercent(liveHeap(), busyGarbage*cores)
+		case time.Since(busyAt) < busyLasts && live < smallHeap:
+			percent = growthPercent(live, busyGarbage)
 			if !edge.JoinsWait() {
 				heap.Back(rushHeap())
 			}
 		case moversRush:
 			percent = rushPercent
 		case newcomersRush:
-			percent = fillingPercent(liveHeap(), seats-viewers)
+			percent = fillingPercent(live, seats-viewers)
 		}
 		if percent != set {
 			set = percent
