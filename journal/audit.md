@@ -368,3 +368,31 @@ In `overload/kill-one`, 61 waits for a picture lasted over 5 s, and the longest 
 | `overload/https-10x` 184416, void | P4 64 times; the first viewers all kept their picture | The lab lagged by 908 ms on 8 cores, and ran out of file descriptors. It still has had no valid run |
 
 The six runs for comparison were also made once each, and runs of one seed differ, so they only suggest which failures are new.
+
+## After doors began to pass offers on
+
+The checker was a model that had written none of the product. It held 35ebd7a to the same promises.
+Of 40 runs 39 passed, 1 failed and none was void. No run broke P1, P2, P3 or P5, and no node crashed.
+
+| Change | Verdict |
+|---|---|
+| A door whose own queue is full passes offers on (a563f83) | It cannot flood others: a door passes on 50 a second, after a burst of 300. Its test fails without it. But it has a **defect**: `MayPassOn` spends `repeats`, the allowance that also lets a search leave a silent edge. In a trial of the pool alone, 50 movers' offers were with a paused edge. With `MayPassOn` called every 2 ms, 47 were refused although another edge had room. Without those calls, or with a limiter of their own, none was. That puts P4 and P5 at risk at a flooded door |
+| The same, beyond that rate | `full` can still be false, and `docs/promises.md` does not list it. Of 800 offers, 5 ms apart, 248 heard it, and the other edge ended with 69 of 900 seats taken. With both of `MayPassOn`'s bounds removed, the tests of `placement` and `frontdoor` and the commit's own still pass |
+| Three tests restored (35ebd7a) | Right and as strict. The movers' test fails with 3,000 for 300, and the heap's with 4 MB for 48. The simulation has the form that the last pass asked for, and `go test ./internal/sim` passes |
+
+Each run was made once, on 3 to 8 cores of its own.
+
+| Passed | Runs |
+|---|---|
+| `collapse.py` | kill-one, steady, surge |
+| `faults/` | door-cut-off 707537 at 400, edge-cold-surge 867456 at 150, edge-kill 894500 at 150, front-door 662367 at 150, full-and-cut 248949, overload 637388 at 150 |
+| `overload/` | all-edges-killed 976081, bits-10x 659612, edge-returns 749281, https-2x 748726, https-rush 132397, kill-one 713965, packets-10x 209766, processor-10x 761573, processor-2x 339019, surge 969105 |
+| `random` | 267720 at 200, 329741 at 200, 358461 at 200, 484292 at 200, 493494 at 200, 585557 at 200, 702278 at 200 |
+| `random-pairs` | 365912 at 600, 418466 at 600, 449888 at 600, 610877 at 600, 621698 at 600, 728483 at 600, 796703 at 600 |
+| `random-thin` | 185656 at 600, 325419 at 600, 370668 at 600, 438962 at 600, 446091 at 600, 935512 at 600 |
+
+In `overload/kill-one`, 70 waits for a picture lasted over 5 s, and the longest gap was 6.2 s. P5 was judged kept, and 154 viewers were refused with a reason.
+
+| Failed | Seen | Cause |
+|---|---|---|
+| `audit` 484861 | `TestAStandbyTakesOver`: once, the primary was not back on air 9 s after a stop of 4 s had ended. The judge found no promise broken, and the other tests passed | Not traced. The stated 6 s, a keyframe period of 2 s and the pause of 0.6 s leave 0.4 s to publish again. Three tests that ran through that moment lagged by under 150 ms; two that ran longer lagged by 1.28 s |
