@@ -218,6 +218,51 @@ func TestAFleetIsNotSaidToLackSeatsWhileAnEdgeHasSomeThatItCannotFill(t *testing
 	}
 }
 
+func TestADoorPassesOnOnlySoManyOffersAndCanStillGetRoundAPausedEdge(t *testing.T) {
+	simulate(t, 2, 100, func(t *testing.T, w *world) {
+		door, passed := w.door(), 0
+		for range 10 * repeatBurst {
+			if door.MayPassOn(false) {
+				passed++
+			}
+		}
+		if passed != 300 {
+			t.Errorf("it passes on %d of a flood", passed)
+		}
+		w.with("0", func(e *edge) { e.delay = paused })
+		var flood sync.WaitGroup
+		flood.Go(func() {
+			for range 2000 {
+				time.Sleep(time.Millisecond / 2)
+				door.MayPassOn(false)
+			}
+		})
+		for range 50 {
+			flood.Go(func() {
+				if got, took := w.join(door, Offer{Prefer: "0"}); got != "1" || took > time.Second/2 {
+					t.Errorf("with the first choice paused, the outcome is %s after %v", got, took)
+				}
+			})
+		}
+		flood.Wait()
+	})
+}
+
+func TestADoorPassesNothingOnToAFleetThatItHasJustFoundFull(t *testing.T) {
+	simulate(t, 2, 1, func(t *testing.T, w *world) {
+		door := w.door()
+		before := door.MayPassOn(false)
+		for _, e := range w.edges {
+			e.refusal = signal.Full // by their queues of joins, which their loads do not show
+		}
+		w.join(door, Offer{})
+		after := door.MayPassOn(false)
+		if time.Sleep(trustReply); !before || after || !door.MayPassOn(false) {
+			t.Errorf("it would before: %v; just after: %v", before, after)
+		}
+	})
+}
+
 func TestAClientHearsTheReasonInTimeWhenNothingAnswers(t *testing.T) {
 	simulate(t, 20, 1, func(t *testing.T, w *world) {
 		for _, e := range w.edges {

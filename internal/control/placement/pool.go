@@ -43,6 +43,7 @@ type Pool struct {
 	replyTime replyTime
 	verdicts  map[bool]*verdict // by Moved
 	repeats   *rate.Limiter
+	passedOn  *rate.Limiter // as many again, or a flood would leave none to get round a paused node with
 	probes    singleflight.Group
 	complain  rate.Sometimes
 }
@@ -54,6 +55,7 @@ func NewPool(config Config) *Pool {
 		ledger:   ledger{entries: map[string]*entry{}},
 		verdicts: map[bool]*verdict{false: newVerdict(), true: newVerdict()},
 		repeats:  rate.NewLimiter(repeatsPerSecond, repeatBurst),
+		passedOn: rate.NewLimiter(repeatsPerSecond, repeatBurst),
 		complain: rate.Sometimes{Interval: 10 * time.Second},
 	}
 }
@@ -112,7 +114,7 @@ func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply
 // cheaper, but speaks for the fleet. So that is done only if the fleet has just been found full, or to a flood.
 func (p *Pool) MayPassOn(moved bool) bool {
 	now := mono.Now()
-	if p.verdicts[moved].foundFull(now) || !p.repeats.Allow() {
+	if p.verdicts[moved].foundFull(now) || !p.passedOn.Allow() {
 		return false
 	}
 	return p.ledger.knowsRoom(now, slices.DeleteFunc(p.config.Candidates(), func(c Candidate) bool { return c.Own }), moved)
