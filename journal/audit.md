@@ -396,3 +396,26 @@ In `overload/kill-one`, 70 waits for a picture lasted over 5 s, and the longest 
 | Failed | Seen | Cause |
 |---|---|---|
 | `audit` 484861 | `TestAStandbyTakesOver`: once, the primary was not back on air 9 s after a stop of 4 s had ended. The judge found no promise broken, and the other tests passed | Not traced. The stated 6 s, a keyframe period of 2 s and the pause of 0.6 s leave 0.4 s to publish again. Three tests that ran through that moment lagged by under 150 ms; two that ran longer lagged by 1.28 s |
+
+## After passed-on offers got their own limit
+
+The checker was a model that had written none of the product. It held e6fbbf6 to the same promises.
+All 25 runs passed, none was void, and the judges found no promise broken. The scenarios of `faults/` and `overload/` that failed above were not run again.
+
+| Change | Verdict |
+|---|---|
+| A limiter for offers passed on (e6fbbf6) | It mends the defect. In the same trial of the pool, none of 50 movers was refused during a flood, where 47 had been. Its tests fail with the shared limiter, with none, and without the check for a full fleet. The false `full` beyond that rate is now listed |
+| Headroom only for small heaps (85b12c8) | It reads as documented, but no test holds it: with the change undone, the three tests of the collector that were run still pass. Its memory figures were not measured here. `garbage.go` and `hugepages/heap.go` cite `journal/warm-heap.md`, which does not exist |
+
+Each run was made once, on 3 to 8 cores of its own.
+
+| Passed | Runs |
+|---|---|
+| `audit` | 223425 |
+| `faults/` | edge-kill 878085 at 150, edge-long-pause 249168 at 150, front-door 275714 at 150 |
+| `overload/` | all-edges-killed 593033, edge-returns 208576, https-rush 210838, kill-one 987115 |
+| `random-pairs` | 441538 at 600, 525417 at 600, 529908 at 600, 748714 at 600, 754373 at 600, 821393 at 600, 827981 at 600, 901618 at 600 |
+| `random-thin` | 110758 at 600, 115631 at 600, 240035 at 600, 427979 at 600, 687633 at 600, 802557 at 600, 834085 at 600, 928698 at 600, 930207 at 600 |
+
+In `overload/kill-one`, 69 waits for a picture lasted over 5 s, and the longest gap was 6.0 s. P5 was judged kept, and 163 viewers were refused with a reason.
+`TestAStandbyTakesOver` passed, which does not explain its failure above.
