@@ -419,3 +419,4 @@ Each run was made once, on 3 to 8 cores of its own.
 
 In `overload/kill-one`, 69 waits for a picture lasted over 5 s, and the longest gap was 6.0 s. P5 was judged kept, and 163 viewers were refused with a reason.
 `TestAStandbyTakesOver` passed, which does not explain its failure above.
+In `random-pairs` 529908, 576 waits lasted over 5 s, yet only 7 excuses were counted. A sender was paused for 6 s in it; the difference was not traced.
