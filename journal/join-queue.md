@@ -33,7 +33,7 @@ So this compares the designs in overload. There are three runs of each, alternat
 | Neither | 81, 82, 78 | 395, 383, 435 | 1,713, 1,696, 1,744 | 168, 0, 0; the last broke P6 |
 
 The kernel protects media best, and promises joins nothing: movers then wait until promises break. The chosen design lies between. Rests alone gained no delay
-over "neither", and cost 0.9 s of gap. So they may not be earning their place: 10 nicer without them was not run, and is the next thing to try.
+over "neither", and cost 0.9 s of gap. So they may not be earning their place: 10 nicer without them was not run, and [proved worse later](warm-heap.md#what-failed-and-wrong-guesses).
 A door in a process of its own was [measured earlier](door-budget.md#three-designs), and behaves like the second row.
 
 ## What it gained

@@ -79,6 +79,8 @@ Each was a collection, started by the feed's 5 MB of garbage a second. It takes 
 | Reusing the frames' memory | Not built. Any mistake in a frame's lifetime would be a wrong picture |
 | **Let the heap grow by 128 MB at least, while shards are over 70% busy** | A collection every 20 s on one core. It costs such an edge up to 100 MB, and one of 8 cores nothing |
 
+That headroom later became 48 MB, [backed in advance](warm-heap.md).
+
 ## Who waits when the core is full
 
 Two headline runs had an untraced delay of 1.5 s, long after the surge. Runs on 8 cores showed the same, and the cause: the host slowed, the price of a seat rose past a full core,

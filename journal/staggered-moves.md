@@ -63,6 +63,8 @@ Other clients ignore the header, and a crowd of those is the row with no spread 
 The table's last row shows how little slack there is. We tried it for `faults/full-links`, whose drain brings 100 movers in a third of a second to paths that are nearly full, and
 **which fails**: 19 were refused, and the drain's gap was 2.2 s where 0.5 s is asked. With the larger burst nobody waited or was refused, but the gap was still 1.9 s. That was not traced.
 
+The count later gave way to seat numbers, and the rate fell to 300: see [warm-heap.md](warm-heap.md#the-other-changes).
+
 ## Wrong guesses
 
 - We expected the core to be the whole story, since it was full. Once the shard had its time, the path lost more.
