@@ -99,7 +99,7 @@ After [the keyframe's round](keyframe-round.md) and [the join queue](join-queue.
 | 43830b3 | 841525231: 96.3, 163, 542, 2,009. 97412260: 90.4, 263, 741, 1,936. 125217308: 70.4, 189, 2,754, 3,394 (starved) |
 | 2e2a715 | 1971023905: 99.98, 99, 514, 2,106. 563411393: 97.8, 171, 480, 2,346. 138339183: 98.6, 161, 528, 2,000. 277333452: 93.4, 193, 584, 2,358. 209682193: 99.9, 167, 530, 2,070. 154603618: 85.9, 259, 479, 2,053 |
 
-Before and after [the work on the rush](warm-heap.md). From the eighth run on, the host kept the guest's cores waiting for 146 to 596 s in each pair of runs.
+Before and after [the work on the rush](warm-heap.md). From the seventh run on, the host kept the guest's cores waiting for 146 to 596 s in each pair of runs.
 
 | Commit | Viewers | Seed | Exit | Clean | Delay | First frame | Gap | |
 |---|---|---|---|---|---|---|---|---|

@@ -23,13 +23,13 @@ Runs below are the headline cut to 48 s, on a guest whose speed swung by a quart
 | Backed, with 128 MB | 569, 572, 493 | 97, 149, 75 | No better |
 | 48 MB for each core (a8208c9, removed in 85b12c8) | | | On an edge of 8 cores a viewer took 114 to 118 kB, where it took 47 to 48 |
 
-So an edge with over 96 MB of live heap still meets fresh pages in a rush. The headline's edges grow by 105 to 120 kB a viewer at their peak, where they grew by 131 to 152.
+So an edge with over 96 MB of live heap still meets fresh pages in a rush. The headline's edges grow by 104 to 122 kB a viewer at their peak, where they grew by 131 to 152.
 
 ## The other changes
 
 | Change | Gain by itself |
 |---|---|
-| A viewer's turn to move is its seat's number | The old count began again whenever one viewer left a growing crowd. 840 movers who should have come over 1.05 s came over 0.6 s in two runs of four |
+| A viewer's turn to move is its seat's number | The old count began again whenever one viewer left a growing crowd. 840 movers who should have come over 1.05 s came over 0.6 s in two runs of six |
 | The opening pace is 2.5 times the lowest layers, and lasts 100 ms | From the handshake to the last of four pictures, the median fell from 66 to about 44 ms, measured at a similar pace. The slowest, whose keyframes outgrew 32 kB, had waited 120 to 140 ms for the first feedback. 4,851 modelled phones were as clean as before, 99.6% |
 | A new viewer stays low while other joins wait | Three runs each: delay 60, 64, 88 against 73, 79, 87; gap 1,760, 1,972, 2,113 against 2,097, 2,118, 3,986; nobody refused, against 71 in one run. The first frame did not change |
 | Movers come at 300 a second for each core, not 500 | Lost in the noise. At 500, newcomers of the movers' half second waited 200 to 500 ms for an answer even on cores 60% busy. It makes the last mover 0.3 s later |
