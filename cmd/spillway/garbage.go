@@ -63,6 +63,11 @@ func growthPercent(live, growth int) int {
 	return min(max(100*growth/max(live, 1)/step*step, garbagePercent), rushPercent)
 }
 
+// keepsReserve reports whether a heap of so many live bytes is kept ready for a rush.
+func keepsReserve(live int, sinceBusy time.Duration) bool {
+	return sinceBusy < busyLasts && live < smallHeap
+}
+
 func liveHeap() int { return sumMetrics("/gc/heap/live:bytes") }
 
 // rushHeap returns how far the heap will reach once a quarter more viewers have come.
@@ -94,7 +99,7 @@ func steerCollector(ctx context.Context, edge *node.Node, heap *hugepages.Heap) 
 		}
 		percent, live := garbagePercent, liveHeap()
 		switch {
-		case time.Since(busyAt) < busyLasts && live < smallHeap:
+		case keepsReserve(live, time.Since(busyAt)):
 			percent = growthPercent(live, busyGarbage)
 			if !edge.JoinsWait() {
 				heap.Back(rushHeap())

@@ -1,6 +1,9 @@
 package main
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestTheCollectorIsHeldBackInARushAndOnlyThen(t *testing.T) {
 	watch := rushWatch{cores: 8}
@@ -49,5 +52,12 @@ func TestABusyEdgesHeapGrowsByItsShareOfGarbage(t *testing.T) {
 		if got := growthPercent(live, busyGarbage); got != want {
 			t.Errorf("a heap of %d MB may grow by %d%%, want %d%%", live>>20, got, want)
 		}
+	}
+}
+
+func TestOnlyASmallEdgeThatWasLatelyBusyKeepsAReserve(t *testing.T) {
+	small, calm, large := keepsReserve(90<<20, time.Second), keepsReserve(90<<20, 2*time.Minute), keepsReserve(100<<20, time.Second)
+	if !small || calm || large {
+		t.Errorf("a small one: %v; once it is calm: %v; a large one: %v", small, calm, large)
 	}
 }
