@@ -68,11 +68,9 @@ func keepsReserve(live int, sinceBusy time.Duration) bool {
 	return sinceBusy < busyLasts && live < smallHeap
 }
 
-func liveHeap() int { return sumMetrics("/gc/heap/live:bytes") }
-
-// rushHeap returns how far the heap will reach once a quarter more viewers have come.
-func rushHeap() int {
-	return sumMetrics("/gc/heap/goal:bytes", "/memory/classes/heap/unused:bytes", "/memory/classes/heap/stacks:bytes") + liveHeap()/4
+// rushHeap returns how far a heap of so many live bytes will reach once a quarter more viewers have come.
+func rushHeap(live int) int {
+	return sumMetrics("/gc/heap/goal:bytes", "/memory/classes/heap/unused:bytes", "/memory/classes/heap/stacks:bytes") + live/4
 }
 
 func sumMetrics(names ...string) (sum int) {
@@ -97,12 +95,12 @@ func steerCollector(ctx context.Context, edge *node.Node, heap *hugepages.Heap) 
 		if _, busy := edge.Shards(); busy >= busyShards {
 			busyAt = time.Now()
 		}
-		percent, live := garbagePercent, liveHeap()
+		percent, live := garbagePercent, sumMetrics("/gc/heap/live:bytes")
 		switch {
 		case keepsReserve(live, time.Since(busyAt)):
 			percent = growthPercent(live, busyGarbage)
 			if !edge.JoinsWait() {
-				heap.Back(rushHeap())
+				heap.Back(rushHeap(live))
 			}
 		case moversRush:
 			percent = rushPercent
