@@ -32,7 +32,7 @@ So an edge with over 96 MB of live heap still meets fresh pages in a rush. The h
 | A viewer's turn to move is its seat's number | The old count began again whenever one viewer left a growing crowd. 840 movers who should have come over 1.05 s came over 0.6 s in two runs of six |
 | The opening pace is 2.5 times the lowest layers, and lasts 100 ms | From the handshake to the last of four pictures, the median fell from 66 to about 44 ms, measured at a similar pace. The slowest, whose keyframes outgrew 32 kB, had waited 120 to 140 ms for the first feedback. 4,851 modelled phones were as clean as before, 99.6% |
 | A new viewer stays low while other joins wait | Three runs each: delay 60, 64, 88 against 73, 79, 87; gap 1,760, 1,972, 2,113 against 2,097, 2,118, 3,986; nobody refused, against 71 in one run. The first frame did not change |
-| Movers come at 300 a second for each core, not 500 | Lost in the noise. At 500, newcomers of the movers' half second waited 200 to 500 ms for an answer even on cores 60% busy. It makes the last mover 0.3 s later |
+| Movers come at 300 a second for each core, not 500 | We compared 250 with 500, and the difference was lost in the noise. 300 is reckoned: the slowest rate at which one edge takes 400 viewers a core within a gap of 2.5 s. At 500, newcomers of the movers' half second waited 200 to 500 ms for an answer even on cores 60% busy. It makes the last mover 0.3 s later |
 
 ## What failed, and wrong guesses
 
