@@ -1,19 +1,22 @@
-# ffmpeg stalls at a duplicate of our last flight, or exits when its only check is lost
+# ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost
 
 Ids: K15
 
-State: open
+State: fixed
 
 Found by: last-flight.md
 
-**How it showed.** Over a link that duplicates the last flight, ffmpeg 9.0 sends one packet for each that it receives, and stays `on-air` at 0 kbit/s. With `dtls_active` and its first packet lost, it exits after 5 s.
+**How it showed.** Over a link that duplicates the last flight, ffmpeg 9.0 sent one packet for each that it received, and stayed `on-air` at 0 kbit/s. With `dtls_active` and its first packet lost, it exited after 5 s.
 
-**Cause.** Both lie in ffmpeg. Any DTLS record after its handshake makes its reads block. The duplicate is made on the way, and we cannot send the flight less than once.
-With `dtls_active` it never repeats its check, so nothing ties its address to a session; it exits with an error, and the documented loop starts it again.
+**Cause.** Once its handshake is done, a datagram that ffmpeg takes for DTLS makes its reads block. With `dtls_active` it never repeats its check, and a hello names no session.
 
-**Fix.** None. Ending the session does not help, since a blocked ffmpeg never exits. Sending it a datagram for each of its packets would keep it going, and was not built: a healthy ffmpeg
-reads only one for each packet, so the same feed would queue in front of its NACKs, and a slow one looks like a blocked one.
+**Fix.** During the handshake ffmpeg hands every datagram to OpenSSL. Afterwards it judges by the first record's header. So its last flight now follows an empty record of an unknown version:
+OpenSSL discards that record and reads on, and ffmpeg ignores any copy. If no sign comes within 800 ms, the flight goes bare as before, for a stack that drops the whole datagram.
 
-**Cost.** None.
+A hello from an unknown address now stands in for the check of a `dtls_active` ffmpeg that has had none for 0.9 s. Each session gives one such guess, and the certificate must still match its offer.
 
-**Test.** `TestFFmpegPlaysOnAfterOurLastFlightCameTwice` in `e2e/encoders` is expected to fail. The `-sweep` of `TestEncodersConnectFromAfarAndThroughLoss` shows the exit.
+**Cost.** A build whose TLS library drops the datagram connects about a second later, and is not protected from a duplicate. Only OpenSSL's was run. A bare flight that is duplicated
+still stalls ffmpeg, which now takes the loss of every earlier copy too. While such a session waits, a stranger's hello can use up its guess and be sent its flight; that session would have failed anyway.
+
+**Tests.** `TestFFmpegPlaysOnAfterOurLastFlightCameTwice` and `TestEncodersConnectFromAfarAndThroughLoss` in `e2e/encoders`, with real ffmpeg in both roles.
+`TestANetworksCopyOfOurLastFlightIsNoRecordToASender`, `TestASenderThatDropsADatagramForAnUnknownRecordStillConnects` and `TestAHelloStandsInOnlyForTheLostCheckOfASenderThatSendsOne` in `internal/rtc/transport`.

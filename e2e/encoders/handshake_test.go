@@ -48,7 +48,10 @@ type setUp struct {
 func setUps() []setUp {
 	const near, far = 40 * time.Millisecond, 500 * time.Millisecond
 	if !*sweep {
-		return []setUp{{"ffmpeg", far, link.Up, 0}, {"ffmpeg", near, link.Up, 3}, {"ffmpeg-active", far, link.Up, 0}, {"libdatachannel", far, link.Up, 0}}
+		return []setUp{
+			{"ffmpeg", far, link.Up, 0}, {"ffmpeg", near, link.Up, 3}, {"ffmpeg-active", far, link.Up, 0}, {"libdatachannel", far, link.Up, 0},
+			{"ffmpeg-active", near, link.Up, 1}, {"ffmpeg-active", far, link.Up, 1},
+		}
 	}
 	var all []setUp
 	for encoder := range connecting {
@@ -72,13 +75,6 @@ func TestEncodersConnectFromAfarAndThroughLoss(t *testing.T) {
 				settings.Drop = []int{s.lost}
 			}
 			front.Set(settings)
-			if s == (setUp{"ffmpeg-active", s.roundTrip, link.Up, 1}) {
-				// It never sends a second check, so no server can know its address. It must exit, to be started again.
-				if output, err := connecting[s.encoder](t, front.URL()).CombinedOutput(); err == nil {
-					t.Errorf("ffmpeg reports no failure:\n%s", output)
-				}
-				return
-			}
 			publish(t, connecting[s.encoder](t, front.URL()))
 			wantPlays(t)
 		})
@@ -87,16 +83,18 @@ func TestEncodersConnectFromAfarAndThroughLoss(t *testing.T) {
 
 func TestFFmpegPlaysOnAfterOurLastFlightCameTwice(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, `ffmpeg has stalled`) {
-		return
-	}
-	front := uplink(t)
-	front.Set(link.Settings{Delay: 20 * time.Millisecond, Duplicate: 1, Only: link.Down})
-	publish(t, connecting["ffmpeg"](t, front.URL()))
-	front.Set(link.Settings{})
-	time.Sleep(6 * time.Second)
-	if sender := senderOf(t); len(sender.Layers) == 0 || sender.Layers[0].Bitrate < 30_000 {
-		t.Errorf("ffmpeg has stalled: %+v", sender)
+	for _, encoder := range []string{"ffmpeg", "ffmpeg-active"} {
+		t.Run(encoder+"-twice", func(t *testing.T) {
+			t.Parallel()
+			front := uplink(t)
+			front.Set(link.Settings{Delay: 20 * time.Millisecond, Duplicate: 1, Only: link.Down})
+			publish(t, connecting[encoder](t, front.URL()))
+			front.Set(link.Settings{})
+			time.Sleep(6 * time.Second)
+			if sender := senderOf(t); len(sender.Layers) == 0 || sender.Layers[0].Bitrate < 30_000 {
+				t.Errorf("ffmpeg has stalled: %+v", sender)
+			}
+		})
 	}
 }
 

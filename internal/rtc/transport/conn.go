@@ -128,9 +128,12 @@ func (c *Conn) authentic(now mono.Time, from path) {
 
 func (c *Conn) startHandshake() {
 	s := c.session
+	if s.remote.checksOnce() {
+		s.endpoint.sessions.unchecked.Delete(s)
+	}
 	c.dtls = newDTLS(DTLSConfig{
 		Client: s.remote.Passive, Sparing: s.remote.Sends, Identity: s.endpoint.identity, RemoteFingerprint: s.remote.Fingerprint,
-		Overhears: s.remote.Brittle, Turns: s.remote.Turns,
+		Brittle: s.remote.Brittle, Turns: s.remote.Turns,
 		Send: func(datagram []byte) {
 			c.shared.Load().write(c.shard().socket, datagram)
 			c.shard().throttle.aside.Add(1)

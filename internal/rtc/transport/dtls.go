@@ -139,20 +139,21 @@ func (d *DTLS) handshake(live *liveHandshake) (*Keys, error) {
 // send passes on what Pion writes, but keeps its close_notify for the end of the session.
 func (d *DTLS) send(datagram []byte) {
 	d.mu.Lock()
-	allowed := true
 	switch {
 	case isAlert(datagram):
 		if d.state != nil && !d.closed {
-			d.goodbye, allowed = bytes.Clone(datagram), false
+			d.goodbye, datagram = bytes.Clone(datagram), nil
 		}
 	case d.state == nil && len(datagram) != len(d.flight): // one of the same length is Pion's own repeat
 		d.flight, d.checks = bytes.Clone(datagram), 0
 		fallthrough
 	default:
-		allowed = !d.config.Sparing || d.last.allows(mono.Now(), datagram)
+		if d.config.Sparing {
+			datagram = d.last.form(mono.Now(), datagram, d.config.Brittle)
+		}
 	}
 	d.mu.Unlock()
-	if allowed {
+	if datagram != nil {
 		d.config.Send(datagram)
 	}
 }

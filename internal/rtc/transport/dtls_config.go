@@ -38,8 +38,8 @@ type DTLSConfig struct {
 	Client bool // we send the first flight
 	// Sparing is for senders, some of which take no record once they are done. See dtls_last.go.
 	Sparing bool
-	// Overhears lets a client take authentic media for the server's Finished, which must then use the extended master secret.
-	Overhears bool
+	// Brittle is as in Remote. A client then takes authentic media for the server's Finished, which must use the extended master secret.
+	Brittle bool
 
 	// WebRTC peers prove themselves with certificates.
 	Identity          *Identity
@@ -72,7 +72,7 @@ func (c *DTLSConfig) open(conn net.PacketConn) (*dtls.Conn, error) {
 		for _, option := range c.options() {
 			options = append(options, option)
 		}
-		if c.Overhears {
+		if c.Brittle {
 			options = append(options, dtls.WithExtendedMasterSecret(dtls.RequireExtendedMasterSecret))
 		}
 		return dtls.ClientWithOptions(conn, pipeAddr, options...)

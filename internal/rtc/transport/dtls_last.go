@@ -26,11 +26,30 @@ const (
 	finishedGrace = 100 * time.Millisecond
 )
 
+// ignoredRecord is empty and of no known version, so a peer must discard it in silence (RFC 6347, section 4.1.2.7).
+var ignoredRecord = []byte{byte(protocol.ContentTypeHandshake), 0xfe, recordlayer.FixedHeaderSize - 1: 0}
+
 // lastFlight spaces the copies of the flight that ends the peer's handshake.
 type lastFlight struct {
 	previous mono.Time // when the flight before it first left
 	gap      time.Duration
 	next     mono.Time
+}
+
+// form returns what may leave now of a datagram of the handshake, or nil.
+//
+// ffmpeg knows DTLS by a datagram's first header, but only once its handshake is done. So it takes a last flight that
+// follows an ignored record, and then no copy of that, whether we or the network made it.
+// The copies that are spaced go bare, since a stack may drop a whole datagram for such a record.
+func (f *lastFlight) form(now mono.Time, datagram []byte, brittle bool) []byte {
+	first := f.gap == 0
+	switch allowed := f.allows(now, datagram); {
+	case brittle && changesCipher(datagram) && (first || !allowed):
+		return slices.Concat(ignoredRecord, datagram)
+	case allowed:
+		return datagram
+	}
+	return nil
 }
 
 // allows reports whether a datagram of the handshake may leave now.
@@ -70,7 +89,7 @@ func (d *DTLS) overhear(packet []byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	live := d.live
-	if !d.config.Client || !d.config.Overhears || live == nil || live.conn == nil || live.overhearing {
+	if !d.config.Client || !d.config.Brittle || live == nil || live.conn == nil || live.overhearing {
 		return
 	}
 	live.overhearing, packet = true, bytes.Clone(packet)

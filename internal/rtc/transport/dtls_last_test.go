@@ -39,12 +39,12 @@ func shakeThrough(client bool, shown *Identity, roundTrip time.Duration, passes 
 		}
 	}
 	b.ours = newDTLS(DTLSConfig{
-		Client: client, Sparing: true, Overhears: true, Identity: identity, RemoteFingerprint: identity.Fingerprint(),
+		Client: client, Sparing: true, Brittle: true, Identity: identity, RemoteFingerprint: identity.Fingerprint(),
 		Done: func(keys *Keys, _ error) { b.ourKeys.Store(keys) },
 		Send: way(func(datagram []byte) {
 			if b.peerKeys.Load() == nil {
 				b.peer.Receive(datagram)
-			} else if !isAlert(datagram) {
+			} else if !isAlert(datagram) && ffmpegTakesForDTLS(datagram) {
 				b.lateCount.Add(1)
 			}
 		}),
@@ -57,6 +57,10 @@ func shakeThrough(client bool, shown *Identity, roundTrip time.Duration, passes 
 	b.ours.start()
 	b.peer.start()
 	return b
+}
+
+func ffmpegTakesForDTLS(datagram []byte) bool {
+	return datagram[0] >= 20 && datagram[1] == 0xfe && (datagram[2] == 0xff || datagram[2] == 0xfd)
 }
 
 func (b *brittle) close() {
@@ -79,7 +83,7 @@ func (b *brittle) sendMedia(lasting, roundTrip time.Duration) {
 
 // isFinishedAlone reports whether a datagram is a server's last flight.
 func isFinishedAlone(datagram []byte) bool {
-	return protocol.ContentType(datagram[0]) == protocol.ContentTypeChangeCipherSpec
+	return protocol.ContentType(bytes.TrimPrefix(datagram, ignoredRecord)[0]) == protocol.ContentTypeChangeCipherSpec
 }
 
 func somePacket() []byte {
@@ -102,6 +106,38 @@ func TestASenderGetsNoRecordAfterItsHandshake(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestANetworksCopyOfOurLastFlightIsNoRecordToASender(t *testing.T) {
+	for _, client := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var sent atomic.Pointer[[]byte]
+			b := shakeThrough(client, brittleIdentity, 10*time.Millisecond, func(_ int32, datagram []byte) bool {
+				if changesCipher(datagram) && isFinishedAlone(datagram) != client {
+					sent.Store(&datagram)
+				}
+				return true
+			})
+			defer b.close()
+			time.Sleep(100 * time.Millisecond)
+			b.ours.config.Send(*sent.Load())
+			if time.Sleep(time.Second); b.ourKeys.Load() == nil || b.peerKeys.Load() == nil || b.lateCount.Load() > 0 {
+				t.Errorf("our keys %p, the peer's %p, and %d late datagrams", b.ourKeys.Load(), b.peerKeys.Load(), b.lateCount.Load())
+			}
+		})
+	}
+}
+
+func TestASenderThatDropsADatagramForAnUnknownRecordStillConnects(t *testing.T) {
+	for _, client := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			b := shakeThrough(client, brittleIdentity, 10*time.Millisecond, func(_ int32, datagram []byte) bool { return ffmpegTakesForDTLS(datagram) })
+			defer b.close()
+			if time.Sleep(1200 * time.Millisecond); b.ourKeys.Load() == nil || b.peerKeys.Load() == nil || b.lateCount.Load() > 0 {
+				t.Errorf("our keys %p, the peer's %p, and %d late datagrams", b.ourKeys.Load(), b.peerKeys.Load(), b.lateCount.Load())
+			}
+		})
 	}
 }
 
@@ -208,7 +244,7 @@ func TestMediaStandsInOnlyWithTheExtendedMasterSecret(t *testing.T) {
 		}, nil)
 		done := make(chan *Keys, 1)
 		config := DTLSConfig{
-			Client: true, Sparing: true, Overhears: true, Identity: brittleIdentity, RemoteFingerprint: brittleIdentity.Fingerprint(),
+			Client: true, Sparing: true, Brittle: true, Identity: brittleIdentity, RemoteFingerprint: brittleIdentity.Fingerprint(),
 			Send: theirs.receive, Done: func(keys *Keys, _ error) { done <- keys },
 		}
 		ours = newDTLS(config)

@@ -195,3 +195,42 @@ func TestTheHandshakeIsAnsweredOnThePathOfTheHello(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAHelloStandsInOnlyForTheLostCheckOfASenderThatSendsOne(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		remote   transport.Remote
+		checked  bool // from another address
+		answered bool
+	}{
+		"its check is lost":  {remote: transport.Remote{Sends: true, Brittle: true}, answered: true},
+		"its check has come": {remote: transport.Remote{Sends: true, Brittle: true}, checked: true},
+		"it waits for us":    {remote: transport.Remote{Sends: true, Brittle: true, Passive: true}},
+		"another sender":     {remote: transport.Remote{Sends: true}},
+		"a viewer":           {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c.remote.Fingerprint = identity.Fingerprint()
+			session := open(listen(t, "127.0.0.1:0"), c.remote).session
+			if c.checked {
+				testkit.Must(dialFrom(t, "127.0.0.1", session).Write(checkWith(session.Local().Credentials)))
+			}
+			socket, done := dialFrom(t, "127.0.0.1", session), make(chan error, 1)
+			handshake := transport.StartDTLS(transport.DTLSConfig{
+				Client: true, Identity: identity, RemoteFingerprint: session.Local().Fingerprint,
+				Send: func(datagram []byte) { _, _ = socket.Write(datagram) }, Done: func(_ *transport.Keys, err error) { done <- err },
+			})
+			defer handshake.Close()
+			answered, buffer := false, make([]byte, 2048)
+			_ = socket.SetReadDeadline(time.Now().Add(4 * time.Second))
+			for n, err := socket.Read(buffer); err == nil; n, err = socket.Read(buffer) {
+				answered = true
+				handshake.Receive(buffer[:n])
+			}
+			if answered != c.answered || answered && await(t, done, "the handshake") != nil {
+				t.Errorf("answered: %v", answered)
+			}
+		})
+	}
+}

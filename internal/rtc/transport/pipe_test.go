@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
+
 	"spillway.example/spillway/internal/base/testkit"
 )
 
@@ -87,4 +89,47 @@ func TestAReaderThatHangsLosesItsTurn(t *testing.T) {
 			t.Error("the turn did not end once, and in time")
 		}
 	})
+}
+
+// Pion's reader can wait for one thing only: that we take what it has read. We never do.
+// The peer here is authentic, and puts more data than Pion buffers on either side of its Finished.
+func TestDataThatNobodyReadsHoldsNoTurn(t *testing.T) {
+	const each = 6
+	for before := range each + 1 {
+		synctest.Test(t, func(t *testing.T) {
+			var ours *DTLS
+			var last [][]byte // the records from its ChangeCipherSpec on
+			theirs := newPipe(func(datagram []byte) {
+				if len(last) == 0 && !changesCipher(datagram) {
+					ours.Receive(datagram)
+				} else {
+					last = append(last, testkit.Must(recordlayer.UnpackDatagram(bytes.Clone(datagram)))...)
+				}
+			}, nil)
+			done := make(chan error, 1)
+			config := DTLSConfig{Identity: brittleIdentity, RemoteFingerprint: brittleIdentity.Fingerprint()}
+			peer := testkit.Must(config.open(theirs))
+			defer peer.Close()
+			config.Client, config.Send, config.Done = true, theirs.receive, func(_ *Keys, err error) { done <- err }
+			config.Turns = turnsOf(func() func() {
+				began := time.Now()
+				return func() {
+					if held := time.Since(began); held > 0 {
+						t.Errorf("with %d records before the Finished, a turn was held for %v", before, held)
+					}
+				}
+			})
+			ours = newDTLS(config)
+			ours.start()
+			for range each {
+				testkit.Must(peer.Write([]byte("data")))
+			}
+			change, finished, data := last[:1], last[1:2], last[2:]
+			ours.Receive(slices.Concat(slices.Concat(change, data[:before], finished, data[before:])...))
+			if err := <-done; err != nil {
+				t.Error(err)
+			}
+			time.Sleep(time.Second)
+		})
+	}
 }
