@@ -70,7 +70,7 @@ func Publish(ctx context.Context, endpoint string, options PublishOptions) (*Pub
 	}
 	p := &Publisher{options: options, requests: keyframeRequests{encoder: make(chan struct{}, 1)}}
 	config := publish.Config{
-		Endpoint: endpoint, Doors: options.Doors, Signaller: dial.Signaller{Client: options.HTTPClient, Token: options.Token},
+		Endpoint: endpoint, Doors: options.Doors, Signaller: signaller(options.HTTPClient, options.Token),
 		Codec: dial.Format{Name: cmp.Or(options.Codec, "H264")}.Codec(), Audio: options.Audio, Observer: publishEvents{p}, Began: p.requests.begin,
 	}
 	for layer := range options.Layers {

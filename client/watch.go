@@ -47,9 +47,16 @@ type WatchOptions struct {
 	// "door-busy", "no-connection" and "link-too-thin". It also hears "not-live", with no Status, of a session in which
 	// only some streams have a sender. It is called on a goroutine of its own.
 	OnRefusal func(*RefusedError)
-	// HTTPClient makes the requests. If it speaks HTTP/2, set its transport's HTTP2.SendPingTimeout, as the default's is:
-	// without pings, a connection that died with the network is used for ever.
+	// HTTPClient makes the requests; nil means a copy of http.DefaultClient that pings its HTTP/2 connections. In your own,
+	// set the transport's HTTP2.SendPingTimeout: without pings, a connection that died with the network is used for ever.
 	HTTPClient *http.Client
+}
+
+func signaller(client *http.Client, token string) dial.Signaller {
+	if client == nil {
+		client = dial.DefaultClient()
+	}
+	return dial.Signaller{Client: client, Token: token}
 }
 
 // Viewer is a running subscription. It is safe for concurrent use.
@@ -68,7 +75,7 @@ func Watch(ctx context.Context, endpoint string, options WatchOptions) (*Viewer,
 		return nil, err
 	}
 	v := &Viewer{streams: config.Target.Streams()}
-	v.driver = newWatchDriver(dial.Signaller{Client: options.HTTPClient, Token: options.Token}, v.streams)
+	v.driver = newWatchDriver(signaller(options.HTTPClient, options.Token), v.streams)
 	v.driver.onRefusal = options.OnRefusal
 	v.core = viewer.New(config, v.driver, v.driver)
 	v.driver.start(v.core)

@@ -14,6 +14,8 @@ Found by: model testers (clients; the fixes to the clients)
 
 **Tried.** Closing the connection from `httptrace` would also cover a caller's own client, but would close connections that are not ours. That client has to set `SendPingTimeout`.
 
-**Cost.** A ping a second for up to 10 s after a request. Changes to `http.DefaultTransport` no longer reach the client, so a program that trusted a private authority there fails until it passes `HTTPClient` (players-4). That is kept, as an upgrade step.
+**Cost.** A ping a second for up to 10 s after a request. Viewers in one program no longer share connections.
 
-**Tests.** `TestRequestsLeaveAConnectionThatDiedWithTheNetwork` in `internal/client/dial`; `TestErrorsQuoteNoTicket` in `client`.
+**The first fix broke programs** that had set up `http.DefaultClient` or `http.DefaultTransport` (players-4), since it used a client of its own. Now each `Watch` and `Publish` copies the program's defaults and adds the ping. A default transport that the program has wrapped is used as it is.
+
+**Tests.** `TestRequestsLeaveAConnectionThatDiedWithTheNetwork` in `internal/client/dial`; `TestErrorsQuoteNoTicket` and `TestRequestsGoAsTheProgramsDefaultsSay` in `client`.

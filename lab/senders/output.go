@@ -64,7 +64,7 @@ func (s *Sender) addOutput(options Options, c *camera, origin string, priority *
 	}
 	o := &output{ledger: s.ledger, camera: c}
 	o.publishing = publish.Config{
-		Endpoint: endpoint, Doors: options.Doors, Signaller: dial.Signaller{Token: options.Token},
+		Endpoint: endpoint, Doors: options.Doors, Signaller: dial.Signaller{Client: dial.DefaultClient(), Token: options.Token},
 		Options: dial.Options{CounterMode: config.CounterMode},
 		Codec:   media.H264, Audio: config.Audio > 0, Observer: o,
 	}

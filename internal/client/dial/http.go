@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -19,20 +18,23 @@ import (
 // maxBody bounds what is read of a response. An answer with sixteen lines is about 15 kB.
 const maxBody = 256 << 10
 
-// defaultClient pings its HTTP/2 connections. All offers to a door share one, and a request's timeout does not close it:
-// without pings, a client whose address has changed would send every offer into a dead connection.
-var defaultClient = &http.Client{Transport: &http.Transport{
-	Proxy:               http.ProxyFromEnvironment,
-	DialContext:         (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
-	TLSHandshakeTimeout: 10 * time.Second,
-	IdleConnTimeout:     10 * time.Second, // before a door closes it
-	ForceAttemptHTTP2:   true,
-	HTTP2:               &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
-}}
+// DefaultClient returns a copy of http.DefaultClient that pings its HTTP/2 connections. All offers to a door share one, and a
+// request's timeout does not close it: without pings, a client whose address has changed would send every offer into a dead connection.
+func DefaultClient() *http.Client {
+	client := *http.DefaultClient
+	if transport, ok := cmp.Or(client.Transport, http.DefaultTransport).(*http.Transport); ok {
+		transport = transport.Clone()
+		transport.IdleConnTimeout = 10 * time.Second // before a door closes it
+		transport.HTTP2 = cmp.Or(transport.HTTP2, new(http.HTTP2Config))
+		transport.HTTP2.SendPingTimeout, transport.HTTP2.PingTimeout = time.Second, 2*time.Second
+		client.Transport = transport
+	}
+	return &client
+}
 
 // Signaller makes the HTTP requests of WHIP and WHEP. It is safe for concurrent use.
 type Signaller struct {
-	Client *http.Client // nil means defaultClient
+	Client *http.Client // nil means http.DefaultClient
 	Token  string       // sent as a bearer token, if set
 }
 
@@ -143,7 +145,10 @@ func (s Signaller) do(ctx context.Context, method, target, contentType, body str
 	if s.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+s.Token)
 	}
-	reply, err := cmp.Or(s.Client, defaultClient).Do(request)
+	if s.Client == nil {
+		s.Client = http.DefaultClient
+	}
+	reply, err := s.Client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok { // errors are logged, and a ticket or a session's path is a credential
 		failure.URL = request.URL.Scheme + "://" + request.URL.Host
 	}

@@ -32,7 +32,7 @@ func TestRequestsLeaveAConnectionThatDiedWithTheNetwork(t *testing.T) {
 	door.StartTLS()
 	defer door.Close()
 	var address atomic.Int32
-	transport := defaultClient.Transport.(*http.Transport).Clone()
+	transport := DefaultClient().Transport.(*http.Transport)
 	defer transport.CloseIdleConnections()
 	transport.TLSClientConfig = door.Client().Transport.(*http.Transport).TLSClientConfig
 	transport.DialContext = func(ctx context.Context, network, to string) (net.Conn, error) {

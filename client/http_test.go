@@ -1,0 +1,34 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+)
+
+type wrappedTransport struct{ http.RoundTripper }
+
+func TestRequestsGoAsTheProgramsDefaultsSay(t *testing.T) {
+	door := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }))
+	defer door.Close()
+	trusting := door.Client().Transport
+	for name, change := range map[string]func(){
+		"client":            func() { http.DefaultClient = door.Client() },
+		"transport":         func() { http.DefaultTransport = trusting },
+		"wrapped transport": func() { http.DefaultTransport = wrappedTransport{trusting} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, transport := http.DefaultClient, http.DefaultTransport
+			defer func() { http.DefaultClient, http.DefaultTransport = client, transport }()
+			change()
+			_, watchErr := Watch(t.Context(), door.URL+"/whep/cup/game", WatchOptions{})
+			_, publishErr := Publish(t.Context(), door.URL+"/whip/cup/game", PublishOptions{})
+			for _, err := range []error{watchErr, publishErr} {
+				if refusal, ok := errors.AsType[*RefusedError](err); !ok || refusal.Status != http.StatusForbidden {
+					t.Errorf("the door's refusal was not heard: %v", err)
+				}
+			}
+		})
+	}
+}
