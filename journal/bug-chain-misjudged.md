@@ -2,7 +2,7 @@
 
 Ids: access-6, access-12
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester (the fixes to access and the operator's tools)
 
@@ -12,8 +12,8 @@ Found by: a model tester (the fixes to access and the operator's tools)
 
 **Fix.** Each block need only be a whole DER element. A chain that is the start of the one in use, and lacks an intermediate, is refused.
 
-**Open.** A renewed leaf whose chain is cut exactly between two intermediates is taken. It is the same file as when an authority drops a cross-signature, and to refuse that would let the old certificate expire.
+A renewed leaf whose chain is cut exactly between two intermediates is the same file as when an authority drops a cross-signature, and to refuse that would let the old certificate expire. So it is served with the rest of the old chain, for as long as that has not expired, and `status` warns. A renewal under another authority, cut in that way, has no old chain to be completed from or compared with: it is a well-formed file, as at a first start.
 
-**Cost.** To drop an intermediate on purpose, under the same leaf, takes a restart.
+**Cost.** To drop an intermediate on purpose takes a restart.
 
-**Test.** `TestAChainThatIsCutAnywhereLeavesTheGoodOneInUse` and the expected failure `TestARenewalThatIsCutBetweenIntermediatesIsRefused` in `control/frontdoor`.
+**Test.** `TestAChainThatIsCutAnywhereLeavesTheGoodOneInUse` and `TestARenewalThatIsCutBetweenIntermediatesIsCompletedUntilTheyExpire` in `control/frontdoor`.

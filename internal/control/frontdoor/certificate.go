@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 )
 
 // Certificate is a door's HTTPS identity, read from files that may be renewed while it runs.
@@ -57,21 +58,34 @@ func (c *Certificate) read() (tls.Certificate, error) {
 			return pair, fmt.Errorf("a certificate is cut short or damaged: %w", err)
 		}
 	}
-	if old := c.current.Load(); old != nil && lostIntermediate(old.Certificate, pair) {
-		return pair, errors.New("the chain lacks an intermediate that the one in use has; give the full chain")
+	old := c.current.Load()
+	if old == nil {
+		return pair, nil
+	}
+	// A file that was cut between two certificates looks like one whose authority has dropped a cross-signature.
+	// The longer chain serves both, so a renewal is completed with the intermediates that are in use.
+	alone, lacking := len(pair.Certificate) == 1, continuation(pair.Certificate, old.Certificate)
+	pair.Certificate = append(pair.Certificate, lacking...)
+	if len(lacking) > 0 && slices.EqualFunc(old.Certificate, pair.Certificate, bytes.Equal) ||
+		alone && !selfIssued(pair.Leaf) && len(continuation(old.Certificate[:1], old.Certificate)) > 0 {
+		return pair, errors.New("the chain lacks an intermediate that the one in use has; give the full chain, or restart the node to drop it")
 	}
 	return pair, nil
 }
 
-// lostIntermediate reports whether a chain stops where the old one went on to an intermediate.
-// A renewed leaf may rightly have a shorter chain, as when its authority drops a cross-signature, but not none.
-func lostIntermediate(old [][]byte, pair tls.Certificate) bool {
-	length := len(pair.Certificate)
-	if length >= len(old) || selfIssued(pair.Leaf) || length > 1 && !slices.EqualFunc(old[:length], pair.Certificate, bytes.Equal) {
-		return false
+// continuation returns the unexpired intermediates of another chain that carry this one on towards a root.
+func continuation(chain, other [][]byte) (more [][]byte) {
+	top, err := x509.ParseCertificate(chain[len(chain)-1])
+	if err != nil {
+		return nil
 	}
-	next, err := x509.ParseCertificate(old[length])
-	return err == nil && !selfIssued(next)
+	for _, der := range other[1:] {
+		next, err := x509.ParseCertificate(der)
+		if err == nil && !selfIssued(top) && bytes.Equal(top.RawIssuer, next.RawSubject) && !selfIssued(next) && time.Now().Before(next.NotAfter) {
+			more, top = append(more, der), next
+		}
+	}
+	return more
 }
 
 func selfIssued(c *x509.Certificate) bool { return bytes.Equal(c.RawSubject, c.RawIssuer) }

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
 )
@@ -21,7 +23,7 @@ func chainFiles(t *testing.T) (issue func(subject, issuer string) string, write 
 	public, private, _ := ed25519.GenerateKey(nil)
 	issue = func(subject, issuer string) string {
 		named := func(name string) *x509.Certificate {
-			return &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: name}}
+			return &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: name}, NotAfter: time.Now().Add(time.Hour)}
 		}
 		der := testkit.Must(x509.CreateCertificate(rand.Reader, named(subject), named(issuer), public, private))
 		return string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}))
@@ -71,16 +73,28 @@ func TestAChainThatIsCutAnywhereLeavesTheGoodOneInUse(t *testing.T) {
 	}
 }
 
-// The file is then the same as when an authority has dropped a cross-signature.
-func TestARenewalThatIsCutBetweenIntermediatesIsRefused(t *testing.T) {
-	if testkit.ExpectFailure(t, "it is in use") {
-		return
-	}
-	issue, write, chainFile, keyFile := chainFiles(t)
-	write(chainFile, issue("old", "second")+issue("second", "first")+issue("first", "root"))
-	c := testkit.Must(LoadCertificate(chainFile, keyFile))
-	write(chainFile, issue("new", "second")+issue("second", "first"))
-	if changed, _ := c.Reload(); changed {
-		t.Error("it is in use")
-	}
+// The file is then the same as when an authority has dropped a cross-signature, so it cannot be refused.
+func TestARenewalThatIsCutBetweenIntermediatesIsCompletedUntilTheyExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		issue, write, chainFile, keyFile := chainFiles(t)
+		write(chainFile, issue("old", "third")+issue("third", "second")+issue("second", "first")+issue("first", "root"))
+		c := testkit.Must(LoadCertificate(chainFile, keyFile))
+		served := func() (names string) {
+			for _, der := range c.current.Load().Certificate {
+				names += " " + testkit.Must(x509.ParseCertificate(der)).Subject.CommonName
+			}
+			return names
+		}
+		write(chainFile, issue("new", "another third")+issue("another third", "second"))
+		if changed, err := c.Reload(); !changed || err != nil || served() != " new another third second first" {
+			t.Errorf("changed %v, error %v, serving%s", changed, err, served())
+		}
+		if _, err := c.Reload(); err == nil {
+			t.Error("the operator is not told that the file is short")
+		}
+		time.Sleep(2 * time.Hour)
+		if _, err := c.Reload(); err != nil || served() != " new another third" {
+			t.Errorf("once they have expired: error %v, serving%s", err, served())
+		}
+	})
 }
