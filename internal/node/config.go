@@ -25,7 +25,7 @@ type Config struct {
 	Join     []string `placeholder:"HOST:PORT" help:"Gossip addresses of other nodes; any one that answers is enough."`
 
 	HTTP            string   `default:":8080" help:"The front door: WHIP, WHEP and the pages."`
-	Admin           string   `default:"127.0.0.1:8081" help:"Health, metrics and the fleet view. Off loopback it needs an admin token."`
+	Admin           string   `default:"127.0.0.1:8081" help:"Health, metrics and the fleet view. Off loopback it needs an admin token, or a metrics token for health and metrics."`
 	Media           string   `default:":5004" help:"Senders' and viewers' media, UDP and TCP."`
 	Gossip          string   `default:":7946" help:"Membership, UDP and TCP."`
 	Link            string   `default:":7947" help:"Media between nodes (UDP) and their calls (TCP)."`
@@ -35,7 +35,7 @@ type Config struct {
 	URL             string   `help:"This front door as clients reach it, for others to name as an alternative (default: from --http and --announce)."`
 
 	Seats       int      `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
-	MaxMbit     int      `name:"max-mbit" help:"The most that an edge sends in all, in Mbit/s; near it, it lowers layers and then refuses."`
+	MaxMbit     int      `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. Once the mean passes 78% of it, the edge lowers layers and then refuses."`
 	Shards      int      `help:"Goroutines that carry media (default: one per core)."`
 	Unsegmented bool     `help:"Send to viewers packet by packet, at several times the CPU cost: for a network card that mishandles segmented sends."`
 	Public      bool     `help:"Let anyone watch at this front door, without a token."`
