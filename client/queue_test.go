@@ -26,14 +26,23 @@ func TestACallerThatFallsBehindSkipsToAKeyframeOfTheLastFourSeconds(t *testing.T
 }
 
 func TestACallerThatPlaysSoundInRealTimeGetsItsPictureBackAfterAStall(t *testing.T) {
+	t.Run("picture first", func(t *testing.T) { playAfterAStall(t, false) })
+	t.Run("sound first", func(t *testing.T) { playAfterAStall(t, true) })
+}
+
+func playAfterAStall(t *testing.T, soundFirst bool) {
 	synctest.Test(t, func(t *testing.T) {
 		asked, keyDue := map[string]int{}, true
 		q := newFrameQueue(func(stream string) { asked[stream]++; keyDue = true })
 		q.put(Frame{Stream: "ended", Codec: "VP8", Key: true, Data: []byte{1}})
 		pictures := 0
 		for step := range 1000 {
-			q.put(Frame{Stream: "game", Codec: "VP8", Key: keyDue, Data: []byte{1}})
-			q.put(Frame{Stream: "game", Codec: "opus", Key: true, Data: []byte{1}})
+			first, second := Frame{Stream: "game", Codec: "VP8", Key: keyDue, Data: []byte{1}}, Frame{Stream: "game", Codec: "opus", Key: true, Data: []byte{1}}
+			if soundFirst {
+				first, second = second, first
+			}
+			q.put(first)
+			q.put(second)
 			keyDue = false
 			time.Sleep(20 * time.Millisecond)
 			for step >= 250 { // one packet of sound a step
