@@ -14,7 +14,7 @@ Found by: a model tester (operator)
 
 Still open: a copy that stands for two readings inside a name that is new. Those bytes are a file that an editor saved with no last line end, which must take effect in 2 s. When the copy goes on, the line is reported as joined, and the short name stays out until the operator acts.
 
-**Not taken.** Never enforcing such a line, which would break files that editors save. Asking Linux whether a writer still has the file open was not tried; a copy that has died looks finished to it.
+**Why no fix is possible.** Take a copy of `buyer-8888` that dies after `buyer-88`, and an editor that saves `buyer-88` with no line end. Both leave the same bytes in a closed file, after one write. The second must end that holder's sessions in 2 s, as on b88c99b, and the first must not. Waiting breaks the second, which lets a revoked holder stay. Asking Linux whether a writer still has the file open would help only while the copy lives, and was not built.
 
 **Cost.** A last name without a line end takes up to a second longer.
 

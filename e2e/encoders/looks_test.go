@@ -23,7 +23,7 @@ func TestGStreamerAsksAllDoorsAtOnceAboutAHungOrigin(t *testing.T) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
-		w.Write([]byte(`{"state":"ended"}`))
+		_, _ = w.Write([]byte(`{"state":"ended"}`))
 	}))
 	defer hung.Close()
 	cmd := exec.Command("/usr/bin/python3", "-B", "-c", `
