@@ -83,7 +83,7 @@ func Start(config Config) (*Node, error) {
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: config.Log,
 	})
 	n.links.node = n.tree
-	n.listParents()
+	n.ListParents()
 	n.locked(func(now mono.Time) { n.step(now, true) }) // so that an origin on its own takes senders as soon as Start returns
 	go n.run()
 	return n, nil
@@ -169,7 +169,7 @@ func (n *Node) Pump() {
 // poll asks the node's owner for news. It holds no lock meanwhile, so the owner may take its own.
 func (n *Node) poll(listParents bool) {
 	if listParents {
-		n.listParents()
+		n.ListParents()
 	}
 	if n.config.Tier == Edge {
 		load := n.config.Load()
@@ -177,8 +177,8 @@ func (n *Node) poll(listParents bool) {
 	}
 }
 
-// listParents passes the fleet's origins and relays to the tree.
-func (n *Node) listParents() {
+// ListParents passes the fleet's origins and relays to the tree. The node does so by itself a few times a second.
+func (n *Node) ListParents() {
 	standing := n.config.Standing()
 	peers := n.config.Parents()
 	n.locked(func(now mono.Time) {

@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/memberlist"
 
 	"spillway.example/spillway/internal/base/host"
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/fleet"
@@ -41,7 +43,9 @@ type Node struct {
 	calls     *rpc.Endpoint
 	door      *frontdoor.Door
 	holders   *frontdoor.Holders
-	joins     *admission.Queue // the door and the edge share it
+	joins     *admission.Queue           // the door and the edge share it
+	listed    atomic.Pointer[fleet.View] // the latest that the edge's tree is known to have had
+	startedAt mono.Time
 	roles
 	drain  drain
 	files  []*reloadable
@@ -73,7 +77,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	if m.DroppedLogLines == nil {
 		m.DroppedLogLines = func() uint64 { return 0 }
 	}
-	n := &Node{machine: m, plan: plan, ring: ring, log: log.With("node", plan.Name), failed: make(chan error, 1)}
+	n := &Node{machine: m, plan: plan, ring: ring, log: log.With("node", plan.Name), startedAt: mono.Now(), failed: make(chan error, 1)}
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
 	for _, step := range []func() error{n.listen, n.join, n.startRoles, n.watchRoom, n.checkHost, n.serve} {

@@ -91,7 +91,7 @@ var tiers = map[fleet.Role]cascade.Tier{fleet.Origin: cascade.Origin, fleet.Rela
 
 func (n *Node) standing() cascade.Standing {
 	// A bare origin tells no viewer anything, and may be the first of a fleet that is started one ready node at a time.
-	joined := !n.plan.has(fleet.Edge) && n.fleet.Called() || n.fleet.Joined()
+	joined := !n.plan.has(fleet.Edge) && n.fleet.Called() || n.fleet.Joined() || n.fleet.Alone()
 	attended := slices.ContainsFunc(n.fleet.View().Alive, func(m fleet.Member) bool {
 		return m.Name != n.plan.Name && (m.Has(fleet.Relay) || m.Has(fleet.Edge))
 	})

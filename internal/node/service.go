@@ -9,7 +9,6 @@ import (
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/signal"
-	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -78,32 +77,10 @@ func (n *Node) session(id string) (frontdoor.Session, bool) {
 	return session, session != nil
 }
 
-// knowingEdge is an edge that calls a stream not live only if its tree would know of it.
-type knowingEdge struct {
-	*edge.Edge
-	tree *cascade.Node
-}
-
-func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
-	doubt := func(stream string) error {
-		return e.tree.Doubt(media.StreamID{Broadcast: request.Broadcast, Stream: stream})
-	}
-	grant, err := e.Edge.Watch(request)
-	if err != nil && signal.AsRefusal(err).Reason == signal.NotLive {
-		for _, wanted := range request.Streams {
-			if doubted := doubt(wanted.Stream); doubted != nil {
-				return grant, doubted
-			}
-		}
-	}
-	grant.NotLive = slices.DeleteFunc(grant.NotLive, func(stream string) bool { return doubt(stream) != nil })
-	return grant, err
-}
-
 func (n *Node) service() frontdoor.SessionService {
 	service := frontdoor.SessionService{Draining: n.drain.begun.Load, Session: n.session, Holders: n.holders}
 	if n.edge != nil {
-		service.Edge, service.Streams, service.MinBitrate = knowingEdge{n.edge, n.lowest()}, n.liveStreams, n.minBitrate
+		service.Edge, service.Streams, service.MinBitrate = knowingEdge{n.edge, n}, n.liveStreams, n.minBitrate
 	}
 	if n.origin != nil {
 		service.Origin = n.origin

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -20,20 +21,42 @@ func (c *cluster) stays(what string, d time.Duration, condition func() bool) {
 	}
 }
 
-func TestANodeWhoseSeedsAreSilentIsReadyOnlyForASenderOfItsOwn(t *testing.T) {
+func TestANodeWhoseSeedsAreDownServesAlone(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
-	config := localConfig("lone", "origin,edge")
-	config.Join = []string{c.void()}
-	lone := c.start(config)
-	c.stays("it is unfed", time.Second, func() bool { return lone.state() == status.Unfed })
-	c.expect(c.offer(lone, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Unfed)
+	for name, want := range map[string]struct {
+		status int
+		reason signal.Reason
+	}{
+		"silent":  {http.StatusServiceUnavailable, signal.Unavailable},
+		"stopped": {http.StatusConflict, signal.NotLive},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			config := localConfig("lone", "origin,edge")
+			if config.Join = []string{c.void()}; name == "stopped" {
+				config.Join = []string{c.closedPort()}
+			}
+			lone := c.start(config)
+			if name == "silent" {
+				c.stays("it waits for its seeds", time.Second, func() bool { return lone.state() == status.Unfed })
+			}
+			c.eventually("it is ready", func() bool { return lone.state() == status.Ready })
+			c.expect(c.offer(lone, "/whep/cup/game"), want.status, want.reason)
 
-	c.eventually("it takes senders", lone.trees[0].TakesSenders)
-	c.nodes = append(c.nodes, lone)
-	c.publish(lone, "game", 0)
-	c.watch(lone, "/whep/cup/game")
-	c.expect(c.offer(lone, "/whep/cup/other"), http.StatusServiceUnavailable, signal.Unavailable)
+			c.nodes = append(c.nodes, lone)
+			c.publish(lone, "game", 0)
+			c.watch(lone, "/whep/cup/game")
+			c.expect(c.offer(lone, "/whep/cup/other"), want.status, want.reason)
+		})
+	}
+}
+
+// closedPort returns an address that refuses connections. It is a connection's own end, so nothing else can listen there.
+func (c *cluster) closedPort() string {
+	conn := testkit.Must(net.Dial("tcp", c.void()))
+	c.Cleanup(func() { conn.Close() })
+	return conn.LocalAddr().String()
 }
 
 func TestAnOriginWhoseNameIsTakenTakesNoSenderUntilTheOtherHasGone(t *testing.T) {
@@ -57,26 +80,33 @@ func TestAnOriginWhoseNameIsTakenTakesNoSenderUntilTheOtherHasGone(t *testing.T)
 	c.publish(second, "game", 0)
 }
 
-// It cannot tell a fleet of one from a fleet that has yet to call it.
 func TestANodeWithoutSeedsCallsNoLiveStreamNotLive(t *testing.T) {
-	for name, joinsItself := range map[string]bool{"none": false, "only itself": true} {
-		t.Run(name, func(t *testing.T) {
-			if testkit.ExpectFailure(t, "called a live stream not live") {
-				return
-			}
+	t.Parallel()
+	for _, seeds := range []string{"none", "only itself", "a stopped one"} {
+		t.Run(seeds, func(t *testing.T) {
+			t.Parallel()
 			c := newCluster(t)
-			c.publish(c.add("running", "origin,edge"), "game", 0)
+			earlier := c.add("restarted", "origin,edge")
+			running := c.add("running", "origin,edge")
+			earlier.drain.begun.Store(true) // so that the sender goes to the other
+			c.publish(running, "game", 0)
 			config := localConfig("restarted", "origin,edge")
-			if joinsItself {
-				earlier := c.start(config)
-				config.Gossip, config.Join = earlier.fleet.Addr(), []string{earlier.fleet.Addr()}
-				earlier.Close()
+			config.Gossip, config.Link = earlier.fleet.Addr(), earlier.self.Link.String()
+			switch seeds {
+			case "only itself":
+				config.Join = []string{config.Gossip}
+			case "a stopped one":
+				config.Join = []string{c.closedPort()}
 			}
+			earlier.Close()
 			restarted := c.start(config)
-			c.eventually("it is ready", func() bool { return restarted.state() == status.Ready })
-			if c.offer(restarted, "/whep/cup/game").reason == signal.NotLive {
-				t.Error("it called a live stream not live")
-			}
+			c.eventually("it seats a viewer", func() bool {
+				r := c.offer(restarted, "/whep/cup/game")
+				if r.reason == signal.NotLive {
+					t.Fatal("it called a live stream not live")
+				}
+				return r.status == http.StatusCreated
+			})
 		})
 	}
 }

@@ -22,7 +22,7 @@ const (
 
 // Standing is what gossip says of the node's own place in the fleet.
 type Standing struct {
-	Joining   bool // it has seeds, and has yet to learn of the fleet from one
+	Joining   bool // it has seeds that may be running, and has yet to learn of the fleet from one
 	Attended  bool // other nodes are alive that would feed from an origin
 	Contested bool // some node has its name down for another address
 }
@@ -35,8 +35,8 @@ func (n *Node) unfound(now mono.Time) bool {
 	if n.attendedAt == now {
 		return false
 	}
-	s := n.standing
-	return s.Contested || n.attendedAt == 0 && (s.Joining || s.Attended && n.fedAt == 0 && now.Sub(n.startedAt) < soughtFor)
+	s, age := n.standing, now.Sub(n.startedAt)
+	return s.Contested || n.attendedAt == 0 && n.fedAt == 0 && (s.Joining && age < aloneAfter || s.Attended && age < soughtFor)
 }
 
 // reaches returns when the parent last had word from an origin, as far as the node has heard all that it then knew.
@@ -106,7 +106,7 @@ func (n *Node) Doubt(now mono.Time, stream media.StreamID) error {
 		return signal.Refuse(signal.Unavailable, "%s is being sent, but does not get through from origin %s", stream.Stream, r.taken.epoch.Origin)
 	}
 	if n.standing.Joining {
-		return signal.Refuse(signal.Unavailable, "the edge has not found its fleet, which may have %s", stream.Stream)
+		return Unjoined(stream)
 	}
 	for _, origin := range n.origins {
 		if origin.unanswered(now) {
@@ -114,4 +114,9 @@ func (n *Node) Doubt(now mono.Time, stream media.StreamID) error {
 		}
 	}
 	return nil
+}
+
+// Unjoined is the doubt of an edge that has yet to learn of its fleet.
+func Unjoined(stream media.StreamID) error {
+	return signal.Refuse(signal.Unavailable, "the edge has not found its fleet, which may have %s", stream.Stream)
 }

@@ -55,10 +55,12 @@ func (f *Fleet) warnAlone() {
 
 // callSeeds calls on the seeds together. Stopping at the first that answers
 // would leave islands around the seeds when a whole fleet starts at once.
-func (f *Fleet) callSeeds() (calls []<-chan bool) {
+func (f *Fleet) callSeeds() (calls []<-chan reply) {
 	order := rand.Perm(len(f.config.Seeds))
 	for _, i := range order[:min(len(order), seedsAtOnce)] {
-		calls = append(calls, f.exchange(f.config.Seeds[i]))
+		call := make(chan reply, 1)
+		go func() { call <- f.call(f.config.Seeds[i]) }()
+		calls = append(calls, call)
 	}
 	return calls
 }

@@ -24,6 +24,7 @@ type standing struct {
 	called      atomic.Bool
 	met         atomic.Bool
 	joined      atomic.Bool
+	seedsDown   atomic.Bool // each was this node or stopped, at the last call
 	contestedAt atomic.Int64
 }
 
@@ -32,6 +33,11 @@ func (f *Fleet) Joined() bool { return f.standing.joined.Load() }
 
 // Called reports whether the seeds have had their first chance to answer.
 func (f *Fleet) Called() bool { return f.standing.called.Load() }
+
+// Alone reports whether the node has met no other, and none of its seeds can be running. A fleet may still call it.
+func (f *Fleet) Alone() bool {
+	return !f.standing.met.Load() && (f.Joined() || f.standing.seedsDown.Load())
+}
 
 // Contested reports whether some node has this one's name down for another address.
 func (f *Fleet) Contested() bool {
@@ -54,19 +60,18 @@ func (f *Fleet) NotifyConflict(known, other *memberlist.Node) {
 func (f *Fleet) arrive(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, seedPatience)
 	defer cancel()
-	answered := 0
+	replies := map[reply]int{}
 	for _, call := range f.callSeeds() {
 		select {
-		case ok := <-call:
-			if ok {
-				answered++
-			}
+		case r := <-call:
+			replies[r]++
 		case <-ctx.Done():
 		}
 	}
-	if answered == len(f.config.Seeds) || f.standing.met.Load() {
+	if replies[answered] == len(f.config.Seeds) || f.standing.met.Load() {
 		f.standing.joined.Store(true)
 	}
+	f.standing.seedsDown.Store(replies[answered]+replies[refused] == len(f.config.Seeds))
 	f.standing.called.Store(true)
 }
 

@@ -1,0 +1,69 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge"
+	"spillway.example/spillway/internal/media"
+)
+
+const (
+	// dialledWithin is how soon a fleet's relays and edges dial an origin that has restarted: a link's timeout
+	// and a handshake. A front door waits for longer, so an offer may be held until then.
+	dialledWithin = 2 * time.Second
+	heldOfferPoll = 100 * time.Millisecond
+)
+
+// knowingEdge is an edge that calls a stream not live only if its node would know of it.
+type knowingEdge struct {
+	*edge.Edge
+	node *Node
+}
+
+func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
+	id := func(stream string) media.StreamID {
+		return media.StreamID{Broadcast: request.Broadcast, Stream: stream}
+	}
+	missing := func(wanted signal.Subscription) bool { return e.Publication(id(wanted.Stream)) == nil }
+	for e.node.mayYetBeDialled() && slices.ContainsFunc(request.Streams, missing) {
+		time.Sleep(heldOfferPoll)
+	}
+	grant, err := e.Edge.Watch(request)
+	if err != nil && signal.AsRefusal(err).Reason == signal.NotLive {
+		for _, wanted := range request.Streams {
+			if doubted := e.node.doubt(id(wanted.Stream)); doubted != nil {
+				return grant, doubted
+			}
+		}
+	}
+	grant.NotLive = slices.DeleteFunc(grant.NotLive, func(stream string) bool { return e.node.doubt(id(stream)) != nil })
+	return grant, err
+}
+
+// mayYetBeDialled reports whether it is too soon for an origin that knows of no fleet to take itself for the whole of it.
+func (n *Node) mayYetBeDialled() bool {
+	return n.origin != nil && mono.Now().Sub(n.startedAt) < dialledWithin && n.fleet.Alone() && !n.dialled()
+}
+
+// dialled reports whether a node in another process has linked to this one.
+func (n *Node) dialled() bool {
+	own := len(n.trees) - 1
+	children := n.trees[0].Stats().Children
+	return len(children) > own || slices.ContainsFunc(children, func(c tree.LinkStats) bool { return c.Name != "" && c.Name != n.plan.Name })
+}
+
+// doubt returns a *signal.Refusal if the stream may be live though the edge has nothing of it, and otherwise nil.
+func (n *Node) doubt(id media.StreamID) error {
+	if n.fleet.Alone() && n.dialled() {
+		return tree.Unjoined(id)
+	}
+	if view := n.fleet.View(); view != n.listed.Load() {
+		n.lowest().ListParents()
+		n.listed.Store(view)
+	}
+	return n.lowest().Doubt(id)
+}
