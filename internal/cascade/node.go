@@ -61,6 +61,8 @@ type snapshot struct {
 	edges   []EdgeLoad
 	streams []StreamStats
 	lacks   map[media.StreamID]mono.Time
+	side    tree.Side
+	parted  []string
 }
 
 // Start opens the node's socket and begins to dial its parents.
@@ -109,6 +111,9 @@ func (c *Config) complete() error {
 	}
 	if c.Standing == nil {
 		c.Standing = func() Standing { return Standing{} }
+	}
+	if c.Stopped == nil {
+		c.Stopped = func(string) bool { return false }
 	}
 	if c.WallClock == nil {
 		c.WallClock = time.Now
@@ -174,6 +179,11 @@ func (n *Node) poll(listParents bool) {
 	if n.config.Tier == Edge {
 		load := n.config.Load()
 		n.locked(func(mono.Time) { n.tree.SetLoad(load) })
+		for _, origin := range n.snapshot.Load().parted {
+			if n.config.Stopped(origin) {
+				n.locked(func(mono.Time) { n.tree.RuleOut(origin) })
+			}
+		}
 	}
 }
 
@@ -207,7 +217,10 @@ func (n *Node) step(now mono.Time, polled bool) (next mono.Time) {
 	n.fedAt.Store(int64(n.tree.FedAt()))
 	if ready := n.tree.Ready(now); polled || ready != n.snapshot.Load().ready {
 		n.links.expire(now)
-		n.snapshot.Store(&snapshot{at: now, ready: ready, edges: n.tree.Edges(), streams: n.tree.Streams(), lacks: n.tree.Lacks(now)})
+		n.snapshot.Store(&snapshot{
+			at: now, ready: ready, edges: n.tree.Edges(), streams: n.tree.Streams(),
+			lacks: n.tree.Lacks(now), side: n.tree.Side(now), parted: n.tree.Parted(),
+		})
 	}
 	n.socket.Flush()
 	n.busy.Add(int64(mono.Now().Sub(began)))
@@ -243,6 +256,9 @@ func (n *Node) LackedSince(stream media.StreamID) (since mono.Time, lacked bool)
 	since, lacked = n.snapshot.Load().lacks[stream]
 	return since, lacked
 }
+
+// Beyond reports whether the fleet may be cut in two, and the stream has no sender on this side.
+func (n *Node) Beyond(stream media.StreamID) bool { return n.snapshot.Load().side.Misses(stream) }
 
 // Doubt returns a *signal.Refusal if the stream may be live though the node has nothing of it, and otherwise nil.
 func (n *Node) Doubt(stream media.StreamID) (err error) {

@@ -87,7 +87,17 @@ func (v *viewer) syncEvery(now mono.Time) time.Duration {
 // picture may have spent most of its 3 s waiting for a keyframe, and cannot also wait for a feed to come
 // back. It gets a heartbeat only if the edge has been fed since the last.
 func (v *viewer) worthStaying(now mono.Time) bool {
-	return v.fedWithin(now, starvedAfter) && (v.edge.fedAt() > v.vouched || !v.lacksPicture())
+	return v.fedWithin(now, starvedAfter) && (v.edge.fedAt() > v.vouched || !v.lacksPicture()) && !v.stranded()
+}
+
+// stranded reports whether all that the viewer watches may be on the other side of a cut, where only it can look.
+func (v *viewer) stranded() bool {
+	for i := range v.streams {
+		if !v.edge.beyond(v.streams[i].id) {
+			return false
+		}
+	}
+	return true
 }
 
 // fedWithin reports whether the edge has lately been fed with all that the viewer watches.

@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/ops/status"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	dialledWithin = 2 * time.Second
 	heldOfferPoll = 100 * time.Millisecond
 )
+
+var errSplit = signal.Refuse(signal.Unavailable, "the edge has no word from a part of the fleet, which may have the stream")
 
 // knowingEdge is an edge that calls a stream not live only if its node would know of it.
 type knowingEdge struct {
@@ -31,6 +34,11 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	missing := func(wanted signal.Subscription) bool { return e.Publication(id(wanted.Stream)) == nil }
 	for e.node.mayYetBeDialled() && slices.ContainsFunc(request.Streams, missing) {
 		time.Sleep(heldOfferPoll)
+	}
+	// Even if it is full, which would keep the viewer from every door; and though it may still have a last picture.
+	here := func(wanted signal.Subscription) bool { return !e.node.lowest().Beyond(id(wanted.Stream)) }
+	if !slices.ContainsFunc(request.Streams, here) && e.node.state() == status.Ready {
+		return signal.Grant{}, errSplit
 	}
 	grant, err := e.Edge.Watch(request)
 	if err != nil && signal.AsRefusal(err).Reason == signal.NotLive {

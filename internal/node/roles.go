@@ -58,7 +58,8 @@ func (n *Node) startRoles() (err error) {
 func (n *Node) startRole(role fleet.Role) error {
 	p := n.plan
 	config := cascade.Config{
-		Name: p.Name, Zone: p.Zone, Tier: tiers[role], Parents: n.parents, Standing: n.standing, Via: p.via, Host: n.machine.Host, Log: n.log,
+		Name: p.Name, Zone: p.Zone, Tier: tiers[role], Parents: n.parents, Standing: n.standing, Stopped: n.fleet.Stopped,
+		Via: p.via, Host: n.machine.Host, Log: n.log,
 		Keys:      cascade.Keys{Current: n.ring.PSKName, Lookup: n.ring.PSK},
 		WallClock: func() time.Time { return time.Now().Add(p.ClockOffset) },
 	}

@@ -189,7 +189,7 @@ func (n *Node) sendBeats(now mono.Time, beat, round bool) {
 			continue
 		}
 		if message == nil {
-			message, served = n.beat(now), n.servedAnywhere(now)
+			message, served = n.beat(now), n.servedElsewhere(now, false)
 		}
 		message.Echo, message.Held, message.Loads, message.Served = c.clock, now.Sub(c.heardAt), nil, nil
 		message.Full, message.Sent = c.full, c.sent

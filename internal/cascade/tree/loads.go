@@ -65,8 +65,10 @@ func (t *loadTable) merge(at mono.Time, loads []wire.Load, fromBelow bool, rando
 	}
 }
 
-// nextRound sorts the table and drops what is old or surplus.
-func (t *loadTable) nextRound(now mono.Time) {
+// nextRound sorts the table and drops what is old or surplus. It returns the edges in service that have fallen silent.
+// Where samples leave some edges out, one that lapses may only have missed its turn, unless its whole zone has.
+func (t *loadTable) nextRound(now mono.Time) (vanished []EdgeLoad) {
+	sampled := len(t.entries) > sampleSize
 	slices.SortFunc(t.entries, func(a, b *edgeEntry) int {
 		return cmp.Or(cmp.Compare(fill(a.Load), fill(b.Load)), cmp.Compare(a.lot, b.lot))
 	})
@@ -74,12 +76,18 @@ func (t *loadTable) nextRound(now mono.Time) {
 	t.entries = slices.DeleteFunc(t.entries, func(e *edgeEntry) bool {
 		if now.Sub(e.At) > loadLife || kept == maxLoads {
 			delete(t.byName, e.Name)
+			if !e.Closed && kept < maxLoads {
+				vanished = append(vanished, e.EdgeLoad)
+			}
 			return true
 		}
 		kept++
 		return false
 	})
 	clear(t.samples)
+	return slices.DeleteFunc(vanished, func(gone EdgeLoad) bool {
+		return sampled && slices.ContainsFunc(t.entries, func(e *edgeEntry) bool { return e.Zone == gone.Zone })
+	})
 }
 
 // fill is the share of an edge's seats that are taken. A closed or doubted edge counts as fuller than any other.
@@ -132,7 +140,7 @@ func (n *Node) refreshLoads(now mono.Time) {
 		n.loadsUp = []wire.Load{{Name: n.Name, Zone: n.Zone, Load: n.load}}
 		n.loads.merge(now, n.loadsUp, false, n.Random)
 	}
-	n.loads.nextRound(now)
+	n.noteVanished(now, n.loads.nextRound(now))
 	if n.Tier == Relay {
 		below := slices.DeleteFunc(slices.Clone(n.loads.entries), func(e *edgeEntry) bool { return now.Sub(e.belowAt) > loadLife })
 		n.loadsUp = n.loads.sample(now, audience{up: true, zone: n.Zone}, below)

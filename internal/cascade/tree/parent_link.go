@@ -185,7 +185,7 @@ func (n *Node) report(now mono.Time, p *parent) {
 		Clock: now, RTT: l.rtt, Active: l.active, Deaf: !l.alive(now), Trunk: n.trunkAt != 0,
 		Received: l.received, Lost: l.lost, Heard: n.memory.tell(now), Loads: n.loadsUp, Streams: n.serves(now),
 	}
-	report.Served = n.servedHere(now, l, report.Streams)
+	report.Served = append(n.servedHere(now, l, report.Streams), n.servedElsewhere(now, true)...)
 	if p.Tier == Origin {
 		report.OnAir, report.Fed = n.onAir(now), n.knowsAir(now)
 	}

@@ -31,6 +31,8 @@ type parent struct {
 	listedAt  mono.Time
 	heardAt   mono.Time
 	reachedAt mono.Time // an origin's: the last word from it, by any way
+	lostWith  []string  // an origin's: the edges that fell silent when it did, and still are
+	forgotten bool      // it is no longer listed, even as absent
 	failed    bool      // a link has been lost since it was last heard
 	dialAt    mono.Time
 	goodAt    mono.Time // since when it has been fit to feed us; zero if it is not
@@ -70,7 +72,8 @@ func (n *Node) SetPeers(now mono.Time, peers []Peer) {
 		}
 	}
 	for _, p := range n.parents {
-		p.Absent = p.Absent || p.listedAt != now
+		p.forgotten = p.listedAt != now
+		p.Absent = p.Absent || p.forgotten
 	}
 	n.parents = slices.DeleteFunc(n.parents, func(p *parent) bool {
 		return p.link == nil && now.Sub(max(p.listedAt, p.heardAt)) > forgetAfter

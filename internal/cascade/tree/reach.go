@@ -109,7 +109,7 @@ func (n *Node) Doubt(now mono.Time, stream media.StreamID) error {
 		return Unjoined(stream)
 	}
 	for _, origin := range n.origins {
-		if origin.unanswered(now) {
+		if origin.unanswered(now) || len(origin.lostWith) > 0 {
 			return signal.Refuse(signal.Unavailable, "the edge has no word from origin %s, which may have %s", origin.Name, stream.Stream)
 		}
 	}

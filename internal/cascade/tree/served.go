@@ -76,10 +76,11 @@ func (n *Node) servedHere(now mono.Time, l *parentLink, streams int) (list []wir
 	return list
 }
 
-// servedAnywhere lists what the node has heard, for its children.
-func (n *Node) servedAnywhere(now mono.Time) (list []wire.Served) {
+// servedElsewhere lists what the node has heard: for its children all of it, and for its parents only of the streams
+// that it lacks itself. Some edge may hear of those by no other way than through such a parent.
+func (n *Node) servedElsewhere(now mono.Time, lackedOnly bool) (list []wire.Served) {
 	for _, r := range n.memory.records {
-		if s := &r.served; s.stands(now) {
+		if s := &r.served; s.stands(now) && (!lackedOnly || s.at.Sub(r.gotAt) > lackedAfter) {
 			list = append(list, wire.Served{Stream: r.stream, Origin: s.origin, Age: now.Sub(s.at), Streams: s.streams})
 		}
 	}

@@ -23,8 +23,9 @@ type roster struct {
 
 type entry struct {
 	Member
-	gossip      string    // its gossip address
-	absentSince mono.Time // zero while it is alive
+	gossip              string    // its gossip address
+	absentSince         mono.Time // zero while it is alive
+	probedAt, stoppedAt mono.Time // when its machine was last asked, and last said that it is not running
 }
 
 func (r *roster) NotifyJoin(node *memberlist.Node)   { r.record(node, 0) }
@@ -38,7 +39,7 @@ func (r *roster) record(node *memberlist.Node, absentSince mono.Time) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.entries[node.Name] = entry{member, node.Address(), absentSince}
+	r.entries[node.Name] = entry{Member: member, gossip: node.Address(), absentSince: absentSince}
 	r.view.Store(nil)
 }
 
@@ -69,6 +70,16 @@ func (r *roster) find(name string) entry {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.entries[name]
+}
+
+// change alters a member's entry, if it has one, in a way that no view shows.
+func (r *roster) change(name string, alter func(*entry)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if e, known := r.entries[name]; known {
+		alter(&e)
+		r.entries[name] = e
+	}
 }
 
 // forget drops the long absent. A node that hears from nobody drops nobody,

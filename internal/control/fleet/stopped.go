@@ -3,7 +3,11 @@ package fleet
 import (
 	"errors"
 	"net"
+	"slices"
 	"syscall"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
 )
 
 // A node that is silent may be running behind a cut. One whose machine refuses the connection is not running.
@@ -41,4 +45,23 @@ func (f *Fleet) refuses(address string) bool {
 		conn.Close()
 	}
 	return errors.Is(err, syscall.ECONNREFUSED)
+}
+
+// probeEvery paces the questions about one silent member.
+const probeEvery = time.Second
+
+// Stopped reports whether a member is known not to be running: its machine has just said so, or another member has its address.
+// It does not wait for the machine's answer, which a later call gets.
+func (f *Fleet) Stopped(name string) bool {
+	now, e := mono.Now(), f.roster.find(name)
+	if now.Sub(e.probedAt) >= probeEvery {
+		f.roster.change(name, func(e *entry) { e.probedAt = now })
+		go func() {
+			replaced := slices.ContainsFunc(f.View().Alive, func(m Member) bool { return m.Name != name && m.Link == e.Link })
+			if replaced || f.refuses(e.gossip) {
+				f.roster.change(name, func(e *entry) { e.stoppedAt = mono.Now() })
+			}
+		}()
+	}
+	return e.stoppedAt != 0 && now.Sub(e.stoppedAt) < probeEvery
 }

@@ -117,7 +117,7 @@ func (w *world) addViewers() {
 func (h *host) serving() bool { return h.running() && h.world.now.Sub(h.node.FedAt()) < edgePatience }
 
 func (h *host) serves(stream media.StreamID) bool {
-	if !h.serving() {
+	if !h.serving() || h.node.Side(h.world.now).Misses(stream) {
 		return false
 	}
 	since, lacked := h.node.Lacks(h.world.now)[stream]

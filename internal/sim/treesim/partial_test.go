@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/lab/link"
@@ -127,33 +126,86 @@ func TestEdgesThatEachLackAStreamKeepTheOther(t *testing.T) {
 	})
 }
 
-// No node can tell this from the death of the other zone.
-func TestViewersLeaveAZoneThatIsCutFromTheirOrigin(t *testing.T) {
-	if testkit.ExpectFailure(t, "has had no picture") {
-		return
-	}
-	eachSeed(t, 1, func(w *world) {
-		w.build(shape{origins: 2, relays: 4, edges: 4, zones: 2})
-		w.sendAt(w.origins[0], thin)
-		w.run(5 * time.Second)
-		w.addViewers()
-		for _, a := range w.hosts {
-			for _, b := range w.hosts {
-				if a.Zone != b.Zone {
-					w.impair(a, b, severed)
-				}
+// divide sets the links between two sides.
+func (w *world) divide(isNear func(*host) bool, settings link.Settings) {
+	for _, a := range w.hosts {
+		for _, b := range w.hosts {
+			if isNear(a) != isNear(b) {
+				w.impair(a, b, settings)
 			}
 		}
-		w.requirePictures(8*time.Second, moveWithin)
-	})
+	}
+}
+
+// doubt has the gossip of each side give the other up.
+func (w *world) doubt(isNear func(*host) bool) {
+	for _, h := range w.hosts {
+		h.doubts = slices.DeleteFunc(slices.Clone(w.hosts), func(other *host) bool { return isNear(other) == isNear(h) })
+	}
+}
+
+func TestViewersLeaveAZoneThatIsCutFromTheirOrigin(t *testing.T) {
+	for name, build := range map[string]func(*world){
+		"relays":       func(w *world) { w.build(shape{origins: 2, relays: 4, edges: 4, zones: 2}) },
+		"no relay":     func(w *world) { w.build(shape{origins: 2, edges: 4, zones: 2}) },
+		"two machines": func(w *world) { w.build(shape{origins: 2, edges: 2, zones: 2}); w.combine() },
+		"many edges":   func(w *world) { w.build(shape{origins: 2, relays: 4, edges: 40, zones: 2}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachRoundTrip(t, 1, func(w *world, _ time.Duration) {
+				build(w)
+				w.sendAt(w.origins[0], thin)
+				w.sendAt(w.origins[1], thin)
+				w.run(5 * time.Second)
+				w.addViewers()
+				w.run(time.Second)
+				inFirst := func(h *host) bool { return h.Zone == "zone-0" }
+				unknown := media.StreamID{Broadcast: "cup", Stream: "unknown"}
+				w.divide(inFirst, severed)
+				w.requirePictures(6*time.Second, moveWithin)
+				w.doubt(inFirst)
+				w.requirePictures(12*time.Second, time.Second)
+				for i, v := range w.viewers {
+					sameSide := i/2%2 == i%2
+					w.require(sameSide == (v.moves == 0), "a viewer of %s on %s has moved %d times", v.stream, v.edge.Name, v.moves)
+					w.require(!v.edge.denies(unknown), "%s speaks for the other side", v.edge.Name)
+				}
+				w.divide(inFirst, link.Settings{})
+				w.run(recovery)
+				for _, edge := range w.edges {
+					w.require(edge.denies(unknown), "%s still has doubts", edge.Name)
+				}
+			})
+		})
+	}
+}
+
+func TestTheLossOfAnOriginOrOfEdgesAloneIsNoSignOfASplit(t *testing.T) {
+	for _, s := range []shape{{2, 0, 3, 1}, {2, 2, 4, 2}, {2, 4, 120, 2}} {
+		t.Run(fmt.Sprint(s), func(t *testing.T) {
+			eachSeed(t, 2, func(w *world) {
+				w.playing(s)
+				first, second := w.origins[0], w.edges[0]
+				if w.seed%2 == 0 {
+					first, second = second, first
+				}
+				w.every(50*time.Millisecond, func() {
+					for _, edge := range w.edges[1:] {
+						w.require(edge.node.Side(w.now) == nil, "%s takes the fleet to be split", edge.Name)
+					}
+				})
+				first.kill()
+				w.run(3 * time.Second)
+				second.kill()
+				w.run(4 * time.Second)
+			})
+		})
+	}
 }
 
 // The relay has lost the sender's origin too, so the other edges fetch the stream from there themselves.
 func TestViewersLeaveAnEdgeThatReachesOnlyAnIdleOrigin(t *testing.T) {
-	if testkit.ExpectFailure(t, "on edge-1 has had no picture") {
-		return
-	}
-	eachSeed(t, 1, func(w *world) {
+	eachSeed(t, 4, func(w *world) {
 		w.build(shape{origins: 2, relays: 1, edges: 3})
 		home, relay, lost := w.origins[0], w.relays[0], w.edges[1]
 		w.sendAt(home, thin)
