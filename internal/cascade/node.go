@@ -257,6 +257,9 @@ func (n *Node) LackedSince(stream media.StreamID) (since mono.Time, lacked bool)
 	return since, lacked
 }
 
+// Split reports whether the fleet may be cut in two.
+func (n *Node) Split() bool { return n.snapshot.Load().side != nil }
+
 // Beyond reports whether the fleet may be cut in two, and the stream has no sender on this side.
 func (n *Node) Beyond(stream media.StreamID) bool { return n.snapshot.Load().side.Misses(stream) }
 

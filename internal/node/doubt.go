@@ -6,6 +6,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/media"
@@ -15,8 +16,8 @@ import (
 const (
 	// dialledWithin is how soon a fleet's relays and edges dial an origin that has restarted: a link's timeout
 	// and a handshake. A front door waits for longer, so an offer may be held until then.
-	dialledWithin = 2 * time.Second
-	heldOfferPoll = 100 * time.Millisecond
+	dialledWithin   = 2 * time.Second
+	heldRequestPoll = 100 * time.Millisecond
 )
 
 var errSplit = signal.Refuse(signal.Unavailable, "the edge has no word from a part of the fleet, which may have the stream")
@@ -32,9 +33,7 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 		return media.StreamID{Broadcast: request.Broadcast, Stream: stream}
 	}
 	missing := func(wanted signal.Subscription) bool { return e.Publication(id(wanted.Stream)) == nil }
-	for e.node.mayYetBeDialled() && slices.ContainsFunc(request.Streams, missing) {
-		time.Sleep(heldOfferPoll)
-	}
+	e.node.awaitFleet(func() bool { return slices.ContainsFunc(request.Streams, missing) })
 	// Even if it is full, which would keep the viewer from every door; and though it may still have a last picture.
 	here := func(wanted signal.Subscription) bool { return !e.node.lowest().Beyond(id(wanted.Stream)) }
 	if !slices.ContainsFunc(request.Streams, here) && e.node.state() == status.Ready {
@@ -52,9 +51,26 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	return grant, err
 }
 
-// mayYetBeDialled reports whether it is too soon for an origin that knows of no fleet to take itself for the whole of it.
-func (n *Node) mayYetBeDialled() bool {
-	return n.origin != nil && mono.Now().Sub(n.startedAt) < dialledWithin && n.fleet.Alone() && !n.dialled()
+// listing lists the live streams, and says whether the edge would know of all.
+func (n *Node) listing() (frontdoor.Listing, error) {
+	n.awaitFleet(func() bool { return len(n.lowest().Streams()) == 0 })
+	streams, err := n.liveStreams()
+	return frontdoor.Listing{Streams: streams, Partial: n.lowest().Split() || n.unjoined()}, err
+}
+
+// awaitFleet holds a request for something that is missing, while it is too soon for an origin that knows of no fleet to take itself for the whole of it.
+func (n *Node) awaitFleet(missing func() bool) {
+	for n.origin != nil && mono.Now().Sub(n.startedAt) < dialledWithin && n.fleet.Alone() && !n.dialled() && missing() {
+		time.Sleep(heldRequestPoll)
+	}
+}
+
+// unjoined reports whether there may be a fleet of which gossip has yet to tell.
+func (n *Node) unjoined() bool {
+	if n.fleet.Alone() {
+		return n.dialled()
+	}
+	return !n.fleet.Joined()
 }
 
 // dialled reports whether a node in another process has linked to this one.
@@ -66,8 +82,8 @@ func (n *Node) dialled() bool {
 
 // doubt returns a *signal.Refusal if the stream may be live though the edge has nothing of it, and otherwise nil.
 func (n *Node) doubt(id media.StreamID) error {
-	if n.fleet.Alone() && n.dialled() {
-		return tree.Unjoined(id)
+	if n.unjoined() {
+		return signal.Refuse(signal.Unavailable, "the edge has not found its fleet, which may have %s", id.Stream)
 	}
 	if view := n.fleet.View(); view != n.listed.Load() {
 		n.lowest().ListParents()

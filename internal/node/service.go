@@ -46,7 +46,7 @@ func (n *Node) liveStreams() ([]media.StreamID, error) {
 	var loud, mute, unseen []media.StreamID
 	for _, stream := range slices.SortedFunc(slices.Values(n.lowest().Streams()), byStreamName) {
 		switch publication := n.edge.Live(stream.ID); {
-		case publication == nil:
+		case publication == nil || n.lowest().Beyond(stream.ID):
 		case publication.SoundOnly():
 			unseen = append(unseen, stream.ID)
 		case publication.Audio().Rate() > 0:
@@ -80,7 +80,7 @@ func (n *Node) session(id string) (frontdoor.Session, bool) {
 func (n *Node) service() frontdoor.SessionService {
 	service := frontdoor.SessionService{Draining: n.drain.begun.Load, Session: n.session, Holders: n.holders}
 	if n.edge != nil {
-		service.Edge, service.Streams, service.MinBitrate = knowingEdge{n.edge, n}, n.liveStreams, n.minBitrate
+		service.Edge, service.Streams, service.MinBitrate = knowingEdge{n.edge, n}, n.listing, n.minBitrate
 	}
 	if n.origin != nil {
 		service.Origin = n.origin

@@ -8,6 +8,7 @@ import (
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/ops/status"
 )
 
@@ -43,6 +44,10 @@ func TestANodeWhoseSeedsAreDownServesAlone(t *testing.T) {
 			}
 			c.eventually("it is ready", func() bool { return lone.state() == status.Ready })
 			c.expect(c.offer(lone, "/whep/cup/game"), want.status, want.reason)
+			listing := c.do(http.MethodGet, lone.self.URL+"/streams/cup", "", "Authorization", "Bearer "+c.token(token.Watch, "cup"))
+			if (listing.status == http.StatusOK) != (want.reason == signal.NotLive) {
+				t.Errorf("the list of streams is %d %s", listing.status, listing.body)
+			}
 
 			c.nodes = append(c.nodes, lone)
 			c.publish(lone, "game", 0)

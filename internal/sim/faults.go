@@ -34,6 +34,9 @@ const (
 )
 
 func (w *world) isCut(from, to *simnet.Machine) bool {
+	if a, b := w.side[from], w.side[to]; a != 0 && b != 0 && a != b {
+		return true
+	}
 	if len(w.cutOff) == 0 {
 		return false
 	}
@@ -80,6 +83,23 @@ func (w *world) cut(s *server, lost reach) (heal func()) {
 	heal = w.fail(s, "is cut off: "+lost.String(), func() { delete(w.cutOff, s.machine) })
 	w.faults[len(w.faults)-1].dropsMedia = lost&toViewers != 0
 	return heal
+}
+
+// divide cuts some nodes from the rest, which have the sender. Viewers still reach all.
+func (w *world) divide(apart []*server) (heal func()) {
+	var mends []func()
+	w.side = map[*simnet.Machine]int{}
+	for _, s := range w.servers() {
+		if w.side[s.machine] = 1; slices.Contains(apart, s) {
+			w.side[s.machine] = 2
+			mends = append(mends, w.fail(s, "is on the far side of a cut", func() { w.side = nil }))
+		}
+	}
+	return func() {
+		for _, mend := range mends {
+			mend()
+		}
+	}
 }
 
 // squeeze leaves an edge a fraction of its path, or if that has no limit, of its processor.

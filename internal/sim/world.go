@@ -33,6 +33,7 @@ type world struct {
 	viewers                audience
 	clients                uint32 // how many addresses they have been given
 	cutOff                 map[*simnet.Machine]reach
+	side                   map[*simnet.Machine]int // of a cut between nodes, from 1
 
 	faults   []fault
 	seconds  []second

@@ -19,7 +19,7 @@ const (
 	publishCall rpc.Method[signal.PublishRequest, placement.Reply] = "publish"
 	limitCall   rpc.Method[signal.PublishRequest, struct{}]        = "limit"
 	loadCall    rpc.Method[fleet.Role, signal.Load]                = "load"
-	streamsCall rpc.Method[struct{}, []media.StreamID]             = "streams"
+	streamsCall rpc.Method[struct{}, Listing]                      = "streams"
 	findCall    rpc.Method[string, struct{}]                       = "find"
 	statusCall  rpc.Method[string, signal.SenderStatus]            = "sender"
 	endCall     rpc.Method[string, struct{}]                       = "end"
@@ -74,8 +74,8 @@ type SessionService struct {
 	Session  func(id string) (Session, bool)
 	Holders  *Holders
 	Draining func() bool
-	// Streams lists what the edge carries, each broadcast's main picture first. It fails on an unfed edge.
-	Streams func() ([]media.StreamID, error)
+	// Streams lists what the edge carries. It fails on an unfed edge.
+	Streams func() (Listing, error)
 	// MinBitrate returns the rate of a stream's lowest layer in bit/s, or zero if it is not live.
 	MinBitrate func(media.StreamID) int
 
@@ -89,7 +89,7 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 	if d.Edge != nil {
 		d.replacements = &replacements{session: d.Session, partners: map[string]string{}}
 		watchCall.Handle(calls, d.watch)
-		streamsCall.Handle(calls, func(context.Context, struct{}) ([]media.StreamID, error) { return d.Streams() })
+		streamsCall.Handle(calls, func(context.Context, struct{}) (Listing, error) { return d.Streams() })
 	}
 	if d.Origin != nil {
 		publishCall.Handle(calls, d.publish)

@@ -22,11 +22,17 @@ const (
 	lineupWithin  = 800 * time.Millisecond
 )
 
+// Listing is the streams that an edge carries, each broadcast's main picture first.
+type Listing struct {
+	Streams []media.StreamID
+	Partial bool // a part of the fleet is out of its reach, and may have others
+}
+
 // lineup is every live stream of every broadcast. It comes from an edge, since
 // an origin knows only its own senders.
 type lineup struct {
 	mu      sync.Mutex // held while asking, so that those who come meanwhile share the answer
-	streams []media.StreamID
+	streams Listing
 	err     error
 	staleAt mono.Time
 }
@@ -50,10 +56,13 @@ func (d *Door) listStreams(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	names := []string{}
-	for _, id := range live {
+	for _, id := range live.Streams {
 		if id.Broadcast == broadcast && caller.scope.Allows(id.Stream) == nil {
 			names = append(names, id.Stream)
 		}
+	}
+	if len(names) == 0 && live.Partial {
+		return signal.Refuse(signal.Unavailable, "the edge has no word from a part of the fleet, which may have the broadcast")
 	}
 	d.linkOtherDoors(w.Header(), r, nil) // a page may wait for hours, and this door may not last
 	w.Header().Set("Content-Type", jsonType)
@@ -61,7 +70,7 @@ func (d *Door) listStreams(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (d *Door) liveStreams() ([]media.StreamID, error) {
+func (d *Door) liveStreams() (Listing, error) {
 	l := &d.lineup
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -73,7 +82,7 @@ func (d *Door) liveStreams() ([]media.StreamID, error) {
 }
 
 // askForStreams asks this node if it is a fed edge, and otherwise takes the first answer of a few others.
-func (d *Door) askForStreams() ([]media.StreamID, error) {
+func (d *Door) askForStreams() (Listing, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), lineupWithin)
 	defer cancel()
 	if d.known(d.config.Name, fleet.Edge) != "" {
@@ -83,7 +92,7 @@ func (d *Door) askForStreams() ([]media.StreamID, error) {
 	}
 	edges := d.candidates(fleet.Edge, d.config.Hints()) // hints come first: the emptiest of the edges lately heard of
 	edges = edges[:min(len(edges), lineupSources)]
-	answers := make(chan []media.StreamID, len(edges))
+	answers := make(chan Listing, len(edges))
 	var calls sync.WaitGroup
 	for _, edge := range edges {
 		calls.Go(func() {
@@ -99,5 +108,5 @@ func (d *Door) askForStreams() ([]media.StreamID, error) {
 	if streams, ok := <-answers; ok {
 		return streams, nil
 	}
-	return nil, signal.Refuse(signal.Unavailable, "no edge that reaches an origin answers")
+	return Listing{}, signal.Refuse(signal.Unavailable, "no edge that reaches an origin answers")
 }
