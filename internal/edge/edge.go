@@ -40,8 +40,6 @@ type Upstream interface {
 	FedAt() mono.Time
 	// LackedSince returns since when the edge has gone without a stream that viewers would get elsewhere, if it has.
 	LackedSince(media.StreamID) (since mono.Time, lacked bool)
-	// Beyond reports whether the fleet may be cut in two, and the stream has no sender on this side.
-	Beyond(media.StreamID) bool
 }
 
 // Config describes an edge.
@@ -124,12 +122,6 @@ func (e *Edge) lacks(now mono.Time, id media.StreamID, d time.Duration) bool {
 	}
 	since, lacked := (*upstream).LackedSince(id)
 	return lacked && now.Sub(since) >= d
-}
-
-// beyond reports whether the stream is to be had only on the other side of a cut, if at all.
-func (e *Edge) beyond(id media.StreamID) bool {
-	upstream := e.upstream.Load()
-	return upstream != nil && (*upstream).Beyond(id)
 }
 
 func (e *Edge) requestKeyframe(id media.StreamID, layer *cache.Track) {

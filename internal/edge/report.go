@@ -90,16 +90,6 @@ func (v *viewer) worthStaying(now mono.Time) bool {
 	return v.fedWithin(now, starvedAfter) && (v.edge.fedAt() > v.vouched || !v.lacksPicture()) && !v.stranded()
 }
 
-// stranded reports whether all that the viewer watches may be on the other side of a cut, where only it can look.
-func (v *viewer) stranded() bool {
-	for i := range v.streams {
-		if !v.edge.beyond(v.streams[i].id) {
-			return false
-		}
-	}
-	return true
-}
-
 // fedWithin reports whether the edge has lately been fed with all that the viewer watches.
 func (v *viewer) fedWithin(now mono.Time, d time.Duration) bool {
 	for i := range v.streams {

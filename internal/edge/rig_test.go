@@ -57,8 +57,6 @@ func newRig(t testing.TB, seats int) *rig {
 
 func (r *rig) RequestKeyframe(media.StreamID, media.TrackID) { r.wanted.Add(1) }
 
-func (r *rig) Beyond(media.StreamID) bool { return false }
-
 func (r *rig) LackedSince(id media.StreamID) (mono.Time, bool) {
 	return mono.Now().Add(-unfedAfter), r.lacked.Load() == id.Stream
 }

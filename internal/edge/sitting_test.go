@@ -227,8 +227,6 @@ func (r *theatre) open(cameras []camera, browser bool, seed uint64) {
 
 func (r *theatre) FedAt() mono.Time { return r.now }
 
-func (r *theatre) Beyond(media.StreamID) bool { return false }
-
 func (r *theatre) LackedSince(media.StreamID) (mono.Time, bool) { return 0, false }
 
 func (r *theatre) RequestKeyframe(id media.StreamID, _ media.TrackID) {

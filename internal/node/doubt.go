@@ -83,7 +83,7 @@ func (n *Node) dialled() bool {
 // doubt returns a *signal.Refusal if the stream may be live though the edge has nothing of it, and otherwise nil.
 func (n *Node) doubt(id media.StreamID) error {
 	if n.unjoined() {
-		return signal.Refuse(signal.Unavailable, "the edge has not found its fleet, which may have %s", id.Stream)
+		return tree.Unjoined(id)
 	}
 	if view := n.fleet.View(); view != n.listed.Load() {
 		n.lowest().ListParents()

@@ -88,6 +88,8 @@ func (n *Node) startRole(role fleet.Role) error {
 	return nil
 }
 
+var _ edge.Sided = (*cascade.Node)(nil)
+
 var tiers = map[fleet.Role]cascade.Tier{fleet.Origin: cascade.Origin, fleet.Relay: cascade.Relay, fleet.Edge: cascade.Edge}
 
 func (n *Node) standing() cascade.Standing {

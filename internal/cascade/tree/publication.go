@@ -211,7 +211,7 @@ func (n *Node) reviewPublications(now mono.Time) {
 	since, deserted := n.deserted(now, hasEdge)
 	// One that has not been found is not the last if gossip says otherwise. It still serves a sender that it has.
 	unfound := n.unfound(now)
-	outnumbered := unfound && len(n.publications) == 0
+	outnumbered := unfound && !n.standing.Joining && len(n.publications) == 0
 	if n.mayBeLast = deserted && hasEdge && now.Sub(since) >= aloneAfter && !outnumbered; n.mayBeLast && len(n.publications) > 0 {
 		deserted = false
 	}

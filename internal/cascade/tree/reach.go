@@ -105,10 +105,18 @@ func (n *Node) Doubt(now mono.Time, stream media.StreamID) error {
 	if r := n.memory.byStream[stream]; r != nil && r.feed != nil && r.feed.endedAt == 0 && r.feed.hunger.starved {
 		return signal.Refuse(signal.Unavailable, "%s is being sent, but does not get through from origin %s", stream.Stream, r.taken.epoch.Origin)
 	}
+	if n.standing.Joining {
+		return Unjoined(stream)
+	}
 	for _, origin := range n.origins {
 		if origin.unanswered(now) || len(origin.lostWith) > 0 {
 			return signal.Refuse(signal.Unavailable, "the edge has no word from origin %s, which may have %s", origin.Name, stream.Stream)
 		}
 	}
 	return nil
+}
+
+// Unjoined is the doubt of an edge that has yet to learn of its fleet.
+func Unjoined(stream media.StreamID) error {
+	return signal.Refuse(signal.Unavailable, "the edge has not found its fleet, which may have %s", stream.Stream)
 }
