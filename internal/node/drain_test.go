@@ -74,3 +74,28 @@ func TestASilentNodeDoesNotAgeTheFleetView(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainedOriginIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.add("serving", "origin")
+	drained, edge := c.add("drained", "origin"), c.add("edge", "edge")
+	<-drained.Drain()
+	time.Sleep(time.Second) // for the last word from it to grow old
+	saysNotLive := func(n *Node) {
+		c.eventually(n.plan.Name+" says not-live", func() bool { return c.offer(n, "/whep/cup/game").reason == signal.NotLive })
+	}
+	saysNotLive(edge)
+	<-edge.Drain()
+	later := c.add("later", "edge")
+	saysNotLive(later)
+
+	config := localConfig("drained", "origin")
+	config.Gossip, config.Join = drained.fleet.Addr(), []string{later.fleet.Addr()}
+	drained.Close()
+	c.start(config)
+	c.eventually("it counts again after a restart", func() bool {
+		member, _ := later.fleet.View().Find("drained")
+		return !member.Drained
+	})
+}

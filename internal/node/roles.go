@@ -96,18 +96,18 @@ func (n *Node) standing() cascade.Standing {
 	// A bare origin tells no viewer anything, and may be the first of a fleet that is started one ready node at a time.
 	joined := !n.plan.has(fleet.Edge) && n.fleet.Called() || n.fleet.Joined() || n.fleet.Alone()
 	attended := slices.ContainsFunc(n.fleet.View().Alive, func(m fleet.Member) bool {
-		return m.Name != n.plan.Name && (m.Has(fleet.Relay) || m.Has(fleet.Edge))
+		return m.Name != n.plan.Name && !m.Drained && (m.Has(fleet.Relay) || m.Has(fleet.Edge))
 	})
 	return cascade.Standing{Joining: !joined, Attended: attended, Contested: n.fleet.Contested()}
 }
 
-// parents includes those that gossip has lost, since the links know better who is alive.
+// parents includes those that gossip has lost or has down as drained, since the links know better who is alive.
 func (n *Node) parents() (peers []cascade.Peer) {
 	view := n.fleet.View()
 	for _, role := range []fleet.Role{fleet.Origin, fleet.Relay} {
 		for _, member := range view.WithRole(role) {
 			peers = append(peers, cascade.Peer{
-				Name: member.Name, Zone: member.Zone, Tier: tiers[role], Addr: member.Link, Absent: view.IsAbsent(member.Name),
+				Name: member.Name, Zone: member.Zone, Tier: tiers[role], Addr: member.Link, Absent: member.Drained || view.IsAbsent(member.Name),
 			})
 		}
 	}

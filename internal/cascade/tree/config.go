@@ -36,7 +36,7 @@ type Peer struct {
 	Zone string
 	Tier Tier
 	Addr netip.AddrPort
-	// Absent says that gossip has lost it. It is dialled like any other, since links know better who is alive.
+	// Absent says that gossip has lost it, or that it is drained. It is dialled like any other, since links know better who is alive.
 	Absent bool
 }
 

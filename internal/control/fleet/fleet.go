@@ -49,7 +49,9 @@ type Fleet struct {
 
 // Join starts to gossip. It returns at once, and keeps trying the seeds for as long as it takes.
 func Join(config Config) (*Fleet, error) {
-	meta, err := json.Marshal(config.Self)
+	drained := config.Self
+	drained.Drained = true
+	meta, err := json.Marshal(drained) // the longer of its two forms
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +65,7 @@ func Join(config Config) (*Fleet, error) {
 	if f.keyring, err = memberlist.NewKeyring(keys, keys[0]); err != nil {
 		return nil, err
 	}
-	if f.list, err = memberlist.Create(f.gossipConfig(meta)); err != nil {
+	if f.list, err = memberlist.Create(f.gossipConfig()); err != nil {
 		return nil, err
 	}
 	var ctx context.Context
@@ -73,13 +75,13 @@ func Join(config Config) (*Fleet, error) {
 	return f, nil
 }
 
-func (f *Fleet) gossipConfig(meta []byte) *memberlist.Config {
+func (f *Fleet) gossipConfig() *memberlist.Config {
 	c := memberlist.DefaultLANConfig()
 	c.Name = f.config.Self.Name
 	c.BindAddr, c.BindPort = f.config.Listen.Addr().String(), int(f.config.Listen.Port())
 	c.AdvertiseAddr, c.AdvertisePort = f.config.Advertise.Addr().String(), int(f.config.Advertise.Port())
 	c.Keyring, c.Transport = f.keyring, f.config.Transport
-	c.Delegate, c.Events, c.Ping, c.Conflict, c.Alive = delegate{f, meta}, &f.roster, comparer{f}, f, f
+	c.Delegate, c.Events, c.Ping, c.Conflict, c.Alive = delegate{f}, &f.roster, comparer{f}, f, f
 	c.Logger = log.New(debugWriter{f.config.Log}, "", 0)
 	c.TCPTimeout = 3 * time.Second
 	c.UDPBufferSize = 1200                  // fits any tunnel
@@ -119,6 +121,12 @@ func (f *Fleet) Rekey() error {
 		}
 	}
 	return nil
+}
+
+// SetDrained tells the others that this node carries no more media.
+func (f *Fleet) SetDrained() {
+	f.standing.drained.Store(true)
+	_ = f.list.UpdateNode(time.Millisecond) // it fails only in waiting for the news to leave
 }
 
 // Leave tells the others that this node is going, and stops.

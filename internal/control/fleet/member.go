@@ -27,6 +27,7 @@ type Member struct {
 	Link     netip.AddrPort `json:"l"`           // UDP for media links, TCP for calls
 	URL      string         `json:"u,omitempty"` // its front door, if clients can reach it
 	Public   bool           `json:"p,omitempty"` // that door asks viewers for no token
+	Drained  bool           `json:"d,omitempty"` // it carries no media until it is restarted
 }
 
 // DoorKind is what a client needs of a front door. Any door is of the zero kind.

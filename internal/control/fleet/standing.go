@@ -25,6 +25,7 @@ type standing struct {
 	met         atomic.Bool
 	joined      atomic.Bool
 	seedsDown   atomic.Bool // each was this node or stopped, at the last call
+	drained     atomic.Bool
 	contestedAt atomic.Int64
 }
 
@@ -83,12 +84,15 @@ type greeting struct {
 }
 
 // delegate is a memberlist.Delegate. It says who this node is, and hears when another's list has been merged.
-type delegate struct {
-	fleet *Fleet
-	meta  []byte
+type delegate struct{ fleet *Fleet }
+
+func (d delegate) NodeMeta(int) []byte {
+	self := d.fleet.config.Self
+	self.Drained = d.fleet.standing.drained.Load()
+	meta, _ := json.Marshal(self) // Join has shown that it cannot fail
+	return meta
 }
 
-func (d delegate) NodeMeta(int) []byte           { return d.meta }
 func (delegate) NotifyMsg([]byte)                {}
 func (delegate) GetBroadcasts(int, int) [][]byte { return nil }
 

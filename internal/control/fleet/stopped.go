@@ -50,7 +50,7 @@ func (f *Fleet) refuses(address string) bool {
 // probeEvery paces the questions about one silent member.
 const probeEvery = time.Second
 
-// Stopped reports whether a member is known not to be running: its machine has just said so, or another member has its address.
+// Stopped reports whether a member is known to carry no media: it is drained, its machine has just refused a connection, or another member has its address.
 // It does not wait for the machine's answer, which a later call gets.
 func (f *Fleet) Stopped(name string) bool {
 	now, e := mono.Now(), f.roster.find(name)
@@ -63,5 +63,5 @@ func (f *Fleet) Stopped(name string) bool {
 			}
 		}()
 	}
-	return e.stoppedAt != 0 && now.Sub(e.stoppedAt) < probeEvery
+	return e.Drained || e.stoppedAt != 0 && now.Sub(e.stoppedAt) < probeEvery
 }
