@@ -38,7 +38,7 @@ func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	if err != nil {
 		return signal.Grant{}, err
 	}
-	notLive, err := e.match(request, offered)
+	notLive, keyless, err := e.match(request, offered)
 	if err != nil {
 		return signal.Grant{}, err
 	}
@@ -62,7 +62,7 @@ func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 		return signal.Grant{}, err
 	}
 	return signal.Grant{
-		Session: v.session.ID(), Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive,
+		Session: v.session.ID(), Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive, Keyless: keyless,
 		Stagger: time.Duration(v.number) * e.joins.MoverGap(),
 	}, nil
 }
@@ -107,16 +107,15 @@ func (e *Edge) closedTo(moved bool) error {
 	return nil
 }
 
-// match checks an offer against the streams that it is for, and returns those that are not live.
-func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLive []string, err error) {
+// match checks an offer against the streams that it is for, and returns those that are not live, and those that have no keyframe to start from.
+func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLive, keyless []string, err error) {
 	if max(len(offered.Video), len(offered.Audio)) < len(request.Streams) {
-		return nil, signal.Refuse(signal.BadOffer, "the offer has %d video and %d audio lines to receive %d streams", len(offered.Video), len(offered.Audio), len(request.Streams))
+		return nil, nil, signal.Refuse(signal.BadOffer, "the offer has %d video and %d audio lines to receive %d streams", len(offered.Video), len(offered.Audio), len(request.Streams))
 	}
-	var keyless []string
 	for i, wanted := range request.Streams {
 		id := media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream}
 		if e.lacks(mono.Now(), id, starvedAfter) {
-			return nil, signal.Refuse(signal.Unavailable, "%s is live, but does not reach this edge", wanted.Stream)
+			return nil, nil, signal.Refuse(signal.Unavailable, "%s is live, but does not reach this edge", wanted.Stream)
 		}
 		p := e.Publication(id)
 		if p == nil {
@@ -125,7 +124,7 @@ func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLiv
 		}
 		switch {
 		case p.SoundOnly() && len(offered.Audio) == 0 && len(request.Streams) == 1 && !request.Moved: // a mover waits for the picture, as it would have
-			return nil, signal.Refuse(signal.BadOffer, "%s is sound alone, and the offer has no audio line", wanted.Stream)
+			return nil, nil, signal.Refuse(signal.BadOffer, "%s is sound alone, and the offer has no audio line", wanted.Stream)
 		case p.SoundOnly() || i >= len(offered.Video):
 			continue
 		}
@@ -140,14 +139,14 @@ func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLiv
 		}
 		codec := layers[0].Codec()
 		if _, ok := offered.Video[i].Format(codec); !ok {
-			return nil, signal.Refuse(signal.UnsupportedCodec, "%s is sent as %v, which the offer does not have (H264 counts only with packetization-mode=1)", wanted.Stream, codec)
+			return nil, nil, signal.Refuse(signal.UnsupportedCodec, "%s is sent as %v, which the offer does not have (H264 counts only with packetization-mode=1)", wanted.Stream, codec)
 		}
 	}
 	if len(notLive) == len(request.Streams) {
-		return nil, signal.Refuse(signal.NotLive, "nobody is sending %s", strings.Join(notLive, ", "))
+		return nil, nil, signal.Refuse(signal.NotLive, "nobody is sending %s", strings.Join(notLive, ", "))
 	}
 	if len(notLive)+len(keyless) == len(request.Streams) {
-		return nil, signal.Refuse(signal.Unavailable, "%s is live, but the edge has no keyframe to start it from until the sender makes the next", strings.Join(keyless, ", "))
+		return nil, nil, signal.Refuse(signal.Unavailable, "%s is live, but the edge has no keyframe to start it from until the sender makes the next", strings.Join(keyless, ", "))
 	}
-	return notLive, nil
+	return notLive, keyless, nil
 }

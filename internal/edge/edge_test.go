@@ -131,7 +131,7 @@ func TestAnEdgeGivesUpOnlyTheViewersOfAStreamThatItLacks(t *testing.T) {
 	if time.Sleep(time.Second); g.seen().reports != before {
 		t.Error("its heartbeats kept the viewer from moving")
 	}
-	_, err := r.match(request("", "game"), &offer.Viewer{Video: make([]offer.Line, 1)})
+	_, _, err := r.match(request("", "game"), &offer.Viewer{Video: make([]offer.Line, 1)})
 	if err == nil || signal.AsRefusal(err).Reason != signal.Unavailable {
 		t.Errorf("a newcomer is told %v", err)
 	}

@@ -1,8 +1,7 @@
 package edge
 
 import (
-	"fmt"
-	"strings"
+	"slices"
 	"testing"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -49,9 +48,6 @@ func TestANewcomerWhoCanHaveNoPictureIsToldWhy(t *testing.T) {
 }
 
 func TestAViewerOfSeveralStreamsIsToldWhyOneHasNoPicture(t *testing.T) {
-	if testkit.ExpectFailure(t, "game is dark, and the grant does not say why") {
-		return
-	}
 	r := newRig(t, 10)
 	for range 3000 {
 		r.position += media.Second / 60
@@ -65,8 +61,7 @@ func TestAViewerOfSeveralStreamsIsToldWhyOneHasNoPicture(t *testing.T) {
 	if len(grant.NotLive) > 0 {
 		t.Fatalf("%v is called not live", grant.NotLive)
 	}
-	grant.Session, grant.Answer = "", "" // any other field may name the stream that must wait
-	if !r.Publication(game).Startable() && !strings.Contains(fmt.Sprint(grant), game.Stream) {
-		t.Errorf("game is dark, and the grant does not say why: %+v", grant)
+	if !slices.Equal(grant.Keyless, []string{"game"}) {
+		t.Errorf("game alone is dark, and the grant names %v", grant.Keyless)
 	}
 }

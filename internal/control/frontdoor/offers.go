@@ -129,6 +129,9 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if len(reply.Grant.NotLive) > 0 {
 		w.Header().Set("Spillway-Not-Live", strings.Join(reply.Grant.NotLive, ","))
 	}
+	if len(reply.Grant.Keyless) > 0 {
+		w.Header().Set("Spillway-Keyless", strings.Join(reply.Grant.Keyless, ","))
+	}
 	d.created(w, r, edge, reply, fled...)
 	return nil
 }

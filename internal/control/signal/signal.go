@@ -41,6 +41,7 @@ type Grant struct {
 	Session string // unguessable; names the session on the node that holds it
 	Answer  string
 	NotLive []string // streams that were asked for and will start when their sender does
+	Keyless []string // and those that are live, but will start only at their next keyframe
 	// MinBitrate is what the pictures' lowest layers take together, in bit/s. A viewer that gets less can tell that its link is too thin.
 	MinBitrate int
 	// Stagger is when the viewer's turn to move would come, if this edge died and one other like it had to take everyone.

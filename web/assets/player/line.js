@@ -25,6 +25,8 @@ export class Line {
   speaker = html('audio');
   /** Whether the edge said that the stream had no sender. */
   notLive = false;
+  /** Whether it said that the stream is live, but can start only at its next keyframe. */
+  keyless = false;
   closed = false;
   video;
   audio;

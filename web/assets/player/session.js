@@ -52,8 +52,11 @@ export class Session {
     this.progress.minBitrate = Number(headers.get('Spillway-Min-Bitrate'));
     this.edge = headers.get('Spillway-Edge') ?? '';
     this.ticket = headers.get('Spillway-Ticket') ?? undefined;
-    const notLive = headers.get('Spillway-Not-Live')?.split(/\s*,\s*/) ?? [];
-    for (const line of this.lines) line.notLive = notLive.includes(line.name);
+    const [notLive, keyless] = ['Spillway-Not-Live', 'Spillway-Keyless'].map((name) => headers.get(name)?.split(/\s*,\s*/) ?? []);
+    for (const line of this.lines) {
+      line.notLive = notLive.includes(line.name);
+      line.keyless = keyless.includes(line.name);
+    }
   }
 
   /** The edge's name for it. */

@@ -33,6 +33,6 @@ export class Tile {
     setAttributes(this.element, { 'data-main': main, 'data-state': state });
     setAttributes(this.#button, { 'aria-pressed': String(main), 'aria-keyshortcuts': number });
     setText(this.#key, String(number));
-    setText(this.#note, describePicture(state, this.#picture.line ? undefined : refusal));
+    setText(this.#note, describePicture(state, this.#picture.line ? undefined : refusal, this.#picture.line?.keyless));
   }
 }

@@ -38,10 +38,11 @@ const PICTURE_WORDS = { starting: '', playing: '', sound: 'Sound only', 'not-liv
  * Returns the note on a picture.
  * @param {keyof typeof PICTURE_WORDS} state
  * @param {Refusal} [refusal] of the session that it waits for
+ * @param {boolean} [keyless] whether the edge said that the stream can start only at its next keyframe
  */
-export function describePicture(state, refusal) {
+export function describePicture(state, refusal, keyless) {
   if (refusal?.reason === 'unsupported-codec') return 'This browser cannot play one of the new streams';
-  return refusal && state === 'not-live' ? 'Waiting for the picture' : PICTURE_WORDS[state];
+  return (refusal || keyless) && state === 'not-live' ? 'Waiting for the picture' : PICTURE_WORDS[state];
 }
 
 /**
