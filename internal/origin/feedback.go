@@ -33,6 +33,14 @@ type rtcpWriter interface {
 	Flush()
 }
 
+// connection is that, and the connectivity checks that share it.
+type connection interface {
+	rtcpWriter
+	Check()
+	ForgetCheck()
+	Checking() bool
+}
+
 // feedback writes the origin's RTCP.
 type feedback struct {
 	main *offer.Input // the video, or else the audio

@@ -86,6 +86,8 @@ type rig struct {
 	ccNumber  uint16
 	inbox     []rtcp.Packet
 
+	answersChecks, checking bool
+
 	// What came back, and what came out.
 	feedback  []rtcp.Packet
 	requests  []mono.Time
@@ -316,6 +318,9 @@ func (r *rig) Poll(tree.Sending) tree.Orders {
 func (r *rig) Paused() time.Duration { return r.paused }
 func (r *rig) End()                  {}
 func (r *rig) Flush()                {}
+func (r *rig) Check()                { r.checking = !r.answersChecks }
+func (r *rig) ForgetCheck()          { r.checking = false }
+func (r *rig) Checking() bool        { return r.checking }
 
 // wantComplete fails unless the layers have delivered every frame, bar the last few that may be under repair.
 func (r *rig) wantComplete(slots ...media.TrackID) {

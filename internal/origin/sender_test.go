@@ -372,3 +372,35 @@ func TestTheSecondAnsweredCodecMayBeTheOneSent(t *testing.T) {
 		}
 	})
 }
+
+func TestNoRequestFollowsOneThatMayStillBeOnItsWay(t *testing.T) {
+	r := newRig(t, 720)
+	r.answersChecks, r.keyEvery, r.wanted = true, 10_000, 1
+	r.run(5 * time.Second)
+	r.answersChecks, r.obeys, r.requests = false, false, nil
+	r.run(12 * time.Second)
+	r.answersChecks = true
+	if r.run(2 * time.Second); len(r.requests) != 1 {
+		t.Errorf("%d requests arrive within 2 s", len(r.requests))
+	}
+	if r.run(time.Second); len(r.requests) != 2 {
+		t.Error("it is not asked again")
+	}
+}
+
+func TestASenderWhoseAnswersAreLostIsNotSaidToIgnoreRequests(t *testing.T) {
+	r := newRig(t, 720)
+	r.keyEvery, r.wanted = 10_000, 1
+	r.run(time.Second)
+	r.lose = func(p *rtp.Packet) bool {
+		return p.PayloadType == rtxType || p.PayloadType == videoType && avc.BeginsKey(p.Payload)
+	}
+	for range 100 {
+		if r.run(100 * time.Millisecond); !r.sender.askable() {
+			t.Fatalf("after %d requests it is taken to ignore them", len(r.requests))
+		}
+	}
+	if len(r.requests) < 2 {
+		t.Errorf("it was asked %d times", len(r.requests))
+	}
+}

@@ -133,4 +133,7 @@ func (t *upTrack) skip(now mono.Time, dropped *assemble.Frame) {
 	if dropped.Missing > 0 {
 		t.yield.waiting = now
 	}
+	if (dropped.Missing > 0 || dropped.Partial) && t.slot != media.Audio {
+		t.gate.Lost(t.slot)
+	}
 }

@@ -73,6 +73,9 @@ func (g *Gate) KeyframeBegins(now mono.Time, layer media.TrackID) {
 	}
 }
 
+// Lost notes that packets of a layer are given up. They may have been the answer to a request.
+func (g *Gate) Lost(layer media.TrackID) { g.layers[layer].lost = true }
+
 // Frame notes when a frame began to arrive, and its transit time: that moment less its timestamp.
 func (g *Gate) Frame(arrived mono.Time, layer media.TrackID, key bool, transit time.Duration) {
 	g.path.transit(arrived, layer, transit)
@@ -144,7 +147,7 @@ func (g *Gate) Sent(now mono.Time, layers Layers) {
 	g.path.sent(now, g.obeyed)
 	for layer := range media.TrackID(media.MaxLayers) {
 		if layers.Has(layer) {
-			g.layers[layer].asked = now
+			g.layers[layer].asked, g.layers[layer].lost = now, false
 		}
 	}
 }

@@ -21,6 +21,7 @@ type encoder struct {
 	running  Layers
 	period   time.Duration
 	obeys    bool
+	receipts bool // it answers checks
 	nextKey  mono.Time
 	requests []mono.Time
 	asked    Layers
@@ -52,6 +53,9 @@ func (e *encoder) run(d time.Duration, wanted Layers) {
 				e.nextKey = e.now.Add(80 * time.Millisecond)
 			}
 		}
+		if e.CheckDue(e.now) && e.receipts {
+			e.Checked(e.now)
+		}
 	}
 }
 
@@ -63,14 +67,15 @@ func (e *encoder) wantRequests(t *testing.T, count int) {
 }
 
 func TestRequestsAreAlwaysAWindowApart(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		e := newEncoder(time.Duration(1+random.IntN(100))*100*time.Millisecond+time.Second, seed%2 == 0)
+		e.receipts = seed%4 < 2
 		for range 200 {
 			e.running = Layers(random.IntN(8))
 			e.run(time.Duration(random.IntN(60))*step, Layers(random.IntN(8)))
 		}
-		if len(e.requests) < 10 && e.obeys || len(e.requests) < 5 {
+		if len(e.requests) < 10 && (e.obeys || e.receipts) || len(e.requests) < 5 {
 			t.Fatalf("seed %d: only %d requests", seed, len(e.requests))
 		}
 		previous := mono.Start

@@ -26,9 +26,10 @@ const (
 //
 // It measures the way up, from the frames' transit times, since a queue in a modem or a cell holds up
 // both ways. Those times include a constant that is not known, so only their differences count.
-// A delay on the way down alone shows in nothing but the answer. So a request that has none may still be on its way.
+// A delay on the way down alone shows only in the receipt. From a sender that gives none it shows in the keyframe, if one comes.
 type path struct {
 	layers   [media.MaxLayers]transits
+	receipt  receipt
 	sentAt   mono.Time     // of the last request; zero before the first
 	answerAt mono.Time     // when the keyframe that answered it began to arrive; zero until then
 	glimpsed mono.Time     // when one did that may never be whole
@@ -64,10 +65,10 @@ func (p *path) silence(from, to mono.Time) {
 	}
 }
 
-// sent notes a request. One that goes unanswered was lost, ignored or queued, and these look alike. Each in a row
+// sent notes a request. One that has no keyframe and no receipt was lost, ignored or queued, and these look alike. Each in a row
 // doubles the doubt, unless the sender has shown that it obeys: then its viewers need the keyframe.
 func (p *path) sent(now mono.Time, obeyed bool) {
-	if p.heard() || obeyed {
+	if p.receipt = (receipt{expected: p.receipt.at != 0}); p.receipt.expected || p.heard() || obeyed {
 		p.doubt = 0
 	}
 	p.sentAt, p.answerAt, p.glimpsed, p.doubt = now, 0, 0, min(max(2*p.doubt, usualTrip), longestTrip)
@@ -97,8 +98,12 @@ func (p *path) clearAt(ignores bool) mono.Time {
 		excess = max(excess, t.request-t.least.Value())
 	}
 	trip := min(excess, usualTrip)
-	if !p.heard() || ignores {
+	switch {
+	case p.receipt.at != 0:
+	case p.receipt.expected:
+		trip = longestTrip
+	case !p.heard() || ignores:
 		trip = min(max(excess, p.doubt), longestTrip)
 	}
-	return max(p.sentAt.Add(trip), p.answerAt, p.glimpsed, p.stalled).Add(promised)
+	return max(p.sentAt.Add(trip), p.answerAt, p.glimpsed, p.stalled, p.receipt.at).Add(promised)
 }

@@ -12,18 +12,19 @@ import (
 
 // shortestGap keeps a gate busy over a path whose delay comes and goes, and
 // returns the least time between two requests as the sender got them, and their number.
-func shortestGap(random *rand.Rand, obeys, symmetric bool) (time.Duration, int) {
+func shortestGap(random *rand.Rand, obeys, symmetric, receipts bool) (time.Duration, int) {
 	type frame struct {
 		captured, arrives mono.Time
 		key               bool
 	}
 	var (
-		gate              Gate
-		flying            []frame
-		arrivals          []mono.Time
-		answered          int
-		queue             time.Duration
-		changeAt, lastOne = mono.Start.Add(3 * time.Second), mono.Start
+		gate               Gate
+		flying             []frame
+		arrivals           []mono.Time
+		answered           int
+		checkAt, receiptAt = mono.Never, mono.Never
+		queue              time.Duration
+		changeAt, lastOne  = mono.Start.Add(3 * time.Second), mono.Start
 	)
 	const base = 30 * time.Millisecond
 	for now := mono.Start; now < mono.Start.Add(time.Minute); now = now.Add(step) {
@@ -51,7 +52,16 @@ func shortestGap(random *rand.Rand, obeys, symmetric bool) (time.Duration, int) 
 		}
 		if due := gate.Due(now, Only(0)); due != 0 {
 			gate.Sent(now, due)
-			arrivals = append(arrivals, now.Add(base+queue))
+			arrivals, checkAt, receiptAt = append(arrivals, now.Add(base+queue)), mono.Never, mono.Never
+		}
+		if gate.CheckDue(now) && receipts && checkAt == mono.Never {
+			checkAt = now.Add(base + queue)
+		}
+		if now >= checkAt {
+			receiptAt = min(receiptAt, lastOne) // it comes up with the frames
+		}
+		if now >= receiptAt {
+			gate.Checked(now)
 		}
 	}
 	least := time.Hour
@@ -67,8 +77,11 @@ func TestRequestsDoNotBunchUpWhenAQueueDrains(t *testing.T) {
 		"only on the way down, to a deaf sender": {false, false},
 	} {
 		for seed := range uint64(100) {
-			if gap, count := shortestGap(rand.New(rand.NewPCG(seed, 9)), c.obeys, c.symmetric); gap < 2*time.Second || count < 20 && c.obeys || count < 5 {
-				t.Errorf("%s, seed %d: %d requests, %v apart at the least", name, seed, count, gap)
+			for _, receipts := range []bool{true, false} {
+				gap, count := shortestGap(rand.New(rand.NewPCG(seed, 9)), c.obeys, c.symmetric, receipts)
+				if gap < 2*time.Second || count < 20 && (c.obeys || receipts) || count < 5 {
+					t.Errorf("%s, seed %d, receipts %v: %d requests, %v apart at the least", name, seed, receipts, count, gap)
+				}
 			}
 		}
 	}
@@ -125,6 +138,43 @@ func TestAKeyframeJustBeforeAStallDoesNotClearTheWay(t *testing.T) {
 }
 
 func TestRequestsDoNotBunchUpWhenOnlyTheWayDownStallsForLong(t *testing.T) {
+	for stall := Window; stall < longestTrip; stall += 370 * time.Millisecond {
+		for _, period := range []time.Duration{time.Hour, 2900 * time.Millisecond} { // its own keyframes are no answer
+			e := newEncoder(period, true)
+			e.receipts = true
+			e.run(3*Window+time.Second, all)
+			e.obeys, e.receipts, e.requests = false, false, nil // nothing reaches it
+			e.run(stall, all)
+			held := len(e.requests)
+			e.obeys, e.receipts = true, true
+			if e.run(2*time.Second, all); len(e.requests) > 1 {
+				t.Fatalf("a stall of %v held %d requests, and %d more followed at once", stall, held, len(e.requests)-held)
+			}
+			if e.run(4*time.Second, all); len(e.requests) == held {
+				t.Fatalf("after a stall of %v it is not asked again", stall)
+			}
+		}
+	}
+}
+
+func TestALostRequestIsRepeatedInTheNextWindow(t *testing.T) {
+	e := newEncoder(time.Hour, false)
+	e.receipts = true
+	e.run(5*Window+step, all)
+	e.wantRequests(t, 5)
+}
+
+func TestASenderThatStopsAnsweringChecksIsAskedAgain(t *testing.T) {
+	e := newEncoder(time.Hour, true)
+	e.receipts = true
+	e.run(time.Second, all)
+	e.receipts = false
+	e.run(longestTrip+4*Window, all)
+	e.wantRequests(t, 4)
+}
+
+// It breaks RFC 8445, and nothing tells its lost request from one that is held.
+func TestRequestsToASenderThatAnswersNoChecksDoNotBunchUp(t *testing.T) {
 	if testkit.ExpectFailure(t, `2 requests wait in the path`) {
 		return
 	}

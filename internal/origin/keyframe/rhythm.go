@@ -24,6 +24,7 @@ const (
 type rhythm struct {
 	heard    mono.Time     // its latest packet
 	asked    mono.Time     // the request that awaits an answer; zero if none does
+	lost     bool          // packets have been lost since
 	last     mono.Time     // when its latest keyframe began to arrive, less its wait on the way
 	coming   mono.Time     // the same of one that is about to be noted; zero if none is
 	took     time.Duration // from then until it was whole, or nearly that of a recent one if more
@@ -103,13 +104,13 @@ func (r *rhythm) hiddenPeriod(began mono.Time) time.Duration {
 	return 0
 }
 
-// ignored reports, once, that the layer has run on past the time for an answer.
+// ignored reports, once, that the layer has run on past the time for an answer, and has lost none.
 func (r *rhythm) ignored() bool {
 	if r.asked == 0 || r.heard.Sub(r.asked) <= answerTime {
 		return false
 	}
 	r.asked = 0
-	return true
+	return !r.lost
 }
 
 // awaitsBeat reports whether the periodic keyframe is better waited for than another asked for. If keyframes take the uplink

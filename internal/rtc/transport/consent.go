@@ -53,6 +53,12 @@ func (c *Conn) Check() {
 	c.sendCheck(c.check)
 }
 
+// ForgetCheck makes the next Check a new one, whose answer shows that all that was sent before it has arrived or is lost.
+func (c *Conn) ForgetCheck() { c.check = nil }
+
+// Checking reports whether a Check awaits its answer.
+func (c *Conn) Checking() bool { return c.check != nil }
+
 // AnswersChecks reports whether the peer has ever answered Check.
 func (c *Conn) AnswersChecks() bool { return c.answersChecks }
 

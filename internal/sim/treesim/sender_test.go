@@ -66,14 +66,15 @@ type sender struct {
 	silent  bool
 	dialAt  mono.Time
 
-	rank     signal.Rank
-	lag      time.Duration // of its frames, which its origin cannot measure
-	delay    time.Duration // likewise, which it can
-	feigns   bool          // though deaf, it offers to take requests
-	loses    int           // how many more requests its path loses
-	every    uint32        // it sends one picture in so many, if this is set
-	stock    bool          // it never publishes again
-	standbys []*sender     // they number their frames as it does
+	rank      signal.Rank
+	lag       time.Duration // of its frames, which its origin cannot measure
+	delay     time.Duration // likewise, which it can
+	feigns    bool          // though deaf, it offers to take requests
+	unchecked bool          // it answers no connectivity checks
+	loses     int           // how many more requests its path loses
+	every     uint32        // it sends one picture in so many, if this is set
+	stock     bool          // it never publishes again
+	standbys  []*sender     // they number their frames as it does
 	*encoder
 
 	number    uint32
@@ -171,6 +172,9 @@ func (s *sender) attend() {
 		if due := c.gate.Due(now, keyframe.Layers(orders.Wanted)|^c.chained); due != 0 && now >= orders.AskFrom {
 			c.gate.Sent(now, due)
 			s.ask()
+		}
+		if c.gate.CheckDue(now) && !s.unchecked {
+			c.gate.Checked(now)
 		}
 	}
 }
