@@ -58,6 +58,8 @@ const (
 	MaxPayload = 1154
 	// MaxFramePayloads bounds a frame at about 2.3 MB. Browsers buffer no more packets than this.
 	MaxFramePayloads = 2048
+	// MaxFittedSlice is the most that an encoder puts in a slice when it cuts them to fit a datagram.
+	MaxFittedSlice = 1500
 )
 
 // Frame is one whole picture, or one audio packet. The origin lays it out once

@@ -140,23 +140,18 @@ func TestAnOutageIsNotTakenForTheEndOfAPictureThatMayHaveMoreSlices(t *testing.T
 	}
 }
 
-// Nothing tells this outage from a picture that stands still, which must be shown.
+// Only the slice's data tells this outage from a picture that stands still, which must be shown.
 func TestAnOutageIsNotTakenForTheEndOfAPictureWhoseFirstSliceIsSmall(t *testing.T) {
-	if testkit.ExpectFailure(t, `a damaged frame went out`) {
-		return
-	}
-	c := newCamera(t, 1, 2000)
+	c, sliced := newCamera(t, 1, 2000), newCamera(t, 4, 2000)
 	for n := range 5 {
 		units, at := c.shoot()
-		if n == 4 {
-			c.pictures[n] = append(c.pictures[n], annexB([][]byte{{0x41, 0x42, 0x20, 0x55}})...) // which the outage takes
+		if several, _ := sliced.shoot(); n == 4 {
+			units, c.pictures[n] = several[:len(several)-3], annexB(several) // the outage takes the rest
 		}
 		c.send(at, true, cut(units...)...)
 		c.wait()
 	}
-	if c.rest(); slices.Contains(c.delivered, -1) {
-		t.Errorf("a damaged frame went out: %v", c.delivered)
-	}
+	c.wantAllBut(4, 5)
 }
 
 func TestVP8FromASenderThatNeverSetsMarkersIsCarried(t *testing.T) {
@@ -472,23 +467,28 @@ func TestThePictureReturnsAfterAnOutageOfAnyNumberOfPackets(t *testing.T) {
 	})
 }
 
-// Nothing in these packets differs from those of a whole picture of fewer slices. Only decoding would tell.
+// Nothing but the last slice's data differs from a whole picture of fewer slices.
 func TestAPictureThatEndsEarlyWhereMarkersSayNothingIsDropped(t *testing.T) {
-	if testkit.ExpectFailure(t, `a damaged frame went out`) {
-		return
-	}
-	c := newCamera(t, 4, 8000)
-	for n := range group {
-		units, at := c.shoot()
-		if n == 5 {
-			units = units[:len(units)-1]
+	for _, marks := range []string{"every slice", "none", "whole pictures"} {
+		for _, victim := range []int{0, 5, group - 1, group} {
+			for lacking := 1; lacking <= 3; lacking++ {
+				c := newCamera(t, 4, 8000)
+				for n := range 3*group + 1 {
+					units, at := c.shoot()
+					whole := len(units)
+					if n == victim {
+						units = units[:whole-lacking]
+					}
+					for i, unit := range units {
+						c.send(at, marks == "every slice" || marks == "whole pictures" && i == whole-1, cut(unit)...)
+					}
+					c.wait()
+				}
+				if marks != "whole pictures" { // the last waits for another
+					c.pictures = c.pictures[:3*group]
+				}
+				c.wantAllBut(victim, (victim/group+1)*group)
+			}
 		}
-		for _, unit := range units {
-			c.send(at, true, cut(unit)...)
-		}
-		c.wait()
-	}
-	if slices.Contains(c.delivered, -1) {
-		t.Errorf("a damaged frame went out: %v", c.delivered)
 	}
 }

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"time"
 
 	"github.com/pion/rtp"
@@ -24,6 +25,8 @@ const (
 	// tailWait is longer than the gaps that a browser's pacer usually leaves within a frame.
 	tailWait = 50 * time.Millisecond
 )
+
+var errEndsEarly = errors.New("a picture lacks its last slices")
 
 // upTrack takes one layer, or the audio, from packets to the timeline.
 type upTrack struct {
@@ -89,6 +92,9 @@ func (t *upTrack) receive(now mono.Time, header *rtp.Header, payload []byte) {
 func (t *upTrack) deliver(now mono.Time, whole *assemble.Frame) {
 	t.recutter.Begin(whole.Timestamp, whole.Missing)
 	frame, err := t.recutter.Recut(whole.Payloads)
+	if frame != nil && whole.Unproven && t.recutter.EndsEarly(whole.Usual) {
+		err = errEndsEarly
+	}
 	if err != nil {
 		t.fault, t.faultAt = err, now
 		t.yield.refused = t.yield.refused || whole.Key

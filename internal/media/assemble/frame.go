@@ -25,6 +25,9 @@ type Frame struct {
 	Payloads  [][]byte
 	// Missing is how many packets were lost just before it, not counting those known to belong to a picture that had begun.
 	Missing int
+	// Unproven marks a frame whose markers do not show that it is whole: its sender may have left out the last slices.
+	// Usual marks one of those that ended as the pictures of a sender of single slices do: marked, and followed by a delta.
+	Unproven, Usual bool
 	// Partial marks, for Skip, payloads that may be only part of a frame.
 	Partial bool
 }
@@ -62,6 +65,7 @@ func (a *Assembler) consume(now mono.Time, p *packet) {
 		return // padding only fills its number
 	}
 	if a.endsBefore(p) {
+		f.frame.Usual = f.markers == untested && f.markedAt != 0 && !p.beginsKey
 		a.finish(now)
 	}
 	if f.size+len(p.payload) > maxFrameBytes || len(f.frame.Payloads) == span {
@@ -109,6 +113,7 @@ func (a *Assembler) finish(now mono.Time) {
 	if f.pictured && f.markedAt == 0 {
 		a.endedUnmarked()
 	}
+	f.frame.Unproven = a.config.Foreign && (f.markers != sound || f.markedAt == 0)
 	f.frame.Key = whole && a.format.IsKey(f.frame.Payloads)
 	if f.frame.Key && f.markers == early && !f.markedTwice {
 		f.markers = untested
@@ -126,7 +131,7 @@ func (a *Assembler) finish(now mono.Time) {
 		a.skip(now, whole)
 	}
 	f.clear()
-	f.afterGap, f.frame.Missing = false, 0
+	f.afterGap, f.frame.Missing, f.frame.Usual = false, 0, false
 }
 
 func (a *Assembler) skip(now mono.Time, whole bool) {

@@ -11,8 +11,6 @@ const (
 	// stillAfter is the silence after which an untested marker is believed, so that a lone picture is shown.
 	// It is longer than an encoder leaves between the slices of a picture, and keyframes are paced out more slowly.
 	stillAfter, keyStillAfter = 60 * time.Millisecond, 250 * time.Millisecond
-	// largestSlice is the most that an encoder puts in a slice when it cuts them to fit a datagram.
-	largestSlice = 1500
 	// unmarkedInARow frames show that an H.264 sender has stopped setting markers, and has not cut them all short.
 	unmarkedInARow = 3
 )
@@ -98,7 +96,7 @@ func (a *Assembler) mayLackTail() bool {
 
 // mayBeFull reports whether the slice in hand may have ended at its encoder's limit, so that more follow.
 // One that is well under an earlier picture's size has not.
-func (f *framer) mayBeFull() bool { return f.coded <= largestSlice && 4*f.coded >= 3*f.largest }
+func (f *framer) mayBeFull() bool { return f.coded <= media.MaxFittedSlice && 4*f.coded >= 3*f.largest }
 
 // settle ends a frame at an untested marker after which nothing has come. It returns when to call it again.
 func (a *Assembler) settle(now mono.Time) mono.Time {

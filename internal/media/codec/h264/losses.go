@@ -106,7 +106,7 @@ func (r *Recutter) keep(units [][]byte, carried int) (number uint32, known bool)
 	if err != nil || !known || units[leading][0]&forbiddenBit != 0 {
 		return 0, false
 	}
-	number, lap := header.frameNumber(set.sequenceSet), uint32(1)<<set.frameNumberBits
+	number, lap := header.frameNumber(set.sequenceSet), uint32(1)<<set.syntax.FrameNumberBits
 	r.judge(number, lap, key)
 	l.note(number, lap, key, units[leading][0]&priorityMask != 0)
 	return number, true

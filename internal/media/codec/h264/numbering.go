@@ -13,7 +13,7 @@ type numbering struct {
 // next takes a picture's first slice, and reports whether no reference is missing before it.
 // A doubted picture must show that; others have the benefit of the doubt until the numbering is proven.
 func (n *numbering) next(header byte, number uint32, set sequenceSet, doubted bool) bool {
-	step := (number - n.reference) & (1<<set.frameNumberBits - 1)
+	step := (number - n.reference) & (1<<set.syntax.FrameNumberBits - 1)
 	key, isReference := header&typeMask == typeIDR, header&priorityMask != 0
 	follows := key || step <= 1 // a frame's second field repeats the number of its first
 	enforced := doubted || n.run == provenAfter && !set.gapsAllowed

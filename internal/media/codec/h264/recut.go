@@ -28,6 +28,7 @@ type Recutter struct {
 	sequence  sequenceSet // that of the latest keyframe; zero before the first
 	numbering numbering
 	losses    losses
+	extent    extent
 	announced idSet // the picture sets that last led a frame
 
 	carried []byte // units that came without a picture, in Annex B form. They join the next
@@ -161,6 +162,6 @@ func (r *Recutter) layOut(sets parameterSets, units [][]byte, doubted bool) (*me
 		frame.Preamble, frame.Width, frame.Height = true, sequence.width, sequence.height
 		r.sequence, r.recoveryPoint = sequence.sequenceSet, false
 	}
-	frame.Payloads = pack(preamble, units, media.MaxPayload)
+	frame.Payloads, r.extent.slice = pack(preamble, units, media.MaxPayload), lastSlice(units)
 	return frame, nil
 }

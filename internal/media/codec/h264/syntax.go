@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"spillway.example/spillway/internal/media/codec/h264/slicedata"
 )
 
 const (
@@ -34,11 +36,12 @@ var (
 
 // sequenceSet is what we need of a sequence parameter set.
 type sequenceSet struct {
-	id              uint32
-	width, height   uint16
-	pixels          pixelFormat
-	frameNumberBits int
-	gapsAllowed     bool // in frame numbers
+	id            uint32
+	width, height uint16
+	pixels        pixelFormat
+	syntax        slicedata.Sequence
+	interlaced    bool
+	gapsAllowed   bool // in frame numbers
 }
 
 // pixelFormat is how a picture's colour is sampled.
@@ -63,12 +66,12 @@ func parseSequenceSet(unit []byte) (sequenceSet, error) {
 	if slices.Contains(highProfiles, profile) {
 		set.pixels = readPixelFormat(r)
 	}
-	set.frameNumberBits = int(r.unsigned()) + 4
-	skipPictureOrder(r)
+	set.syntax.FrameNumberBits = int(r.unsigned()) + 4
+	set.readPictureOrder(r)
 	r.skip(1) // max_num_ref_frames
 	set.gapsAllowed = r.flag()
-	width, height := readSize(r, set.pixels.chroma)
-	if r.failed || set.id > maxSequenceID || set.pixels.chroma > chroma444 || set.frameNumberBits > 16 ||
+	width, height := set.readSize(r)
+	if r.failed || set.id > maxSequenceID || set.pixels.chroma > chroma444 || set.syntax.FrameNumberBits > 16 ||
 		min(width, height) <= 0 || max(width, height) > math.MaxUint16 {
 		return sequenceSet{}, errSequenceSet
 	}
@@ -104,21 +107,22 @@ func skipScalingList(r *bitReader, list int) {
 	}
 }
 
-func skipPictureOrder(r *bitReader) {
+func (s *sequenceSet) readPictureOrder(r *bitReader) {
 	switch r.unsigned() {
 	case 0:
-		r.skip(1)
+		s.syntax.OrderBits = int(r.unsigned()) + 4
 	case 1:
-		r.flag()
+		s.syntax.OrderDeltas = !r.flag()
 		r.skip(2)
 		r.skip(r.unsigned())
 	}
 }
 
 // readSize returns the picture's size in pixels, after cropping.
-func readSize(r *bitReader, chroma uint32) (width, height int64) {
-	width = (int64(r.unsigned()) + 1) * macroblock
-	height = (int64(r.unsigned()) + 1) * macroblock
+func (s *sequenceSet) readSize(r *bitReader) (width, height int64) {
+	chroma := s.pixels.chroma
+	s.syntax.Columns, s.syntax.Rows = int(r.unsigned())+1, int(r.unsigned())+1
+	width, height = int64(s.syntax.Columns)*macroblock, int64(s.syntax.Rows)*macroblock
 	stepX, stepY := int64(1), int64(1) // pixels per unit of cropping
 	if chroma == chroma420 || chroma == chroma422 {
 		stepX = 2
@@ -126,7 +130,7 @@ func readSize(r *bitReader, chroma uint32) (width, height int64) {
 	if chroma == chroma420 {
 		stepY = 2
 	}
-	if progressive := r.flag(); !progressive {
+	if s.interlaced = !r.flag(); s.interlaced {
 		r.flag() // mb_adaptive_frame_field_flag
 		height, stepY = 2*height, 2*stepY
 	}
@@ -176,7 +180,7 @@ func (h sliceHeader) frameNumber(set sequenceSet) uint32 {
 	if set.pixels.separatePlanes {
 		h.rest.bits(2)
 	}
-	return h.rest.bits(set.frameNumberBits)
+	return h.rest.bits(set.syntax.FrameNumberBits)
 }
 
 // parseSEI reports whether an SEI unit holds a recovery point, with which an encoder marks a place

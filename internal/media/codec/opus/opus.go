@@ -43,6 +43,9 @@ func (Format) Pack(packet []byte, _ int) [][]byte { return [][]byte{bytes.Clone(
 // Begin does nothing: no packet needs another.
 func (Format) Begin(uint32, int) {}
 
+// EndsEarly reports false.
+func (Format) EndsEarly(bool) bool { return false }
+
 // Salvage does nothing.
 func (Format) Salvage([][]byte) {}
 

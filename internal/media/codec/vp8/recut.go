@@ -39,6 +39,9 @@ func (r *Recutter) Recut(payloads [][]byte) (*media.Frame, error) {
 // Begin does nothing: a keyframe needs nothing that came before it.
 func (*Recutter) Begin(uint32, int) {}
 
+// EndsEarly reports false: only the marker shows where a frame ends.
+func (*Recutter) EndsEarly(bool) bool { return false }
+
 // Salvage does nothing, likewise.
 func (*Recutter) Salvage([][]byte) {}
 
