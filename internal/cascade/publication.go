@@ -42,6 +42,13 @@ func (p *Publication) Name(session string) {
 	p.node.locked(func(mono.Time) { p.inner.Name(session) })
 }
 
+// Approach reports whether the sender's handshake must wait, as tree.Publication.Approach does.
+func (p *Publication) Approach() (waits bool) {
+	p.node.locked(func(now mono.Time) { waits = p.inner.Approach(now) })
+	p.node.socket.Wake()
+	return waits
+}
+
 // Deliver takes the sender's next frame, as tree.Publication.Deliver does. The frame is the publication's from then on.
 func (p *Publication) Deliver(frame *media.Frame, captured mono.Time) {
 	p.node.locked(func(now mono.Time) { p.inner.Deliver(now, p.node.config.WallClock(), frame, captured) })

@@ -1,11 +1,29 @@
 package origin
 
 import (
+	"time"
+
 	"github.com/pion/rtp"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/rtc/transport"
 )
+
+// approach holds up a sender's handshake, so that its first keyframe follows the last picture of the one that it replaces.
+type approach struct {
+	sender      *sender
+	publication *cascade.Publication
+}
+
+func (a approach) Flight() (done func()) {
+	for a.publication.Approach() {
+		began := mono.Now()
+		time.Sleep(tickEvery)
+		a.sender.waited.Add(int64(mono.Now().Sub(began)))
+	}
+	return nil
+}
 
 // handler joins a sender to its transport session.
 type handler struct {

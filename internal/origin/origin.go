@@ -76,7 +76,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 		return signal.Grant{}, err
 	}
 	s := newSender(request, offered, publication, mono.Now, o.config.Log)
-	offered.Remote.Sends = true
+	offered.Remote.Sends, offered.Remote.Turns = true, approach{s, publication}
 	session, err := o.config.Endpoint.Open(offered.Remote, handler{s, o})
 	if err != nil {
 		publication.End()

@@ -15,11 +15,15 @@ const (
 	handOverGuard = 150 * time.Millisecond
 	// Sides that may be apart ask in turns of turnLength, one every turnEvery. A request has the time between them to bring its keyframe to both.
 	turnLength, turnEvery = 100 * time.Millisecond, 500 * time.Millisecond
+	// With an encoder that is not known to be so quick, only every fifth turn is used. Those are over a window apart.
+	slowTurnEvery = 5 * turnEvery
+	// A standby's first request waits for no turn. It comes between these times after its primary has lost sight of it.
+	bidRequestFrom, bidRequestBy = 2600 * time.Millisecond, 3100 * time.Millisecond
 )
 
 // askFrom keeps the gates of one encoder's connections from asking within a window of each other.
 // The reports that a node reads as it wakes are old, so it waits until they no longer count.
-func (p *Publication) askFrom(now mono.Time) mono.Time {
+func (p *Publication) askFrom(now mono.Time, s Sending) mono.Time {
 	if !p.askable.stands(now) || now.Sub(p.node.tickedAt) > silence {
 		return mono.Never
 	}
@@ -28,14 +32,23 @@ func (p *Publication) askFrom(now mono.Time) mono.Time {
 		return from
 	}
 	// The other connection has gone out of sight, and any keyframe may be the answer to its origin's request.
-	opens := p.keyAt.Add(keyframe.Window)
-	if !p.live() {
+	opens := max(p.keyAt, s.KeyAt).Add(keyframe.Window)
+	second, every := p.source.second, slowTurnEvery
+	if s.AnsweredIn > 0 && s.AnsweredIn <= turnEvery-turnLength {
+		every = turnEvery
+	}
+	switch clearance := min(every, keyframe.Window); {
+	case !p.live() && s.AskedAt < p.otherAt:
 		return max(from, opens) // viewers have no picture meanwhile
+	case !p.live():
+		second = !p.record.air.second
+	case p.keyAt < p.otherAt.Add(silence) && now > p.otherAt.Add(bidRequestFrom-clearance): // the other has had no keyframe to start at
+		from = max(from, p.otherAt.Add(bidRequestBy+2*p.node.farthestChild(now)+clearance))
 	}
-	if p.source.second {
-		opens = opens.Add(turnEvery)
+	if second {
+		opens = opens.Add(every)
 	}
-	if now >= opens && now.Sub(opens)%(2*turnEvery) >= turnLength {
+	if now >= opens && now.Sub(opens)%(2*every) >= turnLength {
 		return mono.Never
 	}
 	return max(from, opens)

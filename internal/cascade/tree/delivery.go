@@ -5,6 +5,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/origin/keyframe"
 )
 
 const (
@@ -20,6 +21,19 @@ type Sending struct {
 	HeardAt mono.Time // of its latest packet of video
 	Askable bool      // it may answer a keyframe request
 	Retry   bool      // it has left one unanswered, which may have been lost, and is due another
+
+	KeyAt, AskedAt mono.Time     // when its latest keyframe began to arrive, and the latest request left
+	AnsweredIn     time.Duration // how long that request took to bring one; zero if it has not
+}
+
+// SendingOf describes a sender by its gate, and by whether it has offered to take requests.
+func SendingOf(now mono.Time, gate *keyframe.Gate, takesRequests bool) Sending {
+	s := Sending{
+		HeardAt: gate.VideoAt(), KeyAt: gate.KeyframeAt(),
+		Askable: takesRequests && gate.Answers() != keyframe.Ignores, Retry: takesRequests && gate.WorthRetrying(now),
+	}
+	s.AskedAt, s.AnsweredIn = gate.Asked()
+	return s
 }
 
 // delivery follows how a sender's frames come, whether or not they go on air.

@@ -57,6 +57,8 @@ type Publication struct {
 
 	aired, ended bool
 	outrankedAt  mono.Time
+	approachedAt mono.Time // when its handshake began
+	waited       bool      // and that was held up
 	otherAt      mono.Time // when a child last told of what may be another connection of its encoder
 	shunned      shunned
 

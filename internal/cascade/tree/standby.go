@@ -70,7 +70,8 @@ func (p *Publication) hear(now, sentAt mono.Time, said *wire.OnAir) {
 	if p.live() {
 		order = said.Epoch.Compare(p.record.taken.epoch)
 	}
-	if said.Standby != 0 && said.Standby != p.source.sender || p.rank.StandsBy && said.Delivering && said.Sender != p.source.sender {
+	another := said.Delivering && said.Sender != p.source.sender
+	if said.Standby != 0 && said.Standby != p.source.sender || p.rank.StandsBy && (another || rival) || another && said.Priority != 0 {
 		p.otherAt = now
 	}
 	p.named.note(now, sentAt, ours)
@@ -100,7 +101,7 @@ func (p *Publication) Poll(now mono.Time, wall time.Time, s Sending) Orders {
 		p.takeOver(now, wall)
 	}
 	p.flush(now)
-	orders := Orders{State: signal.Starting, AskFrom: p.askFrom(now), Silent: p.node.unheard}
+	orders := Orders{State: signal.Starting, AskFrom: p.askFrom(now, s), Silent: p.node.unheard}
 	switch {
 	case p.live():
 		orders.State, orders.Wanted = signal.OnAir, p.Wanted(now)|uint8(keyframe.All&^p.opened)
@@ -166,12 +167,17 @@ func (p *Publication) challenge(now mono.Time, asks bool) wire.Bid {
 	if p.frameAt == 0 {
 		return bid
 	}
-	bid.Delay = max(p.bid.Delay, unknownLag+p.lag()+p.node.farthestChild(now)+yieldSlack)
+	bid.Delay = max(p.bid.Delay, p.delayFor(now, p.lag()))
 	if p.yieldAt != 0 && now.Sub(p.yieldAt) > yieldLife {
 		p.held = nil
 	}
 	bid.Yield = len(p.held) > 0 && p.earliest(p.held[0], 0) > p.record.shownUntil(now)
 	return bid
+}
+
+// delayFor returns how long the frames on air must wait, if a keyframe that follows them takes so long from capture.
+func (p *Publication) delayFor(now mono.Time, lag time.Duration) time.Duration {
+	return unknownLag + lag + p.node.farthestChild(now) + yieldSlack
 }
 
 // holdWhile keeps the time since which a condition has held, or zero.

@@ -35,7 +35,7 @@ type source struct {
 	priority  int
 	senderAt  mono.Time // when it made its first offer
 	sessionAt mono.Time // and this session's
-	second    bool      // of the turns at asking
+	second    bool      // of two sides: it has the later turn at asking, and the odd ticks
 }
 
 func sourceOf(at mono.Time, s wire.Source) source {

@@ -24,9 +24,10 @@ const (
 
 // outlet is the way from a sender's frames to the tree.
 type outlet struct {
-	held   []heldFrame     // off the air, from a keyframe that it could start at; on air, those that wait for a bidder
-	shift  media.Position  // from the sender's positions to the stream's
-	floor  media.Position  // the pictures up to it may have been shown
+	held   []heldFrame    // off the air, from a keyframe that it could start at; on air, those that wait for a bidder
+	shift  media.Position // from the sender's positions to the stream's
+	floor  media.Position // the pictures up to it may have been shown
+	latest [media.Tracks]media.Position
 	opened keyframe.Layers // the tracks that have had a keyframe on air
 
 	delay                 time.Duration // what a bidder has asked for
@@ -48,6 +49,7 @@ func (p *Publication) Deliver(now mono.Time, wall time.Time, frame *media.Frame,
 	}
 	p.held = append(p.held, heldFrame{frame, now, captured})
 	if !p.live() {
+		p.backdate(frame, captured)
 		p.dropShown(now)
 		p.takeOver(now, wall)
 	}
@@ -82,7 +84,12 @@ func (p *Publication) flush(now mono.Time) {
 }
 
 func (p *Publication) forward(now mono.Time, f heldFrame) {
-	f.Position += p.shift
+	// The two sides of a split keep to even and to odd ticks, so that neither takes the other's cursors for its own.
+	f.Position = max(f.Position+p.shift, p.latest[f.Track]+1)
+	if (f.Position%2 != 0) != p.source.second {
+		f.Position++
+	}
+	p.latest[f.Track] = f.Position
 	if f.Key && f.Position.After(p.floor) {
 		p.opened |= keyframe.Only(f.Track)
 	}
@@ -126,7 +133,11 @@ func (r *record) shownUntil(now mono.Time) mono.Time {
 // A sender that hangs up and calls again leaves no time to doubt the ages by.
 func (p *Publication) room(now mono.Time, key heldFrame) time.Duration {
 	r := p.record
-	room := p.earliest(key, p.source.sessionAt).Sub(r.shownUntil(now))
+	notBefore := p.source.sessionAt
+	if p.waited { // its encoder may have run meanwhile
+		notBefore = 0
+	}
+	room := p.earliest(key, notBefore).Sub(r.shownUntil(now))
 	if r.air.ended && p.hidden == 0 {
 		room = max(room, p.source.sessionAt.Sub(r.shownUntil(now))+r.air.doubt)
 	}

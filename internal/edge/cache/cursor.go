@@ -206,7 +206,7 @@ func (c *Cursor) openingKey(now mono.Time, layer *Track, seen media.Position) *F
 // network delay. The stamps rise more slowly than the positions, until they meet.
 func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	newest := track.newest.Load()
-	ceiling := newest.Position - media.Position(max(newest.number-f.number, 0)) // leaves a tick for each frame to come
+	ceiling := newest.Position - 2*media.Position(max(newest.number-f.number, 0)) // leaves two ticks for each frame to come
 	step := min(f.Position-c.position, media.Ticks(burst)*catchUp) / catchUp
 	stamp := min(c.stamp+step, ceiling)
 	if c.restamp {
@@ -222,6 +222,7 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 		c.anchor = f.Position
 	}
 	c.stamp = max(stamp, f.Position, c.stamp+1)
+	c.stamp += (c.stamp ^ f.Position) & 1 // even and odd ticks tell two timelines apart
 	c.due = max(c.due, now.Add(-burst)).Add(step.Duration())
 	c.caughtUp = !c.restamp && c.caughtUp || newest.Position-f.Position <= media.Ticks(burst) || f.Key && f.Position > c.joined
 	c.doubt = doubtOf(f)

@@ -44,6 +44,8 @@ type Gate struct {
 	layers   [media.MaxLayers]rhythm
 	path     path
 	answers  Answers
+	opening  mono.Time // the latest packet that looked like a keyframe's first
+	begun    mono.Time // the latest keyframe's first packet
 	obeyed   bool      // it has, at some time
 	answered mono.Time // the end of the last answered request's window; zero if one has been ignored since
 }
@@ -71,6 +73,11 @@ func (g *Gate) KeyframeBegins(now mono.Time, layer media.TrackID) {
 	if !g.path.heard() && !g.layers[layer].onBeat(now) {
 		g.path.glimpsed = now
 	}
+	// Some senders open every picture as if it were a keyframe.
+	if now.Sub(g.opening) > answerTime {
+		g.begun = now
+	}
+	g.opening = now
 }
 
 // Lost notes that packets of a layer are given up. They may have been the answer to a request.
@@ -154,6 +161,17 @@ func (g *Gate) Sent(now mono.Time, layers Layers) {
 
 // VideoAt returns when the latest packet of video came.
 func (g *Gate) VideoAt() mono.Time { return g.video }
+
+// KeyframeAt returns when the latest keyframe began to arrive.
+func (g *Gate) KeyframeAt() mono.Time { return g.begun }
+
+// Asked returns when the last request left, and how long its keyframe took to begin arriving. That is zero without one.
+func (g *Gate) Asked() (at mono.Time, took time.Duration) {
+	if p := &g.path; g.answers == Obeys && p.heard() {
+		took = max(max(p.glimpsed, p.answerAt).Sub(p.sentAt), 1)
+	}
+	return g.path.sentAt, took
+}
 
 // Answers is what a sender does when asked.
 type Answers uint8

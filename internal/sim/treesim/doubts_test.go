@@ -76,18 +76,15 @@ func TestAConnectionThatHasJustBegunToTrailIsFoundOutOnEveryLayer(t *testing.T) 
 	})
 }
 
-// Its first keyframe may be older than the other's last pictures, and it makes no second when asked.
+// It makes no second keyframe when asked, so its first must follow the other's last picture.
 func TestStoppingASenderJustAfterItsSuccessorBeganLeavesAShortGap(t *testing.T) {
-	if testkit.ExpectFailure(t, "the picture stood") {
-		return
-	}
-	eachSeed(t, 3, func(w *world) {
+	eachSeed(t, 40, func(w *world) {
+		w.delay = everywhere(pick(w, []time.Duration{time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond}))
 		older, newer := w.inTurn(stockEncoder, plain, plain)
-		newer.encoder, newer.keyInterval, newer.dialAt = new(encoder), 8*time.Second, 0
-		w.run(700 * time.Millisecond)
-		w.breakSender(older, 1)
+		newer.encoder, newer.keyInterval, newer.delay, newer.dialAt = new(encoder), 8*time.Second, w.upTo(100*time.Millisecond), 0
+		w.after(w.upTo(2*time.Second), func() { w.breakSender(older, int(w.seed%2)) })
 		gap := w.measure(10 * time.Second).stall
-		w.require(gap < 3*time.Second, "the picture stood for %v", gap)
+		w.require(gap < 1500*time.Millisecond, "the picture stood for %v", gap)
 	})
 }
 
@@ -102,5 +99,45 @@ func TestAStockSenderIsClosedByAnOriginThatHasLostItsOnlyEdge(t *testing.T) {
 		w.impairAll(s.prefer, link.Settings{Cut: link.Both})
 		w.run(30 * time.Second)
 		w.require(s.refusal != nil, "it is kept, unseen")
+	})
+}
+
+// Its first keyframe was captured before its offer, and only its catching up shows that.
+func TestASuccessorThatBeginsWithABacklogShowsNoPictureTwice(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		_, newer := w.inTurn(stockEncoder, plain, plain)
+		backlog := 300*time.Millisecond + w.upTo(time.Second)
+		newer.keyInterval = 4 * time.Second
+		newer.encoder, newer.backlog, newer.dialAt = new(encoder), backlog, w.now.Add(backlog)
+		w.run(2*backlog + 5*time.Second)
+		w.requireStates(newer)
+	})
+}
+
+func TestASuccessorThatNeverSendsCostsNoFrame(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		older, newer := w.inTurn(stockEncoder, plain, plain)
+		newer.encoder, newer.silent, newer.dialAt = new(encoder), true, 0
+		got := w.measure(5 * time.Second)
+		w.require(got.missed == 0 && got.stall < time.Second && got.lag < time.Second, "%+v", got)
+		w.requireFlow(time.Second, 200*time.Millisecond)
+		w.requireStates(older)
+	})
+}
+
+// Each side then sees just what it would of a sender that has no other connection.
+func TestSidesThatHaveNeverMetAskOneEncoderInTurn(t *testing.T) {
+	if testkit.ExpectFailure(t, "got two keyframe requests") {
+		return
+	}
+	eachSeed(t, 5, func(w *world) {
+		w.build(shape{origins: 2, edges: 2})
+		for i, edge := range w.edges {
+			w.impair(edge, w.origins[1-i], link.Settings{Cut: link.Both})
+		}
+		w.run(4 * time.Second)
+		w.cutApart(w.connect(browser, pairings[0][:]...)...)
+		w.askAlways()
+		w.run(10 * time.Second)
 	})
 }

@@ -30,6 +30,7 @@ type encoding struct {
 	chunks      int // in a delta of the lowest layer; each layer has that many more, and a keyframe three times as many
 	chunkSize   int
 	deaf        bool          // it ignores requests
+	slow        time.Duration // or takes this long to answer one
 	stagger     time.Duration // between the periodic keyframes of one layer and the next
 }
 
@@ -69,6 +70,7 @@ type sender struct {
 	rank      signal.Rank
 	lag       time.Duration // of its frames, which its origin cannot measure
 	delay     time.Duration // likewise, which it can
+	backlog   time.Duration // of the pictures with which its first session opens
 	feigns    bool          // though deaf, it offers to take requests
 	unchecked bool          // it answers no connectivity checks
 	loses     int           // how many more requests its path loses
@@ -77,6 +79,7 @@ type sender struct {
 	standbys  []*sender     // they number their frames as it does
 	*encoder
 
+	queue     []instant
 	number    uint32
 	published int
 	first     string // session
@@ -101,6 +104,7 @@ type session struct {
 	publication *tree.Publication
 	gate        keyframe.Gate
 	state       signal.SenderState
+	waits       bool // for its handshake
 	chained     keyframe.Layers
 	answeredAt  mono.Time
 	reportedAt  mono.Time // when it was last sent RTCP
@@ -131,7 +135,7 @@ func (s *sender) addStandby(origin *host, priority int, sameEncoder bool) *sende
 func (c *session) poll(s *sender) (orders tree.Orders) {
 	takes := !s.deaf || s.feigns
 	c.origin.do(func() {
-		orders = c.publication.Poll(s.world.now, c.origin.wallClock(), tree.Sending{HeardAt: c.gate.VideoAt(), Askable: takes && c.gate.Answers() != keyframe.Ignores, Retry: takes && c.gate.WorthRetrying(s.world.now)})
+		orders = c.publication.Poll(s.world.now, c.origin.wallClock(), tree.SendingOf(s.world.now, &c.gate, takes))
 	})
 	c.state = orders.State
 	return orders
@@ -149,6 +153,10 @@ func (s *sender) attend() {
 		c.chained = 0
 		if now.Sub(c.answeredAt) > senderPatience && !s.stock {
 			s.leave(false)
+		}
+	case c.waits:
+		if !s.approach(c) {
+			clear(s.keyAt[:])
 		}
 	default:
 		orders := c.poll(s)
@@ -185,11 +193,14 @@ func (s *sender) ask() {
 		return
 	}
 	w := s.world
+	w.log(s.stream.Stream).Info("asked for a keyframe", "origin", s.session.origin.Name)
 	unheardOf := s.askedBy != s && w.now < w.splitUntil // TestASplitFleetAsksOneEncoderInTurn has that case
 	w.require(w.now.Sub(s.askedAt) >= 2*time.Second || unheardOf, "%s got two keyframe requests within %v", s.stream, w.now.Sub(s.askedAt))
 	s.askedAt, s.askedBy = w.now, s
-	if s.requests++; !s.deaf {
+	if s.requests++; !s.deaf && s.slow == 0 {
 		clear(s.keyAt[:])
+	} else if !s.deaf {
+		w.after(s.slow, func() { clear(s.keyAt[:]) })
 	}
 }
 
@@ -208,11 +219,20 @@ func (s *sender) publish() {
 		}
 		w.log(s.stream.Stream).Info("publishing", "origin", origin.Name)
 		s.session = &session{origin: origin, node: origin.node, publication: p, answeredAt: w.now, reportedAt: w.now}
-		clear(s.keyAt[:])
+		if !s.approach(s.session) {
+			clear(s.keyAt[:])
+		}
 		s.published++
 	} else {
 		s.refusal = err
 	}
+}
+
+// approach reports whether the session's handshake must wait.
+func (s *sender) approach(c *session) bool {
+	c.origin.do(func() { c.waits = c.publication.Approach(s.world.now) })
+	c.answeredAt, c.reportedAt = s.world.now, s.world.now
+	return c.waits
 }
 
 func (s *sender) past() signal.Past {
@@ -267,7 +287,9 @@ func (s *sender) capture() {
 		}
 		c, instant := connection.session, instant{captured, number, keys[connection.encoder], connection.still}
 		switch {
-		case c == nil:
+		case connection.backlog > 0:
+			connection.catchUp(instant)
+		case c == nil || c.waits:
 		case connection.silent:
 			w.after(connection.lag+connection.delay, func() { c.chained = 0 })
 		case connection.lag+connection.delay == 0:
@@ -276,6 +298,31 @@ func (s *sender) capture() {
 			w.after(connection.lag+connection.delay, func() { connection.deliver(c, instant) })
 		}
 	}
+}
+
+// catchUp keeps the backlog until the session has begun, and then sends four pictures for three new ones.
+func (s *sender) catchUp(at instant) {
+	s.queue = append(s.queue, at)
+	if c := s.session; len(s.queue) <= int(s.backlog/s.interval) && (c == nil || c.chained == 0) {
+		return
+	} else if c == nil || c.waits {
+		s.queue = s.queue[1:]
+		return
+	}
+	if s.session.chained == 0 {
+		for i := range s.queue {
+			s.queue[i].keys = 0
+		}
+		s.queue[0].keys = keyframe.All
+		for layer := range s.keyAt {
+			s.keyAt[layer] = s.queue[0].captured.Add(s.keyInterval)
+		}
+	}
+	due := min(1+int(at.number%3/2), len(s.queue))
+	for _, at := range s.queue[:due] {
+		s.deliver(s.session, at)
+	}
+	s.queue = s.queue[due:]
 }
 
 // instant is one picture on every layer.

@@ -355,17 +355,28 @@ func TestAStandbyTakesOverFromAnOriginWhoseMediaDoesNotGetOut(t *testing.T) {
 	})
 }
 
-// split cuts a fleet between one encoder's connections, and has viewers on both sides want keyframes now and then.
-func (w *world) split(e encoding) {
+func (w *world) beforeSplit(e encoding) (primary, standby *sender) {
 	w.build(shape{origins: 2, edges: 2})
 	w.run(time.Second)
 	ranks := pick(w, pairings[:2])
 	connections := w.connect(e, ranks[:]...)
 	w.run(8 * time.Second)
-	w.impair(w.edges[0], w.origins[1], link.Settings{Cut: link.Both})
-	w.impair(w.edges[1], w.origins[0], link.Settings{Cut: link.Both})
+	return connections[0], connections[1]
+}
+
+func (w *world) cutApart(connections ...*sender) {
+	for i, s := range connections {
+		w.impair(w.edges[i], w.origins[1-i], link.Settings{Cut: link.Both})
+		s.stock, s.feigns = true, true
+	}
+}
+
+// split cuts a fleet between one encoder's connections, and has viewers on both sides want keyframes now and then.
+func (w *world) split(e encoding) {
+	primary, standby := w.beforeSplit(e)
+	connections := []*sender{primary, standby}
+	w.cutApart(connections...)
 	for i, edge := range w.edges {
-		connections[i].stock, connections[i].feigns = true, true
 		w.every(100*time.Millisecond, func() {
 			if w.random.IntN(10) == 0 {
 				edge.do(func() { edge.node.RequestKeyframe(w.now, connections[i].stream, 0) })
@@ -383,13 +394,59 @@ func TestASplitFleetAsksOneEncoderInTurn(t *testing.T) {
 }
 
 func TestASplitFleetAsksAnEncoderThatDoesNotAnswerInTurn(t *testing.T) {
-	if testkit.ExpectFailure(t, "got two keyframe requests") {
-		return
-	}
-	eachSeed(t, 5, func(w *world) {
+	eachSeed(t, 20, func(w *world) {
 		e := stockEncoder
 		e.keyInterval = 8 * time.Second
 		w.split(e)
+	})
+}
+
+func TestASplitFleetAsksASlowEncoderInTurn(t *testing.T) {
+	eachSeed(t, 40, func(w *world) {
+		e := browser
+		e.slow = w.upTo(2 * time.Second)
+		w.split(e)
+	})
+}
+
+// The standby's first request waits for no turn, since its viewers have no picture.
+func TestASplitFleetKeepsClearOfTheRequestThatPutsAStandbyOnAir(t *testing.T) {
+	eachSeed(t, 100, func(w *world) {
+		e := browser
+		e.slow = w.upTo(pick(w, []time.Duration{300 * time.Millisecond, 2 * time.Second}))
+		primary, standby := w.beforeSplit(e)
+		ask := func() { w.edges[0].do(func() { w.edges[0].node.RequestKeyframe(w.now, primary.stream, 0) }) }
+		ask()
+		w.run(3*time.Second + w.upTo(time.Second))
+		w.cutApart(primary, standby)
+		w.run(time.Second + w.upTo(3*time.Second))
+		w.every(50*time.Millisecond, ask)
+		w.run(8 * time.Second)
+		w.requireStates(standby)
+	})
+}
+
+// With clocks that differ by whole frames, both sides would put their pictures on the same ticks.
+func TestAMoverWhoseCursorFromAnotherTimelineFallsOnAFrameSeesNoPictureTwice(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		w.build(shape{origins: 2, edges: 2})
+		w.impair(w.edges[0], w.origins[1], link.Settings{Cut: link.Both})
+		w.impair(w.edges[1], w.origins[0], link.Settings{Cut: link.Both})
+		w.splitUntil = mono.Never
+		w.origins[w.seed%2].skew = time.Duration(25+w.random.IntN(50)) * stockEncoder.interval
+		w.run(4 * time.Second)
+		for _, s := range w.connect(stockEncoder, pick(w, pairings[:2])[0], signal.Rank{Priority: 1 - 2*w.random.IntN(2), StandsBy: true}) {
+			s.stock = true
+		}
+		w.addViewers()
+		w.run(4 * time.Second)
+		for range 10 {
+			w.run(time.Second + w.upTo(2*time.Second))
+			for _, v := range w.viewers {
+				v.absent, v.sink = true, nil
+				w.after(w.upTo(100*time.Millisecond), func() { v.absent = false })
+			}
+		}
 	})
 }
 

@@ -1,0 +1,56 @@
+package tree
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/media"
+)
+
+// A sender that replaces another at once may make no second keyframe for a long time, and its first is of use only if it
+// follows all that was shown. So it bids as its handshake begins, and that waits until the other's frames are held back.
+
+const (
+	// firstLag is allowed for a sender's first keyframe, from capture until it is whole.
+	firstLag = 200 * time.Millisecond
+	// longestApproach bounds the handshake's wait, and approachLife a bid that no frame follows.
+	longestApproach, approachLife = 800 * time.Millisecond, 3 * time.Second
+)
+
+// Approach is called as the sender's handshake begins, and again for as long as it reports that the handshake must wait.
+func (p *Publication) Approach(now mono.Time) (waits bool) {
+	if p.approachedAt == 0 {
+		p.approachedAt = now
+		p.node.announceDue = p.node.announceDue || p.approaches(now)
+	}
+	r := p.record
+	overlaps := p.approaches(now) || r.air.ended && !p.carriesOn(now) && p.room(now, heldFrame{captured: now}) <= 0
+	waits = overlaps && now.Sub(p.approachedAt) < longestApproach && now.Sub(r.shownUntil(now)) <= unknownLag
+	p.waited = p.waited || waits
+	return waits
+}
+
+// approaches reports whether the sender has yet to bring a frame, and will take the stream from one that is delivering when it does.
+func (p *Publication) approaches(now mono.Time) bool {
+	air := &p.record.air
+	return p.approachedAt != 0 && now.Sub(p.approachedAt) < approachLife && p.frameAt == 0 && !p.ended &&
+		!air.ended && air.delivering(now) && !p.outranked(now) && p.displaces(now, 0)
+}
+
+// advanceBid is the bid of a sender that approaches.
+func (p *Publication) advanceBid(now mono.Time) wire.Bid {
+	bid := p.challenge(now, p.bid.Asks)
+	bid.Delay = p.delayFor(now, firstLag)
+	return bid
+}
+
+// backdate corrects the keyframes in hand by a later frame. An encoder with a backlog shows
+// only as it catches up that its first pictures were older than their arrival said.
+func (p *Publication) backdate(frame *media.Frame, captured mono.Time) {
+	for i := range p.held {
+		if f := &p.held[i]; f.Key && f.Track == frame.Track && p.counts(frame) {
+			f.captured = min(f.captured, captured.Add((f.Position - frame.Position).Duration()))
+		}
+	}
+}
