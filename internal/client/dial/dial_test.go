@@ -106,6 +106,7 @@ func TestPost(t *testing.T) {
 		default:
 			w.Header().Set("Location", "session")
 			w.Header().Set("Spillway-Not-Live", "cam2,cam3")
+			w.Header().Set("Spillway-Keyless", "game")
 			w.WriteHeader(http.StatusCreated)
 			_, _ = w.Write([]byte(unusualAnswer))
 		}
@@ -113,7 +114,7 @@ func TestPost(t *testing.T) {
 	defer server.Close()
 
 	grant, err := Signaller{Token: "good"}.Post(t.Context(), server.URL+"/old", "offer")
-	if err != nil || grant.Location != server.URL+"/new/session" || len(grant.NotLive) != 2 || !slices.Equal(grant.Doors, []string{"https://b"}) {
+	if err != nil || grant.Location != server.URL+"/new/session" || len(grant.NotLive) != 2 || len(grant.Keyless) != 1 || !slices.Equal(grant.Doors, []string{"https://b"}) {
 		t.Errorf("got %+v, %v", grant, err)
 	}
 	_, err = Signaller{}.Post(t.Context(), server.URL, "offer")

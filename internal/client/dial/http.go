@@ -45,6 +45,7 @@ type Grant struct {
 	Node     string   // the edge or origin that holds the session
 	Ticket   string   // shown when moving to another edge
 	NotLive  []string // streams that will start when their sender does
+	Keyless  []string // and those that are live, but will start only at their next keyframe
 	Doors    []string // base URLs of other front doors
 	// MinBitrate is what the pictures' lowest layers take together, in bit/s.
 	MinBitrate int
@@ -103,6 +104,9 @@ func (s Signaller) Post(ctx context.Context, endpoint, offer string) (*Grant, er
 	}
 	if notLive := response.header.Get("Spillway-Not-Live"); notLive != "" {
 		grant.NotLive = strings.Split(notLive, ",")
+	}
+	if keyless := response.header.Get("Spillway-Keyless"); keyless != "" {
+		grant.Keyless = strings.Split(keyless, ",")
 	}
 	if location := response.header.Get("Location"); location != "" {
 		if absolute, err := response.from.Parse(location); err == nil {
