@@ -13,9 +13,20 @@ Found by: a model tester (field)
 **Fix.** `finish` in `media/assemble` is the only way out for a frame. It drops one that lacks its marker, and breaks the chain: for VP8, and for H.264 once the
 sender has set a marker. Three frames in a row without one show that an H.264 sender has stopped setting them. With Chromium the script now counts 0 truncated frames, for both codecs.
 
-**What remains.** H.264 that is cut between two slices where markers say nothing: from a sender that marks every slice or none, or in a session's very first frame.
-The packets are then those of a whole picture of fewer slices, and only entropy decoding could tell. No such sender is known to cut frames.
+Markers say nothing if a sender marks every slice or none, or in a session's first picture. No header says where a slice ends either. So `codec/h264/slicedata` reads through such a picture's last slice,
+in CAVLC or CABAC, and counts its macroblocks. The picture is dropped if the slice reads cleanly up to its stop bit and ends short. A slice that does not read cleanly is carried as before.
 
-**Cost.** The rest of the group. VP8 that has never had a marker, which RFC 7741 forbids, is still carried: a delta after an unmarked frame shows such a sender.
+The reader was run on 49 streams from OpenH264's test set, which include conformance streams, and on 8 from x264 and OpenH264. It found the end of every I and P slice where the next slice begins,
+but for four in a stream that is damaged on purpose.
 
-**Test.** `TestAFrameThatTheSenderCutShortIsDropped` in `internal/origin`. `TestAPictureThatEndsEarlyWhereMarkersSayNothingIsDropped` is expected to fail.
+**Tries that failed.** Comparing a picture's slice boundaries with earlier ones was dropped on paper: encoders that cut slices by size change them with every picture.
+Reading every picture of one slice was built and measured: 124 ms for a second of 1080p60 CABAC at 7 Mbit/s, and 233 ms for 9 Mbit. One sender at the limit of 50 Mbit/s would have filled its shard, and most encoders write one slice.
+
+**What remains.** A CABAC slice over 1,500 bytes is not read if it is marked, a delta follows it, and the sender is not yet known to mark single slices. To get a damaged picture through, a sender must mark every slice,
+go from one slice to several, cut that very picture with no gap in its numbers, and make no keyframe next. Reading off the shard would close that. B slices, interlaced pictures, slice groups and other pixel formats are not read.
+
+**Cost.** The rest of the group. Reading takes about 0.5% of a core for each Mbit/s of CAVLC, and 2% for CABAC; senders that mark only the end of several slices pay nothing.
+VP8 that has never had a marker, which RFC 7741 forbids, is still carried: a delta after an unmarked frame shows such a sender.
+
+**Tests.** `TestAFrameThatTheSenderCutShortIsDropped` and `TestAPictureThatEndsEarlyWhereMarkersSayNothingIsDropped` in `internal/origin`; `TestAPictureIsKnownToEndEarlyJustIfItLacksItsLastSlices` in `codec/h264`.
+There `TestALargeCABACSliceThatEndsAsUsualIsReadToo` is expected to fail.

@@ -32,9 +32,20 @@ where each keyframe said more than the frames before it, the change never came.
 **Cost.** A change waits while lateness and doubt exceed 1 s; for good, if a sender's reports contradict its arrivals by 1 to 10 s and its keyframes do not settle it (bug-one-layers-doubt-on-all.md). A sender whose keyframes never meet costs 250 ms
 or more at each change. Chunks have one more field.
 
-**What remains.** A layer whose reports are missing, or wrong by just its lateness, and whose keyframes were never on another layer's picture or within 1 s of it, looks on the wire exactly like
-one that is in step and staggered. It can be out by more than the skip. Only never changing layers would be safe, for every sender that staggers. The same holds for
-layers without reports that are over 1 s apart. K2's third case, a sender that is back within a second with layers over 1 s apart, was not worked on.
+**What remains.** K2's third case, a sender that is back within a second with layers over 1 s apart, and the case below.
+
+## Why no fix is possible
+
+| History | Timestamps | Reports | Arrival | Keyframes |
+|---|---|---|---|---|
+| The layer is in step, and its keyframes are staggered by s | Its own base | None, or level with the others | Level | s after the others' |
+| It is late by d, its reports are missing or stamped as it leaves, and it is staggered by s − d | The same | The same | The same | The same |
+
+The first needs no skip and the second one of d, which has no bound. Only the pictures differ, and layers of other sizes cannot be compared without decoding them.
+
+- A longer skip is paid at every change by every sender that staggers, and fails at the next larger d. Up to 250 ms is covered, and up to 1 s if the layers began together.
+- Never changing layers leaves a viewer whose link narrows without a picture. It does not cover a mover either, whose cursor does not say which layer it watched.
+- A request would put a keyframe on one picture in every layer, but only if the encoder obeys and its layers share one control; such keyframes already count as evidence.
 
 **Tests.** `TestNoChangeOfLayerCanStepBack` (ten faults, each seen to fail), `TestALayerWhoseClockStoodStillIsLeftWithoutAStepBack`, `TestAViewerThatSkipsStaleFramesAllowsForTheSkew`,
 and the schedule `layers-apart`, of whose 60 seeds 21 broke P2 before. `TestALateLayerThatLeavesNoClueCannotStepBack` is expected to fail.

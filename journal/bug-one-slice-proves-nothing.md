@@ -12,7 +12,7 @@ Found by: foreign-packets.md
 
 **Fix.** Waiting is safe in both. Only a picture of several slices, unmarked before its end, proves the markers. Until then a frame leaves when the next begins.
 The rules on sizes are gone. A last picture must be shown some time, so it leaves after 60 ms of silence, or 250 ms for a keyframe.
-A sender that stood still for that long, within the very frame at which it first had several slices, would still get that frame cut.
+A sender that stood still for that long, within the very frame at which it first had several slices, loses that group ([bug-cut-frame.md](bug-cut-frame.md)).
 
 **Tries that failed.** A wait of a few milliseconds was considered and not built: it covers only slices that leave back to back.
 

@@ -2,7 +2,7 @@
 
 Ids: frames-4
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester (the fixes to senders' frames)
 
@@ -13,9 +13,10 @@ Found by: a model tester (the fixes to senders' frames)
 **Fix.** An encoder that cuts slices to fit a packet begins a second only when the first is full, so that first is about as large as any picture before it. In a steady stream such a slice is believed only when a later packet
 has come in order. That holds for an outage of any length. Where frames are over 250 ms apart it waits 250 ms, as in the last release.
 
-**What remains.** An encoder that marks each slice and changes their number for another reason, with an outage in the middle of that very frame. Its packets and its silence are those of a picture that stands still, which must be shown.
-Asking the sender for the next packet was considered and not built: an outage loses the answer too.
+An encoder may change its number of slices for another reason. So any picture that ends in silence has its last slice read ([bug-cut-frame.md](bug-cut-frame.md)), and is dropped if that stops short.
+
+**Tries that failed.** Asking the sender for the next packet was considered and not built: an outage loses the answer too.
 
 **Cost.** If a one-slice stream stops at a picture of at most 1,500 bytes that is among the largest of its group, that picture is shown only when the sender goes on.
 
-**Test.** `TestAnOutageIsNotTakenForTheEndOfAPictureThatMayHaveMoreSlices` in `internal/origin`. `TestAnOutageIsNotTakenForTheEndOfAPictureWhoseFirstSliceIsSmall` is expected to fail.
+**Test.** `TestAnOutageIsNotTakenForTheEndOfAPictureThatMayHaveMoreSlices` and `TestAnOutageIsNotTakenForTheEndOfAPictureWhoseFirstSliceIsSmall` in `internal/origin`.

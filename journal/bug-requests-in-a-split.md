@@ -11,9 +11,19 @@ Found by: standby-senders.md
 **Fix.** The two sides still share the encoder's keyframes. An origin that has lost sight of another sender with a priority counts every keyframe as a possible answer to the other, and waits a window after it.
 It then asks only in a turn of 100 ms each second. A sender that takes over gets the turn between its predecessor's, so one side's request brings its keyframe before the other's turn.
 
+That holds only for an encoder that answers within 0.4 s. Unless a side's last request was answered that soon, it uses only every fifth turn. The sides' turns are then 2.5 s apart, whatever the encoder does.
+A standby's first request waits for no turn, since its viewers have no picture; the primary knows when that will come, and keeps clear of it. A split in the middle of a takeover left one side unaware of the other, so a rival's bid now counts as having seen it.
+
 **Cost.** From the loss of a standby or a primary until one is back, a requested keyframe can come up to a second later, and 2.75 s after the last keyframe at the soonest for the second turn.
+If the encoder is slow, has not been asked yet, or has lost a request, it can come 5 s later. A primary asks nothing for 1.3 s, from 2.2 s after losing its standby; or for 5 s, if it is not known to be quick.
 
-**What is left.** "The other origin is dead" and "it is asking" look alike, and never asking would leave a browser dark after every origin's death. So requests can still meet if the encoder ignores them or takes
-over 0.4 s to answer; at the request that a standby makes to get on air, which does not wait for a turn; with three sides; and if the two were never seen together.
+## Why no fix is possible
 
-**Tests.** `TestASplitFleetAsksOneEncoderInTurn` in `treesim`. `TestASplitFleetAsksAnEncoderThatDoesNotAnswerInTurn` is expected to fail.
+"The other origin is dead" and "it is asking" look alike, and never asking would leave a browser dark after every origin's death. Turns serve both, but need sides that have agreed on them.
+
+- Sides that have never seen each other see just what a lone sender's origin sees. They have no way to pick different turns, and nor has a third side. Only never asking a lone sender would be safe.
+- An encoder that answered its last request at once, or seemed to by a keyframe of its own, may be slow with the next. The wide turns would cover that, but every fleet that has lost a standby would then make movers wait up to 5 s.
+  With a deaf encoder whose keyframe fell on the cut, 2 of 160 seeds showed it.
+
+**Tests.** `TestASplitFleetAsksOneEncoderInTurn`, `TestASplitFleetAsksAnEncoderThatDoesNotAnswerInTurn`, `TestASplitFleetAsksASlowEncoderInTurn` and `TestASplitFleetKeepsClearOfTheRequestThatPutsAStandbyOnAir` in `treesim`.
+`TestSidesThatHaveNeverMetAskOneEncoderInTurn` is expected to fail.

@@ -20,7 +20,19 @@ a simulcast standby that had just begun to trail went on air with another layer'
 
 **Cost.** The gap at such a takeover grows by the trail. Two encoders that make the same bytes from one file count as one encoder.
 
-**What cannot be fixed.** Two encoders of one source make different bytes. One that gets the source 1.5 s late sends, packet for packet and with the same reports, what a live encoder would send
-of a scene that happens 1.5 s later. Only decoding could tell them apart, and no fixed skip is safe for every delay. A connection that trails by over 5 s is not recognised either.
+## Why no fix is possible
+
+This is what the script media/K3 still shows: a second encoder, with other bytes and sender reports that stamp each picture as it is sent.
+
+| History | What the standby's origin gets | Right answer at the takeover |
+|---|---|---|
+| The standby is live | These packets, at these times, with these reports | Start at its next keyframe |
+| It gets the same source d seconds late | The same, bit for bit, if the scene is the same | Skip d seconds more |
+
+- Skipping does not serve, since d has no bound. A skip that covers d = 1.5 s adds that much to every takeover, which then breaks P6 with keyframes 2 s apart, and still fails at 1.6 s.
+- Refusing a standby with other bytes refuses every second encoder and second camera, and leaves the stream dark.
+- Decoding does not settle it. A replay that the director meant looks the same as a late copy, and no node has both senders' frames until the takeover.
+
+Equal bytes that come over 5 s later have two histories too: a connection that trails, or a second encoder that was started later on the same file or test pattern. Each second more of that bound is a second of darkness for the latter, and any bound can be passed.
 
 **Tests.** `TestAConnectionThatTrailsUnseenIsFoundOutByItsKeyframes`, `TestAStillPictureLeavesAConnectionsTrailAsItIs`, `TestAConnectionThatHasJustBegunToTrailIsFoundOutOnEveryLayer` and `TestARestartedEncoderThatRepeatsItsOwnKeyframeIsNotTakenToTrail` in `treesim`. `TestASecondEncoderThatTrailsUnseenShowsNoPictureTwice` is expected to fail.

@@ -141,3 +141,18 @@ func TestSidesThatHaveNeverMetAskOneEncoderInTurn(t *testing.T) {
 		w.run(10 * time.Second)
 	})
 }
+
+// The old sender has shown the pictures of its first group, and it makes no second keyframe when asked.
+func TestStoppingASenderWhoseSuccessorBeganWithABacklogLeavesAShortGap(t *testing.T) {
+	if testkit.ExpectFailure(t, "the picture stood") {
+		return
+	}
+	eachSeed(t, 3, func(w *world) {
+		older, newer := w.inTurn(stockEncoder, plain, plain)
+		newer.encoder, newer.keyInterval, newer.backlog, newer.dialAt = new(encoder), 8*time.Second, time.Second, w.now.Add(time.Second)
+		w.run(3 * time.Second)
+		w.breakSender(older, 1)
+		gap := w.measure(10 * time.Second).stall
+		w.require(gap < 3*time.Second, "the picture stood for %v", gap)
+	})
+}
