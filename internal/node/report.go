@@ -67,7 +67,7 @@ func (n *Node) report() status.Node {
 			report.Senders = append(report.Senders, n.describeSender(sender))
 		}
 	}
-	report.Refusals = n.door.Refusals()
+	report.Refusals, report.ZoneOnly = n.door.Refusals(), n.plan.ZoneOnly
 	report.Drained = report.State == status.Draining && report.Empty()
 	return report
 }

@@ -29,12 +29,18 @@ func (f Fleet) DrainRisks(name string) (risks []string) {
 				"ffmpeg and OBS take 30 s to notice", sender.Broadcast, sender.Stream))
 		}
 	}
-	free := 0
+	free, where := 0, ""
+	confined := slices.ContainsFunc(f.Nodes, func(node Node) bool { return node.ZoneOnly && node.Zone == drained.Zone })
+	if confined {
+		where = " of its zone"
+	}
 	for _, node := range others {
-		free += node.roomFor(drained)
+		if !confined || node.Zone == drained.Zone {
+			free += node.roomFor(drained)
+		}
 	}
 	if drained.Viewers > free {
-		risks = append(risks, fmt.Sprintf("the other edges have room for %d of its %d viewers", free, drained.Viewers))
+		risks = append(risks, fmt.Sprintf("the other edges%s have room for %d of its %d viewers", where, free, drained.Viewers))
 	}
 	return slices.Compact(risks)
 }

@@ -28,6 +28,7 @@ func TestDrainRisks(t *testing.T) {
 		"the standby of a dead sender":  {[]Node{origin("a", Ready, "game", signal.StandingBy), origin("b", Ready, "game", "stalled")}, "cup/game has no standby"},
 		"room in the movers' seats":     {[]Node{edge("a", Ready, 25), edge("b", Ready, 100)}, ""},
 		"too little room":               {[]Node{edge("a", Ready, 26), edge("b", Ready, 100)}, "room for 25 of its 26"},
+		"room only in another zone":     {[]Node{{Name: "a", ZoneOnly: true, Audience: Audience{Viewers: 1}}, {Zone: "far", State: Ready, Audience: Audience{Seats: 9}}}, "room for 0 of its 1"},
 		"the other edge is draining":    {[]Node{edge("a", Ready, 1), edge("b", Draining, 0)}, "room for 0 of its 1"},
 	} {
 		got := strings.Join(Fleet{Nodes: c.nodes}.DrainRisks("a"), "; ")

@@ -45,6 +45,8 @@ type Node struct {
 	HTTP    string   `json:"http"`
 	State   State    `json:"state"`
 	Drained bool     `json:"drained"` // it is draining, and nobody depends on it any more
+	// ZoneOnly says that its door seats viewers only in its zone.
+	ZoneOnly bool `json:"zone_only,omitempty"`
 	Audience
 	Room             Room         `json:"room,omitzero"`
 	Parents          []ParentLink `json:"parents"`
