@@ -266,3 +266,39 @@ func TestRequestsAndCallsCountAgainstAStatedRate(t *testing.T) {
 		})
 	}
 }
+
+func TestAFullZoneSendsAMoverWhereThereIsRoom(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	in := func(zone string, seats int) func(*Config) {
+		return func(c *Config) { c.Zone, c.Seats, c.ZoneOnly = zone, seats, true }
+	}
+	origin := c.add("origin", "origin", in("studio", 1))
+	full, empty := c.add("full", "edge", in("b", 1)), c.add("empty", "edge", in("c", 10))
+	left, drained := c.add("left", "edge", in("a", 10)), c.add("drained", "edge", in("a", 10))
+	c.publish(origin, "game", 0)
+	c.watch(full, "/whep/cup/game")
+	ticket := c.expect(c.offer(left, "/whep/cup/game?edge=left"), 201, "").header.Get("Spillway-Ticket")
+	drained.Drain()
+	c.eventually("it is sent to the third zone first", func() bool {
+		return strings.Contains(c.offer(full, "/whep/cup/game?avoid="+ticket).header.Get("Link"), empty.self.URL+">")
+	})
+}
+
+func TestTheFirstOtherDoorIsInTheViewersZoneHoweverSmall(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	in := func(zone string) func(*Config) { return func(c *Config) { c.Zone = zone } }
+	origin := c.add("origin", "origin", in("studio"))
+	one, two := c.add("one", "edge", in("a")), c.add("two", "edge", in("a"))
+	c.publish(origin, "game", 0)
+	first := func(r response, want *Node, of string) {
+		if link := r.header.Get("Link"); !strings.Contains(link, want.self.URL+">") {
+			t.Errorf("%s is first sent to %s", of, link)
+		}
+	}
+	granted := c.expect(c.offer(two, "/whep/cup/game?edge=one"), 201, "")
+	ticket := granted.header.Get("Spillway-Ticket")
+	first(granted, two, "a viewer that came by the other door")
+	first(c.expect(c.offer(two, "/whep/cup/game?ticket="+ticket), 201, ""), one, "one that has moved to that door's edge")
+}

@@ -16,8 +16,8 @@ import (
 const otherDoors = 8
 
 // linkOtherDoors lists doors for the client to fail over to. It leaves out itself and the given
-// nodes: the one that holds the session, whose failure is the likeliest reason to need a door,
-// and those that the client has just fled, which membership is slow to miss.
+// nodes: those that the client has just fled, which membership is slow to miss,
+// and last the one that holds the session, whose failure is the likeliest reason to need a door.
 // The doors of the nodes in first lead the list, even if membership has given them up.
 func (d *Door) linkOtherDoors(header http.Header, r *http.Request, first []string, except ...string) {
 	view := d.config.Members()
@@ -33,18 +33,34 @@ func (d *Door) linkOtherDoors(header http.Header, r *http.Request, first []strin
 		return door.Name == d.config.Name || slices.Contains(except, door.Name) || slices.Contains(first, door.Name)
 	}
 	near, far := view.SampleDoors(kind, d.config.Zone, otherDoors+1+len(except))
-	doors = append(doors, inTurn(slices.DeleteFunc(near, unfit), slices.DeleteFunc(far, unfit))...)
+	fit, far := slices.DeleteFunc(slices.Clone(near), unfit), slices.DeleteFunc(far, unfit)
+	if len(fit) == 0 && len(far) > 0 && len(except) > 0 && fromViewer(r) {
+		fit = d.lastResort(near, except[len(except)-1])
+	}
+	doors = append(doors, inTurn(fit, far)...)
 	for _, door := range doors[:min(len(doors), otherDoors)] {
 		header.Add("Link", "<"+door.URL+`>; rel="alternate"`)
 	}
+}
+
+// lastResort returns one door of a small zone, without which its viewers' next move would take them abroad:
+// this one, or else one that the client has fled and that may be back by then.
+func (d *Door) lastResort(near []fleet.Member, holder string) []fleet.Member {
+	near = slices.DeleteFunc(near, func(door fleet.Member) bool { return door.Name == holder })
+	own := slices.IndexFunc(near, func(door fleet.Member) bool { return door.Name == d.config.Name })
+	near = near[max(own, 0):]
+	return near[:min(len(near), 1)]
+}
+
+func fromViewer(r *http.Request) bool {
+	return strings.HasPrefix(r.Pattern, "/whep/") || strings.HasPrefix(r.Pattern, "/streams/")
 }
 
 // kindFor returns the kind of door that would serve the client. A public door's viewer is sent to public ones,
 // unless there is no other and it shows a good token.
 func (d *Door) kindFor(r *http.Request, view *fleet.View) fleet.DoorKind {
 	// A sender has shown a token, and a session's URL needs none.
-	viewer := strings.HasPrefix(r.Pattern, "/whep/") || strings.HasPrefix(r.Pattern, "/streams/")
-	kind := fleet.DoorKind{HTTPS: d.secure(r), Public: d.config.Public && viewer}
+	kind := fleet.DoorKind{HTTPS: d.secure(r), Public: d.config.Public && fromViewer(r)}
 	if shown := token.Bearer(r); kind.Public && shown != "" {
 		near, far := view.SampleDoors(kind, d.config.Zone, 2)
 		if !slices.ContainsFunc(append(near, far...), func(door fleet.Member) bool { return door.Name != d.config.Name }) {

@@ -115,7 +115,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 		Undo: d.abandon,
 	}))
 	if err != nil {
-		return d.config.Joins.Defer(d.sendHome(err, fled))
+		return d.config.Joins.Defer(d.sendOn(err, fled))
 	}
 	next, err := token.SignTicket(d.config.Tokens.Ring, broadcast, edge, caller.holder, left, time.Now())
 	if err != nil {

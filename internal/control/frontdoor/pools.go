@@ -40,24 +40,38 @@ func (d *Door) candidates(role fleet.Role, candidates []placement.Candidate) []p
 	return candidates
 }
 
-// sendHome returns the refusal for a viewer that has fled some edges. A door that seats only in its own
-// zone does not say full to one from another zone that has edges left, since that would keep it from their doors too.
-func (d *Door) sendHome(refusal error, fled []string) error {
+// sendOn returns the refusal for a viewer that has fled some edges. A door that seats only in its own zone does not say full
+// to one from another zone while there may be room elsewhere, since that would keep it from all doors. It names that zone's edges if it can.
+func (d *Door) sendOn(refusal error, fled []string) error {
 	if !d.config.ZoneOnly || signal.AsRefusal(refusal).Reason != signal.Full {
 		return refusal
 	}
 	view := d.config.Members()
-	var home []string
+	var zones, home, other []string
 	for _, name := range fled {
-		if left, ok := view.Find(name); ok && left.Zone != d.config.Zone {
+		if left, ok := view.Find(name); ok && left.Zone != d.config.Zone && !slices.Contains(zones, left.Zone) {
+			zones = append(zones, left.Zone)
 			for _, edge := range fleet.Sample(view.InZone(fleet.Edge, left.Zone), membersSampled+len(fled)) {
-				if !slices.Contains(fled, edge.Name) && !slices.Contains(home, edge.Name) {
+				if d.config.Unaccounted(edge.Name) && !slices.Contains(fled, edge.Name) {
 					home = append(home, edge.Name)
 				}
 			}
 		}
 	}
+	for _, hint := range d.config.Hints() {
+		edge, known := view.Find(hint.Name)
+		switch {
+		case !known || hint.Near || !hint.Load.HasRoom(true) || slices.Contains(fled, hint.Name) || slices.Contains(home, hint.Name):
+		case slices.Contains(zones, edge.Zone):
+			home = append(home, hint.Name)
+		default:
+			other = append(other, hint.Name)
+		}
+	}
 	if len(home) == 0 {
+		home = other
+	}
+	if len(zones) == 0 || len(home) == 0 {
 		return refusal
 	}
 	return &placement.OutOfReach{Refusal: signal.Refuse(signal.Unavailable, "this door seats viewers only in its own zone, which is full"), Nodes: home}
