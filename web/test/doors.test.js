@@ -25,3 +25,39 @@ test('a ninth stream takes the place of the one that stopped longest ago', async
   for (let now = 1000; looks.length > 0; now += 5000) await lineup.look(now);
   assert.equal(lineup.names.join(''), 'abcdefgi');
 });
+
+test('a stream that is off air when the token is renewed has its place again when it is back', async (t) => {
+  const looks = [['game', 'cam1'], ['cam1'], ['cam1', 'game']];
+  t.mock.method(globalThis, 'fetch', async () => Response.json({ streams: looks.shift() }));
+  const lineup = new Lineup(new Doors('http://home'), 'cup');
+  await lineup.look(1000);
+  lineup.doubt();
+  await lineup.look(2000);
+  await lineup.look(3000);
+  assert.deepEqual(lineup.names, ['game', 'cam1']);
+});
+
+test('once a renewed token has expired, a move shows the one that its ticket was issued on', async (t) => {
+  t.mock.method(globalThis, 'fetch', async (/** @type {string} */ _, /** @type {{headers: Headers}} */ { headers }) =>
+    headers.get('Authorization') === 'Bearer first' ? new Response('answer') : Response.json({ reason: 'unauthorized', expired: true }, { status: 401 }));
+  const doors = new Doors('http://home', 'first');
+  await doors.ask('/whep/cup/game', { method: 'POST' });
+  doors.token = 'renewed';
+  await assert.rejects(doors.ask('/streams/cup'), { expired: true });
+  assert.equal((await doors.ask('/whep/cup/game?ticket=t', { method: 'POST' })).body, 'answer');
+});
+
+test('a door that lists itself first is asked first in a move, once', async (t) => {
+  /** @type {string[]} */
+  const asked = [];
+  t.mock.method(globalThis, 'fetch', async (/** @type {string} */ url) => {
+    asked.push(new URL(url).host);
+    return new Response('', { headers: asked.length === 1 ? { Link: '<http://home>; rel="alternate", <http://far>; rel="alternate"' } : {} });
+  });
+  const doors = new Doors('http://home');
+  for (let move = 0; move < 3; move++) {
+    await doors.ask('/streams/cup');
+    doors.preferOthers();
+  }
+  assert.deepEqual(asked, ['home', 'home', 'far']);
+});

@@ -21,6 +21,10 @@ const BEARER_TOKEN = /^[\x21-\x7e]{1,4096}$/;
 export class Doors {
   #home;
   #token = '';
+  /** The one on which the last session was granted. Only that is good past its expiry, beside the session's ticket. */
+  #ticketToken = '';
+  /** A door that has listed itself first, and so does not hold the session. @type {string | undefined} */
+  #apart;
   /** In the order in which to ask them. */
   #doors;
   #offers = new Policy();
@@ -86,7 +90,8 @@ export class Doors {
 
   /** Moves the door that answered last to the back: it may be the very node that has just failed. */
   preferOthers() {
-    this.#doors = [...this.#doors.slice(1), this.#doors[0]];
+    if (this.#doors[0] !== this.#apart) this.#doors = [...this.#doors.slice(1), this.#doors[0]];
+    this.#apart = undefined;
   }
 
   /**
@@ -103,11 +108,12 @@ export class Doors {
    * @param {string} path
    * @param {Message} message
    * @param {number} [sentAt] when the path was made, in ms
+   * @param {string} [token]
    * @returns {Promise<Reply>}
    */
-  async #send(door, path, message, sentAt = performance.now()) {
+  async #send(door, path, message, sentAt = performance.now(), token = this.#token) {
     const { type, accept, ...init } = message;
-    const token = this.#token;
+    const newest = this.#token;
     try {
       const headers = new Headers();
       if (type) headers.set('Content-Type', type);
@@ -118,10 +124,12 @@ export class Doors {
       const response = await fetch(door + path, { ...init, headers, cache, signal: AbortSignal.timeout(TIMEOUT_MS) });
       this.#learn(door, response.headers.get('Link'));
       if (!response.ok) throw await Refusal.read(response);
+      if (init.method === 'POST') this.#ticketToken = token;
       return { door, headers: response.headers, body: await response.text(), tookMs: performance.now() - sentAt };
     } catch (error) {
       const refusal = Refusal.from(error, 'unreachable');
-      if (refusal.denied && token !== this.#token) return this.#send(door, path, message, sentAt); // that verdict is on a token that has gone
+      if (refusal.denied && newest !== this.#token) return this.#send(door, path, message, sentAt); // that verdict is on a token that has gone
+      if (refusal.expired && token !== this.#ticketToken && /[?&](ticket|avoid)=/.test(path)) return this.#send(door, path, message, sentAt, this.#ticketToken);
       throw refusal;
     }
   }
@@ -133,7 +141,9 @@ export class Doors {
   #learn(door, links) {
     const usable = (/** @type {string} */ url) => url.startsWith('https:') || !this.#home.startsWith('https:');
     const others = parseLinks(links, 'alternate').map((link) => baseOf(link.url)).filter(usable);
-    if (others.length > 0) this.#doors = [...new Set([door, ...others, this.#home])];
+    if (others.length === 0) return;
+    this.#doors = [...new Set([door, ...others, this.#home])];
+    this.#apart = others[0] === door ? door : undefined;
   }
 }
 

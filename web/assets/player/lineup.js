@@ -25,6 +25,8 @@ export class Lineup {
   #lookedAt = 0;
   /** When each of the names was last seen live. @type {Map<string, number>} */
   #liveAt = new Map();
+  /** Every name so far, so that one which returns has its old place. @type {Set<string>} */
+  #order = new Set();
   /** How often the token has changed, and how often it had when the names were last looked for. */
   #tokens = 0;
   #namesToken = 0;
@@ -91,7 +93,10 @@ export class Lineup {
     /** @type {string[]} */
     const live = JSON.parse(reply.body).streams ?? [];
     if (!this.#fixed && token === this.#tokens) {
-      this.names = mergeStreams(this.names.filter((name) => this.#namesToken === token || live.includes(name)), live, this.#liveAt);
+      // A new token may not be for a stream that is off air, so that is left out until it is seen again.
+      const names = mergeStreams(this.names.filter((name) => this.#namesToken === token || live.includes(name)), live, this.#liveAt);
+      for (const name of names) this.#order.add(name);
+      this.names = [...this.#order].filter((name) => names.includes(name));
       this.#liveAt = new Map(this.names.map((name) => [name, live.includes(name) ? now : (this.#liveAt.get(name) ?? 0)]));
       this.#namesToken = token;
     }
