@@ -35,7 +35,11 @@ func readOffer(w http.ResponseWriter, r *http.Request) (string, error) {
 		w.Header().Set("Accept-Post", sdpType)
 		return "", signal.Refuse(signal.UnsupportedType, "Content-Type must be %s", sdpType)
 	}
-	return readBody(w, r, offer.MaxSize)
+	text, err := readBody(w, r, offer.MaxSize)
+	if err == nil && intake.Stale(r) { // its client has asked another door by now, and would take a second seat
+		return "", signal.Refuse(signal.Unavailable, "the offer has waited too long at this front door")
+	}
+	return text, err
 }
 
 // buffers spare each offer the garbage of a buffer that doubles as it fills.

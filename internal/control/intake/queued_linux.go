@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// queuedFor returns how long ago the kernel last heard from a connection that has just been accepted, or zero if it does not say.
-func queuedFor(accepted net.Conn) (d time.Duration) {
+// kernelQueuedFor is zero if the kernel does not say.
+func kernelQueuedFor(accepted net.Conn) (d time.Duration) {
 	socket, ok := accepted.(syscall.Conn)
 	if !ok {
 		return 0

@@ -7,5 +7,5 @@ import (
 	"time"
 )
 
-// queuedFor is zero, since only Linux says how long a connection has waited to be accepted.
-func queuedFor(net.Conn) time.Duration { return 0 }
+// kernelQueuedFor is zero, since only Linux says.
+func kernelQueuedFor(net.Conn) time.Duration { return 0 }

@@ -118,6 +118,7 @@ type conn struct {
 	secured       bool  // its TLS handshake has been paid for
 	ended         error // why nothing more comes, once unread is empty
 	closed        bool
+	heard         time.Time // when bytes last came
 
 	coming   []*segment // in order
 	unread   bytes.Buffer
@@ -133,7 +134,7 @@ type segment struct {
 }
 
 func (m *Machine) newConn(local, remote netip.AddrPort) *conn {
-	c := &conn{machine: m, local: local, remote: remote, signal: make(chan struct{}, 1), deadline: deadline.New()}
+	c := &conn{machine: m, local: local, remote: remote, heard: time.Now(), signal: make(chan struct{}, 1), deadline: deadline.New()}
 	m.conns = append(m.conns, c)
 	return c
 }
@@ -197,12 +198,17 @@ func (c *conn) transmit(s *segment, timeout time.Duration) {
 func (c *conn) collect() {
 	for ; len(c.coming) > 0 && c.coming[0].arrived; c.coming = c.coming[1:] {
 		if c.ended == nil {
-			c.unread.Write(c.coming[0].data)
+			if c.unread.Write(c.coming[0].data); c.coming[0].end == nil {
+				c.heard = time.Now()
+			}
 			c.ended = c.coming[0].end
 		}
 		notify(c.signal)
 	}
 }
+
+// QueuedFor returns how long ago bytes last came, as Linux tells a door.
+func (c *conn) QueuedFor() time.Duration { return time.Since(c.heard) }
 
 // hangUp closes this end. The other's reads end with the given error.
 func (c *conn) hangUp(err error) {

@@ -1,0 +1,25 @@
+package intake
+
+import (
+	"net"
+	"net/http"
+	"time"
+)
+
+// queuedFor returns how long ago the machine last heard from a connection's caller, which is how long what it sent has waited.
+func queuedFor(accepted net.Conn) time.Duration {
+	switch c := accepted.(type) {
+	case *handshakeConn:
+		return queuedFor(c.Conn)
+	case interface{ QueuedFor() time.Duration }: // a simulated machine's
+		return c.QueuedFor()
+	}
+	return kernelQueuedFor(accepted)
+}
+
+// Stale reports whether a request that has just been read has waited as long as no new connection may.
+// Such are those that came on open connections, as a balancer's are, while the process stood still.
+func Stale(r *http.Request) bool {
+	c, ok := r.Context().Value(connKey{}).(*conn)
+	return ok && queuedFor(c.Conn) >= longestWait
+}
