@@ -131,6 +131,7 @@ func (w *world) join(door *Pool, offer Offer) (outcome string, took time.Duratio
 func TestOneOffer(t *testing.T) {
 	const seats = 4
 	fill := func(e *edge) { e.load.Viewers = seats }
+	overfill := func(e *edge) { e.load.Viewers = 2 * seats }
 	pause := func(e *edge) { e.delay = paused }
 	seemFull := func(e *edge) { e.hint = &signal.Load{Seats: seats, Viewers: seats} }
 	knownFull := func(e *edge) { fill(e); seemFull(e) }
@@ -152,8 +153,9 @@ func TestOneOffer(t *testing.T) {
 		"not one that this viewer failed to reach":  {edges{idle, lastSeat}, Offer{Doubts: []string{"0"}}, "1"},
 		"unless that alone has room":                {edges{idle, fill}, Offer{Doubts: []string{"0"}}, "0"},
 		"but not if others fail to reach it too":    {edges{doubt, fill}, Offer{Doubts: []string{"0"}}, "unavailable"},
-		"nor back there a second time":              {edges{doubt, fill}, Offer{Avoid: "0", Doubts: []string{"0"}}, "unavailable"},
-		"though back there once":                    {edges{doubt, fill}, Offer{Avoid: "0"}, "0"},
+		"nor back there a second time":              {edges{doubt, overfill}, Offer{Avoid: "0", Doubts: []string{"0"}, Moved: true}, "unavailable"},
+		"though back there once":                    {edges{doubt, overfill}, Offer{Avoid: "0", Moved: true}, "0"},
+		"unless it has never played":                {edges{doubt, fill}, Offer{Avoid: "0"}, "unavailable"},
 		"and always if there is no other":           {edges{doubt}, Offer{Avoid: "0", Doubts: []string{"0"}}, "0"},
 		"none of several that it failed to reach":   {edges{idle, idle, idle, far}, Offer{Avoid: "2", Doubts: []string{"0", "1"}}, "3"},
 		"not even its first choice":                 {edges{idle, idle, lastSeat}, Offer{Prefer: "0", Avoid: "1", Doubts: []string{"0"}}, "2"},

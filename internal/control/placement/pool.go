@@ -93,12 +93,7 @@ func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply
 		s.own = s.candidates[i].Name
 	}
 	s.left = find(s.candidates, offer.Avoid)
-	// A seat there would bring neither a picture nor a reason, time after time.
-	for _, name := range offer.Doubts {
-		if p.ledger.hasDoubtedRoom(mono.Now(), find(s.candidates, name), offer.Moved) {
-			s.shunned = append(s.shunned, name)
-		}
-	}
+	s.shun()
 	for _, name := range p.ledger.dueProbes(mono.Now(), s.candidates) {
 		go p.probe(name)
 	}

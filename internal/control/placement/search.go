@@ -54,6 +54,20 @@ type outcome struct {
 	err   error
 }
 
+// shun leaves out the nodes that neither this client nor others can reach. A seat there would bring no picture and no reason.
+// A mover may go back once, since its edge may only have stood still. Any other client has just failed to connect there.
+func (s *search) shun() {
+	failed := s.offer.Doubts
+	if !s.offer.Moved && s.offer.Avoid != "" {
+		failed = append(slices.Clip(failed), s.offer.Avoid)
+	}
+	for _, name := range failed {
+		if s.pool.ledger.hasDoubtedRoom(mono.Now(), find(s.candidates, name), s.offer.Moved) {
+			s.shunned = append(s.shunned, name)
+		}
+	}
+}
+
 func (s *search) run(ctx context.Context) (string, Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
