@@ -7,6 +7,7 @@ import (
 
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/overload"
 )
 
 // The promises' limits (docs/promises.md). P1 to P3 are checked as frames and requests arrive.
@@ -75,11 +76,20 @@ func (w *world) hadRoom(at time.Duration) bool {
 		if !w.failedIn(edge, span{around[0].at, around[len(around)-1].at}) && !slices.ContainsFunc(around, func(s second) bool {
 			e := s.edges[i]
 			return e.down || max(e.busy, e.bits, e.packets) > 0.5 || w.layout.seats > 0 && e.seated+1 >= w.layout.seats
-		}) {
+		}) && w.spokenFor(edge, at) <= 0.5 {
 			return !w.joinsMayFillPath(at)
 		}
 	}
 	return false
+}
+
+// spokenFor returns the least share of an edge's processor that its viewers of a moment take: that of sending each the lowest layer.
+// Whole seconds do not show it if a crowd leaves, or the run ends, within one.
+func (w *world) spokenFor(edge *server, at time.Duration) float64 {
+	l := w.layout
+	sends := 1 / max(l.stream.interval(), overload.LongestTick).Seconds()
+	each := w.network.Thinning * (sends*l.costs.Send.Seconds() + float64(l.stream.bitrates[0])/8000*l.costs.Kilobyte.Seconds())
+	return each * float64(w.viewers.count(func(v *watcher) bool { return v.left > at && v.edgeAt(at) == edge.name }))
 }
 
 // joinsMayFillPath reports whether offers had lately come to edges with a limited path. A refusal cannot be
