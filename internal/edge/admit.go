@@ -13,6 +13,14 @@ import (
 
 // Watch seats a viewer and answers its offer. Errors are *signal.Refusal, and cost no seat.
 func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
+	grant, err := e.admit(request)
+	if err != nil && signal.AsRefusal(err).Reason == signal.Full {
+		e.noShows.refuse(mono.Now())
+	}
+	return grant, err
+}
+
+func (e *Edge) admit(request signal.WatchRequest) (signal.Grant, error) {
 	var replaced *viewer
 	if request.Replaces != "" {
 		replaced = e.roster.find(request.Replaces)
@@ -42,14 +50,19 @@ func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	if err != nil {
 		return signal.Grant{}, err
 	}
-	if err := join.BookPath(); err != nil {
-		return signal.Grant{}, err
+	reserves := replaced != nil || !e.noShows.prevail(mono.Now())
+	if reserves {
+		if err := join.BookPath(); err != nil {
+			return signal.Grant{}, err
+		}
 	}
 	offered.Remote.Turns = join
 	if request.Moved {
 		e.movers.Add(1)
 	}
 	v := newViewer(e, request, offered)
+	v.join.Store(join)
+	join.TurnAway = func() { v.session.Close() }
 	v.demand.open(max(join.Due, v.asked), class == admission.Mover, e.control.decided().Lowered > 0)
 	if v.played.Store(played); replaced != nil {
 		v.seat = replaced.seat
@@ -58,7 +71,13 @@ func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	v.follow()
 	v.demand.state(v.streams, 0)
 	video, audio := v.sources()
-	if err := e.roster.seat(v, e.limit(played), func() error { return v.open(offered.Remote) }); err != nil {
+	if open := func() error { return v.open(offered.Remote) }; reserves {
+		err = e.roster.seat(v, e.limit(played), open)
+	} else {
+		err = e.roster.enter(v, open)
+	}
+	if err != nil {
+		join.Lapse()
 		return signal.Grant{}, err
 	}
 	return signal.Grant{

@@ -12,9 +12,6 @@ import (
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
-// connectWithin is how long an offer holds its seat. One that connects later takes a seat again, if there is one.
-const connectWithin = 1500 * time.Millisecond
-
 // controlLoop connects the overload controller to the edge: it takes the samples, and carries out the decisions.
 type controlLoop struct {
 	decision         atomic.Pointer[overload.Decision]
@@ -98,10 +95,8 @@ func (e *Edge) sampleViewers(now mono.Time) {
 	clear(c.viewers)
 	c.viewers = c.viewers[:0]
 	short := c.decided().Lowered > 0 || e.roster.len() >= c.decided().Newcomers.Viewers
+	e.sweepOffers(now)
 	e.roster.each(func(v *viewer) {
-		if !v.demand.connected.Load() && now.Sub(v.demand.came) > connectWithin {
-			e.roster.release(v)
-		}
 		if seated := v.seated.Load(); !seated && short {
 			v.demand.displaced.Store(true)
 		} else if seated {

@@ -65,6 +65,7 @@ type Edge struct {
 	joins     *admission.Queue
 	joinsWait func(mono.Time) bool
 	reach     reach
+	noShows   noShows
 	draining  atomic.Bool
 	movers    atomic.Int64
 	starts    recentTimes // from offer to first frame

@@ -16,6 +16,8 @@ const (
 	unansweredReports = 20
 	// If no viewer at all answers, the fault is the edge's, and it waits only this long.
 	unansweredDoubt = 500 * time.Millisecond
+	// An edge with few viewers cannot tell whose fault it is. They wait unansweredAlone at most, which leaves the rest of 5 s for the move.
+	unansweredAlone = 2 * time.Second
 	// regularFeedback is how many acknowledgements show that a viewer sends them as a rule. They come within regularWithin of its offer.
 	regularFeedback, regularWithin = 3, 3 * time.Second
 )
@@ -23,6 +25,11 @@ const (
 // patience returns how long the viewer is sent media that it does not acknowledge.
 func (v *viewer) patience() time.Duration {
 	return max(unansweredSilence, unansweredReports*v.reportGap)
+}
+
+// givenUp reports whether the viewer has ignored its media for so long that it is sent no more.
+func (v *viewer) givenUp(now mono.Time, ignored time.Duration) bool {
+	return ignored > v.patience() || ignored > unansweredDoubt && v.edge.reach.doubted(now) || ignored > unansweredAlone && v.edge.reach.unconfirmed()
 }
 
 // noteFeedback counts a transport-cc report.
@@ -35,13 +42,15 @@ func (v *viewer) noteFeedback(now mono.Time) {
 }
 
 // ignoredFor returns how long a viewer that acknowledges media has failed to. One that has only offered to
-// has until unansweredLimit, by when it would have checked its consent, since it may have gone just as it began.
+// may have gone just as it began. It has until unansweredLimit, by when it would have checked its consent, unless it is of a kind that answers.
 // If nobody else is heard either, it is the edge that was cut off just then, and the viewer must move with the rest.
 func (v *viewer) ignoredFor(now, heard mono.Time) time.Duration {
 	ignored := now.Sub(v.unanswered)
 	expected := v.feedbacks >= regularFeedback
 	if !expected && v.streams[0].video.Numbered() {
-		expected = ignored > unansweredLimit || v.unanswered.Sub(v.demand.came) < regularWithin && v.edge.reach.doubted(now)
+		answers := v.feedbacks > 0 || v.browser || v.overlaps
+		expected = ignored > unansweredLimit || answers && ignored > unansweredAlone ||
+			v.unanswered.Sub(v.demand.came) < regularWithin && v.edge.reach.doubted(now)
 	}
 	if !expected || heard >= v.unanswered {
 		return 0

@@ -37,6 +37,9 @@ func (r *reach) confirm() {
 	}
 }
 
+// unconfirmed reports whether no viewer has been heard since the last was lost.
+func (r *reach) unconfirmed() bool { return r.lost.Load() > 0 }
+
 func (r *reach) doubted(now mono.Time) bool {
 	return r.lost.Load() >= lostInARow && now.Sub(mono.Time(r.lostAt.Load())) < doubtFor
 }

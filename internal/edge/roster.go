@@ -25,6 +25,11 @@ func (r *roster) seat(v *viewer, limit int, open func() error) error {
 	if !r.hold(v, limit) {
 		return errFull
 	}
+	return r.enter(v, open)
+}
+
+// enter opens a viewer's session, with a seat or without.
+func (r *roster) enter(v *viewer, open func() error) error {
 	if err := open(); err != nil {
 		r.release(v)
 		return err

@@ -3,24 +3,29 @@ package node
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 )
 
-// A door cannot tell them from the offers of viewers who share their address, as all do behind a balancer.
-func TestOffersThatNeverConnectCannotFillAPublicEdge(t *testing.T) {
-	if testkit.ExpectFailure(t, "they hold every seat") {
-		return
-	}
+// They share their address with the viewers, as all do behind a balancer. Only their first lapse tells them from a crowd's.
+func TestOffersThatNeverConnectCannotKeepAPublicEdgeFull(t *testing.T) {
+	t.Parallel()
+	const seats = 3
 	c := newCluster(t)
-	n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, 2 })
+	n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
 	c.publish(n, "game", 0)
-	for range 50 {
-		if c.offer(n, "/whep/cup/game").reason == signal.Full {
-			t.Fatal("they hold every seat")
+	c.eventually("they fill it", func() bool { return c.offer(n, "/whep/cup/game").reason == signal.Full })
+	c.eventually("they have lapsed", func() bool { return n.edge.Load().Viewers == 0 })
+	for range seats {
+		for range 50 {
+			c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+			time.Sleep(40 * time.Millisecond) // for longer in all than one would hold its seat
 		}
+		c.watch(n, "/whep/cup/game")
 	}
+	c.expect(c.offer(n, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Full)
 }
 
 func TestOffersThatNeverConnectedCostTheirAddressNoSeat(t *testing.T) {

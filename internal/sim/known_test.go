@@ -20,21 +20,20 @@ type knownIssue struct {
 
 // knownIssues are the README's.
 var knownIssues = map[string]knownIssue{
-	"movers-wait-at-a-slow-core":         {"collapse-kill-one", `P5 or P6: a long gap`, 1, 3},
-	"requests-fill-the-path":             {"collapse-requests", `a gap over 3s`, 1, 3},
-	"goodbyes-overflow-the-path":         {"collapse-goodbyes", `a gap over 1s`, 1, 10},
-	"a-stated-rate-lets-a-crowd-in":      {"collapse-stated-rate", `a gap over 3s`, 1, 5},
-	"movers-overflow-the-path":           {"collapse-movers", `a gap over 1s`, 1, 10},
-	"a-limit-outlasts-its-cause":         {"narrows-briefly", `still refused 10 s after`, 1, 5},
-	"a-flood-at-an-empty-edge":           {"cold-flood", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
-	"joiners-lag-on-a-full-link":         {"catch-up-together", `P6: over 1 s behind live|a gap over 1s`, 1, 50},
-	"a-lone-viewer-stays-on-a-deaf-edge": {"deaf-when-nearly-empty", `P5: still on an edge`, 1, 50},
-	"a-flood-is-not-always-carried":      {"flood-packets", `P5 or P6: a long gap|refused with room to spare|frames delivered fell`, 20, 300},
-	"a-flood-is-refused-early":           {"flood-bits", `refused with room to spare`, 10, 50},
-	"a-narrowed-path-is-slow-to-learn":   {"squeeze-bits", `neither a picture nor a reason|a gap over 3s`, 38, 300},
-	"a-rush-during-a-fault-is-misled":    {"medley", `P4: neither a picture|P4: told "full"`, 220, 1000},
-	"a-full-core-drops-frames":           {"surge-processor", `the frames delivered fell`, 42, 400},
-	"a-hand-over-stalls":                 {"even-out-learnt", `in being handed over`, 3, 1500},
+	"movers-wait-at-a-slow-core":       {"collapse-kill-one", `P5 or P6: a long gap`, 1, 3},
+	"requests-fill-the-path":           {"collapse-requests", `a gap over 3s`, 1, 3},
+	"goodbyes-overflow-the-path":       {"collapse-goodbyes", `a gap over 1s`, 1, 10},
+	"a-stated-rate-lets-a-crowd-in":    {"collapse-stated-rate", `a gap over 3s`, 1, 5},
+	"movers-overflow-the-path":         {"collapse-movers", `a gap over 1s`, 1, 10},
+	"a-limit-outlasts-its-cause":       {"narrows-briefly", `still refused 10 s after`, 1, 5},
+	"a-flood-at-an-empty-edge":         {"cold-flood", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
+	"joiners-lag-on-a-full-link":       {"catch-up-together", `P6: over 1 s behind live|a gap over 1s`, 1, 50},
+	"a-flood-is-not-always-carried":    {"flood-packets", `P5 or P6: a long gap|refused with room to spare|frames delivered fell`, 20, 300},
+	"a-flood-is-refused-early":         {"flood-bits", `refused with room to spare`, 10, 50},
+	"a-narrowed-path-is-slow-to-learn": {"squeeze-bits", `neither a picture nor a reason|a gap over 3s`, 38, 300},
+	"a-rush-during-a-fault-is-misled":  {"medley", `P4: neither a picture|P4: told "full"`, 220, 1000},
+	"a-full-core-drops-frames":         {"surge-processor", `the frames delivered fell`, 42, 400},
+	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 3, 1500},
 }
 
 // knownSeeds are those of CI's own in which a known issue shows, with its reason.

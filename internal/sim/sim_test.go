@@ -51,20 +51,21 @@ var schedules = map[string]schedule{
 	"even-out-learnt":   {evenOut(bits, packets), 4},
 	"collapse-steady":   {collapseSteady, 1},
 
+	"deaf-when-nearly-empty": {deafWhenNearlyEmpty, 20},
+
 	// The fleet still fails some seeds of these, so CI runs them as known issues.
-	"collapse-kill-one":      {collapseKillOne, 0},
-	"collapse-requests":      {collapseRequests, 0},
-	"collapse-goodbyes":      {collapseGoodbyes, 0},
-	"collapse-stated-rate":   {collapseStatedRate, 0},
-	"collapse-movers":        {collapseMovers, 0},
-	"narrows-briefly":        {narrowsBriefly, 0},
-	"cold-flood":             {coldFlood, 0},
-	"catch-up-together":      {catchUpTogether, 0},
-	"deaf-when-nearly-empty": {deafWhenNearlyEmpty, 0},
-	"surge-processor":        {surge(processor, 2, 2, 10), 0},
-	"flood-bits":             {surge(bits, 10), 0},
-	"flood-packets":          {surge(packets, 10), 0},
-	"squeeze-bits":           {squeeze(bits), 0},
+	"collapse-kill-one":    {collapseKillOne, 0},
+	"collapse-requests":    {collapseRequests, 0},
+	"collapse-goodbyes":    {collapseGoodbyes, 0},
+	"collapse-stated-rate": {collapseStatedRate, 0},
+	"collapse-movers":      {collapseMovers, 0},
+	"narrows-briefly":      {narrowsBriefly, 0},
+	"cold-flood":           {coldFlood, 0},
+	"catch-up-together":    {catchUpTogether, 0},
+	"surge-processor":      {surge(processor, 2, 2, 10), 0},
+	"flood-bits":           {surge(bits, 10), 0},
+	"flood-packets":        {surge(packets, 10), 0},
+	"squeeze-bits":         {squeeze(bits), 0},
 }
 
 func TestASeedGivesTheSameRunEveryTime(t *testing.T) {

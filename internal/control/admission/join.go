@@ -49,12 +49,18 @@ func (c Class) longestWait() time.Duration {
 type Join struct {
 	// Due is about when its handshake will be worked on.
 	Due mono.Time
+	// TurnAway ends the session of a join that has booked no share of the path, if it finds none in time.
+	TurnAway func()
 
 	queue     *Queue
 	class     Class
 	came      mono.Time
 	notBefore mono.Time // when the path has room for it
 	turns     int
+
+	// The queue's lock guards these.
+	booked bool // it has its share of the path
+	shakes bool // its first flight has come
 }
 
 // Check returns the *signal.Refusal that an offer would meet, if any, so that a door need not read it.
@@ -79,11 +85,36 @@ func (q *Queue) Offer(class Class) (j *Join, done func(), err error) {
 // Flight waits for the turn in which a flight of the handshake is answered. A handshake that
 // has begun keeps its place: at the back again, both sides would repeat themselves.
 func (j *Join) Flight() (done func()) {
+	if err := j.shake(); err != nil {
+		j.TurnAway()
+	}
 	time.Sleep(j.notBefore.Sub(mono.Now()))
 	if j.turns >= keptTurns {
 		return j.await(mono.Now(), moverWait)
 	}
 	return j.await(j.came, j.patience())
+}
+
+// shake notes that the handshake has begun, for which it needs a share of the path.
+func (j *Join) shake() error {
+	j.queue.mu.Lock()
+	defer j.queue.mu.Unlock()
+	if j.shakes = true; j.booked {
+		return nil
+	}
+	return j.bookPath()
+}
+
+// Lapse gives the join's share of the path back, unless its handshake has begun, and reports whether it has.
+func (j *Join) Lapse() (begun bool) {
+	q := j.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if j.booked && !j.shakes {
+		j.booked = false
+		q.path.ReserveN(time.Now(), -1) // cancelling would give back nothing once its time had come
+	}
+	return j.shakes
 }
 
 // patience is how long later joins may go first.
@@ -111,18 +142,23 @@ func (j *Join) book() error {
 	return nil
 }
 
-// BookPath takes the join's share of the path, or returns a *signal.Refusal. Nothing gives that share back, so it is for an offer that will be granted.
+// BookPath takes the join's share of the path, or returns a *signal.Refusal. It is for an offer that will be granted.
 func (j *Join) BookPath() error {
+	j.queue.mu.Lock()
+	defer j.queue.mu.Unlock()
+	err := j.bookPath()
+	j.Due = max(j.Due, j.notBefore)
+	return err
+}
+
+func (j *Join) bookPath() error {
 	q := j.queue
-	q.mu.Lock()
-	defer q.mu.Unlock()
 	room := q.path.Reserve()
 	if room.Delay() > j.class.longestWait() {
 		room.Cancel()
 		return refuse(q.pathLimit)
 	}
-	j.notBefore = mono.Now().Add(room.Delay())
-	j.Due = max(j.Due, j.notBefore)
+	j.booked, j.notBefore = true, mono.Now().Add(room.Delay())
 	return nil
 }
 
