@@ -36,9 +36,6 @@ var knownIssues = map[string]knownIssue{
 	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 3, 1500},
 }
 
-// knownSeeds are those of CI's own in which a known issue shows, with its reason.
-var knownSeeds = map[string]string{"even-out-learnt/3": `in being handed over`}
-
 func TestKnownIssues(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(knownIssues)) {
 		t.Run(name, func(t *testing.T) {

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"spillway.example/spillway/internal/base/testkit"
 )
 
 // schedule is a kind of run, whose sizes and times are drawn from the seed.
@@ -89,9 +87,6 @@ func TestSchedules(t *testing.T) {
 			for seed := first; seed < first+uint64(count); seed++ {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					t.Parallel()
-					if reason, known := knownSeeds[fmt.Sprint(name, "/", seed)]; known && *oneSeed == 0 && testkit.ExpectFailure(t, reason) {
-						return
-					}
 					if output, ok := run(t, name, seed, *oneSeed != 0); !ok {
 						t.Error(output)
 					} else if *oneSeed != 0 {
