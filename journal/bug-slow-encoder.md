@@ -14,6 +14,6 @@ Found by: a model tester (field)
 
 **Tries that failed.** A memory of half a second: it also forgot a queue that forms at once on the uplink, which `TestLatenessCountsFromTheSender` needs counted.
 
-**Cost.** A queue on the uplink that grows steadily is taken for a slow encoder. It takes 1.5 s to notice either.
+**Cost.** A queue on the uplink that grows steadily is taken for a slow encoder. It takes 2.5 s to notice either; at first it took 1.5, [which was too soon](bug-poor-links.md).
 
 **Test.** `TestFramesOfAnEncoderThatRunsSlowAreWorthRepairing`.

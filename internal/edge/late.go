@@ -12,19 +12,24 @@ const (
 	repairTransitBehind = 250 * time.Millisecond
 	// A repair is worth more than a new frame as late: the frames behind the hole are at the viewer, which is then up to date at once.
 	// So it may be snugGrace later on a link with a little room, and ampleGrace on one that carries half as much again.
+	// Once a later keyframe has left, that does the same.
 	snugGrace, ampleGrace = 450 * time.Millisecond, 1200 * time.Millisecond
 )
 
 // repairable returns the frame of a packet, or nil if that is no longer to be repaired.
-// Where there is no room, a stale frame is given up just as it would be if it were yet to be sent.
+// Where there is no room, a stale frame is given up just as it would be if it were yet to be sent. So it is if the picture is drifting.
 func (v *viewer) repairable(now mono.Time, s *stream, seq uint16) *media.Frame {
 	f, transit := s.video.FrameOf(seq), v.link.Transit(media.MaxPayload)
-	if f == nil {
+	if f == nil || f == s.drift.forgone {
+		return nil
+	}
+	if s.frames.Stale(now, f, transit) && s.drift.slides(v.delivery(now, s, f)) {
+		s.drift.forgone = f
 		return nil
 	}
 	if v.edge.control.behind() {
 		transit = max(transit, repairTransitBehind)
-	} else {
+	} else if f.Position >= s.key {
 		transit -= v.repairGrace()
 	}
 	if s.frames.Stale(now, f, transit) {

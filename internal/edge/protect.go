@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media"
 )
 
 const (
@@ -30,24 +31,26 @@ type plannedCopy struct {
 	due mono.Time
 }
 
-// protect plans copies of what has just been gathered, for a link that loses packets and has the room.
+// protect notes how late the packets are that have just been gathered, and plans copies for a link that loses some and has the room.
 func (v *viewer) protect(now mono.Time, s *stream) {
 	p := &s.protection
 	last, _ := s.video.Tail()
 	seq := p.next
-	if p.next = last + 1; now.Sub(v.namedSince) > lossMemory || s.frames.Behind(now) < onTime {
+	if p.next = last + 1; s.frames.Behind(now) < onTime {
 		return
 	}
-	if v.edge.control.behind() || v.repairGrace() < ampleGrace {
-		return
-	}
-	transit := v.link.Transit(v.shard.batch.Bytes())
-	for ; seq != p.next; seq++ {
+	copied := now.Sub(v.namedSince) <= lossMemory && !v.edge.control.behind() && v.repairGrace() == ampleGrace
+	for noted := (*media.Frame)(nil); seq != p.next; seq++ {
 		f := s.video.FrameOf(seq)
 		if f == nil {
 			return
 		}
-		if late := s.frames.Lateness(now, f) + transit; !f.Key && late < tooLate && late+v.link.RoundTrip() >= lastLive {
+		sent := v.delivery(now, s, f)
+		if f != noted {
+			s.drift.note(sent)
+			noted = f
+		}
+		if copied && !f.Key && sent.lateness < tooLate && sent.lateness+v.link.RoundTrip() >= lastLive {
 			p.copies = append(p.copies, plannedCopy{seq, now.Add(copyGap)})
 		}
 	}

@@ -94,6 +94,7 @@ func (v *viewer) resend(now mono.Time, s *stream, seq uint16) {
 	for range v.copies(f) {
 		if v.repairs.affords(f) && v.shard.batch.Repair(&s.video, seq) {
 			s.resent.Note(now, seq)
+			s.drift.note(v.delivery(now, s, f))
 			v.spend(1)
 			v.shard.repairs.Add(1)
 		}

@@ -19,10 +19,12 @@ type stream struct {
 	turn        turn
 	asked       repair.Queue
 	protection  protection
+	drift       drift
 	frames      cache.Cursor
 	opening     opening
 	video       egress.DownTrack
 	resent      repair.Resent
+	key         media.Position // the latest keyframe that has begun to leave
 	repairedKey media.Position // the latest keyframe that was asked for
 	sound       *sound         // nil if the offer has no audio line for it
 	listening   bool           // the offer has no video line for it

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -63,9 +62,6 @@ func TestHugeKeyframesArePacedOverAShortQueue(t *testing.T) {
 
 func TestAnEdgeThatStopsForAMomentOverflowsNoShortQueue(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, `\d+ packets overflowed`) {
-		return
-	}
 	for stop := 100 * ms; stop <= 300*ms; stop += 25 * ms {
 		if s := hugeKeyframes(stop).runs(50); s.overflowed > 0 {
 			t.Fatalf("with stops of %v, %d packets overflowed", stop, s.overflowed)

@@ -45,6 +45,7 @@ type pacer struct {
 	returnAt mono.Time     // when the edge was asked to come back to a backlog; zero if there is none
 	tick     time.Duration // how often the viewer is served without a backlog
 	depth    depth
+	wasLate  bool // the link had run idle when the edge last came back to a backlog
 	rate     float64
 	burst    int32
 	longest  int32 // the most that burst may be
@@ -89,9 +90,10 @@ func (p *pacer) spend(bytes int) {
 	if p.returnAt == 0 || p.at.Sub(p.returnAt) > longestPause {
 		p.busySince = p.at
 	}
-	// What makes up for a late return was due while the link idled.
+	// What makes up for a late return was due while the link idled. That keeps an edge that is always late
+	// from falling behind. One that is on time again would only keep the queue as deep as that train made it.
 	from := max(p.idleAt, p.at)
-	if p.returnAt != 0 {
+	if p.returnAt != 0 && p.wasLate {
 		from = max(p.idleAt, p.returnAt, p.at.Add(-timeFor(max(bytes-int(p.burst), 0), p.rate)))
 	}
 	p.idleAt = min(from.Add(timeFor(bytes, p.rate)), p.at.Add(timeFor(maxBurst, p.rate)+longestPause))
@@ -102,6 +104,9 @@ func (p *pacer) correct(idleAt mono.Time) { p.idleAt = min(idleAt, p.at.Add(long
 
 // interval returns to a backlog before the queue is empty, so that a late wake-up wastes none of the link.
 func (p *pacer) interval(tick time.Duration) time.Duration {
+	if p.returnAt != 0 {
+		p.wasLate = p.at.Sub(p.returnAt) > timeFor(int(p.burst)/4, p.rate)
+	}
 	if p.tick = tick; p.room() >= shortTrain {
 		p.returnAt = 0
 		return tick

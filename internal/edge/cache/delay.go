@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -10,30 +11,30 @@ import (
 const (
 	// transitMemory is how long the quickest frame is remembered, at least. Clocks drift, and routes change.
 	transitMemory = 10 * time.Second
-	// A sender runs slow if its quickest frame has come slowBy later in each of two slowSpans. A queue that forms at once rises in only one.
-	slowSpan, slowBy = 500 * time.Millisecond, 5 * time.Millisecond
+	// A sender runs slow if its quickest frame has come slowBy later in each of slowSpans in a row. A queue on a
+	// tight uplink often grows for two or three, and then drains.
+	slowSpan, slowBy, slowSpans = 500 * time.Millisecond, 5 * time.Millisecond, 4
 )
 
 // delayMeter learns the time that a track's frames take to the origin, plus a constant.
 type delayMeter struct {
 	least recent.Least[time.Duration]
 
-	since mono.Time
-	spans [3]time.Duration // the least of each, the running one first
-	slow  bool
+	since          mono.Time
+	running, ended time.Duration // the least of the running span, and of the one before
+	rises          int           // in a row
 }
 
 // add takes a frame's transit time, and returns the quickest to compare it with. The frames of an encoder that runs
 // slower than real time come ever later, and yet are fresh: to give one up would make none of the next any earlier.
 func (m *delayMeter) add(now mono.Time, transit time.Duration) time.Duration {
-	switch {
-	case m.since == 0:
-		m.since, m.spans = now, [...]time.Duration{transit, transit, transit}
-	case now.Sub(m.since) >= slowSpan:
-		m.slow = min(m.spans[0]-m.spans[1], m.spans[1]-m.spans[2]) >= slowBy
-		m.since, m.spans = now, [...]time.Duration{transit, m.spans[0], m.spans[1]}
+	if m.since == 0 || now.Sub(m.since) >= slowSpan {
+		if m.rises++; m.running-m.ended < slowBy {
+			m.rises = 0
+		}
+		m.since, m.ended, m.running = now, cmp.Or(m.running, transit), transit
 	}
-	if m.spans[0] = min(m.spans[0], transit); m.slow {
+	if m.running = min(m.running, transit); m.rises >= slowSpans {
 		m.least = recent.Least[time.Duration]{}
 	}
 	m.least.Add(now, transitMemory, transit)

@@ -239,3 +239,18 @@ func TestLatenessCountsFromTheSender(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueueThatBuildsOnTheUplinkIsNoSlowEncoder(t *testing.T) {
+	const step, most = 50 * time.Millisecond, 500 * time.Millisecond
+	for start := 3 * time.Second; start < 3500*time.Millisecond; start += step {
+		var track Track
+		for at := time.Duration(0); at < 6*time.Second; at += step {
+			queued := min(max(at-start, 0), most)
+			now := mono.Start.Add(at + queued)
+			track.add(now, &media.Frame{Position: 1 + media.Ticks(at)})
+			if late := track.lateness(now, track.newest.Load().Position); late < queued-time.Millisecond {
+				t.Fatalf("a frame that had queued for %v seems %v late", queued, late)
+			}
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/lab/link"
+)
+
+func TestALateRepairEndsAStallButDoesNotLetAPictureDrift(t *testing.T) {
+	const earlier, later = 13, 14 // the packets of the frames of 0.4 and 0.5 s
+	for name, c := range map[string]struct {
+		first, second time.Duration // when each is asked for
+		repaired      bool
+	}{
+		"both in time":             {first: 1000 * ms, second: 1200 * ms, repaired: true},
+		"both late, together":      {first: 1500 * ms, second: 1500 * ms, repaired: true},
+		"late, after a stall":      {first: 1100 * ms, second: 1600 * ms, repaired: true},
+		"later still, with no gap": {first: 1250 * ms, second: 1520 * ms},
+	} {
+		v, key := lateViewer()
+		v.link = fastLink()
+		s, filmed := &v.streams[0], time.Second
+		ask := func(at time.Duration, packet uint16) bool {
+			for ; filmed+100*ms <= at; filmed += 100 * ms {
+				v.edge.Frame(mono.Start.Add(filmed+100*ms), game, &media.Frame{Codec: media.VP8, Position: 1 + media.Ticks(filmed+100*ms), Payloads: [][]byte{{1}}})
+			}
+			before := v.shard.repairs.Load()
+			v.resend(mono.Start.Add(at), s, key+packet)
+			return v.shard.repairs.Load() > before
+		}
+		if !ask(c.first, earlier) || ask(c.second, later) != c.repaired || ask(c.second+500*ms, later) != c.repaired {
+			t.Errorf("%s: a repair went that should not, or the reverse", name)
+		}
+	}
+}
+
+func TestOnASnugLinkNoFrameRunsLate(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3000) {
+		if populations["snug"](seed).judge(seed).late {
+			t.Fatalf("seed %d: a frame came over 1 s late", seed)
+		}
+	}
+}
+
+func TestAtHeavyLossNoMovingPictureRunsLate(t *testing.T) {
+	t.Parallel()
+	s := sitting{cameras: []camera{thinGame, thinCam}, link: clearLink, later: link.Settings{Delay: 20 * ms, Loss: 0.45}}
+	for seed := range uint64(150) {
+		if s.play(seed, nil).screens[0].playback.late > 0 {
+			t.Fatalf("seed %d: a frame came over 1 s late", seed)
+		}
+	}
+}
