@@ -98,6 +98,9 @@ func parse(text string) ([]string, error) {
 		if utf8.RuneCountInString(line) < MinLength {
 			return nil, fmt.Errorf("line %d: a secret needs at least %d characters; `spillway secret` makes one", i+1, MinLength)
 		}
+		if utf8.RuneCountInString(strings.ReplaceAll(line, "\x00\x00", "")) < MinLength { // anybody could sign with that
+			return nil, fmt.Errorf("line %d: it has zero bytes in place of a secret, as a crash leaves them; restore the file", i+1)
+		}
 		if len(secrets) == maxSecrets {
 			return nil, fmt.Errorf("line %d: at most %d secrets can be in force", i+1, maxSecrets)
 		}

@@ -51,6 +51,8 @@ func TestBadSecretsAreRefusedWithoutBeingQuoted(t *testing.T) {
 		"hunter2":                     "line 1",
 		first + "\r\n\r\nhunter2":     "line 3",
 		strings.Repeat(first+"\n", 9): "at most 8",
+		first + "\n" + strings.Repeat("\x00", 53): "line 2: it has zero bytes",
+		"hunter2" + strings.Repeat("\x00", 46):    "line 1: it has zero bytes",
 	} {
 		_, err := secret.Parse(text)
 		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hunter2") {
