@@ -138,6 +138,20 @@ func TestGStreamerOutlivesItsDoorAndStopsForGoodOnceReplaced(t *testing.T) {
 	}
 }
 
+func TestGStreamerOutlivesEveryDoorWhileItsOriginIsHeard(t *testing.T) {
+	t.Parallel()
+	balancer := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite:        func(r *httputil.ProxyRequest) { r.SetURL(testkit.Must(url.Parse(door()))) },
+		ModifyResponse: func(r *http.Response) error { r.Header.Del("Link"); return nil },
+	})
+	t.Cleanup(balancer.Close)
+	sender := publish(t, withToken(exec.Command(webrtcbin, endpoint(t, balancer.URL, "whip"), "vp8")))
+	balancer.Close()
+	if sender.exitsWithin(7 * time.Second) {
+		t.Error("it gave its session up with the balancer")
+	}
+}
+
 func TestAFeedThatIsPartlyReplacedIsStartedAgain(t *testing.T) {
 	t.Parallel()
 	address := fmt.Sprintf("rtmp://127.0.0.1:%d/live/game", freePort(t))

@@ -22,6 +22,7 @@ from gi.repository import GLib, Gst, GstSdp, GstWebRTC  # noqa: E402
 Gst.init(None)
 
 # A session is given up when this many looks at it in a row, a second apart, have failed: all but the first at every front door.
+# The count begins again whenever the origin's RTCP has come, since media passes no door.
 FAILED_LOOKS = 3
 
 
@@ -60,6 +61,8 @@ class Session(threading.Thread):
         self.replaced = False
         self.ready = threading.Event()
         webrtc.connect("on-negotiation-needed", lambda _: self.ready.set())
+        self.heard = threading.Event()
+        webrtc.get_by_name("rtpbin").connect("on-ssrc-active", lambda *_: self.heard.set())
         ice = webrtc.get_property("ice-agent")
         ice.get_property("agent").set_property("upnp", False)  # the server is reachable, so no port needs mapping
         if urllib.parse.urlsplit(url).hostname == "127.0.0.1":
@@ -112,13 +115,14 @@ class Session(threading.Thread):
 
     def follow(self):
         """Report the session's state until it has ended, and return its last status. webrtcbin itself does not notice a dead origin."""
-        said, failures = set(), 0
+        said, failures, lost = set(), 0, False
         while True:
+            self.heard.clear()
             time.sleep(1)
             try:
-                status, failures = self.look(everywhere=failures > 0), 0
+                status, failures, lost = self.look(everywhere=lost), 0, False
             except OSError:
-                failures += 1
+                failures, lost = 1 if self.heard.is_set() else failures + 1, True
                 if failures == FAILED_LOOKS:
                     raise
                 continue
