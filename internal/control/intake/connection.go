@@ -2,11 +2,8 @@ package intake
 
 import (
 	"net"
-	"sync/atomic"
-	"time"
-
-	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/stack"
+	"sync/atomic"
 )
 
 const (
@@ -15,11 +12,6 @@ const (
 	// multiplexedSize bounds what HTTP/2 keeps of all that it has read, beside its buffers: one parsed head.
 	// It drops the rest, such as the body of a request that has been refused.
 	multiplexedSize = 48 << 10
-	// An idle connection takes a third as much memory as its viewer, and one that has only asked for a session is seldom used
-	// again. lingerAfterGrant leaves time to trickle candidates. A page's connection stays, since the page goes on looking for streams.
-	lingerAfterGrant = 1500 * time.Millisecond
-	// Such connections are closed together, which wakes the node's threads once for all of them.
-	closeEvery = 100 * time.Millisecond
 	// Opening a connection takes one packet each way, and closing it two, as so many bytes would.
 	openingSize, closingSize = 1300, 2700
 )
@@ -49,7 +41,6 @@ type conn struct {
 	exchanged func(bytes int)
 	serving   atomic.Int32 // requests
 	served    atomic.Int64 // requests so far, those included
-	browsed   atomic.Bool  // one of them was a GET
 	wrote     atomic.Bool
 	closed    atomic.Bool
 	footprint
@@ -60,16 +51,6 @@ func (c *conn) grow(bytes int) {
 	if bytes > 0 {
 		c.account.charge(bytes)
 	}
-}
-
-// closeIfUnused closes the connection unless another request comes soon.
-func (c *conn) closeIfUnused() {
-	served := c.served.Load()
-	time.AfterFunc(lingerAfterGrant+closeEvery-time.Duration(mono.Now())%closeEvery, func() {
-		if c.served.Load() == served && c.serving.Load() == 0 {
-			c.Close()
-		}
-	})
 }
 
 // RemoteAddr is the first call that net/http makes on a connection's goroutine.

@@ -166,8 +166,9 @@ func TestAHandshakeHasATurnOnlyWhileItComputes(t *testing.T) {
 	})
 }
 
-func TestAConnectionThatOnlyGotASessionIsSoonClosed(t *testing.T) {
-	for methods, stays := range map[string]bool{"POST": false, "OPTIONS POST": false, "POST PATCH": true, "GET POST": true, "PUT": true} {
+// A request that meets the close fails, and no client repeats a POST by itself.
+func TestAConnectionIsNotClosedUnderAClientThatMayUseItAgain(t *testing.T) {
+	for _, methods := range []string{"POST", "OPTIONS POST", "POST PATCH", "GET POST", "PUT"} {
 		synctest.Test(t, func(t *testing.T) {
 			server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if r.Method == http.MethodPost {
@@ -191,7 +192,7 @@ func TestAConnectionThatOnlyGotASessionIsSoonClosed(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 			_ = client.SetReadDeadline(time.Now().Add(5 * time.Second))
-			if _, err := replies.ReadByte(); errors.Is(err, os.ErrDeadlineExceeded) != stays {
+			if _, err := replies.ReadByte(); !errors.Is(err, os.ErrDeadlineExceeded) {
 				t.Errorf("after %s: %v", methods, err)
 			}
 		})

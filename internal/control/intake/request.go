@@ -32,9 +32,6 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer c.serving.Add(-1)
 	c.grow(c.noteRequests(c.served.Add(1)))
 	c.account.renew(c.size())
-	if r.Method == http.MethodGet {
-		c.browsed.Store(true)
-	}
 	if r.ContentLength == 0 {
 		h.next.ServeHTTP(w, r)
 		return
@@ -50,9 +47,6 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	h.next.ServeHTTP(w, &charged)
 	if !body.ended && r.ProtoMajor == 1 {
 		discard(w, r)
-	}
-	if w.Header().Get("Location") != "" && !c.browsed.Load() {
-		c.closeIfUnused()
 	}
 }
 
