@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/signal"
@@ -59,6 +60,28 @@ func TestAReplacedSenderStopsAndOneWithAPriorityStandsBy(t *testing.T) {
 	becomes(one, signal.StandingBy)
 	_, err := start("one", nil)
 	wantReplaced(err)
+}
+
+func TestASenderThatKeepsApartWaitsForAnOriginOfItsOwn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	one := c.add("one", "origin")
+	c.add("edge", "edge")
+	start := func(query string) error {
+		publisher, err := client.Publish(c.Context(), one.self.URL+"/whip/cup/game?origin=one&"+query, client.PublishOptions{Token: c.token(token.Publish, "cup")})
+		if err == nil {
+			c.Cleanup(func() { publisher.Close() })
+		}
+		return err
+	}
+	testkit.Must(0, start("priority=1&apart"))
+	if refusal, ok := errors.AsType[*dial.RefusedError](start("priority=2&apart")); !ok || refusal.Reason != string(signal.Unavailable) {
+		t.Fatalf("beside the other sender it got %v", refusal)
+	}
+	testkit.Must(0, start("priority=1&apart")) // as after a lost session
+	two := c.add("two", "origin")
+	c.eventually("it is taken", func() bool { return start("priority=2&apart") == nil })
+	c.eventually("the second origin has it", func() bool { return len(two.report().Senders) == 1 })
 }
 
 func TestAMistypedPriorityIsRefused(t *testing.T) {

@@ -67,6 +67,8 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 		return signal.Grant{}, signal.Refuse(signal.Unavailable, "this origin is not ready for senders")
 	case len(o.sessions) == MaxSenders:
 		return signal.Grant{}, signal.Refuse(signal.Full, "this origin has its limit of %d senders", MaxSenders)
+	case request.Apart && o.hasPartner(request):
+		return signal.Grant{}, signal.Refuse(signal.Unavailable, "the sender is to keep apart, and this origin has another of its stream")
 	}
 	if err := o.endings.take(mono.Now(), request); err != nil {
 		return signal.Grant{}, err
@@ -85,6 +87,16 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	publication.Name(session.ID())
 	o.sessions[s] = session
 	return signal.Grant{Session: session.ID(), Answer: offered.Answer(session.Local())}, nil
+}
+
+// hasPartner reports whether the stream has a live sender here. One of the same rank may be this sender's last session.
+func (o *Origin) hasPartner(request signal.PublishRequest) bool {
+	for s := range o.sessions {
+		if stats := s.snapshot.Load(); s.stream == request.Stream && s.rank != request.Rank && (stats == nil || stats.State != signal.Stalled) {
+			return true
+		}
+	}
+	return false
 }
 
 // Status describes a sender's session, or one that was lately closed for a reason. It reports false for any other.

@@ -15,6 +15,7 @@ type PublishRequest struct {
 	Stream media.StreamID
 	Rank   Rank
 	Past   Past
+	Apart  bool // it is not to share an origin with another sender of its stream
 	Holder Holder
 	Offer  string
 }
