@@ -78,7 +78,10 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 		return signal.Grant{}, err
 	}
 	s := newSender(request, offered, publication, mono.Now, o.config.Log)
-	offered.Remote.Sends, offered.Remote.Turns = true, approach{s, publication}
+	// ffmpeg, which takes no requests, encodes its first picture before it offers. No wait can make that a new one.
+	if offered.Remote.Sends = true; s.feedback.takesRequests() {
+		offered.Remote.Turns = approach{s, publication}
+	}
 	session, err := o.config.Endpoint.Open(offered.Remote, handler{s, o})
 	if err != nil {
 		publication.End()

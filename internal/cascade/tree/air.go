@@ -211,7 +211,7 @@ func (n *Node) takeOnAir(now, sentAt mono.Time, report *wire.Report) {
 // claims lists an origin's waiting senders, or the streams for which a relay has heard of one.
 func (n *Node) claims(now mono.Time) (list []wire.Claim) {
 	for _, p := range n.publications {
-		if claim := (wire.Claim{Stream: p.record.stream, Bid: p.bid}); p.approaches(now) {
+		if claim := (wire.Claim{Stream: p.record.stream, Bid: p.bid}); p.bidsAhead && p.approaches(now) {
 			list = append(list, wire.Claim{Stream: claim.Stream, Bid: p.advanceBid(now)})
 		} else if p.waiting {
 			if p.rank.StandsBy {

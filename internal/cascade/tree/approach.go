@@ -22,13 +22,14 @@ const (
 func (p *Publication) Approach(now mono.Time) (waits bool) {
 	if p.approachedAt == 0 {
 		p.approachedAt = now
-		p.node.announceDue = p.node.announceDue || p.approaches(now)
 	}
+	// A sender that has shown nothing since the offer may have gone. One that is held back must not pass for that.
 	r := p.record
+	if !p.bidsAhead && p.approaches(now) && r.shownUntil(now) > p.source.sessionAt {
+		p.bidsAhead, p.node.announceDue = true, true
+	}
 	overlaps := p.approaches(now) || r.air.ended && !p.carriesOn(now) && p.room(now, heldFrame{captured: now}) <= 0
-	waits = overlaps && now.Sub(p.approachedAt) < longestApproach && now.Sub(r.shownUntil(now)) <= unknownLag
-	p.waited = p.waited || waits
-	return waits
+	return overlaps && now.Sub(p.approachedAt) < longestApproach && now.Sub(r.shownUntil(now)) <= unknownLag
 }
 
 // approaches reports whether the sender has yet to bring a frame, and will take the stream from one that is delivering when it does.

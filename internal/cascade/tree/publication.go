@@ -58,7 +58,7 @@ type Publication struct {
 	aired, ended bool
 	outrankedAt  mono.Time
 	approachedAt mono.Time // when its handshake began
-	waited       bool      // and that was held up
+	bidsAhead    bool      // of its first frame
 	otherAt      mono.Time // when a child last told of what may be another connection of its encoder
 	shunned      shunned
 

@@ -71,7 +71,7 @@ func (p *Publication) hear(now, sentAt mono.Time, said *wire.OnAir) {
 		order = said.Epoch.Compare(p.record.taken.epoch)
 	}
 	another := said.Delivering && said.Sender != p.source.sender
-	if said.Standby != 0 && said.Standby != p.source.sender || p.rank.StandsBy && (another || rival) || another && said.Priority != 0 {
+	if said.Standby != 0 && said.Standby != p.source.sender || p.rank.StandsBy && (another || rival && said.Standby == 0) || another && said.Priority != 0 {
 		p.otherAt = now
 	}
 	p.named.note(now, sentAt, ours)

@@ -133,11 +133,7 @@ func (r *record) shownUntil(now mono.Time) mono.Time {
 // A sender that hangs up and calls again leaves no time to doubt the ages by.
 func (p *Publication) room(now mono.Time, key heldFrame) time.Duration {
 	r := p.record
-	notBefore := p.source.sessionAt
-	if p.waited { // its encoder may have run meanwhile
-		notBefore = 0
-	}
-	room := p.earliest(key, notBefore).Sub(r.shownUntil(now))
+	room := p.earliest(key, p.source.sessionAt).Sub(r.shownUntil(now))
 	if r.air.ended && p.hidden == 0 {
 		room = max(room, p.source.sessionAt.Sub(r.shownUntil(now))+r.air.doubt)
 	}

@@ -156,3 +156,15 @@ func TestStoppingASenderWhoseSuccessorBeganWithABacklogLeavesAShortGap(t *testin
 		w.require(gap < 3*time.Second, "the picture stood for %v", gap)
 	})
 }
+
+// Its short backlog would reach back past the old session's last frame, but for the time of its offer.
+func TestASenderThatIsKilledAndBackAtOnceStartsAtItsFirstKeyframe(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		older, newer := w.inTurn(stockEncoder, plain, plain)
+		w.breakSender(older, 0)
+		newer.encoder, newer.keyInterval, newer.backlog = new(encoder), 8*time.Second, 80*time.Millisecond
+		newer.dialAt = w.now.Add(100*time.Millisecond + w.upTo(300*time.Millisecond))
+		gap := w.measure(4 * time.Second).stall
+		w.require(gap < 1500*time.Millisecond, "the picture stood for %v", gap)
+	})
+}
