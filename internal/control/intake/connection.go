@@ -2,8 +2,9 @@ package intake
 
 import (
 	"net"
-	"spillway.example/spillway/internal/base/stack"
 	"sync/atomic"
+
+	"spillway.example/spillway/internal/base/stack"
 )
 
 const (
