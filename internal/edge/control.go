@@ -123,9 +123,8 @@ func (e *Edge) carryOut(d overload.Decision) {
 		switch {
 		case i >= len(c.viewers)-d.Shed: // it asks again at once, and finds another edge or the reason
 			v.session.Close()
-		case handOver > 0 && c.sample.Viewers[i].Movable(c.sampledAt) && !v.demand.leaving:
-			handOver, v.demand.leaving = handOver-1, true
-			v.session.Do(v.depart)
+		case handOver > 0 && c.sample.Viewers[i].Movable(c.sampledAt) && !v.demand.leaving.Swap(true):
+			handOver--
 		}
 	}
 	c.handedOver.Add(int64(d.HandOver - handOver))
