@@ -61,6 +61,7 @@ func (e *Edge) admit(request signal.WatchRequest) (signal.Grant, error) {
 		e.movers.Add(1)
 	}
 	v := newViewer(e, request, offered)
+	v.serial = e.serials.next()
 	v.join.Store(join)
 	join.TurnAway = func() { v.session.Close() }
 	v.demand.open(max(join.Due, v.asked), class == admission.Mover, e.control.decided().Lowered > 0)
@@ -81,7 +82,7 @@ func (e *Edge) admit(request signal.WatchRequest) (signal.Grant, error) {
 		return signal.Grant{}, err
 	}
 	return signal.Grant{
-		Session: v.session.ID(), Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive, Keyless: keyless,
+		Session: v.session.ID(), Serial: v.serial, Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive, Keyless: keyless,
 		Stagger: time.Duration(v.number) * e.joins.MoverGap(),
 	}, nil
 }

@@ -66,6 +66,7 @@ type Edge struct {
 	joinsWait func(mono.Time) bool
 	reach     reach
 	noShows   noShows
+	serials   serials
 	draining  atomic.Bool
 	movers    atomic.Int64
 	starts    recentTimes // from offer to first frame

@@ -63,6 +63,7 @@ func (v *viewer) arrive() bool {
 	e := v.edge
 	v.demand.connected.Store(true)
 	v.join.Store(nil)
+	e.serials.update(v.serial, v.demand.connected.Load)
 	e.reach.confirm()
 	e.noShows.show()
 	return e.roster.hold(v, min(e.limit(v.played.Load()), e.control.decided().Movers.Viewers))
@@ -74,6 +75,7 @@ func (v *viewer) lapse(now mono.Time) {
 	if join == nil {
 		return
 	}
+	v.edge.serials.update(v.serial, v.demand.connected.Load)
 	if v.edge.roster.release(v); !join.Lapse() {
 		v.edge.noShows.miss(now, v.demand.came)
 	}

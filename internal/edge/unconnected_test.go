@@ -112,3 +112,24 @@ func TestOffersWithoutASeatAreBounded(t *testing.T) {
 	r.sweepOffers(mono.Now())
 	testkit.Eventually(t, time.Second*5, "it has ended", v.left.Load)
 }
+
+func TestAnEdgeKnowsWhichOffersNeverConnected(t *testing.T) {
+	r, offer := newStillRig(t, 10)
+	waiting, prompt, late, never := testkit.Must(offer()), testkit.Must(offer()), testkit.Must(offer()), testkit.Must(offer())
+	prompt.arrive()
+	for _, v := range []*viewer{prompt, late, never} {
+		v.lapse(mono.Now())
+	}
+	late.arrive()
+	for i, v := range []*viewer{waiting, prompt, late, never} {
+		if got := r.NeverConnected(v.serial); got != (v == never) {
+			t.Errorf("offer %d never connected: %v", i, got)
+		}
+	}
+	for range 64 * (rememberedWords + 1) {
+		r.serials.next()
+	}
+	if len(r.serials.lapsed) > 0 {
+		t.Error("it never forgets")
+	}
+}

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
 )
 
 // They share their address with the viewers, as all do behind a balancer. Only their first lapse tells them from a crowd's.
@@ -42,18 +44,60 @@ func TestOffersThatNeverConnectedCostTheirAddressNoSeat(t *testing.T) {
 	}
 }
 
-// No node can ask an edge that has died whether a viewer played there, or has moved already.
 func TestTheTicketOfAViewerThatNeverPlayedTakesNoMoversSeat(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	n := c.add("all", "origin,edge", func(c *Config) { c.Seats = 4 })
+	door := c.add("door", "origin")
+	c.publish(n, "game", 0)
+	offer := func(query string) string {
+		return c.expect(c.offer(n, "/whep/cup/game"+query), http.StatusCreated, "").header.Get("Spillway-Ticket")
+	}
+	ticket := offer("")
+	moved := offer("?ticket=" + ticket)
+	c.eventually("their seats have lapsed", func() bool { return n.edge.Load().Viewers == 0 })
+	for range 4 {
+		c.watch(n, "/whep/cup/game")
+	}
+	for _, ticket := range []string{ticket, moved} {
+		c.expect(c.offer(n, "/whep/cup/game?ticket="+ticket), http.StatusServiceUnavailable, signal.Full)
+		c.eventually("it has left no seat taken", func() bool { return n.edge.Load().Viewers == 4 })
+		c.eventually("another door refuses it too", func() bool { return c.offer(door, "/whep/cup/game?ticket="+ticket).reason == signal.Full })
+	}
+}
+
+// A friend who shows it is, to every node, the viewer itself on another network.
+func TestATicketAdmitsNobodyButItsViewer(t *testing.T) {
 	if testkit.ExpectFailure(t, "got 201 v=0") {
 		return
 	}
 	c := newCluster(t)
 	n := c.add("all", "origin,edge", func(c *Config) { c.Seats = 4 })
 	c.publish(n, "game", 0)
-	ticket := c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "").header.Get("Spillway-Ticket")
-	c.eventually("its seat has lapsed", func() bool { return n.edge.Load().Viewers == 0 })
-	for range 4 {
+	ticket := c.watchForTicket(n)
+	for range 3 {
 		c.watch(n, "/whep/cup/game")
 	}
 	c.expect(c.offer(n, "/whep/cup/game?ticket="+ticket), http.StatusServiceUnavailable, signal.Full)
+}
+
+// watchForTicket seats a viewer that plays, and returns its ticket.
+func (c *cluster) watchForTicket(door *Node) string {
+	c.Helper()
+	spy := ticketSpy(make(chan string, 16))
+	viewer := testkit.Must(client.Watch(c.Context(), door.self.URL+"/whep/cup/game",
+		client.WatchOptions{Token: c.token(token.Watch, "cup"), HTTPClient: &http.Client{Transport: spy}}))
+	c.Cleanup(viewer.Close)
+	c.play(viewer, 0)
+	return <-spy
+}
+
+type ticketSpy chan string
+
+func (s ticketSpy) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := http.DefaultTransport.RoundTrip(r)
+	if err == nil && response.StatusCode == http.StatusCreated {
+		s <- response.Header.Get("Spillway-Ticket")
+	}
+	return response, err
 }

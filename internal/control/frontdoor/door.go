@@ -47,6 +47,7 @@ type Door struct {
 	limits   *limits
 	lineup   lineup
 	refusals tally
+	unheard  unheard
 }
 
 // New returns a front door.

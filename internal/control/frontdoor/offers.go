@@ -106,18 +106,20 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	}
 	left := caller.left()
 	fled := left.Edges()
-	edge, reply, err := d.edges.Place(r.Context(), d.fleeing(fled, fleet.Edge, placement.Offer{
-		Prefer: d.allowed(d.known(caller.prefer, fleet.Edge)),
-		Moved:  request.Moved,
-		Ask: func(ctx context.Context, node string) (placement.Reply, error) {
-			return watchCall.Call(ctx, d.config.Calls, node, request)
-		},
-		Undo: d.abandon,
-	}))
+	edge, reply, err := d.seat(r.Context(), caller, request)
+	if err == nil && request.Moved && !reply.Load.HasRoom(false) && d.neverConnected(r.Context(), caller.ticket.Played) {
+		d.abandon(edge, reply.Grant.Session) // its seat was one that no newcomer could have had
+		caller.played, request.Moved = false, false
+		edge, reply, err = d.seat(r.Context(), caller, request)
+	}
 	if err != nil {
 		return d.config.Joins.Defer(d.sendOn(err, fled))
 	}
-	next, err := token.SignTicket(d.config.Tokens.Ring, broadcast, edge, caller.holder, left, time.Now())
+	ticket := token.Ticket{Broadcast: broadcast, Edge: edge, Holder: caller.holder, Played: token.Stay{Edge: edge, Serial: reply.Grant.Serial}}
+	if caller.played {
+		ticket.Played = caller.ticket.Played // it may fail here, and a false claim must not be made good by moving
+	}
+	next, err := token.SignTicket(d.config.Tokens.Ring, ticket, left, time.Now())
 	if err != nil {
 		d.abandon(edge, reply.Grant.Session)
 		return err
@@ -134,6 +136,18 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	}
 	d.created(w, r, edge, reply, fled...)
 	return nil
+}
+
+// seat finds an edge for a viewer.
+func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequest) (edge string, reply placement.Reply, err error) {
+	return d.edges.Place(ctx, d.fleeing(caller.left().Edges(), fleet.Edge, placement.Offer{
+		Prefer: d.allowed(d.known(caller.prefer, fleet.Edge)),
+		Moved:  request.Moved,
+		Ask: func(ctx context.Context, node string) (placement.Reply, error) {
+			return watchCall.Call(ctx, d.config.Calls, node, request)
+		},
+		Undo: d.abandon,
+	}))
 }
 
 // created answers with the session that a node has granted, to a client that may have fled others.

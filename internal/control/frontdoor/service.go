@@ -20,6 +20,7 @@ const (
 	limitCall   rpc.Method[signal.PublishRequest, struct{}]        = "limit"
 	loadCall    rpc.Method[fleet.Role, signal.Load]                = "load"
 	streamsCall rpc.Method[struct{}, Listing]                      = "streams"
+	noShowCall  rpc.Method[uint64, bool]                           = "no-show"
 	findCall    rpc.Method[string, struct{}]                       = "find"
 	statusCall  rpc.Method[string, signal.SenderStatus]            = "sender"
 	endCall     rpc.Method[string, struct{}]                       = "end"
@@ -50,6 +51,7 @@ type Edge interface {
 	Watch(signal.WatchRequest) (signal.Grant, error)
 	SetLayers(session string, layers []int, serial uint32) error
 	Load() signal.Load
+	NeverConnected(serial uint64) bool
 }
 
 // Origin is what a session service needs of its node's origin.
@@ -89,6 +91,7 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 	if d.Edge != nil {
 		d.replacements = &replacements{session: d.Session, partners: map[string]string{}}
 		watchCall.Handle(calls, d.watch)
+		noShowCall.Handle(calls, func(_ context.Context, serial uint64) (bool, error) { return d.Edge.NeverConnected(serial), nil })
 		streamsCall.Handle(calls, func(context.Context, struct{}) (Listing, error) { return d.Streams() })
 	}
 	if d.Origin != nil {

@@ -40,6 +40,7 @@ type Subscription struct {
 // Grant is an accepted offer.
 type Grant struct {
 	Session string // unguessable; names the session on the node that holds it
+	Serial  uint64 // of a viewer's offer, by which its edge can later say that it never connected
 	Answer  string
 	NotLive []string // streams that were asked for and will start when their sender does
 	Keyless []string // and those that are live, but will start only at their next keyframe

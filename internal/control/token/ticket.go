@@ -27,8 +27,15 @@ type Ticket struct {
 	Edge      string        `json:"edge"`
 	Before    string        `json:"before,omitempty"` // the edges that the viewer has left after brief stays in a row, oldest first, with commas
 	Holder    signal.Holder `json:"for,omitzero"`
+	Played    Stay          `json:"played,omitzero"` // the session that makes a mover of the viewer, if it says that it has played
 
 	brief bool // it was read within briefStay of its issue
+}
+
+// Stay names a session without giving its holder's powers.
+type Stay struct {
+	Edge   string `json:"edge"`
+	Serial uint64 `json:"serial"`
 }
 
 // Edges returns all that the ticket names, the newest last.
@@ -50,10 +57,9 @@ type ticketClaims struct {
 	jwt.RegisteredClaims
 }
 
-// SignTicket returns the ticket of a viewer that an edge has just admitted,
+// SignTicket signs the ticket of a viewer that an edge has just admitted,
 // given its last ticket, which may be the zero Ticket.
-func SignTicket(ring *secret.Ring, broadcast, edge string, holder signal.Holder, last Ticket, now time.Time) (string, error) {
-	ticket := Ticket{Broadcast: broadcast, Edge: edge, Holder: holder}
+func SignTicket(ring *secret.Ring, ticket, last Ticket, now time.Time) (string, error) {
 	if last.brief {
 		ticket.Before = strings.Join(signal.Lately(last.before(), last.Edge), ",")
 	}
