@@ -63,6 +63,7 @@ type snapshot struct {
 	lacks   map[media.StreamID]mono.Time
 	side    tree.Side
 	parted  []string
+	unheard bool
 }
 
 // Start opens the node's socket and begins to dial its parents.
@@ -219,7 +220,7 @@ func (n *Node) step(now mono.Time, polled bool) (next mono.Time) {
 		n.links.expire(now)
 		n.snapshot.Store(&snapshot{
 			at: now, ready: ready, edges: n.tree.Edges(), streams: n.tree.Streams(),
-			lacks: n.tree.Lacks(now), side: n.tree.Side(now), parted: n.tree.Parted(),
+			lacks: n.tree.Lacks(now), side: n.tree.Side(now), parted: n.tree.Parted(), unheard: n.tree.Unheard(),
 		})
 	}
 	n.socket.Flush()
@@ -256,6 +257,9 @@ func (n *Node) LackedSince(stream media.StreamID) (since mono.Time, lacked bool)
 	since, lacked = n.snapshot.Load().lacks[stream]
 	return since, lacked
 }
+
+// Unheard reports whether no child may be hearing the origin.
+func (n *Node) Unheard() bool { return n.snapshot.Load().unheard }
 
 // Split reports whether the fleet may be cut in two.
 func (n *Node) Split() bool { return n.snapshot.Load().side != nil }

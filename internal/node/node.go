@@ -38,14 +38,15 @@ type Node struct {
 	log     *slog.Logger
 	self    fleet.Member
 
-	listeners listeners
-	fleet     *fleet.Fleet
-	calls     *rpc.Endpoint
-	door      *frontdoor.Door
-	holders   *frontdoor.Holders
-	joins     *admission.Queue           // the door and the edge share it
-	listed    atomic.Pointer[fleet.View] // the latest that the edge's tree is known to have had
-	startedAt mono.Time
+	listeners  listeners
+	fleet      *fleet.Fleet
+	calls      *rpc.Endpoint
+	door       *frontdoor.Door
+	holders    *frontdoor.Holders
+	joins      *admission.Queue           // the door and the edge share it
+	listed     atomic.Pointer[fleet.View] // the latest that the edge's tree is known to have had
+	startedAt  mono.Time
+	unrivalled atomic.Bool // as in cascade.Standing
 	roles
 	drain  drain
 	files  []*reloadable
@@ -80,7 +81,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n := &Node{machine: m, plan: plan, ring: ring, log: log.With("node", plan.Name), startedAt: mono.Now(), failed: make(chan error, 1)}
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
-	for _, step := range []func() error{n.listen, n.join, n.startRoles, n.watchRoom, n.checkHost, n.serve} {
+	for _, step := range []func() error{n.listen, n.join, n.startRoles, n.watchRoom, n.watchRivals, n.checkHost, n.serve} {
 		if err := step(); err != nil {
 			n.Close()
 			return nil, err

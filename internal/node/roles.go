@@ -98,7 +98,7 @@ func (n *Node) standing() cascade.Standing {
 	attended := slices.ContainsFunc(n.fleet.View().Alive, func(m fleet.Member) bool {
 		return m.Name != n.plan.Name && !m.Drained && (m.Has(fleet.Relay) || m.Has(fleet.Edge))
 	})
-	return cascade.Standing{Joining: !joined, Attended: attended, Contested: n.fleet.Contested()}
+	return cascade.Standing{Joining: !joined, Attended: attended, Contested: n.fleet.Contested(), Unrivalled: n.unrivalled.Load()}
 }
 
 // parents includes those that gossip has lost or has down as drained, since the links know better who is alive.

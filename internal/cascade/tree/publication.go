@@ -33,8 +33,8 @@ type publisher struct {
 	attendedAt   mono.Time // when a child in another process was last heard
 	crowdedAt    mono.Time // when two were
 	cutOff       bool
-	cutOffAt     mono.Time
-	unheard      bool // no child may be hearing it, and its senders have another origin to try
+	outdoneAt    mono.Time // since when it has been unheard, and another origin may not have been
+	unheard      bool      // no child may be hearing it, and its senders have another origin to try
 	startedAt    mono.Time
 	wokeAt       mono.Time // from its latest pause
 	mayBeLast    bool      // it is cut off, and would serve alone for a sender
@@ -213,7 +213,7 @@ func (n *Node) reviewPublications(now mono.Time) {
 	since, deserted := n.deserted(now, hasEdge)
 	// One that has not been found is not the last if gossip says otherwise. It still serves a sender that it has.
 	unfound := n.unfound(now)
-	outnumbered := unfound && !n.standing.Joining && len(n.publications) == 0
+	outnumbered := unfound && len(n.publications) == 0
 	if n.mayBeLast = deserted && hasEdge && now.Sub(since) >= aloneAfter && !outnumbered; n.mayBeLast && len(n.publications) > 0 {
 		deserted = false
 	}
@@ -224,12 +224,12 @@ func (n *Node) reviewPublications(now mono.Time) {
 	cutOff := deserted && now.Sub(since) > cutOffAfter
 	if cutOff && !n.cutOff {
 		n.Log.Warn("cut off from every relay and edge; senders that can are led to publish at another origin")
-		n.cutOffAt = now
 	}
 	n.cutOff = cutOff
 	// The loss of an only child proves nothing, but a sender that can look elsewhere loses nothing by it.
 	alone := n.rivalKnown && !hasEdge && n.attendedAt != 0 && now.Sub(n.attendedAt) > unheardAfter
 	n.unheard = alone || deserted && now.Sub(since) > unheardAfter
+	holdWhile(&n.outdoneAt, n.unheard && !n.standing.Unrivalled, now)
 }
 
 // countChildren notes how many children in other processes are in touch both ways, and reports whether it has one in this process.

@@ -25,6 +25,8 @@ type Standing struct {
 	Joining   bool // it has seeds that may be running, and has yet to learn of the fleet from one
 	Attended  bool // other nodes are alive that would feed from an origin
 	Contested bool // some node has its name down for another address
+	// Unrivalled is for an origin without children: no other origin is better placed, being stopped or without children too.
+	Unrivalled bool
 }
 
 // SetStanding tells the node of its standing. The list of peers that follows must be no older.
@@ -38,6 +40,14 @@ func (n *Node) unfound(now mono.Time) bool {
 	s, age := n.standing, now.Sub(n.startedAt)
 	return s.Contested || n.attendedAt == 0 && n.fedAt == 0 && (s.Joining && age < aloneAfter || s.Attended && age < soughtFor)
 }
+
+// outdone reports whether an origin's senders have gone unseen for so long, while another origin may have had children, that they should be sent there.
+func (n *Node) outdone(now mono.Time) bool {
+	return n.outdoneAt != 0 && now.Sub(n.outdoneAt) > orphanLimit
+}
+
+// Unheard reports whether no child may be hearing the origin, so that Standing.Unrivalled matters.
+func (n *Node) Unheard() bool { return n.unheard }
 
 // reaches returns when the parent last had word from an origin, as far as the node has heard all that it then knew.
 // The time on the way is left out: a far origin is not a missing one.

@@ -113,7 +113,7 @@ func (p *Publication) review(now mono.Time, s Sending) error {
 		return p.refused
 	}
 	// One that takes no requests is ffmpeg, which would not notice; it may as well wait for the cut to heal.
-	if n.cutOff && s.Askable && now.Sub(n.cutOffAt) > orphanLimit {
+	if s.Askable && n.outdone(now) {
 		return ErrSuperseded
 	}
 	if p.Superseded() {

@@ -88,20 +88,6 @@ func TestStoppingASenderJustAfterItsSuccessorBeganLeavesAShortGap(t *testing.T) 
 	})
 }
 
-func TestAStockSenderIsClosedByAnOriginThatHasLostItsOnlyEdge(t *testing.T) {
-	if testkit.ExpectFailure(t, "it is kept, unseen") {
-		return
-	}
-	eachSeed(t, 1, func(w *world) {
-		w.playing(shape{origins: 2, edges: 1}, thin)
-		s := w.senders[0]
-		s.stock, s.prefer = true, s.session.origin
-		w.impairAll(s.prefer, link.Settings{Cut: link.Both})
-		w.run(30 * time.Second)
-		w.require(s.refusal != nil, "it is kept, unseen")
-	})
-}
-
 // Its first keyframe was captured before its offer, and only its catching up shows that.
 func TestASuccessorThatBeginsWithABacklogShowsNoPictureTwice(t *testing.T) {
 	eachSeed(t, 20, func(w *world) {

@@ -460,19 +460,3 @@ func crossBetweenSides(t *testing.T, priority int) {
 		}
 	})
 }
-
-func TestAStockSenderOutlastsALongAbsenceOfEveryEdge(t *testing.T) {
-	if testkit.ExpectFailure(t, "it was closed") {
-		return
-	}
-	eachSeed(t, 1, func(w *world) {
-		w.playing(shape{origins: 2, edges: 2}, thin)
-		s := w.senders[0]
-		s.stock, s.prefer = true, s.session.origin
-		for _, edge := range w.edges {
-			edge.kill()
-		}
-		w.run(15 * time.Second)
-		w.require(s.session != nil, "it was closed: %v", s.refusal)
-	})
-}

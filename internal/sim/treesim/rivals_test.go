@@ -1,0 +1,55 @@
+package treesim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/ops/status"
+)
+
+// answerCalls tells an origin what it would learn by calling the others, for as long as it reaches them.
+func (w *world) answerCalls(origin *host) {
+	feeds := func(other *host) bool {
+		fed := func(child tree.LinkStats) bool { return child.State == status.Active }
+		return other != origin && other.running() && slices.ContainsFunc(other.node.Stats(w.now).Children, fed)
+	}
+	w.every(time.Second, func() {
+		origin.node.SetStanding(tree.Standing{Unrivalled: origin.node.Unheard() && !slices.ContainsFunc(w.origins, feeds)})
+	})
+}
+
+// stockSender starts a fleet whose sender never publishes again.
+func (w *world) stockSender(fleet shape) *sender {
+	w.playing(fleet, thin)
+	s := w.senders[0]
+	s.stock, s.prefer = true, s.session.origin
+	w.answerCalls(s.prefer)
+	return s
+}
+
+func TestAStockSenderOutlastsALongAbsenceOfEveryEdge(t *testing.T) {
+	eachSeed(t, 6, func(w *world) {
+		s := w.stockSender(shape{origins: 2, edges: 1 + int(w.seed%3)})
+		for _, edge := range w.edges {
+			edge.kill()
+		}
+		w.run(15*time.Second + w.upTo(time.Minute))
+		for _, edge := range w.edges {
+			edge.start()
+		}
+		w.run(recovery)
+		w.requireFlow(12*time.Second, 300*time.Millisecond)
+		w.require(s.published == 1 && s.session != nil, "it was closed: %v", s.refusal)
+	})
+}
+
+func TestAStockSenderIsClosedByAnOriginThatHasLostItsOnlyEdge(t *testing.T) {
+	eachSeed(t, 2, func(w *world) {
+		s := w.stockSender(shape{origins: 2, edges: 1})
+		w.impairAll(s.prefer, severed)
+		w.run(12 * time.Second)
+		w.require(s.refusal != nil, "it is kept, unseen")
+	})
+}
