@@ -1,10 +1,10 @@
 # A node that had started or woken was ready, and called a live stream not live
 
-Ids: tree-4, operator-26, K12, fleet-4
+Ids: tree-4, operator-26, K12, fleet-4, upkeep-3
 
-State: partly fixed
+State: fixed
 
-Found by: a model tester (tree, operator, the fixes to feeds and seats); fault-campaign.md
+Found by: a model tester (tree, operator, the fixes to feeds and seats, upkeep); fault-campaign.md
 
 **How it showed.** A restarted node said `not-live` for half a second, or for as long as it was cut off. A woken edge listed no stream until a far origin answered.
 
@@ -16,12 +16,16 @@ says `not-live` only while it has word from all of those, and otherwise `unavail
 **Tried.** An origin without an edge at first waited for its seeds too. `spillway up` then never got past its first origin, and nor would an operator who starts one ready node at a time.
 Always waiting the 2.5 s kept an edge idle beside a full one after an origin's death (simulation, `medley`). It now serves as soon as it gets as many streams as the best node.
 
-**Cost.** A node that is origin and edge is not ready until a second node of `--join` is up, or it has a sender. For about 6 s after an origin's death, a stream without a sender is `unavailable`.
+**What that fix broke.** A node that is origin and edge was never ready while its seeds were down, unless it had a sender (the scripts of clients-6, clients-15 and record-14 could not start).
+Being ready and knowing the fleet are now two things. It is ready after 3 s, and says `unavailable` for what it lacks. If every seed's machine refuses the connection, none is running: it is ready at once, as a node without seeds is.
 
-**What is left.** A node without `--join` cannot tell a fleet of one from a fleet that has yet to call it. It says `not-live` for the second or two until one does.
+A drained origin stayed alive in gossip and answered no link, so every edge said `unavailable` for good (upkeep-3). A node now says in gossip that it is drained, and the tree takes it for absent.
 
-The same holds for a node whose `--join` names only itself (fleet-4), as when all machines share one list with one address. `arrive` counts it as joined once every seed has answered,
-and its only seed is itself. It said `not-live` for 0.15 to 0.3 s after 3 of 4 restarts, as b88c99b does, and in none of 4 with all three addresses listed. No fix was tried. The manual now asks for another node's address.
+**A node without a running seed** (fleet-4) cannot tell a fleet of one from a fleet that has yet to call it. Gossip takes seconds to call, but children dial a lost origin within 1.2 s. So for its first 2 s
+it holds a request for a stream that it lacks, and a link from another process makes it say `unavailable` until gossip has caught up. Saying `unavailable` for those 2 s would have changed the first answer of every single node.
 
-**Tests.** `TestAnEdgeThatStartsOrWakesWaitsForAFarOrigin`, `TestAnEdgeThatLacksAnOriginCallsNoStreamNotLive`, `TestANodeWhoseSeedsAreSilentIsReadyOnlyForASenderOfItsOwn`.
-`TestANodeWithoutSeedsCallsNoLiveStreamNotLive` is expected to fail, for both kinds of node.
+**Cost.** For about 6 s after an origin's death, a stream without a sender is `unavailable`. So it is for as long as a node has met no other and a seed is silent. A single node's first `not-live` takes up to 2 s.
+
+**Limits.** A firewall that rejects connections looks like a stopped node. A node without a running seed that starts behind a cut, or at a new address, is a fleet of one by all that it can know.
+
+**Tests.** `TestAnEdgeThatStartsOrWakesWaitsForAFarOrigin`, `TestAnEdgeThatLacksAnOriginCallsNoStreamNotLive`, `TestANodeWhoseSeedsAreDownServesAlone`, `TestANodeWithoutSeedsCallsNoLiveStreamNotLive`, `TestADrainedOriginIsNotWaitedFor`.

@@ -1,7 +1,7 @@
 # An origin closed healthy senders when its children changed
 
 Ids: tree-10, K13, K14, tools-1
-State: partly fixed
+State: fixed
 Found by: a model tester (tree, tools); epochs.md, keeping-order.md
 
 **How it showed.** The only relay died and the edges were far; or all edges died at once; or two drained nodes were stopped together. The origin closed its sender, and a stock encoder was lost.
@@ -12,9 +12,15 @@ An origin that lost its only edge did the opposite, and kept its sender unseen.
 **Fix.** It stops its RTCP. Our senders then look for another origin while they go on sending, and other encoders notice nothing. That is harmless, so it is also done after losing an only edge.
 A goodbye is no sign of a cut. A session that an origin has had before it stood still cannot displace the sender's later one.
 
+That left encoders which ignore RTCP: one was closed if every child stayed dead for 10 s, and one stayed unseen at an origin that had lost its only edge to a cut.
+The links cannot tell those apart, but the other origins can: a sender gains by leaving only if one of them has children. An origin without children now calls them every second (`node/rivals.go`),
+and closes such a sender after 10 s in which one has children or is silent.
+
+**Dropped on paper.** Asking gossip whether any edge is alive: with few nodes left to confirm a death, it takes longer than the 10 s.
+
 **Cost.** A stock sender at an origin that really is cut off is closed after 10 s, where it was 1.25 s. ffmpeg is never closed.
 
-**What is left.** No answer suits both histories for an encoder that ignores RTCP. If every child stays dead for over 10 s, one that takes keyframe requests is still closed. At an origin that has lost its only edge to a cut, one stays unseen.
+**Limit.** If every other origin's machine goes silent together with every relay and edge, the origin receives exactly what it would behind a cut, and closes the sender. Nobody could have watched it.
 
-**Tests.** `TestAnOriginKeepsASenderWhileItsChildrenAreAway` and `TestASenderLeavesAnOriginThatHasLostItsOnlyEdge` in `treesim`; `TestChildrenThatSayGoodbyeTogetherAreNoSignOfACut` in `cascade/tree`.
-`TestAStockSenderOutlastsALongAbsenceOfEveryEdge` and `TestAStockSenderIsClosedByAnOriginThatHasLostItsOnlyEdge` are expected to fail.
+**Tests.** `TestAnOriginKeepsASenderWhileItsChildrenAreAway`, `TestASenderLeavesAnOriginThatHasLostItsOnlyEdge`, `TestAStockSenderOutlastsALongAbsenceOfEveryEdge` and `TestAStockSenderIsClosedByAnOriginThatHasLostItsOnlyEdge` in `treesim`;
+`TestChildrenThatSayGoodbyeTogetherAreNoSignOfACut` in `cascade/tree`; `TestAnOriginLearnsWhetherASenderWouldBeSeenAtAnother` in `node`.
