@@ -182,7 +182,7 @@ func (n *Node) poll(listParents bool) {
 		n.locked(func(mono.Time) { n.tree.SetLoad(load) })
 		for _, origin := range n.snapshot.Load().parted {
 			if n.config.Stopped(origin) {
-				n.locked(func(mono.Time) { n.tree.RuleOut(origin) })
+				n.locked(func(now mono.Time) { n.tree.RuleOut(now, origin) })
 			}
 		}
 	}

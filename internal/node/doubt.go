@@ -20,8 +20,6 @@ const (
 	heldRequestPoll = 100 * time.Millisecond
 )
 
-var errSplit = signal.Refuse(signal.Unavailable, "the edge has no word from a part of the fleet, which may have the stream")
-
 // knowingEdge is an edge that calls a stream not live only if its node would know of it.
 type knowingEdge struct {
 	*edge.Edge
@@ -37,7 +35,7 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	// Even if it is full, which would keep the viewer from every door; and though it may still have a last picture.
 	here := func(wanted signal.Subscription) bool { return !e.node.lowest().Beyond(id(wanted.Stream)) }
 	if !slices.ContainsFunc(request.Streams, here) && e.node.state() == status.Ready {
-		return signal.Grant{}, errSplit
+		return signal.Grant{}, tree.ErrSplit
 	}
 	grant, err := e.Edge.Watch(request)
 	if err != nil && signal.AsRefusal(err).Reason == signal.NotLive {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/edge"
@@ -98,7 +99,20 @@ func (n *Node) standing() cascade.Standing {
 	attended := slices.ContainsFunc(n.fleet.View().Alive, func(m fleet.Member) bool {
 		return m.Name != n.plan.Name && !m.Drained && (m.Has(fleet.Relay) || m.Has(fleet.Edge))
 	})
-	return cascade.Standing{Joining: !joined, Attended: attended, Contested: n.fleet.Contested(), Unrivalled: n.unrivalled.Load()}
+	return cascade.Standing{
+		Joining: !joined, Attended: attended, Contested: n.fleet.Contested(), Unrivalled: n.unrivalled.Load(), LostEdges: n.lostEdges(),
+	}
+}
+
+// lostEdges names the edges in service that gossip has given up since the tree last asked, or shortly before.
+func (n *Node) lostEdges() (names []string) {
+	const lately = 2 * time.Second
+	for _, member := range n.fleet.View().Absent {
+		if at, _ := n.fleet.LostAt(member.Name); member.Has(fleet.Edge) && !member.Drained && mono.Now().Sub(at) < lately {
+			names = append(names, member.Name)
+		}
+	}
+	return names
 }
 
 // parents includes those that gossip has lost or has down as drained, since the links know better who is alive.

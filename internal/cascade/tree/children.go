@@ -193,7 +193,7 @@ func (n *Node) sendBeats(now mono.Time, beat, round bool) {
 		}
 		message.Echo, message.Held, message.Loads, message.Served = c.clock, now.Sub(c.heardAt), nil, nil
 		message.Full, message.Sent = c.full, c.sent
-		if c.active && (round || c.beatDue) {
+		if c.active && round || c.beatDue {
 			message.Loads = n.loads.sampleFor(now, c.zone)
 		}
 		// From the first beat on, or an edge would count as fed by an idle origin until it heard this.

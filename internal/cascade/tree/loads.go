@@ -30,6 +30,7 @@ type loadTable struct {
 	byName  map[string]*edgeEntry
 	samples map[string][]wire.Load // this round's, by the receiver's zone
 	turns   map[audience]uint32    // the lot at which each one's next sample goes on
+	lapses  lapses
 }
 
 func newLoadTable() loadTable {
@@ -38,6 +39,7 @@ func newLoadTable() loadTable {
 
 type edgeEntry struct {
 	EdgeLoad
+	parted  string    // as in its load
 	lot     uint32    // breaks ties, differently on each node, and orders the turns
 	belowAt mono.Time // when a child last spoke of it
 }
@@ -58,6 +60,7 @@ func (t *loadTable) merge(at mono.Time, loads []wire.Load, fromBelow bool, rando
 		}
 		if measuredAt := at.Add(-load.Age); measuredAt > e.At {
 			e.EdgeLoad = EdgeLoad{Name: load.Name, Zone: load.Zone, Load: load.Load, At: measuredAt}
+			e.parted = load.Parted
 		}
 		if fromBelow {
 			e.belowAt = at
@@ -66,9 +69,7 @@ func (t *loadTable) merge(at mono.Time, loads []wire.Load, fromBelow bool, rando
 }
 
 // nextRound sorts the table and drops what is old or surplus. It returns the edges in service that have fallen silent.
-// Where samples leave some edges out, one that lapses may only have missed its turn, unless its whole zone has.
 func (t *loadTable) nextRound(now mono.Time) (vanished []EdgeLoad) {
-	sampled := len(t.entries) > sampleSize
 	slices.SortFunc(t.entries, func(a, b *edgeEntry) int {
 		return cmp.Or(cmp.Compare(fill(a.Load), fill(b.Load)), cmp.Compare(a.lot, b.lot))
 	})
@@ -85,9 +86,7 @@ func (t *loadTable) nextRound(now mono.Time) (vanished []EdgeLoad) {
 		return false
 	})
 	clear(t.samples)
-	return slices.DeleteFunc(vanished, func(gone EdgeLoad) bool {
-		return sampled && slices.ContainsFunc(t.entries, func(e *edgeEntry) bool { return e.Zone == gone.Zone })
-	})
+	return t.lapses.note(now, vanished, t.entries)
 }
 
 // fill is the share of an edge's seats that are taken. A closed or doubted edge counts as fuller than any other.
@@ -126,7 +125,7 @@ func (t *loadTable) sample(now mono.Time, to audience, entries []*edgeEntry) []w
 	}
 	sample := make([]wire.Load, 0, sampleSize)
 	for _, e := range append(picked, others...) {
-		sample = append(sample, wire.Load{Name: e.Name, Zone: e.Zone, Load: e.Load, Age: now.Sub(e.At)})
+		sample = append(sample, wire.Load{Name: e.Name, Zone: e.Zone, Load: e.Load, Parted: e.parted, Age: now.Sub(e.At)})
 	}
 	return sample
 }
@@ -137,7 +136,7 @@ func (n *Node) SetLoad(load signal.Load) { n.load = load }
 // refreshLoads begins a round, and picks the loads to send up: an edge's own, or a sample of a relay's children.
 func (n *Node) refreshLoads(now mono.Time) {
 	if n.Tier == Edge {
-		n.loadsUp = []wire.Load{{Name: n.Name, Zone: n.Zone, Load: n.load}}
+		n.loadsUp = []wire.Load{{Name: n.Name, Zone: n.Zone, Load: n.load, Parted: n.partedFrom(now)}}
 		n.loads.merge(now, n.loadsUp, false, n.Random)
 	}
 	n.noteVanished(now, n.loads.nextRound(now))

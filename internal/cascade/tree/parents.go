@@ -32,6 +32,7 @@ type parent struct {
 	heardAt   mono.Time
 	reachedAt mono.Time // an origin's: the last word from it, by any way
 	lostWith  []string  // an origin's: the edges that fell silent when it did, and still are
+	stoppedAt mono.Time // an origin's: when it was last known not to be running
 	forgotten bool      // it is no longer listed, even as absent
 	failed    bool      // a link has been lost since it was last heard
 	dialAt    mono.Time

@@ -25,6 +25,8 @@ type Standing struct {
 	Joining   bool // it has seeds that may be running, and has yet to learn of the fleet from one
 	Attended  bool // other nodes are alive that would feed from an origin
 	Contested bool // some node has its name down for another address
+	// LostEdges are those that gossip has just given up.
+	LostEdges []string
 	// Unrivalled is for an origin without children: no other origin is better placed, being stopped or without children too.
 	Unrivalled bool
 }
@@ -119,12 +121,18 @@ func (n *Node) Doubt(now mono.Time, stream media.StreamID) error {
 		return Unjoined(stream)
 	}
 	for _, origin := range n.origins {
-		if origin.unanswered(now) || len(origin.lostWith) > 0 {
+		if origin.unanswered(now) {
 			return signal.Refuse(signal.Unavailable, "the edge has no word from origin %s, which may have %s", origin.Name, stream.Stream)
 		}
 	}
+	if n.split(now) {
+		return ErrSplit
+	}
 	return nil
 }
+
+// ErrSplit is the doubt of an edge whose fleet may be cut in two.
+var ErrSplit error = signal.Refuse(signal.Unavailable, "the edge has no word from a part of the fleet, which may have the stream")
 
 // Unjoined is the doubt of an edge that has yet to learn of its fleet.
 func Unjoined(stream media.StreamID) error {

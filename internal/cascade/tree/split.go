@@ -12,22 +12,82 @@ import (
 // viewer can, since it reaches both sides. So an edge then speaks only for the streams that it has, and lets viewers of the
 // others look elsewhere. They have no picture to lose, and keep their sessions until another edge takes them.
 
-// splitAfter is how long an origin has been silent when viewers are let go. By then the loads of the edges that
-// went with it have lapsed, and there has been time to find out whether its process has only stopped.
-const splitAfter = loadLife + 300*time.Millisecond
+const (
+	// splitAfter is how long an origin has been silent when viewers are let go. By then the loads of the edges that
+	// went with it have lapsed, and there has been time to find out whether its process has only stopped.
+	splitAfter = loadLife + 300*time.Millisecond
+	// givenUpWithin is how long gossip may take to give up the edges that went with it. That is all the sign there is among many edges.
+	givenUpWithin = 30 * time.Second
+)
+
+// lapses is a run of loads that have grown too old.
+type lapses struct {
+	since, last mono.Time
+	known       int // edges, as it began
+	edges       []EdgeLoad
+}
+
+// note takes a round's lapsed loads, and returns the edges that have fallen silent. Where samples leave some
+// out, one may only have missed its turn. It then counts if it is the last of its zone, or if many lapse after a calm.
+func (l *lapses) note(now mono.Time, lapsed []EdgeLoad, left []*edgeEntry) (vanished []EdgeLoad) {
+	const manyOneIn = 8
+	if len(lapsed) == 0 {
+		return nil
+	}
+	if now.Sub(l.last) > 2*loadLife {
+		*l = lapses{since: now, known: len(left) + len(lapsed)}
+	}
+	if l.last = now; len(left)+len(lapsed) <= sampleSize {
+		return lapsed
+	}
+	if now.Sub(l.since) < loadLife {
+		if l.edges = append(l.edges, lapsed...); len(l.edges)*manyOneIn >= l.known {
+			return l.edges
+		}
+	}
+	return slices.DeleteFunc(lapsed, func(gone EdgeLoad) bool {
+		return slices.ContainsFunc(left, func(e *edgeEntry) bool { return e.Zone == gone.Zone })
+	})
+}
 
 // noteVanished takes edges that have fallen silent to be with each origin that did so at about the same time.
 func (n *Node) noteVanished(now mono.Time, vanished []EdgeLoad) {
 	for _, origin := range n.origins {
+		silent := now.Sub(origin.reachedAt)
+		if silent < silence || origin.forgotten || origin.reachedAt == 0 {
+			origin.lostWith = nil
+			continue
+		}
 		for _, edge := range vanished {
-			if origin.reachedAt != 0 && edge.At.Sub(origin.reachedAt).Abs() < loadLife && !slices.Contains(origin.lostWith, edge.Name) {
+			if edge.At.Sub(origin.reachedAt).Abs() < loadLife {
 				origin.lostWith = append(origin.lostWith, edge.Name)
 			}
 		}
-		origin.lostWith = slices.DeleteFunc(origin.lostWith, func(edge string) bool {
-			return n.loads.byName[edge] != nil || now.Sub(origin.reachedAt) < silence || origin.forgotten
-		})
+		if silent > splitAfter && silent < givenUpWithin && origin.stoppedAt < origin.reachedAt {
+			origin.lostWith = append(origin.lostWith, n.standing.LostEdges...)
+		}
+		slices.Sort(origin.lostWith)
+		origin.lostWith = slices.DeleteFunc(slices.Compact(origin.lostWith), func(edge string) bool { return n.loads.byName[edge] != nil })
 	}
+}
+
+// partedFrom returns an origin that the node itself takes to be on the other side of a cut, if there is one.
+func (n *Node) partedFrom(now mono.Time) string {
+	for _, origin := range n.origins {
+		if len(origin.lostWith) > 0 && now.Sub(origin.reachedAt) > splitAfter {
+			return origin.Name
+		}
+	}
+	return ""
+}
+
+// split reports whether the fleet may be cut in two. A node that has missed the signs takes another edge's word for it.
+func (n *Node) split(now mono.Time) bool {
+	return n.partedFrom(now) != "" || slices.ContainsFunc(n.loads.entries, func(e *edgeEntry) bool {
+		return e.parted != "" && !slices.ContainsFunc(n.origins, func(p *parent) bool {
+			return p.Name == e.parted && (now.Sub(p.reachedAt) <= splitAfter || p.stoppedAt > p.reachedAt)
+		})
+	})
 }
 
 // Parted lists the origins that may be serving viewers on the other side of a cut.
@@ -41,10 +101,10 @@ func (n *Node) Parted() (origins []string) {
 }
 
 // RuleOut tells the node that an origin is known not to be running.
-func (n *Node) RuleOut(name string) {
+func (n *Node) RuleOut(now mono.Time, name string) {
 	for _, origin := range n.origins {
 		if origin.Name == name {
-			origin.lostWith = nil
+			origin.lostWith, origin.stoppedAt = nil, now
 		}
 	}
 }
@@ -57,7 +117,7 @@ func (s Side) Misses(stream media.StreamID) bool { return s != nil && !s[stream]
 
 // Side returns the streams whose senders are on the edge's side of a cut, or lately were.
 func (n *Node) Side(now mono.Time) Side {
-	if !slices.ContainsFunc(n.origins, func(p *parent) bool { return len(p.lostWith) > 0 && now.Sub(p.reachedAt) > splitAfter }) {
+	if !n.split(now) {
 		return nil
 	}
 	side := Side{}

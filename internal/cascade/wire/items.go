@@ -231,7 +231,8 @@ type Load struct {
 	Name string
 	Zone string
 	signal.Load
-	Age time.Duration // since the edge measured it
+	Parted string        // an origin that it takes to be on the other side of a cut
+	Age    time.Duration // since the edge measured it
 }
 
 func (l *Load) code(c *coder) {
@@ -240,6 +241,7 @@ func (l *Load) code(c *coder) {
 	number(c, &l.Seats)
 	number(c, &l.Viewers)
 	c.flags(&l.Closed, &l.Doubted, &l.Short)
+	c.text(&l.Parted)
 	c.age(&l.Age)
 }
 

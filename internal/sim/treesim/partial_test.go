@@ -180,8 +180,68 @@ func TestViewersLeaveAZoneThatIsCutFromTheirOrigin(t *testing.T) {
 	}
 }
 
+func TestAnEdgeThatStartsInASplitFleetLearnsOfItFromAnother(t *testing.T) {
+	eachSeed(t, 4, func(w *world) {
+		w.build(shape{origins: 2, relays: 4 * int(w.seed%2), edges: 4, zones: 2})
+		s, restarted := w.sendAt(w.origins[0], thin), w.edges[1]
+		w.run(5 * time.Second)
+		inFirst := func(h *host) bool { return h.Zone == "zone-0" }
+		w.divide(inFirst, severed)
+		w.run(6 * time.Second)
+		w.doubt(inFirst)
+		restarted.start()
+		w.every(10*time.Millisecond, func() { w.require(!restarted.denies(s.stream), "it calls the stream not live") })
+		w.run(20 * time.Second)
+		w.require(restarted.serving(), "it does not serve")
+	})
+}
+
+// splitZone cuts a quarter of a zone's edges from the sender, and returns whether a host is on their side.
+func (w *world) splitZone(edges int) (isFar func(*host) bool) {
+	w.build(shape{origins: 2, relays: 2, edges: edges})
+	w.sendAt(w.origins[0], thin)
+	w.run(5 * time.Second)
+	w.addViewers()
+	isFar = func(h *host) bool {
+		return h == w.origins[1] || h == w.relays[1] || slices.Index(w.edges, h) >= edges*3/4
+	}
+	w.divide(isFar, severed)
+	return isFar
+}
+
+func TestViewersLeaveAPartOfAZone(t *testing.T) {
+	eachSeed(t, 2, func(w *world) {
+		w.splitZone(40 * int(w.seed))
+		w.requirePictures(8*time.Second, moveWithin)
+	})
+}
+
+// Its edges hear each other's loads so seldom that some always lapse.
+const hugeZone = 240
+
+func TestViewersLeaveAPartOfAHugeZoneOnceGossipHasNoticed(t *testing.T) {
+	eachSeed(t, 1, func(w *world) {
+		isFar := w.splitZone(hugeZone)
+		w.run(8 * time.Second)
+		for _, edge := range w.edges {
+			if isFar(edge) {
+				edge.node.SetStanding(tree.Standing{LostEdges: []string{w.edges[0].Name}})
+			}
+		}
+		w.run(2 * time.Second)
+		w.requirePictures(2*time.Second, time.Second)
+	})
+}
+
+func TestViewersLeaveAPartOfAHugeZoneInTime(t *testing.T) {
+	eachSeed(t, 1, func(w *world) {
+		w.splitZone(hugeZone)
+		w.requirePictures(6*time.Second, moveWithin)
+	})
+}
+
 func TestTheLossOfAnOriginOrOfEdgesAloneIsNoSignOfASplit(t *testing.T) {
-	for _, s := range []shape{{2, 0, 3, 1}, {2, 2, 4, 2}, {2, 4, 120, 2}} {
+	for _, s := range []shape{{2, 0, 3, 1}, {2, 2, 4, 2}, {2, 4, 120, 2}, {2, 2, 60, 1}, {2, 2, 180, 1}, {2, 0, 180, 1}, {2, 4, 300, 1}} {
 		t.Run(fmt.Sprint(s), func(t *testing.T) {
 			eachSeed(t, 2, func(w *world) {
 				w.playing(s)
