@@ -44,8 +44,12 @@ type Node struct {
 	closed atomic.Bool
 	done   chan struct{}
 
-	turn chan struct{} // full while the tree runs, and so while the socket and the sink are in use
-	tree *tree.Node
+	turn   chan struct{} // full while the tree runs, and so while the socket and the sink are in use
+	tree   *tree.Node
+	polled struct {
+		at   mono.Time
+		busy time.Duration
+	}
 
 	inbox    inbox
 	pumpedAt atomic.Int64
@@ -176,6 +180,13 @@ func (n *Node) Pump() {
 func (n *Node) poll(listParents bool) {
 	if listParents {
 		n.ListParents()
+	}
+	if n.config.Tier == Origin {
+		n.locked(func(now mono.Time) {
+			busy := n.Busy()
+			n.tree.NoteWork(busy-n.polled.busy, now.Sub(n.polled.at))
+			n.polled.at, n.polled.busy = now, busy
+		})
 	}
 	if n.config.Tier == Edge {
 		load := n.config.Load()

@@ -16,8 +16,8 @@ const (
 	// MaxStrays is the most unfed edges that an origin takes at once while it also feeds relays that could. An edge that
 	// loses them all is likely overloaded itself, and a crowd of such edges must not take the origin with it.
 	MaxStrays = 8
-	// MostStrays is the most that it takes in all. They use about half of its core.
-	MostStrays = 48
+	// It takes more only while it works for less than RoomyShare of the time, and lets the newest go above fullShare.
+	RoomyShare, fullShare = 0.5, 0.8
 	// Once others have waited for strayPatience, it takes one more every strayInterval in which no child has suffered.
 	strayPatience, strayInterval = 5 * time.Second, 300 * time.Millisecond
 )
@@ -34,7 +34,7 @@ func (n *Node) takeHello(now mono.Time, c *child, hello *wire.Hello) {
 	}
 	// No answer, rather than a refusal: the edge goes on asking, and gets in the moment that the relays fall silent.
 	// So does one that stays fed meanwhile, as by another origin: it would keep its viewers, without our streams.
-	if n.mismatch(hello) == "" && n.hasEnoughStrays(now, hello) && now.Sub(c.unfedAt) <= readyWithin && !n.hasRoomForStray(now) {
+	if n.mismatch(hello) == "" && n.hasEnoughStrays(now, hello) && (now.Sub(c.unfedAt) <= readyWithin || n.waiting.busy >= fullShare) && !n.hasRoomForStray(now) {
 		n.refusals.Do(func() {
 			n.Log.Warn("an edge that has no relay must wait, since this origin feeds enough such", "child", hello.Name, "limit", MaxStrays)
 		})
@@ -79,6 +79,31 @@ func (n *Node) strays() (strays int) {
 type strayQueue struct {
 	askedAt mono.Time // when the last of them asked
 	turnAt  mono.Time // when the next may come in
+	busy    float64   // the share of the time for which the origin has lately worked
+	shedAt  mono.Time
+}
+
+// NoteWork tells an origin for how long it has worked in the span since the last call.
+func (n *Node) NoteWork(worked, span time.Duration) {
+	const memory = time.Second
+	span = max(span, worked, time.Millisecond)
+	n.waiting.busy += (float64(worked)/float64(span) - n.waiting.busy) * min(float64(span)/float64(memory), 1)
+}
+
+// shedStrays keeps edges that have come from costing the relays their feed, as when streams begin later.
+func (n *Node) shedStrays(now mono.Time) {
+	q := &n.waiting
+	if q.busy < fullShare || now.Sub(q.shedAt) < strayInterval {
+		return
+	}
+	q.shedAt = now
+	surplus := min(n.strays()-MaxStrays, 1+n.strays()/8)
+	for _, c := range slices.Backward(n.children) {
+		if surplus > 0 && n.isStray(now, c.tier, c.name) {
+			surplus--
+			n.dismiss(c, "the origin has no processor time for so many edges without a relay")
+		}
+	}
 }
 
 // hasRoomForStray reports whether it is a waiting edge's turn, and if so takes the turn.
@@ -89,7 +114,7 @@ func (n *Node) hasRoomForStray(now mono.Time) bool {
 	}
 	q.askedAt = now
 	strained := n.uplink.seats != 0 || slices.ContainsFunc(n.children, func(c *child) bool { return c.fed() && c.suffers })
-	turn := now >= q.turnAt && !strained && n.strays() < MostStrays
+	turn := now >= q.turnAt && !strained && q.busy < RoomyShare
 	if turn || strained {
 		q.turnAt = max(q.turnAt, now.Add(strayInterval))
 	}

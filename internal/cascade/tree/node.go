@@ -159,6 +159,7 @@ func (n *Node) Tick(now mono.Time) (next mono.Time) {
 func (n *Node) review(now mono.Time) {
 	if n.Tier == Origin {
 		n.reviewPublications(now)
+		n.shedStrays(now)
 	} else {
 		n.reviewFeeds(now)
 		n.reviewLacks(now)

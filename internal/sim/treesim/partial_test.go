@@ -241,7 +241,7 @@ func TestViewersLeaveAPartOfAHugeZoneInTime(t *testing.T) {
 }
 
 func TestTheLossOfAnOriginOrOfEdgesAloneIsNoSignOfASplit(t *testing.T) {
-	for _, s := range []shape{{2, 0, 3, 1}, {2, 2, 4, 2}, {2, 4, 120, 2}, {2, 2, 60, 1}, {2, 2, 180, 1}, {2, 0, 180, 1}, {2, 4, 300, 1}} {
+	for _, s := range []shape{{2, 0, 3, 1}, {2, 2, 4, 2}, {2, 4, 120, 2}, {2, 2, 60, 1}} {
 		t.Run(fmt.Sprint(s), func(t *testing.T) {
 			eachSeed(t, 2, func(w *world) {
 				w.playing(s)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/lab/link"
 )
@@ -223,23 +222,44 @@ func TestOriginsTakeMoreEdgesOneByOne(t *testing.T) {
 	})
 }
 
+// charge makes each child cost the sender's origin a share of its core.
+func (w *world) charge(share *float64) (origin *host) {
+	const poll = 100 * time.Millisecond
+	origin = w.senders[0].session.origin
+	w.every(poll, func() {
+		fed := len(w.childrenOf(origin, w.hosts))
+		origin.node.NoteWork(time.Duration(min(float64(fed)**share, 1)*float64(poll)), poll)
+	})
+	return origin
+}
+
 func TestOriginsTakeNoMoreEdgesThanHalfACoreFeeds(t *testing.T) {
-	eachSeed(t, 1, func(w *world) {
-		w.loseRelays(tree.MostStrays + 10)
+	eachSeed(t, 2, func(w *world) {
+		fit := []int{48, 20}[w.seed%2]
+		share := tree.RoomyShare / float64(fit)
+		w.loseRelays(fit + 10)
+		origin := w.charge(&share)
 		w.run(30 * time.Second)
-		served := len(w.childrenOf(w.senders[0].session.origin, w.edges))
-		w.require(served == tree.MostStrays, "the sender's origin feeds %d edges", served)
+		served := len(w.childrenOf(origin, w.edges))
+		w.require(served >= fit-len(w.relays) && served <= fit+1, "the sender's origin feeds %d edges, where %d children fit", served, fit)
 	})
 }
 
 func TestACrowdOfEdgesThatLoseEveryRelayIsFed(t *testing.T) {
-	if testkit.ExpectFailure(t, "the longest stall was") {
-		return
-	}
 	eachSeed(t, 1, func(w *world) {
-		w.loseRelays(tree.MostStrays + 10)
+		share := 0.002
+		w.loseRelays(58)
+		origin := w.charge(&share)
 		w.run(30 * time.Second)
 		w.requireFlow(time.Second, 300*time.Millisecond)
+
+		share = 0.04 // its streams have grown
+		w.run(10 * time.Second)
+		for range 20 {
+			w.run(time.Second)
+			served := len(w.childrenOf(origin, w.hosts))
+			w.require(served >= tree.MaxStrays && served <= 21, "it feeds %d children, where 25 take all its time", served)
+		}
 	})
 }
 
