@@ -135,8 +135,8 @@ func (n *Node) takeRequest(now mono.Time, c *child, request *wire.Request) {
 	if f == nil || !c.greeted || c.full || c.repeats(now, request) {
 		return
 	}
-	cost, credit := n.repairTerms(now, c)
-	n.repairedTo = max(n.repairedTo, now.Add(-max(repairBurst, leastRepairBurst*cost)))
+	cost, burst, credit := n.repairTerms(now, c)
+	n.repairedTo = max(n.repairedTo, now.Add(-burst))
 	for _, r := range request.Ranges {
 		for _, entry := range f.log.between(r.From, r.To) {
 			if n.repairedTo >= now.Add(credit) {

@@ -88,10 +88,10 @@ type uplink struct {
 	growAt       mono.Time
 }
 
-// repairTerms returns the time that one repair to a child uses up, and how far the child may overdraw. Just after an
+// repairTerms returns the time that one repair to a child uses up, how much may go at once, and how far the child may overdraw. Just after an
 // overflow, and then for newcomers, repairs get only what the fed children leave: relays first, and newcomers last.
 // An origin does not wait for an overflow: edges come to it together and far behind, and would fill its link at once.
-func (n *Node) repairTerms(now mono.Time, c *child) (cost, credit time.Duration) {
+func (n *Node) repairTerms(now mono.Time, c *child) (cost, burst, credit time.Duration) {
 	u, rate := &n.uplink, float64(repairRate)
 	settled := now.Sub(c.unseatedAt) > settleTime
 	if u.seats != 0 && (!settled || now.Sub(u.cutAt) < settleTime) {
@@ -103,7 +103,12 @@ func (n *Node) repairTerms(now mono.Time, c *child) (cost, credit time.Duration)
 	if n.isStray(now, c.tier, c.name) {
 		rate = min(rate, max(u.feedRate, leastStrayRepairs))
 	}
-	return time.Duration(float64(time.Second) / rate), credit
+	// On a full link a newcomer's seeding must not come in a burst, which would push the others' chunks out of a short queue.
+	cost = time.Duration(float64(time.Second) / rate)
+	if burst = max(repairBurst, cost); settled || u.seats == 0 {
+		burst = max(repairBurst, leastRepairBurst*cost)
+	}
+	return cost, burst, credit
 }
 
 // reviewUplink changes the number of seats by what the last round showed.
@@ -134,7 +139,7 @@ func (n *Node) reviewUplink(now mono.Time) {
 		u.proven += (min(load, arriving) - u.proven) / 10
 	}
 	overflows := suffering && losing && u.strained >= overflowRounds
-	doubted := u.seats != 0 || load > u.proven+u.feedRate/2 || u.strained >= doubtRounds
+	doubted := load > u.proven+u.feedRate/2 || u.strained >= doubtRounds
 	switch {
 	case overflows && doubted && u.seats == 0 && n.sendLastToAnUnharmed(now):
 	case overflows && doubted:
@@ -187,7 +192,7 @@ func (u *uplink) cut(now mono.Time, arriving float64) {
 	u.proven = min(u.proven, u.capacity)
 	share := cutShare
 	if u.seats > u.fit(safeShare) {
-		share = safeShare // only a trial has failed
+		share, u.strained = safeShare, 0 // only a trial has failed, and the next reports still tell of it
 	}
 	u.seats, u.cutAt, u.growAt = u.fit(share), now, now.Add(growEvery)
 }
