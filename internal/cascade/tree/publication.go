@@ -85,7 +85,7 @@ func (n *Node) Resume(now mono.Time, stream media.StreamID, rank signal.Rank, pa
 		return nil, signal.Refuse(signal.BadRequest, "a name is longer than %d bytes", wire.MaxName)
 	case n.Tier != Origin:
 		return nil, signal.Refuse(signal.Unavailable, "this node is not an origin")
-	case (n.cutOff || n.unheard && resumed) && !n.mayBeLast:
+	case (n.cutOff || n.outdone(now) || n.unheard && resumed) && !n.mayBeLast:
 		return nil, signal.Refuse(signal.Unavailable, "this origin is cut off from every relay and edge")
 	case len(n.publications) >= MaxPublications && (r == nil || r.feed == nil && len(r.senders) == 0):
 		return nil, signal.Refuse(signal.Full, "this origin has its limit of %d senders", MaxPublications)
@@ -103,7 +103,7 @@ func (n *Node) Resume(now mono.Time, stream media.StreamID, rank signal.Rank, pa
 		return nil, p.refusal()
 	}
 	r.senders = append(r.senders, p)
-	n.publications, n.cutOff = append(n.publications, p), false
+	n.publications, n.cutOff, n.outdoneAt = append(n.publications, p), false, 0
 	return p, nil
 }
 

@@ -74,7 +74,10 @@ func (h *host) start() {
 	var list func()
 	list = func() {
 		if h.node == node {
-			h.do(func() { node.SetPeers(w.now, h.view()) })
+			h.do(func() {
+				h.askRivals()
+				node.SetPeers(w.now, h.view())
+			})
 			w.after(500*time.Millisecond, list)
 		}
 	}

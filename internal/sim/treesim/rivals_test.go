@@ -9,15 +9,16 @@ import (
 	"spillway.example/spillway/internal/ops/status"
 )
 
-// answerCalls tells an origin what it would learn by calling the others, for as long as it reaches them.
-func (w *world) answerCalls(origin *host) {
+// askRivals tells an origin what its node would learn by calling the others.
+func (h *host) askRivals() {
+	w := h.world
 	feeds := func(other *host) bool {
 		fed := func(child tree.LinkStats) bool { return child.State == status.Active }
-		return other != origin && other.running() && slices.ContainsFunc(other.node.Stats(w.now).Children, fed)
+		return other != h && other.running() && slices.ContainsFunc(other.node.Stats(w.now).Children, fed)
 	}
-	w.every(time.Second, func() {
-		origin.node.SetStanding(tree.Standing{Unrivalled: origin.node.Unheard() && !slices.ContainsFunc(w.origins, feeds)})
-	})
+	if h.Tier == tree.Origin {
+		h.node.SetStanding(tree.Standing{Unrivalled: h.node.Unheard() && !slices.ContainsFunc(w.origins, feeds)})
+	}
 }
 
 // stockSender starts a fleet whose sender never publishes again.
@@ -25,7 +26,6 @@ func (w *world) stockSender(fleet shape) *sender {
 	w.playing(fleet, thin)
 	s := w.senders[0]
 	s.stock, s.prefer = true, s.session.origin
-	w.answerCalls(s.prefer)
 	return s
 }
 
@@ -51,5 +51,7 @@ func TestAStockSenderIsClosedByAnOriginThatHasLostItsOnlyEdge(t *testing.T) {
 		w.impairAll(s.prefer, severed)
 		w.run(12 * time.Second)
 		w.require(s.refusal != nil, "it is kept, unseen")
+		w.run(time.Second)
+		w.require(s.published == 1, "it was taken again, %d times", s.published-1)
 	})
 }
