@@ -2,7 +2,7 @@
 
 Ids: tree-1, record-1
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester (tree, record)
 
@@ -17,10 +17,21 @@ The gap was then 1.5 to 1.7 s.
 
 **Cost.** An edge that lacked one stream sent away the viewers of all, until bug-cut-darkens-other-streams.md. Beats carry one more item for each stream, ten times a second.
 
-**What is left.** The word must come by a shared origin or relay. When two zones, or the two nodes of a fleet, are cut from each other, one side receives exactly what it would if the other had died: nothing.
-In the second history its viewers must stay, so no rule at the nodes is right in both. Only a client, which reaches both sides, could look. Viewers also stay where no edge gets more streams than theirs, or only the one in the origin's own process does.
+**A fleet cut in two.** That word must come by a shared origin or relay. When two zones, or the two nodes of a fleet, are cut from each other, one side receives exactly what it would if the other had died.
+Its viewers stayed dark, and newcomers heard `not-live`. No rule at the nodes tells the two apart, but one answer suits both (`tree/split.go`). If an origin and edges fall silent together, an edge says `unavailable` for
+what it lacks, and stops the heartbeats of viewers who get nothing from it. They ask other doors, and keep their sessions if none has the stream. The gap in two zones was then 2.9 and 3.1 s.
+A machine that refuses connections shows that the origin has only stopped, which ends the doubt.
 
-Three cuts can also keep the word from an edge that it could reach. The only relay loses the sender's origin, and an edge loses both. The other edges fetch the stream from that origin and tell the relay. But a node tells its parents
-only of what it gets itself, so the idle origin, which is all that the dark edge hears, has nothing to pass down. Seeds 411, 414 and 461 of `TestRandomPartialFaults`, which runs 200, have these cuts and fail. No fix was tried.
+Only small fleets hear every edge's load all the time. Counting any lapse after a calm took a fleet of 120 for split when one origin died, so there an eighth must lapse, or a whole zone. Gossip's losses and other edges' word fill the gaps.
 
-**Tests.** `TestViewersLeaveAnEdgeThatHasLostOnlyTheirOrigin`, `TestRandomPartialFaults`. `TestViewersLeaveAZoneThatIsCutFromTheirOrigin` and `TestViewersLeaveAnEdgeThatReachesOnlyAnIdleOrigin` are expected to fail.
+**Three cuts** could keep the word from an edge that reached only an idle origin, since a node told its parents only of what it got itself. It now also passes up what it has heard of a stream that it lacks.
+`TestRandomPartialFaults` failed at 4 of 2,000 seeds, all with such cuts, and then at none.
+
+**Cost of these.** When a machine that is origin and edge, or a whole zone, goes silent without stopping its nodes, streams without a sender are `unavailable` rather than `not-live` until it is back, for up to an hour.
+Their viewers ask the doors about once a second meanwhile, which the alert on refusals counts.
+
+**Limits.** A firewall that rejects connections looks like stopped nodes, so viewers stay. So they do in a session with streams on both sides, and where no edge gets more streams than theirs, or only the one in the origin's own process does.
+An edge that starts after the cut, with no other edge on its side, has never heard of the rest.
+
+**Tests.** `TestViewersLeaveAnEdgeThatHasLostOnlyTheirOrigin`, `TestViewersLeaveAZoneThatIsCutFromTheirOrigin`, `TestViewersLeaveAPartOfAZone`, `TestAnEdgeThatStartsInASplitFleetLearnsOfItFromAnother`,
+`TestViewersLeaveAnEdgeThatReachesOnlyAnIdleOrigin` and `TestRandomPartialFaults` in `treesim`; the simulation's schedules `split` and `side-stops`.

@@ -2,7 +2,7 @@
 
 Ids: K31
 
-State: partly fixed
+State: fixed
 
 Found by: trunks.md
 
@@ -10,10 +10,10 @@ Found by: trunks.md
 
 **Cause.** A fixed limit keeps a crowd of edges from taking an origin down.
 
-**Fix.** Once edges have waited for 5 s, the origin takes one more every 300 ms while no child suffers, up to 48.
+**Fix.** Once edges have waited for 5 s, the origin takes one more every 300 ms while no child suffers and its tree works for under half of the time. Above four fifths it lets the newest go, down to eight.
 
-**Cost.** Up to half of the origin's core. Its link is guarded as before.
+**Tried.** A higher fixed limit, of 48. It left edges unfed beside an idle origin, and did not protect a busy one.
 
-**What is left.** Further edges stay `unfed`, which is true, and their viewers move. An origin does not measure its processor, and at 100 edges it would fail every relay too.
+**Cost.** Up to half of the origin's core, and more for some seconds if its streams grow. Its link is guarded as before. Edges for which it has no time stay `unfed`, which is true, and their viewers move.
 
-**Tests.** `TestOriginsTakeMoreEdgesOneByOne`. `TestACrowdOfEdgesThatLoseEveryRelayIsFed` is expected to fail.
+**Tests.** `TestOriginsTakeMoreEdgesOneByOne`, `TestOriginsTakeNoMoreEdgesThanHalfACoreFeeds` and `TestACrowdOfEdgesThatLoseEveryRelayIsFed`. They model the origin's work; it was not tried with so many real edges.

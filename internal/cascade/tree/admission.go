@@ -16,7 +16,7 @@ const (
 	// MaxStrays is the most unfed edges that an origin takes at once while it also feeds relays that could. An edge that
 	// loses them all is likely overloaded itself, and a crowd of such edges must not take the origin with it.
 	MaxStrays = 8
-	// It takes more only while it works for less than RoomyShare of the time, and lets the newest go above fullShare.
+	// RoomyShare is the share of the time for which it may work and still take more. Above fullShare it lets the newest go.
 	RoomyShare, fullShare = 0.5, 0.8
 	// Once others have waited for strayPatience, it takes one more every strayInterval in which no child has suffered.
 	strayPatience, strayInterval = 5 * time.Second, 300 * time.Millisecond

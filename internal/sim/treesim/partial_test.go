@@ -196,47 +196,40 @@ func TestAnEdgeThatStartsInASplitFleetLearnsOfItFromAnother(t *testing.T) {
 	})
 }
 
-// splitZone cuts a quarter of a zone's edges from the sender, and returns whether a host is on their side.
-func (w *world) splitZone(edges int) (isFar func(*host) bool) {
-	w.build(shape{origins: 2, relays: 2, edges: edges})
-	w.sendAt(w.origins[0], thin)
-	w.run(5 * time.Second)
-	w.addViewers()
-	isFar = func(h *host) bool {
-		return h == w.origins[1] || h == w.relays[1] || slices.Index(w.edges, h) >= edges*3/4
-	}
-	w.divide(isFar, severed)
-	return isFar
-}
-
+// Among the most edges, loads come so seldom that some always lapse.
 func TestViewersLeaveAPartOfAZone(t *testing.T) {
-	eachSeed(t, 2, func(w *world) {
-		w.splitZone(40 * int(w.seed))
-		w.requirePictures(8*time.Second, moveWithin)
-	})
+	for _, edges := range []int{40, 80, 240} {
+		t.Run(fmt.Sprint(edges), func(t *testing.T) {
+			eachSeed(t, 1, func(w *world) {
+				w.build(shape{origins: 2, relays: 2, edges: edges})
+				w.sendAt(w.origins[0], thin)
+				w.run(5 * time.Second)
+				w.addViewers()
+				w.divide(func(h *host) bool {
+					return h == w.origins[1] || h == w.relays[1] || slices.Index(w.edges, h) >= edges*3/4
+				}, severed)
+				w.requirePictures(6*time.Second, moveWithin)
+			})
+		})
+	}
 }
 
-// Its edges hear each other's loads so seldom that some always lapse.
-const hugeZone = 240
-
-func TestViewersLeaveAPartOfAHugeZoneOnceGossipHasNoticed(t *testing.T) {
+func TestAnEdgeThatGossipGivesUpSoonAfterAnOriginIsASignOfASplit(t *testing.T) {
 	eachSeed(t, 1, func(w *world) {
-		isFar := w.splitZone(hugeZone)
-		w.run(8 * time.Second)
-		for _, edge := range w.edges {
-			if isFar(edge) {
-				edge.node.SetStanding(tree.Standing{LostEdges: []string{w.edges[0].Name}})
-			}
-		}
-		w.run(2 * time.Second)
-		w.requirePictures(2*time.Second, time.Second)
-	})
-}
-
-func TestViewersLeaveAPartOfAHugeZoneInTime(t *testing.T) {
-	eachSeed(t, 1, func(w *world) {
-		w.splitZone(hugeZone)
-		w.requirePictures(6*time.Second, moveWithin)
+		w.playing(shape{origins: 2, edges: 2})
+		edge, stream := w.edges[0], media.StreamID{Broadcast: "cup", Stream: "game"}
+		w.origins[0].kill()
+		edge.doubts = w.origins[:1]
+		w.run(4 * time.Second)
+		w.edges[1].kill()
+		w.run(6 * time.Second)
+		w.require(edge.denies(stream), "the loads were sign enough")
+		edge.node.SetStanding(tree.Standing{LostEdges: []string{w.edges[1].Name}})
+		w.run(time.Second)
+		w.require(!edge.denies(stream), "it speaks for the other side")
+		edge.node.RuleOut(w.now, w.origins[0].Name)
+		w.run(time.Second)
+		w.require(edge.denies(stream), "it waits for an origin that has stopped")
 	})
 }
 
