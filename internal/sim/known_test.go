@@ -23,9 +23,10 @@ var knownIssues = map[string]knownIssue{
 	"movers-wait-at-a-slow-core":       {"collapse-kill-one", `P5 or P6: a long gap`, 1, 3},
 	"requests-fill-the-path":           {"collapse-requests", `a gap over 3s`, 1, 3},
 	"goodbyes-overflow-the-path":       {"collapse-goodbyes", `a gap over 1s`, 1, 10},
-	"a-stated-rate-lets-a-crowd-in":    {"collapse-stated-rate", `a gap over 3s`, 1, 5},
+	"a-stated-rate-lets-a-crowd-in":    {"collapse-stated-rate", `a gap over 3s`, 1, 30},
 	"movers-overflow-the-path":         {"collapse-movers", `a gap over 1s`, 1, 10},
-	"a-limit-outlasts-its-cause":       {"narrows-briefly", `still refused 10 s after`, 1, 5},
+	"a-limit-outlasts-its-cause":       {"narrows-briefly", `P4: told "full"`, 1, 10},
+	"a-kickoff-is-refused":             {"kickoff", `P4: told "full"`, 1, 3},
 	"a-flood-at-an-empty-edge":         {"cold-flood", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
 	"joiners-lag-on-a-full-link":       {"catch-up-together", `P6: over 1 s behind live|a gap over 1s`, 1, 50},
 	"a-flood-is-not-always-carried":    {"flood-packets", `P5 or P6: a long gap|refused with room to spare|frames delivered fell`, 20, 300},
@@ -59,6 +60,16 @@ func TestEveryScheduleHasSeedsOrAKnownIssue(t *testing.T) {
 	for name, s := range schedules {
 		if s.seeds == 0 && !slices.ContainsFunc(issues, func(issue knownIssue) bool { return issue.schedule == name }) {
 			t.Errorf("CI never runs %s", name)
+		}
+	}
+}
+
+// Its known issue is that the edge takes a few seconds to find the room.
+func TestRoomIsBack10SecondsAfterAPathHasWidened(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		if output, _ := run(t, "narrows-briefly", seed+1, false); strings.Contains(output, "still refused") || strings.Contains(output, "panic") {
+			t.Errorf("seed %d: %s", seed+1, output)
 		}
 	}
 }

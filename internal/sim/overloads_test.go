@@ -139,12 +139,24 @@ func narrowsBriefly(w *world) {
 	}
 	churn(8)
 	w.edges[0].machine.SetPath(simnet.Path{Bitrate: 10e6, Queue: 200 * time.Millisecond})
+	widen := w.fail(w.edges[0], "has a narrow path", func() { w.edges[0].machine.SetPath(l.path) })
 	churn(1)
-	w.edges[0].machine.SetPath(l.path)
+	widen()
 	churn(10)
 	due := now()
 	churn(5)
 	w.expect(w.viewers, 0, "still refused 10 s after the path has widened", func(v *watcher) bool { return v.toldWhyIn(since(due)) })
+}
+
+// kickoff brings a crowd to an edge that has a few viewers, and a path with room for all.
+func kickoff(w *world) {
+	l := twoEdges(small, 100*time.Millisecond, simnet.Path{})
+	l.edges = 1
+	w.start(l)
+	w.arrive(between(w, 1, 20), time.Second)
+	time.Sleep(between(w, 4*time.Second, 4*time.Second+groupLength))
+	w.arrive(between(w, 300, 600), between(w, 2*time.Second, 4*time.Second))
+	time.Sleep(10 * time.Second)
 }
 
 // bitrateRises has the sender's bitrate rise, as from a lobby to play, at an edge that is filled to its --max-mbit. The lowest layers still fit.

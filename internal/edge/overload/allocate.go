@@ -41,15 +41,14 @@ var (
 	move = load{0.95, 0.915, 0.89} // movers are admitted, on their lowest layers
 	most = load{1.00, 0.96, 0.96}  // the viewers beyond this are surplus
 
+	// Newcomers get so much less of a path that has lately overflowed. A seat that was given on a lucky probe cannot be taken back.
+	wariness = load{bits: 0.09, packets: 0.09}
+
 	leastForJoins = load{bits: 0.14, packets: 0.07} // so that movers get in; their packets cannot be paced
 )
 
-const (
-	// leastRaise lets the last of the spare time be given out.
-	leastRaise = 0.02
-	// Newcomers get a path that has lately overflowed only up to waryMark. A seat that was given on a lucky probe cannot be taken back.
-	waryMark = 0.76
-)
+// leastRaise lets the last of the spare time be given out.
+const leastRaise = 0.02
 
 func (l load) plus(k float64, m load) load {
 	return load{l[0] + k*m[0], l[1] + k*m[1], l[2] + k*m[2]}

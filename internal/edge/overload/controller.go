@@ -153,7 +153,7 @@ func (c *Controller) newcomersMark(now mono.Time, t *totals, sending load) load 
 		mark[processor] = max(mark[processor], fullBusy-max(sending[processor]-t.promised[processor], 0))
 	}
 	if c.path.engaged && c.path.present-c.path.cutAt < lapse {
-		mark[bits], mark[packets] = waryMark, waryMark
+		mark = mark.plus(-c.path.pacer.trust(), wariness)
 	}
 	return mark
 }

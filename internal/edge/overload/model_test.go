@@ -60,6 +60,7 @@ type link struct {
 	loss       float64
 	wait, trip time.Duration
 	untimed    bool // no report is due on this train
+	busy       bool // with the train before, so that the wait is unknown
 }
 
 type sentReport struct {
@@ -205,7 +206,7 @@ func (m *model) deliver(sent Rate, viewers, standsFor int) {
 		}
 		r.received, r.wait = packets-r.lost, max(own.wait+seconds(max(before+(m.queue-before)*sooner, 0)), 0)
 		arrives := slotAt(m.now.Add(own.trip+r.wait)) + tickSlots + m.random.Int64N(2*tickSlots)
-		if r.received == 0 {
+		if r.received == 0 || own.busy {
 			r.wait = -1
 		}
 		m.reports[arrives] = append(m.reports[arrives], r)

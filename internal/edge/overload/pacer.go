@@ -1,6 +1,9 @@
 package overload
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// The pace cycles as BBR's does: it probes for an Interval, drains the queue that this made, and cruises for cruiseFor.
@@ -18,16 +21,21 @@ type pacer struct {
 	queued  time.Duration // on the path at a cut. Until that is drained it drops feedback, and receivers take it for their own delay
 	unsure  bool          // no probe has found the path full
 	probed  bool
+	probes  int // since the path was last full
 	resting int // intervals until the next probe; below zero, those since
 }
 
 // rest puts the next probe off, as the path is full.
 func (p *pacer) rest(capacity Rate) {
-	p.ceiling, p.resting, p.unsure = capacity, cruiseFor, p.unsure && !p.probed
+	p.ceiling, p.resting, p.unsure, p.probes = capacity, cruiseFor, p.unsure && !p.probed, 0
 	if !p.unsure {
 		p.resting *= 2
 	}
 }
+
+// trust returns how much of the room that is kept for caution is still kept. It halves with each probe after the first that finds
+// the path not full. Otherwise that room could leave the viewers too few for any burst of theirs to show a limit wrong.
+func (p *pacer) trust() float64 { return math.Pow(0.5, float64(max(p.probes-1, 0))) }
 
 // next returns the pace for an Interval, given the rate of the last and the mean that viewers need.
 func (p *pacer) next(capacity, sent, need Rate, behind bool) Rate {
@@ -41,13 +49,15 @@ func (p *pacer) next(capacity, sent, need Rate, behind bool) Rate {
 	case p.resting > 0:
 		return capacity.Times(min(max(needGain*share, 1/near), cruiseGain))
 	case p.resting < 0 && sent.share(capacity) > outrunBy:
-		p.resting, p.probed = cruiseFor, true
+		p.resting, p.probed, p.probes = cruiseFor, true, p.probes+1
 		return capacity.Times(drainGain)
 	case share > holdFrom && !behind && (p.unsure && p.resting < -1 || p.resting < -int(group/Interval)):
 		p.resting, p.unsure, p.probed = 1, true, true
 		return capacity.Times(share / 2)
 	}
-	// The further the capacity has risen since it was last full, the likelier that the path has widened.
-	probe := func(c, ceiling float64) float64 { return c * min(probeGain*max(c*c/(ceiling*ceiling), 1), 2) }
+	// The further the capacity has risen since it was last full, and the more probes have passed, the likelier that the path has widened.
+	probe := func(c, ceiling float64) float64 {
+		return c * min(probeGain*max(c*c/(ceiling*ceiling), math.Pow(probeGain, float64(p.probes))), 2)
+	}
 	return Rate{probe(capacity.Bits, p.ceiling.Bits), probe(capacity.Packets, p.ceiling.Packets)}
 }

@@ -21,6 +21,8 @@ const (
 	leastQueue, leastLoss = 15 * time.Millisecond, 0.04
 	// Rates within a factor of near are alike. A burst has outrun the path if it was faster by outrunBy.
 	near, outrunBy = 1.25, 1.1
+	// From its offer, a viewer takes about joinTime to be sent its first train.
+	joinTime = 300 * time.Millisecond
 	// A limit lapses when the path has not been full for so many slots, and no crowd is waiting to fill it.
 	lapse = int64(20 * time.Second / slotSpan)
 )
@@ -43,7 +45,11 @@ type path struct {
 	heardAt, fullAt, noiseAt, overflowAt, cutAt int64
 	// The latest in which a burst met a queue or loss that the traffic explains, and both.
 	queuedAt, spiltAt int64
+	// By firstAt the oldest viewers were being sent to, and there were enough of them to time a round.
+	firstAt mono.Time
 
+	links    links
+	doubt    doubt
 	requests requests
 	vote     vote
 	queue    standingQueue
@@ -62,6 +68,9 @@ func (p *path) capacity() (c Rate) {
 // A shard that is starved of processor time stamps its packets early and reads late, so what it sent then shows nothing.
 func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 	p.vote = countVotes(now, s.Viewers)
+	if len(s.Viewers) > 0 {
+		p.firstAt = s.Viewers[min(len(s.Viewers)-1, leastTrains)].Since.Add(joinTime)
+	}
 	if p.record(now, s.Feedback); starved || p.judged == 0 {
 		p.judged, p.queue = (p.present+window)/round*round+round, standingQueue{}
 	}
@@ -69,6 +78,11 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 		p.judge(p.judged, p.judged+round)
 	}
 	p.limited = p.limited && (p.present-p.fullAt < lapse || p.requests.crowd(p.capacity()))
+	if !p.limited {
+		p.doubt.former = p.capacity()
+	} else if p.doubt.disproves(p.pacer.ceiling, p.capacity(), p.judged-p.fullAt) {
+		p.limited, p.queuedAt = false, p.present // the audience grows warily all the same
+	}
 	p.engaged = p.limited && (p.engaged || len(s.Viewers) >= leastViewers)
 }
 
@@ -77,15 +91,7 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 func (p *path) pace(s *Sample, need Rate, behind bool) Rate {
 	switch {
 	case p.engaged:
-		if p.present-p.fullAt < lapse/4 {
-			return p.requests.makeWay(p.pacer.next(p.capacity(), s.rate().Plus(p.requests.latest), need, behind), need)
-		}
-		// A probe that makes way raises no limit, so none does once the path has not been full for a while.
-		pace := p.pacer.next(p.capacity(), s.rate(), need, behind)
-		if pace.exceeds(p.capacity()) {
-			return pace
-		}
-		return p.requests.makeWay(pace, need)
+		return p.requests.makeWay(p.pacer.next(p.capacity(), s.rate().Plus(p.requests.latest), need, behind), need)
 	case p.present-p.overflowAt < 2*window && len(s.Viewers) >= leastViewers:
 		return need.Times(drainGain)
 	}
@@ -122,13 +128,19 @@ func (p *path) read(from, to int64) (r reading) {
 		if p.slot(n).timed == 0 {
 			continue
 		}
-		r.timed, r.last = r.timed+1, n
 		w := p.slot(n).witness()
+		if lately.loss() <= heavyLoss {
+			p.links.measureScatter(p.slot(n))
+		}
 		if !p.limited || !overflows { // a full queue drops the reports of its loss too
 			r.delivered, r.offered = r.delivered.atLeast(p.rate(n, w.leftAt())), r.offered.atLeast(p.rate(n, w.sentAt.Add(leastQueue)))
 			p.best[0] = p.best[0].atLeast(r.delivered)
 		}
-		if w.wait >= leastQueue {
+		switch {
+		case w.wait < leastQueue:
+			r.timed, r.last = r.timed+1, n
+		case !p.links.explainWait(&p.history, n):
+			r.timed, r.last = r.timed+1, n
 			r.queued, r.first = r.queued+1, cmp.Or(r.first, n)
 		}
 	}
@@ -160,24 +172,30 @@ func (p *path) judge(from, to int64) {
 	c, mean := p.capacity(), lately.over(time.Duration(window)*slotSpan)
 	heeded := to-p.heardAt < 2*slotsIn(group) && p.vote.bursts
 	silent := heeded && p.vote.standing && lately.timed < min(leastTrains, lately.trains/silentShare) // a full path drops feedback too
+	lossy, slow := p.links.beyondUsual(r, t)
 	// A short queue drops what a long one would have delayed.
-	spilt := r.queued > 0 && t.loss() >= leastLoss && r.delivered.Times(outrunBy).exceeds(c)
+	spilt := r.queued > 0 && lossy && r.delivered.Times(outrunBy).exceeds(c)
 	if spilt && heeded && to-p.noiseAt > round {
 		p.spiltAt = to
 	}
 	// Viewers' own links can spill a keyframe too, so that counts if most of the round waited, or else once a crowd has come.
 	spilt = spilt && r.queued > r.timed/2 || !p.limited && to-p.spiltAt < slotsIn(burstVote) && p.requests.crowd(c)
 	outrun := heeded && to-p.noiseAt > round && (spilt || r.offered.exceeds(c.Times(outrunBy))) || silent && mean.exceeds(c.Times(near))
-	if (r.queued > 0 || t.loss() >= leastLoss) && to-p.noiseAt > round && p.nears(r.delivered) {
+	// A crowd's requests fill a path together with the media, which alone may outrun nothing. A stated rate also keeps it from that.
+	outrun = outrun || !p.limited && slow && heeded && p.vote.standing && to-p.noiseAt > round && p.requests.crowd(c) && p.nears(r.delivered)
+	if (r.queued > 0 || lossy) && to-p.noiseAt > round && p.nears(r.delivered) {
 		p.queuedAt = to
 	}
 	if outrun && !p.limited {
 		p.limited, p.pacer = true, pacer{unsure: true} // a short burst understates the path
 	}
 	atPace := p.limited && mean.share(c) > holdFrom
-	if outrun || (p.vote.bursts || p.vote.timed) && (atPace || p.nears(r.delivered)) && (r.queued > 0 || t.loss() >= leastLoss) {
+	if outrun || (p.vote.bursts || p.vote.timed) && (atPace || p.nears(r.delivered)) && (r.queued > 0 || lossy) {
 		p.fullAt = to
+		p.doubt.filled(c.atMost(r.delivered.atLeast(mean)))
 		p.pacer.rest(c)
+	} else {
+		p.doubt.passed = p.doubt.passed.atLeast(r.delivered)
 	}
 
 	if heeded && p.vote.standing && r.queued > r.timed/2 && t.loss() > heavyLoss {
@@ -198,7 +216,8 @@ func (p *path) judge(from, to int64) {
 			p.cut(rate)
 		}
 	case r.timed > 0 || p.queue.from == 0:
-		p.queue, p.calmAt = standingQueue{}, startOf(from).Add(-time.Second)
+		// If all viewers are new, the first of them will do: they came before the others made a queue.
+		p.queue, p.calmAt = standingQueue{}, max(startOf(from).Add(-time.Second), min(p.firstAt, startOf(to+window)))
 	}
 
 	if p.policer.add(t); to%slotsIn(group) == 0 {
@@ -230,6 +249,7 @@ func (p *path) cut(to Rate) {
 		to = Rate{alike.Bits * math.Pow(to.Bits/alike.Bits, 0.25), alike.Packets * math.Pow(to.Packets/alike.Packets, 0.25)}.atMost(c)
 	}
 	p.best, p.limited, p.cutAt, p.fullAt = [len(p.best)]Rate{to}, true, p.present, p.present
+	p.doubt.filled(to)
 	p.judged = p.present / round * round // what was sent before says nothing of the new limit
 	p.queue, p.pacer = standingQueue{from: p.judged + round}, pacer{ceiling: to, queued: p.queue.longest, resting: 2 * cruiseFor, unsure: true}
 }

@@ -547,3 +547,51 @@ func TestAMinoritySetsNoLimitThoughItSendsNearlyAllReports(t *testing.T) {
 		}
 	}
 }
+
+// Such a link is seldom idle, so few of its trains are timed, and a slot's only witness has met a queue of its own.
+func TestAWrongLimitRisesThoughAllLinksHaveQueuesOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	for seed, timed := range []float64{0.02, 0.03, 0.05, 0.1} {
+		m := newModel(uint64(seed))
+		m.smooth = true
+		m.link = func(int) link {
+			idle := slotAt(m.now)%slotsIn(700*time.Millisecond) < tickSlots || m.random.Float64() < timed
+			return link{wait: seconds(0.06 * m.random.ExpFloat64()), loss: 0.025, trip: 200 * time.Millisecond, busy: !idle}
+		}
+		m.seat(crowd).path.cut(layers[0].Times(1.2 * crowd)) // as after a stall of the machine
+		if m.surge(10, time.Minute); len(m.viewers) < 2*crowd || m.shed+m.Lowered > 0 {
+			t.Errorf("with %v of the trains timed it has %d viewers, of whom %d are lowered, and %d were shed", timed, len(m.viewers), m.Lowered, m.shed)
+		}
+	}
+}
+
+func TestALimitIsLiftedSoonAfterABriefNarrowingThoughTheRefusedKeepAsking(t *testing.T) {
+	t.Parallel()
+	for seed := range 4 {
+		m := newModel(uint64(seed))
+		m.layers, m.queueLimit = [...]Rate{layers[0], layers[0], layers[0]}, 0.2
+		m.seat(crowd).narrow(0.3, seed%2 == 0)
+		m.run(time.Second + time.Duration(seed)*500*time.Millisecond)
+		limited := m.Measured
+		m.narrow(100, seed%2 == 0)
+		m.requests.Packets = 0.05 * crowd * layers[0].Packets
+		if m.surge(50, 6*time.Second); !limited || m.Measured {
+			t.Errorf("seed %d: limited at first: %v; and now to %.2f of the load, with %d viewers", seed, limited, m.learnt(), len(m.viewers))
+		}
+	}
+}
+
+func TestALimitThatIsRightIsNotLiftedForACrowd(t *testing.T) {
+	t.Parallel()
+	for seed := range 4 {
+		m := newModel(uint64(seed))
+		m.layers, m.queueLimit = [...]Rate{layers[0], layers[0], layers[0]}, 0.2
+		m.narrow(1.5, seed%2 == 0)
+		m.seat(crowd).requests = layers[0].Times(0.1 * crowd)
+		m.during(time.Minute, func() {
+			if m.offer(5, false); !m.Measured || m.shed > 0 {
+				t.Fatalf("seed %d: with %d viewers it is held to %+v, and %d were shed", seed, len(m.viewers), m.Path, m.shed)
+			}
+		})
+	}
+}

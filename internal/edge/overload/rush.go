@@ -100,8 +100,8 @@ func (c *Controller) rushRoom(now mono.Time, s *Sample, t *totals, lowest, mark 
 	case c.path.engaged && s.Offers >= leastOffers:
 		return rushRoom{
 			holds:     true,
-			newcomers: t.room(viewers, t.promised.plus(1, c.path.requests.load(known, askedAgain)), mark).Viewers,
-			movers:    t.room(viewers, lowest.plus(1, c.path.requests.load(known, 1)), move).Viewers,
+			newcomers: t.room(viewers, t.promised.plus(c.path.pacer.trust(), c.path.requests.load(known, askedAgain)), mark).Viewers,
+			movers:    t.room(viewers, lowest.plus(c.path.pacer.trust(), c.path.requests.load(known, 1)), move).Viewers,
 		}
 	case c.Bitrate > 0 && s.Offers >= leastOffers && viewers >= leastViewers:
 		share := charged(c.path.requests.burst()).Bits / c.Bitrate // the lasting part is in the overhead by now
