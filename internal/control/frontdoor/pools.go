@@ -17,6 +17,12 @@ func (d *Door) newPool(role fleet.Role, hints func() []placement.Candidate, unac
 	return placement.NewPool(placement.Config{
 		Role:       string(role),
 		Candidates: func() []placement.Candidate { return d.candidates(role, hints()) },
+		Count: func() int {
+			if role == fleet.Edge && d.config.ZoneOnly {
+				return len(d.config.Members().InZone(role, d.config.Zone))
+			}
+			return len(d.config.Members().WithRole(role))
+		},
 		Probe: func(ctx context.Context, node string) (signal.Load, error) {
 			return loadCall.Call(ctx, d.config.Calls, node, role)
 		},

@@ -94,6 +94,7 @@ func (w *world) call(ctx context.Context, name string, change func(*edge)) (load
 func (w *world) door() *Pool {
 	return NewPool(Config{
 		Role: "edge", Candidates: w.candidates, Log: slog.New(slog.DiscardHandler),
+		Count:       func() int { return len(w.edges) },
 		Unaccounted: func(string) bool { return w.unfed },
 		Probe:       func(ctx context.Context, node string) (signal.Load, error) { return w.call(ctx, node, func(*edge) {}) },
 	})

@@ -29,6 +29,8 @@ type Config struct {
 	Role string // names them in refusals
 	// Candidates returns a bounded sample of the nodes, which the caller may change.
 	Candidates func() []Candidate
+	// Count returns how many nodes the sample is of.
+	Count func() int
 	// Probe asks a node for its load.
 	Probe func(ctx context.Context, node string) (signal.Load, error)
 	// Unaccounted reports whether a node might have room although no hint says so, because the door has lost its feed.
@@ -82,30 +84,44 @@ type Offer struct {
 
 // Place returns the node that took the offer, or else a *signal.Refusal, which may be wrapped in an *OutOfReach.
 func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	defer cancel()
+	s, began := p.newSearch(offer), mono.Now()
+	for _, name := range p.ledger.dueProbes(began, s.candidates) {
+		go p.probe(name)
+	}
+	verdict := p.verdicts[offer.Moved]
+	if offer.Prefer == "" && len(p.ledger.withRoom(began, s.candidates, offer.Moved)) == 0 {
+		if refusal := verdict.share(began); refusal != nil {
+			return "", Reply{}, refusal
+		}
+	}
+	node, reply, err = s.run(ctx)
+	verdict.reach(mono.Now(), offer.Moved, err)
+	if err == nil || signal.AsRefusal(err).Reason != signal.Full || s.unpolled <= 0 {
+		return node, reply, err
+	}
+	if err = p.confirmFull(ctx, began, offer, err); err != nil {
+		return "", Reply{}, err
+	}
+	node, reply, err = p.newSearch(offer).run(ctx)
+	verdict.reach(mono.Now(), offer.Moved, err)
+	return node, reply, err
+}
+
+func (p *Pool) newSearch(offer Offer) *search {
 	s := &search{
 		pool: p, offer: offer, hedgeAfter: p.replyTime.hedgeAfter(),
 		asked: map[string]bool{}, waiting: map[string]mono.Time{},
 		outcomes: make(chan outcome), over: make(chan struct{}),
 	}
-	defer close(s.over)
 	s.candidates = p.config.Candidates()
 	if i := slices.IndexFunc(s.candidates, func(c Candidate) bool { return c.Own }); i >= 0 {
 		s.own = s.candidates[i].Name
 	}
 	s.left = find(s.candidates, offer.Avoid)
 	s.shun()
-	for _, name := range p.ledger.dueProbes(mono.Now(), s.candidates) {
-		go p.probe(name)
-	}
-	verdict := p.verdicts[offer.Moved]
-	if offer.Prefer == "" && len(p.ledger.withRoom(mono.Now(), s.candidates, offer.Moved)) == 0 {
-		if refusal := verdict.share(mono.Now()); refusal != nil {
-			return "", Reply{}, refusal
-		}
-	}
-	node, reply, err = s.run(ctx)
-	verdict.reach(mono.Now(), offer.Moved, err)
-	return node, reply, err
+	return s
 }
 
 // PassOn takes the refusal of the door's own node, which has no time for an offer, and returns nil if the offer is to be placed all the same.

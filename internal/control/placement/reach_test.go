@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -161,20 +161,60 @@ func TestADoorWithoutAFeedDoesNotSayFullOfEdgesBehindAFirewall(t *testing.T) {
 	})
 }
 
-// A door knows a large fleet by a sample, and by hints that are a moment old.
-func TestTheLastSeatOfALargeFleetIsFoundAsSoonAsItIsFree(t *testing.T) {
-	if testkit.ExpectFailure(t, "told full") {
-		return
+// sampledDoor returns a door that knows the fleet as the tree tells of it: its emptiest edges, as they were a while ago.
+func (w *world) sampledDoor(t *testing.T, lag time.Duration) *Pool {
+	var sample atomic.Pointer[[]Candidate]
+	take := func() *[]Candidate {
+		w.refreshHints()
+		all := w.candidates()
+		slices.SortStableFunc(all, func(a, b Candidate) int { return a.Load.Viewers - b.Load.Viewers })
+		return new(all[:min(len(all), maxPolled)])
 	}
+	sample.Store(take())
+	go func() {
+		for t.Context().Err() == nil {
+			next := take()
+			time.AfterFunc(lag, func() { sample.Store(next) })
+			time.Sleep(hintsEvery)
+		}
+	}()
+	t.Cleanup(func() { time.Sleep(lag + hintsEvery) })
+	door := w.door()
+	door.config.Candidates = func() []Candidate { return slices.Clone(*sample.Load()) }
+	return door
+}
+
+func TestTheLastSeatOfALargeFleetIsFoundAsSoonAsItIsFree(t *testing.T) {
+	for _, edges := range []int{maxPolled, maxPolled + 1, 100} {
+		for _, lag := range []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, time.Second} {
+			simulate(t, edges, 4, func(t *testing.T, w *world) {
+				for _, e := range w.edges {
+					seatAll(e)
+				}
+				door, last := w.sampledDoor(t, lag), w.edges[edges-1].name
+				time.Sleep(time.Second)
+				w.with(last, func(e *edge) { e.load.Viewers-- })
+				for _, want := range []string{last, "full"} {
+					if got, took := w.join(door, Offer{}); got != want || took > max(lag, freshHint)+3*hintsEvery || edges <= maxPolled && took > hintsEvery {
+						t.Errorf("%d edges, with hints %v old: got %s after %v, want %s", edges, lag, got, took, want)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestADoorWithoutAFeedDoesNotSayFullOfALargeFleet(t *testing.T) {
 	simulate(t, 100, 4, func(t *testing.T, w *world) {
-		for _, e := range w.edges {
+		for _, e := range w.edges[:99] {
 			seatAll(e)
 		}
-		w.refreshHints()
+		w.unfed = true
 		door := w.door()
-		door.config.Candidates = func() []Candidate { return w.candidates()[:maxPolled] }
-		w.with("99", func(e *edge) { e.load.Viewers-- })
-		if got, _ := w.join(door, Offer{}); got != "99" {
+		w.hintsOf(door, 0)
+		all := door.config.Candidates
+		door.config.Candidates = func() []Candidate { return all()[:8] }
+		if got, _ := w.join(door, Offer{}); got != "unavailable" {
 			t.Errorf("told %s", got)
 		}
 	})

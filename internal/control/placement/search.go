@@ -39,6 +39,7 @@ type search struct {
 	over     chan struct{} // closed when nobody reads outcomes any more
 
 	resampled bool
+	unpolled  int             // how many nodes are beyond those that it polls
 	polled    []string        // the nodes of that sample that were asked for their load
 	polling   <-chan struct{} // not nil while a fresh sample is being taken
 
@@ -69,8 +70,7 @@ func (s *search) shun() {
 }
 
 func (s *search) run(ctx context.Context) (string, Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
-	defer cancel()
+	defer close(s.over)
 	hedge := time.NewTimer(s.hedgeAfter)
 	defer hedge.Stop()
 	for ctx.Err() == nil && s.advance(mono.Now()) {
@@ -134,7 +134,9 @@ func (s *search) advance(now mono.Time) bool {
 	if !prospect.hopeful() && !s.resampled {
 		// Hints are a moment old, so nobody is turned away on them.
 		s.resampled, s.candidates = true, s.pool.config.Candidates()
+		s.unpolled = s.pool.config.Count() - len(s.candidates)
 		if best, prospect = s.choose(now); len(s.candidates) > 0 {
+			s.unpolled += max(len(s.candidates)-maxPolled, 0)
 			s.polled = s.pool.ledger.stale(now, s.candidates[:min(len(s.candidates), maxPolled)])
 			s.polling = s.pool.probeAll(s.polled)
 		}
