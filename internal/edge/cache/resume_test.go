@@ -90,15 +90,25 @@ func TestAMoverAheadOfATimelineThatHasLongRunIsNotSentWhatItHasSeen(t *testing.T
 }
 
 func TestTheStampsOfAViewerThatCatchesUpKeepToItsTimelinesTicks(t *testing.T) {
-	s := newShow(t, aligned(100)...)
-	s.run(191)
-	w := s.join(nil)
-	for range 100 {
-		s.run(1)
+	const step = 3010 // of which a third is odd
+	s := newShow(t)
+	w, restamped := s.join(nil), 0
+	for n := range media.Position(90) {
+		s.now = s.now.Add(media.Position(step).Duration())
+		s.Frame(s.now, game, &media.Frame{Key: n == 0, Layers: 1, Position: firstPosition + n*step})
+		if w.Follow(); n < 45 {
+			continue
+		}
 		for f, stamp := w.Next(s.now); f != nil; f, stamp = w.Next(s.now) {
 			if (stamp-f.Position)%2 != 0 {
 				t.Fatalf("the frame at %d is stamped %d", f.Position, stamp)
 			}
+			if stamp != f.Position {
+				restamped++
+			}
 		}
+	}
+	if restamped == 0 {
+		t.Error("it did not catch up")
 	}
 }
