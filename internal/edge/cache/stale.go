@@ -14,6 +14,8 @@ const (
 	lastFrame = 800 * time.Millisecond
 	// lastRepair is the same for a repair, of which less has to be guessed.
 	lastRepair = 850 * time.Millisecond
+	// A frame that was held up above has that much less, but leastShare at least: a skip gains only what the viewer's own link adds.
+	leastShare = lastFrame / 2
 	// restsAfter is the longest that the next frame may be held up above. After that the picture is at rest, and grows no later.
 	restsAfter = 400 * time.Millisecond
 	// lastKey is how late a backlog may make a keyframe. It is less, since a leap to a keyframe stops no picture.
@@ -74,11 +76,11 @@ func (c *Cursor) SkipStale(now mono.Time, transit func(bytes int) time.Duration)
 // latest returns how late a frame may be expected. Behind a keyframe that alone takes the link about that long,
 // it may be as late as that while the backlog shrinks. Otherwise such a viewer would see nothing but keyframes.
 func (c *Cursor) latest(f *Frame, transit func(bytes int) time.Duration) time.Duration {
-	key := c.track.key.Load()
+	key, limit := c.track.key.Load(), max(min(lastFrame, lastRepair-f.delayed), leastShare)
 	if key == nil || f.Key || f.Position < key.Position || c.tooMuch(c.track) {
-		return lastFrame
+		return limit
 	}
-	return max(lastFrame, transit(key.Size())-transit(0)+keySlack-(f.Position-key.Position).Duration()/leastGain)
+	return max(limit, transit(key.Size())-transit(0)+keySlack-(f.Position-key.Position).Duration()/leastGain)
 }
 
 // KeyframeAhead reports whether the layer being sent has a keyframe that is yet to be taken.

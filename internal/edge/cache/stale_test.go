@@ -254,3 +254,29 @@ func TestAQueueThatBuildsOnTheUplinkIsNoSlowEncoder(t *testing.T) {
 		}
 	}
 }
+
+func TestAFrameThatWasHeldUpAboveMayWaitLessAtTheEdge(t *testing.T) {
+	const step = 100 * time.Millisecond
+	for _, c := range []struct {
+		above, own time.Duration
+		skips      bool
+	}{{0, 7 * step, false}, {4 * step, 7 * step, true}, {4 * step, 4 * step, false}, {9 * step, 3 * step, false}} {
+		var store Store
+		id, now := media.StreamID{Stream: "game"}, mono.Start
+		store.Begin(id)
+		cursor := NewCursor(now, &store, id, nil)
+		for n := range 47 {
+			if now = mono.Start.Add(time.Duration(n) * step); n >= 45 {
+				now = mono.Start.Add(45*step + c.above + time.Duration(n-45)*time.Millisecond)
+			}
+			store.Frame(now, id, &media.Frame{Key: n%20 == 0, Position: 1 + media.Position(n)*media.Second/10})
+			if cursor.Follow(); n < 45 {
+				cursor.Next(now)
+			}
+		}
+		cursor.SkipStale(now, func(int) time.Duration { return c.own - time.Millisecond })
+		if f, _ := cursor.Next(now); (f == nil) != c.skips {
+			t.Errorf("after %v above and with %v to go, it is sent: %v", c.above, c.own, f != nil)
+		}
+	}
+}
