@@ -43,3 +43,27 @@ func TestOnAPoorLinkAPictureNeitherStandsNorRunsLate(t *testing.T) {
 		})
 	}
 }
+
+// A starved Firefox can acknowledge its first keyframe and throw it away. All that it then does is ask for another.
+func TestAViewerThatThrowsItsFirstKeyframeAwayHasAnotherInTime(t *testing.T) {
+	for name, deaf := range map[string]bool{"the sender answers": false, "it ignores requests": true} {
+		t.Run(name, func(t *testing.T) {
+			if deaf && testkit.ExpectFailure(t, `it was black for`) {
+				return
+			}
+			s := sitting{cameras: []camera{{fps: 30, rates: []int{330e3}, groups: []int{10}, deaf: deaf}}, link: clearLink, length: 25 * time.Second, browser: true}
+			for seed := range uint64(20) {
+				thrown := false
+				r := s.play(seed, func(r *theatre) {
+					if first := r.screens[0]; first.openedAt != 0 && !thrown {
+						first.assembler.Break()
+						thrown = true
+					}
+				})
+				if black := r.screens[0].playback.longest; !thrown || black > 2500*ms {
+					t.Fatalf("seed %d: it was black for %v", seed, black)
+				}
+			}
+		})
+	}
+}

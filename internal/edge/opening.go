@@ -31,6 +31,7 @@ const (
 // A browser times its frames by a line that it fits to their timestamps and arrivals, leaving out only the repairs
 // that it asked for. These come after their successors, so the line may be flat, and the next frame due in seconds.
 // It is therefore told to play without a buffer, and so without that line, until enough frames have come on time.
+// A start that the network delivers late does the same, so new frames say that from when it is reported missing.
 type opening struct {
 	done      bool      // the start has arrived, and the viewer has its buffer
 	arrived   bool      // the first packet of some keyframe has
@@ -126,6 +127,12 @@ func (v *viewer) openStream(now mono.Time, s *stream, limit int) {
 	}
 	if o.left > 0 {
 		o.resentBy = now.Add(v.link.UnderWay())
+	}
+	overtaken := v.lacksStart(s)
+	if overtaken {
+		s.video.UnbufferNow()
+	}
+	if o.left > 0 || overtaken {
 		o.bufferAt = now.Add(min(dilution*now.Sub(o.began), longestUnbuffered))
 	} else if o.bufferAt != 0 && now >= o.bufferAt {
 		o.bufferAt = 0

@@ -108,6 +108,24 @@ func TestABrowserPlaysAResentStartWithoutItsBufferAndThenGetsItBack(t *testing.T
 	}
 }
 
+// A browser that times frames which came after their successors would stand for seconds, so it must know before they come.
+func TestABrowserWhoseStartIsOvertakenPlaysWithoutItsBufferAndThenGetsItBack(t *testing.T) {
+	line := trialLine
+	line.Extensions = []string{dial.TransportCCURI, playoutDelayURI}
+	browser := testkit.Must(offer.ParseViewer(dial.NewLocal(identity).Offer([]dial.Line{line})))
+	for seed := range uint64(50) {
+		late := time.Duration(300+2*seed) * time.Millisecond
+		r := newTrial(t, seed, link.Settings{Delay: 20 * time.Millisecond}, browser)
+		r.delayID, r.secondKey, r.tail, r.headLate = browser.Video[0].PlayoutDelay, 0, longestUnbuffered+trialLimit, late
+		r.frameTime, r.reportEvery, r.newDeltasOnly = 35*time.Millisecond, 60*time.Millisecond, true
+		r.run()
+		const none, usual = "\x00\x00\x00", "\x01\x40\x32"
+		if d := r.delays; len(d) != 2 || d[0].value != none || d[0].at.Sub(r.firstSent) >= late || d[1].value != usual || d[1].at.Sub(d[0].at) < time.Second {
+			t.Errorf("seed %d had the delays %+v", seed, r.delays)
+		}
+	}
+}
+
 const (
 	playoutDelayURI = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
 
@@ -150,7 +168,9 @@ type trial struct {
 	firstSent, firstSeen mono.Time
 	tail                 time.Duration
 	delayID              uint8
-	delays               []statedDelay // each change of the playout delay, which a browser takes from a frame's first packet
+	// newDeltasOnly has it note the delays of those alone. A browser applies them after their keyframe's, whenever that comes.
+	newDeltasOnly bool
+	delays        []statedDelay // each change of the playout delay, which a browser takes from a frame's first packet
 }
 
 type statedDelay struct {
@@ -286,6 +306,9 @@ func (r *trial) noteDelay(p *rtp.Packet) {
 	payload, value := p.Payload, string(p.GetExtension(r.delayID))
 	if p.PayloadType == trialRTX {
 		payload = payload[min(2, len(payload)):]
+	}
+	if r.newDeltasOnly && (p.PayloadType == trialRTX || (vp8.Format{}).BeginsKey(payload)) {
+		return
 	}
 	if value != "" && (vp8.Format{}).Begins(payload) && (len(r.delays) == 0 || r.delays[len(r.delays)-1].value != value) {
 		r.delays = append(r.delays, statedDelay{r.now, value})

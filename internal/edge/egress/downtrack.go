@@ -28,8 +28,8 @@ type DownTrack struct {
 	rtx      repair.Seq
 	hint     hint
 	hinted   repair.Seq // the frames that begin here or later carry the hint
-	// The first packets of the keyframe that asks for no playout delay, zero unless that holds, and of the frame that ended it.
-	unbuffered, rebuffered repair.Seq
+	// The first packets of the keyframe that asks for no playout delay, zero unless that holds, and of the latest frame that was to state a change.
+	unbuffered, restated repair.Seq
 
 	sending sentFrame // the frame in hand
 	largest int32     // scratch, while a batch is lined up
@@ -119,13 +119,24 @@ func (l *DownTrack) Unbuffer() {
 	}
 }
 
+// UnbufferNow is Unbuffer for a browser that has yet to get that keyframe, and may get it late. The next frame asks too.
+func (l *DownTrack) UnbufferNow() {
+	if l.Unbuffer(); l.unbuffered != 0 {
+		l.restate()
+	}
+}
+
 // Rebuffer asks for the usual delay again, with the next frame.
 func (l *DownTrack) Rebuffer() {
-	if l.unbuffered == 0 {
-		return
+	if l.unbuffered != 0 {
+		l.unbuffered = 0
+		l.restate()
 	}
-	if l.unbuffered, l.rebuffered = 0, l.seq; !l.Idle() {
-		l.rebuffered = l.sending.first + repair.Seq(len(l.sending.Payloads))
+}
+
+func (l *DownTrack) restate() {
+	if l.restated = l.seq; !l.Idle() {
+		l.restated = l.sending.first + repair.Seq(len(l.sending.Payloads))
 	}
 }
 

@@ -36,9 +36,9 @@ const wordsBeforeNumber = 3
 // statesDelay reports whether a frame carries the playout delay, which a browser keeps until it gets another.
 func (l *DownTrack) statesDelay(f *sentFrame) bool {
 	if l.unbuffered != 0 {
-		return f.first == l.unbuffered
+		return f.first == l.unbuffered || f.first == l.restated
 	}
-	return f.Key || f.first == l.rebuffered
+	return f.Key || f.first == l.restated
 }
 
 // set makes a zero header that of a frame on a track, sent as RTX or not.
