@@ -2,7 +2,7 @@
 
 Ids: tree-1, record-1
 
-State: fixed
+State: partly fixed
 
 Found by: a model tester (tree, record)
 
@@ -30,8 +30,12 @@ Only small fleets hear every edge's load all the time. Counting any lapse after 
 **Cost of these.** When a machine that is origin and edge, or a whole zone, goes silent without stopping its nodes, streams without a sender are `unavailable` rather than `not-live` until it is back, for up to an hour.
 Their viewers ask the doors about once a second meanwhile, which the alert on refusals counts.
 
-**Limits.** A firewall that rejects connections looks like stopped nodes, so viewers stay. So they do in a session with streams on both sides, and where no edge gets more streams than theirs, or only the one in the origin's own process does.
-An edge that starts after the cut, with no other edge on its side, has never heard of the rest.
+**What is left.** A firewall that rejects connections looks like stopped nodes, so viewers behind it stay dark and newcomers hear `not-live`. Ignoring refusals would mend that, but then every crash of a node that is origin and edge
+would end `not-live` for an hour, and set its streams' viewers asking. That is far commoner, and failed the schedule `side-stops` when tried.
+
+An edge that starts after the cut, with no other edge on its side, has never heard of the rest. A session with streams on both sides stays, since no edge has them all.
+Viewers also stay where no edge gets more streams than theirs, or only the one in the origin's own process does.
 
 **Tests.** `TestViewersLeaveAnEdgeThatHasLostOnlyTheirOrigin`, `TestViewersLeaveAZoneThatIsCutFromTheirOrigin`, `TestViewersLeaveAPartOfAZone`, `TestAnEdgeThatStartsInASplitFleetLearnsOfItFromAnother`,
 `TestViewersLeaveAnEdgeThatReachesOnlyAnIdleOrigin` and `TestRandomPartialFaults` in `treesim`; the simulation's schedules `split` and `side-stops`.
+`TestViewersLeaveAZoneBehindAFirewallThatRejects` is expected to fail.

@@ -1,10 +1,10 @@
 # A node that had started or woken was ready, and called a live stream not live
 
-Ids: tree-4, operator-26, K12, fleet-4, upkeep-3
+Ids: tree-4, operator-26, K12, fleet-4, upkeep-3, upkeep-8, ledger-2, ledger-5
 
 State: fixed
 
-Found by: a model tester (tree, operator, the fixes to feeds and seats, upkeep); fault-campaign.md
+Found by: a model tester (tree, operator, the fixes to feeds and seats, upkeep, ledger); fault-campaign.md
 
 **How it showed.** A restarted node said `not-live` for half a second, or for as long as it was cut off. A woken edge listed no stream until a far origin answered.
 
@@ -19,7 +19,7 @@ Always waiting the 2.5 s kept an edge idle beside a full one after an origin's d
 **What that fix broke.** A node that is origin and edge was never ready while its seeds were down, unless it had a sender (the scripts of clients-6, clients-15 and record-14 could not start).
 Being ready and knowing the fleet are now two things. It is ready after 3 s, and says `unavailable` for what it lacks. If every seed's machine refuses the connection, none is running: it is ready at once, as a node without seeds is.
 
-A drained origin stayed alive in gossip and answered no link, so every edge said `unavailable` for good (upkeep-3). A node now says in gossip that it is drained, and the tree takes it for absent.
+A drained origin stayed alive in gossip and answered no link, so every edge said `unavailable` for good (upkeep-3, ledger-2), and one that woke waited 2.5 s for it (ledger-5). A drained relay stayed a trunk (upkeep-8). A node now says in gossip that it is drained, and the tree takes it for absent.
 
 **A node without a running seed** (fleet-4) cannot tell a fleet of one from a fleet that has yet to call it. Gossip takes seconds to call, but children dial a lost origin within 1.2 s. So for its first 2 s
 it holds a request for a stream that it lacks, and a link from another process makes it say `unavailable` until gossip has caught up. Saying `unavailable` for those 2 s would have changed the first answer of every single node.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/lab/link"
@@ -178,6 +179,26 @@ func TestViewersLeaveAZoneThatIsCutFromTheirOrigin(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its refusals are those of machines whose nodes have stopped.
+func TestViewersLeaveAZoneBehindAFirewallThatRejects(t *testing.T) {
+	if testkit.ExpectFailure(t, "has had no picture") {
+		return
+	}
+	eachSeed(t, 1, func(w *world) {
+		w.build(shape{origins: 2, edges: 2, zones: 2})
+		w.sendAt(w.origins[0], thin)
+		w.run(5 * time.Second)
+		w.addViewers()
+		w.divide(func(h *host) bool { return h.Zone == "zone-0" }, severed)
+		w.every(100*time.Millisecond, func() {
+			for _, origin := range w.edges[1].node.Parted() {
+				w.edges[1].node.RuleOut(w.now, origin)
+			}
+		})
+		w.requirePictures(8*time.Second, moveWithin)
+	})
 }
 
 func TestAnEdgeThatStartsInASplitFleetLearnsOfItFromAnother(t *testing.T) {
