@@ -91,7 +91,7 @@ func parse(text string) ([]string, error) {
 	}
 	var secrets []string
 	for i, line := range strings.Split(lineEnds.Replace(text), "\n") {
-		line = strings.TrimSpace(line)
+		line = strings.TrimSpace(strings.TrimPrefix(line, "\ufeff")) // files that were joined have a mark each
 		if line == "" || line[0] == '#' {
 			continue
 		}

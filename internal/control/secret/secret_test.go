@@ -44,6 +44,13 @@ func TestAFileReadsAlikeHoweverItWasSaved(t *testing.T) {
 	}
 }
 
+func TestASecretWithAByteOrderMarkIsTheSameOnAnyLine(t *testing.T) {
+	joined, alone := mustParse(t, first+"\n\ufeff"+second+"\n"), mustParse(t, "\ufeff"+second+"\n")
+	if string(joined.Keys(secret.Tokens)[1]) != string(alone.Keys(secret.Tokens)[0]) {
+		t.Error("the swap of a rotation would bring a key that no other node has")
+	}
+}
+
 func TestBadSecretsAreRefusedWithoutBeingQuoted(t *testing.T) {
 	for text, want := range map[string]string{
 		"":                            "no secret",

@@ -13,9 +13,8 @@ import (
 func TestASecretThatASlipHasJoinedToOtherTextStaysInForce(t *testing.T) {
 	old, next := secret.Generate(), secret.Generate()
 	for slip, text := range map[string]string{
-		"no line end":       old + next + "\n",
-		"a note":            old + " # until May\n" + next + "\n",
-		"a byte order mark": next + "\n\ufeff" + old + "\n",
+		"no line end": old + next + "\n",
+		"a note":      old + " # until May\n" + next + "\n",
 	} {
 		path := filepath.Join(t.TempDir(), "cluster.key")
 		testkit.Must(0, os.WriteFile(path, []byte(old), 0o600))
