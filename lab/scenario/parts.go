@@ -1,8 +1,10 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/record"
@@ -45,6 +47,11 @@ func (s *Scenario) Complete(r *record.Record) error {
 	if err := belongs(r); err != nil {
 		return err
 	}
+	if len(r.Nodes) > 0 && r.Machines == nil && !slices.ContainsFunc(r.Parts, func(p record.Part) bool { return p.Name == "nodes" }) {
+		if err := s.wasRunWhole(r); err != nil {
+			return err
+		}
+	}
 	if len(r.Faults) == 0 {
 		if err := s.FitsAudiences(); err != nil {
 			return err
@@ -53,6 +60,24 @@ func (s *Scenario) Complete(r *record.Record) error {
 	}
 	if edge := slices.IndexFunc(r.Nodes, func(n record.Node) bool { return n.Role == string(Edge) }); edge >= 0 {
 		s.Fleet.EdgeCores = r.Nodes[edge].Cores // the machine may have been too small to pin them
+	}
+	return nil
+}
+
+// wasRunWhole checks the record of a run in one process, which holds the faults that were done.
+func (s *Scenario) wasRunWhole(r *record.Record) error {
+	if len(r.Faults) == 0 && len(s.schedule()) > 0 {
+		return errors.New("the scenario has faults, but the run had none: the record is of another scenario")
+	}
+	var length time.Duration
+	for _, viewer := range r.Viewers {
+		length = max(length, time.Duration(viewer.To)*time.Millisecond)
+	}
+	for _, sender := range r.Senders {
+		length = max(length, time.Duration(len(sender.Uplink))*time.Second)
+	}
+	if length < s.Duration-2*time.Second {
+		return fmt.Errorf("the record ends after %v, but the scenario lasts %v: give the run's --duration", length, s.Duration)
 	}
 	return nil
 }

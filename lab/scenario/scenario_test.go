@@ -161,6 +161,21 @@ func TestShardsShareOutOneAudience(t *testing.T) {
 	}
 }
 
+func TestAWholeRunsRecordIsNotGivenFaultsOrTimeThatItLacks(t *testing.T) {
+	s := load(t, "random", Overrides{})
+	whole := func(length time.Duration, faults []record.Fault) *record.Record {
+		r := &record.Record{Viewers: make([]record.Viewer, len(s.Visits(0, 1))), Nodes: make([]record.Node, s.Fleet.Size(AnyRole)), Faults: faults}
+		r.Viewers[0].To = record.Millis(length.Milliseconds())
+		return r
+	}
+	if err := s.Complete(whole(s.Duration, s.schedule())); err != nil {
+		t.Error(err)
+	}
+	if s.Complete(whole(s.Duration, nil)) == nil || s.Complete(whole(s.Duration/2, s.schedule())) == nil {
+		t.Error("another run's record was taken for this one's")
+	}
+}
+
 func TestRandomFaultsLeaveThePromisesAttainable(t *testing.T) {
 	for _, name := range []string{"random", "random-pairs"} {
 		t.Run(name, func(t *testing.T) { checkDraws(t, name) })
