@@ -8,7 +8,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 )
 
-// soundAloneAfter is how long a stream must bring no packet of a picture before its sound says where it resumes.
+// soundAloneAfter is how long a stream must bring no packet of a picture, in any session, before its sound says where it resumes.
 // A picture that merely trails its sound would otherwise miss a keyframe that it can use.
 const soundAloneAfter = 500 * time.Millisecond
 
@@ -28,7 +28,8 @@ func (t *receiveTrack) noteClock(report *rtcp.SenderReport) {
 // heardAlone returns how far a delivered frame takes its stream on the 90 kHz clock, if it is sound that has no picture beside it.
 func (t *receiveTrack) heardAlone(now mono.Time, timestamp uint32) cursor {
 	const pictureTicks, soundTicks = 90, 48 // in a millisecond
-	if !t.clock.known || now.Sub(t.session.tracks[t.stream].heard) < soundAloneAfter {
+	brings := func(s *session) bool { return s != nil && now.Sub(s.tracks[t.stream].heard) < soundAloneAfter }
+	if v := t.session.viewer; !t.clock.known || brings(v.current) || brings(v.successor) {
 		return cursor{}
 	}
 	return cursor{t.clock.picture + uint32(int64(int32(timestamp-t.clock.sound))*pictureTicks/soundTicks), true}

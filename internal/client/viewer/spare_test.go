@@ -29,3 +29,20 @@ func TestADrainingSuccessorIsKeptOnlyForAPictureThatItShows(t *testing.T) {
 		t.Errorf("a session is spare at %v, although the successor does not drain", at)
 	}
 }
+
+func TestANewSessionsSoundDoesNotPassAPictureThatTheOldOneBrings(t *testing.T) {
+	now := mono.Start.Add(time.Minute)
+	v := &Viewer{}
+	for _, s := range []**session{&v.current, &v.successor} {
+		*s = &session{viewer: v, tracks: make([]receiveTrack, 2)}
+	}
+	sound := &v.successor.tracks[1]
+	sound.session, sound.clock.known = v.successor, true
+	v.current.tracks[0].heard = now.Add(-100 * time.Millisecond)
+	if sound.heardAlone(now, 48_000).set {
+		t.Error("a third edge would be asked to start after the keyframe at which the first stops")
+	}
+	if !sound.heardAlone(now.Add(time.Second), 96_000).set {
+		t.Error("once no session brings a picture, the sound does not say where to resume")
+	}
+}
