@@ -86,3 +86,20 @@ test('a publish page whose offer is held up on its way does not pass for the new
   await cluster.send([{ stream: 'cam1' }]);
   await studio.getByText('Replaced').waitFor();
 });
+
+// Chromium allows a page 500 peer connections that it has not collected, closed or not.
+test('a picture lets go of the lines that never brought it a frame', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`);
+  await page.evaluate(`import('/assets/player/picture.js').then(({ Picture }) => {
+    window.picture = new Picture('game');
+    window.lines = Array.from({ length: 10 }, () => {
+      const line = { video: new RTCPeerConnection().addTransceiver('video').receiver, poll() {} };
+      picture.follow(performance.now(), line, false);
+      if (picture.line !== line) throw new Error('it was not shown');
+      return new WeakRef(line);
+    });
+  })`);
+  await page.requestGC();
+  assert.equal(await page.evaluate('lines.filter((line) => line.deref()).length'), 1);
+});

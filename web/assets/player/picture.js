@@ -35,6 +35,8 @@ export class Picture {
   #hiding;
   /** Whether the video was paused by leaving the document, and not by its site. */
   #displaced = false;
+  /** @type {number | undefined} */
+  #frameCallback;
 
   /** @param {string} name */
   constructor(name) {
@@ -42,6 +44,10 @@ export class Picture {
     this.video.muted = true; // which lets it start without a click
     this.video.dataset.stream = name;
     this.video.addEventListener('pause', () => (this.#displaced = !this.video.isConnected));
+    // A hidden tab gets no frame callbacks, and cannot flash.
+    this.video.addEventListener('loadeddata', () => {
+      if (this.line && (document.hidden || !this.video.requestVideoFrameCallback)) this.#still.hidden = true;
+    });
   }
 
   /** The cursor that a new session should start after. */
@@ -91,6 +97,7 @@ export class Picture {
       this.#still.getContext('2d')?.drawImage(this.video, 0, 0);
       this.#still.hidden = false;
     }
+    if (this.#frameCallback !== undefined) this.video.cancelVideoFrameCallback(this.#frameCallback); // it would keep the line's peer alive
     this.video.srcObject = null;
     this.line = undefined;
   }
@@ -144,11 +151,6 @@ export class Picture {
     this.#notLive = line.notLive;
     this.video.srcObject = new MediaStream([line.video.track]);
     this.#watchFrames(line);
-    // A hidden tab gets no frame callbacks, and cannot flash.
-    const loaded = () => {
-      if (this.line === line && (document.hidden || !this.video.requestVideoFrameCallback)) this.#still.hidden = true;
-    };
-    this.video.addEventListener('loadeddata', loaded, { once: true });
     this.video.play().catch(() => {}); // rejected when the source changes again first
   }
 
@@ -158,7 +160,7 @@ export class Picture {
    * @param {Line} line
    */
   #watchFrames(line) {
-    this.video.requestVideoFrameCallback?.((_, { rtpTimestamp }) => {
+    this.#frameCallback = this.video.requestVideoFrameCallback?.((_, { rtpTimestamp }) => {
       if (this.line !== line) return;
       this.#still.hidden = true;
       line.reach(rtpTimestamp);
