@@ -61,3 +61,26 @@ test('a door that lists itself first is asked first in a move, once', async (t) 
   }
   assert.deepEqual(asked, ['home', 'home', 'far']);
 });
+
+test('a look that a new token overtakes does not call a live stream off air', async (t) => {
+  const lineup = new Lineup(new Doors('http://home'), 'cup');
+  let renewed = false;
+  t.mock.method(globalThis, 'fetch', async () => {
+    if (!renewed) lineup.doubt();
+    renewed = true;
+    return Response.json({ streams: ['game'] });
+  });
+  assert.equal(await lineup.look(1000), true);
+  assert.deepEqual(lineup.names, ['game']);
+});
+
+test('a silent address is asked again on another connection, where a proxy that wants its cookie refuses nothing', async (t) => {
+  let spares = 0;
+  t.mock.method(globalThis, 'fetch', async (/** @type {string} */ _, /** @type {RequestInit} */ { credentials }) => {
+    if (credentials !== 'omit') return new Promise(() => {});
+    return spares++ === 0 ? new Response('sign in', { status: 403 }) : new Response('answer');
+  });
+  const giveUpAt = performance.now() + 5000;
+  const reply = await new Doors('https://balancer').ask('/whep/cup/game', { method: 'POST' }, { wanted: () => performance.now() < giveUpAt });
+  assert.equal(reply.body, 'answer');
+});

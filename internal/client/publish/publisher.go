@@ -70,6 +70,7 @@ func Dial(ctx context.Context, config Config, patient bool) (*Publisher, error) 
 	if p.doors, p.path, p.query, err = dial.ParseEndpoint(config.Endpoint, "/whip/", config.Doors); err != nil {
 		return nil, err
 	}
+	p.policy.Home = p.doors.Home()
 	first, err := p.find(ctx, patient)
 	if err != nil {
 		return nil, err

@@ -34,6 +34,8 @@ const (
 type Policy struct {
 	// OneOfferADoor never asks an address again while it is silent.
 	OneOfferADoor bool
+	// Home is the door that the client was given. Its operator keeps that address alive, whatever becomes of those that were learnt.
+	Home string
 
 	random  func() float64
 	spent   mono.Time // when every offer that was sent will have been earned back
@@ -48,6 +50,8 @@ type search struct {
 	unfed       int  // of those, how many found no fed edge. Several mean that the origins are down.
 	failedDoors int  // at how many doors
 	told        bool // some door has given a reason
+	sent        int
+	abroad      bool // the last offer did not go home, and no reason has come since
 	doors       map[string]doorState
 }
 
@@ -86,15 +90,21 @@ func (p *Policy) Searching() bool { return p.search != nil }
 func (p *Policy) Wants(offer Offer) bool { return offer.search == p.search }
 
 // Next returns the door to ask next and when: the first to be free, and of those the one asked longest ago.
+// Once the prompt offers are spent and no door answers, home has every second turn.
 func (p *Policy) Next(now mono.Time, doors []string) (door string, at mono.Time) {
 	s := p.search
 	earliest := max(now, s.nextAt, s.heldUntil, p.spent.Add(-(promptOffers-1)*offerEvery))
 	at = mono.Never
+	homeward := s.abroad && s.sent >= promptOffers
 	for _, candidate := range doors {
 		state := s.doors[candidate]
 		free := max(state.freeAt, earliest)
 		open := state.underWay == 0 || !p.OneOfferADoor && state.underWay*len(doors) < leastDoors
-		if open && (free < at || free == at && state.asked < s.doors[door].asked) {
+		ahead := state.asked < s.doors[door].asked
+		if homeward {
+			ahead = candidate == p.Home || ahead && door != p.Home
+		}
+		if open && (free < at || free == at && ahead) {
 			door, at = candidate, free
 		}
 	}
@@ -105,6 +115,7 @@ func (p *Policy) Next(now mono.Time, doors []string) (door string, at mono.Time)
 func (p *Policy) Send(now mono.Time, door string) Offer {
 	s := p.search
 	s.nextAt, p.spent = now.Add(HedgeAfter), max(p.spent, now).Add(offerEvery)
+	s.sent, s.abroad = s.sent+1, door != p.Home
 	state := s.doors[door]
 	s.doors[door] = doorState{asked: now, freeAt: s.nextAt, underWay: state.underWay + 1, failed: state.failed}
 	return Offer{door, now, s}
@@ -132,7 +143,9 @@ func (p *Policy) Failed(now mono.Time, offer Offer, reason signal.Reason, retryA
 	}
 	s.doors[offer.Door] = doorState{asked: state.asked, freeAt: freeAt, underWay: state.underWay - 1, failed: true}
 	// The wait for a reason began with this offer. So one that brought none is followed at once, if some door has had one to give.
-	s.told = s.told || reason != ""
+	if reason != "" {
+		s.told, s.abroad = true, false
+	}
 	if s.nextAt = now; s.failures > freeFailures && (reason != "" || !s.told) {
 		s.nextAt = now.Add(pause)
 	}
@@ -144,10 +157,11 @@ func (p *Policy) Failed(now mono.Time, offer Offer, reason signal.Reason, retryA
 	return final || s.failedDoors >= doors
 }
 
-// TurnsHome reports whether a refusal at a door sends the client to its home, the door that it was given, and puts that first in turn if so.
+// TurnsHome reports whether a refusal at a door sends the client home, and puts that first in turn if so.
 // One that waits for the start would otherwise drift through the fleet, and be seated in any zone. One whose fleet is being
 // emptied would ask each of its doors before the address at which the next fleet is.
-func (p *Policy) TurnsHome(offer Offer, reason signal.Reason, home string) bool {
+func (p *Policy) TurnsHome(offer Offer, reason signal.Reason) bool {
+	home := p.Home
 	if reason != signal.NotLive && (reason != signal.Draining || offer.Door == home) {
 		return false
 	}

@@ -61,6 +61,7 @@ type table struct {
 	}
 	Cases []struct {
 		Name, Offers string
+		Home         string
 		Doors        []string
 		Replies      []reply
 		Random       float64
@@ -97,7 +98,9 @@ func TestTheCasesThatThePlayerPasses(t *testing.T) {
 	for _, c := range sharedTable(t).Cases {
 		var offers []string
 		count := 0
-		play(New(func() float64 { return c.Random }), c.Doors, c.For, func(door string, at int) reply {
+		policy := New(func() float64 { return c.Random })
+		policy.Home = c.Home
+		play(policy, c.Doors, c.For, func(door string, at int) reply {
 			if count++; at >= c.From {
 				offers = append(offers, fmt.Sprint(door, at))
 			}

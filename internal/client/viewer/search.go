@@ -50,7 +50,7 @@ func (v *Viewer) refused(now mono.Time, offer retry.Offer, err error) {
 	}
 	v.doors = v.doors.Learn(refusal.Doors)
 	exhausted := v.policy.Failed(now, offer, signal.Reason(refusal.Reason), refusal.RetryAfter, len(v.doors.All))
-	if v.policy.TurnsHome(offer, signal.Reason(refusal.Reason), v.doors.Home()) {
+	if v.policy.TurnsHome(offer, signal.Reason(refusal.Reason)) {
 		v.doors = v.doors.Prefer(v.doors.Home())
 	}
 	if v.policy.Wants(offer) {

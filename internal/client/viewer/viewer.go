@@ -94,7 +94,7 @@ func New(config Config, driver Driver, observer Observer) *Viewer {
 	v := &Viewer{config: config, driver: driver, observer: observer, policy: retry.New(rand.New(rand.NewPCG(config.Seed, 0)).Float64)}
 	v.cursors = make([]cursor, len(config.Offer.lines))
 	v.listening = make([]cursor, config.Target.streams)
-	v.doors = config.Target.doors
+	v.doors, v.policy.Home = config.Target.doors, config.Target.doors.Home()
 	return v
 }
 

@@ -14,7 +14,7 @@ const BEARER_TOKEN = /^[\x21-\x7e]{1,4096}$/;
  * @property {number} tookMs since this door was asked
  */
 
-/** @typedef {{method?: string, type?: string, accept?: string, body?: string, keepalive?: boolean}} Message */
+/** @typedef {{method?: string, type?: string, accept?: string, body?: string, keepalive?: boolean, credentials?: RequestCredentials}} Message */
 /** @typedef {Pick<import('./search.js').Errand<Reply>, 'wanted' | 'refused'>} Interest */
 
 /** The front doors that a client knows of: the one that it was given, and those that replies list. */
@@ -27,7 +27,7 @@ export class Doors {
   #apart;
   /** In the order in which to ask them. */
   #doors;
-  #offers = new Policy();
+  #offers;
 
   /**
    * @param {string} home base URL of any node
@@ -35,6 +35,7 @@ export class Doors {
    */
   constructor(home, token) {
     this.#home = baseOf(home);
+    this.#offers = new Policy(Math.random, this.#home);
     this.token = token;
     this.#doors = [this.#home];
   }
@@ -55,17 +56,37 @@ export class Doors {
    * @returns {Promise<Reply>}
    */
   async ask(path, message = {}, interest = {}) {
-    const policy = message.method === 'POST' ? this.#offers : new Policy(); // the callers pace the others
+    const policy = message.method === 'POST' ? this.#offers : new Policy(Math.random, this.#home); // the callers pace the others
+    /** The doors that have yet to answer a request on the browser's usual connection. */
+    const awaited = new Set();
     if (!policy.searching) policy.begin(0);
     const reply = await search(policy, {
       doors: () => this.#doors,
-      send: (door) => this.#send(door, typeof path === 'string' ? path : path(), message),
+      send: (door) => {
+        const target = typeof path === 'string' ? path : path();
+        if (awaited.has(door)) return this.#sendApart(door, target, message);
+        awaited.add(door);
+        return this.#send(door, target, message).finally(() => awaited.delete(door));
+      },
       discard: (late) => this.release(late),
-      reorder: (offer, { reason }) => policy.turnsHome(offer, reason, this.#home) && this.#prefer(this.#home),
+      reorder: (offer, { reason }) => policy.turnsHome(offer, reason) && this.#prefer(this.#home),
       ...interest,
     });
     this.#prefer(reply.door);
     return reply;
+  }
+
+  /**
+   * Over HTTP/2 a second request would follow the first into a connection that may be dead. Browsers keep another for
+   * requests without cookies. A proxy may want those, so only a refusal that passes is believed.
+   * @param {string} door
+   * @param {string} path
+   * @param {Message} message
+   */
+  #sendApart(door, path, message) {
+    return this.#send(door, path, { ...message, credentials: 'omit' }).catch((/** @type {Refusal} */ refusal) => {
+      throw refusal.passing ? refusal : new Refusal('unreachable', refusal.message);
+    });
   }
 
   /** @param {string} door */

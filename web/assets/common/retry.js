@@ -17,7 +17,7 @@ const BURST_PACKETS = 24;
 const SPACING_SPAN_MS = 1000;
 
 /** @typedef {{asked: number, freeAt: number, underWay: number, failed: boolean}} DoorState */
-/** @typedef {{nextAt: number, heldUntil: number, failures: number, unfed: number, told: boolean, doors: Map<string, DoorState>}} Search */
+/** @typedef {{nextAt: number, heldUntil: number, failures: number, unfed: number, told: boolean, sent: number, abroad: boolean, doors: Map<string, DoorState>}} Search */
 /** @typedef {{door: string, at: number, search: Search}} Offer */
 
 /** @type {DoorState} */
@@ -26,14 +26,19 @@ const UNASKED = { asked: -Infinity, freeAt: -Infinity, underWay: 0, failed: fals
 /** One client's pace. It lasts through any number of searches for a session. Times are in ms. */
 export class Policy {
   #random;
+  #home;
   /** When every offer that was sent will have been earned back. */
   #spent = -Infinity;
   #grantedAt = -Infinity;
   /** @type {Search | undefined} */
   #search;
 
-  /** @param {() => number} [random] uniform in [0, 1) */
-  constructor(random = Math.random) {
+  /**
+   * @param {() => number} [random] uniform in [0, 1)
+   * @param {string} [home] the door that the client was given
+   */
+  constructor(random = Math.random, home = '') {
+    this.#home = home;
     this.#random = random;
   }
 
@@ -43,7 +48,7 @@ export class Policy {
    */
   begin(failedSessions) {
     const nextAt = this.#grantedAt + this.#jitter(2 * LEAST_PAUSE_MS * 2 ** Math.min(failedSessions, 3));
-    this.#search = { nextAt, heldUntil: -Infinity, failures: 0, unfed: 0, told: false, doors: new Map() };
+    this.#search = { nextAt, heldUntil: -Infinity, failures: 0, unfed: 0, told: false, sent: 0, abroad: false, doors: new Map() };
   }
 
   /** Calls the search off. */
@@ -65,6 +70,7 @@ export class Policy {
 
   /**
    * Returns the door to ask next and when: the first to be free, and of those the one asked longest ago.
+   * Once the prompt offers are spent and no door answers, home has every second turn.
    * @param {number} now
    * @param {string[]} doors
    */
@@ -72,10 +78,12 @@ export class Policy {
     const search = /** @type {Search} */ (this.#search);
     const earliest = Math.max(now, search.nextAt, search.heldUntil, this.#spent - (PROMPT_OFFERS - 1) * OFFER_EVERY_MS);
     let best = { door: '', at: Infinity, asked: Infinity };
+    const homeward = search.abroad && search.sent >= PROMPT_OFFERS;
     for (const door of doors) {
       const { asked, freeAt, underWay } = search.doors.get(door) ?? UNASKED;
+      const ahead = homeward ? door === this.#home || (asked < best.asked && best.door !== this.#home) : asked < best.asked;
       const at = Math.max(freeAt, earliest);
-      if (underWay * doors.length < LEAST_DOORS && (at < best.at || (at === best.at && asked < best.asked))) best = { door, at, asked };
+      if (underWay * doors.length < LEAST_DOORS && (at < best.at || (at === best.at && ahead))) best = { door, at, asked };
     }
     return best;
   }
@@ -89,6 +97,8 @@ export class Policy {
   send(now, door) {
     const search = /** @type {Search} */ (this.#search);
     search.nextAt = now + HEDGE_MS;
+    search.sent++;
+    search.abroad = door !== this.#home;
     this.#spent = Math.max(this.#spent, now) + OFFER_EVERY_MS;
     const { underWay, failed } = search.doors.get(door) ?? UNASKED;
     search.doors.set(door, { asked: now, freeAt: search.nextAt, underWay: underWay + 1, failed });
@@ -122,6 +132,7 @@ export class Policy {
     search.doors.set(door, { asked, freeAt, underWay: underWay - 1, failed: true });
     const told = reason !== 'unreachable';
     search.told ||= told;
+    if (told) search.abroad = false;
     search.nextAt = search.failures > FREE_FAILURES && (told || !search.told) ? now + pause : now;
     const final = reason === 'full' || reason === 'not-live';
     if (final || search.unfed > FREE_FAILURES) search.heldUntil = Math.max(search.heldUntil, freeAt);
@@ -132,9 +143,9 @@ export class Policy {
    * Returns whether a refusal at a door sends the client to the door that it was given, and puts that first in turn if so.
    * @param {Offer} offer
    * @param {string} reason
-   * @param {string} home
    */
-  turnsHome({ door, search }, reason, home) {
+  turnsHome({ door, search }, reason) {
+    const home = this.#home;
     if (reason !== 'not-live' && (reason !== 'draining' || door === home)) return false;
     search.doors.set(home, { ...(search.doors.get(home) ?? UNASKED), asked: -Infinity });
     return true;

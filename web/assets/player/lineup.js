@@ -80,6 +80,7 @@ export class Lineup {
    * Asks which streams are live, and returns whether any of those to watch is. Rejects with a Refusal.
    * @param {number} now ms
    * @param {string} [ticket] of the last session, with which an expired token still holds
+   * @returns {Promise<boolean>}
    */
   async look(now, ticket) {
     this.#nextLookAt = now + LOOK_MS * (1 + Math.random());
@@ -89,10 +90,11 @@ export class Lineup {
       if (refusal.denied) this.denial = refusal;
       throw refusal;
     }).finally(() => (this.#lookedAt = performance.now()));
+    if (token !== this.#tokens) return this.look(now, ticket); // that list was for a token that has gone
     this.denial = undefined;
     /** @type {string[]} */
     const live = JSON.parse(reply.body).streams ?? [];
-    if (!this.#fixed && token === this.#tokens) {
+    if (!this.#fixed) {
       // A new token may not be for a stream that is off air, so that is left out until it is seen again.
       const names = mergeStreams(this.names.filter((name) => this.#namesToken === token || live.includes(name)), live, this.#liveAt);
       for (const name of names) this.#order.add(name);
