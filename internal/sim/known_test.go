@@ -20,7 +20,7 @@ type knownIssue struct {
 
 // knownIssues are the README's.
 var knownIssues = map[string]knownIssue{
-	"movers-wait-at-a-slow-core":       {"collapse-kill-one", `P5 or P6: a long gap`, 1, 3},
+	"movers-wait-at-a-slow-core":       {"collapse-kill-one", `P5 or P6: a long gap`, 1, 30},
 	"requests-fill-the-path":           {"collapse-requests", `a gap over 3s`, 1, 3},
 	"goodbyes-overflow-the-path":       {"collapse-goodbyes", `a gap over 1s`, 1, 10},
 	"a-stated-rate-lets-a-crowd-in":    {"collapse-stated-rate", `a gap over 3s`, 1, 30},

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"testing"
@@ -17,8 +18,9 @@ const ms = time.Millisecond
 // node has callers come to a queue whose every turn takes the same time, and keeps what became of them.
 type node struct {
 	*Queue
-	step    time.Duration
-	callers sync.WaitGroup
+	step      time.Duration
+	offerStep time.Duration // if an offer takes another
+	callers   sync.WaitGroup
 
 	mu          sync.Mutex
 	took        [Mover + 1][]time.Duration // from the offer to the end of the handshake
@@ -72,7 +74,8 @@ func (n *node) shakeHands(class Class) error {
 		return err
 	}
 	err = join.BookPath()
-	if n.work(done); err != nil {
+	time.Sleep(cmp.Or(n.offerStep, n.step))
+	if done(); err != nil {
 		return err
 	}
 	for range joinTurns - 1 {
@@ -237,5 +240,19 @@ func TestRetryAfterGrowsWithTheCrowdThatIsRefused(t *testing.T) {
 	last, notLive := signal.AsRefusal(q.Defer(full)), signal.Refuse(signal.NotLive, "")
 	if first.Wait != time.Second || last.Wait != longestRetry || full.Wait != 0 || signal.AsRefusal(q.Defer(notLive)) != notLive {
 		t.Errorf("the first waits %v and the last %v", first.Wait, last.Wait)
+	}
+}
+
+// Their offers are all answered before the first flight comes.
+func TestMoversAreNotPromisedThePaceOfTheirOffers(t *testing.T) {
+	var behind bool
+	n := run(t, 1, 3*ms, false, func(n *node) {
+		n.offerStep = ms
+		n.arrive(Mover, 600, 300*ms)
+		time.Sleep(time.Second)
+		behind = n.Behind()
+	})
+	if took := n.took[Mover]; len(took) < 120 || slices.Max(took) > 2*moverWait || !behind {
+		t.Errorf("%d movers joined, in up to %v; it was behind: %v", len(took), slices.Max(took), behind)
 	}
 }

@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -26,6 +27,8 @@ const StatedJoins = 250
 const (
 	// A join takes a turn for its offer and one for each of its two DTLS flights.
 	joinTurns = 3
+	// A flight is flightWork times the work of an offer. A rush begins with offers alone, and their pace would promise far too much.
+	flightWork = 3
 	// keptTurns have the join's first place in the queue, which allows for a stray datagram of each flight.
 	keptTurns = joinTurns + 2
 	// A join that would wait longer than this is refused. A client counts on its picture within 1.6 s of an answer.
@@ -73,6 +76,14 @@ func (q *Queue) Check(class Class) error {
 	return err
 }
 
+// Behind reports whether a handshake that has been granted has waited for longer than a newcomer's may.
+func (q *Queue) Behind() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := mono.Now()
+	return slices.ContainsFunc(q.joins, func(t *turn) bool { return t.owed < joinTurns && now.Sub(t.join.came) > newcomerWait })
+}
+
 // Offer waits for the turn in which an offer is read and answered, or returns a *signal.Refusal. Unless it does, the caller must call done.
 func (q *Queue) Offer(class Class) (j *Join, done func(), err error) {
 	j = &Join{queue: q, class: class, came: mono.Now()}
@@ -88,7 +99,11 @@ func (j *Join) Flight() (done func()) {
 	if err := j.shake(); err != nil {
 		j.TurnAway()
 	}
-	time.Sleep(j.notBefore.Sub(mono.Now()))
+	if wait := j.notBefore.Sub(mono.Now()); wait > 0 {
+		j.queue.awaitingPath.Add(1)
+		time.Sleep(wait)
+		j.queue.awaitingPath.Add(-1)
+	}
 	if j.turns >= keptTurns {
 		return j.await(mono.Now(), moverWait)
 	}
@@ -164,16 +179,19 @@ func (j *Join) bookPath() error {
 
 // expectedWait returns how long a join would take, and refuses one that would take too long.
 func (q *Queue) expectedWait(now mono.Time, class Class) (time.Duration, error) {
-	turns := 0
+	work := 0
+	if class == Mover {
+		work = int(q.awaitingPath.Load()) * (joinTurns - 1) * flightWork
+	}
 	for _, t := range q.joins {
 		if class == Newcomer && t.deadline > now {
 			break
 		}
-		if turns++; class == Mover || t.join.class == Newcomer || t.owed < joinTurns { // a newcomer passes what follows a mover's offer
-			turns += t.owed - 1
+		if work += t.work(); class == Mover || t.join.class == Newcomer || t.owed < joinTurns { // a newcomer passes what follows a mover's offer
+			work += (t.owed - 1) * flightWork
 		}
 	}
-	switch wait := q.timeFor(now, turns); {
+	switch wait := q.timeFor(now, work); {
 	case wait <= class.longestWait():
 		return wait, nil
 	case q.admitted.perSecond(now) >= float64(StatedJoins*q.cores):

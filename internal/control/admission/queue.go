@@ -46,6 +46,7 @@ type Queue struct {
 	path  *rate.Limiter // of joins
 
 	backloggedTill atomic.Int64
+	awaitingPath   atomic.Int64 // handshakes
 
 	mu          sync.Mutex
 	free        int           // turns that may begin now
@@ -56,7 +57,8 @@ type Queue struct {
 	resting     bool          // a timer will dispatch again
 
 	passedAt       mono.Time // when a join's turn last began while others waited; zero if none did
-	passed, waited recentSum // the turns that followed such a one, and the seconds between them
+	passedWork     int       // of that turn
+	passed, waited recentSum // the work of such turns, and the seconds until the next
 
 	pathLimit                  signal.Limit
 	offered, admitted, refused recentSum
@@ -68,6 +70,14 @@ type turn struct {
 	deadline mono.Time
 	owed     int // this turn and those that its join has yet to take
 	begun    chan struct{}
+}
+
+// work returns how many offers a join's turn is worth.
+func (t *turn) work() int {
+	if t.owed == joinTurns {
+		return 1
+	}
+	return flightWork
 }
 
 // NewQueue returns the queue of a node. Late reports whether its media is waiting for the processor.
@@ -135,10 +145,10 @@ func (q *Queue) dispatch() {
 		}
 		t := pop(&q.joins)
 		if q.passedAt != 0 {
-			q.passed.add(now, 1)
+			q.passed.add(now, float64(q.passedWork))
 			q.waited.add(now, min(now.Sub(q.passedAt), longestGap).Seconds())
 		}
-		if q.passedAt = now; len(q.joins) == 0 {
+		if q.passedAt, q.passedWork = now, t.work(); len(q.joins) == 0 {
 			q.passedAt = 0
 		}
 		close(t.begun)
@@ -159,10 +169,11 @@ func (q *Queue) rest() {
 	})
 }
 
-// timeFor returns how long so many turns would take, if the queue went on draining as it has.
-func (q *Queue) timeFor(now mono.Time, turns int) time.Duration {
-	gap := (q.waited.at(now) + usualTurns*usualGap.Seconds()/float64(q.cores)) / (q.passed.at(now) + usualTurns)
-	return time.Duration(float64(turns) * gap * float64(time.Second))
+// timeFor returns how long so much work would take, if the queue went on draining as it has.
+func (q *Queue) timeFor(now mono.Time, work int) time.Duration {
+	const usualWork = usualTurns * (1 + (joinTurns-1)*flightWork) / joinTurns
+	gap := (q.waited.at(now) + usualTurns*usualGap.Seconds()/float64(q.cores)) / (q.passed.at(now) + usualWork)
+	return time.Duration(float64(work) * gap * float64(time.Second))
 }
 
 // recentSum adds up what has happened in about the last drainSpan.

@@ -232,7 +232,7 @@ func TestADoorPassesOnOnlySoManyOffersAndCanStillGetRoundAPausedEdge(t *testing.
 	simulate(t, 2, 100, func(t *testing.T, w *world) {
 		door, passed := w.door(), 0
 		for range 10 * repeatBurst {
-			err := door.PassOn(false, noTime)
+			err := door.PassOn(false, false, noTime)
 			if elsewhere, ok := errors.AsType[*OutOfReach](err); err == nil {
 				passed++
 			} else if !ok || elsewhere.Reason != signal.Unavailable || len(elsewhere.Nodes) != 2 {
@@ -247,7 +247,7 @@ func TestADoorPassesOnOnlySoManyOffersAndCanStillGetRoundAPausedEdge(t *testing.
 		flood.Go(func() {
 			for range 2000 {
 				time.Sleep(time.Millisecond / 2)
-				_ = door.PassOn(false, noTime)
+				_ = door.PassOn(false, false, noTime)
 			}
 		})
 		for range 50 {
@@ -264,13 +264,13 @@ func TestADoorPassesOnOnlySoManyOffersAndCanStillGetRoundAPausedEdge(t *testing.
 func TestADoorPassesNothingOnToAFleetThatItHasJustFoundFull(t *testing.T) {
 	simulate(t, 2, 1, func(t *testing.T, w *world) {
 		door := w.door()
-		before := door.PassOn(false, noTime)
+		before := door.PassOn(false, false, noTime)
 		for _, e := range w.edges {
 			e.refusal = signal.Full // by their queues of joins, which their loads do not show
 		}
 		w.join(door, Offer{})
-		after := door.PassOn(false, noTime)
-		if time.Sleep(searchEvery); before != nil || !errors.Is(after, noTime) || door.PassOn(false, noTime) != nil {
+		after := door.PassOn(false, false, noTime)
+		if time.Sleep(searchEvery); before != nil || !errors.Is(after, noTime) || door.PassOn(false, false, noTime) != nil {
 			t.Errorf("before it says %v; just after, %v", before, after)
 		}
 	})

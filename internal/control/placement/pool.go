@@ -126,7 +126,8 @@ func (p *Pool) newSearch(offer Offer) *search {
 
 // PassOn takes the refusal of the door's own node, which has no time for an offer, and returns nil if the offer is to be placed all the same.
 // That refusal holds for the fleet only if a search has just found so, or there is no other node. What is left of a flood is sent to other doors.
-func (p *Pool) PassOn(moved bool, own error) error {
+// So is all of it while the node is behind with the handshakes that it has granted, since placing offers would take their time.
+func (p *Pool) PassOn(moved, behind bool, own error) error {
 	now := mono.Now()
 	if p.verdicts[moved].foundFull(now) {
 		return own
@@ -134,7 +135,7 @@ func (p *Pool) PassOn(moved bool, own error) error {
 	switch others := slices.DeleteFunc(p.config.Candidates(), func(c Candidate) bool { return c.Own }); {
 	case len(others) == 0:
 		return own
-	case p.passedOn.Allow():
+	case !behind && p.passedOn.Allow():
 		return nil
 	default:
 		return &OutOfReach{errBusy, p.ledger.withRoom(now, others, moved)}
