@@ -19,3 +19,5 @@ Found by: a model tester (the fixes to feeds and seats)
 **Tests.** The schedule `bitrate-bursts`: viewers were sent away in 20 of 20 seeds before, and in none now. `bitrate-rises` still passes. The script ends no session, and its worst gap is 0.1 s; with single frames of 40 times the size, 0.6 s. In the script of record-18 the longest gap is 1.8 and 2.1 s for a rise of 2 and 4 times.
 
 **A limit.** With `--max-mbit 8` in place of the schedule's 9, the bursts queue for longer. Nobody is sent away, but a picture stands for over 1 s in 5 of 20 seeds. With rises ignored altogether, it does in 11.
+Three of those seeds were traced. The burst is far more than the link carries, so its frames wait 0.7 s at the edge, and the viewer skips to the next keyframe rather than run a second behind.
+That is the rule for any link that is too thin, and breaks no promise. `bitrate-bursts-tight` holds 20 such seeds to P6.
