@@ -6,7 +6,7 @@ State: partly fixed
 
 Found by: audit.md, strict-judge.md, steady-tests.md and fault-campaign.md
 
-Each check has its first limit again. Four of them then fail, and are expected failures. None of the four breaks a numbered promise, and no fix was tried: each means retuning the pacer or the path's estimator.
+Each check has its first limit again. Three of them still fail, and are expected failures. None breaks a numbered promise. No fix was tried for the two of the path's estimator.
 
 ## Open
 
@@ -14,13 +14,12 @@ Each check has its first limit again. Four of them then fail, and are expected f
 |---|---|---|---|
 | A crowd of three times the audience, and then no feedback, sets a limit | It sets none, as keyframes had shown the path to carry six times the load. With no keyframes to show that, it sets one 29% below the earlier load, which the check forbids too | `TestSilenceSetsALimitAfterASmallerCrowdToo` | The same with 5 times (it was 100) |
 | Newcomers have all their room 22 s after a path overflowed | It cuts the limit at 1.6 and 2.5 s, and is wary for 20 s from the second cut | `TestRoomIsBack22SecondsAfterAPathOverflowed` | 23 s (it was 26) |
-| Large first keyframes leave in 75 ms | Those of four streams take 87 ms. A faster opening [overflowed a thin link](warm-heap.md) | `TestFirstKeyframesLeaveWithin75Milliseconds` | 90 ms |
-| Keyframes of 300 kB overflow no queue of 30 ms | With stops of 100 ms it overflowed by 8 packets in 50 runs, and no frame was skipped. Probably the longer train that it sends after a late return | `TestAnEdgeThatStopsForAMomentOverflowsNoShortQueue` | No overflow on time, or with stops of 50 ms |
-
-The last was a check in real time, which a busy machine failed. Its stops are now made in virtual time.
+| Large first keyframes leave in 75 ms | Those of four streams take 87 ms. A pace of 2.9 times the layers meets it, and overflows two links of `TestNeitherStartsNorKeyframesOverflowAQueue`, as [3 had](warm-heap.md) | `TestFirstKeyframesLeaveWithin75Milliseconds` | 90 ms |
 
 ## Fixed
 
+- **Keyframes of 300 kB overflow no queue of 30 ms** when the edge stops for a moment (`TestAnEdgeThatStopsForAMomentOverflowsNoShortQueue`). The pacer booked the long train after a late return as if it had left on time,
+  so the next trains kept the queue that deep. It now does so only if the return before was late too. Never doing so starved a narrow link at an edge that is always late. With stops of 50 to 400 ms, no packet overflows in 50 runs of each; before, up to 12 did.
 - **`odd-packets`** has its floors of 85% and 15% again. The first form was wrong: a dozen random losses, which no server can repair, decided the run. The sender now loses a fixed 2%.
   Every 50th packet was tried first, and gave 88 to 97%, probably because it keeps step with the groups. With uneven gaps, five seeds gave 91 to 93%, and 8 to 9.5% frozen.
 - **`door-woken`** was made harder after the runs that it wrongly passed, but had not been tried on the present guards. A build without them failed it on three seeds of three, with 14 to 25 viewers refused; the real one refused none, in one run.
