@@ -64,28 +64,33 @@ func (c *Certificate) read() (tls.Certificate, error) {
 	}
 	// A file that was cut between two certificates looks like one whose authority has dropped a cross-signature.
 	// The longer chain serves both, so a renewal is completed with the intermediates that are in use.
-	alone, lacking := len(pair.Certificate) == 1, continuation(pair.Certificate, old.Certificate)
+	_, top := pathFrom(pair.Leaf, pair.Certificate[1:])
+	lacking, _ := pathFrom(top, old.Certificate[1:])
+	had, _ := pathFrom(old.Leaf, old.Certificate[1:])
+	alone := !selfIssued(pair.Leaf) && issuerAmong(pair.Leaf, pair.Certificate[1:]) == nil
 	pair.Certificate = append(pair.Certificate, lacking...)
-	if len(lacking) > 0 && slices.EqualFunc(old.Certificate, pair.Certificate, bytes.Equal) ||
-		alone && !selfIssued(pair.Leaf) && len(continuation(old.Certificate[:1], old.Certificate)) > 0 {
+	if len(lacking) > 0 && slices.EqualFunc(old.Certificate, pair.Certificate, bytes.Equal) || alone && len(had) > 0 {
 		return pair, errors.New("the chain lacks an intermediate that the one in use has; give the full chain, or restart the node to drop it")
 	}
 	return pair, nil
 }
 
-// continuation returns the unexpired intermediates of another chain that carry this one on towards a root.
-func continuation(chain, other [][]byte) (more [][]byte) {
-	top, err := x509.ParseCertificate(chain[len(chain)-1])
-	if err != nil {
-		return nil
+// pathFrom returns the intermediates among some certificates that lead from one towards a root, and where they end.
+func pathFrom(top *x509.Certificate, among [][]byte) (path [][]byte, _ *x509.Certificate) {
+	for next := issuerAmong(top, among); next != nil && !selfIssued(top) && !selfIssued(next) && len(path) < len(among); next = issuerAmong(top, among) {
+		path, top = append(path, next.Raw), next
 	}
-	for _, der := range other[1:] {
-		next, err := x509.ParseCertificate(der)
-		if err == nil && !selfIssued(top) && bytes.Equal(top.RawIssuer, next.RawSubject) && !selfIssued(next) && time.Now().Before(next.NotAfter) {
-			more, top = append(more, der), next
+	return path, top
+}
+
+// issuerAmong returns the unexpired certificate that has issued another, or nil.
+func issuerAmong(c *x509.Certificate, among [][]byte) *x509.Certificate {
+	for _, der := range among {
+		if next, err := x509.ParseCertificate(der); err == nil && bytes.Equal(c.RawIssuer, next.RawSubject) && time.Now().Before(next.NotAfter) {
+			return next
 		}
 	}
-	return more
+	return nil
 }
 
 func selfIssued(c *x509.Certificate) bool { return bytes.Equal(c.RawSubject, c.RawIssuer) }

@@ -64,6 +64,10 @@ func TestAChainThatIsCutAnywhereLeavesTheGoodOneInUse(t *testing.T) {
 		{"a root with a negative serial number", renewed + string(pem.EncodeToMemory(root)), true},
 		{"a second intermediate", renewed + issue("root", "older root"), true},
 		{"the same without it", renewed, false},
+		{"another authority's leaf and its root", issue("newer", "third") + issue("third root", "third root"), false},
+		{"a leaf twice", strings.Repeat(issue("newer", "third"), 2), false},
+		{"a leaf that its root has issued", issue("newer", "third") + issue("third", "third"), true},
+		{"a chain out of order", issue("new", "second") + issue("root", "older root") + issue("second", "root"), true},
 		{"a renewal without it", issue("newer", "second") + issue("second", "root"), true},
 	} {
 		write(chainFile, step.chain)
