@@ -8,15 +8,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 )
 
-const (
-	// maxAnnounced bounds the default: every address is two candidates in every answer.
-	maxAnnounced = 4
-	// resolveWithin keeps a slow name server from holding up the start.
-	resolveWithin = time.Second
-)
+// maxAnnounced bounds the default: every address is two candidates in every answer.
+const maxAnnounced = 4
 
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
@@ -24,10 +19,11 @@ var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 type addresses struct {
 	http, admin, media, gossip, link netip.AddrPort
 
-	seeds           []string
-	announce        []netip.Addr // to clients
-	advertise       netip.Addr   // to other nodes
-	gossipAdvertise netip.AddrPort
+	seeds            []string
+	announce         []netip.Addr // to clients
+	advertise        netip.Addr   // to other nodes
+	advertiseGuessed bool
+	gossipAdvertise  netip.AddrPort
 
 	via, callVia map[string]netip.AddrPort // by the other node's name
 }
@@ -56,7 +52,7 @@ func (p *plan) readAddresses() (err error) {
 	if p.announce, err = announced(p.Announce, p.media.Addr()); err != nil {
 		return fmt.Errorf("--announce: %w", err)
 	}
-	if p.advertise, err = p.advertised(); err != nil {
+	if err = p.chooseAdvertised(); err != nil {
 		return fmt.Errorf("--advertise: %w", err)
 	}
 	p.gossipAdvertise = netip.AddrPortFrom(p.advertise, p.gossip.Port())
@@ -167,25 +163,6 @@ func interfaceAddresses() (own []netip.Addr) {
 		}
 	}
 	return own
-}
-
-func (p *plan) advertised() (netip.Addr, error) {
-	if p.Advertise != "" {
-		return parseHost(p.Advertise)
-	}
-	if p.gossip.Addr().IsUnspecified() {
-		for _, seed := range p.seeds {
-			// Connecting a UDP socket sends nothing, and has the kernel pick the route.
-			if route, err := net.DialTimeout("udp", seed, resolveWithin); err == nil {
-				local := route.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
-				route.Close()
-				if local.IsGlobalUnicast() {
-					return local, nil
-				}
-			}
-		}
-	}
-	return reachableAt(p.gossip.Addr())[0], nil
 }
 
 // linkAddress is where other nodes reach the link port.

@@ -123,6 +123,9 @@ func (n *Node) checkHost() error {
 	if p := n.plan; n.endpoint != nil && len(p.Announce) == 0 && !p.advertise.IsLoopback() {
 		n.advice = append(n.advice, hostcheck.AddressAdvice(p.announce)...)
 	}
+	if n.plan.advertiseGuessed {
+		n.advice = append(n.advice, "no name of --join could be found at its start, so other nodes are told "+n.plan.advertise.String()+": restart it, or give --advertise")
+	}
 	if n.self.URL == "" && n.plan.certificate != nil {
 		n.advice = append(n.advice, "viewers cannot fail over to this front door, because its certificate does not name this host: give its address with --url")
 	}
