@@ -77,6 +77,20 @@ func (p *process) exitsWithin(limit time.Duration) bool {
 	}
 }
 
+func TestCtrlCEndsTheLoopAroundFFmpeg(t *testing.T) {
+	t.Parallel()
+	terminal := exec.Command("/usr/bin/python3", "-c", `import pty; pty.spawn(["bash", "--norc", "-i"])`)
+	terminal.Env = append(os.Environ(), "HISTFILE=", "TOKEN="+fleet.PublishToken, "URL="+endpoint(t, door(), "whip"))
+	keys := testkit.Must(terminal.StdinPipe())
+	command := strings.ReplaceAll(documented("```sh\n([^`]*until ffmpeg .*?)```"), "1280x720", "320x180")
+	fmt.Fprintf(keys, "{ %s}; exit\n", command)
+	running := publish(t, terminal)
+	fmt.Fprint(keys, "\x03exit\n")
+	if !running.exitsWithin(patience) {
+		t.Error("ffmpeg was started again")
+	}
+}
+
 func TestOneFFmpegKeepsItsBackupGoingWhileItsPrimaryHangs(t *testing.T) {
 	t.Parallel()
 	front := uplink(t)
