@@ -84,3 +84,16 @@ test('a silent address is asked again on another connection, where a proxy that 
   const reply = await new Doors('https://balancer').ask('/whep/cup/game', { method: 'POST' }, { wanted: () => performance.now() < giveUpAt });
   assert.equal(reply.body, 'answer');
 });
+
+test('an offer that is made again does not wait for its turn, though an outage has spent all offers', async (t) => {
+  t.mock.method(performance, 'now', () => 0);
+  t.mock.method(globalThis, 'fetch', async () => new Response('answer'));
+  const doors = new Doors('http://home');
+  await doors.ask('/whip/cup/game', { method: 'POST' });
+  for (let again = 0; again < 10; again++) {
+    doors.offerAgain();
+    assert.ok(doors.seek(0, 0));
+    await doors.ask('/whip/cup/game', { method: 'POST' });
+  }
+  assert.equal(doors.seek(0, 0), false);
+});

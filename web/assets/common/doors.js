@@ -104,6 +104,11 @@ export class Doors {
     return this.#offers.next(now, this.#doors).at <= now;
   }
 
+  /** Lets the next offer go at once, in place of the last. */
+  offerAgain() {
+    this.#offers.refund();
+  }
+
   /** Calls the search off. */
   rest() {
     this.#offers.end();

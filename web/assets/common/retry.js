@@ -114,6 +114,12 @@ export class Policy {
     this.#grantedAt = now;
   }
 
+  /** Gives the last offer back, whose session is dropped although nothing has failed. */
+  refund() {
+    this.#spent -= OFFER_EVERY_MS;
+    this.#grantedAt = -Infinity;
+  }
+
   /**
    * Takes an offer's refusal. Returns whether asking on is pointless for now, because the whole
    * fleet has refused or an offer has failed at each of the doors.

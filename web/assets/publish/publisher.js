@@ -195,6 +195,7 @@ export class Publisher {
   #checkTransit({ tookMs }) {
     if (!this.#first || this.#options.priority || tookMs <= this.#transitMs) return;
     this.#transitMs *= 2;
+    this.#doors.offerAgain();
     this.#backoff.reset();
     throw new Refusal('unreachable', 'the offer was held up on its way');
   }
