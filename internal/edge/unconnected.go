@@ -25,7 +25,7 @@ const (
 type noShows struct {
 	mu        sync.Mutex
 	ahead     time.Duration // the time for which they held seats, less connectWithin for each offer that connected
-	refusedAt mono.Time     // when the edge last said that it was full
+	refusedAt mono.Time     // when the edge was last full
 	until     mono.Time
 }
 
@@ -83,6 +83,9 @@ func (v *viewer) lapse(now mono.Time) {
 
 // sweepOffers lets the offers lapse that are overdue, and ends the oldest of those without a seat if they are too many.
 func (e *Edge) sweepOffers(now mono.Time) {
+	if load := e.Load(); !load.Closed && !load.HasRoom(false) {
+		e.noShows.refuse(now) // doors pass it over, and ask only one full edge for the reason
+	}
 	var unseated []*viewer
 	e.roster.each(func(v *viewer) {
 		if v.demand.connected.Load() {

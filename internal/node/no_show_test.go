@@ -30,6 +30,21 @@ func TestOffersThatNeverConnectCannotKeepAPublicEdgeFull(t *testing.T) {
 	c.expect(c.offer(n, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Full)
 }
 
+func TestOffersThatNeverConnectCannotKeepAnEdgeThatDoorsPassOver(t *testing.T) {
+	t.Parallel()
+	const seats = 3
+	c := newCluster(t)
+	n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
+	c.publish(n, "game", 0)
+	for range seats { // it refuses none
+		c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+	}
+	c.eventually("they have lapsed", func() bool { return n.edge.Load().Viewers == 0 })
+	for range 2 * seats {
+		c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+	}
+}
+
 func TestOffersThatNeverConnectedCostTheirAddressNoSeat(t *testing.T) {
 	t.Parallel()
 	const seats = 12
