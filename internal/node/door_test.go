@@ -227,6 +227,7 @@ func TestAZoneOnlyDoorSpeaksForItsZoneAlone(t *testing.T) {
 	c.publish(origin, "game", 0)
 	c.watch(abroad, "/whep/cup/game")
 	ticket := c.expect(c.offer(left, "/whep/cup/game?edge=left"), 201, "").header.Get("Spillway-Ticket")
+	c.eventually("the tree has told of every edge", func() bool { return len(abroad.hints()) == 3 })
 	refused := c.expect(c.offer(abroad, "/whep/cup/game?avoid="+ticket), 503, signal.Unavailable)
 	if first := refused.header.Get("Link"); !strings.Contains(first, spare.self.URL+">") {
 		t.Errorf("a viewer from another zone is sent to %s", first)
