@@ -5,6 +5,8 @@ import { search } from './search.js';
 
 // What an Authorization header can hold, and a door will read.
 const BEARER_TOKEN = /^[\x21-\x7e]{1,4096}$/;
+// A viewer's request that has a ticket. A sender's avoid= names origins.
+const SHOWS_TICKET = /^\/(whep|streams)\/.*[?&](ticket|avoid)=/;
 
 /**
  * @typedef {object} Reply
@@ -155,7 +157,7 @@ export class Doors {
     } catch (error) {
       const refusal = Refusal.from(error, 'unreachable');
       if (refusal.denied && newest !== this.#token) return this.#send(door, path, message, sentAt); // that verdict is on a token that has gone
-      if (refusal.expired && token !== this.#ticketToken && /[?&](ticket|avoid)=/.test(path)) return this.#send(door, path, message, sentAt, this.#ticketToken);
+      if (refusal.expired && token !== this.#ticketToken && SHOWS_TICKET.test(path)) return this.#send(door, path, message, sentAt, this.#ticketToken);
       throw refusal;
     }
   }
