@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
@@ -227,7 +228,9 @@ func TestAZoneOnlyDoorSpeaksForItsZoneAlone(t *testing.T) {
 	c.publish(origin, "game", 0)
 	c.watch(abroad, "/whep/cup/game")
 	ticket := c.expect(c.offer(left, "/whep/cup/game?edge=left"), 201, "").header.Get("Spillway-Ticket")
-	c.eventually("the tree has told of every edge", func() bool { return len(abroad.hints()) == 3 })
+	c.eventually("the tree has told of the spare edge's room", func() bool {
+		return slices.ContainsFunc(abroad.hints(), func(hint placement.Candidate) bool { return hint.Name == "spare" && hint.Load.HasRoom(true) })
+	})
 	refused := c.expect(c.offer(abroad, "/whep/cup/game?avoid="+ticket), 503, signal.Unavailable)
 	if first := refused.header.Get("Link"); !strings.Contains(first, spare.self.URL+">") {
 		t.Errorf("a viewer from another zone is sent to %s", first)
