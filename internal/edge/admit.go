@@ -143,6 +143,9 @@ func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLiv
 			continue
 		}
 		switch {
+		case p.AwaitsPicture() && len(offered.Audio) == 0 && !request.Moved:
+			keyless = append(keyless, wanted.Stream)
+			continue
 		case p.SoundOnly() && len(offered.Audio) == 0 && len(request.Streams) == 1 && !request.Moved: // a mover waits for the picture, as it would have
 			return nil, nil, signal.Refuse(signal.BadOffer, "%s is sound alone, and the offer has no audio line", wanted.Stream)
 		case p.SoundOnly() || i >= len(offered.Video):

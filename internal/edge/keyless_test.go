@@ -65,3 +65,13 @@ func TestAViewerOfSeveralStreamsIsToldWhyOneHasNoPicture(t *testing.T) {
 		t.Errorf("game alone is dark, and the grant names %v", grant.Keyless)
 	}
 }
+
+func TestAViewerWithoutSoundIsToldToWaitForAPictureThatHasNotBegun(t *testing.T) {
+	r := newRig(t, 10)
+	r.Begin(game)
+	r.Frame(mono.Now(), game, &media.Frame{Track: media.Audio, Codec: media.Opus, Key: true, Alone: true, Layers: 1, Position: r.position + 1, Payloads: [][]byte{{1}}})
+	_, err := r.Watch(request(dial.NewLocal(identity).Offer([]dial.Line{h264Line}), "game"))
+	if err == nil || signal.AsRefusal(err).Reason != signal.Unavailable {
+		t.Errorf("it is told %v", err)
+	}
+}

@@ -77,7 +77,7 @@ type Frame struct {
 	Width, Height uint16
 	// Layers, on video keyframes, is how many layers the sender offered. Zero means that it is not known.
 	Layers uint8
-	// Alone marks the audio frames of a sender that has no video.
+	// Alone marks the audio frames of a publication that has had no video. They have Layers if its sender offered some.
 	Alone bool
 	// Deaf marks the video frames of a sender that takes no keyframe requests, or ignores them.
 	Deaf bool

@@ -404,3 +404,20 @@ func TestASenderWhoseAnswersAreLostIsNotSaidToIgnoreRequests(t *testing.T) {
 		t.Errorf("it was asked %d times", len(r.requests))
 	}
 }
+
+func TestSoundGoesOnWithoutAPictureThatHasNotBegun(t *testing.T) {
+	r := newRig(t, 180, 720)
+	r.lose = func(p *rtp.Packet) bool { return p.PayloadType != audioType }
+	r.ridFrames = 1000
+	if r.run(5 * time.Second); len(r.frames[media.Audio]) < 150 {
+		t.Fatalf("%d frames of sound in 5 s", len(r.frames[media.Audio]))
+	}
+	r.lose = losing(0)
+	r.run(6 * time.Second)
+	sound := r.frames[media.Audio]
+	for _, pictures := range r.frames[:2] {
+		if len(pictures) < 100 || (pictures[len(pictures)-1].Position-sound[len(sound)-1].Position).Duration().Abs() > 2*frameTime {
+			t.Errorf("%d pictures followed, or they are out of step with the sound", len(pictures))
+		}
+	}
+}

@@ -12,6 +12,8 @@ const (
 	// A sender counts as delivering for leastLease after each frame: longer than a repair takes, and short enough for
 	// its standby to be on air within a second. One whose frames are rarer, as of a still screen, gets up to longestLease.
 	leastLease, longestLease = 450 * time.Millisecond, 5 * time.Second
+	// PictureWait is how long sound waits for its sender's picture, or for any other sender, before it goes on air without.
+	PictureWait = 1500 * time.Millisecond
 	// longestGroup is the longest that a keyframe is kept, or waited for.
 	longestGroup = 12 * time.Second
 )
@@ -38,7 +40,7 @@ func SendingOf(now mono.Time, gate *keyframe.Gate, takesRequests bool) Sending {
 
 // delivery follows how a sender's frames come, whether or not they go on air.
 type delivery struct {
-	lead     media.TrackID // the track of the first frame. It is the audio only if there is nothing else
+	lead     media.TrackID // the track of the first frame that counts
 	frameAt  mono.Time     // of the latest frame that counts; zero before the first
 	gap      time.Duration
 	leaseEnd mono.Time
@@ -60,7 +62,7 @@ func (d *delivery) counts(frame *media.Frame) bool {
 }
 
 func (d *delivery) note(now mono.Time, frame *media.Frame, captured mono.Time) {
-	if d.frameAt == 0 {
+	if d.frameAt == 0 && (frame.Track != media.Audio || frame.Alone) {
 		d.lead, d.frameAt = frame.Track, now
 	}
 	if !d.counts(frame) {

@@ -95,6 +95,9 @@ func (p *Publication) forward(now mono.Time, f heldFrame) {
 	}
 	// Sound without its picture would leave no moment for a standby to begin at.
 	stalled := !p.counts(f.Frame) && now >= p.leaseEnd && now.Sub(p.rivalAt) < silence
+	if p.opened == keyframe.Only(media.Audio) && !p.counts(f.Frame) {
+		f.Alone, f.Layers = true, 1
+	}
 	if p.opened.Has(f.Track) && !stalled {
 		p.feed.lag = f.arrived.Sub(p.earliest(f, 0))
 		if f.Key && f.Track != media.Audio {
@@ -140,13 +143,20 @@ func (p *Publication) room(now mono.Time, key heldFrame) time.Duration {
 	return room
 }
 
+// startsBySound reports whether a sender whose picture has stopped is to go on air with its sound, since no other has anything.
+// It does not count as delivering then, so any that has a picture takes over.
+func (p *Publication) startsBySound(now mono.Time) bool {
+	r := p.record
+	return p.lead != media.Audio && !p.waiting && now.Sub(p.rivalAt) >= silence && now.Sub(max(p.frameAt, p.source.sessionAt, r.shownUntil(now))) > PictureWait
+}
+
 // dropShown leaves a sender that is off the air only the frames from its first keyframe that follows all that was shown.
 func (p *Publication) dropShown(now mono.Time) {
-	carriesOn := p.carriesOn(now)
+	carriesOn, bySound := p.carriesOn(now), p.startsBySound(now)
 	p.hidden = p.measureTrail(now)
 	p.held = slices.DeleteFunc(p.held, func(f heldFrame) bool { return f.Track == media.Audio && now.Sub(f.arrived) > heldSound })
 	first := slices.IndexFunc(p.held, func(f heldFrame) bool {
-		return f.Key && p.counts(f.Frame) && now.Sub(f.arrived) < longestGroup && (carriesOn || p.room(now, f) > 0)
+		return f.Key && (p.counts(f.Frame) || bySound) && now.Sub(f.arrived) < longestGroup && (carriesOn || p.room(now, f) > 0)
 	})
 	if first < 0 {
 		first = len(p.held)
@@ -163,7 +173,7 @@ func (p *Publication) takeOver(now mono.Time, wall time.Time) {
 	carriesOn, vacant := p.carriesOn(now), n.vacant(now, r)
 	// A better bid that crossed ours is heard of within two round trips.
 	won := vacant && p.bid.Session != 0 && p.named.stands(now) && now.Sub(p.named.since) >= 2*n.farthestChild(now)
-	unopposed := now.Sub(p.rivalAt) >= silence && (carriesOn || vacant && !p.rank.StandsBy)
+	unopposed := now.Sub(p.rivalAt) >= silence && (carriesOn || vacant && (!p.rank.StandsBy || !p.counts(p.held[0].Frame)))
 	if !won && !unopposed {
 		return
 	}

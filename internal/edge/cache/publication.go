@@ -42,8 +42,11 @@ func (p *Publication) Layers() []*Track { return *p.layers.Load() }
 // Audio returns the sound track, which may be empty.
 func (p *Publication) Audio() *Track { return &p.tracks[media.Audio] }
 
-// SoundOnly reports whether the sender has sound, and will never have a picture.
+// SoundOnly reports whether the sender has sound, and no picture so far.
 func (p *Publication) SoundOnly() bool { return p.alone.Load() }
+
+// AwaitsPicture reports whether the sender of sound alone has offered a picture too.
+func (p *Publication) AwaitsPicture() bool { return p.SoundOnly() && p.told.Load() > 0 }
 
 // Startable reports whether a new viewer can have a picture in time: a keyframe is at hand, or the sender makes one when asked.
 func (p *Publication) Startable() bool {
@@ -88,6 +91,7 @@ func (p *Publication) add(now mono.Time, f *media.Frame) {
 	p.tracks[f.Track].add(now, f)
 	if f.Track == media.Audio {
 		if f.Alone {
+			p.told.Store(int32(f.Layers))
 			p.alone.Store(true)
 		}
 		return
@@ -96,6 +100,7 @@ func (p *Publication) add(now mono.Time, f *media.Frame) {
 		p.began.CompareAndSwap(0, int64(now))
 		p.told.Store(int32(f.Layers))
 		p.rank()
+		p.alone.Store(false)
 	}
 	for _, layer := range p.Layers() {
 		layer.compare(now, f.Position)

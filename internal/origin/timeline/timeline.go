@@ -59,8 +59,8 @@ func New(start func() media.Position, emit func(*media.Frame)) *Timeline {
 	return t
 }
 
-// SoundOnly lets the audio lead, for a sender that has no video. Call it before the first frame.
-func (t *Timeline) SoundOnly() { t.soundOnly = true }
+// SoundOnly lets the audio lead until the first video frame, unless that has come.
+func (t *Timeline) SoundOnly() { t.soundOnly = t.soundOnly || t.lead == nil }
 
 // Add takes a track's next frame, with its RTP timestamp and the time when it began to arrive.
 // Video may be held for a while. Audio that cannot be placed yet is dropped: late sound is of no use.
@@ -87,6 +87,9 @@ func (t *Timeline) Add(now mono.Time, frame *media.Frame, timestamp uint32, arri
 	case t.lead == nil:
 		k.offset, k.evidence = t.start()-k.time, byArrival
 		t.lead, t.began = k, now
+	case t.soundOnly && !k.audio:
+		k.offset, k.evidence = k.estimates(t.lead).arrival, byArrival
+		t.lead, t.began, t.soundOnly = k, now, false
 	case !k.audio && k.placed() && (arrived.Sub(t.lead.arrived) > leadSilence || k.outran(t.lead)):
 		t.follow(k)
 	}

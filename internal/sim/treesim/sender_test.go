@@ -75,6 +75,7 @@ type sender struct {
 	unchecked bool          // it answers no connectivity checks
 	loses     int           // how many more requests its path loses
 	every     uint32        // it sends one picture in so many, if this is set
+	blind     bool          // its picture has stopped, and its sound goes on
 	stock     bool          // it never publishes again
 	standbys  []*sender     // they number their frames as it does
 	*encoder
@@ -339,6 +340,13 @@ func (s *sender) deliver(c *session, at instant) {
 		c.chained = 0
 		return
 	}
+	if s.blind {
+		c.chained = 0
+		c.origin.do(func() {
+			c.publication.Deliver(now, c.origin.wallClock(), s.frame(media.Audio, at, true), now.Add(-s.delay))
+		})
+		return
+	}
 	c.chained |= at.keys
 	c.origin.do(func() {
 		for layer := range media.TrackID(s.layers) {
@@ -372,7 +380,7 @@ func (s *sender) frame(track media.TrackID, at instant, key bool) *media.Frame {
 	frame := &media.Frame{Track: track, Codec: media.H264, Position: media.Ticks(at.captured.Sub(0)), Key: key}
 	chunks, size := s.chunks*int(track+1), s.chunkSize
 	if track == media.Audio {
-		frame.Codec, chunks, size = media.Opus, 1, truthSize
+		frame.Codec, frame.Alone, chunks, size = media.Opus, s.layers == 0, 1, truthSize
 	} else if key {
 		frame.Width, frame.Height, chunks = 320<<track, 180<<track, 3*chunks
 		frame.Layers = uint8(s.layers)

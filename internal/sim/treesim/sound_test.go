@@ -1,0 +1,68 @@
+package treesim
+
+import (
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/edge/cache"
+	"spillway.example/spillway/internal/media"
+)
+
+// requireSound fails unless every edge gets the stream's sound for two seconds on end, in one publication.
+func (w *world) requireSound(stream media.StreamID) {
+	first := map[*host]*cache.Publication{}
+	for range 20 {
+		for _, edge := range w.edges {
+			p := edge.sink.Publication(stream)
+			if first[edge] == nil {
+				first[edge] = p
+			}
+			w.require(p != nil && p == first[edge] && w.now.Sub(p.LiveAt()) < 300*time.Millisecond, "%s has no steady sound", edge.Name)
+		}
+		w.run(100 * time.Millisecond)
+	}
+}
+
+func TestASenderWhosePictureHasStoppedIsHeardAfterItPublishesAgain(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		s, _ := w.inTurn(pick(w, []encoding{stockEncoder, browser}), pick(w, pairings)[0], plain)
+		s.blind = true
+		w.run(3 * time.Second)
+		if w.seed%2 == 0 {
+			s.prefer.kill()
+		} else {
+			s.leave(true)
+		}
+		w.run(2800 * time.Millisecond)
+		w.requireSound(s.stream)
+		p := w.edges[0].sink.Publication(s.stream)
+		w.require(p != nil && p.AwaitsPicture(), "newcomers would wait for a picture")
+
+		s.blind = false
+		w.run(3 * time.Second)
+		w.requireFlow(2*time.Second, 300*time.Millisecond)
+		w.require(p != nil && !p.SoundOnly(), "it still counts as sound alone")
+	})
+}
+
+func TestAStandbyWithoutAPictureTakesOverTheSoundAndGivesWayToAPicture(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		ranks := pairings[0]
+		first, second := w.inTurn(stockEncoder, ranks[w.seed%2], ranks[1-w.seed%2])
+		second.encoder, second.blind, second.dialAt = new(encoder), true, 0
+		w.requireFlow(steady+2*time.Second, 300*time.Millisecond) // whatever its priority
+		first.blind = w.seed%4 < 2
+		w.requireSound(first.stream)
+		w.run(3 * time.Second)
+
+		mend := w.breakSender(first, 1)
+		w.run(2500 * time.Millisecond)
+		w.requireSound(first.stream)
+
+		first.blind = false
+		mend()
+		w.run(3500 * time.Millisecond)
+		w.requireFlow(2*time.Second, 300*time.Millisecond)
+		w.requireStates(first)
+	})
+}

@@ -1,0 +1,22 @@
+# A sender whose picture had stopped lost its sound when it published again
+
+Ids: ledger-1
+State: fixed
+Found by: a model tester (ledger)
+
+**How it showed.** A sender's picture stopped and its sound went on. Its origin was then drained or killed, and it published at another. Nobody heard it again, and newcomers were told `not-live`.
+A standby without a picture did not take over the sound either.
+
+**Cause.** A session that offered video dropped all sound until its first keyframe, and went on air only at one.
+
+**Fix.** After 1.5 s without a packet of video, the sound leads the timeline; a picture that comes later takes the lead from it. A sender without a picture goes on air with its sound once the stream has had
+no frame for 1.5 s, and nobody bids for it. It does not count as delivering, just as if its picture had stopped on air, so any sender with a picture takes over. Its own picture joins the same publication.
+Edges treat the stream as sound alone until then, but a viewer who offers no audio line is told `unavailable` and not `bad-offer`.
+
+The script's gap in the sound is now 1.6 s after a drain and 1.9 s after a kill, and newcomers are seated. A picture that came back 8 s later was shown at once.
+
+**Tries that failed.** Letting such sound count as delivering was dropped on paper: a higher priority without a picture would displace a sender that has one.
+
+**Cost.** Newcomers get no still of the old session's last picture.
+
+**Tests.** `TestASenderWhosePictureHasStoppedIsHeardAfterItPublishesAgain` and `TestAStandbyWithoutAPictureTakesOverTheSoundAndGivesWayToAPicture` in `treesim`; `TestSoundGoesOnWithoutAPictureThatHasNotBegun` in `origin`.
