@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"spillway.example/spillway/internal/control/signal"
 )
 
 // anyEdgeFault takes an edge out of service in one of the ways that count as its death.
@@ -68,6 +70,24 @@ func hiccup(w *world) {
 	time.Sleep(3 * time.Second)
 	w.expect(own, 0.05, "moved for a hiccup", func(v *watcher) bool { return v.movedIn(since(began)) })
 	w.keepPicture(others, since(began), w.toleratedGap())
+}
+
+// doorWakes has a newcomer come just as a door finds the offers of a crowd that has long gone.
+func doorWakes(w *world) {
+	capacity := w.startSmall(statedBits, 2)
+	w.seat(capacity, 0.2)
+	resume := w.pause(w.edges[0])
+	time.Sleep(2 * time.Second)
+	crowd := w.arrive(2*capacity, 100*time.Millisecond)
+	time.Sleep(time.Second)
+	w.leave(crowd)
+	time.Sleep(between(w, 2500*time.Millisecond, 2900*time.Millisecond))
+	resume()
+	newcomer := w.arrive(1, 0)
+	w.await(newcomer, startWithin, "no picture although there is room")
+	w.expect(newcomer, 0, "told \"full\" for offers that nobody waits for", func(v *watcher) bool {
+		return slices.ContainsFunc(v.setbacks, func(s setback) bool { return s.reason == string(signal.Full) })
+	})
 }
 
 // evenOut restarts an edge beside those that took its viewers.

@@ -49,6 +49,7 @@ var schedules = map[string]schedule{
 	"even-out-learnt":   {evenOut(bits, packets), 4},
 	"collapse-steady":   {collapseSteady, 1},
 
+	"door-wakes":             {doorWakes, 20},
 	"deaf-when-nearly-empty": {deafWhenNearlyEmpty, 20},
 
 	// The fleet still fails some seeds of these, so CI runs them as known issues.
