@@ -34,6 +34,13 @@ func (p Position) Timestamp(c Codec) uint32 {
 	return uint32(p)
 }
 
+// FrameTimestamp is Timestamp for a frame that goes to a viewer. It is odd or even as p is, on any
+// clock, since that is how a viewer tells the timelines of a split fleet apart.
+func (p Position) FrameTimestamp(c Codec) uint32 {
+	timestamp := p.Timestamp(c)
+	return timestamp + (timestamp^uint32(p))&1
+}
+
 // Nearest returns the position closest to p that has the given video timestamp.
 func (p Position) Nearest(timestamp uint32) Position {
 	return p + Position(int32(timestamp-uint32(p)))

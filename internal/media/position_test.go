@@ -12,6 +12,15 @@ func TestNearestCrossesTheWrap(t *testing.T) {
 	}
 }
 
+func TestSoundIsSentOnItsTimelinesKindOfTick(t *testing.T) {
+	for p := 1_800_000_000 * Second; p < 1_800_000_000*Second+100; p++ {
+		this, next := p.FrameTimestamp(Opus), (p + Ticks(20*time.Millisecond)).FrameTimestamp(Opus)
+		if this%2 != uint32(p%2) || this-p.Timestamp(Opus) > 1 || next-this != 960 {
+			t.Fatalf("%d is sent as %d, and the next frame as %d", p, this, next)
+		}
+	}
+}
+
 func TestOpusFramesKeepTheirLengthAtAnyPosition(t *testing.T) {
 	for p := 1_800_000_000 * Second; p < 1_800_000_000*Second+100; p++ {
 		if got := (p + Ticks(20*time.Millisecond)).Timestamp(Opus) - p.Timestamp(Opus); got != 960 {

@@ -29,6 +29,7 @@ type layout struct {
 	group                  time.Duration // between the sender's own keyframes; groupLength if zero
 	deaf                   bool          // the sender ignores keyframe requests
 	sound                  bool          // the stream has sound too
+	senderQuery            string        // ends the sender's URL
 	feedback               time.Duration // between a viewer's reports
 	viewerPath             simnet.Path
 	https                  bool
@@ -61,7 +62,7 @@ func (w *world) start(l layout) {
 	for _, s := range w.servers() {
 		w.boot(s)
 	}
-	w.sender = w.publish()
+	w.sender = w.publish(l.senderQuery)
 	time.Sleep(time.Second)
 }
 

@@ -91,12 +91,12 @@ type sender struct {
 	lastAsks [media.MaxLayers]mono.Time
 }
 
-func (w *world) publish() *sender {
+func (w *world) publish(query string) *sender {
 	s := &sender{world: w, gain: 1}
 	machine, doors := w.newClient(simnet.Path{Delay: 5 * time.Millisecond}), w.doors(w.origins)
 	s.machine = machine
 	config := publish.Config{
-		Endpoint: doors[0] + "/whip/" + broadcast + "/" + streamName, Doors: doors[1:], Codec: media.VP8, Audio: w.layout.sound, Observer: s, Began: func() { s.keyDue = true },
+		Endpoint: doors[0] + "/whip/" + broadcast + "/" + streamName + query, Doors: doors[1:], Codec: media.VP8, Audio: w.layout.sound, Observer: s, Began: func() { s.keyDue = true },
 		Signaller: dial.Signaller{
 			Client: httpClient(machine),
 			Token:  must(token.Sign(w.ring, token.Scope{Action: token.Publish, Broadcast: broadcast}, time.Now().Add(time.Hour))),

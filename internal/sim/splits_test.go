@@ -44,10 +44,39 @@ func sideStops(w *world) {
 	w.expect(newcomer, 0, "not told that the stream is not live", func(v *watcher) bool { return !toldNotLive(v) })
 }
 
+// splitDrain cuts a fleet in two, with a sender of the same camera on each side, and drains the edge of either.
+func splitDrain(w *world) {
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.seats, l.sound, l.deaf, l.thinning, l.senderQuery = 2, 20, true, true, 1, "?origin=origin-1&priority=2"
+	l.viewerPath.Delay, l.viewerPath.Loss = between(w, 5*time.Millisecond, 60*time.Millisecond), 0
+	w.start(l)
+	time.Sleep(between(w, 0, groupLength))
+	w.publish("?origin=origin-2&priority=1")
+	w.seat(4, 1)
+	w.divide([]*server{w.origins[1], w.edges[1]})
+	time.Sleep(8 * time.Second)
+	crowd := w.seat(6, 1)
+	began, edge := now(), w.edge(crowd[0].edgeAt(now()))
+	w.drain(edge)
+	time.Sleep(8 * time.Second)
+	w.expect(crowd, 0, "still at the drained edge", func(v *watcher) bool { return v.edgeAt(now()) == edge.name })
+	w.expectMovingPicture(crowd, began, longestStall)
+	w.expect(w.viewers, 0, "the sound went back, or stopped for a second", func(v *watcher) bool {
+		for i, s := range v.sounds[1:] {
+			if last := v.sounds[i]; s.at > began && (s.number <= last.number || s.at-last.at > time.Second) {
+				w.step("viewer %d heard %+v after %+v", v.id, s, last)
+				return true
+			}
+		}
+		return now()-v.sounds[len(v.sounds)-1].at > time.Second
+	})
+}
+
 func toldNotLive(v *watcher) bool {
 	return slices.ContainsFunc(v.setbacks, func(s setback) bool { return s.reason == string(signal.NotLive) })
 }
 
 func init() {
 	schedules["split"], schedules["side-stops"] = schedule{split, 30}, schedule{sideStops, 20}
+	schedules["split-drain"] = schedule{splitDrain, 30}
 }

@@ -265,7 +265,7 @@ func (v *Viewer) deliver(now mono.Time, t *receiveTrack, frame *assemble.Frame) 
 	if now >= s.deadline() {
 		return false // it lay behind a hole. The next edge has been given a cursor before it, and may send it too.
 	}
-	if s == v.current && v.successor != nil && v.successor.tracks[t.line].shown {
+	if s == v.current && v.successor != nil && (v.successor.tracks[t.line].shown || v.successor.tracks[t.line].apart) {
 		return false
 	}
 	if t.overlaps(frame) {
@@ -275,7 +275,7 @@ func (v *Viewer) deliver(now mono.Time, t *receiveTrack, frame *assemble.Frame) 
 		if v.cursors[t.line].covers(frame.Timestamp) {
 			return false
 		}
-		v.cursors[t.line] = cursor{frame.Timestamp, true}
+		v.cursors[t.line], v.shownAt[t.line] = cursor{frame.Timestamp, true}, now
 		if heard := t.heardAlone(now, frame.Timestamp); heard.set || !t.audio {
 			v.listening[t.stream] = heard
 		}

@@ -15,6 +15,30 @@ const overtakeWait = 250 * time.Millisecond
 // soundOvertakeWait is the same for sound, while the old edge's keeps coming. Its path may be that much longer.
 const soundOvertakeWait = time.Second
 
+const (
+	// sideLag is how much later one side of a split fleet may have a picture than the other.
+	sideLag = 500 * time.Millisecond
+	// An edge sends a cached group at catchUp times real time.
+	catchUp = 3
+)
+
+// mayRepeat reports whether a frame that would begin a line is from another timeline than the last one shown, and may not be later.
+// The sides of a split keep to even and to odd timestamps, and only time orders their frames. The edge sends
+// nothing from before the offer, but does not know what the old edge has shown since.
+func (t *receiveTrack) mayRepeat(frame *assemble.Frame) bool {
+	s := t.session
+	last, shownAt := s.viewer.cursors[t.line], s.viewer.shownAt[t.line]
+	askedAt := s.granted.Add(-s.offerTook)
+	if t.shown || shownAt <= askedAt || (frame.Timestamp^last.timestamp)&1 == 0 {
+		return false
+	}
+	liveAt := frame.Arrived
+	if !t.audio { // a picture may come from the cache
+		liveAt = min(liveAt, askedAt.Add(catchUp*frame.Arrived.Sub(s.connectedAt)))
+	}
+	return liveAt < shownAt.Add(sideLag)
+}
+
 // hold keeps a frame of a successor's line back, and reports whether it did. Passed on at
 // once, the first would make the frames that it has overtaken too old to show.
 func (t *receiveTrack) hold(now mono.Time, frame *assemble.Frame) bool {
@@ -51,7 +75,7 @@ func (t *receiveTrack) release(now mono.Time) mono.Time {
 // still sending the line and has more than one step to go.
 func (t *receiveTrack) turn(first *assemble.Frame) mono.Time {
 	v := t.session.viewer
-	if t.shown || t.session != v.successor {
+	if t.shown || t.apart || t.session != v.successor {
 		return 0
 	}
 	old := &v.current.tracks[t.line]

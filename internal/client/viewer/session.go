@@ -49,6 +49,7 @@ type session struct {
 	ticket         string
 	minBitrate     int
 	connected      bool
+	connectedAt    mono.Time
 	failure        error
 	played, beaten mono.Time // when the last RTP and RTCP packets came; the end of the handshake counts as RTCP
 	watchdog       retry.Watchdog
@@ -100,7 +101,7 @@ func (s *session) Connected(now mono.Time) {
 	if s.tentative != nil && !s.viewer.choose(now, s) {
 		return
 	}
-	s.connected, s.beaten = true, now
+	s.connected, s.beaten, s.connectedAt = true, now, now
 	s.feedbackAt = now // its beat begins here, or all the viewers of a process would report at the same instant
 	s.viewer.stumbles, s.viewer.config.Patient = 0, true
 	s.viewer.observer.Connected(now)

@@ -34,6 +34,7 @@ type receiveTrack struct {
 	codec       media.Codec
 	audio       bool
 	shown       bool                // a frame of it has been delivered
+	apart       bool                // it is on another timeline than the old edge's line, which has been stopped for it
 	highest     uint16              // sequence number
 	assembler   *assemble.Assembler // nil until the first packet
 	heard       mono.Time           // when the last packet came
@@ -159,6 +160,11 @@ func (t *receiveTrack) deliver(now mono.Time, frame *assemble.Frame) {
 
 // show passes a frame on. One that the viewer cannot use ends the chain.
 func (t *receiveTrack) show(now mono.Time, frame *assemble.Frame) bool {
+	if t.mayRepeat(frame) {
+		t.apart = true
+		t.assembler.Break()
+		return false
+	}
 	// Both edges send the sound during a drain. One that has reached what was heard already can take over without a gap.
 	if v := t.session.viewer; t.audio && v.cursors[t.line].covers(frame.Timestamp) {
 		if !t.shown {

@@ -153,7 +153,7 @@ func (l *DownTrack) Begin(f *media.Frame, stamp media.Position) {
 	if !l.Takes(f.Codec) {
 		return
 	}
-	l.sending, l.offset = sentFrame{f, l.seq, stamp.Timestamp(f.Codec)}, 0
+	l.sending, l.offset = sentFrame{f, l.seq, stamp.FrameTimestamp(f.Codec)}, 0
 	if l.video() {
 		l.history.add(l.sending)
 		if f.Key {

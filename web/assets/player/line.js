@@ -11,6 +11,10 @@ export class Line {
   cursor;
   /** The first value of `cursor`. @type {number | undefined} */
   first;
+  /** When that came, in ms. @type {number | undefined} */
+  firstAt;
+  /** No offer for it left before this time, in ms. */
+  askedAt = performance.now();
   /** When `cursor` last moved, in ms. */
   movedAt = -Infinity;
   /** When sound last came out of it, in ms. */
@@ -64,6 +68,7 @@ export class Line {
     if (cursor !== this.cursor) this.movedAt = performance.now();
     this.cursor = cursor;
     this.first ??= cursor;
+    if (cursor !== undefined) this.firstAt ??= this.movedAt;
   }
 
   /** Whether any sound has come out of this line. */

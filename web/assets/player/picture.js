@@ -82,7 +82,7 @@ export class Picture {
     }
     if (!newest || newest.closed || newest === this.line) return;
     const running = this.line !== undefined && this.#moving(now);
-    const step = changeover({ cursor: this.cursor, handover: this.#handover, running }, newest);
+    const step = changeover({ cursor: this.cursor, movedAt: this.#movedAt, handover: this.#handover, running }, newest, now);
     if (step !== 'keep') this.hold();
     if (step === 'show') this.#show(newest);
   }
