@@ -2,7 +2,7 @@
 
 Ids: K17, K19, core-2
 
-State: partly fixed
+State: fixed
 
 Found by: audit.md; placing-viewers.md; a model tester (core)
 
@@ -21,8 +21,9 @@ A zone-only door sends a viewer that has left another zone's edge to that zone's
 
 With 900 viewers in half a second at a door that runs a tenth of the time, about half the runs still bring some `full`. A log of each search showed that the other edge then refuses too, for a `rush`, though it has seats.
 
-**Open.** In a fleet of over 24 edges, a last seat that is newer than the tree's hints can be missed. The only cure that we see is to ask every edge before each refusal, which is the cost that
-[sharing a refusal](placing-viewers.md#a-crowd-that-is-turned-away) removed. It was not built.
+**A large fleet.** A door polls 24 edges at most, so it could miss a last seat that was newer than the tree's hints. Asking every edge is the cost that [sharing a refusal](placing-viewers.md#a-crowd-that-is-turned-away) removed.
+Instead the door holds the refusal back until its hints are newer than the offer, and searches again if they show room. A door without hints says `unavailable`.
+That costs half a second for each `full` that is not shared, in which our clients send a second offer. A crowd still shares a refusal, while ten of it a second search.
 
 **Tests.** In `placement`: `TestADoorPassesOnOnlySoManyOffersAndCanStillGetRoundAPausedEdge`, `TestAnEdgeThatIsSlowToAnswerOneOfferIsNotTakenForFull`, `TestAnEdgeThatHasMissedNoCallIsNotTakenForFull`, `TestADoorWithoutAFeedDoesNotSayFullOfEdgesBehindAFirewall` and three cases of `TestOneOffer`.
-`TestAZoneOnlyDoorSpeaksForItsZoneAlone` in `node`. `TestTheLastSeatOfALargeFleetIsFoundAsSoonAsItIsFree` is expected to fail.
+`TestAZoneOnlyDoorSpeaksForItsZoneAlone` in `node`. `TestTheLastSeatOfALargeFleetIsFoundAsSoonAsItIsFree` and `TestADoorWithoutAFeedDoesNotSayFullOfALargeFleet` in `placement`.

@@ -20,5 +20,4 @@ In a group of 10 s, joiners on a full link can stay over 1 s behind for more tha
 **Open.** A price is a mean over 2 s, so it trails a core that changes speed. Catching up is sent at three times real time, whatever the link has left. No fix was tried for either, for lack of time.
 
 **Tests.** `TestACrowdThatComesAtOnceLeavesHeadroomToo`. In `TestKnownIssues` of `internal/sim`, `a-full-core-drops-frames`, `a-hand-over-stalls` and `joiners-lag-on-a-full-link` are expected to fail.
-The fix of order-7 made offers larger, which moved the stall in a hand-over onto seed 3 of `even-out-learnt` (5 of 200 seeds fail, where 1 did). A repeated picture is the worse bug, so the fix stays,
-and that seed is expected to fail. In it the full old edge had skipped the viewer's group 0.2 s before it chose to hand the viewer over.
+bug-hand-over-stalls.md has the cause of the second.

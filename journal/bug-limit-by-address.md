@@ -12,6 +12,6 @@ Found by: a model tester (the fixes to access and the operator's tools)
 
 **Fix.** The limit is gone. Any limit by address refuses those who share it, and that is worse than what it prevented.
 
-**Cost.** bug-offers-that-never-connect.md is open again.
+**Cost.** bug-offers-that-never-connect.md needed another fix.
 
 **Test.** `TestOffersThatNeverConnectedCostTheirAddressNoSeat` in `node`.

@@ -1,16 +1,32 @@
-# Offers that never connect can fill a public fleet
+# Offers that never connect could fill a public fleet
 
 Ids: K34
 
-State: open
+State: partly fixed
 
 Found by: code-review.md
 
-**How it shows.** One caller that repeats an offer holds every seat of a public edge.
+**How it showed.** One caller that repeated an offer held every seat of a public edge. At 100 offers a second on 10 seats, none of 10 good viewers got in.
 
-**Cause.** Each offer holds a seat for 1.5 s, and needs no token.
+**Cause.** Each offer held a seat for 1.5 s, and needs no token.
 
-**The try that failed.** A limit for each address whose offers mostly did not connect. It refused good viewers, and was undone: see bug-limit-by-address.md.
-To give an unconnected offer's seat to a newer one was not tried. In a real rush it would end good handshakes.
+**Fix.** An edge counts the time for which offers wait in vain, less 1.5 s for each that connects. Once they are ahead and have filled it, an offer needs a free seat but reserves nothing,
+of the seats or of the path. The seat goes to whoever connects first. No address is looked at. Sessions without a seat are bounded, and the oldest are ended.
 
-**Test.** The expected failure `TestOffersThatNeverConnectCannotFillAPublicEdge` in `node`.
+On processes, 10 of 10 got in at that rate, also with `--max-mbit`; 9 of 9 and 30 of 30 on three edges; and 23 of 24 on two edges at 400 offers a second.
+
+**Tries that failed.** A limit by address refused good viewers: see bug-limit-by-address.md. At first an edge counted as filled only if it had refused somebody.
+But a door asks just one full edge for its reason, so the others stayed filled, and 6 of 9 got in.
+
+**Cost.** While no-shows prevail, a crowd can be granted more sessions than there are seats. The last to connect are ended, and hear `full` when they ask again. A stock client that does not ask again hears nothing.
+
+**Open.** A flood still holds an edge's free seats for its first 1.5 s there, and again if eight viewers have connected there while it was elsewhere.
+
+## Why no fix is possible for those 1.5 s
+
+Until an offer is overdue, one that will connect and one that will not are the same. A crowd's must be promised their seats, or the excess is ended without a reason; a flood's must not.
+Holding the next offer back until they are told apart takes those 1.5 s too, and in every true rush it would make clients send their offers three times.
+Another reason than `full` would send the whole of a true crowd round the doors.
+
+**Tests.** `TestOffersThatNeverConnectCannotKeepAPublicEdgeFull` and `TestOffersThatNeverConnectCannotKeepAnEdgeThatDoorsPassOver` in `node`; `unconnected_test.go` in `edge`.
+`TestOffersThatNeverConnectCannotFillAPublicEdge` in `node` shows the first 1.5 s, and is expected to fail.

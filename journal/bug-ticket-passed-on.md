@@ -1,21 +1,31 @@
-# A ticket can be passed on, and needs no playing
+# A ticket needed no playing, and can be passed on
 
 Ids: K38
 
-State: open
+State: partly fixed
 
 Found by: tokens-and-secrets.md
 
-**How it showed.** The ticket of an offer that never connected takes a mover's seat on a full edge. With its token, it admits anybody for 6 hours past that token's expiry.
+**How it showed.** The ticket of an offer that never connected took a mover's seat on a full edge. With its token, a ticket admits anybody for 6 hours past that token's expiry.
 
 **Cause.** A ticket comes with the answer, and any node must honour it alone, since the edge that could vouch for it has usually died.
 
-**Fix.** None. To a door, a viewer on a new network and that viewer's friend are the same. Revoking the token ends both.
+**Fix.** An edge numbers its offers, and keeps one bit for each of the last four million: that it lapsed, and has not connected. A ticket names the session with which its viewer first claimed to have played, and later tickets inherit that.
+When a mover has been granted a seat that no newcomer could have had, the door asks that session's edge. If it never connected, the grant is undone and the viewer is placed as a newcomer.
+An edge that is dead, silent or restarted is taken to have said yes, and so is one whose offer is still within its 1.5 s. Older tickets name no session, and count as before.
 
-**Not taken.** These were argued, and not built. Asking the old edge delays every move from one that hangs. A limit on the sessions of one ticket is evaded by fetching many while the token is good. Binding it to a DTLS key, or sending it only once media flows, breaks the clients that follow the manual.
+**Cost.** One call for each move into a full edge. When an edge hangs, the movers of the first 200 ms at each door wait up to that long; it is then not asked for 10 s. Calls between nodes gained a method and a field.
 
-Asking the old edge only when a kept seat is at stake was designed, and not built. The edge would have to remember its sessions after they end, and tell a restart from forgetting. It would add a call to every move in a full fleet, and one handshake earns a good ticket anyway.
+**Open.** The ticket of a viewer that did play still serves whoever holds it.
 
-**Cost.** None.
+## Why no fix is possible
 
-**Test.** `TestTheTicketOfAViewerThatNeverPlayedTakesNoMoversSeat` in `node` is expected to fail.
+A viewer on a new network shows its token and ticket, with a new key and address. So does its friend. The first must be let in within 5 s, and the second should not be.
+
+- Only the old edge knows whether the viewer is still there, and it has usually died. If it lives, the viewer may rightly be on both, as in a drain.
+- One use for each ticket refuses a viewer's own spare offers, and the retry after a lost answer. With any larger number, each friend gets a ticket of its own to pass on.
+- Binding it to a DTLS key breaks clients that follow the manual, and a key can be passed on too.
+
+Revoking the token ends both.
+
+**Tests.** `TestTheTicketOfAViewerThatNeverPlayedTakesNoMoversSeat` in `node`, and `TestAnEdgeKnowsWhichOffersNeverConnected` in `edge`. `TestATicketAdmitsNobodyButItsViewer` in `node` is expected to fail.

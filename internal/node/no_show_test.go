@@ -11,6 +11,21 @@ import (
 	"spillway.example/spillway/internal/control/token"
 )
 
+// Until the first are overdue, they are the same as a crowd's.
+func TestOffersThatNeverConnectCannotFillAPublicEdge(t *testing.T) {
+	if testkit.ExpectFailure(t, "they hold every seat") {
+		return
+	}
+	c := newCluster(t)
+	n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, 2 })
+	c.publish(n, "game", 0)
+	for range 50 {
+		if c.offer(n, "/whep/cup/game").reason == signal.Full {
+			t.Fatal("they hold every seat")
+		}
+	}
+}
+
 // They share their address with the viewers, as all do behind a balancer. Only their first lapse tells them from a crowd's.
 func TestOffersThatNeverConnectCannotKeepAPublicEdgeFull(t *testing.T) {
 	t.Parallel()

@@ -32,7 +32,7 @@ var knownIssues = map[string]knownIssue{
 	"a-flood-is-not-always-carried":    {"flood-packets", `P5 or P6: a long gap|refused with room to spare|frames delivered fell`, 20, 300},
 	"a-flood-is-refused-early":         {"flood-bits", `refused with room to spare`, 10, 50},
 	"a-narrowed-path-is-slow-to-learn": {"squeeze-bits", `neither a picture nor a reason|a gap over 3s`, 38, 300},
-	"a-rush-during-a-fault-is-misled":  {"medley", `P4: neither a picture|P4: told "full"`, 220, 1000},
+	"a-rush-during-a-fault-is-misled":  {"medley", `P4: neither a picture|P4: told "full"`, 220, 5000},
 	"a-full-core-drops-frames":         {"surge-processor", `the frames delivered fell`, 42, 400},
 	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 3, 1500},
 }
