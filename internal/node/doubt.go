@@ -53,7 +53,8 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 func (n *Node) listing() (frontdoor.Listing, error) {
 	n.awaitFleet(func() bool { return len(n.lowest().Streams()) == 0 })
 	streams, err := n.liveStreams()
-	return frontdoor.Listing{Streams: streams, Partial: n.lowest().Split() || n.unjoined()}, err
+	_, hidden := n.fleet.HiddenOrigin()
+	return frontdoor.Listing{Streams: streams, Partial: hidden || n.lowest().Split() || n.unjoined()}, err
 }
 
 // awaitFleet holds a request for something that is missing, while it is too soon for an origin that knows of no fleet to take itself for the whole of it.
@@ -82,6 +83,9 @@ func (n *Node) dialled() bool {
 func (n *Node) doubt(id media.StreamID) error {
 	if n.unjoined() {
 		return tree.Unjoined(id)
+	}
+	if name, hidden := n.fleet.HiddenOrigin(); hidden {
+		return signal.Refuse(signal.Unavailable, "two origins are named %s, and the edge hears only one; the other may have %s", name, id.Stream)
 	}
 	if view := n.fleet.View(); view != n.listed.Load() {
 		n.lowest().ListParents()

@@ -101,6 +101,7 @@ func (n *Node) standing() cascade.Standing {
 	})
 	return cascade.Standing{
 		Joining: !joined, Attended: attended, Contested: n.fleet.Contested(), Unrivalled: n.unrivalled.Load(), LostEdges: n.lostEdges(),
+		Drained: n.fleet.Drained(),
 	}
 }
 

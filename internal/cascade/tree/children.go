@@ -29,6 +29,7 @@ type child struct {
 	trunk      bool
 	active     bool // it asks to be fed
 	full       bool // there is no room for it
+	drained    bool // it counts as gone
 	deaf       bool // it no longer hears us
 	streams    int  // how many reach viewers through it
 	rtt        time.Duration
@@ -58,7 +59,7 @@ func (c *child) fed() bool { return c.active && !c.full }
 
 // inTouch reports whether the child and its parent hear each other.
 func (c *child) inTouch(now mono.Time) bool {
-	return c.greeted && !c.deaf && now.Sub(c.heardAt) < silence
+	return c.greeted && !c.deaf && !c.drained && now.Sub(c.heardAt) < silence
 }
 
 // downstream is the part of a node that faces its children.
@@ -104,10 +105,13 @@ func (n *Node) takeReport(now mono.Time, c *child, report *wire.Report) {
 	if report.Clock < c.clock {
 		return
 	}
+	if report.Drained {
+		n.seeOff(now, c)
+	}
 	turned := report.Active != c.active
 	c.beatDue = c.beatDue || turned && report.Active
 	c.clock, c.heardAt, c.rtt, c.active, c.deaf = report.Clock, now, report.RTT, report.Active, report.Deaf
-	c.trunk, c.streams = report.Trunk, report.Streams
+	c.trunk, c.streams, c.drained = report.Trunk, report.Streams, report.Drained
 	c.sample(report)
 	if turned {
 		n.seat(c)

@@ -189,6 +189,9 @@ func (n *Node) report(now mono.Time, p *parent) {
 	if p.Tier == Origin {
 		report.OnAir, report.Fed = n.onAir(now), n.knowsAir(now)
 	}
+	if report.Drained = n.standing.Drained; report.Drained { // what reaches it reaches nobody
+		report.Heard, report.OnAir, report.Fed = nil, nil, false
+	}
 	if l.told = l.active; l.active {
 		report.KeyframeRequests = n.standingKeyframeRequests(now, l)
 	}

@@ -25,6 +25,8 @@ type Standing struct {
 	Joining   bool // it has seeds that may be running, and has yet to learn of the fleet from one
 	Attended  bool // other nodes are alive that would feed from an origin
 	Contested bool // some node has its name down for another address
+	// Drained says that the node is empty for good. Its edge stays linked for the loads, which its front door uses.
+	Drained bool
 	// LostEdges are those that gossip has just given up.
 	LostEdges []string
 	// Unrivalled is for an origin without children: no other origin is better placed, being stopped or without children too.

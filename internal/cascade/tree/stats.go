@@ -53,7 +53,7 @@ func (n *Node) Stats(now mono.Time) Stats {
 		stats.Parents = append(stats.Parents, LinkStats{p.Name, state, l.rtt, l.repairs})
 	}
 	for _, c := range n.children {
-		state := linkState(c.greeted, now.Sub(c.heardAt) < unheardLimit, c.fed())
+		state := linkState(c.greeted, now.Sub(c.heardAt) < unheardLimit, c.fed() && !c.drained)
 		stats.Children = append(stats.Children, LinkStats{c.name, state, c.rtt, c.repairs})
 	}
 	return stats

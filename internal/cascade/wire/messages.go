@@ -103,6 +103,7 @@ type Report struct {
 	Active           bool          // the child wants new chunks pushed, rather than only standing by
 	Deaf             bool          // it has stopped hearing the parent
 	Fed              bool          // it is in touch with the origins, so what it leaves out of OnAir is not on air
+	Drained          bool          // it is an edge that will never have a viewer again
 	Trunk            bool          // it is a relay that has no parents but the origins
 	Received         int64         // chunks that have come on this link so far
 	Lost             int64         // those that a beat has counted, and that have not
@@ -119,7 +120,7 @@ func (*Report) tag() byte { return tagReport }
 func (r *Report) code(c *coder) {
 	number(c, &r.Clock)
 	c.age(&r.RTT)
-	c.flags(&r.Active, &r.Deaf, &r.Fed, &r.Trunk)
+	c.flags(&r.Active, &r.Deaf, &r.Fed, &r.Trunk, &r.Drained)
 	number(c, &r.Received)
 	number(c, &r.Lost)
 	number(c, &r.Streams)

@@ -42,6 +42,7 @@ type Fleet struct {
 	roster    roster
 	mismatch  mismatch
 	standing  standing
+	twins     twins
 	conflicts rate.Sometimes // paces the log
 	differs   chan string    // the gossip address of a node whose member list is not like ours
 	stop      context.CancelFunc
@@ -128,6 +129,9 @@ func (f *Fleet) SetDrained() {
 	f.standing.drained.Store(true)
 	_ = f.list.UpdateNode(time.Millisecond) // it fails only in waiting for the news to leave
 }
+
+// Drained reports whether SetDrained has been called.
+func (f *Fleet) Drained() bool { return f.standing.drained.Load() }
 
 // Leave tells the others that this node is going, and stops.
 func (f *Fleet) Leave() {

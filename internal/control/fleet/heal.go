@@ -77,6 +77,9 @@ func (f *Fleet) heal() {
 			f.exchange(f.roster.find(member.Name).gossip)
 		}
 	}
+	for _, t := range f.standingTwins() { // which tells it of the conflict, and this node whether that stands
+		f.exchange(t.gossip)
+	}
 	if seeds := f.config.Seeds; len(seeds) > 0 && rand.Float64() < seedCallers/alive {
 		f.exchange(seeds[rand.N(len(seeds))])
 	}

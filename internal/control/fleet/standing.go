@@ -51,6 +51,9 @@ func (f *Fleet) NotifyConflict(known, other *memberlist.Node) {
 	if known.Name == f.config.Self.Name {
 		f.standing.contestedAt.Store(int64(mono.Now()))
 	}
+	if member := (Member{Name: other.Name}); json.Unmarshal(other.Meta, &member) == nil && member.Has(Origin) {
+		f.twins.note(other.Name, other.Address())
+	}
 	f.conflicts.Do(func() {
 		f.config.Log.Error("two nodes have the same name; give each its own with --name",
 			"name", known.Name, "first", known.Address(), "second", other.Address())

@@ -25,7 +25,7 @@ type View struct {
 	byRole map[Role][]Member
 	byZone map[roleInZone][]Member
 	doors  map[DoorKind]map[string][]Member // by zone
-	digest []byte                           // of the names in Alive, and which are drained
+	digest []byte                           // of the names and addresses in Alive, and which are drained
 }
 
 type roleInZone struct {
@@ -52,7 +52,7 @@ func newView(alive, absent []Member) *View {
 	}
 	names := fnv.New64a()
 	for _, member := range alive {
-		fmt.Fprintln(names, member.Name, member.Drained)
+		fmt.Fprintln(names, member.Name, member.Link, member.Drained)
 	}
 	v.digest = names.Sum(nil)
 	for _, kind := range []DoorKind{{}, {HTTPS: true}, {Public: true}, {HTTPS: true, Public: true}} {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ops/status"
 )
 
@@ -53,5 +54,27 @@ func TestAStockSenderIsClosedByAnOriginThatHasLostItsOnlyEdge(t *testing.T) {
 		w.require(s.refusal != nil, "it is kept, unseen")
 		w.run(time.Second)
 		w.require(s.published == 1, "it was taken again, %d times", s.published-1)
+	})
+}
+
+func TestADrainedEdgeKeepsNoSenderOnAir(t *testing.T) {
+	eachSeed(t, 8, func(w *world) {
+		w.build(shape{origins: 2, relays: 2 * int(w.seed%2), edges: 3})
+		w.run(time.Second)
+		home, drained := w.origins[0], w.edges[0]
+		s := w.addSender(thin)
+		if s.prefer = home; w.seed%4 < 2 {
+			s.stock, s.rank = true, signal.Rank{Priority: 2, StandsBy: true}
+			s.addStandby(w.origins[1], 1, true)
+		}
+		w.run(10 * time.Second)
+		drained.load.Closed, w.edges = true, w.edges[1:]
+		drained.node.SetStanding(tree.Standing{Drained: true})
+		w.run(time.Second)
+		for _, other := range slices.Concat(w.relays, w.edges) {
+			w.sever(other, home, severed)
+		}
+		got := w.measure(10 * time.Second)
+		w.require(got.stall < thin.keyInterval+time.Second, "%+v", got)
 	})
 }
