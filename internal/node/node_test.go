@@ -124,6 +124,10 @@ func TestANodeThatHasLostItsFleetIsReadyOnlyOnceASenderComes(t *testing.T) {
 	}
 	c.nodes = c.nodes[:1]
 	c.eventually("it may be the last", last.trees[0].TakesSenders)
+	c.eventually("its edge misses the others' origins", func() bool {
+		_, err := last.edge.Watch(signal.WatchRequest{})
+		return signal.AsRefusal(err).Reason == signal.Unfed
+	})
 	c.expect(c.do(http.MethodGet, last.adminURL()+"/readyz", ""), 503, "")
 	c.expect(c.offer(last, "/whep/cup/game"), 503, signal.Unfed)
 	c.publish(last, "game", 0)
