@@ -2,7 +2,7 @@
 
 Ids: K15
 
-State: fixed
+State: partly fixed
 
 Found by: last-flight.md
 
@@ -13,10 +13,11 @@ Found by: last-flight.md
 **Fix.** During the handshake ffmpeg hands every datagram to OpenSSL. Afterwards it judges by the first record's header. So its last flight now follows an empty record of an unknown version:
 OpenSSL discards that record and reads on, and ffmpeg ignores any copy. If no sign comes within 800 ms, the flight goes bare as before, for a stack that drops the whole datagram.
 
-A hello from an unknown address now stands in for the check of a `dtls_active` ffmpeg that has had none for 0.9 s. Each session gives one such guess, and the certificate must still match its offer.
+**Open, and a try that was undone.** With `dtls_active`, a lost check still ends ffmpeg. For a while a hello from an unknown address stood in for the check of the session that had waited longest. One ffmpeg then connected,
+but two at once were given each other's sessions, and both failed at the certificate. It also had the node answer an address that had proved nothing. A handshake that belongs to no session until its certificate names one would serve, and was not built.
 
 **Cost.** A build whose TLS library drops the datagram connects about a second later, and is not protected from a duplicate. Only OpenSSL's was run. A bare flight that is duplicated
-still stalls ffmpeg, which now takes the loss of every earlier copy too. While such a session waits, a stranger's hello can use up its guess and be sent its flight; that session would have failed anyway.
+still stalls ffmpeg, which now takes the loss of every earlier copy too.
 
 **Tests.** `TestFFmpegPlaysOnAfterOurLastFlightCameTwice` and `TestEncodersConnectFromAfarAndThroughLoss` in `e2e/encoders`, with real ffmpeg in both roles.
-`TestANetworksCopyOfOurLastFlightIsNoRecordToASender`, `TestASenderThatDropsADatagramForAnUnknownRecordStillConnects` and `TestAHelloStandsInOnlyForTheLostCheckOfASenderThatSendsOne` in `internal/rtc/transport`.
+`TestANetworksCopyOfOurLastFlightIsNoRecordToASender` and `TestASenderThatDropsADatagramForAnUnknownRecordStillConnects` in `internal/rtc/transport`. `TestFFmpegConnectsThoughItsOnlyCheckIsLost` in `e2e/encoders` is expected to fail.

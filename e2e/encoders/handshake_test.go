@@ -48,10 +48,7 @@ type setUp struct {
 func setUps() []setUp {
 	const near, far = 40 * time.Millisecond, 500 * time.Millisecond
 	if !*sweep {
-		return []setUp{
-			{"ffmpeg", far, link.Up, 0}, {"ffmpeg", near, link.Up, 3}, {"ffmpeg-active", far, link.Up, 0}, {"libdatachannel", far, link.Up, 0},
-			{"ffmpeg-active", near, link.Up, 1}, {"ffmpeg-active", far, link.Up, 1},
-		}
+		return []setUp{{"ffmpeg", far, link.Up, 0}, {"ffmpeg", near, link.Up, 3}, {"ffmpeg-active", far, link.Up, 0}, {"libdatachannel", far, link.Up, 0}}
 	}
 	var all []setUp
 	for encoder := range connecting {
@@ -75,9 +72,30 @@ func TestEncodersConnectFromAfarAndThroughLoss(t *testing.T) {
 				settings.Drop = []int{s.lost}
 			}
 			front.Set(settings)
+			if s == (setUp{"ffmpeg-active", s.roundTrip, link.Up, 1}) {
+				// It never sends a second check, and its hello names no session. It must exit, to be started again.
+				if output, err := connecting[s.encoder](t, front.URL()).CombinedOutput(); err == nil {
+					t.Errorf("ffmpeg reports no failure:\n%s", output)
+				}
+				return
+			}
 			publish(t, connecting[s.encoder](t, front.URL()))
 			wantPlays(t)
 		})
+	}
+}
+
+func TestFFmpegConnectsThoughItsOnlyCheckIsLost(t *testing.T) {
+	t.Parallel()
+	if testkit.ExpectFailure(t, `ffmpeg has given up`) {
+		return
+	}
+	front := uplink(t)
+	front.Set(link.Settings{Delay: 20 * time.Millisecond, Only: link.Up, Drop: []int{1}})
+	encoder := testkit.Must(start(connecting["ffmpeg-active"](t, front.URL())))
+	defer encoder.stop()
+	if encoder.exitsWithin(20 * time.Second) {
+		t.Error("ffmpeg has given up")
 	}
 }
 

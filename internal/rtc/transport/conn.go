@@ -128,9 +128,6 @@ func (c *Conn) authentic(now mono.Time, from path) {
 
 func (c *Conn) startHandshake() {
 	s := c.session
-	if s.remote.checksOnce() {
-		s.endpoint.sessions.unchecked.Delete(s)
-	}
 	c.dtls = newDTLS(DTLSConfig{
 		Client: s.remote.Passive, Sparing: s.remote.Sends, Identity: s.endpoint.identity, RemoteFingerprint: s.remote.Fingerprint,
 		Brittle: s.remote.Brittle, Turns: s.remote.Turns,

@@ -4,15 +4,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"spillway.example/spillway/internal/base/mono"
 )
 
 // directory finds open sessions. It has no lock that a shard could wait on behind a crowd of offers.
 type directory struct {
 	byID, byUfrag sync.Map // of *Session
 	count         atomic.Int64
-	unchecked     sync.Map // when each session opened whose peer sends one check only, until that has come
 
 	sources   atomic.Pointer[[]usedSSRC] // replaced whole, since senders are few
 	sourcesMu sync.Mutex                 // for writers
@@ -22,15 +19,11 @@ func (d *directory) add(s *Session) {
 	d.count.Add(1)
 	d.byID.Store(s.id, s)
 	d.byUfrag.Store(s.local.Load().Ufrag, s)
-	if s.remote.checksOnce() {
-		d.unchecked.Store(s, mono.Now())
-	}
 }
 
 func (d *directory) remove(s *Session) {
 	d.count.Add(-1)
 	d.byID.Delete(s.id)
-	d.unchecked.Delete(s)
 	d.byUfrag.Delete(s.local.Load().Ufrag)
 }
 
@@ -46,19 +39,6 @@ func (d *directory) rename(s *Session, local Credentials) {
 func (d *directory) withID(id string) *Session { return sessionIn(&d.byID, id) }
 
 func (d *directory) withUfrag(ufrag []byte) *Session { return sessionIn(&d.byUfrag, string(ufrag)) }
-
-// takeUnchecked returns the session that has waited longest for its only check, if it has since before a time. It does so once.
-func (d *directory) takeUnchecked(before mono.Time) (oldest *Session) {
-	for s, opened := range d.unchecked.Range {
-		if opened := opened.(mono.Time); opened < before {
-			oldest, before = s.(*Session), opened
-		}
-	}
-	if _, ours := d.unchecked.LoadAndDelete(oldest); !ours {
-		return nil
-	}
-	return oldest
-}
 
 // usedSSRC is an SSRC that a sender has used.
 type usedSSRC struct {

@@ -6,9 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pion/dtls/v3/pkg/protocol"
-	"github.com/pion/dtls/v3/pkg/protocol/handshake"
-	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 	"github.com/pion/stun/v4"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -20,8 +17,6 @@ const (
 	maxRoutes = 8
 	// abandonedAfter is the silence after which a peer heard on another checked path has moved there.
 	abandonedAfter = 500 * time.Millisecond
-	// checkLostAfter is longer than a round trip, and shorter than the second after which a hello is repeated.
-	checkLostAfter = 900 * time.Millisecond
 )
 
 // path is a way to a peer: a UDP address, or a TCP connection.
@@ -80,7 +75,7 @@ func isResponse(datagram []byte) bool {
 }
 
 // answerCheck answers a connectivity check, if it proves that its sender has
-// read our answer. Nothing else makes the endpoint send to an address, but see greet.
+// read our answer. Nothing else ever makes the endpoint send to an address.
 func (s *shard) answerCheck(now mono.Time, from path, datagram []byte) {
 	request := &s.request
 	request.Raw = datagram
@@ -103,33 +98,9 @@ func (s *shard) answerCheck(now mono.Time, from path, datagram []byte) {
 	}
 	copy(s.queue(from, len(s.response.Raw)), s.response.Raw)
 
-	from.stream.verify()
-	s.admit(now, from, session, request.Contains(stun.AttrUseCandidate))
-}
-
-// greet takes a DTLS hello from an unknown address for the check of a session that has long had none, and returns that session.
-// As a DTLS client ffmpeg sends only one check, and then hellos, which name no session. If the guess is wrong, the
-// certificate does not match, and a session fails that could not have connected anyway.
-func (s *shard) greet(now mono.Time, from path, datagram []byte) *Session {
-	if from.stream != nil || !isClientHello(datagram) {
-		return nil
-	}
-	session := s.endpoint.sessions.takeUnchecked(now.Add(-checkLostAfter))
-	if session != nil {
-		s.admit(now, from, session, false)
-	}
-	return session
-}
-
-func isClientHello(datagram []byte) bool {
-	return len(datagram) > recordlayer.FixedHeaderSize && protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake &&
-		!isSealed(datagram) && handshake.Type(datagram[recordlayer.FixedHeaderSize]) == handshake.TypeClientHello
-}
-
-// admit gives a session a path that has passed a check.
-func (s *shard) admit(now mono.Time, from path, session *Session, nominated bool) {
 	s.claim(from, session)
-	r := route{from, s}
+	from.stream.verify()
+	r, nominated := route{from, s}, request.Contains(stun.AttrUseCandidate)
 	if owner := session.adopt(s); owner == s {
 		session.conn.checked(now, r, nominated)
 	} else {

@@ -33,9 +33,6 @@ type Remote struct {
 	Turns   Turns // nil if its handshake need not wait
 }
 
-// checksOnce reports whether the peer begins its handshake after one connectivity check, answered or not.
-func (r *Remote) checksOnce() bool { return r.Brittle && !r.Passive }
-
 // Turns paces a handshake.
 type Turns interface {
 	// Flight waits until the next flight may be worked on, and returns what to call when that is over.

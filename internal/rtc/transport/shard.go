@@ -133,9 +133,6 @@ func (s *shard) receive(now mono.Time, from path, datagram []byte) {
 	}
 	session := s.routes[from]
 	if session == nil {
-		session = s.greet(now, from, datagram)
-	}
-	if session == nil {
 		s.receiveUnchecked(from, datagram)
 		return
 	}
