@@ -87,15 +87,15 @@ func TestEncodersConnectFromAfarAndThroughLoss(t *testing.T) {
 
 func TestFFmpegConnectsThoughItsOnlyCheckIsLost(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, `ffmpeg has given up`) {
+	if testkit.ExpectFailure(t, `ffmpeg has not connected`) {
 		return
 	}
 	front := uplink(t)
 	front.Set(link.Settings{Delay: 20 * time.Millisecond, Only: link.Up, Drop: []int{1}})
 	encoder := testkit.Must(start(connecting["ffmpeg-active"](t, front.URL())))
 	defer encoder.stop()
-	if encoder.exitsWithin(20 * time.Second) {
-		t.Error("ffmpeg has given up")
+	if !eventually(10*time.Second, func() bool { return len(senderOf(t).Layers) > 0 }) {
+		t.Error("ffmpeg has not connected")
 	}
 }
 
