@@ -22,3 +22,4 @@ A timestamp of sound may move by one sample. With edges of the last release, who
 **Left.** Sides with the same kind of tick (bug-two-timelines.md) are not told apart. A side whose pictures come over 500 ms later than the other's can repeat the excess, if its timeline is ahead.
 
 **Tests.** The schedule `split-drain` in `sim`, of which 13 seeds of 30 failed without the fix; `TestSoundIsSentOnItsTimelinesKindOfTick`; `web/test/cursor.test.js` for the player.
+The player was not run in a real split. In Chromium, with the next session's timestamps moved by 18,001 ticks in the page, its picture stood for 0.8 s and went on.
