@@ -57,7 +57,7 @@ func (l *links) beyondUsual(r reading, t tally) (lossy, slow bool) {
 		return lossy, false
 	}
 	queued := float64(r.queued) / float64(r.timed)
-	slow = t.timed >= leastTrains && queued > slowShare+slowTimes*l.queued
+	slow = t.timed >= leastTrains/3 && queued > slowShare+slowTimes*l.queued
 	l.queued += (queued - l.queued) * weight(Interval.Seconds()/4)
 	if r.queued == 0 {
 		l.loss += (min(t.loss(), l.loss+leastLoss) - l.loss) * weight(Interval.Seconds())

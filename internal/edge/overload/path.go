@@ -45,6 +45,8 @@ type path struct {
 	heardAt, fullAt, noiseAt, overflowAt, cutAt int64
 	// The latest in which a burst met a queue or loss that the traffic explains, and both.
 	queuedAt, spiltAt int64
+	// slowAt is the present slot when a round that was about as fast as any was last found to have queued.
+	slowAt int64
 	// By firstAt the oldest viewers were being sent to, and there were enough of them to time a round.
 	firstAt mono.Time
 
@@ -77,6 +79,10 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 	for ; startOf(p.judged+round+1) <= now.Add(-p.delay); p.judged += round {
 		p.judge(p.judged, p.judged+round)
 	}
+	if !p.limited && p.swamped(slotAt(now.Add(-p.delay))) {
+		p.limited, p.fullAt, p.pacer = true, p.present, pacer{ceiling: p.capacity(), resting: cruiseFor, unsure: true}
+		p.doubt.filled(p.capacity())
+	}
 	p.limited = p.limited && (p.present-p.fullAt < lapse || p.requests.crowd(p.capacity()))
 	if !p.limited {
 		p.doubt.former = p.capacity()
@@ -84,6 +90,14 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 		p.limited, p.queuedAt = false, p.present // the audience grows warily all the same
 	}
 	p.engaged = p.limited && (p.engaged || len(s.Viewers) >= leastViewers)
+}
+
+// swamped reports whether a crowd has taken the traffic, up to a slot, well beyond all that the path was seen to carry, and most viewers lose much.
+// That needs no waits, which a short queue hides and a starved shard cannot time.
+func (p *path) swamped(to int64) bool {
+	t, c := p.sum(to-window, to), p.capacity()
+	offered := t.sent.Plus(Rate{Packets: t.heard}).Times(1 / (time.Duration(window) * slotSpan).Seconds())
+	return p.vote.standing && t.loss() > heavyLoss+p.links.loss && c.Bits > 0 && offered.exceeds(c.Times(near)) && p.requests.crowd(c)
 }
 
 // pace returns the rate at which to send for an Interval. It is infinite where there is no limit.
@@ -162,6 +176,9 @@ func (p *path) expectedWait(n int64) (wait time.Duration) {
 	return wait
 }
 
+// slowedLately reports whether a round that was about as fast as any has just met a queue.
+func (p *path) slowedLately() bool { return p.slowAt > 0 && p.present-p.slowAt < slotsIn(standingVote) }
+
 func (p *path) nears(r Rate) bool { return r.Times(near).exceeds(p.capacity()) }
 
 func (p *path) judge(from, to int64) {
@@ -182,7 +199,12 @@ func (p *path) judge(from, to int64) {
 	spilt = spilt && r.queued > r.timed/2 || !p.limited && to-p.spiltAt < slotsIn(burstVote) && p.requests.crowd(c)
 	outrun := heeded && to-p.noiseAt > round && (spilt || r.offered.exceeds(c.Times(outrunBy))) || silent && mean.exceeds(c.Times(near))
 	// A crowd's requests fill a path together with the media, which alone may outrun nothing. A stated rate also keeps it from that.
-	outrun = outrun || !p.limited && slow && heeded && p.vote.standing && to-p.noiseAt > round && p.requests.crowd(c) && p.nears(r.delivered)
+	if slow && to-p.noiseAt > round && p.nears(r.delivered) {
+		p.slowAt = p.present
+	}
+	if !p.limited && p.slowedLately() && p.vote.standing && p.requests.crowd(c) {
+		outrun, p.heardAt = true, to
+	}
 	if (r.queued > 0 || lossy) && to-p.noiseAt > round && p.nears(r.delivered) {
 		p.queuedAt = to
 	}

@@ -132,6 +132,10 @@ func (c *Controller) provenRoom(now mono.Time, viewers []Viewer) int {
 			}
 		}
 	}
+	// An edge that fills from empty has nobody to protect, and a bound would slow every restart. It pauses at the first sign of a queue.
+	if earlier == 0 && c.path.slowedLately() {
+		return max(seen, leastViewers)
+	}
 	if timed <= earlier/2 {
 		return math.MaxInt32
 	}
