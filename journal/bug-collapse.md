@@ -87,6 +87,32 @@ at the real sizes (one seed each), so the schedules have about half the viewers,
   the real case of 1,130 viewers lost none at 60,000 packets a second. In the simulation, the movers' requests and first frames overflow the survivor's queue while its core is 14% busy.
   `movers-wait-at-a-slow-core` is another bug: its path drops nothing, and the healthy edge's viewers keep their picture.
 
-[bug-snug-link.md](bug-snug-link.md) has a further cost of the room that is kept for requests.
+## A limit before anything is lost
 
-**Tests.** The schedule `collapse-crowd`, `TestMostSeedsOfAFloodKeepThePromises`, `overload/rush_test.go`, `TestWhatComesInDoesNotSilenceASmallPath` and `TestARequestThatFindsTheEdgesPathFullIsAnsweredInTheViewersNextTick`.
+Traces of the open cases showed that an edge often had the evidence and no limit. The list above is from before these fixes, which are in `overload/path.go`.
+
+| Seen | Now |
+|---|---|
+| Under a stated rate no burst outruns the path, so a queue of requests and media set no limit until it overflowed | A queue that most viewers meet under a crowd's requests sets one |
+| An empty edge timed nobody for its first second, and by then feedback was being dropped | Its first dozen viewers are timed at once, and it refuses newcomers for a second once they meet a queue |
+| In a real `kill-one` the survivor lost 30 to 60% for over 10 s with no limit. A queue of 20 ms showed no waits, and its shard was starved | Heavy loss for most viewers, under a crowd and a quarter above the best rate seen, sets one |
+
+| Failing seeds | Before | After |
+|---|---|---|
+| `collapse-stated-rate` | 4 of 4 | 2 of 36 |
+| `cold-flood` | 12 of 12; in the first four, 82 to 170 had a long gap | 13 of 30; in ten of those, 8 or fewer break each promise |
+| `flood-packets` | 2 of 40 | 0 of 72 |
+| `flood-bits` | 7 of 40 | 3 of 40, all only refused a little early |
+| `squeeze-bits` | 5 of 60 | 4 of 60 |
+| `collapse-movers` | 18 of 18 | 6 of 6 |
+
+With real processes on six shared cores, `kill-one` with 1,130 viewers left 5% a picture at the worst second, before and after. From 8 s on it was 30% before and 88% after, in one run each. The edges' one core was starved in both.
+
+**Tries that failed.**
+
+- Charging each request to the port as it passes. Real surges then kept 71 to 99% of the pictures through the goodbyes, against 61% without. But where requests take another path, media ran 0.4 s late, and `overload/packets-10x` failed.
+  Giving media that back within half a second cured it, and let the crowd itself take 30 to 43% of the pictures.
+- Slowing media to half of its need once a queue showed that requests share the path, and repairs ahead of all new frames. Neither lowered the failing seeds of `collapse-movers`.
+- Learning the feedback's delay faster. Rounds were judged later, and `cold-flood` failed 30 seeds of 30. Shedding at the first cut changed nothing.
+
+**Tests.** The schedule `collapse-crowd`, `TestMostSeedsOfAFloodKeepThePromises`, `overload/rush_test.go` (among them `TestAShortQueueThatACrowdOverflowsIsLimitedThoughNoWaitShows`), `TestWhatComesInDoesNotSilenceASmallPath` and `TestARequestThatFindsTheEdgesPathFullIsAnsweredInTheViewersNextTick`.

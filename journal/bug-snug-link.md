@@ -2,13 +2,12 @@
 
 Ids: none
 
-State: open
+State: partly fixed
 
 Found by: bug-collapse.md
 
 Of eight runs with seed 1 on a busy machine, five passed, two had one late frame, and in one both edges said `full` for 30 s. Two of three earlier runs had narrowly broken P6 too.
-b88c99b passed five of five. No fix was tried for either failure, for lack of time.
-
+b88c99b passed five of five. 
 ## One frame is just over 1 s late
 
 **How it shows.** One viewer of 1,058 gets one frame 1.01 to 1.09 s late, which breaks P6.
@@ -20,24 +19,36 @@ We cannot show that it is new. In the edge's rig, the same 5 of 3,000 viewers ha
 
 **Test.** `TestOnASnugLinkNoFrameRunsLate` in `internal/edge` is expected to fail. The rig also counts frames that the lab would excuse for a lost repair.
 
-## A false limit holds while those whom it refuses keep asking
+## A false limit held while those whom it refused kept asking
 
-**How it showed.** Once, on loopback, the edges began to refuse in the fifth second, with the limits `bitrate` and `packets`, and from the tenth mostly with `rush`.
-As viewers left, few were let in: 46 watched at 30 s, where other runs have 265. In all 728 of 1,058 were refused, which breaks P4.
+**How it showed.** Once, on loopback, the edges began to refuse in the fifth second, and 728 of 1,058 were refused, which breaks P4. In the simulation, an edge whose path had narrowed for one second was still refusing 10 s later, in 10 seeds of 10.
 
-**Cause.** The edges took their viewers' own queues and losses, or a stall of the machine, for a limit of their path. That run has no log of the controller, so we do not know which.
-The refused then ask again. The edge keeps room for their requests within the false limit, and so seats fewer still. By the code, a limit also does not lapse while they ask,
-and is probed only if the viewers need 65% of it.
+**The trace.** We caught one more such run, with a log of each sample. One edge went from 150 viewers to 21 in six cuts, on a path that had no limit. There were three causes.
 
-The simulation shows the slow recovery, after a path has truly narrowed for one second. About 145 would be watching; these are six seeds.
+| Cause | Now |
+|---|---|
+| A snug link is seldom idle, so most slots had one or two timed trains. Their own waits, of 20 to 150 ms, passed for a queue that all share, at any rate. So did their 2.5% of loss | `overload/links.go`. What differs between one slot's trains is their own. A wait counts only beyond that, and if no later train passed it. Loss counts beyond the usual, by more than chance |
+| Nothing but 20 s without a crowd ended a limit | `overload/doubt.go`. It is lifted once the path has carried half as much again, in bits and packets. Less will do if the path was once seen to carry twice the limit |
+| The room for requests and for wariness left too few viewers for any burst to reach the limit, and a probe that made way for requests proved nothing | Probes grow while they pass, and that room halves with each after the first |
 
-| | Watching 14 s later | 24 s later |
+| `narrows-briefly` | Before | After |
 |---|---|---|
-| b88c99b | 81 to 133 | 132 to 137 |
-| Now | 33 to 121 | 53 to 134 |
-| Now, with no room kept for requests on a limited path | 58 to 92 | 110 to 133 |
+| Seeds that still refuse 10 s after the path has widened | 6 of 6 | 1 of 36 |
+| Viewers of 360 who are refused from about 4 s after it | 190 to 248, counting the first 4 s too | None in 6 seeds of 36, 35 or fewer in 27, and 43 to 109 in three |
 
-So the recovery was slow before, and the fixes of [bug-collapse.md](bug-collapse.md) made it slower.
+`links/snug` then set no limit in three runs of three.
 
-**Test.** `TestKnownIssues/a-limit-outlasts-its-cause` in `internal/sim` is expected to fail. Its schedule `narrows-briefly` fails 10 seeds of 10, and none of 5 if the path does not narrow.
-No test shows how the false limit is first set.
+**Tries that failed.**
+
+- The weaker evidence for every limit. A true one was lifted under a crowd in 3 seeds of 36 of `collapse-crowd`, and the path overflowed within a second. Letting the audience grow by only a quarter a second did not prevent that.
+- The stronger evidence alone. 14 seeds of 48 still refused after 10 s: a few viewers cannot make a burst of that many packets.
+- A time since the path was last full. True limits go 4 to 7 s without.
+- Holding more media back for a probe. It delayed everyone and proved little more.
+
+**Cost.** On a true limit a probe is sometimes 1.44 times the limit or more, for 0.1 s, which a short queue drops in part. Where viewers' own waits scatter, a shared queue must be longer to be seen.
+
+**Open.** The edge refuses until a probe has passed and its audience has grown back, as a rule 4 to 7 s. Until it has tried, it cannot tell a path that has widened from one that has not.
+With a stream that has no bursts and links that all queue, a wrong limit rises with the audience but is not lifted.
+
+**Tests.** `TestAWrongLimitRisesThoughAllLinksHaveQueuesOfTheirOwn`, `TestALimitIsLiftedSoonAfterABriefNarrowingThoughTheRefusedKeepAsking`, `TestALimitThatIsRightIsNotLiftedForACrowd` and `TestRoomIsBack10SecondsAfterAPathHasWidened`.
+`TestKnownIssues/a-limit-outlasts-its-cause` is expected to fail. Its schedule now records the narrowing as a fault: a `full` during it is true.

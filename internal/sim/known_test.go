@@ -23,7 +23,7 @@ var knownIssues = map[string]knownIssue{
 	"movers-wait-at-a-slow-core":       {"collapse-kill-one", `P5 or P6: a long gap`, 1, 30},
 	"requests-fill-the-path":           {"collapse-requests", `a gap over 3s`, 1, 3},
 	"goodbyes-overflow-the-path":       {"collapse-goodbyes", `a gap over 1s`, 1, 10},
-	"a-stated-rate-lets-a-crowd-in":    {"collapse-stated-rate", `a gap over 3s`, 1, 30},
+	"a-stated-rate-lets-a-crowd-in":    {"collapse-stated-rate", `a gap over 3s`, 19, 100},
 	"movers-overflow-the-path":         {"collapse-movers", `a gap over 1s`, 1, 10},
 	"a-limit-outlasts-its-cause":       {"narrows-briefly", `P4: told "full"`, 1, 10},
 	"a-kickoff-is-refused":             {"kickoff", `P4: told "full"`, 1, 3},
@@ -70,6 +70,24 @@ func TestRoomIsBack10SecondsAfterAPathHasWidened(t *testing.T) {
 	for seed := range uint64(6) {
 		if output, _ := run(t, "narrows-briefly", seed+1, false); strings.Contains(output, "still refused") || strings.Contains(output, "panic") {
 			t.Errorf("seed %d: %s", seed+1, output)
+		}
+	}
+}
+
+// Their known issues must stay rare.
+func TestMostSeedsOfACrowdAtAPathThatIsNotMeasuredKeepMostPictures(t *testing.T) {
+	t.Parallel()
+	many := regexp.MustCompile(`(?m)^(panic.*|.*: (\d{3,}|[3-9]\d) of \d+.*)`) // 30 viewers or more
+	for _, schedule := range []string{"cold-flood", "collapse-stated-rate"} {
+		const seeds, tolerated = 8, 2
+		var failures []string
+		for seed := range uint64(seeds) {
+			if output, _ := run(t, schedule, seed+1, false); many.MatchString(output) {
+				failures = append(failures, many.FindString(output))
+			}
+		}
+		if len(failures) > tolerated {
+			t.Errorf("%d of %d seeds of %s failed:\n%s", len(failures), seeds, schedule, strings.Join(failures, "\n"))
 		}
 	}
 }

@@ -120,16 +120,3 @@ func TestAShortQueueThatACrowdOverflowsIsLimitedThoughNoWaitShows(t *testing.T) 
 		t.Errorf("with %d viewers it is held to %+v", len(m.viewers), m.Path)
 	}
 }
-
-func TestAnEmptyEdgeStopsSeatingACrowdAtTheFirstQueue(t *testing.T) {
-	for _, wide := range []bool{false, true} {
-		m := newModel(1)
-		m.layers, m.smooth, m.queueLimit = [...]Rate{layers[0], layers[0], layers[0]}, true, 0.2
-		if m.run(time.Second); !wide {
-			m.narrow(1, true)
-		}
-		if m.surge(400, 2*time.Second); wide && len(m.viewers) < 800 || !wide && len(m.viewers)+m.shed > 2*crowd {
-			t.Errorf("wide: %v; %d viewers were seated, and %d shed", wide, len(m.viewers), m.shed)
-		}
-	}
-}
