@@ -6,18 +6,18 @@ State: partly fixed
 
 Found by: audit.md, strict-judge.md, steady-tests.md and fault-campaign.md
 
-Each check has its first limit again. Three of them still fail, and are expected failures. None breaks a numbered promise. No fix was tried for the two of the path's estimator.
+Each check has its first limit again. Two of them still fail, and are expected failures. None breaks a numbered promise. No fix was tried for that of the path's estimator.
 
 ## Open
 
 | Check | What the edge does | Expected to fail | Must pass |
 |---|---|---|---|
 | A crowd of three times the audience, and then no feedback, sets a limit | It sets none, as keyframes had shown the path to carry six times the load. With no keyframes to show that, it sets one 29% below the earlier load, which the check forbids too | `TestSilenceSetsALimitAfterASmallerCrowdToo` | The same with 5 times (it was 100) |
-| Newcomers have all their room 22 s after a path overflowed | It cuts the limit at 1.6 and 2.5 s, and is wary for 20 s from the second cut | `TestRoomIsBack22SecondsAfterAPathOverflowed` | 23 s (it was 26) |
 | Large first keyframes leave in 75 ms | Those of four streams take 87 ms. A pace of 2.9 times the layers meets it, and overflows two links of `TestNeitherStartsNorKeyframesOverflowAQueue`, as [3 had](warm-heap.md) | `TestFirstKeyframesLeaveWithin75Milliseconds` | 90 ms |
 
 ## Fixed
 
+- **Newcomers have all their room 22 s after a path overflowed** (`TestNewcomersGetLessOfAPathThatHasLatelyOverflowed`). One overflow took two cuts, and the 20 s of wariness began again at the second. They now count from the first.
 - **Keyframes of 300 kB overflow no queue of 30 ms** when the edge stops for a moment (`TestAnEdgeThatStopsForAMomentOverflowsNoShortQueue`). The pacer booked the long train after a late return as if it had left on time,
   so the next trains kept the queue that deep. It now does so only if the return before was late too. Never doing so starved a narrow link at an edge that is always late. With stops of 50 to 400 ms, no packet overflows in 50 runs of each; before, up to 12 did.
 - **`odd-packets`** has its floors of 85% and 15% again. The first form was wrong: a dozen random losses, which no server can repair, decided the run. The sender now loses a fixed 2%.

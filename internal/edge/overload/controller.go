@@ -152,7 +152,7 @@ func (c *Controller) newcomersMark(now mono.Time, t *totals, sending load) load 
 	if now.Sub(c.fairAt) >= group {
 		mark[processor] = max(mark[processor], fullBusy-max(sending[processor]-t.promised[processor], 0))
 	}
-	if c.path.engaged && c.path.present-c.path.cutAt < lapse {
+	if c.path.engaged && c.path.present-c.path.waryFrom < lapse {
 		mark = mark.plus(-c.path.pacer.trust(), wariness)
 	}
 	return mark

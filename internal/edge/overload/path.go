@@ -45,6 +45,8 @@ type path struct {
 	heardAt, fullAt, noiseAt, overflowAt, cutAt int64
 	// The latest in which a burst met a queue or loss that the traffic explains, and both.
 	queuedAt, spiltAt int64
+	// waryFrom is the first cut of the latest overflow, which may take several within a group.
+	waryFrom int64
 	// slowAt is the present slot when a round that was about as fast as any was last found to have queued.
 	slowAt int64
 	// By firstAt the oldest viewers were being sent to, and there were enough of them to time a round.
@@ -269,6 +271,9 @@ func (p *path) cut(to Rate) {
 	if c := p.capacity(); p.limited {
 		alike := c.Times(min(to.share(c), 1))
 		to = Rate{alike.Bits * math.Pow(to.Bits/alike.Bits, 0.25), alike.Packets * math.Pow(to.Packets/alike.Packets, 0.25)}.atMost(c)
+	}
+	if p.present-p.waryFrom >= slotsIn(group) {
+		p.waryFrom = p.present
 	}
 	p.best, p.limited, p.cutAt, p.fullAt = [len(p.best)]Rate{to}, true, p.present, p.present
 	p.doubt.filled(to)

@@ -105,26 +105,14 @@ func TestABurstOfOtherTrafficCutsLittle(t *testing.T) {
 	}
 }
 
+// The path is cut in two steps, and the 20 s of wariness count from the first.
 func TestNewcomersGetLessOfAPathThatHasLatelyOverflowed(t *testing.T) {
-	roomGrowsWithin(t, 13*time.Second)
-}
-
-// The path is cut in two steps, and the 20 s of wariness count from the second.
-func TestRoomIsBack22SecondsAfterAPathOverflowed(t *testing.T) {
-	if testkit.ExpectFailure(t, "its room has not grown") {
-		return
-	}
-	roomGrowsWithin(t, 12*time.Second)
-}
-
-// roomGrowsWithin counts from 10 s after the overflow.
-func roomGrowsWithin(t *testing.T, limit time.Duration) {
 	m := crossed()
 	m.run(5 * time.Second)
 	m.leave(crowd / 2)
 	m.run(5 * time.Second)
 	wary := float64(m.Newcomers.Viewers-crowd/2) / m.learnt()
-	if m.run(limit); wary > 0.85*float64(m.Newcomers.Viewers-crowd/2)/m.learnt() {
+	if m.run(12 * time.Second); wary > 0.85*float64(m.Newcomers.Viewers-crowd/2)/m.learnt() {
 		t.Errorf("its room has not grown since, and is %+v", m.Newcomers)
 	}
 }
