@@ -101,7 +101,7 @@ Traces of the open cases showed that an edge often had the evidence and no limit
 |---|---|---|
 | `collapse-stated-rate` | 4 of 4 | 2 of 36 |
 | `cold-flood` | 12 of 12; in the first four, 82 to 170 had a long gap | 13 of 30; in ten of those, 8 or fewer break each promise |
-| `flood-packets` | 2 of 40 | 0 of 72 |
+| `flood-packets` | 2 of 40 | 1 of 312, with no promise broken |
 | `flood-bits` | 7 of 40 | 3 of 40, all only refused a little early |
 | `squeeze-bits` | 5 of 60 | 4 of 60 |
 | `collapse-movers` | 18 of 18 | 6 of 6 |
