@@ -1,8 +1,8 @@
 # A drain across a split showed pictures and sound twice
 
-Ids: ledger-6
+Ids: ledger-6, recheck-4
 State: fixed
-Found by: a model tester (ledger)
+Found by: a model tester (ledger, recheck)
 
 **How it showed.** A fleet was split with a sender of the stream on each side, and an edge was drained. Every Go viewer stepped back by 0.2 s of pictures and of sound, under rising timestamps.
 
