@@ -17,4 +17,6 @@ Found by: bug-full-core-or-link.md
 **Open.** About one seed in 100 still misses the half second. In the seven that we read the gap was 0.5 to 1.05 s. With no loss on any link, none of 400 seeds fails.
 A lost packet costs its repair; and a leaving viewer's frames wait up to 0.4 s for a layer that trails, in case that has the keyframe.
 
-**Test.** `even-out-learnt` in `internal/sim`. `TestKnownIssues/a-hand-over-stalls` is expected to fail.
+With keyframes forced in pairs, a leaving viewer still gave up a group in 1 seed of 200, where it did in 2 of 30 without the fix. That schedule was not kept, since it tells the two apart too seldom.
+
+**Test.** None fails for certain without the fix. `TestKnownIssues/a-hand-over-stalls` is expected to fail.
