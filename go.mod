@@ -2,6 +2,9 @@ module spillway.example/spillway
 
 go 1.26.0
 
+// Half of the certificates that ffmpeg 8.0 makes for itself have a negative serial number. Only their fingerprint counts.
+godebug x509negativeserial=1
+
 require (
 	github.com/alecthomas/kong v1.17.0
 	github.com/golang-jwt/jwt/v5 v5.3.1

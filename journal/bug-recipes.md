@@ -20,7 +20,7 @@ The scripts of clients-4 and clients-12 hold copies of the old commands, and sti
 - An output that `fifo` opened again had no SPS and PPS (players-1). The recipe has `dump_extra`.
 - With `priority=0` the restarted loop ended a successor that paused (players-2). Behind `-1` that one stands by.
 - `feed.py` exited with 0 if any one session had been replaced (players-10), and asked the other doors only after its own at every look, which took up to 18 s (players-6).
-- The `tee` recipe has never worked with ffmpeg 8.0, whose handshake fails there (players-5). That is ffmpeg's, and the manual names version 9.
+- The `tee` recipe has never worked with ffmpeg 8.0, whose handshake fails there (players-5). The cause was found later, and is in bug-negative-serial.md. The manual names version 9 for `tee`, the one with which it is tested.
 
 **Cost.** A second ffmpeg with the manual's command stands by, and no longer replaces the first.
 
