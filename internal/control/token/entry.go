@@ -22,6 +22,10 @@ var (
 	dotted = regexp.MustCompile(`[\w.-]+`)
 	// spacedNote is a note wherever it stands, since a link has no space before its #.
 	spacedNote = regexp.MustCompile(`[\s\pZ]#.*`)
+	// spacedAfter is a note too, since a link has no space after its #.
+	spacedAfter = regexp.MustCompile(`^#[\s\pZ]`)
+	// linkStart tells a link from a holder's name that has a slash.
+	linkStart = regexp.MustCompile(`(?:://|(?:\.\w+|:\d+)/|/(?:watch|publish)/)`)
 	// doorPath finds a name that may be one of our links. A holder's name may be a URL too.
 	doorPath = regexp.MustCompile(`^(?:https?://|[\w.-]+(?:\.\w+|:\d+)/)(?:.*/)?(?:watch|publish|whep|whip)/`)
 )
@@ -53,7 +57,7 @@ func parseEntry(line string) (entry string, open bool, err error) {
 
 // cutNote cuts at the first # that does not lead a link on to its token.
 func cutNote(line string) string {
-	if before, _, _ := strings.Cut(line, "#"); strings.Contains(before, "/") && !hasToken(before) {
+	if before, _, _ := strings.Cut(line, "#"); linkStart.MatchString(before) && !hasToken(before) && !spacedAfter.MatchString(line[len(before):]) {
 		if link := spacedNote.ReplaceAllString(line, ""); hasToken(link) && !linkFragment.MatchString(line[len(before):]) {
 			return link
 		}
@@ -82,7 +86,7 @@ func findToken(text string) (token string, err error) {
 	for _, word := range dotted.FindAllString(text, -1) {
 		parts := strings.Split(word, ".")
 		for i, part := range parts {
-			if !hasMember(part, "alg") {
+			if parts[i] = headerIn(part); parts[i] == "" {
 				continue
 			}
 			if token != "" || len(parts) < i+3 || !hasMember(parts[i+1], "action") || len(parts[i+2]) != signatureLength {
@@ -92,6 +96,16 @@ func findToken(text string) (token string, err error) {
 		}
 	}
 	return token, nil
+}
+
+// headerIn returns the token's header that ends a word, after any label and hyphen, or "".
+func headerIn(word string) string {
+	for more := true; more; _, word, more = strings.Cut(word, "-") {
+		if hasMember(word, "alg") {
+			return word
+		}
+	}
+	return ""
 }
 
 // hasMember reports whether a part of a JWT is a JSON object with a member of that name.

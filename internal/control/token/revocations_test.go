@@ -75,6 +75,21 @@ func TestTheFileReadsAsPeopleSaveAndTypeIt(t *testing.T) {
 	}
 }
 
+func TestLinesThatAReleaseObeyedStillRevoke(t *testing.T) {
+	quoted := signFor("bob")
+	for line, revoked := range map[string]string{
+		"crew/ann# old link https://example.com/watch/cup#token=" + quoted: signFor("crew/ann"),
+		"crew/ann#" + quoted:                           signFor("crew/ann"),
+		"https://id.example.com/u/7# leaked " + quoted: signFor("https://id.example.com/u/7"),
+		"ann-" + quoted:                                quoted,
+		"-" + quoted:                                   quoted,
+	} {
+		if r := newRevoking(t, line+"\n"); !r.refuses(revoked) || r.Revocations.Len() != 1 {
+			t.Errorf("%.30s: refused %v, of %d entries", line, r.refuses(revoked), r.Revocations.Len())
+		}
+	}
+}
+
 func TestABadLineIsReportedAndLetsNobodyBackIn(t *testing.T) {
 	ann, bob, cy := signFor("ann"), signFor("bob"), signFor("cy")
 	for _, bad := range []string{

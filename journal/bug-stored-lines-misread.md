@@ -1,0 +1,17 @@
+# Lines of revocations that b88c99b obeyed were misread
+
+Ids: recheck-2
+
+State: fixed
+
+Found by: a model tester (the earlier fixes)
+
+**How it showed.** `crew/ann# old link LINK` revoked the link's token and let crew/ann back in, in silence. `ann-TOKEN` stopped a node from starting.
+
+**Cause.** The fix of operator-1 took any text with a slash before a `#` for a link, and looked for a token only at the start of a word.
+
+**Fix.** A link has a scheme, a host or one of our paths, and no space after its `#`. A token may follow a hyphen.
+
+**Cost.** None. A name that is a URL, followed by `#` and a token with no space at all, is the same text as a link, and is read as one.
+
+**Test.** `TestLinesThatAReleaseObeyedStillRevoke` in `control/token`.
