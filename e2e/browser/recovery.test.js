@@ -109,6 +109,10 @@ test('a player that leaves the document for a moment plays on', async (t) => {
   await until('everything to play', () => page.evaluate(() => [...document.querySelectorAll('video'), ...document.querySelectorAll('audio')].every(({ paused }) => !paused)));
   await plays(page, 'game');
 
+  await page.evaluate('player.element.remove(); setTimeout(() => document.body.append(player.element))');
+  await sleep(300);
+  await until('the picture to play', () => page.evaluate('!player.viewer.pictures[0].video.paused'));
+
   await page.evaluate('[window.picture] = player.viewer.pictures; picture.element.style.opacity = 0.5; picture.video.pause()');
   await sleep(300);
   assert.deepEqual(await page.evaluate('[picture.element.style.opacity, picture.video.paused]'), ['0.5', true]);

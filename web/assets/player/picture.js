@@ -9,6 +9,24 @@ const STALL_MS = 3000;
 const SOUND_TAIL_MS = 1000;
 
 /**
+ * Returns a hidden element that says when it leaves the document. A video's own `pause` comes too late to tell that from its site's.
+ * @param {() => void} listener
+ */
+function onLeaving(listener) {
+  const name = 'spillway-presence';
+  if (!customElements.get(name)) {
+    customElements.define(name, class extends HTMLElement {
+      disconnectedCallback() {
+        this.dispatchEvent(new Event('leave'));
+      }
+    });
+  }
+  const element = Object.assign(document.createElement(name), { hidden: true });
+  element.addEventListener('leave', listener);
+  return element;
+}
+
+/**
  * One stream on the screen. Its video element lasts through every change of session. Closing or
  * changing a source blanks that element, so a still copy of the last frame covers it meanwhile.
  */
@@ -43,7 +61,8 @@ export class Picture {
     this.name = name;
     this.video.muted = true; // which lets it start without a click
     this.video.dataset.stream = name;
-    this.video.addEventListener('pause', () => (this.#displaced = !this.video.isConnected));
+    this.element.append(onLeaving(() => (this.#displaced ||= !this.video.paused)));
+    this.video.addEventListener('pause', () => (this.#displaced ||= !this.video.isConnected));
     // A hidden tab gets no frame callbacks, and cannot flash.
     this.video.addEventListener('loadeddata', () => {
       if (this.line && (document.hidden || !this.video.requestVideoFrameCallback)) this.#still.hidden = true;
