@@ -30,7 +30,8 @@ async function askEveryDoor() {
 }
 
 /**
- * Notes each picture of the game, and tells the encoders apart by the top right corner of their test patterns. Runs in the page.
+ * Notes each picture of the game, and tells the encoders apart by the top right of their test patterns.
+ * A coloured line of the primary's crosses any one spot there, so it takes the median of three. Runs in the page.
  * @param {HTMLVideoElement} video
  */
 function keepLooking(video) {
@@ -40,8 +41,11 @@ function keepLooking(video) {
   const eye = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(1, 1).getContext('2d', { willReadFrequently: true }));
   video.requestVideoFrameCallback(function look() {
     video.requestVideoFrameCallback(look);
-    eye.drawImage(video, video.videoWidth - 8, 0, 8, 8, 0, 0, 1, 1);
-    const [red, green] = eye.getImageData(0, 0, 1, 1).data;
+    const spots = [0, 32, 64].map((top) => {
+      eye.drawImage(video, video.videoWidth - 8, top, 8, 8, 0, 0, 1, 1);
+      return eye.getImageData(0, 0, 1, 1).data;
+    });
+    const [red, green] = [0, 1].map((colour) => spots.map((spot) => spot[colour]).sort((a, b) => a - b)[1]);
     sights.push({ at: Date.now(), sender: green < 128 ? 'neither' : ['primary', 'backup'][Number(red > 128)] });
   });
 }
