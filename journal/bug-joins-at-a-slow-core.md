@@ -32,4 +32,4 @@ With two busy processes on the edges' core, 22% had a picture at the worst secon
 `overload/https-10x` still has no valid run: the lab needs more cores for it than we had. bug-collapse.md has the flood at an empty edge whose path is narrow.
 
 **Tests.** `TestMoversAreNotPromisedThePaceOfTheirOffers` in `admission`, and `TestADoorThatIsBehindWithItsHandshakesPassesNoOfferOn` in `placement`.
-`TestKnownIssues/movers-wait-at-a-slow-core` in `internal/sim` is expected to fail.
+In `internal/sim`, `TestFewMoversWaitTooLongAtASlowCore` holds the gain, and `TestKnownIssues/movers-wait-at-a-slow-core` is expected to fail.

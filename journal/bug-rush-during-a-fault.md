@@ -13,7 +13,7 @@ Found by: bug-dark-until-next-check.md
 | A newcomer was told `full` as a paused door woke | The door placed offers that had waited 4 s, and they took the other edge's joins. Linux drops such new connections, but not requests on open ones, as a balancer's are. The simulation dropped neither | An offer that has waited 2 s is refused, on any connection. A granted offer that ends before its handshake gives its share of the path back |
 | A newcomer was seated twice at an edge that was cut from its viewers | Everyone could go back once, which was meant for movers whose edge had only stood still | Only a mover goes back. Others are told `unavailable` |
 | An edge that was healed seated twice what it carries, and shed half | Lapsed offers that connected late were held to `--seats` alone | They must also fit what the edge carries |
-| `full` for the processor, judged false | The judge was wrong. It reads whole seconds, and the crowd had left or the run had ended within one. The viewers seated at that moment needed more than half the core | It counts them too |
+| `full` for the processor, judged false | The judge was wrong. It reads whole seconds, and the crowd had left or the run had ended within one. The viewers seated at that moment needed more than half the core | In those two cases it counts those who played |
 
 **Open.** 8 of the first 2,500 seeds still fail.
 

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -105,5 +106,15 @@ func TestMostSeedsOfAFloodKeepThePromises(t *testing.T) {
 	}
 	if len(failures) > tolerated {
 		t.Errorf("%d of %d seeds failed:\n%s", len(failures), seeds, strings.Join(failures, "\n"))
+	}
+}
+
+// Its known issue must stay as small as it is: a few of the 1,400 are late.
+func TestFewMoversWaitTooLongAtASlowCore(t *testing.T) {
+	t.Parallel()
+	const tolerated = 30
+	output, _ := run(t, "collapse-kill-one", 1, false)
+	if late := regexp.MustCompile(`a long gap without a reason: (\d+) of`).FindStringSubmatch(output); late != nil && must(strconv.Atoi(late[1])) > tolerated {
+		t.Error(output)
 	}
 }

@@ -31,7 +31,7 @@ func (w *world) checkPromises() {
 		return wait.to < min(v.left, now()) && len(v.framesIn(wait)) == 0 && !v.toldWhyIn(wait) && !w.feedFailedIn(wait) && !w.knewItsEdgeFailedIn(v, wait)
 	})
 	w.expect(w.viewers, 0, "P4: told \"full\" although there was room", func(v *watcher) bool {
-		return slices.ContainsFunc(v.setbacks, func(s setback) bool { return s.reason == string(signal.Full) && w.hadRoom(s.at) })
+		return slices.ContainsFunc(v.setbacks, func(s setback) bool { return s.reason == string(signal.Full) && w.hadRoom(s.at, w.wasFullUnmeasured) })
 	})
 	w.expect(w.viewers, 0, "P5 or P6: a long gap without a reason", func(v *watcher) bool {
 		for gap := range v.gaps() {
@@ -62,13 +62,13 @@ func (w *world) knewItsEdgeFailedIn(v *watcher, wait span) bool {
 				seat = later
 			}
 		}
-		return w.failedIn(w.edge(seat.edge), span{seat.granted, s.at}) && !w.hadRoom(s.at)
+		return w.failedIn(w.edge(seat.edge), span{seat.granted, s.at}) && !w.hadRoom(s.at, nil)
 	})
 }
 
 // hadRoom reports whether, for some seconds around a time, an edge was in service, used under half of all that it has,
-// and had two seats free. A hedged offer may hold one for a moment.
-func (w *world) hadRoom(at time.Duration) bool {
+// and had two seats free. A hedged offer may hold one for a moment. Edges of which except holds are left out, if it is given.
+func (w *world) hadRoom(at time.Duration, except func(*server, time.Duration) bool) bool {
 	const before, after = 4, 2
 	n := int(at / time.Second)
 	around := w.seconds[max(n-before, 0):min(n+after, len(w.seconds))]
@@ -76,20 +76,27 @@ func (w *world) hadRoom(at time.Duration) bool {
 		if !w.failedIn(edge, span{around[0].at, around[len(around)-1].at}) && !slices.ContainsFunc(around, func(s second) bool {
 			e := s.edges[i]
 			return e.down || max(e.busy, e.bits, e.packets) > 0.5 || w.layout.seats > 0 && e.seated+1 >= w.layout.seats
-		}) && w.spokenFor(edge, at) <= 0.5 {
+		}) && (except == nil || !except(edge, at)) {
 			return !w.joinsMayFillPath(at)
 		}
 	}
 	return false
 }
 
-// spokenFor returns the least share of an edge's processor that its viewers of a moment take: that of sending each the lowest layer.
-// Whole seconds do not show it if a crowd leaves, or the run ends, within one.
-func (w *world) spokenFor(edge *server, at time.Duration) float64 {
+// wasFullUnmeasured reports whether those who played on an edge at a moment need over half its processor even on the lowest layer,
+// and no whole second could show it, because some of them left or the run ended first.
+func (w *world) wasFullUnmeasured(edge *server, at time.Duration) bool {
+	playing := w.viewers.where(func(v *watcher) bool {
+		return v.left > at && v.edgeAt(at) == edge.name && len(v.framesIn(span{at - freeze, at + freeze})) > 0
+	})
+	measuredBy := at.Truncate(time.Second) + time.Second
+	if now() >= measuredBy && !slices.ContainsFunc(playing, func(v *watcher) bool { return v.left < at+time.Second }) {
+		return false
+	}
 	l := w.layout
 	sends := 1 / max(l.stream.interval(), overload.LongestTick).Seconds()
 	each := w.network.Thinning * (sends*l.costs.Send.Seconds() + float64(l.stream.bitrates[0])/8000*l.costs.Kilobyte.Seconds())
-	return each * float64(w.viewers.count(func(v *watcher) bool { return v.left > at && v.edgeAt(at) == edge.name }))
+	return each*float64(len(playing)) > 0.5
 }
 
 // joinsMayFillPath reports whether offers had lately come to edges with a limited path. A refusal cannot be
