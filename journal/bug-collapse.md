@@ -107,11 +107,13 @@ Traces of the open cases showed that an edge often had the evidence and no limit
 | `collapse-movers` | 18 of 18 | 6 of 6 |
 
 With real processes on six shared cores, `kill-one` with 1,130 viewers left 5% a picture at the worst second, before and after. From 8 s on it was 30% before and 88% after, in one run each. The edges' one core was starved in both.
+Two surges side by side kept 100 and 83% of the pictures while the crowd came (480 and 330 viewers), and 30 and 98% when it left. In the second, one edge seated 32 more in lulls of the requests. We did not run the earlier code beside them.
 
 **Tries that failed.**
 
 - Charging each request to the port as it passes. Real surges then kept 71 to 99% of the pictures through the goodbyes, against 61% without. But where requests take another path, media ran 0.4 s late, and `overload/packets-10x` failed.
   Giving media that back within half a second cured it, and let the crowd itself take 30 to 43% of the pictures.
+- Charging only the closing of connections so. The two real surges kept 89 and 99% through the goodbyes, in one run each, but `collapse-goodbyes` failed 12 seeds of 12. It was left out for lack of time, and is the best lead.
 - Slowing media to half of its need once a queue showed that requests share the path, and repairs ahead of all new frames. Neither lowered the failing seeds of `collapse-movers`.
 - Learning the feedback's delay faster. Rounds were judged later, and `cold-flood` failed 30 seeds of 30. Shedding at the first cut changed nothing.
 
