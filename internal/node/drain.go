@@ -47,7 +47,7 @@ func (n *Node) drainRoles(ctx context.Context) (err error) {
 	if n.origin != nil {
 		err = errors.Join(err, n.origin.Drain(ctx))
 	}
-	n.fleet.SetDrained()
+	defer n.fleet.SetDrained()
 	if !n.plan.has(fleet.Origin) && !n.plan.has(fleet.Relay) {
 		return err
 	}

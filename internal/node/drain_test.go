@@ -99,3 +99,20 @@ func TestADrainedOriginIsNotWaitedFor(t *testing.T) {
 		return !member.Drained
 	})
 }
+
+func TestANodeThatEndsStraightAfterItsDrainIsKnownToBeDrained(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	others := []*Node{c.add("a", "origin,edge"), c.add("b", "origin,edge")}
+	for _, leaving := range []*Node{c.add("c", "origin,edge"), c.add("d", "origin,edge")} {
+		name := leaving.plan.Name
+		<-leaving.Drain()
+		leaving.Close()
+		for _, other := range others {
+			c.eventually(name+" has left", func() bool { return other.fleet.View().IsAbsent(name) })
+			if member, _ := other.fleet.View().Find(name); !member.Drained {
+				t.Errorf("%s takes %s for dead", other.plan.Name, name)
+			}
+		}
+	}
+}

@@ -124,10 +124,12 @@ func (f *Fleet) Rekey() error {
 	return nil
 }
 
-// SetDrained tells the others that this node carries no more media.
+// SetDrained tells the others that this node carries no more media. It waits for the news to leave,
+// since that of Leave would take its place in the queue, and looks like a death to those who hear it.
 func (f *Fleet) SetDrained() {
+	const threeRounds = 600 * time.Millisecond
 	f.standing.drained.Store(true)
-	_ = f.list.UpdateNode(time.Millisecond) // it fails only in waiting for the news to leave
+	_ = f.list.UpdateNode(threeRounds) // it fails only in waiting for the news to leave
 }
 
 // Drained reports whether SetDrained has been called.
