@@ -56,8 +56,8 @@ type Config struct {
 	Parents func() []Peer
 	// Standing is polled just before Parents. Without it the node takes that list to be the whole fleet.
 	Standing func() Standing
-	// Stopped reports whether an origin is known not to be running. It is polled for one that may be behind a cut, and must not block.
-	Stopped func(origin string) bool
+	// Stopped reports whether a node is known not to be running. It is polled for one that may be behind a cut, and must not block.
+	Stopped func(name string) bool
 	// Via gives, by a parent's name, an address to dial instead of its own.
 	Via map[string]netip.AddrPort
 	// Sink is required on an edge. It runs on the node's goroutine, and must not wait for Stats or Close.

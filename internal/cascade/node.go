@@ -191,9 +191,9 @@ func (n *Node) poll(listParents bool) {
 	if n.config.Tier == Edge {
 		load := n.config.Load()
 		n.locked(func(mono.Time) { n.tree.SetLoad(load) })
-		for _, origin := range n.snapshot.Load().parted {
-			if n.config.Stopped(origin) {
-				n.locked(func(now mono.Time) { n.tree.RuleOut(now, origin) })
+		for _, name := range n.snapshot.Load().parted {
+			if n.config.Stopped(name) {
+				n.locked(func(now mono.Time) { n.tree.RuleOut(now, name) })
 			}
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	splitAfter = loadLife + 300*time.Millisecond
 	// givenUpWithin is how long gossip may take to give up the edges that went with it. That is all the sign there is among many edges.
 	givenUpWithin = 30 * time.Second
+	// splitFor is how long a silence may still be a cut. The member list cannot end the doubt: a node that is alone forgets nobody.
+	splitFor = time.Hour
 )
 
 // lapses is a run of loads that have grown too old.
@@ -54,7 +56,7 @@ func (l *lapses) note(now mono.Time, lapsed []EdgeLoad, left []*edgeEntry) (vani
 func (n *Node) noteVanished(now mono.Time, vanished []EdgeLoad) {
 	for _, origin := range n.origins {
 		silent := now.Sub(origin.reachedAt)
-		if silent < silence || origin.forgotten || origin.reachedAt == 0 {
+		if silent < silence || silent > splitFor || origin.forgotten || origin.reachedAt == 0 {
 			origin.lostWith = nil
 			continue
 		}
@@ -90,22 +92,23 @@ func (n *Node) split(now mono.Time) bool {
 	})
 }
 
-// Parted lists the origins that may be serving viewers on the other side of a cut.
-func (n *Node) Parted() (origins []string) {
+// Parted lists the origins that may be serving viewers on the other side of a cut, and with each one of the edges that may have those viewers.
+func (n *Node) Parted() (names []string) {
 	for _, origin := range n.origins {
 		if len(origin.lostWith) > 0 {
-			origins = append(origins, origin.Name)
+			names = append(names, origin.Name, origin.lostWith[0])
 		}
 	}
-	return origins
+	return names
 }
 
-// RuleOut tells the node that an origin is known not to be running.
+// RuleOut tells the node that an origin or edge is known not to be running.
 func (n *Node) RuleOut(now mono.Time, name string) {
 	for _, origin := range n.origins {
 		if origin.Name == name {
 			origin.lostWith, origin.stoppedAt = nil, now
 		}
+		origin.lostWith = slices.DeleteFunc(origin.lostWith, func(edge string) bool { return edge == name })
 	}
 }
 

@@ -254,6 +254,67 @@ func TestAnEdgeThatGossipGivesUpSoonAfterAnOriginIsASignOfASplit(t *testing.T) {
 	})
 }
 
+func TestASplitEndsOnceItsEdgesAreKnownToHaveStopped(t *testing.T) {
+	eachSeed(t, 1, func(w *world) {
+		w.playing(shape{origins: 2, edges: 3})
+		edge, stream := w.edges[0], media.StreamID{Broadcast: "cup", Stream: "unknown"}
+		edge.doubts = w.origins[:1]
+		var refusing []string
+		w.every(100*time.Millisecond, func() {
+			for _, name := range edge.node.Parted() {
+				if slices.Contains(refusing, name) {
+					edge.node.RuleOut(w.now, name)
+				}
+			}
+		})
+		for _, gone := range []*host{w.origins[0], w.edges[1], w.edges[2]} {
+			gone.kill()
+		}
+		for _, gone := range w.edges[1:] {
+			w.run(4 * time.Second)
+			w.require(!edge.denies(stream), "it speaks for %s", gone.Name)
+			refusing = append(refusing, gone.Name)
+		}
+		w.run(time.Second)
+		w.require(edge.denies(stream), "it waits for edges that have stopped")
+	})
+}
+
+func TestASplitOfTwoMachinesEndsAfterAnHour(t *testing.T) {
+	eachSeed(t, 1, func(w *world) {
+		w.build(shape{origins: 2, edges: 2, zones: 2})
+		w.combine()
+		w.run(5 * time.Second)
+		edge, stream := w.edges[0], media.StreamID{Broadcast: "cup", Stream: "game"}
+		inFirst := func(h *host) bool { return h.Zone == "zone-0" }
+		w.divide(inFirst, severed)
+		w.doubt(inFirst)
+		w.run(59 * time.Minute)
+		w.require(!edge.denies(stream), "it speaks for the other side")
+		w.run(2 * time.Minute)
+		w.require(edge.denies(stream), "it still has doubts")
+	})
+}
+
+// It has never heard of an edge on the other side, so it sees only an origin that has died.
+func TestAnEdgeThatStartsAloneBehindACutCallsNoLiveStreamNotLive(t *testing.T) {
+	if testkit.ExpectFailure(t, "it calls the stream not live") {
+		return
+	}
+	eachSeed(t, 1, func(w *world) {
+		w.build(shape{origins: 2, edges: 2, zones: 2})
+		s, restarted := w.sendAt(w.origins[0], thin), w.edges[1]
+		w.run(5 * time.Second)
+		inFirst := func(h *host) bool { return h.Zone == "zone-0" }
+		w.divide(inFirst, severed)
+		w.run(6 * time.Second)
+		w.doubt(inFirst)
+		restarted.start()
+		w.every(10*time.Millisecond, func() { w.require(!restarted.denies(s.stream), "it calls the stream not live") })
+		w.run(20 * time.Second)
+	})
+}
+
 func TestTheLossOfAnOriginOrOfEdgesAloneIsNoSignOfASplit(t *testing.T) {
 	for _, s := range []shape{{2, 0, 3, 1}, {2, 2, 4, 2}, {2, 4, 120, 2}, {2, 2, 60, 1}} {
 		t.Run(fmt.Sprint(s), func(t *testing.T) {
