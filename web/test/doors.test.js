@@ -97,3 +97,26 @@ test('an offer that is made again does not wait for its turn, though an outage h
   }
   assert.equal(doors.seek(0, 0), false);
 });
+
+for (const [live, seatedAt] of [['home far1 far2', 'home'], ['far2', 'far2']]) {
+  for (const waitsWith of ['offers', 'looks']) {
+    test(`a viewer that waits with ${waitsWith} while doors say unavailable is seated at ${seatedAt}, if the stream starts at ${live}`, async (t) => {
+      let refusals = 0;
+      let sessions = 0;
+      t.mock.method(globalThis, 'fetch', async (/** @type {string} */ url, /** @type {RequestInit} */ { method }) => {
+        const headers = { Link: '<http://far1>; rel="alternate", <http://far2>; rel="alternate"', Location: '/session/edge/1' };
+        if (method !== 'DELETE' && (refusals < 4 || !live.includes(new URL(url).host))) {
+          refusals++;
+          return Response.json({ reason: 'unavailable' }, { status: 503, headers });
+        }
+        if (method) sessions += method === 'POST' ? 1 : -1;
+        return new Response('', { headers });
+      });
+      const doors = new Doors('http://home');
+      while (waitsWith === 'looks' && !(await doors.ask('/streams/cup').catch(() => {})));
+      let reply;
+      while (!reply) reply = await doors.ask('/whep/cup/game', { method: 'POST' }).catch(() => {});
+      assert.deepEqual([reply.door, sessions], [`http://${seatedAt}`, 1]);
+    });
+  }
+}

@@ -52,6 +52,8 @@ type search struct {
 	told        bool // some door has given a reason
 	sent        int
 	abroad      bool // the last offer did not go home, and no reason has come since
+	homeUnsure  bool // home's last word was `unavailable`
+	passedUp    bool // a session
 	doors       map[string]doorState
 }
 
@@ -135,6 +137,9 @@ func (p *Policy) Failed(now mono.Time, offer Offer, reason signal.Reason, retryA
 	if reason == signal.Unfed {
 		s.unfed++
 	}
+	if offer.Door == p.Home {
+		s.homeUnsure = reason == signal.Unavailable
+	}
 	pause := p.jitter(min(leastPause<<min(max(s.failures-freeFailures-1, 0), 4), mostPause))
 	freeAt := now.Add(max(pause, retryAfter+p.share(retryAfter/4)))
 	state := s.doors[offer.Door]
@@ -168,6 +173,22 @@ func (p *Policy) TurnsHome(offer Offer, reason signal.Reason) bool {
 	state := offer.search.doors[home]
 	state.asked = 0
 	offer.search.doors[home] = state
+	return true
+}
+
+// PassesUp reports whether a viewer gives a session back, to ask home once more and then the same door again. Its caller puts them first in that order.
+// One that waits for the start while home says `unavailable` must ask every door, in case the fleet is cut in two.
+// If it is not, the stream has now started at home too, and the viewer would be seated in whichever zone had the turn.
+func (p *Policy) PassesUp(now mono.Time, offer Offer) bool {
+	s := offer.search
+	if p.granted != 0 || offer.Door == p.Home || !s.homeUnsure || s.passedUp || s.failures <= freeFailures {
+		return false
+	}
+	s.passedUp, s.failures, s.nextAt, s.heldUntil = true, 0, now, 0
+	p.spent = p.spent.Add(-2 * offerEvery)
+	home, door := s.doors[p.Home], s.doors[offer.Door]
+	s.doors[p.Home] = doorState{underWay: home.underWay, failed: home.failed}
+	s.doors[offer.Door] = doorState{underWay: door.underWay - 1, failed: door.failed}
 	return true
 }
 

@@ -33,6 +33,9 @@ func (v *Viewer) ask(now mono.Time) mono.Time {
 		switch {
 		case err != nil:
 			v.refused(now, asked.Offer, err)
+		case v.policy.Wants(asked.Offer) && v.policy.PassesUp(now, asked.Offer):
+			v.doors = v.doors.Prefer(door).Prefer(v.doors.Home())
+			v.driver.Leave(grant.Location)
 		case v.policy.Wants(asked.Offer):
 			v.admit(now, asked, grant)
 		default: // another door was quicker, or the need has passed

@@ -30,6 +30,8 @@ export class Doors {
   /** In the order in which to ask them. */
   #doors;
   #offers;
+  /** Whether home's last word was `unavailable`. */
+  #homeUnsure = false;
 
   /**
    * @param {string} home base URL of any node
@@ -72,9 +74,17 @@ export class Doors {
       },
       discard: (late) => this.release(late),
       reorder: (offer, { reason }) => policy.turnsHome(offer, reason) && this.#prefer(this.#home),
+      passUp: (offer) => {
+        const watches = (typeof path === 'string' ? path : path()).startsWith('/whep/');
+        if (!watches || !policy.passesUp(performance.now(), offer)) return false;
+        this.#prefer(this.#home, offer.door);
+        return true;
+      },
       ...interest,
     });
     this.#prefer(reply.door);
+    // A page that waits for the start looks at every door in turn. Its first offer goes home all the same.
+    if (this.#homeUnsure && !this.#offers.everGranted) this.#prefer(this.#home);
     return reply;
   }
 
@@ -91,9 +101,9 @@ export class Doors {
     });
   }
 
-  /** @param {string} door */
-  #prefer(door) {
-    this.#doors = [...new Set([door, ...this.#doors])];
+  /** @param {string[]} doors */
+  #prefer(...doors) {
+    this.#doors = [...new Set([...doors, ...this.#doors])];
   }
 
   /**
@@ -152,10 +162,12 @@ export class Doors {
       const response = await fetch(door + path, { ...init, headers, cache, signal: AbortSignal.timeout(TIMEOUT_MS) });
       this.#learn(door, response.headers.get('Link'));
       if (!response.ok) throw await Refusal.read(response);
+      if (door === this.#home) this.#homeUnsure = false;
       if (init.method === 'POST') this.#ticketToken = token;
       return { door, headers: response.headers, body: await response.text(), tookMs: performance.now() - sentAt };
     } catch (error) {
       const refusal = Refusal.from(error, 'unreachable');
+      if (door === this.#home) this.#homeUnsure = refusal.reason === 'unavailable';
       if (refusal.denied && newest !== this.#token) return this.#send(door, path, message, sentAt); // that verdict is on a token that has gone
       if (refusal.expired && token !== this.#ticketToken && SHOWS_TICKET.test(path)) return this.#send(door, path, message, sentAt, this.#ticketToken);
       throw refusal;

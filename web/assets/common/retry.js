@@ -17,7 +17,7 @@ const BURST_PACKETS = 24;
 const SPACING_SPAN_MS = 1000;
 
 /** @typedef {{asked: number, freeAt: number, underWay: number, failed: boolean}} DoorState */
-/** @typedef {{nextAt: number, heldUntil: number, failures: number, unfed: number, told: boolean, sent: number, abroad: boolean, doors: Map<string, DoorState>}} Search */
+/** @typedef {{nextAt: number, heldUntil: number, failures: number, unfed: number, told: boolean, sent: number, abroad: boolean, homeUnsure: boolean, passedUp: boolean, doors: Map<string, DoorState>}} Search */
 /** @typedef {{door: string, at: number, search: Search}} Offer */
 
 /** @type {DoorState} */
@@ -48,12 +48,16 @@ export class Policy {
    */
   begin(failedSessions) {
     const nextAt = this.#grantedAt + this.#jitter(2 * LEAST_PAUSE_MS * 2 ** Math.min(failedSessions, 3));
-    this.#search = { nextAt, heldUntil: -Infinity, failures: 0, unfed: 0, told: false, sent: 0, abroad: false, doors: new Map() };
+    this.#search = { nextAt, heldUntil: -Infinity, failures: 0, unfed: 0, told: false, sent: 0, abroad: false, homeUnsure: false, passedUp: false, doors: new Map() };
   }
 
   /** Calls the search off. */
   end() {
     this.#search = undefined;
+  }
+
+  get everGranted() {
+    return this.#grantedAt > -Infinity;
   }
 
   get searching() {
@@ -132,6 +136,7 @@ export class Policy {
     if (now - at < HEDGE_MS) this.#spent += QUICK_EVERY_MS - OFFER_EVERY_MS;
     search.failures++;
     if (reason === 'unfed') search.unfed++;
+    if (door === this.#home) search.homeUnsure = reason === 'unavailable';
     const pause = this.#jitter(Math.min(LEAST_PAUSE_MS * 2 ** Math.max(search.failures - FREE_FAILURES - 1, 0), MOST_PAUSE_MS));
     const freeAt = now + Math.max(pause, retryAfterMs * (1 + this.#random() / 4));
     const { asked, underWay } = search.doors.get(door) ?? UNASKED;
@@ -154,6 +159,22 @@ export class Policy {
     const home = this.#home;
     if (reason !== 'not-live' && (reason !== 'draining' || door === home)) return false;
     search.doors.set(home, { ...(search.doors.get(home) ?? UNASKED), asked: -Infinity });
+    return true;
+  }
+
+  /**
+   * Returns whether a viewer gives a session back, to ask home once more and then the same door again. Its caller puts them first in that order.
+   * @param {number} now
+   * @param {Offer} offer
+   */
+  passesUp(now, { door, search }) {
+    if (this.everGranted || door === this.#home || !search.homeUnsure || search.passedUp || search.failures <= FREE_FAILURES) return false;
+    Object.assign(search, { passedUp: true, failures: 0, nextAt: now, heldUntil: -Infinity });
+    this.#spent -= 2 * OFFER_EVERY_MS;
+    for (const next of [this.#home, door]) {
+      const { underWay, failed } = search.doors.get(next) ?? UNASKED;
+      search.doors.set(next, { ...UNASKED, underWay: underWay - Number(next === door), failed });
+    }
     return true;
   }
 

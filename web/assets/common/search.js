@@ -11,6 +11,7 @@ import { sleep } from './sleep.js';
  * @property {(door: string) => Promise<T>} send rejects with a Refusal
  * @property {(late: T) => void} discard undoes a success that came too late
  * @property {(offer: Offer, refusal: Refusal) => void} [reorder] hears each failure before the next door is chosen
+ * @property {(offer: Offer) => boolean} [passUp] whether to discard a success and go on
  * @property {() => boolean} [wanted] whether to go on
  * @property {(refusal: Refusal) => void} [refused] hears each reason that a door gives
  */
@@ -23,7 +24,7 @@ import { sleep } from './sleep.js';
  * @param {Errand<T>} errand
  * @returns {Promise<T>}
  */
-export function search(policy, { doors, send, discard, reorder = () => {}, wanted = () => true, refused = () => {} }) {
+export function search(policy, { doors, send, discard, reorder = () => {}, passUp = () => false, wanted = () => true, refused = () => {} }) {
   return new Promise((resolve, reject) => {
     const giveUpAt = performance.now() + 2 * TIMEOUT_MS;
     let underWay = 0;
@@ -40,15 +41,23 @@ export function search(policy, { doors, send, discard, reorder = () => {}, wante
       if (at <= now) {
         const offer = policy.send(now, door);
         underWay++;
-        send(door).then(succeed, (refusal) => fail(offer, refusal));
+        send(door).then((result) => succeed(offer, result), (refusal) => fail(offer, refusal));
       }
       const mine = ++turn;
       sleep(at <= now ? HEDGE_MS : Math.min(at - now, HEDGE_MS)).then(() => mine === turn && step());
     }
 
-    /** @param {T} result */
-    function succeed(result) {
+    /**
+     * @param {Offer} offer
+     * @param {T} result
+     */
+    function succeed(offer, result) {
       if (settled) return discard(result);
+      if (passUp(offer)) {
+        underWay--;
+        discard(result);
+        return step();
+      }
       settled = true;
       policy.granted(performance.now());
       resolve(result);
