@@ -64,23 +64,29 @@ func (c *Certificate) read() (tls.Certificate, error) {
 	}
 	// A file that was cut between two certificates looks like one whose authority has dropped a cross-signature.
 	// The longer chain serves both, so a renewal is completed with the intermediates that are in use.
-	_, top := pathFrom(pair.Leaf, pair.Certificate[1:])
-	lacking, _ := pathFrom(top, old.Certificate[1:])
-	had, _ := pathFrom(old.Leaf, old.Certificate[1:])
+	own := extend([]*x509.Certificate{pair.Leaf}, pair.Certificate[1:])
+	lacking := extend(own, old.Certificate[1:])[len(own):]
 	alone := !selfIssued(pair.Leaf) && issuerAmong(pair.Leaf, pair.Certificate[1:]) == nil
-	pair.Certificate = append(pair.Certificate, lacking...)
-	if len(lacking) > 0 && slices.EqualFunc(old.Certificate, pair.Certificate, bytes.Equal) || alone && len(had) > 0 {
+	for _, intermediate := range lacking {
+		pair.Certificate = append(pair.Certificate, intermediate.Raw)
+	}
+	if len(lacking) > 0 && slices.EqualFunc(old.Certificate, pair.Certificate, bytes.Equal) ||
+		alone && len(extend([]*x509.Certificate{old.Leaf}, old.Certificate[1:])) > 1 {
 		return pair, errors.New("the chain lacks an intermediate that the one in use has; give the full chain, or restart the node to drop it")
 	}
 	return pair, nil
 }
 
-// pathFrom returns the intermediates among some certificates that lead from one towards a root, and where they end.
-func pathFrom(top *x509.Certificate, among [][]byte) (path [][]byte, _ *x509.Certificate) {
-	for next := issuerAmong(top, among); next != nil && !selfIssued(top) && !selfIssued(next) && len(path) < len(among); next = issuerAmong(top, among) {
-		path, top = append(path, next.Raw), next
+// extend carries a path on towards a root, with the intermediates among some certificates. It stops at one that would lead back into it.
+func extend(path []*x509.Certificate, among [][]byte) []*x509.Certificate {
+	for {
+		next := issuerAmong(path[len(path)-1], among)
+		if next == nil || selfIssued(next) || selfIssued(path[len(path)-1]) ||
+			slices.ContainsFunc(path, func(c *x509.Certificate) bool { return bytes.Equal(c.RawSubject, next.RawIssuer) }) {
+			return path
+		}
+		path = append(path, next)
 	}
-	return path, top
 }
 
 // issuerAmong returns the unexpired certificate that has issued another, or nil.

@@ -77,6 +77,18 @@ func TestAChainThatIsCutAnywhereLeavesTheGoodOneInUse(t *testing.T) {
 	}
 }
 
+func TestRootsThatSignEachOtherDoNotLengthenAChainWithoutEnd(t *testing.T) {
+	issue, write, chainFile, keyFile := chainFiles(t)
+	write(chainFile, issue("old", "a")+issue("a", "b"))
+	c := testkit.Must(LoadCertificate(chainFile, keyFile))
+	write(chainFile, issue("new", "b")+issue("b", "a"))
+	for range 5 {
+		if _, err := c.Reload(); err != nil || len(c.current.Load().Certificate) != 2 {
+			t.Fatalf("%d certificates are served, error %v", len(c.current.Load().Certificate), err)
+		}
+	}
+}
+
 // The file is then the same as when an authority has dropped a cross-signature, so it cannot be refused.
 func TestARenewalThatIsCutBetweenIntermediatesIsCompletedUntilTheyExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
