@@ -75,9 +75,15 @@ func TestASenderThatKeepsApartWaitsForAnOriginOfItsOwn(t *testing.T) {
 		return err
 	}
 	testkit.Must(0, start("priority=1&apart"))
-	if refusal, ok := errors.AsType[*dial.RefusedError](start("priority=2&apart")); !ok || refusal.Reason != string(signal.Unavailable) {
-		t.Fatalf("beside the other sender it got %v", refusal)
-	}
+	c.eventually("one that gives no picture bars nobody", func() bool { return start("priority=3&apart") == nil })
+	live := testkit.Must(senders.Start(c.Context(),
+		senders.Options{Doors: []string{one.self.URL}, Broadcast: "cup", Token: c.token(token.Publish, "cup")},
+		senders.Config{Stream: "game", Priority: new(1), FrameRate: 15, Layers: []senders.Layer{{Rate: 200 * link.Kbit}}, Keyframes: senders.Keyframes{Every: time.Second}}))
+	c.Cleanup(live.Close)
+	c.stays("beside a live sender it is refused", 3*time.Second, func() bool {
+		refusal, ok := errors.AsType[*dial.RefusedError](start("priority=2&apart"))
+		return ok && refusal.Temporary()
+	})
 	testkit.Must(0, start("priority=1&apart")) // as after a lost session
 	two := c.add("two", "origin")
 	c.eventually("it is taken", func() bool { return start("priority=2&apart") == nil })

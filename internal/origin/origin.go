@@ -92,10 +92,10 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	return signal.Grant{Session: session.ID(), Answer: offered.Answer(session.Local())}, nil
 }
 
-// hasPartner reports whether the stream has a live sender here. One of the same rank may be this sender's last session.
+// hasPartner reports whether the stream has a sender here that can carry it, or has only just come. One of the same rank may be this sender's last session.
 func (o *Origin) hasPartner(request signal.PublishRequest) bool {
 	for s := range o.sessions {
-		if stats := s.snapshot.Load(); s.stream == request.Stream && s.rank != request.Rank && (stats == nil || stats.State != signal.Stalled) {
+		if s.stream == request.Stream && s.rank != request.Rank && (mono.Now().Sub(s.offeredAt) < partnerGrace || s.snapshot.Load().carries()) {
 			return true
 		}
 	}

@@ -55,6 +55,15 @@ type SenderStats struct {
 	placedAt mono.Time
 }
 
+// partnerGrace is how long a sender counts as able to carry its stream without a sign of it: to connect, and between two pictures.
+const partnerGrace = 1500 * time.Millisecond
+
+// carries reports whether viewers get the sender's picture, or would.
+func (s *SenderStats) carries() bool {
+	return s != nil && (s.State == signal.OnAir || s.State == signal.StandingBy) && s.QuietFor < partnerGrace &&
+		!slices.ContainsFunc(s.Warnings, func(w Warning) bool { return w.Problem == NoKeyframes })
+}
+
 func (s SenderStats) offAir() int {
 	if s.State == signal.OnAir {
 		return 0
