@@ -30,9 +30,20 @@ func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger, lines *logqueue
 	if err != nil {
 		return err
 	}
-	running, err := node.Machine{DroppedLogLines: lines.Dropped}.Start(c.Config, ring, log)
-	if err != nil {
-		return err
+	var running *node.Node
+	started := make(chan error, 1)
+	go func() {
+		var err error
+		running, err = node.Machine{DroppedLogLines: lines.Dropped}.Start(c.Config, ring, log)
+		started <- err
+	}()
+	select {
+	case err := <-started:
+		if err != nil {
+			return err
+		}
+	case <-ctx.Done(): // it may be waiting for a seed's name, and has nobody to drain
+		return nil
 	}
 	defer running.Close()
 	heap := new(hugepages.Heap)

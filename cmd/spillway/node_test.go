@@ -50,3 +50,20 @@ func TestALogThatNobodyReadsStopsNothing(t *testing.T) {
 		t.Error("SIGTERM does not end it")
 	}
 }
+
+// A file that is never written holds the start up, as a seed's name does that is slow to resolve.
+func TestASignalEndsANodeThatIsStillStarting(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	pipe, key := filepath.Join(folder, "revoked"), filepath.Join(folder, "key")
+	testkit.Must(0, syscall.Mkfifo(pipe, 0o600))
+	testkit.Must(0, os.WriteFile(key, []byte("correct horse battery staple\n"), 0o600))
+	node := background(t, os.Args[0], "node", "--secret-file", key, "--revoked-file", pipe)
+	writer := testkit.Must(os.OpenFile(pipe, os.O_WRONLY, 0))
+	defer writer.Close()
+	testkit.Must(0, node.Process.Signal(syscall.SIGTERM))
+	defer time.AfterFunc(patience, func() { _ = node.Process.Kill() }).Stop()
+	if err := node.Wait(); err != nil {
+		t.Errorf("it ended with %v", err)
+	}
+}

@@ -71,7 +71,9 @@ type Machine struct {
 
 // Start starts a node on the machine.
 func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Node, error) {
+	slow := time.AfterFunc(2*resolveWithin, func() { log.Warn("still starting; a name of --join may not resolve yet") })
 	plan, err := config.plan()
+	slow.Stop()
 	if err != nil {
 		return nil, err
 	}
