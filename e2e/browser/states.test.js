@@ -103,3 +103,16 @@ test('a picture lets go of the lines that never brought it a frame', async (t) =
   await page.requestGC();
   assert.equal(await page.evaluate('lines.filter((line) => line.deref()).length'), 1);
 });
+
+test('a page whose stream is unavailable finds the next one', async (t) => {
+  const cluster = await Cluster.start(t);
+  const warmUp = await cluster.send([{ stream: 'early' }]);
+  const page = await openPage(t, `${cluster.door}/watch/cup?edge=edge-1#token=${cluster.token}`);
+  await plays(page, 'early');
+  await page.route(/streams=early&/, (route) => route.fulfill({ status: 503, headers: { 'Retry-After': '1' }, json: { reason: 'unavailable' } }));
+  await warmUp.stop();
+  await cluster.inflict('edge-1', 'killed');
+  await until('a refusal', () => page.evaluate('player.viewer.refusal?.reason === "unavailable"'));
+  cluster.lab(['send', cluster.door, '--broadcast=cup', '--sender={"stream":"game","layers":[{"rate":"200kbit"}]}'], cluster.publishToken);
+  await until('a session for it', () => page.evaluate('player.viewer.session.edge === "edge-2"'));
+});

@@ -221,6 +221,8 @@ export class Viewer extends EventTarget {
     try {
       // An audience that waits for the start looks, which costs a door far less than an offer.
       const unsure = this.#lineup.unsure || this.#refusal?.reason === 'not-live';
+      // In a fleet that may be split, a stream that has ended is `unavailable`, and another may be live meanwhile.
+      if (this.#refusal?.reason === 'unavailable' && this.#lineup.due(now)) this.#lineup.look(now, this.session?.ticket).catch(() => {});
       if (unsure && !(await this.#lineup.look(now, this.session?.ticket))) throw new Refusal('not-live', 'the broadcast has no live stream');
       await this.#replaceSession(cause);
       this.#refusal = undefined;
