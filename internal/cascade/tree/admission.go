@@ -16,8 +16,8 @@ const (
 	// MaxStrays is the most unfed edges that an origin takes at once while it also feeds relays that could. An edge that
 	// loses them all is likely overloaded itself, and a crowd of such edges must not take the origin with it.
 	MaxStrays = 8
-	// RoomyShare is the share of the time for which it may work and still take more. Above fullShare it lets the newest go.
-	RoomyShare, fullShare = 0.5, 0.8
+	// roomyShare is the share of the time for which it may work and still take more. Above fullShare it lets the newest go.
+	roomyShare, fullShare = 0.5, 0.8
 	// Once others have waited for strayPatience, it takes one more every strayInterval in which no child has suffered.
 	strayPatience, strayInterval = 5 * time.Second, 300 * time.Millisecond
 )
@@ -114,7 +114,7 @@ func (n *Node) hasRoomForStray(now mono.Time) bool {
 	}
 	q.askedAt = now
 	strained := n.uplink.seats != 0 || slices.ContainsFunc(n.children, func(c *child) bool { return c.fed() && c.suffers })
-	turn := now >= q.turnAt && !strained && q.busy < RoomyShare
+	turn := now >= q.turnAt && !strained && q.busy < roomyShare
 	if turn || strained {
 		q.turnAt = max(q.turnAt, now.Add(strayInterval))
 	}

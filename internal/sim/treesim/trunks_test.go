@@ -236,7 +236,7 @@ func (w *world) charge(share *float64) (origin *host) {
 func TestOriginsTakeNoMoreEdgesThanHalfACoreFeeds(t *testing.T) {
 	eachSeed(t, 2, func(w *world) {
 		fit := []int{48, 20}[w.seed%2]
-		share := tree.RoomyShare / float64(fit)
+		share := 0.5 / float64(fit)
 		w.loseRelays(fit + 10)
 		origin := w.charge(&share)
 		w.run(30 * time.Second)

@@ -111,6 +111,20 @@ func (w *world) runShortOfRoom(queue time.Duration) {
 }
 
 func TestATrialOfOneMoreChildStallsFewOthers(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(27); seed < 400; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(seed)
+			w.delay = shortOrLonger(seed)
+			if w.runShortOfRoom(20 * time.Millisecond); w.failure != nil {
+				t.Fatal(w.failure)
+			}
+		})
+	}
+}
+
+func TestLaterTrialsOfOneMoreChildStallFewOthers(t *testing.T) {
 	eachSeed(t, 8, func(w *world) {
 		w.delay = shortOrLonger(w.seed)
 		w.runShortOfRoom(20 * time.Millisecond)
