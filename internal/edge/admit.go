@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -132,10 +133,18 @@ func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLiv
 	if max(len(offered.Video), len(offered.Audio)) < len(request.Streams) {
 		return nil, nil, signal.Refuse(signal.BadOffer, "the offer has %d video and %d audio lines to receive %d streams", len(offered.Video), len(offered.Audio), len(request.Streams))
 	}
+	arrives := func(wanted signal.Subscription) bool {
+		return e.gets(mono.Now(), media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream})
+	}
 	for i, wanted := range request.Streams {
 		id := media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream}
 		if e.lacks(mono.Now(), id, starvedAfter) {
-			return nil, nil, signal.Refuse(signal.Unavailable, "%s is live, but does not reach this edge", wanted.Stream)
+			refusal := signal.Refuse(signal.Unavailable, "%s is live, but does not reach this edge", wanted.Stream)
+			if refusal.Partial = slices.ContainsFunc(request.Streams, arrives); !refusal.Partial || !request.Partial {
+				return nil, nil, refusal
+			}
+			keyless = append(keyless, wanted.Stream)
+			continue
 		}
 		p := e.Publication(id)
 		if p == nil {

@@ -67,6 +67,7 @@ type Edge struct {
 	reach     reach
 	noShows   noShows
 	serials   serials
+	seekers   seekers
 	draining  atomic.Bool
 	movers    atomic.Int64
 	starts    recentTimes // from offer to first frame
@@ -115,16 +116,6 @@ func (e *Edge) fedAt() mono.Time {
 func (e *Edge) fedWithin(now mono.Time, d time.Duration) bool { return now.Sub(e.fedAt()) < d }
 
 func (e *Edge) fed(now mono.Time) bool { return e.fedWithin(now, unfedAfter) }
-
-// lacks reports whether the edge has gone for d without a stream that others get. To its viewers alone, the edge is then as one unfed for d.
-func (e *Edge) lacks(now mono.Time, id media.StreamID, d time.Duration) bool {
-	upstream := e.upstream.Load()
-	if upstream == nil {
-		return false
-	}
-	since, lacked := (*upstream).LackedSince(id)
-	return lacked && now.Sub(since) >= d
-}
 
 func (e *Edge) requestKeyframe(id media.StreamID, layer *cache.Track) {
 	if upstream := e.upstream.Load(); upstream != nil && layer != nil {

@@ -90,16 +90,6 @@ func (v *viewer) worthStaying(now mono.Time) bool {
 	return v.fedWithin(now, starvedAfter) && (v.edge.fedAt() > v.vouched || !v.lacksPicture()) && !v.stranded()
 }
 
-// fedWithin reports whether the edge has lately been fed with all that the viewer watches.
-func (v *viewer) fedWithin(now mono.Time, d time.Duration) bool {
-	for i := range v.streams {
-		if v.edge.lacks(now, v.streams[i].id, d) {
-			return false
-		}
-	}
-	return v.edge.fedWithin(now, d)
-}
-
 // lacksPicture reports whether a live stream has yet to start.
 func (v *viewer) lacksPicture() bool {
 	for i := range v.streams {

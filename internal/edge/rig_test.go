@@ -58,7 +58,7 @@ func newRig(t testing.TB, seats int) *rig {
 func (r *rig) RequestKeyframe(media.StreamID, media.TrackID) { r.wanted.Add(1) }
 
 func (r *rig) LackedSince(id media.StreamID) (mono.Time, bool) {
-	return mono.Now().Add(-unfedAfter), r.lacked.Load() == id.Stream
+	return mono.Now().Add(-time.Minute), r.lacked.Load() == id.Stream
 }
 
 func (r *rig) FedAt() mono.Time {
@@ -112,7 +112,11 @@ func (r *rig) seatWith(t testing.TB, after *uint32, stream string, lines ...dial
 	local := dial.NewLocal(identity)
 	asked := request(local.Offer(lines), stream)
 	asked.Streams[0].After = after
-	answer := testkit.Must(dial.ParseAnswer(testkit.Must(r.Watch(asked)).Answer))
+	return connect(t, local, testkit.Must(r.Watch(asked)))
+}
+
+func connect(t testing.TB, local dial.Local, grant signal.Grant) *testViewer {
+	answer := testkit.Must(dial.ParseAnswer(grant.Answer))
 	g := &testViewer{source: answer.Lines[0].Source}
 	g.loop = dial.NewLoop(func(now mono.Time) mono.Time { return g.peer.Tick(now) })
 	g.loop.Do(func(now mono.Time) { g.peer = dial.NewPeer(now, local, answer, dial.Options{}, g.loop.Wire(g), g) })

@@ -5,9 +5,12 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
 )
 
 // void returns an address that takes connections and never answers.
@@ -62,4 +65,38 @@ func TestADoorWithoutAFeedSaysUnfedOnlyIfTheSilentEdgesWereGoneBefore(t *testing
 			c.expect(c.offer(door, "/whep/cup/game"), http.StatusServiceUnavailable, want)
 		})
 	}
+}
+
+func TestAnEdgeThatGetsSomeOfAViewersStreamsIsBetterThanNone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	near, far := c.add("near", "origin"), c.add("far", "origin")
+	whole := c.add("whole", "edge", func(config *Config) { config.Seats = 3 })
+	c.publishAt(near, "near", "game", 0)
+	c.publishAt(far, "far", "cam", 0)
+	hole := testkit.Must(net.ListenPacket("udp", anyPort))
+	defer hole.Close()
+	cut := c.add("cut", "edge", func(config *Config) { config.Via = map[string]string{"far": hole.LocalAddr().String()} })
+	c.eventually("the edge has long known what it lacks", func() bool {
+		since, lacked := cut.lowest().LackedSince(media.StreamID{Broadcast: "cup", Stream: "cam"})
+		return lacked && mono.Now().Sub(since) > 2*time.Second
+	})
+	const both = "/whep/cup?streams=game,cam&edge=cut"
+	ticket := ""
+	for i, want := range []string{"whole", "whole", "cut"} { // it never connects
+		r := c.expect(c.offer(cut, both+"&ticket="+ticket), http.StatusCreated, "")
+		if got := r.header.Get("Spillway-Edge"); got != want {
+			t.Fatalf("after %d failures it is sent to %s", i, got)
+		}
+		ticket = r.header.Get("Spillway-Ticket")
+		c.expect(c.do(http.MethodDelete, cut.self.URL+r.header.Get("Location"), ""), http.StatusOK, "")
+		c.eventually("the seat is known to be free", func() bool { return whole.edge.Load().Viewers == 0 && cut.moverRoomElsewhere() > 0 })
+	}
+	for range 3 {
+		c.watch(cut, both)
+	}
+	if seated := whole.edge.Load().Viewers; seated != 3 {
+		t.Fatalf("the edge that gets both has %d viewers", seated)
+	}
+	c.play(c.watch(cut, both), 2*time.Second)
 }

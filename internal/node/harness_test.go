@@ -107,10 +107,16 @@ func (c *cluster) token(action token.Action, broadcast string) string {
 // publish starts a thin stream of the broadcast "cup", and waits until every edge has it.
 func (c *cluster) publish(door *Node, stream string, audio link.Rate) *senders.Sender {
 	c.Helper()
+	return c.publishAt(door, "", stream, audio)
+}
+
+// publishAt is publish with a first choice of origin.
+func (c *cluster) publishAt(door *Node, origin, stream string, audio link.Rate) *senders.Sender {
+	c.Helper()
 	sender, err := senders.Start(c.Context(),
 		senders.Options{Doors: []string{door.self.URL}, Broadcast: "cup", Token: c.token(token.Publish, "cup")},
 		senders.Config{
-			Stream: stream, FrameRate: 15, Audio: audio, Layers: []senders.Layer{{Rate: 200 * link.Kbit}},
+			Stream: stream, Origin: origin, FrameRate: 15, Audio: audio, Layers: []senders.Layer{{Rate: 200 * link.Kbit}},
 			Keyframes: senders.Keyframes{Every: time.Second},
 		})
 	if err != nil {

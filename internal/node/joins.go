@@ -41,6 +41,7 @@ func (n *Node) watchRoom() error {
 				return
 			case <-ticks:
 				n.edge.SetRoomElsewhere(n.roomElsewhere())
+				n.edge.SetMoverRoomElsewhere(n.moverRoomElsewhere())
 			}
 		}
 	}()
@@ -52,6 +53,16 @@ func (n *Node) roomElsewhere() (seats int) {
 	for _, edge := range n.lowest().Edges() {
 		if load := edge.Load; edge.Name != n.plan.Name && edge.Zone == n.plan.Zone && load.HasRoom(false) && !load.Doubted && !load.Short {
 			seats += load.Seats - load.Viewers
+		}
+	}
+	return seats
+}
+
+// moverRoomElsewhere returns how many more moved viewers the other edges, of any zone, are known to have room for.
+func (n *Node) moverRoomElsewhere() (seats int) {
+	for _, edge := range n.lowest().Edges() {
+		if load := edge.Load; edge.Name != n.plan.Name && load.HasRoom(true) && !load.Doubted {
+			seats += load.Limit(true) - load.Viewers
 		}
 	}
 	return seats

@@ -5,8 +5,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
@@ -138,16 +140,34 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// seat finds an edge for a viewer.
+// seat finds an edge for a viewer: one that gets all its streams, or else one that gets some.
+// That is also better than an edge which the viewer has just failed to reach.
 func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequest) (edge string, reply placement.Reply, err error) {
-	return d.edges.Place(ctx, d.fleeing(caller.left().Edges(), fleet.Edge, placement.Offer{
-		Prefer: d.allowed(d.known(caller.prefer, fleet.Edge)),
-		Moved:  request.Moved,
-		Ask: func(ctx context.Context, node string) (placement.Reply, error) {
-			return watchCall.Call(ctx, d.config.Calls, node, request)
-		},
-		Undo: d.abandon,
-	}))
+	var partial atomic.Pointer[string]
+	offer := func(prefer string, request signal.WatchRequest) placement.Offer {
+		ask := func(ctx context.Context, node string) (placement.Reply, error) {
+			reply, err := watchCall.Call(ctx, d.config.Calls, node, request)
+			if signal.IsRefusal(err) && signal.AsRefusal(err).Partial {
+				partial.Store(new(node))
+			}
+			return reply, err
+		}
+		return placement.Offer{Prefer: prefer, Moved: request.Moved, Ask: ask, Undo: d.abandon}
+	}
+	whole := d.fleeing(caller.left().Edges(), fleet.Edge, offer(d.allowed(d.known(caller.prefer, fleet.Edge)), request))
+	edge, reply, err = d.edges.Place(ctx, whole)
+	if partial.Load() == nil || err == nil && !slices.Contains(whole.Doubts, edge) {
+		return edge, reply, err
+	}
+	request.Partial = true
+	other, otherReply, refusal := d.edges.Place(ctx, offer(*partial.Load(), request))
+	if refusal != nil {
+		return edge, reply, err
+	}
+	if err == nil {
+		d.abandon(edge, reply.Grant.Session)
+	}
+	return other, otherReply, nil
 }
 
 // created answers with the session that a node has granted, to a client that may have fled others.

@@ -27,6 +27,7 @@ type WatchRequest struct {
 	Streams   []Subscription // one per video line of the offer
 	Moved     bool           // the viewer showed a valid ticket from another session
 	Replaces  string         // a session on this edge, whose seat the new one takes over
+	Partial   bool           // no edge that gets all the streams has a seat, so one that gets some will do
 	Offer     string
 }
 
@@ -43,7 +44,7 @@ type Grant struct {
 	Serial  uint64 // of a viewer's offer, by which its edge can later say that it never connected
 	Answer  string
 	NotLive []string // streams that were asked for and will start when their sender does
-	Keyless []string // and those that are live, but will start only at their next keyframe
+	Keyless []string // and those that are live, but will start only at their next keyframe to reach the edge
 	// MinBitrate is what the pictures' lowest layers take together, in bit/s. A viewer that gets less can tell that its link is too thin.
 	MinBitrate int
 	// Stagger is when the viewer's turn to move would come, if this edge died and one other like it had to take everyone.
