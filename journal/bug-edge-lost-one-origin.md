@@ -38,4 +38,5 @@ Viewers also stay where no edge gets more streams than theirs, or only the one i
 
 **Tests.** `TestViewersLeaveAnEdgeThatHasLostOnlyTheirOrigin`, `TestViewersLeaveAZoneThatIsCutFromTheirOrigin`, `TestViewersLeaveAPartOfAZone`, `TestAnEdgeThatStartsInASplitFleetLearnsOfItFromAnother`,
 `TestViewersLeaveAnEdgeThatReachesOnlyAnIdleOrigin` and `TestRandomPartialFaults` in `treesim`; the simulation's schedules `split` and `side-stops`.
-`TestViewersLeaveAZoneBehindAFirewallThatRejects` is expected to fail.
+Expected to fail: `TestViewersLeaveAZoneBehindAFirewallThatRejects`, `TestAnEdgeThatStartsAloneBehindACutCallsNoLiveStreamNotLive` and `TestASessionWithStreamsOnBothSidesOfACutGetsThemAll`.
+What the fix broke is in bug-shutdown-taken-for-a-split.md, bug-split-outlasts-its-signs.md, bug-waiters-drift-in-a-split.md and bug-next-stream-never-found.md.

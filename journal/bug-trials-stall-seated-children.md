@@ -26,4 +26,4 @@ With all three, no span of 320 had under 9, from 80 seeds. All of this is in vir
 
 **Cost.** A full link that narrows further is cut after 1.5 s, as one without a limit is, where it was 0.2 s.
 
-**Test.** `TestATrialOfOneMoreChildStallsFewOthers`.
+**Tests.** `TestATrialOfOneMoreChildStallsFewOthers`, on the 373 seeds among which it was found, and `TestLaterTrialsOfOneMoreChildStallFewOthers`.

@@ -315,6 +315,23 @@ func TestAnEdgeThatStartsAloneBehindACutCallsNoLiveStreamNotLive(t *testing.T) {
 	})
 }
 
+// A session is on one edge, and a client holds one at a time.
+func TestASessionWithStreamsOnBothSidesOfACutGetsThemAll(t *testing.T) {
+	if testkit.ExpectFailure(t, "after the cut, no edge serves both streams") {
+		return
+	}
+	eachSeed(t, 1, func(w *world) {
+		w.build(shape{origins: 2, edges: 2, zones: 2})
+		first, second := w.sendAt(w.origins[0], thin), w.sendAt(w.origins[1], thin)
+		servesBoth := func(h *host) bool { return h.serves(first.stream) && h.serves(second.stream) }
+		w.run(5 * time.Second)
+		w.require(slices.ContainsFunc(w.edges, servesBoth), "before the cut, no edge serves both streams")
+		w.divide(func(h *host) bool { return h.Zone == "zone-0" }, severed)
+		w.run(moveWithin)
+		w.require(slices.ContainsFunc(w.edges, servesBoth), "after the cut, no edge serves both streams")
+	})
+}
+
 func TestTheLossOfAnOriginOrOfEdgesAloneIsNoSignOfASplit(t *testing.T) {
 	for _, s := range []shape{{2, 0, 3, 1}, {2, 2, 4, 2}, {2, 4, 120, 2}, {2, 2, 60, 1}} {
 		t.Run(fmt.Sprint(s), func(t *testing.T) {
