@@ -164,17 +164,3 @@ test('a listener keeps its sound while the session for a new stream is slow to c
   await plays(page, 'game');
   await until('the first session to close', () => page.evaluate('first.connection.closed'));
 });
-
-test('a page whose offers are refused as unavailable finds a stream that starts meanwhile', async (t) => {
-  const cluster = await Cluster.start(t);
-  const warmup = await cluster.send([{ stream: 'cam1' }]);
-  const page = await openPage(t, `${cluster.door}/watch/cup?edge=edge-1#token=${cluster.token}`);
-  await plays(page, 'cam1');
-  await page.route((url) => url.pathname.startsWith('/whep/') && !url.search.includes('game'), (route) =>
-    route.fulfill({ status: 503, headers: { 'Access-Control-Allow-Origin': '*' }, json: { reason: 'unavailable', detail: 'no word from a part of the fleet' } }));
-  await warmup.stop();
-  await Promise.all([page.waitForResponse((response) => response.url().includes('/whep/')), cluster.inflict('edge-1', 'killed')]);
-  await cluster.revive('edge-1', 'killed');
-  await cluster.send([{ stream: 'game' }]);
-  await plays(page, 'game');
-});

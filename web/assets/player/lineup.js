@@ -48,11 +48,6 @@ export class Lineup {
     return !this.#fixed && (this.names.length === 0 || this.#namesToken !== this.#tokens);
   }
 
-  /** Whether it has streams to ask for, and would add any other that starts. */
-  get open() {
-    return !this.#fixed && !this.unsure;
-  }
-
   /** Why no picture moves. One also stands while its stream is live, until a keyframe or the next slide, so only a door can say that it is not. */
   get excuse() {
     if (this.#offAir) return new Refusal('not-live', 'the broadcast has no live stream');

@@ -185,9 +185,7 @@ export class Viewer extends EventTarget {
       this.#doors.rest();
     }
     this.#lineup.noteStanding(now, !this.#stage.onAir(now + FORESIGHT_MS));
-    // While offers for the streams that it knows of are refused like that, others may start.
-    const looks = this.session?.connection.alive || (this.#refusal?.reason === 'unavailable' && this.#lineup.open);
-    if (looks && this.#lineup.due(now)) this.#lineup.look(now, this.session?.ticket).catch(() => {}); // there is always the next look
+    if (this.session?.connection.alive && this.#lineup.due(now)) this.#lineup.look(now, this.session.ticket).catch(() => {}); // there is always the next look
     if (this.session?.connection.alive) this.session.syncLayers(now, (name) => this.#layer(name));
     this.#announce(now);
   }
