@@ -16,7 +16,7 @@ import (
 func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	grant, err := e.admit(request)
 	if err != nil && signal.AsRefusal(err).Reason == signal.Full {
-		e.noShows.refuse(mono.Now())
+		e.noShows.refuse(mono.Now(), e.roster.len())
 	}
 	return grant, err
 }
@@ -76,9 +76,12 @@ func (e *Edge) admit(request signal.WatchRequest) (signal.Grant, error) {
 	if open := func() error { return v.open(offered.Remote) }; reserves {
 		err = e.roster.seat(v, e.limit(played), open)
 	} else {
+		v.unreserved = true
+		e.noShows.unreserved.Add(1)
 		err = e.roster.enter(v, open)
 	}
 	if err != nil {
+		v.endWait()
 		join.Lapse()
 		return signal.Grant{}, err
 	}

@@ -154,6 +154,8 @@ func (e *Edge) Load() signal.Load {
 	default:
 		load.Closed = true
 	}
+	// Doors must see offers that reserve nothing, or they would send this edge a whole crowd. Those never take its last seat.
+	load.Viewers += min(int(e.noShows.unreserved.Load()), max(load.Seats-load.Viewers-1, 0))
 	return load
 }
 

@@ -24,28 +24,31 @@ func newStillRig(t *testing.T, seats int) (r *rig, offer func() (*viewer, error)
 }
 
 func (r *rig) letNoShowsPrevail() {
-	r.noShows.ahead, r.noShows.until = mostAhead*connectWithin, mono.Now().Add(time.Hour)
+	r.noShows.until = mono.Now().Add(time.Hour)
 }
 
 func TestNoShowsPrevailOnlyWhileTheyOutnumberViewersAndHaveKeptSomeOut(t *testing.T) {
 	for name, c := range map[string]struct {
-		misses, shows int
-		held, later   time.Duration
-		refused, want bool
+		misses, shows, playing int
+		held, later            time.Duration
+		refused, want          bool
 	}{
 		"a flood":                    {misses: 100, shows: 3, held: connectWithin, refused: true, want: true},
 		"that deletes its sessions":  {misses: 100, held: 50 * ms, refused: true, want: true},
 		"that is over":               {misses: 100, held: connectWithin, refused: true, later: noShowsLast},
-		"and then a crowd":           {misses: 100, shows: mostAhead, held: connectWithin, refused: true},
+		"and then a crowd":           {misses: 100, shows: showsInARow, held: connectWithin, refused: true},
 		"with room to spare":         {misses: 100, held: connectWithin},
 		"one viewer at a full edge":  {misses: 1, held: connectWithin, refused: true},
+		"two at an empty one":        {misses: 2, held: connectWithin, refused: true},
+		"a fifth of its audience":    {misses: 20, playing: 80, held: connectWithin, refused: true},
 		"two spare offers of a join": {misses: 2, held: 450 * ms, refused: true},
 	} {
 		var n noShows
 		now := mono.Start.Add(time.Minute)
 		if c.refused {
-			n.refuse(now)
+			n.refuse(now, 10)
 		}
+		n.playing.Store(int64(c.playing))
 		for range c.misses {
 			n.miss(now, now.Add(-c.held))
 		}
@@ -131,5 +134,41 @@ func TestAnEdgeKnowsWhichOffersNeverConnected(t *testing.T) {
 	}
 	if len(r.serials.lapsed) > 0 {
 		t.Error("it never forgets")
+	}
+}
+
+func TestNoShowsPrevailNoLongerThanTheyWouldHoldHalfTheEdge(t *testing.T) {
+	for each, want := range map[int]bool{3: false, 30: true} {
+		var n noShows
+		now := mono.Start.Add(time.Minute)
+		n.refuse(now, 30)
+		for _, misses := range []int{30, each, each, each, each, each} {
+			for range misses {
+				n.miss(now, now.Add(-connectWithin))
+			}
+			now = now.Add(connectWithin)
+		}
+		if got := n.prevail(now); got != want {
+			t.Errorf("%d keep coming, and they prevail: %v", each, got)
+		}
+	}
+}
+
+func TestDoorsSeeOffersThatReserveNothing(t *testing.T) {
+	r, offer := newStillRig(t, 5)
+	r.letNoShowsPrevail()
+	var offered []*viewer
+	for _, want := range []int{1, 2, 3, 4, 4, 4} {
+		offered = append(offered, testkit.Must(offer()))
+		if load := r.Load(); load.Viewers != want || !load.HasRoom(false) {
+			t.Errorf("after %d offers: %+v", len(offered), load)
+		}
+	}
+	offered[0].arrive()
+	for _, v := range offered {
+		v.lapse(mono.Now())
+	}
+	if load := r.Load(); load.Viewers != 1 {
+		t.Errorf("one has connected, and the rest have lapsed: %+v", load)
 	}
 }

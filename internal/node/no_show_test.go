@@ -131,3 +131,37 @@ func (s ticketSpy) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	return response, err
 }
+
+func TestBlockedViewersLeaveACrowdItsPromiseOfASeat(t *testing.T) {
+	t.Parallel()
+	for name, blocked := range map[string]struct {
+		viewers, playing, tries int
+		ago                     time.Duration
+	}{
+		"two took the last seats": {viewers: 2, playing: 4, tries: 1},
+		"two keep trying":         {viewers: 2, playing: 4, tries: 3},
+		"they once took them all": {viewers: 6, tries: 1, ago: 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, blocked.playing+blocked.viewers })
+			c.publish(n, "game", 0)
+			for range blocked.playing {
+				c.watch(n, "/whep/cup/game")
+			}
+			offerForEachFreeSeat := func() {
+				for range blocked.viewers {
+					c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+				}
+			}
+			for range blocked.tries {
+				offerForEachFreeSeat()
+				c.eventually("they have lapsed", func() bool { return n.edge.Load().Viewers == blocked.playing })
+			}
+			time.Sleep(blocked.ago + 100*time.Millisecond)
+			offerForEachFreeSeat()
+			c.expect(c.offer(n, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Full)
+		})
+	}
+}
