@@ -20,6 +20,7 @@ Found by: a model tester (the fixes to feeds and seats)
 Nothing else was tried. A higher floor for movers would only move the fault to a larger edge.
 
 **Cost.** Movers can again overfill a narrow path that has not been measured, as in b88c99b, and the edge then sheds the newest. In the controller's model, with 30 viewers on a path for about 400, 200 movers fit. Of 400, 72 were shed, and of 800, 388; before, the excess was refused and none was shed. `--max-mbit` prevents that where bits are short.
+The simulation's `movers-overfill-an-unknown-path` shows it, and is expected to fail: 36 to 100 of 420 viewers were seated and then sent away in four seeds, and none on a wide path.
 
 **Newcomers** are still held back, which is the cost that the changelog states. These are single runs at one edge on a wide path, with the crowd coming within a second. Times are from the crowd's start to a first picture.
 

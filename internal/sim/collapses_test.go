@@ -107,6 +107,27 @@ func collapseMovers(w *world) {
 	w.keepPicture(others, since(killed), freeze)
 }
 
+// coldMovers kills an edge beside one that has just come back with a few viewers, and whose path carries under half of them all.
+// The excess is due a refusal, not a picture that stops.
+func coldMovers(w *world) {
+	w.start(twoEdges(thin, 400*time.Millisecond, simnet.Path{}))
+	restart := w.kill(w.edges[1])
+	time.Sleep(3 * time.Second)
+	w.settle(400)
+	restart()
+	w.edges[1].machine.SetPath(simnet.Path{Packets: 3500, Queue: 60 * time.Millisecond})
+	time.Sleep(3 * time.Second)
+	w.arrive(20, 2*time.Second)
+	time.Sleep(5 * time.Second)
+	killed := now()
+	w.kill(w.edges[0])
+	time.Sleep(15 * time.Second)
+	moved := span{killed + time.Second, now()}
+	w.expect(w.viewers, 0.01, "seated on the edge that is left, and then sent away", func(v *watcher) bool {
+		return len(v.framesIn(moved)) > 0 && !v.watchesAt(now())
+	})
+}
+
 // coldFlood brings five times what its path carries to an edge that is empty, and so knows nothing of that path.
 func coldFlood(w *world) {
 	w.arrive(5*w.startSmall(packets, 1), time.Second)
