@@ -10,17 +10,21 @@ Found by: code-review.md
 
 **Cause.** Each offer held a seat for 1.5 s, and needs no token.
 
-**Fix.** An edge counts the time for which offers wait in vain, less 1.5 s for each that connects. Once they are ahead and have filled it, an offer needs a free seat but reserves nothing,
+**Fix.** An edge counts the seats that offers hold in vain. Once they have held most of it while it was full, an offer needs a free seat but reserves nothing,
 of the seats or of the path. The seat goes to whoever connects first. No address is looked at. Sessions without a seat are bounded, and the oldest are ended.
 
-On processes, 10 of 10 got in at that rate, also with `--max-mbit`; 9 of 9 and 30 of 30 on three edges; and 23 of 24 on two edges at 400 offers a second.
+On processes, 10 of 10 got in at that rate, also with `--max-mbit`; 9 of 9 and 30 of 30 on three edges; and 24 of 24 on two edges at 400 offers a second.
 
 **Tries that failed.** A limit by address refused good viewers: see bug-limit-by-address.md. At first an edge counted as filled only if it had refused somebody.
 But a door asks just one full edge for its reason, so the others stayed filled, and 6 of 9 got in.
+Two no-shows were at first enough, which [harmed plain use](bug-blocked-viewers-mislead-doors.md).
 
 **Cost.** While no-shows prevail, a crowd can be granted more sessions than there are seats. The last to connect are ended, and hear `full` when they ask again. A stock client that does not ask again hears nothing.
+Viewers whose media is blocked bring that about too, if they are most of a full edge. (`TestEveryOfferThatIsGrantedInAFloodAndConnectsInTimeHasASeat`, expected to fail)
 
-**Open.** A flood still holds an edge's free seats for its first 1.5 s there, and again if eight viewers have connected there while it was elsewhere.
+**Open.** A flood still holds an edge's free seats for its first 1.5 s there, and again after each pause of 3 s.
+One that begins at an edge which is at least half full of viewers can keep the rest of its seats: by the seats that it holds, it is a few blocked viewers who keep trying.
+(`TestOffersThatNeverConnectCannotKeepTheLastSeats`, expected to fail)
 
 ## Why no fix is possible for those 1.5 s
 

@@ -172,3 +172,22 @@ func TestDoorsSeeOffersThatReserveNothing(t *testing.T) {
 		t.Errorf("one has connected, and the rest have lapsed: %+v", load)
 	}
 }
+
+func TestEveryOfferThatIsGrantedInAFloodAndConnectsInTimeHasASeat(t *testing.T) {
+	if testkit.ExpectFailure(t, "ended without a reason") {
+		return
+	}
+	r, offer := newStillRig(t, 3)
+	r.letNoShowsPrevail()
+	var granted []*viewer
+	for range 4 {
+		if v, err := offer(); err == nil {
+			granted = append(granted, v)
+		}
+	}
+	for _, v := range granted {
+		if !v.arrive() {
+			t.Error("it is ended without a reason")
+		}
+	}
+}

@@ -165,3 +165,25 @@ func TestBlockedViewersLeaveACrowdItsPromiseOfASeat(t *testing.T) {
 		})
 	}
 }
+
+// They are the same as a few viewers whose media is blocked, and who keep trying.
+func TestOffersThatNeverConnectCannotKeepTheLastSeats(t *testing.T) {
+	t.Parallel()
+	if testkit.ExpectFailure(t, `got 503 .*"full"`) {
+		return
+	}
+	const seats = 5
+	c := newCluster(t)
+	n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
+	c.publish(n, "game", 0)
+	for range seats - 1 {
+		c.watch(n, "/whep/cup/game")
+	}
+	for range 2 {
+		c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+		c.eventually("it has lapsed", func() bool { return n.edge.Load().Viewers == seats-1 })
+	}
+	for range 2 {
+		c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+	}
+}
