@@ -14,7 +14,7 @@ Found by: a model tester (the fixes to access and the operator's tools)
 
 A renewed leaf whose chain is cut exactly between two intermediates is the same file as when an authority drops a cross-signature, and to refuse that would let the old certificate expire. So it is served with the rest of the old chain, for as long as that has not expired, and `status` warns. A renewal under another authority, cut in that way, has no old chain to be completed from or compared with: it is a well-formed file, as at a first start.
 
-A leaf with only its root, or written twice, was still taken (upkeep-11; a model tester, operator's tools), because certificates were counted. The chain is now followed from issuer to issuer, in any order.
+A leaf with only its root, or written twice, was still taken (upkeep-11), because certificates were counted. The chain is now followed from issuer to issuer, in any order.
 That walk went round two roots that sign each other, and lengthened the chain at every reload (zones-3). It now stops at a certificate that leads back into its path.
 
 **Cost.** To drop an intermediate on purpose takes a restart.
