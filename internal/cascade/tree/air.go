@@ -34,6 +34,7 @@ type air struct {
 	ended     bool
 	stoppedAt media.Position // the highest after which a child has had no frame for a lease
 	keys      []airedKey     // of that sender
+	delivered bool           // that sender has, at some time
 	former    []source       // the last few senders, oldest first
 
 	carriedAt    mono.Time
@@ -51,7 +52,7 @@ func (a *air) hear(now, sentAt mono.Time, said *wire.OnAir) {
 		a.stoppedAt = max(a.stoppedAt, said.Position)
 	}
 	if said.Delivering && order >= 0 && said.Position > a.stoppedAt {
-		a.deliveringAt = now
+		a.deliveringAt, a.delivered = now, true
 	}
 	if said.Starved && order >= 0 && !a.delivering(now) {
 		a.starvedAt = now
@@ -65,7 +66,7 @@ func (a *air) reach(now, sentAt mono.Time, said *wire.OnAir) (order int) {
 	if order > 0 {
 		if said.Sender != a.sender {
 			a.former = append(a.former[max(len(a.former)-maxFormer+1, 0):], a.source)
-			a.keys = nil
+			a.keys, a.delivered = nil, false
 		}
 		a.epoch, a.source, a.ended, a.stoppedAt = said.Epoch, sourceOf(sentAt, said.Source), false, 0
 	}

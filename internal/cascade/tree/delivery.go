@@ -14,6 +14,8 @@ const (
 	leastLease, longestLease = 450 * time.Millisecond, 5 * time.Second
 	// PictureWait is how long sound waits for its sender's picture, or for any other sender, before it goes on air without.
 	PictureWait = 1500 * time.Millisecond
+	// After a soundBreak the whole encoder has paused, and its picture has that wait anew.
+	soundBreak = time.Second
 	// longestGroup is the longest that a keyframe is kept, or waited for.
 	longestGroup = 12 * time.Second
 )
@@ -46,6 +48,8 @@ type delivery struct {
 	leaseEnd mono.Time
 	since    mono.Time // it has been sending without a break; zero while it is not
 
+	soundAt, soundBackAt mono.Time // of its latest sound, and of the first after a break
+
 	keyAt            mono.Time     // of the latest keyframe that counts
 	frameLag, keyLag time.Duration // from capture, as far as that can be known, of the latest frame and keyframe
 	hidden           time.Duration // what it trails the sender on air by, beyond that
@@ -66,6 +70,10 @@ func (d *delivery) note(now mono.Time, frame *media.Frame, captured mono.Time) {
 		d.lead, d.frameAt = frame.Track, now
 	}
 	if !d.counts(frame) {
+		if d.soundAt != 0 && now.Sub(d.soundAt) > soundBreak {
+			d.soundBackAt = now
+		}
+		d.soundAt = now
 		return
 	}
 	// The layers of one picture come together, and say nothing of the frame rate.

@@ -65,10 +65,10 @@ func (s source) follows(other source) bool {
 	return s.sender == other.sender && s.sessionAt > other.sessionAt
 }
 
-// streamHeld reports whether another sender has the stream, and may still be sending.
+// streamHeld reports whether another sender has the stream, and may still be sending. Sound that waits for a first picture holds nothing.
 func (p *Publication) streamHeld(now mono.Time) bool {
 	air := &p.record.air
-	return air.sender != p.source.sender && !air.ended && air.carried(now) && (air.delivering(now) || now.Sub(air.frameAt) < holdsFor)
+	return air.sender != p.source.sender && !air.ended && air.carried(now) && (air.delivering(now) || (air.delivered || len(air.keys) > 0) && now.Sub(air.frameAt) < holdsFor)
 }
 
 // outranked reports whether a sender that cannot stand by finds one on air that it may not displace.

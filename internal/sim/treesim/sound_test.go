@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/media"
 )
@@ -64,5 +65,35 @@ func TestAStandbyWithoutAPictureTakesOverTheSoundAndGivesWayToAPicture(t *testin
 		w.run(3500 * time.Millisecond)
 		w.requireFlow(2*time.Second, 300*time.Millisecond)
 		w.requireStates(first)
+	})
+}
+
+func TestSoundWithoutAPictureKeepsOutNoSenderThatHasOne(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		w.build(small)
+		w.run(time.Second)
+		connections := w.connect(stockEncoder, pairings[0][0], plain)
+		sound, picture := connections[0], connections[1]
+		sound.blind, picture.encoder, picture.dialAt = true, new(encoder), mono.Never
+		w.addViewers()
+		w.run(5 * time.Second)
+		w.requireSound(sound.stream)
+		picture.dialAt = 0
+		w.run(5 * time.Second)
+		w.requireStates(picture)
+	})
+}
+
+func TestAStandbyDoesNotTakeTheAirBySoundAfterItsEncodersPause(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		first, second := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
+		second.dialAt = 0
+		w.run(3 * time.Second)
+		before := w.edges[0].sink.Publication(first.stream)
+		first.silent, second.silent = true, true
+		w.run(2*time.Second + w.upTo(time.Second))
+		first.silent, second.silent, first.blind, second.blind = false, false, true, true
+		w.run(150 * time.Millisecond)
+		w.require(w.edges[0].sink.Publication(first.stream) == before, "the sound came back first, and began a publication")
 	})
 }
