@@ -1,6 +1,6 @@
 # A sender whose picture had stopped lost its sound when it published again
 
-Ids: ledger-1, ticks-1, ticks-2
+Ids: ledger-1, ticks-1, ticks-2, ticks-3
 State: fixed
 Found by: model testers (the core, with a record; the later fixes)
 
@@ -15,7 +15,7 @@ Edges treat the stream as sound alone until then, but a viewer who offers no aud
 
 The script's gap in the sound is now 1.6 s after a drain and 1.9 s after a kill, and newcomers are seated. A picture that came back 8 s later was shown at once.
 
-That fix had two faults. Such sound held the stream against a sender without a priority, which was refused for good although it had a picture (ticks-1): now only a sender that has delivered holds it.
+That fix had three faults. The sound took the air from a screen that was only still, whose next changes were then lost (ticks-3): now the sender on air must have gone. Such sound held the stream against a sender without a priority, which was refused for good although it had a picture (ticks-1): now only a sender that has delivered holds it.
 And after a pause of the whole encoder, the first packet of sound put its standby on air (ticks-2): now the wait begins again when sound returns after a second's break.
 
 **Tries that failed.** Letting such sound count as delivering was dropped on paper: a higher priority without a picture would displace a sender that has one.

@@ -147,7 +147,8 @@ func (p *Publication) room(now mono.Time, key heldFrame) time.Duration {
 // It does not count as delivering then, so any that has a picture takes over.
 func (p *Publication) startsBySound(now mono.Time) bool {
 	r := p.record
-	return p.lead != media.Audio && !p.waiting && now.Sub(p.rivalAt) >= silence && now.Sub(max(p.frameAt, p.soundBackAt, p.source.sessionAt, r.shownUntil(now))) > PictureWait
+	gone := r.air.ended || !r.air.carried(now) || r.air.sender == p.source.sender // one that is only still may change at any moment
+	return gone && p.lead != media.Audio && !p.waiting && now.Sub(p.rivalAt) >= silence && now.Sub(max(p.frameAt, p.soundBackAt, p.source.sessionAt, r.shownUntil(now))) > PictureWait
 }
 
 // dropShown leaves a sender that is off the air only the frames from its first keyframe that follows all that was shown.

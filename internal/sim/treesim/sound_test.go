@@ -97,3 +97,15 @@ func TestAStandbyDoesNotTakeTheAirBySoundAfterItsEncodersPause(t *testing.T) {
 		w.require(w.edges[0].sink.Publication(first.stream) == before, "the sound came back first, and began a publication")
 	})
 }
+
+func TestSoundDoesNotTakeTheAirFromAStillScreen(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		screen, sound := w.inTurn(browser, pairings[0][0], pairings[0][1])
+		sound.encoder, sound.blind, sound.dialAt = new(encoder), true, 0
+		w.run(3 * time.Second)
+		before := w.edges[0].sink.Publication(screen.stream)
+		screen.silent = true
+		w.run(4 * time.Second)
+		w.require(w.edges[0].sink.Publication(screen.stream) == before, "the screen's next change would not be shown")
+	})
+}
