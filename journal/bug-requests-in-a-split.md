@@ -14,7 +14,7 @@ It then asks only in a turn of 100 ms each second. A sender that takes over gets
 That holds only for an encoder that answers within 0.4 s. Unless a side's last request was answered that soon, it uses only every fifth turn. The sides' turns are then 2.5 s apart, whatever the encoder does.
 A standby's first request waits for no turn, since its viewers have no picture; the primary knows when that will come, and keeps clear of it. A split in the middle of a takeover left one side unaware of the other, so a rival's bid now counts as having seen it.
 
-**Cost.** From the loss of a standby or a primary until one is back, a requested keyframe can come up to a second later, and 2.75 s after the last keyframe at the soonest for the second turn.
+**Cost.** From the loss of a standby or a primary until one is back or the other origins have answered (bug-turns-without-a-split.md), a requested keyframe can come up to a second later, and 2.75 s after the last keyframe at the soonest for the second turn.
 If the encoder is slow, has not been asked yet, or has lost a request, it can come 5 s later. A primary asks nothing for 1.3 s, from 2.2 s after losing its standby; or for 5 s, if it is not known to be quick.
 
 ## Why no fix is possible

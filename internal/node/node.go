@@ -83,7 +83,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n := &Node{machine: m, plan: plan, ring: ring, log: log.With("node", plan.Name), startedAt: mono.Now(), failed: make(chan error, 1)}
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
-	for _, step := range []func() error{n.listen, n.join, n.startRoles, n.watchRoom, n.watchRivals, n.checkHost, n.serve} {
+	for _, step := range []func() error{n.listen, n.join, n.startRoles, n.watchRoom, n.watchRivals, n.watchLostSenders, n.checkHost, n.serve} {
 		if err := step(); err != nil {
 			n.Close()
 			return nil, err

@@ -30,6 +30,7 @@ type layout struct {
 	deaf                   bool          // the sender ignores keyframe requests
 	sound                  bool          // the stream has sound too
 	senderQuery            string        // ends the sender's URL
+	senderDelay            time.Duration // one way; 5 ms if zero
 	feedback               time.Duration // between a viewer's reports
 	viewerPath             simnet.Path
 	https                  bool

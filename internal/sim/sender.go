@@ -89,11 +89,13 @@ type sender struct {
 	keyDue   bool
 	gain     float64 // of its bitrates
 	lastAsks [media.MaxLayers]mono.Time
+	leave    func()
+	twin     *sender // another connection of the same encoder
 }
 
 func (w *world) publish(query string) *sender {
 	s := &sender{world: w, gain: 1}
-	machine, doors := w.newClient(simnet.Path{Delay: 5 * time.Millisecond}), w.doors(w.origins)
+	machine, doors := w.newClient(simnet.Path{Delay: cmp.Or(w.layout.senderDelay, 5*time.Millisecond)}), w.doors(w.origins)
 	s.machine = machine
 	config := publish.Config{
 		Endpoint: doors[0] + "/whip/" + broadcast + "/" + streamName + query, Doors: doors[1:], Codec: media.VP8, Audio: w.layout.sound, Observer: s, Began: func() { s.keyDue = true },
@@ -112,6 +114,7 @@ func (w *world) publish(query string) *sender {
 		})
 	}
 	publisher := must(publish.Dial(context.Background(), config, true))
+	s.leave = publisher.Close
 	go s.film(publisher)
 	if w.layout.sound {
 		go speak(publisher)
@@ -155,7 +158,9 @@ func (s *sender) KeyframeRequested(arrived mono.Time, layer int) {
 	if gap := arrived.Sub(s.lastAsks[layer]); gap < requestGap {
 		s.world.failf("P3: two keyframe requests came %v apart at %v", gap, now())
 	}
-	s.lastAsks[layer], s.keyDue = arrived, s.keyDue || !s.world.layout.deaf
+	for _, connection := range []*sender{s, cmp.Or(s.twin, s)} {
+		connection.lastAsks[layer], connection.keyDue = arrived, connection.keyDue || !s.world.layout.deaf
+	}
 }
 
 func (s *sender) Published(origin string) { s.origin = origin }

@@ -28,7 +28,13 @@ func (p *Publication) askFrom(now mono.Time, s Sending) mono.Time {
 		return mono.Never
 	}
 	from := max(p.askable.since.Add(keyframe.Window+handOverGuard), p.node.wokeAt.Add(silence+handOverGuard))
-	if p.otherAt == 0 || now.Sub(p.otherAt) < carriedWithin {
+	if !p.missesOther(now) {
+		return from
+	}
+	if p.mutedAt != 0 && !p.knownAlone() {
+		from = max(from, p.mutedAt.Add(muteLease+keyframe.Window+handOverGuard))
+	}
+	if p.aloneBy(now) && now.Sub(p.aloneFrom) > keyframe.Window+handOverGuard { // the other may have been asked until then
 		return from
 	}
 	// The other connection has gone out of sight, and any keyframe may be the answer to its origin's request.

@@ -64,6 +64,7 @@ type Publication struct {
 
 	delivery
 	bidding
+	solitude
 	outlet
 }
 

@@ -101,6 +101,7 @@ func (p *Publication) Poll(now mono.Time, wall time.Time, s Sending) Orders {
 		p.takeOver(now, wall)
 	}
 	p.flush(now)
+	p.noteMute(now, s)
 	orders := Orders{State: signal.Starting, AskFrom: p.askFrom(now, s), Silent: p.node.unheard}
 	switch {
 	case p.live():

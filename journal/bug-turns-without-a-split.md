@@ -1,0 +1,25 @@
+# A sender stays in turns although the fleet is whole
+
+Ids: gate-3
+State: fixed
+Found by: a model tester (gate)
+
+**How it showed.** A browser 400 ms away had its standby stopped in good order. From then on it was asked for a keyframe only every 5 s, and viewers whose edge died waited up to 5.5 s.
+A standby that had taken over did the same.
+
+**Cause.** The fix in bug-requests-in-a-split.md. An origin that lost sight of the other connection kept to the turns for the rest of the session, and never found out whether that connection still existed.
+
+**Fix.** Such an origin asks every other origin twice a second which streams it has senders of (`node/lost_senders.go`). When each has none of this stream, is drained, or refuses the connection, the turns end a window later (`tree/solitude.go`).
+That an origin answers is not enough, since calls may pass where links do not. One that does not answer stays a suspect, even after gossip has forgotten it.
+
+A sender that has been silent for 2 s counts as none, but only for 2 s from each question. If it comes back out of the other's sight, its origin asks it nothing for those 2 s and a window.
+
+**Tries that failed.** Counting every session as a sender: that of a crashed encoder lasts about 30 s, and the turns lasted as long (3 of 20 seeds of `twin-leaves`).
+
+**Cost.** Two small calls a second to each other origin while the doubt lasts. A sender that is back from 2 s of silence, and whose other connection is neither in sight nor known to be gone, is not asked for 4.15 s.
+Once the other is known to be gone, a new connection that starts behind a later split is of a side that has never met this one (open in bug-requests-in-a-split.md).
+
+**What is left.** While any origin that is not drained gives no answer at all, as when its machine has lost power, the turns go on. That origin may be asking behind a cut.
+
+**Tests.** The schedules `twin-leaves` (either connection says goodbye, crashes, or dies with its origin) and `twins-apart` (a real split);
+`TestASenderThatWasMuteBehindASplitIsAskedInTurnAgain` in `treesim`; `TestAnOriginLearnsWhichOthersMayHaveASender` in `node`.
