@@ -26,6 +26,18 @@ func split(w *world) {
 	w.expect(w.viewers, 0, "told that the stream is not live", toldNotLive)
 }
 
+// splitNewcomers gives viewers one door, on the side without the sender, once gossip has given the other side up.
+func splitNewcomers(w *world) {
+	side := w.seatTwoSides()
+	w.divide(side)
+	time.Sleep(between(w, 25*time.Second, 40*time.Second))
+	newcomers := w.arrive(3, 0)
+	for _, v := range newcomers {
+		v.given = side[len(side)-1:]
+	}
+	w.await(newcomers, resumeWithin, "a newcomer has no picture")
+}
+
 // sideStops kills the sender, and then an origin and edges together. Their machines say so, which is no cut.
 func sideStops(w *world) {
 	side := w.seatTwoSides()
@@ -78,5 +90,6 @@ func toldNotLive(v *watcher) bool {
 
 func init() {
 	schedules["split"], schedules["side-stops"] = schedule{split, 30}, schedule{sideStops, 20}
+	schedules["split-newcomers"] = schedule{splitNewcomers, 10}
 	schedules["split-drain"] = schedule{splitDrain, 30}
 }

@@ -25,6 +25,7 @@ var identity = sync.OnceValue(func() *transport.Identity { return must(transport
 
 // watcher drives one real viewer, and records what it sees.
 type watcher struct {
+	given []*server // whose doors it starts with, if not any edge's
 	record
 	world     *world
 	machine   *simnet.Machine
@@ -85,7 +86,11 @@ func (v *watcher) begin() {
 	w := v.world
 	path := w.layout.viewerPath
 	path.Delay = between(w, path.Delay/2, path.Delay*3/2)
-	doors := w.doors(w.edges)
+	given := w.edges
+	if v.given != nil {
+		given = v.given
+	}
+	doors := w.doors(given)
 	config := viewer.Config{
 		Target: must(viewer.ParseTarget(doors[0]+"/whep/"+broadcast+"/"+streamName, doors[1:])), Offer: viewer.NewOffer(1, 0),
 		Identity: identity(), Patient: true, FeedbackInterval: w.layout.feedback, Seed: w.random.Uint64(),
