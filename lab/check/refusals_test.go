@@ -40,7 +40,13 @@ func TestFullIsWeighedAgainstTheSeatsOfThatMoment(t *testing.T) {
 			w.refuse("edge-1", "full", took)
 		}
 	}
-	leaving := func(at int) func(*world) { return func(w *world) { w.stay("edge-2", 0, at) } }
+	leaving := func(frames ...int) func(*world) {
+		return func(w *world) {
+			for _, at := range frames {
+				w.stay("edge-2", 0, at)
+			}
+		}
+	}
 	reaching := func(edges ...string) func(*world) {
 		return func(w *world) { w.fleet.Reach = map[string][]string{"edge-1": edges} }
 	}
@@ -57,6 +63,10 @@ func TestFullIsWeighedAgainstTheSeatsOfThatMoment(t *testing.T) {
 		{name: "it is in a zone that the door does not use", serve: full(1, 0, reaching("edge-1"))},
 		{name: "it is in the door's own zone", serve: full(1, 0, reaching("edge-1", "edge-2")), broken: "P4"},
 		{name: "it was freed just now", serve: full(1, 0, leaving(146))},
+		{name: "another was freed just now", serve: full(2, 0, leaving(149)), broken: "P4"},
+		{name: "four are, and four others were freed just now", serve: full(8, 0, leaving(149, 149, 149, 149)), broken: "P4"},
+		{name: "another was freed and taken again just now", serve: full(2, 0, func(w *world) { leaving(144)(w); w.stay("edge-2", 148, 149) }), broken: "P4"},
+		{name: "two were freed, one after the other", serve: full(2, 0, leaving(146, 149))},
 		{name: "it was freed 0.6 s ago", serve: full(1, 0, leaving(144)), broken: "P4"},
 		{name: "it was freed while the door searched", serve: full(1, time.Second, leaving(140))},
 		{name: "it was taken only afterwards", serve: full(1, 0, func(w *world) { w.stay("edge-2", 152, lastFrame) }), broken: "P4"},

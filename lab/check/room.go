@@ -49,22 +49,25 @@ func (t *trial) hasRoom(d demand, outOfReach func(edge string) bool) bool {
 		return false
 	}
 	meanwhile := d.Widen(seatNews, 0).Within(lately.Widen(-release, 0))
-	free := int64(healthy) * seats
+	free, justFreed := int64(healthy)*seats, int64(0)
 	for edge, taken := range t.holdings.byEdge {
 		switch {
 		case down[edge], d.reach != nil && !slices.Contains(d.reach, edge):
 		case outOfReach(edge), t.exhausted(edge, d.limit, lately):
 			free -= seats
 		default:
-			free -= min(seats, taken.peak(meanwhile))
+			fullest := min(seats, taken.peak(meanwhile))
+			free -= fullest
+			justFreed += min(seats, t.holdings.lingering[edge].peak(meanwhile)) - fullest
 		}
 	}
-	return healthy > 0 && free > t.forgiven(int64(healthy)*seats, meanwhile)
+	return healthy > 0 && free > t.forgiven(int64(healthy)*seats, justFreed, meanwhile)
 }
 
 // forgiven returns how many of so many seats may have been held during a span, although nobody sat in them.
-func (t *trial) forgiven(seats int64, span record.Span) int64 {
-	most, leaving := int64(hiddenSeats*float64(seats)), t.holdings.leaving.peak(span)
+// Of the seats that count as free, justFreed would not if every goodbye had been slow. No other goodbye is an excuse.
+func (t *trial) forgiven(seats, justFreed int64, span record.Span) int64 {
+	most, leaving := int64(hiddenSeats*float64(seats)), min(justFreed, t.holdings.leaving.peak(span))
 	if !t.faultDuring(span.Widen(abandoned, 0), record.BadViewers) {
 		most = min(most, t.holdings.unseen.peak(span)+leaving)
 	}

@@ -90,6 +90,8 @@ func (o occupancy) peak(span record.Span) (most int64) {
 // holdings are the seats that the viewers held, to the millisecond.
 type holdings struct {
 	byEdge map[string]occupancy
+	// lingering is the same if every seat is held for release after its viewer has left.
+	lingering map[string]occupancy
 	// unseen is the most that they can have held besides, anywhere: by an offer
 	// that was slow enough to be repeated, or at an edge that they had left for another.
 	unseen occupancy
@@ -100,7 +102,7 @@ type holdings struct {
 }
 
 func holdingsOf(r *record.Record) holdings {
-	h := holdings{byEdge: map[string]occupancy{}}
+	h := holdings{byEdge: map[string]occupancy{}, lingering: map[string]occupancy{}}
 	for _, node := range r.Nodes {
 		if node.Role == "edge" {
 			h.byEdge[node.Name] = nil
@@ -109,9 +111,11 @@ func holdingsOf(r *record.Record) holdings {
 	for i := range r.Viewers {
 		v := &r.Viewers[i]
 		eachStay(v, func(s *record.Session, stay record.Span) {
-			seats := h.byEdge[s.Edge]
-			seats.add(record.Span{From: max(s.Asked, s.Retried, stay.From-record.Second), To: stay.To})
-			h.byEdge[s.Edge] = seats
+			held := record.Span{From: max(s.Asked, s.Retried, stay.From-record.Second), To: stay.To}
+			seats, lingering := h.byEdge[s.Edge], h.lingering[s.Edge]
+			seats.add(held)
+			lingering.add(held.Widen(0, release))
+			h.byEdge[s.Edge], h.lingering[s.Edge] = seats, lingering
 			h.leaving.add(record.Span{From: stay.To + 1, To: stay.To + release})
 		})
 		for j, s := range v.Sessions {
@@ -121,8 +125,9 @@ func holdingsOf(r *record.Record) holdings {
 			}
 		}
 	}
-	for _, seats := range h.byEdge {
+	for edge, seats := range h.byEdge {
 		seats.settle()
+		h.lingering[edge].settle()
 	}
 	h.unseen.settle()
 	h.leaving.settle()
