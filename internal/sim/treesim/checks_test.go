@@ -192,12 +192,18 @@ func (w *world) requireFlow(d, stall time.Duration) {
 	w.require(got.missed == 0 && got.stall <= stall, "%d frames were missed; the longest stall was %v", got.missed, got.stall)
 }
 
-// requireFed fails the run if from now on a running edge is ever unfed for longer than limit.
+// requireFed fails the run if from now on a running edge is ever unfed, or lacks a stream, for longer than limit.
 func (w *world) requireFed(limit time.Duration) {
 	w.every(20*time.Millisecond, func() {
 		for _, edge := range w.edges {
-			if edge.running() && w.now.Sub(edge.node.FedAt()) > limit {
+			if !edge.running() {
+				continue
+			}
+			if w.now.Sub(edge.node.FedAt()) > limit {
 				w.require(false, "%s has been unfed for over %v", edge.Name, limit)
+			}
+			for stream, since := range edge.node.Lacks(w.now) {
+				w.require(w.now.Sub(since) <= limit, "%s has lacked %s for over %v", edge.Name, stream, limit)
 			}
 		}
 	})
