@@ -123,11 +123,9 @@ func TestANodeThatHasLostItsFleetIsReadyOnlyOnceASenderComes(t *testing.T) {
 		n.Close()
 	}
 	c.nodes = c.nodes[:1]
+	unfed := time.After(1500 * time.Millisecond) // the others' origins fed its edge until now, which counts for 1.25 s
 	c.eventually("it may be the last", last.trees[0].TakesSenders)
-	c.eventually("its edge misses the others' origins", func() bool {
-		_, err := last.edge.Watch(signal.WatchRequest{})
-		return signal.AsRefusal(err).Reason == signal.Unfed
-	})
+	<-unfed
 	c.expect(c.do(http.MethodGet, last.adminURL()+"/readyz", ""), 503, "")
 	c.expect(c.offer(last, "/whep/cup/game"), 503, signal.Unfed)
 	c.publish(last, "game", 0)
