@@ -26,4 +26,17 @@ Each check has its first limit again. Two of them still fail, and are expected f
   That build passed every test of `intake`, `frontdoor` and `node`. `TestAWokenDoorServesNoConnectionThatCameEarlyInItsPause` and `TestAWokenEdgeKeepsNoSeatForADoorThatHasStoppedWaiting` now fail on it.
 - **Random faults meet a full fleet** in `random-full`. In such a fleet no fault on an edge used to be drawn (`TestRandomFaultsStrikeTheEdgesOfAFullFleet`). Five seeds passed, with 135 to 177 viewers refused in each.
 
+## Loosened by later fixes
+
+Model testers compared each changed test with the one that it replaced.
+
+| Check | What it let pass | Now |
+|---|---|---|
+| `requireFed` in `treesim` | Once a lack was kept by stream, it saw none. A build that gave up a starved stream's viewers for no gain passed every test | It holds each lack to the same limit. That build fails `TestOneOriginsBadUplinkDisturbsNoOtherStream` |
+| `narrows-briefly` | The narrowing was booked as a fault of the only edge. That excused silence to newcomers, gaps until 5 s after it, and `full` for 4 to 5 s | Only a `full` made during it is excused. What that shows is bug-brief-narrowing-darkens.md |
+| `TestANodeThatHasLostItsFleetIsReadyOnlyOnceASenderComes` | It waited up to 20 s for the edge to be unfed. Not waiting was wrong too, since a feed counts for 1.25 s | The edge must be unfed 1.5 s after the others have closed. A build that takes 5 s fails |
+
+Two were left as they are. `TestNewcomersGetLessOfAPathThatHasLatelyOverflowed` is its first form, word for word. `wasFullUnmeasured` in the simulation excuses a `full` that the first judge failed, but only where that one was wrong.
+In 40 seeds of `medley`, its estimate never put over half a core on a second that was measured at half or less.
+
 **Cost.** A scenario with `random` and more viewers than seats draws other faults from the same seed.

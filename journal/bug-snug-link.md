@@ -51,4 +51,4 @@ We cannot show that it is new. In the edge's rig, the same 5 of 3,000 viewers ha
 With a stream that has no bursts and links that all queue, a wrong limit rises with the audience but is not lifted.
 
 **Tests.** `TestAWrongLimitRisesThoughAllLinksHaveQueuesOfTheirOwn`, `TestALimitIsLiftedSoonAfterABriefNarrowingThoughTheRefusedKeepAsking`, `TestALimitThatIsRightIsNotLiftedForACrowd` and `TestRoomIsBack10SecondsAfterAPathHasWidened`.
-`TestKnownIssues/a-limit-outlasts-its-cause` is expected to fail. Its schedule now records the narrowing as a fault: a `full` during it is true.
+`TestKnownIssues/a-limit-outlasts-its-cause` is expected to fail. A `full` during the narrowing itself is true, and is excused. The refusals in the table were counted while 4 s more were excused; without those, 89 to 126 viewers are told `full` in 12 seeds.

@@ -138,10 +138,11 @@ func narrowsBriefly(w *world) {
 		}
 	}
 	churn(8)
-	w.edges[0].machine.SetPath(simnet.Path{Bitrate: 10e6, Queue: 200 * time.Millisecond})
-	widen := w.fail(w.edges[0], "has a narrow path", func() { w.edges[0].machine.SetPath(l.path) })
+	narrow, from := simnet.Path{Bitrate: 10e6, Queue: 200 * time.Millisecond}, now()
+	w.edges[0].machine.SetPath(narrow)
 	churn(1)
-	widen()
+	w.edges[0].machine.SetPath(l.path)
+	w.narrowed = span{from, now() + narrow.Queue + l.viewerPath.Delay}
 	churn(10)
 	due := now()
 	churn(5)

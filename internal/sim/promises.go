@@ -31,7 +31,9 @@ func (w *world) checkPromises() {
 		return wait.to < min(v.left, now()) && len(v.framesIn(wait)) == 0 && !v.toldWhyIn(wait) && !w.feedFailedIn(wait) && !w.knewItsEdgeFailedIn(v, wait)
 	})
 	w.expect(w.viewers, 0, "P4: told \"full\" although there was room", func(v *watcher) bool {
-		return slices.ContainsFunc(v.setbacks, func(s setback) bool { return s.reason == string(signal.Full) && w.hadRoom(s.at, w.wasFullUnmeasured) })
+		return slices.ContainsFunc(v.setbacks, func(s setback) bool {
+			return s.reason == string(signal.Full) && !w.narrowed.holds(s.at) && w.hadRoom(s.at, w.wasFullUnmeasured)
+		})
 	})
 	w.expect(w.viewers, 0, "P5 or P6: a long gap without a reason", func(v *watcher) bool {
 		for gap := range v.gaps() {

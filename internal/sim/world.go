@@ -36,6 +36,7 @@ type world struct {
 	side                   map[*simnet.Machine]int // of a cut between nodes, from 1
 
 	faults   []fault
+	narrowed span // when a "full" may have come from a path narrower than the layout's. Unlike a fault, it excuses nothing else
 	seconds  []second
 	failures []string
 	examples audience // of the failures
