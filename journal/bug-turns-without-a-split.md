@@ -21,5 +21,6 @@ Once the other is known to be gone, a new connection that starts behind a later 
 
 **What is left.** While any origin that is not drained gives no answer at all, as when its machine has lost power, the turns go on. That origin may be asking behind a cut.
 
-**Tests.** The schedules `twin-leaves` (either connection says goodbye, crashes, or dies with its origin) and `twins-apart` (a real split);
+**Tests.** The schedule `twin-leaves` (either connection says goodbye, crashes, or dies with its origin), which fails on 20 of 20 seeds without the fix;
 `TestASenderThatWasMuteBehindASplitIsAskedInTurnAgain` in `treesim`; `TestAnOriginLearnsWhichOthersMayHaveASender` in `node`.
+A schedule with a real split and newcomers was dropped: it passed even when the turns were ended wrongly. So no test in the project runs the calls and the turns together through a split.

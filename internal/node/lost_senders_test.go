@@ -16,7 +16,10 @@ func TestAnOriginLearnsWhichOthersMayHaveASender(t *testing.T) {
 	cutOff := c.add("cut-off", "origin", func(config *Config) { config.CallVia = map[string]string{"other": c.void()} })
 	game := media.StreamID{Broadcast: "cup", Stream: "game"}
 	suspects := func(n *Node, last ...string) []string {
-		return n.seekSenders(t.Context(), []media.StreamID{game}, suspicions{game: {origins: last}})[game].origins
+		if found := n.seekSenders(t.Context(), []media.StreamID{game}, suspicions{game: {origins: last}})[game]; found.heard {
+			return found.origins
+		}
+		return nil // and the turns would end
 	}
 	c.eventually("the sender's origin alone is suspected", func() bool { return slices.Equal(suspects(own), []string{"other"}) })
 

@@ -1,9 +1,6 @@
 package sim
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // startTwins starts an encoder that makes keyframes only on request, with a connection to each of two origins.
 func (w *world) startTwins(delay time.Duration) (primary, standby *sender) {
@@ -33,19 +30,4 @@ func twinLeaves(w *world) {
 	}
 }
 
-// twinsApart cuts the fleet between an encoder's connections. Newcomers on both sides want keyframes, and the sender holds the fleet to P3.
-func twinsApart(w *world) {
-	primary, _ := w.startTwins(between(w, 5*time.Millisecond, 250*time.Millisecond))
-	w.divide([]*server{w.origins[1], w.edges[1]})
-	time.Sleep(8 * time.Second)
-	before := slices.Max(primary.lastAsks[:])
-	w.arrive(30, 30*time.Second)
-	time.Sleep(30 * time.Second)
-	if slices.Max(primary.lastAsks[:]) == before {
-		w.failf("the encoder was never asked")
-	}
-}
-
-func init() {
-	schedules["twin-leaves"], schedules["twins-apart"] = schedule{twinLeaves, 20}, schedule{twinsApart, 10}
-}
+func init() { schedules["twin-leaves"] = schedule{twinLeaves, 20} }
