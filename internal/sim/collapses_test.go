@@ -128,6 +128,23 @@ func coldMovers(w *world) {
 	})
 }
 
+// tokenBucket brings a crowd that keeps asking to a path which passes bursts above its rate.
+func tokenBucket(w *world) {
+	path := simnet.Path{Bitrate: 20e6, Queue: 120 * time.Millisecond, Burst: 240 * time.Millisecond}
+	l := twoEdges(stream{frameRate: 30, bitrates: [...]int{240_000, 240_000, 240_000}}, 100*time.Millisecond, path)
+	l.edges = 1
+	w.start(l)
+	w.arrive(52, 4*time.Second)
+	time.Sleep(9 * time.Second)
+	w.arrive(120, 3*time.Second)
+	time.Sleep(15 * time.Second)
+	settled := now()
+	time.Sleep(20 * time.Second)
+	w.expect(w.viewers, 0.01, "still seated and sent away 15 s after the crowd came", func(v *watcher) bool {
+		return len(v.framesIn(since(settled))) > 0 && !v.watchesAt(now())
+	})
+}
+
 // coldFlood brings five times what its path carries to an edge that is empty, and so knows nothing of that path.
 func coldFlood(w *world) {
 	w.arrive(5*w.startSmall(packets, 1), time.Second)

@@ -61,6 +61,7 @@ var schedules = map[string]schedule{
 	"narrows-briefly":      {narrowsBriefly, 0},
 	"cold-flood":           {coldFlood, 0},
 	"cold-movers":          {coldMovers, 0},
+	"token-bucket":         {tokenBucket, 0},
 	"kickoff":              {kickoff, 0},
 	"catch-up-together":    {catchUpTogether, 0},
 	"surge-processor":      {surge(processor, 2, 2, 10), 0},

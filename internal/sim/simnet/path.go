@@ -16,6 +16,7 @@ type Path struct {
 	Bitrate float64       // the bit/s that the machine can send; unlimited if zero
 	Packets float64       // the packets a second that pass, both ways together; unlimited if zero
 	Queue   time.Duration // the longest that a packet waits for those limits; it is dropped if it would wait longer
+	Burst   time.Duration // for how long unused Bitrate is saved up, as by a token bucket
 }
 
 // Usage is what a machine has used since it started.
@@ -44,7 +45,7 @@ func (p *path) send(now mono.Time, size int, weight float64) mono.Time {
 	}
 	bits := weight * float64(8*(size+headers))
 	p.usage.Bits += bits
-	return max(at, serve(&p.bitsFreeAt, now, bits, p.Bitrate))
+	return max(at, serve(&p.bitsFreeAt, now.Add(-p.Burst), bits, p.Bitrate))
 }
 
 // receive is send for a packet on its way in, which counts only against the packet rate.
