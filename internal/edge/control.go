@@ -123,11 +123,10 @@ func (e *Edge) carryOut(d overload.Decision) {
 		switch {
 		case i >= len(c.viewers)-d.Shed: // it asks again at once, and finds another edge or the reason
 			v.session.Close()
-		case handOver > 0 && c.sample.Viewers[i].Movable(c.sampledAt) && !v.demand.leaving.Swap(true):
+		case handOver > 0 && c.sample.Viewers[i].Movable(c.sampledAt) && v.demand.handOver(c.sampledAt):
 			handOver--
 		}
 	}
-	c.handedOver.Add(int64(d.HandOver - handOver))
 	if c.shed.Add(int64(d.Shed)); d.Shed > 0 {
 		e.log.Warn("not even the lowest layers fit; the newest viewers are sent away", "limit", d.Movers.Limit, "viewers", len(c.viewers), "sent_away", d.Shed)
 	}

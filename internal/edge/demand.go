@@ -36,7 +36,7 @@ type demand struct {
 	steps     atomic.Int32
 	displaced atomic.Bool // it is silent, and others need what it was being sent
 	surplus   atomic.Bool
-	leaving   atomic.Bool // it is to be handed over
+	leaving   atomic.Int64 // until when it is to be handed over, or mono.Never once it has been
 }
 
 // ladder is what a viewer would take, by steps down.

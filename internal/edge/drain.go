@@ -19,6 +19,8 @@ const (
 	drainOverlap = 5 * time.Second
 	// drainLimit is the longest group that we carry.
 	drainLimit = 11 * time.Second
+	// handOverWithin is how long a hand-over waits for a picture to carry it. The room elsewhere that it counted on may then be gone.
+	handOverWithin = time.Second
 )
 
 // Drain refuses newcomers, hands every viewer over to another edge, and returns when none is left.
@@ -48,6 +50,27 @@ func (e *Edge) Drain(ctx context.Context) error {
 		v.session.Close() // it has no seat, and would take one again if it were heard
 	}
 	return nil
+}
+
+// handOver asks the viewer to leave for an edge with room, and reports false if it is about to already.
+func (d *demand) handOver(now mono.Time) bool {
+	until := d.leaving.Load()
+	return mono.Time(until) <= now && d.leaving.CompareAndSwap(until, int64(now.Add(handOverWithin)))
+}
+
+// departIfDue carries out a hand-over if one of the viewer's pictures has just moved. Only that can carry the news in time.
+func (v *viewer) departIfDue(now mono.Time) {
+	if v.leaveBy != 0 || mono.Time(v.demand.leaving.Load()) <= now {
+		return
+	}
+	for i := range v.streams {
+		if v.streams[i].served == now {
+			v.demand.leaving.Store(int64(mono.Never))
+			v.edge.control.handedOver.Add(1)
+			v.depart(now)
+			return
+		}
+	}
 }
 
 // depart tells the viewer, on each line, the timestamp after which another edge is to take over the picture.

@@ -2,9 +2,12 @@ package edge
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/pion/rtp"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
@@ -37,4 +40,43 @@ func TestADrainTellsEveryoneHoweverLittleTimeEachHas(t *testing.T) {
 		})
 	}
 	testkit.Eventually(t, patience, "all have been told", func() bool { return told.Load() == viewers })
+}
+
+// joinAndHandOver seats a viewer of some streams, of which only game is on the air, and has the control loop hand it over at the given time.
+func (r *rig) joinAndHandOver(t *testing.T, at mono.Time, streams ...string) *testViewer {
+	local := dial.NewLocal(identity)
+	grant := testkit.Must(r.Watch(request(local.Offer(slices.Repeat([]dial.Line{h264Line}, len(streams))), streams...)))
+	g := connect(t, local, grant)
+	g.await(t, 2)
+	if !r.roster.find(grant.Session).demand.handOver(at) {
+		t.Fatal("it cannot be handed over")
+	}
+	return g
+}
+
+func TestAViewerIsHandedOverWhileItsMainStreamIsOffTheAir(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	g := r.joinAndHandOver(t, mono.Now().Add(patience), "off", "game")
+	testkit.Eventually(t, patience, "the hint comes", func() bool {
+		r.play(false)
+		return slices.ContainsFunc(g.seen().packets, func(p rtp.Packet) bool { return len(p.CSRC) == 1 })
+	})
+	testkit.Eventually(t, patience, "it is counted once", func() bool { return r.Stats().HandedOver == 1 })
+}
+
+func TestAHandOverThatNoPictureCarriedInTimeIsForgotten(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	g := r.joinAndHandOver(t, mono.Now().Add(-handOverWithin), "game")
+	for frames := 2; frames < 6; frames++ {
+		r.play(false)
+		g.await(t, 2*frames)
+	}
+	if r.Stats().HandedOver > 0 {
+		t.Error("it leaves, though the room elsewhere may be gone")
+	}
+	if v := r.roster.all()[0]; !v.demand.handOver(mono.Now()) || v.demand.handOver(mono.Now()) {
+		t.Error("it is not handed over anew, or twice")
+	}
 }
