@@ -14,7 +14,7 @@ Found by: bug-full-core-or-link.md
 
 **Cost.** Others wait a little longer in its place.
 
-**Open.** About one seed in 100 still misses the half second. In the seven that we read the gap was 0.5 to 1.05 s. With no loss on any link, none of 400 seeds fails.
+**Open.** About one seed in 300 (4 of some 1,350) still misses the half second. In the seven that we read the gap was 0.5 to 1.05 s. With no loss on any link, none of 400 seeds fails.
 A lost packet costs its repair; and a leaving viewer's frames wait up to 0.4 s for a layer that trails, in case that has the keyframe.
 
 With keyframes forced in pairs, a leaving viewer still gave up a group in 1 seed of 200, where it did in 2 of 30 without the fix. That schedule was not kept, since it tells the two apart too seldom.
