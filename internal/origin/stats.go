@@ -60,7 +60,8 @@ const partnerGrace = 1500 * time.Millisecond
 
 // carries reports whether viewers get the sender's picture, or would.
 func (s *SenderStats) carries() bool {
-	return s != nil && (s.State == signal.OnAir || s.State == signal.StandingBy) && s.QuietFor < partnerGrace &&
+	hasPicture := func(layer TrackStats) bool { return layer.Keyframes > 0 }
+	return s != nil && (s.State == signal.OnAir || s.State == signal.StandingBy || slices.ContainsFunc(s.Layers, hasPicture)) && s.QuietFor < partnerGrace &&
 		!slices.ContainsFunc(s.Warnings, func(w Warning) bool { return w.Problem == NoKeyframes })
 }
 

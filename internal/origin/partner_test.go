@@ -1,0 +1,17 @@
+package origin
+
+import (
+	"testing"
+
+	"spillway.example/spillway/internal/control/signal"
+)
+
+// A standby is starting from its primary's death until its next keyframe, which is when that primary looks for an origin.
+func TestAStandbyThatIsAboutToTakeOverCanCarryItsStream(t *testing.T) {
+	if taking := (&SenderStats{State: signal.Starting, Layers: []TrackStats{{Keyframes: 3}}}); !taking.carries() {
+		t.Error("its primary would be let onto its origin")
+	}
+	if blind := (&SenderStats{State: signal.Starting, Layers: []TrackStats{{}}}); blind.carries() {
+		t.Error("one that has had no keyframe would keep its primary off")
+	}
+}
