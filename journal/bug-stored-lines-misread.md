@@ -1,6 +1,6 @@
 # Lines of revocations that b88c99b obeyed were misread
 
-Ids: recheck-2
+Ids: recheck-2, ticks-6
 
 State: fixed
 
@@ -10,7 +10,7 @@ Found by: a model tester (the earlier fixes)
 
 **Cause.** The fix of operator-1 took any text with a slash before a `#` for a link, and looked for a token only at the start of a word.
 
-**Fix.** A link has a scheme, a host or one of our paths, and no space after its `#`. A token may follow a hyphen.
+**Fix.** A link has a scheme, a host or one of our paths, and no space between its `#` and its token or first setting. Looking only at the letter after the `#` had left one such line misread (ticks-6). A token may follow a hyphen.
 
 **Cost.** None. A name that is a URL, followed by `#` and a token with no space at all, is the same text as a link, and is read as one.
 

@@ -22,8 +22,8 @@ var (
 	dotted = regexp.MustCompile(`[\w.-]+`)
 	// spacedNote is a note wherever it stands, since a link has no space before its #.
 	spacedNote = regexp.MustCompile(`[\s\pZ]#.*`)
-	// spacedAfter is a note too, since a link has no space after its #.
-	spacedAfter = regexp.MustCompile(`^#[\s\pZ]`)
+	// spacedAfter is a note too, since a link has no space after its #, but in a setting's value.
+	spacedAfter = regexp.MustCompile(`^#[^=]*?[\s\pZ]`)
 	// linkStart tells a link from a holder's name that has a slash.
 	linkStart = regexp.MustCompile(`(?:://|(?:\.\w+|:\d+)/|/(?:watch|publish)/)`)
 	// doorPath finds a name that may be one of our links. A holder's name may be a URL too.
@@ -57,7 +57,7 @@ func parseEntry(line string) (entry string, open bool, err error) {
 
 // cutNote cuts at the first # that does not lead a link on to its token.
 func cutNote(line string) string {
-	if before, _, _ := strings.Cut(line, "#"); linkStart.MatchString(before) && !hasToken(before) && !spacedAfter.MatchString(line[len(before):]) {
+	if before, _, _ := strings.Cut(line, "#"); linkStart.MatchString(before) && !hasToken(before) && !spacedAfter.MatchString(untilToken(line[len(before):])) {
 		if link := spacedNote.ReplaceAllString(line, ""); hasToken(link) && !linkFragment.MatchString(line[len(before):]) {
 			return link
 		}
@@ -68,6 +68,16 @@ func cutNote(line string) string {
 		}
 	}
 	return line
+}
+
+// untilToken cuts the text at the first word that holds a token.
+func untilToken(text string) string {
+	for _, span := range dotted.FindAllStringIndex(text, -1) {
+		if hasToken(text[span[0]:span[1]]) {
+			return text[:span[0]]
+		}
+	}
+	return text
 }
 
 // hasToken reports whether the text holds a token, or a part of one.

@@ -78,7 +78,8 @@ func TestTheFileReadsAsPeopleSaveAndTypeIt(t *testing.T) {
 func TestLinesThatAReleaseObeyedStillRevoke(t *testing.T) {
 	quoted := signFor("bob")
 	for line, revoked := range map[string]string{
-		"crew/ann# old link https://example.com/watch/cup#token=" + quoted: signFor("crew/ann"),
+		"crew/ann# old link https://example.com/watch/cup#token=" + quoted:                  signFor("crew/ann"),
+		"https://id.example.com/u/7#old link https://example.com/watch/cup#token=" + quoted: signFor("https://id.example.com/u/7"),
 		"crew/ann#" + quoted:                           signFor("crew/ann"),
 		"https://id.example.com/u/7# leaked " + quoted: signFor("https://id.example.com/u/7"),
 		"ann-" + quoted:                                quoted,
