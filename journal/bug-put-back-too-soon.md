@@ -1,6 +1,6 @@
 # A player that was put back into the document at once stayed frozen
 
-Ids: recheck-3
+Ids: recheck-3, ticks-5
 
 State: fixed
 
@@ -10,7 +10,8 @@ Found by: a model tester (the earlier fixes)
 
 **Cause.** The browser's `pause` event came after the video was back, and was taken for the site's own.
 
-**Fix.** A hidden custom element beside the video says at once that it has left the document.
+**Fix.** A hidden custom element beside the video says at once that it has left the document. That counts only if the video is still outside at the end of the script, or a move would undo the site's own pause (ticks-5).
+A site that takes the bare video out of its `element` has to play it again itself.
 
 **Cost.** One more element in each picture.
 

@@ -113,7 +113,7 @@ test('a player that leaves the document for a moment plays on', async (t) => {
   await sleep(300);
   await until('the picture to play', () => page.evaluate('!player.viewer.pictures[0].video.paused'));
 
-  await page.evaluate('[window.picture] = player.viewer.pictures; picture.element.style.opacity = 0.5; picture.video.pause()');
+  await page.evaluate('[window.picture] = player.viewer.pictures; picture.element.style.opacity = 0.5; document.body.append(player.element); picture.video.pause()');
   await sleep(300);
   assert.deepEqual(await page.evaluate('[picture.element.style.opacity, picture.video.paused]'), ['0.5', true]);
 });

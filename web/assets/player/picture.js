@@ -61,7 +61,7 @@ export class Picture {
     this.name = name;
     this.video.muted = true; // which lets it start without a click
     this.video.dataset.stream = name;
-    this.element.append(onLeaving(() => (this.#displaced ||= !this.video.paused)));
+    this.element.append(onLeaving(() => queueMicrotask(() => (this.#displaced ||= !this.video.isConnected && !this.video.paused))));
     this.video.addEventListener('pause', () => (this.#displaced ||= !this.video.isConnected));
     // A hidden tab gets no frame callbacks, and cannot flash.
     this.video.addEventListener('loadeddata', () => {
