@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/media"
 )
@@ -107,5 +108,19 @@ func TestSoundDoesNotTakeTheAirFromAStillScreen(t *testing.T) {
 		screen.silent = true
 		w.run(4 * time.Second)
 		w.require(w.edges[0].sink.Publication(screen.stream) == before, "the screen's next change would not be shown")
+	})
+}
+
+func TestAStandbysSoundIsSoonHeardAfterItsPrimaryHasCrashed(t *testing.T) {
+	if testkit.ExpectFailure(t, `has no steady sound`) {
+		return
+	}
+	eachSeed(t, 1, func(w *world) {
+		primary, sound := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
+		sound.encoder, sound.blind, sound.dialAt = new(encoder), true, 0
+		w.run(3 * time.Second)
+		primary.silent = true // its sound too, unlike a still screen's
+		w.run(3 * time.Second)
+		w.requireSound(primary.stream)
 	})
 }
