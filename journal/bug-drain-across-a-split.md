@@ -1,8 +1,8 @@
 # A drain across a split showed pictures and sound twice
 
-Ids: ledger-6, recheck-4
-State: fixed
-Found by: a model tester (ledger, recheck)
+Ids: ledger-6, recheck-4, ticks-4
+State: partly fixed
+Found by: a model tester (ledger, recheck, ticks)
 
 **How it showed.** A fleet was split with a sender of the stream on each side, and an edge was drained. Every Go viewer stepped back by 0.2 s of pictures and of sound, under rising timestamps.
 
@@ -16,10 +16,28 @@ The Go client does so for each line (`mayRepeat`), and the player for pictures (
 **Tries that failed.** A header in the answer was not built: an edge that is asked just after the cut is still on the old timeline, and changes later.
 Counting every first keyframe as old as the join was long threw live ones away, and stopped the picture for 3.2 s (seed 29 of `split-drain`).
 
-**Cost.** Across a split, 0.5 s of sound, and in the Go client up to a keyframe period and 0.5 s of pictures. The same if another sender takes the stream over in the moment of a changeover, since that changes the kind of tick too.
+**Cost.** Across a split, 0.5 s of sound, and in the Go client up to a keyframe period and 0.5 s of pictures. The same if another sender takes the stream over during a drain (see below).
 A timestamp of sound may move by one sample. With edges of the last release, whose ticks are of any kind, a drain may cost the same gap.
 
 **Left.** Sides with the same kind of tick (bug-two-timelines.md) are not told apart. A side whose pictures come over 500 ms later than the other's can repeat the excess, if its timeline is ahead.
 
 **Tests.** The schedule `split-drain` in `sim`, of which 13 seeds of 30 failed without the fix; `TestSoundIsSentOnItsTimelinesKindOfTick`; `web/test/cursor.test.js` for the player.
 The player was not run in a real split. In Chromium, with the next session's timestamps moved by 18,001 ticks in the page, its picture stood for 0.8 s and went on.
+
+## Open: a takeover during a drain costs the Go client a whole group (ticks-4)
+
+The fix above caused this. ledger-6 and recheck-4 stay fixed.
+
+**How it showed.** A higher priority went on air between a drain's start and the next edge's first keyframe, with no split. With 4 s groups, 16 of 16 Go viewers waited 4.0 to 4.1 s, which breaks P6 (9424c1c: 0.2 to 1.9 s).
+With a sender that makes keyframes when asked they waited 2.2 to 3.5 s.
+
+**Cause.** Every change of sender changes the kind of tick, and the takeover's pause (0.3 s) is under `sideLag`. So `mayRepeat` takes the new sender's first keyframe for one across a split, and its group goes with it.
+
+**Not fixed: no time.** No fix was tried. The fix above stays, since a gap is a lesser harm than pictures shown twice. Two signs from the old session were weighed:
+- It stands still. But so does an edge that a split has just cut from its sender, and there the far side's pictures may repeat.
+- Its own ticks change kind. But a draining edge stops a picture before the next keyframe, so only sound could show it: a stream may have none, and it may come after the next edge's keyframe.
+
+The draining edge could instead name the new kind of tick to its viewers when its feed changes sender.
+
+**Test.** `TestATakeoverDuringADrainCostsOnlyItsPause` in `client/viewer`, an expected failure: 1.32 s without a picture, with groups of 1 s and a pause of 0.32 s. The same run on one kind of tick passes.
+Its scripted edge gives no sign of the takeover, so a fix must add its sign there too.

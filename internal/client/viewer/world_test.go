@@ -211,6 +211,7 @@ type edge struct {
 	slowKeys    time.Duration // how long each of its flights is held up
 	late        int           // frames by which it trails
 	drainAfter  int           // if set, the frame that it names as the cursor
+	parity      int           // 1 for a timeline on odd ticks
 
 	next                     int // frame
 	number, repairs, overall uint16
@@ -335,7 +336,7 @@ func (e *edge) tick() {
 func (e *edge) sendMedia(payload []byte, last bool) {
 	e.number++
 	packet := rtp.Packet{Payload: payload, Header: rtp.Header{
-		Version: 2, Marker: last, PayloadType: videoType, SSRC: 7, SequenceNumber: e.number, Timestamp: uint32(e.next * frameTicks),
+		Version: 2, Marker: last, PayloadType: videoType, SSRC: 7, SequenceNumber: e.number, Timestamp: uint32(e.next*frameTicks + e.parity),
 	}}
 	if e.drainAfter != 0 {
 		packet.CSRC = []uint32{uint32(e.drainAfter * frameTicks)}
