@@ -17,7 +17,7 @@ The whole edge is unfed for a lack only when it gets no other stream. In the sam
 **Dropped on paper.** Counting only the streams that are watched at the edge: one viewer of the cut stream would still have sent away all the others.
 
 **Cost.** An edge that lacks a stream is `ready`, so `SpillwayNodeUnfed` does not tell of the cut. Doors do not know which edge lacks what, and may ask it in vain.
-A session of several streams moves if one is lacking, and goes without all of them while no edge that has them has a seat.
+A session of several streams went without all of them while no edge that had them had a seat, until bug-cut-darkens-a-viewers-other-streams.md.
 
 **Tests.** `TestACutMovesOnlyTheViewersOfTheStreamsThatItCuts`, `TestAnEdgeGivesUpOnlyTheViewersOfAStreamThatItLacks`.
 

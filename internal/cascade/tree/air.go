@@ -40,6 +40,7 @@ type air struct {
 	carriedAt    mono.Time
 	deliveringAt mono.Time
 	starvedAt    mono.Time
+	wanted       spell // of viewers waiting for a keyframe
 }
 
 func (a *air) hear(now, sentAt mono.Time, said *wire.OnAir) {
@@ -56,6 +57,12 @@ func (a *air) hear(now, sentAt mono.Time, said *wire.OnAir) {
 	}
 	if said.Starved && order >= 0 && !a.delivering(now) {
 		a.starvedAt = now
+	}
+	if order > 0 {
+		a.wanted = spell{last: now}
+	}
+	if said.Wanted && order >= 0 {
+		a.wanted.note(now)
 	}
 }
 
@@ -138,6 +145,7 @@ func (f *feed) onAir(now mono.Time) wire.OnAir {
 	return wire.OnAir{
 		Heard: f.heard(now), Source: f.source.told(now), Doubt: f.doubt, Keys: f.keys,
 		Carried: carried, Delivering: carried && !starved && f.delivering(now), Starved: carried && starved,
+		Wanted: carried && f.keyframeRequests.anyStands(now),
 	}
 }
 

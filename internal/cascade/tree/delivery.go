@@ -25,6 +25,7 @@ type Sending struct {
 	HeardAt mono.Time // of its latest packet of video
 	Askable bool      // it may answer a keyframe request
 	Retry   bool      // it has left one unanswered, which may have been lost, and is due another
+	Deaf    bool      // it has left that unanswered too
 
 	KeyAt, AskedAt mono.Time     // when its latest keyframe began to arrive, and the latest request left
 	AnsweredIn     time.Duration // how long that request took to bring one; zero if it has not
@@ -33,7 +34,7 @@ type Sending struct {
 // SendingOf describes a sender by its gate, and by whether it has offered to take requests.
 func SendingOf(now mono.Time, gate *keyframe.Gate, takesRequests bool) Sending {
 	s := Sending{
-		HeardAt: gate.VideoAt(), KeyAt: gate.KeyframeAt(),
+		HeardAt: gate.VideoAt(), KeyAt: gate.KeyframeAt(), Deaf: gate.Retried(),
 		Askable: takesRequests && gate.Answers() != keyframe.Ignores, Retry: takesRequests && gate.WorthRetrying(now),
 	}
 	s.AskedAt, s.AnsweredIn = gate.Asked()

@@ -30,6 +30,15 @@ func (r *keyframeRequests) stands(now mono.Time, layer media.TrackID) bool {
 	return r[layer].keyEnd <= r[layer].from && now < r[layer].until
 }
 
+func (r *keyframeRequests) anyStands(now mono.Time) bool {
+	for layer := range media.TrackID(media.MaxLayers) {
+		if r.stands(now, layer) {
+			return true
+		}
+	}
+	return false
+}
+
 // mergeKeyframeRequest merges one request, unless a keyframe that answers it is already on its way down.
 func (n *Node) mergeKeyframeRequest(now mono.Time, f *feed, layer media.TrackID, from repair.Seq, life time.Duration) {
 	r := &f.keyframeRequests[layer]

@@ -22,6 +22,9 @@ const (
 	yieldLife = 2 * time.Second
 	// A bid that keeps others from being asked, and has not got its sender on air in claimLife, makes way for them for claimRest.
 	claimLife, claimRest = longestGroup, 3 * time.Second
+	// A bidder waits for viewers' requests that begin in the first wantedLife of a spell, and for that long: time for the sender
+	// on air to get its turn back and answer. A spell ends after wantedBreak without one.
+	wantedLife, wantedBreak = 4 * time.Second, time.Second
 )
 
 // Orders are what an origin is to do about a sender.
@@ -38,6 +41,7 @@ type bidding struct {
 	bid                  wire.Bid  // zero while it makes none
 	claimedAt, restUntil mono.Time // since when the bid has kept others from being asked; zero if it does not
 	delayedAt, yieldAt   mono.Time // since when it has had the sender on air wait, and stop
+	waitedFor            mono.Time // the start of the latest spell of requests that it has let go first
 
 	named   naming    // as the best bid
 	askable naming    // as the one that may be asked
@@ -61,6 +65,22 @@ func (n *naming) note(now, sentAt mono.Time, named bool) {
 }
 
 func (n naming) stands(now mono.Time) bool { return n.since != 0 && now.Sub(n.last) < silence }
+
+// spell is a run of reports without a long break. It rose again after its latest short one.
+type spell struct {
+	since, rose, last mono.Time
+	before            mono.Time // the end of the one before, or else when the sender went on air
+}
+
+func (s *spell) note(now mono.Time) {
+	if s.since == 0 || now.Sub(s.last) > wantedBreak {
+		s.since, s.before = now, s.last
+	}
+	if s.rose == 0 || now.Sub(s.last) > silence {
+		s.rose = now
+	}
+	s.last = now
+}
 
 // hear takes what a child says of the publication's stream.
 func (p *Publication) hear(now, sentAt mono.Time, said *wire.OnAir) {
@@ -147,7 +167,7 @@ func (p *Publication) reviseBid(now mono.Time, s Sending, sending bool, sendingF
 	case vacant:
 		bid = wire.Bid{Session: p.id, Priority: p.rank.Priority, Asks: true}
 	case sending && r.air.carried(now) && p.displaces(now, sendingFor):
-		bid = p.challenge(now, s.Askable || s.Retry)
+		bid = p.challenge(now, (s.Askable || s.Retry) && !p.letsViewersAsk(now, s))
 	}
 	n.announceDue = n.announceDue || bid.Session != 0 && (p.bid.Session == 0 || bid.Yield != p.bid.Yield)
 	if bid != p.bid {
@@ -159,6 +179,22 @@ func (p *Publication) reviseBid(now mono.Time, s Sending, sending bool, sendingF
 	holdWhile(&p.claimedAt, bid.Asks, now)
 	holdWhile(&p.delayedAt, bid.Delay > 0, now)
 	holdWhile(&p.yieldAt, bid.Yield, now)
+}
+
+// letsViewersAsk reports whether the turn to ask is to be left to the sender on air, since viewers have just begun to wait
+// for its keyframe. They have no picture, and the bidder is in no hurry. So that its turn comes, it waits once for each request of its own.
+func (p *Publication) letsViewersAsk(now mono.Time, s Sending) bool {
+	wanted := p.record.air.wanted
+	if wanted.since == 0 || now.Sub(wanted.last) > silence {
+		return false
+	}
+	// Only a sender that keeps ignoring requests is put off by those that come every few seconds anyway.
+	routine := wanted.since.Sub(wanted.before) < steadyAfter
+	if p.waitedFor <= s.AskedAt && (!routine || s.Deaf) && now.Sub(wanted.since) < wantedLife {
+		p.waitedFor = wanted.since
+	}
+	// A request that it has begun to wait for gets its whole time, or both would have lost their turns.
+	return p.waitedFor == wanted.since && wanted.rose.Sub(wanted.since) < wantedLife && now.Sub(wanted.rose) < wantedLife
 }
 
 // challenge returns a bid against the sender on air. The delay lets word of a keyframe reach that sender's origin

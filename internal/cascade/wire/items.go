@@ -170,6 +170,7 @@ type OnAir struct {
 	Carried    bool          // it has not ended
 	Delivering bool          // its frames are coming
 	Starved    bool          // they are sent, and do not arrive
+	Wanted     bool          // viewers are waiting for a keyframe
 	Keys       Keys
 	Standby    PublicationID // one that the child has lately heard of
 	Bid        Bid           // the best that the child has lately heard
@@ -179,7 +180,7 @@ func (a *OnAir) code(c *coder) {
 	a.Heard.code(c)
 	a.Source.code(c)
 	c.age(&a.Doubt)
-	c.flags(&a.Carried, &a.Delivering, &a.Starved)
+	c.flags(&a.Carried, &a.Delivering, &a.Starved, &a.Wanted)
 	a.Keys.code(c, a.Position)
 	number(c, &a.Standby)
 	a.Bid.code(c)

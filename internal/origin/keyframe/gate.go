@@ -22,6 +22,8 @@ const (
 	layerSilence = 3 * time.Second
 	// retryRest is how long a sender that has left a request unanswered is not worth another. It lets another connection be asked.
 	retryRest = 3 * time.Second
+	// The rest doubles with each retry after promptRetries, up to mostDoublings times.
+	promptRetries, mostDoublings = 2, 5
 )
 
 // Layers is a set of video layers: bit n stands for media.TrackID n.
@@ -48,6 +50,7 @@ type Gate struct {
 	begun    mono.Time // the latest keyframe's first packet
 	obeyed   bool      // it has, at some time
 	answered mono.Time // the end of the last answered request's window; zero if one has been ignored since
+	retries  int       // requests in a row that have followed an ignored one
 }
 
 // Media notes a packet of a track. The first starts a quiet window, since
@@ -143,13 +146,19 @@ func (g *Gate) opensAt() mono.Time {
 // WorthRetrying reports whether a sender that seems to ignore requests is due another chance, or is having it. A lost request
 // looks just like an ignored one, so only asking again can tell. It is true a window early, since the turn to ask takes that long to get.
 func (g *Gate) WorthRetrying(now mono.Time) bool {
-	since := now.Sub(g.path.sentAt)
-	return g.answers == Ignores && (g.answered != 0 || since <= answerTime || since > answerTime+retryRest && now.Add(Window) >= g.opensAt())
+	since, rest := now.Sub(g.path.sentAt), retryRest<<min(max(g.retries-promptRetries, 0), mostDoublings)
+	return g.answers == Ignores && (g.answered != 0 || since <= answerTime || since > answerTime+rest && now.Add(Window) >= g.opensAt())
 }
+
+// Retried reports whether a sender that seems to ignore requests has had another chance.
+func (g *Gate) Retried() bool { return g.answers == Ignores && g.retries > 0 }
 
 // Sent starts the next window. Now must be read after the write, so that a
 // pause between deciding and writing cannot bring two requests together.
 func (g *Gate) Sent(now mono.Time, layers Layers) {
+	if g.retries++; g.answers != Ignores || g.answered != 0 {
+		g.retries = 0
+	}
 	g.Hush(now)
 	g.path.sent(now, g.obeyed)
 	for layer := range media.TrackID(media.MaxLayers) {

@@ -26,6 +26,72 @@ func TestASenderWhoseRequestsWereLostIsAskedAgain(t *testing.T) {
 	})
 }
 
+// withDeafBidder has a browser on air, and a higher sender connect that ignores requests and makes no second keyframe.
+func (w *world) withDeafBidder() (onAir, bidder *sender) {
+	e := browser
+	e.layers = 1 // or viewers would ask all the time, to change layers
+	onAir, bidder = w.inTurn(e, pairings[0][1], pairings[0][0])
+	bidder.encoder, bidder.deaf, bidder.feigns, bidder.dialAt = new(encoder), true, true, 0
+	return onAir, bidder
+}
+
+// requireAskedForAMover asks for a keyframe as a mover's edge does. Of its 5 s, a mover has spent one by then.
+func (w *world) requireAskedForAMover(s *sender) {
+	began, edge := w.now, pick(w, w.edges)
+	edge.do(func() { edge.node.RequestKeyframe(w.now, s.stream, 0) })
+	for waited := 0; waited < 80 && s.askedAt < began; waited++ {
+		w.run(50 * time.Millisecond)
+	}
+	w.require(s.askedAt >= began, "the sender on air has not been asked")
+}
+
+func TestASenderThatWaitsToGoOnAirLetsMoversAskFirst(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		onAir, bidder := w.withDeafBidder()
+		w.run(steady - time.Second + w.upTo(6*time.Second))
+		for range 4 {
+			w.requireAskedForAMover(onAir)
+			w.run(6*time.Second + w.upTo(4*time.Second))
+		}
+		w.require(bidder.requests >= 3, "the bidder was asked %d times", bidder.requests)
+	})
+}
+
+func TestASenderThatWaitsToGoOnAirAndIgnoresRequestsIsAskedEverMoreRarely(t *testing.T) {
+	eachSeed(t, 2, func(w *world) {
+		_, bidder := w.withDeafBidder()
+		w.run(2 * time.Minute)
+		w.require(bidder.requests >= 5 && bidder.requests <= 8, "it was asked %d times", bidder.requests)
+	})
+}
+
+func TestRequestsOfViewersKeepNoSenderOffTheAir(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		older, newer := w.inTurn(browser, pairings[0][1], pairings[0][0])
+		newer.encoder, newer.dialAt = new(encoder), 0
+		w.every(500*time.Millisecond+w.upTo(5*time.Second), func() {
+			w.edges[0].do(func() { w.edges[0].node.RequestKeyframe(w.now, older.stream, 0) })
+		})
+		w.run(steady + 14*time.Second) // a turn that it gives up, 8 s of waiting at most, and a whole turn
+		w.requireStates(newer)
+	})
+}
+
+// The bidder must get its turn some time, and the two may be one encoder.
+func TestAMoverAmongConstantRequestsIsNotKeptWaitingByABidder(t *testing.T) {
+	if testkit.ExpectFailure(t, "the sender on air has not been asked") {
+		return
+	}
+	eachSeed(t, 1, func(w *world) {
+		onAir, _ := w.withDeafBidder()
+		w.askAlways()
+		for range 10 {
+			w.requireAskedForAMover(onAir)
+			w.run(100 * time.Millisecond)
+		}
+	})
+}
+
 func TestAPrimaryThatLostARequestInAnOutageComesBack(t *testing.T) {
 	eachSeed(t, 20, func(w *world) {
 		primary, standby := w.inTurn(browser, pairings[0][0], pairings[0][1])
