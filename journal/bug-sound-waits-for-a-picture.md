@@ -1,6 +1,6 @@
 # A sender whose picture had stopped lost its sound when it published again
 
-Ids: ledger-1, ticks-1, ticks-2, ticks-3, last-2
+Ids: ledger-1, ticks-1, ticks-2, ticks-3, ticks-7, last-2
 State: partly fixed
 Found by: model testers (the core, with a record; the later fixes)
 
@@ -17,6 +17,8 @@ The script's gap in the sound is now 1.6 s after a drain and 1.9 s after a kill,
 
 That fix had three faults. The sound took the air from a screen that was only still, whose next changes were then lost (ticks-3): now the sender on air must have gone. Such sound held the stream against a sender without a priority, which was refused for good although it had a picture (ticks-1): now only a sender that has delivered holds it.
 And after a pause of the whole encoder, the first packet of sound put its standby on air (ticks-2): now the wait begins again when sound returns after a second's break.
+
+A standby's connection that trailed by 2.5 s, and had never had a picture, repeated a second of sound (ticks-7). Only keyframes measure a trail, so sound that follows another sender without any now waits 5.7 s.
 
 **Open.** A sender that has crashed has not gone until its session times out, so the sound of a successor without a picture waits 30 s (last-2). Counting it as gone once its own sound stops would tell it from a still screen; there was no time.
 `TestAStandbysSoundIsSoonHeardAfterItsPrimaryHasCrashed` is expected to fail.

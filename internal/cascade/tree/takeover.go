@@ -148,6 +148,9 @@ func (p *Publication) room(now mono.Time, key heldFrame) time.Duration {
 func (p *Publication) startsBySound(now mono.Time) bool {
 	r := p.record
 	gone := r.air.ended || !r.air.carried(now) || r.air.sender == p.source.sender // one that is only still may change at any moment
+	if r.air.sender != p.source.sender && len(r.air.keys) == 0 && now.Sub(r.shownUntil(now)) < longestTrail+heldSound {
+		return false // it may be the same encoder's sound, and no keyframe has shown how far it trails
+	}
 	return gone && p.lead != media.Audio && !p.waiting && now.Sub(p.rivalAt) >= silence && now.Sub(max(p.frameAt, p.soundBackAt, p.source.sessionAt, r.shownUntil(now))) > PictureWait
 }
 

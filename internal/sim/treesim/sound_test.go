@@ -6,6 +6,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/media"
 )
@@ -122,5 +123,25 @@ func TestAStandbysSoundIsSoonHeardAfterItsPrimaryHasCrashed(t *testing.T) {
 		primary.silent = true // its sound too, unlike a still screen's
 		w.run(3 * time.Second)
 		w.requireSound(primary.stream)
+	})
+}
+
+// Only keyframes show how far one connection trails another.
+func TestSoundWhoseTrailIsUnknownWaitsOutTheLongest(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		w.build(small)
+		w.run(time.Second)
+		connections := w.connect(stockEncoder, pairings[0][0], pairings[0][1])
+		first, second := connections[0], connections[1]
+		first.blind, second.blind, second.dialAt, second.lag = true, true, mono.Never, 2*time.Second+w.upTo(3*time.Second)
+		w.run(4 * time.Second)
+		second.dialAt = 0
+		w.run(8 * time.Second)
+		w.requireStates(first)
+		w.breakSender(first, 1)
+		w.run(second.lag)
+		w.require(second.session.state != signal.OnAir, "sound that trails by %v is heard again", second.lag)
+		w.run(7*time.Second - second.lag)
+		w.requireSound(first.stream)
 	})
 }
