@@ -1,18 +1,16 @@
-# A newcomer in a split fleet was told of no door on the other side
+# A newcomer in a split fleet is told of no door on the other side
 
-Ids: zones-7
+Ids: zones-7, last-3
 
-State: fixed
+State: open
 
-Found by: a model tester (zones)
+Found by: model testers (the fixes to the fleet and the clients; the last fixes)
 
-**How it showed.** 15 s into a cut, 10 viewers were given a door on the side without the sender. None had a picture 15 s later. Those who had come earlier all played.
+**How it showed.** 15 s into a cut, 10 viewers were given a door on the side without the sender. None had a picture 15 s later, though their reason was true. Those who had come earlier all played.
 
-**Cause.** A refusal listed only doors that gossip had alive.
+**Cause.** A refusal lists only doors that gossip has alive.
 
-**Fix.** While its node takes the fleet for split, a door's `unavailable` to a viewer first lists one door that gossip has given up, and that is not drained. All 10 then played within 0.7 s.
+**A try that was undone.** In a split, each `unavailable` first listed one door that gossip had given up. All 10 then played within 0.7 s. But machines that have died look the same, and are commoner:
+waiting viewers then spent their offers on dead doors, started up to 5 s after the sender, and some heard a false `door-busy` (last-3). Clients that ask a door which has never answered ever more rarely might serve both, and were not built.
 
-**Cost.** If those machines are only off, waiting viewers spend turns on them. With one of three off, their slowest start took 2.3 s, and a page found its next stream after 5.0 s, against 2.1 and 3.8 s (one run each).
-The door is picked at random among the absent, so it may be that of a node which died earlier.
-
-**Test.** The simulation's schedule `split-newcomers`.
+**Test.** The simulation's known issue `newcomers-stay-on-their-side`.

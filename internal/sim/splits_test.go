@@ -90,6 +90,6 @@ func toldNotLive(v *watcher) bool {
 
 func init() {
 	schedules["split"], schedules["side-stops"] = schedule{split, 30}, schedule{sideStops, 20}
-	schedules["split-newcomers"] = schedule{splitNewcomers, 10}
+	schedules["split-newcomers"] = schedule{splitNewcomers, 0}
 	schedules["split-drain"] = schedule{splitDrain, 30}
 }

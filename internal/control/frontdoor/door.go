@@ -34,7 +34,6 @@ type Config struct {
 	Hints       func() []placement.Candidate // the tree's sample of edges
 	Unaccounted func(edge string) bool       // whether it might have room though the hints do not say so
 	Draining    func() bool
-	Split       func() bool // whether the fleet may be cut in two
 	Log         *slog.Logger
 }
 

@@ -43,18 +43,6 @@ func (d *Door) linkOtherDoors(header http.Header, r *http.Request, first []strin
 	}
 }
 
-// doorBeyond names a node that gossip has given up, whose door may be on the other side of a cut.
-// It names only one, since each costs the client a turn if they have died instead.
-func (d *Door) doorBeyond(r *http.Request) []string {
-	view := d.config.Members()
-	kind := d.kindFor(r, view)
-	lost := slices.DeleteFunc(slices.Clone(view.Absent), func(m fleet.Member) bool { return m.Drained || !m.HasDoor(kind) })
-	if len(lost) == 0 {
-		return nil
-	}
-	return []string{fleet.Sample(lost, 1)[0].Name}
-}
-
 // lastResort returns one door of a small zone, without which its viewers' next move would take them abroad:
 // this one, or else one that the client has fled and that may be back by then.
 func (d *Door) lastResort(near []fleet.Member, holder string) []fleet.Member {

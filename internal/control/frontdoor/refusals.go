@@ -28,8 +28,6 @@ func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 		var first []string
 		if cutOff, ok := errors.AsType[*placement.OutOfReach](err); ok {
 			first = cutOff.Nodes
-		} else if refusal.Reason == signal.Unavailable && fromViewer(r) && d.config.Split() {
-			first = d.doorBeyond(r)
 		}
 		d.linkOtherDoors(w.Header(), r, first)
 	}
