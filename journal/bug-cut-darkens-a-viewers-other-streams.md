@@ -1,6 +1,6 @@
 # One cut link darkened the stream that still arrived, for viewers of several
 
-Ids: recheck-1
+Ids: recheck-1, last-4
 
 State: fixed
 
@@ -23,3 +23,5 @@ The longest gap in the stream that arrives was then 0.0 s with no room, with roo
 A viewer seated with only some streams looks again after 30 s at the soonest, and is handed over every 30 s while the edges with room do not serve it. Calls carry two more flags.
 
 **Tests.** `TestAViewerKeepsTheStreamsThatArriveUntilAnotherEdgeHasASeat`, `TestAnEdgeWithSomeOfTheStreamsSeatsAViewerOnlyAsALastResort`, and `TestAnEdgeThatGetsSomeOfAViewersStreamsIsBetterThanNone` in `node`.
+
+At first a stream counted as arriving while only its sound came, so a viewer without sound stayed beside a still screen for 12 s (last-4). It now counts only if this viewer is sent some of it (`TestSoundThatAViewerDoesNotTakeKeepsItAtNoEdge`).

@@ -60,9 +60,11 @@ func (v *viewer) lacksSome(now mono.Time, d time.Duration) bool {
 	return false
 }
 
+// getsSome reports whether a stream arrives of which the viewer is sent something. A still picture's sound is nothing to one without a line for it.
 func (v *viewer) getsSome(now mono.Time) bool {
 	for i := range v.streams {
-		if v.edge.gets(now, v.streams[i].id) {
+		s := &v.streams[i]
+		if v.edge.gets(now, s.id) && (s.sound != nil || s.served == 0 || now.Sub(s.served) < arrivesWithin) {
 			return true
 		}
 	}

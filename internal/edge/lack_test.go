@@ -7,6 +7,7 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
 )
 
 // watchBoth asks for "game" and "cam", as a client that moves by itself.
@@ -85,5 +86,23 @@ func TestAnEdgeWithSomeOfTheStreamsSeatsAViewerOnlyAsALastResort(t *testing.T) {
 	r.lacked.Store("game")
 	if _, _, err := r.watchBoth(t, true); err == nil || signal.AsRefusal(err).Partial {
 		t.Errorf("one who would get nothing is told %v", err)
+	}
+}
+
+func TestSoundThatAViewerDoesNotTakeKeepsItAtNoEdge(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.play(true)
+	id := request("", "game").Streams[0]
+	v := &viewer{edge: r.Edge, streams: []stream{{id: media.StreamID{Broadcast: request("").Broadcast, Stream: id.Stream}}}}
+	now := r.Publication(v.streams[0].id).LiveAt()
+	if v.streams[0].served = now; !v.getsSome(now) {
+		t.Error("one whose picture moves gets nothing")
+	}
+	if v.streams[0].served = now.Add(-arrivesWithin); v.getsSome(now) {
+		t.Error("one that is sent nothing gets something")
+	}
+	if v.streams[0].sound = new(sound); !v.getsSome(now) {
+		t.Error("one that takes the sound gets nothing")
 	}
 }
