@@ -27,9 +27,10 @@ func (v *viewer) repairable(now mono.Time, s *stream, seq uint16) *media.Frame {
 		s.drift.forgone = f
 		return nil
 	}
-	if v.edge.control.behind() {
+	switch behind := v.edge.control.behind(); {
+	case behind && !v.waitsForStatedRate():
 		transit = max(transit, repairTransitBehind)
-	} else if f.Position >= s.key {
+	case !behind && f.Position >= s.key:
 		transit -= v.repairGrace()
 	}
 	if s.frames.Stale(now, f, transit) {
@@ -37,6 +38,10 @@ func (v *viewer) repairable(now mono.Time, s *stream, seq uint16) *media.Frame {
 	}
 	return f
 }
+
+// waitsForStatedRate reports whether the viewer's frames queue in the edge, for its stated rate, on a path that has not overflowed.
+// That queue drops nothing, and a repair goes ahead of it.
+func (v *viewer) waitsForStatedRate() bool { return v.queued > 0 && !v.edge.control.decided().Measured }
 
 // repairGrace returns how much later than a frame its repair may come, by the room that the layers being sent leave on the link.
 func (v *viewer) repairGrace() time.Duration {

@@ -188,6 +188,17 @@ func TestAnEdgeThatIsBehindRepairsNoStaleFrameButAKeyframe(t *testing.T) {
 	}
 }
 
+func TestARepairIsNotChargedForTheQueueAtAStatedRate(t *testing.T) {
+	for measured, want := range map[bool][2]int{false: {0, 1}, true: {0, 0}} {
+		v, key := lateViewer()
+		decision := v.edge.control.decided()
+		decision.Behind, decision.Measured, v.queued = true, measured, 500*time.Millisecond
+		if got := [...]int{askForPacket(v, key+10, 1), askForPacket(v, key+12, 1)}; got != want {
+			t.Errorf("measured %v: frames of 0.9 and 0.7 s ago got %v repairs, want %v", measured, got, want)
+		}
+	}
+}
+
 // path is an outlet that has room for repairs, or has none.
 type path struct {
 	nowhere
