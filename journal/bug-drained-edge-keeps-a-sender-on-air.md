@@ -4,7 +4,7 @@ Ids: ledger-7
 
 State: fixed
 
-Found by: a model tester (ledger)
+Found by: a model tester (the fixes)
 
 **How it showed.** The primary's origin was cut from every node but an edge that had been drained and left running. The standby never took over, and a sender without one never moved.
 

@@ -13,7 +13,7 @@ Found by: last-flight.md
 **Fix.** During the handshake ffmpeg hands every datagram to OpenSSL. Afterwards it judges by the first record's header. So its last flight now follows an empty record of an unknown version:
 OpenSSL discards that record and reads on, and ffmpeg ignores any copy. If no sign comes within 800 ms, the flight goes bare as before, for a stack that drops the whole datagram.
 
-**Open, and a try that was undone.** With `dtls_active`, a lost check still ends ffmpeg. For a while a hello from an unknown address stood in for the check of the session that had waited longest. One ffmpeg then connected,
+**Open, and a try that was undone.** With `dtls_active`, ffmpeg still cannot connect after a lost check, and may take over 30 s to exit. For a while a hello from an unknown address stood in for the check of the session that had waited longest. One ffmpeg then connected,
 but two at once were given each other's sessions, and both failed at the certificate. It also had the node answer an address that had proved nothing. A handshake that belongs to no session until its certificate names one would serve, and was not built.
 
 **Cost.** A build whose TLS library drops the datagram connects about a second later, and is not protected from a duplicate. Only OpenSSL's was run. A bare flight that is duplicated

@@ -4,7 +4,7 @@ Ids: zones-1
 
 State: fixed
 
-Found by: a model tester (zones)
+Found by: a model tester (the fixes)
 
 **How it showed.** One of three idle machines got SIGTERM, and its network went within 1.3 s of the exit. The others said `unavailable` in place of `not-live`, and `GET /streams` gave 503.
 

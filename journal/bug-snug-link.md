@@ -51,5 +51,5 @@ We cannot show that it is new. In the edge's rig, the same 5 of 3,000 viewers ha
 With a stream that has no bursts and links that all queue, a wrong limit rises with the audience but is not lifted.
 
 **Tests.** `TestAWrongLimitRisesThoughAllLinksHaveQueuesOfTheirOwn`, `TestALimitIsLiftedSoonAfterABriefNarrowingThoughTheRefusedKeepAsking`, `TestALimitThatIsRightIsNotLiftedForACrowd` and `TestRoomIsBack10SecondsAfterAPathHasWidened`.
-That last one first required six seeds of six, and so failed after one change in six, at the known rate of 1 in 36. It now allows 3 of 48.
+That last one first required six seeds of six, and so failed after one change in six, at the known rate of 1 in 36. Its seed 2 did at f2cc1a9. It now allows 3 of 48, which is stricter if the true rate is over 6%, and laxer below.
 `TestKnownIssues/a-limit-outlasts-its-cause` and `a-limit-lasts-over-10-seconds` are expected to fail. A `full` during the narrowing itself is true, and is excused. The refusals in the table were counted while 4 s more were excused; without those, 89 to 126 viewers are told `full` in 12 seeds.

@@ -4,7 +4,7 @@ Ids: zones-5, zones-1
 
 State: fixed
 
-Found by: a model tester (zones)
+Found by: a model tester (the fixes)
 
 **How it showed.** An origin's machine lost power, and 12 s later an edge's process was killed. Streams that were not live were then `unavailable`. The fleet of two was found by reading.
 

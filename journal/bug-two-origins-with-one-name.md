@@ -4,7 +4,7 @@ Ids: ledger-3
 
 State: partly fixed
 
-Found by: a model tester (ledger)
+Found by: a model tester (the fixes)
 
 **How it showed.** Two halves of a fleet each had an origin of the same name, and were then joined. Each edge lacked one origin's streams, and said `not-live`. Neither origin knew of the clash.
 

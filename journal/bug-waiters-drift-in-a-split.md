@@ -4,7 +4,7 @@ Ids: zones-2
 
 State: fixed
 
-Found by: a model tester (zones)
+Found by: a model tester (the fixes)
 
 **How it showed.** With one of three zones switched off, 26 to 28 of 60 viewers who waited at a door of one zone were seated in another.
 

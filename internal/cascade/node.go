@@ -274,7 +274,7 @@ func (n *Node) Unheard() bool { return n.snapshot.Load().unheard }
 
 // Senders lists the streams for which an origin has a sender.
 func (n *Node) Senders() (senders tree.Senders) {
-	n.locked(func(mono.Time) { senders = n.tree.Senders() })
+	n.locked(func(now mono.Time) { senders = n.tree.Senders(now) })
 	return senders
 }
 

@@ -24,7 +24,7 @@ type Senders struct{ Heard, Mute []media.StreamID }
 type solitude struct {
 	aloneFrom, aloneUntil mono.Time // between which no other is asked; it is void once one has been seen again
 	mute                  bool
-	mutedAt               mono.Time // when it last was
+	mutedAt               mono.Time // when another origin was last told so
 }
 
 func (p *Publication) noteMute(now mono.Time, s Sending) {
@@ -32,9 +32,7 @@ func (p *Publication) noteMute(now mono.Time, s Sending) {
 	if p.live() {
 		heardAt = max(heardAt, p.record.taken.frameAt) // its sound may go on under a still picture
 	}
-	if p.mute = heardAt != 0 && now.Sub(heardAt) > muteAfter; p.mute {
-		p.mutedAt = now
-	}
+	p.mute = heardAt != 0 && now.Sub(heardAt) > muteAfter
 }
 
 // missesOther reports whether what may be another connection of its encoder has gone out of the children's sight.
@@ -47,10 +45,11 @@ func (p *Publication) aloneBy(t mono.Time) bool { return p.aloneFrom > p.otherAt
 // knownAlone reports whether the other connection is gone for good.
 func (p *Publication) knownAlone() bool { return p.aloneBy(mono.Never) }
 
-// Senders returns the origin's senders, on air or not.
-func (n *Node) Senders() (senders Senders) {
+// Senders returns the origin's senders, on air or not, for another origin to rely on.
+func (n *Node) Senders(now mono.Time) (senders Senders) {
 	for _, p := range n.publications {
 		if p.mute {
+			p.mutedAt = now
 			senders.Mute = append(senders.Mute, p.record.stream)
 		} else {
 			senders.Heard = append(senders.Heard, p.record.stream)
