@@ -15,6 +15,7 @@ That an origin answers is not enough, since calls may pass where links do not. O
 A sender that has been silent for 2 s counts as none, but only for 2 s from each question. If it comes back out of the other's sight, its origin asks it nothing for those 2 s and a window.
 
 At first that wait followed every silence. In a split it opened both sides at one instant, and both asked (last-5); beside a dead machine, a sender with rare frames was never asked (last-6). It now follows only a silence of which another origin has been told.
+After that, 12 such pauses gave one pair of requests 0.15 s apart, where 9 of 14 had given a pair, and 1 of 14 before the wait existed. That rest is untraced, and has no test of its own.
 If calls pass where links do not, both sides can still be told, and open together; that was not tried.
 
 **Tries that failed.** Counting every session as a sender: that of a crashed encoder lasts about 30 s, and the turns lasted as long (3 of 20 seeds of `twin-leaves`).
