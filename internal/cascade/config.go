@@ -8,6 +8,7 @@ import (
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/rtc/udp"
 )
 
 // The vocabulary of the tree, so that users of a Node need only this package.
@@ -50,6 +51,8 @@ type Config struct {
 	Tier Tier
 	// Listen is the UDP address of the node's links. Nobody dials an edge, which may leave it unset.
 	Listen netip.AddrPort
+	// Socket, if set, takes the place of Listen: a port that was opened with OpenPort before the fleet was told of it.
+	Socket *udp.Socket
 	Keys   Keys
 	// Parents lists the fleet's origins and relays, on every tier. It is polled a few times
 	// a second. The node picks among them, and remembers those that drop off the list.

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/cascade/wire"
@@ -70,14 +71,21 @@ type snapshot struct {
 	unheard bool
 }
 
+// OpenPort opens a socket for a node's links.
+func OpenPort(address netip.AddrPort, machine host.Host, log *slog.Logger) (*udp.Socket, error) {
+	return udp.Listen(address, udp.Options{Coalesce: true, Host: machine, Log: log})
+}
+
 // Start opens the node's socket and begins to dial its parents.
-func Start(config Config) (*Node, error) {
+func Start(config Config) (_ *Node, err error) {
 	if err := config.complete(); err != nil {
 		return nil, err
 	}
-	socket, err := udp.Listen(config.Listen, udp.Options{Coalesce: true, Host: config.Host, Log: config.Log})
-	if err != nil {
-		return nil, fmt.Errorf("opening the link port: %w", err)
+	socket := config.Socket
+	if socket == nil {
+		if socket, err = OpenPort(config.Listen, config.Host, config.Log); err != nil {
+			return nil, fmt.Errorf("opening the link port: %w", err)
+		}
 	}
 	n := &Node{config: config, socket: socket, done: make(chan struct{}), turn: make(chan struct{}, 1)}
 	n.inbox.wake = socket.Wake

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -12,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -66,14 +64,7 @@ func localConfig(name, roles string) Config {
 // start returns a node that may not be ready.
 func (c *cluster) start(config Config) *Node {
 	c.Helper()
-	start := func() (*Node, error) {
-		return Start(config, testkit.Must(secret.Load(c.secretFile)), slog.New(slog.DiscardHandler))
-	}
-	// A node closes its link port and opens it again. Another test's socket, or a process that one is forking, can have it meanwhile.
-	n, err := start()
-	for tries := 1; config.Link == anyPort && errors.Is(err, syscall.EADDRINUSE) && tries < 5; tries++ {
-		n, err = start()
-	}
+	n, err := Start(config, testkit.Must(secret.Load(c.secretFile)), slog.New(slog.DiscardHandler))
 	if err != nil {
 		c.Fatal(err)
 	}

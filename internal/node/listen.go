@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 
+	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/rtc/udp"
 )
 
@@ -14,7 +15,7 @@ const portAttempts = 10
 // listeners are opened before anything is said of them to the fleet.
 type listeners struct {
 	http, admin, calls net.Listener
-	linkHolder         *udp.Socket // keeps the link's UDP port until the cascade opens it
+	links              *udp.Socket // for the node's highest place in the cascade
 }
 
 func (n *Node) listen() (err error) {
@@ -50,12 +51,12 @@ func (n *Node) listenLink(address netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
-	holder, err := udp.Listen(address, udp.Options{Host: n.machine.Host})
+	links, err := cascade.OpenPort(address, n.machine.Host, n.log)
 	if err != nil {
 		calls.Close()
 		return err
 	}
-	n.onClose(func() { holder.Close() })
-	n.listeners.calls, n.listeners.linkHolder, n.plan.link = calls, holder, address
+	n.onClose(func() { links.Close() })
+	n.listeners.calls, n.listeners.links, n.plan.link = calls, links, address
 	return nil
 }

@@ -65,8 +65,7 @@ func (n *Node) startRole(role fleet.Role) error {
 		WallClock: func() time.Time { return time.Now().Add(p.ClockOffset) },
 	}
 	if len(n.trees) == 0 {
-		n.listeners.linkHolder.Close()
-		config.Listen = p.link
+		config.Socket = n.listeners.links
 	}
 	if role == fleet.Edge {
 		n.edge = edge.New(edge.Config{Endpoint: n.endpoint, Seats: p.Seats, Bitrate: p.MaxMbit * 1e6, Joins: n.joins, Log: n.log})
