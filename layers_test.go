@@ -49,7 +49,7 @@ var layers = []struct {
 	{client, `internal/client/retry internal/client/dial internal/client/publish internal/client/viewer client`},
 	{judge, `lab/synth lab/record lab/check`},
 	{lab, `scenarios lab/internal/oneline lab/link lab/handshake lab/senders lab/audience lab/scenario lab/report lab/run lab/bench/card lab/bench/floor lab/bench`},
-	{program, `internal/sim/simnet internal/sim cmd/spillway cmd/spillway-lab`},
+	{program, `internal/base/testkit internal/sim/simnet internal/sim/virtual internal/sim cmd/spillway cmd/spillway-lab`},
 }
 
 func TestDependenciesRunOneWay(t *testing.T) {

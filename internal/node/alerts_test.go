@@ -13,35 +13,40 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/origin"
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 // An alert on a metric that has been renamed would never fire, and its own tests would still pass.
 func TestTheAlertsNameOnlyMetricsThatNodesExport(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
-	n := c.add("solo", "origin,edge")
-	c.publish(n, "game", 0)
-	rules := string(testkit.Must(os.ReadFile("../../deploy/alerts.yml")))
-	for _, name := range regexp.MustCompile(`spillway_\w+`).FindAllString(rules, -1) {
-		if name == "spillway_sender_warnings" {
-			continue // a healthy sender has no such series
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("solo", "origin,edge")
+		c.publish(n, "game", 0)
+		rules := string(testkit.Must(os.ReadFile("../../deploy/alerts.yml")))
+		for _, name := range regexp.MustCompile(`spillway_\w+`).FindAllString(rules, -1) {
+			if name == "spillway_sender_warnings" {
+				continue // a healthy sender has no such series
+			}
+			c.eventually(name+" is exported", func() bool {
+				return strings.Contains(c.do(http.MethodGet, n.adminURL()+"/metrics", "").body, "# TYPE "+name+" ")
+			})
 		}
-		c.eventually(name+" is exported", func() bool {
-			return strings.Contains(c.do(http.MethodGet, n.adminURL()+"/metrics", "").body, "# TYPE "+name+" ")
-		})
-	}
+	})
 }
 
 // Prometheus sees no rise in a counter whose first sample has risen already.
 func TestRefusalsAreCountedFromZero(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
-	metrics := c.do(http.MethodGet, c.add("solo", "origin,edge").adminURL()+"/metrics", "").body
-	for _, reason := range []string{"full", "unfed", "draining", "unavailable"} {
-		if !strings.Contains(metrics, `spillway_refusals_total{reason="`+reason+`"} 0`) {
-			t.Errorf("%s has no series", reason)
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		metrics := c.do(http.MethodGet, c.add("solo", "origin,edge").adminURL()+"/metrics", "").body
+		for _, reason := range []string{"full", "unfed", "draining", "unavailable"} {
+			if !strings.Contains(metrics, `spillway_refusals_total{reason="`+reason+`"} 0`) {
+				t.Errorf("%s has no series", reason)
+			}
 		}
-	}
+	})
 }
 
 func TestTheWarningsOfEverySenderOfAStreamAreCounted(t *testing.T) {

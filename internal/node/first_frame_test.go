@@ -3,18 +3,22 @@ package node
 import (
 	"testing"
 	"time"
+
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 func TestTheWaitForASenderIsNoSlowFirstFrame(t *testing.T) {
 	t.Parallel()
-	const wait = 3 * time.Second
-	c := newCluster(t)
-	n := c.add("all", "origin,edge")
-	c.publish(n, "cam1", 0)
-	c.play(c.watch(n, "/whep/cup?streams=game,cam1"), wait)
-	c.publish(n, "game", 0)
-	c.eventually("the game's first frame has left", func() bool { return n.edge.Stats().FirstFrameP99 > 0 })
-	if took := n.edge.Stats().FirstFrameP99; took >= wait {
-		t.Errorf("it is said to have taken %v", took)
-	}
+	virtual.Test(t, func(t *testing.T) {
+		const wait = 3 * time.Second
+		c := newCluster(t)
+		n := c.add("all", "origin,edge")
+		c.publish(n, "cam1", 0)
+		c.play(c.watch(n, "/whep/cup?streams=game,cam1"), wait)
+		c.publish(n, "game", 0)
+		c.eventually("the game's first frame has left", func() bool { return n.edge.Stats().FirstFrameP99 > 0 })
+		if took := n.edge.Stats().FirstFrameP99; took >= wait {
+			t.Errorf("it is said to have taken %v", took)
+		}
+	})
 }

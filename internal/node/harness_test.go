@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/client"
+	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/secret"
@@ -23,6 +25,7 @@ import (
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/rtc/transport"
+	"spillway.example/spillway/internal/sim/virtual"
 	"spillway.example/spillway/lab/link"
 	"spillway.example/spillway/lab/senders"
 )
@@ -33,18 +36,26 @@ const (
 	ample = 20 * time.Second
 )
 
+func TestMain(m *testing.M) { virtual.Main(m) }
+
 // cluster is some nodes in this process, which share a secret file. The secret is their own,
 // since nodes go on calling a port that was closed, and another test's node may be given it.
+//
+// Make one inside virtual.Test. In real time any node may be stalled at any moment, and nearly any answer may be true.
 type cluster struct {
 	*testing.T
 	secret     string
 	secretFile string
 	nodes      []*Node
+	host       host.Host
 }
 
 func newCluster(t *testing.T) *cluster {
 	c := &cluster{T: t, secret: secret.Generate(), secretFile: filepath.Join(t.TempDir(), "key")}
 	c.write(c.secretFile, c.secret)
+	if machine := virtual.Machine(); machine != nil {
+		c.host.Simulated = machine
+	}
 	return c
 }
 
@@ -64,12 +75,27 @@ func localConfig(name, roles string) Config {
 // start returns a node that may not be ready.
 func (c *cluster) start(config Config) *Node {
 	c.Helper()
-	n, err := Start(config, testkit.Must(secret.Load(c.secretFile)), slog.New(slog.DiscardHandler))
+	machine := Machine{Host: c.host}
+	if simulated := virtual.Machine(); simulated != nil {
+		config.Media, config.Gossip = fixPort(config.Media), fixPort(config.Gossip)
+		machine.Gossip = testkit.Must(simulated.Gossip(netip.MustParseAddrPort(config.Gossip).Port()))
+	}
+	n, err := machine.Start(config, testkit.Must(secret.Load(c.secretFile)), slog.New(slog.DiscardHandler))
 	if err != nil {
 		c.Fatal(err)
 	}
 	c.Cleanup(n.Close)
 	return n
+}
+
+// fixPort chooses a free port of the simulated machine, if the address leaves that open.
+func fixPort(address string) string {
+	if address != anyPort {
+		return address
+	}
+	socket := virtual.Machine().Open(0, nil)
+	defer socket.Close()
+	return socket.Addr().String()
 }
 
 // add returns a node that is ready, and known to all the others.

@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 // Until the first are overdue, they are the same as a crowd's.
@@ -16,84 +17,94 @@ func TestOffersThatNeverConnectCannotFillAPublicEdge(t *testing.T) {
 	if testkit.ExpectFailure(t, "they hold every seat") {
 		return
 	}
-	c := newCluster(t)
-	n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, 2 })
-	c.publish(n, "game", 0)
-	for range 50 {
-		if c.offer(n, "/whep/cup/game").reason == signal.Full {
-			t.Fatal("they hold every seat")
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, 2 })
+		c.publish(n, "game", 0)
+		for range 50 {
+			if c.offer(n, "/whep/cup/game").reason == signal.Full {
+				t.Fatal("they hold every seat")
+			}
 		}
-	}
+	})
 }
 
 // They share their address with the viewers, as all do behind a balancer. Only their first lapse tells them from a crowd's.
 func TestOffersThatNeverConnectCannotKeepAPublicEdgeFull(t *testing.T) {
 	t.Parallel()
-	const seats = 3
-	c := newCluster(t)
-	n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
-	c.publish(n, "game", 0)
-	c.eventually("they fill it", func() bool { return c.offer(n, "/whep/cup/game").reason == signal.Full })
-	c.eventually("they have lapsed", func() bool { return n.edge.Load().Viewers == 0 })
-	for range seats {
-		for range 50 {
-			c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
-			time.Sleep(40 * time.Millisecond) // for longer in all than one would hold its seat
+	virtual.Test(t, func(t *testing.T) {
+		const seats = 3
+		c := newCluster(t)
+		n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
+		c.publish(n, "game", 0)
+		c.eventually("they fill it", func() bool { return c.offer(n, "/whep/cup/game").reason == signal.Full })
+		c.eventually("they have lapsed", func() bool { return n.edge.Load().Viewers == 0 })
+		for range seats {
+			for range 50 {
+				c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+				time.Sleep(40 * time.Millisecond) // for longer in all than one would hold its seat
+			}
+			c.watch(n, "/whep/cup/game")
 		}
-		c.watch(n, "/whep/cup/game")
-	}
-	c.expect(c.offer(n, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Full)
+		c.expect(c.offer(n, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Full)
+	})
 }
 
 func TestOffersThatNeverConnectCannotKeepAnEdgeThatDoorsPassOver(t *testing.T) {
 	t.Parallel()
-	const seats = 3
-	c := newCluster(t)
-	n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
-	c.publish(n, "game", 0)
-	for range seats { // it refuses none
-		c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
-	}
-	c.eventually("they have lapsed", func() bool { return n.edge.Load().Viewers == 0 })
-	for range 2 * seats {
-		c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
-	}
+	virtual.Test(t, func(t *testing.T) {
+		const seats = 3
+		c := newCluster(t)
+		n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
+		c.publish(n, "game", 0)
+		for range seats { // it refuses none
+			c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+		}
+		c.eventually("they have lapsed", func() bool { return n.edge.Load().Viewers == 0 })
+		for range 2 * seats {
+			c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+		}
+	})
 }
 
 func TestOffersThatNeverConnectedCostTheirAddressNoSeat(t *testing.T) {
 	t.Parallel()
-	const seats = 12
-	c := newCluster(t)
-	n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
-	c.publish(n, "game", 0)
-	for range 2 {
-		for range seats {
-			c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+	virtual.Test(t, func(t *testing.T) {
+		const seats = 12
+		c := newCluster(t)
+		n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
+		c.publish(n, "game", 0)
+		for range 2 {
+			for range seats {
+				c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+			}
+			c.eventually("they have lapsed", func() bool { return n.edge.Load().Viewers == 0 })
 		}
-		c.eventually("they have lapsed", func() bool { return n.edge.Load().Viewers == 0 })
-	}
+	})
 }
 
 func TestTheTicketOfAViewerThatNeverPlayedTakesNoMoversSeat(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
-	n := c.add("all", "origin,edge", func(c *Config) { c.Seats = 4 })
-	door := c.add("door", "origin")
-	c.publish(n, "game", 0)
-	offer := func(query string) string {
-		return c.expect(c.offer(n, "/whep/cup/game"+query), http.StatusCreated, "").header.Get("Spillway-Ticket")
-	}
-	ticket := offer("")
-	moved := offer("?ticket=" + ticket)
-	c.eventually("their seats have lapsed", func() bool { return n.edge.Load().Viewers == 0 })
-	for range 4 {
-		c.watch(n, "/whep/cup/game")
-	}
-	for _, ticket := range []string{ticket, moved} {
-		c.expect(c.offer(n, "/whep/cup/game?ticket="+ticket), http.StatusServiceUnavailable, signal.Full)
-		c.eventually("it has left no seat taken", func() bool { return n.edge.Load().Viewers == 4 })
-		c.eventually("another door refuses it too", func() bool { return c.offer(door, "/whep/cup/game?ticket="+ticket).reason == signal.Full })
-	}
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("all", "origin,edge", func(c *Config) { c.Seats = 4 })
+		door := c.add("door", "origin")
+		c.publish(n, "game", 0)
+		offer := func(query string) string {
+			return c.expect(c.offer(n, "/whep/cup/game"+query), http.StatusCreated, "").header.Get("Spillway-Ticket")
+		}
+		ticket := offer("")
+		moved := offer("?ticket=" + ticket)
+		c.eventually("their seats have lapsed", func() bool { return n.edge.Load().Viewers == 0 })
+		for range 4 {
+			c.watch(n, "/whep/cup/game")
+		}
+		for _, ticket := range []string{ticket, moved} {
+			c.expect(c.offer(n, "/whep/cup/game?ticket="+ticket), http.StatusServiceUnavailable, signal.Full)
+			c.eventually("it has left no seat taken", func() bool { return n.edge.Load().Viewers == 4 })
+			c.eventually("another door refuses it too", func() bool { return c.offer(door, "/whep/cup/game?ticket="+ticket).reason == signal.Full })
+		}
+	})
 }
 
 // A friend who shows it is, to every node, the viewer itself on another network.
@@ -101,14 +112,16 @@ func TestATicketAdmitsNobodyButItsViewer(t *testing.T) {
 	if testkit.ExpectFailure(t, "got 201 v=0") {
 		return
 	}
-	c := newCluster(t)
-	n := c.add("all", "origin,edge", func(c *Config) { c.Seats = 4 })
-	c.publish(n, "game", 0)
-	ticket := c.watchForTicket(n)
-	for range 3 {
-		c.watch(n, "/whep/cup/game")
-	}
-	c.expect(c.offer(n, "/whep/cup/game?ticket="+ticket), http.StatusServiceUnavailable, signal.Full)
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("all", "origin,edge", func(c *Config) { c.Seats = 4 })
+		c.publish(n, "game", 0)
+		ticket := c.watchForTicket(n)
+		for range 3 {
+			c.watch(n, "/whep/cup/game")
+		}
+		c.expect(c.offer(n, "/whep/cup/game?ticket="+ticket), http.StatusServiceUnavailable, signal.Full)
+	})
 }
 
 // watchForTicket seats a viewer that plays, and returns its ticket.
@@ -144,24 +157,26 @@ func TestBlockedViewersLeaveACrowdItsPromiseOfASeat(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t)
-			n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, blocked.playing+blocked.viewers })
-			c.publish(n, "game", 0)
-			for range blocked.playing {
-				c.watch(n, "/whep/cup/game")
-			}
-			offerForEachFreeSeat := func() {
-				for range blocked.viewers {
-					c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+			virtual.Test(t, func(t *testing.T) {
+				c := newCluster(t)
+				n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, blocked.playing+blocked.viewers })
+				c.publish(n, "game", 0)
+				for range blocked.playing {
+					c.watch(n, "/whep/cup/game")
 				}
-			}
-			for range blocked.tries {
+				offerForEachFreeSeat := func() {
+					for range blocked.viewers {
+						c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+					}
+				}
+				for range blocked.tries {
+					offerForEachFreeSeat()
+					c.eventually("they have lapsed", func() bool { return n.edge.Load().Viewers == blocked.playing })
+				}
+				time.Sleep(blocked.ago + 100*time.Millisecond)
 				offerForEachFreeSeat()
-				c.eventually("they have lapsed", func() bool { return n.edge.Load().Viewers == blocked.playing })
-			}
-			time.Sleep(blocked.ago + 100*time.Millisecond)
-			offerForEachFreeSeat()
-			c.expect(c.offer(n, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Full)
+				c.expect(c.offer(n, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Full)
+			})
 		})
 	}
 }
@@ -172,18 +187,20 @@ func TestOffersThatNeverConnectCannotKeepTheLastSeats(t *testing.T) {
 	if testkit.ExpectFailure(t, `got 503 .*"full"`) {
 		return
 	}
-	const seats = 5
-	c := newCluster(t)
-	n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
-	c.publish(n, "game", 0)
-	for range seats - 1 {
-		c.watch(n, "/whep/cup/game")
-	}
-	for range 2 {
-		c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
-		c.eventually("it has lapsed", func() bool { return n.edge.Load().Viewers == seats-1 })
-	}
-	for range 2 {
-		c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
-	}
+	virtual.Test(t, func(t *testing.T) {
+		const seats = 5
+		c := newCluster(t)
+		n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
+		c.publish(n, "game", 0)
+		for range seats - 1 {
+			c.watch(n, "/whep/cup/game")
+		}
+		for range 2 {
+			c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+			c.eventually("it has lapsed", func() bool { return n.edge.Load().Viewers == seats-1 })
+		}
+		for range 2 {
+			c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+		}
+	})
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/rtc/transport"
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 // senderOffer belongs to a sender that never connects.
@@ -34,11 +36,13 @@ func (c *cluster) expectSendersAdmitted(n *Node) {
 
 func TestSendersAreAdmittedWhileEverySeatIsTaken(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
-	n := c.add("all", "origin,edge", func(c *Config) { c.Seats = 1 })
-	c.publish(n, "game", 0)
-	c.watch(n, "/whep/cup/game")
-	c.expectSendersAdmitted(n)
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("all", "origin,edge", func(c *Config) { c.Seats = 1 })
+		c.publish(n, "game", 0)
+		c.watch(n, "/whep/cup/game")
+		c.expectSendersAdmitted(n)
+	})
 }
 
 // fillJoinQueue has more keep asking than the queue serves in a second, so each place that comes free is taken at once.
@@ -50,9 +54,11 @@ func (c *cluster) fillJoinQueue(n *Node) {
 	for range n.machine.Host.Cores() * int(time.Second/turn) {
 		rush.Go(func() {
 			for ctx.Err() == nil {
-				_, done, err := n.joins.Offer(admission.Newcomer)
-				if time.Sleep(turn); err == nil {
+				if _, done, err := n.joins.Offer(admission.Newcomer); err == nil {
+					time.Sleep(turn)
 					done()
+				} else {
+					time.Sleep(rand.N(turn)) // or all would ask at the same instants, and none in between
 				}
 			}
 		})
@@ -61,23 +67,27 @@ func (c *cluster) fillJoinQueue(n *Node) {
 
 func TestSendersAreAdmittedWhileTheQueueOfJoinsIsFull(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
-	n := c.add("all", "origin,edge")
-	c.publish(n, "game", 0)
-	c.fillJoinQueue(n)
-	c.expectSendersAdmitted(n)
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("all", "origin,edge")
+		c.publish(n, "game", 0)
+		c.fillJoinQueue(n)
+		c.expectSendersAdmitted(n)
+	})
 }
 
 func TestADoorWhoseOwnQueueIsFullDoesNotCallTheFleetFull(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
-	busy, idle := c.add("busy", "origin,edge"), c.add("idle", "edge")
-	c.publish(busy, "game", 0)
-	c.watch(idle, "/whep/cup/game?edge=idle")
-	c.eventually("the busy door knows of the room", func() bool { return busy.roomElsewhere() > 0 })
-	c.fillJoinQueue(busy)
-	for range 10 {
-		c.eventually("its queue is full", func() bool { return busy.joins.Check(admission.Newcomer) != nil })
-		c.expect(c.offer(busy, "/whep/cup/game"), http.StatusCreated, "")
-	}
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		busy, idle := c.add("busy", "origin,edge"), c.add("idle", "edge")
+		c.publish(busy, "game", 0)
+		c.watch(idle, "/whep/cup/game?edge=idle")
+		c.eventually("the busy door knows of the room", func() bool { return busy.roomElsewhere() > 0 })
+		c.fillJoinQueue(busy)
+		for range 10 {
+			c.eventually("its queue is full", func() bool { return busy.joins.Check(admission.Newcomer) != nil })
+			c.expect(c.offer(busy, "/whep/cup/game"), http.StatusCreated, "")
+		}
+	})
 }

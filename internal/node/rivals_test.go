@@ -4,24 +4,27 @@ import (
 	"testing"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 func TestAnOriginLearnsWhetherASenderWouldBeSeenAtAnother(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
-	other := c.add("other", "origin")
-	own := c.add("own", "origin")
-	cutOff := c.add("cut-off", "origin", func(config *Config) { config.CallVia = map[string]string{"other": c.void()} })
-	edge := c.add("edge", "edge")
-	began := mono.Now()
-	c.eventually("the others have a child", func() bool { return own.hasRival(t.Context(), began) })
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		other := c.add("other", "origin")
+		own := c.add("own", "origin")
+		cutOff := c.add("cut-off", "origin", func(config *Config) { config.CallVia = map[string]string{"other": c.void()} })
+		edge := c.add("edge", "edge")
+		began := mono.Now()
+		c.eventually("the others have a child", func() bool { return own.hasRival(t.Context(), began) })
 
-	edge.Close()
-	c.eventually("no other has one", own.unrivalled.Load)
-	if !cutOff.hasRival(t.Context(), began) {
-		t.Error("it speaks for an origin that does not answer")
-	}
+		edge.Close()
+		c.eventually("no other has one", own.unrivalled.Load)
+		if !cutOff.hasRival(t.Context(), began) {
+			t.Error("it speaks for an origin that does not answer")
+		}
 
-	other.Close()
-	c.eventually("a stopped origin is no rival", func() bool { return !own.hasRival(t.Context(), began) })
+		other.Close()
+		c.eventually("a stopped origin is no rival", func() bool { return !own.hasRival(t.Context(), began) })
+	})
 }

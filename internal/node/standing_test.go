@@ -1,7 +1,6 @@
 package node
 
 import (
-	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/status"
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 // stays fails the test unless the condition holds throughout.
@@ -34,56 +34,60 @@ func TestANodeWhoseSeedsAreDownServesAlone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t)
-			config := localConfig("lone", "origin,edge")
-			if config.Join = []string{c.void()}; name == "stopped" {
-				config.Join = []string{c.closedPort()}
-			}
-			lone := c.start(config)
-			if name == "silent" {
-				c.stays("it waits for its seeds", time.Second, func() bool { return lone.state() == status.Unfed })
-			}
-			c.eventually("it is ready", func() bool { return lone.state() == status.Ready })
-			c.expect(c.offer(lone, "/whep/cup/game"), want.status, want.reason)
-			listing := c.do(http.MethodGet, lone.self.URL+"/streams/cup", "", "Authorization", "Bearer "+c.token(token.Watch, "cup"))
-			if (listing.status == http.StatusOK) != (want.reason == signal.NotLive) {
-				t.Errorf("the list of streams is %d %s", listing.status, listing.body)
-			}
+			virtual.Test(t, func(t *testing.T) {
+				c := newCluster(t)
+				config := localConfig("lone", "origin,edge")
+				if config.Join = []string{c.void()}; name == "stopped" {
+					config.Join = []string{c.closedPort()}
+				}
+				lone := c.start(config)
+				if name == "silent" {
+					c.stays("it waits for its seeds", time.Second, func() bool { return lone.state() == status.Unfed })
+				}
+				c.eventually("it is ready", func() bool { return lone.state() == status.Ready })
+				c.expect(c.offer(lone, "/whep/cup/game"), want.status, want.reason)
+				listing := c.do(http.MethodGet, lone.self.URL+"/streams/cup", "", "Authorization", "Bearer "+c.token(token.Watch, "cup"))
+				if (listing.status == http.StatusOK) != (want.reason == signal.NotLive) {
+					t.Errorf("the list of streams is %d %s", listing.status, listing.body)
+				}
 
-			c.nodes = append(c.nodes, lone)
-			c.publish(lone, "game", 0)
-			c.watch(lone, "/whep/cup/game")
-			c.expect(c.offer(lone, "/whep/cup/other"), want.status, want.reason)
+				c.nodes = append(c.nodes, lone)
+				c.publish(lone, "game", 0)
+				c.watch(lone, "/whep/cup/game")
+				c.expect(c.offer(lone, "/whep/cup/other"), want.status, want.reason)
+			})
 		})
 	}
 }
 
 // closedPort returns an address that refuses connections. It is a connection's own end, so nothing else can listen there.
 func (c *cluster) closedPort() string {
-	conn := testkit.Must(net.Dial("tcp", c.void()))
+	conn := testkit.Must(c.host.Dial(c.Context(), c.void()))
 	c.Cleanup(func() { conn.Close() })
 	return conn.LocalAddr().String()
 }
 
 func TestAnOriginWhoseNameIsTakenTakesNoSenderUntilTheOtherHasGone(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
-	edge := c.start(localConfig("edge", "edge"))
-	config := localConfig("origin", "origin")
-	config.Join = []string{edge.fleet.Addr()}
-	first := c.start(config)
-	c.eventually("the edge is fed", func() bool { return edge.state() == status.Ready })
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		edge := c.start(localConfig("edge", "edge"))
+		config := localConfig("origin", "origin")
+		config.Join = []string{edge.fleet.Addr()}
+		first := c.start(config)
+		c.eventually("the edge is fed", func() bool { return edge.state() == status.Ready })
 
-	second := c.start(config)
-	c.eventually("the second knows of the conflict", second.fleet.Contested)
-	c.stays("only the first takes senders", time.Second, func() bool {
-		return first.trees[0].TakesSenders() && !second.trees[0].TakesSenders() && second.state() == status.Unfed
+		second := c.start(config)
+		c.eventually("the second knows of the conflict", second.fleet.Contested)
+		c.stays("only the first takes senders", time.Second, func() bool {
+			return first.trees[0].TakesSenders() && !second.trees[0].TakesSenders() && second.state() == status.Unfed
+		})
+
+		first.Close()
+		c.eventually("the second is ready", func() bool { return second.state() == status.Ready })
+		c.nodes = append(c.nodes, edge)
+		c.publish(second, "game", 0)
 	})
-
-	first.Close()
-	c.eventually("the second is ready", func() bool { return second.state() == status.Ready })
-	c.nodes = append(c.nodes, edge)
-	c.publish(second, "game", 0)
 }
 
 func TestANodeWithoutSeedsCallsNoLiveStreamNotLive(t *testing.T) {
@@ -91,27 +95,29 @@ func TestANodeWithoutSeedsCallsNoLiveStreamNotLive(t *testing.T) {
 	for _, seeds := range []string{"none", "only itself", "a stopped one"} {
 		t.Run(seeds, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t)
-			earlier := c.add("restarted", "origin,edge")
-			running := c.add("running", "origin,edge")
-			earlier.drain.begun.Store(true) // so that the sender goes to the other
-			c.publish(running, "game", 0)
-			config := localConfig("restarted", "origin,edge")
-			config.Gossip, config.Link = earlier.fleet.Addr(), earlier.self.Link.String()
-			switch seeds {
-			case "only itself":
-				config.Join = []string{config.Gossip}
-			case "a stopped one":
-				config.Join = []string{c.closedPort()}
-			}
-			earlier.Close()
-			restarted := c.start(config)
-			c.eventually("it seats a viewer", func() bool {
-				r := c.offer(restarted, "/whep/cup/game")
-				if r.reason == signal.NotLive {
-					t.Fatal("it called a live stream not live")
+			virtual.Test(t, func(t *testing.T) {
+				c := newCluster(t)
+				earlier := c.add("restarted", "origin,edge")
+				running := c.add("running", "origin,edge")
+				earlier.drain.begun.Store(true) // so that the sender goes to the other
+				c.publish(running, "game", 0)
+				config := localConfig("restarted", "origin,edge")
+				config.Gossip, config.Link = earlier.fleet.Addr(), earlier.self.Link.String()
+				switch seeds {
+				case "only itself":
+					config.Join = []string{config.Gossip}
+				case "a stopped one":
+					config.Join = []string{c.closedPort()}
 				}
-				return r.status == http.StatusCreated
+				earlier.Close()
+				restarted := c.start(config)
+				c.eventually("it seats a viewer", func() bool {
+					r := c.offer(restarted, "/whep/cup/game")
+					if r.reason == signal.NotLive {
+						t.Fatal("it called a live stream not live")
+					}
+					return r.status == http.StatusCreated
+				})
 			})
 		})
 	}
@@ -137,11 +143,13 @@ var cupGame = media.StreamID{Broadcast: "cup", Stream: "game"}
 
 func TestAnEdgeDoesNotSpeakForAnOriginWhoseNameAnotherHas(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
-	edge, origins := c.twinFleet()
-	c.stays("it has doubts", 6*time.Second, func() bool { return edge.doubt(cupGame) != nil })
-	origins[1].Close()
-	c.eventually("it has none", func() bool { return edge.doubt(cupGame) == nil })
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		edge, origins := c.twinFleet()
+		c.stays("it has doubts", 6*time.Second, func() bool { return edge.doubt(cupGame) != nil })
+		origins[1].Close()
+		c.eventually("it has none", func() bool { return edge.doubt(cupGame) == nil })
+	})
 }
 
 func TestAnEdgeGetsTheStreamsOfTwoOriginsWithOneName(t *testing.T) {
@@ -149,8 +157,10 @@ func TestAnEdgeGetsTheStreamsOfTwoOriginsWithOneName(t *testing.T) {
 	if testkit.ExpectFailure(t, "lacks the stream") {
 		return
 	}
-	edge, _ := newCluster(t).twinFleet()
-	if time.Sleep(3 * time.Second); edge.edge.Live(cupGame) == nil {
-		t.Error("it lacks the stream")
-	}
+	virtual.Test(t, func(t *testing.T) {
+		edge, _ := newCluster(t).twinFleet()
+		if time.Sleep(3 * time.Second); edge.edge.Live(cupGame) == nil {
+			t.Error("it lacks the stream")
+		}
+	})
 }

@@ -4,6 +4,6 @@
 // simulated (package simnet): they charge processor time at the sockets, and their paths pass so many bits and packets.
 //
 // A run is one process, inside a testing/synctest bubble. It is built with a few lines of Go's runtime changed
-// (runtime_test.go), so that goroutines run one at a time in a fixed order, and a seed gives the same run every time.
+// (package virtual), so that goroutines run one at a time in a fixed order, and a seed gives the same run every time.
 // docs/architecture.md has the commands.
 package sim

@@ -101,7 +101,7 @@ func (w *world) boot(s *server) {
 	}
 	path.Delay = cmp.Or(path.Delay, 500*time.Microsecond)
 	s.machine, s.down, s.counted = w.network.Add(s.addr, path, costs), false, simnet.Usage{}
-	machine := node.Machine{Host: host.Host{Simulated: s.machine}, Gossip: must(newGossip(s.machine))}
+	machine := node.Machine{Host: host.Host{Simulated: s.machine}, Gossip: must(s.machine.Gossip(gossipPort))}
 	s.logLevel = new(slog.LevelVar)
 	s.node = must(machine.Start(config, w.ring, w.newLog(s.logLevel)))
 	if s.role == "edge" {

@@ -104,7 +104,7 @@ func (w *world) publish(query string) *sender {
 			Token:  must(token.Sign(w.ring, token.Scope{Action: token.Publish, Broadcast: broadcast}, time.Now().Add(time.Hour))),
 		},
 		Options: dial.Options{Wire: func(loop *dial.Loop, receiver dial.Receiver) dial.Wire {
-			return newWire(machine, loop.Do, loop.Post, receiver)
+			return machine.Wire(loop.Do, loop.Post, receiver)
 		}},
 	}
 	for layer, faults := range w.layout.encoders {

@@ -144,7 +144,7 @@ func (v *watcher) Request(_ mono.Time, url, offer string, done func(mono.Time, *
 }
 
 func (v *watcher) Wire(_ string, receiver dial.Receiver) dial.Wire {
-	return newWire(v.machine, v.do, v.post, receiver)
+	return v.machine.Wire(v.do, v.post, receiver)
 }
 
 func (v *watcher) Leave(location string) { go v.signaller.Leave(location) }

@@ -14,13 +14,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/pprof"
-	"slices"
 	"sync"
 	"syscall"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
 	"time"
+
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 var (
@@ -42,7 +43,7 @@ func TestMain(m *testing.M) {
 }
 
 var worker = sync.OnceValues(func() (string, error) {
-	program, err := buildWorker(workDir, slices.Concat(determinism, shortcuts))
+	program, err := virtual.Build(workDir, shortcuts...)
 	return program, errors.Join(err, writeCertificate(workDir))
 })
 

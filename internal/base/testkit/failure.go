@@ -25,11 +25,7 @@ func ExpectFailure(t *testing.T, reason string) (judged bool) {
 	if os.Getenv(marker) != "" {
 		return false
 	}
-	levels := strings.Split(t.Name(), "/")
-	for i, name := range levels {
-		levels[i] = "^" + regexp.QuoteMeta(name) + "$"
-	}
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+strings.Join(levels, "/"))
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+Only(t))
 	cmd.Env = append(os.Environ(), marker+"=1")
 	output, err := cmd.CombinedOutput()
 	if err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" ") {
@@ -39,6 +35,15 @@ func ExpectFailure(t *testing.T, reason string) (judged bool) {
 		t.Errorf("%v\n%s", wrong, output)
 	}
 	return true
+}
+
+// Only returns the value of -test.run that runs this test alone.
+func Only(t *testing.T) string {
+	levels := strings.Split(t.Name(), "/")
+	for i, name := range levels {
+		levels[i] = "^" + regexp.QuoteMeta(name) + "$"
+	}
+	return strings.Join(levels, "/")
 }
 
 // judgeFailure says how a test's run differs from a failure for the reason.

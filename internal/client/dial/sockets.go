@@ -163,8 +163,11 @@ type Receiver interface {
 	Receive(now mono.Time, from transport.Candidate, datagram []byte)
 }
 
-// Wire returns a wire on real sockets whose receiver is owned by the loop.
-func (l *Loop) Wire(receiver Receiver) Wire {
+// Wire returns a wire whose receiver is owned by the loop.
+func (l *Loop) Wire(receiver Receiver) Wire { return DefaultWire(l, receiver) }
+
+// DefaultWire opens real sockets. It is to media what http.DefaultTransport is to requests: a test in virtual time replaces both.
+var DefaultWire = func(l *Loop, receiver Receiver) Wire {
 	return loopWire{l, NewSockets(func(from transport.Candidate, datagram []byte) {
 		l.Do(func(now mono.Time) { receiver.Receive(now, from, datagram) })
 	})}

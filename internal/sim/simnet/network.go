@@ -1,7 +1,7 @@
 // Package simnet is machines and the network between them, in the virtual time of testing/synctest.
 // It models what an edge runs short of: processor time, bits and packets.
 //
-// It takes no locks, since the simulation's runtime runs one goroutine at a time and preempts none (see package sim).
+// It takes no locks, since the simulation's runtime runs one goroutine at a time and preempts none (see package virtual).
 package simnet
 
 import (
@@ -20,6 +20,8 @@ type Network struct {
 	// fill an edge as hundreds of real ones do. It takes that many times the processor time, and other packets that much less of a path.
 	MediaPort uint16
 	Thinning  float64
+	// Loopback is how long a packet takes from a machine to itself.
+	Loopback time.Duration
 
 	random   *rand.Rand
 	machines map[netip.Addr]*Machine
@@ -116,6 +118,8 @@ func (n *Network) arrival(from *Machine, address netip.Addr, size int, media boo
 			return mono.Never
 		}
 		at = max(max(at, from.heldOut).Add(from.path.Delay+to.path.Delay+wait.Sub(now)), to.heldIn)
+	} else {
+		at = at.Add(n.Loopback)
 	}
 	return at
 }

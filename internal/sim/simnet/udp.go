@@ -34,6 +34,9 @@ func (m *Machine) open(port uint16, receive func(*packet)) *Socket {
 	return s
 }
 
+// Addr returns the socket's address.
+func (s *Socket) Addr() netip.AddrPort { return s.addr }
+
 // Send sends a copy of the datagram.
 func (s *Socket) Send(to netip.AddrPort, datagram []byte) {
 	if s.closed || s.machine.dead {

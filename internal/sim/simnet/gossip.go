@@ -1,4 +1,4 @@
-package sim
+package simnet
 
 import (
 	"bytes"
@@ -9,26 +9,25 @@ import (
 	"time"
 
 	"github.com/hashicorp/memberlist"
-
-	"spillway.example/spillway/internal/sim/simnet"
 )
 
 // gossip is a memberlist.Transport on a simulated machine.
 type gossip struct {
-	machine  *simnet.Machine
-	socket   *simnet.Socket
+	machine  *Machine
+	socket   *Socket
 	listener net.Listener
 	packets  chan *memberlist.Packet
 	streams  chan net.Conn
 }
 
-func newGossip(machine *simnet.Machine) (*gossip, error) {
-	listener, err := machine.Listen(netip.AddrPortFrom(machine.Addr(), gossipPort))
+// Gossip opens a port for a node's gossip.
+func (m *Machine) Gossip(port uint16) (memberlist.Transport, error) {
+	listener, err := m.Listen(netip.AddrPortFrom(m.addr, port))
 	if err != nil {
 		return nil, err
 	}
-	g := &gossip{machine: machine, listener: listener, packets: make(chan *memberlist.Packet, 64), streams: make(chan net.Conn)}
-	g.socket = machine.Open(gossipPort, func(from netip.AddrPort, datagram []byte) {
+	g := &gossip{machine: m, listener: listener, packets: make(chan *memberlist.Packet, 64), streams: make(chan net.Conn)}
+	g.socket = m.Open(port, func(from netip.AddrPort, datagram []byte) {
 		if len(g.packets) < cap(g.packets) {
 			g.packets <- &memberlist.Packet{Buf: bytes.Clone(datagram), From: net.UDPAddrFromAddrPort(from), Timestamp: time.Now()}
 		}
@@ -42,7 +41,7 @@ func newGossip(machine *simnet.Machine) (*gossip, error) {
 }
 
 func (g *gossip) FinalAdvertiseAddr(string, int) (net.IP, int, error) {
-	return g.machine.Addr().AsSlice(), gossipPort, nil
+	return g.machine.Addr().AsSlice(), int(g.socket.addr.Port()), nil
 }
 
 func (g *gossip) WriteTo(datagram []byte, address string) (time.Time, error) {

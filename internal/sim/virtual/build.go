@@ -1,0 +1,73 @@
+package virtual
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"spillway.example/spillway/internal/base/testkit"
+)
+
+// An Edit replaces some text, which must occur once, in a file of Go's own source.
+type Edit struct{ File, Old, New string }
+
+// determinism makes a run depend on its seed alone. Under plain synctest two runs of one seed part within
+// their first second, and time stands still for good once a goroutine waits for a mutex whose holder sleeps.
+var determinism = []Edit{
+	// One goroutine runs at a time, until it blocks, in the order in which they became ready.
+	{"runtime/proc.go", `const haveSysmon = GOARCH != "wasm"`, `const haveSysmon = false`},
+	{"runtime/proc.go", `if pp.schedtick%61 == 0 && !sched.runq.empty() {`, `if false {`},
+	{"runtime/debug.go", `if GOARCH == "wasm" && n > 1 {`, `if n > 1 {`},
+	{"runtime/proc.go", "func LockOSThread() {\n", "func LockOSThread() {\nif getg().bubble != nil { return }\n"},
+
+	// Maps, selects, timers that fall due together and math/rand draw from one fixed sequence.
+	{"runtime/rand.go", "globalRand.state.Init(*seed)\n", "globalRand.state.Init([32]byte{})\nbubbleRand.Init([32]byte{1})\n"},
+	{"runtime/rand.go", "c := &mp.chacha8\n", "c := &mp.chacha8\nif getg().bubble != nil { c = &bubbleRand }\n"},
+	{"runtime/rand.go", "var readRandomFailed bool", "var readRandomFailed bool\nvar bubbleRand chacha8rand.State"},
+	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "randn(uint32(norder + 1))"},
+	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = 0"},
+
+	// Time passes while a goroutine waits for a mutex, and a mutex judges fairness by that time.
+	{"runtime/runtime2.go", "waitReasonSyncCondWait:          true,", `waitReasonSyncCondWait: true,
+		waitReasonSyncMutexLock: true, waitReasonSyncRWMutexRLock: true, waitReasonSyncRWMutexLock: true,`},
+	{"runtime/sema.go", "func internal_sync_nanotime() int64 {\n", "func internal_sync_nanotime() int64 {\nif b := getg().bubble; b != nil { return b.now }\n"},
+}
+
+// Build builds the tests of the package that is being tested, in a directory. The edits for determinism,
+// and any others, are laid over Go's source, which stays as it is.
+func Build(dir string, others ...Edit) (program string, err error) {
+	root, err := exec.Command("go", "env", "GOROOT").Output()
+	if err != nil {
+		return "", err
+	}
+	overlay := struct{ Replace map[string]string }{map[string]string{}}
+	for _, e := range slices.Concat(determinism, others) {
+		original := filepath.Join(strings.TrimSpace(string(root)), "src", e.File)
+		text, err := os.ReadFile(cmp.Or(overlay.Replace[original], original))
+		if err != nil {
+			return "", err
+		}
+		if strings.Count(string(text), e.Old) != 1 {
+			return "", fmt.Errorf("%s does not have %q just once: the edit needs adapting to this version of Go", original, e.Old)
+		}
+		overlay.Replace[original] = filepath.Join(dir, strings.ReplaceAll(e.File, "/", "-"))
+		if err := os.WriteFile(overlay.Replace[original], []byte(strings.Replace(string(text), e.Old, e.New, 1)), 0o600); err != nil {
+			return "", err
+		}
+	}
+	listing, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "worker")
+	if err := os.WriteFile(listing, testkit.Must(json.Marshal(overlay)), 0o600); err != nil {
+		return "", err
+	}
+	build := exec.Command("go", "test", "-c", "-vet=off", "-overlay", listing, "-o", program)
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%w: %s", err, output)
+	}
+	return program, nil
+}
