@@ -16,7 +16,7 @@ The Go client does so for each line (`mayRepeat`), and the player for pictures (
 **Tries that failed.** A header in the answer was not built: an edge that is asked just after the cut is still on the old timeline, and changes later.
 Counting every first keyframe as old as the join was long threw live ones away, and stopped the picture for 3.2 s (seed 29 of `split-drain`).
 
-**Cost.** Across a split, 0.5 s of sound, and in the Go client up to a keyframe period and 0.5 s of pictures. The same if another sender takes the stream over during a drain (see below).
+**Cost.** Across a split, 0.5 s of sound, and in the Go client up to a keyframe period and 0.5 s of pictures.
 A timestamp of sound may move by one sample. With edges of the last release, whose ticks are of any kind, a drain may cost the same gap.
 
 **Left.** Sides with the same kind of tick (bug-two-timelines.md) are not told apart. A side whose pictures come over 500 ms later than the other's can repeat the excess, if its timeline is ahead.
@@ -24,7 +24,7 @@ A timestamp of sound may move by one sample. With edges of the last release, who
 **Tests.** The schedule `split-drain` in `sim`, of which 13 seeds of 30 failed without the fix; `TestSoundIsSentOnItsTimelinesKindOfTick`; `web/test/cursor.test.js` for the player.
 The player was not run in a real split. In Chromium, with the next session's timestamps moved by 18,001 ticks in the page, its picture stood for 0.8 s and went on.
 
-## Open: a takeover during a drain costs the Go client a whole group (ticks-4)
+## A takeover during a drain cost the Go client a whole group (ticks-4)
 
 The fix above caused this. ledger-6 and recheck-4 stay fixed.
 
@@ -33,11 +33,13 @@ With a sender that makes keyframes when asked they waited 2.2 to 3.5 s.
 
 **Cause.** Every change of sender changes the kind of tick, and the takeover's pause (0.3 s) is under `sideLag`. So `mayRepeat` takes the new sender's first keyframe for one across a split, and its group goes with it.
 
-**Not fixed: no time.** No fix was tried. The fix above stays, since a gap is a lesser harm than pictures shown twice. Two signs from the old session were weighed:
-- It stands still. But so does an edge that a split has just cut from its sender, and there the far side's pictures may repeat.
-- Its own ticks change kind. But a draining edge stops a picture before the next keyframe, so only sound could show it: a stream may have none, and it may come after the next edge's keyframe.
+**Fix.** The draining edge names the new sender's keyframes, by their timestamps, in an RTCP APP packet. A frame with just that timestamp is the one that the old edge would have sent next, so the client shows it.
+It holds a doubtful keyframe for 250 ms in case the word is late. The next edge does not stamp such a keyframe as live, or the two would not match.
 
-The draining edge could instead name the new kind of tick to its viewers when its feed changes sender.
+**Tries that failed.** Naming the keyframe only once the old edge had stopped came too late. Without the true stamp the new sender's held frames, which come in a burst, changed it.
+Naming only the kind of tick was not built: an edge also changes kind when a split heals, and then the far side may repeat.
 
-**Test.** `TestATakeoverDuringADrainCostsOnlyItsPause` in `client/viewer`, an expected failure: 1.32 s without a picture, with groups of 1 s and a pause of 0.32 s. The same run on one kind of tick passes.
-Its scripted edge gives no sign of the takeover, so a fix must add its sign there too.
+**Cost.** A few small packets for each viewer that drains during a takeover. If all are lost, the group is. The player cannot read RTCP, and holds its picture as it does across a split.
+
+**Tests.** The schedule `takeover-drain` in `sim`, of which 7 seeds of 30 failed without the fix, and none of 200 with it. `TestATakeoverDuringADrainCostsOnlyItsPause` and
+`TestAKeyframeOnOtherTicksIsSkippedUnlessTheOldEdgeNamesThatOne` in `client/viewer`.

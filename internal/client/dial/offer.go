@@ -72,7 +72,7 @@ func (l Line) Extension(uri string) uint8 {
 type Local struct {
 	transport.Credentials
 	Identity *transport.Identity
-	Overlaps bool // its offer has the flag sdp.Overlap
+	Overlaps bool // its offer has the flags sdp.Overlap and sdp.MatchKeys
 }
 
 // NewLocal draws fresh ICE credentials. An identity may serve any number of sessions.
@@ -98,7 +98,7 @@ func (l Local) Offer(lines []Line) string {
 	}
 	w.line("\r\na=msid-semantic: WMS")
 	if l.Overlaps {
-		w.line("a=" + sdp.Overlap)
+		w.line("a=" + sdp.Overlap + "\r\na=" + sdp.MatchKeys)
 	}
 	for mid, line := range lines {
 		w.WriteString(line.header)

@@ -2,10 +2,16 @@ package viewer
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
 	"time"
 
+	"github.com/pion/rtcp"
+
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/assemble"
+	"spillway.example/spillway/internal/rtc/sdp"
 )
 
 // overtakeWait is the longest that a successor's frames wait for the old edge's last. The two edges
@@ -29,7 +35,7 @@ func (t *receiveTrack) mayRepeat(frame *assemble.Frame) bool {
 	s := t.session
 	last, shownAt := s.viewer.cursors[t.line], s.viewer.shownAt[t.line]
 	askedAt := s.granted.Add(-s.offerTook)
-	if t.shown || shownAt <= askedAt || (frame.Timestamp^last.timestamp)&1 == 0 {
+	if t.shown || shownAt <= askedAt || (frame.Timestamp^last.timestamp)&1 == 0 || slices.Contains(s.viewer.nextKeys[t.line], frame.Timestamp) {
 		return false
 	}
 	liveAt := frame.Arrived
@@ -37,6 +43,18 @@ func (t *receiveTrack) mayRepeat(frame *assemble.Frame) bool {
 		liveAt = min(liveAt, askedAt.Add(catchUp*frame.Arrived.Sub(s.connectedAt)))
 	}
 	return liveAt < shownAt.Add(sideLag)
+}
+
+// noteNextKeyframe takes the old edge's word that a keyframe follows all that it has sent, though the ticks change kind there.
+func (s *session) noteNextKeyframe(notice *rtcp.ApplicationDefined) {
+	line := slices.IndexFunc(s.tracks, func(t receiveTrack) bool { return t.source.SSRC == notice.SSRC })
+	if line < 0 || notice.Name != sdp.NextKeyframe || len(notice.Data) != 4 || s != s.viewer.current {
+		return
+	}
+	keys := &s.viewer.nextKeys[line]
+	if key := binary.BigEndian.Uint32(notice.Data); !slices.Contains(*keys, key) {
+		*keys = append((*keys)[max(len(*keys)+1-media.MaxLayers, 0):], key)
+	}
 }
 
 // hold keeps a frame of a successor's line back, and reports whether it did. Passed on at
@@ -77,6 +95,9 @@ func (t *receiveTrack) turn(first *assemble.Frame) mono.Time {
 	v := t.session.viewer
 	if t.shown || t.apart || t.session != v.successor {
 		return 0
+	}
+	if !t.audio && t.mayRepeat(first) { // the old edge may yet vouch for it
+		return first.Arrived.Add(overtakeWait)
 	}
 	old := &v.current.tracks[t.line]
 	if !old.shown || int32(first.Timestamp-old.timestamp) <= old.step*3/2 {

@@ -1,42 +1,69 @@
 package viewer
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
+	"github.com/pion/rtcp"
+
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
+	"spillway.example/spillway/internal/rtc/sdp"
 )
 
-// drainOverAPause drains an edge whose stream then pauses for less than sideLag,
-// and goes on at the next edge with a keyframe, on ticks of the given parity.
-func drainOverAPause(t *testing.T, parity int) {
+const (
+	lastBeforePause, firstAfterPause = 2*group - 8, 2 * group
+	pause                            = (firstAfterPause - lastBeforePause) * frameTime
+)
+
+// drainOverAPause drains an edge whose stream then pauses for less than sideLag, and goes on at the next edge with a
+// keyframe, on ticks of the given parity. The old edge names a keyframe, if any, that long after the next edge has sent its own.
+// It returns the longest gap.
+func drainOverAPause(t *testing.T, parity int, named uint32, late time.Duration) (gap time.Duration) {
 	inWorld(t, func(w *world) {
-		const lastBefore, firstAfter = 2*group - 8, 2 * group
 		w.run(1200 * time.Millisecond)
-		w.edges[0].drainAfter = lastBefore
+		old := w.edges[0]
+		old.drainAfter = lastBeforePause
 		w.door = func(string) (*dial.Grant, error) {
 			grant := w.grant()
-			w.edges[1].from, w.edges[1].parity = firstAfter, parity
+			w.edges[1].from, w.edges[1].parity = firstAfterPause, parity
 			return grant, nil
 		}
-		w.run(time.Duration(lastBefore+1-w.live()) * frameTime)
-		w.edges[0].late = group // it has nothing more before the keyframe, at which it stops
-		w.run(2 * time.Second)
-		if gap, pause := w.longestGap(), (firstAfter-lastBefore)*frameTime; gap > pause {
-			w.t.Errorf("the picture stood for %v over a pause of %v", gap, pause)
+		w.run(time.Duration(lastBeforePause+1-w.live()) * frameTime)
+		old.late = group // it has nothing more before the keyframe, at which it stops
+		if named != 0 {
+			w.at(w.now.Add(time.Duration(firstAfterPause-w.live())*frameTime+late), func(mono.Time) {
+				notice, _ := rtcp.ApplicationDefined{SSRC: 7, Name: sdp.NextKeyframe, Data: binary.BigEndian.AppendUint32(nil, named)}.Marshal()
+				sealed, _ := old.keys.SealRTCP(notice)
+				old.toViewer(sealed)
+			})
 		}
+		w.run(2 * time.Second)
+		gap = w.longestGap()
 	})
+	return gap
 }
 
 func TestASendersPauseDuringADrainCostsOnlyThePause(t *testing.T) {
-	drainOverAPause(t, 0)
+	if gap := drainOverAPause(t, 0, 0, 0); gap > pause {
+		t.Errorf("the picture stood for %v over a pause of %v", gap, pause)
+	}
 }
 
 // A change of sender changes the parity of the ticks, as crossing a split does.
 func TestATakeoverDuringADrainCostsOnlyItsPause(t *testing.T) {
-	if testkit.ExpectFailure(t, `the picture stood for 1\.32s over a pause of 320ms`) {
-		return
+	for _, late := range []time.Duration{-frameTime, 5 * frameTime} {
+		if gap := drainOverAPause(t, 1, firstAfterPause*frameTicks+1, late); gap > pause+max(late, 0) {
+			t.Errorf("the picture stood for %v over a pause of %v, with the old edge's word %v late", gap, pause, late)
+		}
 	}
-	drainOverAPause(t, 1)
+}
+
+func TestAKeyframeOnOtherTicksIsSkippedUnlessTheOldEdgeNamesThatOne(t *testing.T) {
+	for _, named := range []uint32{0, firstAfterPause*frameTicks + 3} {
+		if gap := drainOverAPause(t, 1, named, -frameTime); gap < pause+group*frameTime {
+			t.Errorf("with %d named, the group was shown: the longest gap was %v", named, gap)
+		}
+	}
 }

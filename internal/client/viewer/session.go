@@ -149,8 +149,12 @@ func (s *session) RTCP(now mono.Time, compound []byte) {
 	for header := (rtcp.Header{}); header.Unmarshal(compound) == nil; {
 		size := min(4*(int(header.Length)+1), len(compound))
 		var report rtcp.SenderReport
-		if header.Type == rtcp.TypeSenderReport && report.Unmarshal(compound[:size]) == nil {
+		var notice rtcp.ApplicationDefined
+		switch {
+		case header.Type == rtcp.TypeSenderReport && report.Unmarshal(compound[:size]) == nil:
 			s.noteSenderReport(now, &report)
+		case header.Type == rtcp.TypeApplicationDefined && notice.Unmarshal(compound[:size]) == nil:
+			s.noteNextKeyframe(&notice)
 		}
 		compound = compound[size:]
 	}

@@ -82,6 +82,7 @@ type Viewer struct {
 	ticket    ticket
 	cursors   []cursor    // one per line: the streams' video, then their audio
 	shownAt   []mono.Time // when each of those last moved
+	nextKeys  [][]uint32  // the keyframes that an edge has said follow them
 	listening []cursor    // one per stream: how far its sound has gone past its last picture
 
 	admitted int   // sessions so far
@@ -94,7 +95,7 @@ type Viewer struct {
 func New(config Config, driver Driver, observer Observer) *Viewer {
 	v := &Viewer{config: config, driver: driver, observer: observer, policy: retry.New(rand.New(rand.NewPCG(config.Seed, 0)).Float64)}
 	v.cursors = make([]cursor, len(config.Offer.lines))
-	v.shownAt = make([]mono.Time, len(config.Offer.lines))
+	v.shownAt, v.nextKeys = make([]mono.Time, len(config.Offer.lines)), make([][]uint32, len(config.Offer.lines))
 	v.listening = make([]cursor, config.Target.streams)
 	v.doors, v.policy.Home = config.Target.doors, config.Target.doors.Home()
 	return v

@@ -211,8 +211,8 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	stamp := min(c.stamp+step, ceiling)
 	if c.restamp {
 		stamp, step, c.due, c.joined = ceiling, 0, now, c.publication.newestPosition()
-		if ceiling-f.Position <= media.Ticks(burst) {
-			stamp = f.Position // as good as live, and a mover can tell that it follows the old edge's last frame
+		if ceiling-f.Position <= media.Ticks(burst) || c.matches != nil && (uint32(f.Position)^*c.matches)&1 != 0 {
+			stamp = f.Position // so a mover can tell that it follows the old edge's last frame
 		}
 	}
 	if f.Key {

@@ -25,6 +25,7 @@ type resumption struct {
 	came    mono.Time      // when the mover asked
 	resumed media.Position // where it was placed
 	shift   media.Position // added to all that the viewer is told
+	matches *uint32        // the same timestamp, kept if the mover matches a next sender's keyframe with its old edge's word
 
 	unseen [media.MaxLayers]bool // the slots that were too far short of the mover's timestamp for it to have come from them
 }

@@ -14,6 +14,12 @@ const (
 // Overlap is the flag by which a viewer's offer says that, in a drain, it opens its next session before this one ends.
 const Overlap = "spillway-overlap"
 
+// MatchKeys is the flag by which it says that it reads NextKeyframe packets. A page cannot.
+const MatchKeys = "spillway-match-keys"
+
+// NextKeyframe names the RTCP APP packet in which a draining edge gives the timestamp of a new sender's keyframe.
+const NextKeyframe = "next"
+
 // Attribute is an a= line. A flag has no value.
 type Attribute struct{ Key, Value string }
 
