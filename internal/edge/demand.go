@@ -56,7 +56,10 @@ func (l *ladder) follow(wanted *[overload.Bottom + 1]overload.Rate, risen bool, 
 	}
 	fits := max(l.wanted[0].Bits*share, l.wanted[overload.Bottom].Bits, sending)
 	for steps, rate := range l.wanted {
-		l.taken[steps].store(rate.Times(min(fits/rate.Bits, 1)))
+		if rate.Bits > fits {
+			rate = rate.Times(fits / rate.Bits)
+		}
+		l.taken[steps].store(rate)
 	}
 }
 

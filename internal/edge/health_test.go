@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/sim/virtual"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -40,24 +41,28 @@ func TestAViewerInTroubleIsCounted(t *testing.T) {
 
 func TestAStreamWhoseFramesStopIsOffAirAndFreezesNobody(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1)
-	r.join(t)
-	if !r.OnAir(game) {
-		t.Error("it is off air from the start")
-	}
-	time.Sleep(offAirAfter)
-	if stats := r.Stats(); r.OnAir(game) || r.Live(game) == nil || stats.Viewers != 1 || stats.Frozen != 0 {
-		t.Errorf("on air: %v, with %+v", r.OnAir(game), stats)
-	}
+	virtual.Test(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		r.join(t)
+		if !r.OnAir(game) {
+			t.Error("it is off air from the start")
+		}
+		time.Sleep(offAirAfter)
+		if stats := r.Stats(); r.OnAir(game) || r.Live(game) == nil || stats.Viewers != 1 || stats.Frozen != 0 {
+			t.Errorf("on air: %v, with %+v", r.OnAir(game), stats)
+		}
+	})
 }
 
 func TestTheViewersOfAnEdgeThatSendsNothingAreFrozen(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1)
-	r.join(t)
-	r.unfed.Store(true)
-	time.Sleep(frozenAfter + planEvery)
-	if stats := r.Stats(); stats.Frozen != 1 {
-		t.Errorf("%+v", stats)
-	}
+	virtual.Test(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		r.join(t)
+		r.unfed.Store(true)
+		time.Sleep(frozenAfter + planEvery)
+		if stats := r.Stats(); stats.Frozen != 1 {
+			t.Errorf("%+v", stats)
+		}
+	})
 }

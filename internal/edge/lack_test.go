@@ -8,6 +8,7 @@ import (
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 // watchBoth asks for "game" and "cam", as a client that moves by itself.
@@ -41,68 +42,74 @@ func (r *rig) handedOver(t testing.TB, viewers ...*testViewer) []*testViewer {
 
 func TestAViewerKeepsTheStreamsThatArriveUntilAnotherEdgeHasASeat(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3)
-	var viewers []*testViewer
-	for range 3 {
-		g, _, err := r.watchBoth(t, false)
-		if err != nil {
-			t.Fatal(err)
+	virtual.Test(t, func(t *testing.T) {
+		r := newRig(t, 3)
+		var viewers []*testViewer
+		for range 3 {
+			g, _, err := r.watchBoth(t, false)
+			if err != nil {
+				t.Fatal(err)
+			}
+			viewers = append(viewers, g)
 		}
-		viewers = append(viewers, g)
-	}
-	r.lacked.Store("cam")
-	if told := r.handedOver(t, viewers...); len(told) != 0 {
-		t.Fatalf("%d are told to move with nowhere to go", len(told))
-	}
-	r.SetMoverRoomElsewhere(2)
-	var told []*testViewer
-	testkit.Eventually(t, patience, "two are told to move", func() bool { told = r.handedOver(t, viewers...); return len(told) >= 2 })
-	if told = r.handedOver(t, viewers...); len(told) != 2 {
-		t.Fatalf("%d are told to move to two seats", len(told))
-	}
-	for _, v := range r.roster.all() {
-		v.session.Close()
-	}
-	testkit.Eventually(t, patience, "nobody is counted as moving", func() bool { return r.seekers.count.Load() == 0 })
+		r.lacked.Store("cam")
+		if told := r.handedOver(t, viewers...); len(told) != 0 {
+			t.Fatalf("%d are told to move with nowhere to go", len(told))
+		}
+		r.SetMoverRoomElsewhere(2)
+		var told []*testViewer
+		testkit.Eventually(t, patience, "two are told to move", func() bool { told = r.handedOver(t, viewers...); return len(told) >= 2 })
+		if told = r.handedOver(t, viewers...); len(told) != 2 {
+			t.Fatalf("%d are told to move to two seats", len(told))
+		}
+		for _, v := range r.roster.all() {
+			v.session.Close()
+		}
+		testkit.Eventually(t, patience, "nobody is counted as moving", func() bool { return r.seekers.count.Load() == 0 })
+	})
 }
 
 func TestAnEdgeWithSomeOfTheStreamsSeatsAViewerOnlyAsALastResort(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3)
-	r.lacked.Store("cam")
-	r.SetMoverRoomElsewhere(3)
-	r.play(false)
-	if _, _, err := r.watchBoth(t, false); err == nil || !signal.AsRefusal(err).Partial {
-		t.Fatalf("it is told %v", err)
-	}
-	g, grant, err := r.watchBoth(t, true)
-	if err != nil || !slices.Equal(grant.Keyless, []string{"cam"}) {
-		t.Fatalf("it is told %v, and to wait for %v", err, grant.Keyless)
-	}
-	if len(r.handedOver(t, g)) != 0 {
-		t.Error("it is sent straight back to look for more")
-	}
+	virtual.Test(t, func(t *testing.T) {
+		r := newRig(t, 3)
+		r.lacked.Store("cam")
+		r.SetMoverRoomElsewhere(3)
+		r.play(false)
+		if _, _, err := r.watchBoth(t, false); err == nil || !signal.AsRefusal(err).Partial {
+			t.Fatalf("it is told %v", err)
+		}
+		g, grant, err := r.watchBoth(t, true)
+		if err != nil || !slices.Equal(grant.Keyless, []string{"cam"}) {
+			t.Fatalf("it is told %v, and to wait for %v", err, grant.Keyless)
+		}
+		if len(r.handedOver(t, g)) != 0 {
+			t.Error("it is sent straight back to look for more")
+		}
 
-	r.lacked.Store("game")
-	if _, _, err := r.watchBoth(t, true); err == nil || signal.AsRefusal(err).Partial {
-		t.Errorf("one who would get nothing is told %v", err)
-	}
+		r.lacked.Store("game")
+		if _, _, err := r.watchBoth(t, true); err == nil || signal.AsRefusal(err).Partial {
+			t.Errorf("one who would get nothing is told %v", err)
+		}
+	})
 }
 
 func TestSoundThatAViewerDoesNotTakeKeepsItAtNoEdge(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1)
-	r.play(true)
-	id := request("", "game").Streams[0]
-	v := &viewer{edge: r.Edge, streams: []stream{{id: media.StreamID{Broadcast: request("").Broadcast, Stream: id.Stream}}}}
-	now := r.Publication(v.streams[0].id).LiveAt()
-	if v.streams[0].served = now; !v.getsSome(now) {
-		t.Error("one whose picture moves gets nothing")
-	}
-	if v.streams[0].served = now.Add(-arrivesWithin); v.getsSome(now) {
-		t.Error("one that is sent nothing gets something")
-	}
-	if v.streams[0].sound = new(sound); !v.getsSome(now) {
-		t.Error("one that takes the sound gets nothing")
-	}
+	virtual.Test(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		r.play(true)
+		id := request("", "game").Streams[0]
+		v := &viewer{edge: r.Edge, streams: []stream{{id: media.StreamID{Broadcast: request("").Broadcast, Stream: id.Stream}}}}
+		now := r.Publication(v.streams[0].id).LiveAt()
+		if v.streams[0].served = now; !v.getsSome(now) {
+			t.Error("one whose picture moves gets nothing")
+		}
+		if v.streams[0].served = now.Add(-arrivesWithin); v.getsSome(now) {
+			t.Error("one that is sent nothing gets something")
+		}
+		if v.streams[0].sound = new(sound); !v.getsSome(now) {
+			t.Error("one that takes the sound gets nothing")
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/rtc/offer"
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 type compounds [][]rtcp.Packet
@@ -20,26 +21,28 @@ func (c *compounds) WriteRTCP(compound []byte) {
 
 // GStreamer reads only the first report of a compound, and pairs sound with picture by their CNAME.
 func TestEveryTrackIsReportedInAFullCompoundOfItsOwn(t *testing.T) {
-	sound := dial.Line{Audio: true, Formats: []dial.Format{{Name: "opus", PayloadType: 111}}}
-	offered := testkit.Must(offer.ParseViewer(dial.NewLocal(identity).Offer([]dial.Line{h264Line, h264Line, h264Line, h264Line, sound})))
-	v := newViewer(newRig(t, 1).Edge, request("", "a", "ab", "abc", "game"), offered)
-	v.shard, v.link = new(shardState), fastLink()
-	want := map[uint32]string{v.streams[0].sound.track.SSRC: "a"}
-	for _, s := range v.streams {
-		want[s.video.SSRC] = s.id.Stream
-	}
-	var sent compounds
-	v.sent = mono.Now()
-	v.report(v.sent, &sent)
-	for _, compound := range sent {
-		cname, err := rtcp.CompoundPacket(compound).CNAME()
-		ssrc := compound[0].(*rtcp.SenderReport).SSRC
-		if err != nil || len(compound) != 2 || cname != want[ssrc] || compound[1].DestinationSSRC()[0] != ssrc {
-			t.Errorf("the compound for %q is %v (%v)", want[ssrc], compound, err)
+	virtual.Test(t, func(t *testing.T) {
+		sound := dial.Line{Audio: true, Formats: []dial.Format{{Name: "opus", PayloadType: 111}}}
+		offered := testkit.Must(offer.ParseViewer(dial.NewLocal(identity).Offer([]dial.Line{h264Line, h264Line, h264Line, h264Line, sound})))
+		v := newViewer(newRig(t, 1).Edge, request("", "a", "ab", "abc", "game"), offered)
+		v.shard, v.link = new(shardState), fastLink()
+		want := map[uint32]string{v.streams[0].sound.track.SSRC: "a"}
+		for _, s := range v.streams {
+			want[s.video.SSRC] = s.id.Stream
 		}
-		delete(want, ssrc)
-	}
-	if len(want) > 0 {
-		t.Errorf("not reported: %v", want)
-	}
+		var sent compounds
+		v.sent = mono.Now()
+		v.report(v.sent, &sent)
+		for _, compound := range sent {
+			cname, err := rtcp.CompoundPacket(compound).CNAME()
+			ssrc := compound[0].(*rtcp.SenderReport).SSRC
+			if err != nil || len(compound) != 2 || cname != want[ssrc] || compound[1].DestinationSSRC()[0] != ssrc {
+				t.Errorf("the compound for %q is %v (%v)", want[ssrc], compound, err)
+			}
+			delete(want, ssrc)
+		}
+		if len(want) > 0 {
+			t.Errorf("not reported: %v", want)
+		}
+	})
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
-	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
@@ -20,6 +19,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/transport"
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 var (
@@ -45,9 +45,12 @@ type rig struct {
 	position media.Position
 }
 
+func TestMain(m *testing.M) { virtual.Main(m) }
+
+// newRig belongs inside virtual.Test: an edge acts on silences, and a stalled machine makes some.
 func newRig(t testing.TB, seats int) *rig {
-	endpoint := testkit.Must(transport.Listen(transport.Config{Addr: netip.MustParseAddrPort("127.0.0.1:0"), Shards: 2}))
-	r := &rig{Edge: New(Config{Endpoint: endpoint, Seats: seats, Joins: admission.NewQueue(host.Host{}, func() bool { return false }), Log: slog.New(slog.DiscardHandler)})}
+	endpoint := testkit.Must(transport.Listen(transport.Config{Addr: netip.MustParseAddrPort("127.0.0.1:0"), Shards: 2, Host: virtual.Host()}))
+	r := &rig{Edge: New(Config{Endpoint: endpoint, Seats: seats, Joins: admission.NewQueue(virtual.Host(), func() bool { return false }), Log: slog.New(slog.DiscardHandler)})}
 	t.Cleanup(func() { endpoint.Close(); r.Close() })
 	r.Attach(r)
 	r.Begin(game)

@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/edge/bwe"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/offer"
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 // quietPeer is a client in virtual time that sends no feedback.
@@ -114,77 +115,83 @@ func TestSoundThatNeedsNoFeedbackIsNotUnanswered(t *testing.T) {
 
 func TestAChecksAnswerKeepsTheSeatOfARealPeer(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1)
-	local := dial.NewLocal(identity)
-	answer := testkit.Must(dial.ParseAnswer(testkit.Must(r.Watch(request(local.Offer([]dial.Line{h264Line}), "game"))).Answer))
-	g := new(testViewer)
-	g.loop = dial.NewLoop(func(now mono.Time) mono.Time {
-		if len(g.packets) > 0 {
-			return mono.Never // it says nothing more unasked
+	virtual.Test(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		local := dial.NewLocal(identity)
+		answer := testkit.Must(dial.ParseAnswer(testkit.Must(r.Watch(request(local.Offer([]dial.Line{h264Line}), "game"))).Answer))
+		g := new(testViewer)
+		g.loop = dial.NewLoop(func(now mono.Time) mono.Time {
+			if len(g.packets) > 0 {
+				return mono.Never // it says nothing more unasked
+			}
+			return g.peer.Tick(now)
+		})
+		g.loop.Do(func(now mono.Time) { g.peer = dial.NewPeer(now, local, answer, dial.Options{}, g.loop.Wire(g), g) })
+		g.await(t, 2)
+		time.Sleep(checkAfter + unansweredSilence)
+		for range 2 {
+			time.Sleep(checkAfter)
+			testkit.Eventually(t, patience, "it holds its seat", func() bool { return r.roster.len() == 1 })
 		}
-		return g.peer.Tick(now)
-	})
-	g.loop.Do(func(now mono.Time) { g.peer = dial.NewPeer(now, local, answer, dial.Options{}, g.loop.Wire(g), g) })
-	g.await(t, 2)
-	time.Sleep(checkAfter + unansweredSilence)
-	for range 2 {
-		time.Sleep(checkAfter)
-		testkit.Eventually(t, patience, "it holds its seat", func() bool { return r.roster.len() == 1 })
-	}
-	g.loop.Do(func(mono.Time) { g.peer.Abandon() })
-	testkit.Eventually(t, patience, "its seat is free", func() bool { return r.roster.len() == 0 })
+		g.loop.Do(func(mono.Time) { g.peer.Abandon() })
+		testkit.Eventually(t, patience, "its seat is free", func() bool { return r.roster.len() == 0 })
 
-	if err := r.Drain(context.Background()); err != nil {
-		t.Fatal(err)
-	}
-	testkit.Eventually(t, patience, "the drain has ended its session", func() bool { return len(r.roster.all()) == 0 })
+		if err := r.Drain(context.Background()); err != nil {
+			t.Fatal(err)
+		}
+		testkit.Eventually(t, patience, "the drain has ended its session", func() bool { return len(r.roster.all()) == 0 })
+	})
 }
 
 func TestAReplacementSharesASeatOnlyWithASessionThatHoldsOne(t *testing.T) {
-	r := newRig(t, 2)
-	asked := request(dial.NewLocal(identity).Offer([]dial.Line{h264Line}), "game")
-	replacing := func(old *viewer) signal.WatchRequest {
-		again := asked
-		again.Replaces = old.session.ID()
-		return again
-	}
-	sit := func(request signal.WatchRequest) *viewer {
-		v := r.roster.find(testkit.Must(r.Watch(request)).Session)
-		v.demand.connected.Store(true) // or its seat would lapse
-		return v
-	}
-	lapsed := sit(asked)
-	r.roster.release(lapsed)
-	first := sit(asked)
-	second := sit(replacing(first))
-	if r.roster.len() != 1 {
-		t.Fatalf("one viewer takes %d seats", r.roster.len())
-	}
-	sit(replacing(sit(asked)))
-	if _, err := r.Watch(replacing(lapsed)); err == nil || signal.AsRefusal(err).Reason != signal.Full {
-		t.Errorf("on a full edge, the replacement of a session without a seat got %v", err)
-	}
-	for i, v := range []*viewer{first, second} {
-		if r.roster.remove(v); r.roster.len() != 2-i {
-			t.Errorf("%d seats are taken once %d of two sessions have ended", r.roster.len(), i+1)
+	virtual.Test(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		asked := request(dial.NewLocal(identity).Offer([]dial.Line{h264Line}), "game")
+		replacing := func(old *viewer) signal.WatchRequest {
+			again := asked
+			again.Replaces = old.session.ID()
+			return again
 		}
-	}
+		sit := func(request signal.WatchRequest) *viewer {
+			v := r.roster.find(testkit.Must(r.Watch(request)).Session)
+			v.demand.connected.Store(true) // or its seat would lapse
+			return v
+		}
+		lapsed := sit(asked)
+		r.roster.release(lapsed)
+		first := sit(asked)
+		second := sit(replacing(first))
+		if r.roster.len() != 1 {
+			t.Fatalf("one viewer takes %d seats", r.roster.len())
+		}
+		sit(replacing(sit(asked)))
+		if _, err := r.Watch(replacing(lapsed)); err == nil || signal.AsRefusal(err).Reason != signal.Full {
+			t.Errorf("on a full edge, the replacement of a session without a seat got %v", err)
+		}
+		for i, v := range []*viewer{first, second} {
+			if r.roster.remove(v); r.roster.len() != 2-i {
+				t.Errorf("%d seats are taken once %d of two sessions have ended", r.roster.len(), i+1)
+			}
+		}
+	})
 }
 
 func TestRefusedOffersTakeNothingOfThePath(t *testing.T) {
-	r := newRig(t, 10)
-	r.Close() // the control loop would lift the limit
-	r.stop = make(chan struct{})
-	r.joins.LimitPath(5, signal.Bitrate)
-	text := dial.NewLocal(identity).Offer([]dial.Line{h264Line})
-	for range 50 {
-		for want, asked := range map[signal.Reason]signal.WatchRequest{signal.NotLive: request(text, "cam1"), signal.BadOffer: request("hello", "game")} {
-			if _, err := r.Watch(asked); err == nil || signal.AsRefusal(err).Reason != want {
-				t.Fatalf("got %v, want %v", err, want)
+	virtual.Test(t, func(t *testing.T) {
+		r := newRig(t, 10)
+		r.Close() // the control loop would lift the limit
+		r.stop = make(chan struct{})
+		r.joins.LimitPath(5, signal.Bitrate)
+		text := dial.NewLocal(identity).Offer([]dial.Line{h264Line})
+		for range 50 {
+			for want, asked := range map[signal.Reason]signal.WatchRequest{signal.NotLive: request(text, "cam1"), signal.BadOffer: request("hello", "game")} {
+				if _, err := r.Watch(asked); err == nil || signal.AsRefusal(err).Reason != want {
+					t.Fatalf("got %v, want %v", err, want)
+				}
 			}
 		}
-	}
-	if _, err := r.Watch(request(text, "game")); err != nil {
-		t.Error(err)
-	}
+		if _, err := r.Watch(request(text, "game")); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -7,56 +7,61 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/edge/overload"
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 func TestALateShardPassesOverASurplusViewerUntilItIsOnTime(t *testing.T) {
 	t.Parallel()
-	for _, surplus := range []bool{false, true} {
-		r := newRig(t, 1)
-		r.Close() // ends the control loop, so that the test decides who is surplus
-		r.stop = make(chan struct{})
-		g := r.join(t)
-		v := r.roster.all()[0]
-		v.demand.surplus.Store(surplus)
+	virtual.Test(t, func(t *testing.T) {
+		for _, surplus := range []bool{false, true} {
+			r := newRig(t, 1)
+			r.Close() // ends the control loop, so that the test decides who is surplus
+			r.stop = make(chan struct{})
+			g := r.join(t)
+			v := r.roster.all()[0]
+			v.demand.surplus.Store(surplus)
 
-		frames, served := 1, false
-		testkit.Eventually(t, patience, "a tick is late", func() bool {
-			frames++
-			late := make(chan bool, 1)
-			v.session.Do(func(stalledAt mono.Time) {
-				r.play(false)
-				time.Sleep(overload.Overdue + overload.Late)
-				// The shard ticks before it opens its mail again.
-				v.session.Do(func(mono.Time) {
-					served = v.sent > stalledAt
-					late <- v.receiver.conn.Late() > overload.Overdue
+			frames, served := 1, false
+			testkit.Eventually(t, patience, "a tick is late", func() bool {
+				frames++
+				late := make(chan bool, 1)
+				v.session.Do(func(stalledAt mono.Time) {
+					r.play(false)
+					time.Sleep(overload.Overdue + overload.Late)
+					// The shard ticks before it opens its mail again.
+					v.session.Do(func(mono.Time) {
+						served = v.sent > stalledAt
+						late <- v.receiver.conn.Late() > overload.Overdue
+					})
 				})
+				select {
+				case wasLate := <-late:
+					return wasLate
+				case <-time.After(patience):
+					t.Fatal("the session has ended")
+					return false
+				}
 			})
-			select {
-			case wasLate := <-late:
-				return wasLate
-			case <-time.After(patience):
-				t.Fatal("the session has ended")
-				return false
+			if served == surplus {
+				t.Errorf("surplus: %v; served in a late tick: %v", surplus, served)
 			}
-		})
-		if served == surplus {
-			t.Errorf("surplus: %v; served in a late tick: %v", surplus, served)
+			g.await(t, 2*frames)
 		}
-		g.await(t, 2*frames)
-	}
+	})
 }
 
 func TestTheControllersChoicesReachTheViewers(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1)
-	r.Close() // ends the control loop, so that the test takes its place
-	r.stop = make(chan struct{})
-	r.join(t)
-	r.sampleViewers(mono.Now())
-	r.control.sample.Viewers[0].Steps, r.control.sample.Viewers[0].Surplus = 1, true
-	r.carryOut(overload.Idle())
-	if d := &r.roster.all()[0].demand; d.lowered() != 1 || !d.surplus.Load() {
-		t.Errorf("the viewer is lowered by %d, and surplus: %v", d.lowered(), d.surplus.Load())
-	}
+	virtual.Test(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		r.Close() // ends the control loop, so that the test takes its place
+		r.stop = make(chan struct{})
+		r.join(t)
+		r.sampleViewers(mono.Now())
+		r.control.sample.Viewers[0].Steps, r.control.sample.Viewers[0].Surplus = 1, true
+		r.carryOut(overload.Idle())
+		if d := &r.roster.all()[0].demand; d.lowered() != 1 || !d.surplus.Load() {
+			t.Errorf("the viewer is lowered by %d, and surplus: %v", d.lowered(), d.surplus.Load())
+		}
+	})
 }

@@ -51,11 +51,8 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{T: t, secret: secret.Generate(), secretFile: filepath.Join(t.TempDir(), "key")}
+	c := &cluster{T: t, host: virtual.Host(), secret: secret.Generate(), secretFile: filepath.Join(t.TempDir(), "key")}
 	c.write(c.secretFile, c.secret)
-	if machine := virtual.Machine(); machine != nil {
-		c.host.Simulated = machine
-	}
 	return c
 }
 

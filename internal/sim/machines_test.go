@@ -37,7 +37,7 @@ func (w *world) expectNear(what string, got, want float64) {
 func (w *world) checkProcessor() {
 	const sends, flights, cost, pause = 300, 100, time.Millisecond, time.Second
 	m, addr := w.newMachine(simnet.Path{}, simnet.Costs{Send: cost, Flight: cost})
-	port, began := must(m.Bind(addr)), now()
+	port, began := must(m.Bind(addr, false)), now()
 	var all sync.WaitGroup
 	all.Go(func() {
 		for range sends {

@@ -18,8 +18,8 @@ type Host struct {
 type Machine interface {
 	Listen(addr netip.AddrPort) (net.Listener, error)
 	Dial(ctx context.Context, address string) (net.Conn, error)
-	// Bind opens a UDP port. It has one core, so no two sockets share one.
-	Bind(addr netip.AddrPort) (Port, error)
+	// Bind opens a UDP port. If it is shared, it may be open already, and each peer then reaches one of its sockets.
+	Bind(addr netip.AddrPort, shared bool) (Port, error)
 	Cores() int
 	// Yield waits behind the work that is ready for the processor.
 	Yield()

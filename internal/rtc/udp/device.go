@@ -16,7 +16,7 @@ type device struct {
 
 func openDevice(addr netip.AddrPort, options Options) (d device, bound netip.AddrPort, err error) {
 	if machine := options.Host.Simulated; machine != nil {
-		d.port, err = machine.Bind(addr)
+		d.port, err = machine.Bind(addr, options.ReusePort)
 		return d, addr, err
 	}
 	d.system, bound, err = open(addr, options)

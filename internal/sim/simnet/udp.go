@@ -76,14 +76,21 @@ type flight struct {
 	size int
 }
 
-// Bind implements host.Machine.
-func (m *Machine) Bind(addr netip.AddrPort) (host.Port, error) {
-	if m.receivers[addr.Port()] != nil {
+// Bind implements host.Machine. The last socket on a shared port gets half of the peers, and the first to close frees it.
+func (m *Machine) Bind(addr netip.AddrPort, shared bool) (host.Port, error) {
+	others := m.receivers[addr.Port()]
+	if others != nil && !shared {
 		return nil, syscall.EADDRINUSE
 	}
 	p := &port{owner: task{timed: true}, signal: make(chan struct{}, 1), flights: map[flight]bool{}}
 	p.timeout = m.network.newTimer(func() { notify(p.signal) })
-	p.Socket = m.open(addr.Port(), p.arrive)
+	p.Socket = m.open(addr.Port(), func(datagram *packet) {
+		if others != nil && datagram.From.Port()%2 == 1 {
+			others(datagram)
+		} else {
+			p.arrive(datagram)
+		}
+	})
 	if addr.Port() == m.network.MediaPort {
 		m.shard = &p.owner
 	}

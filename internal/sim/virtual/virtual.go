@@ -21,6 +21,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
@@ -51,6 +52,14 @@ func Main(m *testing.M) {
 // Machine returns the machine of the test that is running in virtual time, or nil. Its address is 127.0.0.1.
 // The default HTTP client and the Go client's media use it unasked.
 func Machine() *simnet.Machine { return machine }
+
+// Host returns that machine as a node takes it, or the real one.
+func Host() host.Host {
+	if machine == nil {
+		return host.Host{}
+	}
+	return host.Host{Simulated: machine}
+}
 
 // Test is like synctest.Test, but the test runs again in a process of its own, and only there is f called.
 // Only what f logs and whether it fails come back, so it must be the last thing that the test does.
