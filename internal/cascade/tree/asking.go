@@ -17,8 +17,11 @@ const (
 	turnLength, turnEvery = 100 * time.Millisecond, 500 * time.Millisecond
 	// With an encoder that is not known to be so quick, only every fifth turn is used. Those are over a window apart.
 	slowTurnEvery = 5 * turnEvery
-	// A standby's first request waits for no turn. It comes between these times after its primary has lost sight of it.
-	bidRequestFrom, bidRequestBy = 2600 * time.Millisecond, 3100 * time.Millisecond
+	// A side that has had no picture for so long cannot tell that the other's last turn went unused.
+	pictureOverdue = 150 * time.Millisecond
+	// A standby's first request needs no turn within a span that its primary keeps clear of: from so long
+	// after the primary has lost sight of it, until so long after the primary's lease has run out at the children.
+	bidRequestFrom, bidRequestBy = 2600 * time.Millisecond, 3000 * time.Millisecond
 )
 
 // askFrom keeps the gates of one encoder's connections from asking within a window of each other.
@@ -38,18 +41,22 @@ func (p *Publication) askFrom(now mono.Time, s Sending) mono.Time {
 		return from
 	}
 	// The other connection has gone out of sight, and any keyframe may be the answer to its origin's request.
-	opens := max(p.keyAt, s.KeyAt).Add(keyframe.Window)
+	still := now.Sub(s.HeardAt)
+	if !s.Rare && still > pictureOverdue && still < keyframe.Window+turnEvery {
+		return mono.Never // the picture has just stopped, and that answer with it
+	}
+	opens, far := max(p.keyAt, s.KeyAt).Add(keyframe.Window), p.node.farthestChild(now)
 	second, every := p.source.second, slowTurnEvery
-	if s.AnsweredIn > 0 && s.AnsweredIn <= turnEvery-turnLength {
+	if !s.Rare && still <= pictureOverdue && s.AnsweredIn > 0 && s.AnsweredIn <= turnEvery-turnLength {
 		every = turnEvery
 	}
 	switch clearance := min(every, keyframe.Window); {
-	case !p.live() && s.AskedAt < p.otherAt:
+	case !p.live() && s.AskedAt < p.otherAt && now < p.otherAt.Add(bidRequestBy+far-turnLength):
 		return max(from, opens) // viewers have no picture meanwhile
 	case !p.live():
 		second = !p.record.air.second
 	case p.keyAt < p.otherAt.Add(silence) && now > p.otherAt.Add(bidRequestFrom-clearance): // the other has had no keyframe to start at
-		from = max(from, p.otherAt.Add(bidRequestBy+2*p.node.farthestChild(now)+clearance))
+		from = max(from, p.otherLease.Add(bidRequestBy+2*far+clearance))
 	}
 	if second {
 		opens = opens.Add(every)

@@ -23,6 +23,7 @@ const (
 // Sending is what an origin knows of a sender, beyond its frames.
 type Sending struct {
 	HeardAt mono.Time // of its latest packet of video
+	Rare    bool      // its pictures come too far apart for a quick answer
 	Askable bool      // it may answer a keyframe request
 	Retry   bool      // it has left one unanswered, which may have been lost, and is due another
 	Deaf    bool      // it has left that unanswered too
@@ -34,7 +35,7 @@ type Sending struct {
 // SendingOf describes a sender by its gate, and by whether it has offered to take requests.
 func SendingOf(now mono.Time, gate *keyframe.Gate, takesRequests bool) Sending {
 	s := Sending{
-		HeardAt: gate.VideoAt(), KeyAt: gate.KeyframeAt(), Deaf: gate.Retried(),
+		HeardAt: gate.VideoAt(), KeyAt: gate.KeyframeAt(), Deaf: gate.Retried(), Rare: gate.RarePictures(),
 		Askable: takesRequests && gate.Answers() != keyframe.Ignores, Retry: takesRequests && gate.WorthRetrying(now),
 	}
 	s.AskedAt, s.AnsweredIn = gate.Asked()

@@ -60,6 +60,7 @@ type Publication struct {
 	approachedAt mono.Time // when its handshake began
 	bidsAhead    bool      // of its first frame
 	otherAt      mono.Time // when a child last told of what may be another connection of its encoder
+	otherLease   mono.Time // until when that connection then took this one to be delivering
 	shunned      shunned
 
 	delivery

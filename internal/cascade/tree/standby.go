@@ -92,7 +92,7 @@ func (p *Publication) hear(now, sentAt mono.Time, said *wire.OnAir) {
 	}
 	another := said.Delivering && said.Sender != p.source.sender
 	if said.Standby != 0 && said.Standby != p.source.sender || p.rank.StandsBy && (another || rival && said.Standby == 0) || another && said.Priority != 0 {
-		p.otherAt = now
+		p.otherAt, p.otherLease = now, max(now, p.leaseEnd)
 	}
 	p.named.note(now, sentAt, ours)
 	switch {

@@ -16,7 +16,7 @@ const (
 	// On a path whose delay varies by more, the gate waits longer.
 	Window = 2250 * time.Millisecond
 
-	// senderSilence ends the asking: a silent sender may have moved to an origin that is also asking.
+	// senderSilence, beyond a sender's usual pause, ends the asking: it may have moved to an origin that is also asking.
 	senderSilence = 500 * time.Millisecond
 	// layerSilence is how far a layer may trail the sender's other video before it counts as stopped.
 	layerSilence = 3 * time.Second
@@ -43,6 +43,7 @@ type Gate struct {
 	opens    mono.Time // zero until the first media
 	heard    mono.Time // the latest packet of any track
 	video    mono.Time // the latest of any layer
+	pace     pace
 	layers   [media.MaxLayers]rhythm
 	path     path
 	answers  Answers
@@ -64,6 +65,7 @@ func (g *Gate) Media(now mono.Time, track media.TrackID) {
 	if track == media.Audio {
 		return
 	}
+	g.pace.picture(g.video, now)
 	g.video = now
 	g.layers[track].hear(now)
 	if g.layers[track].ignored() {
@@ -117,7 +119,7 @@ func (g *Gate) Hush(now mono.Time) { g.opens = max(g.opens, now.Add(Window)) }
 // Due returns the layers to ask for now, out of those wanted. If there are any,
 // the caller writes the request and then calls Sent.
 func (g *Gate) Due(now mono.Time, wanted Layers) Layers {
-	if now < g.opensAt() || now.Sub(g.heard) > senderSilence {
+	if now < g.opensAt() || now.Sub(g.heard) > senderSilence+g.pace.usual {
 		return 0
 	}
 	var due Layers
@@ -170,6 +172,9 @@ func (g *Gate) Sent(now mono.Time, layers Layers) {
 
 // VideoAt returns when the latest packet of video came.
 func (g *Gate) VideoAt() mono.Time { return g.video }
+
+// RarePictures reports whether the sender has just left over a quarter of a second between two pictures.
+func (g *Gate) RarePictures() bool { return g.pace.pause != 0 }
 
 // KeyframeAt returns when the latest keyframe began to arrive.
 func (g *Gate) KeyframeAt() mono.Time { return g.begun }

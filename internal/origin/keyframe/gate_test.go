@@ -147,6 +147,29 @@ func TestQuietWhileTheSenderIsSilentAndAfterAPause(t *testing.T) {
 	e.wantRequests(t, 1)
 }
 
+func TestASenderOfRarePicturesIsSilentOnlyAfterItsUsualPause(t *testing.T) {
+	for _, c := range []struct {
+		gaps  []time.Duration
+		usual time.Duration
+	}{
+		{[]time.Duration{time.Second, time.Second}, time.Second},
+		{[]time.Duration{time.Second, 4 * time.Second, step}, time.Second},
+		{[]time.Duration{4 * time.Second, step}, 0}, // an outage
+	} {
+		e := newEncoder(time.Hour, true)
+		e.run(5*time.Second, 0)
+		e.Media(e.now, 0)
+		for _, gap := range c.gaps {
+			e.now = e.now.Add(gap)
+			e.Media(e.now, 0)
+		}
+		last := e.now.Add(c.usual + senderSilence)
+		if e.Due(last, Only(0)) == 0 || e.Due(last.Add(step), Only(0)) != 0 {
+			t.Errorf("after gaps of %v, the asking does not end %v after the last picture", c.gaps, c.usual+senderSilence)
+		}
+	}
+}
+
 func TestStoppedLayerIsNotAskedFor(t *testing.T) {
 	e := newEncoder(100*time.Second, true)
 	e.run(time.Second, 0)

@@ -76,6 +76,8 @@ type sender struct {
 	loses     int           // how many more requests its path loses
 	every     uint32        // it sends one picture in so many, if this is set
 	blind     bool          // its picture has stopped, and its sound goes on
+	paused    bool          // its encoder makes no picture, and keeps its chain
+	sounds    bool          // its sound goes on meanwhile
 	stock     bool          // it never publishes again
 	standbys  []*sender     // they number their frames as it does
 	*encoder
@@ -274,6 +276,12 @@ func (s *sender) capture() {
 	if len(s.standbys) == 0 && (s.silent || s.session == nil) {
 		return
 	}
+	if len(s.standbys) > 0 && s.standbys[0].paused {
+		for _, connection := range s.standbys {
+			connection.hum()
+		}
+		return
+	}
 	s.number++
 	number, captured, keys := s.number, w.now, map[*encoder]keyframe.Layers{}
 	for _, connection := range append([]*sender{s}, s.standbys...) {
@@ -298,6 +306,13 @@ func (s *sender) capture() {
 		default:
 			w.after(connection.lag+connection.delay, func() { connection.deliver(c, instant) })
 		}
+	}
+}
+
+// hum is what an origin's gate gets of a paused encoder.
+func (s *sender) hum() {
+	if c := s.session; s.sounds && c != nil && c.reachable() {
+		c.gate.Media(s.world.now, media.Audio)
 	}
 }
 

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"spillway.example/spillway/internal/base/testkit"
 )
 
 // The origins still reach each other, until the standby is back.
@@ -50,10 +48,55 @@ func TestAnEncoderThatPausesInASplitIsAskedSoonAfterAndInTurn(t *testing.T) {
 	})
 }
 
+// The pause may put off the standby's first request, or come between a request and its answer.
+// Where only the links are cut, each origin also tells the other that its sender is mute.
+func TestAnEncoderThatPausesAtAnyMomentOfASplitIsAskedInTurn(t *testing.T) {
+	eachSeed(t, 150, func(w *world) {
+		e := browser
+		e.interval = pick(w, []time.Duration{e.interval, e.interval, 200 * time.Millisecond, 500 * time.Millisecond, time.Second, 1300 * time.Millisecond})
+		e.slow = w.upTo(150 * time.Millisecond)
+		w.delay = everywhere(pick(w, []time.Duration{2 * time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond}))
+		primary, standby := w.beforeSplit(e)
+		w.askAlways()
+		w.run(3*time.Second + w.upTo(3*time.Second))
+		w.cutApart(primary, standby)
+		if w.seed%2 == 0 {
+			w.seekSenders(w.origins[0], w.origins[1])
+			w.seekSenders(w.origins[1], w.origins[0])
+		}
+		soundGoesOn := w.random.IntN(2) == 0
+		pause := func(paused bool) {
+			w.log("fault").Info("pause", "on", paused, "sound", soundGoesOn, "iv", e.interval, "slow", e.slow)
+			for _, s := range []*sender{primary, standby} {
+				s.paused, s.sounds = paused, soundGoesOn
+			}
+		}
+		for range 3 {
+			w.run(w.upTo(pick(w, []time.Duration{3 * time.Second, 10 * time.Second})))
+			pause(true)
+			w.run(w.upTo(6 * time.Second))
+			pause(false)
+		}
+		before := primary.requests
+		w.run(20 * time.Second)
+		w.require(primary.requests > before, "it is never asked again")
+		w.requireStates(primary)
+		w.requireStates(standby)
+	})
+}
+
+// seekSenders has an origin ask another about the senders that it has lost sight of, as its node does.
+func (w *world) seekSenders(own, other *host) {
+	w.every(500*time.Millisecond, func() {
+		for _, stream := range own.node.LostSenders(w.now) {
+			if has := other.node.Senders(w.now); !slices.Contains(has.Heard, stream) {
+				own.node.RuleOutSenders(w.now, w.now, stream, slices.Contains(has.Mute, stream))
+			}
+		}
+	})
+}
+
 func TestASenderOfOneFrameASecondIsAskedInItsTurn(t *testing.T) {
-	if testkit.ExpectFailure(t, `it is never asked`) {
-		return
-	}
 	eachSeed(t, 40, func(w *world) {
 		screen := browser
 		screen.interval = time.Second
