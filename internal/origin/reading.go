@@ -14,18 +14,17 @@ const (
 	readingLead = time.Second
 )
 
-// readingBudget bounds the time that a layer's slices are read for.
+// readingBudget bounds the reading of a layer's slices. It goes by their cost and not by the clock, or a stall would let a damaged picture pass.
 type readingBudget struct {
 	paidAt mono.Time
 }
 
 // spend returns what read reports, or false without calling it if the budget is spent.
-func (b *readingBudget) spend(now mono.Time, read func() bool) bool {
+func (b *readingBudget) spend(now mono.Time, read func() (bool, time.Duration)) bool {
 	if b.paidAt.Sub(now) > readingLead {
 		return false
 	}
-	began := mono.Now()
-	result := read()
-	b.paidAt = max(b.paidAt, now).Add(readingShare * mono.Now().Sub(began))
+	result, cost := read()
+	b.paidAt = max(b.paidAt, now).Add(readingShare * cost)
 	return result
 }

@@ -93,7 +93,7 @@ func (t *upTrack) receive(now mono.Time, header *rtp.Header, payload []byte) {
 func (t *upTrack) deliver(now mono.Time, whole *assemble.Frame) {
 	t.recutter.Begin(whole.Timestamp, whole.Missing)
 	frame, err := t.recutter.Recut(whole.Payloads)
-	if frame != nil && whole.Unproven && t.reading.spend(now, func() bool { return t.recutter.EndsEarly(whole.Usual) }) {
+	if frame != nil && whole.Unproven && t.reading.spend(now, func() (bool, time.Duration) { return t.recutter.EndsEarly(whole.Usual) }) {
 		err = errEndsEarly
 	}
 	if err != nil {

@@ -1,6 +1,8 @@
 package h264
 
 import (
+	"time"
+
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/codec/h264/slicedata"
 )
@@ -15,21 +17,21 @@ type extent struct {
 }
 
 // EndsEarly reports whether the frame that Recut has just returned is known to lack its last slices. It reads all of the last that it has.
-func (r *Recutter) EndsEarly(usual bool) bool {
+func (r *Recutter) EndsEarly(usual bool) (short bool, cost time.Duration) {
 	e := &r.extent
 	header, _ := parseSliceHeader(e.slice)
 	sequence, known := r.sets.sequenceOf(header.pictureSetID)
 	if !known || sequence.pixels != usualPixels || sequence.interlaced {
-		return false
+		return false, 0
 	}
 	pictureSet := r.sets.pictures[header.pictureSetID].unit
 	if usual && e.tried && len(e.slice) > media.MaxFittedSlice && arithmetic(pictureSet) {
-		return false // to read all of those would take a core for each 50 Mbit/s
+		return false, 0 // to read all of those would take a core for each 50 Mbit/s
 	}
 	end, ok := e.parser.End(sequence.syntax, pictureSet, e.slice)
 	short, believed := end < sequence.syntax.Columns*sequence.syntax.Rows, e.fitted || !e.tried
 	e.fitted, e.tried = ok && (e.fitted || !short), true
-	return ok && short && believed
+	return ok && short && believed, e.parser.Cost()
 }
 
 // arithmetic reports whether a picture set chooses CABAC.

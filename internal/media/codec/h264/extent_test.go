@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
 )
@@ -19,6 +20,30 @@ func recorded(name string) (sets [][]byte, pictures [][][]byte) {
 	return units[:2], slices.Collect(slices.Chunk(units[2:], 3))
 }
 
+func endsEarly(r *Recutter, usual bool) bool {
+	short, _ := r.EndsEarly(usual)
+	return short
+}
+
+func TestReadingASliceCostsByItsWork(t *testing.T) {
+	costs := map[string]time.Duration{}
+	for _, name := range recordings {
+		sets, pictures := recorded(name)
+		r := NewRecutter(sets)
+		for range 2 {
+			mustRecut(t, r, sent(pictures[0]...))
+			_, cost := r.EndsEarly(false)
+			if bits := time.Duration(8 * len(pictures[0][2])); cost < 4*bits || cost > 40*bits || costs[name] != 0 && cost != costs[name] {
+				t.Errorf("%s: %d bits cost %v, and before %v", name, bits, cost, costs[name])
+			}
+			costs[name] = cost
+		}
+	}
+	if costs["cabac"] < 2*costs["cavlc"] {
+		t.Errorf("decisions are not counted: %v", costs)
+	}
+}
+
 func TestAPictureIsKnownToEndEarlyJustIfItLacksItsLastSlices(t *testing.T) {
 	for _, name := range recordings {
 		sets, pictures := recorded(name)
@@ -29,7 +54,7 @@ func TestAPictureIsKnownToEndEarlyJustIfItLacksItsLastSlices(t *testing.T) {
 					if n == victim {
 						picture = picture[:kept]
 					}
-					if mustRecut(t, r, sent(picture...)); r.EndsEarly(false) != (len(picture) < 3) {
+					if mustRecut(t, r, sent(picture...)); endsEarly(r, false) != (len(picture) < 3) {
 						t.Fatalf("%s: picture %d is misjudged with %d slices", name, n, len(picture))
 					}
 				}
@@ -41,7 +66,7 @@ func TestAPictureIsKnownToEndEarlyJustIfItLacksItsLastSlices(t *testing.T) {
 func TestSlicesMayComeInAnyOrder(t *testing.T) {
 	sets, pictures := recorded("cavlc")
 	r, key := NewRecutter(sets), pictures[0]
-	if mustRecut(t, r, sent(key[0], key[2], key[1])); r.EndsEarly(false) {
+	if mustRecut(t, r, sent(key[0], key[2], key[1])); endsEarly(r, false) {
 		t.Error("a whole picture is said to end early")
 	}
 }
@@ -54,7 +79,7 @@ func TestNoiseBehindRealHeadersIsNotTakenForAShortPicture(t *testing.T) {
 		for n := range 5000 {
 			slice := append(slices.Clone(pictures[n%len(pictures)][0][:4]), make([]byte, 1+n%40)...)
 			_, _ = random.Read(slice[4:])
-			if frame, _ := r.Recut(sent(slice)); frame != nil && r.EndsEarly(false) {
+			if frame, _ := r.Recut(sent(slice)); frame != nil && endsEarly(r, false) {
 				t.Fatalf("%s: frame %d is said to end early", name, n)
 			}
 		}
@@ -70,7 +95,7 @@ func TestALargeCABACSliceThatEndsAsUsualIsReadToo(t *testing.T) {
 	r := NewRecutter(sets)
 	mustRecut(t, r, sent(pictures[0]...))
 	r.EndsEarly(true)
-	if mustRecut(t, r, sent(pictures[1][0])); !r.EndsEarly(true) {
+	if mustRecut(t, r, sent(pictures[1][0])); !endsEarly(r, true) {
 		t.Error("one slice of three passes for a whole picture")
 	}
 }

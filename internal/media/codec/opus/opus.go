@@ -4,6 +4,7 @@ package opus
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"spillway.example/spillway/internal/media"
 )
@@ -44,7 +45,7 @@ func (Format) Pack(packet []byte, _ int) [][]byte { return [][]byte{bytes.Clone(
 func (Format) Begin(uint32, int) {}
 
 // EndsEarly reports false.
-func (Format) EndsEarly(bool) bool { return false }
+func (Format) EndsEarly(bool) (bool, time.Duration) { return false, 0 }
 
 // Salvage does nothing.
 func (Format) Salvage([][]byte) {}

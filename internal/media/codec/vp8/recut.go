@@ -2,6 +2,7 @@ package vp8
 
 import (
 	"errors"
+	"time"
 
 	"github.com/pion/rtp/codecs"
 
@@ -40,7 +41,7 @@ func (r *Recutter) Recut(payloads [][]byte) (*media.Frame, error) {
 func (*Recutter) Begin(uint32, int) {}
 
 // EndsEarly reports false: only the marker shows where a frame ends.
-func (*Recutter) EndsEarly(bool) bool { return false }
+func (*Recutter) EndsEarly(bool) (bool, time.Duration) { return false, 0 }
 
 // Salvage does nothing, likewise.
 func (*Recutter) Salvage([][]byte) {}

@@ -52,6 +52,7 @@ func (a *arithmetic) afterRaw() { a.width, a.offset, a.changed = 510, a.within(a
 // bin reads one decision.
 func (a *arithmetic) bin(context int) int {
 	const surest = 2 * 62
+	a.decisions++
 	state := a.states[context]
 	value, less := state&1, int(lessLikelyRange[state>>1&63][a.width>>6&3])
 	if a.width -= less; a.offset < a.width {

@@ -4,7 +4,10 @@
 // what the next code depends on. It reconstructs no sample. It reads I and P slices of progressive 8-bit 4:2:0 pictures.
 package slicedata
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Sequence is what a slice's syntax depends on in its sequence parameter set.
 type Sequence struct {
@@ -16,6 +19,9 @@ type Sequence struct {
 
 // mostMacroblocks bounds the work for one slice. It is the size of a picture of level 5.2.
 const mostMacroblocks = 36864
+
+// What the steps of reading take on a server's core. A decision may use up next to no bits, and a skipped macroblock none.
+const perMacroblock, perBit, perDecision = 10 * time.Nanosecond, 5 * time.Nanosecond, 13 * time.Nanosecond
 
 // Parser reads slices. Its zero value is ready to use.
 type Parser struct {
@@ -30,11 +36,19 @@ type Parser struct {
 
 	recent            []macroblock // a row and one more
 	this, left, above *macroblock
+
+	macroblocks, decisions int // read of the latest slice
+}
+
+// Cost returns about how long the latest End took. It counts the work, so it is the same on any machine and at any load.
+func (p *Parser) Cost() time.Duration {
+	return time.Duration(p.macroblocks)*perMacroblock + time.Duration(p.at)*perBit + time.Duration(p.decisions)*perDecision
 }
 
 // End returns the number of the macroblock that follows a slice. It takes whole NAL units, and
 // reports false for a slice that it cannot read, or that does not end just where its unit does.
 func (p *Parser) End(sequence Sequence, pictureSet, slice []byte) (end int, ok bool) {
+	p.macroblocks, p.decisions, p.at = 0, 0, 0
 	size := sequence.Columns * sequence.Rows
 	if size <= 0 || max(size, sequence.Columns, sequence.Rows) > mostMacroblocks || !p.readPictureSet(pictureSet) {
 		return 0, false
@@ -51,7 +65,7 @@ func (p *Parser) End(sequence Sequence, pictureSet, slice []byte) (end int, ok b
 	skips := -1 // macroblocks to skip before the next that is coded; -1 if that is yet to be read
 	for end = first; end < size && !p.failed && p.at <= p.end+1; {
 		p.enter(end, first, sequence.Columns)
-		end++
+		end, p.macroblocks = end+1, p.macroblocks+1
 		if p.cabac {
 			if !p.predicted || !p.arithmetic.skipped() {
 				p.readMacroblock()
