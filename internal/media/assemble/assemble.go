@@ -301,7 +301,7 @@ func (a *Assembler) release(now mono.Time) {
 		useless := !a.frames.chained && !a.frames.startable && a.keyAt > hole
 		early := a.config.AwaitStart && hole < a.began && a.keyAt < hole
 		useless = useless || a.trial.garbles && now.Sub(since) > 2*reorderWait
-		patience := a.config.Patience
+		patience := a.config.Patience + min(a.budget.putOff(since), a.config.Patience/2)
 		if a.keyAt < hole {
 			patience = max(patience, a.config.Persistence)
 		}

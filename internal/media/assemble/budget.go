@@ -60,6 +60,14 @@ func (b *budget) spend(now mono.Time, holes []repair.Seq, spare bool) {
 	}
 }
 
+// putOff returns how long the requests for a hole were put off while the uplink was timed, if it then proved to have room.
+func (b *budget) putOff(noticed mono.Time) time.Duration {
+	if noticed > b.largeAt || noticed > b.spareAt {
+		return 0
+	}
+	return b.gauge.roundTrip
+}
+
 // queued reports whether the repairs of a large round may still hold up new packets.
 func (b *budget) queued(now mono.Time) bool {
 	g := &b.gauge
@@ -111,7 +119,11 @@ func (a *Assembler) ration(now mono.Time, schedule *repair.Schedule) (spare bool
 	if g.measuredAt != 0 {
 		each = min(each, g.each)
 	}
+	measured := g.measuredAt != 0 && now.Sub(g.measuredAt) < a.config.Patience
 	retry := max(schedule.Retry, a.requests.queued+retryMargin)
+	if measured && b.largeAt > g.beganAt.Add(-a.config.Patience) {
+		retry = max(retry, g.roundTrip+retryMargin)
+	}
 	schedule.Retry = retry + min(time.Duration(max(a.window.Holes()-1, 0))*each, a.config.Patience/3)
 
 	count, _ := a.window.Unasked(now.Add(-schedule.Reorder))
@@ -120,7 +132,6 @@ func (a *Assembler) ration(now mono.Time, schedule *repair.Schedule) (spare bool
 	}
 	rest, _ := a.window.Unasked(b.largeAt)
 	since, _ := a.window.Blocked()
-	measured := g.measuredAt != 0 && now.Sub(g.measuredAt) < a.config.Patience
 	switch {
 	case rest == 0:
 		schedule.Limit = min(schedule.Limit, int(b.left))

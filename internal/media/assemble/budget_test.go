@@ -172,6 +172,23 @@ func TestAnUplinkWithRoomHasLongOutagesRepaired(t *testing.T) {
 	}
 }
 
+// Timing the uplink takes a round trip, and the usual retries would come before their repairs.
+func TestAFarUplinkWithRoomHasLongOutagesRepaired(t *testing.T) {
+	const ms = time.Millisecond
+	for _, spare := range []int{500, 3000} {
+		for _, outage := range []time.Duration{300 * ms, 500 * ms, time.Second} {
+			for _, roundTrip := range []time.Duration{150 * ms, 200 * ms, 250 * ms, 300 * ms} {
+				for _, repairs := range []Repairs{RTX, Plain} {
+					u := uplink{spare: spare, queue: 200 * ms, outage: outage, roundTrip: roundTrip, repairs: repairs}
+					if frames, gap, asked := u.run(); frames < 590 {
+						t.Errorf("%+v: %d frames and a gap of %v after %d requests", u, frames, gap, asked)
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestLossesAfterAGlitchAreRepairedOnAnUplinkWithRoom(t *testing.T) {
 	const ms = time.Millisecond
 	for _, spare := range []int{200, 3000} {

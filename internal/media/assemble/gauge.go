@@ -21,9 +21,11 @@ const (
 // gauge times a sender's uplink. The repairs of one round leave back to back, so they arrive as fast as it can carry them.
 type gauge struct {
 	each       time.Duration // that a packet takes
+	roundTrip  time.Duration // from the round's first request to its first repair
 	measuredAt mono.Time     // zero if it never was
 
 	askedAt         mono.Time // zero unless a round is being timed
+	beganAt         mono.Time // of its first request
 	lowest, highest repair.Seq
 	arrived         int
 	first, latest   mono.Time
@@ -34,7 +36,7 @@ func (g *gauge) asked(now mono.Time, holes []repair.Seq) {
 	switch {
 	case len(holes) < gaugeRound:
 	case g.askedAt == 0 || now.Sub(g.askedAt) >= roundTime:
-		g.askedAt, g.lowest, g.highest, g.arrived = now, holes[0], holes[len(holes)-1], 0
+		g.beganAt, g.askedAt, g.lowest, g.highest, g.arrived = now, now, holes[0], holes[len(holes)-1], 0
 	case g.arrived == 0:
 		g.askedAt, g.highest = now, max(g.highest, holes[len(holes)-1])
 	}
@@ -57,7 +59,7 @@ func (g *gauge) settle(now mono.Time) {
 	if g.askedAt == 0 || g.arrived == 0 || g.arrived < gaugeRepairs && now.Sub(g.latest) < gaugeSilence {
 		return
 	}
-	g.each, g.measuredAt, g.askedAt = gaugeSilence, now, 0
+	g.each, g.roundTrip, g.measuredAt, g.askedAt = gaugeSilence, g.first.Sub(g.beganAt), now, 0
 	if g.arrived >= leastRepairs {
 		g.each = (g.latest.Sub(g.first) + clockStep) / time.Duration(g.arrived-1)
 	}
