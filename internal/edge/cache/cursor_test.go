@@ -339,6 +339,29 @@ func TestATrackIsBoundedWhenNoKeyframeComes(t *testing.T) {
 	}
 }
 
+// A viewer that is let in takes a moment to connect, and then has most of the group before it as that outgrows the track.
+func TestAViewerWhoIsLetInLateInALongGroupSeesAllOfIt(t *testing.T) {
+	const handshake = 50
+	admitted := 0
+	for before := 0; before < maxFrames/2; before += 40 {
+		s := newShow(t, &layerPlan{period: 1 << 30})
+		s.run(maxFrames - before)
+		s.Publication(game).Layers()[0].newest.Load().Deaf = true
+		if !s.Publication(game).Startable() {
+			continue
+		}
+		admitted++
+		s.run(handshake)
+		w := s.join(nil)
+		if s.run(maxFrames, w); len(w.frames) != s.frame {
+			t.Errorf("let in %d frames before the limit, a viewer got %d of %d", before, len(w.frames), s.frame)
+		}
+	}
+	if admitted < 20 {
+		t.Errorf("only %d viewers were let in", admitted)
+	}
+}
+
 func TestAPauseDoesNotLowerALayersRate(t *testing.T) {
 	s := newShow(t, &layerPlan{period: 100})
 	s.run(500)

@@ -50,7 +50,9 @@ func (p *Publication) AwaitsPicture() bool { return p.SoundOnly() && p.told.Load
 
 // Startable reports whether a new viewer can have a picture in time: a keyframe is at hand, or the sender makes one when asked.
 func (p *Publication) Startable() bool {
-	return slices.ContainsFunc(p.Layers(), func(layer *Track) bool { return layer.key.Load() != nil || !layer.newest.Load().Deaf })
+	return slices.ContainsFunc(p.Layers(), func(layer *Track) bool {
+		return layer.key.Load() != nil && !layer.cramped.Load() || !layer.newest.Load().Deaf
+	})
 }
 
 // LiveAt returns when the origin had the latest frame.

@@ -13,9 +13,12 @@ import (
 
 const (
 	// A track keeps its last few seconds, and its latest group however long that is, up to these limits.
+	// One that has outgrown them loses only its oldest frames, so a viewer who is catching up keeps ahead of that.
 	retention = 3 * media.Second
 	maxFrames = 2048 // 34 s at 60 frames a second
 	maxBytes  = 48 << 20
+	// A group within one part in so many of a limit may lose its keyframe before a newcomer has connected.
+	crampedOneIn = 16
 
 	// stoppedAfter is how long a layer may trail another before it counts as stopped.
 	// It is longer than an uplink's repair takes, and shorter than a freeze.
@@ -53,6 +56,7 @@ type Track struct {
 	end        atomic.Int64          // one past the newest frame's number
 	newest     atomic.Pointer[Frame] // nil while empty
 	key        atomic.Pointer[Frame] // leads the latest group; nil if that has outgrown the track
+	cramped    atomic.Bool           // that group is about to
 	trailing   atomic.Int64          // since when another layer has been ahead; zero if none is
 	behind     atomic.Int64          // by how much, meanwhile
 	late       atomic.Int64          // by how much it always trails the quickest layer
@@ -166,6 +170,7 @@ func (t *Track) add(now mono.Time, frame *media.Frame) {
 	f.delayed = transit - t.transit.add(now, transit-f.Age)
 	t.measure(f)
 	t.makeRoom(f)
+	t.cramped.Store(!f.Key && t.at(t.first) == t.key.Load() && (f.number-t.first > maxFrames-maxFrames/crampedOneIn || t.bytes > maxBytes-maxBytes/crampedOneIn))
 	// Readers rely on this order: a layer that they see drawn level has shown its keyframe.
 	t.ring[f.number%maxFrames].Store(f)
 	if f.Key {
@@ -188,7 +193,7 @@ func (t *Track) makeRoom(f *Frame) {
 	for ; t.first < f.number; t.first++ {
 		oldest, key := t.at(t.first), t.key.Load()
 		full := f.number-t.first >= maxFrames || t.bytes > maxBytes
-		if !full && (oldest == key || f.Position-oldest.Position < retention) {
+		if !full && (key == nil || oldest == key || f.Position-oldest.Position < retention) {
 			return
 		}
 		t.key.CompareAndSwap(oldest, nil)
