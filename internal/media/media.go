@@ -81,6 +81,8 @@ type Frame struct {
 	Alone bool
 	// Deaf marks the video frames of a sender that takes no keyframe requests, or ignores them.
 	Deaf bool
+	// Ambiguous, at an edge, says that another side of a split fleet may have a different picture at this position.
+	Ambiguous bool
 	// Skew, on video frames, is how far this layer's positions may lie above another's for the same picture. Slip is how
 	// much later than its position this frame's picture may be besides, because its layer has stood still. A viewer
 	// that changes layers must skip its last frame's Slip, and the greater Skew of that frame and the keyframe.

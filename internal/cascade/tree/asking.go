@@ -54,7 +54,7 @@ func (p *Publication) askFrom(now mono.Time, s Sending) mono.Time {
 	case !p.live() && s.AskedAt < p.otherAt && now < p.otherAt.Add(bidRequestBy+far-turnLength):
 		return max(from, opens) // viewers have no picture meanwhile
 	case !p.live():
-		second = !p.record.air.second
+		second = p.takesSecond()
 	case p.keyAt < p.otherAt.Add(silence) && now > p.otherAt.Add(bidRequestFrom-clearance): // the other has had no keyframe to start at
 		from = max(from, p.otherLease.Add(bidRequestBy+2*far+clearance))
 	}

@@ -96,6 +96,7 @@ func (n *Node) release(now mono.Time, f *feed, chunk *wire.Chunk) {
 	frame, stuck := f.assembler.add(chunk, f.floor)
 	if frame != nil {
 		f.date(now, frame)
+		frame.Ambiguous = n.sharesTicks(now, f)
 		last := &f.record.shown
 		*last = shown{max(last.position, frame.Position), f.id, f.source, max(last.by, now.Add(-max(frame.Age-f.doubt, 0)))}
 		n.Sink.Frame(now, f.record.stream, frame)

@@ -130,13 +130,7 @@ func (p *Publication) begin(now mono.Time, wall time.Time, start media.Position,
 		Publication: 1 + wire.PublicationID(n.Random.Int64N(wire.MaxPublicationID-1)),
 	}
 	p.epoch, p.feed = r.epoch, n.carry(now, r, identity{epoch: r.epoch, startedAt: now, frameAt: arrived}, firstChunk)
-	switch p.source.second = p.rank.Priority%2 != 0; r.air.sender {
-	case 0:
-	case p.source.sender:
-		p.source.second = r.air.second
-	default:
-		p.source.second = !r.air.second
-	}
+	p.source.second = p.takesSecond()
 	p.feed.position, p.feed.source = start, p.source
 	r.reach(arrived, start)
 	p.tellOrigin(now)

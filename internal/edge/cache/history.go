@@ -40,7 +40,7 @@ func (h *history) add(p media.Position) {
 }
 
 // gave reports whether a mover's cursor was made on this timeline: it is a frame's position, or a drain's lead past one.
-// The other side of a split keeps to other ticks.
+// The other side of a split keeps to other ticks, or else the frames are left out.
 func (h *history) gave(cursor media.Position) bool {
 	size, end := int64(len(h.ring)), h.end.Load()
 	for i := end - 1; i >= max(end-size, 0); i-- {

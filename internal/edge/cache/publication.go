@@ -83,7 +83,9 @@ func (p *Publication) add(now mono.Time, f *media.Frame) {
 		p.offset.Store(int64(f.Position - media.Ticks(now.Sub(0))))
 	}
 	p.newest.Store(int64(max(f.Position, p.newestPosition())))
-	p.history.add(f.Position)
+	if !f.Ambiguous {
+		p.history.add(f.Position)
+	}
 	p.liveAt.Store(max(liveAt, int64(now.Add(-f.Age))))
 	p.sureAt.Store(max(p.sureAt.Load(), int64(now.Add(-f.Age-f.Doubt))))
 	if f.Track != media.Audio {

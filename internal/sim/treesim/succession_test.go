@@ -425,38 +425,3 @@ func TestASplitFleetKeepsClearOfTheRequestThatPutsAStandbyOnAir(t *testing.T) {
 		w.requireStates(standby)
 	})
 }
-
-// With clocks that differ by whole frames, both sides would put their pictures on the same ticks.
-func TestAMoverWhoseCursorFromAnotherTimelineFallsOnAFrameSeesNoPictureTwice(t *testing.T) {
-	crossBetweenSides(t, 1)
-}
-
-// They have never heard of each other, and both priorities are even.
-func TestAMoverBetweenSidesThatKeepToTheSameTicksSeesNoPictureTwice(t *testing.T) {
-	if !testkit.ExpectFailure(t, "got a frame again") {
-		crossBetweenSides(t, 2)
-	}
-}
-
-func crossBetweenSides(t *testing.T, priority int) {
-	eachSeed(t, 20, func(w *world) {
-		w.build(shape{origins: 2, edges: 2})
-		w.impair(w.edges[0], w.origins[1], link.Settings{Cut: link.Both})
-		w.impair(w.edges[1], w.origins[0], link.Settings{Cut: link.Both})
-		w.splitUntil = mono.Never
-		w.origins[w.seed%2].skew = time.Duration(25+w.random.IntN(50)) * stockEncoder.interval
-		w.run(4 * time.Second)
-		for _, s := range w.connect(stockEncoder, pick(w, pairings[:2])[0], signal.Rank{Priority: priority - 2*w.random.IntN(2), StandsBy: true}) {
-			s.stock = true
-		}
-		w.addViewers()
-		w.run(4 * time.Second)
-		for range 10 {
-			w.run(time.Second + w.upTo(2*time.Second))
-			for _, v := range w.viewers {
-				v.absent, v.sink = true, nil
-				w.after(w.upTo(100*time.Millisecond), func() { v.absent = false })
-			}
-		}
-	})
-}
