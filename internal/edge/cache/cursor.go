@@ -170,7 +170,7 @@ func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
 	layers := c.publication.Layers()
 	seen := c.position
 	if !c.inside {
-		seen = c.former.seenUpTo(seen, layers, c.publication.offered())
+		seen = c.former.seenUpTo(seen, c.publication, layers)
 	}
 	for _, choice := range [...][]*Track{{c.former.successor(layers), c.target}, layers} {
 		for _, layer := range choice {

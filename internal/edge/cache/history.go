@@ -16,6 +16,7 @@ type history struct {
 	stream media.StreamID
 	ring   [4096]atomic.Int64
 	end    atomic.Int64
+	apart  media.Position // the most that a layer always trailed by, in the last publication that had a picture; the writer's
 }
 
 // historyOf returns the history of a stream that is beginning.

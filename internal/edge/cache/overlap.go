@@ -7,8 +7,8 @@ import "spillway.example/spillway/internal/media"
 const (
 	// leastOverlap is the margin by which an origin starts a timeline late, and the time that a keyframe takes to reach it.
 	leastOverlap = 250 * media.Second / 1000
-	// mostOverlap allows for layers a second apart. A viewer of the slower one is then no longer live.
-	mostOverlap = leastOverlap + media.Second
+	// usualOverlap allows for layers a second apart, where the edge has not seen them further apart.
+	usualOverlap = leastOverlap + media.Second
 )
 
 // former is what a cursor knows of the publication that its viewer last watched. A mover's is zero.
@@ -32,7 +32,7 @@ func (f former) successor(layers []*Track) *Track {
 //
 // Each layer is in order by itself. So all is new from the opening of the layer that the viewer
 // was watching; and if that is not known, from the last opening of all that the sender offered.
-func (f former) seenUpTo(last media.Position, layers []*Track, offered int) media.Position {
+func (f former) seenUpTo(last media.Position, p *Publication, layers []*Track) media.Position {
 	if last == beginning {
 		return last
 	}
@@ -40,14 +40,14 @@ func (f former) seenUpTo(last media.Position, layers []*Track, offered int) medi
 	for _, layer := range layers {
 		earliest, latest = min(earliest, layer.opening), max(latest, layer.opening)
 	}
-	overlap := mostOverlap
+	overlap := usualOverlap
 	if f.key != nil {
 		overlap = min(overlap, leastOverlap+2*f.spread)
 	}
-	news := min(last, earliest) + overlap
+	news := min(last, earliest) + max(overlap, leastOverlap+p.apart)
 	if successor := f.successor(layers); successor != nil {
 		news = min(news, successor.opening)
-	} else if len(layers) >= offered {
+	} else if len(layers) >= p.offered() {
 		news = min(news, latest)
 	}
 	return max(last, news-2*media.SameInstant-1) // so that the same picture on another layer counts as after it

@@ -30,16 +30,25 @@ func (s *show) hold(rank, frames int, watchers ...*watcher) {
 	}
 }
 
-func TestNobodySeesAPictureAgainHoweverSoonTheSenderIsBack(t *testing.T) {
+func TestNobodySeesAPictureAgainHoweverSoonTheSenderIsBack(t *testing.T) { comeBackAtRandom(t, 45) }
+
+func TestNobodySeesAPictureAgainIfThatSendersLayersAreSecondsApart(t *testing.T) {
+	comeBackAtRandom(t, 200)
+}
+
+func comeBackAtRandom(t *testing.T, mostLate int) {
 	for seed := range uint64(1000) {
 		random := rand.New(rand.NewPCG(seed, 4))
 		layers := aligned(100)[:2+random.IntN(2)]
 		for _, l := range layers {
-			l.late = random.IntN(2) * random.IntN(45)
+			l.late = random.IntN(2) * random.IntN(mostLate)
+		}
+		if mostLate > 50 {
+			layers[random.IntN(len(layers))].late = 0 // or coming back would skip what they all trail by
 		}
 		s := newShow(t, layers...)
 		s.told *= uint8(min(seed%4, 1))
-		s.run(50)
+		s.run(mostLate + 5)
 		stayer := s.join(nil)
 		stayer.aim(random.IntN(len(layers)))
 		s.run(100+random.IntN(100), stayer)
@@ -48,8 +57,8 @@ func TestNobodySeesAPictureAgainHoweverSoonTheSenderIsBack(t *testing.T) {
 		lead := random.IntN(len(layers))
 		s.comeBack(random.IntN(2)*random.IntN(60), layers[lead])
 		s.hold((lead+1)%len(layers), random.IntN(2)*random.IntN(75), stayer, mover)
-		s.run(150, stayer, mover)
-		if instant(mover.frames[0]) <= instant(seen) || instant(stayer.last()) < s.frame-50 {
+		s.run(150+2*(mostLate-45), stayer, mover)
+		if instant(mover.frames[0]) <= instant(seen) || instant(stayer.last()) < s.frame-mostLate-5 {
 			t.Fatalf("seed %d: after frame %d the mover got %d; the other viewer has reached %d of %d",
 				seed, instant(seen), instant(mover.frames[0]), instant(stayer.last()), s.frame)
 		}

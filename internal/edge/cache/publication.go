@@ -24,11 +24,12 @@ type Publication struct {
 	offset atomic.Int64 // a position, less the time at which it would arrive undelayed
 
 	pictured media.Position // the highest on any layer; the writer's
+	apart    media.Position // how far the layers of the stream's last publication always were
 	history  *history
 }
 
 func newPublication(h *history) *Publication {
-	p := &Publication{history: h}
+	p := &Publication{history: h, apart: h.apart}
 	for i := range p.tracks {
 		p.tracks[i].slot = media.TrackID(i)
 	}
@@ -106,8 +107,10 @@ func (p *Publication) add(now mono.Time, f *media.Frame) {
 		p.rank()
 		p.alone.Store(false)
 	}
+	p.history.apart = 0
 	for _, layer := range p.Layers() {
 		layer.compare(now, f.Position)
+		p.history.apart = max(p.history.apart, layer.lateBy())
 	}
 }
 
