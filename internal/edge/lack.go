@@ -15,7 +15,7 @@ import (
 const (
 	// arrivesWithin is longer than the time between the frames of a still picture.
 	arrivesWithin = 3 * time.Second
-	// seekAgainAfter is how long a viewer stays for whom a door has found no edge with all its streams.
+	// seekAgainAfter is how long a viewer stays for whom a door has found no edge with all its streams, though others had seats.
 	seekAgainAfter = 30 * time.Second
 )
 
@@ -78,6 +78,9 @@ func (v *viewer) fedWithin(now mono.Time, d time.Duration) bool {
 
 // seekMore hands over a viewer that lacks a stream, when its turn has come. One that does not move by itself stays.
 func (v *viewer) seekMore(now mono.Time) {
+	if v.edge.seekers.room.Load() == 0 {
+		v.seekFrom = 0 // any seat that comes free is one that its door did not find
+	}
 	if !v.overlaps || v.leaveBy != 0 || now < v.seekFrom || !v.lacksSome(now, unfedAfter) {
 		return
 	}
