@@ -46,9 +46,10 @@ type Keys struct {
 
 // Config describes one node of the tree.
 type Config struct {
-	Name string
-	Zone string
-	Tier Tier
+	Name  string
+	Alias string // as in Peer
+	Zone  string
+	Tier  Tier
 	// Listen is the UDP address of the node's links. Nobody dials an edge, which may leave it unset.
 	Listen netip.AddrPort
 	// Socket, if set, takes the place of Listen: a port that was opened with OpenPort before the fleet was told of it.

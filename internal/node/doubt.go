@@ -54,7 +54,7 @@ func (n *Node) listing() (frontdoor.Listing, error) {
 	n.awaitFleet(func() bool { return len(n.lowest().Streams()) == 0 })
 	streams, err := n.liveStreams()
 	_, hidden := n.fleet.HiddenOrigin()
-	return frontdoor.Listing{Streams: streams, Partial: hidden || n.lowest().Split() || n.unjoined()}, err
+	return frontdoor.Listing{Streams: streams, Partial: hidden || n.lowest().Split() || n.unjoined(), Draining: n.drain.begun.Load()}, err
 }
 
 // awaitFleet holds a request for something that is missing, while it is too soon for an origin that knows of no fleet to take itself for the whole of it.
@@ -85,7 +85,7 @@ func (n *Node) doubt(id media.StreamID) error {
 		return tree.Unjoined(id)
 	}
 	if name, hidden := n.fleet.HiddenOrigin(); hidden {
-		return signal.Refuse(signal.Unavailable, "two origins are named %s, and the edge hears only one; the other may have %s", name, id.Stream)
+		return signal.Refuse(signal.Unavailable, "the edge has never had word from origin %s, which may have %s", name, id.Stream)
 	}
 	if view := n.fleet.View(); view != n.listed.Load() {
 		n.lowest().ListParents()

@@ -83,7 +83,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n := &Node{machine: m, plan: plan, ring: ring, log: log.With("node", plan.Name), startedAt: mono.Now(), failed: make(chan error, 1)}
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
-	for _, step := range []func() error{n.listen, n.join, n.startRoles, n.watchRoom, n.watchRivals, n.watchLostSenders, n.checkHost, n.serve} {
+	for _, step := range []func() error{n.listen, n.join, n.startRoles, n.watchRoom, n.keepTethers, n.watchRivals, n.watchLostSenders, n.checkHost, n.serve} {
 		if err := step(); err != nil {
 			n.Close()
 			return nil, err
@@ -98,18 +98,29 @@ func (n *Node) join() (err error) {
 	p := n.plan
 	n.self = fleet.Member{Name: p.Name, Roles: p.roles, Zone: p.Zone, Version: Version(), Link: p.linkAddress(), URL: p.doorURL(), Public: p.Public}
 	n.self.Protocol = fmt.Sprintf("%s links/%d", rpc.Protocol, wire.Version)
+	n.calls, err = rpc.New(rpc.Config{
+		Name: p.Name, Alias: n.self.Alias(), Ring: n.ring, Host: n.machine.Host, Exchanged: n.makeWay, Log: n.log,
+		Find: func(name string) (netip.AddrPort, bool) {
+			member, ok := n.fleet.View().Find(name)
+			return n.callAddress(member), ok
+		},
+	})
+	if err != nil {
+		return err
+	}
 	n.fleet, err = fleet.Join(fleet.Config{
-		Self: n.self, Listen: p.gossip, Advertise: p.gossipAdvertise, Seeds: p.seeds, Ring: n.ring, Transport: n.machine.Gossip, Log: n.log,
+		Self: n.self, Listen: p.gossip, Advertise: p.gossipAdvertise, Seeds: p.seeds, Ring: n.ring, Transport: n.machine.Gossip,
+		Witness: witness{n}, Log: n.log,
 	})
 	if err != nil {
 		return fmt.Errorf("--gossip: %w", err)
 	}
 	n.onClose(n.fleet.Leave)
-	n.calls, err = rpc.New(rpc.Config{Name: p.Name, Ring: n.ring, Host: n.machine.Host, Exchanged: n.makeWay, Log: n.log, Find: func(name string) (netip.AddrPort, bool) {
-		member, ok := n.fleet.View().Find(name)
-		return cmp.Or(p.callVia[name], member.Link), ok
-	}})
-	return err
+	return nil
+}
+
+func (n *Node) callAddress(member fleet.Member) netip.AddrPort {
+	return cmp.Or(n.plan.callVia[member.Name], member.Link)
 }
 
 // checkHost never stops the start: a node on a poor host is better than none.
@@ -149,7 +160,7 @@ func (n *Node) serve() error {
 	n.service().Open(n.calls)
 	n.door = frontdoor.New(frontdoor.Config{
 		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Joins: n.joins, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
-		Calls: n.calls, Members: n.fleet.View, Hints: n.hints, Unaccounted: n.unaccounted, Draining: n.drain.begun.Load, Log: n.log,
+		Calls: n.calls, Members: n.fleet.View, Parted: n.fleet.Parted, Hints: n.hints, Unaccounted: n.unaccounted, Draining: n.drain.begun.Load, Log: n.log,
 	})
 	operators := admin.New(admin.Config{
 		Name: p.Name, Loopback: p.admin.Addr().IsLoopback(), Tokens: tokens, Calls: n.calls, Members: n.fleet.View,

@@ -59,7 +59,7 @@ func (n *Node) startRoles() (err error) {
 func (n *Node) startRole(role fleet.Role) error {
 	p := n.plan
 	config := cascade.Config{
-		Name: p.Name, Zone: p.Zone, Tier: tiers[role], Parents: n.parents, Standing: n.standing, Stopped: n.fleet.Stopped,
+		Name: p.Name, Alias: n.self.Alias(), Zone: p.Zone, Tier: tiers[role], Parents: n.parents, Standing: n.standing, Stopped: n.fleet.Stopped,
 		Via: p.via, Host: n.machine.Host, Log: n.log,
 		Keys:      cascade.Keys{Current: n.ring.PSKName, Lookup: n.ring.PSK},
 		WallClock: func() time.Time { return time.Now().Add(p.ClockOffset) },
@@ -99,7 +99,7 @@ func (n *Node) standing() cascade.Standing {
 		return m.Name != n.plan.Name && !m.Drained && (m.Has(fleet.Relay) || m.Has(fleet.Edge))
 	})
 	return cascade.Standing{
-		Joining: !joined, Attended: attended, Contested: n.fleet.Contested(), Unrivalled: n.unrivalled.Load(), LostEdges: n.lostEdges(),
+		Joining: !joined, Attended: attended, Unrivalled: n.unrivalled.Load(), LostEdges: n.lostEdges(),
 		Drained: n.fleet.Drained(),
 	}
 }
@@ -121,7 +121,8 @@ func (n *Node) parents() (peers []cascade.Peer) {
 	for _, role := range []fleet.Role{fleet.Origin, fleet.Relay} {
 		for _, member := range view.WithRole(role) {
 			peers = append(peers, cascade.Peer{
-				Name: member.Name, Zone: member.Zone, Tier: tiers[role], Addr: member.Link, Absent: member.Drained || view.IsAbsent(member.Name),
+				Name: member.GivenName(), Alias: member.Alias(), Zone: member.Zone, Tier: tiers[role], Addr: member.Link,
+				Absent: member.Drained || view.IsAbsent(member.Name),
 			})
 		}
 	}

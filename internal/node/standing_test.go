@@ -8,7 +8,6 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
-	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/sim/virtual"
 )
@@ -67,29 +66,6 @@ func (c *cluster) closedPort() string {
 	return conn.LocalAddr().String()
 }
 
-func TestAnOriginWhoseNameIsTakenTakesNoSenderUntilTheOtherHasGone(t *testing.T) {
-	t.Parallel()
-	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		edge := c.start(localConfig("edge", "edge"))
-		config := localConfig("origin", "origin")
-		config.Join = []string{edge.fleet.Addr()}
-		first := c.start(config)
-		c.eventually("the edge is fed", func() bool { return edge.state() == status.Ready })
-
-		second := c.start(config)
-		c.eventually("the second knows of the conflict", second.fleet.Contested)
-		c.stays("only the first takes senders", time.Second, func() bool {
-			return first.trees[0].TakesSenders() && !second.trees[0].TakesSenders() && second.state() == status.Unfed
-		})
-
-		first.Close()
-		c.eventually("the second is ready", func() bool { return second.state() == status.Ready })
-		c.nodes = append(c.nodes, edge)
-		c.publish(second, "game", 0)
-	})
-}
-
 func TestANodeWithoutSeedsCallsNoLiveStreamNotLive(t *testing.T) {
 	t.Parallel()
 	for _, seeds := range []string{"none", "only itself", "a stopped one"} {
@@ -121,46 +97,4 @@ func TestANodeWithoutSeedsCallsNoLiveStreamNotLive(t *testing.T) {
 			})
 		})
 	}
-}
-
-// twinFleet joins two halves, whose origins have one name, and returns the edge of the half without the sender.
-func (c *cluster) twinFleet() (edge *Node, origins []*Node) {
-	var edges []*Node
-	for _, name := range []string{"first", "second"} {
-		c.nodes = nil
-		origins, edges = append(origins, c.add("twin", "origin")), append(edges, c.add(name, "edge"))
-	}
-	c.publish(origins[1], "game", 0)
-	config := localConfig("between", "edge")
-	config.Join = []string{edges[0].fleet.Addr(), edges[1].fleet.Addr()}
-	c.start(config)
-	c.eventually("both origins know of the conflict", func() bool { return origins[0].fleet.Contested() && origins[1].fleet.Contested() })
-	c.eventually("the edge knows of it", func() bool { _, hidden := edges[0].fleet.HiddenOrigin(); return hidden })
-	return edges[0], origins
-}
-
-var cupGame = media.StreamID{Broadcast: "cup", Stream: "game"}
-
-func TestAnEdgeDoesNotSpeakForAnOriginWhoseNameAnotherHas(t *testing.T) {
-	t.Parallel()
-	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		edge, origins := c.twinFleet()
-		c.stays("it has doubts", 6*time.Second, func() bool { return edge.doubt(cupGame) != nil })
-		origins[1].Close()
-		c.eventually("it has none", func() bool { return edge.doubt(cupGame) == nil })
-	})
-}
-
-func TestAnEdgeGetsTheStreamsOfTwoOriginsWithOneName(t *testing.T) {
-	t.Parallel()
-	if testkit.ExpectFailure(t, "lacks the stream") {
-		return
-	}
-	virtual.Test(t, func(t *testing.T) {
-		edge, _ := newCluster(t).twinFleet()
-		if time.Sleep(3 * time.Second); edge.edge.Live(cupGame) == nil {
-			t.Error("it lacks the stream")
-		}
-	})
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -34,7 +35,7 @@ const (
 )
 
 func (w *world) isCut(from, to *simnet.Machine) bool {
-	if a, b := w.side[from], w.side[to]; a != 0 && b != 0 && a != b {
+	if a, b := w.side[from.Addr()], w.side[to.Addr()]; a != 0 && b != 0 && a != b {
 		return true
 	}
 	if len(w.cutOff) == 0 {
@@ -88,10 +89,10 @@ func (w *world) cut(s *server, lost reach) (heal func()) {
 // divide cuts some nodes from the rest, which have the sender. Viewers still reach all.
 func (w *world) divide(apart []*server) (heal func()) {
 	var mends []func()
-	w.side = map[*simnet.Machine]int{}
+	w.side = map[netip.Addr]int{}
 	for _, s := range w.servers() {
-		if w.side[s.machine] = 1; slices.Contains(apart, s) {
-			w.side[s.machine] = 2
+		if w.side[s.addr] = 1; slices.Contains(apart, s) {
+			w.side[s.addr] = 2
 			mends = append(mends, w.fail(s, "is on the far side of a cut", func() { w.side = nil }))
 		}
 	}

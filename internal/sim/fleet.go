@@ -44,13 +44,14 @@ type layout struct {
 
 // server is a node's place in the fleet, which outlives its process.
 type server struct {
-	name, role string
-	addr       netip.Addr
-	machine    *simnet.Machine
-	node       *node.Node
-	logLevel   *slog.LevelVar
-	down       bool         // it is dead, paused, cut off or draining
-	counted    simnet.Usage // as of the last second
+	name, role  string
+	addr        netip.Addr
+	machine     *simnet.Machine
+	node        *node.Node
+	logLevel    *slog.LevelVar
+	clockOffset time.Duration
+	down        bool         // it is dead, paused, cut off or draining
+	counted     simnet.Usage // as of the last second
 }
 
 // start starts the fleet and the sender, and returns once the edges are fed.
@@ -85,7 +86,7 @@ func (s *server) at(port uint16) string { return netip.AddrPortFrom(s.addr, port
 // boot gives the server a new process.
 func (w *world) boot(s *server) {
 	config := node.Config{
-		Role: []string{s.role}, Name: s.name, Shards: 1, Public: true,
+		Role: []string{s.role}, Name: s.name, Shards: 1, Public: true, ClockOffset: s.clockOffset,
 		HTTP: s.at(httpPort), Admin: s.at(adminPort), Media: s.at(mediaPort), Gossip: s.at(gossipPort), Link: s.at(linkPort),
 	}
 	for _, origin := range w.origins {

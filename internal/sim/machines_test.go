@@ -81,6 +81,8 @@ func (w *world) checkTCP() {
 	for i := range sent {
 		sent[i] = byte(i / 251)
 	}
+	must(conn.Write([]byte("never read")))
+	time.Sleep(20 * time.Second)
 	must(must(listener.Accept()).Write(sent))
 	server.Kill()
 	if got, err := io.ReadAll(conn); !bytes.Equal(got, sent) || !errors.Is(err, syscall.ECONNRESET) {

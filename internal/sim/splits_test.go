@@ -26,6 +26,77 @@ func split(w *world) {
 	w.expect(w.viewers, 0, "told that the stream is not live", toldNotLive)
 }
 
+// splitRejects is split, by a firewall whose refusals are like those of machines whose nodes have stopped.
+func splitRejects(w *world) {
+	w.network.Rejects = true
+	split(w)
+}
+
+// splitRejectsLate has the cut come, and last, for longer than a node keeps an idle connection. It then heals, and the other side crashes.
+func splitRejectsLate(w *world) {
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.senderQuery, w.network.Rejects = 2, "?origin=origin-1", true
+	w.start(l)
+	time.Sleep(between(w, 2*time.Minute, 5*time.Minute))
+	heal := w.divide([]*server{w.origins[1], w.edges[1]})
+	time.Sleep(5 * time.Minute)
+	newcomer := w.arrive(1, 0)
+	newcomer[0].given = w.edges[1:]
+	w.await(newcomer, resumeWithin, "a newcomer has no picture")
+	w.leave(newcomer)
+	heal()
+	time.Sleep(10 * time.Second)
+	w.sender.machine.Kill()
+	w.kill(w.origins[0])
+	w.kill(w.edges[0])
+	time.Sleep(40 * time.Second)
+	newcomer = w.arrive(1, 0)
+	newcomer[0].given = w.edges[1:]
+	time.Sleep(startWithin)
+	w.expect(newcomer, 0, "not told that the stream is not live", func(v *watcher) bool { return !toldNotLive(v) })
+}
+
+// splitRestart restarts the only edge on the side without the sender, which then never hears of the other side at first hand.
+func splitRestart(w *world) {
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.senderQuery = 2, "?origin=origin-1"
+	w.start(l)
+	w.network.Rejects = oneOf(w, false, true)
+	time.Sleep(2 * time.Second)
+	edge := w.edges[1]
+	w.divide([]*server{w.origins[1], edge})
+	time.Sleep(between(w, 0, 15*time.Second))
+	w.kill(edge)()
+	for range 7 {
+		time.Sleep(between(w, time.Second, 8*time.Second))
+		w.arrive(1, 0)[0].given = []*server{edge}
+	}
+	w.await(w.viewers, resumeWithin, "a newcomer has no picture")
+	w.expect(w.viewers, 0, "told that the stream is not live", toldNotLive)
+}
+
+// sideDies has viewers wait for a stream beside machines that are off, whose doors they are told of as lost.
+func sideDies(w *world) {
+	side := w.seatTwoSides()
+	w.leave(w.viewers)
+	w.sender.machine.Kill()
+	for _, s := range side {
+		w.cut(s, everyone)
+	}
+	w.faults = append(w.faults, fault{server: side[0], from: now(), until: forever, total: true}) // nothing is sent
+	time.Sleep(time.Minute)                                                                       // gossip may take half of that to give them up
+	waiting := w.arrive(6, 2*time.Second)
+	for _, v := range waiting {
+		v.given = w.edges[len(w.edges)-1:]
+	}
+	time.Sleep(between(w, 10*time.Second, 20*time.Second))
+	w.expect(waiting, 0, "told anything but unavailable", func(v *watcher) bool {
+		return len(v.setbacks) == 0 || slices.ContainsFunc(v.setbacks, func(s setback) bool { return s.reason != string(signal.Unavailable) })
+	})
+	w.publish("")
+	w.await(waiting, startWithin, "no picture soon after the start")
+}
+
 // splitNewcomers gives viewers one door, on the side without the sender, once gossip has given the other side up.
 func splitNewcomers(w *world) {
 	side := w.seatTwoSides()
@@ -58,14 +129,39 @@ func sideStops(w *world) {
 
 // splitDrain cuts a fleet in two, with a sender of the same camera on each side, and drains the edge of either.
 func splitDrain(w *world) {
+	w.startForSplitDrain()
+	w.publish("?origin=origin-2&priority=1")
+	w.seat(4, 1)
+	w.divide([]*server{w.origins[1], w.edges[1]})
+	w.drainAcross()
+}
+
+// splitDrainSameTicks has the second sender connect during the split, at an origin that has never heard of the first, and whose clock differs.
+func splitDrainSameTicks(w *world) {
+	w.startForSplitDrain()
+	far := []*server{w.origins[1], w.edges[1]}
+	w.divide(far)
+	for _, s := range far {
+		s.clockOffset = oneOf(w, -time.Second, time.Second)
+		w.kill(s)()
+	}
+	time.Sleep(5 * time.Second)
+	all := w.origins
+	w.origins = far[:1] // whose door the sender is given
+	w.publish("?origin=origin-2&priority=0")
+	w.origins = all
+	w.drainAcross()
+}
+
+func (w *world) startForSplitDrain() {
 	l, _ := w.smallLayout(seats, 2)
 	l.origins, l.seats, l.sound, l.deaf, l.thinning, l.senderQuery = 2, 20, true, true, 1, "?origin=origin-1&priority=2"
 	l.viewerPath.Delay, l.viewerPath.Loss = between(w, 5*time.Millisecond, 60*time.Millisecond), 0
 	w.start(l)
 	time.Sleep(between(w, 0, groupLength))
-	w.publish("?origin=origin-2&priority=1")
-	w.seat(4, 1)
-	w.divide([]*server{w.origins[1], w.edges[1]})
+}
+
+func (w *world) drainAcross() {
 	time.Sleep(8 * time.Second)
 	crowd := w.seat(6, 1)
 	began, edge := now(), w.edge(crowd[0].edgeAt(now()))
@@ -90,6 +186,11 @@ func toldNotLive(v *watcher) bool {
 
 func init() {
 	schedules["split"], schedules["side-stops"] = schedule{split, 30}, schedule{sideStops, 20}
-	schedules["split-newcomers"] = schedule{splitNewcomers, 0}
+	schedules["split-newcomers"] = schedule{splitNewcomers, 20}
+	schedules["split-rejects"] = schedule{splitRejects, 20}
+	schedules["split-rejects-late"] = schedule{splitRejectsLate, 3}
+	schedules["split-restart"] = schedule{splitRestart, 20}
+	schedules["side-dies"] = schedule{sideDies, 10}
+	schedules["split-drain-same-ticks"] = schedule{splitDrainSameTicks, 0}
 	schedules["split-drain"] = schedule{splitDrain, 30}
 }

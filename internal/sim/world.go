@@ -33,7 +33,7 @@ type world struct {
 	viewers                audience
 	clients                uint32 // how many addresses they have been given
 	cutOff                 map[*simnet.Machine]reach
-	side                   map[*simnet.Machine]int // of a cut between nodes, from 1
+	side                   map[netip.Addr]int // of a cut between nodes, from 1
 
 	faults   []fault
 	narrowed span // when a "full" may have come from a path narrower than the layout's. Unlike a fault, it excuses nothing else

@@ -120,3 +120,22 @@ for (const [live, seatedAt] of [['home far1 far2', 'home'], ['far2', 'far2']]) {
     });
   }
 }
+
+for (const far of ['answers', 'is silent']) {
+  test(`a door that the fleet has lost gets a turn only if it answers: it ${far}`, async (t) => {
+    /** @type {string[]} */
+    const offers = [];
+    t.mock.method(globalThis, 'fetch', async (/** @type {string} */ url, /** @type {RequestInit} */ { method }) => {
+      const { host } = new URL(url);
+      if (method === 'POST') offers.push(host);
+      if (host === 'far') return far === 'answers' ? new Response('answer') : new Promise(() => {});
+      const Link = '<http://near>; rel="alternate", <http://far>; rel="related"';
+      return Response.json({ reason: 'unavailable' }, { status: 503, headers: { Link } });
+    });
+    const doors = new Doors('http://home');
+    let reply;
+    while (!reply && offers.length < 4) reply = await doors.ask('/whep/cup/game', { method: 'POST' }).catch(() => undefined);
+    assert.equal(reply?.door, far === 'answers' ? 'http://far' : undefined);
+    assert.equal(offers.includes('far'), far === 'answers');
+  });
+}

@@ -46,14 +46,16 @@ func (n *Node) takeHello(now mono.Time, c *child, hello *wire.Hello) {
 		n.dismiss(c, refusal)
 		return
 	}
-	c.greeted, c.name, c.zone, c.tier = true, hello.Name, hello.Zone, Tier(hello.Tier)
+	c.greeted, c.name, c.zone, c.tier, c.own = true, hello.Name, hello.Zone, Tier(hello.Tier), n.isOwnChild(hello)
 	n.seat(c)
 }
 
+func (n *Node) isOwnChild(hello *wire.Hello) bool { return hello.Name == n.Name && !hello.Twin }
+
 // isStray reports whether a child is an edge at an origin whose relays could feed it. A lone
 // relay does not count, since the origins are its standby; nor does the edge in the origin's own process.
-func (n *Node) isStray(now mono.Time, tier Tier, name string) bool {
-	if n.Tier != Origin || tier != Edge || name == n.Name {
+func (n *Node) isStray(now mono.Time, tier Tier, own bool) bool {
+	if n.Tier != Origin || tier != Edge || own {
 		return false
 	}
 	relays := 0
@@ -65,12 +67,12 @@ func (n *Node) isStray(now mono.Time, tier Tier, name string) bool {
 
 // hasEnoughStrays reports whether an origin should leave one more edge to the relays.
 func (n *Node) hasEnoughStrays(now mono.Time, hello *wire.Hello) bool {
-	return n.strays() >= MaxStrays && n.isStray(now, Tier(hello.Tier), hello.Name)
+	return n.strays() >= MaxStrays && n.isStray(now, Tier(hello.Tier), n.isOwnChild(hello))
 }
 
 func (n *Node) strays() (strays int) {
 	for _, c := range n.children {
-		strays += count(c.tier == Edge && c.name != n.Name)
+		strays += count(c.tier == Edge && !c.own)
 	}
 	return strays
 }
@@ -99,7 +101,7 @@ func (n *Node) shedStrays(now mono.Time) {
 	q.shedAt = now
 	surplus := min(n.strays()-MaxStrays, 1+n.strays()/8)
 	for _, c := range slices.Backward(n.children) {
-		if surplus > 0 && n.isStray(now, c.tier, c.name) {
+		if surplus > 0 && n.isStray(now, c.tier, c.own) {
 			surplus--
 			n.dismiss(c, "the origin has no processor time for so many edges without a relay")
 		}

@@ -26,6 +26,7 @@ type child struct {
 	name       string
 	zone       string
 	tier       Tier
+	own        bool // it is in this process
 	trunk      bool
 	active     bool // it asks to be fed
 	full       bool // there is no room for it

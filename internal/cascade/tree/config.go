@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"net/netip"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -33,12 +34,16 @@ func (t Tier) String() string {
 // Peer is an origin or a relay that may be dialled.
 type Peer struct {
 	Name string
-	Zone string
-	Tier Tier
-	Addr netip.AddrPort
+	// Alias tells it from another node of that name, and is the same in every list. It may be left out where names are unique.
+	Alias string
+	Zone  string
+	Tier  Tier
+	Addr  netip.AddrPort
 	// Absent says that gossip has lost it, or that it is drained. It is dialled like any other, since links know better who is alive.
 	Absent bool
 }
+
+func (p Peer) id() string { return cmp.Or(p.Alias, p.Name) }
 
 // Sink takes what an edge receives.
 type Sink interface {

@@ -52,6 +52,7 @@ type Network interface {
 // Config describes a node.
 type Config struct {
 	Name    string
+	Alias   string // as in Peer
 	Zone    string
 	Tier    Tier
 	Network Network
@@ -101,7 +102,10 @@ func New(config Config) *Node {
 	}
 }
 
-func (n *Node) self() Peer { return Peer{Name: n.Name, Zone: n.Zone, Tier: n.Tier} }
+func (n *Node) self() Peer { return Peer{Name: n.Name, Alias: n.Alias, Zone: n.Zone, Tier: n.Tier} }
+
+// isOwn reports whether a peer is in the node's own process.
+func (n *Node) isOwn(peer Peer) bool { return peer.id() == n.self().id() }
 
 // Connected says that a link's handshake is done, whichever side dialled.
 func (n *Node) Connected(now mono.Time, link LinkID) {

@@ -177,7 +177,7 @@ func (n *Node) report(now mono.Time, p *parent) {
 	if l.answeredAt == 0 {
 		n.send(l.id, &wire.Hello{
 			Version: wire.Version, Name: n.Name, Zone: n.Zone, Tier: uint8(n.Tier), Clock: now, Unfed: !n.Ready(now),
-			Parent: p.Name, ParentTier: uint8(p.Tier),
+			Twin: p.Name == n.Name && !n.isOwn(p.Peer), Parent: p.Name, ParentTier: uint8(p.Tier),
 		})
 		return
 	}

@@ -62,7 +62,7 @@ type upstream struct {
 // are no longer listed stay known, so that nothing depends on the source of the list.
 func (n *Node) SetPeers(now mono.Time, peers []Peer) {
 	for _, peer := range peers {
-		if peer.Tier == Origin && peer.Name != n.Name {
+		if peer.Tier == Origin && !n.isOwn(peer) {
 			n.rivalKnown = true
 		}
 		if peer.Tier == Relay && n.soughtAt == 0 {
@@ -77,7 +77,11 @@ func (n *Node) SetPeers(now mono.Time, peers []Peer) {
 		p.Absent = p.Absent || p.forgotten
 	}
 	n.parents = slices.DeleteFunc(n.parents, func(p *parent) bool {
-		return p.link == nil && now.Sub(max(p.listedAt, p.heardAt)) > forgetAfter
+		moved := p.forgotten && slices.ContainsFunc(peers, func(peer Peer) bool { return peer.Name == p.Name && peer.Tier == p.Tier })
+		if moved && p.link != nil && !p.link.alive(now) {
+			n.hangUp(now, p)
+		}
+		return p.link == nil && (moved || now.Sub(max(p.listedAt, p.heardAt)) > forgetAfter)
 	})
 	var trunks map[string]bool
 	if n.Tier == Relay {
@@ -92,7 +96,7 @@ func (n *Node) SetPeers(now mono.Time, peers []Peer) {
 
 // remember takes a parent's description. If it has moved, a link that works is left as it is.
 func (n *Node) remember(now mono.Time, peer Peer) {
-	i := slices.IndexFunc(n.parents, func(p *parent) bool { return p.Name == peer.Name && p.Tier == peer.Tier })
+	i := slices.IndexFunc(n.parents, func(p *parent) bool { return p.id() == peer.id() && p.Tier == peer.Tier })
 	if i < 0 {
 		i, n.parents, n.reviewDue = len(n.parents), append(n.parents, &parent{knownAt: now}), true
 	}
@@ -112,8 +116,8 @@ func (n *Node) remember(now mono.Time, peer Peer) {
 // rank orders a node's parents: for a relay the trunks first, then its own zone, then by rendezvous
 // hashing, which spreads children evenly and moves only those of a parent that comes or goes.
 func (n *Node) rank(peer Peer, trunks map[string]bool) uint64 {
-	if peer.Name == n.Name {
-		return 0 // a parent in the same process
+	if n.isOwn(peer) {
+		return 0
 	}
 	rank := lot(n.Name, peer.Name) >> 2
 	if peer.Zone != n.Zone {

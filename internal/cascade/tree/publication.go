@@ -232,8 +232,8 @@ func (n *Node) reviewPublications(now mono.Time) {
 func (n *Node) countChildren(now mono.Time) (hasEdge bool) {
 	others := 0
 	for _, c := range n.children {
-		others += count(c.inTouch(now) && c.name != n.Name)
-		hasEdge = hasEdge || c.name == n.Name // which is silent only while the whole process is paused
+		others += count(c.inTouch(now) && !c.own)
+		hasEdge = hasEdge || c.own // which is silent only while the whole process is paused
 	}
 	if others > 0 {
 		n.attendedAt = now

@@ -22,9 +22,8 @@ const (
 
 // Standing is what gossip says of the node's own place in the fleet.
 type Standing struct {
-	Joining   bool // it has seeds that may be running, and has yet to learn of the fleet from one
-	Attended  bool // other nodes are alive that would feed from an origin
-	Contested bool // some node has its name down for another address
+	Joining  bool // it has seeds that may be running, and has yet to learn of the fleet from one
+	Attended bool // other nodes are alive that would feed from an origin
 	// Drained says that the node is empty for good. Its edge stays linked for the loads, which its front door uses.
 	Drained bool
 	// LostEdges are those that gossip has just given up.
@@ -42,7 +41,7 @@ func (n *Node) unfound(now mono.Time) bool {
 		return false
 	}
 	s, age := n.standing, now.Sub(n.startedAt)
-	return s.Contested || n.attendedAt == 0 && n.fedAt == 0 && (s.Joining && age < aloneAfter || s.Attended && age < soughtFor)
+	return n.attendedAt == 0 && n.fedAt == 0 && (s.Joining && age < aloneAfter || s.Attended && age < soughtFor)
 }
 
 // outdone reports whether an origin's senders have gone unseen for so long, while another origin may have had children, that they should be sent there.
@@ -59,7 +58,7 @@ func (p *parent) reaches(origin *parent) mono.Time {
 	if p == origin {
 		return p.link.fedAt.Add(p.link.rtt / 2)
 	}
-	return p.link.reached[origin.Name]
+	return p.link.reached[origin.id()]
 }
 
 // noteReach credits the origins that a feeding parent stands for.
@@ -73,7 +72,7 @@ func (n *Node) noteReach(p *parent) {
 func (n *Node) reached(now mono.Time) (list []wire.Reached) {
 	for _, origin := range n.origins {
 		if age := now.Sub(origin.reachedAt); age < expectedFor {
-			list = append(list, wire.Reached{Origin: origin.Name, Age: age})
+			list = append(list, wire.Reached{Origin: origin.id(), Age: age})
 		}
 	}
 	return list

@@ -100,7 +100,7 @@ func (n *Node) repairTerms(now mono.Time, c *child) (cost, burst, credit time.Du
 	if u.seats != 0 || n.Tier == Origin {
 		credit = repairCredit * time.Duration(count(settled)+2*count(c.tier == Relay))
 	}
-	if n.isStray(now, c.tier, c.name) {
+	if n.isStray(now, c.tier, c.own) {
 		rate = min(rate, max(u.feedRate, leastStrayRepairs))
 	}
 	// On a full link a newcomer's seeding must not come in a burst, which would push the others' chunks out of a short queue.
@@ -164,7 +164,7 @@ func (n *Node) surveyChildren(now mono.Time) (arriving float64, suffering, losin
 	var judged, sufferers int
 	var lastSuffers, laterUnharmed bool
 	for _, c := range slices.Backward(n.children) {
-		if c.name == n.Name || now.Sub(c.heardAt) >= silence {
+		if c.own || now.Sub(c.heardAt) >= silence {
 			continue
 		}
 		if arriving += c.arriveRate; laterUnharmed {
@@ -199,7 +199,7 @@ func (u *uplink) cut(now mono.Time, arriving float64) {
 
 // sendLastToAnUnharmed tests whether it is the last place or the last children that suffer, and reports whether it could.
 func (n *Node) sendLastToAnUnharmed(now mono.Time) bool {
-	fed := slices.DeleteFunc(slices.Clone(n.children), func(c *child) bool { return !c.fed() || c.name == n.Name })
+	fed := slices.DeleteFunc(slices.Clone(n.children), func(c *child) bool { return !c.fed() || c.own })
 	for _, c := range slices.Backward(fed) {
 		if c.unharmed() && c.precedence() == fed[len(fed)-1].precedence() && now.Sub(n.uplink.testedAt) > settleTime {
 			n.uplink.testedAt = now
@@ -212,7 +212,7 @@ func (n *Node) sendLastToAnUnharmed(now mono.Time) bool {
 
 // spareTheUnharmed keeps a seat for each child that has shown that it fits. They go to the front of their kind.
 func (n *Node) spareTheUnharmed() {
-	spared := func(c *child) int { return count(c.fed() && c.name != n.Name && c.unharmed()) }
+	spared := func(c *child) int { return count(c.fed() && !c.own && c.unharmed()) }
 	slices.SortStableFunc(n.children, func(a, b *child) int { return spared(b) - spared(a) })
 	unharmed := 0
 	for _, c := range n.children {
@@ -259,7 +259,7 @@ func (n *Node) giveSeats() {
 	u := &n.uplink
 	u.taken = 0
 	for _, c := range n.children {
-		if c.name == n.Name {
+		if c.own {
 			continue
 		}
 		full := u.seats != 0 && (u.taken >= u.seats || !c.active && u.taken >= u.fit(safeShare))

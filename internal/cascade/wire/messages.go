@@ -14,6 +14,7 @@ type Hello struct {
 	Tier    uint8
 	Clock   mono.Time // the child's, to be echoed
 	Unfed   bool      // the child has no other parent, and may take a standby's place
+	Twin    bool      // it has its parent's name, and yet is in another process
 	// Whom it means to reach. Another node may have that one's address by now.
 	Parent     string
 	ParentTier uint8
@@ -30,7 +31,7 @@ func (h *Hello) code(c *coder) {
 	c.text(&h.Zone)
 	number(c, &h.Tier)
 	number(c, &h.Clock)
-	c.flags(&h.Unfed)
+	c.flags(&h.Unfed, &h.Twin)
 	c.text(&h.Parent)
 	number(c, &h.ParentTier)
 }

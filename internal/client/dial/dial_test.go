@@ -86,7 +86,7 @@ func FuzzParseAnswer(f *testing.F) {
 func FuzzAlternates(f *testing.F) {
 	f.Add(`<turn:x>; rel="ice-server", <https://b>; rel=alternate`)
 	f.Fuzz(func(t *testing.T, value string) {
-		for _, door := range alternates(http.Header{"Link": {value}}) {
+		for _, door := range links(http.Header{"Link": {value}}, "alternate") {
 			if !strings.Contains(value, "<"+door+">") {
 				t.Errorf("%q is no link of %q", door, value)
 			}

@@ -47,12 +47,7 @@ func ParseEndpoint(endpoint, root string, others []string) (doors Doors, path st
 // fails. It keeps their order, which the server draws anew for each client. Doors that were
 // learned before go last: a server does not list itself, and may list only doors that are dead.
 func (d Doors) Learn(bases []string) Doors {
-	var all []string
-	for _, base := range bases[:min(len(bases), maxLearnedDoors)] {
-		if base, err := parseDoor(base); err == nil && !downgrades(d.Home(), base) && !slices.Contains(all, base) {
-			all = append(all, base)
-		}
-	}
+	all := d.Usable(bases)
 	if len(all) == 0 {
 		return d
 	}
@@ -68,6 +63,16 @@ func (d Doors) Learn(bases []string) Doors {
 	}
 	d.All = all
 	return d
+}
+
+// Usable returns those of a server's doors that the client may ask.
+func (d Doors) Usable(bases []string) (usable []string) {
+	for _, base := range bases[:min(len(bases), maxLearnedDoors)] {
+		if base, err := parseDoor(base); err == nil && !downgrades(d.Home(), base) && !slices.Contains(usable, base) {
+			usable = append(usable, base)
+		}
+	}
+	return usable
 }
 
 // Home returns the endpoint's own door.

@@ -68,6 +68,7 @@ type RefusedError struct {
 	Detail     string        // for people
 	RetryAfter time.Duration // zero if the server named no time
 	Doors      []string      // base URLs of other front doors
+	LostDoors  []string      // and of some that the fleet has lost, which may be on the other side of a cut
 }
 
 func (e *RefusedError) Error() string {
@@ -96,7 +97,7 @@ func (s Signaller) Post(ctx context.Context, endpoint, offer string) (*Grant, er
 	grant := &Grant{
 		Node:   cmp.Or(response.header.Get("Spillway-Edge"), response.header.Get("Spillway-Origin")),
 		Ticket: response.header.Get("Spillway-Ticket"),
-		Doors:  alternates(response.header),
+		Doors:  links(response.header, "alternate"),
 	}
 	grant.MinBitrate, _ = strconv.Atoi(response.header.Get("Spillway-Min-Bitrate")) // zero if there is none
 	if ms, err := strconv.ParseUint(response.header.Get("Spillway-Stagger"), 10, 16); err == nil {
@@ -179,20 +180,21 @@ func readRefusal(reply *http.Response, body []byte) *RefusedError {
 	if json.Unmarshal(body, &problem) != nil {
 		problem.Detail = strings.TrimSpace(string(body[:min(len(body), quoted)]))
 	}
-	refusal := &RefusedError{Status: reply.StatusCode, Reason: problem.Reason, Limit: problem.Limit, Detail: problem.Detail, Doors: alternates(reply.Header)}
+	refusal := &RefusedError{Status: reply.StatusCode, Reason: problem.Reason, Limit: problem.Limit, Detail: problem.Detail, Doors: links(reply.Header, "alternate")}
+	refusal.LostDoors = links(reply.Header, "related")
 	if seconds, err := strconv.ParseUint(reply.Header.Get("Retry-After"), 10, 16); err == nil {
 		refusal.RetryAfter = time.Duration(seconds) * time.Second
 	}
 	return refusal
 }
 
-// alternates returns the targets of the links whose relation is "alternate" (RFC 8288).
-func alternates(header http.Header) []string {
+// links returns the targets of the links with a relation (RFC 8288).
+func links(header http.Header, relation string) []string {
 	var doors []string
 	for _, value := range header.Values("Link") {
 		for _, link := range strings.Split(value, "<")[1:] {
 			target, parameters, _ := strings.Cut(link, ">")
-			if strings.Contains(strings.ReplaceAll(parameters, `"`, ""), "rel=alternate") {
+			if strings.Contains(strings.ReplaceAll(parameters, `"`, ""), "rel="+relation) {
 				doors = append(doors, target)
 			}
 		}

@@ -4,6 +4,7 @@
 package retry
 
 import (
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -55,6 +56,8 @@ type search struct {
 	homeUnsure  bool // home's last word was `unavailable`
 	passedUp    bool // a session
 	doors       map[string]doorState
+	scouts      []string // the lost doors at which offers are under way
+	scouted     bool     // some have been
 }
 
 type doorState struct {
@@ -121,6 +124,25 @@ func (p *Policy) Send(now mono.Time, door string) Offer {
 	state := s.doors[door]
 	s.doors[door] = doorState{asked: now, freeAt: s.nextAt, underWay: state.underWay + 1, failed: state.failed}
 	return Offer{door, now, s}
+}
+
+// Scout returns an offer for a door that the refusal of another has named as lost, if one is due. It does not count as sent.
+func (p *Policy) Scout(now mono.Time, refused Offer, door string) (Offer, bool) {
+	const mostScouts = 2
+	s := refused.search
+	if !p.Wants(refused) || len(s.scouts) == mostScouts || slices.Contains(s.scouts, door) {
+		return Offer{}, false
+	}
+	s.scouts, s.scouted = append(s.scouts, door), true
+	return Offer{door, now, s}, true
+}
+
+// Scouted reports whether the offer's search has tried a lost door.
+func (o Offer) Scouted() bool { return o.search.scouted }
+
+// EndScouting notes that an offer at a lost door is no longer under way.
+func (o Offer) EndScouting() {
+	o.search.scouts = slices.DeleteFunc(o.search.scouts, func(door string) bool { return door == o.Door })
 }
 
 // Granted ends the search with a session.

@@ -24,12 +24,9 @@ func (v *Viewer) ask(now mono.Time) mono.Time {
 	if now < at {
 		return at
 	}
-	asked := offered{v.policy.Send(now, door), dial.NewLocal(v.config.Identity)}
-	asked.local.Overlaps = true
-	url := v.config.Target.url(door, v.ticket, v.resumeAfter(now))
 	v.wait.begin(now)
 	v.observer.Asking(now)
-	v.driver.Request(now, url, asked.local.Offer(v.config.Offer.lines), func(now mono.Time, grant *dial.Grant, err error) {
+	v.post(now, v.policy.Send(now, door), func(now mono.Time, asked offered, grant *dial.Grant, err error) {
 		switch {
 		case err != nil:
 			v.refused(now, asked.Offer, err)
@@ -43,6 +40,15 @@ func (v *Viewer) ask(now mono.Time) mono.Time {
 		}
 	})
 	return now.Add(retry.HedgeAfter)
+}
+
+func (v *Viewer) post(now mono.Time, offer retry.Offer, done func(mono.Time, offered, *dial.Grant, error)) {
+	asked := offered{offer, dial.NewLocal(v.config.Identity)}
+	asked.local.Overlaps = true
+	url := v.config.Target.url(offer.Door, v.ticket, v.resumeAfter(now))
+	v.driver.Request(now, url, asked.local.Offer(v.config.Offer.lines), func(now mono.Time, grant *dial.Grant, err error) {
+		done(now, asked, grant, err)
+	})
 }
 
 // refused takes the failure of an offer, with or without a reason.
@@ -60,6 +66,7 @@ func (v *Viewer) refused(now mono.Time, offer retry.Offer, err error) {
 		if answered {
 			v.wait = wait{} // the next offer begins another
 		}
-		v.setback(now, err, exhausted)
+		first := v.scout(now, offer, refusal.LostDoors)
+		v.setback(now, err, exhausted && !first)
 	}
 }

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/hashicorp/memberlist"
-	"golang.org/x/time/rate"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/secret"
@@ -31,21 +30,21 @@ type Config struct {
 	Seeds     []string       // HOST:PORT of other nodes; any one that answers is enough
 	Ring      *secret.Ring
 	Transport memberlist.Transport // nil for this machine's sockets
+	Witness   Witness              // nil if there is none
 	Log       *slog.Logger
 }
 
 // Fleet is this node's membership.
 type Fleet struct {
-	config    Config
-	list      *memberlist.Memberlist
-	keyring   *memberlist.Keyring
-	roster    roster
-	mismatch  mismatch
-	standing  standing
-	twins     twins
-	conflicts rate.Sometimes // paces the log
-	differs   chan string    // the gossip address of a node whose member list is not like ours
-	stop      context.CancelFunc
+	config   Config
+	list     *memberlist.Memberlist
+	keyring  *memberlist.Keyring
+	roster   roster
+	mismatch mismatch
+	standing standing
+	beyond   beyond
+	differs  chan string // the gossip address of a node whose member list is not like ours
+	stop     context.CancelFunc
 }
 
 // Join starts to gossip. It returns at once, and keeps trying the seeds for as long as it takes.
@@ -59,7 +58,12 @@ func Join(config Config) (*Fleet, error) {
 	if len(meta) > memberlist.MetaMaxSize {
 		return nil, fmt.Errorf("the zone and URL take %d bytes too many", len(meta)-memberlist.MetaMaxSize)
 	}
-	f := &Fleet{config: config, roster: roster{entries: map[string]entry{}}, differs: make(chan string), conflicts: rate.Sometimes{Interval: 10 * time.Second}}
+	if config.Witness == nil {
+		config.Witness = noWitness{}
+	}
+	f := &Fleet{config: config, differs: make(chan string)}
+	f.roster = roster{entries: map[string]entry{}, log: config.Log}
+	f.roster.put(entry{Member: config.Self}) // before any namesake
 	f.standing.instance = rand.Text()
 	f.standing.joined.Store(len(config.Seeds) == 0)
 	keys := config.Ring.Keys(secret.Gossip)
@@ -78,15 +82,15 @@ func Join(config Config) (*Fleet, error) {
 
 func (f *Fleet) gossipConfig() *memberlist.Config {
 	c := memberlist.DefaultLANConfig()
-	c.Name = f.config.Self.Name
+	c.Name = f.config.Self.Alias()
 	c.BindAddr, c.BindPort = f.config.Listen.Addr().String(), int(f.config.Listen.Port())
 	c.AdvertiseAddr, c.AdvertisePort = f.config.Advertise.Addr().String(), int(f.config.Advertise.Port())
 	c.Keyring, c.Transport = f.keyring, f.config.Transport
-	c.Delegate, c.Events, c.Ping, c.Conflict, c.Alive = delegate{f}, &f.roster, comparer{f}, f, f
+	c.Delegate, c.Events, c.Ping, c.Alive = delegate{f}, &f.roster, comparer{f}, f
 	c.Logger = log.New(debugWriter{f.config.Log}, "", 0)
 	c.TCPTimeout = 3 * time.Second
 	c.UDPBufferSize = 1200                  // fits any tunnel
-	c.DeadNodeReclaimTime = time.Nanosecond // a replacement may take a dead node's name at once
+	c.DeadNodeReclaimTime = time.Nanosecond // a node may come back at once with another gossip address
 	return c
 }
 

@@ -44,6 +44,7 @@ func (f *Fleet) reconnect(ctx context.Context) {
 				complain.Do(f.warnAlone)
 			}
 		}
+		f.reviewParted()
 		f.heal()
 		f.roster.forget(mono.Now())
 	}
@@ -72,13 +73,8 @@ func (f *Fleet) heal() {
 	if rand.Float64() < float64(len(view.Absent))/alive {
 		f.exchange(f.roster.find(Sample(view.Absent, 1)[0].Name).gossip)
 	}
-	if f.Contested() { // to learn whether it still is. One of two is another node
-		for _, member := range Sample(view.Alive, 2) {
-			f.exchange(f.roster.find(member.Name).gossip)
-		}
-	}
-	for _, t := range f.standingTwins() { // which tells it of the conflict, and this node whether that stands
-		f.exchange(t.gossip)
+	if h := f.standingHearsay(); h != nil { // to learn whether it still stands
+		f.exchange(f.roster.find(h.from).gossip)
 	}
 	if seeds := f.config.Seeds; len(seeds) > 0 && rand.Float64() < seedCallers/alive {
 		f.exchange(seeds[rand.N(len(seeds))])
@@ -115,6 +111,7 @@ type comparer struct{ fleet *Fleet }
 func (c comparer) AckPayload() []byte { return c.fleet.View().digest }
 
 func (c comparer) NotifyPingComplete(other *memberlist.Node, _ time.Duration, theirs []byte) {
+	c.fleet.roster.answered(other.Name)
 	if !bytes.Equal(theirs, c.fleet.View().digest) {
 		select {
 		case c.fleet.differs <- other.Address():

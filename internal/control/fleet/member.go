@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"fmt"
+	"hash/fnv"
 	"net/netip"
 	"slices"
 	"strings"
@@ -19,7 +21,7 @@ const (
 // Member is what a node tells the others about itself. The keys are short
 // because every node holds, and now and then sends, the whole list.
 type Member struct {
-	Name     string         `json:"-"`
+	Name     string         `json:"-"` // unique in a view: its alias, if another member was there first with its name
 	Roles    []Role         `json:"r"`
 	Zone     string         `json:"z,omitempty"`
 	Version  string         `json:"v"`
@@ -28,6 +30,26 @@ type Member struct {
 	URL      string         `json:"u,omitempty"` // its front door, if clients can reach it
 	Public   bool           `json:"p,omitempty"` // that door asks viewers for no token
 	Drained  bool           `json:"d,omitempty"` // it carries no media until it is restarted
+}
+
+// Two nodes may be given one name, as by a copied configuration. Both are members, and their link addresses tell them apart.
+
+// aliasMark is in no name that a node may be given.
+const aliasMark = "~"
+
+// GivenName returns the name that the member was started with.
+func (m Member) GivenName() string { return givenName(m.Name) }
+
+func givenName(name string) string {
+	given, _, _ := strings.Cut(name, aliasMark)
+	return given
+}
+
+// Alias returns a name that means this member alone, at every node.
+func (m Member) Alias() string {
+	sum := fnv.New32a()
+	fmt.Fprint(sum, m.Link)
+	return fmt.Sprintf("%s%s%08x", m.GivenName(), aliasMark, sum.Sum32())
 }
 
 // DoorKind is what a client needs of a front door. Any door is of the zero kind.

@@ -46,7 +46,7 @@ func (f *Fleet) NotifyAlive(node *memberlist.Node) error {
 		return nil
 	}
 	err := fmt.Errorf("protocol mismatch: %s at %s is no member, since it runs %s and speaks %s; this node runs %s and speaks %s",
-		node.Name, node.Address(), other.Version, cmp.Or(other.Protocol, "an earlier protocol"), self.Version, self.Protocol)
+		givenName(node.Name), node.Address(), other.Version, cmp.Or(other.Protocol, "an earlier protocol"), self.Version, self.Protocol)
 	if f.Mismatch() == nil {
 		f.mismatch.mu.Lock()
 		f.mismatch.err, f.mismatch.from = err, mono.Now()

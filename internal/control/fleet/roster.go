@@ -1,7 +1,11 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/json"
+	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,16 +18,21 @@ import (
 // forgetAfter is how long an absent member is still tried and shown.
 const forgetAfter = time.Hour
 
-// roster follows memberlist's events. Unlike memberlist it remembers the absent.
+// roster follows memberlist's events. Unlike memberlist it remembers the absent, until another node has their name.
 type roster struct {
+	log *slog.Logger
+
 	mu      sync.Mutex
-	entries map[string]entry
+	entries map[string]entry     // by alias
+	listed  int                  // how many it has ever had
 	view    atomic.Pointer[View] // nil when out of date
 }
 
 type entry struct {
 	Member
 	gossip              string    // its gossip address
+	order               int       // the first of a name has it in the view. This node is the very first
+	twin                bool      // it has answered since another with its name came, so that one has not replaced it
 	absentSince         mono.Time // zero while it is alive
 	probedAt, stoppedAt mono.Time // when its machine was last asked, and last said that it is not running
 }
@@ -33,14 +42,43 @@ func (r *roster) NotifyUpdate(node *memberlist.Node) { r.record(node, 0) }
 func (r *roster) NotifyLeave(node *memberlist.Node)  { r.record(node, mono.Now()) }
 
 func (r *roster) record(node *memberlist.Node, absentSince mono.Time) {
-	member := Member{Name: node.Name}
+	member := Member{Name: givenName(node.Name)}
 	if json.Unmarshal(node.Meta, &member) != nil {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.entries[node.Name] = entry{Member: member, gossip: node.Address(), absentSince: absentSince}
+	r.put(entry{Member: member, gossip: node.Address(), absentSince: absentSince})
+}
+
+// put adds or replaces an entry. An absent one gives way to another of its name, unless the two have run side by side.
+func (r *roster) put(e entry) {
+	alias := e.Alias()
+	old, known := r.entries[alias]
+	if e.order, e.twin = old.order, old.twin && !e.Drained; !known {
+		r.listed++
+		e.order = r.listed
+	}
+	r.entries[alias] = e
 	r.view.Store(nil)
+	for key, other := range r.entries {
+		switch {
+		case other.Name != e.Name || key == alias:
+		case other.absentSince != 0 && (!known || !other.twin):
+			delete(r.entries, key)
+		case e.absentSince != 0 && !e.twin:
+			delete(r.entries, alias)
+		case !known:
+			r.log.Error("two nodes have the same name; give each its own with --name", "name", e.Name, "first", other.gossip, "second", e.gossip)
+		}
+	}
+}
+
+// answered notes that a member is running.
+func (r *roster) answered(alias string) {
+	if len(r.current().Namesakes(givenName(alias))) > 0 {
+		r.change(alias, func(e *entry) { e.twin = true })
+	}
 }
 
 // current builds a view only when one is asked for, so a wave of joins costs one.
@@ -54,8 +92,12 @@ func (r *roster) current() *View {
 		return view
 	}
 	var alive, absent []Member
-	for _, e := range r.entries {
-		if e.absentSince == 0 {
+	taken := map[string]bool{}
+	for _, e := range slices.SortedFunc(maps.Values(r.entries), byClaim) {
+		if taken[e.Name] {
+			e.Name = e.Alias()
+		}
+		if taken[e.Name] = true; e.absentSince == 0 {
 			alive = append(alive, e.Member)
 		} else {
 			absent = append(absent, e.Member)
@@ -66,19 +108,26 @@ func (r *roster) current() *View {
 	return view
 }
 
+// byClaim orders entries by their right to a name: the living first.
+func byClaim(a, b entry) int {
+	return cmp.Or(cmp.Compare(a.absentSince, b.absentSince), cmp.Compare(a.order, b.order))
+}
+
 func (r *roster) find(name string) entry {
+	alias := r.current().aliases[name]
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.entries[name]
+	return r.entries[alias]
 }
 
 // change alters a member's entry, if it has one, in a way that no view shows.
 func (r *roster) change(name string, alter func(*entry)) {
+	alias := r.current().aliases[name]
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if e, known := r.entries[name]; known {
+	if e, known := r.entries[alias]; known {
 		alter(&e)
-		r.entries[name] = e
+		r.entries[alias] = e
 	}
 }
 
@@ -92,8 +141,8 @@ func (r *roster) forget(now mono.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, member := range view.Absent {
-		if since := r.entries[member.Name].absentSince; since != 0 && now.Sub(since) > forgetAfter && view.covers(member) {
-			delete(r.entries, member.Name)
+		if since := r.entries[member.Alias()].absentSince; since != 0 && now.Sub(since) > forgetAfter && view.covers(member) {
+			delete(r.entries, member.Alias())
 			r.view.Store(nil)
 		}
 	}

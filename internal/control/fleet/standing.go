@@ -3,30 +3,22 @@ package fleet
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"sync/atomic"
 	"time"
-
-	"github.com/hashicorp/memberlist"
-
-	"spillway.example/spillway/internal/base/mono"
 )
 
-const (
-	// seedPatience is how long a node waits for its other seeds, when those that have answered are as new as it is.
-	seedPatience = time.Second
-	// contestLife outlasts a few rounds of heal, each of which finds a conflict again while it stands.
-	contestLife = 4 * healEvery
-)
+// seedPatience is how long a node waits for its other seeds, when those that have answered are as new as it is.
+const seedPatience = time.Second
 
 // standing is what a node knows of its own place in the fleet.
 type standing struct {
-	instance    string // tells this process from any other, whatever its name
-	called      atomic.Bool
-	met         atomic.Bool
-	joined      atomic.Bool
-	seedsDown   atomic.Bool // each was this node or stopped, at the last call
-	drained     atomic.Bool
-	contestedAt atomic.Int64
+	instance  string // tells this process from any other, whatever its name
+	called    atomic.Bool
+	met       atomic.Bool
+	joined    atomic.Bool
+	seedsDown atomic.Bool // each was this node or stopped, at the last call
+	drained   atomic.Bool
 }
 
 // Joined reports whether the view has been the whole fleet's. It has if the node has no seed but itself.
@@ -40,24 +32,10 @@ func (f *Fleet) Alone() bool {
 	return !f.standing.met.Load() && (f.Joined() || f.standing.seedsDown.Load())
 }
 
-// Contested reports whether some node has this one's name down for another address.
+// Contested reports whether gossip has another node of this one's name alive.
 func (f *Fleet) Contested() bool {
-	at := mono.Time(f.standing.contestedAt.Load())
-	return at != 0 && mono.Now().Sub(at) < contestLife
-}
-
-// NotifyConflict is called by memberlist when two live nodes claim one name.
-func (f *Fleet) NotifyConflict(known, other *memberlist.Node) {
-	if known.Name == f.config.Self.Name {
-		f.standing.contestedAt.Store(int64(mono.Now()))
-	}
-	if member := (Member{Name: other.Name}); json.Unmarshal(other.Meta, &member) == nil && member.Has(Origin) {
-		f.twins.note(other.Name, other.Address())
-	}
-	f.conflicts.Do(func() {
-		f.config.Log.Error("two nodes have the same name; give each its own with --name",
-			"name", known.Name, "first", known.Address(), "second", other.Address())
-	})
+	view := f.View()
+	return slices.ContainsFunc(view.Namesakes(f.config.Self.Name), func(m Member) bool { return !view.IsAbsent(m.Name) })
 }
 
 // arrive calls on the seeds. The node has joined if all of them answer, or if one that is another node does and the rest have had their time.
@@ -81,9 +59,11 @@ func (f *Fleet) arrive(ctx context.Context) {
 
 // greeting goes with each member list that a node sends.
 type greeting struct {
-	Instance string `json:"i"`
-	Protocol string `json:"c"`
-	Joined   bool   `json:"j"`
+	Instance string   `json:"i"`
+	Protocol string   `json:"c"`
+	Joined   bool     `json:"j"`
+	Alias    string   `json:"a"`
+	Origins  []string `json:"o"` // that may have senders
 }
 
 // delegate is a memberlist.Delegate. It says who this node is, and hears when another's list has been merged.
@@ -100,7 +80,8 @@ func (delegate) NotifyMsg([]byte)                {}
 func (delegate) GetBroadcasts(int, int) [][]byte { return nil }
 
 func (d delegate) LocalState(bool) []byte {
-	state, _ := json.Marshal(greeting{d.fleet.standing.instance, d.fleet.config.Self.Protocol, d.fleet.Joined()}) // it cannot fail
+	f := d.fleet
+	state, _ := json.Marshal(greeting{f.standing.instance, f.config.Self.Protocol, f.Joined(), f.config.Self.Alias(), f.possibleOrigins()}) // it cannot fail
 	return state
 }
 
@@ -110,6 +91,7 @@ func (d delegate) MergeRemoteState(state []byte, _ bool) {
 	if json.Unmarshal(state, &other) != nil || other.Instance == s.instance || other.Protocol != d.fleet.config.Self.Protocol {
 		return
 	}
+	d.fleet.hear(other.Alias, other.Origins)
 	if s.met.Store(true); other.Joined {
 		s.joined.Store(true)
 	}

@@ -10,7 +10,20 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 )
 
-// A node that is silent may be running behind a cut. One whose machine refuses the connection is not running.
+// A node that is silent may be running behind a cut. One whose machine refuses the connection is not running, unless a firewall speaks for it.
+
+// Witness is what tells those two apart.
+type Witness interface {
+	// Met reports whether it has ever been in touch with a member.
+	Met(Member) bool
+	// MayRun reports whether it would have seen the member stop, and has not.
+	MayRun(Member) bool
+}
+
+type noWitness struct{}
+
+func (noWitness) Met(Member) bool    { return true }
+func (noWitness) MayRun(Member) bool { return false }
 
 // reply is what came of calling a node.
 type reply int
@@ -58,7 +71,7 @@ func (f *Fleet) Stopped(name string) bool {
 		f.roster.change(name, func(e *entry) { e.probedAt = now })
 		go func() {
 			replaced := slices.ContainsFunc(f.View().Alive, func(m Member) bool { return m.Name != name && m.Link == e.Link })
-			if replaced || f.refuses(e.gossip) {
+			if replaced || f.refuses(e.gossip) && !f.config.Witness.MayRun(e.Member) {
 				f.roster.change(name, func(e *entry) { e.stoppedAt = mono.Now() })
 			}
 		}()

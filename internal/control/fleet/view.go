@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
@@ -21,11 +22,13 @@ type View struct {
 	// be gossip alone that is blocked, and nothing that plays depends on gossip.
 	Absent []Member
 
-	byName map[string]Member
-	byRole map[Role][]Member
-	byZone map[roleInZone][]Member
-	doors  map[DoorKind]map[string][]Member // by zone
-	digest []byte                           // of the names and addresses in Alive, and which are drained
+	byName    map[string]Member   // and by alias
+	aliases   map[string]string   // by either
+	namesakes map[string][]Member // by the name that they go without
+	byRole    map[Role][]Member
+	byZone    map[roleInZone][]Member
+	doors     map[DoorKind]map[string][]Member // by zone
+	digest    []byte                           // of the names and addresses in Alive, and which are drained
 }
 
 type roleInZone struct {
@@ -36,25 +39,31 @@ type roleInZone struct {
 func newView(alive, absent []Member) *View {
 	v := &View{
 		Alive: alive, Absent: absent,
-		byName: make(map[string]Member, len(alive)+len(absent)),
+		byName: map[string]Member{}, aliases: map[string]string{}, namesakes: map[string][]Member{},
 		byRole: map[Role][]Member{}, byZone: map[roleInZone][]Member{}, doors: map[DoorKind]map[string][]Member{},
 	}
 	byName := func(a, b Member) int { return cmp.Compare(a.Name, b.Name) }
 	slices.SortFunc(alive, byName)
 	slices.SortFunc(absent, byName)
 	for _, member := range slices.SortedFunc(slices.Values(slices.Concat(alive, absent)), byName) {
-		v.byName[member.Name] = member
+		alias := member.Alias()
+		v.byName[member.Name], v.byName[alias], v.aliases[member.Name], v.aliases[alias] = member, member, alias, alias
+		if member.Name == alias {
+			v.namesakes[member.GivenName()] = append(v.namesakes[member.GivenName()], member)
+		}
 		for _, role := range member.Roles {
 			place := roleInZone{role, member.Zone}
 			v.byRole[role] = append(v.byRole[role], member)
 			v.byZone[place] = append(v.byZone[place], member)
 		}
 	}
-	names := fnv.New64a()
+	var digest uint64 // a sum, since namesakes are in another order at each node
 	for _, member := range alive {
-		fmt.Fprintln(names, member.Name, member.Link, member.Drained)
+		sum := fnv.New64a()
+		fmt.Fprintln(sum, v.aliases[member.Name], member.Drained)
+		digest += sum.Sum64()
 	}
-	v.digest = names.Sum(nil)
+	v.digest = binary.BigEndian.AppendUint64(nil, digest)
 	for _, kind := range []DoorKind{{}, {HTTPS: true}, {Public: true}, {HTTPS: true, Public: true}} {
 		v.doors[kind] = doorsByZone(alive, kind)
 	}
@@ -76,7 +85,10 @@ func doorsByZone(members []Member, kind DoorKind) map[string][]Member {
 	return zones
 }
 
-// Find returns the member of the given name, alive or absent.
+// Namesakes returns the members that go by their aliases, because another has the name.
+func (v *View) Namesakes(name string) []Member { return v.namesakes[name] }
+
+// Find returns the member of the given name or alias, alive or absent.
 func (v *View) Find(name string) (Member, bool) {
 	member, ok := v.byName[name]
 	return member, ok

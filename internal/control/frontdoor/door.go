@@ -31,6 +31,7 @@ type Config struct {
 	ICEServers  []ICEServer
 	Calls       *rpc.Endpoint
 	Members     func() *fleet.View
+	Parted      func() []fleet.Member        // the absent that may be on the other side of a cut
 	Hints       func() []placement.Candidate // the tree's sample of edges
 	Unaccounted func(edge string) bool       // whether it might have room though the hints do not say so
 	Draining    func() bool
@@ -102,8 +103,10 @@ func (d *Door) ready(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	if d.config.Draining() {
 		signal.Refuse(signal.Draining, "the node is being emptied").Write(w)
-	} else if _, err := d.liveStreams(); err != nil {
+	} else if live, err := d.liveStreams(); err != nil {
 		signal.AsRefusal(err).Write(w)
+	} else if live.Draining {
+		signal.Refuse(signal.Draining, "the edges that answer this door are being emptied").Write(w)
 	}
 }
 

@@ -17,6 +17,9 @@ const (
 	maxUnderWay = 4096
 	// maxPerAddress keeps a quarter of the door for everyone else.
 	maxPerAddress = maxUnderWay * 3 / 4
+	// A node that hangs holds every request about its sessions, and all its viewers say goodbye as they move. Those
+	// leave half of the door to offers, and no one node takes over a quarter of their share.
+	maxSessionCalls, maxSessionCallsPerNode = maxUnderWay / 2, maxUnderWay / 8
 	// Senders are few, and every one that connects is carried by every node.
 	publishesPerSecond, publishBurst = 50, 200
 )
@@ -24,13 +27,15 @@ const (
 type limits struct {
 	publishes *rate.Limiter
 
-	mu        sync.Mutex
-	underWay  int
-	byAddress map[netip.Addr]int
+	mu           sync.Mutex
+	underWay     int
+	byAddress    map[netip.Addr]int
+	sessionCalls int
+	byNode       map[string]int
 }
 
 func newLimits() *limits {
-	return &limits{publishes: rate.NewLimiter(publishesPerSecond, publishBurst), byAddress: map[netip.Addr]int{}}
+	return &limits{publishes: rate.NewLimiter(publishesPerSecond, publishBurst), byAddress: map[netip.Addr]int{}, byNode: map[string]int{}}
 }
 
 // enter counts a request until leave is called.
@@ -52,6 +57,25 @@ func (l *limits) enter(remote string) (leave func(), err error) {
 		l.underWay--
 		if l.byAddress[address]--; l.byAddress[address] == 0 {
 			delete(l.byAddress, address)
+		}
+	}, nil
+}
+
+// call counts a call to the node that holds a session, until leave is called.
+func (l *limits) call(node string) (leave func(), err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.sessionCalls >= maxSessionCalls || l.byNode[node] >= maxSessionCallsPerNode {
+		return nil, signal.Refuse(signal.Unavailable, "too many requests about sessions are waiting for an answer")
+	}
+	l.sessionCalls++
+	l.byNode[node]++
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.sessionCalls--
+		if l.byNode[node]--; l.byNode[node] == 0 {
+			delete(l.byNode, node)
 		}
 	}, nil
 }

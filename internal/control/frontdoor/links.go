@@ -43,6 +43,21 @@ func (d *Door) linkOtherDoors(header http.Header, r *http.Request, first []strin
 	}
 }
 
+// lostDoors is how many doors that gossip has given up are named at a time.
+const lostDoors = 2
+
+// linkLostDoors names doors that may be on the other side of a cut. They are no alternatives, since they are more often dead.
+func (d *Door) linkLostDoors(header http.Header, r *http.Request) {
+	parted := d.config.Parted()
+	if len(parted) == 0 {
+		return
+	}
+	kind := d.kindFor(r, d.config.Members())
+	for _, door := range fleet.Sample(slices.DeleteFunc(slices.Clone(parted), func(m fleet.Member) bool { return !m.HasDoor(kind) }), lostDoors) {
+		header.Add("Link", "<"+door.URL+`>; rel="related"`)
+	}
+}
+
 // lastResort returns one door of a small zone, without which its viewers' next move would take them abroad:
 // this one, or else one that the client has fled and that may be back by then.
 func (d *Door) lastResort(near []fleet.Member, holder string) []fleet.Member {

@@ -31,6 +31,9 @@ func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 		}
 		d.linkOtherDoors(w.Header(), r, first)
 	}
+	if refusal.Reason == signal.Unavailable && fromViewer(r) {
+		d.linkLostDoors(w.Header(), r)
+	}
 	if refusal.Reason == signal.Unauthorized && r.ContentLength != 0 && r.ProtoMajor == 1 {
 		w.Header().Set("Connection", "close") // or the refusal would wait for a stranger's body
 	}

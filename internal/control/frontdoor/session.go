@@ -23,11 +23,21 @@ const sessionCallWithin = 2 * time.Second
 var errNoSession = signal.Refuse(signal.NoSession, "there is no such session")
 
 // callHolder calls the node that the session's URL names.
-func callHolder[Request, Reply any](d *Door, r *http.Request, method rpc.Method[Request, Reply], request Request) (Reply, error) {
+func callHolder[Request, Reply any](d *Door, r *http.Request, method rpc.Method[Request, Reply], request Request) (reply Reply, err error) {
+	leave, err := d.limits.call(r.PathValue("node"))
+	if err != nil {
+		return reply, err
+	}
+	defer leave()
 	// A page that is closing sends DELETE and does not wait, so the call goes on without it.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), sessionCallWithin)
 	defer cancel()
-	reply, err := method.Call(ctx, d.config.Calls, r.PathValue("node"), request)
+	reply, err = method.Call(ctx, d.config.Calls, r.PathValue("node"), request)
+	for _, namesake := range d.config.Members().Namesakes(r.PathValue("node")) { // another door may know it by that name
+		if signal.IsRefusal(err) && signal.AsRefusal(err).Reason == signal.NoSession {
+			reply, err = method.Call(ctx, d.config.Calls, namesake.Name, request)
+		}
+	}
 	switch {
 	case errors.Is(err, rpc.ErrUnknownNode):
 		err = errNoSession

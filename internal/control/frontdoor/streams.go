@@ -24,8 +24,9 @@ const (
 
 // Listing is the streams that an edge carries, each broadcast's main picture first.
 type Listing struct {
-	Streams []media.StreamID
-	Partial bool // a part of the fleet is out of its reach, and may have others
+	Streams  []media.StreamID
+	Partial  bool // a part of the fleet is out of its reach, and may have others
+	Draining bool // the edge seats nobody
 }
 
 // lineup is every live stream of every broadcast. It comes from an edge, since
@@ -81,7 +82,7 @@ func (d *Door) liveStreams() (Listing, error) {
 	return l.streams, l.err
 }
 
-// askForStreams asks this node if it is a fed edge, and otherwise takes the first answer of a few others.
+// askForStreams asks this node if it is a fed edge, and otherwise takes the first answer of a few others, passing over those that drain.
 func (d *Door) askForStreams() (Listing, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), lineupWithin)
 	defer cancel()
@@ -105,8 +106,12 @@ func (d *Door) askForStreams() (Listing, error) {
 		calls.Wait()
 		close(answers)
 	}()
-	if streams, ok := <-answers; ok {
-		return streams, nil
+	var streams Listing
+	var err error = signal.Refuse(signal.Unavailable, "no edge that reaches an origin answers")
+	for streams = range answers {
+		if err = nil; !streams.Draining {
+			break
+		}
 	}
-	return Listing{}, signal.Refuse(signal.Unavailable, "no edge that reaches an origin answers")
+	return streams, err
 }

@@ -5,12 +5,14 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"spillway.example/spillway/internal/base/host"
@@ -37,11 +39,12 @@ var liveness = http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 2
 
 // Config describes one node's end of all calls.
 type Config struct {
-	Name string
-	Ring *secret.Ring
-	Find func(node string) (netip.AddrPort, bool) // where a node takes calls
-	Host host.Host
-	Log  *slog.Logger
+	Name  string
+	Alias string // another that it answers to, if any
+	Ring  *secret.Ring
+	Find  func(node string) (netip.AddrPort, bool) // where a node takes calls
+	Host  host.Host
+	Log   *slog.Logger
 	// Exchanged, if set, is told the size of each message to or from another node.
 	Exchanged func(bytes int)
 }
@@ -53,6 +56,7 @@ type Endpoint struct {
 	mux      *http.ServeMux
 	server   *http.Server
 	keyed    atomic.Pointer[keyed]
+	tethers  tethers
 }
 
 // keyed is what changes with the secret.
@@ -105,7 +109,11 @@ func (e *Endpoint) Rekey() error {
 func (e *Endpoint) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectWithin)
 	defer cancel()
-	return e.config.Host.Dial(ctx, address)
+	conn, err := e.config.Host.Dial(ctx, address)
+	if _, unclosed := e.Tethered(address); unclosed && errors.Is(err, syscall.ECONNREFUSED) {
+		return nil, errBlocked
+	}
+	return conn, err
 }
 
 // Serve takes calls until the endpoint is closed.

@@ -50,7 +50,7 @@ func (m Method[Request, Reply]) path(node string) string { return "/" + node + "
 // Handle makes the endpoint answer the method.
 func (m Method[Request, Reply]) Handle(e *Endpoint, handler Handler[Request, Reply]) {
 	e.handlers[string(m)] = handler
-	e.mux.HandleFunc("POST "+m.path(e.config.Name), func(w http.ResponseWriter, r *http.Request) {
+	serve := func(w http.ResponseWriter, r *http.Request) {
 		e.config.Exchanged(int(r.ContentLength))
 		stack.Reserve()
 		var request Request
@@ -66,7 +66,11 @@ func (m Method[Request, Reply]) Handle(e *Endpoint, handler Handler[Request, Rep
 		e.config.Exchanged(len(body))
 		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		_, _ = w.Write(body) // fails only if the caller has gone
-	})
+	}
+	e.mux.HandleFunc("POST "+m.path(e.config.Name), serve)
+	if e.config.Alias != "" {
+		e.mux.HandleFunc("POST "+m.path(e.config.Alias), serve)
+	}
 }
 
 // Call runs the method on the named node, in process if that is this one. The

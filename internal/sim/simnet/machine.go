@@ -1,6 +1,7 @@
 package simnet
 
 import (
+	"io"
 	"net/netip"
 	"time"
 
@@ -78,14 +79,18 @@ func (m *Machine) Resume() { m.processor.change(func() { m.processor.stopped = m
 // AwaitResume blocks for as long as the process is paused or dead.
 func (m *Machine) AwaitResume() { m.spend(0) }
 
-// Kill ends the process. The kernel resets its connections, and refuses new ones.
+// Kill ends the process. The kernel closes its connections, resets those with unread bytes, and refuses new ones.
 func (m *Machine) Kill() {
 	m.dead = true
 	m.Pause()
 	clear(m.receivers)
 	clear(m.listeners)
 	for _, c := range m.conns {
-		c.hangUp(errReset)
+		if c.unread.Len() > 0 {
+			c.hangUp(errReset)
+		} else {
+			c.hangUp(io.EOF)
+		}
 	}
 }
 

@@ -16,6 +16,8 @@ import (
 type Network struct {
 	// Lost, if set, reports whether a packet is lost on its way, as in a partition.
 	Lost func(from, to *Machine) bool
+	// Rejects says that a connection whose first packet is lost is refused instead, as by a firewall.
+	Rejects bool
 	// In a small world, each RTP or RTCP packet to or from MediaPort stands for Thinning of them, so that a few thin streams
 	// fill an edge as hundreds of real ones do. It takes that many times the processor time, and other packets that much less of a path.
 	MediaPort uint16

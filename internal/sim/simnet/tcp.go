@@ -75,13 +75,16 @@ func (m *Machine) Dial(ctx context.Context, address string) (net.Conn, error) {
 	c := m.newConn(m.choosePort(0), to)
 	answered := make(chan struct{}, 1)
 	for timeout := firstSYNTimeout; ; timeout *= 2 {
-		m.network.carry(m, to.Addr(), 0, func(there *Machine) {
+		lost := m.network.carry(m, to.Addr(), 0, func(there *Machine) {
 			there.network.carry(there, m.addr, 0, func(*Machine) {
 				if c.peer == nil && c.ended == nil && there.admit(c) {
 					notify(answered)
 				}
 			})
 		})
+		if lost && m.network.Rejects {
+			m.network.After(time.Millisecond, func() { notify(answered) })
+		}
 		select {
 		case <-answered:
 			if c.peer == nil {

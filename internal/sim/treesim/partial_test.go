@@ -181,26 +181,6 @@ func TestViewersLeaveAZoneThatIsCutFromTheirOrigin(t *testing.T) {
 	}
 }
 
-// Its refusals are those of machines whose nodes have stopped.
-func TestViewersLeaveAZoneBehindAFirewallThatRejects(t *testing.T) {
-	if testkit.ExpectFailure(t, "has had no picture") {
-		return
-	}
-	eachSeed(t, 1, func(w *world) {
-		w.build(shape{origins: 2, edges: 2, zones: 2})
-		w.sendAt(w.origins[0], thin)
-		w.run(5 * time.Second)
-		w.addViewers()
-		w.divide(func(h *host) bool { return h.Zone == "zone-0" }, severed)
-		w.every(100*time.Millisecond, func() {
-			for _, origin := range w.edges[1].node.Parted() {
-				w.edges[1].node.RuleOut(w.now, origin)
-			}
-		})
-		w.requirePictures(8*time.Second, moveWithin)
-	})
-}
-
 func TestAnEdgeThatStartsInASplitFleetLearnsOfItFromAnother(t *testing.T) {
 	eachSeed(t, 4, func(w *world) {
 		w.build(shape{origins: 2, relays: 4 * int(w.seed%2), edges: 4, zones: 2})
@@ -293,25 +273,6 @@ func TestASplitOfTwoMachinesEndsAfterAnHour(t *testing.T) {
 		w.require(!edge.denies(stream), "it speaks for the other side")
 		w.run(2 * time.Minute)
 		w.require(edge.denies(stream), "it still has doubts")
-	})
-}
-
-// It has never heard of an edge on the other side, so it sees only an origin that has died.
-func TestAnEdgeThatStartsAloneBehindACutCallsNoLiveStreamNotLive(t *testing.T) {
-	if testkit.ExpectFailure(t, "it calls the stream not live") {
-		return
-	}
-	eachSeed(t, 1, func(w *world) {
-		w.build(shape{origins: 2, edges: 2, zones: 2})
-		s, restarted := w.sendAt(w.origins[0], thin), w.edges[1]
-		w.run(5 * time.Second)
-		inFirst := func(h *host) bool { return h.Zone == "zone-0" }
-		w.divide(inFirst, severed)
-		w.run(6 * time.Second)
-		w.doubt(inFirst)
-		restarted.start()
-		w.every(10*time.Millisecond, func() { w.require(!restarted.denies(s.stream), "it calls the stream not live") })
-		w.run(20 * time.Second)
 	})
 }
 

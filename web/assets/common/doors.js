@@ -7,6 +7,7 @@ import { search } from './search.js';
 const BEARER_TOKEN = /^[\x21-\x7e]{1,4096}$/;
 // A viewer's request that has a ticket. A sender's avoid= names origins.
 const SHOWS_TICKET = /^\/(whep|streams)\/.*[?&](ticket|avoid)=/;
+const MOST_SCOUTS = 2;
 
 /**
  * @typedef {object} Reply
@@ -32,6 +33,10 @@ export class Doors {
   #offers;
   /** Whether home's last word was `unavailable`. */
   #homeUnsure = false;
+  /** The lost doors that are being tried. @type {Set<string>} */
+  #scouted = new Set();
+  /** A lost door that has answered, and that the doors on this side of the cut never list. @type {string[]} */
+  #beyond = [];
 
   /**
    * @param {string} home base URL of any node
@@ -180,10 +185,24 @@ export class Doors {
    */
   #learn(door, links) {
     const usable = (/** @type {string} */ url) => url.startsWith('https:') || !this.#home.startsWith('https:');
-    const others = parseLinks(links, 'alternate').map((link) => baseOf(link.url)).filter(usable);
+    const named = (/** @type {string} */ relation) => parseLinks(links, relation).map((link) => baseOf(link.url)).filter(usable);
+    const [others, lost] = [named('alternate'), named('related')];
+    for (const url of lost) this.#scout(url);
     if (others.length === 0) return;
-    this.#doors = [...new Set([door, ...others, this.#home])];
+    this.#doors = [...new Set([door, ...(lost.length > 0 ? this.#beyond : []), ...others, this.#home])];
     this.#apart = others[0] === door ? door : undefined;
+  }
+
+  /**
+   * A door that the fleet has lost is on the other side of a cut, or dead. So it gets a turn only once it has answered.
+   * @param {string} door
+   */
+  #scout(door) {
+    if (this.#doors.includes(door) || this.#scouted.has(door) || this.#scouted.size === MOST_SCOUTS) return;
+    this.#scouted.add(door);
+    fetch(`${door}/whep/any`, { cache: 'no-store', signal: AbortSignal.timeout(TIMEOUT_MS) })
+      .then((response) => response.ok && this.#prefer(...(this.#beyond = [door])), () => {})
+      .finally(() => this.#scouted.delete(door));
   }
 }
 

@@ -1,0 +1,106 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A machine refuses connections when its node has stopped, and so does a firewall that rejects them. But only a node that
+// stops, even by a crash, also closes the connections that it had. A tether is an idle connection that is kept to see that.
+
+// errBlocked takes the place of a refusal that does not show that the node has stopped.
+var errBlocked = errors.New("connections are refused, though the node has closed none: a firewall may be rejecting them")
+
+type tethers struct {
+	mu        sync.Mutex
+	byAddress map[string]*tether
+}
+
+type tether struct {
+	ctx      context.Context
+	cut      context.CancelFunc
+	held     atomic.Bool // a goroutine has its connection, or is making one
+	ever     atomic.Bool
+	unclosed atomic.Bool // the node has not closed its last connection, whatever else became of that
+}
+
+// Tether keeps tethers to these nodes and no others, until the context ends. Each call makes those again that have broken.
+func (e *Endpoint) Tether(ctx context.Context, nodes []string) {
+	e.tethers.mu.Lock()
+	defer e.tethers.mu.Unlock()
+	kept := map[string]*tether{}
+	for _, node := range nodes {
+		found, ok := e.config.Find(node)
+		address := found.String()
+		if !ok || kept[address] != nil {
+			continue
+		}
+		t := e.tethers.byAddress[address]
+		if t == nil {
+			t = new(tether)
+			t.ctx, t.cut = context.WithCancel(ctx)
+		}
+		if kept[address] = t; !t.held.Swap(true) {
+			go func() {
+				defer t.held.Store(false)
+				for errors.Is(e.hold(t, address), os.ErrDeadlineExceeded) {
+					continue
+				}
+			}()
+		}
+	}
+	for address, t := range e.tethers.byAddress {
+		if kept[address] == nil {
+			t.cut()
+		}
+	}
+	e.tethers.byAddress = kept
+}
+
+// hold makes a tether's connection, and keeps it until that ends, or for keepIdle: a running node would close it too, some time later.
+func (e *Endpoint) hold(t *tether, address string) error {
+	plain, err := e.dial(t.ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	defer plain.Close()
+	defer context.AfterFunc(t.ctx, func() { plain.Close() })()
+	config := e.keyed.Load().identity.tlsConfig()
+	config.NextProtos = nil // HTTP/1.1, in which neither side sends anything between requests
+	conn := tls.Client(plain, config)
+	slow := time.AfterFunc(2*connectWithin, func() { plain.Close() })
+	defer slow.Stop()
+	if _, err := io.WriteString(conn, "HEAD / HTTP/1.1\r\nHost: "+address+"\r\n\r\n"); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
+	if err != nil {
+		return err
+	}
+	if response.Body.Close(); response.Close || !slow.Stop() {
+		return errors.New("the connection is not kept")
+	}
+	t.unclosed.Store(true)
+	t.ever.Store(true)
+	if err = conn.SetReadDeadline(time.Now().Add(keepIdle)); err == nil {
+		_, err = io.Copy(io.Discard, conn)
+	}
+	t.unclosed.Store(err != nil)
+	return err
+}
+
+// Tethered reports whether there has been a tether to an address, and whether its node has yet to close that. It may then be running even if connections are refused.
+func (e *Endpoint) Tethered(address string) (ever, unclosed bool) {
+	e.tethers.mu.Lock()
+	defer e.tethers.mu.Unlock()
+	t := e.tethers.byAddress[address]
+	return t != nil && t.ever.Load(), t != nil && t.unclosed.Load()
+}
