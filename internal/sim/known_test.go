@@ -3,9 +3,11 @@ package sim
 import (
 	"maps"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"spillway.example/spillway/internal/base/testkit"
@@ -53,10 +55,19 @@ func TestKnownIssues(t *testing.T) {
 				return
 			}
 			shows := regexp.MustCompile(`.*(` + issue.reason + `).*`)
-			for seed := issue.first; seed < issue.first+issue.seeds; seed++ {
-				if output, _ := run(t, issue.schedule, seed, false); shows.MatchString(output) {
-					t.Fatalf("%s, seed %d: %s", issue.schedule, seed, shows.FindString(output))
+			// Most are found at once. The others get more cores the longer they take, up to a quarter of them.
+			for first, end := issue.first, issue.first+issue.seeds; first < end && !t.Failed(); {
+				batch := min(first-issue.first+1, uint64(runtime.GOMAXPROCS(0)+3)/4, end-first)
+				var runs sync.WaitGroup
+				for seed := first; seed < first+batch; seed++ {
+					runs.Go(func() {
+						if output, _ := run(t, issue.schedule, seed, false); shows.MatchString(output) {
+							t.Errorf("%s, seed %d: %s", issue.schedule, seed, shows.FindString(output))
+						}
+					})
 				}
+				runs.Wait()
+				first += batch
 			}
 		})
 	}

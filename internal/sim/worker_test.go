@@ -1,9 +1,9 @@
 package sim
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
-	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -94,13 +94,14 @@ func TestWorker(t *testing.T) {
 	syscall.Exit(min(len(failures), 1))
 }
 
+// writeCertificate always writes the same one. Signatures differ in length, and a byte more on a narrow path makes another run.
 func writeCertificate(dir string) error {
-	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Now().Add(time.Hour)}
+	key := must(ecdsa.ParseRawPrivateKey(elliptic.P256(), bytes.Repeat([]byte{1}, 32)))
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Date(2040, 1, 1, 0, 0, 0, 0, time.UTC)}
 	write := func(name, kind string, der []byte) error {
 		return os.WriteFile(filepath.Join(dir, name), pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600)
 	}
 	return errors.Join(
-		write(certificateFile, "CERTIFICATE", must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))),
+		write(certificateFile, "CERTIFICATE", must(x509.CreateCertificate(nil, template, template, key.Public(), key))),
 		write(keyFile, "PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(key))))
 }

@@ -27,6 +27,9 @@ func Now() Time { return Start.Add(time.Since(started)) }
 // Restart sets the clock back to Start. A simulation calls it first, since its time is not that in which the program began.
 func Restart() { started = time.Now() }
 
+// UnixNano returns the time of day at t, as it would be had the wall clock never been stepped.
+func (t Time) UnixNano() int64 { return started.UnixNano() + int64(t-Start) }
+
 // Add returns t+d.
 func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 

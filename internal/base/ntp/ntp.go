@@ -10,12 +10,9 @@ import (
 // unixEpoch is 1970 in seconds since 1900.
 const unixEpoch = 2_208_988_800
 
-// zero is the time of day at the zero of the monotonic clock.
-var zero = time.Now().Add(-mono.Now().Sub(0)).UnixNano()
-
 // At returns the time of day at t, as it would be had the wall clock never been stepped.
 func At(t mono.Time) uint64 {
-	nanoseconds := uint64(zero + int64(t))
+	nanoseconds := uint64(t.UnixNano())
 	return (nanoseconds/1e9+unixEpoch)<<32 | nanoseconds%1e9<<32/1e9
 }
 
