@@ -83,10 +83,11 @@ type Node struct {
 
 	airChanged bool // the origins must hear at once who is on air, or who claims to be
 
-	tickedAt mono.Time
-	fedAt    mono.Time
-	beats    int
-	beatAt   mono.Time // when the next beat is due
+	tickedAt  mono.Time
+	fedAt     mono.Time
+	awaitFrom mono.Time // since when it has given the origins time to answer, less its own pauses
+	beats     int
+	beatAt    mono.Time // when the next beat is due
 }
 
 // New returns a cold node.
@@ -134,6 +135,7 @@ func (n *Node) Receive(now mono.Time, link LinkID, data []byte) {
 func (n *Node) Tick(now mono.Time) (next mono.Time) {
 	if pause := now.Sub(n.tickedAt); pause > silence {
 		n.resume(now, pause)
+		n.awaitAgain(now, pause)
 	}
 	n.tickedAt = now
 	beat := now >= n.beatAt

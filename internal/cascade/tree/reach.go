@@ -97,18 +97,28 @@ func (p *parent) unanswered(now mono.Time) bool {
 	return !p.Absent && now.Sub(p.reachedAt) > silence
 }
 
+// awaitAgain gives the origins their time anew after a pause. One that its links outlast only
+// prolongs a wait that is under way, or a node that is often held up would wait for ever.
+func (n *Node) awaitAgain(now mono.Time, pause time.Duration) {
+	if n.fedAt < n.awaitFrom && pause < linkTimeout {
+		n.awaitFrom = n.awaitFrom.Add(pause)
+	} else {
+		n.awaitFrom = now
+	}
+}
+
 // awaitsOrigins reports whether a node that is cold or has been out of touch must give more origins
 // time to answer, before it counts p. Their streams are missing or stale. It does not wait for ever, since they may be dead.
 func (n *Node) awaitsOrigins(now mono.Time, p *parent) bool {
 	if now.Sub(n.fedAt) < staleAfter {
 		return false
 	}
-	if n.standing.Joining && now.Sub(n.wokeAt) < DialTimeout {
+	if n.standing.Joining && now.Sub(n.awaitFrom) < DialTimeout {
 		return true
 	}
 	matched := n.matchesOthers(now)
 	return slices.ContainsFunc(n.origins, func(origin *parent) bool {
-		return !matched && origin.unanswered(now) && now.Sub(max(n.wokeAt, origin.knownAt)) < DialTimeout ||
+		return !matched && origin.unanswered(now) && now.Sub(max(n.awaitFrom, origin.knownAt)) < DialTimeout ||
 			p.Tier == Origin && !origin.link.good(now) && origin.link != nil && now.Sub(p.link.answeredAt) <= dialPatience
 	})
 }
