@@ -141,8 +141,9 @@ func splitDrainSameTicks(w *world) {
 	w.startForSplitDrain()
 	far := []*server{w.origins[1], w.edges[1]}
 	w.divide(far)
+	offset := oneOf(w, -600*time.Millisecond, 600*time.Millisecond)
 	for _, s := range far {
-		s.clockOffset = oneOf(w, -time.Second, time.Second)
+		s.clockOffset = offset
 		w.kill(s)()
 	}
 	time.Sleep(5 * time.Second)
@@ -191,6 +192,6 @@ func init() {
 	schedules["split-rejects-late"] = schedule{splitRejectsLate, 3}
 	schedules["split-restart"] = schedule{splitRestart, 20}
 	schedules["side-dies"] = schedule{sideDies, 10}
-	schedules["split-drain-same-ticks"] = schedule{splitDrainSameTicks, 0}
+	schedules["split-drain-same-ticks"] = schedule{splitDrainSameTicks, 20}
 	schedules["split-drain"] = schedule{splitDrain, 30}
 }

@@ -52,15 +52,15 @@ test('a line that plays on gives way without a step back or a pause, however lon
 });
 
 test('a line from the other side of a split is shown only once it is past all that the old one has shown', () => {
-  const [AHEAD, AFTER] = [18_001, 45_000];
-  for (const lag of [0, 150, 450]) {
+  const AFTER = 45_000;
+  for (const [lag, AHEAD] of [0, 150, 450].flatMap((ms) => [[ms, 18_001], [ms, 90_000]])) {
     for (const cached of [0, 300, 1500]) {
       // The offer leaves at 0 ms. The old line plays until it is let go, and the new one opens with a keyframe of 400 ms.
       const firstAt = 400 + cached;
       let [movedAt, now, step] = [0, firstAt, 'keep'];
       for (; step !== 'show'; now += 50) {
         if (step === 'keep') movedAt = now;
-        const next = { after: AFTER, askedAt: 0, first: 90 * firstAt + AHEAD, firstAt, cursor: 90 * now + AHEAD };
+        const next = { after: AFTER, askedAt: 0, apart: AHEAD % 2 === 0, first: 90 * firstAt + AHEAD, firstAt, cursor: 90 * now + AHEAD };
         step = changeover({ cursor: 90 * movedAt, movedAt, handover: AFTER, running: step === 'keep' }, next, now);
         const captured = Math.min(400 + 3 * (now - firstAt), now) - lag;
         assert.ok(step !== 'show' || captured > movedAt, `${lag} ms behind and ${cached} ms in the cache: ${captured} follows ${movedAt}`);

@@ -29,13 +29,14 @@ const (
 )
 
 // mayRepeat reports whether a frame that would begin a line is from another timeline than the last one shown, and may not be later.
-// The sides of a split keep to even and to odd timestamps, and only time orders their frames. The edge sends
+// The sides of a split keep to even and to odd timestamps, or a door says that they are apart, and only time orders their frames. The edge sends
 // nothing from before the offer, but does not know what the old edge has shown since.
 func (t *receiveTrack) mayRepeat(frame *assemble.Frame) bool {
 	s := t.session
 	last, shownAt := s.viewer.cursors[t.line], s.viewer.shownAt[t.line]
 	askedAt := s.granted.Add(-s.offerTook)
-	if t.shown || shownAt <= askedAt || (frame.Timestamp^last.timestamp)&1 == 0 || slices.Contains(s.viewer.nextKeys[t.line], frame.Timestamp) {
+	together := !s.apart && (frame.Timestamp^last.timestamp)&1 == 0
+	if t.shown || shownAt <= askedAt || together || slices.Contains(s.viewer.nextKeys[t.line], frame.Timestamp) {
 		return false
 	}
 	liveAt := frame.Arrived

@@ -48,6 +48,7 @@ type session struct {
 	unneeded       bool        // the session before had spoken again when this one connected
 	ticket         string
 	minBitrate     int
+	apart          bool // as in its grant
 	connected      bool
 	connectedAt    mono.Time
 	failure        error
@@ -69,7 +70,7 @@ func newSession(now, startAt mono.Time, v *Viewer, asked offered, grant *dial.Gr
 	s := &session{
 		viewer: v, edge: grant.Node, location: grant.Location,
 		door: asked.Door, offerTook: now.Sub(asked.At), soughtAt: cmp.Or(v.wait.since, asked.At), granted: now, startAt: startAt,
-		tentative: grant, ticket: grant.Ticket, minBitrate: grant.MinBitrate, watchdog: retry.Watchdog{Stagger: grant.Stagger},
+		tentative: grant, ticket: grant.Ticket, minBitrate: grant.MinBitrate, apart: grant.Apart, watchdog: retry.Watchdog{Stagger: grant.Stagger},
 		handOverAt: mono.Never, interval: cmp.Or(v.config.FeedbackInterval, browserFeedback),
 		tracks: make([]receiveTrack, len(v.config.Offer.lines)),
 	}

@@ -49,6 +49,8 @@ type Grant struct {
 	MinBitrate int
 	// Stagger is when the viewer's turn to move would come, if this edge died and one other like it had to take everyone.
 	Stagger time.Duration
+	// Split says that the edge takes its fleet to be cut in two.
+	Split bool
 }
 
 // seatsPerMover seats give room for one moved viewer more.

@@ -36,7 +36,7 @@ export function later(first, second) {
 
 /**
  * A newer session's line: where it was told to start and when, and its first and last frames so far.
- * @typedef {{after?: number, askedAt?: number, first?: number, firstAt?: number, cursor?: number}} Next
+ * @typedef {{after?: number, askedAt?: number, apart?: boolean, first?: number, firstAt?: number, cursor?: number}} Next
  */
 
 /**
@@ -52,14 +52,14 @@ function mayRepeat({ cursor = 0, handover }, { after, first = 0, cursor: last = 
 }
 
 /**
- * The same for a line that is on another timeline. The sides of a split fleet keep to even and to odd stamps, and only
- * time orders their pictures. The line began with one from after the request, and has been catching up since.
+ * The same for a line that is on another timeline. The sides of a split fleet keep to even and to odd stamps, or a door
+ * says that they are apart, and only time orders their pictures. The line began with one from after the request, and has been catching up since.
  * @param {Shown} shown
  * @param {Next} next
  * @param {number} now ms
  */
-function mayRepeatAcrossSplit({ cursor = 0, movedAt = 0 }, { askedAt = Infinity, first, firstAt = 0 }, now) {
-  if (first === undefined || ((first ^ cursor) & 1) === 0 || movedAt <= askedAt) return false;
+function mayRepeatAcrossSplit({ cursor = 0, movedAt = 0 }, { askedAt = Infinity, apart, first, firstAt = 0 }, now) {
+  if (first === undefined || (!apart && ((first ^ cursor) & 1) === 0) || movedAt <= askedAt) return false;
   return Math.min(now, askedAt + CATCH_UP * (now - firstAt)) < movedAt + SIDE_LAG_MS;
 }
 

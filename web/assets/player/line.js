@@ -31,6 +31,8 @@ export class Line {
   notLive = false;
   /** Whether it said that the stream is live, but can start only at its next keyframe. */
   keyless = false;
+  /** Whether its door had no word of the last edge, whose stamps may be of another timeline. */
+  apart = false;
   closed = false;
   video;
   audio;

@@ -56,6 +56,7 @@ export class Session {
     for (const line of this.lines) {
       line.notLive = notLive.includes(line.name);
       line.keyless = keyless.includes(line.name);
+      line.apart = headers.has('Spillway-Apart');
     }
   }
 
