@@ -105,7 +105,9 @@ func (n *Node) Resume(now mono.Time, stream media.StreamID, rank signal.Rank, pa
 		return nil, p.refusal()
 	}
 	r.senders = append(r.senders, p)
-	n.publications, n.cutOff, n.outdoneAt = append(n.publications, p), false, 0
+	if n.publications = append(n.publications, p); n.mayBeLast { // it now serves alone
+		n.cutOff, n.outdoneAt = false, 0
+	}
 	return p, nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/status"
 )
 
@@ -76,5 +77,20 @@ func TestADrainedEdgeKeepsNoSenderOnAir(t *testing.T) {
 		}
 		got := w.measure(10 * time.Second)
 		w.require(got.stall < thin.keyInterval+time.Second, "%+v", got)
+	})
+}
+
+func TestASenderThatKeepsReconnectingKeepsNoOtherAtAnOriginThatHasLostItsOnlyEdge(t *testing.T) {
+	eachSeed(t, 4, func(w *world) {
+		s := w.stockSender(shape{origins: 2, edges: 1})
+		w.impairAll(s.prefer, severed)
+		var refusal error
+		w.every(2*time.Second+w.upTo(3*time.Second), func() {
+			_, refusal = s.prefer.node.Publish(w.now, media.StreamID{Broadcast: "cup", Stream: "impatient"}, plain)
+		})
+		w.run(12 * time.Second)
+		w.require(s.refusal != nil, "it is kept, unseen")
+		w.run(5 * time.Second)
+		w.require(refusal != nil, "the other is still taken")
 	})
 }
