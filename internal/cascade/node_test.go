@@ -18,9 +18,9 @@ import (
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/ops/launch"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/rtc/udp"
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 var (
@@ -69,6 +69,8 @@ func keysOf(secret string) Keys {
 
 func (n *Node) peer() Peer { return Peer{Name: n.config.Name, Tier: n.config.Tier, Addr: n.Addr()} }
 
+func TestMain(m *testing.M) { virtual.Main(m) }
+
 // start runs a node under the given parents until the test ends.
 func start(t testing.TB, config Config, parents ...*Node) *Node {
 	t.Helper()
@@ -80,7 +82,7 @@ func start(t testing.TB, config Config, parents ...*Node) *Node {
 		config.Parents = func() []Peer { return peers }
 	}
 	config.Load = func() signal.Load { return signal.Load{Seats: 10, Viewers: 3} }
-	config.Log = slog.New(slog.DiscardHandler)
+	config.Host, config.Log = virtual.Host(), slog.New(slog.DiscardHandler)
 	if !config.Listen.IsValid() {
 		config.Listen = loopback
 	}
@@ -151,169 +153,181 @@ func (s *source) reaches(t *testing.T, sink *recorder) {
 
 func TestThreeTiers(t *testing.T) {
 	t.Parallel()
-	origin := start(t, Config{Name: "origin", Tier: Origin})
-	relay := start(t, Config{Name: "relay", Tier: Relay}, origin)
-	s := publish(t, origin)
-	s.send(100)
-	testkit.Eventually(t, patience, "the relay has the stream", func() bool { return len(relay.Streams()) == 1 })
+	virtual.Test(t, func(t *testing.T) {
+		origin := start(t, Config{Name: "origin", Tier: Origin})
+		relay := start(t, Config{Name: "relay", Tier: Relay}, origin)
+		s := publish(t, origin)
+		s.send(100)
+		testkit.Eventually(t, patience, "the relay has the stream", func() bool { return len(relay.Streams()) == 1 })
 
-	var sink recorder
-	edge := start(t, Config{Name: "edge", Tier: Edge, Sink: &sink}, relay)
-	testkit.Eventually(t, patience, "the edge is ready", edge.Ready)
-	if frames, _ := sink.seen(); len(frames) != 100 {
-		t.Fatalf("the edge was ready with %d of the group's 100 frames", len(frames))
-	}
-	s.send(100)
-	s.reaches(t, &sink)
-
-	wanted := func() uint8 { return s.Poll(tree.Sending{}).Wanted }
-	sendKeyframe := func(layer media.TrackID) {
-		frame := &media.Frame{Track: layer, Codec: media.H264, Position: media.Position(len(s.sent)) * 1500, Key: true, Payloads: [][]byte{{1}}}
-		s.sent = append(s.sent, frame)
-		s.Deliver(frame, mono.Now())
-	}
-	for layer := media.TrackID(1); layer < media.MaxLayers; layer++ {
-		sendKeyframe(layer) // a layer is wanted until it has had one
-	}
-	s.reaches(t, &sink)
-	if mask := wanted(); mask != 0 {
-		t.Fatalf("layers %b are wanted before anyone has asked", mask)
-	}
-	for layer := range media.TrackID(media.MaxLayers) {
-		edge.RequestKeyframe(game, layer)
-		testkit.Eventually(t, patience, "the want of that layer alone reaches the origin", func() bool { return wanted() == 1<<layer })
-		sendKeyframe(layer)
+		var sink recorder
+		edge := start(t, Config{Name: "edge", Tier: Edge, Sink: &sink}, relay)
+		testkit.Eventually(t, patience, "the edge is ready", edge.Ready)
+		if frames, _ := sink.seen(); len(frames) != 100 {
+			t.Fatalf("the edge was ready with %d of the group's 100 frames", len(frames))
+		}
+		s.send(100)
 		s.reaches(t, &sink)
-		testkit.Eventually(t, patience, "its keyframe ends the want", func() bool { return wanted() == 0 })
-	}
-	testkit.Eventually(t, patience, "the origin knows the edge's load", func() bool {
-		edges := origin.Edges()
-		return len(edges) == 1 && edges[0].Name == "edge" && edges[0].Viewers == 3
+
+		wanted := func() uint8 { return s.Poll(tree.Sending{}).Wanted }
+		sendKeyframe := func(layer media.TrackID) {
+			frame := &media.Frame{Track: layer, Codec: media.H264, Position: media.Position(len(s.sent)) * 1500, Key: true, Payloads: [][]byte{{1}}}
+			s.sent = append(s.sent, frame)
+			s.Deliver(frame, mono.Now())
+		}
+		for layer := media.TrackID(1); layer < media.MaxLayers; layer++ {
+			sendKeyframe(layer) // a layer is wanted until it has had one
+		}
+		s.reaches(t, &sink)
+		if mask := wanted(); mask != 0 {
+			t.Fatalf("layers %b are wanted before anyone has asked", mask)
+		}
+		for layer := range media.TrackID(media.MaxLayers) {
+			edge.RequestKeyframe(game, layer)
+			testkit.Eventually(t, patience, "the want of that layer alone reaches the origin", func() bool { return wanted() == 1<<layer })
+			sendKeyframe(layer)
+			s.reaches(t, &sink)
+			testkit.Eventually(t, patience, "its keyframe ends the want", func() bool { return wanted() == 0 })
+		}
+		testkit.Eventually(t, patience, "the origin knows the edge's load", func() bool {
+			edges := origin.Edges()
+			return len(edges) == 1 && edges[0].Name == "edge" && edges[0].Viewers == 3
+		})
+		s.End()
+		testkit.Eventually(t, patience, "the stream ends", func() bool { _, ended := sink.seen(); return ended })
 	})
-	s.End()
-	testkit.Eventually(t, patience, "the stream ends", func() bool { _, ended := sink.seen(); return ended })
 }
 
 // Fed by the first origin alone, the edge would be ready and tell viewers that the other's streams are not live.
 func TestAColdNodeIsNotReadyByAListThatIsStillComingIn(t *testing.T) {
 	t.Parallel()
-	idle, busy := start(t, Config{Name: "idle", Tier: Origin}), start(t, Config{Name: "busy", Tier: Origin})
-	s := publish(t, busy)
-	s.send(10)
-	var sink recorder
-	var joined atomic.Bool
-	edge := start(t, Config{
-		Name: "edge", Tier: Edge, Sink: &sink, Standing: func() Standing { return Standing{Joining: !joined.Load()} },
-		Parents: func() []Peer {
-			if joined.Load() {
-				return []Peer{busy.peer(), idle.peer()}
-			}
-			return []Peer{idle.peer()}
-		},
+	virtual.Test(t, func(t *testing.T) {
+		idle, busy := start(t, Config{Name: "idle", Tier: Origin}), start(t, Config{Name: "busy", Tier: Origin})
+		s := publish(t, busy)
+		s.send(10)
+		var sink recorder
+		var joined atomic.Bool
+		edge := start(t, Config{
+			Name: "edge", Tier: Edge, Sink: &sink, Standing: func() Standing { return Standing{Joining: !joined.Load()} },
+			Parents: func() []Peer {
+				if joined.Load() {
+					return []Peer{busy.peer(), idle.peer()}
+				}
+				return []Peer{idle.peer()}
+			},
+		})
+		testkit.Eventually(t, patience, "the first origin answers", func() bool {
+			return slices.ContainsFunc(edge.Stats().Parents, func(l tree.LinkStats) bool { return l.State == status.Active })
+		})
+		if edge.FedAt() != 0 || edge.Doubt(game) == nil {
+			t.Error("the edge takes one origin for the fleet")
+		}
+		joined.Store(true)
+		s.reaches(t, &sink)
 	})
-	testkit.Eventually(t, patience, "the first origin answers", func() bool {
-		return slices.ContainsFunc(edge.Stats().Parents, func(l tree.LinkStats) bool { return l.State == status.Active })
-	})
-	if edge.FedAt() != 0 || edge.Doubt(game) == nil {
-		t.Error("the edge takes one origin for the fleet")
-	}
-	joined.Store(true)
-	s.reaches(t, &sink)
 }
 
 func TestEdgeOutlivesEveryRelay(t *testing.T) {
 	t.Parallel()
-	origin := start(t, Config{Name: "origin", Tier: Origin})
-	parents := []*Node{origin}
-	for i := range 2 {
-		parents = append(parents, start(t, Config{Name: fmt.Sprint("relay-", i), Tier: Relay}, origin))
-	}
-	var sink recorder
-	start(t, Config{Name: "edge", Tier: Edge, Sink: &sink}, parents...)
-	s := publish(t, origin)
-	for _, relay := range parents[1:] {
+	virtual.Test(t, func(t *testing.T) {
+		origin := start(t, Config{Name: "origin", Tier: Origin})
+		parents := []*Node{origin}
+		for i := range 2 {
+			parents = append(parents, start(t, Config{Name: fmt.Sprint("relay-", i), Tier: Relay}, origin))
+		}
+		var sink recorder
+		start(t, Config{Name: "edge", Tier: Edge, Sink: &sink}, parents...)
+		s := publish(t, origin)
+		for _, relay := range parents[1:] {
+			s.send(50)
+			s.reaches(t, &sink)
+			relay.Close()
+		}
 		s.send(50)
 		s.reaches(t, &sink)
-		relay.Close()
-	}
-	s.send(50)
-	s.reaches(t, &sink)
+	})
 }
 
 func TestRestartAtTheSameAddress(t *testing.T) {
 	t.Parallel()
-	kept := testkit.Must(launch.Plan(launch.Config{Origins: 1, Edges: 1})) // for ports that nobody else is given meanwhile
-	defer kept.Close()
-	origin := start(t, Config{Name: "origin", Tier: Origin, Listen: kept.Nodes[0].Link})
-	edge := start(t, Config{Name: "edge", Tier: Edge, Sink: new(recorder), Listen: kept.Nodes[1].Link}, origin)
-	testkit.Eventually(t, patience, "the edge is ready", edge.Ready)
-	edge.Close()
-	origin.Close()
+	virtual.Test(t, func(t *testing.T) {
+		origin := start(t, Config{Name: "origin", Tier: Origin})
+		edge := start(t, Config{Name: "edge", Tier: Edge, Sink: new(recorder)}, origin)
+		testkit.Eventually(t, patience, "the edge is ready", edge.Ready)
+		edge.Close()
+		origin.Close()
 
-	origin = start(t, Config{Name: "origin", Tier: Origin, Listen: origin.Addr()})
-	var sink recorder
-	start(t, Config{Name: "edge", Tier: Edge, Sink: &sink, Listen: edge.Addr()}, origin)
-	s := publish(t, origin)
-	s.send(10)
-	s.reaches(t, &sink)
+		origin = start(t, Config{Name: "origin", Tier: Origin, Listen: origin.Addr()})
+		var sink recorder
+		start(t, Config{Name: "edge", Tier: Edge, Sink: &sink, Listen: edge.Addr()}, origin)
+		s := publish(t, origin)
+		s.send(10)
+		s.reaches(t, &sink)
+	})
 }
 
 func TestWrongSecretGetsNothing(t *testing.T) {
 	t.Parallel()
-	origin := start(t, Config{Name: "origin", Tier: Origin})
-	s := publish(t, origin)
-	s.send(10)
-	var denied, allowed recorder
-	stranger := start(t, Config{Name: "stranger", Tier: Edge, Sink: &denied, Keys: keysOf("a guess")}, origin)
-	start(t, Config{Name: "edge", Tier: Edge, Sink: &allowed}, origin)
-	s.reaches(t, &allowed)
-	time.Sleep(500 * time.Millisecond)
+	virtual.Test(t, func(t *testing.T) {
+		origin := start(t, Config{Name: "origin", Tier: Origin})
+		s := publish(t, origin)
+		s.send(10)
+		var denied, allowed recorder
+		stranger := start(t, Config{Name: "stranger", Tier: Edge, Sink: &denied, Keys: keysOf("a guess")}, origin)
+		start(t, Config{Name: "edge", Tier: Edge, Sink: &allowed}, origin)
+		s.reaches(t, &allowed)
+		time.Sleep(500 * time.Millisecond)
 
-	if frames, _ := denied.seen(); len(frames) > 0 || stranger.Ready() {
-		t.Errorf("the stranger got %d frames; ready: %v", len(frames), stranger.Ready())
-	}
-	for _, child := range origin.Stats().Children {
-		if child.Name != "edge" {
-			t.Errorf("the origin took %q as a child", child.Name)
+		if frames, _ := denied.seen(); len(frames) > 0 || stranger.Ready() {
+			t.Errorf("the stranger got %d frames; ready: %v", len(frames), stranger.Ready())
 		}
-	}
+		for _, child := range origin.Stats().Children {
+			if child.Name != "edge" {
+				t.Errorf("the origin took %q as a child", child.Name)
+			}
+		}
+	})
 }
 
 func TestAnEdgeIsFedWhileShardsPumpItAndAfterTheyStop(t *testing.T) {
 	t.Parallel()
-	origin, sink := start(t, Config{Name: "origin", Tier: Origin}), &recorder{}
-	edge := start(t, Config{Name: "edge", Tier: Edge, Sink: sink}, origin)
-	s := publish(t, origin)
-	pumping, stop := context.WithCancel(t.Context())
-	var shards sync.WaitGroup
-	for range 3 {
-		shards.Go(func() {
-			for ; pumping.Err() == nil; time.Sleep(time.Millisecond) {
-				edge.Pump()
-			}
-		})
-	}
-	for range 20 {
+	virtual.Test(t, func(t *testing.T) {
+		origin, sink := start(t, Config{Name: "origin", Tier: Origin}), &recorder{}
+		edge := start(t, Config{Name: "edge", Tier: Edge, Sink: sink}, origin)
+		s := publish(t, origin)
+		pumping, stop := context.WithCancel(t.Context())
+		var shards sync.WaitGroup
+		for range 3 {
+			shards.Go(func() {
+				for ; pumping.Err() == nil; time.Sleep(time.Millisecond) {
+					edge.Pump()
+				}
+			})
+		}
+		for range 20 {
+			s.send(10)
+			s.reaches(t, sink)
+		}
+		stop()
+		shards.Wait()
 		s.send(10)
 		s.reaches(t, sink)
-	}
-	stop()
-	shards.Wait()
-	s.send(10)
-	s.reaches(t, sink)
+	})
 }
 
 func TestOneStepTakesManyDatagramsThatCameSingly(t *testing.T) {
 	t.Parallel()
-	edge := start(t, Config{Name: "edge", Tier: Edge, Sink: &recorder{}})
-	edge.locked(func(now mono.Time) {
-		for range udp.ReadBatch {
-			edge.socket.WriteTo([]byte("stray"), udp.Path{Peer: edge.Addr()})
-		}
-		time.Sleep(20 * time.Millisecond) // not every system's loopback delivers at once
-		edge.step(now, false)
-		if left := edge.socket.Read(func(udp.Path, []byte) {}); left > 0 {
-			t.Errorf("%d datagrams or more are left", left)
-		}
+	virtual.Test(t, func(t *testing.T) {
+		edge := start(t, Config{Name: "edge", Tier: Edge, Sink: &recorder{}})
+		edge.locked(func(now mono.Time) {
+			for range udp.ReadBatch {
+				edge.socket.WriteTo([]byte("stray"), udp.Path{Peer: edge.Addr()})
+			}
+			time.Sleep(20 * time.Millisecond) // not every system's loopback delivers at once
+			edge.step(now, false)
+			if left := edge.socket.Read(func(udp.Path, []byte) {}); left > 0 {
+				t.Errorf("%d datagrams or more are left", left)
+			}
+		})
 	})
 }

@@ -74,7 +74,7 @@ func (c *cluster) start(config Config) *Node {
 	c.Helper()
 	machine := Machine{Host: c.host}
 	if simulated := virtual.Machine(); simulated != nil {
-		config.Media, config.Gossip = fixPort(config.Media), fixPort(config.Gossip)
+		config.Gossip = fixPort(config.Gossip)
 		machine.Gossip = testkit.Must(simulated.Gossip(netip.MustParseAddrPort(config.Gossip).Port()))
 	}
 	n, err := machine.Start(config, testkit.Must(secret.Load(c.secretFile)), slog.New(slog.DiscardHandler))

@@ -27,6 +27,7 @@ type Machine interface {
 
 // Port is a simulated machine's UDP socket, as package udp uses it.
 type Port interface {
+	Addr() netip.AddrPort
 	// Receive takes up to limit waiting datagrams. They are valid until the next call.
 	Receive(limit int) []Datagram
 	// Wait blocks until a datagram is waiting, Wake is called or d has passed.

@@ -16,8 +16,10 @@ type device struct {
 
 func openDevice(addr netip.AddrPort, options Options) (d device, bound netip.AddrPort, err error) {
 	if machine := options.Host.Simulated; machine != nil {
-		d.port, err = machine.Bind(addr, options.ReusePort)
-		return d, addr, err
+		if d.port, err = machine.Bind(addr, options.ReusePort); err != nil {
+			return d, addr, err
+		}
+		return d, netip.AddrPortFrom(addr.Addr(), d.port.Addr().Port()), nil
 	}
 	d.system, bound, err = open(addr, options)
 	return d, bound, err
