@@ -22,6 +22,8 @@ const (
 	drainSpread = 2100 * time.Millisecond
 	// drainOverlap is how long a viewer that moves by itself keeps its sound at least. It is the longest that a move may take.
 	drainOverlap = 5 * time.Second
+	// soundPause is longer than the 400 ms between the packets of Opus that is silent.
+	soundPause = 600 * time.Millisecond
 	// drainLimit is the longest group that we carry.
 	drainLimit = 11 * time.Second
 	// handOverWithin is how long a hand-over waits for a picture to carry it. The room elsewhere that it counted on may then be gone.
@@ -132,5 +134,15 @@ func (v *viewer) hasLeft(now mono.Time, fed bool) bool {
 	if done || !fed {
 		v.leaveBy = min(v.leaveBy, now.Add(drainLinger))
 	}
-	return now >= v.leaveBy && (now >= v.soundUntil || !fed)
+	return now >= v.leaveBy && (now >= v.soundUntil || !fed || !v.hearsSound(now))
+}
+
+// hearsSound reports whether any flows. Without it, only the session's end can tell a viewer whose pictures have ended to move.
+func (v *viewer) hearsSound(now mono.Time) bool {
+	for i := range v.streams {
+		if s := v.streams[i].sound; s != nil && s.served != 0 && now.Sub(s.served) < soundPause {
+			return true
+		}
+	}
+	return false
 }

@@ -47,4 +47,5 @@ func (s *stream) leading(at media.Position) (*egress.DownTrack, uint32) {
 type sound struct {
 	frames cache.AudioCursor
 	track  egress.DownTrack
+	served mono.Time // when a packet last left
 }

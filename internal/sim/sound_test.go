@@ -4,6 +4,22 @@ import "time"
 
 func init() {
 	schedules["drain-two"] = schedule{drainTwoWithSound, 20}
+	schedules["drain-slides"] = schedule{drainSlides, 20}
+}
+
+// drainSlides drains an edge under a silent stream of few frames, whose next is often the keyframe at which the edge stops.
+func drainSlides(w *world) {
+	l, _ := w.smallLayout(seats, 2)
+	l.stream.frameRate, l.thinning, l.deaf = between(w, 1, 2), 1, true
+	l.viewerPath.Delay, l.viewerPath.Loss = between(w, 5*time.Millisecond, 60*time.Millisecond), 0
+	w.start(l)
+	w.layout.sound = true // our clients always offer a line for it
+	crowd := w.seat(4, 1)
+	time.Sleep(between(w, 3*time.Second, 5*time.Second))
+	began := now()
+	w.drain(w.edge(crowd[0].edgeAt(now())))
+	time.Sleep(8 * time.Second)
+	w.expectMovingPicture(crowd, began, 3*time.Second)
 }
 
 // drainWithSound drains an edge under a picture that moves or stands still, on loss-free paths of any length.
