@@ -1,6 +1,6 @@
 # One cut link darkened the stream that still arrived, for viewers of several
 
-Ids: recheck-1, last-4
+Ids: recheck-1, last-4, owed-2
 
 State: fixed
 
@@ -25,3 +25,7 @@ A viewer seated with only some streams looks again after 30 s at the soonest, an
 **Tests.** `TestAViewerKeepsTheStreamsThatArriveUntilAnotherEdgeHasASeat`, `TestAnEdgeWithSomeOfTheStreamsSeatsAViewerOnlyAsALastResort`, and `TestAnEdgeThatGetsSomeOfAViewersStreamsIsBetterThanNone` in `node`.
 
 At first a stream counted as arriving while only its sound came, so a viewer without sound stayed beside a still screen for 12 s (last-4). It now counts only if this viewer is sent some of it (`TestSoundThatAViewerDoesNotTakeKeepsItAtNoEdge`).
+
+## A stream of sound alone still kept a mute viewer (owed-2)
+
+A stream that had sent the viewer no picture yet counted as about to, for ever if it has none. The viewer was dark for 12 s, and now is for 1.8 s. `TestAStreamOfSoundAloneKeepsNoMuteViewerAtAnEdge` in `edge` shows it.

@@ -64,7 +64,7 @@ func (v *viewer) lacksSome(now mono.Time, d time.Duration) bool {
 func (v *viewer) getsSome(now mono.Time) bool {
 	for i := range v.streams {
 		s := &v.streams[i]
-		if v.edge.gets(now, s.id) && (s.sound != nil || s.served == 0 || now.Sub(s.served) < arrivesWithin) {
+		if v.edge.gets(now, s.id) && (s.sound != nil || s.served == 0 && !s.soundOnly() || now.Sub(s.served) < arrivesWithin) {
 			return true
 		}
 	}

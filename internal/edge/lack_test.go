@@ -4,9 +4,11 @@ import (
 	"slices"
 	"testing"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/sim/virtual"
 )
@@ -107,6 +109,23 @@ func TestSoundThatAViewerDoesNotTakeKeepsItAtNoEdge(t *testing.T) {
 		}
 		if v.streams[0].served = now.Add(-arrivesWithin); v.getsSome(now) {
 			t.Error("one that is sent nothing gets something")
+		}
+		if v.streams[0].sound = new(sound); !v.getsSome(now) {
+			t.Error("one that takes the sound gets nothing")
+		}
+	})
+}
+
+func TestAStreamOfSoundAloneKeepsNoMuteViewerAtAnEdge(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		r, talk := newRig(t, 1), media.StreamID{Broadcast: "cup", Stream: "talk"}
+		now := mono.Now()
+		r.Begin(talk)
+		r.Frame(now, talk, &media.Frame{Track: media.Audio, Codec: media.Opus, Alone: true, Position: media.Second})
+		v := &viewer{edge: r.Edge, streams: []stream{{id: talk, frames: cache.NewCursor(now, &r.Store, talk, nil)}}}
+		if v.follow(); v.getsSome(now) {
+			t.Error("one without a line for the sound gets something")
 		}
 		if v.streams[0].sound = new(sound); !v.getsSome(now) {
 			t.Error("one that takes the sound gets nothing")
