@@ -124,6 +124,26 @@ func TestAnOutputOfOneFFmpegPlaysOnceItIsOpenedAgain(t *testing.T) {
 	}
 }
 
+func TestAnOutputOfOneFFmpegThatIsRefusedAtFirstPlaysOnceItIsGranted(t *testing.T) {
+	t.Parallel()
+	var offers atomic.Int32
+	forward := httputil.NewSingleHostReverseProxy(testkit.Must(url.Parse(door())))
+	refusing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && offers.Add(1) <= 2 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	t.Cleanup(refusing.Close)
+	publish(t, recipe(documented("\n(-map 0:v .*?)\n```"),
+		"PRIMARY="+endpoint(t, refusing.URL, "whip")+"?priority=2", "BACKUP="+endpoint(t, door(), "whip")+"-other"))
+	wantRising(t, watch(t, join(t)))
+	if got := offers.Load(); got != 3 {
+		t.Errorf("it took %d offers", got)
+	}
+}
+
 func TestARestartedFFmpegDoesNotThrowItsSuccessorOff(t *testing.T) {
 	t.Parallel()
 	successor := publish(t, withToken(exec.Command(webrtcbin, endpoint(t, door(), "whip"), "h264")))
