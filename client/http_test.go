@@ -32,3 +32,20 @@ func TestRequestsGoAsTheProgramsDefaultsSay(t *testing.T) {
 		})
 	}
 }
+
+// Such a transport turns HTTP/2 on by itself, which a plain copy of it would offer and then not speak.
+func TestAPlainTransportReachesADoorOverHTTP2(t *testing.T) {
+	door := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }))
+	door.EnableHTTP2 = true
+	door.StartTLS()
+	defer door.Close()
+	plain, usual := new(http.Transport), http.DefaultTransport
+	plain.CloseIdleConnections() // which makes its TLS configuration
+	plain.TLSClientConfig.RootCAs = door.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+	http.DefaultTransport = plain
+	defer func() { http.DefaultTransport = usual }()
+	_, err := Watch(t.Context(), door.URL+"/whep/cup/game", WatchOptions{})
+	if refusal, ok := errors.AsType[*RefusedError](err); !ok || refusal.Status != http.StatusForbidden {
+		t.Errorf("the door's refusal was not heard: %v", err)
+	}
+}

@@ -1,6 +1,6 @@
 # A Go client sent every offer into a dead HTTP/2 connection
 
-Ids: clients-6, players-4
+Ids: clients-6, players-4, owed-1
 
 State: fixed
 
@@ -19,3 +19,8 @@ Found by: model testers (clients; the fixes to the clients)
 **The first fix broke programs** that had set up `http.DefaultClient` or `http.DefaultTransport` (players-4), since it used a client of its own. Now each `Watch` and `Publish` copies the program's defaults and adds the ping. A default transport that the program has wrapped is used as it is.
 
 **Tests.** `TestRequestsLeaveAConnectionThatDiedWithTheNetwork` in `internal/client/dial`; `TestErrorsQuoteNoTicket` and `TestRequestsGoAsTheProgramsDefaultsSay` in `client`.
+
+## A plain transport reached no HTTPS door (owed-1)
+
+The copy of the default transport caused this. An `http.Transport` with no TLS settings turns HTTP/2 on by itself, and its copy then offered that protocol and spoke the older one.
+The copy is now told to speak what it offers. `TestAPlainTransportReachesADoorOverHTTP2` in `client` shows it.

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -24,6 +25,8 @@ func DefaultClient() *http.Client {
 	client := *http.DefaultClient
 	if transport, ok := cmp.Or(client.Transport, http.DefaultTransport).(*http.Transport); ok {
 		transport = transport.Clone()
+		// A copy offers HTTP/2 if the original has turned it on by itself, but speaks it only if told to.
+		transport.ForceAttemptHTTP2 = transport.ForceAttemptHTTP2 || transport.TLSClientConfig != nil && slices.Contains(transport.TLSClientConfig.NextProtos, "h2")
 		transport.IdleConnTimeout = 10 * time.Second // before a door closes it
 		transport.HTTP2 = cmp.Or(transport.HTTP2, new(http.HTTP2Config))
 		transport.HTTP2.SendPingTimeout, transport.HTTP2.PingTimeout = time.Second, 2*time.Second
