@@ -1,6 +1,6 @@
 # Lines of revocations that b88c99b obeyed were misread
 
-Ids: recheck-2, ticks-6
+Ids: recheck-2, ticks-6, owed-6
 
 State: fixed
 
@@ -15,3 +15,8 @@ Found by: a model tester (the earlier fixes)
 **Cost.** None. A name that is a URL, followed by `#` and a token with no space at all, is the same text as a link, and is read as one.
 
 **Test.** `TestLinesThatAReleaseObeyedStillRevoke` in `control/token`.
+
+## A space after the # decided wrongly both ways (owed-6)
+
+A link with a space in its route was taken for a name, and a note with an `=` for a link. The word that holds the token now decides: it belongs to the first link only if it goes on to a setting, and begins no link of its own.
+`TestLinesThatAReleaseObeyedStillRevoke` and `TestTheFileReadsAsPeopleSaveAndTypeIt` have the lines.

@@ -22,8 +22,8 @@ var (
 	dotted = regexp.MustCompile(`[\w.-]+`)
 	// spacedNote is a note wherever it stands, since a link has no space before its #.
 	spacedNote = regexp.MustCompile(`[\s\pZ]#.*`)
-	// spacedAfter is a note too, since a link has no space after its #, but in a setting's value.
-	spacedAfter = regexp.MustCompile(`^#[^=]*?[\s\pZ]`)
+	// lastWord is what follows the last space.
+	lastWord = regexp.MustCompile(`[\s\pZ]([^\s\pZ]*)$`)
 	// linkStart tells a link from a holder's name that has a slash.
 	linkStart = regexp.MustCompile(`(?:://|(?:\.\w+|:\d+)/|/(?:watch|publish)/)`)
 	// doorPath finds a name that may be one of our links. A holder's name may be a URL too.
@@ -57,7 +57,7 @@ func parseEntry(line string) (entry string, open bool, err error) {
 
 // cutNote cuts at the first # that does not lead a link on to its token.
 func cutNote(line string) string {
-	if before, _, _ := strings.Cut(line, "#"); linkStart.MatchString(before) && !hasToken(before) && !spacedAfter.MatchString(untilToken(line[len(before):])) {
+	if before, _, _ := strings.Cut(line, "#"); linkStart.MatchString(before) && !hasToken(before) && leadsOn(untilToken(line[len(before):])) {
 		if link := spacedNote.ReplaceAllString(line, ""); hasToken(link) && !linkFragment.MatchString(line[len(before):]) {
 			return link
 		}
@@ -68,6 +68,13 @@ func cutNote(line string) string {
 		}
 	}
 	return line
+}
+
+// leadsOn reports whether the text from a # up to a token is the rest of a link. After a space in a route or a
+// setting, a link goes on to its next setting. A note goes on with a link of its own, or with the token alone.
+func leadsOn(text string) bool {
+	word := lastWord.FindStringSubmatch(text)
+	return word == nil || strings.ContainsAny(word[1], "?&") && !linkStart.MatchString(word[1])
 }
 
 // untilToken cuts the text at the first word that holds a token.

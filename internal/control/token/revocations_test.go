@@ -62,6 +62,7 @@ func TestTheFileReadsAsPeopleSaveAndTypeIt(t *testing.T) {
 		"another key":     "https://cup.example/live#access_token=" + zoe,
 		"no key":          "https://cup.example/live#" + zoe + "\t#" + bob,
 		"after a space":   "https://example.com/watch/cup#title=the cup&token=" + zoe,
+		"a spaced route":  "https://example.com/event#/Tidewater Cup/live?token=" + zoe,
 		"a close note":    "Zoë@example.com#" + bob + "\nshop/7#hers too\nshop/8 #" + bob,
 		"a fragment":      "#streams=game&token=" + zoe,
 		"a wrapped link":  "<https://mail.example.com/?url=https%3A%2F%2Fexample.com%2Fwatch%2Fcup%23token%3D" + zoe + ">.",
@@ -82,8 +83,10 @@ func TestLinesThatAReleaseObeyedStillRevoke(t *testing.T) {
 		"https://id.example.com/u/7#old link https://example.com/watch/cup#token=" + quoted: signFor("https://id.example.com/u/7"),
 		"crew/ann#" + quoted:                           signFor("crew/ann"),
 		"https://id.example.com/u/7# leaked " + quoted: signFor("https://id.example.com/u/7"),
-		"ann-" + quoted:                                quoted,
-		"-" + quoted:                                   quoted,
+		"https://id.example.com/ann#reason=chargeback, see https://example.com/watch/cup#token=" + quoted: signFor("https://id.example.com/ann"),
+		"https://id.example.com/ann#reason=leak token=" + quoted:                                          signFor("https://id.example.com/ann"),
+		"ann-" + quoted: quoted,
+		"-" + quoted:    quoted,
 	} {
 		if r := newRevoking(t, line+"\n"); !r.refuses(revoked) || r.Revocations.Len() != 1 {
 			t.Errorf("%.30s: refused %v, of %d entries", line, r.refuses(revoked), r.Revocations.Len())
