@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"spillway.example/spillway/lab/check"
@@ -47,7 +48,7 @@ func (s *Scenario) Complete(r *record.Record) error {
 	if err := belongs(r); err != nil {
 		return err
 	}
-	if len(r.Nodes) > 0 && r.Machines == nil && !slices.ContainsFunc(r.Parts, func(p record.Part) bool { return p.Name == "nodes" }) {
+	if len(r.Nodes) > 0 && r.Machines == nil && !slices.ContainsFunc(r.Parts, func(p record.Part) bool { return strings.HasPrefix(p.Name, "nodes") }) {
 		if err := s.wasRunWhole(r); err != nil {
 			return err
 		}

@@ -174,6 +174,11 @@ func TestAWholeRunsRecordIsNotGivenFaultsOrTimeThatItLacks(t *testing.T) {
 	if s.Complete(whole(s.Duration, nil)) == nil || s.Complete(whole(s.Duration/2, s.schedule())) == nil {
 		t.Error("another run's record was taken for this one's")
 	}
+	byHand := whole(s.Duration, nil)
+	byHand.Parts = []record.Part{{Name: "nodes-127.0.0.1"}}
+	if err := s.Complete(byHand); err != nil && strings.Contains(err.Error(), "another scenario") {
+		t.Errorf("parts by hand, which record no faults, were taken for a whole run: %v", err)
+	}
 }
 
 func TestRandomFaultsLeaveThePromisesAttainable(t *testing.T) {
