@@ -1,6 +1,6 @@
 # A good chain was refused, and a cut one taken
 
-Ids: access-6, access-12, upkeep-11, zones-3
+Ids: access-6, access-12, upkeep-11, zones-3, desk-9
 
 State: fixed
 
@@ -20,3 +20,7 @@ That walk went round two roots that sign each other, and lengthened the chain at
 **Cost.** To drop an intermediate on purpose takes a restart.
 
 **Test.** `TestAChainThatIsCutAnywhereLeavesTheGoodOneInUse` and `TestARenewalThatIsCutBetweenIntermediatesIsCompletedUntilTheyExpire` in `control/frontdoor`.
+
+## A completed renewal was reported as refused (desk-9)
+
+`status` said that the old certificate stayed in use, though the new one was served with the old intermediate. It now says to check the certificate, and why. `TestARenewalThatIsCutBetweenIntermediatesIsCompletedUntilTheyExpire` shows it.

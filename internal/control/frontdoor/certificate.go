@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"spillway.example/spillway/internal/control/token"
 )
 
 // Certificate is a door's HTTPS identity, read from files that may be renewed while it runs.
@@ -70,8 +72,10 @@ func (c *Certificate) read() (tls.Certificate, error) {
 	for _, intermediate := range lacking {
 		pair.Certificate = append(pair.Certificate, intermediate.Raw)
 	}
-	if len(lacking) > 0 && slices.EqualFunc(old.Certificate, pair.Certificate, bytes.Equal) ||
-		alone && len(extend([]*x509.Certificate{old.Leaf}, old.Certificate[1:])) > 1 {
+	if len(lacking) > 0 && slices.EqualFunc(old.Certificate, pair.Certificate, bytes.Equal) {
+		return pair, token.Doubt("it is in use, with an intermediate of the last chain that it lacks; give the full chain, or restart the node to drop that")
+	}
+	if alone && len(extend([]*x509.Certificate{old.Leaf}, old.Certificate[1:])) > 1 {
 		return pair, errors.New("the chain lacks an intermediate that the one in use has; give the full chain, or restart the node to drop it")
 	}
 	return pair, nil

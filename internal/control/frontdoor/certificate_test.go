@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/token"
 )
 
 func chainFiles(t *testing.T) (issue func(subject, issuer string) string, write func(path, text string), chainFile, keyFile string) {
@@ -105,8 +106,8 @@ func TestARenewalThatIsCutBetweenIntermediatesIsCompletedUntilTheyExpire(t *test
 		if changed, err := c.Reload(); !changed || err != nil || served() != " new another third second first" {
 			t.Errorf("changed %v, error %v, serving%s", changed, err, served())
 		}
-		if _, err := c.Reload(); err == nil {
-			t.Error("the operator is not told that the file is short")
+		if _, err := c.Reload(); !token.IsDoubt(err) {
+			t.Errorf("the operator is not told that the file is short, and yet in use: %v", err)
 		}
 		time.Sleep(2 * time.Hour)
 		if _, err := c.Reload(); err != nil || served() != " new another third" {
