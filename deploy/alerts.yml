@@ -12,7 +12,7 @@ groups:
           ) > 1
         labels: {severity: page}
         annotations:
-          summary: "Clients are being refused as {{ $labels.reason }}."
+          summary: "Viewers are being refused as {{ $labels.reason }}."
       - alert: SpillwaySeatsRunningOut
         expr: sum(spillway_viewers) / sum(spillway_seats and on (instance) spillway_state{state="ready"} == 1) > 0.85
         for: 1m
@@ -65,10 +65,21 @@ groups:
         annotations:
           summary: "{{ $labels.stream }}: {{ $labels.problem }}. `spillway status` says what to change."
       - alert: SpillwaySenderLosingFrames
-        expr: rate(spillway_sender_skipped_frames_total[1m]) > 1
+        expr: rate(spillway_sender_skipped_frames_total[1m]) > 1 and on (instance, stream) max_over_time(spillway_sender_on_air[1m]) == 1
         labels: {severity: page}
         annotations:
-          summary: "Layer {{ $labels.layer }} of {{ $labels.stream }} loses frames on its uplink, for every viewer."
+          summary: "Layer {{ $labels.layer }} of {{ $labels.stream }} loses frames on its uplink to {{ $labels.instance }}, for every viewer."
+      - alert: SpillwayStandbyLosingFrames
+        expr: rate(spillway_sender_skipped_frames_total[1m]) > 1 and on (instance, stream) max_over_time(spillway_sender_on_air[1m]) == 0
+        labels: {severity: warn}
+        annotations:
+          summary: "The standby of {{ $labels.stream }} loses frames on its uplink to {{ $labels.instance }}. Viewers do not get it now."
+      - alert: SpillwayRefusingSenders
+        expr: sum by (reason) (rate(spillway_sender_refusals_total{reason=~"full|unavailable"}[1m])) > 0.1
+        for: 15s
+        labels: {severity: warn}
+        annotations:
+          summary: "A sender keeps being refused as {{ $labels.reason }}."
 
   - name: spillway-nodes
     rules:

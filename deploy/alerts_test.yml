@@ -118,8 +118,33 @@ tests:
         eval_time: 105s
         exp_alerts:
           - exp_labels: {severity: page, reason: full}
-            exp_annotations: {summary: Clients are being refused as full.}
+            exp_annotations: {summary: Viewers are being refused as full.}
       - {alertname: SpillwayRefusingViewers, eval_time: 180s}
+
+  - name: only the uplink of the sender on air pages, and a refused sender only warns
+    interval: 5s
+    input_series:
+      - {series: 'spillway_sender_skipped_frames_total{instance="a", stream="cup/game", layer="0"}', values: 0+50x40}
+      - {series: 'spillway_sender_on_air{instance="a", stream="cup/game"}', values: 0x20 1x20}
+      - {series: 'spillway_sender_refusals_total{instance="a", reason="unavailable"}', values: 0+10x40}
+    alert_rule_test:
+      - {alertname: SpillwaySenderLosingFrames, eval_time: 90s}
+      - {alertname: SpillwayRefusingViewers, eval_time: 90s}
+      - alertname: SpillwayStandbyLosingFrames
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a, stream: cup/game, layer: "0"}
+            exp_annotations: {summary: The standby of cup/game loses frames on its uplink to a. Viewers do not get it now.}
+      - alertname: SpillwaySenderLosingFrames
+        eval_time: 110s
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a, stream: cup/game, layer: "0"}
+            exp_annotations: {summary: "Layer 0 of cup/game loses frames on its uplink to a, for every viewer."}
+      - alertname: SpillwayRefusingSenders
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {severity: warn, reason: unavailable}
+            exp_annotations: {summary: A sender keeps being refused as unavailable.}
 
   - name: an edge that is slow to start viewers warns while it has any, and a busy relay warns
     interval: 5s

@@ -49,6 +49,29 @@ func TestRefusalsAreCountedFromZero(t *testing.T) {
 	})
 }
 
+func TestARefusedSenderIsNotCountedAsAViewer(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("solo", "origin,edge")
+		c.expect(c.do(http.MethodPost, n.self.URL+"/whip/cup/game", viewerOffer, "Content-Type", "application/sdp"), 401, signal.Unauthorized)
+		metrics := c.do(http.MethodGet, n.adminURL()+"/metrics", "").body
+		if strings.Contains(metrics, `spillway_refusals_total{reason="unauthorized"}`) || !strings.Contains(metrics, `spillway_sender_refusals_total{reason="unauthorized"} 1`) {
+			t.Error(regexp.MustCompile(`spillway_\w*refusals_total.*`).FindAllString(metrics, -1))
+		}
+	})
+}
+
+func TestOnlyAStandbyThatCanTakeOverInTimeIsCounted(t *testing.T) {
+	game := media.StreamID{Broadcast: "cup", Stream: "game"}
+	for problem, want := range map[origin.Problem]int{origin.NoRepair: 1, origin.NoKeyframes: 0, origin.IgnoresRequests: 0} {
+		sender := origin.SenderStats{Stream: game, State: signal.StandingBy, Warnings: []origin.Warning{{Problem: problem}}}
+		if got := (origin.Stats{Senders: []origin.SenderStats{sender}}).Standbys(game); got != want {
+			t.Errorf("with %s, %d stand by", problem, got)
+		}
+	}
+}
+
 func TestTheWarningsOfEverySenderOfAStreamAreCounted(t *testing.T) {
 	game, out := media.StreamID{Broadcast: "cup", Stream: "game"}, make(chan prometheus.Metric, 100)
 	series{out: out}.origin(origin.Stats{Senders: []origin.SenderStats{

@@ -42,12 +42,8 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	s.revocations(n.plan.revocations)
 	s.gauge("revocation_file_bad", "1 if the file of revocations cannot be read, or has a bad or doubtful line.",
 		oneIf(slices.ContainsFunc(n.files, func(file *reloadable) bool { return file.name == revocationsFile && file.warning() != "" })))
-	// Prometheus sees no rise in a counter whose first sample has risen already, so those that page begin at zero.
-	refusals := map[signal.Reason]uint64{signal.Full: 0, signal.Unfed: 0, signal.Draining: 0, signal.Unavailable: 0}
-	maps.Copy(refusals, n.door.Refusals())
-	for reason, count := range refusals {
-		s.with("reason", string(reason)).counter("refusals_total", "Offers that this front door refused.", count)
-	}
+	s.refusals("refusals_total", "Viewers' offers that this front door refused.", n.door.Refusals())
+	s.refusals("sender_refusals_total", "Senders' offers that this front door refused.", n.door.SenderRefusals())
 	var links udp.Stats
 	for i, tree := range n.trees {
 		s.with("role", string(n.plan.roles[i])).tree(tree.Stats(), tree.Busy())
@@ -143,6 +139,15 @@ func zeroIfInfinite(x float64) float64 {
 	return x
 }
 
+func (s series) refusals(name, help string, counts map[signal.Reason]uint64) {
+	// Prometheus sees no rise in a counter whose first sample has risen already, so those that alert begin at zero.
+	all := map[signal.Reason]uint64{signal.Full: 0, signal.Unfed: 0, signal.Draining: 0, signal.Unavailable: 0}
+	maps.Copy(all, counts)
+	for reason, count := range all {
+		s.with("reason", string(reason)).counter(name, help, count)
+	}
+}
+
 func (s series) origin(stats origin.Stats) {
 	s.gauge("senders", "Connected senders.", float64(len(stats.Senders)))
 	type setting struct {
@@ -157,7 +162,7 @@ func (s series) origin(stats origin.Stats) {
 		// Of a stream's senders at one origin, the one on air comes first.
 		if i == 0 || sender.Stream != stats.Senders[i-1].Stream {
 			s.with("stream", sender.Stream.String()).sender(sender)
-			s.with("stream", sender.Stream.String()).gauge("standby_senders", "Senders that stand by.", float64(stats.Standbys(sender.Stream)))
+			s.with("stream", sender.Stream.String()).gauge("standby_senders", "Senders that stand by, and can take over in time.", float64(stats.Standbys(sender.Stream)))
 		}
 	}
 	for setting, count := range harmful {
@@ -167,6 +172,7 @@ func (s series) origin(stats origin.Stats) {
 }
 
 func (s series) sender(stats origin.SenderStats) {
+	s.gauge("sender_on_air", "1 if the sender that these series are of is on air.", oneIf(stats.State == signal.OnAir))
 	s.counter("sender_keyframe_requests_total", "Keyframe requests passed to the sender.", stats.RequestsPassed)
 	for rank, layer := range stats.Layers {
 		s := s.with("layer", strconv.Itoa(rank))

@@ -96,6 +96,7 @@ func (n *Node) describeSender(stats origin.SenderStats) status.Sender {
 		Holder: stats.Holder.String(), Address: stats.Address.String(),
 		State: stats.State, Quiet: milliseconds(stats.QuietFor), RequestsPassed: stats.RequestsPassed, Repairs: stats.Repairs, Layers: []status.Layer{}, Warnings: []string{},
 	}
+	sender.SlowToStart = stats.SlowToStart()
 	if stats.Rank.StandsBy {
 		sender.Priority = &stats.Rank.Priority
 	}

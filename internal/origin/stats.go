@@ -27,10 +27,10 @@ type Stats struct {
 	Senders []SenderStats // those that have connected, by stream; the one on air first
 }
 
-// Standbys counts a stream's senders that stand by.
+// Standbys counts a stream's senders that stand by, and can take over in time.
 func (s Stats) Standbys(stream media.StreamID) (count int) {
 	for _, sender := range s.Senders {
-		if sender.Stream == stream && sender.State == signal.StandingBy {
+		if sender.Stream == stream && sender.State == signal.StandingBy && !sender.SlowToStart() {
 			count++
 		}
 	}
@@ -63,6 +63,11 @@ func (s *SenderStats) carries() bool {
 	hasPicture := func(layer TrackStats) bool { return layer.Keyframes > 0 }
 	return s != nil && (s.State == signal.OnAir || s.State == signal.StandingBy || slices.ContainsFunc(s.Layers, hasPicture)) && s.QuietFor < partnerGrace &&
 		!slices.ContainsFunc(s.Warnings, func(w Warning) bool { return w.Problem == NoKeyframes })
+}
+
+// SlowToStart reports whether a warning shows that viewers could wait over 3 s for the sender's keyframe.
+func (s SenderStats) SlowToStart() bool {
+	return slices.ContainsFunc(s.Warnings, func(w Warning) bool { return w.Problem == NoKeyframes || w.Problem == IgnoresRequests })
 }
 
 func (s SenderStats) offAir() int {

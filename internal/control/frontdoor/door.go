@@ -40,15 +40,15 @@ type Config struct {
 
 // Door is the handler of a node's public listener.
 type Door struct {
-	config   Config
-	prefix   string // of paths, as a load balancer shows them to clients
-	mux      *http.ServeMux
-	edges    *placement.Pool
-	origins  *placement.Pool
-	limits   *limits
-	lineup   lineup
-	refusals tally
-	unheard  unheard
+	config                   Config
+	prefix                   string // of paths, as a load balancer shows them to clients
+	mux                      *http.ServeMux
+	edges                    *placement.Pool
+	origins                  *placement.Pool
+	limits                   *limits
+	lineup                   lineup
+	refusals, senderRefusals tally
+	unheard                  unheard
 }
 
 // New returns a front door.
@@ -57,7 +57,6 @@ func New(config Config) *Door {
 	if base, err := url.Parse(config.URL); err == nil {
 		d.prefix = base.EscapedPath()
 	}
-	d.refusals.counts = map[signal.Reason]uint64{}
 	d.edges = d.newPool(fleet.Edge, config.Hints, config.Unaccounted)
 	d.origins = d.newPool(fleet.Origin, func() []placement.Candidate { return nil }, func(string) bool { return false })
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"net/http"
+	"strings"
 	"sync"
 
 	"spillway.example/spillway/internal/control/placement"
@@ -16,13 +17,30 @@ type tally struct {
 	counts map[signal.Reason]uint64
 }
 
+func (t *tally) add(reason signal.Reason) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.counts == nil {
+		t.counts = map[signal.Reason]uint64{}
+	}
+	t.counts[reason]++
+}
+
+func (t *tally) read() map[signal.Reason]uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	counts := map[signal.Reason]uint64{}
+	maps.Copy(counts, t.counts)
+	return counts
+}
+
 func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	refusal := signal.AsRefusal(err)
 	// Only a refused offer turns somebody away. A DELETE often comes after its session, or its edge, has gone.
-	if r.Method == http.MethodPost {
-		d.refusals.mu.Lock()
-		d.refusals.counts[refusal.Reason]++
-		d.refusals.mu.Unlock()
+	if r.Method == http.MethodPost && strings.HasPrefix(r.Pattern, "/whip/") {
+		d.senderRefusals.add(refusal.Reason)
+	} else if r.Method == http.MethodPost {
+		d.refusals.add(refusal.Reason)
 	}
 	if refusal.Reason.RetryAfter() > 0 {
 		var first []string
@@ -40,9 +58,8 @@ func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	refusal.Write(w)
 }
 
-// Refusals returns how many offers the door has refused, by reason.
-func (d *Door) Refusals() map[signal.Reason]uint64 {
-	d.refusals.mu.Lock()
-	defer d.refusals.mu.Unlock()
-	return maps.Clone(d.refusals.counts)
-}
+// Refusals returns how many viewers' offers the door has refused, by reason.
+func (d *Door) Refusals() map[signal.Reason]uint64 { return d.refusals.read() }
+
+// SenderRefusals returns the same of senders' offers.
+func (d *Door) SenderRefusals() map[signal.Reason]uint64 { return d.senderRefusals.read() }

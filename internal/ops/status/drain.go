@@ -24,9 +24,12 @@ func (f Fleet) DrainRisks(name string) (risks []string) {
 	}
 	// A sender in any state may be its stream's last.
 	for _, sender := range drained.Senders {
-		if !slices.ContainsFunc(others, sender.coveredAt) {
+		switch standbys := sender.standbysAt(others); {
+		case len(standbys) == 0:
 			risks = append(risks, fmt.Sprintf("%s/%s has no standby at another origin, and is off the air until its encoder publishes again; "+
 				"ffmpeg and OBS take 30 s to notice", sender.Broadcast, sender.Stream))
+		case !slices.ContainsFunc(standbys, sender.replacedBy):
+			risks = append(risks, fmt.Sprintf("the standby of %s/%s sends no picture, or too few keyframes, so viewers may have none", sender.Broadcast, sender.Stream))
 		}
 	}
 	free, where := 0, ""
@@ -45,12 +48,22 @@ func (f Fleet) DrainRisks(name string) (risks []string) {
 	return slices.Compact(risks)
 }
 
-// coveredAt reports whether the node has a sender that carries this one's stream, or is ready to.
-func (s Sender) coveredAt(node Node) bool {
-	return slices.ContainsFunc(node.Senders, func(other Sender) bool {
-		return other.Broadcast == s.Broadcast && other.Stream == s.Stream &&
-			(other.State == signal.OnAir || other.State == signal.StandingBy) && other.Quiet < quietLimit
-	})
+// standbysAt returns the nodes' senders that carry this one's stream, or are ready to.
+func (s Sender) standbysAt(nodes []Node) (standbys []Sender) {
+	for _, node := range nodes {
+		for _, other := range node.Senders {
+			if other.Broadcast == s.Broadcast && other.Stream == s.Stream &&
+				(other.State == signal.OnAir || other.State == signal.StandingBy) && other.Quiet < quietLimit {
+				standbys = append(standbys, other)
+			}
+		}
+	}
+	return standbys
+}
+
+// replacedBy reports whether viewers would keep what they have.
+func (s Sender) replacedBy(other Sender) bool {
+	return other.State == signal.OnAir || !other.SlowToStart && (len(other.Layers) > 0 || len(s.Layers) == 0)
 }
 
 // roomFor returns how many viewers of another edge this one would take.

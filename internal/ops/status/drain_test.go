@@ -1,6 +1,7 @@
 package status
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,12 +15,21 @@ func TestDrainRisks(t *testing.T) {
 	edge := func(name string, state State, viewers int) Node {
 		return Node{Name: name, State: state, Audience: Audience{Seats: 100, Viewers: viewers}}
 	}
-	onAir := origin("a", Ready, "game", signal.OnAir)
+	onAir, standby := origin("a", Ready, "game", signal.OnAir), origin("b", Ready, "game", signal.StandingBy)
+	with := func(node Node, change func(*Sender)) Node {
+		node.Senders = slices.Clone(node.Senders)
+		change(&node.Senders[0])
+		return node
+	}
+	pictured := func(s *Sender) { s.Layers = []Layer{{Height: 720}} }
 	for name, c := range map[string]struct {
 		nodes []Node
 		want  string
 	}{
 		"a standby":                     {[]Node{onAir, origin("b", Ready, "game", signal.StandingBy)}, ""},
+		"a standby with rare keyframes": {[]Node{onAir, with(standby, func(s *Sender) { s.SlowToStart = true })}, "the standby of cup/game"},
+		"a standby of sound alone":      {[]Node{with(origin("a", Ready, "game", signal.OnAir), pictured), origin("b", Ready, "game", signal.StandingBy)}, "the standby of cup/game"},
+		"a standby with a picture":      {[]Node{with(origin("a", Ready, "game", signal.OnAir), pictured), with(standby, pictured)}, ""},
 		"another stream's standby":      {[]Node{onAir, origin("b", Ready, "cam", signal.StandingBy)}, "cup/game has no standby"},
 		"a standby that is cut off":     {[]Node{onAir, origin("b", Unfed, "game", signal.StandingBy)}, "cup/game has no standby"},
 		"a release that gives no state": {[]Node{origin("a", Ready, "game", "")}, "cup/game has no standby"},

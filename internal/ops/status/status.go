@@ -125,6 +125,7 @@ type Sender struct {
 	RequestsPassed   uint64             `json:"requests_passed"`   // those that it passed to the sender
 	Repairs          uint64             `json:"repairs"`
 	Warnings         []string           `json:"warnings"`
+	SlowToStart      bool               `json:"slow_to_start"` // by its warnings, viewers would wait over 3 s for its keyframe
 }
 
 // Layer is one video layer of a sender.
