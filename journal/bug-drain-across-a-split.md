@@ -19,7 +19,11 @@ Counting every first keyframe as old as the join was long threw live ones away, 
 **Cost.** Across a split, 0.5 s of sound, and in the Go client up to a keyframe period and 0.5 s of pictures.
 A timestamp of sound may move by one sample. With edges of the last release, whose ticks are of any kind, a drain may cost the same gap.
 
-**Left.** Sides with the same kind of tick (bug-two-timelines.md) are not told apart. A side whose pictures come over 500 ms later than the other's can repeat the excess, if its timeline is ahead.
+**Sides with the same kind of tick** (bug-two-timelines.md) repeated as much as their clocks differ. They have been apart for a while, so here a header does serve, beside the ticks: `Spillway-Apart`. A door sends it
+if the tree has no load of the ticket's edge, and gossip has lost that or the new edge takes the fleet for split. Gossip alone was too slow: it had the old edge alive 18 s into a cut.
+The schedule `split-drain-same-ticks` failed at 2 seeds of 5 without it, and at none of 60 with it. A timeline that is behind costs a gap as long as the clocks differ: 1.02 s of sound for 1 s.
+
+**Left.** Two of three sides that have just parted on the same ticks, if the door is asked within 2 s of the cut. A side whose pictures come over 500 ms later than the other's can repeat the excess, if its timeline is ahead.
 
 **Tests.** The schedule `split-drain` in `sim`, of which 13 seeds of 30 failed without the fix; `TestSoundIsSentOnItsTimelinesKindOfTick`; `web/test/cursor.test.js` for the player.
 The player was not run in a real split. In Chromium, with the next session's timestamps moved by 18,001 ticks in the page, its picture stood for 0.8 s and went on.

@@ -30,13 +30,31 @@ Only small fleets hear every edge's load all the time. Counting any lapse after 
 **Cost of these.** When a machine that is origin and edge, or a whole zone, goes silent without stopping its nodes, streams without a sender are `unavailable` rather than `not-live` until it is back, for up to an hour.
 Their viewers ask the doors about once a second meanwhile, which the alert on refusals counts.
 
-**What is left.** A firewall that rejects connections looks like stopped nodes, so viewers behind it stay dark and newcomers hear `not-live`. Ignoring refusals would mend that, but then every crash of a node that is origin and edge
-would end `not-live` for an hour, and set its streams' viewers asking. That is far commoner, and failed the schedule `side-stops` when tried.
+**A firewall that rejects** looked like stopped nodes, so viewers behind it stayed dark and newcomers heard `not-live`. Ignoring refusals failed the schedule `side-stops`: every crash of a node that is origin and edge would
+end `not-live` for an hour. But a process that ends also closes its open connections, which a firewall cannot do. So each node keeps an idle one, a tether, to every origin and to eight edges (`rpc/tether.go`).
+A refusal counts only if there is no tether or the peer has closed it; a reset or a timeout does not. Origins' calls about rivals and lost senders follow the same rule.
+With nftables rejecting by ICMP and by reset, the gap was 2.8 and 2.7 s, newcomers 40 s later played within 0.2 s, and `not-live` was back after a heal and a crash.
 
-An edge that starts after the cut, with no other edge on its side, has never heard of the rest. A session with streams on both sides stays, since no edge has them all.
-Viewers also stay where no edge gets more streams than theirs, or only the one in the origin's own process does.
+Cost: a TLS handshake for each tether every 2 minutes, and an attempt a second at a lost node. A machine that is back from a power cut without its node no longer ends the doubt. Nor does a crash whose close is lost for good, as in a long cut.
+A cut in a node's first second, before it has tethers, is judged as before unless a neighbour knows better.
+
+**An edge that started behind the cut** never listed the other side, since gossip passes on only the living. Each exchange of member lists now names the origins that may have senders (`fleet/parted.go`).
+A node that has never met one of them says `unavailable`, and asks again every second. Cost: a node that starts within a minute of an origin's silent death says that for the rest of the minute.
+
+**A viewer with only some of its streams** stayed for 30 s, lest it be sent round edges that have seats but lack the stream too. That wait now ends once no other edge has a seat: the next one that is free is news.
+
+Viewers still stay where no edge gets more streams than theirs, or only the one in the origin's own process does.
+
+## Why no fix is possible
+
+**A session with streams on both sides** gets only one side's. A session is one connection to one edge, and an edge has only what its links bring. No edge has both, so no placement, wait or refusal gives the viewer more:
+moving trades one stream for the other. A client could hold a session on each side, as two single-stream viewers do, but a stock WHEP client cannot, and ours would need a new kind of viewer.
+
+**A node that restarts behind a cut with no other node on its side** has nobody's word. If its seeds are silent it says `unavailable`. If a firewall refuses them, it sees just what the first node of a fleet sees,
+which must serve alone and say `not-live`.
 
 **Tests.** `TestViewersLeaveAnEdgeThatHasLostOnlyTheirOrigin`, `TestViewersLeaveAZoneThatIsCutFromTheirOrigin`, `TestViewersLeaveAPartOfAZone`, `TestAnEdgeThatStartsInASplitFleetLearnsOfItFromAnother`,
 `TestViewersLeaveAnEdgeThatReachesOnlyAnIdleOrigin` and `TestRandomPartialFaults` in `treesim`; the simulation's schedules `split` and `side-stops`.
-Expected to fail: `TestViewersLeaveAZoneBehindAFirewallThatRejects`, `TestAnEdgeThatStartsAloneBehindACutCallsNoLiveStreamNotLive` and `TestASessionWithStreamsOnBothSidesOfACutGetsThemAll`.
+`split-rejects`, `split-rejects-late` and `split-restart`, of each of which 5 seeds of 5 failed without their fixes; `TestAViewerWithSomeOfItsStreamsIsHandedOverAsSoonAsASeatComesFree` in `edge`.
+Expected to fail: `TestASessionWithStreamsOnBothSidesOfACutGetsThemAll`.
 What the fix broke is in bug-shutdown-taken-for-a-split.md, bug-split-outlasts-its-signs.md, bug-waiters-drift-in-a-split.md and bug-next-stream-never-found.md.

@@ -17,4 +17,6 @@ The holder of the name has children, so a newcomer does not disturb it. `status`
 
 **Cost.** An origin takes senders a fraction of a second later after its start, and some seconds later at a new address after a crash. If no child can reach it, it waits 15 s.
 
-**Test.** `TestAnOriginWhoseNameIsTakenTakesNoSenderUntilTheOtherHasGone`.
+Children have since learnt to dial both addresses, and the rule on names has gone (bug-two-origins-with-one-name.md).
+
+**Test.** `twins_test.go` in `internal/node`.

@@ -1,20 +1,23 @@
-# Two origins with one name both took senders, and edges called one's streams not live
+# Two origins with one name both took senders, and edges got only one's streams
 
 Ids: ledger-3
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester (the fixes)
 
-**How it showed.** Two halves of a fleet each had an origin of the same name, and were then joined. Each edge lacked one origin's streams, and said `not-live`. Neither origin knew of the clash.
+**How it showed.** Two halves of a fleet each had an origin of the same name, and were then joined. Each edge lacked one origin's streams, and said `not-live`.
 
-**Cause.** Gossip and the tree keep one node for each name. The guard against a clash holds back only an origin that has no child. Nodes compared their views by names alone, so these two seemed to agree.
+**Cause.** Gossip, the tree and calls kept one node for each name. The guard against a clash held back only an origin that had no child.
 
-**Fix.** Views are compared by addresses too. A node that hears of a second origin under a name calls it every second while it runs (`fleet/twins.go`). So both origins log the clash and `status` warns of it,
-and edges say `unavailable`, with the name, for what they lack.
+**Fix.** A node's identity is its alias: its name and a hash of its link address. Gossip lists nodes by that, so it spreads both like any other members, and the tree keeps a parent for each.
+In a view the first of a name keeps it, and the others go by their aliases, to which they answer calls. So doors use the seats of two edges with one name too, and look for a session at each.
+An absent member gives way to a live one of its name, as a node that has moved, unless it has answered a probe while both were listed. The guard, and the calls that looked for twins, are gone.
+The find's 6 viewers then all had both streams.
 
-**Cost.** While a second origin of one name runs, no stream is `not-live`, even if that origin takes no sender.
+**Tries that failed.** The first fix only found the clash, and said `unavailable`. Having the loser step back or rename itself was not built: it would lose its stock senders.
 
-**What is left.** Each edge still gets only one origin's streams, until the operator renames one. No fix was tried, for want of time. Linking to both would give a child to every stray twin, which the guard now keeps without senders.
+**Cost.** Gossip names are 9 bytes longer, and so is each origin in a relay's beats. Two edges with one name share one entry among the loads, so doors spread viewers worse, and one does not see the other's silence as a sign of a split.
+`origin=`, `edge=` and `drain` reach whichever has the name at that node. A node that crashes and is back with another `--link` has an old self for the seconds that gossip takes to give that up.
 
-**Tests.** `TestAnEdgeDoesNotSpeakForAnOriginWhoseNameAnotherHas`. `TestAnEdgeGetsTheStreamsOfTwoOriginsWithOneName` is expected to fail.
+**Tests.** `twins_test.go` in `internal/node`. Its first three tests failed without the fix.
