@@ -22,3 +22,20 @@ func TestTheWaitForASenderIsNoSlowFirstFrame(t *testing.T) {
 		}
 	})
 }
+
+func TestAMoversWaitForTheNextKeyframeIsNoSlowFirstFrame(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		origin, old := c.add("origin", "origin"), c.add("old", "edge")
+		c.publish(origin, "game", 0)
+		viewer := c.watch(old, "/whep/cup/game")
+		next := c.add("next", "edge")
+		c.play(viewer, 3*time.Second)
+		old.Drain()
+		c.play(viewer, 3*time.Second)
+		if stats := next.edge.Stats(); stats.Viewers != 1 || stats.FirstFrameP99 > 200*time.Millisecond {
+			t.Errorf("%d viewers, whose first frame is said to have taken %v", stats.Viewers, stats.FirstFrameP99)
+		}
+	})
+}

@@ -127,7 +127,7 @@ func (s series) edge(stats edge.Stats) {
 	}
 	s.counter("viewer_repairs_total", "Packets sent to viewers again.", stats.Repairs)
 	s.counter("viewer_keyframe_requests_total", "Keyframe requests from viewers.", stats.Requests)
-	const firstFrame = "From an offer to its first frame leaving, over the latest joins of the last 5 minutes."
+	const firstFrame = "From an offer to its first frame leaving, over the latest joins of the last 5 minutes. A wait for a sender, or a mover's for a keyframe, does not count."
 	s.with("quantile", "0.5").gauge("first_frame_seconds", firstFrame, stats.FirstFrameP50.Seconds())
 	s.with("quantile", "0.99").gauge("first_frame_seconds", firstFrame, stats.FirstFrameP99.Seconds())
 }

@@ -62,6 +62,9 @@ func (c *Cursor) placed() bool {
 	return true
 }
 
+// AwaitsNextKey reports whether the cursor is a mover's that has yet to find a keyframe past its timestamp.
+func (c *Cursor) AwaitsNextKey() bool { return !c.begun && (c.after != nil || c.resumed != beginning) }
+
 // StampAt returns the stamp that is live at a given time, or zero if the stream is not.
 func (c *Cursor) StampAt(now mono.Time) media.Position {
 	if p := c.publication; p != nil {
