@@ -117,6 +117,22 @@ func TestALinkThatIsTooThinIsNamedInTime(t *testing.T) {
 	}
 }
 
+func TestALinkIsNotBlamedForAGroupThatTheViewerSkipsItself(t *testing.T) {
+	inWorld(t, func(w *world) {
+		l := w.listen()
+		w.run(1200 * time.Millisecond)
+		w.edges[0].drainAfter = lastBeforePause
+		w.door = func(string) (*dial.Grant, error) {
+			grant := w.grant()
+			grant.MinBitrate = 100_000 // keyframes included, so more than the deltas take
+			w.edges[1].from, w.edges[1].parity, w.edges[1].oneGroup = firstAfterPause, 1, true
+			return grant, nil
+		}
+		w.run(6 * time.Second)
+		l.heard()
+	})
+}
+
 func TestADoorThatRefusedAndThenFallsSilentIsNamedToo(t *testing.T) {
 	inWorld(t, func(w *world) {
 		l := w.listen()

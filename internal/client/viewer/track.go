@@ -162,7 +162,7 @@ func (t *receiveTrack) deliver(now mono.Time, frame *assemble.Frame) {
 func (t *receiveTrack) show(now mono.Time, frame *assemble.Frame) bool {
 	if t.mayRepeat(frame) {
 		t.apart = true
-		t.assembler.Break()
+		t.skipGroup(now)
 		return false
 	}
 	// Both edges send the sound during a drain. One that has reached what was heard already can take over without a gap.
@@ -171,11 +171,17 @@ func (t *receiveTrack) show(now mono.Time, frame *assemble.Frame) bool {
 			v.wait = wait{}
 		}
 	} else if !v.deliver(now, t, frame) {
-		t.assembler.Break()
+		t.skipGroup(now)
 		return false
 	}
 	t.shown = true
 	return true
+}
+
+// skipGroup gives up the frames until the next keyframe. The link has brought this one, and is not to blame for that wait.
+func (t *receiveTrack) skipGroup(now mono.Time) {
+	t.assembler.Break()
+	t.backlog = backlog{since: now, explained: true}
 }
 
 func (t *receiveTrack) tick(now mono.Time) (next mono.Time) {

@@ -211,6 +211,7 @@ type edge struct {
 	slowKeys    time.Duration // how long each of its flights is held up
 	late        int           // frames by which it trails
 	drainAfter  int           // if set, the frame that it names as the cursor
+	oneGroup    bool          // it sends no keyframe after that at from
 	parity      int           // 1 for a timeline on odd ticks
 
 	next                     int // frame
@@ -320,7 +321,7 @@ func (e *edge) tick() {
 		e.beat()
 	}
 	for ; e.keys != nil && !e.unfed && e.next <= e.live()-e.late; e.next++ {
-		key := e.next%group == 0
+		key := e.next%group == 0 && (!e.oneGroup || e.next == e.from)
 		if key && e.drainAfter != 0 && e.next > e.drainAfter {
 			return
 		}
