@@ -128,7 +128,9 @@ func TestALinkIsNotBlamedForAGroupThatTheViewerSkipsItself(t *testing.T) {
 			w.edges[1].from, w.edges[1].parity, w.edges[1].oneGroup = firstAfterPause, 1, true
 			return grant, nil
 		}
-		w.run(6 * time.Second)
+		w.run(time.Duration(firstAfterPause+2-w.live()) * frameTime)
+		w.edges[0].dead = true
+		w.run(5 * time.Second)
 		l.heard()
 	})
 }
