@@ -110,6 +110,7 @@ var catalogue = []Figure{
 	{Name: "frozen_worst_group", Label: "Frozen time of the worst group", Unit: Share},
 	{Name: "witness_gap_max", Label: "Witnesses' longest time between frames", Unit: Milliseconds},
 	{Name: "witness_frames_lost", Label: "Live frames that witnesses missed", Unit: Count},
+	{Name: "sound", Label: "Share of witnesses' moving picture that had its sound", Unit: Share, AtLeast: true},
 	{Name: "witness_nacks", Label: "Packets that witnesses asked for", Unit: Count},
 	{Name: "delay_p50", Label: "Delay added, median", Unit: Milliseconds},
 	{Name: "delay_p99", Label: "Delay added, p99", Unit: Milliseconds},
@@ -156,12 +157,12 @@ type Limit struct {
 	ifMeasured bool // a run that does not measure the figure does not miss it
 }
 
-// DefaultThresholds returns what every run is held to unless its scenario says otherwise. The last four limit what would keep
-// every promise and still serve viewers badly: asking for keyframes always or never, sending everything twice, and holding frames back.
+// DefaultThresholds returns what every run is held to unless its scenario says otherwise. The last five limit what would keep
+// every promise and still serve viewers badly: asking for keyframes always or never, sending everything twice, holding frames back, and leaving sound out.
 func DefaultThresholds() Thresholds {
 	return Thresholds{
 		"clean": {Value: 0.99}, "crashes": {Value: 0},
-		"needless_requests": {2, true}, "unasked_wait_p50": {1000, true}, "wire_ratio": {1.8, true}, "delay_p50": {500, true},
+		"needless_requests": {2, true}, "unasked_wait_p50": {1000, true}, "wire_ratio": {1.8, true}, "delay_p50": {500, true}, "sound": {0.95, true},
 	}
 }
 

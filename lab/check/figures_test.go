@@ -10,6 +10,7 @@ import (
 
 	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/synth"
 )
 
 func TestFigures(t *testing.T) {
@@ -170,6 +171,23 @@ func TestThePlayoutBufferHidesOnlyShortDelays(t *testing.T) {
 		}
 		if got := w.judge().Timeline.Groups["all"].Frozen; got != frozen {
 			t.Errorf("a frame held for %v freezes the picture for %v, want %v", held, got, frozen)
+		}
+	}
+}
+
+func TestAPictureWithoutItsSoundFails(t *testing.T) {
+	for heardUntil, want := range map[int]string{0: "sound", lastFrame * 9 / 10: "sound", lastFrame: ""} {
+		w := newWorld()
+		w.sender.Audio = 1000
+		g := w.seat()
+		for n := range lastFrame {
+			if n < heardUntil {
+				g.Audio(when(n), 0, synth.AppendAudio(nil, synth.Truth{Stream: synth.TagOf(stream), Publication: 1, Frame: uint32(n), Sent: when(n)}, 100))
+			}
+			g.play(high, n, n+1)
+		}
+		if got := broken(w.judge()); got != want {
+			t.Errorf("with sound until frame %d, it missed %q", heardUntil, got)
 		}
 	}
 }

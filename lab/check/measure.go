@@ -55,6 +55,7 @@ func (t *trial) measure(v *Verdict, taints []Taint) readings {
 	t.measureReturns(r)
 	t.measureFloods(r)
 	t.measureWitnesses(r)
+	t.measureSound(r)
 	t.measureSenders(r)
 	t.measureNeedlessRequests(r)
 	t.measureUnaskedWaits(r)
@@ -167,6 +168,18 @@ func (t *trial) measureWitnesses(r readings) {
 	if delay := t.Tally.KeyDelay; delay.Count() > 0 {
 		r["keyframe_delay_p99"] = float64(delay.Quantile(0.99))
 	}
+}
+
+func (t *trial) measureSound(r readings) {
+	var moved, heard float64
+	for i := range t.Viewers {
+		for _, line := range t.Viewers[i].Lines {
+			if sender := t.senders[line.Stream]; sender != nil && sender.Audio > 0 {
+				moved, heard = moved+float64(line.Moved), heard+float64(line.Heard)
+			}
+		}
+	}
+	r.ratio("sound", heard, moved)
 }
 
 func (t *trial) measureSenders(r readings) {

@@ -24,6 +24,7 @@ type picture struct {
 	reader       synth.Reader
 	video, audio chain
 	arrived      record.Millis // the last good frame
+	heard        record.Millis // the last good packet of sound
 	player       player
 	late         record.Stall  // valid while Behind is not zero
 	lostAt       record.Millis // when the viewer's link last lost a packet of it
@@ -48,6 +49,7 @@ func (v *Viewer) Video(now time.Time, line int, payloads [][]byte) {
 		}
 		if begun {
 			v.noteGap(at, line, previous, truth)
+			v.noteSound(at, line)
 		} else {
 			v.account.Lines[line].Start = v.stall(line, v.account.From, at, 0)
 		}
@@ -67,8 +69,21 @@ func (v *Viewer) Audio(now time.Time, line int, payload []byte) {
 	v.update(now, func(at record.Millis) {
 		p := &v.pictures[line]
 		truth, err := p.reader.Audio(payload)
-		v.admit(at, line, &p.audio, truth, err)
+		if v.admit(at, line, &p.audio, truth, err) {
+			p.heard = at
+		}
 	})
+}
+
+// noteSound counts the time since a witness's previous frame, and whether it had sound. What stops both is the picture's gap.
+func (v *Viewer) noteSound(at record.Millis, line int) {
+	p, account := &v.pictures[line], &v.account.Lines[line]
+	if step := at - p.arrived; v.account.Witness && step < liveLimit {
+		account.Moved += step
+		if p.audio.begun && at-p.heard < shortestGap {
+			account.Heard += step
+		}
+	}
 }
 
 // admit counts a frame's bytes as verified, or notes its flaw.

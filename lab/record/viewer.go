@@ -67,6 +67,9 @@ type Line struct {
 	Late []Stall `json:"late,omitempty"`
 	// Settled counts verified frames by layer, apart from those soon after a join or a move.
 	Settled [MaxLayers]int32 `json:"settled"`
+	// Moved is how long a witness's picture moved, and Heard for how much of that sound came too.
+	Moved Millis `json:"moved,omitempty"`
+	Heard Millis `json:"heard,omitempty"`
 }
 
 // Stall is a time without a picture, or with a stale one.
