@@ -1,17 +1,21 @@
 package field
 
 import (
+	"errors"
 	"flag"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"regexp"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"spillway.example/spillway/internal/client/dial"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ops/launch"
 	"spillway.example/spillway/lab/audience"
 	"spillway.example/spillway/lab/check"
@@ -37,9 +41,23 @@ func (s stage) footprint(edge *launch.Node) footprint {
 	metrics := s.get(edge.Admin + "/metrics")
 	profile := edge.Admin + "/debug/pprof/heap?gc=1&debug=1"
 	s.get(profile) // pools give their contents up at the second collection
+	// Gathering the metrics starts a varying number of goroutines, which they count too.
+	goroutines := number(s.get(edge.Admin+"/debug/pprof/goroutine?debug=1"), "goroutine profile: total")
 	return footprint{
 		seats: number(metrics, "spillway_viewers"), sessions: number(metrics, "spillway_sessions"),
-		goroutines: number(metrics, "go_goroutines"), heap: number(s.get(profile), "# HeapAlloc ="),
+		goroutines: goroutines, heap: number(s.get(profile), "# HeapAlloc ="),
+	}
+}
+
+// whenThereIsTime comes back while the edge turns it away for want of anything but seats, as it does on a busy machine.
+func whenThereIsTime(visit func() error) error {
+	for deadline := time.Now().Add(patience); ; time.Sleep(time.Second + rand.N(time.Second)) {
+		err := visit()
+		refusal, refused := errors.AsType[*dial.RefusedError](err)
+		busy := refused && refusal.Temporary() && refusal.Limit != string(signal.Seats) || errors.Is(err, syscall.ECONNRESET)
+		if !busy || time.Now().After(deadline) {
+			return err
+		}
 	}
 }
 
@@ -76,7 +94,7 @@ func TestSessionsLeaveNothingBehind(t *testing.T) {
 	round := func() (after footprint) {
 		var visitors errgroup.Group
 		for i := range *leakSessions {
-			visitors.Go([]func() error{leave, vanish, neverConnect}[i%3])
+			visitors.Go(func() error { return whenThereIsTime([]func() error{leave, vanish, neverConnect}[i%3]) })
 			time.Sleep(5 * time.Millisecond)
 		}
 		s.must(visitors.Wait())

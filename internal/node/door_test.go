@@ -76,7 +76,7 @@ func TestUnfinishedRequestsHoldBoundedMemoryAndKeepNobodyOut(t *testing.T) {
 		"heads before bodies": []byte("PATCH /session/all/GUESS HTTP/1.1\nHost: door\nContent-Length: 9\n" + fields.String() + "\n"),
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t)
+			c := newRealCluster(t)
 			door := c.add("all", "origin,edge", func(c *Config) { c.Public = true })
 			c.publish(door, "game", 0)
 			before := heapInUse()

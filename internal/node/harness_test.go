@@ -48,11 +48,19 @@ type cluster struct {
 	secretFile string
 	nodes      []*Node
 	host       host.Host
+	patient    bool // its senders and viewers ask again after a passing refusal
 }
 
 func newCluster(t *testing.T) *cluster {
 	c := &cluster{T: t, host: virtual.Host(), secret: secret.Generate(), secretFile: filepath.Join(t.TempDir(), "key")}
 	c.write(c.secretFile, c.secret)
+	return c
+}
+
+// newRealCluster is for a test that needs the real machine.
+func newRealCluster(t *testing.T) *cluster {
+	c := newCluster(t)
+	c.patient = true
 	return c
 }
 
@@ -136,8 +144,10 @@ func (c *cluster) publish(door *Node, stream string, audio link.Rate) *senders.S
 // publishAt is publish with a first choice of origin.
 func (c *cluster) publishAt(door *Node, origin, stream string, audio link.Rate) *senders.Sender {
 	c.Helper()
-	sender, err := senders.Start(c.Context(),
-		senders.Options{Doors: []string{door.self.URL}, Broadcast: "cup", Token: c.token(token.Publish, "cup")},
+	ctx, cancel := context.WithTimeout(c.Context(), ample)
+	defer cancel()
+	sender, err := senders.Start(ctx,
+		senders.Options{Doors: []string{door.self.URL}, Broadcast: "cup", Token: c.token(token.Publish, "cup"), Wait: c.patient},
 		senders.Config{
 			Stream: stream, Origin: origin, FrameRate: 15, Audio: audio, Layers: []senders.Layer{{Rate: 200 * link.Kbit}},
 			Keyframes: senders.Keyframes{Every: time.Second},
@@ -159,7 +169,9 @@ func (c *cluster) publishAt(door *Node, origin, stream string, audio link.Rate) 
 // watch returns a viewer that is getting frames.
 func (c *cluster) watch(door *Node, path string) *client.Viewer {
 	c.Helper()
-	viewer, err := client.Watch(c.Context(), door.self.URL+path, client.WatchOptions{Token: c.token(token.Watch, "cup")})
+	ctx, cancel := context.WithTimeout(c.Context(), ample)
+	defer cancel()
+	viewer, err := client.Watch(ctx, door.self.URL+path, client.WatchOptions{Token: c.token(token.Watch, "cup"), Wait: c.patient})
 	if err != nil {
 		c.Fatal(err)
 	}

@@ -23,7 +23,7 @@ func TestOneMachineIsAWholeInstall(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t)
+			c := newRealCluster(t)
 			n := c.add("all", "origin,relay,edge", change)
 			c.publish(n, "game", 0)
 			c.watch(n, "/whep/cup/game")
