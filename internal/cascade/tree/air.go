@@ -28,14 +28,15 @@ type air struct {
 	// Of the highest epoch that one has carried.
 	epoch wire.Epoch
 	source
-	position  media.Position // of its newest frame
-	frameAt   mono.Time      // when its origin had that
-	doubt     time.Duration  // how far those times may be out
-	ended     bool
-	stoppedAt media.Position // the highest after which a child has had no frame for a lease
-	keys      []airedKey     // of that sender
-	delivered bool           // that sender has, at some time
-	former    []source       // the last few senders, oldest first
+	sourceDoubt time.Duration  // how far its times may be out
+	position    media.Position // of its newest frame
+	frameAt     mono.Time      // when its origin had that
+	doubt       time.Duration  // how far those times may be out
+	ended       bool
+	stoppedAt   media.Position // the highest after which a child has had no frame for a lease
+	keys        []airedKey     // of that sender
+	delivered   bool           // that sender has, at some time
+	former      []source       // the last few senders, oldest first
 
 	carriedAt    mono.Time
 	deliveringAt mono.Time
@@ -76,6 +77,7 @@ func (a *air) reach(now, sentAt mono.Time, said *wire.OnAir) (order int) {
 			a.keys, a.delivered = nil, false
 		}
 		a.epoch, a.source, a.ended, a.stoppedAt = said.Epoch, sourceOf(sentAt, said.Source), false, 0
+		a.sourceDoubt = doubt
 	}
 	// Of two accounts of one frame, the one that leaves it less time is the better.
 	frameAt := sentAt.Add(-said.Age)

@@ -79,11 +79,15 @@ func (p *Publication) outranked(now mono.Time) bool {
 
 // newer reports whether the sender began after the one on air. In doubt it does so only once, or two would take turns for ever.
 func (p *Publication) newer() bool {
-	after := p.source.senderAt.Sub(p.record.air.senderAt)
-	if p.aired || p.resumed {
+	air := &p.record.air
+	switch after := p.source.senderAt.Sub(air.senderAt); {
+	case p.resumed: // only its own word dates its first offer
 		return after > clearlyNewer
+	case p.aired:
+		return after > min(air.sourceDoubt+silence, clearlyNewer)
+	default:
+		return after > -air.doubt
 	}
-	return after > -p.record.air.doubt
 }
 
 // displaces reports whether the sender is to take the stream from the one that is delivering.

@@ -107,6 +107,29 @@ func TestAFaultDoesNotLoseAMainSenderToItsBackup(t *testing.T) {
 	})
 }
 
+// The older one has not been closed yet, and takes the air meanwhile.
+func TestANewerSenderThatFallsSilentAtOnceIsNotReplacedByTheOlder(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		w.build(small)
+		w.run(3 * time.Second)
+		connections := w.connect(stockEncoder, plain, plain)
+		older, newer := connections[0], connections[1]
+		older.keyInterval = 500 * time.Millisecond
+		newer.encoder, newer.dialAt = new(encoder), w.now.Add(400*time.Millisecond+w.upTo(time.Second))
+		for waited := 0; waited < 100 && (newer.session == nil || newer.session.state != signal.OnAir); waited++ {
+			w.run(50 * time.Millisecond)
+		}
+		newer.silent = true
+		w.run(3 * time.Second)
+		w.requireStates(older)
+		newer.silent = false
+		w.run(6 * time.Second)
+		w.requireStates(newer)
+		w.require(newer.refusal == nil, "it was told %v", newer.refusal)
+		w.requireReplaced(older)
+	})
+}
+
 func TestANewSenderOfOneFrameASecondKeepsTheStream(t *testing.T) {
 	eachSeed(t, 10, func(w *world) {
 		older, newer := w.inTurn(stockEncoder, plain, plain)
