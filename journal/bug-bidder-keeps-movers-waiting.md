@@ -20,8 +20,18 @@ Movers' longest gaps were then 3.2 to 4.0 s, with the first kill at four points 
 Giving way to every new request put ordinary takeovers off by seconds, since viewers also ask in order to change layers, and failed three tests of standbys. Origins cannot tell those requests from movers'.
 
 **What is left.** Where viewers ask all the time (or every few seconds, at a bidder's first two requests), or two crowds come within one of the bidder's requests, the bidder takes its turn all the same, and the sender on air is not asked for 5.8 s or more.
-Always giving way would keep a browser off the air for good before a large audience. Telling that the two are different encoders, by a keyframe that only one has brought, would remove the turns.
-There was no time for it, and a keyframe lost on one path would then bring one encoder two requests in a window.
+
+## Why no fix is possible
+
+| History | What the origins see | Right answer |
+|---|---|---|
+| The bidder is another encoder | A connection that has brought no keyframe since its first | Go on asking the one on air |
+| It is a second connection of the same encoder, which trails by up to 5 s or has lost a keyframe | The same | Ask only one, with a window at each change |
+
+Asking both breaks the limit in the second case, and never asking the bidder keeps a browser off the air for good before a large audience. So its request is set between two windows, and viewers wait.
+If it answers, its keyframe serves them. The long wait takes one that offers to take requests and then ignores or loses them.
+
+After some 10 s, keyframes that only one has brought would make two encoders likely, and could spare the later retries their turns. That was not built: it is a guess against the limit, it cannot spare the first, and the retries soon come 100 s apart.
 
 **Cost.** A takeover that needs a request may come up to about 10 s later. A sender that has lost four or more requests in a row waits longer for the next. Reports carry one more flag.
 

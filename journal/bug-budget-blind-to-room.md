@@ -15,9 +15,12 @@ On a still picture a lost request was never repeated. All three came with [bug-r
 A loss counts as an overflow only while the round's repairs can still be queued. The wait for repairs in a queue goes by the measured rate, and is at most a third of the patience.
 Both scripts now give 100% of the frames.
 
+From 200 ms of round trip on, an outage of a second still cost a group, in the test's model of an uplink with five times its stream to spare. Retries went by a guess of 50 ms and used up the spare rate, and the round that timed the uplink came out of the 700 ms.
+Now that round gives the round trip too, and a loss that proves to fit waits that much longer, 350 ms at most. Up to 300 ms every frame comes.
+
 **Tries that failed.** After the first 20, what was left of a loss could fit the budget, and filled a narrow uplink: a gap of 4 s. A loss that was too large now stays so.
 The track's rate also left out lost packets, so an outage made a narrow uplink look wide.
 
 **Cost.** On a narrow uplink 20 repairs are wasted after each long outage. On a wide one the repair takes one more round trip than in the last release.
 
-**Test.** `TestAnUplinkWithRoomHasLongOutagesRepaired` and `TestLossesAfterAGlitchAreRepairedOnAnUplinkWithRoom` in `internal/media/assemble`; `TestALostRequestIsRepeatedOnAStillPicture` in `internal/origin`.
+**Test.** `TestAnUplinkWithRoomHasLongOutagesRepaired`, `TestAFarUplinkWithRoomHasLongOutagesRepaired` and `TestLossesAfterAGlitchAreRepairedOnAnUplinkWithRoom` in `internal/media/assemble`; `TestALostRequestIsRepeatedOnAStillPicture` in `internal/origin`.

@@ -25,6 +25,10 @@ Reading every picture of one slice was built and measured: 124 ms for a second o
 **What remains.** A CABAC slice over 1,500 bytes is not read if it is marked, a delta follows it, and the sender is not yet known to mark single slices. To get a damaged picture through, a sender must mark every slice,
 go from one slice to several, cut that very picture with no gap in its numbers, and make no keyframe next. Reading off the shard would close that. B slices, interlaced pictures, slice groups and other pixel formats are not read.
 
+Looked at again for a way to skip or hold back. Nothing marks that picture out: it is one marked slice with a delta behind it, as is every picture of most CABAC encoders. So each way costs them all.
+Reading it takes 2% of the shard's core for each Mbit/s. Holding it until the next picture has shown whether it has several slices adds a second frame's time to their delay, and still fails if only the cut picture had several.
+Dropping what cannot be read darkens every stream with B slices. A fix is possible, by reading on other cores, and has not been built.
+
 **Cost.** The rest of the group. Reading takes about 0.5% of a core for each Mbit/s of CAVLC, and 2% for CABAC; senders that mark only the end of several slices pay nothing.
 VP8 that has never had a marker, which RFC 7741 forbids, is still carried: a delta after an unmarked frame shows such a sender.
 

@@ -32,7 +32,9 @@ where each keyframe said more than the frames before it, the change never came.
 **Cost.** A change waits while lateness and doubt exceed 1 s; for good, if a sender's reports contradict its arrivals by 1 to 10 s and its keyframes do not settle it (bug-one-layers-doubt-on-all.md). A sender whose keyframes never meet costs 250 ms
 or more at each change. Chunks have one more field.
 
-**What remains.** K2's third case, a sender that is back within a second with layers over 1 s apart, and the case below.
+A sender that was back within a second, with layers over 1 s apart, repeated pictures too (K2's third case): a viewer skipped at most 1.25 s of a layer that opened late. An edge now remembers how far apart the last publication's layers were, and skips that.
+
+**What remains.** The case below. It takes in a mover at an edge that never had the last publication, which knows no more of its layers.
 
 ## Why no fix is possible
 
@@ -47,5 +49,5 @@ The first needs no skip and the second one of d, which has no bound. Only the pi
 - Never changing layers leaves a viewer whose link narrows without a picture. It does not cover a mover either, whose cursor does not say which layer it watched.
 - A request would put a keyframe on one picture in every layer, but only if the encoder obeys and its layers share one control; such keyframes already count as evidence.
 
-**Tests.** `TestNoChangeOfLayerCanStepBack` (ten faults, each seen to fail), `TestALayerWhoseClockStoodStillIsLeftWithoutAStepBack`, `TestAViewerThatSkipsStaleFramesAllowsForTheSkew`,
+**Tests.** `TestNoChangeOfLayerCanStepBack` (ten faults, each seen to fail), `TestALayerWhoseClockStoodStillIsLeftWithoutAStepBack`, `TestAViewerThatSkipsStaleFramesAllowsForTheSkew`, `TestNobodySeesAPictureAgainIfThatSendersLayersAreSecondsApart`,
 and the schedule `layers-apart`, of whose 60 seeds 21 broke P2 before. `TestALateLayerThatLeavesNoClueCannotStepBack` is expected to fail.

@@ -12,6 +12,9 @@ Found by: a model tester (the fixes to origins and handshakes)
 
 **Fix.** Each layer has a tenth of a core for reading, and a second's lead. Past that its pictures pass unread.
 
+At first that was measured by the clock. A machine that stood still for 100 ms within one slice spent the lead, and the next pictures passed unread, cut or not. Now the reader counts its macroblocks, bits and CABAC decisions.
+On four 1080p clips the count came to 0.6 to 1.1 times the time taken. A slower core gives a larger share of itself.
+
 **Cost.** A layer over that budget is judged by its markers alone, for some pictures.
 
-**Test.** `TestReadingSlicesTakesATenthOfACoreAtMost` in `origin` holds the budget. The find's script shows it on real processes: 300 frames of 300.
+**Test.** `TestReadingSlicesTakesATenthOfACoreAtMost` and `TestAStallWhileReadingLetsNoPicturePassUnread` in `origin`, and `TestReadingASliceCostsByItsWork` in `codec/h264`, hold the budget. The find's script shows it on real processes: 300 frames of 300.

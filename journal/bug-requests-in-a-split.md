@@ -1,8 +1,8 @@
 # Both sides of a split fleet ask one encoder
 
-Ids: K4
+Ids: K4, last-5
 State: partly fixed
-Found by: standby-senders.md
+Found by: standby-senders.md; a model tester (the last fixes)
 
 **How it showed.** No node heard both origins of one encoder. Each side put its own connection on air, and their requests came 0 to 1.6 s apart.
 
@@ -14,16 +14,27 @@ It then asks only in a turn of 100 ms each second. A sender that takes over gets
 That holds only for an encoder that answers within 0.4 s. Unless a side's last request was answered that soon, it uses only every fifth turn. The sides' turns are then 2.5 s apart, whatever the encoder does.
 A standby's first request waits for no turn, since its viewers have no picture; the primary knows when that will come, and keeps clear of it. A split in the middle of a takeover left one side unaware of the other, so a rival's bid now counts as having seen it.
 
+An encoder's pause still brought a close pair in about one split of 12 (last-5). Pauses at random moments in `treesim` showed three causes:
+
+| Cause | Rule |
+|---|---|
+| The pause put the standby's first request off until its primary no longer kept clear | That request needs no turn only within the span that is kept clear. The span now goes by the primary's lease, which is longer if its frames are rare |
+| No keyframe came to tell the other side of a request, since the picture was still or its frames rare | The close turns need a picture within 150 ms, and no gap over 250 ms before it |
+| The picture stopped just after one side's close turn, and the other took its wide one | Nobody asks for 2.75 s after a flowing picture has stopped |
+
+Half of that test's seeds cut only the links, so that each origin tells the other of a mute sender. None of 1,800 seeds has a close pair; before, 10 of the first 88 had.
+In three runs of the script, 12 pauses, the closest two of 64 requests were 2.27 s apart. Three runs before the fix had no pair either, so the script alone proves little.
+
 **Cost.** From the loss of a standby or a primary until one is back or the other origins have answered (bug-turns-without-a-split.md), a requested keyframe can come up to a second later, and 2.75 s after the last keyframe at the soonest for the second turn.
-If the encoder is slow, has not been asked yet, or has lost a request, it can come 5 s later. A primary asks nothing for 1.3 s, from 2.2 s after losing its standby; or for 5 s, if it is not known to be quick.
+If the encoder is slow, has not been asked yet, or has lost a request, it can come 5 s later. A sender of under 4 frames a second always gets the wide turns. A primary asks nothing for 1.7 s, from 2.2 s after losing its standby; or for 5.4 s, if it is not known to be quick.
 
 ## Why no fix is possible
 
 "The other origin is dead" and "it is asking" look alike, and never asking would leave a browser dark after every origin's death. Turns serve both, but need sides that have agreed on them.
 
 - Sides that have never seen each other see just what a lone sender's origin sees. They have no way to pick different turns, and nor has a third side. Only never asking a lone sender would be safe.
-- An encoder that answered its last request at once, or seemed to by a keyframe of its own, may be slow with the next. The wide turns would cover that, but every fleet that has lost a standby would then make movers wait up to 5 s.
+- An encoder that answered its last request at once, or seemed to by a keyframe of its own, may be slow with the next though its pictures flow. The wide turns would cover that, but every fleet that has lost a standby would then make movers wait up to 5 s.
   With a deaf encoder whose keyframe fell on the cut, 2 of 160 seeds showed it.
 
-**Tests.** `TestASplitFleetAsksOneEncoderInTurn`, `TestASplitFleetAsksAnEncoderThatDoesNotAnswerInTurn`, `TestASplitFleetAsksASlowEncoderInTurn` and `TestASplitFleetKeepsClearOfTheRequestThatPutsAStandbyOnAir` in `treesim`.
+**Tests.** `TestASplitFleetAsksOneEncoderInTurn`, `TestASplitFleetAsksAnEncoderThatDoesNotAnswerInTurn`, `TestASplitFleetAsksASlowEncoderInTurn`, `TestAnEncoderThatPausesAtAnyMomentOfASplitIsAskedInTurn` and `TestASplitFleetKeepsClearOfTheRequestThatPutsAStandbyOnAir` in `treesim`.
 `TestSidesThatHaveNeverMetAskOneEncoderInTurn` is expected to fail.
