@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// While the edge is behind, a repair is expected to take at least this long: it has to cross the queue that dropped the packet.
+	// While the edge is behind for want of a processor, a repair is expected to take at least this long.
 	repairTransitBehind = 250 * time.Millisecond
 	// A repair is worth more than a new frame as late: the frames behind the hole are at the viewer, which is then up to date at once.
 	// So it may be snugGrace later on a link with a little room, and ampleGrace on one that carries half as much again.
@@ -28,7 +28,7 @@ func (v *viewer) repairable(now mono.Time, s *stream, seq uint16) *media.Frame {
 		return nil
 	}
 	switch behind := v.edge.control.behind(); {
-	case behind && !v.waitsForStatedRate():
+	case behind && v.queued == 0: // a repair goes ahead of frames that wait for the edge's own pace
 		transit = max(transit, repairTransitBehind)
 	case !behind && f.Position >= s.key:
 		transit -= v.repairGrace()
@@ -38,10 +38,6 @@ func (v *viewer) repairable(now mono.Time, s *stream, seq uint16) *media.Frame {
 	}
 	return f
 }
-
-// waitsForStatedRate reports whether the viewer's frames queue in the edge, for its stated rate, on a path that has not overflowed.
-// That queue drops nothing, and a repair goes ahead of it.
-func (v *viewer) waitsForStatedRate() bool { return v.queued > 0 && !v.edge.control.decided().Measured }
 
 // repairGrace returns how much later than a frame its repair may come, by the room that the layers being sent leave on the link.
 func (v *viewer) repairGrace() time.Duration {

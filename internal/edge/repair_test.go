@@ -188,8 +188,8 @@ func TestAnEdgeThatIsBehindRepairsNoStaleFrameButAKeyframe(t *testing.T) {
 	}
 }
 
-func TestARepairIsNotChargedForTheQueueAtAStatedRate(t *testing.T) {
-	for measured, want := range map[bool][2]int{false: {0, 1}, true: {0, 0}} {
+func TestARepairIsNotChargedForTheQueueThatItGoesAheadOf(t *testing.T) {
+	for measured, want := range map[bool][2]int{false: {0, 1}, true: {0, 1}} {
 		v, key := lateViewer()
 		decision := v.edge.control.decided()
 		decision.Behind, decision.Measured, v.queued = true, measured, 500*time.Millisecond
