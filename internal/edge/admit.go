@@ -14,7 +14,7 @@ import (
 
 // Watch seats a viewer and answers its offer. Errors are *signal.Refusal, and cost no seat.
 func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
-	grant, err := e.admit(request)
+	grant, err := e.admitInTurn(request)
 	if err != nil && signal.AsRefusal(err).Reason == signal.Full {
 		e.noShows.refuse(mono.Now(), e.roster.len())
 	}

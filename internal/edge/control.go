@@ -115,6 +115,9 @@ func (e *Edge) carryOut(d overload.Decision) {
 		e.log.Warn("the edge's load changed", "lowering_layers", d.Lowered > 0, "viewers", len(c.viewers))
 	}
 	e.endpoint.Limit(d.Path.Bits, d.Path.Packets)
+	if d.Pause > 0 {
+		e.endpoint.Pause(d.Pause)
+	}
 	e.joins.LimitPath(d.Joins.Viewers, d.Joins.Limit)
 	handOver := d.HandOver
 	for i, v := range slices.Backward(c.viewers) {

@@ -7,6 +7,7 @@ package edge
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,7 @@ type Edge struct {
 	shards   []shardState
 
 	roster    roster
+	line      line
 	control   controlLoop
 	joins     *admission.Queue
 	joinsWait func(mono.Time) bool
@@ -83,6 +85,7 @@ func New(config Config) *Edge {
 		endpoint: config.Endpoint, seats: cmp.Or(config.Seats, defaultSeats(shards)), log: cmp.Or(config.Log, slog.Default()),
 		shards: make([]shardState, shards), joins: config.Joins, joinsWait: config.Joins.Backlogged, stop: make(chan struct{}),
 	}
+	e.line.first = make(chan struct{}, 1)
 	e.control.controller.Bitrate = float64(config.Bitrate)
 	e.control.init(shards)
 	e.running.Go(e.runControl)
@@ -139,7 +142,9 @@ func (e *Edge) Load() signal.Load {
 	if load.Short = decided.Lowered > 0; load.Short || 4*load.Viewers >= 3*decided.Newcomers.Viewers {
 		load.Seats = min(load.Seats, max(decided.Newcomers.Viewers, load.Viewers))
 	}
-	if err := e.closedTo(false); err != nil {
+	if err := e.closedTo(false); errors.Is(err, errRush) && e.mayWait() {
+		load.Short = true // any other edge with room is quicker
+	} else if err != nil {
 		// A rush of movers closes every edge to newcomers. If that read as closed, doors would poll the fleet for each mover.
 		load = load.Filled(false)
 		if load.Viewers < e.seats {

@@ -27,6 +27,15 @@ func (n *Node) makeWay(bytes int) {
 	}
 }
 
+// yieldToGoodbye has media on a learnt path wait for a connection to close. A crowd closes all of its own at once,
+// which is over before the overload controller's next sample.
+func (n *Node) yieldToGoodbye() {
+	const packets = 2 // one each way
+	if n.endpoint != nil && n.plan.MaxMbit == 0 {
+		n.endpoint.Yield(mono.Now(), packets)
+	}
+}
+
 // watchRoom tells an edge of the room on others, until the node closes.
 func (n *Node) watchRoom() error {
 	if n.edge == nil {

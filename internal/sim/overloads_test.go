@@ -160,6 +160,22 @@ func kickoff(w *world) {
 	time.Sleep(10 * time.Second)
 }
 
+// tightKickoff is a kickoff at a path that carries many times the first viewers, but not the crowd.
+func tightKickoff(w *world) {
+	fits := between(w, 120, 300)
+	path := oneOf(w, simnet.Path{Bitrate: float64(fits) * 180e3}, simnet.Path{Packets: float64(fits) * 35})
+	path.Queue = between(w, 30*time.Millisecond, 150*time.Millisecond)
+	l := twoEdges(small, 100*time.Millisecond, path)
+	l.edges = 1
+	w.start(l)
+	first := w.arrive(between(w, 5, 20), time.Second)
+	time.Sleep(between(w, 4*time.Second, 4*time.Second+groupLength))
+	began := now()
+	w.arrive(3*fits, between(w, 2*time.Second, 4*time.Second))
+	time.Sleep(10 * time.Second)
+	w.keepPicture(first, since(began), longestStall)
+}
+
 // bitrateRises has the sender's bitrate rise, as from a lobby to play, at an edge that is filled to its --max-mbit. The lowest layers still fit.
 func bitrateRises(w *world) {
 	l := twoEdges(stream{frameRate: 10, bitrates: [...]int{100_000, 400_000, 1_200_000}}, 100*time.Millisecond, simnet.Path{})

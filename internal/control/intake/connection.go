@@ -22,6 +22,7 @@ type chargingListener struct {
 	net.Listener
 	memory    *ledger
 	exchanged func(bytes int)
+	ended     func()
 }
 
 func (l chargingListener) Accept() (net.Conn, error) {
@@ -29,7 +30,7 @@ func (l chargingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: accepted, account: l.memory.open(func() { go accepted.Close() }), exchanged: l.exchanged}
+	c := &conn{Conn: accepted, account: l.memory.open(func() { go accepted.Close() }), exchanged: l.exchanged, ended: l.ended}
 	c.exchanged(openingSize)
 	c.account.charge(connectionSize)
 	return c, nil
@@ -40,6 +41,7 @@ type conn struct {
 	net.Conn
 	account   *account
 	exchanged func(bytes int)
+	ended     func()
 	serving   atomic.Int32 // requests
 	served    atomic.Int64 // requests so far, those included
 	wrote     atomic.Bool
@@ -95,6 +97,7 @@ func (c *conn) CloseWrite() error {
 func (c *conn) Close() error {
 	if !c.closed.Swap(true) {
 		c.exchanged(closingSize)
+		c.ended()
 	}
 	c.account.close()
 	return c.Conn.Close()

@@ -27,6 +27,8 @@ type Pace struct {
 	Secure bool // and for each TLS handshake
 	// Exchanged, if set, is told of the bytes that the connections send and receive.
 	Exchanged func(bytes int)
+	// Closed, if set, is told of each connection's end.
+	Closed func()
 }
 
 // Guard puts a server's handler under the bounds, and returns the listener that it must serve.
@@ -57,7 +59,10 @@ func Guard(server *http.Server, listener net.Listener, pace Pace) net.Listener {
 	if pace.Exchanged == nil {
 		pace.Exchanged = func(int) {}
 	}
-	return chargingListener{listener, newLedger(connectionMemory), pace.Exchanged}
+	if pace.Closed == nil {
+		pace.Closed = func() {}
+	}
+	return chargingListener{listener, newLedger(connectionMemory), pace.Exchanged, pace.Closed}
 }
 
 // connKey finds a request's *conn in its context.

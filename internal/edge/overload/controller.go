@@ -56,6 +56,8 @@ func (s *Sample) stalled() bool { return s.Span > 4*Interval }
 type Decision struct {
 	Tick time.Duration // how often a viewer is served
 	Path Rate          // the most that may be sent; infinite where there is no limit
+	// Pause holds all media back for so long. The burst that follows measures the path for newcomers who wait.
+	Pause time.Duration
 
 	Measured bool // the path's rate is known, and all that is sent keeps to it
 
@@ -84,6 +86,7 @@ type Controller struct {
 	behindAt mono.Time     // when it was last late
 	fairAt   mono.Time     // when the processor last had room for newcomers, or was measured to be full
 	wholeAt  mono.Time     // when nobody was last lowered
+	pausedAt mono.Time     // when media was last paused
 	unfit    time.Duration // for how long the lowest layers have been too much
 	handOver float64
 }
@@ -128,6 +131,9 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	t.promised = t.promised.plus(1, overhead)
 	mark := c.newcomersMark(now, &t, sending)
 	d.Newcomers, d.Movers, d.rush = t.room(viewers, t.promised, mark), t.room(viewers, lowest, move), c.rushRoom(now, s, &t, lowest, mark)
+	if d.rush.coming > 0 && viewers >= d.rush.newcomers && s.Offers >= leastOffers && !d.Behind && c.path.clear() && now.Sub(c.pausedAt) >= pauseEvery {
+		d.Pause, c.pausedAt = pauseFor, now
+	}
 	if p.seat[processor] > 0 && c.costs.saturated() { // the prices are too low, or joins take what they leave
 		d.Newcomers = Room{Limit: limits[processor]}
 	}
@@ -218,15 +224,15 @@ func (c *Controller) shed(now mono.Time, span time.Duration, lowest load, sender
 		return 0
 	}
 	c.unfit = 0
-	beyond := func(taken load) int {
-		return max(viewers-t.room(viewers, taken, most.plus(-shedMargin, most)).Viewers, 0)
-	}
+	beyond := func(taken, mark load) int { return max(viewers-t.room(viewers, taken, mark).Viewers, 0) }
+	mark := most.plus(-shedMargin, most)
 	// Those who fitted before the latest came are given another round, in which the limit may rise again.
 	// Nor do they pay for the repairs and checks that an overflow brings.
 	if t.recent > 0 {
-		return min(beyond(lowest), t.recent)
+		mark[bits], mark[packets] = aim[bits], aim[packets] // with less to spare, a path takes many seconds to make up for the overflow
+		return min(beyond(lowest, mark), t.recent)
 	}
-	return beyond(t.lowest.plus(1, load{processor: senders}))
+	return beyond(t.lowest.plus(1, load{processor: senders}), mark)
 }
 
 // evenOut returns how many to hand over, while viewers are kept low here and other edges have room.

@@ -19,6 +19,8 @@ const (
 	slack = 5 * time.Millisecond
 	// A shorter wait than leastQueue is noise, and so is less loss than leastLoss.
 	leastQueue, leastLoss = 15 * time.Millisecond, 0.04
+	// A round of a few viewers may lose strayLoss packets by chance, which would be a large share of it.
+	strayLoss = 2
 	// Rates within a factor of near are alike. A burst has outrun the path if it was faster by outrunBy.
 	near, outrunBy = 1.25, 1.1
 	// From its offer, a viewer takes about joinTime to be sent its first train.
@@ -58,6 +60,7 @@ type path struct {
 	vote     vote
 	queue    standingQueue
 	policer  policer
+	shaper   shaper
 	pacer    pacer
 }
 
@@ -85,7 +88,7 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 		p.limited, p.fullAt, p.pacer = true, p.present, pacer{ceiling: p.capacity(), resting: cruiseFor, unsure: true}
 		p.doubt.filled(p.capacity())
 	}
-	p.limited = p.limited && (p.present-p.fullAt < lapse || p.requests.crowd(p.capacity()))
+	p.limited = p.limited && (p.present-p.fullAt < lapse || p.requests.crowd(p.capacity()) || p.shaper.holds(p.present))
 	if !p.limited {
 		p.doubt.former = p.capacity()
 	} else if p.doubt.disproves(p.pacer.ceiling, p.capacity(), p.judged-p.fullAt) {
@@ -150,7 +153,7 @@ func (p *path) read(from, to int64) (r reading) {
 		}
 		if !p.limited || !overflows { // a full queue drops the reports of its loss too
 			r.delivered, r.offered = r.delivered.atLeast(p.rate(n, w.leftAt())), r.offered.atLeast(p.rate(n, w.sentAt.Add(leastQueue)))
-			p.best[0] = p.best[0].atLeast(r.delivered)
+			p.best[0] = p.best[0].atLeast(p.shaper.bound(p.present, r.delivered))
 		}
 		switch {
 		case w.wait < leastQueue:
@@ -181,6 +184,12 @@ func (p *path) expectedWait(n int64) (wait time.Duration) {
 // slowedLately reports whether a round that was about as fast as any has just met a queue.
 func (p *path) slowedLately() bool { return p.slowAt > 0 && p.present-p.slowAt < slotsIn(standingVote) }
 
+// queuedLately reports whether one of the last few keyframes has met a queue.
+func (p *path) queuedLately() bool { return p.present-p.queuedAt < slotsIn(burstVote) }
+
+// clear reports whether they have not, nor most viewers any trouble, of which a queue too short to count is one.
+func (p *path) clear() bool { return !p.queuedLately() && !p.vote.bursts }
+
 func (p *path) nears(r Rate) bool { return r.Times(near).exceeds(p.capacity()) }
 
 func (p *path) judge(from, to int64) {
@@ -207,7 +216,7 @@ func (p *path) judge(from, to int64) {
 	if !p.limited && p.slowedLately() && p.vote.standing && p.requests.crowd(c) {
 		outrun, p.heardAt = true, to
 	}
-	if (r.queued > 0 || lossy) && to-p.noiseAt > round && p.nears(r.delivered) {
+	if (r.queued > 0 || lossy && t.lost > strayLoss) && to-p.noiseAt > round && p.nears(r.delivered) {
 		p.queuedAt = to
 	}
 	if outrun && !p.limited {
@@ -231,6 +240,8 @@ func (p *path) judge(from, to int64) {
 		p.cut(c.Times(drainGain))
 	case p.vote.standing && (r.queued > r.timed*2/3 || r.timed > 0 && p.queue.from > 0 && lately.loss() > heavyLoss):
 		if rate, full := p.queue.follow(&p.history, cmp.Or(r.first, r.last), r.last, atPace); full && heeded {
+			// Requests explain a shortfall too.
+			p.shaper.overflowed(p.present, rate.Times(cruiseGain), c.minus(Rate{Packets: p.requests.held.Packets}))
 			if rate = rate.Times(cruiseGain); atPace && p.present-p.cutAt > 2*slotsIn(group) { // other traffic may have caused it, and be gone by now
 				rate = rate.Times(max(1/near/rate.share(c), 1))
 			}
@@ -246,6 +257,7 @@ func (p *path) judge(from, to int64) {
 
 	if p.policer.add(t); to%slotsIn(group) == 0 {
 		p.endGroup(to)
+		p.shaper.endGroup(p.policer.mean / Interval.Seconds())
 	}
 }
 
@@ -272,11 +284,12 @@ func (p *path) cut(to Rate) {
 		alike := c.Times(min(to.share(c), 1))
 		to = Rate{alike.Bits * math.Pow(to.Bits/alike.Bits, 0.25), alike.Packets * math.Pow(to.Packets/alike.Packets, 0.25)}.atMost(c)
 	}
-	if p.present-p.waryFrom >= slotsIn(group) {
+	if to = p.shaper.bound(p.present, to); p.present-p.waryFrom >= slotsIn(group) {
 		p.waryFrom = p.present
 	}
 	p.best, p.limited, p.cutAt, p.fullAt = [len(p.best)]Rate{to}, true, p.present, p.present
 	p.doubt.filled(to)
+	p.shaper.left = to
 	p.judged = p.present / round * round // what was sent before says nothing of the new limit
 	p.queue, p.pacer = standingQueue{from: p.judged + round}, pacer{ceiling: to, queued: p.queue.longest, resting: 2 * cruiseFor, unsure: true}
 }

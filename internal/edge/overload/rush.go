@@ -24,6 +24,10 @@ const (
 	// Beyond what a path has been seen to carry, an audience may grow blindGrowth times within seenWithin.
 	// Once its bursts meet a queue, the path has probably no more than was seen, and that is waryGrowth.
 	blindGrowth, waryGrowth, seenWithin = 2.0, 1.25, time.Second
+	// While bursts pass clear and show room for the lowest layers, it doubles with each round of feedback. Up to comingTimes as many may wait for that.
+	comingTimes = 12
+	// No keyframe may come in time to show their room, so media pauses to make a burst. A player's buffer hides that.
+	pauseFor, pauseEvery = 100 * time.Millisecond, 300 * time.Millisecond
 	// An edge that fills from empty at a steady rate grows faster than that for 2 s. It has no earlier viewers until earlierAfter.
 	earlierAfter = 2500 * time.Millisecond
 	// And it may always go on at steadySlack times that rate.
@@ -42,7 +46,10 @@ type requests struct {
 
 func (r *requests) measure(s *Sample) {
 	span := s.Span.Seconds()
-	r.latest = r.latest.Plus(s.Requests.Times(1 / span)).Times(0.5)
+	last := s.Requests.Times(1 / span)
+	if r.latest = r.latest.Plus(last).Times(0.5); !last.Times(4).exceeds(r.latest) {
+		r.latest = last // media needs the path at once, to make up for them
+	}
 	r.held = r.held.Times(1 - weight(2*span)).atLeast(r.latest)
 	r.lasting = r.lasting.Plus(r.latest.minus(r.lasting).Times(weight(span / 2)))
 	if r.lull += s.Span; r.latest.Times(4).exceeds(r.held) {
@@ -88,10 +95,14 @@ func (d *Decision) RoomFor(moved bool, viewers int) Room {
 	return room
 }
 
+// Coming returns for how many newcomers beyond its room an edge may have some within a second or two. They are worth holding back.
+func (d *Decision) Coming() int { return d.rush.coming }
+
 // rushRoom is how many viewers an edge takes just now. It passes within seconds, so it says nothing of what the edge carries.
 type rushRoom struct {
 	holds             bool
 	newcomers, movers int
+	coming            int // the further newcomers for whom feedback may soon show room
 }
 
 // rushRoom takes the load of the lowest layers, and the mark for newcomers.
@@ -100,7 +111,7 @@ func (c *Controller) rushRoom(now mono.Time, s *Sample, t *totals, lowest, mark 
 	case c.path.engaged && s.Offers >= leastOffers:
 		return rushRoom{
 			holds:     true,
-			newcomers: t.room(viewers, t.promised.plus(c.path.pacer.trust(), c.path.requests.load(known, askedAgain)), mark).Viewers,
+			newcomers: t.room(viewers, t.promised.plus(1, c.path.requests.load(known, askedAgain)), mark).Viewers,
 			movers:    t.room(viewers, lowest.plus(c.path.pacer.trust(), c.path.requests.load(known, 1)), move).Viewers,
 		}
 	case c.Bitrate > 0 && s.Offers >= leastOffers && viewers >= leastViewers:
@@ -109,7 +120,11 @@ func (c *Controller) rushRoom(now mono.Time, s *Sample, t *totals, lowest, mark 
 		return rushRoom{holds: share > crowdShare, newcomers: left, movers: math.MaxInt32}
 	case !c.path.engaged && c.Bitrate == 0:
 		// Movers were watching too, so a limit that is only guessed does not keep them out.
-		return rushRoom{holds: true, newcomers: c.provenRoom(now, s.Viewers), movers: math.MaxInt32}
+		room := rushRoom{holds: true, newcomers: c.provenRoom(now, s.Viewers), movers: math.MaxInt32}
+		if room.coming = room.newcomers / 2; c.path.clear() {
+			room.coming = min(room.newcomers, math.MaxInt32/comingTimes) * comingTimes
+		}
+		return room
 	}
 	return rushRoom{}
 }
@@ -119,11 +134,14 @@ func (c *Controller) rushRoom(now mono.Time, s *Sample, t *totals, lowest, mark 
 // A crowd fills a path before any feedback on that can come, and a seat cannot be taken back. So for the sake of those
 // who were there before, seats are given only as far as bursts have been seen to arrive, which as a rule is several times the mean.
 func (c *Controller) provenRoom(now mono.Time, viewers []Viewer) int {
-	var earlier, timed, seen int
+	var earlier, timed, seen, heard int
 	for i := range viewers {
 		if v := &viewers[i]; v.Playing {
 			if now.Sub(v.Since) >= seenWithin {
 				seen++
+			}
+			if v.Timed && v.Since.Add(joinTime) <= startOf(c.path.judged) {
+				heard++
 			}
 			if now.Sub(v.Since) >= earlierAfter {
 				if earlier++; v.Timed {
@@ -142,12 +160,16 @@ func (c *Controller) provenRoom(now mono.Time, viewers []Viewer) int {
 	seenRate := c.path.capacity().atLeast(Rate{1, 1})
 	p := c.pathPrices(seenRate)
 	t := p.total(now, now, viewers)
+	provenLow := t.room(len(viewers), t.lowest.plus(1, p.overhead(c.extra)), most).Viewers
 	t.lowest = t.wanted // nobody is lowered for a limit that is not known
 	proven := t.room(len(viewers), t.wanted.plus(1, p.overhead(c.extra)).plus(1, c.path.requests.load(seenRate, askedAgain)), aim).Viewers
 	growth := blindGrowth
-	if c.path.present-c.path.queuedAt < slotsIn(burstVote) {
+	if c.path.queuedLately() {
 		filling := now.Sub(viewers[0].Since) - seenWithin
 		growth = min(max(waryGrowth, 1+steadySlack*seenWithin.Seconds()/filling.Seconds()), growth)
+	}
+	if c.path.clear() {
+		proven = max(proven, min(provenLow, int(blindGrowth*float64(heard))))
 	}
 	return max(proven, int(growth*float64(seen)), leastViewers)
 }

@@ -17,6 +17,8 @@ const (
 	repairLead = 25 * time.Millisecond
 	// While ticks are overdue, they have half of the packets at least, give or take creditLimit, or what passes in creditSpan on a small path.
 	creditLimit, creditSpan = 1024, 50 * time.Millisecond
+	// Other traffic books the path for longestYield ahead at most. What its queue has not taken by then, it has dropped.
+	longestYield = 200 * time.Millisecond
 	// A shard that has not had to wait for its path within bindingFor is late for want of a processor.
 	bindingFor = 25 * time.Millisecond
 
@@ -77,6 +79,17 @@ type throttle struct {
 // MakeWay counts bytes that the node has sent or received by TCP against the limit, as a packet sent for each segment or its
 // acknowledgement. A rush of offers cannot be paced, and media that waits for it is better off than media that is dropped beside it.
 func (e *Endpoint) MakeWay(bytes int) { e.shards[0].throttle.aside.Add(int64(Segments(bytes))) }
+
+// Yield holds media back for some packets that have passed beside the port. Unlike MakeWay it counts no traffic,
+// since they may have taken another path. Any goroutine may call it.
+func (e *Endpoint) Yield(now mono.Time, packets int) {
+	if mono.Time(e.packets.freeAt.Load()).Sub(now) < longestYield {
+		e.packets.charge(now, int64(packets), backlogBurst)
+	}
+}
+
+// Pause holds media back for a while, whatever the limit. Any goroutine may call it.
+func (e *Endpoint) Pause(d time.Duration) { e.packets.freeAt.Store(int64(mono.Now().Add(d))) }
 
 // Segments returns how many packets TCP makes of some bytes.
 func Segments(bytes int) int {

@@ -125,3 +125,16 @@ func TestWhatComesInDoesNotSilenceASmallPath(t *testing.T) {
 		}
 	}
 }
+
+func TestMediaYieldsToOtherPacketsButNoLongerThanAQueueHoldsThem(t *testing.T) {
+	for packets, want := range map[int]time.Duration{1000: 100 * time.Millisecond, 100_000: longestYield} {
+		s := newShard(new(Endpoint), nil)
+		s.endpoint.Limit(math.Inf(1), 10_000)
+		for range packets {
+			s.endpoint.Yield(mono.Start, 1)
+		}
+		if wait := s.throttle.settle(mono.Start); wait < want-backlogBurst || wait > want+time.Millisecond {
+			t.Errorf("after %d packets it waits %v, want %v", packets, wait, want)
+		}
+	}
+}
