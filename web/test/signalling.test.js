@@ -5,7 +5,7 @@ import { iceServers, parseLinks } from '../assets/common/links.js';
 import { Refusal } from '../assets/common/refusal.js';
 import { mergeStreams } from '../assets/player/lineup.js';
 import { tuneOffer, watchPath } from '../assets/player/request.js';
-import { encodings } from '../assets/publish/layers.js';
+import { encodings, refit } from '../assets/publish/layers.js';
 
 test('Link headers give other doors and TURN servers', () => {
   const header = '<https://a.example>; rel="alternate", <turn:t.example?transport=tcp>; rel="ice-server"; ' +
@@ -52,6 +52,15 @@ test('a token may be in the fragment or the query', () => {
 test('a small picture is sent in fewer layers', () => {
   const scales = (/** @type {number} */ width) => encodings({ width, height: (width * 9) / 16 }, true).map((layer) => layer.scaleResolutionDownBy);
   assert.deepEqual([scales(1280), scales(640), scales(320)], [[4, 2, 1], [2, 1], [1]]);
+});
+
+test('the layers follow a shared window that shrinks and grows, and one is always of its full size', async () => {
+  const parameters = { encodings: encodings({}, true).map((layer) => ({ ...layer, active: true })) };
+  const sent = async (/** @type {number} */ width, /** @type {number} */ height) => {
+    await refit(/** @type {any} */ ({ track: { kind: 'video', getSettings: () => ({ width, height }) }, getParameters: () => parameters, setParameters() {} }));
+    return parameters.encodings.filter((layer) => layer.active).map((layer) => `${layer.rid}/${layer.scaleResolutionDownBy}`).join(' ');
+  };
+  assert.deepEqual([await sent(700, 656), await sent(1000, 300), await sent(300, 300), await sent(1280, 720)], ['0/2 1/1', '0/2 1/1', '0/1', '0/4 1/2 2/1']);
 });
 
 test('a page may be below a prefix', () => {

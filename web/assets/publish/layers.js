@@ -2,8 +2,9 @@
 const BITS_PER_PIXEL = 3;
 // Small pictures need more bits a pixel than that.
 const LEAST_BITRATE = 200_000;
-// Browsers make no layer narrower than this.
+// Browsers make no layer narrower or smaller than this. Given too many, they leave out the last, which is the largest.
 const LEAST_WIDTH = 240;
+const LEAST_PIXELS = 240 * 135;
 
 /**
  * Returns the layers to send, lowest first, each half as wide as the next.
@@ -12,10 +13,25 @@ const LEAST_WIDTH = 240;
  * @returns {RTCRtpEncodingParameters[]}
  */
 export function encodings({ width = 1280, height = 720 }, simulcast) {
-  const scales = simulcast ? [4, 2, 1].filter((scale) => scale === 1 || width / scale >= LEAST_WIDTH) : [1];
+  const fits = (/** @type {number} */ scale) => width / scale >= LEAST_WIDTH && (width * height) / scale ** 2 >= LEAST_PIXELS;
+  const scales = simulcast ? [4, 2, 1].filter((scale) => scale === 1 || fits(scale)) : [1];
   return scales.map((scale, layer) => ({
     ...(scales.length > 1 && { rid: String(layer) }),
     scaleResolutionDownBy: scale,
     maxBitrate: Math.max(Math.round((width * height * BITS_PER_PIXEL) / scale ** 2), LEAST_BITRATE),
   }));
+}
+
+/**
+ * Keeps the full size among a sender's layers when its picture has room for more or fewer of them, as a shared window may.
+ * @param {RTCRtpSender} sender
+ */
+export async function refit(sender) {
+  if (sender.track?.kind !== 'video') return;
+  const parameters = sender.getParameters();
+  const lines = parameters.encodings;
+  const wanted = encodings(sender.track.getSettings(), true).slice(-lines.length);
+  if (wanted.length === lines.filter((line) => line.active).length) return;
+  lines.forEach((line, layer) => Object.assign(line, wanted[layer], { rid: line.rid, active: layer < wanted.length }));
+  await sender.setParameters(parameters);
 }

@@ -4,7 +4,7 @@ import { Doors, sessionPath } from '../common/doors.js';
 import { Refusal } from '../common/refusal.js';
 import { pickCodecs } from '../common/sdp.js';
 import { sleep } from '../common/sleep.js';
-import { encodings } from './layers.js';
+import { encodings, refit } from './layers.js';
 import { Uplink } from './uplink.js';
 
 const TICK_MS = 100;
@@ -122,6 +122,7 @@ export class Publisher {
       const now = performance.now();
       await this.connection?.sample(now);
       if (this.connection?.heard) this.#uplink.sample(now, this.connection.stats);
+      if (this.connection?.alive) await Promise.allSettled(this.connection.peer.getSenders().map(refit));
       // An origin that has hung up is there to say why. One that is silent is not waited for.
       if (this.connection?.ended) await Promise.race([this.#askStatus(), sleep(STATUS_TIMEOUT_MS)]);
       else if (now >= this.#statusDueAt) this.#askStatus();
