@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,21 +19,62 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 )
 
+// balance runs haproxy as it is shipped, with one door as origin-1 and another as all the rest, and returns its address.
+func balance(t *testing.T, first, rest *httptest.Server) string {
+	address := fmt.Sprintf("127.0.0.1:%d", freePort(t))
+	config := regexp.MustCompile(`(?m)bind .*`).ReplaceAllString(string(testkit.Must(os.ReadFile("../../deploy/haproxy.cfg"))), "bind "+address)
+	config = regexp.MustCompile(`(?m)^( +server \S+) .*`).ReplaceAllString(config, "$1 "+rest.Listener.Addr().String())
+	config = regexp.MustCompile(`(?m)^( +server origin-1) .*`).ReplaceAllString(config, "$1 "+first.Listener.Addr().String())
+	file := filepath.Join(t.TempDir(), "haproxy.cfg")
+	testkit.Must(0, os.WriteFile(file, []byte(config), 0o600))
+	run(t, exec.Command("sh", "-c", `PATH=$PATH:/usr/sbin exec haproxy -db -f "$0"`, file))
+	listens := func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	}
+	if !eventually(patience, listens) {
+		t.Fatal("haproxy did not start")
+	}
+	return address
+}
+
+// In a crowd, other clients' offers fall between those of one, so taking turns would send a share of all to the silent door.
+func TestTheBalancerGivesADoorThatHoldsAnOfferNoMore(t *testing.T) {
+	t.Parallel()
+	const offers = 30
+	arrived := make(chan bool, 2*offers) // whether at the silent door
+	answering := func(silent bool) *httptest.Server {
+		return proxy(t, door(), func(r *http.Request) bool {
+			if silent && r.Method == http.MethodPost {
+				arrived <- true
+			}
+			return silent && r.Method == http.MethodPost
+		})
+	}
+	url := "http://" + balance(t, answering(true), answering(false)) + "/whep/cup/game"
+	began, held := time.Now(), 0
+	for range offers {
+		go func() {
+			if response, err := http.Post(url, "application/sdp", nil); err == nil {
+				response.Body.Close()
+				arrived <- false
+			}
+		}()
+		if <-arrived {
+			held++
+		}
+	}
+	if timeouts := int(time.Since(began) / (3 * time.Second)); held == 0 || held > 1+timeouts {
+		t.Errorf("the silent door got %d of %d offers", held, offers)
+	}
+}
+
 // ffmpeg writes an offer's body after its head, and does not ask again.
 func TestTheBalancerRetriesAnOfferThatCameInTwoPieces(t *testing.T) {
 	t.Parallel()
 	var hung atomic.Bool
 	freezing := proxy(t, door(), func(r *http.Request) bool { return r.Method == http.MethodPost && !hung.Swap(true) })
-	address := fmt.Sprintf("127.0.0.1:%d", freePort(t))
-	config := regexp.MustCompile(`(?m)bind .*`).ReplaceAllString(string(testkit.Must(os.ReadFile("../../deploy/haproxy.cfg"))), "bind "+address)
-	config = regexp.MustCompile(`(?m)^( +server \S+) .*`).ReplaceAllString(config, "$1 "+freezing.Listener.Addr().String())
-	file := filepath.Join(t.TempDir(), "haproxy.cfg")
-	testkit.Must(0, os.WriteFile(file, []byte(config), 0o600))
-	run(t, exec.Command("sh", "-c", `PATH=$PATH:/usr/sbin exec haproxy -db -f "$0"`, file))
-	var conn net.Conn
-	if !eventually(patience, func() bool { conn, _ = net.Dial("tcp", address); return conn != nil }) {
-		t.Fatal("haproxy did not start")
-	}
+	conn := testkit.Must(net.Dial("tcp", balance(t, freezing, freezing)))
 	defer conn.Close()
 	fmt.Fprint(conn, "POST /whip/cup/game HTTP/1.1\r\nHost: balancer\r\nContent-Length: 3\r\n\r\n")
 	time.Sleep(200 * time.Millisecond)

@@ -15,6 +15,8 @@ const (
 	// HedgeAfter is how long a front door has before the next one is asked as well. It leaves
 	// room for the door's own second try, and keeps the cost of a paused door under a second.
 	HedgeAfter = 450 * time.Millisecond
+	// headStart is what a shared address has for its second answer, beyond being nearer. A zone that is lost costs that much more.
+	headStart = 100 * time.Millisecond
 	// Timeout is how long a client waits for the answer to an offer.
 	Timeout = 4 * time.Second
 	// An address may be a load balancer's, with other doors behind it. So a client that knows
@@ -37,6 +39,9 @@ type Policy struct {
 	OneOfferADoor bool
 	// Home is the door that the client was given. Its operator keeps that address alive, whatever becomes of those that were learnt.
 	Home string
+	// Shared is an address that has named itself as the first alternative, as that of a zone's balancer does. If the first offer of a search
+	// stays unanswered there, it gets the second, shortly before the next door does. That one may be in another zone.
+	Shared string
 
 	random  func() float64
 	spent   mono.Time // when every offer that was sent will have been earned back
@@ -99,6 +104,9 @@ func (p *Policy) Wants(offer Offer) bool { return offer.search == p.search }
 func (p *Policy) Next(now mono.Time, doors []string) (door string, at mono.Time) {
 	s := p.search
 	earliest := max(now, s.nextAt, s.heldUntil, p.spent.Add(-(promptOffers-1)*offerEvery))
+	if p.secondTurn() {
+		return p.Shared, earliest
+	}
 	at = mono.Never
 	homeward := s.abroad && s.sent >= promptOffers
 	for _, candidate := range doors {
@@ -116,13 +124,20 @@ func (p *Policy) Next(now mono.Time, doors []string) (door string, at mono.Time)
 	return door, at
 }
 
+func (p *Policy) secondTurn() bool {
+	return p.search.sent == 1 && p.search.doors[p.Shared].underWay == 1
+}
+
 // Send counts an offer.
 func (p *Policy) Send(now mono.Time, door string) Offer {
-	s := p.search
-	s.nextAt, p.spent = now.Add(HedgeAfter), max(p.spent, now).Add(offerEvery)
+	s, wait := p.search, HedgeAfter
+	if p.secondTurn() {
+		wait = headStart
+	}
+	s.nextAt, p.spent = now.Add(wait), max(p.spent, now).Add(offerEvery)
 	s.sent, s.abroad = s.sent+1, door != p.Home
 	state := s.doors[door]
-	s.doors[door] = doorState{asked: now, freeAt: s.nextAt, underWay: state.underWay + 1, failed: state.failed}
+	s.doors[door] = doorState{asked: now, freeAt: now.Add(HedgeAfter), underWay: state.underWay + 1, failed: state.failed}
 	return Offer{door, now, s}
 }
 

@@ -62,6 +62,7 @@ type table struct {
 	Cases []struct {
 		Name, Offers string
 		Home         string
+		Shared       string
 		Doors        []string
 		Replies      []reply
 		Random       float64
@@ -99,7 +100,7 @@ func TestTheCasesThatThePlayerPasses(t *testing.T) {
 		var offers []string
 		count := 0
 		policy := New(func() float64 { return c.Random })
-		policy.Home = c.Home
+		policy.Home, policy.Shared = c.Home, c.Shared
 		play(policy, c.Doors, c.For, func(door string, at int) reply {
 			if count++; at >= c.From {
 				offers = append(offers, fmt.Sprint(door, at))

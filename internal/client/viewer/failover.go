@@ -207,7 +207,9 @@ func (v *Viewer) admit(now mono.Time, asked offered, grant *dial.Grant) {
 	}
 	v.ticket.text = grant.Ticket
 	v.wait.granted = v.wait.granted || now.Sub(v.wait.since) < explainAfter/2
-	v.doors = v.doors.Learn(grant.Doors)
+	if v.doors, v.policy.Shared = v.doors.Learn(grant.Doors), ""; len(grant.Doors) > 0 && len(v.doors.All) > 1 && v.doors.All[0] == asked.Door {
+		v.policy.Shared = asked.Door
+	}
 	startAt, silent := now, v.current != nil && now >= v.current.deadline()
 	if silent { // connecting takes at least as long as the offer did
 		startAt = max(now, v.current.deadline().Add(wakeGrace-now.Sub(asked.At)))

@@ -68,6 +68,7 @@ export class Doors {
     const policy = message.method === 'POST' ? this.#offers : new Policy(Math.random, this.#home); // the callers pace the others
     /** The doors that have yet to answer a request on the browser's usual connection. */
     const awaited = new Set();
+    const watches = () => (typeof path === 'string' ? path : path()).startsWith('/whep/');
     if (!policy.searching) policy.begin(0);
     const reply = await search(policy, {
       doors: () => this.#doors,
@@ -80,14 +81,14 @@ export class Doors {
       discard: (late) => this.release(late),
       reorder: (offer, { reason }) => policy.turnsHome(offer, reason) && this.#prefer(this.#home),
       passUp: (offer) => {
-        const watches = (typeof path === 'string' ? path : path()).startsWith('/whep/');
-        if (!watches || !policy.passesUp(performance.now(), offer)) return false;
+        if (!watches() || !policy.passesUp(performance.now(), offer)) return false;
         this.#prefer(this.#home, offer.door);
         return true;
       },
       ...interest,
     });
     this.#prefer(reply.door);
+    if (message.method === 'POST' && watches()) policy.shared = this.#apart === reply.door && this.#doors.length > 1 ? reply.door : '';
     // A page that waits for the start looks at every door in turn. Its first offer goes home all the same.
     if (this.#homeUnsure && !this.#offers.everGranted) this.#prefer(this.#home);
     return reply;

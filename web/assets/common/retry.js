@@ -3,6 +3,7 @@
 
 export const HEDGE_MS = 450;
 export const TIMEOUT_MS = 4000;
+const HEAD_START_MS = 100;
 const LEAST_DOORS = 3;
 const FREE_FAILURES = 2;
 const LEAST_PAUSE_MS = 200;
@@ -25,6 +26,8 @@ const UNASKED = { asked: -Infinity, freeAt: -Infinity, underWay: 0, failed: fals
 
 /** One client's pace. It lasts through any number of searches for a session. Times are in ms. */
 export class Policy {
+  /** An address that has named itself as the first alternative. If a search's first offer stays unanswered there, it gets the second. */
+  shared = '';
   #random;
   #home;
   /** When every offer that was sent will have been earned back. */
@@ -81,6 +84,7 @@ export class Policy {
   next(now, doors) {
     const search = /** @type {Search} */ (this.#search);
     const earliest = Math.max(now, search.nextAt, search.heldUntil, this.#spent - (PROMPT_OFFERS - 1) * OFFER_EVERY_MS);
+    if (this.#secondTurn) return { door: this.shared, at: earliest };
     let best = { door: '', at: Infinity, asked: Infinity };
     const homeward = search.abroad && search.sent >= PROMPT_OFFERS;
     for (const door of doors) {
@@ -92,6 +96,10 @@ export class Policy {
     return best;
   }
 
+  get #secondTurn() {
+    return this.#search?.sent === 1 && this.#search.doors.get(this.shared)?.underWay === 1;
+  }
+
   /**
    * Counts an offer.
    * @param {number} now
@@ -100,12 +108,12 @@ export class Policy {
    */
   send(now, door) {
     const search = /** @type {Search} */ (this.#search);
-    search.nextAt = now + HEDGE_MS;
+    search.nextAt = now + (this.#secondTurn ? HEAD_START_MS : HEDGE_MS);
     search.sent++;
     search.abroad = door !== this.#home;
     this.#spent = Math.max(this.#spent, now) + OFFER_EVERY_MS;
     const { underWay, failed } = search.doors.get(door) ?? UNASKED;
-    search.doors.set(door, { asked: now, freeAt: search.nextAt, underWay: underWay + 1, failed });
+    search.doors.set(door, { asked: now, freeAt: now + HEDGE_MS, underWay: underWay + 1, failed });
     return { door, at: now, search };
   }
 

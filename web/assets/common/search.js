@@ -44,7 +44,7 @@ export function search(policy, { doors, send, discard, reorder = () => {}, passU
         send(door).then((result) => succeed(offer, result), (refusal) => fail(offer, refusal));
       }
       const mine = ++turn;
-      sleep(at <= now ? HEDGE_MS : Math.min(at - now, HEDGE_MS)).then(() => mine === turn && step());
+      sleep(Math.min(policy.next(now, doors()).at - now, HEDGE_MS)).then(() => mine === turn && step());
     }
 
     /**
