@@ -76,11 +76,19 @@ func (n *Node) noteVanished(now mono.Time, vanished []EdgeLoad) {
 // partedFrom returns an origin that the node itself takes to be on the other side of a cut, if there is one.
 func (n *Node) partedFrom(now mono.Time) string {
 	for _, origin := range n.origins {
-		if len(origin.lostWith) > 0 && now.Sub(origin.reachedAt) > splitAfter {
+		if len(origin.lostWith) > 0 && now.Sub(origin.reachedAt) > splitAfter || n.hearsOnlyItsEdge(now, origin) {
 			return origin.Name
 		}
 	}
 	return ""
+}
+
+// hearsOnlyItsEdge reports whether an origin is silent while the edge in its process is in service. It is then running behind
+// a cut, and that edge may be the only one with its streams, of which it says nothing (servedHere).
+func (n *Node) hearsOnlyItsEdge(now mono.Time, origin *parent) bool {
+	edge := n.loads.byName[origin.Name]
+	return edge != nil && !edge.Closed && !origin.forgotten && origin.Name != n.Name &&
+		now.Sub(max(origin.reachedAt, origin.knownAt, n.awaitFrom)) > splitAfter
 }
 
 // split reports whether the fleet may be cut in two. A node that has missed the signs takes another edge's word for it.
