@@ -42,6 +42,9 @@ func (n *Node) report() status.Node {
 	if !n.fleet.Joined() {
 		report.Warnings = append(report.Warnings, "no other node of --join has answered since it started")
 	}
+	if n.fleet.Foreign() {
+		report.Warnings = append(report.Warnings, "a node of --join answers under another secret, so this one does not serve")
+	}
 	if n.fleet.Contested() {
 		report.Warnings = append(report.Warnings, "another node has its name, or had it until just now: give each its own with --name")
 	}

@@ -100,7 +100,7 @@ func (n *Node) standing() cascade.Standing {
 	})
 	return cascade.Standing{
 		Joining: !joined, Attended: attended, Unrivalled: n.unrivalled.Load(), LostEdges: n.lostEdges(),
-		Drained: n.fleet.Drained(),
+		Drained: n.fleet.Drained(), Foreign: n.fleet.Foreign(),
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 type Standing struct {
 	Joining  bool // it has seeds that may be running, and has yet to learn of the fleet from one
 	Attended bool // other nodes are alive that would feed from an origin
+	// Foreign says that it has met no node, and that a seed runs under a secret which it lacks. So it would refuse the tokens of that fleet.
+	Foreign bool
 	// Drained says that the node is empty for good. Its edge stays linked for the loads, which its front door uses.
 	Drained bool
 	// LostEdges are those that gossip has just given up.
@@ -41,7 +43,7 @@ func (n *Node) unfound(now mono.Time) bool {
 		return false
 	}
 	s, age := n.standing, now.Sub(n.startedAt)
-	return n.attendedAt == 0 && n.fedAt == 0 && (s.Joining && age < aloneAfter || s.Attended && age < soughtFor)
+	return s.Foreign || n.attendedAt == 0 && n.fedAt == 0 && (s.Joining && age < aloneAfter || s.Attended && age < soughtFor)
 }
 
 // outdone reports whether an origin's senders have gone unseen for so long, while another origin may have had children, that they should be sent there.

@@ -95,12 +95,12 @@ func (f *Fleet) catchUp(ctx context.Context) {
 	}
 }
 
-// exchange swaps member lists with one node. The channel yields whether it answered; memberlist logs why not.
-func (f *Fleet) exchange(address string) <-chan bool {
-	answered := make(chan bool, 1)
+// exchange swaps member lists with one node. The channel yields nil if it answered.
+func (f *Fleet) exchange(address string) <-chan error {
+	answered := make(chan error, 1)
 	go func() {
 		_, err := f.list.Join([]string{address})
-		answered <- err == nil
+		answered <- err
 	}()
 	return answered
 }

@@ -18,6 +18,7 @@ type standing struct {
 	met       atomic.Bool
 	joined    atomic.Bool
 	seedsDown atomic.Bool // each was this node or stopped, at the last call
+	foreign   atomic.Bool // one answered that call under another secret
 	drained   atomic.Bool
 }
 
@@ -31,6 +32,9 @@ func (f *Fleet) Called() bool { return f.standing.called.Load() }
 func (f *Fleet) Alone() bool {
 	return !f.standing.met.Load() && (f.Joined() || f.standing.seedsDown.Load())
 }
+
+// Foreign reports whether the node has met no other, and a seed is running under a secret that this one lacks.
+func (f *Fleet) Foreign() bool { return !f.standing.met.Load() && f.standing.foreign.Load() }
 
 // Contested reports whether gossip has another node of this one's name alive.
 func (f *Fleet) Contested() bool {
@@ -54,6 +58,7 @@ func (f *Fleet) arrive(ctx context.Context) {
 		f.standing.joined.Store(true)
 	}
 	f.standing.seedsDown.Store(replies[answered]+replies[refused] == len(f.config.Seeds))
+	f.standing.foreign.Store(replies[undeciphered] > 0)
 	f.standing.called.Store(true)
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -32,13 +33,16 @@ const (
 	failed reply = iota
 	answered
 	refused
+	undeciphered // it answered under another secret
 )
 
 // call swaps member lists with one node.
 func (f *Fleet) call(address string) reply {
-	switch {
-	case <-f.exchange(address):
+	switch err := <-f.exchange(address); {
+	case err == nil:
 		return answered
+	case strings.Contains(err.Error(), "no installed keys could decrypt"): // memberlist has no value for it
+		return undeciphered
 	case f.refuses(address):
 		return refused
 	}
