@@ -8,12 +8,12 @@ Found by: a model tester (the operator's tools)
 
 **How it showed.** One of three nodes that are origin and edge was down while the secret was rotated. It came back with the old file, and the balancer took it in. Half of all newcomers heard 401, and 6 of 12 movers ended for good.
 
-**Cause.** A seed that answered and could not be understood counted as silent, so the node served alone. And the Go viewer took any 401 for the whole fleet's word.
+**Cause.** A seed that answered and could not be understood counted as silent, so the node served alone. And our clients took any 401 for the whole fleet's word.
 
-**Fix.** A node that has met no other is not ready while a seed answers under a secret that it lacks (`Fleet.Foreign`), and `status` says why. A Go viewer whose token has worked gives up only at the fourth 401 in a row.
+**Fix.** A node that has met no other is not ready while a seed answers under a secret that it lacks (`Fleet.Foreign`), and `status` says why. A Go viewer or a page whose token has worked gives up only at the fourth 401 in a row.
 After two steps of the rotation and after three, all 12 newcomers were seated, and all 12 movers played within 1.1 s.
 
-**Cost.** Neither of two such nodes can tell which is right. So one with the new secret also waits, if it starts while the only running seed has the old one. A viewer whose token has truly expired makes three more offers.
-The player was not changed: it shows the refusal, and by its code asks again after a pause.
+**Cost.** Neither of two such nodes can tell which is right. So one with the new secret also waits, if it starts while the only running seed has the old one. A Go viewer whose token has truly expired makes three more offers.
+The Go sender still believes the first 401.
 
-**Tests.** `TestANodeThatHasMissedARotationIsNotReadyUntilItHasTheNewSecret` in `internal/node`; `TestOneDoorsRefusalOfATokenThatHasWorkedEndsNoViewer` in `client/viewer`.
+**Tests.** `TestANodeThatHasMissedARotationIsNotReadyUntilItHasTheNewSecret` in `internal/node`; `TestOneDoorsRefusalOfATokenThatHasWorkedEndsNoViewer` in `client/viewer`; `web/test/doors.test.js`.

@@ -139,3 +139,13 @@ for (const far of ['answers', 'is silent']) {
     assert.equal(offers.includes('far'), far === 'answers');
   });
 }
+
+test('a token that has worked is given up only after several refusals in a row', async (t) => {
+  let refusals = 0;
+  t.mock.method(globalThis, 'fetch', async () => (refusals-- > 0 ? Response.json({ reason: 'unauthorized' }, { status: 401 }) : new Response('answer')));
+  const doors = new Doors('http://home', 'good');
+  const ask = () => doors.ask('/whep/cup/game', { method: 'POST' }).catch((refusal) => (refusal.passing ? ask() : refusal.reason));
+  const outcomes = [];
+  for (refusals of [1, 0, 3, 4]) outcomes.push(await ask().then((outcome) => outcome.body ?? outcome));
+  assert.deepEqual(outcomes, ['unauthorized', 'answer', 'answer', 'unauthorized']);
+});

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/hashicorp/memberlist"
@@ -95,14 +96,20 @@ func (f *Fleet) catchUp(ctx context.Context) {
 	}
 }
 
-// exchange swaps member lists with one node. The channel yields nil if it answered.
-func (f *Fleet) exchange(address string) <-chan error {
-	answered := make(chan error, 1)
+// exchange swaps member lists with one node. The channel yields what came of it; memberlist logs why.
+func (f *Fleet) exchange(address string) <-chan reply {
+	outcome := make(chan reply, 1)
 	go func() {
-		_, err := f.list.Join([]string{address})
-		answered <- err
+		switch _, err := f.list.Join([]string{address}); {
+		case err == nil:
+			outcome <- answered
+		case strings.Contains(err.Error(), "no installed keys could decrypt"): // memberlist has no value for it
+			outcome <- undeciphered
+		default:
+			outcome <- failed
+		}
 	}()
-	return answered
+	return outcome
 }
 
 // comparer is a memberlist.PingDelegate: each answer to a probe carries a digest of its sender's member list.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -38,15 +37,11 @@ const (
 
 // call swaps member lists with one node.
 func (f *Fleet) call(address string) reply {
-	switch err := <-f.exchange(address); {
-	case err == nil:
-		return answered
-	case strings.Contains(err.Error(), "no installed keys could decrypt"): // memberlist has no value for it
-		return undeciphered
-	case f.refuses(address):
+	outcome := <-f.exchange(address)
+	if outcome == failed && f.refuses(address) {
 		return refused
 	}
-	return failed
+	return outcome
 }
 
 // refuses reports whether the machine at a gossip address says that nothing listens there.

@@ -8,6 +8,7 @@ const BEARER_TOKEN = /^[\x21-\x7e]{1,4096}$/;
 // A viewer's request that has a ticket. A sender's avoid= names origins.
 const SHOWS_TICKET = /^\/(whep|streams)\/.*[?&](ticket|avoid)=/;
 const MOST_SCOUTS = 2;
+const DENIALS_BELIEVED = 4;
 
 /**
  * @typedef {object} Reply
@@ -26,6 +27,8 @@ export class Doors {
   #token = '';
   /** The one on which the last session was granted. Only that is good past its expiry, beside the session's ticket. */
   #ticketToken = '';
+  /** How often in a row that one has been refused. */
+  #denials = 0;
   /** A door that has listed itself first, and so does not hold the session. @type {string | undefined} */
   #apart;
   /** In the order in which to ask them. */
@@ -170,13 +173,16 @@ export class Doors {
       if (!response.ok) throw await Refusal.read(response);
       if (door === this.#home) this.#homeUnsure = false;
       if (init.method === 'POST') this.#ticketToken = token;
+      if (!path.startsWith('/session/')) this.#denials = 0;
       return { door, headers: response.headers, body: await response.text(), tookMs: performance.now() - sentAt };
     } catch (error) {
       const refusal = Refusal.from(error, 'unreachable');
       if (door === this.#home) this.#homeUnsure = refusal.reason === 'unavailable';
       if (refusal.denied && newest !== this.#token) return this.#send(door, path, message, sentAt); // that verdict is on a token that has gone
       if (refusal.expired && token !== this.#ticketToken && SHOWS_TICKET.test(path)) return this.#send(door, path, message, sentAt, this.#ticketToken);
-      throw refusal;
+      // A token that has worked may have met the one door behind a balancer that has an old secret.
+      const doubted = refusal.reason === 'unauthorized' && !refusal.expired && token !== '' && token === this.#ticketToken;
+      throw doubted && ++this.#denials < DENIALS_BELIEVED ? new Refusal('unreachable', refusal.message) : refusal;
     }
   }
 
