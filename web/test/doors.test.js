@@ -144,6 +144,7 @@ test('a token that has worked is given up only after several refusals in a row',
   let refusals = 0;
   t.mock.method(globalThis, 'fetch', async () => (refusals-- > 0 ? Response.json({ reason: 'unauthorized' }, { status: 401 }) : new Response('answer')));
   const doors = new Doors('http://home', 'good');
+  /** @type {() => Promise<any>} */
   const ask = () => doors.ask('/whep/cup/game', { method: 'POST' }).catch((refusal) => (refusal.passing ? ask() : refusal.reason));
   const outcomes = [];
   for (refusals of [1, 0, 3, 4]) outcomes.push(await ask().then((outcome) => outcome.body ?? outcome));
