@@ -19,6 +19,9 @@ func TestAStalledReaderGetsTheFirstLinesInOrderAndACountOfTheRest(t *testing.T) 
 		var want strings.Builder
 		for i := range lines {
 			fmt.Fprintf(q, "%*d\n", size-1, i)
+			if i == 0 {
+				synctest.Wait() // until the queue has met the stalled reader
+			}
 			if i < maxQueued/size {
 				fmt.Fprintf(&want, "%*d\n", size-1, i)
 			}
