@@ -43,6 +43,8 @@ type upTrack struct {
 	began mono.Time // of its first packet; zero before
 	heard mono.Time // of its latest
 
+	withheld bool // a stale frame has been dropped since its latest keyframe
+
 	width, height   uint16
 	keyframeSize    int
 	keyframes       uint64

@@ -16,6 +16,8 @@ const (
 	PictureWait = 1500 * time.Millisecond
 	// After a soundBreak the whole encoder has paused, and its picture has that wait anew.
 	soundBreak = time.Second
+	// LongestLag bounds the age of a frame, unless it is known to have been held up for longer. It is then stale, and no guide to the next.
+	LongestLag = 2500 * time.Millisecond
 	// longestGroup is the longest that a keyframe is kept, or waited for.
 	longestGroup = 12 * time.Second
 )
@@ -82,7 +84,7 @@ func (d *delivery) note(now mono.Time, frame *media.Frame, captured mono.Time) {
 	if gap := now.Sub(d.frameAt); gap > leastLease/2 || frame.Track == d.lead && gap > 0 {
 		d.leaseEnd, d.gap = max(d.leaseEnd, now.Add(min(min(gap, d.gap)*3/2, longestLease))), gap
 	}
-	d.frameAt, d.frameLag, d.leaseEnd = now, now.Sub(captured), max(d.leaseEnd, now.Add(leastLease))
+	d.frameAt, d.frameLag, d.leaseEnd = now, min(now.Sub(captured), LongestLag), max(d.leaseEnd, now.Add(leastLease))
 	if frame.Key {
 		d.keyAt, d.keyLag = now, d.frameLag
 	}

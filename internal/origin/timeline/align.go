@@ -143,6 +143,10 @@ func (k *rtpClock) missAt(offset media.Position, lead *rtpClock) media.Position 
 			}
 		}
 	}
+	// If the two have no picture in common, as after a loss, the closest may be the next one.
+	if min(abs(abs(closest)-k.step), abs(abs(closest)-lead.step)) <= media.SameInstant && abs(closest) > 2*media.SameInstant {
+		return sameCapture
+	}
 	return closest
 }
 

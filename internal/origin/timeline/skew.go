@@ -117,6 +117,9 @@ func (t *Timeline) skewOf(now mono.Time, k *rtpClock) (skew, slip media.Position
 			skew = max(skew, other.sprang)
 		}
 		slip = max(slip, own.low, k.fallenBehind(other))
+		if other.arrived < t.video.endedAt { // its clock may have run on where this one's stopped
+			slip = max(slip, k.lateness())
+		}
 	}
 	if skew <= media.SameInstant {
 		skew = 0

@@ -63,7 +63,7 @@ func shoot(random *rand.Rand, layers []layer, held time.Duration) (frames [media
 				timestamp := l.base + uint32(media.Ticks(own))
 				uplink = append(uplink, func(now mono.Time) {
 					if !l.noReports && (n == l.first || n%50 == (reportAt+17*i)%50) {
-						line.Report(slot, uint64((time.Hour+captured+l.reportError).Seconds()*(1<<32)), timestamp)
+						line.Report(now, slot, uint64((time.Hour+captured+l.reportError).Seconds()*(1<<32)), timestamp)
 					}
 					f := &media.Frame{Track: slot, Key: n == l.first || n == l.extraKey || n%perGroup == l.keyAt}
 					pictures[f] = n
@@ -164,7 +164,7 @@ func TestNoChangeOfLayerCanStepBack(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(30) {
+			for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 				random := rand.New(rand.NewPCG(seed, 3))
 				layers, shared := make([]layer, media.MaxLayers), random.Uint32()
 				for i := range layers {
@@ -203,7 +203,7 @@ func TestALateLayerThatLeavesNoClueCannotStepBack(t *testing.T) {
 
 // The lead's report comes between another layer's frame and its own of that picture.
 func TestALeapOfTheLeadIsAllowedForWheneverItsReportComes(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		layers := []layer{{leap: 880 * time.Millisecond}, {base: 1 << 30}}
 		wantNoStepBack(t, shoot(rand.New(rand.NewPCG(seed, 4)), layers, 0))
 	}

@@ -38,8 +38,10 @@ type Timeline struct {
 	jump      jump      // the latest, on any track
 	soundOnly bool
 	keyframes keyframes
-	videoAt   mono.Time // when the latest frame of any layer began to arrive
-	pause     pause     // the latest
+
+	video, sound lull
+	uplink       uplink
+	pause        pause // the latest
 
 	began   mono.Time
 	margin  media.Position // how far the timeline should run from our clock
@@ -74,14 +76,12 @@ func (t *Timeline) Add(now mono.Time, frame *media.Frame, timestamp uint32, arri
 			t.tracks[i].unsettle()
 		}
 	}
-	if !k.audio {
-		if silence := media.Ticks(arrived.Sub(t.videoAt)); min(k.stood, silence) > jumpLate {
-			t.skipPause(t.jump.match(arrived, min(k.lateness(), silence)))
-			k.stood = 0
-		}
-		t.videoAt = max(t.videoAt, arrived)
+	if length := t.stoppedFor(k); length > 0 {
+		t.skipPause(k, t.jump.match(arrived, length))
 	}
-	k.note()
+	l, _ := t.lullOf(k)
+	k.note(l.open() || t.uplink.queued())
+	t.uplink.note(arrived, k.lateness())
 	k.held = append(k.held, pending{frame, k.time})
 	switch {
 	case t.lead == nil:
@@ -108,22 +108,6 @@ func (t *Timeline) follow(k *rtpClock) {
 	k.said, k.madeUp = estimates{}, 0
 }
 
-// skipPause moves all the layers on by one amount, and from one picture, so that they stay in step whether their clocks
-// stopped or their frames were held up. A layer that stands still while another runs is not moved: it may only be late.
-func (t *Timeline) skipPause(length media.Position) {
-	t.pause = pause{length: length}
-	for layer := range media.MaxLayers {
-		k := &t.tracks[layer]
-		t.pause.from = max(t.pause.from, k.last)
-		k.shift += length
-		k.report = report{}
-		for i := range k.held {
-			k.held[i].time += length
-		}
-	}
-	t.tracks[media.Audio].unsettle()
-}
-
 // DueAt returns when the picture at a position would have begun to arrive on the quickest layer, had nothing held it up.
 func (t *Timeline) DueAt(position media.Position) mono.Time {
 	margin := t.margin
@@ -142,10 +126,18 @@ func (t *Timeline) Transit(slot media.TrackID) time.Duration {
 }
 
 // Report takes the NTP time and RTP timestamp of a track's sender report.
-func (t *Timeline) Report(slot media.TrackID, ntp uint64, timestamp uint32) {
+func (t *Timeline) Report(now mono.Time, slot media.TrackID, ntp uint64, timestamp uint32) {
 	seconds, fraction := media.Position(ntp>>32), media.Position(uint32(ntp))
-	k := &t.tracks[slot]
-	k.report, k.sprang = report{true, seconds*media.Second + fraction*media.Second>>32, timestamp}, 0
+	k, wall := &t.tracks[slot], seconds*media.Second+fraction*media.Second>>32
+	if transit := media.Ticks(now.Sub(mono.Start)) - wall; ntp != 0 { // or else the sender has no wall clock
+		k.reportTransit.Add(now, queueMemory, transit)
+		t.uplink.queue = transit - k.reportTransit.Value()
+	}
+	t.uplink.note(now, t.uplink.queue)
+	// Until a silence is explained, a report could have the track moved for it twice.
+	if l, _ := t.lullOf(k); !l.open() {
+		k.report, k.sprang = report{true, wall, timestamp}, 0
+	}
 }
 
 // Tick releases held frames that need wait no longer.

@@ -83,7 +83,7 @@ func (s *studio) send(slot media.TrackID, k *source) {
 	s.Add(s.now, frame, timestamp, s.now)
 	if k.reportEvery > 0 && k.next%k.reportEvery == k.reportEvery/2 {
 		wall := 3_900_000_000*time.Second + captured + s.idle + s.wallStep + k.reportedLate + time.Duration(s.random.IntN(1000))*time.Microsecond
-		s.Report(slot, uint64(wall/time.Second)<<32|uint64(wall%time.Second)<<32/uint64(time.Second), timestamp)
+		s.Report(s.now, slot, uint64(wall/time.Second)<<32|uint64(wall%time.Second)<<32/uint64(time.Second), timestamp)
 	}
 }
 
@@ -294,7 +294,7 @@ func TestFramesSayHowFarLayersMayBeOutOfStep(t *testing.T) {
 					continue
 				}
 				if wall := time.Hour + captured + time.Duration(layer)*c.reported; c.reports {
-					line.Report(media.TrackID(layer), uint64(wall.Seconds()*(1<<32)), timestamp)
+					line.Report(now, media.TrackID(layer), uint64(wall.Seconds()*(1<<32)), timestamp)
 				}
 				line.Add(now, &media.Frame{Track: media.TrackID(layer), Key: n%100 == 0}, timestamp, now)
 			}

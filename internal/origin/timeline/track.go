@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// A timestamp has jumped if its frame is earlier than any network could make it, if it lies further
-	// back than B-frames do, or if the track stood still for longer than any repair or queue takes.
+	// A timestamp has jumped if its frame is earlier than any network could make it, or if it lies further back than B-frames do.
 	jumpEarly = media.Second
 	jumpBack  = media.Second / 2
-	jumpLate  = 2 * media.Second
+	// jumpLate is the longest that a clock may stand still and leave the timeline behind.
+	jumpLate = 2 * media.Second
 	// Tracks that jump within sameJumpTime by amounts within sameJumpSize made the same jump.
 	sameJumpTime = 5 * time.Second
 	sameJumpSize = media.Second / 2
@@ -37,6 +37,9 @@ type rtpClock struct {
 	stood     media.Position               // by how much more than that its arrival was
 	shift     media.Position               // the sum of the jumps taken out
 	transit   recent.Least[media.Position] // of arrival less time
+	heldUp    bool                         // it has been late ever since it stood still
+
+	reportTransit recent.Least[media.Position] // of a report's arrival less its wall clock
 
 	// sprang is by how much a timestamp came early that was too small a leap to count as a jump. It lasts until a report.
 	sprang   media.Position
@@ -76,8 +79,7 @@ func (k *rtpClock) advance(timestamp uint32, arrived mono.Time, latest *jump) (j
 	k.time = k.timeOf(timestamp)
 	step, lateness := k.time-before, k.lateness()
 	k.stood = elapsed - step
-	// Sound has no other track to keep in order with, so it need not wait for one to stand still too.
-	switch jumped = lateness < -jumpEarly || step < -jumpBack || k.audio && k.stood > jumpLate; {
+	switch jumped = lateness < -jumpEarly || step < -jumpBack; {
 	case jumped:
 		k.shift += latest.match(arrived, lateness)
 		k.time = k.timeOf(timestamp)
@@ -88,21 +90,26 @@ func (k *rtpClock) advance(timestamp uint32, arrived mono.Time, latest *jump) (j
 	case arrived.Sub(k.sprangAt) > transitPeriod:
 		k.sprang = 0
 	}
-	k.step = k.time - before
+	k.step, k.heldUp = k.time-before, (k.heldUp || k.stood > jumpLate) && k.lateness() > jumpLate
 	return jumped
 }
 
-// note takes the latest frame as evidence, once its time is settled.
-func (k *rtpClock) note() {
+// note takes the latest frame as evidence, once its time is settled. One that may have been in a queue says nothing of the path's length.
+func (k *rtpClock) note(queued bool) {
 	k.time = k.timeOf(k.timestamp)
-	k.transit.Add(k.arrived, transitPeriod, media.Ticks(k.arrived.Sub(mono.Start))-k.time)
+	transit := media.Ticks(k.arrived.Sub(mono.Start)) - k.time
+	if queued && k.emitted {
+		transit = min(transit, k.transit.Value())
+	}
+	k.transit.Add(k.arrived, transitPeriod, transit)
 	k.remember(k.timestamp)
 }
 
 // lateness returns how much later than the quickest the latest frame began to arrive.
-func (k *rtpClock) lateness() media.Position {
-	return media.Ticks(k.arrived.Sub(mono.Start)) - k.time - k.transit.Value()
-}
+func (k *rtpClock) lateness() media.Position { return media.Ticks(k.arrived.Sub(mono.Start)) - k.due() }
+
+// due returns when, on our clock, the latest frame would have begun to arrive had it been as quick as any.
+func (k *rtpClock) due() media.Position { return k.time + k.transit.Value() }
 
 // match returns the shift that another track has just made, if it is much the
 // same, so that tracks which jump together stay exactly aligned.

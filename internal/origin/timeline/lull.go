@@ -1,0 +1,138 @@
+package timeline
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media"
+)
+
+// A sender that falls silent, and goes on with the next timestamp, has either stopped its clock or had its frames held up.
+// Frames that were held up catch up, so a timeline that had skipped the silence would then run ahead of real time, and pass old
+// pictures for new ones. One that is behind can be moved on at any time. So frames count as late until the clock is shown to have stopped.
+
+const (
+	// steadyFor is how much of its clock a sender must send without catching up, to show that. A report comes within it.
+	steadyFor = media.Position(reportWait) * media.Second / media.Position(time.Second)
+	// longQueue is more than the reports of a clear path are ever late by.
+	longQueue = jumpLate / 2
+	// queueMemory is how long the quickest report is remembered, at least. A step of the sender's wall clock passes for a queue that long.
+	queueMemory = 15 * time.Second
+)
+
+// lull follows the silences of all the layers together, or those of the sound.
+type lull struct {
+	heardAt mono.Time // when the latest frame began to arrive
+	stops   bool      // the clock has been shown to stop
+
+	endedAt mono.Time      // of the latest silence; zero unless that is yet to be explained
+	silent  media.Position // how long the unexplained silences were
+	late    media.Position // how late the frames were when that last changed
+	since   media.Position // and when, on our clock, they were due
+}
+
+func (l *lull) open() bool { return l.endedAt != 0 }
+
+func (l *lull) close() { l.endedAt, l.silent = 0, 0 }
+
+// uplink is what is known of the sender's path, whatever its RTP clocks do.
+type uplink struct {
+	queue          media.Position // how much later than the quickest the latest report came
+	since, clearAt mono.Time      // the first and the last of an unbroken run of things that came on time
+}
+
+func (u *uplink) note(now mono.Time, late media.Position) {
+	if late > longQueue {
+		return
+	}
+	if !u.clear(u.since, now) {
+		u.since = now
+	}
+	u.clearAt = max(u.clearAt, now)
+}
+
+func (u *uplink) queued() bool { return u.queue > longQueue }
+
+// clear reports whether nothing can have been held up for long between two times.
+func (u *uplink) clear(from, to mono.Time) bool {
+	return u.clearAt != 0 && media.Ticks(max(u.since.Sub(from), to.Sub(u.clearAt))) < jumpLate
+}
+
+// lullOf returns a track's lull, and the tracks that share it.
+func (t *Timeline) lullOf(k *rtpClock) (*lull, []rtpClock) {
+	if k.audio {
+		return &t.sound, t.tracks[media.Audio:]
+	}
+	return &t.video, t.tracks[:media.MaxLayers]
+}
+
+// stoppedFor takes a track's latest frame, and returns how long its clock has now been shown to have stood still, if at all.
+// A layer that stands still while another runs shows nothing: it may only be late.
+func (t *Timeline) stoppedFor(k *rtpClock) media.Position {
+	l, tracks := t.lullOf(k)
+	before, late := l.heardAt, k.lateness()
+	if l.heardAt = max(before, k.arrived); k.began == k.arrived {
+		return 0
+	}
+	silence := media.Ticks(k.arrived.Sub(before))
+	if min(k.stood, silence) > jumpLate {
+		// Pictures that are always this rare never run steadily. Sound that pauses beside a live picture was muted.
+		muted := k.audio && !t.video.open() && media.Ticks(k.arrived.Sub(t.video.heardAt)) < jumpLate
+		known := t.uplink.clear(before, k.arrived) && (l.stops || l.open() || muted)
+		l.endedAt, l.silent, l.late, l.since = k.arrived, l.silent+silence, late, k.due()
+		if known {
+			return min(late, l.silent)
+		}
+		for i := range tracks {
+			tracks[i].report = report{}
+		}
+	}
+	if !l.open() {
+		return 0
+	}
+	for i := range tracks {
+		if other := &tracks[i]; other.arrived >= l.endedAt {
+			late = min(late, other.lateness())
+		}
+	}
+	switch {
+	case late <= jumpLate:
+		l.close()
+	case late < l.late-paceTolerance || late > l.late+longQueue || silence > jumpLate || t.uplink.queued():
+		l.late, l.since = late, k.due()
+	case k.due()-l.since >= steadyFor:
+		return min(late, l.late, l.silent)
+	}
+	return 0
+}
+
+// skipPause moves a track on by the time that its clock stood still. All the layers move by one amount, and from one picture.
+func (t *Timeline) skipPause(stopped *rtpClock, length media.Position) {
+	l, tracks := t.lullOf(stopped)
+	var from media.Position
+	for i := range tracks {
+		k := &tracks[i]
+		if k.arrived >= l.endedAt {
+			k.time, k.stood = k.time+length, 0
+		}
+		from, k.shift, k.report, k.heldUp = max(from, k.last), k.shift+length, report{}, false
+		for i := range k.held {
+			k.held[i].time += length
+		}
+	}
+	if !stopped.audio {
+		t.pause = pause{from, length}
+	}
+	l.stops = true
+	l.close()
+	t.tracks[media.Audio].unsettle()
+}
+
+// HeldUp returns how long a track's latest frame was under way beyond the usual, if it followed a silence or the reports show
+// a queue. Any other lateness may be that of an encoder that is slower than real time.
+func (t *Timeline) HeldUp(slot media.TrackID) time.Duration {
+	if k := &t.tracks[slot]; k.heldUp || t.uplink.queued() {
+		return k.lateness().Duration()
+	}
+	return 0
+}
