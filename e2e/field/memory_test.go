@@ -89,6 +89,12 @@ func TestSessionsLeaveNothingBehind(t *testing.T) {
 		_, err := call.Signaller.Post(t.Context(), call.URL, s.plainOffer())
 		return err
 	}
+	tethered := regexp.MustCompile(`io\.Copy\+.*\n.*rpc\.\(\*Endpoint\)\.hold`)
+	for _, node := range []*launch.Node{edge, s.fleet.Node("origin-1")} {
+		s.await("the idle connection that each node keeps to the other", patience, func() bool {
+			return tethered.MatchString(s.get(node.Admin + "/debug/pprof/goroutine?debug=1"))
+		})
+	}
 	// A round ends when its seats and goroutines are gone again.
 	cold := s.footprint(edge)
 	round := func() (after footprint) {
