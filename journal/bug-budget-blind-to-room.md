@@ -18,9 +18,20 @@ Both scripts now give 100% of the frames.
 From 200 ms of round trip on, an outage of a second still cost a group, in the test's model of an uplink with five times its stream to spare. Retries went by a guess of 50 ms and used up the spare rate, and the round that timed the uplink came out of the 700 ms.
 Now that round gives the round trip too, and a loss that proves to fit waits that much longer, 350 ms at most. Up to 300 ms every frame comes.
 
+The 20 requests were for the oldest packets. GStreamer at 6 Mbit/s had forgotten those, so the uplink was never timed, and a keyframe later in the outage was given up with them. They are now for the newest.
+With two outages of a second in 20 s, at a round trip of 200 ms, in one to four runs each on a busy machine:
+
+| Frames that came | The last release | Before | After |
+|---|---|---|---|
+| 3 Mbit/s, 1% loss | 97% | 96% | 100% |
+| 6 Mbit/s | 92% | 74% | 94% |
+| 6 Mbit/s, 1% loss | 91% | 68 to 71% | 79% |
+
+The last row is still short of the release, and is untraced. Retries for the forgotten packets may be using up the budget.
+
 **Tries that failed.** After the first 20, what was left of a loss could fit the budget, and filled a narrow uplink: a gap of 4 s. A loss that was too large now stays so.
 The track's rate also left out lost packets, so an outage made a narrow uplink look wide.
 
 **Cost.** On a narrow uplink 20 repairs are wasted after each long outage. On a wide one the repair takes one more round trip than in the last release.
 
-**Test.** `TestAnUplinkWithRoomHasLongOutagesRepaired`, `TestAFarUplinkWithRoomHasLongOutagesRepaired` and `TestLossesAfterAGlitchAreRepairedOnAnUplinkWithRoom` in `internal/media/assemble`; `TestALostRequestIsRepeatedOnAStillPicture` in `internal/origin`.
+**Test.** `TestAnUplinkWithRoomHasLongOutagesRepaired`, `TestAFarUplinkWithRoomHasLongOutagesRepaired`, `TestAKeyframeInAnOutageIsRepairedThoughTheSenderHasForgottenItsStart` and `TestLossesAfterAGlitchAreRepairedOnAnUplinkWithRoom` in `internal/media/assemble`; `TestALostRequestIsRepeatedOnAStillPicture` in `internal/origin`.

@@ -126,7 +126,7 @@ func (a *Assembler) ration(now mono.Time, schedule *repair.Schedule) (spare bool
 	}
 	schedule.Retry = retry + min(time.Duration(max(a.window.Holes()-1, 0))*each, a.config.Patience/3)
 
-	count, _ := a.window.Unasked(now.Add(-schedule.Reorder))
+	count, highest := a.window.Unasked(now.Add(-schedule.Reorder))
 	if float64(count) > b.left {
 		b.largeAt = now.Add(-schedule.Reorder)
 	}
@@ -143,7 +143,8 @@ func (a *Assembler) ration(now mono.Time, schedule *repair.Schedule) (spare bool
 	case !measured && g.askedAt != 0 && now.Sub(g.askedAt) < retry+gaugeSilence:
 		schedule.Limit = 0
 	case !measured && b.left >= gaugeRound:
-		schedule.Limit = gaugeRound
+		// The sender may have forgotten the oldest, and still have a keyframe among the rest.
+		schedule.Skip, schedule.Limit = a.window.LastUnasked(highest, gaugeRound)-a.window.Next(), gaugeRound
 	default:
 		schedule.Limit = 0
 		a.forgo(now, now.Add(-schedule.Reorder-lastChance))

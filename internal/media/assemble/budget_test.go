@@ -27,6 +27,7 @@ type uplink struct {
 	cleanBefore              bool          // the loss begins with the outage
 	repairs                  Repairs
 	keyPackets               int // 40 if zero
+	history                  int // the packets that it can send again; all if zero
 }
 
 // run returns the frames that came in 20 s, the longest wait for one, and how many packets were asked for.
@@ -86,7 +87,7 @@ func (u uplink) run() (frames int, gap time.Duration, asked int) {
 		}
 		missing, _ := a.Poll(now, nil)
 		for _, number := range missing {
-			if asked++; int(number) < len(sent) {
+			if asked++; int(number) < len(sent) && (u.history == 0 || len(sent)-int(number) <= u.history) {
 				send(sent[number], u.repairs == RTX)
 			}
 		}
@@ -184,6 +185,18 @@ func TestAFarUplinkWithRoomHasLongOutagesRepaired(t *testing.T) {
 						t.Errorf("%+v: %d frames and a gap of %v after %d requests", u, frames, gap, asked)
 					}
 				}
+			}
+		}
+	}
+}
+
+func TestAKeyframeInAnOutageIsRepairedThoughTheSenderHasForgottenItsStart(t *testing.T) {
+	const ms = time.Millisecond
+	for _, roundTrip := range []time.Duration{20 * ms, 200 * ms} {
+		for _, repairs := range []Repairs{RTX, Plain} {
+			u := uplink{spare: 3000, queue: 200 * ms, outage: time.Second, roundTrip: roundTrip, repairs: repairs, history: 280}
+			if frames, gap, asked := u.run(); frames < 565 {
+				t.Errorf("%+v: %d frames and a gap of %v after %d requests", u, frames, gap, asked)
 			}
 		}
 	}

@@ -38,7 +38,7 @@ func (g *gauge) asked(now mono.Time, holes []repair.Seq) {
 	case g.askedAt == 0 || now.Sub(g.askedAt) >= roundTime:
 		g.beganAt, g.askedAt, g.lowest, g.highest, g.arrived = now, now, holes[0], holes[len(holes)-1], 0
 	case g.arrived == 0:
-		g.askedAt, g.highest = now, max(g.highest, holes[len(holes)-1])
+		g.askedAt, g.lowest, g.highest = now, min(g.lowest, holes[0]), max(g.highest, holes[len(holes)-1])
 	}
 }
 
@@ -59,7 +59,10 @@ func (g *gauge) settle(now mono.Time) {
 	if g.askedAt == 0 || g.arrived == 0 || g.arrived < gaugeRepairs && now.Sub(g.latest) < gaugeSilence {
 		return
 	}
-	g.each, g.roundTrip, g.measuredAt, g.askedAt = gaugeSilence, g.first.Sub(g.beganAt), now, 0
+	if g.measuredAt == 0 || g.beganAt.Sub(g.measuredAt) >= roundTime { // or the first repair may answer an earlier round
+		g.roundTrip = g.first.Sub(g.beganAt)
+	}
+	g.each, g.measuredAt, g.askedAt = gaugeSilence, now, 0
 	if g.arrived >= leastRepairs {
 		g.each = (g.latest.Sub(g.first) + clockStep) / time.Duration(g.arrived-1)
 	}

@@ -17,8 +17,8 @@ const (
 	sampleGap  = 100 * time.Millisecond
 	// proofsAfterNoise keeps a packet that the network has duplicated from clearing a sender that garbles.
 	proofsAfterNoise = 3
-	// maxParked bounds the repairs that wait for a trial.
-	maxParked = 256
+	// maxParked bounds the repairs that wait for a trial. It holds a second of 10 Mbit/s.
+	maxParked = 1024
 )
 
 // trial finds out whether a foreign sender's repairs are true. OBS 30.1 encrypts a packet again to resend it, so

@@ -121,16 +121,29 @@ func (w *Window[T]) Unasked(by mono.Time) (count int, highest Seq) {
 	return count, highest
 }
 
+// LastUnasked returns the lowest of the last so many holes that have never been asked for, up to a number.
+func (w *Window[T]) LastUnasked(highest Seq, count int) (lowest Seq) {
+	for lowest = highest; lowest > w.next; lowest-- {
+		if hole := w.at(lowest); !hole.present && hole.asked == 0 {
+			if count--; count == 0 {
+				break
+			}
+		}
+	}
+	return lowest
+}
+
 // Schedule says when a hole is worth a request.
 type Schedule struct {
 	Reorder time.Duration // the wait before the first request, in case the packet is only late
 	Retry   time.Duration // the wait between requests: a little over a round trip
+	Skip    Seq           // how many of the window's first numbers to pass over
 	Limit   int           // the most holes to ask for at once
 }
 
 // Due appends the holes to ask for now, lowest first, and notes that they were asked for.
 func (w *Window[T]) Due(holes []Seq, now mono.Time, s Schedule) []Seq {
-	for seq, left := w.next, s.Limit; seq < w.end && left > 0; seq++ {
+	for seq, left := w.next+s.Skip, s.Limit; seq < w.end && left > 0; seq++ {
 		hole := w.at(seq)
 		if hole.present || now.Sub(hole.missed) < s.Reorder || now.Sub(hole.asked) < s.Retry {
 			continue
