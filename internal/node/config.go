@@ -129,6 +129,9 @@ func (p *plan) readDoor() (err error) {
 		}
 		p.iceServers = append(p.iceServers, server)
 	}
+	if (p.TLSCert == "") != (p.TLSKey == "") {
+		return errors.New("--tls-cert and --tls-key need each other, and one is empty")
+	}
 	if p.TLSCert != "" {
 		if p.certificate, err = frontdoor.LoadCertificate(p.TLSCert, p.TLSKey); err != nil {
 			return err

@@ -43,6 +43,7 @@ func TestABadSettingStopsTheStartWithItsReason(t *testing.T) {
 		"--seats":                   func(c *Config) { c.Seats = -1 },
 		`--url: "edge.example.com"`: func(c *Config) { c.URL = "edge.example.com" },
 		"--turn":                    func(c *Config) { c.TURN = []string{"turn.example.com"} },
+		"--tls-cert and --tls-key":  func(c *Config) { c.TLSKey = "missing.key" },
 		"certificate missing.pem":   func(c *Config) { c.TLSCert, c.TLSKey = "missing.pem", "missing.key" },
 	} {
 		config := localConfig("all", "origin,edge")
