@@ -1,6 +1,6 @@
 # A move from one fleet to another showed pictures twice, or blamed the link
 
-Ids: desk-2
+Ids: desk-2, desk-14
 
 State: fixed
 

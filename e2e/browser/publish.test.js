@@ -50,6 +50,14 @@ test('a publish page that is replaced stops, and one with a priority stands by a
   await plays(page, 'cam1');
 });
 
+test("a publish page passes a standby's settings on", async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const studio = await openStudio(t, `${cluster.door}/publish/cup/cam1#token=${cluster.publishToken}&priority=1&origin=origin-1&apart`);
+  const offer = studio.waitForRequest((request) => request.method() === 'POST');
+  await goLive(studio).click();
+  assert.deepEqual([...new URL((await offer).url()).searchParams.keys()], ['priority', 'origin', 'apart']);
+});
+
 test('a publish page that hears nothing goes on sending', async (t) => {
   const cluster = await Cluster.start(t);
   const { door, program } = await cluster.link('delay: 10ms');

@@ -72,6 +72,16 @@ func TestAHardwareFeedBecomesThreeLayers(t *testing.T) {
 	}
 }
 
+func TestAFeedWaitsForAnOriginWhileItsOtherSessionPlays(t *testing.T) {
+	t.Parallel()
+	port := freePort(t)
+	run(t, hardware("mpegtsmux alignment=7", fmt.Sprintf("srtsink uri=srt://127.0.0.1:%d?mode=caller", port)))
+	waiting, _ := refusing(t, 3)
+	publish(t, withToken(exec.Command(feed, fmt.Sprintf("srt://127.0.0.1:%d?mode=listener", port),
+		endpoint(t, waiting.URL, "whip"), endpoint(t, door(), "whip")+"-other", "--layers", "90:100", "180:300", "360:800")))
+	decode(t, watch(t, join(t)))
+}
+
 func TestFFmpegSoundAloneIsHeard(t *testing.T) {
 	t.Parallel()
 	args := strings.Fields("-nostdin -v warning -re " + sound + " -c:a libopus -ac 2 -f whip -authorization " + fleet.PublishToken)

@@ -124,20 +124,25 @@ func TestAnOutputOfOneFFmpegPlaysOnceItIsOpenedAgain(t *testing.T) {
 	}
 }
 
-func TestAnOutputOfOneFFmpegThatIsRefusedAtFirstPlaysOnceItIsGranted(t *testing.T) {
-	t.Parallel()
-	var offers atomic.Int32
-	forward := httputil.NewSingleHostReverseProxy(testkit.Must(url.Parse(door())))
-	refusing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPost && offers.Add(1) <= 2 {
+// refusing is a front door that has no origin for so many offers, and counts all.
+func refusing(t *testing.T, first int32) (*httptest.Server, *atomic.Int32) {
+	offers, forward := new(atomic.Int32), httputil.NewSingleHostReverseProxy(testkit.Must(url.Parse(door())))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && offers.Add(1) <= first {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
 		forward.ServeHTTP(w, r)
 	}))
-	t.Cleanup(refusing.Close)
+	t.Cleanup(server.Close)
+	return server, offers
+}
+
+func TestAnOutputOfOneFFmpegThatIsRefusedAtFirstPlaysOnceItIsGranted(t *testing.T) {
+	t.Parallel()
+	waiting, offers := refusing(t, 2)
 	publish(t, recipe(documented("\n(-map 0:v .*?)\n```"),
-		"PRIMARY="+endpoint(t, refusing.URL, "whip")+"?priority=2", "BACKUP="+endpoint(t, door(), "whip")+"-other"))
+		"PRIMARY="+endpoint(t, waiting.URL, "whip")+"?priority=2", "BACKUP="+endpoint(t, door(), "whip")+"-other"))
 	wantRising(t, watch(t, join(t)))
 	if got := offers.Load(); got != 3 {
 		t.Errorf("it took %d offers", got)

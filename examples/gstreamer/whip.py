@@ -1,6 +1,7 @@
 """WHIP for GStreamer's webrtcbin, which does no signalling of its own. The token is read from WHIP_TOKEN."""
 import concurrent.futures
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -99,10 +100,22 @@ class Session(threading.Thread):
         reply = promise.get_reply()  # the offer lives only as long as this and the promise
         offer = reply.get_value("offer")
         self.call("set-local-description", offer)
-        with request("POST", self.url, offer.sdp.as_text().encode()) as response:
+        with self.post(offer.sdp.as_text().encode()) as response:
             _, sdp = GstSdp.SDPMessage.new_from_text(response.read().decode())
             self.locations = locations_of(self.url, response.headers)
         self.call("set-remote-description", GstWebRTC.WebRTCSessionDescription.new(GstWebRTC.WebRTCSDPType.ANSWER, sdp))
+
+    def post(self, offer):
+        """Send the offer until an origin is there for it. Another session may be playing, so no loop would start this one again."""
+        for attempt in itertools.count():
+            try:
+                return request("POST", self.url, offer)
+            except urllib.error.HTTPError as error:
+                if error.code != 503:
+                    raise
+                if attempt == 0:
+                    self.say(f"waiting: {read_problem(error).get('detail')}")
+            time.sleep(1)
 
     def look(self, everywhere):
         """Return the session's status from the door that answered last, or from any."""

@@ -14,5 +14,7 @@ export function readAddress(href) {
     names: names.split('/').map(decodeURIComponent),
     /** @param {string} name */
     setting: (name) => fragment.get(name) || url.searchParams.get(name) || undefined,
+    /** @param {string} name of a setting that has no value */
+    flag: (name) => fragment.has(name) || url.searchParams.has(name),
   };
 }

@@ -67,9 +67,10 @@ function release() {
 async function start() {
   const media = opened?.media ?? (await open());
   if (!media) return;
-  const origin = readAddress(location.href).setting('origin');
+  const address = readAddress(location.href);
+  const [origin, apart] = [address.setting('origin'), address.flag('apart')];
   publisher = new Publisher({
-    server, broadcast, stream, media, origin, token: token.value.trim(), priority: priority.value, codec: codec.value, simulcast: simulcast.checked,
+    server, broadcast, stream, media, origin, apart, token: token.value.trim(), priority: priority.value, codec: codec.value, simulcast: simulcast.checked,
   });
   showControls();
   refresh();

@@ -30,6 +30,7 @@ const DISMISSALS = ['replaced', 'revoked'];
  * @property {string} [token]
  * @property {string} [priority] a sender that gives one stands by while it is outranked
  * @property {string} [origin] a first choice
+ * @property {boolean} [apart] whether to wait for an origin that has no other sender of the stream
  * @property {MediaStream} media at most one video track and one audio track
  * @property {string} codec "H264" or "VP8"
  * @property {boolean} simulcast
@@ -213,8 +214,8 @@ export class Publisher {
   }
 
   #path() {
-    const { broadcast, stream, priority, origin } = this.#options;
-    const query = new URLSearchParams({ ...(priority && { priority }), ...(origin && { origin }) });
+    const { broadcast, stream, priority, origin, apart } = this.#options;
+    const query = new URLSearchParams({ ...(priority && { priority }), ...(origin && { origin }), ...(apart && { apart: '' }) });
     if (this.#unreached.length > 0) query.set('avoid', this.#unreached.join());
     if (this.#first) query.set('resume', `${this.#first.session},${Math.max(Date.now() - this.#first.at, 0)}`);
     return `/whip/${encodeURIComponent(broadcast)}/${encodeURIComponent(stream)}${query.size > 0 ? `?${query}` : ''}`;
