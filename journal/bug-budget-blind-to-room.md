@@ -2,7 +2,7 @@
 
 Ids: frames-1, frames-3
 
-State: fixed
+State: partly fixed
 
 Found by: a model tester (the fixes to senders' frames)
 
@@ -27,7 +27,8 @@ With two outages of a second in 20 s, at a round trip of 200 ms, in one to four 
 | 6 Mbit/s | 92% | 74% | 94% |
 | 6 Mbit/s, 1% loss | 91% | 68 to 71% | 79% |
 
-The last row is still short of the release, and is untraced. Retries for the forgotten packets may be using up the budget.
+The last row is still short of the release. In the model, retries for the forgotten packets use up the budget, and a loss in the next group then costs that too: `TestRetriesForForgottenPacketsLeaveTheNextGroupItsRepairs` is expected to fail.
+Taking those retries out of the budget mended that test, but gave 70 and 71% with GStreamer, and was dropped.
 
 **Tries that failed.** After the first 20, what was left of a loss could fit the budget, and filled a narrow uplink: a gap of 4 s. A loss that was too large now stays so.
 The track's rate also left out lost packets, so an outage made a narrow uplink look wide.

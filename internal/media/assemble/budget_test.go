@@ -12,6 +12,7 @@ import (
 	"github.com/pion/rtp"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -198,6 +199,19 @@ func TestAKeyframeInAnOutageIsRepairedThoughTheSenderHasForgottenItsStart(t *tes
 			if frames, gap, asked := u.run(); frames < 565 {
 				t.Errorf("%+v: %d frames and a gap of %v after %d requests", u, frames, gap, asked)
 			}
+		}
+	}
+}
+
+func TestRetriesForForgottenPacketsLeaveTheNextGroupItsRepairs(t *testing.T) {
+	if testkit.ExpectFailure(t, `a gap of 3\.`) {
+		return
+	}
+	const ms = time.Millisecond
+	for _, loss := range []int{1, 2, 3} {
+		u := uplink{spare: 3000, queue: 200 * ms, outage: time.Second, phase: 300 * ms, roundTrip: 200 * ms, loss: loss, cleanBefore: true, history: 150}
+		if frames, gap, asked := u.run(); gap > 2500*ms {
+			t.Errorf("%+v: %d frames and a gap of %v after %d requests", u, frames, gap, asked)
 		}
 	}
 }
