@@ -15,3 +15,5 @@ Found by: a model tester (operator's tools)
 **Cost.** Two numbers for each witness's line. Older records lack them, and are not held to it. Sound under a picture that stands still is not measured.
 
 **Test.** `TestAPictureWithoutItsSoundFails` in `lab/check`.
+
+**A try that failed.** The first form looked for sound at the end of each step, so a failover of 0.9 s counted as silence, and two tests of `lab/run` failed at 93%. It now looks at the step's start (`TestAPauseOfBothPictureAndSoundIsNoSilence`).

@@ -192,6 +192,21 @@ func TestAPictureWithoutItsSoundFails(t *testing.T) {
 	}
 }
 
+func TestAPauseOfBothPictureAndSoundIsNoSilence(t *testing.T) {
+	w := newWorld()
+	w.sender.Audio = 1000
+	g := w.seat()
+	for n := range lastFrame {
+		if n%groupFrames < groupFrames-8 {
+			g.play(high, n, n+1)
+			g.Audio(when(n).Add(trip), 0, synth.AppendAudio(nil, synth.Truth{Stream: synth.TagOf(stream), Publication: 1, Frame: uint32(n), Sent: when(n)}, 100))
+		}
+	}
+	if got := figure(t, w.judge(), "sound"); got != 1 {
+		t.Errorf("it is said to have had %v of its sound", got)
+	}
+}
+
 func TestThresholds(t *testing.T) {
 	w := newWorld()
 	w.seat().play(high, 0, lastFrame)

@@ -75,12 +75,12 @@ func (v *Viewer) Audio(now time.Time, line int, payload []byte) {
 	})
 }
 
-// noteSound counts the time since a witness's previous frame, and whether it had sound. What stops both is the picture's gap.
+// noteSound counts the time since a witness's previous frame, and whether that frame had sound. What stops both is the picture's gap.
 func (v *Viewer) noteSound(at record.Millis, line int) {
 	p, account := &v.pictures[line], &v.account.Lines[line]
 	if step := at - p.arrived; v.account.Witness && step < liveLimit {
 		account.Moved += step
-		if p.audio.begun && at-p.heard < shortestGap {
+		if p.audio.begun && p.arrived-p.heard < shortestGap {
 			account.Heard += step
 		}
 	}
