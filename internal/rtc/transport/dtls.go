@@ -23,6 +23,9 @@ import (
 // It gets the flight again with each check, but only up to lastCheck, since a check is far smaller.
 const patientChecks, lastCheck = 3, 20
 
+// verifyWithin is how long Pion is given to read an alert. It says nothing of one that is forged.
+const verifyWithin = time.Second
+
 // DTLS is one side of a DTLS-SRTP association. Its methods may be called from
 // any goroutine, and none blocks.
 //
@@ -42,6 +45,7 @@ type DTLS struct {
 	checks  int    // by the peer, since that flight first left
 	last    lastFlight
 	alerts  *pipe // the peer's sealed alerts, while any wait to be verified
+	later   *pipe // those of them that came after the first, and perhaps too late
 }
 
 // liveHandshake is what a DTLS needs only while it has Pion's connection.
@@ -219,6 +223,11 @@ func (d *DTLS) holdAlert(datagram []byte) {
 		if d.alerts = newPipe(func([]byte) {}, nil); d.live == nil && d.state != nil {
 			go d.verifyAlerts(d.alerts)
 		}
+	} else {
+		if d.later == nil {
+			d.later = newPipe(func([]byte) {}, nil)
+		}
+		d.later.receive(datagram)
 	}
 	d.alerts.receive(datagram)
 }
@@ -226,15 +235,21 @@ func (d *DTLS) holdAlert(datagram []byte) {
 // verifyAlerts revives the connection for a moment, to learn whether an alert is the peer's.
 // Nothing that the revived connection writes is sent, so no nonce is used twice on the wire.
 func (d *DTLS) verifyAlerts(p *pipe) {
+	ended := false
 	if conn, err := dtls.ResumeWithOptions(d.state, p, pipeAddr, d.config.options()...); err == nil {
-		if endsWithin(conn, time.Second) {
+		if ended = endsWithin(conn, verifyWithin); ended {
 			d.config.PeerClosed()
 		}
 		_ = conn.Close()
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.alerts = nil
+	if ended || d.closed {
+		d.later = nil
+	}
+	if d.alerts, d.later = d.later, nil; d.alerts != nil {
+		go d.verifyAlerts(d.alerts)
+	}
 }
 
 // endsWithin reads a connection, and reports whether the peer closed it in time.
