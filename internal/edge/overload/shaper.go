@@ -28,7 +28,7 @@ func (s *shaper) overflowed(at int64, rate, capacity Rate) {
 		return // the seats that it gave do fit
 	}
 	again := above(s.left) && rate.Bits < near*s.rate.Bits && s.rate.Bits < near*rate.Bits && at-s.until < slotsIn(firstHold)
-	switch outgrown := s.carried[1] > 0 && rate.Bits >= s.carried[1] && at-s.until >= slotsIn(firstHold); {
+	switch outgrown := s.carried[1] > 0 && rate.Bits >= max(s.carried[0], s.carried[1]) && at-s.until >= slotsIn(firstHold); {
 	case again:
 		s.hold = min(max(2*s.hold, firstHold), longestHold)
 	case outgrown:
