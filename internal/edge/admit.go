@@ -12,15 +12,7 @@ import (
 	"spillway.example/spillway/internal/rtc/offer"
 )
 
-// Watch seats a viewer and answers its offer. Errors are *signal.Refusal, and cost no seat.
-func (e *Edge) Watch(request signal.WatchRequest) (signal.Grant, error) {
-	grant, err := e.admitInTurn(request)
-	if err != nil && signal.AsRefusal(err).Reason == signal.Full {
-		e.noShows.refuse(mono.Now(), e.roster.len())
-	}
-	return grant, err
-}
-
+// admit seats a viewer if there is room just now.
 func (e *Edge) admit(request signal.WatchRequest) (signal.Grant, error) {
 	var replaced *viewer
 	if request.Replaces != "" {
@@ -62,7 +54,7 @@ func (e *Edge) admit(request signal.WatchRequest) (signal.Grant, error) {
 		e.movers.Add(1)
 	}
 	v := newViewer(e, request, offered)
-	v.serial = e.serials.next()
+	v.serial, v.pressed = e.serials.next(), e.noShows.pressing(mono.Now())
 	v.join.Store(join)
 	join.TurnAway = func() { v.session.Close() }
 	v.demand.open(max(join.Due, v.asked), class == admission.Mover, e.control.decided().Lowered > 0)
@@ -74,6 +66,7 @@ func (e *Edge) admit(request signal.WatchRequest) (signal.Grant, error) {
 	v.demand.state(v.streams, 0)
 	video, audio := v.sources()
 	if open := func() error { return v.open(offered.Remote) }; reserves {
+		e.noShows.reserved.Add(1)
 		err = e.roster.seat(v, e.limit(played), open)
 	} else {
 		v.unreserved = true

@@ -124,6 +124,8 @@ func (e *Edge) carryOut(d overload.Decision) {
 		v.demand.steps.Store(int32(c.sample.Viewers[i].Steps))
 		v.demand.surplus.Store(c.sample.Viewers[i].Surplus)
 		switch {
+		case i >= len(c.viewers)-d.Shed && !c.sample.Viewers[i].Playing: // nothing can tell it of an end until it has connected
+			e.roster.release(v)
 		case i >= len(c.viewers)-d.Shed: // it asks again at once, and finds another edge or the reason
 			v.session.Close()
 		case handOver > 0 && c.sample.Viewers[i].Movable(c.sampledAt) && v.demand.handOver(c.sampledAt):

@@ -7,7 +7,6 @@ package edge
 
 import (
 	"cmp"
-	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -142,9 +141,10 @@ func (e *Edge) Load() signal.Load {
 	if load.Short = decided.Lowered > 0; load.Short || 4*load.Viewers >= 3*decided.Newcomers.Viewers {
 		load.Seats = min(load.Seats, max(decided.Newcomers.Viewers, load.Viewers))
 	}
-	if err := e.closedTo(false); errors.Is(err, errRush) && e.mayWait() {
+	if e.mayWait(e.roomFor(false, nil)) {
 		load.Short = true // any other edge with room is quicker
-	} else if err != nil {
+		load.Viewers = min(load.Viewers, load.Seats-1)
+	} else if err := e.closedTo(false); err != nil {
 		// A rush of movers closes every edge to newcomers. If that read as closed, doors would poll the fleet for each mover.
 		load = load.Filled(false)
 		if load.Viewers < e.seats {

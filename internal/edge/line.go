@@ -5,39 +5,68 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/overload"
 )
 
 const (
-	// longestInLine leaves a newcomer the time that its join takes, of the 3 s that it is promised.
-	longestInLine = 1400 * time.Millisecond
+	// longestInLine outlasts any offer that holds a seat, and leaves a newcomer time to join within the 3 s that it is promised.
+	longestInLine = connectWithin + overload.Interval + lookEvery
+	// Our clients have sent offersEach by then.
+	offersEach = 3
 	// The first in line looks for room this often.
 	lookEvery = 10 * time.Millisecond
 )
 
-var errRush = shortages[signal.Rush]
-
-// line holds newcomers' offers back while the edge finds out whether its path carries them.
-// It seats them as feedback shows room, so a crowd at a path that is wide enough is not refused.
+// line holds newcomers' offers back while the edge does not yet know whether it is full. It may be measuring its path,
+// or have given its last seats to offers that will never connect. They are seated in order, as room comes.
 type line struct {
-	length atomic.Int64
-	first  chan struct{} // the first in line has filled it, and the others wait for it in order
+	length  atomic.Int64
+	first   chan struct{}                  // the first in line has filled it
+	refusal atomic.Pointer[signal.Refusal] // that it last met
 }
 
-// mayWait reports whether the line has a place for another newcomer.
-func (e *Edge) mayWait() bool {
-	return int(e.line.length.Load()) < min(e.control.decided().Coming(), e.seats-e.roster.len())
-}
-
-// admitInTurn admits a viewer, or if it is part of a rush, has it wait for room.
-func (e *Edge) admitInTurn(request signal.WatchRequest) (grant signal.Grant, err error) {
-	if e.line.length.Load() == 0 || request.Moved || request.Replaces != "" || !e.mayWait() {
-		if grant, err = e.admit(request); request.Moved || !errors.Is(err, errRush) || !e.mayWait() {
-			return grant, err
-		}
+// places returns how many newcomers may wait out an error.
+func (e *Edge) places(err error) int {
+	if err == nil || signal.AsRefusal(err).Reason != signal.Full {
+		return 0
 	}
+	taken := e.roster.len()
+	places := offersEach * e.noShows.expected(mono.Now(), max(taken-e.seats, 0))
+	if errors.Is(err, shortages[signal.Rush]) {
+		places += min(e.control.decided().Coming(), max(e.seats-taken, 0))
+	}
+	return places
+}
+
+// mayWait reports whether the line has a place for another newcomer that meets an error.
+func (e *Edge) mayWait(err error) bool { return int(e.line.length.Load()) < e.places(err) }
+
+// Watch seats a viewer and answers its offer, a newcomer after those who wait for room. Errors are *signal.Refusal, and cost no seat.
+func (e *Edge) Watch(request signal.WatchRequest) (grant signal.Grant, err error) {
+	if request.Moved || request.Replaces != "" {
+		return e.admit(request)
+	}
+	if refusal := e.line.refusal.Load(); refusal != nil && e.line.length.Load() > 0 {
+		err = refusal
+	} else if grant, err = e.admit(request); e.places(err) == 0 {
+		return grant, err
+	}
+	if e.places(err) == 0 { // the line is breaking up, and there may be room
+		return e.admit(request)
+	}
+	if !e.mayWait(err) {
+		return grant, err
+	}
+	return e.waitInLine(request, signal.AsRefusal(err))
+}
+
+func (e *Edge) waitInLine(request signal.WatchRequest, refusal *signal.Refusal) (signal.Grant, error) {
+	e.line.refusal.Store(refusal)
 	e.line.length.Add(1)
 	defer e.line.length.Add(-1)
+	e.noShows.press(mono.Now(), e.roster.len())
 	late := time.After(longestInLine)
 	select {
 	case e.line.first <- struct{}{}:
@@ -46,13 +75,15 @@ func (e *Edge) admitInTurn(request signal.WatchRequest) (grant signal.Grant, err
 		return e.admit(request)
 	}
 	for {
-		if grant, err = e.admit(request); !errors.Is(err, errRush) || e.control.decided().Coming() == 0 {
+		grant, err := e.admit(request)
+		if e.places(err) == 0 {
 			return grant, err
 		}
+		e.line.refusal.Store(signal.AsRefusal(err))
 		select {
 		case <-time.After(lookEvery):
 		case <-late:
-			return grant, err
+			return e.admit(request)
 		}
 	}
 }

@@ -13,59 +13,86 @@ import (
 const (
 	// connectWithin is how long an offer holds its seat. One that connects later takes a seat again, if there is one.
 	connectWithin = 1500 * time.Millisecond
+	// One whose handshake has not begun after doubtAfter may well never connect.
+	doubtAfter = connectWithin / 3
 	// fewNoShows are always borne, however few play.
 	fewNoShows = 2
 	// noShowsLast is how long they prevail after the last: the offers that follow it take connectWithin to be overdue.
 	noShowsLast = 2 * connectWithin
-	// showsInARow end that sooner, as when a cut heals.
+	// showsInARow end that sooner, as when a cut heals, unless more are about to be overdue.
 	showsInARow = 8
 	// mostUnconnected bounds the memory of a shard's offers that hold no seat. At the most that a core answers, each has about a second.
 	mostUnconnected = 4096
 )
 
-// noShows notices that offers which never connect keep others out. While they prevail, an offer
-// needs a free seat but reserves nothing, and the seat goes to whoever connects first.
+// noShows notices offers that never connect. Newcomers wait in line for the seats that those hold, which keeps every grant a promise of a seat.
 //
-// That breaks a crowd's promise of a seat, so viewers whose media is blocked must not bring it about. No-shows
-// prevail only once they have held most of a full edge, and only while they would go on holding half of it.
+// A flood would win those seats too. So no-shows prevail once they have held every free seat with more waiting, and those never came either.
+// An offer then needs a free seat but reserves nothing, and the seat goes to whoever connects first. That breaks a crowd's promise,
+// so it takes more of them than there are viewers, and lasts only while they would hold every free seat and half of all.
 // It does not ask whose they are, since a crowd may share one address.
 type noShows struct {
+	reserved   atomic.Int64 // offers that hold a seat, and have yet to connect
 	unreserved atomic.Int64 // offers that reserved nothing, and are not yet overdue
 	playing    atomic.Int64 // seated viewers that have connected, at the last sweep
+	doubtful   atomic.Int64 // offers whose handshake is late, at the last sweep
 
 	mu        sync.Mutex
 	held      float64 // about how many seats they held, or would have, in the connectWithin before missedAt
+	pressed   float64 // the same, of those that had to wait, or came just after others had
 	shows     int     // since missedAt
 	missedAt  mono.Time
-	refusedAt mono.Time // when the edge was last full
+	pressedAt mono.Time // when an offer last had to wait
 	fullWith  int       // the seats that were taken then
 	until     mono.Time
 }
 
-func (n *noShows) refuse(now mono.Time, taken int) {
+// press notes that an offer has to wait.
+func (n *noShows) press(now mono.Time, taken int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.refusedAt, n.fullWith = now, taken
+	n.pressedAt, n.fullWith = now, taken
+}
+
+// pressing reports whether an offer that is granted now may have had to.
+func (n *noShows) pressing(now mono.Time) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.pressedAt != 0 && now.Sub(n.pressedAt) <= longestInLine
+}
+
+// expected returns how many seats may be held in vain, less those that are taken beyond the newcomers' limit.
+func (n *noShows) expected(now mono.Time, beyond int) int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	expected := int(n.doubtful.Load())
+	if now.Sub(n.missedAt) <= noShowsLast {
+		expected = max(expected, int(math.Round(n.held)))
+	}
+	return max(min(expected, int(n.reserved.Load())-beyond), 0)
 }
 
 func (n *noShows) show() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.shows++; n.shows >= showsInARow {
+	if n.shows++; n.shows >= showsInARow && n.doubtful.Load() <= fewNoShows {
 		n.until = 0
 	}
 }
 
 // miss counts an offer that has waited in vain since the given time.
-func (n *noShows) miss(now, since mono.Time) {
+func (n *noShows) miss(now, since mono.Time, pressed bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	share := func(d time.Duration) float64 { return max(d, 0).Seconds() / connectWithin.Seconds() }
-	n.held = n.held*math.Exp(-share(now.Sub(n.missedAt))) + min(share(now.Sub(since)), 1)
-	n.missedAt, n.shows = now, 0
-	filled := n.refusedAt >= since && n.held > float64(n.playing.Load())
-	goOn := now < n.until && n.held > float64(n.fullWith)/2
-	if n.held > fewNoShows && (filled || goOn) {
+	left, more := math.Exp(-share(now.Sub(n.missedAt))), min(share(now.Sub(since)), 1)
+	n.held, n.pressed, n.missedAt, n.shows = n.held*left+more, n.pressed*left, now, 0
+	if pressed {
+		n.pressed += more
+	}
+	playing := float64(n.playing.Load())
+	goOn := now < n.until && n.held > max(float64(n.fullWith)-playing, float64(n.fullWith)/2)
+	if n.pressed > max(fewNoShows, playing) || goOn {
 		n.until = now.Add(noShowsLast)
 	}
 }
@@ -93,6 +120,8 @@ func (v *viewer) endWait() *admission.Join {
 	join := v.join.Swap(nil)
 	if join != nil && v.unreserved {
 		v.edge.noShows.unreserved.Add(-1)
+	} else if join != nil {
+		v.edge.noShows.reserved.Add(-1)
 	}
 	return join
 }
@@ -105,21 +134,21 @@ func (v *viewer) lapse(now mono.Time) {
 	}
 	v.edge.serials.update(v.serial, v.demand.connected.Load)
 	if v.edge.roster.release(v); !join.Lapse() {
-		v.edge.noShows.miss(now, v.demand.came)
+		v.edge.noShows.miss(now, v.demand.came, v.pressed)
 	}
 }
 
 // sweepOffers lets the offers lapse that are overdue, and ends the oldest of those without a seat if they are too many.
 func (e *Edge) sweepOffers(now mono.Time) {
-	if load := e.Load(); !load.Closed && !load.HasRoom(false) {
-		e.noShows.refuse(now, e.roster.len()) // doors pass it over, and ask only one full edge for the reason
-	}
-	var playing int64
+	var playing, doubtful int64
 	e.roster.each(func(v *viewer) {
 		if v.demand.connected.Load() && v.seated.Load() {
 			playing++
+		} else if join := v.join.Load(); join != nil && now.Sub(v.demand.came) > doubtAfter && !join.Begun() {
+			doubtful++
 		}
 	})
+	e.noShows.doubtful.Store(doubtful)
 	e.noShows.playing.Store(playing)
 	var unseated []*viewer
 	e.roster.each(func(v *viewer) {

@@ -46,11 +46,11 @@ func TestNoShowsPrevailOnlyWhileTheyOutnumberViewersAndHaveKeptSomeOut(t *testin
 		var n noShows
 		now := mono.Start.Add(time.Minute)
 		if c.refused {
-			n.refuse(now, 10)
+			n.press(now, 10)
 		}
 		n.playing.Store(int64(c.playing))
 		for range c.misses {
-			n.miss(now, now.Add(-c.held))
+			n.miss(now, now.Add(-c.held), n.pressing(now))
 		}
 		for range c.shows {
 			n.show()
@@ -137,14 +137,14 @@ func TestAnEdgeKnowsWhichOffersNeverConnected(t *testing.T) {
 	}
 }
 
-func TestNoShowsPrevailNoLongerThanTheyWouldHoldHalfTheEdge(t *testing.T) {
-	for each, want := range map[int]bool{3: false, 30: true} {
+func TestNoShowsPrevailNoLongerThanTheyWouldHoldEveryFreeSeat(t *testing.T) {
+	for each, want := range map[int]bool{3: false, 16: false, 30: true} {
 		var n noShows
 		now := mono.Start.Add(time.Minute)
-		n.refuse(now, 30)
+		n.press(now, 30)
 		for _, misses := range []int{30, each, each, each, each, each} {
 			for range misses {
-				n.miss(now, now.Add(-connectWithin))
+				n.miss(now, now.Add(-connectWithin), n.pressing(now.Add(connectWithin)))
 			}
 			now = now.Add(connectWithin)
 		}
@@ -189,5 +189,18 @@ func TestEveryOfferThatIsGrantedInAFloodAndConnectsInTimeHasASeat(t *testing.T) 
 		if !v.arrive() {
 			t.Error("it is ended without a reason")
 		}
+	}
+}
+
+// Ended any sooner, it would hear nothing, and wait for its handshake to time out.
+func TestAnOfferThatIsShedLosesItsSeatAndIsEndedOnceItConnects(t *testing.T) {
+	r, offer := newStillRig(t, 3)
+	v := testkit.Must(offer())
+	r.sampleViewers(mono.Now())
+	d := overload.Idle()
+	d.Shed, d.Movers = 1, overload.Room{Limit: signal.Bitrate}
+	r.carryOut(d)
+	if time.Sleep(100 * ms); v.left.Load() || r.roster.len() != 0 || v.arrive() {
+		t.Errorf("it has been ended: %v; %d seats are taken", v.left.Load(), r.roster.len())
 	}
 }

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"fmt"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -153,6 +156,8 @@ func TestBlockedViewersLeaveACrowdItsPromiseOfASeat(t *testing.T) {
 	}{
 		"two took the last seats": {viewers: 2, playing: 4, tries: 1},
 		"two keep trying":         {viewers: 2, playing: 4, tries: 3},
+		"they hold half":          {viewers: 6, playing: 5, tries: 3},
+		"they hold all":           {viewers: 6, tries: 3},
 		"they once took them all": {viewers: 6, tries: 1, ago: 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -175,18 +180,17 @@ func TestBlockedViewersLeaveACrowdItsPromiseOfASeat(t *testing.T) {
 				}
 				time.Sleep(blocked.ago + 100*time.Millisecond)
 				offerForEachFreeSeat()
-				c.expect(c.offer(n, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Full)
+				began := time.Now()
+				if reply := c.offer(n, "/whep/cup/game"); reply.reason != signal.Full && time.Since(began) < 1400*time.Millisecond {
+					t.Errorf("one more is granted after %v, while every seat is promised", time.Since(began))
+				}
 			})
 		})
 	}
 }
 
-// They are the same as a few viewers whose media is blocked, and who keep trying.
 func TestOffersThatNeverConnectCannotKeepTheLastSeats(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, `got 503 .*"full"`) {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		const seats = 5
 		c := newCluster(t)
@@ -203,4 +207,38 @@ func TestOffersThatNeverConnectCannotKeepTheLastSeats(t *testing.T) {
 			c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
 		}
 	})
+}
+
+// Each caller sends its next offer as soon as it has an answer. Many would fill the line as well as the seats.
+func TestViewersGetInThroughAFloodOfOffersThatNeverConnect(t *testing.T) {
+	t.Parallel()
+	for _, callers := range []int{1, 4, 60} {
+		t.Run(fmt.Sprint(callers), func(t *testing.T) {
+			t.Parallel()
+			virtual.Test(t, func(t *testing.T) {
+				const seats = 8
+				c := newCluster(t)
+				n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
+				c.publish(n, "game", 0)
+				var flood sync.WaitGroup
+				var over atomic.Bool
+				defer flood.Wait()
+				defer over.Store(true)
+				for range callers {
+					flood.Go(func() {
+						for ; !over.Load(); time.Sleep(100 * time.Millisecond) {
+							c.offer(n, "/whep/cup/game")
+						}
+					})
+				}
+				time.Sleep(6 * time.Second)
+				for range seats {
+					began := time.Now()
+					if c.watch(n, "/whep/cup/game"); time.Since(began) > 3*time.Second {
+						t.Errorf("a viewer took %v", time.Since(began))
+					}
+				}
+			})
+		})
+	}
 }

@@ -120,6 +120,13 @@ func (j *Join) shake() error {
 	return j.bookPath()
 }
 
+// Begun reports whether the join's first flight has come.
+func (j *Join) Begun() bool {
+	j.queue.mu.Lock()
+	defer j.queue.mu.Unlock()
+	return j.shakes
+}
+
 // Lapse gives the join's share of the path back, unless its handshake has begun, and reports whether it has.
 func (j *Join) Lapse() (begun bool) {
 	q := j.queue
