@@ -14,6 +14,6 @@ Found by: a model tester (the operator's tools)
 After two steps of the rotation and after three, all 12 newcomers were seated, and all 12 movers played within 1.1 s.
 
 **Cost.** Neither of two such nodes can tell which is right. So one with the new secret also waits, if it starts while the only running seed has the old one. A Go viewer whose token has truly expired makes three more offers.
-The Go sender still believes the first 401.
+The Go sender does the same (`TestOneDoorsRefusalOfATokenThatHasWorkedEndsNoSender` in `node`).
 
 **Tests.** `TestANodeThatHasMissedARotationIsNotReadyUntilItHasTheNewSecret` in `internal/node`; `TestOneDoorsRefusalOfATokenThatHasWorkedEndsNoViewer` in `client/viewer`; `web/test/doors.test.js`.

@@ -101,11 +101,11 @@ func (p *Publisher) ask(ctx context.Context, patient bool, failed func(error)) (
 			p.policy.OneOfferADoor = r.granted.Node == ""
 			p.doors = p.doors.Learn(r.granted.Doors)
 		}
-		if r.err == nil || isFinal(r.err) {
-			return r, false
-		}
 		refusal, _ := errors.AsType[*dial.RefusedError](r.err)
 		refusal = cmp.Or(refusal, &dial.RefusedError{})
+		if r.err == nil || isFinal(r.err) && !p.policy.Doubts(signal.Reason(refusal.Reason)) {
+			return r, false
+		}
 		p.doors = p.doors.Learn(refusal.Doors)
 		exhausted = p.policy.Failed(mono.Now(), r.Offer, signal.Reason(refusal.Reason), refusal.RetryAfter, len(p.doors.All))
 		if failed(r.err); exhausted && !patient {

@@ -22,6 +22,8 @@ const (
 	// An address may be a load balancer's, with other doors behind it. So a client that knows
 	// fewer than leastDoors asks one again while it is silent, until so many offers are under way.
 	leastDoors = 3
+	// denialsBelieved is how many refusals in a row end a client whose token has worked.
+	denialsBelieved = 4
 	// freeFailures are followed by another door at once: a dead door refuses connections in no time.
 	freeFailures = 2
 	// Later ones are followed by a pause that doubles. Its bound leaves time to resume within 5 s of an edge having room again.
@@ -46,6 +48,7 @@ type Policy struct {
 	random  func() float64
 	spent   mono.Time // when every offer that was sent will have been earned back
 	granted mono.Time // when the last session was
+	doubts  int       // how many more refusals of its token it will not believe
 	search  *search
 }
 
@@ -161,7 +164,17 @@ func (o Offer) EndScouting() {
 }
 
 // Granted ends the search with a session.
-func (p *Policy) Granted(now mono.Time) { p.search, p.granted = nil, now }
+func (p *Policy) Granted(now mono.Time) { p.search, p.granted, p.doubts = nil, now, denialsBelieved-1 }
+
+// Doubts counts a refusal that would end the client, and reports whether to ask on all the same. If its token has
+// worked, the fault may be that of one door behind a balancer.
+func (p *Policy) Doubts(reason signal.Reason) bool {
+	if reason != signal.Unauthorized || p.doubts == 0 {
+		return false
+	}
+	p.doubts--
+	return true
+}
 
 // Failed takes an offer's refusal, whose reason is empty if no door gave one. It reports whether
 // asking on is pointless for now, because the whole fleet has refused or an offer has failed at each of the doors.

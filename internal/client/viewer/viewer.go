@@ -87,7 +87,6 @@ type Viewer struct {
 
 	admitted int   // sessions so far
 	stumbles int   // sessions in a row that never connected
-	denials  int   // refusals of its token since the last grant
 	past     Stats // of the sessions that are closed
 	closed   bool
 }
@@ -199,12 +198,7 @@ func (v *Viewer) end(now mono.Time, err error) {
 func (v *Viewer) setback(now mono.Time, err error, exhausted bool) {
 	v.observer.Failed(now, err)
 	refusal, refused := errors.AsType[*dial.RefusedError](err)
-	lasting := refused && !refusal.Temporary()
-	if lasting && refusal.Reason == string(signal.Unauthorized) && v.admitted > 0 {
-		const opinions = 4 // its token has worked, so the fault may be that of one door behind a balancer
-		v.denials++
-		lasting = v.denials >= opinions
-	}
+	lasting := refused && !refusal.Temporary() && !v.policy.Doubts(signal.Reason(refusal.Reason))
 	switch {
 	case lasting && v.current != nil && refusal.Reason != string(signal.Revoked):
 		v.policy.End()
