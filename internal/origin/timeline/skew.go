@@ -105,6 +105,7 @@ func (s *keyframes) skew(layer, other media.TrackID, basis evidence, slip media.
 // skewOf returns the Skew and the Slip of a layer's latest frame. Where the evidence fits two histories, they cover both.
 func (t *Timeline) skewOf(now mono.Time, k *rtpClock) (skew, slip media.Position) {
 	own := t.doubtOf(k)
+	var behind, newest media.Position
 	for slot := range media.TrackID(media.MaxLayers) {
 		other := &t.tracks[slot]
 		if other == k || !other.emitted {
@@ -116,11 +117,16 @@ func (t *Timeline) skewOf(now mono.Time, k *rtpClock) (skew, slip media.Position
 			// A report may turn the other's leap into this layer's slip before the other's keyframe comes, and too late for this frame.
 			skew = max(skew, other.sprang)
 		}
-		slip = max(slip, own.low, k.fallenBehind(other))
+		slip, behind, newest = own.low, max(behind, k.fallenBehind(other)), max(newest, other.last)
 		if other.arrived < t.video.endedAt { // its clock may have run on where this one's stopped
-			slip = max(slip, k.lateness())
+			behind = max(behind, k.lateness())
 		}
 	}
+	// Lateness that has lasted becomes the others' skew, which is too late for the keyframes that they have sent.
+	if k.behind-behind > k.step+driftTolerance {
+		k.reach = newest
+	}
+	k.behind, slip = behind, max(slip, behind, k.reach-k.last)
 	if skew <= media.SameInstant {
 		skew = 0
 	}

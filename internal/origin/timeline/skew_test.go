@@ -121,6 +121,13 @@ func TestNoChangeOfLayerCanStepBack(t *testing.T) {
 			one.pause, one.clockStops = upTo(r, 80*time.Millisecond, 4*time.Second), true
 			return 0
 		}},
+		"the same without reports, for under a second": {false, func(r *rand.Rand, all []layer, one *layer) time.Duration {
+			for i := range all {
+				all[i].noReports, all[i].lag = true, 0
+			}
+			one.pause, one.clockStops = upTo(r, 300*time.Millisecond, time.Second), true
+			return 0
+		}},
 		"all pause, and some clocks stop": {true, func(r *rand.Rand, all []layer, _ *layer) time.Duration {
 			pause := upTo(r, time.Second, 4*time.Second)
 			for i := range all {

@@ -50,6 +50,8 @@ type rtpClock struct {
 	held    []pending
 	emitted bool
 	last    media.Position // of the last frame emitted
+	behind  media.Position // how far it had fallen behind the other layers
+	reach   media.Position // how far those had got, when it last ceased to seem behind them
 	highest media.Position // the highest time emitted
 	owed    media.Position // what is yet to be made up of a correction backwards
 	madeUp  media.Position // how much of its lateness a correction forwards has put down to its clock
