@@ -17,7 +17,7 @@ stale frames ignored the skew altogether.
 
 | Evidence | One history | The other | Safe in both |
 |---|---|---|---|
-| All layers stand still, and go on with the next timestamp | The clocks stopped | The path held the frames | Move all by one amount, from one picture |
+| All layers stand still, and go on with the next timestamp | The clocks stopped | The path held the frames | Move all by one amount, from one picture, and only once the frames have shown which (bug-stale-frames-taken-for-live.md) |
 | One does | Its clock stopped | It is late | Do not move it. Its frames carry the lateness as *slip*, until it catches up or a report corrects it |
 | Timestamps match, and reports or arrival disagree | A shared clock | Chance | Timestamps refine other evidence by 250 ms at most, and the disagreement is doubt |
 | Keyframes have never met | They are staggered | The reports are wrong | Skip 250 ms, or the distance of the first keyframes |
