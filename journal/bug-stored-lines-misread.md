@@ -1,6 +1,6 @@
 # Lines of revocations that b88c99b obeyed were misread
 
-Ids: recheck-2, ticks-6, owed-6
+Ids: recheck-2, ticks-6, owed-6, gates-3
 
 State: fixed
 
@@ -20,3 +20,5 @@ Found by: a model tester (the earlier fixes)
 
 A link with a space in its route was taken for a name, and a note with an `=` for a link. The word that holds the token now decides: it belongs to the first link only if it goes on to a setting, and begins no link of its own.
 `TestLinesThatAReleaseObeyedStillRevoke` and `TestTheFileReadsAsPeopleSaveAndTypeIt` have the lines.
+
+That rule missed links with another address in a setting, a second `#` or a comma (gates-3). It now takes those too. The text can be read both ways, so a URL that counts as a name while a token follows its `#` is also reported (`TestANameThatLooksLikeALinkIsInForce`).

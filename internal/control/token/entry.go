@@ -50,6 +50,8 @@ func parseEntry(line string) (entry string, open bool, err error) {
 	default:
 		if doorPath.MatchString(strings.TrimSpace(text)) {
 			err = Doubt("it counts as a holder's name, but looks like a link that has no token; put it in quotes if it is a name")
+		} else if strings.Contains(name, "://") && hasToken(spacedNote.ReplaceAllString(line, "")) {
+			err = Doubt("it counts as a holder's name, and the token after its # as a note; put a space before the # if so, or else give the token alone")
 		}
 		return key(name), text == line && strings.HasSuffix(line, name), err
 	}
@@ -74,7 +76,13 @@ func cutNote(line string) string {
 // setting, a link goes on to its next setting. A note goes on with a link of its own, or with the token alone.
 func leadsOn(text string) bool {
 	word := lastWord.FindStringSubmatch(text)
-	return word == nil || strings.ContainsAny(word[1], "?&") && !linkStart.MatchString(word[1])
+	if word == nil {
+		return true
+	}
+	if own := linkStart.FindStringIndex(word[1]); own != nil {
+		return strings.ContainsAny(word[1][:own[0]], "?&#")
+	}
+	return strings.ContainsAny(word[1], "?&#,;")
 }
 
 // untilToken cuts the text at the first word that holds a token.
