@@ -1,6 +1,6 @@
 # An edge that had lost only the origin that mattered kept its viewers, dark
 
-Ids: tree-1, record-1
+Ids: tree-1, record-1, gates-5
 
 State: partly fixed
 
@@ -58,3 +58,7 @@ which must serve alone and say `not-live`.
 `split-rejects`, `split-rejects-late` and `split-restart`, of each of which 5 seeds of 5 failed without their fixes; `TestAViewerWithSomeOfItsStreamsIsHandedOverAsSoonAsASeatComesFree` in `edge`.
 Expected to fail: `TestASessionWithStreamsOnBothSidesOfACutGetsThemAll`.
 What the fix broke is in bug-shutdown-taken-for-a-split.md, bug-split-outlasts-its-signs.md, bug-waiters-drift-in-a-split.md and bug-next-stream-never-found.md.
+
+## A node that hung and was then killed never counted as stopped (gates-5)
+
+The idle connection that tells a stop from a firewall was closed and made anew every 2 minutes, and a node that hangs takes no new one. The old one now stays until the new one is up. The schedule `side-hangs-and-stops` shows it.

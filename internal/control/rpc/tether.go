@@ -10,11 +10,15 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
 // A machine refuses connections when its node has stopped, and so does a firewall that rejects them. But only a node that
 // stops, even by a crash, also closes the connections that it had. A tether is an idle connection that is kept to see that.
+
+// renewAgainAfter paces the tries to renew a tether to a node that does not answer.
+const renewAgainAfter = 5 * time.Second
 
 // errBlocked takes the place of a refusal that does not show that the node has stopped.
 var errBlocked = errors.New("connections are refused, though the node has closed none: a firewall may be rejecting them")
@@ -51,9 +55,7 @@ func (e *Endpoint) Tether(ctx context.Context, nodes []string) {
 		if kept[address] = t; !t.held.Swap(true) {
 			go func() {
 				defer t.held.Store(false)
-				for errors.Is(e.hold(t, address), os.ErrDeadlineExceeded) {
-					continue
-				}
+				e.hold(t, address)
 			}()
 		}
 	}
@@ -65,36 +67,62 @@ func (e *Endpoint) Tether(ctx context.Context, nodes []string) {
 	e.tethers.byAddress = kept
 }
 
-// hold makes a tether's connection, and keeps it until that ends, or for keepIdle: a running node would close it too, some time later.
-func (e *Endpoint) hold(t *tether, address string) error {
-	plain, err := e.dial(t.ctx, "tcp", address)
+// hold keeps a tether's connection until that ends. It makes a new one every keepIdle, since a running node would close it too, some time later.
+// The old one stays until then, or nothing would see a node that hangs come to its end.
+func (e *Endpoint) hold(t *tether, address string) {
+	conn, err := e.connectTether(t.ctx, address)
 	if err != nil {
+		return
+	}
+	defer func() { conn.Close() }()
+	t.unclosed.Store(true)
+	t.ever.Store(true)
+	for wait, refused := keepIdle, false; ; {
+		if err := awaitClose(t.ctx, conn, wait); !errors.Is(err, os.ErrDeadlineExceeded) || refused {
+			t.unclosed.Store(err != nil)
+			return
+		}
+		next, err := e.connectTether(t.ctx, address)
+		if wait, refused = renewAgainAfter, errors.Is(err, syscall.ECONNREFUSED); err == nil {
+			conn.Close()
+			conn, wait = next, keepIdle
+		}
+	}
+}
+
+// awaitClose returns nil if the other end closes the connection within d.
+func awaitClose(ctx context.Context, conn *tls.Conn, d time.Duration) error {
+	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
+	if err := conn.SetReadDeadline(time.Now().Add(d)); err != nil {
 		return err
 	}
-	defer plain.Close()
-	defer context.AfterFunc(t.ctx, func() { plain.Close() })()
+	_, err := io.Copy(io.Discard, conn)
+	return err
+}
+
+// connectTether returns a connection that the node has agreed to keep.
+func (e *Endpoint) connectTether(ctx context.Context, address string) (*tls.Conn, error) {
+	plain, err := e.dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*connectWithin)
+	defer cancel()
+	keep := context.AfterFunc(ctx, func() { plain.Close() })
 	config := e.keyed.Load().identity.tlsConfig()
 	config.NextProtos = nil // HTTP/1.1, in which neither side sends anything between requests
 	conn := tls.Client(plain, config)
-	slow := time.AfterFunc(2*connectWithin, func() { plain.Close() })
-	defer slow.Stop()
 	if _, err := io.WriteString(conn, "HEAD / HTTP/1.1\r\nHost: "+address+"\r\n\r\n"); err != nil {
-		return err
+		return nil, err
 	}
 	response, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if response.Body.Close(); response.Close || !slow.Stop() {
-		return errors.New("the connection is not kept")
+	if response.Body.Close(); response.Close || !keep() {
+		return nil, errors.New("the connection is not kept")
 	}
-	t.unclosed.Store(true)
-	t.ever.Store(true)
-	if err = conn.SetReadDeadline(time.Now().Add(keepIdle)); err == nil {
-		_, err = io.Copy(io.Discard, conn)
-	}
-	t.unclosed.Store(err != nil)
-	return err
+	return conn, nil
 }
 
 // Tethered reports whether there has been a tether to an address, and whether its node has yet to close that. It may then be running even if connections are refused.
