@@ -1,6 +1,6 @@
 # With a spare origin, one cut link left an edge's viewers dark
 
-Ids: book-2
+Ids: book-2, gates-4
 
 State: fixed
 
@@ -17,3 +17,5 @@ Found by: a model tester (the record of requests)
 **Cost.** During such a cut, viewers of a stream without a sender ask the doors about once a second, as in any split.
 
 **Test.** `TestViewersLeaveAnEdgeThatIsCutFromTheOnlyMachineWithTheirStream` in `treesim`.
+
+**A fault of the fix (gates-4).** It knew an origin's edge by name alone. With two processes under one host name, the origin's death made the fleet say `unavailable`. An origin without the role of edge no longer counts (`TestAnEdgeWithTheNameOfAnOriginThatHasStoppedIsNoSignOfACut` in `node`).

@@ -1,6 +1,6 @@
 # A drain across a split showed pictures and sound twice
 
-Ids: ledger-6, recheck-4, ticks-4
+Ids: ledger-6, recheck-4, ticks-4, gates-1
 State: partly fixed
 Found by: a model tester (ledger, recheck, ticks)
 
@@ -47,3 +47,8 @@ Naming only the kind of tick was not built: an edge also changes kind when a spl
 
 **Tests.** The schedule `takeover-drain` in `sim`, of which 7 seeds of 30 failed without the fix, and none of 200 with it. `TestATakeoverDuringADrainCostsOnlyItsPause` and
 `TestAKeyframeOnOtherTicksIsSkippedUnlessTheOldEdgeNamesThatOne` in `client/viewer`.
+
+## A drain soon after an edge's death cost a group (gates-1)
+
+`Spillway-Apart` caused this. The door asked about every edge that the ticket named, the dead one included, so the client threw the next keyframe away. It now asks only about the last.
+The clients keep the word for as long as the old session plays, in case a first successor fails. The schedule `drain-after-a-death` shows the first part; the second has no test.

@@ -1,6 +1,6 @@
 # A node that had missed a rotation came back ready, and its 401 ended movers
 
-Ids: desk-10
+Ids: desk-10, gates-2
 
 State: fixed
 
@@ -17,3 +17,8 @@ After two steps of the rotation and after three, all 12 newcomers were seated, a
 The Go sender does the same (`TestOneDoorsRefusalOfATokenThatHasWorkedEndsNoSender` in `node`).
 
 **Tests.** `TestANodeThatHasMissedARotationIsNotReadyUntilItHasTheNewSecret` in `internal/node`; `TestOneDoorsRefusalOfATokenThatHasWorkedEndsNoViewer` in `client/viewer`; `web/test/doors.test.js`.
+
+## It still ended clients while no door was ready (gates-2)
+
+The balancer then uses every door that answers, and the four 401s added up between true refusals. Such a door now says `unavailable` in place of 401. The first test above shows it.
+A goodbye that the balancer sends there gets 404, and its seat is freed by the edge's timeout.

@@ -122,7 +122,7 @@ func (n *Node) parents() (peers []cascade.Peer) {
 		for _, member := range view.WithRole(role) {
 			peers = append(peers, cascade.Peer{
 				Name: member.GivenName(), Alias: member.Alias(), Zone: member.Zone, Tier: tiers[role], Addr: member.Link,
-				Absent: member.Drained || view.IsAbsent(member.Name),
+				Absent: member.Drained || view.IsAbsent(member.Name), NoEdge: !member.Has(fleet.Edge),
 			})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/control/secret"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/sim/virtual"
 )
@@ -29,6 +30,7 @@ func TestANodeThatHasMissedARotationIsNotReadyUntilItHasTheNewSecret(t *testing.
 				c.stays("it is not ready", 20*time.Second, func() bool {
 					return back.state() == status.Unfed && c.do(http.MethodGet, back.self.URL+"/readyz", "").status != http.StatusOK
 				})
+				c.expect(c.offer(back, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Unavailable)
 				c.publishHere(running, "game")
 				c.watch(running, "/whep/cup/game")
 

@@ -108,6 +108,22 @@ func TestEveryDoorUsesTheSeatsAndFindsTheSessionsOfTwoEdgesWithOneName(t *testin
 	})
 }
 
+func TestAnEdgeWithTheNameOfAnOriginThatHasStoppedIsNoSignOfACut(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.add("other", "origin")
+		edge, namesake := c.add("edge", "edge"), c.add("host", "origin")
+		config := localConfig("host", "edge")
+		config.Join = []string{edge.fleet.Addr()}
+		c.start(config)
+		time.Sleep(5 * time.Second)
+		namesake.Close()
+		time.Sleep(20 * time.Second)
+		c.expect(c.offer(edge, "/whep/cup/game"), http.StatusConflict, signal.NotLive)
+	})
+}
+
 func TestAnOriginThatIsBackAtAnotherAddressTakesItsOldPlace(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {

@@ -5,14 +5,36 @@ import "time"
 func init() {
 	schedules["drain-two"] = schedule{drainTwoWithSound, 20}
 	schedules["drain-slides"] = schedule{drainSlides, 20}
+	schedules["drain-slides-in-doubt"] = schedule{drainSlidesInDoubt, 0}
 }
 
 // drainSlides drains an edge under a silent stream of few frames, whose next is often the keyframe at which the edge stops.
 func drainSlides(w *world) {
-	l, _ := w.smallLayout(seats, 2)
-	l.stream.frameRate, l.thinning, l.deaf = between(w, 1, 2), 1, true
+	w.startSlides(1, 2)
+	w.drainUnderSlides()
+}
+
+// drainSlidesInDoubt does so for a stream that began after an origin and an edge had fallen silent, so that no cursor is believed.
+func drainSlidesInDoubt(w *world) {
+	w.startSlides(2, 3)
+	time.Sleep(3 * time.Second)
+	w.sender.leave()
+	w.pause(w.origins[1])
+	w.pause(w.edges[2])
+	time.Sleep(40 * time.Second)
+	w.sender = w.publish("?origin=origin-1")
+	time.Sleep(5 * time.Second)
+	w.drainUnderSlides()
+}
+
+func (w *world) startSlides(origins, edges int) {
+	l, _ := w.smallLayout(seats, edges)
+	l.origins, l.stream.frameRate, l.thinning, l.deaf = origins, between(w, 1, 2), 1, true
 	l.viewerPath.Delay, l.viewerPath.Loss = between(w, 5*time.Millisecond, 60*time.Millisecond), 0
 	w.start(l)
+}
+
+func (w *world) drainUnderSlides() {
 	w.layout.sound = true // our clients always offer a line for it
 	crowd := w.seat(4, 1)
 	time.Sleep(between(w, 3*time.Second, 5*time.Second))

@@ -110,8 +110,23 @@ func splitNewcomers(w *world) {
 }
 
 // sideStops kills the sender, and then an origin and edges together. Their machines say so, which is no cut.
-func sideStops(w *world) {
-	side := w.seatTwoSides()
+func sideStops(w *world) { w.stopSide(w.seatTwoSides()) }
+
+// sideHangsAndStops has them hang first, for longer than an idle connection is kept. Nobody watches meanwhile.
+func sideHangsAndStops(w *world) {
+	w.startRedundant(seats, 3)
+	time.Sleep(10 * time.Second)
+	idle := slices.IndexFunc(w.origins, func(s *server) bool { return s.name != w.sender.origin })
+	side := []*server{w.origins[idle], w.edges[0]}
+	w.sender.machine.Kill()
+	for _, s := range side {
+		w.pause(s)
+	}
+	time.Sleep(between(w, 2*time.Minute, 3*time.Minute))
+	w.stopSide(side)
+}
+
+func (w *world) stopSide(side []*server) {
 	w.sender.machine.Kill()
 	stayers := w.viewers
 	for _, s := range side {
@@ -125,6 +140,23 @@ func sideStops(w *world) {
 	newcomer := w.arrive(1, 0)
 	time.Sleep(startWithin)
 	w.expect(newcomer, 0, "not told that the stream is not live", func(v *watcher) bool { return !toldNotLive(v) })
+}
+
+// drainAfterADeath drains the edge to which new viewers have just fled, while their tickets still name the dead one.
+func drainAfterADeath(w *world) {
+	l, _ := w.smallLayout(seats, 3)
+	l.seats, l.deaf, l.thinning = 20, true, 1
+	l.viewerPath.Delay, l.viewerPath.Loss = between(w, 5*time.Millisecond, 30*time.Millisecond), 0
+	w.start(l)
+	crowd := w.seat(6, 1)
+	first := w.edge(crowd[0].edgeAt(now()))
+	movers, _ := crowd.split(first)
+	w.kill(first)
+	time.Sleep(between(w, 7*time.Second, 10*time.Second))
+	began := now()
+	w.drain(w.edge(crowd[0].edgeAt(now())))
+	time.Sleep(8 * time.Second)
+	w.expectMovingPicture(movers, began, time.Second)
 }
 
 // splitDrain cuts a fleet in two, with a sender of the same camera on each side, and drains the edge of either.
@@ -191,6 +223,8 @@ func init() {
 	schedules["split-rejects"] = schedule{splitRejects, 20}
 	schedules["split-rejects-late"] = schedule{splitRejectsLate, 3}
 	schedules["split-restart"] = schedule{splitRestart, 20}
+	schedules["side-hangs-and-stops"] = schedule{sideHangsAndStops, 3}
+	schedules["drain-after-a-death"] = schedule{drainAfterADeath, 10}
 	schedules["side-dies"] = schedule{sideDies, 10}
 	schedules["split-drain-same-ticks"] = schedule{splitDrainSameTicks, 20}
 	schedules["split-drain"] = schedule{splitDrain, 30}

@@ -41,6 +41,8 @@ type Peer struct {
 	Addr  netip.AddrPort
 	// Absent says that gossip has lost it, or that it is drained. It is dialled like any other, since links know better who is alive.
 	Absent bool
+	// NoEdge says that its process has none, so an edge of its name is another node.
+	NoEdge bool
 }
 
 func (p Peer) id() string { return cmp.Or(p.Alias, p.Name) }

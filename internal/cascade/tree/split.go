@@ -87,7 +87,7 @@ func (n *Node) partedFrom(now mono.Time) string {
 // a cut, and that edge may be the only one with its streams, of which it says nothing (servedHere).
 func (n *Node) hearsOnlyItsEdge(now mono.Time, origin *parent) bool {
 	edge := n.loads.byName[origin.Name]
-	return edge != nil && !edge.Closed && !origin.forgotten && origin.Name != n.Name &&
+	return edge != nil && !edge.Closed && !origin.forgotten && origin.Name != n.Name && !origin.NoEdge &&
 		now.Sub(max(origin.reachedAt, origin.knownAt, n.awaitFrom)) > splitAfter
 }
 

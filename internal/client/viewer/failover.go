@@ -218,7 +218,9 @@ func (v *Viewer) admit(now mono.Time, asked offered, grant *dial.Grant) {
 	if v.current == nil {
 		v.current = s
 	} else {
-		v.successor = s
+		// A door speaks only of the ticket's edge, which may be that of a successor that has failed.
+		v.successor, v.current.leftApart = s, v.current.leftApart || grant.Apart
+		s.apart = v.current.leftApart
 	}
 	if !silent {
 		v.announce(s)

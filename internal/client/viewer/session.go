@@ -48,7 +48,8 @@ type session struct {
 	unneeded       bool        // the session before had spoken again when this one connected
 	ticket         string
 	minBitrate     int
-	apart          bool // as in its grant
+	apart          bool // its door had no word of the edge before
+	leftApart      bool // that was so for one of its successors
 	connected      bool
 	connectedAt    mono.Time
 	failure        error

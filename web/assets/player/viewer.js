@@ -252,6 +252,8 @@ export class Viewer extends EventTarget {
     try {
       await session.request(this.#options.broadcast, this.#placement(moving), { wanted, refused: (refusal) => this.#refused(refusal) });
       this.#wait.answer(performance.now());
+      // A door speaks only of the ticket's edge, which may never have brought the picture.
+      for (const line of session.lines) line.apart ||= !!old?.lines.some((last) => last.name === line.name && last.apart && last.first === undefined);
       const mayWake = cause === 'lost' && old?.connection.heard && !old.connection.ended;
       // Connecting takes at least as long as the offer did.
       if (mayWake) await sleep(WAKE_GRACE_MS - 2 * (performance.now() - askedAt));
