@@ -315,19 +315,32 @@ func TestAnEdgeIsFedWhileShardsPumpItAndAfterTheyStop(t *testing.T) {
 	})
 }
 
-func TestOneStepTakesManyDatagramsThatCameSingly(t *testing.T) {
+func TestPumpDoesNothingWhileAnotherHasTheTurn(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
 		edge := start(t, Config{Name: "edge", Tier: Edge, Sink: &recorder{}})
-		edge.locked(func(now mono.Time) {
-			for range udp.ReadBatch {
-				edge.socket.WriteTo([]byte("stray"), udp.Path{Peer: edge.Addr()})
-			}
-			time.Sleep(20 * time.Millisecond) // not every system's loopback delivers at once
-			edge.step(now, false)
-			if left := edge.socket.Read(func(udp.Path, []byte) {}); left > 0 {
-				t.Errorf("%d datagrams or more are left", left)
+		edge.locked(func(mono.Time) {
+			edge.socket.WriteTo([]byte("stray"), udp.Path{Peer: edge.Addr()})
+			time.Sleep(2 * pumpEvery)
+			if edge.Pump(); edge.socket.Read(func(udp.Path, []byte) {}) != 1 {
+				t.Error("it has read the socket")
 			}
 		})
+	})
+}
+
+// It needs a real socket: a simulated one never returns a short batch while more is waiting.
+func TestOneStepTakesManyDatagramsThatCameSingly(t *testing.T) {
+	t.Parallel()
+	edge := start(t, Config{Name: "edge", Tier: Edge, Sink: &recorder{}})
+	edge.locked(func(now mono.Time) {
+		for range udp.ReadBatch {
+			edge.socket.WriteTo([]byte("stray"), udp.Path{Peer: edge.Addr()})
+		}
+		time.Sleep(20 * time.Millisecond) // not every system's loopback delivers at once
+		edge.step(now, false)
+		if left := edge.socket.Read(func(udp.Path, []byte) {}); left > 0 {
+			t.Errorf("%d datagrams or more are left", left)
+		}
 	})
 }

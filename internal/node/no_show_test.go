@@ -179,10 +179,14 @@ func TestBlockedViewersLeaveACrowdItsPromiseOfASeat(t *testing.T) {
 					c.eventually("they have lapsed", func() bool { return n.edge.Load().Viewers == blocked.playing })
 				}
 				time.Sleep(blocked.ago + 100*time.Millisecond)
-				offerForEachFreeSeat()
+				const promise = 1500 * time.Millisecond
 				began := time.Now()
-				if reply := c.offer(n, "/whep/cup/game"); reply.reason != signal.Full && time.Since(began) < 1400*time.Millisecond {
-					t.Errorf("one more is granted after %v, while every seat is promised", time.Since(began))
+				offerForEachFreeSeat()
+				if reply := c.offer(n, "/whep/cup/game"); reply.status != http.StatusCreated || time.Since(began) < promise {
+					c.expect(reply, http.StatusServiceUnavailable, signal.Full)
+				}
+				if took := time.Since(began); took > promise+200*time.Millisecond {
+					t.Errorf("one more is answered only after %v", took)
 				}
 			})
 		})

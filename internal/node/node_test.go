@@ -31,6 +31,21 @@ func TestOneMachineIsAWholeInstall(t *testing.T) {
 	}
 }
 
+func TestOneMachineGrantsItsFirstSenderAndViewerAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, media := range []string{anyPort, "0.0.0.0:0"} {
+		t.Run(media, func(t *testing.T) {
+			t.Parallel()
+			virtual.Test(t, func(t *testing.T) {
+				c := newCluster(t)
+				n := c.add("all", "origin,relay,edge", func(c *Config) { c.Media, c.Announce = media, []string{"127.0.0.1", "127.0.0.2"} })
+				c.publish(n, "game", 0)
+				c.watch(n, "/whep/cup/game")
+			})
+		})
+	}
+}
+
 func TestABadSettingStopsTheStartWithItsReason(t *testing.T) {
 	for want, change := range map[string]func(*Config){
 		`--announce: "1.2.3"`:       func(c *Config) { c.Announce = []string{"1.2.3"} },

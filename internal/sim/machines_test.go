@@ -84,7 +84,12 @@ func (w *world) checkTCP() {
 	must(conn.Write([]byte("never read")))
 	time.Sleep(20 * time.Second)
 	must(must(listener.Accept()).Write(sent))
+	idle := must(client.Dial(context.Background(), addr.String()))
+	must(listener.Accept())
 	server.Kill()
+	if _, err := io.ReadAll(idle); err != nil {
+		w.failf("an idle connection ended with %v", err)
+	}
 	if got, err := io.ReadAll(conn); !bytes.Equal(got, sent) || !errors.Is(err, syscall.ECONNRESET) {
 		w.failf("read %d of %d bytes, and then %v", len(got), len(sent), err)
 	}
