@@ -25,4 +25,4 @@ Nothing else was tried.
 
 **Cost.** Floods are held off less: see what is open in that fix's file.
 
-**Tests.** `TestBlockedViewersLeaveACrowdItsPromiseOfASeat` in `node`, whose three cases fail without the fix. `TestDoorsSeeOffersThatReserveNothing` and `TestNoShowsPrevailNoLongerThanTheyWouldHoldHalfTheEdge` in `edge`.
+**Tests.** `TestBlockedViewersLeaveACrowdItsPromiseOfASeat` in `node`, whose three cases fail without the fix. `TestDoorsSeeOffersThatReserveNothing` and `TestNoShowsPrevailNoLongerThanTheyWouldHoldEveryFreeSeat` in `edge`.

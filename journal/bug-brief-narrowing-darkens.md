@@ -2,7 +2,7 @@
 
 Ids: none
 
-State: open
+State: partly fixed
 
 Found by: bug-loosened-checks.md
 
@@ -13,8 +13,11 @@ The schedule had hidden both, by booking the narrowing as a fault. It was not tr
 **The trace,** of seed 4. The path widens at 11.2 s, and at 11.6 s the edge sends away 65 of 135 viewers. One viewer's picture stands from 10.4 s; it is seated again at 12.5 s and plays at 13.7 s.
 A newcomer asks at 10.6 s, is seated at 11.6 s, cannot connect, and plays at 14.5 s on a second seat.
 
-**Cause.** Probably the limit that outlasts the narrowing (`a-limit-outlasts-its-cause`), under which handshakes and first keyframes wait. We did not trace the packets.
+**Causes.** The newest seats that the edge shed were offers that had yet to connect. Nothing can tell those of their end, so their clients waited 1.6 s for a handshake.
+Other newcomers lose their request or their handshake in the overflow itself, which drops two thirds of all packets for a second, and repeat them on timers of a second or so.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** An offer that is shed loses its seat, and is ended once it has connected. Its client then asks again at once, and hears why.
 
-**Test.** `TestKnownIssues/a-brief-narrowing-darkens-a-few` is expected to fail.
+**Open.** That took the seeds in which a newcomer is dark from 10 of 12 to 29 of 48, most with one or two viewers. Gaps are as they were, in 18 of 48; we did not trace their packets.
+
+**Tests.** `TestAnOfferThatIsShedLosesItsSeatAndIsEndedOnceItConnects` in `edge`. `TestKnownIssues/a-brief-narrowing-darkens-a-few` is expected to fail.

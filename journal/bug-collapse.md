@@ -118,3 +118,41 @@ Two surges side by side kept 100 and 83% of the pictures while the crowd came (4
 - Learning the feedback's delay faster. Rounds were judged later, and `cold-flood` failed 30 seeds of 30. Shedding at the first cut changed nothing.
 
 **Tests.** The schedule `collapse-crowd`, `TestMostSeedsOfAFloodKeepThePromises`, `overload/rush_test.go` (among them `TestAShortQueueThatACrowdOverflowsIsLimitedThoughNoWaitShows`), `TestWhatComesInDoesNotSilenceASmallPath` and `TestARequestThatFindsTheEdgesPathFullIsAnsweredInTheViewersNextTick`.
+
+## Repairs, goodbyes and slack
+
+The lists above are from before these fixes. We logged each sample of the controller beside the queue's counts again, on processes and in the simulation.
+
+| Seen | Now |
+|---|---|
+| An edge that was late for its own pace charged each repair 250 ms, for a queue that the repair goes ahead of. Media that was 0.4 s late thus lost a group for each lost packet. This was the main cause | The charge holds only for an edge that is late for want of a processor (`edge/late.go`) |
+| Goodbyes filled the path for a second, while media went on into the overflow | Media yields two packets for each connection that closes, 200 ms ahead at most. It has the path back as soon as the requests end |
+| A crowd asks in waves. Probes passed in the lulls, which halved the room kept for requests, and 49 more were seated | That room is kept however probes go |
+| After a shed the path stayed 92% full, and took 10 s to make up a lag of 0.5 s | Recent viewers are shed down to 85% |
+
+`collapse-goodbyes` failed 5 seeds of 5 with the yield alone, and none of 5 with the repairs too. It has seeds in CI now.
+
+On processes, on five cores of a busy machine. The shares are those with a picture at the worst second, and from 7 or 8 s on.
+
+| Case | Before | After |
+|---|---|---|
+| Surge: 480, 1,300, 9,000 | 87%; 71% | 99%; 98% |
+| `kill-one`: 1,550 at 26,000 | 39 and 100% | 50 and 97%; 50 and 98% |
+| The lab's `overload/kill-one` | 2 of 6 failed, on ten cores | 0 of 4 |
+
+One of those two failures froze 96% of the healthy edge's viewers as the movers came. We could not repeat it under a trace, so we do not know that it had this cause, nor that 0793b20 had made it likelier. In the other the whole fleet stood from 31 s on, as the machine's load rose.
+
+**Cost.** While a crowd keeps asking, an edge seats fewer. `flood-bits` is refused a little early in 9 seeds of 40, where it was 3. A crowd's goodbyes delay media by up to 0.5 s, also where they take another path.
+
+**Still open: `movers-overflow-the-path`.** The survivor's path is 76 to 85% full, and the movers' requests take another fifth. In 4 seeds of 15 nearly all its pictures stand for over 1 s.
+A little loss has every viewer ask for its holes 15 times a second. What comes in rises from 1,000 to 4,800 packets a second on a path of 6,000, which keeps up the loss. These did not cure it, in 8 to 15 seeds each:
+
+| Try | Seeds in which most pictures stood |
+|---|---|
+| Yielding to every request as it passes | 6 of 8, and floods failed |
+| Repairs ahead of all else, and up to 1.2 s later | 2 of 15, but more movers were late, and the edge sent half as much again as its limit |
+| The same, and media waits for all that comes in | 4 of 15 |
+| No probes during requests; and media held to 0.9 or 0.7 of its need | 3, 5 and 7 of 15 |
+| Filling the path to 75% of its packets | 1 of 15, and as many movers were late |
+
+Not tried: making the newest viewers surplus by the requests and the feedback of the moment, so that the oldest keep their picture.

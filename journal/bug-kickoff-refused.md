@@ -1,18 +1,35 @@
-# A kickoff at an edge with a few viewers is refused for some seconds
+# A kickoff at an edge with a few viewers was refused for some seconds
 
 Ids: K17
 
-State: open
+State: partly fixed
 
 Found by: bug-collapse.md
 
-**How it shows.** An edge has 1 to 20 viewers and a path with room for all. When 300 to 600 come within 2 to 4 s, two fifths to four fifths are told `full`, with the limit `rush`, before they get a seat.
+**How it showed.** An edge had 1 to 20 viewers and a path with room for all. When 300 to 600 came within 2 to 4 s, two fifths to four fifths were told `full`, with the limit `rush`, before they got a seat.
 
-**Cause.** The audience of an edge that has viewers may only double each second, beyond what its bursts have been seen to carry. That is the fix of [bug-collapse.md](bug-collapse.md).
+**Cause.** The audience of an edge that has viewers could only double each second, beyond what its bursts had been seen to carry. That is the fix of [bug-collapse.md](bug-collapse.md).
+Only keyframes made such bursts, and whoever came between two was refused. One packet that was lost by chance also passed for a queue, and slowed the growth for 6 s.
 
-**What an edge cannot tell apart.** The schedules `kickoff` and `flood-packets` look the same to it until feedback on the joiners has come, 0.6 to 1 s after the first. One needs all seated, and in the other that takes the earlier viewers' picture.
-An edge that seats first and reacts on the first feedback is `cold-flood`, where 13 seeds of 30 still break a promise. Holding the offers would help only as far as P4's 3 s allow, which is one or two doublings. That was not built.
+**Fix.** Offers beyond that bound wait in line for up to 1.6 s (`edge/line.go`). Meanwhile the edge pauses its media for 100 ms in every 300, and the burst that follows measures the path.
+While those pass freely and show room for the lowest layers, the audience doubles with each round of feedback. No seat is given on a guess that was not given before.
 
-`--max-mbit` removes the bound. The lab's judge keeps its rule for `rush`.
+**Tries that failed.** `tight-kickoff` is the same crowd at a path that carries a third of it. The old code failed none of 30 seeds there.
 
-**Test.** `TestKnownIssues/a-kickoff-is-refused` in `internal/sim` is expected to fail.
+| Try | `kickoff` | `tight-kickoff` |
+|---|---|---|
+| Doubling with each round of feedback, and no line | 40 of 40 failed | |
+| The line alone | 12 of 20 | 2 of 20 |
+| Both, without bursts | 0 of 60 | 7 of 30 |
+| The same, growing 1.75 times a round and stopping at a wait of 5 ms | 0 of 60 | 2 of 60, and the model's flood was shed |
+| Bursts made by a very low limit | 3 of 30 | 8 of 30. What came in was booked against that limit, seconds ahead |
+| **The line, and bursts made by a pause** | 0 of 40 | 1 of 40; then 0 of 50, once a queue under a crowd's requests slowed the growth |
+
+Saying `unavailable` was not tried: a client that does not ask again would still have no picture.
+
+**Cost.** A newcomer in a kickoff may wait 1.6 s for its answer, and our clients send up to two more offers meanwhile. A far viewer on a lossy link can then take over 3 s to its picture.
+Those who are watching get frames up to 0.1 s later for a second or two.
+
+**Open.** A crowd that outgrows three doublings in those 1.6 s is still refused in part, as is one at an edge whose viewers have lately met queues or loss. (`a-sudden-kickoff-is-refused`)
+
+**Tests.** The schedules `kickoff` and `tight-kickoff`.

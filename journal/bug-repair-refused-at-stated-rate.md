@@ -15,7 +15,7 @@ That put the repair over its 0.85 s, and the picture stood until the next keyfra
 
 **Cost.** Such an edge sends a few more repairs, within its rate.
 
-**Tests.** `TestARepairIsNotChargedForTheQueueAtAStatedRate`, and seed 1 of the schedule. Of 150 seeds, 5 failed before (1, 20, 69, 107, 148), and 2 do now (58, 148).
+**Tests.** `TestARepairIsNotChargedForTheQueueThatItGoesAheadOf`, and seed 1 of the schedule. Of 150 seeds, 5 failed before (1, 20, 69, 107, 148), and 2 do now (58, 148).
 
 **A limit.** In those two a frame waits 0.7 s at the edge, and the viewer skips to the next keyframe, as in `bitrate-bursts-tight`. That keeps P6, but not this schedule's 1 s. So a change that reshuffles the runs can put such a run among CI's 12 seeds.
 

@@ -1,17 +1,30 @@
-# On a path shaped by a token bucket, a full edge never settles
+# On a path shaped by a token bucket, a full edge never settled
 
 Ids: crowd-2
 
-State: open
+State: partly fixed
 
 Found by: a model tester (the fixes to doors and crowds)
 
 **How it showed.** One edge without `--max-mbit`, behind `tbf rate 20mbit burst 600k`. 52 viewers played, and 120 more kept asking. From 15 to 50 s after they came, the edge shed 13 times,
-and 27 of the 52 froze for over 1 s. 9424c1c shed 9 times. With `burst 30k` or `--max-mbit 20` it shed none.
+and 27 of the 52 froze for over 1 s. With `burst 30k` or `--max-mbit 20` it shed none.
 
-**Cause, by reading.** A burst passes at the bucket's peak rate, and one interval of that raises the path's best rate (`read` in `internal/edge/overload/path.go`).
-Each shed refills the bucket, so the next probe passes too.
+**Cause.** A burst passes at the bucket's peak rate, and one interval of that raised the path's best rate. Each shed refilled the bucket, so the next probe passed too.
+No probe can tell a bucket from a path that has widened, since the media that it holds back refills the bucket.
 
-**No fix was tried,** for lack of time. A rate might count only once it has held for longer than a bucket lasts, which would slow every recovery.
+**Fix.** `overload/shaper.go`. An overflow well below the rate of the bursts marks the path as shaped, if the path still carries all that it did in the last two groups, or has overflowed at that rate before and been raised since.
+Bursts then raise the limit no more for 40 s. That doubles with each further overflow, up to 5 minutes.
 
-**Test.** `a-shaped-path-never-settles` in the simulation, expected to fail. In four seeds, 47 to 96 of 172 viewers were seated and sent away long after the crowd came. Without the bucket the same seeds pass.
+On processes, in one run: 2 rounds of shedding in those 35 s, and none of the 52 froze for over 1 s. `token-bucket` passes 48 seeds of 48.
+
+**Tries that failed.**
+
+- Waiting for a second overflow always. It can come 12 s after the first, and 4 seeds of 50 still shed late.
+- Counting a smaller rise between two overflows. A path that narrows is cut in several steps, and 4 seeds in 50 of `squeeze-bits` were then held after it had widened.
+- Comparing only with the group before the last. A narrowing during a ramp then passed for a bucket in 5 seeds of 20 of `narrows-briefly`.
+
+**Cost.** A path that narrows for a moment while its audience grows can still pass for shaped, if the overflow is measured too high: 1 seed of 48. The edge then says `full` for 40 s. (`a-limit-lasts-over-10-seconds`)
+
+**Open.** The first overflow remains, and so does one after each hold, since only seats can show that a shaper has gone. Each sends the newest viewers away. `--max-mbit` prevents both.
+
+**Tests.** The schedule `token-bucket`. `a-shaped-path-overflows-again` is expected to fail.

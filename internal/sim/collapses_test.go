@@ -129,7 +129,12 @@ func coldMovers(w *world) {
 }
 
 // tokenBucket brings a crowd that keeps asking to a path which passes bursts above its rate.
-func tokenBucket(w *world) {
+func tokenBucket(w *world) { w.crowdTokenBucket(20 * time.Second) }
+
+// longTokenBucket has it ask for longer than the edge keeps to the rate that it has found.
+func longTokenBucket(w *world) { w.crowdTokenBucket(time.Minute) }
+
+func (w *world) crowdTokenBucket(watchFor time.Duration) {
 	path := simnet.Path{Bitrate: 20e6, Queue: 120 * time.Millisecond, Burst: 240 * time.Millisecond}
 	l := twoEdges(stream{frameRate: 30, bitrates: [...]int{240_000, 240_000, 240_000}}, 100*time.Millisecond, path)
 	l.edges = 1
@@ -139,7 +144,7 @@ func tokenBucket(w *world) {
 	w.arrive(120, 3*time.Second)
 	time.Sleep(15 * time.Second)
 	settled := now()
-	time.Sleep(20 * time.Second)
+	time.Sleep(watchFor)
 	w.expect(w.viewers, 0.01, "still seated and sent away 15 s after the crowd came", func(v *watcher) bool {
 		return len(v.framesIn(since(settled))) > 0 && !v.watchesAt(now())
 	})

@@ -150,13 +150,18 @@ func narrowsBriefly(w *world) {
 }
 
 // kickoff brings a crowd to an edge that has a few viewers, and a path with room for all.
-func kickoff(w *world) {
+func kickoff(w *world) { w.kickOff(2*time.Second, 4*time.Second) }
+
+// suddenKickoff brings it faster than the edge can measure that room.
+func suddenKickoff(w *world) { w.kickOff(100*time.Millisecond, 300*time.Millisecond) }
+
+func (w *world) kickOff(shortest, longest time.Duration) {
 	l := twoEdges(small, 100*time.Millisecond, simnet.Path{})
 	l.edges = 1
 	w.start(l)
 	w.arrive(between(w, 1, 20), time.Second)
 	time.Sleep(between(w, 4*time.Second, 4*time.Second+groupLength))
-	w.arrive(between(w, 300, 600), between(w, 2*time.Second, 4*time.Second))
+	w.arrive(between(w, 300, 600), between(w, shortest, longest))
 	time.Sleep(10 * time.Second)
 }
 

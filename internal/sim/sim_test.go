@@ -62,6 +62,8 @@ var schedules = map[string]schedule{
 	"collapse-stated-rate": {collapseStatedRate, 0},
 	"collapse-movers":      {collapseMovers, 0},
 	"narrows-briefly":      {narrowsBriefly, 0},
+	"sudden-kickoff":       {suddenKickoff, 0},
+	"long-token-bucket":    {longTokenBucket, 0},
 	"cold-flood":           {coldFlood, 0},
 	"cold-movers":          {coldMovers, 0},
 	"catch-up-together":    {catchUpTogether, 0},
