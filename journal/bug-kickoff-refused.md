@@ -14,6 +14,9 @@ Only keyframes made such bursts, and whoever came between two was refused. One p
 **Fix.** Offers beyond that bound wait in line for up to 1.6 s (`edge/line.go`). Meanwhile the edge pauses its media for 100 ms in every 300, and the burst that follows measures the path.
 While those pass freely and show room for the lowest layers, the audience doubles with each round of feedback. No seat is given on a guess that was not given before.
 
+On processes, 900 came in half a second to a door that ran a tenth of the time. At first 4 runs of 9 still brought `full`, to 6 to 433 viewers. Their one process read late, which passed for trouble on the path and shortened the line.
+Only a queue that a burst has met does that now. Then 5 runs of 6 brought none. In the other, 8 heard that the edge had no processor time to spare, which we did not trace.
+
 **Tries that failed.** `tight-kickoff` is the same crowd at a path that carries a third of it. The old code failed none of 30 seeds there.
 
 | Try | `kickoff` | `tight-kickoff` |
@@ -30,6 +33,6 @@ Saying `unavailable` was not tried: a client that does not ask again would still
 **Cost.** A newcomer in a kickoff may wait 1.6 s for its answer, and our clients send up to two more offers meanwhile. A far viewer on a lossy link can then take over 3 s to its picture.
 Those who are watching get frames up to 0.1 s later for a second or two.
 
-**Open.** A crowd that outgrows three doublings in those 1.6 s is still refused in part, as is one at an edge whose viewers have lately met queues or loss. (`a-sudden-kickoff-is-refused`)
+**Open.** A crowd that outgrows three doublings in those 1.6 s is still refused in part, as may one at an edge whose viewers have lately met queues or loss. (`a-sudden-kickoff-is-refused`)
 
 **Tests.** The schedules `kickoff` and `tight-kickoff`.

@@ -121,7 +121,7 @@ func (c *Controller) rushRoom(now mono.Time, s *Sample, t *totals, lowest, mark 
 	case !c.path.engaged && c.Bitrate == 0:
 		// Movers were watching too, so a limit that is only guessed does not keep them out.
 		room := rushRoom{holds: true, newcomers: c.provenRoom(now, s.Viewers), movers: math.MaxInt32}
-		if room.coming = room.newcomers / 2; c.path.clear() {
+		if room.coming = room.newcomers / 2; !c.path.queuedLately() {
 			room.coming = min(room.newcomers, math.MaxInt32/comingTimes) * comingTimes
 		}
 		return room
