@@ -15,3 +15,14 @@ func TestAStandbyThatIsAboutToTakeOverCanCarryItsStream(t *testing.T) {
 		t.Error("one that has had no keyframe would keep its primary off")
 	}
 }
+
+func TestAStandbyThatIsSlowToTakeOverKeepsNoSenderOff(t *testing.T) {
+	for name, stats := range map[string]*SenderStats{
+		"has waited long for a keyframe": {placedFor: takeoverGrace},
+		"is known to have long groups":   {Warnings: []Warning{{Problem: IgnoresRequests}}},
+	} {
+		if stats.State, stats.Layers = signal.Starting, []TrackStats{{Keyframes: 1}}; stats.carries() {
+			t.Errorf("one that %s leaves the stream dark", name)
+		}
+	}
+}

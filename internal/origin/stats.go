@@ -51,18 +51,25 @@ type SenderStats struct {
 	Repairs        uint64       // packets, on all tracks
 	Warnings       []Warning    // empty if the sender is healthy
 
-	place    signal.SenderState // what the cascade has made of it, whatever its media does
-	placedAt mono.Time
+	place     signal.SenderState // what the cascade has made of it, whatever its media does
+	placedAt  mono.Time
+	placedFor time.Duration // until this snapshot
 }
 
 // partnerGrace is how long a sender counts as able to carry its stream without a sign of it: to connect, and between two pictures.
 const partnerGrace = 1500 * time.Millisecond
 
+// takeoverGrace is how long a standby that is needed may take to go on air. After that its stream is better off with the sender that it keeps out.
+const takeoverGrace = 3 * time.Second
+
 // carries reports whether viewers get the sender's picture, or would.
 func (s *SenderStats) carries() bool {
-	hasPicture := func(layer TrackStats) bool { return layer.Keyframes > 0 }
-	return s != nil && (s.State == signal.OnAir || s.State == signal.StandingBy || slices.ContainsFunc(s.Layers, hasPicture)) && s.QuietFor < partnerGrace &&
+	return s != nil && (s.State == signal.OnAir || s.State == signal.StandingBy || s.startsSoon()) && s.QuietFor < partnerGrace &&
 		!slices.ContainsFunc(s.Warnings, func(w Warning) bool { return w.Problem == NoKeyframes })
+}
+
+func (s *SenderStats) startsSoon() bool {
+	return s.placedFor < takeoverGrace && !s.SlowToStart() && slices.ContainsFunc(s.Layers, func(layer TrackStats) bool { return layer.Keyframes > 0 })
 }
 
 // SlowToStart reports whether a warning shows that viewers could wait over 3 s for the sender's keyframe.
@@ -128,7 +135,7 @@ func (s *sender) review(now mono.Time) {
 	s.health.reviewed = now
 	stats := &SenderStats{
 		Stream: s.stream, Holder: s.holder, Address: s.address, Rank: s.rank,
-		State: state, QuietFor: quietFor, place: s.orders.State, placedAt: placedAt,
+		State: state, QuietFor: quietFor, place: s.orders.State, placedAt: placedAt, placedFor: now.Sub(placedAt),
 		Codec: s.feedback.main.Codec, RequestsPassed: s.requests,
 	}
 	for _, t := range s.tracks {
