@@ -252,6 +252,17 @@ func (n *Node) farthestChild(now mono.Time) (roundTrip time.Duration) {
 	return roundTrip
 }
 
+// nearestChild returns the shortest.
+func (n *Node) nearestChild(now mono.Time) time.Duration {
+	roundTrip := maxRTT
+	for _, c := range n.children {
+		if c.inTouch(now) {
+			roundTrip = min(roundTrip, c.rtt)
+		}
+	}
+	return roundTrip
+}
+
 // live reports whether the fleet carries the stream, as far as an origin knows.
 func (r *record) live(now mono.Time) bool {
 	return r.air.carried(now) || r.feed != nil && r.feed.endedAt == 0

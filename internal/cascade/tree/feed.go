@@ -86,6 +86,9 @@ func (n *Node) release(now mono.Time, f *feed, chunk *wire.Chunk) {
 		f.position = chunk.Position
 		f.record.reach(now, chunk.Position)
 	}
+	if chunk.Key && chunk.First && chunk.Track != media.Audio && now >= f.leaseEnd {
+		n.airChanged = true // a standby may be about to start at the same keyframe
+	}
 	if chunk.Key && chunk.Last && chunk.Track != media.Audio {
 		f.keyframeRequests.keyframe(chunk.Track, f.next)
 	}

@@ -24,11 +24,12 @@ const (
 
 // outlet is the way from a sender's frames to the tree.
 type outlet struct {
-	held   []heldFrame    // off the air, from a keyframe that it could start at; on air, those that wait for a bidder
-	shift  media.Position // from the sender's positions to the stream's
-	floor  media.Position // the pictures up to it may have been shown
-	latest [media.Tracks]media.Position
-	opened keyframe.Layers // the tracks that have had a keyframe on air
+	held    []heldFrame    // off the air, from a keyframe that it could start at; on air, those that wait for a bidder
+	readyAt mono.Time      // off the air, since when it has held one
+	shift   media.Position // from the sender's positions to the stream's
+	floor   media.Position // the pictures up to it may have been shown
+	latest  [media.Tracks]media.Position
+	opened  keyframe.Layers // the tracks that have had a keyframe on air
 
 	delay                 time.Duration // what a bidder has asked for
 	delayUntil, stopUntil mono.Time
@@ -171,15 +172,21 @@ func (p *Publication) dropShown(now mono.Time) {
 // takeOver goes on air, if the stream is ours to take and a keyframe is in hand.
 func (p *Publication) takeOver(now mono.Time, wall time.Time) {
 	n, r := p.node, p.record
-	if len(p.held) == 0 || p.ended || !n.informed(now) || p.outranked(now) {
+	if holdWhile(&p.readyAt, len(p.held) > 0, now); p.readyAt == 0 || p.ended || !n.informed(now) || p.outranked(now) {
 		return
 	}
 	carriesOn, vacant := p.carriesOn(now), n.vacant(now, r)
 	// A better bid that crossed ours is heard of within two round trips.
 	won := vacant && p.bid.Session != 0 && p.named.stands(now) && now.Sub(p.named.since) >= 2*n.farthestChild(now)
 	unopposed := now.Sub(p.rivalAt) >= silence && (carriesOn || vacant && (!p.rank.StandsBy || !p.counts(p.held[0].Frame)))
-	if !won && !unopposed {
+	// The sender on air may be going on at this very keyframe. Edges would drop our copy as shown, and its own with its publication.
+	// So the keyframe is held until a child has had time to say so.
+	mayGoOn := !carriesOn && !r.air.ended && r.air.carried(now) && now.Sub(p.readyAt) < beatInterval+n.nearestChild(now)
+	if !won && !unopposed || mayGoOn {
 		return
+	}
+	if p.hidden > 0 {
+		p.trail = trailing{behind: r.air.priority, by: p.hidden}
 	}
 	key := p.held[0]
 	start := max(media.Position(wall.UnixMicro()*9/100)-media.Ticks(now.Sub(key.arrived)), media.Second)

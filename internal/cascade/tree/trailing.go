@@ -60,7 +60,7 @@ func (p *Publication) measureTrail(now mono.Time) time.Duration {
 	air := &p.record.air
 	for len(p.brought) > 0 && (len(p.brought) > maxAiredKeys || now.Sub(p.brought[0].arrived) > longestTrail) {
 		if trail, told := air.trailOf(p.brought[0]); told {
-			p.trail = trailing{behind: air.sender, by: trail}
+			p.trail = trailing{behind: air.priority, by: trail}
 		}
 		p.brought = p.brought[1:]
 	}
@@ -69,7 +69,7 @@ func (p *Publication) measureTrail(now mono.Time) time.Duration {
 			return trail
 		}
 	}
-	return p.trail.against(air.sender)
+	return p.trail.against(air.priority)
 }
 
 // trailOf compares a keyframe with those that have been on air. One that either sender has brought twice is of a still picture, and tells nothing.
@@ -85,14 +85,14 @@ func (a *air) trailOf(key broughtKey) (trail time.Duration, told bool) {
 
 // trailing is what was last settled of a connection.
 type trailing struct {
-	behind wire.PublicationID // the other's sender
+	behind int // the other's priority, which it keeps when it connects anew
 	by     time.Duration
 }
 
-// against returns how far the connection trails a sender. It says nothing of any other: an encoder
+// against returns how far the connection trails a sender of some priority. It says nothing of any other: an encoder
 // that is restarted on a file repeats its own last session, and not the backup that has come on since.
-func (t trailing) against(sender wire.PublicationID) time.Duration {
-	if sender != t.behind {
+func (t trailing) against(priority int) time.Duration {
+	if priority != t.behind {
 		return 0
 	}
 	return t.by

@@ -1,0 +1,48 @@
+package treesim
+
+import (
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/control/signal"
+)
+
+// The primary goes on at the very keyframe at which its standby could start.
+func TestAKeyframeThatBothConnectionsWaitForIsShown(t *testing.T) {
+	eachSeed(t, 60, func(w *world) {
+		w.delay = everywhere(pick(w, []time.Duration{2 * time.Millisecond, 40 * time.Millisecond}))
+		primary, standby := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
+		standby.dialAt, primary.stock, standby.stock = 0, true, true
+		pick(w, []*sender{primary, standby}).lag = w.upTo(3 * time.Millisecond)
+		w.run(3*time.Second + w.upTo(2*time.Second))
+		outage := pick(w, []time.Duration{200 * time.Millisecond, 2 * time.Second, 12 * time.Second})
+		primary.silent, standby.silent = true, w.seed%3 > 0 || outage > time.Second
+		w.run(outage)
+		primary.silent, standby.silent = false, false
+		back := w.now
+		w.run(stockEncoder.keyInterval + 400*time.Millisecond)
+		for _, v := range w.viewers {
+			w.require(v.key != nil && truthOf(v.key.Payloads[0]).capturedAt > back.Add(-outage) && w.now.Sub(v.arrivedAt) < 200*time.Millisecond, "a viewer on %s has no picture", v.edge.Name)
+		}
+	})
+}
+
+// Its new session has been on air for less than the trail, so the standby has brought none of its keyframes.
+func TestAStandbyStillTrailsAPrimaryThatHasConnectedAnew(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		primary, standby := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
+		standby.lag, standby.dialAt, primary.stock, standby.stock = 2*time.Second+w.upTo(2500*time.Millisecond), 0, true, true
+		w.run(8*time.Second + w.upTo(6*time.Second))
+		mend := w.breakSender(primary, 1)
+		w.run(8 * time.Second)
+		w.requireStates(standby)
+		mend()
+		for waited := 0; waited < 300 && (primary.session == nil || primary.session.state != signal.OnAir); waited++ {
+			w.run(50 * time.Millisecond)
+		}
+		w.run(w.upTo(time.Second))
+		w.breakSender(primary, 1)
+		w.run(8 * time.Second)
+		w.requireStates(standby)
+	})
+}
