@@ -2,7 +2,7 @@
 
 Ids: none
 
-State: fixed
+State: partly fixed
 
 Found by: a model tester (tests on a machine that stalls)
 
@@ -13,5 +13,8 @@ Found by: a model tester (tests on a machine that stalls)
 **Fix.** In a first session the margin is 250 ms and the doubt of the other's times, a second at most.
 
 **Cost.** None known. Of two that begin within that margin, either may keep the stream.
+
+**What remains.** If the newer one has to publish again, it is dated by its own word, and loses unless it began a second later. On a machine that stalls three or four times in a row, 4 of 60 seeds still end that way; that this is their cause is not traced.
+A smaller margin would let two senders replace each other for ever. `TestANewerSenderThatMustPublishAgainAtOnceIsNotReplacedByTheOlder` is expected to fail.
 
 **Test.** `TestANewerSenderThatFallsSilentAtOnceIsNotReplacedByTheOlder` in `treesim`.

@@ -109,6 +109,17 @@ func TestAFaultDoesNotLoseAMainSenderToItsBackup(t *testing.T) {
 
 // The older one has not been closed yet, and takes the air meanwhile.
 func TestANewerSenderThatFallsSilentAtOnceIsNotReplacedByTheOlder(t *testing.T) {
+	newerFallsSilent(t, false)
+}
+
+// Only its own word then says when it began, and that may be a second out.
+func TestANewerSenderThatMustPublishAgainAtOnceIsNotReplacedByTheOlder(t *testing.T) {
+	if !testkit.ExpectFailure(t, "is ended") {
+		newerFallsSilent(t, true)
+	}
+}
+
+func newerFallsSilent(t *testing.T, publishesAgain bool) {
 	eachSeed(t, 20, func(w *world) {
 		w.build(small)
 		w.run(3 * time.Second)
@@ -122,7 +133,9 @@ func TestANewerSenderThatFallsSilentAtOnceIsNotReplacedByTheOlder(t *testing.T) 
 		newer.silent = true
 		w.run(3 * time.Second)
 		w.requireStates(older)
-		newer.silent = false
+		if newer.silent = false; publishesAgain {
+			newer.leave(true)
+		}
 		w.run(6 * time.Second)
 		w.requireStates(newer)
 		w.require(newer.refusal == nil, "it was told %v", newer.refusal)
