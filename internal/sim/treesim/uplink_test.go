@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -100,14 +101,15 @@ func TestAFullRelayShedsToOthers(t *testing.T) {
 	})
 }
 
-// runShortOfRoom leaves a fleet with links for 13 of its 18 edges.
-func (w *world) runShortOfRoom(queue time.Duration) {
+// runShortOfRoom leaves a fleet with links for 13 of its 18 edges, and returns how many then play.
+func (w *world) runShortOfRoom(queue time.Duration) (playing int) {
 	w.playing(shape{origins: 1, relays: 2, edges: 18}, heavy)
 	limit(w.hosts, 7.5, queue)
 	w.relays[1].kill()
 	w.run(10 * time.Second)
 	got := w.flowing(5 * time.Second)
 	w.require(got >= 9, "%d edges play, where the links have room for 13", got)
+	return got
 }
 
 func TestATrialOfOneMoreChildStallsFewOthers(t *testing.T) {
@@ -121,6 +123,22 @@ func TestATrialOfOneMoreChildStallsFewOthers(t *testing.T) {
 				t.Fatal(w.failure)
 			}
 		})
+	}
+}
+
+// The origin and the relay can each feed six children safely, one of which is the relay.
+// About one seed in seven on the longer links leaves fewer playing, so some seed of these does whatever the messages' sizes.
+func TestTrialsCostNoEdgeItsSafeSeat(t *testing.T) {
+	t.Parallel()
+	if testkit.ExpectFailure(t, `\d+ edges play, where 11 have safe seats`) {
+		return
+	}
+	for seed := uint64(400); seed < 600; seed += 2 {
+		w := newWorld(seed)
+		w.delay = shortOrLonger(seed)
+		if got := w.runShortOfRoom(20 * time.Millisecond); got < 11 {
+			t.Fatalf("seed %d: %d edges play, where 11 have safe seats", seed, got)
+		}
 	}
 }
 
