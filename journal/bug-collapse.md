@@ -138,7 +138,12 @@ On processes, on five cores of a busy machine. The shares are those with a pictu
 |---|---|---|
 | Surge: 480, 1,300, 9,000 | 87%; 71% | 99%; 98% |
 | `kill-one`: 1,550 at 26,000 | 39 and 100% | 50 and 97%; 50 and 98% |
-| The lab's `overload/kill-one` | 2 of 6 failed, on ten cores | 0 of 4 |
+| `kill-one`: 1,400 at 23,000 | 50 and 83%; 50 and 100% | 50 and 96% |
+| The lab's `overload/kill-one` | 2 of 6 failed, on ten cores | 0 of 6 |
+| Surge: 370, 1,150, 7,300, a size drawn afterwards | Not run | **49%**, in the three seconds of the goodbyes; all while the crowd came |
+| `kill-one`: 1,220 at 20,500, likewise | Not run | **28 and 81%** |
+
+So the two cases that first showed it pass, and sizes near them still fail. We had no time to trace those two runs. `goodbyes-overflow-the-path` now has a smaller path, `tight-goodbyes`, where a few pictures stand in 2 seeds of 5.
 
 One of those two failures froze 96% of the healthy edge's viewers as the movers came. We could not repeat it under a trace, so we do not know that it had this cause, nor that 0793b20 had made it likelier. In the other the whole fleet stood from 31 s on, as the machine's load rose.
 

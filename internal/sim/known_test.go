@@ -34,6 +34,7 @@ var knownIssues = map[string]knownIssue{
 	"a-burst-makes-a-picture-skip":     {"bitrate-bursts", `a gap over 1s`, 13, 1000},
 	"a-sudden-kickoff-is-refused":      {"sudden-kickoff", `P4: told "full"`, 1, 20},
 	"a-shaped-path-overflows-again":    {"long-token-bucket", `still seated and sent away`, 1, 10},
+	"goodbyes-overflow-the-path":       {"tight-goodbyes", `a gap over 1s`, 1, 20},
 	"a-flood-at-an-empty-edge":         {"cold-flood", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
 	"joiners-lag-on-a-full-link":       {"catch-up-together", `P6: over 1 s behind live|a gap over 1s`, 1, 50},
 	"a-flood-is-not-always-carried":    {"flood-packets", `P5 or P6: a long gap|refused with room to spare|frames delivered fell`, 281, 1500},
