@@ -15,3 +15,5 @@ Found by: a model tester (clients and connectors)
 **Cost.** Keyframes, when a window passes one of the two sizes. A window that starts small gains no layer by growing until the next session.
 
 **Test.** `the layers follow a shared window` in `web/test/signalling.test.js`, with a scripted sender. No test of the project captures a real screen.
+
+**Faults of the first form.** Firefox sends all its layers at any size, so each change only stopped its viewers for about a second. The page now changes nothing while the largest layer flows. And a window that grew kept the bitrate of the size at which it had gained a layer; the bitrates now stay as they began. Neither was run again in Firefox.

@@ -56,11 +56,13 @@ test('a small picture is sent in fewer layers', () => {
 
 test('the layers follow a shared window that shrinks and grows, and one is always of its full size', async () => {
   const parameters = { encodings: encodings({}, true).map((layer) => ({ ...layer, active: true })) };
-  const sent = async (/** @type {number} */ width, /** @type {number} */ height) => {
-    await refit(/** @type {any} */ ({ track: { kind: 'video', getSettings: () => ({ width, height }) }, getParameters: () => parameters, setParameters() {} }));
+  const sent = async (/** @type {number} */ width, /** @type {number} */ height, /** @type {any[]} */ stats = []) => {
+    await refit(/** @type {any} */ ({ track: { kind: 'video', getSettings: () => ({ width, height }) }, getParameters: () => parameters, setParameters() {} }), stats);
     return parameters.encodings.filter((layer) => layer.active).map((layer) => `${layer.rid}/${layer.scaleResolutionDownBy}`).join(' ');
   };
   assert.deepEqual([await sent(700, 656), await sent(1000, 300), await sent(300, 300), await sent(1280, 720)], ['0/2 1/1', '0/2 1/1', '0/1', '0/4 1/2 2/1']);
+  assert.deepEqual(parameters.encodings.map((layer) => layer.maxBitrate), encodings({}, true).map((layer) => layer.maxBitrate));
+  assert.equal(await sent(700, 656, [{ type: 'outbound-rtp', rid: '2', framesPerSecond: 5 }]), '0/4 1/2 2/1', 'a browser that sends them all');
 });
 
 test('a page may be below a prefix', () => {

@@ -24,14 +24,23 @@ export function encodings({ width = 1280, height = 720 }, simulcast) {
 
 /**
  * Keeps the full size among a sender's layers when its picture has room for more or fewer of them, as a shared window may.
+ * A browser that goes on sending the largest is left alone, since a change stops viewers' pictures for a moment.
  * @param {RTCRtpSender} sender
+ * @param {any[]} stats the entries of an RTCStatsReport
  */
-export async function refit(sender) {
+export async function refit(sender, stats) {
   if (sender.track?.kind !== 'video') return;
   const parameters = sender.getParameters();
   const lines = parameters.encodings;
   const wanted = encodings(sender.track.getSettings(), true).slice(-lines.length);
-  if (wanted.length === lines.filter((line) => line.active).length) return;
-  lines.forEach((line, layer) => Object.assign(line, wanted[layer], { rid: line.rid, active: layer < wanted.length }));
+  const active = lines.filter((line) => line.active);
+  const largestFlows = stats.some((entry) => entry.type === 'outbound-rtp' && entry.rid === active.at(-1)?.rid && entry.framesPerSecond > 0);
+  if (wanted.length === active.length || (wanted.length < active.length && largestFlows)) return;
+  const fullBitrate = lines.at(-1)?.maxBitrate ?? 0; // the last line is either the full size or off
+  for (const [layer, line] of lines.entries()) {
+    const scale = wanted[layer]?.scaleResolutionDownBy;
+    line.active = scale !== undefined;
+    if (scale) Object.assign(line, { scaleResolutionDownBy: scale, maxBitrate: Math.max(Math.round(fullBitrate / scale ** 2), LEAST_BITRATE) });
+  }
   await sender.setParameters(parameters);
 }

@@ -123,7 +123,7 @@ export class Publisher {
       const now = performance.now();
       await this.connection?.sample(now);
       if (this.connection?.heard) this.#uplink.sample(now, this.connection.stats);
-      if (this.connection?.alive) await Promise.allSettled(this.connection.peer.getSenders().map(refit));
+      if (this.connection?.alive) await Promise.allSettled(this.connection.peer.getSenders().map((sender) => refit(sender, this.connection?.stats ?? [])));
       // An origin that has hung up is there to say why. One that is silent is not waited for.
       if (this.connection?.ended) await Promise.race([this.#askStatus(), sleep(STATUS_TIMEOUT_MS)]);
       else if (now >= this.#statusDueAt) this.#askStatus();
