@@ -1,6 +1,6 @@
 # A sender whose picture had stopped lost its sound when it published again
 
-Ids: ledger-1, ticks-1, ticks-2, ticks-3, ticks-7, last-2
+Ids: ledger-1, ticks-1, ticks-2, ticks-3, ticks-7, last-2, owed-3
 State: partly fixed
 Found by: model testers (the core, with a record; the later fixes)
 
@@ -20,8 +20,13 @@ And after a pause of the whole encoder, the first packet of sound put its standb
 
 A standby's connection that trailed by 2.5 s, and had never had a picture, repeated a second of sound (ticks-7). Only keyframes measure a trail, so sound that follows another sender without any now waits 5.7 s.
 
-**Open.** A sender that has crashed has not gone until its session times out, so the sound of a successor without a picture waits 30 s (last-2). Counting it as gone once its own sound stops would tell it from a still screen; there was no time.
-`TestAStandbysSoundIsSoonHeardAfterItsPrimaryHasCrashed` is expected to fail.
+**Open.** A sender that has crashed has not gone until its session times out, so the sound of a successor without a picture waits 30 s (last-2). 
+The wait of 5.7 s also befalls the successor of a sender whose last keyframe is over 10 s old (owed-3). And a stream of sound alone has no such wait, and repeats what its standby trails by.
+`TestAStandbysSoundIsSoonHeardAfterItsPrimaryHasCrashed`, `TestAStandbysSoundSoonFollowsAPrimaryWhoseLastKeyframeIsOld` and `TestAStandbyOfSoundAloneRepeatsNothingThatItTrailsBy` are expected to fail.
+
+**A fix that was built and is not in.** Without a picture, one frame of sound in eight, chosen by its bytes, stood in for a keyframe as a fourth entry of `wire.Keys`, so the trail was measured and skipped as at any takeover.
+Only a sender that had never had sound was waited for as a still screen. The silence after a crash was then 1.6 s, and nothing repeated.
+But the longer messages moved the simulation's runs, and seeds 230 and 372 of `TestATrialOfOneMoreChildStallsFewOthers` then met bug-trials-stall-seated-children.md, which two attempts did not mend. That test was not loosened, so this fix waits for that one.
 
 **Tries that failed.** Letting such sound count as delivering was dropped on paper: a higher priority without a picture would displace a sender that has one.
 

@@ -145,3 +145,39 @@ func TestSoundWhoseTrailIsUnknownWaitsOutTheLongest(t *testing.T) {
 		w.requireSound(first.stream)
 	})
 }
+
+// Edges fail the test if they get a frame of sound again.
+func TestAStandbyOfSoundAloneRepeatsNothingThatItTrailsBy(t *testing.T) {
+	if testkit.ExpectFailure(t, `got a frame again, or out of order: track 3`) {
+		return
+	}
+	eachSeed(t, 1, func(w *world) {
+		w.build(small)
+		w.run(time.Second)
+		e := stockEncoder
+		e.interval, e.layers = 20*time.Millisecond, 0
+		connections := w.connect(e, pairings[0][:]...)
+		first, second := connections[0], connections[1]
+		first.stock, second.stock, second.lag = true, true, 3*time.Second
+		w.run(12 * time.Second)
+		w.requireStates(first)
+		w.breakSender(first, 0)
+		w.run(5 * time.Second)
+		w.requireSound(first.stream)
+	})
+}
+
+func TestAStandbysSoundSoonFollowsAPrimaryWhoseLastKeyframeIsOld(t *testing.T) {
+	if testkit.ExpectFailure(t, `has no steady sound`) {
+		return
+	}
+	eachSeed(t, 1, func(w *world) {
+		primary, sound := w.inTurn(browser, pairings[0][0], pairings[0][1])
+		sound.encoder, sound.blind, sound.dialAt = new(encoder), true, 0
+		primary.blind = true
+		w.run(20 * time.Second)
+		w.breakSender(primary, 1)
+		w.run(3 * time.Second)
+		w.requireSound(primary.stream)
+	})
+}
