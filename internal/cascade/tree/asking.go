@@ -45,6 +45,9 @@ func (p *Publication) askFrom(now mono.Time, s Sending) mono.Time {
 	if !s.Rare && still > pictureOverdue && still < keyframe.Window+turnEvery {
 		return mono.Never // the picture has just stopped, and that answer with it
 	}
+	if !p.live() && now >= p.leaseEnd { // its chain is broken, so its last pause may have hidden a keyframe
+		from = max(from, p.pausedAt.Add(keyframe.Window+handOverGuard))
+	}
 	opens, far := max(p.keyAt, s.KeyAt).Add(keyframe.Window), p.node.farthestChild(now)
 	second, every := p.source.second, slowTurnEvery
 	if !s.Rare && still <= pictureOverdue && s.AnsweredIn > 0 && s.AnsweredIn <= turnEvery-turnLength {

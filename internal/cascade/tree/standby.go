@@ -42,11 +42,12 @@ type bidding struct {
 	claimedAt, restUntil mono.Time // since when the bid has kept others from being asked; zero if it does not
 	delayedAt, yieldAt   mono.Time // since when it has had the sender on air wait, and stop
 	waitedFor            mono.Time // the start of the latest spell of requests that it has let go first
+	pausedAt             mono.Time // when its picture was last found to have stopped
 
 	named   naming    // as the best bid
 	askable naming    // as the one that may be asked
 	rivalAt mono.Time // when a child last told of another's bid
-	waiting bool      // it is off the air, and its packets come
+	waiting bool      // it is off the air, and its packets come or it keeps its bid
 }
 
 // naming is an unbroken run of reports that name a publication.
@@ -115,7 +116,11 @@ func (p *Publication) Poll(now mono.Time, wall time.Time, s Sending) Orders {
 		return Orders{End: end}
 	}
 	sendingFor, sending := p.sendingFor(now, s)
-	if p.waiting = !p.live() && (sending || now.Sub(s.HeardAt) < leastLease); !p.live() {
+	heard := sending || now.Sub(s.HeardAt) < leastLease
+	if p.waiting = !p.live() && (heard || p.keepsBid(now, s)); !p.live() {
+		if !heard {
+			p.pausedAt = now
+		}
 		p.dropShown(now)
 		p.reviseBid(now, s, sending, sendingFor)
 		p.takeOver(now, wall)
@@ -133,6 +138,12 @@ func (p *Publication) Poll(now mono.Time, wall time.Time, s Sending) Orders {
 		orders.State = signal.StandingBy
 	}
 	return orders
+}
+
+// keepsBid reports whether a sender that is to replace another goes on bidding through a pause. A new bid would
+// wait a window anew, and so miss the span in which its first request needs no turn.
+func (p *Publication) keepsBid(now mono.Time, s Sending) bool {
+	return p.bid.Asks && p.bid.Against == 0 && p.otherAt != 0 && now.Sub(s.HeardAt) < PictureWait
 }
 
 // standsBy reports whether a sender that is off the air is waiting behind another.
