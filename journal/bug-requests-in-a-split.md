@@ -1,8 +1,8 @@
 # Both sides of a split fleet ask one encoder
 
-Ids: K4, last-5
+Ids: K4, last-5, frames-10
 State: partly fixed
-Found by: standby-senders.md; a model tester (the last fixes)
+Found by: standby-senders.md; a model tester (the last fixes; frames)
 
 **How it showed.** No node heard both origins of one encoder. Each side put its own connection on air, and their requests came 0 to 1.6 s apart.
 
@@ -27,6 +27,21 @@ In three runs of the script, 12 pauses, the closest two of 64 requests were 2.27
 
 **Cost.** From the loss of a standby or a primary until one is back or the other origins have answered (bug-turns-without-a-split.md), a requested keyframe can come up to a second later, and 2.75 s after the last keyframe at the soonest for the second turn.
 If the encoder is slow, has not been asked yet, or has lost a request, it can come 5 s later. A sender of under 4 frames a second always gets the wide turns. A primary asks nothing for 1.7 s, from 2.2 s after losing its standby; or for 5.4 s, if it is not known to be quick.
+
+## A standby that misses its span
+
+The first rule of that table made takeovers late (frames-10). A break of 450 ms in the standby's picture dropped its bid. The new bid waited a window anew, missed the span, and got a wide turn: every viewer was dark for up to 9 to 11 s.
+
+The standby now keeps its bid, at the lowest priority, through a pause of up to 1.5 s. The children still name only one, so nothing changes in who may ask. The script's streams were dark for 3.2 s with the stall, whose packets are repaired, and 3.5 s with the still screen.
+The cost is that a sender which dies while it bids keeps its bid a second longer. Any sender that is sending beats that bid.
+
+Keeping the bid and nothing else broke P3 in a split: the primary asked, the keyframe was lost in the standby's stall, and the standby asked 1.1 to 2 s later. So a standby whose chain is broken after a pause still waits a window from that pause.
+
+Still open, while the primary's origin does not answer: the takeover is up to 5 s later if the standby's pause lost frames, lasts over 1.5 s, begins before its bid, or covers the span.
+A standby that has lost frames cannot tell a dead primary from one that has just asked. A longer span would serve the other cases, but a primary whose standby's machine has died would leave its own movers without a keyframe for that much longer.
+
+`TestAStandbyWhosePicturePausesWhileItWaitsToBeAskedKeepsItsTurn` and `TestAStandbyThatLosesAKeyframeInASplitKeepsClearOfTheRequestForIt` in `treesim` show the two rules.
+`TestAStandbyThatLosesPicturesWhileItWaitsToBeAskedTakesOverInTime` and `TestAStandbyWhosePictureIsPausedWhenItIsToBeAskedTakesOverInTime` are expected to fail.
 
 ## Why no fix is possible
 
