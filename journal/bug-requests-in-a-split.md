@@ -42,6 +42,11 @@ A standby that has lost frames cannot tell a dead primary from one that has just
 
 `TestAStandbyWhosePicturePausesWhileItWaitsToBeAskedKeepsItsTurn` and `TestAStandbyThatLosesAKeyframeInASplitKeepsClearOfTheRequestForIt` in `treesim` show the two rules.
 `TestAStandbyThatLosesPicturesWhileItWaitsToBeAskedTakesOverInTime` and `TestAStandbyWhosePictureIsPausedWhenItIsToBeAskedTakesOverInTime` are expected to fail.
+With a stall of 0.6 s that begins 2.8 s after the failure, the script's streams were dark for 3.7 to 7.8 s.
+
+Also open, before and after this change: a standby that loses the other side's keyframe for good may ask too soon after it. With one random loss in the first 3 s of a split, 17 of 600 seeds had a close pair
+when the loss was under 0.4 s, which is no pause; and 28 of 600 when it was 0.45 to 2 s, probably because the sides then count their turns from different keyframes.
+`TestAStandbyThatLosesLittleButAKeyframeInASplitKeepsClearOfTheRequestForIt` is expected to fail.
 
 ## Why no fix is possible
 

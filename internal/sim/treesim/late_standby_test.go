@@ -59,17 +59,26 @@ func TestAStandbyThatLosesPicturesWhileItWaitsToBeAskedTakesOverInTime(t *testin
 	})
 }
 
-// The keyframe is the standby's only sign of that request.
+// loseKeyframe has a primary ask in a split, while its standby loses all for a time. The keyframe is the standby's only sign of that request.
+func (w *world) loseKeyframe(lasts time.Duration) {
+	primary, standby := w.beforeSplit(browser)
+	ask := func() { w.edges[0].do(func() { w.edges[0].node.RequestKeyframe(w.now, primary.stream, 0) }) }
+	ask()
+	w.run(3*time.Second + w.upTo(time.Second))
+	w.cutApart(primary, standby)
+	w.interrupt(&standby.silent, time.Second, lasts)
+	w.after(time.Second, ask)
+	w.run(12 * time.Second)
+	w.requireStates(standby)
+}
+
 func TestAStandbyThatLosesAKeyframeInASplitKeepsClearOfTheRequestForIt(t *testing.T) {
-	eachSeed(t, 40, func(w *world) {
-		primary, standby := w.beforeSplit(browser)
-		ask := func() { w.edges[0].do(func() { w.edges[0].node.RequestKeyframe(w.now, primary.stream, 0) }) }
-		ask()
-		w.run(3*time.Second + w.upTo(time.Second))
-		w.cutApart(primary, standby)
-		w.interrupt(&standby.silent, time.Second, 1300*time.Millisecond)
-		w.after(time.Second, ask)
-		w.run(12 * time.Second)
-		w.requireStates(standby)
-	})
+	eachSeed(t, 40, func(w *world) { w.loseKeyframe(1300 * time.Millisecond) })
+}
+
+func TestAStandbyThatLosesLittleButAKeyframeInASplitKeepsClearOfTheRequestForIt(t *testing.T) {
+	if testkit.ExpectFailure(t, "two keyframe requests") {
+		return
+	}
+	eachSeed(t, 40, func(w *world) { w.loseKeyframe(300 * time.Millisecond) })
 }
