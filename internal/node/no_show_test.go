@@ -246,3 +246,17 @@ func TestViewersGetInThroughAFloodOfOffersThatNeverConnect(t *testing.T) {
 		})
 	}
 }
+
+func TestADoorWaitsForAnEdgeThatHoldsItsOfferInLine(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, oneSeat := newCluster(t), func(c *Config) { c.Public, c.Seats = true, 1 }
+		origin, taken, heldInVain := c.add("origin", "origin", oneSeat), c.add("taken", "edge", oneSeat), c.add("held", "edge", oneSeat)
+		c.publish(origin, "game", 0)
+		c.watch(taken, "/whep/cup/game?edge=taken")
+		time.Sleep(2 * time.Second)
+		c.expect(c.offer(heldInVain, "/whep/cup/game"), http.StatusCreated, "")
+		time.Sleep(600 * time.Millisecond)
+		c.expect(c.offer(origin, "/whep/cup/game"), http.StatusCreated, "")
+	})
+}

@@ -15,6 +15,8 @@ const (
 	// patience is how much longer than the hedge a node may take before the search goes
 	// on as if it were dead. Together they are under the second that a pause may cost a join.
 	patience = 450 * time.Millisecond
+	// heldWithin is longer than an edge holds an offer in line.
+	heldWithin = 1800 * time.Millisecond
 	// giveUpAfter leaves a client time to hear the reason within the 3 s that it is promised.
 	giveUpAfter = 2500 * time.Millisecond
 	// maxPolled covers a small fleet whole. In a large one the tree's hints lead to the last free seats.
@@ -39,6 +41,7 @@ type search struct {
 	over     chan struct{} // closed when nobody reads outcomes any more
 
 	resampled bool
+	calledOn  bool
 	unpolled  int             // how many nodes are beyond those that it polls
 	polled    []string        // the nodes of that sample that were asked for their load
 	polling   <-chan struct{} // not nil while a fresh sample is being taken
@@ -146,15 +149,35 @@ func (s *search) advance(now mono.Time) bool {
 		return len(s.waiting) > 0
 	case prospect.hopeful():
 		s.ask(now, best)
-	case s.polling != nil || s.expectsAnswer(now):
+	case s.polling != nil:
+	case s.expectsAnswer(now):
+		s.callOnTheLate()
 	case s.offer.Avoid != "" && !s.asked[s.offer.Avoid] && s.mayGoBack(now, best == ""):
 		s.ask(now, s.offer.Avoid)
 	case s.refusal == nil && best != "", prospect == full && s.heardOnlyOfClosedNodes():
 		s.ask(now, best) // for the true reason, which only the node knows
 	default:
-		return s.refusal == nil && len(s.waiting) > 0
+		return len(s.waiting) > 0 && (s.refusal == nil || s.inLine(now))
 	}
 	return true
+}
+
+// callOnTheLate asks the nodes that have the offer for their load, when no other has room. An edge may be holding it in line.
+func (s *search) callOnTheLate() {
+	if !s.calledOn {
+		s.calledOn = true
+		s.pool.probeAll(slices.Sorted(maps.Keys(s.waiting)))
+	}
+}
+
+// inLine reports whether the offer may be in line at a node that has answered another call since.
+func (s *search) inLine(now mono.Time) bool {
+	for node, askedAt := range s.waiting {
+		if now.Sub(askedAt) < heldWithin && s.pool.ledger.heardSince(node, askedAt) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayGoBack reports whether to ask the node that the client has left, given whether it is the last one to ask.

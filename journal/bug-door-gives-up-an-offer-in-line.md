@@ -1,0 +1,19 @@
+# A door took an edge that held its offer in line for one that did not answer
+
+Ids: rush-1
+
+State: fixed
+
+Found by: a model tester (the fixes to crowds and seats)
+
+**How it showed.** One edge was full, and a blocked viewer held the other's last seat. A newcomer at a third door heard after 0.76 s that an edge did not answer. That edge granted the seat a moment later.
+
+**Cause.** The line at an edge is new, and holds an offer for up to 1.6 s. A door that had another edge's refusal waited only 0.7 s.
+
+**Fix.** When no other edge has room, the door asks the late one for its load. If it answers that, the door waits for up to 1.8 s. One that hangs costs no more than before.
+
+**Tries that failed.** Asking only once a refusal was in hand came too late. Waiting without a bound let the call time out first, which gave a false `full`.
+
+**Cost.** One more call for each such offer.
+
+**Test.** `TestADoorWaitsForAnEdgeThatHoldsItsOfferInLine` in `node`.
