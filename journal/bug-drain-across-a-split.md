@@ -24,6 +24,7 @@ if the tree has no load of the ticket's edge, and gossip has lost that or the ne
 The schedule `split-drain-same-ticks` failed at 2 seeds of 5 without it, and at none of 60 with it. A timeline that is behind costs a gap as long as the clocks differ: 1.02 s of sound for 1 s.
 
 **Left.** Two of three sides that have just parted on the same ticks, if the door is asked within 2 s of the cut. A side whose pictures come over 500 ms later than the other's can repeat the excess, if its timeline is ahead.
+`TestADrainToASideThatTrailsByOverHalfASecondRepeatsNothing` in `client/viewer` is expected to fail; three sides have no test. No fix was tried: a longer wait would cost every such drain as much.
 
 **Tests.** The schedule `split-drain` in `sim`, of which 13 seeds of 30 failed without the fix; `TestSoundIsSentOnItsTimelinesKindOfTick`; `web/test/cursor.test.js` for the player.
 The player was not run in a real split. In Chromium, with the next session's timestamps moved by 18,001 ticks in the page, its picture stood for 0.8 s and went on.

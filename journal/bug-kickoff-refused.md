@@ -1,6 +1,6 @@
 # A kickoff at an edge with a few viewers was refused for some seconds
 
-Ids: K17
+Ids: K17, rush-2
 
 State: partly fixed
 
@@ -36,3 +36,8 @@ Those who are watching get frames up to 0.1 s later for a second or two.
 **Open.** A crowd that outgrows three doublings in those 1.6 s is still refused in part, as may one at an edge whose viewers have lately met queues or loss. (`a-sudden-kickoff-is-refused`)
 
 **Tests.** The schedules `kickoff` and `tight-kickoff`.
+
+## Open: our clients' second offers fill the line (rush-2)
+
+When 200 Go viewers came within 0.2 s, over half heard `full` for their second offer while their first waited, and those without `Wait` ended. As many stock players were nearly all seated. It was worse before the line.
+There was no time to try either idea: three places in line for each who may come, or a client that believes no `full` while an earlier offer is under way. `a-sudden-kickoff-is-refused` has such clients.

@@ -1,6 +1,6 @@
 # A sender whose picture had stopped lost its sound when it published again
 
-Ids: ledger-1, ticks-1, ticks-2, ticks-3, ticks-7, last-2, owed-3
+Ids: ledger-1, ticks-1, ticks-2, ticks-3, ticks-7, last-2, owed-3, stamp-1
 State: partly fixed
 Found by: model testers (the core, with a record; the later fixes)
 
@@ -27,6 +27,7 @@ The wait of 5.7 s also befalls the successor of a sender whose last keyframe is 
 **A fix that was built and is not in.** Without a picture, one frame of sound in eight, chosen by its bytes, stood in for a keyframe as a fourth entry of `wire.Keys`, so the trail was measured and skipped as at any takeover.
 Only a sender that had never had sound was waited for as a still screen. The silence after a crash was then 1.6 s, and nothing repeated.
 But the longer messages moved the simulation's runs, and seeds 230 and 372 of `TestATrialOfOneMoreChildStallsFewOthers` then met bug-trials-stall-seated-children.md, which two attempts did not mend. That test was not loosened, so this fix waits for that one.
+That fix also had a fault of its own (stamp-1), which must be mended first: after a stall of 2.2 s the standby's sound took the air, and the primary's bid then held that sound back. Viewers had neither for the rest of a group, up to 8.5 s.
 
 **Tries that failed.** Letting such sound count as delivering was dropped on paper: a higher priority without a picture would displace a sender that has one.
 

@@ -8,6 +8,7 @@ import (
 	"github.com/pion/rtcp"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/rtc/sdp"
 )
@@ -66,4 +67,26 @@ func TestAKeyframeOnOtherTicksIsSkippedUnlessTheOldEdgeNamesThatOne(t *testing.T
 			t.Errorf("with %d named, the group was shown: the longest gap was %v", named, gap)
 		}
 	}
+}
+
+func TestADrainToASideThatTrailsByOverHalfASecondRepeatsNothing(t *testing.T) {
+	if testkit.ExpectFailure(t, `picture \d+ came after picture \d+`) {
+		return
+	}
+	const ahead = 1000 // frames, by which that side's timeline leads
+	inWorld(t, func(w *world) {
+		w.run(1200 * time.Millisecond)
+		w.edges[0].drainAfter = lastBeforePause
+		w.door = func(string) (*dial.Grant, error) {
+			grant := w.grant()
+			w.edges[1].late, w.edges[1].parity = 2*group, ahead*frameTicks+1
+			return grant, nil
+		}
+		w.run(5 * time.Second)
+		for i, f := range w.frames[1:] {
+			if last := w.frames[i].number % ahead; f.number%ahead <= last {
+				w.t.Errorf("picture %d came after picture %d", f.number%ahead, last)
+			}
+		}
+	})
 }
