@@ -142,7 +142,7 @@ func (e *Edge) Load() signal.Load {
 		load.Seats = min(load.Seats, max(decided.Newcomers.Viewers, load.Viewers))
 	}
 	if e.mayWait(e.roomFor(false, nil)) {
-		load.Short = true // any other edge with room is quicker
+		load.Short, load.Queued = true, true
 		load.Viewers = min(load.Viewers, load.Seats-1)
 	} else if err := e.closedTo(false); err != nil {
 		// A rush of movers closes every edge to newcomers. If that read as closed, doors would poll the fleet for each mover.

@@ -241,7 +241,7 @@ func (l *Load) code(c *coder) {
 	c.text(&l.Zone)
 	number(c, &l.Seats)
 	number(c, &l.Viewers)
-	c.flags(&l.Closed, &l.Doubted, &l.Short)
+	c.flags(&l.Closed, &l.Doubted, &l.Short, &l.Queued)
 	c.text(&l.Parted)
 	c.age(&l.Age)
 }

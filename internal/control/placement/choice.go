@@ -35,6 +35,7 @@ const (
 	nearUnknown
 	farWithRoom
 	farUnknown
+	queued // a newcomer would wait there
 	doubted
 	full
 	closed
@@ -125,6 +126,8 @@ func (l *ledger) assess(now mono.Time, candidate Candidate, moved bool) (prospec
 		return full, occupancy
 	case load.Doubted:
 		return doubted, occupancy
+	case load.Queued && !moved:
+		return queued, occupancy
 	case candidate.Near && load.Short:
 		return nearShort, occupancy
 	case candidate.Near && moved && known.offers >= window && !candidate.Own:

@@ -62,6 +62,7 @@ type Load struct {
 	Viewers int  // seats taken, offers still connecting included
 	Closed  bool // it refuses whatever its seats: draining or unfed
 	Short   bool // it keeps viewers below the layers that they asked for
+	Queued  bool `codec:",omitempty"` // a newcomer would wait in line, so any other edge with room is quicker
 	Doubted bool // viewers have lately failed to reach it, so any other edge is a better choice
 	// Shortage is what keeps newcomers from seats that are free. The tree's hints leave it out.
 	Shortage Limit
