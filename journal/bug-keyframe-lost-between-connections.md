@@ -1,8 +1,8 @@
 # A keyframe that both connections waited for was shown by neither
 
-Ids: book-4, watch-2
+Ids: book-4, watch-2, stamp-3
 
-State: fixed
+State: partly fixed
 
 Found by: model testers (a record of requests; stock encoders)
 
@@ -17,5 +17,7 @@ Found by: model testers (a record of requests; stock encoders)
 **Cost.** A takeover from a sender that has not said goodbye comes that much later. No frame is lost by it.
 
 **What it does not cover.** If the primary's copy trails the standby's by just that wait, to within a few milliseconds, the two can still cross. The picture then waits for one more keyframe. After a long outage the sound still waits for the keyframe.
+
+So they do if the origins are in zones over 50 ms apart, each with relays of its own (stamp-3): the primary's zone stands for a second group. Adding half the round trip to the farthest child was not tried. `TestAKeyframeThatBothConnectionsWaitForIsShownInZonesFarApart` is expected to fail.
 
 **Test.** `TestAKeyframeThatBothConnectionsWaitForIsShown` in `treesim`.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -11,20 +12,40 @@ import (
 func TestAKeyframeThatBothConnectionsWaitForIsShown(t *testing.T) {
 	eachSeed(t, 60, func(w *world) {
 		w.delay = everywhere(pick(w, []time.Duration{2 * time.Millisecond, 40 * time.Millisecond}))
-		primary, standby := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
-		standby.dialAt, primary.stock, standby.stock = 0, true, true
-		pick(w, []*sender{primary, standby}).lag = w.upTo(3 * time.Millisecond)
-		w.run(3*time.Second + w.upTo(2*time.Second))
-		outage := pick(w, []time.Duration{200 * time.Millisecond, 2 * time.Second, 12 * time.Second})
-		primary.silent, standby.silent = true, w.seed%3 > 0 || outage > time.Second
-		w.run(outage)
-		primary.silent, standby.silent = false, false
-		back := w.now
-		w.run(stockEncoder.keyInterval + 400*time.Millisecond)
-		for _, v := range w.viewers {
-			w.require(v.key != nil && truthOf(v.key.Payloads[0]).capturedAt > back.Add(-outage) && w.now.Sub(v.arrivedAt) < 200*time.Millisecond, "a viewer on %s has no picture", v.edge.Name)
-		}
+		w.loseAKeyframeOnBothConnections()
 	})
+}
+
+func TestAKeyframeThatBothConnectionsWaitForIsShownInZonesFarApart(t *testing.T) {
+	if testkit.ExpectFailure(t, `has no picture`) {
+		return
+	}
+	eachSeed(t, 60, func(w *world) {
+		far := 60*time.Millisecond + w.upTo(100*time.Millisecond)
+		w.delay = func(a, b *host) time.Duration {
+			if a.Name[len(a.Name)-1]%2 != b.Name[len(b.Name)-1]%2 {
+				return far
+			}
+			return 2 * time.Millisecond
+		}
+		w.loseAKeyframeOnBothConnections()
+	})
+}
+
+func (w *world) loseAKeyframeOnBothConnections() {
+	primary, standby := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
+	standby.dialAt, primary.stock, standby.stock = 0, true, true
+	pick(w, []*sender{primary, standby}).lag = w.upTo(3 * time.Millisecond)
+	w.run(3*time.Second + w.upTo(2*time.Second))
+	outage := pick(w, []time.Duration{200 * time.Millisecond, 2 * time.Second, 12 * time.Second})
+	primary.silent, standby.silent = true, w.seed%3 > 0 || outage > time.Second
+	w.run(outage)
+	primary.silent, standby.silent = false, false
+	back := w.now
+	w.run(stockEncoder.keyInterval + 400*time.Millisecond)
+	for _, v := range w.viewers {
+		w.require(v.key != nil && truthOf(v.key.Payloads[0]).capturedAt > back.Add(-outage) && w.now.Sub(v.arrivedAt) < 200*time.Millisecond, "a viewer on %s has no picture", v.edge.Name)
+	}
 }
 
 // Its new session has been on air for less than the trail, so the standby has brought none of its keyframes.
