@@ -10,12 +10,17 @@ import (
 // A sender that falls silent, and goes on with the next timestamp, has either stopped its clock or had its frames held up.
 // Frames that were held up catch up, so a timeline that had skipped the silence would then run ahead of real time, and pass old
 // pictures for new ones. One that is behind can be moved on at any time. So frames count as late until the clock is shown to have stopped.
+// Meanwhile they wait, unless they are plainly a backlog: a browser takes a leap in mid-flow for early frames, and stands still for as long.
 
 const (
 	// steadyFor is how much of its clock a sender must send without catching up, to show that. A report comes within it.
 	steadyFor = media.Position(reportWait) * media.Second / media.Position(time.Second)
 	// longQueue is more than the reports of a clear path are ever late by.
 	longQueue = jumpLate / 2
+	// longestWait is how long frames wait for a silence to be explained. It is over before another silence can end.
+	longestWait = time.Duration(jumpLate/media.Second) * time.Second
+	// backlogGain is more than an encoder's own buffers let it catch up by.
+	backlogGain = media.Second / 2
 	// queueMemory is how long the quickest report is remembered, at least. A step of the sender's wall clock passes for a queue that long.
 	queueMemory = 15 * time.Second
 )
@@ -29,9 +34,16 @@ type lull struct {
 	silent  media.Position // how long the unexplained silences were
 	late    media.Position // how late the frames were when that last changed
 	since   media.Position // and when, on our clock, they were due
+
+	firstLate media.Position // how late the first frame after the latest silence was
+	backlog   bool           // the frames since then have caught up on that, or come through a queue
 }
 
 func (l *lull) open() bool { return l.endedAt != 0 }
+
+func (l *lull) waiting(now mono.Time) bool {
+	return l.open() && !l.backlog && now.Sub(l.endedAt) < longestWait
+}
 
 func (l *lull) close() { l.endedAt, l.silent = 0, 0 }
 
@@ -80,6 +92,7 @@ func (t *Timeline) stoppedFor(k *rtpClock) media.Position {
 		muted := k.audio && !t.video.open() && media.Ticks(k.arrived.Sub(t.video.heardAt)) < jumpLate
 		known := t.uplink.clear(before, k.arrived) && (l.stops || l.open() || muted)
 		l.endedAt, l.silent, l.late, l.since = k.arrived, l.silent+silence, late, k.due()
+		l.firstLate, l.backlog = late, false
 		if known {
 			return min(late, l.silent)
 		}
@@ -95,6 +108,7 @@ func (t *Timeline) stoppedFor(k *rtpClock) media.Position {
 			late = min(late, other.lateness())
 		}
 	}
+	l.backlog = l.backlog || late < l.firstLate-backlogGain || t.uplink.queued()
 	switch {
 	case late <= jumpLate:
 		l.close()
@@ -128,11 +142,12 @@ func (t *Timeline) skipPause(stopped *rtpClock, length media.Position) {
 	t.tracks[media.Audio].unsettle()
 }
 
-// HeldUp returns how long a track's latest frame was under way beyond the usual, if it followed a silence or the reports show
+// HeldUp returns how long the frame that a track emits was under way beyond the usual, if it followed a silence or the reports show
 // a queue. Any other lateness may be that of an encoder that is slower than real time.
 func (t *Timeline) HeldUp(slot media.TrackID) time.Duration {
-	if k := &t.tracks[slot]; k.heldUp || t.uplink.queued() {
-		return k.lateness().Duration()
+	k := &t.tracks[slot]
+	if k.heldUp || t.uplink.queued() {
+		return max(k.overdue, k.lateness()).Duration()
 	}
-	return 0
+	return k.overdue.Duration()
 }

@@ -192,3 +192,69 @@ func TestPausesOnAClearPathAreSkippedAtOnce(t *testing.T) {
 		})
 	}
 }
+
+// A browser takes a leap with no silence before it for frames that have come early, and stands still until they are due.
+func TestAStoppedClockLeapsInTheSilenceAndNotAfterIt(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Logf("seed %d", seed)
+		random := rand.New(rand.NewPCG(seed, 7))
+		c := newCall(t, random, trackSets[random.IntN(len(trackSets))]...)
+		c.noReports = random.IntN(2) == 0
+		c.run(4*time.Second + time.Duration(random.IntN(400))*frameTime)
+		for range 2 {
+			length, made := 105+random.IntN(600), len(c.frames[c.tracks[0]])
+			c.next, c.stood = c.next+length, c.stood+time.Duration(length)*frameTime
+			c.sends = float64(c.next)
+			c.run(2 * time.Second)
+			if got := len(c.frames[c.tracks[0]]) - made; got != int(2*time.Second/frameTime) {
+				t.Fatalf("%d frames have been passed on in the 2 s after the silence", got)
+			}
+			c.run(4 * time.Second)
+		}
+		c.wantTrue(t, 0)
+	}
+}
+
+func TestFramesAfterASilenceWaitNoLongerThanTheyMust(t *testing.T) {
+	for name, after := range map[string]struct {
+		speed  float64
+		within time.Duration
+	}{
+		"a backlog that drains quickly": {5, 200 * time.Millisecond},
+		"one frame and no more":         {0, 2100 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCall(t, rand.New(rand.NewPCG(1, 1)), 0)
+			c.noReports = true
+			c.run(5 * time.Second)
+			before := len(c.frames[0])
+			c.speed = 0
+			c.run(8 * time.Second)
+			c.speed = 1
+			c.run(frameTime)
+			c.speed = after.speed
+			if c.run(after.within); len(c.frames[0]) == before {
+				t.Errorf("nothing has been passed on after %v", after.within)
+			}
+		})
+	}
+}
+
+// The first frame of an outage comes, and then live ones, which end its wait.
+func TestAFrameThatHasWaitedKeepsItsOwnAge(t *testing.T) {
+	c := newCall(t, rand.New(rand.NewPCG(1, 1)), 0)
+	c.run(5 * time.Second)
+	first, emit := c.next, c.emit
+	var age time.Duration
+	c.emit = func(f *media.Frame) {
+		if emit(f); int(f.Width) == first {
+			age = c.HeldUp(0)
+		}
+	}
+	c.speed, c.makes = 0, func(_ media.TrackID, n int) bool { return n == first || n >= first+350 }
+	c.run(350 * frameTime)
+	c.speed = 1000
+	if c.run(time.Second); age < 350*frameTime {
+		t.Errorf("a frame that is %v old is said to have been held up for %v", 350*frameTime, age)
+	}
+}

@@ -65,7 +65,7 @@ func New(start func() media.Position, emit func(*media.Frame)) *Timeline {
 func (t *Timeline) SoundOnly() { t.soundOnly = t.soundOnly || t.lead == nil }
 
 // Add takes a track's next frame, with its RTP timestamp and the time when it began to arrive.
-// Video may be held for a while. Audio that cannot be placed yet is dropped: late sound is of no use.
+// Frames may be held for a while. Audio that cannot be placed yet is dropped: late sound is of no use.
 func (t *Timeline) Add(now mono.Time, frame *media.Frame, timestamp uint32, arrived mono.Time) {
 	k := &t.tracks[frame.Track]
 	if k.audio && t.lead == nil && !t.soundOnly {
@@ -82,7 +82,7 @@ func (t *Timeline) Add(now mono.Time, frame *media.Frame, timestamp uint32, arri
 	l, _ := t.lullOf(k)
 	k.note(l.open() || t.uplink.queued())
 	t.uplink.note(arrived, k.lateness())
-	k.held = append(k.held, pending{frame, k.time})
+	k.held = append(k.held, pending{frame, k.time, l.waiting(now)})
 	switch {
 	case t.lead == nil:
 		k.offset, k.evidence = t.start()-k.time, byArrival
@@ -97,7 +97,7 @@ func (t *Timeline) Add(now mono.Time, frame *media.Frame, timestamp uint32, arri
 		t.keepPace(now)
 	}
 	t.release(now, k)
-	if k.audio {
+	if k.audio && !k.placed() {
 		k.dropHeld()
 	}
 }
@@ -168,16 +168,20 @@ func (t *Timeline) release(now mono.Time, k *rtpClock) {
 	} else if !k.audio {
 		t.alignLayers(now, k)
 	}
-	if !k.placed() {
+	if l, _ := t.lullOf(k); !k.placed() || l.waiting(now) {
 		return
 	}
 	for _, p := range k.held {
+		if p.waits {
+			k.overdue = media.Ticks(now.Sub(mono.Start)) - p.time - k.transit.Value()
+		}
 		if k.audio {
 			p.frame.Position = k.position(p.time)
 		} else {
 			t.place(now, k, p)
 		}
 		t.emit(p.frame)
+		k.overdue = 0
 	}
 	k.dropHeld()
 }

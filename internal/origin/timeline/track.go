@@ -48,6 +48,7 @@ type rtpClock struct {
 	alignment
 
 	held    []pending
+	overdue media.Position // how late the frame being emitted is, if it has waited after a silence
 	emitted bool
 	last    media.Position // of the last frame emitted
 	behind  media.Position // how far it had fallen behind the other layers
@@ -60,6 +61,7 @@ type rtpClock struct {
 type pending struct {
 	frame *media.Frame
 	time  media.Position
+	waits bool // for a silence to be explained
 }
 
 type jump struct {
