@@ -34,16 +34,17 @@ The new random test also found that, at 50 pictures a second or more, a layer wi
 Taking any lateness over 2.5 s for staleness was dropped on paper: an encoder that is slower than real time would never go on air.
 
 **The leap in mid-flow (stamp-2).** At first the frames in doubt went out at once, stamped late, and the leap followed 1.5 s later. Chromium had by then taken the late frames for its baseline, and stood still for 3 to 4 s.
-Every stall of stock ffmpeg went that way, since it sends no reports while it is stalled. Now those frames wait for the verdict, so the leap lies in the silence. The verdicts are unchanged.
+Every stall of stock ffmpeg went that way, since it sends no reports while it is stalled. Now those frames wait for the verdict, so the leap lies in the silence.
+The wait alone was not enough: ffmpeg hurries by 5% after a stall, which with its bunching passed for catching up in 3 runs of 9, and put the verdict off beyond the wait. A run is now measured against the quickest frame of its first 250 ms, not its first frame.
 The wait ends early once the frames have caught up by 0.5 s or a report shows a queue, and after 2 s in any case. A frame that has waited is dated by its own age.
 Dropped on paper: moving a sender of one layer on at once, which brings owed-8 back; and leaving the leap out, which keeps the publication behind real time for good.
 
 **Cost.** When a sender's clock really stops for over 2 s, picture and sound return 1.5 s after it does, with those 1.5 s in a burst. A backlog after an outage waits until it has caught up by 0.5 s, or 2 s at most.
 A sender whose pictures are still over 2.5 s old from an outage cannot go on air.
 
-**What remains.** A backlog that shrinks by less than 7% of real time passes for a stopped clock, if it is inside the encoder, the sender makes no reports, or it lasts for over 15 s. The tracks then move on together, and run ahead as it shrinks.
+**What remains.** A backlog that shrinks by less than 8% of real time passes for a stopped clock, if it is inside the encoder, the sender makes no reports, or it lasts for over 15 s. The tracks then move on together, and run ahead as it shrinks.
 A clock that stopped still leaps in mid-flow if the sender then catches up by over 0.5 s but stays over 2 s late, or is not steady within 2 s.
 
 **Tests.** `TestFramesThatWereHeldUpKeepTheirPlaces` and `TestAQueueThatDrainsSlowlyIsKnownByTheReports` in `origin/timeline`, and `TestAStaleFrameIsDatedTrulyAndBeginsNoPublication` in `origin`, each seen to fail.
 `TestAClockThatStoodStillIsMovedOnOnceItHasRunSteadily` and `TestPausesOnAClearPathAreSkippedAtOnce` hold the other history.
-`TestAStoppedClockLeapsInTheSilenceAndNotAfterIt` was seen to fail without the wait, and `TestFramesAfterASilenceWaitNoLongerThanTheyMust` bounds it.
+`TestAStoppedClockLeapsInTheSilenceAndNotAfterIt`, `TestAnEncoderThatHurriesALittleAfterAStallLeapsInTheSilence` and `TestAFrameThatHasWaitedKeepsItsOwnAge` were each seen to fail without their part of the wait, and `TestFramesAfterASilenceWaitNoLongerThanTheyMust` bounds it.

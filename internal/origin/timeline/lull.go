@@ -15,6 +15,8 @@ import (
 const (
 	// steadyFor is how much of its clock a sender must send without catching up, to show that. A report comes within it.
 	steadyFor = media.Position(reportWait) * media.Second / media.Position(time.Second)
+	// bunchTime is the start of such a run, whose quickest frame the rest is measured against. Frames come in bunches, and a bunch's first is its latest.
+	bunchTime = steadyFor / 6
 	// longQueue is more than the reports of a clear path are ever late by.
 	longQueue = jumpLate / 2
 	// longestWait is how long frames wait for a silence to be explained. It is over before another silence can end.
@@ -114,6 +116,8 @@ func (t *Timeline) stoppedFor(k *rtpClock) media.Position {
 		l.close()
 	case late < l.late-paceTolerance || late > l.late+longQueue || silence > jumpLate || t.uplink.queued():
 		l.late, l.since = late, k.due()
+	case k.due()-l.since < bunchTime:
+		l.late = min(l.late, late)
 	case k.due()-l.since >= steadyFor:
 		return min(late, l.late, l.silent)
 	}

@@ -258,3 +258,29 @@ func TestAFrameThatHasWaitedKeepsItsOwnAge(t *testing.T) {
 		t.Errorf("a frame that is %v old is said to have been held up for %v", 350*frameTime, age)
 	}
 }
+
+// After a stall, ffmpeg reads a file 5% faster than real time, and sends its frames in small bunches.
+func TestAnEncoderThatHurriesALittleAfterAStallLeapsInTheSilence(t *testing.T) {
+	c := newCall(t, rand.New(rand.NewPCG(1, 1)), 0, media.Audio)
+	c.noReports = true
+	c.run(5 * time.Second)
+	back := c.next + 200
+	c.next, c.stood, c.sends = back, 200*frameTime, float64(back)
+	c.run(frameTime)
+	c.stood -= 50 * time.Millisecond
+	for range 140 {
+		c.stood -= frameTime / 20
+		c.run(frameTime)
+	}
+	for _, slot := range c.tracks {
+		frames := c.frames[slot]
+		if last := frames[len(frames)-1].picture; last != c.next-1 {
+			t.Errorf("track %d has stopped at picture %d", slot, last)
+		}
+		for i, f := range frames[1:] {
+			if step := f.Position - frames[i].Position; step > media.Second && f.picture != back {
+				t.Errorf("track %d leaps by %v, %d pictures after the silence", slot, step.Duration(), f.picture-back)
+			}
+		}
+	}
+}
