@@ -24,6 +24,7 @@ import (
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/hostcheck"
+	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/rtc/gcm"
 )
 
@@ -160,7 +161,8 @@ func (n *Node) serve() error {
 	n.service().Open(n.calls)
 	n.door = frontdoor.New(frontdoor.Config{
 		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Joins: n.joins, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
-		Calls: n.calls, Members: n.fleet.View, Parted: n.fleet.Parted, Hints: n.hints, Unaccounted: n.unaccounted, Draining: n.drain.begun.Load, Foreign: n.fleet.Foreign, Log: n.log,
+		Calls: n.calls, Members: n.fleet.View, Parted: n.fleet.Parted, Hints: n.hints, Unaccounted: n.unaccounted, Draining: n.drain.begun.Load, Log: n.log,
+		Foreign: func() bool { return n.fleet.Foreign() && n.state() == status.Unfed },
 	})
 	operators := admin.New(admin.Config{
 		Name: p.Name, Loopback: p.admin.Addr().IsLoopback(), Tokens: tokens, Calls: n.calls, Members: n.fleet.View,

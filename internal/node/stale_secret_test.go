@@ -31,6 +31,7 @@ func TestANodeThatHasMissedARotationIsNotReadyUntilItHasTheNewSecret(t *testing.
 					return back.state() == status.Unfed && c.do(http.MethodGet, back.self.URL+"/readyz", "").status != http.StatusOK
 				})
 				c.expect(c.offer(back, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Unavailable)
+				c.expect(c.do(http.MethodPost, back.self.URL+"/whep/cup/game", viewerOffer, "Content-Type", "application/sdp"), http.StatusUnauthorized, signal.Unauthorized)
 				c.publishHere(running, "game")
 				c.watch(running, "/whep/cup/game")
 
@@ -39,4 +40,21 @@ func TestANodeThatHasMissedARotationIsNotReadyUntilItHasTheNewSecret(t *testing.
 			})
 		})
 	}
+}
+
+func TestANodeInServiceRefusesABadTokenThoughItsSeedHasAnotherSecret(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, stale := newCluster(t), newCluster(t)
+		seed := stale.add("seed", "origin,edge")
+		config, seedConfig := localConfig("serving", "origin,edge"), seed.plan.Config
+		config.Join, seedConfig.Gossip = []string{seed.fleet.Addr()}, seed.fleet.Addr()
+		seed.Close()
+		serving := c.start(config)
+		c.eventually("it serves alone", func() bool { return serving.state() == status.Ready })
+		c.publishHere(serving, "game")
+		stale.start(seedConfig)
+		c.eventually("it has heard the seed", serving.fleet.Foreign)
+		c.expect(stale.offer(serving, "/whep/cup/game"), http.StatusUnauthorized, signal.Unauthorized)
+	})
 }

@@ -35,7 +35,7 @@ type Config struct {
 	Hints       func() []placement.Candidate // the tree's sample of edges
 	Unaccounted func(edge string) bool       // whether it might have room though the hints do not say so
 	Draining    func() bool
-	Foreign     func() bool // whether the node's seeds have a secret that it lacks
+	Foreign     func() bool // whether the node is out of service, and its seeds have a secret that it lacks
 	Log         *slog.Logger
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
 )
 
 // tally counts refusals by reason.
@@ -36,7 +37,7 @@ func (t *tally) read() map[signal.Reason]uint64 {
 
 func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	refusal := signal.AsRefusal(err)
-	if refusal.Reason == signal.Unauthorized && d.config.Foreign() { // a client would take that for the fleet's last word
+	if refusal.Reason == signal.Unauthorized && token.Bearer(r) != "" && d.config.Foreign() { // a client would take that for the fleet's last word
 		refusal = signal.Refuse(signal.Unavailable, "this door has another secret than its fleet, and cannot check a token")
 	}
 	// Only a refused offer turns somebody away. A DELETE often comes after its session, or its edge, has gone.
