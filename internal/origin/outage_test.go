@@ -16,6 +16,12 @@ import (
 type dated struct {
 	*rig
 	oldest time.Duration // of the pictures, when they left the origin
+	told   tree.Sending
+}
+
+func (d *dated) Poll(s tree.Sending) tree.Orders {
+	d.told = s
+	return d.rig.Poll(s)
 }
 
 func (d *dated) Deliver(f *media.Frame, captured mono.Time) {
@@ -43,10 +49,16 @@ func TestAStaleFrameIsDatedTrulyAndBeginsNoPublication(t *testing.T) {
 				d.sender.receiveRTP(d.now, &queue[0].Header, queue[0].Payload)
 			}
 		}
+		if d.told.Behind == (state == signal.OnAir) {
+			t.Errorf("%s: just after stale pictures, it is said to be behind: %t", state, d.told.Behind)
+		}
 		d.lose = func(*rtp.Packet) bool { return false }
 		d.run(3 * time.Second)
 		if last := d.frames[0][len(d.frames[0])-1]; instantOf(last) != d.newest() {
 			t.Errorf("%s: the picture has not come back", state)
+		}
+		if d.told.Behind {
+			t.Errorf("%s: it has caught up, and makes no bid", state)
 		}
 		if state == signal.OnAir {
 			d.wantComplete(0)

@@ -344,3 +344,21 @@ func (b *bench) hello(from wire.Hello) []byte {
 	from.Version, from.Parent, from.ParentTier = wire.Version, b.Name, uint8(b.Tier)
 	return encode(&from)
 }
+
+// It would take the turn at asking from a sender whose keyframe can go on air.
+func TestASenderThatIsBehindMakesNoBid(t *testing.T) {
+	for _, behind := range []bool{false, true} {
+		origin, now := newBench(Origin), mono.Start
+		p, _ := origin.Publish(now, game, signal.Rank{})
+		origin.Receive(now, 2, origin.hello(wire.Hello{Name: "edge", Tier: uint8(Edge)}))
+		for range 3 * time.Second / beatInterval {
+			now = now.Add(beatInterval)
+			origin.Receive(now, 2, encode(&wire.Report{Clock: now, Fed: true}))
+			origin.Tick(now)
+			p.Poll(now, time.Now(), Sending{HeardAt: now, Askable: true, Behind: behind})
+		}
+		if bids := p.bid.Session != 0; bids == behind {
+			t.Errorf("behind: %t; it bids: %t", behind, bids)
+		}
+	}
+}

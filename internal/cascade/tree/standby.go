@@ -117,7 +117,7 @@ func (p *Publication) Poll(now mono.Time, wall time.Time, s Sending) Orders {
 	}
 	sendingFor, sending := p.sendingFor(now, s)
 	heard := sending || now.Sub(s.HeardAt) < leastLease
-	if p.waiting = !p.live() && (heard || p.keepsBid(now, s)); !p.live() {
+	if p.waiting = !p.live() && !s.Behind && (heard || p.keepsBid(now, s)); !p.live() {
 		if !heard {
 			p.pausedAt = now
 		}
