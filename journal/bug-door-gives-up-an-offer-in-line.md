@@ -1,6 +1,6 @@
 # A door took an edge that held its offer in line for one that did not answer
 
-Ids: rush-1, rush-3, rush-4
+Ids: rush-1, rush-3, rush-4, rush-5
 
 State: fixed
 
@@ -18,7 +18,7 @@ Found by: a model tester (the fixes to crowds and seats)
 
 **Test.** `TestADoorWaitsForAnEdgeThatHoldsItsOfferInLine` in `node`.
 
-The same cause broke P4 in a plain kickoff at two edges, over a round trip of 200 ms (rush-3). That script now passes too.
+The same cause broke P4 in a plain kickoff at two edges, over a round trip of 200 ms (rush-3). And it passed one edge's `draining` off as the fleet's (rush-5). Both scripts now pass.
 
 **A line kept newcomers from an empty zone (rush-4).** An edge with a line ranked as one that lowers layers, ahead of any in another zone. At a round trip of 260 ms, 60 of 250 then had no picture in 3 s.
 Its load now says that it has a line, and newcomers go to any other edge with room first. None took over 1.6 s. The cost is that a kickoff spills into other zones, as it did before the line.

@@ -1,6 +1,6 @@
 # A node that had missed a rotation came back ready, and its 401 ended movers
 
-Ids: desk-10, gates-2
+Ids: desk-10, gates-2, rush-6
 
 State: fixed
 
@@ -22,3 +22,4 @@ The Go sender does the same (`TestOneDoorsRefusalOfATokenThatHasWorkedEndsNoSend
 
 The balancer then uses every door that answers, and the four 401s added up between true refusals. Such a door now says `unavailable` in place of 401. The first test above shows it.
 A goodbye that the balancer sends there gets 404, and its seat is freed by the edge's timeout.
+That also struck a node in service whose seed had the wrong secret, and requests with no token (rush-6). Both get 401 again (`TestANodeInServiceRefusesABadTokenThoughItsSeedHasAnotherSecret`).

@@ -1,8 +1,8 @@
 # Frames that an outage had held up were taken for live
 
-Ids: owed-8, book-1, book-3, stamp-2
+Ids: owed-8, book-1, book-3, stamp-2, stamp-4
 
-State: fixed
+State: partly fixed
 
 Found by: a model tester (the fixes still owed a test; the record against every promise)
 
@@ -48,3 +48,10 @@ A clock that stopped still leaps in mid-flow if the sender then catches up by ov
 **Tests.** `TestFramesThatWereHeldUpKeepTheirPlaces` and `TestAQueueThatDrainsSlowlyIsKnownByTheReports` in `origin/timeline`, and `TestAStaleFrameIsDatedTrulyAndBeginsNoPublication` in `origin`, each seen to fail.
 `TestAClockThatStoodStillIsMovedOnOnceItHasRunSteadily` and `TestPausesOnAClearPathAreSkippedAtOnce` hold the other history.
 `TestAStoppedClockLeapsInTheSilenceAndNotAfterIt`, `TestAnEncoderThatHurriesALittleAfterAStallLeapsInTheSilence` and `TestAFrameThatHasWaitedKeepsItsOwnAge` were each seen to fail without their part of the wait, and `TestFramesAfterASilenceWaitNoLongerThanTheyMust` bounds it.
+
+## A sender that was behind kept a healthy one off the air (stamp-4)
+
+Its frames were withheld, but it still bid, and had the turn at asking for 12 s at a time. Viewers were dark for 10 to 15 s. It now makes no bid until 1.5 s after its last stale frame, and the longest wait was 1.7 s.
+Letting it bid lowest did not do: it still took the turn from a sender on air. `TestASenderThatIsBehindMakesNoBid` in `tree` shows it.
+
+What remains here has no expected failure. A late sender that stays off the air is the price of the fix, and the late leap was reasoned from the code and never seen.
