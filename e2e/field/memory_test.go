@@ -89,7 +89,7 @@ func TestSessionsLeaveNothingBehind(t *testing.T) {
 		_, err := call.Signaller.Post(t.Context(), call.URL, s.plainOffer())
 		return err
 	}
-	tethered := regexp.MustCompile(`io\.Copy\+.*\n.*rpc\.\(\*Endpoint\)\.hold`)
+	tethered := regexp.MustCompile(`rpc\.awaitClose`)
 	for _, node := range []*launch.Node{edge, s.fleet.Node("origin-1")} {
 		s.await("the idle connection that each node keeps to the other", patience, func() bool {
 			return tethered.MatchString(s.get(node.Admin + "/debug/pprof/goroutine?debug=1"))
