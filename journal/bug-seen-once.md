@@ -14,3 +14,5 @@ Found by: audit.md, headline-runs.md and whole-event.md
 Nothing was tried, for lack of time and of a machine for the large runs.
 
 **Test.** None: without a cause or a way to repeat them, no test can be made to fail for them.
+
+An eighth: in one of three runs of `tidewater` with 3,750 viewers at 8231ff8, 15 of 12,683 starts broke P4, and the gap at the edge's death was 2.6 s (p99). Its record was not kept.
