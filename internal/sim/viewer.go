@@ -33,6 +33,9 @@ type watcher struct {
 	core      *viewer.Viewer
 	tickAt    mono.Time
 	mute      bool // it makes one offer, and never connects
+	browser   bool // it sends only what the player can
+	// wire, if set, stands between a session and its own.
+	wire func(open func(dial.Receiver) dial.Wire, receiver dial.Receiver) dial.Wire
 
 	onWire      picture // the last whose first packet came
 	wireSession int
@@ -93,7 +96,7 @@ func (v *watcher) begin() {
 	doors := w.doors(given)
 	config := viewer.Config{
 		Target: must(viewer.ParseTarget(doors[0]+"/whep/"+broadcast+"/"+streamName, doors[1:])), Offer: viewer.NewOffer(1, 0),
-		Identity: identity(), Patient: true, FeedbackInterval: w.layout.feedback, Seed: w.random.Uint64(),
+		Identity: identity(), Patient: true, FeedbackInterval: w.layout.feedback, Seed: w.random.Uint64(), Options: dial.Options{Browser: v.browser},
 	}
 	if w.layout.sound {
 		config.Offer = viewer.NewOffer(1, 1)
@@ -144,7 +147,11 @@ func (v *watcher) Request(_ mono.Time, url, offer string, done func(mono.Time, *
 }
 
 func (v *watcher) Wire(_ string, receiver dial.Receiver) dial.Wire {
-	return v.machine.Wire(v.do, v.post, receiver)
+	open := func(receiver dial.Receiver) dial.Wire { return v.machine.Wire(v.do, v.post, receiver) }
+	if v.wire != nil {
+		return v.wire(open, receiver)
+	}
+	return open(receiver)
 }
 
 func (v *watcher) Leave(location string) { go v.signaller.Leave(location) }

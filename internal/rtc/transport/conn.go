@@ -38,6 +38,7 @@ type Conn struct {
 	answersChecks bool
 
 	dtls      *DTLS
+	prompter  *prompter   // nil but in a viewer's handshake
 	keys      *Keys       // nil until connected
 	connected atomic.Bool // the same, for other shards
 	settled   bool
@@ -138,6 +139,9 @@ func (c *Conn) startHandshake() {
 		Done:       func(keys *Keys, err error) { s.Do(func(now mono.Time) { c.handshakeDone(now, keys, err) }) },
 		PeerClosed: s.Close,
 	})
+	if !s.remote.Sends {
+		c.startPrompting()
+	}
 	if s.remote.Passive { // otherwise it starts with the peer's hello
 		c.Flush() // our hello must not overtake the answer to the check
 		c.dtls.start()
@@ -152,6 +156,7 @@ func (c *Conn) handshakeDone(now mono.Time, keys *Keys, err error) {
 	c.keys = keys
 	c.connected.Store(true)
 	c.session.unconnected.Stop()
+	c.stopPrompting()
 	c.tick(now, 0)
 	for _, datagram := range c.early {
 		c.receive(now, c.path, datagram)
@@ -225,6 +230,7 @@ func (c *Conn) Close() {
 		return
 	}
 	c.closed = true
+	c.stopPrompting()
 	c.session.endpoint.sessions.remove(c.session)
 	if len(c.sources) > 0 {
 		c.session.endpoint.sessions.removeSources(c.session)

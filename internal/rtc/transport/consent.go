@@ -85,6 +85,8 @@ func (c *Conn) consented(now mono.Time, from path, datagram []byte) {
 		c.heard = now
 	case answers(c.check) && from == c.path:
 		c.heard, c.check, c.answersChecks = now, nil, true
+	case c.prompter != nil && c.prompter.tries > 0 && response.TransactionID == c.prompter.id:
+		c.promptAnswered(now)
 	}
 }
 

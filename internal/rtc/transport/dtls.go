@@ -56,7 +56,8 @@ type liveHandshake struct {
 	started     bool
 	conn        *dtls.Conn // nil until it is open
 	overhearing bool
-	afterwards  func() // see AfterClose
+	flightAt    mono.Time // when our last flight first left
+	afterwards  func()    // see AfterClose
 }
 
 // StartDTLS begins a handshake.
@@ -150,6 +151,9 @@ func (d *DTLS) send(datagram []byte) {
 		}
 	case d.state == nil && len(datagram) != len(d.flight): // one of the same length is Pion's own repeat
 		d.flight, d.checks = bytes.Clone(datagram), 0
+		if d.live != nil {
+			d.live.flightAt = mono.Now()
+		}
 		fallthrough
 	default:
 		if d.config.Sparing {
@@ -185,6 +189,16 @@ func (d *DTLS) Checked() {
 	if lost {
 		d.Repeat()
 	}
+}
+
+// owedSince returns since when the peer has owed its next flight: now if it owes none, and zero if that is the first of all.
+func (d *DTLS) owedSince(now mono.Time) mono.Time {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.live == nil || d.live.pipe.waiting() {
+		return now
+	}
+	return d.live.flightAt
 }
 
 func isAlert(record []byte) bool { return protocol.ContentType(record[0]) == protocol.ContentTypeAlert }

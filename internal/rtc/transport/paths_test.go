@@ -195,3 +195,21 @@ func TestTheHandshakeIsAnsweredOnThePathOfTheHello(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAViewerWhoseHelloIsOverdueIsCheckedOnEachOfItsPaths(t *testing.T) {
+	session := open(listen(t, "127.0.0.1:0"), transport.Remote{Fingerprint: identity.Fingerprint()}).session
+	sockets := []*net.UDPConn{dialFrom(t, "127.0.0.1", session), dialFrom(t, "127.0.0.1", session)}
+	for _, socket := range sockets {
+		testkit.Must(socket.Write(checkWith(session.Local().Credentials)))
+	}
+	for i, socket := range sockets {
+		_ = socket.SetReadDeadline(time.Now().Add(patience))
+		for message := new(stun.Message); message.Type != stun.BindingRequest; {
+			buffer := make([]byte, 2048)
+			n, err := socket.Read(buffer)
+			if err != nil || stun.Decode(buffer[:n], message) != nil {
+				t.Fatalf("path %d got no check: %v", i, err)
+			}
+		}
+	}
+}

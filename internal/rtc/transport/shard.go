@@ -47,6 +47,8 @@ type shard struct {
 	behind    bool // its ticks are later than a nap explains
 	wokeAt    mono.Time
 
+	promptedTill mono.Time // see mayPrompt
+
 	header            rtp.Header // scratch, like the two below
 	request, response stun.Message
 
