@@ -43,9 +43,11 @@ type rushWatch struct {
 	left   time.Duration // of the rush
 }
 
+func leastRush(cores int) int { return min(rushJoins*cores, mostJoins) }
+
 // rushing takes the next reading.
 func (w *rushWatch) rushing(count int) bool {
-	if w.left -= lookEvery; count-slices.Min(w.counts[:]) >= min(rushJoins*w.cores, mostJoins) {
+	if w.left -= lookEvery; count-slices.Min(w.counts[:]) >= leastRush(w.cores) {
 		w.left = rushLasts
 	}
 	w.counts[w.looks%rushLooks], w.looks = count, w.looks+1
@@ -61,6 +63,12 @@ func fillingPercent(live, emptySeats int) int {
 func growthPercent(live, growth int) int {
 	const step = 25
 	return min(max(100*growth/max(live, 1)/step*step, garbagePercent), rushPercent)
+}
+
+// needsReserve reports whether an edge is busy, and has so many viewers that a quarter more would be a rush.
+// With fewer, it is a flood or another program that keeps its shards busy, and neither may cost it memory.
+func needsReserve(busy float64, viewers, cores int) bool {
+	return busy >= busyShards && viewers/4 >= leastRush(cores)
 }
 
 // keepsReserve reports whether a heap of so many live bytes is kept ready for a rush.
@@ -92,7 +100,7 @@ func steerCollector(ctx context.Context, edge *node.Node, heap *hugepages.Heap) 
 	for set := 0; ; {
 		viewers, movers := edge.Audience()
 		newcomersRush, moversRush := filling.rushing(viewers), moving.rushing(movers)
-		if _, busy := edge.Shards(); busy >= busyShards {
+		if _, busy := edge.Shards(); needsReserve(busy, viewers, cores) {
 			busyAt = time.Now()
 		}
 		percent, live := garbagePercent, sumMetrics("/gc/heap/live:bytes")

@@ -61,3 +61,18 @@ func TestOnlyASmallEdgeThatWasLatelyBusyKeepsAReserve(t *testing.T) {
 		t.Errorf("a small one: %v; once it is calm: %v; a large one: %v", small, calm, large)
 	}
 }
+
+func TestOnlyAnAudienceThatCanBringARushEarnsAReserve(t *testing.T) {
+	for _, c := range []struct {
+		busy           float64
+		viewers, cores int
+		want           bool
+	}{
+		{0.6, 600, 1, true}, {0.6, 200, 1, true}, {0.6, 3000, 32, true}, {0.3, 600, 1, false},
+		{1, 0, 1, false}, {1, 100, 1, false}, {1, 600, 8, false}, // flooded, or short of its cores
+	} {
+		if got := needsReserve(c.busy, c.viewers, c.cores); got != c.want {
+			t.Errorf("%+v: %v", c, got)
+		}
+	}
+}
