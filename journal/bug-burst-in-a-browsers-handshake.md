@@ -1,0 +1,24 @@
+# One burst of loss in its handshake made a browser leave a healthy edge
+
+Ids: lab-moves
+
+State: fixed
+
+Found by: the lab's scenarios under `faults/`
+
+**How it showed.** Thirteen scenarios that allow no move had one to four. The faults had no part in it, and b88c99b does the same: of 2,000 joiners at 1% loss in bursts of 4, both builds moved the same seven.
+
+**Cause.** Once a check is answered, a browser sends about five datagrams in the 1.5 s that the player waits: its flight, three repeats and one check. A burst of five took them all, and the edge only waited.
+[The earlier cure](lossy-set-up.md) needs a client that goes on checking, and [the lab's viewers no longer do](one-retry-policy.md).
+
+**Fix.** `transport/prompt.go`. A viewer that has owed a flight for 0.4 s, and sent no check, gets one from the edge every 40 ms, 20 at most. Every ICE agent answers those, and an answer brings our flight again.
+None of the 2,000 then moved, and the longest wait for a picture fell from 2.45 to 1.3 s. Chromium and Firefox kept their session through bursts of 8 and 16 each way.
+
+**Failed, and not taken.** The checks first went only where media would. A Chromium with two addresses answered none, as it heard us only on the other. They now go to each checked path in turn.
+A longer wait in the player would break P4 when an edge is cut off in the handshake.
+
+**Cost.** Up to 20 small packets for a silent handshake, and 100 a second for a shard. A viewer whose round trip is over 0.4 s gets a few needlessly. Senders get none.
+
+**What remains.** The lab counts its bursts in packets, and the checks help by using one up. A link that is out for the whole 1.5 s still cannot be told from a dead edge, nor can a burst of over 20 or so.
+
+**Tests.** The schedule `handshake-bursts`, in which 47 of 80 viewers move without the fix; `silent-handshakes` for the bounds; `TestAViewerWhoseHelloIsOverdueIsCheckedOnEachOfItsPaths`.
