@@ -210,6 +210,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"--revoked-file":             {good, "node --revoked-file /nowhere"},
 		"not a plain file":           {"", "up --state ."},
 		"at least one origin":        {"", "up --origins 0"},
+		"seats cannot be negative":   {"", "up --seats=-1"},
 	} {
 		output, err := run(t, strings.Split(c.environment, ","), strings.Fields(c.command)...)
 		if err == nil || !strings.Contains(output, want) || strings.Contains(output, "hunter2") {

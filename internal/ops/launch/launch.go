@@ -59,6 +59,9 @@ func Plan(config Config) (*Fleet, error) {
 	if config.Origins < 1 || config.Relays < 0 || config.Edges < 1 {
 		return nil, errors.New("a fleet needs at least one origin and one edge, and zero or more relays")
 	}
+	if config.Seats < 0 {
+		return nil, errors.New("--seats cannot be negative")
+	}
 	f := new(Fleet)
 	if err := f.plan(config); err != nil {
 		f.Close()
@@ -142,6 +145,9 @@ func (n *Node) command(config Config, edges int) []string {
 // Start starts every node, and returns once all are ready and know each other.
 // It goes tier by tier, so that no edge settles on an origin for want of a relay.
 func (f *Fleet) Start(ctx context.Context) error {
+	// The others would wait for a node that has ended.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	started := 0
 	for _, role := range []string{"origin", "relay", "edge"} {
 		for _, node := range f.Role(role) {
@@ -149,6 +155,13 @@ func (f *Fleet) Start(ctx context.Context) error {
 				return err
 			}
 			started++
+			go func() {
+				select {
+				case <-node.Exited():
+					cancel(fmt.Errorf("%s ended as the fleet started", node.Name))
+				case <-ctx.Done():
+				}
+			}()
 		}
 		for _, node := range f.Nodes[:started] {
 			if err := node.Await(ctx, started); err != nil {
