@@ -24,6 +24,8 @@ const (
 	drainOverlap = 5 * time.Second
 	// soundPause is longer than the 400 ms between the packets of Opus that is silent.
 	soundPause = 600 * time.Millisecond
+	// picturePause is longer than the time between the frames of slides.
+	picturePause = 1500 * time.Millisecond
 	// drainLimit is the longest group that we carry.
 	drainLimit = 11 * time.Second
 	// handOverWithin is how long a hand-over waits for a picture to carry it. The room elsewhere that it counted on may then be gone.
@@ -50,13 +52,36 @@ func (e *Edge) Drain(ctx context.Context) error {
 			waiting, gap = e.roster.all(), drainGap // an offer may have been on its way in
 		}
 		for ; len(waiting) > 0 && time.Since(next) >= 0; waiting, next = waiting[1:], next.Add(gap) {
-			waiting[0].session.Do(waiting[0].depart)
+			waiting[0].session.Do(waiting[0].drain)
 		}
 	}
 	for _, v := range e.roster.all() {
 		v.session.Close() // it has no seat, and would take one again if it were heard
 	}
 	return nil
+}
+
+// drain has the viewer depart. If only a picture can carry the news, that is with the next one: it might
+// otherwise be the keyframe at which the edge stops, and the viewer would ask for it elsewhere too late.
+func (v *viewer) drain(now mono.Time) {
+	if !v.awaitsPicture(now) {
+		v.depart(now)
+	} else if !v.drained {
+		v.drained = true
+		for i := range v.streams {
+			v.streams[i].beforeFrame = v.depart
+		}
+	}
+}
+
+// awaitsPicture reports whether the viewer heeds news of a drain, and has pictures but no sound to get it from.
+func (v *viewer) awaitsPicture(now mono.Time) bool {
+	for i := range v.streams {
+		if s := &v.streams[i]; s.served != 0 && now.Sub(s.served) < picturePause {
+			return v.overlaps && !v.hearsSound(now)
+		}
+	}
+	return false
 }
 
 // handOver asks the viewer to leave for an edge with room, and reports false if it is about to already.
@@ -66,7 +91,11 @@ func (d *demand) handOver(now mono.Time) bool {
 }
 
 // departIfDue carries out a hand-over if one of the viewer's pictures has just moved. Only that can carry the news in time.
+// It also ends a drain's wait for a picture that does not come.
 func (v *viewer) departIfDue(now mono.Time) {
+	if v.drained {
+		v.drain(now)
+	}
 	if v.leaveBy != 0 || mono.Time(v.demand.leaving.Load()) <= now {
 		return
 	}

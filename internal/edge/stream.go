@@ -28,6 +28,8 @@ type stream struct {
 	repairedKey media.Position // the latest keyframe that was asked for
 	sound       *sound         // nil if the offer has no audio line for it
 	listening   bool           // the offer has no video line for it
+
+	beforeFrame func(mono.Time) // if set, it is called between taking a picture and sending it
 }
 
 // soundOnly reports whether the viewer has no picture of the stream to wait for.

@@ -42,7 +42,6 @@ var knownIssues = map[string]knownIssue{
 	"a-narrowed-path-is-slow-to-learn": {"squeeze-bits", `neither a picture nor a reason|a gap over 3s`, 38, 300},
 	"a-rush-during-a-fault-is-misled":  {"medley", `P4: neither a picture|P4: told "full"`, 220, 5000},
 	"a-full-core-drops-frames":         {"surge-processor", `the frames delivered fell`, 42, 400},
-	"slides-lose-a-group-in-doubt":     {"drain-slides-in-doubt", `the picture stood`, 1, 40},
 	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 1124, 3000},
 }
 

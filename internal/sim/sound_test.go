@@ -5,7 +5,7 @@ import "time"
 func init() {
 	schedules["drain-two"] = schedule{drainTwoWithSound, 20}
 	schedules["drain-slides"] = schedule{drainSlides, 20}
-	schedules["drain-slides-in-doubt"] = schedule{drainSlidesInDoubt, 0}
+	schedules["drain-slides-in-doubt"] = schedule{drainSlidesInDoubt, 40}
 }
 
 // drainSlides drains an edge under a silent stream of few frames, whose next is often the keyframe at which the edge stops.
