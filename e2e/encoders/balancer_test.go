@@ -69,6 +69,52 @@ func TestTheBalancerGivesADoorThatHoldsAnOfferNoMore(t *testing.T) {
 	}
 }
 
+// Goodbyes for a silent edge wait at every door. Counted with the offers, they would hide which door holds those.
+func TestTheBalancerFindsTheSilentDoorAmongGoodbyesThatWait(t *testing.T) {
+	t.Parallel()
+	const offers, goodbyes = 60, 2 // for each offer
+	offered, left := make(chan bool, 4*offers), make(chan struct{}, 4*offers*goodbyes)
+	answering := func(silent bool) *httptest.Server {
+		return proxy(t, door(), func(r *http.Request) bool {
+			switch {
+			case r.Method == http.MethodDelete:
+				left <- struct{}{}
+				return true
+			case r.Method == http.MethodPost:
+				offered <- silent
+				return silent
+			}
+			return false
+		})
+	}
+	base := "http://" + balance(t, answering(true), answering(false))
+	send := func(method, path string) (answered chan struct{}) {
+		answered = make(chan struct{})
+		go func() {
+			defer close(answered)
+			if response, err := http.DefaultClient.Do(testkit.Must(http.NewRequestWithContext(t.Context(), method, base+path, nil))); err == nil {
+				response.Body.Close()
+			}
+		}()
+		return answered
+	}
+	began, held := time.Now(), 0
+	for range offers {
+		for range goodbyes {
+			send(http.MethodDelete, "/session/edge-1/gone")
+			<-left
+		}
+		if answered := send(http.MethodPost, "/whep/cup/game"); <-offered {
+			held++
+		} else {
+			<-answered
+		}
+	}
+	if timeouts := int(time.Since(began) / (3 * time.Second)); held == 0 || held > 1+timeouts {
+		t.Errorf("the silent door got %d of %d offers", held, offers)
+	}
+}
+
 // ffmpeg writes an offer's body after its head, and does not ask again.
 func TestTheBalancerRetriesAnOfferThatCameInTwoPieces(t *testing.T) {
 	t.Parallel()
