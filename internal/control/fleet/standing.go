@@ -17,8 +17,8 @@ type standing struct {
 	called    atomic.Bool
 	met       atomic.Bool
 	joined    atomic.Bool
-	seedsDown atomic.Bool  // each was this node or stopped, at the last call
-	strangers atomic.Int32 // how many answered that call under another secret
+	seedsDown atomic.Bool // each was this node or stopped, at the last call
+	foreign   atomic.Bool // one answered that call under another secret
 	drained   atomic.Bool
 }
 
@@ -33,15 +33,8 @@ func (f *Fleet) Alone() bool {
 	return !f.standing.met.Load() && (f.Joined() || f.standing.seedsDown.Load())
 }
 
-// Foreign reports whether seeds are running under a secret that this node lacks, and it has met no other node, or is outnumbered by them.
-func (f *Fleet) Foreign() bool {
-	return !f.standing.met.Load() && f.standing.strangers.Load() > 0 || f.Outnumbered()
-}
-
-// Outnumbered reports whether the node has yet to join a fleet, and more seeds run under another secret than it knows of nodes under its own.
-func (f *Fleet) Outnumbered() bool {
-	return !f.Joined() && int(f.standing.strangers.Load()) > len(f.View().Alive)
-}
+// Foreign reports whether the node has met no other, and a seed is running under a secret that this one lacks.
+func (f *Fleet) Foreign() bool { return !f.standing.met.Load() && f.standing.foreign.Load() }
 
 // Contested reports whether gossip has another node of this one's name alive.
 func (f *Fleet) Contested() bool {
@@ -50,7 +43,6 @@ func (f *Fleet) Contested() bool {
 }
 
 // arrive calls on the seeds. The node has joined if all of them answer, or if one that is another node does and the rest have had their time.
-// It has not while it is outnumbered, and so goes on calling.
 func (f *Fleet) arrive(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, seedPatience)
 	defer cancel()
@@ -62,11 +54,11 @@ func (f *Fleet) arrive(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	f.standing.strangers.Store(int32(replies[undeciphered]))
-	if replies[answered] == len(f.config.Seeds) || f.standing.met.Load() && !f.Outnumbered() {
+	if replies[answered] == len(f.config.Seeds) || f.standing.met.Load() {
 		f.standing.joined.Store(true)
 	}
 	f.standing.seedsDown.Store(replies[answered]+replies[refused] == len(f.config.Seeds))
+	f.standing.foreign.Store(replies[undeciphered] > 0)
 	f.standing.called.Store(true)
 }
 

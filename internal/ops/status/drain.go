@@ -32,18 +32,22 @@ func (f Fleet) DrainRisks(name string) (risks []string) {
 			risks = append(risks, fmt.Sprintf("the standby of %s/%s sends no picture, or too few keyframes, so viewers may have none", sender.Broadcast, sender.Stream))
 		}
 	}
-	free, where := 0, ""
+	free, open, where := 0, 0, ""
 	confined := slices.ContainsFunc(f.Nodes, func(node Node) bool { return node.ZoneOnly && node.Zone == drained.Zone })
 	if confined {
 		where = " of its zone"
 	}
 	for _, node := range others {
 		if !confined || node.Zone == drained.Zone {
-			free += node.roomFor(drained)
+			free += node.roomFor(drained, true)
+			open += node.roomFor(drained, false)
 		}
 	}
 	if drained.Viewers > free {
 		risks = append(risks, fmt.Sprintf("the other edges%s have room for %d of its %d viewers", where, free, drained.Viewers))
+	} else if drained.Viewers > open {
+		risks = append(risks, fmt.Sprintf("the other edges%s have room for %d of its %d viewers if their players show no ticket, as stock ones do not",
+			where, open, drained.Viewers))
 	}
 	return slices.Compact(risks)
 }
@@ -66,9 +70,9 @@ func (s Sender) replacedBy(other Sender) bool {
 	return other.State == signal.OnAir || !other.SlowToStart && (len(other.Layers) > 0 || len(s.Layers) == 0)
 }
 
-// roomFor returns how many viewers of another edge this one would take.
-func (n Node) roomFor(other Node) int {
-	most := signal.Load{Seats: n.Seats}.Limit(true)
+// roomFor returns how many viewers of another edge this one would take, as movers or as newcomers.
+func (n Node) roomFor(other Node, moved bool) int {
+	most := signal.Load{Seats: n.Seats}.Limit(moved)
 	room := min(most, cmp.Or(n.Room.MostViewers, most)) - n.Viewers
 	if each := other.Room.LowestBitrate / max(other.Viewers, 1); n.Room.MostBitrate > 0 && each > 0 {
 		room = min(room, (n.Room.MostBitrate-n.Room.LowestBitrate)/each)
