@@ -4,12 +4,19 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 // maxFileSize stops a wrong path, such as a device, from being read for ever.
 const maxFileSize = 64 << 10
+
+// remedy is for a file that is taken for a slip.
+const remedy = "; if the file is right, restart the node"
+
+// generated matches the secrets that Generate makes.
+var generated = regexp.MustCompile(`^[A-Z2-7]{52}$`)
 
 // Load reads a ring from a file in the format of Parse.
 func Load(path string) (*Ring, error) {
@@ -45,14 +52,17 @@ func (r *Ring) Reload() (changed bool, err error) {
 	}
 	settled, waits := slices.Equal(secrets, r.lastRead), false
 	r.lastRead = secrets
-	for _, old := range r.inForce {
-		joined := func(line string) bool { return strings.Contains(line, old) && !slices.Contains(r.inForce, line) }
+	for i, old := range r.inForce {
+		// A line as Generate makes them is whole, so the slip was in the secret that is in force.
+		joined := func(line string) bool {
+			return strings.Contains(line, old) && !slices.Contains(r.inForce, line) && !generated.MatchString(line)
+		}
 		switch last := secrets[len(secrets)-1]; {
 		case slices.Contains(secrets, old):
 		case slices.ContainsFunc(secrets, joined):
-			return false, fmt.Errorf("secret file %s: a secret that is in force shares its line with other text, such as a note, a byte order mark or the next secret", r.path)
-		case strings.HasPrefix(old, last) && !slices.Contains(r.inForce, last):
-			return false, fmt.Errorf("secret file %s: it stops in the middle of a secret that is in force", r.path)
+			return false, fmt.Errorf("secret file %s: a secret that is in force shares its line with other text, such as a note, a byte order mark or the next secret"+remedy, r.path)
+		case strings.HasPrefix(old, last) && !slices.Contains(r.inForce, last) && (i == 0 || !generated.MatchString(last)):
+			return false, fmt.Errorf("secret file %s: it stops in the middle of a secret that is in force"+remedy, r.path)
 		default:
 			waits = !settled
 		}

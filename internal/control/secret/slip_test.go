@@ -28,3 +28,25 @@ func TestASecretThatASlipHasJoinedToOtherTextStaysInForce(t *testing.T) {
 		}
 	}
 }
+
+func TestANewSecretThatWasPastedBadlyCanBeMended(t *testing.T) {
+	old, next := secret.Generate(), secret.Generate()
+	for slip, pasted := range map[string]string{
+		"without its end": next[:len(next)-1], "without its start": next[3:], "with more": next + "$", "with a prompt": "$ " + next,
+	} {
+		path := filepath.Join(t.TempDir(), "cluster.key")
+		testkit.Must(0, os.WriteFile(path, []byte(old+"\n"+pasted), 0o600))
+		ring := testkit.Must(secret.Load(path))
+		for _, text := range []string{old + "\n" + next, next + "\n" + old, next} {
+			testkit.Must(0, os.WriteFile(path, []byte(text), 0o600))
+			for range 2 {
+				if _, err := ring.Reload(); err != nil {
+					t.Fatalf("pasted %s: %v", slip, err)
+				}
+			}
+		}
+		if !slices.Equal(ring.PSKName(), testkit.Must(secret.Parse(next)).PSKName()) || len(ring.Keys(secret.Tokens)) != 1 {
+			t.Errorf("pasted %s, the rotation did not end with the new secret alone", slip)
+		}
+	}
+}
