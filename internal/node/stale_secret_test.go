@@ -3,10 +3,10 @@ package node
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ops/status"
@@ -61,64 +61,70 @@ func TestANodeInServiceRefusesABadTokenThoughItsSeedHasAnotherSecret(t *testing.
 	})
 }
 
-func TestTwoNodesThatHaveMissedARotationDoNotServeTogether(t *testing.T) {
+func TestNodesThatHaveMissedARotationDoNotServeTogether(t *testing.T) {
 	t.Parallel()
-	for name, running := range map[string]int{"beside three": 3, "beside one": 1} {
+	for name, roles := range map[string][]string{
+		"two whole nodes":       {"origin,edge", "origin,edge"},
+		"an origin and an edge": {"origin", "edge"},
+		"every tier":            {"origin", "relay", "edge", "edge"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// They see just what two good nodes see that start beside one with a wrong secret.
-			if running == 1 && testkit.ExpectFailure(t, `neither is ready`) {
-				return
-			}
 			virtual.Test(t, func(t *testing.T) {
 				c, stale := newCluster(t), newCluster(t)
-				pair := stale.startBeside(c, running, 2)
-				c.stays("neither is ready", 20*time.Second, func() bool {
-					return pair[0].state() != status.Ready && pair[1].state() != status.Ready
+				running := c.add("running", "origin,edge")
+				back := stale.startTogether(running, roles...)
+				c.stays("none is ready", 20*time.Second, func() bool {
+					return !slices.ContainsFunc(back, func(n *Node) bool {
+						return n.state() == status.Ready || c.do(http.MethodGet, n.self.URL+"/readyz", "").status == http.StatusOK
+					})
 				})
-				for _, back := range pair {
-					c.expect(c.offer(back, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Unavailable)
+				for _, n := range back {
+					c.expect(c.offer(n, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Unavailable)
 				}
-				c.publishHere(c.nodes[0], "game")
+				c.publishHere(running, "game")
 
 				c.write(stale.secretFile, c.secret)
-				for _, back := range pair {
-					c.eventually("it has the stream", func() bool { return back.state() == status.Ready && back.edge.Live(cupGame) != nil })
+				for _, n := range back {
+					c.eventually("it is in service", func() bool { return n.state() == status.Ready && (n.edge == nil || n.edge.Live(cupGame) != nil) })
 				}
 			})
 		})
 	}
 }
 
-func TestNodesServeBesideNoMoreSeedsWithAWrongSecretThanTheyAre(t *testing.T) {
+func TestAFleetThatStartsBesideASeedWithAWrongSecretServesOnceThatIsStopped(t *testing.T) {
 	t.Parallel()
-	for _, wrong := range []int{1, 2} {
-		t.Run(fmt.Sprint(wrong), func(t *testing.T) {
-			t.Parallel()
-			virtual.Test(t, func(t *testing.T) {
-				c := newCluster(t)
-				pair := c.startBeside(newCluster(t), wrong, 2)
-				c.eventually("both are ready", func() bool { return pair[0].state() == status.Ready && pair[1].state() == status.Ready })
-				c.publishHere(pair[0], "game")
-				c.eventually("the other has the stream", func() bool { return pair[1].edge.Live(cupGame) != nil })
-				c.watch(pair[1], "/whep/cup/game")
-			})
-		})
-	}
+	virtual.Test(t, func(t *testing.T) {
+		c, odd := newCluster(t), newCluster(t).add("odd", "origin,edge")
+		pair := c.startTogether(odd, "origin,edge", "origin,edge")
+		time.Sleep(10 * time.Second)
+		odd.Close()
+		c.eventually("both are ready", func() bool { return pair[0].state() == status.Ready && pair[1].state() == status.Ready })
+		c.publishHere(pair[0], "game")
+		c.eventually("the other has the stream", func() bool { return pair[1].edge.Live(cupGame) != nil })
+	})
 }
 
-// startBeside starts some nodes of another cluster, and then its own together, with all of both as their seeds.
-func (c *cluster) startBeside(other *cluster, theirs, ours int) (started []*Node) {
-	var seeds []string
-	for i := range theirs {
-		seeds = append(seeds, other.add(fmt.Sprint("running-", i), "origin,edge").fleet.Addr())
-	}
-	for range ours {
-		seeds = append(seeds, fixPort(anyPort))
-	}
-	for i, gossip := range seeds[theirs:] {
-		config := localConfig(fmt.Sprint("started-", i), "origin,edge")
-		config.Gossip, config.Join = gossip, seeds
+func TestANodeJoinsAFleetInServiceBesideASeedWithAWrongSecret(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, odd := newCluster(t), newCluster(t).add("odd", "origin,edge")
+		first := c.add("first", "origin,edge")
+		second := c.add("second", "origin,edge", func(config *Config) { config.Join = append(config.Join, odd.fleet.Addr()) })
+		c.publish(first, "game", 0)
+		c.play(c.watch(second, "/whep/cup/game?edge=second"), 5*time.Second)
+	})
+}
+
+// startTogether starts a node for each set of roles. Their seeds are the first of them, and another node.
+func (c *cluster) startTogether(other *Node, roles ...string) (started []*Node) {
+	seeds := []string{fixPort(anyPort), other.fleet.Addr()}
+	for i, role := range roles {
+		config := localConfig(fmt.Sprint("started-", i), role)
+		if config.Join = seeds; i == 0 {
+			config.Gossip = seeds[0]
+		}
 		started = append(started, c.start(config))
 	}
 	return started

@@ -33,8 +33,10 @@ func (f *Fleet) Alone() bool {
 	return !f.standing.met.Load() && (f.Joined() || f.standing.seedsDown.Load())
 }
 
-// Foreign reports whether the node has met no other, and a seed is running under a secret that this one lacks.
-func (f *Fleet) Foreign() bool { return !f.standing.met.Load() && f.standing.foreign.Load() }
+// Foreign reports whether a seed is running under a secret that this node lacks, and it has met none that had joined a fleet.
+func (f *Fleet) Foreign() bool {
+	return f.standing.foreign.Load() && (!f.standing.met.Load() || !f.Joined())
+}
 
 // Contested reports whether gossip has another node of this one's name alive.
 func (f *Fleet) Contested() bool {
@@ -43,6 +45,7 @@ func (f *Fleet) Contested() bool {
 }
 
 // arrive calls on the seeds. The node has joined if all of them answer, or if one that is another node does and the rest have had their time.
+// Nodes that are all new make no fleet beside a seed with another secret, since that may be of the real one.
 func (f *Fleet) arrive(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, seedPatience)
 	defer cancel()
@@ -54,11 +57,12 @@ func (f *Fleet) arrive(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	if replies[answered] == len(f.config.Seeds) || f.standing.met.Load() {
+	foreign := replies[undeciphered] > 0
+	f.standing.foreign.Store(foreign)
+	if replies[answered] == len(f.config.Seeds) || f.standing.met.Load() && !foreign {
 		f.standing.joined.Store(true)
 	}
 	f.standing.seedsDown.Store(replies[answered]+replies[refused] == len(f.config.Seeds))
-	f.standing.foreign.Store(replies[undeciphered] > 0)
 	f.standing.called.Store(true)
 }
 
