@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"spillway.example/spillway/internal/base/host"
@@ -86,7 +87,7 @@ func (s *server) at(port uint16) string { return netip.AddrPortFrom(s.addr, port
 // boot gives the server a new process.
 func (w *world) boot(s *server) {
 	config := node.Config{
-		Role: []string{s.role}, Name: s.name, Shards: 1, Public: true, ClockOffset: s.clockOffset,
+		Role: strings.Split(s.role, ","), Name: s.name, Shards: 1, Public: true, ClockOffset: s.clockOffset,
 		HTTP: s.at(httpPort), Admin: s.at(adminPort), Media: s.at(mediaPort), Gossip: s.at(gossipPort), Link: s.at(linkPort),
 	}
 	for _, origin := range w.origins {
