@@ -84,3 +84,26 @@ test('the picture goes on when the next edge drains too', async (t) => {
   t.diagnostic(`the picture stood for ${Math.round(stood)} ms; the second drain came ${early ? 'before' : 'after'} the keyframe`);
   assert.ok(stood <= 1000, `the picture stood for ${stood} ms`);
 });
+
+// The second door is shown the ticket of the edge that failed, which is on its own side.
+test('the word that two sides are apart outlasts a session that never brings a picture', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 3 });
+  await cluster.send([{ stream: 'game' }]);
+  const page = await openPage(t, `${cluster.door}/watch/cup?edge=edge-1#token=${cluster.token}`);
+  await plays(page, 'game');
+  await page.evaluate(`{
+    const { fetch } = window;
+    window.fetch = async (url, init) => {
+      const response = await fetch(url, init);
+      if (response.status !== 201 || window.failed) return response;
+      window.failed = response.headers.get('Location');
+      const answer = (await response.text()).replace(/^a=ice-pwd:.*/gm, 'a=ice-pwd:one-that-no-edge-has-given');
+      return new Response(answer, { status: 201, headers: [...response.headers, ['Spillway-Apart', '1']] });
+    };
+    window.first = player.viewer.session;
+  }`);
+  await cluster.inflict('edge-1', 'drained');
+  await until('a third session', () => page.evaluate('window.failed && player.viewer.session !== first && !failed.endsWith(player.viewer.session.id)'));
+  assert.equal(await page.evaluate('player.viewer.session.lines[0].apart'), true);
+  await plays(page, 'game');
+});

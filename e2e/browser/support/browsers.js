@@ -58,8 +58,10 @@ export const STOCK = {
     return new Program(t, findChromium(), [...CHROMIUM_FLAGS, ...flags, url]);
   },
 
-  firefox(t, url) {
+  /** @param {import('node:crypto').X509Certificate} [trusted] a certificate that it is to take for that URL's */
+  firefox(t, url, trusted) {
     const profile = scratch();
+    if (trusted) writeFileSync(join(profile, 'cert_override.txt'), `${new URL(url).host}:\tOID.2.16.840.1.101.3.4.2.1\t${trusted.fingerprint256}\t\n`);
     const lines = Object.entries(FIREFOX_PREFERENCES).map(([name, value]) => `user_pref("${name}", ${JSON.stringify(value)});\n`);
     writeFileSync(join(profile, 'user.js'), lines.join(''));
     return new Program(t, installed('firefox-esr', 'firefox'), ['--headless', '--no-remote', '--profile', profile, url], { HOME: profile });
