@@ -76,11 +76,11 @@ func TestTheBalancerFindsTheSilentDoorAmongGoodbyesThatWait(t *testing.T) {
 	offered, left := make(chan bool, 4*offers), make(chan struct{}, 4*offers*goodbyes)
 	answering := func(silent bool) *httptest.Server {
 		return proxy(t, door(), func(r *http.Request) bool {
-			switch {
-			case r.Method == http.MethodDelete:
+			switch r.Method {
+			case http.MethodDelete:
 				left <- struct{}{}
 				return true
-			case r.Method == http.MethodPost:
+			case http.MethodPost:
 				offered <- silent
 				return silent
 			}
