@@ -55,6 +55,7 @@ var schedules = map[string]schedule{
 
 	"door-wakes":             {doorWakes, 20},
 	"deaf-when-nearly-empty": {deafWhenNearlyEmpty, 20},
+	"move-while-catching-up": {moveWhileCatchingUp, 20},
 
 	// The fleet still fails some seeds of these, so CI runs them as known issues.
 	"collapse-kill-one":    {collapseKillOne, 0},

@@ -47,6 +47,7 @@ type Cursor struct {
 	position media.Position // of the last frame taken
 	doubt    doubt          // and its doubt
 	stamp    media.Position // what that frame was stamped with
+	rounded  media.Position // by how much that was put back to a mark
 	restamp  bool           // the next frame opens the picture, so it is stamped as if live
 	due      mono.Time      // no frame may be taken earlier
 	anchor   media.Position // of the latest vital keyframe
@@ -208,9 +209,9 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	newest := track.newest.Load()
 	ceiling := newest.Position - 2*media.Position(max(newest.number-f.number, 0)) // leaves two ticks for each frame to come
 	step := min(f.Position-c.position, media.Ticks(burst)*catchUp) / catchUp
-	stamp := min(c.stamp+step, ceiling)
+	stamp := min(c.stamp+c.rounded+step, ceiling)
 	if c.restamp {
-		stamp, step, c.due, c.joined = ceiling, 0, now, c.publication.newestPosition()
+		stamp, step, c.due, c.joined = track.firstMark(ceiling), 0, now, c.publication.newestPosition()
 		if ceiling-f.Position <= media.Ticks(burst) || c.matches != nil && (uint32(f.Position)^*c.matches)&1 != 0 {
 			stamp = f.Position // so a mover can tell that it follows the old edge's last frame
 		}
@@ -220,6 +221,11 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	}
 	if c.vital(f.Frame) {
 		c.anchor = f.Position
+	}
+	if c.rounded = 0; stamp > f.Position {
+		if mark := max(track.markAt(stamp), f.Position); mark > c.stamp {
+			stamp, c.rounded = mark, stamp-mark
+		}
 	}
 	c.stamp = max(stamp, f.Position, c.stamp+1)
 	c.stamp += (c.stamp ^ f.Position) & 1 // even and odd ticks tell two timelines apart

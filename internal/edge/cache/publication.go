@@ -85,7 +85,7 @@ func (p *Publication) add(now mono.Time, f *media.Frame) {
 	}
 	p.newest.Store(int64(max(f.Position, p.newestPosition())))
 	if !f.Ambiguous {
-		p.history.add(f.Position)
+		p.history.add(p.tracks[f.Track].newest.Load(), f)
 	}
 	p.liveAt.Store(max(liveAt, int64(now.Add(-f.Age))))
 	p.sureAt.Store(max(p.sureAt.Load(), int64(now.Add(-f.Age-f.Doubt))))

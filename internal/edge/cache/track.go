@@ -131,11 +131,16 @@ func (t *Track) at(number int64) *Frame {
 
 // reaching returns the earliest frame that is not before a position, or nil.
 func (t *Track) reaching(p media.Position) *Frame {
+	return t.earliest(func(f *Frame) bool { return !p.After(f.Position) })
+}
+
+// earliest returns the frame from which on all meet a condition, or nil.
+func (t *Track) earliest(meets func(*Frame) bool) *Frame {
 	end := t.end.Load()
 	first := max(end-maxFrames, 0)
 	return t.at(first + int64(sort.Search(int(end-first), func(i int) bool {
 		f := t.at(first + int64(i))
-		return f != nil && !p.After(f.Position)
+		return f != nil && meets(f)
 	})))
 }
 
