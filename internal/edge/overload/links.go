@@ -50,9 +50,14 @@ func (l *links) explainWait(h *history, n int64) bool {
 	return w.wait < leastQueue+own
 }
 
+// lossy reports whether more was lost than those links explain.
+func (l *links) lossy(t tally) bool {
+	return t.loss() >= l.loss+leastLoss+deviations*math.Sqrt(l.loss/max(t.received+t.lost, 1))
+}
+
 // beyondUsual takes a round, and reports whether it lost more than those links explain, and whether it waited more often.
 func (l *links) beyondUsual(r reading, t tally) (lossy, slow bool) {
-	lossy = t.loss() >= l.loss+leastLoss+deviations*math.Sqrt(l.loss/max(t.received+t.lost, 1))
+	lossy = l.lossy(t)
 	if r.timed == 0 {
 		return lossy, false
 	}

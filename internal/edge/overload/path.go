@@ -199,7 +199,9 @@ func (p *path) judge(from, to int64) {
 	}
 	c, mean := p.capacity(), lately.over(time.Duration(window)*slotSpan)
 	heeded := to-p.heardAt < 2*slotsIn(group) && p.vote.bursts
-	silent := heeded && p.vote.standing && lately.timed < min(leastTrains, lately.trains/silentShare) // a full path drops feedback too
+	// A full path drops feedback too. But nor are trains timed while joiners probe their own links, and those are reported to have arrived.
+	arrived := lately.received > lately.sent.Packets/2 && !p.links.lossy(lately)
+	silent := heeded && p.vote.standing && lately.timed < min(leastTrains, lately.trains/silentShare) && !arrived
 	lossy, slow := p.links.beyondUsual(r, t)
 	// A short queue drops what a long one would have delayed.
 	spilt := r.queued > 0 && lossy && r.delivered.Times(outrunBy).exceeds(c)
