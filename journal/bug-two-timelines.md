@@ -9,7 +9,7 @@ Found by: a model tester (tree)
 **Cause.** Each publication places the same pictures anew, and a cold origin places them by its clock. Edges guarded by a fixed 250 ms of positions, and took a mover's `after=` as it was.
 
 **Fix.** An edge that adopts a publication which was not fitted to its last one sets its floor by time: from the offer's age, the sender's lag, and half of each round trip for doubt.
-A mover's cursor counts only if it is the position of a frame that this edge has had, or a drain's lead past one. Any other mover gets only what the origin had after it came.
+A mover's cursor counts only if it is the position of a frame that this edge has had, a drain's lead past one, or a mark between two (bug-move-while-catching-up.md). Any other mover gets only what the origin had after it came.
 
 A cursor could still fall on a known tick by chance. So the two sides keep to even and to odd ticks: a sender that takes over has the other kind than its predecessor, and a first one goes by whether its priority is odd.
 Both leads are even, and the stamps of a viewer that catches up keep their frames' kind. No client had to change.

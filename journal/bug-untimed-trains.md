@@ -1,0 +1,20 @@
+# An edge on loopback said `full` to joiners on jittery links
+
+Ids: none
+
+State: fixed
+
+Found by: the lab's `links/tight-uplink`
+
+**How it showed.** Some 70 viewers into a wave of 200, the edge set a limit on its path and refused 9 to 24 as `full` (P4). That happened in five runs of seven, and in none of four at b88c99b.
+
+**Cause.** A full path drops feedback, so an edge takes it for a sign if hardly any train is timed while the traffic grows. But a train is timed only if it finds its viewer's link idle, and joiners on jittery links are sent padding for up to 3 s.
+Their jitter also gave the vote. So the edge heard silence, and cut, while the reports said that nearly all had arrived.
+
+**Fix.** It is no silence if over half of the packets are reported to have arrived, with no more loss than the viewers' own links explain (`overload/path.go`).
+
+**Cost.** None was measured. A path that is really full, with a queue that loses nothing and lets the reports through in time, is now found only by its waits or its first loss.
+
+**What remains.** In three runs of twelve a keyframe's waits on those links still set a limit, at the best rate that had been seen. It refused nobody.
+
+**Test.** `TestACrowdWhoseTrainsArriveUntimedIsNoSilence` in `edge/overload`, which fails without the fix. Seeds 1 to 12 of the scenario's first 10 s refused nobody.
