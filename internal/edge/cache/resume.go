@@ -65,9 +65,9 @@ func (c *Cursor) placed() bool {
 // AwaitsNextKey reports whether the cursor is a mover's that has yet to find a keyframe past its timestamp.
 func (c *Cursor) AwaitsNextKey() bool { return !c.begun && (c.after != nil || c.resumed != beginning) }
 
-// StampAt returns the stamp that is live at a given time, or zero if the stream is not.
+// StampAt returns the stamp that is live at a given time, or zero if the stream is not, or no frame has set its clock yet.
 func (c *Cursor) StampAt(now mono.Time) media.Position {
-	if p := c.publication; p != nil {
+	if p := c.publication; p != nil && p.LiveAt() != 0 {
 		return p.positionAt(now) + c.shift
 	}
 	return 0

@@ -112,3 +112,17 @@ func TestTheStampsOfAViewerThatCatchesUpKeepToItsTimelinesTicks(t *testing.T) {
 		t.Error("it did not catch up")
 	}
 }
+
+// A client ties its sound to the picture's clock by these stamps, and makes its after= from that.
+func TestAPublicationWithNoFrameYetHasNoLiveStamp(t *testing.T) {
+	s := newShow(t, aligned(100)...)
+	w := s.join(nil)
+	s.run(150, w)
+	s.Begin(game)
+	if w.Follow(); w.StampAt(s.now) != 0 {
+		t.Errorf("after a frame at %d the reports are at %d", w.stamp, w.StampAt(s.now))
+	}
+	if s.run(1); w.StampAt(s.now) != w.stamp+media.Ticks(frameTime) {
+		t.Errorf("one frame after that at %d the reports are at %d", w.stamp, w.StampAt(s.now))
+	}
+}
