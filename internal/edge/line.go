@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// longestInLine outlasts any offer that holds a seat, and leaves a newcomer time to join within the 3 s that it is promised.
-	longestInLine = connectWithin + overload.Interval + lookEvery
+	longestInLine = signal.LongestInLine
+	// That must outlast any offer that holds a seat.
+	_ = uint64(longestInLine - connectWithin - overload.Interval - lookEvery)
 	// Our clients have sent offersEach by then.
 	offersEach = 3
 	// The first in line looks for room this often.

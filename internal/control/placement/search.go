@@ -15,8 +15,8 @@ const (
 	// patience is how much longer than the hedge a node may take before the search goes
 	// on as if it were dead. Together they are under the second that a pause may cost a join.
 	patience = 450 * time.Millisecond
-	// heldWithin is longer than an edge holds an offer in line.
-	heldWithin = 1800 * time.Millisecond
+	// heldWithin is how long an edge may hold an offer in line, and a round trip.
+	heldWithin = signal.LongestInLine + patience
 	// giveUpAfter leaves a client time to hear the reason within the 3 s that it is promised.
 	giveUpAfter = 2500 * time.Millisecond
 	// maxPolled covers a small fleet whole. In a large one the tree's hints lead to the last free seats.
@@ -98,7 +98,8 @@ func (s *search) run(ctx context.Context) (string, Reply, error) {
 // reason returns what to tell a client for whom no node was found.
 func (s *search) reason() error {
 	isFull := s.refusal != nil && s.refusal.Reason == signal.Full
-	if _, prospect := s.choose(mono.Now()); isFull && (prospect.hopeful() || s.missedRoom || s.awaitsTheLiving()) {
+	noRoom := isFull || isClosed(s.refusal) // which one node cannot say for another
+	if _, prospect := s.choose(mono.Now()); noRoom && (prospect.hopeful() || s.missedRoom || s.awaitsTheLiving()) {
 		return errBusy // the search was cut short
 	}
 	if isFull && len(s.shunned) > 0 {
@@ -187,7 +188,11 @@ func (s *search) mayGoBack(now mono.Time, last bool) bool {
 
 // heardOnlyOfClosedNodes reports whether the refusal in hand is true of a node, and perhaps not of the fleet.
 func (s *search) heardOnlyOfClosedNodes() bool {
-	return s.refusal != nil && !s.busy && (s.refusal.Reason == signal.Unfed || s.refusal.Reason == signal.Draining)
+	return !s.busy && isClosed(s.refusal)
+}
+
+func isClosed(refusal *signal.Refusal) bool {
+	return refusal != nil && (refusal.Reason == signal.Unfed || refusal.Reason == signal.Draining)
 }
 
 // inQueue reports whether the offer is with a node that is only busy: the door's own, or one that answers others.

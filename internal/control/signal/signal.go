@@ -10,6 +10,9 @@ import (
 // MaxStreams is the most streams in one viewer session.
 const MaxStreams = 8
 
+// LongestInLine is how long an edge may hold a newcomer's offer back. That leaves time to join within the 3 s that it is promised.
+const LongestInLine = 1610 * time.Millisecond
+
 // PublishRequest is an authorised WHIP offer.
 type PublishRequest struct {
 	Stream media.StreamID
