@@ -260,3 +260,26 @@ func TestADoorWaitsForAnEdgeThatHoldsItsOfferInLine(t *testing.T) {
 		c.expect(c.offer(origin, "/whep/cup/game"), http.StatusCreated, "")
 	})
 }
+
+func TestTheTicketOfAViewerThatNeverPlayedTakesNoMoversSeatAtAnEdgeWithALine(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		const seats = 8
+		c := newCluster(t)
+		n := c.add("all", "origin,edge", func(c *Config) { c.Seats = seats })
+		c.publish(n, "game", 0)
+		ticket := c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "").header.Get("Spillway-Ticket")
+		c.eventually("its seat has lapsed", func() bool { return n.edge.Load().Viewers == 0 })
+		for range seats - 2 {
+			c.watch(n, "/whep/cup/game")
+		}
+		for range 2 {
+			c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
+		}
+		time.Sleep(700 * time.Millisecond)
+		began, queued := time.Now(), n.edge.Load().Queued
+		if c.offer(n, "/whep/cup/game?ticket="+ticket); !queued || time.Since(began) < 700*time.Millisecond {
+			t.Errorf("newcomers wait in line: %t; the ticket was answered after %v, before any of their seats came free", queued, time.Since(began))
+		}
+	})
+}
