@@ -205,7 +205,7 @@ func (v *Viewer) admit(now mono.Time, asked offered, grant *dial.Grant) {
 		v.end(now, errNoCodec)
 		return
 	}
-	v.ticket.text = grant.Ticket
+	v.ticket.text, v.lastWord = grant.Ticket, lastWord{}
 	v.wait.granted = v.wait.granted || now.Sub(v.wait.since) < explainAfter/2
 	if v.doors, v.policy.Shared = v.doors.Learn(grant.Doors), ""; len(grant.Doors) > 0 && len(v.doors.All) > 1 && v.doors.All[0] == asked.Door {
 		v.policy.Shared = asked.Door

@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"errors"
+	"slices"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
@@ -26,7 +27,10 @@ func (v *Viewer) ask(now mono.Time) mono.Time {
 	}
 	v.wait.begin(now)
 	v.observer.Asking(now)
+	v.unanswered = append(v.unanswered, now)
 	v.post(now, v.policy.Send(now, door), func(now mono.Time, asked offered, grant *dial.Grant, err error) {
+		i := slices.Index(v.unanswered, asked.At)
+		v.unanswered = slices.Delete(v.unanswered, i, i+1)
 		switch {
 		case err != nil:
 			v.refused(now, asked.Offer, err)
@@ -67,6 +71,23 @@ func (v *Viewer) refused(now mono.Time, offer retry.Offer, err error) {
 			v.wait = wait{} // the next offer begins another
 		}
 		first := v.scout(now, offer, refusal.LostDoors)
+		if until := v.inLineUntil(offer); refusal.Reason == string(signal.Full) && !v.config.Patient && now < until {
+			exhausted, v.lastWord = false, lastWord{err, until}
+		}
 		v.setback(now, err, exhausted && !first)
 	}
+}
+
+// lastWord is a refusal that will end the viewer, unless an earlier offer is granted first.
+type lastWord struct {
+	err error
+	at  mono.Time
+}
+
+// inLineUntil returns how long an offer that was sent before the given one may yet wait for a seat in an edge's line. That may have had no place for the later one.
+func (v *Viewer) inLineUntil(later retry.Offer) mono.Time {
+	if len(v.unanswered) == 0 || v.unanswered[0] >= later.At {
+		return 0
+	}
+	return v.unanswered[0].Add(signal.LongestInLine + retry.HedgeAfter)
 }

@@ -77,6 +77,7 @@ type Viewer struct {
 	current   *session // nil while there is none
 	successor *session // the session that is taking over from current, which is draining or silent
 	wait      wait
+	lastWord  lastWord
 	barred    error // why there will be no successor to current
 	doors     dial.Doors
 	ticket    ticket
@@ -84,6 +85,8 @@ type Viewer struct {
 	shownAt   []mono.Time // when each of those last moved
 	nextKeys  [][]uint32  // the keyframes that an edge has said follow them
 	listening []cursor    // one per stream: how far its sound has gone past its last picture
+
+	unanswered []mono.Time // when each offer under way was sent, in order
 
 	admitted int   // sessions so far
 	stumbles int   // sessions in a row that never connected
@@ -103,6 +106,9 @@ func New(config Config, driver Driver, observer Observer) *Viewer {
 
 // Tick does what is due, and returns when to call it next.
 func (v *Viewer) Tick(now mono.Time) mono.Time {
+	if !v.closed && v.lastWord.err != nil && now >= v.lastWord.at {
+		v.end(now, v.lastWord.err)
+	}
 	if v.closed {
 		return mono.Never
 	}
@@ -114,6 +120,9 @@ func (v *Viewer) Tick(now mono.Time) mono.Time {
 	}
 	if v.policy.Searching() {
 		next = min(next, v.ask(now))
+	}
+	if v.lastWord.err != nil {
+		next = min(next, v.lastWord.at)
 	}
 	return min(next, v.explain(now))
 }
