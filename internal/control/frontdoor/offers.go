@@ -99,7 +99,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	if err := d.config.Joins.Check(caller.class()); err != nil {
-		if err = d.edges.PassOn(caller.moved(), d.config.Joins.Behind(), err); err != nil {
+		if err = d.edges.AwaitPassOn(caller.moved(), d.config.Joins.Behind, err); err != nil {
 			return d.config.Joins.Defer(err)
 		}
 	}

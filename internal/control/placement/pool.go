@@ -4,6 +4,7 @@ package placement
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ import (
 const (
 	// probeWithin allows for a first call to another continent, handshakes included.
 	probeWithin = 600 * time.Millisecond
+	// catchUpWithin ends before our clients send another offer, and with giveUpAfter is under the 3 s in which a reason is promised.
+	catchUpWithin = 300 * time.Millisecond
 	// A door repeats only so many offers because a node is slow or busy. The burst covers all that are
 	// under way when one pauses. When all are busy, repeats would crowd out the offers themselves.
 	repeatsPerSecond, repeatBurst = 50, 300
@@ -139,6 +142,17 @@ func (p *Pool) PassOn(moved, behind bool, own error) error {
 		return nil
 	default:
 		return &OutOfReach{errBusy, p.ledger.withRoom(now, others, moved)}
+	}
+}
+
+// AwaitPassOn is PassOn, but holds a newcomer for a moment while the node is behind. As a rule that is in a rush which leaves other edges
+// no time either, and a search soon finds so. To send a crowd round the doors would add to the rush. A mover has no time to lose.
+func (p *Pool) AwaitPassOn(moved bool, behind func() bool, own error) error {
+	for began := mono.Now(); ; time.Sleep(searchEvery / 2) {
+		isBehind := behind()
+		if err := p.PassOn(moved, isBehind, own); moved || !isBehind || !errors.Is(err, errBusy) || mono.Now().Sub(began) >= catchUpWithin {
+			return err
+		}
 	}
 }
 
