@@ -26,6 +26,7 @@ const (
 type outlet struct {
 	held    []heldFrame    // off the air, from a keyframe that it could start at; on air, those that wait for a bidder
 	readyAt mono.Time      // off the air, since when it has held one
+	askedAt mono.Time      // when this origin last asked the sender for a keyframe
 	shift   media.Position // from the sender's positions to the stream's
 	floor   media.Position // the pictures up to it may have been shown
 	latest  [media.Tracks]media.Position
@@ -169,6 +170,16 @@ func (p *Publication) dropShown(now mono.Time) {
 	p.held = slices.Delete(p.held, 0, first)
 }
 
+// newsWithin returns how long it may take to hear that the sender on air has gone on at the keyframe in hand. Its origin may be
+// in the farthest zone. That is not waited for after a request, which has already cost the viewers a window and those round trips.
+func (p *Publication) newsWithin(now mono.Time) time.Duration {
+	within := beatInterval + p.node.nearestChild(now)
+	if p.askedAt == 0 || p.readyAt.Sub(p.askedAt) > keyframe.Window {
+		within += p.node.farthestChild(now) / 2
+	}
+	return within
+}
+
 // takeOver goes on air, if the stream is ours to take and a keyframe is in hand.
 func (p *Publication) takeOver(now mono.Time, wall time.Time) {
 	n, r := p.node, p.record
@@ -181,7 +192,7 @@ func (p *Publication) takeOver(now mono.Time, wall time.Time) {
 	unopposed := now.Sub(p.rivalAt) >= silence && (carriesOn || vacant && (!p.rank.StandsBy || !p.counts(p.held[0].Frame)))
 	// The sender on air may be going on at this very keyframe. Edges would drop our copy as shown, and its own with its publication.
 	// So the keyframe is held until a child has had time to say so.
-	mayGoOn := !carriesOn && !r.air.ended && r.air.carried(now) && now.Sub(p.readyAt) < beatInterval+n.nearestChild(now)
+	mayGoOn := !carriesOn && !r.air.ended && r.air.carried(now) && now.Sub(p.readyAt) < p.newsWithin(now)
 	if !won && !unopposed || mayGoOn {
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -17,9 +16,6 @@ func TestAKeyframeThatBothConnectionsWaitForIsShown(t *testing.T) {
 }
 
 func TestAKeyframeThatBothConnectionsWaitForIsShownInZonesFarApart(t *testing.T) {
-	if testkit.ExpectFailure(t, `has no picture`) {
-		return
-	}
 	eachSeed(t, 60, func(w *world) {
 		far := 60*time.Millisecond + w.upTo(100*time.Millisecond)
 		w.delay = func(a, b *host) time.Duration {
