@@ -10,7 +10,7 @@ Found by: a model tester (the fixes to crowds and seats)
 
 **Cause.** The line at an edge is new, and holds an offer for up to 1.6 s. A door that had another edge's refusal waited only 0.7 s.
 
-**Fix.** When no other edge has room, the door asks the late one for its load. If it answers that, the door waits for up to 1.8 s. One that hangs costs no more than before.
+**Fix.** When no other edge has room, the door asks the late one for its load. If it answers that, the door waits for as long as a line lasts, and 0.45 s more. One that hangs costs no more than before.
 
 **Tries that failed.** Asking only once a refusal was in hand came too late. Waiting without a bound let the call time out first, which gave a false `full`.
 

@@ -18,6 +18,8 @@ Found by: model testers (a record of requests; stock encoders)
 
 **What it does not cover.** If the primary's copy trails the standby's by just that wait, to within a few milliseconds, the two can still cross. The picture then waits for one more keyframe. After a long outage the sound still waits for the keyframe.
 
-So they do if the origins are in zones over 50 ms apart, each with relays of its own (stamp-3): the primary's zone stands for a second group. Adding half the round trip to the farthest child was not tried. `TestAKeyframeThatBothConnectionsWaitForIsShownInZonesFarApart` is expected to fail.
+**Zones far apart (stamp-3).** They also crossed if the origins were in zones over 50 ms apart, each with relays of its own, and the primary's zone stood for a second group.
+The successor now waits half the round trip to its farthest child more, 0.3 s at most, unless its own origin asked for the keyframe in the last 2 s.
+Waiting after a request too put a takeover beside a far relay at 3.87 s, where 3.7 s is allowed. So in zones that far apart, a keyframe that the standby's origin asked for can still cross. No test shows that.
 
-**Test.** `TestAKeyframeThatBothConnectionsWaitForIsShown` in `treesim`.
+**Tests.** `TestAKeyframeThatBothConnectionsWaitForIsShown` and `TestAKeyframeThatBothConnectionsWaitForIsShownInZonesFarApart` in `treesim`.

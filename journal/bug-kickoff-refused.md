@@ -37,7 +37,13 @@ Those who are watching get frames up to 0.1 s later for a second or two.
 
 **Tests.** The schedules `kickoff` and `tight-kickoff`.
 
-## Open: our clients' second offers fill the line (rush-2)
+## Our clients' second offers fill the line (rush-2)
 
 When 200 Go viewers came within 0.2 s, over half heard `full` for their second offer while their first waited, and those without `Wait` ended. As many stock players were nearly all seated. It was worse before the line.
-There was no time to try either idea: three places in line for each who may come, or a client that believes no `full` while an earlier offer is under way. `a-sudden-kickoff-is-refused` has such clients.
+
+**Fix.** A Go viewer without `Wait` now ends on `full` only once its earlier offer has been answered, or is older than any line holds one. The player already waited for its offers.
+`TestAViewerThatDoesNotWaitIsNotEndedWhileItsFirstOfferIsInLine` in `viewer` shows it.
+
+**Cost.** If its first door hangs and the fleet is full, `Watch` returns after 2.1 s, where it took 0.5 s.
+
+**Open.** The second offer is still refused, and still takes a place that another viewer's first could have had. Three places for each who may come were not tried. `a-sudden-kickoff-is-refused` has such clients.

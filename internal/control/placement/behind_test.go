@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -18,7 +19,7 @@ func TestADoorThatIsBehindSendsANewcomerToOtherDoorsOnlyIfNoSearchFindsThemFull(
 		"the fleet is full":   {full: true, want: noTime, within: 2 * moment},
 		"the node catches up": {catchesUp: true, within: 2 * moment},
 		"others have room":    {want: errBusy, within: 400 * time.Millisecond},
-		"a mover is not held": {moved: true, full: true, want: errBusy},
+		"a mover is not held": {moved: true, want: errBusy},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 2, 4, func(t *testing.T, w *world) {
@@ -34,4 +35,16 @@ func TestADoorThatIsBehindSendsANewcomerToOtherDoorsOnlyIfNoSearchFindsThemFull(
 			})
 		})
 	}
+}
+
+func TestADoorThatIsBehindGivesAMoverTheFleetsReason(t *testing.T) {
+	if testkit.ExpectFailure(t, "got unavailable") {
+		return
+	}
+	simulate(t, 2, 4, func(t *testing.T, w *world) {
+		w.edges[0].own, w.edges[0].refusal, w.edges[1].refusal = true, signal.Full, signal.Full
+		if err := w.door().AwaitPassOn(true, func() bool { return true }, noTime); err != nil && signal.AsRefusal(err).Reason != signal.Full {
+			t.Errorf("got %s", signal.AsRefusal(err).Reason)
+		}
+	})
 }
