@@ -20,6 +20,6 @@ Found by: model testers (a record of requests; stock encoders)
 
 **Zones far apart (stamp-3).** They also crossed if the origins were in zones over 50 ms apart, each with relays of its own, and the primary's zone stood for a second group.
 The successor now waits half the round trip to its farthest child more, 0.3 s at most, unless its own origin asked for the keyframe in the last 2 s.
-Waiting after a request too put a takeover beside a far relay at 3.87 s, where 3.7 s is allowed. So in zones that far apart, a keyframe that the standby's origin asked for can still cross. No test shows that.
+Waiting after a request too put a takeover beside a far relay at 3.87 s, where 3.7 s is allowed. So in zones that far apart, a keyframe that the standby's origin asked for still crosses as a rule, which costs the primary's zone about 3 s more. `TestAKeyframeThatAStandbyHasAskedForIsShownInZonesFarApart` is expected to fail, and passes with that wait.
 
 **Tests.** `TestAKeyframeThatBothConnectionsWaitForIsShown` and `TestAKeyframeThatBothConnectionsWaitForIsShownInZonesFarApart` in `treesim`.

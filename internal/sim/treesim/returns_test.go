@@ -1,9 +1,11 @@
 package treesim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -17,15 +19,42 @@ func TestAKeyframeThatBothConnectionsWaitForIsShown(t *testing.T) {
 
 func TestAKeyframeThatBothConnectionsWaitForIsShownInZonesFarApart(t *testing.T) {
 	eachSeed(t, 60, func(w *world) {
-		far := 60*time.Millisecond + w.upTo(100*time.Millisecond)
-		w.delay = func(a, b *host) time.Duration {
-			if a.Name[len(a.Name)-1]%2 != b.Name[len(b.Name)-1]%2 {
-				return far
-			}
-			return 2 * time.Millisecond
-		}
+		w.inZonesFarApart()
 		w.loseAKeyframeOnBothConnections()
 	})
+}
+
+func TestAKeyframeThatAStandbyHasAskedForIsShownInZonesFarApart(t *testing.T) {
+	if testkit.ExpectFailure(t, `has no picture`) {
+		return
+	}
+	eachSeed(t, 10, func(w *world) {
+		w.inZonesFarApart()
+		primary, standby := w.inTurn(browser, pairings[0][0], pairings[0][1])
+		standby.dialAt, primary.stock, standby.stock = 0, true, true
+		w.run(5*time.Second + w.upTo(2*time.Second))
+		primary.silent, standby.silent = true, true
+		w.run(2 * time.Second)
+		primary.silent, standby.silent = false, false
+		plays := func(v *viewer) bool { return w.now.Sub(v.arrivedAt) < 200*time.Millisecond }
+		for waited := 0; waited < 200 && !slices.ContainsFunc(w.viewers, plays); waited++ {
+			w.run(50 * time.Millisecond)
+		}
+		w.run(time.Second)
+		for _, v := range w.viewers {
+			w.require(plays(v), "a viewer on %s has no picture a second after the first", v.edge.Name)
+		}
+	})
+}
+
+func (w *world) inZonesFarApart() {
+	far := 60*time.Millisecond + w.upTo(100*time.Millisecond)
+	w.delay = func(a, b *host) time.Duration {
+		if a.Name[len(a.Name)-1]%2 != b.Name[len(b.Name)-1]%2 {
+			return far
+		}
+		return 2 * time.Millisecond
+	}
 }
 
 func (w *world) loseAKeyframeOnBothConnections() {
