@@ -9,9 +9,11 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/lab/link"
 )
 
 const feed = "../../examples/gstreamer/feed.py"
@@ -80,6 +82,33 @@ func TestAFeedWaitsForAnOriginWhileItsOtherSessionPlays(t *testing.T) {
 	publish(t, withToken(exec.Command(feed, fmt.Sprintf("srt://127.0.0.1:%d?mode=listener", port),
 		endpoint(t, waiting.URL, "whip"), endpoint(t, door(), "whip")+"-other", "--layers", "90:100", "180:300", "360:800")))
 	decode(t, watch(t, join(t)))
+}
+
+// The origin would take it for live, and viewers who have seen it from another session would see it again.
+func TestAFeedThatHasWaitedForAnOriginSendsNoMediaFromTheWait(t *testing.T) {
+	t.Parallel()
+	const refusals = 12 // a second apart
+	port := freePort(t)
+	run(t, hardware("mpegtsmux alignment=7", fmt.Sprintf("srtsink uri=srt://127.0.0.1:%d?mode=caller", port)))
+	waiting, offers := refusing(t, refusals)
+	front := testkit.Must(link.ListenFront(link.FrontConfig{Server: waiting.URL}))
+	t.Cleanup(front.Close)
+	run(t, withToken(exec.Command(feed, fmt.Sprintf("srt://127.0.0.1:%d?mode=listener", port),
+		endpoint(t, front.URL(), "whip"), "--layers", "90:100", "180:300", "360:800")))
+	var granted time.Time
+	if !eventually(patience+refusals*time.Second, func() bool { granted = time.Now(); return offers.Load() > refusals }) {
+		t.Fatalf("it made %d offers", offers.Load())
+	}
+	if !eventually(patience, func() bool { return len(senderOf(t).Layers) == 3 }) {
+		t.Fatal("its layers never reached the origin")
+	}
+	time.Sleep(2 * time.Second)
+	first, firstAt := front.Counters().Up.Packets, time.Now()
+	time.Sleep(4 * time.Second)
+	perPacket := time.Since(firstAt) / time.Duration(max(front.Counters().Up.Packets-first, 1))
+	if sent, took := time.Duration(first)*perPacket, firstAt.Sub(granted); sent > took+refusals*time.Second/2 {
+		t.Errorf("it sent %v of media in its first %v", sent, took)
+	}
 }
 
 func TestFFmpegSoundAloneIsHeard(t *testing.T) {

@@ -38,7 +38,7 @@ SOUND = """
     audioconvert name=sound ! audioresample ! audio/x-raw,rate=48000,channels=2 ! opusenc bitrate=96000 ! rtpopuspay
       ! application/x-rtp,media=audio,encoding-name=OPUS,clock-rate=48000,payload=111 ! tee name=audio
 """
-# A connection that is not up blocks its queue, which must not hold up the others.
+# One connection must not hold up the others.
 OUTPUT = "{kind}. ! queue leaky=downstream max-size-buffers=0 max-size-time=0 ! whip{index}.sink_{line}\n"
 
 

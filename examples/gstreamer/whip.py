@@ -69,6 +69,17 @@ class Session(threading.Thread):
         if urllib.parse.urlsplit(url).hostname == "127.0.0.1":
             ice.emit("add-local-ip-address", "127.0.0.1")  # libnice leaves loopback out unless told
         self.ice = ice  # dropping the last reference to it here would free it under webrtcbin
+        self.connected = False
+        webrtc.connect("notify::connection-state", self.note_connection)
+        for pad in webrtc.sinkpads:
+            pad.get_peer().add_probe(Gst.PadProbeType.BUFFER | Gst.PadProbeType.BUFFER_LIST, self.drop_until_connected)
+
+    def note_connection(self, webrtc, _):
+        self.connected = self.connected or webrtc.props.connection_state == GstWebRTC.WebRTCPeerConnectionState.CONNECTED
+
+    def drop_until_connected(self, *_):
+        """webrtcbin would hold this media back for however long the wait is, and the origin would then take it for live."""
+        return Gst.PadProbeReturn.REMOVE if self.connected else Gst.PadProbeReturn.DROP
 
     def run(self):
         self.ready.wait()
