@@ -164,3 +164,17 @@ test('a listener keeps its sound while the session for a new stream is slow to c
   await plays(page, 'game');
   await until('the first session to close', () => page.evaluate('first.connection.closed'));
 });
+
+// Each try of a page that waits takes one, so it gets there in a quarter of an hour.
+test('a page that has used up its peer connections plays all the same', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  await cluster.send([{ stream: 'game' }]);
+  const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`);
+  await plays(page, 'game');
+  await page.evaluate('window.peers = []; try { for (;;) { peers.push(new RTCPeerConnection()); peers.at(-1).close(); } } catch {}');
+  await page.evaluate('window.first = player.viewer.session; first.close()');
+  await until('the browser to refuse', () => page.evaluate('player.viewer.refusal?.reason === "browser"'));
+  await page.evaluate('peers.length = 0');
+  await until('another session', () => page.evaluate('player.viewer.session !== first'));
+  await plays(page, 'game');
+});

@@ -16,9 +16,24 @@ const ANSWER_MS = 1000;
 // A long or lossy path may need more, so all double from the second failure in a row. No handshake may take longer than this.
 const LONGEST_HANDSHAKE_MS = 10_000;
 
+// So much memory outside the heap makes a browser collect its garbage. It is never touched.
+const BALLAST_BYTES = 128 * 2 ** 20;
+const COLLECT_MS = 500;
+
+/** Chromium allows a page 500 peers, and counts closed ones until it has collected them. A page that only waits gives it no other cause to. */
+function newPeer() {
+  try {
+    return new RTCPeerConnection({ bundlePolicy: 'max-bundle' });
+  } catch (error) {
+    if (!(error instanceof DOMException && error.name === 'UnknownError')) throw error;
+    new ArrayBuffer(BALLAST_BYTES);
+    throw new Refusal('browser', String(error), COLLECT_MS);
+  }
+}
+
 /** One WHIP or WHEP session, which notices within a set time that its server has gone. */
 export class Connection {
-  peer = new RTCPeerConnection({ bundlePolicy: 'max-bundle' });
+  peer = newPeer();
   /** The latest entries of getStats(). @type {any[]} */
   stats = [];
   /** @type {Reply | undefined} */

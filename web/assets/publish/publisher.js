@@ -164,10 +164,16 @@ export class Publisher {
   async #publish() {
     const previous = this.connection;
     const wanted = () => this.#going && (previous?.lost ?? true);
+    let next;
+    try {
+      next = this.#next = new Connection(this.#doors, SILENCE_MS);
+    } catch (error) {
+      this.refusal = Refusal.from(error, 'browser');
+      return this.#backoff.failed(performance.now(), this.refusal.retryAfterMs);
+    }
     const sampling = setInterval(() => previous?.sample(performance.now()), TICK_MS);
     if (previous) this.#doors.preferOthers();
     if (previous && !(previous.heard && !previous.unheard && this.#options.priority)) this.#avoid(previous); // a standby's own origin gets another chance
-    const next = (this.#next = new Connection(this.#doors, SILENCE_MS));
     try {
       const attach = this.#addLines(next.peer);
       this.#checkTransit(await next.request(() => this.#path(), undefined, { wanted }));
