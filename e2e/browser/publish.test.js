@@ -58,6 +58,21 @@ test("a publish page passes a standby's settings on", async (t) => {
   assert.deepEqual([...new URL((await offer).url()).searchParams.keys()], ['priority', 'origin', 'apart']);
 });
 
+test('a publish page whose link has a mistyped priority does not go on air without one', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const address = `${cluster.door}/publish/cup/cam1#token=${cluster.publishToken}`;
+  const studio = await openStudio(t, address);
+  for (const key of ['amp;priority', 'Priority', 'prio', 'priorty', 'priority']) {
+    await studio.goto(`${address}&${key}=${key === 'priority' ? '' : -1}`);
+    await studio.getByText('Not live').waitFor();
+    await goLive(studio).click();
+    await studio.getByText(`Refused: "${key}" in the link`).waitFor();
+  }
+  await studio.goto(`${address}&origin=origin-1&utm_source=mail`);
+  await goLive(studio).click();
+  await studio.getByText('Live on').waitFor();
+});
+
 test('a publish page that hears nothing goes on sending', async (t) => {
   const cluster = await Cluster.start(t);
   const { door, program } = await cluster.link('delay: 10ms');

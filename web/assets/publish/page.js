@@ -65,9 +65,12 @@ function release() {
 }
 
 async function start() {
+  const address = readAddress(location.href);
+  if (address.mistypedPriority && !priority.value) { // without one it would replace the sender on air
+    return showStatus(`Refused: "${address.mistypedPriority}" in the link seems to be a mistyped priority. Mend the link, or give one here.`, 'bad');
+  }
   const media = opened?.media ?? (await open());
   if (!media) return;
-  const address = readAddress(location.href);
   const [origin, apart] = [address.setting('origin'), address.flag('apart')];
   publisher = new Publisher({
     server, broadcast, stream, media, origin, apart, token: token.value.trim(), priority: priority.value, codec: codec.value, simulcast: simulcast.checked,
