@@ -50,6 +50,15 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.stream }} is off the air."
+      # Its sound keeps such a stream live at the edges.
+      - alert: SpillwayPictureStopped
+        expr: >
+          max by (stream) (spillway_sender_stalled) == 1
+          and on (stream) spillway_stream_live unless on (stream) spillway_sender_on_air == 1
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "The picture of {{ $labels.stream }} has stopped, while its sound goes on."
       - alert: SpillwayStandbyGone
         expr: >
           max by (stream) (max_over_time(spillway_standby_senders[15m])) > 0

@@ -19,6 +19,25 @@ tests:
             exp_annotations: {summary: cup/cam1 is off the air.}
       - {alertname: SpillwayStreamOffAir, eval_time: 17m}
 
+  - name: a picture that stops beside its sound pages, unless it is a standby's or the whole stream has ended
+    interval: 5s
+    input_series:
+      - {series: 'spillway_stream_live{instance="edge", stream="cup/cam1"}', values: 1x20}
+      - {series: 'spillway_sender_stalled{instance="a", stream="cup/cam1"}', values: 0x5 1x15}
+      - {series: 'spillway_sender_on_air{instance="a", stream="cup/cam1"}', values: 1x5 0x15}
+      - {series: 'spillway_stream_live{instance="edge", stream="cup/game"}', values: 1x20}
+      - {series: 'spillway_sender_on_air{instance="a", stream="cup/game"}', values: 1x20}
+      - {series: 'spillway_sender_stalled{instance="b", stream="cup/game"}', values: 1x20}
+      - {series: 'spillway_stream_live{instance="edge", stream="cup/cam2"}', values: 1x5 stale}
+      - {series: 'spillway_sender_stalled{instance="a", stream="cup/cam2"}', values: 0x5 1x15}
+    alert_rule_test:
+      - {alertname: SpillwayPictureStopped, eval_time: 35s}
+      - alertname: SpillwayPictureStopped
+        eval_time: 45s
+        exp_alerts:
+          - exp_labels: {severity: page, stream: cup/cam1}
+            exp_annotations: {summary: "The picture of cup/cam1 has stopped, while its sound goes on."}
+
   - name: a standby that goes is missed, unless its stream never had one
     interval: 5s
     input_series:

@@ -173,6 +173,7 @@ func (s series) origin(stats origin.Stats) {
 
 func (s series) sender(stats origin.SenderStats) {
 	s.gauge("sender_on_air", "1 if the sender that these series are of is on air.", oneIf(stats.State == signal.OnAir))
+	s.gauge("sender_stalled", "1 if its picture has stopped, or the sound of one that has no picture.", oneIf(stats.State == signal.Stalled))
 	s.counter("sender_keyframe_requests_total", "Keyframe requests passed to the sender.", stats.RequestsPassed)
 	for rank, layer := range stats.Layers {
 		s := s.with("layer", strconv.Itoa(rank))
