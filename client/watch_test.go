@@ -28,6 +28,7 @@ type otherServer struct {
 	profile  dtls.SRTPProtectionProfile
 	tcp      bool
 	hideSSRC bool
+	offered  atomic.Bool
 	deleted  atomic.Bool
 }
 
@@ -69,9 +70,14 @@ func (s *otherServer) start(t *testing.T) (url string) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("DELETE /game/whep/1", func(http.ResponseWriter, *http.Request) { s.deleted.Store(true) })
 	mux.HandleFunc("POST /game/whep", func(w http.ResponseWriter, r *http.Request) {
+		offer := string(testkit.Must(io.ReadAll(r.Body)))
+		if s.offered.Swap(true) { // the answer was slow, and a second offer would hang the one peer
+			<-r.Context().Done()
+			return
+		}
 		w.Header().Set("Location", "whep/1")
 		w.WriteHeader(http.StatusCreated)
-		_, _ = io.WriteString(w, s.answer(t, peer, string(testkit.Must(io.ReadAll(r.Body)))))
+		_, _ = io.WriteString(w, s.answer(t, peer, offer))
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)

@@ -41,7 +41,7 @@ Those who are watching get frames up to 0.1 s later for a second or two.
 
 When 200 Go viewers came within 0.2 s, over half heard `full` for their second offer while their first waited, and those without `Wait` ended. As many stock players were nearly all seated. It was worse before the line.
 
-**Fix.** A Go viewer without `Wait` now ends on `full` only once its earlier offer has been answered, or is older than any line holds one. The player already waited for its offers.
+**Fix.** A Go viewer without `Wait` now ends on `full`, or on a failure at its only address, only once its earlier offer has been answered, or is older than any line holds one. The player already waited for its offers.
 `TestAViewerThatDoesNotWaitIsNotEndedWhileItsFirstOfferIsInLine` in `viewer` shows it.
 
 **Cost.** If its first door hangs and the fleet is full, `Watch` returns after 2.1 s, where it took 0.5 s.

@@ -60,3 +60,19 @@ func TestAViewerThatDoesNotWaitIsNotEndedWhileItsFirstOfferIsInLine(t *testing.T
 		})
 	}
 }
+
+func TestABusyDoorBehindTheOnlyAddressEndsNoViewerWhoseFirstOfferIsInLine(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.viewer.config.Patient, w.viewer.driver = false, holdsTheFirst{w, time.Second}
+		w.viewer.doors.All = w.viewer.doors.All[:1]
+		w.door = func(string) (*dial.Grant, error) {
+			if len(w.requests) == 1 {
+				return w.grant(), nil
+			}
+			return nil, &dial.RefusedError{Status: http.StatusServiceUnavailable, Reason: string(signal.Unavailable), RetryAfter: time.Second}
+		}
+		if w.run(5 * time.Second); w.ended != nil || len(w.frames) == 0 {
+			t.Errorf("it has had %d frames, and ended with %v", len(w.frames), w.ended)
+		}
+	})
+}

@@ -71,7 +71,7 @@ func (v *Viewer) refused(now mono.Time, offer retry.Offer, err error) {
 			v.wait = wait{} // the next offer begins another
 		}
 		first := v.scout(now, offer, refusal.LostDoors)
-		if until := v.inLineUntil(offer); refusal.Reason == string(signal.Full) && !v.config.Patient && now < until {
+		if until := v.inLineUntil(offer); exhausted && refusal.Reason != string(signal.NotLive) && !v.config.Patient && now < until {
 			exhausted, v.lastWord = false, lastWord{err, until}
 		}
 		v.setback(now, err, exhausted && !first)
@@ -84,7 +84,7 @@ type lastWord struct {
 	at  mono.Time
 }
 
-// inLineUntil returns how long an offer that was sent before the given one may yet wait for a seat in an edge's line. That may have had no place for the later one.
+// inLineUntil returns how long an offer that was sent before the given one may yet wait for a seat in an edge's line. The later one may have found no place there, or met a busy door.
 func (v *Viewer) inLineUntil(later retry.Offer) mono.Time {
 	if len(v.unanswered) == 0 || v.unanswered[0] >= later.At {
 		return 0
