@@ -34,7 +34,7 @@ type air struct {
 	doubt       time.Duration  // how far those times may be out
 	ended       bool
 	stoppedAt   media.Position // the highest after which a child has had no frame for a lease
-	keys        []airedKey     // of that sender
+	keys, marks []airedKey     // of that sender
 	delivered   bool           // that sender has, at some time
 	former      []source       // the last few senders, oldest first
 
@@ -74,7 +74,7 @@ func (a *air) reach(now, sentAt mono.Time, said *wire.OnAir) (order int) {
 	if order > 0 {
 		if said.Sender != a.sender {
 			a.former = append(a.former[max(len(a.former)-maxFormer+1, 0):], a.source)
-			a.keys, a.delivered = nil, false
+			a.keys, a.marks, a.delivered = nil, nil, false
 		}
 		a.epoch, a.source, a.ended, a.stoppedAt = said.Epoch, sourceOf(sentAt, said.Source), false, 0
 		a.sourceDoubt = doubt

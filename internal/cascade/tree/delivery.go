@@ -54,12 +54,15 @@ type delivery struct {
 	since    mono.Time // it has been sending without a break; zero while it is not
 
 	soundAt, soundBackAt mono.Time // of its latest sound, and of the first after a break
+	soundFrom            mono.Time // of its first
+	soundSum             uint32    // the latest's checksum
 
 	keyAt            mono.Time     // of the latest keyframe that counts
 	frameLag, keyLag time.Duration // from capture, as far as that can be known, of the latest frame and keyframe
 	hidden           time.Duration // what it trails the sender on air by, beyond that
 	trail            trailing
-	brought          []broughtKey // its latest keyframes while off the air, oldest first
+	brought          []broughtKey // its latest keyframes and marks while off the air, oldest first
+	marked           bool         // it has brought a mark since it was last on air
 }
 
 // lag returns how long its next keyframe is likely to take from capture.

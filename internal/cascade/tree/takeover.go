@@ -39,6 +39,7 @@ type outlet struct {
 type heldFrame struct {
 	*media.Frame
 	arrived, captured mono.Time
+	mark              int64 // its digest, if it is one
 }
 
 // Deliver takes a sender's next frame, whose chain must be whole, and passes it down the tree if the sender is on air. The
@@ -47,9 +48,16 @@ func (p *Publication) Deliver(now mono.Time, wall time.Time, frame *media.Frame,
 	p.note(now, frame, captured)
 	if !p.live() && frame.Key && frame.Track != media.Audio {
 		p.held = slices.DeleteFunc(p.held, func(f heldFrame) bool { return f.Track == frame.Track })
-		p.noteBrought(now, frame, captured)
+		p.noteBrought(now, digest(frame), captured)
 	}
-	p.held = append(p.held, heldFrame{frame, now, captured})
+	var mark int64
+	if frame.Track == media.Audio {
+		mark = p.markOf(now, frame)
+	}
+	if !p.live() && mark != 0 {
+		p.noteBrought(now, mark, captured)
+	}
+	p.held = append(p.held, heldFrame{frame, now, captured, mark})
 	if !p.live() {
 		p.backdate(frame, captured)
 		p.dropShown(now)
@@ -104,6 +112,9 @@ func (p *Publication) forward(now mono.Time, f heldFrame) {
 		p.feed.lag = f.arrived.Sub(p.earliest(f, 0))
 		if f.Key && f.Track != media.Audio {
 			p.feed.keys[f.Track] = wire.Key{Position: f.Position, Digest: digest(f.Frame)}
+		} else if keys := &p.feed.keys; f.mark != 0 { // several may come between two beats
+			copy(keys[1:], keys[:])
+			keys[0] = wire.Key{Position: f.Position, Digest: f.mark}
 		}
 		p.send(now, f.arrived, f.Frame)
 	}
@@ -150,19 +161,20 @@ func (p *Publication) room(now mono.Time, key heldFrame) time.Duration {
 func (p *Publication) startsBySound(now mono.Time) bool {
 	r := p.record
 	gone := r.air.ended || !r.air.carried(now) || r.air.sender == p.source.sender // one that is only still may change at any moment
-	if r.air.sender != p.source.sender && len(r.air.keys) == 0 && now.Sub(r.shownUntil(now)) < longestTrail+heldSound {
-		return false // it may be the same encoder's sound, and no keyframe has shown how far it trails
+	if r.air.sender != p.source.sender && len(r.air.keys)+len(r.air.marks) == 0 && now.Sub(r.shownUntil(now)) < longestTrail+heldSound {
+		return false // it may be the same encoder's sound, and nothing has shown how far it trails
 	}
 	return gone && p.lead != media.Audio && !p.waiting && now.Sub(p.rivalAt) >= silence && now.Sub(max(p.frameAt, p.soundBackAt, p.source.sessionAt, r.shownUntil(now))) > PictureWait
 }
 
 // dropShown leaves a sender that is off the air only the frames from its first keyframe that follows all that was shown.
 func (p *Publication) dropShown(now mono.Time) {
-	carriesOn, bySound := p.carriesOn(now), p.startsBySound(now)
+	carriesOn, bySound, unjudged := p.carriesOn(now), p.startsBySound(now), p.soundUnjudged(now)
 	p.hidden = p.measureTrail(now)
 	p.held = slices.DeleteFunc(p.held, func(f heldFrame) bool { return f.Track == media.Audio && now.Sub(f.arrived) > heldSound })
 	first := slices.IndexFunc(p.held, func(f heldFrame) bool {
-		return f.Key && (p.counts(f.Frame) || bySound) && now.Sub(f.arrived) < longestGroup && (carriesOn || p.room(now, f) > 0)
+		opens := f.Key && (p.counts(f.Frame) || bySound) && (f.Track != media.Audio || !unjudged)
+		return opens && now.Sub(f.arrived) < longestGroup && (carriesOn || p.room(now, f) > 0)
 	})
 	if first < 0 {
 		first = len(p.held)
@@ -229,7 +241,7 @@ func (p *Publication) takeOver(now mono.Time, wall time.Time) {
 	p.begin(now, wall, start, key.arrived)
 	p.feed.follows, p.feed.lead = follows, lead
 	p.bidding, p.outlet = bidding{askable: askable}, outlet{held: p.held, shift: start - key.Position, floor: p.floor}
-	p.aired, p.outrankedAt, p.brought = true, 0, nil
+	p.aired, p.outrankedAt, p.brought, p.marked = true, 0, nil, false
 }
 
 // shown is the latest frame that an edge has passed on.

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"hash/crc32"
+	"math"
 	"slices"
 	"time"
 
@@ -11,15 +12,18 @@ import (
 )
 
 // A connection may trail another inside its encoder, where no origin can time it. But then both bring the same keyframes.
+// Where there is no picture, marks stand in for those: frames of sound that every origin picks alike, by their bytes.
 
 const (
 	// longestTrail is the most that a connection can be found to trail by.
 	longestTrail = 5 * time.Second
 	// maxAiredKeys holds twice that of a sender with many keyframes.
 	maxAiredKeys = 128
+	// One frame of sound in markEvery is a mark. maxAiredMarks holds as long a time of the shortest frames.
+	markEvery, maxAiredMarks = 8, 512
 )
 
-// airedKey is a keyframe that has been on air.
+// airedKey is a keyframe or a mark that has been on air.
 type airedKey struct {
 	wire.Key
 	at mono.Time // at its origin, at the earliest
@@ -33,25 +37,67 @@ func digest(frame *media.Frame) int64 {
 	return int64(sum)
 }
 
-// noteKey remembers a keyframe that its origin had no earlier than at.
+// markOf takes a sender's next frame of sound, and returns its digest if it is a mark. That is negative, and covers the frame
+// before as well, since a quiet one has few bytes. Silence is one frame over and over, and has no marks.
+func (d *delivery) markOf(now mono.Time, frame *media.Frame) int64 {
+	const scatter = 0x9E3779B1
+	before, sum := d.soundSum, uint32(digest(frame))
+	if d.soundSum = sum; d.soundFrom == 0 {
+		d.soundFrom, before = now, sum
+	}
+	pair := (before*scatter + sum) * scatter
+	if hasPicture := d.lead != media.Audio && now < d.leaseEnd; hasPicture || sum == before || pair > math.MaxUint32/markEvery {
+		return 0
+	}
+	return -1 - int64(pair)
+}
+
+// kindOf returns the list in which a digest belongs, and its limit.
+func (a *air) kindOf(digest int64) (*[]airedKey, int) {
+	if digest < 0 {
+		return &a.marks, maxAiredMarks
+	}
+	return &a.keys, maxAiredKeys
+}
+
+// noteKey remembers a keyframe or a mark that its origin had no earlier than at.
 func (a *air) noteKey(now, at mono.Time, key wire.Key) {
-	a.keys = slices.DeleteFunc(a.keys, func(k airedKey) bool { return now.Sub(k.at) > 2*longestTrail })
-	if now.Sub(at) < longestTrail && len(a.keys) < maxAiredKeys && !slices.ContainsFunc(a.keys, func(k airedKey) bool { return k.Key == key }) {
-		a.keys = append(a.keys, airedKey{key, at})
+	old := func(k airedKey) bool { return now.Sub(k.at) > 2*longestTrail }
+	a.keys, a.marks = slices.DeleteFunc(a.keys, old), slices.DeleteFunc(a.marks, old)
+	list, limit := a.kindOf(key.Digest)
+	if now.Sub(at) < longestTrail && len(*list) < limit && !slices.ContainsFunc(*list, func(k airedKey) bool { return k.Key == key }) {
+		*list = append(*list, airedKey{key, at})
 	}
 }
 
-// broughtKey is a keyframe of a sender that is off the air.
+// broughtKey is a keyframe or a mark of a sender that is off the air.
 type broughtKey struct {
 	digest            int64
 	arrived, captured mono.Time
 	repeated          bool // the sender had just brought the same bytes
 }
 
-func (p *Publication) noteBrought(now mono.Time, frame *media.Frame, captured mono.Time) {
-	sum := digest(frame)
+func (p *Publication) noteBrought(now mono.Time, sum int64, captured mono.Time) {
+	p.marked = p.marked || sum < 0
 	repeated := slices.ContainsFunc(p.brought, func(k broughtKey) bool { return k.digest == sum })
 	p.brought = append(p.brought, broughtKey{sum, now, captured, repeated})
+}
+
+// soundUnjudged reports whether the sender's sound may yet come to another's marks, and has had none to be compared by.
+// If it has gone without for longer than it could trail one of those, it is other sound.
+func (p *Publication) soundUnjudged(now mono.Time) (unjudged bool) {
+	air := &p.record.air
+	if p.marked || air.sender == p.source.sender {
+		return false
+	}
+	for _, k := range air.marks {
+		if now.Sub(k.at) <= longestTrail {
+			unjudged = true
+		} else if k.at > p.soundFrom {
+			return false
+		}
+	}
+	return unjudged
 }
 
 // measureTrail returns how far a sender that is off the air trails the one on it, by the latest keyframe that both have brought.
@@ -75,7 +121,8 @@ func (p *Publication) measureTrail(now mono.Time) time.Duration {
 // trailOf compares a keyframe with those that have been on air. One that either sender has brought twice is of a still picture, and tells nothing.
 func (a *air) trailOf(key broughtKey) (trail time.Duration, told bool) {
 	equals := 0
-	for _, k := range a.keys {
+	aired, _ := a.kindOf(key.digest)
+	for _, k := range *aired {
 		if k.Digest == key.digest {
 			equals, trail = equals+1, key.captured.Sub(k.at)
 		}

@@ -68,6 +68,7 @@ type Offer struct {
 }
 
 // Keys are a publication's latest keyframes, by layer. One without a digest has not come.
+// While it has no picture, its latest marks push them out. Those are frames of sound, and their digests are negative.
 type Keys [media.MaxLayers]Key
 
 // Key identifies a keyframe.

@@ -97,7 +97,8 @@ type encoder struct {
 	askedBy  *sender
 	requests int
 
-	still bool // every second keyframe of a layer looks the same, as x264's of a still picture do
+	still  bool // every second keyframe of a layer looks the same, as x264's of a still picture do
+	hushed bool // every frame of sound looks the same
 }
 
 // session is an origin's side of a sender.
@@ -403,10 +404,12 @@ func (s *sender) frame(track media.TrackID, at instant, key bool) *media.Frame {
 	for i := range chunks {
 		frame.Payloads = append(frame.Payloads, truth{at.captured, at.number, uint16(i), uint16(chunks)}.payload(size))
 	}
-	if at.still && key && track != media.Audio {
+	if at.still && key && track != media.Audio || s.hushed && track == media.Audio {
 		// The truth in them must differ. But bytes that are followed by their own CRC all have one CRC, which is what origins compare.
 		last, sum := &frame.Payloads[chunks-1], crc32.ChecksumIEEE(bytes.Join(frame.Payloads, nil))
-		*last = append(binary.LittleEndian.AppendUint32(*last, sum), byte(track), byte(at.captured.Sub(0)/s.keyInterval%2))
+		if *last = binary.LittleEndian.AppendUint32(*last, sum); track != media.Audio {
+			*last = append(*last, byte(track), byte(at.captured.Sub(0)/s.keyInterval%2))
+		}
 	}
 	return frame
 }

@@ -126,7 +126,6 @@ func TestAStandbysSoundIsSoonHeardAfterItsPrimaryHasCrashed(t *testing.T) {
 	})
 }
 
-// Only keyframes show how far one connection trails another.
 func TestSoundWhoseTrailIsUnknownWaitsOutTheLongest(t *testing.T) {
 	eachSeed(t, 10, func(w *world) {
 		w.build(small)
@@ -146,32 +145,64 @@ func TestSoundWhoseTrailIsUnknownWaitsOutTheLongest(t *testing.T) {
 	})
 }
 
+var soundAlone = encoding{interval: 20 * time.Millisecond, deaf: true}
+
 // Edges fail the test if they get a frame of sound again.
 func TestAStandbyOfSoundAloneRepeatsNothingThatItTrailsBy(t *testing.T) {
-	if testkit.ExpectFailure(t, `got a frame again, or out of order: track 3`) {
-		return
-	}
-	eachSeed(t, 1, func(w *world) {
+	eachSeed(t, 40, func(w *world) {
+		e := soundAlone
+		e.interval = pick(w, []time.Duration{10 * time.Millisecond, 20 * time.Millisecond, 60 * time.Millisecond})
 		w.build(small)
 		w.run(time.Second)
-		e := stockEncoder
-		e.interval, e.layers = 20*time.Millisecond, 0
 		connections := w.connect(e, pairings[0][:]...)
 		first, second := connections[0], connections[1]
-		first.stock, second.stock, second.lag = true, true, 3*time.Second
+		first.stock, second.stock, second.lag = true, true, w.upTo(4800*time.Millisecond)
 		w.run(12 * time.Second)
 		w.requireStates(first)
-		w.breakSender(first, 0)
-		w.run(5 * time.Second)
+		w.breakSender(first, int(w.seed%4))
+		w.run(second.lag + 1500*time.Millisecond)
 		w.requireSound(first.stream)
 	})
 }
 
+// Its first frames come before any that could show its trail.
+func TestSoundAloneThatOpensWithWhatWasHeardRepeatsNothing(t *testing.T) {
+	eachSeed(t, 40, func(w *world) {
+		w.build(small)
+		w.run(time.Second)
+		connections := w.connect(soundAlone, pick(w, []signal.Rank{plain, backup}), plain)
+		first, second := connections[0], connections[1]
+		second.stock, second.dialAt, second.lag = true, mono.Never, time.Second+w.upTo(3500*time.Millisecond)
+		w.run(7 * time.Second)
+		second.dialAt = 0
+		if w.run(second.lag - 500*time.Millisecond); w.seed%3 < 2 {
+			w.breakSender(first, int(w.seed%3))
+		}
+		w.run(second.lag + 2*time.Second)
+		w.requireSound(first.stream)
+		w.require(second.session.state == signal.OnAir, "the newer sender is %s", second.session.state)
+	})
+}
+
+// Silence has nothing to be compared by, and must not wait for that for ever.
+func TestASenderOfSilenceReplacesOneOfSound(t *testing.T) {
+	eachSeed(t, 5, func(w *world) {
+		w.build(small)
+		w.run(time.Second)
+		connections := w.connect(soundAlone, plain, plain)
+		first, second := connections[0], connections[1]
+		second.encoder, second.dialAt = &encoder{hushed: true}, mono.Never
+		w.run(7 * time.Second)
+		second.dialAt = 0
+		w.run(7 * time.Second)
+		w.requireStates(second)
+		stall := w.edges[0].sink.tracks(first.stream)[media.Audio].stall
+		w.require(stall < time.Second, "the sound stopped for %v", stall)
+	})
+}
+
 func TestAStandbysSoundSoonFollowsAPrimaryWhoseLastKeyframeIsOld(t *testing.T) {
-	if testkit.ExpectFailure(t, `has no steady sound`) {
-		return
-	}
-	eachSeed(t, 1, func(w *world) {
+	eachSeed(t, 10, func(w *world) {
 		primary, sound := w.inTurn(browser, pairings[0][0], pairings[0][1])
 		sound.encoder, sound.blind, sound.dialAt = new(encoder), true, 0
 		primary.blind = true
