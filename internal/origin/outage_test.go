@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -65,5 +66,64 @@ func TestAStaleFrameIsDatedTrulyAndBeginsNoPublication(t *testing.T) {
 		} else if d.oldest > tree.LongestLag {
 			t.Errorf("%s: a picture that was %v old could have gone on air", state, d.oldest)
 		}
+	}
+}
+
+// slowPath has all that the rig sends from now on take as long as delay says. It returns what runs the rig.
+func (d *dated) slowPath(delay *time.Duration) (run func(time.Duration)) {
+	type parcel struct {
+		sentAt mono.Time
+		arrive func()
+	}
+	var queue []parcel
+	d.lose = func(p *rtp.Packet) bool {
+		queue = append(queue, parcel{d.now, func() { d.sender.receiveRTP(d.now, &p.Header, p.Payload) }})
+		return true
+	}
+	d.relay = func(compound []byte) {
+		queue = append(queue, parcel{d.now, func() { d.sender.receiveRTCP(d.now, compound) }})
+	}
+	return func(length time.Duration) {
+		for range length / tickEvery {
+			for ; len(queue) > 0 && d.now.Sub(queue[0].sentAt) >= *delay; queue = queue[1:] {
+				queue[0].arrive()
+			}
+			d.run(tickEvery)
+		}
+	}
+}
+
+// After half a minute nothing tells such a path from a sender whose clocks both stood still.
+func TestFramesOverAPathThatHasBecomeSlowerForGoodKeepTheirAge(t *testing.T) {
+	for _, slower := range []time.Duration{1500 * time.Millisecond, 2300 * time.Millisecond, 3 * time.Second, 7 * time.Second} {
+		d := &dated{rig: newRig(t, 720)}
+		d.run(11900 * time.Millisecond)
+		d.state, d.sender.publication = signal.StandingBy, d
+		delay := slower
+		run := d.slowPath(&delay)
+		run(time.Minute)
+		if late := slower > tree.LongestLag; d.told.Behind || d.told.Late != late {
+			t.Errorf("%v slower: it is said to be behind: %t, and late: %t", slower, d.told.Behind, d.told.Late)
+		}
+		d.sender.publication, delay = d.rig, 0 // the backlog comes at once, with the report that ends it
+		run(2 * time.Second)
+		d.sender.publication = d
+		if run(time.Second); d.told.Late || d.sender.timeline.Slower() != 0 {
+			t.Errorf("%v slower: the path is as it was, and counts as %v slower", slower, d.sender.timeline.Slower())
+		}
+	}
+}
+
+func TestAStepOfTheSendersWallClockIsNoSlowerPath(t *testing.T) {
+	d := &dated{rig: newRig(t, 720)}
+	d.run(12 * time.Second)
+	d.state, d.sender.publication = signal.StandingBy, d
+	d.relay = func(compound []byte) {
+		const seconds = 8 // where a report has those of its wall clock
+		binary.BigEndian.PutUint32(compound[seconds:], binary.BigEndian.Uint32(compound[seconds:])-5)
+		d.sender.receiveRTCP(d.now, compound)
+	}
+	if d.run(time.Minute); d.told.Late || d.sender.timeline.Slower() != 0 {
+		t.Errorf("its path counts as %v slower", d.sender.timeline.Slower())
 	}
 }

@@ -83,6 +83,7 @@ type rig struct {
 	ridFrames int // rids are sent on this many frames
 	reports   func(instant int, l *layer) bool
 	lose      func(*rtp.Packet) bool
+	relay     func(compound []byte) // if set, it takes the reports in the origin's place
 	ccNumber  uint16
 	inbox     []rtcp.Packet
 
@@ -225,6 +226,10 @@ func (r *rig) report(l *layer, ssrc, timestamp uint32) {
 	compound, err := (&rtcp.SenderReport{SSRC: ssrc, NTPTime: ntp, RTPTime: timestamp}).Marshal()
 	if err != nil {
 		r.t.Fatal(err)
+	}
+	if r.relay != nil {
+		r.relay(compound)
+		return
 	}
 	r.sender.receiveRTCP(r.now, compound)
 }

@@ -27,6 +27,7 @@ type Sending struct {
 	HeardAt mono.Time // of its latest packet of video
 	Rare    bool      // its pictures come too far apart for a quick answer
 	Behind  bool      // its frames are too old to go on air, as an answer would be, so it makes no bid
+	Late    bool      // they will stay over LongestLag old, which is better than nothing and worse than any other sender's
 	Askable bool      // it may answer a keyframe request
 	Retry   bool      // it has left one unanswered, which may have been lost, and is due another
 	Deaf    bool      // it has left that unanswered too

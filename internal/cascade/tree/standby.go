@@ -178,7 +178,7 @@ func (p *Publication) reviseBid(now mono.Time, s Sending, sending bool, sendingF
 		bid = p.challenge(now, true)
 	case vacant:
 		bid = wire.Bid{Session: p.id, Priority: p.rank.Priority, Asks: true}
-	case sending && r.air.carried(now) && p.displaces(now, sendingFor):
+	case sending && !s.Late && r.air.carried(now) && p.displaces(now, sendingFor):
 		bid = p.challenge(now, (s.Askable || s.Retry) && !p.letsViewersAsk(now, s))
 	}
 	n.announceDue = n.announceDue || bid.Session != 0 && (p.bid.Session == 0 || bid.Yield != p.bid.Yield)

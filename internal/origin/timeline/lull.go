@@ -53,7 +53,37 @@ func (l *lull) close() { l.endedAt, l.silent = 0, 0 }
 type uplink struct {
 	queue          media.Position // how much later than the quickest the latest report came
 	since, clearAt mono.Time      // the first and the last of an unbroken run of things that came on time
+
+	slower  media.Position // how much of a queue has outlasted queueMemory, and passes for the path
+	quicker media.Position // a report's transit before that
 }
+
+// settle takes a report's transit. The quickest, which was before, may have been forgotten, with a rise that the frames show too.
+// Those then pass for live, which is right only if both of the sender's clocks stood still.
+func (u *uplink) settle(transit, before, rise media.Position) {
+	if rise > longQueue {
+		if u.slower == 0 {
+			u.quicker = before
+		}
+		u.slower += rise
+	}
+	if u.slower = min(u.slower, transit-u.quicker); u.slower <= paceTolerance {
+		u.slower = 0
+	}
+}
+
+// lateness returns the most that a track's latest frame was late by.
+func (t *Timeline) lateness() (late media.Position) {
+	for i := range t.tracks {
+		if k := &t.tracks[i]; k.emitted {
+			late = max(late, k.lateness())
+		}
+	}
+	return late
+}
+
+// Slower returns how much longer than at first the sender's path may have become for good. Neither DueAt nor HeldUp need show that.
+func (t *Timeline) Slower() time.Duration { return t.uplink.slower.Duration() }
 
 func (u *uplink) note(now mono.Time, late media.Position) {
 	if late > longQueue {

@@ -130,8 +130,10 @@ func (t *Timeline) Report(now mono.Time, slot media.TrackID, ntp uint64, timesta
 	seconds, fraction := media.Position(ntp>>32), media.Position(uint32(ntp))
 	k, wall := &t.tracks[slot], seconds*media.Second+fraction*media.Second>>32
 	if transit := media.Ticks(now.Sub(mono.Start)) - wall; ntp != 0 { // or else the sender has no wall clock
+		before := k.reportTransit.Value()
 		k.reportTransit.Add(now, queueMemory, transit)
 		t.uplink.queue = transit - k.reportTransit.Value()
+		t.uplink.settle(transit, before, min(k.reportTransit.Value()-before, t.lateness()))
 	}
 	t.uplink.note(now, t.uplink.queue)
 	// Until a silence is explained, a report could have the track moved for it twice.

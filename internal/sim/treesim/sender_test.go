@@ -139,7 +139,9 @@ func (s *sender) addStandby(origin *host, priority int, sameEncoder bool) *sende
 func (c *session) poll(s *sender) (orders tree.Orders) {
 	takes := !s.deaf || s.feigns
 	c.origin.do(func() {
-		orders = c.publication.Poll(s.world.now, c.origin.wallClock(), tree.SendingOf(s.world.now, &c.gate, takes))
+		sending := tree.SendingOf(s.world.now, &c.gate, takes)
+		sending.Late = s.delay > tree.LongestLag
+		orders = c.publication.Poll(s.world.now, c.origin.wallClock(), sending)
 	})
 	c.state = orders.State
 	return orders
