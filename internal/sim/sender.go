@@ -89,6 +89,7 @@ type sender struct {
 	keyDue   bool
 	gain     float64 // of its bitrates
 	lastAsks [media.MaxLayers]mono.Time
+	behind   time.Duration // the camera's pictures and sound reach it so late
 	leave    func()
 	twin     *sender // another connection of the same encoder
 }
@@ -117,18 +118,18 @@ func (w *world) publish(query string) *sender {
 	s.leave = publisher.Close
 	go s.film(publisher)
 	if w.layout.sound {
-		go speak(publisher)
+		go s.speak(publisher)
 	}
 	return s
 }
 
 // speak sends Opus packets of 20 ms, each of which carries its number.
-func speak(publisher *publish.Publisher) {
+func (s *sender) speak(publisher *publish.Publisher) {
 	const length, opusHeader = 20 * time.Millisecond, 0xf8
 	for number := now()/length + 1; ; number++ {
 		time.Sleep(number*length - now())
 		if session := publisher.Session(); session != nil {
-			session.WriteAudio(time.Now(), binary.BigEndian.AppendUint32([]byte{opusHeader}, uint32(number)))
+			session.WriteAudio(time.Now(), binary.BigEndian.AppendUint32([]byte{opusHeader}, uint32(number-s.behind/length)))
 		}
 	}
 }
@@ -148,7 +149,7 @@ func (s *sender) film(publisher *publish.Publisher) {
 		}
 		for layer := range media.MaxLayers {
 			size := int(float64(stream.frameSize(layer, key)) * s.gain * between(s.world, 0.8, 1.2))
-			s.encoders[layer].take(session, picture{uint32(number), uint8(layer), key}, size, stream.interval())
+			s.encoders[layer].take(session, picture{uint32(number - s.behind/stream.interval()), uint8(layer), key}, size, stream.interval())
 		}
 	}
 }

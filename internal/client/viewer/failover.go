@@ -280,6 +280,9 @@ func (v *Viewer) deliver(now mono.Time, t *receiveTrack, frame *assemble.Frame) 
 			return false
 		}
 		v.cursors[t.line], v.shownAt[t.line] = cursor{frame.Timestamp, true}, now
+		if frame.Key || t.audio {
+			v.showings[t.line].note(now, frame)
+		}
 		if heard := t.heardAlone(now, frame.Timestamp); heard.set || !t.audio {
 			v.listening[t.stream] = heard
 		}

@@ -22,7 +22,7 @@ const overtakeWait = 250 * time.Millisecond
 const soundOvertakeWait = time.Second
 
 const (
-	// sideLag is how much later one side of a split fleet may have a picture than the other.
+	// sideLag is how much later one side of a split fleet may have a picture than the other, unless its frames show more.
 	sideLag = 500 * time.Millisecond
 	// An edge sends a cached group at catchUp times real time.
 	catchUp = 3
@@ -36,14 +36,19 @@ func (t *receiveTrack) mayRepeat(frame *assemble.Frame) bool {
 	last, shownAt := s.viewer.cursors[t.line], s.viewer.shownAt[t.line]
 	askedAt := s.granted.Add(-s.offerTook)
 	together := !s.apart && (frame.Timestamp^last.timestamp)&1 == 0
-	if t.shown || shownAt <= askedAt || together || slices.Contains(s.viewer.nextKeys[t.line], frame.Timestamp) {
+	if t.shown || together || slices.Contains(s.viewer.nextKeys[t.line], frame.Timestamp) {
 		return false
 	}
 	liveAt := frame.Arrived
 	if !t.audio { // a picture may come from the cache
 		liveAt = min(liveAt, askedAt.Add(catchUp*frame.Arrived.Sub(s.connectedAt)))
 	}
-	return liveAt < shownAt.Add(sideLag)
+	// The sound's trail is the picture's too, which may come on another layer than was shown.
+	trail := &s.tracks[t.stream].trail
+	if *trail = max(*trail, s.viewer.showings[t.line].trailOf(frame)); *trail > 0 && liveAt < shownAt.Add(*trail+overtakeWait) {
+		return true
+	}
+	return shownAt > askedAt && liveAt < shownAt.Add(sideLag)
 }
 
 // noteNextKeyframe takes the old edge's word that a keyframe follows all that it has sent, though the ticks change kind there.

@@ -70,23 +70,35 @@ func TestAKeyframeOnOtherTicksIsSkippedUnlessTheOldEdgeNamesThatOne(t *testing.T
 }
 
 func TestADrainToASideThatTrailsByOverHalfASecondRepeatsNothing(t *testing.T) {
-	if testkit.ExpectFailure(t, `picture \d+ came after picture \d+`) {
-		return
+	for _, late := range []int{group * 3 / 4, 2 * group, 4 * group} {
+		drainToASideThatTrails(t, late, 0)
 	}
+}
+
+func TestADrainToASideThatTrailsWithOtherBytesRepeatsNothing(t *testing.T) {
+	if !testkit.ExpectFailure(t, `picture \d+ came after picture \d+`) {
+		drainToASideThatTrails(t, 2*group, 1)
+	}
+}
+
+func drainToASideThatTrails(t *testing.T, late int, encoder byte) {
 	const ahead = 1000 // frames, by which that side's timeline leads
 	inWorld(t, func(w *world) {
 		w.run(1200 * time.Millisecond)
 		w.edges[0].drainAfter = lastBeforePause
 		w.door = func(string) (*dial.Grant, error) {
 			grant := w.grant()
-			w.edges[1].late, w.edges[1].parity = 2*group, ahead*frameTicks+1
+			w.edges[1].late, w.edges[1].parity, w.edges[1].encoder = late, ahead*frameTicks+1, encoder
 			return grant, nil
 		}
-		w.run(5 * time.Second)
+		w.run(8 * time.Second)
 		for i, f := range w.frames[1:] {
 			if last := w.frames[i].number % ahead; f.number%ahead <= last {
 				w.t.Errorf("picture %d came after picture %d", f.number%ahead, last)
 			}
+		}
+		if gap := w.longestGap(); gap > time.Duration(late+group)*frameTime+sideLag {
+			w.t.Errorf("the picture stood for %v, for a side that trails by %d frames", gap, late)
 		}
 	})
 }

@@ -35,6 +35,7 @@ type receiveTrack struct {
 	audio       bool
 	shown       bool                // a frame of it has been delivered
 	apart       bool                // it is on another timeline than the old edge's line, which has been stopped for it
+	trail       time.Duration       // by which that timeline has been found to have the stream later
 	highest     uint16              // sequence number
 	assembler   *assemble.Assembler // nil until the first packet
 	heard       mono.Time           // when the last packet came

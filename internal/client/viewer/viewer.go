@@ -83,6 +83,7 @@ type Viewer struct {
 	ticket    ticket
 	cursors   []cursor    // one per line: the streams' video, then their audio
 	shownAt   []mono.Time // when each of those last moved
+	showings  []showings  // and what it has lately shown
 	nextKeys  [][]uint32  // the keyframes that an edge has said follow them
 	listening []cursor    // one per stream: how far its sound has gone past its last picture
 
@@ -99,6 +100,7 @@ func New(config Config, driver Driver, observer Observer) *Viewer {
 	v := &Viewer{config: config, driver: driver, observer: observer, policy: retry.New(rand.New(rand.NewPCG(config.Seed, 0)).Float64)}
 	v.cursors = make([]cursor, len(config.Offer.lines))
 	v.shownAt, v.nextKeys = make([]mono.Time, len(config.Offer.lines)), make([][]uint32, len(config.Offer.lines))
+	v.showings = make([]showings, len(config.Offer.lines))
 	v.listening = make([]cursor, config.Target.streams)
 	v.doors, v.policy.Home = config.Target.doors, config.Target.doors.Home()
 	return v

@@ -213,6 +213,7 @@ type edge struct {
 	drainAfter  int           // if set, the frame that it names as the cursor
 	oneGroup    bool          // it sends no keyframe after that at from
 	parity      int           // 1 for a timeline on odd ticks
+	encoder     byte          // its frames have the same bytes as those of other edges with this one
 
 	next                     int // frame
 	number, repairs, overall uint16
@@ -330,7 +331,7 @@ func (e *edge) tick() {
 			first[1] = 0
 		}
 		e.sendMedia(first, false)
-		e.sendMedia([]byte{0, 1, 2, 3}, true)
+		e.sendMedia([]byte{0, e.encoder, byte(e.next >> 8), byte(e.next)}, true)
 	}
 }
 
