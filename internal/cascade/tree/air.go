@@ -33,6 +33,7 @@ type air struct {
 	frameAt     mono.Time      // when its origin had that
 	doubt       time.Duration  // how far those times may be out
 	ended       bool
+	sounds      bool           // up to that frame
 	stoppedAt   media.Position // the highest after which a child has had no frame for a lease
 	keys, marks []airedKey     // of that sender
 	delivered   bool           // that sender has, at some time
@@ -82,7 +83,7 @@ func (a *air) reach(now, sentAt mono.Time, said *wire.OnAir) (order int) {
 	// Of two accounts of one frame, the one that leaves it less time is the better.
 	frameAt := sentAt.Add(-said.Age)
 	if order > 0 || order == 0 && (said.Position > a.position || said.Position == a.position && frameAt.Add(doubt) < a.frameAt.Add(a.doubt)) {
-		a.position, a.frameAt, a.doubt = said.Position, frameAt, doubt
+		a.position, a.frameAt, a.doubt, a.sounds = said.Position, frameAt, doubt, said.Sounds
 	}
 	for _, key := range said.Keys {
 		if key.Digest != 0 && order >= 0 {
@@ -145,7 +146,7 @@ func (n *Node) onAir(now mono.Time) (list []wire.OnAir) {
 func (f *feed) onAir(now mono.Time) wire.OnAir {
 	carried, starved := f.endedAt == 0, f.hunger.starved
 	return wire.OnAir{
-		Heard: f.heard(now), Source: f.source.told(now), Doubt: f.doubt, Keys: f.keys,
+		Heard: f.heard(now), Source: f.source.told(now), Doubt: f.doubt, Keys: f.keys, Sounds: f.sounds,
 		Carried: carried, Delivering: carried && !starved && f.delivering(now), Starved: carried && starved,
 		Wanted: carried && f.keyframeRequests.anyStands(now),
 	}

@@ -33,11 +33,12 @@ type feed struct {
 	endedAt          mono.Time      // zero until the sender has left and all its chunks are here
 	keyframeRequests keyframeRequests
 	source           source
-	doubt            time.Duration // this and the next four are as in its offer
+	doubt            time.Duration // this and the next five are as in its offer
 	lag              time.Duration
 	follows          wire.PublicationID
 	lead             media.Position
 	keys             wire.Keys
+	sounds           bool
 	leaseEnd         mono.Time // until then it counts as delivering
 
 	// Origins and relays.
@@ -168,6 +169,6 @@ func (f *feed) offer(now mono.Time) wire.Offer {
 	return wire.Offer{
 		Heard: f.heard(now), StartAge: now.Sub(f.record.taken.startedAt), OriginAge: now.Sub(f.vouchedAt),
 		Oldest: f.log.oldest, Seed: f.log.seed(), End: f.pushed, Ended: f.endedAt != 0 && f.pushed == f.next,
-		Starved: f.hunger.starved, Lease: f.leaseEnd.Sub(now), Source: f.source.told(now), Doubt: f.doubt, Lag: f.lag, Follows: f.follows, Lead: f.lead, Keys: f.keys,
+		Starved: f.hunger.starved, Sounds: f.sounds, Lease: f.leaseEnd.Sub(now), Source: f.source.told(now), Doubt: f.doubt, Lag: f.lag, Follows: f.follows, Lead: f.lead, Keys: f.keys,
 	}
 }

@@ -44,7 +44,7 @@ func (n *Node) takeOffer(now, at mono.Time, offer *wire.Offer) {
 		}
 	}
 	if offer.Position >= f.offered {
-		f.doubt, f.lag, f.keys = offer.Doubt+now.Sub(at), offer.Lag, offer.Keys
+		f.doubt, f.lag, f.keys, f.sounds = offer.Doubt+now.Sub(at), offer.Lag, offer.Keys, offer.Sounds
 	}
 	r.taken.startedAt, r.taken.frameAt = offered.startedAt, max(r.taken.frameAt, offered.frameAt)
 	f.position, f.offered = max(f.position, offer.Position), max(f.offered, offer.Position)

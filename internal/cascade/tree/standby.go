@@ -181,6 +181,11 @@ func (p *Publication) reviseBid(now mono.Time, s Sending, sending bool, sendingF
 	case sending && !s.Late && r.air.carried(now) && p.displaces(now, sendingFor):
 		bid = p.challenge(now, (s.Askable || s.Retry) && !p.letsViewersAsk(now, s))
 	}
+	if vacant && bid.Session != 0 && p.followsSound(now) {
+		priority := bid.Priority
+		bid = p.challenge(now, true)
+		bid.Priority, bid.Delay = priority, max(bid.Delay, p.delayFor(now, firstLag))
+	}
 	n.announceDue = n.announceDue || bid.Session != 0 && (p.bid.Session == 0 || bid.Yield != p.bid.Yield)
 	if bid != p.bid {
 		n.Log.Debug("bidding", "stream", r.stream, "bid", bid, "vacant", vacant)
@@ -191,6 +196,13 @@ func (p *Publication) reviseBid(now mono.Time, s Sending, sending bool, sendingF
 	holdWhile(&p.claimedAt, bid.Asks, now)
 	holdWhile(&p.delayedAt, bid.Delay > 0, now)
 	holdWhile(&p.yieldAt, bid.Yield, now)
+}
+
+// followsSound reports whether another sender is on air with sound that has never had its picture. The stream counts
+// as vacant, but that sound is to be heard until this sender's keyframe, which may be a group away.
+func (p *Publication) followsSound(now mono.Time) bool {
+	air := &p.record.air
+	return air.sender != p.source.sender && air.carried(now) && !air.ended && !air.delivered && len(air.marks) > 0
 }
 
 // letsViewersAsk reports whether the turn to ask is to be left to the sender on air, since viewers have just begun to wait

@@ -103,13 +103,13 @@ func (p *Publication) forward(now mono.Time, f heldFrame) {
 	if f.Key && f.Position.After(p.floor) {
 		p.opened |= keyframe.Only(f.Track)
 	}
-	// Sound without its picture would leave no moment for a standby to begin at.
+	// Sound without its picture would leave no moment for a standby to begin at, unless it waits for that one's bid.
 	stalled := !p.counts(f.Frame) && now >= p.leaseEnd && now.Sub(p.rivalAt) < silence
 	if p.opened == keyframe.Only(media.Audio) && !p.counts(f.Frame) {
-		f.Alone, f.Layers = true, 1
+		f.Alone, f.Layers, stalled = true, 1, stalled && now >= p.delayUntil
 	}
 	if p.opened.Has(f.Track) && !stalled {
-		p.feed.lag = f.arrived.Sub(p.earliest(f, 0))
+		p.feed.lag, p.feed.sounds = f.arrived.Sub(p.earliest(f, 0)), p.soundAt != 0 && now.Sub(p.soundAt) < soundBreak
 		if f.Key && f.Track != media.Audio {
 			p.feed.keys[f.Track] = wire.Key{Position: f.Position, Digest: digest(f.Frame)}
 		} else if keys := &p.feed.keys; f.mark != 0 { // several may come between two beats
@@ -160,8 +160,10 @@ func (p *Publication) room(now mono.Time, key heldFrame) time.Duration {
 // It does not count as delivering then, so any that has a picture takes over.
 func (p *Publication) startsBySound(now mono.Time) bool {
 	r := p.record
-	gone := r.air.ended || !r.air.carried(now) || r.air.sender == p.source.sender // one that is only still may change at any moment
-	if r.air.sender != p.source.sender && len(r.air.keys)+len(r.air.marks) == 0 && now.Sub(r.shownUntil(now)) < longestTrail+heldSound {
+	outwaited := now.Sub(r.shownUntil(now)) >= longestTrail+heldSound
+	// One that is only still may change at any moment. One whose sound has stopped as well may have stalled, and would come back without its chain.
+	gone := r.air.ended || !r.air.carried(now) || r.air.sender == p.source.sender || r.air.sounds && outwaited
+	if r.air.sender != p.source.sender && len(r.air.keys)+len(r.air.marks) == 0 && !outwaited {
 		return false // it may be the same encoder's sound, and nothing has shown how far it trails
 	}
 	return gone && p.lead != media.Audio && !p.waiting && now.Sub(p.rivalAt) >= silence && now.Sub(max(p.frameAt, p.soundBackAt, p.source.sessionAt, r.shownUntil(now))) > PictureWait

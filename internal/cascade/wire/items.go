@@ -57,6 +57,7 @@ type Offer struct {
 	End       repair.Seq    // one past the newest chunk
 	Ended     bool          // the sender has left, and End is final
 	Starved   bool          // the parent itself does not get the chunks that it is offered
+	Sounds    bool          // sound has come up to its newest frame, and a still picture would not stop that
 	Lease     time.Duration // for how long it counts as delivering, if nothing more is heard
 	Source
 	Doubt time.Duration // how far its ages may be out, since nobody knows which way of a round trip is the slower
@@ -97,7 +98,7 @@ func (o *Offer) code(c *coder) {
 	number(c, &o.Oldest)
 	number(c, &o.Seed)
 	number(c, &o.End)
-	c.flags(&o.Ended, &o.Starved)
+	c.flags(&o.Ended, &o.Starved, &o.Sounds)
 	c.age(&o.Lease)
 	o.Source.code(c)
 	c.age(&o.Doubt)
@@ -172,6 +173,7 @@ type OnAir struct {
 	Delivering bool          // its frames are coming
 	Starved    bool          // they are sent, and do not arrive
 	Wanted     bool          // viewers are waiting for a keyframe
+	Sounds     bool          // as in its offer
 	Keys       Keys
 	Standby    PublicationID // one that the child has lately heard of
 	Bid        Bid           // the best that the child has lately heard
@@ -181,7 +183,7 @@ func (a *OnAir) code(c *coder) {
 	a.Heard.code(c)
 	a.Source.code(c)
 	c.age(&a.Doubt)
-	c.flags(&a.Carried, &a.Delivering, &a.Starved, &a.Wanted)
+	c.flags(&a.Carried, &a.Delivering, &a.Starved, &a.Wanted, &a.Sounds)
 	a.Keys.code(c, a.Position)
 	number(c, &a.Standby)
 	a.Bid.code(c)

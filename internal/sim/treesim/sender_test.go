@@ -76,6 +76,7 @@ type sender struct {
 	loses     int           // how many more requests its path loses
 	every     uint32        // it sends one picture in so many, if this is set
 	blind     bool          // its picture has stopped, and its sound goes on
+	mute      bool          // it sends no sound beside its picture
 	paused    bool          // its encoder makes no picture, and keeps its chain
 	sounds    bool          // its sound goes on meanwhile
 	stock     bool          // it never publishes again
@@ -376,7 +377,7 @@ func (s *sender) deliver(c *session, at instant) {
 				c.publication.Deliver(now, c.origin.wallClock(), s.frame(layer, at, at.keys.Has(layer)), now.Add(-s.delay))
 			}
 		}
-		if c.chained != 0 || s.layers == 0 {
+		if c.chained != 0 && !s.mute || s.layers == 0 {
 			c.publication.Deliver(now, c.origin.wallClock(), s.frame(media.Audio, at, true), now.Add(-s.delay))
 		}
 	})

@@ -112,6 +112,53 @@ func TestSoundDoesNotTakeTheAirFromAStillScreen(t *testing.T) {
 	})
 }
 
+// The primary's session outlasts it. The standby is the same encoder's, and nothing shows its trail.
+func TestAStandbysSoundFollowsACrashedPrimaryOnceNothingCanRepeat(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		primary, sound := w.inTurn(pick(w, []encoding{stockEncoder, browser}), pairings[0][0], pairings[0][1])
+		sound.blind, sound.dialAt, sound.lag = true, 0, w.upTo(5*time.Second)
+		w.run(8 * time.Second)
+		primary.silent = true
+		w.run(6200 * time.Millisecond)
+		w.requireSound(primary.stream)
+	})
+}
+
+func TestAStandbysSoundGoesOnUntilTheKeyframeOfAPrimaryThatHadStalled(t *testing.T) {
+	eachSeed(t, 40, func(w *world) {
+		e := pick(w, []encoding{stockEncoder, browser})
+		e.keyInterval = 8 * time.Second
+		primary, sound := w.inTurn(e, pairings[0][0], pairings[0][1])
+		sound.encoder, sound.blind, sound.dialAt = new(encoder), true, 0
+		w.run(3*time.Second + w.upTo(8*time.Second))
+		before, stall := w.edges[0].sink.Publication(primary.stream), 2*time.Second+w.upTo(8*time.Second)
+		primary.silent = true
+		w.run(stall)
+		w.require(stall > 5*time.Second || w.edges[0].sink.Publication(primary.stream) == before, "a stall of %v cost the primary the air", stall)
+		if primary.silent = false; stall < 6200*time.Millisecond {
+			return
+		}
+		heard := &w.edges[0].sink.tracks(primary.stream)[media.Audio]
+		heard.stall = 0
+		w.run(e.keyInterval + 2*time.Second)
+		w.require(heard.stall < time.Second, "the sound stopped for %v", heard.stall)
+		w.requireFlow(2*time.Second, 300*time.Millisecond)
+		w.requireStates(primary)
+	})
+}
+
+func TestSoundNeverTakesTheAirFromAStillScreenThatHasNone(t *testing.T) {
+	eachSeed(t, 5, func(w *world) {
+		screen, sound := w.inTurn(browser, pairings[0][0], pairings[0][1])
+		sound.encoder, sound.blind, sound.dialAt, screen.mute = new(encoder), true, 0, true
+		w.run(3 * time.Second)
+		before := w.edges[0].sink.Publication(screen.stream)
+		screen.silent = true
+		w.run(20 * time.Second)
+		w.require(w.edges[0].sink.Publication(screen.stream) == before, "the screen's next change would not be shown")
+	})
+}
+
 func TestAStandbysSoundIsSoonHeardAfterItsPrimaryHasCrashed(t *testing.T) {
 	if testkit.ExpectFailure(t, `has no steady sound`) {
 		return
