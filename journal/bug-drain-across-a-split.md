@@ -23,8 +23,15 @@ A timestamp of sound may move by one sample. With edges of the last release, who
 if the tree has no load of the ticket's edge, and gossip has lost that or the new edge takes the fleet for split. Gossip alone was too slow: it had the old edge alive 18 s into a cut.
 The schedule `split-drain-same-ticks` failed at 2 seeds of 5 without it, and at none of 60 with it. A timeline that is behind costs a gap as long as the clocks differ: 1.02 s of sound for 1 s.
 
-**Left.** Two of three sides that have just parted on the same ticks, if the door is asked within 2 s of the cut. A side whose pictures come over 500 ms later than the other's can repeat the excess, if its timeline is ahead.
-`TestADrainToASideThatTrailsByOverHalfASecondRepeatsNothing` in `client/viewer` is expected to fail; three sides have no test. No fix was tried: a longer wait would cost every such drain as much.
+**A side that trails by over 500 ms** repeated the excess. The Go client now keeps checksums of the keyframes and the sound that it has shown in the last 10 s. One that comes again on the other timeline, and was shown only once,
+gives that side's trail, up to 5 s, and the line starts that much and 250 ms after its last frame. The sound's trail counts for the picture too, which may come on another layer. This also holds for a move without a drain.
+It costs a checksum of each such frame, about 10 kB for a line of sound, and a gap as long as the trail.
+`TestADrainToASideThatTrailsByOverHalfASecondRepeatsNothing` in `client/viewer` failed without it, and so did all 10 seeds of the schedule `split-drain-trailing`.
+
+**Left.** Two of three sides that have just parted on the same ticks, if the door is asked within 2 s of the cut.
+A side that trails by over 500 ms still repeats the excess in the player, which sees no bytes; and in the Go client if no bytes come again, as with two encoders, or on another layer of a stream without sound.
+`TestADrainToASideThatTrailsWithOtherBytesRepeatsNothing` is expected to fail. For two encoders no fix is possible (bug-trailing-connection.md). A longer wait would cost every such drain as much.
+Having the edge tell a trail that its origin measured before the cut was not built.
 
 **Tests.** The schedule `split-drain` in `sim`, of which 13 seeds of 30 failed without the fix; `TestSoundIsSentOnItsTimelinesKindOfTick`; `web/test/cursor.test.js` for the player.
 The player was not run in a real split. In Chromium, with the next session's timestamps moved by 18,001 ticks in the page, its picture stood for 0.8 s and went on.

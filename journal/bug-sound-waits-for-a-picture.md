@@ -18,19 +18,27 @@ The script's gap in the sound is now 1.6 s after a drain and 1.9 s after a kill,
 That fix had three faults. The sound took the air from a screen that was only still, whose next changes were then lost (ticks-3): now the sender on air must have gone. Such sound held the stream against a sender without a priority, which was refused for good although it had a picture (ticks-1): now only a sender that has delivered holds it.
 And after a pause of the whole encoder, the first packet of sound put its standby on air (ticks-2): now the wait begins again when sound returns after a second's break.
 
-A standby's connection that trailed by 2.5 s, and had never had a picture, repeated a second of sound (ticks-7). Only keyframes measure a trail, so sound that follows another sender without any now waits 5.7 s.
+A standby's connection that trailed by 2.5 s, and had never had a picture, repeated a second of sound (ticks-7). Only keyframes measured a trail, so such sound waited 5.7 s, also after a sender whose picture had merely stopped over 10 s before (owed-3).
+A stream of sound alone had no such wait, and repeated what its standby trailed by.
 
-**Open.** A sender that has crashed has not gone until its session times out, so the sound of a successor without a picture waits 30 s (last-2). 
-The wait of 5.7 s also befalls the successor of a sender whose last keyframe is over 10 s old (owed-3). And a stream of sound alone has no such wait, and repeats what its standby trails by.
-`TestAStandbysSoundIsSoonHeardAfterItsPrimaryHasCrashed`, `TestAStandbysSoundSoonFollowsAPrimaryWhoseLastKeyframeIsOld` and `TestAStandbyOfSoundAloneRepeatsNothingThatItTrailsBy` are expected to fail.
+**Marks.** While a sender has no picture, one frame of sound in eight stands in for a keyframe. It is picked by its bytes and those of the frame before, so every origin picks the same, and silence has none.
+The latest three take the keyframes' places in offers, so those of a sender with a picture are no longer than they were. The trail is then measured and skipped as at any takeover.
+Sound that follows marks begins no earlier than its own first, or a connection that opened with old sound would be on air before anything could show that.
 
-**A fix that was built and is not in.** Without a picture, one frame of sound in eight, chosen by its bytes, stood in for a keyframe as a fourth entry of `wire.Keys`, so the trail was measured and skipped as at any takeover.
-Only a sender that had never had sound was waited for as a still screen. The silence after a crash was then 1.6 s, and nothing repeated.
-But the longer messages moved the simulation's runs, and seeds 230 and 372 of `TestATrialOfOneMoreChildStallsFewOthers` then met bug-trials-stall-seated-children.md, which two attempts did not mend. That test was not loosened, so this fix waits for that one.
-That fix also had a fault of its own (stamp-1), which must be mended first: after a stall of 2.2 s the standby's sound took the air, and the primary's bid then held that sound back. Viewers had neither for the rest of a group, up to 8.5 s.
+**A crash (last-2).** A sender that had crashed had not gone until its session timed out, so the sound of a successor without a picture waited 30 s. A flag in offers now says that sound came up to the last frame.
+A still picture does not stop that, so such a sender has gone after 5.7 s without a frame.
+
+**A bid held such sound back (stamp-1).** The stream counts as vacant, so a sender with a picture that came back stopped the sound until its keyframe: for 7.3 s in one seed with groups of 8 s. It now bids against that sound as against any working sender, which waits 0.4 s and goes on.
+
+**Open.** 5.7 s is still over P6's 3 s, and `TestAStandbysSoundIsSoonHeardAfterItsPrimaryHasCrashed` is expected to fail. The same wait follows the goodbye of a sender that had a picture and no keyframe in its last 10 s.
+A sender with a picture has no marks. So by the code, a standby that carries only its sound, and trails, can repeat that: at any takeover if it offered no picture, and after a goodbye or an origin's death if it did. That has no test.
 
 **Tries that failed.** Letting such sound count as delivering was dropped on paper: a higher priority without a picture would displace a sender that has one.
+An earlier fix sent marks as a fourth entry of every offer, and let sound follow a crash after 1.6 s. The longer messages moved two seeds into bug-trials-stall-seated-children.md.
+And so short a wait takes the air from an encoder that has only stalled for 2 s, whose picture then needs a keyframe.
 
-**Cost.** Newcomers get no still of the old session's last picture.
+**Cost.** Newcomers get no still of the old session's last picture. A sender that stalls for over 5.7 s beside a standby of sound comes back at its next keyframe.
+Offers of sound alone are about 24 bytes longer. A takeover of sound grows by the trail, and a new sender's begins at its first mark, 0.16 s later on average; its silence waits up to 5 s.
 
-**Tests.** `treesim/sound_test.go`; `TestSoundGoesOnWithoutAPictureThatHasNotBegun` in `origin`.
+**Tests.** `treesim/sound_test.go`; `TestSoundGoesOnWithoutAPictureThatHasNotBegun` in `origin`. Each of these was seen to fail without its part: `TestAStandbyOfSoundAloneRepeatsNothingThatItTrailsBy`, `TestSoundAloneThatOpensWithWhatWasHeardRepeatsNothing`,
+`TestAStandbysSoundSoonFollowsAPrimaryWhoseLastKeyframeIsOld`, `TestAStandbysSoundFollowsACrashedPrimaryOnceNothingCanRepeat` and `TestAStandbysSoundGoesOnUntilTheKeyframeOfAPrimaryThatHadStalled`.
