@@ -131,7 +131,9 @@ func (t *Timeline) Report(now mono.Time, slot media.TrackID, ntp uint64, timesta
 	k, wall := &t.tracks[slot], seconds*media.Second+fraction*media.Second>>32
 	if transit := media.Ticks(now.Sub(mono.Start)) - wall; ntp != 0 { // or else the sender has no wall clock
 		before := k.reportTransit.Value()
-		k.reportTransit.Add(now, queueMemory, transit)
+		if k.reportTransit.Add(now, queueMemory, transit); k.reportTransit.Young() {
+			before = k.reportTransit.Value() // nothing has been forgotten
+		}
 		t.uplink.queue = transit - k.reportTransit.Value()
 		t.uplink.settle(transit, before, min(k.reportTransit.Value()-before, t.lateness()))
 	}
