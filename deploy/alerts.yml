@@ -74,12 +74,12 @@ groups:
         annotations:
           summary: "{{ $labels.stream }}: {{ $labels.problem }}. `spillway status` says what to change."
       - alert: SpillwaySenderLosingFrames
-        expr: rate(spillway_sender_skipped_frames_total[1m]) > 1 and on (instance, stream) max_over_time(spillway_sender_on_air[1m]) == 1
+        expr: rate(spillway_sender_skipped_frames_total[1m]) > 1 and on (instance, stream, priority) max_over_time(spillway_sender_on_air[1m]) == 1
         labels: {severity: page}
         annotations:
           summary: "Layer {{ $labels.layer }} of {{ $labels.stream }} loses frames on its uplink to {{ $labels.instance }}, for every viewer."
       - alert: SpillwayStandbyLosingFrames
-        expr: rate(spillway_sender_skipped_frames_total[1m]) > 1 and on (instance, stream) max_over_time(spillway_sender_on_air[1m]) == 0
+        expr: rate(spillway_sender_skipped_frames_total[1m]) > 1 and on (instance, stream, priority) max_over_time(spillway_sender_on_air[1m]) == 0
         labels: {severity: warn}
         annotations:
           summary: "The standby of {{ $labels.stream }} loses frames on its uplink to {{ $labels.instance }}. Viewers do not get it now."

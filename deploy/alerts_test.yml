@@ -165,6 +165,20 @@ tests:
           - exp_labels: {severity: warn, reason: unavailable}
             exp_annotations: {summary: A sender keeps being refused as unavailable.}
 
+  - name: a standby's losses beside its primary only warn
+    interval: 5s
+    input_series:
+      - {series: 'spillway_sender_skipped_frames_total{instance="a", stream="cup/game", priority="1", layer="0"}', values: 0+50x40}
+      - {series: 'spillway_sender_on_air{instance="a", stream="cup/game", priority="1"}', values: 0x40}
+      - {series: 'spillway_sender_on_air{instance="a", stream="cup/game", priority="2"}', values: 1x40}
+    alert_rule_test:
+      - {alertname: SpillwaySenderLosingFrames, eval_time: 90s}
+      - alertname: SpillwayStandbyLosingFrames
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a, stream: cup/game, priority: "1", layer: "0"}
+            exp_annotations: {summary: The standby of cup/game loses frames on its uplink to a. Viewers do not get it now.}
+
   - name: an edge that is slow to start viewers warns while it has any, and a busy relay warns
     interval: 5s
     input_series:

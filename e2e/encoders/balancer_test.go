@@ -115,6 +115,25 @@ func TestTheBalancerFindsTheSilentDoorAmongGoodbyesThatWait(t *testing.T) {
 	}
 }
 
+// A stock viewer does not ask twice, and haproxy cannot tell a frozen door from one that takes its 2.5 s.
+func TestAnOfferThatTheBalancerGaveAFrozenDoorIsAnsweredInTime(t *testing.T) {
+	t.Parallel()
+	if testkit.ExpectFailure(t, `the answer took`) {
+		return
+	}
+	var hung atomic.Bool
+	freezing := proxy(t, door(), func(r *http.Request) bool { return r.Method == http.MethodPost && !hung.Swap(true) })
+	url, began := "http://"+balance(t, freezing, freezing)+"/whep/cup/game", time.Now()
+	response, err := http.Post(url, "application/sdp", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if took := time.Since(began); took >= 3*time.Second {
+		t.Errorf("the answer took %v", took)
+	}
+}
+
 // ffmpeg writes an offer's body after its head, and does not ask again.
 func TestTheBalancerRetriesAnOfferThatCameInTwoPieces(t *testing.T) {
 	t.Parallel()

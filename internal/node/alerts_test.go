@@ -11,9 +11,12 @@ import (
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/origin"
 	"spillway.example/spillway/internal/sim/virtual"
+	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/senders"
 )
 
 // An alert on a metric that has been renamed would never fire, and its own tests would still pass.
@@ -87,4 +90,28 @@ func TestTheWarningsOfEverySenderOfAStreamAreCounted(t *testing.T) {
 	if found != 1 {
 		t.Errorf("there are %d series of warnings", found)
 	}
+}
+
+// In the primary's series, a standby's count of its whole life would pass for losses as it takes over.
+func TestAStandbyAtThePrimarysOriginHasSeriesOfItsOwn(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("origin", "origin,edge")
+		c.publish(n, "cam", 0)
+		for i, priority := range []int{2, 1} {
+			c.Cleanup(testkit.Must(senders.Start(c.Context(),
+				senders.Options{Doors: []string{n.self.URL}, Broadcast: "cup", Token: c.token(token.Publish, "cup")},
+				senders.Config{Stream: "game", Priority: &priority, Layers: []senders.Layer{{Rate: 200 * link.Kbit}}})).Close)
+			c.eventually("it has the sender", func() bool { return len(n.report().Senders) == 2+i })
+		}
+		for _, want := range []string{
+			`on_air{stream="cup/cam"} 1`, `on_air{priority="2",stream="cup/game"} 1`, `on_air{priority="1",stream="cup/game"} 0`,
+			`skipped_frames_total{layer="0",priority="1",stream="cup/game"} 0`,
+		} {
+			c.eventually("it exports "+want, func() bool {
+				return strings.Contains(c.do(http.MethodGet, n.adminURL()+"/metrics", "").body, "spillway_sender_"+want)
+			})
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -154,15 +155,22 @@ func (s series) origin(stats origin.Stats) {
 		stream  string
 		problem origin.Problem
 	}
-	harmful := map[setting]int{}
+	harmful, written := map[setting]int{}, map[string]bool{}
 	for i, sender := range stats.Senders {
 		for _, warning := range sender.Warnings {
 			harmful[setting{sender.Stream.String(), warning.Problem}]++
 		}
-		// Of a stream's senders at one origin, the one on air comes first.
+		s := s.with("stream", sender.Stream.String())
 		if i == 0 || sender.Stream != stats.Senders[i-1].Stream {
-			s.with("stream", sender.Stream.String()).sender(sender)
-			s.with("stream", sender.Stream.String()).gauge("standby_senders", "Senders that stand by, and can take over in time.", float64(stats.Standbys(sender.Stream)))
+			s.gauge("standby_senders", "Senders that stand by, and can take over in time.", float64(stats.Standbys(sender.Stream)))
+		}
+		if sender.Rank.StandsBy {
+			s = s.with("priority", strconv.Itoa(sender.Rank.Priority))
+		}
+		// Of senders that would have the same labels, the one on air comes first.
+		if labels := strings.Join(s.values, " "); !written[labels] {
+			written[labels] = true
+			s.sender(sender)
 		}
 	}
 	for setting, count := range harmful {
