@@ -17,4 +17,5 @@ The longest gap of the 480 was then 2.5 s, and none of 24 went abroad in three r
 
 **Cost.** When a zone's balancer is silent, its viewers take 100 ms and one offer more.
 
-**Tests.** `TestTheBalancerGivesADoorThatHoldsAnOfferNoMore` in `e2e/encoders`, where taking turns gave the silent door 6 of 30; two cases of `web/test/retry.json`, for both clients. None shows the part of `DELETE`.
+**Tests.** `TestTheBalancerGivesADoorThatHoldsAnOfferNoMore` in `e2e/encoders`, where taking turns gave the silent door 6 of 30; two cases of `web/test/retry.json`, for both clients.
+`TestTheBalancerFindsTheSilentDoorAmongGoodbyesThatWait` shows the part of `DELETE`: without it the silent door got 28 of 60.

@@ -28,7 +28,7 @@ gives that side's trail, up to 5 s, and the line starts that much and 250 ms aft
 It costs a checksum of each such frame, about 10 kB for a line of sound, and a gap as long as the trail.
 `TestADrainToASideThatTrailsByOverHalfASecondRepeatsNothing` in `client/viewer` failed without it, and so did all 10 seeds of the schedule `split-drain-trailing`.
 
-**Left.** Two of three sides that have just parted on the same ticks, if the door is asked within 2 s of the cut.
+**Left.** Two of three sides that have just parted on the same ticks, if the door is asked within 2 s of the cut. `TestKnownIssues/three-sides-repeat-pictures` in `sim` is expected to fail; its twin `three-sides-drain` waits 8 s, and passes.
 A side that trails by over 500 ms still repeats the excess in the player, which sees no bytes; and in the Go client if no bytes come again, as with two encoders, or on another layer of a stream without sound.
 `TestADrainToASideThatTrailsWithOtherBytesRepeatsNothing` is expected to fail. For two encoders no fix is possible (bug-trailing-connection.md). A longer wait would cost every such drain as much.
 Having the edge tell a trail that its origin measured before the cut was not built.
@@ -59,4 +59,4 @@ Naming only the kind of tick was not built: an edge also changes kind when a spl
 ## A drain soon after an edge's death cost a group (gates-1)
 
 `Spillway-Apart` caused this. The door asked about every edge that the ticket named, the dead one included, so the client threw the next keyframe away. It now asks only about the last.
-The clients keep the word for as long as the old session plays, in case a first successor fails. The schedule `drain-after-a-death` shows the first part; the second has no test.
+The clients keep the word for as long as the old session plays, in case a first successor fails. The schedule `drain-after-a-death` shows the first part; `TestADrainAcrossASplitRepeatsNothingThoughTheFirstEdgeThereFails` in `client/viewer` and `the word that two sides are apart` in `e2e/browser/drain.test.js` show the second. Both were seen to fail without it.

@@ -56,7 +56,7 @@ which must serve alone and say `not-live`.
 **Tests.** `TestViewersLeaveAnEdgeThatHasLostOnlyTheirOrigin`, `TestViewersLeaveAZoneThatIsCutFromTheirOrigin`, `TestViewersLeaveAPartOfAZone`, `TestAnEdgeThatStartsInASplitFleetLearnsOfItFromAnother`,
 `TestViewersLeaveAnEdgeThatReachesOnlyAnIdleOrigin` and `TestRandomPartialFaults` in `treesim`; the simulation's schedules `split` and `side-stops`.
 `split-rejects`, `split-rejects-late` and `split-restart`, of each of which 5 seeds of 5 failed without their fixes; `TestAViewerWithSomeOfItsStreamsIsHandedOverAsSoonAsASeatComesFree` in `edge`.
-Expected to fail: `TestASessionWithStreamsOnBothSidesOfACutGetsThemAll`.
+Expected to fail: `TestASessionWithStreamsOnBothSidesOfACutGetsThemAll`, and `TestKnownIssues/a-lone-node-says-not-live` in `sim`, whose twin `lone-restart` drops packets and passes.
 What the fix broke is in bug-shutdown-taken-for-a-split.md, bug-split-outlasts-its-signs.md, bug-waiters-drift-in-a-split.md and bug-next-stream-never-found.md.
 
 ## A node that hung and was then killed never counted as stopped (gates-5)

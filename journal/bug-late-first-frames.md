@@ -22,6 +22,7 @@ Starting every join without a buffer would close that, and was not built: all wo
 **Cost.** A browser whose first packet is overtaken across a report plays without its buffer for a second or more, when a lost packet shows as a hitch.
 
 **Tests.** `a session whose first packets are overtaken` in `e2e/browser/starts.test.js` stood for 3.0 s without the fix. `TestABrowserWhoseStartIsOvertakenPlaysWithoutItsBufferAndThenGetsItBack` in `internal/edge` shows it in virtual time.
+`TestAFarBrowserWhoseStartIsOvertakenHasDroppedItsBufferByThen` there is expected to fail on the long path. It shows the cause, that the word comes after the late packets; the stand itself is a matter of chance in a browser.
 
 ## Firefox throws away a keyframe that arrived whole
 

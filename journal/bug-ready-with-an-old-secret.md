@@ -1,6 +1,6 @@
 # A node that had missed a rotation came back ready, and its 401 ended movers
 
-Ids: desk-10, gates-2, rush-6
+Ids: desk-10, gates-2, rush-6, shift-1
 
 State: fixed
 
@@ -23,3 +23,14 @@ The Go sender does the same (`TestOneDoorsRefusalOfATokenThatHasWorkedEndsNoSend
 The balancer then uses every door that answers, and the four 401s added up between true refusals. Such a door now says `unavailable` in place of 401. The first test above shows it.
 A goodbye that the balancer sends there gets 404, and its seat is freed by the edge's timeout.
 That also struck a node in service whose seed had the wrong secret, and requests with no token (rush-6). Both get 401 again (`TestANodeInServiceRefusesABadTokenThoughItsSeedHasAnotherSecret`).
+
+## Two such nodes met, and served (shift-1)
+
+A seed and an edge that had both missed the rotation took each other for the fleet, and 8 of 20 newcomers ended with 401. Nodes that are all new now make no fleet while a seed answers under another secret.
+They go on calling their seeds. One that meets a node which has joined a fleet is not held back, and an origin that has a sender goes on serving it. In the script both are then `unfed`, and none of 20 is sent away.
+
+**Tried.** Holding them back only while such seeds outnumber them did not cover a fleet with two seeds. Two stale nodes beside one good seed see just what two good nodes see beside a stale one.
+
+**Cost.** If a whole fleet starts at once and one running seed has a wrong secret, no node serves until that one is mended or stopped. `status` says why.
+
+**Tests.** `TestNodesThatHaveMissedARotationDoNotServeTogether`, `TestAFleetThatStartsBesideASeedWithAWrongSecretServesOnceThatIsStopped` and `TestANodeJoinsAFleetInServiceBesideASeedWithAWrongSecret` in `node`.

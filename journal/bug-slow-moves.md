@@ -10,9 +10,23 @@ Found by: second-faults.md, lost-starts.md and docs/promises.md
 
 **Cause.** A new session must begin with a keyframe that shows a later picture than the viewer has seen, and each session takes six round trips to set up.
 
-**Not tried.** A lost first packet with the keyframe 2 s away. A viewer who has lost a frame for good is in the same place as the first mover.
+A viewer who has lost a frame for good is in the same place as the first mover.
 
 **Test.** `TestAMoverHasAPictureInTime` has both, and is expected to fail.
+
+## A lost first packet with the keyframe 2 s away
+
+The wait for the keyframe can leave the start 0.75 s. Three changes to `edge/opening.go` were tried on 20,000 starts, at 2% loss in bursts of four and a round trip of 40 ms:
+
+| Change | Starts over 0.75 s | Longest | Starts that were resent |
+|---|---|---|---|
+| None | 30 | 2.8 s | 303 |
+| Resend once a report lacks the first packet, with no request | 16 | 2.5 s | 358 |
+| Always send the first packet twice | 76 | never began | 31 |
+| Resend after 0.4 and 0.8 s without a report that it has come | 11 | 1.1 s | 305 |
+
+None ends it. The last was left out although it helps: it would resend 32 packets to every joiner whose reports are late, which is all of them on a full path, and take the buffer from every far browser.
+`TestAStartThatLosesItsFirstPacketsIsInTimeForAMover` in `edge` is expected to fail.
 
 ## Why no fix is possible
 

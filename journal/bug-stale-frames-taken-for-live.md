@@ -54,4 +54,6 @@ A clock that stopped still leaps in mid-flow if the sender then catches up by ov
 Its frames were withheld, but it still bid, and had the turn at asking for 12 s at a time. Viewers were dark for 10 to 15 s. It now makes no bid until 1.5 s after its last stale frame, and the longest wait was 1.7 s.
 Letting it bid lowest did not do: it still took the turn from a sender on air. `TestASenderThatIsBehindMakesNoBid` in `tree` shows it.
 
-What remains here has no expected failure. A late sender that stays off the air is the price of the fix, and the late leap was reasoned from the code and never seen.
+A late sender that stays off the air is the price of the fix.
+
+**Expected to fail.** `TestABacklogThatDrainsSlowlyKeepsItsPlace` and `TestAnEncoderThatCatchesUpOnAPartOfAStallLeapsInTheSilence` in `origin/timeline`, and `TestASenderThatStaysBehindCanSoonGoOnAir` in `origin`.

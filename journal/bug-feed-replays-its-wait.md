@@ -1,0 +1,17 @@
+# A GStreamer session that had waited put old media on air
+
+Ids: player-2
+
+State: fixed
+
+Found by: a model tester (the player and senders)
+
+**How it showed.** One of `feed.py`'s two sessions waited on 503 for 30 s. When it got its origin, viewers saw up to 30 s again.
+
+**Cause.** `webrtcbin` blocks its input until it is connected, and the queue before it held 10 MB. An origin takes a sender's first frames for live.
+
+**Fix.** `whip.py` drops each session's media before `webrtcbin` until it has connected. A bound on the queue was not built: it would leave the packet that `webrtcbin` itself holds.
+
+**Cost.** The encoder's opening keyframe is dropped too, so a stream begins at the next one or at the origin's first request, about 2 s later.
+
+**Test.** `TestAFeedThatHasWaitedForAnOriginSendsNoMediaFromTheWait` in `e2e/encoders`. Without the fix it sent 15 s of media in 2.6 s. The script passes.
