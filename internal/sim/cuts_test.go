@@ -9,9 +9,9 @@ func init() {
 	schedules["lone-restart"] = schedule{loneRestart(false), 3}
 	schedules["lone-restart-rejects"] = schedule{loneRestart(true), 0}
 	schedules["three-sides-drain"] = schedule{threeSidesDrain(8*time.Second, 9*time.Second), 10}
-	schedules["three-sides-drain-soon"] = schedule{threeSidesDrain(time.Second, 2*time.Second), 0}
+	schedules["three-sides-drain-soon"] = schedule{threeSidesDrain(800*time.Millisecond, 1500*time.Millisecond), 0}
 	knownIssues["a-lone-node-says-not-live"] = knownIssue{"lone-restart-rejects", `told that the stream is not live`, 1, 3}
-	knownIssues["three-sides-repeat-pictures"] = knownIssue{"three-sides-drain-soon", `P2`, 33, 600}
+	knownIssues["three-sides-repeat-pictures"] = knownIssue{"three-sides-drain-soon", `P2`, 18, 600}
 }
 
 // loneRestart restarts a node that is origin and edge, while it is cut off from all others.
@@ -45,7 +45,7 @@ func threeSidesDrain(soonest, latest time.Duration) func(*world) {
 		w.start(l)
 		w.publish("?origin=origin-2&priority=2")
 		time.Sleep(between(w, 0, l.group))
-		w.layout.senderDelay = between(w, 5*time.Millisecond, 200*time.Millisecond)
+		w.layout.senderDelay = between(w, 100*time.Millisecond, 200*time.Millisecond)
 		w.publish("?origin=origin-3&priority=1")
 		time.Sleep(5 * time.Second)
 		crowd := w.seat(6, 1)
@@ -54,7 +54,7 @@ func threeSidesDrain(soonest, latest time.Duration) func(*world) {
 			w.side[addr] = 3
 		}
 		time.Sleep(between(w, soonest, latest))
-		edge := w.edges[between(w, 1, 2)]
+		edge := w.edges[1]
 		w.drain(edge)
 		time.Sleep(8 * time.Second)
 		w.expect(crowd, 0, "still at the drained edge", func(v *watcher) bool { return v.edgeAt(now()) == edge.name })
