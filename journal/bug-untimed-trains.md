@@ -13,8 +13,11 @@ Their jitter also gave the vote. So the edge heard silence, and cut, while the r
 
 **Fix.** It is no silence if over half of the packets are reported to have arrived, with no more loss than the viewers' own links explain (`overload/path.go`).
 
+A second cause then showed. A wait that a viewer's own link explains was not counted as a queue, but still counted as a burst that had outrun the path. That set a limit in about one run of four,
+and is the likely reason why some runs froze up to 86 viewers at one keyframe. Such a wait now shows nothing.
+
 **Cost.** None was measured. A path that is really full, with a queue that loses nothing and lets the reports through in time, is now found only by its waits or its first loss.
 
-**What remains.** In three runs of twelve a keyframe's waits on those links still set a limit, at the best rate that had been seen. It refused nobody.
+**What remains.** On busy cores two runs of twelve still set a limit for a moment, and refused nobody. In one, every timed train had waited, as when the whole audience reads late. In the other a lone train had, before the links' scatter was known.
 
-**Test.** `TestACrowdWhoseTrainsArriveUntimedIsNoSilence` in `edge/overload`, which fails without the fix. Seeds 1 to 12 of the scenario's first 10 s refused nobody.
+**Tests.** `TestACrowdWhoseTrainsArriveUntimedIsNoSilence` and `TestAWaitThatAViewersOwnLinkExplainsOutrunsNoPath` in `edge/overload`. Each fails without its fix.

@@ -151,15 +151,18 @@ func (p *path) read(from, to int64) (r reading) {
 		if lately.loss() <= heavyLoss {
 			p.links.measureScatter(p.slot(n))
 		}
+		own := w.wait >= leastQueue && p.links.explainWait(&p.history, n)
 		if !p.limited || !overflows { // a full queue drops the reports of its loss too
-			r.delivered, r.offered = r.delivered.atLeast(p.rate(n, w.leftAt())), r.offered.atLeast(p.rate(n, w.sentAt.Add(leastQueue)))
+			r.delivered = r.delivered.atLeast(p.rate(n, w.leftAt()))
 			p.best[0] = p.best[0].atLeast(p.shaper.bound(p.present, r.delivered))
+			if !own {
+				r.offered = r.offered.atLeast(p.rate(n, w.sentAt.Add(leastQueue)))
+			}
 		}
-		switch {
-		case w.wait < leastQueue:
-			r.timed, r.last = r.timed+1, n
-		case !p.links.explainWait(&p.history, n):
-			r.timed, r.last = r.timed+1, n
+		if own {
+			continue
+		}
+		if r.timed, r.last = r.timed+1, n; w.wait >= leastQueue {
 			r.queued, r.first = r.queued+1, cmp.Or(r.first, n)
 		}
 	}

@@ -21,3 +21,19 @@ func TestACrowdWhoseTrainsArriveUntimedIsNoSilence(t *testing.T) {
 		}
 	}
 }
+
+// The only train of a keyframe's slot has waited, but for less than lone trains usually differ by.
+func TestAWaitThatAViewersOwnLinkExplainsOutrunsNoPath(t *testing.T) {
+	for wait, outruns := range map[time.Duration]bool{40 * time.Millisecond: false, 80 * time.Millisecond: true} {
+		const n = 1000
+		p := path{links: links{scatter: 10 * time.Millisecond}, vote: vote{bursts: true}, heardAt: n}
+		p.present = n + round
+		for before := int64(n - 3); before <= n; before++ {
+			p.slot(before).sent = Rate{1e6, 100}
+		}
+		p.enter(report{sentAt: startOf(n), since: -1, wait: wait, received: 1}, 0)
+		if p.judge(n, n+round); p.limited != outruns {
+			t.Errorf("after a wait of %v, limited is %v", wait, p.limited)
+		}
+	}
+}
