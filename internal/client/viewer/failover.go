@@ -231,7 +231,10 @@ func (v *Viewer) admit(now mono.Time, asked offered, grant *dial.Grant) {
 func (v *Viewer) resumeAfter(now mono.Time) []cursor {
 	after := make([]cursor, v.config.Target.streams)
 	for stream := range after {
-		after[stream] = cmp.Or(v.listening[stream], v.cursors[stream])
+		// Sound that leaves the encoder late may have yet to reach the last picture.
+		if after[stream] = v.cursors[stream]; !after[stream].covers(v.listening[stream].timestamp) {
+			after[stream] = cmp.Or(v.listening[stream], v.cursors[stream])
+		}
 	}
 	if v.current == nil {
 		return after

@@ -102,3 +102,17 @@ func drainToASideThatTrails(t *testing.T, late int, encoder byte) {
 		}
 	})
 }
+
+func TestAMoverResumesAfterTheLaterOfItsPictureAndItsSound(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.run(1200 * time.Millisecond)
+		v := w.viewer
+		picture := v.cursors[0].timestamp
+		for _, lead := range []int32{-5 * frameTicks, 5 * frameTicks} {
+			v.listening[0] = cursor{picture + uint32(lead), true}
+			if got := int32(v.resumeAfter(w.now.Add(time.Minute))[0].timestamp - picture); got != max(lead, 0) {
+				t.Errorf("with its sound %d ticks ahead, it resumes %d past its last picture", lead, got)
+			}
+		}
+	})
+}
