@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/assemble"
 	"spillway.example/spillway/internal/origin/keyframe"
@@ -33,6 +35,7 @@ type Problem string
 const (
 	BFrames         Problem = "b-frames"
 	NoKeyframes     Problem = "no-keyframes"
+	Behind          Problem = "behind"
 	BadFrames       Problem = "bad-frames"
 	BadRepairs      Problem = "bad-repairs"
 	FramesTooLarge  Problem = "frames-too-large"
@@ -106,6 +109,15 @@ type h264Settings interface {
 	BFrames() bool
 	IntraRefresh() bool
 	UnusualPixels() string
+}
+
+// diagnoseUplink warns of a sender that is too late to take over. Frames that are withheld break its chain,
+// and then only its reports show that the next would be as old.
+func (s *sender) diagnoseUplink(now mono.Time) []Warning {
+	if s.orders.State == signal.OnAir || now >= s.behindUntil && s.timeline.Queue() <= tree.LongestLag {
+		return nil
+	}
+	return []Warning{{Behind, fmt.Sprintf("its media comes over %v late, so it cannot take over in time; lower its bitrate or mend its uplink, and restart it", tree.LongestLag)}}
 }
 
 func (s *sender) diagnose(now mono.Time, t *upTrack) (warnings []Warning) {

@@ -127,3 +127,25 @@ func TestAStepOfTheSendersWallClockIsNoSlowerPath(t *testing.T) {
 		t.Errorf("its path counts as %v slower", d.sender.timeline.Slower())
 	}
 }
+
+func TestAStandbyWhoseUplinkQueuesIsNotCountedOn(t *testing.T) {
+	d := &dated{rig: newRig(t, 720)}
+	d.state = signal.StandingBy
+	d.run(12 * time.Second)
+	var delay time.Duration
+	run := d.slowPath(&delay)
+	fit := func() bool {
+		stats := d.sender.snapshot.Load()
+		return stats.carries() || Stats{Senders: []SenderStats{*stats}}.Standbys(stats.Stream) > 0
+	}
+	for ; delay < 8*time.Second; delay += 10 * time.Millisecond {
+		if run(100 * time.Millisecond); delay < 2*time.Second && !fit() || delay > 3*time.Second && fit() {
+			t.Fatalf("with a queue of %v it is counted on: %t", delay, fit())
+		}
+	}
+	d.wantProblems(Behind)
+	delay = 0
+	if run(5 * time.Second); !fit() {
+		t.Errorf("it has caught up, and has the warnings %v", d.sender.snapshot.Load().Warnings)
+	}
+}

@@ -65,7 +65,7 @@ const takeoverGrace = 3 * time.Second
 // carries reports whether viewers get the sender's picture, or would.
 func (s *SenderStats) carries() bool {
 	return s != nil && (s.State == signal.OnAir || s.State == signal.StandingBy || s.startsSoon()) && s.QuietFor < partnerGrace &&
-		!slices.ContainsFunc(s.Warnings, func(w Warning) bool { return w.Problem == NoKeyframes })
+		!slices.ContainsFunc(s.Warnings, func(w Warning) bool { return w.Problem == NoKeyframes || w.Problem == Behind })
 }
 
 func (s *SenderStats) startsSoon() bool {
@@ -74,7 +74,9 @@ func (s *SenderStats) startsSoon() bool {
 
 // SlowToStart reports whether a warning shows that viewers could wait over 3 s for the sender's keyframe.
 func (s SenderStats) SlowToStart() bool {
-	return slices.ContainsFunc(s.Warnings, func(w Warning) bool { return w.Problem == NoKeyframes || w.Problem == IgnoresRequests })
+	return slices.ContainsFunc(s.Warnings, func(w Warning) bool {
+		return w.Problem == NoKeyframes || w.Problem == IgnoresRequests || w.Problem == Behind
+	})
 }
 
 func (s SenderStats) offAir() int {
@@ -136,7 +138,7 @@ func (s *sender) review(now mono.Time) {
 	stats := &SenderStats{
 		Stream: s.stream, Holder: s.holder, Address: s.address, Rank: s.rank,
 		State: state, QuietFor: quietFor, place: s.orders.State, placedAt: placedAt, placedFor: now.Sub(placedAt),
-		Codec: s.feedback.main.Codec, RequestsPassed: s.requests,
+		Codec: s.feedback.main.Codec, RequestsPassed: s.requests, Warnings: s.diagnoseUplink(now),
 	}
 	for _, t := range s.tracks {
 		if t.began == 0 {

@@ -185,3 +185,6 @@ func (t *Timeline) HeldUp(slot media.TrackID) time.Duration {
 	}
 	return k.overdue.Duration()
 }
+
+// Queue returns how late the latest sender report came, with all that Slower counts.
+func (t *Timeline) Queue() time.Duration { return (t.uplink.queue + t.uplink.slower).Duration() }
