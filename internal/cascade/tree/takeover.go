@@ -145,6 +145,16 @@ func (r *record) shownUntil(now mono.Time) mono.Time {
 	return max(last, r.positionAt)
 }
 
+// stoodFrom returns the time from which the next publication moves the timeline on. A sender that was slower than real time has left
+// positionAt far behind its last frame. To make that up would be a leap with no silence, for which a browser stands still as long.
+// Word that came as the node woke may be as old as its pause.
+func (n *Node) stoodFrom(now mono.Time, r *record) mono.Time {
+	if last := r.air.frameAt.Add(-r.air.doubt); r.aligned(now) && last.Sub(max(r.positionAt, n.wokeAt)) > outlived {
+		return last
+	}
+	return r.positionAt
+}
+
 // room returns how long after the last frame on air a keyframe was captured, at the least. It may repeat a picture unless that is above zero.
 // A sender that hangs up and calls again leaves no time to doubt the ages by.
 func (p *Publication) room(now mono.Time, key heldFrame) time.Duration {
@@ -216,7 +226,7 @@ func (p *Publication) takeOver(now mono.Time, wall time.Time) {
 	key := p.held[0]
 	start := max(media.Position(wall.UnixMicro()*9/100)-media.Ticks(now.Sub(key.arrived)), media.Second)
 	if r.position > 0 {
-		start = r.position + media.Ticks(max(key.arrived.Sub(r.positionAt), 0)+startMargin)
+		start = r.position + media.Ticks(max(key.arrived.Sub(n.stoodFrom(now, r)), 0)+startMargin)
 	}
 	var follows wire.PublicationID
 	var lead media.Position

@@ -73,6 +73,7 @@ type sender struct {
 	backlog   time.Duration // of the pictures with which its first session opens
 	feigns    bool          // though deaf, it offers to take requests
 	unchecked bool          // it answers no connectivity checks
+	slowBy    int           // its timestamps run so many percent slower than real time
 	loses     int           // how many more requests its path loses
 	every     uint32        // it sends one picture in so many, if this is set
 	blind     bool          // its picture has stopped, and its sound goes on
@@ -396,7 +397,7 @@ func (s *sender) keyframesDue(now mono.Time) (keys keyframe.Layers) {
 }
 
 func (s *sender) frame(track media.TrackID, at instant, key bool) *media.Frame {
-	frame := &media.Frame{Track: track, Codec: media.H264, Position: media.Ticks(at.captured.Sub(0)), Key: key}
+	frame := &media.Frame{Track: track, Codec: media.H264, Position: media.Ticks(at.captured.Sub(0)) * media.Position(100-s.slowBy) / 100, Key: key}
 	chunks, size := s.chunks*int(track+1), s.chunkSize
 	if track == media.Audio {
 		frame.Codec, frame.Alone, chunks, size = media.Opus, s.layers == 0, 1, truthSize
