@@ -7,7 +7,7 @@ State: open
 Found by: the lab's `faults/thin-links`
 
 **How it showed.** A viewer's link fell from no limit to 350 kbit/s, for a lowest layer of 300 and sound of 32. The sender answered requests, and the picture still stood for 4.7 s (P6).
-That was one viewer in one of twelve runs. In the edge's rig it is 5 of 2,400 such falls, and 7 at b88c99b.
+That was one viewer in one of thirteen runs. In the edge's rig it is 5 of 2,400 such falls, and 7 at b88c99b.
 
 In another run a keyframe came 1.04 s late on a thin link with bursts of loss, on cores that were lagging. In 3,200 runs of the rig no frame of that link was late but after a stall.
 

@@ -2,7 +2,7 @@
 
 Ids: none
 
-State: fixed
+State: partly fixed
 
 Found by: the lab's `links/tight-uplink`
 
@@ -18,6 +18,9 @@ and is the likely reason why some runs froze up to 86 viewers at one keyframe. S
 
 **Cost.** None was measured. A path that is really full, with a queue that loses nothing and lets the reports through in time, is now found only by its waits or its first loss.
 
-**What remains.** On busy cores two runs of twelve still set a limit for a moment, and refused nobody. In one, every timed train had waited, as when the whole audience reads late. In the other a lone train had, before the links' scatter was known.
+**What remains.** On busy cores, none of 24 runs of the scenario's first 11 s refused anybody, but four set a limit. In three of those one or two lone trains had waited for longer than the links' scatter explains.
+Of four whole runs, one set a limit at 50 viewers and refused 79, most as a `rush`. That one was not traced; the rules for a crowd's requests are the likely cause. Another missed the floor on clean viewers.
+Asking for more timed trains before a burst counts was not tried: a small path that is really full times few as well.
 
 **Tests.** `TestACrowdWhoseTrainsArriveUntimedIsNoSilence` and `TestAWaitThatAViewersOwnLinkExplainsOutrunsNoPath` in `edge/overload`. Each fails without its fix.
+`TestOneViewersLongerWaitOutrunsNoPathEither` is expected to fail.

@@ -3,6 +3,8 @@ package overload
 import (
 	"testing"
 	"time"
+
+	"spillway.example/spillway/internal/base/testkit"
 )
 
 // Joiners on jittery links are sent padding, so that none of their trains finds its link idle and is timed.
@@ -22,18 +24,30 @@ func TestACrowdWhoseTrainsArriveUntimedIsNoSilence(t *testing.T) {
 	}
 }
 
-// The only train of a keyframe's slot has waited, but for less than lone trains usually differ by.
+// limitedAfterALoneWait reports whether a keyframe sets a limit if its only timed train waits so long, among links that scatter by 10 ms.
+func limitedAfterALoneWait(wait time.Duration) bool {
+	const n = 1000
+	p := path{links: links{scatter: 10 * time.Millisecond}, vote: vote{bursts: true}, heardAt: n}
+	p.present = n + round
+	for before := int64(n - 3); before <= n; before++ {
+		p.slot(before).sent = Rate{1e6, 100}
+	}
+	p.enter(report{sentAt: startOf(n), since: -1, wait: wait, received: 1}, 0)
+	p.judge(n, n+round)
+	return p.limited
+}
+
 func TestAWaitThatAViewersOwnLinkExplainsOutrunsNoPath(t *testing.T) {
-	for wait, outruns := range map[time.Duration]bool{40 * time.Millisecond: false, 80 * time.Millisecond: true} {
-		const n = 1000
-		p := path{links: links{scatter: 10 * time.Millisecond}, vote: vote{bursts: true}, heardAt: n}
-		p.present = n + round
-		for before := int64(n - 3); before <= n; before++ {
-			p.slot(before).sent = Rate{1e6, 100}
-		}
-		p.enter(report{sentAt: startOf(n), since: -1, wait: wait, received: 1}, 0)
-		if p.judge(n, n+round); p.limited != outruns {
-			t.Errorf("after a wait of %v, limited is %v", wait, p.limited)
-		}
+	if limitedAfterALoneWait(40 * time.Millisecond) {
+		t.Error("a limit was set")
+	}
+}
+
+func TestOneViewersLongerWaitOutrunsNoPathEither(t *testing.T) {
+	if testkit.ExpectFailure(t, `a limit was set`) {
+		return
+	}
+	if limitedAfterALoneWait(80 * time.Millisecond) {
+		t.Error("a limit was set")
 	}
 }
