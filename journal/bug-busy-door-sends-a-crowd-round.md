@@ -29,5 +29,7 @@ So it named other doors at once, though a search under way was about to find eve
 **Cost.** A newcomer for whom another edge does have time is sent there 0.3 s later.
 
 **Open.** A mover still hears `unavailable` at once, and so does a newcomer if the door stays behind while searches find room. Our clients ask the next door. The lab counts each against P4, so both scenarios still fail when the core is full.
+On seven shared cores, `all-edges-killed` broke P4 404 times before and 74 and 115 times after; b88c99b did 173 times. `kill-one` failed twice before, and passed once in two runs after, as did b88c99b.
+Some of those are [joins that wait at a full core](bug-joins-at-a-slow-core.md).
 
 **Tests.** In `placement`, `TestADoorThatIsBehindSendsANewcomerToOtherDoorsOnlyIfNoSearchFindsThemFull`. `TestADoorThatIsBehindGivesAMoverTheFleetsReason` is expected to fail.
