@@ -1,6 +1,6 @@
 # A drain across a split showed pictures and sound twice
 
-Ids: ledger-6, recheck-4, ticks-4, gates-1
+Ids: ledger-6, recheck-4, ticks-4, gates-1, mark-1
 State: partly fixed
 Found by: a model tester (ledger, recheck, ticks)
 
@@ -60,3 +60,13 @@ Naming only the kind of tick was not built: an edge also changes kind when a spl
 
 `Spillway-Apart` caused this. The door asked about every edge that the ticket named, the dead one included, so the client threw the next keyframe away. It now asks only about the last.
 The clients keep the word for as long as the old session plays, in case a first successor fails. The schedule `drain-after-a-death` shows the first part; `TestADrainAcrossASplitRepeatsNothingThoughTheFirstEdgeThereFails` in `client/viewer` and `the word that two sides are apart` in `e2e/browser/drain.test.js` show the second. Both were seen to fail without it.
+
+## A slide was taken for a side that trails (mark-1)
+
+Knowing a trail by the frames' bytes caused this. A slide's keyframes are all alike. If a viewer had been shown just one, and a standby took over as its edge died, each next keyframe passed for that one again, and the picture stood for 5.7 s in place of 1.8.
+
+**Fix.** A frame that keeps coming adds nothing to the trail. A picture's bytes count only while the old edge still plays, or a door says that the sides are apart; the sound's always do.
+
+**Cost.** Such a slide still loses one group in a drain during a takeover. After an edge's death, a stream without sound can repeat what the other side of a split trails by, as it did before.
+
+**Test.** `TestASlideIsNotTakenForASideThatTrails` in `client/viewer`. Without the fix its slides stand for 5.4 and 5.8 s.

@@ -1,6 +1,6 @@
 # A node that had missed a rotation came back ready, and its 401 ended movers
 
-Ids: desk-10, gates-2, rush-6, shift-1
+Ids: desk-10, gates-2, rush-6, shift-1, seal-1, seal-3
 
 State: fixed
 
@@ -34,3 +34,15 @@ They go on calling their seeds. One that meets a node which has joined a fleet i
 **Cost.** If a whole fleet starts at once and one running seed has a wrong secret, no node serves until that one is mended or stopped. `status` says why.
 
 **Tests.** `TestNodesThatHaveMissedARotationDoNotServeTogether`, `TestAFleetThatStartsBesideASeedWithAWrongSecretServesOnceThatIsStopped` and `TestANodeJoinsAFleetInServiceBesideASeedWithAWrongSecret` in `node`.
+
+## A restart of the good seed let them in for good (seal-1)
+
+One round of calls without that seed made them a fleet, and they never called again. Nodes that make a fleet after a seed has answered under another secret now stay unsure of it until every seed answers, or a node that is sure.
+They go on calling once a second, and leave service when that seed is back. While it is away they serve, and refuse good tokens: a seed that restarts looks like one that was stopped.
+
+`TestNodesThatHaveMissedARotationLeaveServiceAgainWhenTheGoodSeedIsBack` fails without the fix.
+
+## A fleet that had served went dark with its encoder (seal-3)
+
+The fix to shift-1 caused this. An origin beside an odd seed served only while it had a sender, so it refused the same encoder's next session. An origin that has had a sender now stays in service while it has children.
+`status` no longer says of such nodes that they do not serve. `TestAFleetThatHasServedBesideASeedWithAWrongSecretTakesItsSenderAgain` fails without the fix.

@@ -129,3 +129,51 @@ func (c *cluster) startTogether(other *Node, roles ...string) (started []*Node) 
 	}
 	return started
 }
+
+func TestNodesThatHaveMissedARotationLeaveServiceAgainWhenTheGoodSeedIsBack(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{3 * time.Second, time.Minute} {
+		t.Run(away.String(), func(t *testing.T) {
+			t.Parallel()
+			virtual.Test(t, func(t *testing.T) {
+				c, stale := newCluster(t), newCluster(t)
+				running := c.add("running", "origin,edge")
+				back := stale.startTogether(running, "origin,edge", "edge")
+				time.Sleep(5 * time.Second)
+				config := running.plan.Config
+				config.Gossip = running.fleet.Addr()
+				running.Close()
+				time.Sleep(away)
+				c.start(config)
+				noneReady := func() bool { return back[0].state() != status.Ready && back[1].state() != status.Ready }
+				c.eventually("none is ready", noneReady)
+				c.stays("none is ready", 20*time.Second, noneReady)
+			})
+		})
+	}
+}
+
+func TestAFleetThatHasServedBesideASeedWithAWrongSecretTakesItsSenderAgain(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, odd := newCluster(t), newCluster(t)
+		seeds := []string{fixPort(anyPort), fixPort(anyPort)}
+		start := func(c *cluster, name, role, gossip string) *Node {
+			config := localConfig(name, role)
+			config.Join, config.Gossip = seeds, gossip
+			return c.start(config)
+		}
+		origin := start(c, "origin", "origin", seeds[0])
+		c.eventually("the origin serves alone", func() bool { return origin.state() == status.Ready })
+		sender := c.publish(origin, "game", 0)
+		start(odd, "odd", "origin", seeds[1])
+		c.eventually("it has heard the seed", origin.fleet.Foreign)
+		edge := start(c, "edge", "edge", anyPort)
+		c.eventually("the edge has the stream", func() bool { return edge.edge.Live(cupGame) != nil })
+		sender.Close()
+		time.Sleep(5 * time.Second)
+		c.publish(origin, "game", 0)
+		c.eventually("the edge has it again", func() bool { return edge.edge.Live(cupGame) != nil })
+		c.play(c.watch(edge, "/whep/cup/game"), 5*time.Second)
+	})
+}

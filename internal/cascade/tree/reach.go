@@ -24,7 +24,7 @@ const (
 type Standing struct {
 	Joining  bool // it has seeds that may be running, and has yet to learn of the fleet from one
 	Attended bool // other nodes are alive that would feed from an origin
-	// Foreign says that it has met no node of a fleet, and that a seed runs under a secret which it lacks. So it would refuse the tokens of that fleet.
+	// Foreign says that it is not sure of its fleet, and that a seed runs under a secret which it lacks. So it would refuse the tokens of that fleet.
 	Foreign bool
 	// Drained says that the node is empty for good. Its edge stays linked for the loads, which its front door uses.
 	Drained bool
@@ -38,10 +38,10 @@ type Standing struct {
 func (n *Node) SetStanding(standing Standing) { n.standing = standing }
 
 // unfound reports whether an origin has no child in another process, and reason to think that none can find it.
-// The children of a foreign one count only while it has a sender.
+// The children of a foreign one count only if it has had a sender, whose token shows that its secret is in use.
 func (n *Node) unfound(now mono.Time) bool {
 	s, age := n.standing, now.Sub(n.startedAt)
-	if n.attendedAt == now && (!s.Foreign || len(n.publications) > 0) {
+	if n.attendedAt == now && (!s.Foreign || n.hadSender) {
 		return false
 	}
 	return s.Foreign || n.attendedAt == 0 && n.fedAt == 0 && (s.Joining && age < aloneAfter || s.Attended && age < soughtFor)

@@ -45,7 +45,10 @@ func (t *receiveTrack) mayRepeat(frame *assemble.Frame) bool {
 	}
 	// The sound's trail is the picture's too, which may come on another layer than was shown.
 	trail := &s.tracks[t.stream].trail
-	if *trail = max(*trail, s.viewer.showings[t.line].trailOf(frame)); *trail > 0 && liveAt < shownAt.Add(*trail+overtakeWait) {
+	if t.audio || s.apart || shownAt > askedAt { // after an edge's death, the same keyframe is more likely a slide's next, from a standby
+		*trail = max(*trail, s.viewer.showings[t.line].trailOf(frame))
+	}
+	if *trail > 0 && liveAt < shownAt.Add(*trail+overtakeWait) {
 		return true
 	}
 	return shownAt > askedAt && liveAt < shownAt.Add(sideLag)

@@ -116,3 +116,34 @@ func TestAMoverResumesAfterTheLaterOfItsPictureAndItsSound(t *testing.T) {
 		}
 	})
 }
+
+// The viewer has had one keyframe of the slide, and a standby takes over as it leaves its edge.
+func TestASlideIsNotTakenForASideThatTrails(t *testing.T) {
+	const groupTime = group * frameTime
+	for name, c := range map[string]struct {
+		leave func(*edge)
+		limit time.Duration
+	}{
+		"death": {func(e *edge) { e.dead = true }, 2 * groupTime},
+		"drain": {func(e *edge) { e.drainAfter = lastBeforePause }, 2*groupTime + sideLag},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.run(500 * time.Millisecond)
+				w.edges[0].still = true
+				w.run(700 * time.Millisecond)
+				c.leave(w.edges[0])
+				w.door = func(string) (*dial.Grant, error) {
+					grant := w.grant()
+					next := w.edges[len(w.edges)-1]
+					next.still, next.parity = true, 1
+					return grant, nil
+				}
+				w.run(9 * time.Second)
+				if gap := w.longestGap(); gap > c.limit {
+					w.t.Errorf("the slide stood for %v", gap)
+				}
+			})
+		})
+	}
+}

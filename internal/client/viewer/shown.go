@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -17,8 +18,8 @@ const longestTrail = 5 * time.Second
 type showings []showing
 
 type showing struct {
-	at     mono.Time
-	digest uint32
+	at, again mono.Time // when it was shown, and when it first came again
+	digest    uint32
 }
 
 func digest(frame *assemble.Frame) (sum uint32) {
@@ -33,19 +34,21 @@ func (s *showings) note(now mono.Time, frame *assemble.Frame) {
 	if len(*s) == cap(*s) {
 		*s = slices.DeleteFunc(*s, func(old showing) bool { return now.Sub(old.at) > 2*longestTrail })
 	}
-	*s = append(*s, showing{now, digest(frame)})
+	*s = append(*s, showing{at: now, digest: digest(frame)})
 }
 
-// trailOf returns how long after it was shown a frame has come again, or zero. One that was shown twice is of a still picture, or silence.
-func (s showings) trailOf(frame *assemble.Frame) (trail time.Duration) {
-	sum, equals := digest(frame), 0
-	for _, old := range s {
-		if old.digest == sum {
-			equals, trail = equals+1, frame.Arrived.Sub(old.at)
-		}
-	}
-	if equals != 1 || trail > longestTrail {
+// trailOf returns how long after it was shown a frame first came again, or zero. One that was shown twice is of a still picture, or silence.
+// So is one that keeps coming, which therefore adds nothing.
+func (s showings) trailOf(frame *assemble.Frame) time.Duration {
+	sum := digest(frame)
+	same := func(old showing) bool { return old.digest == sum }
+	i := slices.IndexFunc(s, same)
+	if i < 0 || slices.ContainsFunc(s[i+1:], same) {
 		return 0
 	}
-	return trail
+	s[i].again = cmp.Or(s[i].again, frame.Arrived)
+	if trail := s[i].again.Sub(s[i].at); trail <= longestTrail {
+		return trail
+	}
+	return 0
 }

@@ -213,6 +213,7 @@ type edge struct {
 	drainAfter  int           // if set, the frame that it names as the cursor
 	oneGroup    bool          // it sends no keyframe after that at from
 	parity      int           // 1 for a timeline on odd ticks
+	still       bool          // all its keyframes have the same bytes
 	encoder     byte          // its frames have the same bytes as those of other edges with this one
 
 	next                     int // frame
@@ -331,7 +332,11 @@ func (e *edge) tick() {
 			first[1] = 0
 		}
 		e.sendMedia(first, false)
-		e.sendMedia([]byte{0, e.encoder, byte(e.next >> 8), byte(e.next)}, true)
+		content := e.next
+		if key && e.still {
+			content = 1<<16 - 1
+		}
+		e.sendMedia([]byte{0, e.encoder, byte(content >> 8), byte(content)}, true)
 	}
 }
 

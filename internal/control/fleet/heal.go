@@ -37,11 +37,11 @@ func (f *Fleet) reconnect(ctx context.Context) {
 	go f.arrive(ctx)
 	for pause := retry; sleep(ctx, pause/2+rand.N(pause)); {
 		pause = healEvery
-		if len(f.View().Alive) == 1 && len(f.config.Seeds) > 0 || !f.Joined() {
+		if alone := len(f.View().Alive) == 1 && len(f.config.Seeds) > 0 || !f.Joined(); alone || !f.standing.sure.Load() {
 			retry = min(2*retry, lastRetry)
 			pause = retry
 			go f.arrive(ctx)
-			if mono.Now().Sub(began) > complainAfter {
+			if alone && mono.Now().Sub(began) > complainAfter {
 				complain.Do(f.warnAlone)
 			}
 		}

@@ -17,6 +17,8 @@ type standing struct {
 	called    atomic.Bool
 	met       atomic.Bool
 	joined    atomic.Bool
+	sure      atomic.Bool // that the fleet which it joined is the real one
+	doubted   atomic.Bool // a seed has at some time answered under another secret
 	seedsDown atomic.Bool // each was this node or stopped, at the last call
 	foreign   atomic.Bool // one answered that call under another secret
 	drained   atomic.Bool
@@ -33,9 +35,9 @@ func (f *Fleet) Alone() bool {
 	return !f.standing.met.Load() && (f.Joined() || f.standing.seedsDown.Load())
 }
 
-// Foreign reports whether a seed is running under a secret that this node lacks, and it has met none that had joined a fleet.
+// Foreign reports whether a seed is running under a secret that this node lacks, and it is not sure of its fleet.
 func (f *Fleet) Foreign() bool {
-	return f.standing.foreign.Load() && (!f.standing.met.Load() || !f.Joined())
+	return f.standing.foreign.Load() && (!f.standing.met.Load() || !f.standing.sure.Load())
 }
 
 // Contested reports whether gossip has another node of this one's name alive.
@@ -46,6 +48,7 @@ func (f *Fleet) Contested() bool {
 
 // arrive calls on the seeds. The node has joined if all of them answer, or if one that is another node does and the rest have had their time.
 // Nodes that are all new make no fleet beside a seed with another secret, since that may be of the real one.
+// If they make one while it is away, they are not sure of it until every seed answers.
 func (f *Fleet) arrive(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, seedPatience)
 	defer cancel()
@@ -59,7 +62,13 @@ func (f *Fleet) arrive(ctx context.Context) {
 	}
 	foreign := replies[undeciphered] > 0
 	f.standing.foreign.Store(foreign)
-	if replies[answered] == len(f.config.Seeds) || f.standing.met.Load() && !foreign {
+	if foreign {
+		f.standing.doubted.Store(true)
+	}
+	if all := replies[answered] == len(f.config.Seeds); all || f.standing.met.Load() && !foreign {
+		if all || !f.standing.doubted.Load() {
+			f.standing.sure.Store(true)
+		}
 		f.standing.joined.Store(true)
 	}
 	f.standing.seedsDown.Store(replies[answered]+replies[refused] == len(f.config.Seeds))
@@ -70,7 +79,7 @@ func (f *Fleet) arrive(ctx context.Context) {
 type greeting struct {
 	Instance string   `json:"i"`
 	Protocol string   `json:"c"`
-	Joined   bool     `json:"j"`
+	Joined   bool     `json:"j"` // and is sure of that fleet
 	Alias    string   `json:"a"`
 	Origins  []string `json:"o"` // that may have senders
 }
@@ -90,7 +99,7 @@ func (delegate) GetBroadcasts(int, int) [][]byte { return nil }
 
 func (d delegate) LocalState(bool) []byte {
 	f := d.fleet
-	state, _ := json.Marshal(greeting{f.standing.instance, f.config.Self.Protocol, f.Joined(), f.config.Self.Alias(), f.possibleOrigins()}) // it cannot fail
+	state, _ := json.Marshal(greeting{f.standing.instance, f.config.Self.Protocol, f.standing.sure.Load(), f.config.Self.Alias(), f.possibleOrigins()}) // it cannot fail
 	return state
 }
 
@@ -102,6 +111,7 @@ func (d delegate) MergeRemoteState(state []byte, _ bool) {
 	}
 	d.fleet.hear(other.Alias, other.Origins)
 	if s.met.Store(true); other.Joined {
+		s.sure.Store(true)
 		s.joined.Store(true)
 	}
 }
