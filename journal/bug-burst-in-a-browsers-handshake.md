@@ -20,5 +20,6 @@ A longer wait in the player would break P4 when an edge is cut off in the handsh
 **Cost.** Up to 20 small packets for a silent handshake, and 100 a second for a shard. A viewer whose round trip is over 0.4 s gets a few needlessly. Senders get none.
 
 **What remains.** The lab counts its bursts in packets, and the checks help by using one up. A link that is out for the whole 1.5 s still cannot be told from a dead edge, nor can a burst of over 20 or so.
+If such an offer has also waited in an edge's line, the two waits add up: in the simulation up to 18 of a crowd of 100 had their picture after 3 to 3.5 s. Each had the client's own reason by then, nearly always `no-connection`.
 
 **Tests.** The schedule `handshake-bursts`, in which 47 of 80 viewers move without the fix; `silent-handshakes` for the bounds; `TestAViewerWhoseHelloIsOverdueIsCheckedOnEachOfItsPaths`.

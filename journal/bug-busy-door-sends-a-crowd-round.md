@@ -4,7 +4,7 @@ Ids: throng-3
 
 State: partly fixed
 
-Found by: the lab's `overload/all-edges-killed` and `overload/kill-one`
+Found by: bug-joins-at-a-slow-core.md, and the lab's `overload/all-edges-killed` and `overload/kill-one`
 
 **How it showed.** Two edges shared one full core. Their doors told hundreds `unavailable`, which is no reason of the fleet's and breaks P4. b88c99b said `full` there, which was true.
 

@@ -12,6 +12,8 @@ Found by: overload-control.md, audit.md and warm-heap.md
 (0.65% frozen, for 0.5%) kept every promise and missed a threshold. The failing seeds of `surge-processor` and `even-out-learnt` miss only thresholds too: 5 and 1 of 160.
 In a group of 10 s, joiners on a full link can stay over 1 s behind for more than 5 s, which the simulation counts against P6 (5 seeds of 24).
 
+On shared cores, `overload/no-offload` and `overload/processor-2x` later failed both of their runs at full size, and `faults/overload-bitrate` its one (0.74% frozen). b88c99b failed all three too. With either build, some runs of the first two also broke P4.
+
 **Fixed.**
 
 - A crowd that filled an edge between two samples was given the headroom as seats, since that was counted only for those already seated. An earlier viewer then stood for 1.8 s, in seed 3 of `handshake-rush`. `headroomToCome` sets it aside first.

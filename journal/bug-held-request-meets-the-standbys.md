@@ -1,6 +1,6 @@
 # A request that the primary's path holds arrives beside the standby's
 
-Ids: ledger-3
+Ids: ledger-3 (the second of that name)
 
 State: open
 

@@ -1,6 +1,6 @@
 # A moved viewer's timestamps went back by hours
 
-Ids: ledger-1
+Ids: ledger-1 (the second of that name)
 
 State: fixed
 

@@ -17,4 +17,4 @@ That picture carries the news, keyframe or not, and the edge stops at a later ke
 
 **Left as it was.** Pictures that are over 1.5 s apart, and hand-overs that even out the load, still tell the viewer with whatever comes next.
 
-**Test.** The schedule `drain-slides-in-doubt` in `sim`, on the 40 seeds that were expected to fail. The tester's script was not run again.
+**Test.** The schedule `drain-slides-in-doubt` in `sim`, on the 40 seeds that were expected to fail. The case that first showed it was not run again.

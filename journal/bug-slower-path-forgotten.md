@@ -4,7 +4,7 @@ Ids: none
 
 State: fixed
 
-Found by: a model tester, as a lead
+Found by: a model tester (a lead)
 
 **How it showed.** A primary that came back over a path 3 s slower was reported to step viewers back by 2.5 s. At an origin in virtual time, frames that were 2.3 s old were dated as new from 19 s after the change.
 It was not run on real programs.

@@ -1,6 +1,6 @@
 # A mover got a keyframe twice if the sound trailed a sparse picture
 
-Ids: ledger-2
+Ids: ledger-2 (the second of that name)
 
 State: fixed
 

@@ -4,7 +4,7 @@ Ids: K30
 
 State: open
 
-Found by: the lab's `faults/thin-links`
+Found by: bug-poor-links.md, and the lab's `faults/thin-links`
 
 **How it showed.** A viewer's link fell from no limit to 350 kbit/s, for a lowest layer of 300 and sound of 32. The sender answered requests, and the picture still stood for 4.7 s (P6).
 That was one viewer in one of thirteen runs. In the edge's rig it is 5 of 2,400 such falls, and 7 at b88c99b.

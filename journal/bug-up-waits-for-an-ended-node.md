@@ -4,7 +4,7 @@ Ids: none
 
 State: fixed
 
-Found by: a lead that was left by a model tester
+Found by: a model tester (a lead)
 
 **How it showed.** `spillway up --seats=-1` printed the edges' refusal, and then waited instead of ending.
 
