@@ -2,7 +2,7 @@
 
 Ids: desk-10, gates-2, rush-6, shift-1, seal-1, seal-3
 
-State: fixed
+State: partly fixed
 
 Found by: a model tester (the operator's tools)
 
