@@ -1,6 +1,6 @@
 # One burst of loss in its handshake made a browser leave a healthy edge
 
-Ids: lab-moves
+Ids: lab-moves, edgy-1
 
 State: fixed
 
@@ -23,3 +23,8 @@ A longer wait in the player would break P4 when an edge is cut off in the handsh
 If such an offer has also waited in an edge's line, the two waits add up: in the simulation up to 18 of a crowd of 100 had their picture after 3 to 3.5 s. Each had the client's own reason by then, nearly always `no-connection`.
 
 **Tests.** The schedule `handshake-bursts`, in which 47 of 80 viewers move without the fix; `silent-handshakes` for the bounds; `TestAViewerWhoseHelloIsOverdueIsCheckedOnEachOfItsPaths`.
+
+## What it costs GStreamer on a long path (edgy-1)
+
+libnice nominates anew at each of our checks, so on a round trip of over 0.5 s it connects up to one round trip later: 3.0 s in place of 2.6 at 600 ms. From 1.2 s on it misses the limit of 6 s, and never connects.
+The same checks carry it through a burst of six lost packets, in 5 runs of 5 against none, so they stay. Not tried: sending none before the peer has nominated, which would leave a browser's lost hello unprompted.

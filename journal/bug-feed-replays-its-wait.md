@@ -1,6 +1,6 @@
 # A GStreamer session that had waited put old media on air
 
-Ids: player-2
+Ids: player-2, seal-2, seal-4
 
 State: fixed
 
@@ -15,3 +15,9 @@ Found by: a model tester (the player and senders)
 **Cost.** The encoder's opening keyframe is dropped too, so a stream begins at the next one or at the origin's first request, about 2 s later.
 
 **Test.** `TestAFeedThatHasWaitedForAnOriginSendsNoMediaFromTheWait` in `e2e/encoders`. Without the fix it sent 15 s of media in 2.6 s. The script passes.
+
+## The fix threw recordings and opening keyframes away (seal-4, seal-2)
+
+A source that is not live is paced only by webrtcbin, so it ran to its end during the handshake. And a live one lost its opening keyframe: it began late, and a standby was warned of `no-keyframes`.
+`whip.py` now drops only what would run on anyway, and asks the encoder for a keyframe as it connects. That also takes back the later start, unless the source is encoded elsewhere.
+`TestGStreamerStartsFromAnySourceWithoutWaitingForItsNextKeyframe` in `e2e/encoders` fails for both without it.

@@ -1,6 +1,6 @@
 # A node that had missed a rotation came back ready, and its 401 ended movers
 
-Ids: desk-10, gates-2, rush-6, shift-1, seal-1, seal-3
+Ids: desk-10, gates-2, rush-6, shift-1, seal-1, seal-3, seal-5
 
 State: partly fixed
 
@@ -46,3 +46,13 @@ They go on calling once a second, and leave service when that seed is back. Whil
 
 The fix to shift-1 caused this. An origin beside an odd seed served only while it had a sender, so it refused the same encoder's next session. An origin that has had a sender now stays in service while it has children.
 `status` no longer says of such nodes that they do not serve. `TestAFleetThatHasServedBesideASeedWithAWrongSecretTakesItsSenderAgain` fails without the fix.
+
+## An odd seed's return took nodes out of a fleet that played (seal-5)
+
+The fix to seal-1 caused this. Only an origin that had had a sender itself stayed in service, so its death ended the broadcast. Any node that carries a stream is now sure of its secret, and tells the others.
+That replaces the origin's own rule of seal-3. `TestASeedThatReturnsWithAWrongSecretTakesNoNodeOutOfAFleetThatPlays` fails without it.
+
+## What is left
+
+Two stale nodes serve while the good seed is away, and for good if it is silent during their first second. They see just what a whole fleet sees beside a seed that is down.
+`TestNodesThatHaveMissedARotationDoNotServeWhileTheGoodSeedRestarts` is expected to fail. With over eight seeds, only a stream or a sure node ends a fleet's doubt, since eight are called at a time.

@@ -1,6 +1,6 @@
 # A sender whose picture had stopped lost its sound when it published again
 
-Ids: ledger-1, ticks-1, ticks-2, ticks-3, ticks-7, last-2, owed-3, stamp-1
+Ids: ledger-1, ticks-1, ticks-2, ticks-3, ticks-7, last-2, owed-3, stamp-1, mark-2, mark-3
 State: partly fixed
 Found by: model testers (the core, with a record; the later fixes)
 
@@ -42,3 +42,10 @@ Offers of sound alone are about 24 bytes longer. A takeover of sound grows by th
 
 **Tests.** `treesim/sound_test.go`; `TestSoundGoesOnWithoutAPictureThatHasNotBegun` in `origin`. Each of these was seen to fail without its part: `TestAStandbyOfSoundAloneRepeatsNothingThatItTrailsBy`, `TestSoundAloneThatOpensWithWhatWasHeardRepeatsNothing`,
 `TestAStandbysSoundSoonFollowsAPrimaryWhoseLastKeyframeIsOld`, `TestAStandbysSoundFollowsACrashedPrimaryOnceNothingCanRepeat` and `TestAStandbysSoundGoesOnUntilTheKeyframeOfAPrimaryThatHadStalled`.
+
+## Two holes in that fix (mark-2, mark-3)
+
+A primary whose path was over 2.5 s slower made the standby's sound wait for a keyframe that was always older than the wait, so its picture never returned. Such a sender now bids as for a vacant stream, and the sound stops until its keyframe.
+A primary of sound alone never counted as having sound, so a standby without a picture still followed its crash after 30 s. It now does after 5.7 s.
+
+`TestAPrimaryOnAFarSlowerPathTakesItsStreamBackFromAStandbysSound` and `TestAStandbysSoundFollowsACrashedPrimaryOfSoundAlone` in `treesim` fail without these.

@@ -26,6 +26,8 @@ Gst.init(None)
 # The count begins again whenever the origin's RTCP has come, since media passes no door.
 FAILED_LOOKS = 3
 
+FORCE_KEYFRAME = "GstForceKeyUnit, all-headers=true"
+
 
 def request(method, url, body=None, **headers):
     headers["Authorization"] = "Bearer " + os.environ["WHIP_TOKEN"]
@@ -53,6 +55,12 @@ def read_status(location):
         return json.load(response)
 
 
+def runs_on(pad):
+    """Return whether a pad's source goes on while the pad is blocked. A recording waits, unless a leaky queue follows it."""
+    latency = Gst.Query.new_latency()
+    return getattr(pad.parent.props, "leaky", False) or not pad.query(latency) or latency.parse_latency().live
+
+
 class Session(threading.Thread):
     """Publishes what one webrtcbin is fed, and runs for as long as the origin keeps the session."""
 
@@ -77,9 +85,13 @@ class Session(threading.Thread):
     def note_connection(self, webrtc, _):
         self.connected = self.connected or webrtc.props.connection_state == GstWebRTC.WebRTCPeerConnectionState.CONNECTED
 
-    def drop_until_connected(self, *_):
+    def drop_until_connected(self, pad, _):
         """webrtcbin would hold this media back for however long the wait is, and the origin would then take it for live."""
-        return Gst.PadProbeReturn.REMOVE if self.connected else Gst.PadProbeReturn.DROP
+        if self.connected:
+            pad.send_event(Gst.Event.new_custom(Gst.EventType.CUSTOM_UPSTREAM, Gst.Structure.new_from_string(FORCE_KEYFRAME)))
+        elif runs_on(pad):
+            return Gst.PadProbeReturn.DROP
+        return Gst.PadProbeReturn.REMOVE
 
     def run(self):
         self.ready.wait()

@@ -43,7 +43,7 @@ func (n *Node) report() status.Node {
 		report.Warnings = append(report.Warnings, "no other node of --join has answered since it started")
 	}
 	if n.fleet.Foreign() {
-		report.Warnings = append(report.Warnings, "a node of --join answers under another secret, so this one serves only if its own fleet has had a sender")
+		report.Warnings = append(report.Warnings, "a node of --join answers under another secret, so this one serves only once its own fleet has had a sender")
 	}
 	if n.fleet.Contested() {
 		report.Warnings = append(report.Warnings, "another node has its name, or had it until just now: give each its own with --name")

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ops/status"
@@ -175,5 +176,41 @@ func TestAFleetThatHasServedBesideASeedWithAWrongSecretTakesItsSenderAgain(t *te
 		c.publish(origin, "game", 0)
 		c.eventually("the edge has it again", func() bool { return edge.edge.Live(cupGame) != nil })
 		c.play(c.watch(edge, "/whep/cup/game"), 5*time.Second)
+	})
+}
+
+func TestNodesThatHaveMissedARotationDoNotServeWhileTheGoodSeedRestarts(t *testing.T) {
+	t.Parallel()
+	if testkit.ExpectFailure(t, `none is ready`) {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		running := newCluster(t).add("running", "origin,edge")
+		stale := newCluster(t)
+		back := stale.startTogether(running, "origin,edge", "edge")
+		time.Sleep(5 * time.Second)
+		running.Close()
+		stale.stays("none is ready", 10*time.Second, func() bool { return back[0].state() != status.Ready && back[1].state() != status.Ready })
+	})
+}
+
+func TestASeedThatReturnsWithAWrongSecretTakesNoNodeOutOfAFleetThatPlays(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, other := newCluster(t), newCluster(t)
+		odd := other.add("odd", "origin,edge")
+		pair := c.startTogether(odd, "origin,edge", "origin,edge")
+		time.Sleep(5 * time.Second)
+		config := odd.plan.Config
+		config.Gossip = odd.fleet.Addr()
+		odd.Close()
+		ready := func() bool { return pair[0].state() == status.Ready && pair[1].state() == status.Ready }
+		c.eventually("both are ready", ready)
+		c.publishHere(pair[0], "game")
+		time.Sleep(3 * time.Second)
+		other.start(config)
+		c.stays("both are ready", 10*time.Second, ready)
+		pair[0].Close()
+		c.eventually("the other takes senders", func() bool { return pair[1].state() == status.Ready })
 	})
 }

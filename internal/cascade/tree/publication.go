@@ -28,7 +28,6 @@ const (
 // publisher is the part of an origin that faces its senders.
 type publisher struct {
 	publications []*Publication
-	hadSender    bool
 	rivalKnown   bool      // the fleet has another origin
 	soughtAt     mono.Time // by when a relay will have begun a fresh dial; zero if none is known
 	attendedAt   mono.Time // when a child in another process was last heard
@@ -106,7 +105,7 @@ func (n *Node) Resume(now mono.Time, stream media.StreamID, rank signal.Rank, pa
 		return nil, p.refusal()
 	}
 	r.senders = append(r.senders, p)
-	if n.publications, n.hadSender = append(n.publications, p), true; n.mayBeLast { // it now serves alone
+	if n.publications = append(n.publications, p); n.mayBeLast { // it now serves alone
 		n.cutOff, n.outdoneAt = false, 0
 	}
 	return p, nil

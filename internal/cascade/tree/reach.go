@@ -38,10 +38,10 @@ type Standing struct {
 func (n *Node) SetStanding(standing Standing) { n.standing = standing }
 
 // unfound reports whether an origin has no child in another process, and reason to think that none can find it.
-// The children of a foreign one count only if it has had a sender, whose token shows that its secret is in use.
+// The children of a foreign one count only while it has a sender.
 func (n *Node) unfound(now mono.Time) bool {
 	s, age := n.standing, now.Sub(n.startedAt)
-	if n.attendedAt == now && (!s.Foreign || n.hadSender) {
+	if n.attendedAt == now && (!s.Foreign || len(n.publications) > 0) {
 		return false
 	}
 	return s.Foreign || n.attendedAt == 0 && n.fedAt == 0 && (s.Joining && age < aloneAfter || s.Attended && age < soughtFor)

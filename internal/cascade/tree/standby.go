@@ -181,7 +181,7 @@ func (p *Publication) reviseBid(now mono.Time, s Sending, sending bool, sendingF
 	case sending && !s.Late && r.air.carried(now) && p.displaces(now, sendingFor):
 		bid = p.challenge(now, (s.Askable || s.Retry) && !p.letsViewersAsk(now, s))
 	}
-	if vacant && bid.Session != 0 && p.followsSound(now) {
+	if vacant && bid.Session != 0 && !s.Late && p.followsSound(now) { // the sound could not wait as long as a late one needs
 		priority := bid.Priority
 		bid = p.challenge(now, true)
 		bid.Priority, bid.Delay = priority, max(bid.Delay, p.delayFor(now, firstLag))

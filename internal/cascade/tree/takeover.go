@@ -109,7 +109,7 @@ func (p *Publication) forward(now mono.Time, f heldFrame) {
 		f.Alone, f.Layers, stalled = true, 1, stalled && now >= p.delayUntil
 	}
 	if p.opened.Has(f.Track) && !stalled {
-		p.feed.lag, p.feed.sounds = f.arrived.Sub(p.earliest(f, 0)), p.soundAt != 0 && now.Sub(p.soundAt) < soundBreak
+		p.feed.lag, p.feed.sounds = f.arrived.Sub(p.earliest(f, 0)), p.lead == media.Audio || p.soundAt != 0 && now.Sub(p.soundAt) < soundBreak
 		if f.Key && f.Track != media.Audio {
 			p.feed.keys[f.Track] = wire.Key{Position: f.Position, Digest: digest(f.Frame)}
 		} else if keys := &p.feed.keys; f.mark != 0 { // several may come between two beats

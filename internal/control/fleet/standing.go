@@ -17,7 +17,7 @@ type standing struct {
 	called    atomic.Bool
 	met       atomic.Bool
 	joined    atomic.Bool
-	sure      atomic.Bool // that the fleet which it joined is the real one
+	sure      atomic.Bool // that its secret is the one in use
 	doubted   atomic.Bool // a seed has at some time answered under another secret
 	seedsDown atomic.Bool // each was this node or stopped, at the last call
 	foreign   atomic.Bool // one answered that call under another secret
@@ -40,6 +40,9 @@ func (f *Fleet) Foreign() bool {
 	return f.standing.foreign.Load() && (!f.standing.met.Load() || !f.standing.sure.Load())
 }
 
+// Confirm says that the node carries a stream. Its sender's token shows that the node's secret is the one in use.
+func (f *Fleet) Confirm() { f.standing.sure.Store(true) }
+
 // Contested reports whether gossip has another node of this one's name alive.
 func (f *Fleet) Contested() bool {
 	view := f.View()
@@ -48,7 +51,7 @@ func (f *Fleet) Contested() bool {
 
 // arrive calls on the seeds. The node has joined if all of them answer, or if one that is another node does and the rest have had their time.
 // Nodes that are all new make no fleet beside a seed with another secret, since that may be of the real one.
-// If they make one while it is away, they are not sure of it until every seed answers.
+// If they make one while it is away, they are not sure of it until every seed answers, or it has a stream.
 func (f *Fleet) arrive(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, seedPatience)
 	defer cancel()
@@ -65,7 +68,7 @@ func (f *Fleet) arrive(ctx context.Context) {
 	if foreign {
 		f.standing.doubted.Store(true)
 	}
-	if all := replies[answered] == len(f.config.Seeds); all || f.standing.met.Load() && !foreign {
+	if all := replies[answered] == len(f.config.Seeds); all || f.standing.met.Load() && (!foreign || f.standing.sure.Load()) {
 		if all || !f.standing.doubted.Load() {
 			f.standing.sure.Store(true)
 		}
@@ -99,7 +102,7 @@ func (delegate) GetBroadcasts(int, int) [][]byte { return nil }
 
 func (d delegate) LocalState(bool) []byte {
 	f := d.fleet
-	state, _ := json.Marshal(greeting{f.standing.instance, f.config.Self.Protocol, f.standing.sure.Load(), f.config.Self.Alias(), f.possibleOrigins()}) // it cannot fail
+	state, _ := json.Marshal(greeting{f.standing.instance, f.config.Self.Protocol, f.Joined() && f.standing.sure.Load(), f.config.Self.Alias(), f.possibleOrigins()}) // it cannot fail
 	return state
 }
 

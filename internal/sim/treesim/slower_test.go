@@ -54,3 +54,17 @@ func TestATakeoverFromASlowEncoderLeapsNoFurtherThanItsGap(t *testing.T) {
 		}
 	})
 }
+
+func TestAPrimaryOnAFarSlowerPathTakesItsStreamBackFromAStandbysSound(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		primary, sound := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
+		sound.encoder, sound.blind, sound.dialAt = new(encoder), true, 0
+		w.run(3 * time.Second)
+		primary.silent = true
+		w.run(8 * time.Second)
+		primary.delay, primary.silent = 3*time.Second+w.upTo(2*time.Second), false
+		w.run(2*primary.delay + 4*time.Second)
+		w.requireStates(primary)
+		w.requireFlow(2*time.Second, 300*time.Millisecond)
+	})
+}

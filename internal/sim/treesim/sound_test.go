@@ -274,3 +274,15 @@ func TestAStandbyWithOnlyThePrimarysSoundRepeatsNothingThatItTrailsBy(t *testing
 		w.requireSound(primary.stream)
 	})
 }
+
+func TestAStandbysSoundFollowsACrashedPrimaryOfSoundAlone(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		primary, sound := w.inTurn(soundAlone, pairings[0][0], pairings[0][1])
+		sound.layers = 1
+		sound.encoder, sound.blind, sound.dialAt = new(encoder), true, 0
+		w.run(8 * time.Second)
+		primary.silent = true
+		w.run(6200 * time.Millisecond)
+		w.requireSound(primary.stream)
+	})
+}
