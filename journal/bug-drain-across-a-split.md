@@ -1,6 +1,6 @@
 # A drain across a split showed pictures and sound twice
 
-Ids: ledger-6, recheck-4, ticks-4, gates-1, mark-1
+Ids: ledger-6, recheck-4, ticks-4, gates-1, mark-1, mark-4
 State: partly fixed
 Found by: a model tester (ledger, recheck, ticks)
 
@@ -67,6 +67,6 @@ Knowing a trail by the frames' bytes caused this. A slide's keyframes are all al
 
 **Fix.** A frame that keeps coming adds nothing to the trail. A picture's bytes count only while the old edge still plays, or a door says that the sides are apart; the sound's always do.
 
-**Cost.** Such a slide still loses one group in a drain during a takeover. After an edge's death, a stream without sound can repeat what the other side of a split trails by, as it did before.
+**Cost.** Such a slide still loses one group in a drain during a takeover or across a split (mark-4: 4.0 s in place of 2.0). After an edge's death, a stream without sound can repeat what the other side of a split trails by, as it did before.
 
 **Test.** `TestASlideIsNotTakenForASideThatTrails` in `client/viewer`. Without the fix its slides stand for 5.4 and 5.8 s.

@@ -1,6 +1,6 @@
 # A path that had become seconds slower was taken for live after half a minute
 
-Ids: none
+Ids: mark-6
 
 State: fixed
 
@@ -21,3 +21,9 @@ A sender that is over 2.5 s late in this way displaces no other. It may take a v
 Without sender reports nothing changes.
 
 **Tests.** `TestFramesOverAPathThatHasBecomeSlowerForGoodKeepTheirAge` in `origin` and `TestAPrimaryThatIsBackOverAFarSlowerPathWaitsUntilItsStandbyFails` in `treesim`, each seen to fail. `TestAStepOfTheSendersWallClockIsNoSlowerPath` holds the other history.
+
+## Rare reports hid it (mark-6)
+
+With a report every 5 s, as from ffmpeg, the silence had passed for a stopped clock before any report showed the queue. On real programs such a primary displaced its standby in 3 runs of 4, and viewers saw 3 s again.
+A queue in the first report after a skipped silence now counts as a slower path, up to that silence's length. Until that report the frames pass for live, for less than the 6 s that it takes to displace a sender.
+`TestAPathThatHasBecomeSlowerIsKnownByTheNextOfRareReports` in `origin` fails without it.

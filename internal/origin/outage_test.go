@@ -149,3 +149,37 @@ func TestAStandbyWhoseUplinkQueuesIsNotCountedOn(t *testing.T) {
 		t.Errorf("it has caught up, and has the warnings %v", d.sender.snapshot.Load().Warnings)
 	}
 }
+
+// ffmpeg reports every 5 s, so the silence may have passed for a stopped clock before a report shows the queue.
+func TestAPathThatHasBecomeSlowerIsKnownByTheNextOfRareReports(t *testing.T) {
+	const reportEvery = 5 * time.Second
+	for _, slower := range []time.Duration{3 * time.Second, 7 * time.Second} {
+		for phase := time.Duration(0); phase < reportEvery; phase += time.Second {
+			d := &dated{rig: newRig(t, 720)}
+			var delay time.Duration
+			run := d.slowPath(&delay)
+			relay, reportedAt := d.relay, mono.Time(0)
+			d.relay = func(compound []byte) {
+				if reportedAt == 0 || reportedAt == d.now || d.now.Sub(reportedAt) >= reportEvery {
+					reportedAt = d.now
+					relay(compound)
+				}
+			}
+			run(11900*time.Millisecond + phase)
+			d.state, delay = signal.StandingBy, slower
+			run(slower + reportEvery + time.Second/2) // less than it takes to displace a sender
+			d.sender.publication = d
+			for range 60 {
+				if run(time.Second); !d.told.Behind && !d.told.Late {
+					t.Errorf("%v slower, %v after a report: it passes for live", slower, phase)
+					break
+				}
+			}
+			d.sender.publication, delay = d.rig, 0
+			run(reportEvery + 2*time.Second)
+			if got := d.sender.timeline.Slower(); got != 0 {
+				t.Errorf("%v slower, %v after a report: the path is as it was, and counts as %v slower", slower, phase, got)
+			}
+		}
+	}
+}

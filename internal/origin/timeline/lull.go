@@ -56,11 +56,13 @@ type uplink struct {
 
 	slower  media.Position // how much of a queue has outlasted queueMemory, and passes for the path
 	quicker media.Position // a report's transit before that
+	skipped media.Position // the longest silence since the latest report that was taken for a stopped clock
 }
 
 // settle takes a report's transit. The quickest, which was before, may have been forgotten, with a rise that the frames show too.
 // Those then pass for live, which is right only if both of the sender's clocks stood still.
 func (u *uplink) settle(transit, before, rise media.Position) {
+	rise, u.skipped = max(rise, min(u.queue, u.skipped)), 0 // a queue that only this report shows has passed for live too
 	if rise > longQueue {
 		if u.slower == 0 {
 			u.quicker = before
@@ -171,7 +173,7 @@ func (t *Timeline) skipPause(stopped *rtpClock, length media.Position) {
 	if !stopped.audio {
 		t.pause = pause{from, length}
 	}
-	l.stops = true
+	l.stops, t.uplink.skipped = true, max(t.uplink.skipped, length)
 	l.close()
 	t.tracks[media.Audio].unsettle()
 }

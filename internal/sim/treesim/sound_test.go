@@ -286,3 +286,20 @@ func TestAStandbysSoundFollowsACrashedPrimaryOfSoundAlone(t *testing.T) {
 		w.requireSound(primary.stream)
 	})
 }
+
+func TestSoundGoesOnWhenThePictureStopsBesideAStandbyThatTrails(t *testing.T) {
+	if testkit.ExpectFailure(t, `the sound stopped for`) {
+		return
+	}
+	eachSeed(t, 5, func(w *world) {
+		primary, standby := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
+		standby.dialAt, standby.lag = 0, 2*time.Second
+		w.run(10 * time.Second)
+		heard := &w.edges[0].sink.tracks(primary.stream)[media.Audio]
+		heard.stall, primary.blind = 0, true
+		w.run(standby.lag)
+		standby.blind = true
+		w.run(5 * time.Second)
+		w.require(heard.stall < time.Second, "the sound stopped for %v", heard.stall)
+	})
+}
