@@ -69,4 +69,4 @@ Knowing a trail by the frames' bytes caused this. A slide's keyframes are all al
 
 **Cost.** Such a slide still loses one group in a drain during a takeover or across a split (mark-4: 4.0 s in place of 2.0). After an edge's death, a stream without sound can repeat what the other side of a split trails by, as it did before.
 
-**Test.** `TestASlideIsNotTakenForASideThatTrails` in `client/viewer`. Without the fix its slides stand for 5.4 and 5.8 s.
+**Test.** `TestASlideThatLooksLikeASideThatTrailsLosesOneGroupAtMost` in `client/viewer`. Without the fix its slides stand for 5.4 and 5.8 s.

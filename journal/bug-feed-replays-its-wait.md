@@ -1,6 +1,6 @@
 # A GStreamer session that had waited put old media on air
 
-Ids: player-2, seal-2, seal-4
+Ids: player-2, seal-2, seal-4, coda-1, coda-2
 
 State: fixed
 
@@ -20,4 +20,11 @@ Found by: a model tester (the player and senders)
 
 A source that is not live is paced only by webrtcbin, so it ran to its end during the handshake. And a live one lost its opening keyframe: it began late, and a standby was warned of `no-keyframes`.
 `whip.py` now drops only what would run on anyway, and asks the encoder for a keyframe as it connects. That also takes back the later start, unless the source is encoded elsewhere.
-`TestGStreamerStartsFromAnySourceWithoutWaitingForItsNextKeyframe` in `e2e/encoders` fails for both without it.
+`TestGStreamersEncoderOpensWithAKeyframeFromACameraOrARecording` in `e2e/encoders` fails for both without it.
+
+## A race in that fix, and its cost (coda-1, coda-2)
+
+The picture's and the sound's threads loaded `Gst.Query` at the same moment, and in 2 starts of 44 every packet then raised an error. The classes are now loaded first. Alone, the race showed in 5 runs of 25, and in none with that.
+It has no test, since it cannot be made to show steadily.
+
+A recording that paces itself, with `clocksync` or `identity sync=true`, passes for live. If it is not encoded again, it begins at its next keyframe.

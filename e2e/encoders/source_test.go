@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-func TestGStreamerStartsFromAnySourceWithoutWaitingForItsNextKeyframe(t *testing.T) {
+func TestGStreamersEncoderOpensWithAKeyframeFromACameraOrARecording(t *testing.T) {
 	t.Parallel()
 	const program = `import sys; sys.path.insert(0, "../../examples/gstreamer")
 from whip import Gst, publish

@@ -21,6 +21,8 @@ gi.require_version("GstWebRTC", "1.0")
 from gi.repository import GLib, Gst, GstSdp, GstWebRTC  # noqa: E402
 
 Gst.init(None)
+# These load at their first use, which fails if two streaming threads do that at once.
+_ = Gst.Event, Gst.EventType, Gst.Query, Gst.Structure
 
 # A session is given up when this many looks at it in a row, a second apart, have failed: all but the first at every front door.
 # The count begins again whenever the origin's RTCP has come, since media passes no door.

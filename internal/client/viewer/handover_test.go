@@ -118,7 +118,7 @@ func TestAMoverResumesAfterTheLaterOfItsPictureAndItsSound(t *testing.T) {
 }
 
 // The viewer has had one keyframe of the slide, and a standby takes over as it leaves its edge.
-func TestASlideIsNotTakenForASideThatTrails(t *testing.T) {
+func TestASlideThatLooksLikeASideThatTrailsLosesOneGroupAtMost(t *testing.T) {
 	const groupTime = group * frameTime
 	for name, c := range map[string]struct {
 		leave func(*edge)
