@@ -129,6 +129,8 @@ class Session(threading.Thread):
             _, sdp = GstSdp.SDPMessage.new_from_text(response.read().decode())
             self.locations = locations_of(self.url, response.headers)
         self.call("set-remote-description", GstWebRTC.WebRTCSessionDescription.new(GstWebRTC.WebRTCSDPType.ANSWER, sdp))
+        # The origin aligns the tracks by their reports. At GStreamer's one in 5 s, a late or lost first one leaves that to a guess.
+        self.webrtc.get_by_name("rtpbin").emit("get-internal-session", 0).props.rtcp_min_interval = Gst.SECOND
 
     def post(self, offer):
         """Send the offer until an origin is there for it. Another session may be playing, so no loop would start this one again."""
