@@ -34,6 +34,6 @@ After that change all four encoders played with each of their first seven packet
 `go test -tags e2e ./e2e/encoders -run Afar -sweep` loses each packet in turn, each way. At 40 and 500 ms, with the first seven or eight packets,
 ffmpeg in both roles, GStreamer 1.22 and libdatachannel play in every case but one.
 
-**Remained**, until [a later fix](bug-ffmpeg-handshake.md). With `-whip_flags dtls_active`, ffmpeg sends one connectivity check, and then only hellos (seen: a check at 0.09 s, hellos at 0.15, 1.15 and 3.16 s).
+**Remained**, until [a later fix](bugs/ffmpeg-handshake.md). With `-whip_flags dtls_active`, ffmpeg sends one connectivity check, and then only hellos (seen: a check at 0.09 s, hellos at 0.15, 1.15 and 3.16 s).
 If that check is lost, nothing ties its address to a session, and we answer no unchecked address. It exits after 5 s. A network that duplicates our last flight
 stalls ffmpeg as before.

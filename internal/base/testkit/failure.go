@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-// ExpectFailure marks a test that shows one of the README's known issues. The test is written for the right outcome,
+// ExpectFailure marks a test that shows one of the bugs in docs/known-issues.md. The test is written for the right outcome,
 // and begins with
 //
 //	if testkit.ExpectFailure(t, `frame \d+ came twice`) {
@@ -50,7 +50,7 @@ func Only(t *testing.T) string {
 func judgeFailure(output []byte, exit error, reason string) error {
 	switch {
 	case exit == nil:
-		return errors.New("the test passes: remove its ExpectFailure, and its line from the README's known issues")
+		return errors.New("the test passes: remove its ExpectFailure, and its entry in docs/known-issues.md")
 	case !regexp.MustCompile(reason).Match(output):
 		return fmt.Errorf("the test failed (%w), but not with %q", exit, reason)
 	}

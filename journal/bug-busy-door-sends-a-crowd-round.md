@@ -1,35 +1,0 @@
-# A door that was behind sent a crowd round doors that were as busy
-
-Ids: throng-3
-
-State: partly fixed
-
-Found by: bug-joins-at-a-slow-core.md, and the lab's `overload/all-edges-killed` and `overload/kill-one`
-
-**How it showed.** Two edges shared one full core. Their doors told hundreds `unavailable`, which is no reason of the fleet's and breaks P4. b88c99b said `full` there, which was true.
-
-**Cause.** Two fixes met. A door whose handshakes are behind [passes no offer on](bug-joins-at-a-slow-core.md), and one that has not searched [may not say `full`](bug-false-full.md).
-So it named other doors at once, though a search under way was about to find every edge busy.
-
-**Fix.** Such a door holds a newcomer, unread, for up to 0.3 s. It says `full` as soon as a search finds that, and places the offer if it catches up.
-
-| `unavailable` in seeds 1 to 4 | Before | After |
-|---|---|---|
-| `cold-rush` | 306, 78, 519, 19 | 1, 0, 0, 0 |
-| `newcomer-rush` | 70, 380, 161, 238 | 10, 344, 27, 28 |
-
-**Tries that failed.** Holding a newcomer for 0.6 or 1 s left one without a picture or a reason for 3 s, in one seed of four. Holding movers too made them late:
-
-| Movers held, in `collapse-kill-one` | `unavailable` | Late viewers of 1,400 |
-|---|---|---|
-| Not at all | 204 to 239 | 0 |
-| 0.3 s | 159 to 203 | 0 to 5 |
-| 1 s | 16 to 36 | 2 to 14 |
-
-**Cost.** A newcomer for whom another edge does have time is sent there 0.3 s later.
-
-**Open.** A mover still hears `unavailable` at once, and so does a newcomer if the door stays behind while searches find room. Our clients ask the next door. The lab counts each against P4, so both scenarios still fail when the core is full.
-On seven shared cores, `all-edges-killed` broke P4 404 times before and 74 and 115 times after; b88c99b did 173 times. `kill-one` failed twice before, and passed once in two runs after, as did b88c99b.
-Some of those are [joins that wait at a full core](bug-joins-at-a-slow-core.md).
-
-**Tests.** In `placement`, `TestADoorThatIsBehindSendsANewcomerToOtherDoorsOnlyIfNoSearchFindsThemFull`. `TestADoorThatIsBehindGivesAMoverTheFleetsReason` is expected to fail.

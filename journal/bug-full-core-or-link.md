@@ -1,25 +1,0 @@
-# On a full core or link, the newest viewers stand for a moment
-
-Ids: K18, K23
-
-State: partly fixed
-
-Found by: overload-control.md, audit.md and warm-heap.md
-
-**How it shows.** A core slows, or a crowd catches up on a nearly full link, and the newest viewers stand for 1 to 3 s. An edge may also say `full` while its core speeds up.
-
-**What breaks a promise, and what does not.** In single runs, `faults/overload-processor`, `faults/full-links`, `overload/processor-2x` and `overload/surge` passed. `faults/overload-catch-up` (92.7% clean, for 99%) and `faults/overload-bitrate`
-(0.65% frozen, for 0.5%) kept every promise and missed a threshold. The failing seeds of `surge-processor` and `even-out-learnt` miss only thresholds too: 5 and 1 of 160.
-In a group of 10 s, joiners on a full link can stay over 1 s behind for more than 5 s, which the simulation counts against P6 (5 seeds of 24).
-
-On shared cores, `overload/no-offload` and `overload/processor-2x` later failed both of their runs at full size, and `faults/overload-bitrate` its one (0.74% frozen). b88c99b failed all three too. With either build, some runs of the first two also broke P4.
-
-**Fixed.**
-
-- A crowd that filled an edge between two samples was given the headroom as seats, since that was counted only for those already seated. An earlier viewer then stood for 1.8 s, in seed 3 of `handshake-rush`. `headroomToCome` sets it aside first.
-- Clients that stall together set no limit unless they are [most of the audience](bug-minority-limits-the-edge.md), and a surplus viewer [waits a second at most](bug-bitrate-rises.md).
-
-**Open.** A price is a mean over 2 s, so it trails a core that changes speed. Catching up is sent at three times real time, whatever the link has left. No fix was tried for either, for lack of time.
-
-**Tests.** `TestACrowdThatComesAtOnceLeavesHeadroomToo`. In `TestKnownIssues` of `internal/sim`, `a-full-core-drops-frames`, `a-hand-over-stalls` and `joiners-lag-on-a-full-link` are expected to fail.
-bug-hand-over-stalls.md has the cause of the second.

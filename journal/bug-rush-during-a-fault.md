@@ -1,30 +1,0 @@
-# A rush of viewers during a fault is sometimes answered late or wrongly
-
-Ids: none
-
-State: partly fixed
-
-Found by: bug-dark-until-next-check.md
-
-**How it showed.** The simulation's `medley` broke P4 or P5 in 20 of its first 4,000 seeds. Any change gives every seed another run, so any change could fail CI.
-
-| Seen | Cause | Fix |
-|---|---|---|
-| A newcomer was told `full` as a paused door woke | The door placed offers that had waited 4 s, and they took the other edge's joins. Linux drops such new connections, but not requests on open ones, as a balancer's are. The simulation dropped neither | An offer that has waited 2 s is refused, on any connection. A granted offer that ends before its handshake gives its share of the path back |
-| A newcomer was seated twice at an edge that was cut from its viewers | Everyone could go back once, which was meant for movers whose edge had only stood still | Only a mover goes back. Others are told `unavailable` |
-| An edge that was healed seated twice what it carries, and shed half | Lapsed offers that connected late were held to `--seats` alone | They must also fit what the edge carries |
-| `full` for the processor, judged false | The judge was wrong. It reads whole seconds, and the crowd had left or the run had ended within one. The viewers seated at that moment needed more than half the core | In those two cases it counts those who played |
-
-**Open.** 8 of the first 2,500 seeds still fail.
-
-- Six are on paths that must be learnt. The four that we read are a flood at an edge that has just been restarted or healed, and so knows nothing of its path: see bug-collapse.md. Rarely it is the processor that is not known.
-- In one, two doors of four were down, so a viewer's fourth offer was the first to be answered, and by an edge that was cut from its viewers. Its client said `door-busy`, which the judge takes only of HTTPS.
-- In one, a door that could send but not hear passed a crowd on to the other edge. The answers were lost, and held its seats for 1.5 s, in which others were told `full`. See bug-offers-that-never-connect.md.
-
-**Tried.** Not placing an offer whose client has hung up changed nothing: those clients were still waiting. Not sending an offer that is a second old to a doubted edge
-changed nothing either, since the time had gone at other doors. Both were taken out.
-
-**Cost.** A newcomer that has failed at a doubted edge is kept from it until another viewer reaches it, or for up to 6 s after the last failure there. Meanwhile it asks more often than after `full`.
-
-**Tests.** `door-wakes` in `internal/sim`, of whose 20 seeds 14 fail without the fix. `TestARequestOnAnOpenConnectionIsStaleAfterAPause` in `intake`, "unless it has never played" of `TestOneOffer` in `placement`,
-and `TestAnOfferThatEndsUnconnectedGivesBackItsShareOfThePath` and `TestOffersWithoutASeatConnectOnlyAsFarAsTheEdgeCarriesThem` in `edge`. `TestKnownIssues/a-rush-during-a-fault-is-misled` is expected to fail.

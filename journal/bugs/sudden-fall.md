@@ -1,0 +1,24 @@
+# A fast link that falls to its lowest layer can stand for over 3 s
+
+Ids: K30
+
+State: open
+
+Found by: poor-links.md, and the lab's `faults/thin-links`
+
+**How it showed.** A viewer's link fell from no limit to 350 kbit/s, for a lowest layer of 300 and sound of 32. The sender answered requests, and the picture still stood for 4.7 s (P6).
+That was one viewer in one of thirteen runs. In the edge's rig it is 5 of 2,400 such falls, and 7 at b88c99b.
+
+In another run a keyframe came 1.04 s late on a thin link with bursts of loss, on cores that were lagging. In 3,200 runs of the rig no frame of that link was late but after a stall.
+
+**Cause.** In three traces the edge took 1.3 to 3 s to learn the new capacity, and meanwhile paced at 1.9 Mbit/s, the least that a limit sets. The queue went on overflowing, and took the thin keyframes and their repairs.
+In each the edge also went back to the thick layer for a moment, probably because the queue's sudden growth had passed for a stall, whose limit ends after a second.
+
+| Try | Falls of 2,400 that stood for over 3 s |
+|---|---|
+| None | 5, the longest 3.6 s |
+| Keeping a stall's limit while the link still loses 5% | 5, the longest 17 s |
+| A pace of twice what was delivered, and 300 kbit/s at least | 59 |
+| Three times, and 700 kbit/s at least | 9 |
+
+**Test.** `TestAFastLinkThatFallsToItsLowestLayerStandsForUnderThreeSeconds` in `internal/edge` is expected to fail.
