@@ -14,6 +14,7 @@ type Problem struct {
 	Reason  Reason `json:"reason"`
 	Limit   Limit  `json:"limit,omitempty"`
 	Expired bool   `json:"expired,omitempty"`
+	Early   bool   `json:"early,omitempty"`
 	Detail  string `json:"detail"`
 }
 
@@ -30,7 +31,7 @@ func (r *Refusal) Write(w http.ResponseWriter) {
 	}
 	problem := Problem{
 		Type: "about:blank", Title: http.StatusText(status), Status: status, Reason: r.Reason,
-		Limit: r.Limit, Expired: r.Expired, Detail: r.Detail,
+		Limit: r.Limit, Expired: r.Expired, Early: r.Early, Detail: r.Detail,
 	}
 	body, _ := json.Marshal(problem) // it holds only plain values
 	// With a length, the response is whole even if it is flushed before the handler returns.

@@ -52,6 +52,7 @@ type Refusal struct {
 	Reason  Reason
 	Limit   Limit // only beside Full
 	Expired bool  // only beside Unauthorized: the token was good once
+	Early   bool  // only beside Unauthorized: the token will be good later
 	Partial bool  // only beside Unavailable: the edge gets some of the streams, and would take a request that is Partial
 	Detail  string
 	Wait    time.Duration // before asking again, if that is longer than the reason's RetryAfter

@@ -4,7 +4,9 @@
 package token
 
 import (
+	"cmp"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"strings"
@@ -43,11 +45,6 @@ type Scope struct {
 	Stream    string `json:"stream,omitempty"` // empty for all of them
 }
 
-type tokenClaims struct {
-	Scope
-	jwt.RegisteredClaims
-}
-
 // Sign returns a token for the scope that names no holder.
 func Sign(ring *secret.Ring, scope Scope, expires time.Time) (string, error) {
 	return SignFor(ring, "", scope, expires)
@@ -55,8 +52,7 @@ func Sign(ring *secret.Ring, scope Scope, expires time.Time) (string, error) {
 
 // SignFor returns a token that names its holder, who can then be revoked by that name.
 func SignFor(ring *secret.Ring, holder string, scope Scope, expires time.Time) (string, error) {
-	claims := tokenClaims{scope, expiring(expires)}
-	claims.Subject, claims.ID = holder, rand.Text()[:idLength]
+	claims := tokenClaims{Scope: scope, RegisteredClaims: expiring(expires), Subject: subject(holder), ID: rand.Text()[:idLength]}
 	return sign(ring, secret.Tokens, claims)
 }
 
@@ -88,22 +84,26 @@ func (v Verifier) Check(token string, wanted Scope, now time.Time) (signal.Holde
 func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt.ParserOption) (Scope, signal.Holder, error) {
 	var claims tokenClaims
 	err := verify(v.Ring, secret.Tokens, token, &claims, now, options...)
-	holder := holderOf(token, claims.Subject)
+	holder := holderOf(token, string(claims.Subject))
+	mistyped, _ := errors.AsType[*json.UnmarshalTypeError](err)
+	early := errors.Is(err, jwt.ErrTokenNotValidYet) // it is well signed, and is told to wait only if nothing else is wrong
 	switch {
 	case token == "":
 		err = signal.Refuse(signal.Unauthorized, "a token for the action %q is needed, as Authorization: Bearer", wanted.Action)
 	case errors.Is(err, jwt.ErrTokenExpired):
 		err = &signal.Refusal{Reason: signal.Unauthorized, Expired: true, Detail: "the token has expired"}
-	case errors.Is(err, jwt.ErrTokenNotValidYet):
-		err = signal.Refuse(signal.Unauthorized, "the token is not valid yet")
+	case mistyped != nil && mistyped.Field != "":
+		err = signal.Refuse(signal.Unauthorized, "the token's claim %q must be a %s", strings.TrimPrefix(mistyped.Field, "Scope."), mistyped.Type.Kind())
 	case errors.Is(err, jwt.ErrTokenMalformed):
 		err = signal.Refuse(signal.Unauthorized, "the token is damaged or incomplete")
-	case err != nil:
+	case err != nil && !early:
 		err = signal.Refuse(signal.Unauthorized, "the token is not one of this cluster's")
 	case !claims.Action.includes(wanted.Action):
 		err = signal.Refuse(signal.Forbidden, "the token is for the action %q, not %q", claims.Action, wanted.Action)
 	case claims.Broadcast != AnyBroadcast && claims.Broadcast != wanted.Broadcast:
 		err = signal.Refuse(signal.Forbidden, "the token is for another broadcast")
+	case early:
+		err = cmp.Or(v.Revocations.Check(holder), error(refuseEarly(claims.NotBefore.Time, now)))
 	default:
 		err = v.Revocations.Check(holder)
 	}

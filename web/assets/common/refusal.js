@@ -7,6 +7,8 @@ const DENIALS = ['unauthorized', 'forbidden', 'revoked'];
 export class Refusal extends Error {
   /** Whether the token was refused only for its age. */
   expired = false;
+  /** Whether the token was refused only because its start has not come. */
+  early = false;
 
   /**
    * @param {string} reason
@@ -29,6 +31,7 @@ export class Refusal extends Error {
     const seconds = Number(response.headers.get('Retry-After')) || 0;
     const refusal = new Refusal(problem?.reason ?? 'unavailable', problem?.detail ?? `HTTP ${response.status}`, seconds * 1000);
     refusal.expired = problem?.expired === true;
+    refusal.early = problem?.early === true;
     return refusal;
   }
 

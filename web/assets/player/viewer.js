@@ -143,7 +143,7 @@ export class Viewer extends EventTarget {
     if (refusal?.reason === 'full' || refusal?.reason === 'not-live') return refusal.reason;
     if (refusal && !refusal.passing) return 'failed';
     if (refusal?.reason === 'door-busy') return 'busy';
-    return !this.#played && (!refusal || refusal.reason === 'no-picture') && !this.session?.connection.lost ? 'connecting' : 'reconnecting';
+    return !this.#played && (!refusal || refusal.early || refusal.reason === 'no-picture') && !this.session?.connection.lost ? 'connecting' : 'reconnecting';
   }
 
   /** Leaves the broadcast and frees the seat. */

@@ -19,6 +19,7 @@ const STATES = {
 /** These say more than "Connecting" or "Reconnecting". @type {Record<string, Notice | undefined>} */
 const WAITS = {
   'no-connection': ['The video cannot get through', 'A firewall may be blocking it. Stay on this page: it keeps trying.'],
+  early: ['This link is not valid yet', 'Stay on this page: it starts by itself when the link does.'],
   'no-picture': ['Waiting for the picture', 'It will appear here as soon as there is one.'],
 };
 
@@ -53,5 +54,5 @@ export function describePicture(state, refusal, keyless) {
  */
 export function describe(state, refusal) {
   if (state === 'failed' && refusal) return [STATES.failed[0], FAILURES[refusal.expired ? 'expired' : refusal.reason] ?? refusal.message];
-  return ((state === 'connecting' || state === 'reconnecting') && WAITS[refusal?.reason ?? '']) || STATES[state];
+  return ((state === 'connecting' || state === 'reconnecting') && WAITS[refusal?.early ? 'early' : (refusal?.reason ?? '')]) || STATES[state];
 }
