@@ -18,7 +18,7 @@ import (
 const (
 	// Version changes with any change of format or meaning. Hello and Goodbye keep their
 	// tags and first fields for ever, so that any two versions can refuse each other by name.
-	Version = 3
+	Version = 4
 	// MaxMessage makes 1,232 bytes with SRTP's header and tag, which any IPv6 path carries.
 	MaxMessage = 1204
 	// MaxName bounds the names of nodes, zones, broadcasts and streams, in bytes.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"spillway.example/spillway/internal/control/signal"
@@ -62,11 +63,15 @@ func parseStreams(inPath string, query url.Values) ([]string, error) {
 	return streams, nil
 }
 
-// parseRank reads a sender's priority. One that is mistyped must not pass for none, which would replace the sender on air.
+// parseRank reads a sender's priority and trail. A priority that is mistyped must not pass for none, which would replace the sender on air.
 func parseRank(rawQuery string) (signal.Rank, error) {
 	query, err := url.ParseQuery(rawQuery)
 	if err != nil {
 		return signal.Rank{}, signal.Refuse(signal.BadRequest, "the query is malformed")
+	}
+	trail, err := parseTrail(query)
+	if err != nil {
+		return signal.Rank{}, err
 	}
 	if !query.Has("priority") {
 		for key, values := range query {
@@ -74,14 +79,27 @@ func parseRank(rawQuery string) (signal.Rank, error) {
 				return signal.Rank{}, signal.Refuse(signal.BadRequest, "%.20q seems to hold a mistyped priority: write ?priority=N, or &priority=N after another key", key)
 			}
 		}
-		return signal.Rank{}, nil
+		return signal.Rank{Trail: trail}, nil
 	}
 	text := strings.TrimSpace(strings.Join(query["priority"], ","))
 	priority, err := strconv.Atoi(text)
 	if err != nil || priority < -signal.MaxPriority || priority > signal.MaxPriority {
 		return signal.Rank{}, signal.Refuse(signal.BadRequest, "priority=%.20q is not a whole number from %d to %d", text, -signal.MaxPriority, signal.MaxPriority)
 	}
-	return signal.Rank{Priority: priority, StandsBy: true}, nil
+	return signal.Rank{Priority: priority, StandsBy: true, Trail: trail}, nil
+}
+
+// parseTrail reads trail=DURATION. It requires a unit, since a bare number could be seconds or milliseconds.
+func parseTrail(query url.Values) (signal.Trail, error) {
+	if !query.Has("trail") {
+		return signal.Trail{}, nil
+	}
+	text := strings.TrimSpace(strings.Join(query["trail"], ","))
+	length, err := time.ParseDuration(text)
+	if err != nil || length < 0 || length > signal.MaxTrail {
+		return signal.Trail{}, signal.Refuse(signal.BadRequest, "trail=%.20q is not a duration from 0 to %.0fm with a unit, such as 800ms or 1.5s", text, signal.MaxTrail.Minutes())
+	}
+	return signal.Trail{Stated: true, Length: length}, nil
 }
 
 // resemblesPriority reports whether a key is prio, or has the letters of priority but for one slip.

@@ -20,7 +20,7 @@ import (
 )
 
 // Protocol changes whenever two releases could misread each other's calls.
-const Protocol = "spillway-calls/2"
+const Protocol = "spillway-calls/3"
 
 const (
 	protocolHeader = "Spillway-Protocol"

@@ -1,5 +1,7 @@
 package signal
 
+import "time"
+
 // MaxPriority bounds a sender's priority, on either side of zero.
 const MaxPriority = 1000
 
@@ -7,6 +9,29 @@ const MaxPriority = 1000
 type Rank struct {
 	Priority int
 	StandsBy bool // it stays connected while it is outranked
+	Trail    Trail
+}
+
+const (
+	// DefaultTrail applies to a sender that states no trail. It is the most that keeps a takeover under 5 s with a keyframe every 2 s.
+	DefaultTrail = 2500 * time.Millisecond
+	// MaxTrail is the longest trail that a sender can state, or an origin can measure.
+	MaxTrail = 10 * time.Minute
+)
+
+// Trail is a sender's trail= parameter: the most by which a picture can leave it later than it leaves any other sender of the stream.
+// No node can see a delay in front of an encoder, so a takeover skips this much. The zero Trail is that of a sender that stated none.
+type Trail struct {
+	Stated bool
+	Length time.Duration // zero unless Stated
+}
+
+// OrDefault returns the stated trail, or else DefaultTrail.
+func (t Trail) OrDefault() time.Duration {
+	if t.Stated {
+		return t.Length
+	}
+	return DefaultTrail
 }
 
 // SenderState says whether viewers see a sender.
