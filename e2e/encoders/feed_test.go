@@ -84,6 +84,22 @@ func TestAFeedWaitsForAnOriginWhileItsOtherSessionPlays(t *testing.T) {
 	decode(t, watch(t, join(t)))
 }
 
+// RTMP's clock counts whole milliseconds. Browsers discard audio packets that overlap, and conceal the gaps.
+func TestAFeedStampsRTMPsAudioEvenlyAndReopensALostSession(t *testing.T) {
+	t.Parallel()
+	address := fmt.Sprintf("rtmp://127.0.0.1:%d/live/game", freePort(t))
+	run(t, hardware("flvmux streamable=true", "rtmp2sink location="+address))
+	fronts, changing := twoUplinks(t)
+	publish(t, withToken(exec.Command(feed, address, endpoint(t, changing.URL, "whip")+"?priority=2", endpoint(t, door(), "whip")+"-other",
+		"--layers", "90:100", "180:200", "270:300")))
+	viewer := join(t)
+	wantEvenAudio(t, viewer, 3*time.Second)
+	fronts[0].Close()
+	for range 2 {
+		wantRising(t, watch(t, viewer))
+	}
+}
+
 // The origin would take it for live, and viewers who have seen it from another session would see it again.
 func TestAFeedThatHasWaitedForAnOriginSendsNoMediaFromTheWait(t *testing.T) {
 	t.Parallel()

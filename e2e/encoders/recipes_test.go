@@ -105,8 +105,8 @@ func TestOneFFmpegKeepsItsBackupGoingWhileItsPrimaryHangs(t *testing.T) {
 	}
 }
 
-func TestAnOutputOfOneFFmpegPlaysOnceItIsOpenedAgain(t *testing.T) {
-	t.Parallel()
+// twoUplinks returns a front door whose first session goes over the first uplink, and every later one over the second.
+func twoUplinks(t *testing.T) ([]*link.Front, *httptest.Server) {
 	fronts, offers := []*link.Front{uplink(t), uplink(t)}, new(atomic.Int32)
 	changing := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 		if r.In.Method == http.MethodPost {
@@ -115,6 +115,12 @@ func TestAnOutputOfOneFFmpegPlaysOnceItIsOpenedAgain(t *testing.T) {
 		r.SetURL(testkit.Must(url.Parse(fronts[min(max(offers.Load()-1, 0), 1)].URL())))
 	}})
 	t.Cleanup(changing.Close)
+	return fronts, changing
+}
+
+func TestAnOutputOfOneFFmpegPlaysOnceItIsOpenedAgain(t *testing.T) {
+	t.Parallel()
+	fronts, changing := twoUplinks(t)
 	publish(t, recipe(documented("\n(-map 0:v .*?)\n```"),
 		"PRIMARY="+endpoint(t, changing.URL, "whip")+"?priority=2", "BACKUP="+endpoint(t, door(), "whip")+"-other"))
 	viewer := join(t)

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"spillway.example/spillway/client"
 )
@@ -51,6 +52,33 @@ func watch(t *testing.T, viewer *client.Viewer) (pictures []client.Frame) {
 	}
 	wantRising(t, pictures)
 	return pictures
+}
+
+// wantEvenAudio takes so much audio, whose packets of 20 ms must follow each other exactly.
+// The origin may move a track once as it aligns it.
+func wantEvenAudio(t *testing.T, viewer *client.Viewer, length time.Duration) {
+	t.Helper()
+	const packetTime, packetTicks = 20 * time.Millisecond, 960
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	var stamps, uneven []uint32
+	for len(stamps) < int(length/packetTime) {
+		frame, err := viewer.Next(ctx)
+		if err != nil {
+			t.Fatalf("after %d audio packets: %v", len(stamps), err)
+		}
+		if frame.Audio() {
+			stamps = append(stamps, frame.Timestamp)
+		}
+	}
+	for i, stamp := range stamps[1:] {
+		if step := stamp - stamps[i]; step != packetTicks {
+			uneven = append(uneven, step)
+		}
+	}
+	if len(uneven) > 1 {
+		t.Errorf("%d of %d audio packets do not follow the one before by %d ticks: %v", len(uneven), len(stamps), packetTicks, uneven)
+	}
 }
 
 func wantRising(t *testing.T, pictures []client.Frame) {

@@ -34,8 +34,9 @@ LAYER = """
       ! openh264enc rate-control=bitrate bitrate={bitrate} gop-size={period} scene-change-detection=false complexity=low
       ! h264parse ! rtph264pay name=pay{rid} pt=96 ssrc={ssrc} mtu=1200 aggregate-mode=zero-latency timestamp-offset={clock} ! layers.
 """
+# RTMP stamps audio in whole milliseconds. perfect-timestamp counts samples instead, since browsers discard packets that overlap.
 SOUND = """
-    audioconvert name=sound ! audioresample ! audio/x-raw,rate=48000,channels=2 ! opusenc bitrate=96000 ! rtpopuspay
+    audioconvert name=sound ! audioresample ! audio/x-raw,rate=48000,channels=2 ! opusenc bitrate=96000 perfect-timestamp=true ! rtpopuspay
       ! application/x-rtp,media=audio,encoding-name=OPUS,clock-rate=48000,payload=111 ! tee name=audio
 """
 # One connection must not hold up the others.

@@ -28,6 +28,10 @@ _ = Gst.Event, Gst.EventType, Gst.Query, Gst.Structure
 # The count begins again whenever the origin's RTCP has come, since media passes no door.
 FAILED_LOOKS = 3
 
+# A session that has ended for any other reason is opened again, a second later, while another session lives.
+FINAL_REASONS = ("replaced", "unauthorized", "forbidden", "revoked")
+
+MEDIA = Gst.PadProbeType.BUFFER | Gst.PadProbeType.BUFFER_LIST
 FORCE_KEYFRAME = "GstForceKeyUnit, all-headers=true"
 
 
@@ -69,7 +73,7 @@ class Session(threading.Thread):
     def __init__(self, webrtc, url):
         super().__init__(daemon=True)
         self.webrtc, self.url, self.locations = webrtc, url, []
-        self.replaced = False
+        self.reason = None
         self.ready = threading.Event()
         webrtc.connect("on-negotiation-needed", lambda _: self.ready.set())
         self.heard = threading.Event()
@@ -80,9 +84,10 @@ class Session(threading.Thread):
             ice.emit("add-local-ip-address", "127.0.0.1")  # libnice leaves loopback out unless told
         self.ice = ice  # dropping the last reference to it here would free it under webrtcbin
         self.connected = False
+        self.drops = {}  # the probes that keep media from a session that has ended, by the pad that they are on
         webrtc.connect("notify::connection-state", self.note_connection)
         for pad in webrtc.sinkpads:
-            pad.get_peer().add_probe(Gst.PadProbeType.BUFFER | Gst.PadProbeType.BUFFER_LIST, self.drop_until_connected)
+            pad.get_peer().add_probe(MEDIA, self.drop_until_connected)
 
     def note_connection(self, webrtc, _):
         self.connected = self.connected or webrtc.props.connection_state == GstWebRTC.WebRTCPeerConnectionState.CONNECTED
@@ -102,7 +107,7 @@ class Session(threading.Thread):
             ending = self.follow()
         except OSError as error:
             ending = read_problem(error)
-        self.replaced = ending.get("reason") == "replaced"
+        self.reason = ending.get("reason")
         self.say(ending.get("detail", "the session has ended"))
 
     def say(self, what):
@@ -173,6 +178,29 @@ class Session(threading.Thread):
                 self.say(line)
             said = news
 
+    def renewed(self):
+        """Return this session while it lives. Once it is lost, the first call stops its media and the second returns a new one."""
+        if self.is_alive() or self.reason in FINAL_REASONS:
+            return self
+        inputs = {pad.name: pad.get_peer() for pad in self.webrtc.sinkpads}
+        if not self.drops:  # a buffer that is inside webrtcbin when that stops would stop its queue too
+            self.drops = {pad: pad.add_probe(MEDIA, lambda *_: Gst.PadProbeReturn.DROP) for pad in inputs.values()}
+            return self
+        pipeline = self.webrtc.parent
+        pipeline.remove(self.webrtc)
+        self.webrtc.set_state(Gst.State.NULL)
+        webrtc = Gst.ElementFactory.make("webrtcbin", self.webrtc.name)
+        webrtc.props.bundle_policy = self.webrtc.props.bundle_policy
+        pipeline.add(webrtc)
+        for name, pad in inputs.items():
+            pad.link(webrtc.request_pad_simple(name))
+        session = Session(webrtc, self.url)
+        webrtc.sync_state_with_parent()
+        for pad, drop in self.drops.items():
+            pad.remove_probe(drop)
+        session.start()
+        return session
+
     def end(self):
         if self.locations and self.is_alive():
             with contextlib.suppress(OSError):  # failing this, the origin times the session out
@@ -182,6 +210,7 @@ class Session(threading.Thread):
 def publish(pipeline, urls):
     """Play a pipeline whose webrtcbins are named whip0, whip1 and so on, one for each URL.
 
+    A session that is lost is opened again while another lives.
     Returns 1, for a loop to start it again, once the source has ended or every session has.
     Returns 0 after Ctrl-C or SIGTERM, and if another sender has replaced every session.
     """
@@ -197,6 +226,11 @@ def publish(pipeline, urls):
         print(message.parse_error()[0].message if message.type == Gst.MessageType.ERROR else "the source has ended", file=sys.stderr)
         loop.quit()
 
+    def reopen_lost_sessions():
+        if any(session.is_alive() for session in sessions):
+            sessions[:] = [session.renewed() for session in sessions]
+        return GLib.SOURCE_CONTINUE
+
     for number in (signal.SIGINT, signal.SIGTERM):
         GLib.unix_signal_add(GLib.PRIORITY_DEFAULT, number, interrupted)
     bus = pipeline.get_bus()
@@ -206,6 +240,7 @@ def publish(pipeline, urls):
     bus.connect("message::application", stopped)
     bus.connect("message::latency", lambda *_: pipeline.recalculate_latency())
     GLib.timeout_add(200, lambda: any(session.is_alive() for session in sessions) or loop.quit())
+    GLib.timeout_add(1000, reopen_lost_sessions)
     for session in sessions:
         session.start()
     pipeline.set_state(Gst.State.PLAYING)
@@ -213,4 +248,4 @@ def publish(pipeline, urls):
     for session in sessions:
         session.end()
     pipeline.set_state(Gst.State.NULL)
-    return 0 if all(session.replaced for session in sessions) else status
+    return 0 if all(session.reason == "replaced" for session in sessions) else status
