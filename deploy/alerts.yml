@@ -7,8 +7,8 @@ groups:
       - alert: SpillwayRefusingViewers
         expr: >
           sum by (reason) (
-            (spillway_refusals_total{reason=~"full|unfed|draining|unavailable"} / 60 and on (instance) time() - process_start_time_seconds < 60)
-            or rate(spillway_refusals_total{reason=~"full|unfed|draining|unavailable"}[1m])
+            (spillway_refusals_total{reason=~"full|measuring|busy|unfed|draining|unavailable"} / 60 and on (instance) time() - process_start_time_seconds < 60)
+            or rate(spillway_refusals_total{reason=~"full|measuring|busy|unfed|draining|unavailable"}[1m])
           ) > 1
         labels: {severity: page}
         annotations:

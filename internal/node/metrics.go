@@ -142,7 +142,7 @@ func zeroIfInfinite(x float64) float64 {
 
 func (s series) refusals(name, help string, counts map[signal.Reason]uint64) {
 	// Prometheus sees no rise in a counter whose first sample has risen already, so those that alert begin at zero.
-	all := map[signal.Reason]uint64{signal.Full: 0, signal.Unfed: 0, signal.Draining: 0, signal.Unavailable: 0}
+	all := map[signal.Reason]uint64{signal.Full: 0, signal.Queued: 0, signal.Measuring: 0, signal.Busy: 0, signal.Unfed: 0, signal.Draining: 0, signal.Unavailable: 0}
 	maps.Copy(all, counts)
 	for reason, count := range all {
 		s.with("reason", string(reason)).counter(name, help, count)

@@ -72,6 +72,7 @@ type RefusedError struct {
 	Limit      string        // what a full edge has run out of: "seats", "joins", "processor", "bitrate", "packets" or "rush"
 	Detail     string        // for people
 	RetryAfter time.Duration // zero if the server named no time
+	Wait       time.Duration // only beside "queued": about how long it will take to be admitted
 	Doors      []string      // base URLs of other front doors
 	LostDoors  []string      // and of some that the fleet has lost, which may be on the other side of a cut
 }
@@ -182,7 +183,10 @@ func (s Signaller) do(ctx context.Context, method, target, contentType, body str
 // readRefusal takes the reason from an RFC 9457 body, or else quotes the start of whatever came.
 func readRefusal(reply *http.Response, body []byte) *RefusedError {
 	const quoted = 200
-	var problem struct{ Reason, Limit, Detail string }
+	var problem struct {
+		Reason, Limit, Detail string
+		WaitMS                uint32 `json:"wait_ms"`
+	}
 	if json.Unmarshal(body, &problem) != nil {
 		problem.Detail = strings.TrimSpace(string(body[:min(len(body), quoted)]))
 	}
@@ -190,6 +194,10 @@ func readRefusal(reply *http.Response, body []byte) *RefusedError {
 	refusal.LostDoors = links(reply.Header, "related")
 	if seconds, err := strconv.ParseUint(reply.Header.Get("Retry-After"), 10, 16); err == nil {
 		refusal.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	// Retry-After counts whole seconds. A crowd that kept to it would come back in bursts, and leave the edges idle between them.
+	if refusal.Wait = time.Duration(problem.WaitMS) * time.Millisecond; refusal.Wait > 0 {
+		refusal.RetryAfter = min(refusal.RetryAfter, refusal.Wait)
 	}
 	return refusal
 }

@@ -204,8 +204,8 @@ func (p *Policy) Failed(now mono.Time, offer Offer, reason signal.Reason, retryA
 	if s.nextAt = now; s.failures > freeFailures && (reason != "" || !s.told) {
 		s.nextAt = now.Add(pause)
 	}
-	// These two are said of the whole fleet. Any other may be the trouble of one node.
-	final := reason == signal.Full || reason == signal.NotLive
+	// These are said of the whole fleet. Any other may be the trouble of one node.
+	final := reason.LacksRoom() || reason == signal.NotLive
 	if final || s.unfed > freeFailures {
 		s.heldUntil = max(s.heldUntil, freeAt)
 	}

@@ -259,7 +259,7 @@ func (s *search) ask(now mono.Time, node string) {
 }
 
 // byWeight lists the reasons for which another node is tried, the least telling first.
-var byWeight = []signal.Reason{signal.Unavailable, signal.Draining, signal.Unfed, signal.Full, signal.NotLive}
+var byWeight = []signal.Reason{signal.Unavailable, signal.Draining, signal.Unfed, signal.Full, signal.Busy, signal.Measuring, signal.Queued, signal.NotLive}
 
 // refused notes a failed call, and reports whether every other node would say the same.
 func (s *search) refused(o outcome) (final bool) {

@@ -15,6 +15,7 @@ type Problem struct {
 	Limit   Limit  `json:"limit,omitempty"`
 	Expired bool   `json:"expired,omitempty"`
 	Early   bool   `json:"early,omitempty"`
+	WaitMS  int64  `json:"wait_ms,omitempty"`
 	Detail  string `json:"detail"`
 }
 
@@ -31,7 +32,7 @@ func (r *Refusal) Write(w http.ResponseWriter) {
 	}
 	problem := Problem{
 		Type: "about:blank", Title: http.StatusText(status), Status: status, Reason: r.Reason,
-		Limit: r.Limit, Expired: r.Expired, Early: r.Early, Detail: r.Detail,
+		Limit: r.Limit, Expired: r.Expired, WaitMS: r.Turn.Milliseconds(), Early: r.Early, Detail: r.Detail,
 	}
 	body, _ := json.Marshal(problem) // it holds only plain values
 	// With a length, the response is whole even if it is flushed before the handler returns.

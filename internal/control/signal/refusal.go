@@ -13,6 +13,9 @@ type Reason string
 // The reasons that a client can be given.
 const (
 	Full             Reason = "full"
+	Queued           Reason = "queued"    // the edges have room, and are admitting others at their full rate
+	Measuring        Reason = "measuring" // an edge is held back by an estimate of its path that it has yet to confirm
+	Busy             Reason = "busy"      // a node had no time for the request, or its free seats are reserved for offers that may not connect
 	Draining         Reason = "draining"
 	Unfed            Reason = "unfed"
 	Unavailable      Reason = "unavailable"
@@ -56,6 +59,7 @@ type Refusal struct {
 	Partial bool  // only beside Unavailable: the edge gets some of the streams, and would take a request that is Partial
 	Detail  string
 	Wait    time.Duration // before asking again, if that is longer than the reason's RetryAfter
+	Turn    time.Duration // only beside Queued: how long those who are ahead will take to be admitted
 }
 
 // RefuseFull returns the refusal of an edge that has reached a limit.
@@ -85,10 +89,13 @@ func AsRefusal(err error) *Refusal {
 	return Refuse(Unavailable, "%v", err)
 }
 
+// LacksRoom reports whether the reason says that the edges can take no viewer now, so that every door would say the same.
+func (r Reason) LacksRoom() bool { return r == Full || r == Queued || r == Measuring }
+
 // Status returns the HTTP status that goes with the reason.
 func (r Reason) Status() int {
 	switch r {
-	case Full, Draining, Unfed, Unavailable:
+	case Full, Queued, Measuring, Busy, Draining, Unfed, Unavailable:
 		return http.StatusServiceUnavailable
 	case NotLive, Replaced:
 		return http.StatusConflict
@@ -120,9 +127,9 @@ func (r Reason) Status() int {
 // RetryAfter returns how long to wait before asking again, or zero if waiting does not help.
 func (r Reason) RetryAfter() time.Duration {
 	switch r {
-	case Full:
+	case Full, Measuring:
 		return 2 * time.Second
-	case Draining, Unfed, Unavailable, NotLive, RateLimited:
+	case Queued, Busy, Draining, Unfed, Unavailable, NotLive, RateLimited:
 		return time.Second
 	default:
 		return 0

@@ -1,12 +1,16 @@
 // These say that one node cannot help. Any other reason holds for the whole fleet.
-const LOCAL = ['unreachable', 'unfed', 'draining', 'unavailable', 'rate-limited'];
-const PASSING = [...LOCAL, 'full', 'not-live', 'door-busy', 'no-connection', 'no-picture', 'link-too-thin'];
+const LOCAL = ['unreachable', 'unfed', 'draining', 'unavailable', 'busy', 'rate-limited'];
+/** These say that the edges can take no viewer now. */
+export const NO_ROOM = ['full', 'queued', 'measuring'];
+const PASSING = [...LOCAL, ...NO_ROOM, 'not-live', 'door-busy', 'no-connection', 'no-picture', 'link-too-thin'];
 const DENIALS = ['unauthorized', 'forbidden', 'revoked'];
 
 /** Why a request failed: a server's stable `reason`, "unreachable" if no server answered, or one that the player gives itself. */
 export class Refusal extends Error {
   /** Whether the token was refused only for its age. */
   expired = false;
+  /** Beside `queued`: about how long it will take to be admitted. */
+  waitMs = 0;
   /** Whether the token was refused only because its start has not come. */
   early = false;
 
@@ -31,6 +35,9 @@ export class Refusal extends Error {
     const seconds = Number(response.headers.get('Retry-After')) || 0;
     const refusal = new Refusal(problem?.reason ?? 'unavailable', problem?.detail ?? `HTTP ${response.status}`, seconds * 1000);
     refusal.expired = problem?.expired === true;
+    refusal.waitMs = Math.max(Number(problem?.wait_ms) || 0, 0);
+    // Retry-After counts whole seconds. A crowd that kept to it would come back in bursts.
+    if (refusal.waitMs > 0) refusal.retryAfterMs = Math.min(refusal.retryAfterMs, refusal.waitMs);
     refusal.early = problem?.early === true;
     return refusal;
   }

@@ -1,6 +1,8 @@
 // When a client gives its edge up, when it sends its next offer, and to which front door. The Go client follows the same
 // policy, in internal/client/retry, which gives the reason for each number. The cases in web/test/retry.json test both.
 
+import { NO_ROOM } from './refusal.js';
+
 export const HEDGE_MS = 450;
 export const TIMEOUT_MS = 4000;
 const HEAD_START_MS = 100;
@@ -153,7 +155,7 @@ export class Policy {
     search.told ||= told;
     if (told) search.abroad = false;
     search.nextAt = search.failures > FREE_FAILURES && (told || !search.told) ? now + pause : now;
-    const final = reason === 'full' || reason === 'not-live';
+    const final = NO_ROOM.includes(reason) || reason === 'not-live';
     if (final || search.unfed > FREE_FAILURES) search.heldUntil = Math.max(search.heldUntil, freeAt);
     return final || [...search.doors.values()].filter((state) => state.failed).length >= doors;
   }

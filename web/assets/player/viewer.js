@@ -18,6 +18,8 @@ const WAKE_GRACE_MS = 150;
 const FORESIGHT_MS = 2000;
 // An edge treats a layer as a ceiling, and sends the best one below it that the link carries.
 const LAYERS = { auto: 2, medium: 1, low: 0 };
+/** The reasons behind the state `busy`. */
+const BUSY = ['door-busy', 'busy', 'queued', 'measuring'];
 
 /** @typedef {keyof typeof LAYERS} Quality */
 /** @typedef {'connecting' | 'playing' | 'reconnecting' | 'not-live' | 'full' | 'busy' | 'too-thin' | 'failed' | 'closed'} State */
@@ -142,7 +144,7 @@ export class Viewer extends EventTarget {
     if (this.#stage.connected && this.#stage.onAir(performance.now())) return 'playing';
     if (refusal?.reason === 'full' || refusal?.reason === 'not-live') return refusal.reason;
     if (refusal && !refusal.passing) return 'failed';
-    if (refusal?.reason === 'door-busy') return 'busy';
+    if (refusal && BUSY.includes(refusal.reason)) return 'busy';
     return !this.#played && (!refusal || refusal.early || refusal.reason === 'no-picture') && !this.session?.connection.lost ? 'connecting' : 'reconnecting';
   }
 
@@ -290,7 +292,7 @@ export class Viewer extends EventTarget {
   #announce(now) {
     const pictures = this.pictures.map((picture) => [picture.name, picture.state(now)]);
     const { state, main, quality, sound, refusal, session } = this;
-    const summary = JSON.stringify([state, main, quality, sound.muted, sound.volume, refusal?.reason, session?.edge, pictures]);
+    const summary = JSON.stringify([state, main, quality, sound.muted, sound.volume, refusal?.reason, refusal?.waitMs, session?.edge, pictures]);
     if (summary === this.#announced) return;
     this.#announced = summary;
     this.dispatchEvent(new Event('change'));

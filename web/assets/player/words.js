@@ -10,14 +10,16 @@ const STATES = {
   reconnecting: ['Reconnecting', 'The picture will be back by itself.'],
   'not-live': ['Not live', 'The picture will appear here as soon as there is one.'],
   full: ['The broadcast is full', 'Stay on this page: it keeps trying for a seat.'],
-  busy: ['The servers are busy', 'None has answered yet. Stay on this page: it keeps trying.'],
+  busy: ['The servers are busy', 'Stay on this page: it keeps trying.'],
   'too-thin': ['Your connection is too slow', 'It cannot carry even the lowest quality. The picture will appear when it can.'],
   failed: ['Cannot play', ''],
   closed: ['Stopped', ''],
 };
 
-/** These say more than "Connecting" or "Reconnecting". @type {Record<string, Notice | undefined>} */
+/** These say more than "Connecting", "Reconnecting" or "busy". @type {Record<string, Notice | undefined>} */
 const WAITS = {
+  'door-busy': ['The servers are busy', 'None has answered yet. Stay on this page: it keeps trying.'],
+  measuring: ['Checking for room', 'The servers are measuring how many viewers they can carry. Stay on this page: it keeps trying.'],
   'no-connection': ['The video cannot get through', 'A firewall may be blocking it. Stay on this page: it keeps trying.'],
   early: ['This link is not valid yet', 'Stay on this page: it starts by itself when the link does.'],
   'no-picture': ['Waiting for the picture', 'It will appear here as soon as there is one.'],
@@ -46,6 +48,13 @@ export function describePicture(state, refusal, keyless) {
   return (refusal || keyless) && state === 'not-live' ? 'Waiting for the picture' : PICTURE_WORDS[state];
 }
 
+/** @param {number} ms */
+function describeWait(ms) {
+  const seconds = Math.ceil(ms / 1000);
+  if (seconds >= 90) return `about ${Math.round(seconds / 60)} minutes`;
+  return seconds > 1 ? `about ${seconds} seconds` : 'a moment';
+}
+
 /**
  * Says in plain words what the viewer is doing.
  * @param {State} state
@@ -54,5 +63,6 @@ export function describePicture(state, refusal, keyless) {
  */
 export function describe(state, refusal) {
   if (state === 'failed' && refusal) return [STATES.failed[0], FAILURES[refusal.expired ? 'expired' : refusal.reason] ?? refusal.message];
-  return ((state === 'connecting' || state === 'reconnecting') && WAITS[refusal?.early ? 'early' : (refusal?.reason ?? '')]) || STATES[state];
+  if (state === 'busy' && refusal?.reason === 'queued') return ['You are in the queue', `Your turn comes in ${describeWait(refusal.waitMs)}. Stay on this page.`];
+  return (['connecting', 'reconnecting', 'busy'].includes(state) && WAITS[refusal?.early ? 'early' : (refusal?.reason ?? '')]) || STATES[state];
 }
