@@ -37,6 +37,10 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	exact, err := parseMarkers(r.URL.Query())
+	if err != nil {
+		return err
+	}
 	if err := d.limits.publish(); err != nil {
 		return err
 	}
@@ -53,7 +57,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	origin, reply, err := d.origins.Place(r.Context(), d.fleeing(fled, fleet.Origin, placement.Offer{
 		Prefer: d.known(r.URL.Query().Get("origin"), fleet.Origin),
 		Ask: func(ctx context.Context, node string) (placement.Reply, error) {
-			return publishCall.Call(ctx, d.config.Calls, node, signal.PublishRequest{Stream: id, Rank: rank, Past: past, Apart: apart, Holder: holder, Offer: offer})
+			return publishCall.Call(ctx, d.config.Calls, node, signal.PublishRequest{Stream: id, Rank: rank, Past: past, Apart: apart, ExactMarkers: exact, Holder: holder, Offer: offer})
 		},
 		Undo: d.abandon,
 	}))

@@ -21,6 +21,9 @@ type PublishRequest struct {
 	Apart  bool // it is not to share an origin with another sender of its stream
 	Holder Holder
 	Offer  string
+
+	// ExactMarkers is the sender's word that it sets the RTP marker on the last packet of each whole picture, and on no other.
+	ExactMarkers bool
 }
 
 // WatchRequest is an authorised WHEP offer.
