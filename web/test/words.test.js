@@ -17,7 +17,7 @@ test('a link that is not valid yet is waited for, and is not called damaged', as
 
 test('a queued viewer is told how long it will wait, and asks again at its turn or after Retry-After', async () => {
   for (const [waitMs, retryAfter, words, retryAfterMs] of [[400, 1, 'a moment', 400], [12_300, 6, 'about 13 seconds', 6000], [170_000, 6, 'about 3 minutes', 6000]]) {
-    const refusal = await Refusal.read(Response.json({ reason: 'queued', wait_ms: waitMs }, { status: 503, headers: { 'Retry-After': retryAfter } }));
+    const refusal = await Refusal.read(Response.json({ reason: 'queued', wait_ms: waitMs }, { status: 503, headers: { 'Retry-After': String(retryAfter) } }));
     assert.deepEqual(describe('busy', refusal), ['You are in the queue', `Your turn comes in ${words}. Stay on this page.`]);
     assert.equal(refusal.retryAfterMs, retryAfterMs);
   }
