@@ -19,7 +19,7 @@ var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 type addresses struct {
 	http, admin, media, gossip, link netip.AddrPort
 
-	seeds            []string
+	seeds, voters    []string
 	announce         []netip.Addr // to clients
 	advertise        netip.Addr   // to other nodes
 	advertiseGuessed bool
@@ -48,6 +48,15 @@ func (p *plan) readAddresses() (err error) {
 	}
 	if p.seeds, err = parseSeeds(p.Join); err != nil {
 		return fmt.Errorf("--join: %w", err)
+	}
+	if p.voters, err = parseSeeds(p.Voters); err != nil {
+		return fmt.Errorf("--voters: %w", err)
+	}
+	if len(p.voters) == 0 {
+		p.voters = p.seeds
+	}
+	if len(p.seeds) == 0 {
+		p.seeds = p.voters
 	}
 	if p.announce, err = announced(p.Announce, p.media.Addr()); err != nil {
 		return fmt.Errorf("--announce: %w", err)

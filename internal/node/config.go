@@ -23,6 +23,7 @@ type Config struct {
 	Zone     string   `help:"Viewers and edges stay within their zone while it has room."`
 	ZoneOnly bool     `help:"Have this front door seat viewers only in its zone, and refuse them when that has no room."`
 	Join     []string `placeholder:"HOST:PORT" help:"Gossip addresses of other nodes; any one that answers is enough."`
+	Voters   []string `placeholder:"HOST:PORT" help:"Gossip addresses of three or five nodes, the same at every node. A majority of them permits keyframe requests to senders with a priority (default: --join, or else this node alone)."`
 
 	HTTP            string   `default:":8080" help:"The front door: WHIP, WHEP and the pages."`
 	Admin           string   `default:"127.0.0.1:8081" help:"Health, metrics and the fleet view. Off loopback it needs an admin token, or a metrics token for health and metrics."`

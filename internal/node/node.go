@@ -110,7 +110,7 @@ func (n *Node) join() (err error) {
 		return err
 	}
 	n.fleet, err = fleet.Join(fleet.Config{
-		Self: n.self, Listen: p.gossip, Advertise: p.gossipAdvertise, Seeds: p.seeds, Ring: n.ring, Transport: n.machine.Gossip,
+		Self: n.self, Listen: p.gossip, Advertise: p.gossipAdvertise, Seeds: p.seeds, Voters: p.voters, Ring: n.ring, Transport: n.machine.Gossip,
 		Witness: witness{n}, Log: n.log,
 	})
 	if err != nil {

@@ -51,6 +51,7 @@ func TestABadSettingStopsTheStartWithItsReason(t *testing.T) {
 		`--announce: "1.2.3"`:       func(c *Config) { c.Announce = []string{"1.2.3"} },
 		`--announce: "0.0.0.0"`:     func(c *Config) { c.Announce = []string{"0.0.0.0"} },
 		"--media listens on IPv4":   func(c *Config) { c.Announce = []string{"::1"} },
+		`--voters: "origin-1"`:      func(c *Config) { c.Voters = []string{"origin-1"} },
 		`--join: "10.0.0.1"`:        func(c *Config) { c.Join = []string{"10.0.0.1"} },
 		`--http: "8080"`:            func(c *Config) { c.HTTP = "8080" },
 		`--name: "my node"`:         func(c *Config) { c.Name = "my node" },

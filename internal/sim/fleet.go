@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/node"
+	"spillway.example/spillway/internal/ops/launch"
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
@@ -92,6 +93,9 @@ func (w *world) boot(s *server) {
 	}
 	for _, origin := range w.origins {
 		config.Join = append(config.Join, origin.at(gossipPort))
+	}
+	for _, voter := range launch.ChooseVoters(w.origins, w.relays, w.edges) {
+		config.Voters = append(config.Voters, voter.at(gossipPort))
 	}
 	if w.layout.https {
 		config.TLSCert, config.TLSKey, config.URL = certificateFile, keyFile, w.door(s)

@@ -28,6 +28,7 @@ type Config struct {
 	Listen    netip.AddrPort // UDP and TCP; port 0 picks a free one
 	Advertise netip.AddrPort // where others reach Listen
 	Seeds     []string       // HOST:PORT of other nodes; any one that answers is enough
+	Voters    []string       // HOST:PORT of the voters; with none, this node is the only one
 	Ring      *secret.Ring
 	Transport memberlist.Transport // nil for this machine's sockets
 	Witness   Witness              // nil if there is none
@@ -45,6 +46,8 @@ type Fleet struct {
 	beyond   beyond
 	differs  chan string // the gossip address of a node whose member list is not like ours
 	stop     context.CancelFunc
+
+	electorate electorate
 }
 
 // Join starts to gossip. It returns at once, and keeps trying the seeds for as long as it takes.
@@ -63,6 +66,7 @@ func Join(config Config) (*Fleet, error) {
 	}
 	f := &Fleet{config: config, differs: make(chan string)}
 	f.roster = roster{entries: map[string]entry{}, log: config.Log}
+	f.electorate = electorate{addresses: distinctAddresses(config.Voters), resolved: map[string][]string{}}
 	f.roster.put(entry{Member: config.Self}) // before any namesake
 	f.standing.instance = rand.Text()
 	f.standing.joined.Store(len(config.Seeds) == 0)
@@ -77,6 +81,7 @@ func Join(config Config) (*Fleet, error) {
 	ctx, f.stop = context.WithCancel(context.Background())
 	go f.reconnect(ctx)
 	go f.catchUp(ctx)
+	f.followVoterNames(ctx)
 	return f, nil
 }
 

@@ -97,8 +97,13 @@ func (f *Fleet) plan(config Config) error {
 			}
 		}
 	}
+	var voters []string
+	for _, node := range ChooseVoters(f.All[:config.Origins], f.All[config.Origins:][:config.Relays], f.All[config.Origins+config.Relays:]) {
+		voters = append(voters, node.Gossip.String())
+	}
 	for _, node := range f.Nodes {
-		node.Argv = append(node.command(config, len(f.Role("edge"))), "--join", strings.Join(seeds, ","), "--secret-file", f.SecretFile)
+		node.Argv = append(node.command(config, len(f.Role("edge"))),
+			"--join", strings.Join(seeds, ","), "--voters", strings.Join(voters, ","), "--secret-file", f.SecretFile)
 	}
 	return nil
 }

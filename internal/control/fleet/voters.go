@@ -1,0 +1,139 @@
+package fleet
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// The voters are a fixed list of nodes. Gossip cannot tell which side of a split is the larger, because its
+// list shrinks on both. A majority of a fixed list can be on one side only.
+
+const (
+	// lookUpEvery is how often the voters' host names are resolved, since a name may appear late or move.
+	lookUpEvery = 2 * time.Second
+	// lookUpTimeout outlasts one retry of the system's resolver.
+	lookUpTimeout = 8 * time.Second
+)
+
+// Voter is one entry in the list of voters.
+type Voter struct {
+	Address string // its gossip address, as HOST:PORT
+	Name    string // of the member at that address; empty if there is none, or a host name leads to several
+	Alive   bool   // gossip reaches it, so it also shares this node's secret and protocol
+	Self    bool
+}
+
+// Voters is the list of voters at one moment, in an order that is the same at every node with that list.
+type Voters []Voter
+
+// Majority reports whether more than half of the voters meet a condition.
+func (voters Voters) Majority(meets func(Voter) bool) bool {
+	count := 0
+	for _, voter := range voters {
+		if meets(voter) {
+			count++
+		}
+	}
+	return count > len(voters)/2
+}
+
+// electorate finds the members behind the voters' addresses.
+type electorate struct {
+	addresses []string // sorted and distinct; empty if this node is the only voter
+
+	mu       sync.Mutex
+	resolved map[string][]string // for an address with a host name, the IP:PORT forms that it last had
+	view     *View               // from which voters was worked out
+	voters   Voters
+}
+
+// distinctAddresses spells each address in one way, and sorts them.
+func distinctAddresses(addresses []string) (distinct []string) {
+	for _, address := range addresses {
+		if literal, err := netip.ParseAddrPort(address); err == nil {
+			address = netip.AddrPortFrom(literal.Addr().Unmap(), literal.Port()).String()
+		}
+		distinct = append(distinct, strings.ToLower(address))
+	}
+	slices.Sort(distinct)
+	return slices.Compact(distinct)
+}
+
+// Voters returns the voters as they are known now. It is cheap enough to call for every request. The slice must not be changed.
+func (f *Fleet) Voters() Voters {
+	e, view := &f.electorate, f.View()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.view == view {
+		return e.voters
+	}
+	e.view, e.voters = view, nil
+	if len(e.addresses) == 0 {
+		e.voters = Voters{{Address: f.Addr(), Name: f.config.Self.Name, Alive: true, Self: true}}
+	}
+	for _, address := range e.addresses {
+		e.voters = append(e.voters, f.identify(view, address, e.resolved[address]))
+	}
+	return e.voters
+}
+
+// ReachesMajority reports whether gossip has a majority of the voters alive, this node included if it is one.
+// A voter that has just failed counts until gossip gives it up, which takes some seconds.
+func (f *Fleet) ReachesMajority() bool {
+	return f.Voters().Majority(func(voter Voter) bool { return voter.Alive })
+}
+
+// identify finds the member that advertises a voter's address. A live one goes before any that had the address earlier.
+func (f *Fleet) identify(view *View, address string, resolved []string) Voter {
+	for _, members := range [][]Member{view.Alive, view.Absent} {
+		var names []string
+		for _, member := range members {
+			if gossip := f.roster.find(member.Name).gossip; gossip == address || slices.Contains(resolved, gossip) {
+				names = append(names, member.Name)
+			}
+		}
+		if len(names) > 1 {
+			break
+		}
+		if len(names) == 1 {
+			return Voter{Address: address, Name: names[0], Alive: !view.IsAbsent(names[0]), Self: names[0] == f.config.Self.Name}
+		}
+	}
+	return Voter{Address: address}
+}
+
+// followVoterNames keeps the voters' host names resolved until the context ends.
+func (f *Fleet) followVoterNames(ctx context.Context) {
+	for _, address := range f.electorate.addresses {
+		if _, err := netip.ParseAddrPort(address); err == nil {
+			continue
+		}
+		go func() {
+			for running := true; running; running = sleep(ctx, lookUpEvery) {
+				f.electorate.lookUp(ctx, address)
+			}
+		}()
+	}
+}
+
+// lookUp resolves one address. If that fails, the last answer stands.
+func (e *electorate) lookUp(ctx context.Context, address string) {
+	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
+	defer cancel()
+	host, port, _ := net.SplitHostPort(address) // the flag's parser has checked it
+	found, err := net.DefaultResolver.LookupHost(ctx, host)
+	if err != nil {
+		return
+	}
+	for i, ip := range found {
+		found[i] = net.JoinHostPort(ip, port)
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.resolved[address], e.view = found, nil
+}
