@@ -25,7 +25,7 @@ func TestAKilledUpLeavesNoCopyOfAGivenSecret(t *testing.T) {
 	folder := t.TempDir()
 	cmd := smallUp(t, folder, []string{"SPILLWAY_SECRET=" + secret})
 	_ = cmd.Process.Kill()
-	_ = cmd.Wait()
+	_ = testkit.Wait(cmd, patience)
 	for _, file := range testkit.Must(os.ReadDir(folder)) {
 		if strings.Contains(contentOf(folder, file.Name()), secret) {
 			t.Errorf("%s holds it", file.Name())

@@ -66,7 +66,7 @@ func background(t *testing.T, argv ...string) *exec.Cmd {
 	}
 	t.Cleanup(func() {
 		_ = cmd.Process.Signal(syscall.SIGTERM)
-		_ = cmd.Wait()
+		_ = testkit.Wait(cmd, patience)
 	})
 	return cmd
 }
@@ -135,7 +135,7 @@ func TestUpServesAndSIGTERMEndsItAll(t *testing.T) {
 
 	_ = syscall.Kill(s.Nodes[1].PID, syscall.SIGSTOP)
 	_ = cmd.Process.Signal(syscall.SIGTERM)
-	if err := cmd.Wait(); err != nil {
+	if err := testkit.Wait(cmd, patience); err != nil {
 		t.Errorf("up ended with %v", err)
 	}
 	for _, node := range s.Nodes {
@@ -164,7 +164,7 @@ func TestArgvRestartsANodeThatUpLeavesDead(t *testing.T) {
 	mustRun(t, "First picture", "watch", s.Nodes[0].HTTP+"/whep/cup/game", "--token", s.ViewToken, "--wait", "--duration", "5s")
 	for _, cmd := range restarted {
 		_ = cmd.Process.Signal(syscall.SIGTERM)
-		if err := cmd.Wait(); err != nil {
+		if err := testkit.Wait(cmd, patience); err != nil {
 			t.Errorf("a drained node ended with %v", err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 )
 
 func TestALogThatNobodyReadsStopsNothing(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	revoked := filepath.Join(t.TempDir(), "revoked")
 	list := testkit.Must(os.Create(revoked))
@@ -63,7 +64,7 @@ func TestASignalEndsANodeThatIsStillStarting(t *testing.T) {
 	defer writer.Close()
 	testkit.Must(0, node.Process.Signal(syscall.SIGTERM))
 	defer time.AfterFunc(patience, func() { _ = node.Process.Kill() }).Stop()
-	if err := node.Wait(); err != nil {
+	if err := testkit.Wait(node, patience); err != nil {
 		t.Errorf("it ended with %v", err)
 	}
 }

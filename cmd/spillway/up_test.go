@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -23,20 +24,25 @@ func smallUp(t *testing.T, folder string, environment []string, flags ...string)
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = cmd.Wait() })
+	t.Cleanup(func() { _ = testkit.Wait(cmd, patience) })
 	testkit.Eventually(t, patience, "the state file appears", func() bool { return contentOf(path) != "" })
 	return cmd
 }
 
 func TestUpLeavesNoFileBehind(t *testing.T) {
 	t.Parallel()
-	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGHUP} {
+	// Under nohup a child would inherit an ignored SIGHUP, but one that this process handles is reset in the child.
+	_, stop := signal.NotifyContext(t.Context(), syscall.SIGHUP)
+	defer stop()
+	for _, ending := range []syscall.Signal{syscall.SIGTERM, syscall.SIGHUP} {
 		folder := t.TempDir()
 		cmd := smallUp(t, folder, nil)
-		_ = cmd.Process.Signal(signal)
-		_ = cmd.Wait()
+		_ = cmd.Process.Signal(ending)
+		if err := testkit.Wait(cmd, patience); err != nil {
+			t.Errorf("%v: %v", ending, err)
+		}
 		if left := testkit.Must(filepath.Glob(filepath.Join(folder, "*.*"))); len(left) > 0 {
-			t.Errorf("%v leaves %s", signal, left)
+			t.Errorf("%v leaves %s", ending, left)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/report"
 	"spillway.example/spillway/lab/run"
@@ -34,6 +35,7 @@ thresholds: {clean: none, bitrate: 85%, frozen: 15%}
 `
 
 func TestEveryCheatFails(t *testing.T) {
+	testkit.Slow(t)
 	var all sync.WaitGroup // they mostly sleep, so all run at once whatever -parallel says
 	for name, c := range map[string]struct {
 		cheat

@@ -20,6 +20,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"spillway.example/spillway/internal/base/testkit"
 	_ "spillway.example/spillway/internal/node" // so that a change to the server runs these tests again
 	"spillway.example/spillway/internal/ops/launch"
 	"spillway.example/spillway/internal/ops/status"
@@ -107,12 +108,14 @@ type stage struct {
 
 // onShared begins a parallel test on the shared fleet.
 func onShared(t *testing.T) stage {
+	testkit.Slow(t)
 	t.Parallel()
 	return newStage(t, shared)
 }
 
 // onOwn begins a parallel test on a fleet that it may harm.
 func onOwn(t *testing.T, config launch.Config, adjustments ...func(*launch.Fleet)) stage {
+	testkit.Slow(t)
 	t.Parallel()
 	config.Log = t.Output()
 	fleet, err := startFleet(config, adjustments...)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/lab/link"
 )
@@ -38,6 +39,7 @@ func TestALateRepairEndsAStallButDoesNotLetAPictureDrift(t *testing.T) {
 }
 
 func TestOnASnugLinkNoFrameRunsLate(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for seed := range uint64(3000) {
 		if populations["snug"](seed).judge(seed).late {

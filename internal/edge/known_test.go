@@ -8,8 +8,9 @@ import (
 	"spillway.example/spillway/lab/link"
 )
 
-// These are the README's known issues of poor links.
+// These are the known issues of poor links.
 func TestOnAPoorLinkAPictureNeitherStandsNorRunsLate(t *testing.T) {
+	testkit.Slow(t)
 	phone := link.Settings{Delay: 50 * ms, Jitter: 25 * ms, Loss: 0.01, Burst: 5, Rate: 3300 * link.Kbit, Queue: 300 * ms}
 	lossyPhone := phone
 	lossyPhone.Loss, lossyPhone.Burst = 0.08, 10

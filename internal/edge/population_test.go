@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -221,6 +222,7 @@ func (s sitting) trace(seed uint64) {
 }
 
 func TestViewersOnPhonesAndWiFiAreClean(t *testing.T) {
+	testkit.Slow(t)
 	for name, want := range map[string]struct{ links, clean uint64 }{
 		"phones": {80, 95}, "jitter": {20, 85}, "snug": {100, 90}, "uplink": {40, 90}, "mix-thin": {8, 100},
 	} {

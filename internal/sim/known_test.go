@@ -21,7 +21,7 @@ type knownIssue struct {
 	first, seeds uint64
 }
 
-// knownIssues are the README's.
+// knownIssues are those of docs/known-issues.md.
 var knownIssues = map[string]knownIssue{
 	"movers-wait-at-a-slow-core":       {"collapse-kill-one", `P5 or P6: a long gap`, 1, 30},
 	"requests-fill-the-path":           {"collapse-requests", `a gap over 3s`, 1, 3},
@@ -46,6 +46,7 @@ var knownIssues = map[string]knownIssue{
 }
 
 func TestKnownIssues(t *testing.T) {
+	testkit.Slow(t)
 	for _, name := range slices.Sorted(maps.Keys(knownIssues)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -84,6 +85,7 @@ func TestEveryScheduleHasSeedsOrAKnownIssue(t *testing.T) {
 // Its known issue is that the edge takes a few seconds to find the room.
 // Its known issue must stay as rare as it is: about one seed in 36 takes longer.
 func TestRoomIsBack10SecondsAfterAPathHasWidened(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	const seeds, tolerated = 48, 3
 	var late []uint64
@@ -101,6 +103,7 @@ func TestRoomIsBack10SecondsAfterAPathHasWidened(t *testing.T) {
 
 // Their known issues must stay rare.
 func TestMostSeedsOfACrowdAtAPathThatIsNotMeasuredKeepMostPictures(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	many := regexp.MustCompile(`(?m)^(panic.*|.*: (\d{3,}|[3-9]\d) of \d+.*)`) // 30 viewers or more
 	for _, schedule := range []string{"cold-flood", "collapse-stated-rate"} {
@@ -119,6 +122,7 @@ func TestMostSeedsOfACrowdAtAPathThatIsNotMeasuredKeepMostPictures(t *testing.T)
 
 // Its known issue must stay rare.
 func TestMostSeedsOfAFloodKeepThePromises(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	const seeds, tolerated = 12, 3
 	broken := regexp.MustCompile(`(?m)^(P\d|a gap|neither|panic).*`)
@@ -135,6 +139,7 @@ func TestMostSeedsOfAFloodKeepThePromises(t *testing.T) {
 
 // Its known issue must stay as small as it is: a few of the 1,400 are late.
 func TestFewMoversWaitTooLongAtASlowCore(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	const tolerated = 30
 	output, _ := run(t, "collapse-kill-one", 1, false)

@@ -7,13 +7,18 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"spillway.example/spillway/internal/base/testkit"
 )
 
 // schedule is a kind of run, whose sizes and times are drawn from the seed.
 type schedule struct {
 	play  func(*world)
-	seeds int // how many CI runs
+	seeds int // how many the full run tries
 }
+
+// large reports whether one seed takes seconds, which is why the full run tries so few.
+func (s schedule) large() bool { return s.seeds < 10 }
 
 var schedules = map[string]schedule{
 	"machines":          {machines, 1},
@@ -89,7 +94,10 @@ func TestSchedules(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(schedules)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			first, count := uint64(1), cmp.Or(*seeds, schedules[name].seeds)
+			first, count := uint64(1), cmp.Or(*seeds, testkit.Seeds(schedules[name].seeds))
+			if *seeds == 0 && *oneSeed == 0 && schedules[name].large() {
+				testkit.Slow(t)
+			}
 			if *oneSeed != 0 {
 				first, count = *oneSeed, 1
 			}

@@ -90,6 +90,7 @@ func (r *rig) finish(viewers int, edges string, longestGap record.Millis) {
 }
 
 func TestAgainstAFleet(t *testing.T) {
+	testkit.Slow(t)
 	binary := testkit.Must(launch.Build(t.Context(), t.TempDir()))
 	t.Run("every kind of viewer", func(t *testing.T) { everyKind(newRig(t, binary)) })
 	for name, fault := range map[string]func(*rig, *launch.Node){

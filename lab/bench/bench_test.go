@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/ops/launch"
 	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/record"
@@ -138,6 +139,7 @@ func TestBadOptionsAreRefusedBeforeAnyRun(t *testing.T) {
 }
 
 func TestARowIsMeasuredSavedAndDrawn(t *testing.T) {
+	testkit.Slow(t)
 	binary, err := run.FindServer(t.Context(), t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -182,6 +184,7 @@ func TestARowIsMeasuredSavedAndDrawn(t *testing.T) {
 
 // A one-edge fleet stands in for the other server.
 func TestARivalIsPlayedAgainstAndMetered(t *testing.T) {
+	testkit.Slow(t)
 	binary, err := run.FindServer(t.Context(), t.TempDir())
 	if err != nil {
 		t.Fatal(err)

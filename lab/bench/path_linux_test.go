@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/lab/bench/card"
 	"spillway.example/spillway/lab/run"
 )
@@ -31,6 +32,7 @@ func TestTheFloorsTrainsAllArrive(t *testing.T) {
 }
 
 func TestFramesAreVerifiedThroughTheCard(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	if err := card.Isolated(t.Context(), "ip", "tuntap", "add", "mode", "tap").Run(); err != nil {
 		t.Skipf("this user cannot make a tap device in a namespace: %v", err)

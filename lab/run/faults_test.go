@@ -11,6 +11,7 @@ import (
 )
 
 func TestACrashCountsUnlessTheLabCausedIt(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	s, local := prepare(t, "duration: 9s\nfleet: {origins: 1, edges: 4}\n")
 	fleet := testkit.Must(startFleet(t.Context(), s, local))
@@ -38,6 +39,7 @@ func TestACrashCountsUnlessTheLabCausedIt(t *testing.T) {
 }
 
 func TestARollingRestartThatIsNotFinishedGivesNoVerdict(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	s, local := prepare(t, "duration: 6s\nfleet: {origins: 1, relays: 2, edges: 1}\nfaults:\n  - {at: 2s, do: rolling-restart, target: all relays, every: 1m}\n")
 	if _, err := Whole(t.Context(), s, local); err == nil || !strings.Contains(err.Error(), "of 2 nodes") {
@@ -46,6 +48,7 @@ func TestARollingRestartThatIsNotFinishedGivesNoVerdict(t *testing.T) {
 }
 
 func TestATerminatedNodeThatIsNotStartedAgainGivesNoVerdict(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	s, local := prepare(t, "duration: 6s\nfleet: {origins: 1, relays: 2, edges: 1}\nfaults:\n"+
 		"  - {at: 1s, do: pause, target: relay-2}\n  - {at: 2s, do: terminate, target: relay-2, for: 1s}\n")

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/record"
@@ -29,6 +30,7 @@ func write(t *testing.T, text string) string {
 
 // Each machine is an address on loopback.
 func TestOneCommandOnEachMachineMakesARun(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	_, local := prepare(t, "duration: 9s")
 	local.SecretFile = write(t, secret.Generate())

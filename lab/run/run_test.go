@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/report"
@@ -56,6 +57,7 @@ func judge(t *testing.T, s *scenario.Scenario, r *record.Record) *report.Report 
 }
 
 func TestPromisesHoldWhileEveryTierFails(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	s, local := prepare(t, `
 duration: 16s
@@ -91,6 +93,7 @@ thresholds: {clean: none, no_picture: 0, link_drops: 1, viewer_requests: 100}
 }
 
 func TestPartsRunApartAndMerge(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	s, local := prepare(t, `
 duration: 9s

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/senders"
 	"spillway.example/spillway/scenarios"
@@ -182,6 +183,7 @@ func TestAWholeRunsRecordIsNotGivenFaultsOrTimeThatItLacks(t *testing.T) {
 }
 
 func TestRandomFaultsLeaveThePromisesAttainable(t *testing.T) {
+	testkit.Slow(t)
 	for _, name := range []string{"random", "random-pairs"} {
 		t.Run(name, func(t *testing.T) { checkDraws(t, name) })
 	}

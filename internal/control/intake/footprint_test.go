@@ -42,6 +42,7 @@ func inUse() int {
 }
 
 func TestConnectionsTakeNoMoreThanTheyAreCharged(t *testing.T) {
+	testkit.Slow(t)
 	const visitors = 200
 	module := strings.Repeat("x", 20_000)
 	for _, c := range []struct {

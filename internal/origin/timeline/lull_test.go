@@ -1,19 +1,23 @@
 package timeline
 
 import (
+	"cmp"
 	"flag"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 30, "how many seeds each random test tries")
+	seeds     = flag.Uint64("seeds", 0, "how many seeds each random test tries, in place of the usual number")
 	firstSeed = flag.Uint64("first-seed", 0, "the first of them")
 )
+
+func seedCount() uint64 { return cmp.Or(*seeds, testkit.Seeds[uint64](30)) }
 
 // call is a sender with sound, whose frames and reports share one uplink.
 type call struct {
@@ -107,7 +111,7 @@ func TestFramesThatWereHeldUpKeepTheirPlaces(t *testing.T) {
 		"an uplink with little to give": {1.02, 1.5, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+			for seed := *firstSeed; seed < *firstSeed+seedCount(); seed++ {
 				t.Logf("seed %d", seed)
 				random := rand.New(rand.NewPCG(seed, 5))
 				c := newCall(t, random, trackSets[random.IntN(len(trackSets))]...)
@@ -148,7 +152,7 @@ func TestAQueueThatDrainsSlowlyIsKnownByTheReports(t *testing.T) {
 }
 
 func TestAClockThatStoodStillIsMovedOnOnceItHasRunSteadily(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount(); seed++ {
 		t.Logf("seed %d", seed)
 		random := rand.New(rand.NewPCG(seed, 6))
 		c := newCall(t, random, trackSets[random.IntN(len(trackSets))]...)
@@ -195,7 +199,7 @@ func TestPausesOnAClearPathAreSkippedAtOnce(t *testing.T) {
 
 // A browser takes a leap with no silence before it for frames that have come early, and stands still until they are due.
 func TestAStoppedClockLeapsInTheSilenceAndNotAfterIt(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount(); seed++ {
 		t.Logf("seed %d", seed)
 		random := rand.New(rand.NewPCG(seed, 7))
 		c := newCall(t, random, trackSets[random.IntN(len(trackSets))]...)

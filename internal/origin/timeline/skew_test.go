@@ -171,7 +171,7 @@ func TestNoChangeOfLayerCanStepBack(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+			for seed := *firstSeed; seed < *firstSeed+seedCount(); seed++ {
 				random := rand.New(rand.NewPCG(seed, 3))
 				layers, shared := make([]layer, media.MaxLayers), random.Uint32()
 				for i := range layers {
@@ -210,7 +210,7 @@ func TestALateLayerThatLeavesNoClueCannotStepBack(t *testing.T) {
 
 // The lead's report comes between another layer's frame and its own of that picture.
 func TestALeapOfTheLeadIsAllowedForWheneverItsReportComes(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount(); seed++ {
 		layers := []layer{{leap: 880 * time.Millisecond}, {base: 1 << 30}}
 		wantNoStepBack(t, shoot(rand.New(rand.NewPCG(seed, 4)), layers, 0))
 	}

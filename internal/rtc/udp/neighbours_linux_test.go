@@ -33,8 +33,9 @@ func TestHostsThatHaveLeftTheLocalNetworkTakeNothingFromOthers(t *testing.T) {
 	}
 }
 
-// This is one of the README's known issues.
+// This is one of the known issues.
 func TestPeersBehindAFullInterfaceTakeNothingFromOthers(t *testing.T) {
+	testkit.Slow(t)
 	const slowTunnel = `ip link add name near type veth peer name far
 		ip address add 10.9.0.1/24 dev near
 		ip link set near up

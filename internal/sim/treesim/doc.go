@@ -6,5 +6,6 @@
 //
 //	go test ./internal/sim/treesim -run TestRandomFaults -seed 1234 -v
 //
+// Each test tries two seeds, or all of them with -run or SPILLWAY_TEST_FULL=1.
 // -schedules sets how many seeds TestRandomFaults tries.
 package treesim

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/control/signal"
 )
@@ -68,6 +69,7 @@ func (w *world) traffic() map[*host]int64 {
 }
 
 func TestLargeTree(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 1, func(w *world) {
 		w.delay = zoned
 		w.build(shape{origins: 2, relays: 12, edges: 986, zones: 3})

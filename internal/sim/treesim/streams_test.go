@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/cascade/tree"
 )
 
 // Origins hear of each other's streams only through their children, so senders that come together may all be admitted at first.
 func TestSendersPastTheFleetsLimitAreToldSo(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 1, func(w *world) {
 		w.build(shape{origins: 5, edges: 2})
 		w.run(time.Second)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/lab/link"
 )
@@ -43,6 +44,7 @@ func (w *world) requireOriginsFeed(relays, edges int) {
 }
 
 func TestOriginLoadIsFlat(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 1, func(w *world) {
 		var copies []uint64
 		for _, s := range []shape{{2, 3, 5, 3}, {2, 6, 92, 3}, {2, 24, 974, 3}} {

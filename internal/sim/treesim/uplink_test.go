@@ -114,7 +114,7 @@ func (w *world) runShortOfRoom(queue time.Duration) (playing int) {
 
 func TestATrialOfOneMoreChildStallsFewOthers(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(27); seed < 400; seed++ {
+	for seed := uint64(27); seed < 27+testkit.Seeds[uint64](373); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(seed)
@@ -129,6 +129,7 @@ func TestATrialOfOneMoreChildStallsFewOthers(t *testing.T) {
 // The origin and the relay can each feed six children safely, one of which is the relay.
 // About one seed in seven on the longer links leaves fewer playing, so some seed of these does whatever the messages' sizes.
 func TestTrialsCostNoEdgeItsSafeSeat(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	if testkit.ExpectFailure(t, `\d+ edges play, where 11 have safe seats`) {
 		return
@@ -143,6 +144,7 @@ func TestTrialsCostNoEdgeItsSafeSeat(t *testing.T) {
 }
 
 func TestLaterTrialsOfOneMoreChildStallFewOthers(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 8, func(w *world) {
 		w.delay = shortOrLonger(w.seed)
 		w.runShortOfRoom(20 * time.Millisecond)

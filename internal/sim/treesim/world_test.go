@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/lab/link"
 )
@@ -62,7 +63,7 @@ func eachSeed(t *testing.T, seeds int, scenario func(*world)) {
 	t.Parallel()
 	var next, failures atomic.Uint64
 	next.Store(*skip)
-	last := *skip + uint64(seeds**times)
+	last := *skip + uint64(testkit.Seeds(seeds)**times)
 	if *onlySeed != 0 {
 		next.Store(*onlySeed - 1)
 		last = *onlySeed

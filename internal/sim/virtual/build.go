@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -15,6 +16,27 @@ import (
 
 // An Edit replaces some text, which must occur once, in a file of Go's own source.
 type Edit struct{ File, Old, New string }
+
+// editedRelease is the release of Go for which the edits were written.
+const editedRelease = "go1.26"
+
+// apply returns the edited text of a file.
+func (e Edit) apply(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", misfit(err)
+	}
+	if count := strings.Count(string(text), e.Old); count != 1 {
+		return "", misfit(fmt.Errorf("%s has %q %d times, and should have it once", e.File, e.Old, count))
+	}
+	return strings.Replace(string(text), e.Old, e.New, 1), nil
+}
+
+// misfit explains an error that comes from editing a release of Go whose source has changed.
+func misfit(cause error) error {
+	return fmt.Errorf("the simulation's edits to Go's own source were written for %[1]s, and do not fit %[2]s. "+
+		"Run the tests with GOTOOLCHAIN=%[1]s.8, or adapt the edits in internal/sim: %[3]w", editedRelease, runtime.Version(), cause)
+}
 
 // determinism makes a run depend on its seed alone. Under plain synctest two runs of one seed part within
 // their first second, and time stands still for good once a goroutine waits for a mutex whose holder sleeps.
@@ -46,17 +68,16 @@ func Build(dir string, others ...Edit) (program string, err error) {
 		return "", err
 	}
 	overlay := struct{ Replace map[string]string }{map[string]string{}}
+	var packages []string
 	for _, e := range slices.Concat(determinism, others) {
+		packages = append(packages, filepath.Dir(e.File))
 		original := filepath.Join(strings.TrimSpace(string(root)), "src", e.File)
-		text, err := os.ReadFile(cmp.Or(overlay.Replace[original], original))
+		edited, err := e.apply(cmp.Or(overlay.Replace[original], original))
 		if err != nil {
 			return "", err
 		}
-		if strings.Count(string(text), e.Old) != 1 {
-			return "", fmt.Errorf("%s does not have %q just once: the edit needs adapting to this version of Go", original, e.Old)
-		}
 		overlay.Replace[original] = filepath.Join(dir, strings.ReplaceAll(e.File, "/", "-"))
-		if err := os.WriteFile(overlay.Replace[original], []byte(strings.Replace(string(text), e.Old, e.New, 1)), 0o600); err != nil {
+		if err := os.WriteFile(overlay.Replace[original], []byte(edited), 0o600); err != nil {
 			return "", err
 		}
 	}
@@ -64,10 +85,18 @@ func Build(dir string, others ...Edit) (program string, err error) {
 	if err := os.WriteFile(listing, testkit.Must(json.Marshal(overlay)), 0o600); err != nil {
 		return "", err
 	}
-	build := exec.Command("go", "test", "-c", "-vet=off", "-overlay", listing, "-o", program)
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if output, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w: %s", err, output)
+	// The edited packages are compiled first, to tell their errors from those of the tests.
+	if err := runGo(append([]string{"build", "-overlay", listing}, packages...)...); err != nil {
+		return "", misfit(err)
 	}
-	return program, nil
+	return program, runGo("test", "-c", "-vet=off", "-overlay", listing, "-o", program)
+}
+
+func runGo(arguments ...string) error {
+	command := exec.Command("go", arguments...)
+	command.Env = append(os.Environ(), "CGO_ENABLED=0", "GOGC=400") // the compiler otherwise spends a fifth of its time collecting garbage
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
 }
