@@ -12,7 +12,7 @@ scheduler's, waking its goroutine for each train. Those threads are also [the lo
 | **A shard that has over 32 sessions runs the tree between its reads and its ticks** | Chosen. 0.3 to 1.6% less in three pairs of four on one core, and 0.2% more in the other. The p99 of a frame's lateness at the edge was 8 to 9 ms at 85% busy, where it had been 20 to 37 |
 
 The tree still runs on one goroutine at a time. A shard takes the turn only if it is free, so it never waits for a lowered thread. The node's own goroutine looks in every 50 ms,
-and takes over if no shard has come by. The turn is a channel and not a mutex, since [virtual time](simulation.md) does not pass while a goroutine waits for a mutex.
+and takes over if no shard has come by. The turn was at first a channel, since [virtual time](simulation.md) did not then pass while a goroutine waited for a mutex. It is a mutex now.
 
 **Wrong guess.** We expected the scheduler's 4% to go. It fell to 3.3%: most wake-ups were never the feed's. Each time that Go preempts the shard, which is locked to its thread, three threads
 wake to hand it back. Renewing its slice every 8 ms, or never, left the count at about 800 a second.
