@@ -1,0 +1,224 @@
+// Package lease decides which edge may send on a viewer's session, and with which packet indexes. It does no I/O.
+//
+// A session's owner is the edge that sends on it. The owner enrols the session in a pact with one of the session's
+// backup edges. One pact holds all the sessions that the two edges share, and names a third node as its arbiter.
+// While the pact is open, the owner needs two leases from the backup:
+//
+//   - a lease of time, for the whole pact, which keeps frames in order;
+//   - a lease of packets, for each session, which keeps SRTP indexes from being used twice.
+//
+// A pact ends once, and at most one side wins it. The winner owns the sessions, free of any lease, and enrols each in a
+// new pact. The packet leases depend on no clock. The time lease assumes that clocks run at about the same rate.
+//
+// journal/session-ownership.md has the reasons, and model_test.go enumerates the interleavings of this code.
+package lease
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+)
+
+const (
+	// RenewInterval is the time between an owner's renewals.
+	RenewInterval = 100 * time.Millisecond
+	// Term is how long a granted renewal lets the owner send. A viewer loses about this much audio when its edge dies.
+	Term = 400 * time.Millisecond
+	// Each side claims the pact at the arbiter after this much silence. An owner that is alive claims first,
+	// and has the verdict before its term ends.
+	ownerPatience, backupPatience = 250 * time.Millisecond, 320 * time.Millisecond
+)
+
+// Process identifies one run of a node. It is drawn at random at each start, so a node that has lost
+// its memory is a party to none of its earlier pacts. Zero is no process.
+type Process uint64
+
+// Pact identifies one agreement between two edges.
+type Pact struct {
+	Owner, Backup, Arbiter Process
+	Serial                 uint64 // counts the pacts of this owner with this backup, from 1
+}
+
+// State is what one side knows of a pact.
+type State uint8
+
+// A pact goes from Open to either Won or Lost, and stays there.
+const (
+	None State = iota // there has been no pact yet
+	Open
+	Won
+	Lost
+)
+
+// Renewal is the owner's message to the backup.
+type Renewal struct {
+	Pact      Pact
+	Forfeited uint64 // the serial of the latest pact that the owner lost
+	Release   bool   // the backup is to give the pact up
+}
+
+// Answer is the backup's reply to a Renewal.
+type Answer uint8
+
+// The answers.
+const (
+	Ignored  Answer = iota // the renewal is out of date, or meant for another process
+	Granted                // the term is renewed, and so are the packet leases that came with it
+	Released               // the owner has won
+	Taken                  // the backup has won
+)
+
+// Owner is the owner's side of its successive pacts with one backup.
+type Owner struct {
+	pact      Pact
+	state     State
+	renewed   mono.Time // when the latest granted renewal was sent
+	forfeited uint64
+}
+
+// Pact returns the latest pact.
+func (o *Owner) Pact() Pact { return o.pact }
+
+// State returns the state of the latest pact.
+func (o *Owner) State() State { return o.state }
+
+// Open begins the next pact, unless one is open. Its first term needs no grant, because the backup hears of it later than now.
+func (o *Owner) Open(now mono.Time, self, backup, arbiter Process) {
+	if o.state != Open {
+		o.pact, o.state, o.renewed = Pact{self, backup, arbiter, o.pact.Serial + 1}, Open, now
+	}
+}
+
+// Renewal returns the message that renews the latest pact.
+func (o *Owner) Renewal() Renewal { return Renewal{Pact: o.pact, Forfeited: o.forfeited} }
+
+// Answered takes the backup's answer to a renewal of a pact that was sent at the given time.
+func (o *Owner) Answered(pact Pact, sentAt mono.Time, answer Answer) {
+	if pact != o.pact || o.state != Open {
+		return
+	}
+	switch answer {
+	case Granted:
+		o.renewed = max(o.renewed, sentAt)
+	case Released:
+		o.state = Won
+	case Taken:
+		o.Forfeit()
+	case Ignored:
+	}
+}
+
+// Decided takes the arbiter's verdict on a pact.
+func (o *Owner) Decided(pact Pact, winner Process) {
+	switch {
+	case pact != o.pact || o.state != Open:
+	case winner == pact.Owner:
+		o.state = Won
+	case winner == pact.Backup:
+		o.Forfeit()
+	}
+}
+
+// Forfeit gives up an open pact and its sessions. That is always safe.
+func (o *Owner) Forfeit() {
+	if o.state == Open {
+		o.state, o.forfeited = Lost, o.pact.Serial
+	}
+}
+
+// SendUntil returns the time before which the owner may send on the pact's sessions: mono.Never once it has won, and zero once it has lost.
+func (o *Owner) SendUntil() mono.Time {
+	switch o.state {
+	case Open:
+		return o.renewed.Add(Term)
+	case Won:
+		return mono.Never
+	default:
+		return 0
+	}
+}
+
+// ClaimAt returns when to claim the pact at its arbiter, unless a renewal is granted first.
+func (o *Owner) ClaimAt() mono.Time {
+	if o.state != Open {
+		return mono.Never
+	}
+	return o.renewed.Add(ownerPatience)
+}
+
+// Backup is the backup's side of its successive pacts with one owner.
+type Backup struct {
+	pact  Pact
+	state State
+	heard mono.Time // when it last granted a renewal
+}
+
+// Inheritance is a backup's right to the sessions of a pact. The zero Inheritance is none.
+type Inheritance struct {
+	Pact Pact
+	// StoppedAt is a time from which the owner sends nothing. The backup sends only frames that the origin got later.
+	StoppedAt mono.Time
+}
+
+// Pact returns the latest pact.
+func (b *Backup) Pact() Pact { return b.pact }
+
+// Renew answers a renewal. It also returns an inheritance if the renewal shows that the owner has forfeited an open pact.
+func (b *Backup) Renew(now mono.Time, self Process, r Renewal) (answer Answer, won Inheritance) {
+	if r.Pact.Backup != self || r.Pact.Serial < b.pact.Serial {
+		return Ignored, won
+	}
+	if r.Forfeited == b.pact.Serial {
+		won = b.Decided(b.pact, self)
+	}
+	if r.Pact.Serial > b.pact.Serial {
+		b.pact, b.state = r.Pact, Open
+	}
+	switch {
+	case b.state == Won:
+		return Taken, won
+	case b.state == Lost || r.Release:
+		b.state = Lost
+		return Released, won
+	}
+	b.heard = now
+	return Granted, won
+}
+
+// Decided takes the arbiter's verdict on a pact, and returns an inheritance if the backup has just won.
+func (b *Backup) Decided(pact Pact, winner Process) Inheritance {
+	switch {
+	case pact != b.pact || b.state != Open:
+	case winner == pact.Owner:
+		b.state = Lost
+	case winner == pact.Backup:
+		b.state = Won
+		return Inheritance{pact, b.heard.Add(Term)}
+	}
+	return Inheritance{}
+}
+
+// ClaimAt returns when to claim the pact at its arbiter, unless a renewal comes first.
+func (b *Backup) ClaimAt() mono.Time {
+	if b.state != Open {
+		return mono.Never
+	}
+	return b.heard.Add(backupPatience)
+}
+
+// Arbiter decides the successive pacts of one owner with one backup. It must be kept for as long as its process runs.
+type Arbiter struct {
+	serial uint64
+	winner Process
+}
+
+// Claim awards a pact to the first side that claims it, and returns the winner. It returns zero if it cannot know.
+func (a *Arbiter) Claim(self Process, pact Pact, claimant Process) Process {
+	if pact.Arbiter != self || pact.Serial < a.serial {
+		return 0
+	}
+	if pact.Serial > a.serial {
+		a.serial, a.winner = pact.Serial, claimant
+	}
+	return a.winner
+}
