@@ -29,7 +29,11 @@ func (n *Node) Drain() <-chan struct{} {
 			defer close(n.drain.done)
 			ctx, cancel := context.WithTimeout(context.Background(), drainWithin)
 			defer cancel()
-			if err := n.drainRoles(ctx); err != nil {
+			err := n.drainRoles(ctx)
+			if n.edge != nil {
+				n.endpoint.Linger(ctx)
+			}
+			if err != nil {
 				n.log.Warn("the drain did not finish", "error", err)
 				return
 			}

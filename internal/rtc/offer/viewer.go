@@ -79,6 +79,7 @@ func ParseViewer(text string) (*Viewer, error) {
 	if v.outline, v.Remote, err = d.outline(slots); err != nil {
 		return nil, err
 	}
+	v.Remote.HeedsGoodbye = v.Overlaps
 	return v, nil
 }
 

@@ -248,6 +248,9 @@ func (c *Conn) hangUp() {
 		c.Flush() // the goodbye follows the last media
 		c.dtls.Close()
 	}
+	if c.keys != nil && !c.session.remote.Sends {
+		c.session.endpoint.revokeConsent(c.session)
+	}
 	c.dtls.AfterClose(func() { // removing a TCP route closes its connection
 		for _, r := range c.routes {
 			r.remove(c.session)

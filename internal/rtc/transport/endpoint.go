@@ -43,6 +43,9 @@ type Endpoint struct {
 	running        sync.WaitGroup
 	chore          atomic.Pointer[func()]
 
+	ended       sync.Map     // the ICE passwords of viewers' sessions that have lately ended, by ufrag
+	lingerUntil atomic.Int64 // see Linger
+
 	sessions directory
 	closing  sync.RWMutex // keeps Close from missing a session that is being opened
 	closed   bool

@@ -213,6 +213,11 @@ func TestAnOfferThatNeverConnectsIsClosed(t *testing.T) {
 
 // check sends a nominating check from a new socket, and reports whether anything at all comes back.
 func check(t *testing.T, e *transport.Endpoint, credentials transport.Credentials) bool {
+	return responseTo(t, e, credentials) != nil
+}
+
+// responseTo is check, but returns what comes back, or nil.
+func responseTo(t *testing.T, e *transport.Endpoint, credentials transport.Credentials) *stun.Message {
 	conn := testkit.Must(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(e.Addr())))
 	defer conn.Close()
 	request := stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername(credentials.Ufrag+":peer"),
@@ -221,8 +226,12 @@ func check(t *testing.T, e *transport.Endpoint, credentials transport.Credential
 	if err := conn.SetReadDeadline(time.Now().Add(time.Second)); err != nil {
 		t.Fatal(err)
 	}
-	_, err := conn.Read(make([]byte, 2048))
-	return err == nil
+	raw := make([]byte, 2048)
+	n, err := conn.Read(raw)
+	if err != nil {
+		return nil
+	}
+	return &stun.Message{Raw: raw[:n]}
 }
 
 func TestOnlyAnAuthenticCheckIsAnsweredOrMovesThePath(t *testing.T) {

@@ -86,17 +86,15 @@ func (s *shard) answerCheck(now mono.Time, from path, datagram []byte) {
 	ufrag, _, _ := bytes.Cut(username, []byte(":"))
 	session := s.endpoint.sessions.withUfrag(ufrag)
 	if session == nil {
-		return
-	}
-	integrity := stun.NewShortTermIntegrity(session.local.Load().Password)
-	if integrity.Check(request) != nil {
+		if password, ended := s.endpoint.ended.Load(string(ufrag)); ended {
+			s.respond(from, password.(string), stun.BindingError, stun.CodeForbidden)
+		}
 		return
 	}
 	mapped := &stun.XORMappedAddress{IP: from.Peer.Addr().AsSlice(), Port: int(from.Peer.Port())}
-	if s.response.Build(request, stun.BindingSuccess, mapped, integrity, stun.Fingerprint) != nil {
+	if !s.respond(from, session.local.Load().Password, stun.BindingSuccess, mapped) {
 		return
 	}
-	copy(s.queue(from, len(s.response.Raw)), s.response.Raw)
 
 	s.claim(from, session)
 	from.stream.verify()
@@ -106,6 +104,16 @@ func (s *shard) answerCheck(now mono.Time, from path, datagram []byte) {
 	} else {
 		owner.post(func(now mono.Time) { session.conn.checked(now, r, nominated) })
 	}
+}
+
+// respond answers the shard's request if that is signed with the password, and reports whether it did.
+func (s *shard) respond(to path, password string, kind stun.MessageType, attribute stun.Setter) bool {
+	integrity := stun.NewShortTermIntegrity(password)
+	if integrity.Check(&s.request) != nil || s.response.Build(&s.request, kind, attribute, integrity, stun.Fingerprint) != nil {
+		return false
+	}
+	copy(s.queue(to, len(s.response.Raw)), s.response.Raw)
+	return true
 }
 
 // checked notes a path that has passed a check. Media follows the peer's latest nomination.

@@ -30,7 +30,9 @@ type Remote struct {
 	Sends       bool   // the peer is a sender, and not a viewer
 	// Brittle marks a sender that, once its handshake is done, stalls at any record and repeats none. See dtls_last.go.
 	Brittle bool
-	Turns   Turns // nil if its handshake need not wait
+	// HeedsGoodbye marks a viewer that is known to act on a close_notify at once.
+	HeedsGoodbye bool
+	Turns        Turns // nil if its handshake need not wait
 }
 
 // Turns paces a handshake.
