@@ -130,10 +130,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} can feed no more children. Add relays."
       - alert: SpillwaySocketDrops
-        expr: rate(spillway_udp_receive_drops_total[1m]) + rate(spillway_udp_send_drops_total[1m]) > 10
+        expr: rate(spillway_udp_receive_drops_total[1m]) > 5 or rate(spillway_udp_send_drops_total[1m]) > 5
         labels: {severity: warn}
         annotations:
-          summary: "The {{ $labels.port }} port of {{ $labels.instance }} drops packets. Check its socket buffers."
+          summary: "The {{ $labels.port }} port of {{ $labels.instance }} drops packets. Check its socket buffers, or for `interface` the output of tc -s qdisc."
       - alert: SpillwayNoSegmentation
         expr: spillway_udp_unsegmented{port="media"} == 1
         labels: {severity: warn}

@@ -51,6 +51,9 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 		links = links.Add(tree.SocketStats())
 	}
 	s.with("port", "link").socket(links)
+	if drops, err := n.countQueueDrops(); err == nil {
+		s.with("port", "interface").counter("udp_send_drops_total", sendDropsHelp, drops)
+	}
 	if n.endpoint != nil {
 		s.endpoint(n.endpoint.Stats())
 	}
@@ -97,11 +100,21 @@ func (s series) tree(stats cascade.Stats, busy time.Duration) {
 	s.counter("link_keyframe_requests_total", "Keyframe requests from below, before merging.", stats.KeyframeRequests)
 }
 
+const sendDropsHelp = `Datagrams that the kernel would not take. With port="interface": packets of any program that the machine's send queues dropped.`
+
+// countQueueDrops returns how many packets the machine's send queues have dropped since the first call.
+func (n *Node) countQueueDrops() (uint64, error) {
+	if n.machine.Host.Simulated != nil {
+		return 0, nil
+	}
+	return n.queueDrops.Count()
+}
+
 func (s series) socket(stats udp.Stats) {
 	s.counter("udp_sends_total", "System calls that sent datagrams.", stats.Sends)
 	s.counter("udp_sent_datagrams_total", "Datagrams sent.", stats.Datagrams)
 	s.counter("udp_sent_bytes_total", "Bytes sent, without UDP and IP headers.", stats.Bytes)
-	s.counter("udp_send_drops_total", "Datagrams that the kernel would not take.", stats.SendDrops)
+	s.counter("udp_send_drops_total", sendDropsHelp, stats.SendDrops)
 	s.counter("udp_receive_drops_total", "Datagrams lost to a full receive buffer.", stats.ReadDrops)
 	s.gauge("udp_unsegmented", "1 if segmented sends were refused, or are turned off.", oneIf(stats.Unsegmented))
 }

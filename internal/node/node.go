@@ -53,6 +53,8 @@ type Node struct {
 	files  []*reloadable
 	advice []string // from the host check
 
+	queueDrops hostcheck.QueueDrops
+
 	failed  chan error
 	closers []func() // run last first
 }
@@ -129,6 +131,7 @@ func (n *Node) checkHost() error {
 	if n.machine.Host.Simulated != nil {
 		return nil
 	}
+	_, _ = n.countQueueDrops() // starts the count; where that fails, the metric is left out
 	if found, err := hostcheck.Inspect(); err != nil {
 		n.advice = []string{"the host could not be checked: " + err.Error()}
 	} else {
