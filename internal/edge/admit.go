@@ -90,7 +90,8 @@ var shortages = map[signal.Limit]*signal.Refusal{
 	signal.Processor: signal.RefuseFull(signal.Processor, "the edge has no processor time to spare"),
 	signal.Bitrate:   signal.RefuseFull(signal.Bitrate, "the edge has no bitrate to spare"),
 	signal.Packets:   signal.RefuseFull(signal.Packets, "the edge's path carries no more packets"),
-	signal.Rush:      signal.RefuseFull(signal.Rush, "viewers come faster than the edge's path is known to carry"),
+	signal.Rush:      signal.RefuseFull(signal.Rush, "a crowd's requests take the rest of the edge's path"),
+	signal.Estimate:  signal.RefuseFull(signal.Estimate, "the edge's path is not known to carry more"),
 }
 
 // limit returns the number of seats within which a viewer must find one.

@@ -35,7 +35,7 @@ func (e *Edge) places(err error) int {
 	}
 	taken := e.roster.len()
 	places := offersEach * e.noShows.expected(mono.Now(), max(taken-e.seats, 0))
-	if errors.Is(err, shortages[signal.Rush]) {
+	if errors.Is(err, shortages[signal.Estimate]) {
 		places += min(e.control.decided().Coming(), max(e.seats-taken, 0))
 	}
 	return places

@@ -27,12 +27,11 @@ var knownIssues = map[string]knownIssue{
 	"requests-fill-the-path":           {"collapse-requests", `a gap over 3s`, 1, 3},
 	"a-stated-rate-lets-a-crowd-in":    {"collapse-stated-rate", `a gap over 3s`, 19, 100},
 	"movers-overflow-the-path":         {"collapse-movers", `a gap over 1s`, 1, 10},
-	"a-limit-outlasts-its-cause":       {"narrows-briefly", `P4: told "full"`, 1, 10},
 	"movers-overfill-an-unknown-path":  {"cold-movers", `and then sent away`, 1, 5},
 	"a-brief-narrowing-darkens-a-few":  {"narrows-briefly", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
 	"a-limit-lasts-over-10-seconds":    {"narrows-briefly", `still refused 10 s after`, 1, 300},
 	"a-burst-makes-a-picture-skip":     {"bitrate-bursts", `a gap over 1s`, 13, 1000},
-	"a-sudden-kickoff-is-refused":      {"sudden-kickoff", `P4: told "full"`, 1, 20},
+	"a-sudden-kickoff-is-refused":      {"sudden-kickoff", `P4: told "measuring"`, 1, 20},
 	"a-shaped-path-overflows-again":    {"long-token-bucket", `still seated and sent away`, 1, 10},
 	"goodbyes-overflow-the-path":       {"tight-goodbyes", `a gap over 1s`, 1, 20},
 	"a-flood-at-an-empty-edge":         {"cold-flood", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
@@ -40,7 +39,7 @@ var knownIssues = map[string]knownIssue{
 	"a-flood-is-not-always-carried":    {"flood-packets", `P5 or P6: a long gap|refused with room to spare|frames delivered fell`, 281, 1500},
 	"a-flood-is-refused-early":         {"flood-bits", `refused with room to spare`, 10, 50},
 	"a-narrowed-path-is-slow-to-learn": {"squeeze-bits", `neither a picture nor a reason|a gap over 3s`, 38, 300},
-	"a-rush-during-a-fault-is-misled":  {"medley", `P4: neither a picture|P4: told "full"`, 220, 5000},
+	"a-rush-during-a-fault-is-misled":  {"medley", `P4: neither a picture|P4: told "(full|measuring)"`, 220, 5000},
 	"a-full-core-drops-frames":         {"surge-processor", `the frames delivered fell`, 42, 400},
 	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 1124, 3000},
 }
@@ -90,7 +89,7 @@ func TestRoomIsBack10SecondsAfterAPathHasWidened(t *testing.T) {
 	const seeds, tolerated = 48, 3
 	var late []uint64
 	for seed := range uint64(seeds) {
-		if output, _ := run(t, "narrows-briefly", seed+1, false); strings.Contains(output, "panic") {
+		if output, _ := run(t, "narrows-briefly", seed+1, false); strings.Contains(output, "panic") || strings.Contains(output, `told "full"`) {
 			t.Errorf("seed %d: %s", seed+1, output)
 		} else if strings.Contains(output, "still refused") {
 			late = append(late, seed+1)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/client/dial"
-	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/overload"
 )
 
@@ -30,11 +29,7 @@ func (w *world) checkPromises() {
 		wait := span{v.came, v.came + startWithin}
 		return wait.to < min(v.left, now()) && len(v.framesIn(wait)) == 0 && !v.toldWhyIn(wait) && !w.feedFailedIn(wait) && !w.knewItsEdgeFailedIn(v, wait)
 	})
-	w.expect(w.viewers, 0, "P4: told \"full\" although there was room", func(v *watcher) bool {
-		return slices.ContainsFunc(v.setbacks, func(s setback) bool {
-			return s.reason == string(signal.Full) && !w.narrowed.holds(s.at) && w.hadRoom(s.at, w.wasFullUnmeasured)
-		})
-	})
+	w.checkReasons()
 	w.expect(w.viewers, 0, "P5 or P6: a long gap without a reason", func(v *watcher) bool {
 		for gap := range v.gaps() {
 			if gap.length() <= longestStall {

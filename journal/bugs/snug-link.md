@@ -47,9 +47,13 @@ We cannot show that it is new. In the edge's rig, the same 5 of 3,000 viewers ha
 
 **Cost.** On a true limit a probe is sometimes 1.44 times the limit or more, for 0.1 s, which a short queue drops in part. Where viewers' own waits scatter, a shared queue must be longer to be seen.
 
+**The reason.** An estimate was told as a fact. An edge now says `full` of a learnt limit only if a probe has run into it and the path was full within the last 2 s, and otherwise `measuring` (`overload/estimate.go`).
+With that alone, 3 seeds of 48 still had a false `full`. So the path must also have been full 2 s or more after the overflow that set the limit.
+We considered saying `measuring` of every learnt limit. That needs no rule, but a path that is truly full would then be "measuring" for the whole event.
+
 **Open.** The edge refuses until a probe has passed and its audience has grown back, as a rule 4 to 7 s. Until it has tried, it cannot tell a path that has widened from one that has not.
 With a stream that has no bursts and links that all queue, a wrong limit rises with the audience but is not lifted.
 
 **Tests.** `TestAWrongLimitRisesThoughAllLinksHaveQueuesOfTheirOwn`, `TestALimitIsLiftedSoonAfterABriefNarrowingThoughTheRefusedKeepAsking`, `TestALimitThatIsRightIsNotLiftedForACrowd` and `TestRoomIsBack10SecondsAfterAPathHasWidened`.
 That last one first required six seeds of six, and so failed after one change in six, at the known rate of 1 in 36. Its seed 2 did at f2cc1a9. It now allows 3 of 48, which is stricter if the true rate is over 6%, and laxer below.
-`TestKnownIssues/a-limit-outlasts-its-cause` and `a-limit-lasts-over-10-seconds` are expected to fail. A `full` during the narrowing itself is true, and is excused. The refusals in the table were counted while 4 s more were excused; without those, 89 to 126 viewers are told `full` in 12 seeds.
+It also fails if any of its seeds has a false `full`. `TestKnownIssues/a-limit-lasts-over-10-seconds` is expected to fail. A `full` during the narrowing itself is true, and is excused. The refusals in the table were counted while 4 s more were excused; without those, 89 to 126 viewers are told `full` in 12 seeds.

@@ -75,7 +75,7 @@ func (t *trial) measureReopening(r readings, surge record.Span, leavings []recor
 	for i := range t.Viewers {
 		for _, s := range t.Viewers[i].Sessions {
 			for _, refusal := range s.Refusals {
-				if refusal.Reason == "full" {
+				if refusal.Reason == "full" || refusal.Reason == "measuring" {
 					lastFull = max(lastFull, refusal.To)
 				}
 			}

@@ -11,11 +11,13 @@ import (
 )
 
 // refuseAsFull has a fleet with seats to spare refuse a newcomer at frame 150.
-func (w *world) refuseAsFull(limit string) {
+func (w *world) refuseAsFull(limit string) { w.refuseWithSeatsFree("full", limit) }
+
+func (w *world) refuseWithSeatsFree(reason, limit string) {
 	w.fleet.Seats = 10_000
 	delete(w.thresholds, "clean")
 	g := w.join(150, check.Profile{})
-	g.Refused(when(150), check.Request{At: when(150)}, "full", limit)
+	g.Refused(when(150), check.Request{At: when(150)}, reason, limit)
 	g.Leave(when(151), 0, 0)
 }
 
@@ -194,5 +196,44 @@ func TestKeyframesAreAskedForWhenNeededAndOnlyThen(t *testing.T) {
 		{name: "a mover waits unasked", serve: moving(), broken: "unasked_wait_p50"},
 		{name: "the sender was asked", serve: moving(record.Request{At: 11 * time.Second})},
 		{name: "it could not be asked again yet", serve: moving(record.Request{At: 9 * time.Second})},
+	})
+}
+
+func TestMeasuringAndBusyCountOnlyIfTheLabMeasuredTheirCause(t *testing.T) {
+	told := func(reason string, cause func(*world)) func(*world) {
+		return func(w *world) {
+			w.fleet.Edges = 1
+			for range 100 {
+				w.stay("edge-1", 0, 160)
+			}
+			cause(w)
+			w.refuseWithSeatsFree(reason, "")
+		}
+	}
+	fullUntil := func(second int) func(*world) {
+		return func(w *world) {
+			w.audience.NotePath("edge-1", slices.Repeat(record.Series{int64(time.Second)}, second))
+		}
+	}
+	grows := func(w *world) {
+		for range 50 {
+			w.stay("edge-1", 145, 160)
+		}
+	}
+	using := func(millis int64) func(*world) {
+		return func(w *world) {
+			w.nodes = append(w.nodes, record.Node{Name: "edge-1", Role: "edge", Cores: 1, CPU: slices.Repeat(record.Series{millis}, 20)})
+		}
+	}
+	runTrials(t, []trial{
+		{name: "measuring, with the path full", serve: told("measuring", fullUntil(20))},
+		{name: "measuring, 8 s after it was", serve: told("measuring", fullUntil(7))},
+		{name: "measuring, 12 s after it was", serve: told("measuring", fullUntil(3)), broken: "P4"},
+		{name: "full, 8 s after it was", serve: told("full", fullUntil(7)), broken: "P4"},
+		{name: "measuring, as the audience grows by half", serve: told("measuring", grows)},
+		{name: "measuring, though the rate is stated", serve: told("measuring", func(w *world) { grows(w); w.fleet.EdgeRate = 1e9 }), broken: "P4"},
+		{name: "measuring, at a full core", serve: told("measuring", using(950)), broken: "P4"},
+		{name: "busy, at a full core", serve: told("busy", using(950))},
+		{name: "busy, at half a core", serve: told("busy", using(500)), broken: "P4"},
 	})
 }

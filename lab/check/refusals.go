@@ -45,6 +45,14 @@ func (t *trial) rebuttal(v *record.Viewer, session int, r record.Refusal) string
 			if t.hasRoom(d, func(string) bool { return false }) {
 				return "there was room"
 			}
+		case "measuring":
+			if d.limit = unmeasured; t.hasRoom(d, func(string) bool { return false }) {
+				return "an edge had room, and nothing to measure"
+			}
+		case "busy":
+			if d.limit = "processor"; t.hasRoom(d, func(string) bool { return false }) && !t.wasBusy(t.nodeBehind(r.Door), d) {
+				return "there was room, and the door had time"
+			}
 		case "unfed", "draining":
 			if healthy, _ := t.healthyEdges(d.To, d.reach); healthy > 0 {
 				return "an edge was fed and in service"
@@ -54,6 +62,11 @@ func (t *trial) rebuttal(v *record.Viewer, session int, r record.Refusal) string
 		}
 	}
 	return ""
+}
+
+// wasBusy reports whether a door's cores were saturated around a request, or misbehaving viewers may have reserved the free seats.
+func (t *trial) wasBusy(door string, d demand) bool {
+	return door != "" && t.saturated(door, d.lately()) || t.faultDuring(d.Widen(abandoned, 0), record.BadViewers)
 }
 
 // demands returns the request behind a refusal, or those at both ends of a run.
@@ -75,7 +88,7 @@ func (t *trial) isTrueOfItsDoor(v *record.Viewer, session int, r record.Refusal)
 			f.Overlaps(r.Widen(recovery, 0))
 		struck := door == "" || len(f.Nodes) == 0 || slices.Contains(f.Nodes, door) // as far as the record can tell
 		switch {
-		case r.Reason == "unavailable" && outage && (struck || r.Took >= busyWait):
+		case (r.Reason == "unavailable" || r.Reason == "busy") && outage && (struck || r.Took >= busyWait):
 			return true
 		case r.Reason == "unfed" && outage && struck && asked.Widen(newsDelay, 0).Contains(f.To):
 			return true // it may have just started, and know of no other node yet

@@ -36,6 +36,14 @@ type demand struct {
 	reach       []string // the edges that the door may use; nil for all
 }
 
+// unmeasured is the limit of a demand that was refused as "measuring".
+const unmeasured = "unmeasured"
+
+// lately returns the span whose measurements can bear a refusal out.
+func (d demand) lately() record.Span {
+	return record.Span{From: d.To - newsDelay, To: d.To + record.Second}
+}
+
 // hasRoom reports whether healthy edges within reach had seats to spare all the while that a request was under way.
 // The seats of an edge that has used up what the refusal names as its limit do not count.
 func (t *trial) hasRoom(d demand, outOfReach func(edge string) bool) bool {
@@ -44,7 +52,7 @@ func (t *trial) hasRoom(d demand, outOfReach func(edge string) bool) bool {
 	if d.moving && t.fleet.Seats > 0 {
 		seats += seats / 4
 	}
-	lately := record.Span{From: d.To - newsDelay, To: d.To + record.Second}
+	lately := d.lately()
 	if d.limit == "joins" && t.admitting(lately, d.To) {
 		return false
 	}
@@ -107,6 +115,8 @@ func (t *trial) exhausted(edge, limit string, span record.Span) bool {
 		return t.pathFull(edge, span)
 	case "rush":
 		return t.rushed(edge, span)
+	case unmeasured: // its audience is growing into the unknown, or its path was full so lately that it may still be
+		return t.rushed(edge, span) || t.pathFull(edge, span.Widen(recovery-newsDelay, 0))
 	}
 	return false
 }

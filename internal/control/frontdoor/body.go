@@ -37,7 +37,7 @@ func readOffer(w http.ResponseWriter, r *http.Request) (string, error) {
 	}
 	text, err := readBody(w, r, offer.MaxSize)
 	if err == nil && intake.Stale(r) { // its client has asked another door by now, and would take a second seat
-		return "", signal.Refuse(signal.Unavailable, "the offer has waited too long at this front door")
+		return "", signal.Refuse(signal.Busy, "the offer has waited too long at this front door")
 	}
 	return text, err
 }
@@ -61,7 +61,7 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) (string, erro
 		return "", tooLarge(limit)
 	}
 	if errors.Is(err, intake.ErrEvicted) {
-		return "", signal.Refuse(signal.Unavailable, "this front door is busy, and the body was slow to arrive")
+		return "", signal.Refuse(signal.Busy, "this front door is busy, and the body was slow to arrive")
 	}
 	if err != nil {
 		return "", signal.Refuse(signal.BadRequest, "the body did not arrive whole")

@@ -116,7 +116,7 @@ func TestOneAddressCannotTakeTheWholeDoor(t *testing.T) {
 	if entered, reason := enterUntilRefused("[2001:db8::%x]:443"); entered != maxPerAddress || reason != signal.RateLimited {
 		t.Errorf("one subscriber got %d requests in, then %s", entered, reason)
 	}
-	if entered, reason := enterUntilRefused("203.0.113.7:%d"); entered != maxUnderWay-maxPerAddress || reason != signal.Unavailable {
+	if entered, reason := enterUntilRefused("203.0.113.7:%d"); entered != maxUnderWay-maxPerAddress || reason != signal.Busy {
 		t.Errorf("the next got %d, then %s", entered, reason)
 	}
 	for _, leave := range leaves {

@@ -47,7 +47,7 @@ func (l *limits) enter(remote string) (leave func(), err error) {
 		return nil, signal.Refuse(signal.RateLimited, "too many requests from your address are under way")
 	}
 	if l.underWay >= maxUnderWay {
-		return nil, signal.Refuse(signal.Unavailable, "this front door is busy; try another")
+		return nil, signal.Refuse(signal.Busy, "this front door is busy; try another")
 	}
 	l.underWay++
 	l.byAddress[address]++
@@ -66,7 +66,7 @@ func (l *limits) call(node string) (leave func(), err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.sessionCalls >= maxSessionCalls || l.byNode[node] >= maxSessionCallsPerNode {
-		return nil, signal.Refuse(signal.Unavailable, "too many requests about sessions are waiting for an answer")
+		return nil, signal.Refuse(signal.Busy, "too many requests about sessions are waiting for an answer")
 	}
 	l.sessionCalls++
 	l.byNode[node]++

@@ -40,6 +40,9 @@ func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	if refusal.Reason == signal.Unauthorized && token.Bearer(r) != "" && d.config.Foreign() { // a client would take that for the fleet's last word
 		refusal = signal.Refuse(signal.Unavailable, "this door has another secret than its fleet, and cannot check a token")
 	}
+	if refusal.Limit == signal.Estimate {
+		refusal = &signal.Refusal{Reason: signal.Measuring, Detail: "an edge is measuring whether its path carries more viewers", Wait: refusal.Wait}
+	}
 	// Only a refused offer turns somebody away. A DELETE often comes after its session, or its edge, has gone.
 	if r.Method == http.MethodPost && strings.HasPrefix(r.Pattern, "/whip/") {
 		d.senderRefusals.add(refusal.Reason)

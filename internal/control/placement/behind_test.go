@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -37,14 +36,11 @@ func TestADoorThatIsBehindSendsANewcomerToOtherDoorsOnlyIfNoSearchFindsThemFull(
 	}
 }
 
-func TestADoorThatIsBehindGivesAMoverTheFleetsReason(t *testing.T) {
-	if testkit.ExpectFailure(t, "got unavailable") {
-		return
-	}
+func TestADoorThatIsBehindTellsAMoverThatItIsBusy(t *testing.T) {
 	simulate(t, 2, 4, func(t *testing.T, w *world) {
 		w.edges[0].own, w.edges[0].refusal, w.edges[1].refusal = true, signal.Full, signal.Full
-		if err := w.door().AwaitPassOn(true, func() bool { return true }, noTime); err != nil && signal.AsRefusal(err).Reason != signal.Full {
-			t.Errorf("got %s", signal.AsRefusal(err).Reason)
+		if err := w.door().AwaitPassOn(true, func() bool { return true }, noTime); err == nil || signal.AsRefusal(err).Reason != signal.Busy {
+			t.Errorf("got %v", err)
 		}
 	})
 }

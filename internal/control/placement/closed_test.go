@@ -11,7 +11,7 @@ import (
 // Edge 0 refuses at once. Edge 1 answers other calls, and holds this offer.
 func TestOneEdgesRefusalIsNotTheFleetsWhileAnotherHoldsTheOffer(t *testing.T) {
 	for _, reason := range []signal.Reason{signal.Draining, signal.Unfed, signal.Full} {
-		for held, want := range map[time.Duration]string{signal.LongestInLine + 400*time.Millisecond: "1", paused: "unavailable"} {
+		for held, want := range map[time.Duration]string{signal.LongestInLine + 400*time.Millisecond: "1", paused: "busy"} {
 			simulate(t, 2, 4, func(t *testing.T, w *world) {
 				w.edges[0].load.Closed = reason != signal.Full
 				got, _, err := w.door().Place(context.Background(), Offer{Prefer: "0", Undo: func(string, string) {}, Ask: func(ctx context.Context, node string) (Reply, error) {

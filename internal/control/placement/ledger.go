@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -175,10 +174,14 @@ func (l *ledger) shortage(now mono.Time, candidates []Candidate) (limit signal.L
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, candidate := range candidates {
+		var said signal.Limit
 		if e := l.entries[candidate.Name]; candidate.Own {
-			limit = cmp.Or(limit, candidate.Load.Shortage)
+			said = candidate.Load.Shortage
 		} else if e != nil && now.Sub(e.heardAt) < trustReply {
-			limit = cmp.Or(limit, e.load.Shortage)
+			said = e.load.Shortage
+		}
+		if limit == "" || outweighs(said, limit) {
+			limit = said
 		}
 	}
 	return limit

@@ -235,7 +235,7 @@ func TestADoorPassesOnOnlySoManyOffersAndCanStillGetRoundAPausedEdge(t *testing.
 			err := door.PassOn(false, false, noTime)
 			if elsewhere, ok := errors.AsType[*OutOfReach](err); err == nil {
 				passed++
-			} else if !ok || elsewhere.Reason != signal.Unavailable || len(elsewhere.Nodes) != 2 {
+			} else if !ok || elsewhere.Reason != signal.Busy || len(elsewhere.Nodes) != 2 {
 				t.Fatalf("with room at two edges, one of a flood is told %v", err)
 			}
 		}

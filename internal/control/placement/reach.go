@@ -15,7 +15,7 @@ type OutOfReach struct {
 
 func (o *OutOfReach) Unwrap() error { return o.Refusal }
 
-var errBusy = signal.Refuse(signal.Unavailable, "there was no time to ask every node that may have room")
+var errBusy = signal.Refuse(signal.Busy, "there was no time to ask every node that may have room")
 
 // outOfReach returns the refusal that is due in place of a node's own, or nil if that holds for the whole fleet.
 // It does not if a node that would give a better answer is silent.

@@ -230,7 +230,7 @@ func TestAnEdgeThatIsSlowToAnswerOneOfferIsNotTakenForFull(t *testing.T) {
 			w.with("1", func(e *edge) { e.delay = time.Millisecond })
 			w.join(door, Offer{Prefer: "1"})
 		}()
-		if got, _ := w.join(door, Offer{Prefer: "1"}); got != "unavailable" {
+		if got, _ := w.join(door, Offer{Prefer: "1"}); got != "busy" {
 			t.Errorf("got %s", got)
 		}
 	})
@@ -241,7 +241,7 @@ func TestAnEdgeThatHasMissedNoCallIsNotTakenForFull(t *testing.T) {
 	simulate(t, 2, 4, func(t *testing.T, w *world) {
 		s := search{pool: w.door(), waiting: map[string]mono.Time{"1": mono.Now()}, refusal: noTime}
 		time.Sleep(time.Second)
-		if err := s.reason(); signal.AsRefusal(err).Reason != signal.Unavailable {
+		if err := s.reason(); signal.AsRefusal(err).Reason != signal.Busy {
 			t.Errorf("got %v", err)
 		}
 	})

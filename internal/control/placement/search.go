@@ -48,8 +48,8 @@ type search struct {
 
 	refusal    *signal.Refusal // the most telling so far
 	notLive    int
-	busy       bool // the last node to refuse had no time for the offer
-	missedRoom bool // so had one that may have room
+	busy       bool            // the last node to refuse had a trouble of its own
+	missedRoom *signal.Refusal // the word of such a node that may have room
 }
 
 type outcome struct {
@@ -99,7 +99,10 @@ func (s *search) run(ctx context.Context) (string, Reply, error) {
 func (s *search) reason() error {
 	isFull := s.refusal != nil && s.refusal.Reason == signal.Full
 	noRoom := isFull || isClosed(s.refusal) // which one node cannot say for another
-	if _, prospect := s.choose(mono.Now()); noRoom && (prospect.hopeful() || s.missedRoom || s.awaitsTheLiving()) {
+	if noRoom && s.missedRoom != nil {
+		return s.missedRoom
+	}
+	if _, prospect := s.choose(mono.Now()); noRoom && (prospect.hopeful() || s.awaitsTheLiving()) {
 		return errBusy // the search was cut short
 	}
 	if isFull && len(s.shunned) > 0 {
@@ -117,8 +120,8 @@ func (s *search) reason() error {
 	if s.refusal == nil {
 		return signal.Refuse(signal.Unavailable, "no %s can be reached", s.pool.config.Role)
 	}
-	if s.refusal.Limit == signal.Seats { // which is true of the fleet only if it is true of every node
-		if limit := s.pool.ledger.shortage(mono.Now(), s.candidates); limit != "" {
+	if isFull { // which is true of the fleet only if it is true of every node
+		if limit := s.pool.ledger.shortage(mono.Now(), s.candidates); outweighs(limit, s.refusal.Limit) {
 			return signal.RefuseFull(limit, "the edges that have free seats can carry no more")
 		}
 	}
@@ -259,7 +262,13 @@ func (s *search) ask(now mono.Time, node string) {
 }
 
 // byWeight lists the reasons for which another node is tried, the least telling first.
-var byWeight = []signal.Reason{signal.Unavailable, signal.Draining, signal.Unfed, signal.Full, signal.Busy, signal.Measuring, signal.Queued, signal.NotLive}
+var byWeight = []signal.Reason{signal.Unavailable, signal.Draining, signal.Unfed, signal.Full, signal.Busy, signal.Queued, signal.NotLive}
+
+// outweighs reports whether one edge's limit says more about the fleet than another's. A fleet is not out
+// of seats while an edge has some free, and is not known to be full while an edge is measuring.
+func outweighs(limit, other signal.Limit) bool {
+	return limit != "" && other != "" && (other == signal.Seats || limit == signal.Estimate)
+}
 
 // refused notes a failed call, and reports whether every other node would say the same.
 func (s *search) refused(o outcome) (final bool) {
@@ -269,9 +278,11 @@ func (s *search) refused(o outcome) (final bool) {
 	}
 	refusal := signal.AsRefusal(o.err)
 	s.busy = refusal.Reason == signal.Unavailable
-	s.missedRoom = s.missedRoom || s.busy && (o.reply.Load == signal.Load{} || o.reply.Load.HasRoom(s.offer.Moved))
+	if s.busy && (o.reply.Load == signal.Load{} || o.reply.Load.HasRoom(s.offer.Moved)) {
+		s.missedRoom = refusal
+	}
 	weight := slices.Index(byWeight, refusal.Reason)
-	if weight < 0 || s.refusal == nil || weight > slices.Index(byWeight, s.refusal.Reason) || refusal.Reason == signal.Full && s.refusal.Limit == signal.Seats {
+	if weight < 0 || s.refusal == nil || weight > slices.Index(byWeight, s.refusal.Reason) || outweighs(refusal.Limit, s.refusal.Limit) {
 		s.refusal = refusal
 	}
 	if refusal.Reason == signal.NotLive {

@@ -47,7 +47,9 @@ const (
 	Bitrate   Limit = "bitrate"
 	Packets   Limit = "packets"
 	Joins     Limit = "joins"
-	Rush      Limit = "rush" // viewers come faster than its path is known to carry them and their requests
+	Rush      Limit = "rush" // a crowd's requests take what its viewers leave of its path
+	// Estimate is a limit of its path that it has yet to confirm. Only nodes see it: a front door tells the client Measuring.
+	Estimate Limit = "estimate"
 )
 
 // Refusal is an error that is meant for the client.

@@ -142,6 +142,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	d.Lowered = p.allocate(now, s.Viewers, lowest.plus(1, t.rise), reserved, raiseMark(sending, now.Sub(c.wholeAt)))
 	p.markSurplus(s.Viewers, most.plus(-1, overhead))
 	d.Joins = p.joins(sending)
+	c.nameEstimates(&d, stated.Times(statedShare))
 	d.Shed, d.HandOver = c.shed(now, s.Span, lowest, p.senders, &t, viewers), c.evenOut(now, s, d.Lowered)
 	return d
 }

@@ -90,7 +90,7 @@ func (d *Decision) RoomFor(moved bool, viewers int) Room {
 		room, inRush = d.Movers, d.rush.movers
 	}
 	if d.rush.holds && viewers < room.Viewers && inRush < room.Viewers {
-		return Room{inRush, signal.Rush}
+		return Room{inRush, d.rush.limit}
 	}
 	return room
 }
@@ -101,6 +101,7 @@ func (d *Decision) Coming() int { return d.rush.coming }
 // rushRoom is how many viewers an edge takes just now. It passes within seconds, so it says nothing of what the edge carries.
 type rushRoom struct {
 	holds             bool
+	limit             signal.Limit
 	newcomers, movers int
 	coming            int // the further newcomers for whom feedback may soon show room
 }

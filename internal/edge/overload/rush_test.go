@@ -27,7 +27,7 @@ func TestACrowdIsNotSeatedInTheRoomThatItsRequestsTake(t *testing.T) {
 			t.Fatalf("with %d viewers it drops %.1f%%, media is %.2f s late, and %d were shed", len(m.viewers), 100*dropped, m.backlog, m.shed)
 		}
 	}
-	if room := m.RoomFor(false, len(m.viewers)); room.Limit != signal.Rush {
+	if room := m.RoomFor(false, len(m.viewers)); room.Viewers >= m.Newcomers.Viewers || room.Limit != signal.Estimate {
 		t.Errorf("its room is %+v", room)
 	}
 	m.requests = Rate{}

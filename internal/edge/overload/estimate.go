@@ -1,0 +1,24 @@
+package overload
+
+import "spillway.example/spillway/internal/control/signal"
+
+// confirmed reports whether the path's limit is a measurement: a probe has run into it, the path was full
+// within the last group, and that was a group or more after the overflow which set the limit.
+func (p *path) confirmed() bool {
+	return p.engaged && !p.pacer.unsure && p.present-p.fullAt < slotsIn(group) && p.fullAt-p.waryFrom >= slotsIn(group)
+}
+
+// nameEstimates marks the limits in a decision that rest neither on the stated capacity nor on a confirmed measurement.
+// It changes no number, only the reason that a refused viewer hears.
+func (c *Controller) nameEstimates(d *Decision, stated Rate) {
+	if d.rush.limit = signal.Rush; c.path.confirmed() || !c.path.engaged && c.Bitrate > 0 {
+		return
+	}
+	d.rush.limit = signal.Estimate
+	learnt := c.path.capacity()
+	for _, room := range []*Room{&d.Newcomers, &d.Movers, &d.Joins} {
+		if room.Limit == signal.Bitrate && learnt.Bits < stated.Bits || room.Limit == signal.Packets && learnt.Packets < stated.Packets {
+			room.Limit = signal.Estimate
+		}
+	}
+}
