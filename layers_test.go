@@ -46,7 +46,8 @@ var layers = []struct {
 	{server, `internal/rtc/offer internal/origin/keyframe internal/origin/timeline internal/edge/cache internal/edge/bwe internal/edge/egress internal/edge/lease internal/edge/overload internal/control/admission
 		internal/cascade/wire internal/cascade/tree internal/cascade internal/origin internal/edge
 		web internal/control/fleet internal/control/rpc internal/control/placement internal/control/intake internal/control/frontdoor internal/ops/admin internal/ops/hostcheck internal/node`},
-	{client, `internal/client/retry internal/client/dial internal/client/publish internal/client/viewer client`},
+	{client, `internal/client/retry internal/client/dial internal/client/publish internal/client/viewer client
+		internal/ingest/feed internal/ingest/mpegts internal/ingest/rtmp internal/ingest/srt internal/ingest/ffmpeg internal/ingest`},
 	{judge, `lab/synth lab/record lab/check`},
 	{lab, `scenarios lab/internal/oneline lab/link lab/handshake lab/senders lab/audience lab/scenario lab/report lab/run lab/bench/card lab/bench/floor lab/bench`},
 	{program, `internal/base/testkit internal/sim/simnet internal/sim/virtual internal/sim cmd/spillway cmd/spillway-lab`},

@@ -23,6 +23,7 @@ type commands struct {
 	Demo    demoCommand    `cmd:"" endless:"" help:"Start a local fleet and a synthetic Tidewater Cup, and print the watch page's address."`
 	Up      upCommand      `cmd:"" endless:"" help:"Start a fleet on free loopback ports, a process per node."`
 	Node    nodeCommand    `cmd:"" endless:"" help:"Run one node."`
+	Ingest  ingestCommand  `cmd:"" endless:"" help:"Take encoders' feeds by RTMP and SRT, and publish them to a fleet."`
 	Secret  secretCommand  `cmd:"" help:"Print a new cluster secret."`
 	Token   tokenCommand   `cmd:"" help:"Sign a token."`
 	Status  statusCommand  `cmd:"" help:"Show the fleet."`

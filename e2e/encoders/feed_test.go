@@ -40,7 +40,7 @@ func run(t *testing.T, cmd *exec.Cmd) {
 func hardware(muxer, sink string) *exec.Cmd {
 	return exec.Command("sh", "-c", `trap 'kill $!; exit' INT; while :; do gst-launch-1.0 -q `+muxer+` name=mux ! `+sink+
 		` videotestsrc is-live=true horizontal-speed=4 ! video/x-raw,width=640,height=360,framerate=30/1 ! openh264enc bitrate=2000000 gop-size=30 ! h264parse ! queue ! mux.`+
-		` audiotestsrc is-live=true ! avenc_aac ! aacparse ! queue ! mux. & wait $!; sleep 0.2; done`)
+		` audiotestsrc is-live=true ! audio/x-raw,rate=48000,channels=2 ! avenc_aac ! aacparse ! queue ! mux. & wait $!; sleep 0.2; done`)
 }
 
 func TestAHardwareFeedBecomesThreeLayers(t *testing.T) {

@@ -93,7 +93,7 @@ func (f *feedback) report(now mono.Time, conn rtcpWriter, tracks []*upTrack) {
 		}
 	}
 	writeCompound(conn, report)
-	if f.reportAt = now.Add(reportEvery); !f.takesRequests() && f.main.Codec != media.Opus {
+	if f.reportAt = now.Add(reportEvery); !f.takesRequests() && !f.main.Heartbeat && f.main.Codec != media.Opus {
 		f.reportAt = now.Add(rareReportEvery)
 	}
 }

@@ -95,6 +95,9 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 // hasPartner reports whether the stream has a sender here that can carry it, or has only just come. One of the same rank may be this sender's last session.
 func (o *Origin) hasPartner(request signal.PublishRequest) bool {
 	for s := range o.sessions {
+		if request.ApartFrom != nil && s.rank.Priority != *request.ApartFrom {
+			continue
+		}
 		if s.stream == request.Stream && s.rank != request.Rank && (mono.Now().Sub(s.offeredAt) < partnerGrace || s.snapshot.Load().carries()) {
 			return true
 		}

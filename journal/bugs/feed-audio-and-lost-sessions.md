@@ -1,5 +1,9 @@
 # feed.py lost RTMP's audio, and never reopened a session
 
+State: fixed
+
+Found by: a model tester (a streaming engineer's trial)
+
 **Audio.** Chromium concealed 38 to 40% of the audio that came by RTMP, with no packet lost. FLV stamps in whole milliseconds, and `opusenc` passed
 that rounding on: its packets of 960 samples stepped by 943, 944 and 993 ticks. Chromium discards a packet that overlaps the one before.
 With `perfect-timestamp=true` the encoder counts samples, and follows its input again only when that is 40 ms away. Chromium then concealed 0%.

@@ -54,6 +54,7 @@ type Line struct {
 	Extensions []string
 	Source     Source
 	RIDs       []string // simulcast layers, in an offer to send
+	Deaf       bool     // in an offer to send: the sender takes no keyframe requests
 
 	header, codecs string // what an offer says of the fields above, if it has been written
 }
@@ -163,8 +164,10 @@ func (w *sdpWriter) format(line Line, f Format) {
 	if line.Audio {
 		w.line("a=rtpmap:%d %s/48000/2", f.PayloadType, f.Name)
 	} else {
-		w.line("a=rtpmap:%d %s/90000", f.PayloadType, f.Name)
-		w.line("a=rtcp-fb:%[1]d ccm fir\r\na=rtcp-fb:%[1]d nack\r\na=rtcp-fb:%[1]d nack pli", f.PayloadType)
+		w.line("a=rtpmap:%[1]d %s/90000\r\na=rtcp-fb:%[1]d nack", f.PayloadType, f.Name)
+		if !line.Deaf {
+			w.line("a=rtcp-fb:%[1]d ccm fir\r\na=rtcp-fb:%[1]d nack pli", f.PayloadType)
+		}
 	}
 	if line.Extension(TransportCCURI) != 0 {
 		w.line("a=rtcp-fb:%d transport-cc", f.PayloadType)
@@ -179,6 +182,9 @@ func (w *sdpWriter) format(line Line, f Format) {
 
 func (w *sdpWriter) sending(line Line, name string, mid int) {
 	w.line("a=sendonly\r\na=msid:%s track%d", name, mid)
+	if line.Deaf {
+		w.line("a=" + sdp.Heartbeat)
+	}
 	if line.Source.RTX != 0 {
 		w.line("a=ssrc-group:FID %d %d", line.Source.SSRC, line.Source.RTX)
 	}

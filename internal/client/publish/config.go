@@ -32,8 +32,9 @@ type Config struct {
 
 	Codec         media.Codec
 	ParameterSets [][]byte // H.264's, to be signalled in the offer
-	Layers        []Layer
+	Layers        []Layer  // none for a stream of audio alone
 	Audio         bool
+	Deaf          bool // the encoder cannot be asked for keyframes
 
 	Observer Observer
 	// Began, if set, is called as the Observer is, for each new session. Its layers wait for a keyframe.
@@ -73,6 +74,7 @@ var validRID = regexp.MustCompile(`^[A-Za-z0-9_-]{1,9}$`)
 
 func (c *Config) validate() error {
 	switch {
+	case len(c.Layers) == 0 && c.Audio:
 	case c.Codec != media.H264 && c.Codec != media.VP8:
 		return errors.New("the video codec must be H264 or VP8")
 	case len(c.Layers) < 1 || len(c.Layers) > media.MaxLayers:
@@ -97,10 +99,10 @@ func (c *Config) rids() (rids []string) {
 	return rids
 }
 
-// offer returns the lines of a new offer: video, and then audio if there is any.
-func (c *Config) offer() []dial.Line {
+// offer returns the lines of a new offer: video and then audio, as far as the stream has them.
+func (c *Config) offer() (lines []dial.Line) {
 	const videoType, repairType, audioType = 96, 97, 111
-	video := dial.Line{Send: true, RIDs: c.rids(), Formats: []dial.Format{
+	video := dial.Line{Send: true, Deaf: c.Deaf, RIDs: c.rids(), Formats: []dial.Format{
 		{Name: c.Codec.String(), Parameters: c.parameters(), PayloadType: videoType, RTX: repairType},
 	}}
 	if video.RIDs == nil {
@@ -108,13 +110,16 @@ func (c *Config) offer() []dial.Line {
 	} else {
 		video.Extensions = []string{dial.MidURI, dial.RIDURI, dial.RepairedRIDURI}
 	}
-	if !c.Audio {
-		return []dial.Line{video}
+	if len(c.Layers) > 0 {
+		lines = append(lines, video)
 	}
-	return []dial.Line{video, {
+	if !c.Audio {
+		return lines
+	}
+	return append(lines, dial.Line{
 		Audio: true, Send: true, Source: dial.Source{SSRC: newSource().SSRC},
 		Formats: []dial.Format{{Name: media.Opus.String(), Parameters: "minptime=10;useinbandfec=1", PayloadType: audioType}},
-	}}
+	})
 }
 
 // parameters returns the video format's a=fmtp. Servers do not decode, so the

@@ -92,6 +92,9 @@ func (p *Publisher) Session() *Session { return p.current.Load() }
 // or because another sender has replaced it.
 func (p *Publisher) Err() error { return context.Cause(p.life) }
 
+// Done is closed once Err is not nil.
+func (p *Publisher) Done() <-chan struct{} { return p.life.Done() }
+
 // Close ends the publication and tells the server, waiting a second at most.
 func (p *Publisher) Close() {
 	p.end(ErrClosed)

@@ -49,7 +49,7 @@ func newSession(config *Config, offer []dial.Line, answer *dial.Answer, w wire) 
 		layers: len(config.Layers), buffer: make([]byte, 0, udp.MaxDatagram),
 	}
 	line, format, ok := accepted(answer, config.Codec)
-	if !ok {
+	if !ok && s.layers > 0 {
 		return nil, fmt.Errorf("%w: its answer has no %v", ErrNotAccepted, config.Codec)
 	}
 	mid, rid, repairedRID := line.Extension(dial.MidURI), line.Extension(dial.RIDURI), line.Extension(dial.RepairedRIDURI)
@@ -65,7 +65,7 @@ func newSession(config *Config, offer []dial.Line, answer *dial.Answer, w wire) 
 		s.tracks = append(s.tracks, t)
 	}
 	if _, format, ok := accepted(answer, media.Opus); ok && config.Audio {
-		s.tracks = append(s.tracks, newTrack(Layer{}, offer[1].Source, format, audioClock))
+		s.tracks = append(s.tracks, newTrack(Layer{}, offer[len(offer)-1].Source, format, audioClock))
 	}
 	return s, nil
 }

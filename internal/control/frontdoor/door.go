@@ -61,7 +61,7 @@ func New(config Config) *Door {
 	d.edges = d.newPool(fleet.Edge, config.Hints, config.Unaccounted)
 	d.origins = d.newPool(fleet.Origin, func() []placement.Candidate { return nil }, func(string) bool { return false })
 
-	whip := resource{http.MethodPost: d.publish, http.MethodGet: describeEndpoint}
+	whip := resource{http.MethodPost: d.publish, http.MethodGet: d.checkSender}
 	whep := resource{http.MethodPost: d.watch, http.MethodGet: describeEndpoint}
 	d.route("/whip/{broadcast}/{stream}", whip)
 	d.route("/whep/{broadcast}/{stream}", whep)

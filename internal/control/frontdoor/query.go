@@ -102,6 +102,18 @@ func parseTrail(query url.Values) (signal.Trail, error) {
 	return signal.Trail{Stated: true, Length: length}, nil
 }
 
+// parseApartFrom reads the priority of the senders with which a sender is not to share an origin. It returns nil if none is given.
+func parseApartFrom(query url.Values) (*int, error) {
+	if !query.Has("apart-from") {
+		return nil, nil
+	}
+	priority, err := strconv.Atoi(query.Get("apart-from"))
+	if err != nil {
+		return nil, signal.Refuse(signal.BadRequest, "apart-from=%.20q is not a priority", query.Get("apart-from"))
+	}
+	return &priority, nil
+}
+
 // resemblesPriority reports whether a key is prio, or has the letters of priority but for one slip.
 // Other unknown keys are ignored, since a proxy or an encoder may add its own.
 func resemblesPriority(key string) bool {

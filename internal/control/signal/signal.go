@@ -24,6 +24,9 @@ type PublishRequest struct {
 
 	// ExactMarkers is the sender's word that it sets the RTP marker on the last packet of each whole picture, and on no other.
 	ExactMarkers bool
+
+	// ApartFrom, if set, narrows Apart to the senders of one priority.
+	ApartFrom *int
 }
 
 // WatchRequest is an authorised WHEP offer.

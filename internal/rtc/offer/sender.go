@@ -34,6 +34,8 @@ type Input struct {
 	ParameterSets [][]byte
 	// ReducedSize says that the sender takes feedback without a report before it (RFC 5506).
 	ReducedSize bool
+	// Heartbeat is set if the line has the flag sdp.Heartbeat.
+	Heartbeat bool
 }
 
 // Extensions holds header extension ids from 1 to 14, or zero for none.
@@ -109,6 +111,7 @@ func (sender *Sender) take(d *description, s *section) (slot, error) {
 		Extensions: Extensions{MID: d.extension(s, sdp.MidURI, "recvonly"), TransportCC: transportCC},
 	}
 	_, input.ReducedSize = s.First("rtcp-rsize")
+	_, input.Heartbeat = s.First(sdp.Heartbeat)
 	*place, result.line = input, 0
 	var err error
 	if input.ParameterSets, err = parameterSets(chosen.parameters); err != nil {

@@ -11,6 +11,9 @@ const (
 	PlayoutDelayURI = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
 )
 
+// Heartbeat is the flag, on a media line, by which a sender that takes no keyframe requests still asks for ten receiver reports a second.
+const Heartbeat = "spillway-heartbeat"
+
 // Overlap is the flag by which a viewer's offer says that, in a drain, it opens its next session before this one ends.
 const Overlap = "spillway-overlap"
 

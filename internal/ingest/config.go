@@ -1,0 +1,87 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"strings"
+	"time"
+
+	"spillway.example/spillway/internal/ingest/ffmpeg"
+)
+
+// The addresses at which a gateway listens if it is given none.
+const defaultRTMP, defaultSRT = ":1935", ":9000"
+
+// Config is a gateway's settings, and also the flags of `spillway ingest`.
+type Config struct {
+	Doors []string `arg:"" name:"door-url" help:"The fleet's front doors or its balancer, such as https://live.example.com."`
+
+	RTMP          string        `name:"rtmp" placeholder:"ADDR" help:"Take RTMP here. Without --rtmp, --rtmps and --srt, the gateway takes RTMP on :1935 and SRT on :9000."`
+	RTMPS         string        `name:"rtmps" placeholder:"ADDR" help:"Take RTMP over TLS here."`
+	SRT           string        `name:"srt" placeholder:"ADDR" help:"Take SRT here."`
+	SRTPassphrase string        `name:"srt-passphrase" placeholder:"TEXT" help:"Take only SRT that is encrypted with this. Prefer the variable, since other users can see a flag."`
+	SRTLatency    time.Duration `name:"srt-latency" default:"120ms" help:"The least time that SRT has for repairs; use four round trips or more."`
+
+	Priority int    `default:"1" help:"Of several gateways that get the same stream, the highest that is delivering is on air."`
+	Trail    string `placeholder:"DURATION" help:"The most by which this gateway's feeds are later than another sender's of the same stream (default: the fleet's)."`
+	MaxFeeds int    `default:"64" help:"The most encoders at once."`
+	FFmpeg   string `name:"ffmpeg" default:"ffmpeg" placeholder:"PATH" help:"The program that converts audio to Opus, and makes a ladder."`
+
+	Ladder ffmpeg.Ladder `kong:"-"` // the layers to encode from each feed; none to pass video on untouched
+	TLS    *tls.Config   `kong:"-"` // for RTMPS
+}
+
+// complete checks the settings, and fills in those that follow from others.
+func (c *Config) complete() error {
+	if c.RTMP+c.RTMPS+c.SRT == "" {
+		c.RTMP, c.SRT = defaultRTMP, defaultSRT
+	}
+	switch {
+	case len(c.Doors) == 0:
+		return errors.New("the gateway needs the URL of a front door")
+	case (c.RTMPS == "") != (c.TLS == nil):
+		return errors.New("--rtmps, --tls-cert and --tls-key need each other")
+	case c.SRTPassphrase != "" && c.SRT == "":
+		return errors.New("--srt-passphrase needs --srt")
+	case c.SRTLatency < 0 || c.SRTLatency > maxSRTLatency:
+		return fmt.Errorf("--srt-latency must be from 0 to %v", maxSRTLatency)
+	case c.MaxFeeds < 1:
+		return errors.New("--max-feeds must be 1 or more")
+	}
+	doors := c.Doors
+	c.Doors = nil
+	for _, door := range doors {
+		u, err := url.Parse(door)
+		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || strings.ContainsAny(door, "?#") || strings.Contains(door, "/whip/") {
+			return fmt.Errorf("%q is not a front door's URL, such as https://live.example.com; each encoder names its own broadcast and stream", door)
+		}
+		c.Doors = append(c.Doors, strings.TrimSuffix(door, "/"))
+	}
+	return cmp.Or(checkPriority(c.Priority), checkTrail(c.Trail))
+}
+
+// tools is what the gateway can convert.
+type tools struct {
+	ffmpeg ffmpeg.Program
+	noOpus error // why audio cannot be converted, if it cannot
+	ladder ffmpeg.Ladder
+}
+
+// findTools fails only if a ladder is wanted and cannot be made. A gateway without ffmpeg can still take Opus.
+func (c *Config) findTools(ctx context.Context, log *slog.Logger) (t tools, err error) {
+	t.ffmpeg, t.noOpus = ffmpeg.Find(ctx, c.FFmpeg, "libopus")
+	if t.ladder = c.Ladder; t.ladder != nil {
+		if t.ffmpeg, err = ffmpeg.Find(ctx, c.FFmpeg, "libx264"); err != nil {
+			return t, fmt.Errorf("--ladder needs ffmpeg: %w", err)
+		}
+	}
+	if t.noOpus != nil {
+		log.Warn("feeds with AAC will be refused, since it takes ffmpeg to convert that to Opus", "error", t.noOpus)
+	}
+	return t, nil
+}

@@ -1,0 +1,94 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/ingest/feed"
+)
+
+const (
+	// stallTimeout ends a feed that brings no audio or video. Its first packet has maxSRTLatency longer.
+	stallTimeout  = 5 * time.Second
+	maxSRTLatency = 5 * time.Second
+	// A feed may be published afresh once in restartInterval, after a burst of restartBurst.
+	restartInterval, restartBurst = 2 * time.Second, 8
+)
+
+var (
+	errStalled       = signal.Refuse(signal.BadRequest, "no audio or video has come for %v", stallTimeout)
+	errTracksChanged = errors.New("its tracks have changed")
+)
+
+// encoder is an admitted connection.
+type encoder struct {
+	address
+	life     context.Context
+	end      context.CancelCauseFunc
+	released chan struct{} // closed once its slot is free
+	heardAt  atomic.Int64  // a mono.Time: when it was admitted, or its latest packet came
+}
+
+func newEncoder(ctx context.Context, a address) *encoder {
+	e := &encoder{address: a, released: make(chan struct{})}
+	e.life, e.end = context.WithCancelCause(ctx)
+	e.heardAt.Store(int64(mono.Now()))
+	return e
+}
+
+func (e *encoder) slot() slot { return slot{e.stream, e.priority} }
+
+func (e *encoder) silence() time.Duration { return mono.Now().Sub(mono.Time(e.heardAt.Load())) }
+
+// run accepts the call and publishes its feed. It returns the reason for the end, once the sessions have been closed.
+// A session's tracks and clock are fixed, so a feed that changes either is published afresh.
+func (e *encoder) run(call feed.Call, doors doors, tools tools, log *slog.Logger) error {
+	defer e.end(nil)
+	source, err := call.Accept()
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(e.life, call.Interrupt)()
+	watchdog := time.AfterFunc(stallTimeout+maxSRTLatency, func() { e.end(errStalled) })
+	defer watchdog.Stop()
+	restarts := rate.NewLimiter(rate.Every(restartInterval), restartBurst)
+	current := new(pipeline)
+	defer func() { current.close() }()
+	for {
+		packet, err := source.Read()
+		if err := cmp.Or(context.Cause(e.life), err); err != nil {
+			return err
+		}
+		now := mono.Now()
+		e.heardAt.Store(int64(now))
+		watchdog.Reset(stallTimeout)
+		if err = errTracksChanged; slices.Equal(source.Tracks(), current.tracks) {
+			err = current.write(now, packet)
+		}
+		if errors.Is(err, errTracksChanged) || errors.Is(err, errClockJumped) {
+			if !restarts.Allow() {
+				return signal.Refuse(signal.BadRequest, "the feed keeps starting again: %v", err)
+			}
+			if current.tracks != nil {
+				log.Warn("a feed is published afresh", "stream", e.stream.String(), "because", err)
+			}
+			current.close()
+			current = &pipeline{address: e.address, doors: doors, tools: tools, log: log, fail: e.end, epoch: time.Now().Add(-packet.DTS)}
+			if err = current.open(source.Tracks()); err == nil {
+				err = current.write(now, packet)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

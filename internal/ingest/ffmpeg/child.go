@@ -1,0 +1,117 @@
+package ffmpeg
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/ingest/feed"
+	"spillway.example/spillway/internal/ingest/mpegts"
+)
+
+const (
+	// queuePackets holds several seconds of any track.
+	queuePackets = 1024
+	// clockStart is the time that a child's first packet is given. Encoders stamp their first output a little earlier, and that must not be negative.
+	clockStart = 10 * time.Second
+	// complaintBytes is how much of the end of ffmpeg's error output is kept.
+	complaintBytes = 400
+)
+
+// child is one ffmpeg process. If the gateway dies, the process reads the end of its input and exits.
+type child struct {
+	queue   chan feed.Packet
+	shift   time.Duration // from the feed's clock to the child's
+	reached atomic.Int64  // the PTS of the first output's latest packet, on the feed's clock
+	kill    context.CancelFunc
+	exited  chan struct{} // closed once it has gone and emits nothing more
+	err     error         // why; set before exited is closed
+}
+
+// startChild starts a process whose input will begin at the given time.
+func startChild(program Program, job Job, first time.Duration, emit func(output int, packet feed.Packet)) (*child, error) {
+	ctx, kill := context.WithCancel(context.Background())
+	c := &child{queue: make(chan feed.Packet, queuePackets), shift: clockStart - first, kill: kill, exited: make(chan struct{})}
+	c.reached.Store(int64(first - clockStart))
+	cmd, complaints := exec.CommandContext(ctx, string(program), job.arguments()...), new(tail)
+	cmd.Stderr, cmd.WaitDelay = complaints, time.Second
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "SPILLWAY_") }) // some are secrets
+	var pumps sync.WaitGroup
+	for output := range job.outputs {
+		ours, theirs, err := os.Pipe()
+		if err != nil {
+			kill()
+			return nil, err
+		}
+		defer theirs.Close()
+		context.AfterFunc(ctx, func() { ours.Close() })
+		cmd.ExtraFiles = append(cmd.ExtraFiles, theirs)
+		pumps.Go(func() { c.readOutput(mpegts.NewReader(ours), output, emit) })
+	}
+	stdin, err := cmd.StdinPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		kill()
+		return nil, err
+	}
+	pumps.Go(func() { c.writeInput(ctx, job.newWriter(stdin)) })
+	go func() {
+		_ = cmd.Wait() // the state says it
+		kill()
+		pumps.Wait()
+		c.err = fmt.Errorf("it ended with %v: %s", cmd.ProcessState, bytes.TrimSpace(complaints.text))
+		close(c.exited)
+	}()
+	return c, nil
+}
+
+func (c *child) writeInput(ctx context.Context, write func(feed.Packet) error) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case packet := <-c.queue:
+			if packet.PTS += c.shift; write(packet) != nil {
+				return
+			}
+		}
+	}
+}
+
+func (c *child) readOutput(source feed.Source, output int, emit func(int, feed.Packet)) {
+	for {
+		packet, err := source.Read()
+		if err != nil {
+			return
+		}
+		packet.PTS, packet.DTS = packet.PTS-c.shift, packet.DTS-c.shift
+		if output == 0 {
+			c.reached.Store(int64(packet.PTS))
+		}
+		emit(output, packet)
+	}
+}
+
+// stop kills the process, and returns once it emits nothing more.
+func (c *child) stop() {
+	c.kill()
+	<-c.exited
+}
+
+// tail is a writer that keeps the end of what it is given.
+type tail struct{ text []byte }
+
+func (t *tail) Write(p []byte) (int, error) {
+	t.text = append(t.text, p...)
+	t.text = slices.Delete(t.text, 0, max(len(t.text)-complaintBytes, 0))
+	return len(p), nil
+}

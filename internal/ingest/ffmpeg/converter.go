@@ -1,0 +1,112 @@
+package ffmpeg
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"spillway.example/spillway/internal/ingest/feed"
+)
+
+const (
+	// A child is replaced if a packet has not come out of it after maxDelay, although heldPackets more have gone in.
+	// That is more than any decoder holds back.
+	maxDelay    = 2 * time.Second
+	heldPackets = 24
+	// maxGap is the longest gap in a track that a child is asked to bridge. It would fill a longer one with a burst of stale silence.
+	maxGap = 2 * time.Second
+
+	// After a failure the next child starts at once. After each further one within steadyTime of its start, the pause doubles.
+	firstPause, maxPause = 250 * time.Millisecond, 4 * time.Second
+	steadyTime           = 10 * time.Second
+)
+
+var errBehind = errors.New("it hangs, or this machine is too slow for it")
+
+// Converter keeps an ffmpeg running for one track, and replaces it if it exits, hangs or falls behind. One goroutine uses it.
+type Converter struct {
+	program Program
+	job     Job
+	emit    func(output int, packet feed.Packet)
+	log     *slog.Logger
+
+	child     *child // nil between two
+	startedAt time.Time
+	lastDTS   time.Duration
+	probe     probe
+
+	pause     time.Duration // after the next failure
+	restUntil time.Time
+}
+
+// probe is a packet whose way through the child is being timed.
+type probe struct {
+	pts       time.Duration
+	sentAt    time.Time
+	followers int
+}
+
+// NewConverter returns a converter that calls emit with each packet that ffmpeg makes. Each output has a goroutine of its own for that.
+func NewConverter(program Program, job Job, emit func(output int, packet feed.Packet), log *slog.Logger) *Converter {
+	return &Converter{program: program, job: job, emit: emit, log: log}
+}
+
+// Write takes the track's next packet. It never waits for ffmpeg to read.
+func (c *Converter) Write(packet feed.Packet) {
+	now := time.Now()
+	if c.job.survivesLoss && packet.DTS-c.lastDTS > maxGap || !c.job.survivesLoss && packet.AfterLoss {
+		c.Close()
+	}
+	c.lastDTS = packet.DTS
+	if c.child != nil {
+		c.supervise(now, packet)
+	}
+	if c.child == nil && !now.Before(c.restUntil) && c.job.startsAt(packet) {
+		c.start(now, packet)
+	}
+	if c.child != nil {
+		c.child.queue <- packet // supervise has seen to it that there is room
+	}
+}
+
+func (c *Converter) start(now time.Time, first feed.Packet) {
+	var err error
+	c.startedAt, c.probe = now, probe{pts: first.PTS, sentAt: now}
+	if c.child, err = startChild(c.program, c.job, first.DTS, c.emit); err != nil {
+		c.fail(now, err)
+	}
+}
+
+func (c *Converter) supervise(now time.Time, next feed.Packet) {
+	select {
+	case <-c.child.exited:
+		c.fail(now, c.child.err)
+		return
+	default:
+	}
+	switch c.probe.followers++; {
+	case len(c.child.queue) == queuePackets:
+		c.fail(now, errBehind)
+	case time.Duration(c.child.reached.Load()) >= c.probe.pts:
+		c.probe = probe{pts: next.PTS, sentAt: now}
+	case c.probe.followers > heldPackets && now.Sub(c.probe.sentAt) > maxDelay:
+		c.fail(now, errBehind)
+	}
+}
+
+func (c *Converter) fail(now time.Time, err error) {
+	c.Close()
+	if now.Sub(c.startedAt) > steadyTime {
+		c.pause = 0
+	}
+	c.log.Error("ffmpeg has failed, and will be started again", "error", err, "after", c.pause)
+	c.restUntil, c.pause = now.Add(c.pause), min(max(2*c.pause, firstPause), maxPause)
+}
+
+// Close ends the child, and returns once nothing more is emitted.
+func (c *Converter) Close() {
+	if c.child != nil {
+		c.child.stop()
+		c.child = nil
+	}
+}

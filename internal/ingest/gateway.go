@@ -1,0 +1,208 @@
+// Package ingest is the gateway that takes encoders' feeds by RTMP and SRT, and publishes them by WHIP.
+//
+//	rtmp, srt -> pace -> video or ffmpeg -> output -> a primary and a standby origin
+//
+// It holds no cluster secret. Each encoder's stream key is a publish token, which the gateway shows to the fleet.
+// Each feed has a goroutine that reads it, and that goroutine never waits for ffmpeg or for an origin.
+package ingest
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"spillway.example/spillway/internal/client/dial"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/ingest/feed"
+	"spillway.example/spillway/internal/ingest/rtmp"
+	"spillway.example/spillway/internal/ingest/srt"
+)
+
+const (
+	// acceptPause is the rest after a listener's error, such as a lack of file descriptors.
+	acceptPause = 100 * time.Millisecond
+	// Strangers cannot flood the log: it takes this many refusals a second, after a burst of refusalBurst.
+	refusalsPerSecond, refusalBurst = 5, 50
+)
+
+var errStopping = signal.Refuse(signal.Draining, "the gateway is stopping")
+
+// Gateway is a running gateway.
+type Gateway struct {
+	urls     []string
+	log      *slog.Logger
+	refusals *rate.Limiter // of the log's lines
+	defaults address
+	doors    doors
+	tools    tools
+	callers  callers
+	feeds    feeds
+
+	life    context.Context
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+}
+
+// Start opens the gateway's ports, and serves them until Close. The context bounds only the start.
+func Start(ctx context.Context, config Config, log *slog.Logger) (*Gateway, error) {
+	if err := config.complete(); err != nil {
+		return nil, err
+	}
+	tools, err := config.findTools(ctx, log)
+	if err != nil {
+		return nil, err
+	}
+	g := &Gateway{
+		log: log, refusals: rate.NewLimiter(refusalsPerSecond, refusalBurst), defaults: address{priority: config.Priority, trail: config.Trail},
+		doors: doors{config.Doors, dial.DefaultClient()}, tools: tools, feeds: feeds{limit: config.MaxFeeds, bySlot: map[slot]*encoder{}},
+	}
+	g.life, g.stop = context.WithCancelCause(context.WithoutCancel(ctx))
+	if err := errors.Join(g.listenRTMP("rtmp", config.RTMP, nil), g.listenRTMP("rtmps", config.RTMPS, config.TLS), g.listenSRT(config)); err != nil {
+		g.Close()
+		return nil, err
+	}
+	return g, nil
+}
+
+// Close ends every feed, so that another gateway's take over at once, and returns when all have gone.
+func (g *Gateway) Close() {
+	g.stop(errStopping)
+	g.running.Wait()
+}
+
+// URLs returns where the gateway listens, such as rtmp://127.0.0.1:1935: for RTMP, RTMPS and SRT, as far as it takes them.
+func (g *Gateway) URLs() []string { return g.urls }
+
+// handshake reads a new connection as far as its address. It gives up when the context ends.
+type handshake func(context.Context) (feed.Call, error)
+
+func (g *Gateway) listenRTMP(scheme, address string, secure *tls.Config) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("--%s: %w", scheme, err)
+	}
+	g.urls = append(g.urls, scheme+"://"+listener.Addr().String())
+	if secure != nil {
+		listener = tls.NewListener(listener, secure)
+	}
+	g.acceptAll(func() { listener.Close() }, func() (net.Addr, handshake, error) {
+		conn, err := listener.Accept()
+		if err != nil {
+			return nil, nil, err
+		}
+		return conn.RemoteAddr(), func(ctx context.Context) (feed.Call, error) { return rtmp.Answer(ctx, conn) }, nil
+	})
+	return nil
+}
+
+func (g *Gateway) listenSRT(config Config) error {
+	if config.SRT == "" {
+		return nil
+	}
+	listener, err := srt.Listen(config.SRT, config.SRTPassphrase, config.SRTLatency)
+	if err != nil {
+		return fmt.Errorf("--srt: %w", err)
+	}
+	g.urls = append(g.urls, "srt://"+listener.Addr().String())
+	g.acceptAll(listener.Close, func() (net.Addr, handshake, error) {
+		from, answer, err := listener.Next()
+		return from, func(context.Context) (feed.Call, error) { return answer() }, err
+	})
+	return nil
+}
+
+// acceptAll serves a listener's callers until the gateway stops.
+func (g *Gateway) acceptAll(closeListener func(), accept func() (net.Addr, handshake, error)) {
+	g.running.Go(func() {
+		<-g.life.Done()
+		closeListener()
+	})
+	g.running.Go(func() {
+		for g.life.Err() == nil {
+			from, shake, err := accept()
+			if err == nil {
+				g.running.Go(func() { g.serve(g.log.With("from", from.String()), shake) })
+			} else if g.life.Err() == nil {
+				g.logRefusal(g.log, err)
+				time.Sleep(acceptPause)
+			}
+		}
+	})
+}
+
+// serve sees one caller through, from its handshake to the end of its feed.
+func (g *Gateway) serve(log *slog.Logger, shake handshake) {
+	var call feed.Call
+	var admitted *encoder
+	err := survive(log, func() (err error) {
+		ctx, leave := g.callers.enter(g.life)
+		defer leave()
+		if call, err = shake(ctx); err == nil {
+			admitted, err = g.admit(ctx, call.Address())
+		}
+		return err
+	})
+	if err != nil {
+		g.logRefusal(log, err)
+	} else {
+		err = survive(log, func() error { return admitted.run(call, g.doors, g.tools, log) })
+		g.feeds.release(admitted)
+		if log = log.With("stream", admitted.stream.String()); errors.Is(err, io.EOF) {
+			log.Info("the encoder has hung up")
+			err = nil
+		} else {
+			log.Warn("a feed has ended", "error", err)
+		}
+	}
+	if call != nil {
+		ctx, leave := g.callers.enter(g.life) // so that refused connections are bounded too
+		defer leave()
+		call.End(ctx, refusalOf(err))
+	}
+}
+
+// admit checks a caller's address and token, and gives it its stream's slot.
+func (g *Gateway) admit(ctx context.Context, text string) (*encoder, error) {
+	address, err := parseAddress(text, g.defaults)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := g.doors.check(ctx, address.stream, address.token); err != nil {
+		return nil, fmt.Errorf("%v: %w", address.stream, err)
+	}
+	e := newEncoder(g.life, address)
+	if err := g.feeds.claim(ctx, e); err != nil {
+		e.end(err)
+		return nil, fmt.Errorf("%v: %w", address.stream, err)
+	}
+	return e, nil
+}
+
+func (g *Gateway) logRefusal(log *slog.Logger, err error) {
+	if !errors.Is(err, io.EOF) && g.refusals.Allow() { // a balancer's health check only connects
+		log.Warn("a caller was refused", "error", err)
+	}
+}
+
+// survive turns a panic into an error, as net/http does. A library that fails on one caller's input must not end the other feeds.
+func survive(log *slog.Logger, run func() error) (err error) {
+	defer func() {
+		if failure := recover(); failure != nil {
+			log.Error("reading a feed caused a panic", "panic", failure, "stack", string(debug.Stack()))
+			err = signal.Refuse(signal.BadRequest, "the gateway cannot read this feed")
+		}
+	}()
+	return run()
+}

@@ -1,0 +1,196 @@
+package ingest
+
+import (
+	"context"
+	"log/slog"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/client/publish"
+	"spillway.example/spillway/internal/media"
+)
+
+const (
+	// openingTime is how long a stream's first media, with its keyframe, is kept for the primary session to connect.
+	openingTime = 1500 * time.Millisecond
+	// originPoll is how often a fleet of one origin is asked whether it has gained a second.
+	originPoll = 2 * time.Second
+)
+
+// role is one of a stream's two sessions. Its value is how far its priority lies below the primary's.
+type role int
+
+const (
+	primary role = iota
+	standby
+	roles
+)
+
+func (r role) String() string { return [roles]string{"primary", "standby"}[r] }
+
+// output publishes one stream to two origins, and opens each session again by itself.
+// Its first fields are set before start. After that, any goroutine may write to it.
+type output struct {
+	address
+	doors  doors
+	epoch  time.Time // when the feed's clock read zero
+	layers int
+	audio  bool
+	log    *slog.Logger
+	fail   func(error) // hears that the fleet has refused the stream for good, and that no session is left
+
+	stop     context.CancelFunc
+	sessions sync.WaitGroup
+
+	mu         sync.Mutex
+	publishers [roles]*publish.Publisher
+	holding    bool // media is kept in opening, and not sent
+	opening    []func(*publish.Session)
+}
+
+func (o *output) start() {
+	var ctx context.Context
+	ctx, o.stop = context.WithCancel(context.Background())
+	o.holding = true
+	connecting, connected := context.WithTimeout(ctx, openingTime)
+	o.sessions.Go(func() { o.publish(ctx, primary, connected) })
+	o.sessions.Go(func() {
+		// A standby that came first would go on air, and viewers would then have to change over.
+		<-connecting.Done()
+		o.release()
+		if o.awaitSecondOrigin(ctx) {
+			o.publish(ctx, standby, func() {})
+		}
+	})
+}
+
+func (o *output) close() {
+	o.stop()
+	o.sessions.Wait()
+}
+
+// awaitSecondOrigin spares a fleet of one origin the standby's offers, whose refusals would set off its alerts.
+func (o *output) awaitSecondOrigin(ctx context.Context) bool {
+	for {
+		if origins, _ := o.doors.check(ctx, o.stream, o.token); origins > 1 {
+			return true
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(originPoll):
+		}
+	}
+}
+
+// publish keeps one session open until the context ends, or the fleet refuses it for good.
+func (o *output) publish(ctx context.Context, r role, connected func()) {
+	publisher, err := publish.Dial(ctx, o.config(r), true)
+	if err == nil {
+		defer publisher.Close()
+		o.set(r, publisher)
+		connected()
+		select {
+		case <-ctx.Done():
+		case <-publisher.Done():
+		}
+		err = publisher.Err()
+	}
+	switch anyLeft := o.set(r, nil); {
+	case ctx.Err() != nil:
+	case anyLeft:
+		o.log.Error("a session cannot be opened again, so the stream now depends on one origin", "session", r.String(), "error", err)
+	default:
+		o.fail(err)
+	}
+}
+
+// config describes a session. It does not say encoder=own, since the two sessions share an encoder.
+// Neither needs a permit to ask it, though: RTMP and SRT carry no keyframe requests, and the offer says so.
+func (o *output) config(r role) publish.Config {
+	priority := func(r role) []string { return []string{strconv.Itoa(2*o.priority - int(r))} }
+	query := url.Values{"priority": priority(r), "apart-from": priority(standby - r), "markers": {"exact"}}
+	if o.trail != "" {
+		query.Set("trail", o.trail)
+	}
+	config := publish.Config{
+		Endpoint: endpoint(o.doors.urls[0], o.stream) + "?" + query.Encode(), Doors: o.doors.urls[1:], Signaller: o.doors.signaller(o.token),
+		Codec: media.H264, Audio: o.audio, Deaf: true,
+		Observer: &sessionLog{log: o.log.With("session", r.String()), losses: rate.NewLimiter(rate.Every(warningInterval), 3)},
+	}
+	for layer := range o.layers {
+		config.Layers = append(config.Layers, publish.Layer{RID: strconv.Itoa(layer)})
+	}
+	return config
+}
+
+// set notes a role's publisher, and reports whether either role has one.
+func (o *output) set(r role, publisher *publish.Publisher) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.publishers[r] = publisher
+	return o.publishers != [roles]*publish.Publisher{}
+}
+
+// release sends the opening media if there is a session for it, and otherwise drops it.
+func (o *output) release() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, write := range o.opening {
+		o.send(write)
+	}
+	o.holding, o.opening = false, nil
+}
+
+func (o *output) writeVideo(layer int, pts time.Duration, frame *media.Frame) {
+	o.write(func(s *publish.Session) { s.WriteVideo(layer, o.epoch.Add(pts), frame.Key, frame.Payloads) })
+}
+
+func (o *output) writeAudio(pts time.Duration, packet []byte) {
+	o.write(func(s *publish.Session) { s.WriteAudio(o.epoch.Add(pts), packet) })
+}
+
+func (o *output) write(write func(*publish.Session)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.holding {
+		o.opening = append(o.opening, write)
+	} else {
+		o.send(write)
+	}
+}
+
+// send is called with mu held.
+func (o *output) send(write func(*publish.Session)) {
+	for _, publisher := range o.publishers {
+		if publisher == nil {
+			continue
+		}
+		if session := publisher.Session(); session != nil {
+			write(session)
+		}
+	}
+}
+
+// sessionLog is a publish.Observer that logs when a session opens and is lost.
+type sessionLog struct {
+	log    *slog.Logger
+	losses *rate.Limiter // each failed attempt to open it again counts as one
+}
+
+func (l *sessionLog) Published(origin string) { l.log.Info("a session is open", "origin", origin) }
+
+func (l *sessionLog) Lost(err error) {
+	if l.losses.Allow() {
+		l.log.Warn("a session is down, and will be opened again", "error", err)
+	}
+}
+
+func (l *sessionLog) KeyframeRequested(mono.Time, int) {}
+func (l *sessionLog) NACKed(int)                       {}
+func (l *sessionLog) Sent(int)                         {}

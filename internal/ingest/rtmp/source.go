@@ -1,0 +1,150 @@
+package rtmp
+
+import (
+	"cmp"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bluenviron/gortmplib/pkg/amf0"
+	"github.com/bluenviron/gortmplib/pkg/message"
+
+	"spillway.example/spillway/internal/ingest/feed"
+)
+
+const (
+	// RTMP has no list of tracks. The first packets wait this long, on the feed's clock, for audio or video that has yet to show itself.
+	trackWait = 500 * time.Millisecond
+	// maxWaiting bounds those packets if the feed's clock stands still.
+	maxWaiting = 128
+
+	// firstAudioID puts the ids of audio tracks above those of video tracks. RTMP numbers each kind from 0 to 255.
+	firstAudioID = 256
+)
+
+// source implements feed.Source on a connection's messages.
+type source struct {
+	next   func() (message.Message, error)
+	tracks map[int]*track
+	list   []feed.Track
+
+	awaitsVideo, awaitsAudio bool
+	waiting                  []feed.Packet
+	waitingBytes             int
+}
+
+func newSource(next func() (message.Message, error)) *source {
+	return &source{next: next, tracks: map[int]*track{}, awaitsVideo: true, awaitsAudio: true}
+}
+
+func (s *source) Tracks() []feed.Track { return s.list }
+
+func (s *source) Read() (feed.Packet, error) {
+	for len(s.waiting) == 0 || s.awaitsVideo || s.awaitsAudio {
+		msg, err := s.next()
+		if err == nil {
+			err = s.take(0, msg)
+		}
+		if err == nil && len(s.tracks) > feed.MaxTracks {
+			err = feed.ErrTooManyTracks
+		}
+		if err != nil {
+			return feed.Packet{}, err
+		}
+	}
+	packet := s.waiting[0]
+	s.waiting, s.waitingBytes = slices.Delete(s.waiting, 0, 1), s.waitingBytes-len(packet.Data)
+	return packet, nil
+}
+
+// take acts on a message for the audio or video track of the given number.
+func (s *source) take(number uint8, msg message.Message) error {
+	video, audio := int(number), firstAudioID+int(number)
+	switch m := msg.(type) {
+	case *message.VideoExMultitrack:
+		return s.take(m.TrackID, m.Wrapped)
+	case *message.AudioExMultitrack:
+		return s.take(m.TrackID, m.Wrapped)
+
+	case *message.Video:
+		switch t := s.track(video, legacyVideo[m.Codec]); m.Type {
+		case message.VideoTypeConfig:
+			return t.configureVideo(m.AVCConfig, m.HEVCConfig, nil)
+		case message.VideoTypeAU:
+			return s.add(t, m.DTS, m.PTSDelta, m.AU)
+		}
+	case *message.VideoExSequenceStart:
+		return s.track(video, enhanced[m.FourCC]).configureVideo(m.AVCConfig, m.HEVCConfig, m.AV1Config)
+	case *message.VideoExCodedFrames:
+		return s.add(s.track(video, enhanced[m.FourCC]), m.DTS, m.PTSDelta, m.Payload)
+	case *message.VideoExFramesX:
+		return s.add(s.track(video, enhanced[m.FourCC]), m.DTS, 0, m.Payload)
+
+	case *message.Audio:
+		t := s.track(audio, legacyAudio[m.Codec])
+		if t.aac = cmp.Or(m.AACConfig, t.aac); m.AU != nil {
+			return s.add(t, m.DTS, 0, m.AU)
+		}
+	case *message.AudioExSequenceStart:
+		if m.OpusConfig != nil && m.OpusConfig.ChannelCount > 2 {
+			return malformed("the feed has %s: set the encoder to stereo", feed.SurroundOpus)
+		}
+		s.track(audio, enhanced[m.FourCC]).aac = m.AACConfig
+	case *message.AudioExCodedFrames:
+		return s.add(s.track(audio, enhanced[m.FourCC]), m.DTS, 0, m.Payload)
+
+	case *message.AbortMessage:
+		for _, t := range s.tracks {
+			t.lost = true
+		}
+	case *message.DataAMF0:
+		s.readMetadata(m.Payload)
+	case *message.CommandAMF0:
+		if m.Name == "deleteStream" || m.Name == "closeStream" {
+			return io.EOF
+		}
+	}
+	return nil
+}
+
+// track returns the track with an id. It begins a new one if there is none, or if the codec has changed.
+func (s *source) track(id int, codec feed.Codec) *track {
+	if t := s.tracks[id]; t != nil && t.Codec == codec {
+		return t
+	}
+	t := &track{Track: feed.Track{ID: id, Video: id < firstAudioID, Codec: codec}, lengthBytes: 4}
+	s.tracks[id], s.list = t, nil
+	for _, id := range slices.Sorted(maps.Keys(s.tracks)) {
+		s.list = append(s.list, s.tracks[id].Track)
+	}
+	s.awaitsVideo, s.awaitsAudio = s.awaitsVideo && !t.Video, s.awaitsAudio && t.Video
+	return t
+}
+
+func (s *source) add(t *track, dts, ptsOffset time.Duration, payload []byte) error {
+	packet, err := t.unwrap(payload)
+	if err != nil {
+		return err
+	}
+	packet.DTS, packet.PTS = dts, dts+ptsOffset
+	s.waiting, s.waitingBytes = append(s.waiting, packet), s.waitingBytes+len(packet.Data)
+	if dts-s.waiting[0].DTS >= trackWait || len(s.waiting) >= maxWaiting || s.waitingBytes >= feed.MaxFrameBytes {
+		s.awaitsVideo, s.awaitsAudio = false, false
+	}
+	return nil
+}
+
+// readMetadata ends the wait for audio if onMetaData names only a video codec, and the reverse.
+func (s *source) readMetadata(values amf0.Data) {
+	for _, value := range values {
+		properties, _ := value.(amf0.Object)
+		if array, ok := value.(amf0.ECMAArray); ok {
+			properties = amf0.Object(array)
+		}
+		_, video := properties.Get("videocodecid")
+		if _, audio := properties.Get("audiocodecid"); video || audio {
+			s.awaitsVideo, s.awaitsAudio = s.awaitsVideo && video, s.awaitsAudio && audio
+		}
+	}
+}
