@@ -21,6 +21,9 @@ type Answer struct {
 	Fingerprint string
 	Active      bool // the server is the DTLS client
 	Candidates  []transport.Candidate
+	// Backups are the UDP candidates that follow the first and yet outrank it, as Spillway lists a session's backup edges.
+	Backups       []transport.Candidate
+	firstPriority uint32
 	// Lines are in the order of the answer. One that was rejected or is inactive has no formats.
 	Lines []Line
 }
@@ -67,25 +70,29 @@ func (a *Answer) readTransport(attributes sdp.Attributes) {
 		case "setup":
 			a.Active = a.Active || attribute.Value == "active"
 		case "candidate":
-			candidate, ok := parseCandidate(attribute.Value)
+			candidate, priority, ok := parseCandidate(attribute.Value)
 			if ok && len(a.Candidates) < maxCandidates && !slices.Contains(a.Candidates, candidate) {
-				a.Candidates = append(a.Candidates, candidate)
+				if a.Candidates = append(a.Candidates, candidate); len(a.Candidates) == 1 {
+					a.firstPriority = priority
+				} else if priority > a.firstPriority && !candidate.TCP {
+					a.Backups = append(a.Backups, candidate)
+				}
 			}
 		}
 	}
 }
 
 // parseCandidate reads "foundation component protocol priority address port typ ..." (RFC 8839, 5.1).
-func parseCandidate(value string) (transport.Candidate, bool) {
+func parseCandidate(value string) (_ transport.Candidate, priority uint32, ok bool) {
 	fields := strings.Fields(strings.ToLower(value))
 	if len(fields) < 6 || fields[1] != "1" {
-		return transport.Candidate{}, false
+		return transport.Candidate{}, 0, false
 	}
 	address, addressErr := netip.ParseAddr(fields[4])
 	port, portErr := strconv.ParseUint(fields[5], 10, 16)
 	tcp := fields[2] == "tcp" && slices.Contains(fields[6:], "passive")
 	candidate := transport.Candidate{Addr: netip.AddrPortFrom(address.Unmap(), uint16(port)), TCP: tcp}
-	return candidate, addressErr == nil && portErr == nil && (tcp || fields[2] == "udp")
+	return candidate, number[uint32](fields[3]), addressErr == nil && portErr == nil && (tcp || fields[2] == "udp")
 }
 
 func readLine(section sdp.Section) Line {

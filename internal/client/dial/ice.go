@@ -1,6 +1,7 @@
 package dial
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
@@ -33,16 +34,21 @@ const (
 	quietInterval = 300 * time.Millisecond
 	// Chromium checks every weakInterval until it is answered, and then every settlingInterval until its handshake is done.
 	weakInterval, settlingInterval = 62 * time.Millisecond, 1250 * time.Millisecond
+	// backupRetries is how often a check to a backup edge is repeated after the path is chosen (RFC 8489, 6.2.1).
+	backupRetries = 6
 	// checkPriority is that of a peer-reflexive candidate (RFC 8445, 5.1.2.1).
 	checkPriority = 110<<24 | 65535<<8 | 255
 )
 
 // agent is a controlling ICE agent with one local candidate. It takes the first
-// of the server's candidates that answers.
+// of the server's candidates that answers. Like a browser, it later follows a server that wins the controlling role and nominates another.
 type agent struct {
 	wire          Wire
 	local, remote transport.Credentials
 	candidates    []transport.Candidate
+	unheard       []transport.Candidate // the backup edges that have yet to respond, and so may not know our address
+	refused       []transport.Candidate // those that have
+	retries       int                   // of checks to the unheard
 	tieBreaker    [8]byte
 	browser       bool
 
@@ -69,6 +75,7 @@ func newAgent(now mono.Time, wire Wire, local transport.Credentials, answer *Ans
 	if slices.ContainsFunc(a.candidates, func(c transport.Candidate) bool { return !c.TCP }) {
 		a.tcpAt = now.Add(tcpDelay)
 	}
+	a.unheard = slices.Clone(answer.Backups)
 	rand.Read(a.tieBreaker[:])
 	return a
 }
@@ -115,9 +122,18 @@ func (a *agent) check(now mono.Time) {
 	a.sent = append(a.sent, check{id: request.TransactionID, at: now})
 	if a.selected {
 		a.wire.Send(a.path, request.Raw)
+		if a.retries++; a.retries > backupRetries {
+			a.unheard = nil
+		}
+		for _, backup := range a.unheard {
+			a.wire.Send(backup, request.Raw)
+		}
 		return
 	}
 	for _, candidate := range a.candidates {
+		if slices.Contains(a.refused, candidate) {
+			continue
+		}
 		if !candidate.TCP || now >= a.tcpAt {
 			a.wire.Send(candidate, request.Raw)
 		}
@@ -134,17 +150,21 @@ func (a *agent) receive(now mono.Time, from transport.Candidate, datagram []byte
 	}
 	switch message.Type {
 	case stun.BindingRequest:
-		a.answer(from, &message)
-	case stun.BindingSuccess:
+		a.answer(now, from, &message)
+	case stun.BindingSuccess, stun.BindingError:
 		a.confirm(now, from, &message)
 	}
 }
 
-// answer replies to the checks of a server that runs full ICE.
-func (a *agent) answer(from transport.Candidate, request *stun.Message) {
+// answer replies to the checks of a server that runs full ICE, or of a backup edge.
+func (a *agent) answer(now mono.Time, from transport.Candidate, request *stun.Message) {
 	integrity := stun.NewShortTermIntegrity(a.local.Password)
 	if integrity.Check(request) != nil {
 		return
+	}
+	// The larger tie-breaker wins a role conflict (RFC 8445, 7.3.1.1).
+	if theirs, _ := request.Get(stun.AttrICEControlling); a.secured && request.Contains(stun.AttrUseCandidate) && bytes.Compare(theirs, a.tieBreaker[:]) > 0 {
+		a.follow(now, from)
 	}
 	mapped := &stun.XORMappedAddress{IP: from.Addr.Addr().AsSlice(), Port: int(from.Addr.Port())}
 	if reply, err := stun.Build(request, stun.BindingSuccess, mapped, integrity, stun.Fingerprint); err == nil {
@@ -152,9 +172,23 @@ func (a *agent) answer(from transport.Candidate, request *stun.Message) {
 	}
 }
 
+// follow moves to a backup edge that has nominated itself. As in Firefox, that must come later in the answer than the present path,
+// so a nomination that is replayed or late moves nothing.
+func (a *agent) follow(now mono.Time, to transport.Candidate) {
+	if slices.Index(a.candidates, to) > slices.Index(a.candidates, a.path) {
+		a.path, a.heard = to, now
+	}
+}
+
 func (a *agent) confirm(now mono.Time, from transport.Candidate, reply *stun.Message) {
 	i := slices.IndexFunc(a.sent, func(c check) bool { return c.id == reply.TransactionID })
 	if i < 0 || stun.NewShortTermIntegrity(a.remote.Password).Check(reply) != nil {
+		return
+	}
+	if backup := slices.Index(a.unheard, from); backup >= 0 {
+		a.unheard, a.refused = slices.Delete(a.unheard, backup, backup+1), append(a.refused, from)
+	}
+	if reply.Type == stun.BindingError {
 		return
 	}
 	a.answered, a.heard, a.rtt = now, now, now.Sub(a.sent[i].at)
@@ -170,5 +204,5 @@ func (a *agent) confirm(now mono.Time, from transport.Candidate, reply *stun.Mes
 // keepTCP drops the UDP candidates.
 func (a *agent) keepTCP(now mono.Time) {
 	a.candidates = slices.DeleteFunc(slices.Clone(a.candidates), func(c transport.Candidate) bool { return !c.TCP })
-	a.tcpAt = now
+	a.tcpAt, a.unheard = now, nil
 }

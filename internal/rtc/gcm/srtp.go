@@ -51,3 +51,8 @@ func (n *Nonce) Set(ssrc uint32, index uint64) {
 	binary.BigEndian.PutUint64(n[:], uint64(ssrc)<<16|index>>32&0xffff)
 	binary.BigEndian.PutUint32(n[8:], uint32(index))
 }
+
+// Packet returns what Set was given.
+func (n *Nonce) Packet() (ssrc uint32, index uint64) {
+	return binary.BigEndian.Uint32(n[2:]), binary.BigEndian.Uint64(n[4:]) & (1<<48 - 1)
+}

@@ -146,7 +146,7 @@ func (w *writer) rtcp(offered rtcpOptions) {
 
 // The priorities of the first UDP and TCP candidates (RFC 8445, section 5.1.2.1; RFC 6544, section 4.2).
 const (
-	udpPriority  = 126<<24 | 0xffff<<8 | 255
+	udpPriority  = 126<<24 | 0xefff<<8 | 255 // leaves room above it for backup edges
 	tcpPriority  = 90<<24 | 0x9fff<<8 | 255
 	priorityStep = 1 << 8
 )

@@ -28,6 +28,11 @@ type Conn struct {
 
 	skipUntil mono.Time
 
+	counts   Counts
+	lease    Lease
+	standby  *standby  // nil once the session is this edge's
+	takeover *takeover // nil but in the first seconds after a migration
+
 	path   path                 // where media goes
 	shared atomic.Pointer[path] // the same, for the handshake's goroutines
 	routes []route              // every path that has passed a check, oldest first
@@ -56,7 +61,9 @@ func (c *Conn) shard() *shard { return c.session.owner.Load() }
 func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 	kind := Classify(datagram)
 	switch {
-	case c.closed || c.dtls == nil:
+	case !c.closed && c.standby != nil && kind == KindSTUN:
+		c.standbyAnswered(now, from, datagram)
+	case c.closed || c.dtls == nil || c.standby != nil:
 	case kind == KindSTUN:
 		c.consented(now, from, datagram)
 	case kind == KindDTLS:
@@ -127,9 +134,9 @@ func (c *Conn) authentic(now mono.Time, from path) {
 	c.heardOn(now, from)
 }
 
-func (c *Conn) startHandshake() {
+func (c *Conn) dtlsConfig() DTLSConfig {
 	s := c.session
-	c.dtls = newDTLS(DTLSConfig{
+	return DTLSConfig{
 		Client: s.remote.Passive, Sparing: s.remote.Sends, Identity: s.endpoint.identity, RemoteFingerprint: s.remote.Fingerprint,
 		Brittle: s.remote.Brittle, Turns: s.remote.Turns,
 		Send: func(datagram []byte) {
@@ -138,7 +145,12 @@ func (c *Conn) startHandshake() {
 		},
 		Done:       func(keys *Keys, err error) { s.Do(func(now mono.Time) { c.handshakeDone(now, keys, err) }) },
 		PeerClosed: s.Close,
-	})
+	}
+}
+
+func (c *Conn) startHandshake() {
+	s := c.session
+	c.dtls = newDTLS(c.dtlsConfig())
 	if !s.remote.Sends {
 		c.startPrompting()
 	}
@@ -153,10 +165,14 @@ func (c *Conn) handshakeDone(now mono.Time, keys *Keys, err error) {
 		c.Close()
 		return
 	}
-	c.keys = keys
-	c.connected.Store(true)
 	c.session.unconnected.Stop()
 	c.stopPrompting()
+	c.connect(now, keys)
+}
+
+func (c *Conn) connect(now mono.Time, keys *Keys) {
+	c.keys = keys
+	c.connected.Store(true)
 	c.tick(now, 0)
 	for _, datagram := range c.early {
 		c.receive(now, c.path, datagram)
@@ -235,25 +251,31 @@ func (c *Conn) Close() {
 	if len(c.sources) > 0 {
 		c.session.endpoint.sessions.removeSources(c.session)
 	}
-	if c.dtls != nil { // otherwise no check has passed, and there is no route
+	if c.dtls != nil {
 		c.hangUp()
+	} else {
+		c.removeRoutes()
 	}
 	c.handler.Closed()
 }
 
 func (c *Conn) hangUp() {
-	if c.session.remote.Brittle { // it would hang for good at a close_notify, and exits when its checks go unanswered
+	// A brittle sender would hang for good at a close_notify, and exits when its checks go unanswered.
+	owned := c.Owned()
+	if c.session.remote.Brittle || !owned {
 		c.dtls.end()
 	} else {
 		c.Flush() // the goodbye follows the last media
 		c.dtls.Close()
 	}
-	if c.keys != nil && !c.session.remote.Sends {
+	if owned && c.keys != nil && !c.session.remote.Sends {
 		c.session.endpoint.revokeConsent(c.session)
 	}
-	c.dtls.AfterClose(func() { // removing a TCP route closes its connection
-		for _, r := range c.routes {
-			r.remove(c.session)
-		}
-	})
+	c.dtls.AfterClose(c.removeRoutes) // removing a TCP route closes its connection
+}
+
+func (c *Conn) removeRoutes() {
+	for _, r := range c.routes {
+		r.remove(c.session)
+	}
 }

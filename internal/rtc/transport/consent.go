@@ -64,11 +64,12 @@ func (c *Conn) AnswersChecks() bool { return c.answersChecks }
 
 func (c *Conn) sendCheck(ch *challenge) {
 	peer := c.session.Peer()
-	request, err := stun.Build(stun.BindingRequest, stun.NewTransactionIDSetter(ch.id),
-		stun.NewUsername(peer.Ufrag+":"+c.session.local.Load().Ufrag),
-		stun.RawAttribute{Type: stun.AttrICEControlled, Value: ch.id[:8]},
+	parts := append([]stun.Setter{
+		stun.BindingRequest, stun.NewTransactionIDSetter(ch.id),
+		stun.NewUsername(peer.Ufrag + ":" + c.session.local.Load().Ufrag),
 		stun.RawAttribute{Type: stun.AttrPriority, Value: []byte(challengePriority)},
-		stun.NewShortTermIntegrity(peer.Password), stun.Fingerprint)
+	}, c.role()...)
+	request, err := stun.Build(append(parts, stun.NewShortTermIntegrity(peer.Password), stun.Fingerprint)...)
 	if err == nil {
 		copy(c.shard().queue(ch.path, len(request.Raw)), request.Raw)
 	}

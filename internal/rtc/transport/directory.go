@@ -22,8 +22,9 @@ func (d *directory) add(s *Session) {
 }
 
 func (d *directory) remove(s *Session) {
-	d.count.Add(-1)
-	d.byID.Delete(s.id)
+	if d.byID.CompareAndDelete(s.id, s) { // a standby is not there
+		d.count.Add(-1)
+	}
 	d.byUfrag.Delete(s.local.Load().Ufrag)
 }
 

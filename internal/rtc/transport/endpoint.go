@@ -116,6 +116,9 @@ func candidates(bound netip.AddrPort, announce []netip.Addr) []Candidate {
 // Addr returns the bound address.
 func (e *Endpoint) Addr() netip.AddrPort { return e.shards[0].socket.Addr() }
 
+// Candidates returns where peers reach the endpoint.
+func (e *Endpoint) Candidates() []Candidate { return e.candidates }
+
 // Shards returns the number of shards.
 func (e *Endpoint) Shards() int { return len(e.shards) }
 
@@ -125,11 +128,7 @@ func (e *Endpoint) SetChore(chore func()) { e.chore.Store(&chore) }
 // Open prepares a session for a peer whose offer was accepted. Unless it
 // returns an error, the handler's Closed will be called exactly once.
 func (e *Endpoint) Open(remote Remote, handler Handler) (*Session, error) {
-	s := &Session{id: rand.Text(), endpoint: e, remote: remote}
-	s.conn = Conn{session: s, handler: handler}
-	local := NewCredentials()
-	s.local.Store(&local)
-	s.peer.Store(&s.remote.Credentials)
+	s := e.newSession(rand.Text(), NewCredentials(), remote, handler)
 
 	e.closing.RLock()
 	defer e.closing.RUnlock()
@@ -139,6 +138,14 @@ func (e *Endpoint) Open(remote Remote, handler Handler) (*Session, error) {
 	s.unconnected = time.AfterFunc(connectLimit, s.closeUnlessConnected)
 	e.sessions.add(s)
 	return s, nil
+}
+
+func (e *Endpoint) newSession(id string, local Credentials, remote Remote, handler Handler) *Session {
+	s := &Session{id: id, endpoint: e, remote: remote}
+	s.conn = Conn{session: s, handler: handler}
+	s.local.Store(&local)
+	s.peer.Store(&s.remote.Credentials)
+	return s
 }
 
 // Session returns the open session with the given id, or nil.

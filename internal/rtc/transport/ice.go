@@ -91,8 +91,11 @@ func (s *shard) answerCheck(now mono.Time, from path, datagram []byte) {
 		}
 		return
 	}
-	mapped := &stun.XORMappedAddress{IP: from.Peer.Addr().AsSlice(), Port: int(from.Peer.Port())}
-	if !s.respond(from, session.local.Load().Password, stun.BindingSuccess, mapped) {
+	kind, attribute := stun.BindingSuccess, stun.Setter(&stun.XORMappedAddress{IP: from.Peer.Addr().AsSlice(), Port: int(from.Peer.Port())})
+	if session.refusing.Load() {
+		kind, attribute = stun.BindingError, stun.CodeBadRequest
+	}
+	if !s.respond(from, session.local.Load().Password, kind, attribute) {
 		return
 	}
 
@@ -123,6 +126,10 @@ func (c *Conn) checked(now mono.Time, r route, nominated bool) {
 		return
 	}
 	c.remember(r)
+	if c.standby != nil {
+		c.heard = now
+		return
+	}
 	if nominated || c.dtls == nil {
 		c.follow(now, r.path)
 	}

@@ -25,8 +25,8 @@ const (
 
 const (
 	// maxSources bounds the replay state that one peer can make us keep.
-	maxSources    = 48
-	rtpSSRCOffset = 8
+	maxSources                    = 48
+	rtpSSRCOffset, rtcpSSRCOffset = 8, 4
 	// rtcpIndexSize is what SRTCP adds to a packet besides the tag.
 	rtcpIndexSize = 4
 	// maxLaps is how often a source's sequence numbers can have wrapped unseen: 50 Mbit/s of small packets for the consentLimit.
@@ -44,9 +44,10 @@ var (
 
 // Keys protect one session's packets, both ways and in place. They belong to one goroutine.
 type Keys struct {
-	profile  Profile
-	overhead int
-	trains   gcm.Key // seals what a Conn sends, if the profile is GCM
+	profile   Profile
+	inherited bool // another edge has used them, so Pion cannot count the indexes by itself
+	overhead  int
+	trains    gcm.Key // seals what a Conn sends, if the profile is GCM
 
 	header  rtp.Header // reused, so that sealing allocates nothing
 	out, in *srtp.Context
@@ -109,6 +110,10 @@ func (k *Keys) sealTrain(dst []byte, packets []gcm.Packet) error {
 		return nil
 	}
 	for i := range packets {
+		if k.inherited {
+			ssrc, index := packets[i].Nonce.Packet()
+			k.out.SetROC(ssrc, uint32(index/lap))
+		}
 		sealed, err := k.SealRTP(packets[i].AppendPlain(dst[:0]))
 		if err != nil {
 			return err
@@ -186,8 +191,7 @@ func unpadded(header *rtp.Header, payload []byte) ([]byte, error) {
 
 // OpenRTCP decrypts a compound packet.
 func (k *Keys) OpenRTCP(packet []byte) (compound []byte, err error) {
-	const ssrcOffset = 4
-	return k.open(packet, ssrcOffset, func(uint32) ([]byte, error) { return k.in.DecryptRTCP(packet, packet, nil) })
+	return k.open(packet, rtcpSSRCOffset, func(uint32) ([]byte, error) { return k.in.DecryptRTCP(packet, packet, nil) })
 }
 
 // loneReport reports whether a sealed RTCP packet holds a transport-cc report and nothing else. Its first header is not encrypted.

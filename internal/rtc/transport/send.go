@@ -1,6 +1,9 @@
 package transport
 
 import (
+	"encoding/binary"
+	"math"
+
 	"spillway.example/spillway/internal/rtc/gcm"
 	"spillway.example/spillway/internal/rtc/udp"
 )
@@ -11,6 +14,9 @@ const _ = uint(udp.TrainSlack - gcm.Slack)
 // WriteRTP encrypts packets and queues them. Each row of equal size leaves as one train, with the shard's next flush.
 // Two packets with one SSRC and sequence number must be equal byte for byte, or they give the key away.
 func (c *Conn) WriteRTP(packets []gcm.Packet) {
+	if !c.spend(len(packets)) {
+		return
+	}
 	s, overhead := c.shard(), c.keys.Overhead()
 	for len(packets) > 0 {
 		count, segment, size := nextTrain(packets, overhead)
@@ -44,6 +50,12 @@ func nextTrain(packets []gcm.Packet, overhead int) (count, segment, size int) {
 
 // WriteRTCP encrypts and queues a compound packet.
 func (c *Conn) WriteRTCP(compound []byte) {
+	if c.counts.Reports++; !c.spend(1) {
+		return
+	}
+	if c.keys.inherited { // no SSRC's index at an earlier edge was above the count
+		c.keys.out.SetIndex(binary.BigEndian.Uint32(compound[rtcpSSRCOffset:]), min(c.counts.Reports, math.MaxInt32))
+	}
 	packet := c.shard().queue(c.path, len(compound)+c.keys.RTCPOverhead())[:len(compound)]
 	copy(packet, compound)
 	if _, err := c.keys.SealRTCP(packet); err != nil {

@@ -38,6 +38,7 @@ type Session struct {
 	peer        atomic.Pointer[Credentials] // remote's, until ICE is restarted
 	owner       atomic.Pointer[shard]
 	unconnected *time.Timer // closes it at the connectLimit
+	refusing    atomic.Bool // it is an idle standby
 	conn        Conn        // belongs to the owner
 }
 
@@ -63,14 +64,22 @@ func (s *Session) Restart(peer Credentials) Local {
 	return s.Local()
 }
 
+// Restarted reports whether ICE has ever been restarted.
+func (s *Session) Restarted() bool { return s.peer.Load() != &s.remote.Credentials }
+
 // Do runs a task on the owning shard, where it may touch the handler, unless the session has ended.
 func (s *Session) Do(task func(now mono.Time)) {
-	shards := s.endpoint.shards
-	s.adopt(shards[rand.N(len(shards))]).post(func(now mono.Time) {
+	s.post(func(now mono.Time) {
 		if !s.conn.closed {
 			task(now)
 		}
 	})
+}
+
+// post runs a task on the owning shard.
+func (s *Session) post(task func(now mono.Time)) {
+	shards := s.endpoint.shards
+	s.adopt(shards[rand.N(len(shards))]).post(task)
 }
 
 // Close ends the session, soon.

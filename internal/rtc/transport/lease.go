@@ -1,0 +1,43 @@
+package transport
+
+import (
+	"sync/atomic"
+
+	"spillway.example/spillway/internal/base/mono"
+)
+
+// Counts are how many packets a session has been given to send, at this edge and any before it.
+type Counts struct {
+	Packets uint64 // RTP and RTCP
+	Reports uint32 // RTCP alone
+}
+
+// Lease bounds what a session may send while another edge could take it over. The zero Lease bounds nothing.
+type Lease struct {
+	Packets uint64        // the highest that Counts.Packets may reach
+	Until   *atomic.Int64 // a mono.Time, which another goroutine moves
+}
+
+// SetLease has the session drop whatever a lease does not cover. Once the lease's time is over, closing the session
+// also says nothing to the peer, since a DTLS goodbye would end the session at its new edge too.
+func (c *Conn) SetLease(lease Lease) { c.lease = lease }
+
+// Counts returns the session's counts so far.
+func (c *Conn) Counts() Counts { return c.counts }
+
+// spend counts some packets, and reports whether they may be sealed and sent.
+func (c *Conn) spend(packets int) bool {
+	c.counts.Packets += uint64(packets)
+	return c.lease.Until == nil || c.counts.Packets <= c.lease.Packets && c.Owned()
+}
+
+// Owned reports whether the session is certainly this edge's. It reads the clock, because the process may have been paused since its tick began.
+func (c *Conn) Owned() bool {
+	return c.standby == nil && (c.lease.Until == nil || mono.Now() < mono.Time(c.lease.Until.Load()))
+}
+
+// Abandon ends the session at this edge without a word to the peer.
+func (c *Conn) Abandon() {
+	c.lease = Lease{Until: new(atomic.Int64)}
+	c.Close()
+}

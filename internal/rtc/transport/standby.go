@@ -1,0 +1,105 @@
+package transport
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/pion/stun/v4"
+
+	"spillway.example/spillway/internal/base/mono"
+)
+
+// A standby session is a backup edge's end of a viewer's session at another edge. The answer lists the backup with a higher
+// ICE priority than the owner, because Firefox and libnice move only to a pair of higher priority. So that no client picks it,
+// the standby refuses checks with error 400. It notes where they came from, and holds the viewer's NAT open with checks of its own.
+// See journal/migration.md.
+
+const (
+	// keepaliveInterval is a third of the time after which home routers forget a flow.
+	keepaliveInterval = 10 * time.Second
+	// keepaliveRetry follows a keepalive that has not been answered.
+	keepaliveRetry = 2 * time.Second
+	// firstCheckWithin is how long after connecting to its owner a viewer may take to reach a backup, if checks are lost.
+	firstCheckWithin = 1500 * time.Millisecond
+)
+
+// standby is the state of a Conn from StandBy until the viewer has answered a takeover.
+type standby struct {
+	id    [stun.TransactionIDSize]byte // of the latest keepalive
+	timer *time.Timer
+}
+
+// Goodbye is a Handler that ends its session as soon as the peer can be told.
+var Goodbye Handler = closeHandler(func() {})
+
+// closeHandler is a Handler that serves nobody, and only hears of its session's end.
+type closeHandler func()
+
+func (closeHandler) Tick(_ mono.Time, c *Conn) mono.Time       { c.Close(); return mono.Never }
+func (closeHandler) RTP(mono.Time, *Conn, *rtp.Header, []byte) {}
+func (closeHandler) RTCP(mono.Time, *Conn, []byte)             {}
+func (closed closeHandler) Closed()                            { closed() }
+
+// StandBy opens a standby for another edge's session. Endpoint.Session does not find it until TakeOver.
+// It closes by itself if the viewer never checks it, or stops answering. Unless it has been taken over, it then calls closed.
+func (e *Endpoint) StandBy(id string, local Credentials, remote Remote, closed func()) (*Session, error) {
+	s := e.newSession(id, local, remote, closeHandler(closed))
+	s.refusing.Store(true)
+
+	e.closing.RLock()
+	defer e.closing.RUnlock()
+	if e.closed {
+		return nil, ErrClosed
+	}
+	s.conn.standby = &standby{id: stun.NewTransactionID()}
+	s.conn.standby.timer = time.AfterFunc(connectLimit, func() { s.Do(s.conn.keepAlive) })
+	e.sessions.byUfrag.Store(local.Ufrag, s)
+	return s, nil
+}
+
+// ExpectCheck tells a standby that the viewer has connected to its owner. It closes soon unless the viewer has checked it too.
+func (s *Session) ExpectCheck() {
+	if s.owner.Load() == nil {
+		time.AfterFunc(firstCheckWithin, func() { s.Do(s.conn.keepAlive) })
+	}
+}
+
+// keepAlive sends a standby's keepalive if one is due, and books the next.
+func (c *Conn) keepAlive(now mono.Time) {
+	switch silence := now.Sub(c.heard); {
+	case c.standby == nil || c.takeover != nil:
+	case silence >= consentLimit:
+		c.Close()
+	case silence < keepaliveInterval:
+		c.standby.timer.Reset(keepaliveInterval - silence)
+	default:
+		c.standby.id = stun.NewTransactionID()
+		c.checkEveryRoute(c.standby.id)
+		c.standby.timer.Reset(keepaliveRetry)
+	}
+}
+
+func (c *Conn) checkEveryRoute(id [stun.TransactionIDSize]byte) {
+	for _, r := range c.routes {
+		c.sendCheck(&challenge{path: r.path, id: r.path.sign(id)})
+	}
+}
+
+// standbyAnswered takes a STUN success response to a standby.
+func (c *Conn) standbyAnswered(now mono.Time, from path, datagram []byte) {
+	response := stun.Message{Raw: datagram}
+	switch {
+	case response.Decode() != nil:
+	case c.takeover != nil && response.TransactionID == from.sign(c.takeover.id):
+		c.takeoverAnswered(now, from)
+	case response.TransactionID == from.sign(c.standby.id):
+		c.heard = now
+	}
+}
+
+// sign gives each path its own form of a secret transaction id, so that an answer proves which path has heard the check.
+func (p path) sign(id [stun.TransactionIDSize]byte) [stun.TransactionIDSize]byte {
+	sum := sha256.Sum256(p.Peer.AppendTo(id[:]))
+	return [stun.TransactionIDSize]byte(sum[:])
+}

@@ -1,0 +1,120 @@
+package transport
+
+import (
+	"errors"
+	"time"
+
+	"github.com/pion/dtls/v3"
+	"github.com/pion/stun/v4"
+
+	"spillway.example/spillway/internal/base/mono"
+)
+
+// To take a session over, a backup claims the controlling ICE role with the largest tie-breaker, and nominates its own
+// pair. The client loses the role conflict and follows. An ICE-lite agent that does so is outside RFC 8445.
+
+const (
+	// nominationGap is the least time between nominations. It grows to a quarter of the takeover's age.
+	nominationGap = 40 * time.Millisecond
+	// After controlFor, checks in the controlled role give the client its own role back, one every yieldGap until yieldUntil.
+	controlFor, yieldGap, yieldUntil = 5 * time.Second, time.Second, 7 * time.Second
+)
+
+// Secrets let another edge go on with a session. They must travel only on encrypted links.
+type Secrets struct {
+	DTLS    []byte // the finished handshake, from which the SRTP keys are derived
+	Profile Profile
+	Goodbye []byte // the one close_notify that the session may ever send
+}
+
+// String keeps the secrets out of logs.
+func (Secrets) String() string { return "(secret)" }
+
+// Secrets returns those of a connected session.
+func (c *Conn) Secrets() (Secrets, error) {
+	c.dtls.mu.Lock()
+	defer c.dtls.mu.Unlock()
+	state, err := c.dtls.state.MarshalBinary()
+	return Secrets{state, c.keys.profile, c.dtls.goodbye}, err
+}
+
+// takeover is the state of a Conn from TakeOver until the client has its ICE role back.
+type takeover struct {
+	keys        *Keys
+	id          [stun.TransactionIDSize]byte
+	began       mono.Time
+	controlling bool
+}
+
+// TakeOver turns a standby into a session that goes on from the given counts. The handler's first Tick follows once the viewer
+// has answered. Unless it returns an error, the handler's Closed will be called exactly once, in place of the standby's.
+func (s *Session) TakeOver(secrets Secrets, from Counts, handler Handler) error {
+	state := new(dtls.State)
+	if state.UnmarshalBinary(secrets.DTLS) != nil {
+		return errors.New("the session's DTLS state cannot be read")
+	}
+	keys, err := NewKeys(state, secrets.Profile, s.remote.Passive)
+	if err != nil {
+		return err
+	}
+	keys.inherited = true
+	s.endpoint.sessions.add(s)
+	s.post(func(now mono.Time) {
+		c := &s.conn
+		if c.closed {
+			s.endpoint.sessions.remove(s)
+			handler.Closed()
+			return
+		}
+		c.handler, c.counts = handler, from
+		c.dtls = &DTLS{config: c.dtlsConfig(), state: state, goodbye: secrets.Goodbye}
+		c.takeover = &takeover{keys: keys, id: stun.NewTransactionID(), began: now, controlling: true}
+		s.refusing.Store(false)
+		c.checkEveryRoute(stun.NewTransactionID()) // Pion changes its role at the first check, and answers only the second
+		c.nominate(now)
+	})
+	return nil
+}
+
+// nominate sends a takeover's next check, and books the one after. Nominations go on until the viewer's feedback shows that it has followed.
+func (c *Conn) nominate(now mono.Time) {
+	t := c.takeover
+	age := now.Sub(t.began)
+	wait := max(nominationGap, age/4)
+	switch t.controlling = age < controlFor; {
+	case c.standby != nil && (!t.controlling || len(c.routes) == 0):
+		c.Abandon()
+		return
+	case c.standby != nil:
+		c.checkEveryRoute(t.id)
+	case !t.controlling:
+		wait = yieldGap
+		fallthrough
+	case !c.settled:
+		c.sendCheck(&challenge{path: c.path, id: stun.NewTransactionID()})
+	default:
+		wait = controlFor - age
+	}
+	if age >= yieldUntil {
+		c.takeover = nil
+		return
+	}
+	time.AfterFunc(wait, func() { c.session.Do(c.nominate) })
+}
+
+// takeoverAnswered starts the media. Chromium would drop any that came from an address before a check had passed on it.
+func (c *Conn) takeoverAnswered(now mono.Time, from path) {
+	c.standby.timer.Stop()
+	c.standby, c.heard = nil, now
+	c.moveTo(from)
+	c.connect(now, c.takeover.keys)
+}
+
+// role returns the attributes that state our ICE role in a check. Each tie-breaker wins a conflict with any client.
+func (c *Conn) role() []stun.Setter {
+	if c.takeover != nil && c.takeover.controlling {
+		const largest = "\xff\xff\xff\xff\xff\xff\xff\xff"
+		return []stun.Setter{stun.RawAttribute{Type: stun.AttrICEControlling, Value: []byte(largest)}, stun.RawAttribute{Type: stun.AttrUseCandidate}}
+	}
+	return []stun.Setter{stun.RawAttribute{Type: stun.AttrICEControlled, Value: make([]byte, 8)}}
+}
