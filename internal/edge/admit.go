@@ -64,6 +64,7 @@ func (e *Edge) admit(request signal.WatchRequest) (signal.Grant, error) {
 	}
 	v.follow()
 	v.demand.state(v.streams, 0)
+	v.prepareMigration(request, offered)
 	video, audio := v.sources()
 	if open := func() error { return v.open(offered.Remote) }; reserves {
 		e.noShows.reserved.Add(1)

@@ -61,9 +61,12 @@ func (e *Edge) Drain(ctx context.Context) error {
 	return nil
 }
 
-// drain has the viewer depart. If only a picture can carry the news, that is with the next one: it might
+// drain has the viewer migrate, or else depart. If only a picture can carry the news, that is with the next one: it might
 // otherwise be the keyframe at which the edge stops, and the viewer would ask for it elsewhere too late.
 func (v *viewer) drain(now mono.Time) {
+	if v.planMigration(now) {
+		return
+	}
 	if !v.awaitsPicture(now) {
 		v.depart(now)
 	} else if !v.drained {

@@ -15,6 +15,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/gcm"
@@ -49,6 +50,10 @@ type Config struct {
 	Bitrate  int // of its path, in bit/s; zero if unknown
 	Joins    *admission.Queue
 	Log      *slog.Logger
+
+	Backups *backup.Service // nil if sessions do not migrate
+	// Migrated is told of each session that the edge has taken over from another.
+	Migrated func(session string, holder signal.Holder)
 }
 
 // Edge is the role that serves viewers. Its Store is the cascade's sink.
@@ -59,6 +64,8 @@ type Edge struct {
 	log      *slog.Logger
 	upstream atomic.Pointer[Upstream]
 	shards   []shardState
+	backups  *backup.Service
+	migrated func(session string, holder signal.Holder)
 
 	roster    roster
 	line      line
@@ -87,6 +94,9 @@ func New(config Config) *Edge {
 	e.line.first = make(chan struct{}, 1)
 	e.control.controller.Bitrate = float64(config.Bitrate)
 	e.control.init(shards)
+	if e.backups, e.migrated = config.Backups, config.Migrated; e.backups != nil {
+		e.backups.Attach(e, shards)
+	}
 	e.running.Go(e.runControl)
 	return e
 }

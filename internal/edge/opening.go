@@ -53,13 +53,16 @@ func (v *viewer) pictureLost(now mono.Time, s *stream) {
 		return
 	}
 	v.shard.requests.Add(1)
-	v.notePictureLost(now, s)
+	jumped := s.jumped
+	if s.jumped = false; !jumped {
+		v.notePictureLost(now, s)
+	}
 	if v.lacksStart(s) && s.opening.resends < maxResends {
 		s.opening.doubtTill = cmp.Or(s.opening.doubtTill, now.Add(secondOpinion))
 		return
 	}
 	// A request that crossed a keyframe would have the sender make a second just behind it, for everybody.
-	if !s.frames.KeyframeAhead() && !v.link.Awaited(now, s.video.Opened()) {
+	if !jumped && !s.frames.KeyframeAhead() && !v.link.Awaited(now, s.video.Opened()) {
 		v.edge.requestKeyframe(s.id, s.frames.Layer())
 	}
 	if v.mayLackStart(s) && s.opening.resends < maxResends && now >= s.opening.resentBy {

@@ -35,9 +35,12 @@ type Config struct {
 	GossipAdvertise string   `placeholder:"IP:PORT" help:"Where other nodes reach --gossip, if its port is mapped."`
 	URL             string   `help:"This front door as clients reach it, for others to name as an alternative (default: from --http and --announce)."`
 
-	Seats       int      `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
-	MaxMbit     int      `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. Once the mean passes 78% of it, the edge lowers layers and then refuses."`
-	Shards      int      `help:"Goroutines that carry media (default: one per core)."`
+	Seats   int `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
+	MaxMbit int `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. Once the mean passes 78% of it, the edge lowers layers and then refuses."`
+	Shards  int `help:"Goroutines that carry media (default: one per core)."`
+	// Migrate lets any client play on when its edge dies or drains. It is off because the lab and the overload schedules have yet to pass
+	// with it. Turn it on where stock players watch and edges have room to spare (journal/migration.md).
+	Migrate     bool     `negatable:"" help:"Give each viewer's session two backup edges, which take it over if this edge fails or drains. It needs three nodes, and this flag on the other edges too."`
 	Unsegmented bool     `help:"Send to viewers packet by packet, at several times the CPU cost: for a network card that mishandles segmented sends."`
 	Public      bool     `help:"Let anyone watch at this front door, without a token."`
 	RevokedFile string   `placeholder:"FILE" help:"Lists holders and tokens to shut out, one a line. It is read again every second."`

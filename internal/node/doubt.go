@@ -38,6 +38,9 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 		return signal.Grant{}, tree.ErrSplit
 	}
 	grant, err := e.Edge.Watch(request)
+	if err == nil {
+		e.ListBackups(&grant)
+	}
 	if err != nil && signal.AsRefusal(err).Reason == signal.NotLive {
 		for _, wanted := range request.Streams {
 			if doubted := e.node.doubt(id(wanted.Stream)); doubted != nil {

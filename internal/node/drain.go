@@ -47,6 +47,7 @@ func (n *Node) Drain() <-chan struct{} {
 func (n *Node) drainRoles(ctx context.Context) (err error) {
 	if n.edge != nil {
 		err = n.edge.Drain(ctx)
+		n.leavePacts(ctx)
 	}
 	if n.origin != nil {
 		err = errors.Join(err, n.origin.Drain(ctx))

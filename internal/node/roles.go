@@ -10,6 +10,7 @@ import (
 	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/edge"
+	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/origin"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -19,6 +20,7 @@ type roles struct {
 	endpoint *transport.Endpoint // shared by origin and edge
 	origin   *origin.Origin
 	edge     *edge.Edge
+	backups  *backup.Service // on every node, as an arbiter at least
 	// trees are the node's places in the cascade, highest first: an edge beside
 	// an origin or a relay is a child like any other.
 	trees []*cascade.Node
@@ -32,6 +34,7 @@ func (r *roles) lowest() *cascade.Node { return r.trees[len(r.trees)-1] }
 
 func (n *Node) startRoles() (err error) {
 	p := n.plan
+	n.startBackups()
 	if p.has(fleet.Origin) || p.has(fleet.Edge) {
 		n.endpoint, err = transport.Listen(transport.Config{
 			Addr: p.media, Announce: p.announce, Shards: p.Shards, Unsegmented: p.Unsegmented,
@@ -68,7 +71,7 @@ func (n *Node) startRole(role fleet.Role) error {
 		config.Socket = n.listeners.links
 	}
 	if role == fleet.Edge {
-		n.edge = edge.New(edge.Config{Endpoint: n.endpoint, Seats: p.Seats, Bitrate: p.MaxMbit * 1e6, Joins: n.joins, Log: n.log})
+		n.edge = edge.New(n.withBackups(edge.Config{Endpoint: n.endpoint, Seats: p.Seats, Bitrate: p.MaxMbit * 1e6, Joins: n.joins, Log: n.log}))
 		n.onClose(n.edge.Close)
 		config.Sink, config.Load = n.edge, n.edge.Load
 	}

@@ -41,6 +41,13 @@ func (h *Holders) add(session string, holder signal.Holder) error {
 	return h.revocations.Check(holder)
 }
 
+// Adopt registers a session that has migrated from another edge, and ends it if its holder is revoked.
+func (h *Holders) Adopt(id string, holder signal.Holder) {
+	if session, lives := h.session(id); lives && h.add(id, holder) != nil {
+		session.Close()
+	}
+}
+
 // Enforce ends the sessions of revoked holders, and returns how many each had.
 func (h *Holders) Enforce() map[string]int {
 	h.mu.Lock()

@@ -184,7 +184,7 @@ func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequ
 // created answers with the session that a node has granted, to a client that may have fled others.
 func (d *Door) created(w http.ResponseWriter, r *http.Request, node string, reply placement.Reply, fled ...string) {
 	header := w.Header()
-	header.Set("Location", d.prefix+"/session/"+node+"/"+url.PathEscape(reply.Grant.Session))
+	header.Set("Location", d.prefix+"/session/"+holderList(node, reply.Grant.Backups)+"/"+url.PathEscape(reply.Grant.Session))
 	header.Set("ETag", reply.ETag)
 	header.Set("Accept-Patch", patchTypes)
 	header.Set("Content-Type", sdpType)

@@ -22,18 +22,18 @@ const sessionCallWithin = 2 * time.Second
 
 var errNoSession = signal.Refuse(signal.NoSession, "there is no such session")
 
-// callHolder calls the node that the session's URL names.
-func callHolder[Request, Reply any](d *Door, r *http.Request, method rpc.Method[Request, Reply], request Request) (reply Reply, err error) {
-	leave, err := d.limits.call(r.PathValue("node"))
+// callNode calls a node that a session's URL names.
+func callNode[Request, Reply any](ctx context.Context, d *Door, node string, method rpc.Method[Request, Reply], request Request) (reply Reply, err error) {
+	leave, err := d.limits.call(node)
 	if err != nil {
 		return reply, err
 	}
 	defer leave()
 	// A page that is closing sends DELETE and does not wait, so the call goes on without it.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), sessionCallWithin)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sessionCallWithin)
 	defer cancel()
-	reply, err = method.Call(ctx, d.config.Calls, r.PathValue("node"), request)
-	for _, namesake := range d.config.Members().Namesakes(r.PathValue("node")) { // another door may know it by that name
+	reply, err = method.Call(ctx, d.config.Calls, node, request)
+	for _, namesake := range d.config.Members().Namesakes(node) { // another door may know it by that name
 		if signal.IsRefusal(err) && signal.AsRefusal(err).Reason == signal.NoSession {
 			reply, err = method.Call(ctx, d.config.Calls, namesake.Name, request)
 		}

@@ -238,7 +238,7 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 // KeyframeRequest returns the layer on which the viewer needs a keyframe sooner than one is likely to come, or nil.
 func (c *Cursor) KeyframeRequest(now mono.Time) *Track {
 	target := c.target
-	if target == nil || c.Done() || c.tooSoon(now, target) {
+	if target == nil || c.Done() || c.migrated && (c.after != nil || c.exact && !c.begun && target.keyAfter(c.position) != nil) || c.tooSoon(now, target) {
 		return nil // as when it was handed over ahead of time
 	}
 	if c.hurried {

@@ -27,6 +27,8 @@ type resumption struct {
 	shift   media.Position // added to all that the viewer is told
 	matches *uint32        // the same timestamp, kept if the mover matches a next sender's keyframe with its old edge's word
 
+	migrated, exact bool // see MigratedCursor
+
 	unseen [media.MaxLayers]bool // the slots that were too far short of the mover's timestamp for it to have come from them
 }
 
@@ -59,6 +61,9 @@ func (c *Cursor) placed() bool {
 		}
 	}
 	c.position, c.resumed, c.after = position, position, nil
+	if c.migrated {
+		c.placeMigrated()
+	}
 	return true
 }
 

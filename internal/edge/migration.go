@@ -1,0 +1,151 @@
+package edge
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/rtc/offer"
+	"spillway.example/spillway/internal/rtc/transport"
+)
+
+// This file is an edge's side as the owner of sessions that have backup edges. standby.go has its side as a backup.
+
+const (
+	// A backup that has reached no origin for feedLostAfter is handed no session. When all edges lose their feed
+	// together, each has heard that of its backups before it would hand over at starvedAfter.
+	feedLostAfter = starvedAfter / 2
+	// leaseWait is how often a session whose lease has run out looks for a new one.
+	leaseWait = 20 * time.Millisecond
+	// usualKeyframeWait is a hand-over's lead and one usual group.
+	usualKeyframeWait = 500*time.Millisecond + drainSpread
+)
+
+// migration is a viewer's state for moving to a backup edge.
+type migration struct {
+	cover       backup.Cover
+	description *backup.Description // from the viewer's admission until its backups are introduced
+	reachedAt   mono.Time           // when the viewer last owed no acknowledgement
+	unreached   bool                // that has been counted against the edge's reach
+	plannedAt   mono.Time           // zero unless a migration is planned
+}
+
+// prepareMigration notes what the viewer's backups will need to know, if the edge has any.
+func (v *viewer) prepareMigration(request signal.WatchRequest, offered *offer.Viewer) {
+	if v.edge.backups != nil {
+		d := &backup.Description{Request: request, Offer: *offered}
+		d.Request.Offer, d.Request.Replaces, d.Offer.Remote.Turns = "", "", nil
+		v.migration.description = d
+		v.migration.cover.Init(v.edge.backups)
+	}
+}
+
+// ListBackups gives a session that Watch has just granted its backup edges, and adds them to the grant. It waits for a round trip to them.
+func (e *Edge) ListBackups(grant *signal.Grant) {
+	if e.backups == nil {
+		return
+	}
+	v := e.roster.find(grant.Session)
+	if v == nil {
+		return
+	}
+	d := *v.migration.description
+	d.Session, d.Local, v.migration.description = grant.Session, v.session.Local().Credentials, nil
+	names, candidates := v.migration.cover.Introduce(d)
+	grant.Backups, grant.Answer = names, offer.WithBackups(grant.Answer, candidates)
+}
+
+// State implements backup.Session.
+func (v *viewer) State(withSecrets bool) backup.State {
+	conn := v.receiver.conn
+	state := backup.State{Reports: conn.Counts().Reports, Numbered: v.account.Numbered(), Choice: v.choice}
+	if withSecrets {
+		if secrets, err := conn.Secrets(); err == nil { // without them, the backup says why it cannot take over
+			state.Secrets = &secrets
+		}
+	}
+	for i := range v.streams {
+		s := &v.streams[i]
+		state.Streams = append(state.Streams, backup.Stream{Layer: s.wanted, Place: s.frames.Place(), Video: s.video.Numbers()})
+		if s.sound != nil {
+			state.Streams[i].Audio = s.sound.track.Numbers()
+		}
+	}
+	return state
+}
+
+// keepSession reports whether the session is this edge's to serve in this tick. It ends a session that has gone to a backup.
+func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
+	if v.edge.backups == nil {
+		return true
+	}
+	cover := &v.migration.cover
+	if conn.OnTCP() || v.session.Restarted() {
+		cover.Dismiss()
+	}
+	for i := range v.streams {
+		if s := &v.streams[i]; s.backedUp != s.frames.Publication() {
+			s.backedUp = s.frames.Publication()
+			cover.Changed()
+		}
+	}
+	switch right := cover.Step(now, conn, v); {
+	case right == backup.Wait:
+		return false
+	case right == backup.Quit, (v.failsViewer(now) || v.reachedMigration(now)) && cover.HandOver(conn, v):
+		v.lost = true // so that its end is not counted against the edge's reach
+		conn.Abandon()
+		return false
+	case v.reachedMigration(now): // its backup can no longer take it
+		v.migration.plannedAt = 0
+		v.depart(now)
+	}
+	return true
+}
+
+// failsViewer reports whether the edge has lost its feed, or reaches neither this viewer nor any other.
+// A viewer that gets nothing may still be heard, so only its acknowledgements count.
+func (v *viewer) failsViewer(now mono.Time) bool {
+	m, reach := &v.migration, &v.edge.reach
+	if v.feedbacks < regularFeedback || !v.link.Overdue(now) {
+		m.reachedAt, m.unreached = now, false
+	}
+	unreachedFor := now.Sub(max(m.reachedAt, v.acknowledged))
+	if unreachedFor > unansweredDoubt && !m.unreached {
+		m.unreached = true
+		reach.lose(now)
+	}
+	return !v.fedWithin(now, starvedAfter) || unreachedFor > unansweredSilence && reach.unconfirmed()
+}
+
+// planMigration has the viewer go to its backup at its main picture's next keyframe, and reports false if it must depart instead.
+// Other pictures would freeze until their own keyframes, so a client that has several and can overlap two sessions does that.
+func (v *viewer) planMigration(now mono.Time) bool {
+	m := &v.migration
+	if m.plannedAt == 0 && v.leaveBy == 0 && !v.drained && (len(v.streams) == 1 || !v.overlaps) && m.cover.CanHandOver() {
+		m.plannedAt = now
+		v.main().frames.HandOver()
+	}
+	return m.plannedAt != 0
+}
+
+// reachedMigration reports whether a planned migration is due. It asks for the keyframe if that does not come by itself.
+func (v *viewer) reachedMigration(now mono.Time) bool {
+	if v.migration.plannedAt == 0 {
+		return false
+	}
+	main, waited := v.main(), now.Sub(v.migration.plannedAt)
+	if waited > usualKeyframeWait && !main.frames.Done() && !main.frames.KeyframeAhead() {
+		v.edge.requestKeyframe(main.id, main.frames.Layer())
+	}
+	return main.frames.Done() && main.video.Idle() || waited > drainLimit
+}
+
+// endMigration tells the viewer's backups that its session is over, unless it may go on at one of them.
+func (v *viewer) endMigration() {
+	if conn := v.receiver.conn; conn == nil || conn.Owned() {
+		v.migration.cover.Dismiss()
+	}
+	v.migration.cover.Close()
+}

@@ -1,0 +1,86 @@
+package edge
+
+import (
+	"errors"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/edge/cache"
+	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/rtc/transport"
+)
+
+// This file is an edge's side as the backup of other edges' sessions. migration.go has its side as an owner.
+
+// Condition implements backup.Edge.
+func (e *Edge) Condition() backup.Condition {
+	now, viewers := mono.Now(), e.roster.len()
+	condition := backup.Condition{Willing: !e.draining.Load(), Serving: e.fedWithin(now, feedLostAfter) && !e.reach.doubted(now)}
+	if e.roomFor(true, nil) == nil {
+		condition.Room = min(e.limit(true), e.control.decided().RoomFor(true, viewers).Viewers) - viewers
+	}
+	return condition
+}
+
+// Candidates implements backup.Edge.
+func (e *Edge) Candidates() []transport.Candidate { return e.endpoint.Candidates() }
+
+// standby is the idle end of another edge's session. It holds no seat.
+type standby struct {
+	*transport.Session
+	edge        *Edge
+	description *backup.Description
+}
+
+// StandBy implements backup.Edge.
+func (e *Edge) StandBy(d *backup.Description, closed func()) (backup.Standby, error) {
+	session, err := e.endpoint.StandBy(d.Session, d.Local, d.Offer.Remote, closed)
+	return standby{session, e, d}, err
+}
+
+// TakeOver seats the viewer like any that is failing over. If there is no room, it takes the session over only to end it,
+// which tells the viewer at once to ask again.
+func (s standby) TakeOver(m backup.Migration) error {
+	e, v := s.edge, s.viewer(m)
+	err := e.roomFor(true, nil)
+	if err == nil {
+		err = e.roster.seat(v, e.limit(true), func() error { return s.resume(m, v) })
+	}
+	if err == nil {
+		e.migrated(s.ID(), s.description.Request.Holder)
+	} else if s.resume(m, transport.Goodbye) != nil {
+		s.Close()
+	}
+	return err
+}
+
+func (s standby) resume(m backup.Migration, handler transport.Handler) error {
+	if m.Secrets == nil {
+		return errors.New("the session's keys did not come")
+	}
+	return s.Session.TakeOver(*m.Secrets, transport.Counts{Packets: m.Sealed, Reports: m.Reports + lease.Jump}, handler)
+}
+
+// viewer returns one that goes on above every index, and after every frame, that the last owner can have sent.
+func (s standby) viewer(m backup.Migration) *viewer {
+	e := s.edge
+	v := newViewer(e, s.description.Request, &s.description.Offer)
+	v.session, v.choice, v.serial = s.Session, m.Choice, e.serials.next()
+	v.eager = true // its handshake is long over
+	v.migration.cover.Inherit(m)
+	v.account.Continue(m.Numbered + lease.Jump)
+	for i, was := range m.Streams {
+		stream := &v.streams[i]
+		stream.wanted, stream.jumped = was.Layer, true
+		stream.frames = cache.MigratedCursor(m.StoppedAt, &e.Store, stream.id, was.Place)
+		stream.video.Continue(was.Video, lease.Jump)
+		if stream.sound != nil {
+			stream.sound.track.Continue(was.Audio, lease.Jump)
+		}
+	}
+	v.played.Store(true)
+	v.demand.open(mono.Now(), true, e.control.decided().Lowered > 0)
+	v.follow()
+	v.demand.state(v.streams, 0)
+	return v
+}

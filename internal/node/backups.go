@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/rpc"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge"
+	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/edge/lease"
+)
+
+// What edges ask of their backups and arbiters.
+const (
+	exchangeCall rpc.Method[backup.Request, backup.Reply] = "backup"
+	claimCall    rpc.Method[backup.Claim, lease.Process]  = "claim"
+)
+
+// startBackups has the node arbitrate between other edges. Its own edge joins in when it starts.
+func (n *Node) startBackups() {
+	describe := func(m fleet.Member) backup.Member {
+		return backup.Member{Name: m.Name, Zone: m.Zone, Machine: m.Link.Addr(), Edge: m.Has(fleet.Edge)}
+	}
+	n.backups = backup.New(backup.Config{
+		Self: describe(n.self), ZoneOnly: n.plan.ZoneOnly, Log: n.log,
+		Members: func() (others []backup.Member) {
+			view := n.fleet.View()
+			for _, m := range slices.Concat(view.Alive, view.Absent) { // calls know better than gossip who is alive
+				if m.Link != n.self.Link && !m.Drained {
+					others = append(others, describe(m))
+				}
+			}
+			return others
+		},
+		Exchange: func(ctx context.Context, node string, request backup.Request) (backup.Reply, error) {
+			return exchangeCall.Call(ctx, n.calls, node, request)
+		},
+		Claim: func(ctx context.Context, node string, claim backup.Claim) (lease.Process, error) {
+			return claimCall.Call(ctx, n.calls, node, claim)
+		},
+	})
+	exchangeCall.Handle(n.calls, n.backups.Exchange)
+	claimCall.Handle(n.calls, n.backups.Claim)
+	n.onClose(n.backups.Close)
+}
+
+// withBackups has an edge take part in migrations, if those are on.
+func (n *Node) withBackups(config edge.Config) edge.Config {
+	if n.plan.Migrate {
+		config.Backups = n.backups
+		config.Migrated = func(session string, holder signal.Holder) { n.holders.Adopt(session, holder) }
+	}
+	return config
+}
+
+// leavePacts waits until a draining edge has delivered its last hand-over, and other edges no longer count on it.
+func (n *Node) leavePacts(ctx context.Context) {
+	const within, lookInterval = 2 * time.Second, 20 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	for ctx.Err() == nil && !n.backups.Idle() {
+		time.Sleep(lookInterval)
+	}
+}
