@@ -35,6 +35,7 @@ type layout struct {
 	senderDelay            time.Duration // one way; 5 ms if zero
 	feedback               time.Duration // between a viewer's reports
 	viewerPath             simnet.Path
+	migrate                bool
 	https                  bool
 	thinning               float64 // as in simnet.Network
 
@@ -58,6 +59,7 @@ type server struct {
 
 // start starts the fleet and the sender, and returns once the edges are fed.
 func (w *world) start(l layout) {
+	l.migrate = l.migrate || w.migrate
 	w.layout, w.network.MediaPort, w.network.Thinning = l, mediaPort, cmp.Or(l.thinning, 1)
 	w.step("%+v", l)
 	w.origins = w.newServers("origin", 1, l.origins)
@@ -91,6 +93,7 @@ func (w *world) boot(s *server) {
 		Role: strings.Split(s.role, ","), Name: s.name, Shards: 1, Public: true, ClockOffset: s.clockOffset,
 		HTTP: s.at(httpPort), Admin: s.at(adminPort), Media: s.at(mediaPort), Gossip: s.at(gossipPort), Link: s.at(linkPort),
 	}
+	config.Migrate = w.layout.migrate
 	for _, origin := range w.origins {
 		config.Join = append(config.Join, origin.at(gossipPort))
 	}

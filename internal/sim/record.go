@@ -19,6 +19,7 @@ type record struct {
 	offers     []time.Duration
 	setbacks   []setback
 	sessions   []session
+	migrations []session // of any of them, to a backup edge
 	frames     []shown
 }
 
@@ -92,9 +93,12 @@ func (r *record) watchesAt(t time.Duration) bool {
 
 // edgeAt returns the edge of the latest session by then.
 func (r *record) edgeAt(t time.Duration) (edge string) {
-	for _, s := range r.sessions {
-		if s.granted <= t {
-			edge = s.edge
+	var since time.Duration
+	for _, stays := range [...][]session{r.sessions, r.migrations} {
+		for _, s := range stays {
+			if since <= s.granted && s.granted <= t {
+				edge, since = s.edge, s.granted
+			}
 		}
 	}
 	return edge
@@ -132,6 +136,9 @@ func (r *record) String() string {
 	}
 	for _, s := range r.sessions {
 		lines = append(lines, line{s.granted, "is seated on " + s.edge})
+	}
+	for _, s := range r.migrations {
+		lines = append(lines, line{s.granted, "migrates to " + s.edge})
 	}
 	for i, frame := range r.frames {
 		if i == 0 || frame.layer != r.frames[i-1].layer || frame.at-r.frames[i-1].at > freeze/2 {

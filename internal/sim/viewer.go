@@ -27,13 +27,15 @@ var identity = sync.OnceValue(func() *transport.Identity { return must(transport
 type watcher struct {
 	given []*server // whose doors it starts with, if not any edge's
 	record
-	world     *world
-	machine   *simnet.Machine
-	signaller dial.Signaller
-	core      *viewer.Viewer
-	tickAt    mono.Time
-	mute      bool // it makes one offer, and never connects
-	browser   bool // it sends only what the player can
+	world       *world
+	machine     *simnet.Machine
+	signaller   dial.Signaller
+	core        *viewer.Viewer
+	tickAt      mono.Time
+	mute        bool // it makes one offer, and never connects
+	browser     bool // it sends only what the player can
+	stock       bool // it makes no offer once it has had a session
+	counterMode bool // it has only AES-CM
 	// wire, if set, stands between a session and its own.
 	wire func(open func(dial.Receiver) dial.Wire, receiver dial.Receiver) dial.Wire
 
@@ -96,7 +98,7 @@ func (v *watcher) begin() {
 	doors := w.doors(given)
 	config := viewer.Config{
 		Target: must(viewer.ParseTarget(doors[0]+"/whep/"+broadcast+"/"+streamName, doors[1:])), Offer: viewer.NewOffer(1, 0),
-		Identity: identity(), Patient: true, FeedbackInterval: w.layout.feedback, Seed: w.random.Uint64(), Options: dial.Options{Browser: v.browser},
+		Identity: identity(), Patient: true, FeedbackInterval: w.layout.feedback, Seed: w.random.Uint64(), Options: dial.Options{Browser: v.browser, CounterMode: v.counterMode},
 	}
 	if w.layout.sound {
 		config.Offer = viewer.NewOffer(1, 1)
@@ -134,6 +136,9 @@ func (v *watcher) post(f func(now mono.Time)) { v.world.network.After(0, func() 
 
 // Request implements viewer.Driver, as Wire and Leave do.
 func (v *watcher) Request(_ mono.Time, url, offer string, done func(mono.Time, *dial.Grant, error)) {
+	if v.stock && len(v.sessions) > 0 {
+		return
+	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), viewer.RequestTimeout)
 		defer cancel()
@@ -147,6 +152,9 @@ func (v *watcher) Request(_ mono.Time, url, offer string, done func(mono.Time, *
 }
 
 func (v *watcher) Wire(_ string, receiver dial.Receiver) dial.Wire {
+	if v.world.layout.migrate {
+		receiver = &migrationWatch{Receiver: receiver, viewer: v}
+	}
 	open := func(receiver dial.Receiver) dial.Wire { return v.machine.Wire(v.do, v.post, receiver) }
 	if v.wire != nil {
 		return v.wire(open, receiver)

@@ -31,7 +31,9 @@ type world struct {
 	origins, relays, edges []*server
 	sender                 *sender
 	viewers                audience
-	clients                uint32 // how many addresses they have been given
+	clients                uint32              // how many addresses they have been given
+	watching               map[netip.Addr]bool // the viewers' addresses
+	migrate                bool                // every schedule runs with --migrate
 	cutOff                 map[*simnet.Machine]reach
 	side                   map[netip.Addr]int // of a cut between nodes, from 1
 
@@ -48,7 +50,8 @@ func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 1)), network: simnet.New(seed), cutOff: map[*simnet.Machine]reach{}}
 	w.ring = must(secret.Parse(secret.Generate()))
 	w.log = w.newLog(slog.LevelInfo)
-	w.network.Lost = w.isCut
+	w.network.Lost, w.watching = w.isCut, map[netip.Addr]bool{}
+	w.tapNonces()
 	go w.keepTime()
 	return w
 }

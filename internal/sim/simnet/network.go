@@ -16,6 +16,8 @@ import (
 type Network struct {
 	// Lost, if set, reports whether a packet is lost on its way, as in a partition.
 	Lost func(from, to *Machine) bool
+	// Tap, if set, is shown every UDP datagram as it is sent. It must not keep it.
+	Tap func(from, to netip.AddrPort, datagram []byte)
 	// Rejects says that a connection whose first packet is lost is refused instead, as by a firewall.
 	Rejects bool
 	// In a small world, each RTP or RTCP packet to or from MediaPort stands for Thinning of them, so that a few thin streams

@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"net/netip"
+	"slices"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/client/dial"
+	"spillway.example/spillway/internal/rtc/transport"
+)
+
+// migrationWatch stands before a session's receiver, and records each new edge from which the session's media comes.
+type migrationWatch struct {
+	dial.Receiver
+	viewer  *watcher
+	sources []netip.Addr
+}
+
+func (m *migrationWatch) Receive(at mono.Time, from transport.Candidate, datagram []byte) {
+	if addr := from.Addr.Addr(); !slices.Contains(m.sources, addr) && transport.Classify(datagram) >= transport.KindRTP {
+		if m.sources = append(m.sources, addr); len(m.sources) > 1 {
+			edges := m.viewer.world.edges
+			edge := edges[slices.IndexFunc(edges, func(e *server) bool { return e.addr == addr })]
+			m.viewer.migrations = append(m.viewer.migrations, session{granted: now(), edge: edge.name})
+		}
+	}
+	m.Receiver.Receive(at, from, datagram)
+}

@@ -1,0 +1,237 @@
+package sim
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+func init() {
+	schedules["migrate-owner-fails"] = schedule{migrateOwnerFails, 40}
+	schedules["migrate-owner-is-cut"] = schedule{migrateOwnerIsCut, 20}
+	schedules["migrate-helper-fails"] = schedule{migrateHelperFails, 20}
+	schedules["migrate-twice"] = schedule{migrateTwice, 20}
+	schedules["migrate-drain"] = schedule{migrateDrain, 20}
+	schedules["migrate-thick"] = schedule{migrateThick, 2}
+	schedules["migrate-no-room"] = schedule{migrateNoRoom, 10}
+	schedules["migrate-chaos"] = schedule{migrateChaos, 40}
+}
+
+// startMigrating starts an origin and edges that back each other up and have room to spare.
+func (w *world) startMigrating(edges int, changes ...func(*layout)) {
+	l, _ := w.smallLayout(seats, edges)
+	l.migrate, l.sound, l.thinning, l.seats, l.deaf = true, true, 1, 100, oneOf(w, false, false, true)
+	l.viewerPath.Delay, l.viewerPath.Loss = between(w, 5*time.Millisecond, 30*time.Millisecond), 0
+	for _, change := range changes {
+		change(&l)
+	}
+	w.start(l)
+	time.Sleep(2 * time.Second)
+}
+
+// seatMixed seats viewers with either cipher. Half are stock clients, which never ask again.
+func (w *world) seatMixed(count int) audience {
+	crowd := w.arrive(count, time.Second)
+	for _, v := range crowd {
+		v.stock, v.browser, v.counterMode = v.id%2 == 0, v.id%2 == 0, oneOf(w, false, true)
+	}
+	time.Sleep(between(w, 4*time.Second, 4*time.Second+groupLength))
+	w.expect(crowd, 0, "no picture although there is room", func(v *watcher) bool { return !v.watchesAt(now()) })
+	return crowd
+}
+
+// silence takes a node away in one of the ways that other nodes cannot tell apart.
+func (w *world) silence(s *server) (mend func()) {
+	cut := func(s *server) func() { return w.cut(s, oneOf(w, everyone, nodes, toNodes)) }
+	return oneOf(w, w.kill, w.pause, cut)(s)
+}
+
+// expectGaps holds every viewer's video and audio to a longest gap, and its audio to the sender's order.
+func (w *world) expectGaps(crowd audience, began, video, audio time.Duration) {
+	for _, v := range crowd {
+		if gap := v.longestGap(since(began)); gap.length() > video {
+			w.failf("viewer %d had no video from %v, which is over %v", v.id, gap, video)
+			w.examples = append(w.examples, v)
+		}
+		sounds := append(slices.Clip(v.sounds), sound{now(), 1 << 31})
+		for i, s := range sounds[1:] {
+			if last := sounds[i]; s.number <= last.number || s.at > began && s.at-last.at > audio {
+				w.failf("viewer %d heard %+v after %+v, where %v is the longest gap", v.id, s, last, audio)
+			}
+		}
+	}
+}
+
+func (w *world) expectMigrations(crowd audience, began time.Duration, count int) {
+	w.expect(crowd, 0, fmt.Sprint("did not migrate ", count, " times"), func(v *watcher) bool { return len(v.migrations) != count })
+	w.expect(crowd, 0, "asked again", func(v *watcher) bool { return v.offersIn(since(began)) > 0 })
+}
+
+// The longest gaps that an edge's death may cause its own viewers, and those of other edges.
+const videoGap, audioGap, bystanderGap = groupLength + 600*time.Millisecond, 500 * time.Millisecond, 250 * time.Millisecond
+
+// migrateOwnerFails takes an edge away, and brings it back at any time after its backups have taken over.
+func migrateOwnerFails(w *world) {
+	w.startMigrating(between(w, 2, 5))
+	crowd := w.seatMixed(12)
+	edge, began := w.edge(crowd[0].edgeAt(now())), now()
+	own, others := crowd.split(edge)
+	mend := w.silence(edge)
+	time.Sleep(between(w, 400*time.Millisecond, 4*time.Second))
+	mend()
+	time.Sleep(oneOf(w, 5*time.Second, 5*time.Second, 40*time.Second))
+	w.expectMigrations(own, began, 1)
+	w.expectGaps(own, began, videoGap, audioGap)
+	w.expectMigrations(others, began, 0)
+	w.expectGaps(others, began, bystanderGap, bystanderGap)
+}
+
+// migrateOwnerIsCut cuts an edge from its viewers or from its feed, but not from its backups.
+func migrateOwnerIsCut(w *world) {
+	w.startMigrating(between(w, 3, 4))
+	crowd := w.seatMixed(oneOf(w, 1, 24))
+	edge, began := w.edge(crowd[0].edgeAt(now())), now()
+	own, others := crowd.split(edge)
+	if oneOf(w, true, false) {
+		w.cut(edge, oneOf(w, viewers, toViewers, fromViewers))
+	} else {
+		w.side = map[netip.Addr]int{edge.addr: 1, w.origins[0].addr: 2}
+		w.fail(edge, "is cut from the origin", nil)
+	}
+	time.Sleep(12 * time.Second)
+	w.expectGaps(own, began, resumeWithin, resumeWithin)
+	w.expectGaps(others, began, bystanderGap, bystanderGap)
+}
+
+// migrateHelperFails takes away a node that is only a backup or an arbiter to the viewers. They stay covered, as their own edge's death then shows.
+func migrateHelperFails(w *world) {
+	w.startMigrating(3, func(l *layout) { l.origins, l.senderQuery = 2, "?origin=origin-2" })
+	edge := w.edges[0]
+	crowd, rest := w.seatMixed(18).split(edge)
+	w.leave(rest)
+	began, helper := now(), oneOf(w, w.origins[0], w.edges[1])
+	mend := oneOf(w, w.silence, w.silence, w.drain)(helper)
+	time.Sleep(between(w, time.Second, 3*time.Second))
+	if oneOf(w, true, false) {
+		mend()
+	}
+	time.Sleep(4 * time.Second)
+	w.expectMigrations(crowd, began, 0)
+	w.expectGaps(crowd, began, bystanderGap, bystanderGap)
+
+	w.kill(edge)
+	time.Sleep(5 * time.Second)
+	w.expectMigrations(crowd, began, 1)
+	w.expectGaps(crowd, began, videoGap, audioGap)
+}
+
+// migrateTwice takes away a viewer's edge, and then the backup that took over.
+func migrateTwice(w *world) {
+	w.startMigrating(between(w, 3, 5))
+	crowd, began := w.seatMixed(12), now()
+	var mends []func()
+	for range 2 {
+		mends = append(mends, w.silence(w.edge(crowd[0].edgeAt(now()))))
+		time.Sleep(between(w, 3*time.Second, 12*time.Second))
+	}
+	for _, mend := range mends {
+		mend()
+	}
+	time.Sleep(4 * time.Second)
+	w.expectMigrations(crowd[:1], began, 2)
+	w.expectGaps(crowd, began, videoGap, audioGap)
+}
+
+// migrateDrain drains an edge, which costs no viewer a frame.
+func migrateDrain(w *world) {
+	w.startMigrating(between(w, 2, 4), func(l *layout) { l.stream.frameRate = 25 })
+	crowd := w.seatMixed(12)
+	edge, began := w.edge(crowd[0].edgeAt(now())), now()
+	own, _ := crowd.split(edge)
+	w.drain(edge)
+	time.Sleep(8 * time.Second)
+	w.expectMigrations(own, began, 1)
+	w.expectGaps(crowd, began, bystanderGap, bystanderGap)
+	w.expect(crowd, 0, "lost a frame", func(v *watcher) bool {
+		frames := v.framesIn(since(began))
+		return int(frames[len(frames)-1].number-frames[0].number) != len(frames)-1
+	})
+}
+
+// migrateThick has a stream use up several packet leases, and wrap its sequence numbers, around two migrations on lossy paths.
+func migrateThick(w *world) {
+	w.startMigrating(3, func(l *layout) {
+		l.stream, l.feedback = stream{frameRate: 30, bitrates: [...]int{2e6, 4e6, 12e6}}, 60*time.Millisecond
+		l.viewerPath.Loss, l.viewerPath.Bitrate = 0.005, 0
+	})
+	crowd, began := w.seatMixed(4), now()
+	for range 2 {
+		time.Sleep(between(w, 10*time.Second, 15*time.Second))
+		resume := w.pause(w.edge(crowd[1].edgeAt(now())))
+		time.Sleep(time.Second)
+		resume()
+	}
+	time.Sleep(10 * time.Second)
+	w.expectMigrations(crowd[1:2], began, 2)
+	w.expectGaps(crowd, began, videoGap, freeze)
+}
+
+// migrateNoRoom kills one of two full edges. The other takes over only as many as it has seats for, and its own viewers notice nothing.
+func migrateNoRoom(w *world) {
+	const seats, moverSeats = 8, 2
+	w.startMigrating(2, func(l *layout) { l.seats = seats })
+	crowd := w.seat(2*seats, 1)
+	own, others := crowd.split(w.edges[0])
+	began := now()
+	w.kill(w.edges[0])
+	time.Sleep(6 * time.Second)
+	if playing := len(own.watchingAt(now())); playing != moverSeats {
+		w.failf("%d of the dead edge's viewers play on, and not %d", playing, moverSeats)
+	}
+	w.expectGaps(others, began, bystanderGap, bystanderGap)
+}
+
+// migrateChaos has faults of all nodes overlap, many of them about as long as a lease. No index or frame is repeated, and clients that ask again recover.
+func migrateChaos(w *world) {
+	w.startMigrating(between(w, 2, 4), func(l *layout) { l.origins, l.viewerPath.Loss = 2, oneOf(w, 0, 0.02) })
+	crowd := w.seatMixed(12)
+	var all sync.WaitGroup
+	for _, s := range w.servers() {
+		all.Go(func() {
+			for range between(w, 0, 3) {
+				time.Sleep(between(w, 0, 3*time.Second))
+				mend := oneOf(w, w.pause, w.silence, w.anyEdgeFault)(s)
+				time.Sleep(between(w, 150*time.Millisecond, oneOf(w, 600*time.Millisecond, 3*time.Second)))
+				mend()
+			}
+		})
+	}
+	all.Wait()
+	time.Sleep(2 * time.Second)
+	w.await(crowd.where(func(v *watcher) bool { return !v.stock }), 15*time.Second, "no picture 17 s after the trouble ended")
+	w.expectGaps(crowd, 0, forever, forever)
+	w.viewers = nil // P4 to P6 set no limits for so many faults at once
+}
+
+func TestTheTapNoticesAReusedIndex(t *testing.T) {
+	owner, backup, viewer := netip.MustParseAddr("10.0.3.1"), netip.MustParseAddr("10.0.3.2"), netip.MustParseAddrPort("100.0.0.1:1")
+	for name, packet := range map[string]func(index, tag string) string{
+		"RTP":      func(index, tag string) string { return "\x80\x60" + index + "timessrc" + tag },
+		"GCM RTCP": func(index, tag string) string { return "\x80\xc8..ssrc.." + tag + "\x80\x00" + index },
+		"CM RTCP":  func(index, tag string) string { return "\x80\xc8..ssrc\x80\x00" + index + tag },
+	} {
+		seen := nonces{}
+		reused := func(from netip.Addr, index, tag string) bool {
+			return seen.reused(from, viewer, []byte(packet(index, tag)))
+		}
+		if reused(owner, "01", "aaaaaaaaaa") || reused(owner, "01", "aaaaaaaaaa") || reused(backup, "02", "cccccccccc") {
+			t.Errorf("%s: a copy or a new index counts as reuse", name)
+		}
+		if !reused(backup, "01", "eeeeeeeeee") {
+			t.Errorf("%s: reuse goes unnoticed", name)
+		}
+	}
+}
