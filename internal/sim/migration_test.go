@@ -227,7 +227,7 @@ func TestTheTapNoticesAReusedIndex(t *testing.T) {
 		reused := func(from netip.Addr, index, tag string) bool {
 			return seen.reused(from, viewer, []byte(packet(index, tag)))
 		}
-		if reused(owner, "01", "aaaaaaaaaa") || reused(owner, "01", "aaaaaaaaaa") || reused(backup, "02", "cccccccccc") {
+		if first := reused(owner, "01", "aaaaaaaaaa"); first || reused(owner, "01", "aaaaaaaaaa") || reused(backup, "02", "cccccccccc") {
 			t.Errorf("%s: a copy or a new index counts as reuse", name)
 		}
 		if !reused(backup, "01", "eeeeeeeeee") {

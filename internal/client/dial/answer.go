@@ -3,6 +3,7 @@ package dial
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -22,8 +23,7 @@ type Answer struct {
 	Active      bool // the server is the DTLS client
 	Candidates  []transport.Candidate
 	// Backups are the UDP candidates that follow the first and yet outrank it, as Spillway lists a session's backup edges.
-	Backups       []transport.Candidate
-	firstPriority uint32
+	Backups []transport.Candidate
 	// Lines are in the order of the answer. One that was rejected or is inactive has no formats.
 	Lines []Line
 }
@@ -59,6 +59,7 @@ func (a *Answer) readTransport(attributes sdp.Attributes) {
 			*field = strings.Clone(value)
 		}
 	}
+	firstPriority := uint32(math.MaxUint32)
 	for _, attribute := range attributes {
 		switch attribute.Key {
 		case "ice-ufrag":
@@ -73,8 +74,8 @@ func (a *Answer) readTransport(attributes sdp.Attributes) {
 			candidate, priority, ok := parseCandidate(attribute.Value)
 			if ok && len(a.Candidates) < maxCandidates && !slices.Contains(a.Candidates, candidate) {
 				if a.Candidates = append(a.Candidates, candidate); len(a.Candidates) == 1 {
-					a.firstPriority = priority
-				} else if priority > a.firstPriority && !candidate.TCP {
+					firstPriority = priority
+				} else if priority > firstPriority && !candidate.TCP {
 					a.Backups = append(a.Backups, candidate)
 				}
 			}

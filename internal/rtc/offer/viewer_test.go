@@ -56,8 +56,8 @@ func TestViewerAnswer(t *testing.T) {
 	answer := parseViewer(t, "chromium-viewer-4video", `mode=1;`, "${0}sps-pps-idr-in-keyframe=1;").Answer(local, videos, audios)
 	wantLines(t, answer,
 		"a=ice-lite\r\na=group:BUNDLE 0 1 2 3 4\r\n", "m=video 9 UDP/TLS/RTP/SAVPF 96 97 116 117\r\n", "a=setup:passive",
-		"a=candidate:2 1 udp 2130706175 192.0.2.7 8400 typ host\r\n"+
-			"a=candidate:3 1 udp 2130705919 2001:db8::7 8400 typ host\r\n"+
+		"a=candidate:2 1 udp 2129657599 192.0.2.7 8400 typ host\r\n"+
+			"a=candidate:3 1 udp 2129657343 2001:db8::7 8400 typ host\r\n"+
 			"a=candidate:1 1 tcp 1520435199 192.0.2.7 8400 typ host tcptype passive\r\n",
 		"profile-level-id=4d001f;sps-pps-idr-in-keyframe=1", "a=fmtp:117 apt=116", "a=rtcp-fb:116 nack pli", "stereo=1",
 		"a=msid:cam1 ", "a=ssrc-group:FID 3 4", "a=ssrc:5 cname:game", "!sdes:mid", "!goog-remb")
