@@ -108,6 +108,7 @@ func keepWriting(p *client.Publisher, layers int, keyframe string) {
 }
 
 func TestPublishToAnotherServer(t *testing.T) {
+	testkit.Slow(t)
 	for _, c := range []struct {
 		codec, keyframe string
 		layers          int

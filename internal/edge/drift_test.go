@@ -49,6 +49,7 @@ func TestOnASnugLinkNoFrameRunsLate(t *testing.T) {
 }
 
 func TestAtHeavyLossNoMovingPictureRunsLate(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	s := sitting{cameras: []camera{thinGame, thinCam}, link: clearLink, later: link.Settings{Delay: 20 * ms, Loss: 0.45}}
 	for seed := range uint64(150) {

@@ -29,6 +29,7 @@ var startTrials = flag.Int("starts", 4000, "how many starts to try on each kind 
 // A mover may wait 2 s for its keyframe, so that keyframe must not be wasted. The sender here
 // makes no other for much longer, so a start that falls back on the next one fails.
 func TestNoStartIsLostToBurstsOfLoss(t *testing.T) {
+	testkit.Slow(t)
 	for name, c := range map[string]struct {
 		loss    link.Settings
 		slowest time.Duration // of 99.9% of the starts

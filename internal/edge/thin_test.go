@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -56,11 +57,13 @@ func hugeKeyframes(stop time.Duration) sitting {
 }
 
 func TestHugeKeyframesArePacedOverAShortQueue(t *testing.T) {
+	testkit.Slow(t)
 	eachSitting(t, map[string]sitting{"on time": hugeKeyframes(0), "50 ms late": hugeKeyframes(50 * ms)},
 		50, func(s seen) bool { return s.overflowed == 0 && s.skips == 0 && s.gap < time.Second })
 }
 
 func TestAnEdgeThatStopsForAMomentOverflowsNoShortQueue(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for stop := 100 * ms; stop <= 300*ms; stop += 25 * ms {
 		if s := hugeKeyframes(stop).runs(50); s.overflowed > 0 {

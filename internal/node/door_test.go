@@ -65,6 +65,7 @@ func TestATokenIsCheckedBeforeTheBodyHasCome(t *testing.T) {
 
 // It measures the heap, so it runs alone.
 func TestUnfinishedRequestsHoldBoundedMemoryAndKeepNobodyOut(t *testing.T) {
+	testkit.Slow(t)
 	const requests, bound = 2000, 150 << 20
 	var fields strings.Builder
 	for i := range 2400 {

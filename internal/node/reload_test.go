@@ -18,6 +18,7 @@ func (n *Node) warnsOf(text string) bool {
 }
 
 func TestAReadThatHangsIsReportedAndHoldsUpNoOtherFile(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c := newCluster(t)
 	path, withFile := c.revokedFile()

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/sim/virtual"
@@ -13,6 +14,7 @@ import (
 
 // The visitors of e2e/field's TestSessionsLeaveNothingBehind, who have to bear with a busy machine there.
 func TestNoVisitorIsRefusedHoweverThoseBeforeHaveLeft(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
 		const seats = 900

@@ -8,6 +8,7 @@ import (
 	"github.com/pion/rtp"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/offer"
@@ -50,6 +51,7 @@ func TestASessionWhosePacketsGiveNoFrameEndsWithTheReason(t *testing.T) {
 }
 
 func TestASessionThatMayYetGiveAFrameStays(t *testing.T) {
+	testkit.Slow(t)
 	eachSlicing(t, func(t *testing.T, newRig rigMaker) {
 		for name, change := range map[string]func(*rig){
 			"the picture stands still": func(r *rig) { r.layers[0].stopped, r.layers[1].stopped = true, true },

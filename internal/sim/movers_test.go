@@ -18,6 +18,7 @@ var slowMoves = map[string]struct {
 }
 
 func TestAMoverHasAPictureInTime(t *testing.T) {
+	testkit.Slow(t)
 	for name, move := range slowMoves {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -44,7 +44,7 @@ func TestMain(m *testing.M) {
 }
 
 var worker = sync.OnceValues(func() (string, error) {
-	program, err := virtual.Build(workDir, shortcuts...)
+	program, err := virtual.Build(workDir, true)
 	return program, errors.Join(err, writeCertificate(workDir))
 })
 

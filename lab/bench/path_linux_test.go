@@ -24,6 +24,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestTheFloorsTrainsAllArrive(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	b := &bench{Options: Options{Scale: 0.01}}
 	if trial := b.try(t.Context(), cost.on(floorServer), 0); trial.Figures["viewer_cost"] == 0 || len(trial.Void) > 0 {

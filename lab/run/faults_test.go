@@ -58,6 +58,7 @@ func TestATerminatedNodeThatIsNotStartedAgainGivesNoVerdict(t *testing.T) {
 }
 
 func TestAnAudienceRefusesACutThatItCannotAim(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	s, _ := prepare(t, "duration: 6s\nfleet: {edges: 2}\nfaults:\n  - {at: 2s, do: cut, from: viewers, target: the busiest edge}\n")
 	_, err := Audience(t.Context(), s, Server{Doors: []string{"http://" + testkit.Quiet}}, time.Now().Add(lead), Shard{Count: 1}, io.Discard)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/lab/record"
 )
 
@@ -113,6 +114,7 @@ func TestAConfinedAudienceAlwaysKeepsAnEdge(t *testing.T) {
 }
 
 func TestVisitorsOfAFailingEdgeSitOnOtherMachines(t *testing.T) {
+	testkit.Slow(t)
 	s := load(t, "scale/breadth", listed(t, slices.Repeat([]string{"edges: 1"}, 80)...))
 	failing, visitors := s.failingEdges(), map[string]int{}
 	for i := range s.Machines {

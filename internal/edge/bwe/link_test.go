@@ -56,6 +56,7 @@ func wantFrozenUnder(t *testing.T, o outcome, most time.Duration) {
 }
 
 func TestFastLinksGetTheWantedLayerAtOnceAndKeepIt(t *testing.T) {
+	testkit.Slow(t)
 	eachRun(t, fastTrials, func(t *testing.T, o outcome) { wantSettled(t, o, 2, 300*ms) })
 }
 
@@ -146,6 +147,7 @@ func TestAJitteryLinkIsTriedWithoutKeyframesToMeasureBy(t *testing.T) {
 }
 
 func TestAViewerThatStallsHasItsLayerBackSoonAfter(t *testing.T) {
+	testkit.Slow(t)
 	for _, trial := range stallingTrials {
 		by := trial.stalls.till + trial.stalls.stall + 2*second
 		eachRunOf(t, trial, 5*seeds, func(t *testing.T, o outcome) { wantSettled(t, o, 2, by) })

@@ -29,6 +29,7 @@ func (m *model) narrow(share float64, packets bool) {
 }
 
 func TestAPathIsLearntAndThenNeitherDropsNorShedsNorLiesIdle(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for seed, share := range []float64{0.35, 0.35, 0.5, 0.5, 0.75, 0.75, 1.1, 1.1} {
 		for _, queue := range []float64{0.02, 0.2, 0} { // the last is a policer

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -213,6 +214,7 @@ func TestEightHourPause(t *testing.T) {
 }
 
 func TestDriftingClockIsSlewed(t *testing.T) {
+	testkit.Slow(t)
 	for _, speed := range []float64{1.0003, 0.9997} {
 		s := newStudio(t)
 		s.speed, s.sources[2].delay = speed, 300*time.Millisecond

@@ -203,6 +203,7 @@ func TestTheWrongCertificateIsRefused(t *testing.T) {
 }
 
 func TestAnOfferThatNeverConnectsIsClosed(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	e := listen(t, "127.0.0.1:0")
 	c := open(e, transport.Remote{})

@@ -102,6 +102,7 @@ func TestLargeTree(t *testing.T) {
 }
 
 func TestFullParentSendsChildrenDownTheList(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 1, func(w *world) {
 		w.build(shape{origins: 1, relays: 2, edges: tree.MaxChildren + 100})
 		w.run(4 * time.Second)

@@ -146,6 +146,7 @@ func (w *world) doubt(isNear func(*host) bool) {
 }
 
 func TestViewersLeaveAZoneThatIsCutFromTheirOrigin(t *testing.T) {
+	testkit.Slow(t)
 	for name, build := range map[string]func(*world){
 		"relays":       func(w *world) { w.build(shape{origins: 2, relays: 4, edges: 4, zones: 2}) },
 		"no relay":     func(w *world) { w.build(shape{origins: 2, edges: 4, zones: 2}) },
@@ -199,6 +200,7 @@ func TestAnEdgeThatStartsInASplitFleetLearnsOfItFromAnother(t *testing.T) {
 
 // Among the most edges, loads come so seldom that some always lapse.
 func TestViewersLeaveAPartOfAZone(t *testing.T) {
+	testkit.Slow(t)
 	for _, edges := range []int{40, 80, 240} {
 		t.Run(fmt.Sprint(edges), func(t *testing.T) {
 			eachSeed(t, 1, func(w *world) {
@@ -334,6 +336,7 @@ func TestViewersLeaveAnEdgeThatReachesOnlyAnIdleOrigin(t *testing.T) {
 }
 
 func TestOneOriginsBadUplinkDisturbsNoOtherStream(t *testing.T) {
+	testkit.Slow(t)
 	for name, fault := range map[string]func(*world, *host){
 		"narrow":             func(w *world, h *host) { limit([]*host{h}, 0.3+w.random.Float64()/2, 100*time.Millisecond) },
 		"large packets lost": func(w *world, h *host) { w.impairAll(h, link.Settings{MTU: 1000}) },

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -72,6 +73,7 @@ func TestALinkThatBeginsBehindAQueueIsNotTakenForALongOne(t *testing.T) {
 }
 
 func TestCatchingUpDoesNotFillADeepQueue(t *testing.T) {
+	testkit.Slow(t)
 	eachRoundTrip(t, 6, func(w *world, _ time.Duration) {
 		w.playing(shape{origins: 1, relays: 2, edges: 2}, heavy)
 		origin := w.origins[0]

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/lab/link"
@@ -142,6 +143,7 @@ func TestOneLossCostsTwoPackets(t *testing.T) {
 }
 
 func TestColdEdgeIsSeededWithLongGroups(t *testing.T) {
+	testkit.Slow(t)
 	eachRoundTrip(t, 2, func(w *world, _ time.Duration) {
 		deaf := heavy
 		deaf.keyInterval, deaf.deaf = 10*time.Second, true

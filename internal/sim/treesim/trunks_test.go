@@ -83,6 +83,7 @@ func TestWhichRelaysAreTrunks(t *testing.T) {
 }
 
 func TestTrunkFails(t *testing.T) {
+	testkit.Slow(t)
 	views := map[string]func(*world){
 		"views agree":    func(*world) {},
 		"views differ":   (*world).confuse,
@@ -236,6 +237,7 @@ func (w *world) charge(share *float64) (origin *host) {
 }
 
 func TestOriginsTakeNoMoreEdgesThanHalfACoreFeeds(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 2, func(w *world) {
 		fit := []int{48, 20}[w.seed%2]
 		share := 0.5 / float64(fit)
@@ -248,6 +250,7 @@ func TestOriginsTakeNoMoreEdgesThanHalfACoreFeeds(t *testing.T) {
 }
 
 func TestACrowdOfEdgesThatLoseEveryRelayIsFed(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 1, func(w *world) {
 		share := 0.002
 		w.loseRelays(58)
@@ -266,6 +269,7 @@ func TestACrowdOfEdgesThatLoseEveryRelayIsFed(t *testing.T) {
 }
 
 func TestEveryRelayDies(t *testing.T) {
+	testkit.Slow(t)
 	eachRoundTrip(t, 2, func(w *world, _ time.Duration) {
 		w.playing(shape{origins: 2, relays: 3, edges: 3 * tree.MaxStrays}, lively)
 		for _, relay := range w.relays {

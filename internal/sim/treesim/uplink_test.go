@@ -50,6 +50,7 @@ func (w *world) flowing(d time.Duration) (edges int) {
 }
 
 func TestTheTreeReturnsAfterAllRelaysStall(t *testing.T) {
+	testkit.Slow(t)
 	eachQueue(t, func(w *world, queue time.Duration) {
 		w.playing(shape{origins: 2, relays: 3, edges: 18}, heavy)
 		limit(w.hosts, 11.5, queue)
@@ -64,6 +65,7 @@ func TestTheTreeReturnsAfterAllRelaysStall(t *testing.T) {
 }
 
 func TestOrphanedEdgesDoNotStarveTheTrunks(t *testing.T) {
+	testkit.Slow(t)
 	eachQueue(t, func(w *world, queue time.Duration) {
 		w.playing(shape{origins: 2, relays: trunks, edges: 16}, heavy)
 		limit(w.origins, 11.5, queue)
@@ -91,6 +93,7 @@ func TestOrphanedEdgesDoNotStarveTheTrunks(t *testing.T) {
 }
 
 func TestAFullRelayShedsToOthers(t *testing.T) {
+	testkit.Slow(t)
 	eachQueue(t, func(w *world, queue time.Duration) {
 		w.playing(shape{origins: 2, relays: 3, edges: 18}, heavy)
 		limit(w.relays[:1], 7.5, queue)
@@ -156,6 +159,7 @@ func TestLaterTrialsOfOneMoreChildStallFewOthers(t *testing.T) {
 }
 
 func TestAFleetWithTooLittleRoomFeedsWhatFits(t *testing.T) {
+	testkit.Slow(t)
 	eachQueue(t, func(w *world, queue time.Duration) {
 		w.runShortOfRoom(queue)
 		w.relays[1].start()
@@ -166,6 +170,7 @@ func TestAFleetWithTooLittleRoomFeedsWhatFits(t *testing.T) {
 }
 
 func TestALossyLinkIsNotTakenForAFullOne(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 2, func(w *world) {
 		w.playing(shape{origins: 1, relays: 2, edges: 6}, heavy)
 		for _, relay := range w.relays {
@@ -177,6 +182,7 @@ func TestALossyLinkIsNotTakenForAFullOne(t *testing.T) {
 
 // Edges that are short of processor time overflow their sockets all at once, which looks like a full link.
 func TestStarvedEdgesAreNotShed(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 2, func(w *world) {
 		w.playing(shape{origins: 1, relays: 2, edges: 12}, heavy)
 		w.every(time.Second, func() {
@@ -191,6 +197,7 @@ func TestStarvedEdgesAreNotShed(t *testing.T) {
 }
 
 func TestAFleetStartsAndLosesATrunkBehindTightLinks(t *testing.T) {
+	testkit.Slow(t)
 	eachQueue(t, func(w *world, queue time.Duration) {
 		w.build(shape{origins: 2, relays: 9, edges: 45})
 		limit(w.hosts, 11.5, queue)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -14,14 +15,14 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 )
 
-// An Edit replaces some text, which must occur once, in a file of Go's own source.
-type Edit struct{ File, Old, New string }
+// An edit replaces some text, which must occur once, in a file of Go's own source.
+type edit struct{ File, Old, New string }
 
 // editedRelease is the release of Go for which the edits were written.
 const editedRelease = "go1.26"
 
 // apply returns the edited text of a file.
-func (e Edit) apply(path string) (string, error) {
+func (e edit) apply(path string) (string, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return "", misfit(err)
@@ -40,7 +41,7 @@ func misfit(cause error) error {
 
 // determinism makes a run depend on its seed alone. Under plain synctest two runs of one seed part within
 // their first second, and time stands still for good once a goroutine waits for a mutex whose holder sleeps.
-var determinism = []Edit{
+var determinism = []edit{
 	// One goroutine runs at a time, until it blocks, in the order in which they became ready.
 	{"runtime/proc.go", `const haveSysmon = GOARCH != "wasm"`, `const haveSysmon = false`},
 	{"runtime/proc.go", `if pp.schedtick%61 == 0 && !sched.runq.empty() {`, `if false {`},
@@ -60,40 +61,58 @@ var determinism = []Edit{
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {\n", "func internal_sync_nanotime() int64 {\nif b := getg().bubble; b != nil { return b.now }\n"},
 }
 
-// Build builds the tests of the package that is being tested, in a directory. The edits for determinism,
-// and any others, are laid over Go's source, which stays as it is.
-func Build(dir string, others ...Edit) (program string, err error) {
+// Build builds the tests of the package that is being tested, in a directory, with or without the shortcuts.
+func Build(dir string, takeShortcuts bool) (program string, err error) {
+	listing, err := writeOverlay(dir, slices.Concat(determinism, shortcuts))
+	if err != nil {
+		return "", err
+	}
+	linking := []string{"-w"}
+	if takeShortcuts {
+		for _, e := range shortcuts {
+			linking = append(linking, "-X", path.Dir(e.File)+".shortcut=yes")
+		}
+	}
+	program = filepath.Join(dir, "worker")
+	return program, runGo("test", "-c", "-vet=off", "-overlay", listing, "-ldflags", strings.Join(linking, " "), "-o", program)
+}
+
+// writeOverlay writes edited copies of Go's source, which stays as it is, and returns the file that lists them for the go command.
+func writeOverlay(dir string, edits []edit) (listing string, err error) {
 	root, err := exec.Command("go", "env", "GOROOT").Output()
 	if err != nil {
 		return "", err
 	}
 	overlay := struct{ Replace map[string]string }{map[string]string{}}
 	var packages []string
-	for _, e := range slices.Concat(determinism, others) {
-		packages = append(packages, filepath.Dir(e.File))
+	for _, e := range edits {
 		original := filepath.Join(strings.TrimSpace(string(root)), "src", e.File)
 		edited, err := e.apply(cmp.Or(overlay.Replace[original], original))
 		if err != nil {
 			return "", err
+		}
+		if name := path.Dir(e.File); !slices.Contains(packages, name) {
+			packages, edited = append(packages, name), edited+"\nvar shortcut string\n"
 		}
 		overlay.Replace[original] = filepath.Join(dir, strings.ReplaceAll(e.File, "/", "-"))
 		if err := os.WriteFile(overlay.Replace[original], []byte(edited), 0o600); err != nil {
 			return "", err
 		}
 	}
-	listing, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "worker")
+	listing = filepath.Join(dir, "overlay.json")
 	if err := os.WriteFile(listing, testkit.Must(json.Marshal(overlay)), 0o600); err != nil {
 		return "", err
 	}
-	// The edited packages are compiled first, to tell their errors from those of the tests.
-	if err := runGo(append([]string{"build", "-overlay", listing}, packages...)...); err != nil {
+	// The edited packages are compiled by themselves, to tell their errors from those of the tests.
+	if err := runGo("build", append([]string{"-overlay", listing}, packages...)...); err != nil {
 		return "", misfit(err)
 	}
-	return program, runGo("test", "-c", "-vet=off", "-overlay", listing, "-o", program)
+	return listing, nil
 }
 
-func runGo(arguments ...string) error {
-	command := exec.Command("go", arguments...)
+// runGo runs a go command that compiles. Debugging information is left out to save time.
+func runGo(verb string, arguments ...string) error {
+	command := exec.Command("go", append([]string{verb, "-gcflags=all=-dwarf=false"}, arguments...)...)
 	command.Env = append(os.Environ(), "CGO_ENABLED=0", "GOGC=400") // the compiler otherwise spends a fifth of its time collecting garbage
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)

@@ -34,7 +34,7 @@ const marker = "SPILLWAY_TEST_VIRTUAL"
 var (
 	seed    = flag.Uint64("virtual.seed", 0, "decides all that is random in a test in virtual time")
 	workDir string
-	worker  = sync.OnceValues(func() (string, error) { return Build(workDir) })
+	worker  = sync.OnceValues(func() (string, error) { return Build(workDir, false) })
 	machine *simnet.Machine
 )
 
