@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -30,6 +32,10 @@ type PublishOptions struct {
 	Layers int
 	// Audio adds Opus.
 	Audio bool
+	// Trail is the most by which the pictures can be later than those of any other sender of the stream. A takeover by this sender skips
+	// that much, so that viewers see nothing twice. Give zero if the program captures the picture itself.
+	// Leave it nil if the endpoint has a trail= parameter, or for the server's default of 2.5 s.
+	Trail *time.Duration
 	// Doors are the base URLs of other front doors, tried when the endpoint's does not answer.
 	// Spillway names more in its answers.
 	Doors []string
@@ -67,6 +73,14 @@ func Publish(ctx context.Context, endpoint string, options PublishOptions) (*Pub
 	options.Layers = cmp.Or(options.Layers, 1)
 	if options.Layers < 1 || options.Layers > media.MaxLayers {
 		return nil, fmt.Errorf("a stream has 1 to %d layers, not %d", media.MaxLayers, options.Layers)
+	}
+	if options.Trail != nil {
+		address, err := url.Parse(endpoint)
+		if err != nil {
+			return nil, err
+		}
+		address.RawQuery = strings.TrimPrefix(address.RawQuery+"&trail="+url.QueryEscape(options.Trail.String()), "&")
+		endpoint = address.String()
 	}
 	p := &Publisher{options: options, requests: keyframeRequests{encoder: make(chan struct{}, 1)}}
 	config := publish.Config{

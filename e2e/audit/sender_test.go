@@ -125,7 +125,7 @@ func (s *sender) publishOnce(ctx context.Context, number int) time.Duration {
 	doors := s.fleet.doors()
 	url := doors[rand.IntN(len(doors))] + "/whip/cup/" + s.stream + "?origin=" + s.currentOrigin()
 	if s.priority != 0 {
-		url += "&priority=" + strconv.Itoa(s.priority)
+		url += "&trail=0&priority=" + strconv.Itoa(s.priority) // it makes each picture as it sends it
 	}
 	answer := call(firstFrameLimit, http.MethodPost, url, cmp.Or(s.token, s.fleet.PublishToken), sdpType, offerOf(peer))
 	if answer.status != http.StatusCreated || accept(peer, answer) != nil {

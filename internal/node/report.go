@@ -103,6 +103,7 @@ func (n *Node) describeSender(stats origin.SenderStats) status.Sender {
 	if stats.Rank.StandsBy {
 		sender.Priority = &stats.Rank.Priority
 	}
+	sender.Trail = milliseconds(stats.Trail)
 	for _, stream := range n.trees[0].Streams() {
 		if stream.ID == stats.Stream && stats.State == signal.OnAir {
 			sender.RequestsReceived = stream.Requests

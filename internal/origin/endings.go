@@ -58,7 +58,7 @@ func (e endings) of(now mono.Time, session string) *signal.Refusal {
 func (e endings) take(now mono.Time, request signal.PublishRequest) error {
 	for i := range e {
 		last := &e[i]
-		if last.stream == request.Stream && last.rank == request.Rank && !last.told && last.cause.Reason == signal.TooLarge && now.Sub(last.at) < endingMemory {
+		if last.stream == request.Stream && last.rank.SamePlace(request.Rank) && !last.told && last.cause.Reason == signal.TooLarge && now.Sub(last.at) < endingMemory {
 			last.told = true
 			return signal.Refuse(signal.TooLarge, "this stream's last session was closed: %s. Publish again once that is changed", last.cause.Detail)
 		}

@@ -98,7 +98,7 @@ func (o *Origin) hasPartner(request signal.PublishRequest) bool {
 		if request.ApartFrom != nil && s.rank.Priority != *request.ApartFrom {
 			continue
 		}
-		if s.stream == request.Stream && s.rank != request.Rank && (mono.Now().Sub(s.offeredAt) < partnerGrace || s.snapshot.Load().carries()) {
+		if s.stream == request.Stream && !s.rank.SamePlace(request.Rank) && (mono.Now().Sub(s.offeredAt) < partnerGrace || s.snapshot.Load().carries()) {
 			return true
 		}
 	}

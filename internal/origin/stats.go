@@ -45,6 +45,7 @@ type SenderStats struct {
 	Rank           signal.Rank
 	State          signal.SenderState
 	QuietFor       time.Duration // since the latest packet of its picture, or of its sound if it has no picture
+	Trail          time.Duration // what a takeover by it would skip; zero while it is on air
 	Codec          media.Codec
 	Layers         []TrackStats // those that have sent anything, lowest first
 	RequestsPassed uint64       // keyframe requests; one may name several layers
@@ -59,7 +60,7 @@ type SenderStats struct {
 // partnerGrace is how long a sender counts as able to carry its stream without a sign of it: to connect, and between two pictures.
 const partnerGrace = 1500 * time.Millisecond
 
-// takeoverGrace is how long a standby that is needed may take to go on air. After that its stream is better off with the sender that it keeps out.
+// takeoverGrace is how long a standby that is needed may take to go on air, beyond its trail. After that its stream is better off with the sender that it keeps out.
 const takeoverGrace = 3 * time.Second
 
 // carries reports whether viewers get the sender's picture, or would.
@@ -69,7 +70,7 @@ func (s *SenderStats) carries() bool {
 }
 
 func (s *SenderStats) startsSoon() bool {
-	return s.placedFor < takeoverGrace && !s.SlowToStart() && slices.ContainsFunc(s.Layers, func(layer TrackStats) bool { return layer.Keyframes > 0 })
+	return s.placedFor < takeoverGrace+s.Trail && !s.SlowToStart() && slices.ContainsFunc(s.Layers, func(layer TrackStats) bool { return layer.Keyframes > 0 })
 }
 
 // SlowToStart reports whether a warning shows that viewers could wait over 3 s for the sender's keyframe.
@@ -136,7 +137,7 @@ func (s *sender) review(now mono.Time) {
 	}
 	s.health.reviewed = now
 	stats := &SenderStats{
-		Stream: s.stream, Holder: s.holder, Address: s.address, Rank: s.rank,
+		Stream: s.stream, Holder: s.holder, Address: s.address, Rank: s.rank, Trail: s.orders.Trail,
 		State: state, QuietFor: quietFor, place: s.orders.State, placedAt: placedAt, placedFor: now.Sub(placedAt),
 		Codec: s.feedback.main.Codec, RequestsPassed: s.requests, Warnings: s.diagnoseUplink(now),
 	}

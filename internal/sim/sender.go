@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"strconv"
+	"strings"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -94,7 +95,11 @@ type sender struct {
 	twin     *sender // another connection of the same encoder
 }
 
+// publish starts a sender. Being a camera, it states trail=0, unless the query gives another.
 func (w *world) publish(query string) *sender {
+	if !strings.Contains(query, "trail=") {
+		query = cmp.Or(query, "?") + "&trail=0"
+	}
 	s := &sender{world: w, gain: 1}
 	machine, doors := w.newClient(simnet.Path{Delay: cmp.Or(w.layout.senderDelay, 5*time.Millisecond)}), w.doors(w.origins)
 	s.machine = machine

@@ -105,6 +105,10 @@ func (o Options) endpoint(stream, origin string, priority *int) (string, error) 
 	if priority != nil {
 		query.Set("priority", strconv.Itoa(*priority))
 	}
+	// A synthetic picture is made as it is sent, so no other sender has it sooner.
+	if !strings.Contains(o.Endpoint, "?trail=") && !strings.Contains(o.Endpoint, "&trail=") {
+		query.Set("trail", "0")
+	}
 	switch {
 	case len(query) == 0:
 	case strings.Contains(o.Endpoint, "?"):

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/trail"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
@@ -35,7 +36,8 @@ type air struct {
 	ended       bool
 	sounds      bool           // up to that frame
 	stoppedAt   media.Position // the highest after which a child has had no frame for a lease
-	keys, marks []airedKey     // of that sender
+	aired       trail.Aired    // of that sender
+	sampleLife  time.Duration  // how long those are kept
 	delivered   bool           // that sender has, at some time
 	former      []source       // the last few senders, oldest first
 
@@ -75,7 +77,7 @@ func (a *air) reach(now, sentAt mono.Time, said *wire.OnAir) (order int) {
 	if order > 0 {
 		if said.Sender != a.sender {
 			a.former = append(a.former[max(len(a.former)-maxFormer+1, 0):], a.source)
-			a.keys, a.marks, a.delivered = nil, nil, false
+			a.aired, a.delivered = trail.Aired{}, false
 		}
 		a.epoch, a.source, a.ended, a.stoppedAt = said.Epoch, sourceOf(sentAt, said.Source), false, 0
 		a.sourceDoubt = doubt
@@ -87,7 +89,7 @@ func (a *air) reach(now, sentAt mono.Time, said *wire.OnAir) (order int) {
 	}
 	for _, key := range said.Keys {
 		if key.Digest != 0 && order >= 0 {
-			a.noteKey(now, frameAt.Add((key.Position-said.Position).Duration()-doubt), key)
+			a.aired.Add(frameAt.Add((key.Position-said.Position).Duration()-doubt), key.Position, key.Digest, a.sampleLife)
 		}
 	}
 	a.ended = a.ended || order >= 0 && !said.Carried && said.Epoch != wire.Epoch{}
@@ -208,6 +210,9 @@ func (n *Node) takeOnAir(now, sentAt mono.Time, report *wire.Report) {
 	for i := range report.OnAir {
 		said := &report.OnAir[i]
 		r := n.memory.of(said.Stream)
+		if r.air.sampleLife = trail.RepeatWindow; len(r.senders) > 0 {
+			r.air.sampleLife = signal.MaxTrail
+		}
 		r.air.hear(now, sentAt, said)
 		for _, p := range r.senders {
 			if p.live() && said.Bid.Against == p.feed.id {

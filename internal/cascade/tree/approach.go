@@ -33,10 +33,11 @@ func (p *Publication) Approach(now mono.Time) (waits bool) {
 }
 
 // approaches reports whether the sender has yet to bring a frame, and will take the stream from one that is delivering when it does.
+// One that may trail is not held back, since its first keyframe will be skipped anyway.
 func (p *Publication) approaches(now mono.Time) bool {
 	air := &p.record.air
 	return p.approachedAt != 0 && now.Sub(p.approachedAt) < approachLife && p.frameAt == 0 && !p.ended &&
-		!air.ended && air.delivering(now) && !p.outranked(now) && p.displaces(now, 0)
+		!air.ended && air.delivering(now) && !p.outranked(now) && p.displaces(now, 0) && p.rank.Trail.OrDefault() == 0
 }
 
 // advanceBid is the bid of a sender that approaches.

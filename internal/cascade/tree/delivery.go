@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/trail"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/origin/keyframe"
 )
@@ -55,19 +56,16 @@ type delivery struct {
 	since    mono.Time // it has been sending without a break; zero while it is not
 
 	soundAt, soundBackAt mono.Time // of its latest sound, and of the first after a break
-	soundFrom            mono.Time // of its first
-	soundSum             uint32    // the latest's checksum
 
 	keyAt            mono.Time     // of the latest keyframe that counts
 	frameLag, keyLag time.Duration // from capture, as far as that can be known, of the latest frame and keyframe
-	hidden           time.Duration // what it trails the sender on air by, beyond that
-	trail            trailing
-	brought          []broughtKey // its latest keyframes and marks while off the air, oldest first
-	marked           bool         // it has brought a mark since it was last on air
+	trail            time.Duration // how much later it may be than the sender on air, beyond that
+	sampler          trail.Sampler
+	meter            trail.Meter
 }
 
 // lag returns how long its next keyframe is likely to take from capture.
-func (d *delivery) lag() time.Duration { return max(d.frameLag, d.keyLag) + d.hidden }
+func (d *delivery) lag() time.Duration { return max(d.frameLag, d.keyLag) + d.trail }
 
 // counts reports whether a frame is of the kind that makes a stream live: any video, or the sound of one that has none.
 func (d *delivery) counts(frame *media.Frame) bool {

@@ -97,7 +97,7 @@ func (n *Node) Resume(now mono.Time, stream media.StreamID, rank signal.Rank, pa
 	}
 	r = n.memory.of(stream)
 	p := &Publication{node: n, record: r, rank: rank, resumed: resumed, id: 1 + wire.PublicationID(n.Random.Int64N(wire.MaxPublicationID-1))}
-	p.source = source{sender: p.id, priority: rank.Priority, senderAt: now.Add(-past.Age), sessionAt: now}
+	p.source = source{sender: p.id, priority: rank.Priority, trail: rank.Trail, senderAt: now.Add(-past.Age), sessionAt: now}
 	if resumed {
 		p.source.sender = senderOf(past.Session)
 	}

@@ -30,10 +30,11 @@ const (
 // Orders are what an origin is to do about a sender.
 type Orders struct {
 	State   signal.SenderState
-	Wanted  uint8     // bit 1<<layer is set for each layer whose keyframe is wanted
-	AskFrom mono.Time // no keyframe request may go out earlier
-	Silent  bool      // the sender is to get no RTCP, so that one which can publish elsewhere does
-	End     error     // if set, the session is to be closed. A *signal.Refusal is for the sender to hear
+	Wanted  uint8         // bit 1<<layer is set for each layer whose keyframe is wanted
+	AskFrom mono.Time     // no keyframe request may go out earlier
+	Trail   time.Duration // what a takeover by the sender would skip now; zero while it is on air
+	Silent  bool          // the sender is to get no RTCP, so that one which can publish elsewhere does
+	End     error         // if set, the session is to be closed. A *signal.Refusal is for the sender to hear
 }
 
 // bidding is the state behind a publication's getting its turn.
@@ -135,6 +136,9 @@ func (p *Publication) Poll(now mono.Time, wall time.Time, s Sending) Orders {
 	case p.bid.Asks && len(p.held) == 0 && p.nextKeyframeFollows(now):
 		orders.Wanted = uint8(keyframe.All)
 	}
+	if !p.live() {
+		orders.Trail = p.trail
+	}
 	if !p.live() && p.standsBy(now) {
 		orders.State = signal.StandingBy
 	}
@@ -165,7 +169,7 @@ func (p *Publication) nextKeyframeFollows(now mono.Time) bool {
 // reviseBid decides whether to claim the stream, and what the sender on air must do.
 func (p *Publication) reviseBid(now mono.Time, s Sending, sending bool, sendingFor time.Duration) {
 	n, r := p.node, p.record
-	if p.claimedAt != 0 && now.Sub(p.claimedAt) > claimLife {
+	if p.claimedAt != 0 && now.Sub(p.claimedAt) > claimLife+p.trail {
 		p.restUntil = now.Add(claimRest)
 	}
 	var bid wire.Bid
@@ -202,7 +206,7 @@ func (p *Publication) reviseBid(now mono.Time, s Sending, sending bool, sendingF
 // as vacant, but that sound is to be heard until this sender's keyframe, which may be a group away.
 func (p *Publication) followsSound(now mono.Time) bool {
 	air := &p.record.air
-	return air.sender != p.source.sender && air.carried(now) && !air.ended && !air.delivered && len(air.marks) > 0
+	return air.sender != p.source.sender && air.carried(now) && !air.ended && !air.delivered && air.aired.AudioAt != 0 && air.aired.VideoAt == 0
 }
 
 // letsViewersAsk reports whether the turn to ask is to be left to the sender on air, since viewers have just begun to wait
@@ -232,7 +236,9 @@ func (p *Publication) challenge(now mono.Time, asks bool) wire.Bid {
 	if p.yieldAt != 0 && now.Sub(p.yieldAt) > yieldLife {
 		p.held = nil
 	}
-	bid.Yield = len(p.held) > 0 && p.earliest(p.held[0], 0) > p.record.shownUntil(now)
+	// A sender that has to be stopped has not gone, so this one is no restart of it.
+	r := p.record
+	bid.Yield = len(p.held) > 0 && p.earliest(p.held[0], 0) > r.shownUntil(now) && !p.source.restarts(r.air.source, r.lastFrameAt(now))
 	return bid
 }
 

@@ -35,15 +35,24 @@ type source struct {
 	priority  int
 	senderAt  mono.Time // when it made its first offer
 	sessionAt mono.Time // and this session's
-	second    bool      // of two sides: it has the later turn at asking, and the odd ticks
+	trail     signal.Trail
+	skipped   time.Duration // the trail that it went on air with, which may be a measured one
+	opening   int64         // the digest of this session's first sample
+	second    bool          // of two sides: it has the later turn at asking, and the odd ticks
 }
 
 func sourceOf(at mono.Time, s wire.Source) source {
-	return source{sender: s.Sender, priority: s.Priority, senderAt: at.Add(-s.SenderAge), sessionAt: at.Add(-s.SessionAge), second: s.Second}
+	return source{
+		sender: s.Sender, priority: s.Priority, senderAt: at.Add(-s.SenderAge), sessionAt: at.Add(-s.SessionAge), second: s.Second,
+		trail: s.Trail, skipped: s.Skipped, opening: s.Opening,
+	}
 }
 
 func (s source) told(now mono.Time) wire.Source {
-	return wire.Source{Sender: s.sender, Priority: s.priority, SenderAge: now.Sub(s.senderAt), SessionAge: now.Sub(s.sessionAt), Second: s.second}
+	return wire.Source{
+		Sender: s.sender, Priority: s.priority, SenderAge: now.Sub(s.senderAt), SessionAge: now.Sub(s.sessionAt), Second: s.second,
+		Trail: s.trail, Skipped: s.skipped, Opening: s.opening,
+	}
 }
 
 // shunned keeps a sender or a relay whose frames did not get through from displacing another. Only trying shows whether they do now.
@@ -68,7 +77,7 @@ func (s source) follows(other source) bool {
 // streamHeld reports whether another sender has the stream, and may still be sending. Sound that waits for a first picture holds nothing.
 func (p *Publication) streamHeld(now mono.Time) bool {
 	air := &p.record.air
-	return air.sender != p.source.sender && !air.ended && air.carried(now) && (air.delivering(now) || (air.delivered || len(air.keys) > 0) && now.Sub(air.frameAt) < holdsFor)
+	return air.sender != p.source.sender && !air.ended && air.carried(now) && (air.delivering(now) || (air.delivered || air.aired.VideoAt != 0) && now.Sub(air.frameAt) < holdsFor)
 }
 
 // outranked reports whether a sender that cannot stand by finds one on air that it may not displace.
@@ -94,7 +103,7 @@ func (p *Publication) newer() bool {
 func (p *Publication) displaces(now mono.Time, sendingFor time.Duration) bool {
 	air := &p.record.air
 	switch {
-	case air.sender == p.source.sender || now < p.shunned.until:
+	case air.sender == p.source.sender || now < p.shunned.until || p.trailsTooFar():
 		return false
 	case !p.rank.StandsBy && (!p.aired || air.priority == p.rank.Priority):
 		return true // since it is not outranked

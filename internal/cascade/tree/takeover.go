@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/trail"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/origin/keyframe"
@@ -39,25 +40,22 @@ type outlet struct {
 type heldFrame struct {
 	*media.Frame
 	arrived, captured mono.Time
-	mark              int64 // its digest, if it is one
+	digest            int64 // zero unless it is a sample
 }
 
 // Deliver takes a sender's next frame, whose chain must be whole, and passes it down the tree if the sender is on air. The
 // frame's position may count from anywhere, and is changed. Captured is no later than any origin can have had its picture.
 func (p *Publication) Deliver(now mono.Time, wall time.Time, frame *media.Frame, captured mono.Time) {
 	p.note(now, frame, captured)
+	digest := p.sampler.Digest(frame)
 	if !p.live() && frame.Key && frame.Track != media.Audio {
 		p.held = slices.DeleteFunc(p.held, func(f heldFrame) bool { return f.Track == frame.Track })
-		p.noteBrought(now, digest(frame), captured)
 	}
-	var mark int64
-	if frame.Track == media.Audio {
-		mark = p.markOf(now, frame)
+	// Audio says nothing of the video's trail, since two video encoders may share it.
+	if !p.live() && (digest > 0 || digest < 0 && (p.lead == media.Audio || now >= p.leaseEnd)) {
+		p.meter.Add(now, digest, captured)
 	}
-	if !p.live() && mark != 0 {
-		p.noteBrought(now, mark, captured)
-	}
-	p.held = append(p.held, heldFrame{frame, now, captured, mark})
+	p.held = append(p.held, heldFrame{frame, now, captured, digest})
 	if !p.live() {
 		p.backdate(frame, captured)
 		p.dropShown(now)
@@ -109,21 +107,17 @@ func (p *Publication) forward(now mono.Time, f heldFrame) {
 		f.Alone, f.Layers, stalled = true, 1, stalled && now >= p.delayUntil
 	}
 	if p.opened.Has(f.Track) && !stalled {
-		p.feed.lag, p.feed.sounds = f.arrived.Sub(p.earliest(f, 0)), p.lead == media.Audio || p.soundAt != 0 && now.Sub(p.soundAt) < soundBreak
-		if f.Key && f.Track != media.Audio {
-			p.feed.keys[f.Track] = wire.Key{Position: f.Position, Digest: digest(f.Frame)}
-		} else if keys := &p.feed.keys; f.mark != 0 { // several may come between two beats
-			copy(keys[1:], keys[:])
-			keys[0] = wire.Key{Position: f.Position, Digest: f.mark}
+		p.feed.lag, p.feed.sounds = f.arrived.Sub(f.captured)+unknownLag, p.lead == media.Audio || p.soundAt != 0 && now.Sub(p.soundAt) < soundBreak
+		if f.digest != 0 {
+			p.feed.keys[f.Track] = wire.Key{Position: f.Position, Digest: f.digest}
 		}
 		p.send(now, f.arrived, f.Frame)
 	}
 }
 
-// earliest returns when a frame's picture can first have been at another origin. It is taken to be no older than notBefore,
-// unless the connection has been found to trail.
+// earliest returns when a frame's picture can first have been at another origin. But for the trail, it is taken to be no older than notBefore.
 func (p *Publication) earliest(f heldFrame, notBefore mono.Time) mono.Time {
-	return max(f.captured.Add(-unknownLag), notBefore).Add(-p.hidden)
+	return max(f.captured.Add(-unknownLag), notBefore).Add(-p.trail)
 }
 
 // carriesOn reports whether the stream's last publication is an earlier session of this sender, which sends each picture once.
@@ -133,7 +127,7 @@ func (p *Publication) carriesOn(now mono.Time) bool {
 
 // aligned reports whether the publication that children carry is the last that anyone has heard of.
 func (r *record) aligned(now mono.Time) bool {
-	return r.air.frameAt != 0 && now.Sub(r.air.frameAt) < orphanLimit && r.air.position+media.Second >= r.position
+	return r.air.frameAt != 0 && now.Sub(max(r.air.frameAt, r.air.carriedAt)) < orphanLimit && r.air.position+media.Second >= r.position
 }
 
 // shownUntil returns the latest that an origin can have had the last frame on air.
@@ -143,6 +137,14 @@ func (r *record) shownUntil(now mono.Time) mono.Time {
 		return last.Add(max(r.position-r.air.position, 0).Duration())
 	}
 	return max(last, r.positionAt)
+}
+
+// lastFrameAt is shownUntil for comparing with the time of an offer. A sender that hangs up and calls again leaves no time to doubt the ages by.
+func (r *record) lastFrameAt(now mono.Time) mono.Time {
+	if r.air.ended {
+		return r.shownUntil(now).Add(-r.air.doubt)
+	}
+	return r.shownUntil(now)
 }
 
 // stoodFrom returns the time from which the next publication moves the timeline on. A sender that was slower than real time has left
@@ -156,12 +158,11 @@ func (n *Node) stoodFrom(now mono.Time, r *record) mono.Time {
 }
 
 // room returns how long after the last frame on air a keyframe was captured, at the least. It may repeat a picture unless that is above zero.
-// A sender that hangs up and calls again leaves no time to doubt the ages by.
 func (p *Publication) room(now mono.Time, key heldFrame) time.Duration {
 	r := p.record
 	room := p.earliest(key, p.source.sessionAt).Sub(r.shownUntil(now))
-	if r.air.ended && p.hidden == 0 {
-		room = max(room, p.source.sessionAt.Sub(r.shownUntil(now))+r.air.doubt)
+	if r.air.ended && p.trail == 0 {
+		room = max(room, p.source.sessionAt.Sub(r.lastFrameAt(now)))
 	}
 	return room
 }
@@ -170,23 +171,19 @@ func (p *Publication) room(now mono.Time, key heldFrame) time.Duration {
 // It does not count as delivering then, so any that has a picture takes over.
 func (p *Publication) startsBySound(now mono.Time) bool {
 	r := p.record
-	outwaited := now.Sub(r.shownUntil(now)) >= longestTrail+heldSound
+	outwaited := now.Sub(r.shownUntil(now)) >= trail.SettleTime+heldSound
 	// One that is only still may change at any moment. One whose sound has stopped as well may have stalled, and would come back without its chain.
 	gone := r.air.ended || !r.air.carried(now) || r.air.sender == p.source.sender || r.air.sounds && outwaited
-	if r.air.sender != p.source.sender && len(r.air.keys)+len(r.air.marks) == 0 && !outwaited {
-		return false // it may be the same encoder's sound, and nothing has shown how far it trails
-	}
 	return gone && p.lead != media.Audio && !p.waiting && now.Sub(p.rivalAt) >= silence && now.Sub(max(p.frameAt, p.soundBackAt, p.source.sessionAt, r.shownUntil(now))) > PictureWait
 }
 
 // dropShown leaves a sender that is off the air only the frames from its first keyframe that follows all that was shown.
 func (p *Publication) dropShown(now mono.Time) {
-	carriesOn, bySound, unjudged := p.carriesOn(now), p.startsBySound(now), p.soundUnjudged(now)
-	p.hidden = p.measureTrail(now)
+	carriesOn, bySound := p.carriesOn(now), p.startsBySound(now)
+	p.reviseTrail(now)
 	p.held = slices.DeleteFunc(p.held, func(f heldFrame) bool { return f.Track == media.Audio && now.Sub(f.arrived) > heldSound })
 	first := slices.IndexFunc(p.held, func(f heldFrame) bool {
-		opens := f.Key && (p.counts(f.Frame) || bySound) && (f.Track != media.Audio || !unjudged)
-		return opens && now.Sub(f.arrived) < longestGroup && (carriesOn || p.room(now, f) > 0)
+		return f.Key && (p.counts(f.Frame) || bySound) && now.Sub(f.arrived) < longestGroup && (carriesOn || p.room(now, f) > 0)
 	})
 	if first < 0 {
 		first = len(p.held)
@@ -220,9 +217,8 @@ func (p *Publication) takeOver(now mono.Time, wall time.Time) {
 	if !won && !unopposed || mayGoOn {
 		return
 	}
-	if p.hidden > 0 {
-		p.trail = trailing{behind: r.air.priority, by: p.hidden}
-	}
+	p.meter.Settle(p.reference())
+	p.source.opening, p.source.skipped = p.sampler.Opening, p.trail
 	key := p.held[0]
 	start := max(media.Position(wall.UnixMicro()*9/100)-media.Ticks(now.Sub(key.arrived)), media.Second)
 	if r.position > 0 {
@@ -253,7 +249,7 @@ func (p *Publication) takeOver(now mono.Time, wall time.Time) {
 	p.begin(now, wall, start, key.arrived)
 	p.feed.follows, p.feed.lead = follows, lead
 	p.bidding, p.outlet = bidding{askable: askable}, outlet{held: p.held, shift: start - key.Position, floor: p.floor}
-	p.aired, p.outrankedAt, p.brought, p.marked = true, 0, nil, false
+	p.aired, p.outrankedAt = true, 0
 }
 
 // shown is the latest frame that an edge has passed on.
@@ -266,6 +262,7 @@ type shown struct {
 
 // floorFor returns the position up to which an offered publication may hold what the edge has shown.
 func (s *shown) floorFor(offer *wire.Offer, from source, frameAt mono.Time, doubt time.Duration) media.Position {
+	doubt += max(from.trailBehind(s.source, s.by), from.skipped)
 	switch {
 	case s.by == 0, s.publication == offer.Epoch.Publication, from.follows(s.source), from.sessionAt.Add(-doubt) > s.by:
 		return s.position

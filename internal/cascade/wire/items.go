@@ -68,11 +68,10 @@ type Offer struct {
 	Keys    Keys
 }
 
-// Keys are a publication's latest keyframes, by layer. One without a digest has not come.
-// While it has no picture, its latest marks push them out. Those are frames of sound, and their digests are negative.
-type Keys [media.MaxLayers]Key
+// Keys are a publication's latest samples, by track, from which origins measure a standby's trail. One without a digest has not come.
+type Keys [media.Tracks]Key
 
-// Key identifies a keyframe.
+// Key identifies a sample.
 type Key struct {
 	Position media.Position
 	Digest   int64
@@ -114,6 +113,9 @@ type Source struct {
 	Priority   int
 	SenderAge  time.Duration // since its first offer
 	SessionAge time.Duration // since this session's
+	Trail      signal.Trail
+	Skipped    time.Duration // the trail that it went on air with
+	Opening    int64         // the digest of this session's first sample
 	Second     bool          // it has the second of the two turns at asking for keyframes
 }
 
@@ -122,7 +124,10 @@ func (s *Source) code(c *coder) {
 	number(c, &s.Priority)
 	c.age(&s.SenderAge)
 	c.age(&s.SessionAge)
-	c.flags(&s.Second)
+	c.flags(&s.Trail.Stated, &s.Second)
+	c.age(&s.Trail.Length)
+	c.age(&s.Skipped)
+	number(c, &s.Opening)
 }
 
 // Claim says that a sender is waiting for its stream, with its bid if it makes one. Its origin repeats it

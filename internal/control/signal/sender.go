@@ -12,6 +12,11 @@ type Rank struct {
 	Trail    Trail
 }
 
+// SamePlace reports whether two senders gave the same priority, or both gave none.
+func (r Rank) SamePlace(other Rank) bool {
+	return r.Priority == other.Priority && r.StandsBy == other.StandsBy
+}
+
 const (
 	// DefaultTrail applies to a sender that states no trail. It is the most that keeps a takeover under 5 s with a keyframe every 2 s.
 	DefaultTrail = 2500 * time.Millisecond

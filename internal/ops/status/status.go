@@ -119,6 +119,7 @@ type Sender struct {
 	State            signal.SenderState `json:"state"`
 	Quiet            float64            `json:"quiet_ms"`           // since its latest media
 	Priority         *int               `json:"priority,omitempty"` // nil if it gave none
+	Trail            float64            `json:"trail_ms"`           // what its trail would add to the gap, if it took over now
 	Codec            string             `json:"codec"`
 	Layers           []Layer            `json:"layers"`
 	RequestsReceived uint64             `json:"requests_received"` // keyframe requests that reached the origin

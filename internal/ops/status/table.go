@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"spillway.example/spillway/internal/control/signal"
 )
 
 // WriteTable prints the view for a terminal.
@@ -24,6 +26,7 @@ func (f Fleet) WriteTable(out io.Writer) error {
 	for _, sender := range f.Senders {
 		sender.writeRow(w)
 	}
+	f.writeTakeovers(w)
 	f.writeWarnings(w)
 	return w.Flush()
 }
@@ -76,6 +79,17 @@ func (s Sender) writeRow(w io.Writer) {
 	}
 	fmt.Fprintf(w, "%s/%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\n",
 		s.Broadcast, s.Stream, s.Holder, s.Address, s.Origin, state, s.Codec, s.RequestsReceived, s.RequestsPassed, s.Repairs, list(layers))
+}
+
+// writeTakeovers says beforehand which takeovers will cost more than the wait for a keyframe.
+func (f Fleet) writeTakeovers(w io.Writer) {
+	const leastShown = 50 // milliseconds
+	for _, s := range f.Senders {
+		if s.State == signal.StandingBy && s.Trail >= leastShown {
+			fmt.Fprintf(w, "\nTakeover, %s/%s: the standby at %s may trail by %.1f s, so the video will freeze that much longer when it takes over. "+
+				"To shorten that, measure its trail and give it as trail= (docs/encoders.md).\n", s.Broadcast, s.Stream, s.Origin, s.Trail/1000)
+		}
+	}
 }
 
 // mostNamed is how many of those that share a warning are listed. The JSON has all.

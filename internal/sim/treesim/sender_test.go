@@ -68,7 +68,9 @@ type sender struct {
 	dialAt  mono.Time
 
 	rank      signal.Rank
+	unstated  bool          // it states no trail. Otherwise one that connects with no lag to speak of states trail=0
 	lag       time.Duration // of its frames, which its origin cannot measure
+	behind    time.Duration // its source reaches its encoder, which must be its own, so much later
 	delay     time.Duration // likewise, which it can
 	backlog   time.Duration // of the pictures with which its first session opens
 	feigns    bool          // though deaf, it offers to take requests
@@ -221,7 +223,7 @@ func (s *sender) publish() {
 	if w.now < s.dialAt || s.stock && origin != s.prefer || !origin.running() {
 		return
 	}
-	if p, err := origin.node.Resume(w.now, s.stream, s.rank, s.past()); err == nil {
+	if p, err := origin.node.Resume(w.now, s.stream, s.offeredRank(), s.past()); err == nil {
 		if p.Name(fmt.Sprint(w.posted)); s.first == "" && !s.stock {
 			s.first, s.firstAt = fmt.Sprint(w.posted), w.now
 		}
@@ -234,6 +236,12 @@ func (s *sender) publish() {
 	} else {
 		s.refusal = err
 	}
+}
+
+func (s *sender) offeredRank() signal.Rank {
+	rank := s.rank
+	rank.Trail.Stated = rank.Trail.Stated || !s.unstated && s.lag < 250*time.Millisecond
+	return rank
 }
 
 // approach reports whether the session's handshake must wait.
@@ -290,27 +298,36 @@ func (s *sender) capture() {
 	s.number++
 	number, captured, keys := s.number, w.now, map[*encoder]keyframe.Layers{}
 	for _, connection := range append([]*sender{s}, s.standbys...) {
-		if connection.every > 0 && number%connection.every != 0 {
-			continue
+		if connection.behind > 0 {
+			w.after(connection.behind, func() { connection.encode(captured, number, keys) })
+		} else {
+			connection.encode(captured, number, keys)
 		}
-		if connection.every > 0 {
-			clear(connection.keyAt[:]) // so that no delta seems to lack its chain
-		}
-		if _, coded := keys[connection.encoder]; !coded {
-			keys[connection.encoder] = connection.keyframesDue(captured)
-		}
-		c, instant := connection.session, instant{captured, number, keys[connection.encoder], connection.still}
-		switch {
-		case connection.backlog > 0:
-			connection.catchUp(instant)
-		case c == nil || c.waits:
-		case connection.silent:
-			w.after(connection.lag+connection.delay, func() { c.chained = 0 })
-		case connection.lag+connection.delay == 0:
-			connection.deliver(c, instant)
-		default:
-			w.after(connection.lag+connection.delay, func() { connection.deliver(c, instant) })
-		}
+	}
+}
+
+// encode sends a picture on one connection. Keys holds the keyframes that each encoder has made of it so far.
+func (s *sender) encode(captured mono.Time, number uint32, keys map[*encoder]keyframe.Layers) {
+	if s.every > 0 && number%s.every != 0 {
+		return
+	}
+	if s.every > 0 {
+		clear(s.keyAt[:]) // so that no delta seems to lack its chain
+	}
+	if _, coded := keys[s.encoder]; !coded {
+		keys[s.encoder] = s.keyframesDue(s.world.now)
+	}
+	c, instant := s.session, instant{captured, number, keys[s.encoder], s.still}
+	switch {
+	case s.backlog > 0:
+		s.catchUp(instant)
+	case c == nil || c.waits:
+	case s.silent:
+		s.world.after(s.lag+s.delay, func() { c.chained = 0 })
+	case s.lag+s.delay == 0:
+		s.deliver(c, instant)
+	default:
+		s.world.after(s.lag+s.delay, func() { s.deliver(c, instant) })
 	}
 }
 

@@ -260,11 +260,7 @@ func TestAStandbysSoundSoonFollowsAPrimaryWhoseLastKeyframeIsOld(t *testing.T) {
 	})
 }
 
-// A sender with a picture has no marks.
 func TestAStandbyWithOnlyThePrimarysSoundRepeatsNothingThatItTrailsBy(t *testing.T) {
-	if testkit.ExpectFailure(t, `got a frame again, or out of order: track 3`) {
-		return
-	}
 	eachSeed(t, 3, func(w *world) {
 		primary, sound := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
 		sound.blind, sound.dialAt, sound.lag = true, 0, 4*time.Second

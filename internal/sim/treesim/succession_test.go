@@ -338,22 +338,6 @@ func TestAConnectionThatTrailsUnseenIsFoundOutByItsKeyframes(t *testing.T) {
 	})
 }
 
-// The second encoder keeps its own pace, and is only given the first one's pictures late.
-func TestASecondEncoderThatTrailsUnseenShowsNoPictureTwice(t *testing.T) {
-	if testkit.ExpectFailure(t, "got a frame again") {
-		return
-	}
-	eachSeed(t, 5, func(w *world) {
-		primary, standby := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
-		standby.encoder, standby.keyInterval, standby.chunks = new(encoder), 500*time.Millisecond, 2
-		standby.lag, standby.dialAt = 1500*time.Millisecond, 0
-		w.run(4 * time.Second)
-		w.breakSender(primary, 0)
-		w.run(5 * time.Second)
-		w.requireStates(standby)
-	})
-}
-
 func TestAStreamStaysLiveUntilItsStandbyHasTakenOver(t *testing.T) {
 	eachSeed(t, 10, func(w *world) {
 		primary, standby := w.inTurn(browser, pairings[0][0], pairings[0][1])

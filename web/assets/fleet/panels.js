@@ -61,6 +61,7 @@ export function senders(list) {
     html('span', { 'data-tone': sender.warnings?.length ? 'warn' : undefined }, sender.name),
     html('span', { 'data-tone': SENDER_TONES[sender.state] }, SENDER_STATES[sender.state]),
     count(sender.priority),
+    sender.state === 'standby' ? `${((sender.trail_ms ?? 0) / 1000).toFixed(1)} s` : '',
     sender.holder,
     sender.address,
     sender.origin,
@@ -69,7 +70,7 @@ export function senders(list) {
     `${count(sender.requests_received)} → ${count(sender.requests_passed)}`,
     count(sender.repairs),
   ]);
-  const headings = ['Stream', 'State', 'Priority', 'Holder', 'Address', 'Origin', 'Codec', 'Layers', 'Requests → passed', 'Repairs'];
+  const headings = ['Stream', 'State', 'Priority', 'Trail', 'Holder', 'Address', 'Origin', 'Codec', 'Layers', 'Requests → passed', 'Repairs'];
   return tableOr('Nobody is sending.', headings, rows);
 }
 

@@ -1,0 +1,164 @@
+// Package trail measures how far one connection of an encoder runs behind another.
+//
+// No origin can time a delay inside an encoder, but both connections then bring the same bytes. So each origin takes
+// digests of the same frames, called samples: every video keyframe, and audio frames that are picked by their content.
+// The samples of the sender on air reach every origin, which compares them with those of its standbys.
+package trail
+
+import (
+	"cmp"
+	"hash/crc32"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media"
+)
+
+const (
+	// SettleTime is how long a comparison stays open, since a repeat may yet show that the sample was of a still picture.
+	SettleTime = 5 * time.Second
+	// RepeatWindow is how close together equal samples of one sender are taken for a still picture or silence.
+	RepeatWindow = 2 * SettleTime
+	// matchSlack is more than the times of two copies of a sample can be misjudged by.
+	matchSlack = time.Second
+	// One audio frame in audioSampleRatio is a sample.
+	audioSampleRatio = 8
+)
+
+// Sampler picks a sender's samples. Its zero value is ready.
+type Sampler struct {
+	// Opening is the digest of the sender's first sample on its first layer, or of its audio if it offered no video.
+	Opening   int64
+	lastAudio uint32
+}
+
+// Digest takes the sender's next frame. It returns a positive number for a video sample, a negative one for an audio sample, or else zero.
+// An audio digest covers two frames, since a quiet one has few bytes. Silence is one frame over and over, and has no samples.
+func (s *Sampler) Digest(frame *media.Frame) (digest int64) {
+	const scatter = 0x9E3779B1
+	if !frame.Key {
+		return 0
+	}
+	var sum uint32
+	for _, payload := range frame.Payloads {
+		sum = crc32.Update(sum, crc32.IEEETable, payload)
+	}
+	if digest = int64(sum); frame.Track == media.Audio {
+		before := cmp.Or(s.lastAudio, sum)
+		pair := (before*scatter + sum) * scatter
+		if s.lastAudio, digest = sum, -1-int64(pair); sum == before || pair > math.MaxUint32/audioSampleRatio {
+			return 0
+		}
+	}
+	if frame.Track == 0 || frame.Alone {
+		s.Opening = cmp.Or(s.Opening, digest)
+	}
+	return digest
+}
+
+// Aired holds the samples of the sender on air. Its zero value is empty.
+type Aired struct {
+	VideoAt, AudioAt mono.Time // when the latest sample of each kind was on air; zero if none was
+	samples          map[int64]airedSample
+	prunedAt         mono.Time
+}
+
+type airedSample struct {
+	position media.Position
+	at       mono.Time
+	repeated bool
+}
+
+// Add notes a sample that its origin had no earlier than at. It may be told of one many times. Samples are kept for at least the given time.
+func (a *Aired) Add(at mono.Time, position media.Position, digest int64, keep time.Duration) {
+	last, known := a.samples[digest]
+	if known && position <= last.position {
+		return
+	}
+	if a.samples == nil {
+		a.samples = map[int64]airedSample{}
+	}
+	a.samples[digest] = airedSample{position, at, known && at.Sub(last.at) <= RepeatWindow}
+	if digest > 0 {
+		a.VideoAt = max(a.VideoAt, at)
+	} else {
+		a.AudioAt = max(a.AudioAt, at)
+	}
+	if at.Sub(a.prunedAt) > RepeatWindow {
+		maps.DeleteFunc(a.samples, func(_ int64, s airedSample) bool { return at.Sub(s.at) > keep })
+		a.prunedAt = at
+	}
+}
+
+// Reference describes the sender on air to a Meter.
+type Reference struct {
+	Aired   *Aired
+	FrameAt mono.Time // when its origin had its latest frame
+	// Identity stays the same when it connects anew. A measurement says nothing about a sender with another.
+	Identity int
+	// Limit is the longest trail to believe.
+	Limit time.Duration
+}
+
+// Meter measures the trail of a sender that is off the air. Its zero value is ready.
+type Meter struct {
+	open    []sample // of the last SettleTime, oldest first
+	settled reading  // from all earlier samples
+}
+
+type sample struct {
+	digest            int64
+	arrived, captured mono.Time
+	repeated          bool
+}
+
+// reading is what a run of samples has shown.
+type reading struct {
+	identity int           // of the sender that it is relative to
+	trail    time.Duration // by the latest match; below zero if this sender leads
+	airedAt  mono.Time     // when that match was on air
+	// agreement rises with each match, and falls with each keyframe that the other sender did not have. Two encoders
+	// can make equal bytes of a black picture, and one encoder's connection can lose a keyframe, so one sample decides nothing.
+	agreement int
+}
+
+// Add takes one of the sender's samples.
+func (m *Meter) Add(now mono.Time, digest int64, captured mono.Time) {
+	repeated := slices.ContainsFunc(m.open, func(s sample) bool { return s.digest == digest })
+	m.open = append(m.open, sample{digest, now, captured, repeated})
+}
+
+// Read returns the trail by the latest sample that both senders have brought, or zero. It is exact if they are still seen to send the same bytes.
+func (m *Meter) Read(now mono.Time, ref Reference) (trail time.Duration, exact bool) {
+	for ; len(m.open) > 0 && now.Sub(m.open[0].arrived) > SettleTime; m.open = m.open[1:] {
+		m.settled.compare(m.open[0], ref)
+	}
+	r := m.settled
+	for _, s := range m.open {
+		r.compare(s, ref)
+	}
+	if r.identity != ref.Identity {
+		return 0, false
+	}
+	return r.trail, r.agreement > 0
+}
+
+// Settle closes the open comparisons. Call it as the sender goes on air, when the reference is about to be lost.
+func (m *Meter) Settle(ref Reference) { m.Read(mono.Never, ref) }
+
+func (r *reading) compare(s sample, ref Reference) {
+	aired, found := ref.Aired.samples[s.digest]
+	trail, dueAt := s.captured.Sub(aired.at), s.captured.Add(-r.trail)
+	switch {
+	case s.repeated || aired.repeated:
+	case found && (aired.at < r.airedAt.Add(-matchSlack) || trail > ref.Limit):
+		// Each connection sends in order, so this is an earlier round of a loop.
+	case found:
+		*r = reading{ref.Identity, trail, aired.at, min(r.agreement+1, 2)}
+	case s.digest > 0 && dueAt.Sub(r.airedAt) > matchSlack && ref.FrameAt.Sub(dueAt) > matchSlack:
+		r.agreement = max(r.agreement-1, -1)
+	}
+}

@@ -1,0 +1,130 @@
+package treesim
+
+import (
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
+)
+
+// twoEncoders starts a fleet with two encoders of one source. Both give the same trail=, and one is later by up to that much.
+// The second has yet to connect.
+func (w *world) twoEncoders(e encoding, ranks [2]signal.Rank, trail signal.Trail) (first, second *sender) {
+	w.build(small)
+	w.run(time.Second)
+	both := w.connect(e, ranks[:]...)
+	for _, s := range both {
+		s.rank.Trail, s.unstated, s.stock, s.encoder = trail, true, true, new(encoder)
+	}
+	first, second = both[0], both[1]
+	second.chunks, second.dialAt = 2, mono.Never
+	pick(w, both).behind = pick(w, []time.Duration{trail.OrDefault(), w.upTo(trail.OrDefault() + 1)})
+	w.addViewers()
+	w.run(trail.OrDefault() + 2*time.Second + w.upTo(2*time.Second))
+	return first, second
+}
+
+func (w *world) anyTrail() signal.Trail {
+	return pick(w, []signal.Trail{{}, {}, {Stated: true, Length: w.upTo(time.Second)}, {Stated: true, Length: w.upTo(15 * time.Second)}})
+}
+
+func TestTwoEncodersRepeatNothingAndCostOnlyTheTrail(t *testing.T) {
+	eachSeed(t, 40, func(w *world) {
+		e, limit := stockEncoder, stockEncoder.keyInterval+time.Second
+		if w.seed%3 == 0 {
+			e, limit = browser, 3700*time.Millisecond
+		}
+		trail := w.anyTrail()
+		skip := trail.OrDefault()
+		primary, standby := w.twoEncoders(e, pairings[0], trail)
+		standby.dialAt = 0
+		w.requireFlow(skip+3*time.Second+w.upTo(2*time.Second), 200*time.Millisecond)
+
+		mend := w.breakSender(primary, int(w.seed))
+		gap := w.measure(2*skip + 5*time.Second).stall
+		w.require(gap <= limit+skip, "with %+v the standby took %v", trail, gap)
+		w.requireStates(standby)
+
+		mend()
+		got := w.measure(3*skip + 14*time.Second)
+		w.require(got.stall <= time.Second+skip, "with %+v the way back took %v", trail, got.stall)
+		w.requireStates(primary, standby)
+	})
+}
+
+func TestALaterEncoderThatReplacesAnotherRepeatsNothing(t *testing.T) {
+	eachSeed(t, 30, func(w *world) {
+		trail := w.anyTrail()
+		older, newer := w.twoEncoders(pick(w, []encoding{stockEncoder, browser}), [2]signal.Rank{pick(w, []signal.Rank{plain, backup}), plain}, trail)
+		limit := time.Second + trail.OrDefault()
+		if w.seed%3 == 0 { // a still screen, between two of whose frames the other connects
+			older.every, limit = 25, limit+time.Second
+			w.run(trail.OrDefault() + 4*time.Second + w.upTo(time.Second))
+		}
+		newer.dialAt = 0
+		w.every(10*time.Millisecond, func() { older.dialAt = mono.Never })
+		gap := w.measure(2*trail.OrDefault() + 6*time.Second).stall
+		w.require(gap <= limit, "with %+v the video froze for %v", trail, gap)
+		w.requireStates(newer)
+	})
+}
+
+func TestALaterStandbyThatConnectsJustAfterItsPrimaryHasGoneRepeatsNothing(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		primary, standby := w.twoEncoders(stockEncoder, pairings[0], signal.Trail{})
+		w.breakSender(primary, 1+int(w.seed%2))
+		standby.dialAt = w.now.Add(w.upTo(time.Second))
+		w.run(9 * time.Second)
+		w.requireStates(standby)
+	})
+}
+
+func TestARestartedEncoderWaitsForNoTrail(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		s, _ := w.twoEncoders(stockEncoder, [2]signal.Rank{pick(w, []signal.Rank{plain, backup})}, signal.Trail{})
+		s.leave(w.seed%2 == 0)
+		s.dialAt = w.now.Add(400 * time.Millisecond)
+		gap := w.measure(4 * time.Second).stall
+		w.require(gap < 1500*time.Millisecond, "the video froze for %v", gap)
+	})
+}
+
+func TestOneEncodersStandbyWaitsForNoDefaultTrail(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		primary, standby := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
+		standby.unstated, standby.dialAt, primary.unstated, primary.stock, standby.stock = true, 0, true, true, true
+		w.run(time.Second + w.upTo(10*time.Second))
+		mend := w.breakSender(primary, int(w.seed))
+		gap := w.measure(6 * time.Second).stall
+		w.require(gap <= stockEncoder.keyInterval+time.Second, "the standby took %v", gap)
+		mend()
+		gap = w.measure(14 * time.Second).stall
+		w.require(gap <= time.Second, "the way back took %v", gap)
+		w.requireStates(primary, standby)
+	})
+}
+
+func TestAConnectionThatTrailsByOverFiveSecondsRepeatsNothing(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		primary, standby := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
+		trail := 5*time.Second + w.upTo(25*time.Second)
+		standby.lag, standby.dialAt, primary.stock, standby.stock = trail, 0, true, true
+		w.run(trail + 3*time.Second + w.upTo(8*time.Second))
+		foretold := standby.session.poll(standby).Trail
+		w.require((foretold-trail).Abs() < 300*time.Millisecond, "a trail of %v is reported as %v", trail, foretold)
+		w.breakSender(primary, int(w.seed))
+		gap := w.measure(trail + 5*time.Second).stall
+		w.require(gap < trail+stockEncoder.keyInterval+time.Second, "the standby, which trails by %v, took %v", trail, gap)
+		w.requireStates(standby)
+	})
+}
+
+func TestAPrimaryThatTrailsByOverFiveSecondsLeavesAWorkingStandbyOnAir(t *testing.T) {
+	eachSeed(t, 4, func(w *world) {
+		standby, primary := w.inTurn(stockEncoder, pairings[0][1], pairings[0][0])
+		primary.lag, primary.dialAt = 6*time.Second+w.upTo(6*time.Second), 0
+		w.requireFlow(primary.lag+steady+6*time.Second, 200*time.Millisecond)
+		w.requireStates(standby, primary)
+	})
+}
