@@ -26,7 +26,8 @@ type intake struct {
 	movedAt    mono.Time      // when it began, or last skipped
 	bulkAt     mono.Time      // when it last had more holes than could be asked for at once
 	hunger     hunger
-	releasedAt mono.Time // when it last moved forward
+	releasedAt mono.Time      // when it last moved forward
+	released   media.Position // the highest that it has passed on
 }
 
 // takeOffer digests what a parent said of a publication at the given time.
@@ -108,7 +109,7 @@ func (n *Node) takeChunk(now mono.Time, l *parentLink, chunk *wire.Chunk) {
 
 func (n *Node) drain(now mono.Time, f *feed) {
 	for chunk, ok := f.window.Pop(); ok; chunk, ok = f.window.Pop() {
-		f.releasedAt = now
+		f.releasedAt, f.released = now, max(f.released, chunk.Position)
 		n.release(now, f, chunk)
 	}
 }

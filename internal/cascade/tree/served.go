@@ -69,7 +69,8 @@ func (n *Node) servedHere(now mono.Time, l *parentLink, streams int) (list []wir
 	for _, f := range n.feeds {
 		r, held := f.record, l.offers[f.id]
 		known := held != nil && l.relay && f.vouchedAt.Sub(held.vouchedAt) < trailLimit
-		if origin := r.taken.epoch.Origin; streams > 0 && f.gets(now) && origin != n.Name && !known {
+		level := f.position-f.released < media.Ticks(readyWithin) // it may have all of what a parent has that is itself far behind
+		if origin := r.taken.epoch.Origin; streams > 0 && f.gets(now) && level && origin != n.Name && !known {
 			list = append(list, wire.Served{Stream: r.stream, Origin: origin, Age: now.Sub(r.gotAt), Streams: streams})
 		}
 	}
