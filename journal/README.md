@@ -1,0 +1,117 @@
+# Journal
+
+Each file records one design decision: the problem, every option that was tried with its numbers, and the wrong guesses.
+A file describes the code as it was at the time, so a later decision may have replaced it. The [manual](../README.md#manual) describes today's product.
+
+[bugs/](bugs/README.md) has a file for each bug, fixed or open.
+
+## Frames and senders
+
+- [Frames are made whole at the origin, and links carry one gap-free sequence](frames-at-the-origin.md)
+- [Packets from any encoder](foreign-packets.md)
+- [What real encoders taught the origin](real-encoders.md)
+- [One timeline for a sender's tracks](one-timeline.md)
+- [Equal packets: re-cut at the origin, pad at the edge](equal-packets.md)
+- [An edge releases only whole frames](whole-frames.md)
+- [The last flight of an encoder's handshake](last-flight.md)
+- [When a publisher gives its origin up](publishing-again.md)
+- [What is taken from an offer](offers.md)
+
+## Order, takeovers and keyframe requests
+
+- [When positions do not show the order](keeping-order.md)
+- [Which publication is the newest](epochs.md)
+- [Standby senders](standby-senders.md)
+- [One keyframe gate](keyframe-gate.md)
+
+## The tree and the fleet
+
+- [One sequence, one mechanism](links-and-repair.md)
+- [Choosing parents below the control plane](choosing-parents.md)
+- [Keeping the origins' load flat](trunks.md)
+- [When a parent's link is full](full-parents.md)
+- [Membership, and calls between nodes](membership-and-calls.md)
+
+## Failover and drains
+
+- [One viewer without I/O, which notices silence itself](viewer-failover.md)
+- [The player watches for silence itself, and keeps one video element](browser-failover.md)
+- [One retry policy, and viewers that are no better than a browser](one-retry-policy.md)
+- [A dead edge's viewers move in turn](staggered-moves.md)
+- [A second fault while a mover waits](second-faults.md)
+- [A drain names the frame at which another edge takes over](drain-hand-over.md)
+
+## A viewer's link
+
+- [A viewer's link is measured from the spread of its trains](last-mile-estimator.md)
+- [Keyframes are paced by each viewer's link, and take their turn](pacing-keyframes.md)
+- [Thin links, heavy loss and sparse streams](thin-links.md)
+- [Viewers on phones and Wi-Fi](phones-and-wifi.md)
+- [A start must not hang on one packet, or on one report](lost-starts.md)
+- [A burst of loss in the handshake](lossy-set-up.md)
+- [Firefox can acknowledge a keyframe and throw it away](firefox-false-start.md)
+- [The address of a reply, and packets too large for the way out](source-address-and-mtu.md)
+
+## Admission and overload
+
+- [Placing viewers](placing-viewers.md)
+- [One controller for overload](overload-control.md)
+- [Measuring an edge's path by its own bursts](measuring-the-path.md)
+- [A queue that drops on an edge's path](shared-bottleneck.md)
+- [A keyframe for everyone, on a full link](full-link.md)
+- [Shedding as little as will do](shedding.md)
+- [One queue for all join work](join-queue.md)
+- [Handshakes wait their turn](handshake-queue.md)
+- [Keeping joins off the media's time at the door](door-budget.md)
+- [A rush of movers](rush-of-movers.md)
+- [Media goes first, by the kernel's own priorities](keyframe-round.md)
+- [Surviving a neighbour's death on a busy core](warm-heap.md)
+
+## Speed
+
+- [How cheap a viewer can get](cost-floor.md)
+- [Visit each viewer on a tick, not for each frame](send-on-a-tick.md)
+- [Plan on runs of packets; sharing the plans gains nothing more](planning-on-runs.md)
+- [Seal with our own vector AES-GCM, a train at a time](vector-sealing.md)
+- [Memory, not instructions](cache-misses.md)
+- [Feedback is read where the kernel puts it, in place, between naps](feedback-path.md)
+- [A busy edge's shards read the feed](feed-on-the-shard.md)
+- [Sending through a packet ring](packet-ring.md)
+- [What a join costs](join-cost.md)
+
+## Access and operating
+
+- [Tokens and the secret](tokens-and-secrets.md)
+- [Revoking one holder](revocation.md)
+- [What the operator sees](seeing-trouble.md)
+
+## The lab and its judge
+
+- [Judging the promises from the clients' record](checker.md)
+- [A judge that cannot be pleased by doing less](strict-judge.md)
+- [Synthetic streams that browsers play](synthetic-streams.md)
+- [One link model, inline and as a proxy](lossy-links.md)
+- [The lab's viewers run ahead of the clock, and nothing waits on their sockets](audience-clock.md)
+- [What the lab's audience costs](audience-cost.md)
+- [The lab on many machines, and a narrow path without privileges](lab-on-machines.md)
+- [The benchmark](benchmark.md)
+
+## Measured runs
+
+- [The baseline, and the runs around it](baseline.md)
+- [The headline at full size](headline-runs.md)
+- [What 0.4.0 measured under faults](measured-at-0.4.md)
+- [Going to scale](scale.md)
+- [The whole event, with each audience on its edge's machine](whole-event.md)
+- [What half an hour of churn showed](soak.md)
+- [Breaking the fleet on purpose](fault-campaign.md)
+- [Real browsers under random faults](browser-faults.md)
+- [An audit from outside](audit.md)
+
+## Tests and code
+
+- [Simulating the whole loop](simulation.md)
+- [Tests that pass every time](steady-tests.md)
+- [Fitting the checks into 15 minutes on two cores](ci-time.md)
+- [A review of the whole code](code-review.md)
+- [The field's words, not our own](names.md)

@@ -1,0 +1,263 @@
+# Bugs
+
+Each file gives a bug's cause, what was tried, and its test. [Known issues](../../docs/known-issues.md) describes the open ones for users.
+
+## Open
+
+- [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
+- [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
+- [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
+- [An origin that wakes during a takeover makes it begin again](origin-wakes-in-a-takeover.md)
+- [Failures that were seen once, and not traced](seen-once.md)
+- [A mover waits too long for a keyframe](slow-moves.md)
+- [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
+- [The picture is slow to return from a long outage behind one address](stalled-connects.md)
+- [A fast link that falls to its lowest layer can stand for over 3 s](sudden-fall.md)
+- [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
+
+## Partly fixed
+
+- [A sender that waited to go on air kept movers from their keyframe](bidder-keeps-movers-waiting.md)
+- [A path that narrows for a second leaves a few viewers dark for over 3 s](brief-narrowing-darkens.md)
+- [The budget for repairs took every uplink for a full one](budget-blind-to-room.md)
+- [A crowd took the picture from those who were watching](collapse.md)
+- [A frame that its sender cut short went out as whole](cut-frame.md)
+- [A drain across a split showed pictures and sound twice](drain-across-a-split.md)
+- [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
+- [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
+- [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
+- [A half-copied file threw out somebody else](half-copied-revocations.md)
+- [A viewer stood for seconds in being handed over](hand-over-stalls.md)
+- [Joins wait too long at a core that is full](joins-at-a-slow-core.md)
+- [A keyframe that both connections waited for was shown by neither](keyframe-lost-between-connections.md)
+- [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
+- [A browser may stand or stay black after an unlucky start](late-first-frames.md)
+- [A change of layer stepped back](layers-out-of-step.md)
+- [Checks were loosened after they failed, or could not fail](loosened-checks.md)
+- [A sender that takes no keyframe requests got no goodbye](no-goodbye.md)
+- [The player's offers all went into one dead HTTP/2 connection](offers-in-a-dead-connection.md)
+- [Offers that never connect could fill a public fleet](offers-that-never-connect.md)
+- [Stopping a sender just after starting its successor stops the picture for a group](old-sender-stopped-too-soon.md)
+- [The newer of two senders was replaced by the older](older-sender-wins.md)
+- [On a poor link, a picture stands or runs late](poor-links.md)
+- [A node that had missed a rotation came back ready, and its 401 ended movers](ready-with-an-old-secret.md)
+- [Two keyframe requests reached the sender together](requests-after-a-stall.md)
+- [Both sides of a split fleet ask one encoder](requests-in-a-split.md)
+- [A rush of viewers during a fault is sometimes answered late or wrongly](rush-during-a-fault.md)
+- [Some peers fill the send buffer that all share](send-buffer.md)
+- [On a path shaped by a token bucket, a full edge never settled](shaped-path-never-settles.md)
+- [`links/snug` fails in some runs](snug-link.md)
+- [A sender whose picture had stopped lost its sound when it published again](sound-waits-for-a-picture.md)
+- [Frames that an outage had held up were taken for live](stale-frames-taken-for-live.md)
+- [Tests need a prompt machine](tests-need-a-prompt-machine.md)
+- [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
+- [A standby that trails unseen repeats pictures](trailing-connection.md)
+- [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
+- [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
+- [Positions were trusted across timelines](two-timelines.md)
+- [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
+
+## Fixed
+
+- [A forged alert can hide a goodbye](a-forged-alert-can-hide-a-goodbye.md)
+- [A viewer that is sent nothing makes its edge spin](a-viewer-that-is-sent-nothing-makes-the-edge-spin.md)
+- [Alerts missed a first burst, and a standby's setting](alerts-that-miss.md)
+- [`feed.py` did not wait for an origin, and the publish page left `apart` out](apart-not-heeded.md)
+- [A bad line and a restart let a holder back in](bad-line-at-a-start.md)
+- [Bad paths to some children made a parent shed the healthy ones](bad-paths-shed-the-healthy.md)
+- [The shipped haproxy.cfg often did not retry an encoder's offer](balancer-does-not-retry.md)
+- [Behind the balancer, a frozen door held movers, or sent them abroad](balancer-feeds-a-silent-door.md)
+- [No standby took over from an origin whose media did not get out](beats-without-media.md)
+- [A prefix was stripped twice, and HTTPS was taken for HTTP](behind-a-balancer.md)
+- [A rise of the bitrate froze most viewers of a full link](bitrate-rises.md)
+- [A stream with no picture became the main one at every new session](blank-main-picture.md)
+- [After two blocked viewers, an edge granted a crowd more sessions than it had seats](blocked-viewers-mislead-doors.md)
+- [One burst of loss in its handshake made a browser leave a healthy edge](burst-in-a-browsers-handshake.md)
+- [A passing burst of the bitrate sent viewers away](burst-sends-viewers-away.md)
+- [A door that was behind sent a crowd round doors that were as busy](busy-door-sends-a-crowd-round.md)
+- [Behind a deep queue, catching up kept the fleet dark](catching-up-fills-a-queue.md)
+- [A good chain was refused, and a cut one taken](chain-misjudged.md)
+- [`check` gave a run faults that it never had](check-invents-faults.md)
+- [Another session's check silenced a viewer's address](check-takes-an-address.md)
+- [A viewer got no reason when its stream turned to a codec that it lacked](codec-turns.md)
+- [A door closed a connection under its client's next request](connection-closed-early.md)
+- [One corrupt SPS led every later keyframe](corrupt-sps-kept.md)
+- [With a spare origin, one cut link left an edge's viewers dark](cut-beside-a-spare-origin.md)
+- [One cut link darkened the stream that still arrived, for viewers of several](cut-darkens-a-viewers-other-streams.md)
+- [One cut link darkened the viewers of a stream that still reached every edge](cut-darkens-other-streams.md)
+- [ffmpeg was dark for 6 s after its NAT changed address](dark-until-next-check.md)
+- [A Go client sent every offer into a dead HTTP/2 connection](dead-http2-connection.md)
+- [A dead encoder was on air or standing by for 30 s](dead-sender-state.md)
+- [The right sender was thrown off for good](dismissed-on-weak-evidence.md)
+- [A door took an edge that held its offer in line for one that did not answer](door-gives-up-an-offer-in-line.md)
+- [A drain did not warn that stock viewers would find no seat](drain-counts-movers-seats.md)
+- [`drain` counted seats that a zone's doors would not give](drain-counts-other-zones.md)
+- [A drain cut the sound](drain-cuts-sound.md)
+- [A drain left viewers of a slow, silent stream dark](drain-of-slides.md)
+- [A drain with no answer was reported as a success or a failure](drain-outcomes.md)
+- [A drain's cursor was taken for one from a lost timeline](drain-taken-for-lost-timeline.md)
+- [`drain` did not warn of every loss](drain-without-warning.md)
+- [A drained edge kept a cut-off sender on air, and everyone was dark](drained-edge-keeps-a-sender-on-air.md)
+- [Clients drifted away from the address that they were given](drifting-through-doors.md)
+- [The Go publisher asked its encoder twice, and after false alarms](encoder-asked-twice.md)
+- [A door said `full` without knowing it of the fleet](false-full.md)
+- ["Your connection is too slow" flashed when a sender came back](false-too-thin.md)
+- [One far relay made every takeover late](far-relay-delays-takeover.md)
+- [feed.py lost RTMP's audio, and never reopened a session](feed-audio-and-lost-sessions.md)
+- [`feed.py` left the air when the balancer was down](feed-ends-with-balancer.md)
+- [A GStreamer session that had waited put old media on air](feed-replays-its-wait.md)
+- [A chain or a secret that was cut short replaced the good one](files-cut-short.md)
+- [Filler on a still picture closed the session](filler-closes-session.md)
+- [A few flooding viewers cost an edge 50 MB](flood-takes-the-reserve.md)
+- [Good files of revocations were refused on a guess](good-revocations-refused.md)
+- [The goodbyes of a silent edge's viewers filled a door](goodbyes-fill-a-door.md)
+- [A good token was refused at a move](grace-at-a-move.md)
+- [A GStreamer sender's sound was now and then aligned by a guess](gstreamer-reports-rarely.md)
+- [A viewer's guess falls short of a drain's cursor](guess-short-of-a-drain.md)
+- [While a main stream was off the air nobody was handed over, and then all at once](hand-overs-pile-up.md)
+- [A handshake was answered on a path that loses replies](handshake-on-wrong-path.md)
+- [A peer that hangs its handshake's reader would hold up others for 20 ms](hanging-handshake.md)
+- [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)
+- [A caster who came back from an outage still replaced her successor](held-up-offer.md)
+- [Among dead doors, a client asked its own address once in 21 s](home-asked-too-rarely.md)
+- [Idle HTTP/2 connections took four times the bound on memory](http2-memory.md)
+- [Appending a name joined it to the last](joined-names.md)
+- [A viewer who joined late in a long group lost it while catching up](joiner-loses-a-long-group.md)
+- [A key with an empty certificate served plain HTTP in silence](key-without-certificate.md)
+- [The lab passed a run in which nobody got any sound](lab-ignores-missing-sound.md)
+- [The lab passed runs that had not done or measured what was asked](lab-passes-wrongly.md)
+- [A caller that fell behind stayed behind](late-caller.md)
+- [A late layer held its viewers on the lowest](late-layer.md)
+- [A standby that was too far behind to go on air passed for a good one](late-standby-counted-on.md)
+- [A takeover from a slow encoder froze browsers](leap-after-a-slow-encoder.md)
+- [Viewers left a zone that had room, or were sent back to one that had none](leaving-a-zone.md)
+- [The judge passed false refusals, and ignored a witness's wire after a cut](lenient-judge.md)
+- [Only one origin told a sender of its limit](limit-at-another-origin.md)
+- [Good viewers were refused for the failures of others](limit-by-address.md)
+- [A test's node lost the link port that it had been given](link-port-taken-in-tests.md)
+- [A list that was written again and again never took full effect](list-never-settles.md)
+- [A listener lost its sound whenever another stream went live](listener-cut-by-new-stream.md)
+- [A nearly empty edge that stopped hearing its viewers kept them for 7 s](lone-viewer-on-a-deaf-edge.md)
+- [In a long group, a newcomer got `not-live`, or a session without a picture](long-groups.md)
+- [After an outage of over 32,768 packets the picture never came back](long-outage.md)
+- [Ctrl-C did not stop the manual's ffmpeg loop](loop-survives-ctrl-c.md)
+- [A burst of joins was placed unevenly](lopsided-placement.md)
+- [Commands of the manual destroyed a secret and a recording](manual-overwrites.md)
+- [A byte order mark made one secret two keys](mark-in-a-secret.md)
+- [Any sender's media could stand in for its Finished](media-for-finished.md)
+- [A few bad links made an edge throw out everyone else](minority-limits-the-edge.md)
+- [A publish link with a mistyped priority key replaced the sender on air](mistyped-priority-key.md)
+- [Nodes of two releases worked together](mixed-releases.md)
+- [A move from one fleet to another showed pictures twice, or blamed the link](move-between-fleets.md)
+- [A viewer that moved while it caught up lost a whole group](move-while-catching-up.md)
+- [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
+- [A takeover muted a healthy sender for a whole group](muted-for-a-guess.md)
+- [A muted viewer ended for good if it moved while its stream was sound alone](muted-mover.md)
+- [A name that began with a sign could not be revoked](name-with-a-sign.md)
+- [A sender without markers was asked for a packet after each frame](needless-nacks.md)
+- [Half of ffmpeg 8.0's starts failed with a bad certificate](negative-serial.md)
+- [One lost keyframe request kept a sender off the air for good](never-asked-again.md)
+- [Beside a silent machine, a page whose stream had ended never found the next](next-stream-never-found.md)
+- [A newcomer in a split fleet was told of no door on the other side](no-door-across-a-split.md)
+- [Behind haproxy, nobody reached a door while none was ready](no-door-is-ready.md)
+- [Packets arrived, no frame came of them, and the sender stayed on air](no-frames.md)
+- [Viewers had neither a picture nor a reason](no-picture-no-reason.md)
+- [Noise passed for a repair, and true repairs for noise](noise-and-true-repairs.md)
+- [Newcomers were told not-live while a standby was sending](not-live-with-a-standby.md)
+- [A silent node made the fleet view 2 s old](old-fleet-view.md)
+- [A session's requests went only to the door that granted it](one-door-for-a-session.md)
+- [A door passed one edge's `draining` or `unfed` off as the fleet's](one-edge-speaks-for-the-fleet.md)
+- [The doubt about one layer held up the viewers of all](one-layers-doubt-on-all.md)
+- [A sender that marks each slice went from one slice to several](one-slice-proves-nothing.md)
+- [One origin's bad uplink made the whole fleet unfed](one-uplink-starves-all.md)
+- [A sender's opening keyframe was thrown away](opening-keyframe-dropped.md)
+- [An origin that nobody could find took senders](origin-nobody-finds.md)
+- [A short outage ended the session of an encoder that seldom sends its sets](outage-doubts-parameter-sets.md)
+- [An outage was taken for the end of a picture](outage-taken-for-end-of-picture.md)
+- [A sender whose packets overtook each other was asked for a fifth of them again](overtaken-packets.md)
+- [A page that had waited for minutes gave up for good](page-runs-out-of-peers.md)
+- [Two alerts paged for viewers who had no trouble](pages-for-a-senders-trouble.md)
+- [The lab refused a run by hand that had a fault](parts-by-hand-refused.md)
+- [A pause of 1.1 s at the origin stopped the picture for 3.4 s](pause-costs-a-window.md)
+- [A paused origin delivered frames a second time](paused-origin-repeats.md)
+- [An encoder that gave each PPS a new id went dark](picture-set-ids.md)
+- [A player that was left as it opened a session was dead after Back](player-dead-after-back.md)
+- [The player said "Not live" of a stream that was on air](player-false-not-live.md)
+- [The player showed old pictures again after 30 s without one](player-forgets-cursor.md)
+- [The player kept every peer connection that brought no picture](player-leaks-peers.md)
+- [The player misread sound alone, an ended picture and a paused one](player-misreports.md)
+- [A mistyped key for the priority counted as none](priority-key.md)
+- [Clients dropped a mistyped priority, and replaced the sender on air](priority-lost-in-the-client.md)
+- [A public door sent its viewers to closed ones](public-door.md)
+- [The publish page said "Live" while its origin did not hear it](publish-page-unheard.md)
+- [A waiting Go publisher ignored the retry policy](publisher-retry-policy.md)
+- [A player that was put back into the document at once stayed frozen](put-back-too-soon.md)
+- [Drops in an interface's queue were not counted](queue-drops-not-counted.md)
+- [Reading one sender's slices froze every stream of its origin](reading-starves-an-origin.md)
+- [A node that had started or woken was ready, and called a live stream not live](ready-too-soon.md)
+- [A door was ready though every edge that it could use was drained](ready-with-drained-edges.md)
+- [The encoder recipes hung, or took a stream back](recipes.md)
+- [A replaced sender's reconnect took the stream back](reconnect-displaces.md)
+- [A stock sender that kept reconnecting kept the others at an origin that nobody heard](reconnecting-sender-keeps-others-unseen.md)
+- [A refusal ended more than its own offer](refusal-ends-session.md)
+- [Refused offers over HTTP/2 evicted good requests](refused-http2-bodies.md)
+- [An empty edge said `full` to those who waited for the start](refused-offers-book-the-path.md)
+- [Deltas followed a picture that the Go publisher had refused](refused-picture.md)
+- [A renewed token cost the player its grace, or its main picture](renewed-token.md)
+- [A packet lost during a burst of the bitrate was not repaired](repair-refused-at-stated-rate.md)
+- [Requests for repairs swamped the sender's uplink](repair-storm.md)
+- [A repeated ICE restart got no credentials](repeated-ice-restart.md)
+- [A moved viewer's timestamps went back by hours](reports-without-a-clock.md)
+- [Two origins asked one encoder within 2 s at a takeover](requests-at-a-takeover.md)
+- [An edge went back to a relay with a bad path every 3 s](return-to-a-bad-path.md)
+- [A pasted link revoked nobody](revocation-misread.md)
+- [A packet that was too large to seal would end the process](seal-panics.md)
+- [Seats were miscounted](seats-miscounted.md)
+- [A slip in a rotation replaced the secret in force, in silence](secret-joined-by-a-slip.md)
+- [A node that started before its seed's name advertised the wrong address for good](seed-name-comes-late.md)
+- [An origin closed a working ffmpeg after its NAT's address changed](sender-changes-address.md)
+- [A node that is origin and edge said `full` at a quarter of a core](senders-charged-to-viewers.md)
+- [An origin closed healthy senders when its children changed](sent-away-on-a-guess.md)
+- [Clients were sent back to nodes that they could not reach](sent-back-to-unreachable-node.md)
+- [The publish page sent a small window at half its size](shared-window-at-half-size.md)
+- [A machine that was shut down in good order left the fleet "cut in two"](shutdown-taken-for-a-split.md)
+- [While a machine is silent, a drain could cost slides a group](slides-lose-a-group-in-doubt.md)
+- [A layer's slip ended before the others' keyframes allowed for it](slip-ends-too-soon.md)
+- [Edges stopped repairing under a slow encoder](slow-encoder.md)
+- [A drain that cost nobody a picture raised the alert for slow joins](slow-first-frames-after-a-drain.md)
+- [A wait for the sender counted as a slow first frame](slow-first-frames.md)
+- [A layer of one frame a second counted as stopped](slow-layer.md)
+- [With `apart`, a standby with rare keyframes kept its primary off the last origin](slow-standby-keeps-primary-off.md)
+- [A path that had become seconds slower was taken for live after half a minute](slower-path-forgotten.md)
+- [A Go viewer dropped sound alone after a restart with a slow clock](sound-after-slow-restart.md)
+- [Two drains in a row cost a stream with sound a whole group](sound-passes-the-picture.md)
+- [A mover got a keyframe twice if the sound trailed a sparse picture](sound-trails-a-sparse-picture.md)
+- [A split went on though its edges had only crashed, and for ever in a fleet of two](split-outlasts-its-signs.md)
+- [Keyframes went out with the parameter sets of another size](stale-parameter-sets.md)
+- [The wrong nodes were blamed for an old list](stale-revocations.md)
+- [A standby at the primary's origin had no metrics, and paged as it took over](standby-in-the-primarys-series.md)
+- [A primary and its standby ended up on one origin](standby-on-one-origin.md)
+- [A viewer of a stopped layer passed over a keyframe](stopped-layer.md)
+- [A picture that stopped beside its sound raised no alert](stopped-picture-raises-no-alert.md)
+- [Lines of revocations that b88c99b obeyed were misread](stored-lines-misread.md)
+- [Of the edges that lost all relays, only eight for each origin were fed](stranded-edges.md)
+- [A stream that began behind a cut to the relays was never found](stream-behind-the-relays.md)
+- [With UDP blocked on a long path, the Go client dropped good sessions](tcp-on-a-long-path.md)
+- [The recipe for two outputs crashed ffmpeg](tee-output-crashes.md)
+- [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
+- [Tokens of one second were one token](twin-tokens.md)
+- [Two drains close together stopped the picture](two-drains-stop-the-picture.md)
+- [Two origins with one name both took senders, and edges got only one's streams](two-origins-with-one-name.md)
+- [A sender without a priority showed pictures twice as it took over](two-ways-on-air.md)
+- [`no-repair` blamed a sender that was never asked](unasked-sender-blamed.md)
+- [A log that nobody read stopped the node](unread-log.md)
+- [`up` left files behind and ignored the log flags](up-leftovers.md)
+- [`up` waited for a node that had ended](up-waits-for-an-ended-node.md)
+- [The steps of an upgrade left viewers dark](upgrade-steps.md)
+- [`drain` counted on a standby that could give no picture](useless-standby.md)
+- [A VP8 frame that was never sent went unnoticed](vp8-picture-ids.md)
+- [Viewers who waited for the start drifted into other zones while the fleet might be split](waiters-drift-in-a-split.md)
+- [The keyframe that a change of layer asked for was not used](wasted-keyframe.md)
+- [`WriteVideo` blocked on a narrow interface](write-blocks.md)
+- [A node was taken for the one that had its address before](wrong-node-at-an-address.md)
+- [Zero bytes in a secret file were taken for a secret](zeros-for-a-secret.md)
