@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -12,15 +14,29 @@ import (
 	"spillway.example/spillway/internal/rtc/offer"
 )
 
-// admit seats a viewer if there is room just now.
-func (e *Edge) admit(request signal.WatchRequest) (signal.Grant, error) {
+// grantKind says whether a granted offer holds a seat while it connects.
+type grantKind int
+
+const (
+	reserving grantKind = iota
+	provisional
+)
+
+// admit grants an offer if there is room just now.
+func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant, error) {
 	var replaced *viewer
 	if request.Replaces != "" {
 		replaced = e.roster.find(request.Replaces)
 	}
 	played := request.Moved || replaced != nil && replaced.played.Load()
+	checkRoom := func() error {
+		if err := e.roomFor(played, replaced); kind == reserving || !errors.Is(err, errReserved) {
+			return err
+		}
+		return nil
+	}
 	// What can be refused without reading the offer is refused first, so that a crowd at a closed door is cheap.
-	if err := e.roomFor(played, replaced); err != nil {
+	if err := checkRoom(); err != nil {
 		return signal.Grant{}, err
 	}
 	class := admission.Newcomer
@@ -32,7 +48,7 @@ func (e *Edge) admit(request signal.WatchRequest) (signal.Grant, error) {
 		return signal.Grant{}, err
 	}
 	defer done()
-	if err := e.roomFor(played, replaced); err != nil { // again, since it may have waited
+	if err := checkRoom(); err != nil { // again, since it may have waited
 		return signal.Grant{}, err
 	}
 	offered, err := offer.ParseViewer(request.Offer)
@@ -43,8 +59,7 @@ func (e *Edge) admit(request signal.WatchRequest) (signal.Grant, error) {
 	if err != nil {
 		return signal.Grant{}, err
 	}
-	reserves := replaced != nil || !e.noShows.prevail(mono.Now())
-	if reserves {
+	if kind == reserving {
 		if err := join.BookPath(); err != nil {
 			return signal.Grant{}, err
 		}
@@ -54,7 +69,7 @@ func (e *Edge) admit(request signal.WatchRequest) (signal.Grant, error) {
 		e.movers.Add(1)
 	}
 	v := newViewer(e, request, offered)
-	v.serial, v.pressed = e.serials.next(), e.noShows.pressing(mono.Now())
+	v.serial = e.serials.next()
 	v.join.Store(join)
 	join.TurnAway = func() { v.session.Close() }
 	v.demand.open(max(join.Due, v.asked), class == admission.Mover, e.control.decided().Lowered > 0)
@@ -66,16 +81,12 @@ func (e *Edge) admit(request signal.WatchRequest) (signal.Grant, error) {
 	v.demand.state(v.streams, 0)
 	v.prepareMigration(request, offered)
 	video, audio := v.sources()
-	if open := func() error { return v.open(offered.Remote) }; reserves {
-		e.noShows.reserved.Add(1)
-		err = e.roster.seat(v, e.limit(played), open)
-	} else {
-		v.unreserved = true
-		e.noShows.unreserved.Add(1)
+	if open := func() error { return v.open(offered.Remote) }; kind == provisional {
 		err = e.roster.enter(v, open)
+	} else if err = e.roster.seat(v, e.limit(played)-int(e.reservations.claims.Load()), open); errors.Is(err, errFull) {
+		err = cmp.Or[error](e.roomFor(played, nil), errReserved) // another offer has just taken the last seat
 	}
 	if err != nil {
-		v.endWait()
 		join.Lapse()
 		return signal.Grant{}, err
 	}
@@ -85,7 +96,11 @@ func (e *Edge) admit(request signal.WatchRequest) (signal.Grant, error) {
 	}, nil
 }
 
-var errFull = signal.RefuseFull(signal.Seats, "every seat is taken")
+var (
+	errFull = signal.RefuseFull(signal.Seats, "every seat is taken")
+	// errReserved is worth waiting for, and does not keep an offer from a provisional grant.
+	errReserved = signal.Refuse(signal.Busy, "the free seats are reserved for offers that have not connected yet")
+)
 
 var shortages = map[signal.Limit]*signal.Refusal{
 	signal.Processor: signal.RefuseFull(signal.Processor, "the edge has no processor time to spare"),
@@ -99,29 +114,60 @@ var shortages = map[signal.Limit]*signal.Refusal{
 func (e *Edge) limit(played bool) int { return signal.Load{Seats: e.seats}.Limit(played) }
 
 // roomFor returns why a viewer can have no seat. It needs none if it replaces a session that holds one.
+// The client hears `full` only if connected viewers alone leave no room.
 func (e *Edge) roomFor(played bool, replaced *viewer) error {
-	shares := replaced != nil && replaced.seated.Load()
-	switch err := e.closedTo(played && !shares); {
-	case shares && (err == nil || signal.AsRefusal(err).Reason == signal.Full):
-		return nil
-	case err == nil && e.roster.len() >= e.limit(played):
-		return errFull
-	default:
+	if replaced != nil && replaced.seated.Load() {
+		return e.outOfService(false)
+	}
+	claims := int(e.reservations.claims.Load())
+	err := cmp.Or(e.outOfService(played), e.fullWith(e.roster.len()+claims, played))
+	if err == nil || signal.AsRefusal(err).Reason != signal.Full {
 		return err
 	}
+	stalled := e.reservations.stalled(mono.Now())
+	if errors.Is(err, shortages[signal.Estimate]) && !stalled {
+		return err
+	}
+	if full := e.fullWith(e.roster.connectedSeats()+claims, played); full != nil {
+		return full
+	}
+	if stalled || errors.Is(err, errFull) && !played {
+		return errReserved
+	}
+	// This offer is refused at once. Clients that wait send more offers, which would take what the edge is short of.
+	refusal := *signal.AsRefusal(err)
+	refusal.Reserved = true
+	return &refusal
+}
+
+// fullWith returns the limit that so many viewers would have reached, if any.
+func (e *Edge) fullWith(viewers int, moved bool) error {
+	if err := e.shortWith(viewers, moved); err != nil || viewers < e.limit(moved) {
+		return err
+	}
+	return errFull
+}
+
+// shortWith is fullWith for the limits other than seats.
+func (e *Edge) shortWith(viewers int, moved bool) error {
+	if room := e.control.decided().RoomFor(moved, viewers); viewers >= room.Viewers {
+		return shortages[room.Limit]
+	}
+	return nil
 }
 
 // closedTo returns why the edge takes no viewer now, whatever its seats.
 func (e *Edge) closedTo(moved bool) error {
+	return cmp.Or(e.outOfService(moved), e.shortWith(e.roster.len(), moved))
+}
+
+// outOfService returns why the edge takes no viewer now, whatever its room.
+func (e *Edge) outOfService(moved bool) error {
 	switch {
 	case e.draining.Load():
 		return signal.Refuse(signal.Draining, "the edge is being emptied")
 	case !e.fed(mono.Now()), moved && !e.fedWithin(mono.Now(), starvedAfter):
 		return signal.Refuse(signal.Unfed, "the edge reaches no origin")
-	}
-	viewers := e.roster.len()
-	if room := e.control.decided().RoomFor(moved, viewers); viewers >= room.Viewers {
-		return shortages[room.Limit]
 	}
 	return nil
 }

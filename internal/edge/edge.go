@@ -67,18 +67,18 @@ type Edge struct {
 	backups  *backup.Service
 	migrated func(session string, holder signal.Holder)
 
-	roster    roster
-	line      line
-	control   controlLoop
-	joins     *admission.Queue
-	joinsWait func(mono.Time) bool
-	reach     reach
-	noShows   noShows
-	serials   serials
-	seekers   seekers
-	draining  atomic.Bool
-	movers    atomic.Int64
-	starts    recentTimes // from offer to first frame
+	roster       roster
+	line         line
+	control      controlLoop
+	joins        *admission.Queue
+	joinsWait    func(mono.Time) bool
+	reach        reach
+	reservations reservations
+	serials      serials
+	seekers      seekers
+	draining     atomic.Bool
+	movers       atomic.Int64
+	starts       recentTimes // from offer to first frame
 
 	stop    chan struct{}
 	running sync.WaitGroup
@@ -91,7 +91,7 @@ func New(config Config) *Edge {
 		endpoint: config.Endpoint, seats: cmp.Or(config.Seats, defaultSeats(shards)), log: cmp.Or(config.Log, slog.Default()),
 		shards: make([]shardState, shards), joins: config.Joins, joinsWait: config.Joins.Backlogged, stop: make(chan struct{}),
 	}
-	e.line.first = make(chan struct{}, 1)
+	e.line.init()
 	e.control.controller.Bitrate = float64(config.Bitrate)
 	e.control.init(shards)
 	if e.backups, e.migrated = config.Backups, config.Migrated; e.backups != nil {
@@ -169,8 +169,6 @@ func (e *Edge) Load() signal.Load {
 	default:
 		load.Closed = true
 	}
-	// Doors must see offers that reserve nothing, or they would send this edge a whole crowd. Those never take its last seat.
-	load.Viewers += min(int(e.noShows.unreserved.Load()), max(load.Seats-load.Viewers-1, 0))
 	return load
 }
 

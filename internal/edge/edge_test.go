@@ -50,9 +50,14 @@ func TestRefusalsAreTrueAndCostNoSeat(t *testing.T) {
 		for range 3 {
 			testkit.Must(r.Watch(good))
 		}
+		r.markConnected()
 		expect(signal.Full, good)
 		good.Moved = true
 		testkit.Must(r.Watch(good))
+		if _, err := r.Watch(good); err == nil || !signal.AsRefusal(err).Reserved {
+			t.Errorf("while the last seat is only reserved, a moved viewer gets %v", err)
+		}
+		r.markConnected()
 		expect(signal.Full, good)
 	})
 }
@@ -69,6 +74,7 @@ func edgeWith(viewers int64, d overload.Decision) *Edge {
 	e := &Edge{seats: 5000}
 	e.Attach(new(rig))
 	e.roster.taken.Store(viewers)
+	e.roster.connected.Store(viewers)
 	e.control.decision.Store(&d)
 	return e
 }

@@ -2,62 +2,103 @@ package edge
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/overload"
+	"spillway.example/spillway/internal/rtc/sdp"
 )
 
 const (
 	longestInLine = signal.LongestInLine
 	// That must outlast any offer that holds a seat.
 	_ = uint64(longestInLine - connectWithin - overload.Interval - lookEvery)
-	// Our clients have sent offersEach by then.
-	offersEach = 3
+	// lanePlaces is how many offers may wait in each lane for reservations to be used or to lapse. Each holds a request open at a front door.
+	lanePlaces = 256
 	// The first in line looks for room this often.
 	lookEvery = 10 * time.Millisecond
 )
 
 // line holds newcomers' offers back while the edge does not yet know whether it is full. It may be measuring its path,
-// or have given its last seats to offers that will never connect. They are seated in order, as room comes.
+// or have reserved its last seats for offers that have not connected. They are seated in order, as room comes.
+//
+// Each caller has one place in the front lane, and its other offers wait in the back one. So a caller that floods the edge delays only itself.
 type line struct {
-	length  atomic.Int64
-	first   chan struct{}                  // the first in line has filled it
-	refusal atomic.Pointer[signal.Refusal] // that it last met
+	front, back offerLane
+	refusal     atomic.Pointer[signal.Refusal] // that it last met
+
+	mu      sync.Mutex
+	callers map[string]int // how many offers each has in line
+}
+
+// offerLane is a queue of offers.
+type offerLane struct {
+	length atomic.Int64
+	first  chan struct{} // the first in the lane has filled it
+}
+
+func (l *line) init() {
+	l.front.first, l.back.first, l.callers = make(chan struct{}, 1), make(chan struct{}, 1), map[string]int{}
+}
+
+func (l *line) len() int { return int(l.front.length.Load() + l.back.length.Load()) }
+
+// enter returns the lane in which a caller's offer is to wait, or nil if there are already so many ahead of it.
+func (l *line) enter(caller string, places int) *offerLane {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	lane, ahead := &l.front, int(l.front.length.Load())
+	if l.callers[caller] > 0 {
+		lane, ahead = &l.back, l.len()
+	}
+	if ahead >= places {
+		return nil
+	}
+	l.callers[caller]++
+	lane.length.Add(1)
+	return lane
+}
+
+func (l *line) leave(caller string, lane *offerLane) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	lane.length.Add(-1)
+	if l.callers[caller]--; l.callers[caller] == 0 {
+		delete(l.callers, caller)
+	}
 }
 
 // places returns how many newcomers may wait out an error.
 func (e *Edge) places(err error) int {
-	if err == nil || signal.AsRefusal(err).Reason != signal.Full {
-		return 0
+	switch coming := min(e.control.decided().Coming(), max(e.seats-e.roster.len(), 0)); {
+	case errors.Is(err, errReserved):
+		return max(lanePlaces, coming)
+	case errors.Is(err, shortages[signal.Estimate]):
+		return coming
 	}
-	taken := e.roster.len()
-	places := offersEach * e.noShows.expected(mono.Now(), max(taken-e.seats, 0))
-	if errors.Is(err, shortages[signal.Estimate]) {
-		places += min(e.control.decided().Coming(), max(e.seats-taken, 0))
-	}
-	return places
+	return 0
 }
 
-// mayWait reports whether the line has a place for another newcomer that meets an error.
-func (e *Edge) mayWait(err error) bool { return int(e.line.length.Load()) < e.places(err) }
+// mayWait reports whether a newcomer that meets an error may get a seat all the same, in line or by a provisional grant.
+func (e *Edge) mayWait(err error) bool {
+	return errors.Is(err, errReserved) || e.line.len() < e.places(err)
+}
 
 // Watch seats a viewer and answers its offer, a newcomer after those who wait for room. Errors are *signal.Refusal, and cost no seat.
 func (e *Edge) Watch(request signal.WatchRequest) (grant signal.Grant, err error) {
-	if request.Moved || request.Replaces != "" {
-		return e.admit(request)
-	}
-	if refusal := e.line.refusal.Load(); refusal != nil && e.line.length.Load() > 0 {
+	newcomer := !request.Moved && request.Replaces == ""
+	if refusal := e.line.refusal.Load(); newcomer && e.line.len() > 0 && e.places(refusal) > 0 {
 		err = refusal
-	} else if grant, err = e.admit(request); e.places(err) == 0 {
-		return grant, err
+	} else {
+		grant, err = e.admit(request, reserving)
 	}
-	if e.places(err) == 0 { // the line is breaking up, and there may be room
-		return e.admit(request)
+	if errors.Is(err, errReserved) && e.reservations.stalled(mono.Now()) && sdp.HasFlag(request.Offer, sdp.AsksAgain) {
+		return e.admit(request, provisional)
 	}
-	if !e.mayWait(err) {
+	if !newcomer || e.places(err) == 0 {
 		return grant, err
 	}
 	return e.waitInLine(request, signal.AsRefusal(err))
@@ -65,26 +106,30 @@ func (e *Edge) Watch(request signal.WatchRequest) (grant signal.Grant, err error
 
 func (e *Edge) waitInLine(request signal.WatchRequest, refusal *signal.Refusal) (signal.Grant, error) {
 	e.line.refusal.Store(refusal)
-	e.line.length.Add(1)
-	defer e.line.length.Add(-1)
-	e.noShows.press(mono.Now(), e.roster.len())
+	lane := e.line.enter(request.Caller, e.places(refusal))
+	if lane == nil {
+		return signal.Grant{}, refusal
+	}
+	defer e.line.leave(request.Caller, lane)
 	late := time.After(longestInLine)
 	select {
-	case e.line.first <- struct{}{}:
-		defer func() { <-e.line.first }()
+	case lane.first <- struct{}{}:
+		defer func() { <-lane.first }()
 	case <-late:
-		return e.admit(request)
+		return e.admit(request, reserving)
 	}
 	for {
-		grant, err := e.admit(request)
-		if e.places(err) == 0 {
-			return grant, err
+		if lane == &e.line.front || e.line.front.length.Load() == 0 {
+			grant, err := e.admit(request, reserving)
+			if e.places(err) == 0 {
+				return grant, err
+			}
+			e.line.refusal.Store(signal.AsRefusal(err))
 		}
-		e.line.refusal.Store(signal.AsRefusal(err))
 		select {
 		case <-time.After(lookEvery):
 		case <-late:
-			return e.admit(request)
+			return e.admit(request, reserving)
 		}
 	}
 }

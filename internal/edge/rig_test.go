@@ -81,6 +81,14 @@ func (r *rig) play(key bool) {
 	r.Frame(mono.Now(), game, &media.Frame{Codec: media.H264, Key: key, Position: r.position, Payloads: [][]byte{payload, payload}})
 }
 
+// markConnected has the edge count every granted offer as connected.
+func (r *rig) markConnected() {
+	for _, v := range r.roster.all() {
+		v.demand.connected.Store(true)
+		r.roster.confirm(v)
+	}
+}
+
 func request(offer string, streams ...string) signal.WatchRequest {
 	request := signal.WatchRequest{Broadcast: game.Broadcast, Offer: offer}
 	for _, stream := range streams {

@@ -12,7 +12,8 @@ import (
 // Shards and the cascade never take its lock. In a rush hundreds of offers queue for it, and
 // whoever queued behind them would be silent long enough for the seated viewers to leave too.
 type roster struct {
-	taken atomic.Int64 // seats
+	taken     atomic.Int64 // seats
+	connected atomic.Int64 // those of them that a connected viewer holds
 
 	mu        sync.Mutex
 	viewers   []*viewer // with those who have left since the last sweep
@@ -69,14 +70,25 @@ func (r *roster) hold(v *viewer, limit int) bool {
 			}
 			v.seated.Store(true)
 		}
+		r.confirm(v)
 	}
 	return true
+}
+
+// confirm counts a viewer's seat as more than a reservation, if it holds one and has connected.
+func (r *roster) confirm(v *viewer) {
+	if v.seated.Load() && v.demand.connected.Load() && !v.confirmed.Swap(true) && v.seat.connected.Add(1) == 1 {
+		r.connected.Add(1)
+	}
 }
 
 // release ends a viewer's hold on its seat, if it has one. A silent viewer's session goes on without, in case it is heard again.
 func (r *roster) release(v *viewer) {
 	if v.seated.Swap(false) && v.seat.holders.Add(-1) == 0 {
 		r.taken.Add(-1)
+	}
+	if v.confirmed.Swap(false) && v.seat.connected.Add(-1) == 0 {
+		r.connected.Add(-1)
 	}
 }
 
@@ -87,6 +99,8 @@ func (r *roster) remove(v *viewer) {
 }
 
 func (r *roster) len() int { return int(r.taken.Load()) }
+
+func (r *roster) connectedSeats() int { return int(r.connected.Load()) }
 
 func (r *roster) find(session string) *viewer {
 	r.mu.Lock()

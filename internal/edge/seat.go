@@ -13,7 +13,10 @@ const checkAfter, checkEvery = 400 * time.Millisecond, 150 * time.Millisecond
 
 // seat is a viewer's place at the edge. A session shares it with the one that replaces it.
 // It is taken while either holds it, and a session holds it unless an answer is overdue: its handshake, or else see keepSeat.
-type seat struct{ holders atomic.Int32 }
+type seat struct {
+	holders   atomic.Int32
+	connected atomic.Int32 // those of them that have connected
+}
 
 // checks are the ICE checks that a silent viewer is sent.
 type checks struct {

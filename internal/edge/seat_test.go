@@ -154,7 +154,7 @@ func TestAReplacementSharesASeatOnlyWithASessionThatHoldsOne(t *testing.T) {
 		}
 		sit := func(request signal.WatchRequest) *viewer {
 			v := r.roster.find(testkit.Must(r.Watch(request)).Session)
-			v.demand.connected.Store(true) // or its seat would lapse
+			r.markConnected()
 			return v
 		}
 		lapsed := sit(asked)

@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/overload"
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 // newStillRig returns a rig without a control loop, which would replace the limits that a test sets.
@@ -23,42 +26,9 @@ func newStillRig(t *testing.T, seats int) (r *rig, offer func() (*viewer, error)
 	}
 }
 
-func (r *rig) letNoShowsPrevail() {
-	r.noShows.until = mono.Now().Add(time.Hour)
-}
-
-func TestNoShowsPrevailOnlyWhileTheyOutnumberViewersAndHaveKeptSomeOut(t *testing.T) {
-	for name, c := range map[string]struct {
-		misses, shows, playing int
-		held, later            time.Duration
-		refused, want          bool
-	}{
-		"a flood":                    {misses: 100, shows: 3, held: connectWithin, refused: true, want: true},
-		"that deletes its sessions":  {misses: 100, held: 50 * ms, refused: true, want: true},
-		"that is over":               {misses: 100, held: connectWithin, refused: true, later: noShowsLast},
-		"and then a crowd":           {misses: 100, shows: showsInARow, held: connectWithin, refused: true},
-		"with room to spare":         {misses: 100, held: connectWithin},
-		"one viewer at a full edge":  {misses: 1, held: connectWithin, refused: true},
-		"two at an empty one":        {misses: 2, held: connectWithin, refused: true},
-		"a fifth of its audience":    {misses: 20, playing: 80, held: connectWithin, refused: true},
-		"two spare offers of a join": {misses: 2, held: 450 * ms, refused: true},
-	} {
-		var n noShows
-		now := mono.Start.Add(time.Minute)
-		if c.refused {
-			n.press(now, 10)
-		}
-		n.playing.Store(int64(c.playing))
-		for range c.misses {
-			n.miss(now, now.Add(-c.held), n.pressing(now))
-		}
-		for range c.shows {
-			n.show()
-		}
-		if got := n.prevail(now.Add(c.later)); got != c.want {
-			t.Errorf("%s: they prevail: %v", name, got)
-		}
-	}
+func (r *rig) grantProvisionally() *viewer {
+	asked := request(dial.NewLocal(identity).Offer([]dial.Line{h264Line}), "game")
+	return r.roster.find(testkit.Must(r.admit(asked, provisional)).Session)
 }
 
 func TestAnOfferThatEndsUnconnectedGivesBackItsShareOfThePath(t *testing.T) {
@@ -77,18 +47,17 @@ func TestAnOfferThatEndsUnconnectedGivesBackItsShareOfThePath(t *testing.T) {
 
 func TestOffersWithoutASeatConnectOnlyAsFarAsTheEdgeCarriesThem(t *testing.T) {
 	for _, c := range []struct{ seats, carried, want int }{{3, 10, 3}, {10, 2, 2}} {
-		r, offer := newStillRig(t, c.seats)
-		r.letNoShowsPrevail()
+		r, _ := newStillRig(t, c.seats)
 		var offered []*viewer
 		for range 20 {
-			offered = append(offered, testkit.Must(offer()))
+			offered = append(offered, r.grantProvisionally())
 		}
 		d := overload.Idle()
 		d.Movers = overload.Room{Viewers: c.carried, Limit: signal.Processor}
 		r.control.decision.Store(&d)
 		seated := 0
 		for _, v := range offered {
-			if v.arrive() {
+			if v.arrive(mono.Now()) {
 				seated++
 			}
 		}
@@ -99,19 +68,17 @@ func TestOffersWithoutASeatConnectOnlyAsFarAsTheEdgeCarriesThem(t *testing.T) {
 }
 
 func TestAHandshakeThatReservedNothingIsEndedIfThePathHasNoRoomInTime(t *testing.T) {
-	r, offer := newStillRig(t, 10)
-	r.letNoShowsPrevail()
-	v := testkit.Must(offer())
+	r, _ := newStillRig(t, 10)
+	v := r.grantProvisionally()
 	r.joins.LimitPath(1, signal.Bitrate)
 	v.join.Load().Flight()()
 	testkit.Eventually(t, patience, "it has ended", v.left.Load)
 }
 
 func TestOffersWithoutASeatAreBounded(t *testing.T) {
-	r, offer := newStillRig(t, 1)
-	r.letNoShowsPrevail()
+	r, _ := newStillRig(t, 1)
 	r.shards = r.shards[:0] // so that the bound is none at all
-	v := testkit.Must(offer())
+	v := r.grantProvisionally()
 	r.sweepOffers(mono.Now())
 	testkit.Eventually(t, time.Second*5, "it has ended", v.left.Load)
 }
@@ -119,11 +86,11 @@ func TestOffersWithoutASeatAreBounded(t *testing.T) {
 func TestAnEdgeKnowsWhichOffersNeverConnected(t *testing.T) {
 	r, offer := newStillRig(t, 10)
 	waiting, prompt, late, never := testkit.Must(offer()), testkit.Must(offer()), testkit.Must(offer()), testkit.Must(offer())
-	prompt.arrive()
+	prompt.arrive(mono.Now())
 	for _, v := range []*viewer{prompt, late, never} {
-		v.lapse(mono.Now())
+		v.lapse()
 	}
-	late.arrive()
+	late.arrive(mono.Now())
 	for i, v := range []*viewer{waiting, prompt, late, never} {
 		if got := r.NeverConnected(v.serial); got != (v == never) {
 			t.Errorf("offer %d never connected: %v", i, got)
@@ -137,61 +104,6 @@ func TestAnEdgeKnowsWhichOffersNeverConnected(t *testing.T) {
 	}
 }
 
-func TestNoShowsPrevailNoLongerThanTheyWouldHoldEveryFreeSeat(t *testing.T) {
-	for each, want := range map[int]bool{3: false, 16: false, 30: true} {
-		var n noShows
-		now := mono.Start.Add(time.Minute)
-		n.press(now, 30)
-		for _, misses := range []int{30, each, each, each, each, each} {
-			for range misses {
-				n.miss(now, now.Add(-connectWithin), n.pressing(now.Add(connectWithin)))
-			}
-			now = now.Add(connectWithin)
-		}
-		if got := n.prevail(now); got != want {
-			t.Errorf("%d keep coming, and they prevail: %v", each, got)
-		}
-	}
-}
-
-func TestDoorsSeeOffersThatReserveNothing(t *testing.T) {
-	r, offer := newStillRig(t, 5)
-	r.letNoShowsPrevail()
-	var offered []*viewer
-	for _, want := range []int{1, 2, 3, 4, 4, 4} {
-		offered = append(offered, testkit.Must(offer()))
-		if load := r.Load(); load.Viewers != want || !load.HasRoom(false) {
-			t.Errorf("after %d offers: %+v", len(offered), load)
-		}
-	}
-	offered[0].arrive()
-	for _, v := range offered {
-		v.lapse(mono.Now())
-	}
-	if load := r.Load(); load.Viewers != 1 {
-		t.Errorf("one has connected, and the rest have lapsed: %+v", load)
-	}
-}
-
-func TestEveryOfferThatIsGrantedInAFloodAndConnectsInTimeHasASeat(t *testing.T) {
-	if testkit.ExpectFailure(t, "ended without a reason") {
-		return
-	}
-	r, offer := newStillRig(t, 3)
-	r.letNoShowsPrevail()
-	var granted []*viewer
-	for range 4 {
-		if v, err := offer(); err == nil {
-			granted = append(granted, v)
-		}
-	}
-	for _, v := range granted {
-		if !v.arrive() {
-			t.Error("it is ended without a reason")
-		}
-	}
-}
-
 // Ended any sooner, it would hear nothing, and wait for its handshake to time out.
 func TestAnOfferThatIsShedLosesItsSeatAndIsEndedOnceItConnects(t *testing.T) {
 	r, offer := newStillRig(t, 3)
@@ -200,7 +112,86 @@ func TestAnOfferThatIsShedLosesItsSeatAndIsEndedOnceItConnects(t *testing.T) {
 	d := overload.Idle()
 	d.Shed, d.Movers = 1, overload.Room{Limit: signal.Bitrate}
 	r.carryOut(d)
-	if time.Sleep(100 * ms); v.left.Load() || r.roster.len() != 0 || v.arrive() {
+	if time.Sleep(100 * ms); v.left.Load() || r.roster.len() != 0 || v.arrive(mono.Now()) {
 		t.Errorf("it has been ended: %v; %d seats are taken", v.left.Load(), r.roster.len())
 	}
+}
+
+// Offers of both kinds come at random, and connect at once, late or never.
+func TestReservationsAreKeptAndOnlyConnectedViewersFillAnEdge(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		var provisionalGrants, claims, fulls int
+		for seed := range uint64(12) {
+			random := rand.New(rand.NewPCG(seed, 1))
+			seats := 1 + random.IntN(12)
+			r, _ := newStillRig(t, seats)
+			asked := request(dial.NewLocal(identity).Offer([]dial.Line{h264Line}), "game")
+			kinds := map[*viewer]grantKind{}
+			for range 400 {
+				time.Sleep(time.Duration(random.IntN(100)) * ms)
+				now, connected := mono.Now(), 0
+				r.sweepOffers(now)
+				for _, v := range r.roster.all() {
+					switch has := v.demand.connected.Load(); {
+					case has && random.IntN(100) == 0:
+						v.endClaim()
+						r.roster.remove(v)
+					case !has && random.IntN(60) == 0 && !v.arrive(now):
+						if r.roster.remove(v); kinds[v] == reserving && now.Sub(v.demand.came) <= connectWithin {
+							t.Fatalf("seed %d: an offer that connects after %v is ended", seed, now.Sub(v.demand.came))
+						}
+					}
+				}
+				for _, v := range r.roster.all() {
+					if v.claimUntil != 0 {
+						claims++
+					}
+					if v.claimUntil != 0 && !v.pursueClaim(now) {
+						v.endClaim()
+						r.roster.remove(v)
+					} else if v.demand.connected.Load() {
+						connected++
+					}
+				}
+				kind := grantKind(random.IntN(2))
+				grant, err := r.admit(asked, kind)
+				if errors.Is(err, errFull) != (connected >= seats) || r.roster.len() > seats || kind == provisional && errors.Is(err, errReserved) {
+					t.Fatalf("seed %d: %d have connected, %d of %d seats are taken, and an offer of kind %d gets %v", seed, connected, r.roster.len(), seats, kind, err)
+				}
+				if err == nil {
+					kinds[r.roster.find(grant.Session)], provisionalGrants = kind, provisionalGrants+int(kind)
+				} else if errors.Is(err, errFull) {
+					fulls++
+				}
+			}
+		}
+		if min(provisionalGrants, claims, fulls) < 20 {
+			t.Errorf("the runs had only %d provisional grants, %d claims and %d refusals", provisionalGrants, claims, fulls)
+		}
+	})
+}
+
+func TestAProvisionalViewerWaitsForAReservationToLapseOrBeUsed(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		for _, used := range []bool{false, true} {
+			r, stock, ours := newRig(t, 1), dial.NewLocal(identity), dial.NewLocal(identity)
+			ours.Overlaps = true
+			reservation := testkit.Must(r.Watch(request(stock.Offer([]dial.Line{h264Line}), "game")))
+			time.Sleep(overdueAfter + 2*overload.Interval)
+			waiting := connect(t, ours, testkit.Must(r.Watch(request(ours.Offer([]dial.Line{h264Line}), "game"))))
+			time.Sleep(400 * ms)
+			if seen := waiting.seen(); len(seen.packets) > 0 || seen.reports < 2 || seen.failure != nil {
+				t.Fatalf("without a seat it has %d packets, %d heartbeats and the error %v", len(seen.packets), seen.reports, seen.failure)
+			}
+			seated := waiting
+			if used {
+				seated = connect(t, stock, reservation)
+				testkit.Eventually(t, 300*ms, "the other is ended", func() bool { return waiting.seen().failure != nil })
+			}
+			r.play(true)
+			if seated.await(t, 2); r.roster.len() != 1 || r.reservations.claims.Load() != 0 {
+				t.Errorf("%d seats are taken, and %d claimed", r.roster.len(), r.reservations.claims.Load())
+			}
+		}
+	})
 }

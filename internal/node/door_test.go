@@ -129,7 +129,7 @@ func TestASeatedViewerKeepsItsSeatForOtherStreamsButNeverHasTwo(t *testing.T) {
 		replace := func(old response) response {
 			return c.offer(door, "/whep/cup?streams=game,cam1&ticket="+old.header.Get("Spillway-Ticket")+"&replaces="+path.Base(old.header.Get("Location")))
 		}
-		first := c.expect(c.offer(door, "/whep/cup/game"), 201, "")
+		first := c.sit(door, "/whep/cup/game")
 		c.expect(c.offer(door, "/whep/cup/game?replaces=GUESS&ticket="+first.header.Get("Spillway-Ticket")), 503, signal.Full)
 		second := c.expect(replace(first), 201, "")
 		c.expect(replace(first), 503, signal.Full)
@@ -148,9 +148,9 @@ func TestAViewerThatHasNotPlayedAvoidsAnEdgeButIsNoMover(t *testing.T) {
 			c.add(name, "edge", func(c *Config) { c.Seats = 4 })
 		}
 		c.publish(door, "game", 0)
-		ticket := c.expect(c.offer(door, "/whep/cup/game?edge=a"), 201, "").header.Get("Spillway-Ticket")
+		ticket := c.sit(door, "/whep/cup/game?edge=a").header.Get("Spillway-Ticket")
 		for i := range 7 {
-			if edge := c.expect(c.offer(door, "/whep/cup/game?avoid="+ticket), 201, "").header.Get("Spillway-Edge"); (edge == "b") != (i < 4) {
+			if edge := c.sit(door, "/whep/cup/game?avoid="+ticket).header.Get("Spillway-Edge"); (edge == "b") != (i < 4) {
 				t.Errorf("viewer %d is on %s", i, edge)
 			}
 		}
@@ -224,8 +224,8 @@ func TestAZoneOnlyDoorSeatsNobodyInAnotherZone(t *testing.T) {
 		near := c.add("near", "edge", func(c *Config) { c.Seats, c.Zone, c.ZoneOnly = 1, "here", true })
 		far := c.add("far", "edge", func(c *Config) { c.Seats, c.Zone = 10, "there" })
 		c.publish(origin, "game", 0)
-		ticket := c.expect(c.offer(far, "/whep/cup/game"), 201, "").header.Get("Spillway-Ticket")
-		if edge := c.expect(c.offer(near, "/whep/cup/game?edge=far"), 201, "").header.Get("Spillway-Edge"); edge != "near" {
+		ticket := c.sit(far, "/whep/cup/game").header.Get("Spillway-Ticket")
+		if edge := c.sit(near, "/whep/cup/game?edge=far").header.Get("Spillway-Edge"); edge != "near" {
 			t.Errorf("the viewer is on %s", edge)
 		}
 		for _, query := range []string{"", "?edge=far", "?avoid=" + ticket} {

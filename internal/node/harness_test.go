@@ -232,10 +232,14 @@ func (c *cluster) expect(r response, status int, reason signal.Reason) response 
 	return r
 }
 
-// viewerOffer has two video lines, and belongs to a viewer that never connects.
-var viewerOffer = dial.NewLocal(testkit.Must(transport.NewIdentity())).Offer(slices.Repeat([]dial.Line{{
-	Formats: []dial.Format{{Name: "H264", Parameters: "packetization-mode=1;profile-level-id=42e01f", PayloadType: 96}},
-}}, 2))
+var (
+	viewerIdentity = testkit.Must(transport.NewIdentity())
+	viewerLines    = slices.Repeat([]dial.Line{{
+		Formats: []dial.Format{{Name: "H264", Parameters: "packetization-mode=1;profile-level-id=42e01f", PayloadType: 96}},
+	}}, 2)
+	// viewerOffer has two video lines, and belongs to a viewer that never connects.
+	viewerOffer = dial.NewLocal(viewerIdentity).Offer(viewerLines)
+)
 
 // offer posts viewerOffer with a good token.
 func (c *cluster) offer(door *Node, path string) response {

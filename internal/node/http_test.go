@@ -149,7 +149,7 @@ func TestSeatsAreForNewcomersAndAQuarterMoreForTheMoved(t *testing.T) {
 		c.publish(door, "game", 0)
 		var ticket string
 		for i := range 8 {
-			header := c.expect(c.offer(door, "/whep/cup/game?edge=a"), 201, "").header
+			header := c.sit(door, "/whep/cup/game?edge=a").header
 			if edge := header.Get("Spillway-Edge"); (edge == "a") != (i < 4) {
 				t.Errorf("viewer %d is on %s", i, edge)
 			}
@@ -159,7 +159,7 @@ func TestSeatsAreForNewcomersAndAQuarterMoreForTheMoved(t *testing.T) {
 			t.Error("a full fleet names no time to come back")
 		}
 		c.expect(c.offer(door, "/whep/cup/game?ticket=forged"), 503, signal.Full)
-		if edge := c.expect(c.offer(door, "/whep/cup/game?ticket="+ticket), 201, "").header.Get("Spillway-Edge"); edge != "a" {
+		if edge := c.sit(door, "/whep/cup/game?ticket="+ticket).header.Get("Spillway-Edge"); edge != "a" {
 			t.Errorf("a viewer that left b is on %s", edge)
 		}
 	})

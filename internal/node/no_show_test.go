@@ -1,8 +1,9 @@
 package node
 
 import (
-	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,16 +11,15 @@ import (
 
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/rtc/sdp"
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
-// Until the first are overdue, they are the same as a crowd's.
 func TestOffersThatNeverConnectCannotFillAPublicEdge(t *testing.T) {
-	if testkit.ExpectFailure(t, "they hold every seat") {
-		return
-	}
+	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, 2 })
@@ -28,44 +28,6 @@ func TestOffersThatNeverConnectCannotFillAPublicEdge(t *testing.T) {
 			if c.offer(n, "/whep/cup/game").reason == signal.Full {
 				t.Fatal("they hold every seat")
 			}
-		}
-	})
-}
-
-// They share their address with the viewers, as all do behind a balancer. Only their first lapse tells them from a crowd's.
-func TestOffersThatNeverConnectCannotKeepAPublicEdgeFull(t *testing.T) {
-	t.Parallel()
-	virtual.Test(t, func(t *testing.T) {
-		const seats = 3
-		c := newCluster(t)
-		n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
-		c.publish(n, "game", 0)
-		c.eventually("they fill it", func() bool { return c.offer(n, "/whep/cup/game").reason == signal.Full })
-		c.eventually("they have lapsed", func() bool { return n.edge.Load().Viewers == 0 })
-		for range seats {
-			for range 50 {
-				c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
-				time.Sleep(40 * time.Millisecond) // for longer in all than one would hold its seat
-			}
-			c.watch(n, "/whep/cup/game")
-		}
-		c.expect(c.offer(n, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Full)
-	})
-}
-
-func TestOffersThatNeverConnectCannotKeepAnEdgeThatDoorsPassOver(t *testing.T) {
-	t.Parallel()
-	virtual.Test(t, func(t *testing.T) {
-		const seats = 3
-		c := newCluster(t)
-		n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
-		c.publish(n, "game", 0)
-		for range seats { // it refuses none
-			c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
-		}
-		c.eventually("they have lapsed", func() bool { return n.edge.Load().Viewers == 0 })
-		for range 2 * seats {
-			c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
 		}
 	})
 }
@@ -119,7 +81,7 @@ func TestATicketAdmitsNobodyButItsViewer(t *testing.T) {
 		c := newCluster(t)
 		n := c.add("all", "origin,edge", func(c *Config) { c.Seats = 4 })
 		c.publish(n, "game", 0)
-		ticket := c.watchForTicket(n)
+		ticket := c.watchForTicket(n).ticket
 		for range 3 {
 			c.watch(n, "/whep/cup/game")
 		}
@@ -128,9 +90,9 @@ func TestATicketAdmitsNobodyButItsViewer(t *testing.T) {
 }
 
 // watchForTicket seats a viewer that plays, and returns its ticket.
-func (c *cluster) watchForTicket(door *Node) string {
+func (c *cluster) watchForTicket(door *Node) ticketed {
 	c.Helper()
-	spy := ticketSpy(make(chan string, 16))
+	spy := ticketSpy(make(chan ticketed, 16))
 	viewer := testkit.Must(client.Watch(c.Context(), door.self.URL+"/whep/cup/game",
 		client.WatchOptions{Token: c.token(token.Watch, "cup"), HTTPClient: &http.Client{Transport: spy}}))
 	c.Cleanup(viewer.Close)
@@ -138,12 +100,15 @@ func (c *cluster) watchForTicket(door *Node) string {
 	return <-spy
 }
 
-type ticketSpy chan string
+// ticketed is a ticket, and the offer that it was issued on.
+type ticketed struct{ ticket, offer string }
+
+type ticketSpy chan ticketed
 
 func (s ticketSpy) RoundTrip(r *http.Request) (*http.Response, error) {
 	response, err := http.DefaultTransport.RoundTrip(r)
 	if err == nil && response.StatusCode == http.StatusCreated {
-		s <- response.Header.Get("Spillway-Ticket")
+		s <- ticketed{response.Header.Get("Spillway-Ticket"), string(testkit.Must(io.ReadAll(testkit.Must(r.GetBody()))))}
 	}
 	return response, err
 }
@@ -193,58 +158,119 @@ func TestBlockedViewersLeaveACrowdItsPromiseOfASeat(t *testing.T) {
 	}
 }
 
-func TestOffersThatNeverConnectCannotKeepTheLastSeats(t *testing.T) {
-	t.Parallel()
-	virtual.Test(t, func(t *testing.T) {
-		const seats = 5
-		c := newCluster(t)
-		n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
-		c.publish(n, "game", 0)
-		for range seats - 1 {
-			c.watch(n, "/whep/cup/game")
-		}
-		for range 2 {
-			c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
-			c.eventually("it has lapsed", func() bool { return n.edge.Load().Viewers == seats-1 })
-		}
-		for range 2 {
-			c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "")
-		}
-	})
+// flood has some callers post an offer again 100 ms after each answer, until stop is called. That returns how often they were told `full`.
+func (c *cluster) flood(callers int, url, offer string) (stop func() (fulls int64)) {
+	var all sync.WaitGroup
+	var over atomic.Bool
+	var fulls atomic.Int64
+	bearer := "Bearer " + c.token(token.Watch, token.AnyBroadcast)
+	for range callers {
+		all.Go(func() {
+			for ; !over.Load(); time.Sleep(100 * time.Millisecond) {
+				if c.do(http.MethodPost, url, offer, "Content-Type", "application/sdp", "Authorization", bearer).reason == signal.Full {
+					fulls.Add(1)
+				}
+			}
+		})
+	}
+	return func() int64 {
+		over.Store(true)
+		all.Wait()
+		return fulls.Load()
+	}
 }
 
-// Each caller sends its next offer as soon as it has an answer. Many would fill the line as well as the seats.
-func TestViewersGetInThroughAFloodOfOffersThatNeverConnect(t *testing.T) {
+// stockOffers makes our client's offers those of one that does not ask again.
+type stockOffers struct{}
+
+func (stockOffers) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodPost {
+		offer := strings.Replace(string(testkit.Must(io.ReadAll(r.Body))), "a="+sdp.AsksAgain+"\r\n", "", 1)
+		r.Body, r.ContentLength = io.NopCloser(strings.NewReader(offer)), int64(len(offer))
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+// The flood shares its address with the viewers, as all do behind a balancer. At a public edge nothing else tells them apart either.
+func TestViewersGetEverySeatThroughAFloodOfOffersThatNeverConnect(t *testing.T) {
 	t.Parallel()
-	for _, callers := range []int{1, 4, 60} {
-		t.Run(fmt.Sprint(callers), func(t *testing.T) {
+	const seats = 8
+	for name, flood := range map[string]struct {
+		callers, seated       int
+		lead                  time.Duration
+		mimics, ticket, stock bool
+	}{
+		"one caller":               {callers: 1, lead: 6 * time.Second},
+		"four":                     {callers: 4, lead: 6 * time.Second},
+		"sixty":                    {callers: 60, lead: 6 * time.Second},
+		"more than the line holds": {callers: 300, seated: 6, lead: time.Second},
+		"in its first moment":      {callers: 60, seated: 5, lead: 50 * time.Millisecond},
+		"for the last seat":        {callers: 20, seated: 7, lead: 2 * time.Second},
+		"that mimics our clients":  {callers: 10, seated: 4, lead: 2 * time.Second, mimics: true},
+		"that has a ticket":        {callers: 10, seated: 5, lead: 2 * time.Second, ticket: true},
+		"stock viewers":            {callers: 60, seated: 4, lead: 2 * time.Second, stock: true},
+		"stock viewers, mimicked":  {callers: 10, seated: 4, lead: 2 * time.Second, stock: true, mimics: true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			virtual.Test(t, func(t *testing.T) {
-				const seats = 8
 				c := newCluster(t)
-				n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = true, seats })
+				n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.Seats = !flood.stock, seats })
 				c.publish(n, "game", 0)
-				var flood sync.WaitGroup
-				var over atomic.Bool
-				defer flood.Wait()
-				defer over.Store(true)
-				for range callers {
-					flood.Go(func() {
-						for ; !over.Load(); time.Sleep(100 * time.Millisecond) {
-							c.offer(n, "/whep/cup/game")
-						}
-					})
-				}
-				time.Sleep(6 * time.Second)
-				for range seats {
-					began := time.Now()
-					if c.watch(n, "/whep/cup/game"); time.Since(began) > 3*time.Second {
-						t.Errorf("a viewer took %v", time.Since(began))
+				url, offer, options := n.self.URL+"/whep/cup/game", viewerOffer, client.WatchOptions{Token: c.token(token.Watch, "cup")}
+				query := ""
+				for range flood.seated {
+					if seen := c.watchForTicket(n); flood.ticket {
+						query, offer = "?ticket="+seen.ticket, strings.Replace(seen.offer, sdp.AsksAgain, "x", 1)
 					}
 				}
+				if flood.mimics {
+					offer = strings.Replace(offer, "m=", "a="+sdp.AsksAgain+"\r\nm=", 1)
+				}
+				if flood.stock {
+					options.HTTPClient = &http.Client{Transport: stockOffers{}}
+				}
+				defer c.flood(flood.callers, url+query, offer)()
+				time.Sleep(flood.lead)
+				for i := range seats - flood.seated {
+					began := time.Now()
+					options.Token = testkit.Must(token.Sign(testkit.Must(secret.Load(c.secretFile)), token.Scope{Action: token.Watch, Broadcast: "cup"}, began.Add(time.Duration(i+2)*time.Hour)))
+					viewer, err := client.Watch(c.Context(), url, options)
+					if err != nil {
+						t.Fatalf("viewer %d: %v", i, err)
+					}
+					c.Cleanup(viewer.Close)
+					if c.play(viewer, 0); time.Since(began) > 3*time.Second {
+						t.Errorf("viewer %d took %v", i, time.Since(began))
+					}
+				}
+				c.expect(c.offer(n, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Full)
 			})
 		})
 	}
+}
+
+func TestAFloodThroughAnotherDoorIsNeverToldFull(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, threeSeats := newCluster(t), func(c *Config) { c.Public, c.Seats = true, 3 }
+		door := c.add("origin", "origin", threeSeats)
+		c.add("first", "edge", threeSeats)
+		c.add("second", "edge", threeSeats)
+		c.publish(door, "game", 0)
+		stop := c.flood(30, door.self.URL+"/whep/cup/game", viewerOffer)
+		defer stop()
+		time.Sleep(8 * time.Second)
+		for range 5 {
+			began := time.Now()
+			if c.watch(door, "/whep/cup/game"); time.Since(began) > 3*time.Second {
+				t.Errorf("a viewer took %v", time.Since(began))
+			}
+		}
+		if fulls := stop(); fulls > 0 {
+			t.Errorf("%d offers were told that five viewers fill six seats", fulls)
+		}
+	})
 }
 
 func TestADoorWaitsForAnEdgeThatHoldsItsOfferInLine(t *testing.T) {

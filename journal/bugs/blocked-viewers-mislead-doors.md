@@ -25,4 +25,6 @@ Nothing else was tried.
 
 **Cost.** Floods are held off less: see what is open in that fix's file.
 
-**Tests.** `TestBlockedViewersLeaveACrowdItsPromiseOfASeat` in `node`, whose three cases fail without the fix. `TestDoorsSeeOffersThatReserveNothing` and `TestNoShowsPrevailNoLongerThanTheyWouldHoldEveryFreeSeat` in `edge`.
+**Tests.** `TestBlockedViewersLeaveACrowdItsPromiseOfASeat` in `node`, whose three cases fail without the fix.
+
+[Seat reservations](../seat-reservations.md) later replaced this fix, and the guess that it corrected.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"spillway.example/spillway/lab/record"
@@ -50,7 +51,7 @@ func (t *trial) rebuttal(v *record.Viewer, session int, r record.Refusal) string
 				return "an edge had room, and nothing to measure"
 			}
 		case "busy":
-			if d.limit = "processor"; t.hasRoom(d, func(string) bool { return false }) && !t.wasBusy(t.nodeBehind(r.Door), d) {
+			if d.limit = cmp.Or(d.limit, "processor"); t.hasRoom(d, func(string) bool { return false }) && !t.wasBusy(t.nodeBehind(r.Door), d) {
 				return "there was room, and the door had time"
 			}
 		case "unfed", "draining":

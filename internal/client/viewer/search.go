@@ -62,7 +62,11 @@ func (v *Viewer) refused(now mono.Time, offer retry.Offer, err error) {
 		refusal = &dial.RefusedError{}
 	}
 	v.doors = v.doors.Learn(refusal.Doors)
-	exhausted := v.policy.Failed(now, offer, signal.Reason(refusal.Reason), refusal.RetryAfter, len(v.doors.All))
+	reason := signal.Reason(refusal.Reason)
+	if reason == signal.Busy && refusal.Limit != "" {
+		reason = signal.Full // the edges' room is reserved, so every door would say the same
+	}
+	exhausted := v.policy.Failed(now, offer, reason, refusal.RetryAfter, len(v.doors.All))
 	if v.policy.TurnsHome(offer, signal.Reason(refusal.Reason)) {
 		v.doors = v.doors.Prefer(v.doors.Home())
 	}

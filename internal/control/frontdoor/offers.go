@@ -98,6 +98,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 		return signal.Refuse(signal.BadRequest, "the query is malformed")
 	}
 	request := signal.WatchRequest{Broadcast: broadcast, Holder: caller.holder, Moved: caller.moved(), Replaces: caller.replaces}
+	request.Caller = caller.holder.Token + " " + subscriber(r.RemoteAddr).String()
 	if request.Streams, err = parseSubscriptions(broadcast, r.PathValue("stream"), query); err != nil {
 		return err
 	}

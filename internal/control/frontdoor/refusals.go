@@ -42,6 +42,8 @@ func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	}
 	if refusal.Limit == signal.Estimate {
 		refusal = &signal.Refusal{Reason: signal.Measuring, Detail: "an edge is measuring whether its path carries more viewers", Wait: refusal.Wait}
+	} else if refusal.Reserved {
+		refusal = &signal.Refusal{Reason: signal.Busy, Limit: refusal.Limit, Detail: "the room that is left is reserved for offers that have not connected yet", Wait: refusal.Wait}
 	}
 	// Only a refused offer turns somebody away. A DELETE often comes after its session, or its edge, has gone.
 	if r.Method == http.MethodPost && strings.HasPrefix(r.Pattern, "/whip/") {

@@ -121,7 +121,7 @@ func (s *search) reason() error {
 		return signal.Refuse(signal.Unavailable, "no %s can be reached", s.pool.config.Role)
 	}
 	if isFull { // which is true of the fleet only if it is true of every node
-		if limit := s.pool.ledger.shortage(mono.Now(), s.candidates); outweighs(limit, s.refusal.Limit) {
+		if limit := s.pool.ledger.shortage(mono.Now(), s.candidates); outweighs(limit, s.refusal.Limit) && !s.refusal.Reserved {
 			return signal.RefuseFull(limit, "the edges that have free seats can carry no more")
 		}
 	}
@@ -277,12 +277,13 @@ func (s *search) refused(o outcome) (final bool) {
 		return false
 	}
 	refusal := signal.AsRefusal(o.err)
-	s.busy = refusal.Reason == signal.Unavailable
+	s.busy = refusal.Reason == signal.Unavailable || refusal.Reason == signal.Busy
 	if s.busy && (o.reply.Load == signal.Load{} || o.reply.Load.HasRoom(s.offer.Moved)) {
 		s.missedRoom = refusal
 	}
 	weight := slices.Index(byWeight, refusal.Reason)
-	if weight < 0 || s.refusal == nil || weight > slices.Index(byWeight, s.refusal.Reason) || outweighs(refusal.Limit, s.refusal.Limit) {
+	if weight < 0 || s.refusal == nil || weight > slices.Index(byWeight, s.refusal.Reason) ||
+		outweighs(refusal.Limit, s.refusal.Limit) && !s.refusal.Reserved || refusal.Reserved && s.refusal.Reason == signal.Full {
 		s.refusal = refusal
 	}
 	if refusal.Reason == signal.NotLive {

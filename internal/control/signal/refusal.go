@@ -54,14 +54,15 @@ const (
 
 // Refusal is an error that is meant for the client.
 type Refusal struct {
-	Reason  Reason
-	Limit   Limit // only beside Full
-	Expired bool  // only beside Unauthorized: the token was good once
-	Early   bool  // only beside Unauthorized: the token will be good later
-	Partial bool  // only beside Unavailable: the edge gets some of the streams, and would take a request that is Partial
-	Detail  string
-	Wait    time.Duration // before asking again, if that is longer than the reason's RetryAfter
-	Turn    time.Duration // only beside Queued: how long those who are ahead will take to be admitted
+	Reason   Reason
+	Limit    Limit // only beside Full, and beside the Busy that a front door makes of Reserved
+	Reserved bool  // only beside Full: it takes offers that have yet to connect to reach the limit, so a front door tells the client Busy
+	Expired  bool  // only beside Unauthorized: the token was good once
+	Early    bool  // only beside Unauthorized: the token will be good later
+	Partial  bool  // only beside Unavailable: the edge gets some of the streams, and would take a request that is Partial
+	Detail   string
+	Wait     time.Duration // before asking again, if that is longer than the reason's RetryAfter
+	Turn     time.Duration // only beside Queued: how long those who are ahead will take to be admitted
 }
 
 // RefuseFull returns the refusal of an edge that has reached a limit.

@@ -33,6 +33,7 @@ type PublishRequest struct {
 type WatchRequest struct {
 	Broadcast string
 	Holder    Holder
+	Caller    string         // the same for offers that share a token and an address. It only orders those that wait
 	Streams   []Subscription // one per video line of the offer
 	Moved     bool           // the viewer showed a valid ticket from another session
 	Replaces  string         // a session on this edge, whose seat the new one takes over

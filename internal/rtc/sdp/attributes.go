@@ -1,6 +1,9 @@
 package sdp
 
-import "iter"
+import (
+	"iter"
+	"strings"
+)
 
 // The header extensions that Spillway and its clients read or write.
 const (
@@ -16,6 +19,14 @@ const Heartbeat = "spillway-heartbeat"
 
 // Overlap is the flag by which a viewer's offer says that, in a drain, it opens its next session before this one ends.
 const Overlap = "spillway-overlap"
+
+// AsksAgain is the flag by which it says that it asks for a new session if this one is ended. It then needs no reserved seat.
+const AsksAgain = "spillway-asks-again"
+
+// HasFlag reports whether a description has an attribute without a value. It is much cheaper than parsing the description.
+func HasFlag(description, flag string) bool {
+	return strings.Contains(description, "\na="+flag+"\r\n") || strings.Contains(description, "\na="+flag+"\n")
+}
 
 // MatchKeys is the flag by which it says that it reads NextKeyframe packets. A page cannot.
 const MatchKeys = "spillway-match-keys"

@@ -9,6 +9,8 @@ const DENIALS = ['unauthorized', 'forbidden', 'revoked'];
 export class Refusal extends Error {
   /** Whether the token was refused only for its age. */
   expired = false;
+  /** What the edges have run out of, if that is the cause. */
+  limit = '';
   /** Beside `queued`: about how long it will take to be admitted. */
   waitMs = 0;
   /** Whether the token was refused only because its start has not come. */
@@ -35,6 +37,7 @@ export class Refusal extends Error {
     const seconds = Number(response.headers.get('Retry-After')) || 0;
     const refusal = new Refusal(problem?.reason ?? 'unavailable', problem?.detail ?? `HTTP ${response.status}`, seconds * 1000);
     refusal.expired = problem?.expired === true;
+    refusal.limit = problem?.limit ?? '';
     refusal.waitMs = Math.max(Number(problem?.wait_ms) || 0, 0);
     // Retry-After counts whole seconds. A crowd that kept to it would come back in bursts.
     if (refusal.waitMs > 0) refusal.retryAfterMs = Math.min(refusal.retryAfterMs, refusal.waitMs);

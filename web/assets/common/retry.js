@@ -139,10 +139,10 @@ export class Policy {
    * fleet has refused or an offer has failed at each of the doors.
    * @param {number} now
    * @param {Offer} offer
-   * @param {{reason: string, retryAfterMs: number}} refusal
+   * @param {{reason: string, retryAfterMs: number, limit?: string}} refusal
    * @param {number} doors
    */
-  failed(now, { door, at, search }, { reason, retryAfterMs }, doors) {
+  failed(now, { door, at, search }, { reason, retryAfterMs, limit }, doors) {
     if (now - at < HEDGE_MS) this.#spent += QUICK_EVERY_MS - OFFER_EVERY_MS;
     search.failures++;
     if (reason === 'unfed') search.unfed++;
@@ -155,7 +155,7 @@ export class Policy {
     search.told ||= told;
     if (told) search.abroad = false;
     search.nextAt = search.failures > FREE_FAILURES && (told || !search.told) ? now + pause : now;
-    const final = NO_ROOM.includes(reason) || reason === 'not-live';
+    const final = NO_ROOM.includes(reason) || !!limit || reason === 'not-live';
     if (final || search.unfed > FREE_FAILURES) search.heldUntil = Math.max(search.heldUntil, freeAt);
     return final || [...search.doors.values()].filter((state) => state.failed).length >= doors;
   }

@@ -1,6 +1,6 @@
 import { addFormatParameter } from '../common/sdp.js';
 
-const OVERLAP = 'a=spillway-overlap\r\n';
+const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\n';
 
 /**
  * What to ask of one stream.
@@ -41,10 +41,11 @@ export function watchPath(broadcast, choices, { ticket, avoid, replaces, edge })
 /**
  * Sets two switches that browsers read only from their own offer. Without the first, Chromium decodes
  * a keyframe whose parameter sets are still being repaired, and shows damage until the next one.
- * Without the second it mixes the sound down to mono. It also asks a draining edge to keep the sound going until we have moved.
+ * Without the second it mixes the sound down to mono. It also asks a draining edge to keep the sound going until we have moved,
+ * and says that we ask again if the session is ended.
  * @param {string} sdp
  */
 export function tuneOffer(sdp) {
-  const flagged = sdp.includes(OVERLAP) ? sdp : sdp.replace(/^m=/m, `${OVERLAP}m=`);
+  const flagged = sdp.includes(FLAGS) ? sdp : sdp.replace(/^m=/m, `${FLAGS}m=`);
   return addFormatParameter(addFormatParameter(flagged, 'H264', 'sps-pps-idr-in-keyframe=1'), 'opus', 'stereo=1');
 }
