@@ -92,7 +92,7 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	}
 	return signal.Grant{
 		Session: v.session.ID(), Serial: v.serial, Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive, Keyless: keyless,
-		Stagger: time.Duration(v.number) * e.joins.MoverGap(),
+		Stagger: time.Duration(v.number) * e.joins.MoverGap(), Fingerprint: offered.Remote.Fingerprint,
 	}, nil
 }
 

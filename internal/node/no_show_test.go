@@ -72,11 +72,8 @@ func TestTheTicketOfAViewerThatNeverPlayedTakesNoMoversSeat(t *testing.T) {
 	})
 }
 
-// A friend who shows it is, to every node, the viewer itself on another network.
 func TestATicketAdmitsNobodyButItsViewer(t *testing.T) {
-	if testkit.ExpectFailure(t, "got 201 v=0") {
-		return
-	}
+	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		n := c.add("all", "origin,edge", func(c *Config) { c.Seats = 4 })
@@ -180,17 +177,6 @@ func (c *cluster) flood(callers int, url, offer string) (stop func() (fulls int6
 	}
 }
 
-// stockOffers makes our client's offers those of one that does not ask again.
-type stockOffers struct{}
-
-func (stockOffers) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.Method == http.MethodPost {
-		offer := strings.Replace(string(testkit.Must(io.ReadAll(r.Body))), "a="+sdp.AsksAgain+"\r\n", "", 1)
-		r.Body, r.ContentLength = io.NopCloser(strings.NewReader(offer)), int64(len(offer))
-	}
-	return http.DefaultTransport.RoundTrip(r)
-}
-
 // The flood shares its address with the viewers, as all do behind a balancer. At a public edge nothing else tells them apart either.
 func TestViewersGetEverySeatThroughAFloodOfOffersThatNeverConnect(t *testing.T) {
 	t.Parallel()
@@ -228,7 +214,7 @@ func TestViewersGetEverySeatThroughAFloodOfOffersThatNeverConnect(t *testing.T) 
 					offer = strings.Replace(offer, "m=", "a="+sdp.AsksAgain+"\r\nm=", 1)
 				}
 				if flood.stock {
-					options.HTTPClient = &http.Client{Transport: stockOffers{}}
+					options.HTTPClient = &http.Client{Transport: editedOffers(func(offer string) string { return strings.Replace(offer, sdp.AsksAgain, "x", 1) })}
 				}
 				defer c.flood(flood.callers, url+query, offer)()
 				time.Sleep(flood.lead)

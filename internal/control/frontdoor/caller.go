@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/rtc/offer"
 )
 
 // caller is what the head of a request says of a viewer.
@@ -33,6 +34,30 @@ func (d *Door) identify(r *http.Request, query url.Values) (c caller, err error)
 		c.scope, c.holder, err = d.config.Tokens.CheckViewer(token.Bearer(r), c.ticket, broadcast, now)
 	}
 	return c, err
+}
+
+// checkOwner takes a ticket's rights away unless the offer names the certificate that the ticket was issued to.
+// The ticket then only says which edges to avoid, and the token must be good by itself.
+func (d *Door) checkOwner(r *http.Request, c *caller, sdp string) error {
+	if c.ticket.Edge == "" {
+		return nil
+	}
+	offered, err := offer.ParseViewer(sdp) // as the edge does, so that this is the fingerprint which its handshake checks
+	if err != nil || c.ticket.Client == token.ClientID(offered.Remote.Fingerprint) {
+		return err
+	}
+	if c.replaces != "" {
+		c.ticket = token.Ticket{} // it is not leaving that edge
+	}
+	c.played, c.replaces = false, ""
+	if d.config.Public {
+		return nil
+	}
+	_, _, err = d.config.Tokens.CheckViewer(token.Bearer(r), token.Ticket{}, r.PathValue("broadcast"), time.Now())
+	if refusal := signal.AsRefusal(err); refusal != nil && refusal.Expired {
+		refusal.Detail += ", and the ticket was issued to a client with another DTLS certificate"
+	}
+	return err
 }
 
 // class ranks those who have played above newcomers.

@@ -97,7 +97,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if malformed != nil {
 		return signal.Refuse(signal.BadRequest, "the query is malformed")
 	}
-	request := signal.WatchRequest{Broadcast: broadcast, Holder: caller.holder, Moved: caller.moved(), Replaces: caller.replaces}
+	request := signal.WatchRequest{Broadcast: broadcast, Holder: caller.holder}
 	request.Caller = caller.holder.Token + " " + subscriber(r.RemoteAddr).String()
 	if request.Streams, err = parseSubscriptions(broadcast, r.PathValue("stream"), query); err != nil {
 		return err
@@ -115,6 +115,10 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if request.Offer, err = readOffer(w, r); err != nil {
 		return err
 	}
+	if err := d.checkOwner(r, &caller, request.Offer); err != nil {
+		return err
+	}
+	request.Moved, request.Replaces = caller.moved(), caller.replaces
 	left := caller.left()
 	fled := left.Edges()
 	edge, reply, err := d.seat(r.Context(), caller, request)
@@ -127,7 +131,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 		return d.config.Joins.Defer(d.sendOn(err, fled))
 	}
 	ticket := token.Ticket{Broadcast: broadcast, Edge: edge, Holder: caller.holder, Played: token.Stay{Edge: edge, Serial: reply.Grant.Serial}}
-	if caller.played {
+	if ticket.Client = token.ClientID(reply.Grant.Fingerprint); caller.played {
 		ticket.Played = caller.ticket.Played // it may fail here, and a false claim must not be made good by moving
 	}
 	next, err := token.SignTicket(d.config.Tokens.Ring, ticket, left, time.Now())

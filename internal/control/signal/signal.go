@@ -56,6 +56,8 @@ type Grant struct {
 	NotLive []string // streams that were asked for and will start when their sender does
 	Keyless []string // and those that are live, but will start only at their next keyframe to reach the edge
 	Backups []string // the edges to which a viewer's session may migrate
+	// Fingerprint is that of the DTLS certificate which a viewer must show.
+	Fingerprint string
 	// MinBitrate is what the pictures' lowest layers take together, in bit/s. A viewer that gets less can tell that its link is too thin.
 	MinBitrate int
 	// Stagger is when the viewer's turn to move would come, if this edge died and one other like it had to take everyone.

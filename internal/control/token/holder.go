@@ -41,7 +41,5 @@ const fingerprintSize = 8
 // fingerprint names a token without giving it away.
 func fingerprint(token string) string {
 	sum := sha256.Sum256([]byte(token))
-	return fingerprintOf(sum[:])
+	return "token-" + hex.EncodeToString(sum[:fingerprintSize])
 }
-
-func fingerprintOf(sum []byte) string { return "token-" + hex.EncodeToString(sum[:fingerprintSize]) }

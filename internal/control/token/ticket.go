@@ -1,6 +1,7 @@
 package token
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"strings"
 	"time"
@@ -21,15 +22,25 @@ const (
 	moveGrace = 6 * time.Hour
 )
 
-// Ticket shows that a viewer was admitted to a broadcast, and where.
+// Ticket shows that a viewer was admitted to a broadcast, and where. It gives rights only to the client that it was issued to.
 type Ticket struct {
 	Broadcast string        `json:"broadcast"`
 	Edge      string        `json:"edge"`
 	Before    string        `json:"before,omitempty"` // the edges that the viewer has left after brief stays in a row, oldest first, with commas
 	Holder    signal.Holder `json:"for,omitzero"`
-	Played    Stay          `json:"played,omitzero"` // the session that makes a mover of the viewer, if it says that it has played
+	Played    Stay          `json:"played,omitzero"`  // the session that makes a mover of the viewer, if it says that it has played
+	Client    string        `json:"client,omitempty"` // that client's DTLS certificate, as ClientID gives it
 
 	brief bool // it was read within briefStay of its issue
+}
+
+// clientIDSize, in bytes, is too long for anyone to find a second certificate with the same id.
+const clientIDSize = 16
+
+// ClientID shortens the fingerprint of a DTLS certificate. The handshake proves that a client has the certificate's private key.
+func ClientID(dtlsFingerprint string) string {
+	sum := sha256.Sum256([]byte(dtlsFingerprint))
+	return base64.RawURLEncoding.EncodeToString(sum[:clientIDSize])
 }
 
 // Stay names a session without giving its holder's powers.
@@ -52,8 +63,6 @@ func (t Ticket) before() []string {
 
 type ticketClaims struct {
 	Ticket
-	// Digest is how release cb59949 named the token: the start of the same sum, in base64.
-	Digest string `json:"holder,omitempty"`
 	jwt.RegisteredClaims
 }
 
@@ -72,9 +81,6 @@ func (v Verifier) ReadTicket(text, broadcast string, now time.Time) Ticket {
 	if text == "" || verify(v.Ring, secret.Tickets, text, &claims, now) != nil ||
 		claims.Broadcast != broadcast || v.Revocations.Check(claims.Holder) != nil {
 		return Ticket{}
-	}
-	if sum, _ := base64.RawURLEncoding.DecodeString(claims.Digest); len(sum) >= fingerprintSize {
-		claims.Holder.Token = fingerprintOf(sum)
 	}
 	claims.brief = claims.ExpiresAt.Sub(now) > ticketLife-briefStay
 	if !claims.brief {

@@ -1,7 +1,6 @@
 package token_test
 
 import (
-	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
 	"strings"
@@ -163,19 +162,5 @@ func TestATokenWithAStartCanMove(t *testing.T) {
 		if _, _, err := v.CheckViewer(shown, v.ReadTicket(ticket, "cup", now.Add(later)), "cup", now.Add(later)); err != nil {
 			t.Errorf("a move after %v: %v", later, err)
 		}
-	}
-}
-
-func TestATicketOfReleaseCb59949KeepsItsGrace(t *testing.T) {
-	v, shown := verifier(ours), sign(ours, token.Watch, "cup")
-	sum := sha256.Sum256([]byte(shown))
-	claims := jwt.MapClaims{"broadcast": "cup", "edge": "edge-1", "holder": base64.RawURLEncoding.EncodeToString(sum[:16]), "exp": now.Add(24 * time.Hour).Unix()}
-	later := now.Add(2 * time.Hour)
-	ticket := v.ReadTicket(testkit.Must(jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(v.Ring.Keys(secret.Tickets)[0])), "cup", later)
-	if _, _, err := v.CheckViewer(shown, ticket, "cup", later); err != nil {
-		t.Error(err)
-	}
-	if _, _, err := v.CheckViewer(sign(ours, token.Watch, "cup"), ticket, "cup", later); err == nil {
-		t.Error("it holds for another token")
 	}
 }

@@ -1,3 +1,4 @@
+import { certificates } from './certificate.js';
 import { iceServers } from './links.js';
 import { Pulse } from './pulse.js';
 import { Refusal } from './refusal.js';
@@ -23,7 +24,7 @@ const COLLECT_MS = 500;
 /** Chromium allows a page 500 peers, and counts closed ones until it has collected them. A page that only waits gives it no other cause to. */
 function newPeer() {
   try {
-    return new RTCPeerConnection({ bundlePolicy: 'max-bundle' });
+    return new RTCPeerConnection({ bundlePolicy: 'max-bundle', certificates: certificates() });
   } catch (error) {
     if (!(error instanceof DOMException && error.name === 'UnknownError')) throw error;
     new ArrayBuffer(BALLAST_BYTES);

@@ -1,4 +1,5 @@
 import { Backoff } from '../common/backoff.js';
+import { prepareCertificate } from '../common/certificate.js';
 import { Connection } from '../common/connection.js';
 import { sessionPath } from '../common/doors.js';
 import { Line } from './line.js';
@@ -39,6 +40,15 @@ export class Session {
     this.#layers = choices.map((choice) => choice.layer);
     this.connection = new Connection(doors);
     this.lines = choices.map((choice) => new Line(this.connection.peer, choice.name, choice.after));
+  }
+
+  /**
+   * Makes a session that has the page's certificate, which its ticket will be bound to.
+   * @param {ConstructorParameters<typeof Session>} args
+   */
+  static async create(...args) {
+    await prepareCertificate();
+    return new Session(...args);
   }
 
   /**

@@ -249,7 +249,7 @@ export class Viewer extends EventTarget {
     if (moving && !this.#refusal) this.#doors.preferOthers();
     this.#stage.arrange(this.#lineup.names);
     const choices = this.pictures.map(({ name, resumePoint }) => ({ name, layer: this.#layer(name), after: resumePoint }));
-    const session = (this.#next = new Session(this.#doors, choices, Math.min(this.#wait.since, askedAt)));
+    const session = (this.#next = await Session.create(this.#doors, choices, Math.min(this.#wait.since, askedAt)));
     const wanted = () => !this.#pageHidden && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost);
     try {
       await session.request(this.#options.broadcast, this.#placement(moving), { wanted, refused: (refusal) => this.#refused(refusal) });
