@@ -16,8 +16,8 @@ const (
 	longestInLine = signal.LongestInLine
 	// That must outlast any offer that holds a seat.
 	_ = uint64(longestInLine - connectWithin - overload.Interval - lookEvery)
-	// lanePlaces is how many offers may wait in each lane for reservations to be used or to lapse. Each holds a request open at a front door.
-	lanePlaces = 256
+	// linePlaces is how many offers may wait for reservations to be used or to lapse. Each holds a request open at a front door.
+	linePlaces = 256
 	// The first in line looks for room this often.
 	lookEvery = 10 * time.Millisecond
 )
@@ -25,7 +25,7 @@ const (
 // line holds newcomers' offers back while the edge does not yet know whether it is full. It may be measuring its path,
 // or have reserved its last seats for offers that have not connected. They are seated in order, as room comes.
 //
-// Each caller has one place in the front lane, and its other offers wait in the back one. So a caller that floods the edge delays only itself.
+// Among those who wait for reservations, each caller has one place in the front lane, and its other offers wait in the back one. So a caller that floods the edge delays only itself.
 type line struct {
 	front, back offerLane
 	refusal     atomic.Pointer[signal.Refusal] // that it last met
@@ -46,12 +46,12 @@ func (l *line) init() {
 
 func (l *line) len() int { return int(l.front.length.Load() + l.back.length.Load()) }
 
-// enter returns the lane in which a caller's offer is to wait, or nil if there are already so many ahead of it.
-func (l *line) enter(caller string, places int) *offerLane {
+// enter returns the lane in which a caller's offer is to wait, or nil if there are already so many ahead of it. Unless byCaller, that is the front one.
+func (l *line) enter(caller string, places int, byCaller bool) *offerLane {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	lane, ahead := &l.front, int(l.front.length.Load())
-	if l.callers[caller] > 0 {
+	if byCaller && l.callers[caller] > 0 {
 		lane, ahead = &l.back, l.len()
 	}
 	if ahead >= places {
@@ -75,7 +75,7 @@ func (l *line) leave(caller string, lane *offerLane) {
 func (e *Edge) places(err error) int {
 	switch coming := min(e.control.decided().Coming(), max(e.seats-e.roster.len(), 0)); {
 	case errors.Is(err, errReserved):
-		return max(lanePlaces, coming)
+		return max(linePlaces, coming)
 	case errors.Is(err, shortages[signal.Estimate]):
 		return coming
 	}
@@ -106,7 +106,7 @@ func (e *Edge) Watch(request signal.WatchRequest) (grant signal.Grant, err error
 
 func (e *Edge) waitInLine(request signal.WatchRequest, refusal *signal.Refusal) (signal.Grant, error) {
 	e.line.refusal.Store(refusal)
-	lane := e.line.enter(request.Caller, e.places(refusal))
+	lane := e.line.enter(request.Caller, e.places(refusal), errors.Is(refusal, errReserved))
 	if lane == nil {
 		return signal.Grant{}, refusal
 	}
