@@ -1,26 +1,31 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"time"
 
+	"spillway.example/spillway/internal/ingest"
 	"spillway.example/spillway/internal/ops/launch"
+	"spillway.example/spillway/internal/ops/logqueue"
 	"spillway.example/spillway/lab/senders"
 )
 
 const (
 	demoBroadcast = "tidewater"
+	demoFeeds     = 4
 	// lineupWait is far longer than the senders' first frames take to reach an edge.
 	lineupWait, lineupPoll = 10 * time.Second, 50 * time.Millisecond
 )
 
 type demoCommand struct{ fleetFlags }
 
-func (c *demoCommand) Run(ctx context.Context, log logFlags) error {
+func (c *demoCommand) Run(ctx context.Context, log logFlags, lines *logqueue.Queue) error {
 	ctx, stop := untilHangUp(ctx)
 	defer stop()
 	fleet, err := c.start(ctx, log, launch.Config{Public: true, LANMedia: true})
@@ -38,13 +43,23 @@ func (c *demoCommand) Run(ctx context.Context, log logFlags) error {
 		return err
 	}
 	defer senders.CloseAll(all)
+	log.LogLevel = cmp.Or(log.LogLevel, new(slog.LevelWarn))
+	gateway, err := ingest.Start(ctx, ingest.Config{Doors: options.Doors, RTMP: "127.0.0.1:0", Priority: 1, MaxFeeds: demoFeeds, FFmpeg: "ffmpeg"}, log.logger(lines))
+	if err != nil {
+		return err
+	}
+	defer gateway.Close()
 	first := fleet.Nodes[0]
 	if err := awaitLineup(ctx, first.HTTP, cast); err != nil && ctx.Err() == nil {
 		return err
 	}
 	fmt.Print("The Tidewater Cup is live.\n\n")
 	fmt.Printf("  Watch:  %s/watch/%s\n  Fleet:  %s/\n\n", first.HTTP, demoBroadcast, first.Admin)
-	fmt.Println("Kill an edge and its viewers move:")
+	fmt.Printf("Add a stream of your own from OBS, with B-frames off:\n  Server:      %s/%s/obs\n  Stream key:  %s\n", gateway.URLs()[0], demoBroadcast, fleet.PublishToken)
+	if gateway.NoAAC() != nil {
+		fmt.Println("  OBS's audio has to be converted, so first install ffmpeg and start the demo again.")
+	}
+	fmt.Println("\nKill an edge and its viewers move:")
 	for _, edge := range fleet.Role("edge") {
 		fmt.Printf("  kill -9 %d  # %s\n", edge.PID(), edge.Name)
 	}

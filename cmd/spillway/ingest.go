@@ -44,6 +44,9 @@ func (c *ingestCommand) Run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	defer gateway.Close()
+	if err := gateway.NoAAC(); err != nil {
+		log.Warn("feeds with AAC will be refused, since it takes ffmpeg to convert that to Opus", "error", err)
+	}
 	log.Info("the gateway is ready", "at", gateway.URLs())
 	<-ctx.Done()
 	return nil

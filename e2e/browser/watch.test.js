@@ -2,10 +2,10 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
-import { Program, ROOT, built } from './support/programs.js';
+import { Program, ROOT, built, installed } from './support/programs.js';
 import { plays, says } from './support/watch-page.js';
 
-test('the demo shows four moving streams', async (t) => {
+test('the demo shows four moving streams, and takes another by RTMP', async (t) => {
   const demo = new Program(t, built('spillway'), ['demo']);
   const page = await openPage(t, 'about:blank');
   // The demo names this machine's network address, for Firefox's sake. Its ports are on loopback too.
@@ -18,6 +18,11 @@ test('the demo shows four moving streams', async (t) => {
   for (const stream of ['game', 'cam1', 'cam2', 'cam3']) await plays(page, stream);
   assert.equal(await page.locator('[data-main] video').getAttribute('data-stream'), 'game');
   await page.screenshot({ path: `${ROOT}/reports/browser/demo.png` });
+
+  const address = `${await demo.prints(/rtmp:\S+/)}/${await demo.prints(/(?<=Stream key: +)\S+/)}`;
+  const encoding = '-re -f lavfi -i testsrc2=s=320x180:r=30 -re -f lavfi -i sine -c:v libx264 -tune zerolatency -pix_fmt yuv420p -g 30 -c:a aac -f flv';
+  new Program(t, installed('ffmpeg'), [...encoding.split(' '), address]);
+  await plays(page, 'obs', 180);
 });
 
 test('the page works by mouse, by keyboard and at phone width', async (t) => {

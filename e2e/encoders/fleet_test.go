@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,6 +32,9 @@ const (
 // fleet is the state file of the one cluster that all tests share, each with a stream of its own.
 var fleet launch.Fleet
 
+// spillway is the path of the program.
+var spillway string
+
 func TestMain(m *testing.M) {
 	if err := withFleet(m); err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -44,13 +48,12 @@ func withFleet(m *testing.M) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	binary, err := launch.Build(context.Background(), dir)
-	if err != nil {
+	if spillway, err = launch.Build(context.Background(), dir); err != nil {
 		return err
 	}
 
 	state := filepath.Join(dir, "state.json")
-	up, err := start(exec.Command(binary, "up", "--origins", "1", "--relays", "1", "--edges", "1", "--state", state))
+	up, err := start(exec.Command(spillway, "up", "--origins", "1", "--relays", "1", "--edges", "1", "--state", state))
 	if err != nil {
 		return err
 	}
@@ -77,8 +80,26 @@ func eventually(limit time.Duration, done func() bool) bool {
 // process is a program that runs until it is stopped.
 type process struct {
 	cmd    *exec.Cmd
-	output bytes.Buffer
+	output transcript
 	exited chan struct{}
+}
+
+// transcript is output that may be read while it is written.
+type transcript struct {
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (t *transcript) Write(p []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.Write(p)
+}
+
+func (t *transcript) String() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.String()
 }
 
 func start(cmd *exec.Cmd) (*process, error) {
@@ -151,9 +172,14 @@ func senderOf(t *testing.T) status.Sender {
 // sendersOf returns all the stream's senders, the one on air first.
 func sendersOf(t *testing.T) []status.Sender {
 	t.Helper()
+	return slices.DeleteFunc(sendersAt(t, fleet.Role("origin")[0].Admin), func(sender status.Sender) bool { return sender.Stream != streamOf(t) })
+}
+
+func sendersAt(t *testing.T, admin string) []status.Sender {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fleet.Role("origin")[0].Admin+"/fleet.json", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, admin+"/fleet.json", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -166,7 +192,7 @@ func sendersOf(t *testing.T) []status.Sender {
 	if err := json.NewDecoder(response.Body).Decode(&view); err != nil {
 		t.Fatal(err)
 	}
-	return slices.DeleteFunc(view.Senders, func(sender status.Sender) bool { return sender.Stream != streamOf(t) })
+	return view.Senders
 }
 
 func wantWarning(t *testing.T, text string) {

@@ -58,26 +58,16 @@ func watch(t *testing.T, viewer *client.Viewer) (pictures []client.Frame) {
 // The origin may move a track once as it aligns it.
 func wantEvenAudio(t *testing.T, viewer *client.Viewer, length time.Duration) {
 	t.Helper()
-	const packetTime, packetTicks = 20 * time.Millisecond, 960
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	var stamps, uneven []uint32
-	for len(stamps) < int(length/packetTime) {
-		frame, err := viewer.Next(ctx)
-		if err != nil {
-			t.Fatalf("after %d audio packets: %v", len(stamps), err)
-		}
-		if frame.Audio() {
-			stamps = append(stamps, frame.Timestamp)
-		}
-	}
-	for i, stamp := range stamps[1:] {
-		if step := stamp - stamps[i]; step != packetTicks {
+	const packetTicks = 960
+	_, audio := take(t, viewer, length)
+	var uneven []uint32
+	for i, packet := range audio[1:] {
+		if step := packet.Timestamp - audio[i].Timestamp; step != packetTicks {
 			uneven = append(uneven, step)
 		}
 	}
 	if len(uneven) > 1 {
-		t.Errorf("%d of %d audio packets do not follow the one before by %d ticks: %v", len(uneven), len(stamps), packetTicks, uneven)
+		t.Errorf("%d of %d audio packets do not follow the one before by %d ticks: %v", len(uneven), len(audio), packetTicks, uneven)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/url"
 	"strings"
 	"time"
@@ -73,15 +72,12 @@ type tools struct {
 }
 
 // findTools fails only if a ladder is wanted and cannot be made. A gateway without ffmpeg can still take Opus.
-func (c *Config) findTools(ctx context.Context, log *slog.Logger) (t tools, err error) {
+func (c *Config) findTools(ctx context.Context) (t tools, err error) {
 	t.ffmpeg, t.noOpus = ffmpeg.Find(ctx, c.FFmpeg, "libopus")
 	if t.ladder = c.Ladder; t.ladder != nil {
 		if t.ffmpeg, err = ffmpeg.Find(ctx, c.FFmpeg, "libx264"); err != nil {
 			return t, fmt.Errorf("--ladder needs ffmpeg: %w", err)
 		}
-	}
-	if t.noOpus != nil {
-		log.Warn("feeds with AAC will be refused, since it takes ffmpeg to convert that to Opus", "error", t.noOpus)
 	}
 	return t, nil
 }

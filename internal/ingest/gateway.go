@@ -57,20 +57,25 @@ func Start(ctx context.Context, config Config, log *slog.Logger) (*Gateway, erro
 	if err := config.complete(); err != nil {
 		return nil, err
 	}
-	tools, err := config.findTools(ctx, log)
+	tools, err := config.findTools(ctx)
 	if err != nil {
 		return nil, err
 	}
-	g := &Gateway{
-		log: log, refusals: rate.NewLimiter(refusalsPerSecond, refusalBurst), defaults: address{priority: config.Priority, trail: config.Trail},
-		doors: doors{config.Doors, dial.DefaultClient()}, tools: tools, feeds: feeds{limit: config.MaxFeeds, bySlot: map[slot]*encoder{}},
-	}
-	g.life, g.stop = context.WithCancelCause(context.WithoutCancel(ctx))
+	g := newGateway(config, tools, log)
 	if err := errors.Join(g.listenRTMP("rtmp", config.RTMP, nil), g.listenRTMP("rtmps", config.RTMPS, config.TLS), g.listenSRT(config)); err != nil {
 		g.Close()
 		return nil, err
 	}
 	return g, nil
+}
+
+func newGateway(config Config, tools tools, log *slog.Logger) *Gateway {
+	g := &Gateway{
+		log: log, refusals: rate.NewLimiter(refusalsPerSecond, refusalBurst), defaults: address{priority: config.Priority, trail: config.Trail},
+		doors: doors{config.Doors, dial.DefaultClient()}, tools: tools, feeds: feeds{limit: config.MaxFeeds, bySlot: map[slot]*encoder{}},
+	}
+	g.life, g.stop = context.WithCancelCause(context.Background())
+	return g
 }
 
 // Close ends every feed, so that another gateway's take over at once, and returns when all have gone.
@@ -81,6 +86,9 @@ func (g *Gateway) Close() {
 
 // URLs returns where the gateway listens, such as rtmp://127.0.0.1:1935: for RTMP, RTMPS and SRT, as far as it takes them.
 func (g *Gateway) URLs() []string { return g.urls }
+
+// NoAAC returns why the gateway takes no audio but Opus, or nil if it can convert other audio.
+func (g *Gateway) NoAAC() error { return g.tools.noOpus }
 
 // handshake reads a new connection as far as its address. It gives up when the context ends.
 type handshake func(context.Context) (feed.Call, error)

@@ -51,3 +51,30 @@ export function sounds(page) {
 export function says(page, words) {
   return page.getByRole('status').getByText(new RegExp(`^${words}`)).waitFor();
 }
+
+/**
+ * Has a page that is yet to load keep its peer connections, for `inbound`.
+ * @param {Page} page
+ */
+export async function trackConnections(page) {
+  await page.addInitScript(() => {
+    /** @type {RTCPeerConnection[]} */
+    const connections = [];
+    const construct = (/** @type {typeof RTCPeerConnection} */ Real, /** @type {RTCConfiguration[]} */ args) => connections[connections.push(new Real(...args)) - 1];
+    Object.assign(globalThis, { connections, RTCPeerConnection: new Proxy(RTCPeerConnection, { construct }) });
+  });
+}
+
+/**
+ * Returns the statistics of the tracks of a kind that the page's open connections receive.
+ * @param {Page} page
+ * @param {'audio' | 'video'} kind
+ * @returns {Promise<RTCInboundRtpStreamStats[]>}
+ */
+export function inbound(page, kind) {
+  return page.evaluate(async (wanted) => {
+    const connections = /** @type {RTCPeerConnection[]} */ (Reflect.get(globalThis, 'connections'));
+    const reports = await Promise.all(connections.filter(({ connectionState }) => connectionState === 'connected').map((connection) => connection.getStats()));
+    return reports.flatMap((report) => [...report.values()]).filter((entry) => entry.type === 'inbound-rtp' && entry.kind === wanted);
+  }, kind);
+}

@@ -73,7 +73,8 @@ func ToOpus(codec feed.Codec) (Job, bool) {
 		input: "-probesize 32 -analyzeduration 1 -correct_ts_overflow 0 -threads 1 -f mpegts",
 		// The resampler makes the count of samples follow the timestamps. It ignores 10 ms, which covers their rounding,
 		// stretches by up to 100 samples a second for a sample clock that drifts, and fills gaps of over 100 ms with silence.
-		filters: "-filter_threads 1 -af aresample=48000:async=100:min_comp=0.01:min_hard_comp=0.1",
+		// Without flags=res it would start afresh, with a step in its timestamps, when it first stretches.
+		filters: "-filter_threads 1 -af aresample=48000:flags=res:async=100:min_comp=0.01:min_hard_comp=0.1",
 		// At a constant bitrate no packet is so small that the muxer would hold it back for the next.
 		outputs:      []string{"-ac 2 -c:a libopus -b:a 96k -vbr off -frame_duration 20"},
 		newWriter:    func(w io.Writer) func(feed.Packet) error { return mpegts.NewAudioWriter(w, codec).Write },

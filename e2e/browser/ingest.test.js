@@ -1,0 +1,69 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { openPage } from './support/browsers.js';
+import { Cluster } from './support/cluster.js';
+import { Program, built, installed } from './support/programs.js';
+import { sleep, until } from './support/wait.js';
+import { inbound, plays, sounds, trackConnections } from './support/watch-page.js';
+
+/** @import { Page } from 'playwright-core' */
+
+const LISTEN_MS = 5000;
+const MAX_CONCEALED = 0.005;
+
+const FFMPEG = '-re -f lavfi -i testsrc2=s=320x180:r=30 -re -f lavfi -i sine=r=48000 -c:v libx264 -threads 1 -preset veryfast -tune zerolatency -pix_fmt yuv420p -g 30 -c:a aac -f flv';
+const GSTREAMER = [
+  'videotestsrc is-live=true pattern=ball ! video/x-raw,width=320,height=180,framerate=30/1 ! openh264enc gop-size=30 ! h264parse ! queue ! mux.',
+  'audiotestsrc is-live=true ! audio/x-raw,rate=48000,channels=2 ! avenc_aac ! aacparse ! queue ! mux.',
+  'mpegtsmux name=mux alignment=7 ! srtsink sync=false',
+].join(' ');
+
+/**
+ * Listens for a while, and returns the share of the audio that the browser had to make up.
+ * @param {Page} page
+ */
+async function concealed(page) {
+  const [before] = await inbound(page, 'audio');
+  await sleep(LISTEN_MS);
+  const [after] = await inbound(page, 'audio');
+  return (Number(after.concealedSamples) - Number(before.concealedSamples)) / (Number(after.totalSamplesReceived) - Number(before.totalSamplesReceived));
+}
+
+test('RTMP from ffmpeg and SRT from GStreamer play with clean audio, while each origin is killed in turn', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const gateway = new Program(t, built('spillway'), ['ingest', cluster.door, '--rtmp=127.0.0.1:0', '--srt=127.0.0.1:0']);
+  const key = `?token=${cluster.publishToken}`;
+  new Program(t, installed('ffmpeg'), [...FFMPEG.split(' '), `${await gateway.prints(/rtmp:[/\d.:]+/)}/cup/rtmp${key}`]);
+  new Program(t, installed('gst-launch-1.0'), [...GSTREAMER.split(' '), `uri=${await gateway.prints(/srt:[/\d.:]+/)}`, `streamid=cup/srt${key}`]);
+  const streams = ['rtmp', 'srt'];
+  await cluster.live(...streams);
+  const pages = await Promise.all(streams.map(async (stream) => {
+    const page = await openPage(t, 'about:blank');
+    await trackConnections(page);
+    await page.goto(`${cluster.door}/watch/cup?streams=${stream}#token=${cluster.token}`);
+    return page;
+  }));
+  const allPlay = (/** @type {string} */ when) => Promise.all(pages.map(async (page, index) => {
+    await plays(page, streams[index], 180);
+    await sounds(page);
+    const share = await concealed(page);
+    t.diagnostic(`${streams[index]}, ${when}: ${(100 * share).toFixed(2)}% of the audio was made up`);
+    assert.ok(share < MAX_CONCEALED);
+  }));
+
+  const videoTracks = () => Promise.all(pages.map(async (page) => (await inbound(page, 'video')).map((track) => track.trackIdentifier)));
+
+  await allPlay('at first');
+  const firstTracks = await videoTracks();
+  for (const origin of ['origin-1', 'origin-2']) {
+    await until('a standby for each stream', async () => {
+      const { senders } = await (await fetch(`${cluster.node('edge-1').admin}/fleet.json`)).json();
+      return senders.filter((/** @type {{state: string}} */ sender) => sender.state === 'standby').length === streams.length;
+    });
+    await cluster.inflict(origin, 'killed');
+    await sleep(2000); // until what the page had buffered has been played, and the takeover is over
+    await cluster.revive(origin, 'killed');
+    await allPlay(`after ${origin} was killed`);
+  }
+  assert.deepEqual(await videoTracks(), firstTracks, 'the viewers have kept their sessions');
+});

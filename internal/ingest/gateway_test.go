@@ -1,0 +1,213 @@
+package ingest
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/ingest/feed"
+)
+
+// world is a gateway without sockets, in virtual time. Its doors judge tokens, and have no origin for any offer.
+// The door "dead" never answers, and "stale" has another secret.
+type world struct {
+	*Gateway
+	mu      sync.Mutex
+	origins string
+	offers  map[string]url.Values // the latest, by stream and priority
+}
+
+func newWorld(t *testing.T, config Config) *world {
+	mono.Restart()
+	w := &world{Gateway: newGateway(config, tools{}, slog.New(slog.DiscardHandler)), origins: "1", offers: map[string]url.Values{}}
+	w.doors.client = &http.Client{Transport: w}
+	t.Cleanup(w.Close)
+	return w
+}
+
+func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host == "dead" {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	answer := httptest.NewRecorder()
+	switch {
+	case r.URL.Host == "stale":
+		signal.Refuse(signal.Unavailable, "cannot check").Write(answer)
+	case r.Header.Get("Authorization") != "Bearer good":
+		signal.Refuse(signal.Unauthorized, "no").Write(answer)
+	case strings.HasSuffix(r.URL.Path, ".fr"):
+		signal.Refuse(signal.Forbidden, "no").Write(answer)
+	case r.Method == http.MethodPost:
+		w.offers[r.URL.Path+" "+r.URL.Query().Get("priority")] = r.URL.Query()
+		signal.Refuse(signal.Unavailable, "no origin").Write(answer)
+	default:
+		answer.Header().Set("Spillway-Origins", w.origins)
+	}
+	response := answer.Result()
+	response.Request = r
+	return response, nil
+}
+
+// takeOffers returns the offers since it was last called.
+func (w *world) takeOffers() (offers []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for key, query := range w.offers {
+		offers = append(offers, strings.Fields(key)[0]+"?"+query.Encode())
+	}
+	clear(w.offers)
+	return slices.Sorted(slices.Values(offers))
+}
+
+// caller is an encoder that sends Opus in real time.
+type caller struct {
+	address     string
+	tracks      []feed.Track
+	edit        func(*feed.Packet) // may change or hold up each packet
+	sent        time.Duration
+	interrupted chan struct{}
+	ended       chan *signal.Refusal
+}
+
+func (w *world) call(address string, options ...func(*caller)) *caller {
+	c := &caller{address: address, tracks: []feed.Track{{Codec: feed.Opus}}, edit: func(*feed.Packet) {}, interrupted: make(chan struct{}), ended: make(chan *signal.Refusal, 1)}
+	for _, option := range options {
+		option(c)
+	}
+	w.running.Go(func() { w.serve(w.log, func(context.Context) (feed.Call, error) { return c, nil }) })
+	return c
+}
+
+func stallsAt(at time.Duration) func(*caller) {
+	return func(c *caller) {
+		c.edit = func(p *feed.Packet) {
+			if p.DTS > at {
+				<-c.interrupted
+			}
+		}
+	}
+}
+
+func edits(edit func(*feed.Packet)) func(*caller) { return func(c *caller) { c.edit = edit } }
+
+func (c *caller) Address() string                              { return c.address }
+func (c *caller) Accept() (feed.Source, error)                 { return c, nil }
+func (c *caller) Interrupt()                                   { close(c.interrupted) }
+func (c *caller) End(_ context.Context, cause *signal.Refusal) { c.ended <- cause }
+func (c *caller) Tracks() []feed.Track                         { return c.tracks }
+
+func (c *caller) Read() (feed.Packet, error) {
+	const length = 20 * time.Millisecond
+	packet := feed.Packet{PTS: c.sent, DTS: c.sent, Data: []byte{0xfc, 0xff, 0xfe}}
+	c.sent += length
+	c.edit(&packet)
+	select {
+	case <-c.interrupted:
+		return feed.Packet{}, io.ErrClosedPipe
+	case <-time.After(length):
+		return packet, nil
+	}
+}
+
+// want checks what the caller is told within a time. Nothing means that it is still sending.
+func (c *caller) want(t *testing.T, within time.Duration, text string) {
+	t.Helper()
+	got := ""
+	select {
+	case cause := <-c.ended:
+		got = cause.Error()
+	case <-time.After(within):
+	}
+	if !strings.Contains(got, text) || (got == "") != (text == "") {
+		t.Errorf("%s was told %q within %v, not %q", c.address, got, within, text)
+	}
+}
+
+func TestOneDoorsConsentAdmitsAnEncoder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, Config{Doors: []string{"http://dead", "http://stale", "http://door"}, MaxFeeds: 9})
+		w.call("cup/game?token=good").want(t, 3*time.Second, "")
+		w.call("cup/game?token=bad").want(t, 3*time.Second, "unauthorized")
+	})
+	synctest.Test(t, func(t *testing.T) {
+		newWorld(t, Config{Doors: []string{"http://dead"}, MaxFeeds: 9}).call("cup/game?token=good").want(t, 3*time.Second, "unavailable")
+	})
+}
+
+func TestBadFeedsEndAndHarmNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, Config{Doors: []string{"http://door"}, MaxFeeds: 2})
+		good := w.call("cup/game?token=good", edits(func(p *feed.Packet) { p.DTS %= 10 * time.Second }))
+		const other = "cup/other?token=good"
+		w.call(other, stallsAt(time.Second)).want(t, 6100*time.Millisecond, "no audio or video has come")
+		w.call(other, edits(func(*feed.Packet) { panic("in a library") })).want(t, time.Second, "cannot read this feed")
+		w.call(other, edits(func(p *feed.Packet) { p.DTS = -p.DTS * 100 })).want(t, time.Second, "keeps starting again")
+		w.call(other, edits(func(p *feed.Packet) { p.Data = make([]byte, 1200) })).want(t, time.Second, "lower the audio bitrate")
+		w.call(other, func(c *caller) { c.tracks[0].Codec = "G.711" }).want(t, time.Second, "set the encoder to AAC")
+		w.call("cup/game?token=good").want(t, 2*time.Second, "another encoder is sending")
+		w.call("cup/game?token=good&priority=5").want(t, time.Minute, "")
+		w.call(other).want(t, time.Second, "--max-feeds")
+		good.want(t, time.Second, "")
+		w.Close()
+		good.want(t, time.Second, "stopping")
+	})
+}
+
+func TestIdleCallersCannotLockAnEncoderOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, gone := newWorld(t, Config{Doors: []string{"http://door"}, MaxFeeds: 1}), make(chan bool, 2*maxCallers)
+		old := w.call("cup/game?token=good", stallsAt(time.Second))
+		old.want(t, time.Second, "")
+		for range 2 * maxCallers {
+			go w.serve(w.log, func(ctx context.Context) (feed.Call, error) {
+				<-ctx.Done()
+				gone <- true
+				return nil, ctx.Err()
+			})
+		}
+		if synctest.Wait(); len(gone) != maxCallers {
+			t.Errorf("%d idle callers are kept", 2*maxCallers-len(gone))
+		}
+		restarted := w.call("cup/game?token=good")
+		old.want(t, 600*time.Millisecond, "replaced")
+		if restarted.want(t, handshakeTimeout, ""); len(gone) != 2*maxCallers {
+			t.Errorf("%d idle callers have outlasted their time", 2*maxCallers-len(gone))
+		}
+	})
+}
+
+func TestEachStreamGetsAStandbyOnceTheFleetHasASecondOrigin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, Config{Doors: []string{"http://door"}, MaxFeeds: 1, Priority: 2, Trail: "1s"})
+		c := w.call("cup/game?token=good&languages=,,fr", func(c *caller) {
+			c.tracks = append(c.tracks, feed.Track{ID: 1, Codec: feed.Opus, Language: "spa"}, feed.Track{ID: 2, Codec: feed.Opus}, feed.Track{ID: 3, Codec: "DTS"})
+		})
+		const primary, standby = "?apart-from=3&markers=exact&priority=4&trail=1s", "?apart-from=4&markers=exact&priority=3&trail=1s"
+		for _, want := range [][]string{
+			{"/whip/cup/game.es" + primary, "/whip/cup/game" + primary},
+			{"/whip/cup/game.es" + primary, "/whip/cup/game.es" + standby, "/whip/cup/game" + primary, "/whip/cup/game" + standby},
+		} {
+			c.want(t, time.Minute, "") // although two of its commentaries are refused
+			if got := w.takeOffers(); !slices.Equal(got, want) {
+				t.Errorf("the offers went to %q", got)
+			}
+			w.mu.Lock()
+			w.origins = "2"
+			w.mu.Unlock()
+		}
+	})
+}

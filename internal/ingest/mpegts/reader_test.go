@@ -1,0 +1,205 @@
+package mpegts
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/asticode/go-astits"
+
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/ingest/feed"
+)
+
+const (
+	videoPID, frameTicks = 0x200, 3000
+	// The muxer states no length for a video stream id.
+	unbounded, bounded = 0xe0, 0xbd
+)
+
+type stream struct {
+	bytes.Buffer
+	muxer *astits.Muxer
+}
+
+func newStream(t testing.TB, more ...astits.PMTElementaryStream) *stream {
+	s := new(stream)
+	s.muxer = astits.NewMuxer(t.Context(), s)
+	for _, elementary := range append([]astits.PMTElementaryStream{{ElementaryPID: videoPID, StreamType: astits.StreamTypeH264Video}}, more...) {
+		testkit.Must(0, s.muxer.AddElementaryStream(elementary))
+	}
+	s.muxer.SetPCRPID(videoPID)
+	return s
+}
+
+// add writes a PES packet of video, without a PTS if that is negative.
+func (s *stream) add(streamID uint8, pts int64, data []byte) {
+	header := &astits.PESOptionalHeader{MarkerBits: 2}
+	if pts >= 0 {
+		header.PTSDTSIndicator, header.PTS = astits.PTSDTSIndicatorOnlyPTS, &astits.ClockReference{Base: pts % (1 << timestampBits)}
+	}
+	testkit.Must(s.muxer.WriteData(&astits.MuxerData{PID: videoPID, PES: &astits.PESData{Data: data, Header: &astits.PESHeader{StreamID: streamID, OptionalHeader: header}}}))
+}
+
+func pictures(random *rand.Rand, count int) (all [][]byte) {
+	for range count {
+		picture := make([]byte, 20+random.IntN(1<<random.IntN(15)))
+		for i := range picture {
+			picture[i] = byte(random.Uint32())
+		}
+		all = append(all, picture)
+	}
+	return all
+}
+
+func readAll(r *Reader) (packets []feed.Packet, err error) {
+	for {
+		packet, err := r.Read()
+		if err != nil {
+			return packets, err
+		}
+		packets = append(packets, packet)
+	}
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+// Losses that the carrier reports have any length, and so fool the stream's counters. Those that it does not are under 16 packets.
+func TestEveryPictureIsWholeAndEveryGapIsMarked(t *testing.T) {
+	for seed := range testkit.Seeds[uint64](100) {
+		random, s, reported := rand.New(rand.NewPCG(seed, 0)), newStream(t), seed%2 == 0
+		sent, streamID := pictures(random, 1000), []uint8{unbounded, bounded}[seed/2%2]
+		for i, picture := range sent {
+			s.add(streamID, int64(i*frameTicks), picture)
+		}
+		var r *Reader
+		sinceLoss := 0
+		r = NewReader(readerFunc(func(p []byte) (int, error) {
+			if sinceLoss++; sinceLoss > 3 && random.IntN(100) == 0 {
+				if sinceLoss = 0; reported {
+					s.Next(16 * packetBytes)
+					r.Lost()
+				} else {
+					s.Next((1 + random.IntN(15)) * packetBytes)
+				}
+			}
+			return s.Read(p[:packetBytes])
+		}))
+		got, err := readAll(r)
+		if !errors.Is(err, io.EOF) || len(got) < len(sent)/2 {
+			t.Fatalf("seed %d: %d pictures, and then %v", seed, len(got), err)
+		}
+		next := 0
+		for _, packet := range got {
+			i := int(feed.Ticks(packet.PTS) / frameTicks)
+			if !bytes.Equal(packet.Data, sent[i]) || i != next && !packet.AfterLoss {
+				t.Fatalf("seed %d: picture %d has %d of %d bytes, and follows %d with AfterLoss %v", seed, i, len(packet.Data), len(sent[i]), next-1, packet.AfterLoss)
+			}
+			next = i + 1
+		}
+	}
+}
+
+func TestPicturesThatAMuxerCutsAreJoined(t *testing.T) {
+	for name, c := range map[string]struct {
+		piece    func(size int) int
+		restamps bool
+	}{
+		"at each slice":                {func(size int) int { return size/3 + 1 }, false},
+		"at each slice, with its PTS":  {func(size int) int { return size/3 + 1 }, true},
+		"at a size that is seldom met": {func(int) int { return 12_000 }, false},
+	} {
+		s, sent := newStream(t), pictures(rand.New(rand.NewPCG(1, 0)), 300)
+		for i, picture := range sent {
+			pts := int64(i * frameTicks)
+			for rest := picture; len(rest) > 0; {
+				size := c.piece(len(picture))
+				if pts < 0 {
+					size += 5 // the room of a PTS
+				}
+				size = min(size, len(rest))
+				s.add(bounded, pts, rest[:size])
+				if rest = rest[size:]; !c.restamps {
+					pts = -1
+				}
+			}
+		}
+		got, _ := readAll(NewReader(s))
+		if !slices.EqualFunc(got, sent[:len(sent)-1], func(p feed.Packet, picture []byte) bool { return bytes.Equal(p.Data, picture) && !p.AfterLoss }) {
+			t.Errorf("cut %s, %d pictures came out as %d others", name, len(sent), len(got))
+		}
+	}
+}
+
+func TestAPictureThatStatesItsLengthDoesNotWaitAndTimeRunsOnAcrossTheWrap(t *testing.T) {
+	const first, count = 1<<timestampBits - 5*frameTicks, 10
+	s := newStream(t)
+	for i := range int64(count) {
+		s.add(bounded, first+i*frameTicks, make([]byte, 1000-i))
+	}
+	got, _ := readAll(NewReader(s))
+	if len(got) != count || (got[count-1].PTS-got[0].PTS).Round(time.Microsecond) != 300*time.Millisecond {
+		t.Errorf("%d pictures came, from %v to %v", len(got), got[0].PTS, got[len(got)-1].PTS)
+	}
+}
+
+func TestTracksHaveTheirCodecsAndLanguages(t *testing.T) {
+	s := newStream(t,
+		astits.PMTElementaryStream{ElementaryPID: 0x203, StreamType: astits.StreamTypeSCTE35},
+		astits.PMTElementaryStream{ElementaryPID: 0x202, StreamType: astits.StreamTypeAACAudio, ElementaryStreamDescriptors: []*astits.Descriptor{{
+			Tag: astits.DescriptorTagISO639LanguageAndAudioType, Length: 4, ISO639LanguageAndAudioType: &astits.DescriptorISO639LanguageAndAudioType{Language: []byte("spa")},
+		}}},
+		astits.PMTElementaryStream{ElementaryPID: 0x201, StreamType: astits.StreamTypePrivateData, ElementaryStreamDescriptors: []*astits.Descriptor{{
+			Tag: astits.DescriptorTagAC3, Length: 1, AC3: &astits.DescriptorAC3{},
+		}}})
+	s.add(bounded, 0, []byte{1})
+	r := NewReader(s)
+	_, _ = r.Read()
+	if want := []feed.Track{{ID: videoPID, Video: true, Codec: feed.H264}, {ID: 0x202, Codec: feed.AAC, Language: "spa"}, {ID: 0x201, Codec: feed.AC3}}; !slices.Equal(r.Tracks(), want) {
+		t.Errorf("the tracks are %+v", r.Tracks())
+	}
+}
+
+func TestWhatIsTooLargeOrNoTransportStreamIsRefused(t *testing.T) {
+	endless, pieces := newStream(t), newStream(t)
+	endless.add(unbounded, 0, make([]byte, feed.MaxFrameBytes+1000))
+	for range feed.MaxFrameBytes/60_000 + 1 {
+		pieces.add(bounded, 0, make([]byte, 60_000))
+	}
+	for in, want := range map[io.Reader]error{
+		endless: feed.ErrFrameTooLarge, pieces: feed.ErrFrameTooLarge,
+		bytes.NewReader(slices.Concat(pictures(rand.New(rand.NewPCG(1, 0)), 100)...)): errNotTransportStream,
+	} {
+		if got, err := readAll(NewReader(in)); !errors.Is(err, want) || got != nil {
+			t.Errorf("%d packets came, and then %v in place of %v", len(got), err, want)
+		}
+	}
+}
+
+func FuzzReader(f *testing.F) {
+	const opusPID = 0x201
+	s := newStream(f, astits.PMTElementaryStream{ElementaryPID: opusPID, StreamType: astits.StreamTypePrivateData, ElementaryStreamDescriptors: []*astits.Descriptor{{
+		Tag: astits.DescriptorTagRegistration, Length: 4, Registration: &astits.DescriptorRegistration{FormatIdentifier: 0x4f707573},
+	}}})
+	for i := range int64(5) {
+		s.add([]uint8{bounded, unbounded}[i%2], i*frameTicks, make([]byte, 60*i+1))
+	}
+	testkit.Must(s.muxer.WriteData(&astits.MuxerData{PID: opusPID, PES: &astits.PESData{Data: []byte{0x7f, 0xe0, 2, 0xfc, 0}, Header: &astits.PESHeader{
+		StreamID: bounded, OptionalHeader: &astits.PESOptionalHeader{MarkerBits: 2, PTSDTSIndicator: astits.PTSDTSIndicatorOnlyPTS, PTS: new(astits.ClockReference)},
+	}}}))
+	f.Add(s.Bytes())
+	f.Fuzz(func(t *testing.T, input []byte) {
+		r := NewReader(bytes.NewReader(input))
+		for packet, err := r.Read(); err == nil; packet, err = r.Read() {
+			if len(packet.Data) == 0 || !slices.ContainsFunc(r.Tracks(), hasID(uint16(packet.Track))) {
+				t.Fatalf("%+v is empty, or of no track", packet)
+			}
+		}
+	})
+}

@@ -1,0 +1,76 @@
+package srt
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	gosrt "github.com/datarhei/gosrt"
+
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/signal"
+)
+
+func TestOnlyAnEncoderWithThePassphraseAndOurConsentConnects(t *testing.T) {
+	const address, passphrase = "cup/game?languages=en,es&token=abc", "a-long-passphrase"
+	for _, c := range []struct {
+		ours, theirs, id string
+		refusal          *signal.Refusal
+		want             string
+	}{
+		{id: address, want: address},
+		{ours: passphrase, theirs: passphrase, id: "#!::u=truck,r=" + address + ",m=publish", want: address},
+		{id: address, refusal: signal.Refuse(signal.Revoked, "no"), want: "refused"},
+		{ours: passphrase, theirs: passphrase + "?", id: address, want: "passphrase is wrong"},
+		{ours: passphrase, id: address, want: "has no SRT passphrase"},
+		{theirs: passphrase, id: address, want: "has no --srt-passphrase"},
+		{id: "#!::m=request,r=" + address, want: "plays none"},
+	} {
+		listener, outcome := testkit.Must(Listen("127.0.0.1:0", c.ours, 0)), make(chan string, 1)
+		go func() {
+			_, answer, err := listener.Next()
+			if err != nil {
+				outcome <- err.Error()
+				return
+			}
+			switch call, err := answer(); {
+			case err != nil:
+				outcome <- err.Error()
+			case c.refusal != nil:
+				call.End(t.Context(), c.refusal)
+				outcome <- "refused"
+			default:
+				_, err := call.Accept()
+				outcome <- fmt.Sprint(call.Address(), " ", err)
+			}
+		}()
+		config := gosrt.DefaultConfig()
+		config.StreamId, config.Passphrase = c.id, c.theirs
+		conn, err := gosrt.Dial("srt", listener.Addr().String(), config)
+		if err == nil {
+			conn.Close()
+		}
+		listener.Close()
+		if got := <-outcome; !strings.Contains(got, c.want) || (err == nil) != (got == address+" <nil>") {
+			t.Errorf("%+v: the gateway has %q, and the caller %v", c, got, err)
+		}
+	}
+}
+
+func TestASecondGatewayCannotShareAPort(t *testing.T) {
+	first := testkit.Must(Listen("127.0.0.1:0", "", 0))
+	defer first.Close()
+	if second, err := Listen(first.Addr().String(), "", 0); err == nil {
+		second.Close()
+		t.Error("both listen")
+	}
+}
+
+func FuzzStreamID(f *testing.F) {
+	f.Add("#!::r=cup/game?languages=en,es&token=abc,m=publish")
+	f.Fuzz(func(t *testing.T, id string) {
+		if address, _ := parseStreamID(id); !strings.Contains(id, address) {
+			t.Errorf("%q is not part of %q", address, id)
+		}
+	})
+}
