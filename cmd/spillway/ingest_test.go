@@ -14,7 +14,7 @@ func TestIngestNamesABadSetting(t *testing.T) {
 		door + " --rtmps 127.0.0.1:0":                  "need each other",
 		door + " --srt 127.0.0.1:0 --srt-passphrase x": "10 to 79 characters",
 		door + " --rtmp 1935":                          "--rtmp: ",
-		door + " --priority 500":                       "from -499 to 499",
+		door + " --priority 1001":                      "from -1000 to 1000",
 		door + " --trail 500":                          "such as 500ms",
 		"--ladder" + door:                              "--ladder needs ffmpeg",
 		"--ladder 180:300,360:800" + door:              "--ladder needs ffmpeg",

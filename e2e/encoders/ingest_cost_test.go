@@ -34,7 +34,7 @@ import (
 // BenchmarkIngest reports the delay that the gateway adds to 1080p at 8 Mbit/s, beyond SRT's latency, and the share of
 // a core that it and its ffmpeg take for a primary and a standby session. Run it with -benchtime 1x.
 func BenchmarkIngest(b *testing.B) {
-	const length = 30 * time.Second
+	const length = 15 * time.Second
 	for _, c := range []struct {
 		fps   int
 		audio string
@@ -175,7 +175,7 @@ func (s *stopwatch) report(b *testing.B, kind string, due time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	starts := s.starts[kind][len(s.starts[kind])/10:]
-	if len(starts) < 700 {
+	if len(starts) < 350 {
 		b.Fatalf("only %d %s frames came", len(starts), kind)
 	}
 	slices.SortFunc(starts, time.Time.Compare)

@@ -167,7 +167,9 @@ func TestIngestHandsOverToAStandbyGatewayAndEndsARevokedFeed(t *testing.T) {
 	run(t, exec.Command("sh", "-c", "exec ffmpeg -nostdin -v error "+liveInputs+plainH264+"-c:a aac -map 0 -map 1 -flags +global_header -f tee '"+
 		"[f=flv:onfail=ignore]"+first.urls["rtmp"]+"/"+f.target("game")+"|[f=flv]"+second.urls["rtmp"]+"/"+f.target("game")+"'"))
 	holder := f.awaitSenders(t, 4)[0].Holder
-	if !eventually(patience, func() bool { best := f.awaitSenders(t, 4)[0]; return best.State == signal.OnAir && *best.Priority == 4 }) {
+	if !eventually(patience, func() bool {
+		return slices.ContainsFunc(f.awaitSenders(t, 4), func(s status.Sender) bool { return s.State == signal.OnAir && *s.Priority == 2 })
+	}) {
 		t.Fatalf("the gateway of the higher priority never went on air: %+v", f.awaitSenders(t, 4))
 	}
 	r := f.record(t, "game")

@@ -16,9 +16,6 @@ import (
 	"spillway.example/spillway/internal/media"
 )
 
-// maxPriority bounds a feed's priority on either side of zero. Each of those stands for two of WHIP's.
-const maxPriority = signal.MaxPriority/2 - 1
-
 var (
 	addressKeys = []string{"token", "priority", "trail", "languages"}
 	// tokenForm is what RFC 6750 allows in a bearer token.
@@ -75,10 +72,10 @@ func parseAddress(text string, defaults address) (address, error) {
 	return a, cmp.Or(checkPriority(a.priority), checkTrail(a.trail))
 }
 
-var errPriority = signal.Refuse(signal.BadRequest, "the priority must be a whole number from %d to %d", -maxPriority, maxPriority)
+var errPriority = signal.Refuse(signal.BadRequest, "the priority must be a whole number from %d to %d", -signal.MaxPriority, signal.MaxPriority)
 
 func checkPriority(priority int) error {
-	if priority < -maxPriority || priority > maxPriority {
+	if priority < -signal.MaxPriority || priority > signal.MaxPriority {
 		return errPriority
 	}
 	return nil

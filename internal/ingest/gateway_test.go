@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -25,7 +26,7 @@ type world struct {
 	*Gateway
 	mu      sync.Mutex
 	origins string
-	offers  map[string]url.Values // the latest, by stream and priority
+	offers  map[string]url.Values // the latest, by stream and label
 }
 
 func newWorld(t *testing.T, config Config) *world {
@@ -52,7 +53,7 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	case strings.HasSuffix(r.URL.Path, ".fr"):
 		signal.Refuse(signal.Forbidden, "no").Write(answer)
 	case r.Method == http.MethodPost:
-		w.offers[r.URL.Path+" "+r.URL.Query().Get("priority")] = r.URL.Query()
+		w.offers[r.URL.Path+" "+r.URL.Query().Get("label")] = r.URL.Query()
 		signal.Refuse(signal.Unavailable, "no origin").Write(answer)
 	default:
 		answer.Header().Set("Spillway-Origins", w.origins)
@@ -67,7 +68,7 @@ func (w *world) takeOffers() (offers []string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for key, query := range w.offers {
-		offers = append(offers, strings.Fields(key)[0]+"?"+query.Encode())
+		offers = append(offers, strings.Fields(key)[0]+"?"+regexp.MustCompile(`[A-Z2-7]{26}-`).ReplaceAllString(query.Encode(), ""))
 	}
 	clear(w.offers)
 	return slices.Sorted(slices.Values(offers))
@@ -112,7 +113,7 @@ func (c *caller) Tracks() []feed.Track                         { return c.tracks
 
 func (c *caller) Read() (feed.Packet, error) {
 	const length = 20 * time.Millisecond
-	packet := feed.Packet{PTS: c.sent, DTS: c.sent, Data: []byte{0xfc, 0xff, 0xfe}}
+	packet := feed.Packet{Track: int(c.sent/length) % len(c.tracks), PTS: c.sent, DTS: c.sent, Data: []byte{0xfc, 0xff, 0xfe}}
 	c.sent += length
 	c.edit(&packet)
 	select {
@@ -196,13 +197,13 @@ func TestEachStreamGetsAStandbyOnceTheFleetHasASecondOrigin(t *testing.T) {
 		c := w.call("cup/game?token=good&languages=,,fr", func(c *caller) {
 			c.tracks = append(c.tracks, feed.Track{ID: 1, Codec: feed.Opus, Language: "spa"}, feed.Track{ID: 2, Codec: feed.Opus}, feed.Track{ID: 3, Codec: "DTS"})
 		})
-		const primary, standby = "?apart-from=3&markers=exact&priority=4&trail=1s", "?apart-from=4&markers=exact&priority=3&trail=1s"
+		const primary, standby = "?apart-from=second&label=first&markers=exact&priority=2&trail=1s", "?apart-from=first&label=second&markers=exact&priority=2&trail=1s"
 		for _, want := range [][]string{
 			{"/whip/cup/game.es" + primary, "/whip/cup/game" + primary},
 			{"/whip/cup/game.es" + primary, "/whip/cup/game.es" + standby, "/whip/cup/game" + primary, "/whip/cup/game" + standby},
 		} {
 			c.want(t, time.Minute, "") // although two of its commentaries are refused
-			if got := w.takeOffers(); !slices.Equal(got, want) {
+			if got := w.takeOffers(); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
 				t.Errorf("the offers went to %q", got)
 			}
 			w.mu.Lock()

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"net/url"
 	"strconv"
@@ -16,22 +17,23 @@ import (
 )
 
 const (
-	// openingTime is how long a stream's first media, with its keyframe, is kept for the primary session to connect.
+	// openingTime is how long a stream's first media, with its keyframe, is kept for its first session to connect.
 	openingTime = 1500 * time.Millisecond
 	// originPoll is how often a fleet of one origin is asked whether it has gained a second.
 	originPoll = 2 * time.Second
 )
 
-// role is one of a stream's two sessions. Its value is how far its priority lies below the primary's.
+// role is one of a stream's two sessions. The first goes on air and the second stands by. They have the same priority, so after
+// a failover the one that is opened again stands by in turn, and viewers are spared a second change.
 type role int
 
 const (
-	primary role = iota
-	standby
+	first role = iota
+	second
 	roles
 )
 
-func (r role) String() string { return [roles]string{"primary", "standby"}[r] }
+func (r role) String() string { return [roles]string{"first", "second"}[r] }
 
 // output publishes one stream to two origins, and opens each session again by itself.
 // Its first fields are set before start. After that, any goroutine may write to it.
@@ -44,8 +46,11 @@ type output struct {
 	log    *slog.Logger
 	fail   func(error) // hears that the fleet has refused the stream for good, and that no session is left
 
-	stop     context.CancelFunc
-	sessions sync.WaitGroup
+	id        string // tells its sessions' labels from another gateway's
+	stop      context.CancelFunc
+	sessions  sync.WaitGroup
+	keyed     chan struct{} // closed at the first frame that could go on air
+	keyedOnce sync.Once
 
 	mu         sync.Mutex
 	publishers [roles]*publish.Publisher
@@ -56,15 +61,19 @@ type output struct {
 func (o *output) start() {
 	var ctx context.Context
 	ctx, o.stop = context.WithCancel(context.Background())
-	o.holding = true
+	o.id, o.keyed, o.holding = rand.Text(), make(chan struct{}), true
 	connecting, connected := context.WithTimeout(ctx, openingTime)
-	o.sessions.Go(func() { o.publish(ctx, primary, connected) })
+	o.sessions.Go(func() { o.publish(ctx, first, connected) })
 	o.sessions.Go(func() {
-		// A standby that came first would go on air, and viewers would then have to change over.
+		// Only the first session gets the opening keyframe, so that two origins do not both put the stream on air.
 		<-connecting.Done()
 		o.release()
+		select {
+		case <-o.keyed:
+		case <-ctx.Done():
+		}
 		if o.awaitSecondOrigin(ctx) {
-			o.publish(ctx, standby, func() {})
+			o.publish(ctx, second, func() {})
 		}
 	})
 }
@@ -113,8 +122,8 @@ func (o *output) publish(ctx context.Context, r role, connected func()) {
 // config describes a session. It does not say encoder=own, since the two sessions share an encoder.
 // Neither needs a permit to ask it, though: RTMP and SRT carry no keyframe requests, and the offer says so.
 func (o *output) config(r role) publish.Config {
-	priority := func(r role) []string { return []string{strconv.Itoa(2*o.priority - int(r))} }
-	query := url.Values{"priority": priority(r), "apart-from": priority(standby - r), "markers": {"exact"}}
+	label := func(r role) []string { return []string{o.id + "-" + r.String()} }
+	query := url.Values{"priority": {strconv.Itoa(o.priority)}, "label": label(r), "apart-from": label(second - r), "markers": {"exact"}}
 	if o.trail != "" {
 		query.Set("trail", o.trail)
 	}
@@ -149,11 +158,17 @@ func (o *output) release() {
 
 func (o *output) writeVideo(layer int, pts time.Duration, frame *media.Frame) {
 	o.write(func(s *publish.Session) { s.WriteVideo(layer, o.epoch.Add(pts), frame.Key, frame.Payloads) })
+	o.noteKeyframe()
 }
 
 func (o *output) writeAudio(pts time.Duration, packet []byte) {
 	o.write(func(s *publish.Session) { s.WriteAudio(o.epoch.Add(pts), packet) })
+	if o.layers == 0 {
+		o.noteKeyframe()
+	}
 }
+
+func (o *output) noteKeyframe() { o.keyedOnce.Do(func() { close(o.keyed) }) }
 
 func (o *output) write(write func(*publish.Session)) {
 	o.mu.Lock()

@@ -97,6 +97,27 @@ func TestASenderThatKeepsApartWaitsForAnOriginOfItsOwn(t *testing.T) {
 	})
 }
 
+func TestASenderKeepsApartOnlyFromTheLabelThatItNames(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		only := c.add("only", "origin,edge")
+		start := func(query string) error {
+			publisher, err := client.Publish(c.Context(), only.self.URL+"/whip/cup/game?priority=1&"+query, client.PublishOptions{Token: c.token(token.Publish, "cup")})
+			if err == nil {
+				c.Cleanup(publisher.Close)
+			}
+			return err
+		}
+		testkit.Must(0, errors.Join(start("label=a1&apart-from=a2"), start("label=a1&apart-from=a2"), start("label=b1&apart-from=b2")))
+		for query, want := range map[string]string{"label=a2&apart-from=a1": "unavailable", "label=a%20b": "bad-request"} {
+			if refusal, ok := errors.AsType[*dial.RefusedError](start(query)); !ok || refusal.Reason != want {
+				t.Errorf("%s: %v", query, refusal)
+			}
+		}
+	})
+}
+
 func TestAMistypedPriorityIsRefused(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {

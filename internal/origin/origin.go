@@ -67,7 +67,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 		return signal.Grant{}, signal.Refuse(signal.Unavailable, "this origin is not ready for senders")
 	case len(o.sessions) == MaxSenders:
 		return signal.Grant{}, signal.Refuse(signal.Full, "this origin has its limit of %d senders", MaxSenders)
-	case request.Apart && o.hasPartner(request):
+	case o.hasPartner(request):
 		return signal.Grant{}, signal.Refuse(signal.Unavailable, "the sender is to keep apart, and this origin has another of its stream")
 	}
 	if err := o.endings.take(mono.Now(), request); err != nil {
@@ -92,13 +92,12 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	return signal.Grant{Session: session.ID(), Answer: offered.Answer(session.Local())}, nil
 }
 
-// hasPartner reports whether the stream has a sender here that can carry it, or has only just come. One of the same rank may be this sender's last session.
+// hasPartner reports whether a sender from which this one is to keep apart is here, and can carry the stream or has only just come.
+// One of the same rank may be this sender's last session.
 func (o *Origin) hasPartner(request signal.PublishRequest) bool {
 	for s := range o.sessions {
-		if request.ApartFrom != nil && s.rank.Priority != *request.ApartFrom {
-			continue
-		}
-		if s.stream == request.Stream && !s.rank.SamePlace(request.Rank) && (mono.Now().Sub(s.offeredAt) < partnerGrace || s.snapshot.Load().carries()) {
+		partner := request.Apart && !s.rank.SamePlace(request.Rank) || request.ApartFrom != "" && s.label == request.ApartFrom
+		if s.stream == request.Stream && partner && (mono.Now().Sub(s.offeredAt) < partnerGrace || s.snapshot.Load().carries()) {
 			return true
 		}
 	}

@@ -41,7 +41,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	apartFrom, err := parseApartFrom(r.URL.Query())
+	label, apartFrom, err := parseLabels(r.URL.Query())
 	if err != nil {
 		return err
 	}
@@ -57,11 +57,11 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	}
 	// An origin that loses the race cannot supersede the winner: a publication
 	// begins with its first keyframe, and the sender never sees that answer.
-	fled, apart := items(r.URL.Query(), "avoid"), r.URL.Query().Has("apart") || apartFrom != nil
+	fled, apart := items(r.URL.Query(), "avoid"), r.URL.Query().Has("apart")
 	origin, reply, err := d.origins.Place(r.Context(), d.fleeing(fled, fleet.Origin, placement.Offer{
 		Prefer: d.known(r.URL.Query().Get("origin"), fleet.Origin),
 		Ask: func(ctx context.Context, node string) (placement.Reply, error) {
-			return publishCall.Call(ctx, d.config.Calls, node, signal.PublishRequest{Stream: id, Rank: rank, Past: past, Apart: apart, ApartFrom: apartFrom, ExactMarkers: exact, Holder: holder, Offer: offer})
+			return publishCall.Call(ctx, d.config.Calls, node, signal.PublishRequest{Stream: id, Rank: rank, Past: past, Apart: apart, Label: label, ApartFrom: apartFrom, ExactMarkers: exact, Holder: holder, Offer: offer})
 		},
 		Undo: d.abandon,
 	}))

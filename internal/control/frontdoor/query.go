@@ -102,16 +102,14 @@ func parseTrail(query url.Values) (signal.Trail, error) {
 	return signal.Trail{Stated: true, Length: length}, nil
 }
 
-// parseApartFrom reads the priority of the senders with which a sender is not to share an origin. It returns nil if none is given.
-func parseApartFrom(query url.Values) (*int, error) {
-	if !query.Has("apart-from") {
-		return nil, nil
+// parseLabels reads a sender's own label, and that of the sender with which it is not to share an origin.
+func parseLabels(query url.Values) (label, apartFrom string, err error) {
+	for _, given := range slices.Concat(query["label"], query["apart-from"]) {
+		if err := signal.CheckName("label", given); err != nil {
+			return "", "", err
+		}
 	}
-	priority, err := strconv.Atoi(query.Get("apart-from"))
-	if err != nil {
-		return nil, signal.Refuse(signal.BadRequest, "apart-from=%.20q is not a priority", query.Get("apart-from"))
-	}
-	return &priority, nil
+	return query.Get("label"), query.Get("apart-from"), nil
 }
 
 // resemblesPriority reports whether a key is prio, or has the letters of priority but for one slip.

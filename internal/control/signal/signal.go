@@ -25,8 +25,8 @@ type PublishRequest struct {
 	// ExactMarkers is the sender's word that it sets the RTP marker on the last packet of each whole picture, and on no other.
 	ExactMarkers bool
 
-	// ApartFrom, if set, narrows Apart to the senders of one priority.
-	ApartFrom *int
+	// Label is a name that the sender gives itself. It is not to share an origin with a sender of its stream whose label is ApartFrom.
+	Label, ApartFrom string
 }
 
 // WatchRequest is an authorised WHEP offer.
