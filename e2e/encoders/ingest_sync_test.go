@@ -84,6 +84,26 @@ func TestIngestKeepsConvertedAudioInSync(t *testing.T) {
 	}
 }
 
+// The source has B-frames, a keyframe period of its own, and 29.97 frames a second.
+func TestIngestsLadderKeepsEveryTimestampAndAlignsItsKeyframes(t *testing.T) {
+	t.Parallel()
+	const period, count, frameTicks = 60, 200, 3003
+	_, source := encode("-f lavfi -i testsrc2=s=320x180:r=30000/1001 -t 8 -c:v libx264 -preset veryfast -g 45")
+	job, _ := converter.DefaultLadder.From(feeds.H264)
+	var made [3]atomic.Int64
+	c := converter.NewConverter("ffmpeg", job, func(layer int, p feeds.Packet) {
+		i := made[layer].Add(1) - 1
+		if key := feeds.IsEntryPoint(feeds.H264, p.Data); key != (i%period == 0) || feeds.Ticks(p.PTS-source[0].PTS) != i*frameTicks {
+			t.Errorf("picture %d of layer %d is at %v; a keyframe: %v", i, layer, p.PTS-source[0].PTS, key)
+		}
+	}, slog.Default())
+	defer c.Close()
+	for _, packet := range source {
+		c.Write(packet)
+	}
+	testkit.Eventually(t, patience, "each layer has its pictures", func() bool { return min(made[0].Load(), made[1].Load(), made[2].Load()) >= count })
+}
+
 // onset decodes Opus packets of 20 ms, and returns how long they are silent at first.
 func onset(packets []feeds.Packet) time.Duration {
 	const sampleRate, packetSamples, audible = 48_000, 960, 1000

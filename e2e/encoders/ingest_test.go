@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/lab/link"
 )
 
 const (
@@ -174,7 +176,7 @@ func wantHeights(t *testing.T, heights ...int) {
 	if !eventually(patience, func() bool {
 		got = nil
 		for _, layer := range senderOf(t).Layers {
-			got = append(got, int(layer.Height))
+			got = append(got, layer.Height)
 		}
 		return slices.Equal(got, heights)
 	}) {
@@ -219,25 +221,42 @@ func TestIngestMakesALadderOfAnySource(t *testing.T) {
 			t.Parallel()
 			publish(t, g.ffmpeg(source.scheme, target(t), liveInputs+source.options))
 			wantHeights(t, 60, 120, 180)
-			const period = 2 * frameRate
-			var keyAt []uint32
 			for _, viewer := range []*client.Viewer{join(t, 0), join(t, 2)} {
-				pictures := watch(t, viewer)
+				pictures, _ := take(t, viewer, 3*time.Second)
 				decode(t, pictures)
-				for i, picture := range pictures {
-					if picture.Key != (i%period == 0) {
-						t.Fatalf("picture %d breaks the keyframe period of 2 s", i)
-					}
-				}
-				keyAt = append(keyAt, pictures[2*period].Timestamp) // the first pictures come from the cache, with new timestamps
-			}
-			if apart := time.Duration(int32(keyAt[1]-keyAt[0])) * time.Second / 90_000; apart.Round(10*time.Millisecond)%(2*time.Second) != 0 {
-				t.Errorf("the layers' keyframes are %v apart", apart)
 			}
 			if sender := senderOf(t); len(sender.Warnings) > 0 {
 				t.Errorf("the operator sees %+v", sender)
 			}
 		})
+	}
+}
+
+// Loss that SRT repairs costs nothing. An outage that it cannot repair costs the rest of a group, and damages no picture.
+func TestIngestPassesOnNothingThatSRTHasDamaged(t *testing.T) {
+	t.Parallel()
+	g := startGateway(t, door(), "--srt-latency", "400ms")
+	path := testkit.Must(link.Listen(link.ProxyConfig{Target: netip.MustParseAddrPort(strings.TrimPrefix(g.urls["srt"], "srt://")), Seed: 1}))
+	t.Cleanup(path.Close)
+	g.urls["srt"] = "srt://" + path.Addr().String()
+	publish(t, g.ffmpeg("srt", target(t), liveInputs+plainH264+"-c:a aac"))
+	path.Set(lossy)
+	viewer := join(t)
+	pictures, _ := take(t, viewer, 3*time.Second)
+	if strings.Contains(g.output.String(), "freezes") {
+		t.Error("a loss was not repaired")
+	}
+	for range 2 {
+		path.Set(link.Settings{Cut: link.Up})
+		time.Sleep(700 * time.Millisecond)
+		path.Set(lossy)
+		more, _ := take(t, viewer, 2500*time.Millisecond)
+		pictures = append(pictures, more...)
+	}
+	g.awaitOutput(t, "freezes until its next keyframe")
+	wantRising(t, pictures)
+	if decode(t, pictures); len(gapsIn(pictures, 90_000, 100*time.Millisecond)) == 0 {
+		t.Error("the video has not gone on after the outage")
 	}
 }
 
