@@ -26,6 +26,7 @@ type commands struct {
 	Ingest  ingestCommand  `cmd:"" endless:"" help:"Take encoders' feeds by RTMP and SRT, and publish them to a fleet."`
 	Secret  secretCommand  `cmd:"" help:"Print a new cluster secret."`
 	Token   tokenCommand   `cmd:"" help:"Sign a token."`
+	Revoke  revokeCommand  `cmd:"" help:"Shut out a holder or a token."`
 	Status  statusCommand  `cmd:"" help:"Show the fleet."`
 	Drain   drainCommand   `cmd:"" help:"Empty a node."`
 	Publish publishCommand `cmd:"" endless:"" help:"Send the test pattern."`

@@ -86,7 +86,7 @@ func TestTheRunbooksEncoderOnlyAddsToARecording(t *testing.T) {
 func TestTheRunbookRevokesOnALineOfItsOwn(t *testing.T) {
 	t.Parallel()
 	folder := t.TempDir()
-	typeIn(t, folder, "printf bob > revoked.txt", find(t, "runbook.md", `.*>> revoked.txt`))
+	typeIn(t, folder, "printf bob > revoked.txt; export SPILLWAY_REVOKED_FILE=revoked.txt", find(t, "runbook.md", `spillway revoke .*`))
 	if got := strings.Fields(contentOf(folder, "revoked.txt")); !slices.Contains(got, "bob") || !slices.Contains(got, "ann") {
 		t.Errorf("the file holds %q", got)
 	}

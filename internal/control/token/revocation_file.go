@@ -33,6 +33,7 @@ func IsDoubt(err error) bool { return errors.As(err, new(Doubt)) }
 type reading struct {
 	text     string // in UTF-8, with plain line ends
 	modified time.Time
+	writing  bool // a program had it open for writing, so more may follow
 	mixed    bool // it is in UTF-16, and ends in what reads as a line of UTF-8 too
 
 	entries map[string]bool // those of the good lines, but for open
@@ -41,27 +42,20 @@ type reading struct {
 	bad, doubt error // the first of each
 }
 
-// readFile returns a reading that is yet to be parsed.
-func readFile(path string) (*reading, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
+// readContent reads a file of revocations that has just been opened.
+func readContent(file *os.File) ([]byte, error) {
 	content, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
-	if err != nil {
-		return nil, err
-	}
 	if len(content) > maxFileSize {
 		return nil, fmt.Errorf("larger than %d bytes", maxFileSize)
 	}
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
+	return content, err
+}
+
+// decode returns a reading that is yet to be parsed.
+func decode(content []byte) (*reading, error) {
 	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(content))
 	mixed := !strings.HasSuffix(text, "\n") && endsInPlainLine(content)
-	return &reading{text: lineEnds.Replace(text), modified: info.ModTime(), mixed: mixed}, err
+	return &reading{text: lineEnds.Replace(text), mixed: mixed}, err
 }
 
 // endsInPlainLine wants more than one byte in the line, since half of a letter in UTF-16 may be that of a line end.
@@ -102,7 +96,17 @@ func (f *reading) lastLine() int { return 1 + strings.Count(f.text, "\n") }
 // repeats reports whether the file has the entries that it had, and is not still growing.
 func (f *reading) repeats(last *reading) bool {
 	grew := f.text != last.text && strings.HasPrefix(f.text, last.text)
-	return !grew && f.open == last.open && maps.Equal(f.entries, last.entries)
+	return !grew && !f.writing && f.open == last.open && maps.Equal(f.entries, last.entries)
+}
+
+// wouldChange reports whether taking the file for complete would add its open name to the entries in force, or drop one of them.
+func (f *reading) wouldChange(inForce map[string]bool) bool {
+	for entry := range inForce {
+		if !f.has(entry) {
+			return true
+		}
+	}
+	return f.open != "" && !inForce[f.open]
 }
 
 // cutsOneOf reports whether the open name is new, and only the start of one that was in force and that the file now lacks.

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -22,8 +23,11 @@ type Revocations struct {
 	last    *reading // nil if it failed
 	settled bool     // it repeated the one before
 	whole   *reading // the last that was put in force
+	writers writers
 	list    atomic.Pointer[revoked]
 }
+
+const errStalledWriter = Doubt("a program still has it open for writing; until that closes it, a last name with no line end is not revoked, and nobody is let back in")
 
 type revoked struct {
 	entries  map[string]bool // by key
@@ -37,46 +41,86 @@ type revoked struct {
 func LoadRevocations(path string) (*Revocations, error) {
 	r := &Revocations{path: path}
 	r.list.Store(new(revoked))
-	file, err := readFile(path)
+	file, err := r.read()
 	if err != nil {
 		return nil, r.inFile(err)
 	}
-	if file.parse(); file.bad != nil {
+	if file.bad != nil {
 		return nil, r.inFile(file.bad)
 	}
-	r.last, r.whole = file, file
+	if r.last, r.whole = file, file; file.writing {
+		r.whole = new(reading)
+	}
 	r.take(file)
 	return r, nil
 }
 
 // Reload reads the file again. It reports whether the entries changed, and the file's problem.
 // Unless that is a Doubt, the good lines are in force, and so are all that were before. Since a file that is being
-// copied lacks its end, an entry outlasts its line by one reading, and a name with no line end waits for one.
+// copied lacks its end, an entry outlasts its line, and a name with no line end waits, until the file has no writer and has been read twice.
 func (r *Revocations) Reload() (changed bool, err error) {
 	old := *r.list.Load()
-	switch file, err := readFile(r.path); {
+	switch file, err := r.read(); {
 	case err != nil:
 		r.last, old.problem = nil, r.inFile(err)
 		r.list.Store(&old)
-	case r.last == nil || !r.settled || file.text != r.last.text || !file.modified.Equal(r.last.modified):
-		file.parse()
+	case file != r.last:
 		r.take(file)
 	}
 	return r.Digest() != old.digest, r.Problem()
 }
 
+// read returns the file as it is now. That is r.last if it has settled and not changed since.
+func (r *Revocations) read() (*reading, error) {
+	opened, err := os.Open(r.path)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	content, err := readContent(opened)
+	if err != nil {
+		return nil, err
+	}
+	file, err := decode(content)
+	if err != nil {
+		return nil, err
+	}
+	same := r.last != nil && file.text == r.last.text
+	writing := r.writers.has(opened)
+	info, err := opened.Stat()
+	switch {
+	case err != nil:
+		return nil, err
+	case same && r.settled && info.ModTime().Equal(r.last.modified):
+		return r.last, nil
+	case same:
+		*file = *r.last
+	default:
+		file.parse()
+	}
+	// If the size differs, a writer has finished since the content was read.
+	file.modified, file.writing = info.ModTime(), writing || info.Mode().IsRegular() && info.Size() != int64(len(content))
+	return file, nil
+}
+
 func (r *Revocations) take(file *reading) {
 	old, entries, err := r.list.Load(), maps.Clone(file.entries), file.bad
-	if file.cutsOneOf(old.entries) {
+	switch {
+	case file.writing:
+	case file.cutsOneOf(old.entries):
 		err = cmp.Or(err, fmt.Errorf("line %d: it stops in the middle of a name that is in force; copy the file again, or end the line if it is right", file.lastLine()))
-	} else if file.open != "" && r.last != nil && r.last.has(file.open) {
+	case file.open != "" && r.last != nil && r.last.has(file.open):
 		entries[file.open] = true
 	}
 	if file.runsInto(r.whole) {
 		err = cmp.Or(err, fmt.Errorf("line %d: it had no line end, and text was added to it; split it, or put a blank line before it if it is right", r.whole.lastLine()))
 	}
+	doubt := file.doubt
+	if file.writing && r.last != nil && file.text == r.last.text && file.wouldChange(old.entries) {
+		doubt = cmp.Or[error](doubt, errStalledWriter)
+	}
 	r.last, r.settled = file, r.last != nil && file.repeats(r.last)
-	list := &revoked{entries: entries, modified: old.modified, problem: r.inFile(cmp.Or(err, file.doubt))}
+	list := &revoked{entries: entries, modified: old.modified, problem: r.inFile(cmp.Or(err, doubt))}
 	if err != nil || !r.settled {
 		maps.Copy(entries, old.entries)
 	} else {
