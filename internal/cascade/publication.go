@@ -31,15 +31,16 @@ func (n *Node) Publish(stream media.StreamID, rank signal.Rank) (*Publication, e
 func (n *Node) Resume(stream media.StreamID, rank signal.Rank, past signal.Past) (*Publication, error) {
 	p := &Publication{node: n}
 	var err error
-	if n.locked(func(now mono.Time) { p.inner, err = n.tree.Resume(now, stream, rank, past) }); err != nil {
+	if n.locked(func(now mono.Time) { p.inner, err = n.tree.Resume(now, n.config.WallClock(), stream, rank, past) }); err != nil {
 		return nil, err
 	}
 	return p, nil
 }
 
-// Name gives the session's name, by which the sender's later sessions will refer to its first.
-func (p *Publication) Name(session string) {
-	p.node.locked(func(mono.Time) { p.inner.Name(session) })
+// Name gives the session's name, by which the sender's later sessions will refer to its first. It returns the sender's number.
+func (p *Publication) Name(session string) (number int64) {
+	p.node.locked(func(mono.Time) { number = p.inner.Name(session) })
+	return number
 }
 
 // Approach reports whether the sender's handshake must wait, as tree.Publication.Approach does.

@@ -200,7 +200,7 @@ func TestAMalformedResumeIsRefused(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		n := c.add("all", "origin,edge")
-		for _, resume := range []string{"SESSION", ",5", "SESSION,-1", "SESSION,1.5", "SESSION,99999999999999999", "a/b,5"} {
+		for _, resume := range []string{"SESSION", ",5", "SESSION,-1", "SESSION,1.5", "SESSION,99999999999999999", "a/b,5", "SESSION:0", "SESSION:x", ":5", "&waited=-1"} {
 			c.expect(c.do(http.MethodPost, n.self.URL+"/whip/cup/game?resume="+resume, viewerOffer,
 				"Content-Type", "application/sdp", "Authorization", "Bearer "+c.token(token.Publish, "cup")), 400, signal.BadRequest)
 		}

@@ -8,6 +8,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -87,9 +88,9 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 		publication.End()
 		return signal.Grant{}, signal.Refuse(signal.Unavailable, "this origin is stopping")
 	}
-	publication.Name(session.ID())
+	past := signal.Past{Session: cmp.Or(request.Past.Session, session.ID()), Number: publication.Name(session.ID())}
 	o.sessions[s] = session
-	return signal.Grant{Session: session.ID(), Answer: offered.Answer(session.Local())}, nil
+	return signal.Grant{Session: session.ID(), Resume: past.Resume(), Answer: offered.Answer(session.Local())}, nil
 }
 
 // hasPartner reports whether a sender from which this one is to keep apart is here, and can carry the stream or has only just come.

@@ -14,3 +14,5 @@ After a long outage the first offer nearly always takes that long, and the secon
 The script's next three returns took 2.4 to 2.8 s, but none of them happened to drop a session.
 
 Tests: "a publish page whose offer is held up on its way" in `e2e/browser/states.test.js`; `web/test/doors.test.js`.
+
+Reconnects now carry a number in place of an age: see [the order of senders](../order-of-senders.md).

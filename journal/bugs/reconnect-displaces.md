@@ -16,3 +16,5 @@ The age alone was not enough: the page's offer waited out the whole outage, and 
 **Cost.** A reconnect wins only if its sender began over a second after the other. Encoders that know nothing of `resume=` count as new each time.
 
 **Tests.** `TestAReconnectDisplacesOnlyAnOlderSender` in `treesim`; `TestAPublisherThatWasAwayDoesNotDisplaceItsSuccessor` in `node`.
+
+Reconnects now carry a number in place of an age: see [the order of senders](../order-of-senders.md).

@@ -16,8 +16,6 @@ const (
 	carriedWithin = 500 * time.Millisecond
 	// vacantAfter is how long reports must come without one that has the stream delivering. It lets every child have its turn.
 	vacantAfter = beatsPerRound*beatInterval + beatInterval
-	// maxFormer is how many of a stream's past senders are remembered.
-	maxFormer = 16
 	// starvedAfter is longer than a failover to another parent takes to make up what is missing.
 	starvedAfter = time.Second
 )
@@ -29,17 +27,15 @@ type air struct {
 	// Of the highest epoch that one has carried.
 	epoch wire.Epoch
 	source
-	sourceDoubt time.Duration  // how far its times may be out
-	position    media.Position // of its newest frame
-	frameAt     mono.Time      // when its origin had that
-	doubt       time.Duration  // how far those times may be out
-	ended       bool
-	sounds      bool           // up to that frame
-	stoppedAt   media.Position // the highest after which a child has had no frame for a lease
-	aired       trail.Aired    // of that sender
-	sampleLife  time.Duration  // how long those are kept
-	delivered   bool           // that sender has, at some time
-	former      []source       // the last few senders, oldest first
+	position   media.Position // of its newest frame
+	frameAt    mono.Time      // when its origin had that
+	doubt      time.Duration  // how far those times may be out
+	ended      bool
+	sounds     bool           // up to that frame
+	stoppedAt  media.Position // the highest after which a child has had no frame for a lease
+	aired      trail.Aired    // of that sender
+	sampleLife time.Duration  // how long those are kept
+	delivered  bool           // that sender has, at some time
 
 	carriedAt    mono.Time
 	deliveringAt mono.Time
@@ -76,11 +72,9 @@ func (a *air) reach(now, sentAt mono.Time, said *wire.OnAir) (order int) {
 	doubt := said.Doubt + now.Sub(sentAt)
 	if order > 0 {
 		if said.Sender != a.sender {
-			a.former = append(a.former[max(len(a.former)-maxFormer+1, 0):], a.source)
 			a.aired, a.delivered = trail.Aired{}, false
 		}
 		a.epoch, a.source, a.ended, a.stoppedAt = said.Epoch, sourceOf(sentAt, said.Source), false, 0
-		a.sourceDoubt = doubt
 	}
 	// Of two accounts of one frame, the one that leaves it less time is the better.
 	frameAt := sentAt.Add(-said.Age)
@@ -94,19 +88,6 @@ func (a *air) reach(now, sentAt mono.Time, said *wire.OnAir) (order int) {
 	}
 	a.ended = a.ended || order >= 0 && !said.Carried && said.Epoch != wire.Epoch{}
 	return order
-}
-
-// began returns when a sender made its first offer. The age that it gives is too low if its request was long under way.
-func (a *air) began(s source) mono.Time {
-	for _, known := range a.former {
-		if known.sender == s.sender {
-			s.senderAt = min(s.senderAt, known.senderAt)
-		}
-	}
-	if a.sender == s.sender {
-		return min(s.senderAt, a.senderAt)
-	}
-	return s.senderAt
 }
 
 func (a *air) carried(now mono.Time) bool { return now.Sub(a.carriedAt) < carriedWithin }

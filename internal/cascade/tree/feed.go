@@ -161,7 +161,11 @@ func (f *feed) heard(now mono.Time) wire.Heard {
 	if f.offered != 0 { // chunks have come since the beat that gave the age
 		age -= (f.position - f.offered).Duration()
 	}
-	return wire.Heard{Stream: f.record.stream, Epoch: taken.epoch, Position: f.position, Age: age}
+	heard := wire.Heard{Stream: f.record.stream, Epoch: taken.epoch, Position: f.position, Age: age}
+	if f.record.epoch == taken.epoch {
+		heard.Cutoff = f.record.cutoff
+	}
+	return heard
 }
 
 // offer describes the feed to children. It counts only the chunks that have left: a child would ask for the others, if they were then held up.

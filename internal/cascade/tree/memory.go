@@ -28,6 +28,7 @@ type record struct {
 
 	// The most that was heard from anyone. It goes up to the origins, whose next publication starts above it.
 	epoch      wire.Epoch
+	cutoff     int64 // of that epoch: senders numbered below it have been replaced
 	position   media.Position
 	positionAt mono.Time
 	newsAt     mono.Time // when the parents last had to be told
@@ -74,8 +75,8 @@ func (r *record) admits(next identity) bool {
 
 // hear merges what another node knew at the given time.
 func (r *record) hear(now, at mono.Time, heard *wire.Heard) {
-	if heard.Epoch.Compare(r.epoch) > 0 {
-		r.epoch, r.newsAt = heard.Epoch, now
+	if cmp.Or(heard.Epoch.Compare(r.epoch), cmp.Compare(heard.Cutoff, r.cutoff)) > 0 {
+		r.epoch, r.cutoff, r.newsAt = heard.Epoch, heard.Cutoff, now
 	}
 	r.reach(at.Add(-heard.Age), heard.Position)
 }
@@ -140,7 +141,7 @@ func (m *memory) tell(now mono.Time) []wire.Heard {
 	for i := range m.records {
 		r := m.records[(m.turn+i)%len(m.records)]
 		if i < recordsPerRound || now.Sub(r.newsAt) < newsFor {
-			heard = append(heard, wire.Heard{Stream: r.stream, Epoch: r.epoch, Position: r.position, Age: now.Sub(r.positionAt)})
+			heard = append(heard, wire.Heard{Stream: r.stream, Epoch: r.epoch, Cutoff: r.cutoff, Position: r.position, Age: now.Sub(r.positionAt)})
 		}
 	}
 	return heard

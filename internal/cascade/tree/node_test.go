@@ -111,7 +111,7 @@ func TestSendersAreLimited(t *testing.T) {
 		t.Fatalf("one sender too many got %v", err)
 	}
 	now = now.Add(time.Millisecond)
-	again, err := origin.Resume(now, last.record.stream, signal.Rank{}, signal.Past{Session: fmt.Sprint("session-", MaxPublications-1)})
+	again, err := origin.Resume(now, time.Time{}, last.record.stream, signal.Rank{}, signal.Past{Session: fmt.Sprint("session-", MaxPublications-1)})
 	if err != nil || last.Superseded() {
 		t.Fatalf("a sender that came back got %v; its old publication is superseded too early: %v", err, last.Superseded())
 	}

@@ -57,6 +57,8 @@ type Publication struct {
 
 	aired, ended bool
 	outrankedAt  mono.Time
+	cutoff       int64     // what the stream's becomes once this publication is proven
+	heedsCutoff  bool      // its number can be compared with the stream's cutoff
 	approachedAt mono.Time // when its handshake began
 	bidsAhead    bool      // of its first frame
 	otherAt      mono.Time // when a child last told of what may be another connection of its encoder
@@ -74,11 +76,11 @@ func (n *Node) TakesSenders(now mono.Time) bool { return n.Ready(now) || n.mayBe
 
 // Publish reserves a publication, which changes nothing until it starts. Its error is a *signal.Refusal.
 func (n *Node) Publish(now mono.Time, stream media.StreamID, rank signal.Rank) (*Publication, error) {
-	return n.Resume(now, stream, rank, signal.Past{})
+	return n.Resume(now, time.Time{}, stream, rank, signal.Past{})
 }
 
 // Resume is Publish for a sender that may have had a session before.
-func (n *Node) Resume(now mono.Time, stream media.StreamID, rank signal.Rank, past signal.Past) (*Publication, error) {
+func (n *Node) Resume(now mono.Time, wall time.Time, stream media.StreamID, rank signal.Rank, past signal.Past) (*Publication, error) {
 	resumed := past.Session != ""
 	r := n.memory.byStream[stream]
 	live, _ := n.countStreams(now)
@@ -101,8 +103,13 @@ func (n *Node) Resume(now mono.Time, stream media.StreamID, rank signal.Rank, pa
 	if resumed {
 		p.source.sender = senderOf(past.Session)
 	}
+	p.source.number = r.numberFor(p.source, past, wall)
+	// A sender that resumes by age alone gets a slightly different number each time, which may fall below its own cutoff.
+	p.heedsCutoff = past.Number != 0 || !resumed && p.source.number < r.cutoff
 	if p.outranked(now) {
 		return nil, p.refusal()
+	} else if p.wasReplaced() {
+		return nil, errReplaced
 	}
 	r.senders = append(r.senders, p)
 	if n.publications = append(n.publications, p); n.mayBeLast { // it now serves alone
@@ -111,11 +118,12 @@ func (n *Node) Resume(now mono.Time, stream media.StreamID, rank signal.Rank, pa
 	return p, nil
 }
 
-// Name gives the session's name, by which the sender's later sessions will refer to its first.
-func (p *Publication) Name(session string) {
+// Name gives the session's name, by which the sender's later sessions will refer to its first. It returns the sender's number.
+func (p *Publication) Name(session string) (number int64) {
 	if !p.resumed {
 		p.source.sender = senderOf(session)
 	}
+	return p.source.number
 }
 
 func senderOf(firstSession string) wire.PublicationID {
@@ -134,6 +142,7 @@ func (p *Publication) begin(now mono.Time, wall time.Time, start media.Position,
 	p.epoch, p.feed = r.epoch, n.carry(now, r, identity{epoch: r.epoch, startedAt: now, frameAt: arrived}, firstChunk)
 	p.source.second = p.takesSecond()
 	p.feed.position, p.feed.source = start, p.source
+	p.beginCutoff()
 	r.reach(arrived, start)
 	p.tellOrigin(now)
 }

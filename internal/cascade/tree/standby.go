@@ -111,9 +111,6 @@ func (p *Publication) hear(now, sentAt mono.Time, said *wire.OnAir) {
 // Poll does what is due, and says what the origin must do. Call it every few milliseconds.
 func (p *Publication) Poll(now mono.Time, wall time.Time, s Sending) Orders {
 	p.askedAt = s.AskedAt
-	if p.resumed && !p.aired {
-		p.source.senderAt = p.record.air.began(p.source)
-	}
 	if end := p.review(now, s); end != nil {
 		return Orders{End: end}
 	}

@@ -16,8 +16,6 @@ const (
 	replacedAfter = time.Second
 	// holdsFor is how long a silent sender keeps those without a priority off the air. A still screen sends a frame a second.
 	holdsFor = 2 * time.Second
-	// clearlyNewer is more than the times at which two senders began can be misjudged by.
-	clearlyNewer = time.Second
 	// Each try of a sender whose frames do not arrive costs viewers seconds, so the tries become rare.
 	shortestShun, longestShun = 30 * time.Second, 8 * time.Minute
 )
@@ -32,6 +30,7 @@ var (
 // source is the sender of a publication.
 type source struct {
 	sender    wire.PublicationID // the same in all its sessions
+	number    int64              // its place in the order of senders
 	priority  int
 	senderAt  mono.Time // when it made its first offer
 	sessionAt mono.Time // and this session's
@@ -43,14 +42,14 @@ type source struct {
 
 func sourceOf(at mono.Time, s wire.Source) source {
 	return source{
-		sender: s.Sender, priority: s.Priority, senderAt: at.Add(-s.SenderAge), sessionAt: at.Add(-s.SessionAge), second: s.Second,
+		sender: s.Sender, number: s.Number, priority: s.Priority, senderAt: at.Add(-s.SenderAge), sessionAt: at.Add(-s.SessionAge), second: s.Second,
 		trail: s.Trail, skipped: s.Skipped, opening: s.Opening,
 	}
 }
 
 func (s source) told(now mono.Time) wire.Source {
 	return wire.Source{
-		Sender: s.sender, Priority: s.priority, SenderAge: now.Sub(s.senderAt), SessionAge: now.Sub(s.sessionAt), Second: s.second,
+		Sender: s.sender, Number: s.number, Priority: s.priority, SenderAge: now.Sub(s.senderAt), SessionAge: now.Sub(s.sessionAt), Second: s.second,
 		Trail: s.trail, Skipped: s.skipped, Opening: s.opening,
 	}
 }
@@ -83,20 +82,7 @@ func (p *Publication) streamHeld(now mono.Time) bool {
 // outranked reports whether a sender that cannot stand by finds one on air that it may not displace.
 func (p *Publication) outranked(now mono.Time) bool {
 	air := &p.record.air
-	return !p.rank.StandsBy && p.streamHeld(now) && (air.priority > p.rank.Priority || air.priority == p.rank.Priority && !p.newer())
-}
-
-// newer reports whether the sender began after the one on air. In doubt it does so only once, or two would take turns for ever.
-func (p *Publication) newer() bool {
-	air := &p.record.air
-	switch after := p.source.senderAt.Sub(air.senderAt); {
-	case p.resumed: // only its own word dates its first offer
-		return after > clearlyNewer
-	case p.aired:
-		return after > min(air.sourceDoubt+silence, clearlyNewer)
-	default:
-		return after > -air.doubt
-	}
+	return !p.rank.StandsBy && p.streamHeld(now) && (air.priority > p.rank.Priority || air.priority == p.rank.Priority && !p.source.newerThan(air.source))
 }
 
 // displaces reports whether the sender is to take the stream from the one that is delivering.
@@ -141,10 +127,14 @@ func (p *Publication) review(now mono.Time, s Sending) error {
 		}
 	}
 	if p.live() {
+		p.reviseCutoff(now)
 		return nil
 	}
 	if air.follows(p.source) && air.epoch != p.epoch && air.carried(now) {
 		return ErrSuperseded // the sender has moved on
+	}
+	if p.wasReplaced() { // its origin had not heard of that at the offer
+		return errReplaced
 	}
 	holdWhile(&p.outrankedAt, p.outranked(now), now)
 	if p.outrankedAt != 0 && air.frameAt.Sub(p.outrankedAt) > replacedAfter {

@@ -33,6 +33,7 @@ func (e Epoch) Compare(other Epoch) int {
 type Heard struct {
 	Stream   media.StreamID
 	Epoch    Epoch
+	Cutoff   int64 // senders without a priority that are numbered below it have been replaced, as of that epoch
 	Position media.Position
 	Age      time.Duration // since the frame at that position
 }
@@ -43,6 +44,7 @@ func (h *Heard) code(c *coder) {
 	number(c, &h.Epoch.Number)
 	c.text(&h.Epoch.Origin)
 	number(c, &h.Epoch.Publication)
+	number(c, &h.Cutoff)
 	number(c, &h.Position)
 	c.age(&h.Age)
 }
@@ -110,6 +112,7 @@ func (o *Offer) code(c *coder) {
 // Source is the sender of a publication.
 type Source struct {
 	Sender     PublicationID // the same in all its sessions
+	Number     int64         // its place in the order of the stream's senders
 	Priority   int
 	SenderAge  time.Duration // since its first offer
 	SessionAge time.Duration // since this session's
@@ -121,6 +124,7 @@ type Source struct {
 
 func (s *Source) code(c *coder) {
 	number(c, &s.Sender)
+	number(c, &s.Number)
 	number(c, &s.Priority)
 	c.age(&s.SenderAge)
 	c.age(&s.SessionAge)

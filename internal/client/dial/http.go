@@ -47,6 +47,7 @@ type Grant struct {
 	Location string   // the session's absolute URL
 	Node     string   // the edge or origin that holds the session
 	Ticket   string   // shown when moving to another edge
+	Resume   string   // what a sender gives as resume= when it publishes again
 	NotLive  []string // streams that will start when their sender does
 	Keyless  []string // and those that are live, but will start only at their next keyframe
 	Doors    []string // base URLs of other front doors
@@ -102,6 +103,7 @@ func (s Signaller) Post(ctx context.Context, endpoint, offer string) (*Grant, er
 	}
 	grant := &Grant{
 		Node:   cmp.Or(response.header.Get("Spillway-Edge"), response.header.Get("Spillway-Origin")),
+		Resume: response.header.Get("Spillway-Resume"),
 		Ticket: response.header.Get("Spillway-Ticket"),
 		Apart:  response.header.Get("Spillway-Apart") != "",
 		Doors:  links(response.header, "alternate"),

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -23,6 +23,8 @@ const (
 	connectSilence = time.Second
 	// handshakeLimit gives up a server that answers checks and never finishes the handshake.
 	handshakeLimit = 5 * time.Second
+	// firstTransit is how long a first offer may take to be granted. It doubles with each that takes longer, since the path may just be slow.
+	firstTransit = time.Second
 	// maxStumbles is how many sessions may fail to connect before an impatient publisher gives up.
 	maxStumbles = 3
 )
@@ -87,6 +89,7 @@ func (p *Publisher) ask(ctx context.Context, patient bool, failed func(error)) (
 		door, at := p.policy.Next(now, p.doors.All)
 		if now >= at {
 			go p.offer(ctx, p.policy.Send(now, door), p.url(door), replies)
+			p.retrying = true
 			continue
 		}
 		select {
@@ -98,8 +101,15 @@ func (p *Publisher) ask(ctx context.Context, patient bool, failed func(error)) (
 		}
 		if r.err == nil {
 			p.policy.Granted(mono.Now())
-			p.policy.OneOfferADoor = r.granted.Node == ""
+			p.foreign = r.granted.Node == ""
+			p.policy.OneOfferADoor = p.foreign
 			p.doors = p.doors.Learn(r.granted.Doors)
+		}
+		if r.err == nil && p.heldUp(r) {
+			go p.config.Signaller.Leave(r.granted.Location)
+			p.transit, p.doors = 2*p.transit, p.doors.Prefer(r.Door)
+			p.policy.Begin(0)
+			continue
 		}
 		refusal, _ := errors.AsType[*dial.RefusedError](r.err)
 		refusal = cmp.Or(refusal, &dial.RefusedError{})
@@ -112,6 +122,11 @@ func (p *Publisher) ask(ctx context.Context, patient bool, failed func(error)) (
 			return r, true
 		}
 	}
+}
+
+// heldUp reports whether a sender's first offer took so long that it may have been numbered after a sender that began later.
+func (p *Publisher) heldUp(r reply) bool {
+	return p.resume == "" && !p.foreign && !p.query.Has("priority") && mono.Now().Sub(r.At) > p.transit
 }
 
 // offer asks one door, and ends the session if nobody wants it any more. That has sent no media, so it supersedes nothing.
@@ -146,9 +161,7 @@ func (p *Publisher) connect(ctx context.Context, r reply, stumbles int) (c conne
 		c.conn.Close()
 		return connection{}, err
 	}
-	if p.unreached = nil; p.first == "" && r.granted.Node != "" {
-		p.first, p.firstAt = path.Base(r.granted.Location), time.Now().Round(0) // by the wall clock, which also runs while the machine sleeps
-	}
+	p.unreached, p.resume = nil, cmp.Or(p.resume, r.granted.Resume)
 	return c, nil
 }
 
@@ -165,8 +178,10 @@ func (p *Publisher) url(door string) string {
 	if len(p.unreached) > 0 {
 		query.Set("avoid", strings.Join(p.unreached, ","))
 	}
-	if p.first != "" {
-		query.Set("resume", fmt.Sprintf("%s,%d", p.first, max(time.Since(p.firstAt).Milliseconds(), 0)))
+	if p.resume != "" {
+		query.Set("resume", p.resume)
+	} else if waited := time.Since(p.beganAt).Milliseconds(); p.retrying && !p.foreign {
+		query.Set("waited", strconv.FormatInt(max(waited, 0), 10))
 	}
 	return strings.TrimSuffix(door+p.path+"?"+query.Encode(), "?")
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -52,10 +53,13 @@ type Publisher struct {
 	path       string
 	query      url.Values
 	policy     *retry.Policy
-	shortLived int      // sessions in a row that failed to connect, or were lost before steadyAfter
-	unreached  []string // the origins that have failed since a session last connected, oldest first
-	first      string   // the first session at a Spillway origin, by which later ones show that they are no new sender
-	firstAt    time.Time
+	shortLived int           // sessions in a row that failed to connect, or were lost before steadyAfter
+	unreached  []string      // the origins that have failed since a session last connected, oldest first
+	resume     string        // from the first session at a Spillway origin: it shows that later ones are no new sender's
+	beganAt    time.Time     // by the wall clock, which also runs while the machine sleeps
+	retrying   bool          // an offer has been sent
+	foreign    bool          // the server is known not to be Spillway
+	transit    time.Duration // how long an offer that says waited= may take
 }
 
 // Dial publishes a stream. It tries each front door once, or until ctx ends if it is patient;
@@ -64,13 +68,13 @@ func Dial(ctx context.Context, config Config, patient bool) (*Publisher, error) 
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	p := &Publisher{config: config, stopped: make(chan struct{}), policy: retry.New(rand.Float64)}
+	p := &Publisher{config: config, stopped: make(chan struct{}), policy: retry.New(rand.Float64), beganAt: time.Now().Round(0), transit: firstTransit}
 	p.policy.OneOfferADoor = true // another server may take a second offer for a second sender
 	var err error
 	if p.doors, p.path, p.query, err = dial.ParseEndpoint(config.Endpoint, "/whip/", config.Doors); err != nil {
 		return nil, err
 	}
-	p.policy.Home = p.doors.Home()
+	p.policy.Home, p.foreign = p.doors.Home(), !strings.HasPrefix(p.path, "/whip/")
 	first, err := p.find(ctx, patient)
 	if err != nil {
 		return nil, err

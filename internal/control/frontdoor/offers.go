@@ -33,7 +33,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	past, err := parsePast(r.URL.Query().Get("resume"))
+	past, err := signal.ParsePast(r.URL.Query())
 	if err != nil {
 		return err
 	}
@@ -69,21 +69,9 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	w.Header().Set("Spillway-Origin", origin)
+	w.Header().Set("Spillway-Resume", reply.Grant.Resume)
 	d.created(w, r, origin, reply)
 	return nil
-}
-
-// parsePast reads what a sender that publishes again says of its first session: SESSION,MILLISECONDS.
-func parsePast(text string) (signal.Past, error) {
-	if text == "" {
-		return signal.Past{}, nil
-	}
-	session, age, _ := strings.Cut(text, ",")
-	ms, err := strconv.ParseUint(age, 10, 40)
-	if err != nil || session == "" || signal.CheckName("session", session) != nil {
-		return signal.Past{}, signal.Refuse(signal.BadRequest, "resume= takes the last part of the first session's URL, a comma, and that session's age in milliseconds")
-	}
-	return signal.Past{Session: session, Age: time.Duration(ms) * time.Millisecond}, nil
 }
 
 // watch answers a WHEP offer. Whatever can refuse it by its head comes before its body is read.

@@ -52,6 +52,7 @@ type Subscription struct {
 type Grant struct {
 	Session string // unguessable; names the session on the node that holds it
 	Serial  uint64 // of a viewer's offer, by which its edge can later say that it never connected
+	Resume  string // for a sender to give as resume= in its later offers
 	Answer  string
 	NotLive []string // streams that were asked for and will start when their sender does
 	Keyless []string // and those that are live, but will start only at their next keyframe to reach the edge

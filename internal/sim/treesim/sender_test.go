@@ -89,9 +89,9 @@ type sender struct {
 	queue     []instant
 	number    uint32
 	published int
-	first     string // session
-	firstAt   mono.Time
-	refusal   error // the latest
+	first     signal.Past // what it has of its first session
+	beganAt   mono.Time   // set for one that states its age
+	refusal   error       // the latest
 }
 
 // encoder may feed several connections.
@@ -223,9 +223,9 @@ func (s *sender) publish() {
 	if w.now < s.dialAt || s.stock && origin != s.prefer || !origin.running() {
 		return
 	}
-	if p, err := origin.node.Resume(w.now, s.stream, s.offeredRank(), s.past()); err == nil {
-		if p.Name(fmt.Sprint(w.posted)); s.first == "" && !s.stock {
-			s.first, s.firstAt = fmt.Sprint(w.posted), w.now
+	if p, err := origin.node.Resume(w.now, origin.wallClock(), s.stream, s.offeredRank(), s.past()); err == nil {
+		if number := p.Name(fmt.Sprint(w.posted)); s.first.Session == "" && !s.stock {
+			s.first = signal.Past{Session: fmt.Sprint(w.posted), Number: number}
 		}
 		w.log(s.stream.Stream).Info("publishing", "origin", origin.Name)
 		s.session = &session{origin: origin, node: origin.node, publication: p, answeredAt: w.now, reportedAt: w.now}
@@ -252,10 +252,12 @@ func (s *sender) approach(c *session) bool {
 }
 
 func (s *sender) past() signal.Past {
-	if s.first == "" || s.stock {
+	if s.stock {
 		return signal.Past{}
+	} else if s.first.Number == 0 && s.beganAt != 0 {
+		s.first.Age = s.world.now.Sub(s.beganAt)
 	}
-	return signal.Past{Session: s.first, Age: s.world.now.Sub(s.firstAt)}
+	return s.first
 }
 
 // leave drops the session, which the origin ends at once if it is told.

@@ -112,11 +112,8 @@ func TestANewerSenderThatFallsSilentAtOnceIsNotReplacedByTheOlder(t *testing.T) 
 	newerFallsSilent(t, false)
 }
 
-// Only its own word then says when it began, and that may be a second out.
 func TestANewerSenderThatMustPublishAgainAtOnceIsNotReplacedByTheOlder(t *testing.T) {
-	if !testkit.ExpectFailure(t, "is ended") {
-		newerFallsSilent(t, true)
-	}
+	newerFallsSilent(t, true)
 }
 
 func newerFallsSilent(t *testing.T, publishesAgain bool) {
@@ -159,10 +156,7 @@ func TestAReconnectDisplacesOnlyAnOlderSender(t *testing.T) {
 		newer.encoder, newer.dialAt = new(encoder), 0
 		if w.seed%2 == 0 { // the older is away, and never hears that it was replaced
 			older.leave(false)
-			away := 2*time.Second + w.upTo(5*time.Second)
-			if older.dialAt = w.now.Add(away); w.seed%4 == 0 { // its offer was under way all that time, so the age in it is stale
-				older.firstAt = w.now.Add(away - time.Millisecond)
-			}
+			older.dialAt = w.now.Add(2*time.Second + w.upTo(5*time.Second))
 		} else { // the newer loses its session before it has had its turn
 			w.after(500*time.Millisecond, func() { newer.leave(false) })
 		}

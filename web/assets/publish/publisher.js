@@ -15,7 +15,7 @@ const STATUS_MS = 500;
 const STATUS_TIMEOUT_MS = 1000;
 // An older answer no longer says whether we are.
 const STATUS_LIFE_MS = 2500;
-// An offer says how old its sender is, and an origin allows for it having taken this long to arrive.
+// A first offer that takes longer than this is made again.
 const TRANSIT_MS = 1000;
 // The most origins that a door takes in avoid=.
 const MAX_AVOIDED = 8;
@@ -66,8 +66,10 @@ export class Publisher {
   #statusAt = 0;
   /** The origins that have failed since a session was last alive, oldest first. @type {string[]} */
   #unreached = [];
-  /** The first session, by which later ones show that they are no new sender. @type {{session: string, at: number} | undefined} */
-  #first;
+  /** From the first session: it shows that later ones are no new sender's. */
+  #resume = '';
+  /** By the wall clock, which also runs while the machine sleeps. */
+  #beganAt = Date.now();
   /** How long an offer may take to be answered. It doubles with each that takes longer, since the path may just be slow. */
   #transitMs = TRANSIT_MS;
 
@@ -183,8 +185,7 @@ export class Publisher {
         previous?.close();
         [this.connection, this.refusal, this.status, this.#statusAt] = [next, undefined, { state: 'starting' }, performance.now()];
         this.#uplink = new Uplink();
-        const session = next.reply && sessionPath(next.reply)?.split('/').pop();
-        if (session) this.#first ??= { session, at: Date.now() };
+        this.#resume ||= next.reply?.headers.get('Spillway-Resume') ?? '';
         await attach();
       } else if (next.lost) this.#avoid(next);
     } catch (error) {
@@ -197,11 +198,11 @@ export class Publisher {
   }
 
   /**
-   * An offer that was held up has made its sender seem newer by as much, and might replace the one that has replaced it.
+   * A first offer that was held up may have been numbered after a sender that began later, and would replace that one.
    * @param {import('../common/doors.js').Reply} reply
    */
   #checkTransit({ tookMs }) {
-    if (!this.#first || this.#options.priority || tookMs <= this.#transitMs) return;
+    if (this.#resume || this.#options.priority || tookMs <= this.#transitMs) return;
     this.#transitMs *= 2;
     this.#doors.offerAgain();
     this.#backoff.reset();
@@ -223,7 +224,8 @@ export class Publisher {
     const { broadcast, stream, priority, origin, apart } = this.#options;
     const query = new URLSearchParams({ ...(priority && { priority }), ...(origin && { origin }), ...(apart && { apart: '' }) });
     if (this.#unreached.length > 0) query.set('avoid', this.#unreached.join());
-    if (this.#first) query.set('resume', `${this.#first.session},${Math.max(Date.now() - this.#first.at, 0)}`);
+    if (this.#resume) query.set('resume', this.#resume);
+    else query.set('waited', String(Math.max(Date.now() - this.#beganAt, 0)));
     return `/whip/${encodeURIComponent(broadcast)}/${encodeURIComponent(stream)}${query.size > 0 ? `?${query}` : ''}`;
   }
 
