@@ -30,7 +30,7 @@ for a new one) kept two senders from taking turns, and a list of 16 former sende
 | `waited=` on offers before the first session | `TestASenderThatHasWaitedForADoorDisplacesOnlyAnOlderOne` |
 | The cutoff, which relays and edges keep too | `TestAReplacedSenderStaysOffTheAirAfterItsSuccessorHasGone`; half its seeds restart every origin |
 
-`clearlyNewer`, `newer`, `sourceDoubt`, `former`, `maxFormer` and `began` are gone. Each offer and report of a stream is 12 bytes longer.
+`clearlyNewer`, `newer`, `sourceDoubt`, `former`, `maxFormer` and `began` are gone. Each offer and report of a stream is 4 to 8 bytes longer, since both numbers are coded by their distance from the epoch.
 
 ## What is still an estimate
 

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"mime"
 	"net/http"
+	"net/url"
 	"path"
 	"strings"
 	"time"
@@ -36,7 +37,17 @@ const (
 func MountPublic(mux *http.ServeMux) {
 	mux.Handle("GET /watch/{broadcast}", page("watch.html", "../", watchPolicy, "player", "common"))
 	mux.Handle("GET /publish/{broadcast}/{stream}", page("publish.html", "../../", publishPolicy))
+	mux.HandleFunc("GET /watch/{broadcast}/{$}", dropSlash)
+	mux.HandleFunc("GET /publish/{broadcast}/{stream}/{$}", dropSlash)
 	mountAssets(mux)
+}
+
+// dropSlash redirects to the address without its final slash. The location is relative, since a
+// load balancer may have stripped a prefix, and http.Redirect would make it absolute.
+func dropSlash(w http.ResponseWriter, r *http.Request) {
+	target := url.URL{Path: "../" + path.Base(r.URL.Path), RawQuery: r.URL.RawQuery}
+	w.Header().Set("Location", target.String())
+	w.WriteHeader(http.StatusFound)
 }
 
 // MountAdmin adds the fleet page at / and its /assets/. The page reads /fleet.json and posts to

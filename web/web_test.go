@@ -54,3 +54,11 @@ func TestPagesCannotBeHadWithoutTheirPolicy(t *testing.T) {
 		}
 	}
 }
+
+func TestAPagesAddressMayEndInASlash(t *testing.T) {
+	for path, want := range map[string]string{"/watch/cup/?streams=a,b": "../cup?streams=a,b", "/publish/cup/cam1/": "../cam1"} {
+		if response := get(web.MountPublic, path, ""); response.Code != http.StatusFound || response.Header().Get("Location") != want {
+			t.Errorf("%s: status %d, headers %v", path, response.Code, response.Header())
+		}
+	}
+}

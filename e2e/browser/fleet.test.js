@@ -100,3 +100,13 @@ test('the fleet page stays small at 1,000 nodes, and shows their text as text', 
   await page.getByLabel('Filter the nodes').fill('edge-777');
   await page.getByRole('button', { name: 'edge-777' }).waitFor();
 });
+
+test('the fleet page says that it is out of date long before its request times out', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const page = await openPage(t, cluster.node('origin-1').admin);
+  await page.getByText('Seen from').waitFor();
+  await cluster.inflict('origin-1', 'paused');
+  await page.getByText(/^Out of date.*is silent/).waitFor();
+  await cluster.revive('origin-1', 'paused');
+  await page.getByText('Seen from').waitFor();
+});

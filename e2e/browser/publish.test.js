@@ -55,7 +55,7 @@ test("a publish page passes a standby's settings on", async (t) => {
   const studio = await openStudio(t, `${cluster.door}/publish/cup/cam1#token=${cluster.publishToken}&priority=1&origin=origin-1&apart`);
   const offer = studio.waitForRequest((request) => request.method() === 'POST');
   await goLive(studio).click();
-  assert.deepEqual([...new URL((await offer).url()).searchParams.keys()], ['priority', 'origin', 'apart']);
+  assert.deepEqual([...new URL((await offer).url()).searchParams.keys()], ['trail', 'encoder', 'markers', 'priority', 'origin', 'apart', 'waited']);
 });
 
 test('a publish page whose link has a mistyped priority does not go on air without one', async (t) => {

@@ -53,7 +53,7 @@ type Config struct {
 
 	Backups *backup.Service // nil if sessions do not migrate
 	// Migrated is told of each session that the edge has taken over from another.
-	Migrated func(session string, holder signal.Holder)
+	Migrated func(session string, request signal.WatchRequest)
 }
 
 // Edge is the role that serves viewers. Its Store is the cascade's sink.
@@ -65,7 +65,7 @@ type Edge struct {
 	upstream atomic.Pointer[Upstream]
 	shards   []shardState
 	backups  *backup.Service
-	migrated func(session string, holder signal.Holder)
+	migrated func(session string, request signal.WatchRequest)
 
 	roster       roster
 	line         line

@@ -24,6 +24,8 @@ type health struct {
 	// brokenTill follows a keyframe request, which is all that shows a picture that is sent but does not arrive whole.
 	brokenTill atomic.Int64
 	tooThin    atomic.Bool
+	// leaving is set once the viewer has been told to open its next session elsewhere, beside this one.
+	leaving atomic.Bool
 }
 
 func (h *health) frozen(now mono.Time) bool {
@@ -47,17 +49,18 @@ func (v *viewer) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, b
 			continue
 		}
 		lowest += demand.Rates[0]
-		if demand.Main && now.Sub(main.frames.Publication().LiveAt()) < frozenAfter/2 {
+		if demand.Main && v.leaveBy == 0 && now.Sub(main.frames.Publication().LiveAt()) < frozenAfter/2 {
 			frozenAt = max(main.served, v.demand.came).Add(frozenAfter)
 		}
 	}
 	v.health.frozenAt.Store(int64(frozenAt))
+	v.health.leaving.Store(v.leaveBy != 0 && v.overlaps)
 	v.health.tooThin.Store(budget < lowest && v.link.Budget(now) > 0)
 }
 
 // troubled counts the seated viewers whose main picture stands still while its sender sends,
-// and those whose link has no room for the lowest layers.
-func (e *Edge) troubled(now mono.Time) (frozen, tooThin int) {
+// those whose link has no room for the lowest layers, and those that are moving to another edge.
+func (e *Edge) troubled(now mono.Time) (frozen, tooThin, leaving int) {
 	e.roster.each(func(v *viewer) {
 		if !v.seated.Load() {
 			return
@@ -68,8 +71,11 @@ func (e *Edge) troubled(now mono.Time) (frozen, tooThin int) {
 		if v.health.tooThin.Load() {
 			tooThin++
 		}
+		if v.health.leaving.Load() {
+			leaving++
+		}
 	})
-	return frozen, tooThin
+	return frozen, tooThin, leaving
 }
 
 // OnAir reports whether a stream's frames are arriving. A dead encoder's publication outlasts them by many seconds.

@@ -26,6 +26,7 @@ const (
 type migration struct {
 	cover       backup.Cover
 	description *backup.Description // from the viewer's admission until its backups are introduced
+	renewed     *signal.Holder      // nil until its token is renewed
 	reachedAt   mono.Time           // when the viewer last owed no acknowledgement
 	unreached   bool                // that has been counted against the edge's reach
 	plannedAt   mono.Time           // zero unless a migration is planned
@@ -56,10 +57,24 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 	grant.Backups, grant.Answer = names, offer.WithBackups(grant.Answer, candidates)
 }
 
+// Renew tells a session's backups of its new token. A session that is ending, because that token does not cover it, loses them.
+func (e *Edge) Renew(session string, holder signal.Holder, ending bool) {
+	v := e.roster.find(session)
+	if v == nil || e.backups == nil {
+		return
+	}
+	v.session.Do(func(mono.Time) {
+		v.migration.renewed = &holder
+		if v.migration.cover.Changed(); ending {
+			v.migration.cover.Dismiss()
+		}
+	})
+}
+
 // State implements backup.Session.
 func (v *viewer) State(withSecrets bool) backup.State {
 	conn := v.receiver.conn
-	state := backup.State{Reports: conn.Counts().Reports, Numbered: v.account.Numbered(), Choice: v.choice}
+	state := backup.State{Reports: conn.Counts().Reports, Numbered: v.account.Numbered(), Choice: v.choice, Renewed: v.migration.renewed}
 	if withSecrets {
 		if secrets, err := conn.Secrets(); err == nil { // without them, the backup says why it cannot take over
 			state.Secrets = &secrets

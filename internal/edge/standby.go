@@ -47,7 +47,11 @@ func (s standby) TakeOver(m backup.Migration) error {
 		err = e.roster.seat(v, e.limit(true), func() error { return s.resume(m, v) })
 	}
 	if err == nil {
-		e.migrated(s.ID(), s.description.Request.Holder)
+		request := s.description.Request
+		if m.Renewed != nil {
+			request.Holder = *m.Renewed
+		}
+		e.migrated(s.ID(), request)
 	} else if s.resume(m, transport.Goodbye) != nil {
 		s.Close()
 	}
@@ -68,6 +72,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	v.session, v.choice, v.serial = s.Session, m.Choice, e.serials.next()
 	v.eager = true // its handshake is long over
 	v.migration.cover.Inherit(m)
+	v.migration.renewed = m.Renewed
 	v.account.Continue(m.Numbered + lease.Jump)
 	for i, was := range m.Streams {
 		stream := &v.streams[i]

@@ -24,13 +24,15 @@ type shardState struct {
 	ticks    atomic.Int64 // in which a viewer was served
 
 	repairs, requests atomic.Uint64
-	layers            [media.MaxLayers]atomic.Int64
+	layers, belowBest [media.MaxLayers]atomic.Int64
 }
 
 // Stats describe an edge's audience. Counts run from its start.
 type Stats struct {
 	Viewers, Seats   int
 	Layers           [media.MaxLayers]int // streams being sent on each layer, lowest first
+	BelowBest        [media.MaxLayers]int // the same, by how many better layers their senders have
+	Leaving          int                  // viewers who have been told to open a session at another edge beside this one
 	Repairs          uint64               // packets sent again
 	Requests         uint64               // keyframe requests from viewers
 	Lowered          int                  // viewers who get less than they asked for, for want of capacity
@@ -48,7 +50,7 @@ func (e *Edge) Stats() Stats {
 	d := e.control.decided()
 	stats := Stats{Viewers: e.roster.len(), Seats: e.seats, Lowered: d.Lowered, Path: d.Path}
 	stats.Shed, stats.HandedOver = int(e.control.shed.Load()), int(e.control.handedOver.Load())
-	stats.Frozen, stats.TooThin = e.troubled(mono.Now())
+	stats.Frozen, stats.TooThin, stats.Leaving = e.troubled(mono.Now())
 	stats.MostViewers = d.Movers.Viewers
 	e.roster.each(func(v *viewer) {
 		if v.seated.Load() {
@@ -62,6 +64,7 @@ func (e *Edge) Stats() Stats {
 		stats.Requests += shard.requests.Load()
 		for rank := range stats.Layers {
 			stats.Layers[rank] += int(shard.layers[rank].Load())
+			stats.BelowBest[rank] += int(shard.belowBest[rank].Load())
 		}
 	}
 	return stats
@@ -69,6 +72,7 @@ func (e *Edge) Stats() Stats {
 
 // countLayer moves a stream to another rank in the statistics; -1 is none.
 func (v *viewer) countLayer(s *stream, rank int) {
+	v.countBelowBest(s, rank)
 	if rank == s.rank {
 		return
 	}
@@ -77,6 +81,23 @@ func (v *viewer) countLayer(s *stream, rank int) {
 	}
 	if s.rank = rank; rank >= 0 {
 		v.shard.layers[rank].Add(1)
+	}
+}
+
+// countBelowBest does the same for the count from the top. A viewer who is leaving is counted by its next edge.
+func (v *viewer) countBelowBest(s *stream, rank int) {
+	var place uint8
+	if rank >= 0 && !v.health.leaving.Load() {
+		place = uint8(max(len(s.frames.Publication().Layers())-rank, 1))
+	}
+	if place == s.place {
+		return
+	}
+	if s.place > 0 {
+		v.shard.belowBest[s.place-1].Add(-1)
+	}
+	if s.place = place; place > 0 {
+		v.shard.belowBest[place-1].Add(1)
 	}
 }
 

@@ -13,6 +13,7 @@ type stream struct {
 	id          media.StreamID
 	wanted      int       // the highest layer
 	rank        int       // of the layer being sent, as counted in the statistics; -1 if none
+	place       uint8     // in the statistics: 1 on the best layer, 2 on the next, or 0 for none
 	served      mono.Time // when a frame last left whole; zero until the first has
 	probeAt     mono.Time // when to see whether its last packet has arrived
 	arrived     mono.Time // when the frame in hand began to wait

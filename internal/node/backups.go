@@ -51,7 +51,7 @@ func (n *Node) startBackups() {
 func (n *Node) withBackups(config edge.Config) edge.Config {
 	if n.plan.Migrate {
 		config.Backups = n.backups
-		config.Migrated = func(session string, holder signal.Holder) { n.holders.Adopt(session, holder) }
+		config.Migrated = func(session string, request signal.WatchRequest) { n.holders.Adopt(session, request) } // n.holders is set later
 	}
 	return config
 }

@@ -159,7 +159,7 @@ func (n *Node) checkHost() error {
 func (n *Node) serve() error {
 	p := n.plan
 	tokens := token.Verifier{Ring: n.ring, Revocations: p.revocations}
-	n.holders = frontdoor.NewHolders(p.revocations, n.session)
+	n.holders = frontdoor.NewHolders(tokens, n.session)
 	n.watchFiles()
 	n.service().Open(n.calls)
 	n.door = frontdoor.New(frontdoor.Config{

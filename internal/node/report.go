@@ -71,6 +71,7 @@ func (n *Node) report() status.Node {
 		}
 	}
 	report.Refusals, report.ZoneOnly = n.door.Refusals(), n.plan.ZoneOnly
+	report.Absent = len(n.fleet.View().Absent)
 	report.Drained = report.State == status.Draining && report.Empty()
 	return report
 }
@@ -78,6 +79,7 @@ func (n *Node) report() status.Node {
 func describeAudience(stats edge.Stats) status.Audience {
 	return status.Audience{
 		Viewers: stats.Viewers, Seats: stats.Seats, Frozen: stats.Frozen, TooThin: stats.TooThin, Layers: stats.Layers, ViewerRepairs: stats.Repairs,
+		BelowBest: stats.BelowBest, Leaving: stats.Leaving,
 		FirstFrame: status.Percentiles{P50: milliseconds(stats.FirstFrameP50), P99: milliseconds(stats.FirstFrameP99)},
 	}
 }

@@ -77,6 +77,7 @@ func TestAReplacedPublisherStaysOffTheAirAfterItsSuccessorHasGone(t *testing.T) 
 			return c.do(http.MethodPost, n.self.URL+"/whip/cup/game"+query, senderOffer, "Content-Type", "application/sdp", "Authorization", "Bearer "+c.token(token.Publish, "cup"))
 		}
 		resume := "?resume=" + c.expect(offer(""), 201, "").header.Get("Spillway-Resume")
+		time.Sleep(time.Second)
 		c.expect(offer(resume), 201, "")
 		newer := testkit.Must(senders.Start(c.Context(),
 			senders.Options{Doors: []string{n.self.URL}, Broadcast: "cup", Token: c.token(token.Publish, "cup")},

@@ -52,6 +52,7 @@ type SenderStats struct {
 	Repairs        uint64       // packets, on all tracks
 	Warnings       []Warning    // empty if the sender is healthy
 
+	outranks  bool               // it stands by only until it has proved steady
 	place     signal.SenderState // what the cascade has made of it, whatever its media does
 	placedAt  mono.Time
 	placedFor time.Duration // until this snapshot
@@ -118,7 +119,7 @@ func (s *sender) status() signal.SenderStatus {
 	if stats == nil {
 		return signal.SenderStatus{State: signal.Starting}
 	}
-	status := signal.SenderStatus{State: stats.place, QuietMS: stats.QuietFor.Milliseconds()}
+	status := signal.SenderStatus{State: stats.place, TakesOver: stats.outranks, QuietMS: stats.QuietFor.Milliseconds()}
 	for _, warning := range stats.Warnings {
 		status.Warnings = append(status.Warnings, warning.Text)
 	}
@@ -138,7 +139,7 @@ func (s *sender) review(now mono.Time) {
 	s.health.reviewed = now
 	stats := &SenderStats{
 		Stream: s.stream, Holder: s.holder, Address: s.address, Rank: s.rank, Trail: s.orders.Trail,
-		State: state, QuietFor: quietFor, place: s.orders.State, placedAt: placedAt, placedFor: now.Sub(placedAt),
+		State: state, QuietFor: quietFor, place: s.orders.State, outranks: s.orders.Outranks, placedAt: placedAt, placedFor: now.Sub(placedAt),
 		Codec: s.feedback.main.Codec, RequestsPassed: s.requests, Warnings: s.diagnoseUplink(now),
 	}
 	for _, t := range s.tracks {

@@ -1,6 +1,6 @@
 /** @import { Fleet, Link, Report } from '../assets/fleet/status.js' */
 
-const NOBODY = { viewers: 0, seats: 0, frozen: 0, too_thin: 0, layers: [0, 0, 0], first_frame_ms: { p50: 0, p99: 0 }, viewer_repairs: 0, refusals: null };
+const NOBODY = { viewers: 0, seats: 0, frozen: 0, too_thin: 0, layers: [0, 0, 0], below_best: [0, 0, 0], first_frame_ms: { p50: 0, p99: 0 }, viewer_repairs: 0, refusals: null };
 
 /**
  * Returns a healthy fleet with two origins, as /fleet.json would describe it.

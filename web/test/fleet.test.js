@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { layOut } from '../assets/fleet/layout.js';
 import { Model } from '../assets/fleet/model.js';
+import { shorten } from '../assets/fleet/names.js';
 import { healthyFleet } from './fixtures.js';
 
 test('a link is amber only while it is repairing', () => {
@@ -53,3 +54,11 @@ for (const [relays, edges] of [[2, 3], [4, 80], [50, 948], [1, 997]]) {
     });
   });
 }
+
+test('long names are shortened to parts that differ', () => {
+  for (const form of ['edge-0#.fra.live.example.com', 'spillway-production-edge-#', 'spillway-production-#.live.example.com']) {
+    const names = ['1', '2', '3'].map((digit) => form.replace('#', digit));
+    const short = names.map((name) => shorten(name, names, 12));
+    assert.ok(new Set(short).size === 3 && short.every((name) => name.length <= 12), short.join());
+  }
+});

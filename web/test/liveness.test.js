@@ -73,3 +73,11 @@ test('answers keep a handshake alive, but not a session', () => {
   pulse.sample(3900, [...transport(5), pair(6)]);
   assert.deepEqual([pulse.silentMs, pulse.unanswered], [1000, false]);
 });
+
+test('a path that the browser gives up is no sign of life', () => {
+  const pulse = new Pulse(0);
+  const media = { type: 'inbound-rtp', packetsReceived: 50 };
+  pulse.sample(1000, [media, { type: 'candidate-pair', bytesReceived: 9000 }]);
+  pulse.sample(16_000, [media]);
+  assert.equal(pulse.silentMs, 15_000);
+});

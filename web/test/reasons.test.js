@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { Refusal } from '../assets/common/refusal.js';
 import { Progress } from '../assets/player/progress.js';
 import { Wait } from '../assets/player/wait.js';
 
@@ -52,4 +53,13 @@ test('a link is not blamed for the pause of a sender, whatever came as that bega
     progress.sample(8000, [{ type: 'inbound-rtp', kind: 'video', bytesReceived: 7000, packetsReceived: 7 }]);
     assert.equal(progress.tooThin(8000), undefined);
   }
+});
+
+test('the servers are not called busy when the network fails the requests', () => {
+  const wait = new Wait();
+  wait.begin(0);
+  wait.refuse(Refusal.from(new TypeError('Failed to fetch'), 'unreachable'));
+  assert.deepEqual([wait.excuse(3000, false)?.reason, wait.excuse(3000, true)?.reason], ['offline', 'unreachable']);
+  wait.refuse(Refusal.from(new DOMException('', 'TimeoutError'), 'unreachable'));
+  assert.equal(wait.excuse(3000, false)?.reason, 'door-busy');
 });

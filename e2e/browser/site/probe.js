@@ -138,7 +138,8 @@ export async function publishVP8(stream, token) {
   const context = contextOf(320, 180);
   let number = 0;
   setInterval(() => drawNumber(context, ++number), 1000 / 30);
-  new Publisher({ server, broadcast: 'cup', stream, token, media: context.canvas.captureStream(), codec: 'VP8', simulcast: false });
+  const { Doors } = await import(`${server}/assets/common/doors.js`);
+  new Publisher({ doors: new Doors(server, token), broadcast: 'cup', stream, media: context.canvas.captureStream(), codec: 'VP8', simulcast: false });
 }
 
 /** @param {Player} watched */

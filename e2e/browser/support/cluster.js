@@ -22,11 +22,11 @@ export class Cluster {
 
   /**
    * @param {TestContext} t
-   * @param {{edges?: number, seats?: number}} [size]
+   * @param {{edges?: number, seats?: number, flags?: string[]}} [options]
    */
-  static async start(t, { edges = 2, seats = 100 } = {}) {
+  static async start(t, { edges = 2, seats = 100, flags = [] } = {}) {
     const file = join(scratch(), 'state.json');
-    const up = new Program(t, built('spillway'), ['up', '--origins=2', '--relays=2', `--edges=${edges}`, `--seats=${seats}`, `--state=${file}`]);
+    const up = new Program(t, built('spillway'), ['up', '--origins=2', '--relays=2', `--edges=${edges}`, `--seats=${seats}`, `--state=${file}`, ...flags]);
     await up.until('the fleet', () => existsSync(file));
     return new Cluster(t, JSON.parse(readFileSync(file, 'utf8')));
   }

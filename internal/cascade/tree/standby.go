@@ -35,6 +35,8 @@ type Orders struct {
 	Trail   time.Duration // what a takeover by the sender would skip now; zero while it is on air
 	Silent  bool          // the sender is to get no RTCP, so that one which can publish elsewhere does
 	End     error         // if set, the session is to be closed. A *signal.Refusal is for the sender to hear
+
+	Outranks bool // it stands by, but will take over from the sender on air
 }
 
 // bidding is the state behind a publication's getting its turn.
@@ -137,7 +139,7 @@ func (p *Publication) Poll(now mono.Time, wall time.Time, s Sending) Orders {
 		orders.Trail = p.trail
 	}
 	if !p.live() && p.standsBy(now) {
-		orders.State = signal.StandingBy
+		orders.State, orders.Outranks = signal.StandingBy, p.record.air.priority < p.rank.Priority
 	}
 	return orders
 }

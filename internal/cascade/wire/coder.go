@@ -35,6 +35,24 @@ func number[T integer](c *coder, field *T) {
 	*field, c.buf = T(value), c.buf[size:]
 }
 
+// near codes a number that is zero or close to base, by its distance from that, which takes fewer bytes.
+func (c *coder) near(field *int64, base int64) {
+	distance := base - *field
+	if *field == 0 {
+		distance = 0
+	} else if distance >= 0 {
+		distance++
+	}
+	if number(c, &distance); !c.reading {
+		return
+	}
+	if *field = base - distance; distance == 0 {
+		*field = 0
+	} else if distance > 0 {
+		*field++
+	}
+}
+
 // age codes a duration that is never negative, in tenths of a millisecond and up to Forever.
 func (c *coder) age(field *time.Duration) {
 	const unit = 100 * time.Microsecond

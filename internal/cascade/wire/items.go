@@ -44,7 +44,7 @@ func (h *Heard) code(c *coder) {
 	number(c, &h.Epoch.Number)
 	c.text(&h.Epoch.Origin)
 	number(c, &h.Epoch.Publication)
-	number(c, &h.Cutoff)
+	c.near(&h.Cutoff, h.Epoch.Number)
 	number(c, &h.Position)
 	c.age(&h.Age)
 }
@@ -101,7 +101,7 @@ func (o *Offer) code(c *coder) {
 	number(c, &o.End)
 	c.flags(&o.Ended, &o.Starved, &o.Sounds)
 	c.age(&o.Lease)
-	o.Source.code(c)
+	o.Source.code(c, o.Epoch)
 	c.age(&o.Doubt)
 	c.age(&o.Lag)
 	number(c, &o.Follows)
@@ -122,9 +122,9 @@ type Source struct {
 	Second     bool          // it has the second of the two turns at asking for keyframes
 }
 
-func (s *Source) code(c *coder) {
+func (s *Source) code(c *coder, epoch Epoch) {
 	number(c, &s.Sender)
-	number(c, &s.Number)
+	c.near(&s.Number, epoch.Number)
 	number(c, &s.Priority)
 	c.age(&s.SenderAge)
 	c.age(&s.SessionAge)
@@ -190,7 +190,7 @@ type OnAir struct {
 
 func (a *OnAir) code(c *coder) {
 	a.Heard.code(c)
-	a.Source.code(c)
+	a.Source.code(c, a.Epoch)
 	c.age(&a.Doubt)
 	c.flags(&a.Carried, &a.Delivering, &a.Starved, &a.Wanted, &a.Sounds)
 	a.Keys.code(c, a.Position)

@@ -180,7 +180,8 @@ func (p *Publisher) url(door string) string {
 	}
 	if p.resume != "" {
 		query.Set("resume", p.resume)
-	} else if waited := time.Since(p.beganAt).Milliseconds(); p.retrying && !p.foreign {
+	}
+	if waited := time.Since(p.beganAt).Milliseconds(); p.retrying && !p.foreign {
 		query.Set("waited", strconv.FormatInt(max(waited, 0), 10))
 	}
 	return strings.TrimSuffix(door+p.path+"?"+query.Encode(), "?")

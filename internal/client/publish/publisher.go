@@ -59,7 +59,7 @@ type Publisher struct {
 	beganAt    time.Time     // by the wall clock, which also runs while the machine sleeps
 	retrying   bool          // an offer has been sent
 	foreign    bool          // the server is known not to be Spillway
-	transit    time.Duration // how long an offer that says waited= may take
+	transit    time.Duration // how long a first offer may take
 }
 
 // Dial publishes a stream. It tries each front door once, or until ctx ends if it is patient;

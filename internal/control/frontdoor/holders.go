@@ -1,49 +1,121 @@
 package frontdoor
 
 import (
+	"cmp"
 	"maps"
 	"sync"
+	"time"
 
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 )
 
-// Holders knows whose each of a node's sessions is, so that a revocation can end them.
+// Holders knows on which token each of a node's sessions runs, so that a revocation can end them.
 type Holders struct {
-	revocations *token.Revocations
-	session     func(id string) (Session, bool)
+	tokens  token.Verifier
+	session func(id string) (Session, bool)
 
-	mu      sync.Mutex
-	holders map[string]signal.Holder // by session; some may have ended
-	pruneAt int
+	mu       sync.Mutex
+	holdings map[string]holding // by session; some may have ended
+	pruneAt  int
 }
 
-// NewHolders returns an empty register. Without revocations it stays so.
-func NewHolders(revocations *token.Revocations, session func(id string) (Session, bool)) *Holders {
-	return &Holders{revocations: revocations, session: session, holders: map[string]signal.Holder{}}
+// holding is what entitles one session.
+type holding struct {
+	needs  token.Scope // the narrowest that covers the session
+	holder signal.Holder
+	// narrower is the holder of a renewed token that does not cover the session, or zero. The session is about to end.
+	narrower signal.Holder
+}
+
+func (h holding) narrowed() bool { return h.narrower != signal.Holder{} }
+
+func viewerHolding(request signal.WatchRequest) holding {
+	held := holding{needs: token.Scope{Action: token.Watch, Broadcast: request.Broadcast}, holder: request.Holder}
+	if len(request.Streams) == 1 {
+		held.needs.Stream = request.Streams[0].Stream
+	}
+	return held
+}
+
+// NewHolders returns an empty register.
+func NewHolders(tokens token.Verifier, session func(id string) (Session, bool)) *Holders {
+	return &Holders{tokens: tokens, session: session, holdings: map[string]holding{}}
 }
 
 // add registers a session, or refuses it. The check follows the entry, so a revocation cannot fall between the two.
-func (h *Holders) add(session string, holder signal.Holder) error {
-	if h.revocations == nil || holder == (signal.Holder{}) {
+func (h *Holders) add(session string, held holding) error {
+	if held.holder == (signal.Holder{}) {
 		return nil
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.holders) >= h.pruneAt {
-		maps.DeleteFunc(h.holders, func(id string, _ signal.Holder) bool {
+	if len(h.holdings) >= h.pruneAt {
+		maps.DeleteFunc(h.holdings, func(id string, _ holding) bool {
 			_, lives := h.session(id)
 			return !lives
 		})
-		h.pruneAt = 2*len(h.holders) + 1
+		h.pruneAt = 2*len(h.holdings) + 1
 	}
-	h.holders[session] = holder
-	return h.revocations.Check(holder)
+	h.holdings[session] = held
+	return h.tokens.Revocations.Check(held.holder)
+}
+
+// renew puts a session on another token. A revoked one ends the session, and any other that is refused changes nothing.
+func (h *Holders) renew(id, shown string) error {
+	session, lives := h.session(id)
+	if !lives {
+		return errNoSession
+	}
+	err := h.rebind(id, shown)
+	if err != nil && signal.AsRefusal(err).Reason == signal.Revoked {
+		session.Close()
+	}
+	return err
+}
+
+// rebind checks the token under the lock, so that a revocation cannot fall between the check and the entry.
+func (h *Holders) rebind(id, shown string) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	held, ok := h.holdings[id]
+	if !ok {
+		return nil // a public door admitted it
+	}
+	scope, holder, err := h.tokens.Read(shown, held.needs, time.Now())
+	switch {
+	case err != nil:
+		return err
+	case scope.Allows(held.needs.Stream) == nil:
+		held.holder, held.narrower = holder, signal.Holder{}
+	case held.needs.Action == token.Publish: // a link that is pasted by mistake must not end a broadcast
+		return scope.Allows(held.needs.Stream)
+	default:
+		if !held.narrowed() {
+			time.AfterFunc(longestOverlap, func() { h.endIfNarrowed(id) })
+		}
+		held.narrower = holder
+	}
+	h.holdings[id] = held
+	return nil
+}
+
+func (h *Holders) of(id string) holding {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.holdings[id]
+}
+
+// endIfNarrowed ends a session whose viewer has had time to replace it by one that its token covers.
+func (h *Holders) endIfNarrowed(id string) {
+	if session, lives := h.session(id); lives && h.of(id).narrowed() {
+		session.Close()
+	}
 }
 
 // Adopt registers a session that has migrated from another edge, and ends it if its holder is revoked.
-func (h *Holders) Adopt(id string, holder signal.Holder) {
-	if session, lives := h.session(id); lives && h.add(id, holder) != nil {
+func (h *Holders) Adopt(id string, request signal.WatchRequest) {
+	if session, lives := h.session(id); lives && h.add(id, viewerHolding(request)) != nil {
 		session.Close()
 	}
 }
@@ -51,13 +123,16 @@ func (h *Holders) Adopt(id string, holder signal.Holder) {
 // Enforce ends the sessions of revoked holders, and returns how many each had.
 func (h *Holders) Enforce() map[string]int {
 	h.mu.Lock()
-	holders := maps.Clone(h.holders)
+	holdings := maps.Clone(h.holdings)
 	h.mu.Unlock()
 	ended := map[string]int{}
-	for id, holder := range holders {
-		if session, lives := h.session(id); lives && h.revocations.Check(holder) != nil {
-			session.Close()
-			ended[holder.String()]++
+	for id, held := range holdings {
+		for _, holder := range []signal.Holder{held.holder, cmp.Or(held.narrower, held.holder)} {
+			if session, lives := h.session(id); lives && h.tokens.Revocations.Check(holder) != nil {
+				session.Close()
+				ended[holder.String()]++
+				break
+			}
 		}
 	}
 	return ended

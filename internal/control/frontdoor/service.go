@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -24,6 +25,7 @@ const (
 	findCall    rpc.Method[string, struct{}]                       = "find"
 	statusCall  rpc.Method[string, signal.SenderStatus]            = "sender"
 	endCall     rpc.Method[string, struct{}]                       = "end"
+	renewCall   rpc.Method[renewRequest, struct{}]                 = "renew"
 	layersCall  rpc.Method[layersRequest, struct{}]                = "layers"
 	iceCall     rpc.Method[iceRequest, iceReply]                   = "ice"
 )
@@ -32,6 +34,11 @@ type layersRequest struct {
 	Session string
 	Layers  []int
 	Serial  uint32
+}
+
+type renewRequest struct {
+	Session string
+	Token   string
 }
 
 type iceRequest struct {
@@ -50,6 +57,7 @@ type iceReply struct {
 type Edge interface {
 	Watch(signal.WatchRequest) (signal.Grant, error)
 	SetLayers(session string, layers []int, serial uint32) error
+	Renew(session string, holder signal.Holder, ending bool)
 	Load() signal.Load
 	NeverConnected(serial uint64) bool
 }
@@ -105,6 +113,7 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 	statusCall.Handle(calls, d.status)
 	endCall.Handle(calls, d.end)
 	layersCall.Handle(calls, d.setLayers)
+	renewCall.Handle(calls, d.renew)
 	iceCall.Handle(calls, d.patchICE)
 }
 
@@ -126,7 +135,7 @@ func (d SessionService) watch(ctx context.Context, request signal.WatchRequest) 
 	} else {
 		request.Replaces = ""
 	}
-	reply, err := d.admit(ctx, fleet.Edge, request.Holder, func() (signal.Grant, error) { return d.Edge.Watch(request) })
+	reply, err := d.admit(ctx, fleet.Edge, viewerHolding(request), func() (signal.Grant, error) { return d.Edge.Watch(request) })
 	if err == nil {
 		granted = reply.Grant.Session
 		for _, wanted := range request.Streams {
@@ -140,13 +149,14 @@ func (d SessionService) publish(ctx context.Context, request signal.PublishReque
 	if request.Holder.Token == "" {
 		return placement.Reply{Load: d.load(fleet.Origin)}, signal.Refuse(signal.Unauthorized, "a sender must have shown a token")
 	}
-	return d.admit(ctx, fleet.Origin, request.Holder, func() (signal.Grant, error) { return d.Origin.Publish(request) })
+	held := holding{needs: token.Scope{Action: token.Publish, Broadcast: request.Stream.Broadcast, Stream: request.Stream.Stream}, holder: request.Holder}
+	return d.admit(ctx, fleet.Origin, held, func() (signal.Grant, error) { return d.Origin.Publish(request) })
 }
 
 // admit opens a session, and closes it again if the door has stopped waiting,
 // as it will have for all the offers that a paused node finds when it wakes. It does
 // the same if the holder is revoked, which the door's own file may not say yet.
-func (d SessionService) admit(ctx context.Context, role fleet.Role, holder signal.Holder, open func() (signal.Grant, error)) (placement.Reply, error) {
+func (d SessionService) admit(ctx context.Context, role fleet.Role, held holding, open func() (signal.Grant, error)) (placement.Reply, error) {
 	grant, err := open()
 	reply := placement.Reply{Grant: grant, Load: d.load(role)}
 	if err != nil {
@@ -156,7 +166,7 @@ func (d SessionService) admit(ctx context.Context, role fleet.Role, holder signa
 	if !ok {
 		return reply, signal.Refuse(signal.Unavailable, "the session ended as it began")
 	}
-	if err := cmp.Or(ctx.Err(), d.Holders.add(grant.Session, holder)); err != nil {
+	if err := cmp.Or(ctx.Err(), d.Holders.add(grant.Session, held)); err != nil {
 		session.Close()
 		return reply, err
 	}
@@ -194,6 +204,14 @@ func (d SessionService) setLayers(_ context.Context, request layersRequest) (str
 		return struct{}{}, signal.Refuse(signal.BadRequest, "only a viewer's session has layers to choose")
 	}
 	return struct{}{}, d.Edge.SetLayers(request.Session, request.Layers, request.Serial)
+}
+
+func (d SessionService) renew(_ context.Context, request renewRequest) (struct{}, error) {
+	err := d.Holders.renew(request.Session, request.Token)
+	if held := d.Holders.of(request.Session); err == nil && held.needs.Action == token.Watch {
+		d.Edge.Renew(request.Session, held.holder, held.narrowed())
+	}
+	return struct{}{}, err
 }
 
 func (d SessionService) patchICE(_ context.Context, request iceRequest) (iceReply, error) {

@@ -12,6 +12,7 @@ import (
 
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
 )
 
 // A session's URL is its own authority: it cannot be guessed, and it keeps
@@ -84,7 +85,7 @@ func (d *Door) patchSession(w http.ResponseWriter, r *http.Request) error {
 	case fragmentType:
 		return d.patchICE(w, r)
 	case jsonType:
-		return d.patchLayers(w, r)
+		return d.patchJSON(w, r)
 	}
 	w.Header().Set("Accept-Patch", patchTypes)
 	return signal.Refuse(signal.UnsupportedType, "Content-Type must be one of %s", patchTypes)
@@ -111,7 +112,8 @@ func (d *Door) patchICE(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (d *Door) patchLayers(w http.ResponseWriter, r *http.Request) error {
+// patchJSON renews a session's token, or changes its layers.
+func (d *Door) patchJSON(w http.ResponseWriter, r *http.Request) error {
 	body, err := readBody(w, r, maxPatch)
 	if err != nil {
 		return err
@@ -119,14 +121,28 @@ func (d *Door) patchLayers(w http.ResponseWriter, r *http.Request) error {
 	var change struct {
 		Layer  []int
 		Serial uint32
+		Renew  bool
 	}
-	if json.Unmarshal([]byte(body), &change) != nil || len(change.Layer) == 0 || slices.Min(change.Layer) < 0 {
-		return signal.Refuse(signal.BadRequest, `the body must be like {"layer":[2,0]}: one number from 0 up for each stream`)
+	malformed := json.Unmarshal([]byte(body), &change)
+	if malformed == nil && change.Renew && change.Layer == nil {
+		return d.renewToken(w, r)
+	}
+	if malformed != nil || change.Renew || len(change.Layer) == 0 || slices.Min(change.Layer) < 0 {
+		return signal.Refuse(signal.BadRequest, `the body must be like {"layer":[2,0]}: one number from 0 up for each stream; or else {"renew":true}`)
 	}
 	for i, layer := range change.Layer {
 		change.Layer[i] = min(layer, topLayer)
 	}
 	if _, err := callHolder(d, r, layersCall, layersRequest{r.PathValue("session"), change.Layer, change.Serial}); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// renewToken puts the session on the request's token. The node that holds the session checks it, since only that knows what it must allow.
+func (d *Door) renewToken(w http.ResponseWriter, r *http.Request) error {
+	if _, err := callHolder(d, r, renewCall, renewRequest{Session: r.PathValue("session"), Token: token.Bearer(r)}); err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)

@@ -66,6 +66,9 @@ func (d *Door) listStreams(w http.ResponseWriter, r *http.Request) error {
 		return signal.Refuse(signal.Unavailable, "the edge has no word from a part of the fleet, which may have the broadcast")
 	}
 	d.linkOtherDoors(w.Header(), r, nil, caller.ticket.Edges()...) // a page may wait for hours, and this door may not last
+	if caller.scope.Stream != "" {
+		w.Header().Set("Spillway-Only", caller.scope.Stream)
+	}
 	w.Header().Set("Content-Type", jsonType)
 	_ = json.NewEncoder(w).Encode(map[string][]string{"streams": names}) // fails only if the client has gone
 	return nil

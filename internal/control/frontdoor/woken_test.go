@@ -19,7 +19,7 @@ func TestAWokenEdgeKeepsNoSeatForADoorThatHasStoppedWaiting(t *testing.T) {
 	service := SessionService{Holders: &Holders{}, Session: func(string) (Session, bool) { return granted{closable{close: func() { closed = true }}}, true }}
 	ctx, stopWaiting := context.WithCancel(t.Context())
 	stopWaiting()
-	_, err := service.admit(ctx, fleet.Edge, signal.Holder{}, func() (signal.Grant, error) { return signal.Grant{Session: "late"}, nil })
+	_, err := service.admit(ctx, fleet.Edge, holding{}, func() (signal.Grant, error) { return signal.Grant{Session: "late"}, nil })
 	if !errors.Is(err, context.Canceled) || !closed {
 		t.Errorf("it says %v, and has closed the session: %v", err, closed)
 	}

@@ -56,6 +56,8 @@ const (
 type SenderStatus struct {
 	State    SenderState `json:"state"`
 	Warnings []string    `json:"warnings,omitempty"`
+	// TakesOver says that a standby outranks the sender on air, and will take its place once it has proved steady.
+	TakesOver bool `json:"takes_over,omitempty"`
 	// QuietMS is the time since the latest packet of its picture, or of its sound if it has no picture.
 	// A browser cannot read from the receiver reports that its packets have stopped arriving.
 	QuietMS int64 `json:"quiet_ms,omitempty"`

@@ -80,7 +80,11 @@ func (v Verifier) Check(token string, wanted Scope, now time.Time) (signal.Holde
 	return holder, granted.Allows(wanted.Stream)
 }
 
-// read returns the scope and holder of a token that is good for the wanted action and broadcast.
+// Read returns the scope and holder of a token that is good for the wanted action and broadcast, whichever stream it is for.
+func (v Verifier) Read(token string, wanted Scope, now time.Time) (Scope, signal.Holder, error) {
+	return v.read(token, wanted, now)
+}
+
 func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt.ParserOption) (Scope, signal.Holder, error) {
 	var claims tokenClaims
 	err := verify(v.Ring, secret.Tokens, token, &claims, now, options...)

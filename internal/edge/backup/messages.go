@@ -70,6 +70,7 @@ type State struct {
 	Reports  uint32             // RTCP packets so far
 	Numbered repair.Seq         // the latest transport-wide number
 	Choice   uint32             // the serial number of the viewer's latest choice of layers
+	Renewed  *signal.Holder     `codec:",omitempty"` // of the token that the session runs on, unless that is its offer's
 	Streams  []Stream
 }
 

@@ -24,8 +24,9 @@ import (
 
 // What one node's admin listener asks of any node.
 const (
-	reportCall rpc.Method[struct{}, status.Node] = "report"
-	drainCall  rpc.Method[struct{}, status.Node] = "drain"
+	reportCall rpc.Method[struct{}, status.Node]   = "report"
+	absentCall rpc.Method[struct{}, []status.Node] = "absent"
+	drainCall  rpc.Method[struct{}, status.Node]   = "drain"
 
 	callWithin = 1500 * time.Millisecond
 )
@@ -46,6 +47,7 @@ type Config struct {
 // New returns the listener's handler, and makes the node answer other nodes' listeners.
 func New(config Config) http.Handler {
 	reportCall.Handle(config.Calls, func(context.Context, struct{}) (status.Node, error) { return config.Report(), nil })
+	absentCall.Handle(config.Calls, func(context.Context, struct{}) ([]status.Node, error) { return absentReports(config.Members()), nil })
 	drainCall.Handle(config.Calls, func(context.Context, struct{}) (status.Node, error) {
 		config.Drain()
 		return config.Report(), nil

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -64,8 +65,35 @@ func (s *survey) view(fresh func() bool) status.Fleet {
 		s.askedAt, at = mono.Now(), time.Now()
 		s.gather(members, prompt, reports, reuse/2)
 	}
+	reports = append(reports, s.missed(known, reports)...)
 	s.latest, s.doneAt = status.Sum(at, s.config.Name, reports), mono.Now()
 	return s.latest
+}
+
+// missed returns reports for the members that were lost before this node started. Gossip tells a newcomer
+// only of the living, so the node that remembers the most is asked.
+func (s *survey) missed(known *fleet.View, reports []status.Node) []status.Node {
+	witness := slices.MaxFunc(reports, func(a, b status.Node) int { return cmp.Compare(a.Absent, b.Absent) })
+	if witness.Absent <= len(known.Absent) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), callWithin)
+	defer cancel()
+	absent, _ := absentCall.Call(ctx, s.config.Calls, witness.Name, struct{}{}) // the next view asks again
+	return slices.DeleteFunc(absent, func(report status.Node) bool {
+		_, listed := known.Find(report.Name)
+		return listed
+	})
+}
+
+// absentReports describes the members that gossip has given up.
+func absentReports(known *fleet.View) (reports []status.Node) {
+	for _, member := range known.Absent {
+		report := BlankReport(member, status.Unreachable)
+		report.Warnings = []string{"it was lost before the node that gathered this view had heard of it"}
+		reports = append(reports, report)
+	}
+	return reports
 }
 
 // gather fills in the reports of the chosen members, and returns those that answered promptly.

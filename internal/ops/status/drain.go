@@ -49,7 +49,24 @@ func (f Fleet) DrainRisks(name string) (risks []string) {
 		risks = append(risks, fmt.Sprintf("the other edges%s have room for %d of its %d viewers if their players show no ticket, as stock ones do not",
 			where, open, drained.Viewers))
 	}
-	return slices.Compact(risks)
+	return append(slices.Compact(risks), drained.lastOfItsKind(others, confined)...)
+}
+
+// lastOfItsKind warns of draining the last ready edge or origin while it is empty. One that is not has graver risks.
+func (n Node) lastOfItsKind(others []Node, confined bool) (risks []string) {
+	last := func(role string, inZone bool) bool {
+		return n.State == Ready && slices.Contains(n.Roles, role) &&
+			!slices.ContainsFunc(others, func(other Node) bool { return slices.Contains(other.Roles, role) && (!inZone || other.Zone == n.Zone) })
+	}
+	if len(n.Senders) == 0 && last("origin", false) {
+		risks = append(risks, "it is the last ready origin, so nobody can publish until another is started")
+	}
+	if n.Viewers == 0 && last("edge", false) {
+		risks = append(risks, "it is the last ready edge, so nobody can watch until another is started")
+	} else if n.Viewers == 0 && last("edge", confined) {
+		risks = append(risks, "it is the last ready edge of its zone, so nobody can watch there until another is started")
+	}
+	return risks
 }
 
 // standbysAt returns the nodes' senders that carry this one's stream, or are ready to.

@@ -40,6 +40,10 @@ func TestDrainRisks(t *testing.T) {
 		"room for newcomers":            {[]Node{edge("a", Ready, 25), edge("b", Ready, 90), edge("c", Ready, 85)}, ""},
 		"too little room":               {[]Node{edge("a", Ready, 26), edge("b", Ready, 100)}, "room for 25 of its 26"},
 		"room only in another zone":     {[]Node{{Name: "a", ZoneOnly: true, Audience: Audience{Viewers: 1}}, {Zone: "far", State: Ready, Audience: Audience{Seats: 9}}}, "room for 0 of its 1"},
+		"the last edge, empty":          {[]Node{{Name: "a", State: Ready, Roles: []string{"edge"}}, {State: Draining, Roles: []string{"edge"}}}, "the last ready edge"},
+		"the last origin, empty":        {[]Node{{Name: "a", State: Ready, Roles: []string{"origin"}}, {State: Ready, Roles: []string{"edge"}}}, "the last ready origin"},
+		"a zone's last edge, empty":     {[]Node{{Name: "a", State: Ready, ZoneOnly: true, Roles: []string{"edge"}}, {Zone: "far", State: Ready, Roles: []string{"edge"}}}, "edge of its zone"},
+		"one of two empty edges":        {[]Node{{Name: "a", State: Ready, Roles: []string{"edge"}}, {State: Ready, Roles: []string{"origin", "edge"}}}, ""},
 		"the other edge is draining":    {[]Node{edge("a", Ready, 1), edge("b", Draining, 0)}, "room for 0 of its 1"},
 	} {
 		got := strings.Join(Fleet{Nodes: c.nodes}.DrainRisks("a"), "; ")

@@ -60,7 +60,8 @@ func (n Node) tier() int {
 }
 
 func (a *Audience) add(b Audience) {
-	a.Viewers += b.Viewers
+	a.Viewers += max(b.Viewers-b.Leaving, 0)
+	a.Leaving += b.Leaving
 	a.Seats += b.Seats
 	a.Frozen += b.Frozen
 	a.TooThin += b.TooThin
@@ -68,6 +69,7 @@ func (a *Audience) add(b Audience) {
 	a.FirstFrame = Percentiles{P50: max(a.FirstFrame.P50, b.FirstFrame.P50), P99: max(a.FirstFrame.P99, b.FirstFrame.P99)}
 	for layer, watching := range b.Layers {
 		a.Layers[layer] += watching
+		a.BelowBest[layer] += b.BelowBest[layer]
 	}
 	for reason, count := range b.Refusals {
 		a.Refusals[reason] += count

@@ -1,4 +1,6 @@
 import { certificates } from './certificate.js';
+import { Backoff } from './backoff.js';
+import { sessionPath } from './doors.js';
 import { iceServers } from './links.js';
 import { Pulse } from './pulse.js';
 import { Refusal } from './refusal.js';
@@ -20,6 +22,11 @@ const LONGEST_HANDSHAKE_MS = 10_000;
 // So much memory outside the heap makes a browser collect its garbage. It is never touched.
 const BALLAST_BYTES = 128 * 2 ** 20;
 const COLLECT_MS = 500;
+
+/** Returns the refusal of a browser that has no WebRTC, or has it turned off. */
+export function lackOfWebRTC() {
+  return typeof RTCPeerConnection === 'function' ? undefined : new Refusal('no-webrtc', 'This browser has no WebRTC, or has it turned off. Try another browser.');
+}
 
 /** Chromium allows a page 500 peers, and counts closed ones until it has collected them. A page that only waits gives it no other cause to. */
 function newPeer() {
@@ -49,6 +56,10 @@ export class Connection {
   #offer = '';
   #pulse = new Pulse(0);
   #nextSampleAt = 0;
+  /** The last token that the server has judged since the offer's. @type {string | undefined} */
+  #renewedTo;
+  #renewing = false;
+  #renewBackoff = new Backoff();
   /** Each ends the wait for one of the peer's operations. @type {Set<() => void>} */
   #waits = new Set();
 
@@ -100,6 +111,25 @@ export class Connection {
       await this.sample(performance.now());
       await Promise.race([changed, sleep(SAMPLE_MS / 2)]);
     }
+  }
+
+  /**
+   * Puts the session on the doors' token if that has changed, so that revoking the new one ends it. Call this regularly.
+   * @param {number} now ms
+   */
+  async syncToken(now) {
+    const token = this.#doors.bearer;
+    if (!this.reply || token === (this.#renewedTo ?? this.reply.token) || this.#renewing || !this.#renewBackoff.ready(now)) return;
+    this.#renewing = true;
+    try {
+      this.#renewedTo = (await this.#doors.ask(sessionPath(this.reply) ?? '', { method: 'PATCH', type: 'application/json', body: '{"renew":true}' })).token;
+      this.#renewBackoff.reset();
+    } catch (error) {
+      const refusal = Refusal.from(error, 'unreachable');
+      if (refusal.passing) this.#renewBackoff.failed(performance.now(), refusal.retryAfterMs);
+      else this.#renewedTo = token;
+    }
+    this.#renewing = false;
   }
 
   /** How many connections in a row have not connected, up to this one. */

@@ -15,6 +15,7 @@ const DENIALS_BELIEVED = 4;
  * @property {string} door the front door that answered
  * @property {Headers} headers
  * @property {string} body
+ * @property {string} token the one that the request showed
  * @property {number} tookMs since this door was asked
  */
 
@@ -50,6 +51,11 @@ export class Doors {
     this.#offers = new Policy(Math.random, this.#home);
     this.token = token;
     this.#doors = [this.#home];
+  }
+
+  /** The token as requests show it. */
+  get bearer() {
+    return this.#token;
   }
 
   /**
@@ -174,7 +180,7 @@ export class Doors {
       if (door === this.#home) this.#homeUnsure = false;
       if (init.method === 'POST') this.#ticketToken = token;
       if (!path.startsWith('/session/')) this.#denials = 0;
-      return { door, headers: response.headers, body: await response.text(), tookMs: performance.now() - sentAt };
+      return { door, token, headers: response.headers, body: await response.text(), tookMs: performance.now() - sentAt };
     } catch (error) {
       const refusal = Refusal.from(error, 'unreachable');
       if (door === this.#home) this.#homeUnsure = refusal.reason === 'unavailable';

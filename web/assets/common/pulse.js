@@ -51,7 +51,8 @@ export class Pulse {
     this.#sampledAt = now;
     this.heard ||= media > 0;
     // Answers keep a handshake that waits its turn alive. Later they do not count: an edge that has lost its feed gives them too.
-    if (this.heard ? count !== this.#count : answers > this.#answers) this.#changedAt = now;
+    // The count falls when the browser gives a path up, which is no sign of life.
+    if (this.heard ? count > this.#count : answers > this.#answers) this.#changedAt = now;
     this.#answers = answers;
     this.#count = count;
   }

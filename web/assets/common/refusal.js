@@ -2,7 +2,7 @@
 const LOCAL = ['unreachable', 'unfed', 'draining', 'unavailable', 'busy', 'rate-limited'];
 /** These say that the edges can take no viewer now. */
 export const NO_ROOM = ['full', 'queued', 'measuring'];
-const PASSING = [...LOCAL, ...NO_ROOM, 'not-live', 'door-busy', 'no-connection', 'no-picture', 'link-too-thin'];
+const PASSING = [...LOCAL, ...NO_ROOM, 'not-live', 'door-busy', 'offline', 'no-connection', 'no-picture', 'link-too-thin'];
 const DENIALS = ['unauthorized', 'forbidden', 'revoked'];
 
 /** Why a request failed: a server's stable `reason`, "unreachable" if no server answered, or one that the player gives itself. */
@@ -15,6 +15,8 @@ export class Refusal extends Error {
   waitMs = 0;
   /** Whether the token was refused only because its start has not come. */
   early = false;
+  /** Whether the network itself failed the request, which a server that is only slow does not cause. */
+  unrouted = false;
 
   /**
    * @param {string} reason
@@ -51,7 +53,7 @@ export class Refusal extends Error {
    * @param {string} reason
    */
   static from(error, reason) {
-    return error instanceof Refusal ? error : new Refusal(reason, String(error));
+    return error instanceof Refusal ? error : Object.assign(new Refusal(reason, String(error)), { unrouted: reason === 'unreachable' && error instanceof TypeError });
   }
 
   /** Whether another front door might say yes. */

@@ -12,6 +12,8 @@ import { Trend } from './trend.js';
 // The node that serves this page asks every other for each view.
 const REFRESH_MS = 2000;
 const TIMEOUT_MS = 10_000;
+// A view takes up to 1.5 s while another node is silent.
+const LATE_MS = 2500;
 const LONGEST_PRESS_MS = 5000;
 
 const status = byId('status', HTMLElement);
@@ -43,9 +45,10 @@ async function call(path, method) {
 }
 
 async function refresh() {
+  const late = setTimeout(() => showOutOfDate('it has been asked, and is silent'), LATE_MS);
   try {
     /** @type {Fleet} */
-    const fleet = await (await call('/fleet.json', 'GET')).json();
+    const fleet = await call('/fleet.json', 'GET').then((response) => response.json()).finally(() => clearTimeout(late));
     await released;
     view = model.update(fleet);
     showFigures(view);
@@ -53,9 +56,14 @@ async function refresh() {
     setText(status, `Seen from ${fleet.self} at ${new Date(fleet.time).toLocaleTimeString()}`);
     setAttributes(status, { 'data-tone': undefined });
   } catch (error) {
-    setText(status, `Out of date: this node does not answer (${Refusal.from(error, 'unreachable').message})`);
-    setAttributes(status, { 'data-tone': 'bad' });
+    showOutOfDate(Refusal.from(error, 'unreachable').message);
   }
+}
+
+/** @param {string} why */
+function showOutOfDate(why) {
+  setText(status, `Out of date: this node does not answer (${why})`);
+  setAttributes(status, { 'data-tone': 'bad' });
 }
 
 async function refreshForever() {

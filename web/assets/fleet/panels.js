@@ -6,7 +6,7 @@ import { TIERS, stateOf, worseFirst } from './model.js';
 /** @import { Flow, Node, View } from './model.js' */
 /** @import { Audience, Report } from './status.js' */
 
-const LAYER_NAMES = ['Low', 'Middle', 'Top'];
+const LAYER_NAMES = ['Best', 'Second', 'Third'];
 const SENDER_STATES = { starting: 'starting', 'on-air': 'on air', standby: 'standing by', stalled: 'stalled', ended: 'ended' };
 const SENDER_TONES = { starting: 'idle', 'on-air': 'good', standby: 'idle', stalled: 'bad', ended: 'idle' };
 const MOST_ROWS = 12;
@@ -27,10 +27,9 @@ export function firstFrame({ first_frame_ms: { p50, p99 } }) {
 
 /** @param {Audience} totals */
 export function layers(totals) {
-  const all = Math.max(totals.layers.reduce((a, b) => a + b), 1);
-  const bars = totals.layers.map((watched, layer) =>
+  const all = Math.max(totals.below_best.reduce((a, b) => a + b), 1);
+  return totals.below_best.map((watched, layer) =>
     html('label', { class: 'bar' }, html('span', {}, LAYER_NAMES[layer]), html('progress', { value: watched, max: all }), html('b', {}, count(watched))));
-  return bars.reverse();
 }
 
 /** @param {Node[]} nodes */

@@ -16,6 +16,7 @@
  * @property {number} frozen
  * @property {number} too_thin
  * @property {number[]} layers
+ * @property {number[]} below_best
  * @property {{p50: number, p99: number}} first_frame_ms
  * @property {number} viewer_repairs
  * @property {Record<string, number> | null} refusals

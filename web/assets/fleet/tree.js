@@ -2,6 +2,7 @@ import { svg } from '../common/dom.js';
 import { count } from '../common/units.js';
 import { layOut } from './layout.js';
 import { stateOf, worseFirst } from './model.js';
+import { shorten } from './names.js';
 
 /** @import { Box, Wire } from './layout.js' */
 /** @import { Node } from './model.js' */
@@ -17,10 +18,11 @@ const LETTER_WIDTH = 8;
  */
 export function drawTree(nodes, width, selected) {
   const { boxes, wires, height } = layOut(nodes, width);
+  const names = boxes.filter((box) => box.labelled).map((box) => box.node.name);
   const worstOnTop = wires.sort((a, b) => worseFirst(b.tone, a.tone));
   return svg('svg', { width, height, role: 'img', 'aria-label': 'The tree. The table of nodes has the same facts.' },
     ...worstOnTop.map(drawWire),
-    ...boxes.map((box) => drawNode(box, box.node.name === selected)));
+    ...boxes.map((box) => drawNode(box, box.node.name === selected, names)));
 }
 
 /** @param {Wire} wire */
@@ -33,8 +35,9 @@ function drawWire({ from, to, tone }) {
 /**
  * @param {Box} box
  * @param {boolean} selected
+ * @param {string[]} names all that the tree shows
  */
-function drawNode({ node, labelled, x, y, width, height }, selected) {
+function drawNode({ node, labelled, x, y, width, height }, selected, names) {
   const { viewers, seats } = node.report;
   const taken = seats > 0 ? Math.min(viewers / seats, 1) : 0;
   const group = svg('g', { class: selected ? 'node selected' : 'node', 'data-node': node.name, 'data-tone': node.tone, transform: `translate(${x} ${y})` },
@@ -47,7 +50,7 @@ function drawNode({ node, labelled, x, y, width, height }, selected) {
   const letters = Math.floor((width - 12) / LETTER_WIDTH);
   group.append(
     svg('rect', { class: 'taken', x: 6, y: height - 7, width: (width - 12) * taken, height: 3 }),
-    svg('text', { class: 'name', x: width / 2, y: 18 }, node.name.length > letters ? `…${node.name.slice(1 - letters)}` : node.name),
+    svg('text', { class: 'name', x: width / 2, y: 18 }, shorten(node.name, names, letters)),
     svg('text', { class: 'caption', x: width / 2, y: 33 }, caption(node)),
   );
   return group;

@@ -53,7 +53,7 @@ export class Controls {
    */
   render(viewer, figuresShown) {
     const { muted, volume } = viewer.sound;
-    setText(this.#state, BADGES[viewer.state] ?? describe(viewer.state)[0]);
+    setText(this.#state, viewer.refusal?.reason === 'offline' ? 'Offline' : (BADGES[viewer.state] ?? describe(viewer.state)[0]));
     setAttributes(this.#sound, { 'aria-pressed': String(!muted), class: muted && 'spillway-invite' });
     setAttributes(this.#figures, { 'aria-pressed': String(figuresShown) });
     this.#sound.querySelector('path')?.setAttribute('d', muted ? ICONS.muted : ICONS.sound);

@@ -14,10 +14,13 @@ export class Lineup {
   /** Why no more streams can be found with this token. @type {Refusal | undefined} */
   denial;
   /** Whether a look since the pictures stopped has found none of the streams live. */
-  #offAir = false;
+  offAir = false;
+  /** Whether a renewed token leaves nothing to watch. */
+  barred = false;
   #doors;
   #path;
   #fixed;
+  #named;
   #nextLookAt = 0;
   #standingLookMs = STANDING_LOOK_MS * (1 + Math.random());
   #standingSince = Infinity;
@@ -40,23 +43,24 @@ export class Lineup {
     this.#doors = doors;
     this.#path = `/streams/${encodeURIComponent(broadcast)}`;
     this.#fixed = names.length > 0;
-    this.names = [...new Set(names)];
+    this.names = this.#named = [...new Set(names)];
   }
 
   /** Whether it takes a look to know what to ask for. */
   get unsure() {
-    return !this.#fixed && (this.names.length === 0 || this.#namesToken !== this.#tokens);
+    return this.names.length === 0 || this.#namesToken !== this.#tokens;
   }
 
   /** Why no picture moves. One also stands while its stream is live, until a keyframe or the next slide, so only a door can say that it is not. */
   get excuse() {
-    if (this.#offAir) return new Refusal('not-live', 'the broadcast has no live stream');
+    if (this.offAir) return new Refusal('not-live', 'the broadcast has no live stream');
     return new Refusal('no-picture', 'the edge is heard, but no picture has come for 3 s');
   }
 
   /** Notes a new token, which may be for other streams. */
   doubt() {
     this.denial = undefined;
+    this.barred = false;
     this.#tokens++;
     this.#nextLookAt = 0;
   }
@@ -67,13 +71,13 @@ export class Lineup {
    */
   noteStanding(now, standing) {
     this.#standingSince = standing ? Math.min(this.#standingSince, now) : Infinity;
-    this.#offAir &&= standing;
+    this.offAir &&= standing;
   }
 
   /** @param {number} now ms */
   due(now) {
     if (!this.denial && now >= Math.max(this.#standingSince, this.#lookedAt) + this.#standingLookMs) return true;
-    return !this.#fixed && now >= this.#nextLookAt;
+    return (!this.#fixed || this.#namesToken !== this.#tokens) && now >= this.#nextLookAt;
   }
 
   /**
@@ -94,16 +98,21 @@ export class Lineup {
     this.denial = undefined;
     /** @type {string[]} */
     const live = JSON.parse(reply.body).streams ?? [];
+    const only = reply.headers.get('Spillway-Only');
+    const allowed = (/** @type {string} */ name) => !only || name === only;
     if (!this.#fixed) {
-      // A new token may not be for a stream that is off air, so that is left out until it is seen again.
-      const names = mergeStreams(this.names.filter((name) => this.#namesToken === token || live.includes(name)), live, this.#liveAt);
+      const names = mergeStreams(this.names.filter(allowed), live, this.#liveAt);
       for (const name of names) this.#order.add(name);
       this.names = [...this.#order].filter((name) => names.includes(name));
+      this.barred = this.names.length === 0;
       this.#liveAt = new Map(this.names.map((name) => [name, live.includes(name) ? now : (this.#liveAt.get(name) ?? 0)]));
-      this.#namesToken = token;
+    } else if (this.#namesToken !== token) {
+      this.barred = !this.#named.some(allowed);
+      this.names = this.barred ? this.#named : this.#named.filter(allowed);
     }
-    this.#offAir = !this.names.some((name) => live.includes(name));
-    return !this.#offAir;
+    this.#namesToken = token;
+    this.offAir = !this.names.some((name) => live.includes(name));
+    return !this.offAir;
   }
 }
 

@@ -25,12 +25,13 @@ export class Player {
 
   /**
    * Starts to play inside `container`, whose width it fills.
-   * @param {Element} container
+   * @param {Element | ShadowRoot} container
    * @param {ViewerOptions & {title?: string}} options the title is the broadcast's name by default
    */
   constructor(container, options) {
-    const title = options.title ?? options.broadcast;
+    if (typeof container?.append !== 'function') throw new TypeError('the container must be an element');
     this.viewer = new Viewer(options);
+    const title = options.title ?? options.broadcast;
     this.#controls = new Controls(this.viewer, title, this);
     this.element = html('section', { class: 'spillway', tabindex: -1, 'aria-label': title },
       html('link', { rel: 'stylesheet', href: STYLESHEET }), this.#grid, this.#controls.element, this.viewer.sound.element);
@@ -53,7 +54,7 @@ export class Player {
   }
 
   toggleFullScreen() {
-    if (document.fullscreenElement === this.element) document.exitFullscreen();
+    if (this.element.matches(':fullscreen')) document.exitFullscreen(); // in a shadow root, the document's own element is the host
     else if (document.fullscreenEnabled) this.element.requestFullscreen();
   }
 

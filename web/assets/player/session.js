@@ -70,6 +70,17 @@ export class Session {
     }
   }
 
+  /**
+   * Returns where the session that follows this one is to be seated.
+   * @param {boolean} moving whether it is to be at another edge
+   * @param {boolean} played whether the viewer has had a picture or sound
+   * @returns {Placement}
+   */
+  placementOfNext(moving, played) {
+    if (!moving) return { ticket: this.ticket, replaces: this.id };
+    return played ? { ticket: this.ticket } : { avoid: this.ticket };
+  }
+
   /** The edge's name for it. */
   get id() {
     return this.connection.reply && sessionPath(this.connection.reply)?.split('/').at(-1);
@@ -79,6 +90,7 @@ export class Session {
   async poll(now) {
     await this.connection.sample(now);
     if (this.connection.closed) return;
+    if (this.connection.alive) this.connection.syncToken(now); // also in a hand-over, or this session would outlive its successor's revocation
     this.progress.sample(now, this.connection.stats);
     for (const line of this.lines) line.poll();
     if (this.lines.some((line) => line.draining)) this.#drainSeenAt = Math.min(this.#drainSeenAt, now);

@@ -30,6 +30,7 @@ export class Sound {
   }
 
   set volume(volume) {
+    if (Number.isNaN(Number(volume))) throw new RangeError('volume must be a number from 0 to 1');
     this.#volume = Math.min(Math.max(volume, 0), 1);
     this.#apply();
   }

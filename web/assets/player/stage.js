@@ -85,6 +85,7 @@ export class Stage {
   /** @param {number} now ms */
   #follow(now) {
     for (const picture of this.pictures.values()) picture.follow(now, this.newest?.line(picture.name), this.connected);
+    for (const line of this.#sessions.flatMap((session) => session.lines)) if (!this.pictures.has(line.name)) line.silence();
     this.#sound.resume();
     for (const session of this.#older) {
       for (const line of session.lines) if (this.newest?.line(line.name)?.sounding) line.silence();

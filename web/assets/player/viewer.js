@@ -1,4 +1,5 @@
 import { Backoff } from '../common/backoff.js';
+import { lackOfWebRTC } from '../common/connection.js';
 import { Doors } from '../common/doors.js';
 import { Refusal } from '../common/refusal.js';
 import { sleep } from '../common/sleep.js';
@@ -7,6 +8,7 @@ import { Lineup } from './lineup.js';
 import { Session } from './session.js';
 import { Sound } from './sound.js';
 import { Stage } from './stage.js';
+import { stateOf } from './state.js';
 import { Wait } from './wait.js';
 
 // How late a picture may change over to a new session.
@@ -18,11 +20,9 @@ const WAKE_GRACE_MS = 150;
 const FORESIGHT_MS = 2000;
 // An edge treats a layer as a ceiling, and sends the best one below it that the link carries.
 const LAYERS = { auto: 2, medium: 1, low: 0 };
-/** The reasons behind the state `busy`. */
-const BUSY = ['door-busy', 'busy', 'queued', 'measuring'];
 
 /** @typedef {keyof typeof LAYERS} Quality */
-/** @typedef {'connecting' | 'playing' | 'reconnecting' | 'not-live' | 'full' | 'busy' | 'too-thin' | 'failed' | 'closed'} State */
+/** @typedef {import('./state.js').State} State */
 /** Why a new session is needed. @typedef {'join' | 'lost' | 'drain' | 'lineup' | 'false-start'} Cause */
 
 /**
@@ -52,8 +52,7 @@ export class Viewer extends EventTarget {
   /** Paces what the doors' policy for offers does not: looks at a broadcast that is not live, and the browser's own errors. */
   #backoff = new Backoff();
   #wait = new Wait();
-  /** @type {Refusal | undefined} */
-  #refusal;
+  #refusal = lackOfWebRTC();
   /** The session that is being opened. @type {Session | undefined} */
   #next;
   #startedAt = performance.now();
@@ -71,6 +70,8 @@ export class Viewer extends EventTarget {
   /** @param {ViewerOptions} options */
   constructor(options) {
     super();
+    if (typeof options?.server !== 'string' || !options.broadcast) throw new TypeError('the options must have a server and a broadcast');
+    if (!Array.isArray(options.streams ?? [])) throw new TypeError('streams must be an array of names');
     this.#options = options;
     this.#doors = new Doors(options.server, options.token);
     this.#lineup = new Lineup(this.#doors, options.broadcast, options.streams);
@@ -86,7 +87,8 @@ export class Viewer extends EventTarget {
   /** Why there is no picture: the last refusal until a session is granted, or a reason of the viewer's own. */
   get refusal() {
     const now = performance.now();
-    if (!this.#stage.connected) return this.#wait.excuse(now) ?? this.#refusal;
+    const ended = this.#refusal?.reason === 'full' && this.#lineup.offAir;
+    if (!this.#stage.connected) return this.#wait.excuse(now, navigator.onLine) ?? (ended ? this.#lineup.excuse : this.#refusal);
     const rate = this.session?.progress.tooThin(now);
     if (rate !== undefined) return new Refusal('link-too-thin', `only ${Math.round(rate / 1000)} kbit/s arrive`);
     return this.#refusal ?? this.#lineup.denial ?? (this.#stage.onAir(now) ? undefined : this.#lineup.excuse);
@@ -117,7 +119,7 @@ export class Viewer extends EventTarget {
   }
 
   /**
-   * Takes the place of the token, from the next request on. The picture goes on, or starts if the old one was refused.
+   * Takes the place of the token, also for the running session. The streams that it allows go on, or start if the old one was refused.
    * @param {string | undefined} token
    */
   set token(token) {
@@ -139,13 +141,8 @@ export class Viewer extends EventTarget {
   /** @returns {State} */
   get state() {
     if (this.#closed) return 'closed';
-    const { refusal } = this;
-    if (refusal?.reason === 'link-too-thin') return 'too-thin';
-    if (this.#stage.connected && this.#stage.onAir(performance.now())) return 'playing';
-    if (refusal?.reason === 'full' || refusal?.reason === 'not-live') return refusal.reason;
-    if (refusal && !refusal.passing) return 'failed';
-    if (refusal && BUSY.includes(refusal.reason)) return 'busy';
-    return !this.#played && (!refusal || refusal.early || refusal.reason === 'no-picture') && !this.session?.connection.lost ? 'connecting' : 'reconnecting';
+    const playing = this.#stage.connected && this.#stage.onAir(performance.now());
+    return stateOf(this.refusal, playing, !this.#played && !this.session?.connection.lost);
   }
 
   /** Leaves the broadcast and frees the seat. */
@@ -187,9 +184,19 @@ export class Viewer extends EventTarget {
       this.#doors.rest();
     }
     this.#lineup.noteStanding(now, !this.#stage.onAir(now + FORESIGHT_MS));
-    if (this.session?.connection.alive && this.#lineup.due(now)) this.#lineup.look(now, this.session.ticket).catch(() => {}); // there is always the next look
-    if (this.session?.connection.alive) this.session.syncLayers(now, (name) => this.#layer(name));
+    if (this.session?.connection.alive) this.#tend(now, this.session);
     this.#announce(now);
+  }
+
+  /**
+   * Keeps a session that is alive in step with the broadcast and the chosen layers.
+   * @param {number} now ms
+   * @param {Session} session
+   */
+  #tend(now, session) {
+    if (this.#lineup.barred) return this.#stage.close(); // the next offer is told why
+    if (this.#lineup.due(now)) this.#lineup.look(now, session.ticket).catch(() => {}); // there is always the next look
+    session.syncLayers(now, (name) => this.#layer(name));
   }
 
   /**
@@ -202,7 +209,8 @@ export class Viewer extends EventTarget {
     if (session.connection.lost) return 'lost';
     if (session.draining(now)) return 'drain';
     if (session.progress.falseStart && !this.#restarted) return 'false-start';
-    return this.#lineup.names.every((name) => this.#stage.serves(name)) ? undefined : 'lineup';
+    const { names } = this.#lineup;
+    return session.lines.length === names.length && names.every((name) => this.#stage.serves(name)) ? undefined : 'lineup';
   }
 
   /** @param {number} now ms */
@@ -220,9 +228,10 @@ export class Viewer extends EventTarget {
     this.#wait.begin(now);
     try {
       // An audience that waits for the start looks, which costs a door far less than an offer.
-      const unsure = this.#lineup.unsure || this.#refusal?.reason === 'not-live';
+      const unsure = this.#lineup.unsure || this.#refusal?.reason === 'not-live' || (this.#refusal?.reason === 'full' && this.#lineup.offAir);
       // In a fleet that may be split, a stream that has ended is `unavailable`, and another may be live meanwhile.
-      if (this.#refusal?.reason === 'unavailable' && this.#lineup.due(now)) this.#lineup.look(now, this.session?.ticket).catch(() => {});
+      // A broadcast that has ended is still `full`, since its viewers keep their seats.
+      if (['unavailable', 'full'].includes(this.#refusal?.reason ?? '') && this.#lineup.due(now)) this.#lineup.look(now, this.session?.ticket).catch(() => {});
       if (unsure && !(await this.#lineup.look(now, this.session?.ticket))) throw new Refusal('not-live', 'the broadcast has no live stream');
       await this.#replaceSession(cause);
       this.#refusal = undefined;
@@ -238,7 +247,7 @@ export class Viewer extends EventTarget {
   /** @param {Refusal} refusal */
   #refused(refusal) {
     this.#refusal = refusal;
-    if (refusal.reason !== 'unreachable') this.#wait.end(); // the next request begins another
+    this.#wait.refuse(refusal);
   }
 
   /** @param {Cause} cause */
@@ -252,7 +261,7 @@ export class Viewer extends EventTarget {
     const session = (this.#next = await Session.create(this.#doors, choices, Math.min(this.#wait.since, askedAt)));
     const wanted = () => !this.#pageHidden && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost);
     try {
-      await session.request(this.#options.broadcast, this.#placement(moving), { wanted, refused: (refusal) => this.#refused(refusal) });
+      await session.request(this.#options.broadcast, old?.placementOfNext(moving, this.#played) ?? { edge: this.#options.edge }, { wanted, refused: (refusal) => this.#refused(refusal) });
       this.#wait.answer(performance.now());
       // A door speaks only of the ticket's edge, which may never have brought the picture.
       for (const line of session.lines) line.apart ||= !!old?.lines.some((last) => last.name === line.name && last.apart && last.first === undefined);
@@ -270,17 +279,6 @@ export class Viewer extends EventTarget {
     } finally {
       if (this.session !== session) session.close();
     }
-  }
-
-  /**
-   * @param {boolean} moving
-   * @returns {import('./request.js').Placement}
-   */
-  #placement(moving) {
-    const old = this.session;
-    if (!old) return { edge: this.#options.edge };
-    if (!moving) return { ticket: old.ticket, replaces: old.id };
-    return this.#played ? { ticket: old.ticket } : { avoid: old.ticket };
   }
 
   /** @param {string} name */

@@ -6,6 +6,8 @@ export class Wait {
   /** In ms; Infinity while there is no wait. */
   since = Infinity;
   #answered = false;
+  /** Whether the network failed the last request outright. */
+  #unrouted = false;
 
   /** @param {number} now ms */
   begin(now) {
@@ -18,19 +20,31 @@ export class Wait {
    */
   answer(now) {
     this.#answered ||= now - this.since < EXPLAIN_MS / 2;
+    this.#unrouted = false;
+  }
+
+  /**
+   * Takes a request's failure. A server's refusal ends the wait, and the next request begins another.
+   * @param {Refusal} refusal
+   */
+  refuse(refusal) {
+    if (refusal.reason === 'unreachable') this.#unrouted = refusal.unrouted;
+    else this.end();
   }
 
   end() {
     this.since = Infinity;
-    this.#answered = false;
+    this.#answered = this.#unrouted = false;
   }
 
   /**
    * Returns the reason for a wait that is about to be too long, for a viewer that hears no edge.
    * @param {number} now ms
+   * @param {boolean} [online] as the browser says. It also says no where only loopback works, so that is believed only beside a failure
    */
-  excuse(now) {
+  excuse(now, online = true) {
     if (now - this.since < EXPLAIN_MS) return undefined;
+    if (this.#unrouted) return online ? new Refusal('unreachable', 'no front door can be reached') : new Refusal('offline', 'this device has no network');
     if (this.#answered) return new Refusal('no-connection', "a session was granted, but no edge's media port answers");
     return new Refusal('door-busy', 'no front door has answered in time');
   }

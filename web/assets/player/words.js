@@ -18,9 +18,11 @@ const STATES = {
 
 /** These say more than "Connecting", "Reconnecting" or "busy". @type {Record<string, Notice | undefined>} */
 const WAITS = {
-  'door-busy': ['The servers are busy', 'None has answered yet. Stay on this page: it keeps trying.'],
+  'door-busy': ['The servers are busy', 'None has answered yet, or your connection is down. Stay on this page: it keeps trying.'],
   measuring: ['Checking for room', 'The servers are measuring how many viewers they can carry. Stay on this page: it keeps trying.'],
   'no-connection': ['The video cannot get through', 'A firewall may be blocking it. Stay on this page: it keeps trying.'],
+  offline: ['Offline', 'This device has no network. The picture will be back when it has.'],
+  unreachable: ['Reconnecting', 'No server can be reached. Stay on this page: it keeps trying.'],
   early: ['This link is not valid yet', 'Stay on this page: it starts by itself when the link does.'],
   'no-picture': ['Waiting for the picture', 'It will appear here as soon as there is one.'],
 };
@@ -30,7 +32,6 @@ const FAILURES = {
   expired: 'This link has expired. Ask for a new one.',
   unauthorized: 'This link is incomplete or damaged. Copy all of it, or ask for a new one.',
   revoked: 'This link has been withdrawn.',
-  forbidden: 'This link is not for this broadcast.',
   'unsupported-codec': 'This browser cannot play this kind of video. Try another browser.',
 };
 
@@ -62,6 +63,7 @@ function describeWait(ms) {
  * @returns {Notice}
  */
 export function describe(state, refusal) {
+  if (state === 'failed' && refusal?.reason === 'forbidden') return [STATES.failed[0], `This link does not allow it: ${refusal.message}.`];
   if (state === 'failed' && refusal) return [STATES.failed[0], FAILURES[refusal.expired ? 'expired' : refusal.reason] ?? refusal.message];
   if (state === 'busy' && refusal?.reason === 'queued') return ['You are in the queue', `Your turn comes in ${describeWait(refusal.waitMs)}. Stay on this page.`];
   return (['connecting', 'reconnecting', 'busy'].includes(state) && WAITS[refusal?.early ? 'early' : (refusal?.reason ?? '')]) || STATES[state];

@@ -34,6 +34,7 @@ export async function listDevices(menu, kind) {
   const named = devices.filter((entry) => entry.kind === kind && entry.label && entry.deviceId !== 'default');
   const chosen = menu.value;
   menu.replaceChildren(new Option('Default', ''), ...named.map(({ label, deviceId }) => new Option(label, deviceId, false, deviceId === chosen)));
+  if (chosen && named.length === 0) menu.add(new Option('As before', chosen, false, true));
 }
 
 /** Measures how loud a stream is. */

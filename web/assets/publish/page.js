@@ -1,10 +1,15 @@
 import { readAddress } from '../common/address.js';
+import { lackOfWebRTC } from '../common/connection.js';
 import { byId, html, setAttributes, setText, table } from '../common/dom.js';
+import { Doors } from '../common/doors.js';
 import { Meter } from '../common/meter.js';
 import { pickCodecs } from '../common/sdp.js';
 import { bitrate, count, size } from '../common/units.js';
 import { Loudness, capture, listDevices } from './capture.js';
+import { FrameWatch } from './frames.js';
 import { Publisher } from './publisher.js';
+import { Settings } from './settings.js';
+import { describe, describePriority } from './words.js';
 
 const REFRESH_MS = 500;
 const LEVEL_MS = 100;
@@ -32,12 +37,18 @@ const preview = byId('preview', HTMLVideoElement);
 const status = byId('status', HTMLElement);
 const layers = byId('layers', HTMLElement);
 const meter = new Meter();
+const noWebRTC = lackOfWebRTC();
+const frameWatch = new FrameWatch();
+const doors = new Doors(server);
+const saved = new Settings(location.pathname, [source, camera, microphone, height, codec, simulcast, sound, priority]);
 
 /** What is being previewed or sent. @type {{media: MediaStream, loudness?: Loudness} | undefined} */
 let opened;
 /** @type {Publisher | undefined} */
 let publisher;
 let opening = false;
+/** The link's priority when the field last took it. @type {string | undefined} */
+let linkPriority;
 
 /** Opens the chosen devices in place of any others, and returns their stream. */
 async function open() {
@@ -65,15 +76,17 @@ function release() {
 }
 
 async function start() {
+  if (noWebRTC) return showStatus(noWebRTC.message, 'bad');
   const address = readAddress(location.href);
   if (address.mistypedPriority && !priority.value) { // without one it would replace the sender on air
     return showStatus(`Refused: "${address.mistypedPriority}" in the link seems to be a mistyped priority. Mend the link, or give one here.`, 'bad');
   }
   const media = opened?.media ?? (await open());
   if (!media) return;
-  const [origin, apart] = [address.setting('origin'), address.flag('apart')];
+  const [origin, trail, apart] = [address.setting('origin'), address.setting('trail'), address.flag('apart')];
+  doors.token = token.value;
   publisher = new Publisher({
-    server, broadcast, stream, media, origin, apart, token: token.value.trim(), priority: priority.value, codec: codec.value, simulcast: simulcast.checked,
+    doors, broadcast, stream, media, origin, trail, apart, priority: priority.value, codec: codec.value, simulcast: simulcast.checked,
   });
   showControls();
   refresh();
@@ -86,6 +99,7 @@ function stop(problem) {
   release();
   layers.replaceChildren();
   setText(warnings, '');
+  takeLinkPriority();
   showControls();
   showStatus(problem ?? 'Not live', problem && 'bad');
 }
@@ -111,9 +125,23 @@ function showDevices() {
 function readLink() {
   const { setting } = readAddress(location.href);
   token.value = setting('token') ?? token.value;
-  priority.value = setting('priority') ?? priority.value;
+  takeLinkPriority();
   if (publisher) publisher.token = token.value;
   else showStatus('Not live');
+}
+
+/** Puts the link's priority in the field if it is new. While the page sends, the field shows the one that is in force. */
+function takeLinkPriority() {
+  if (publisher) return;
+  const linked = readAddress(location.href).setting('priority');
+  if (linked !== linkPriority) priority.value = linked ?? priority.value;
+  linkPriority = linked;
+  noteSettings();
+}
+
+function noteSettings() {
+  saved.save(linkPriority);
+  setText(byId('priority-effect', HTMLElement), describePriority(priority.value));
 }
 
 /**
@@ -126,15 +154,17 @@ function showStatus(text, tone) {
 }
 
 function refresh() {
+  const connection = publisher?.connection;
+  // A screen gives no frames while nothing on it changes.
+  const frozen = frameWatch.frozen(performance.now(), connection?.alive && source.value === 'camera' ? connection.stats : []);
   if (!publisher) return;
-  const { state, origin, refusal, connection } = publisher;
-  if (state === 'failed') return stop(`${refusal?.reason === 'replaced' ? 'Replaced' : 'Refused'}: ${refusal?.message}`);
-  if (state === 'live') showStatus(`Live on ${origin}`, 'good');
-  else if (state === 'standby') showStatus(`Standing by on ${origin}: another sender is on air`, 'warn');
-  else if (state === 'sending') showStatus(`Sending to ${origin}, and perhaps on air: no server says which`, 'warn');
-  else showStatus(`${state === 'connecting' ? 'Connecting' : 'Reconnecting'}${refusal ? `: ${refusal.message}` : ''}`, 'warn');
+  const [text, tone] = describe(publisher, frozen);
+  if (publisher.state === 'failed') return stop(text);
+  showStatus(text, tone);
   const soundEnded = opened?.media.getAudioTracks().some((track) => track.readyState === 'ended');
-  setText(warnings, [...(soundEnded ? [SOUND_ENDED] : []), ...(publisher.status.warnings ?? [])].join('\n'));
+  const linked = readAddress(location.href).setting('priority');
+  const pending = linked && linked !== linkPriority && linked !== priority.value && `The link's priority, ${linked}, counts once you stop and go live again.`;
+  setText(warnings, [soundEnded && SOUND_ENDED, pending, ...(publisher.status.warnings ?? [])].filter(Boolean).join('\n'));
   const sent = connection?.stats.filter((entry) => entry.type === 'outbound-rtp' && entry.kind === 'video') ?? [];
   if (sent.length > 0) layers.replaceChildren(table(HEADINGS, sent.map(layerRow).sort(([a], [b]) => b.localeCompare(a))));
 }
@@ -154,12 +184,13 @@ function layerRow(entry) {
 
 document.title = `Publish ${broadcast}/${stream} · Spillway`;
 setText(byId('name', HTMLElement), `${broadcast} / ${stream}`);
+for (const [value, label] of Object.entries(CODECS)) {
+  if (!noWebRTC && pickCodecs(RTCRtpSender.getCapabilities('video'), [value]).length > 0) codec.append(html('option', { value }, label));
+}
+linkPriority = saved.restore();
 readLink();
 showControls();
 showDevices();
-for (const [value, label] of Object.entries(CODECS)) {
-  if (pickCodecs(RTCRtpSender.getCapabilities('video'), [value]).length > 0) codec.append(html('option', { value }, label));
-}
 form.onsubmit = (event) => {
   event.preventDefault();
   if (publisher) stop();
@@ -170,6 +201,7 @@ button.onclick = (event) => {
   if (event.detail > 1) event.preventDefault();
 };
 previewButton.onclick = open;
+form.oninput = noteSettings;
 for (const control of [source, camera, microphone, height, sound]) control.onchange = () => (opened ? open() : showControls());
 navigator.mediaDevices?.addEventListener('devicechange', showDevices);
 addEventListener('hashchange', readLink);

@@ -1,11 +1,13 @@
 import { Backoff } from '../common/backoff.js';
 import { Connection } from '../common/connection.js';
-import { Doors, sessionPath } from '../common/doors.js';
+import { sessionPath } from '../common/doors.js';
 import { Refusal } from '../common/refusal.js';
 import { pickCodecs } from '../common/sdp.js';
 import { sleep } from '../common/sleep.js';
 import { encodings, refit } from './layers.js';
 import { Uplink } from './uplink.js';
+
+/** @import { Doors } from '../common/doors.js' */
 
 const TICK_MS = 100;
 // An origin sends a receiver report every 100 ms: this is six of them missed.
@@ -24,11 +26,11 @@ const DISMISSALS = ['replaced', 'revoked'];
 
 /**
  * @typedef {object} PublisherOptions
- * @property {string} server base URL of any node
+ * @property {Doors} doors which outlive it, so that the next publisher knows all that this one has learnt of
  * @property {string} broadcast
  * @property {string} stream
- * @property {string} [token]
  * @property {string} [priority] a sender that gives one stands by while it is outranked
+ * @property {string} [trail] how much later than the stream's other senders this one gets the picture; none by default
  * @property {string} [origin] a first choice
  * @property {boolean} [apart] whether to wait for an origin that has no other sender of the stream
  * @property {MediaStream} media at most one video track and one audio track
@@ -40,6 +42,7 @@ const DISMISSALS = ['replaced', 'revoked'];
  * What an origin says of a sender's session.
  * @typedef {object} Status
  * @property {'starting' | 'on-air' | 'standby' | 'ended'} state
+ * @property {boolean} [takes_over] whether a standby outranks the sender on air
  * @property {string[]} [warnings]
  * @property {number} [quiet_ms] how long it has had no media
  * @property {string} [reason] why it has ended
@@ -54,11 +57,14 @@ export class Publisher {
   refusal;
   /** @type {Status} */
   status = { state: 'starting' };
+  /** Whether a session has been granted and could not connect, since one was last alive. */
+  blocked = false;
   #options;
   #doors;
   #backoff = new Backoff();
   #uplink = new Uplink();
   #closed = false;
+  #wasAlive = false;
   /** The connection that is being opened. @type {Connection | undefined} */
   #next;
   #statusDueAt = 0;
@@ -76,7 +82,7 @@ export class Publisher {
   /** @param {PublisherOptions} options */
   constructor(options) {
     this.#options = options;
-    this.#doors = new Doors(options.server, options.token);
+    this.#doors = options.doors;
     this.#run();
   }
 
@@ -98,7 +104,7 @@ export class Publisher {
     // A refusal of the next session does not end one that may still be heard.
     const mayBeHeard = connection?.heard && !connection.ended && connection.peer.connectionState !== 'failed' && this.status.state !== 'ended';
     if (refusal && !refusal.passing && (!mayBeHeard || DISMISSALS.includes(refusal.reason))) return 'failed';
-    if (!connection?.alive) return refusal || connection?.lost ? 'reconnecting' : 'connecting';
+    if (!connection?.alive) return this.#wasAlive ? 'reconnecting' : 'connecting';
     if (performance.now() - this.#statusAt > STATUS_LIFE_MS) return 'sending';
     if (this.status.state === 'standby') return 'standby';
     return this.status.state === 'on-air' ? 'live' : 'connecting';
@@ -111,6 +117,7 @@ export class Publisher {
 
   /** Ends the publication. The media's tracks stay with their owner. */
   close() {
+    if (!this.#closed) this.#doors.rest();
     this.#closed = true;
     this.#next?.close();
     this.connection?.close();
@@ -130,14 +137,17 @@ export class Publisher {
       if (this.connection?.ended) await Promise.race([this.#askStatus(), sleep(STATUS_TIMEOUT_MS)]);
       else if (now >= this.#statusDueAt) this.#askStatus();
       const mayAsk = this.#going && (this.refusal?.passing ?? true) && this.#backoff.ready(now);
-      if (this.connection?.alive) this.#recover();
+      if (this.connection?.alive) this.#recover(now);
       else if (mayAsk && (this.connection?.lost ?? true)) await this.#publish();
       await sleep(TICK_MS);
     }
     this.close();
   }
 
-  #recover() {
+  /** @param {number} now ms */
+  #recover(now) {
+    this.connection?.syncToken(now);
+    [this.#wasAlive, this.blocked] = [true, false];
     this.#backoff.reset();
     this.#unreached = [];
     this.#transitMs = TRANSIT_MS;
@@ -192,7 +202,7 @@ export class Publisher {
       if (wanted()) this.refusal = Refusal.from(error, 'browser');
     }
     clearInterval(sampling);
-    if (!wanted()) this.#doors.rest();
+    if (!wanted() && !this.#closed) this.#doors.rest(); // once closed, they may be searching for another publisher
     if (this.connection !== next) next.close();
     this.#backoff.failed(performance.now(), this.refusal?.retryAfterMs);
   }
@@ -215,17 +225,18 @@ export class Publisher {
    */
   #avoid(connection) {
     const origin = originOf(connection);
+    this.blocked ||= !connection.heard;
     if (origin && !(connection.heard && this.#unreached.includes(origin))) {
       this.#unreached = [...this.#unreached.filter((other) => other !== origin), origin].slice(-MAX_AVOIDED);
     }
   }
 
   #path() {
-    const { broadcast, stream, priority, origin, apart } = this.#options;
-    const query = new URLSearchParams({ ...(priority && { priority }), ...(origin && { origin }), ...(apart && { apart: '' }) });
+    const { broadcast, stream, priority, origin, apart, trail = '0' } = this.#options;
+    const query = new URLSearchParams({ trail, encoder: 'own', markers: 'exact', ...(priority && { priority }), ...(origin && { origin }), ...(apart && { apart: '' }) });
     if (this.#unreached.length > 0) query.set('avoid', this.#unreached.join());
     if (this.#resume) query.set('resume', this.#resume);
-    else query.set('waited', String(Math.max(Date.now() - this.#beganAt, 0)));
+    query.set('waited', String(Math.max(Date.now() - this.#beganAt, 0)));
     return `/whip/${encodeURIComponent(broadcast)}/${encodeURIComponent(stream)}${query.size > 0 ? `?${query}` : ''}`;
   }
 
