@@ -85,25 +85,47 @@ test('the picture goes on when the next edge drains too', async (t) => {
   assert.ok(stood <= 1000, `the picture stood for ${stood} ms`);
 });
 
-// The second door is shown the ticket of the edge that failed, which is on its own side.
-test('the word that two sides are apart outlasts a session that never brings a picture', async (t) => {
-  const cluster = await Cluster.start(t, { edges: 3 });
-  await cluster.send([{ stream: 'game' }]);
-  const page = await openPage(t, `${cluster.door}/watch/cup?edge=edge-1#token=${cluster.token}`);
-  await plays(page, 'game');
-  await page.evaluate(`{
+// The page is told other names in its first session, as if that were on the far side of a split.
+test('a drain into another publication asks again with the very last frames, and plays nothing of the session between', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 2 });
+  await cluster.send([{ stream: 'game', audio: '32kbit' }]);
+  const page = await openPage(t, 'about:blank');
+  await page.addInitScript(`{
     const { fetch } = window;
-    window.fetch = async (url, init) => {
-      const response = await fetch(url, init);
-      if (response.status !== 201 || window.failed) return response;
-      window.failed = response.headers.get('Location');
-      const answer = (await response.text()).replace(/^a=ice-pwd:.*/gm, 'a=ice-pwd:one-that-no-edge-has-given');
-      return new Response(answer, { status: 201, headers: [...response.headers, ['Spillway-Apart', '1']] });
+    const { getContributingSources } = RTCRtpReceiver.prototype;
+    const { addTransceiver } = RTCPeerConnection.prototype;
+    window.offers = [];
+    window.fetch = (url, init) => {
+      if (init?.method === 'POST') offers.push(Object.fromEntries(new URL(url).searchParams));
+      return fetch(url, init);
     };
-    window.first = player.viewer.session;
+    RTCPeerConnection.prototype.addTransceiver = function (...args) {
+      const transceiver = addTransceiver.apply(this, args);
+      transceiver.receiver.far = !window.sessions;
+      return transceiver;
+    };
+    RTCRtpReceiver.prototype.getContributingSources = function () {
+      return getContributingSources.call(this).map((mark) => ({ ...mark, source: this.far && mark.source % 2 ? 7 : mark.source }));
+    };
+  }`);
+  const heard = () => until('audio', () => page.evaluate('performance.now() - player.viewer.pictures[0].voice.heard?.at < 200'));
+  await page.goto(`${cluster.door}/watch/cup?edge=edge-1#token=${cluster.token}`);
+  await plays(page, 'game');
+  await heard();
+  await page.evaluate(`{
+    window.sessions = new Set();
+    window.used = new Set();
+    setInterval(() => {
+      const { session, pictures } = player.viewer;
+      sessions.add(session);
+      if (session.lines.some((line) => line.audio.track.enabled || pictures.some((picture) => picture.line === line))) used.add(session);
+    }, 5);
   }`);
   await cluster.inflict('edge-1', 'drained');
-  await until('a third session', () => page.evaluate('window.failed && player.viewer.session !== first && !failed.endsWith(player.viewer.session.id)'));
-  assert.equal(await page.evaluate('player.viewer.session.lines[0].apart'), true);
+  await until('a later session to play', () => page.evaluate('used.size > 1'));
   await plays(page, 'game');
+  await heard();
+  assert.deepEqual(await page.evaluate('[...sessions].map((session) => used.has(session))'), [true, false, true]);
+  assert.match(String(await page.evaluate('offers.at(-1).seen')), /^7:\d+:\d+$/);
+  assert.match(String(await page.evaluate('offers.at(-1).heard')), /^7:\d+:\d+/);
 });

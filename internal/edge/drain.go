@@ -2,14 +2,9 @@ package edge
 
 import (
 	"context"
-	"encoding/binary"
 	"time"
 
-	"github.com/pion/rtcp"
-
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/rtc/sdp"
-	"spillway.example/spillway/internal/rtc/transport"
 )
 
 const (
@@ -129,22 +124,6 @@ func (v *viewer) depart(now mono.Time) {
 			s.sound.track.Hint(uint32(after))
 			if v.overlaps {
 				v.soundUntil = now.Add(drainOverlap)
-			}
-		}
-	}
-}
-
-// nameNextKeyframes tells a departing viewer that it may go on with the keyframes of a sender that has just taken over.
-func (v *viewer) nameNextKeyframes(now mono.Time, conn *transport.Conn) {
-	if v.leaveBy == 0 || !v.matchesKeys {
-		return
-	}
-	for i := range v.streams {
-		s := &v.streams[i]
-		for stamp := range s.frames.KeysOfNextSender(now) {
-			notice := rtcp.ApplicationDefined{SSRC: s.video.SSRC, Name: sdp.NextKeyframe, Data: binary.BigEndian.AppendUint32(nil, uint32(stamp))}
-			if packet, err := notice.Marshal(); err == nil {
-				conn.WriteRTCP(packet)
 			}
 		}
 	}

@@ -55,6 +55,7 @@ const (
 const (
 	// MaxPayload keeps a viewer's packet within 1,200 bytes with every header
 	// that an edge may add: RTP 12, CSRC 4, extensions 12, RTX 2, SRTP tag 16.
+	// During a drain, a keyframe that names its publication has a second CSRC, and may take 1,204.
 	MaxPayload = 1154
 	// MaxFramePayloads bounds a frame at about 2.3 MB. Browsers buffer no more packets than this.
 	MaxFramePayloads = 2048
@@ -81,8 +82,8 @@ type Frame struct {
 	Alone bool
 	// Deaf marks the video frames of a sender that takes no keyframe requests, or ignores them.
 	Deaf bool
-	// Ambiguous, at an edge, says that another side of a split fleet may have a different picture at this position.
-	Ambiguous bool
+	// Publication is set at an edge.
+	Publication Publication
 	// Skew, on video frames, is how far this layer's positions may lie above another's for the same picture. Slip is how
 	// much later than its position this frame's picture may be besides, because its layer has stood still. A viewer
 	// that changes layers must skip its last frame's Slip, and the greater Skew of that frame and the keyframe.

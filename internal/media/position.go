@@ -34,11 +34,13 @@ func (p Position) Timestamp(c Codec) uint32 {
 	return uint32(p)
 }
 
-// FrameTimestamp is Timestamp for a frame that goes to a viewer. It is odd or even as p is, on any
-// clock, since that is how a viewer tells the timelines of a split fleet apart.
-func (p Position) FrameTimestamp(c Codec) uint32 {
-	timestamp := p.Timestamp(c)
-	return timestamp + (timestamp^uint32(p))&1
+// Until returns how far past p the nearest position lies that has the given timestamp on the codec's clock.
+func (p Position) Until(timestamp uint32, c Codec) Position {
+	ticks := Position(int32(timestamp - p.Timestamp(c)))
+	if c == Opus {
+		return ticks * 15 / 8
+	}
+	return ticks
 }
 
 // Nearest returns the position closest to p that has the given video timestamp.

@@ -12,11 +12,13 @@ func TestNearestCrossesTheWrap(t *testing.T) {
 	}
 }
 
-func TestSoundIsSentOnItsTimelinesKindOfTick(t *testing.T) {
-	for p := 1_800_000_000 * Second; p < 1_800_000_000*Second+100; p++ {
-		this, next := p.FrameTimestamp(Opus), (p + Ticks(20*time.Millisecond)).FrameTimestamp(Opus)
-		if this%2 != uint32(p%2) || this-p.Timestamp(Opus) > 1 || next-this != 960 {
-			t.Fatalf("%d is sent as %d, and the next frame as %d", p, this, next)
+func TestUntilFindsATimestampOnEitherClock(t *testing.T) {
+	const p = 1_800_000_000*Second + 14
+	for _, codec := range []Codec{H264, Opus} {
+		for _, past := range []Position{-Second / 50, 0, 3 * Second} {
+			if got := p.Until((p + past).Timestamp(codec), codec); got != past {
+				t.Errorf("%v: %d ticks were read as %d", codec, past, got)
+			}
 		}
 	}
 }

@@ -49,7 +49,6 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 		}
 	}
 	grant.NotLive = slices.DeleteFunc(grant.NotLive, func(stream string) bool { return e.node.doubt(id(stream)) != nil })
-	grant.Split = e.node.lowest().Split()
 	return grant, err
 }
 

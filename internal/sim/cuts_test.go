@@ -9,9 +9,8 @@ func init() {
 	schedules["lone-restart"] = schedule{loneRestart(false), 3}
 	schedules["lone-restart-rejects"] = schedule{loneRestart(true), 0}
 	schedules["three-sides-drain"] = schedule{threeSidesDrain(8*time.Second, 9*time.Second), 10}
-	schedules["three-sides-drain-soon"] = schedule{threeSidesDrain(800*time.Millisecond, 1500*time.Millisecond), 0}
+	schedules["three-sides-drain-soon"] = schedule{threeSidesDrain(800*time.Millisecond, 1500*time.Millisecond), 30}
 	knownIssues["a-lone-node-says-not-live"] = knownIssue{"lone-restart-rejects", `told that the stream is not live`, 1, 3}
-	knownIssues["three-sides-repeat-pictures"] = knownIssue{"three-sides-drain-soon", `P2`, 18, 600}
 }
 
 // loneRestart restarts a node that is origin and edge, while it is cut off from all others.
@@ -35,7 +34,6 @@ func loneRestart(rejects bool) func(*world) {
 }
 
 // threeSidesDrain cuts a fleet in three, with a sender of the same camera on each side, and drains an edge some time later.
-// The two sides whose senders take over keep to the same ticks.
 func threeSidesDrain(soonest, latest time.Duration) func(*world) {
 	return func(w *world) {
 		l, _ := w.smallLayout(seats, 3)

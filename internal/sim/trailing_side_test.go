@@ -2,14 +2,14 @@ package sim
 
 import "time"
 
-// splitDrainTrailing is splitDrain to a side that has everything later. Only the sound has the same bytes there.
+// splitDrainTrailing is splitDrain to a side that has everything later. Its sender says so.
 func splitDrainTrailing(w *world) {
 	l, _ := w.smallLayout(seats, 2)
 	l.origins, l.seats, l.sound, l.deaf, l.thinning, l.senderQuery = 2, 20, true, true, 1, "?origin=origin-1&priority=2"
 	l.viewerPath.Delay, l.viewerPath.Loss, l.group = between(w, 5*time.Millisecond, 30*time.Millisecond), 0, 500*time.Millisecond
 	w.start(l)
 	behind := between(w, 650*time.Millisecond, 800*time.Millisecond)
-	w.publish("?origin=origin-2&priority=1").behind = behind
+	w.publish("?origin=origin-2&priority=1&trail=" + behind.String()).behind = behind
 	time.Sleep(3 * time.Second)
 	w.divide([]*server{w.origins[1], w.edges[1]})
 	time.Sleep(8 * time.Second)

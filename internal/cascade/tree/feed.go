@@ -51,7 +51,8 @@ type feed struct {
 
 	// Edges.
 	assembler assembler
-	floor     media.Position // the pictures up to it may have been shown
+	floor     media.Position    // the pictures up to it may have been shown
+	named     media.Publication // as its frames describe it
 }
 
 // carry makes a publication the one that its stream shows, starting at chunk first.
@@ -100,7 +101,8 @@ func (n *Node) release(now mono.Time, f *feed, chunk *wire.Chunk) {
 	frame, stuck := f.assembler.add(chunk, f.floor)
 	if frame != nil {
 		f.date(now, frame)
-		frame.Ambiguous = n.sharesTicks(now, f)
+		f.named.Lag = f.lag + max(f.source.trail.OrDefault(), f.source.skipped)
+		frame.Publication = f.named
 		last := &f.record.shown
 		*last = shown{max(last.position, frame.Position), f.id, f.source, max(last.by, now.Add(-max(frame.Age-f.doubt, 0)))}
 		n.Sink.Frame(now, f.record.stream, frame)

@@ -78,7 +78,7 @@ func (n *Node) adopt(now, at mono.Time, r *record, offered identity, offer *wire
 	}
 	f := n.carry(now, r, offered, offer.Seed)
 	f.source, f.follows, f.lead = sourceOf(at, offer.Source), offer.Follows, offer.Lead
-	f.floor = r.shown.floorFor(offer, f.source, offered.frameAt, offer.Doubt+now.Sub(at))
+	r.shown.fit(f, offer, offered.frameAt, offer.Doubt+now.Sub(at))
 	f.intake = intake{window: repair.NewWindow[*wire.Chunk](offer.Seed, windowSpan), movedAt: now}
 	if n.Tier == Edge {
 		n.Sink.Begin(r.stream)

@@ -37,8 +37,6 @@ type record struct {
 	feed  *feed    // that publication, while it is carried
 	shown shown
 
-	begunAt mono.Time // at an edge: of the first in a run of publications that were each fitted to the one before
-
 	gotAt  mono.Time // when the node last had all that the origin had sent
 	fedAt  mono.Time // when its viewers last had nothing to gain by moving
 	served served

@@ -37,7 +37,7 @@ type source struct {
 	trail     signal.Trail
 	skipped   time.Duration // the trail that it went on air with, which may be a measured one
 	opening   int64         // the digest of this session's first sample
-	second    bool          // of two sides: it has the later turn at asking, and the odd ticks
+	second    bool          // of two sides: it has the later turn at asking
 }
 
 func sourceOf(at mono.Time, s wire.Source) source {

@@ -92,11 +92,8 @@ func (p *Publication) flush(now mono.Time) {
 }
 
 func (p *Publication) forward(now mono.Time, f heldFrame) {
-	// The two sides of a split keep to even and to odd ticks, so that neither takes the other's cursors for its own.
 	f.Position = max(f.Position+p.shift, p.latest[f.Track]+1)
-	if (f.Position%2 != 0) != p.source.second {
-		f.Position++
-	}
+	f.Position += f.Position & 1 // odd CSRCs are names
 	p.latest[f.Track] = f.Position
 	if f.Key && f.Position.After(p.floor) {
 		p.opened |= keyframe.Only(f.Track)
@@ -260,14 +257,19 @@ type shown struct {
 	by          mono.Time // its origin had it no later
 }
 
-// floorFor returns the position up to which an offered publication may hold what the edge has shown.
-func (s *shown) floorFor(offer *wire.Offer, from source, frameAt mono.Time, doubt time.Duration) media.Position {
-	doubt += max(from.trailBehind(s.source, s.by), from.skipped)
-	switch {
-	case s.by == 0, s.publication == offer.Epoch.Publication, from.follows(s.source), from.sessionAt.Add(-doubt) > s.by:
-		return s.position
-	case s.publication == offer.Follows:
-		return s.position + offer.Lead
+// fit relates a new feed, whose origin had its newest frame at frameAt, to what the edge has shown. The feed's floor is the
+// position up to which it may hold those pictures. Its lead serves viewers who have seen more of the last publication elsewhere.
+func (s *shown) fit(f *feed, offer *wire.Offer, frameAt mono.Time, doubt time.Duration) {
+	f.floor, f.named = s.position, media.Publication{Name: media.PublicationName(f.id) | 1}
+	if s.by == 0 || s.publication == f.id || f.source.follows(s.source) {
+		return
 	}
-	return max(s.position, offer.Position+media.Ticks(s.by.Sub(frameAt)+doubt+offer.Lag))
+	slack := doubt + max(f.source.trailBehind(s.source, s.by), f.source.skipped)
+	f.named.Concurrent, f.named.Lead = f.source.sessionAt.Add(doubt) < s.by.Add(-doubt), offer.Lead
+	if s.publication != offer.Follows {
+		f.named.Lead = offer.Position + media.Ticks(s.by.Sub(frameAt)+slack+offer.Lag) - s.position
+	}
+	if f.source.sessionAt.Add(-slack) <= s.by {
+		f.floor += max(f.named.Lead, 0)
+	}
 }

@@ -1,11 +1,6 @@
 package tree
 
-import "spillway.example/spillway/internal/base/mono"
-
-// The sides of a split fleet place one encoder's pictures on timelines of their own, and a mover's cursor does not say on
-// which it was made. So two sides keep to even and to odd ticks. Where they may not have agreed on that, no cursor is believed.
-
-// takesSecond reports whether the sender will have the odd ticks when it goes on air, and the later turn at asking.
+// takesSecond reports whether the sender will have the later turn at asking when it goes on air.
 func (p *Publication) takesSecond() bool {
 	air := &p.record.air
 	switch {
@@ -15,21 +10,4 @@ func (p *Publication) takesSecond() bool {
 		return air.second
 	}
 	return !air.second
-}
-
-// sharesTicks reports whether an edge's feed may have the same ticks as another side's: there may be three sides, or the stream began during the split.
-func (n *Node) sharesTicks(now mono.Time, f *feed) bool {
-	r, apart := f.record, 0
-	if f.follows == 0 || r.begunAt == 0 {
-		r.begunAt = r.taken.startedAt
-	}
-	for _, origin := range n.origins {
-		if len(origin.lostWith) == 0 && (origin.reachedAt != 0 || !origin.unanswered(now)) {
-			continue
-		}
-		if apart++; apart > 1 || origin.reachedAt < r.begunAt {
-			return true
-		}
-	}
-	return false
 }

@@ -55,8 +55,6 @@ type Grant struct {
 	MinBitrate int
 	// Stagger is how much longer than others a viewer should bear its edge's silence, so that they do not all move at once.
 	Stagger time.Duration
-	// Apart says that the door has no word of the edge that the viewer is leaving, whose timestamps may be of another timeline.
-	Apart bool
 }
 
 // The reasons that a viewer gives by itself.
@@ -105,7 +103,6 @@ func (s Signaller) Post(ctx context.Context, endpoint, offer string) (*Grant, er
 		Node:   cmp.Or(response.header.Get("Spillway-Edge"), response.header.Get("Spillway-Origin")),
 		Resume: response.header.Get("Spillway-Resume"),
 		Ticket: response.header.Get("Spillway-Ticket"),
-		Apart:  response.header.Get("Spillway-Apart") != "",
 		Doors:  links(response.header, "alternate"),
 	}
 	grant.MinBitrate, _ = strconv.Atoi(response.header.Get("Spillway-Min-Bitrate")) // zero if there is none

@@ -73,7 +73,7 @@ func (l Line) Extension(uri string) uint8 {
 type Local struct {
 	transport.Credentials
 	Identity *transport.Identity
-	Overlaps bool // its offer has the flags sdp.Overlap, sdp.MatchKeys and sdp.AsksAgain
+	Overlaps bool // its offer has the flags sdp.Overlap, sdp.Names and sdp.AsksAgain
 }
 
 // NewLocal draws fresh ICE credentials. An identity may serve any number of sessions.
@@ -99,7 +99,7 @@ func (l Local) Offer(lines []Line) string {
 	}
 	w.line("\r\na=msid-semantic: WMS")
 	if l.Overlaps {
-		w.line("a=" + sdp.Overlap + "\r\na=" + sdp.MatchKeys + "\r\na=" + sdp.AsksAgain)
+		w.line("a=" + sdp.Overlap + "\r\na=" + sdp.Names + "\r\na=" + sdp.AsksAgain)
 	}
 	for mid, line := range lines {
 		w.WriteString(line.header)

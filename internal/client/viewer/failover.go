@@ -63,6 +63,7 @@ func (c cursor) covers(timestamp uint32) bool {
 // supervise drops the sessions that are over, and starts or ends the search for
 // another. It returns when the verdict could next change.
 func (v *Viewer) supervise(now mono.Time) mono.Time {
+	v.startOver()
 	v.settle(now)
 	v.reap(now, v.successor)
 	v.reap(now, v.current)
@@ -205,7 +206,7 @@ func (v *Viewer) admit(now mono.Time, asked offered, grant *dial.Grant) {
 		v.end(now, errNoCodec)
 		return
 	}
-	v.ticket.text, v.lastWord = grant.Ticket, lastWord{}
+	v.leftTicket, v.ticket.text, v.lastWord = v.ticket.text, grant.Ticket, lastWord{}
 	v.wait.granted = v.wait.granted || now.Sub(v.wait.since) < explainAfter/2
 	if v.doors, v.policy.Shared = v.doors.Learn(grant.Doors), ""; len(grant.Doors) > 0 && len(v.doors.All) > 1 && v.doors.All[0] == asked.Door {
 		v.policy.Shared = asked.Door
@@ -218,9 +219,7 @@ func (v *Viewer) admit(now mono.Time, asked offered, grant *dial.Grant) {
 	if v.current == nil {
 		v.current = s
 	} else {
-		// A door speaks only of the ticket's edge, which may be that of a successor that has failed.
-		v.successor, v.current.leftApart = s, v.current.leftApart || grant.Apart
-		s.apart = v.current.leftApart
+		v.successor = s
 	}
 	if !silent {
 		v.announce(s)
@@ -272,7 +271,7 @@ func (v *Viewer) deliver(now mono.Time, t *receiveTrack, frame *assemble.Frame) 
 	if now >= s.deadline() {
 		return false // it lay behind a hole. The next edge has been given a cursor before it, and may send it too.
 	}
-	if s == v.current && v.successor != nil && (v.successor.tracks[t.line].shown || v.successor.tracks[t.line].apart) {
+	if s == v.current && v.successor != nil && v.successor.tracks[t.line].shown {
 		return false
 	}
 	if t.overlaps(frame) {
@@ -282,10 +281,7 @@ func (v *Viewer) deliver(now mono.Time, t *receiveTrack, frame *assemble.Frame) 
 		if v.cursors[t.line].covers(frame.Timestamp) {
 			return false
 		}
-		v.cursors[t.line], v.shownAt[t.line] = cursor{frame.Timestamp, true}, now
-		if frame.Key || t.audio {
-			v.showings[t.line].note(now, frame)
-		}
+		v.cursors[t.line], v.played[t.line] = cursor{frame.Timestamp, true}, played{t.names.at(frame.Timestamp), now}
 		if heard := t.heardAlone(now, frame.Timestamp); heard.set || !t.audio {
 			v.listening[t.stream] = heard
 		}

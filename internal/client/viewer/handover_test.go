@@ -1,16 +1,12 @@
 package viewer
 
 import (
-	"encoding/binary"
+	"fmt"
 	"testing"
 	"time"
 
-	"github.com/pion/rtcp"
-
-	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
-	"spillway.example/spillway/internal/rtc/sdp"
+	"spillway.example/spillway/internal/media"
 )
 
 const (
@@ -18,89 +14,102 @@ const (
 	pause                            = (firstAfterPause - lastBeforePause) * frameTime
 )
 
-// drainOverAPause drains an edge whose stream then pauses for less than sideLag, and goes on at the next edge with a
-// keyframe, on ticks of the given parity. The old edge names a keyframe, if any, that long after the next edge has sent its own.
-// It returns the longest gap.
-func drainOverAPause(t *testing.T, parity int, named uint32, late time.Duration) (gap time.Duration) {
+const firstName, otherName = 11, 13
+
+// watchNamed lets the viewer play a named publication for a while.
+func (w *world) watchNamed() *edge {
+	w.run(time.Millisecond)
+	w.edges[0].publication = firstName
+	w.run(1199 * time.Millisecond)
+	return w.edges[0]
+}
+
+// drainOverAPause drains an edge whose stream then pauses, and goes on at the next edge with a keyframe of the given publication.
+func drainOverAPause(t *testing.T, next media.PublicationName) (gap time.Duration, offers int) {
 	inWorld(t, func(w *world) {
-		w.run(1200 * time.Millisecond)
-		old := w.edges[0]
+		old := w.watchNamed()
 		old.drainAfter = lastBeforePause
 		w.door = func(string) (*dial.Grant, error) {
 			grant := w.grant()
-			w.edges[1].from, w.edges[1].parity = firstAfterPause, parity
+			e := w.edges[len(w.edges)-1]
+			e.from, e.publication = firstAfterPause, next
 			return grant, nil
 		}
 		w.run(time.Duration(lastBeforePause+1-w.live()) * frameTime)
 		old.late = group // it has nothing more before the keyframe, at which it stops
-		if named != 0 {
-			w.at(w.now.Add(time.Duration(firstAfterPause-w.live())*frameTime+late), func(mono.Time) {
-				notice, _ := rtcp.ApplicationDefined{SSRC: 7, Name: sdp.NextKeyframe, Data: binary.BigEndian.AppendUint32(nil, named)}.Marshal()
-				sealed, _ := old.keys.SealRTCP(notice)
-				old.toViewer(sealed)
-			})
-		}
 		w.run(2 * time.Second)
-		gap = w.longestGap()
+		gap, offers = w.longestGap(), len(w.requests)
+		if ticket := w.requests[offers-1].Query().Get("ticket"); ticket != "from-edge-0" {
+			w.t.Errorf("the last offer had the ticket %s, and not the drained edge's", ticket)
+		}
 	})
-	return gap
+	return gap, offers
 }
 
 func TestASendersPauseDuringADrainCostsOnlyThePause(t *testing.T) {
-	if gap := drainOverAPause(t, 0, 0, 0); gap > pause {
-		t.Errorf("the picture stood for %v over a pause of %v", gap, pause)
+	if gap, offers := drainOverAPause(t, firstName); gap > pause || offers != 2 {
+		t.Errorf("the video froze for %v over a pause of %v, after %d offers", gap, pause, offers)
 	}
 }
 
-// A change of sender changes the parity of the ticks, as crossing a split does.
-func TestATakeoverDuringADrainCostsOnlyItsPause(t *testing.T) {
-	for _, late := range []time.Duration{-frameTime, 5 * frameTime} {
-		if gap := drainOverAPause(t, 1, firstAfterPause*frameTicks+1, late); gap > pause+max(late, 0) {
-			t.Errorf("the picture stood for %v over a pause of %v, with the old edge's word %v late", gap, pause, late)
-		}
+func TestATakeoverDuringADrainCostsItsPauseAndOneJoin(t *testing.T) {
+	const join = 10 * oneWay
+	if gap, offers := drainOverAPause(t, otherName); gap > pause+join || offers != 3 {
+		t.Errorf("the video froze for %v over a pause of %v, after %d offers", gap, pause, offers)
 	}
 }
 
-func TestAKeyframeOnOtherTicksIsSkippedUnlessTheOldEdgeNamesThatOne(t *testing.T) {
-	for _, named := range []uint32{0, firstAfterPause*frameTicks + 3} {
-		if gap := drainOverAPause(t, 1, named, -frameTime); gap < pause+group*frameTime {
-			t.Errorf("with %d named, the group was shown: the longest gap was %v", named, gap)
-		}
+func TestADrainToALateSideOfASplitRepeatsNothing(t *testing.T) {
+	for _, late := range []int{10, group * 3 / 4, 2 * group, 4 * group} {
+		drainToALateSide(t, late, false)
 	}
 }
 
-func TestADrainToASideThatTrailsByOverHalfASecondRepeatsNothing(t *testing.T) {
-	for _, late := range []int{group * 3 / 4, 2 * group, 4 * group} {
-		drainToASideThatTrails(t, late, 0)
-	}
+func TestADrainAcrossASplitRepeatsNothingThoughTheFirstEdgeThereFails(t *testing.T) {
+	drainToALateSide(t, 10, true)
 }
 
-func TestADrainToASideThatTrailsWithOtherBytesRepeatsNothing(t *testing.T) {
-	if !testkit.ExpectFailure(t, `picture \d+ came after picture \d+`) {
-		drainToASideThatTrails(t, 2*group, 1)
-	}
-}
-
-func drainToASideThatTrails(t *testing.T, late int, encoder byte) {
+// drainToALateSide has the old edge play on. The others start at their first keyframe after the frame that the offer names.
+func drainToALateSide(t *testing.T, late int, firstFails bool) {
 	const ahead = 1000 // frames, by which that side's timeline leads
 	inWorld(t, func(w *world) {
-		w.run(1200 * time.Millisecond)
-		w.edges[0].drainAfter = lastBeforePause
+		old := w.watchNamed()
+		old.drainAfter, old.oneGroup = lastBeforePause, true
 		w.door = func(string) (*dial.Grant, error) {
+			var name, timestamp, age int
+			seen := w.requests[len(w.requests)-1].Query().Get("seen")
+			last := w.frames[len(w.frames)-1]
+			if _, err := fmt.Sscanf(seen, "%d:%d:%d", &name, &timestamp, &age); err != nil || name != firstName || timestamp != last.number*frameTicks || int64(age) != w.now.Sub(last.at).Milliseconds() {
+				w.t.Errorf("seen=%s after %+v", seen, last)
+			}
 			grant := w.grant()
-			w.edges[1].late, w.edges[1].parity, w.edges[1].encoder = late, ahead*frameTicks+1, encoder
+			e := w.edges[len(w.edges)-1]
+			e.late, e.ahead, e.publication, e.dead = late, ahead*frameTicks, otherName, firstFails && len(w.edges) == 2
+			e.from, e.exactly = (timestamp/frameTicks/group+1)*group, true
 			return grant, nil
 		}
-		w.run(8 * time.Second)
+		w.run(14 * time.Second)
 		for i, f := range w.frames[1:] {
 			if last := w.frames[i].number % ahead; f.number%ahead <= last {
 				w.t.Errorf("picture %d came after picture %d", f.number%ahead, last)
 			}
 		}
-		if gap := w.longestGap(); gap > time.Duration(late+group)*frameTime+sideLag {
-			w.t.Errorf("the picture stood for %v, for a side that trails by %d frames", gap, late)
+		if gap := w.longestGap(); gap > time.Duration(late+group)*frameTime+time.Second/2 || w.frames[len(w.frames)-1].number < ahead {
+			w.t.Errorf("the video froze for %v, for a side that trails by %d frames", gap, late)
 		}
 	})
+}
+
+func TestFramesKeepTheirNamesWhenPacketsAreReordered(t *testing.T) {
+	var n names
+	n.note(3, 100) // the next publication's keyframe overtakes a repair
+	n.note(1, 1<<32-50)
+	n.note(3, 200)
+	for _, frame := range []namedFrom{{1, 1<<32 - 50}, {1, 10}, {3, 100}, {3, 150}} {
+		if got := n.at(frame.from); got != frame.name {
+			t.Errorf("the frame at %d is named %d, want %d", frame.from, got, frame.name)
+		}
+	}
 }
 
 func TestAMoverResumesAfterTheLaterOfItsPictureAndItsSound(t *testing.T) {
@@ -115,35 +124,4 @@ func TestAMoverResumesAfterTheLaterOfItsPictureAndItsSound(t *testing.T) {
 			}
 		}
 	})
-}
-
-// The viewer has had one keyframe of the slide, and a standby takes over as it leaves its edge.
-func TestASlideThatLooksLikeASideThatTrailsLosesOneGroupAtMost(t *testing.T) {
-	const groupTime = group * frameTime
-	for name, c := range map[string]struct {
-		leave func(*edge)
-		limit time.Duration
-	}{
-		"death": {func(e *edge) { e.dead = true }, 2 * groupTime},
-		"drain": {func(e *edge) { e.drainAfter = lastBeforePause }, 2*groupTime + sideLag},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				w.run(500 * time.Millisecond)
-				w.edges[0].still = true
-				w.run(700 * time.Millisecond)
-				c.leave(w.edges[0])
-				w.door = func(string) (*dial.Grant, error) {
-					grant := w.grant()
-					next := w.edges[len(w.edges)-1]
-					next.still, next.parity = true, 1
-					return grant, nil
-				}
-				w.run(9 * time.Second)
-				if gap := w.longestGap(); gap > c.limit {
-					w.t.Errorf("the slide stood for %v", gap)
-				}
-			})
-		})
-	}
 }

@@ -121,14 +121,12 @@ func TestALinkIsNotBlamedForAGroupThatTheViewerSkipsItself(t *testing.T) {
 	inWorld(t, func(w *world) {
 		l := w.listen()
 		w.run(1200 * time.Millisecond)
-		w.edges[0].drainAfter = lastBeforePause
 		w.door = func(string) (*dial.Grant, error) {
 			grant := w.grant()
-			grant.MinBitrate = 100_000 // keyframes included, so more than the deltas take
-			w.edges[1].from, w.edges[1].parity, w.edges[1].oneGroup = firstAfterPause, 1, true
+			grant.MinBitrate = 100_000                                                   // keyframes included, so more than the deltas take
+			w.edges[1].from, w.edges[1].exactly, w.edges[1].oneGroup = group, true, true // a keyframe that it has had
 			return grant, nil
 		}
-		w.run(time.Duration(firstAfterPause+2-w.live()) * frameTime)
 		w.edges[0].dead = true
 		w.run(5 * time.Second)
 		l.heard()

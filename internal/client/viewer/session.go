@@ -48,8 +48,6 @@ type session struct {
 	unneeded       bool        // the session before had spoken again when this one connected
 	ticket         string
 	minBitrate     int
-	apart          bool // its door had no word of the edge before
-	leftApart      bool // that was so for one of its successors
 	connected      bool
 	connectedAt    mono.Time
 	failure        error
@@ -71,7 +69,7 @@ func newSession(now, startAt mono.Time, v *Viewer, asked offered, grant *dial.Gr
 	s := &session{
 		viewer: v, edge: grant.Node, location: grant.Location,
 		door: asked.Door, offerTook: now.Sub(asked.At), soughtAt: cmp.Or(v.wait.since, asked.At), granted: now, startAt: startAt,
-		tentative: grant, ticket: grant.Ticket, minBitrate: grant.MinBitrate, apart: grant.Apart, watchdog: retry.Watchdog{Stagger: grant.Stagger},
+		tentative: grant, ticket: grant.Ticket, minBitrate: grant.MinBitrate, watchdog: retry.Watchdog{Stagger: grant.Stagger},
 		handOverAt: mono.Never, interval: cmp.Or(v.config.FeedbackInterval, browserFeedback),
 		tracks: make([]receiveTrack, len(v.config.Offer.lines)),
 	}
@@ -151,12 +149,8 @@ func (s *session) RTCP(now mono.Time, compound []byte) {
 	for header := (rtcp.Header{}); header.Unmarshal(compound) == nil; {
 		size := min(4*(int(header.Length)+1), len(compound))
 		var report rtcp.SenderReport
-		var notice rtcp.ApplicationDefined
-		switch {
-		case header.Type == rtcp.TypeSenderReport && report.Unmarshal(compound[:size]) == nil:
+		if header.Type == rtcp.TypeSenderReport && report.Unmarshal(compound[:size]) == nil {
 			s.noteSenderReport(now, &report)
-		case header.Type == rtcp.TypeApplicationDefined && notice.Unmarshal(compound[:size]) == nil:
-			s.noteNextKeyframe(&notice)
 		}
 		compound = compound[size:]
 	}

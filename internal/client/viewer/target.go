@@ -3,6 +3,7 @@ package viewer
 import (
 	"fmt"
 	"maps"
+	"math"
 	"net/url"
 	"slices"
 	"strconv"
@@ -66,8 +67,8 @@ type ticket struct {
 	played bool
 }
 
-// url returns where to post an offer at one door.
-func (t Target) url(door string, ticket ticket, after []cursor) string {
+// url returns where to post an offer at one door. The sightings are by line: the streams' video, then their audio.
+func (t Target) url(door string, ticket ticket, after []cursor, sightings ...media.Sighting) string {
 	query := maps.Clone(t.query)
 	if ticket.text != "" {
 		key := "avoid"
@@ -85,6 +86,15 @@ func (t Target) url(door string, ticket ticket, after []cursor) string {
 			}
 		}
 		query.Set("after", strings.Join(items, ","))
+	}
+	for kind, key := range []string{"seen", "heard"} {
+		items := make([]string, t.streams)
+		for line, s := range sightings {
+			if s.Name != 0 && line/t.streams == kind {
+				items[line%t.streams] = fmt.Sprintf("%d:%d:%d", s.Name, s.Timestamp, min(s.Age.Milliseconds(), math.MaxUint32))
+				query.Set(key, strings.Join(items, ","))
+			}
+		}
 	}
 	return strings.TrimSuffix(door+t.path+"?"+query.Encode(), "?")
 }

@@ -33,9 +33,8 @@ type receiveTrack struct {
 	payloadType uint8 // of the last packet
 	codec       media.Codec
 	audio       bool
-	shown       bool                // a frame of it has been delivered
-	apart       bool                // it is on another timeline than the old edge's line, which has been stopped for it
-	trail       time.Duration       // by which that timeline has been found to have the stream later
+	shown       bool // a frame of it has been delivered
+	names       names
 	highest     uint16              // sequence number
 	assembler   *assemble.Assembler // nil until the first packet
 	heard       mono.Time           // when the last packet came
@@ -102,9 +101,7 @@ func (t *receiveTrack) receive(now mono.Time, header *rtp.Header, payload []byte
 	if newest {
 		t.highest = header.SequenceNumber
 	}
-	if len(header.CSRC) > 0 && s.edge != "" {
-		s.noteDrain(now, &s.tracks[t.stream], header.CSRC[0])
-	}
+	t.readCSRCs(now, header)
 	if t.heard = now; t.backlog.since == 0 && !t.audio {
 		t.backlog = backlog{since: now, bytes: s.bytes}
 	}
@@ -114,6 +111,7 @@ func (t *receiveTrack) receive(now mono.Time, header *rtp.Header, payload []byte
 func (t *receiveTrack) receiveRepair(now mono.Time, header *rtp.Header, payload []byte) {
 	const originalNumber = 2 // bytes
 	if t.assembler != nil {
+		t.readCSRCs(now, header)
 		t.assembler.PushRTX(now, header, t.condensed(payload, originalNumber))
 	}
 }
@@ -162,8 +160,7 @@ func (t *receiveTrack) deliver(now mono.Time, frame *assemble.Frame) {
 // show passes a frame on. One that the viewer cannot use ends the chain.
 func (t *receiveTrack) show(now mono.Time, frame *assemble.Frame) bool {
 	if t.mayRepeat(frame) {
-		t.apart = true
-		t.skipGroup(now)
+		t.session.viewer.startsOver = true
 		return false
 	}
 	// Both edges send the sound during a drain. One that has reached what was heard already can take over without a gap.

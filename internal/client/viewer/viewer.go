@@ -74,33 +74,32 @@ type Viewer struct {
 	observer Observer
 	policy   *retry.Policy
 
-	current   *session // nil while there is none
-	successor *session // the session that is taking over from current, which is draining or silent
-	wait      wait
-	lastWord  lastWord
-	barred    error // why there will be no successor to current
-	doors     dial.Doors
-	ticket    ticket
-	cursors   []cursor    // one per line: the streams' video, then their audio
-	shownAt   []mono.Time // when each of those last moved
-	showings  []showings  // and what it has lately shown
-	nextKeys  [][]uint32  // the keyframes that an edge has said follow them
-	listening []cursor    // one per stream: how far its sound has gone past its last picture
+	current    *session // nil while there is none
+	successor  *session // the session that is taking over from current, which is draining or silent
+	wait       wait
+	lastWord   lastWord
+	barred     error // why there will be no successor to current
+	doors      dial.Doors
+	ticket     ticket
+	leftTicket string   // the one shown for the newest session, which does not steer away from that session's edge
+	cursors    []cursor // one per line: the streams' video, then their audio
+	played     []played // what the frame at each of those was
+	listening  []cursor // one per stream: how far its sound has gone past its last picture
 
 	unanswered []mono.Time // when each offer under way was sent, in order
 
-	admitted int   // sessions so far
-	stumbles int   // sessions in a row that never connected
-	past     Stats // of the sessions that are closed
-	closed   bool
+	admitted   int   // sessions so far
+	stumbles   int   // sessions in a row that never connected
+	past       Stats // of the sessions that are closed
+	closed     bool
+	startsOver bool // its sessions are to be replaced at once; see mayRepeat
 }
 
 // New returns a viewer whose first Tick sends its offer.
 func New(config Config, driver Driver, observer Observer) *Viewer {
 	v := &Viewer{config: config, driver: driver, observer: observer, policy: retry.New(rand.New(rand.NewPCG(config.Seed, 0)).Float64)}
 	v.cursors = make([]cursor, len(config.Offer.lines))
-	v.shownAt, v.nextKeys = make([]mono.Time, len(config.Offer.lines)), make([][]uint32, len(config.Offer.lines))
-	v.showings = make([]showings, len(config.Offer.lines))
+	v.played = make([]played, len(config.Offer.lines))
 	v.listening = make([]cursor, config.Target.streams)
 	v.doors, v.policy.Home = config.Target.doors, config.Target.doors.Home()
 	return v
@@ -119,6 +118,9 @@ func (v *Viewer) Tick(now mono.Time) mono.Time {
 		if s != nil {
 			next = min(next, s.tick(now))
 		}
+	}
+	if v.startsOver {
+		return now
 	}
 	if v.policy.Searching() {
 		next = min(next, v.ask(now))

@@ -204,17 +204,17 @@ type edge struct {
 
 	dead, unfed bool
 	lose        func(number uint16) bool
-	burst       int           // how many of the viewer's datagrams are lost after its first check
-	deaf        int           // and how many before it
-	up, down    func() bool   // if set, whether the next datagram is lost on its way to the edge, or from it
-	from        int           // if set, the frame to start at
-	slowKeys    time.Duration // how long each of its flights is held up
-	late        int           // frames by which it trails
-	drainAfter  int           // if set, the frame that it names as the cursor
-	oneGroup    bool          // it sends no keyframe after that at from
-	parity      int           // 1 for a timeline on odd ticks
-	still       bool          // all its keyframes have the same bytes
-	encoder     byte          // its frames have the same bytes as those of other edges with this one
+	burst       int                   // how many of the viewer's datagrams are lost after its first check
+	deaf        int                   // and how many before it
+	up, down    func() bool           // if set, whether the next datagram is lost on its way to the edge, or from it
+	from        int                   // if set, the frame to start at
+	exactly     bool                  // it does so even if a later keyframe is live
+	slowKeys    time.Duration         // how long each of its flights is held up
+	late        int                   // frames by which it trails
+	drainAfter  int                   // if set, the frame that it names as the cursor
+	oneGroup    bool                  // it sends no keyframe after that at from
+	ahead       int                   // ticks by which its timeline leads
+	publication media.PublicationName // if set, it names its keyframes
 
 	next                     int // frame
 	number, repairs, overall uint16
@@ -289,7 +289,11 @@ func (e *edge) handshake(datagram []byte) {
 				e.at(mono.Start.Add(time.Since(e.began)+e.slowKeys), func(mono.Time) { e.toViewer(datagram) })
 			},
 			Done: func(keys *transport.Keys, _ error) {
-				e.Post(func(mono.Time) { e.keys, e.next = keys, max(e.from, e.live()/group*group) })
+				e.Post(func(mono.Time) {
+					if e.keys, e.next = keys, e.from; !e.exactly {
+						e.next = max(e.from, e.live()/group*group)
+					}
+				})
 			},
 		})
 	}
@@ -332,21 +336,20 @@ func (e *edge) tick() {
 			first[1] = 0
 		}
 		e.sendMedia(first, false)
-		content := e.next
-		if key && e.still {
-			content = 1<<16 - 1
-		}
-		e.sendMedia([]byte{0, e.encoder, byte(content >> 8), byte(content)}, true)
+		e.sendMedia([]byte{0, 0, byte(e.next >> 8), byte(e.next)}, true)
 	}
 }
 
 func (e *edge) sendMedia(payload []byte, last bool) {
 	e.number++
 	packet := rtp.Packet{Payload: payload, Header: rtp.Header{
-		Version: 2, Marker: last, PayloadType: videoType, SSRC: 7, SequenceNumber: e.number, Timestamp: uint32(e.next*frameTicks + e.parity),
+		Version: 2, Marker: last, PayloadType: videoType, SSRC: 7, SequenceNumber: e.number, Timestamp: uint32(e.next*frameTicks + e.ahead),
 	}}
 	if e.drainAfter != 0 {
 		packet.CSRC = []uint32{uint32(e.drainAfter * frameTicks)}
+	}
+	if e.publication != 0 && e.next%group == 0 {
+		packet.CSRC = append(packet.CSRC, uint32(e.publication))
 	}
 	e.sent[e.number], _ = packet.Marshal()
 	e.send(&packet, e.lose != nil && e.lose(e.number))

@@ -149,7 +149,7 @@ func allowAnyOrigin(header http.Header) {
 	header.Set("Access-Control-Allow-Origin", "*")
 	header.Set("Access-Control-Expose-Headers",
 		"Location, ETag, Link, Retry-After, Accept-Post, Accept-Patch, WWW-Authenticate, "+
-			"Spillway-Edge, Spillway-Origin, Spillway-Resume, Spillway-Only, Spillway-Ticket, Spillway-Not-Live, Spillway-Keyless, Spillway-Min-Bitrate, Spillway-Stagger, Spillway-Apart")
+			"Spillway-Edge, Spillway-Origin, Spillway-Resume, Spillway-Only, Spillway-Ticket, Spillway-Not-Live, Spillway-Keyless, Spillway-Min-Bitrate, Spillway-Stagger")
 	header.Set("Cache-Control", "no-store")
 }
 

@@ -131,9 +131,6 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Spillway-Ticket", next)
 	w.Header().Set("Spillway-Min-Bitrate", strconv.Itoa(reply.Grant.MinBitrate))
 	w.Header().Set("Spillway-Stagger", strconv.FormatInt(stagger(reply.Grant.Stagger, d.neighbours()).Milliseconds(), 10))
-	if left.Edge != "" && d.isApart(left.Edge, reply.Grant.Split) {
-		w.Header().Set("Spillway-Apart", "1")
-	}
 	if len(reply.Grant.NotLive) > 0 {
 		w.Header().Set("Spillway-Not-Live", strings.Join(reply.Grant.NotLive, ","))
 	}

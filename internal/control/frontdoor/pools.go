@@ -103,16 +103,6 @@ func (d *Door) fleeing(fled []string, role fleet.Role, offer placement.Offer) pl
 	return offer
 }
 
-// isApart reports whether an edge, if it is still playing, is on the other side of a cut. The tree
-// then has no word of it; and gossip has none either, or the edge that takes its viewer has seen the signs.
-func (d *Door) isApart(edge string, split bool) bool {
-	view := d.config.Members()
-	if member, ok := view.Find(edge); ok && (member.Drained || !split && !view.IsAbsent(member.Name)) {
-		return false
-	}
-	return !slices.ContainsFunc(d.config.Hints(), func(c placement.Candidate) bool { return c.Name == edge })
-}
-
 // known returns the name if it is that of a member with the role. A first
 // choice that does not exist is passed over like one that is down.
 func (d *Door) known(name string, role fleet.Role) string {

@@ -24,12 +24,12 @@ func parseSubscriptions(broadcast, stream string, query url.Values) ([]signal.Su
 	if err := checkNames(broadcast, streams...); err != nil {
 		return nil, err
 	}
-	layers, afters := items(query, "layer"), items(query, "after")
+	layers, afters, seen, heard := items(query, "layer"), items(query, "after"), items(query, "seen"), items(query, "heard")
 	if len(layers) == 1 {
 		layers = slices.Repeat(layers, len(streams))
 	}
-	if len(layers) != 0 && len(layers) != len(streams) || len(afters) != 0 && len(afters) != len(streams) {
-		return nil, signal.Refuse(signal.BadRequest, "layer= and after= take one item for each of the %d streams; an item may be empty", len(streams))
+	if slices.ContainsFunc([][]string{layers, afters, seen, heard}, func(list []string) bool { return len(list) != 0 && len(list) != len(streams) }) {
+		return nil, signal.Refuse(signal.BadRequest, "layer=, after=, seen= and heard= take one item for each of the %d streams; an item may be empty", len(streams))
 	}
 	subscriptions := make([]signal.Subscription, len(streams))
 	for i, stream := range streams {
@@ -43,6 +43,15 @@ func parseSubscriptions(broadcast, stream string, query url.Values) ([]signal.Su
 		}
 		if subscriptions[i].After, err = number("after", afters, i); err != nil {
 			return nil, err
+		}
+		if subscriptions[i].Seen, err = sighting("seen", seen, i); err != nil {
+			return nil, err
+		}
+		if subscriptions[i].Heard, err = sighting("heard", heard, i); err != nil {
+			return nil, err
+		}
+		if last := subscriptions[i].Seen; subscriptions[i].After == nil && last.Name != 0 {
+			subscriptions[i].After = &last.Timestamp
 		}
 	}
 	return subscriptions, nil
@@ -149,6 +158,24 @@ func number(key string, list []string, i int) (*uint32, error) {
 		return nil, signal.Refuse(signal.BadRequest, "%s=%.20q is not a whole number from 0 to 4294967295", key, list[i])
 	}
 	return new(uint32(n)), nil
+}
+
+// sighting returns the list's item i, which is NAME:TIMESTAMP:MILLISECONDS, or zero if it is empty or the list is.
+func sighting(key string, list []string, i int) (media.Sighting, error) {
+	if len(list) == 0 || list[i] == "" {
+		return media.Sighting{}, nil
+	}
+	var numbers []uint32
+	parts := strings.Split(list[i], ":")
+	for _, part := range parts {
+		if n, err := strconv.ParseUint(part, 10, 32); err == nil {
+			numbers = append(numbers, uint32(n))
+		}
+	}
+	if len(parts) != 3 || len(numbers) != 3 || !media.PublicationName(numbers[0]).Valid() {
+		return media.Sighting{}, signal.Refuse(signal.BadRequest, "%s=%.40q is not NAME:TIMESTAMP:MILLISECONDS, with an odd CSRC as the name and each number under 2^32", key, list[i])
+	}
+	return media.Sighting{Name: media.PublicationName(numbers[0]), Timestamp: numbers[1], Age: time.Duration(numbers[2]) * time.Millisecond}, nil
 }
 
 func checkNames(broadcast string, streams ...string) error {

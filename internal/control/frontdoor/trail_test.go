@@ -1,11 +1,13 @@
 package frontdoor
 
 import (
+	"net/url"
 	"strings"
 	"testing"
 	"time"
 
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
 )
 
 func TestATrailIsADurationWithAUnit(t *testing.T) {
@@ -23,6 +25,23 @@ func TestATrailIsADurationWithAUnit(t *testing.T) {
 	for _, query := range []string{"trail", "trail=", "trail=2", "trail=-1s", "trail=11m", "trail=1,5s", "trail=1s&trail=2s"} {
 		if _, err := parseRank(query); err == nil || !strings.Contains(err.Error(), "such as 800ms") {
 			t.Errorf("%s: got %v, want a refusal with an example", query, err)
+		}
+	}
+}
+
+func TestSightingsAreReadForEachStream(t *testing.T) {
+	parse := func(query string) ([]signal.Subscription, error) {
+		values, _ := url.ParseQuery("streams=a,b&" + query)
+		return parseSubscriptions("cup", "", values)
+	}
+	got, err := parse("seen=11:9000:40,&heard=,13:960:0")
+	if err != nil || got[0].Seen != (media.Sighting{Name: 11, Timestamp: 9000, Age: 40 * time.Millisecond}) || *got[0].After != 9000 ||
+		got[1].Heard != (media.Sighting{Name: 13, Timestamp: 960}) || got[1].After != nil || got[0].Heard.Name != 0 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	for _, query := range []string{"seen=11:9000:40", "seen=11:9000,", "seen=12:9000:40,", "heard=11:9000:-1,", "heard=11:x:1:2,", "seen=11:4294967296:0,"} {
+		if _, err := parse(query); err == nil {
+			t.Errorf("%s was accepted", query)
 		}
 	}
 }

@@ -46,6 +46,8 @@ type Subscription struct {
 	Stream string
 	Layer  int     // the highest layer wanted; 0 is the lowest
 	After  *uint32 // the last RTP timestamp seen, if the viewer is resuming
+	// Seen and Heard are the last video and audio frames that it has played, if it knows their publications.
+	Seen, Heard media.Sighting `codec:",omitempty"`
 }
 
 // Grant is an accepted offer.
@@ -63,8 +65,6 @@ type Grant struct {
 	MinBitrate int
 	// Stagger is when the viewer's turn to move would come, if this edge died and one other like it had to take everyone.
 	Stagger time.Duration
-	// Split says that the edge takes its fleet to be cut in two.
-	Split bool
 }
 
 // seatsPerMover seats give room for one moved viewer more.

@@ -22,7 +22,7 @@ func (c *AudioCursor) Next() (*media.Frame, media.Position) {
 	if c.publication != c.picture.publication {
 		c.publication, c.started = c.picture.publication, false
 	}
-	if c.publication == nil || c.picture.after != nil {
+	if c.publication == nil || c.picture.unplaced {
 		return nil, 0
 	}
 	track := c.publication.Audio()

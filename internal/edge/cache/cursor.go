@@ -44,18 +44,18 @@ type Cursor struct {
 
 	hurried bool // it has yet to ask for the keyframe that someone is waiting for
 
-	position media.Position // of the last frame taken
-	doubt    doubt          // and its doubt
-	stamp    media.Position // what that frame was stamped with
-	rounded  media.Position // by how much that was put back to a mark
-	restamp  bool           // the next frame opens the picture, so it is stamped as if live
-	due      mono.Time      // no frame may be taken earlier
-	anchor   media.Position // of the latest vital keyframe
-	joined   media.Position // the newest when it opened the picture
-	begun    bool           // a keyframe has been taken
-	caughtUp bool           // since it opened the picture, it has taken a frame that was live, or a keyframe that came later
-	skipping bool           // it has given up the rest of the group
-	skipAt   mono.Time      // when it did
+	position media.Position        // of the last frame taken
+	doubt    doubt                 // and its doubt
+	stamp    media.Position        // what that frame was stamped with
+	restamp  bool                  // the next frame opens the picture, so it is stamped as if live
+	name     media.PublicationName // of the last frame taken
+	due      mono.Time             // no frame may be taken earlier
+	anchor   media.Position        // of the latest vital keyframe
+	joined   media.Position        // the newest when it opened the picture
+	begun    bool                  // a keyframe has been taken
+	caughtUp bool                  // since it opened the picture, it has taken a frame that was live, or a keyframe that came later
+	skipping bool                  // it has given up the rest of the group
+	skipAt   mono.Time             // when it did
 
 	handOver media.Position // another edge sends from the first keyframe after this
 	stop     media.Position // that keyframe
@@ -64,7 +64,7 @@ type Cursor struct {
 // NewCursor returns a cursor at the cached group, or at the first keyframe after a timestamp.
 func NewCursor(now mono.Time, store *Store, id media.StreamID, after *uint32) Cursor {
 	return Cursor{
-		store: store, id: id, resumption: resumption{after: after, came: now, resumed: beginning}, restamp: true,
+		store: store, id: id, resumption: resumption{after: after, unplaced: after != nil, came: now, resumed: beginning}, restamp: true,
 		position: beginning, stamp: beginning, anchor: beginning, handOver: forever, stop: forever,
 	}
 }
@@ -80,7 +80,7 @@ func (c *Cursor) Follow() {
 		return
 	}
 	if c.track != nil {
-		c.former = former{c.track.key.Load(), old.spread()}
+		c.former = former{c.track.key.Load()}
 	}
 	c.target, c.track, c.inside, c.doubt = nil, nil, false, doubt{}
 	clear(c.unseen[:])
@@ -209,26 +209,21 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	newest := track.newest.Load()
 	ceiling := newest.Position - 2*media.Position(max(newest.number-f.number, 0)) // leaves two ticks for each frame to come
 	step := min(f.Position-c.position, media.Ticks(burst)*catchUp) / catchUp
-	stamp := min(c.stamp+c.rounded+step, ceiling)
+	stamp := min(c.stamp+step, ceiling)
 	if c.restamp {
-		stamp, step, c.due, c.joined = track.firstMark(ceiling), 0, now, c.publication.newestPosition()
-		if ceiling-f.Position <= media.Ticks(burst) || c.matches != nil && (uint32(f.Position)^*c.matches)&1 != 0 {
+		stamp, step, c.due, c.joined = ceiling, 0, now, c.publication.newestPosition()
+		if ceiling-f.Position <= media.Ticks(burst) {
 			stamp = f.Position // so a mover can tell that it follows the old edge's last frame
 		}
 	}
 	if f.Key {
-		c.begun = true
+		c.begun, c.name = true, f.Publication.Name
 	}
 	if c.vital(f.Frame) {
 		c.anchor = f.Position
 	}
-	if c.rounded = 0; stamp > f.Position {
-		if mark := max(track.markAt(stamp), f.Position); mark > c.stamp {
-			stamp, c.rounded = mark, stamp-mark
-		}
-	}
 	c.stamp = max(stamp, f.Position, c.stamp+1)
-	c.stamp += (c.stamp ^ f.Position) & 1 // even and odd ticks tell two timelines apart
+	c.stamp += (c.stamp ^ f.Position) & 1 // so that it is even, as positions are
 	c.due = max(c.due, now.Add(-burst)).Add(step.Duration())
 	c.caughtUp = !c.restamp && c.caughtUp || newest.Position-f.Position <= media.Ticks(burst) || f.Key && f.Position > c.joined
 	c.doubt = doubtOf(f)
@@ -238,7 +233,7 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 // KeyframeRequest returns the layer on which the viewer needs a keyframe sooner than one is likely to come, or nil.
 func (c *Cursor) KeyframeRequest(now mono.Time) *Track {
 	target := c.target
-	if target == nil || c.Done() || c.migrated && (c.after != nil || c.exact && !c.begun && target.keyAfter(c.position) != nil) || c.tooSoon(now, target) {
+	if target == nil || c.Done() || c.migrated && (c.unplaced || c.exact && !c.begun && target.keyAfter(c.position) != nil) || c.tooSoon(now, target) {
 		return nil // as when it was handed over ahead of time
 	}
 	if c.hurried {
@@ -248,7 +243,7 @@ func (c *Cursor) KeyframeRequest(now mono.Time) *Track {
 	}
 	newest := target.newest.Load().Position
 	switch key := target.key.Load(); {
-	case c.position == beginning && c.after == nil && key != nil && newest-key.Position < oldGroup:
+	case c.position == beginning && !c.unplaced && key != nil && newest-key.Position < oldGroup:
 		return nil // a new viewer is about to start from the cache, and everyone would be sent the keyframe
 	case c.track == nil:
 		return target

@@ -38,9 +38,10 @@ type show struct {
 	t          *testing.T
 	now        mono.Time
 	frame      int
-	layers     []*layerPlan   // lowest first
-	told       uint8          // what the origin says of their number
-	skew       media.Position // and of their alignment
+	layers     []*layerPlan          // lowest first
+	told       uint8                 // what the origin says of their number
+	skew       media.Position        // and of their alignment
+	name       media.PublicationName // of the current publication
 	references map[*media.Frame]*media.Frame
 }
 
@@ -48,6 +49,16 @@ func newShow(t *testing.T, layers ...*layerPlan) *show {
 	s := &show{t: t, now: mono.Start, layers: layers, told: uint8(len(layers)), references: map[*media.Frame]*media.Frame{}}
 	s.Begin(game)
 	return s
+}
+
+func (s *show) Begin(id media.StreamID) {
+	s.name = (s.name + 2) | 1
+	s.Store.Begin(id)
+}
+
+func (s *show) Frame(now mono.Time, id media.StreamID, f *media.Frame) {
+	f.Publication.Name = s.name
+	s.Store.Frame(now, id, f)
 }
 
 func aligned(period int) []*layerPlan {
@@ -108,6 +119,9 @@ type watcher struct {
 
 func (s *show) join(after *uint32) *watcher {
 	w := &watcher{Cursor: new(NewCursor(s.now, &s.Store, game, after)), show: s}
+	if after != nil {
+		w.Recall(media.Sighting{Name: s.name, Timestamp: *after}, media.Sighting{})
+	}
 	w.Follow()
 	return w
 }
@@ -216,6 +230,7 @@ func TestACursorFromAnotherTimelineWaitsForAFreshKeyframe(t *testing.T) {
 	s := newShow(t, aligned(100)...)
 	s.run(150)
 	w := s.join(new((firstPosition + 3600*media.Second).Timestamp(media.H264)))
+	w.Recall(media.Sighting{}, media.Sighting{})
 	if s.run(60, w); len(w.frames) == 0 || instant(w.frames[0]) != 200 {
 		t.Errorf("got %d frames, want them from frame 200", len(w.frames))
 	}

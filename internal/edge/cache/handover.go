@@ -1,19 +1,12 @@
 package cache
 
 import (
-	"iter"
-	"time"
-
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
 )
 
-const (
-	// handOverLead is the time that a viewer has to join another edge.
-	handOverLead = media.Second / 2
-	// vouchFor is how long a keyframe is named to a viewer that is to get it from another edge.
-	vouchFor = 100 * time.Millisecond
-)
+// handOverLead is the time that a viewer has to join another edge.
+const handOverLead = media.Second / 2
 
 // HandOver ends the cursor where another edge will begin: at the first keyframe,
 // on any layer, after the position that it returns. The viewer misses no frame and gets none twice.
@@ -31,25 +24,6 @@ func (c *Cursor) HandOver() (after media.Position, playing bool) {
 
 // Done reports whether the cursor has reached its hand-over.
 func (c *Cursor) Done() bool { return c.stop == beginning }
-
-// KeysOfNextSender yields the stamps of the keyframes that have just come after the cursor's last frame, if their ticks are of
-// another kind. A viewer that gets them from another edge would take them for the other side of a split, and wait for later ones.
-func (c *Cursor) KeysOfNextSender(now mono.Time) iter.Seq[media.Position] {
-	return func(yield func(media.Position) bool) {
-		if !c.begun || c.publication == nil {
-			return
-		}
-		for _, layer := range c.publication.Layers() {
-			key := layer.keyAfter(c.position)
-			if key != nil && (key.Position^c.stamp)&1 != 0 && now.Sub(key.arrived) < vouchFor && !yield(key.Position+c.shift) {
-				return
-			}
-		}
-	}
-}
-
-// MatchKeys has a mover's first keyframe keep the stamp that its old edge's KeysOfNextSender gave, even if it comes from the cache.
-func (c *Cursor) MatchKeys() { c.matches = c.after }
 
 // beyondHandOver reports whether f is the next edge's to send, or may yet turn out to be.
 func (c *Cursor) beyondHandOver(now mono.Time, f *Frame) bool {

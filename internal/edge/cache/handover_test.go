@@ -61,7 +61,8 @@ func TestAHandOverRepeatsNothingWhileLayersStopAndComeBack(t *testing.T) {
 
 // The next edge may have started at the old publication's last keyframe, which this one never got to.
 func TestTheOldEdgeOfAHandOverStopsAtTheOpeningOfASenderThatWasBackAtOnce(t *testing.T) {
-	for told, first := range map[uint8]int{0: 180, 1: 80} { // zero: a faster layer may yet come
+	const first = 80
+	for told := range uint8(2) {
 		layer := &layerPlan{period: 100}
 		s := newShow(t, layer)
 		s.told = told

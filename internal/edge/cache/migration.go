@@ -7,17 +7,18 @@ import (
 
 // Place is what a backup edge is told of a cursor.
 type Place struct {
-	After *uint32 // a timestamp that the viewer has reached; nil if the stream has not been live
-	Exact bool    // the cursor has stopped before the first keyframe after that. Otherwise it may have gone on
+	After *uint32               // a timestamp that the viewer has reached; nil if the stream has not been live
+	Exact bool                  // the cursor has stopped before the first keyframe after that. Otherwise it may have gone on
+	Name  media.PublicationName // of the last frame taken
 }
 
 // Place returns the cursor's place.
 func (c *Cursor) Place() Place {
 	switch p := c.publication; {
-	case c.after != nil:
+	case c.unplaced:
 		return Place{After: c.after}
 	case c.begun:
-		return Place{new(uint32(c.stamp + c.shift)), c.Done()}
+		return Place{new(uint32(c.stamp + c.shift)), c.Done(), c.name}
 	case p != nil && p.LiveAt() != 0:
 		return Place{After: new(uint32(max(p.newestPosition(), c.position) + c.shift))}
 	}
@@ -28,6 +29,9 @@ func (c *Cursor) Place() Place {
 func MigratedCursor(stoppedAt mono.Time, store *Store, id media.StreamID, place Place) Cursor {
 	c := NewCursor(stoppedAt, store, id, place.After)
 	c.migrated, c.exact = true, place.Exact
+	if place.Exact && place.After != nil {
+		c.Recall(media.Sighting{Name: place.Name, Timestamp: *place.After}, media.Sighting{})
+	}
 	return c
 }
 

@@ -1,20 +1,67 @@
 package cache
 
-import "spillway.example/spillway/internal/media"
+import (
+	"slices"
 
-// A sender may publish again within milliseconds. A slow layer then opens with pictures that a fast one has
-// already shown, at positions that look new. These bound how far past a viewer's last frame they can lie.
-const (
-	// leastOverlap is the margin by which an origin starts a timeline late, and the time that a keyframe takes to reach it.
-	leastOverlap = 250 * media.Second / 1000
-	// usualOverlap allows for layers a second apart, where the edge has not seen them further apart.
-	usualOverlap = leastOverlap + media.Second
+	"spillway.example/spillway/internal/media"
 )
 
-// former is what a cursor knows of the publication that its viewer last watched. A mover's is zero.
+// An encoder's layers do not leave it together. When it publishes again, a slow layer can therefore open with pictures that
+// a fast one has already shown. Their new positions do not reveal that, since the encoder may have stalled for any length of time.
+
+// stoppedBacklog is the most that a layer which had stopped is taken to have in its queue.
+const stoppedBacklog = 5 * media.Second / 2
+
+// backlog is how far the layers of a publication were behind its newest picture as it ended.
+type backlog struct {
+	bySlot    [media.MaxLayers]media.Position
+	offered   int            // the number of layers
+	inherited media.Position // what a short publication had yet to make up of the one before it
+}
+
+// unknownBacklog allows for layers a second apart, at an edge that has had no earlier publication.
+var unknownBacklog = backlog{bySlot: [media.MaxLayers]media.Position{media.Second, media.Second, media.Second}}
+
+// backlog is for the writer to call when the publication ends.
+func (p *Publication) backlog() backlog {
+	b, layers := backlog{offered: p.offered()}, p.Layers()
+	for _, layer := range layers {
+		last := layer.newest.Load()
+		b.bySlot[layer.slot] = min(max(p.pictured-last.Position, layer.lateBy()), layer.lateBy()+stoppedBacklog) + last.Skew
+	}
+	most := slices.Max(b.bySlot[:])
+	for slot := range b.bySlot {
+		if p.tracks[slot].newest.Load() == nil {
+			b.bySlot[slot] = most
+		}
+	}
+	b.inherited = max(p.newFrom(layers)-p.pictured, 0)
+	return b
+}
+
+// newFrom returns the position from which the publication has no picture of the one before, as far as the given layers show.
+// Each layer is in order by itself. So that is where one has made up its backlog, or where the last of all has opened.
+func (p *Publication) newFrom(layers []*Track) media.Position {
+	if len(layers) == 0 || p.concurrent {
+		return beginning
+	}
+	before, from, lastOpening := &p.history.backlog, forever, beginning
+	for _, layer := range layers {
+		owed := before.bySlot[layer.slot]
+		if p.offered() != before.offered { // so the slots may have changed
+			owed = slices.Max(before.bySlot[:])
+		}
+		from, lastOpening = min(from, layer.opening+owed), max(lastOpening, layer.opening)
+	}
+	if len(layers) >= max(p.offered(), before.offered) {
+		return min(from, lastOpening) + before.inherited
+	}
+	return from + before.inherited
+}
+
+// former is what a cursor knows of the publication that its viewer last watched. It is zero for a viewer from another edge.
 type former struct {
-	key    *Frame         // the latest keyframe of the layer that was being sent
-	spread media.Position // how far the slowest layer trailed
+	key *Frame // the latest keyframe of the layer that was being sent
 }
 
 // successor returns the layer that carries on the one that was being sent, or nil.
@@ -29,26 +76,14 @@ func (f former) successor(layers []*Track) *Track {
 }
 
 // seenUpTo returns how far into a publication a viewer may have seen, whose last frame was at the given position.
-//
-// Each layer is in order by itself. So all is new from the opening of the layer that the viewer
-// was watching; and if that is not known, from the last opening of all that the sender offered.
+// All is new to it from the opening of the layer that it was watching.
 func (f former) seenUpTo(last media.Position, p *Publication, layers []*Track) media.Position {
 	if last == beginning {
 		return last
 	}
-	earliest, latest := forever, beginning
-	for _, layer := range layers {
-		earliest, latest = min(earliest, layer.opening), max(latest, layer.opening)
+	from := p.newFrom(layers)
+	if successor := f.successor(layers); successor != nil && p.offered() == p.history.backlog.offered {
+		from = min(from, successor.opening+p.history.backlog.inherited)
 	}
-	overlap := usualOverlap
-	if f.key != nil {
-		overlap = min(overlap, leastOverlap+2*f.spread)
-	}
-	news := min(last, earliest) + max(overlap, leastOverlap+p.apart)
-	if successor := f.successor(layers); successor != nil {
-		news = min(news, successor.opening)
-	} else if len(layers) >= p.offered() {
-		news = min(news, latest)
-	}
-	return max(last, news-2*media.SameInstant-1) // so that the same picture on another layer counts as after it
+	return max(last, from-2*media.SameInstant-1) // so that the same picture on another layer counts as after it
 }

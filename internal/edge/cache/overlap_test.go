@@ -3,6 +3,7 @@ package cache
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"spillway.example/spillway/internal/media"
 )
@@ -65,19 +66,20 @@ func comeBackAtRandom(t *testing.T, mostLate int) {
 	}
 }
 
-func TestAMoverWaitsForAnotherGroupOnlyWhileALayerIsMissing(t *testing.T) {
+func TestAMoverWaitsForAnotherGroupOnlyIfASlowLayerReturnsAlone(t *testing.T) {
 	for _, c := range []struct {
-		told        uint8
+		missing     int // the slot that does not return; 2 for none
 		away, first int // in frames
-	}{{2, 2, 52}, {3, 2, 152}, {0, 2, 152}, {3, 60, 110}} {
+	}{{2, 2, 52}, {0, 2, 52}, {0, 60, 110}, {1, 2, 137}, {1, 60, 195}} {
 		s := newShow(t, &layerPlan{slot: 0, period: 100, late: 15}, &layerPlan{slot: 1, period: 100})
-		s.told = c.told
-		s.run(50)
+		s.run(150)
 		w := s.join(new(uint32(s.layers[1].previousSent.Position)))
-		s.comeBack(c.away, s.layers[1])
-		s.layers[0].period = 1000
-		if s.run(110, w); instant(w.frames[0]) != c.first {
-			t.Errorf("%+v: it began at frame %d", c, instant(w.frames[0]))
+		s.comeBack(c.away, s.layers[1-c.missing%2])
+		if c.missing < 2 {
+			s.layers[c.missing].stopped = true
+		}
+		if s.run(110, w); instant(w.frames[0]) != 100+c.first {
+			t.Errorf("%+v: it began at frame %d", c, instant(w.frames[0])-100)
 		}
 	}
 }
@@ -94,5 +96,33 @@ func TestAViewerOfLevelLayersDoesNotWaitForItsOwn(t *testing.T) {
 	s.run(10, w)
 	if w.Rank() != 0 {
 		t.Errorf("it is on layer %d", w.Rank())
+	}
+}
+
+// The encoder stalls between its layers' keyframes, and publishes again without the layer that was ahead.
+func TestASenderThatStallsAndReturnsWithoutTheWatchedLayerRepeatsNothing(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 8))
+		late, stall := 1+random.IntN(80), random.IntN(400)
+		fast, slow := &layerPlan{slot: 0, period: 100}, &layerPlan{slot: 1, period: 100, late: late}
+		s := newShow(t, fast, slow)
+		s.run(100)
+		stayer := s.join(nil)
+		stayer.aim(0)
+		s.run(101+random.IntN(late), stayer)
+		mover, seen := s.join(new(uint32(stayer.stamp))), instant(stayer.last())
+		if fast.stopped = true; seed%2 == 0 { // it no longer offers that layer
+			s.told, slow.slot = 1, 0
+		}
+		for range 1 + seed%3/2 {
+			s.now = s.now.Add(time.Duration(stall) * frameTime)
+			slow.skew += media.Position(stall) * media.Ticks(frameTime)
+			s.comeBack(0, slow)
+			s.run(1, stayer, mover)
+		}
+		s.run(250, stayer, mover)
+		if instant(mover.frames[0]) <= seen || stayer.last() != slow.previousSent {
+			t.Fatalf("seed %d: after frame %d the mover got %d, and the other viewer is at %d", seed, seen, instant(mover.frames[0]), instant(stayer.last()))
+		}
 	}
 }

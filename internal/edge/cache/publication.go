@@ -21,15 +21,20 @@ type Publication struct {
 	newest atomic.Int64 // the highest position on any track
 	liveAt atomic.Int64 // when the origin had the latest frame
 	sureAt atomic.Int64 // and at the least, whatever the error in its age
+	lag    atomic.Int64 // as the latest frame gave it
 	offset atomic.Int64 // a position, less the time at which it would arrive undelayed
 
 	pictured media.Position // the highest on any layer; the writer's
-	apart    media.Position // how far the layers of the stream's last publication always were
-	history  *history
+	history  history
+
+	// These are set before the first frame can be read.
+	name       media.PublicationName
+	concurrent bool
+	lead       media.Position
 }
 
-func newPublication(h *history) *Publication {
-	p := &Publication{history: h, apart: h.apart}
+func newPublication(h history) *Publication {
+	p := &Publication{history: h}
 	for i := range p.tracks {
 		p.tracks[i].slot = media.TrackID(i)
 	}
@@ -70,23 +75,16 @@ func (p *Publication) newestPosition() media.Position { return media.Position(p.
 // offered returns how many layers the publication may come to have.
 func (p *Publication) offered() int { return cmp.Or(int(p.told.Load()), media.MaxLayers) }
 
-// spread returns how far the slowest layer trails the newest frame.
-func (p *Publication) spread() (spread media.Position) {
-	for _, layer := range p.Layers() {
-		spread = max(spread, p.newestPosition()-layer.newest.Load().Position)
-	}
-	return spread
-}
-
 func (p *Publication) add(now mono.Time, f *media.Frame) {
 	liveAt := p.liveAt.Load()
+	if liveAt == 0 {
+		p.name, p.concurrent, p.lead = f.Publication.Name, f.Publication.Concurrent, f.Publication.Lead
+	}
 	if liveAt == 0 || f.Position > p.positionAt(now) {
 		p.offset.Store(int64(f.Position - media.Ticks(now.Sub(0))))
 	}
 	p.newest.Store(int64(max(f.Position, p.newestPosition())))
-	if !f.Ambiguous {
-		p.history.add(p.tracks[f.Track].newest.Load(), f)
-	}
+	p.lag.Store(int64(f.Publication.Lag))
 	p.liveAt.Store(max(liveAt, int64(now.Add(-f.Age))))
 	p.sureAt.Store(max(p.sureAt.Load(), int64(now.Add(-f.Age-f.Doubt))))
 	if f.Track != media.Audio {
@@ -107,10 +105,8 @@ func (p *Publication) add(now mono.Time, f *media.Frame) {
 		p.rank()
 		p.alone.Store(false)
 	}
-	p.history.apart = 0
 	for _, layer := range p.Layers() {
 		layer.compare(now, f.Position)
-		p.history.apart = max(p.history.apart, layer.lateBy())
 	}
 }
 

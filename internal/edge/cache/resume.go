@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -21,54 +22,112 @@ const (
 
 // resumption is how a viewer's timestamps carry on from its last session.
 type resumption struct {
-	after   *uint32        // a mover's last timestamp, until it is placed
+	after   *uint32        // the timestamp that a mover's video is to begin after
 	came    mono.Time      // when the mover asked
 	resumed media.Position // where it was placed
 	shift   media.Position // added to all that the viewer is told
-	matches *uint32        // the same timestamp, kept if the mover matches a next sender's keyframe with its old edge's word
+
+	seen, heard media.Sighting // its last video and audio frames, if it has named them
+	unplaced    bool           // it has yet to be put on the timeline
 
 	migrated, exact bool // see MigratedCursor
 
 	unseen [media.MaxLayers]bool // the slots that were too far short of the mover's timestamp for it to have come from them
 }
 
+// Recall tells a new cursor of the last video and audio frames that its viewer has played elsewhere. Either may be zero.
+func (c *Cursor) Recall(seen, heard media.Sighting) {
+	c.seen, c.heard = seen, heard
+	c.unplaced = c.unplaced || seen.Name != 0 || heard.Name != 0
+}
+
 // placed puts a mover on the timeline if it can, and reports whether that is done. It takes a frame that the origin has
 // had since the mover came. A publication without one may be dead, and older than what the viewer has seen, whatever its positions.
 func (c *Cursor) placed() bool {
-	if c.after == nil {
+	if !c.unplaced {
 		return true
 	}
 	p := c.publication
 	if p == nil || mono.Time(p.sureAt.Load()) < c.came {
 		return false
 	}
-	newest := p.newestPosition()
-	limit := newest + maxLead
-	if began := mono.Time(p.began.Load()); began != 0 && c.came.Sub(began) > youngFor {
-		limit = newest + oldLead
+	after, video, audio := c.unshift(), c.playedUpTo(c.seen, media.H264), c.playedUpTo(c.heard, media.Opus)
+	switch {
+	case c.seen.Name == 0 && c.heard.Name != 0:
+		video = audio
+	case c.heard.Name == 0:
+		audio = video
 	}
-	position := limit.Nearest(*c.after)
-	if position > limit {
-		c.shift = (position - limit + shiftStep - 1) / shiftStep * shiftStep
-		position -= c.shift
-	}
-	// A split fleet can have the same pictures on two timelines. Only what came after the mover did is new on any.
-	if !p.history.gave(position) {
-		position = max(position, newest-media.Ticks(mono.Time(p.sureAt.Load()).Sub(c.came)))
-	} else {
+	if c.seen.Name != 0 && c.seen.Name == p.name {
 		for _, layer := range p.Layers() {
-			c.unseen[layer.slot] = position-layer.newest.Load().Position > maxLead
+			c.unseen[layer.slot] = after-layer.newest.Load().Position > maxLead
 		}
 	}
-	c.position, c.resumed, c.after = position, position, nil
+	c.position, c.resumed, c.unplaced = max(after, video), max(after, audio), false
 	if c.migrated {
 		c.placeMigrated()
 	}
 	return true
 }
 
+// unshift sets the viewer's shift, and returns the position of its timestamp.
+func (c *Cursor) unshift() media.Position {
+	if c.after == nil {
+		return beginning
+	}
+	p := c.publication
+	limit := p.newestPosition() + maxLead
+	if began := mono.Time(p.began.Load()); began != 0 && c.came.Sub(began) > youngFor || c.seen.Name != 0 && c.seen.Name == p.name {
+		limit += oldLead - maxLead
+	}
+	position := limit.Nearest(*c.after)
+	if position > limit {
+		c.shift = (position - limit + shiftStep - 1) / shiftStep * shiftStep
+	}
+	return position - c.shift
+}
+
+// playedUpTo returns the position up to which the current publication may repeat a track whose last frame the viewer has named.
+// A timestamp counts only in a publication that this edge has carried. Any other may be on the far side of a split, and only time orders the two.
+func (c *Cursor) playedUpTo(last media.Sighting, clock media.Codec) media.Position {
+	p := c.publication
+	hadAt := func(at mono.Time) media.Position {
+		sureAt := mono.Time(p.sureAt.Load()) // read first, so that a frame that arrives meanwhile can only raise the result
+		return p.newestPosition() - media.Ticks(sureAt.Sub(at))
+	}
+	if last.Name == 0 {
+		return hadAt(c.came)
+	}
+	byTime := hadAt(c.came.Add(time.Duration(p.lag.Load()) - last.Age))
+	if last.Name == p.name {
+		return min(c.locate(last.Timestamp, clock, p.newestPosition()), byTime)
+	}
+	lead := p.lead
+	for _, e := range slices.Backward(p.history.earlier) {
+		if e.name != last.Name {
+			lead += e.lead
+			continue
+		}
+		position := c.locate(last.Timestamp, clock, e.end)
+		if position > e.end { // up to there, all that the edge has had since follows it
+			position += lead
+		}
+		return min(position, byTime)
+	}
+	return byTime
+}
+
+// locate returns the position of a viewer's timestamp that lies near a given one. The viewer's last edge may not have shifted it.
+func (c *Cursor) locate(timestamp uint32, clock media.Codec, near media.Position) media.Position {
+	plain, shifted := near.Until(timestamp, clock), (near+c.shift).Until(timestamp, clock)
+	if max(shifted, -shifted) < max(plain, -plain) {
+		return near + shifted
+	}
+	return near + plain
+}
+
 // AwaitsNextKey reports whether the cursor is a mover's that has yet to find a keyframe past its timestamp.
-func (c *Cursor) AwaitsNextKey() bool { return !c.begun && (c.after != nil || c.resumed != beginning) }
+func (c *Cursor) AwaitsNextKey() bool { return !c.begun && (c.unplaced || c.resumed != beginning) }
 
 // StampAt returns the stamp that is live at a given time, or zero if the stream is not, or no frame has set its clock yet.
 func (c *Cursor) StampAt(now mono.Time) media.Position {

@@ -15,7 +15,7 @@ import (
 // Store holds the current publication of every stream. The zero Store is empty and ready.
 type Store struct {
 	streams   atomic.Pointer[map[media.StreamID]*Publication] // replaced, never changed
-	histories []*history                                      // the writer's; that of the stream which began last is at the end
+	histories []history                                       // the writer's; that of the stream which ended last is at the end
 }
 
 // Publication returns the stream's current publication, or nil.
@@ -27,10 +27,10 @@ func (s *Store) Publication(id media.StreamID) *Publication {
 }
 
 // Begin starts a new publication of a stream, in place of any earlier one.
-func (s *Store) Begin(id media.StreamID) { s.replace(id, newPublication(s.historyOf(id))) }
+func (s *Store) Begin(id media.StreamID) { s.replace(id, true) }
 
 // End forgets a stream.
-func (s *Store) End(id media.StreamID) { s.replace(id, nil) }
+func (s *Store) End(id media.StreamID) { s.replace(id, false) }
 
 // Frame adds a frame. A delta must follow the frame that it depends on.
 func (s *Store) Frame(now mono.Time, id media.StreamID, f *media.Frame) {
@@ -39,14 +39,17 @@ func (s *Store) Frame(now mono.Time, id media.StreamID, f *media.Frame) {
 	}
 }
 
-func (s *Store) replace(id media.StreamID, p *Publication) {
+func (s *Store) replace(id media.StreamID, begins bool) {
 	streams := map[media.StreamID]*Publication{}
 	if old := s.streams.Load(); old != nil {
 		maps.Copy(streams, *old)
 	}
 	old := streams[id]
-	if streams[id] = p; p == nil {
-		delete(streams, id)
+	if old != nil {
+		s.remember(old)
+	}
+	if delete(streams, id); begins {
+		streams[id] = newPublication(s.historyOf(id))
 	}
 	s.streams.Store(&streams)
 	if old != nil {

@@ -24,6 +24,7 @@ type DownTrack struct {
 	// byte. Such a track carries nothing that varies: no padding, no transport numbers.
 	exact    bool
 	unpadded bool
+	named    bool       // its keyframes carry their publication's name
 	seq      repair.Seq // of the next packet
 	rtx      repair.Seq
 	hint     hint
@@ -111,6 +112,9 @@ func (l *DownTrack) Hint(value uint32) {
 	}
 }
 
+// NamePublications has each keyframe, and so each audio frame, carry its publication's name as a CSRC. Call it before the first frame.
+func (l *DownTrack) NamePublications() { l.named = true }
+
 // Unbuffer has the repairs of the latest keyframe ask a browser to show frames as they come, and not by their timestamps.
 // One that does not need them keeps its buffer. An exact track, whose repairs must equal what they repair, asks nothing.
 func (l *DownTrack) Unbuffer() {
@@ -153,7 +157,7 @@ func (l *DownTrack) Begin(f *media.Frame, stamp media.Position) {
 	if !l.Takes(f.Codec) {
 		return
 	}
-	l.sending, l.offset = sentFrame{f, l.seq, stamp.FrameTimestamp(f.Codec)}, 0
+	l.sending, l.offset = sentFrame{f, l.seq, stamp.Timestamp(f.Codec)}, 0
 	if l.video() {
 		l.history.add(l.sending)
 		if f.Key {

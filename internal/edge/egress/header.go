@@ -57,6 +57,11 @@ func (h *header) set(l *DownTrack, f *sentFrame, rtx bool) {
 		binary.BigEndian.PutUint32(b[size:], l.hint.value)
 		size += 4
 	}
+	if l.named && f.Key {
+		b[0]++
+		binary.BigEndian.PutUint32(b[size:], uint32(f.Publication.Name|1))
+		size += 4
+	}
 	// Each extension fills one word, and begins with its id and its length less one.
 	end := size + 4
 	if l.Numbered() {

@@ -20,8 +20,8 @@ type Viewer struct {
 	Firefox bool
 	// Overlaps is set if the offer has the flag sdp.Overlap.
 	Overlaps bool
-	// MatchesKeys is set if it has the flag sdp.MatchKeys.
-	MatchesKeys bool
+	// WantsNames is set if it has the flag sdp.Names.
+	WantsNames bool
 
 	outline outline
 }
@@ -58,7 +58,7 @@ func ParseViewer(text string) (*Viewer, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Viewer{Firefox: strings.HasPrefix(d.origin, "mozilla"), Overlaps: d.session.Has(sdp.Overlap), MatchesKeys: d.session.Has(sdp.MatchKeys)}
+	v := &Viewer{Firefox: strings.HasPrefix(d.origin, "mozilla"), Overlaps: d.session.Has(sdp.Overlap), WantsNames: d.session.Has(sdp.Names)}
 	slots := make([]slot, len(d.sections))
 	for i, s := range d.sections {
 		formats := playable(s.formats)

@@ -28,11 +28,8 @@ func HasFlag(description, flag string) bool {
 	return strings.Contains(description, "\na="+flag+"\r\n") || strings.Contains(description, "\na="+flag+"\n")
 }
 
-// MatchKeys is the flag by which it says that it reads NextKeyframe packets. A page cannot.
-const MatchKeys = "spillway-match-keys"
-
-// NextKeyframe names the RTCP APP packet in which a draining edge gives the timestamp of a new sender's keyframe.
-const NextKeyframe = "next"
+// Names is the flag by which it asks for the names of publications as CSRCs. Other clients take any CSRC for a drain.
+const Names = "spillway-names"
 
 // Attribute is an a= line. A flag has no value.
 type Attribute struct{ Key, Value string }

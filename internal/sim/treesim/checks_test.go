@@ -95,6 +95,7 @@ type viewer struct {
 	layer   int
 	heardAt mono.Time
 	moves   int
+	stock   bool // it does not name what it has seen
 	absent  bool // it is backing off, and asks nobody
 }
 
@@ -131,6 +132,9 @@ func (v *viewer) join(edge *host) {
 	}
 	v.edge, v.sink, v.heardAt = edge, edge.sink, v.world.now
 	v.cursor = cache.NewCursor(v.world.now, &v.sink.Store, v.stream, after)
+	if after != nil && !v.stock {
+		v.cursor.Recall(media.Sighting{Name: v.key.Publication.Name, Timestamp: *after, Age: v.world.now.Sub(v.arrivedAt)}, media.Sighting{})
+	}
 }
 
 func (v *viewer) watch() {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/lab/link"
 )
@@ -49,6 +48,7 @@ func (w *world) connectAt(priorities ...int) []*sender {
 // cross has viewers move between the edges at random.
 func (w *world) cross() {
 	w.addViewers()
+	w.viewers[0].stock = true
 	w.run(4 * time.Second)
 	for range 10 {
 		w.run(time.Second + w.upTo(2*time.Second))
@@ -71,7 +71,7 @@ func TestAMoverWhoseCursorFromAnotherTimelineFallsOnAFrameSeesNoPictureTwice(t *
 	})
 }
 
-func TestASideKeepsItsTicksWhenItsSenderIsRestarted(t *testing.T) {
+func TestAMoverToASideWhoseSenderHasRestartedSeesNoPictureTwice(t *testing.T) {
 	eachSeed(t, 20, func(w *world) {
 		w.estrange()
 		connections := w.connectAt(2, 1)
@@ -82,7 +82,7 @@ func TestASideKeepsItsTicksWhenItsSenderIsRestarted(t *testing.T) {
 	})
 }
 
-// The senders connect during the split, and both priorities are even.
+// The senders connect during the split.
 func TestAMoverBetweenSidesThatKeepToTheSameTicksSeesNoPictureTwice(t *testing.T) {
 	eachSeed(t, 20, func(w *world) {
 		w.build(shape{origins: 2, edges: 2})
@@ -109,9 +109,6 @@ func TestAMoverBetweenThreeSidesSeesNoPictureTwice(t *testing.T) {
 
 // Each side then looks like a whole fleet.
 func TestAMoverBetweenSidesWithTheSameTicksAndNoSignOfASplitSeesNoPictureTwice(t *testing.T) {
-	if testkit.ExpectFailure(t, "got a frame again") {
-		return
-	}
 	eachSeed(t, 20, func(w *world) {
 		w.estrange()
 		w.connectAt(2*w.random.IntN(2), 2-2*w.random.IntN(2))

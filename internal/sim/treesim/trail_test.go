@@ -1,11 +1,13 @@
 package treesim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/lab/link"
 )
 
 // twoEncoders starts a fleet with two encoders of one source. Both give the same trail=, and one is later by up to that much.
@@ -126,5 +128,56 @@ func TestAPrimaryThatTrailsByOverFiveSecondsLeavesAWorkingStandbyOnAir(t *testin
 		primary.lag, primary.dialAt = 6*time.Second+w.upTo(6*time.Second), 0
 		w.requireFlow(primary.lag+steady+6*time.Second, 200*time.Millisecond)
 		w.requireStates(standby, primary)
+	})
+}
+
+// The sides have parted, or have never met. Viewers go back and forth, and then the cut heals.
+func TestMovesAndAHealBetweenSidesWithTwoEncodersRepeatNothing(t *testing.T) {
+	eachSeed(t, 30, func(w *world) {
+		w.build(shape{origins: 2, edges: 2})
+		if w.seed%2 == 0 {
+			w.separate()
+		}
+		w.run(4 * time.Second)
+		trail, ranks := pick(w, []signal.Trail{{}, {Stated: true, Length: w.upTo(4 * time.Second)}}), pick(w, pairings[:2])
+		both := w.connect(stockEncoder, ranks[:]...)
+		for i, s := range both {
+			s.rank.Trail, s.unstated, s.stock, s.encoder, s.chunks = trail, true, true, new(encoder), 1+i
+		}
+		pick(w, both).behind = trail.OrDefault() - w.upTo(trail.OrDefault()/2+1)
+		w.run(steady + 10*time.Second)
+		w.addViewers()
+		if w.seed%2 != 0 {
+			w.separate()
+		}
+		for range 4 {
+			w.run(time.Second + w.upTo(8*time.Second))
+			v := pick(w, w.viewers)
+			v.join(w.edges[1-slices.Index(w.edges, v.edge)])
+		}
+		w.run(w.upTo(8 * time.Second))
+		for _, edge := range w.edges {
+			w.impairAll(edge, link.Settings{})
+		}
+		w.run(steady + 4*recovery)
+		w.requireStates(both[0], both[1])
+		for _, v := range w.viewers {
+			w.require(w.now.Sub(v.arrivedAt) < time.Second, "a viewer on %s has no picture", v.edge.Name)
+		}
+	})
+}
+
+func TestRandomFaultsOfTwoEncoders(t *testing.T) {
+	eachSeed(t, *schedules/40, func(w *world) {
+		first, second := w.twoEncoders(pick(w, []encoding{stockEncoder, thin}), pairings[0], pick(w, []signal.Trail{{}, {Stated: true, Length: w.upTo(4 * time.Second)}}))
+		both := []*sender{first, second}
+		first.stock, second.stock, second.dialAt = w.random.IntN(2) == 0, w.random.IntN(2) == 0, 0
+		for range 1 + w.random.IntN(6) {
+			length := w.upTo(pick(w, []time.Duration{time.Second, 4 * time.Second, 8 * time.Second}))
+			w.after(w.upTo(3*faultsFor), func() { w.after(length, w.connectionFault(both, length)) })
+		}
+		w.run(3*faultsFor + 7*recovery)
+		w.requireFlow(2*time.Second, 400*time.Millisecond)
+		w.requireStates(first, second)
 	})
 }

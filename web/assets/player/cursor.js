@@ -5,8 +5,6 @@ const TIMELINE_MS = 30_000;
 const TICKS_PER_MS = 90;
 /** An edge stamps a cached group as live. Until it has caught up, the pictures advance this many times as fast as their stamps. */
 const CATCH_UP = 3;
-/** How much later one side of a split fleet may have a picture than the other. */
-const SIDE_LAG_MS = 500;
 
 /**
  * Whether one timestamp is before another. One that is far before lies on another timeline, as after
@@ -30,13 +28,13 @@ export function later(first, second) {
 }
 
 /**
- * What has been on the screen: the last frame, when it came, and the drain's cursor on the line that brought it.
- * @typedef {{cursor?: number, movedAt?: number, handover?: number}} Shown
+ * What has been on the screen: the last frame, its publication, when it came, and the drain's cursor on the line that brought it.
+ * @typedef {{cursor?: number, publication?: number, movedAt?: number, handover?: number}} Shown
  */
 
 /**
  * A newer session's line: where it was told to start and when, and its first and last frames so far.
- * @typedef {{after?: number, askedAt?: number, apart?: boolean, first?: number, firstAt?: number, cursor?: number}} Next
+ * @typedef {{after?: number, askedAt?: number, publication?: number, first?: number, cursor?: number}} Next
  */
 
 /**
@@ -52,28 +50,21 @@ function mayRepeat({ cursor = 0, handover }, { after, first = 0, cursor: last = 
 }
 
 /**
- * The same for a line that is on another timeline. The sides of a split fleet keep to even and to odd stamps, or a door
- * says that they are apart, and only time orders their pictures. The line began with one from after the request, and has been catching up since.
- * @param {Shown} shown
- * @param {Next} next
- * @param {number} now ms
- */
-function mayRepeatAcrossSplit({ cursor = 0, movedAt = 0 }, { askedAt = Infinity, apart, first, firstAt = 0 }, now) {
-  if (first === undefined || (!apart && ((first ^ cursor) & 1) === 0) || movedAt <= askedAt) return false;
-  return Math.min(now, askedAt + CATCH_UP * (now - firstAt)) < movedAt + SIDE_LAG_MS;
-}
-
-/**
  * Decides what a picture does when a newer session offers its stream: `keep` the old line running,
  * `hold` the last frame, or `show` the new line. Nothing older than the last frame is ever shown.
+ *
+ * Timestamps can be compared only within one publication. If frames have been shown since the request and the new line begins in
+ * another, only an edge can put the two in order. The picture must then hold its last frame and `ask` again.
  * @param {Shown & {running: boolean}} picture and whether more may follow
  * @param {Next} next
- * @param {number} now ms
- * @returns {'keep' | 'hold' | 'show'}
+ * @returns {'keep' | 'hold' | 'show' | 'ask'}
  */
-export function changeover(picture, next, now) {
+export function changeover(picture, next) {
   if (picture.cursor === undefined) return 'show';
-  if (mayRepeatAcrossSplit(picture, next, now)) return 'hold';
+  if ((picture.movedAt ?? 0) > (next.askedAt ?? Infinity) && picture.publication !== next.publication) {
+    if (next.cursor !== undefined) return 'ask';
+    return picture.running ? 'keep' : 'hold';
+  }
   if (mayRepeat(picture, next)) return picture.running ? 'keep' : 'hold';
   if (next.cursor === undefined) return picture.running ? 'keep' : 'show';
   return isBefore(next.cursor, picture.cursor) ? 'hold' : 'show';

@@ -11,16 +11,18 @@ export class Line {
   cursor;
   /** The first value of `cursor`. @type {number | undefined} */
   first;
-  /** When that came, in ms. @type {number | undefined} */
-  firstAt;
-  /** No offer for it left before this time, in ms. */
-  askedAt = performance.now();
+  /** The name of the publication that the last frame belongs to. @type {number | undefined} */
+  publication;
+  /** The same for the audio. @type {number | undefined} */
+  soundPublication;
+  /** Whether it began in a publication that cannot be ordered after what was played meanwhile, so that it must not be used. */
+  outdated = false;
   /** When `cursor` last moved, in ms. */
   movedAt = -Infinity;
   /** When sound last came out of it, in ms. */
   heardAt = -Infinity;
-  /** @type {number | undefined} */
-  #soundStamp;
+  /** The last audio frame's timestamp. @type {number | undefined} */
+  soundStamp;
   /** Where a draining edge wants the next session to start. @type {number | undefined} */
   handover;
   /** Whether the edge has said that it is draining. */
@@ -31,8 +33,6 @@ export class Line {
   notLive = false;
   /** Whether it said that the stream is live, but can start only at its next keyframe. */
   keyless = false;
-  /** Whether its door had no word of the last edge, whose stamps may be of another timeline. */
-  apart = false;
   closed = false;
   video;
   audio;
@@ -41,24 +41,30 @@ export class Line {
    * @param {RTCPeerConnection} peer
    * @param {string} name
    * @param {number | undefined} after the cursor that the session was asked to start after
+   * @param {number} askedAt the edge was told of all that was played up to this time, in ms
    */
-  constructor(peer, name, after) {
+  constructor(peer, name, after, askedAt = performance.now()) {
+    this.askedAt = askedAt;
     this.name = name;
     this.after = after;
     this.video = addReceiver(peer, 'video', ['H264', 'VP8', 'rtx']);
     this.audio = addReceiver(peer, 'audio', ['opus']);
+    this.audio.track.enabled = false; // until it is known to follow what has been heard
   }
 
   /** Reads the receiver. Unlike frame callbacks, this goes on working in a hidden tab. */
   poll() {
     this.reach(this.video.getSynchronizationSources()[0]?.rtpTimestamp);
+    const stamp = this.audio.getSynchronizationSources()[0]?.rtpTimestamp;
+    const [video, audio] = [readMarks(this.video), readMarks(this.audio)];
+    this.publication = video.publication ?? this.publication;
+    this.soundPublication = audio.publication ?? this.soundPublication;
     // The sound repeats the picture's cursor, for when that stands still. A picture that has not begun has none.
-    const mark = (this.video.getContributingSources()[0] ?? this.audio.getContributingSources()[0])?.source;
+    const mark = video.handover ?? audio.handover;
     this.draining ||= mark !== undefined;
     if (this.cursor !== undefined) this.handover ??= mark;
-    const stamp = this.audio.getSynchronizationSources()[0]?.rtpTimestamp;
-    if (stamp !== undefined && stamp !== this.#soundStamp) this.heardAt = performance.now();
-    this.#soundStamp = stamp;
+    if (stamp !== undefined && stamp !== this.soundStamp) this.heardAt = performance.now();
+    this.soundStamp = stamp ?? this.soundStamp;
   }
 
   /**
@@ -70,7 +76,6 @@ export class Line {
     if (cursor !== this.cursor) this.movedAt = performance.now();
     this.cursor = cursor;
     this.first ??= cursor;
-    if (cursor !== undefined) this.firstAt ??= this.movedAt;
   }
 
   /** Whether any sound has come out of this line. */
@@ -95,6 +100,15 @@ export class Line {
     this.closed = true;
     this.silence();
   }
+}
+
+/**
+ * Reads the latest CSRCs that a receiver has played. An odd one names the publication, and an even one is a drain's cursor.
+ * @param {RTCRtpReceiver} receiver
+ */
+function readMarks(receiver) {
+  const marks = receiver.getContributingSources().sort((a, b) => (b.rtpTimestamp - a.rtpTimestamp) | 0).map(({ source }) => source);
+  return { publication: marks.find((mark) => mark % 2 === 1), handover: marks.find((mark) => mark % 2 === 0) };
 }
 
 /**

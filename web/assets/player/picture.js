@@ -1,5 +1,6 @@
 import { html } from '../common/dom.js';
 import { changeover, later } from './cursor.js';
+import { Voice } from './voice.js';
 
 /** @import { Line } from './line.js' */
 
@@ -39,6 +40,9 @@ export class Picture {
   line;
   /** The last frame shown. @type {number | undefined} */
   cursor;
+  /** The name of that frame's publication. @type {number | undefined} */
+  #publication;
+  voice = new Voice();
   /** The drain's cursor on the line that brought that frame. @type {number | undefined} */
   #handover;
   #movedAt = -Infinity;
@@ -75,11 +79,20 @@ export class Picture {
   }
 
   /**
+   * The last frame shown, as the next edge needs to know it.
+   * @returns {import('./request.js').Sighting | undefined}
+   */
+  get seen() {
+    if (this.#publication === undefined || this.cursor === undefined) return undefined;
+    return { publication: this.#publication, timestamp: this.cursor, at: this.#movedAt };
+  }
+
+  /**
    * Whether it can ever change over to a line. One that was asked for before the first frame starts nobody knows where.
    * @param {Line | undefined} line
    */
   accepts(line) {
-    return line !== undefined && (line === this.line || line.after !== undefined || this.cursor === undefined);
+    return line !== undefined && !line.outdated && (line === this.line || line.after !== undefined || this.cursor === undefined);
   }
 
   /**
@@ -99,9 +112,12 @@ export class Picture {
       this.#displaced = false;
       this.video.play().catch(() => {});
     }
+    this.voice.follow(newest);
     if (!newest || newest.closed || newest === this.line) return;
     const running = this.line !== undefined && this.#moving(now);
-    const step = changeover({ cursor: this.cursor, movedAt: this.#movedAt, handover: this.#handover, running }, newest, now);
+    const shown = { cursor: this.cursor, publication: this.#publication, movedAt: this.#movedAt, handover: this.#handover, running };
+    const step = newest.outdated ? 'hold' : changeover(shown, newest);
+    newest.outdated ||= step === 'ask';
     if (step !== 'keep') this.hold();
     if (step === 'show') this.#show(newest);
   }
@@ -159,6 +175,7 @@ export class Picture {
     this.#heardAt = Math.max(this.#heardAt, this.line?.heardAt ?? -Infinity);
     if (this.line?.cursor === undefined) return;
     this.cursor = later(this.cursor, this.line.cursor);
+    this.#publication = this.line.publication ?? this.#publication;
     this.#handover = this.line.handover;
     this.#movedAt = Math.max(this.#movedAt, this.line.movedAt);
   }

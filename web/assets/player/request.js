@@ -1,6 +1,11 @@
 import { addFormatParameter } from '../common/sdp.js';
 
-const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\n';
+const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r\n';
+
+/**
+ * The last frame that was played of one track: its publication's name, its RTP timestamp, and when, in ms.
+ * @typedef {{publication: number, timestamp: number, at: number}} Sighting
+ */
 
 /**
  * What to ask of one stream.
@@ -8,6 +13,9 @@ const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\n';
  * @property {string} name
  * @property {number} layer the highest wanted; 0 is the lowest
  * @property {number} [after] start after this cursor
+ * @property {Sighting} [seen] the last video frame
+ * @property {Sighting} [heard] the last audio frame
+ * @property {number} [askedAt] when those were read, in ms
  */
 
 /**
@@ -31,6 +39,10 @@ export function watchPath(broadcast, choices, { ticket, avoid, replaces, edge })
     layer: choices.map((choice) => choice.layer).join(),
   });
   if (choices.some((choice) => choice.after !== undefined)) query.set('after', choices.map((choice) => choice.after).join());
+  for (const key of /** @type {const} */ (['seen', 'heard'])) {
+    const items = choices.map(({ [key]: last }) => last && `${last.publication}:${last.timestamp}:${Math.min(Math.floor(performance.now() - last.at), 2 ** 32 - 1)}`);
+    if (items.some(Boolean)) query.set(key, items.join());
+  }
   if (ticket) query.set('ticket', ticket);
   else if (avoid) query.set('avoid', avoid);
   else if (edge) query.set('edge', edge);
@@ -42,7 +54,7 @@ export function watchPath(broadcast, choices, { ticket, avoid, replaces, edge })
  * Sets two switches that browsers read only from their own offer. Without the first, Chromium decodes
  * a keyframe whose parameter sets are still being repaired, and shows damage until the next one.
  * Without the second it mixes the sound down to mono. It also asks a draining edge to keep the sound going until we have moved,
- * and says that we ask again if the session is ended.
+ * asks for the names of publications, and says that we ask again if the session is ended.
  * @param {string} sdp
  */
 export function tuneOffer(sdp) {

@@ -39,7 +39,7 @@ export class Session {
     this.#choices = choices;
     this.#layers = choices.map((choice) => choice.layer);
     this.connection = new Connection(doors);
-    this.lines = choices.map((choice) => new Line(this.connection.peer, choice.name, choice.after));
+    this.lines = choices.map((choice) => new Line(this.connection.peer, choice.name, choice.after, choice.askedAt));
   }
 
   /**
@@ -66,7 +66,6 @@ export class Session {
     for (const line of this.lines) {
       line.notLive = notLive.includes(line.name);
       line.keyless = keyless.includes(line.name);
-      line.apart = headers.has('Spillway-Apart');
     }
   }
 

@@ -257,14 +257,12 @@ export class Viewer extends EventTarget {
     const askedAt = performance.now();
     if (moving && !this.#refusal) this.#doors.preferOthers();
     this.#stage.arrange(this.#lineup.names);
-    const choices = this.pictures.map(({ name, resumePoint }) => ({ name, layer: this.#layer(name), after: resumePoint }));
+    const choices = this.pictures.map(({ name, resumePoint, seen, voice }) => ({ name, layer: this.#layer(name), after: resumePoint, seen, heard: voice.heard, askedAt }));
     const session = (this.#next = await Session.create(this.#doors, choices, Math.min(this.#wait.since, askedAt)));
     const wanted = () => !this.#pageHidden && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost);
     try {
       await session.request(this.#options.broadcast, old?.placementOfNext(moving, this.#played) ?? { edge: this.#options.edge }, { wanted, refused: (refusal) => this.#refused(refusal) });
       this.#wait.answer(performance.now());
-      // A door speaks only of the ticket's edge, which may never have brought the picture.
-      for (const line of session.lines) line.apart ||= !!old?.lines.some((last) => last.name === line.name && last.apart && last.first === undefined);
       const mayWake = cause === 'lost' && old?.connection.heard && !old.connection.ended;
       // Connecting takes at least as long as the offer did.
       if (mayWake) await sleep(WAKE_GRACE_MS - 2 * (performance.now() - askedAt));

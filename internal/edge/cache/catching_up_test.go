@@ -15,7 +15,6 @@ type deafSender struct {
 	now      mono.Time
 	step     media.Position
 	frame    int
-	deaf     bool
 	lateBy   func() time.Duration
 	arriveAt mono.Time
 }
@@ -29,18 +28,18 @@ func (s *deafSender) group() int { return int(8 * media.Second / s.step) }
 func (s *deafSender) run(d time.Duration) {
 	for s.now = s.now.Add(d); s.arriveAt <= s.now; s.frame++ {
 		for i := range s.edges {
-			s.edges[i].Frame(s.now, game, &media.Frame{Key: s.frame%s.group() == 0, Layers: 1, Deaf: s.deaf, Position: s.position(s.frame)})
+			s.edges[i].Frame(s.now, game, &media.Frame{Key: s.frame%s.group() == 0, Layers: 1, Deaf: true, Publication: media.Publication{Name: 1}, Position: s.position(s.frame)})
 		}
 		s.arriveAt = mono.Start.Add((s.position(s.frame+1) - firstPosition).Duration() + s.lateBy())
 	}
 }
 
 // moveWhileCatchingUp has a viewer join late in a group and lose its edge just before the next keyframe.
-// It returns the first frame that the other edge has for it, when it asks there with its last stamp and an offset.
-func moveWhileCatchingUp(t *testing.T, seed uint64, deaf bool, offset media.Position) *media.Frame {
+// It returns the first frame that the other edge has for it, when it asks there with its last stamp and a name.
+func moveWhileCatchingUp(t *testing.T, seed uint64, name media.PublicationName) *media.Frame {
 	t.Helper()
 	random := rand.New(rand.NewPCG(seed, 7))
-	s := &deafSender{now: mono.Start, deaf: deaf, step: []media.Position{1500, 1501, 3000, 3003, 3600, 6000}[seed%6]}
+	s := &deafSender{now: mono.Start, step: []media.Position{1500, 1501, 3000, 3003, 3600, 6000}[seed%6]}
 	s.lateBy = func() time.Duration { return time.Duration(random.IntN(4)) * time.Millisecond }
 	s.edges[0].Begin(game)
 	s.edges[1].Begin(game)
@@ -63,7 +62,8 @@ func moveWhileCatchingUp(t *testing.T, seed uint64, deaf bool, offset media.Posi
 		t.Fatalf("seed %d: the frame at %d was its last, and stamped %d before the next to come", seed, shown, s.position(s.frame)-stamp)
 	}
 	s.run(600 * time.Millisecond)
-	next := NewCursor(s.now, &s.edges[1], game, new(uint32(stamp+offset)))
+	next := NewCursor(s.now, &s.edges[1], game, new(uint32(stamp)))
+	next.Recall(media.Sighting{Name: name, Timestamp: uint32(stamp)}, media.Sighting{})
 	s.run(100 * time.Millisecond)
 	next.Follow()
 	f, _ := next.Next(s.now)
@@ -72,17 +72,17 @@ func moveWhileCatchingUp(t *testing.T, seed uint64, deaf bool, offset media.Posi
 
 func TestAMoverThatWasCatchingUpOnADeafSenderGetsTheKeyframeThatCameMeanwhile(t *testing.T) {
 	for seed := range uint64(600) {
-		if f := moveWhileCatchingUp(t, seed, true, 0); f == nil || !f.Key {
+		if f := moveWhileCatchingUp(t, seed, 1); f == nil || !f.Key {
 			t.Errorf("seed %d: it has to wait for the next keyframe", seed)
 		}
 	}
 }
 
-func TestAStampThatIsNoMarkIsStillTakenForAnotherTimelines(t *testing.T) {
+func TestAStampWithoutAKnownNameIsNotBelieved(t *testing.T) {
 	for seed := range uint64(60) {
-		for _, offset := range []media.Position{-1, -100, 100} {
-			if moveWhileCatchingUp(t, seed, true, offset) != nil {
-				t.Errorf("seed %d: a stamp that is %d off was believed", seed, offset)
+		for _, name := range []media.PublicationName{0, 3} {
+			if moveWhileCatchingUp(t, seed, name) != nil {
+				t.Errorf("seed %d: a stamp with the name %d was believed", seed, name)
 			}
 		}
 	}
