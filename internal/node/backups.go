@@ -65,3 +65,9 @@ func (n *Node) leavePacts(ctx context.Context) {
 		time.Sleep(lookInterval)
 	}
 }
+
+func (s series) backups(stats backup.Stats) {
+	s.gauge("viewers_covered", "Viewers whose session a backup edge could take over now.", float64(stats.Covered))
+	s.counter("sessions_taken_over_total", "Sessions that have migrated to this edge.", uint64(stats.TakenOver))
+	s.counter("sessions_handed_over_total", "Sessions that this edge gave to a backup, because it drained, or lost its feed or its viewers.", uint64(stats.HandedOver))
+}

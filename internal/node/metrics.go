@@ -59,6 +59,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	if n.edge != nil {
 		s.edge(n.edge.Stats())
+		s.backups(n.backups.Stats())
 		live, _ := n.liveStreams() // an unfed edge has none
 		for _, stream := range live {
 			if n.edge.OnAir(stream) {

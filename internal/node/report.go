@@ -63,6 +63,7 @@ func (n *Node) report() status.Node {
 	if n.edge != nil {
 		stats := n.edge.Stats()
 		report.Audience, report.RequestsReceived = describeAudience(stats), stats.Requests
+		report.Covered = n.backups.Stats().Covered
 		report.Room = n.describeRoom(stats)
 	}
 	if n.origin != nil {
@@ -72,7 +73,7 @@ func (n *Node) report() status.Node {
 	}
 	report.Refusals, report.ZoneOnly = n.door.Refusals(), n.plan.ZoneOnly
 	report.Absent = len(n.fleet.View().Absent)
-	report.Drained = report.State == status.Draining && report.Empty()
+	report.Drained = report.State == status.Draining && report.Empty() && n.backups.Idle()
 	return report
 }
 

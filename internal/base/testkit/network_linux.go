@@ -3,6 +3,7 @@ package testkit
 import (
 	"os"
 	"os/exec"
+	"strconv"
 	"syscall"
 	"testing"
 )
@@ -29,8 +30,9 @@ func OwnNetwork(t *testing.T, setUp string) (inside bool) {
 	if output, err := isolated(""); err != nil {
 		t.Skipf("no network namespace: %v %s", err, output)
 	}
-	if output, err := isolated(setUp+"\nexec \"$0\" \"$1\"", os.Args[0], "-test.run=^"+t.Name()+"$"); err != nil {
-		t.Fatalf("%v\n%s", err, output)
+	output, err := isolated(setUp+"\nexec \"$0\" \"$@\"", os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v="+strconv.FormatBool(testing.Verbose()))
+	if t.Logf("%s", output); err != nil {
+		t.Fatal(err)
 	}
 	return false
 }

@@ -63,6 +63,7 @@ func (a *Audience) add(b Audience) {
 	a.Viewers += max(b.Viewers-b.Leaving, 0)
 	a.Leaving += b.Leaving
 	a.Seats += b.Seats
+	a.Covered += b.Covered
 	a.Frozen += b.Frozen
 	a.TooThin += b.TooThin
 	a.ViewerRepairs += b.ViewerRepairs

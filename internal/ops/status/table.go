@@ -35,6 +35,9 @@ func (f Fleet) writeTotals(w io.Writer) {
 	t := f.Totals
 	fmt.Fprintf(w, "Nodes:\t%d\n", len(f.Nodes))
 	fmt.Fprintf(w, "Viewers:\t%d of %d seats in service\n", t.Viewers, t.Seats)
+	if t.Covered > 0 {
+		fmt.Fprintf(w, "Covered by a backup:\t%d (%d%%)\n", t.Covered, 100*t.Covered/max(t.Viewers, t.Covered))
+	}
 	fmt.Fprintf(w, "In trouble:\t%d frozen, %d on links too thin for the lowest layers\n", t.Frozen, t.TooThin)
 	fmt.Fprintf(w, "Layers watched:\t%d, lowest first\n", t.Layers)
 	fmt.Fprintf(w, "First frame:\tp50 %.0f ms, p99 %.0f ms, on the worst edge\n", t.FirstFrame.P50, t.FirstFrame.P99)

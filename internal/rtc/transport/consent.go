@@ -75,13 +75,13 @@ func (c *Conn) sendCheck(ch *challenge) {
 	}
 }
 
-// consented takes a STUN success response from a checked path.
+// consented takes a STUN response from a checked path.
 func (c *Conn) consented(now mono.Time, from path, datagram []byte) {
 	response := stun.Message{Raw: datagram}
 	answers := func(ch *challenge) bool { return ch != nil && from == ch.path && response.TransactionID == ch.id }
 	switch {
-	case response.Decode() != nil:
-	case answers(c.challenge):
+	case !showsLife(&response):
+	case answers(c.challenge) && (response.Type == stun.BindingSuccess || c.signedByPeer(&response)):
 		c.moveTo(from)
 		c.heard = now
 	case answers(c.check) && from == c.path:
@@ -89,6 +89,11 @@ func (c *Conn) consented(now mono.Time, from path, datagram []byte) {
 	case c.prompter != nil && c.prompter.tries > 0 && response.TransactionID == c.prompter.id:
 		c.promptAnswered(now)
 	}
+}
+
+// signedByPeer tells the peer's error from that of any other STUN agent, to which a viewer could otherwise aim its media.
+func (c *Conn) signedByPeer(response *stun.Message) bool {
+	return stun.NewShortTermIntegrity(c.session.Peer().Password).Check(response) == nil
 }
 
 func (c *Conn) moveTo(p path) {

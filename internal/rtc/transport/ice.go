@@ -69,9 +69,15 @@ func (s *shard) claim(from path, session *Session) {
 	s.routes[from] = session
 }
 
-// isResponse reports whether a STUN message is a success response.
+// isResponse reports whether a STUN message is a response, of success or of error.
 func isResponse(datagram []byte) bool {
-	return len(datagram) >= 2 && binary.BigEndian.Uint16(datagram) == stun.BindingSuccess.Value()
+	return len(datagram) >= 2 && slices.Contains([]uint16{stun.BindingSuccess.Value(), stun.BindingError.Value()}, binary.BigEndian.Uint16(datagram))
+}
+
+// showsLife decodes a response, and reports whether it is a success, or the error that Conn.role expects of libjuice.
+func showsLife(response *stun.Message) bool {
+	var refusal stun.ErrorCodeAttribute
+	return response.Decode() == nil && (response.Type == stun.BindingSuccess || refusal.GetFrom(response) == nil && refusal.Code == stun.CodeBadRequest)
 }
 
 // answerCheck answers a connectivity check, if it proves that its sender has

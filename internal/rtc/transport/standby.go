@@ -86,11 +86,11 @@ func (c *Conn) checkEveryRoute(id [stun.TransactionIDSize]byte) {
 	}
 }
 
-// standbyAnswered takes a STUN success response to a standby.
+// standbyAnswered takes a STUN response to a standby.
 func (c *Conn) standbyAnswered(now mono.Time, from path, datagram []byte) {
 	response := stun.Message{Raw: datagram}
 	switch {
-	case response.Decode() != nil:
+	case !showsLife(&response):
 	case c.takeover != nil && response.TransactionID == from.sign(c.takeover.id):
 		c.takeoverAnswered(now, from)
 	case response.TransactionID == from.sign(c.standby.id):

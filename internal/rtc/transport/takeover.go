@@ -116,5 +116,11 @@ func (c *Conn) role() []stun.Setter {
 		const largest = "\xff\xff\xff\xff\xff\xff\xff\xff"
 		return []stun.Setter{stun.RawAttribute{Type: stun.AttrICEControlling, Value: []byte(largest)}, stun.RawAttribute{Type: stun.AttrUseCandidate}}
 	}
-	return []stun.Setter{stun.RawAttribute{Type: stun.AttrICEControlled, Value: make([]byte, 8)}}
+	// libjuice refuses a tie-breaker of zero with error 400, and keeps its role. After a migration it must:
+	// if it took control again, it would fail once its first pair had been silent for 30 s.
+	tieBreaker := make([]byte, 8)
+	if c.standby == nil && (c.keys == nil || !c.keys.inherited) {
+		tieBreaker[7] = 1
+	}
+	return []stun.Setter{stun.RawAttribute{Type: stun.AttrICEControlled, Value: tieBreaker}}
 }

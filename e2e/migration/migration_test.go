@@ -1,0 +1,84 @@
+//go:build e2e && linux
+
+package migration
+
+import (
+	"maps"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/ops/status"
+)
+
+// phase is a signal to an edge, and the longest gaps that any client may have in the time after it.
+type phase struct {
+	name         string
+	edge         int
+	signal       syscall.Signal
+	lasts        time.Duration
+	video, audio time.Duration
+}
+
+// These are the promised gaps, with an allowance for a busy machine and for GStreamer's jitter buffer, which waits 200 ms at a jump.
+const (
+	allowance   = 500 * time.Millisecond
+	failedVideo = 2600*time.Millisecond + allowance // the encoder's group is 2 s
+	failedAudio = 500*time.Millisecond + allowance
+	planned     = 250*time.Millisecond + allowance
+)
+
+// A client that has not really followed a migration may play on at first, and fails after about 30 s.
+func TestStockClientsPlayOnThroughAKillAndADrain(t *testing.T) {
+	play(t,
+		phase{"kill", 0, syscall.SIGKILL, 40 * time.Second, failedVideo, failedAudio},
+		phase{"drain", 1, syscall.SIGTERM, 10 * time.Second, planned, planned})
+}
+
+func TestStockClientsPlayOnThroughAPauseAndAKill(t *testing.T) {
+	play(t,
+		phase{"pause", 0, syscall.SIGSTOP, 4 * time.Second, failedVideo, failedAudio},
+		phase{"wake", 0, syscall.SIGCONT, 6 * time.Second, planned, planned},
+		phase{"kill", 1, syscall.SIGKILL, 40 * time.Second, failedVideo, failedAudio})
+}
+
+func play(t *testing.T, phases ...phase) {
+	t.Parallel()
+	if !testkit.OwnNetwork(t, symmetricNAT) {
+		return
+	}
+	f, records, names := startFleet(t), map[string]*record{}, slices.Sorted(maps.Keys(clients))
+	for _, name := range names {
+		records[name] = &record{events: map[string][]time.Time{}}
+		clients[name](t, door+"/whep/cup/game?edge=edge-1", records[name])
+		testkit.Eventually(t, patience, name+" plays", func() bool { return len(records[name].times("video")) > 10 })
+		t.Logf("%-14s connected in %v", name, records[name].times("connected")[0].Sub(records[name].times("answered")[0]).Round(time.Millisecond))
+	}
+	f.await(t, "every session is covered", func(view status.Fleet) bool { return view.Totals.Covered == len(clients) })
+	time.Sleep(3 * time.Second)
+
+	times := []time.Time{time.Now()}
+	for _, p := range phases {
+		if err := f.edges[p.edge].Process.Signal(p.signal); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(p.lasts)
+		times = append(times, time.Now())
+	}
+	time.Sleep(time.Second) // for the browsers' last reports
+	for _, name := range names {
+		for i, p := range phases {
+			video, audio := records[name].longestGap("video", times[i], times[i+1]), records[name].longestGap("audio", times[i], times[i+1])
+			if t.Logf("%-14s %-5s video %v, audio %v", name, p.name, video, audio); video > p.video || audio > p.audio {
+				t.Errorf("%s: the longest gaps after the %s are over %v and %v", name, p.name, p.video, p.audio)
+			}
+		}
+		for _, state := range []string{"disconnected", "failed", "closed"} {
+			if at := records[name].times(state); len(at) > 0 {
+				t.Errorf("%s was %s after %v", name, state, at[0].Sub(times[0]))
+			}
+		}
+	}
+}
