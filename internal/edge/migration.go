@@ -6,6 +6,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/edge/lease"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -18,6 +19,8 @@ const (
 	feedLostAfter = starvedAfter / 2
 	// leaseWait is how often a session whose lease has run out looks for a new one.
 	leaseWait = 20 * time.Millisecond
+	// After longestLeaseWait, a viewer is told to ask again. That leaves it half of the 5 s that a failover may take.
+	longestLeaseWait = 2 * time.Second
 	// usualKeyframeWait is a hand-over's lead and one usual group.
 	usualKeyframeWait = 500*time.Millisecond + drainSpread
 )
@@ -27,6 +30,7 @@ type migration struct {
 	cover       backup.Cover
 	description *backup.Description // from the viewer's admission until its backups are introduced
 	renewed     *signal.Holder      // nil until its token is renewed
+	ownedAt     mono.Time           // when the edge last had the right to send
 	reachedAt   mono.Time           // when the viewer last owed no acknowledgement
 	unreached   bool                // that has been counted against the edge's reach
 	plannedAt   mono.Time           // zero unless a migration is planned
@@ -54,7 +58,7 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 	d := *v.migration.description
 	d.Session, d.Local, v.migration.description = grant.Session, v.session.Local().Credentials, nil
 	names, candidates := v.migration.cover.Introduce(d)
-	grant.Backups, grant.Answer = names, offer.WithBackups(grant.Answer, candidates)
+	grant.Backups, grant.Answer = names, d.Offer.WithBackups(grant.Answer, candidates)
 }
 
 // Renew tells a session's backups of its new token. A session that is ending, because that token does not cover it, loses them.
@@ -107,6 +111,9 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 	}
 	switch right := cover.Step(now, conn, v); {
 	case right == backup.Wait:
+		if v.waitsInVain(now, conn) {
+			conn.Revoke()
+		}
 		return false
 	case right == backup.Quit, (v.failsViewer(now) || v.reachedMigration(now)) && cover.HandOver(conn, v):
 		v.lost = true // so that its end is not counted against the edge's reach
@@ -116,7 +123,18 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		v.migration.plannedAt = 0
 		v.depart(now)
 	}
+	v.migration.ownedAt = now
 	return true
+}
+
+// waitsInVain reports whether a viewer has not migrated, long after this edge lost both its backup and its arbiter.
+// If the edge still has a feed, those two are probably gone for good, and only a new session can help.
+func (v *viewer) waitsInVain(now mono.Time, conn *transport.Conn) bool {
+	m := &v.migration
+	if conn.Late() > lease.Term { // what a paused process hears on waking is old
+		m.ownedAt = now
+	}
+	return conn.Heard().Sub(m.ownedAt) > longestLeaseWait && v.fedWithin(now, starvedAfter)
 }
 
 // failsViewer reports whether the edge has lost its feed, or reaches neither this viewer nor any other.

@@ -5,11 +5,16 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/lease"
 	"spillway.example/spillway/internal/rtc/transport"
 )
+
+// crowdedPatience is how much longer a backup waits for a silent owner if it has no room for all the sessions.
+// A takeover would then end some, so an owner that has only stood still for a moment had better keep them.
+const crowdedPatience = 500 * time.Millisecond
 
 // Edge is what a backup needs of its node's edge.
 type Edge interface {
@@ -150,12 +155,25 @@ func (s *Service) watch(now, claimFrom mono.Time, o *owner) mono.Time {
 	if due == mono.Never {
 		return due
 	}
+	if now >= due && now < due.Add(crowdedPatience) && !s.hasRoomFor(pact) {
+		due = due.Add(crowdedPatience)
+	}
 	return s.press(now, max(due, claimFrom), &o.claim, o.arbiter, pact, func(winner lease.Process) {
 		if winner == 0 && now.Sub(o.side.ClaimAt()) > abandonAfter {
 			winner = pact.Owner
 		}
 		s.inheritAll(o.side.Decided(pact, winner))
 	})
+}
+
+func (s *Service) hasRoomFor(pact lease.Pact) bool {
+	room := s.edge.Condition().Room
+	for _, w := range s.wards {
+		if w.hold.Pact() == pact {
+			room--
+		}
+	}
+	return room >= 0
 }
 
 // inheritAll takes over all the sessions of a pact, if one has been won.

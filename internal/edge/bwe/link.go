@@ -106,7 +106,7 @@ func (l *Link) Sent(now mono.Time, first repair.Seq, packets, bytes int) {
 // and feedback on sound alone, which says nothing of the room for video.
 func (l *Link) TransportFeedback(now mono.Time, packet []byte) {
 	report, ok := parseFeedback(packet)
-	if !ok || !l.transportCC {
+	if !ok || !l.transportCC || l.ledger.sent == 0 { // after a migration, the first may be on the last edge's packets
 		return
 	}
 	if waited := l.ledger.waited(now); l.feedbackAt == 0 {

@@ -11,8 +11,13 @@ const addressesPerEdge = 100
 
 // WithBackups adds the UDP candidates of backup edges to an answer. They come last, for clients that use only the first.
 // Each edge has a higher priority than the one before, because Firefox and libnice move only to a pair of higher priority.
-func WithBackups(answer string, backups [][]transport.Candidate) string {
-	const end = "a=end-of-candidates\r\n"
+//
+// libdatachannel gets them first. It checks each candidate as it reads it, and on a short path it would be done before it had read theirs.
+func (v *Viewer) WithBackups(answer string, backups [][]transport.Candidate) string {
+	next := "a=end-of-candidates"
+	if v.Libdatachannel {
+		next = "a=candidate:"
+	}
 	w := new(writer)
 	for rank, candidates := range backups {
 		for i, c := range candidates {
@@ -21,5 +26,5 @@ func WithBackups(answer string, backups [][]transport.Candidate) string {
 			}
 		}
 	}
-	return strings.Replace(answer, "\n"+end, "\n"+w.String()+end, 1)
+	return strings.Replace(answer, "\n"+next, "\n"+w.String()+next, 1)
 }

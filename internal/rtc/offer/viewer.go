@@ -18,6 +18,8 @@ type Viewer struct {
 	Video, Audio []Line
 	// Firefox is set if that browser made the offer, which it signs in the o= line.
 	Firefox bool
+	// Libdatachannel is likewise set for that library.
+	Libdatachannel bool
 	// Overlaps is set if the offer has the flag sdp.Overlap.
 	Overlaps bool
 	// WantsNames is set if it has the flag sdp.Names.
@@ -59,6 +61,7 @@ func ParseViewer(text string) (*Viewer, error) {
 		return nil, err
 	}
 	v := &Viewer{Firefox: strings.HasPrefix(d.origin, "mozilla"), Overlaps: d.session.Has(sdp.Overlap), WantsNames: d.session.Has(sdp.Names)}
+	v.Libdatachannel = strings.HasPrefix(d.origin, "rtc ")
 	slots := make([]slot, len(d.sections))
 	for i, s := range d.sections {
 		formats := playable(s.formats)

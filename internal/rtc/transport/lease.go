@@ -41,3 +41,9 @@ func (c *Conn) Abandon() {
 	c.lease = Lease{Until: new(atomic.Int64)}
 	c.Close()
 }
+
+// Revoke is Abandon, but the peer's checks at this edge are refused from now on. That ends only its ICE pair with this edge.
+func (c *Conn) Revoke() {
+	c.session.endpoint.revokeConsent(c.session)
+	c.Abandon()
+}
