@@ -149,6 +149,7 @@ func TestUpServesAndSIGTERMEndsItAll(t *testing.T) {
 }
 
 func TestArgvRestartsANodeThatUpLeavesDead(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	_, s := up(t, "--origins", "1", "--relays", "0", "--edges", "1")
 	for _, node := range s.Nodes {

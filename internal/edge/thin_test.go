@@ -82,6 +82,7 @@ func TestALinkThatCarriesTheStreamLosesNoGroupBehindASlowKeyframe(t *testing.T) 
 }
 
 func TestKeyframesComeThroughWhenNearlyHalfIsLost(t *testing.T) {
+	testkit.Slow(t)
 	lossy := link.Settings{Delay: 20 * ms, Loss: 0.45}
 	eachSitting(t, map[string]sitting{
 		"one stream": {cameras: []camera{thinGame}, link: clearLink, later: lossy},

@@ -67,3 +67,25 @@ pacing only a relay's backlog; no measuring after a relay's own hole; no burst o
 Not tried: probing with spare copies before a seat is given, so that a probe can stop at once and nobody has to catch up. Nothing shows that a fix is impossible.
 
 **Test.** `TestTrialsCostNoEdgeItsSafeSeat` is an expected failure. It asks for all 11, on a range of seeds: a range in which a reshuffle surely leaves some seed under 9 would take half an hour of a core.
+
+## Keyframes already measure the link
+
+Adding a sender's trail to the offers reshuffled the seeds as foreseen, and seeds 38 and 220 failed.
+
+Every earlier try made a trial gentler. But most trials were needless: a keyframe fills this link every 2 s, so the parent had just seen that it was no wider. Two changes use that.
+
+- The capacity rises to the best rate that two rounds have delivered since the cut. That ends cause 4.
+- No trial begins within 3 s of a round in which the link was full.
+
+These are seeds 1000 to 1399, three quarters of them with round trips of 40 ms, in virtual time.
+
+| Edges that play for 5 s | 7 | 8 | 9 | 10 | 11 | 12 | 13 |
+|---|---|---|---|---|---|---|---|
+| Before | 1 | 0 | 3 | 38 | 356 | 2 | 0 |
+| The first change alone | 0 | 1 | 4 | 24 | 366 | 5 | 0 |
+| The second alone | 0 | 0 | 5 | 40 | 227 | 119 | 9 |
+| Both | 0 | 0 | 0 | 32 | 229 | 128 | 11 |
+
+The first 80 seeds misled: there the first change alone looked best. The peak must be forgotten at each cut. Without that it holds the rate from before the link narrowed, and as few as 4 edges played.
+
+The bug stays open, since 8% of the seeds still cost one edge its safe seat. Their cause was not traced.

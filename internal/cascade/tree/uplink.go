@@ -35,6 +35,8 @@ const (
 	// The capacity is believed for firstHold, and for twice as long after each further overflow.
 	// Then more seats are tried, since the trouble may have passed, or have been the children's.
 	firstHold, longestHold = 2 * time.Second, 32 * time.Second
+	// calmBeforeTrial is how long the link must not have been full before that trial. It outlasts the usual keyframe interval.
+	calmBeforeTrial = 3 * time.Second
 )
 
 // flow is what a child's reports say of the chunks that it is sent. Rates, here and below, are in chunks a second.
@@ -79,6 +81,10 @@ type uplink struct {
 	proven   float64 // what the children have lately taken without trouble
 	strained int     // rounds; a quiet one halves it
 	arrived  float64 // in the last round
+
+	// Keyframes fill the link for a moment, and so measure it at no extra cost.
+	peak       float64   // the best rate that two rounds have delivered since the last cut
+	strainedAt mono.Time // when the link was last seen full
 
 	seats, taken int // how many children may be fed, where zero is no limit, and how many are
 	capacity     float64
@@ -130,7 +136,7 @@ func (n *Node) reviewUplink(now mono.Time) {
 	}
 	arriving, suffering, losing := n.surveyChildren(now)
 	if suffering && losing {
-		u.strained++
+		u.strained, u.strainedAt = u.strained+1, now
 	} else {
 		u.strained /= 2
 	}
@@ -138,12 +144,14 @@ func (n *Node) reviewUplink(now mono.Time) {
 	if !suffering && !losing {
 		u.proven += (min(load, arriving) - u.proven) / 10
 	}
+	delivered := (arriving + u.arrived) / 2
+	u.peak = max(u.peak, delivered)
 	overflows := suffering && losing && u.strained >= overflowRounds
 	doubted := load > u.proven+u.feedRate/2 || u.strained >= doubtRounds
 	switch {
 	case overflows && doubted && u.seats == 0 && n.sendLastToAnUnharmed(now):
 	case overflows && doubted:
-		u.cut(now, (arriving+u.arrived)/2)
+		u.cut(now, delivered)
 		n.spareTheUnharmed()
 		n.refusals.Do(func() { n.Log.Warn("this node's link is full, so it feeds fewer children", "limit", u.seats) })
 	case u.seats == 0:
@@ -189,7 +197,7 @@ func (u *uplink) cut(now mono.Time, arriving float64) {
 	} else {
 		u.capacity, u.hold = max(arriving, leastChunks), min(max(2*u.hold, firstHold), longestHold)
 	}
-	u.proven = min(u.proven, u.capacity)
+	u.proven, u.peak = min(u.proven, u.capacity), 0
 	share := cutShare
 	if u.seats > u.fit(safeShare) {
 		share, u.strained = safeShare, 0 // only a trial has failed, and the next reports still tell of it
@@ -222,14 +230,14 @@ func (n *Node) spareTheUnharmed() {
 }
 
 // grow adds seats after a quiet while. It goes past the capacity only for a child that is waiting, having nowhere else to go,
-// and only once those that are fed have shown that they fit.
+// and only once those that are fed have shown that they fit. A link that their keyframes still fill needs no such trial.
 func (u *uplink) grow(now mono.Time, wanted bool) {
-	u.capacity, u.growAt = max(u.capacity, u.proven), now.Add(growEvery)
+	u.capacity, u.growAt = max(u.capacity, u.proven, u.peak), now.Add(growEvery)
 	more := u.seats + 1 + u.seats/16
 	switch since := now.Sub(u.cutAt); {
 	case !wanted && since > 2*longestHold:
 		u.seats, u.hold = 0, 0
-	case wanted && since > u.hold && u.proven > (float64(u.taken)-0.25)*u.feedRate:
+	case wanted && since > u.hold && now.Sub(u.strainedAt) >= calmBeforeTrial && u.proven > (float64(u.taken)-0.25)*u.feedRate:
 		u.seats = more
 	default:
 		u.seats = max(u.seats, min(more, u.fit(safeShare)))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -114,6 +115,7 @@ func TestTheCasesThatThePlayerPasses(t *testing.T) {
 }
 
 func TestNoRepliesDrawMoreThanFifteenOffersAndOneASecond(t *testing.T) {
+	testkit.Slow(t)
 	replies := []reply{
 		{}, {MS: 1, Lasts: 1}, {MS: 1, Reason: "unreachable"}, {MS: 600, Reason: "unreachable"},
 		{MS: 5, Reason: signal.Full}, {MS: 5, Reason: signal.Unavailable}, {MS: 5, Reason: signal.NotLive, RetryAfter: 1000},

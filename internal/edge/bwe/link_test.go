@@ -61,6 +61,7 @@ func TestFastLinksGetTheWantedLayerAtOnceAndKeepIt(t *testing.T) {
 }
 
 func TestNoisyLinksReachTheWantedLayer(t *testing.T) {
+	testkit.Slow(t)
 	eachRun(t, noisyTrials, func(t *testing.T, o outcome) {
 		wantSettled(t, o, 2, 5*second)
 		wantFrozenUnder(t, o, 0)
@@ -78,6 +79,7 @@ func TestThinLinksSettleWithoutTryingTheTopLayer(t *testing.T) {
 }
 
 func TestLayersFollowASqueeze(t *testing.T) {
+	testkit.Slow(t)
 	eachRun(t, squeezedTrials, func(t *testing.T, o outcome) {
 		if o.chosenAt(10*second) != 2 || o.chosenAt(12*second) == 2 {
 			t.Error("want the top layer left within 2 s of the squeeze")

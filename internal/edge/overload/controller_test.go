@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -36,6 +37,7 @@ func TestTheTickLengthensBeforeAnyoneIsLowered(t *testing.T) {
 }
 
 func TestASurgeIsLoweredAndThenRefusedAtNoCostToThoseWhoWatch(t *testing.T) {
+	testkit.Slow(t)
 	for _, carries := range []float64{300, 1000, 3000} { // no cost is built in
 		first := int(carries) / 2
 		m := newModel(1).carrying(carries).seat(first)

@@ -295,6 +295,7 @@ func TestALimitRisesOnceThePathHasWidenedAndLapsesOnceItIsUnused(t *testing.T) {
 }
 
 func TestViewersOwnLinksSetNoLimit(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))
 	some := func(percent int, bad, rest link) func(int) link {
@@ -338,6 +339,7 @@ func TestAFewViewersSetNoLimit(t *testing.T) {
 }
 
 func TestLossForEveryoneThatSlowingDoesNotEndCostsNoSeat(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for _, loss := range []float64{0.15, 0.4, 0.7, 1} {
 		for _, length := range []time.Duration{300 * time.Millisecond, 2 * time.Second, 2800 * time.Millisecond, 3500 * time.Millisecond, 20 * time.Second} {
@@ -539,6 +541,7 @@ func TestAMinoritySetsNoLimitThoughItSendsNearlyAllReports(t *testing.T) {
 
 // Such a link is seldom idle, so few of its trains are timed, and a slot's only witness has met a queue of its own.
 func TestAWrongLimitRisesThoughAllLinksHaveQueuesOfTheirOwn(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for seed, timed := range []float64{0.02, 0.03, 0.05, 0.1} {
 		m := newModel(uint64(seed))
@@ -571,6 +574,7 @@ func TestALimitIsLiftedSoonAfterABriefNarrowingThoughTheRefusedKeepAsking(t *tes
 }
 
 func TestALimitThatIsRightIsNotLiftedForACrowd(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for seed := range 4 {
 		m := newModel(uint64(seed))

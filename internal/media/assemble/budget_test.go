@@ -97,6 +97,7 @@ func (u uplink) run() (frames int, gap time.Duration, asked int) {
 }
 
 func TestRepairsNeverDoWorseThanNoneAfterAnOutage(t *testing.T) {
+	testkit.Slow(t)
 	const ms = time.Millisecond
 	for _, spare := range []int{10, 25, 50, 200} {
 		for _, queue := range []time.Duration{150 * ms, 500 * ms, 2000 * ms} {
