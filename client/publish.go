@@ -36,6 +36,9 @@ type PublishOptions struct {
 	// that much, so that viewers see nothing twice. Give zero if the program captures the picture itself.
 	// Leave it nil if the endpoint has a trail= parameter, or for the server's default of 2.5 s.
 	Trail *time.Duration
+	// OwnEncoder says that no other publisher is fed by the same encoder. A sender with a priority can then
+	// be asked for keyframes at once, even when its origin cannot reach a majority of the fleet's voters.
+	OwnEncoder bool
 	// Doors are the base URLs of other front doors, tried when the endpoint's does not answer.
 	// Spillway names more in its answers.
 	Doors []string
@@ -74,13 +77,9 @@ func Publish(ctx context.Context, endpoint string, options PublishOptions) (*Pub
 	if options.Layers < 1 || options.Layers > media.MaxLayers {
 		return nil, fmt.Errorf("a stream has 1 to %d layers, not %d", media.MaxLayers, options.Layers)
 	}
-	if options.Trail != nil {
-		address, err := url.Parse(endpoint)
-		if err != nil {
-			return nil, err
-		}
-		address.RawQuery = strings.TrimPrefix(address.RawQuery+"&trail="+url.QueryEscape(options.Trail.String()), "&")
-		endpoint = address.String()
+	endpoint, err := options.addedTo(endpoint)
+	if err != nil {
+		return nil, err
 	}
 	p := &Publisher{options: options, requests: keyframeRequests{encoder: make(chan struct{}, 1)}}
 	config := publish.Config{
@@ -91,11 +90,30 @@ func Publish(ctx context.Context, endpoint string, options PublishOptions) (*Pub
 		config.Layers = append(config.Layers, publish.Layer{RID: strconv.Itoa(layer)})
 	}
 	p.format = codec.FormatOf(config.Codec)
-	var err error
 	if p.core, err = publish.Dial(ctx, config, options.Wait); err != nil {
 		return nil, err
 	}
 	return p, nil
+}
+
+// addedTo returns the endpoint with the options that travel in its query.
+func (o PublishOptions) addedTo(endpoint string) (string, error) {
+	added := url.Values{}
+	if o.Trail != nil {
+		added.Set("trail", o.Trail.String())
+	}
+	if o.OwnEncoder {
+		added.Set("encoder", "own")
+	}
+	if len(added) == 0 {
+		return endpoint, nil
+	}
+	address, err := url.Parse(endpoint)
+	if err != nil {
+		return "", err
+	}
+	address.RawQuery = strings.TrimPrefix(address.RawQuery+"&"+added.Encode(), "&")
+	return address.String(), nil
 }
 
 // KeyframeRequests yields when the encoder should make a keyframe on every layer: at the start of each session, whose

@@ -25,6 +25,7 @@ import (
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/hostcheck"
 	"spillway.example/spillway/internal/ops/status"
+	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/internal/rtc/gcm"
 )
 
@@ -42,6 +43,7 @@ type Node struct {
 	listeners  listeners
 	fleet      *fleet.Fleet
 	calls      *rpc.Endpoint
+	permits    *permit.Peer
 	door       *frontdoor.Door
 	holders    *frontdoor.Holders
 	joins      *admission.Queue           // the door and the edge share it
@@ -86,7 +88,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n := &Node{machine: m, plan: plan, ring: ring, log: log.With("node", plan.Name), startedAt: mono.Now(), failed: make(chan error, 1)}
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
-	for _, step := range []func() error{n.listen, n.join, n.startRoles, n.watchRoom, n.keepTethers, n.watchRivals, n.watchLostSenders, n.checkHost, n.serve} {
+	for _, step := range []func() error{n.listen, n.join, n.prepareVoting, n.startRoles, n.watchRoom, n.keepTethers, n.watchRivals, n.checkHost, n.serve, n.startVoting} {
 		if err := step(); err != nil {
 			n.Close()
 			return nil, err

@@ -29,6 +29,7 @@ func (n *Node) state() status.State {
 func (n *Node) report() status.Node {
 	report := admin.BlankReport(n.self, n.state())
 	report.Warnings = append(report.Warnings, n.advice...)
+	report.Warnings = append(report.Warnings, n.votingWarnings()...)
 	revoked := n.plan.revocations
 	report.Revocations = status.Revocations{Entries: revoked.Len(), Digest: revoked.Digest(), Modified: revoked.Modified()}
 	for _, file := range n.files {

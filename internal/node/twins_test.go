@@ -18,7 +18,7 @@ var cupGame = media.StreamID{Broadcast: "cup", Stream: "game"}
 func (c *cluster) publishHere(origin *Node, stream string) {
 	c.Helper()
 	c.publishAt(origin, origin.plan.Name, stream, 0)
-	if !slices.ContainsFunc(origin.trees[0].Senders().Heard, func(id media.StreamID) bool { return id.Stream == stream }) {
+	if !slices.ContainsFunc(origin.report().Senders, func(s status.Sender) bool { return s.Stream == stream }) {
 		c.Fatalf("%s went to another origin", stream)
 	}
 }

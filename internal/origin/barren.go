@@ -87,7 +87,7 @@ func (s *sender) barren(now mono.Time) error {
 		case y.frame >= d.since && d.since != 0:
 			d.since = 0
 		case now.Sub(y.fed) >= flowGap:
-		case now.Sub(y.waiting) < refusedLimit && now < s.orders.AskFrom: // a standby may need only to be asked
+		case now.Sub(y.waiting) < refusedLimit && (!s.orders.MayAsk || s.requestsBlocked(now)): // a standby may need only to be asked
 			d.since = 0
 		case now.Sub(y.waiting) < refusedLimit && !y.refused:
 			limit, cause = keylessLimit, errNoKeyframe

@@ -52,6 +52,8 @@ func (h handler) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		h.sender.log.Warn("closing a sender's session", "reason", err)
 		h.origin.remember(now, h.sender, err)
 		conn.Close()
+	} else if h.sender.mayLeave(now) {
+		conn.Close()
 	}
 	return now.Add(tickEvery)
 }

@@ -41,6 +41,7 @@ const (
 	FramesTooLarge  Problem = "frames-too-large"
 	PixelFormat     Problem = "pixel-format"
 	IgnoresRequests Problem = "ignores-requests"
+	CannotAsk       Problem = "cannot-ask"
 	NoRepair        Problem = "no-repair"
 	HugeKeyframes   Problem = "huge-keyframes"
 	NoSenderReports Problem = "no-sender-reports"

@@ -17,6 +17,7 @@ import (
 	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -29,6 +30,7 @@ const MaxSenders = 2 * tree.MaxPublications
 type Config struct {
 	Endpoint *transport.Endpoint
 	Cascade  *cascade.Node
+	Permits  *permit.Peer
 	Log      *slog.Logger
 }
 
@@ -79,6 +81,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 		return signal.Grant{}, err
 	}
 	s := newSender(request, offered, publication, mono.Now, o.config.Log)
+	s.asker = o.config.Permits.NewAsker(request.Stream, request.Past)
 	// ffmpeg, which takes no requests, encodes its first picture before it offers. No wait can make that a new one.
 	if offered.Remote.Sends = true; s.feedback.takesRequests() {
 		offered.Remote.Turns = approach{s, publication}
@@ -88,6 +91,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 		publication.End()
 		return signal.Grant{}, signal.Refuse(signal.Unavailable, "this origin is stopping")
 	}
+	s.asker.Name(session.ID())
 	past := signal.Past{Session: cmp.Or(request.Past.Session, session.ID()), Number: publication.Name(session.ID())}
 	o.sessions[s] = session
 	return signal.Grant{Session: session.ID(), Resume: past.Resume(), Answer: offered.Answer(session.Local())}, nil
@@ -126,8 +130,12 @@ func (o *Origin) Drain(ctx context.Context) error {
 	o.mu.Lock()
 	if !o.draining {
 		o.draining = true
-		for _, session := range o.sessions {
-			session.Close()
+		for s, session := range o.sessions {
+			session.Do(func(now mono.Time) {
+				if s.leaveBy = now.Add(receiptWait); s.mayLeave(now) {
+					session.Close()
+				}
+			})
 		}
 		o.noteEmptied()
 	}
@@ -144,6 +152,7 @@ func (o *Origin) Drain(ctx context.Context) error {
 func (o *Origin) remove(s *sender) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	s.asker.End(mono.Now(), o.sessions[s].PeerLeft())
 	delete(o.sessions, s)
 	o.noteEmptied()
 }

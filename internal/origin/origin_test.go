@@ -69,7 +69,7 @@ func startOrigin(t *testing.T) *Origin {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { endpoint.Close() })
-	return New(Config{Endpoint: endpoint, Cascade: node})
+	return New(Config{Endpoint: endpoint, Cascade: node, Permits: withoutVoters()})
 }
 
 func request(stream int, offer string) signal.PublishRequest {

@@ -13,6 +13,7 @@ import (
 	"github.com/pion/rtp"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/codec"
 	"spillway.example/spillway/lab/synth"
@@ -47,6 +48,7 @@ func newCamera(t *testing.T, slicesEach, size int) *camera {
 	c.offered.Audio, c.offered.Video.RIDs = nil, nil
 	clock, log := func() mono.Time { return c.now }, slog.New(slog.NewTextHandler(&c.log, nil))
 	c.sender = newSender(request(1, ""), &c.offered, c, clock, log)
+	c.sender.asker = withoutVoters().NewAsker(c.sender.stream, signal.Past{})
 	return c
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/codec"
+	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/internal/rtc/offer"
 )
 
@@ -95,6 +97,7 @@ type rig struct {
 	wanted    uint8
 	paused    time.Duration // before the session's first call
 	askFrom   mono.Time
+	shared    bool // its requests need permits, and no voter answers
 	end       error
 	frames    [media.Tracks][]*media.Frame
 	positions map[int]media.Position // by instant
@@ -104,7 +107,7 @@ type rig struct {
 // newRig returns a browser-like sender with one layer for each height.
 func newRig(t *testing.T, heights ...int) *rig {
 	r := &rig{
-		t: t, now: mono.Start, keyEvery: 100, keySize: 5000, deltaHead: []byte{0x41, 0x9a}, obeys: true, inBand: true, ridFrames: 45,
+		t: t, now: mono.Start, keyEvery: 100, keySize: 5000, deltaHead: []byte{0x41, 0x9a}, obeys: true, answersChecks: true, inBand: true, ridFrames: 45,
 		reports:   func(instant int, _ *layer) bool { return instant%50 == 20 },
 		lose:      func(*rtp.Packet) bool { return false },
 		positions: map[int]media.Position{},
@@ -123,6 +126,8 @@ func newRig(t *testing.T, heights ...int) *rig {
 	}
 	return r
 }
+
+func withoutVoters() *permit.Peer { return permit.NewPeer(nil, rand.New(rand.NewPCG(1, 1))) }
 
 type rigMaker func(t *testing.T, heights ...int) *rig
 
@@ -150,6 +155,7 @@ func (r *rig) run(d time.Duration) {
 	if r.sender == nil {
 		clock, log := func() mono.Time { return r.now }, slog.New(slog.NewTextHandler(&r.log, nil))
 		r.sender = newSender(request(1, ""), &r.offered, r, clock, log)
+		r.sender.asker = withoutVoters().NewAsker(r.sender.stream, signal.Past{})
 	}
 	for end := r.now.Add(d); r.now < end && r.closed == nil; r.now = r.now.Add(tickEvery) {
 		r.closed = r.sender.tick(r.now, r)
@@ -317,7 +323,7 @@ func (r *rig) Deliver(f *media.Frame, _ mono.Time) {
 }
 
 func (r *rig) Poll(tree.Sending) tree.Orders {
-	return tree.Orders{State: cmp.Or(r.state, signal.OnAir), Wanted: r.wanted, AskFrom: r.askFrom, End: r.end}
+	return tree.Orders{State: cmp.Or(r.state, signal.OnAir), Wanted: r.wanted, MayAsk: r.now >= r.askFrom, Shared: r.shared, End: r.end}
 }
 
 func (r *rig) Paused() time.Duration { return r.paused }

@@ -140,7 +140,7 @@ func (s *sender) review(now mono.Time) {
 	stats := &SenderStats{
 		Stream: s.stream, Holder: s.holder, Address: s.address, Rank: s.rank, Trail: s.orders.Trail,
 		State: state, QuietFor: quietFor, place: s.orders.State, outranks: s.orders.Outranks, placedAt: placedAt, placedFor: now.Sub(placedAt),
-		Codec: s.feedback.main.Codec, RequestsPassed: s.requests, Warnings: s.diagnoseUplink(now),
+		Codec: s.feedback.main.Codec, RequestsPassed: s.requests, Warnings: append(s.diagnoseUplink(now), s.diagnoseAsking(now)...),
 	}
 	for _, t := range s.tracks {
 		if t.began == 0 {

@@ -83,9 +83,6 @@ func (t *upTrack) receive(now mono.Time, header *rtp.Header, payload []byte) {
 	}
 	t.ssrc, t.heard = header.SSRC, now
 	t.rate.add(len(payload))
-	if t.slot != media.Audio && t.format.BeginsKey(payload) {
-		t.gate.KeyframeBegins(now, t.slot)
-	}
 	if hasData(payload) && t.format.HasPicture(payload) {
 		t.yield.fed = now
 	}

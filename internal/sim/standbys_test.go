@@ -3,9 +3,9 @@ package sim
 import "time"
 
 // startTwins starts an encoder that makes keyframes only on request, with a connection to each of two origins.
-func (w *world) startTwins(delay time.Duration) (primary, standby *sender) {
+func (w *world) startTwins(origins int, delay time.Duration) (primary, standby *sender) {
 	l, _ := w.smallLayout(seats, 2)
-	l.origins, l.seats, l.thinning, l.group, l.senderDelay, l.senderQuery = 2, 40, 1, time.Hour, delay, "?origin=origin-1&priority=2"
+	l.origins, l.seats, l.thinning, l.group, l.senderDelay, l.senderQuery = origins, 40, 1, time.Hour, delay, "?origin=origin-1&priority=2"
 	l.viewerPath.Delay, l.viewerPath.Loss = 10*time.Millisecond, 0
 	w.start(l)
 	primary, standby = w.sender, w.publish("?origin=origin-2&priority=1")
@@ -14,9 +14,10 @@ func (w *world) startTwins(delay time.Duration) (primary, standby *sender) {
 	return primary, standby
 }
 
-// twinLeaves has a distant encoder lose one of its connections, in a fleet that is whole. Its movers then wait for no turn.
+// twinLeaves has a distant encoder lose one of its connections, in a fleet that is whole. Its movers then get their keyframes at once.
+// The origins are the voters, so that the death of one and then of an edge leaves a majority.
 func twinLeaves(w *world) {
-	primary, standby := w.startTwins(between(w, 200*time.Millisecond, 250*time.Millisecond))
+	primary, standby := w.startTwins(3, between(w, 200*time.Millisecond, 250*time.Millisecond))
 	oneOf(w, standby.leave, standby.machine.Kill, func() { standby.machine.Kill(); w.kill(w.origins[1]) },
 		primary.leave, primary.machine.Kill, func() { primary.machine.Kill(); w.kill(w.origins[0]) })()
 	time.Sleep(10 * time.Second)
@@ -30,4 +31,35 @@ func twinLeaves(w *world) {
 	}
 }
 
-func init() { schedules["twin-leaves"] = schedule{twinLeaves, 20} }
+// twinsOriginFails has the origin on air fail in a fleet that is seconds old, while viewers keep asking for keyframes.
+func twinsOriginFails(w *world) {
+	w.startTwins(2, between(w, 5*time.Millisecond, 60*time.Millisecond))
+	crowd := w.seat(4, 1)
+	w.restless(crowd, 30*time.Second)
+	time.Sleep(between(w, 0, 3*time.Second))
+	began, mend := now(), oneOf(w, w.kill, w.pause, w.drain, func(s *server) func() { return w.cut(s, oneOf(w, nodes, toNodes, fromNodes)) })(w.origins[0])
+	time.Sleep(between(w, 4*time.Second, 8*time.Second))
+	mend()
+	time.Sleep(14 * time.Second)
+	w.keepPicture(crowd, since(began), startWithin)
+}
+
+// twinsPathHolds has the path to the primary hold its requests for seconds, while the standby takes over.
+func twinsPathHolds(w *world) {
+	primary, _ := w.startTwins(2, between(w, 60*time.Millisecond, 120*time.Millisecond))
+	w.layout.group = groupLength // no request can be made while one is held
+	w.restless(w.seat(4, 1), 30*time.Second)
+	for range 2 {
+		time.Sleep(between(w, 0, 3*time.Second))
+		hold := between(w, 2*time.Second, 5*time.Second)
+		w.step("the primary's path holds packets for %v", hold)
+		primary.machine.Hold(hold, hold)
+		time.Sleep(hold + 9*time.Second)
+	}
+}
+
+func init() {
+	schedules["twin-leaves"] = schedule{twinLeaves, 20}
+	schedules["twins-origin-fails"] = schedule{twinsOriginFails, 40}
+	schedules["twins-path-holds"] = schedule{twinsPathHolds, 20}
+}

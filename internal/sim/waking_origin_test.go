@@ -4,11 +4,10 @@ import "time"
 
 func init() {
 	schedules["origin-stays-frozen"] = schedule{originFreezes(false), 3}
-	schedules["origin-wakes-in-a-takeover"] = schedule{originFreezes(true), 0}
-	knownIssues["a-waking-origin-delays-a-takeover"] = knownIssue{"origin-wakes-in-a-takeover", `no picture when the takeover was due`, 1, 10}
+	schedules["origin-wakes-in-a-takeover"] = schedule{originFreezes(true), 10}
 }
 
-// originFreezes stops the origin on air just after another sender has connected. It may wake shortly before that one is asked for a keyframe.
+// originFreezes stops the origin on air just after another sender has connected. It may wake soon after.
 func originFreezes(wakes bool) func(*world) {
 	const frozenFor, takeover = 2400 * time.Millisecond, 3700 * time.Millisecond
 	return func(w *world) {

@@ -40,7 +40,6 @@ type air struct {
 	carriedAt    mono.Time
 	deliveringAt mono.Time
 	starvedAt    mono.Time
-	wanted       spell // of viewers waiting for a keyframe
 }
 
 func (a *air) hear(now, sentAt mono.Time, said *wire.OnAir) {
@@ -57,12 +56,6 @@ func (a *air) hear(now, sentAt mono.Time, said *wire.OnAir) {
 	}
 	if said.Starved && order >= 0 && !a.delivering(now) {
 		a.starvedAt = now
-	}
-	if order > 0 {
-		a.wanted = spell{last: now}
-	}
-	if said.Wanted && order >= 0 {
-		a.wanted.note(now)
 	}
 }
 
@@ -131,7 +124,6 @@ func (f *feed) onAir(now mono.Time) wire.OnAir {
 	return wire.OnAir{
 		Heard: f.heard(now), Source: f.source.told(now), Doubt: f.doubt, Keys: f.keys, Sounds: f.sounds,
 		Carried: carried, Delivering: carried && !starved && f.delivering(now), Starved: carried && starved,
-		Wanted: carried && f.keyframeRequests.anyStands(now),
 	}
 }
 
@@ -212,7 +204,7 @@ func (n *Node) claims(now mono.Time) (list []wire.Claim) {
 		if claim := (wire.Claim{Stream: p.record.stream, Bid: p.bid}); p.bidsAhead && p.approaches(now) {
 			list = append(list, wire.Claim{Stream: claim.Stream, Bid: p.advanceBid(now)})
 		} else if p.waiting {
-			if p.rank.StandsBy {
+			if p.rank.StandsBy && !p.rank.OwnEncoder {
 				claim.Standby = p.source.sender
 			}
 			list = append(list, claim)

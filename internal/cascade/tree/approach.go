@@ -42,7 +42,7 @@ func (p *Publication) approaches(now mono.Time) bool {
 
 // advanceBid is the bid of a sender that approaches.
 func (p *Publication) advanceBid(now mono.Time) wire.Bid {
-	bid := p.challenge(now, p.bid.Asks)
+	bid := p.challenge(now)
 	bid.Delay = p.delayFor(now, firstLag)
 	return bid
 }

@@ -26,25 +26,17 @@ const (
 // Sending is what an origin knows of a sender, beyond its frames.
 type Sending struct {
 	HeardAt mono.Time // of its latest packet of video
-	Rare    bool      // its pictures come too far apart for a quick answer
 	Behind  bool      // its frames are too old to go on air, as an answer would be, so it makes no bid
 	Late    bool      // they will stay over LongestLag old, which is better than nothing and worse than any other sender's
 	Askable bool      // it may answer a keyframe request
 	Retry   bool      // it has left one unanswered, which may have been lost, and is due another
-	Deaf    bool      // it has left that unanswered too
-
-	KeyAt, AskedAt mono.Time     // when its latest keyframe began to arrive, and the latest request left
-	AnsweredIn     time.Duration // how long that request took to bring one; zero if it has not
 }
 
 // SendingOf describes a sender by its gate, and by whether it has offered to take requests.
 func SendingOf(now mono.Time, gate *keyframe.Gate, takesRequests bool) Sending {
-	s := Sending{
-		HeardAt: gate.VideoAt(), KeyAt: gate.KeyframeAt(), Deaf: gate.Retried(), Rare: gate.RarePictures(),
-		Askable: takesRequests && gate.Answers() != keyframe.Ignores, Retry: takesRequests && gate.WorthRetrying(now),
+	return Sending{
+		HeardAt: gate.VideoAt(), Askable: takesRequests && gate.Answers() != keyframe.Ignores, Retry: takesRequests && gate.WorthRetrying(now),
 	}
-	s.AskedAt, s.AnsweredIn = gate.Asked()
-	return s
 }
 
 // delivery follows how a sender's frames come, whether or not they go on air.

@@ -30,15 +30,6 @@ func (r *keyframeRequests) stands(now mono.Time, layer media.TrackID) bool {
 	return r[layer].keyEnd <= r[layer].from && now < r[layer].until
 }
 
-func (r *keyframeRequests) anyStands(now mono.Time) bool {
-	for layer := range media.TrackID(media.MaxLayers) {
-		if r.stands(now, layer) {
-			return true
-		}
-	}
-	return false
-}
-
 // mergeKeyframeRequest merges one request, unless a keyframe that answers it is already on its way down.
 func (n *Node) mergeKeyframeRequest(now mono.Time, f *feed, layer media.TrackID, from repair.Seq, life time.Duration) {
 	r := &f.keyframeRequests[layer]
@@ -70,4 +61,21 @@ func (n *Node) standingKeyframeRequests(now mono.Time, l *parentLink) []wire.Key
 		}
 	}
 	return list
+}
+
+// sharesEncoder reports whether another connection may have the sender's encoder. The connections of one encoder must all have
+// priorities, since those are known even in a split. A sender without one counts only once another has been heard of.
+func (p *Publication) sharesEncoder(now mono.Time) bool {
+	return !p.rank.OwnEncoder && (p.rank.StandsBy || now < p.companyUntil)
+}
+
+// noteCompany takes what a child says of the stream's other senders. One with a priority may stay connected behind a split
+// for any time. One without is closed as soon as it has been replaced.
+func (p *Publication) noteCompany(now mono.Time, said *wire.OnAir, rivalBids bool) {
+	anotherOnAir := said.Delivering && said.Sender != p.source.sender
+	if said.Standby != 0 && said.Standby != p.source.sender || anotherOnAir && said.Priority != 0 {
+		p.companyUntil = mono.Never
+	} else if anotherOnAir || rivalBids {
+		p.companyUntil = max(p.companyUntil, now.Add(viewerRequestLife))
+	}
 }

@@ -333,7 +333,7 @@ func TestASenderThatLostItsFirstKeyframeIsAsked(t *testing.T) {
 			origin.Tick(now)
 			orders = p.Poll(now, time.Now(), Sending{HeardAt: now, Askable: askable})
 		}
-		if orders.Wanted == 0 || orders.AskFrom > now {
+		if orders.Wanted == 0 || !orders.MayAsk {
 			t.Errorf("askable %v: its orders are %+v", askable, orders)
 		}
 	}

@@ -61,13 +61,11 @@ type Publication struct {
 	heedsCutoff  bool      // its number can be compared with the stream's cutoff
 	approachedAt mono.Time // when its handshake began
 	bidsAhead    bool      // of its first frame
-	otherAt      mono.Time // when a child last told of what may be another connection of its encoder
-	otherLease   mono.Time // until when that connection then took this one to be delivering
+	companyUntil mono.Time // until when another sender of the stream may be connected, as far as the children have told
 	shunned      shunned
 
 	delivery
 	bidding
-	solitude
 	outlet
 }
 
@@ -140,7 +138,6 @@ func (p *Publication) begin(now mono.Time, wall time.Time, start media.Position,
 		Publication: 1 + wire.PublicationID(n.Random.Int64N(wire.MaxPublicationID-1)),
 	}
 	p.epoch, p.feed = r.epoch, n.carry(now, r, identity{epoch: r.epoch, startedAt: now, frameAt: arrived}, firstChunk)
-	p.source.second = p.takesSecond()
 	p.feed.position, p.feed.source = start, p.source
 	p.beginCutoff()
 	r.reach(arrived, start)

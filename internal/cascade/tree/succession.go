@@ -37,19 +37,18 @@ type source struct {
 	trail     signal.Trail
 	skipped   time.Duration // the trail that it went on air with, which may be a measured one
 	opening   int64         // the digest of this session's first sample
-	second    bool          // of two sides: it has the later turn at asking
 }
 
 func sourceOf(at mono.Time, s wire.Source) source {
 	return source{
-		sender: s.Sender, number: s.Number, priority: s.Priority, senderAt: at.Add(-s.SenderAge), sessionAt: at.Add(-s.SessionAge), second: s.Second,
+		sender: s.Sender, number: s.Number, priority: s.Priority, senderAt: at.Add(-s.SenderAge), sessionAt: at.Add(-s.SessionAge),
 		trail: s.Trail, skipped: s.Skipped, opening: s.Opening,
 	}
 }
 
 func (s source) told(now mono.Time) wire.Source {
 	return wire.Source{
-		Sender: s.sender, Number: s.number, Priority: s.priority, SenderAge: now.Sub(s.senderAt), SessionAge: now.Sub(s.sessionAt), Second: s.second,
+		Sender: s.sender, Number: s.number, Priority: s.priority, SenderAge: now.Sub(s.senderAt), SessionAge: now.Sub(s.sessionAt),
 		Trail: s.trail, Skipped: s.skipped, Opening: s.opening,
 	}
 }
@@ -121,7 +120,7 @@ func (p *Publication) review(now mono.Time, s Sending) error {
 			p.shunned.again(now)
 		}
 		p.withdraw(now)
-		p.feed, p.askable.since = nil, 0
+		p.feed = nil
 		if unseen && p.resumed {
 			return ErrSuperseded // it is known to publish again, which brings a keyframe sooner than waiting does
 		}

@@ -27,7 +27,6 @@ const (
 type outlet struct {
 	held    []heldFrame    // off the air, from a keyframe that it could start at; on air, those that wait for a bidder
 	readyAt mono.Time      // off the air, since when it has held one
-	askedAt mono.Time      // when this origin last asked the sender for a keyframe
 	shift   media.Position // from the sender's positions to the stream's
 	floor   media.Position // the pictures up to it may have been shown
 	latest  [media.Tracks]media.Position
@@ -189,13 +188,9 @@ func (p *Publication) dropShown(now mono.Time) {
 }
 
 // newsWithin returns how long it may take to hear that the sender on air has gone on at the keyframe in hand. Its origin may be
-// in the farthest zone. That is not waited for after a request, which has already cost the viewers a window and those round trips.
+// in the farthest zone.
 func (p *Publication) newsWithin(now mono.Time) time.Duration {
-	within := beatInterval + p.node.nearestChild(now)
-	if p.askedAt == 0 || p.readyAt.Sub(p.askedAt) > keyframe.Window {
-		within += p.node.farthestChild(now) / 2
-	}
-	return within
+	return beatInterval + p.node.nearestChild(now) + p.node.farthestChild(now)/2
 }
 
 // takeOver goes on air, if the stream is ours to take and a keyframe is in hand.
@@ -232,20 +227,9 @@ func (p *Publication) takeOver(now mono.Time, wall time.Time) {
 		p.floor += lead
 	}
 	n.Log.Debug("going on air", "stream", r.stream, "follows", follows, "lead", lead.Duration(), "held", now.Sub(key.arrived))
-	askable := p.askable
-	if unopposed {
-		// No other origin has been free to ask since then. An earlier session of this sender has not been heard since.
-		free := max(key.arrived, p.rivalAt)
-		if !carriesOn && r.air.sender != 0 {
-			free = now
-		}
-		if free = free.Add(-handOverGuard); !askable.stands(now) || free < askable.since {
-			askable = naming{since: free, last: now}
-		}
-	}
 	p.begin(now, wall, start, key.arrived)
 	p.feed.follows, p.feed.lead = follows, lead
-	p.bidding, p.outlet = bidding{askable: askable}, outlet{held: p.held, shift: start - key.Position, floor: p.floor}
+	p.bidding, p.outlet = bidding{}, outlet{held: p.held, shift: start - key.Position, floor: p.floor}
 	p.aired, p.outrankedAt = true, 0
 }
 

@@ -119,7 +119,6 @@ type Source struct {
 	Trail      signal.Trail
 	Skipped    time.Duration // the trail that it went on air with
 	Opening    int64         // the digest of this session's first sample
-	Second     bool          // it has the second of the two turns at asking for keyframes
 }
 
 func (s *Source) code(c *coder, epoch Epoch) {
@@ -128,7 +127,7 @@ func (s *Source) code(c *coder, epoch Epoch) {
 	number(c, &s.Priority)
 	c.age(&s.SenderAge)
 	c.age(&s.SessionAge)
-	c.flags(&s.Trail.Stated, &s.Second)
+	c.flags(&s.Trail.Stated)
 	c.age(&s.Trail.Length)
 	c.age(&s.Skipped)
 	number(c, &s.Opening)
@@ -153,7 +152,6 @@ func (k *Claim) code(c *coder) {
 type Bid struct {
 	Session  PublicationID // drawn for the sender's session; never zero
 	Priority int
-	Asks     bool // its sender is to be asked for keyframes, and so no other may be
 	// Against is the publication on air, if there is one. Its frames are to wait for Delay, or with Yield for as long as the bid stands.
 	Against PublicationID
 	Delay   time.Duration
@@ -170,7 +168,7 @@ func (b *Bid) code(c *coder) {
 	number(c, &b.Priority)
 	number(c, &b.Against)
 	c.age(&b.Delay)
-	c.flags(&b.Asks, &b.Yield)
+	c.flags(&b.Yield)
 }
 
 // OnAir tells an origin what its child has of a stream. Origins do not hear from each other.
@@ -181,7 +179,6 @@ type OnAir struct {
 	Carried    bool          // it has not ended
 	Delivering bool          // its frames are coming
 	Starved    bool          // they are sent, and do not arrive
-	Wanted     bool          // viewers are waiting for a keyframe
 	Sounds     bool          // as in its offer
 	Keys       Keys
 	Standby    PublicationID // one that the child has lately heard of
@@ -192,7 +189,7 @@ func (a *OnAir) code(c *coder) {
 	a.Heard.code(c)
 	a.Source.code(c, a.Epoch)
 	c.age(&a.Doubt)
-	c.flags(&a.Carried, &a.Delivering, &a.Starved, &a.Wanted, &a.Sounds)
+	c.flags(&a.Carried, &a.Delivering, &a.Starved, &a.Sounds)
 	a.Keys.code(c, a.Position)
 	number(c, &a.Standby)
 	a.Bid.code(c)

@@ -53,7 +53,7 @@ type Fleet struct {
 // Join starts to gossip. It returns at once, and keeps trying the seeds for as long as it takes.
 func Join(config Config) (*Fleet, error) {
 	drained := config.Self
-	drained.Drained = true
+	drained.Drained, drained.Votes = true, listID(distinctAddresses(config.Voters))
 	meta, err := json.Marshal(drained) // the longer of its two forms
 	if err != nil {
 		return nil, err

@@ -29,6 +29,7 @@ type Member struct {
 	Link     netip.AddrPort `json:"l"`           // UDP for media links, TCP for calls
 	URL      string         `json:"u,omitempty"` // its front door, if clients can reach it
 	Public   bool           `json:"p,omitempty"` // that door asks viewers for no token
+	Votes    string         `json:"e,omitempty"` // the ID of its list of voters, if it is on that list
 	Drained  bool           `json:"d,omitempty"` // it carries no media until it is restarted
 }
 

@@ -93,6 +93,7 @@ type delegate struct{ fleet *Fleet }
 func (d delegate) NodeMeta(int) []byte {
 	self := d.fleet.config.Self
 	self.Drained = d.fleet.standing.drained.Load()
+	self.Votes = d.fleet.ownVotes()
 	meta, _ := json.Marshal(self) // Join has shown that it cannot fail
 	return meta
 }

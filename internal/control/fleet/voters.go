@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"context"
+	"fmt"
+	"hash/fnv"
 	"net"
 	"net/netip"
 	"slices"
@@ -42,6 +44,11 @@ func (voters Voters) Majority(meets func(Voter) bool) bool {
 	return count > len(voters)/2
 }
 
+// Self returns this node's place among the voters, or -1.
+func (voters Voters) Self() int {
+	return slices.IndexFunc(voters, func(voter Voter) bool { return voter.Self })
+}
+
 // electorate finds the members behind the voters' addresses.
 type electorate struct {
 	addresses []string // sorted and distinct; empty if this node is the only voter
@@ -77,7 +84,7 @@ func (f *Fleet) Voters() Voters {
 		e.voters = Voters{{Address: f.Addr(), Name: f.config.Self.Name, Alive: true, Self: true}}
 	}
 	for _, address := range e.addresses {
-		e.voters = append(e.voters, f.identify(view, address, e.resolved[address]))
+		e.voters = append(e.voters, f.identify(view, address))
 	}
 	return e.voters
 }
@@ -88,12 +95,54 @@ func (f *Fleet) ReachesMajority() bool {
 	return f.Voters().Majority(func(voter Voter) bool { return voter.Alive })
 }
 
+// VotersID returns a name for the list of voters that is the same at every node which has that list.
+func (f *Fleet) VotersID() string { return listID(f.electorate.addresses) }
+
+// listID is the same for all lists of one, because a node without flags does not know by which address others name it.
+func listID(addresses []string) string {
+	if len(addresses) <= 1 {
+		return "one"
+	}
+	sum := fnv.New64a()
+	fmt.Fprint(sum, addresses)
+	return fmt.Sprintf("%x", sum.Sum64())
+}
+
+// ownVotes returns this node's Member.Votes.
+func (f *Fleet) ownVotes() string {
+	e, own := &f.electorate, f.config.Advertise.String()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if len(e.addresses) > 0 && !slices.ContainsFunc(e.addresses, func(address string) bool { return e.leadsTo(address, own) }) {
+		return ""
+	}
+	return f.VotersID()
+}
+
+func (e *electorate) leadsTo(address, gossip string) bool {
+	return address == gossip || slices.Contains(e.resolved[address], gossip)
+}
+
+// RivalVoter names a member that votes under another list than this node's, or is empty. Each list could then have a majority of its own.
+func (f *Fleet) RivalVoter() string {
+	view, voters, id := f.View(), f.Voters(), f.VotersID()
+	for _, members := range [][]Member{view.Alive, view.Absent} {
+		for _, member := range members {
+			retired := member.Drained && view.IsAbsent(member.Name)
+			if member.Votes != "" && !retired && (member.Votes != id || len(voters) == 1 && member.Name != voters[0].Name) {
+				return member.Name
+			}
+		}
+	}
+	return ""
+}
+
 // identify finds the member that advertises a voter's address. A live one goes before any that had the address earlier.
-func (f *Fleet) identify(view *View, address string, resolved []string) Voter {
+func (f *Fleet) identify(view *View, address string) Voter {
 	for _, members := range [][]Member{view.Alive, view.Absent} {
 		var names []string
 		for _, member := range members {
-			if gossip := f.roster.find(member.Name).gossip; gossip == address || slices.Contains(resolved, gossip) {
+			if f.electorate.leadsTo(address, f.roster.find(member.Name).gossip) {
 				names = append(names, member.Name)
 			}
 		}
@@ -115,7 +164,10 @@ func (f *Fleet) followVoterNames(ctx context.Context) {
 		}
 		go func() {
 			for running := true; running; running = sleep(ctx, lookUpEvery) {
-				f.electorate.lookUp(ctx, address)
+				before := f.ownVotes()
+				if f.electorate.lookUp(ctx, address); f.ownVotes() != before {
+					_ = f.list.UpdateNode(lookUpEvery) // it fails only in waiting for the news to leave
+				}
 			}
 		}()
 	}

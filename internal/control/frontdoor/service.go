@@ -75,6 +75,7 @@ type Session interface {
 	Peer() transport.Credentials
 	Restart(transport.Credentials) transport.Local
 	Close()
+	CloseForPeer()
 }
 
 // SessionService is the far end of every front door: it serves them on the node that holds the sessions.
@@ -195,7 +196,7 @@ func (d SessionService) end(_ context.Context, id string) (struct{}, error) {
 	if !ok {
 		return struct{}{}, errNoSession
 	}
-	session.Close()
+	session.CloseForPeer()
 	return struct{}{}, nil
 }
 

@@ -9,7 +9,9 @@ const MaxPriority = 1000
 type Rank struct {
 	Priority int
 	StandsBy bool // it stays connected while it is outranked
-	Trail    Trail
+	// OwnEncoder says that no other connection shares its encoder, so it may be asked for keyframes without a permit.
+	OwnEncoder bool
+	Trail      Trail
 }
 
 // SamePlace reports whether two senders gave the same priority, or both gave none.

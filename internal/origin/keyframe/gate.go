@@ -1,6 +1,7 @@
 // Package keyframe is the one gate between an audience's keyframe requests and a sender.
 //
-// Every keyframe request passes it, the origin's own too. Nothing bypasses it.
+// Every keyframe request passes it, the origin's own too. It decides whether a request is worth making,
+// and package permit then decides when that is safe.
 package keyframe
 
 import (
@@ -11,16 +12,15 @@ import (
 )
 
 const (
-	// Window is the least time between requests. It covers all of a sender's layers, because browsers
-	// refresh them all on any request. The promise is 2 s between arrivals; the rest is for jitter.
-	// On a path whose delay varies by more, the gate waits longer.
+	// Window is the time from one request to the next while they are wanted all the time. It covers
+	// all of a sender's layers, because browsers refresh them all on any request.
 	Window = 2250 * time.Millisecond
 
 	// senderSilence, beyond a sender's usual pause, ends the asking: it may have moved to an origin that is also asking.
 	senderSilence = 500 * time.Millisecond
 	// layerSilence is how far a layer may trail the sender's other video before it counts as stopped.
 	layerSilence = 3 * time.Second
-	// retryRest is how long a sender that has left a request unanswered is not worth another. It lets another connection be asked.
+	// retryRest is how long a sender that has left a request unanswered is not worth another.
 	retryRest = 3 * time.Second
 	// The rest doubles with each retry after promptRetries, up to mostDoublings times.
 	promptRetries, mostDoublings = 2, 5
@@ -40,16 +40,16 @@ func (s Layers) Has(layer media.TrackID) bool { return s&Only(layer) != 0 }
 
 // Gate serves one publication. Its zero value is ready to use.
 type Gate struct {
+	// OffAir says that another connection of the encoder may be asked at a steady pace, so what looks like a beat is not waited for.
+	OffAir bool
+
 	opens    mono.Time // zero until the first media
 	heard    mono.Time // the latest packet of any track
 	video    mono.Time // the latest of any layer
 	pace     pace
 	layers   [media.MaxLayers]rhythm
-	path     path
+	sentAt   mono.Time // of the last request
 	answers  Answers
-	opening  mono.Time // the latest packet that looked like a keyframe's first
-	begun    mono.Time // the latest keyframe's first packet
-	obeyed   bool      // it has, at some time
 	answered mono.Time // the end of the last answered request's window; zero if one has been ignored since
 	retries  int       // requests in a row that have followed an ignored one
 }
@@ -60,7 +60,6 @@ func (g *Gate) Media(now mono.Time, track media.TrackID) {
 	if g.opens == 0 {
 		g.Hush(now)
 	}
-	g.path.silence(g.heard, now)
 	g.heard = now
 	if track == media.Audio {
 		return
@@ -73,30 +72,14 @@ func (g *Gate) Media(now mono.Time, track media.TrackID) {
 	}
 }
 
-// KeyframeBegins notes a keyframe's first packet. It shows that a request has arrived, even if the rest is lost.
-func (g *Gate) KeyframeBegins(now mono.Time, layer media.TrackID) {
-	if !g.path.heard() && !g.layers[layer].onBeat(now) {
-		g.path.glimpsed = now
-	}
-	// Some senders open every picture as if it were a keyframe.
-	if now.Sub(g.opening) > answerTime {
-		g.begun = now
-	}
-	g.opening = now
-}
-
 // Lost notes that packets of a layer are given up. They may have been the answer to a request.
 func (g *Gate) Lost(layer media.TrackID) { g.layers[layer].lost = true }
 
 // Frame notes when a frame began to arrive, and its transit time: that moment less its timestamp.
 func (g *Gate) Frame(arrived mono.Time, layer media.TrackID, key bool, transit time.Duration) {
-	g.path.transit(arrived, layer, transit)
-	if !key {
-		return
-	}
 	r := &g.layers[layer]
-	if r.coming = arrived.Add(-min(transit-g.path.layers[layer].least.Value(), answerTime)); !r.onBeat(r.coming) {
-		g.path.answered(arrived)
+	if r.quickest.Add(arrived, transitMemory, transit); key {
+		r.coming = arrived.Add(-min(transit-r.quickest.Value(), answerTime))
 	}
 }
 
@@ -108,7 +91,7 @@ func (g *Gate) Keyframe(now mono.Time, layer media.TrackID) {
 		return
 	}
 	if g.answers != Ignores || g.answered != 0 && g.answered != g.opens {
-		g.answers, g.obeyed = Obeys, true
+		g.answers = Obeys
 	}
 	g.answered = g.opens
 }
@@ -119,7 +102,7 @@ func (g *Gate) Hush(now mono.Time) { g.opens = max(g.opens, now.Add(Window)) }
 // Due returns the layers to ask for now, out of those wanted. If there are any,
 // the caller writes the request and then calls Sent.
 func (g *Gate) Due(now mono.Time, wanted Layers) Layers {
-	if now < g.opensAt() || now.Sub(g.heard) > senderSilence+g.pace.usual {
+	if now < g.opens || now.Sub(g.heard) > senderSilence+g.pace.usual {
 		return 0
 	}
 	var due Layers
@@ -131,7 +114,7 @@ func (g *Gate) Due(now mono.Time, wanted Layers) Layers {
 	for layer := range media.TrackID(media.MaxLayers) {
 		r := &g.layers[layer]
 		running := r.heard != 0 && g.video.Sub(r.heard) <= layerSilence
-		if wanted.Has(layer) && running && !r.awaitsBeat(now, took) {
+		if wanted.Has(layer) && running && (g.OffAir || !r.awaitsBeat(now, took)) {
 			due, pressing = due|Only(layer), pressing || now >= r.restsTill
 		}
 	}
@@ -141,28 +124,20 @@ func (g *Gate) Due(now mono.Time, wanted Layers) Layers {
 	return due
 }
 
-func (g *Gate) opensAt() mono.Time {
-	return max(g.opens, g.path.clearAt(g.answers == Ignores && !g.obeyed))
-}
-
 // WorthRetrying reports whether a sender that seems to ignore requests is due another chance, or is having it. A lost request
-// looks just like an ignored one, so only asking again can tell. It is true a window early, since the turn to ask takes that long to get.
+// looks just like an ignored one, so only asking again can tell.
 func (g *Gate) WorthRetrying(now mono.Time) bool {
-	since, rest := now.Sub(g.path.sentAt), retryRest<<min(max(g.retries-promptRetries, 0), mostDoublings)
-	return g.answers == Ignores && (g.answered != 0 || since <= answerTime || since > answerTime+rest && now.Add(Window) >= g.opensAt())
+	since, rest := now.Sub(g.sentAt), retryRest<<min(max(g.retries-promptRetries, 0), mostDoublings)
+	return g.answers == Ignores && (g.answered != 0 || since <= answerTime || since > answerTime+rest)
 }
 
-// Retried reports whether a sender that seems to ignore requests has had another chance.
-func (g *Gate) Retried() bool { return g.answers == Ignores && g.retries > 0 }
-
-// Sent starts the next window. Now must be read after the write, so that a
-// pause between deciding and writing cannot bring two requests together.
-func (g *Gate) Sent(now mono.Time, layers Layers) {
+// Sent notes a request, which had been due for the given time. That counts towards the next window, since the next request will take as long to prepare.
+func (g *Gate) Sent(now mono.Time, layers Layers, dueFor time.Duration) {
 	if g.retries++; g.answers != Ignores || g.answered != 0 {
 		g.retries = 0
 	}
-	g.Hush(now)
-	g.path.sent(now, g.obeyed)
+	g.Hush(now.Add(-dueFor))
+	g.sentAt = now
 	for layer := range media.TrackID(media.MaxLayers) {
 		if layers.Has(layer) {
 			g.layers[layer].asked, g.layers[layer].lost = now, false
@@ -172,20 +147,6 @@ func (g *Gate) Sent(now mono.Time, layers Layers) {
 
 // VideoAt returns when the latest packet of video came.
 func (g *Gate) VideoAt() mono.Time { return g.video }
-
-// RarePictures reports whether the sender has just left over a quarter of a second between two pictures.
-func (g *Gate) RarePictures() bool { return g.pace.pause != 0 }
-
-// KeyframeAt returns when the latest keyframe began to arrive.
-func (g *Gate) KeyframeAt() mono.Time { return g.begun }
-
-// Asked returns when the last request left, and how long its keyframe took to begin arriving. That is zero without one.
-func (g *Gate) Asked() (at mono.Time, took time.Duration) {
-	if p := &g.path; g.answers == Obeys && p.heard() {
-		took = max(max(p.glimpsed, p.answerAt).Sub(p.sentAt), 1)
-	}
-	return g.path.sentAt, took
-}
 
 // Answers is what a sender does when asked.
 type Answers uint8

@@ -21,7 +21,6 @@ type encoder struct {
 	running  Layers
 	period   time.Duration
 	obeys    bool
-	receipts bool // it answers checks
 	nextKey  mono.Time
 	requests []mono.Time
 	asked    Layers
@@ -47,14 +46,11 @@ func (e *encoder) run(d time.Duration, wanted Layers) {
 			}
 		}
 		if due := e.Due(e.now, wanted); due != 0 {
-			e.Sent(e.now, due)
+			e.Sent(e.now, due, 0)
 			e.requests, e.asked = append(e.requests, e.now), due
 			if e.obeys {
 				e.nextKey = e.now.Add(80 * time.Millisecond)
 			}
-		}
-		if e.CheckDue(e.now) && e.receipts {
-			e.Checked(e.now)
 		}
 	}
 }
@@ -70,12 +66,11 @@ func TestRequestsAreAlwaysAWindowApart(t *testing.T) {
 	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		e := newEncoder(time.Duration(1+random.IntN(100))*100*time.Millisecond+time.Second, seed%2 == 0)
-		e.receipts = seed%4 < 2
 		for range 200 {
 			e.running = Layers(random.IntN(8))
 			e.run(time.Duration(random.IntN(60))*step, Layers(random.IntN(8)))
 		}
-		if len(e.requests) < 10 && (e.obeys || e.receipts) || len(e.requests) < 5 {
+		if len(e.requests) < 10 {
 			t.Fatalf("seed %d: only %d requests", seed, len(e.requests))
 		}
 		previous := mono.Start
@@ -109,7 +104,7 @@ func TestInAStormTheKeyframesOfALongPeriodCountAsAnswers(t *testing.T) {
 			keys = append(keys, elapsed)
 		}
 		if g.Due(now, Only(0)) != 0 {
-			g.Sent(now, Only(0))
+			g.Sent(now, Only(0), 0)
 			answerAt = elapsed + 80*time.Millisecond
 		}
 	}
@@ -125,7 +120,7 @@ func TestWindowCountsFromAfterTheWrite(t *testing.T) {
 	e.run(5*time.Second, 0)
 	due := e.Due(e.now, all)
 	e.now = e.now.Add(2 * time.Second) // paused between deciding and writing
-	e.Sent(e.now, due)
+	e.Sent(e.now, due, 0)
 	e.nextKey = e.now.Add(step)
 	e.run(Window, all)
 	e.wantRequests(t, 0)
@@ -253,13 +248,13 @@ func TestDeafSenderIsFoundOut(t *testing.T) {
 }
 
 func TestOneKeyframeByChanceDoesNotClearADeafSender(t *testing.T) {
-	const second = Window + usualTrip + promised
+	const second = 2 * Window
 	e := newEncoder(second+300*time.Millisecond, false)
 	if e.run(second+400*time.Millisecond, all); e.Answers() != Ignores {
 		t.Errorf("after a keyframe that followed the second request by chance, Answers = %v", e.Answers())
 	}
 	e.obeys = true
-	if e.run(2*(usualTrip+promised), all); e.Answers() != Obeys {
+	if e.run(2*Window, all); e.Answers() != Obeys {
 		t.Errorf("after two answers, Answers = %v", e.Answers())
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/recent"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	answerTime = time.Second
 	// pauseAfter is a silence longer than the slowest frame rate explains.
 	pauseAfter = 1500 * time.Millisecond
+	// transitMemory is how long a frame's quick passage is remembered, at least. A path may return to it at any moment.
+	transitMemory = 30 * time.Second
 )
 
 // rhythm learns when one layer's keyframes come.
@@ -28,6 +31,7 @@ type rhythm struct {
 	last     mono.Time     // when its latest keyframe began to arrive, less its wait on the way
 	coming   mono.Time     // the same of one that is about to be noted; zero if none is
 	took     time.Duration // from then until it was whole, or nearly that of a recent one if more
+	quickest recent.Least[time.Duration]
 	interval time.Duration
 	periodic bool // the last two intervals agreed, and not because we asked at that pace
 
@@ -45,7 +49,7 @@ type rhythm struct {
 // With a short period, requests still halve the wait of those who move.
 func (r *rhythm) unasked(now mono.Time, askedLately bool) {
 	if askedLately && r.own != 0 && now.Sub(r.own) > Window+slack {
-		r.restsTill = now.Add(promised)
+		r.restsTill = now.Add(Window - 2*slack)
 	}
 	r.own = now
 }
@@ -124,9 +128,4 @@ func (r *rhythm) awaitsBeat(now mono.Time, took time.Duration) bool {
 		return since < missedBeats*r.period
 	}
 	return since < min(3*took, answerTime) || r.period-soon-took <= since && since <= r.period+slack+2*took
-}
-
-// onBeat reports whether a keyframe at this time is the periodic one.
-func (r *rhythm) onBeat(now mono.Time) bool {
-	return r.periodic && r.last.Add(r.interval).Sub(now).Abs() <= slack
 }

@@ -144,7 +144,7 @@ func (c *Conn) dtlsConfig() DTLSConfig {
 			c.shard().throttle.aside.Add(1)
 		},
 		Done:       func(keys *Keys, err error) { s.Do(func(now mono.Time) { c.handshakeDone(now, keys, err) }) },
-		PeerClosed: s.Close,
+		PeerClosed: s.CloseForPeer,
 	}
 }
 

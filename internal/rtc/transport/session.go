@@ -34,6 +34,7 @@ type Session struct {
 	id          string
 	endpoint    *Endpoint
 	remote      Remote
+	peerLeft    atomic.Bool
 	local       atomic.Pointer[Credentials]
 	peer        atomic.Pointer[Credentials] // remote's, until ICE is restarted
 	owner       atomic.Pointer[shard]

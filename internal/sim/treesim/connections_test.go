@@ -64,7 +64,9 @@ func TestRandomFaultsOfOneEncodersConnections(t *testing.T) {
 			w.after(from, func() { w.after(length, w.connectionFault(connections, length)) })
 			healed = max(healed, from+length)
 		}
-		w.run(healed + 3*recovery)
+		w.run(healed)
+		w.awaitLapses()
+		w.run(3 * recovery)
 
 		w.requireFlow(2*time.Second, 400*time.Millisecond)
 		if ranks[0].Priority > ranks[1].Priority {
@@ -84,7 +86,6 @@ func (w *world) connectionFault(connections []*sender, length time.Duration) (he
 			do(role)
 		}
 	}
-	split := func() { w.splitUntil = max(w.splitUntil, w.now.Add(length+recovery)) }
 	switch w.random.IntN(9) {
 	case 0:
 		log.Info("kill", "node", h.Name)
@@ -104,11 +105,9 @@ func (w *world) connectionFault(connections []*sender, length time.Duration) (he
 	case 2:
 		cut := pick(w, []link.Direction{link.Up, link.Down, link.Both})
 		log.Info("isolate", "node", h.Name, "direction", cut)
-		split()
 		each(func(h *host) { w.impairAll(h, link.Settings{Cut: cut}) })
 		return func() { each(func(h *host) { w.impairAll(h, link.Settings{}) }) }
 	case 3:
-		split()
 		return w.partition()
 	case 4:
 		return w.delayOneWay(h)

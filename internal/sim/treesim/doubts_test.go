@@ -179,9 +179,6 @@ func TestASuccessorThatNeverSendsCostsNoFrame(t *testing.T) {
 
 // Each side then sees just what it would of a sender that has no other connection.
 func TestSidesThatHaveNeverMetAskOneEncoderInTurn(t *testing.T) {
-	if testkit.ExpectFailure(t, "got two keyframe requests") {
-		return
-	}
 	eachSeed(t, 5, func(w *world) {
 		w.build(shape{origins: 2, edges: 2})
 		for i, edge := range w.edges {

@@ -11,6 +11,7 @@ import (
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ops/status"
+	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -35,6 +36,7 @@ type host struct {
 
 	node    *tree.Node // nil while it is down
 	sink    *sink      // an edge's
+	permits *permit.Peer
 	ends    map[tree.LinkID]*end
 	paused  bool
 	backlog []func()
@@ -71,6 +73,7 @@ func (h *host) start() {
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Log: w.log(h.Name),
 	})
 	h.node = node
+	h.startVoting()
 	var list func()
 	list = func() {
 		if h.node == node {

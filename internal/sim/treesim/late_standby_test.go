@@ -3,8 +3,6 @@ package treesim
 import (
 	"testing"
 	"time"
-
-	"spillway.example/spillway/internal/base/testkit"
 )
 
 // losePrimary silences the machine of the origin on air, and returns the standby.
@@ -13,6 +11,7 @@ func (w *world) losePrimary() (standby *sender) {
 	primary.stock, standby.stock = true, true
 	w.addViewers()
 	w.run(3*time.Second + w.upTo(5*time.Second))
+	w.awaitReceipt(primary)
 	primary.prefer.paused = true
 	return standby
 }
@@ -38,9 +37,6 @@ func TestAStandbyWhosePicturePausesWhileItWaitsToBeAskedKeepsItsTurn(t *testing.
 }
 
 func TestAStandbyWhosePictureIsPausedWhenItIsToBeAskedTakesOverInTime(t *testing.T) {
-	if testkit.ExpectFailure(t, "the standby took") {
-		return
-	}
 	eachSeed(t, 20, func(w *world) {
 		standby := w.losePrimary()
 		w.interrupt(&w.senders[0].standbys[0].paused, 2800*time.Millisecond, 700*time.Millisecond)
@@ -49,9 +45,6 @@ func TestAStandbyWhosePictureIsPausedWhenItIsToBeAskedTakesOverInTime(t *testing
 }
 
 func TestAStandbyThatLosesPicturesWhileItWaitsToBeAskedTakesOverInTime(t *testing.T) {
-	if testkit.ExpectFailure(t, "the standby took") {
-		return
-	}
 	eachSeed(t, 20, func(w *world) {
 		standby := w.losePrimary()
 		w.interrupt(&standby.silent, time.Second, 600*time.Millisecond)
@@ -77,8 +70,5 @@ func TestAStandbyThatLosesAKeyframeInASplitKeepsClearOfTheRequestForIt(t *testin
 }
 
 func TestAStandbyThatLosesLittleButAKeyframeInASplitKeepsClearOfTheRequestForIt(t *testing.T) {
-	if testkit.ExpectFailure(t, "two keyframe requests") {
-		return
-	}
 	eachSeed(t, 40, func(w *world) { w.loseKeyframe(300 * time.Millisecond) })
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -25,9 +24,6 @@ func TestAKeyframeThatBothConnectionsWaitForIsShownInZonesFarApart(t *testing.T)
 }
 
 func TestAKeyframeThatAStandbyHasAskedForIsShownInZonesFarApart(t *testing.T) {
-	if testkit.ExpectFailure(t, `has no picture`) {
-		return
-	}
 	eachSeed(t, 10, func(w *world) {
 		w.inZonesFarApart()
 		primary, standby := w.inTurn(browser, pairings[0][0], pairings[0][1])

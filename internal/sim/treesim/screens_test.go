@@ -3,15 +3,10 @@ package treesim
 import (
 	"testing"
 	"time"
-
-	"spillway.example/spillway/internal/base/testkit"
 )
 
 // The silent origin may be behind a split, and asking too. A sender of rare frames then gets only the wide turns.
 func TestASenderOfOneFrameASecondIsAskedInTimeForAMoverBesideADeadMachine(t *testing.T) {
-	if testkit.ExpectFailure(t, "the sender on air has not been asked") {
-		return
-	}
 	eachSeed(t, 3, func(w *world) {
 		screen := browser
 		screen.interval, screen.layers = time.Second, 1

@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/origin/keyframe"
+	"spillway.example/spillway/internal/origin/permit"
 )
 
 const (
@@ -86,6 +87,10 @@ type sender struct {
 	standbys  []*sender     // they number their frames as it does
 	*encoder
 
+	trip  time.Duration // of requests and checks, each way
+	holds bool          // its path holds them, until release
+	held  []func()
+
 	queue     []instant
 	number    uint32
 	published int
@@ -111,6 +116,8 @@ type session struct {
 	node        *tree.Node
 	publication *tree.Publication
 	gate        keyframe.Gate
+	asker       *permit.Asker
+	down        wayDown
 	state       signal.SenderState
 	waits       bool // for its handshake
 	chained     keyframe.Layers
@@ -187,13 +194,17 @@ func (s *sender) attend() {
 			c.gate.Hush(now)
 		}
 		c.answeredAt = now
-		if due := c.gate.Due(now, keyframe.Layers(orders.Wanted)|^c.chained); due != 0 && now >= orders.AskFrom {
-			c.gate.Sent(now, due)
-			s.ask()
-		}
-		if c.gate.CheckDue(now) && !s.unchecked {
-			c.gate.Checked(now)
-		}
+		s.askForKeyframes(c, orders)
+	}
+}
+
+func (s *sender) askForKeyframes(c *session, orders tree.Orders) {
+	now := s.world.now
+	c.gate.OffAir = orders.State != signal.OnAir
+	due := c.gate.Due(now, keyframe.Layers(orders.Wanted)|^c.chained)
+	if c.gate.VideoAt() != 0 && c.asker.Step(now, &c.down, due != 0 && orders.MayAsk && !orders.Silent, orders.Shared) {
+		c.down.send(s.ask)
+		c.gate.Sent(now, due, c.asker.Sent(now, &c.down))
 	}
 }
 
@@ -204,8 +215,9 @@ func (s *sender) ask() {
 	}
 	w := s.world
 	w.log(s.stream.Stream).Info("asked for a keyframe", "origin", s.session.origin.Name)
-	unheardOf := s.askedBy != s && w.now < w.splitUntil // TestASplitFleetAsksOneEncoderInTurn has that case
-	w.require(w.now.Sub(s.askedAt) >= 2*time.Second || unheardOf, "%s got two keyframe requests within %v", s.stream, w.now.Sub(s.askedAt))
+	// The manual requires priorities on all of an encoder's connections. Some tests of order do without them.
+	unranked := w.separated && s.askedBy != nil && s.askedBy != s && (!s.rank.StandsBy || !s.askedBy.rank.StandsBy)
+	w.require(w.now.Sub(s.askedAt) >= 2*time.Second || unranked, "%s got two keyframe requests within %v", s.stream, w.now.Sub(s.askedAt))
 	s.askedAt, s.askedBy = w.now, s
 	if s.requests++; !s.deaf && s.slow == 0 {
 		clear(s.keyAt[:])
@@ -223,12 +235,15 @@ func (s *sender) publish() {
 	if w.now < s.dialAt || s.stock && origin != s.prefer || !origin.running() {
 		return
 	}
-	if p, err := origin.node.Resume(w.now, origin.wallClock(), s.stream, s.offeredRank(), s.past()); err == nil {
+	past := s.past()
+	if p, err := origin.node.Resume(w.now, origin.wallClock(), s.stream, s.offeredRank(), past); err == nil {
 		if number := p.Name(fmt.Sprint(w.posted)); s.first.Session == "" && !s.stock {
 			s.first = signal.Past{Session: fmt.Sprint(w.posted), Number: number}
 		}
 		w.log(s.stream.Stream).Info("publishing", "origin", origin.Name)
 		s.session = &session{origin: origin, node: origin.node, publication: p, answeredAt: w.now, reportedAt: w.now}
+		s.session.asker, s.session.down = origin.permits.NewAsker(s.stream, past), wayDown{sender: s, session: s.session}
+		s.session.asker.Name(fmt.Sprint(w.posted))
 		if !s.approach(s.session) {
 			clear(s.keyAt[:])
 		}
@@ -278,6 +293,7 @@ func (s *sender) end(c *session, told bool) {
 	linger = func() {
 		if c.reachable() && (told || w.now > timeout || c.poll(s).End != nil) {
 			c.origin.do(func() { c.publication.End(w.now) })
+			c.asker.End(w.now, told)
 		} else if c.origin.node == c.node {
 			w.after(100*time.Millisecond, linger)
 		}
@@ -390,7 +406,6 @@ func (s *sender) deliver(c *session, at instant) {
 	c.origin.do(func() {
 		for layer := range media.TrackID(s.layers) {
 			if c.gate.Media(now, layer); at.keys.Has(layer) {
-				c.gate.KeyframeBegins(now, layer)
 				c.gate.Keyframe(now, layer)
 			}
 			if c.chained.Has(layer) {

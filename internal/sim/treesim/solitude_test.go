@@ -1,30 +1,20 @@
 package treesim
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
 
-// The origins still reach each other, until the standby is back.
 func TestASenderThatWasMuteBehindASplitIsAskedInTurnAgain(t *testing.T) {
 	eachSeed(t, 40, func(w *world) {
 		primary, standby := w.beforeSplit(browser)
 		w.cutApart(primary, standby)
 		w.run(8 * time.Second)
 		w.askAlways()
-		own, other, told := w.origins[0], w.origins[1], 0
 		standby.silent = true
-		w.every(500*time.Millisecond, func() {
-			if standby.silent && slices.Contains(other.node.Senders(w.now).Mute, primary.stream) {
-				own.node.RuleOutSenders(w.now, w.now, primary.stream, true)
-				told++
-			}
-		})
 		w.run(4300*time.Millisecond + w.upTo(600*time.Millisecond))
 		standby.silent = false
 		w.run(15 * time.Second)
-		w.require(told > 0, "the standby was never mute")
 		w.requireStates(standby)
 	})
 }
@@ -40,16 +30,13 @@ func TestAnEncoderThatPausesInASplitIsAskedSoonAfterAndInTurn(t *testing.T) {
 		w.run(4*time.Second + w.upTo(time.Second))
 		primary.silent, standby.silent = false, false
 		before := primary.askedAt
-		_, took := primary.session.gate.Asked()
-		quick := took > 0 && took <= 400*time.Millisecond // or its turns are 5 s apart
 		w.run(3 * time.Second)
-		w.require(primary.askedAt != before || !quick, "neither side has asked")
+		w.require(primary.askedAt != before, "neither side has asked")
 		w.run(8 * time.Second)
 	})
 }
 
 // The pause may put off the standby's first request, or come between a request and its answer.
-// Where only the links are cut, each origin also tells the other that its sender is mute.
 func TestAnEncoderThatPausesAtAnyMomentOfASplitIsAskedInTurn(t *testing.T) {
 	eachSeed(t, 150, func(w *world) {
 		e := browser
@@ -60,10 +47,6 @@ func TestAnEncoderThatPausesAtAnyMomentOfASplitIsAskedInTurn(t *testing.T) {
 		w.askAlways()
 		w.run(3*time.Second + w.upTo(3*time.Second))
 		w.cutApart(primary, standby)
-		if w.seed%2 == 0 {
-			w.seekSenders(w.origins[0], w.origins[1])
-			w.seekSenders(w.origins[1], w.origins[0])
-		}
 		soundGoesOn := w.random.IntN(2) == 0
 		pause := func(paused bool) {
 			w.log("fault").Info("pause", "on", paused, "sound", soundGoesOn, "iv", e.interval, "slow", e.slow)
@@ -85,17 +68,6 @@ func TestAnEncoderThatPausesAtAnyMomentOfASplitIsAskedInTurn(t *testing.T) {
 	})
 }
 
-// seekSenders has an origin ask another about the senders that it has lost sight of, as its node does.
-func (w *world) seekSenders(own, other *host) {
-	w.every(500*time.Millisecond, func() {
-		for _, stream := range own.node.LostSenders(w.now) {
-			if has := other.node.Senders(w.now); !slices.Contains(has.Heard, stream) {
-				own.node.RuleOutSenders(w.now, w.now, stream, slices.Contains(has.Mute, stream))
-			}
-		}
-	})
-}
-
 func TestASenderOfOneFrameASecondIsAskedInItsTurn(t *testing.T) {
 	eachSeed(t, 40, func(w *world) {
 		screen := browser
@@ -104,6 +76,7 @@ func TestASenderOfOneFrameASecondIsAskedInItsTurn(t *testing.T) {
 		w.askAlways()
 		w.run(5 * time.Second)
 		primary.stock, standby.stock, primary.feigns, standby.feigns = true, true, true, true
+		w.awaitReceipt(primary)
 		pick(w, []*sender{primary, standby}).prefer.paused = true
 		w.run(15 * time.Second)
 		before := primary.askedAt

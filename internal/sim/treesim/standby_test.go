@@ -49,6 +49,7 @@ func (w *world) requireStates(onAir *sender, standbys ...*sender) {
 
 // breakSender takes a connection off the air in one of the ways that can happen, and returns what mends it.
 func (w *world) breakSender(s *sender, kind int) (mend func()) {
+	w.awaitReceipt(s)
 	w.log("fault").Info("breaking", "origin", s.prefer.Name, "kind", kind%5)
 	switch origin := s.prefer; kind % 5 {
 	case 0:

@@ -78,15 +78,6 @@ func TestNobodyIsMutedForAKeyframeThatHasNotCome(t *testing.T) {
 
 const steady = 6 * time.Second // for which a higher priority sends before it takes over
 
-// whileSplit lets both sides of a cut ask one encoder, from now until the fleet has recovered from the mending that it returns.
-func (w *world) whileSplit(heal func()) (mend func()) {
-	w.splitUntil = mono.Never
-	return func() {
-		heal()
-		w.splitUntil = w.now.Add(recovery)
-	}
-}
-
 func TestAFaultDoesNotLoseAMainSenderToItsBackup(t *testing.T) {
 	eachSeed(t, 40, func(w *world) {
 		main, second := w.inTurn(stockEncoder, plain, backup)
@@ -94,7 +85,7 @@ func TestAFaultDoesNotLoseAMainSenderToItsBackup(t *testing.T) {
 		w.run(3 * time.Second)
 		mend := func() { main.silent = false }
 		if main.silent = w.seed%2 == 0; !main.silent {
-			mend = w.whileSplit(w.partition())
+			mend = w.partition()
 		}
 		w.run(time.Second + w.upTo(3*time.Second))
 		mend()
@@ -215,9 +206,8 @@ func TestAShortPauseOfTheOriginCostsNoWindow(t *testing.T) {
 		s.stock, s.prefer.paused = true, true
 		w.run(1100*time.Millisecond + w.upTo(900*time.Millisecond))
 		s.prefer.wake()
-		w.require(s.session.poll(s).AskFrom > w.now.Add(250*time.Millisecond), "it may ask by reports that lay in its socket")
 		w.run(500 * time.Millisecond)
-		w.require(s.session.poll(s).AskFrom <= w.now, "it may not ask")
+		w.require(s.session.poll(s).MayAsk, "it may not ask")
 	})
 }
 
@@ -272,7 +262,7 @@ func TestTwoTimelinesOfOneEncoderShowNoPictureTwice(t *testing.T) {
 		}
 		cut := func() (mend func()) {
 			set(severed)
-			return w.whileSplit(func() { set(link.Settings{}) })
+			return func() { set(link.Settings{}) }
 		}
 		if w.seed%2 == 0 { // each side starts a timeline by its own clock
 			lone.skew = w.upTo(8*time.Second) - 4*time.Second

@@ -33,14 +33,16 @@ func TestMain(m *testing.M) {
 
 // world is a fleet, its senders and its viewers, on one virtual clock.
 type world struct {
-	seed   uint64
-	random *rand.Rand
-	now    mono.Time
-	events events
-	posted uint64
+	seed    uint64
+	random  *rand.Rand
+	now     mono.Time
+	events  events
+	posted  uint64
+	inEvent bool
 
 	hosts                  []*host
 	origins, relays, edges []*host
+	electorate             []*host
 	hostByName             map[string]*host
 	senders                []*sender
 	viewers                []*viewer
@@ -49,7 +51,7 @@ type world struct {
 	delay                  func(a, b *host) time.Duration
 	lastLink               tree.LinkID
 
-	splitUntil mono.Time // until then no node may be hearing every origin
+	separated bool // no edge hears two origins
 
 	failure error
 }
@@ -109,6 +111,7 @@ func (w *world) build(s shape) {
 		return hosts
 	}
 	w.origins, w.relays, w.edges = tier(tree.Origin, s.origins), tier(tree.Relay, s.relays), tier(tree.Edge, s.edges)
+	w.electorate = w.voters()
 }
 
 // combine puts each origin in one process with an edge. Call it before time passes.
@@ -124,6 +127,7 @@ func (w *world) combine() {
 		edge := w.edges[i]
 		origin.twin, edge.twin, edge.Name, edge.Zone = edge, origin, origin.Name, origin.Zone
 	}
+	w.electorate = w.voters()
 }
 
 func (w *world) at(t mono.Time, do func()) {
@@ -148,7 +152,9 @@ func (w *world) run(d time.Duration) {
 	for w.failure == nil && len(w.events) > 0 && w.events[0].at <= end {
 		e := heap.Pop(&w.events).(*event)
 		w.now = e.at
+		w.inEvent = true
 		e.do()
+		w.inEvent = false
 	}
 	w.now = end
 }
@@ -196,10 +202,11 @@ func (w *world) impair(child, parent *host, settings link.Settings) {
 // impairAll does so for every link of a node.
 func (w *world) impairAll(h *host, settings link.Settings) {
 	for _, other := range w.hosts {
-		if other.Tier < h.Tier || w.mayBranch(h, other) {
+		calls := other != h && other.Tier == h.Tier && other.permits != nil // only calls to voters go between those of one tier
+		if calls || other.Tier < h.Tier || w.mayBranch(h, other) {
 			w.impair(h, other, settings)
 		}
-		if other.Tier > h.Tier || w.mayBranch(other, h) {
+		if calls || other.Tier > h.Tier || w.mayBranch(other, h) {
 			w.impair(other, h, settings)
 		}
 	}
