@@ -60,8 +60,6 @@ type Config struct {
 	Parents func() []Peer
 	// Standing is polled just before Parents. Without it the node takes that list to be the whole fleet.
 	Standing func() Standing
-	// Carrying, if set, is called as often while the node has a stream. It must not block.
-	Carrying func()
 	// Stopped reports whether a node is known not to be running. It is polled for one that may be behind a cut, and must not block.
 	Stopped func(name string) bool
 	// Via gives, by a parent's name, an address to dial instead of its own.

@@ -67,8 +67,11 @@ func (n *Node) awaitFleet(missing func() bool) {
 	}
 }
 
-// unjoined reports whether there may be a fleet of which gossip has yet to tell.
+// unjoined reports whether there may be a fleet of which gossip does not tell.
 func (n *Node) unjoined() bool {
+	if !n.fleet.AccountsForMajority() {
+		return true
+	}
 	if n.fleet.Alone() {
 		return n.dialled()
 	}

@@ -24,7 +24,6 @@ import (
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/hostcheck"
-	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/internal/rtc/gcm"
 )
@@ -167,7 +166,7 @@ func (n *Node) serve() error {
 	n.door = frontdoor.New(frontdoor.Config{
 		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Joins: n.joins, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
 		Calls: n.calls, Members: n.fleet.View, Parted: n.fleet.Parted, Hints: n.hints, Unaccounted: n.unaccounted, Draining: n.drain.begun.Load, Log: n.log,
-		Foreign: func() bool { return n.fleet.Foreign() && n.state() == status.Unfed },
+		HasFleetsSecret: n.fleet.HasFleetsSecret,
 	})
 	operators := admin.New(admin.Config{
 		Name: p.Name, Loopback: p.admin.Addr().IsLoopback(), Tokens: tokens, Calls: n.calls, Members: n.fleet.View,

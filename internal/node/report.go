@@ -44,7 +44,9 @@ func (n *Node) report() status.Node {
 		report.Warnings = append(report.Warnings, "no other node of --join has answered since it started")
 	}
 	if n.fleet.Foreign() {
-		report.Warnings = append(report.Warnings, "a node of --join answers under another secret, so this one serves only once its own fleet has had a sender")
+		report.Warnings = append(report.Warnings, "a node of --join answers under another secret, so this one does not serve: give all nodes the same")
+	} else if n.fleet.Joined() && !n.fleet.ReachesMajority() {
+		report.Warnings = append(report.Warnings, "it reaches no majority of the voters, and so may say `unavailable` in place of `not-live` and `unauthorized`: check that they run, with this secret")
 	}
 	if n.fleet.Contested() {
 		report.Warnings = append(report.Warnings, "another node has its name, or had it until just now: give each its own with --name")

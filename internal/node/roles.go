@@ -62,7 +62,7 @@ func (n *Node) startRoles() (err error) {
 func (n *Node) startRole(role fleet.Role) error {
 	p := n.plan
 	config := cascade.Config{
-		Name: p.Name, Alias: n.self.Alias(), Zone: p.Zone, Tier: tiers[role], Parents: n.parents, Standing: n.standing, Carrying: n.fleet.Confirm, Stopped: n.fleet.Stopped,
+		Name: p.Name, Alias: n.self.Alias(), Zone: p.Zone, Tier: tiers[role], Parents: n.parents, Standing: n.standing, Stopped: n.fleet.Stopped,
 		Via: p.via, Host: n.machine.Host, Log: n.log,
 		Keys:      cascade.Keys{Current: n.ring.PSKName, Lookup: n.ring.PSK},
 		WallClock: func() time.Time { return time.Now().Add(p.ClockOffset) },

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ops/status"
@@ -45,23 +44,6 @@ func TestANodeThatHasMissedARotationIsNotReadyUntilItHasTheNewSecret(t *testing.
 	}
 }
 
-func TestANodeInServiceRefusesABadTokenThoughItsSeedHasAnotherSecret(t *testing.T) {
-	t.Parallel()
-	virtual.Test(t, func(t *testing.T) {
-		c, stale := newCluster(t), newCluster(t)
-		seed := stale.add("seed", "origin,edge")
-		config, seedConfig := localConfig("serving", "origin,edge"), seed.plan.Config
-		config.Join, seedConfig.Gossip = []string{seed.fleet.Addr()}, seed.fleet.Addr()
-		seed.Close()
-		serving := c.start(config)
-		c.eventually("it serves alone", func() bool { return serving.state() == status.Ready })
-		c.publishHere(serving, "game")
-		stale.start(seedConfig)
-		c.eventually("it has heard the seed", serving.fleet.Foreign)
-		c.expect(stale.offer(serving, "/whep/cup/game"), http.StatusUnauthorized, signal.Unauthorized)
-	})
-}
-
 func TestNodesThatHaveMissedARotationDoNotServeTogether(t *testing.T) {
 	t.Parallel()
 	for name, roles := range map[string][]string{
@@ -74,7 +56,7 @@ func TestNodesThatHaveMissedARotationDoNotServeTogether(t *testing.T) {
 			virtual.Test(t, func(t *testing.T) {
 				c, stale := newCluster(t), newCluster(t)
 				running := c.add("running", "origin,edge")
-				back := stale.startTogether(running, roles...)
+				back := stale.startBeside([]*Node{running, c.add("second", "relay")}, roles...)
 				c.stays("none is ready", 20*time.Second, func() bool {
 					return !slices.ContainsFunc(back, func(n *Node) bool {
 						return n.state() == status.Ready || c.do(http.MethodGet, n.self.URL+"/readyz", "").status == http.StatusOK
@@ -119,8 +101,16 @@ func TestANodeJoinsAFleetInServiceBesideASeedWithAWrongSecret(t *testing.T) {
 }
 
 // startTogether starts a node for each set of roles. Their seeds are the first of them, and another node.
-func (c *cluster) startTogether(other *Node, roles ...string) (started []*Node) {
-	seeds := []string{fixPort(anyPort), other.fleet.Addr()}
+func (c *cluster) startTogether(other *Node, roles ...string) []*Node {
+	return c.startBeside([]*Node{other}, roles...)
+}
+
+// startBeside is startTogether with any number of other seeds.
+func (c *cluster) startBeside(others []*Node, roles ...string) (started []*Node) {
+	seeds := []string{fixPort(anyPort)}
+	for _, other := range others {
+		seeds = append(seeds, other.fleet.Addr())
+	}
 	for i, role := range roles {
 		config := localConfig(fmt.Sprint("started-", i), role)
 		if config.Join = seeds; i == 0 {
@@ -129,29 +119,6 @@ func (c *cluster) startTogether(other *Node, roles ...string) (started []*Node) 
 		started = append(started, c.start(config))
 	}
 	return started
-}
-
-func TestNodesThatHaveMissedARotationLeaveServiceAgainWhenTheGoodSeedIsBack(t *testing.T) {
-	t.Parallel()
-	for _, away := range []time.Duration{3 * time.Second, time.Minute} {
-		t.Run(away.String(), func(t *testing.T) {
-			t.Parallel()
-			virtual.Test(t, func(t *testing.T) {
-				c, stale := newCluster(t), newCluster(t)
-				running := c.add("running", "origin,edge")
-				back := stale.startTogether(running, "origin,edge", "edge")
-				time.Sleep(5 * time.Second)
-				config := running.plan.Config
-				config.Gossip = running.fleet.Addr()
-				running.Close()
-				time.Sleep(away)
-				c.start(config)
-				noneReady := func() bool { return back[0].state() != status.Ready && back[1].state() != status.Ready }
-				c.eventually("none is ready", noneReady)
-				c.stays("none is ready", 20*time.Second, noneReady)
-			})
-		})
-	}
 }
 
 func TestAFleetThatHasServedBesideASeedWithAWrongSecretTakesItsSenderAgain(t *testing.T) {
@@ -179,21 +146,6 @@ func TestAFleetThatHasServedBesideASeedWithAWrongSecretTakesItsSenderAgain(t *te
 	})
 }
 
-func TestNodesThatHaveMissedARotationDoNotServeWhileTheGoodSeedRestarts(t *testing.T) {
-	t.Parallel()
-	if testkit.ExpectFailure(t, `none is ready`) {
-		return
-	}
-	virtual.Test(t, func(t *testing.T) {
-		running := newCluster(t).add("running", "origin,edge")
-		stale := newCluster(t)
-		back := stale.startTogether(running, "origin,edge", "edge")
-		time.Sleep(5 * time.Second)
-		running.Close()
-		stale.stays("none is ready", 10*time.Second, func() bool { return back[0].state() != status.Ready && back[1].state() != status.Ready })
-	})
-}
-
 func TestASeedThatReturnsWithAWrongSecretTakesNoNodeOutOfAFleetThatPlays(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
@@ -212,5 +164,66 @@ func TestASeedThatReturnsWithAWrongSecretTakesNoNodeOutOfAFleetThatPlays(t *test
 		c.stays("both are ready", 10*time.Second, ready)
 		pair[0].Close()
 		c.eventually("the other takes senders", func() bool { return pair[1].state() == status.Ready })
+	})
+}
+
+// restartAround stops a node, runs meanwhile, and starts it again at the same address.
+func (c *cluster) restartAround(n *Node, meanwhile func()) *Node {
+	config := n.plan.Config
+	config.Gossip = n.fleet.Addr()
+	n.Close()
+	meanwhile()
+	return c.start(config)
+}
+
+func TestNodesThatHaveMissedARotationNeverCallAGoodTokenBad(t *testing.T) {
+	t.Parallel()
+	for _, goodSeeds := range []int{1, 2} {
+		for _, awayAtStart := range []bool{false, true} {
+			t.Run(fmt.Sprint(goodSeeds, awayAtStart), func(t *testing.T) {
+				t.Parallel()
+				virtual.Test(t, func(t *testing.T) {
+					c, stale := newCluster(t), newCluster(t)
+					var good, back []*Node
+					for i := range goodSeeds {
+						good = append(good, c.add(fmt.Sprint("good-", i), "origin,edge"))
+					}
+					ask := func() {
+						if back == nil {
+							back = stale.startBeside(good, "origin,edge", "edge")
+						}
+						for range 40 {
+							for _, n := range back {
+								c.expect(c.offer(n, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Unavailable)
+								c.expect(c.offer(n, "/whip/cup/game"), http.StatusServiceUnavailable, signal.Unavailable)
+							}
+							time.Sleep(300 * time.Millisecond)
+						}
+					}
+					if !awayAtStart {
+						ask()
+					}
+					c.restartAround(good[0], ask)
+					if ask(); goodSeeds > 1 {
+						c.stays("the outvoted are not ready", 5*time.Second, func() bool { return back[0].state() != status.Ready && back[1].state() != status.Ready })
+					}
+					c.expect(c.do(http.MethodGet, back[0].self.URL+"/streams/cup", "", "Authorization", "Bearer cut.short"), http.StatusUnauthorized, signal.Unauthorized)
+				})
+			})
+		}
+	}
+}
+
+func TestTheMajorityRefusesABadTokenThoughASeedHasItsSecret(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, stale := newCluster(t), newCluster(t)
+		serving := c.startBeside([]*Node{stale.add("odd", "origin,edge"), c.add("good", "origin,edge")}, "origin,edge")[0]
+		c.eventually("it serves", func() bool { return serving.state() == status.Ready })
+		for range 20 {
+			c.expect(stale.offer(serving, "/whep/cup/game"), http.StatusUnauthorized, signal.Unauthorized)
+			time.Sleep(time.Second)
+		}
+		c.expect(c.offer(serving, "/whep/cup/game"), http.StatusConflict, signal.NotLive)
 	})
 }

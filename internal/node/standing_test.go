@@ -28,16 +28,19 @@ func TestANodeWhoseSeedsAreDownServesAlone(t *testing.T) {
 		status int
 		reason signal.Reason
 	}{
-		"silent":  {http.StatusServiceUnavailable, signal.Unavailable},
-		"stopped": {http.StatusConflict, signal.NotLive},
+		"silent":   {http.StatusServiceUnavailable, signal.Unavailable},
+		"refusing": {http.StatusServiceUnavailable, signal.Unavailable}, // it may be running behind a firewall
+		"none":     {http.StatusConflict, signal.NotLive},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			virtual.Test(t, func(t *testing.T) {
 				c := newCluster(t)
 				config := localConfig("lone", "origin,edge")
-				if config.Join = []string{c.void()}; name == "stopped" {
+				if config.Join = []string{c.void()}; name == "refusing" {
 					config.Join = []string{c.closedPort()}
+				} else if name == "none" {
+					config.Join = nil
 				}
 				lone := c.start(config)
 				if name == "silent" {

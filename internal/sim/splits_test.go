@@ -75,6 +75,31 @@ func splitRestart(w *world) {
 	w.expect(w.viewers, 0, "told that the stream is not live", toldNotLive)
 }
 
+// restartBehindFirewall restarts a node that is origin and edge, alone or with an origin, behind a firewall that rejects their calls to the fleet.
+func restartBehindFirewall(w *world) {
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.senderQuery, w.network.Rejects = 2, "?origin=origin-1", true
+	w.start(l)
+	side := oneOf(w, w.edges[:1], w.edges[1:], []*server{w.edges[1], w.origins[1]})
+	heal := w.divide(side)
+	time.Sleep(between(w, 0, 15*time.Second))
+	var restarts []func()
+	for _, s := range side {
+		restarts = append(restarts, w.kill(s))
+	}
+	side[0].role = "origin,edge"
+	for _, restart := range restarts {
+		restart()
+	}
+	for range 7 {
+		time.Sleep(between(w, 100*time.Millisecond, 8*time.Second))
+		w.arrive(1, 0)[0].given = side[:1]
+	}
+	heal()
+	w.await(w.viewers, 15*time.Second, "no picture once the firewall is open")
+	w.expect(w.viewers, 0, "told that the stream is not live", toldNotLive)
+}
+
 // sideDies has viewers wait for a stream beside machines that are off, whose doors they are told of as lost.
 func sideDies(w *world) {
 	side := w.seatTwoSides()
@@ -225,6 +250,7 @@ func init() {
 	schedules["split-restart"] = schedule{splitRestart, 20}
 	schedules["side-hangs-and-stops"] = schedule{sideHangsAndStops, 3}
 	schedules["drain-after-a-death"] = schedule{drainAfterADeath, 10}
+	schedules["restart-behind-firewall"] = schedule{restartBehindFirewall, 10}
 	schedules["side-dies"] = schedule{sideDies, 10}
 	schedules["split-drain-same-ticks"] = schedule{splitDrainSameTicks, 20}
 	schedules["split-drain"] = schedule{splitDrain, 30}

@@ -26,6 +26,7 @@ it holds a request for a stream that it lacks, and a link from another process m
 
 **Cost.** For about 6 s after an origin's death, a stream without a sender is `unavailable`. So it is for as long as a node has met no other and a seed is silent. A single node's first `not-live` takes up to 2 s.
 
-**Limits.** A firewall that rejects connections looks like a stopped node. A node without a running seed that starts behind a cut, or at a new address, is a fleet of one by all that it can know.
+**Behind a firewall that rejects connections,** a restarted node still took its seeds for stopped, and said `not-live`. That answer now [needs a majority of the voters](../answers-need-a-majority.md).
+The schedule `restart-behind-firewall` in `internal/sim` fails without that.
 
 **Tests.** `TestAnEdgeThatStartsOrWakesWaitsForAFarOrigin`, `TestAnEdgeThatLacksAnOriginCallsNoStreamNotLive`, `TestANodeWhoseSeedsAreDownServesAlone`, `TestANodeWithoutSeedsCallsNoLiveStreamNotLive`, `TestADrainedOriginIsNotWaitedFor`.

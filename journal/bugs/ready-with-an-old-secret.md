@@ -2,7 +2,7 @@
 
 Ids: desk-10, gates-2, rush-6, shift-1, seal-1, seal-3, seal-5
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester (the operator's tools)
 
@@ -52,7 +52,8 @@ The fix to shift-1 caused this. An origin beside an odd seed served only while i
 The fix to seal-1 caused this. Only an origin that had had a sender itself stayed in service, so its death ended the broadcast. Any node that carries a stream is now sure of its secret, and tells the others.
 That replaces the origin's own rule of seal-3. `TestASeedThatReturnsWithAWrongSecretTakesNoNodeOutOfAFleetThatPlays` fails without it.
 
-## What is left
+## All of those were guesses
 
-Two stale nodes serve while the good seed is away, and for good if it is silent during their first second. They see just what a whole fleet sees beside a seed that is down.
-`TestNodesThatHaveMissedARotationDoNotServeWhileTheGoodSeedRestarts` is expected to fail. With over eight seeds, only a stream or a sure node ends a fleet's doubt, since eight are called at a time.
+Two stale nodes still refused good tokens while the good seed was away. A 401 for a wrong signature now [needs a majority of the voters](../answers-need-a-majority.md), which replaces the rules of the five sections above.
+
+`TestNodesThatHaveMissedARotationNeverCallAGoodTokenBad` takes the place of the tests that asked only whether such nodes were ready, and `TestTheMajorityRefusesABadTokenThoughASeedHasItsSecret` that of rush-6.

@@ -24,7 +24,7 @@ const (
 type Standing struct {
 	Joining  bool // it has seeds that may be running, and has yet to learn of the fleet from one
 	Attended bool // other nodes are alive that would feed from an origin
-	// Foreign says that it is not sure of its fleet, and that a seed runs under a secret which it lacks. So it would refuse the tokens of that fleet.
+	// Foreign says that its fleet seems to run under a secret which it lacks, so that it could check no token.
 	Foreign bool
 	// Drained says that the node is empty for good. Its edge stays linked for the loads, which its front door uses.
 	Drained bool

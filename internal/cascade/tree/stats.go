@@ -86,13 +86,3 @@ func linkState(opened, alive, active bool) status.LinkState {
 	}
 	return status.Standby
 }
-
-// HasCarried reports whether the node remembers carrying a stream, however briefly.
-func (n *Node) HasCarried() bool {
-	for _, r := range n.memory.records {
-		if r.taken.startedAt != 0 {
-			return true
-		}
-	}
-	return false
-}

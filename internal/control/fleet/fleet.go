@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/memberlist"
@@ -68,7 +69,8 @@ func Join(config Config) (*Fleet, error) {
 	f.roster = roster{entries: map[string]entry{}, log: config.Log}
 	f.electorate = electorate{addresses: distinctAddresses(config.Voters), resolved: map[string][]string{}}
 	f.roster.put(entry{Member: config.Self}) // before any namesake
-	f.standing.instance = rand.Text()
+	f.config.Seeds = distinctAddresses(config.Seeds)
+	f.standing.instance, f.standing.replies = rand.Text(), make([]atomic.Int32, len(f.config.Seeds))
 	f.standing.joined.Store(len(config.Seeds) == 0)
 	keys := config.Ring.Keys(secret.Gossip)
 	if f.keyring, err = memberlist.NewKeyring(keys, keys[0]); err != nil {

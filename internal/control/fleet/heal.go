@@ -37,13 +37,19 @@ func (f *Fleet) reconnect(ctx context.Context) {
 	go f.arrive(ctx)
 	for pause := retry; sleep(ctx, pause/2+rand.N(pause)); {
 		pause = healEvery
-		if alone := len(f.View().Alive) == 1 && len(f.config.Seeds) > 0 || !f.Joined(); alone || !f.standing.sure.Load() {
+		withMajority := f.ReachesMajority()
+		if withMajority {
+			f.standing.hadMajority.Store(true)
+		}
+		if len(f.View().Alive) == 1 && len(f.config.Seeds) > 0 || !f.Joined() {
 			retry = min(2*retry, lastRetry)
 			pause = retry
 			go f.arrive(ctx)
-			if alone && mono.Now().Sub(began) > complainAfter {
+			if mono.Now().Sub(began) > complainAfter {
 				complain.Do(f.warnAlone)
 			}
+		} else if !withMajority {
+			f.callSeeds(func(last reply) bool { return last != answered })
 		}
 		f.reviewParted()
 		f.heal()
@@ -55,16 +61,24 @@ func (f *Fleet) warnAlone() {
 	f.config.Log.Warn("no other node answers; check --join, the firewall, and that all hold the same secret", "join", f.config.Seeds)
 }
 
-// callSeeds calls on the seeds together. Stopping at the first that answers
-// would leave islands around the seeds when a whole fleet starts at once.
-func (f *Fleet) callSeeds() (calls []<-chan reply) {
-	order := rand.Perm(len(f.config.Seeds))
-	for _, i := range order[:min(len(order), seedsAtOnce)] {
-		call := make(chan reply, 1)
-		go func() { call <- f.call(f.config.Seeds[i]) }()
-		calls = append(calls, call)
+// callSeeds calls on the seeds whose last reply is wanted, together, and closes a channel as each call ends.
+// Stopping at the first that answers would leave islands around the seeds when a whole fleet starts at once.
+func (f *Fleet) callSeeds(wanted func(last reply) bool) (calls []<-chan struct{}) {
+	for _, i := range rand.Perm(len(f.config.Seeds)) {
+		if len(calls) < seedsAtOnce && wanted(reply(f.standing.replies[i].Load())) {
+			calls = append(calls, f.callSeed(i))
+		}
 	}
 	return calls
+}
+
+func (f *Fleet) callSeed(i int) <-chan struct{} {
+	done := make(chan struct{})
+	go func() {
+		f.standing.replies[i].Store(int32(f.call(f.config.Seeds[i])))
+		close(done)
+	}()
+	return done
 }
 
 // heal calls on each lost member about once a round from the fleet as a whole, whatever its size.
@@ -78,7 +92,7 @@ func (f *Fleet) heal() {
 		f.exchange(f.roster.find(h.from).gossip)
 	}
 	if seeds := f.config.Seeds; len(seeds) > 0 && rand.Float64() < seedCallers/alive {
-		f.exchange(seeds[rand.N(len(seeds))])
+		f.callSeed(rand.N(len(seeds)))
 	}
 }
 
@@ -119,6 +133,7 @@ func (c comparer) AckPayload() []byte { return c.fleet.View().digest }
 
 func (c comparer) NotifyPingComplete(other *memberlist.Node, _ time.Duration, theirs []byte) {
 	c.fleet.roster.answered(other.Name)
+	c.fleet.standing.heardAt.Store(int64(mono.Now()))
 	if !bytes.Equal(theirs, c.fleet.View().digest) {
 		select {
 		case c.fleet.differs <- other.Address():

@@ -6,22 +6,38 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"spillway.example/spillway/internal/base/mono"
 )
 
-// seedPatience is how long a node waits for its other seeds, when those that have answered are as new as it is.
-const seedPatience = time.Second
+const (
+	// seedPatience is how long a node waits for its other seeds, when those that have answered are as new as it is.
+	seedPatience = time.Second
+	// heardLife is how long an answer shows that the node still has its fleet's secret. Gossip asks some member every second.
+	heardLife = 5 * time.Second
+)
 
-// standing is what a node knows of its own place in the fleet.
+// standing is what a node has observed of its own place in the fleet (journal/answers-need-a-majority.md).
 type standing struct {
-	instance  string // tells this process from any other, whatever its name
-	called    atomic.Bool
-	met       atomic.Bool
-	joined    atomic.Bool
-	sure      atomic.Bool // that its secret is the one in use
-	doubted   atomic.Bool // a seed has at some time answered under another secret
-	seedsDown atomic.Bool // each was this node or stopped, at the last call
-	foreign   atomic.Bool // one answered that call under another secret
-	drained   atomic.Bool
+	instance    string         // tells this process from any other, whatever its name
+	replies     []atomic.Int32 // each seed's last reply
+	heardAt     atomic.Int64   // when another member was last heard; zero if none has been
+	called      atomic.Bool
+	joined      atomic.Bool
+	hadMajority atomic.Bool // at some time since it started
+	drained     atomic.Bool
+}
+
+func (s *standing) met() bool { return s.heardAt.Load() != 0 }
+
+// count returns how many seeds last gave a reply.
+func (s *standing) count(wanted reply) (seeds int) {
+	for i := range s.replies {
+		if reply(s.replies[i].Load()) == wanted {
+			seeds++
+		}
+	}
+	return seeds
 }
 
 // Joined reports whether the view has been the whole fleet's. It has if the node has no seed but itself.
@@ -30,18 +46,47 @@ func (f *Fleet) Joined() bool { return f.standing.joined.Load() }
 // Called reports whether the seeds have had their first chance to answer.
 func (f *Fleet) Called() bool { return f.standing.called.Load() }
 
-// Alone reports whether the node has met no other, and none of its seeds can be running. A fleet may still call it.
+// Alone reports whether the node has met no other, and has no seed worth waiting for. A fleet may still call it, or be behind a firewall.
 func (f *Fleet) Alone() bool {
-	return !f.standing.met.Load() && (f.Joined() || f.standing.seedsDown.Load())
+	s := &f.standing
+	return !s.met() && (f.Joined() || s.count(answered)+s.count(refused) == len(s.replies))
 }
 
-// Foreign reports whether a seed is running under a secret that this node lacks, and it is not sure of its fleet.
+// reaches reports whether the node is in touch with a voter. A seed whose address names no single member, as behind NAT, counts if it answered its last call.
+func (f *Fleet) reaches(voter Voter) bool {
+	return voter.Alive || voter.Name == "" && f.lastReply(voter) == answered
+}
+
+// AccountsForMajority reports whether the node reaches a majority of the voters, or has itself seen them stop. The rest of the fleet
+// cannot then be running without it. A refused connection does not show that a voter has stopped, since a firewall may have refused it.
+func (f *Fleet) AccountsForMajority() bool {
+	return f.Voters().Majority(func(voter Voter) bool {
+		member, listed := f.View().Find(voter.Name)
+		return f.reaches(voter) || listed && f.config.Witness.Met(member) && !f.config.Witness.MayRun(member)
+	})
+}
+
+// HasFleetsSecret reports whether a token that this node cannot verify is known not to be its fleet's.
+// The list of members is not enough, since a node that has been paused through a rotation wakes with the old one.
+func (f *Fleet) HasFleetsSecret() bool {
+	return f.ReachesMajority() && (len(f.View().Alive) == 1 || mono.Now().Sub(mono.Time(f.standing.heardAt.Load())) < heardLife)
+}
+
+// Foreign reports whether the node should stay out of service for its secret. That is so if a majority of
+// the voters answers under another, or if a seed does and no node shares its own. One that has been with the majority stays in service.
 func (f *Fleet) Foreign() bool {
-	return f.standing.foreign.Load() && (!f.standing.met.Load() || !f.standing.sure.Load())
+	s := &f.standing
+	return !s.hadMajority.Load() && s.count(undeciphered) > 0 &&
+		(!s.met() || f.Voters().Majority(func(voter Voter) bool { return !voter.Alive && f.lastReply(voter) == undeciphered }))
 }
 
-// Confirm says that the node carries a stream. Its sender's token shows that the node's secret is the one in use.
-func (f *Fleet) Confirm() { f.standing.sure.Store(true) }
+// lastReply returns failed for a voter that is no seed.
+func (f *Fleet) lastReply(voter Voter) reply {
+	if i, found := slices.BinarySearch(f.config.Seeds, voter.Address); found {
+		return reply(f.standing.replies[i].Load())
+	}
+	return failed
+}
 
 // Contested reports whether gossip has another node of this one's name alive.
 func (f *Fleet) Contested() bool {
@@ -50,31 +95,18 @@ func (f *Fleet) Contested() bool {
 }
 
 // arrive calls on the seeds. The node has joined if all of them answer, or if one that is another node does and the rest have had their time.
-// Nodes that are all new make no fleet beside a seed with another secret, since that may be of the real one.
-// If they make one while it is away, they are not sure of it until every seed answers, or it has a stream.
 func (f *Fleet) arrive(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, seedPatience)
 	defer cancel()
-	replies := map[reply]int{}
-	for _, call := range f.callSeeds() {
+	for _, done := range f.callSeeds(func(reply) bool { return true }) {
 		select {
-		case r := <-call:
-			replies[r]++
+		case <-done:
 		case <-ctx.Done():
 		}
 	}
-	foreign := replies[undeciphered] > 0
-	f.standing.foreign.Store(foreign)
-	if foreign {
-		f.standing.doubted.Store(true)
+	if s := &f.standing; s.met() || s.count(answered) == len(s.replies) {
+		s.joined.Store(true)
 	}
-	if all := replies[answered] == len(f.config.Seeds); all || f.standing.met.Load() && (!foreign || f.standing.sure.Load()) {
-		if all || !f.standing.doubted.Load() {
-			f.standing.sure.Store(true)
-		}
-		f.standing.joined.Store(true)
-	}
-	f.standing.seedsDown.Store(replies[answered]+replies[refused] == len(f.config.Seeds))
 	f.standing.called.Store(true)
 }
 
@@ -82,7 +114,7 @@ func (f *Fleet) arrive(ctx context.Context) {
 type greeting struct {
 	Instance string   `json:"i"`
 	Protocol string   `json:"c"`
-	Joined   bool     `json:"j"` // and is sure of that fleet
+	Joined   bool     `json:"j"`
 	Alias    string   `json:"a"`
 	Origins  []string `json:"o"` // that may have senders
 }
@@ -103,7 +135,7 @@ func (delegate) GetBroadcasts(int, int) [][]byte { return nil }
 
 func (d delegate) LocalState(bool) []byte {
 	f := d.fleet
-	state, _ := json.Marshal(greeting{f.standing.instance, f.config.Self.Protocol, f.Joined() && f.standing.sure.Load(), f.config.Self.Alias(), f.possibleOrigins()}) // it cannot fail
+	state, _ := json.Marshal(greeting{f.standing.instance, f.config.Self.Protocol, f.Joined(), f.config.Self.Alias(), f.possibleOrigins()}) // it cannot fail
 	return state
 }
 
@@ -114,8 +146,7 @@ func (d delegate) MergeRemoteState(state []byte, _ bool) {
 		return
 	}
 	d.fleet.hear(other.Alias, other.Origins)
-	if s.met.Store(true); other.Joined {
-		s.sure.Store(true)
+	if s.heardAt.Store(int64(mono.Now())); other.Joined {
 		s.joined.Store(true)
 	}
 }

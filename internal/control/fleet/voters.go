@@ -92,7 +92,7 @@ func (f *Fleet) Voters() Voters {
 // ReachesMajority reports whether gossip has a majority of the voters alive, this node included if it is one.
 // A voter that has just failed counts until gossip gives it up, which takes some seconds.
 func (f *Fleet) ReachesMajority() bool {
-	return f.Voters().Majority(func(voter Voter) bool { return voter.Alive })
+	return f.Voters().Majority(f.reaches)
 }
 
 // VotersID returns a name for the list of voters that is the same at every node which has that list.

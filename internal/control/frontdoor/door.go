@@ -22,21 +22,21 @@ import (
 
 // Config is what a door needs of its node.
 type Config struct {
-	Name, Zone  string
-	ZoneOnly    bool   // viewers are seated in no other zone
-	URL         string // as clients reach it, if that is known. A path in it is a prefix of all of the door's.
-	Joins       *admission.Queue
-	Tokens      token.Verifier
-	Public      bool // watching needs no token
-	ICEServers  []ICEServer
-	Calls       *rpc.Endpoint
-	Members     func() *fleet.View
-	Parted      func() []fleet.Member        // the absent that may be on the other side of a cut
-	Hints       func() []placement.Candidate // the tree's sample of edges
-	Unaccounted func(edge string) bool       // whether it might have room though the hints do not say so
-	Draining    func() bool
-	Foreign     func() bool // whether the node is out of service, and its seeds have a secret that it lacks
-	Log         *slog.Logger
+	Name, Zone      string
+	ZoneOnly        bool   // viewers are seated in no other zone
+	URL             string // as clients reach it, if that is known. A path in it is a prefix of all of the door's.
+	Joins           *admission.Queue
+	Tokens          token.Verifier
+	Public          bool // watching needs no token
+	ICEServers      []ICEServer
+	Calls           *rpc.Endpoint
+	Members         func() *fleet.View
+	Parted          func() []fleet.Member        // the absent that may be on the other side of a cut
+	Hints           func() []placement.Candidate // the tree's sample of edges
+	Unaccounted     func(edge string) bool       // whether it might have room though the hints do not say so
+	Draining        func() bool
+	HasFleetsSecret func() bool // whether the node is known to have the secret that its fleet signs with
+	Log             *slog.Logger
 }
 
 // Door is the handler of a node's public listener.

@@ -37,8 +37,8 @@ func (t *tally) read() map[signal.Reason]uint64 {
 
 func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	refusal := signal.AsRefusal(err)
-	if refusal.Reason == signal.Unauthorized && token.Bearer(r) != "" && d.config.Foreign() { // a client would take that for the fleet's last word
-		refusal = signal.Refuse(signal.Unavailable, "this door has another secret than its fleet, and cannot check a token")
+	if errors.Is(err, token.ErrSignature) && !d.config.HasFleetsSecret() { // a client would take a 401 for the fleet's last word
+		refusal = signal.Refuse(signal.Unavailable, "the token is not signed with this door's secret, but the door reaches too few voters to know that its secret is the fleet's")
 	}
 	if refusal.Limit == signal.Estimate {
 		refusal = &signal.Refusal{Reason: signal.Measuring, Detail: "an edge is measuring whether its path carries more viewers", Wait: refusal.Wait}

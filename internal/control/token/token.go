@@ -64,6 +64,9 @@ func (s Scope) Allows(stream string) error {
 	return nil
 }
 
+// ErrSignature refuses a token that no secret of this node has signed. It is the one refusal that a stale secret can cause.
+var ErrSignature error = signal.Refuse(signal.Unauthorized, "the token is not one of this cluster's")
+
 // Verifier checks tokens and tickets.
 type Verifier struct {
 	Ring        *secret.Ring
@@ -101,7 +104,7 @@ func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt
 	case errors.Is(err, jwt.ErrTokenMalformed):
 		err = signal.Refuse(signal.Unauthorized, "the token is damaged or incomplete")
 	case err != nil && !early:
-		err = signal.Refuse(signal.Unauthorized, "the token is not one of this cluster's")
+		err = ErrSignature
 	case !claims.Action.includes(wanted.Action):
 		err = signal.Refuse(signal.Forbidden, "the token is for the action %q, not %q", claims.Action, wanted.Action)
 	case claims.Broadcast != AnyBroadcast && claims.Broadcast != wanted.Broadcast:
