@@ -114,6 +114,7 @@ func (v *viewer) depart(now mono.Time) {
 		return
 	}
 	v.leaveBy = now.Add(drainLimit)
+	v.noteLeaving()
 	for i := range v.streams {
 		s := &v.streams[i]
 		after, playing := s.frames.HandOver()

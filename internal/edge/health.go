@@ -54,8 +54,17 @@ func (v *viewer) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, b
 		}
 	}
 	v.health.frozenAt.Store(int64(frozenAt))
-	v.health.leaving.Store(v.leaveBy != 0 && v.overlaps)
 	v.health.tooThin.Store(budget < lowest && v.link.Budget(now) > 0)
+}
+
+// noteLeaving leaves a departing viewer for its next edge to count, if it will have a session at both.
+func (v *viewer) noteLeaving() {
+	v.health.leaving.Store(v.overlaps)
+	for i := range v.streams {
+		if v.overlaps {
+			v.countBelowBest(&v.streams[i], -1)
+		}
+	}
 }
 
 // troubled counts the seated viewers whose main picture stands still while its sender sends,

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/sim/virtual"
 	"spillway.example/spillway/lab/link"
@@ -15,21 +14,32 @@ func TestADrainCountsNoViewerTwiceOrAsFrozen(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		origin, _, next := c.add("origin", "origin"), c.add("old", "edge"), c.add("next", "edge")
+		origin, old, next := c.add("origin", "origin"), c.add("old", "edge"), c.add("next", "edge")
 		c.publish(origin, "game", 32*link.Kbit)
 		for range 3 {
 			c.watch(origin, "/whep/cup/game?edge=old")
 		}
-		testkit.Must(status.Client{URL: origin.adminURL()}.Drain(c.Context(), "old"))
-		c.eventually("they have their next sessions", func() bool { return next.report().Viewers == 3 })
-		for range 12 {
-			time.Sleep(600 * time.Millisecond)
-			if totals := c.survey(origin).Totals; totals.Viewers != 3 || totals.Frozen != 0 || totals.BelowBest[0] > 3 {
+		old.Drain()
+		overlapped := false
+		for range 300 {
+			time.Sleep(10 * time.Millisecond)
+			reports := []status.Node{old.report(), next.report()}
+			overlapped = overlapped || reports[0].Viewers+reports[1].Viewers > 3
+			if totals := status.Sum(time.Now(), "", reports).Totals; totals.Viewers > 3 || totals.BelowBest[0] > 3 {
 				t.Fatalf("the totals are %+v", totals)
 			}
 		}
+		if viewers := c.survey(origin).Totals.Viewers; !overlapped || viewers != 3 {
+			t.Errorf("%d viewers are left; their sessions overlapped: %v", viewers, overlapped)
+		}
 		if got := c.survey(origin).Totals.BelowBest; got != [3]int{3} {
 			t.Errorf("the viewers of a stream's only layer count as %v", got)
+		}
+
+		next.Drain() // with nowhere to go, they keep its audio for some seconds after their video has ended
+		time.Sleep(4 * time.Second)
+		if report := next.report(); report.Leaving != 3 || report.Frozen != 0 {
+			t.Errorf("the audience is %+v", report.Audience)
 		}
 	})
 }

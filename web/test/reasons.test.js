@@ -62,4 +62,7 @@ test('the servers are not called busy when the network fails the requests', () =
   assert.deepEqual([wait.excuse(3000, false)?.reason, wait.excuse(3000, true)?.reason], ['offline', 'unreachable']);
   wait.refuse(Refusal.from(new DOMException('', 'TimeoutError'), 'unreachable'));
   assert.equal(wait.excuse(3000, false)?.reason, 'door-busy');
+  wait.refuse(Refusal.from(new TypeError('Failed to fetch'), 'unreachable'));
+  wait.answer(60_000);
+  assert.equal(wait.excuse(60_100), undefined);
 });

@@ -19,6 +19,7 @@ export class Wait {
    * @param {number} now ms
    */
   answer(now) {
+    if (this.#unrouted) this.since = now; // the wait so far was the network's doing
     this.#answered ||= now - this.since < EXPLAIN_MS / 2;
     this.#unrouted = false;
   }
