@@ -21,8 +21,6 @@ const (
 	leaseWait = 20 * time.Millisecond
 	// After longestLeaseWait, a viewer is told to ask again. That leaves it half of the 5 s that a failover may take.
 	longestLeaseWait = 2 * time.Second
-	// usualKeyframeWait is a hand-over's lead and one usual group.
-	usualKeyframeWait = 500*time.Millisecond + drainSpread
 )
 
 // migration is a viewer's state for moving to a backup edge.
@@ -86,10 +84,13 @@ func (v *viewer) State(withSecrets bool) backup.State {
 	}
 	for i := range v.streams {
 		s := &v.streams[i]
-		state.Streams = append(state.Streams, backup.Stream{Layer: s.wanted, Place: s.frames.Place(), Video: s.video.Numbers()})
+		stream := backup.Stream{Layer: s.wanted, Video: s.video.Numbers()}
 		if s.sound != nil {
-			state.Streams[i].Audio = s.sound.track.Numbers()
+			stream.Place, stream.Audio = s.frames.Place(&s.sound.frames), s.sound.track.Numbers()
+		} else {
+			stream.Place = s.frames.Place(nil)
 		}
+		state.Streams = append(state.Streams, stream)
 	}
 	return state
 }
@@ -104,8 +105,8 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		cover.Dismiss()
 	}
 	for i := range v.streams {
-		if s := &v.streams[i]; s.backedUp != s.frames.Publication() {
-			s.backedUp = s.frames.Publication()
+		if s := &v.streams[i]; s.backedUp != s.frames.Followed() {
+			s.backedUp = s.frames.Followed()
 			cover.Changed()
 		}
 	}
@@ -122,6 +123,9 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 	case v.reachedMigration(now): // its backup can no longer take it
 		v.migration.plannedAt = 0
 		v.depart(now)
+	case v.overlaps && v.asked != 0 && v.main().frames.MissedKeyframe(): // it will ask again, and say what it has had
+		conn.Close()
+		return false
 	}
 	v.migration.ownedAt = now
 	return true
@@ -153,12 +157,12 @@ func (v *viewer) failsViewer(now mono.Time) bool {
 }
 
 // planMigration has the viewer go to its backup at its main picture's next keyframe, and reports false if it must depart instead.
-// Other pictures would freeze until their own keyframes, so a client that has several and can overlap two sessions does that.
+// A client that can overlap two sessions does that: it loses not even a round trip, and gets new backups.
 func (v *viewer) planMigration(now mono.Time) bool {
 	m := &v.migration
-	if m.plannedAt == 0 && v.leaveBy == 0 && !v.drained && (len(v.streams) == 1 || !v.overlaps) && m.cover.CanHandOver() {
+	if m.plannedAt == 0 && v.leaveBy == 0 && !v.overlaps && m.cover.CanHandOver() {
 		m.plannedAt = now
-		v.main().frames.HandOver()
+		v.main().frames.StopAtKeyframe()
 	}
 	return m.plannedAt != 0
 }
@@ -169,7 +173,7 @@ func (v *viewer) reachedMigration(now mono.Time) bool {
 		return false
 	}
 	main, waited := v.main(), now.Sub(v.migration.plannedAt)
-	if waited > usualKeyframeWait && !main.frames.Done() && !main.frames.KeyframeAhead() {
+	if waited > drainSpread && !main.frames.Done() && !main.frames.KeyframeAhead() {
 		v.edge.requestKeyframe(main.id, main.frames.Layer())
 	}
 	return main.frames.Done() && main.video.Idle() || waited > drainLimit

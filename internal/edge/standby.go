@@ -77,7 +77,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	for i, was := range m.Streams {
 		stream := &v.streams[i]
 		stream.wanted, stream.jumped = was.Layer, true
-		stream.frames = cache.MigratedCursor(m.StoppedAt, &e.Store, stream.id, was.Place)
+		stream.frames = cache.MigratedCursor(m.StoppedAt, &e.Store, stream.id, was.Place, m.HandedOver)
 		stream.video.Continue(was.Video, lease.Jump)
 		if stream.sound != nil {
 			stream.sound.track.Continue(was.Audio, lease.Jump)

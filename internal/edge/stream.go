@@ -30,8 +30,8 @@ type stream struct {
 	sound       *sound         // nil if the offer has no audio line for it
 	listening   bool           // the offer has no video line for it
 
-	backedUp *cache.Publication // the latest of which the viewer's backup has been told
-	jumped   bool               // a migration has made its numbers jump, and the viewer has yet to ask for a keyframe because of that
+	backedUp media.PublicationName // the latest of which the viewer's backup has been told
+	jumped   bool                  // a migration has made its numbers jump, and the viewer has yet to ask for a keyframe because of that
 
 	beforeFrame func(mono.Time) // if set, it is called between taking a picture and sending it
 }

@@ -15,6 +15,8 @@ func init() {
 	schedules["migrate-helper-fails"] = schedule{migrateHelperFails, 20}
 	schedules["migrate-twice"] = schedule{migrateTwice, 20}
 	schedules["migrate-drain"] = schedule{migrateDrain, 20}
+	schedules["migrate-change-of-sender"] = schedule{migrateChangeOfSender, 20}
+	schedules["migrate-across-a-split"] = schedule{migrateAcrossASplit, 10}
 	schedules["migrate-thick"] = schedule{migrateThick, 2}
 	schedules["migrate-no-room"] = schedule{migrateNoRoom, 10}
 	schedules["migrate-chaos"] = schedule{migrateChaos, 40}
@@ -153,12 +155,57 @@ func migrateDrain(w *world) {
 	own, _ := crowd.split(edge)
 	w.drain(edge)
 	time.Sleep(8 * time.Second)
-	w.expectMigrations(own, began, 1)
+	w.expectMigrations(own.where(isStock), began, 1)
+	w.expectUnbrokenSound(crowd, began)
 	w.expectGaps(crowd, began, bystanderGap, bystanderGap)
 	w.expect(crowd, 0, "lost a frame", func(v *watcher) bool {
 		frames := v.framesIn(since(began))
 		return int(frames[len(frames)-1].number-frames[0].number) != len(frames)-1
 	})
+}
+
+func isStock(v *watcher) bool { return v.stock }
+
+// migrateChangeOfSender drains or silences an edge at about the time when another sender, of the same camera, takes the stream.
+func migrateChangeOfSender(w *world) {
+	w.startMigrating(3, func(l *layout) { l.origins, l.senderQuery = 2, "?origin=origin-1&priority=1" })
+	crowd := w.seatMixed(12)
+	behind := between(w, 0, 800*time.Millisecond)
+	w.publish("?origin=origin-2&priority=0&trail=" + behind.String()).behind = behind
+	time.Sleep(4 * time.Second)
+	edge, began := w.edge(crowd[0].edgeAt(now())), now()
+	own, _ := crowd.split(edge)
+	time.AfterFunc(between(w, 0, 2*time.Second), func() {
+		w.sender.leave()
+		w.fail(w.origins[0], "has lost its sender", nil)
+	})
+	time.Sleep(between(w, 0, 2*time.Second))
+	oneOf(w, w.drain, w.silence)(edge)
+	time.Sleep(10 * time.Second)
+	w.expectMigrations(own.where(isStock), forever, 1)
+	w.expectGaps(crowd, began, resumeWithin, resumeWithin)
+}
+
+// migrateAcrossASplit moves sessions to an edge whose origin has the same camera later, and cannot reach the first origin.
+func migrateAcrossASplit(w *world) {
+	w.startMigrating(2, func(l *layout) {
+		l.origins, l.deaf, l.group, l.senderQuery = 2, true, 500*time.Millisecond, "?origin=origin-1&priority=2"
+	})
+	behind := between(w, 650*time.Millisecond, 800*time.Millisecond)
+	w.publish("?origin=origin-2&priority=1&trail=" + behind.String()).behind = behind
+	time.Sleep(3 * time.Second)
+	// Only the media links are cut. Calls still pass, so the two edges go on backing each other up.
+	far := []netip.Addr{w.origins[1].addr, w.edges[1].addr}
+	w.network.Dropped = func(from, to netip.AddrPort) bool {
+		return to.Addr().As4()[0] == nodeNetwork && from.Addr().As4()[0] == nodeNetwork && slices.Contains(far, from.Addr()) != slices.Contains(far, to.Addr())
+	}
+	time.Sleep(8 * time.Second)
+	crowd, _ := w.seatMixed(16).split(w.edges[0])
+	began := now()
+	oneOf(w, w.drain, w.kill)(w.edges[0])
+	time.Sleep(8 * time.Second)
+	w.expectMigrations(crowd.where(isStock), forever, 1)
+	w.expectGaps(crowd, began, resumeWithin, resumeWithin)
 }
 
 // migrateThick has a stream use up several packet leases, and wrap its sequence numbers, around two migrations on lossy paths.

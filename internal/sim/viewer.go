@@ -34,7 +34,7 @@ type watcher struct {
 	tickAt      mono.Time
 	mute        bool // it makes one offer, and never connects
 	browser     bool // it sends only what the player can
-	stock       bool // it makes no offer once it has had a session
+	stock       bool // its offer has none of our flags, and it makes no other once it has had a session
 	counterMode bool // it has only AES-CM
 	// wire, if set, stands between a session and its own.
 	wire func(open func(dial.Receiver) dial.Wire, receiver dial.Receiver) dial.Wire
@@ -138,6 +138,8 @@ func (v *watcher) post(f func(now mono.Time)) { v.world.network.After(0, func() 
 func (v *watcher) Request(_ mono.Time, url, offer string, done func(mono.Time, *dial.Grant, error)) {
 	if v.stock && len(v.sessions) > 0 {
 		return
+	} else if v.stock {
+		offer = strings.ReplaceAll(offer, "a=spillway-", "a=unknown-")
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), viewer.RequestTimeout)

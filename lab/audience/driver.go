@@ -39,13 +39,14 @@ func (d driver) Request(now mono.Time, url, offer string, done func(mono.Time, *
 		d.audience.hideDoors(grant, err)
 		d.post(func(answeredAt mono.Time) {
 			d.scribe.answered = check.Request{At: d.audience.time(now), Door: door}
+			d.backed = grant != nil && len(grant.Answer.Backups) > 0
 			done(answeredAt, grant, err)
 		})
 	})
 }
 
 func (d driver) Wire(edge string, receiver dial.Receiver) dial.Wire {
-	w := &wire{viewer: d.Viewer, edge: edge, queue: d.audience.queueOf(edge), receiver: receiver}
+	w := &wire{viewer: d.Viewer, edge: edge, queue: d.audience.queueOf(edge), receiver: receiver, backed: d.backed}
 	d.wires = append(d.wires, w)
 	return w
 }

@@ -31,6 +31,7 @@ type Viewer struct {
 	stuck   bool // the core is no longer ticked, so it does not notice that it hears nothing
 	untold  bool // the core has been given packets since its last tick
 	left    bool
+	backed  bool     // its latest answer lists backup edges
 	wires   []*wire  // the open ones
 	room    [2]*wire // for them
 	scribe  scribe

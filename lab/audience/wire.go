@@ -21,6 +21,7 @@ type wire struct {
 	receiver    dial.Receiver
 	queue       *queue // on the edge's path, or nil
 	ipv4, ipv6  *udp.Member
+	backed      bool // the session has backup edges, so media may later come from another address
 	greeted     bool // it has sent a DTLS datagram
 	established bool // it has sent RTCP, so the handshake is done
 	closing     bool // the session is over, though its goodbye may still be on the link
@@ -180,7 +181,7 @@ func (w *wire) sendUDP(to netip.AddrPort, datagram []byte) {
 			return
 		}
 	}
-	if w.established && !v.scribe.witness { // before Linux 6.14, connecting can lose a packet
+	if w.established && !v.scribe.witness && !w.backed { // before Linux 6.14, connecting can lose a packet
 		(*socket).Connect(to)
 	}
 	(*socket).WriteTo(datagram, to)

@@ -9,7 +9,8 @@ type AudioCursor struct {
 	publication *Publication // the picture's, when it last looked
 	next        int64
 	started     bool
-	position    media.Position // of the last frame taken
+	position    media.Position        // of the last frame taken
+	name        media.PublicationName // likewise
 }
 
 // NewAudioCursor returns a cursor at the live edge, or where a mover's picture resumes if that is later.
@@ -31,13 +32,16 @@ func (c *AudioCursor) Next() (*media.Frame, media.Position) {
 		return nil, 0
 	}
 	f := track.at(c.next)
+	if !c.started && c.position == beginning && c.picture.migrated != nil { // it goes on where the last edge stopped
+		f, c.started = track.reaching(c.picture.resumed), true
+	}
 	if !c.started || f == nil || newest.Position-f.Position > maxLag {
 		f = newest
 	}
 	for ; f != nil; f = track.at(c.next) {
 		c.next, c.started = f.number+1, true
 		if f.Position > max(c.position, c.picture.resumed) {
-			c.position = f.Position
+			c.position, c.name = f.Position, f.Publication.Name
 			return f.Frame, f.Position + c.picture.shift
 		}
 	}

@@ -57,8 +57,9 @@ type Cursor struct {
 	skipping bool                  // it has given up the rest of the group
 	skipAt   mono.Time             // when it did
 
-	handOver media.Position // another edge sends from the first keyframe after this
-	stop     media.Position // that keyframe
+	handOver   media.Position // another edge sends from the first keyframe after this
+	stop       media.Position // that keyframe
+	stopsAtKey bool           // see StopAtKeyframe
 }
 
 // NewCursor returns a cursor at the cached group, or at the first keyframe after a timestamp.
@@ -233,7 +234,7 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 // KeyframeRequest returns the layer on which the viewer needs a keyframe sooner than one is likely to come, or nil.
 func (c *Cursor) KeyframeRequest(now mono.Time) *Track {
 	target := c.target
-	if target == nil || c.Done() || c.migrated && (c.unplaced || c.exact && !c.begun && target.keyAfter(c.position) != nil) || c.tooSoon(now, target) {
+	if target == nil || c.Done() || c.needsNoKeyframe(now, target) || c.tooSoon(now, target) {
 		return nil // as when it was handed over ahead of time
 	}
 	if c.hurried {

@@ -1,49 +1,114 @@
 package cache
 
 import (
+	"cmp"
+	"time"
+
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/lease"
 	"spillway.example/spillway/internal/media"
 )
 
-// Place is what a backup edge is told of a cursor.
+// Place is what a backup edge is told of a stream's cursors.
 type Place struct {
 	After *uint32               // a timestamp that the viewer has reached; nil if the stream has not been live
-	Exact bool                  // the cursor has stopped before the first keyframe after that. Otherwise it may have gone on
-	Name  media.PublicationName // of the last frame taken
+	Name  media.PublicationName // of the publication that they follow; zero if that is not known
+
+	// Seen and Heard are their last video and audio frames. They count only if the edge has stopped there.
+	Seen, Heard media.Sighting
 }
 
-// Place returns the cursor's place.
-func (c *Cursor) Place() Place {
-	switch p := c.publication; {
-	case c.unplaced:
-		return Place{After: c.after}
-	case c.begun:
-		return Place{new(uint32(c.stamp + c.shift)), c.Done(), c.name}
-	case p != nil && p.LiveAt() != 0:
-		return Place{After: new(uint32(max(p.newestPosition(), c.position) + c.shift))}
+// Followed returns the name of the publication in which the cursor has its place, or zero.
+func (c *Cursor) Followed() media.PublicationName {
+	if p := c.publication; p != nil && !c.unplaced && p.LiveAt() != 0 {
+		return p.name
 	}
-	return Place{}
+	return 0
+}
+
+// Place returns that of the cursor and of its stream's audio, which may be nil.
+func (c *Cursor) Place(audio *AudioCursor) Place {
+	place, reached := Place{After: c.after, Name: c.Followed()}, max(c.stamp, c.position)
+	if c.begun {
+		place.Seen = media.Sighting{Name: c.name, Timestamp: uint32(c.stamp + c.shift)}
+	}
+	if audio != nil && audio.position != beginning {
+		place.Heard = media.Sighting{Name: audio.name, Timestamp: (audio.position + c.shift).Timestamp(media.Opus)}
+		if !c.begun {
+			reached = max(reached, audio.position)
+		}
+	}
+	if reached != beginning {
+		place.After = new(uint32(reached + c.shift))
+	}
+	return place
+}
+
+// StopAtKeyframe ends the cursor just before the next keyframe that it would take, or at once if it has no video.
+func (c *Cursor) StopAtKeyframe() {
+	if c.handOver, c.stopsAtKey = beginning, true; c.publication == nil || !c.begun {
+		c.stop = beginning
+	}
 }
 
 // MigratedCursor returns a cursor that goes on from another edge's, which sends nothing from the given time on.
-func MigratedCursor(stoppedAt mono.Time, store *Store, id media.StreamID, place Place) Cursor {
-	c := NewCursor(stoppedAt, store, id, place.After)
-	c.migrated, c.exact = true, place.Exact
-	if place.Exact && place.After != nil {
-		c.Recall(media.Sighting{Name: place.Name, Timestamp: *place.After}, media.Sighting{})
+// Unless that edge has handed the session over, its place is some seconds old, and it may have sent any frame until then.
+func MigratedCursor(stoppedAt mono.Time, store *Store, id media.StreamID, place Place, handedOver bool) Cursor {
+	if !handedOver {
+		place.Seen, place.Heard = media.Sighting{}, media.Sighting{}
 	}
+	c := NewCursor(stoppedAt, store, id, place.After)
+	unknown := media.Sighting{Name: media.UnknownPublication}
+	c.Recall(cmp.Or(place.Seen, unknown), cmp.Or(place.Heard, unknown))
+	c.migrated = &place
 	return c
 }
 
-// placeMigrated moves a cursor that has just been placed past all that the last owner can have sent.
-func (c *Cursor) placeMigrated() {
-	for i := range c.publication.tracks {
-		if sent := c.publication.tracks[i].lastBefore(c.came); media.TrackID(i) == media.Audio {
-			c.resumed = max(c.resumed, sent)
-		} else if !c.exact {
-			c.position = max(c.position, sent)
+// placeMigrated places a cursor in the very publication that the last edge followed, and reports whether it could.
+// In any other, the cursor is placed like that of a viewer who has asked again.
+func (c *Cursor) placeMigrated() bool {
+	p, place := c.publication, c.migrated
+	if place == nil || p == nil || p.LiveAt() == 0 || place.Name == 0 || place.Name != p.name || cmp.Or(place.Seen.Name, p.name) != p.name {
+		return false
+	}
+	exactVideo, exactAudio := place.Seen.Name == p.name, place.Heard.Name == p.name
+	if timed := !exactVideo || !exactAudio && p.Audio().newest.Load() != nil; timed && mono.Time(p.sureAt.Load()) < c.came {
+		return false // this edge may not yet have all that the last one had
+	}
+	after := c.unshift()
+	c.position, c.resumed, c.unplaced = after, max(after, p.Audio().lastBefore(c.came)), false
+	if exactAudio {
+		c.resumed = c.locate(place.Heard.Timestamp, media.Opus, p.newestPosition()) + audioRounding
+	}
+	if !exactVideo {
+		for _, layer := range p.Layers() {
+			c.position = max(c.position, layer.lastBefore(c.came))
 		}
 	}
+	return true
+}
+
+// audioRounding is the most that a position loses on its way through a 48 kHz timestamp.
+const audioRounding = 4
+
+// backupsApart is the most by which one edge's backups differ on when it stopped: a renewal's interval, and some jitter.
+// A keyframe that one asked for sooner would come too early for another, whose viewers would wait 2 s for the next.
+const backupsApart = lease.RenewInterval + 30*time.Millisecond
+
+// needsNoKeyframe reports whether a migrated cursor has yet to learn which keyframes it may use, or has one to begin at.
+func (c *Cursor) needsNoKeyframe(now mono.Time, layer *Track) bool {
+	return c.migrated != nil && !c.begun && (now < c.came.Add(backupsApart) || c.placed() && layer.keyAfter(c.position) != nil)
+}
+
+// MissedKeyframe reports whether a migrated cursor has had to pass over a keyframe that came as the last edge
+// failed, while the sender takes no requests and its next is far off. Only the viewer knows whether it has had that one.
+func (c *Cursor) MissedKeyframe() bool {
+	if c.begun || c.migrated == nil || c.unplaced || c.target == nil || c.migrated.Seen.Name != 0 {
+		return false
+	}
+	key, wait := c.target.key.Load(), c.target.untilKeyframe()
+	return key != nil && !key.Position.After(c.position) && c.came.Sub(key.arrived) < lease.Term && (wait <= 0 || wait > answerWithin) &&
+		c.target.newest.Load().Deaf
 }
 
 // lastBefore returns a position that covers every frame which the origin may have had before a given time.

@@ -30,7 +30,7 @@ type resumption struct {
 	seen, heard media.Sighting // its last video and audio frames, if it has named them
 	unplaced    bool           // it has yet to be put on the timeline
 
-	migrated, exact bool // see MigratedCursor
+	migrated *Place // nil unless the session has come from another edge
 
 	unseen [media.MaxLayers]bool // the slots that were too far short of the mover's timestamp for it to have come from them
 }
@@ -44,7 +44,7 @@ func (c *Cursor) Recall(seen, heard media.Sighting) {
 // placed puts a mover on the timeline if it can, and reports whether that is done. It takes a frame that the origin has
 // had since the mover came. A publication without one may be dead, and older than what the viewer has seen, whatever its positions.
 func (c *Cursor) placed() bool {
-	if !c.unplaced {
+	if !c.unplaced || c.placeMigrated() {
 		return true
 	}
 	p := c.publication
@@ -64,9 +64,6 @@ func (c *Cursor) placed() bool {
 		}
 	}
 	c.position, c.resumed, c.unplaced = max(after, video), max(after, audio), false
-	if c.migrated {
-		c.placeMigrated()
-	}
 	return true
 }
 

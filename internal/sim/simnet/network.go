@@ -18,6 +18,8 @@ type Network struct {
 	Lost func(from, to *Machine) bool
 	// Tap, if set, is shown every UDP datagram as it is sent. It must not keep it.
 	Tap func(from, to netip.AddrPort, datagram []byte)
+	// Dropped, if set, reports whether a UDP datagram is lost, as at a firewall that lets TCP pass.
+	Dropped func(from, to netip.AddrPort) bool
 	// Rejects says that a connection whose first packet is lost is refused instead, as by a firewall.
 	Rejects bool
 	// In a small world, each RTP or RTCP packet to or from MediaPort stands for Thinning of them, so that a few thin streams

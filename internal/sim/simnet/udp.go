@@ -46,6 +46,9 @@ func (s *Socket) Send(to netip.AddrPort, datagram []byte) {
 	if network.Tap != nil {
 		network.Tap(s.addr, to, datagram)
 	}
+	if network.Dropped != nil && network.Dropped(s.addr, to) {
+		return
+	}
 	if at := network.arrival(s.machine, to.Addr(), len(datagram), network.isMedia(s.addr, to, datagram)); at != mono.Never {
 		network.At(at, network.newPacket(s.addr, to, datagram).arrive)
 	}
