@@ -157,7 +157,8 @@ func migrateDrain(w *world) {
 	time.Sleep(8 * time.Second)
 	w.expectMigrations(own.where(isStock), began, 1)
 	w.expectUnbrokenSound(crowd, began)
-	w.expectGaps(crowd, began, bystanderGap, bystanderGap)
+	w.expectGaps(crowd, began, freeze, bystanderGap) // our own clients overlap two sessions, and do not migrate
+	w.expectGaps(crowd.where(isStock), began, bystanderGap, bystanderGap)
 	w.expect(crowd, 0, "lost a frame", func(v *watcher) bool {
 		frames := v.framesIn(since(began))
 		return int(frames[len(frames)-1].number-frames[0].number) != len(frames)-1

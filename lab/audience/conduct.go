@@ -14,10 +14,11 @@ import (
 // Conduct is how a viewer treats the server.
 type Conduct uint8
 
-// The first three are ordinary viewers, and are judged. The others are there to disturb them, and are not.
+// The first four are ordinary viewers, and are judged. The others are there to disturb them, and are not.
 const (
 	Polite        Conduct = iota
 	Roam                  // changes its UDP port every 5 s, as a phone changes networks
+	Stock                 // offers none of our flags, and never asks again once it has had a session, like a plain WHEP page
 	Vanish                // leaves without a word
 	FloodNACKs            // asks for its last 256 packets again, 100 times a second
 	FloodPLIs             // asks for keyframes 100 times a second
@@ -28,7 +29,7 @@ const (
 )
 
 var conductNames = []string{
-	"polite", "roam", "vanish", "flood-nacks", "flood-plis", "garbage", "half-handshake", "never-connect", "stop-reading",
+	"polite", "roam", "stock", "vanish", "flood-nacks", "flood-plis", "garbage", "half-handshake", "never-connect", "stop-reading",
 }
 
 const (
@@ -60,6 +61,9 @@ func (c Conduct) Judged() bool { return c <= Vanish }
 
 // curt reports whether the viewer leaves its sessions for the server to time out.
 func (c Conduct) curt() bool { return c == Vanish || c == HalfHandshake || c == NeverConnect }
+
+// staysPut reports whether the viewer makes no more requests, whatever becomes of its session.
+func (v *Viewer) staysPut() bool { return v.spec.Conduct == Stock && len(v.scribe.sessions) > 0 }
 
 // begins returns when a viewer that has just connected first acts.
 func (c Conduct) begins(connected mono.Time) mono.Time {

@@ -20,6 +20,12 @@ import (
 type driver struct{ *Viewer }
 
 func (d driver) Request(now mono.Time, url, offer string, done func(mono.Time, *dial.Grant, error)) {
+	if d.staysPut() {
+		return
+	}
+	if d.spec.Conduct == Stock {
+		offer = strings.ReplaceAll(offer, "a=spillway-", "a=unknown-")
+	}
 	door, _, _ := strings.Cut(url, "/whep/")
 	d.scribe.Calling(d.audience.time(now), door)
 	cut := d.path.cut | d.audience.cut(door, mono.Now())
@@ -39,14 +45,14 @@ func (d driver) Request(now mono.Time, url, offer string, done func(mono.Time, *
 		d.audience.hideDoors(grant, err)
 		d.post(func(answeredAt mono.Time) {
 			d.scribe.answered = check.Request{At: d.audience.time(now), Door: door}
-			d.backed = grant != nil && len(grant.Answer.Backups) > 0
+			d.backups = backupsOf(grant)
 			done(answeredAt, grant, err)
 		})
 	})
 }
 
 func (d driver) Wire(edge string, receiver dial.Receiver) dial.Wire {
-	w := &wire{viewer: d.Viewer, edge: edge, queue: d.audience.queueOf(edge), receiver: receiver, backed: d.backed}
+	w := &wire{viewer: d.Viewer, edge: edge, queue: d.audience.queueOf(edge), receiver: receiver, backups: d.backups, session: len(d.scribe.sessions)}
 	d.wires = append(d.wires, w)
 	return w
 }

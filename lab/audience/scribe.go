@@ -25,9 +25,16 @@ type scribe struct {
 	answered   check.Request // the one whose answer the viewer is being given
 }
 
-func (s *scribe) Asking(now mono.Time) { s.Viewer.Asking(s.viewer.audience.time(now)) }
+func (s *scribe) Asking(now mono.Time) {
+	if !s.viewer.staysPut() {
+		s.Viewer.Asking(s.viewer.audience.time(now))
+	}
+}
 
 func (s *scribe) Failed(now mono.Time, err error) {
+	if s.viewer.staysPut() { // so it has no reason to give
+		return
+	}
 	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok && refusal.Status == 0 {
 		s.Stated(s.viewer.audience.time(now), refusal.Reason)
 	} else if ok {

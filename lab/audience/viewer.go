@@ -31,7 +31,7 @@ type Viewer struct {
 	stuck   bool // the core is no longer ticked, so it does not notice that it hears nothing
 	untold  bool // the core has been given packets since its last tick
 	left    bool
-	backed  bool     // its latest answer lists backup edges
+	backups []backup // in its latest answer
 	wires   []*wire  // the open ones
 	room    [2]*wire // for them
 	scribe  scribe

@@ -21,13 +21,16 @@ type wire struct {
 	receiver    dial.Receiver
 	queue       *queue // on the edge's path, or nil
 	ipv4, ipv6  *udp.Member
-	backed      bool // the session has backup edges, so media may later come from another address
 	greeted     bool // it has sent a DTLS datagram
 	established bool // it has sent RTCP, so the handshake is done
 	closing     bool // the session is over, though its goodbye may still be on the link
 	shut        bool // the sockets are closed for good
 
-	edge string
+	backups []backup
+	passed  int // how many of them the session has reached or passed over
+	session int // its number at the viewer
+
+	edge string              // that granted the session
 	peer transport.Candidate // where it last sent to
 	tcp  *dial.Sockets
 	deaf atomic.Pointer[chan struct{}] // if set, TCP is not read until it is closed
@@ -53,18 +56,19 @@ func (w *wire) enter(at mono.Time, from *transport.Candidate, datagram []byte) {
 	if w.closing || v.stuck {
 		return
 	}
-	if v.audience.cut(w.edge, at)&link.Down != 0 {
+	edge, queue := w.edgeAt(from.Addr)
+	if v.audience.cut(edge, at)&link.Down != 0 {
 		if transport.Classify(datagram) == transport.KindRTP {
 			var header rtp.Header // SRTP leaves it in the clear
 			if _, err := header.Unmarshal(datagram); err == nil {
-				v.scribe.CutOff(v.audience.time(at), w.edge, &header)
+				v.scribe.CutOff(v.audience.time(at), edge, &header)
 			}
 		}
 		return
 	}
 	v.worker.oldest = min(v.worker.oldest, at)
-	if w.queue != nil {
-		took, passed := w.queue.pass(at, len(datagram))
+	if queue != nil {
+		took, passed := queue.pass(at, len(datagram))
 		if !passed { // the viewer's own link is not to blame, so this excuses nothing
 			return
 		}
@@ -78,7 +82,7 @@ func (w *wire) enter(at mono.Time, from *transport.Candidate, datagram []byte) {
 	}
 	path.bytes, path.packets, path.entered = path.bytes+int64(len(datagram)), path.packets+1, max(path.entered, at)
 	if v.audience.config.Metered {
-		v.scribe.Carried(v.audience.time(at), w.edge, len(datagram))
+		v.scribe.Carried(v.audience.time(at), edge, len(datagram))
 	}
 	arrival, copies := path.down.Send(path.entered, len(datagram))
 	switch {
@@ -98,6 +102,9 @@ func (w *wire) enter(at mono.Time, from *transport.Candidate, datagram []byte) {
 
 func (w *wire) hand(from *transport.Candidate, datagram []byte) {
 	w.viewer.untold = true
+	if w.passed < len(w.backups) {
+		w.noteMigration(from.Addr, datagram)
+	}
 	w.receiver.Receive(w.viewer.clock, *from, datagram)
 }
 
@@ -133,8 +140,9 @@ func (w *wire) Close() {
 // transmit hands the kernel a parcel that has crossed the uplink.
 func (w *wire) transmit(p parcel) {
 	v := w.viewer
-	if w.queue != nil && !p.queued {
-		w.enqueue(p)
+	edge, queue := w.edgeAt(p.peer.Addr)
+	if queue != nil && !p.queued {
+		w.enqueue(p, queue)
 		return
 	}
 	if p.datagram == nil {
@@ -143,7 +151,7 @@ func (w *wire) transmit(p parcel) {
 	}
 	defer v.worker.release(p.datagram)
 	switch {
-	case w.shut || v.audience.cut(w.edge, p.at)&link.Up != 0:
+	case w.shut || v.audience.cut(edge, p.at)&link.Up != 0:
 	case p.peer.TCP:
 		if w.tcp == nil {
 			w.tcp = dial.NewSockets(w.fromTCP)
@@ -155,10 +163,10 @@ func (w *wire) transmit(p parcel) {
 }
 
 // enqueue puts a parcel through the queue on the edge's path. The one that closes the wire waits for all before it.
-func (w *wire) enqueue(p parcel) {
-	took, passed := 2*w.queue.longestWait(), true
+func (w *wire) enqueue(p parcel, queue *queue) {
+	took, passed := 2*queue.longestWait(), true
 	if p.datagram != nil {
-		took, passed = w.queue.pass(p.at, len(p.datagram))
+		took, passed = queue.pass(p.at, len(p.datagram))
 	}
 	if !passed {
 		w.viewer.worker.release(p.datagram)
@@ -181,7 +189,7 @@ func (w *wire) sendUDP(to netip.AddrPort, datagram []byte) {
 			return
 		}
 	}
-	if w.established && !v.scribe.witness && !w.backed { // before Linux 6.14, connecting can lose a packet
+	if w.established && !v.scribe.witness && len(w.backups) == 0 { // before Linux 6.14, connecting can lose a packet
 		(*socket).Connect(to)
 	}
 	(*socket).WriteTo(datagram, to)

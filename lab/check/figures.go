@@ -95,6 +95,7 @@ var catalogue = []Figure{
 	{Name: "left_healthy_edge", Label: "Viewers who left such an edge, or tried to", Unit: Share},
 	{Name: "bystanders_frozen", Label: "Other edges' viewers who froze for over 1 s when one died or came back", Unit: Share},
 	{Name: "moved", Label: "Share of a dead edge's viewers who moved", Unit: Share},
+	{Name: "asked_again", Label: "Share of a dead edge's viewers who made a request", Unit: Share},
 	{Name: "edge_gap_p99", Label: "Picture gap when an edge dies, p99", Unit: Milliseconds},
 	{Name: "edge_gap_max", Label: "Picture gap when an edge dies, longest", Unit: Milliseconds},
 	{Name: "edge_return_max", Label: "Time until an edge that was dead shows a newcomer a picture, longest", Unit: Milliseconds},

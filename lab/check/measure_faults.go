@@ -8,7 +8,11 @@ import (
 
 func measureFaults(r readings, faults []FaultResult) {
 	gaps, moves := map[record.Effect][]record.Millis{}, map[record.Effect]float64{}
+	asked := 0.0
 	for _, f := range faults {
+		if f.Effect == record.EdgeDead {
+			asked += float64(f.asked)
+		}
 		gaps[f.Effect] = append(gaps[f.Effect], f.gaps...)
 		moves[f.Effect] += float64(f.Moves)
 		if f.Effect == record.RelayDead && f.WitnessGap > 0 {
@@ -20,6 +24,7 @@ func measureFaults(r readings, faults []FaultResult) {
 	r.millis("edge_gap_p99", edge, edge.P99)
 	r.millis("edge_gap_max", edge, edge.Max)
 	r.ratio("moved", moves[record.EdgeDead], float64(edge.Count))
+	r.ratio("asked_again", asked, float64(edge.Count))
 	r.millis("drain_gap_p99", drain, drain.P99)
 	r.millis("origin_gap_p99", origin, origin.P99)
 	if origin.Count > 0 {

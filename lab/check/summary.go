@@ -68,6 +68,7 @@ type EdgeResult struct {
 type FaultResult struct {
 	record.Fault
 	Moves int `json:"moves"`
+	asked int // the touched viewers who made a request
 	// Gap is each touched viewer's longest stall. One under 300 ms counts as none, unless it was at a move.
 	Gap         Spread        `json:"gap"`
 	WitnessGap  record.Millis `json:"witness_gap"`  // the longest between two frames at any witness
@@ -206,6 +207,9 @@ func (t *trial) faultResult(f record.Fault) FaultResult {
 		if search := searchDuring(v, window); search != nil && search.Admitted != record.Never {
 			result.Moves++
 			longest = max(longest, search.Gap)
+		}
+		if onEdges && slices.ContainsFunc(v.Sessions[1:], func(s record.Session) bool { return !s.Migrated && window.Contains(s.Asked) }) {
+			result.asked++
 		}
 		result.gaps = append(result.gaps, longest)
 	}

@@ -122,6 +122,15 @@ func (v *Viewer) Admitted(now time.Time, edge string, notLive []string) (session
 	return session
 }
 
+// Migrated notes that the viewer's session has gone on at another edge. That is judged as a new session, whose number it returns.
+func (v *Viewer) Migrated(now time.Time, edge string) (session int) {
+	v.update(now, func(at record.Millis) {
+		v.account.Sessions = append(v.account.Sessions, record.Session{Asked: at, Admitted: at, Connected: at, Edge: edge, Migrated: true})
+		v.settledAt, session = at+settleTime, len(v.account.Sessions)-1
+	})
+	return session
+}
+
 // Carried notes a datagram of the given payload size that an edge sent to the viewer, whether or not the viewer's link lost it.
 func (v *Viewer) Carried(now time.Time, edge string, size int) {
 	// This is how the manual says that a datagram counts against --max-mbit.

@@ -32,6 +32,8 @@ type Session struct {
 	NotLive   []string  `json:"not_live,omitempty"` // streams that the answer said were not live
 	Refusals  []Refusal `json:"refusals,omitempty"`
 	Error     string    `json:"error,omitempty"` // the last failure that came without a reason
+	// Migrated says that the session before went on at this edge, with no request.
+	Migrated bool `json:"migrated,omitempty"`
 	// Gap is the longest that any picture stood still at the move to this session.
 	Gap Millis `json:"gap,omitempty"`
 }

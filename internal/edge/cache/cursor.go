@@ -195,6 +195,11 @@ func (c *Cursor) openingKey(now mono.Time, layer *Track, seen media.Position) *F
 	if key == nil || seen == beginning {
 		return key
 	}
+	if c.migrated != nil && !c.begun { // a planned migration has stopped just before the first
+		if first := layer.firstKeyAfter(max(seen, key.Position-handOverLead)); first != nil && first.Position.After(seen+c.openingSkip(now, first)) {
+			return first
+		}
+	}
 	for _, key := range [...]*Frame{layer.firstKeyAfter(max(seen+c.openingSkip(now, key), key.Position-handOverLead)), key} {
 		if key != nil && key.Position.After(seen+c.openingSkip(now, key)) {
 			return key
