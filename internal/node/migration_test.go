@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -84,6 +85,18 @@ func (f *migratingFleet) restartICE(conn *dial.Conn) response {
 	f.Helper()
 	return f.expect(f.do(http.MethodPatch, conn.Grant.Location, "a=ice-ufrag:again\r\na=ice-pwd:anotherpasswordofthepeer\r\n",
 		"Content-Type", "application/trickle-ice-sdpfrag", "If-Match", "*"), http.StatusOK, "")
+}
+
+// stockOffers takes our own flags out of a client's offers, so that a drain migrates its session.
+type stockOffers struct{ http.RoundTripper }
+
+func (s stockOffers) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodPost {
+		offer := bytes.ReplaceAll(testkit.Must(io.ReadAll(r.Body)), []byte("a=spillway-"), []byte("a=somebody-"))
+		r = r.Clone(r.Context())
+		r.Body = io.NopCloser(bytes.NewReader(offer))
+	}
+	return s.RoundTripper.RoundTrip(r)
 }
 
 func TestASessionsURLWorksAfterTwoMigrations(t *testing.T) {

@@ -88,7 +88,7 @@ func TestARenewedTokenFollowsItsSessionToABackupEdge(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		var location firstLocation
 		viewer := testkit.Must(client.Watch(c.Context(), origin.self.URL+"/whep/cup/game?edge=first",
-			client.WatchOptions{Token: c.tokenFor("ann", token.Watch), HTTPClient: &http.Client{Transport: &location}}))
+			client.WatchOptions{Token: c.tokenFor("ann", token.Watch), HTTPClient: &http.Client{Transport: stockOffers{&location}}}))
 		defer viewer.Close()
 		session := origin.self.URL + *location.path.Load()
 		time.Sleep(2 * time.Second)
