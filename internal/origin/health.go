@@ -45,6 +45,7 @@ const (
 	NoRepair        Problem = "no-repair"
 	HugeKeyframes   Problem = "huge-keyframes"
 	NoSenderReports Problem = "no-sender-reports"
+	UnalignedLayers Problem = "unaligned-layers"
 )
 
 // Warning tells the operator what is wrong with a track, and what to change.
@@ -136,6 +137,9 @@ func (s *sender) diagnose(now mono.Time, t *upTrack) (warnings []Warning) {
 	}
 	if overdue && s.timeline.Guessed(t.slot) {
 		warn(NoSenderReports, "is aligned by arrival, so it may be out of step; have the encoder send RTCP sender reports")
+	}
+	if overdue && s.timeline.Unrelated(t.slot) {
+		warn(UnalignedLayers, "has never had a keyframe on the same picture as the other layers, so viewers cannot change layers freely; align the keyframes, or give trail=")
 	}
 	if t.slot == media.Audio {
 		return warnings

@@ -7,13 +7,15 @@ import (
 	"spillway.example/spillway/internal/media"
 )
 
-// A sender that falls silent, and goes on with the next timestamp, has either stopped its clock or had its frames held up.
-// Frames that were held up catch up, so a timeline that had skipped the silence would then run ahead of real time, and pass old
-// pictures for new ones. One that is behind can be moved on at any time. So frames count as late until the clock is shown to have stopped.
-// Meanwhile they wait, unless they are plainly a backlog: a browser takes a leap in mid-flow for early frames, and stands still for as long.
+// A sender that falls silent, and goes on with the next timestamp, has either stopped its clock or had its frames held up. Frames that
+// catch up keep their positions. If they run steadily behind, the timeline skips the silence, as browsers play jerkily for a long time otherwise.
+// The frames wait for that verdict, unless they are plainly a backlog: a browser takes a leap in mid-flow for early frames, and freezes for as long.
+//
+// The verdict is only a guess, since a backlog may drain as slowly as it likes. So order never rests on it. The sender counts as late
+// by the skipped time until it has caught up by that much, and Slower reports this.
 
 const (
-	// steadyFor is how much of its clock a sender must send without catching up, to show that. A report comes within it.
+	// steadyFor is how much of its clock a sender must send without catching up, before its silence is skipped. A report comes within it.
 	steadyFor = media.Position(reportWait) * media.Second / media.Position(time.Second)
 	// bunchTime is the start of such a run, whose quickest frame the rest is measured against. Frames come in bunches, and a bunch's first is its latest.
 	bunchTime = steadyFor / 6
@@ -29,8 +31,10 @@ const (
 
 // lull follows the silences of all the layers together, or those of the sound.
 type lull struct {
-	heardAt mono.Time // when the latest frame began to arrive
-	stops   bool      // the clock has been shown to stop
+	heardAt  mono.Time // when the latest frame began to arrive
+	stops    bool      // the clock has been shown to stop
+	rare     bool      // one silence has followed another on a clear path, so the frames are simply that far apart
+	oneSided bool      // the other kind of media went on through the latest silence
 
 	endedAt mono.Time      // of the latest silence; zero unless that is yet to be explained
 	silent  media.Position // how long the unexplained silences were
@@ -84,8 +88,17 @@ func (t *Timeline) lateness() (late media.Position) {
 	return late
 }
 
-// Slower returns how much longer than at first the sender's path may have become for good. Neither DueAt nor HeldUp need show that.
-func (t *Timeline) Slower() time.Duration { return t.uplink.slower.Duration() }
+// Slower returns how much later than at first the sender's frames may have become, by a longer path or a stall that it has not made up.
+// Neither DueAt nor HeldUp need show that.
+func (t *Timeline) Slower() time.Duration { return max(t.uplink.slower, t.stall()).Duration() }
+
+// stall returns how much of the skipped silences may still be a backlog.
+func (t *Timeline) stall() media.Position {
+	if !t.stalled {
+		return 0
+	}
+	return max(t.liveMargin-t.lead.margin(), 0)
+}
 
 func (u *uplink) note(now mono.Time, late media.Position) {
 	if late > longQueue {
@@ -123,8 +136,13 @@ func (t *Timeline) stoppedFor(k *rtpClock) media.Position {
 	silence := media.Ticks(k.arrived.Sub(before))
 	if min(k.stood, silence) > jumpLate {
 		// Pictures that are always this rare never run steadily. Sound that pauses beside a live picture was muted.
-		muted := k.audio && !t.video.open() && media.Ticks(k.arrived.Sub(t.video.heardAt)) < jumpLate
-		known := t.uplink.clear(before, k.arrived) && (l.stops || l.open() || muted)
+		other := &t.sound
+		if k.audio {
+			other = &t.video
+		}
+		l.oneSided = !other.open() && media.Ticks(k.arrived.Sub(other.heardAt)) < jumpLate
+		known := t.uplink.clear(before, k.arrived) && (l.stops || l.open() || k.audio && l.oneSided)
+		l.rare = l.rare || known && l.open()
 		l.endedAt, l.silent, l.late, l.since = k.arrived, l.silent+silence, late, k.due()
 		l.firstLate, l.backlog = late, false
 		if known {
@@ -173,6 +191,9 @@ func (t *Timeline) skipPause(stopped *rtpClock, length media.Position) {
 	if !stopped.audio {
 		t.pause = pause{from, length}
 	}
+	if stopped.audio == t.lead.audio && !l.oneSided && !l.rare {
+		t.liveMargin, t.stalled = t.lead.margin()+t.stall()+length, true
+	}
 	l.stops, t.uplink.skipped = true, max(t.uplink.skipped, length)
 	l.close()
 	t.tracks[media.Audio].unsettle()
@@ -189,4 +210,6 @@ func (t *Timeline) HeldUp(slot media.TrackID) time.Duration {
 }
 
 // Queue returns how late the latest sender report came, with all that Slower counts.
-func (t *Timeline) Queue() time.Duration { return (t.uplink.queue + t.uplink.slower).Duration() }
+func (t *Timeline) Queue() time.Duration {
+	return max(t.uplink.queue+t.uplink.slower, t.stall()).Duration()
+}

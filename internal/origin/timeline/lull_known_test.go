@@ -9,27 +9,6 @@ import (
 	"spillway.example/spillway/internal/media"
 )
 
-// Without reports, or once they have shown the queue for longer than queueMemory, it passes for a clock that stood still.
-func TestABacklogThatDrainsSlowlyKeepsItsPlace(t *testing.T) {
-	for name, noReports := range map[string]bool{"without reports": true, "for a minute": false} {
-		t.Run(name, func(t *testing.T) {
-			if testkit.ExpectFailure(t, `ahead of real time`) {
-				return
-			}
-			c := newCall(t, rand.New(rand.NewPCG(1, 1)), 0, media.Audio)
-			c.noReports = noReports
-			c.run(5 * time.Second)
-			c.speed = 0
-			c.run(6 * time.Second)
-			c.speed = 1.03
-			c.run(time.Minute)
-			c.speed = 100
-			c.run(3 * time.Second)
-			c.wantTrue(t, 0)
-		})
-	}
-}
-
 // The frames pass for a backlog, and go out before the clock is shown to have stopped.
 func TestAnEncoderThatCatchesUpOnAPartOfAStallLeapsInTheSilence(t *testing.T) {
 	if testkit.ExpectFailure(t, `leaps by \S+, \d+ pictures after the silence`) {

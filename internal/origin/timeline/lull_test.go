@@ -26,6 +26,7 @@ type call struct {
 	bases     [media.Tracks]uint32
 	tracks    []media.TrackID
 	noReports bool
+	mayLead   bool          // its timeline may get ahead of real time
 	stood     time.Duration // how long its RTP clocks have stood still
 
 	makes func(slot media.TrackID, n int) bool // whether a frame is made and is not lost
@@ -50,7 +51,7 @@ func newCall(t *testing.T, random *rand.Rand, tracks ...media.TrackID) *call {
 	}
 	c.Timeline = New(func() media.Position { return start }, func(f *media.Frame) {
 		c.frames[f.Track] = append(c.frames[f.Track], placed{f, int(f.Width)})
-		if ahead := (f.Position - start).Duration() - c.now.Sub(mono.Start); ahead > 200*time.Millisecond {
+		if ahead := (f.Position - start).Duration() - c.now.Sub(mono.Start); ahead > 200*time.Millisecond && !c.mayLead {
 			t.Fatalf("picture %d of track %d is %v ahead of real time", f.Width, f.Track, ahead)
 		}
 	})

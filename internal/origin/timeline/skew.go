@@ -33,6 +33,7 @@ func (d *doubt) allow(move media.Position) {
 type keyframes struct {
 	first, former, latest [media.MaxLayers]media.Position // zero before a layer's first
 	pairs                 [media.MaxLayers][media.MaxLayers]pair
+	related               [media.MaxLayers][media.MaxLayers]bool // the two began together, or have at some time had keyframes on one picture
 }
 
 type pair struct {
@@ -61,6 +62,9 @@ func (s *keyframes) add(layer media.TrackID, position media.Position) {
 			}
 		case apart <= nearByArrival:
 			p.latest = apart
+		}
+		if p.met || p.first != 0 {
+			s.related[layer][other], s.related[other][layer] = true, true
 		}
 	}
 	if s.former[layer], s.latest[layer] = s.latest[layer], position; s.first[layer] == 0 {
@@ -117,6 +121,9 @@ func (t *Timeline) skewOf(now mono.Time, k *rtpClock) (skew, slip media.Position
 			// A report may turn the other's leap into this layer's slip before the other's keyframe comes, and too late for this frame.
 			skew = max(skew, other.sprang)
 		}
+		if t.unrelated(k, other) && now.Sub(other.arrived) < leadSilence+t.Trail {
+			skew = max(skew, guessedSkew+media.Ticks(t.Trail))
+		}
 		slip, behind, newest = own.low, max(behind, k.fallenBehind(other)), max(newest, other.last)
 		if other.arrived < t.video.endedAt { // its clock may have run on where this one's stopped
 			behind = max(behind, k.lateness())
@@ -131,6 +138,22 @@ func (t *Timeline) skewOf(now mono.Time, k *rtpClock) (skew, slip media.Position
 		skew = 0
 	}
 	return min(skew, media.MaxSkew), min(slip, media.MaxSkew)
+}
+
+// unrelated reports whether nothing ties two layers' pictures together: neither their keyframes nor a shared clock.
+// Reports and arrival only show when a frame left its encoder, so either layer may then be later by the sender's whole trail.
+func (t *Timeline) unrelated(a, b *rtpClock) bool {
+	return a != b && a.emitted && b.emitted && !t.keyframes.related[a.slot][b.slot] && min(t.basis(a.slot), t.basis(b.slot)) != byTimestamps
+}
+
+// Unrelated reports whether nothing ties a layer to one that began before it. Viewers then cannot change layers without skipping the trail.
+func (t *Timeline) Unrelated(layer media.TrackID) bool {
+	for other := range media.TrackID(media.MaxLayers) {
+		if k := &t.tracks[layer]; t.Trail > 0 && !k.audio && t.tracks[other].began <= k.began && t.unrelated(k, &t.tracks[other]) {
+			return true
+		}
+	}
+	return false
 }
 
 // doubtOf gathers all that speaks against a layer's offset. Arrival does not, if reports and keyframes both bear the offset out.

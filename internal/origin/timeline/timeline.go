@@ -30,6 +30,9 @@ const (
 
 // Timeline belongs to one publication and one goroutine.
 type Timeline struct {
+	// Trail is the sender's. It bounds how late a layer can be when nothing ties it to the others.
+	Trail time.Duration
+
 	start func() media.Position
 	emit  func(*media.Frame)
 
@@ -46,6 +49,9 @@ type Timeline struct {
 	began   mono.Time
 	margin  media.Position // how far the timeline should run from our clock
 	pacedAt mono.Time
+
+	stalled    bool           // a silence has been skipped that may have been a backlog
+	liveMargin media.Position // the lead's margin once that has drained
 }
 
 // pause is a stretch of the timeline that was left out, because all the layers stood still.
@@ -71,7 +77,10 @@ func (t *Timeline) Add(now mono.Time, frame *media.Frame, timestamp uint32, arri
 	if k.audio && t.lead == nil && !t.soundOnly {
 		return
 	}
-	if jumped := k.advance(timestamp, arrived, &t.jump); jumped {
+	if shift := k.shift; k.advance(timestamp, arrived, &t.jump) {
+		if k == t.lead {
+			t.liveMargin -= max(shift-k.shift, 0) // it has dropped that much of a backlog
+		}
 		for i := range t.tracks {
 			t.tracks[i].unsettle()
 		}
@@ -104,7 +113,7 @@ func (t *Timeline) Add(now mono.Time, frame *media.Frame, timestamp uint32, arri
 
 // follow makes another layer the lead.
 func (t *Timeline) follow(k *rtpClock) {
-	t.lead, t.margin = k, k.offset-k.transit.Value()
+	t.lead, t.margin = k, k.margin()
 	k.said, k.madeUp = estimates{}, 0
 }
 
@@ -113,7 +122,7 @@ func (t *Timeline) DueAt(position media.Position) mono.Time {
 	margin := t.margin
 	for i := range t.tracks {
 		if k := &t.tracks[i]; k.placed() && (!k.audio || t.soundOnly) {
-			margin = max(margin, k.offset-k.transit.Value())
+			margin = max(margin, k.margin())
 		}
 	}
 	return mono.Start.Add((position - margin).Duration())
@@ -220,9 +229,9 @@ func (t *Timeline) place(now mono.Time, k *rtpClock, p pending) {
 // keepPace slews the video layers together when the sender's clock has drifted
 // from ours. Audio follows in rare steps, since decoders conceal any uneven spacing.
 func (t *Timeline) keepPace(now mono.Time) {
-	margin := t.lead.offset - t.lead.transit.Value()
-	if now.Sub(t.began) < settling {
-		t.margin = margin
+	margin := t.lead.margin()
+	if now.Sub(t.began) < settling || t.stalled {
+		t.margin, t.stalled = margin, t.stalled && margin < t.liveMargin-paceTolerance
 	}
 	ahead := margin - t.margin
 	if abs(ahead) <= paceTolerance {

@@ -115,6 +115,9 @@ func (k *rtpClock) lateness() media.Position { return media.Ticks(k.arrived.Sub(
 // due returns when, on our clock, the latest frame would have begun to arrive had it been as quick as any.
 func (k *rtpClock) due() media.Position { return k.time + k.transit.Value() }
 
+// margin returns how far the track's positions run ahead of our clock, for its quickest frames.
+func (k *rtpClock) margin() media.Position { return k.offset - k.transit.Value() }
+
 // match returns the shift that another track has just made, if it is much the
 // same, so that tracks which jump together stay exactly aligned.
 func (j *jump) match(now mono.Time, shift media.Position) media.Position {
