@@ -12,6 +12,8 @@ import { plays, sounds } from './support/watch-page.js';
 
 /** A picture that was presented. @typedef {{at: number, sender: string}} Sight */
 
+// The two encoders state no trail, so each takeover skips the default.
+const TRAIL_MS = 2500;
 const REVOKED_MS = 2000;
 const SILENT_DOOR_MS = 1000;
 
@@ -89,9 +91,9 @@ test('the runbook: behind haproxy, Chromium keeps its picture through a dead enc
   }
 
   await until('a picture', async () => (await sights()).length > 0);
-  await survive('The primary encoder dies', 'backup', STALL_MS);
-  await survive('The primary encoder dies', 'primary', STALL_MS);
-  await survive('An origin freezes', 'backup', STALL_MS, async () => {
+  await survive('The primary encoder dies', 'backup', STALL_MS + TRAIL_MS);
+  await survive('The primary encoder dies', 'primary', STALL_MS + TRAIL_MS);
+  await survive('An origin freezes', 'backup', STALL_MS + TRAIL_MS, async () => {
     const times = await page.evaluate(askEveryDoor);
     t.diagnostic(`requests beside a silent door: ${times.join(', ')} ms`);
     assert.ok(Math.max(...times) < SILENT_DOOR_MS);

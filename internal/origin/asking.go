@@ -49,6 +49,8 @@ func (s *sender) wantedKeyframes() keyframe.Layers {
 	for _, t := range s.layers() {
 		// One request tells whether a long keyframe period matters, before a failover finds out.
 		probe := s.gate.Unproven() && s.feedback.takesRequests() && s.gate.Interval(t.slot) > longInterval
+		// One also puts keyframes on the same picture, which ties a layer that began later to the others.
+		probe = probe || t.keyframes == 1 && s.askable() && s.timeline.Unrelated(t.slot)
 		if probe || t.assembler.NeedsKey() {
 			wanted |= keyframe.Only(t.slot)
 		}

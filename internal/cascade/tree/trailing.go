@@ -11,10 +11,10 @@ import (
 // A sender's trail is how much later its pictures may be than another sender's, beyond the delay that its origin can time.
 // It is measured where both send the same bytes, and is otherwise the stated one or the default. Every change of sender skips it.
 
-// restarts reports whether a sender that states no trail simply follows the last one, whose final frame came at lastFrameAt.
-// The two were never connected together, and this one has no priority that would mark it as a second encoder.
+// restarts reports whether a sender that states no trail is the last one, started again, whose final frame came at lastFrameAt.
+// The two were never connected together, and have the same priority.
 func (s source) restarts(last source, lastFrameAt mono.Time) bool {
-	return !s.trail.Stated && s.senderAt > lastFrameAt && (s.priority == last.priority || s.priority == 0)
+	return !s.trail.Stated && s.senderAt > lastFrameAt && s.priority == last.priority
 }
 
 // trailBehind returns the trail to allow for where none has been measured.
