@@ -73,8 +73,8 @@ func TestALaterEncoderThatReplacesAnotherRepeatsNothing(t *testing.T) {
 }
 
 func TestALaterStandbyThatConnectsJustAfterItsPrimaryHasGoneRepeatsNothing(t *testing.T) {
-	eachSeed(t, 10, func(w *world) {
-		primary, standby := w.twoEncoders(stockEncoder, pairings[0], signal.Trail{})
+	eachSeed(t, 20, func(w *world) {
+		primary, standby := w.twoEncoders(stockEncoder, pick(w, [][2]signal.Rank{pairings[0], {backup, plain}}), signal.Trail{})
 		w.breakSender(primary, 1+int(w.seed%2))
 		standby.dialAt = w.now.Add(w.upTo(time.Second))
 		w.run(9 * time.Second)
