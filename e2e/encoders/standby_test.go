@@ -5,6 +5,7 @@ package encoders
 import (
 	"context"
 	"os/exec"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -25,7 +26,9 @@ func TestTwoFFmpegsCoverForEachOther(t *testing.T) {
 	const baseline, high = 66, 100
 	small := "-s 320x180 -b:v 300k -sc_threshold 0"
 	// Like a live source, the primary is back at live soon after a stall. One that stays seconds late leaves the standby on air.
-	primary := publish(t, withQuery(ffmpeg(t, door(), fleet.PublishToken, "-readrate_catchup 4 "+picture, x264, small, "-profile:v high"), "priority=2"))
+	quick := ffmpeg(t, door(), fleet.PublishToken, "-readrate_catchup 4", picture, x264, small, "-profile:v high")
+	quick.Args = slices.Insert(quick.Args, 1, "-readrate_catchup", "4") // for its audio
+	primary := publish(t, withQuery(quick, "priority=2"))
 	publish(t, withQuery(ffmpeg(t, door(), fleet.PublishToken, picture, x264, small, "-profile:v baseline"), "priority=1"))
 	if !eventually(patience, func() bool { all := sendersOf(t); return len(all) == 2 && all[1].State == signal.StandingBy }) {
 		t.Fatalf("the operator sees %+v", sendersOf(t))
