@@ -1,13 +1,16 @@
 package fleet
 
 import (
+	"io"
 	"log/slog"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/secret"
 )
@@ -51,4 +54,35 @@ func TestANodeWithoutVotersIsItsOwnAndOthersFindItByName(t *testing.T) {
 			t.Fatalf("the other's voters are %+v", b.Voters())
 		}
 	}
+}
+
+// A node that is paused through a rotation wakes with every member still listed as alive.
+func TestANodeThatHasHeardNobodyLatelyDoubtsItsSecret(t *testing.T) {
+	t.Parallel()
+	ring, voters := newRing(t), []string{keptPort(t), keptPort(t)}
+	a, b := startWithVoters(t, "a", voters[0], ring, voters...), startWithVoters(t, "b", voters[1], ring, voters...)
+	testkit.Eventually(t, 20*time.Second, "it knows its secret", a.HasFleetsSecret)
+	a.crash()
+	b.crash()
+	testkit.Eventually(t, 20*time.Second, "it doubts its secret", func() bool {
+		a.standing.heardAt.Store(int64(mono.Now().Add(-heardLife)))
+		return a.ReachesMajority() && !a.HasFleetsSecret()
+	})
+}
+
+func TestASeedCountsAsAVoterAtAnAddressThatItDoesNotAdvertise(t *testing.T) {
+	t.Parallel()
+	ring := newRing(t)
+	a, forwarder := startWithVoters(t, "a", anyPort, ring), testkit.Must(net.Listen("tcp", anyPort))
+	defer forwarder.Close()
+	go func() {
+		for in, err := forwarder.Accept(); err == nil; in, err = forwarder.Accept() {
+			if out, err := net.Dial("tcp", a.Addr()); err == nil {
+				go func() { _, _ = io.Copy(out, in); out.Close() }()
+				go func() { _, _ = io.Copy(in, out); in.Close() }()
+			}
+		}
+	}()
+	b := startWithVoters(t, "b", anyPort, ring, forwarder.Addr().String())
+	testkit.Eventually(t, 20*time.Second, "it speaks for the fleet", func() bool { return b.HasFleetsSecret() && b.AccountsForMajority() })
 }
