@@ -83,7 +83,7 @@ func (n *Node) startRole(role fleet.Role) error {
 	n.onClose(func() { tree.Close() })
 	switch role {
 	case fleet.Origin:
-		n.origin = origin.New(origin.Config{Endpoint: n.endpoint, Cascade: tree, Permits: n.permits, Log: n.log})
+		n.origin = origin.New(origin.Config{Endpoint: n.endpoint, Cascade: tree, Host: config.Host, Permits: n.permits, Log: n.log})
 	case fleet.Edge:
 		n.edge.Attach(tree)
 		n.endpoint.SetChore(tree.Pump)

@@ -77,8 +77,8 @@ func TestAFrameThatTheSenderCutShortIsDropped(t *testing.T) {
 	}
 }
 
-func TestASenderThatStopsSettingMarkersLosesOneGroup(t *testing.T) {
-	c := newCamera(t, 1, 1000)
+func TestAnUnreadableSenderThatStopsSettingMarkersLosesOneGroup(t *testing.T) {
+	c := newScrambledCamera(t, 1, 1000)
 	for n := range 3 * group {
 		units, at := c.shoot()
 		c.send(at, n < 5 || n == 3*group-1, cut(units...)...)
@@ -89,7 +89,7 @@ func TestASenderThatStopsSettingMarkersLosesOneGroup(t *testing.T) {
 
 func TestASenderThatMarksEachSliceMayGoFromOneToSeveral(t *testing.T) {
 	for _, change := range []int{group, group + 5} {
-		c := newCamera(t, 1, 2000)
+		c := newScrambledCamera(t, 1, 2000)
 		for n := range 3 * group {
 			units, at := c.shoot()
 			if n >= change { // the same header, but for the first macroblock
@@ -114,7 +114,7 @@ func TestASenderThatMarksEachSliceMayGoFromOneToSeveral(t *testing.T) {
 
 func TestAnOutageIsNotTakenForTheEndOfAPictureThatMayHaveMoreSlices(t *testing.T) {
 	for _, outage := range []int{4, 20, 200} { // frames
-		c := newCamera(t, 1, 200)
+		c := newScrambledCamera(t, 1, 200)
 		const change = group + 5
 		for n := range change + 1 {
 			units, at := c.shoot()
@@ -250,9 +250,9 @@ func TestKeyframesNeverGoOutWithTheParameterSetsOfAnotherSize(t *testing.T) {
 		"a piece of the keyframe": {func(n, i, count int) bool { return n == change && i == count-2 }, change, change + group, 0},
 		"the end of the keyframe": {func(n, i, count int) bool { return n == change && i == count-1 }, change, change + group, 0},
 		"the frame before it":     {func(n, i, count int) bool { return n == change-1 && i == count-1 }, change - 1, change, 0},
-		"a later delta":           {func(n, i, count int) bool { return n == change+5 && i == count-1 }, change + 4, change + group, 0},
-		"the new sets":            {func(n, i, _ int) bool { return n == change && i == 0 }, change - 1, change + 2*group, change + 2*group},
-		"the whole keyframe":      {func(n, _, _ int) bool { return n == change }, change - 1, change + 2*group, change + 2*group},
+		"a later delta":           {func(n, i, count int) bool { return n == change+5 && i == count-1 }, change + 5, change + group, 0},
+		"the new sets":            {func(n, i, _ int) bool { return n == change && i == 0 }, change, change + 2*group, change + 2*group},
+		"the whole keyframe":      {func(n, _, _ int) bool { return n == change }, change, change + 2*group, change + 2*group},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCamera(t, 1, 2000)
@@ -447,7 +447,7 @@ func TestAPausedOriginDeliversNothingTwice(t *testing.T) {
 		clear(r.arrived) // as if repairs came by RTX
 		r.frame(r.packets(at, true, cut(units...)...))
 	}
-	r.wantAllBut(group+1, 2*group)
+	r.wantAllBut(group+2, 2*group)
 }
 
 func TestThePictureReturnsAfterAnOutageOfAnyNumberOfPackets(t *testing.T) {
@@ -484,7 +484,7 @@ func TestAPictureThatEndsEarlyWhereMarkersSayNothingIsDropped(t *testing.T) {
 					}
 					c.wait()
 				}
-				if marks != "whole pictures" { // the last waits for another
+				if marks == "none" { // the last waits for another
 					c.pictures = c.pictures[:3*group]
 				}
 				c.wantAllBut(victim, (victim/group+1)*group)

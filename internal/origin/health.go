@@ -44,6 +44,9 @@ const (
 	CannotAsk       Problem = "cannot-ask"
 	NoRepair        Problem = "no-repair"
 	HugeKeyframes   Problem = "huge-keyframes"
+	WrongMarkers    Problem = "wrong-markers"
+	UnevenAudio     Problem = "uneven-audio"
+	SlowReading     Problem = "slow-reading"
 	NoSenderReports Problem = "no-sender-reports"
 	UnalignedLayers Problem = "unaligned-layers"
 )
@@ -58,10 +61,11 @@ func (w Warning) String() string { return w.Text }
 
 // health is what the diagnosis remembers between reviews.
 type health struct {
-	reviewed           mono.Time
-	logged             []Problem
-	losses             [media.Tracks]losses
-	garbled, oversized [media.Tracks]counter
+	reviewed                   mono.Time
+	uneven                     counter
+	logged                     []Problem
+	losses                     [media.Tracks]losses
+	garbled, oversized, unread [media.Tracks]counter
 }
 
 // logNew logs each problem once in a publication's life.
@@ -142,6 +146,10 @@ func (s *sender) diagnose(now mono.Time, t *upTrack) (warnings []Warning) {
 		warn(UnalignedLayers, "has never had a keyframe on the same picture as the other layers, so viewers cannot change layers freely; align the keyframes, or give trail=")
 	}
 	if t.slot == media.Audio {
+		if c := &t.cadence; s.health.uneven.rising(now, c.faults) {
+			warn(UnevenAudio, "has uneven timestamps (a packet of %d samples was followed by a step of %d), so browsers drop parts of it; "+
+				"stamp packets by counting samples (GStreamer: opusenc perfect-timestamp=true; ffmpeg: -af aresample=async=1)", c.wanted, c.got)
+		}
 		return warnings
 	}
 
@@ -152,13 +160,21 @@ func (s *sender) diagnose(now mono.Time, t *upTrack) (warnings []Warning) {
 	if isH264 && settings.UnusualPixels() != "" {
 		warn(PixelFormat, "is %s, which most browsers and phones cannot decode; send 8-bit 4:2:0 (ffmpeg: -pix_fmt yuv420p)", settings.UnusualPixels())
 	}
+	if s.reading.exactMarkers && s.reading.overrun {
+		warn(WrongMarkers, "has had a marker before the end of a picture, though its URL says markers=exact; remove that from the URL")
+	}
+	unread := s.health.unread[t.slot].rising(now, t.unread)
+	if unread {
+		warn(SlowReading, "has pictures that this origin had no time to read, and freezes until its next keyframe each time; "+
+			"give the origin more cores, or add markers=exact to the URL if the encoder marks only the ends of pictures")
+	}
 	oversized := s.health.oversized[t.slot].rising(now, t.tooLarge())
 	if oversized {
 		warn(FramesTooLarge, "has frames over %s, and freezes until a keyframe fits; lower the encoder's bitrate or its buffer size", frameLimit)
 	}
 	deaf := s.gate.Answers() == keyframe.Ignores || s.gate.Answers() == keyframe.Untested && !s.feedback.takesRequests()
 	switch interval := s.gate.Interval(t.slot); {
-	case oversized: // which is why it lacks keyframes
+	case oversized, unread: // which is why it lacks keyframes
 	case isH264 && settings.IntraRefresh(), t.keyframes == 0 && (overdue || deaf && t.heard.Sub(t.began) > longInterval):
 		warn(NoKeyframes, "sends no keyframes (IDR), so viewers cannot start; turn off intra refresh and open GOP, and set a keyframe every 2 s")
 	case deaf && interval > longInterval:

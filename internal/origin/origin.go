@@ -2,7 +2,7 @@
 //
 // Each session is a transport.Handler that runs on one shard:
 //
-//	packet -> demux -> assemble -> codec -> timeline -> cascade
+//	packet -> demux -> assemble -> codec -> proof -> timeline -> cascade
 //
 // and answers with NACKs, reports and, through the gate, keyframe requests.
 package origin
@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/cascade/tree"
@@ -31,12 +32,14 @@ type Config struct {
 	Endpoint *transport.Endpoint
 	Cascade  *cascade.Node
 	Permits  *permit.Peer
+	Host     host.Host
 	Log      *slog.Logger
 }
 
 // Origin holds senders' sessions. Its methods may be called from any goroutine.
 type Origin struct {
-	config Config
+	config    Config
+	readTurns readTurns
 
 	mu       sync.Mutex
 	sessions map[*sender]*transport.Session
@@ -50,7 +53,7 @@ func New(config Config) *Origin {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	return &Origin{config: config, sessions: map[*sender]*transport.Session{}, emptied: make(chan struct{})}
+	return &Origin{config: config, readTurns: make(readTurns, config.Host.Cores()), sessions: map[*sender]*transport.Session{}, emptied: make(chan struct{})}
 }
 
 // Publish answers a WHIP offer. Errors are *signal.Refusal. The new session
@@ -80,7 +83,8 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	if err != nil {
 		return signal.Grant{}, err
 	}
-	s := newSender(request, offered, publication, mono.Now, o.config.Log)
+	reader := &senderReader{turns: o.readTurns}
+	s := newSender(request, offered, publication, reader, mono.Now, o.config.Log)
 	s.asker = o.config.Permits.NewAsker(request.Stream, request.Past)
 	// ffmpeg, which takes no requests, encodes its first picture before it offers. No wait can make that a new one.
 	if offered.Remote.Sends = true; s.feedback.takesRequests() {
@@ -93,6 +97,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	}
 	s.asker.Name(session.ID())
 	past := signal.Past{Session: cmp.Or(request.Past.Session, session.ID()), Number: publication.Name(session.ID())}
+	reader.onRead(func() { session.Do(s.collect) })
 	o.sessions[s] = session
 	return signal.Grant{Session: session.ID(), Resume: past.Resume(), Answer: offered.Answer(session.Local())}, nil
 }

@@ -32,6 +32,7 @@ type camera struct {
 	video     *synth.Video
 	size      int
 	setsOnce  bool
+	scrambled bool // its slices have noise behind their headers
 	number    uint16
 	pictures  [][]byte // each frame's SEI and slices, in Annex B form
 	delivered []int    // places in pictures; -1 for a frame that is none of them
@@ -47,8 +48,15 @@ func newCamera(t *testing.T, slicesEach, size int) *camera {
 	c := &camera{rig: newRig(t, 180), video: video, size: size, number: 65_000}
 	c.offered.Audio, c.offered.Video.RIDs = nil, nil
 	clock, log := func() mono.Time { return c.now }, slog.New(slog.NewTextHandler(&c.log, nil))
-	c.sender = newSender(request(1, ""), &c.offered, c, clock, log)
+	c.sender = newSender(request(1, ""), &c.offered, c, c, clock, log)
 	c.sender.asker = withoutVoters().NewAsker(c.sender.stream, signal.Past{})
+	return c
+}
+
+// newScrambledCamera returns one whose slices cannot be read, so that only markers show where its pictures end.
+func newScrambledCamera(t *testing.T, slicesEach, size int) *camera {
+	c := newCamera(t, slicesEach, size)
+	c.scrambled = true
 	return c
 }
 
@@ -72,6 +80,11 @@ func (c *camera) shoot() ([][]byte, uint32) {
 		size *= 8
 	}
 	units, _ := c.video.Encode(synth.Shot{Frame: uint32(n), Key: n%group == 0, Bytes: size, At: time.Duration(n) * frameTime})
+	for i, unit := range units {
+		if c.scrambled && avc.HasPicture(unit) {
+			units[i] = slices.Concat(unit[:6], bytes.Repeat([]byte{0, 0xff}, len(unit)/2)[:len(unit)-7], []byte{0x80 | byte(n)})
+		}
+	}
 	c.pictures = append(c.pictures, annexB(units))
 	if sps, pps := c.video.ParameterSets(); n == 0 || n%group == 0 && !c.setsOnce {
 		units = slices.Concat([][]byte{sps, pps}, units)
@@ -182,8 +195,9 @@ func TestEveryWayOfPackingGivesWholeFrames(t *testing.T) {
 			c.sender.receiveRTP(c.now, &rtp.Header{PayloadType: rtxType, SSRC: 101}, make([]byte, 200))
 		},
 	} {
-		for _, slicesEach := range []int{1, 4} {
+		for i, slicesEach := range []int{1, 4, 1, 4} {
 			c := newCamera(t, slicesEach, 2000)
+			c.scrambled = i >= 2
 			for range 4 * group {
 				units, timestamp := c.shoot()
 				pack(c, units, timestamp)
@@ -200,9 +214,9 @@ func TestEveryWayOfPackingGivesWholeFrames(t *testing.T) {
 	}
 }
 
-func TestAFrameWaitsForTheNextOnlyUntilMarkersAreProven(t *testing.T) {
+func TestAnUnreadableFrameWaitsForTheNextOnlyUntilMarkersAreProven(t *testing.T) {
 	for slicesEach, held := range map[int]int{4: 0, 1: 1} {
-		c := newCamera(t, slicesEach, 1000)
+		c := newScrambledCamera(t, slicesEach, 1000)
 		for n := range 5 {
 			units, timestamp := c.shoot()
 			if c.send(timestamp, true, cut(units...)...); len(c.delivered) != n+1-held {
@@ -217,7 +231,7 @@ func TestAFrameWaitsForTheNextOnlyUntilMarkersAreProven(t *testing.T) {
 }
 
 func TestALonePictureIsNotHeldForLong(t *testing.T) {
-	c := newCamera(t, 1, 1000)
+	c := newScrambledCamera(t, 1, 1000)
 	units, timestamp := c.shoot()
 	c.send(timestamp, true, cut(units...)...)
 	for range 15 {

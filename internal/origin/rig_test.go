@@ -20,6 +20,8 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/codec"
+	"spillway.example/spillway/internal/media/codec/h264"
+	"spillway.example/spillway/internal/media/codec/h264/slicedata"
 	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/internal/rtc/offer"
 )
@@ -91,6 +93,10 @@ type rig struct {
 
 	answersChecks, checking bool
 
+	// The readers of slices. They read at once, unless they are held up.
+	heldUp bool
+	unread []*h264.Reading
+
 	// What came back, and what came out.
 	feedback  []rtcp.Packet
 	requests  []mono.Time
@@ -154,7 +160,7 @@ func (r *rig) newest() int {
 func (r *rig) run(d time.Duration) {
 	if r.sender == nil {
 		clock, log := func() mono.Time { return r.now }, slog.New(slog.NewTextHandler(&r.log, nil))
-		r.sender = newSender(request(1, ""), &r.offered, r, clock, log)
+		r.sender = newSender(request(1, ""), &r.offered, r, r, clock, log)
 		r.sender.asker = withoutVoters().NewAsker(r.sender.stream, signal.Past{})
 	}
 	for end := r.now.Add(d); r.now < end && r.closed == nil; r.now = r.now.Add(tickEvery) {
@@ -324,6 +330,19 @@ func (r *rig) Deliver(f *media.Frame, _ mono.Time) {
 
 func (r *rig) Poll(tree.Sending) tree.Orders {
 	return tree.Orders{State: cmp.Or(r.state, signal.OnAir), Wanted: r.wanted, MayAsk: r.now >= r.askFrom, Shared: r.shared, End: r.end}
+}
+
+func (r *rig) read(_ media.TrackID, reading *h264.Reading) {
+	if r.unread = append(r.unread, reading); !r.heldUp {
+		r.catchUp()
+	}
+}
+
+func (r *rig) catchUp() {
+	for _, reading := range r.unread {
+		reading.Read(new(slicedata.Parser))
+	}
+	r.unread = nil
 }
 
 func (r *rig) Paused() time.Duration { return r.paused }

@@ -150,6 +150,7 @@ func (s *sender) review(now mono.Time) {
 			Name: s.nameOf(t.slot), Width: int(t.width), Height: int(t.height),
 			Bitrate: t.rate.measure(now, ratePeriod), Keyframes: t.keyframes, Stats: t.assembler.Stats(),
 		}
+		figures.Skipped += t.dropped
 		stats.Repairs += figures.Repaired
 		if t.slot != media.Audio {
 			figures.KeyframeInterval = s.gate.Interval(t.slot)

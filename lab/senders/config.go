@@ -32,7 +32,7 @@ type Config struct {
 	ParameterSets string `yaml:"parameter_sets,omitempty"`
 	// Repair answers NACKs on "all" layers (the default), the "top" one, or "none"; or with "noise", as OBS 30.1 does.
 	Repair string `yaml:"repair,omitempty"`
-	// Marker is set at the end of each "frame" (the default), or of each NAL "unit".
+	// Marker is set at the end of each "frame" (the default), or of each NAL "unit". "unstated" is "frame" without markers=exact in the URL.
 	Marker string `yaml:"marker,omitempty"`
 	// NoReports leaves out the layers' sender reports.
 	NoReports bool `yaml:"no_reports,omitempty"`
@@ -115,7 +115,7 @@ func (c Config) Validate() error {
 		oneOf("cut", c.Cut, "chromium", "ffmpeg"),
 		oneOf("parameter_sets", c.ParameterSets, "every", "once", "sdp"),
 		oneOf("repair", c.Repair, "all", "top", "none", "noise"),
-		oneOf("marker", cmp.Or(c.Marker, "frame"), "frame", "unit"),
+		oneOf("marker", cmp.Or(c.Marker, "frame"), "frame", "unstated", "unit"),
 	)
 	switch {
 	case c.Stream == "":

@@ -66,7 +66,7 @@ func (s *Sender) addOutput(options Options, c *camera, origin string, priority *
 	o.publishing = publish.Config{
 		Endpoint: endpoint, Doors: options.Doors, Signaller: dial.Signaller{Client: dial.DefaultClient(), Token: options.Token},
 		Options: dial.Options{CounterMode: config.CounterMode},
-		Codec:   media.H264, Audio: config.Audio > 0, Observer: o,
+		Codec:   media.H264, Audio: config.Audio > 0, Observer: o, UnstatedMarkers: config.Marker == "unstated",
 	}
 	for i, layer := range config.Layers {
 		o.publishing.Layers = append(o.publishing.Layers, publish.Layer{

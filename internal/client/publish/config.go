@@ -34,7 +34,9 @@ type Config struct {
 	ParameterSets [][]byte // H.264's, to be signalled in the offer
 	Layers        []Layer  // none for a stream of audio alone
 	Audio         bool
-	Deaf          bool // the encoder cannot be asked for keyframes
+	// UnstatedMarkers leaves markers=exact out of the URL, as a stock encoder does. The origin then reads the slices.
+	UnstatedMarkers bool
+	Deaf            bool // the encoder cannot be asked for keyframes
 
 	Observer Observer
 	// Began, if set, is called as the Observer is, for each new session. Its layers wait for a keyframe.
@@ -87,6 +89,11 @@ func (c *Config) validate() error {
 		}
 	}
 	return nil
+}
+
+// vouchesForMarkers reports whether the URL is to say markers=exact.
+func (c *Config) vouchesForMarkers() bool {
+	return c.Codec == media.H264 && !c.UnstatedMarkers && !slices.ContainsFunc(c.Layers, func(l Layer) bool { return l.Marks != nil })
 }
 
 // rids returns the layers' names, or nothing for a lone layer, which is signalled by its SSRC.

@@ -175,6 +175,9 @@ func (p *Publisher) avoid(origin string) {
 // url returns where to post an offer at one door.
 func (p *Publisher) url(door string) string {
 	query := maps.Clone(p.query)
+	if p.config.vouchesForMarkers() {
+		query.Set("markers", "exact")
+	}
 	if len(p.unreached) > 0 {
 		query.Set("avoid", strings.Join(p.unreached, ","))
 	}

@@ -49,6 +49,9 @@ type Config struct {
 	Foreign bool
 	// Repairs is how a foreign sender answers requests.
 	Repairs Repairs
+	// Examine, unless nil, decides whether a marker ends a foreign sender's frame. It gets the payloads so far of a frame that can be
+	// delivered, at each marker and at each Settle and Poll after that. The frame then goes to Deliver or Skip before any other comes here.
+	Examine func(payloads [][]byte) Extent
 	// Deliver gets each decodable frame, which is good only until it returns.
 	Deliver func(now mono.Time, frame *Frame)
 	// Skip, unless nil, likewise gets all that is dropped: frames without their chain, and parts of frames.

@@ -25,9 +25,8 @@ type Frame struct {
 	Payloads  [][]byte
 	// Missing is how many packets were lost just before it, not counting those known to belong to a picture that had begun.
 	Missing int
-	// Unproven marks a frame whose markers do not show that it is whole: its sender may have left out the last slices.
-	// Usual marks one of those that ended as the pictures of a sender of single slices do: marked, and followed by a delta.
-	Unproven, Usual bool
+	// End says how a foreign sender's frame ended.
+	End End
 	// Partial marks, for Skip, payloads that may be only part of a frame.
 	Partial bool
 }
@@ -65,7 +64,6 @@ func (a *Assembler) consume(now mono.Time, p *packet) {
 		return // padding only fills its number
 	}
 	if a.endsBefore(p) {
-		f.frame.Usual = f.markers == untested && f.markedAt != 0 && !p.beginsKey
 		a.finish(now)
 	}
 	if f.size+len(p.payload) > maxFrameBytes || len(f.frame.Payloads) == span {
@@ -82,11 +80,14 @@ func (a *Assembler) consume(now mono.Time, p *packet) {
 	}
 	f.frame.Arrived = min(f.frame.Arrived, p.arrived)
 	f.startable = f.startable || p.beginsKey
-	if a.endsWith(p) { // it needs no copy, since the frame is done with before the packet is
+	if a.endsWith(p) && a.config.Examine == nil { // it needs no copy, since the frame is done with before the packet is
 		f.frame.Payloads = append(f.frame.Payloads, slices.Clip(p.payload))
 		a.finish(now)
-	} else {
-		f.frame.Payloads = append(f.frame.Payloads, f.keep(p.payload))
+		return
+	}
+	f.frame.Payloads = append(f.frame.Payloads, f.keep(p.payload))
+	if p.last && a.extent() == Complete {
+		a.finish(now)
 	}
 }
 
@@ -102,18 +103,17 @@ func (f *framer) keep(payload []byte) []byte {
 	return slices.Clip(kept)
 }
 
-// finish is the only way out for a frame. It delivers one that is known to be whole and has its chain.
+// finish is the only way out for a frame. It delivers one that lacks no packet and has its chain.
 func (a *Assembler) finish(now mono.Time) {
 	f := &a.frames
 	// A gap may have held new parameter sets, and the old ones would give a damaged picture.
 	whole := !f.afterGap || f.startable && a.format.Begins(f.frame.Payloads[0])
-	if a.lacksMarker() {
+	if f.frame.End = a.end(); f.frame.End == MarkerMissing && a.config.Examine == nil {
 		whole, f.chained = false, false
 	}
 	if f.pictured && f.markedAt == 0 {
 		a.endedUnmarked()
 	}
-	f.frame.Unproven = a.config.Foreign && (f.markers != sound || f.markedAt == 0)
 	f.frame.Key = whole && a.format.IsKey(f.frame.Payloads)
 	if f.frame.Key && f.markers == early && !f.markedTwice {
 		f.markers = untested
@@ -128,10 +128,10 @@ func (a *Assembler) finish(now mono.Time) {
 		a.config.Deliver(now, &f.frame)
 	} else {
 		a.stats.Skipped++
-		a.skip(now, whole)
+		a.skip(now, whole && f.frame.End != MarkerMissing)
 	}
 	f.clear()
-	f.afterGap, f.frame.Missing, f.frame.Usual = false, 0, false
+	f.afterGap, f.frame.Missing = false, 0
 }
 
 func (a *Assembler) skip(now mono.Time, whole bool) {

@@ -15,6 +15,31 @@ const (
 	unmarkedInARow = 3
 )
 
+// Extent is what Config.Examine says of a frame that has had a marker.
+type Extent uint8
+
+const (
+	// Unknown leaves the decision to what the sender's markers have shown.
+	Unknown Extent = iota
+	// Incomplete keeps the frame open until more of it comes, or the next begins.
+	Incomplete
+	// Complete ends the frame now.
+	Complete
+)
+
+// End is how a frame's last packet was marked.
+type End uint8
+
+const (
+	// Marked frames end with the marker.
+	Marked End = iota
+	// Unmarked frames come from a sender that sets none, or hold no picture.
+	Unmarked
+	// MarkerMissing frames lack a marker that their sender usually sets, so it has probably cut them short.
+	// They are delivered only if there is a Config.Examine, whose owner must then prove them whole or drop them.
+	MarkerMissing
+)
+
 // markers is what is known of a track's marker bits. Some H.264 senders set one on every slice or unit, and
 // RFC 6184 (section 5.1) says not to rely on it. But without it, a frame is known to be whole only when the
 // next begins. Pictures of one slice prove nothing, since the next may have more.
@@ -70,6 +95,31 @@ func (a *Assembler) endsWith(p *packet) bool {
 	return f.markedAt != 0 && f.markers == sound
 }
 
+// extent reports whether the frame in hand has reached its end, as far as that is known without the next.
+func (a *Assembler) extent() Extent {
+	f, extent := &a.frames, Unknown
+	if f.markedAt == 0 {
+		return Incomplete
+	}
+	if a.config.Examine != nil && (f.chained || a.format.IsKey(f.frame.Payloads)) {
+		extent = a.config.Examine(f.frame.Payloads)
+	}
+	if extent == Unknown && f.markers == sound {
+		return Complete
+	}
+	return extent
+}
+
+func (a *Assembler) end() End {
+	switch {
+	case a.lacksMarker():
+		return MarkerMissing
+	case a.frames.markedAt == 0:
+		return Unmarked
+	}
+	return Marked
+}
+
 // lacksMarker reports whether the frame in hand is known to have more to come. If the next frame begins instead,
 // the sender has cut it short. A browser does that to make way for a keyframe, and leaves no gap in its numbers.
 func (a *Assembler) lacksMarker() bool {
@@ -98,10 +148,14 @@ func (a *Assembler) mayLackTail() bool {
 // One that is well under an earlier picture's size has not.
 func (f *framer) mayBeFull() bool { return f.coded <= media.MaxFittedSlice && 4*f.coded >= 3*f.largest }
 
-// settle ends a frame at an untested marker after which nothing has come. It returns when to call it again.
-func (a *Assembler) settle(now mono.Time) mono.Time {
-	f := &a.frames
-	if f.markers != untested || f.markedAt == 0 || a.window.Next() < a.window.End() || a.screen.stray != nil {
+// Settle ends the frame in hand if Config.Examine now finds it complete. Where that cannot tell, it ends one
+// at an untested marker after which nothing has come for a while. It returns when to call it again. Poll calls it too.
+func (a *Assembler) Settle(now mono.Time) mono.Time {
+	f, extent := &a.frames, a.extent()
+	if extent == Complete {
+		a.finish(now)
+	}
+	if extent != Unknown || f.markers != untested || a.window.Next() < a.window.End() || a.screen.stray != nil {
 		return mono.Never
 	}
 	wait := stillAfter

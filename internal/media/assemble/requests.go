@@ -73,7 +73,7 @@ func (a *Assembler) Poll(now mono.Time, missing []uint16) (_ []uint16, next mono
 		return missing, mono.Never
 	}
 	a.release(now)
-	r, next := &a.requests, a.settle(now)
+	r, next := &a.requests, a.Settle(now)
 	_, blocked := a.window.Blocked()
 	if blocked {
 		next = min(next, now.Add(pollEvery))

@@ -5,8 +5,6 @@
 package codec
 
 import (
-	"time"
-
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/codec/h264"
 	"spillway.example/spillway/internal/media/codec/opus"
@@ -41,9 +39,6 @@ type Recutter interface {
 	// Track and Position. It returns nil and no error if they hold no picture.
 	// After an error, the track must go on with a keyframe.
 	Recut(payloads [][]byte) (*media.Frame, error)
-	// EndsEarly reports whether the frame that Recut has just returned is known to be only the start of its picture.
-	// It is slow, and for a frame that ended in the usual way it may spare itself the slowest of that. The cost is of the work done, not timed.
-	EndsEarly(usual bool) (short bool, cost time.Duration)
 	// Begin notes the timestamp of the next payloads, and how many packets are missing before them.
 	Begin(timestamp uint32, missing int)
 	// Salvage is Recut for payloads that may be only part of a frame. It keeps what later frames need of them.

@@ -8,13 +8,19 @@ const provenAfter = 3
 type numbering struct {
 	reference uint32 // of the latest reference picture
 	run       int    // pictures that have counted up in a row, until it reaches provenAfter
+
+	reset    bool // that picture has memory management operation 5, which makes its number zero
+	restarts bool // the numbers have followed such a reset. Until then it may be a misreading of data that is not H.264
 }
 
 // next takes a picture's first slice, and reports whether no reference is missing before it.
 // A doubted picture must show that; others have the benefit of the doubt until the numbering is proven.
 func (n *numbering) next(header byte, number uint32, set sequenceSet, doubted bool) bool {
-	step := (number - n.reference) & (1<<set.syntax.FrameNumberBits - 1)
 	key, isReference := header&typeMask == typeIDR, header&priorityMask != 0
+	if n.reset && !key && (n.restarts || number == 1 && n.reference != 0) {
+		n.reference, n.reset, n.restarts = 0, false, true
+	}
+	step := (number - n.reference) & (1<<set.syntax.FrameNumberBits - 1)
 	follows := key || step <= 1 // a frame's second field repeats the number of its first
 	enforced := doubted || n.run == provenAfter && !set.gapsAllowed
 	switch {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec/h264/slicedata"
 )
 
 // maxCarried bounds the bytes of the units that wait for a picture.
@@ -28,16 +29,17 @@ type Recutter struct {
 	sequence  sequenceSet // that of the latest keyframe; zero before the first
 	numbering numbering
 	losses    losses
-	extent    extent
 	announced idSet // the picture sets that last led a frame
 
-	carried []byte // units that came without a picture, in Annex B form. They join the next
-	doubted bool   // something has come without a picture, and may have taken the place of one
+	carried   []byte // units that came without a picture, in Annex B form. They join the next
+	doubted   bool   // something has come with a timestamp of its own and no picture, and may have taken the place of one
+	pictureAt uint32 // the timestamp of the latest picture
 
 	bidirected    bool
 	recoveryPoint bool
 
-	buffer []byte // scratch, reused for each frame
+	buffer  []byte           // scratch, reused for each frame
+	headers slicedata.Parser // likewise
 }
 
 // NewRecutter starts from the parameter sets in the SDP. It ignores malformed
@@ -60,10 +62,10 @@ func (r *Recutter) IntraRefresh() bool { return r.recoveryPoint }
 
 // UnusualPixels names the track's bit depth and chroma format, unless they are 8-bit 4:2:0.
 func (r *Recutter) UnusualPixels() string {
-	if r.sequence == (sequenceSet{}) || r.sequence.pixels == usualPixels {
+	if r.sequence == (sequenceSet{}) {
 		return ""
 	}
-	return r.sequence.pixels.String()
+	return r.sequence.unusualPixels()
 }
 
 // Recut lays a frame out afresh.
@@ -79,8 +81,9 @@ func (r *Recutter) Recut(payloads [][]byte) (*media.Frame, error) {
 		return nil, errMalformed
 	}
 	if leadingSlice(units) < 0 {
-		return nil, r.carry(units)
+		return nil, r.carry(units, doubted)
 	}
+	r.pictureAt = r.losses.now
 	r.keep(units, len(split(nil, carried)))
 	sets, units, err := r.absorb(units)
 	if err != nil {
@@ -90,7 +93,7 @@ func (r *Recutter) Recut(payloads [][]byte) (*media.Frame, error) {
 }
 
 // carry keeps for the next picture what may come before one. Filler and the like belonged to the last.
-func (r *Recutter) carry(units [][]byte) error {
+func (r *Recutter) carry(units [][]byte, doubted bool) error {
 	var carried []byte
 	for _, unit := range units {
 		if precedesPicture(unit[0] & typeMask) {
@@ -100,7 +103,7 @@ func (r *Recutter) carry(units [][]byte) error {
 	if len(carried) > maxCarried {
 		return errNoPicture
 	}
-	r.carried, r.doubted = carried, true
+	r.carried, r.doubted = carried, doubted || r.losses.now != r.pictureAt
 	return nil
 }
 
@@ -147,8 +150,14 @@ func (r *Recutter) layOut(sets parameterSets, units [][]byte, doubted bool) (*me
 	case sequence.sequenceSet != r.sequence:
 		return nil, errNewSequence
 	}
-	if known && !r.numbering.next(slice[0], header.frameNumber(sequence.sequenceSet), sequence.sequenceSet, doubted) {
-		return nil, errMissingPicture
+	if known {
+		follows := r.numbering.next(slice[0], header.frameNumber(sequence.sequenceSet), sequence.sequenceSet, doubted)
+		if slice[0]&priorityMask != 0 {
+			r.numbering.reset = r.headers.Resets(sequence.syntax, sets.pictures[header.pictureSetID].unit, slice)
+		}
+		if !follows {
+			return nil, errMissingPicture
+		}
 	}
 	var preamble [][]byte
 	if known && (frame.Key || sets.unsent || !r.announced.covers(named)) {
@@ -162,6 +171,6 @@ func (r *Recutter) layOut(sets parameterSets, units [][]byte, doubted bool) (*me
 		frame.Preamble, frame.Width, frame.Height = true, sequence.width, sequence.height
 		r.sequence, r.recoveryPoint = sequence.sequenceSet, false
 	}
-	frame.Payloads, r.extent.slice = pack(preamble, units, media.MaxPayload), lastSlice(units)
+	frame.Payloads = pack(preamble, units, media.MaxPayload)
 	return frame, nil
 }

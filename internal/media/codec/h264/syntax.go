@@ -17,9 +17,6 @@ const (
 
 	stopBit          = 0x80 // ends every unit
 	seiRecoveryPoint = 6
-	chroma420        = 1
-	chroma422        = 2
-	chroma444        = 3
 )
 
 // plainProfiles are Baseline, Main and Extended.
@@ -38,23 +35,17 @@ var (
 type sequenceSet struct {
 	id            uint32
 	width, height uint16
-	pixels        pixelFormat
 	syntax        slicedata.Sequence
-	interlaced    bool
 	gapsAllowed   bool // in frame numbers
 }
 
-// pixelFormat is how a picture's colour is sampled.
-type pixelFormat struct {
-	chroma, depth  uint32
-	separatePlanes bool
-}
-
-// usualPixels is the only format that every browser decodes.
-var usualPixels = pixelFormat{chroma: chroma420, depth: 8}
-
-func (f pixelFormat) String() string {
-	return fmt.Sprintf("%d-bit %s", f.depth, [...]string{"4:0:0", "4:2:0", "4:2:2", "4:4:4"}[f.chroma])
+// unusualPixels names the bit depth and chroma format, unless they are 8-bit 4:2:0, which every browser decodes.
+func (s *sequenceSet) unusualPixels() string {
+	depth := max(s.syntax.LumaDepth, s.syntax.ChromaDepth)
+	if depth == 8 && s.syntax.Chroma == slicedata.Chroma420 {
+		return ""
+	}
+	return fmt.Sprintf("%d-bit %s", depth, [...]string{"4:0:0", "4:2:0", "4:2:2", "4:4:4"}[s.syntax.Chroma])
 }
 
 // parseSequenceSet follows section 7.3.2.1.1 as far as the cropping.
@@ -62,16 +53,16 @@ func parseSequenceSet(unit []byte) (sequenceSet, error) {
 	r := &bitReader{data: unit[1:]}
 	profile := r.bits(8)
 	r.bits(16) // constraints and level
-	set := sequenceSet{id: r.unsigned(), pixels: usualPixels}
+	set := sequenceSet{id: r.unsigned(), syntax: slicedata.Sequence{Chroma: slicedata.Chroma420, LumaDepth: 8, ChromaDepth: 8}}
 	if slices.Contains(highProfiles, profile) {
-		set.pixels = readPixelFormat(r)
+		set.readPixelFormat(r)
 	}
 	set.syntax.FrameNumberBits = int(r.unsigned()) + 4
 	set.readPictureOrder(r)
 	r.skip(1) // max_num_ref_frames
 	set.gapsAllowed = r.flag()
 	width, height := set.readSize(r)
-	if r.failed || set.id > maxSequenceID || set.pixels.chroma > chroma444 || set.syntax.FrameNumberBits > 16 ||
+	if r.failed || set.id > maxSequenceID || set.syntax.Chroma > slicedata.Chroma444 || set.syntax.FrameNumberBits > 16 ||
 		min(width, height) <= 0 || max(width, height) > math.MaxUint16 {
 		return sequenceSet{}, errSequenceSet
 	}
@@ -80,13 +71,13 @@ func parseSequenceSet(unit []byte) (sequenceSet, error) {
 }
 
 // readPixelFormat also passes over the scaling lists that follow it.
-func readPixelFormat(r *bitReader) pixelFormat {
-	format, lists := pixelFormat{chroma: r.unsigned()}, 8
-	if format.chroma == chroma444 {
-		format.separatePlanes, lists = r.flag(), 12
+func (s *sequenceSet) readPixelFormat(r *bitReader) {
+	lists := 8
+	if s.syntax.Chroma = int(r.unsigned()); s.syntax.Chroma == slicedata.Chroma444 {
+		s.syntax.SeparatePlanes, lists = r.flag(), 12
 	}
-	format.depth = 8 + max(r.unsigned(), r.unsigned()) // of luma and of chroma
-	r.flag()                                           // qpprime_y_zero_transform_bypass_flag
+	s.syntax.LumaDepth, s.syntax.ChromaDepth = 8+int(r.unsigned()), 8+int(r.unsigned())
+	r.flag() // qpprime_y_zero_transform_bypass_flag
 	if r.flag() {
 		for list := range lists {
 			if r.flag() {
@@ -94,7 +85,6 @@ func readPixelFormat(r *bitReader) pixelFormat {
 			}
 		}
 	}
-	return format
 }
 
 func skipScalingList(r *bitReader, list int) {
@@ -120,21 +110,21 @@ func (s *sequenceSet) readPictureOrder(r *bitReader) {
 
 // readSize returns the picture's size in pixels, after cropping.
 func (s *sequenceSet) readSize(r *bitReader) (width, height int64) {
-	chroma := s.pixels.chroma
+	chroma := s.syntax.Chroma
 	s.syntax.Columns, s.syntax.Rows = int(r.unsigned())+1, int(r.unsigned())+1
 	width, height = int64(s.syntax.Columns)*macroblock, int64(s.syntax.Rows)*macroblock
 	stepX, stepY := int64(1), int64(1) // pixels per unit of cropping
-	if chroma == chroma420 || chroma == chroma422 {
+	if chroma == slicedata.Chroma420 || chroma == slicedata.Chroma422 {
 		stepX = 2
 	}
-	if chroma == chroma420 {
+	if chroma == slicedata.Chroma420 {
 		stepY = 2
 	}
-	if s.interlaced = !r.flag(); s.interlaced {
-		r.flag() // mb_adaptive_frame_field_flag
-		height, stepY = 2*height, 2*stepY
+	if s.syntax.Interlaced = !r.flag(); s.syntax.Interlaced {
+		s.syntax.AdaptiveFields = r.flag()
+		s.syntax.Rows, height, stepY = 2*s.syntax.Rows, 2*height, 2*stepY
 	}
-	r.flag() // direct_8x8_inference_flag
+	s.syntax.DirectInference = r.flag()
 	if cropped := r.flag(); cropped {
 		width -= stepX * (int64(r.unsigned()) + int64(r.unsigned()))
 		height -= stepY * (int64(r.unsigned()) + int64(r.unsigned()))
@@ -177,7 +167,7 @@ func parseSliceHeader(unit []byte) (sliceHeader, error) {
 }
 
 func (h sliceHeader) frameNumber(set sequenceSet) uint32 {
-	if set.pixels.separatePlanes {
+	if set.syntax.SeparatePlanes {
 		h.rest.bits(2)
 	}
 	return h.rest.bits(set.syntax.FrameNumberBits)

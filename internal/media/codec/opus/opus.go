@@ -4,7 +4,6 @@ package opus
 import (
 	"bytes"
 	"fmt"
-	"time"
 
 	"spillway.example/spillway/internal/media"
 )
@@ -43,9 +42,6 @@ func (Format) Pack(packet []byte, _ int) [][]byte { return [][]byte{bytes.Clone(
 
 // Begin does nothing: no packet needs another.
 func (Format) Begin(uint32, int) {}
-
-// EndsEarly reports false.
-func (Format) EndsEarly(bool) (bool, time.Duration) { return false, 0 }
 
 // Salvage does nothing.
 func (Format) Salvage([][]byte) {}

@@ -2,7 +2,6 @@ package vp8
 
 import (
 	"errors"
-	"time"
 
 	"github.com/pion/rtp/codecs"
 
@@ -39,9 +38,6 @@ func (r *Recutter) Recut(payloads [][]byte) (*media.Frame, error) {
 
 // Begin does nothing: a keyframe needs nothing that came before it.
 func (*Recutter) Begin(uint32, int) {}
-
-// EndsEarly reports false: only the marker shows where a frame ends.
-func (*Recutter) EndsEarly(bool) (bool, time.Duration) { return false, 0 }
 
 // Salvage does nothing, likewise.
 func (*Recutter) Salvage([][]byte) {}

@@ -14,7 +14,10 @@ type lookup [17][1 << lookupBits]struct{ length, value uint8 }
 
 const lookupBits = 5
 
-var tokens, zeroCounts, chromaZeroCounts, runs = lookups(tokenCodes), lookups(zerosCodes), lookups(chromaZerosCodes), lookups(runCodes)
+var (
+	tokens, zeroCounts, runs              = lookups(tokenCodes), lookups(zerosCodes), lookups(runCodes)
+	chromaZeroCounts, chroma422ZeroCounts = lookups(chromaZerosCodes), lookups(chroma422ZerosCodes)
+)
 
 func lookups(tables []string) []lookup {
 	built := make([]lookup, len(tables))
@@ -43,13 +46,19 @@ func (v variableLength) read(table *lookup) int {
 
 func (v variableLength) macroblockType() int {
 	kind := v.unsigned()
-	if !v.predicted {
+	switch {
+	case v.kind == sliceI:
 		kind += typeIntraNxN
+	case v.kind == sliceB && kind <= typeB8x8-typeDirect:
+		return typeDirect + kind
+	case v.kind == sliceB:
+		kind += typeIntraNxN - (typeB8x8 - typeDirect + 1)
 	}
 	return v.within(kind, typeRaw)
 }
 
-func (v variableLength) quarterType() int    { return v.within(v.unsigned(), 3) }
+func (v variableLength) quarterType() int    { return v.within(v.unsigned(), len(v.quarterTypes())-1) }
+func (v variableLength) fieldPair() bool     { return v.flag() }
 func (v variableLength) transformSize() bool { return v.flag() }
 func (v variableLength) chromaMode() int     { return v.within(v.unsigned(), 3) }
 func (v variableLength) afterRaw()           {}
@@ -60,36 +69,37 @@ func (v variableLength) intraMode() {
 	}
 }
 
-func (v variableLength) reference(_, _ int) int {
-	if v.references == 2 {
+func (v variableLength) reference(_, _, _, choices int) int {
+	if choices == 2 {
 		return 1 - v.bits(1)
 	}
 	return v.unsigned()
 }
 
-func (v variableLength) motion(_, _ int) (unused [2]uint8) {
+func (v variableLength) motion(_, _, _ int) (unused [2]uint8) {
 	v.skip(2)
 	return unused
 }
 
 func (v variableLength) pattern() uint8 {
-	code := v.within(v.unsigned(), len(interPatterns)-1)
-	if v.this.intra {
-		return intraPatterns[code]
+	intra, inter := intraPatterns[:], interPatterns[:]
+	if !v.subsampled() {
+		intra, inter = intraLumaPatterns[:], interLumaPatterns[:]
 	}
-	return interPatterns[code]
+	code := v.within(v.unsigned(), len(inter)-1)
+	if v.this.intra {
+		return intra[code]
+	}
+	return inter[code]
 }
-
-// mostQuantiserCode is that of the greatest change, -26.
-const mostQuantiserCode = 52
 
 func (v variableLength) quantiserChange(present bool) {
 	if present {
-		v.within(v.unsigned(), mostQuantiserCode)
+		v.within(v.unsigned(), v.mostQuantiserCode())
 	}
 }
 
-func (v variableLength) block(kind category, left, above uint8) uint8 {
+func (v variableLength) block(kind category, _ int, left, above uint8) uint8 {
 	var near uint8
 	switch {
 	case left != absent && above != absent:
@@ -98,8 +108,11 @@ func (v variableLength) block(kind category, left, above uint8) uint8 {
 		near = min(left, above)
 	}
 	table, zeroTables := min(bits.Len8(near/2), 3), zeroCounts
-	if kind == chromaDC {
-		table, zeroTables = len(tokens)-1, chromaZeroCounts
+	switch kind {
+	case chromaDC:
+		table, zeroTables = 4, chromaZeroCounts
+	case chroma422DC:
+		table, zeroTables = 5, chroma422ZeroCounts
 	}
 	token := v.read(&tokens[table])
 	count := v.within(token/4, blockSize[kind])

@@ -2,7 +2,7 @@ package slicedata
 
 // Each table lists its code words in the order of their values. A dash is a value that has none.
 
-// tokenCodes is table 9-5, for nC from 0, 2, 4 and 8, and for chroma DC. The value is 4*TotalCoeff + TrailingOnes.
+// tokenCodes is table 9-5, for nC from 0, 2, 4 and 8, and for chroma DC of 4:2:0 and 4:2:2. The value is 4*TotalCoeff + TrailingOnes.
 var tokenCodes = []string{
 	`1 - - - 000101 01 - -
 	00000111 000100 001 - 000000111 00000110 0000101 00011
@@ -43,6 +43,9 @@ var tokenCodes = []string{
 	`01 - - - 000111 1 - -
 	000100 000110 001 - 000011 0000011 0000010 000101
 	000010 00000011 00000010 0000000`,
+	`1 - - - 0001111 01 - - 0001110 0001101 001 -
+	000000111 0001100 0001011 00001 000000110 000000101 0001010 000001 0000000111 0000000110 000000100 0001001
+	00000000111 00000000110 0000000101 0001000 000000000111 000000000110 00000000101 0000000100 0000000000111 000000000101 000000000100 00000000100`,
 }
 
 // zerosCodes is tables 9-7 and 9-8, for TotalCoeff from 1.
@@ -71,6 +74,17 @@ var chromaZerosCodes = []string{
 	"1 0",
 }
 
+// chroma422ZerosCodes is table 9-9(b).
+var chroma422ZerosCodes = []string{
+	"1 010 011 0010 0011 0001 00001 00000",
+	"000 01 001 100 101 110 111",
+	"000 001 01 10 110 111",
+	"110 00 01 10 111",
+	"00 01 10 11",
+	"00 01 1",
+	"0 1",
+}
+
 // runCodes is table 9-10, for zerosLeft from 1.
 var runCodes = []string{
 	"1 0",
@@ -92,4 +106,7 @@ var (
 		0, 16, 1, 2, 4, 8, 32, 3, 5, 10, 12, 15, 47, 7, 11, 13, 14, 6, 9, 31, 35, 37, 42, 44,
 		33, 34, 36, 40, 39, 43, 45, 46, 17, 18, 20, 24, 19, 21, 26, 28, 23, 27, 29, 30, 22, 25, 38, 41,
 	}
+	// These two are for 4:0:0 and 4:4:4, whose patterns have no part for chroma.
+	intraLumaPatterns = [16]uint8{15, 0, 7, 11, 13, 14, 3, 5, 10, 12, 1, 2, 4, 8, 6, 9}
+	interLumaPatterns = [16]uint8{0, 1, 2, 4, 8, 3, 5, 10, 12, 15, 7, 11, 13, 14, 6, 9}
 )

@@ -1,0 +1,87 @@
+package origin
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec/h264"
+	"spillway.example/spillway/internal/media/codec/h264/slicedata"
+)
+
+// readQuantum is how long a worker may read before it lets those that are waiting go first. So one sender's
+// keyframe delays the others' pictures little, and a sender that asks for more than its share delays only itself.
+const readQuantum = time.Millisecond
+
+// readTurns holds an item for each worker that is reading. Its capacity, one for each core, leaves Go threads to spare
+// for the shards. Workers that wait for a turn get it in the order in which they asked.
+type readTurns chan struct{}
+
+// senderReader implements sliceReader for one sender, with a worker for each layer that has slices waiting.
+type senderReader struct {
+	turns readTurns
+	busy  atomic.Int64 // the time.Duration for which its workers have held turns
+
+	mu     sync.Mutex
+	notify func()
+	layers [media.MaxLayers]readQueue
+}
+
+type readQueue struct {
+	readings []*h264.Reading  // a worker runs for as long as there are any, and has the first
+	parser   slicedata.Parser // that worker's
+}
+
+// onRead sets what a worker calls after each reading. It must come before the first.
+func (r *senderReader) onRead(notify func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.notify = notify
+}
+
+func (r *senderReader) read(slot media.TrackID, reading *h264.Reading) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	q := &r.layers[slot]
+	if q.readings = append(q.readings, reading); len(q.readings) == 1 {
+		go r.work(q, reading, r.notify)
+	}
+}
+
+func (r *senderReader) work(q *readQueue, first *h264.Reading, notify func()) {
+	began := r.takeTurn()
+	q.parser.Yield = func() {
+		if mono.Now().Sub(began) >= readQuantum {
+			r.endTurn(began)
+			began = r.takeTurn()
+		}
+	}
+	for reading := first; reading != nil; reading = r.next(q) {
+		q.parser.Yield()
+		reading.Read(&q.parser)
+		notify()
+	}
+	r.endTurn(began)
+}
+
+// next removes a queue's first reading, and returns the one after it, or nil.
+func (r *senderReader) next(q *readQueue) *h264.Reading {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if q.readings[0], q.readings = nil, q.readings[1:]; len(q.readings) == 0 {
+		return nil
+	}
+	return q.readings[0]
+}
+
+func (r *senderReader) takeTurn() mono.Time {
+	r.turns <- struct{}{}
+	return mono.Now()
+}
+
+func (r *senderReader) endTurn(began mono.Time) {
+	r.busy.Add(int64(mono.Now().Sub(began)))
+	<-r.turns
+}
