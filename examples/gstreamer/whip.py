@@ -67,6 +67,13 @@ def runs_on(pad):
     return getattr(pad.parent.props, "leaky", False) or not pad.query(latency) or latency.parse_latency().live
 
 
+def marks_exactly(pipeline):
+    """Return whether the pipeline sends H.264 with markers only at the ends of pictures, as rtph264pay does when it is fed whole ones."""
+    payloaders = pipeline.iterate_all_by_element_factory_name("rtph264pay")
+    inputs = [payloader.get_static_pad("sink").get_current_caps() for payloader in payloaders]
+    return bool(inputs) and all(caps and "alignment=(string)au" in caps.to_string() for caps in inputs)
+
+
 class Session(threading.Thread):
     """Publishes what one webrtcbin is fed, and runs for as long as the origin keeps the session."""
 
@@ -139,9 +146,12 @@ class Session(threading.Thread):
 
     def post(self, offer):
         """Send the offer until an origin is there for it. Another session may be playing, so no loop would start this one again."""
+        url = self.url
+        if marks_exactly(self.webrtc.parent):
+            url += ("&" if "?" in url else "?") + "markers=exact"
         for attempt in itertools.count():
             try:
-                return request("POST", self.url, offer)
+                return request("POST", url, offer)
             except urllib.error.HTTPError as error:
                 if error.code != 503:
                     raise

@@ -22,7 +22,7 @@ const (
 
 	// stoppedAfter is how long a layer may trail another before it counts as stopped.
 	// It is longer than an uplink's repair takes, and shorter than a freeze.
-	stoppedAfter = 700 * time.Millisecond
+	stoppedAfter = 800 * time.Millisecond
 
 	// slowestFrames is how far apart the frames of a running layer may be. One that has had only one may be that slow.
 	slowestFrames = 2 * media.Second
