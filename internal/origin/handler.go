@@ -32,6 +32,7 @@ type handler struct {
 }
 
 func (h handler) RTP(now mono.Time, _ *transport.Conn, header *rtp.Header, payload []byte) {
+	h.sender.packets++
 	h.sender.receiveRTP(now, header, payload)
 }
 
@@ -48,6 +49,10 @@ func (h handler) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		h.sender.address = address
 		h.sender.log.Info("sender is connected", "address", address)
 	}
+	h.origin.meter.packets.Add(h.sender.packets)
+	h.origin.meter.ticks.Add(1)
+	h.origin.govern(now)
+	h.sender.packets, h.sender.health.overflowedAt = 0, mono.Time(h.origin.meter.droppedAt.Load())
 	if err := h.sender.tick(now, conn); err != nil {
 		h.sender.log.Warn("closing a sender's session", "reason", err)
 		h.origin.remember(now, h.sender, err)
@@ -55,7 +60,7 @@ func (h handler) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	} else if h.sender.mayLeave(now) {
 		conn.Close()
 	}
-	return now.Add(tickEvery)
+	return now.Add(tickEvery - now.Sub(mono.Start)%tickEvery) // all senders together, so that the shard wakes once for them
 }
 
 func (h handler) Closed() {

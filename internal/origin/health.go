@@ -33,22 +33,23 @@ type Problem string
 
 // The problems that an origin detects.
 const (
-	BFrames         Problem = "b-frames"
-	NoKeyframes     Problem = "no-keyframes"
-	Behind          Problem = "behind"
-	BadFrames       Problem = "bad-frames"
-	BadRepairs      Problem = "bad-repairs"
-	FramesTooLarge  Problem = "frames-too-large"
-	PixelFormat     Problem = "pixel-format"
-	IgnoresRequests Problem = "ignores-requests"
-	CannotAsk       Problem = "cannot-ask"
-	NoRepair        Problem = "no-repair"
-	HugeKeyframes   Problem = "huge-keyframes"
-	WrongMarkers    Problem = "wrong-markers"
-	UnevenAudio     Problem = "uneven-audio"
-	SlowReading     Problem = "slow-reading"
-	NoSenderReports Problem = "no-sender-reports"
-	UnalignedLayers Problem = "unaligned-layers"
+	BFrames          Problem = "b-frames"
+	NoKeyframes      Problem = "no-keyframes"
+	Behind           Problem = "behind"
+	BadFrames        Problem = "bad-frames"
+	BadRepairs       Problem = "bad-repairs"
+	FramesTooLarge   Problem = "frames-too-large"
+	PixelFormat      Problem = "pixel-format"
+	IgnoresRequests  Problem = "ignores-requests"
+	CannotAsk        Problem = "cannot-ask"
+	NoRepair         Problem = "no-repair"
+	HugeKeyframes    Problem = "huge-keyframes"
+	WrongMarkers     Problem = "wrong-markers"
+	UnevenAudio      Problem = "uneven-audio"
+	SlowReading      Problem = "slow-reading"
+	NoSenderReports  Problem = "no-sender-reports"
+	UnalignedLayers  Problem = "unaligned-layers"
+	OriginOverloaded Problem = "origin-overloaded"
 )
 
 // Warning tells the operator what is wrong with a track, and what to change.
@@ -63,6 +64,7 @@ func (w Warning) String() string { return w.Text }
 type health struct {
 	reviewed                   mono.Time
 	uneven                     counter
+	overflowedAt               mono.Time // when the origin's own socket last dropped packets
 	logged                     []Problem
 	losses                     [media.Tracks]losses
 	garbled, oversized, unread [media.Tracks]counter
@@ -186,6 +188,8 @@ func (s *sender) diagnose(now mono.Time, t *upTrack) (warnings []Warning) {
 	if s.health.garbled[t.slot].rising(now, stats.Garbled) {
 		warn(BadRepairs, "loses packets that the sender resends as noise, and freezes until its next keyframe each time; "+
 			"update the encoder (OBS 30.1 has this fault), or use a cleaner uplink")
+	} else if unrepaired && explainsLoss(s.health.overflowedAt, s.health.losses[t.slot].at) {
+		warn(OriginOverloaded, "has lost packets while this origin's own socket overflowed; move senders to another origin, or raise net.core.rmem_max")
 	} else if unrepaired {
 		warn(NoRepair, "loses packets that the sender does not send again, and freezes until its next keyframe each time; "+
 			"turn on retransmission (NACK), or use a cleaner uplink")

@@ -40,10 +40,12 @@ type Config struct {
 type Origin struct {
 	config    Config
 	readTurns readTurns
+	meter     loadMeter
 
 	mu       sync.Mutex
 	sessions map[*sender]*transport.Session
 	endings  endings
+	capacity capacity
 	draining bool
 	emptied  chan struct{} // closed once it is draining and has no session
 }
@@ -79,11 +81,14 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	if err := o.endings.take(mono.Now(), request); err != nil {
 		return signal.Grant{}, err
 	}
+	if err := o.checkLoad(mono.Now(), request); err != nil {
+		return signal.Grant{}, err
+	}
 	publication, err := o.config.Cascade.Resume(request.Stream, request.Rank, request.Past)
 	if err != nil {
 		return signal.Grant{}, err
 	}
-	reader := &senderReader{turns: o.readTurns}
+	reader := &senderReader{turns: o.readTurns, busy: &o.meter.reading}
 	s := newSender(request, offered, publication, reader, mono.Now, o.config.Log)
 	s.asker = o.config.Permits.NewAsker(request.Stream, request.Past)
 	// ffmpeg, which takes no requests, encodes its first picture before it offers. No wait can make that a new one.

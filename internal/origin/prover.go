@@ -3,7 +3,9 @@ package origin
 import (
 	"errors"
 	"slices"
+	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/assemble"
 	"spillway.example/spillway/internal/media/codec/h264"
@@ -21,6 +23,8 @@ var (
 // sliceReader reads slices off the shard, in order for each track.
 type sliceReader interface {
 	read(slot media.TrackID, reading *h264.Reading)
+	// delay returns how long the oldest unfinished reading has waited. Any goroutine may call it.
+	delay(now mono.Time) time.Duration
 }
 
 // reading is what the provers of one sender's layers share.

@@ -22,7 +22,7 @@ type readTurns chan struct{}
 // senderReader implements sliceReader for one sender, with a worker for each layer that has slices waiting.
 type senderReader struct {
 	turns readTurns
-	busy  atomic.Int64 // the time.Duration for which its workers have held turns
+	busy  *atomic.Int64 // the time.Duration for which all senders' workers have held turns
 
 	mu     sync.Mutex
 	notify func()
@@ -30,8 +30,13 @@ type senderReader struct {
 }
 
 type readQueue struct {
-	readings []*h264.Reading  // a worker runs for as long as there are any, and has the first
+	readings []queuedReading  // a worker runs for as long as there are any, and has the first
 	parser   slicedata.Parser // that worker's
+}
+
+type queuedReading struct {
+	*h264.Reading
+	since mono.Time
 }
 
 // onRead sets what a worker calls after each reading. It must come before the first.
@@ -45,9 +50,20 @@ func (r *senderReader) read(slot media.TrackID, reading *h264.Reading) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	q := &r.layers[slot]
-	if q.readings = append(q.readings, reading); len(q.readings) == 1 {
+	if q.readings = append(q.readings, queuedReading{reading, mono.Now()}); len(q.readings) == 1 {
 		go r.work(q, reading, r.notify)
 	}
+}
+
+func (r *senderReader) delay(now mono.Time) (longest time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := range r.layers {
+		if waiting := r.layers[i].readings; len(waiting) > 0 {
+			longest = max(longest, now.Sub(waiting[0].since))
+		}
+	}
+	return longest
 }
 
 func (r *senderReader) work(q *readQueue, first *h264.Reading, notify func()) {
@@ -70,10 +86,11 @@ func (r *senderReader) work(q *readQueue, first *h264.Reading, notify func()) {
 func (r *senderReader) next(q *readQueue) *h264.Reading {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if q.readings[0], q.readings = nil, q.readings[1:]; len(q.readings) == 0 {
+	q.readings[0].Reading = nil
+	if q.readings = q.readings[1:]; len(q.readings) == 0 {
 		return nil
 	}
-	return q.readings[0]
+	return q.readings[0].Reading
 }
 
 func (r *senderReader) takeTurn() mono.Time {

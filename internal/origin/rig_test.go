@@ -338,6 +338,8 @@ func (r *rig) read(_ media.TrackID, reading *h264.Reading) {
 	}
 }
 
+func (r *rig) delay(mono.Time) time.Duration { return 0 }
+
 func (r *rig) catchUp() {
 	for _, reading := range r.unread {
 		reading.Read(new(slicedata.Parser))

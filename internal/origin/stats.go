@@ -25,6 +25,7 @@ const (
 // Stats is a snapshot of an origin.
 type Stats struct {
 	Senders []SenderStats // those that have connected, by stream; the one on air first
+	Load    float64       // the share that they take of the processor time that there is for them
 }
 
 // Standbys counts a stream's senders that stand by, and can take over in time.
@@ -102,7 +103,7 @@ type TrackStats struct {
 func (o *Origin) Stats() Stats {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	var stats Stats
+	stats := Stats{Load: o.capacity.current(mono.Now())}
 	for s := range o.sessions {
 		if snapshot := s.snapshot.Load(); snapshot != nil {
 			stats.Senders = append(stats.Senders, *snapshot)

@@ -22,7 +22,7 @@ const (
 
 	// stoppedAfter is how long a layer may trail another before it counts as stopped.
 	// It is longer than an uplink's repair takes, and shorter than a freeze.
-	stoppedAfter = 800 * time.Millisecond
+	stoppedAfter = 700 * time.Millisecond
 
 	// slowestFrames is how far apart the frames of a running layer may be. One that has had only one may be that slow.
 	slowestFrames = 2 * media.Second
@@ -96,7 +96,9 @@ func (t *Track) Codec() media.Codec { return t.newest.Load().Codec }
 // Running reports whether the layer keeps up with the others, at its own frame rate. When the whole stream is still, all do.
 func (t *Track) Running(now mono.Time) bool {
 	since := mono.Time(t.trailing.Load())
-	return since == 0 || now.Sub(since) < max(stoppedAfter, t.frameTime().Duration()+stoppedAfter/2) || media.Position(t.behind.Load()) < media.Ticks(stoppedAfter/2)
+	// An origin notices a loss a frame after it, and only then begins its wait for the repair.
+	noticing := min(2*t.frameTime().Duration(), 100*time.Millisecond)
+	return since == 0 || now.Sub(since) < max(stoppedAfter+noticing, t.frameTime().Duration()+stoppedAfter/2) || media.Position(t.behind.Load()) < media.Ticks(stoppedAfter/2)
 }
 
 func (t *Track) frameTime() media.Position { return media.Position(t.gap.Load()) }

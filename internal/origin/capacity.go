@@ -1,0 +1,86 @@
+package origin
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
+)
+
+// The measurements behind these are in journal/origin-capacity.md.
+const (
+	// loadSampleEvery is how often the origin measures its senders' load, and loadMemory how long a sample counts.
+	loadSampleEvery, loadMemory = 250 * time.Millisecond, time.Second
+	// fullLoad is the load from which an origin takes no more senders. The rest is for keyframes that come together.
+	fullLoad = 0.7
+	// saturatedLoad shows that a backlog is building, and not by how much the senders are too many.
+	saturatedLoad = 0.97
+	// predictableLoad is the load from which it is about proportional to the number of senders.
+	predictableLoad = 0.25
+	// refuseAfterShedding is how long an origin that has had to close sessions takes no new ones.
+	// Until slowStartAfterShedding it then takes only a few at a time, since the same crowd is waiting to come back.
+	refuseAfterShedding, slowStartAfterShedding = 5 * time.Second, time.Minute
+	// An origin that overflows closes one in shedDivisor of its sessions at each sample.
+	shedDivisor = 8
+)
+
+var errShed = signal.Refuse(signal.Full, "this origin has no processor time for its newest senders; publish to another, or give it more cores")
+
+// loadSample describes an origin over one sampling period.
+type loadSample struct {
+	load      float64 // the share of the scarcest processor that senders took: a shard, the tree's goroutine, or all cores
+	senders   int     // those whose cost that includes
+	newcomers int     // those of them that have only just begun
+	overflow  bool    // media was lost for want of time, or is about to be
+}
+
+// capacity decides whether an origin has processor time for its senders. An offer does not say what its sender will cost,
+// so several that come together may all be admitted. If they then prove too many, the newest are closed again.
+type capacity struct {
+	load      float64 // smoothed
+	latest    float64 // the latest sample's
+	senders   int
+	sampledAt mono.Time
+	shedAt    mono.Time // when it last had to close sessions; zero if never
+}
+
+// note takes a sample, and returns how many senders must go.
+func (c *capacity) note(now mono.Time, sample loadSample) (surplus int) {
+	c.load += (sample.load - c.load) * min(now.Sub(c.sampledAt).Seconds()/loadMemory.Seconds(), 1)
+	sustained := min(sample.load, c.latest) // one sample may have held a stall
+	c.latest, c.senders, c.sampledAt = sample.load, sample.senders, now
+	if sustained >= saturatedLoad {
+		surplus = (sample.newcomers + 1) / 2
+	}
+	if sustained >= fullLoad && sample.overflow {
+		surplus = max(surplus, 1+sample.senders/shedDivisor)
+	}
+	if surplus > 0 {
+		c.shedAt = now
+	}
+	return surplus
+}
+
+// current returns the smoothed load. Only senders' ticks take samples, so without a recent one it is zero.
+func (c *capacity) current(now mono.Time) float64 {
+	if now.Sub(c.sampledAt) > loadMemory {
+		return 0
+	}
+	return c.load
+}
+
+// admit returns a refusal, or nil if there is room for a sender beside those that are too new to have been measured.
+func (c *capacity) admit(now mono.Time, unmeasured int) error {
+	switch {
+	case c.current(now) == 0:
+		return nil
+	case c.load >= fullLoad:
+		return signal.Refuse(signal.Full, "this origin's senders take %.0f%% of the processor time that it has for them", 100*min(c.load, 1))
+	case c.shedAt != 0 && now.Sub(c.shedAt) < refuseAfterShedding:
+		return signal.Refuse(signal.Full, "this origin ran out of processor time for its senders in the last %.0f s", refuseAfterShedding.Seconds())
+	case c.shedAt != 0 && now.Sub(c.shedAt) < slowStartAfterShedding && unmeasured > c.senders/shedDivisor,
+		c.load >= predictableLoad && c.load*(1+float64(unmeasured)/float64(max(c.senders, 1))) >= fullLoad:
+		return signal.Refuse(signal.Unavailable, "this origin is measuring whether its %d newest senders leave it processor time for another", unmeasured)
+	}
+	return nil
+}

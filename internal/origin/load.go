@@ -1,0 +1,128 @@
+package origin
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/rtc/transport"
+)
+
+const (
+	// measuringTime is how long after its offer a sender's cost shows in the smoothed load.
+	measuringTime = 2 * time.Second
+	// probation is how long after its offer a sender may still be closed for want of processor time. A browser reaches its full bitrate in that time.
+	probation = time.Minute
+	// overflowDelay is a backlog, of packets or of slices to read, that no keyframe explains. It is well short of losing any.
+	overflowDelay = 300 * time.Millisecond
+	// mostWaiting bounds the time for which a shard counts as busy, over its processor time.
+	// Waiting for the tree's turn is part of its load, and a machine that stands still is not.
+	mostWaiting = 4
+)
+
+// usage is the totals from which an origin's load is worked out.
+type usage struct {
+	at             mono.Time
+	shards         []transport.Work
+	packets, ticks int64 // the senders'
+	tree, reading  time.Duration
+	drops          uint64
+	lost           uint64        // packets that were never repaired
+	dropping       bool          // the media port has overflowed within the time that a repair may take
+	readDelay      time.Duration // the longest that a slice has now been waiting
+}
+
+// loadMeter is what the shards and the readers count for that.
+type loadMeter struct {
+	packets, ticks, reading atomic.Int64
+	dueAt                   atomic.Int64 // the mono.Time of the next sample
+	droppedAt               atomic.Int64 // that of the latest sample in which the media port overflowed
+	last                    usage        // Origin.mu guards it
+}
+
+// since returns the sample between an earlier usage and this one.
+func (u usage) since(before usage, cores int) (sample loadSample) {
+	var threads, busiest, delay time.Duration
+	var allTicks, feedback int64
+	for i, is := range u.shards {
+		was := before.shards[i]
+		thread, ticks := is.Thread-cmp.Or(was.Thread, is.Thread), is.Ticks-was.Ticks
+		threads, busiest = threads+thread, max(busiest, min(is.Busy-was.Busy, mostWaiting*thread))
+		allTicks, feedback = allTicks+ticks, feedback+is.Received-is.Media-(was.Received-was.Media)
+		delay = max(delay, (is.Lateness-was.Lateness)/time.Duration(max(ticks, 1)))
+	}
+	// Where the node is also an edge, its viewers take a part of the shards' time. A packet costs about what a tick does.
+	ours, viewerTicks := u.packets-before.packets+u.ticks-before.ticks, max(allTicks-(u.ticks-before.ticks), 0)
+	share, tree := float64(ours)/float64(max(ours+viewerTicks+min(feedback, viewerTicks), 1)), u.tree-before.tree
+	machine := (share*threads.Seconds() + (tree + u.reading - before.reading).Seconds()) / float64(cores)
+	sample.load = max(share*busiest.Seconds(), tree.Seconds(), machine) / u.at.Sub(before.at).Seconds()
+	sample.overflow = u.dropping && u.lost > before.lost || delay > overflowDelay || u.readDelay > max(overflowDelay, before.readDelay)
+	return sample
+}
+
+// govern takes a sample if one is due, and has the senders closed for which there is no time. Any sender's tick may call it.
+func (o *Origin) govern(now mono.Time) {
+	m, endpoint := &o.meter, o.config.Endpoint
+	if due := m.dueAt.Load(); now < mono.Time(due) || !m.dueAt.CompareAndSwap(due, int64(now.Add(loadSampleEvery))) {
+		return
+	}
+	u := usage{
+		at: now, packets: m.packets.Load(), ticks: m.ticks.Load(),
+		tree: o.config.Cascade.Busy(), reading: time.Duration(m.reading.Load()), drops: endpoint.Stats().ReadDrops,
+	}
+	for shard := range endpoint.Shards() {
+		u.shards = append(u.shards, endpoint.Work(shard))
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	senders := slices.DeleteFunc(slices.Collect(maps.Keys(o.sessions)), func(s *sender) bool { return s.shed.Load() || s.snapshot.Load() == nil })
+	for _, s := range senders {
+		u.readDelay = max(u.readDelay, s.reading.reader.delay(now))
+		for _, layer := range s.snapshot.Load().Layers {
+			u.lost += layer.Lost
+		}
+	}
+	before := m.last
+	if m.last = u; u.drops > before.drops {
+		m.droppedAt.Store(int64(now))
+	}
+	u.dropping = explainsLoss(mono.Time(m.droppedAt.Load()), now)
+	if before.shards == nil || now.Sub(before.at) > longPause { // there were no senders, or the process was paused
+		return
+	}
+	sample := u.since(before, o.config.Host.Cores())
+	sample.senders = len(senders)
+	for _, s := range senders {
+		if now.Sub(s.offeredAt) < 2*measuringTime {
+			sample.newcomers++
+		}
+	}
+	surplus := o.capacity.note(now, sample)
+	slices.SortFunc(senders, func(a, b *sender) int { return cmp.Compare(b.offeredAt, a.offeredAt) })
+	for i := range min(surplus, len(senders)-1) {
+		senders[i].shed.Store(now.Sub(senders[i].offeredAt) < probation)
+	}
+}
+
+// explainsLoss reports whether an overflow of the media port may be why packets were given up at a later time.
+func explainsLoss(droppedAt, lostAt mono.Time) bool {
+	return droppedAt != 0 && lostAt.Sub(droppedAt) < 2*videoPatience
+}
+
+// checkLoad returns the refusal of an offer for which there is no processor time, or nil. The caller holds mu.
+func (o *Origin) checkLoad(now mono.Time, request signal.PublishRequest) error {
+	unmeasured := 0
+	for s := range o.sessions {
+		if s.stream == request.Stream && s.rank.SamePlace(request.Rank) && !s.shed.Load() {
+			return nil // it is probably that sender, publishing again
+		}
+		if now.Sub(s.offeredAt) < measuringTime {
+			unmeasured++
+		}
+	}
+	return o.capacity.admit(now, unmeasured)
+}

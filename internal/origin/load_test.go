@@ -1,0 +1,74 @@
+package origin
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/rtc/transport"
+)
+
+func TestTheLoadIsTheSendersShareOfTheScarcestProcessor(t *testing.T) {
+	const ms = time.Millisecond
+	shard := func(thread, busy time.Duration) []transport.Work {
+		return []transport.Work{{Thread: 1 + thread, Busy: busy, Ticks: 1000}}
+	}
+	for name, test := range map[string]struct {
+		usage    usage
+		load     float64
+		overflow bool
+	}{
+		"a shard":            {usage{shards: shard(500*ms, 800*ms), ticks: 1000, drops: 1}, 0.8, true},
+		"the tree":           {usage{shards: shard(100*ms, 100*ms), ticks: 1000, tree: 900 * ms}, 0.9, false},
+		"the readers":        {usage{shards: shard(100*ms, 100*ms), ticks: 1000, reading: 1700 * ms, readDelay: 400 * ms}, 0.9, true},
+		"an edge's viewers":  {usage{shards: shard(900*ms, 1000*ms), ticks: 100}, 0.1, false},
+		"a machine's stalls": {usage{shards: shard(20*ms, 900*ms), ticks: 1000}, 0.08, false},
+	} {
+		test.usage.at = mono.Start.Add(time.Second)
+		if got := test.usage.since(usage{at: mono.Start, shards: []transport.Work{{Thread: 1}}}, 2); math.Abs(got.load-test.load) > 0.001 || got.overflow != test.overflow {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
+func TestAnOriginSaysWhetherItIsFullOrOnlyMeasuring(t *testing.T) {
+	for _, test := range []struct {
+		sample     loadSample
+		unmeasured int
+		want       signal.Reason
+		surplus    int
+	}{
+		{loadSample{load: 0.02, senders: 1}, 63, "", 0},
+		{loadSample{load: 0.4, senders: 8, overflow: true}, 4, "", 0},
+		{loadSample{load: 0.4, senders: 8}, 7, signal.Unavailable, 0},
+		{loadSample{load: 0.9, senders: 8}, 0, signal.Full, 0},
+		{loadSample{load: 0.9, senders: 8, overflow: true}, 0, signal.Full, 2},
+		{loadSample{load: 1, senders: 8, newcomers: 6}, 0, signal.Full, 3},
+	} {
+		var c capacity
+		var got signal.Reason
+		if c.note(mono.Start, test.sample) > 0 {
+			t.Errorf("%+v: one sample closes sessions", test)
+		}
+		surplus := c.note(mono.Start, test.sample)
+		if err := c.admit(mono.Start, test.unmeasured); err != nil {
+			got = signal.AsRefusal(err).Reason
+		}
+		if got != test.want || surplus != test.surplus || c.admit(mono.Start.Add(2*loadMemory), 0) != nil {
+			t.Errorf("%+v: the reason is %q, and %d senders must go", test, got, surplus)
+		}
+	}
+}
+
+func TestASenderIsNotBlamedForWhatTheOriginsSocketDropped(t *testing.T) {
+	r := newRig(t, 720)
+	r.run(time.Second)
+	r.layers[0].repairs, r.lose = false, losing(5)
+	for range 4 {
+		r.sender.health.overflowedAt = r.now
+		r.run(time.Second)
+	}
+	r.wantProblems(OriginOverloaded)
+}

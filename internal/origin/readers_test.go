@@ -1,0 +1,40 @@
+package origin
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media/codec/h264"
+)
+
+func TestASenderWithABacklogToReadDelaysOnlyItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each, backlog = 2 * readQuantum, 100
+		units, _ := newCamera(t, 1, 100).shoot()
+		turns, busy := make(readTurns, 1), new(atomic.Int64)
+		submit := func(count int) (r *senderReader, proofs []*h264.Proof) {
+			r = &senderReader{turns: turns, busy: busy}
+			r.onRead(func() { time.Sleep(each) }) // within the turn, so it stands for the reading's time
+			for i := range count {
+				proofs = append(proofs, h264.NewRecutter(nil).NewProof())
+				r.read(0, proofs[i].Extend(cut(units...)))
+			}
+			return r, proofs
+		}
+		pending := func(p *h264.Proof) bool { return p.Verdict() != h264.Whole }
+
+		greedy, many := submit(backlog)
+		time.Sleep(10*each + each/2)
+		_, one := submit(1)
+		if time.Sleep(each); pending(one[0]) || slices.IndexFunc(many, pending) != 11 || greedy.delay(mono.Now()) != 11*each+each/2 {
+			t.Errorf("the other's verdict is %d, after %d pictures of the backlog", one[0].Verdict(), slices.IndexFunc(many, pending))
+		}
+		if time.Sleep(backlog * each); slices.ContainsFunc(many, pending) || busy.Load() != int64((backlog+1)*each) || greedy.delay(mono.Now()) != 0 {
+			t.Errorf("the backlog is not done, or took %v", time.Duration(busy.Load()))
+		}
+	})
+}
