@@ -69,7 +69,8 @@ def runs_on(pad):
 
 def marks_exactly(pipeline):
     """Return whether the pipeline sends H.264 with markers only at the ends of pictures, as rtph264pay does when it is fed whole ones."""
-    payloaders = pipeline.iterate_all_by_element_factory_name("rtph264pay")
+    payloaders = []
+    pipeline.iterate_all_by_element_factory_name("rtph264pay").foreach(payloaders.append)
     inputs = [payloader.get_static_pad("sink").get_current_caps() for payloader in payloaders]
     return bool(inputs) and all(caps and "alignment=(string)au" in caps.to_string() for caps in inputs)
 

@@ -20,7 +20,7 @@ func TestTheLoadIsTheSendersShareOfTheScarcestProcessor(t *testing.T) {
 		load     float64
 		overflow bool
 	}{
-		"a shard":            {usage{shards: shard(500*ms, 800*ms), ticks: 1000, drops: 1}, 0.8, true},
+		"a shard":            {usage{shards: shard(500*ms, 800*ms), ticks: 1000, dropping: true, lost: 1}, 0.8, true},
 		"the tree":           {usage{shards: shard(100*ms, 100*ms), ticks: 1000, tree: 900 * ms}, 0.9, false},
 		"the readers":        {usage{shards: shard(100*ms, 100*ms), ticks: 1000, reading: 1700 * ms, readDelay: 400 * ms}, 0.9, true},
 		"an edge's viewers":  {usage{shards: shard(900*ms, 1000*ms), ticks: 100}, 0.1, false},
