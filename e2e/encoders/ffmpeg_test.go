@@ -43,6 +43,7 @@ func TestFFmpegPlays(t *testing.T) {
 		"baseline":      "-profile:v baseline",
 		"high":          "-profile:v high",
 		"slices":        "-slices 4",
+		"interlaced":    "-flags +ildct",
 		"dtls-active":   "-whip_flags dtls_active",
 		"large-packets": "-pkt_size 1450",
 	} {

@@ -185,12 +185,13 @@ func (s *sender) diagnose(now mono.Time, t *upTrack) (warnings []Warning) {
 	}
 	stats := t.assembler.Stats()
 	unrepaired := s.health.losses[t.slot].persist(now, stats)
-	if s.health.garbled[t.slot].rising(now, stats.Garbled) {
+	switch {
+	case s.health.garbled[t.slot].rising(now, stats.Garbled):
 		warn(BadRepairs, "loses packets that the sender resends as noise, and freezes until its next keyframe each time; "+
 			"update the encoder (OBS 30.1 has this fault), or use a cleaner uplink")
-	} else if unrepaired && explainsLoss(s.health.overflowedAt, s.health.losses[t.slot].at) {
+	case unrepaired && explainsLoss(s.health.overflowedAt, s.health.losses[t.slot].at):
 		warn(OriginOverloaded, "has lost packets while this origin's own socket overflowed; move senders to another origin, or raise net.core.rmem_max")
-	} else if unrepaired {
+	case unrepaired:
 		warn(NoRepair, "loses packets that the sender does not send again, and freezes until its next keyframe each time; "+
 			"turn on retransmission (NACK), or use a cleaner uplink")
 	}
