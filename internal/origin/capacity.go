@@ -12,7 +12,7 @@ const (
 	// loadSampleEvery is how often the origin measures its senders' load, and loadMemory how long a sample counts.
 	loadSampleEvery, loadMemory = 250 * time.Millisecond, time.Second
 	// fullLoad is the load from which an origin takes no more senders. The rest is for keyframes that come together.
-	fullLoad = 0.7
+	fullLoad = 0.75
 	// saturatedLoad shows that a backlog is building, and not by how much the senders are too many.
 	saturatedLoad = 0.97
 	// predictableLoad is the load from which it is about proportional to the number of senders.
@@ -39,16 +39,17 @@ type loadSample struct {
 type capacity struct {
 	load      float64 // smoothed
 	latest    float64 // the latest sample's
-	senders   int
+	senders   float64 // smoothed likewise
 	sampledAt mono.Time
 	shedAt    mono.Time // when it last had to close sessions; zero if never
 }
 
 // note takes a sample, and returns how many senders must go.
 func (c *capacity) note(now mono.Time, sample loadSample) (surplus int) {
-	c.load += (sample.load - c.load) * min(now.Sub(c.sampledAt).Seconds()/loadMemory.Seconds(), 1)
+	weight := min(now.Sub(c.sampledAt).Seconds()/loadMemory.Seconds(), 1)
+	c.load, c.senders = c.load+(sample.load-c.load)*weight, c.senders+(float64(sample.senders)-c.senders)*weight
 	sustained := min(sample.load, c.latest) // one sample may have held a stall
-	c.latest, c.senders, c.sampledAt = sample.load, sample.senders, now
+	c.latest, c.sampledAt = sample.load, now
 	if sustained >= saturatedLoad {
 		surplus = (sample.newcomers + 1) / 2
 	}
@@ -69,17 +70,18 @@ func (c *capacity) current(now mono.Time) float64 {
 	return c.load
 }
 
-// admit returns a refusal, or nil if there is room for a sender beside those that are too new to have been measured.
-func (c *capacity) admit(now mono.Time, unmeasured int) error {
+// admit returns a refusal, or nil if there is room for one more session. Of those that it has, some are too new to have been measured.
+func (c *capacity) admit(now mono.Time, sessions, unmeasured int) error {
+	expected := c.current(now) * float64(sessions) / max(c.senders, 1)
 	switch {
-	case c.current(now) == 0:
+	case expected == 0:
 		return nil
-	case c.load >= fullLoad:
+	case min(c.load, expected) >= fullLoad:
 		return signal.Refuse(signal.Full, "this origin's senders take %.0f%% of the processor time that it has for them", 100*min(c.load, 1))
 	case c.shedAt != 0 && now.Sub(c.shedAt) < refuseAfterShedding:
 		return signal.Refuse(signal.Full, "this origin ran out of processor time for its senders in the last %.0f s", refuseAfterShedding.Seconds())
-	case c.shedAt != 0 && now.Sub(c.shedAt) < slowStartAfterShedding && unmeasured > c.senders/shedDivisor,
-		c.load >= predictableLoad && c.load*(1+float64(unmeasured)/float64(max(c.senders, 1))) >= fullLoad:
+	case c.shedAt != 0 && now.Sub(c.shedAt) < slowStartAfterShedding && unmeasured > (sessions-unmeasured)/shedDivisor,
+		unmeasured > 0 && c.load >= predictableLoad && expected >= fullLoad:
 		return signal.Refuse(signal.Unavailable, "this origin is measuring whether its %d newest senders leave it processor time for another", unmeasured)
 	}
 	return nil

@@ -60,7 +60,7 @@ func (h handler) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	} else if h.sender.mayLeave(now) {
 		conn.Close()
 	}
-	return now.Add(tickEvery - now.Sub(mono.Start)%tickEvery) // all senders together, so that the shard wakes once for them
+	return now.Add(tickEvery)
 }
 
 func (h handler) Closed() {

@@ -124,5 +124,5 @@ func (o *Origin) checkLoad(now mono.Time, request signal.PublishRequest) error {
 			unmeasured++
 		}
 	}
-	return o.capacity.admit(now, unmeasured)
+	return o.capacity.admit(now, len(o.sessions), unmeasured)
 }

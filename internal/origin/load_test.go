@@ -42,7 +42,7 @@ func TestAnOriginSaysWhetherItIsFullOrOnlyMeasuring(t *testing.T) {
 	}{
 		{loadSample{load: 0.02, senders: 1}, 63, "", 0},
 		{loadSample{load: 0.4, senders: 8, overflow: true}, 4, "", 0},
-		{loadSample{load: 0.4, senders: 8}, 7, signal.Unavailable, 0},
+		{loadSample{load: 0.4, senders: 8}, 8, signal.Unavailable, 0},
 		{loadSample{load: 0.9, senders: 8}, 0, signal.Full, 0},
 		{loadSample{load: 0.9, senders: 8, overflow: true}, 0, signal.Full, 2},
 		{loadSample{load: 1, senders: 8, newcomers: 6}, 0, signal.Full, 3},
@@ -53,10 +53,10 @@ func TestAnOriginSaysWhetherItIsFullOrOnlyMeasuring(t *testing.T) {
 			t.Errorf("%+v: one sample closes sessions", test)
 		}
 		surplus := c.note(mono.Start, test.sample)
-		if err := c.admit(mono.Start, test.unmeasured); err != nil {
+		if err := c.admit(mono.Start, test.sample.senders+test.unmeasured, test.unmeasured); err != nil {
 			got = signal.AsRefusal(err).Reason
 		}
-		if got != test.want || surplus != test.surplus || c.admit(mono.Start.Add(2*loadMemory), 0) != nil {
+		if got != test.want || surplus != test.surplus || c.admit(mono.Start, 0, 0) != nil {
 			t.Errorf("%+v: the reason is %q, and %d senders must go", test, got, surplus)
 		}
 	}
