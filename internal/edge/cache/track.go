@@ -8,6 +8,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/recent"
+	"spillway.example/spillway/internal/edge/meter"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -33,11 +34,6 @@ const (
 	beatTolerance = media.Second / 10
 	// answerWithin is how long after one requested keyframe the next can be had: the gate's window, and a round trip.
 	answerWithin = 5 * media.Second / 2
-
-	// rateMemory spans two usual groups, so that a keyframe moves the rate by only a few percent.
-	rateMemory = 4 * media.Second
-	// pauseAfter is the longest gap that counts in full, unless the one before was long too.
-	pauseAfter = media.Second / 4
 )
 
 // Frame is a media frame in its place on a track.
@@ -50,45 +46,32 @@ type Frame struct {
 
 // Track is one layer's recent frames, or the sound's.
 type Track struct {
-	slot       media.TrackID
-	opening    media.Position // of its first frame; set before it is listed as a layer
-	ring       [maxFrames]atomic.Pointer[Frame]
-	end        atomic.Int64          // one past the newest frame's number
-	newest     atomic.Pointer[Frame] // nil while empty
-	key        atomic.Pointer[Frame] // leads the latest group; nil if that has outgrown the track
-	cramped    atomic.Bool           // that group is about to
-	trailing   atomic.Int64          // since when another layer has been ahead; zero if none is
-	behind     atomic.Int64          // by how much, meanwhile
-	late       atomic.Int64          // by how much it always trails the quickest layer
-	gap        atomic.Int64          // between the last two frames, up to slowestFrames
-	rate       atomic.Int64
-	packetRate atomic.Int64
-	rise       riseMeter
-	nextKey    atomic.Int64 // where the next keyframe will be, if the shorter of the last two groups sets the period
-	offBeat    atomic.Bool  // the last two groups differ, so the latest keyframe may have been asked for
+	slot     media.TrackID
+	opening  media.Position // of its first frame; set before it is listed as a layer
+	ring     [maxFrames]atomic.Pointer[Frame]
+	end      atomic.Int64          // one past the newest frame's number
+	newest   atomic.Pointer[Frame] // nil while empty
+	key      atomic.Pointer[Frame] // leads the latest group; nil if that has outgrown the track
+	cramped  atomic.Bool           // that group is about to
+	trailing atomic.Int64          // since when another layer has been ahead; zero if none is
+	behind   atomic.Int64          // by how much, meanwhile
+	late     atomic.Int64          // by how much it always trails the quickest layer
+	gap      atomic.Int64          // between the last two frames, up to slowestFrames
+	meter.Traffic
+	nextKey atomic.Int64 // where the next keyframe will be, if the shorter of the last two groups sets the period
+	offBeat atomic.Bool  // the last two groups differ, so the latest keyframe may have been asked for
 
 	// The rest is the writer's.
-	transit             delayMeter
-	first               int64
-	bytes               int
-	pixels              int
-	interval            media.Position // between the last two frames, as counted
-	trailed             recent.Least[media.Position]
-	group               media.Position // between the last two keyframes
-	bits, packets, span float64        // decaying sums; span is in seconds
+	transit meter.Delay
+	first   int64
+	bytes   int
+	pixels  int
+	trailed recent.Least[media.Position]
+	group   media.Position // between the last two keyframes
 }
 
 // Slot returns the track's place in its publication.
 func (t *Track) Slot() media.TrackID { return t.slot }
-
-// Rate returns the track's recent payload rate in bit/s.
-func (t *Track) Rate() int { return int(t.rate.Load()) }
-
-// PacketRate returns the track's recent packets a second.
-func (t *Track) PacketRate() int { return int(t.packetRate.Load()) }
-
-// Rise returns the bit/s by which Rate lags behind a sender that has just raised its bitrate, or zero.
-func (t *Track) Rise() int { return int(t.rise.rise.Load()) }
 
 // Codec returns the codec of a track that has frames.
 func (t *Track) Codec() media.Codec { return t.newest.Load().Codec }
@@ -174,7 +157,7 @@ func (t *Track) add(now mono.Time, frame *media.Frame) {
 		t.opening = f.Position
 	}
 	transit := now.Sub(0) - f.Position.Duration()
-	f.delayed = transit - t.transit.add(now, transit-f.Age)
+	f.delayed = transit - t.transit.Add(now, transit-f.Age)
 	t.measure(f)
 	t.makeRoom(f)
 	t.cramped.Store(!f.Key && t.at(t.first) == t.key.Load() && (f.number-t.first > maxFrames-maxFrames/crampedOneIn || t.bytes > maxBytes-maxBytes/crampedOneIn))
@@ -212,22 +195,11 @@ func (t *Track) makeRoom(f *Frame) {
 func (t *Track) measure(f *Frame) {
 	elapsed, gap := media.Position(0), slowestFrames
 	if previous := t.newest.Load(); previous != nil {
-		gap = min(gap, f.Position-previous.Position)
-		// A pause is not a lower rate: taken for one, it would lure narrow links to the top layer.
-		elapsed = min(f.Position-previous.Position, rateMemory/2, max(4*t.interval, pauseAfter))
-	}
-	t.interval = elapsed
-	if !f.Key {
-		t.rise.add(f.Size(), elapsed, t.Rate())
+		elapsed = f.Position - previous.Position
+		gap = min(gap, elapsed)
 	}
 	t.gap.Store(int64(gap))
-	keep := 1 - float64(elapsed)/float64(rateMemory)
-	t.bits = t.bits*keep + float64(8*f.Size())
-	t.packets = t.packets*keep + float64(len(f.Payloads))
-	t.span = t.span*keep + elapsed.Duration().Seconds()
-	const shortest = 0.25 // seconds; a lone keyframe then stands for about its layer's rate
-	t.rate.Store(int64(t.bits / max(t.span, shortest)))
-	t.packetRate.Store(int64(t.packets/max(t.span, shortest) + 0.5))
+	t.Measure(f.Frame, elapsed)
 }
 
 // compare notes that some layer has reached a position.

@@ -26,7 +26,7 @@ func (n *nonces) WriteRTP(packets []gcm.Packet) {
 	for _, p := range packets {
 		var parsed rtp.Packet
 		plain := p.AppendPlain(nil)
-		if err := parsed.Unmarshal(plain); err != nil || len(plain) > 1200-gcm.TagSize || !bytes.Equal(parsed.Payload, p.Payload) {
+		if err := parsed.Unmarshal(plain); err != nil || len(plain) > 1200+4*(len(parsed.CSRC)/2)-gcm.TagSize || !bytes.Equal(parsed.Payload, p.Payload) {
 			n.Fatalf("a packet of %d bytes does not read back: %v", len(plain), err)
 		}
 		index := n.highest[parsed.SSRC].Nearest(parsed.SequenceNumber)
@@ -56,6 +56,9 @@ func TestNoNonceSealsTwoDifferentPackets(t *testing.T) {
 		for i := range tracks { // all are about to wrap
 			l := &tracks[i]
 			l.seq, l.rtx, w.highest[l.SSRC], w.highest[l.RTXSSRC] = 65000, 65500, 65000, 65500
+			if seed%3 == 0 {
+				l.NamePublications()
+			}
 		}
 		var b Batch
 		var account Account

@@ -1,4 +1,4 @@
-package cache
+package meter
 
 import (
 	"cmp"
@@ -16,8 +16,8 @@ const (
 	slowSpan, slowBy, slowSpans = 500 * time.Millisecond, 5 * time.Millisecond, 4
 )
 
-// delayMeter learns the time that a track's frames take to the origin, plus a constant.
-type delayMeter struct {
+// Delay learns the time that a track's frames take to the origin, plus a constant.
+type Delay struct {
 	least recent.Least[time.Duration]
 
 	since          mono.Time
@@ -25,9 +25,9 @@ type delayMeter struct {
 	rises          int           // in a row
 }
 
-// add takes a frame's transit time, and returns the quickest to compare it with. The frames of an encoder that runs
+// Add takes a frame's transit time, and returns the quickest to compare it with. The frames of an encoder that runs
 // slower than real time come ever later, and yet are fresh: to give one up would make none of the next any earlier.
-func (m *delayMeter) add(now mono.Time, transit time.Duration) time.Duration {
+func (m *Delay) Add(now mono.Time, transit time.Duration) time.Duration {
 	if m.since == 0 || now.Sub(m.since) >= slowSpan {
 		if m.rises++; m.running-m.ended < slowBy {
 			m.rises = 0

@@ -1,0 +1,49 @@
+// Package meter measures a track as its frames reach an edge: its bitrate, a rise of that, and its delay.
+package meter
+
+import (
+	"sync/atomic"
+
+	"spillway.example/spillway/internal/media"
+)
+
+const (
+	// rateMemory spans two usual groups, so that a keyframe moves the rate by only a few percent.
+	rateMemory = 4 * media.Second
+	// pauseAfter is the longest gap that counts in full, unless the one before was long too.
+	pauseAfter = media.Second / 4
+)
+
+// Traffic measures what a track carries. One goroutine adds frames, and any may read the figures. The zero value is ready.
+type Traffic struct {
+	rate, packetRate atomic.Int64
+	rise             riseMeter
+
+	interval            media.Position // between the last two frames, as counted
+	bits, packets, span float64        // decaying sums; span is in seconds
+}
+
+// Rate returns the recent payload rate in bit/s.
+func (t *Traffic) Rate() int { return int(t.rate.Load()) }
+
+// PacketRate returns the recent packets a second.
+func (t *Traffic) PacketRate() int { return int(t.packetRate.Load()) }
+
+// Rise returns the bit/s by which Rate lags behind a sender that has just raised its bitrate, or zero.
+func (t *Traffic) Rise() int { return int(t.rise.rise.Load()) }
+
+// Measure takes a frame, and its distance from the one before. That is zero for the first.
+func (t *Traffic) Measure(f *media.Frame, gap media.Position) {
+	// A pause is not a lower rate: taken for one, it would lure narrow links to the top layer.
+	t.interval = min(gap, rateMemory/2, max(4*t.interval, pauseAfter))
+	if !f.Key {
+		t.rise.add(f.Size(), t.interval, t.Rate())
+	}
+	keep := 1 - float64(t.interval)/float64(rateMemory)
+	t.bits = t.bits*keep + float64(8*f.Size())
+	t.packets = t.packets*keep + float64(len(f.Payloads))
+	t.span = t.span*keep + t.interval.Duration().Seconds()
+	const shortest = 0.25 // seconds; a lone keyframe then stands for about its layer's rate
+	t.rate.Store(int64(t.bits / max(t.span, shortest)))
+	t.packetRate.Store(int64(t.packets/max(t.span, shortest) + 0.5))
+}
