@@ -55,7 +55,6 @@ const (
 const (
 	// MaxPayload keeps a viewer's packet within 1,200 bytes with every header
 	// that an edge may add: RTP 12, CSRC 4, extensions 12, RTX 2, SRTP tag 16.
-	// During a drain, a keyframe that names its publication has a second CSRC, and may take 1,204.
 	MaxPayload = 1154
 	// MaxFramePayloads bounds a frame at about 2.3 MB. Browsers buffer no more packets than this.
 	MaxFramePayloads = 2048

@@ -68,7 +68,8 @@ func (h *header) set(l *DownTrack, f *sentFrame, rtx bool) {
 		b[end], h.numberAt = l.numberID<<4|1, uint8(end+1)
 		end += 4
 	}
-	if l.delayID != 0 && l.statesDelay(f) {
+	// Two CSRCs leave no room for the playout delay within 1,200 bytes. That happens only in a drain, and a browser keeps its last.
+	if l.delayID != 0 && l.statesDelay(f) && size < fixedHeader+8 {
 		element := uint32(l.delayID<<4|2) << 24
 		if l.unbuffered == 0 {
 			element |= playoutDelay

@@ -26,7 +26,7 @@ func (n *nonces) WriteRTP(packets []gcm.Packet) {
 	for _, p := range packets {
 		var parsed rtp.Packet
 		plain := p.AppendPlain(nil)
-		if err := parsed.Unmarshal(plain); err != nil || len(plain) > 1200+4*(len(parsed.CSRC)/2)-gcm.TagSize || !bytes.Equal(parsed.Payload, p.Payload) {
+		if err := parsed.Unmarshal(plain); err != nil || len(plain) > 1200-gcm.TagSize || !bytes.Equal(parsed.Payload, p.Payload) {
 			n.Fatalf("a packet of %d bytes does not read back: %v", len(plain), err)
 		}
 		index := n.highest[parsed.SSRC].Nearest(parsed.SequenceNumber)
