@@ -50,6 +50,8 @@ type Config struct {
 	Alias string // as in Peer
 	Zone  string
 	Tier  Tier
+	// Election is left zero, except by simulations.
+	Election tree.Election
 	// Listen is the UDP address of the node's links. Nobody dials an edge, which may leave it unset.
 	Listen netip.AddrPort
 	// Socket, if set, takes the place of Listen: a port that was opened with OpenPort before the fleet was told of it.

@@ -15,6 +15,7 @@ import (
 
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/fleet"
@@ -71,6 +72,8 @@ type Machine struct {
 	Gossip memberlist.Transport // on the same machine
 	// DroppedLogLines, if set, counts the lines for which the log had no room.
 	DroppedLogLines func() uint64
+	// Election is left zero, except by simulations.
+	Election tree.Election
 }
 
 // Start starts a node on the machine.

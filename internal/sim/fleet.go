@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/host"
+	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/node"
 	"spillway.example/spillway/internal/ops/launch"
@@ -111,6 +112,9 @@ func (w *world) boot(s *server) {
 	path.Delay = cmp.Or(path.Delay, 500*time.Microsecond)
 	s.machine, s.down, s.counted = w.network.Add(s.addr, path, costs), false, simnet.Usage{}
 	machine := node.Machine{Host: host.Host{Simulated: s.machine}, Gossip: must(s.machine.Gossip(gossipPort))}
+	if w.randomElections {
+		machine.Election = tree.RandomElection(w.random)
+	}
 	s.logLevel = new(slog.LevelVar)
 	s.node = must(machine.Start(config, w.ring, w.newLog(s.logLevel)))
 	if s.role == "edge" {

@@ -58,7 +58,29 @@ func twinsPathHolds(w *world) {
 	}
 }
 
+// randomElections strikes one encoder's origins and paths, in a fleet whose nodes draw the election's times at random.
+func randomElections(w *world) {
+	w.randomElections = true
+	primary, standby := w.startTwins(2, between(w, 5*time.Millisecond, 100*time.Millisecond))
+	crowd := w.seat(4, 1)
+	w.restless(crowd, time.Minute)
+	for range 6 {
+		side, lasts := between(w, 0, 1), between(w, 200*time.Millisecond, 5*time.Second)
+		mend := oneOf(w, w.kill, w.pause, func(origin *server) func() { return w.divide([]*server{origin, w.edges[side]}) }, func(*server) func() {
+			oneOf(w, primary, standby).machine.Hold(oneOf(w, 0, lasts), lasts)
+			return func() {}
+		})(w.origins[side])
+		time.Sleep(lasts)
+		mend()
+		time.Sleep(between(w, 0, 8*time.Second))
+	}
+	if len(crowd[0].framesIn(since(0))) == 0 {
+		panic("nothing was played, so nothing was judged")
+	}
+}
+
 func init() {
+	schedules["random-elections"] = schedule{randomElections, 40}
 	schedules["twin-leaves"] = schedule{twinLeaves, 20}
 	schedules["twins-origin-fails"] = schedule{twinsOriginFails, 40}
 	schedules["twins-path-holds"] = schedule{twinsPathHolds, 20}

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
+	"slices"
+	"strings"
 	"testing/synctest"
 	"time"
 
@@ -33,6 +35,7 @@ type world struct {
 	viewers                audience
 	clients                uint32              // how many addresses they have been given
 	watching               map[netip.Addr]bool // the viewers' addresses
+	randomElections        bool                // each node draws its own, so only P1 to P3 are judged
 	migrate                bool                // every schedule runs with --migrate
 	cutOff                 map[*simnet.Machine]reach
 	side                   map[netip.Addr]int // of a cut between nodes, from 1
@@ -85,6 +88,9 @@ func (w *world) step(format string, args ...any) { w.log.Info(">>> " + fmt.Sprin
 
 // failf notes something that should have held.
 func (w *world) failf(format string, args ...any) {
+	if promise, _, _ := strings.Cut(format, ":"); w.randomElections && !slices.Contains([]string{"P1", "P2", "P3"}, promise) {
+		return
+	}
 	w.failures = append(w.failures, fmt.Sprintf(format, args...))
 }
 

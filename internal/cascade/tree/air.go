@@ -14,8 +14,6 @@ import (
 const (
 	// carriedWithin is how recently a child must have named a stream for it to count as live. It outlasts a few lost reports.
 	carriedWithin = 500 * time.Millisecond
-	// vacantAfter is how long reports must come without one that has the stream delivering. It lets every child have its turn.
-	vacantAfter = beatsPerRound*beatInterval + beatInterval
 	// starvedAfter is longer than a failover to another parent takes to make up what is missing.
 	starvedAfter = time.Second
 )
@@ -96,7 +94,7 @@ func (n *Node) vacant(now mono.Time, r *record) bool {
 	if !r.air.ended {
 		quietSince = max(quietSince, r.air.deliveringAt)
 	}
-	return n.informed(now) && n.informedAt.Sub(quietSince) >= vacantAfter && (r.feed == nil || r.feed.endedAt != 0 || now >= r.feed.leaseEnd)
+	return n.informed(now) && n.informedAt.Sub(quietSince) >= n.Election.VacantAfter && (r.feed == nil || r.feed.endedAt != 0 || now >= r.feed.leaseEnd)
 }
 
 // onAir lists the streams that the node carries or has heard a bid for.
@@ -106,7 +104,7 @@ func (n *Node) onAir(now mono.Time) (list []wire.OnAir) {
 		if r.feed != nil {
 			item = r.feed.onAir(now)
 		}
-		if now.Sub(r.bidAt) < silence {
+		if now.Sub(r.bidAt) < n.Election.BidLife {
 			item.Bid = r.bid
 		}
 		if now.Sub(r.standbyAt) < silence {
@@ -166,7 +164,7 @@ func (n *Node) takeClaim(now mono.Time, claim wire.Claim) {
 	if claim.Session == 0 {
 		return
 	}
-	if lapsed := r.bid.Session == 0 || now.Sub(r.bidAt) >= silence; lapsed || claim.Beats(r.bid) {
+	if lapsed := r.bid.Session == 0 || now.Sub(r.bidAt) >= n.Election.BidLife; lapsed || claim.Beats(r.bid) {
 		n.airChanged = n.airChanged || lapsed || claim.Bid != r.bid
 		r.bid, r.bidAt = claim.Bid, now
 	}

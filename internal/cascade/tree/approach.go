@@ -1,8 +1,6 @@
 package tree
 
 import (
-	"time"
-
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/media"
@@ -10,13 +8,6 @@ import (
 
 // A sender that replaces another at once may make no second keyframe for a long time, and its first is of use only if it
 // follows all that was shown. So it bids as its handshake begins, and that waits until the other's frames are held back.
-
-const (
-	// firstLag is allowed for a sender's first keyframe, from capture until it is whole.
-	firstLag = 200 * time.Millisecond
-	// longestApproach bounds the handshake's wait, and approachLife a bid that no frame follows.
-	longestApproach, approachLife = 800 * time.Millisecond, 3 * time.Second
-)
 
 // Approach is called as the sender's handshake begins, and again for as long as it reports that the handshake must wait.
 func (p *Publication) Approach(now mono.Time) (waits bool) {
@@ -29,21 +20,21 @@ func (p *Publication) Approach(now mono.Time) (waits bool) {
 		p.bidsAhead, p.node.announceDue = true, true
 	}
 	overlaps := p.approaches(now) || r.air.ended && !p.carriesOn(now) && p.room(now, heldFrame{captured: now}) <= 0
-	return overlaps && now.Sub(p.approachedAt) < longestApproach && now.Sub(r.shownUntil(now)) <= unknownLag
+	return overlaps && now.Sub(p.approachedAt) < p.node.Election.LongestApproach && now.Sub(r.shownUntil(now)) <= unknownLag
 }
 
 // approaches reports whether the sender has yet to bring a frame, and will take the stream from one that is delivering when it does.
 // One that may trail is not held back, since its first keyframe will be skipped anyway.
 func (p *Publication) approaches(now mono.Time) bool {
 	air := &p.record.air
-	return p.approachedAt != 0 && now.Sub(p.approachedAt) < approachLife && p.frameAt == 0 && !p.ended &&
+	return p.approachedAt != 0 && now.Sub(p.approachedAt) < p.node.Election.ApproachLife && p.frameAt == 0 && !p.ended &&
 		!air.ended && air.delivering(now) && !p.outranked(now) && p.displaces(now, 0) && p.rank.Trail.OrDefault() == 0
 }
 
 // advanceBid is the bid of a sender that approaches.
 func (p *Publication) advanceBid(now mono.Time) wire.Bid {
 	bid := p.challenge(now)
-	bid.Delay = p.delayFor(now, firstLag)
+	bid.Delay = p.delayFor(now, p.node.Election.FirstLag)
 	return bid
 }
 

@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// A sender counts as delivering for leastLease after each frame: longer than a repair takes, and short enough for
-	// its standby to be on air within a second. One whose frames are rarer, as of a still screen, gets up to longestLease.
-	leastLease, longestLease = 450 * time.Millisecond, 5 * time.Second
 	// PictureWait is how long sound waits for its sender's picture, or for any other sender, before it goes on air without.
 	PictureWait = 1500 * time.Millisecond
 	// After a soundBreak the whole encoder has paused, and its picture has that wait anew.
@@ -64,7 +61,7 @@ func (d *delivery) counts(frame *media.Frame) bool {
 	return frame.Track != media.Audio || d.lead == media.Audio
 }
 
-func (d *delivery) note(now mono.Time, frame *media.Frame, captured mono.Time) {
+func (d *delivery) note(now mono.Time, e *Election, frame *media.Frame, captured mono.Time) {
 	if d.frameAt == 0 && (frame.Track != media.Audio || frame.Alone) {
 		d.lead, d.frameAt = frame.Track, now
 	}
@@ -76,10 +73,10 @@ func (d *delivery) note(now mono.Time, frame *media.Frame, captured mono.Time) {
 		return
 	}
 	// The layers of one picture come together, and say nothing of the frame rate.
-	if gap := now.Sub(d.frameAt); gap > leastLease/2 || frame.Track == d.lead && gap > 0 {
-		d.leaseEnd, d.gap = max(d.leaseEnd, now.Add(min(min(gap, d.gap)*3/2, longestLease))), gap
+	if gap := now.Sub(d.frameAt); gap > e.Lease/2 || frame.Track == d.lead && gap > 0 {
+		d.leaseEnd, d.gap = max(d.leaseEnd, now.Add(min(min(gap, d.gap)*3/2, e.LongestLease))), gap
 	}
-	d.frameAt, d.frameLag, d.leaseEnd = now, min(now.Sub(captured), LongestLag), max(d.leaseEnd, now.Add(leastLease))
+	d.frameAt, d.frameLag, d.leaseEnd = now, min(now.Sub(captured), LongestLag), max(d.leaseEnd, now.Add(e.Lease))
 	if frame.Key {
 		d.keyAt, d.keyLag = now, d.frameLag
 	}
@@ -87,8 +84,8 @@ func (d *delivery) note(now mono.Time, frame *media.Frame, captured mono.Time) {
 
 // sendingFor returns how long the sender has been fit to go on air, or false if it is not. One
 // that can be asked for a keyframe is fit even though its chain is broken, as a standby's will be.
-func (d *delivery) sendingFor(now mono.Time, s Sending) (time.Duration, bool) {
-	if now >= d.leaseEnd && (!s.Askable && !s.Retry || now.Sub(s.HeardAt) >= leastLease) {
+func (d *delivery) sendingFor(now mono.Time, e *Election, s Sending) (time.Duration, bool) {
+	if now >= d.leaseEnd && (!s.Askable && !s.Retry || now.Sub(s.HeardAt) >= e.Lease) {
 		d.since = 0
 		return 0, false
 	}

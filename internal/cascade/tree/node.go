@@ -12,6 +12,7 @@
 package tree
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -59,6 +60,8 @@ type Config struct {
 	Sink    Sink // an edge's
 	Random  *rand.Rand
 	Log     *slog.Logger
+
+	Election Election // zero for the default
 }
 
 // Node is one origin, relay or edge. Only one goroutine may use it at a time.
@@ -92,6 +95,7 @@ type Node struct {
 
 // New returns a cold node.
 func New(config Config) *Node {
+	config.Election = cmp.Or(config.Election, defaultElection)
 	return &Node{
 		Config:     config,
 		refusals:   rate.Sometimes{First: 8, Interval: 10 * time.Second},

@@ -44,10 +44,10 @@ func (p *Publication) wasReplaced() bool {
 	return !p.rank.StandsBy && !p.aired && p.heedsCutoff && p.source.number < p.record.cutoff
 }
 
-// reviseCutoff is called while the publication is on air. Once viewers have had it for replacedAfter, it has replaced those that it outranks.
+// reviseCutoff is called while the publication is on air. Once viewers have had it for ReplacedAfter, it has replaced those that it outranks.
 func (p *Publication) reviseCutoff(now mono.Time) {
 	r := p.record
-	proven := r.air.epoch == p.epoch && r.air.delivering(now) && r.taken.frameAt.Sub(r.taken.startedAt) > replacedAfter
+	proven := r.air.epoch == p.epoch && r.air.delivering(now) && r.taken.frameAt.Sub(r.taken.startedAt) > p.node.Election.ReplacedAfter
 	if proven && r.epoch == p.epoch {
 		r.cutoff = max(r.cutoff, p.cutoff)
 	}

@@ -13,17 +13,6 @@ import (
 // The children, which hear every origin, name the best bid. The sender on air then lets its frames wait a little, so that it can
 // stop short of the bidder's next keyframe once that has come. Of the bidders, only the one that the children name is asked for keyframes.
 
-const (
-	// steadyAfter is how long a sender must have run without a break to take the stream from one that is delivering.
-	steadyAfter = 6 * time.Second
-	// yieldSlack is for a keyframe that is slower than the last, and for the ticks on which origins act.
-	yieldSlack = 60 * time.Millisecond
-	// yieldLife is ample for a yield to be obeyed, and for word of that to come back.
-	yieldLife = 2 * time.Second
-	// A bid whose sender is being asked, and has not got on air in claimLife, makes way for other bids for claimRest.
-	claimLife, claimRest = longestGroup, 3 * time.Second
-)
-
 // Orders are what an origin is to do about a sender.
 type Orders struct {
 	State  signal.SenderState
@@ -64,7 +53,15 @@ func (n *naming) note(now, sentAt mono.Time, named bool) {
 	n.last = max(n.last, sentAt)
 }
 
-func (n naming) stands(now mono.Time) bool { return n.since != 0 && now.Sub(n.last) < silence }
+// isNamed reports whether the children have the publication's bid for the best.
+func (p *Publication) isNamed(now mono.Time) bool {
+	return p.named.since != 0 && now.Sub(p.named.last) < p.node.Election.BidLife
+}
+
+// hasRival reports whether another sender's bid stands.
+func (p *Publication) hasRival(now mono.Time) bool {
+	return now.Sub(p.rivalAt) < p.node.Election.BidLife
+}
 
 // hear takes what a child says of the publication's stream.
 func (p *Publication) hear(now, sentAt mono.Time, said *wire.OnAir) {
@@ -82,8 +79,8 @@ func (p *Publication) Poll(now mono.Time, wall time.Time, s Sending) Orders {
 	if end := p.review(now, s); end != nil {
 		return Orders{End: end}
 	}
-	sendingFor, sending := p.sendingFor(now, s)
-	heard := sending || now.Sub(s.HeardAt) < leastLease
+	sendingFor, sending := p.sendingFor(now, &p.node.Election, s)
+	heard := sending || now.Sub(s.HeardAt) < p.node.Election.Lease
 	if p.waiting = !p.live() && !s.Behind && heard; !p.live() {
 		p.dropShown(now)
 		p.reviseBid(now, s, sending, sendingFor)
@@ -95,7 +92,7 @@ func (p *Publication) Poll(now mono.Time, wall time.Time, s Sending) Orders {
 	case p.live():
 		orders.State, orders.Wanted = signal.OnAir, p.Wanted(now)|uint8(keyframe.All&^p.opened)
 		orders.MayAsk = true
-	case p.asks && p.named.stands(now) && len(p.held) == 0 && p.nextKeyframeFollows(now):
+	case p.asks && p.isNamed(now) && len(p.held) == 0 && p.nextKeyframeFollows(now):
 		orders.MayAsk, orders.Wanted = true, uint8(keyframe.All)
 	}
 	if !p.live() {
@@ -125,8 +122,8 @@ func (p *Publication) nextKeyframeFollows(now mono.Time) bool {
 // reviseBid decides whether to claim the stream, and what the sender on air must do.
 func (p *Publication) reviseBid(now mono.Time, s Sending, sending bool, sendingFor time.Duration) {
 	n, r := p.node, p.record
-	if p.claimedAt != 0 && now.Sub(p.claimedAt) > claimLife+p.trail {
-		p.restUntil = now.Add(claimRest)
+	if p.claimedAt != 0 && now.Sub(p.claimedAt) > p.node.Election.ClaimLife+p.trail {
+		p.restUntil = now.Add(p.node.Election.ClaimRest)
 	}
 	var bid wire.Bid
 	vacant := n.vacant(now, r)
@@ -138,13 +135,14 @@ func (p *Publication) reviseBid(now mono.Time, s Sending, sending bool, sendingF
 		bid = p.challenge(now)
 	case vacant:
 		bid = wire.Bid{Session: p.id, Priority: p.rank.Priority}
+	case p.source.restarts(r.air.source, r.lastFrameAt(now)): // a bid would hold back the frame that shows the two to be connected together
 	case sending && !s.Late && r.air.carried(now) && p.displaces(now, sendingFor):
 		bid = p.challenge(now)
 	}
 	if vacant && bid.Session != 0 && !s.Late && p.followsSound(now) { // the sound could not wait as long as a late one needs
 		priority := bid.Priority
 		bid = p.challenge(now)
-		bid.Priority, bid.Delay = priority, max(bid.Delay, p.delayFor(now, firstLag))
+		bid.Priority, bid.Delay = priority, max(bid.Delay, p.delayFor(now, p.node.Election.FirstLag))
 	}
 	n.announceDue = n.announceDue || bid.Session != 0 && (p.bid.Session == 0 || bid.Yield != p.bid.Yield)
 	if bid != p.bid {
@@ -175,7 +173,7 @@ func (p *Publication) challenge(now mono.Time) wire.Bid {
 		return bid
 	}
 	bid.Delay = max(p.bid.Delay, p.delayFor(now, p.lag()))
-	if p.yieldAt != 0 && now.Sub(p.yieldAt) > yieldLife {
+	if p.yieldAt != 0 && now.Sub(p.yieldAt) > p.node.Election.YieldLife {
 		p.held = nil
 	}
 	// A sender that has to be stopped has not gone, so this one is no restart of it.
@@ -186,7 +184,7 @@ func (p *Publication) challenge(now mono.Time) wire.Bid {
 
 // delayFor returns how long the frames on air must wait, if a keyframe that follows them takes so long from capture.
 func (p *Publication) delayFor(now mono.Time, lag time.Duration) time.Duration {
-	return unknownLag + lag + p.node.farthestChild(now) + yieldSlack
+	return unknownLag + lag + p.node.farthestChild(now) + p.node.Election.YieldSlack
 }
 
 // holdWhile keeps the time since which a condition has held, or zero.

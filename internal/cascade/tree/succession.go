@@ -12,10 +12,6 @@ import (
 // Only a higher priority, or a newer sender without one, displaces a sender that is delivering. A session is closed only on proof.
 
 const (
-	// replacedAfter is how long a successor's frames must span before a sender is told to stay away. The backlog of a dead session is over sooner.
-	replacedAfter = time.Second
-	// holdsFor is how long a silent sender keeps those without a priority off the air. A still screen sends a frame a second.
-	holdsFor = 2 * time.Second
 	// Each try of a sender whose frames do not arrive costs viewers seconds, so the tries become rare.
 	shortestShun, longestShun = 30 * time.Second, 8 * time.Minute
 )
@@ -75,7 +71,7 @@ func (s source) follows(other source) bool {
 // streamHeld reports whether another sender has the stream, and may still be sending. Sound that waits for a first picture holds nothing.
 func (p *Publication) streamHeld(now mono.Time) bool {
 	air := &p.record.air
-	return air.sender != p.source.sender && !air.ended && air.carried(now) && (air.delivering(now) || (air.delivered || air.aired.VideoAt != 0) && now.Sub(air.frameAt) < holdsFor)
+	return air.sender != p.source.sender && !air.ended && air.carried(now) && (air.delivering(now) || (air.delivered || air.aired.VideoAt != 0) && now.Sub(air.frameAt) < p.node.Election.HoldsFor)
 }
 
 // outranked reports whether a sender that cannot stand by finds one on air that it may not displace.
@@ -93,7 +89,7 @@ func (p *Publication) displaces(now mono.Time, sendingFor time.Duration) bool {
 	case !p.rank.StandsBy && (!p.aired || air.priority == p.rank.Priority):
 		return true // since it is not outranked
 	}
-	return air.priority < p.rank.Priority && sendingFor >= steadyAfter
+	return air.priority < p.rank.Priority && sendingFor >= p.node.Election.SteadyAfter
 }
 
 // refusal says why a sender is outranked.
@@ -116,7 +112,7 @@ func (p *Publication) review(now mono.Time, s Sending) error {
 	}
 	if p.Superseded() {
 		unseen := air.epoch == p.epoch // nobody carries what has superseded it
-		if now.Sub(p.record.air.starvedAt) < steadyAfter {
+		if now.Sub(p.record.air.starvedAt) < p.node.Election.SteadyAfter {
 			p.shunned.again(now)
 		}
 		p.withdraw(now)
@@ -136,7 +132,7 @@ func (p *Publication) review(now mono.Time, s Sending) error {
 		return errReplaced
 	}
 	holdWhile(&p.outrankedAt, p.outranked(now), now)
-	if p.outrankedAt != 0 && air.frameAt.Sub(p.outrankedAt) > replacedAfter {
+	if p.outrankedAt != 0 && air.frameAt.Sub(p.outrankedAt) > p.node.Election.ReplacedAfter {
 		return p.refusal()
 	}
 	return nil

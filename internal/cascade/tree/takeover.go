@@ -45,7 +45,7 @@ type heldFrame struct {
 // Deliver takes a sender's next frame, whose chain must be whole, and passes it down the tree if the sender is on air. The
 // frame's position may count from anywhere, and is changed. Captured is no later than any origin can have had its picture.
 func (p *Publication) Deliver(now mono.Time, wall time.Time, frame *media.Frame, captured mono.Time) {
-	p.note(now, frame, captured)
+	p.note(now, &p.node.Election, frame, captured)
 	digest := p.sampler.Digest(frame)
 	if !p.live() && frame.Key && frame.Track != media.Audio {
 		p.held = slices.DeleteFunc(p.held, func(f heldFrame) bool { return f.Track == frame.Track })
@@ -69,11 +69,11 @@ func (p *Publication) giveWay(now mono.Time, bid wire.Bid) {
 		p.delay = 0
 	}
 	if bid.Delay > 0 {
-		p.delay, p.delayUntil = max(p.delay, bid.Delay+p.node.farthestChild(now)), now.Add(silence)
+		p.delay, p.delayUntil = max(p.delay, bid.Delay+p.node.farthestChild(now)), now.Add(p.node.Election.BidLife)
 	}
 	if bid.Yield {
 		p.node.announceDue = p.node.announceDue || now >= p.stopUntil
-		p.stopUntil, p.feed.leaseEnd = now.Add(silence), now
+		p.stopUntil, p.feed.leaseEnd = now.Add(p.node.Election.BidLife), now
 	}
 }
 
@@ -98,7 +98,7 @@ func (p *Publication) forward(now mono.Time, f heldFrame) {
 		p.opened |= keyframe.Only(f.Track)
 	}
 	// Sound without its picture would leave no moment for a standby to begin at, unless it waits for that one's bid.
-	stalled := !p.counts(f.Frame) && now >= p.leaseEnd && now.Sub(p.rivalAt) < silence
+	stalled := !p.counts(f.Frame) && now >= p.leaseEnd && p.hasRival(now)
 	if p.opened == keyframe.Only(media.Audio) && !p.counts(f.Frame) {
 		f.Alone, f.Layers, stalled = true, 1, stalled && now >= p.delayUntil
 	}
@@ -170,7 +170,7 @@ func (p *Publication) startsBySound(now mono.Time) bool {
 	outwaited := now.Sub(r.shownUntil(now)) >= trail.SettleTime+heldSound
 	// One that is only still may change at any moment. One whose sound has stopped as well may have stalled, and would come back without its chain.
 	gone := r.air.ended || !r.air.carried(now) || r.air.sender == p.source.sender || r.air.sounds && outwaited
-	return gone && p.lead != media.Audio && !p.waiting && now.Sub(p.rivalAt) >= silence && now.Sub(max(p.frameAt, p.soundBackAt, p.source.sessionAt, r.shownUntil(now))) > PictureWait
+	return gone && p.lead != media.Audio && !p.waiting && !p.hasRival(now) && now.Sub(max(p.frameAt, p.soundBackAt, p.source.sessionAt, r.shownUntil(now))) > PictureWait
 }
 
 // dropShown leaves a sender that is off the air only the frames from its first keyframe that follows all that was shown.
@@ -201,8 +201,8 @@ func (p *Publication) takeOver(now mono.Time, wall time.Time) {
 	}
 	carriesOn, vacant := p.carriesOn(now), n.vacant(now, r)
 	// A better bid that crossed ours is heard of within two round trips.
-	won := vacant && p.bid.Session != 0 && p.named.stands(now) && now.Sub(p.named.since) >= 2*n.farthestChild(now)
-	unopposed := now.Sub(p.rivalAt) >= silence && (carriesOn || vacant && (!p.rank.StandsBy || !p.counts(p.held[0].Frame)))
+	won := vacant && p.bid.Session != 0 && p.isNamed(now) && now.Sub(p.named.since) >= 2*n.farthestChild(now)
+	unopposed := !p.hasRival(now) && (carriesOn || vacant && (!p.rank.StandsBy || !p.counts(p.held[0].Frame)))
 	// The sender on air may be going on at this very keyframe. Edges would drop our copy as shown, and its own with its publication.
 	// So the keyframe is held until a child has had time to say so.
 	mayGoOn := !carriesOn && !r.air.ended && r.air.carried(now) && now.Sub(p.readyAt) < p.newsWithin(now)

@@ -32,7 +32,7 @@ type decoder struct {
 
 func (d *decoder) decode(w *world, who string, frame *media.Frame, stamp media.Position) {
 	fail := func(what string) {
-		w.require(false, "%s got %s: track %d, %+v after %+v", who, what, frame.Track, truthOf(frame.Payloads[0]), d.last)
+		w.requireSafety(false, "%s got %s: track %d, %+v after %+v", who, what, frame.Track, truthOf(frame.Payloads[0]), d.last)
 	}
 	t := truthOf(frame.Payloads[0])
 	for i, payload := range frame.Payloads {
@@ -78,7 +78,7 @@ func (s *sink) tracks(id media.StreamID) *[media.Tracks]decoder {
 
 func (s *sink) Frame(now mono.Time, id media.StreamID, frame *media.Frame) {
 	if s.Publication(id) == nil {
-		s.host.world.require(false, "%s got a frame outside any publication", s.host.Name)
+		s.host.world.requireSafety(false, "%s got a frame outside any publication", s.host.Name)
 	}
 	s.tracks(id)[frame.Track].decode(s.host.world, s.host.Name, frame, frame.Position)
 	s.Store.Frame(now, id, frame)

@@ -29,53 +29,55 @@ func (w *world) connect(e encoding, ranks ...signal.Rank) (connections []*sender
 
 // TestRandomFaultsOfOneEncodersConnections has two connections carry the same pictures, so that any step back shows.
 func TestRandomFaultsOfOneEncodersConnections(t *testing.T) {
-	eachSeed(t, *schedules/8, func(w *world) {
-		w.delay = everywhere(pick(w, []time.Duration{2 * time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond}))
-		if w.random.IntN(2) == 0 {
-			machines := 2 + w.random.IntN(2)
-			w.build(shape{origins: machines, edges: machines})
-			w.combine()
-		} else {
-			w.build(shape{origins: 2, relays: w.random.IntN(3), edges: 3})
-		}
-		if w.random.IntN(3) == 0 {
-			pick(w, w.origins).skew = w.upTo(8*time.Second) - 4*time.Second
-		}
-		e := pick(w, []encoding{stockEncoder, browser, thin})
-		if e.deaf {
-			e.keyInterval = pick(w, []time.Duration{500 * time.Millisecond, time.Second, 2 * time.Second})
-		}
-		ranks := pick(w, pairings)
-		connections := w.connect(e, ranks[:]...)
-		for _, s := range connections {
-			s.stock, s.dialAt = w.random.IntN(2) == 0, w.now.Add(w.upTo(3*time.Second))
-		}
-		pick(w, connections).lag = w.upTo(240 * time.Millisecond)
-		pick(w, connections).delay = w.upTo(300*time.Millisecond) * time.Duration(w.random.IntN(2))
-		w.run(w.upTo(5*time.Second) + 100*time.Millisecond)
-		w.addViewers()
-		if w.random.IntN(2) == 0 {
-			w.askAlways()
-		}
+	eachSeed(t, *schedules/8, (*world).connectionFaults)
+}
 
-		var healed time.Duration
-		for range 1 + w.random.IntN(6) {
-			from, length := w.upTo(2*faultsFor), w.upTo(pick(w, []time.Duration{time.Second, 3 * time.Second, 6 * time.Second}))
-			w.after(from, func() { w.after(length, w.connectionFault(connections, length)) })
-			healed = max(healed, from+length)
-		}
-		w.run(healed)
-		w.awaitLapses()
-		w.run(3 * recovery)
+func (w *world) connectionFaults() {
+	w.delay = everywhere(pick(w, []time.Duration{2 * time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond}))
+	if w.random.IntN(2) == 0 {
+		machines := 2 + w.random.IntN(2)
+		w.build(shape{origins: machines, edges: machines})
+		w.combine()
+	} else {
+		w.build(shape{origins: 2, relays: w.random.IntN(3), edges: 3})
+	}
+	if w.random.IntN(3) == 0 {
+		pick(w, w.origins).skew = w.upTo(8*time.Second) - 4*time.Second
+	}
+	e := pick(w, []encoding{stockEncoder, browser, thin})
+	if e.deaf {
+		e.keyInterval = pick(w, []time.Duration{500 * time.Millisecond, time.Second, 2 * time.Second})
+	}
+	ranks := pick(w, pairings)
+	connections := w.connect(e, ranks[:]...)
+	for _, s := range connections {
+		s.stock, s.dialAt = w.random.IntN(2) == 0, w.now.Add(w.upTo(3*time.Second))
+	}
+	pick(w, connections).lag = w.upTo(240 * time.Millisecond)
+	pick(w, connections).delay = w.upTo(300*time.Millisecond) * time.Duration(w.random.IntN(2))
+	w.run(w.upTo(5*time.Second) + 100*time.Millisecond)
+	w.addViewers()
+	if w.random.IntN(2) == 0 {
+		w.askAlways()
+	}
 
-		w.requireFlow(2*time.Second, 400*time.Millisecond)
-		if ranks[0].Priority > ranks[1].Priority {
-			w.requireStates(connections[0], connections[1])
-		}
-		for _, v := range w.viewers {
-			w.require(w.now.Sub(v.arrivedAt) < time.Second, "a viewer on %s has no picture", v.edge.Name)
-		}
-	})
+	var healed time.Duration
+	for range 1 + w.random.IntN(6) {
+		from, length := w.upTo(2*faultsFor), w.upTo(pick(w, []time.Duration{time.Second, 3 * time.Second, 6 * time.Second}))
+		w.after(from, func() { w.after(length, w.connectionFault(connections, length)) })
+		healed = max(healed, from+length)
+	}
+	w.run(healed)
+	w.awaitLapses()
+	w.run(3 * recovery)
+
+	w.requireFlow(2*time.Second, 400*time.Millisecond)
+	if ranks[0].Priority > ranks[1].Priority {
+		w.requireStates(connections[0], connections[1])
+	}
+	for _, v := range w.viewers {
+		w.require(w.now.Sub(v.arrivedAt) < time.Second, "a viewer on %s has no picture", v.edge.Name)
+	}
 }
 
 // connectionFault begins a fault of the given length, and returns what ends it.
@@ -105,9 +107,11 @@ func (w *world) connectionFault(connections []*sender, length time.Duration) (he
 	case 2:
 		cut := pick(w, []link.Direction{link.Up, link.Down, link.Both})
 		log.Info("isolate", "node", h.Name, "direction", cut)
+		w.separated = true
 		each(func(h *host) { w.impairAll(h, link.Settings{Cut: cut}) })
 		return func() { each(func(h *host) { w.impairAll(h, link.Settings{}) }) }
 	case 3:
+		w.separated = true
 		return w.partition()
 	case 4:
 		return w.delayOneWay(h)

@@ -68,8 +68,14 @@ func (h *host) start() {
 	w := h.world
 	h.kill()
 	h.ends, h.sink = map[tree.LinkID]*end{}, newSink(h)
+	var election tree.Election
+	if w.randomElections {
+		election = tree.RandomElection(w.random)
+		w.log(h.Name).Info("drawn", "election", election)
+	}
 	node := tree.New(tree.Config{
-		Name: h.Name, Zone: h.Zone, Tier: h.Tier, Network: h, Sink: h.sink,
+		Election: election,
+		Name:     h.Name, Zone: h.Zone, Tier: h.Tier, Network: h, Sink: h.sink,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Log: w.log(h.Name),
 	})
 	h.node = node

@@ -91,6 +91,8 @@ type sender struct {
 	holds bool          // its path holds them, until release
 	held  []func()
 
+	askedAsLone bool // its last request needed no permit
+
 	queue     []instant
 	number    uint32
 	published int
@@ -203,6 +205,7 @@ func (s *sender) askForKeyframes(c *session, orders tree.Orders) {
 	c.gate.OffAir = orders.State != signal.OnAir
 	due := c.gate.Due(now, keyframe.Layers(orders.Wanted)|^c.chained)
 	if c.gate.VideoAt() != 0 && c.asker.Step(now, &c.down, due != 0 && orders.MayAsk && !orders.Silent, orders.Shared) {
+		s.askedAsLone = !orders.Shared && !s.rank.StandsBy
 		c.down.send(s.ask)
 		c.gate.Sent(now, due, c.asker.Sent(now, &c.down))
 	}
@@ -215,9 +218,9 @@ func (s *sender) ask() {
 	}
 	w := s.world
 	w.log(s.stream.Stream).Info("asked for a keyframe", "origin", s.session.origin.Name)
-	// The manual requires priorities on all of an encoder's connections. Some tests of order do without them.
-	unranked := w.separated && s.askedBy != nil && s.askedBy != s && (!s.rank.StandsBy || !s.askedBy.rank.StandsBy)
-	w.require(w.now.Sub(s.askedAt) >= 2*time.Second || unranked, "%s got two keyframe requests within %v", s.stream, w.now.Sub(s.askedAt))
+	// The manual requires priorities on all of an encoder's connections, since a split can keep one without from hearing of the others.
+	unranked := w.separated && s.askedBy != nil && s.askedBy != s && (s.askedAsLone || s.askedBy.askedAsLone)
+	w.requireSafety(w.now.Sub(s.askedAt) >= 2*time.Second || unranked, "%s got two keyframe requests within %v", s.stream, w.now.Sub(s.askedAt))
 	s.askedAt, s.askedBy = w.now, s
 	if s.requests++; !s.deaf && s.slow == 0 {
 		clear(s.keyAt[:])

@@ -51,7 +51,8 @@ type world struct {
 	delay                  func(a, b *host) time.Duration
 	lastLink               tree.LinkID
 
-	separated bool // no edge hears two origins
+	randomElections bool // each node draws its own, so only P1 to P3 are judged
+	separated       bool // at some time no edge may have heard two origins
 
 	failure error
 }
@@ -159,8 +160,13 @@ func (w *world) run(d time.Duration) {
 	w.now = end
 }
 
-// require records the run's first failure.
+// require is requireSafety for what may depend on the election's times.
 func (w *world) require(ok bool, format string, args ...any) {
+	w.requireSafety(ok || w.randomElections, format, args...)
+}
+
+// requireSafety records the run's first failure.
+func (w *world) requireSafety(ok bool, format string, args ...any) {
 	if !ok && w.failure == nil {
 		w.failure = fmt.Errorf("at %v: %s", w.elapsed(), fmt.Sprintf(format, args...))
 	}
