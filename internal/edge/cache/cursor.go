@@ -14,11 +14,15 @@ const (
 	// browsers take without a freeze. What a late tick has missed, up to burst, goes at once.
 	catchUp = 3
 	burst   = 100 * time.Millisecond
+	// longestStep is the most that the time between two cached frames counts for in catching up.
+	longestStep = catchUp * media.Second * media.Position(burst) / media.Position(time.Second)
 	// maxLag is how far behind a viewer may be before it skips to a newer keyframe.
 	// It is longer than a relay's failover, which must cost no frame.
 	maxLag = 700 * media.Second / 1000
 	// oldGroup is the age at which a periodic keyframe is no longer worth waiting for.
 	oldGroup = 3 * media.Second
+	// freshenWithin is how soon after a frame a request may go that only shortens a viewer's catching up.
+	freshenWithin = 500 * time.Millisecond
 	// layersWithin is how long a new publication's layers take to appear. A viewer
 	// who was already watching waits for them, so as not to drop to the first that comes.
 	layersWithin = 100 * time.Millisecond
@@ -214,7 +218,7 @@ func (c *Cursor) openingKey(now mono.Time, layer *Track, seen media.Position) *F
 func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	newest := track.newest.Load()
 	ceiling := newest.Position - 2*media.Position(max(newest.number-f.number, 0)) // leaves two ticks for each frame to come
-	step := min(f.Position-c.position, media.Ticks(burst)*catchUp) / catchUp
+	step := min(f.Position-c.position, longestStep) / catchUp
 	stamp := min(c.stamp+step, ceiling)
 	if c.restamp {
 		stamp, step, c.due, c.joined = ceiling, 0, now, c.publication.newestPosition()
@@ -236,6 +240,20 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	c.track, c.former, c.next, c.position, c.restamp, c.skipping = track, former{}, f.number+1, f.Position, false, false
 }
 
+// freshen is for a viewer who has a picture, and whom a keyframe would only spare some catching up. It returns the layer if that is worth a request now.
+// The sender cannot be asked again for 2 s, which must cost a viewer who is failing over as little as it can. So where frames are
+// rare, the request goes just after one, and those 2 s pass while the next is awaited anyway.
+func freshen(now mono.Time, layer *Track) *Track {
+	key, newest := layer.key.Load(), layer.newest.Load()
+	if key != nil && min(newest.Position-key.Position, media.Position(newest.number-key.number)*longestStep) < oldGroup {
+		return nil
+	}
+	if now.Sub(newest.arrived) > freshenWithin {
+		return nil
+	}
+	return layer
+}
+
 // KeyframeRequest returns the layer on which the viewer needs a keyframe sooner than one is likely to come, or nil.
 func (c *Cursor) KeyframeRequest(now mono.Time) *Track {
 	target := c.target
@@ -249,8 +267,8 @@ func (c *Cursor) KeyframeRequest(now mono.Time) *Track {
 	}
 	newest := target.newest.Load().Position
 	switch key := target.key.Load(); {
-	case c.position == beginning && !c.unplaced && key != nil && newest-key.Position < oldGroup:
-		return nil // a new viewer is about to start from the cache, and everyone would be sent the keyframe
+	case !c.begun && c.placed() && c.openingKey(now, target, c.position) != nil:
+		return freshen(now, target) // it is about to start from the cache
 	case c.track == nil:
 		return target
 	case target != c.track && (!c.track.Running(now) || target.Rate() < c.track.Rate()):
@@ -261,8 +279,11 @@ func (c *Cursor) KeyframeRequest(now mono.Time) *Track {
 		return target // no sooner, or one thin link would have every viewer sent twice the keyframes
 	case key != nil && newest-key.Position < oldGroup:
 		return nil
-	case target != c.track || newest-c.position > maxLag:
+	case target != c.track:
 		return target
+	}
+	if pending := target.at(c.next); pending != nil && c.lag(pending) > maxLag {
+		return freshen(now, target)
 	}
 	return nil
 }
