@@ -34,6 +34,6 @@ func TestAFarRelayDoesNotMakeATakeoverLate(t *testing.T) {
 func TestAFarRelayDoesNotMakeARequestLate(t *testing.T) {
 	eachSeed(t, 20, func(w *world) {
 		gap := w.besideAFarRelay(browser)
-		w.require(gap <= 3700*time.Millisecond, "the standby took %v", gap)
+		w.require(gap <= 3*time.Second, "the standby took %v", gap)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 )
 
-// The silent origin may be behind a split, and asking too. A sender of rare frames then gets only the wide turns.
 func TestASenderOfOneFrameASecondIsAskedInTimeForAMoverBesideADeadMachine(t *testing.T) {
 	eachSeed(t, 3, func(w *world) {
 		screen := browser

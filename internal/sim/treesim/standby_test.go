@@ -103,7 +103,7 @@ func TestAStandbyThatMustBeAskedIsAskedOnlyInItsTurn(t *testing.T) {
 		w.require(standby.encoder == primary.encoder || standby.requests == 0 || standby.askedAt < w.now.Add(-3*time.Second), "a standby was asked")
 		mend := w.breakSender(primary, int(w.seed))
 		gap := w.measure(8 * time.Second).stall
-		w.require(gap <= 3700*time.Millisecond, "the standby took %v", gap)
+		w.require(gap <= 3*time.Second, "the standby took %v", gap)
 		w.requireStates(standby)
 
 		mend()

@@ -412,7 +412,6 @@ func TestASplitFleetAsksASlowEncoderInTurn(t *testing.T) {
 	})
 }
 
-// The standby's first request waits for no turn, since its viewers have no picture.
 func TestASplitFleetKeepsClearOfTheRequestThatPutsAStandbyOnAir(t *testing.T) {
 	eachSeed(t, 100, func(w *world) {
 		e := browser
