@@ -6,8 +6,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
-- [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
-- [An origin that wakes during a takeover makes it begin again](origin-wakes-in-a-takeover.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
@@ -29,7 +27,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A half-copied file threw out somebody else](half-copied-revocations.md)
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
 - [Joins wait too long at a core that is full](joins-at-a-slow-core.md)
-- [A keyframe that both connections waited for was shown by neither](keyframe-lost-between-connections.md)
 - [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
 - [A change of layer stepped back](layers-out-of-step.md)
@@ -41,8 +38,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The newer of two senders was replaced by the older](older-sender-wins.md)
 - [On a poor link, a picture stands or runs late](poor-links.md)
 - [A node that had missed a rotation came back ready, and its 401 ended movers](ready-with-an-old-secret.md)
-- [Two keyframe requests reached the sender together](requests-after-a-stall.md)
-- [Both sides of a split fleet ask one encoder](requests-in-a-split.md)
 - [A rush of viewers during a fault is sometimes answered late or wrongly](rush-during-a-fault.md)
 - [Some peers fill the send buffer that all share](send-buffer.md)
 - [On a path shaped by a token bucket, a full edge never settled](shaped-path-never-settles.md)
@@ -53,7 +48,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
 - [A standby that trails unseen repeats pictures](trailing-connection.md)
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
-- [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
 - [Positions were trusted across timelines](two-timelines.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 
@@ -117,6 +111,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [While a main stream was off the air nobody was handed over, and then all at once](hand-overs-pile-up.md)
 - [A handshake was answered on a path that loses replies](handshake-on-wrong-path.md)
 - [A peer that hangs its handshake's reader would hold up others for 20 ms](hanging-handshake.md)
+- [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)
 - [A caster who came back from an outage still replaced her successor](held-up-offer.md)
 - [Among dead doors, a client asked its own address once in 21 s](home-asked-too-rarely.md)
@@ -124,6 +119,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Appending a name joined it to the last](joined-names.md)
 - [A viewer who joined late in a long group lost it while catching up](joiner-loses-a-long-group.md)
 - [A key with an empty certificate served plain HTTP in silence](key-without-certificate.md)
+- [A keyframe that both connections waited for was shown by neither](keyframe-lost-between-connections.md)
 - [The lab passed a run in which nobody got any sound](lab-ignores-missing-sound.md)
 - [The lab passed runs that had not done or measured what was asked](lab-passes-wrongly.md)
 - [A caller that fell behind stayed behind](late-caller.md)
@@ -172,6 +168,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One origin's bad uplink made the whole fleet unfed](one-uplink-starves-all.md)
 - [A sender's opening keyframe was thrown away](opening-keyframe-dropped.md)
 - [An origin that nobody could find took senders](origin-nobody-finds.md)
+- [An origin that wakes during a takeover makes it begin again](origin-wakes-in-a-takeover.md)
 - [A short outage ended the session of an encoder that seldom sends its sets](outage-doubts-parameter-sets.md)
 - [An outage was taken for the end of a picture](outage-taken-for-end-of-picture.md)
 - [A sender whose packets overtook each other was asked for a fifth of them again](overtaken-packets.md)
@@ -208,7 +205,9 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Requests for repairs swamped the sender's uplink](repair-storm.md)
 - [A repeated ICE restart got no credentials](repeated-ice-restart.md)
 - [A moved viewer's timestamps went back by hours](reports-without-a-clock.md)
+- [Two keyframe requests reached the sender together](requests-after-a-stall.md)
 - [Two origins asked one encoder within 2 s at a takeover](requests-at-a-takeover.md)
+- [Both sides of a split fleet ask one encoder](requests-in-a-split.md)
 - [An edge went back to a relay with a bad path every 3 s](return-to-a-bad-path.md)
 - [A pasted link revoked nobody](revocation-misread.md)
 - [A packet that was too large to seal would end the process](seal-panics.md)
@@ -221,6 +220,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Clients were sent back to nodes that they could not reach](sent-back-to-unreachable-node.md)
 - [The publish page sent a small window at half its size](shared-window-at-half-size.md)
 - [A machine that was shut down in good order left the fleet "cut in two"](shutdown-taken-for-a-split.md)
+- [Viewers of slow slides took 6 s to fail over](slides-fail-over-late.md)
 - [While a machine is silent, a drain could cost slides a group](slides-lose-a-group-in-doubt.md)
 - [A layer's slip ended before the others' keyframes allowed for it](slip-ends-too-soon.md)
 - [Edges stopped repairing under a slow encoder](slow-encoder.md)
@@ -245,6 +245,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [With UDP blocked on a long path, the Go client dropped good sessions](tcp-on-a-long-path.md)
 - [The recipe for two outputs crashed ffmpeg](tee-output-crashes.md)
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
+- [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
 - [Tokens of one second were one token](twin-tokens.md)
 - [Two drains close together stopped the picture](two-drains-stop-the-picture.md)
 - [Two origins with one name both took senders, and edges got only one's streams](two-origins-with-one-name.md)

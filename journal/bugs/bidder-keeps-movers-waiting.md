@@ -37,3 +37,8 @@ After some 10 s, keyframes that only one has brought would make two encoders lik
 
 **Tests.** `TestASenderThatWaitsToGoOnAirLetsMoversAskFirst`, `TestASenderThatWaitsToGoOnAirAndIgnoresRequestsIsAskedEverMoreRarely` and `TestRequestsOfViewersKeepNoSenderOffTheAir` in `treesim`.
 `TestAMoverAmongConstantRequestsIsNotKeptWaitingByABidder` is expected to fail.
+
+## With permits
+
+[Permits](../permits.md) replace `letsViewersAsk`. A bidder's request now takes one window from the sender on air, so that one goes unasked for about 4.5 s, where it was 5.8 s or more.
+With `encoder=own` on either sender it takes none. The test that is expected to fail still does.

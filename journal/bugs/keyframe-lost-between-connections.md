@@ -2,7 +2,7 @@
 
 Ids: book-4, watch-2, stamp-3
 
-State: partly fixed
+State: fixed
 
 Found by: model testers (a record of requests; stock encoders)
 
@@ -20,6 +20,10 @@ Found by: model testers (a record of requests; stock encoders)
 
 **Zones far apart (stamp-3).** They also crossed if the origins were in zones over 50 ms apart, each with relays of its own, and the primary's zone stood for a second group.
 The successor now waits half the round trip to its farthest child more, 0.3 s at most, unless its own origin asked for the keyframe in the last 2 s.
-Waiting after a request too put a takeover beside a far relay at 3.87 s, where 3.7 s is allowed. So in zones that far apart, a keyframe that the standby's origin asked for still crosses as a rule, which costs the primary's zone about 3 s more. `TestAKeyframeThatAStandbyHasAskedForIsShownInZonesFarApart` is expected to fail, and passes with that wait.
+Waiting after a request too put a takeover beside a far relay at 3.87 s, where 3.7 s is allowed. So in zones that far apart, a keyframe that the standby's origin asked for still crosses as a rule, which costs the primary's zone about 3 s more. `TestAKeyframeThatAStandbyHasAskedForIsShownInZonesFarApart` was expected to fail, and passes with that wait.
 
 **Tests.** `TestAKeyframeThatBothConnectionsWaitForIsShown` and `TestAKeyframeThatBothConnectionsWaitForIsShownInZonesFarApart` in `treesim`.
+
+## With permits
+
+[Permits](../permits.md) made a takeover by request 2.4 s quicker, so it now has time for the same wait as any other. The test passes.

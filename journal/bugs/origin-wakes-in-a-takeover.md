@@ -2,7 +2,7 @@
 
 Ids: none
 
-State: open
+State: fixed
 
 Found by: a model tester (a record of requests)
 
@@ -22,4 +22,8 @@ Neither sender was asked for 8 s, and three viewers' pictures stood for 8 to 10.
 It did not repeat in ten runs of those faults or parts of them, with three streams each: the longest gap was 3.8 s. In `treesim` it was 3.2 s.
 A bid that begins again can miss its span and get a wide turn, which would explain it. That is not shown, and those viewers got no frames as the origin woke.
 
-**Test.** `TestKnownIssues/a-waking-origin-delays-a-takeover` in `sim` is expected to fail; 8 seeds of 10 show it. Its twin `origin-stays-frozen` passes.
+**Test.** `TestKnownIssues/a-waking-origin-delays-a-takeover` in `sim` was expected to fail; 8 seeds of 10 show it. Its twin `origin-stays-frozen` passes.
+
+## With permits
+
+[Permits](../permits.md) took away a bid's wait of a window, so one that begins again loses nothing. The schedule `origin-wakes-in-a-takeover` passes.

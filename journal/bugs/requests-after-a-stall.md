@@ -2,7 +2,7 @@
 
 Ids: media-2, K5, order-8
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester (media, the fixes to order and takeovers); K5 in keyframe-gate.md
 
@@ -23,10 +23,15 @@ and after a stall two requests came 0.1 s apart. A silence that begins within a 
 
 **Cost.** A check and its answer for each request. If the sender answers no checks, it gets one a second, and a request that is lost is repeated after 4.05 s, where it was 2.25.
 
-## Why no fix is possible
+## Why no fix seemed possible
 
 What remains is a sender that takes requests and answers no checks, against RFC 8445 (7.3). A request to it that was lost and one that the way down still holds give the origin the same packets.
 The first needs another request, or a sender that makes keyframes only when asked stays dark; the second forbids one for up to 30 s.
 
 **Tests.** `TestRequestsDoNotBunchUpWhenOnlyTheWayDownStallsForLong`, `TestALostRequestIsRepeatedInTheNextWindow`, `TestRequestsDoNotBunchUpAfterAStall`, `TestAKeyframeJustBeforeAStallDoesNotClearTheWay` and `TestRequestsDoNotBunchUpWhenAQueueDrains` in `keyframe`;
-`TestNoRequestFollowsOneThatMayStillBeOnItsWay` and `TestASenderWhoseAnswersAreLostIsNotSaidToIgnoreRequests` in `origin`; and the schedule `sender-path-stalls`. `TestRequestsToASenderThatAnswersNoChecksDoNotBunchUp` is expected to fail.
+`TestNoRequestFollowsOneThatMayStillBeOnItsWay` and `TestASenderWhoseAnswersAreLostIsNotSaidToIgnoreRequests` in `origin`; and the schedule `sender-path-stalls`. `TestRequestsToASenderThatAnswersNoChecksDoNotBunchUp` was expected to fail.
+
+## With permits
+
+[Permits](../permits.md) replace the estimates. A request without a receipt counts as on its way for 30 s, and the manual requires a sender to answer checks.
+`TestALoneSenderNeedsNoVotersAndWaitsForEachReceipt` and `TestASenderThatAnswersNoChecksIsAskedOnceInEachLapse` in `origin/permit` replace the tests in `keyframe`.

@@ -1,7 +1,7 @@
 # Both sides of a split fleet ask one encoder
 
 Ids: K4, last-5, frames-10
-State: partly fixed
+State: fixed
 Found by: standby-senders.md; a model tester (the last fixes; frames)
 
 **How it showed.** No node heard both origins of one encoder. Each side put its own connection on air, and their requests came 0 to 1.6 s apart.
@@ -41,14 +41,14 @@ Still open, while the primary's origin does not answer: the takeover is up to 5 
 A standby that has lost frames cannot tell a dead primary from one that has just asked. A longer span would serve the other cases, but a primary whose standby's machine has died would leave its own movers without a keyframe for that much longer.
 
 `TestAStandbyWhosePicturePausesWhileItWaitsToBeAskedKeepsItsTurn` and `TestAStandbyThatLosesAKeyframeInASplitKeepsClearOfTheRequestForIt` in `treesim` show the two rules.
-`TestAStandbyThatLosesPicturesWhileItWaitsToBeAskedTakesOverInTime` and `TestAStandbyWhosePictureIsPausedWhenItIsToBeAskedTakesOverInTime` are expected to fail.
+`TestAStandbyThatLosesPicturesWhileItWaitsToBeAskedTakesOverInTime` and `TestAStandbyWhosePictureIsPausedWhenItIsToBeAskedTakesOverInTime` were expected to fail.
 With a stall of 0.6 s that begins 2.8 s after the failure, the script's streams were dark for 3.7 to 7.8 s.
 
 Also open, before and after this change: a standby that loses the other side's keyframe for good may ask too soon after it. With one random loss in the first 3 s of a split, 17 of 600 seeds had a close pair
 when the loss was under 0.4 s, which is no pause; and 28 of 600 when it was 0.45 to 2 s, probably because the sides then count their turns from different keyframes.
-`TestAStandbyThatLosesLittleButAKeyframeInASplitKeepsClearOfTheRequestForIt` is expected to fail.
+`TestAStandbyThatLosesLittleButAKeyframeInASplitKeepsClearOfTheRequestForIt` was expected to fail.
 
-## Why no fix is possible
+## Why no fix seemed possible
 
 "The other origin is dead" and "it is asking" look alike, and never asking would leave a browser dark after every origin's death. Turns serve both, but need sides that have agreed on them.
 
@@ -57,4 +57,8 @@ when the loss was under 0.4 s, which is no pause; and 28 of 600 when it was 0.45
   With a deaf encoder whose keyframe fell on the cut, 2 of 160 seeds showed it.
 
 **Tests.** `TestASplitFleetAsksOneEncoderInTurn`, `TestASplitFleetAsksAnEncoderThatDoesNotAnswerInTurn`, `TestASplitFleetAsksASlowEncoderInTurn`, `TestAnEncoderThatPausesAtAnyMomentOfASplitIsAskedInTurn` and `TestASplitFleetKeepsClearOfTheRequestThatPutsAStandbyOnAir` in `treesim`.
-`TestSidesThatHaveNeverMetAskOneEncoderInTurn` is expected to fail.
+`TestSidesThatHaveNeverMetAskOneEncoderInTurn` was expected to fail.
+
+## With permits
+
+[Permits](../permits.md) replace the turns and all the rules above. Only the side with a majority of the voters asks. The tests above all pass, and `TestTheMajoritysSideOfASplitGetsItsKeyframesInTime` shows that it asks in time.

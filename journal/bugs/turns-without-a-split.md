@@ -1,7 +1,7 @@
 # A sender stays in turns although the fleet is whole
 
 Ids: gate-3, last-5, last-6, last-7
-State: partly fixed
+State: fixed
 Found by: model testers (the fixes to origins and handshakes; the last fixes)
 
 **How it showed.** A browser 400 ms away had its standby stopped in good order. From then on it was asked for a keyframe only every 5 s, and viewers whose edge died waited up to 5.5 s.
@@ -34,5 +34,10 @@ A keyframe does not tell those apart, since it may be the encoder's own. The fir
 
 **Tests.** The schedule `twin-leaves` (either connection says goodbye, crashes, or dies with its origin), which fails on 20 of 20 seeds without the fix;
 `TestASenderThatWasMuteBehindASplitIsAskedInTurnAgain`, `TestASenderOfOneFrameASecondIsAskedInItsTurn` and `TestAnEncoderThatPausesInASplitIsAskedSoonAfterAndInTurn` in `treesim`; `TestAnOriginLearnsWhichOthersMayHaveASender` in `node`.
-Expected to fail: `TestASenderOfOneFrameASecondIsAskedInTimeForAMoverBesideADeadMachine` in `treesim`, and `TestASenderThatStopsAnsweringChecksIsAskedInTimeForAMover` in `origin/keyframe`.
+Then expected to fail: `TestASenderOfOneFrameASecondIsAskedInTimeForAMoverBesideADeadMachine` in `treesim`, and `TestASenderThatStopsAnsweringChecksIsAskedInTimeForAMover` in `origin/keyframe`.
 A schedule with a real split and newcomers was dropped: it passed even when the turns were ended wrongly. `treesim` runs the turns through a split with a model of the calls.
+
+## With permits
+
+[Permits](../permits.md) replace the turns and the search for lost senders, so a dead machine delays nobody while a majority of the voters lives. The test of one frame a second passes.
+A sender that stops answering ICE checks is still asked only every 32 s. That is what keeps P3, and the manual states it as a requirement.
