@@ -90,6 +90,8 @@ On real programs with a stock Pion encoder, one run each:
 | Ten stalls of the primary's origin, of 2.4, 3.3 or 5 s | 0 of 59, 67 and 74 |
 | Ten stalls of the encoder's link | 0 of 48 |
 
+Chromium, Firefox, GStreamer and Pion were each seen to give receipts. OBS has not been tried.
+
 `TestNoFaultsBringTwoRequestsTogether` runs 600 seeds with one to five voters, and loses, delays and reorders messages while nodes restart, pause and are cut off.
 Fourteen rules of the package were broken one at a time. Twelve failed a test at once, and `TestVotersThatAllRestartWaitOnceAnOriginTellsThemSo` was written for the other two.
 
@@ -98,5 +100,5 @@ Fourteen rules of the package were broken one at a time. Twelve failed a test at
 `tree.Election` holds 14 times. In `treesim` and in the schedule `random-elections`, every node draws each from a tenth to ten times its default, and only P1 to P3 are judged. That found three things.
 
 - A newcomer's bid could hold back the one frame that would have shown it to be connected together with the sender on air. It then passed for a restart, and skipped no trail. It now bids only after that frame.
-- A later encoder that states no trail passes for a restart if it connects just after the other has stopped (6 of 400 seeds). The test now states its trail.
+- A later encoder that stated no trail passed for a restart if it connected just after the other had stopped (6 of 400 seeds). Now only one of the same priority does, and 400 seeds with different priorities pass. The test states its trail.
 - A connection without a priority that begins during a split cannot know of its encoder's other connections (1 of 500 seeds). The manual requires priorities, and the test excuses only that case.
