@@ -7,10 +7,9 @@ import (
 
 func init() {
 	schedules["lone-restart"] = schedule{loneRestart(false), 3}
-	schedules["lone-restart-rejects"] = schedule{loneRestart(true), 0}
+	schedules["lone-restart-rejects"] = schedule{loneRestart(true), 3}
 	schedules["three-sides-drain"] = schedule{threeSidesDrain(8*time.Second, 9*time.Second), 10}
 	schedules["three-sides-drain-soon"] = schedule{threeSidesDrain(800*time.Millisecond, 1500*time.Millisecond), 30}
-	knownIssues["a-lone-node-says-not-live"] = knownIssue{"lone-restart-rejects", `told that the stream is not live`, 1, 3}
 }
 
 // loneRestart restarts a node that is origin and edge, while it is cut off from all others.
