@@ -249,7 +249,7 @@ func (s *shown) fit(f *feed, offer *wire.Offer, frameAt mono.Time, doubt time.Du
 		return
 	}
 	slack := doubt + max(f.source.trailBehind(s.source, s.by), f.source.skipped)
-	f.named.Concurrent, f.named.Lead = f.source.sessionAt.Add(doubt) < s.by.Add(-doubt), offer.Lead
+	f.named.Concurrent, f.named.Lead = f.source.sessionAt.Add(doubt+unknownLag) < s.by.Add(-doubt), offer.Lead
 	if s.publication != offer.Follows {
 		f.named.Lead = offer.Position + media.Ticks(s.by.Sub(frameAt)+slack+offer.Lag) - s.position
 	}

@@ -12,9 +12,9 @@ import (
 // It is measured where both send the same bytes, and is otherwise the stated one or the default. Every change of sender skips it.
 
 // restarts reports whether a sender that states no trail is the last one, started again, whose final frame came at lastFrameAt.
-// The two were never connected together, and have the same priority.
+// The two were never connected together, and have the same priority. An offer can overtake the last frames by a little.
 func (s source) restarts(last source, lastFrameAt mono.Time) bool {
-	return !s.trail.Stated && s.senderAt > lastFrameAt && s.priority == last.priority
+	return !s.trail.Stated && s.senderAt.Add(unknownLag) > lastFrameAt && s.priority == last.priority
 }
 
 // trailBehind returns the trail to allow for where none has been measured.
