@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -61,6 +62,7 @@ func (f fleetFlags) start(ctx context.Context, log logFlags, config launch.Confi
 
 type upCommand struct {
 	fleetFlags
+	Doors       int    `help:"How many nodes are only front doors. If there are any, the edges have none."`
 	RevokedFile string `type:"path" placeholder:"FILE" help:"Lists holders and tokens for every node to shut out."`
 	Public      bool   `help:"Let anyone watch, without a token."`
 	LANMedia    bool   `name:"lan-media" help:"Offer media on this machine's network address instead of loopback, which Firefox ignores."`
@@ -69,7 +71,7 @@ type upCommand struct {
 func (c *upCommand) Run(ctx context.Context, log logFlags) error {
 	ctx, stop := untilHangUp(ctx)
 	defer stop()
-	fleet, err := c.start(ctx, log, launch.Config{RevokedFile: c.RevokedFile, Public: c.Public, LANMedia: c.LANMedia})
+	fleet, err := c.start(ctx, log, launch.Config{Doors: c.Doors, RevokedFile: c.RevokedFile, Public: c.Public, LANMedia: c.LANMedia})
 	if err != nil {
 		return err
 	}
@@ -77,7 +79,7 @@ func (c *upCommand) Run(ctx context.Context, log logFlags) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tPID\tFRONT DOOR\tADMIN")
 	for _, node := range fleet.Nodes {
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", node.Name, node.PID(), node.HTTP, node.Admin)
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", node.Name, node.PID(), cmp.Or(node.HTTP, "-"), node.Admin)
 	}
 	if c.State == "" {
 		fmt.Fprintf(table, "\nPublish token:\t%s\nView token:\t%s\n", fleet.PublishToken, fleet.ViewToken)

@@ -19,12 +19,12 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 )
 
-// balance runs haproxy as it is shipped, with one door as origin-1 and another as all the rest, and returns its address.
+// balance runs haproxy as it is shipped, with one door as door-1 and another as all the rest, and returns its address.
 func balance(t *testing.T, first, rest *httptest.Server) string {
 	address := fmt.Sprintf("127.0.0.1:%d", freePort(t))
 	config := regexp.MustCompile(`(?m)bind .*`).ReplaceAllString(string(testkit.Must(os.ReadFile("../../deploy/haproxy.cfg"))), "bind "+address)
 	config = regexp.MustCompile(`(?m)^( +server \S+) .*`).ReplaceAllString(config, "$1 "+rest.Listener.Addr().String())
-	config = regexp.MustCompile(`(?m)^( +server origin-1) .*`).ReplaceAllString(config, "$1 "+first.Listener.Addr().String())
+	config = regexp.MustCompile(`(?m)^( +server door-1) .*`).ReplaceAllString(config, "$1 "+first.Listener.Addr().String())
 	file := filepath.Join(t.TempDir(), "haproxy.cfg")
 	testkit.Must(0, os.WriteFile(file, []byte(config), 0o600))
 	run(t, exec.Command("sh", "-c", `PATH=$PATH:/usr/sbin exec haproxy -db -f "$0"`, file))

@@ -59,11 +59,6 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	if err != nil {
 		return signal.Grant{}, err
 	}
-	if kind == reserving {
-		if err := join.BookPath(); err != nil {
-			return signal.Grant{}, err
-		}
-	}
 	offered.Remote.Turns = join
 	if request.Moved {
 		e.movers.Add(1)
@@ -71,7 +66,6 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	v := newViewer(e, request, offered)
 	v.serial = e.serials.next()
 	v.join.Store(join)
-	join.TurnAway = func() { v.session.Close() }
 	v.demand.open(max(join.Due, v.asked), class == admission.Mover, e.control.decided().Lowered > 0)
 	if v.played.Store(played); replaced != nil {
 		v.seat = replaced.seat
@@ -79,6 +73,11 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	}
 	v.follow()
 	v.demand.state(v.streams, 0)
+	if replaced == nil {
+		if err := e.ledger.book(v); err != nil {
+			return signal.Grant{}, err
+		}
+	}
 	v.prepareMigration(request, offered)
 	video, audio := v.sources()
 	if open := func() error { return v.open(offered.Remote) }; kind == provisional {
@@ -87,7 +86,6 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 		err = cmp.Or[error](e.roomFor(played, nil), errReserved) // another offer has just taken the last seat
 	}
 	if err != nil {
-		join.Lapse()
 		return signal.Grant{}, err
 	}
 	return signal.Grant{

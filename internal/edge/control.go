@@ -32,7 +32,7 @@ type controlLoop struct {
 
 func (c *controlLoop) init(shards int) {
 	c.work, c.sample.Shards = make([]transport.Work, shards), make([]overload.Shard, shards)
-	c.decision.Store(new(overload.Idle()))
+	c.decision.Store(new(c.controller.Idle(shards)))
 }
 
 func (c *controlLoop) decided() *overload.Decision { return c.decision.Load() }
@@ -69,7 +69,7 @@ func (e *Edge) sampleShards(now mono.Time) {
 	c, s := &e.control, &e.control.sample
 	*s = overload.Sample{Span: now.Sub(c.sampledAt), Shards: s.Shards, Viewers: s.Viewers[:0], Feedback: c.feedback.Take()}
 	s.Requests = overload.Rate{Bits: float64(8 * c.requestBytes.Swap(0)), Packets: float64(2 * c.requestSegments.Swap(0))} // each is acknowledged
-	s.Offers = e.joins.Offers(now)
+	s.Offers, s.Feed = e.joins.Offers(now), e.feed()
 	var ticks int64
 	for i, was := range c.work {
 		is := e.endpoint.Work(i)
@@ -86,6 +86,12 @@ func (e *Edge) sampleShards(now mono.Time) {
 	s.Ticks, c.ticks, c.sampledAt = int(ticks-c.ticks), ticks, now
 }
 
+// feed returns what the links to its parents take of the edge's path each second. Their bits come the other way, and do not count.
+func (e *Edge) feed() overload.Rate {
+	const upkeep = 60 // packets: heartbeats, acknowledgements and gossip
+	return overload.Rate{Packets: float64(e.PacketRate() + upkeep)}
+}
+
 func amount(t transport.Traffic) overload.Rate {
 	return overload.Rate{Bits: float64(8 * t.Bytes), Packets: float64(t.Packets)}
 }
@@ -96,6 +102,7 @@ func (e *Edge) sampleViewers(now mono.Time) {
 	c.viewers = c.viewers[:0]
 	short := c.decided().Lowered > 0 || e.roster.len() >= c.decided().Newcomers.Viewers
 	e.sweepOffers(now)
+	e.ledger.beginSample()
 	e.roster.each(func(v *viewer) {
 		if seated := v.seated.Load(); !seated && short {
 			v.demand.displaced.Store(true)
@@ -114,11 +121,12 @@ func (e *Edge) carryOut(d overload.Decision) {
 	if was := c.decision.Swap(&d); (was.Lowered > 0) != (d.Lowered > 0) {
 		e.log.Warn("the edge's load changed", "lowering_layers", d.Lowered > 0, "viewers", len(c.viewers))
 	}
+	e.ledger.settle(d.Spare)
 	e.endpoint.Limit(d.Path.Bits, d.Path.Packets)
 	if d.Pause > 0 {
 		e.endpoint.Pause(d.Pause)
 	}
-	e.joins.LimitPath(d.Joins.Viewers, d.Joins.Limit)
+	e.joins.Credits.SetRate(c.sampledAt, d.Joins, d.Measured)
 	handOver := d.HandOver
 	for i, v := range slices.Backward(c.viewers) {
 		v.demand.steps.Store(int32(c.sample.Viewers[i].Steps))

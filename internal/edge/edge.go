@@ -17,6 +17,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/edge/cache"
+	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/gcm"
 	"spillway.example/spillway/internal/rtc/transport"
@@ -46,8 +47,10 @@ type Upstream interface {
 // Config describes an edge.
 type Config struct {
 	Endpoint *transport.Endpoint
-	Seats    int // by the shards and the processor if zero
-	Bitrate  int // of its path, in bit/s; zero if unknown
+	Seats    int  // by the shards and the processor if zero
+	Bitrate  int  // of its path, in bit/s; zero if unknown
+	Packets  int  // the same, in packets a second, both ways together
+	NoDoor   bool // the node has no front door, so no crowd's requests take that path
 	Joins    *admission.Queue
 	Log      *slog.Logger
 
@@ -70,6 +73,7 @@ type Edge struct {
 	roster       roster
 	line         line
 	control      controlLoop
+	ledger       ledger
 	joins        *admission.Queue
 	joinsWait    func(mono.Time) bool
 	reach        reach
@@ -92,8 +96,11 @@ func New(config Config) *Edge {
 		shards: make([]shardState, shards), joins: config.Joins, joinsWait: config.Joins.Backlogged, stop: make(chan struct{}),
 	}
 	e.line.init()
-	e.control.controller.Bitrate = float64(config.Bitrate)
+	e.control.controller.Stated = overload.Stated{Bitrate: float64(config.Bitrate), Packets: float64(config.Packets), NoDoor: config.NoDoor}
 	e.control.init(shards)
+	e.joins.Credits.NoDoor = config.NoDoor
+	e.joins.Credits.SetRate(mono.Now(), e.control.decided().Joins, false)
+	e.ledger.settle(e.control.decided().Spare)
 	if e.backups, e.migrated = config.Backups, config.Migrated; e.backups != nil {
 		e.backups.Attach(e, shards)
 	}

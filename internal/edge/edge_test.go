@@ -408,7 +408,7 @@ func TestALullCostsAThinViewerNoMorePacketsThanItsMedia(t *testing.T) {
 }
 
 func TestAnEdgeWithRoomToSpareAdvertisesItsSeats(t *testing.T) {
-	estimate := overload.Idle()
+	estimate := new(overload.Controller).Idle(1)
 	estimate.Newcomers.Viewers = 12
 	if few, many := edgeWith(3, estimate), edgeWith(9, estimate); few.Load().Seats != few.seats || many.Load().Seats != 12 {
 		t.Errorf("with 3 viewers its load is %+v, and with 9 %+v", few.Load(), many.Load())

@@ -10,6 +10,7 @@ import (
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/bwe"
+	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/sim/virtual"
@@ -178,10 +179,8 @@ func TestAReplacementSharesASeatOnlyWithASessionThatHoldsOne(t *testing.T) {
 
 func TestRefusedOffersTakeNothingOfThePath(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		r := newRig(t, 10)
-		r.Close() // the control loop would lift the limit
-		r.stop = make(chan struct{})
-		r.joins.LimitPath(5, signal.Bitrate)
+		r, _ := newStillRig(t, 10)
+		r.ledger.settle(overload.Spare{}) // room for one
 		text := dial.NewLocal(identity).Offer([]dial.Line{h264Line})
 		for range 50 {
 			for want, asked := range map[signal.Reason]signal.WatchRequest{signal.NotLive: request(text, "cam1"), signal.BadOffer: request("hello", "game")} {
@@ -192,6 +191,9 @@ func TestRefusedOffersTakeNothingOfThePath(t *testing.T) {
 		}
 		if _, err := r.Watch(request(text, "game")); err != nil {
 			t.Error(err)
+		}
+		if _, err := r.Watch(request(text, "game")); signal.AsRefusal(err) != errPathBooked {
+			t.Errorf("once the path is booked, an offer gets %v", err)
 		}
 	})
 }

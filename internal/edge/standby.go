@@ -44,6 +44,9 @@ func (s standby) TakeOver(m backup.Migration) error {
 	e, v := s.edge, s.viewer(m)
 	err := e.roomFor(true, nil)
 	if err == nil {
+		err = e.ledger.book(v)
+	}
+	if err == nil {
 		err = e.roster.seat(v, e.limit(true), func() error { return s.resume(m, v) })
 	}
 	if err == nil {

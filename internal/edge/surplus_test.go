@@ -59,7 +59,7 @@ func TestTheControllersChoicesReachTheViewers(t *testing.T) {
 		r.join(t)
 		r.sampleViewers(mono.Now())
 		r.control.sample.Viewers[0].Steps, r.control.sample.Viewers[0].Surplus = 1, true
-		r.carryOut(overload.Idle())
+		r.carryOut(r.control.controller.Idle(1))
 		if d := &r.roster.all()[0].demand; d.lowered() != 1 || !d.surplus.Load() {
 			t.Errorf("the viewer is lowered by %d, and surplus: %v", d.lowered(), d.surplus.Load())
 		}

@@ -101,10 +101,9 @@ func (v *viewer) endClaim() {
 
 // lapse gives back what the viewer's offer has reserved, unless it has connected.
 func (v *viewer) lapse() {
-	if join := v.join.Swap(nil); join != nil {
+	if v.join.Swap(nil) != nil {
 		v.edge.serials.update(v.serial, v.demand.connected.Load)
 		v.edge.roster.release(v)
-		join.Lapse()
 	}
 }
 

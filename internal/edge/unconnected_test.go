@@ -31,20 +31,6 @@ func (r *rig) grantProvisionally() *viewer {
 	return r.roster.find(testkit.Must(r.admit(asked, provisional)).Session)
 }
 
-func TestAnOfferThatEndsUnconnectedGivesBackItsShareOfThePath(t *testing.T) {
-	r, offer := newStillRig(t, 10)
-	r.joins.LimitPath(1, signal.Bitrate)
-	time.Sleep(time.Second)
-	for range 5 {
-		v, err := offer()
-		if err != nil {
-			t.Fatal(err)
-		}
-		v.session.Close()
-		testkit.Eventually(t, patience, "it has ended", func() bool { return r.roster.len() == 0 })
-	}
-}
-
 func TestOffersWithoutASeatConnectOnlyAsFarAsTheEdgeCarriesThem(t *testing.T) {
 	for _, c := range []struct{ seats, carried, want int }{{3, 10, 3}, {10, 2, 2}} {
 		r, _ := newStillRig(t, c.seats)
@@ -52,7 +38,7 @@ func TestOffersWithoutASeatConnectOnlyAsFarAsTheEdgeCarriesThem(t *testing.T) {
 		for range 20 {
 			offered = append(offered, r.grantProvisionally())
 		}
-		d := overload.Idle()
+		d := r.control.controller.Idle(1)
 		d.Movers = overload.Room{Viewers: c.carried, Limit: signal.Processor}
 		r.control.decision.Store(&d)
 		seated := 0
@@ -65,14 +51,6 @@ func TestOffersWithoutASeatConnectOnlyAsFarAsTheEdgeCarriesThem(t *testing.T) {
 			t.Errorf("%+v: %d were let in, on %d seats", c, seated, r.roster.len())
 		}
 	}
-}
-
-func TestAHandshakeThatReservedNothingIsEndedIfThePathHasNoRoomInTime(t *testing.T) {
-	r, _ := newStillRig(t, 10)
-	v := r.grantProvisionally()
-	r.joins.LimitPath(1, signal.Bitrate)
-	v.join.Load().Flight()()
-	testkit.Eventually(t, patience, "it has ended", v.left.Load)
 }
 
 func TestOffersWithoutASeatAreBounded(t *testing.T) {
@@ -109,7 +87,7 @@ func TestAnOfferThatIsShedLosesItsSeatAndIsEndedOnceItConnects(t *testing.T) {
 	r, offer := newStillRig(t, 3)
 	v := testkit.Must(offer())
 	r.sampleViewers(mono.Now())
-	d := overload.Idle()
+	d := r.control.controller.Idle(1)
 	d.Shed, d.Movers = 1, overload.Room{Limit: signal.Bitrate}
 	r.carryOut(d)
 	if time.Sleep(100 * ms); v.left.Load() || r.roster.len() != 0 || v.arrive(mono.Now()) {

@@ -184,6 +184,9 @@ func (p *plan) linkAddress() netip.AddrPort {
 
 // doorURL is where clients reach the front door, or "" if it is not known that they can.
 func (p *plan) doorURL() string {
+	if p.NoDoor {
+		return ""
+	}
 	if p.URL != "" {
 		return p.URL
 	}

@@ -19,7 +19,7 @@ import (
 
 // Config describes a node. Its tags are for the kong flag parser.
 type Config struct {
-	Role     []string `default:"origin,edge" enum:"origin,relay,edge" help:"One or more of origin, relay and edge."`
+	Role     []string `default:"origin,edge" enum:"origin,relay,edge,door" help:"One or more of origin, relay and edge; or door, for a front door that carries no media."`
 	Name     string   `help:"Unique in the fleet (default: the host name)."`
 	Zone     string   `help:"Viewers and edges stay within their zone while it has room."`
 	ZoneOnly bool     `help:"Have this front door seat viewers only in its zone, and refuse them when that has no room."`
@@ -27,6 +27,7 @@ type Config struct {
 	Voters   []string `placeholder:"HOST:PORT" help:"Gossip addresses of three or five nodes, the same at every node. A majority of them permits keyframe requests to senders with a priority (default: --join, or else this node alone)."`
 
 	HTTP            string   `default:":8080" help:"The front door: WHIP, WHEP and the pages."`
+	NoDoor          bool     `help:"Open no front door, so that no crowd's requests take this node's network path. Other nodes' doors send it its clients."`
 	Admin           string   `default:"127.0.0.1:8081" help:"Health, metrics and the fleet view. Off loopback it needs an admin token, or a metrics token for health and metrics."`
 	Media           string   `default:":5004" help:"Senders' and viewers' media, UDP and TCP."`
 	Gossip          string   `default:":7946" help:"Membership, UDP and TCP."`
@@ -36,9 +37,10 @@ type Config struct {
 	GossipAdvertise string   `placeholder:"IP:PORT" help:"Where other nodes reach --gossip, if its port is mapped."`
 	URL             string   `help:"This front door as clients reach it, for others to name as an alternative (default: from --http and --announce)."`
 
-	Seats   int `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
-	MaxMbit int `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. Once the mean passes 78% of it, the edge lowers layers and then refuses."`
-	Shards  int `help:"Goroutines that carry media (default: one per core)."`
+	Seats      int `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
+	MaxMbit    int `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. Once the mean passes 78% of it, or 82% with --no-door, the edge lowers layers and then refuses."`
+	MaxPackets int `help:"The packets a second that an edge's link carries, both ways together. It is filled as for --max-mbit."`
+	Shards     int `help:"Goroutines that carry media (default: one per core)."`
 	// Migrate lets any client play on when its edge dies or drains. It is off because the lab and the overload schedules have yet to pass
 	// with it. Turn it on where stock players watch and edges have room to spare (journal/migration.md).
 	Migrate     bool     `negatable:"" help:"Give each viewer's session two backup edges, which take it over if this edge fails or drains. It needs three nodes, and this flag on the other edges too."`
@@ -82,15 +84,21 @@ func (c Config) plan() (*plan, error) {
 
 func (p *plan) has(role fleet.Role) bool { return slices.Contains(p.roles, role) }
 
+// statesPath reports whether the operator has said what the edge's path carries.
+func (p *plan) statesPath() bool { return p.MaxMbit > 0 || p.MaxPackets > 0 }
+
 func (p *plan) identify() error {
-	for _, role := range []fleet.Role{fleet.Origin, fleet.Relay, fleet.Edge} {
+	for _, role := range []fleet.Role{fleet.Origin, fleet.Relay, fleet.Edge, fleet.Door} {
 		// An origin already does all that a relay beside it would.
 		if slices.Contains(p.Role, string(role)) && (role != fleet.Relay || !p.has(fleet.Origin)) {
 			p.roles = append(p.roles, role)
 		}
 	}
 	if len(p.roles) == 0 {
-		return errors.New("--role: give one or more of origin, relay and edge")
+		return errors.New("--role: give one or more of origin, relay, edge and door")
+	}
+	if p.NoDoor && p.has(fleet.Door) {
+		return errors.New("--no-door cannot go with --role door")
 	}
 	host, _ := os.Hostname() // without one, the check below asks for a name
 	p.Name = cmp.Or(p.Name, host)
@@ -107,8 +115,8 @@ func (p *plan) identify() error {
 }
 
 func (p *plan) checkSizes() error {
-	if p.Seats < 0 || p.MaxMbit < 0 {
-		return errors.New("--seats and --max-mbit cannot be negative")
+	if p.Seats < 0 || p.MaxMbit < 0 || p.MaxPackets < 0 {
+		return errors.New("--seats, --max-packets and --max-mbit cannot be negative")
 	}
 	if p.Shards < 0 || p.Shards > maxShards {
 		return fmt.Errorf("--shards must be from 1 to %d", maxShards)

@@ -16,13 +16,13 @@ func (n *Node) mediaIsLate() bool { return n.endpoint != nil && n.endpoint.Lag()
 // JoinsWait reports whether joins have lately had to wait for the processor.
 func (n *Node) JoinsWait() bool { return n.joins.Backlogged(mono.Now()) }
 
-// makeWay has media leave room for the bytes of requests and calls. Within --max-mbit they come first.
+// makeWay has media leave room for the bytes of requests and calls. On a stated path they come first.
 // On a learnt path they get only what media can spare, since they may take another.
 func (n *Node) makeWay(bytes int) {
 	if n.edge != nil {
 		n.edge.CountRequest(bytes)
 	}
-	if n.endpoint != nil && n.plan.MaxMbit > 0 {
+	if n.endpoint != nil && n.plan.statesPath() {
 		n.endpoint.MakeWay(bytes)
 	}
 }
@@ -31,7 +31,7 @@ func (n *Node) makeWay(bytes int) {
 // which is over before the overload controller's next sample.
 func (n *Node) yieldToGoodbye() {
 	const packets = 2 // one each way
-	if n.endpoint != nil && n.plan.MaxMbit == 0 {
+	if n.endpoint != nil && !n.plan.statesPath() {
 		n.endpoint.Yield(mono.Now(), packets)
 	}
 }

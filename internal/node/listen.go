@@ -19,8 +19,10 @@ type listeners struct {
 }
 
 func (n *Node) listen() (err error) {
-	if n.listeners.http, err = n.listenTCP(&n.plan.http); err != nil {
-		return fmt.Errorf("--http: %w", err)
+	if !n.plan.NoDoor {
+		if n.listeners.http, err = n.listenTCP(&n.plan.http); err != nil {
+			return fmt.Errorf("--http: %w", err)
+		}
 	}
 	if n.listeners.admin, err = n.listenTCP(&n.plan.admin); err != nil {
 		return fmt.Errorf("--admin: %w", err)

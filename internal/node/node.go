@@ -55,7 +55,8 @@ type Node struct {
 	files  []*reloadable
 	advice []string // from the host check
 
-	queueDrops hostcheck.QueueDrops
+	queueDrops  hostcheck.QueueDrops
+	remoteLoads remoteLoads
 
 	failed  chan error
 	closers []func() // run last first
@@ -90,7 +91,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n := &Node{machine: m, plan: plan, ring: ring, log: log.With("node", plan.Name), startedAt: mono.Now(), failed: make(chan error, 1)}
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
-	for _, step := range []func() error{n.listen, n.join, n.prepareVoting, n.startRoles, n.watchRoom, n.keepTethers, n.watchRivals, n.checkHost, n.serve, n.startVoting} {
+	for _, step := range []func() error{n.listen, n.join, n.prepareVoting, n.startRoles, n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.checkHost, n.serve, n.startVoting} {
 		if err := step(); err != nil {
 			n.Close()
 			return nil, err
@@ -104,6 +105,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 func (n *Node) join() (err error) {
 	p := n.plan
 	n.self = fleet.Member{Name: p.Name, Roles: p.roles, Zone: p.Zone, Version: Version(), Link: p.linkAddress(), URL: p.doorURL(), Public: p.Public}
+	n.self.Paced = p.has(fleet.Edge) && (p.statesPath() || p.NoDoor)
 	n.self.Protocol = fmt.Sprintf("%s links/%d", rpc.Protocol, wire.Version)
 	n.calls, err = rpc.New(rpc.Config{
 		Name: p.Name, Alias: n.self.Alias(), Ring: n.ring, Host: n.machine.Host, Exchanged: n.makeWay, Log: n.log,
@@ -147,7 +149,7 @@ func (n *Node) checkHost() error {
 	if n.plan.advertiseGuessed {
 		n.advice = append(n.advice, "no name of --join could be found at its start, so other nodes are told "+n.plan.advertise.String()+": restart it, or give --advertise")
 	}
-	if n.self.URL == "" && n.plan.certificate != nil {
+	if n.self.URL == "" && n.plan.certificate != nil && !n.plan.NoDoor {
 		n.advice = append(n.advice, "viewers cannot fail over to this front door, because its certificate does not name this host: give its address with --url")
 	}
 	level := slog.LevelWarn
@@ -177,7 +179,9 @@ func (n *Node) serve() error {
 	})
 	n.run(func() error { return n.calls.Serve(n.listeners.calls) }, n.calls.Close)
 	n.serveAdmin(operators)
-	n.serveDoor()
+	if !p.NoDoor {
+		n.serveDoor()
+	}
 	return nil
 }
 

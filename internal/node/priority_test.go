@@ -27,7 +27,7 @@ var senderOffer = dial.NewLocal(testkit.Must(transport.NewIdentity())).Offer([]d
 func (c *cluster) expectSendersAdmitted(n *Node) {
 	c.Helper()
 	for i := range 5 {
-		c.eventually("a viewer is refused", func() bool { return c.offer(n, "/whep/cup/game").reason == signal.Full })
+		c.eventually("a viewer is refused", func() bool { return c.offer(n, "/whep/cup/game").reason == signal.Busy })
 		c.expect(c.do(http.MethodPost, fmt.Sprint(n.self.URL, "/whip/cup/cam", i), senderOffer,
 			"Content-Type", "application/sdp", "Authorization", "Bearer "+c.token(token.Publish, "cup")), http.StatusCreated, "")
 	}

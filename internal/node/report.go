@@ -18,7 +18,7 @@ func (n *Node) state() status.State {
 	switch {
 	case n.drain.begun.Load():
 		return status.Draining
-	case slices.ContainsFunc(n.trees, func(tree *cascade.Node) bool { return !tree.Ready() }):
+	case slices.ContainsFunc(n.trees, func(tree *cascade.Node) bool { return !tree.Ready() }), !n.loads().Ready():
 		return status.Unfed
 	default:
 		return status.Ready
@@ -54,8 +54,10 @@ func (n *Node) report() status.Node {
 	if dropped := n.machine.DroppedLogLines(); dropped > 0 {
 		report.Warnings = append(report.Warnings, fmt.Sprintf("%d lines of its log were dropped, because nothing read them", dropped))
 	}
-	highest := n.trees[0].Stats()
-	report.Children, report.RequestsReceived = len(highest.Children), highest.KeyframeRequests
+	if len(n.trees) > 0 {
+		highest := n.trees[0].Stats()
+		report.Children, report.RequestsReceived = len(highest.Children), highest.KeyframeRequests
+	}
 	for _, tree := range n.trees {
 		for _, link := range tree.Stats().Parents {
 			report.Parents = append(report.Parents, status.ParentLink{
@@ -67,7 +69,7 @@ func (n *Node) report() status.Node {
 		stats := n.edge.Stats()
 		report.Audience, report.RequestsReceived = describeAudience(stats), stats.Requests
 		report.Covered = n.backups.Stats().Covered
-		report.Room = n.describeRoom(stats)
+		report.Room, report.Capacity = n.describeRoom(stats), status.Capacity{Mbit: n.plan.MaxMbit, Packets: n.plan.MaxPackets}
 	}
 	if n.origin != nil {
 		for _, sender := range n.origin.Stats().Senders {
@@ -92,7 +94,7 @@ func describeAudience(stats edge.Stats) status.Audience {
 const mostExtrapolated = 4
 
 func (n *Node) describeRoom(stats edge.Stats) (room status.Room) {
-	room.LowestBitrate, room.MostBitrate = int(stats.LowestBitrate), int(overload.ForMovers(float64(n.plan.MaxMbit)*1e6))
+	room.LowestBitrate, room.MostBitrate = int(stats.LowestBitrate), int(overload.Stated{Bitrate: float64(n.plan.MaxMbit) * 1e6, NoDoor: n.plan.NoDoor}.ForMovers())
 	if stats.MostViewers <= mostExtrapolated*stats.Viewers {
 		room.MostViewers = max(stats.MostViewers, stats.Viewers)
 	}

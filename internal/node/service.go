@@ -14,7 +14,7 @@ import (
 
 // hints returns the tree's sample of edges, and this node's own load if it is one.
 func (n *Node) hints() []placement.Candidate {
-	sample := n.lowest().Edges()
+	sample := n.loads().Edges()
 	candidates := make([]placement.Candidate, 0, len(sample)+1)
 	if n.edge != nil {
 		candidates = append(candidates, placement.Candidate{Name: n.plan.Name, Own: true, Near: true, Load: new(n.edge.Load()), At: mono.Now()})
@@ -30,7 +30,7 @@ func (n *Node) hints() []placement.Candidate {
 // unaccounted reports whether an edge might be serving although the tree does not tell of it. While this node
 // is fed none is, since all that could serve hang from the same origins. Nor is one that was gone before then.
 func (n *Node) unaccounted(edge string) bool {
-	tree := n.lowest()
+	tree := n.loads()
 	if tree.Ready() && len(tree.Edges()) > 0 {
 		return false
 	}
@@ -78,7 +78,7 @@ func (n *Node) session(id string) (frontdoor.Session, bool) {
 }
 
 func (n *Node) service() frontdoor.SessionService {
-	service := frontdoor.SessionService{Draining: n.drain.begun.Load, Session: n.session, Holders: n.holders}
+	service := frontdoor.SessionService{Draining: n.drain.begun.Load, Session: n.session, Holders: n.holders, Credits: &n.joins.Credits}
 	if n.edge != nil {
 		service.Edge, service.Streams, service.MinBitrate = knowingEdge{n.edge, n}, n.listing, n.minBitrate
 	}

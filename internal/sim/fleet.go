@@ -27,6 +27,7 @@ const (
 // layout describes a world.
 type layout struct {
 	origins, relays, edges int
+	doors                  int // nodes that are only front doors. If there are any, the edges have none
 	stream                 stream
 	encoders               [media.MaxLayers]encoderFaults
 	group                  time.Duration // between the sender's own keyframes; groupLength if zero
@@ -41,9 +42,9 @@ type layout struct {
 	thinning               float64 // as in simnet.Network
 
 	// These are the edges'. Other nodes have all the time and room that they need.
-	costs          simnet.Costs
-	path           simnet.Path
-	seats, maxMbit int
+	costs                      simnet.Costs
+	path                       simnet.Path
+	seats, maxMbit, maxPackets int
 }
 
 // server is a node's place in the fleet, which outlives its process.
@@ -66,6 +67,7 @@ func (w *world) start(l layout) {
 	w.origins = w.newServers("origin", 1, l.origins)
 	w.relays = w.newServers("relay", 2, l.relays)
 	w.edges = w.newServers("edge", 3, l.edges)
+	w.frontDoors = w.newServers("door", 4, l.doors)
 	for _, s := range w.servers() {
 		w.boot(s)
 	}
@@ -80,7 +82,7 @@ func (w *world) newServers(role string, subnet byte, count int) (servers []*serv
 	return servers
 }
 
-func (w *world) servers() []*server { return slices.Concat(w.origins, w.relays, w.edges) }
+func (w *world) servers() []*server { return slices.Concat(w.origins, w.relays, w.edges, w.frontDoors) }
 
 func (w *world) edge(name string) *server {
 	return w.edges[slices.IndexFunc(w.edges, func(e *server) bool { return e.name == name })]
@@ -108,6 +110,7 @@ func (w *world) boot(s *server) {
 	var path simnet.Path
 	if s.role == "edge" {
 		costs, path, config.Seats, config.MaxMbit = w.layout.costs, w.layout.path, w.layout.seats, w.layout.maxMbit
+		config.MaxPackets, config.NoDoor = w.layout.maxPackets, w.layout.doors > 0
 	}
 	path.Delay = cmp.Or(path.Delay, 500*time.Microsecond)
 	s.machine, s.down, s.counted = w.network.Add(s.addr, path, costs), false, simnet.Usage{}

@@ -24,6 +24,7 @@ type edgeSecond struct {
 	down                bool
 	viewers, seated     int // who have a picture; who have a seat, or went a moment ago
 	busy, bits, packets float64
+	statedBits          float64
 	dropped             int
 }
 
@@ -39,7 +40,8 @@ func (w *world) takeSecond() second {
 		used, before := edge.machine.Usage(), edge.counted
 		edge.counted, s.edges[i] = used, edgeSecond{
 			down: edge.down, busy: (used.Busy - before.Busy).Seconds(), dropped: used.Dropped - before.Dropped,
-			bits: share(used.Bits-before.Bits, w.layout.path.Bitrate), packets: share(used.Packets-before.Packets, w.layout.path.Packets),
+			statedBits: share(used.Bits-before.Bits, float64(w.layout.maxMbit)*1e6),
+			bits:       share(used.Bits-before.Bits, w.layout.path.Bitrate), packets: share(used.Packets-before.Packets, w.layout.path.Packets),
 		}
 	}
 	for _, v := range w.viewers {

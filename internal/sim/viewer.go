@@ -94,6 +94,8 @@ func (v *watcher) begin() {
 	given := w.edges
 	if v.given != nil {
 		given = v.given
+	} else if w.frontDoors != nil {
+		given = w.frontDoors
 	}
 	doors := w.doors(given)
 	config := viewer.Config{

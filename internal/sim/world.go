@@ -31,6 +31,7 @@ type world struct {
 
 	layout                 layout
 	origins, relays, edges []*server
+	frontDoors             []*server
 	sender                 *sender
 	viewers                audience
 	clients                uint32              // how many addresses they have been given

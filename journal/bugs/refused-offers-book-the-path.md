@@ -14,4 +14,6 @@ Found by: a model tester (doors)
 
 **Cost.** Offers that wait together may all be read, and then be refused for the path.
 
+**Since then.** [Credits and the ledger](../join-credits.md) have replaced `BookPath`. A refused offer books nothing in the ledger, and a door that has no credit repeats the edge's `not-live`.
+
 **Test.** `TestRefusedOffersTakeNothingOfThePath` in `edge`.

@@ -237,3 +237,29 @@ func TestMeasuringAndBusyCountOnlyIfTheLabMeasuredTheirCause(t *testing.T) {
 		{name: "busy, at half a core", serve: told("busy", using(500)), broken: "P4"},
 	})
 }
+
+func TestQueuedIsTrueOnlyWhileEveryEdgeWithRoomAdmitsAtItsDeclaredRate(t *testing.T) {
+	admitting := func(first, second, at int) func(*world) {
+		return func(w *world) {
+			w.fleet = check.Fleet{Edges: 2, JoinRate: 40}
+			for edge, viewers := range map[string]int{"edge-1": first, "edge-2": second} {
+				for i := range viewers {
+					w.stay(edge, at+i%5, 160)
+				}
+			}
+			w.refuseWithSeatsFree("queued", "")
+		}
+	}
+	runTrials(t, []trial{
+		{name: "20 each in half a second", serve: admitting(20, 20, 145)},
+		{name: "one fewer at one edge", serve: admitting(20, 19, 145), broken: "P4"},
+		{name: "all at one edge", serve: admitting(80, 1, 145), broken: "P4"},
+		{name: "2 s ago", serve: admitting(20, 20, 125), broken: "P4"},
+		{name: "the fleet is simply full", broken: "P4", serve: func(w *world) {
+			for _, edge := range []string{"edge-1", "edge-2"} {
+				w.audience.NotePath(edge, slices.Repeat(record.Series{int64(time.Second)}, 20))
+			}
+			admitting(20, 20, 0)(w)
+		}},
+	})
+}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"spillway.example/spillway/lab/record"
@@ -50,7 +51,17 @@ func (t *trial) rebuttal(v *record.Viewer, session int, r record.Refusal) string
 			if d.limit = unmeasured; t.hasRoom(d, func(string) bool { return false }) {
 				return "an edge had room, and nothing to measure"
 			}
+		case "queued":
+			if d.limit = queued; t.hasRoom(d, func(string) bool { return false }) {
+				return "an edge with room admitted viewers below its declared rate"
+			}
+			if !slices.ContainsFunc(slices.Collect(maps.Keys(t.holdings.admissions)), func(edge string) bool { return t.admittingAt(edge, d.lately()) }) {
+				return "no edge admitted viewers at its declared rate"
+			}
 		case "busy":
+			if d.limit == "joins" { // they are held back by the path as well as by the processor
+				d.limit = queued
+			}
 			if d.limit = cmp.Or(d.limit, "processor"); t.hasRoom(d, func(string) bool { return false }) && !t.wasBusy(t.nodeBehind(r.Door), d) {
 				return "there was room, and the door had time"
 			}

@@ -36,8 +36,8 @@ type demand struct {
 	reach       []string // the edges that the door may use; nil for all
 }
 
-// unmeasured is the limit of a demand that was refused as "measuring".
-const unmeasured = "unmeasured"
+// These are the limits of demands that were refused as "measuring" and as "queued".
+const unmeasured, queued = "unmeasured", "queued"
 
 // lately returns the span whose measurements can bear a refusal out.
 func (d demand) lately() record.Span {
@@ -115,6 +115,8 @@ func (t *trial) exhausted(edge, limit string, span record.Span) bool {
 		return t.pathFull(edge, span)
 	case "rush":
 		return t.rushed(edge, span)
+	case queued:
+		return t.admittingAt(edge, span) || t.linkFull(edge, span) || t.pathFull(edge, span) || t.saturated(edge, span)
 	case unmeasured: // its audience is growing into the unknown, or its path was full so lately that it may still be
 		return t.rushed(edge, span) || t.pathFull(edge, span.Widen(recovery-newsDelay, 0))
 	}
@@ -143,13 +145,29 @@ func (t *trial) admitting(span record.Span, at record.Millis) bool {
 	return t.rushes.During(span).Peak() >= int64(joinRate*cores)
 }
 
-// pathFull reports whether one more viewer would not have fitted a path of whose limit the edge was not told, in some second of a span.
-// What the path was seen to pass counts only if it came near that limit, or an edge could set the mark by refusing early.
+// admittingAt reports whether an edge admitted viewers at its declared rate for half a second, within a second of the refusal whose span is given.
+func (t *trial) admittingAt(edge string, lately record.Span) bool {
+	const window = record.Second / 2
+	rate := float64(joinRate * max(1, t.fleet.EdgeCores))
+	if t.fleet.JoinRate > 0 {
+		rate = min(rate, t.fleet.JoinRate)
+	}
+	admissions := t.holdings.admissions[edge]
+	for first, _ := slices.BinarySearch(admissions, lately.To-2*record.Second); first < len(admissions) && admissions[first] <= lately.To-window; first++ {
+		if end, _ := slices.BinarySearch(admissions, admissions[first]+window); float64(end-first) >= rate/2 {
+			return true
+		}
+	}
+	return false
+}
+
+// pathFull reports whether one more viewer would not have fitted the edge's path, in some second of a span. Stated packets count as a stated bitrate does.
+// Otherwise, what the path was seen to pass counts only if it came near that limit, or an edge could set the mark by refusing early.
 func (t *trial) pathFull(edge string, span record.Span) bool {
 	share := func(load record.Series) float64 { return float64(load.Peak()) / float64(time.Second) }
 	seen, load := share(t.Tally.PathLoad[edge].During(record.Span{To: span.To})), share(t.Tally.PathLoad[edge].During(span))
 	load += load / float64(max(1, t.seating[edge].During(span).Peak()))
-	return seen >= linkShare && load >= seenShare*seen
+	return seen >= linkShare && load >= seenShare*seen || t.fleet.StatedPackets > 0 && load >= linkShare*t.fleet.StatedPackets
 }
 
 // saturated reports whether the operating system charged an edge for nearly all of the cores that it had to itself, or with its machine's other edges, in some second of a span.

@@ -99,10 +99,12 @@ type holdings struct {
 	leaving occupancy
 	// asking is the viewers who were asking for a seat, or had been within newsDelay.
 	asking occupancy
+	// admissions is when each edge admitted a viewer, in order.
+	admissions map[string][]record.Millis
 }
 
 func holdingsOf(r *record.Record) holdings {
-	h := holdings{byEdge: map[string]occupancy{}, lingering: map[string]occupancy{}}
+	h := holdings{byEdge: map[string]occupancy{}, lingering: map[string]occupancy{}, admissions: map[string][]record.Millis{}}
 	for _, node := range r.Nodes {
 		if node.Role == "edge" {
 			h.byEdge[node.Name] = nil
@@ -116,6 +118,7 @@ func holdingsOf(r *record.Record) holdings {
 			seats.add(held)
 			lingering.add(held.Widen(0, release))
 			h.byEdge[s.Edge], h.lingering[s.Edge] = seats, lingering
+			h.admissions[s.Edge] = append(h.admissions[s.Edge], s.Admitted)
 			h.leaving.add(record.Span{From: stay.To + 1, To: stay.To + release})
 		})
 		for j, s := range v.Sessions {
@@ -126,6 +129,7 @@ func holdingsOf(r *record.Record) holdings {
 		}
 	}
 	for edge, seats := range h.byEdge {
+		slices.Sort(h.admissions[edge])
 		seats.settle()
 		h.lingering[edge].settle()
 	}

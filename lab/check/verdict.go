@@ -22,6 +22,10 @@ type Fleet struct {
 	EdgeCores              int  // given to each edge; zero if they share the machine
 	SharedCores            bool // all edges of a machine were given the same ones
 	EdgeRate               int  // of each edge's link, in bit/s; zero if it has no known limit
+	// StatedPackets is the share of the packets of each edge's path that the edge was told it may use; zero if it was told nothing.
+	StatedPackets float64
+	// JoinRate is how many viewers a second each edge's path is declared to admit while others are queued; zero if it has no limit.
+	JoinRate float64
 	// Reach lists, by node, the edges at which its door seats viewers. A door that is not listed seats them at any.
 	Reach map[string][]string
 }

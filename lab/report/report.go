@@ -67,6 +67,12 @@ func describe(s *scenario.Scenario, fleet string) []string {
 	if s.Fleet.EdgeRate > 0 {
 		fleet += fmt.Sprintf(", rate per edge %v", s.Fleet.EdgeRate)
 	}
+	if s.Fleet.EdgePackets > 0 {
+		fleet += fmt.Sprintf(", packets a second per edge %d", s.Fleet.EdgePackets)
+	}
+	if s.Fleet.Doors > 0 {
+		fleet += fmt.Sprintf(", separate front doors %d", s.Fleet.Doors)
+	}
 	offload := map[bool]string{true: "on", false: "off"}[s.Offload]
 	setup := []string{fleet, fmt.Sprintf("%d viewers for %v, offload %s, seed %d", s.Viewers, s.Duration, offload, s.Seed)}
 	for _, sender := range s.Senders {

@@ -43,7 +43,7 @@ type fleet struct {
 func startFleet(ctx context.Context, s *scenario.Scenario, local Local) (*fleet, error) {
 	own := s.Fleet.OwnNames
 	plan, err := launch.Plan(launch.Config{
-		Binary: local.Binary, Origins: s.Fleet.Origins, Relays: s.Fleet.Relays, Edges: s.Fleet.Edges, Seats: s.SeatsPerEdge(),
+		Binary: local.Binary, Origins: s.Fleet.Origins, Relays: s.Fleet.Relays, Edges: s.Fleet.Edges, Doors: s.Fleet.Doors, Seats: s.SeatsPerEdge(),
 		Layout: local.Layout, SecretFile: local.SecretFile,
 		Names: map[string][]string{"origin": own.Origins, "relay": own.Relays, "edge": own.Edges},
 	})
@@ -83,6 +83,9 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 		if mbit := s.Fleet.EdgeRate / link.Mbit; mbit > 0 && n.Role == string(scenario.Edge) {
 			n.Argv = append(n.Argv, fmt.Sprintf("--max-mbit=%d", mbit))
 		}
+		if packets := s.Fleet.EdgePackets; packets > 0 && n.Role == string(scenario.Edge) {
+			n.Argv = append(n.Argv, fmt.Sprintf("--max-packets=%d", packets))
+		}
 		if shards := s.Fleet.EdgeShards; shards > 0 && n.Role == string(scenario.Edge) {
 			n.Argv, f.nodes[n.Name].account.Shards = append(n.Argv, fmt.Sprintf("--shards=%d", shards)), shards
 		}
@@ -98,7 +101,7 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 		f.nodes[n.Name].shiftClock(s.Fleet.Clocks[n.Name])
 	}
 	if s.Fleet.HTTPS {
-		if err := f.secureEdges(s.Duration+2*startPatience, s.Fleet.RSA); err != nil {
+		if err := f.secureDoors(s.Fleet.ViewersAsk(), s.Duration+2*startPatience, s.Fleet.RSA); err != nil {
 			return err
 		}
 	}
@@ -158,7 +161,7 @@ func (f *fleet) close() {
 func (f *fleet) doors(role scenario.Role) []string {
 	var doors []string
 	for _, n := range f.All {
-		if role == scenario.AnyRole || n.Role == string(role) {
+		if n.HTTP != "" && (role == scenario.AnyRole || n.Role == string(role)) {
 			doors = append(doors, n.HTTP)
 		}
 	}

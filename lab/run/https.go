@@ -23,8 +23,8 @@ func newKey(withRSA bool) (crypto.Signer, error) {
 	return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 }
 
-// secureEdges puts the planned edges' front doors on HTTPS, under a certificate made for this run.
-func (f *fleet) secureEdges(lifetime time.Duration, withRSA bool) error {
+// secureDoors puts the front doors of a role's planned nodes on HTTPS, under a certificate made for this run.
+func (f *fleet) secureDoors(role scenario.Role, lifetime time.Duration, withRSA bool) error {
 	key, err := newKey(withRSA)
 	if err != nil {
 		return err
@@ -44,9 +44,9 @@ func (f *fleet) secureEdges(lifetime time.Duration, withRSA bool) error {
 	f.roots.AppendCertsFromPEM(both)
 
 	f.keyFile = f.SecretFile + ".pem"
-	for _, edge := range f.Role(string(scenario.Edge)) {
-		edge.HTTP = strings.Replace(edge.HTTP, "http:", "https:", 1)
-		edge.Argv = append(edge.Argv, "--tls-cert", f.keyFile, "--tls-key", f.keyFile)
+	for _, n := range f.Role(string(role)) {
+		n.HTTP = strings.Replace(n.HTTP, "http:", "https:", 1)
+		n.Argv = append(n.Argv, "--tls-cert", f.keyFile, "--tls-key", f.keyFile)
 	}
 	return os.WriteFile(f.keyFile, both, 0o600)
 }

@@ -55,7 +55,7 @@ func Whole(ctx context.Context, s *scenario.Scenario, local Local) (*record.Reco
 
 	p := &play{scenario: s, start: time.Now().Add(lead), whole: true, fleet: fleet, own: local.own, progress: local.Progress}
 	publishing := Server{Doors: fleet.doors(scenario.AnyRole), Broadcast: broadcast, Token: fleet.PublishToken}
-	watching := Server{Doors: fleet.doors(scenario.Edge), Broadcast: broadcast, Token: fleet.ViewToken, roots: fleet.roots}
+	watching := Server{Doors: fleet.doors(s.Fleet.ViewersAsk()), Broadcast: broadcast, Token: fleet.ViewToken, roots: fleet.roots}
 	if err := p.open(ctx, publishing, watching); err != nil {
 		return nil, err
 	}

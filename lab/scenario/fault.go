@@ -147,7 +147,7 @@ func (f *Fault) effect(role Role) record.Effect {
 		}
 		fallthrough
 	case Kill, Pause, Restart, CrashLoop, Cut:
-		return map[Role]record.Effect{Origin: record.OriginDead, Relay: record.RelayDead, Edge: record.EdgeDead, AnyRole: record.EdgeDead}[role]
+		return map[Role]record.Effect{Origin: record.OriginDead, Relay: record.RelayDead, Edge: record.EdgeDead, Door: record.Other, AnyRole: record.EdgeDead}[role]
 	case Degrade, DegradeSender:
 		return record.LinkLoss
 	case Loss, DegradeViewers, AskKeyframes:

@@ -14,10 +14,12 @@ import (
 
 // Fleet describes the nodes, which are named origin-1, relay-1, edge-1 and so on unless OwnNames has others.
 type Fleet struct {
-	Origins int   `yaml:"origins"`
-	Relays  int   `yaml:"relays"`
-	Edges   int   `yaml:"edges"`
-	Seats   Seats `yaml:"seats"`
+	Origins int `yaml:"origins"`
+	Relays  int `yaml:"relays"`
+	Edges   int `yaml:"edges"`
+	// Doors are nodes that carry no media. If there are any, the edges have no front doors, and viewers ask these.
+	Doors int   `yaml:"doors"`
+	Seats Seats `yaml:"seats"`
 	// OwnNames names the nodes of a tier, and so also counts them.
 	OwnNames OwnNames `yaml:"names"`
 	// EdgeCores pins each edge to so many cores of its own. Zero lets all share the machine.
@@ -26,7 +28,7 @@ type Fleet struct {
 	EdgesShareCores bool `yaml:"edges_share_cores"`
 	// EdgeShards, in place of EdgeCores, gives each edge so many shards and pins nothing. Edges and audience then share all the cores.
 	EdgeShards int `yaml:"edge_shards"`
-	// HTTPS puts the edges' front doors on TLS, with an ECDSA key, or with an RSA key of 2,048 bits.
+	// HTTPS puts the viewers' front doors on TLS, with an ECDSA key, or with an RSA key of 2,048 bits.
 	HTTPS bool `yaml:"https"`
 	RSA   bool `yaml:"rsa"`
 	// Migrate gives the edges --migrate.
@@ -35,6 +37,8 @@ type Fleet struct {
 	Unsegmented bool `yaml:"unsegmented"`
 	// EdgeRate is the speed of each edge's link, which the edge is told of. Zero is unlimited.
 	EdgeRate link.Rate `yaml:"edge_rate"`
+	// EdgePackets is the same for its packets a second, both ways together.
+	EdgePackets int `yaml:"edge_packets"`
 	// EdgePath lies between each edge and its viewers. The edge is not told of it.
 	EdgePath audience.Bottleneck `yaml:"edge_path"`
 	// Zones are dealt out in turn to the nodes of each tier.
@@ -63,22 +67,50 @@ func (n OwnNames) of(role Role) []string {
 
 // Size returns how many nodes have the role.
 func (f Fleet) Size(role Role) int {
-	return map[Role]int{Origin: f.Origins, Relay: f.Relays, Edge: f.Edges, AnyRole: f.Origins + f.Relays + f.Edges}[role]
+	return map[Role]int{Origin: f.Origins, Relay: f.Relays, Edge: f.Edges, Door: f.Doors, AnyRole: f.Origins + f.Relays + f.Edges + f.Doors}[role]
+}
+
+// ViewersAsk returns the role of the nodes whose front doors the viewers are given.
+func (f Fleet) ViewersAsk() Role {
+	if f.Doors > 0 {
+		return Door
+	}
+	return Edge
+}
+
+// statedPackets returns the share of its path that an edge is told of, if that path limits only packets.
+func (f Fleet) statedPackets() float64 {
+	if f.EdgePath.Packets == 0 || f.EdgePath.Rate > 0 {
+		return 0
+	}
+	return float64(f.EdgePackets) / float64(f.EdgePath.Packets)
+}
+
+// declaredJoins returns how many viewers a second an edge's path must admit while others are queued, or zero if it has no limit (docs/operating.md).
+func (f Fleet) declaredJoins() (joins float64) {
+	perMbit, perPacket := 0.5, 0.0015
+	if f.Doors > 0 {
+		perMbit, perPacket = 2, 0.005
+	}
+	byBits := perMbit * float64(cmp.Or(f.EdgeRate, f.EdgePath.Rate)) / float64(link.Mbit)
+	byPackets := perPacket * float64(cmp.Or(f.EdgePackets, f.EdgePath.Packets))
+	return min(cmp.Or(byBits, byPackets), cmp.Or(byPackets, byBits))
 }
 
 // Role is a tier of the fleet.
 type Role string
 
-// The roles. AnyRole takes in the other three.
+// The roles. AnyRole takes in the others.
 const (
 	Origin  Role = "origin"
 	Relay   Role = "relay"
 	Edge    Role = "edge"
+	Door    Role = "door"
 	AnyRole Role = "node"
 )
 
 // Tiers lists the roles from the top down.
-var Tiers = []Role{Origin, Relay, Edge}
+var Tiers = []Role{Origin, Relay, Edge, Door}
 
 // Node returns the name of the role's node of the given number, counted from 1.
 func (r Role) Node(number int) string { return fmt.Sprintf("%s-%d", r, number) }

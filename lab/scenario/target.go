@@ -41,9 +41,9 @@ type Target struct {
 var (
 	namedTarget    = regexp.MustCompile(`^[\w.-]+(?:, *[\w.-]+)*$`)
 	busiestTarget  = regexp.MustCompile(`^the (?:busiest (edge|relay)|active (origin))$`)
-	countTarget    = regexp.MustCompile(`^(up to )?(an?|[1-9]\d{0,3}) (origin|relay|edge)s?$`)
-	fractionTarget = regexp.MustCompile(`^(half|a third|a quarter|a tenth) of the (origin|relay|edge)s$`)
-	allTarget      = regexp.MustCompile(`^all (origin|relay|edge|node)s(?: in (\S+))?$`)
+	countTarget    = regexp.MustCompile(`^(up to )?(an?|[1-9]\d{0,3}) (origin|relay|edge|door)s?$`)
+	fractionTarget = regexp.MustCompile(`^(half|a third|a quarter|a tenth) of the (origin|relay|edge|door)s$`)
+	allTarget      = regexp.MustCompile(`^all (origin|relay|edge|door|node)s(?: in (\S+))?$`)
 	parentTarget   = regexp.MustCompile(`^the parent(s?) of ([\w.-]+)$`)
 
 	divisors = map[string]int{"half": 2, "a third": 3, "a quarter": 4, "a tenth": 10}

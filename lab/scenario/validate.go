@@ -97,8 +97,8 @@ func (s *Scenario) validate(root *yaml.Node) error {
 
 func (s *Scenario) validateFleet(at place) {
 	f := s.Fleet
-	at.whole("origins", "relays", "edges", "edge_cores")
-	if min(f.Origins, f.Edges) < 1 || f.Relays < 0 || max(f.Origins, f.Relays, f.Edges) > maxNodes {
+	at.whole("origins", "relays", "edges", "doors", "edge_cores", "edge_packets")
+	if min(f.Origins, f.Edges) < 1 || min(f.Relays, f.Doors) < 0 || max(f.Origins, f.Relays, f.Edges, f.Doors) > maxNodes {
 		at.report(fmt.Errorf("a fleet needs an origin and an edge, and has at most %d nodes in a tier", maxNodes))
 		return
 	}
@@ -112,6 +112,8 @@ func (s *Scenario) validateFleet(at place) {
 		}
 	}
 	at.require(!f.HTTPS || s.Machines == nil, "https needs the whole fleet on one machine")
+	at.key("doors").require(f.Doors == 0 || s.Machines == nil, "doors need the whole fleet on one machine")
+	at.key("edge_packets").require(f.EdgePackets >= 0, "edge_packets cannot be negative")
 	at.key("edge_cores").require(f.EdgeCores >= 0, "edge_cores cannot be negative")
 	at.key("edge_shards").require(f.EdgeShards >= 0, "edge_shards cannot be negative")
 	at.key("edge_shards").require(f.EdgeShards == 0 || f.EdgeCores == 0, "give edge_cores or edge_shards, not both")

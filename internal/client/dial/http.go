@@ -71,7 +71,7 @@ type RefusedError struct {
 	Limit      string        // what a full edge has run out of: "seats", "joins", "processor", "bitrate", "packets" or "rush"
 	Detail     string        // for people
 	RetryAfter time.Duration // zero if the server named no time
-	Wait       time.Duration // only beside "queued": about how long it will take to be admitted
+	Wait       time.Duration // about how long it will take to be admitted, if the server says, as it does beside "queued"
 	Doors      []string      // base URLs of other front doors
 	LostDoors  []string      // and of some that the fleet has lost, which may be on the other side of a cut
 }

@@ -73,11 +73,8 @@ func (n *node) shakeHands(class Class) error {
 	if err != nil {
 		return err
 	}
-	err = join.BookPath()
 	time.Sleep(cmp.Or(n.offerStep, n.step))
-	if done(); err != nil {
-		return err
-	}
+	done()
 	for range joinTurns - 1 {
 		time.Sleep(10 * ms) // a round trip
 		n.work(join.Flight())
@@ -114,7 +111,6 @@ func TestAFloodIsAdmittedAsFastAsItCanBeServedAndTheRestAreToldWhy(t *testing.T)
 		cores int
 		step  time.Duration
 		late  bool
-		path  int
 		rate  float64 // of joins
 		limit signal.Limit
 	}{
@@ -122,11 +118,9 @@ func TestAFloodIsAdmittedAsFastAsItCanBeServedAndTheRestAreToldWhy(t *testing.T)
 		{cores: 1, step: 5 * ms, rate: 67, limit: signal.Processor},
 		{cores: 3, step: 5 * ms, rate: 200, limit: signal.Processor},
 		{cores: 1, step: ms / 2, late: true, rate: 133, limit: signal.Processor},
-		{cores: 1, step: ms / 2, path: 40, rate: 40, limit: signal.Packets},
 	} {
 		const span = 20 * time.Second
 		n := run(t, c.cores, c.step, c.late, func(n *node) {
-			n.LimitPath(c.path, signal.Packets)
 			n.arrive(Newcomer, int(3*c.rate*span.Seconds()), span)
 		})
 		took, refusals := n.took[Newcomer], n.refusals[Newcomer]
@@ -226,7 +220,7 @@ func TestWorkOutsideTheQueueSlowsItToo(t *testing.T) {
 func TestMoversAreSpacedByTheCoresOrByAThinPath(t *testing.T) {
 	q := NewQueue(host.Host{Simulated: machine{cores: 2}}, nil)
 	byCores := q.MoverGap()
-	if q.LimitPath(50, signal.Bitrate); byCores != time.Second/600 || q.MoverGap() != time.Second/50 {
+	if q.Credits.SetRate(mono.Now(), 50, false); byCores != time.Second/600 || q.MoverGap() != time.Second/50 {
 		t.Errorf("they come every %v, and on the path every %v", byCores, q.MoverGap())
 	}
 }
@@ -238,7 +232,7 @@ func TestRetryAfterGrowsWithTheCrowdThatIsRefused(t *testing.T) {
 		_ = q.Defer(full)
 	}
 	last, notLive := signal.AsRefusal(q.Defer(full)), signal.Refuse(signal.NotLive, "")
-	if first.Wait != time.Second || last.Wait != longestRetry || full.Wait != 0 || signal.AsRefusal(q.Defer(notLive)) != notLive {
+	if first.Wait != time.Second || last.Wait != signal.LongestRetry || full.Wait != 0 || signal.AsRefusal(q.Defer(notLive)) != notLive {
 		t.Errorf("the first waits %v and the last %v", first.Wait, last.Wait)
 	}
 }

@@ -1,12 +1,10 @@
 package admission
 
 import (
-	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
@@ -40,8 +38,6 @@ const (
 	moversPerCore = 300
 	// The refused wait for as long as it takes to admit them, at retriesWanted a second and core at least.
 	retriesWanted = 50
-	// longestRetry leaves time to be admitted within 10 s of an overload's end.
-	longestRetry = 6 * time.Second
 )
 
 func (c Class) longestWait() time.Duration {
@@ -52,18 +48,12 @@ func (c Class) longestWait() time.Duration {
 type Join struct {
 	// Due is about when its handshake will be worked on.
 	Due mono.Time
-	// TurnAway ends the session of a join that has booked no share of the path, if it finds none in time.
-	TurnAway func()
 
-	queue     *Queue
-	class     Class
-	came      mono.Time
-	notBefore mono.Time // when the path has room for it
-	turns     int
-
-	// The queue's lock guards these.
-	booked bool // it has its share of the path
-	shakes bool // its first flight has come
+	queue *Queue
+	class Class
+	came  mono.Time
+	turns int
+	begun atomic.Bool // its first flight has come
 }
 
 // Check returns the *signal.Refusal that an offer would meet, if any, so that a door need not read it.
@@ -96,48 +86,15 @@ func (q *Queue) Offer(class Class) (j *Join, done func(), err error) {
 // Flight waits for the turn in which a flight of the handshake is answered. A handshake that
 // has begun keeps its place: at the back again, both sides would repeat themselves.
 func (j *Join) Flight() (done func()) {
-	if err := j.shake(); err != nil {
-		j.TurnAway()
-	}
-	if wait := j.notBefore.Sub(mono.Now()); wait > 0 {
-		j.queue.awaitingPath.Add(1)
-		time.Sleep(wait)
-		j.queue.awaitingPath.Add(-1)
-	}
+	j.begun.Store(true)
 	if j.turns >= keptTurns {
 		return j.await(mono.Now(), moverWait)
 	}
 	return j.await(j.came, j.patience())
 }
 
-// shake notes that the handshake has begun, for which it needs a share of the path.
-func (j *Join) shake() error {
-	j.queue.mu.Lock()
-	defer j.queue.mu.Unlock()
-	if j.shakes = true; j.booked {
-		return nil
-	}
-	return j.bookPath()
-}
-
 // Begun reports whether the join's first flight has come.
-func (j *Join) Begun() bool {
-	j.queue.mu.Lock()
-	defer j.queue.mu.Unlock()
-	return j.shakes
-}
-
-// Lapse gives the join's share of the path back, unless its handshake has begun, and reports whether it has.
-func (j *Join) Lapse() (begun bool) {
-	q := j.queue
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if j.booked && !j.shakes {
-		j.booked = false
-		q.path.ReserveN(time.Now(), -1) // cancelling would give back nothing once its time had come
-	}
-	return j.shakes
-}
+func (j *Join) Begun() bool { return j.begun.Load() }
 
 // patience is how long later joins may go first.
 func (j *Join) patience() time.Duration { return [...]time.Duration{Mover: moverWait}[j.class] }
@@ -147,7 +104,7 @@ func (j *Join) await(since mono.Time, patience time.Duration) (done func()) {
 	return j.queue.await(&turn{deadline: since.Add(patience), join: j, owed: max(joinTurns+1-j.turns, 1)})
 }
 
-// book finds the join room on the processor. It takes none on the path, but refuses a join that would find none.
+// book finds the join room on the processor.
 func (j *Join) book() error {
 	q := j.queue
 	q.mu.Lock()
@@ -156,40 +113,14 @@ func (j *Join) book() error {
 	if err != nil {
 		return err
 	}
-	if limit := q.path.Limit(); limit != rate.Inf && 1-q.path.Tokens() > float64(limit)*j.class.longestWait().Seconds() {
-		return refuse(q.pathLimit)
-	}
 	q.admitted.add(j.came, 1)
 	j.Due = j.came.Add(wait)
-	return nil
-}
-
-// BookPath takes the join's share of the path, or returns a *signal.Refusal. It is for an offer that will be granted.
-func (j *Join) BookPath() error {
-	j.queue.mu.Lock()
-	defer j.queue.mu.Unlock()
-	err := j.bookPath()
-	j.Due = max(j.Due, j.notBefore)
-	return err
-}
-
-func (j *Join) bookPath() error {
-	q := j.queue
-	room := q.path.Reserve()
-	if room.Delay() > j.class.longestWait() {
-		room.Cancel()
-		return refuse(q.pathLimit)
-	}
-	j.booked, j.notBefore = true, mono.Now().Add(room.Delay())
 	return nil
 }
 
 // expectedWait returns how long a join would take, and refuses one that would take too long.
 func (q *Queue) expectedWait(now mono.Time, class Class) (time.Duration, error) {
 	work := 0
-	if class == Mover {
-		work = int(q.awaitingPath.Load()) * (joinTurns - 1) * flightWork
-	}
 	for _, t := range q.joins {
 		if class == Newcomer && t.deadline > now {
 			break
@@ -207,17 +138,9 @@ func (q *Queue) expectedWait(now mono.Time, class Class) (time.Duration, error) 
 	return 0, refuse(signal.Processor)
 }
 
+// refuse returns the refusal of a queue that is too long. Joins under way fill it, and not viewers, so a client is told that the node is busy.
 func refuse(limit signal.Limit) error {
-	return signal.RefuseFull(limit, "viewers come faster than the node can admit them")
-}
-
-// LimitPath spaces handshakes to the joins a second that the path has room for, and names what it is short of.
-func (q *Queue) LimitPath(joins int, limit signal.Limit) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.pathLimit = limit
-	q.path.SetLimit(rate.Limit(cmp.Or(joins, math.MaxInt32)))
-	q.path.SetBurst(int(float64(q.path.Limit())*newcomerWait.Seconds()) + 1)
+	return &signal.Refusal{Reason: signal.Full, Limit: limit, Reserved: true, Detail: "viewers come faster than the node can admit them"}
 }
 
 // Offers returns how many a second have lately come to the node's door, or been admitted from any door if those are more.
@@ -229,7 +152,11 @@ func (q *Queue) Offers(now mono.Time) float64 {
 
 // MoverGap returns the least time between movers' offers that the node is comfortable with.
 func (q *Queue) MoverGap() time.Duration {
-	return time.Duration(float64(time.Second) / min(float64(moversPerCore*q.cores), float64(q.path.Limit())))
+	rate := float64(moversPerCore * q.cores)
+	if !q.Credits.NoDoor { // their requests take its path before any credit can hold them back
+		rate = q.Credits.bound(rate)
+	}
+	return time.Duration(float64(time.Second) / rate)
 }
 
 // Defer gives a refusal for want of room a wait that grows with the crowd being refused. It returns any other error as it is.
@@ -242,7 +169,7 @@ func (q *Queue) Defer(err error) error {
 	defer q.mu.Unlock()
 	now := mono.Now()
 	q.refused.add(now, 1)
-	taken := min(max(q.offered.perSecond(now)-q.refused.perSecond(now), float64(retriesWanted*q.cores)), float64(q.path.Limit()))
-	refusal.Wait = min(time.Duration(1+math.Round(q.refused.perSecond(now)/taken))*time.Second, longestRetry)
+	taken := q.Credits.bound(max(q.offered.perSecond(now)-q.refused.perSecond(now), float64(retriesWanted*q.cores)))
+	refusal.Wait = min(time.Duration(1+math.Round(q.refused.perSecond(now)/taken))*time.Second, signal.LongestRetry)
 	return &refusal
 }

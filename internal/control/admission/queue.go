@@ -12,11 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/control/signal"
 )
 
 const (
@@ -40,13 +37,14 @@ const (
 
 // Queue orders the work of a node's joins. Any goroutine may use it.
 type Queue struct {
+	// Credits bound how fast offers come to it.
+	Credits Credits
+
 	host  host.Host
 	cores int
 	late  func() bool
-	path  *rate.Limiter // of joins
 
 	backloggedTill atomic.Int64
-	awaitingPath   atomic.Int64 // handshakes
 
 	mu          sync.Mutex
 	free        int           // turns that may begin now
@@ -60,7 +58,6 @@ type Queue struct {
 	passedWork     int       // of that turn
 	passed, waited recentSum // the work of such turns, and the seconds until the next
 
-	pathLimit                  signal.Limit
 	offered, admitted, refused recentSum
 }
 
@@ -83,7 +80,7 @@ func (t *turn) work() int {
 // NewQueue returns the queue of a node. Late reports whether its media is waiting for the processor.
 func NewQueue(machine host.Host, late func() bool) *Queue {
 	cores := machine.Cores()
-	return &Queue{host: machine, cores: cores, late: late, path: rate.NewLimiter(rate.Inf, 0), free: cores}
+	return &Queue{host: machine, cores: cores, late: late, free: cores}
 }
 
 // Connection waits for a turn to take some new connections, or to answer a TLS hello. The caller must call

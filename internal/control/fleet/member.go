@@ -16,6 +16,7 @@ const (
 	Origin Role = "origin"
 	Relay  Role = "relay"
 	Edge   Role = "edge"
+	Door   Role = "door" // it is there for its front door, and carries no media unless it has another role
 )
 
 // Member is what a node tells the others about itself. The keys are short
@@ -31,6 +32,7 @@ type Member struct {
 	Public   bool           `json:"p,omitempty"` // that door asks viewers for no token
 	Votes    string         `json:"e,omitempty"` // the ID of its list of voters, if it is on that list
 	Drained  bool           `json:"d,omitempty"` // it carries no media until it is restarted
+	Paced    bool           `json:"j,omitempty"` // its edge always gives front doors credits for joins
 }
 
 // Two nodes may be given one name, as by a copied configuration. Both are members, and their link addresses tell them apart.

@@ -13,6 +13,9 @@ import (
 // spared. A crowd of moving viewers takes processor time, and many edges depend on theirs.
 const enoughDoors = 4
 
+// enoughDedicatedDoors is how many nodes of the role Door it needs for all others to be spared.
+const enoughDedicatedDoors = 2
+
 // View is the member list at one moment. It never changes, and nor may its
 // slices, which are sorted by name.
 type View struct {
@@ -78,7 +81,12 @@ func doorsByZone(members []Member, kind DoorKind) map[string][]Member {
 		}
 	}
 	for zone, doors := range zones {
-		if edges := slices.DeleteFunc(slices.Clone(doors), func(m Member) bool { return !m.Has(Edge) }); len(edges) >= enoughDoors {
+		with := func(role Role) []Member {
+			return slices.DeleteFunc(slices.Clone(doors), func(m Member) bool { return !m.Has(role) })
+		}
+		if dedicated := with(Door); len(dedicated) >= enoughDedicatedDoors {
+			zones[zone] = dedicated
+		} else if edges := with(Edge); len(edges) >= enoughDoors {
 			zones[zone] = edges
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"mime"
 	"net/http"
+	"os"
 	"sync"
 
 	"spillway.example/spillway/internal/control/intake"
@@ -62,6 +63,9 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) (string, erro
 	}
 	if errors.Is(err, intake.ErrEvicted) {
 		return "", signal.Refuse(signal.Busy, "this front door is busy, and the body was slow to arrive")
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) { // a full path may be the cause, and a client gives up for good on a bad request
+		return "", signal.Refuse(signal.Unavailable, "the body did not reach this front door in time")
 	}
 	if err != nil {
 		return "", signal.Refuse(signal.BadRequest, "the body did not arrive whole")

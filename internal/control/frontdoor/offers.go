@@ -145,6 +145,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 // That is also better than an edge which the viewer has just failed to reach.
 func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequest) (edge string, reply placement.Reply, err error) {
 	var partial atomic.Pointer[string]
+	request.Door = d.config.Name
 	offer := func(prefer string, request signal.WatchRequest) placement.Offer {
 		ask := func(ctx context.Context, node string) (placement.Reply, error) {
 			reply, err := watchCall.Call(ctx, d.config.Calls, node, request)
@@ -153,7 +154,7 @@ func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequ
 			}
 			return reply, err
 		}
-		return placement.Offer{Prefer: prefer, Moved: request.Moved, Ask: ask, Undo: d.abandon}
+		return placement.Offer{Prefer: prefer, Moved: request.Moved, Subject: subject(request), Caller: request.Caller, Ask: ask, Undo: d.abandon}
 	}
 	whole := d.fleeing(caller.left().Edges(), fleet.Edge, offer(d.allowed(d.known(caller.prefer, fleet.Edge)), request))
 	edge, reply, err = d.edges.Place(ctx, whole)

@@ -3,6 +3,8 @@ package frontdoor
 import (
 	"context"
 	"slices"
+	"strconv"
+	"strings"
 
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/placement"
@@ -26,6 +28,10 @@ func (d *Door) newPool(role fleet.Role, hints func() []placement.Candidate, unac
 		Probe: func(ctx context.Context, node string) (signal.Load, error) {
 			return loadCall.Call(ctx, d.config.Calls, node, role)
 		},
+		Paced: func(node string) bool {
+			member, _ := d.config.Members().Find(node)
+			return role == fleet.Edge && member.Paced
+		},
 		Unaccounted: unaccounted, Log: d.config.Log,
 	})
 }
@@ -44,6 +50,15 @@ func (d *Door) candidates(role fleet.Role, candidates []placement.Candidate) []p
 		return slices.DeleteFunc(candidates, func(c placement.Candidate) bool { return !c.Near })
 	}
 	return candidates
+}
+
+// subject names what a viewer asks for, so that a refusal which is about its streams is repeated only to those who ask for the same.
+func subject(request signal.WatchRequest) string {
+	names := []string{strconv.FormatBool(request.Partial), request.Broadcast}
+	for _, wanted := range request.Streams {
+		names = append(names, wanted.Stream)
+	}
+	return strings.Join(names, "/")
 }
 
 // sendOn returns the refusal for a viewer that has fled some edges. A door that seats only in its own zone does not say full

@@ -40,11 +40,7 @@ func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	if errors.Is(err, token.ErrSignature) && !d.config.HasFleetsSecret() { // a client would take a 401 for the fleet's last word
 		refusal = signal.Refuse(signal.Unavailable, "the token is not signed with this door's secret, but the door reaches too few voters to know that its secret is the fleet's")
 	}
-	if refusal.Limit == signal.Estimate {
-		refusal = &signal.Refusal{Reason: signal.Measuring, Detail: "an edge is measuring whether its path carries more viewers", Wait: refusal.Wait}
-	} else if refusal.Reserved {
-		refusal = &signal.Refusal{Reason: signal.Busy, Limit: refusal.Limit, Detail: "the room that is left is reserved for offers that have not connected yet", Wait: refusal.Wait}
-	}
+	refusal = forClient(*refusal)
 	// Only a refused offer turns somebody away. A DELETE often comes after its session, or its edge, has gone.
 	if r.Method == http.MethodPost && strings.HasPrefix(r.Pattern, "/whip/") {
 		d.senderRefusals.add(refusal.Reason)
@@ -65,6 +61,20 @@ func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 		w.Header().Set("Connection", "close") // or the refusal would wait for a stranger's body
 	}
 	refusal.Write(w)
+}
+
+// forClient gives a refusal the reason that says only what the nodes know. A fleet is not full by an estimate or
+// by offers that have yet to connect, and nobody is queued unless an edge admits at its declared rate.
+func forClient(refusal signal.Refusal) *signal.Refusal {
+	switch {
+	case refusal.Limit == signal.Estimate:
+		refusal.Reason, refusal.Limit, refusal.Detail = signal.Measuring, "", "an edge is measuring whether its path carries more viewers"
+	case refusal.Reserved:
+		refusal.Reason, refusal.Detail = signal.Busy, "the room that is left is reserved for offers that have not connected yet"
+	case refusal.Reason == signal.Queued && refusal.Limit != "":
+		refusal.Reason = signal.Busy
+	}
+	return &refusal
 }
 
 // Refusals returns how many viewers' offers the door has refused, by reason.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"math"
 
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/rpc"
@@ -85,6 +87,7 @@ type SessionService struct {
 	Session  func(id string) (Session, bool)
 	Holders  *Holders
 	Draining func() bool
+	Credits  *admission.Credits // the edge's
 	// Streams lists what the edge carries. It fails on an unfed edge.
 	Streams func() (Listing, error)
 	// MinBitrate returns the rate of a stream's lowest layer in bit/s, or zero if it is not live.
@@ -109,7 +112,7 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 			return struct{}{}, d.Origin.TakeLimit(request)
 		})
 	}
-	loadCall.Handle(calls, func(_ context.Context, role fleet.Role) (signal.Load, error) { return d.load(role), nil })
+	loadCall.Handle(calls, d.poll)
 	findCall.Handle(calls, d.find)
 	statusCall.Handle(calls, d.status)
 	endCall.Handle(calls, d.end)
@@ -118,10 +121,19 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 	iceCall.Handle(calls, d.patchICE)
 }
 
+func (d SessionService) poll(_ context.Context, role fleet.Role) (signal.Load, error) {
+	if role == fleet.Edge {
+		d.Credits.ChargePoll(mono.Now())
+	}
+	return d.load(role), nil
+}
+
 func (d SessionService) load(role fleet.Role) signal.Load {
 	switch {
 	case role == fleet.Edge && d.Edge != nil:
-		return d.Edge.Load()
+		load := d.Edge.Load()
+		load.Credit = d.Credits.Grant(mono.Now())
+		return load
 	case role == fleet.Origin && d.Origin != nil:
 		return signal.Load{Seats: math.MaxInt16, Closed: d.Draining()} // senders are few, so they are not counted
 	default:
@@ -136,7 +148,11 @@ func (d SessionService) watch(ctx context.Context, request signal.WatchRequest) 
 	} else {
 		request.Replaces = ""
 	}
-	reply, err := d.admit(ctx, fleet.Edge, viewerHolding(request), func() (signal.Grant, error) { return d.Edge.Watch(request) })
+	reply, err := d.admit(ctx, fleet.Edge, viewerHolding(request), func() (signal.Grant, error) {
+		grant, err := d.Edge.Watch(request)
+		d.Credits.ChargeOffer(mono.Now(), request.Door, err == nil)
+		return grant, err
+	})
 	if err == nil {
 		granted = reply.Grant.Session
 		for _, wanted := range request.Streams {

@@ -37,13 +37,14 @@ const (
 	farUnknown
 	queued // a newcomer would wait there
 	doubted
+	spent // it has room, but the offer has waited for credit in vain and would have to wait there too
 	full
 	closed
 	silent
 )
 
 // hopeful reports whether an offer is likely to be taken.
-func (p prospect) hopeful() bool { return p < full }
+func (p prospect) hopeful() bool { return p < spent }
 
 // assumedEmpty stands in for hints where the tree gives none. Its seats only scale the offers under way.
 var assumedEmpty = signal.Load{Seats: 1000}
@@ -56,8 +57,8 @@ type rating struct {
 }
 
 // choose returns the least occupied of a few of the most promising candidates, or else the door's
-// own node if that is about as good. It reorders the candidates.
-func (l *ledger) choose(now mono.Time, candidates []Candidate, offer Offer) (name string, best prospect) {
+// own node if that is about as good. It reorders the candidates. An offer that is overdue can wait for no more credit.
+func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, overdue bool) (name string, best prospect) {
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -80,6 +81,11 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer Offer) (nam
 		candidate.Near = candidate.Near != offer.Abroad
 		if r.prospect, r.occupancy = l.assess(now, candidate, offer.Moved); slices.Contains(offer.Doubts, candidate.Name) {
 			r.prospect = max(r.prospect, doubted)
+		}
+		if e := l.entries[candidate.Name]; e != nil && !e.mayCall(now) {
+			if r.occupancy++; overdue && e.answerFor(now, offer) != nil { // those with credit come first, however full
+				r.prospect = max(r.prospect, spent)
+			}
 		}
 		switch {
 		case candidate.Own:

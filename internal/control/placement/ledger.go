@@ -46,12 +46,14 @@ type ledger struct {
 	mu      sync.Mutex
 	entries map[string]*entry
 	sweptAt mono.Time
+	paced   func(node string) bool
 }
 
 type entry struct {
+	account
 	load        signal.Load
 	heardAt     mono.Time
-	offers      int       // sent and not yet answered
+	offers      int       // waiting for credit, or sent and not yet answered
 	silent      bool      // it missed a call, and has answered none since
 	silentSince mono.Time // when it did
 	stopped     bool      // its machine said, at the last call, that nothing listens there
@@ -77,7 +79,9 @@ func (l *ledger) update(now mono.Time, name string, change func(*entry)) {
 	defer l.mu.Unlock()
 	if l.entries[name] == nil {
 		l.sweep(now)
-		l.entries[name] = new(entry)
+		if l.entries[name] = new(entry); l.paced != nil && l.paced(name) {
+			l.entries[name].credit.Offers = 1
+		}
 	}
 	l.entries[name].usedAt = now
 	change(l.entries[name])
@@ -104,7 +108,10 @@ func (l *ledger) settled(now mono.Time, name string) {
 }
 
 func (l *ledger) heard(now mono.Time, name string, load signal.Load) {
-	l.update(now, name, func(e *entry) { e.load, e.heardAt, e.silent, e.stopped = load, now, false, false })
+	l.updateAccount(name, func(e *entry) {
+		e.load, e.heardAt, e.silent, e.stopped = load, now, false, false
+		e.credit, e.usableAt = load.Credit, now.Add(load.Credit.Pause)
+	})
 }
 
 // missed notes a call that has had no answer, unless the node has answered another since the given time.
@@ -209,12 +216,12 @@ func (l *ledger) dueProbes(now mono.Time, candidates []Candidate) (names []strin
 	return names
 }
 
-// stale returns the candidates whose load is not known at first hand.
+// stale returns the candidates whose load is not known at first hand, and which the door has credit to ask.
 func (l *ledger) stale(now mono.Time, candidates []Candidate) (names []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, candidate := range candidates {
-		if e := l.entries[candidate.Name]; !candidate.Own && (e == nil || now.Sub(e.heardAt) > justHeard) {
+		if e := l.entries[candidate.Name]; !candidate.Own && (e == nil || now.Sub(e.heardAt) > justHeard && e.mayCall(now)) {
 			names = append(names, candidate.Name)
 		}
 	}

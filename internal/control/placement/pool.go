@@ -38,7 +38,9 @@ type Config struct {
 	Probe func(ctx context.Context, node string) (signal.Load, error)
 	// Unaccounted reports whether a node might have room although no hint says so, because the door has lost its feed.
 	Unaccounted func(node string) bool
-	Log         *slog.Logger
+	// Paced, if set, reports whether a node gives out credits. Until it has given some, it is sent one offer at a time.
+	Paced func(node string) bool
+	Log   *slog.Logger
 }
 
 // Pool places offers on the nodes of one role. It is safe for concurrent use.
@@ -47,6 +49,7 @@ type Pool struct {
 	ledger    ledger
 	replyTime replyTime
 	verdicts  map[bool]*verdict // by Moved
+	turns     map[bool]*turns   // likewise
 	repeats   *rate.Limiter
 	passedOn  *rate.Limiter // as many again, or a flood would leave none to get round a paused node with
 	probes    singleflight.Group
@@ -57,7 +60,8 @@ type Pool struct {
 func NewPool(config Config) *Pool {
 	return &Pool{
 		config:   config,
-		ledger:   ledger{entries: map[string]*entry{}},
+		ledger:   ledger{entries: map[string]*entry{}, paced: config.Paced},
+		turns:    map[bool]*turns{false: {}, true: {}},
 		verdicts: map[bool]*verdict{false: newVerdict(), true: newVerdict()},
 		repeats:  rate.NewLimiter(repeatsPerSecond, repeatBurst),
 		passedOn: rate.NewLimiter(repeatsPerSecond, repeatBurst),
@@ -79,6 +83,8 @@ type Offer struct {
 	Doubts []string // nodes that the client could not reach a moment before that
 	Abroad bool     // nodes in other zones come before those in the door's own
 	Moved  bool     // the client may use the seats that are kept for moved viewers
+	// Subject names what is asked for, and Caller who asks. Offers that wait for credit are told apart by them.
+	Subject, Caller string
 	// Ask makes the offer to one node. It returns a *signal.Refusal if the node says no.
 	Ask func(ctx context.Context, node string) (Reply, error)
 	// Undo ends a session that is not needed after all.
@@ -87,6 +93,14 @@ type Offer struct {
 
 // Place returns the node that took the offer, or else a *signal.Refusal, which may be wrapped in an *OutOfReach.
 func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply, err error) {
+	if node, reply, err = p.place(ctx, offer); isQueued(signal.AsRefusal(err)) {
+		now := mono.Now()
+		err = p.turns[offer.Moved].next(now, *signal.AsRefusal(err), func() float64 { return p.ledger.joinRate(now, offer.Moved) })
+	}
+	return node, reply, err
+}
+
+func (p *Pool) place(ctx context.Context, offer Offer) (node string, reply Reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
 	s, began := p.newSearch(offer), mono.Now()
@@ -114,7 +128,7 @@ func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply
 
 func (p *Pool) newSearch(offer Offer) *search {
 	s := &search{
-		pool: p, offer: offer, hedgeAfter: p.replyTime.hedgeAfter(),
+		pool: p, offer: offer, hedgeAfter: p.replyTime.hedgeAfter(), creditBy: mono.Now().Add(creditWait),
 		asked: map[string]bool{}, waiting: map[string]mono.Time{},
 		outcomes: make(chan outcome), over: make(chan struct{}),
 	}

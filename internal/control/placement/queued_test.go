@@ -13,7 +13,7 @@ func TestANewcomerGoesToAnotherZoneSoonerThanWaitInLineAndAMoverStays(t *testing
 			{Name: "near", Near: true, Load: &signal.Load{Seats: 100, Viewers: 5, Short: true, Queued: true}},
 			{Name: "far", Load: &signal.Load{Seats: 100}},
 		}
-		if got, _ := new(ledger).choose(mono.Now(), candidates, Offer{Moved: moved}); got != want {
+		if got, _ := new(ledger).choose(mono.Now(), candidates, &Offer{Moved: moved}, false); got != want {
 			t.Errorf("moved: %t; it goes to %s", moved, got)
 		}
 	}

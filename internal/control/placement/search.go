@@ -30,6 +30,7 @@ type search struct {
 	pool       *Pool
 	offer      Offer
 	hedgeAfter time.Duration
+	creditBy   mono.Time   // until when it waits for credit
 	candidates []Candidate // not yet asked
 	left       Candidate   // the node to avoid
 	shunned    []string    // the nodes that this client has just failed to reach, if others fail to as well
@@ -138,7 +139,9 @@ func (s *search) advance(now mono.Time) bool {
 		return true
 	}
 	best, prospect := s.choose(now)
-	if !prospect.hopeful() && !s.resampled {
+	if isQueued(s.refusal) && !prospect.hopeful() {
+		best, prospect = "", silent // only the node that the client has left could change the answer
+	} else if prospect > spent && !s.resampled {
 		// Hints are a moment old, so nobody is turned away on them.
 		s.resampled, s.candidates = true, s.pool.config.Candidates()
 		s.unpolled = s.pool.config.Count() - len(s.candidates)
@@ -151,7 +154,7 @@ func (s *search) advance(now mono.Time) bool {
 	switch {
 	case prospect.hopeful() && (len(s.waiting) > 0 || s.busy) && !s.pool.repeats.Allow():
 		return len(s.waiting) > 0
-	case prospect.hopeful():
+	case prospect <= spent:
 		s.ask(now, best)
 	case s.polling != nil:
 	case s.expectsAnswer(now):
@@ -159,6 +162,7 @@ func (s *search) advance(now mono.Time) bool {
 	case s.offer.Avoid != "" && !s.asked[s.offer.Avoid] && s.mayGoBack(now, best == ""):
 		s.ask(now, s.offer.Avoid)
 	case s.refusal == nil && best != "", prospect == full && s.heardOnlyOfClosedNodes():
+		s.creditBy = now
 		s.ask(now, best) // for the true reason, which only the node knows
 	default:
 		return len(s.waiting) > 0 && (s.refusal == nil || s.inLine(now))
@@ -194,6 +198,8 @@ func (s *search) heardOnlyOfClosedNodes() bool {
 	return !s.busy && isClosed(s.refusal)
 }
 
+func isQueued(refusal *signal.Refusal) bool { return refusal != nil && refusal.Reason == signal.Queued }
+
 func isClosed(refusal *signal.Refusal) bool {
 	return refusal != nil && (refusal.Reason == signal.Unfed || refusal.Reason == signal.Draining)
 }
@@ -222,7 +228,7 @@ func (s *search) choose(now mono.Time) (string, prospect) {
 	s.candidates = slices.DeleteFunc(s.candidates, func(c Candidate) bool {
 		return s.asked[c.Name] || c.Name == s.offer.Avoid || slices.Contains(s.shunned, c.Name)
 	})
-	return s.pool.ledger.choose(now, s.candidates, s.offer)
+	return s.pool.ledger.choose(now, s.candidates, &s.offer, now >= s.creditBy)
 }
 
 func (s *search) expectsAnswer(now mono.Time) bool {
@@ -238,19 +244,12 @@ func (s *search) expectsAnswer(now mono.Time) bool {
 // cancelled, a grant that was already on its way would keep its seat.
 func (s *search) ask(now mono.Time, node string) {
 	s.asked[node], s.waiting[node] = true, now
-	ledger := &s.pool.ledger
-	ledger.offered(now, node)
+	s.pool.ledger.offered(now, node)
+	creditBy := s.creditBy
 	go func() {
 		stack.Reserve()
-		ctx, cancel := context.WithTimeout(context.Background(), giveUpAfter)
-		defer cancel()
-		late := time.AfterFunc(s.hedgeAfter, func() { ledger.missed(mono.Now(), node, now) })
-		reply, err := s.offer.Ask(ctx, node)
-		late.Stop()
-		if s.pool.learn(node, reply.Load, err) {
-			s.pool.replyTime.replied(mono.Now().Sub(now))
-		}
-		ledger.settled(mono.Now(), node)
+		reply, err := s.call(node, creditBy)
+		s.pool.ledger.settled(mono.Now(), node)
 		select {
 		case s.outcomes <- outcome{node, reply, err}:
 		case <-s.over:
@@ -259,6 +258,25 @@ func (s *search) ask(now mono.Time, node string) {
 			}
 		}
 	}()
+}
+
+// call sends the offer once the door has credit for it, or returns the door's own answer.
+func (s *search) call(node string, creditBy mono.Time) (Reply, error) {
+	ledger := &s.pool.ledger
+	if err := ledger.awaitCredit(node, &s.offer, creditBy, s.over); err != nil {
+		return Reply{}, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), giveUpAfter)
+	defer cancel()
+	sentAt := mono.Now()
+	late := time.AfterFunc(s.hedgeAfter, func() { ledger.missed(mono.Now(), node, sentAt) })
+	reply, err := s.offer.Ask(ctx, node)
+	late.Stop()
+	if s.pool.learn(node, reply.Load, err) {
+		s.pool.replyTime.replied(mono.Now().Sub(sentAt))
+	}
+	ledger.answered(node, &s.offer, err)
+	return reply, err
 }
 
 // byWeight lists the reasons for which another node is tried, the least telling first.

@@ -55,14 +55,14 @@ const (
 // Refusal is an error that is meant for the client.
 type Refusal struct {
 	Reason   Reason
-	Limit    Limit // only beside Full, and beside the Busy that a front door makes of Reserved
+	Limit    Limit // beside Full; or beside Queued if the edge admits below its declared rate, so that a front door tells the client Busy
 	Reserved bool  // only beside Full: it takes offers that have yet to connect to reach the limit, so a front door tells the client Busy
 	Expired  bool  // only beside Unauthorized: the token was good once
 	Early    bool  // only beside Unauthorized: the token will be good later
 	Partial  bool  // only beside Unavailable: the edge gets some of the streams, and would take a request that is Partial
 	Detail   string
 	Wait     time.Duration // before asking again, if that is longer than the reason's RetryAfter
-	Turn     time.Duration // only beside Queued: how long those who are ahead will take to be admitted
+	Turn     time.Duration // beside Queued: how long those who are ahead will take to be admitted
 }
 
 // RefuseFull returns the refusal of an edge that has reached a limit.
@@ -126,6 +126,9 @@ func (r Reason) Status() int {
 		return http.StatusBadRequest
 	}
 }
+
+// LongestRetry is the most that a refused viewer is kept away. It leaves time to be admitted within 10 s of an overload's end.
+const LongestRetry = 6 * time.Second
 
 // RetryAfter returns how long to wait before asking again, or zero if waiting does not help.
 func (r Reason) RetryAfter() time.Duration {

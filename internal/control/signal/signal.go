@@ -37,6 +37,7 @@ type WatchRequest struct {
 	Streams   []Subscription // one per video line of the offer
 	Moved     bool           // the viewer showed a valid ticket from another session
 	Replaces  string         // a session on this edge, whose seat the new one takes over
+	Door      string         // the node that passes the offer on
 	Partial   bool           // no edge that gets all the streams has a seat, so one that gets some will do
 	Offer     string
 }
@@ -80,6 +81,8 @@ type Load struct {
 	Doubted bool // viewers have lately failed to reach it, so any other edge is a better choice
 	// Shortage is what keeps newcomers from seats that are free. The tree's hints leave it out.
 	Shortage Limit
+	// Credit is for the door that has called. The hints leave it out too.
+	Credit Credit `codec:",omitempty"`
 }
 
 // Limit returns the number of viewers at which a newcomer, or a moved viewer, is turned away.

@@ -110,6 +110,7 @@ type totals struct {
 	crowd             float64 // the processor time of the crowd's lowest layers
 	recent            int     // viewers who came less than settledAfter ago
 	arrivals          int     // newcomers, in the last group
+	movers            int     // moved viewers, in the same
 }
 
 // total adds the viewers up. Those who had not settled at wholeAt, when nobody was last lowered, are the crowd.
@@ -123,6 +124,9 @@ func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 		t.allotted, t.sending = t.allotted.Plus(v.peak(v.Steps)), t.sending.Plus(v.Sending)
 		if now.Sub(v.Since) < settledAfter {
 			t.recent++
+		}
+		if v.Moved && now.Sub(v.Since) < group {
+			t.movers++
 		}
 		promised := wanted
 		if !v.settled(now) {
@@ -147,11 +151,11 @@ func (v *Viewer) peak(steps int) Rate { return v.Demand[steps].Plus(v.Rise[steps
 
 func (v *Viewer) settled(now mono.Time) bool { return v.Moved || now.Sub(v.Since) >= settledAfter }
 
-// allocate gives everyone the lowest layers, and what is left to the oldest first. It returns how many get less than they asked for.
+// allocate gives everyone the lowest layers, and what is left to the oldest first.
 //
 // It goes by demand and never by the last allocation, so waiting for a keyframe deepens no cut. Such a wait also makes
 // a cut come late, so unsettled viewers get nothing of what is reserved for those who will have come by then.
-func (p *prices) allocate(now mono.Time, viewers []Viewer, used, reserved, raiseTo load) (lowered int) {
+func (p *prices) allocate(now mono.Time, viewers []Viewer, used, reserved, raiseTo load) {
 	for i := range viewers {
 		v := &viewers[i]
 		lowest, had, taken := p.of(v.peak(Bottom)), v.Steps, used
@@ -168,7 +172,13 @@ func (p *prices) allocate(now mono.Time, viewers []Viewer, used, reserved, raise
 				break
 			}
 		}
-		if v.Demand[v.Steps].Bits < v.Demand[0].Bits {
+	}
+}
+
+// countLowered returns how many get less than they asked for.
+func countLowered(viewers []Viewer) (lowered int) {
+	for i := range viewers {
+		if v := &viewers[i]; v.Demand[v.Steps].Bits < v.Demand[0].Bits {
 			lowered++
 		}
 	}
@@ -196,14 +206,12 @@ func (p *prices) markSurplus(viewers []Viewer, mark load) {
 
 // joins returns how many a second the path has room for, beside what is being sent.
 // Half of what is spare is left for keyframes, which movers ask for, and for those who are refused.
-func (p *prices) joins(sending load) Room {
-	each, room := p.of(joinTraffic).plus(-1, p.seat), Room{Viewers: math.MaxInt32}
+func (p *prices) joins(sending load) float64 {
+	each, joins := p.of(joinTraffic).plus(-1, p.seat), math.Inf(1)
 	for _, r := range []int{bits, packets} {
-		if fit := max((most[r]-sending[r])/2, leastForJoins[r]) / each[r]; fit < float64(room.Viewers) {
-			room = Room{int(fit) + 1, limits[r]}
-		}
+		joins = min(joins, max((most[r]-sending[r])/2, leastForJoins[r])/each[r])
 	}
-	return room
+	return math.Ceil(joins)
 }
 
 // room returns how many viewers fit under a mark, if so many take the load and each further one the mean of their lowest layers.

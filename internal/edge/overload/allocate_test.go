@@ -18,7 +18,8 @@ func TestLayersAreRaisedIntoHalfOfTheSpareTimeUntilTheyAreSent(t *testing.T) {
 	for group, want := range []float64{0.66, 0.79, 0.854, 0.88} {
 		lowered := 0
 		for range 20 {
-			lowered = p.allocate(mono.Start.Add(time.Minute), viewers, lowest, load{}, raiseMark(sending, settledAfter))
+			p.allocate(mono.Start.Add(time.Minute), viewers, lowest, load{}, raiseMark(sending, settledAfter))
+			lowered = countLowered(viewers)
 		}
 		sending[processor] = 0.4 + 0.002*float64(len(viewers)-lowered)
 		if got := sending[processor]; got > want+0.001 || got < want-0.005 {

@@ -1,7 +1,6 @@
 package overload
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -25,8 +24,6 @@ const (
 	shedMargin = 0.04
 	// The viewers' demand may be reckoned too high by so much.
 	leastOverhead = 0.05
-	// A stated rate counts for statedShare of itself: unlike a learnt one, it has to carry the feed and the front door too.
-	statedShare = 0.915
 	// handOverShare of the viewers may be handed to other edges in a second.
 	handOverShare = 0.025
 )
@@ -39,6 +36,7 @@ type Sample struct {
 	Sent     Rate    // in all; the packets are those of both directions
 	Received int     // packets, from viewers
 	Requests Rate    // what the node has exchanged by HTTP, both ways
+	Feed     Rate    // what its link to a parent takes each second, on average
 	Offers   float64 // a second, lately
 	Feedback []*Feedback
 	Viewers  []Viewer // oldest first
@@ -61,11 +59,12 @@ type Decision struct {
 
 	Measured bool // the path's rate is known, and all that is sent keeps to it
 
-	Lowered           int  // viewers who get less than they asked for. While there are any, joiners start low
-	Newcomers, Movers Room // beyond which they are refused
-	Joins             Room // a second, that the path has room for
-	SpareBits         bool // the path has room for all that was asked for, so padding may save sends
-	Behind            bool // frames leave so late that a viewer is better off skipping what is stale
+	Lowered           int     // viewers who get less than they asked for. While there are any, joiners start low
+	Newcomers, Movers Room    // beyond which they are refused
+	Joins             float64 // a second, that the edge can afford; zero if there is no limit
+	Spare             Spare   // what they may book of a stated path
+	SpareBits         bool    // the path has room for all that was asked for, so padding may save sends
+	Behind            bool    // frames leave so late that a viewer is better off skipping what is stale
 
 	HandOver int // viewers to pass on to edges with room
 	Shed     int // viewers to send away, the newest first
@@ -75,13 +74,14 @@ type Decision struct {
 
 // Controller decides who is served how. It answers pressure in turn with fewer sends, lower layers, refusal and shedding.
 type Controller struct {
-	Bitrate float64 // of the path, as the operator states it; zero if unknown
+	Stated
 
-	costs    costs
-	path     path
-	tick     time.Duration
-	received float64 // packets a second from each viewer, as a slow mean
-	extra    Rate    // a second, beyond what the viewers are reckoned to take
+	costs        costs
+	path         path
+	tick         time.Duration
+	received     float64 // packets a second from each viewer, as a slow mean
+	receivedFrom float64 // the viewers behind that mean, as a mean of the same kind
+	extra        Rate    // a second, beyond what the viewers are reckoned to take
 
 	behindAt mono.Time     // when it was last late
 	fairAt   mono.Time     // when the processor last had room for newcomers, or was measured to be full
@@ -89,12 +89,13 @@ type Controller struct {
 	pausedAt mono.Time     // when media was last paused
 	unfit    time.Duration // for how long the lowest layers have been too much
 	handOver float64
+	had      []int // scratch: the viewers' steps before they are allotted
 }
 
 // Idle returns the decision before the first sample.
-func Idle() Decision {
-	unlimited := Room{Viewers: math.MaxInt32}
-	return Decision{Tick: shortestTick, Newcomers: unlimited, Movers: unlimited, Joins: unlimited}
+func (c *Controller) Idle(shards int) Decision {
+	unlimited, p := Room{Viewers: math.MaxInt32}, c.pathPrices(c.capacity(Rate{}))
+	return Decision{Tick: shortestTick, Newcomers: unlimited, Movers: unlimited, Spare: unstated, Joins: c.joins(&p, load{}, shards)}
 }
 
 // Step takes the next sample.
@@ -103,8 +104,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 		d.Behind = d.Behind || shard.Lag > Late
 	}
 	c.measure(now, s, d.Behind)
-	stated := Rate{cmp.Or(c.Bitrate, math.Inf(1)), math.Inf(1)}
-	capacity := stated.Times(statedShare)
+	capacity := c.capacity(s.Feed)
 	if c.path.engaged {
 		capacity = capacity.atMost(c.path.capacity())
 	}
@@ -120,11 +120,14 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	c.measureExtra(s, t.sending.atLeast(t.allotted).Plus(heard))
 	need := t.allotted.Plus(heard).Plus(c.extra)
 	d.Measured = c.path.engaged
-	d.Path = stated.atMost(c.path.pace(s, need, d.Behind))
+	d.Path = c.pace(s.Feed).atMost(c.path.pace(s, need, d.Behind))
 
 	extra := c.extra
-	if c.Bitrate > 0 { // it is a slow mean, which has requests in it long after their crowd has left
+	if c.known() { // it is a slow mean, which has requests in it long after their crowd has left
 		extra = extra.minus(charged(c.path.requests.gone())).atLeast(extra.atMost(Rate{}))
+	}
+	if c.NoDoor { // it falls below zero while upgrades wait for a keyframe, and this path has no share for a door that would cover that
+		extra = extra.atLeast(Rate{})
 	}
 	overhead := p.overhead(extra)
 	lowest, sending := t.lowest.plus(1, overhead), p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead)
@@ -139,10 +142,23 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	}
 	coming := min(t.arrivals, s.FreeSeats, max(d.Newcomers.Viewers-viewers, 0))
 	reserved := load{}.plus(float64(coming)/float64(max(viewers, 1)), t.lowest)
-	d.Lowered = p.allocate(now, s.Viewers, lowest.plus(1, t.rise), reserved, raiseMark(sending, now.Sub(c.wholeAt)))
+	c.had = c.had[:0]
+	for i := range s.Viewers {
+		c.had = append(c.had, s.Viewers[i].Steps)
+	}
+	used := lowest.plus(1, t.rise)
+	if c.known() { // more will follow those who are failing over, and the ledger admits them only once layers have been lowered
+		used = used.plus(float64(t.movers)/float64(max(viewers, 1)), load{bits: t.lowest[bits], packets: t.lowest[packets]})
+	}
+	p.allocate(now, s.Viewers, used, reserved, raiseMark(sending, now.Sub(c.wholeAt)))
+	if d.Spare = unstated; c.known() {
+		stated := c.pathPrices(c.capacity(s.Feed))
+		d.Spare = stated.book(s.Viewers, c.had, stated.overhead(extra), c.capacity(s.Feed))
+	}
+	d.Lowered = countLowered(s.Viewers)
 	p.markSurplus(s.Viewers, most.plus(-1, overhead))
-	d.Joins = p.joins(sending)
-	c.nameEstimates(&d, stated.Times(statedShare))
+	d.Joins = c.joins(&p, sending, len(s.Shards))
+	c.nameEstimates(&d, c.capacity(s.Feed))
 	d.Shed, d.HandOver = c.shed(now, s.Span, lowest, p.senders, &t, viewers), c.evenOut(now, s, d.Lowered)
 	return d
 }
@@ -196,7 +212,12 @@ func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
 	c.costs.measure(s, min(playing, 1.5*float64(s.Ticks)*c.tick.Seconds()/span), behind)
 	c.path.observe(now, s, c.costs.pressed)
 	if playing > 0 {
-		c.received += (float64(s.Received)/span/float64(len(s.Viewers)) - c.received) * weight(span) / 4
+		share := weight(span) / 4
+		if c.Packets > 0 { // a mean that rose slowly from zero would let a crowd overfill an edge that has just started
+			c.receivedFrom += (playing - c.receivedFrom) * share
+			share *= playing / c.receivedFrom
+		}
+		c.received += (float64(s.Received)/span/float64(len(s.Viewers)) - c.received) * share
 	}
 }
 

@@ -167,7 +167,7 @@ func TestASurgeOntoAStatedPathFillsItAndIsNeverLate(t *testing.T) {
 	if len(m.viewers) < 375 || len(m.viewers) > 410 || m.Newcomers.Limit != signal.Bitrate || m.shed > 0 {
 		t.Errorf("%d viewers watch and %d were shed; its room is %+v", len(m.viewers), m.shed, m.Newcomers)
 	}
-	if m.Joins.Limit != signal.Bitrate || m.Joins.Viewers > 400 {
+	if m.Joins == 0 || m.Joins > 400 {
 		t.Errorf("it has room for %+v joins a second", m.Joins)
 	}
 }

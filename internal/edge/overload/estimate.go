@@ -11,12 +11,12 @@ func (p *path) confirmed() bool {
 // nameEstimates marks the limits in a decision that rest neither on the stated capacity nor on a confirmed measurement.
 // It changes no number, only the reason that a refused viewer hears.
 func (c *Controller) nameEstimates(d *Decision, stated Rate) {
-	if d.rush.limit = signal.Rush; c.path.confirmed() || !c.path.engaged && c.Bitrate > 0 {
+	if d.rush.limit = signal.Rush; c.path.confirmed() || !c.path.engaged && c.known() {
 		return
 	}
 	d.rush.limit = signal.Estimate
 	learnt := c.path.capacity()
-	for _, room := range []*Room{&d.Newcomers, &d.Movers, &d.Joins} {
+	for _, room := range []*Room{&d.Newcomers, &d.Movers} {
 		if room.Limit == signal.Bitrate && learnt.Bits < stated.Bits || room.Limit == signal.Packets && learnt.Packets < stated.Packets {
 			room.Limit = signal.Estimate
 		}

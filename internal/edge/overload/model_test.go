@@ -72,7 +72,7 @@ type sentReport struct {
 
 func newModel(seed uint64) *model {
 	return &model{
-		Decision: Idle(), now: mono.Start, random: rand.New(rand.NewPCG(seed, 0)), core: 1, layers: layers, reports: map[int64][]sentReport{},
+		Decision: new(Controller).Idle(1), now: mono.Start, random: rand.New(rand.NewPCG(seed, 0)), core: 1, layers: layers, reports: map[int64][]sentReport{},
 		capacity: Rate{math.Inf(1), math.Inf(1)}, queueLimit: 0.06, link: func(int) link { return link{} },
 	}
 }

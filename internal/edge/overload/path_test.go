@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -63,7 +64,7 @@ func TestKeyframesMeasureAPathBeforeACrowdFillsIt(t *testing.T) {
 			t.Errorf("%v of the load is taken for %.2f, and %d are lowered", share, m.learnt(), m.Lowered)
 		}
 		for range 50 {
-			m.offer(min(100, m.Joins.Viewers/10), false)
+			m.offer(min(100, int(cmp.Or(m.Joins, 1000))/10), false)
 			if dropped, _ := m.run(Interval); dropped > 0 || m.shed > 0 || m.whole() < crowd {
 				t.Fatalf("%v of the load: with %d viewers it drops %.1f%%, %d were shed and %d are whole", share, len(m.viewers), 100*dropped, m.shed, m.whole())
 			}
@@ -406,7 +407,7 @@ func TestDelayAloneCostsNobodyASeat(t *testing.T) {
 			for _, wait := range []time.Duration{150 * time.Millisecond, 0} {
 				m.link = func(int) link { return link{wait: wait} }
 				m.during(length, func() {
-					if m.shed > 0 || m.Newcomers.Viewers < 10*crowd || m.Joins.Viewers < 10*crowd || m.Lowered > 0 && length < time.Second {
+					if m.shed > 0 || m.Newcomers.Viewers < 10*crowd || m.Joins > 0 && m.Joins < 10*crowd || m.Lowered > 0 && length < time.Second {
 						t.Fatalf("delays of %v: %d were shed, and the decision is %+v", length, m.shed, m.Decision)
 					}
 				})

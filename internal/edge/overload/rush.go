@@ -115,11 +115,12 @@ func (c *Controller) rushRoom(now mono.Time, s *Sample, t *totals, lowest, mark 
 			newcomers: t.room(viewers, t.promised.plus(1, c.path.requests.load(known, askedAgain)), mark).Viewers,
 			movers:    t.room(viewers, lowest.plus(c.path.pacer.trust(), c.path.requests.load(known, 1)), move).Viewers,
 		}
-	case c.Bitrate > 0 && s.Offers >= leastOffers && viewers >= leastViewers:
-		share := charged(c.path.requests.burst()).Bits / c.Bitrate // the lasting part is in the overhead by now
-		left := t.room(viewers, t.promised.plus(askedAgain, load{bits: share}), mark).Viewers
-		return rushRoom{holds: share > crowdShare, newcomers: left, movers: math.MaxInt32}
-	case !c.path.engaged && c.Bitrate == 0:
+	case c.known() && !c.NoDoor && s.Offers >= leastOffers && viewers >= leastViewers:
+		burst := c.path.requests.burst() // the lasting part is in the overhead by now
+		share := load{bits: charged(burst).Bits / c.rate().Bits, packets: burst.Packets / c.rate().Packets}
+		left := t.room(viewers, t.promised.plus(askedAgain, share), mark).Viewers
+		return rushRoom{holds: max(share[bits], share[packets]) > crowdShare, newcomers: left, movers: math.MaxInt32}
+	case !c.path.engaged && !c.known():
 		// Movers were watching too, so a limit that is only guessed does not keep them out.
 		room := rushRoom{holds: true, newcomers: c.provenRoom(now, s.Viewers), movers: math.MaxInt32}
 		if room.coming = room.newcomers / 2; !c.path.queuedLately() {

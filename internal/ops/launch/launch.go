@@ -25,6 +25,7 @@ const (
 type Config struct {
 	Binary                 string // the spillway program
 	Origins, Relays, Edges int
+	Doors                  int  // nodes that are only front doors. If there are any, the edges have none
 	Seats                  int  // per edge; 0 is the edge's default
 	Public                 bool // watching needs no token
 	// LANMedia offers the media ports on this machine's network addresses,
@@ -45,7 +46,7 @@ type Fleet struct {
 	PublishToken string  `json:"publish_token"`
 	ViewToken    string  `json:"view_token"`
 	SecretFile   string  `json:"secret_file"`
-	Nodes        []*Node `json:"nodes"` // those on this machine: origins, then relays, then edges
+	Nodes        []*Node `json:"nodes"` // those on this machine: origins, relays, edges, and then doors
 	All          []*Node `json:"-"`     // the same, with those on other machines
 
 	ports    portBlocks
@@ -58,6 +59,9 @@ type Fleet struct {
 func Plan(config Config) (*Fleet, error) {
 	if config.Origins < 1 || config.Relays < 0 || config.Edges < 1 {
 		return nil, errors.New("a fleet needs at least one origin and one edge, and zero or more relays")
+	}
+	if config.Doors < 0 {
+		return nil, errors.New("--doors cannot be negative")
 	}
 	if config.Seats < 0 {
 		return nil, errors.New("--seats cannot be negative")
@@ -78,7 +82,7 @@ func (f *Fleet) plan(config Config) error {
 	for _, tier := range []struct {
 		role  string
 		count int
-	}{{"origin", config.Origins}, {"relay", config.Relays}, {"edge", config.Edges}} {
+	}{{"origin", config.Origins}, {"relay", config.Relays}, {"edge", config.Edges}, {"door", config.Doors}} {
 		for i := range tier.count {
 			ports, err := f.place(config.Layout, tier.role, i)
 			if err != nil {
@@ -87,6 +91,9 @@ func (f *Fleet) plan(config Config) error {
 			node := newNode(tier.role, i+1, ports, config.Log)
 			if own := config.Names[tier.role]; i < len(own) {
 				node.Name = own[i]
+			}
+			if tier.role == "edge" && config.Doors > 0 {
+				node.HTTP = ""
 			}
 			f.All = append(f.All, node)
 			if config.Layout == nil || ports.host == config.Layout.Self {
@@ -127,10 +134,15 @@ func (n *Node) command(config Config, edges int) []string {
 	}
 	argv := []string{
 		config.Binary, "node", "--role", n.Role, "--name", n.Name,
-		"--http", strings.TrimPrefix(n.HTTP, "http://"), "--admin", strings.TrimPrefix(n.Admin, "http://"),
+		"--admin", strings.TrimPrefix(n.Admin, "http://"),
 		"--media", media, "--gossip", n.Gossip.String(), "--link", n.Link.String(),
 		"--shards", strconv.Itoa(shards),
 		"--log-level", strings.ToLower(cmp.Or(config.LogLevel, new(slog.LevelWarn)).String()),
+	}
+	if n.HTTP == "" {
+		argv = append(argv, "--no-door")
+	} else {
+		argv = append(argv, "--http", strings.TrimPrefix(n.HTTP, "http://"))
 	}
 	if config.LogFormat != "" {
 		argv = append(argv, "--log-format", config.LogFormat)
@@ -154,7 +166,7 @@ func (f *Fleet) Start(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	started := 0
-	for _, role := range []string{"origin", "relay", "edge"} {
+	for _, role := range []string{"origin", "relay", "edge", "door"} {
 		for _, node := range f.Role(role) {
 			if err := node.Start(); err != nil {
 				return err

@@ -23,7 +23,7 @@ import (
 type Node struct {
 	Name  string `json:"name"`
 	Role  string `json:"role"`
-	HTTP  string `json:"http"`  // the front door's base URL
+	HTTP  string `json:"http"`  // the front door's base URL; empty if it has none
 	Admin string `json:"admin"` // the admin listener's base URL
 	// Argv starts the node and needs no environment. A flag added at its end overrides an earlier one.
 	Argv []string `json:"argv"`

@@ -33,7 +33,7 @@ type Fleet struct {
 	Self    string    `json:"self"` // the node that gathered it
 	Totals  Audience  `json:"totals"`
 	Senders []Sender  `json:"senders"`
-	Nodes   []Node    `json:"nodes"` // origins, relays, edges; each by name
+	Nodes   []Node    `json:"nodes"` // origins, relays, edges, doors; each by name
 }
 
 // Node is one node's report. Counts run from its start.
@@ -48,6 +48,7 @@ type Node struct {
 	// ZoneOnly says that its door seats viewers only in its zone.
 	ZoneOnly bool `json:"zone_only,omitempty"`
 	Audience
+	Capacity         Capacity     `json:"capacity,omitzero"`
 	Room             Room         `json:"room,omitzero"`
 	Parents          []ParentLink `json:"parents"`
 	Children         int          `json:"children"`
@@ -56,6 +57,12 @@ type Node struct {
 	Warnings         []string     `json:"warnings"` // about its host and its files
 	Absent           int          `json:"absent"`   // members that it knows of and gossip has given up
 	Revocations      Revocations  `json:"revocations"`
+}
+
+// Capacity is what the operator has stated of an edge's path. A rate of zero is unknown.
+type Capacity struct {
+	Mbit    int `json:"mbit"`
+	Packets int `json:"packets"` // a second
 }
 
 // Room is what bounds an edge beside its seats, as a drain must know it. A limit of zero is none that is known.

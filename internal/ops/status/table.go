@@ -38,6 +38,7 @@ func (f Fleet) writeTotals(w io.Writer) {
 	if t.Covered > 0 {
 		fmt.Fprintf(w, "Covered by a backup:\t%d (%d%%)\n", t.Covered, 100*t.Covered/max(t.Viewers, t.Covered))
 	}
+	f.writeCapacity(w)
 	fmt.Fprintf(w, "In trouble:\t%d frozen, %d on links too thin for the lowest layers\n", t.Frozen, t.TooThin)
 	fmt.Fprintf(w, "Layers watched:\t%d, lowest first\n", t.Layers)
 	fmt.Fprintf(w, "First frame:\tp50 %.0f ms, p99 %.0f ms, on the worst edge\n", t.FirstFrame.P50, t.FirstFrame.P99)
@@ -112,13 +113,16 @@ func (f Fleet) writeWarnings(w io.Writer) {
 		}
 	}
 	for _, warning := range slices.Sorted(maps.Keys(subjects)) {
-		named := subjects[warning][:min(len(subjects[warning]), mostNamed)]
-		who := list(named)
-		if others := len(subjects[warning]) - len(named); others > 0 {
-			who += fmt.Sprintf(" and %d more", others)
-		}
-		fmt.Fprintf(w, "\nWarning, %s: %s\n", who, warning)
+		fmt.Fprintf(w, "\nWarning, %s: %s\n", shortList(subjects[warning]), warning)
 	}
+}
+
+// shortList lists up to mostNamed items, and counts the rest.
+func shortList(items []string) string {
+	if len(items) > mostNamed {
+		return fmt.Sprintf("%s and %d more", list(items[:mostNamed]), len(items)-mostNamed)
+	}
+	return list(items)
 }
 
 func list(items []string) string { return cmp.Or(strings.Join(items, ", "), "-") }

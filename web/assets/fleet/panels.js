@@ -77,7 +77,7 @@ export function senders(list) {
 export function requests({ nodes, senders: list }) {
   /** @param {number[]} values */
   const total = (values) => count(values.reduce((a, b) => a + b, 0));
-  const received = [...TIERS].reverse().map((tier) => [
+  const received = TIERS.filter((tier) => tier !== 'door').reverse().map((tier) => [
     `Received by ${tier}s`,
     total(nodes.filter((node) => node.tier === tier).map((node) => node.report.requests_received)),
   ]);

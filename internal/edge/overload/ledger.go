@@ -1,0 +1,71 @@
+package overload
+
+import "math"
+
+// The ledger of a stated path holds what is being sent or is about to be. A seat says that a viewer will fit once others have
+// been lowered, but a layer changes only at a keyframe. So whatever adds traffic must also find room here first (journal/join-credits.md).
+
+const (
+	// catchUpTimes is how many times its rate a newcomer takes until it has caught up with live.
+	catchUpTimes = 3
+	// moverOverdraft is how far viewers who are failing over may book beyond the path. The layers that are lowered for them
+	// end it within a group, so it delays everyone by a twentieth of a group at most.
+	moverOverdraft = 0.05
+)
+
+// handshake is what a viewer takes each second until it has connected.
+var handshake = Rate{Bits: 120e3, Packets: 50}
+
+// Spare is what may still be booked. It is infinite where no rate is stated, and negative where too much has been.
+type Spare struct{ Newcomers, Movers Rate }
+
+var unstated = Spare{Stated{}.rate(), Stated{}.rate()}
+
+// Admits reports whether there is room for one more, after so much has been booked. The last may overdraw, so that any viewer fits an idle edge.
+func (s Spare) Admits(moved bool, booked Rate) bool {
+	if moved {
+		return !booked.exceeds(s.Movers)
+	}
+	return !booked.exceeds(s.Newcomers)
+}
+
+// Booking returns the viewer's entry in the ledger: the layers that it is on or has been allotted, whichever take more.
+func (v *Viewer) Booking() Rate {
+	booking := v.Sending.atLeast(v.peak(v.Steps))
+	switch {
+	case v.Playing:
+		return booking
+	case v.Moved: // it begins at the next keyframe, so it has nothing to catch up on
+		return booking.Plus(handshake)
+	}
+	return booking.atLeast(v.peak(Bottom).Times(catchUpTimes)).Plus(handshake)
+}
+
+// book returns what is spare of a path once the viewers and an overhead are booked. It first takes back the upgrades
+// that do not fit yet, the newest viewers' first. Had holds each viewer's steps before they were allotted.
+func (p *prices) book(viewers []Viewer, had []int, booked load, path Rate) Spare {
+	for i := range viewers {
+		v := &viewers[i]
+		v.Steps, had[i] = max(v.Steps, had[i]), v.Steps
+		booked = booked.plus(1, p.of(v.Booking()))
+	}
+	for i, allotted := range had {
+		if v := &viewers[i]; allotted < v.Steps {
+			raised := *v
+			raised.Steps = allotted
+			if more := p.of(raised.Booking()).plus(-1, p.of(v.Booking())); booked.fits(more, most) {
+				v.Steps, booked = allotted, booked.plus(1, more)
+			}
+		}
+	}
+	spare := func(beyond float64) Rate {
+		share := func(r int, whole float64) float64 {
+			if math.IsInf(whole, 1) {
+				return whole
+			}
+			return (most[r] + beyond - booked[r]) * whole
+		}
+		return Rate{share(bits, path.Bits), share(packets, path.Packets)}
+	}
+	return Spare{Newcomers: spare(0), Movers: spare(moverOverdraft)}
+}

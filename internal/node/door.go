@@ -1,0 +1,149 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/rpc"
+	"spillway.example/spillway/internal/control/signal"
+)
+
+// The edges' loads travel with the media. A node that is only a front door gets no media, so it asks one relay or origin for them.
+
+// loadsCall asks a node of the tree for the edges that a door in the given zone should know of.
+const loadsCall rpc.Method[string, []agedLoad] = "loads"
+
+const (
+	// askLoadsEvery is how often the tree brings new loads.
+	askLoadsEvery = 100 * time.Millisecond
+	// askLoadsWithin allows for a call to another continent.
+	askLoadsWithin = 500 * time.Millisecond
+	// remoteLoadLife is how long a door uses an answer, which outlasts two calls that fail.
+	remoteLoadLife = 1500 * time.Millisecond
+	// An answer has so many of the emptiest edges of the door's zone, and of the other zones.
+	nearLoads, farLoads = 48, 16
+)
+
+// agedLoad is an edge's load, with an age in place of a time that another machine could not read.
+type agedLoad struct {
+	Name, Zone string
+	Load       signal.Load
+	Age        time.Duration
+}
+
+// loadSource tells a front door of the edges' loads.
+type loadSource interface {
+	// Edges returns the edges lately heard of, emptiest first.
+	Edges() []tree.EdgeLoad
+	// Ready reports whether the source reaches an origin, and FedAt when it last did.
+	Ready() bool
+	FedAt() mono.Time
+}
+
+func (n *Node) loads() loadSource {
+	if len(n.trees) == 0 {
+		return &n.remoteLoads
+	}
+	return n.lowest()
+}
+
+// remoteLoads is the loadSource of a node that has no place in the tree.
+type remoteLoads struct {
+	edges   atomic.Pointer[[]tree.EdgeLoad]
+	heardAt atomic.Int64
+}
+
+func (r *remoteLoads) FedAt() mono.Time { return mono.Time(r.heardAt.Load()) }
+
+func (r *remoteLoads) Ready() bool { return mono.Now().Sub(r.FedAt()) < remoteLoadLife }
+
+func (r *remoteLoads) Edges() []tree.EdgeLoad {
+	if !r.Ready() {
+		return nil
+	}
+	return *r.edges.Load()
+}
+
+func (r *remoteLoads) store(askedAt mono.Time, loads []agedLoad) {
+	edges := make([]tree.EdgeLoad, len(loads))
+	for i, load := range loads {
+		edges[i] = tree.EdgeLoad{Name: load.Name, Zone: load.Zone, Load: load.Load, At: askedAt.Add(-load.Age)}
+	}
+	r.edges.Store(&edges)
+	r.heardAt.Store(int64(askedAt))
+}
+
+// shareLoads has a node of the tree tell doors of the edges' loads, and any other node ask for them until it closes.
+func (n *Node) shareLoads() error {
+	if len(n.trees) > 0 {
+		loadsCall.Handle(n.calls, n.loadsFor)
+		return nil
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	n.onClose(cancel)
+	go n.followLoads(ctx)
+	return nil
+}
+
+func (n *Node) loadsFor(_ context.Context, zone string) (loads []agedLoad, err error) {
+	if !n.lowest().Ready() || n.drain.begun.Load() {
+		return nil, signal.Refuse(signal.Unfed, "the node is not in service")
+	}
+	room := map[bool]int{true: nearLoads, false: farLoads}
+	for _, edge := range n.lowest().Edges() {
+		if near := edge.Zone == zone; room[near] > 0 {
+			room[near]--
+			loads = append(loads, agedLoad{edge.Name, edge.Zone, edge.Load, mono.Now().Sub(edge.At)})
+		}
+	}
+	return loads, nil
+}
+
+// followLoads asks one node for as long as it answers, and then goes on to the next.
+func (n *Node) followLoads(ctx context.Context) {
+	var sources []fleet.Member
+	for ticks := time.Tick(askLoadsEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if len(sources) == 0 {
+			sources = n.loadSources()
+		}
+		for len(sources) > 0 && !n.askLoads(ctx, sources[0].Name) {
+			sources = sources[1:]
+		}
+	}
+}
+
+// askLoads reports whether the node told of any edge. One that is in service but knows of none may be cut off from them.
+func (n *Node) askLoads(ctx context.Context, source string) bool {
+	ctx, cancel := context.WithTimeout(ctx, askLoadsWithin)
+	defer cancel()
+	askedAt := mono.Now()
+	loads, err := loadsCall.Call(ctx, n.calls, source, n.plan.Zone)
+	if err == nil && (len(loads) > 0 || len(n.remoteLoads.Edges()) == 0) {
+		n.remoteLoads.store(askedAt, loads)
+	}
+	return len(loads) > 0
+}
+
+// loadSources returns a few nodes to try in turn: the zone's relays first, and origins last.
+func (n *Node) loadSources() (sources []fleet.Member) {
+	const few = 2
+	view := n.fleet.View()
+	for _, members := range [][]fleet.Member{view.InZone(fleet.Relay, n.plan.Zone), view.WithRole(fleet.Relay), view.WithRole(fleet.Origin)} {
+		for _, member := range fleet.Sample(members, few) {
+			if !slices.ContainsFunc(sources, func(other fleet.Member) bool { return other.Name == member.Name }) {
+				sources = append(sources, member)
+			}
+		}
+	}
+	return sources
+}
