@@ -151,6 +151,9 @@ func (e *Edge) shortWith(viewers int, moved bool) error {
 	if room := e.control.decided().RoomFor(moved, viewers); viewers >= room.Viewers {
 		return shortages[room.Limit]
 	}
+	if !moved && viewers < e.seats && e.inReserve(viewers) {
+		return errKeptForFailover
+	}
 	return nil
 }
 

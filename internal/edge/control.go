@@ -113,6 +113,7 @@ func (e *Edge) sampleViewers(now mono.Time) {
 			c.viewers, s.Viewers = append(c.viewers, v), append(s.Viewers, seat)
 		}
 	})
+	s.Reserve = e.reserved()
 	s.FreeSeats, s.Elsewhere = max(e.seats-len(s.Viewers), 0), int(c.elsewhere.Load())
 }
 

@@ -80,6 +80,7 @@ type Edge struct {
 	reservations reservations
 	serials      serials
 	seekers      seekers
+	reserve      atomic.Uint64 // the bits of a float64: the share of its room that is kept for viewers who fail over
 	draining     atomic.Bool
 	movers       atomic.Int64
 	starts       recentTimes // from offer to first frame
@@ -92,7 +93,7 @@ type Edge struct {
 func New(config Config) *Edge {
 	shards := config.Endpoint.Shards()
 	e := &Edge{
-		endpoint: config.Endpoint, seats: cmp.Or(config.Seats, defaultSeats(shards)), log: cmp.Or(config.Log, slog.Default()),
+		endpoint: config.Endpoint, seats: cmp.Or(config.Seats, DefaultSeats(shards)), log: cmp.Or(config.Log, slog.Default()),
 		shards: make([]shardState, shards), joins: config.Joins, joinsWait: config.Joins.Backlogged, stop: make(chan struct{}),
 	}
 	e.line.init()
@@ -108,7 +109,8 @@ func New(config Config) *Edge {
 	return e
 }
 
-func defaultSeats(shards int) int {
+// DefaultSeats returns the seats of an edge that is given no number of them.
+func DefaultSeats(shards int) int {
 	if gcm.Vectorized() {
 		return shards * seatsPerShard
 	}

@@ -37,10 +37,11 @@ type Config struct {
 	GossipAdvertise string   `placeholder:"IP:PORT" help:"Where other nodes reach --gossip, if its port is mapped."`
 	URL             string   `help:"This front door as clients reach it, for others to name as an alternative (default: from --http and --announce)."`
 
-	Seats      int `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
-	MaxMbit    int `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. Once the mean passes 78% of it, or 82% with --no-door, the edge lowers layers and then refuses."`
-	MaxPackets int `help:"The packets a second that an edge's link carries, both ways together. It is filled as for --max-mbit."`
-	Shards     int `help:"Goroutines that carry media (default: one per core)."`
+	Seats        int `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
+	ReserveEdges int `placeholder:"N" help:"Refuse newcomers early enough to keep room for the viewers of the zone's N largest edges. Give every edge of the zone the same."`
+	MaxMbit      int `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. Once the mean passes 78% of it, or 82% with --no-door, the edge lowers layers and then refuses."`
+	MaxPackets   int `help:"The packets a second that an edge's link carries, both ways together. It is filled as for --max-mbit."`
+	Shards       int `help:"Goroutines that carry media (default: one per core)."`
 	// Migrate lets any client play on when its edge dies or drains. It is off because the lab and the overload schedules have yet to pass
 	// with it. Turn it on where stock players watch and edges have room to spare (journal/migration.md).
 	Migrate     bool     `negatable:"" help:"Give each viewer's session two backup edges, which take it over if this edge fails or drains. It needs three nodes, and this flag on the other edges too."`
@@ -117,6 +118,9 @@ func (p *plan) identify() error {
 func (p *plan) checkSizes() error {
 	if p.Seats < 0 || p.MaxMbit < 0 || p.MaxPackets < 0 {
 		return errors.New("--seats, --max-packets and --max-mbit cannot be negative")
+	}
+	if p.ReserveEdges < 0 {
+		return errors.New("--reserve-edges cannot be negative")
 	}
 	if p.Shards < 0 || p.Shards > maxShards {
 		return fmt.Errorf("--shards must be from 1 to %d", maxShards)

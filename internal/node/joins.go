@@ -1,9 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/edge/overload"
 )
 
@@ -36,7 +39,13 @@ func (n *Node) yieldToGoodbye() {
 	}
 }
 
-// watchRoom tells an edge of the room on others, until the node closes.
+// edgeSize returns what the node tells the fleet that its edge carries.
+func (n *Node) edgeSize() fleet.Size {
+	p := n.plan
+	return fleet.Size{Seats: cmp.Or(p.Seats, edge.DefaultSeats(cmp.Or(p.Shards, n.machine.Host.Cores()))), Mbit: p.MaxMbit, Packets: p.MaxPackets}
+}
+
+// watchRoom tells an edge of the room on others, and of the room to keep for them, until the node closes.
 func (n *Node) watchRoom() error {
 	if n.edge == nil {
 		return nil
@@ -44,11 +53,16 @@ func (n *Node) watchRoom() error {
 	stop := make(chan struct{})
 	n.onClose(func() { close(stop) })
 	go func() {
+		var view *fleet.View
 		for ticks := time.Tick(overload.Interval); ; {
 			select {
 			case <-stop:
 				return
 			case <-ticks:
+				if latest := n.fleet.View(); latest != view && n.plan.ReserveEdges > 0 {
+					view = latest
+					n.edge.SetReserve(view.Reserve(n.plan.Zone, n.plan.ReserveEdges))
+				}
 				n.edge.SetRoomElsewhere(n.roomElsewhere())
 				n.edge.SetMoverRoomElsewhere(n.moverRoomElsewhere())
 			}

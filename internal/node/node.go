@@ -105,7 +105,9 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 func (n *Node) join() (err error) {
 	p := n.plan
 	n.self = fleet.Member{Name: p.Name, Roles: p.roles, Zone: p.Zone, Version: Version(), Link: p.linkAddress(), URL: p.doorURL(), Public: p.Public}
-	n.self.Paced = p.has(fleet.Edge) && (p.statesPath() || p.NoDoor)
+	if p.has(fleet.Edge) {
+		n.self.Paced, n.self.Size = p.statesPath() || p.NoDoor, n.edgeSize()
+	}
 	n.self.Protocol = fmt.Sprintf("%s links/%d", rpc.Protocol, wire.Version)
 	n.calls, err = rpc.New(rpc.Config{
 		Name: p.Name, Alias: n.self.Alias(), Ring: n.ring, Host: n.machine.Host, Exchanged: n.makeWay, Log: n.log,

@@ -45,6 +45,7 @@ type layout struct {
 	costs                      simnet.Costs
 	path                       simnet.Path
 	seats, maxMbit, maxPackets int
+	reserveEdges               int
 }
 
 // server is a node's place in the fleet, which outlives its process.
@@ -111,6 +112,7 @@ func (w *world) boot(s *server) {
 	if s.role == "edge" {
 		costs, path, config.Seats, config.MaxMbit = w.layout.costs, w.layout.path, w.layout.seats, w.layout.maxMbit
 		config.MaxPackets, config.NoDoor = w.layout.maxPackets, w.layout.doors > 0
+		config.ReserveEdges = w.layout.reserveEdges
 	}
 	path.Delay = cmp.Or(path.Delay, 500*time.Microsecond)
 	s.machine, s.down, s.counted = w.network.Add(s.addr, path, costs), false, simnet.Usage{}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -17,6 +18,7 @@ func init() {
 	schedules["stated-death"] = schedule{statedDeath, 10}
 	schedules["stated-spare"] = schedule{statedSpare, 10}
 	schedules["stated-door-fails"] = schedule{statedDoorFails, 6}
+	schedules["reserved-deaths"] = schedule{reservedDeaths, 10}
 	schedules["stated-kickoff"] = schedule{statedKickoff, 2}
 }
 
@@ -135,4 +137,25 @@ func statedKickoff(w *world) {
 	time.Sleep(7 * time.Second)
 	w.expect(crowd, 0, "refused although there is room", func(v *watcher) bool { return v.toldWhyIn(since(0)) })
 	w.neverFreeze(crowd, since(0))
+}
+
+// reservedDeaths fills a fleet as far as it lets newcomers, and kills as many edges as it keeps room for.
+func reservedDeaths(w *world) {
+	l, fits := w.statedLayout(between(w, 2, 4))
+	if l.reserveEdges = between(w, 1, l.edges/2); oneOf(w, true, false) {
+		l.seats = int(fits * between(w, 0.2, 0.5))
+	}
+	w.start(l)
+	crowd := w.arrive(int(fits)*l.edges, 4*time.Second)
+	time.Sleep(between(w, 8*time.Second, 8*time.Second+groupLength))
+	seated := crowd.watchingAt(now())
+	if room := min(0.65*fits, cmp.Or(1.15*float64(l.seats), fits)) * float64(l.edges-l.reserveEdges); float64(len(seated)) < room {
+		w.failf("too much is kept free: %d watch, and the edges that will be left carry %.0f", len(seated), room)
+	}
+	killed := now()
+	for _, edge := range w.edges[:l.reserveEdges] {
+		w.kill(edge)
+	}
+	time.Sleep(8 * time.Second)
+	w.expect(seated, 0, fmt.Sprint("P5: not back in ", resumeWithin), func(v *watcher) bool { return v.longestGap(since(killed)).length() > resumeWithin })
 }

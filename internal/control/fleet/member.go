@@ -33,6 +33,7 @@ type Member struct {
 	Votes    string         `json:"e,omitempty"` // the ID of its list of voters, if it is on that list
 	Drained  bool           `json:"d,omitempty"` // it carries no media until it is restarted
 	Paced    bool           `json:"j,omitempty"` // its edge always gives front doors credits for joins
+	Size     Size           `json:"s,omitzero"`  // of its edge
 }
 
 // Two nodes may be given one name, as by a copied configuration. Both are members, and their link addresses tell them apart.

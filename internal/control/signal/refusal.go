@@ -47,7 +47,8 @@ const (
 	Bitrate   Limit = "bitrate"
 	Packets   Limit = "packets"
 	Joins     Limit = "joins"
-	Rush      Limit = "rush" // a crowd's requests take what its viewers leave of its path
+	Rush      Limit = "rush"    // a crowd's requests take what its viewers leave of its path
+	Reserve   Limit = "reserve" // the rest of its room is kept for viewers who fail over
 	// Estimate is a limit of its path that it has yet to confirm. Only nodes see it: a front door tells the client Measuring.
 	Estimate Limit = "estimate"
 )

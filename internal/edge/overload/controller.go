@@ -42,7 +42,8 @@ type Sample struct {
 	Viewers  []Viewer // oldest first
 
 	FreeSeats int
-	Elsewhere int // how many more viewers other edges have room for
+	Reserve   float64 // the share of its room that is kept for viewers who fail over
+	Elsewhere int     // how many more viewers other edges have room for
 }
 
 func (s *Sample) rate() Rate { return s.Sent.Times(1 / s.Span.Seconds()) }
@@ -148,7 +149,8 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	}
 	used := lowest.plus(1, t.rise)
 	if c.known() { // more will follow those who are failing over, and the ledger admits them only once layers have been lowered
-		used = used.plus(float64(t.movers)/float64(max(viewers, 1)), load{bits: t.lowest[bits], packets: t.lowest[packets]})
+		expected := max(float64(t.movers)/float64(max(viewers, 1)), s.Reserve/(1-s.Reserve))
+		used = used.plus(expected, load{bits: t.lowest[bits], packets: t.lowest[packets]})
 	}
 	p.allocate(now, s.Viewers, used, reserved, raiseMark(sending, now.Sub(c.wholeAt)))
 	if d.Spare = unstated; c.known() {

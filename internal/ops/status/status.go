@@ -34,6 +34,8 @@ type Fleet struct {
 	Totals  Audience  `json:"totals"`
 	Senders []Sender  `json:"senders"`
 	Nodes   []Node    `json:"nodes"` // origins, relays, edges, doors; each by name
+	// SurvivedDeaths is how many of its largest edges could die now, and leave room for all viewers.
+	SurvivedDeaths int `json:"survived_deaths"`
 }
 
 // Node is one node's report. Counts run from its start.

@@ -14,7 +14,7 @@ func Sum(now time.Time, self string, nodes []Node) Fleet {
 	slices.SortFunc(nodes, func(a, b Node) int {
 		return cmp.Or(cmp.Compare(a.tier(), b.tier()), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
-	fleet := Fleet{Time: now, Self: self, Nodes: nodes, Senders: []Sender{}}
+	fleet := Fleet{Time: now, Self: self, Nodes: nodes, Senders: []Sender{}, SurvivedDeaths: survivedDeaths(nodes)}
 	fleet.Totals.Refusals = map[signal.Reason]uint64{}
 	for _, node := range nodes {
 		if node.State != Ready {

@@ -1,0 +1,25 @@
+package edge
+
+import (
+	"math"
+
+	"spillway.example/spillway/internal/control/signal"
+)
+
+var errKeptForFailover = signal.RefuseFull(signal.Reserve, "the room that is left is kept for the viewers of edges that may fail")
+
+// SetReserve has the edge keep a share of all its room for viewers who fail over.
+func (e *Edge) SetReserve(share float64) { e.reserve.Store(math.Float64bits(share)) }
+
+// inReserve reports whether a newcomer who came after so many viewers would take room that is kept.
+func (e *Edge) inReserve(viewers int) bool {
+	const (
+		rounding = 1e-9
+		// Only so much of what the path and the processor carry is counted on, since the moves themselves take some.
+		dependable = 0.9
+	)
+	room := min(float64(e.limit(true)), dependable*float64(e.control.decided().Movers.Viewers))
+	return e.reserved() > 0 && float64(viewers+1) > (1-e.reserved())*room+rounding
+}
+
+func (e *Edge) reserved() float64 { return math.Float64frombits(e.reserve.Load()) }
