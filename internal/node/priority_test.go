@@ -24,10 +24,10 @@ var senderOffer = dial.NewLocal(testkit.Must(transport.NewIdentity())).Offer([]d
 
 // expectSendersAdmitted makes each offer once, just after a viewer was refused, so that no retry can hide a refusal.
 // Then a whole sender must get on air.
-func (c *cluster) expectSendersAdmitted(n *Node) {
+func (c *cluster) expectSendersAdmitted(n *Node, viewersHear signal.Reason) {
 	c.Helper()
 	for i := range 5 {
-		c.eventually("a viewer is refused", func() bool { return c.offer(n, "/whep/cup/game").reason == signal.Busy })
+		c.eventually("a viewer is refused", func() bool { return c.offer(n, "/whep/cup/game").reason == viewersHear })
 		c.expect(c.do(http.MethodPost, fmt.Sprint(n.self.URL, "/whip/cup/cam", i), senderOffer,
 			"Content-Type", "application/sdp", "Authorization", "Bearer "+c.token(token.Publish, "cup")), http.StatusCreated, "")
 	}
@@ -41,7 +41,7 @@ func TestSendersAreAdmittedWhileEverySeatIsTaken(t *testing.T) {
 		n := c.add("all", "origin,edge", func(c *Config) { c.Seats = 1 })
 		c.publish(n, "game", 0)
 		c.watch(n, "/whep/cup/game")
-		c.expectSendersAdmitted(n)
+		c.expectSendersAdmitted(n, signal.Full)
 	})
 }
 
@@ -72,7 +72,7 @@ func TestSendersAreAdmittedWhileTheQueueOfJoinsIsFull(t *testing.T) {
 		n := c.add("all", "origin,edge")
 		c.publish(n, "game", 0)
 		c.fillJoinQueue(n)
-		c.expectSendersAdmitted(n)
+		c.expectSendersAdmitted(n, signal.Busy)
 	})
 }
 

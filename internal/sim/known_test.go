@@ -25,7 +25,6 @@ type knownIssue struct {
 var knownIssues = map[string]knownIssue{
 	"movers-wait-at-a-slow-core":       {"collapse-kill-one", `P5 or P6: a long gap`, 1, 30},
 	"requests-fill-the-path":           {"collapse-requests", `a gap over 3s`, 1, 3},
-	"a-stated-rate-lets-a-crowd-in":    {"collapse-stated-rate", `a gap over 3s`, 19, 100},
 	"movers-overflow-the-path":         {"collapse-movers", `a gap over 1s`, 1, 10},
 	"movers-overfill-an-unknown-path":  {"cold-movers", `and then sent away`, 1, 5},
 	"a-brief-narrowing-darkens-a-few":  {"narrows-briefly", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
@@ -35,7 +34,6 @@ var knownIssues = map[string]knownIssue{
 	"a-shaped-path-overflows-again":    {"long-token-bucket", `still seated and sent away`, 1, 10},
 	"goodbyes-overflow-the-path":       {"tight-goodbyes", `a gap over 1s`, 1, 20},
 	"a-flood-at-an-empty-edge":         {"cold-flood", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
-	"joiners-lag-on-a-full-link":       {"catch-up-together", `P6: over 1 s behind live|a gap over 1s`, 1, 50},
 	"a-flood-is-not-always-carried":    {"flood-packets", `P5 or P6: a long gap|refused with room to spare|frames delivered fell`, 281, 1500},
 	"a-flood-is-refused-early":         {"flood-bits", `refused with room to spare`, 10, 50},
 	"a-narrowed-path-is-slow-to-learn": {"squeeze-bits", `neither a picture nor a reason|a gap over 3s`, 38, 300},

@@ -142,7 +142,9 @@ func (l *ledger) updateAccount(name string, change func(*entry)) {
 		change(e)
 		now, next := mono.Now(), mono.Never
 		e.waiters = slices.DeleteFunc(e.waiters, func(w *waiter) bool {
-			if e.mayCall(now) {
+			// Scarce credit is not spent on hearing again that the node is full, since viewers who fail over may need it.
+			needless := now >= w.deadline && !e.load.HasRoom(w.offer.Moved) && e.answerFor(now, w.offer) != nil
+			if e.mayCall(now) && !needless {
 				e.underWay++
 				w.turn <- nil
 				return true

@@ -216,12 +216,12 @@ func (l *ledger) dueProbes(now mono.Time, candidates []Candidate) (names []strin
 	return names
 }
 
-// stale returns the candidates whose load is not known at first hand, and which the door has credit to ask.
+// stale returns the candidates whose load is not known at first hand, and whose credit is not scarce.
 func (l *ledger) stale(now mono.Time, candidates []Candidate) (names []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, candidate := range candidates {
-		if e := l.entries[candidate.Name]; !candidate.Own && (e == nil || now.Sub(e.heardAt) > justHeard && e.mayCall(now)) {
+		if e := l.entries[candidate.Name]; !candidate.Own && (e == nil || now.Sub(e.heardAt) > justHeard && !e.current(now).Scarce) {
 			names = append(names, candidate.Name)
 		}
 	}
