@@ -39,6 +39,9 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	if err := checkRoom(); err != nil {
 		return signal.Grant{}, err
 	}
+	if replaced == nil && !e.ledger.admits(played) {
+		return signal.Grant{}, errPathBooked
+	}
 	class := admission.Newcomer
 	if played {
 		class = admission.Mover

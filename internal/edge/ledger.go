@@ -17,6 +17,13 @@ type ledger struct {
 	counted overload.Rate  // the part of that which the sample under way includes
 }
 
+// admits reports whether a viewer could book its room now.
+func (l *ledger) admits(moved bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.spare.Admits(moved, l.booked)
+}
+
 // book takes the room that a viewer needs to start, on its lowest layers if no more fits, or returns a *signal.Refusal.
 // The next sample gives it back if the viewer is not seated.
 func (l *ledger) book(v *viewer) error {

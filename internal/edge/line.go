@@ -18,6 +18,8 @@ const (
 	_ = uint64(longestInLine - connectWithin - overload.Interval - lookEvery)
 	// linePlaces is how many offers may wait for reservations to be used or to lapse. Each holds a request open at a front door.
 	linePlaces = 256
+	// bookedPlaces may wait for room in the ledger, at an edge with a front door. On a path for ten viewers, three who catch up book it all.
+	bookedPlaces = 8
 	// The first in line looks for room this often.
 	lookEvery = 10 * time.Millisecond
 )
@@ -78,6 +80,8 @@ func (e *Edge) places(err error) int {
 		return max(linePlaces, coming)
 	case errors.Is(err, shortages[signal.Estimate]):
 		return coming
+	case errors.Is(err, errPathBooked) && !e.joins.Credits.NoDoor:
+		return bookedPlaces
 	}
 	return 0
 }
