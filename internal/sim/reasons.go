@@ -38,7 +38,8 @@ func (w *world) checkReasons() {
 
 // checkQueues accepts "queued" only while an edge admits at its declared rate, and so does every other that has room.
 func (w *world) checkQueues() {
-	const window = time.Second / 2
+	// Each door may send an offer at the same moment, so a rate shows only over several joins.
+	window := max(time.Second/2, time.Duration(4/w.layout.declaredJoins()*float64(time.Second)))
 	grants := map[string][]time.Duration{}
 	for _, v := range w.viewers {
 		for _, s := range v.sessions {
