@@ -49,6 +49,7 @@ We cannot show that it is new. In the edge's rig, the same 5 of 3,000 viewers ha
 
 **The reason.** An estimate was told as a fact. An edge now says `full` of a learnt limit only if a probe has run into it and the path was full within the last 2 s, and otherwise `measuring` (`overload/estimate.go`).
 With that alone, 3 seeds of 48 still had a false `full`. So the path must also have been full 2 s or more after the overflow that set the limit.
+One seed of 48 then had a wrong limit that the viewers' own loss kept confirming. So a limit is never confirmed on a path that has carried a quarter more.
 We considered saying `measuring` of every learnt limit. That needs no rule, but a path that is truly full would then be "measuring" for the whole event.
 
 **Open.** The edge refuses until a probe has passed and its audience has grown back, as a rule 4 to 7 s. Until it has tried, it cannot tell a path that has widened from one that has not.

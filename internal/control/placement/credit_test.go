@@ -192,7 +192,7 @@ func TestADoorWithoutCreditRepeatsOnlyARefusalThatHoldsForTheOffer(t *testing.T)
 			f[0].refusal = signal.Refuse(said, "")
 			place := f.door()
 			for range 3 {
-				place(Offer{Subject: "game"})
+				_ = place(Offer{Subject: "game"})
 			}
 			got := [2]signal.Reason{place(Offer{Subject: "game"}).Reason, place(Offer{Subject: "cam1"}).Reason}
 			if calls, _ := f.sum(); got != want || calls != 3 {

@@ -4,8 +4,10 @@ import "spillway.example/spillway/internal/control/signal"
 
 // confirmed reports whether the path's limit is a measurement: a probe has run into it, the path was full
 // within the last group, and that was a group or more after the overflow which set the limit.
+// A path that has carried clearly more is never confirmed, since it may widen again at any moment.
 func (p *path) confirmed() bool {
-	return p.engaged && !p.pacer.unsure && p.present-p.fullAt < slotsIn(group) && p.fullAt-p.waryFrom >= slotsIn(group)
+	narrowed := p.doubt.former.Bits > near*p.capacity().Bits
+	return p.engaged && !narrowed && !p.pacer.unsure && p.present-p.fullAt < slotsIn(group) && p.fullAt-p.waryFrom >= slotsIn(group)
 }
 
 // nameEstimates marks the limits in a decision that rest neither on the stated capacity nor on a confirmed measurement.
