@@ -1,7 +1,7 @@
 # A drain across a split showed pictures and sound twice
 
 Ids: ledger-6, recheck-4, ticks-4, gates-1, mark-1, mark-4
-State: partly fixed
+State: fixed
 Found by: a model tester (ledger, recheck, ticks)
 
 **How it showed.** A fleet was split with a sender of the stream on each side, and an edge was drained. Every Go viewer stepped back by 0.2 s of pictures and of sound, under rising timestamps.
@@ -28,9 +28,9 @@ gives that side's trail, up to 5 s, and the line starts that much and 250 ms aft
 It costs a checksum of each such frame, about 10 kB for a line of sound, and a gap as long as the trail.
 `TestADrainToASideThatTrailsByOverHalfASecondRepeatsNothing` in `client/viewer` failed without it, and so did all 10 seeds of the schedule `split-drain-trailing`.
 
-**Left.** Two of three sides that have just parted on the same ticks, if the door is asked within 2 s of the cut. `TestKnownIssues/three-sides-repeat-pictures` in `sim` is expected to fail; its twin `three-sides-drain` waits 8 s, and passes.
+**Left.** Two of three sides that have just parted on the same ticks, if the door is asked within 2 s of the cut. `TestKnownIssues/three-sides-repeat-pictures` in `sim` was expected to fail; its twin `three-sides-drain` waits 8 s, and passes.
 A side that trails by over 500 ms still repeats the excess in the player, which sees no bytes; and in the Go client if no bytes come again, as with two encoders, or on another layer of a stream without sound.
-`TestADrainToASideThatTrailsWithOtherBytesRepeatsNothing` is expected to fail. For two encoders no fix is possible (trailing-connection.md). A longer wait would cost every such drain as much.
+`TestADrainToASideThatTrailsWithOtherBytesRepeatsNothing` was expected to fail. For two encoders no fix is possible (trailing-connection.md). A longer wait would cost every such drain as much.
 Having the edge tell a trail that its origin measured before the cut was not built.
 
 **Tests.** The schedule `split-drain` in `sim`, of which 13 seeds of 30 failed without the fix; `TestSoundIsSentOnItsTimelinesKindOfTick`; `web/test/cursor.test.js` for the player.
@@ -70,3 +70,8 @@ Knowing a trail by the frames' bytes caused this. A slide's keyframes are all al
 **Cost.** Such a slide still loses one group in a drain during a takeover or across a split (mark-4: 4.0 s in place of 2.0). After an edge's death, a stream without sound can repeat what the other side of a split trails by, as it did before.
 
 **Test.** `TestASlideThatLooksLikeASideThatTrailsLosesOneGroupAtMost` in `client/viewer`. Without the fix its slides stand for 5.4 and 5.8 s.
+
+## The fix that ended it
+
+All the mechanisms above are gone, with their tests. A client that meets another publication in a drain stops the old line and asks again ([named-cursors.md](../named-cursors.md)).
+The tests are `TestADrainToALateSideOfASplitRepeatsNothing`, the schedules `split-drain*` and `three-sides-drain*`, and `a drain into another publication` in `e2e/browser/drain.test.js`.

@@ -25,3 +25,5 @@ Such a mover waits for the first keyframe after its request, as the known issue 
 
 **Tests.** `TestAMoverThatWasCatchingUpOnADeafSenderGetsTheKeyframeThatCameMeanwhile` in `edge/cache`, and the schedule `move-while-catching-up`. Every seed of both fails without the fix.
 `TestAStampThatIsNoMarkIsStillTakenForAnotherTimelines` holds the other side.
+
+**Since then.** The marks are gone. Any stamp is believed if its publication is named ([named-cursors.md](../named-cursors.md)), and `TestAStampWithoutAKnownNameIsNotBelieved` holds the other side.

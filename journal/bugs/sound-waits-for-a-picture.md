@@ -30,8 +30,8 @@ A still picture does not stop that, so such a sender has gone after 5.7 s withou
 
 **A bid held such sound back (stamp-1).** The stream counts as vacant, so a sender with a picture that came back stopped the sound until its keyframe: for 7.3 s in one seed with groups of 8 s. It now bids against that sound as against any working sender, which waits 0.4 s and goes on.
 
-**Open.** 5.7 s is still over P6's 3 s, and `TestAStandbysSoundIsSoonHeardAfterItsPrimaryHasCrashed` is expected to fail. The same wait follows the goodbye of a sender that had a picture and no keyframe in its last 10 s.
-A sender with a picture has no marks. So a standby that carries only its sound, and trails, can repeat that: at any takeover if it offered no picture, and after a goodbye or an origin's death if it did. `TestAStandbyWithOnlyThePrimarysSoundRepeatsNothingThatItTrailsBy` is expected to fail. Marks beside pictures would mend it, and lengthen every offer.
+**Open.** 5.7 s is still over P6's 3 s, and `TestAStandbysSoundIsSoonHeardAfterItsPrimaryHasCrashed` is expected to fail.
+A standby that carried only the sound of a sender with a picture, and trailed, used to repeat that. Marks are now taken beside pictures too, and the default trail has replaced the waits for a first mark ([trail.md](../trail.md)). `TestAStandbyWithOnlyThePrimarysSoundRepeatsNothingThatItTrailsBy` passes.
 
 **Tries that failed.** Letting such sound count as delivering was dropped on paper: a higher priority without a picture would displace a sender that has one.
 An earlier fix sent marks as a fourth entry of every offer, and let sound follow a crash after 1.6 s. The longer messages moved two seeds into trials-stall-seated-children.md.

@@ -42,7 +42,7 @@ Dropped on paper: moving a sender of one layer on at once, which brings owed-8 b
 **Cost.** When a sender's clock really stops for over 2 s, picture and sound return 1.5 s after it does, with those 1.5 s in a burst. A backlog after an outage waits until it has caught up by 0.5 s, or 2 s at most.
 A sender whose pictures are still over 2.5 s old from an outage cannot go on air.
 
-**What remains.** A backlog that shrinks by less than 8% of real time passes for a stopped clock, if it is inside the encoder or the sender makes no reports. One that lasts for over 15 s does too, but keeps its age (slower-path-forgotten.md). The tracks then move on together, and run ahead as it shrinks.
+**What remains.** A backlog that shrinks by less than 8% of real time passes for a stopped clock, if it is inside the encoder or the sender makes no reports. One that lasts for over 15 s does too, but keeps its age (slower-path-forgotten.md). The tracks then move on together, and run ahead as it shrinks. That no longer repeats a picture, since the sender counts as late by the skipped time ([trail.md](../trail.md); `TestFramesOfABacklogThatDrainsSlowlyKeepTheirAge`).
 A clock that stopped still leaps in mid-flow if the sender then catches up by over 0.5 s but stays over 2 s late, or is not steady within 2 s.
 
 **Tests.** `TestFramesThatWereHeldUpKeepTheirPlaces` and `TestAQueueThatDrainsSlowlyIsKnownByTheReports` in `origin/timeline`, and `TestAStaleFrameIsDatedTrulyAndBeginsNoPublication` in `origin`, each seen to fail.
@@ -56,4 +56,4 @@ Letting it bid lowest did not do: it still took the turn from a sender on air. `
 
 A late sender that stays off the air is the price of the fix.
 
-**Expected to fail.** `TestABacklogThatDrainsSlowlyKeepsItsPlace` and `TestAnEncoderThatCatchesUpOnAPartOfAStallLeapsInTheSilence` in `origin/timeline`, and `TestASenderThatStaysBehindCanSoonGoOnAir` in `origin`.
+**Expected to fail.** `TestAnEncoderThatCatchesUpOnAPartOfAStallLeapsInTheSilence` in `origin/timeline`, and `TestASenderThatStaysBehindCanSoonGoOnAir` in `origin`.

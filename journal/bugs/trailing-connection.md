@@ -1,7 +1,7 @@
 # A standby that trails unseen repeats pictures
 
 Ids: K3, order-2, order-7, owed-4
-State: partly fixed
+State: fixed
 Found by: standby-senders.md; a model tester (the fixes to order and takeovers)
 
 **How it showed.** A standby whose frames left its encoder 1.2 or 1.5 s late stepped viewers back by about a second at the takeover.
@@ -20,7 +20,7 @@ a simulcast standby that had just begun to trail went on air with another layer'
 
 **Cost.** The gap at such a takeover grows by the trail. Two encoders that make the same bytes from one file count as one encoder. If another encoder takes the primary's priority, the standby keeps its trail.
 
-## Why no fix is possible
+## Why no fix seemed possible
 
 This is what the script media/K3 still shows: a second encoder, with other bytes and sender reports that stamp each picture as it is sent.
 
@@ -35,4 +35,9 @@ This is what the script media/K3 still shows: a second encoder, with other bytes
 
 Equal bytes that come over 5 s later have two histories too: a connection that trails, or a second encoder that was started later on the same file or test pattern. Each second more of that bound is a second of darkness for the latter, and any bound can be passed.
 
-**Tests.** `TestAConnectionThatTrailsUnseenIsFoundOutByItsKeyframes`, `TestAStillPictureLeavesAConnectionsTrailAsItIs`, `TestAStandbyStillTrailsAPrimaryThatHasConnectedAnew`, `TestAConnectionThatHasJustBegunToTrailIsFoundOutOnEveryLayer` and `TestARestartedEncoderThatRepeatsItsOwnKeyframeIsNotTakenToTrail` in `treesim`. `TestASecondEncoderThatTrailsUnseenShowsNoPictureTwice` is expected to fail.
+**Tests.** `TestAConnectionThatTrailsUnseenIsFoundOutByItsKeyframes`, `TestAStillPictureLeavesAConnectionsTrailAsItIs`, `TestAStandbyStillTrailsAPrimaryThatHasConnectedAnew`, `TestAConnectionThatHasJustBegunToTrailIsFoundOutOnEveryLayer` and `TestARestartedEncoderThatRepeatsItsOwnKeyframeIsNotTakenToTrail` in `treesim`.
+
+## The fix that ended it
+
+The delay cannot be measured, so the sender states it, and the default is 2.5 s ([trail.md](../trail.md)). Measurements reach to ten minutes.
+The tests are `TestTwoEncodersRepeatNothingAndCostOnlyTheTrail` and `TestAConnectionThatTrailsByOverFiveSecondsRepeatsNothing`.

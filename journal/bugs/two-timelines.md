@@ -1,7 +1,7 @@
 # Positions were trusted across timelines
 
 Ids: tree-2, tree-13, tree-14
-State: partly fixed
+State: fixed
 Found by: a model tester (tree)
 
 **How it showed.** One encoder had connections on both sides of a cut, or its primary's node restarted. Viewers that moved, or whose edge changed sender as the cut healed, saw up to 31 pictures again.
@@ -21,7 +21,7 @@ A sender that replaces another at the same origin now keeps its ticks. And while
 
 **Cost.** A mover whose cursor the edge does not know waits for the next keyframe, where one that came during its move would have done. That is any mover at an edge that has just started; and while a machine with an origin and an edge is down, any of a stream that has begun since. A timestamp may move by one tick, 11 µs. An edge keeps 32 kB of positions for each stream.
 
-## Why no fix is possible
+## Why no fix seemed possible
 
 Left are sides with the same ticks and no sign of each other, as when both start behind the cut. By estimate one mover in 100 to 500 of those who cross then matches.
 
@@ -34,4 +34,8 @@ A stock cursor has no room for a name. The second answer is safe in both, but ev
 A drain between two sides also repeats as much as their clocks differ, since the old edge sends until its own cursor.
 
 **Tests.** `TestTwoTimelinesOfOneEncoderShowNoPictureTwice`, `TestRandomFaultsOfOneEncodersConnections` and `sides_test.go` in `treesim`.
-There `TestAMoverBetweenSidesWithTheSameTicksAndNoSignOfASplitSeesNoPictureTwice` is expected to fail.
+There `TestAMoverBetweenSidesWithTheSameTicksAndNoSignOfASplitSeesNoPictureTwice` was expected to fail.
+
+## The fix that ended it
+
+Cursors now name their publication ([named-cursors.md](../named-cursors.md)), and the ticks and rings above are gone. The argument above was wrong about P4: a keyframe that is passed over precedes the request, so the next is within one group. That test passes.
