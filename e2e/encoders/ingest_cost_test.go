@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -129,7 +130,7 @@ func dialGateway(b *testing.B, g gateway, scheme string, tracks []feeds.Track, p
 type stopwatch struct {
 	*httptest.Server
 	mu sync.Mutex
-	// starts holds each frame's arrival less its time since the first frame, by kind. Only the primary session is timed.
+	// starts holds each frame's arrival less its time since the first frame, by kind. Only the first session is timed.
 	starts map[string][]time.Time
 }
 
@@ -144,7 +145,7 @@ func newStopwatch(b *testing.B) *stopwatch {
 		if w.Header().Set("Spillway-Origins", "2"); r.Method != http.MethodPost {
 			return
 		}
-		peer, timed := testkit.Must(api.NewPeerConnection(webrtc.Configuration{})), r.URL.Query().Get("priority") == "2"
+		peer, timed := testkit.Must(api.NewPeerConnection(webrtc.Configuration{})), strings.HasSuffix(r.URL.Query().Get("label"), "first")
 		b.Cleanup(func() { peer.Close() })
 		peer.OnTrack(func(track *webrtc.TrackRemote, _ *webrtc.RTPReceiver) { s.read(track, timed) })
 		gathered := webrtc.GatheringCompletePromise(peer)
