@@ -219,7 +219,7 @@ func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLiv
 		}
 		codec := layers[0].Codec()
 		if _, ok := offered.Video[i].Format(codec); !ok {
-			return nil, nil, signal.Refuse(signal.UnsupportedCodec, "%s is sent as %v, which the offer does not have (H264 counts only with packetization-mode=1)", wanted.Stream, codec)
+			return nil, nil, signal.Refuse(signal.UnsupportedCodec, "%s is sent as %v, which the offer does not have (H264 with packetization-mode=0 does not count)", wanted.Stream, codec)
 		}
 	}
 	if len(notLive) == len(request.Streams) {

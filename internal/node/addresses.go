@@ -8,12 +8,17 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"spillway.example/spillway/internal/rtc/offer"
 )
 
 // maxAnnounced bounds the default: every address is two candidates in every answer.
 const maxAnnounced = 4
 
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// anyPublicClient stands for a client on the internet, of whom nothing more is known.
+var anyPublicClient = netip.MustParseAddr("192.0.2.1")
 
 // addresses are where a node listens, and what it tells others of that.
 type addresses struct {
@@ -130,7 +135,8 @@ func announced(texts []string, bound netip.Addr) (announce []netip.Addr, err err
 		announce = append(announce, address)
 	}
 	if len(announce) == 0 {
-		return reachableAt(bound), nil
+		announce = reachableAt(bound)
+		slices.SortStableFunc(announce, offer.NearerTo(anyPublicClient))
 	}
 	return announce, nil
 }

@@ -70,6 +70,31 @@ func TestRefusalsGiveTheirReasonToAnyPageAndCostNoSeat(t *testing.T) {
 	})
 }
 
+func TestStockClientsFindWhatWHEPAndWHIPPromise(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("all", "origin,edge", func(c *Config) { c.TURN = []string{"turn:me:pass@turn.example.com:3478"} })
+		c.publish(n, "game", 0)
+		wantLink := func(what string, r response, link string, want bool) {
+			if links := strings.Join(r.header.Values("Link"), ","); strings.Contains(links, link) != want {
+				t.Errorf("%s has the links %q", what, links)
+			}
+		}
+		for path, needs := range map[string]token.Action{"/whip/cup/game": token.Publish, "/whep/cup/game": token.Watch, "/whep/cup": token.Watch} {
+			wantLink("OPTIONS without a token", c.expect(c.do(http.MethodOptions, n.self.URL+path, ""), 200, ""), "ice-server", false)
+			for _, has := range []token.Action{token.Publish, token.Watch} {
+				answer := c.expect(c.do(http.MethodOptions, n.self.URL+path, "", "Authorization", "Bearer "+c.token(has, "cup")), 200, "")
+				wantLink("OPTIONS "+path, answer, `rel="ice-server"; username="me"`, has == needs)
+			}
+			wantLink("HEAD "+path, c.do(http.MethodHead, n.self.URL+path, ""), `<urn:ietf:params:whep>; rel="profile"`, needs == token.Watch)
+		}
+		created := c.expect(c.offer(n, "/whep/cup/game"), 201, "")
+		wantLink("an answer", created, "<"+created.header.Get("Location")+`>; rel="urn:spillway:whep:session"`, true)
+		c.expect(c.do(http.MethodPatch, n.self.URL+created.header.Get("Location"), "v=0", "Content-Type", "application/sdp"), 422, signal.UnexpectedSDP)
+	})
+}
+
 func TestASessionIsServedAtAnyDoor(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
@@ -178,7 +203,7 @@ func TestAMoverIsNotToldOfTheDoorsThatItHasFled(t *testing.T) {
 		var ticket, links string
 		for _, edge := range []string{"a", "b", "c"} {
 			header := c.expect(c.offer(door, "/whep/cup/game?edge="+edge+"&ticket="+ticket), 201, "").header
-			ticket, links = header.Get("Spillway-Ticket"), strings.Join(header.Values("Link"), ",")
+			ticket, links = header.Get("Spillway-Ticket"), doorLinks(header)
 		}
 		if want := "<" + doors["d"] + `>; rel="alternate"`; links != want {
 			t.Errorf("got %s, want %s", links, want)

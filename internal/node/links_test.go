@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,7 +19,7 @@ func TestAPublicDoorNamesOnlyDoorsThatWouldAdmitTheViewer(t *testing.T) {
 		c.publish(closed, "game", 0)
 		links := func(method, path, shown string) string {
 			r := c.do(method, door.self.URL+path, viewerOffer, "Content-Type", "application/sdp", "Authorization", "Bearer "+shown)
-			return strings.Join(r.header.Values("Link"), ",")
+			return doorLinks(r.header)
 		}
 		link := func(n *Node) string { return "<" + n.self.URL + `>; rel="alternate"` }
 		if got := links(http.MethodGet, "/streams/cup", ""); got != "" {
@@ -53,4 +54,9 @@ func TestAPrefixMayBeOneOfTheDoorsOwnPaths(t *testing.T) {
 			}
 		}
 	})
+}
+
+// doorLinks returns an answer's links, but for the one that announces the session's extensions.
+func doorLinks(header http.Header) string {
+	return strings.Join(slices.DeleteFunc(header.Values("Link"), func(link string) bool { return strings.Contains(link, "urn:spillway:whep:session") }), ",")
 }

@@ -104,7 +104,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	past := signal.Past{Session: cmp.Or(request.Past.Session, session.ID()), Number: publication.Name(session.ID())}
 	reader.onRead(func() { session.Do(s.collect) })
 	o.sessions[s] = session
-	return signal.Grant{Session: session.ID(), Resume: past.Resume(), Answer: offered.Answer(session.Local())}, nil
+	return signal.Grant{Session: session.ID(), Resume: past.Resume(), Answer: offered.Answer(offer.NearestFirst(session.Local(), request.From))}, nil
 }
 
 // hasPartner reports whether a sender from which this one is to keep apart is here, and can carry the stream or has only just come.

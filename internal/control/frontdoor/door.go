@@ -25,6 +25,7 @@ type Config struct {
 	Name, Zone      string
 	ZoneOnly        bool   // viewers are seated in no other zone
 	URL             string // as clients reach it, if that is known. A path in it is a prefix of all of the door's.
+	Proxied         bool   // the operator has given the URL, so requests may come through a balancer
 	Joins           *admission.Queue
 	Tokens          token.Verifier
 	Public          bool // watching needs no token
@@ -61,8 +62,8 @@ func New(config Config) *Door {
 	d.edges = d.newPool(fleet.Edge, config.Hints, config.Unaccounted)
 	d.origins = d.newPool(fleet.Origin, func() []placement.Candidate { return nil }, func(string) bool { return false })
 
-	whip := resource{http.MethodPost: d.publish, http.MethodGet: d.checkSender}
-	whep := resource{http.MethodPost: d.watch, http.MethodGet: describeEndpoint}
+	whip := resource{http.MethodPost: d.publish, http.MethodGet: d.checkSender, http.MethodOptions: d.tellSenderOfICEServers}
+	whep := resource{http.MethodPost: d.watch, http.MethodGet: describeWHEPEndpoint, http.MethodOptions: d.tellViewerOfICEServers}
 	d.route("/whip/{broadcast}/{stream}", whip)
 	d.route("/whep/{broadcast}/{stream}", whep)
 	d.route("/whep/{broadcast}", whep)
@@ -122,8 +123,12 @@ func (d *Door) route(pattern string, methods resource) {
 	}
 	allow := strings.Join(allowed, ", ")
 	methods[http.MethodHead] = methods[http.MethodGet]
-	methods[http.MethodOptions] = func(w http.ResponseWriter, _ *http.Request) error {
+	options := methods[http.MethodOptions]
+	methods[http.MethodOptions] = func(w http.ResponseWriter, r *http.Request) error {
 		answerPreflight(w.Header(), allow, methods)
+		if options != nil && r.Header.Get("Access-Control-Request-Method") == "" { // a page cannot read the answer to a CORS preflight
+			return options(w, r)
+		}
 		return nil
 	}
 	d.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {

@@ -61,7 +61,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	origin, reply, err := d.origins.Place(r.Context(), d.fleeing(fled, fleet.Origin, placement.Offer{
 		Prefer: d.known(r.URL.Query().Get("origin"), fleet.Origin),
 		Ask: func(ctx context.Context, node string) (placement.Reply, error) {
-			return publishCall.Call(ctx, d.config.Calls, node, signal.PublishRequest{Stream: id, Rank: rank, Past: past, Apart: apart, Label: label, ApartFrom: apartFrom, ExactMarkers: exact, Holder: holder, Offer: offer})
+			return publishCall.Call(ctx, d.config.Calls, node, signal.PublishRequest{Stream: id, Rank: rank, Past: past, Apart: apart, From: d.senderAddress(r), Label: label, ApartFrom: apartFrom, ExactMarkers: exact, Holder: holder, Offer: offer})
 		},
 		Undo: d.abandon,
 	}))
@@ -180,10 +180,11 @@ func (d *Door) created(w http.ResponseWriter, r *http.Request, node string, repl
 	header.Set("Accept-Patch", patchTypes)
 	header.Set("Content-Type", sdpType)
 	header.Set("Content-Length", strconv.Itoa(len(reply.Grant.Answer)))
-	for _, server := range d.config.ICEServers {
-		header.Add("Link", server.link)
-	}
+	d.linkICEServers(header)
 	d.linkOtherDoors(header, r, nil, append(fled, node)...)
+	if fromViewer(r) {
+		header.Add("Link", "<"+header.Get("Location")+`>; rel="`+whepExtension+`"`)
+	}
 	w.WriteHeader(http.StatusCreated)
 	_, _ = io.WriteString(w, reply.Grant.Answer) // if the client has gone, its seat times out
 }

@@ -86,6 +86,8 @@ func (d *Door) patchSession(w http.ResponseWriter, r *http.Request) error {
 		return d.patchICE(w, r)
 	case jsonType:
 		return d.patchJSON(w, r)
+	case sdpType:
+		return signal.Refuse(signal.UnexpectedSDP, "the session has its answer, and cannot be negotiated again")
 	}
 	w.Header().Set("Accept-Patch", patchTypes)
 	return signal.Refuse(signal.UnsupportedType, "Content-Type must be one of %s", patchTypes)

@@ -28,6 +28,7 @@ const (
 	BadOffer         Reason = "bad-offer"
 	UnsupportedCodec Reason = "unsupported-codec"
 	UnsupportedType  Reason = "unsupported-type"
+	UnexpectedSDP    Reason = "unexpected-sdp"
 	TooLarge         Reason = "too-large"
 	NoSession        Reason = "no-session"
 	NotFound         Reason = "not-found"
@@ -107,7 +108,7 @@ func (r Reason) Status() int {
 		return http.StatusUnauthorized
 	case Forbidden, Revoked:
 		return http.StatusForbidden
-	case UnsupportedCodec:
+	case UnsupportedCodec, UnexpectedSDP:
 		return http.StatusUnprocessableEntity
 	case UnsupportedType:
 		return http.StatusUnsupportedMediaType

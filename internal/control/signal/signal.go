@@ -27,6 +27,8 @@ type PublishRequest struct {
 
 	// Label is a name that the sender gives itself. It is not to share an origin with a sender of its stream whose label is ApartFrom.
 	Label, ApartFrom string
+	// From is the IP address from which the sender made its offer, if the door knows that.
+	From string
 }
 
 // WatchRequest is an authorised WHEP offer.

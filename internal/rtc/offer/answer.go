@@ -138,7 +138,7 @@ func (w *writer) security(local transport.Local) {
 
 func (w *writer) rtcp(offered rtcpOptions) {
 	for i, name := range rtcpOptionNames {
-		if offered[i] {
+		if offered[i] || name == "rtcp-mux-only" && offered[0] { // WHIP and WHEP require it beside rtcp-mux, offered or not
 			w.line("a=%s", name)
 		}
 	}

@@ -22,15 +22,29 @@ func TestAnAnswerStatesOnlyWhatWasOffered(t *testing.T) {
 				}
 				continue
 			}
+			if strings.Count(answer, "a=rtcp-mux\r") != strings.Count(answer, "a=rtcp-mux-only\r") {
+				t.Errorf("%s without %s is answered without the rtcp-mux-only that WHIP and WHEP require", name, omitted)
+			}
 			offered := strings.Split(strings.ToLower(text), "\nm=")
 			for i, section := range strings.Split(strings.ToLower(strings.ReplaceAll(answer, "\r", "")), "\nm=") {
 				for _, line := range negotiated.FindAllString(section, -1) {
-					if !states(offered[i], line) {
+					if !states(offered[i], strings.TrimSuffix(line, "-only")) {
 						t.Errorf("%s without %s is answered with %s", name, omitted, line)
 					}
 				}
 			}
 		}
+	}
+}
+
+func TestH264WithoutAPacketizationModeIsTakenButNotPreferred(t *testing.T) {
+	plain := regexp.MustCompile(`a=fmtp:102.*\n`).ReplaceAllString(sample(t, "gstreamer-webrtcbin-viewer"), "")
+	if answer, _, err := answerTo("gstreamer-webrtcbin-viewer", plain); err != nil || !strings.Contains(answer, "a=rtpmap:102 H264") {
+		t.Errorf("%v: %s", err, answer)
+	}
+	unstatedHigh, _ := parseH264("profile-level-id=64001f")
+	if stated, _ := parseH264("packetization-mode=1"); unstatedHigh.better(stated) || !stated.better(unstatedHigh) {
+		t.Error("a format that states no mode is preferred to one that takes fragments")
 	}
 }
 

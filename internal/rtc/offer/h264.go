@@ -21,7 +21,7 @@ type h264Parameters struct {
 type packetization uint8
 
 const (
-	modeUnstated   packetization = iota // means mode 0
+	modeUnstated   packetization = iota // mode 0 by RFC 6184, but GStreamer, which states none, takes fragments
 	singleUnits                         // mode 0: takes no fragments, which every stream has, so only a sender may use it
 	nonInterleaved                      // mode 1
 )
@@ -73,6 +73,9 @@ func (p h264Parameters) reach() int {
 
 // better reports whether a viewer is better served with p than with other.
 func (p h264Parameters) better(other h264Parameters) bool {
+	if p.mode != other.mode {
+		return p.mode == nonInterleaved
+	}
 	if p.wholeKeyframes != other.wholeKeyframes {
 		return p.wholeKeyframes
 	}

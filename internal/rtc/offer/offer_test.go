@@ -164,8 +164,6 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		{viewer, `mid:1`, "mid:0", signal.BadOffer, "twice"},
 		{viewer, `mid:1`, "mid:1\ra=ice-pwd:theirs", signal.BadOffer, "a=mid"},
 		{"gstreamer-webrtcbin-viewer", `mode=1`, "mode=0", signal.UnsupportedCodec, "packetization-mode=1"},
-		{"gstreamer-webrtcbin-viewer", `packetization-mode=1;`, "", signal.UnsupportedCodec, "packetization-mode=1"},
-		{"gstreamer-webrtcbin-viewer", `a=fmtp:102.*\n`, "", signal.UnsupportedCodec, "packetization-mode=1"},
 		{sender, `H264`, "H265", signal.UnsupportedCodec, "H264 or VP8"},
 		{sender, `opus/48000/2`, "PCMA/8000", signal.UnsupportedCodec, "Opus"},
 		{sender, `sendonly`, "recvonly", signal.BadOffer, "sends no video"},

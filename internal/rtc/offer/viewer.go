@@ -93,7 +93,7 @@ func (v *Viewer) check(d *description) error {
 	}
 	switch {
 	case len(v.Video) == 0 && wants(video):
-		return signal.Refuse(signal.UnsupportedCodec, "the offer has neither VP8 nor H264 with packetization-mode=1, which its a=fmtp line must state")
+		return signal.Refuse(signal.UnsupportedCodec, "the offer has neither VP8 nor H264 with packetization-mode=1")
 	case len(v.Video)+len(v.Audio) > 0:
 		return nil
 	case wants(audio):
@@ -107,7 +107,7 @@ func playable(carried []offered) []Format {
 	var formats []Format
 	for _, c := range carried {
 		switch i := indexOf(formats, c.Codec); {
-		case c.Codec == media.H264 && c.h264.mode != nonInterleaved:
+		case c.Codec == media.H264 && c.h264.mode == singleUnits:
 		case i < 0:
 			formats = append(formats, c.Format)
 		case c.h264.better(formats[i].h264):
