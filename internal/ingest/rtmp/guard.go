@@ -177,14 +177,15 @@ func (g *guard) begin(s *chunkStream, start []byte) error {
 }
 
 // dispensable reports whether the stream's latest message is whole, and the feed is as good without it.
-// The library fails on many such messages, such as AMF3 data and colour metadata.
+// The library fails on many such messages, such as AMF3 data, colour metadata, and the empty sequence header with which ffmpeg opens AV1.
 func (s *chunkStream) dispensable() bool {
-	const enhancedMetadata, enhancedTypeMask = 0x80 | byte(message.VideoExTypeMetadata), 0x8f
+	const enhancedTypeMask, enhancedStart, enhancedMetadata, enhancedHeaderBytes = 0x8f, 0x80, 0x84, 5
 	switch s.kind {
 	case message.TypeDataAMF0, message.TypeDataAMF3, message.TypeCommandAMF0, message.TypeCommandAMF3, message.TypeUserControl:
 		return s.left == 0
 	case message.TypeVideo:
-		return s.length == 0 || s.left == 0 && s.firstByte&enhancedTypeMask == enhancedMetadata
+		kind := s.firstByte & enhancedTypeMask
+		return s.length == 0 || s.left == 0 && kind == enhancedMetadata || kind == enhancedStart && s.length == enhancedHeaderBytes
 	case message.TypeAudio:
 		return s.length <= 2 // only a tag header
 	}

@@ -105,6 +105,7 @@ const late = extendedTimestamp + 1
 var ordinary = slices.Concat(
 	send(message.TypeDataAMF3, 0, []byte{0, 17, 1}),
 	send(message.TypeDataAMF0, 0, []byte{11, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}), // a date
+	send(message.TypeVideo, 0, []byte("\x90av01")),
 	send(message.TypeVideo, 0, avcHeader),
 	send(message.TypeVideo, 0, []byte("\xd4avc1\x05")), // colour metadata
 	send(message.TypeVideo, late, keyframe),
