@@ -101,11 +101,11 @@ func (d *demand) state(streams []stream, budget int) {
 	for i := range streams {
 		s := &streams[i]
 		p := s.frames.Publication()
-		if p == nil || len(p.Layers()) == 0 && !p.SoundOnly() {
+		if p == nil || len(p.Layers()) == 0 && !p.SoundOnly() || s.muted && s.soundOnly() {
 			continue
 		}
 		var sound overload.Rate
-		if s.sound != nil {
+		if s.sound != nil && !s.muted {
 			sound = onTheWire(p.Audio(), 0)
 		}
 		peakSending, sending = peakSending.Plus(sound), sending.Plus(sound)

@@ -184,20 +184,22 @@ func (e *Edge) Load() signal.Load {
 // Movers returns how many viewers the edge has taken from others so far.
 func (e *Edge) Movers() int { return int(e.movers.Load()) }
 
-// SetLayers changes the highest layers that a viewer wants: one for each of its streams, or one for all.
-// A choice with a serial number is ignored unless that is above the last.
-func (e *Edge) SetLayers(session string, layers []int, serial uint32) error {
+// Choose changes the highest layers that a viewer wants, and whose audio it gets.
+func (e *Edge) Choose(session string, choice signal.Choice) error {
 	v := e.roster.find(session)
 	if v == nil {
 		return signal.Refuse(signal.NoSession, "no such viewer")
 	}
-	if len(layers) != 1 && len(layers) != len(v.streams) {
-		return signal.Refuse(signal.BadRequest, "%d layers for %d streams", len(layers), len(v.streams))
+	if len(choice.Layer) > 1 && len(choice.Layer) != len(v.streams) {
+		return signal.Refuse(signal.BadRequest, "%d layers for %d streams", len(choice.Layer), len(v.streams))
+	}
+	if len(choice.Mute) > 1 && len(choice.Mute) != len(v.streams) {
+		return signal.Refuse(signal.BadRequest, "mute has %d items for %d streams", len(choice.Mute), len(v.streams))
 	}
 	v.session.Do(func(now mono.Time) {
-		if serial == 0 || serial > v.choice {
-			v.choice = max(v.choice, serial)
-			v.setLayers(now, layers)
+		if choice.Serial == 0 || choice.Serial > v.choice {
+			v.choice = max(v.choice, choice.Serial)
+			v.choose(now, choice)
 		}
 	})
 	return nil

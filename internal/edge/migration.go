@@ -84,7 +84,7 @@ func (v *viewer) State(withSecrets bool) backup.State {
 	}
 	for i := range v.streams {
 		s := &v.streams[i]
-		stream := backup.Stream{Layer: s.wanted, Video: s.video.Numbers()}
+		stream := backup.Stream{Layer: s.wanted, Muted: s.muted, Video: s.video.Numbers()}
 		if s.sound != nil {
 			stream.Place, stream.Audio = s.frames.Place(&s.sound.frames), s.sound.track.Numbers()
 		} else {

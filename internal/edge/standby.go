@@ -79,7 +79,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	v.account.Continue(m.Numbered + lease.Jump)
 	for i, was := range m.Streams {
 		stream := &v.streams[i]
-		stream.wanted, stream.jumped = was.Layer, true
+		stream.wanted, stream.muted, stream.jumped = was.Layer, was.Muted, true
 		stream.frames = cache.MigratedCursor(m.StoppedAt, &e.Store, stream.id, was.Place, m.HandedOver)
 		stream.video.Continue(was.Video, lease.Jump)
 		if stream.sound != nil {

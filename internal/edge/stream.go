@@ -29,6 +29,7 @@ type stream struct {
 	repairedKey media.Position // the latest keyframe that was asked for
 	sound       *sound         // nil if the offer has no audio line for it
 	listening   bool           // the offer has no video line for it
+	muted       bool           // the viewer has asked not to be sent its audio for now
 
 	backedUp media.PublicationName // the latest of which the viewer's backup has been told
 	jumped   bool                  // a migration has made its numbers jump, and the viewer has yet to ask for a keyframe because of that

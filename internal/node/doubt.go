@@ -57,7 +57,7 @@ func (n *Node) listing() (frontdoor.Listing, error) {
 	n.awaitFleet(func() bool { return len(n.lowest().Streams()) == 0 })
 	streams, err := n.liveStreams()
 	_, hidden := n.fleet.HiddenOrigin()
-	return frontdoor.Listing{Streams: streams, Partial: hidden || n.lowest().Split() || n.unjoined(), Draining: n.drain.begun.Load()}, err
+	return frontdoor.Listing{Streams: streams, AudioOnly: n.audioOnly(streams), Partial: hidden || n.lowest().Split() || n.unjoined(), Draining: n.drain.begun.Load()}, err
 }
 
 // awaitFleet holds a request for something that is missing, while it is too soon for an origin that knows of no fleet to take itself for the whole of it.

@@ -38,6 +38,16 @@ func (n *Node) unaccounted(edge string) bool {
 	return !lost || lostAt > tree.FedAt()
 }
 
+// audioOnly returns those of some live streams whose senders have offered no video.
+func (n *Node) audioOnly(streams []media.StreamID) (found []media.StreamID) {
+	for _, id := range streams {
+		if p := n.edge.Live(id); p != nil && p.SoundOnly() && !p.AwaitsPicture() {
+			found = append(found, id)
+		}
+	}
+	return found
+}
+
 // liveStreams lists the streams that an offer would be granted. Those with sound come first, as the likeliest main pictures, and sound alone last.
 func (n *Node) liveStreams() ([]media.StreamID, error) {
 	if !n.lowest().Ready() {

@@ -28,8 +28,9 @@ func parseSubscriptions(broadcast, stream string, query url.Values) ([]signal.Su
 	if len(layers) == 1 {
 		layers = slices.Repeat(layers, len(streams))
 	}
-	if slices.ContainsFunc([][]string{layers, afters, seen, heard}, func(list []string) bool { return len(list) != 0 && len(list) != len(streams) }) {
-		return nil, signal.Refuse(signal.BadRequest, "layer=, after=, seen= and heard= take one item for each of the %d streams; an item may be empty", len(streams))
+	mutes := items(query, "mute")
+	if slices.ContainsFunc([][]string{layers, afters, seen, heard, mutes}, func(list []string) bool { return len(list) != 0 && len(list) != len(streams) }) {
+		return nil, signal.Refuse(signal.BadRequest, "layer=, after=, seen=, heard= and mute= take one item for each of the %d streams; an item may be empty", len(streams))
 	}
 	subscriptions := make([]signal.Subscription, len(streams))
 	for i, stream := range streams {
@@ -41,6 +42,11 @@ func parseSubscriptions(broadcast, stream string, query url.Values) ([]signal.Su
 		if layer != nil {
 			subscriptions[i].Layer = int(min(*layer, topLayer))
 		}
+		mute, err := number("mute", mutes, i)
+		if err != nil {
+			return nil, err
+		}
+		subscriptions[i].Muted = mute != nil && *mute != 0
 		if subscriptions[i].After, err = number("after", afters, i); err != nil {
 			return nil, err
 		}

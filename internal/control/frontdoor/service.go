@@ -34,8 +34,7 @@ const (
 
 type layersRequest struct {
 	Session string
-	Layers  []int
-	Serial  uint32
+	Choice  signal.Choice
 }
 
 type renewRequest struct {
@@ -58,7 +57,7 @@ type iceReply struct {
 // Edge is what a session service needs of its node's edge.
 type Edge interface {
 	Watch(signal.WatchRequest) (signal.Grant, error)
-	SetLayers(session string, layers []int, serial uint32) error
+	Choose(session string, choice signal.Choice) error
 	Renew(session string, holder signal.Holder, ending bool)
 	Load() signal.Load
 	NeverConnected(serial uint64) bool
@@ -220,7 +219,7 @@ func (d SessionService) setLayers(_ context.Context, request layersRequest) (str
 	if d.Edge == nil {
 		return struct{}{}, signal.Refuse(signal.BadRequest, "only a viewer's session has layers to choose")
 	}
-	return struct{}{}, d.Edge.SetLayers(request.Session, request.Layers, request.Serial)
+	return struct{}{}, d.Edge.Choose(request.Session, request.Choice)
 }
 
 func (d SessionService) renew(_ context.Context, request renewRequest) (struct{}, error) {

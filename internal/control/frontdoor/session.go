@@ -114,28 +114,27 @@ func (d *Door) patchICE(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// patchJSON renews a session's token, or changes its layers.
+// patchJSON renews a session's token, or changes its layers or the audio that it gets.
 func (d *Door) patchJSON(w http.ResponseWriter, r *http.Request) error {
 	body, err := readBody(w, r, maxPatch)
 	if err != nil {
 		return err
 	}
 	var change struct {
-		Layer  []int
-		Serial uint32
-		Renew  bool
+		signal.Choice
+		Renew bool
 	}
 	malformed := json.Unmarshal([]byte(body), &change)
-	if malformed == nil && change.Renew && change.Layer == nil {
+	if malformed == nil && change.Renew && change.Layer == nil && change.Mute == nil {
 		return d.renewToken(w, r)
 	}
-	if malformed != nil || change.Renew || len(change.Layer) == 0 || slices.Min(change.Layer) < 0 {
-		return signal.Refuse(signal.BadRequest, `the body must be like {"layer":[2,0]}: one number from 0 up for each stream; or else {"renew":true}`)
+	if malformed != nil || change.Renew || len(change.Layer)+len(change.Mute) == 0 || slices.ContainsFunc(change.Layer, func(layer int) bool { return layer < 0 }) {
+		return signal.Refuse(signal.BadRequest, `the body must be like {"layer":[2,0]}: one number from 0 up for each stream; or like {"mute":[true,false]}; or else {"renew":true}`)
 	}
 	for i, layer := range change.Layer {
 		change.Layer[i] = min(layer, topLayer)
 	}
-	if _, err := callHolder(d, r, layersCall, layersRequest{r.PathValue("session"), change.Layer, change.Serial}); err != nil {
+	if _, err := callHolder(d, r, layersCall, layersRequest{r.PathValue("session"), change.Choice}); err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)

@@ -24,9 +24,10 @@ const (
 
 // Listing is the streams that an edge carries, each broadcast's main picture first.
 type Listing struct {
-	Streams  []media.StreamID
-	Partial  bool // a part of the fleet is out of its reach, and may have others
-	Draining bool // the edge seats nobody
+	Streams   []media.StreamID
+	AudioOnly []media.StreamID `codec:",omitempty"` // those of them that have no video
+	Partial   bool             // a part of the fleet is out of its reach, and may have others
+	Draining  bool             // the edge seats nobody
 }
 
 // lineup is every live stream of every broadcast. It comes from an edge, since
@@ -70,7 +71,7 @@ func (d *Door) listStreams(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("Spillway-Only", caller.scope.Stream)
 	}
 	w.Header().Set("Content-Type", jsonType)
-	_ = json.NewEncoder(w).Encode(map[string][]string{"streams": names}) // fails only if the client has gone
+	_ = json.NewEncoder(w).Encode(streamList{names, commentaries(broadcast, names, live.AudioOnly)}) // fails only if the client has gone
 	return nil
 }
 

@@ -51,6 +51,16 @@ type Subscription struct {
 	After  *uint32 // the last RTP timestamp seen, if the viewer is resuming
 	// Seen and Heard are the last video and audio frames that it has played, if it knows their publications.
 	Seen, Heard media.Sighting `codec:",omitempty"`
+	// Muted says that its audio is not to be sent until the viewer asks for it.
+	Muted bool `codec:",omitempty"`
+}
+
+// Choice is a viewer's change to its session. Each list has an item for each stream, one for all, or none to change nothing.
+type Choice struct {
+	Layer []int  // the highest wanted
+	Mute  []bool // as Subscription.Muted
+	// Serial, unless it is zero, numbers the viewer's choices, so that one which a slow door brings late is ignored.
+	Serial uint32
 }
 
 // Grant is an accepted offer.

@@ -77,6 +77,7 @@ type State struct {
 // Stream is the state of one of a session's streams.
 type Stream struct {
 	Layer        int // the highest that the viewer wants
+	Muted        bool
 	Place        cache.Place
 	Video, Audio egress.Numbers
 }

@@ -1,4 +1,5 @@
 import { html, setAttributes, setText, svg } from '../common/dom.js';
+import { nameOf } from './languages.js';
 import { describe } from './words.js';
 
 /** @import { Quality, State, Viewer } from './viewer.js' */
@@ -21,6 +22,7 @@ export class Controls {
   #state = html('span', { class: 'spillway-state' });
   #sound = button('Sound', 'M', ICONS.sound);
   #volume = html('input', { type: 'range', min: 0, max: 1, step: 0.05, 'aria-label': 'Volume' });
+  #language = html('select', { 'aria-label': 'Language', title: 'Language' });
   #quality = html('select', { 'aria-label': 'Quality', title: 'Quality' });
   #figures = button('Figures', 'S', ICONS.figures);
 
@@ -35,11 +37,12 @@ export class Controls {
     this.#quality.append(...Object.entries(QUALITIES).map(([value, label]) => html('option', { value }, label)));
     this.element = html('div', { class: 'spillway-controls' },
       this.#state, html('span', { class: 'spillway-title' }, title),
-      this.#sound, this.#volume, this.#quality, this.#figures, fullScreen);
+      this.#sound, this.#volume, this.#language, this.#quality, this.#figures, fullScreen);
 
     this.#sound.onclick = () => actions.toggleSound();
     this.#figures.onclick = () => actions.toggleFigures();
     fullScreen.onclick = () => actions.toggleFullScreen();
+    this.#language.onchange = () => (viewer.languages.current = this.#language.value);
     this.#quality.onchange = () => (viewer.quality = /** @type {Quality} */ (this.#quality.value));
     this.#volume.oninput = () => {
       viewer.sound.volume = this.#volume.valueAsNumber;
@@ -59,6 +62,19 @@ export class Controls {
     this.#sound.querySelector('path')?.setAttribute('d', muted ? ICONS.muted : ICONS.sound);
     this.#volume.valueAsNumber = muted ? 0 : volume;
     this.#quality.value = viewer.quality;
+    this.#renderLanguages(viewer);
+  }
+
+  /**
+   * The options are replaced only when they have changed, since that closes an open menu.
+   * @param {Viewer} viewer
+   */
+  #renderLanguages({ languages: { all: languages, current: language } }) {
+    if ([...this.#language.options].map(({ value }) => value).join() !== languages.join()) {
+      this.#language.replaceChildren(...languages.map((value) => html('option', { value }, nameOf(value))));
+    }
+    this.#language.hidden = languages.length < 2;
+    this.#language.value = language;
   }
 }
 

@@ -24,7 +24,7 @@ export class Figures {
       Moves: count(viewer.moves),
     };
     const list = Object.entries(facts).map(([name, value]) => html('div', {}, html('dt', {}, name), html('dd', {}, value)));
-    const rows = session?.lines.map((line) => this.#row(line, stats)) ?? [];
+    const rows = session?.lines.filter((line) => viewer.pictures.some(({ name }) => name === line.name)).map((line) => this.#row(line, stats)) ?? [];
     this.element.replaceChildren(html('dl', {}, ...list), table(HEADINGS, rows));
   }
 

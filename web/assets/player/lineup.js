@@ -1,6 +1,7 @@
 import { Refusal } from '../common/refusal.js';
 
 /** @import { Doors } from '../common/doors.js' */
+/** @import { Commentary } from './languages.js' */
 
 // The most streams that an edge puts in one session.
 const MAX_STREAMS = 8;
@@ -17,6 +18,8 @@ export class Lineup {
   offAir = false;
   /** Whether a renewed token leaves nothing to watch. */
   barred = false;
+  /** Those of the names that are commentaries. Streams that were named are never taken for any. @type {Commentary[]} */
+  commentaries = [];
   #doors;
   #path;
   #fixed;
@@ -44,6 +47,11 @@ export class Lineup {
     this.#path = `/streams/${encodeURIComponent(broadcast)}`;
     this.#fixed = names.length > 0;
     this.names = this.#named = [...new Set(names)];
+  }
+
+  /** The names that are not commentaries. */
+  get shown() {
+    return this.names.filter((name) => !this.commentaries.some(({ stream }) => stream === name));
   }
 
   /** Whether it takes a look to know what to ask for. */
@@ -96,8 +104,8 @@ export class Lineup {
     }).finally(() => (this.#lookedAt = performance.now()));
     if (token !== this.#tokens) return this.look(now, ticket); // that list was for a token that has gone
     this.denial = undefined;
-    /** @type {string[]} */
-    const live = JSON.parse(reply.body).streams ?? [];
+    /** @type {{streams?: string[], commentaries?: Commentary[]}} */
+    const { streams: live = [], commentaries = [] } = JSON.parse(reply.body);
     const only = reply.headers.get('Spillway-Only');
     const allowed = (/** @type {string} */ name) => !only || name === only;
     if (!this.#fixed) {
@@ -105,6 +113,8 @@ export class Lineup {
       for (const name of names) this.#order.add(name);
       this.names = [...this.#order].filter((name) => names.includes(name));
       this.barred = this.names.length === 0;
+      this.commentaries = this.names.flatMap((name) => (live.includes(name) ? commentaries : this.commentaries)
+        .filter(({ stream }) => stream === name).map((commentary) => ({ ...commentary, live: live.includes(name) })));
       this.#liveAt = new Map(this.names.map((name) => [name, live.includes(name) ? now : (this.#liveAt.get(name) ?? 0)]));
     } else if (this.#namesToken !== token) {
       this.barred = !this.#named.some(allowed);

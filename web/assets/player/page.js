@@ -8,13 +8,14 @@ const player = new Player(document.body, {
   token: setting('token'),
   streams: setting('streams')?.split(',').filter(Boolean),
   edge: setting('edge'),
+  language: setting('language'),
 });
 
 document.title = `${broadcast} · Spillway`;
 if (window.top === window) player.element.focus();
 addEventListener('hashchange', () => {
   const pasted = readAddress(location.href).setting;
-  if (['streams', 'edge'].some((name) => pasted(name) !== setting(name))) location.reload();
+  if (['streams', 'edge', 'language'].some((name) => pasted(name) !== setting(name))) location.reload();
   else player.viewer.token = pasted('token');
 });
 Object.assign(window, { player }); // for the console

@@ -12,6 +12,8 @@ const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r
  * @typedef {object} StreamChoice
  * @property {string} name
  * @property {number} layer the highest wanted; 0 is the lowest
+ * @property {boolean} [muted] its audio is not to be sent
+ * @property {boolean} [commentary] its audio goes with another stream's video
  * @property {number} [after] start after this cursor
  * @property {Sighting} [seen] the last video frame
  * @property {Sighting} [heard] the last audio frame
@@ -38,6 +40,7 @@ export function watchPath(broadcast, choices, { ticket, avoid, replaces, edge })
     streams: choices.map((choice) => choice.name).join(),
     layer: choices.map((choice) => choice.layer).join(),
   });
+  if (choices.some((choice) => choice.muted)) query.set('mute', choices.map((choice) => Number(!!choice.muted)).join());
   if (choices.some((choice) => choice.after !== undefined)) query.set('after', choices.map((choice) => choice.after).join());
   for (const key of /** @type {const} */ (['seen', 'heard'])) {
     const items = choices.map(({ [key]: last }) => last && `${last.publication}:${last.timestamp}:${Math.min(Math.floor(performance.now() - last.at), 2 ** 32 - 1)}`);

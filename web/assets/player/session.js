@@ -11,6 +11,8 @@ import { tuneOffer, watchPath } from './request.js';
 
 // A drain marks every line at once, but each mark is seen only when that line's next frame is.
 const COLLECT_MS = 250;
+// A browser does not keep a commentary in step with another stream's video. So it is buffered for the least time that video is.
+const COMMENTARY_DELAY_MS = 200;
 
 /** One WHEP session with an edge, carrying every stream. */
 export class Session {
@@ -20,8 +22,8 @@ export class Session {
   ticket;
   #doors;
   #choices;
-  /** The layers that the edge knows of. */
-  #layers;
+  /** The layers and the muted streams that the edge knows of, as text to compare. */
+  #told;
   #patching = false;
   /** Numbers the requests, so that the edge ignores one that a slow door brings late. */
   #serial = 0;
@@ -37,9 +39,10 @@ export class Session {
     this.progress = new Progress(soughtAt);
     this.#doors = doors;
     this.#choices = choices;
-    this.#layers = choices.map((choice) => choice.layer);
+    this.#told = [choices.map((choice) => choice.layer), choices.map((choice) => !!choice.muted)].join();
     this.connection = new Connection(doors);
     this.lines = choices.map((choice) => new Line(this.connection.peer, choice.name, choice.after, choice.askedAt));
+    for (const [index, { audio }] of this.lines.entries()) if (choices[index].commentary) audio.jitterBufferTarget = COMMENTARY_DELAY_MS;
   }
 
   /**
@@ -109,22 +112,24 @@ export class Session {
   }
 
   /**
-   * Tells the edge of any change in the wanted layers. One request runs at a time, so that the last
+   * Tells the edge of any change in the wanted layers and audio. One request runs at a time, so that the last
    * choice wins; call this until there is nothing left to tell.
    * @param {number} now ms
    * @param {(name: string) => number} layerOf
+   * @param {(name: string) => boolean} isMuted
    */
-  async syncLayers(now, layerOf) {
+  async syncChoices(now, layerOf, isMuted) {
     const layer = this.lines.map((line) => layerOf(line.name));
+    const mute = this.lines.map((line) => isMuted(line.name));
     const path = this.connection.reply && sessionPath(this.connection.reply);
-    if (!path || this.#patching || layer.join() === this.#layers.join() || !this.#patchBackoff.ready(now)) return;
+    if (!path || this.#patching || [layer, mute].join() === this.#told || !this.#patchBackoff.ready(now)) return;
     this.#patching = true;
     try {
-      await this.#doors.ask(path, { method: 'PATCH', type: 'application/json', body: JSON.stringify({ layer, serial: ++this.#serial }) });
-      this.#layers = layer;
+      await this.#doors.ask(path, { method: 'PATCH', type: 'application/json', body: JSON.stringify({ layer, mute, serial: ++this.#serial }) });
+      this.#told = [layer, mute].join();
       this.#patchBackoff.reset();
     } catch {
-      this.#layers = []; // it may or may not have arrived
+      this.#told = ''; // it may or may not have arrived
       this.#doors.preferOthers();
       this.#patchBackoff.failed(performance.now());
     }

@@ -4,6 +4,7 @@ import { Doors } from '../common/doors.js';
 import { Refusal } from '../common/refusal.js';
 import { sleep } from '../common/sleep.js';
 import { Focus } from './focus.js';
+import { Languages } from './languages.js';
 import { Lineup } from './lineup.js';
 import { Session } from './session.js';
 import { Sound } from './sound.js';
@@ -33,6 +34,7 @@ const LAYERS = { auto: 2, medium: 1, low: 0 };
  * @property {string[]} [streams] the main picture first; by default, whichever are live
  * @property {Quality} [quality] of the main picture; "auto" by default
  * @property {boolean} [muted] false by default, which plays sound if the browser allows it
+ * @property {string} [language] of the commentary, such as "es", or "original" for none; by default the browser's
  * @property {string} [edge] the edge to try first
  */
 
@@ -76,6 +78,7 @@ export class Viewer extends EventTarget {
     this.#doors = new Doors(options.server, options.token);
     this.#lineup = new Lineup(this.#doors, options.broadcast, options.streams);
     this.quality = options.quality ?? 'auto';
+    this.languages = new Languages(this.#lineup, options.language, navigator.languages);
     this.sound = new Sound(options.muted ?? false);
     this.#stage = new Stage(this.sound);
     const { signal } = this.#closing;
@@ -98,9 +101,9 @@ export class Viewer extends EventTarget {
     return this.#closing.signal.aborted;
   }
 
-  /** One for each stream, in a steady order. */
+  /** One for each stream but the commentaries, in a steady order. */
   get pictures() {
-    return [...this.#stage.pictures.values()];
+    return [...this.#stage.pictures.values()].filter(({ name }) => this.#lineup.shown.includes(name));
   }
 
   /** The newest session. */
@@ -111,7 +114,7 @@ export class Viewer extends EventTarget {
   /** The stream that is watched at `quality`. The others get their lowest layer. While it has ended, a live one takes its place. */
   get main() {
     const now = performance.now();
-    return this.#focus.among(this.#lineup.names.map((name) => ({ name, state: this.#stage.pictures.get(name)?.state(now) ?? 'starting' })));
+    return this.#focus.among(this.#lineup.shown.map((name) => ({ name, state: this.#stage.pictures.get(name)?.state(now) ?? 'starting' })));
   }
 
   set main(name) {
@@ -196,7 +199,7 @@ export class Viewer extends EventTarget {
   #tend(now, session) {
     if (this.#lineup.barred) return this.#stage.close(); // the next offer is told why
     if (this.#lineup.due(now)) this.#lineup.look(now, session.ticket).catch(() => {}); // there is always the next look
-    session.syncLayers(now, (name) => this.#layer(name));
+    session.syncChoices(now, (name) => this.#layer(name), (name) => this.languages.mutes(name));
   }
 
   /**
@@ -257,7 +260,8 @@ export class Viewer extends EventTarget {
     const askedAt = performance.now();
     if (moving && !this.#refusal) this.#doors.preferOthers();
     this.#stage.arrange(this.#lineup.names);
-    const choices = this.pictures.map(({ name, resumePoint, seen, voice }) => ({ name, layer: this.#layer(name), after: resumePoint, seen, heard: voice.heard, askedAt }));
+    const choices = [...this.#stage.pictures.values()].map(({ name, resumePoint, seen, voice }) => (
+      { name, layer: this.#layer(name), muted: this.languages.mutes(name), commentary: !this.#lineup.shown.includes(name), after: resumePoint, seen, heard: voice.heard, askedAt }));
     const session = (this.#next = await Session.create(this.#doors, choices, Math.min(this.#wait.since, askedAt)));
     const wanted = () => !this.#pageHidden && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost);
     try {
@@ -287,8 +291,8 @@ export class Viewer extends EventTarget {
   /** @param {number} now ms */
   #announce(now) {
     const pictures = this.pictures.map((picture) => [picture.name, picture.state(now)]);
-    const { state, main, quality, sound, refusal, session } = this;
-    const summary = JSON.stringify([state, main, quality, sound.muted, sound.volume, refusal?.reason, refusal?.waitMs, session?.edge, pictures]);
+    const { state, main, quality, languages, sound, refusal, session } = this;
+    const summary = JSON.stringify([state, main, quality, languages.current, languages.all, sound.muted, sound.volume, refusal?.reason, refusal?.waitMs, session?.edge, pictures]);
     if (summary === this.#announced) return;
     this.#announced = summary;
     this.dispatchEvent(new Event('change'));

@@ -1,0 +1,83 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { openPage } from './support/browsers.js';
+import { Cluster } from './support/cluster.js';
+import { Program, ROOT, built, installed } from './support/programs.js';
+import { sleep, until } from './support/wait.js';
+import { inbound, plays, trackConnections } from './support/watch-page.js';
+
+/** @import { Page } from 'playwright-core' */
+
+const SWITCH_MS = 1000;
+/** Each language is a tone of its own, in Hz. */
+const TONES = { Original: 500, Español: 1000, Deutsch: 2000 };
+
+/**
+ * Waits until the page plays one of the tones and no other.
+ * @param {Page} page
+ * @param {number} wanted
+ */
+function hearsOnly(page, wanted) {
+  return until(`only ${wanted} Hz`, async () => String(wanted) === await page.evaluate(async (tones) => {
+    const context = new AudioContext();
+    const analyser = new AnalyserNode(context, { smoothingTimeConstant: 0 });
+    for (const { muted, paused, srcObject } of document.querySelectorAll('audio')) {
+      if (!muted && !paused && srcObject instanceof MediaStream) context.createMediaStreamSource(srcObject).connect(analyser);
+    }
+    await new Promise((resolve) => setTimeout(resolve, 150));
+    const decibels = new Float32Array(analyser.frequencyBinCount);
+    analyser.getFloatFrequencyData(decibels);
+    context.close();
+    return tones.filter((tone) => decibels[Math.round((tone * analyser.fftSize) / context.sampleRate)] > -50).join();
+  }, Object.values(TONES)));
+}
+
+/**
+ * Returns how many of the page's audio tracks get packets.
+ * @param {Page} page
+ */
+async function flowing(page) {
+  const before = await inbound(page, 'audio');
+  await sleep(500);
+  return (await inbound(page, 'audio')).filter(({ id, packetsReceived }) => packetsReceived !== before.find((track) => track.id === id)?.packetsReceived).length;
+}
+
+test('a feed\'s audio tracks are languages, of which the page gets and plays one', async (t) => {
+  const cluster = await Cluster.start(t);
+  const gateway = new Program(t, built('spillway'), ['ingest', cluster.door, '--rtmp=127.0.0.1:0']);
+  new Program(t, installed('ffmpeg'), [
+    ...['testsrc2=s=320x180:r=30', ...Object.values(TONES).map((tone) => `sine=${tone}:r=48000`)].flatMap((source) => ['-re', '-f', 'lavfi', '-i', source]),
+    ...'-map 0 -map 1 -map 2 -map 3 -c:v libx264 -threads 1 -preset veryfast -tune zerolatency -pix_fmt yuv420p -g 30 -c:a aac -f flv'.split(' '),
+    `${await gateway.prints(/rtmp:[/\d.:]+/)}/cup/game?token=${cluster.publishToken}&languages=en,spa,de`,
+  ]);
+  await cluster.live('game', 'game.es', 'game.de');
+  const page = await openPage(t, 'about:blank');
+  await trackConnections(page);
+  await page.addInitScript(() => Object.defineProperty(navigator, 'languages', { value: ['es-MX', 'en'] }));
+  await page.goto(`${cluster.door}/watch/cup#token=${cluster.token}`);
+  await plays(page, 'game', 180);
+  await hearsOnly(page, TONES.Español);
+  assert.equal(await page.locator('video').count(), 1);
+
+  const [video] = await inbound(page, 'video');
+  for (const label of /** @type {const} */ (['Deutsch', 'Original', 'Español', 'Original', 'Deutsch'])) {
+    await page.getByLabel('Language').selectOption({ label });
+    const chosenAt = Date.now();
+    await hearsOnly(page, TONES[label]);
+    const ms = Date.now() - chosenAt;
+    t.diagnostic(`${label} is heard within ${ms} ms`);
+    assert.ok(ms < SWITCH_MS);
+    assert.equal(await flowing(page), 1);
+  }
+  const [after] = await inbound(page, 'video');
+  assert.deepEqual([after.trackIdentifier, after.freezeCount], [video.trackIdentifier, video.freezeCount]);
+
+  await cluster.inflict(await page.evaluate('player.viewer.session.edge'), 'killed');
+  await sleep(1000);
+  await plays(page, 'game', 180);
+  await hearsOnly(page, TONES.Deutsch);
+
+  await page.setViewportSize({ width: 360, height: 640 });
+  await page.screenshot({ path: `${ROOT}/reports/browser/languages.png` });
+  assert.equal(await page.locator('.spillway-controls').evaluate((bar) => bar.scrollWidth - bar.clientWidth), 0, 'the controls fit a phone');
+});
