@@ -61,9 +61,10 @@ func signaller(client *http.Client, token string) dial.Signaller {
 
 // Viewer is a running subscription. It is safe for concurrent use.
 type Viewer struct {
-	streams []string
-	driver  *watchDriver
-	core    *viewer.Viewer // owned by driver.loop
+	streams  []string
+	driver   *watchDriver
+	core     *viewer.Viewer // owned by driver.loop
+	messages messageFilter
 }
 
 // Watch subscribes at a WHEP endpoint, such as https://example.com/whep/cup/game, or
@@ -74,7 +75,7 @@ func Watch(ctx context.Context, endpoint string, options WatchOptions) (*Viewer,
 	if err != nil {
 		return nil, err
 	}
-	v := &Viewer{streams: config.Target.Streams()}
+	v := &Viewer{streams: config.Target.Streams(), messages: messageFilter{latest: map[string]uint64{}}}
 	v.driver = newWatchDriver(signaller(options.HTTPClient, options.Token), v.streams)
 	v.driver.onRefusal = options.OnRefusal
 	v.core = viewer.New(config, v.driver, v.driver)
@@ -127,6 +128,7 @@ func (v *Viewer) Next(ctx context.Context) (Frame, error) {
 			return Frame{}, err
 		}
 		if frame, ok := v.driver.frames.take(); ok {
+			frame.Messages = v.messages.newIn(frame)
 			return frame, nil
 		}
 		select {

@@ -25,6 +25,9 @@ type Frame struct {
 	Timestamp uint32
 	// Data is an Annex B access unit, a VP8 frame or an Opus packet.
 	Data []byte
+	// Messages are those that a back end has posted to the stream, and that belong with this picture. Each comes once.
+	// A viewer's first picture has the latest from before it joined.
+	Messages []string
 }
 
 // Audio reports whether the frame is sound.

@@ -29,7 +29,7 @@ async function concealed(page) {
   return (Number(after.concealedSamples) - Number(before.concealedSamples)) / (Number(after.totalSamplesReceived) - Number(before.totalSamplesReceived));
 }
 
-test('RTMP from ffmpeg and SRT from GStreamer play with clean audio, while each origin is killed in turn', async (t) => {
+test('RTMP from ffmpeg and SRT from GStreamer play with clean audio and timed data, while each origin is killed in turn', async (t) => {
   const cluster = await Cluster.start(t, { edges: 1 });
   const gateway = new Program(t, built('spillway'), ['ingest', cluster.door, '--rtmp=127.0.0.1:0', '--srt=127.0.0.1:0']);
   const key = `?token=${cluster.publishToken}`;
@@ -40,12 +40,14 @@ test('RTMP from ffmpeg and SRT from GStreamer play with clean audio, while each 
   const pages = await Promise.all(streams.map(async (stream) => {
     const page = await openPage(t, 'about:blank');
     await trackConnections(page);
-    await page.goto(`${cluster.door}/watch/cup?streams=${stream}#token=${cluster.token}`);
+    await page.goto(`${cluster.door}/watch/cup?streams=${stream}&messages#token=${cluster.token}`);
+    await page.evaluate('window.messages = []; player.viewer.addEventListener("message", ({ detail }) => messages.push(detail.text))');
     return page;
   }));
   const allPlay = (/** @type {string} */ when) => Promise.all(pages.map(async (page, index) => {
     await plays(page, streams[index], 180);
     await sounds(page);
+    await cluster.post(streams[index], when);
     const share = await concealed(page);
     t.diagnostic(`${streams[index]}, ${when}: ${(100 * share).toFixed(2)}% of the audio was made up`);
     assert.ok(share < MAX_CONCEALED);
@@ -65,5 +67,6 @@ test('RTMP from ffmpeg and SRT from GStreamer play with clean audio, while each 
     await cluster.revive(origin, 'killed');
     await allPlay(`after ${origin} was killed`);
   }
+  for (const page of pages) assert.deepEqual(await page.evaluate('messages'), ['at first', 'after origin-1 was killed', 'after origin-2 was killed']);
   assert.deepEqual(await videoTracks(), firstTracks, 'the viewers have kept their sessions');
 });

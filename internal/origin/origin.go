@@ -18,6 +18,7 @@ import (
 	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/transport"
@@ -45,6 +46,7 @@ type Origin struct {
 	mu       sync.Mutex
 	sessions map[*sender]*transport.Session
 	endings  endings
+	messages messageLogs
 	capacity capacity
 	draining bool
 	emptied  chan struct{} // closed once it is draining and has no session
@@ -55,7 +57,7 @@ func New(config Config) *Origin {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	return &Origin{config: config, readTurns: make(readTurns, config.Host.Cores()), sessions: map[*sender]*transport.Session{}, emptied: make(chan struct{})}
+	return &Origin{config: config, readTurns: make(readTurns, config.Host.Cores()), sessions: map[*sender]*transport.Session{}, messages: messageLogs{}, emptied: make(chan struct{})}
 }
 
 // Publish answers a WHIP offer. Errors are *signal.Refusal. The new session
@@ -91,6 +93,8 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	reader := &senderReader{turns: o.readTurns, busy: &o.meter.reading}
 	s := newSender(request, offered, publication, reader, mono.Now, o.config.Log)
 	s.asker = o.config.Permits.NewAsker(request.Stream, request.Past)
+	s.messages = o.messages.join(mono.Now(), request)
+	s.messageWriter = timed.NewWriter(s.messages.latest())
 	// ffmpeg, which takes no requests, encodes its first picture before it offers. No wait can make that a new one.
 	if offered.Remote.Sends = true; s.feedback.takesRequests() {
 		offered.Remote.Turns = approach{s, publication}
@@ -98,6 +102,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	session, err := o.config.Endpoint.Open(offered.Remote, handler{s, o})
 	if err != nil {
 		publication.End()
+		s.messages.leave(mono.Now())
 		return signal.Grant{}, signal.Refuse(signal.Unavailable, "this origin is stopping")
 	}
 	s.asker.Name(session.ID())
@@ -164,6 +169,7 @@ func (o *Origin) remove(s *sender) {
 	defer o.mu.Unlock()
 	s.asker.End(mono.Now(), o.sessions[s].PeerLeft())
 	delete(o.sessions, s)
+	s.messages.leave(mono.Now())
 	o.noteEmptied()
 }
 

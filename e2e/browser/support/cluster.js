@@ -85,6 +85,16 @@ export class Cluster {
     await until(`${name} to be ready`, () => fetch(`${node.admin}/readyz`).then(({ ok }) => ok, () => false), 10_000);
   }
 
+  /**
+   * Posts a timed message, as a back end does.
+   * @param {string} stream
+   * @param {string} body
+   */
+  async post(stream, body) {
+    const response = await fetch(`${this.door}/messages/cup/${stream}`, { method: 'POST', body, headers: { Authorization: `Bearer ${this.publishToken}` } });
+    assert.equal(response.status, 204, await response.text());
+  }
+
   /** @returns {Promise<number>} how many viewers the fleet has */
   async viewers() {
     return (await (await fetch(`${this.nodes[0].admin}/fleet.json`)).json()).totals.viewers;

@@ -15,6 +15,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/timed"
 )
 
 const (
@@ -44,7 +45,9 @@ func (s *Sampler) Digest(frame *media.Frame) (digest int64) {
 	}
 	var sum uint32
 	for _, payload := range frame.Payloads {
-		sum = crc32.Update(sum, crc32.IEEETable, payload)
+		if !timed.IsUnit(payload) { // each origin adds those to frames of its own choice
+			sum = crc32.Update(sum, crc32.IEEETable, payload)
+		}
 	}
 	if digest = int64(sum); frame.Track == media.Audio {
 		before := cmp.Or(s.lastAudio, sum)

@@ -70,6 +70,7 @@ func New(config Config) *Door {
 	d.route("/session/{node}/{session}", resource{
 		http.MethodGet: d.findSession, http.MethodPatch: d.patchSession, http.MethodDelete: d.endSession,
 	})
+	d.route("/messages/{broadcast}/{stream}", resource{http.MethodPost: d.postMessage})
 	d.route("/streams/{broadcast}", resource{http.MethodGet: d.listStreams})
 	d.mux.HandleFunc("GET /readyz", d.ready)
 	web.MountPublic(d.mux)

@@ -52,7 +52,8 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := d.checkLastSession(r.Context(), signal.PublishRequest{Stream: id, Rank: rank}); err != nil {
+	message, err := d.checkLastSession(r.Context(), signal.PublishRequest{Stream: id, Rank: rank})
+	if err != nil {
 		return err
 	}
 	// An origin that loses the race cannot supersede the winner: a publication
@@ -61,7 +62,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	origin, reply, err := d.origins.Place(r.Context(), d.fleeing(fled, fleet.Origin, placement.Offer{
 		Prefer: d.known(r.URL.Query().Get("origin"), fleet.Origin),
 		Ask: func(ctx context.Context, node string) (placement.Reply, error) {
-			return publishCall.Call(ctx, d.config.Calls, node, signal.PublishRequest{Stream: id, Rank: rank, Past: past, Apart: apart, From: d.senderAddress(r), Label: label, ApartFrom: apartFrom, ExactMarkers: exact, Holder: holder, Offer: offer})
+			return publishCall.Call(ctx, d.config.Calls, node, signal.PublishRequest{Stream: id, Rank: rank, Past: past, Apart: apart, From: d.senderAddress(r), Message: message, Label: label, ApartFrom: apartFrom, ExactMarkers: exact, Holder: holder, Offer: offer})
 		},
 		Undo: d.abandon,
 	}))

@@ -13,6 +13,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -20,7 +21,7 @@ import (
 const (
 	watchCall   rpc.Method[signal.WatchRequest, placement.Reply]   = "watch"
 	publishCall rpc.Method[signal.PublishRequest, placement.Reply] = "publish"
-	limitCall   rpc.Method[signal.PublishRequest, struct{}]        = "limit"
+	limitCall   rpc.Method[signal.PublishRequest, timed.Message]   = "limit"
 	loadCall    rpc.Method[fleet.Role, signal.Load]                = "load"
 	streamsCall rpc.Method[struct{}, Listing]                      = "streams"
 	noShowCall  rpc.Method[uint64, bool]                           = "no-show"
@@ -67,6 +68,8 @@ type Edge interface {
 type Origin interface {
 	Publish(signal.PublishRequest) (signal.Grant, error)
 	TakeLimit(signal.PublishRequest) error
+	LatestMessage(media.StreamID) timed.Message
+	PostMessage(media.StreamID, timed.Message) (onAir bool, err error)
 	Status(session string) (signal.SenderStatus, bool)
 }
 
@@ -107,8 +110,14 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 	}
 	if d.Origin != nil {
 		publishCall.Handle(calls, d.publish)
-		limitCall.Handle(calls, func(_ context.Context, request signal.PublishRequest) (struct{}, error) {
-			return struct{}{}, d.Origin.TakeLimit(request)
+		limitCall.Handle(calls, func(_ context.Context, request signal.PublishRequest) (timed.Message, error) {
+			return d.Origin.LatestMessage(request.Stream), d.Origin.TakeLimit(request)
+		})
+		latestMessageCall.Handle(calls, func(_ context.Context, stream media.StreamID) (timed.Message, error) {
+			return d.Origin.LatestMessage(stream), nil
+		})
+		postMessageCall.Handle(calls, func(_ context.Context, request messageRequest) (bool, error) {
+			return d.Origin.PostMessage(request.Stream, request.Message)
 		})
 	}
 	loadCall.Handle(calls, d.poll)

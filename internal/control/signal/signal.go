@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/timed"
 )
 
 // MaxStreams is the most streams in one viewer session.
@@ -29,6 +30,8 @@ type PublishRequest struct {
 	Label, ApartFrom string
 	// From is the IP address from which the sender made its offer, if the door knows that.
 	From string
+	// Message is the stream's latest timed message at any origin, for this sender's keyframes to carry too.
+	Message timed.Message
 }
 
 // WatchRequest is an authorised WHEP offer.

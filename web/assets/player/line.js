@@ -1,6 +1,7 @@
 import { html } from '../common/dom.js';
 import { pickCodecs } from '../common/sdp.js';
-import { later } from './cursor.js';
+import { isBefore, later } from './cursor.js';
+import { tapSEI } from './sei.js';
 
 // An encoder that hears nothing still sends a packet every 400 ms.
 const PAUSE_MS = 1000;
@@ -36,6 +37,10 @@ export class Line {
   closed = false;
   video;
   audio;
+  /** The SEI of frames that have yet to be shown, oldest first. @type {import('./sei.js').FrameSEI[]} */
+  #sei = [];
+  /** @type {MessagePort | undefined} */
+  #seiPort;
 
   /**
    * @param {RTCPeerConnection} peer
@@ -78,6 +83,17 @@ export class Line {
     this.first ??= cursor;
   }
 
+  /** Begins to collect the SEI of its frames. Call it before the offer is made. */
+  collectSEI() {
+    this.#seiPort = tapSEI(this.video, (frame) => this.#sei.push(frame));
+  }
+
+  /** Returns, once, the SEI of the frames up to `cursor`. */
+  takeSEI() {
+    const waiting = this.#sei.findIndex(({ timestamp }) => this.cursor === undefined || isBefore(this.cursor, timestamp));
+    return this.#sei.splice(0, waiting < 0 ? Infinity : waiting);
+  }
+
   /** Whether any sound has come out of this line. */
   get sounding() {
     return this.audio.getSynchronizationSources().length > 0;
@@ -98,6 +114,7 @@ export class Line {
 
   close() {
     this.closed = true;
+    this.#seiPort?.close();
     this.silence();
   }
 }

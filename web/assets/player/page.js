@@ -1,13 +1,14 @@
 import { readAddress } from '../common/address.js';
 import { Player } from './player.js';
 
-const { server, names: [broadcast], setting } = readAddress(location.href);
+const { server, names: [broadcast], setting, flag } = readAddress(location.href);
 const player = new Player(document.body, {
   server,
   broadcast,
   token: setting('token'),
   streams: setting('streams')?.split(',').filter(Boolean),
   edge: setting('edge'),
+  timedData: flag('messages'),
   language: setting('language'),
 });
 

@@ -1,5 +1,6 @@
 import { html } from '../common/dom.js';
-import { changeover, later } from './cursor.js';
+import { changeover, isBefore, later } from './cursor.js';
+import { TimedData } from './timed-data.js';
 import { Voice } from './voice.js';
 
 /** @import { Line } from './line.js' */
@@ -43,6 +44,8 @@ export class Picture {
   /** The name of that frame's publication. @type {number | undefined} */
   #publication;
   voice = new Voice();
+  /** The value of `cursor` when the line began to feed the video. @type {number | undefined} */
+  #cursorAtAttach;
   /** The drain's cursor on the line that brought that frame. @type {number | undefined} */
   #handover;
   #movedAt = -Infinity;
@@ -60,9 +63,13 @@ export class Picture {
   /** @type {number | undefined} */
   #frameCallback;
 
-  /** @param {string} name */
-  constructor(name) {
+  /**
+   * @param {string} name
+   * @param {EventTarget} [events] hears of its timed data
+   */
+  constructor(name, events) {
     this.name = name;
+    this.timedData = new TimedData(name, events);
     this.video.muted = true; // which lets it start without a click
     this.video.dataset.stream = name;
     this.element.append(onLeaving(() => queueMicrotask(() => (this.#displaced ||= !this.video.isConnected && !this.video.paused))));
@@ -178,11 +185,25 @@ export class Picture {
     this.#publication = this.line.publication ?? this.#publication;
     this.#handover = this.line.handover;
     this.#movedAt = Math.max(this.#movedAt, this.line.movedAt);
+    this.#showTimedData(this.line);
+  }
+
+  /**
+   * A line may have run beside the last one, whose frames' data has been shown already.
+   * @param {Line} line
+   */
+  #showTimedData(line) {
+    for (const frame of line.takeSEI()) {
+      if (this.#cursorAtAttach !== undefined && isBefore(frame.timestamp - 1, this.#cursorAtAttach)) continue;
+      this.#cursorAtAttach = undefined;
+      this.timedData.show(frame);
+    }
   }
 
   /** @param {Line} line */
   #show(line) {
     this.line = line;
+    this.#cursorAtAttach = this.cursor;
     if (!this.#blank) this.#attachedAt = performance.now();
     this.#notLive = line.notLive;
     this.video.srcObject = new MediaStream([line.video.track]);
@@ -200,6 +221,7 @@ export class Picture {
       if (this.line !== line) return;
       this.#still.hidden = true;
       line.reach(rtpTimestamp);
+      this.#showTimedData(line);
       this.#watchFrames(line);
     });
   }

@@ -36,7 +36,7 @@ export class Player {
     this.element = html('section', { class: 'spillway', tabindex: -1, 'aria-label': title },
       html('link', { rel: 'stylesheet', href: STYLESHEET }), this.#grid, this.#controls.element, this.viewer.sound.element);
     this.element.onkeydown = (event) => this.#press(event);
-    this.viewer.addEventListener('change', () => this.#render());
+    for (const type of ['change', 'message']) this.viewer.addEventListener(type, () => this.#render());
     this.#timer = setInterval(() => this.#figures.render(this.viewer), FIGURES_MS);
     this.#render();
     container.append(this.element);

@@ -14,6 +14,7 @@ const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r
  * @property {number} layer the highest wanted; 0 is the lowest
  * @property {boolean} [muted] its audio is not to be sent
  * @property {boolean} [commentary] its audio goes with another stream's video
+ * @property {boolean} [timedData] its frames' SEI is to be read
  * @property {number} [after] start after this cursor
  * @property {Sighting} [seen] the last video frame
  * @property {Sighting} [heard] the last audio frame

@@ -5,6 +5,7 @@ import { sessionPath } from '../common/doors.js';
 import { Line } from './line.js';
 import { Progress } from './progress.js';
 import { tuneOffer, watchPath } from './request.js';
+import { prepareSEI } from './sei.js';
 
 /** @import { Doors, Interest } from '../common/doors.js' */
 /** @import { Placement, StreamChoice } from './request.js' */
@@ -42,7 +43,10 @@ export class Session {
     this.#told = [choices.map((choice) => choice.layer), choices.map((choice) => !!choice.muted)].join();
     this.connection = new Connection(doors);
     this.lines = choices.map((choice) => new Line(this.connection.peer, choice.name, choice.after, choice.askedAt));
-    for (const [index, { audio }] of this.lines.entries()) if (choices[index].commentary) audio.jitterBufferTarget = COMMENTARY_DELAY_MS;
+    for (const [index, line] of this.lines.entries()) {
+      if (choices[index].commentary) line.audio.jitterBufferTarget = COMMENTARY_DELAY_MS;
+      else if (choices[index].timedData) line.collectSEI();
+    }
   }
 
   /**
@@ -50,7 +54,8 @@ export class Session {
    * @param {ConstructorParameters<typeof Session>} args
    */
   static async create(...args) {
-    await prepareCertificate();
+    const [, choices] = args;
+    await Promise.all([prepareCertificate(), choices.some(({ timedData }) => timedData) && prepareSEI()]);
     return new Session(...args);
   }
 

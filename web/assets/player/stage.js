@@ -15,9 +15,14 @@ export class Stage {
   /** @type {Session[]} */
   #older = [];
   #sound;
+  #events;
 
-  /** @param {Sound} sound */
-  constructor(sound) {
+  /**
+   * @param {Sound} sound
+   * @param {EventTarget} [events] hears of the pictures' timed data
+   */
+  constructor(sound, events) {
+    this.#events = events;
     this.#sound = sound;
   }
 
@@ -43,7 +48,7 @@ export class Stage {
    * @param {string[]} names
    */
   arrange(names) {
-    this.pictures = new Map(names.map((name) => [name, this.pictures.get(name) ?? new Picture(name)]));
+    this.pictures = new Map(names.map((name) => [name, this.pictures.get(name) ?? new Picture(name, this.#events)]));
   }
 
   /**

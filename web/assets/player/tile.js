@@ -8,6 +8,7 @@ import { describePicture } from './words.js';
 export class Tile {
   #picture;
   #note = html('span', { class: 'spillway-note' });
+  #message = html('span', { class: 'spillway-message', 'aria-live': 'polite' });
   #key = html('kbd');
   #button;
 
@@ -20,7 +21,7 @@ export class Tile {
     const label = html('span', { class: 'spillway-label' }, this.#key, picture.name);
     this.#button = html('button', { type: 'button', 'aria-label': `Watch ${picture.name}` }, label);
     this.#button.onclick = choose;
-    this.element = html('div', { class: 'spillway-tile' }, picture.element, this.#note, this.#button);
+    this.element = html('div', { class: 'spillway-tile' }, picture.element, this.#message, this.#note, this.#button);
   }
 
   /**
@@ -32,6 +33,7 @@ export class Tile {
     const state = this.#picture.state(performance.now());
     setAttributes(this.element, { 'data-main': main, 'data-state': state });
     setAttributes(this.#button, { 'aria-pressed': String(main), 'aria-keyshortcuts': number });
+    setText(this.#message, main && state === 'playing' ? this.#picture.timedData.message : '');
     setText(this.#key, String(number));
     setText(this.#note, describePicture(state, this.#picture.line ? undefined : refusal, this.#picture.line?.keyless));
   }

@@ -25,18 +25,7 @@ const LAYERS = { auto: 2, medium: 1, low: 0 };
 /** @typedef {keyof typeof LAYERS} Quality */
 /** @typedef {import('./state.js').State} State */
 /** Why a new session is needed. @typedef {'join' | 'lost' | 'drain' | 'lineup' | 'false-start'} Cause */
-
-/**
- * @typedef {object} ViewerOptions
- * @property {string} server base URL of any node
- * @property {string} broadcast
- * @property {string} [token] a view token, unless the fleet is public
- * @property {string[]} [streams] the main picture first; by default, whichever are live
- * @property {Quality} [quality] of the main picture; "auto" by default
- * @property {boolean} [muted] false by default, which plays sound if the browser allows it
- * @property {string} [language] of the commentary, such as "es", or "original" for none; by default the browser's
- * @property {string} [edge] the edge to try first
- */
+/** @typedef {import('./options.js').ViewerOptions} ViewerOptions */
 
 /**
  * Watches a broadcast through every failure of an edge, and leaves the layout to its user.
@@ -80,7 +69,7 @@ export class Viewer extends EventTarget {
     this.quality = options.quality ?? 'auto';
     this.languages = new Languages(this.#lineup, options.language, navigator.languages);
     this.sound = new Sound(options.muted ?? false);
-    this.#stage = new Stage(this.sound);
+    this.#stage = new Stage(this.sound, this);
     const { signal } = this.#closing;
     addEventListener('pagehide', () => this.#leavePage(), { signal });
     addEventListener('pageshow', () => (this.#pageHidden = false), { signal });
@@ -261,7 +250,8 @@ export class Viewer extends EventTarget {
     if (moving && !this.#refusal) this.#doors.preferOthers();
     this.#stage.arrange(this.#lineup.names);
     const choices = [...this.#stage.pictures.values()].map(({ name, resumePoint, seen, voice }) => (
-      { name, layer: this.#layer(name), muted: this.languages.mutes(name), commentary: !this.#lineup.shown.includes(name), after: resumePoint, seen, heard: voice.heard, askedAt }));
+      { name, layer: this.#layer(name), muted: this.languages.mutes(name), commentary: !this.#lineup.shown.includes(name),
+        timedData: this.#options.timedData, after: resumePoint, seen, heard: voice.heard, askedAt }));
     const session = (this.#next = await Session.create(this.#doors, choices, Math.min(this.#wait.since, askedAt)));
     const wanted = () => !this.#pageHidden && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost);
     try {

@@ -1,0 +1,25 @@
+package h264
+
+import "iter"
+
+// SEI yields the type and payload of each SEI message of an Annex B access unit. It leaves out a message that is cut short.
+func SEI(accessUnit []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		// SEI belongs before the first slice, but ffmpeg's h264_metadata filter puts it after the last.
+		for _, unit := range split(nil, accessUnit) {
+			if unit[0]&typeMask != typeSEI {
+				continue
+			}
+			for r := (&bitReader{data: unit[1:]}); len(r.data) > 1; {
+				kind, size := readSEINumber(r), readSEINumber(r)
+				var payload []byte
+				for ; size > 0 && !r.failed; size-- {
+					payload = append(payload, byte(r.bits(8)))
+				}
+				if !r.failed && !yield(int(kind), payload) {
+					return
+				}
+			}
+		}
+	}
+}

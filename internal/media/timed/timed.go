@@ -1,0 +1,85 @@
+// Package timed carries a back end's messages, such as a score, inside H.264 frames, so that viewers get each with a picture.
+//
+// A message is an SEI unit of unregistered user data: our UUID, a serial number in 16 hex digits, and the text.
+// Origins put it in the next frame of each layer, and the latest in every keyframe. A client shows a message only if its
+// serial number is above all that it has shown of the stream. So whoever joins, skips or moves has the latest, and has it once.
+package timed
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"spillway.example/spillway/internal/media"
+)
+
+const (
+	// MaxTextBytes lets a message fit one RTP payload. The text must have no zero byte, so that the unit needs no escapes.
+	MaxTextBytes = 1000
+	// SEIType is that of unregistered user data.
+	SEIType = 5
+
+	uuid             = "\x9b\x4f\x1c\x6e\x52\xd7\x4a\x38\xa1\x6c\xe3\x27\x85\xf9\x4d\xb2"
+	serialDigits     = 16
+	seiUnit, stopBit = 6, 0x80
+)
+
+// Message is one that has been posted to a stream. The zero Message is none.
+type Message struct {
+	Serial uint64
+	Text   string
+}
+
+func (m Message) unit() []byte {
+	payload := fmt.Appendf([]byte(uuid), "%0*x%s", serialDigits, m.Serial, m.Text)
+	size := append(bytes.Repeat([]byte{0xff}, len(payload)/0xff), byte(len(payload)%0xff))
+	return slices.Concat([]byte{seiUnit, SEIType}, size, payload, []byte{stopBit})
+}
+
+// IsUnit reports whether an RTP payload is a message that an origin has added.
+func IsUnit(payload []byte) bool {
+	const maxHeaderBytes = 8
+	return bytes.HasPrefix(payload, []byte{seiUnit, SEIType}) && bytes.Contains(payload[:min(len(payload), maxHeaderBytes+len(uuid))], []byte(uuid))
+}
+
+// Parse reads an SEI message, and reports whether it is one of ours.
+func Parse(seiType int, payload []byte) (Message, bool) {
+	rest, ours := bytes.CutPrefix(payload, []byte(uuid))
+	if seiType != SEIType || !ours || len(rest) < serialDigits {
+		return Message{}, false
+	}
+	serial, err := strconv.ParseUint(string(rest[:serialDigits]), 16, 64)
+	return Message{serial, string(rest[serialDigits:])}, err == nil
+}
+
+// Writer puts messages into one sender's frames. It does no I/O.
+type Writer struct {
+	written [media.MaxLayers]uint64 // the latest serial number on each layer
+}
+
+// Write adds to a frame that nobody else has yet those of the recent messages that it is to carry. They are given oldest first.
+func (w *Writer) Write(frame *media.Frame, recent []Message) {
+	if frame.Codec != media.H264 || len(recent) == 0 || len(frame.Payloads)+len(recent) > media.MaxFramePayloads {
+		return
+	}
+	var units [][]byte
+	for i, message := range recent {
+		if message.Serial > w.written[frame.Track] || frame.Key && i == len(recent)-1 {
+			units, w.written[frame.Track] = append(units, message.unit()), message.Serial
+		}
+	}
+	at := 0
+	if frame.Preamble {
+		at = 1
+	}
+	frame.Payloads = slices.Insert(frame.Payloads, at, units...)
+}
+
+// NewWriter returns a writer for a sender that begins after a message. Its keyframes carry that one, and none before it.
+func NewWriter(latest Message) (w Writer) {
+	for layer := range w.written {
+		w.written[layer] = latest.Serial
+	}
+	return w
+}

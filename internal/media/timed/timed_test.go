@@ -1,0 +1,72 @@
+package timed
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec/h264"
+)
+
+var slice = []byte{0x41, 0x9a}
+
+// write returns the messages that a viewer finds in the next frame.
+func write(w *Writer, layer media.TrackID, key bool, recent ...Message) (found []Message) {
+	frame := &media.Frame{Codec: media.H264, Track: layer, Key: key, Payloads: [][]byte{slice}}
+	w.Write(frame, recent)
+	for kind, payload := range h264.SEI(testkit.Must(h264.Format{}.Unpack(nil, frame.Payloads))) {
+		if message, ok := Parse(kind, payload); ok {
+			found = append(found, message)
+		}
+	}
+	return found
+}
+
+func TestEachLayerCarriesEachMessageOnceAndTheLatestInItsKeyframes(t *testing.T) {
+	a, b, c, d := Message{1, "a"}, Message{2, "b"}, Message{3, "c"}, Message{4, ""}
+	w := NewWriter(b)
+	for i, step := range []struct{ got, want []Message }{
+		{write(&w, 0, true, a, b), []Message{b}},
+		{write(&w, 0, false, a, b), nil},
+		{write(&w, 0, false, a, b, c, d), []Message{c, d}},
+		{write(&w, 1, true, a, b, c, d), []Message{c, d}},
+		{write(&w, 0, true, a, b, c, d), []Message{d}},
+	} {
+		if !slices.Equal(step.got, step.want) {
+			t.Errorf("frame %d has %v", i, step.got)
+		}
+	}
+}
+
+func TestTextOfEveryLengthFitsOnePayload(t *testing.T) {
+	for length := range MaxTextBytes + 1 {
+		message := Message{1 << 52, strings.Repeat("\x01", length)}
+		if unit := message.unit(); len(unit) > media.MaxPayload || !IsUnit(unit) || !slices.Equal(write(new(Writer), 0, false, message), []Message{message}) {
+			t.Fatalf("a text of %d bytes makes % x", length, unit)
+		}
+	}
+}
+
+func TestASendersOwnSEIIsReadWithoutItsEscapes(t *testing.T) {
+	var got [][]byte
+	for kind, payload := range h264.SEI([]byte("\x00\x00\x00\x01\x06\x04\x03\x00\x00\x03\x01\x88\x01\x07\x80\x00\x00\x01\x06\x05\x09cut\x80\x00\x00\x01\x41\x9a\x00\x00\x01\x06\x05\x01\x01\x80")) {
+		got = append(got, append([]byte{byte(kind)}, payload...))
+	}
+	if !slices.EqualFunc(got, [][]byte{{4, 0, 0, 1}, {0x88, 7}, {5, 1}}, bytes.Equal) {
+		t.Errorf("got % x", got)
+	}
+}
+
+func FuzzSEI(f *testing.F) {
+	f.Add(slices.Concat([]byte{0, 0, 1}, Message{7, "1:0"}.unit(), []byte{0, 0, 1}, slice))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		for kind, payload := range h264.SEI(frame) {
+			if message, _ := Parse(kind, payload); len(payload) > len(frame) || len(message.Text) > len(payload) {
+				t.Fatalf("%d bytes hold a payload of %d", len(frame), len(payload))
+			}
+		}
+	})
+}

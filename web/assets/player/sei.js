@@ -1,0 +1,80 @@
+// The worker is made from the source of the first two functions, since a page cannot load one from another origin. So they use nothing else.
+
+/** @typedef {{type: number, payload: Uint8Array}} SEI */
+/** One frame's messages, with its RTP timestamp. @typedef {{timestamp: number, messages: SEI[]}} FrameSEI */
+
+/**
+ * Returns the SEI messages of an H.264 access unit, and none of any other frame.
+ * @param {Uint8Array} frame
+ * @returns {SEI[]}
+ */
+export function readSEI(frame) {
+  const SEI_TYPE = 6;
+  const messages = [];
+  const follows = (/** @type {number} */ at, /** @type {number} */ byte) => frame[at] === byte && frame[at - 1] === 0 && frame[at - 2] === 0;
+  const isH264 = follows(frame.findIndex((byte) => byte !== 0), 1);
+  // SEI belongs before the first slice, but ffmpeg's h264_metadata filter puts it after the last.
+  for (let start = frame.indexOf(1); isH264 && start >= 0; start = frame.indexOf(1, start + 1)) {
+    if (!follows(start, 1) || frame[start + 1] % 32 !== SEI_TYPE) continue;
+    const unit = [];
+    for (let at = start + 1; at < frame.length && !follows(at, 1); at++) if (!follows(at, 3)) unit.push(frame[at]);
+    while (unit.at(-1) === 0) unit.pop();
+    for (let next = 1; next < unit.length - 1;) {
+      let [type, size] = [0, 0];
+      do type += unit[next]; while (unit[next++] === 255);
+      do size += unit[next]; while (unit[next++] === 255);
+      if (next + size <= unit.length) messages.push({ type, payload: Uint8Array.from(unit.slice(next, next + size)) });
+      next += size;
+    }
+  }
+  return messages;
+}
+
+/**
+ * Runs in the worker: passes each receiver's frames on unchanged, and reports their SEI.
+ * @param {typeof readSEI} read
+ */
+function work(read) {
+  addEventListener('rtctransform', (/** @type {any} */ { transformer: { readable, writable, options } }) => {
+    readable.pipeThrough(new TransformStream({
+      transform(frame, output) {
+        const messages = read(new Uint8Array(frame.data));
+        if (messages.length > 0) options.port.postMessage({ timestamp: frame.getMetadata().rtpTimestamp ?? frame.timestamp, messages });
+        output.enqueue(frame);
+      },
+    })).pipeTo(writable).catch(() => {}); // as when the peer is closed
+  });
+  postMessage('ready');
+}
+
+// A receiver whose transform has no running worker shows nothing, so a worker that has not spoken by then is not used.
+const START_MS = 1000;
+
+/** @type {Worker | undefined} */
+let worker;
+/** @type {Promise<void> | undefined} */
+let starting;
+
+/** Starts the worker that `tapSEI` needs, unless the browser or the page's policy does not allow that. */
+export function prepareSEI() {
+  starting ??= new Promise((resolve) => {
+    setTimeout(resolve, START_MS);
+    const started = new Worker(URL.createObjectURL(new Blob([`(${work})(${readSEI})`], { type: 'text/javascript' })));
+    started.onerror = () => resolve(undefined);
+    started.onmessage = () => resolve(void (worker = started));
+  }).catch(() => {});
+  return starting;
+}
+
+/**
+ * Reports the SEI of a receiver's frames as they arrive, which is before they are shown. Close the port that it returns to stop that.
+ * @param {RTCRtpReceiver} receiver
+ * @param {(frame: FrameSEI) => void} listener
+ */
+export function tapSEI(receiver, listener) {
+  if (!worker || typeof RTCRtpScriptTransform !== 'function') return undefined;
+  const { port1, port2 } = new MessageChannel();
+  port1.onmessage = ({ data }) => listener(data);
+  receiver.transform = new RTCRtpScriptTransform(worker, { port: port2 }, [port2]);
+  return port1;
+}
