@@ -32,6 +32,7 @@ type loadSample struct {
 	senders   int     // those whose cost that includes
 	newcomers int     // those of them that have only just begun
 	overflow  bool    // media was lost for want of time, or is about to be
+	losing    bool    // it was lost
 }
 
 // capacity decides whether an origin has processor time for its senders. An offer does not say what its sender will cost,
@@ -62,6 +63,10 @@ func (c *capacity) note(now mono.Time, sample loadSample) (surplus int) {
 	return surplus
 }
 
+func (c *capacity) shedWithin(now mono.Time, span time.Duration) bool {
+	return c.shedAt != 0 && now.Sub(c.shedAt) < span
+}
+
 // current returns the smoothed load. Only senders' ticks take samples, so without a recent one it is zero.
 func (c *capacity) current(now mono.Time) float64 {
 	if now.Sub(c.sampledAt) > loadMemory {
@@ -78,9 +83,9 @@ func (c *capacity) admit(now mono.Time, sessions, unmeasured int) error {
 		return nil
 	case min(c.load, expected) >= fullLoad:
 		return signal.Refuse(signal.Full, "this origin's senders take %.0f%% of the processor time that it has for them", 100*min(c.load, 1))
-	case c.shedAt != 0 && now.Sub(c.shedAt) < refuseAfterShedding:
+	case c.shedWithin(now, refuseAfterShedding):
 		return signal.Refuse(signal.Full, "this origin ran out of processor time for its senders in the last %.0f s", refuseAfterShedding.Seconds())
-	case c.shedAt != 0 && now.Sub(c.shedAt) < slowStartAfterShedding && unmeasured > (sessions-unmeasured)/shedDivisor,
+	case c.shedWithin(now, slowStartAfterShedding) && unmeasured > (sessions-unmeasured)/shedDivisor,
 		unmeasured > 0 && c.load >= predictableLoad && expected >= fullLoad:
 		return signal.Refuse(signal.Unavailable, "this origin is measuring whether its %d newest senders leave it processor time for another", unmeasured)
 	}

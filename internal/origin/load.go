@@ -15,7 +15,7 @@ import (
 const (
 	// measuringTime is how long after its offer a sender's cost shows in the smoothed load.
 	measuringTime = 2 * time.Second
-	// probation is how long after its offer a sender may still be closed for want of processor time. A browser reaches its full bitrate in that time.
+	// probation is how long after its offer a sender may be closed for a backlog, before any media is lost. A browser reaches its full bitrate in that time.
 	probation = time.Minute
 	// overflowDelay is a backlog, of packets or of slices to read, that no keyframe explains. It is well short of losing any.
 	overflowDelay = 300 * time.Millisecond
@@ -33,6 +33,7 @@ type usage struct {
 	drops          uint64
 	lost           uint64        // packets that were never repaired
 	dropping       bool          // the media port has overflowed within the time that a repair may take
+	shedding       bool          // sessions have just been closed, whose packets may still be coming
 	readDelay      time.Duration // the longest that a slice has now been waiting
 }
 
@@ -47,20 +48,25 @@ type loadMeter struct {
 // since returns the sample between an earlier usage and this one.
 func (u usage) since(before usage, cores int) (sample loadSample) {
 	var threads, busiest, delay time.Duration
-	var allTicks, feedback int64
+	var events, media int64
 	for i, is := range u.shards {
 		was := before.shards[i]
 		thread, ticks := is.Thread-cmp.Or(was.Thread, is.Thread), is.Ticks-was.Ticks
 		threads, busiest = threads+thread, max(busiest, min(is.Busy-was.Busy, mostWaiting*thread))
-		allTicks, feedback = allTicks+ticks, feedback+is.Received-is.Media-(was.Received-was.Media)
+		events, media = events+ticks+is.Received-was.Received, media+is.Media-was.Media
 		delay = max(delay, (is.Lateness-was.Lateness)/time.Duration(max(ticks, 1)))
 	}
-	// Where the node is also an edge, its viewers take a part of the shards' time. A packet costs about what a tick does.
-	ours, viewerTicks := u.packets-before.packets+u.ticks-before.ticks, max(allTicks-(u.ticks-before.ticks), 0)
-	share, tree := float64(ours)/float64(max(ours+viewerTicks+min(feedback, viewerTicks), 1)), u.tree-before.tree
+	// An edge's viewers, and strangers, take a part of the shards' time. A packet costs about what a tick does.
+	packets, ticks := u.packets-before.packets, u.ticks-before.ticks
+	if u.shedding {
+		packets = media
+	}
+	const ticksPerReport = 10 // a sender's RTCP and ICE checks are not counted
+	share, tree := min(float64(packets+ticks+ticks/ticksPerReport)/float64(max(events, 1)), 1), u.tree-before.tree
 	machine := (share*threads.Seconds() + (tree + u.reading - before.reading).Seconds()) / float64(cores)
 	sample.load = max(share*busiest.Seconds(), tree.Seconds(), machine) / u.at.Sub(before.at).Seconds()
-	sample.overflow = u.dropping && u.lost > before.lost || delay > overflowDelay || u.readDelay > max(overflowDelay, before.readDelay)
+	sample.losing = u.dropping && u.lost > before.lost
+	sample.overflow = sample.losing || delay > overflowDelay || u.readDelay > max(overflowDelay, before.readDelay)
 	return sample
 }
 
@@ -90,6 +96,7 @@ func (o *Origin) govern(now mono.Time) {
 	if m.last = u; u.drops > before.drops {
 		m.droppedAt.Store(int64(now))
 	}
+	u.shedding = o.capacity.shedWithin(now, refuseAfterShedding)
 	u.dropping = explainsLoss(mono.Time(m.droppedAt.Load()), now)
 	if before.shards == nil || now.Sub(before.at) > longPause { // there were no senders, or the process was paused
 		return
@@ -104,7 +111,7 @@ func (o *Origin) govern(now mono.Time) {
 	surplus := o.capacity.note(now, sample)
 	slices.SortFunc(senders, func(a, b *sender) int { return cmp.Compare(b.offeredAt, a.offeredAt) })
 	for i := range min(surplus, len(senders)-1) {
-		senders[i].shed.Store(now.Sub(senders[i].offeredAt) < probation)
+		senders[i].shed.Store(sample.losing || now.Sub(senders[i].offeredAt) < probation)
 	}
 }
 

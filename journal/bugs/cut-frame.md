@@ -2,7 +2,7 @@
 
 Ids: field-1
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester (field)
 
@@ -22,15 +22,11 @@ but for four in a stream that is damaged on purpose.
 **Tries that failed.** Comparing a picture's slice boundaries with earlier ones was dropped on paper: encoders that cut slices by size change them with every picture.
 Reading every picture of one slice was built and measured: 124 ms for a second of 1080p60 CABAC at 7 Mbit/s, and 233 ms for 9 Mbit. One sender at the limit of 50 Mbit/s would have filled its shard, and most encoders write one slice.
 
-**What remains.** A CABAC slice over 1,500 bytes is not read if it is marked, a delta follows it, and the sender is not yet known to mark single slices. To get a damaged picture through, a sender must mark every slice,
+**What remained after that.** A CABAC slice over 1,500 bytes is not read if it is marked, a delta follows it, and the sender is not yet known to mark single slices. To get a damaged picture through, a sender must mark every slice,
 go from one slice to several, cut that very picture with no gap in its numbers, and make no keyframe next. Reading off the shard would close that. B slices, interlaced pictures, slice groups and other pixel formats are not read.
 
 Looked at again for a way to skip or hold back. Nothing marks that picture out: it is one marked slice with a delta behind it, as is every picture of most CABAC encoders. So each way costs them all.
 Reading it takes 2% of the shard's core for each Mbit/s. Holding it until the next picture has shown whether it has several slices adds a second frame's time to their delay, and still fails if only the cut picture had several.
-Dropping what cannot be read darkens every stream with B slices. A fix is possible, by reading on other cores, and has not been built.
+Dropping what cannot be read darkens every stream with B slices. Reading on other cores closed it in the end: [proving pictures whole](../proving-pictures-whole.md).
 
-**Cost.** The rest of the group. Reading takes about 0.5% of a core for each Mbit/s of CAVLC, and 2% for CABAC; senders that mark only the end of several slices pay nothing.
-VP8 that has never had a marker, which RFC 7741 forbids, is still carried: a delta after an unmarked frame shows such a sender.
-
-**Tests.** `TestAFrameThatTheSenderCutShortIsDropped` and `TestAPictureThatEndsEarlyWhereMarkersSayNothingIsDropped` in `internal/origin`; `TestAPictureIsKnownToEndEarlyJustIfItLacksItsLastSlices` in `codec/h264`.
-There `TestALargeCABACSliceThatEndsAsUsualIsReadToo` is expected to fail.
+**Tests.** `TestAFrameThatTheSenderCutShortIsDropped` and `TestJustThePicturesThatAreWholeAndChainedLeave` in `internal/origin`; `TestAPictureIsWholeJustIfItHasEverySlice` in `codec/h264`.

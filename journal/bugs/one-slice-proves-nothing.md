@@ -20,3 +20,5 @@ A sender that stood still for that long, within the very frame at which it first
 at the median, and from 11 to 28 ms at p99. A loss just after such a frame now costs that frame too. VP8, and H.264 of several slices, pay nothing.
 
 **Test.** `TestASenderThatMarksEachSliceMayGoFromOneToSeveral` in `internal/origin`.
+
+**Later.** The origin now [reads the slice at its marker](../proving-pictures-whole.md). The wait, and its cost, remain only for slices that cannot be read.

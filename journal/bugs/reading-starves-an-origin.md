@@ -17,4 +17,6 @@ On four 1080p clips the count came to 0.6 to 1.1 times the time taken. A slower 
 
 **Cost.** A layer over that budget is judged by its markers alone, for some pictures.
 
-**Test.** `TestReadingSlicesTakesATenthOfACoreAtMost` and `TestAStallWhileReadingLetsNoPicturePassUnread` in `origin`, and `TestReadingASliceCostsByItsWork` in `codec/h264`, hold the budget. The find's script shows it on real processes: 300 frames of 300.
+**Later.** The budget is gone, since it let pictures pass unread. [Workers](../proving-pictures-whole.md) now take turns of 1 ms, so such a sender delays only itself.
+
+**Test.** `TestASenderWithABacklogToReadDelaysOnlyItself` in `internal/origin`.

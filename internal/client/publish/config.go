@@ -1,5 +1,5 @@
 // Package publish is the sending side of WHIP: one session's RTP and RTCP, and
-// finding another origin when that session is lost. It knows nothing of codecs.
+// finding another origin when that session is lost. It takes ready-made payloads.
 package publish
 
 import (

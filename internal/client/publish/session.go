@@ -15,6 +15,7 @@ import (
 	"spillway.example/spillway/internal/base/ntp"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec/opus"
 	"spillway.example/spillway/internal/rtc/udp"
 )
 
@@ -107,6 +108,7 @@ func (s *Session) WriteAudio(captured time.Time, packet []byte) {
 	defer s.mu.Unlock()
 	if len(s.tracks) > s.layers {
 		s.write(s.tracks[s.layers], captured, [][]byte{packet}, false)
+		s.tracks[s.layers].lastSamples = int64(opus.Samples(packet))
 	}
 }
 

@@ -134,3 +134,25 @@ func TestAnAnswerMustTakeAllTheVideo(t *testing.T) {
 		}
 	}
 }
+
+func TestAudioIsStampedByItsSamplesUnlessItsTimeIsFarOff(t *testing.T) {
+	s, w, _ := open([]Layer{{}}, asOffered)
+	began := time.Now()
+	var stamps []uint32
+	for i, ms := range []time.Duration{0, 23, 38, 61, 200, 219} {
+		s.WriteAudio(began.Add(ms*time.Millisecond), []byte{0xfc})
+		stamps = append(stamps, (w.packet(t, i).Timestamp-w.packet(t, 0).Timestamp)/48)
+	}
+	if !slices.Equal(stamps, []uint32{0, 20, 40, 60, 200, 220}) {
+		t.Errorf("the packets are stamped %v ms", stamps)
+	}
+}
+
+func TestAPublisherVouchesForItsMarkersOnlyIfTheyAreExact(t *testing.T) {
+	for want, layer := range map[string]Layer{"door?markers=exact": {}, "door": {Marks: func([]byte) bool { return true }}} {
+		p := Publisher{config: Config{Codec: media.H264, Layers: []Layer{layer}}, query: map[string][]string{}}
+		if got := p.url("door"); got != want {
+			t.Errorf("the URL is %s, want %s", got, want)
+		}
+	}
+}

@@ -35,6 +35,7 @@ type sendTrack struct {
 	sequence, repairSequence uint16
 	firstTimestamp           uint32
 	epoch                    time.Time // when the first frame was captured; zero until then
+	lastSamples              int64     // the length of the latest audio packet; zero for video
 	lastTicks                int64
 	packets, octets          uint32
 
@@ -75,7 +76,12 @@ func (t *sendTrack) stamp(captured time.Time) uint32 {
 	if !t.started() {
 		t.epoch = captured
 	}
-	t.lastTicks = max(t.ticks(captured), t.lastTicks+1)
+	ticks := t.ticks(captured)
+	// Chromium discards audio that overlaps, so a capture time that is only a little off gives way to the count of samples.
+	if counted := t.lastTicks + t.lastSamples; 2*max(ticks-counted, counted-ticks) < t.lastSamples {
+		ticks = counted
+	}
+	t.lastTicks = max(ticks, t.lastTicks+1)
 	return t.firstTimestamp + uint32(t.lastTicks)
 }
 
