@@ -17,8 +17,8 @@ const (
 	measuringTime = 2 * time.Second
 	// probation is how long after its offer a sender may be closed for a backlog, before any media is lost. A browser reaches its full bitrate in that time.
 	probation = time.Minute
-	// overflowDelay is a backlog, of packets or of slices to read, that no keyframe explains. It is well short of losing any.
-	overflowDelay = 300 * time.Millisecond
+	// These are backlogs, of a shard and of slices to read, that keyframes do not explain. They are short of losing media.
+	overflowDelay, overflowReadDelay = 300 * time.Millisecond, 600 * time.Millisecond
 	// mostWaiting bounds the time for which a shard counts as busy, over its processor time.
 	// Waiting for the tree's turn is part of its load, and a machine that stands still is not.
 	mostWaiting = 4
@@ -66,7 +66,7 @@ func (u usage) since(before usage, cores int) (sample loadSample) {
 	machine := (share*threads.Seconds() + (tree + u.reading - before.reading).Seconds()) / float64(cores)
 	sample.load = max(share*busiest.Seconds(), tree.Seconds(), machine) / u.at.Sub(before.at).Seconds()
 	sample.losing = u.dropping && u.lost > before.lost
-	sample.overflow = sample.losing || delay > overflowDelay || u.readDelay > max(overflowDelay, before.readDelay)
+	sample.overflow = sample.losing || delay > overflowDelay || u.readDelay > max(overflowReadDelay, before.readDelay)
 	return sample
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -311,6 +312,9 @@ func FuzzOneBadPacket(f *testing.F) {
 	f.Add(uint8(8), int16(0), int32(0), false, []byte{})
 	f.Add(uint8(4), int16(0), int32(0), true, []byte{0x41})
 	f.Fuzz(func(t *testing.T, place uint8, renumber int16, restamp int32, setsOnce bool, payload []byte) {
+		if stream, _ := avc.Unpack(nil, [][]byte{payload}); avc.HasPicture(payload) && pictureSetStart.Match(stream) {
+			t.Skip("a picture that brings a PPS changes it for good, and the camera's later slices then cannot be decoded")
+		}
 		c := newCamera(t, 1, 300)
 		c.setsOnce, c.offered.Video.Feedback = setsOnce, 0
 		c.sender.expect(c.offered.Video)
@@ -339,6 +343,8 @@ func FuzzOneBadPacket(f *testing.F) {
 		}
 	})
 }
+
+var pictureSetStart = regexp.MustCompile(`\x00\x00\x01[\x08\x28\x48\x68]`)
 
 // maxRenumber is how many places a wrong number can move a packet, and still be believed.
 const maxRenumber = 8
