@@ -189,3 +189,21 @@ func TestJustThePicturesThatAreWholeAndChainedLeave(t *testing.T) {
 		}
 	}
 }
+
+// A few bytes of noise often read as a valid slice that ends early.
+func TestNoiseBehindRealHeadersIsNotTakenForAShortPicture(t *testing.T) {
+	c, random := newCamera(t, 1, 100), rand.New(rand.NewPCG(1, 0))
+	for n := range 200*group + 1 {
+		units, at := c.shoot()
+		last := len(units) - 1
+		units[last] = slices.Clone(units[last][:5])
+		for range 40 - n%40 {
+			units[last] = append(units[last], byte(1+random.IntN(255)))
+		}
+		c.send(at, true, cut(units...)...)
+		c.wait()
+	}
+	if c.wantProblems(); len(c.delivered) < 200*group {
+		t.Errorf("%d pictures of %d have left", len(c.delivered), 200*group)
+	}
+}
