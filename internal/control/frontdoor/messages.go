@@ -46,8 +46,10 @@ func (d *Door) postMessage(w http.ResponseWriter, r *http.Request) error {
 	}
 	message := timed.Message{Serial: uint64(time.Now().UnixMicro()), Text: strings.TrimPrefix(text, "\ufeff")}
 	ctx := context.WithoutCancel(r.Context()) // a standby's origin may answer after the one on air
-	for latest := range askOrigins(ctx, d, lastSessionWithin, latestMessageCall, stream) {
-		message.Serial = max(message.Serial, latest.Serial+1)
+	for latest, err := range askOrigins(ctx, d, lastSessionWithin, latestMessageCall, stream) {
+		if err == nil {
+			message.Serial = max(message.Serial, latest.Serial+1)
+		}
 	}
 	var refusal error = signal.Refuse(signal.Unavailable, "no origin that answers has %s on air", stream.Stream)
 	for onAir, err := range askOrigins(ctx, d, sessionCallWithin, postMessageCall, messageRequest{stream, message}) {
