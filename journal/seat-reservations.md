@@ -40,6 +40,19 @@ Two edges as processes in network namespaces, on a busy machine, one run each. T
 
 In the last two, the newcomers took every seat that was left.
 
+With `--max-mbit` in place of seats, reservations also book the path. 240 viewers were seated, and 400 idle offers came each second. Without them, nobody waited at 25 Mbit/s.
+
+| Of 60 newcomers | Over 3 s | Never in | They heard |
+|---|---|---|---|
+| 25 Mbit/s; every grant books at its offer | 42 | 33 | `busy`, `full` |
+| 25 Mbit/s; a provisional viewer books once it has connected, ahead of offers (two runs) | 18, 13 | 0 | `busy`, `queued` |
+| 40 Mbit/s; the same | 0, 2 | 0 | `busy`, `queued` |
+
+Those still waited for two causes. The edge keeps room for the flood's own requests, which share the path of a combined node; that refusal is now `busy` too. And the flood takes join credits,
+for which a door does not order offers by caller. That is the next thing to try.
+
+In browsers, with 20 idle offers a second on three seats, the slowest of four first pictures took 1.5 s in Chromium and 1.8 s in Firefox.
+
 ## Costs
 
 - In a flood our viewers start up to 1.6 s later, or 2.2 s if the flood has a ticket.

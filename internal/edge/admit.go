@@ -39,7 +39,9 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	if err := checkRoom(); err != nil {
 		return signal.Grant{}, err
 	}
-	if replaced == nil && !e.ledger.admits(played) {
+	// A provisional viewer books once it has connected, and then goes before newcomers.
+	books := replaced == nil && kind == reserving
+	if books && (!e.ledger.admits(played) || !played && e.reservations.claims.Load() > 0) {
 		return signal.Grant{}, errPathBooked
 	}
 	class := admission.Newcomer
@@ -76,7 +78,7 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	}
 	v.follow()
 	v.demand.state(v.streams, 0)
-	if replaced == nil {
+	if books {
 		if err := e.ledger.book(v); err != nil {
 			return signal.Grant{}, err
 		}

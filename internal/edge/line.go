@@ -99,7 +99,8 @@ func (e *Edge) Watch(request signal.WatchRequest) (grant signal.Grant, err error
 	} else {
 		grant, err = e.admit(request, reserving)
 	}
-	if errors.Is(err, errReserved) && e.reservations.stalled(mono.Now()) && sdp.HasFlag(request.Offer, sdp.AsksAgain) {
+	blocked := errors.Is(err, errReserved) || errors.Is(err, errPathBooked)
+	if blocked && e.reservations.stalled(mono.Now()) && sdp.HasFlag(request.Offer, sdp.AsksAgain) {
 		return e.admit(request, provisional)
 	}
 	if !newcomer || e.places(err) == 0 {

@@ -47,7 +47,7 @@ func (v *viewer) arrive(now mono.Time) bool {
 	e.serials.update(v.serial, v.demand.connected.Load)
 	e.reach.confirm()
 	limit := e.arrivalLimit(v.played.Load())
-	if e.roster.hold(v, limit-int(e.reservations.claims.Load())) {
+	if v.seated.Load() || v.takeSeat(limit-int(e.reservations.claims.Load())) {
 		e.roster.confirm(v)
 		return true
 	}
@@ -57,6 +57,13 @@ func (v *viewer) arrive(now mono.Time) bool {
 		return false
 	}
 	return true
+}
+
+// takeSeat gives a viewer without a reservation a seat and its room on the path, if both are free.
+func (v *viewer) takeSeat(limit int) bool {
+	e := v.edge
+	shared := v.seat.holders.Load() > 0
+	return (shared || e.roster.len() < limit && e.ledger.book(v) == nil) && e.roster.hold(v, limit)
 }
 
 // arrivalLimit returns the number of seats within which a viewer without a reservation must find one.
@@ -82,7 +89,7 @@ func (v *viewer) pursueClaim(now mono.Time) bool {
 		return false
 	}
 	// Reservations that outlast the claim are those of moved viewers who came later. They have left it a seat within their own, higher limit.
-	if !e.roster.hold(v, e.arrivalLimit(v.played.Load() || expired)) {
+	if !v.takeSeat(e.arrivalLimit(v.played.Load() || expired)) {
 		return !expired
 	}
 	v.endClaim()

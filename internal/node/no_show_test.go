@@ -236,6 +236,28 @@ func TestViewersGetEverySeatThroughAFloodOfOffersThatNeverConnect(t *testing.T) 
 	}
 }
 
+func TestAFloodCannotKeepAStatedPathBooked(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("all", "origin,edge", func(c *Config) { c.Public, c.MaxMbit = true, 20 })
+		c.publish(n, "game", 0)
+		time.Sleep(2 * time.Second)
+		stop := c.flood(4, n.self.URL+"/whep/cup/game", viewerOffer)
+		defer stop()
+		time.Sleep(3 * time.Second)
+		for range 15 {
+			began := time.Now()
+			if c.watch(n, "/whep/cup/game"); time.Since(began) > 3*time.Second {
+				t.Errorf("a viewer took %v", time.Since(began))
+			}
+		}
+		if fulls := stop(); fulls > 0 {
+			t.Errorf("%d offers were told that the path is full", fulls)
+		}
+	})
+}
+
 func TestAFloodThroughAnotherDoorIsNeverToldFull(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {

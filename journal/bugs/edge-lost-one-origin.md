@@ -56,7 +56,7 @@ which must serve alone and say `not-live`.
 **Tests.** `TestViewersLeaveAnEdgeThatHasLostOnlyTheirOrigin`, `TestViewersLeaveAZoneThatIsCutFromTheirOrigin`, `TestViewersLeaveAPartOfAZone`, `TestAnEdgeThatStartsInASplitFleetLearnsOfItFromAnother`,
 `TestViewersLeaveAnEdgeThatReachesOnlyAnIdleOrigin` and `TestRandomPartialFaults` in `treesim`; the simulation's schedules `split` and `side-stops`.
 `split-rejects`, `split-rejects-late` and `split-restart`, of each of which 5 seeds of 5 failed without their fixes; `TestAViewerWithSomeOfItsStreamsIsHandedOverAsSoonAsASeatComesFree` in `edge`.
-Expected to fail: `TestASessionWithStreamsOnBothSidesOfACutGetsThemAll`, and `TestKnownIssues/a-lone-node-says-not-live` in `sim`, whose twin `lone-restart` drops packets and passes.
+Expected to fail: `TestASessionWithStreamsOnBothSidesOfACutGetsThemAll`. The lone node behind a firewall has since been [fixed](../answers-need-a-majority.md), as `lone-restart-rejects` in `sim` shows.
 What the fix broke is in shutdown-taken-for-a-split.md, split-outlasts-its-signs.md, waiters-drift-in-a-split.md and next-stream-never-found.md.
 
 ## A node that hung and was then killed never counted as stopped (gates-5)

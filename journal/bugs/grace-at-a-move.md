@@ -14,4 +14,4 @@ Found by: a model tester (doors, tools)
 
 **Cost.** None.
 
-**Test.** `TestATokenWithAStartCanMove` and `TestATicketOfReleaseCb59949KeepsItsGrace` in `control/token`.
+**Test.** `TestATokenWithAStartCanMove` in `control/token`. Tickets of earlier releases lost their grace when tickets were [bound to a certificate](ticket-passed-on.md).

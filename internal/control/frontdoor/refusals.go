@@ -71,7 +71,7 @@ func forClient(refusal signal.Refusal) *signal.Refusal {
 		refusal.Reason, refusal.Limit, refusal.Detail = signal.Measuring, "", "an edge is measuring whether its path carries more viewers"
 	case refusal.Reserved:
 		refusal.Reason, refusal.Detail = signal.Busy, "the room that is left is reserved for offers that have not connected yet"
-	case refusal.Reason == signal.Queued && refusal.Limit != "":
+	case refusal.Limit == signal.Rush, refusal.Reason == signal.Queued && refusal.Limit != "":
 		refusal.Reason = signal.Busy
 	}
 	return &refusal
