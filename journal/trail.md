@@ -59,7 +59,7 @@ Three first guesses were wrong.
 
 - Any sender without a priority counted too. But a primary without one, beside a backup of -1, is a documented set-up. Random faults found repeats in 6 of 400 seeds.
 - Beside a screen of one frame a second, a second encoder can connect between two frames, and pass for a restart. It may now not stop the sender on air while it counts as one.
-- The offer had to follow the last frame, with all doubt against it. A sender that restarted within milliseconds then paid the default: 8.4 s in the audit, with groups of 8 s. Its offer may now overtake the last frame by 250 ms.
+- The offer had to follow the last frame, with all doubt against it. A sender that restarted within milliseconds then paid the default: 8.4 s in the audit, with groups of 8 s. Its offer may now overtake the last frame by 250 ms, and its handshake waits that long, so that its first keyframe can be used.
 
 Two encoders of equal priority that state nothing can still pass for a restart. The manual requires different priorities or a stated trail.
 

@@ -19,7 +19,9 @@ func (p *Publication) Approach(now mono.Time) (waits bool) {
 	if !p.bidsAhead && p.approaches(now) && r.shownUntil(now) > p.source.sessionAt {
 		p.bidsAhead, p.node.announceDue = true, true
 	}
-	overlaps := p.approaches(now) || r.air.ended && !p.carriesOn(now) && p.room(now, heldFrame{captured: now}) <= 0
+	// After a restart without a goodbye, the last frames may still be on their way.
+	restarted := !r.air.ended && !p.carriesOn(now) && p.source.restarts(r.air.source, r.lastFrameAt(now))
+	overlaps := p.approaches(now) || restarted || r.air.ended && !p.carriesOn(now) && p.room(now, heldFrame{captured: now}) <= 0
 	return overlaps && now.Sub(p.approachedAt) < p.node.Election.LongestApproach && now.Sub(r.shownUntil(now)) <= unknownLag
 }
 

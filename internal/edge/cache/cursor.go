@@ -25,7 +25,8 @@ const (
 	freshenWithin = 500 * time.Millisecond
 	// layersWithin is how long a new publication's layers take to appear. A viewer
 	// who was already watching waits for them, so as not to drop to the first that comes.
-	layersWithin = 100 * time.Millisecond
+	// It waits longer rather than rise to a larger one, since an origin holds a layer for up to 1.5 s to align it.
+	layersWithin, heldLayersWithin = 100 * time.Millisecond, 1700 * time.Millisecond
 
 	beginning = media.Position(math.MinInt64 / 2)
 	forever   = media.Position(math.MaxInt64 / 2)
@@ -170,10 +171,10 @@ func (c *Cursor) lag(f *Frame) media.Position { return c.track.newest.Load().Pos
 
 // opening finds a keyframe to start at: the successor's, the target's, or else that of the lowest layer which has one.
 func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
-	if c.begun && now.Sub(mono.Time(c.publication.began.Load())) < layersWithin {
+	layers, age := c.publication.Layers(), now.Sub(mono.Time(c.publication.began.Load()))
+	if c.begun && age < layersWithin || age < heldLayersWithin && len(layers) < c.publication.offered() && c.former.below(layers) {
 		return nil, nil
 	}
-	layers := c.publication.Layers()
 	seen := c.position
 	if !c.inside {
 		seen = c.former.seenUpTo(seen, c.publication, layers)

@@ -75,6 +75,15 @@ func (f former) successor(layers []*Track) *Track {
 	return nil
 }
 
+// below reports whether the layer that was being sent was smaller than the lowest of these.
+func (f former) below(layers []*Track) bool {
+	if f.key == nil || len(layers) == 0 {
+		return false
+	}
+	lowest := layers[0].key.Load()
+	return lowest != nil && f.key.Height < lowest.Height
+}
+
 // seenUpTo returns how far into a publication a viewer may have seen, whose last frame was at the given position.
 // All is new to it from the opening of the layer that it was watching.
 func (f former) seenUpTo(last media.Position, p *Publication, layers []*Track) media.Position {

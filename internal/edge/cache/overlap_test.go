@@ -126,3 +126,18 @@ func TestASenderThatStallsAndReturnsWithoutTheWatchedLayerRepeatsNothing(t *test
 		}
 	}
 }
+
+func TestAViewerIsNotPutOnALargerLayerWhileItsOwnMayYetBegin(t *testing.T) {
+	for missingFor, want := range map[int]uint16{60: 180, 90: 360} { // frames, and the height that it goes on with
+		s := newShow(t, aligned(100)[:2]...)
+		s.run(1)
+		w := s.join(nil)
+		s.run(49, w)
+		had := len(w.frames)
+		s.comeBack(5, s.layers[1])
+		s.hold(0, missingFor, w)
+		if s.run(1, w); w.frames[had].Height != want {
+			t.Errorf("with its layer missing for %d frames, it went on at %dp", missingFor, w.frames[had].Height)
+		}
+	}
+}

@@ -86,16 +86,16 @@ func TestARestartedEncoderWaitsForNoTrail(t *testing.T) {
 	eachSeed(t, 20, func(w *world) {
 		w.delay = everywhere(40 * time.Millisecond)
 		s, _ := w.twoEncoders(stockEncoder, [2]signal.Rank{pick(w, []signal.Rank{plain, backup})}, signal.Trail{})
-		// If it is back at once, its offer overtakes its last frames, and its first keyframe may come too soon after those.
-		away, limit := 400*time.Millisecond, 1500*time.Millisecond
+		// If it is back at once, its offer overtakes its last frames.
+		away := 400 * time.Millisecond
 		if w.seed%4 < 2 {
-			s.lag, away, limit = 80*time.Millisecond, 0, 2500*time.Millisecond
+			s.lag, away = 80*time.Millisecond, 0
 			w.run(time.Second)
 		}
 		s.leave(w.seed%2 == 0)
 		s.dialAt = w.now.Add(away)
 		gap := w.measure(5 * time.Second).stall
-		w.require(gap < limit, "the video froze for %v", gap)
+		w.require(gap < 1500*time.Millisecond, "the video froze for %v", gap)
 	})
 }
 
