@@ -24,6 +24,7 @@ type demand struct {
 	came  mono.Time // when its handshake could begin
 	since mono.Time // the same, or that of the session which it replaces
 	moved bool
+	stays bool // it is never handed over to even out the load
 
 	// The shard writes these.
 	mean      ladder // without a rise of the sender's bitrate, which may be a passing burst

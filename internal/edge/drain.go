@@ -82,10 +82,10 @@ func (v *viewer) awaitsPicture(now mono.Time) bool {
 	return false
 }
 
-// handOver asks the viewer to leave for an edge with room, and reports false if it is about to already.
+// handOver asks the viewer to leave for an edge with room, and reports false if it is about to already, or must stay.
 func (d *demand) handOver(now mono.Time) bool {
 	until := d.leaving.Load()
-	return mono.Time(until) <= now && d.leaving.CompareAndSwap(until, int64(now.Add(handOverWithin)))
+	return !d.stays && mono.Time(until) <= now && d.leaving.CompareAndSwap(until, int64(now.Add(handOverWithin)))
 }
 
 // departIfDue carries out a hand-over if one of the viewer's pictures has just moved. Only that can carry the news in time.

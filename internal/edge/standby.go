@@ -88,7 +88,8 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	}
 	v.played.Store(true)
 	// Evening out ends the sessions of viewers that have moved before. A migration does not show that a client would come back.
-	v.demand.open(mono.Now(), v.overlaps || s.description.Request.Moved, e.control.decided().Lowered > 0)
+	v.demand.stays = !v.overlaps && !s.description.Request.Moved
+	v.demand.open(mono.Now(), true, e.control.decided().Lowered > 0)
 	v.follow()
 	v.demand.state(v.streams, 0)
 	return v

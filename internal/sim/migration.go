@@ -3,6 +3,7 @@ package sim
 import (
 	"net/netip"
 	"slices"
+	"sort"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
@@ -25,4 +26,11 @@ func (m *migrationWatch) Receive(at mono.Time, from transport.Candidate, datagra
 		}
 	}
 	m.Receiver.Receive(at, from, datagram)
+}
+
+// staysOf returns a session's stay at its first edge, and the migrations since it was granted.
+func (r *record) staysOf(number int) []session {
+	first := r.sessions[number : number+1 : number+1]
+	since := sort.Search(len(r.migrations), func(i int) bool { return r.migrations[i].granted >= first[0].granted })
+	return append(first, r.migrations[since:]...)
 }

@@ -87,6 +87,7 @@ func migrateOwnerFails(w *world) {
 	time.Sleep(oneOf(w, 5*time.Second, 5*time.Second, 40*time.Second))
 	w.expectMigrations(own, began, 1)
 	w.expectGaps(own, began, videoGap, audioGap)
+	w.awaitTopLayer(own, groupLength)
 	w.expectMigrations(others, began, 0)
 	w.expectGaps(others, began, bystanderGap, bystanderGap)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -199,7 +200,7 @@ func (v *watcher) tap(_ mono.Time, session, _ int, _ *rtp.Header, payload []byte
 		v.wireSession, v.onWire = session, picture{}
 	}
 	got := readPicture(payload[1:])
-	if !v.world.hasLostPackets(v.sessions[session]) { // that ends when the edge which lost them is restarted
+	if !slices.ContainsFunc(v.staysOf(session), v.world.hasLostPackets) { // that ends when the edge which lost them is restarted
 		v.checkOrder(got, v.onWire, "on the wire")
 	}
 	v.onWire = got
