@@ -50,10 +50,18 @@ var determinism = []edit{
 
 	// Maps, selects, timers that fall due together and math/rand draw from one fixed sequence.
 	{"runtime/rand.go", "globalRand.state.Init(*seed)\n", "globalRand.state.Init([32]byte{})\nbubbleRand.Init([32]byte{1})\n"},
-	{"runtime/rand.go", "c := &mp.chacha8\n", "c := &mp.chacha8\nif getg().bubble != nil { c = &bubbleRand }\n"},
-	{"runtime/rand.go", "var readRandomFailed bool", "var readRandomFailed bool\nvar bubbleRand chacha8rand.State"},
+	{"runtime/rand.go", "c := &mp.chacha8\n", "c := &mp.chacha8\nif getg().bubble != nil { c = &bubbleRand } else if getg() == mp.curg { c = &outsideRand }\n"},
+	{"runtime/rand.go", "var readRandomFailed bool", "var readRandomFailed bool\nvar bubbleRand, outsideRand chacha8rand.State"},
 	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "randn(uint32(norder + 1))"},
 	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = 0"},
+
+	// What is drawn before a run, as by a package's init, comes from a second sequence, and not from that of the thread. Starting a thread
+	// draws from neither, since that happens when the kernel pleases. Each package begins the sequence anew, so that no other can shift its numbers.
+	{"runtime/rand.go", "mp.cheaprand = rand()", "mp.cheaprand = bootstrapRand()"},
+	after("runtime/proc.go", "t.state = 1 // initialization in progress\n", "outsideRand.Init([32]byte{2})"),
+	// Libraries also seed themselves from crypto/rand in their init, before a test can replace it.
+	before("crypto/internal/sysrand/rand.go", "var testingOnlyFailRead bool", "//go:linkname runtimeRand runtime.rand\nfunc runtimeRand() uint64"),
+	after("crypto/internal/sysrand/rand.go", "func Read(b []byte) {\n", "for i := range b { b[i] = byte(runtimeRand()) }\nif true { return }"),
 
 	// Time passes while a goroutine waits for a mutex, and a mutex judges fairness by that time.
 	{"runtime/runtime2.go", "waitReasonSyncCondWait:          true,", `waitReasonSyncCondWait: true,
@@ -63,7 +71,7 @@ var determinism = []edit{
 
 // Build builds the tests of the package that is being tested, in a directory, with or without the shortcuts.
 func Build(dir string, takeShortcuts bool) (program string, err error) {
-	listing, err := writeOverlay(dir, slices.Concat(determinism, shortcuts))
+	listing, err := writeOverlay(dir, slices.Concat(determinism, addressFree, shortcuts))
 	if err != nil {
 		return "", err
 	}
