@@ -85,6 +85,9 @@ func TestMessagesAreRefusedWithTheirCauseAndDoNotOutliveTheMatch(t *testing.T) {
 			last = c.postMessage(n, token.Publish, "flood")
 		}
 		c.expect(last, 429, signal.RateLimited)
+		if counted := n.door.Refusals(); counted[signal.RateLimited] > 0 {
+			t.Errorf("the alerts would take these for viewers: %v", counted)
+		}
 		sender.Close()
 		time.Sleep(70 * time.Second)
 		c.publish(n, "game", 0)

@@ -2,6 +2,7 @@ package mpegts
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 
 	"github.com/asticode/go-astits"
@@ -118,6 +119,15 @@ func (f *filter) loseAll() {
 	for _, p := range f.pids {
 		p.lose()
 	}
+}
+
+// continues reports whether the PES packet that has just begun may belong to the same picture as the one before:
+// it has no PTS or the same, or too little of its header has come to tell.
+func (p *pid) continues() bool {
+	const flags, hasPTS, ptsTail, ptsEnd = 7, 0x80, 10, 14 // the PTS's first byte also says whether a DTS follows
+	next, last := p.starts[0], p.starts[1]
+	return last == nil || min(len(next.Payload), len(last.Payload)) < ptsEnd || next.Payload[flags]&hasPTS == 0 ||
+		bytes.Equal(next.Payload[ptsTail:ptsEnd], last.Payload[ptsTail:ptsEnd])
 }
 
 func (p *pid) lose() { p.starts, p.lost = [2]*astits.Packet{}, true }

@@ -12,8 +12,9 @@ const trialPictures = 3
 // piece is the content of one PES packet of video.
 type piece struct {
 	feed.Packet
-	timed  bool // it has a PTS
-	length int  // the length that it states, or 0
+	timed     bool // it has a PTS
+	length    int  // the length that it states, or 0
+	continued bool // the next piece has begun, and may be of the same picture
 }
 
 // joiner turns a video track's PES packets into pictures. Nearly every muxer puts each picture in one, which can then go on at once.
@@ -41,7 +42,7 @@ func (j *joiner) add(pictures []feed.Packet, p piece) ([]feed.Packet, error) {
 	pictures = j.finish(pictures)
 	j.open, j.started, j.pts = p.Packet, true, p.PTS
 	j.open.AfterLoss, j.lost = j.lost, false
-	mayBeCut := j.cuts || j.pictures < trialPictures || p.length > 0 && p.length >= j.largest
+	mayBeCut := p.continued || j.cuts || j.pictures < trialPictures || p.length > 0 && p.length >= j.largest
 	if j.largest = max(j.largest, p.length); mayBeCut {
 		return pictures, nil
 	}

@@ -120,7 +120,8 @@ func (r *Reader) readPES(number uint16, pes *astits.PESData) error {
 	var err error
 	switch {
 	case track.Video:
-		r.ready, err = r.joiners[track.ID].add(r.ready, piece{packet, timed, int(pes.Header.PacketLength)})
+		length := int(pes.Header.PacketLength) // without one, it has ended because the next has begun
+		r.ready, err = r.joiners[track.ID].add(r.ready, piece{packet, timed, length, length == 0 && pid.continues()})
 	case !timed:
 	case track.Codec == feed.Opus:
 		r.splitOpus(packet)
