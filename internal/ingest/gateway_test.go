@@ -68,6 +68,7 @@ func (w *world) takeOffers() (offers []string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for key, query := range w.offers {
+		query.Del("waited") // which the publisher adds to an offer that it repeats
 		offers = append(offers, strings.Fields(key)[0]+"?"+regexp.MustCompile(`[A-Z2-7]{26}-`).ReplaceAllString(query.Encode(), ""))
 	}
 	clear(w.offers)
