@@ -57,3 +57,7 @@ It skips no trail, or every such move would. So it can repeat one if it crosses 
 
 A name takes 4 bytes in each audio packet and each packet of a keyframe. In a drain a keyframe has two CSRCs, and leaves out the playout delay to stay within 1,200 bytes.
 Two publications have the same name once in 2^31.
+
+`BenchmarkATickOfTheMix` (3 casters, 50 ms; a viewer without names) took a median of 1,939 ns (1,794 to 2,105) against the last release's 1,855 (1,781 to 1,984), in five alternating runs. That includes the other changes to `egress` since.
+
+The audit's clients give no names. In its last run of `TestClientsMisbehave` one mover of a sender with groups of 8 s froze for 8.4 s, when that sender restarted as the edge died. That fits a keyframe passed over, and was not traced.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/lab/link"
 )
@@ -186,5 +187,38 @@ func TestRandomFaultsOfTwoEncoders(t *testing.T) {
 		w.run(3*faultsFor + 7*recovery)
 		w.requireFlow(2*time.Second, 400*time.Millisecond)
 		w.requireStates(first, second)
+	})
+}
+
+// The standby's publication has the later epoch, so it goes on air everywhere until the primary has taken the stream back.
+func TestAHealCostsNoMoreThanATakeover(t *testing.T) {
+	healWithin(t, stockEncoder.keyInterval+time.Second+signal.DefaultTrail)
+}
+
+func TestAHealCostsThePrimarysOwnViewersNoTrail(t *testing.T) {
+	if !testkit.ExpectFailure(t, "the heal froze") {
+		healWithin(t, 3*time.Second+100*time.Millisecond) // what the other side's viewers need
+	}
+}
+
+func healWithin(t *testing.T, limit time.Duration) {
+	eachSeed(t, 20, func(w *world) {
+		w.build(shape{origins: 2, edges: 2})
+		w.run(time.Second)
+		both := w.connect(stockEncoder, pairings[0][:]...)
+		for i, s := range both {
+			s.unstated, s.stock, s.encoder, s.chunks = true, true, new(encoder), 1+i
+		}
+		both[1].dialAt = w.now.Add(4*time.Second + w.upTo(2*time.Second))
+		pick(w, both).behind = w.upTo(signal.DefaultTrail)
+		w.run(10 * time.Second)
+		w.separate()
+		w.run(6*time.Second + w.upTo(4*time.Second))
+		for _, edge := range w.edges {
+			w.impairAll(edge, link.Settings{})
+		}
+		gap := w.measure(15 * time.Second).stall
+		w.require(gap <= limit, "the heal froze the video for %v", gap)
+		w.requireStates(both[0], both[1])
 	})
 }
