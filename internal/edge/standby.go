@@ -2,6 +2,7 @@ package edge
 
 import (
 	"errors"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup"
@@ -38,8 +39,7 @@ func (e *Edge) StandBy(d *backup.Description, closed func()) (backup.Standby, er
 	return standby{session, e, d}, err
 }
 
-// TakeOver seats the viewer like any that is failing over. If there is no room, it takes the session over only to end it,
-// which tells the viewer at once to ask again.
+// TakeOver seats the viewer like any that is failing over.
 func (s standby) TakeOver(m backup.Migration) error {
 	e, v := s.edge, s.viewer(m)
 	err := e.roomFor(true, nil)
@@ -55,10 +55,25 @@ func (s standby) TakeOver(m backup.Migration) error {
 			request.Holder = *m.Renewed
 		}
 		e.migrated(s.ID(), request)
-	} else if s.resume(m, transport.Goodbye) != nil {
-		s.Close()
+	} else {
+		s.turnAway(m)
 	}
 	return err
+}
+
+// turnAway ends a session for which there is no room, without setting off a rush of offers. Our own clients notice the silence
+// in their turn. Another's session is taken over only to say goodbye, at the pace at which the edge can take offers.
+func (s standby) turnAway(m backup.Migration) {
+	if s.description.Offer.Overlaps {
+		s.Close()
+		return
+	}
+	e := s.edge
+	time.AfterFunc(time.Duration(e.goodbyes.Add(1))*e.joins.MoverGap(), func() {
+		if e.goodbyes.Add(-1); s.resume(m, transport.Goodbye) != nil {
+			s.Close()
+		}
+	})
 }
 
 func (s standby) resume(m backup.Migration, handler transport.Handler) error {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -20,6 +21,13 @@ func init() {
 	schedules["migrate-thick"] = schedule{migrateThick, 2}
 	schedules["migrate-no-room"] = schedule{migrateNoRoom, 10}
 	schedules["migrate-chaos"] = schedule{migrateChaos, 40}
+	schedules["migrate-stranded"] = schedule{migrateStranded, 5}
+	schedules["migrate-even-out"] = schedule{migrateEvenOut, 4}
+
+	schedules["migrate-two-helpers-fail"] = schedule{migrateTwoHelpersFail, 0}
+	schedules["migrate-rolling-restart"] = schedule{migrateRollingRestart, 0}
+	knownIssues["a-backup-and-its-arbiter-stop-a-healthy-edge"] = knownIssue{"migrate-two-helpers-fail", `had no video`, 1, 3}
+	knownIssues["a-rolling-restart-uses-up-backups"] = knownIssue{"migrate-rolling-restart", `had no video`, 1, 3}
 }
 
 // startMigrating starts an origin and edges that back each other up and have room to spare.
@@ -241,6 +249,59 @@ func migrateNoRoom(w *world) {
 		w.failf("%d of the dead edge's viewers play on, and not %d", playing, moverSeats)
 	}
 	w.expectGaps(others, began, bystanderGap, bystanderGap)
+}
+
+// migrateEvenOut crowds an edge with migrated sessions, and then offers room elsewhere. Evening out must not end a stock client's session.
+func migrateEvenOut(w *world) {
+	l, capacity := w.smallLayout(statedBits, 2)
+	l.migrate, l.viewerPath.Loss = true, 0
+	w.start(l)
+	time.Sleep(2 * time.Second)
+	crowd, began := w.seatMixed(capacity*6/10), now()
+	restart := w.kill(w.edges[0])
+	time.Sleep(3 * time.Second)
+	restart()
+	time.Sleep(40 * time.Second)
+	w.expectGaps(crowd.where(isStock), began, videoGap, forever)
+}
+
+// killHelpers kills an edge's only backup together with their arbiter, and returns that edge's viewers.
+func (w *world) killHelpers() audience {
+	w.startMigrating(2, func(l *layout) { l.origins, l.senderQuery = 2, "?origin=origin-2" })
+	crowd, rest := w.seatMixed(16).split(w.edges[0])
+	w.leave(rest)
+	w.kill(w.origins[0])
+	w.kill(w.edges[1])
+	return crowd
+}
+
+// migrateStranded has an edge lose its right to send for good. Our clients ask again, and stock clients are told to.
+func migrateStranded(w *world) {
+	crowd, began, refused, tap := w.killHelpers(), now(), map[netip.Addr]bool{}, w.network.Tap
+	w.network.Tap = func(from, to netip.AddrPort, datagram []byte) {
+		tap(from, to, datagram)
+		refused[to.Addr()] = refused[to.Addr()] || bytes.Contains(datagram, []byte("Forbidden"))
+	}
+	time.Sleep(6 * time.Second)
+	w.expect(crowd.where(isStock), 0, "got no STUN error 403", func(v *watcher) bool { return !refused[v.machine.Addr()] })
+	w.expectGaps(crowd.where(func(v *watcher) bool { return !v.stock }), began, resumeWithin, resumeWithin)
+	w.viewers = nil // P6 does not hold, as migrateTwoHelpersFail shows
+}
+
+func migrateTwoHelpersFail(w *world) {
+	crowd, began := w.killHelpers(), now()
+	time.Sleep(4 * time.Second)
+	w.expectGaps(crowd, began, freeze, forever)
+}
+
+func migrateRollingRestart(w *world) {
+	w.startMigrating(3)
+	crowd, began := w.seatMixed(6), now()
+	for _, edge := range w.edges {
+		w.drain(edge)()
+		time.Sleep(4 * time.Second)
+	}
+	w.expectGaps(crowd, began, resumeWithin, forever)
 }
 
 // migrateChaos has faults of all nodes overlap, many of them about as long as a lease. No index or frame is repeated, and clients that ask again recover.

@@ -46,6 +46,7 @@ type Service struct {
 	config Config
 	self   lease.Process
 	edge   Edge // nil if the node only arbitrates
+	shards int  // the edge's
 	ctx    context.Context
 	stop   context.CancelFunc
 	wake   chan struct{}
@@ -73,7 +74,7 @@ func New(config Config) *Service {
 
 // Attach has an edge take part in migrations. Call it before the node takes calls.
 func (s *Service) Attach(edge Edge, shards int) {
-	s.edge, s.choice.spread = edge, spreadPerShard*shards
+	s.edge, s.shards, s.choice.spread = edge, shards, spreadPerShard*shards
 	go s.run()
 }
 

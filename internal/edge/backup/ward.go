@@ -16,6 +16,10 @@ import (
 // A takeover would then end some, so an owner that has only stood still for a moment had better keep them.
 const crowdedPatience = 500 * time.Millisecond
 
+// Each takeover exchanges about six packets that no pacer holds back. So each shard takes takeoverBurst of them at most
+// between two pauses, which still gets through its share of a dead edge's sessions before their lease has run out.
+const takeoverBurst, takeoverPause = 8, 2 * time.Millisecond
+
 // Edge is what a backup needs of its node's edge.
 type Edge interface {
 	Condition() Condition
@@ -210,9 +214,12 @@ func (s *Service) inherit(wards []*ward, won lease.Inheritance) int {
 // takeOver runs outside the lock, so that a thousand migrations hold up no renewal.
 func (s *Service) takeOver(migrations map[Standby]Migration) {
 	s.kick() // the later backups may be new to this edge
-	var failed int
+	var done, failed int
 	var cause error
 	for standby, m := range migrations {
+		if done++; done%(takeoverBurst*s.shards) == 0 {
+			time.Sleep(takeoverPause)
+		}
 		if err := standby.TakeOver(m); err != nil {
 			failed, cause = failed+1, err
 		} else {
