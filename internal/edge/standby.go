@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/edge/lease"
@@ -12,6 +13,9 @@ import (
 )
 
 // This file is an edge's side as the backup of other edges' sessions. migration.go has its side as an owner.
+
+// A migration waits this long for room, if its client is a stock one or ours.
+const stockRoomWait, ownRoomWait = 2 * time.Second, 200 * time.Millisecond
 
 // Condition implements backup.Edge.
 func (e *Edge) Condition() backup.Condition {
@@ -41,24 +45,37 @@ func (e *Edge) StandBy(d *backup.Description, closed func()) (backup.Standby, er
 
 // TakeOver seats the viewer like any that is failing over.
 func (s standby) TakeOver(m backup.Migration) error {
-	e, v := s.edge, s.viewer(m)
-	err := e.roomFor(true, nil)
-	if err == nil {
-		err = e.ledger.book(v)
-	}
-	if err == nil {
-		err = e.roster.seat(v, e.limit(true), func() error { return s.resume(m, v) })
-	}
+	err := s.seat(m)
 	if err == nil {
 		request := s.description.Request
 		if m.Renewed != nil {
 			request.Holder = *m.Renewed
 		}
-		e.migrated(s.ID(), request)
-	} else {
-		s.turnAway(m)
+		s.edge.migrated(s.ID(), request)
+		return nil
 	}
+	// Bookings are settled several times a second. A client that asks again by itself waits for that only until it would.
+	patience := stockRoomWait
+	if s.description.Offer.Overlaps {
+		patience = ownRoomWait
+	}
+	if signal.IsRefusal(err) && mono.Now().Sub(m.StoppedAt) < patience {
+		return backup.ErrNoRoomYet
+	}
+	s.turnAway(m)
 	return err
+}
+
+func (s standby) seat(m backup.Migration) error {
+	e := s.edge
+	if err := e.roomFor(true, nil); err != nil {
+		return err
+	}
+	v := s.viewer(m)
+	if err := e.ledger.book(v); err != nil {
+		return err
+	}
+	return e.roster.seat(v, e.limit(true), func() error { return s.resume(m, v) })
 }
 
 // turnAway ends a session for which there is no room, without setting off a rush of offers. Our own clients notice the silence

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -20,6 +21,11 @@ const crowdedPatience = 500 * time.Millisecond
 // between two pauses, which still gets through its share of a dead edge's sessions before their lease has run out.
 const takeoverBurst, takeoverPause = 8, 2 * time.Millisecond
 
+// ErrNoRoomYet has a takeover tried again after roomRetry.
+var ErrNoRoomYet = errors.New("the edge may yet make room")
+
+const roomRetry = 50 * time.Millisecond
+
 // Edge is what a backup needs of its node's edge.
 type Edge interface {
 	Condition() Condition
@@ -32,7 +38,7 @@ type Edge interface {
 type Standby interface {
 	// ExpectCheck says that the viewer has connected to its owner.
 	ExpectCheck()
-	// TakeOver goes on with the session, or closes the standby and says why not.
+	// TakeOver goes on with the session, or says why not. Unless that is ErrNoRoomYet, it closes the standby.
 	TakeOver(Migration) error
 	Close()
 }
@@ -216,14 +222,20 @@ func (s *Service) takeOver(migrations map[Standby]Migration) {
 	s.kick() // the later backups may be new to this edge
 	var done, failed int
 	var cause error
-	for standby, m := range migrations {
-		if done++; done%(takeoverBurst*s.shards) == 0 {
-			time.Sleep(takeoverPause)
-		}
-		if err := standby.TakeOver(m); err != nil {
-			failed, cause = failed+1, err
-		} else {
+	for ; len(migrations) > 0; time.Sleep(roomRetry) {
+		for standby, m := range migrations {
+			err := standby.TakeOver(m)
+			if errors.Is(err, ErrNoRoomYet) {
+				continue
+			}
+			if delete(migrations, standby); err != nil {
+				failed, cause = failed+1, err
+				continue
+			}
 			s.takenOver.Add(1)
+			if done++; done%(takeoverBurst*s.shards) == 0 {
+				time.Sleep(takeoverPause)
+			}
 		}
 	}
 	if failed > 0 {
