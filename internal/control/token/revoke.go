@@ -49,6 +49,9 @@ type Revoked struct {
 // Revoke appends the revocations that a file lacks, each with the note, and returns once they are on disk.
 // It appends in place, which keeps the file's owner, links and mounts. Calls from several processes take turns.
 func Revoke(path, note string, revocations ...Revocation) (Revoked, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() { // opening a pipe would block, and a device keeps nothing
+		return Revoked{}, errors.New("it is not a regular file")
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return Revoked{}, err

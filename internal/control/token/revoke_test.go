@@ -64,6 +64,12 @@ func TestRevokeRefusesWhatANodeWouldNotObey(t *testing.T) {
 	}
 }
 
+func TestRevokeRefusesAPathThatWouldKeepNothing(t *testing.T) {
+	if _, err := revoke(os.DevNull, "", "ann"); err == nil || !strings.Contains(err.Error(), "not a regular file") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestRevocationsThatAreMadeTogetherAreEachAddedOnce(t *testing.T) {
 	const names = 20
 	r := newRevoking(t, "bob")
