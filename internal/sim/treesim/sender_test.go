@@ -219,7 +219,7 @@ func (s *sender) ask() {
 	w := s.world
 	w.log(s.stream.Stream).Info("asked for a keyframe", "origin", s.session.origin.Name)
 	// The manual requires priorities on all of an encoder's connections, since a split can keep one without from hearing of the others.
-	unranked := w.separated && s.askedBy != nil && s.askedBy != s && (s.askedAsLone || s.askedBy.askedAsLone)
+	unranked := w.now < w.splitUntil && s.askedBy != nil && s.askedBy != s && (s.askedAsLone || s.askedBy.askedAsLone)
 	w.requireSafety(w.now.Sub(s.askedAt) >= 2*time.Second || unranked, "%s got two keyframe requests within %v", s.stream, w.now.Sub(s.askedAt))
 	s.askedAt, s.askedBy = w.now, s
 	if s.requests++; !s.deaf && s.slow == 0 {

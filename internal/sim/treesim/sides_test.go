@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/lab/link"
 )
@@ -17,7 +18,7 @@ func (w *world) separate() {
 			}
 		}
 	}
-	w.separated = true
+	w.splitUntil = mono.Never
 	w.origins[int(w.seed)%len(w.origins)].skew = time.Duration(25+w.random.IntN(50)) * stockEncoder.interval
 }
 

@@ -51,8 +51,8 @@ type world struct {
 	delay                  func(a, b *host) time.Duration
 	lastLink               tree.LinkID
 
-	randomElections bool // each node draws its own, so only P1 to P3 are judged
-	separated       bool // at some time no edge may have heard two origins
+	randomElections bool      // each node draws its own, so only P1 to P3 are judged
+	splitUntil      mono.Time // until then no edge may be hearing two origins
 
 	failure error
 }
