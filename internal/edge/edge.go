@@ -19,14 +19,10 @@ import (
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/rtc/gcm"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
 const (
-	// The default seats of a shard are the viewers of a 6.5 Mbit/s mix that one core carries with room for a quarter
-	// more (docs/performance.md): with vector encryption, and without. Where sends cost more, the overload controller admits fewer.
-	seatsPerShard, scalarSeatsPerShard = 900, 600
 	// An edge that has reached no origin for starvedAfter, twice what a change of relay takes, stops its
 	// heartbeats. Unless media comes, its viewers look elsewhere 600 ms later, and are back within the 2.5 s
 	// that a failover may take. It takes no mover either, so that nobody moves when all edges starve alike.
@@ -94,7 +90,7 @@ type Edge struct {
 func New(config Config) *Edge {
 	shards := config.Endpoint.Shards()
 	e := &Edge{
-		endpoint: config.Endpoint, seats: cmp.Or(config.Seats, DefaultSeats(shards)), log: cmp.Or(config.Log, slog.Default()),
+		endpoint: config.Endpoint, seats: cmp.Or(config.Seats, DefaultSeats(shards, false)), log: cmp.Or(config.Log, slog.Default()),
 		shards: make([]shardState, shards), joins: config.Joins, joinsWait: config.Joins.Backlogged, stop: make(chan struct{}),
 	}
 	e.line.init()
@@ -108,14 +104,6 @@ func New(config Config) *Edge {
 	}
 	e.running.Go(e.runControl)
 	return e
-}
-
-// DefaultSeats returns the seats of an edge that is given no number of them.
-func DefaultSeats(shards int) int {
-	if gcm.Vectorized() {
-		return shards * seatsPerShard
-	}
-	return shards * scalarSeatsPerShard
 }
 
 // Attach connects the edge to the cascade that feeds it.

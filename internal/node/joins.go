@@ -6,7 +6,6 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/fleet"
-	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/edge/overload"
 )
 
@@ -42,7 +41,7 @@ func (n *Node) yieldToGoodbye() {
 // edgeSize returns what the node tells the fleet that its edge carries.
 func (n *Node) edgeSize() fleet.Size {
 	p := n.plan
-	return fleet.Size{Seats: cmp.Or(p.Seats, edge.DefaultSeats(cmp.Or(p.Shards, n.machine.Host.Cores()))), Mbit: p.MaxMbit, Packets: p.MaxPackets}
+	return fleet.Size{Seats: n.seatsFor(cmp.Or(p.Shards, n.machine.Host.Cores())), Mbit: p.MaxMbit, Packets: p.MaxPackets}
 }
 
 // watchRoom tells an edge of the room on others, and of the room to keep for them, until the node closes.

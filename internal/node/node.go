@@ -56,6 +56,7 @@ type Node struct {
 	advice []string // from the host check
 
 	queueDrops  hostcheck.QueueDrops
+	card        hostcheck.Card
 	remoteLoads remoteLoads
 
 	failed  chan error
@@ -91,7 +92,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n := &Node{machine: m, plan: plan, ring: ring, log: log.With("node", plan.Name), startedAt: mono.Now(), failed: make(chan error, 1)}
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
-	for _, step := range []func() error{n.listen, n.join, n.prepareVoting, n.startRoles, n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.checkHost, n.serve, n.startVoting} {
+	for _, step := range []func() error{n.listen, n.askCard, n.join, n.prepareVoting, n.startRoles, n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.checkHost, n.serve, n.startVoting} {
 		if err := step(); err != nil {
 			n.Close()
 			return nil, err
@@ -145,6 +146,7 @@ func (n *Node) checkHost() error {
 	} else {
 		n.advice = found.Advice()
 	}
+	n.reportCard()
 	if p := n.plan; n.endpoint != nil && len(p.Announce) == 0 && !p.advertise.IsLoopback() {
 		n.advice = append(n.advice, hostcheck.AddressAdvice(p.announce)...)
 	}
