@@ -45,7 +45,7 @@ var layers = []struct {
 		internal/rtc/gcm internal/rtc/sdp internal/rtc/udp internal/rtc/transport internal/control/secret internal/control/token internal/ops/status internal/ops/launch internal/ops/cli internal/ops/logqueue`},
 	{server, `internal/rtc/offer internal/origin/keyframe internal/origin/permit internal/origin/timeline internal/edge/lease internal/edge/meter internal/edge/cache internal/edge/bwe internal/edge/egress internal/edge/backup internal/edge/overload internal/control/admission
 		internal/cascade/wire internal/cascade/trail internal/cascade/tree internal/cascade internal/origin internal/edge
-		web internal/control/fleet internal/control/rpc internal/control/placement internal/control/intake internal/control/frontdoor internal/ops/admin internal/ops/hostcheck internal/node`},
+		web internal/control/fleet internal/control/rpc internal/control/placement internal/control/intake internal/control/frontdoor internal/ops/admin internal/ops/hostcheck internal/ops/calibrate internal/node`},
 	{client, `internal/client/retry internal/client/dial internal/client/publish internal/client/viewer client
 		internal/ingest/feed internal/ingest/mpegts internal/ingest/rtmp internal/ingest/srt internal/ingest/ffmpeg internal/ingest`},
 	{judge, `lab/synth lab/record lab/check`},

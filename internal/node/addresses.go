@@ -41,7 +41,7 @@ func (p *plan) readAddresses() (err error) {
 		{"http", p.HTTP, &p.http}, {"admin", p.Admin, &p.admin}, {"media", p.Media, &p.media},
 		{"gossip", p.Gossip, &p.gossip}, {"link", p.Link, &p.link},
 	} {
-		if *flag.value, err = resolve(flag.text); err != nil {
+		if *flag.value, err = Resolve(flag.text); err != nil {
 			return fmt.Errorf("--%s: %w", flag.name, err)
 		}
 	}
@@ -78,8 +78,8 @@ func (p *plan) readAddresses() (err error) {
 	return nil
 }
 
-// resolve reads HOST:PORT. No host means every address, of both families if the machine has IPv6.
-func resolve(text string) (netip.AddrPort, error) {
+// Resolve reads HOST:PORT. No host means every address, of both families if the machine has IPv6.
+func Resolve(text string) (netip.AddrPort, error) {
 	if !strings.Contains(text, ":") {
 		return netip.AddrPort{}, fmt.Errorf("%q is not HOST:PORT or :PORT", text)
 	}
@@ -101,7 +101,7 @@ func resolve(text string) (netip.AddrPort, error) {
 func resolveEach(texts map[string]string) (resolved map[string]netip.AddrPort, err error) {
 	resolved = map[string]netip.AddrPort{}
 	for name, text := range texts {
-		if resolved[name], err = resolve(text); err != nil {
+		if resolved[name], err = Resolve(text); err != nil {
 			return nil, err
 		}
 	}

@@ -38,11 +38,12 @@ const (
 	Gossip
 	Links
 	Calls
+	Calibration
 	naming
 	purposes
 )
 
-var labels = [purposes]string{"tokens", "tickets", "gossip", "links", "calls", "naming"}
+var labels = [purposes]string{"tokens", "tickets", "gossip", "links", "calls", "calibration", "naming"}
 
 // derived is the keys of one secret.
 type derived [purposes][32]byte

@@ -16,7 +16,7 @@ func (f Fleet) writeCapacity(w io.Writer) {
 		}
 	}
 	if len(unknown) > 0 {
-		fmt.Fprintf(w, "Capacity unknown:\t%s (give --max-mbit and --max-packets)\n", shortList(unknown))
+		fmt.Fprintf(w, "Capacity unknown:\t%s (give --max-mbit and --max-packets, which `spillway calibrate` measures)\n", shortList(unknown))
 	}
 }
 
