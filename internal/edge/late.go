@@ -28,6 +28,10 @@ func (v *viewer) repairable(now mono.Time, s *stream, seq uint16) *media.Frame {
 		return nil
 	}
 	switch behind := v.edge.control.behind(); {
+	case behind && v.edge.control.controller.NoDoor && !v.shard.inDebt() && !v.edge.control.decided().Measured:
+		// No crowd can deepen this edge's lag, and repairs are few.
+		// It was that lag that made the viewer notice the loss late. Refused, it would ask ten times more.
+		transit -= min(v.repairGrace(), snugGrace)
 	case behind && v.queued == 0: // a repair goes ahead of frames that wait for the edge's own pace
 		transit = max(transit, repairTransitBehind)
 	case !behind && f.Position >= s.key:

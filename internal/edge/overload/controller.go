@@ -158,7 +158,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 		d.Spare = stated.book(s.Viewers, c.had, stated.overhead(extra), c.capacity(s.Feed))
 	}
 	d.Lowered = countLowered(s.Viewers)
-	p.markSurplus(s.Viewers, most.plus(-1, overhead))
+	p.markSurplus(s.Viewers, c.surplusMark().plus(-1, overhead))
 	d.Joins = c.joins(&p, sending, len(s.Shards))
 	c.nameEstimates(&d, c.capacity(s.Feed))
 	d.Shed, d.HandOver = c.shed(now, s.Span, lowest, p.senders, &t, viewers), c.evenOut(now, s, d.Lowered)

@@ -69,3 +69,12 @@ func (p *prices) book(viewers []Viewer, had []int, booked load, path Rate) Spare
 	}
 	return Spare{Newcomers: spare(0), Movers: spare(moverOverdraft)}
 }
+
+// surplusMark returns the load beyond which the newest viewers wait while the edge is late.
+// Those whom the ledger has let in must not: what it overdraws ends within a group by itself.
+func (c *Controller) surplusMark() load {
+	if c.known() && !c.path.engaged {
+		return most.plus(3*moverOverdraft, load{bits: 1, packets: 1})
+	}
+	return most
+}
