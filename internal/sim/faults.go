@@ -117,6 +117,17 @@ func (w *world) squeeze(s *server, divisor int) (widen func()) {
 	})
 }
 
+// slow leaves an edge's core a share of its speed. Unlike a fault, that excuses nothing.
+func (w *world) slow(s *server, speed float64) (restore func()) {
+	w.step("%s runs at %.0f%% of its speed", s.name, 100*speed)
+	c := w.layout.costs
+	for _, cost := range []*time.Duration{&c.Send, &c.Kilobyte, &c.Receive, &c.Flight, &c.Connect, &c.TLS, &c.Message, &c.Grant} {
+		*cost = time.Duration(float64(*cost) / speed)
+	}
+	s.machine.SetCosts(c)
+	return func() { s.machine.SetCosts(w.layout.costs) }
+}
+
 // drain empties a node and stops it.
 func (w *world) drain(s *server) (restart func()) {
 	machine, drained := s.machine, s.node.Drain()

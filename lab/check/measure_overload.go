@@ -29,11 +29,11 @@ func (t *trial) measureEarlier(r readings, surge record.Span, taints []Taint) {
 	r.ratio("kept_picture_3s", keptBriefly, earlier)
 }
 
-// measureBystanders measures those whom an edge's death should not have touched: they were watching at another.
+// measureBystanders measures those whom an edge's death should not have touched: they were watching at another. A slowdown should touch nobody.
 func (t *trial) measureBystanders(r readings) {
 	for i := range t.Faults {
 		f := &t.Faults[i]
-		if f.Effect != record.EdgeDead {
+		if f.Effect != record.EdgeDead && f.Effect != record.EdgeSlow {
 			continue
 		}
 		var bystanders, disturbed float64

@@ -86,6 +86,7 @@ type Effect string
 const (
 	EdgeDead   Effect = "edge-dead" // killed, paused, cut off either way, or unfed
 	EdgeDrain  Effect = "edge-drain"
+	EdgeSlow   Effect = "edge-slow" // it excuses nothing
 	RelayDead  Effect = "relay-dead"
 	OriginDead Effect = "origin-dead"
 	CallsCut   Effect = "calls-cut"   // the nodes and all others cannot pass offers to each other

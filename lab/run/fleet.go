@@ -191,6 +191,11 @@ func (f *fleet) disturb(ctx context.Context, fault *scenario.Fault, names []stri
 		return restart, each((*node).kill)
 	case scenario.Pause:
 		return func() error { return each((*node).resume) }, each((*node).pause)
+	case scenario.Slow:
+		slowed, stop := context.WithCancel(ctx)
+		done := make(chan error, 1)
+		go func() { done <- each(func(n *node) error { return n.slow(slowed) }) }()
+		return func() error { stop(); return <-done }, nil
 	case scenario.Restart:
 		return nil, each(func(n *node) error { n.shiftClock(fault.Clock); return n.restart() })
 	case scenario.Drain:

@@ -92,6 +92,24 @@ func (n *node) view(ctx context.Context) (status.Fleet, error) {
 func (n *node) pause() error  { return n.setPaused(true, n.Pause) }
 func (n *node) resume() error { return n.setPaused(false, n.Resume) }
 
+// slow keeps the process stopped for a third of the time, as a host's other guests would, until the context ends.
+func (n *node) slow(ctx context.Context) error {
+	const slice = 3 * time.Millisecond
+	// Sleeps run long, so each time awake follows from the totals so far.
+	for began, stopped := time.Now(), time.Duration(0); sleepUntil(ctx, began.Add(3*stopped)) && n.serving(); {
+		at := time.Now()
+		if err := n.Pause(); err != nil {
+			return err
+		}
+		time.Sleep(slice)
+		if err := n.Resume(); err != nil {
+			return err
+		}
+		stopped += time.Since(at)
+	}
+	return nil
+}
+
 func (n *node) setPaused(paused bool, signal func() error) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()

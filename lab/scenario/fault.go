@@ -16,6 +16,7 @@ type Action string
 const (
 	Kill           Action = "kill"            // SIGKILL; started again after For, if that is set
 	Pause          Action = "pause"           // SIGSTOP; woken after For, if that is set
+	Slow           Action = "slow"            // stopped for a third of every few milliseconds
 	Restart        Action = "restart"         // killed and started at once, with its wall clock shifted by Clock
 	CrashLoop      Action = "crash-loop"      // restarted at every interval
 	Drain          Action = "drain"           // through the admin listener; restarted after For, if that is set
@@ -78,6 +79,7 @@ type form struct{ needs, takes string }
 var forms = map[Action]form{
 	Kill:           {"target", "for"},
 	Pause:          {"target", "for"},
+	Slow:           {"target", "for"},
 	Restart:        {"target", "clock"},
 	CrashLoop:      {"target for every", ""},
 	Drain:          {"target", "for"},
@@ -148,6 +150,10 @@ func (f *Fault) effect(role Role) record.Effect {
 		fallthrough
 	case Kill, Pause, Restart, CrashLoop, Cut:
 		return map[Role]record.Effect{Origin: record.OriginDead, Relay: record.RelayDead, Edge: record.EdgeDead, Door: record.Other, AnyRole: record.EdgeDead}[role]
+	case Slow:
+		if role == Edge {
+			return record.EdgeSlow
+		}
 	case Degrade, DegradeSender:
 		return record.LinkLoss
 	case Loss, DegradeViewers, AskKeyframes:
