@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/sim/simnet"
@@ -100,6 +101,9 @@ func statedDeath(w *world) {
 	w.await(w.viewers, 15*time.Second, "not back after the edge is")
 	time.Sleep(2 * time.Second)
 	w.neverFreeze(others, since(0))
+	w.expect(w.viewers, 0, `told "unavailable" by a door that reaches every live edge`, func(v *watcher) bool {
+		return slices.ContainsFunc(v.setbacks, func(s setback) bool { return s.reason == "unavailable" })
+	})
 }
 
 // statedSpare takes an edge away for good. The others have room for its viewers, so no reason excuses a wait.

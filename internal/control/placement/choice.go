@@ -117,7 +117,7 @@ func (l *ledger) assess(now mono.Time, candidate Candidate, moved bool) (prospec
 	}
 	load := known.latest(now, candidate)
 	switch {
-	case known.silent && !candidate.Own:
+	case known.silent && !candidate.Own && !known.hasRestarted(candidate):
 		return silent, 0
 	case load == nil && candidate.Near:
 		return nearUnknown, float64(known.offers)

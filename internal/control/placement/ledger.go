@@ -57,6 +57,7 @@ type entry struct {
 	silent      bool      // it missed a call, and has answered none since
 	silentSince mono.Time // when it did
 	stopped     bool      // its machine said, at the last call, that nothing listens there
+	failedAt    mono.Time // when a call last ended without an answer
 	probedAt    mono.Time
 	usedAt      mono.Time
 }
@@ -72,6 +73,9 @@ func (e *entry) latest(now mono.Time, candidate Candidate) *signal.Load {
 func (e *entry) seemsDead(now mono.Time, candidate Candidate) bool {
 	return e.silent && candidate.At <= min(e.silentSince, now.Add(-freshHint))
 }
+
+// hasRestarted reports whether a node that had stopped has told the tree of its load since.
+func (e *entry) hasRestarted(candidate Candidate) bool { return e.stopped && candidate.At > e.failedAt }
 
 // update runs change on the node's entry, under the lock.
 func (l *ledger) update(now mono.Time, name string, change func(*entry)) {
@@ -126,7 +130,7 @@ func (l *ledger) missed(now mono.Time, name string, since mono.Time) {
 // failed notes a call that has ended without an answer.
 func (l *ledger) failed(now mono.Time, name string, err error) {
 	l.missed(now, name, now)
-	l.update(now, name, func(e *entry) { e.stopped = errors.Is(err, syscall.ECONNREFUSED) })
+	l.update(now, name, func(e *entry) { e.stopped, e.failedAt = errors.Is(err, syscall.ECONNREFUSED), now })
 }
 
 func (l *ledger) isSilent(now mono.Time, name string) (silent bool) {

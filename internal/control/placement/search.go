@@ -114,7 +114,7 @@ func (s *search) reason() error {
 		better := func(load signal.Load) bool {
 			return load.HasRoom(s.offer.Moved) || !load.Closed && s.heardOnlyOfClosedNodes()
 		}
-		if refusal := s.pool.outOfReach(tried, better, isFull); refusal != nil {
+		if refusal := s.pool.outOfReach(tried, better, isFull); refusal != nil && !s.missedRestart(refusal.Nodes) {
 			return refusal
 		}
 	}
@@ -127,6 +127,11 @@ func (s *search) reason() error {
 		}
 	}
 	return s.refusal
+}
+
+// missedRestart reports whether the nodes had only stopped, and have come back while the offer waited for credit. Its next turn will find them.
+func (s *search) missedRestart(nodes []string) bool {
+	return isQueued(s.refusal) && !slices.ContainsFunc(nodes, func(node string) bool { return !s.pool.ledger.isStopped(mono.Now(), node) })
 }
 
 // advance takes the next step, and reports whether there is anything left to wait for.
@@ -270,6 +275,14 @@ func (s *search) call(node string, creditBy mono.Time) (Reply, error) {
 	defer cancel()
 	sentAt := mono.Now()
 	late := time.AfterFunc(s.hedgeAfter, func() { ledger.missed(mono.Now(), node, sentAt) })
+	if s.pool.config.Paced != nil && s.pool.config.Paced(node) {
+		// If the offers that the node holds in line have all the credit, no other reply can show that it is alive.
+		defer time.AfterFunc(s.hedgeAfter/2, func() {
+			if !ledger.heardSince(node, sentAt) {
+				s.pool.probe(node)
+			}
+		}).Stop()
+	}
 	reply, err := s.offer.Ask(ctx, node)
 	late.Stop()
 	if s.pool.learn(node, reply.Load, err) {
