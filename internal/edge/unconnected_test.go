@@ -31,6 +31,26 @@ func (r *rig) grantProvisionally() *viewer {
 	return r.roster.find(testkit.Must(r.admit(asked, provisional)).Session)
 }
 
+func TestAnOfferThatEndsUnconnectedGivesBackItsShareOfThePath(t *testing.T) {
+	r, offer := newStillRig(t, 10)
+	r.control.controller.Stated = overload.Stated{Bitrate: 100e3} // less than one handshake books
+	sample := func() {
+		time.Sleep(time.Millisecond)
+		r.sampleShards(mono.Now())
+		r.sampleViewers(mono.Now())
+		r.ledger.settle(r.control.controller.Step(mono.Now(), &r.control.sample).Spare)
+	}
+	for range 5 {
+		sample()
+		v, err := offer()
+		if sample(); err != nil || r.ledger.admits(false) {
+			t.Fatalf("the offer got %v, or has booked nothing", err)
+		}
+		v.session.Close()
+		testkit.Eventually(t, patience, "it has ended", func() bool { return r.roster.len() == 0 })
+	}
+}
+
 func TestOffersWithoutASeatConnectOnlyAsFarAsTheEdgeCarriesThem(t *testing.T) {
 	for _, c := range []struct{ seats, carried, want int }{{3, 10, 3}, {10, 2, 2}} {
 		r, _ := newStillRig(t, c.seats)

@@ -77,12 +77,13 @@ func (l layout) declaredJoins() float64 {
 	return min(perMbit*mbit, perPacket*packets, 250)
 }
 
-// wasUsedUp reports whether, around a time, an edge was out of service, had no seat, or used over half of its path or its core.
+// wasUsedUp reports whether, around a time, an edge was out of service, had no seat, or used 90% of its core or 65% of its path.
+// An edge that is full by its own count may use no more than that, since it counts each small packet as 600 bytes.
 func (w *world) wasUsedUp(edge *server, at time.Duration) bool {
 	around, i := span{at - evidenceAfter, at + evidenceAfter}, slices.Index(w.edges, edge)
 	return w.failedIn(edge, span{at - evidenceBefore, at}) || slices.ContainsFunc(w.seconds, func(s second) bool {
 		e := s.edges[i]
-		return around.holds(s.at) && (max(e.busy, e.bits, e.packets) > 0.5 || w.layout.seats > 0 && e.seated+1 >= w.layout.seats)
+		return around.holds(s.at) && (e.busy > 0.9 || max(e.bits, e.packets, e.statedBits) > 0.65 || w.layout.seats > 0 && e.seated+1 >= w.layout.seats)
 	})
 }
 
@@ -90,12 +91,12 @@ func (w *world) pathHadNarrowed(at time.Duration) bool {
 	return w.narrowed.length() > 0 && span{w.narrowed.from, w.narrowed.to + remeasureWithin}.holds(at)
 }
 
-// wasBusy reports whether, around a time, an edge's core was over half used or its stated bitrate three quarters, a node kept a door waiting
+// wasBusy reports whether, around a time, an edge's core was 90% used or its path three quarters, a node kept a door waiting
 // because of a fault, or seats were reserved for offers that never connect.
 func (w *world) wasBusy(at time.Duration) bool {
 	around := span{at - evidenceBefore, at + evidenceAfter}
 	loaded := func(s second) bool {
-		return around.holds(s.at) && slices.ContainsFunc(s.edges, func(e edgeSecond) bool { return e.busy > 0.5 || e.statedBits > 0.75 })
+		return around.holds(s.at) && slices.ContainsFunc(s.edges, func(e edgeSecond) bool { return e.busy > 0.9 || max(e.bits, e.packets) > 0.75 || e.statedBits > 0.75 })
 	}
 	return slices.ContainsFunc(w.seconds, loaded) ||
 		slices.ContainsFunc(w.faults, func(f fault) bool { return span{around.from, at}.overlaps(span{f.from, f.until}) }) ||

@@ -68,14 +68,14 @@ func (t *trial) measureGoodput(r readings, surge record.Span, leavings []record.
 	}
 }
 
-// measureReopening reads for how long the fleet still said that it was full, once a crowd had left or an edge was back.
+// measureReopening reads for how long the fleet still refused for want of room or time, once a crowd had left or an edge was back.
 // That is known only if somebody was admitted afterwards.
 func (t *trial) measureReopening(r readings, surge record.Span, leavings []record.Millis) {
 	lastFull := longAgo
 	for i := range t.Viewers {
 		for _, s := range t.Viewers[i].Sessions {
 			for _, refusal := range s.Refusals {
-				if refusal.Reason == "full" || refusal.Reason == "measuring" {
+				if slices.Contains([]string{"full", "measuring", "busy", "queued"}, refusal.Reason) {
 					lastFull = max(lastFull, refusal.To)
 				}
 			}
