@@ -36,10 +36,10 @@ var limits = [...]signal.Limit{processor: signal.Processor, bits: signal.Bitrate
 
 // The marks for the mean load. The rest is for keyframes, which fall due for everyone at once.
 var (
-	aim  = load{0.88, 0.85, 0.85}  // newcomers are admitted, and layers given, up to here
-	keep = load{0.95, 0.89, 0.89}  // layers are kept
-	move = load{0.95, 0.915, 0.89} // movers are admitted, on their lowest layers
-	most = load{1.00, 0.96, 0.96}  // the viewers beyond this are surplus
+	admitLimit     = load{0.88, 0.85, 0.85}  // newcomers are admitted, and layers given, up to here
+	downgradeLimit = load{0.95, 0.89, 0.89}  // layers are kept
+	failoverLimit  = load{0.95, 0.915, 0.89} // movers are admitted, on their lowest layers
+	shedLimit      = load{1.00, 0.96, 0.96}  // the viewers beyond this are surplus
 
 	// Newcomers get so much less of a path that has lately overflowed. A seat that was given on a lucky probe cannot be taken back.
 	wariness = load{bits: 0.09, packets: 0.09}
@@ -163,7 +163,7 @@ func (p *prices) allocate(now mono.Time, viewers []Viewer, used, reserved, raise
 			taken = used.plus(1, reserved)
 		}
 		for v.Steps = 0; v.Steps < Bottom; v.Steps++ {
-			more, mark := p.of(v.peak(v.Steps)).plus(-1, lowest), keep
+			more, mark := p.of(v.peak(v.Steps)).plus(-1, lowest), downgradeLimit
 			if v.Steps < had {
 				mark = raiseTo
 			}
@@ -188,9 +188,9 @@ func countLowered(viewers []Viewer) (lowered int) {
 // raiseMark returns the load up to which layers are raised. Once viewers have been low for long, the price of their
 // higher layers is a guess. Those then get half of the processor time that is spare, and more when that has been measured.
 func raiseMark(sending load, lowFor time.Duration) load {
-	mark := aim
+	mark := admitLimit
 	if lowFor >= settledAfter {
-		mark[processor] = min(aim[processor], (aim[processor]+sending[processor])/2+leastRaise)
+		mark[processor] = min(admitLimit[processor], (admitLimit[processor]+sending[processor])/2+leastRaise)
 	}
 	return mark
 }
@@ -209,7 +209,7 @@ func (p *prices) markSurplus(viewers []Viewer, mark load) {
 func (p *prices) joins(sending load) float64 {
 	each, joins := p.of(joinTraffic).plus(-1, p.seat), math.Inf(1)
 	for _, r := range []int{bits, packets} {
-		joins = min(joins, max((most[r]-sending[r])/2, leastForJoins[r])/each[r])
+		joins = min(joins, max((shedLimit[r]-sending[r])/2, leastForJoins[r])/each[r])
 	}
 	return math.Ceil(joins)
 }
@@ -235,6 +235,6 @@ func (t *totals) headroomToCome(mark float64) float64 {
 		return 0
 	}
 	// No headroom is kept until all that is wanted no longer fits.
-	fits, wants := max(most[processor]-t.wanted[processor], 0), t.wanted[processor]/lowest
+	fits, wants := max(shedLimit[processor]-t.wanted[processor], 0), t.wanted[processor]/lowest
 	return min(spare*headroom/(1+headroom), max(spare*wants-fits, 0)/(1+wants))
 }

@@ -106,7 +106,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	}
 	c.measure(now, s, d.Behind)
 	capacity := c.capacity(s.Feed)
-	if c.path.engaged {
+	if c.path.enforced() {
 		capacity = capacity.atMost(c.path.capacity())
 	}
 	p := c.prices(capacity)
@@ -115,12 +115,12 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	c.tick = min(max(tickScale*time.Duration(math.Sqrt(float64(viewers/len(s.Shards)))), shortestTick), usualTick)
 	pressure := min(max((t.wanted[processor]-stretchFrom)/(stretchTo-stretchFrom), 0), 1)
 	c.tick += time.Duration(pressure * float64(LongestTick-c.tick))
-	d.Tick, d.SpareBits = c.tick, t.wanted[bits] < aim[bits]
+	d.Tick, d.SpareBits = c.tick, t.wanted[bits] < admitLimit[bits]
 
 	heard := Rate{Packets: c.received * float64(viewers)}
 	c.measureExtra(s, t.sending.atLeast(t.allotted).Plus(heard))
 	need := t.allotted.Plus(heard).Plus(c.extra)
-	d.Measured = c.path.engaged
+	d.Measured = c.path.enforced()
 	d.Path = c.pace(s.Feed).atMost(c.path.pace(s, need, d.Behind))
 
 	extra := c.extra
@@ -134,7 +134,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	lowest, sending := t.lowest.plus(1, overhead), p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead)
 	t.promised = t.promised.plus(1, overhead)
 	mark := c.newcomersMark(now, &t, sending)
-	d.Newcomers, d.Movers, d.rush = t.room(viewers, t.promised, mark), t.room(viewers, lowest, move), c.rushRoom(now, s, &t, lowest, mark)
+	d.Newcomers, d.Movers, d.rush = t.room(viewers, t.promised, mark), t.room(viewers, lowest, failoverLimit), c.rushRoom(now, s, &t, lowest, mark)
 	if d.rush.coming > 0 && viewers >= d.rush.newcomers && s.Offers >= leastOffers && !d.Behind && c.path.clear() && now.Sub(c.pausedAt) >= pauseEvery {
 		d.Pause, c.pausedAt = pauseFor, now
 	}
@@ -168,8 +168,8 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 // newcomersMark returns how much may be promised. Headroom is kept only as far as all that is wanted does not fit.
 // If the prices have kept the door shut for a group and no shard was full in that time, newcomers get the time that lies idle.
 func (c *Controller) newcomersMark(now mono.Time, t *totals, sending load) load {
-	mark := aim
-	mark[processor] -= min(headroom*t.crowd, max(t.wanted[processor]-most[processor], 0))
+	mark := admitLimit
+	mark[processor] -= min(headroom*t.crowd, max(t.wanted[processor]-shedLimit[processor], 0))
 	if t.promised[processor] < mark[processor]-leastRaise || c.costs.busy >= fullBusy {
 		c.fairAt = now
 	}
@@ -177,7 +177,7 @@ func (c *Controller) newcomersMark(now mono.Time, t *totals, sending load) load 
 	if now.Sub(c.fairAt) >= group {
 		mark[processor] = max(mark[processor], fullBusy-max(sending[processor]-t.promised[processor], 0))
 	}
-	if c.path.engaged && c.path.present-c.path.waryFrom < lapse {
+	if c.path.enforced() && c.path.present-c.path.waryFrom < lapse {
 		mark = mark.plus(-c.path.pacer.trust(), wariness)
 	}
 	return mark
@@ -237,7 +237,7 @@ func (c *Controller) measureExtra(s *Sample, expected Rate) {
 func (c *Controller) shed(now mono.Time, span time.Duration, lowest load, senders float64, t *totals, viewers int) int {
 	excess := 0.0
 	for r := range lowest {
-		excess = max(excess, lowest[r]/most[r])
+		excess = max(excess, lowest[r]/shedLimit[r])
 	}
 	if excess > 1 && now.Sub(c.behindAt) < group/2 {
 		c.unfit += time.Duration(float64(min(span, Interval)) * min(max(excess*excess*excess, 1), 4))
@@ -249,11 +249,11 @@ func (c *Controller) shed(now mono.Time, span time.Duration, lowest load, sender
 	}
 	c.unfit = 0
 	beyond := func(taken, mark load) int { return max(viewers-t.room(viewers, taken, mark).Viewers, 0) }
-	mark := most.plus(-shedMargin, most)
+	mark := shedLimit.plus(-shedMargin, shedLimit)
 	// Those who fitted before the latest came are given another round, in which the limit may rise again.
 	// Nor do they pay for the repairs and checks that an overflow brings.
 	if t.recent > 0 {
-		mark[bits], mark[packets] = aim[bits], aim[packets] // with less to spare, a path takes many seconds to make up for the overflow
+		mark[bits], mark[packets] = admitLimit[bits], admitLimit[packets] // with less to spare, a path takes many seconds to make up for the overflow
 		return min(beyond(lowest, mark), t.recent)
 	}
 	return beyond(t.lowest.plus(1, load{processor: senders}), mark)

@@ -1,8 +1,8 @@
 package overload
 
 const (
-	// A limit may understate its path by a fifth, and a token bucket adds to that. None understates it by clearly.
-	clearly = 1.5
+	// A limit may understate its path by a fifth, and a token bucket adds to that. A path that has carried disproofRatio times its limit has none.
+	disproofRatio = 1.5
 	// A path has narrowed if it was once seen to carry narrowedBy times its limit.
 	narrowedBy = 2.0
 )
@@ -22,5 +22,5 @@ func (d *doubt) filled(delivered Rate) { d.brim, d.passed = delivered, Rate{} }
 func (d *doubt) disproves(ceiling, capacity Rate, since int64) bool {
 	widened := !ceiling.Times(narrowedBy).exceeds(d.former) && since >= slotsIn(group) &&
 		capacity.exceeds(ceiling.Times(near)) && !d.brim.Times(outrunBy).exceeds(d.passed)
-	return widened || !ceiling.Times(clearly).exceeds(capacity)
+	return widened || !ceiling.Times(disproofRatio).exceeds(capacity)
 }

@@ -7,13 +7,13 @@ import "spillway.example/spillway/internal/control/signal"
 // A path that has carried clearly more is never confirmed, since it may widen again at any moment.
 func (p *path) confirmed() bool {
 	narrowed := p.doubt.former.Bits > near*p.capacity().Bits
-	return p.engaged && !narrowed && !p.pacer.unsure && p.present-p.fullAt < slotsIn(group) && p.fullAt-p.waryFrom >= slotsIn(group)
+	return p.enforced() && !narrowed && !p.pacer.unsure && p.present-p.fullAt < slotsIn(group) && p.fullAt-p.waryFrom >= slotsIn(group)
 }
 
 // nameEstimates marks the limits in a decision that rest neither on the stated capacity nor on a confirmed measurement.
 // It changes no number, only the reason that a refused viewer hears.
 func (c *Controller) nameEstimates(d *Decision, stated Rate) {
-	if d.rush.limit = signal.Rush; c.path.confirmed() || !c.path.engaged && c.known() {
+	if d.rush.limit = signal.Rush; c.path.confirmed() || !c.path.enforced() && c.known() {
 		return
 	}
 	d.rush.limit = signal.Estimate

@@ -53,7 +53,7 @@ func (p *prices) book(viewers []Viewer, had []int, booked load, path Rate) Spare
 		if v := &viewers[i]; allotted < v.Steps {
 			raised := *v
 			raised.Steps = allotted
-			if more := p.of(raised.Booking()).plus(-1, p.of(v.Booking())); booked.fits(more, most) {
+			if more := p.of(raised.Booking()).plus(-1, p.of(v.Booking())); booked.fits(more, shedLimit) {
 				v.Steps, booked = allotted, booked.plus(1, more)
 			}
 		}
@@ -63,7 +63,7 @@ func (p *prices) book(viewers []Viewer, had []int, booked load, path Rate) Spare
 			if math.IsInf(whole, 1) {
 				return whole
 			}
-			return (most[r] + beyond - booked[r]) * whole
+			return (shedLimit[r] + beyond - booked[r]) * whole
 		}
 		return Rate{share(bits, path.Bits), share(packets, path.Packets)}
 	}
@@ -73,8 +73,8 @@ func (p *prices) book(viewers []Viewer, had []int, booked load, path Rate) Spare
 // surplusMark returns the load beyond which the newest viewers wait while the edge is late.
 // Those whom the ledger has let in must not: what it overdraws ends within a group by itself.
 func (c *Controller) surplusMark() load {
-	if c.known() && !c.path.engaged {
-		return most.plus(3*moverOverdraft, load{bits: 1, packets: 1})
+	if c.known() && !c.path.enforced() {
+		return shedLimit.plus(3*moverOverdraft, load{bits: 1, packets: 1})
 	}
-	return most
+	return shedLimit
 }

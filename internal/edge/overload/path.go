@@ -39,8 +39,8 @@ type path struct {
 	history
 	judged int64 // the first slot that has yet to be
 
-	best             [4]Rate // delivered, in this group and those before
-	limited, engaged bool    // the path is the bottleneck; and there have been enough viewers to tell
+	best  [4]Rate // delivered, in this group and those before
+	state pathState
 
 	// The latest slots that had enough feedback, found the path full, met a wait that the traffic does not explain,
 	// lost packets behind a queue, and saw a cut.
@@ -84,17 +84,23 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 	for ; startOf(p.judged+round+1) <= now.Add(-p.delay); p.judged += round {
 		p.judge(p.judged, p.judged+round)
 	}
-	if !p.limited && p.swamped(slotAt(now.Add(-p.delay))) {
-		p.limited, p.fullAt, p.pacer = true, p.present, pacer{ceiling: p.capacity(), resting: cruiseFor, unsure: true}
+	if !p.limited() && p.swamped(slotAt(now.Add(-p.delay))) {
+		p.findLimit()
+		p.fullAt, p.pacer = p.present, pacer{ceiling: p.capacity(), resting: cruiseFor, unsure: true}
 		p.doubt.filled(p.capacity())
 	}
-	p.limited = p.limited && (p.present-p.fullAt < lapse || p.requests.crowd(p.capacity()) || p.shaper.holds(p.present))
-	if !p.limited {
+	if p.present-p.fullAt >= lapse && !p.requests.crowd(p.capacity()) && !p.shaper.holds(p.present) {
+		p.liftLimit()
+	}
+	if !p.limited() {
 		p.doubt.former = p.capacity()
 	} else if p.doubt.disproves(p.pacer.ceiling, p.capacity(), p.judged-p.fullAt) {
-		p.limited, p.queuedAt = false, p.present // the audience grows warily all the same
+		p.liftLimit()
+		p.queuedAt = p.present // the audience grows warily all the same
 	}
-	p.engaged = p.limited && (p.engaged || len(s.Viewers) >= leastViewers)
+	if len(s.Viewers) >= leastViewers {
+		p.enforceLimit()
+	}
 }
 
 // swamped reports whether a crowd has taken the traffic, up to a slot, well beyond all that the path was seen to carry, and most viewers lose much.
@@ -109,7 +115,7 @@ func (p *path) swamped(to int64) bool {
 // The first sign of an overflow slows everything for a moment, which costs little if it proves to be none.
 func (p *path) pace(s *Sample, need Rate, behind bool) Rate {
 	switch {
-	case p.engaged:
+	case p.enforced():
 		return p.requests.makeWay(p.pacer.next(p.capacity(), s.rate().Plus(p.requests.latest), need, behind), need)
 	case p.present-p.overflowAt < 2*window && len(s.Viewers) >= leastViewers:
 		return need.Times(drainGain)
@@ -122,7 +128,7 @@ func (p *path) pace(s *Sample, need Rate, behind bool) Rate {
 func (p *path) rate(n int64, by mono.Time) (least Rate) {
 	var t tally
 	shortest := 2 * leastQueue
-	if p.limited {
+	if p.limited() {
 		shortest = Interval
 	}
 	for from := n - 1; from >= n-window; from-- {
@@ -152,7 +158,7 @@ func (p *path) read(from, to int64) (r reading) {
 			p.links.measureScatter(p.slot(n))
 		}
 		own := w.wait >= leastQueue && p.links.explainWait(&p.history, n)
-		if !p.limited || !overflows { // a full queue drops the reports of its loss too
+		if !p.limited() || !overflows { // a full queue drops the reports of its loss too
 			r.delivered = r.delivered.atLeast(p.rate(n, w.leftAt()))
 			p.best[0] = p.best[0].atLeast(p.shaper.bound(p.present, r.delivered))
 			if !own {
@@ -166,7 +172,7 @@ func (p *path) read(from, to int64) (r reading) {
 			r.queued, r.first = r.queued+1, cmp.Or(r.first, n)
 		}
 	}
-	for n := from; n < to && !p.limited; n++ {
+	for n := from; n < to && !p.limited(); n++ {
 		if p.slot(n).timed > 0 && p.slot(n).witness().wait > leastQueue+2*p.expectedWait(n) {
 			p.noiseAt = to
 		}
@@ -195,6 +201,7 @@ func (p *path) clear() bool { return !p.queuedLately() && !p.vote.bursts }
 
 func (p *path) nears(r Rate) bool { return r.Times(near).exceeds(p.capacity()) }
 
+// judge takes the feedback on one round of slots. It may find a limit or cut one, but never lifts one.
 func (p *path) judge(from, to int64) {
 	r, t, lately := p.read(from, to), p.sum(from, to), p.sum(to-window, to)
 	if t.timed >= leastTrains {
@@ -212,22 +219,23 @@ func (p *path) judge(from, to int64) {
 		p.spiltAt = to
 	}
 	// Viewers' own links can spill a keyframe too, so that counts if most of the round waited, or else once a crowd has come.
-	spilt = spilt && r.queued > r.timed/2 || !p.limited && to-p.spiltAt < slotsIn(burstVote) && p.requests.crowd(c)
+	spilt = spilt && r.queued > r.timed/2 || !p.limited() && to-p.spiltAt < slotsIn(burstVote) && p.requests.crowd(c)
 	outrun := heeded && to-p.noiseAt > round && (spilt || r.offered.exceeds(c.Times(outrunBy))) || silent && mean.exceeds(c.Times(near))
 	// A crowd's requests fill a path together with the media, which alone may outrun nothing. A stated rate also keeps it from that.
 	if slow && to-p.noiseAt > round && p.nears(r.delivered) {
 		p.slowAt = p.present
 	}
-	if !p.limited && p.slowedLately() && p.vote.standing && p.requests.crowd(c) {
+	if !p.limited() && p.slowedLately() && p.vote.standing && p.requests.crowd(c) {
 		outrun, p.heardAt = true, to
 	}
 	if (r.queued > 0 || lossy && t.lost > strayLoss) && to-p.noiseAt > round && p.nears(r.delivered) {
 		p.queuedAt = to
 	}
-	if outrun && !p.limited {
-		p.limited, p.pacer = true, pacer{unsure: true} // a short burst understates the path
+	if outrun && !p.limited() {
+		p.findLimit()
+		p.pacer = pacer{unsure: true} // a short burst understates the path
 	}
-	atPace := p.limited && mean.share(c) > holdFrom
+	atPace := p.limited() && mean.share(c) > holdFrom
 	if outrun || (p.vote.bursts || p.vote.timed) && (atPace || p.nears(r.delivered)) && (r.queued > 0 || lossy) {
 		p.fullAt = to
 		p.doubt.filled(c.atMost(r.delivered.atLeast(mean)))
@@ -250,7 +258,7 @@ func (p *path) judge(from, to int64) {
 			if rate = rate.Times(cruiseGain); atPace && p.present-p.cutAt > 2*slotsIn(group) { // other traffic may have caused it, and be gone by now
 				rate = rate.Times(max(1/near/rate.share(c), 1))
 			}
-			if p.limited {
+			if p.limited() {
 				rate = rate.Plus(c.Times(p.requests.burst().share(c)))
 			}
 			p.cut(rate)
@@ -270,10 +278,10 @@ func (p *path) judge(from, to int64) {
 func (p *path) endGroup(at int64) {
 	if rate, policed := p.policer.endGroup(); policed && p.vote.bursts {
 		p.cut(rate)
-	} else if p.best[0].Bits > 0 && p.queue.from == 0 && (!p.limited || at-p.fullAt < slotsIn(group) && !p.requests.crowd(p.capacity())) {
+	} else if p.best[0].Bits > 0 && p.queue.from == 0 && (!p.limited() || at-p.fullAt < slotsIn(group) && !p.requests.crowd(p.capacity())) {
 		was := p.capacity()
 		copy(p.best[1:], p.best[:])
-		if p.best[0] = (Rate{}); p.limited { // a keyframe's large packets say little of how many small ones pass
+		if p.best[0] = (Rate{}); p.limited() { // a keyframe's large packets say little of how many small ones pass
 			p.best[1] = was.Times(p.capacity().share(was))
 		}
 	}
@@ -285,14 +293,15 @@ func (p *path) cut(to Rate) {
 	if to.Bits == 0 {
 		return
 	}
-	if c := p.capacity(); p.limited {
+	if c := p.capacity(); p.limited() {
 		alike := c.Times(min(to.share(c), 1))
 		to = Rate{alike.Bits * math.Pow(to.Bits/alike.Bits, 0.25), alike.Packets * math.Pow(to.Packets/alike.Packets, 0.25)}.atMost(c)
 	}
 	if to = p.shaper.bound(p.present, to); p.present-p.waryFrom >= slotsIn(group) {
 		p.waryFrom = p.present
 	}
-	p.best, p.limited, p.cutAt, p.fullAt = [len(p.best)]Rate{to}, true, p.present, p.present
+	p.findLimit()
+	p.best, p.cutAt, p.fullAt = [len(p.best)]Rate{to}, p.present, p.present
 	p.doubt.filled(to)
 	p.shaper.left = to
 	p.judged = p.present / round * round // what was sent before says nothing of the new limit

@@ -14,7 +14,7 @@ const crowd = 200
 
 // learnt returns the share of the crowd's traffic that the path is taken to carry.
 func (m *model) learnt() float64 {
-	if !m.path.engaged {
+	if !m.path.enforced() {
 		return math.Inf(1)
 	}
 	return 1 / layers[0].Times(crowd).share(m.path.capacity())
@@ -144,7 +144,7 @@ func TestReadersThatStallAndLosePacketsTogetherSetNoLimit(t *testing.T) {
 				return link{wait: wakes.Sub(m.now) + 20*time.Millisecond, loss: 0.1}
 			}
 			m.during(stall+650*time.Millisecond, func() {
-				if m.path.limited || m.Path.Bits < 0.75*crowd*layers[0].Bits {
+				if m.path.limited() || m.Path.Bits < 0.75*crowd*layers[0].Bits {
 					t.Fatalf("stalls of %v: it is held to %+v", stall, m.Path)
 				}
 			})
@@ -233,7 +233,7 @@ func TestAFullQueueWhoseLossIsNotReportedRaisesNoLimit(t *testing.T) {
 func TestBurstsAreEvenedOutBeforeAnOverflowHasLastedLongEnoughForACut(t *testing.T) {
 	m := newModel(1).seat(crowd)
 	m.narrow(0.5, false)
-	if m.run(400 * time.Millisecond); m.path.limited || m.Path.Bits > 1.5*crowd*layers[0].Bits {
+	if m.run(400 * time.Millisecond); m.path.limited() || m.Path.Bits > 1.5*crowd*layers[0].Bits {
 		t.Errorf("it is held to %+v", m.Path)
 	}
 }
@@ -250,14 +250,14 @@ func TestACutDrainsTheQueue(t *testing.T) {
 }
 
 func TestBurstsOfLargerPacketsDoNotLowerTheLimitOnPackets(t *testing.T) {
-	p := path{limited: true, best: [4]Rate{{90, 50}, 3: {100, 100}}}
+	p := path{state: limitFound, best: [4]Rate{{90, 50}, 3: {100, 100}}}
 	if p.endGroup(0); p.capacity() != (Rate{90, 90}) {
 		t.Errorf("the capacity is %+v", p.capacity())
 	}
 }
 
 func TestACutSparesTheRateThatWasFarFromItsLimit(t *testing.T) {
-	p := path{limited: true}
+	p := path{state: limitFound}
 	p.best[0] = Rate{100, 100}
 	if p.cut(Rate{5, 80}); p.capacity() != (Rate{40, 80}) {
 		t.Errorf("the capacity is %+v", p.capacity())

@@ -61,7 +61,7 @@ func (c *costs) measure(s *Sample, seats float64, behind bool) {
 			change /= patience
 		}
 		mean.stolen, t, busy = mean.stolen+change, t+used, max(busy, used+stolen)
-		if used+stolen > aim[processor] {
+		if used+stolen > admitLimit[processor] {
 			lag = max(lag, shard.Lag.Seconds())
 		}
 	}

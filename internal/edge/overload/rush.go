@@ -109,18 +109,18 @@ type rushRoom struct {
 // rushRoom takes the load of the lowest layers, and the mark for newcomers.
 func (c *Controller) rushRoom(now mono.Time, s *Sample, t *totals, lowest, mark load) rushRoom {
 	switch known, viewers := c.path.capacity(), len(s.Viewers); {
-	case c.path.engaged && s.Offers >= leastOffers:
+	case c.path.enforced() && s.Offers >= leastOffers:
 		return rushRoom{
 			holds:     true,
 			newcomers: t.room(viewers, t.promised.plus(1, c.path.requests.load(known, askedAgain)), mark).Viewers,
-			movers:    t.room(viewers, lowest.plus(c.path.pacer.trust(), c.path.requests.load(known, 1)), move).Viewers,
+			movers:    t.room(viewers, lowest.plus(c.path.pacer.trust(), c.path.requests.load(known, 1)), failoverLimit).Viewers,
 		}
 	case c.known() && !c.NoDoor && s.Offers >= leastOffers && viewers >= leastViewers:
 		burst := c.path.requests.burst() // the lasting part is in the overhead by now
 		share := load{bits: charged(burst).Bits / c.rate().Bits, packets: burst.Packets / c.rate().Packets}
 		left := t.room(viewers, t.promised.plus(askedAgain, share), mark).Viewers
 		return rushRoom{holds: max(share[bits], share[packets]) > crowdShare, newcomers: left, movers: math.MaxInt32}
-	case !c.path.engaged && !c.known():
+	case !c.path.enforced() && !c.known():
 		// Movers were watching too, so a limit that is only guessed does not keep them out.
 		room := rushRoom{holds: true, newcomers: c.provenRoom(now, s.Viewers), movers: math.MaxInt32}
 		if room.coming = room.newcomers / 2; !c.path.queuedLately() {
@@ -162,9 +162,9 @@ func (c *Controller) provenRoom(now mono.Time, viewers []Viewer) int {
 	seenRate := c.path.capacity().atLeast(Rate{1, 1})
 	p := c.pathPrices(seenRate)
 	t := p.total(now, now, viewers)
-	provenLow := t.room(len(viewers), t.lowest.plus(1, p.overhead(c.extra)), most).Viewers
+	provenLow := t.room(len(viewers), t.lowest.plus(1, p.overhead(c.extra)), shedLimit).Viewers
 	t.lowest = t.wanted // nobody is lowered for a limit that is not known
-	proven := t.room(len(viewers), t.wanted.plus(1, p.overhead(c.extra)).plus(1, c.path.requests.load(seenRate, askedAgain)), aim).Viewers
+	proven := t.room(len(viewers), t.wanted.plus(1, p.overhead(c.extra)).plus(1, c.path.requests.load(seenRate, askedAgain)), admitLimit).Viewers
 	growth := blindGrowth
 	if c.path.queuedLately() || c.path.vote.standing && c.path.requests.crowd(seenRate) {
 		filling := now.Sub(viewers[0].Since) - seenWithin

@@ -23,7 +23,7 @@ func (s *shaper) endGroup(bits float64) { s.carried = [2]float64{bits, s.carried
 // A path that has narrowed also falls short of its bursts. But it carries less than it did, and has not overflowed at that rate before.
 func (s *shaper) overflowed(at int64, rate, capacity Rate) {
 	// Bits and packets must both show it, since the one that is not short rises freely.
-	above := func(r Rate) bool { return !r.exceeds(capacity.Times(aim[bits])) }
+	above := func(r Rate) bool { return !r.exceeds(capacity.Times(admitLimit[bits])) }
 	if !above(rate) {
 		return // the seats that it gave do fit
 	}

@@ -34,7 +34,7 @@ func limitedAfterALoneWait(wait time.Duration) bool {
 	}
 	p.enter(report{sentAt: startOf(n), since: -1, wait: wait, received: 1}, 0)
 	p.judge(n, n+round)
-	return p.limited
+	return p.limited()
 }
 
 func TestAWaitThatAViewersOwnLinkExplainsOutrunsNoPath(t *testing.T) {

@@ -1,0 +1,34 @@
+package overload
+
+// pathState says what the edge has learnt of its path.
+type pathState int
+
+const (
+	// open means that no limit is known, beyond any that is stated.
+	open pathState = iota
+	// limitFound means that traffic has outrun the path, but the viewers are so few that the bottleneck may be their own.
+	limitFound
+	// limitEnforced means that sending and admission keep to the learnt capacity.
+	limitEnforced
+)
+
+// findLimit notes that traffic has outrun the path.
+func (p *path) findLimit() {
+	if p.state == open {
+		p.state = limitFound
+	}
+}
+
+// enforceLimit notes that there are enough viewers to trust a limit that has been found.
+func (p *path) enforceLimit() {
+	if p.state == limitFound {
+		p.state = limitEnforced
+	}
+}
+
+// liftLimit notes that a limit has lapsed or been disproved.
+func (p *path) liftLimit() { p.state = open }
+
+func (p *path) limited() bool { return p.state != open }
+
+func (p *path) enforced() bool { return p.state == limitEnforced }
