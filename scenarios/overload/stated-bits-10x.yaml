@@ -17,6 +17,7 @@ arrivals:
 
 thresholds:
   clean: none # most are refused
+  clean_before_surge: 99%
   kept_picture: 100%
   frames_held: 90%
   admits_again: 10s
