@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/intake"
 	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
@@ -75,6 +76,9 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// answerWithin counts from when an offer reached the machine. It leaves a viewer time to hear a reason within the 3 s that it is promised.
+const answerWithin = 2600 * time.Millisecond
+
 // watch answers a WHEP offer. Whatever can refuse it by its head comes before its body is read.
 func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	broadcast := r.PathValue("broadcast")
@@ -110,11 +114,13 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	request.Moved, request.Replaces = caller.moved(), caller.replaces
 	left := caller.left()
 	fled := left.Edges()
-	edge, reply, err := d.seat(r.Context(), caller, request)
+	ctx, cancel := context.WithTimeout(r.Context(), answerWithin-intake.Waited(r))
+	defer cancel()
+	edge, reply, err := d.seat(ctx, caller, request)
 	if err == nil && request.Moved && (reply.Load.Queued || !reply.Load.HasRoom(false)) && d.neverConnected(r.Context(), caller.ticket.Played) {
 		d.abandon(edge, reply.Grant.Session) // its seat was one that no newcomer could have had
 		caller.played, request.Moved = false, false
-		edge, reply, err = d.seat(r.Context(), caller, request)
+		edge, reply, err = d.seat(ctx, caller, request)
 	}
 	if err != nil {
 		return d.config.Joins.Defer(d.sendOn(err, fled))

@@ -19,7 +19,12 @@ func queuedFor(accepted net.Conn) time.Duration {
 
 // Stale reports whether a request that has just been read has waited as long as no new connection may.
 // Such are those that came on open connections, as a balancer's are, while the process stood still.
-func Stale(r *http.Request) bool {
-	c, ok := r.Context().Value(connKey{}).(*conn)
-	return ok && queuedFor(c.Conn) >= longestWait
+func Stale(r *http.Request) bool { return Waited(r) >= longestWait }
+
+// Waited returns how long ago the end of a request that has just been read reached the machine, as far as that is known.
+func Waited(r *http.Request) time.Duration {
+	if c, ok := r.Context().Value(connKey{}).(*conn); ok {
+		return queuedFor(c.Conn)
+	}
+	return 0
 }
