@@ -6,7 +6,7 @@ import (
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
-func init() { schedules["core-slows"] = schedule{coreSlows, 10} }
+func init() { schedules["core-slows"] = schedule{coreSlows, 0} }
 
 // coreSlows takes a third of the speed of a core that is as full as its edge lets it become.
 func coreSlows(w *world) {
