@@ -161,3 +161,5 @@ A little loss has every viewer ask for its holes 15 times a second. What comes i
 | Filling the path to 75% of its packets | 1 of 15, and as many movers were late |
 
 Not tried: making the newest viewers surplus by the requests and the feedback of the moment, so that the oldest keep their picture.
+
+**Since then.** With [credits and the ledger](../join-credits.md), `a-stated-rate-lets-a-crowd-in` no longer showed in 100 seeds, and `collapse-stated-rate` is an ordinary schedule.

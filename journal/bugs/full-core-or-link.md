@@ -19,7 +19,20 @@ On shared cores, `overload/no-offload` and `overload/processor-2x` later failed 
 - A crowd that filled an edge between two samples was given the headroom as seats, since that was counted only for those already seated. An earlier viewer then stood for 1.8 s, in seed 3 of `handshake-rush`. `headroomToCome` sets it aside first.
 - Clients that stall together set no limit unless they are [most of the audience](minority-limits-the-edge.md), and a surplus viewer [waits a second at most](bitrate-rises.md).
 
-**Open.** A price is a mean over 2 s, so it trails a core that changes speed. Catching up is sent at three times real time, whatever the link has left. No fix was tried for either, for lack of time.
+**Open.** A price is a mean over 2 s, so it trails a core that changes speed.
 
-**Tests.** `TestACrowdThatComesAtOnceLeavesHeadroomToo`. In `TestKnownIssues` of `internal/sim`, `a-full-core-drops-frames`, `a-hand-over-stalls` and `joiners-lag-on-a-full-link` are expected to fail.
+On a stated path, catching up now [books its room](../join-credits.md), and `catch-up-together` passes.
+
+The schedule `core-slows` takes a third of a full core's speed. These are the viewers who froze for over 1 s in its first 60 seeds, of 1,690:
+
+| Try | Froze |
+|---|---|
+| None | 6 |
+| Prices that follow a late shard four times faster | 168 |
+| Holding back fewer surplus viewers, since late ticks save most of a seat's cost | 6 |
+| Repairing a loss that the lag made late, which was kept | 4 or 5 |
+
+In the three seeds that we traced, those who still froze had asked for no repair then, and the shard was about 200 ms late. We did not find out whether they were held back as surplus or by their own pacers.
+
+**Tests.** `TestACrowdThatComesAtOnceLeavesHeadroomToo`. In `TestKnownIssues` of `internal/sim`, `a-full-core-drops-frames`, `a-hand-over-stalls` and `a-slowdown-freezes-a-viewer` are expected to fail.
 hand-over-stalls.md has the cause of the second.
