@@ -113,7 +113,10 @@ func (p *Pool) place(ctx context.Context, offer Offer) (node string, reply Reply
 			return "", Reply{}, refusal
 		}
 	}
-	node, reply, err = s.run(ctx)
+	if node, reply, err = s.run(ctx); p.missedRestart(err) {
+		s = p.newSearch(offer)
+		node, reply, err = s.run(ctx)
+	}
 	verdict.reach(mono.Now(), offer.Moved, err)
 	if err == nil || signal.AsRefusal(err).Reason != signal.Full || s.unpolled <= 0 {
 		return node, reply, err

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"errors"
 	"slices"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -44,4 +45,17 @@ func (p *Pool) outOfReach(tried []string, better func(signal.Load) bool, isFull 
 		return &OutOfReach{signal.Refuse(signal.Unavailable, "this door reaches no origin, nor every %s", p.config.Role), unknown}
 	}
 	return nil
+}
+
+// missedRestart reports whether a search has ended for want of a node that had stopped, and came back while it ran.
+func (p *Pool) missedRestart(err error) bool {
+	refusal, ok := errors.AsType[*OutOfReach](err)
+	if !ok {
+		return false
+	}
+	candidates := p.config.Candidates()
+	return slices.ContainsFunc(refusal.Nodes, func(name string) (restarted bool) {
+		p.ledger.update(mono.Now(), name, func(e *entry) { restarted = e.hasRestarted(find(candidates, name)) })
+		return restarted
+	})
 }

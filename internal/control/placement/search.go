@@ -114,7 +114,7 @@ func (s *search) reason() error {
 		better := func(load signal.Load) bool {
 			return load.HasRoom(s.offer.Moved) || !load.Closed && s.heardOnlyOfClosedNodes()
 		}
-		if refusal := s.pool.outOfReach(tried, better, isFull); refusal != nil && !s.missedRestart(refusal.Nodes) {
+		if refusal := s.pool.outOfReach(tried, better, isFull); refusal != nil {
 			return refusal
 		}
 	}
@@ -127,11 +127,6 @@ func (s *search) reason() error {
 		}
 	}
 	return s.refusal
-}
-
-// missedRestart reports whether the nodes had only stopped, and have come back while the offer waited for credit. Its next turn will find them.
-func (s *search) missedRestart(nodes []string) bool {
-	return isQueued(s.refusal) && !slices.ContainsFunc(nodes, func(node string) bool { return !s.pool.ledger.isStopped(mono.Now(), node) })
 }
 
 // advance takes the next step, and reports whether there is anything left to wait for.

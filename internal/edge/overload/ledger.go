@@ -71,9 +71,9 @@ func (p *prices) book(viewers []Viewer, had []int, booked load, path Rate) Spare
 }
 
 // surplusMark returns the load beyond which the newest viewers wait while the edge is late.
-// Those whom the ledger has let in must not: what it overdraws ends within a group by itself.
+// Those whom the ledger has let in must not: what it overdraws ends within a group by itself, unless a front door adds to it.
 func (c *Controller) surplusMark() load {
-	if c.known() && !c.path.enforced() {
+	if c.NoDoor && c.known() && !c.path.enforced() {
 		return shedLimit.plus(3*moverOverdraft, load{bits: 1, packets: 1})
 	}
 	return shedLimit
