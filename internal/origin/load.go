@@ -109,7 +109,9 @@ func (o *Origin) govern(now mono.Time) {
 		}
 	}
 	surplus := o.capacity.note(now, sample)
-	slices.SortFunc(senders, func(a, b *sender) int { return cmp.Compare(b.offeredAt, a.offeredAt) })
+	slices.SortFunc(senders, func(a, b *sender) int {
+		return cmp.Or(cmp.Compare(b.offeredAt, a.offeredAt), cmp.Compare(a.stream.Stream, b.stream.Stream))
+	})
 	for i := range min(surplus, len(senders)-1) {
 		senders[i].shed.Store(sample.losing || now.Sub(senders[i].offeredAt) < probation)
 	}
