@@ -31,4 +31,9 @@ The `origin-overflows` schedule sends over twice what fits, all at once, and wat
 | **Then admit only a few at a time for a minute** | Every seed passes |
 
 On real processes, 799 dropped datagrams that were all repaired once cost six senders their sessions. A drop now counts only if packets also stay lost.
-With these rules, 64 senders of 7.8 and of 15 Mbit/s cost no admitted sender a frame. The rule for saturation can close more than it must: one run went down to 30 senders, and was back at 52 after 14 s.
+With these rules, three runs with 64 senders of 7.8 or 15 Mbit/s skipped no frame. A fourth offered 1 Gbit/s to a node that was also an edge. It skipped 87 frames while the crowd arrived, and none after.
+
+Twelve ffmpegs of 6 Mbit/s CABAC were started together beside an older one, on an origin with one core, which can read about five. The older one's viewer got 57.4 frames a second for 10 s, since its worker
+had only a thirteenth of the turns. Now all senders under 4 s old share one place in the queue for each core, and three runs gave 59.9 to 60.1.
+
+**Left to do.** The rule for saturation closes more than it must, because a backlog that is draining still looks saturated. It closed all of those ffmpegs, and another run went down to 30 senders, and was back at 52 after 14 s.

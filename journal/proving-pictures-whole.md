@@ -41,7 +41,7 @@ machine, for 8 s each. Every run delivered 60 frames a second.
 | 40 Mbit/s of noisy CABAC | 80% |
 
 `go test ./internal/media/codec/h264 -bench Proof -clips 'DIR/*'` gave 11 ns a bit for that CAVLC and 23 for the CABAC. The arithmetic decoder was rewritten without branches, in the
-hope of halving that. The old one took about the same, 2.2 ms a picture, on another clip; the two were not compared directly. A sender near the limit of 50 Mbit/s should say `markers=exact`.
+hope of halving that. On the small `testdata/cabac.h264`, three runs of each commit in turn took 17.9 to 24.4 ns a bit before, and 13.1 to 18.1 after. CAVLC took 6.3 to 7.4 before, and 6.8 to 10.1 after. A sender near the limit of 50 Mbit/s should say `markers=exact`.
 
 ## Checking the reader
 

@@ -15,6 +15,8 @@ import (
 const (
 	// measuringTime is how long after its offer a sender's cost shows in the smoothed load.
 	measuringTime = 2 * time.Second
+	// newcomerTime is how long after its offer a sender gives way to older ones at the first sign of overload.
+	newcomerTime = 2 * measuringTime
 	// probation is how long after its offer a sender may be closed for a backlog, before any media is lost. A browser reaches its full bitrate in that time.
 	probation = time.Minute
 	// These are backlogs, of a shard and of slices to read, that keyframes do not explain. They are short of losing media.
@@ -104,7 +106,7 @@ func (o *Origin) govern(now mono.Time) {
 	sample := u.since(before, o.config.Host.Cores())
 	sample.senders = len(senders)
 	for _, s := range senders {
-		if now.Sub(s.offeredAt) < 2*measuringTime {
+		if now.Sub(s.offeredAt) < newcomerTime {
 			sample.newcomers++
 		}
 	}

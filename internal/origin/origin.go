@@ -57,7 +57,7 @@ func New(config Config) *Origin {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	return &Origin{config: config, readTurns: make(readTurns, config.Host.Cores()), sessions: map[*sender]*transport.Session{}, messages: messageLogs{}, emptied: make(chan struct{})}
+	return &Origin{config: config, readTurns: newReadTurns(config.Host.Cores()), sessions: map[*sender]*transport.Session{}, messages: messageLogs{}, emptied: make(chan struct{})}
 }
 
 // Publish answers a WHIP offer. Errors are *signal.Refusal. The new session
@@ -90,7 +90,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	if err != nil {
 		return signal.Grant{}, err
 	}
-	reader := &senderReader{turns: o.readTurns, busy: &o.meter.reading}
+	reader := &senderReader{turns: o.readTurns, newUntil: mono.Now().Add(newcomerTime), busy: &o.meter.reading}
 	s := newSender(request, offered, publication, reader, mono.Now, o.config.Log)
 	s.asker = o.config.Permits.NewAsker(request.Stream, request.Past)
 	s.messages = o.messages.join(mono.Now(), request)

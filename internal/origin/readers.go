@@ -15,14 +15,29 @@ import (
 // keyframe delays the others' pictures little, and a sender that asks for more than its share delays only itself.
 const readQuantum = time.Millisecond
 
-// readTurns holds an item for each worker that is reading. Its capacity, one for each core, leaves Go threads to spare
-// for the shards. Workers that wait for a turn get it in the order in which they asked.
-type readTurns chan struct{}
+// readTurns shares the cores among the workers, which get turns in the order in which they ask.
+type readTurns struct {
+	// all holds an item for each worker that is reading. One for each core leaves Go threads to spare for the shards.
+	all chan struct{}
+	// newcomers must be passed first by a new sender's workers. A crowd of them then takes no more than one older worker for each core.
+	newcomers chan struct{}
+}
+
+func newReadTurns(cores int) readTurns {
+	return readTurns{all: make(chan struct{}, cores), newcomers: make(chan struct{}, cores)}
+}
+
+// readTurn is one that a worker holds.
+type readTurn struct {
+	began    mono.Time
+	newcomer bool
+}
 
 // senderReader implements sliceReader for one sender, with a worker for each layer that has slices waiting.
 type senderReader struct {
-	turns readTurns
-	busy  *atomic.Int64 // the time.Duration for which all senders' workers have held turns
+	turns    readTurns
+	newUntil mono.Time     // it is a newcomer until then
+	busy     *atomic.Int64 // the time.Duration for which all senders' workers have held turns
 
 	mu     sync.Mutex
 	notify func()
@@ -67,11 +82,11 @@ func (r *senderReader) delay(now mono.Time) (longest time.Duration) {
 }
 
 func (r *senderReader) work(q *readQueue, first *h264.Reading, notify func()) {
-	began := r.takeTurn()
+	turn := r.takeTurn()
 	q.parser.Yield = func() {
-		if mono.Now().Sub(began) >= readQuantum {
-			r.endTurn(began)
-			began = r.takeTurn()
+		if mono.Now().Sub(turn.began) >= readQuantum {
+			r.endTurn(turn)
+			turn = r.takeTurn()
 		}
 	}
 	for reading := first; reading != nil; reading = r.next(q) {
@@ -79,7 +94,7 @@ func (r *senderReader) work(q *readQueue, first *h264.Reading, notify func()) {
 		reading.Read(&q.parser)
 		notify()
 	}
-	r.endTurn(began)
+	r.endTurn(turn)
 }
 
 // next removes a queue's first reading, and returns the one after it, or nil.
@@ -93,12 +108,19 @@ func (r *senderReader) next(q *readQueue) *h264.Reading {
 	return q.readings[0].Reading
 }
 
-func (r *senderReader) takeTurn() mono.Time {
-	r.turns <- struct{}{}
-	return mono.Now()
+func (r *senderReader) takeTurn() readTurn {
+	newcomer := mono.Now() < r.newUntil
+	if newcomer {
+		r.turns.newcomers <- struct{}{}
+	}
+	r.turns.all <- struct{}{}
+	return readTurn{mono.Now(), newcomer}
 }
 
-func (r *senderReader) endTurn(began mono.Time) {
-	r.busy.Add(int64(mono.Now().Sub(began)))
-	<-r.turns
+func (r *senderReader) endTurn(turn readTurn) {
+	r.busy.Add(int64(mono.Now().Sub(turn.began)))
+	<-r.turns.all
+	if turn.newcomer {
+		<-r.turns.newcomers
+	}
 }

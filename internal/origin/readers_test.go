@@ -15,7 +15,7 @@ func TestASenderWithABacklogToReadDelaysOnlyItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const each, backlog = 2 * readQuantum, 100
 		units, _ := newCamera(t, 1, 100).shoot()
-		turns, busy := make(readTurns, 1), new(atomic.Int64)
+		turns, busy := newReadTurns(1), new(atomic.Int64)
 		submit := func(count int) (r *senderReader, proofs []*h264.Proof) {
 			r = &senderReader{turns: turns, busy: busy}
 			r.onRead(func() { time.Sleep(each) }) // within the turn, so it stands for the reading's time
@@ -36,5 +36,29 @@ func TestASenderWithABacklogToReadDelaysOnlyItself(t *testing.T) {
 		if time.Sleep(backlog * each); slices.ContainsFunc(many, pending) || busy.Load() != int64((backlog+1)*each) || greedy.delay(mono.Now()) != 0 {
 			t.Errorf("the backlog is not done, or took %v", time.Duration(busy.Load()))
 		}
+	})
+}
+
+func TestACrowdOfNewSendersTakesOnlyOneOlderSendersShareOfTheReading(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pictures, crowd = 10, 12
+		units, _ := newCamera(t, 1, 100).shoot()
+		turns := newReadTurns(1)
+		submit := func(newUntil mono.Time) *senderReader {
+			r := &senderReader{turns: turns, newUntil: newUntil, busy: new(atomic.Int64)}
+			r.onRead(func() { time.Sleep(readQuantum) })
+			for range pictures {
+				r.read(0, h264.NewRecutter(nil).NewProof().Extend(cut(units...)))
+			}
+			return r
+		}
+		for range crowd {
+			submit(mono.Never)
+		}
+		older := submit(mono.Now())
+		if time.Sleep((2*pictures + 1) * readQuantum); older.delay(mono.Now()) != 0 {
+			t.Error("the older sender has had less than every second turn")
+		}
+		time.Sleep(crowd * pictures * readQuantum)
 	})
 }
