@@ -20,7 +20,7 @@ func (a approach) Flight() (done func()) {
 	for a.publication.Approach() {
 		began := mono.Now()
 		time.Sleep(tickEvery)
-		a.sender.waited.Add(int64(mono.Now().Sub(began)))
+		a.sender.trip.heldUp.Add(int64(mono.Now().Sub(began)))
 	}
 	return nil
 }

@@ -107,6 +107,7 @@ type rig struct {
 	end       error
 	frames    [media.Tracks][]*media.Frame
 	positions map[int]media.Position // by instant
+	age       time.Duration          // of the latest frame
 	closed    error
 }
 
@@ -303,7 +304,8 @@ func only[T rtcp.Packet](packets []rtcp.Packet) (found []T) {
 	return found
 }
 
-func (r *rig) Deliver(f *media.Frame, _ mono.Time) {
+func (r *rig) Deliver(f *media.Frame, captured mono.Time) {
+	r.age = r.now.Sub(captured)
 	earlier := r.frames[f.Track]
 	r.frames[f.Track] = append(earlier, f)
 	if len(earlier) > 0 && f.Position <= earlier[len(earlier)-1].Position {
