@@ -30,6 +30,14 @@ func backupsOf(grant *dial.Grant) (backups []backup) {
 	return backups
 }
 
+// edgesOf names each of the backups' edges once.
+func edgesOf(backups []backup) (edges []string) {
+	for _, b := range backups {
+		edges = append(edges, b.edge)
+	}
+	return slices.Compact(edges)
+}
+
 // edgeAt returns the edge that has one of the session's addresses, and the queue on its path.
 func (w *wire) edgeAt(addr netip.AddrPort) (string, *queue) {
 	for i := range w.backups {
@@ -49,5 +57,6 @@ func (w *wire) noteMigration(from netip.AddrPort, datagram []byte) {
 	w.passed += i + 1
 	if v := w.viewer; w.session < len(v.scribe.sessions) {
 		v.scribe.sessions[w.session] = v.scribe.Migrated(v.audience.time(v.clock), w.backups[w.passed-1].edge)
+		v.scribe.BackedUp(v.audience.time(v.clock), edgesOf(w.backups[w.passed-1:])[1:])
 	}
 }

@@ -54,6 +54,7 @@ func reasonOf(refusal *dial.RefusedError) string {
 
 func (s *scribe) Admitted(now mono.Time, _ int, grant *dial.Grant) {
 	s.sessions = append(s.sessions, s.Viewer.Admitted(s.viewer.audience.time(now), grant.Node, grant.NotLive))
+	s.BackedUp(s.viewer.audience.time(now), edgesOf(backupsOf(grant)))
 	s.sources = s.sources[:0]
 	for _, line := range grant.Answer.Lines {
 		if !line.Audio && len(s.sources) < len(s.viewer.spec.Streams) {

@@ -48,7 +48,7 @@ func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
 	seed := a.config.Seed<<32 ^ uint64(spec.ID)
 	spec.Link = spec.Link.Drawn(seed)
 	spec.LinkRate, spec.LinkDelay, spec.LinkVaries = int(spec.Link.Rate), spec.Link.Delay, spec.Link.Swing > 1
-	spec.Condensed = !spec.Witness
+	spec.Condensed, spec.OverTCP, spec.NeverAsks = !spec.Witness, spec.TCP, spec.Conduct == Stock
 	v := &Viewer{audience: a, worker: w, spec: spec, due: mono.Never, actAt: mono.Never, leaveAt: mono.Never}
 	v.path.init(spec.Link, spec.TCP, seed)
 	v.scribe.viewer, v.scribe.witness, v.wires = v, spec.Witness, v.room[:0]

@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/rtc/transport"
 	"spillway.example/spillway/internal/rtc/udp"
+	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -25,6 +26,7 @@ type wire struct {
 	established bool // it has sent RTCP, so the handshake is done
 	closing     bool // the session is over, though its goodbye may still be on the link
 	shut        bool // the sockets are closed for good
+	indexes     check.IndexTap
 
 	backups []backup
 	passed  int // how many of them the session has reached or passed over
@@ -55,6 +57,9 @@ func (w *wire) enter(at mono.Time, from *transport.Candidate, datagram []byte) {
 	v, path := w.viewer, &w.viewer.path
 	if w.closing || v.stuck {
 		return
+	}
+	if err := w.indexes.Note(from.Addr, datagram); err != nil { // before any cut or loss, since an eavesdropper may be nearer the edge
+		v.scribe.ReusedIndex(v.audience.time(at), err)
 	}
 	edge, queue := w.edgeAt(from.Addr)
 	if v.audience.cut(edge, at)&link.Down != 0 {

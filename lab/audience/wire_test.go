@@ -3,6 +3,7 @@ package audience
 import (
 	"net"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/rtc/transport"
 	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/record"
 )
 
 // echo stands in for a session. It sends a ping back, and notes its arrival on the viewer's clock.
@@ -89,4 +91,23 @@ func echoBehind(t *testing.T, settings link.Settings) (*net.UDPConn, *echo) {
 		session.wire.Send(transport.Candidate{Addr: server.LocalAddr().(*net.UDPAddr).AddrPort()}, []byte("hello"))
 	})
 	return server, session
+}
+
+func TestAReusedIndexFailsTheRunThoughTheLinkLosesBothPackets(t *testing.T) {
+	server, session := echoBehind(t, link.Settings{Loss: 1, Only: link.Down})
+	_, viewer, err := server.ReadFromUDPAddrPort(make([]byte, 100))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, sealed := range []string{"one packet's tag.", "and another's one"} {
+		testkit.Must(server.WriteToUDPAddrPort([]byte("\x80\x60\x00\x05timeSSRC"+sealed), viewer))
+	}
+	judge := session.wire.viewer.audience.config.Judge
+	for deadline := time.Now().Add(10 * time.Second); judge.Progress(time.Now()).Flaws == 0 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	p1 := check.Judge(judge.Record(time.Now(), record.Part{}), check.Fleet{}, nil).Promises[0]
+	if p1.Broken != 1 || !strings.Contains(p1.Evidence[0].What, "SRTP index 5") {
+		t.Errorf("the verdict on P1 is %+v", p1)
+	}
 }

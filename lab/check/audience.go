@@ -63,6 +63,8 @@ type Profile struct {
 	ID         int // unique in the run
 	Group      string
 	Witness    bool          // its link is fast and loses nothing
+	OverTCP    bool          // its sessions are on TCP
+	NeverAsks  bool          // once it has had a session, it makes no more requests
 	Condensed  bool          // its video payloads have been through synth.Condense
 	LinkRate   int           // bit/s; zero is unlimited
 	LinkVaries bool          // LinkRate is then its slowest

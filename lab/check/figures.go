@@ -95,11 +95,16 @@ var catalogue = []Figure{
 	{Name: "left_healthy_edge", Label: "Viewers who left such an edge, or tried to", Unit: Share},
 	{Name: "bystanders_frozen", Label: "Other edges' viewers who froze for over 1 s when one died or came back", Unit: Share},
 	{Name: "moved", Label: "Share of a dead edge's viewers who moved", Unit: Share},
-	{Name: "asked_again", Label: "Share of a dead edge's viewers who made a request", Unit: Share},
+	{Name: "asked_again", Label: "Share of a dead edge's viewers who made an HTTP request", Unit: Share},
+	{Name: "covered", Label: "Share of a dead edge's sessions that a surviving backup covered", Unit: Share, AtLeast: true},
+	{Name: "uncovered", Label: "Sessions that none covered", Unit: Count},
 	{Name: "edge_gap_p99", Label: "Picture gap when an edge dies, p99", Unit: Milliseconds},
 	{Name: "edge_gap_max", Label: "Picture gap when an edge dies, longest", Unit: Milliseconds},
+	{Name: "edge_audio_gap_p99", Label: "Audio gap when an edge dies, p99", Unit: Milliseconds},
+	{Name: "edge_audio_gap_max", Label: "Audio gap when an edge dies, longest", Unit: Milliseconds},
 	{Name: "edge_return_max", Label: "Time until an edge that was dead shows a newcomer a picture, longest", Unit: Milliseconds},
 	{Name: "drain_gap_p99", Label: "Picture gap in a drain, p99", Unit: Milliseconds},
+	{Name: "drain_audio_gap_p99", Label: "Audio gap in a drain, p99", Unit: Milliseconds},
 	{Name: "relay_stall_max", Label: "Witnesses' stall when a relay dies, longest", Unit: Milliseconds},
 	{Name: "relay_frames_lost", Label: "Witnesses' frames lost when a relay dies", Unit: Count},
 	{Name: "origin_gap_p99", Label: "Picture gap when an origin dies, p99", Unit: Milliseconds},
@@ -162,7 +167,7 @@ type Limit struct {
 // every promise and still serve viewers badly: asking for keyframes always or never, sending everything twice, holding frames back, and leaving sound out.
 func DefaultThresholds() Thresholds {
 	return Thresholds{
-		"clean": {Value: 0.99}, "crashes": {Value: 0},
+		"clean": {Value: 0.99}, "crashes": {Value: 0}, "covered": {0.99, true},
 		"needless_requests": {2, true}, "unasked_wait_p50": {1000, true}, "wire_ratio": {1.8, true}, "delay_p50": {500, true}, "sound": {0.95, true},
 	}
 }

@@ -50,6 +50,7 @@ func (t *trial) measure(v *Verdict, taints []Taint) readings {
 	t.measureKeptLow(r, leavings)
 	t.measureBystanders(r)
 	measureFaults(r, v.Faults)
+	t.measureCoverage(r)
 	t.measureMoves(r, v.Timeline.Moves)
 	t.measureOutages(r)
 	t.measureReturns(r)

@@ -8,12 +8,13 @@ import (
 
 func measureFaults(r readings, faults []FaultResult) {
 	gaps, moves := map[record.Effect][]record.Millis{}, map[record.Effect]float64{}
-	asked := 0.0
+	silences, asked := map[record.Effect][]record.Millis{}, 0.0
 	for _, f := range faults {
 		if f.Effect == record.EdgeDead {
 			asked += float64(f.asked)
 		}
 		gaps[f.Effect] = append(gaps[f.Effect], f.gaps...)
+		silences[f.Effect] = append(silences[f.Effect], f.silences...)
 		moves[f.Effect] += float64(f.Moves)
 		if f.Effect == record.RelayDead && f.WitnessGap > 0 {
 			r.raise("relay_stall_max", float64(f.WitnessGap))
@@ -26,6 +27,10 @@ func measureFaults(r readings, faults []FaultResult) {
 	r.ratio("moved", moves[record.EdgeDead], float64(edge.Count))
 	r.ratio("asked_again", asked, float64(edge.Count))
 	r.millis("drain_gap_p99", drain, drain.P99)
+	edgeAudio, drainAudio := spreadOf(silences[record.EdgeDead]), spreadOf(silences[record.EdgeDrain])
+	r.millis("edge_audio_gap_p99", edgeAudio, edgeAudio.P99)
+	r.millis("edge_audio_gap_max", edgeAudio, edgeAudio.Max)
+	r.millis("drain_audio_gap_p99", drainAudio, drainAudio.P99)
 	r.millis("origin_gap_p99", origin, origin.P99)
 	if origin.Count > 0 {
 		r["origin_moves"] = moves[record.OriginDead]

@@ -11,6 +11,8 @@ import (
 const (
 	// shortestGap is the least stall worth keeping. It lies under every limit that a stall is held to.
 	shortestGap = 300 * record.Second / 1000
+	// shortestSilence is the same for audio.
+	shortestSilence = 150 * record.Second / 1000
 	// maxStalls bounds a line's record. Past it the shortest stall makes way.
 	maxStalls = 64
 	// liveLimit is how far behind live a picture may run (P6).
@@ -70,9 +72,17 @@ func (v *Viewer) Audio(now time.Time, line int, payload []byte) {
 		p := &v.pictures[line]
 		truth, err := p.reader.Audio(payload)
 		if v.admit(at, line, &p.audio, truth, err) {
-			p.heard = at
+			v.noteSilence(at, line)
+			p.heard, v.account.Lines[line].HasAudio = at, true
 		}
 	})
+}
+
+// noteSilence records the time since a line's last audio, if that is long.
+func (v *Viewer) noteSilence(at record.Millis, line int) {
+	if account, heard := &v.account.Lines[line], v.pictures[line].heard; account.HasAudio && at-heard >= shortestSilence {
+		keep(&account.Silences, record.Stall{Span: record.Span{From: heard, To: at}})
+	}
 }
 
 // noteSound counts the time since a witness's previous frame, and whether that frame had sound. What stops both is the picture's gap.
@@ -167,6 +177,7 @@ func (v *Viewer) endLateness(line int) {
 
 func (v *Viewer) closePicture(at record.Millis, line int) {
 	p, account := &v.pictures[line], &v.account.Lines[line]
+	v.noteSilence(at, line)
 	if !p.video.begun {
 		account.Start = v.stall(line, v.account.From, at, 0)
 		account.Start.Open = true

@@ -86,18 +86,23 @@ func (t *trial) judgeGap(v *record.Viewer, stream string, gap record.Stall) {
 	if search == nil && gap.Length() <= stallLimit {
 		return
 	}
-	switch death, origin := t.edgeDeath(v, gap.Span), t.originDeath(gap.Span); {
+	death, origin := t.edgeDeath(v, gap.Span), t.originDeath(gap.Span)
+	switch {
 	case death != nil:
 		w.promise, w.from, w.since, w.limit = Resume, death.From, fmt.Sprintf("%q", death.Name), resumeLimit
 	case origin != nil:
 		w.from, w.since, w.limit = origin.From, fmt.Sprintf("%q", origin.Name), resumeLimit
-	case search != nil:
+	case askedDuring(v, gap.Span): // a migration is the fleet's own choice, and buys it no time
 		w.promise, w.limit = Resume, resumeLimit
 	}
 	if w.promise == Resume {
 		t.promise(Resume).Checked++
 	}
-	t.holdUnlessTold(w)
+	if death != nil {
+		t.holdFailover(w, death)
+	} else {
+		t.holdUnlessTold(w)
+	}
 
 	if search != nil {
 		t.promise(FirstFrame).Checked++
@@ -108,7 +113,11 @@ func (t *trial) judgeGap(v *record.Viewer, stream string, gap record.Stall) {
 
 // holdUnlessTold lets a true refusal end a wait, and the next request begin a new one.
 func (t *trial) holdUnlessTold(w wait) {
-	w = t.afterOwnReason(w)
+	t.hold(t.afterOwnReason(t.afterTrueRefusals(t.afterOwnReason(w))))
+}
+
+// afterTrueRefusals moves the start of a wait to the request that followed each true refusal within its limit.
+func (t *trial) afterTrueRefusals(w wait) wait {
 	for i := range w.viewer.Sessions {
 		session := &w.viewer.Sessions[i]
 		for j, refusal := range session.Refusals {
@@ -123,12 +132,12 @@ func (t *trial) holdUnlessTold(w wait) {
 			case session.Admitted != record.Never:
 				w.from = refusal.To // another request was already under way
 			default:
-				return // it never asked again
+				w.from = record.Never // it never asked again
 			}
 			w.since = "it asked again"
 		}
 	}
-	t.hold(t.afterOwnReason(w))
+	return w
 }
 
 // hold finds a wait within its limit, excused, or in breach.

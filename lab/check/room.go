@@ -39,6 +39,9 @@ type demand struct {
 // These are the limits of demands that were refused as "measuring" and as "queued".
 const unmeasured, queued = "unmeasured", "queued"
 
+// lowestLayers is the limit of a demand that asks whether a dead edge's viewer would have fitted at all.
+const lowestLayers = "lowest layers"
+
 // lately returns the span whose measurements can bear a refusal out.
 func (d demand) lately() record.Span {
 	return record.Span{From: d.To - newsDelay, To: d.To + record.Second}
@@ -115,6 +118,8 @@ func (t *trial) exhausted(edge, limit string, span record.Span) bool {
 		return t.pathFull(edge, span)
 	case "rush":
 		return t.rushed(edge, span)
+	case lowestLayers:
+		return t.fullAtLowestLayers(edge, span)
 	case queued:
 		return t.admittingAt(edge, span) || t.linkFull(edge, span) || t.pathFull(edge, span) || t.saturated(edge, span)
 	case unmeasured: // its audience is growing into the unknown, or its path was full so lately that it may still be

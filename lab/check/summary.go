@@ -75,7 +75,8 @@ type FaultResult struct {
 	FramesLost  int64         `json:"frames_lost"`  // summed over witnesses
 	WitnessNACK int64         `json:"witness_nack"` // packets that witnesses asked for
 
-	gaps []record.Millis
+	gaps     []record.Millis
+	silences []record.Millis // the same for audio, of those who had any
 }
 
 // Timeline holds what a report plots, second by second.
@@ -208,8 +209,11 @@ func (t *trial) faultResult(f record.Fault) FaultResult {
 			result.Moves++
 			longest = max(longest, search.Gap)
 		}
-		if onEdges && slices.ContainsFunc(v.Sessions[1:], func(s record.Session) bool { return !s.Migrated && window.Contains(s.Asked) }) {
+		if onEdges && askedDuring(v, record.Span{From: f.From, To: max(window.To, f.From+longest)}) {
 			result.asked++
+		}
+		if silence, hasAudio := longestSilence(v, window); hasAudio {
+			result.silences = append(result.silences, silence)
 		}
 		result.gaps = append(result.gaps, longest)
 	}

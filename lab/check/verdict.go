@@ -21,6 +21,7 @@ type Fleet struct {
 	Seats                  int  // on each edge; zero if unknown
 	EdgeCores              int  // given to each edge; zero if they share the machine
 	SharedCores            bool // all edges of a machine were given the same ones
+	Migrates               bool // the edges were told to back up each other's sessions
 	EdgeRate               int  // of each edge's link, in bit/s; zero if it has no known limit
 	// StatedPackets is the share of the packets of each edge's path that the edge was told it may use; zero if it was told nothing.
 	StatedPackets float64
@@ -103,7 +104,7 @@ func newPromises() []Promise {
 	}
 }
 
-// Excuse is one of the three reasons for which a late picture is not the server's doing.
+// Excuse is a reason for which a late picture breaks no promise.
 type Excuse string
 
 // The excuses.
@@ -111,6 +112,8 @@ const (
 	OwnLink    Excuse = "own-link"    // the viewer's link dropped set-up or repair packets that the wait depended on, or had just narrowed
 	SenderDown Excuse = "sender-down" // the sender was not sending
 	NoKeyframe Excuse = "no-keyframe" // the sender ignores requests and had sent no new keyframe
+	NoRoom     Excuse = "no-room"     // P5 only: the surviving edges had no room for the lowest layers
+	Uncovered  Excuse = "uncovered"   // P5 only: the client never asks again, and no backup covered its session
 )
 
 // Violation is one instance of a broken promise.
@@ -126,6 +129,10 @@ type trial struct {
 	admissions []record.Millis // in order
 	rushes     record.Series   // for each second, the most admissions in any 1 s that begins in it
 	promises   []Promise
+
+	// These are worked out at the first failover that is late.
+	roomAnswers map[roomQuestion]bool
+	lowestCost  float64
 }
 
 // Judge weighs a run's merged record against the promises and the thresholds.

@@ -18,6 +18,8 @@ const (
 	maxRefusals = 32
 	// singleRefusals of a session are kept one by one, and later ones in runs.
 	singleRefusals = 16
+	// The manual says that a datagram counts against --max-mbit with datagramHeaders more bytes, and as leastDatagram bytes at least.
+	datagramHeaders, leastDatagram = 48, 600
 	// longAgo stands for a moment that has not happened in this run.
 	longAgo = -record.Never
 )
@@ -50,7 +52,7 @@ type Viewer struct {
 func newViewer(now time.Time, p Profile, d *Recorder) *Viewer {
 	v := &Viewer{
 		linkDelay: p.LinkDelay, condensed: p.Condensed, recorder: d, group: d.tally.Group(p.Group),
-		account:  record.Viewer{ID: p.ID, Group: p.Group, Witness: p.Witness, LinkRate: p.LinkRate, LinkVaries: p.LinkVaries},
+		account:  record.Viewer{ID: p.ID, Group: p.Group, Witness: p.Witness, LinkRate: p.LinkRate, LinkVaries: p.LinkVaries, TCP: p.OverTCP, NeverAsks: p.NeverAsks},
 		pictures: make([]picture, len(p.Streams)), lastFrame: longAgo, lastNACK: longAgo,
 	}
 	v.account.From = v.clock(now)
@@ -122,6 +124,11 @@ func (v *Viewer) Admitted(now time.Time, edge string, notLive []string) (session
 	return session
 }
 
+// BackedUp notes the backups that the answer lists for the latest session.
+func (v *Viewer) BackedUp(now time.Time, backups []string) {
+	v.update(now, func(record.Millis) { v.session().Backups = backups })
+}
+
 // Migrated notes that the viewer's session has gone on at another edge. That is judged as a new session, whose number it returns.
 func (v *Viewer) Migrated(now time.Time, edge string) (session int) {
 	v.update(now, func(at record.Millis) {
@@ -133,9 +140,9 @@ func (v *Viewer) Migrated(now time.Time, edge string) (session int) {
 
 // Carried notes a datagram of the given payload size that an edge sent to the viewer, whether or not the viewer's link lost it.
 func (v *Viewer) Carried(now time.Time, edge string, size int) {
-	// This is how the manual says that a datagram counts against --max-mbit.
-	const headers, leastSize = 48, 600
-	v.update(now, func(at record.Millis) { v.recorder.tally.Traffic.Add(edge, at, int64(max(size+headers, leastSize))) })
+	v.update(now, func(at record.Millis) {
+		v.recorder.tally.Traffic.Add(edge, at, int64(max(size+datagramHeaders, leastDatagram)))
+	})
 }
 
 // playing returns the number of the latest session that the viewer was admitted to.

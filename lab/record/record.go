@@ -104,6 +104,8 @@ type Fault struct {
 	Effect Effect   `json:"effect"`
 	Nodes  []string `json:"nodes,omitempty"` // empty if the lab does not know which were hit
 	Count  int      `json:"count,omitempty"` // how many nodes were hit
+	// EndsProcess says that the nodes lost their memory, which a pause or a cut leaves them.
+	EndsProcess bool `json:"ends_process,omitempty"`
 	// Stream is the one whose sender was hit; empty is all.
 	Stream string `json:"stream,omitempty"`
 	// Group names viewers whose links it narrowed to Rate bit/s.

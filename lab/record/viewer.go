@@ -11,6 +11,8 @@ type Viewer struct {
 	Witness    bool      `json:"witness,omitempty"`
 	LinkRate   int       `json:"link_rate,omitempty"`   // bit/s; zero is unlimited
 	LinkVaries bool      `json:"link_varies,omitempty"` // LinkRate is then its slowest
+	TCP        bool      `json:"tcp,omitempty"`         // its sessions are on TCP
+	NeverAsks  bool      `json:"never_asks,omitempty"`  // once it has had a session, it makes no more requests
 	Sessions   []Session `json:"sessions"`
 	Lines      []Line    `json:"lines"`
 	Reasons    []Reason  `json:"reasons,omitempty"`
@@ -32,6 +34,8 @@ type Session struct {
 	NotLive   []string  `json:"not_live,omitempty"` // streams that the answer said were not live
 	Refusals  []Refusal `json:"refusals,omitempty"`
 	Error     string    `json:"error,omitempty"` // the last failure that came without a reason
+	// Backups are the edges that the answer listed to take the session over, and that it has not yet reached or passed.
+	Backups []string `json:"backups,omitempty"`
 	// Migrated says that the session before went on at this edge, with no request.
 	Migrated bool `json:"migrated,omitempty"`
 	// Gap is the longest that any picture stood still at the move to this session.
@@ -67,6 +71,9 @@ type Line struct {
 	Gaps []Stall `json:"gaps,omitempty"`
 	// Late are the times that the picture ran more than a second behind live.
 	Late []Stall `json:"late,omitempty"`
+	// HasAudio says that audio came, and Silences are the times that it then stopped.
+	HasAudio bool    `json:"has_audio,omitempty"`
+	Silences []Stall `json:"silences,omitempty"`
 	// Settled counts verified frames by layer, apart from those soon after a join or a move.
 	Settled [MaxLayers]int32 `json:"settled"`
 	// Moved is how long a witness's picture moved, and Heard for how much of that sound came too.
@@ -103,6 +110,7 @@ const (
 	Foreign     FlawKind = "foreign"
 	Repeat      FlawKind = "repeat"
 	Reorder     FlawKind = "reorder"
+	ReusedIndex FlawKind = "reused-index" // two different packets had one key and index
 )
 
 // Flaw is a frame that should not have been delivered.

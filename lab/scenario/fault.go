@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -132,6 +133,7 @@ func (f *Fault) Name(nodes string) string {
 // Entry begins the fault's entry in a record, given the role of its nodes and the words for them.
 func (f *Fault) Entry(role Role, nodes string) record.Fault {
 	entry := record.Fault{Name: f.Name(nodes), Effect: f.effect(role), Stream: f.Stream}
+	entry.EndsProcess = slices.Contains([]Action{Kill, Restart, CrashLoop, Drain, Terminate, RollingRestart}, f.Do)
 	if f.Do == DegradeViewers {
 		entry.Group, entry.Rate = f.Group, int(f.Link.Rate)
 	}

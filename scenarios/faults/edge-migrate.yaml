@@ -21,4 +21,5 @@ faults:
 
 thresholds:
   edge_gap_p99: 1s
+  edge_audio_gap_p99: 500ms
   asked_again: 1%
