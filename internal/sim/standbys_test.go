@@ -31,6 +31,23 @@ func twinLeaves(w *world) {
 	}
 }
 
+// twinsLoseTheirVoters kills an origin and then the viewers' edges, so that for a while only one of three voters is alive.
+// Viewers who fail over then depend on periodic keyframes, and no two requests may meet as the voters return.
+func twinsLoseTheirVoters(w *world) {
+	w.startTwins(2, between(w, 200*time.Millisecond, 250*time.Millisecond))
+	w.layout.group = groupLength
+	w.kill(oneOf(w, w.origins...))
+	time.Sleep(10 * time.Second)
+	crowd := w.seat(2, 1)
+	for range 3 {
+		time.Sleep(between(w, 3*time.Second, 8*time.Second))
+		began, restart := now(), w.kill(w.edge(crowd[0].edgeAt(now())))
+		time.Sleep(resumeWithin + time.Second)
+		w.keepPicture(crowd, since(began), resumeWithin)
+		restart()
+	}
+}
+
 // twinsOriginFails has the origin on air fail in a fleet that is seconds old, while viewers keep asking for keyframes.
 func twinsOriginFails(w *world) {
 	w.startTwins(2, between(w, 5*time.Millisecond, 60*time.Millisecond))
@@ -82,6 +99,7 @@ func randomElections(w *world) {
 func init() {
 	schedules["random-elections"] = schedule{randomElections, 40}
 	schedules["twin-leaves"] = schedule{twinLeaves, 20}
+	schedules["twins-lose-their-voters"] = schedule{twinsLoseTheirVoters, 20}
 	schedules["twins-origin-fails"] = schedule{twinsOriginFails, 40}
 	schedules["twins-path-holds"] = schedule{twinsPathHolds, 20}
 }
