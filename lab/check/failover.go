@@ -134,9 +134,10 @@ func askedDuring(v *record.Viewer, span record.Span) bool {
 }
 
 // longestSilence returns the longest gap in the viewer's audio that overlaps a span, and whether it has had any audio.
+// A wait for its first audio counts from the start of the span.
 func longestSilence(v *record.Viewer, span record.Span) (longest record.Millis, hasAudio bool) {
 	for _, line := range v.Lines {
-		hasAudio = hasAudio || line.HasAudio
+		longest, hasAudio = max(longest, line.FirstAudio-span.From), hasAudio || line.FirstAudio != 0
 		for _, silence := range line.Silences {
 			if silence.Overlaps(span) {
 				longest = max(longest, silence.Length())

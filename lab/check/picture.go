@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -73,14 +74,15 @@ func (v *Viewer) Audio(now time.Time, line int, payload []byte) {
 		truth, err := p.reader.Audio(payload)
 		if v.admit(at, line, &p.audio, truth, err) {
 			v.noteSilence(at, line)
-			p.heard, v.account.Lines[line].HasAudio = at, true
+			account := &v.account.Lines[line]
+			p.heard, account.FirstAudio = at, cmp.Or(account.FirstAudio, at)
 		}
 	})
 }
 
 // noteSilence records the time since a line's last audio, if that is long.
 func (v *Viewer) noteSilence(at record.Millis, line int) {
-	if account, heard := &v.account.Lines[line], v.pictures[line].heard; account.HasAudio && at-heard >= shortestSilence {
+	if account, heard := &v.account.Lines[line], v.pictures[line].heard; account.FirstAudio != 0 && at-heard >= shortestSilence {
 		keep(&account.Silences, record.Stall{Span: record.Span{From: heard, To: at}})
 	}
 }

@@ -71,9 +71,9 @@ type Line struct {
 	Gaps []Stall `json:"gaps,omitempty"`
 	// Late are the times that the picture ran more than a second behind live.
 	Late []Stall `json:"late,omitempty"`
-	// HasAudio says that audio came, and Silences are the times that it then stopped.
-	HasAudio bool    `json:"has_audio,omitempty"`
-	Silences []Stall `json:"silences,omitempty"`
+	// FirstAudio is when audio first came, or zero if none did. Silences are the times that it then stopped.
+	FirstAudio Millis  `json:"first_audio,omitempty"`
+	Silences   []Stall `json:"silences,omitempty"`
 	// Settled counts verified frames by layer, apart from those soon after a join or a move.
 	Settled [MaxLayers]int32 `json:"settled"`
 	// Moved is how long a witness's picture moved, and Heard for how much of that sound came too.
