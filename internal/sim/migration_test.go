@@ -76,6 +76,11 @@ func (w *world) expectGaps(crowd audience, began, video, audio time.Duration) {
 }
 
 func (w *world) expectMigrations(crowd audience, began time.Duration, count int) {
+	tapped := map[netip.Addr]int{}
+	for space, used := range w.nonces {
+		tapped[space.viewer.Addr()] = max(tapped[space.viewer.Addr()], len(used.latest))
+	}
+	w.expect(crowd, 0, "the tap on indexes has not seen each of its edges", func(v *watcher) bool { return tapped[v.machine.Addr()] != 1+len(v.migrations) })
 	w.expect(crowd, 0, fmt.Sprint("did not migrate ", count, " times"), func(v *watcher) bool { return len(v.migrations) != count })
 	w.expect(crowd, 0, "asked again", func(v *watcher) bool { return v.offersIn(since(began)) > 0 })
 }

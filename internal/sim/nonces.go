@@ -70,9 +70,9 @@ func (n nonces) reused(from netip.Addr, to netip.AddrPort, datagram []byte) bool
 
 // tapNonces fails the run if an edge ever uses a key and index twice.
 func (w *world) tapNonces() {
-	seen := nonces{}
+	w.nonces = nonces{}
 	w.network.Tap = func(from, to netip.AddrPort, datagram []byte) {
-		if from.Port() == mediaPort && w.watching[to.Addr()] && seen.reused(from.Addr(), to, datagram) {
+		if from.Port() == mediaPort && w.watching[to.Addr()] && w.nonces.reused(from.Addr(), to, datagram) {
 			w.failf("%v used a key and index for a second packet to %v, at %v", from, to, now())
 		}
 	}

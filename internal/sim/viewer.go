@@ -110,6 +110,7 @@ func (v *watcher) begin() {
 		path.Loss, config.Tap = 0, v.tap
 	}
 	v.machine = w.newClient(path)
+	w.watching[v.machine.Addr()] = true
 	v.signaller = dial.Signaller{Client: httpClient(v.machine)}
 	v.core = viewer.New(config, v, v)
 	v.do(func(mono.Time) {})

@@ -34,7 +34,8 @@ type world struct {
 	frontDoors             []*server
 	sender                 *sender
 	viewers                audience
-	clients                uint32              // how many addresses they have been given
+	clients                uint32 // how many addresses they have been given
+	nonces                 nonces
 	watching               map[netip.Addr]bool // the viewers' addresses
 	randomElections        bool                // each node draws its own, so only P1 to P3 are judged
 	migrate                bool                // every schedule runs with --migrate
