@@ -42,8 +42,8 @@ type Config struct {
 	MaxMbit      int `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. Once the mean passes 78% of it, or 82% with --no-door, the edge lowers layers and then refuses."`
 	MaxPackets   int `help:"The packets a second that an edge's link carries, both ways together. It is filled as for --max-mbit."`
 	Shards       int `help:"Goroutines that carry media (default: one per core)."`
-	// Migrate lets any client play on when its edge dies or drains. It is off because the lab and the overload schedules have yet to pass
-	// with it. Turn it on where stock players watch and edges have room to spare (journal/migration.md).
+	// Migrate lets any client play on when its edge dies or drains. It is off because it costs full edges too much, and
+	// two nodes that fail together can stop a third's viewers. Turn it on where stock players watch and edges have room to spare (journal/migration.md).
 	Migrate     bool     `negatable:"" help:"Give each viewer's session two backup edges, which take it over if this edge fails or drains. It needs three nodes, and this flag on the other edges too."`
 	Unsegmented bool     `help:"Send to viewers packet by packet, at several times the CPU cost: for a network card that mishandles segmented sends."`
 	Public      bool     `help:"Let anyone watch at this front door, without a token."`
