@@ -54,6 +54,8 @@ A profile on a heavily loaded machine, at 400 viewers for each edge, put it at 6
 | Standbys' keepalives | 0.4% |
 | The comparison on the send path | 0.04% |
 
+In the simulation, 1,000 seeds of `migrate-chaos`, in which faults of all nodes overlap, kept P1 to P3 and used no index twice.
+
 ## Wrong guesses
 
 | Guess | What happened | Now |
@@ -66,6 +68,8 @@ A profile on a heavily loaded machine, at 400 viewers for each edge, put it at 6
 | A backup should always claim at once | With too little room, a pause of 0.6 s ended sessions: 56 of 250 `hiccup` seeds failed | Such a backup waits 500 ms more: 0 of 30 |
 | Skipping to the next keyframe is never worse than asking again | With groups of 10 s and a sender that ignores requests, a keyframe in the lease's last 400 ms was lost: 20 of 20 `move-while-catching-up` seeds | Our clients' sessions are then ended, and they ask again: 0 of 20 |
 | Time alone orders two edges' frames | A drain to a split's trailing side repeated frames | In another publication, the cursor skips the sender's trail |
+| An owner that wins the pact learns of it | With only the packets towards it lost, it won and never knew, and later ended the sessions: 12 of 12 stock viewers had no video for good | It first makes sure that it hears the arbiter. Audio can then stop for 0.6 s |
+| A drained viewer can begin on the lowest layer, like any that moves | That costs a group of low quality, and one seed in 20 froze for 280 ms | A hand-over passes the link's measured rate on: 0 of 50 |
 | Passing runs show that the tap on indexes works | It had no viewer's address, and saw nothing. Removing the jump on purpose showed that | Removing the jump of RTP or of SRTCP fails both seeds tried, and the schedules require that the tap has seen each edge |
 
 ## What is left
@@ -82,7 +86,6 @@ After that:
 
 - **A rolling restart ends stock clients' sessions** ([the bug](bugs/rolling-restart-uses-up-backups.md)).
 - Evening out still ends sessions, and leaves migrated stock clients where they are. `viewer.planMigration` would do it, once a backup's reply says whether it has room for higher layers.
-- A migrated viewer begins on the lowest layer for a group, also in a drain. Pass the link's measured rate in `backup.State`.
 - A migration's keyframe request can wait 2.25 s behind one that only freshened the cache for joiners. Slow slides were not tried.
 - Chromium's join waits about 50 ms for each backup's address. Nothing was tried to cut that.
 - A backup is chosen without regard to its room, and one without room does not pass the session to the next.

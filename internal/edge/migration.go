@@ -28,6 +28,7 @@ type migration struct {
 	cover       backup.Cover
 	description *backup.Description // from the viewer's admission until its backups are introduced
 	renewed     *signal.Holder      // nil until its token is renewed
+	capacity    float64             // of its link, as an edge that handed it over had measured that
 	ownedAt     mono.Time           // when the edge last had the right to send
 	reachedAt   mono.Time           // when the viewer last owed no acknowledgement
 	unreached   bool                // that has been counted against the edge's reach
@@ -76,7 +77,7 @@ func (e *Edge) Renew(session string, holder signal.Holder, ending bool) {
 // State implements backup.Session.
 func (v *viewer) State(withSecrets bool) backup.State {
 	conn := v.receiver.conn
-	state := backup.State{Reports: conn.Counts().Reports, Numbered: v.account.Numbered(), Choice: v.choice, Renewed: v.migration.renewed}
+	state := backup.State{Reports: conn.Counts().Reports, Numbered: v.account.Numbered(), Capacity: v.link.Capacity(), Choice: v.choice, Renewed: v.migration.renewed}
 	if withSecrets {
 		if secrets, err := conn.Secrets(); err == nil { // without them, the backup says why it cannot take over
 			state.Secrets = &secrets
@@ -132,13 +133,13 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 }
 
 // waitsInVain reports whether a viewer has not migrated, long after this edge lost both its backup and its arbiter.
-// If the edge still has a feed, those two are probably gone for good, and only a new session can help.
+// If the edge has had a feed all that time, those two are probably gone for good, and only a new session can help.
 func (v *viewer) waitsInVain(now mono.Time, conn *transport.Conn) bool {
 	m := &v.migration
-	if conn.Late() > lease.Term { // what a paused process hears on waking is old
+	if !v.fedWithin(now, starvedAfter) || conn.Late() > lease.Term { // what a paused process hears on waking is old
 		m.ownedAt = now
 	}
-	return conn.Heard().Sub(m.ownedAt) > longestLeaseWait && v.fedWithin(now, starvedAfter)
+	return conn.Heard().Sub(m.ownedAt) > longestLeaseWait
 }
 
 // failsViewer reports whether the edge has lost its feed, or reaches neither this viewer nor any other.

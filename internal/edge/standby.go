@@ -107,6 +107,9 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	v.session, v.choice, v.serial = s.Session, m.Choice, e.serials.next()
 	v.eager = true // its handshake is long over
 	v.migration.cover.Inherit(m)
+	if m.HandedOver { // after a failure, all begin at once, and so on the lowest layers
+		v.migration.capacity = m.Capacity
+	}
 	v.migration.renewed = m.Renewed
 	v.account.Continue(m.Numbered + lease.Jump)
 	for i, was := range m.Streams {

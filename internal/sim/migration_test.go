@@ -8,11 +8,14 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"spillway.example/spillway/internal/edge/lease"
 )
 
 func init() {
 	schedules["migrate-owner-fails"] = schedule{migrateOwnerFails, 40}
 	schedules["migrate-owner-is-cut"] = schedule{migrateOwnerIsCut, 20}
+	schedules["migrate-owner-is-deaf"] = schedule{migrateOwnerIsDeaf, 10}
 	schedules["migrate-helper-fails"] = schedule{migrateHelperFails, 20}
 	schedules["migrate-twice"] = schedule{migrateTwice, 20}
 	schedules["migrate-drain"] = schedule{migrateDrain, 20}
@@ -120,6 +123,20 @@ func migrateOwnerIsCut(w *world) {
 	time.Sleep(12 * time.Second)
 	w.expectGaps(own, began, resumeWithin, resumeWithin)
 	w.expectGaps(others, began, bystanderGap, bystanderGap)
+}
+
+// migrateOwnerIsDeaf loses what other nodes send to an edge, but not what it sends. One more renewal then gets through, which adds to the gap.
+func migrateOwnerIsDeaf(w *world) {
+	w.startMigrating(between(w, 2, 4))
+	crowd := w.seatMixed(12)
+	edge, began := w.edge(crowd[0].edgeAt(now())), now()
+	own, _ := crowd.split(edge)
+	heal := w.cut(edge, fromNodes)
+	time.Sleep(between(w, time.Second, 4*time.Second))
+	heal()
+	time.Sleep(5 * time.Second)
+	w.expectMigrations(own, began, 1)
+	w.expectGaps(crowd, began, videoGap, audioGap+lease.RenewInterval)
 }
 
 // migrateHelperFails takes away a node that is only a backup or an arbiter to the viewers. They stay covered, as their own edge's death then shows.

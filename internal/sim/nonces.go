@@ -73,7 +73,7 @@ func (w *world) tapNonces() {
 	w.nonces = nonces{}
 	w.network.Tap = func(from, to netip.AddrPort, datagram []byte) {
 		if from.Port() == mediaPort && w.watching[to.Addr()] && w.nonces.reused(from.Addr(), to, datagram) {
-			w.failf("%v used a key and index for a second packet to %v, at %v", from, to, now())
+			w.failf("P1: %v used a key and index for a second packet to %v, at %v", from, to, now())
 		}
 	}
 }

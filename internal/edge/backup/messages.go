@@ -71,6 +71,7 @@ type State struct {
 	Numbered repair.Seq         // the latest transport-wide number
 	Choice   uint32             // the serial number of the viewer's latest choice of layers
 	Renewed  *signal.Holder     `codec:",omitempty"` // of the token that the session runs on, unless that is its offer's
+	Capacity float64            // of the viewer's link, in bit/s; zero if it is not known
 	Streams  []Stream
 }
 

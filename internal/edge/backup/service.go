@@ -143,7 +143,7 @@ func (s *Service) press(now, due mono.Time, c *claim, arbiter string, pact lease
 	go func() {
 		ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 		defer cancel()
-		winner, _ := s.config.Claim(ctx, arbiter, Claim{pact, s.self}) // an error is no verdict
+		winner := s.askArbiter(ctx, arbiter, pact)
 		defer s.kick()
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -151,6 +151,18 @@ func (s *Service) press(now, due mono.Time, c *claim, arbiter string, pact lease
 		decided(winner)
 	}()
 	return mono.Never
+}
+
+// askArbiter claims a pact, and returns the winner or zero. An owner first makes sure that it hears the arbiter.
+// One that could only send would otherwise win the pact, never learn it, and keep its backup from taking over.
+func (s *Service) askArbiter(ctx context.Context, arbiter string, pact lease.Pact) lease.Process {
+	if pact.Owner == s.self {
+		if _, err := s.config.Exchange(ctx, arbiter, Request{}); err != nil {
+			return 0
+		}
+	}
+	winner, _ := s.config.Claim(ctx, arbiter, Claim{pact, s.self}) // an error is no verdict
+	return winner
 }
 
 // Claim decides a pact as its arbiter, and returns the winner.

@@ -194,3 +194,9 @@ func rateOf(bytes int, d time.Duration) float64 { return float64(bytes) * 8e9 / 
 
 // bytesIn returns the bytes that rate moves in d.
 func bytesIn(d time.Duration, rate float64) float64 { return float64(d) * rate / 8e9 }
+
+// Capacity returns the link's measured rate, or zero.
+func (l *Link) Capacity() float64 { return l.capacity.rate }
+
+// Assume gives a new link the rate that another edge has measured, until it has a measurement of its own.
+func (l *Link) Assume(rate float64) { l.capacity.rate = rate }
