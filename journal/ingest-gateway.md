@@ -28,7 +28,7 @@ Video goes to the ladder as IVF, which has a length for each picture and takes a
 **Both sessions have one priority.** At first they had 2 and 1, as the manual advises for other senders. Chromium then concealed 15 to 22% of the first seconds of an SRT feed in two runs of three.
 Both sessions were open before the first keyframe, so the likely cause is that the standby won the race, and the primary then took the stream back. That change back also follows every restart of the primary's origin.
 `apart` could not serve either, as it would keep a second gateway out of a fleet of two origins. The sessions now have labels and `apart-from=`, and the second opens after the first keyframe.
-Chromium then concealed 0.00% in all 24 periods of 5 s, in four runs. With a keyframe every second, an origin's death froze the video for 0.5 to 1.7 s.
+Chromium then concealed 0.00% in all 30 periods of 5 s, in five runs. A sixth, on three shared cores at a load average of 150, failed with 2.0%. With a keyframe every second, an origin's death froze the video for 0.5 to 1.7 s.
 
 **No `encoder=own`, and no `trail=` of its own.** The sessions share an encoder. They offer no PLI or FIR, so they need no permit. The gateway cannot see the delay before it, and passes on only a trail that the operator states.
 Offering no PLI first made the origin take the gateway for ffmpeg and report every 5 s, so that each session seemed dead after 400 ms. `a=spillway-heartbeat` asks for the usual reports.

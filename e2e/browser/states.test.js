@@ -94,7 +94,9 @@ test('a picture lets go of the lines that never brought it a frame', async (t) =
   await page.evaluate(`import('/assets/player/picture.js').then(({ Picture }) => {
     window.picture = new Picture('game');
     window.lines = Array.from({ length: 10 }, () => {
-      const line = { video: new RTCPeerConnection().addTransceiver('video').receiver, poll() {} };
+      if (picture.line) picture.line.closed = true; // as when its session is given up
+      const peer = new RTCPeerConnection();
+      const line = { video: peer.addTransceiver('video').receiver, audio: peer.addTransceiver('audio').receiver, poll() {}, silence() {} };
       picture.follow(performance.now(), line, false);
       if (picture.line !== line) throw new Error('it was not shown');
       return new WeakRef(line);
