@@ -153,7 +153,7 @@ func reservedDeaths(w *world) {
 	crowd := w.arrive(int(fits)*l.edges, 4*time.Second)
 	time.Sleep(between(w, 8*time.Second, 8*time.Second+groupLength))
 	seated := crowd.watchingAt(now())
-	if room := min(0.65*fits, cmp.Or(1.15*float64(l.seats), fits)) * float64(l.edges-l.reserveEdges); float64(len(seated)) < room {
+	if room := min(0.65*fits, cmp.Or(1.15*float64(l.seats), fits)) * float64(l.edges-l.reserveEdges); float64(len(seated)+l.edges) < room { // each edge rounds down
 		w.failf("too much is kept free: %d watch, and the edges that will be left carry %.0f", len(seated), room)
 	}
 	killed := now()

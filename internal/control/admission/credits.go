@@ -36,7 +36,7 @@ type Credits struct {
 	wasted    float64 // the part of that which admitted nobody
 	estimated bool    // the rate rests on an estimate of the path
 	filledAt  mono.Time
-	doors     map[string]mono.Time // when each last sent an offer
+	doors     map[string]*recentSum // the offers that each has lately sent
 }
 
 // SetRate sets the joins a second, or lifts the limit if that is zero. It must be called several times a second.
@@ -46,7 +46,7 @@ func (c *Credits) SetRate(now mono.Time, joins float64, estimated bool) {
 	c.fill(now)
 	c.rate, c.estimated = joins, estimated
 	idleAfter := c.pause() + signal.CreditLife
-	maps.DeleteFunc(c.doors, func(_ string, at mono.Time) bool { return now.Sub(at) > idleAfter })
+	maps.DeleteFunc(c.doors, func(_ string, offers *recentSum) bool { return now.Sub(offers.last) > idleAfter })
 }
 
 // ChargeOffer charges for a door's offer, once it has been answered.
@@ -54,9 +54,12 @@ func (c *Credits) ChargeOffer(now mono.Time, door string, granted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.fill(now); c.doors == nil {
-		c.doors = map[string]mono.Time{}
+		c.doors = map[string]*recentSum{}
 	}
-	if c.doors[door] = now; granted {
+	if c.doors[door] == nil {
+		c.doors[door] = new(recentSum)
+	}
+	if c.doors[door].add(now, 1); granted {
 		c.used++
 	} else if c.NoDoor {
 		c.waste(refusalCost)
@@ -86,6 +89,22 @@ func (c *Credits) Grant(now mono.Time) (credit signal.Credit) {
 		credit.Shortfall = signal.Estimate
 	} else if c.wasted > mostWasted*c.used {
 		credit.Shortfall = signal.Joins
+	}
+	return credit
+}
+
+// GrantTo is Grant for the reply to a door's offer. A door that sends more than its equal share is told that it will go on getting that,
+// since the others are leaving theirs unused.
+func (c *Credits) GrantTo(now mono.Time, door string) signal.Credit {
+	credit := c.Grant(now)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if own := c.doors[door]; own != nil && c.NoDoor && credit.Scarce {
+		all := 0.0
+		for _, offers := range c.doors {
+			all += offers.at(now)
+		}
+		credit.Rate = max(credit.Rate, c.rate*own.at(now)/all)
 	}
 	return credit
 }

@@ -161,6 +161,7 @@ func (d SessionService) watch(ctx context.Context, request signal.WatchRequest) 
 		d.Credits.ChargeOffer(mono.Now(), request.Door, err == nil)
 		return grant, err
 	})
+	reply.Load.Credit = d.Credits.GrantTo(mono.Now(), request.Door)
 	if err == nil {
 		granted = reply.Grant.Session
 		for _, wanted := range request.Streams {

@@ -83,6 +83,7 @@ func (f pacedFleet) door() func(Offer) *signal.Refusal {
 				}
 				e.ChargeOffer(mono.Now(), fmt.Sprintf("%p", pool), err == nil)
 			})
+			reply.Load.Credit = f[testkit.Must(strconv.Atoi(node))].GrantTo(mono.Now(), fmt.Sprintf("%p", pool))
 			return reply, err
 		}
 		_, _, err := pool.Place(context.Background(), offer)
@@ -152,6 +153,9 @@ func TestAQueuedViewerIsAdmittedAtAboutTheTimeThatItWasTold(t *testing.T) {
 	const edges, joins, crowd = 2, 50, 500
 	paced(t, edges, joins, func(t *testing.T, f pacedFleet) {
 		place := f.door()
+		for range 4 { // doors that have next to no offers
+			_ = f.door()(Offer{})
+		}
 		var queued, late atomic.Int64
 		flood(10*crowd, time.Second/10, func() {
 			if refusal := place(Offer{}); refusal != nil {
