@@ -51,7 +51,33 @@ The figures are from `internal/sim`. Each row is the step from the build before 
 | Not lending the reserve to higher layers, and counting on 90% of it: `reserved-deaths` | 11 of 30 fail | 1 of 24 |
 | Spending no scarce credit on a refusal that the door knows already: the same | 1 of 24 | 0 of 100 |
 
-RESULTS
+## Results
+
+In seeds 101 to 200 of `stated-crowd`, `stated-cold-crowd`, `stated-death`, `stated-spare` and `stated-door-fails`, which nothing had been tuned on, no seated viewer froze for over 1 s.
+Of those 500 seeds, one had a needless `unavailable`, and in one two viewers took 5.1 s to fail over. So did one viewer each in 2 of 100 seeds of `reserved-deaths`.
+There a door had taken an equal share of the joins while another left its share unused, and so gave turns that were too late. It is now told its share by use.
+
+The lab, on real processes, with one run each. The release had combined nodes and no flags.
+
+| Scenario | Most seated by the release | With doors apart and a stated path | First viewers who froze for over 1 s |
+|---|---|---|---|
+| `packets-10x` | 123 | 126 | 0 |
+| `bits-10x` | 80 | 86 | 0 |
+| `surge` | 631 | 681 and 640, in two runs | 0 |
+| `processor-10x` | not run | 208 | 0 |
+
+`stated-kill-one` failed twice and then passed, with a fix after each failure. First three viewers left a healthy edge, and the overdraft was halved from 10%. Then one froze, and 27 heard `unavailable` because a door took the restarted edge for silent.
+
+With the capacity overstated by 30%, in 20 seeds each. The release got the same `--max-mbit`, and has no flag for packets.
+
+| Viewers who froze | The release | Now |
+|---|---|---|
+| `stated-crowd` | 448 | 241 |
+| `stated-death` | 163 | 22 |
+
+Those are sums, and single seeds are worse: 168 froze in seed 13 of the first.
+
+With combined nodes and no flags, just before and after credits: `cold-flood` failed 18 and 20 seeds of 60, `tight-goodbyes` 4 and 5 of 12, and `collapse-movers` 11 and 3 of 12.
 
 ## Wrong guesses
 
@@ -69,4 +95,16 @@ The join queue no longer books the path: `BookPath`, `LimitPath`, `Lapse`, `Turn
 `overload/rush.go`, `shaper.go`, `MakeWay`, `Yield`, `Pause`, `PassOn` and `verdict.go` remain. They protect edges that have a front door or no stated path, which credits cannot do, and those must get no worse.
 We did not measure them one by one. `edge/line.go` now also holds offers behind [reservations](seat-reservations.md).
 
-LEFT
+## What is left
+
+1. **Viewers who fail over onto a path that is full of higher layers.** They wait for a keyframe to free the room, and about one seed in 100 of `stated-spare` has one or two who take just over 5 s.
+   The ledger refuses them at once, so they use up their six prompt offers and their pauses double. Holding such an offer at the door, or not counting a refusal with `wait_ms` against the client, should end that.
+2. **A machine that slows.** About 5% of the seeds of `core-slows` freeze one or two viewers ([full-core-or-link.md](bugs/full-core-or-link.md)).
+3. **One place where an offer waits.** There are still five: `intake`, `AwaitPassOn`, the door's wait for credit, `edge.line` and `admission.Queue`. If edges without a stated path gave credit by their processor,
+   `AwaitPassOn` and `verdict.go` could go.
+4. **One pressure level.** `shard.behind`, `lateFrom`, `Late`, `Overdue` and `longestWait` are unchanged. The guard has named states, but `path.judge` is still one function, and `edge.viewer` is not split.
+5. **The guard on a stated path.** Viewers whose own machine stalls can still make it set a limit, and viewers who fail over then hear `measuring`. That was seen in one run of four on a loaded machine.
+6. **Calls about sessions need no credit.** A crowd's goodbyes drop about 100 packets on a small path, and a flood of `DELETE` for made-up sessions would reach an edge.
+7. **A turn reserves nothing,** and a flood of offers makes the turns of others later than they need be. An offer that never connects does not get its credit back.
+8. **A small packet still counts as 600 bytes** when `--max-packets` is given too, which wastes bits on thin streams.
+9. **The largest fleet with credits on real processes** has had a few edges. The 1,000 edges are a model.
