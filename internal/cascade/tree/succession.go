@@ -32,20 +32,21 @@ type source struct {
 	sessionAt mono.Time // and this session's
 	trail     signal.Trail
 	skipped   time.Duration // the trail that it went on air with, which may be a measured one
+	restarted bool          // it went on air as a restart of the last sender, without the default trail
 	opening   int64         // the digest of this session's first sample
 }
 
 func sourceOf(at mono.Time, s wire.Source) source {
 	return source{
 		sender: s.Sender, number: s.Number, priority: s.Priority, senderAt: at.Add(-s.SenderAge), sessionAt: at.Add(-s.SessionAge),
-		trail: s.Trail, skipped: s.Skipped, opening: s.Opening,
+		trail: s.Trail, skipped: s.Skipped, restarted: s.Restarted, opening: s.Opening,
 	}
 }
 
 func (s source) told(now mono.Time) wire.Source {
 	return wire.Source{
 		Sender: s.sender, Number: s.number, Priority: s.priority, SenderAge: now.Sub(s.senderAt), SessionAge: now.Sub(s.sessionAt),
-		Trail: s.trail, Skipped: s.skipped, Opening: s.opening,
+		Trail: s.trail, Skipped: s.skipped, Restarted: s.restarted, Opening: s.opening,
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/trail"
 	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/origin/keyframe"
 )
@@ -211,6 +212,7 @@ func (p *Publication) takeOver(now mono.Time, wall time.Time) {
 	}
 	p.meter.Settle(p.reference())
 	p.source.opening, p.source.skipped = p.sampler.Opening, p.trail
+	p.source.restarted = p.source.restarts(r.air.source, r.lastFrameAt(now))
 	key := p.held[0]
 	start := max(media.Position(wall.UnixMicro()*9/100)-media.Ticks(now.Sub(key.arrived)), media.Second)
 	if r.position > 0 {
@@ -249,11 +251,20 @@ func (s *shown) fit(f *feed, offer *wire.Offer, frameAt mono.Time, doubt time.Du
 		return
 	}
 	slack := doubt + max(f.source.trailBehind(s.source, s.by), f.source.skipped)
-	f.named.Concurrent, f.named.Lead = f.source.sessionAt.Add(doubt+unknownLag) < s.by.Add(-doubt), offer.Lead
+	lead, restarted := offer.Lead, f.source.restarted
 	if s.publication != offer.Follows {
-		f.named.Lead = offer.Position + media.Ticks(s.by.Sub(frameAt)+slack+offer.Lag) - s.position
+		lead, restarted = offer.Position+media.Ticks(s.by.Sub(frameAt)+slack+offer.Lag)-s.position, f.source.restarts(s.source, s.by)
+	}
+	f.named.Concurrent, f.named.Lead = f.source.sessionAt.Add(doubt+unknownLag) < s.by.Add(-doubt), lead
+	// A sender counts as a restart only if the last one had stopped. Any edge or viewer that has had more of the last one,
+	// as beyond a split, knows that there are two encoders, and must skip the trail.
+	if restarted {
+		f.named.Lead += media.Ticks(signal.DefaultTrail)
+	}
+	if f.named.Concurrent {
+		lead = f.named.Lead
 	}
 	if f.source.sessionAt.Add(-slack) <= s.by {
-		f.floor += max(f.named.Lead, 0)
+		f.floor += max(lead, 0)
 	}
 }

@@ -118,6 +118,7 @@ type Source struct {
 	SessionAge time.Duration // since this session's
 	Trail      signal.Trail
 	Skipped    time.Duration // the trail that it went on air with
+	Restarted  bool          // its origin took it for the last sender, started again, and so skipped no default trail
 	Opening    int64         // the digest of this session's first sample
 }
 
@@ -127,7 +128,7 @@ func (s *Source) code(c *coder, epoch Epoch) {
 	number(c, &s.Priority)
 	c.age(&s.SenderAge)
 	c.age(&s.SessionAge)
-	c.flags(&s.Trail.Stated)
+	c.flags(&s.Trail.Stated, &s.Restarted)
 	c.age(&s.Trail.Length)
 	c.age(&s.Skipped)
 	number(c, &s.Opening)

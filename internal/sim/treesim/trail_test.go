@@ -222,3 +222,36 @@ func healWithin(t *testing.T, limit time.Duration) {
 		w.requireStates(both[0], both[1])
 	})
 }
+
+// The newer sender's origin has lost the older one, so it takes the newer for a restart. Viewers come to it by a move or by the heal.
+func TestAnEncoderThatStartsBeyondACutIsNoRestartForThoseWhoHadTheOther(t *testing.T) {
+	eachSeed(t, 30, func(w *world) {
+		w.build(shape{origins: 2, edges: 2})
+		w.run(time.Second)
+		rank := pick(w, []signal.Rank{plain, backup})
+		both := w.connect(stockEncoder, rank, rank)
+		for i, s := range both {
+			s.unstated, s.stock, s.encoder, s.chunks = true, true, new(encoder), 1+i
+		}
+		older, newer := both[0], both[1]
+		newer.dialAt, newer.behind = mono.Never, signal.DefaultTrail-w.upTo(signal.DefaultTrail/2)
+		w.addViewers()
+		w.run(5 * time.Second)
+		w.separate()
+		// Any sooner, and its own side could not tell it from a restart. The manual requires a priority or a trail for that.
+		newer.dialAt = w.now.Add(newer.behind + w.upTo(10*time.Second))
+		w.every(10*time.Millisecond, func() { older.dialAt = mono.Never })
+		w.run(newer.dialAt.Sub(w.now) + 4*time.Second + w.upTo(6*time.Second))
+		if w.seed%2 == 0 {
+			for _, v := range w.viewers {
+				v.join(w.edges[1-slices.Index(w.edges, v.edge)])
+			}
+			w.run(6 * time.Second)
+		}
+		for _, edge := range w.edges {
+			w.impairAll(edge, link.Settings{})
+		}
+		w.run(8 * time.Second)
+		w.requireFlow(2*time.Second, 200*time.Millisecond)
+	})
+}
