@@ -200,13 +200,12 @@ func (c *Cursor) openingKey(now mono.Time, layer *Track, seen media.Position) *F
 	if key == nil || seen == beginning {
 		return key
 	}
+	candidates := []*Frame{nil, layer.firstKeyAfter(max(seen+c.openingSkip(now, key), key.Position-handOverLead)), key}
 	if c.migrated != nil && !c.begun { // a planned migration has stopped just before the first
-		if first := layer.firstKeyAfter(max(seen, key.Position-handOverLead)); first != nil && first.Position.After(seen+c.openingSkip(now, first)) {
-			return first
-		}
+		candidates[0] = layer.firstKeyAfter(max(seen, key.Position-handOverLead))
 	}
-	for _, key := range [...]*Frame{layer.firstKeyAfter(max(seen+c.openingSkip(now, key), key.Position-handOverLead)), key} {
-		if key != nil && key.Position.After(seen+c.openingSkip(now, key)) {
+	for _, key := range candidates {
+		if key != nil && key.Position.After(seen+c.openingSkip(now, key)) && (!c.nameless() || key.originAt() > c.came) {
 			return key
 		}
 	}

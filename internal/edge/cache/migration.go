@@ -46,9 +46,8 @@ func (c *Cursor) Place(audio *AudioCursor) Place {
 
 // StopAtKeyframe ends the cursor just before the next keyframe that it would take, or at once if it has no video.
 func (c *Cursor) StopAtKeyframe() {
-	if c.handOver, c.stopsAtKey = beginning, true; c.publication == nil || !c.begun {
-		c.stop = beginning
-	}
+	c.HandOver()
+	c.handOver, c.stopsAtKey = beginning, true
 }
 
 // MigratedCursor returns a cursor that goes on from another edge's, which sends nothing from the given time on.
@@ -64,32 +63,12 @@ func MigratedCursor(stoppedAt mono.Time, store *Store, id media.StreamID, place 
 	return c
 }
 
-// placeMigrated places a cursor in the very publication that the last edge followed, and reports whether it could.
-// In any other, the cursor is placed like that of a viewer who has asked again.
-func (c *Cursor) placeMigrated() bool {
-	p, place := c.publication, c.migrated
-	if place == nil || p == nil || p.LiveAt() == 0 || place.Name == 0 || place.Name != p.name || cmp.Or(place.Seen.Name, p.name) != p.name {
-		return false
-	}
-	exactVideo, exactAudio := place.Seen.Name == p.name, place.Heard.Name == p.name
-	if timed := !exactVideo || !exactAudio && p.Audio().newest.Load() != nil; timed && mono.Time(p.sureAt.Load()) < c.came {
-		return false // this edge may not yet have all that the last one had
-	}
-	after := c.unshift()
-	c.position, c.resumed, c.unplaced = after, max(after, p.Audio().lastBefore(c.came)), false
-	if exactAudio {
-		c.resumed = c.locate(place.Heard.Timestamp, media.Opus, p.newestPosition()) + audioRounding
-	}
-	if !exactVideo {
-		for _, layer := range p.Layers() {
-			c.position = max(c.position, layer.lastBefore(c.came))
-		}
-	}
-	return true
+// continues reports whether the cursor has migrated into the very publication that the last edge was sending.
+// In any other, it is placed like that of a viewer who has asked again.
+func (c *Cursor) continues() bool {
+	place, name := c.migrated, c.publication.name
+	return place != nil && name != 0 && place.Name == name && cmp.Or(place.Seen.Name, name) == name
 }
-
-// audioRounding is the most that a position loses on its way through a 48 kHz timestamp.
-const audioRounding = 4
 
 // backupsApart is the most by which one edge's backups differ on when it stopped: a renewal's interval, and some jitter.
 // A keyframe that one asked for sooner would come too early for another, whose viewers would wait 2 s for the next.
@@ -112,17 +91,17 @@ func (c *Cursor) MissedKeyframe() bool {
 }
 
 // lastBefore returns a position that covers every frame which the origin may have had before a given time.
-func (t *Track) lastBefore(at mono.Time) media.Position {
+func lastBefore(at mono.Time, tracks ...*Track) media.Position {
 	last := beginning
-	for number := t.end.Load() - 1; number >= 0; number-- {
-		f := t.at(number)
-		if f == nil {
-			break
+	for _, t := range tracks {
+		covered := beginning
+		for f := t.newest.Load(); f != nil; f = t.at(f.number - 1) {
+			if covered = f.Position; f.originAt().Add(-f.Doubt) < at {
+				break
+			}
+			covered -= media.SameInstant + 1
 		}
-		if f.arrived.Add(-f.Age-f.Doubt) < at {
-			return f.Position
-		}
-		last = f.Position - media.SameInstant - 1
+		last = max(last, covered)
 	}
 	return last
 }

@@ -18,6 +18,8 @@ const (
 	// A timestamp further ahead is from a timeline that was lost. That viewer's stamps are shifted past it, by a whole
 	// number of shiftSteps (12 minutes), so that any later edge can tell the shift from the timestamp alone.
 	shiftStep media.Position = 1 << 26
+	// audioRounding is the most that a position loses on its way through a 48 kHz timestamp.
+	audioRounding = 4
 )
 
 // resumption is how a viewer's timestamps carry on from its last session.
@@ -43,38 +45,46 @@ func (c *Cursor) Recall(seen, heard media.Sighting) {
 
 // placed puts a mover on the timeline if it can, and reports whether that is done. It takes a frame that the origin has
 // had since the mover came. A publication without one may be dead, and older than what the viewer has seen, whatever its positions.
+// Only a session that was handed over within one publication needs no such frame.
 func (c *Cursor) placed() bool {
-	if !c.unplaced || c.placeMigrated() {
-		return true
-	}
 	p := c.publication
-	if p == nil || mono.Time(p.sureAt.Load()) < c.came {
+	if !c.unplaced || p == nil || p.LiveAt() == 0 {
+		return !c.unplaced
+	}
+	sawThis, heardThis := c.seen.Name != 0 && c.seen.Name == p.name, c.heard.Name == p.name
+	if exact := c.continues() && sawThis && (heardThis || p.Audio().newest.Load() == nil); !exact && mono.Time(p.sureAt.Load()) < c.came {
 		return false
 	}
-	after, video, audio := c.unshift(), c.playedUpTo(c.seen, media.H264), c.playedUpTo(c.heard, media.Opus)
+	after, video, audio := c.unshift(sawThis), c.playedUpTo(c.seen, media.H264), c.playedUpTo(c.heard, media.Opus)
 	switch {
-	case c.seen.Name == 0 && c.heard.Name != 0:
+	case c.nameless(): // openingKey orders its video by time
+		audio = lastBefore(c.came, p.Audio())
+	case c.seen.Name == 0:
 		video = audio
 	case c.heard.Name == 0:
 		audio = video
 	}
-	if c.seen.Name != 0 && c.seen.Name == p.name {
-		for _, layer := range p.Layers() {
-			c.unseen[layer.slot] = after-layer.newest.Load().Position > maxLead
-		}
+	for _, layer := range p.Layers() {
+		c.unseen[layer.slot] = sawThis && !c.continues() && after-layer.newest.Load().Position > maxLead
 	}
 	c.position, c.resumed, c.unplaced = max(after, video), max(after, audio), false
+	if c.continues() && heardThis { // its audio may have been behind its video
+		c.resumed = audio
+	}
 	return true
 }
 
+// nameless reports whether the viewer has moved with a timestamp alone. That may be of another publication, so it begins at a keyframe that came after its request.
+func (r *resumption) nameless() bool { return r.after != nil && r.seen.Name == 0 && r.heard.Name == 0 }
+
 // unshift sets the viewer's shift, and returns the position of its timestamp.
-func (c *Cursor) unshift() media.Position {
+func (c *Cursor) unshift(sawThis bool) media.Position {
 	if c.after == nil {
 		return beginning
 	}
 	p := c.publication
 	limit := p.newestPosition() + maxLead
-	if began := mono.Time(p.began.Load()); began != 0 && c.came.Sub(began) > youngFor || c.seen.Name != 0 && c.seen.Name == p.name {
+	if began := mono.Time(p.began.Load()); began != 0 && c.came.Sub(began) > youngFor || sawThis {
 		limit += oldLead - maxLead
 	}
 	position := limit.Nearest(*c.after)
@@ -88,14 +98,18 @@ func (c *Cursor) unshift() media.Position {
 // A timestamp counts only in a publication that this edge has carried. Any other may be on the far side of a split, and only time orders the two.
 func (c *Cursor) playedUpTo(last media.Sighting, clock media.Codec) media.Position {
 	p := c.publication
-	hadAt := func(at mono.Time) media.Position {
-		sureAt := mono.Time(p.sureAt.Load()) // read first, so that a frame that arrives meanwhile can only raise the result
-		return p.newestPosition() - media.Ticks(sureAt.Sub(at))
+	switch continues := c.continues(); {
+	case last.Name == 0, continues && last.Name == p.name && clock != media.Opus:
+		return beginning // its after= says all that is known
+	case continues && last.Name == p.name:
+		return c.locate(last.Timestamp, clock, p.newestPosition()) + audioRounding
+	case continues && clock == media.Opus:
+		return lastBefore(c.came, p.Audio())
+	case continues:
+		return lastBefore(c.came, p.Layers()...)
 	}
-	if last.Name == 0 {
-		return hadAt(c.came)
-	}
-	byTime := hadAt(c.came.Add(time.Duration(p.lag.Load()) - last.Age))
+	sureAt := mono.Time(p.sureAt.Load()) // read first, so that a frame that arrives meanwhile can only raise the result
+	byTime := p.newestPosition() - media.Ticks(sureAt.Sub(c.came.Add(time.Duration(p.lag.Load())-last.Age)))
 	if last.Name == p.name {
 		return min(c.locate(last.Timestamp, clock, p.newestPosition()), byTime)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -124,5 +125,45 @@ func TestAPublicationWithNoFrameYetHasNoLiveStamp(t *testing.T) {
 	}
 	if s.run(1); w.StampAt(s.now) != w.stamp+media.Ticks(frameTime) {
 		t.Errorf("one frame after that at %d the reports are at %d", w.stamp, w.StampAt(s.now))
+	}
+}
+
+// moveWithoutNames has a viewer ask with after= alone, 600 ms after its last frame.
+func (s *show) moveWithoutNames() *watcher {
+	after := uint32(s.Publication(game).newestPosition())
+	s.run(30)
+	w := s.join(&after)
+	w.Recall(media.Sighting{}, media.Sighting{})
+	w.aim(0)
+	return w
+}
+
+// The layers' skew counts from the viewer's last frame, not from its request. Another viewer may have asked for the keyframe, and the next takes 2 s.
+func TestAMoverWithoutNamesAsksForAKeyframeAndGetsTheFirstAfterItsRequest(t *testing.T) {
+	for _, skew := range []media.Position{0, media.Second / 10, media.Second / 2} {
+		for before := range 30 {
+			s := newShow(t, aligned(100)...)
+			s.skew = skew
+			s.run(170 - before)
+			w := s.moveWithoutNames()
+			if w.look(); w.KeyframeRequest(s.now) == nil {
+				t.Fatalf("with a skew of %v it asked for no keyframe", skew.Duration())
+			}
+			if s.run(150, w); instant(w.frames[0]) != 200 {
+				t.Fatalf("with a skew of %v, and %d frames before frame 200, it began at %d", skew.Duration(), before, instant(w.frames[0]))
+			}
+		}
+	}
+}
+
+func TestAMoverWithoutNamesGetsAKeyframeThatCameDuringItsMove(t *testing.T) {
+	if testkit.ExpectFailure(t, "it began at frame 800") {
+		return
+	}
+	s := newShow(t, &layerPlan{period: 400})
+	s.run(380)
+	w := s.moveWithoutNames()
+	if s.run(400, w); instant(w.frames[0]) != 400 {
+		t.Errorf("it began at frame %d", instant(w.frames[0]))
 	}
 }

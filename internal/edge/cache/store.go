@@ -18,12 +18,25 @@ type Store struct {
 	histories []history                                       // the writer's; that of the stream which ended last is at the end
 }
 
-// Publication returns the stream's current publication, or nil.
-func (s *Store) Publication(id media.StreamID) *Publication {
+// current returns every stream's publication. The caller must not change it.
+func (s *Store) current() map[media.StreamID]*Publication {
 	if streams := s.streams.Load(); streams != nil {
-		return (*streams)[id]
+		return *streams
 	}
 	return nil
+}
+
+// Publication returns the stream's current publication, or nil.
+func (s *Store) Publication(id media.StreamID) *Publication { return s.current()[id] }
+
+// PacketRate returns the packets a second of all streams' tracks together.
+func (s *Store) PacketRate() (packets int) {
+	for _, p := range s.current() {
+		for i := range p.tracks {
+			packets += p.tracks[i].PacketRate()
+		}
+	}
+	return packets
 }
 
 // Begin starts a new publication of a stream, in place of any earlier one.
@@ -41,9 +54,7 @@ func (s *Store) Frame(now mono.Time, id media.StreamID, f *media.Frame) {
 
 func (s *Store) replace(id media.StreamID, begins bool) {
 	streams := map[media.StreamID]*Publication{}
-	if old := s.streams.Load(); old != nil {
-		maps.Copy(streams, *old)
-	}
+	maps.Copy(streams, s.current())
 	old := streams[id]
 	if old != nil {
 		s.remember(old)

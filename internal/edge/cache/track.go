@@ -44,6 +44,9 @@ type Frame struct {
 	delayed time.Duration // by the sender's uplink and the tiers above, beyond the quickest that a frame reaches the origin
 }
 
+// originAt returns when the origin had the frame, to within its Doubt.
+func (f *Frame) originAt() mono.Time { return f.arrived.Add(-f.Age) }
+
 // Track is one layer's recent frames, or the sound's.
 type Track struct {
 	slot     media.TrackID
@@ -108,7 +111,7 @@ func (t *Track) keyframeInSight() bool {
 
 // at returns a frame, or nil if it has not come or has gone.
 func (t *Track) at(number int64) *Frame {
-	if f := t.ring[number%maxFrames].Load(); f != nil && f.number == number {
+	if f := t.ring[uint64(number)%maxFrames].Load(); f != nil && f.number == number {
 		return f
 	}
 	return nil
@@ -116,16 +119,11 @@ func (t *Track) at(number int64) *Frame {
 
 // reaching returns the earliest frame that is not before a position, or nil.
 func (t *Track) reaching(p media.Position) *Frame {
-	return t.earliest(func(f *Frame) bool { return !p.After(f.Position) })
-}
-
-// earliest returns the frame from which on all meet a condition, or nil.
-func (t *Track) earliest(meets func(*Frame) bool) *Frame {
 	end := t.end.Load()
 	first := max(end-maxFrames, 0)
 	return t.at(first + int64(sort.Search(int(end-first), func(i int) bool {
 		f := t.at(first + int64(i))
-		return f != nil && meets(f)
+		return f != nil && !p.After(f.Position)
 	})))
 }
 
@@ -140,10 +138,7 @@ func (t *Track) keyAfter(p media.Position) *Frame {
 // firstKeyAfter returns the earliest keyframe that shows a later picture than p, or nil.
 func (t *Track) firstKeyAfter(p media.Position) *Frame {
 	key := t.keyAfter(p)
-	for f := key; f != nil && f.number > 0; {
-		if f = t.at(f.number - 1); f == nil || !f.Position.After(p) {
-			break
-		}
+	for f := key; f != nil && f.Position.After(p); f = t.at(f.number - 1) {
 		if f.Key {
 			key = f
 		}
