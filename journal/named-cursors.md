@@ -16,7 +16,7 @@ Names go only to offers with `a=spillway-names`. An offer gives back the name, t
 | An earlier one, within what this edge had of it | That timestamp, since the edge has put all later frames after it |
 | An earlier one, beyond that | That timestamp, plus the leads of the publications since |
 | Unknown | What the origin had at that frame's time, plus the sender's trail |
-| Missing | What the origin had at the request |
+| Missing | Its `after=`, and any keyframe that the origin had at the request |
 
 The timestamp in `seen=` is separate from `after=`, which lies half a second ahead in a drain. With one number, each takeover during a drain would look like a viewer that had seen more than the edge had.
 The age keeps a restarted fleet cheap: every name is unknown there, but the viewers have seen nothing for seconds.
@@ -60,4 +60,4 @@ Two publications have the same name once in 2^31.
 
 `BenchmarkATickOfTheMix` (3 casters, 50 ms; a viewer without names) took a median of 1,939 ns (1,794 to 2,105) against the last release's 1,855 (1,781 to 1,984), in five alternating runs. That includes the other changes to `egress` since.
 
-The audit's clients give no names. In its last run of `TestClientsMisbehave` one mover of a sender with groups of 8 s froze for 8.4 s, when that sender restarted as the edge died. That fits a keyframe passed over, and was not traced.
+The audit's clients give no names. In its last run of `TestClientsMisbehave` one mover of a sender with groups of 8 s froze for 8.4 s, when that sender restarted as the edge died. bugs/movers-without-names.md has the trace.

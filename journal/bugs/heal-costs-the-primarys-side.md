@@ -10,5 +10,7 @@ Found by: a model tester (two encoders on real processes)
 
 **Options, not built.** The primary could begin a new publication at once, and leave the skip to the other side's edges. That needs a keyframe, so its viewers would still wait up to 2 s, and the others up to 4.8 s in place of 2.9.
 The right fix is that an edge keeps a delivering publication of a higher priority, while its origin raises the epoch without beginning a new one.
+That needs three more changes. `wire.Heard` must carry the priority, or both origins would raise their epochs in turn. Relays and edges must put off the standby's offer until the primary's origin has answered.
+And the standby's edges would take up a publication whose name is already in their history, which `Cursor.playedUpTo` does not expect.
 
 **Tests.** `TestAHealCostsNoMoreThanATakeover` in `treesim` holds it to 3 s and the trail. `TestAHealCostsThePrimarysOwnViewersNoTrail` is expected to fail.

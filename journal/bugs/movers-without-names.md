@@ -1,0 +1,36 @@
+# A mover without names passed over keyframes
+
+State: partly fixed
+
+Found by: the audit, whose clients move with `after=` alone
+
+## A keyframe after the request: fixed
+
+**How it showed.** A mover waited 3.6 s in `TestFaultsInPairs`. That run kept no record. In the next, the longest waits were 3.0 to 3.1 s, and 52 of 542 moved video lines passed over a keyframe that was sent after their offer was answered.
+The longest were all of the sender without sender reports, whose layers have a skew.
+
+**Cause.** The cursor was placed at the time of the request, as if the viewer had seen that frame. The skew between layers was then added to that. The keyframe that an earlier mover had asked for fell within it, and the next took 2 s.
+
+**Fix.** The cursor stays at `after=`, so the skew counts from the viewer's last frame. Apart from that, the keyframe must have reached the origin after the request.
+A client without names that crosses a split is therefore not protected from a late layer, just as it is not from a late sender.
+
+**Test.** `TestAMoverWithoutNamesAsksForAKeyframeAndGetsTheFirstAfterItsRequest` in `edge/cache`.
+
+## A keyframe before the request: open
+
+**How it shows.** In `TestClientsMisbehave` a sender that ignores requests, with groups of 8 s, restarts as an edge is killed. Its viewers on that edge freeze for 8.4 s.
+The freeze lasts into the next fault, a storm of requests, so the audit reports it under P7.
+
+| Time | Event |
+|---|---|
+| 0 s | The viewer's last frame |
+| 0.39 s | The restarted sender's first keyframe |
+| 0.60 s | The viewer asks another edge |
+| 8.39 s | The next keyframe, at which it begins |
+
+**Cause.** A timestamp alone does not say whose it is. A viewer from the other side of a split may have seen the cached keyframe.
+
+**Options, not built.** The last release believed a timestamp that equalled the position of a frame that the edge had had. Another timeline matches that by chance, about once in 1,500 moves at 30 frames a second.
+Believing only the final frame of an ended publication would cover this case, and would match far more rarely. Neither is a proof, and a wrong match repeats pictures.
+
+**Test.** `TestAMoverWithoutNamesGetsAKeyframeThatCameDuringItsMove` in `edge/cache` is expected to fail.
