@@ -14,7 +14,18 @@ The longest were all of the sender without sender reports, whose layers have a s
 **Fix.** The cursor stays at `after=`, so the skew counts from the viewer's last frame. Apart from that, the keyframe must have reached the origin after the request.
 A client without names that crosses a split is therefore not protected from a late layer, just as it is not from a late sender.
 
-**Test.** `TestAMoverWithoutNamesAsksForAKeyframeAndGetsTheFirstAfterItsRequest` in `edge/cache`.
+**Test.** `TestAMoverWithoutNamesAsksForAKeyframeAndGetsTheFirstAfterItsRequest` in `edge/cache`. In the next audit, none of 553 lines passed over such a keyframe.
+
+## A keyframe while the door looks for an edge: fixed
+
+That audit found a mover whose offer took 1.05 s to be answered, with two edges dead. A keyframe came meanwhile, and the next took 8 s. The edge had dated the request by its own receipt.
+The door now passes on how long it has been looking (`WatchRequest.Waited`). The schedule `move-without-names` in `sim` tests it. Time in a node's queue of joins is still not counted.
+
+## A restart without sender reports: open
+
+The longest waits after a move are now 2.8 to 2.9 s, and can exceed 3 s. The sender restarts while the mover waits for a keyframe. It sends no reports, so its origin holds the upper layers for 1.5 s.
+The edge cannot tell which layer the mover watched, so it waits for the others to show that the lowest layer's first keyframe is new. Two viewers who joined had that keyframe after 0.27 s, and the movers after 1.5 s.
+That may have been part of the 3.6 s too. `TestAMoverBeginsWithinASecondOfARestartWithoutSenderReports` in `edge/cache` is expected to fail.
 
 ## A keyframe before the request: open
 

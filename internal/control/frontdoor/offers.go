@@ -153,8 +153,13 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequest) (edge string, reply placement.Reply, err error) {
 	var partial atomic.Pointer[string]
 	request.Door = d.config.Name
+	came, nameless := time.Now(), slices.ContainsFunc(request.Streams, func(s signal.Subscription) bool { return s.After != nil && s.Seen.Name == 0 })
 	offer := func(prefer string, request signal.WatchRequest) placement.Offer {
 		ask := func(ctx context.Context, node string) (placement.Reply, error) {
+			request := request // several edges may be asked at once
+			if nameless {
+				request.Waited = time.Since(came)
+			}
 			reply, err := watchCall.Call(ctx, d.config.Calls, node, request)
 			if signal.IsRefusal(err) && signal.AsRefusal(err).Partial {
 				partial.Store(new(node))

@@ -45,6 +45,8 @@ type WatchRequest struct {
 	Door      string         // the node that passes the offer on
 	Partial   bool           // no edge that gets all the streams has a seat, so one that gets some will do
 	Offer     string
+	// Waited is how long the door has been looking for an edge, if the viewer moves without names. Such a viewer can use any keyframe since its request.
+	Waited time.Duration `codec:",omitempty"`
 }
 
 // Subscription is what a viewer wants of one stream.

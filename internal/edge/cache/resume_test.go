@@ -167,3 +167,19 @@ func TestAMoverWithoutNamesGetsAKeyframeThatCameDuringItsMove(t *testing.T) {
 		t.Errorf("it began at frame %d", instant(w.frames[0]))
 	}
 }
+
+// Without sender reports, the origin holds the upper layers for 1.5 s. The mover may already have waited 2 s for a keyframe.
+func TestAMoverBeginsWithinASecondOfARestartWithoutSenderReports(t *testing.T) {
+	if testkit.ExpectFailure(t, "it had no picture") {
+		return
+	}
+	s := newShow(t, aligned(100)...)
+	s.skew = media.Second / 4
+	s.run(170)
+	w := s.moveWithoutNames()
+	s.Begin(game)
+	s.layers[1].stopped, s.layers[2].stopped = true, true
+	if s.run(50, w); len(w.frames) == 0 {
+		t.Error("it had no picture")
+	}
+}
