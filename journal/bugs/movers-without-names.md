@@ -25,7 +25,7 @@ The door now passes on how long it has been looking (`WatchRequest.Waited`). The
 
 The longest waits after a move are now 2.8 to 2.9 s, and can exceed 3 s. The sender restarts while the mover waits for a keyframe. It sends no reports, so its origin holds the upper layers for 1.5 s.
 The edge cannot tell which layer the mover watched, so it waits for the others to show that the lowest layer's first keyframe is new. Two viewers who joined had that keyframe after 0.27 s, and the movers after 1.5 s.
-That may have been part of the 3.6 s too. `TestAMoverBeginsWithinASecondOfARestartWithoutSenderReports` in `edge/cache` is expected to fail.
+`TestAMoverBeginsWithinASecondOfARestartWithoutSenderReports` in `edge/cache` is expected to fail.
 
 ## A keyframe before the request: open
 
@@ -39,9 +39,13 @@ The freeze lasts into the next fault, a storm of requests, so the audit reports 
 | 0.60 s | The viewer asks another edge |
 | 8.39 s | The next keyframe, at which it begins |
 
+In `TestFaultsInPairs` a mover's first offer can go to a paused door, and time out after 1.5 s. The keyframe that other movers asked for comes meanwhile, and the next takes 2 s more.
+Such movers waited 3.5 and 3.6 s, which breaks P4. This is the likeliest cause of the first 3.6 s. With groups of 8 s and a sender that ignores requests, one waited 9.7 s.
+
 **Cause.** A timestamp alone does not say whose it is. A viewer from the other side of a split may have seen the cached keyframe.
 
 **Options, not built.** The last release believed a timestamp that equalled the position of a frame that the edge had had. Another timeline matches that by chance, about once in 1,500 moves at 30 frames a second.
-Believing only the final frame of an ended publication would cover this case, and would match far more rarely. Neither is a proof, and a wrong match repeats pictures.
+Believing only the final frame of an ended publication would cover the restart, and would match far more rarely. Neither is a proof, and a wrong match repeats pictures.
+Neither helps a viewer who was still catching up, since its timestamps are not the positions of frames.
 
 **Test.** `TestAMoverWithoutNamesGetsAKeyframeThatCameDuringItsMove` in `edge/cache` is expected to fail.
