@@ -6,6 +6,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
+- [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
@@ -19,25 +20,20 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A path that narrows for a second leaves a few viewers dark for over 3 s](brief-narrowing-darkens.md)
 - [The budget for repairs took every uplink for a full one](budget-blind-to-room.md)
 - [A crowd took the picture from those who were watching](collapse.md)
-- [A frame that its sender cut short went out as whole](cut-frame.md)
-- [A drain across a split showed pictures and sound twice](drain-across-a-split.md)
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
-- [A half-copied file threw out somebody else](half-copied-revocations.md)
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
 - [Joins wait too long at a core that is full](joins-at-a-slow-core.md)
 - [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
-- [A change of layer stepped back](layers-out-of-step.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
+- [A mover without names passed over keyframes](movers-without-names.md)
+- [One origin's narrow uplink left both relays unfed](narrow-origin-unfeeds-relays.md)
 - [A sender that takes no keyframe requests got no goodbye](no-goodbye.md)
 - [The player's offers all went into one dead HTTP/2 connection](offers-in-a-dead-connection.md)
-- [Offers that never connect could fill a public fleet](offers-that-never-connect.md)
 - [Stopping a sender just after starting its successor stops the picture for a group](old-sender-stopped-too-soon.md)
-- [The newer of two senders was replaced by the older](older-sender-wins.md)
 - [On a poor link, a picture stands or runs late](poor-links.md)
-- [A node that had missed a rotation came back ready, and its 401 ended movers](ready-with-an-old-secret.md)
 - [A rush of viewers during a fault is sometimes answered late or wrongly](rush-during-a-fault.md)
 - [Some peers fill the send buffer that all share](send-buffer.md)
 - [On a path shaped by a token bucket, a full edge never settled](shaped-path-never-settles.md)
@@ -45,15 +41,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender whose picture had stopped lost its sound when it published again](sound-waits-for-a-picture.md)
 - [Frames that an outage had held up were taken for live](stale-frames-taken-for-live.md)
 - [Tests need a prompt machine](tests-need-a-prompt-machine.md)
-- [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
-- [A standby that trails unseen repeats pictures](trailing-connection.md)
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
-- [Positions were trusted across timelines](two-timelines.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 
 ## Fixed
 
 - [A forged alert can hide a goodbye](a-forged-alert-can-hide-a-goodbye.md)
+- [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
 - [A viewer that is sent nothing makes its edge spin](a-viewer-that-is-sent-nothing-makes-the-edge-spin.md)
 - [Alerts missed a first burst, and a standby's setting](alerts-that-miss.md)
 - [`feed.py` did not wait for an origin, and the publish page left `apart` out](apart-not-heeded.md)
@@ -79,11 +73,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [With a spare origin, one cut link left an edge's viewers dark](cut-beside-a-spare-origin.md)
 - [One cut link darkened the stream that still arrived, for viewers of several](cut-darkens-a-viewers-other-streams.md)
 - [One cut link darkened the viewers of a stream that still reached every edge](cut-darkens-other-streams.md)
+- [A frame that its sender cut short went out as whole](cut-frame.md)
 - [ffmpeg was dark for 6 s after its NAT changed address](dark-until-next-check.md)
 - [A Go client sent every offer into a dead HTTP/2 connection](dead-http2-connection.md)
 - [A dead encoder was on air or standing by for 30 s](dead-sender-state.md)
 - [The right sender was thrown off for good](dismissed-on-weak-evidence.md)
 - [A door took an edge that held its offer in line for one that did not answer](door-gives-up-an-offer-in-line.md)
+- [A drain across a split showed pictures and sound twice](drain-across-a-split.md)
 - [A drain did not warn that stock viewers would find no seat](drain-counts-movers-seats.md)
 - [`drain` counted seats that a zone's doors would not give](drain-counts-other-zones.md)
 - [A drain cut the sound](drain-cuts-sound.md)
@@ -95,6 +91,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Clients drifted away from the address that they were given](drifting-through-doors.md)
 - [The Go publisher asked its encoder twice, and after false alarms](encoder-asked-twice.md)
 - [A door said `full` without knowing it of the fleet](false-full.md)
+- [The pages gave false reasons and states](false-states-on-the-pages.md)
 - ["Your connection is too slow" flashed when a sender came back](false-too-thin.md)
 - [One far relay made every takeover late](far-relay-delays-takeover.md)
 - [feed.py lost RTMP's audio, and never reopened a session](feed-audio-and-lost-sessions.md)
@@ -104,10 +101,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Filler on a still picture closed the session](filler-closes-session.md)
 - [A few flooding viewers cost an edge 50 MB](flood-takes-the-reserve.md)
 - [Good files of revocations were refused on a guess](good-revocations-refused.md)
+- [Good tokens were called damaged](good-tokens-called-damaged.md)
 - [The goodbyes of a silent edge's viewers filled a door](goodbyes-fill-a-door.md)
 - [A good token was refused at a move](grace-at-a-move.md)
 - [A GStreamer sender's sound was now and then aligned by a guess](gstreamer-reports-rarely.md)
 - [A viewer's guess falls short of a drain's cursor](guess-short-of-a-drain.md)
+- [A half-copied file threw out somebody else](half-copied-revocations.md)
 - [While a main stream was off the air nobody was handed over, and then all at once](hand-overs-pile-up.md)
 - [A handshake was answered on a path that loses replies](handshake-on-wrong-path.md)
 - [A peer that hangs its handshake's reader would hold up others for 20 ms](hanging-handshake.md)
@@ -125,6 +124,9 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A caller that fell behind stayed behind](late-caller.md)
 - [A late layer held its viewers on the lowest](late-layer.md)
 - [A standby that was too far behind to go on air passed for a good one](late-standby-counted-on.md)
+- [An encoder that started late passed for a distant one](late-start-passes-for-a-long-path.md)
+- [An edge gave up a layer just before the origin did](layer-left-before-its-repair.md)
+- [A change of layer stepped back](layers-out-of-step.md)
 - [A takeover from a slow encoder froze browsers](leap-after-a-slow-encoder.md)
 - [Viewers left a zone that had room, or were sent back to one that had none](leaving-a-zone.md)
 - [The judge passed false refusals, and ignored a witness's wire after a cut](lenient-judge.md)
@@ -160,13 +162,16 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Viewers had neither a picture nor a reason](no-picture-no-reason.md)
 - [Noise passed for a repair, and true repairs for noise](noise-and-true-repairs.md)
 - [Newcomers were told not-live while a standby was sending](not-live-with-a-standby.md)
+- [Offers that never connect could fill a public fleet](offers-that-never-connect.md)
 - [A silent node made the fleet view 2 s old](old-fleet-view.md)
+- [The newer of two senders was replaced by the older](older-sender-wins.md)
 - [A session's requests went only to the door that granted it](one-door-for-a-session.md)
 - [A door passed one edge's `draining` or `unfed` off as the fleet's](one-edge-speaks-for-the-fleet.md)
 - [The doubt about one layer held up the viewers of all](one-layers-doubt-on-all.md)
 - [A sender that marks each slice went from one slice to several](one-slice-proves-nothing.md)
 - [One origin's bad uplink made the whole fleet unfed](one-uplink-starves-all.md)
 - [A sender's opening keyframe was thrown away](opening-keyframe-dropped.md)
+- [An origin lost frames from 32 senders, with cores idle](origin-collapses.md)
 - [An origin that nobody could find took senders](origin-nobody-finds.md)
 - [An origin that wakes during a takeover makes it begin again](origin-wakes-in-a-takeover.md)
 - [A short outage ended the session of an encoder that seldom sends its sets](outage-doubts-parameter-sets.md)
@@ -192,6 +197,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Drops in an interface's queue were not counted](queue-drops-not-counted.md)
 - [Reading one sender's slices froze every stream of its origin](reading-starves-an-origin.md)
 - [A node that had started or woken was ready, and called a live stream not live](ready-too-soon.md)
+- [A node that had missed a rotation came back ready, and its 401 ended movers](ready-with-an-old-secret.md)
 - [A door was ready though every edge that it could use was drained](ready-with-drained-edges.md)
 - [The encoder recipes hung, or took a stream back](recipes.md)
 - [A replaced sender's reconnect took the stream back](reconnect-displaces.md)
@@ -200,6 +206,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Refused offers over HTTP/2 evicted good requests](refused-http2-bodies.md)
 - [An empty edge said `full` to those who waited for the start](refused-offers-book-the-path.md)
 - [Deltas followed a picture that the Go publisher had refused](refused-picture.md)
+- [Revoking a renewed token did not stop the player](renewed-token-not-revoked.md)
 - [A renewed token cost the player its grace, or its main picture](renewed-token.md)
 - [A packet lost during a burst of the bitrate was not repaired](repair-refused-at-stated-rate.md)
 - [Requests for repairs swamped the sender's uplink](repair-storm.md)
@@ -208,6 +215,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two keyframe requests reached the sender together](requests-after-a-stall.md)
 - [Two origins asked one encoder within 2 s at a takeover](requests-at-a-takeover.md)
 - [Both sides of a split fleet ask one encoder](requests-in-a-split.md)
+- [A second encoder beyond a split passed for a restart](restart-beyond-a-split.md)
 - [An edge went back to a relay with a bad path every 3 s](return-to-a-bad-path.md)
 - [A pasted link revoked nobody](revocation-misread.md)
 - [A packet that was too large to seal would end the process](seal-panics.md)
@@ -235,8 +243,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A split went on though its edges had only crashed, and for ever in a fleet of two](split-outlasts-its-signs.md)
 - [Keyframes went out with the parameter sets of another size](stale-parameter-sets.md)
 - [The wrong nodes were blamed for an old list](stale-revocations.md)
+- [A stalled sender that published again repeated pictures](stalled-sender-returns.md)
 - [A standby at the primary's origin had no metrics, and paged as it took over](standby-in-the-primarys-series.md)
 - [A primary and its standby ended up on one origin](standby-on-one-origin.md)
+- [Stock clients that could not publish or play, and four departures from WHEP](stock-clients-and-whep.md)
 - [A viewer of a stopped layer passed over a keyframe](stopped-layer.md)
 - [A picture that stopped beside its sound raised no alert](stopped-picture-raises-no-alert.md)
 - [Lines of revocations that b88c99b obeyed were misread](stored-lines-misread.md)
@@ -244,21 +254,27 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stream that began behind a cut to the relays was never found](stream-behind-the-relays.md)
 - [With UDP blocked on a long path, the Go client dropped good sessions](tcp-on-a-long-path.md)
 - [The recipe for two outputs crashed ffmpeg](tee-output-crashes.md)
+- [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
+- [A standby that trails unseen repeats pictures](trailing-connection.md)
 - [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
 - [Tokens of one second were one token](twin-tokens.md)
 - [Two drains close together stopped the picture](two-drains-stop-the-picture.md)
 - [Two origins with one name both took senders, and edges got only one's streams](two-origins-with-one-name.md)
+- [Positions were trusted across timelines](two-timelines.md)
 - [A sender without a priority showed pictures twice as it took over](two-ways-on-air.md)
 - [`no-repair` blamed a sender that was never asked](unasked-sender-blamed.md)
+- [Nothing warned of uneven audio timestamps](uneven-audio-unnoticed.md)
 - [A log that nobody read stopped the node](unread-log.md)
 - [`up` left files behind and ignored the log flags](up-leftovers.md)
 - [`up` waited for a node that had ended](up-waits-for-an-ended-node.md)
 - [The steps of an upgrade left viewers dark](upgrade-steps.md)
 - [`drain` counted on a standby that could give no picture](useless-standby.md)
+- [Valid streams lost frames at the origin](valid-streams-dropped.md)
 - [A VP8 frame that was never sent went unnoticed](vp8-picture-ids.md)
 - [Viewers who waited for the start drifted into other zones while the fleet might be split](waiters-drift-in-a-split.md)
 - [The keyframe that a change of layer asked for was not used](wasted-keyframe.md)
 - [`WriteVideo` blocked on a narrow interface](write-blocks.md)
 - [A node was taken for the one that had its address before](wrong-node-at-an-address.md)
+- [A publish page put the wrong sender on air](wrong-sender-on-air.md)
 - [Zero bytes in a secret file were taken for a secret](zeros-for-a-secret.md)
