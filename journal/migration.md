@@ -49,7 +49,7 @@ A profile on a heavily loaded machine, at 400 viewers for each edge, put it at 6
 
 | Part | Share of a core |
 |---|---|
-| Calls: 40 a second each way, over HTTP/2 and TLS | 4.8% |
+| Calls: about 40 a second each way, over HTTP/2 and TLS | 4.8% |
 | Each session's check at its tick, and its reports | 0.4% |
 | Standbys' keepalives | 0.4% |
 | The comparison on the send path | 0.04% |
