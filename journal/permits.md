@@ -59,6 +59,18 @@ These were considered and not built:
 | Take the death of the origin's process for the receipt | Its request may still be in the path |
 | Let the standby go on air at the keyframe that answered the lost request | It lies within the 250 ms that a takeover must skip. Digests could prove it unshown, which would bring the picture back in most of those 8. Movers would still wait, and a wrong proof repeats pictures. This is the next thing to try |
 
+### A sender that answers no ICE checks
+
+At first such a sender was asked only every 32 s. A hand-written test sender of that kind then left viewers without video to the end of a run, where the first release took 0.8 s.
+
+| Second kind of receipt | Result |
+|---|---|
+| The keyframe that follows the request | It may be the encoder's own, so it proves nothing. Not built |
+| A plain retransmission | A network can make a copy too. Not built |
+| **An echo: the RTX of a packet that only a NACK behind the request has named** | Chosen (`origin/echo.go`). It costs one packet for each layer and request |
+
+Browsers send old packets as RTX unasked, to probe their bandwidth. So echoes are used only while a sender has answered no check, and it gets eight before its first request.
+
 ### Lists that differ
 
 Two lists may each have a majority. A voter refuses a caller with another list, and a node that is on its own list says so in gossip. An origin that knows of a voter under another list takes no permit, and `status` says why.

@@ -25,7 +25,8 @@ func (s *sender) askForKeyframes(conn connection) {
 	if s.dueSince = cmp.Or(s.dueSince, now); due == 0 {
 		s.dueSince = 0
 	}
-	if !s.asker.Step(now, conn, due != 0, s.orders.Shared) {
+	checker := echoChecker{conn, s}
+	if !s.asker.Step(now, checker, due != 0, s.orders.Shared) {
 		return
 	}
 	s.requests++
@@ -38,7 +39,7 @@ func (s *sender) askForKeyframes(conn connection) {
 	s.feedback.write(conn, requests...)
 	conn.Flush()
 	now = s.clock()
-	s.gate.Sent(now, due, s.asker.Sent(now, conn))
+	s.gate.Sent(now, due, s.asker.Sent(now, checker))
 }
 
 func (s *sender) wantedKeyframes() keyframe.Layers {
@@ -69,7 +70,7 @@ func (s *sender) diagnoseAsking(now mono.Time) []Warning {
 	case !s.requestsBlocked(now):
 		return nil
 	case s.asker.Unanswered(now) > verdictTime:
-		return []Warning{{CannotAsk, "it answers no ICE checks, so it cannot safely be asked for keyframes; check the path to it, and set a keyframe every 2 s"}}
+		return []Warning{{CannotAsk, "it answers neither ICE checks nor NACKs by RTX, so it cannot safely be asked for keyframes; check the path to it, and set a keyframe every 2 s"}}
 	}
 	return []Warning{{CannotAsk, "its origin gets no permit to ask it for keyframes, because it lacks a majority of the voters or an earlier request has no receipt; " +
 		"set a keyframe every 2 s, or add encoder=own if no other connection shares its encoder"}}

@@ -8,7 +8,7 @@ import (
 func TestASenderThatCannotBeAskedIsWarnedOfAndKept(t *testing.T) {
 	for name, change := range map[string]func(*rig){
 		"no permit":  func(r *rig) { r.shared = true },
-		"no receipt": func(r *rig) { r.answersChecks = false },
+		"no receipt": func(r *rig) { r.answersChecks, r.layers[0].repairs = false, false },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 360)
@@ -24,7 +24,7 @@ func TestASenderThatCannotBeAskedIsWarnedOfAndKept(t *testing.T) {
 
 func TestADrainWaitsForTheReceiptOfASharedEncoder(t *testing.T) {
 	r := newRig(t, 360)
-	r.keyEvery, r.wanted, r.answersChecks = 1<<20, 1, false
+	r.keyEvery, r.wanted, r.answersChecks, r.layers[0].repairs = 1<<20, 1, false, false
 	r.run(2300 * time.Millisecond)
 	r.shared, r.sender.leaveBy = true, r.now.Add(receiptWait)
 	if r.run(receiptWait / 4); len(r.requests) != 1 || r.sender.mayLeave(r.now) || !r.sender.mayLeave(r.now.Add(receiptWait)) {

@@ -68,6 +68,7 @@ func (f *feedback) arrived(now mono.Time, header *rtp.Header, number []byte) {
 func (f *feedback) send(now mono.Time, conn rtcpWriter, tracks []*upTrack) {
 	for _, t := range tracks {
 		if f.missing, _ = t.assembler.Poll(now, f.missing[:0]); len(f.missing) > 0 {
+			t.echo.nacked(f.missing...)
 			pairs := rtcp.NackPairsFromSequenceNumbers(f.missing)
 			f.write(conn, &rtcp.TransportLayerNack{SenderSSRC: ownSSRC, MediaSSRC: t.ssrc, Nacks: pairs})
 			conn.Flush()

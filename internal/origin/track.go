@@ -47,6 +47,8 @@ type upTrack struct {
 	began mono.Time // of its first packet; zero before
 	heard mono.Time // of its latest
 
+	echo echo
+
 	withheld bool // a stale frame has been dropped since its latest keyframe
 
 	width, height   uint16
@@ -91,6 +93,9 @@ func newTrack(slot media.TrackID, layers int, input *offer.Input, line *timeline
 func (t *upTrack) receive(now mono.Time, header *rtp.Header, payload []byte) {
 	if t.began == 0 {
 		t.began = now
+	}
+	if hasData(payload) {
+		t.echo.received(header.SSRC, header.SequenceNumber)
 	}
 	t.ssrc, t.heard = header.SSRC, now
 	t.rate.add(len(payload))

@@ -12,15 +12,18 @@ const (
 	setUpTrips = 4
 	// longestTrip bounds the estimate of one of those.
 	longestTrip = 400 * time.Millisecond
+	// A new session is sent up to firstChecks ICE checks, checkInterval apart, until it answers one.
+	firstChecks, checkInterval = 8, 250 * time.Millisecond
 )
 
 // trip bounds the one-way delay of a sender's path. A takeover by the sender holds viewers back by that much, so the bound
-// must be tight. It rests only on exchanges that the sender answers at once: the handshake, and one ICE check after it.
+// must be tight. It rests only on exchanges that the sender answers at once: the handshake, and an ICE check after it.
 // See journal/bugs/late-start-passes-for-a-long-path.md.
 type trip struct {
 	heldUp      atomic.Int64  // how long the origin itself kept the handshake waiting
 	connectedAt mono.Time     // zero until the handshake is done
 	atMost      time.Duration // the bound
+	checks      int           // how many it has been sent
 	checking    bool          // no ICE check has been answered yet
 }
 
@@ -31,10 +34,11 @@ func (t *trip) measure(now, offeredAt mono.Time, conn connection, check bool) {
 	case t.connectedAt == 0:
 		t.connectedAt, t.checking = now, check
 		t.atMost = min((now.Sub(offeredAt)-time.Duration(t.heldUp.Load()))/setUpTrips, longestTrip)
-		if check {
-			conn.Check()
-		}
 	case t.checking && !conn.Checking():
 		t.atMost, t.checking = min(t.atMost, now.Sub(t.connectedAt)), false
+	}
+	if t.checking && t.checks < firstChecks && now.Sub(t.connectedAt) >= time.Duration(t.checks)*checkInterval {
+		t.checks++
+		conn.Check()
 	}
 }
