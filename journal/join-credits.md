@@ -66,6 +66,9 @@ The lab, on real processes, with one run each. The release had combined nodes an
 | `surge` | 631 | 681 and 640, in two runs | 0 |
 | `processor-10x` | not run | 208 | 0 |
 
+The lab's path carries no calls between nodes. So we also put two edges behind kernel queues of 5,000 packets a second, with 260 viewers and a crowd of 3,000. None of the 260 froze.
+`faults/overload-catch-up`, which used to miss its threshold, passed.
+
 `stated-kill-one` failed twice and then passed, with a fix after each failure. First three viewers left a healthy edge, and the overdraft was halved from 10%. Then one froze, and 27 heard `unavailable` because a door took the restarted edge for silent.
 
 With the capacity overstated by 30%, in 20 seeds each. The release got the same `--max-mbit`, and has no flag for packets.
@@ -99,12 +102,13 @@ We did not measure them one by one. `edge/line.go` now also holds offers behind 
 
 1. **Viewers who fail over onto a path that is full of higher layers.** They wait for a keyframe to free the room, and about one seed in 100 of `stated-spare` has one or two who take just over 5 s.
    The ledger refuses them at once, so they use up their six prompt offers and their pauses double. Holding such an offer at the door, or not counting a refusal with `wait_ms` against the client, should end that.
-2. **A machine that slows.** About 5% of the seeds of `core-slows` freeze one or two viewers ([full-core-or-link.md](bugs/full-core-or-link.md)).
+2. **A machine that slows.** About 5% of the seeds of `core-slows` freeze one or two viewers, and the lab's scenario of that name freezes 27% ([full-core-or-link.md](bugs/full-core-or-link.md)).
 3. **One place where an offer waits.** There are still five: `intake`, `AwaitPassOn`, the door's wait for credit, `edge.line` and `admission.Queue`. If edges without a stated path gave credit by their processor,
    `AwaitPassOn` and `verdict.go` could go.
 4. **One pressure level.** `shard.behind`, `lateFrom`, `Late`, `Overdue` and `longestWait` are unchanged. The guard has named states, but `path.judge` is still one function, and `edge.viewer` is not split.
 5. **The guard on a stated path.** Viewers whose own machine stalls can still make it set a limit, and viewers who fail over then hear `measuring`. That was seen in one run of four on a loaded machine.
 6. **Calls about sessions need no credit.** A crowd's goodbyes drop about 100 packets on a small path, and a flood of `DELETE` for made-up sessions would reach an edge.
 7. **A turn reserves nothing,** and a flood of offers makes the turns of others later than they need be. An offer that never connects does not get its credit back.
+   With 400 idle offers a second at two combined edges of 25 Mbit/s, 33 of 60 newcomers who shared the flood's token and address waited over 3 s. All got in.
 8. **A small packet still counts as 600 bytes** when `--max-packets` is given too, which wastes bits on thin streams.
 9. **The largest fleet with credits on real processes** has had a few edges. The 1,000 edges are a model.
