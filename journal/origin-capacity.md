@@ -36,4 +36,25 @@ With these rules, three runs with 64 senders of 7.8 or 15 Mbit/s skipped no fram
 Twelve ffmpegs of 6 Mbit/s CABAC were started together beside an older one, on an origin with one core, which can read about five. The older one's viewer got 57.4 frames a second for 10 s, since its worker
 had only a thirteenth of the turns. Now all senders under 4 s old share one place in the queue for each core, and three runs gave 59.9 to 60.1.
 
-**Left to do.** The rule for saturation closes more than it must, because a backlog that is draining still looks saturated. It closed all of those ffmpegs, and another run went down to 30 senders, and was back at 52 after 14 s.
+## Closing only those that do not fit
+
+Those rules closed more than they had to, because a backlog that is draining still looks saturated. They closed all twelve ffmpegs, and another run went down to 30 senders, and was back at 52 after 14 s.
+In a seeded model of one core they left too few or too many senders in 383 of 400 seeds, and closed a sender from before the crowd in 66.
+
+The origin now estimates what each sender asks for, and keeps the oldest that fit. Reading costs the bytes that a sender queues, times its recent time for a byte. Packets cost their share of the shards,
+divided by the pace at which the shards advance through the senders' media, which the median change in transit time gives. Neither figure depends on the backlog.
+An established sender is closed only for an overflow that outlasts the last newcomer by 2 s.
+
+| Step | Result |
+|---|---|
+| Keep those that fit in 0.75, by the lower of two samples | 8 of the 12 ffmpegs were closed. One seed of 8 in `origin-overflows` froze a viewer |
+| Stop reading a closed sender's backlog | Before it, the core stayed saturated for 5 s after the closing. Not measured by itself |
+| After closing, wait 5 s and not 2 s before taking an overflow to mean that the estimates are too low | With the next step, the model's failures fell from 12 seeds of 500 to none |
+| Act on one sample if the shards are asked for 1.5, and keep 0.97 | 4 seeds of 100 froze a viewer. The old rules froze none in 250 |
+| The same, and keep 0.75 | 2 of 250 |
+| **The same, and keep 0.6** | None of 500 |
+
+We first guessed that the peak of the backlog caused those freezes. They follow the speed at which it drains. In the two that we traced, one viewer waited 1.1 to 1.3 s for a keyframe, probably after a lost packet that was too late to repair.
+So after a flood of packets the origin closes up to a fifth of the senders that would have fitted, and the model's test allows for that. They can publish again after 5 s. Slices that wait to be read delay only their own sender, and need no such margin.
+
+**Left to do.** Costs are averaged over the shards, so with one shard much busier than the others, the origin may close a sender of another shard.

@@ -15,24 +15,33 @@ const (
 	fullLoad = 0.75
 	// saturatedLoad shows that a backlog is building, and not by how much the senders are too many.
 	saturatedLoad = 0.97
+	// excessLoad is the demand from which a saturated origin closes sessions. Below it, the backlog is draining.
+	excessLoad = 0.9
+	// floodLoad is a demand on the shards that keyframes do not explain. Their backlog delays every sender, so one such sample is enough.
+	floodLoad = 2 * fullLoad
+	// loadAfterFlood leaves the shards time to drain that backlog before older senders' viewers freeze.
+	loadAfterFlood = 0.6
+	// drainTime is how long the backlog and the losses that senders caused may outlast their sessions.
+	drainTime = 2 * time.Second
 	// predictableLoad is the load from which it is about proportional to the number of senders.
 	predictableLoad = 0.25
 	// refuseAfterShedding is how long an origin that has had to close sessions takes no new ones.
 	// Until slowStartAfterShedding it then takes only a few at a time, since the same crowd is waiting to come back.
 	refuseAfterShedding, slowStartAfterShedding = 5 * time.Second, time.Minute
-	// An origin that overflows closes one in shedDivisor of its sessions at each sample.
-	shedDivisor = 8
+	// In that slow start it takes one new session at a time, and one more for each slowStartDivisor that it has.
+	slowStartDivisor = 8
 )
 
 var errShed = signal.Refuse(signal.Full, "this origin has no processor time for its newest senders; publish to another, or give it more cores")
 
 // loadSample describes an origin over one sampling period.
 type loadSample struct {
-	load      float64 // the share of the scarcest processor that senders took: a shard, the tree's goroutine, or all cores
-	senders   int     // those whose cost that includes
-	newcomers int     // those of them that have only just begun
-	overflow  bool    // media was lost for want of time, or is about to be
-	losing    bool    // it was lost
+	load     float64 // the share of the scarcest processor that senders took: a shard, the tree's goroutine, or all cores
+	perEvent cost    // of one packet or tick, without the reading of slices
+	period   time.Duration
+	cores    int
+	overflow bool // media was lost for want of time, or is about to be
+	losing   bool // it was lost
 }
 
 // capacity decides whether an origin has processor time for its senders. An offer does not say what its sender will cost,
@@ -43,22 +52,54 @@ type capacity struct {
 	senders   float64 // smoothed likewise
 	sampledAt mono.Time
 	shedAt    mono.Time // when it last had to close sessions; zero if never
+	crowdAt   mono.Time // when it last closed one that was not established
 }
 
-// note takes a sample, and returns how many senders must go.
-func (c *capacity) note(now mono.Time, sample loadSample) (surplus int) {
+// note takes a sample and the senders that it covers, oldest first. It returns the indexes of those that must go.
+func (c *capacity) note(now mono.Time, sample loadSample, senders []*demand) (surplus []int) {
 	weight := min(now.Sub(c.sampledAt).Seconds()/loadMemory.Seconds(), 1)
-	c.load, c.senders = c.load+(sample.load-c.load)*weight, c.senders+(float64(sample.senders)-c.senders)*weight
+	c.load, c.senders = c.load+(sample.load-c.load)*weight, c.senders+(float64(len(senders))-c.senders)*weight
 	sustained := min(sample.load, c.latest) // one sample may have held a stall
 	c.latest, c.sampledAt = sample.load, now
-	if sustained >= saturatedLoad {
-		surplus = (sample.newcomers + 1) / 2
+
+	var total, latest cost
+	pace, crowd := paceOf(sample, senders), c.crowdAt != 0 && now.Sub(c.crowdAt) < drainTime
+	for _, d := range senders {
+		d.measure(sample, pace)
+		age := now.Sub(d.offeredAt)
+		d.established = d.established || age >= probation || age >= newcomerTime && sample.load < saturatedLoad && !sample.overflow
+		total, latest, crowd = total.plus(d.cost()), latest.plus(d.latest), crowd || !d.established
 	}
-	if sustained >= fullLoad && sample.overflow {
-		surplus = max(surplus, 1+sample.senders/shedDivisor)
+	// An established sender goes only for an overflow that no newcomer can have caused.
+	mayClose := func(d *demand) bool {
+		return !d.established || !crowd && sample.overflow && (sample.losing || now.Sub(d.offeredAt) < probation)
 	}
-	if surplus > 0 {
-		c.shedAt = now
+	overflow := sustained >= fullLoad && sample.overflow
+	switch newest := len(senders) - 1; {
+	case (overflow || sustained >= saturatedLoad) && total.load() >= excessLoad:
+		surplus = misfits(senders, fullLoad, (*demand).cost, mayClose)
+	case sample.load >= saturatedLoad && latest.serial >= floodLoad:
+		surplus = misfits(senders, loadAfterFlood, func(d *demand) cost { return cost{serial: d.latest.serial} }, mayClose)
+	case overflow && newest > 0 && !c.shedWithin(now, refuseAfterShedding) && mayClose(senders[newest]): // the estimates are too low
+		surplus = []int{newest}
+	}
+	for _, i := range surplus {
+		if c.shedAt = now; !senders[i].established {
+			c.crowdAt = now
+		}
+	}
+	return surplus
+}
+
+// misfits gives out a load, oldest sender first, and returns the indexes of those for which too little is left. The oldest always stays.
+func misfits(senders []*demand, limit float64, costOf func(*demand) cost, mayClose func(*demand) bool) (surplus []int) {
+	var taken cost
+	for i, d := range senders {
+		if with := taken.plus(costOf(d)); i == 0 || with.load() <= limit || !mayClose(d) {
+			taken = with
+		} else {
+			surplus = append(surplus, i)
+		}
 	}
 	return surplus
 }
@@ -85,7 +126,7 @@ func (c *capacity) admit(now mono.Time, sessions, unmeasured int) error {
 		return signal.Refuse(signal.Full, "this origin's senders take %.0f%% of the processor time that it has for them", 100*min(c.load, 1))
 	case c.shedWithin(now, refuseAfterShedding):
 		return signal.Refuse(signal.Full, "this origin ran out of processor time for its senders in the last %.0f s", refuseAfterShedding.Seconds())
-	case c.shedWithin(now, slowStartAfterShedding) && unmeasured > (sessions-unmeasured)/shedDivisor,
+	case c.shedWithin(now, slowStartAfterShedding) && unmeasured > (sessions-unmeasured)/slowStartDivisor,
 		unmeasured > 0 && c.load >= predictableLoad && expected >= fullLoad:
 		return signal.Refuse(signal.Unavailable, "this origin is measuring whether its %d newest senders leave it processor time for another", unmeasured)
 	}

@@ -49,10 +49,9 @@ func (h handler) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		h.sender.address = address
 		h.sender.log.Info("sender is connected", "address", address)
 	}
-	h.origin.meter.packets.Add(h.sender.packets)
-	h.origin.meter.ticks.Add(1)
+	h.origin.meter.count(h.sender)
 	h.origin.govern(now)
-	h.sender.packets, h.sender.health.overflowedAt = 0, mono.Time(h.origin.meter.droppedAt.Load())
+	h.sender.health.overflowedAt = mono.Time(h.origin.meter.droppedAt.Load())
 	if err := h.sender.tick(now, conn); err != nil {
 		h.sender.log.Warn("closing a sender's session", "reason", err)
 		h.origin.remember(now, h.sender, err)

@@ -65,8 +65,10 @@ func (u usage) since(before usage, cores int) (sample loadSample) {
 	}
 	const ticksPerReport = 10 // a sender's RTCP and ICE checks are not counted
 	share, tree := min(float64(packets+ticks+ticks/ticksPerReport)/float64(max(events, 1)), 1), u.tree-before.tree
-	machine := (share*threads.Seconds() + (tree + u.reading - before.reading).Seconds()) / float64(cores)
-	sample.load = max(share*busiest.Seconds(), tree.Seconds(), machine) / u.at.Sub(before.at).Seconds()
+	sample.period, sample.cores = u.at.Sub(before.at), cores
+	carrying := cost{max(share*busiest.Seconds(), tree.Seconds()), (share*threads.Seconds() + tree.Seconds()) / float64(cores)}.times(1 / sample.period.Seconds())
+	reading := cost{machine: (u.reading - before.reading).Seconds() / float64(cores) / sample.period.Seconds()}
+	sample.load, sample.perEvent = carrying.plus(reading).load(), carrying.times(1/float64(max(packets+ticks, 1)))
 	sample.losing = u.dropping && u.lost > before.lost
 	sample.overflow = sample.losing || delay > overflowDelay || u.readDelay > max(overflowReadDelay, before.readDelay)
 	return sample
@@ -88,7 +90,15 @@ func (o *Origin) govern(now mono.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	senders := slices.DeleteFunc(slices.Collect(maps.Keys(o.sessions)), func(s *sender) bool { return s.shed.Load() || s.snapshot.Load() == nil })
-	for _, s := range senders {
+	slices.SortFunc(senders, func(a, b *sender) int {
+		return cmp.Or(cmp.Compare(a.offeredAt, b.offeredAt), cmp.Compare(b.stream.Stream, a.stream.Stream))
+	})
+	demands := make([]*demand, len(senders))
+	for i, s := range senders {
+		demands[i] = &s.demand
+		s.demand.advance(senderUsage{
+			events: s.events.Load(), transit: time.Duration(s.transit.Load()), layers: len(s.snapshot.Load().Layers), reading: s.reading.reader.usage(),
+		})
 		u.readDelay = max(u.readDelay, s.reading.reader.delay(now))
 		for _, layer := range s.snapshot.Load().Layers {
 			u.lost += layer.Lost
@@ -103,19 +113,19 @@ func (o *Origin) govern(now mono.Time) {
 	if before.shards == nil || now.Sub(before.at) > longPause { // there were no senders, or the process was paused
 		return
 	}
-	sample := u.since(before, o.config.Host.Cores())
-	sample.senders = len(senders)
-	for _, s := range senders {
-		if now.Sub(s.offeredAt) < newcomerTime {
-			sample.newcomers++
-		}
+	for _, i := range o.capacity.note(now, u.since(before, o.config.Host.Cores()), demands) {
+		senders[i].shed.Store(true)
 	}
-	surplus := o.capacity.note(now, sample)
-	slices.SortFunc(senders, func(a, b *sender) int {
-		return cmp.Or(cmp.Compare(b.offeredAt, a.offeredAt), cmp.Compare(a.stream.Stream, b.stream.Stream))
-	})
-	for i := range min(surplus, len(senders)-1) {
-		senders[i].shed.Store(sample.losing || now.Sub(senders[i].offeredAt) < probation)
+}
+
+// count adds a sender's tick, and its packets since the last one. It runs on the sender's shard.
+func (m *loadMeter) count(s *sender) {
+	m.packets.Add(s.packets)
+	m.ticks.Add(1)
+	s.events.Add(s.packets + 1)
+	s.packets = 0
+	if t := s.tracks[0]; t.yield.frame != 0 {
+		s.transit.Store(int64(s.timeline.Transit(t.slot)))
 	}
 }
 

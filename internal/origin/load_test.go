@@ -36,25 +36,31 @@ func TestTheLoadIsTheSendersShareOfTheScarcestProcessor(t *testing.T) {
 
 func TestAnOriginSaysWhetherItIsFullOrOnlyMeasuring(t *testing.T) {
 	for _, test := range []struct {
-		sample     loadSample
-		unmeasured int
-		want       signal.Reason
-		surplus    int
+		sample              loadSample
+		senders, unmeasured int
+		want                signal.Reason
+		surplus             int
 	}{
-		{loadSample{load: 0.02, senders: 1}, 63, "", 0},
-		{loadSample{load: 0.4, senders: 8, overflow: true}, 4, "", 0},
-		{loadSample{load: 0.4, senders: 8}, 8, signal.Unavailable, 0},
-		{loadSample{load: 0.9, senders: 8}, 0, signal.Full, 0},
-		{loadSample{load: 0.9, senders: 8, overflow: true}, 0, signal.Full, 2},
-		{loadSample{load: 1, senders: 8, newcomers: 6}, 0, signal.Full, 3},
+		{loadSample{load: 0.02}, 1, 63, "", 0},
+		{loadSample{load: 0.4, overflow: true}, 8, 4, "", 0},
+		{loadSample{load: 0.4}, 8, 8, signal.Unavailable, 0},
+		{loadSample{load: 0.92}, 8, 0, signal.Full, 0},
+		{loadSample{load: 0.8, overflow: true}, 8, 0, signal.Full, 1},
+		{loadSample{load: 0.92, overflow: true}, 8, 0, signal.Full, 2},
+		{loadSample{load: 1.1}, 8, 0, signal.Full, 3},
 	} {
 		var c capacity
 		var got signal.Reason
-		if c.note(mono.Start, test.sample) > 0 {
+		test.sample.period, test.sample.cores, test.sample.perEvent = loadSampleEvery, 1, cost{serial: test.sample.load / float64(test.senders)}
+		var senders []*demand
+		for range test.senders {
+			senders = append(senders, &demand{offeredAt: mono.Start, usage: senderUsage{events: 1}})
+		}
+		if c.note(mono.Start, test.sample, senders) != nil {
 			t.Errorf("%+v: one sample closes sessions", test)
 		}
-		surplus := c.note(mono.Start, test.sample)
-		if err := c.admit(mono.Start, test.sample.senders+test.unmeasured, test.unmeasured); err != nil {
+		surplus := len(c.note(mono.Start, test.sample, senders))
+		if err := c.admit(mono.Start, test.senders+test.unmeasured, test.unmeasured); err != nil {
 			got = signal.AsRefusal(err).Reason
 		}
 		if got != test.want || surplus != test.surplus || c.admit(mono.Start, 0, 0) != nil {

@@ -22,7 +22,11 @@ var (
 
 // sliceReader reads slices off the shard, in order for each track.
 type sliceReader interface {
-	read(slot media.TrackID, reading *h264.Reading)
+	read(slot media.TrackID, reading *h264.Reading, bytes int)
+	// stop drops the readings that have not begun.
+	stop()
+	// usage returns its totals. Any goroutine may call it.
+	usage() readUsage
 	// delay returns how long the oldest unfinished reading has waited. Any goroutine may call it.
 	delay(now mono.Time) time.Duration
 }
@@ -56,6 +60,7 @@ type prover struct {
 	slot     media.TrackID
 	recutter *h264.Recutter
 	current  *h264.Proof // of the frame that the assembler has in hand; nil until that needs one
+	taken    int         // how many payloads current has
 
 	legibility legibility
 	unreadable int // pictures in a row
@@ -82,11 +87,16 @@ func (p *prover) examine(payloads [][]byte) assemble.Extent {
 // extend starts reading those of the current frame's payloads that are new.
 func (p *prover) extend(payloads [][]byte) *h264.Proof {
 	if p.current == nil {
-		p.current = p.recutter.NewProof()
+		p.current, p.taken = p.recutter.NewProof(), 0
 	}
 	if reading := p.current.Extend(payloads); reading != nil {
-		p.reader.read(p.slot, reading)
+		bytes := 0
+		for _, payload := range payloads[p.taken:] {
+			bytes += len(payload)
+		}
+		p.reader.read(p.slot, reading, bytes)
 	}
+	p.taken = len(payloads)
 	return p.current
 }
 

@@ -33,6 +33,12 @@ type readTurn struct {
 	newcomer bool
 }
 
+// readUsage is the totals of one sender's reading.
+type readUsage struct {
+	queued, done int64         // bytes
+	busy         time.Duration // for which its workers have held turns
+}
+
 // senderReader implements sliceReader for one sender, with a worker for each layer that has slices waiting.
 type senderReader struct {
 	turns    readTurns
@@ -41,6 +47,7 @@ type senderReader struct {
 
 	mu     sync.Mutex
 	notify func()
+	used   readUsage
 	layers [media.MaxLayers]readQueue
 }
 
@@ -52,6 +59,7 @@ type readQueue struct {
 type queuedReading struct {
 	*h264.Reading
 	since mono.Time
+	bytes int
 }
 
 // onRead sets what a worker calls after each reading. It must come before the first.
@@ -61,13 +69,29 @@ func (r *senderReader) onRead(notify func()) {
 	r.notify = notify
 }
 
-func (r *senderReader) read(slot media.TrackID, reading *h264.Reading) {
+func (r *senderReader) read(slot media.TrackID, reading *h264.Reading, bytes int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.used.queued += int64(bytes)
 	q := &r.layers[slot]
-	if q.readings = append(q.readings, queuedReading{reading, mono.Now()}); len(q.readings) == 1 {
+	if q.readings = append(q.readings, queuedReading{reading, mono.Now(), bytes}); len(q.readings) == 1 {
 		go r.work(q, reading, r.notify)
 	}
+}
+
+func (r *senderReader) stop() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := range r.layers {
+		q := &r.layers[i]
+		q.readings = q.readings[:min(len(q.readings), 1)]
+	}
+}
+
+func (r *senderReader) usage() readUsage {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.used
 }
 
 func (r *senderReader) delay(now mono.Time) (longest time.Duration) {
@@ -101,6 +125,7 @@ func (r *senderReader) work(q *readQueue, first *h264.Reading, notify func()) {
 func (r *senderReader) next(q *readQueue) *h264.Reading {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.used.done += int64(q.readings[0].bytes)
 	q.readings[0].Reading = nil
 	if q.readings = q.readings[1:]; len(q.readings) == 0 {
 		return nil
@@ -118,7 +143,11 @@ func (r *senderReader) takeTurn() readTurn {
 }
 
 func (r *senderReader) endTurn(turn readTurn) {
-	r.busy.Add(int64(mono.Now().Sub(turn.began)))
+	held := mono.Now().Sub(turn.began)
+	r.busy.Add(int64(held))
+	r.mu.Lock()
+	r.used.busy += held
+	r.mu.Unlock()
 	<-r.turns.all
 	if turn.newcomer {
 		<-r.turns.newcomers

@@ -21,7 +21,7 @@ func TestASenderWithABacklogToReadDelaysOnlyItself(t *testing.T) {
 			r.onRead(func() { time.Sleep(each) }) // within the turn, so it stands for the reading's time
 			for i := range count {
 				proofs = append(proofs, h264.NewRecutter(nil).NewProof())
-				r.read(0, proofs[i].Extend(cut(units...)))
+				r.read(0, proofs[i].Extend(cut(units...)), 0)
 			}
 			return r, proofs
 		}
@@ -48,7 +48,7 @@ func TestACrowdOfNewSendersTakesOnlyOneOlderSendersShareOfTheReading(t *testing.
 			r := &senderReader{turns: turns, newUntil: newUntil, busy: new(atomic.Int64)}
 			r.onRead(func() { time.Sleep(readQuantum) })
 			for range pictures {
-				r.read(0, h264.NewRecutter(nil).NewProof().Extend(cut(units...)))
+				r.read(0, h264.NewRecutter(nil).NewProof().Extend(cut(units...)), 0)
 			}
 			return r
 		}
@@ -60,5 +60,21 @@ func TestACrowdOfNewSendersTakesOnlyOneOlderSendersShareOfTheReading(t *testing.
 			t.Error("the older sender has had less than every second turn")
 		}
 		time.Sleep(crowd * pictures * readQuantum)
+	})
+}
+
+func TestAClosedSendersBacklogIsNotRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		units, _ := newCamera(t, 1, 100).shoot()
+		r := &senderReader{turns: newReadTurns(1), busy: new(atomic.Int64)}
+		r.onRead(func() { time.Sleep(readQuantum) })
+		for range 10 {
+			r.read(0, h264.NewRecutter(nil).NewProof().Extend(cut(units...)), 100)
+		}
+		time.Sleep(5 * readQuantum / 2)
+		r.stop()
+		if time.Sleep(time.Second); r.usage() != (readUsage{queued: 1000, done: 300, busy: 3 * readQuantum}) {
+			t.Errorf("got %+v", r.usage())
+		}
 	})
 }

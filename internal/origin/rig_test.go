@@ -334,11 +334,15 @@ func (r *rig) Poll(tree.Sending) tree.Orders {
 	return tree.Orders{State: cmp.Or(r.state, signal.OnAir), Wanted: r.wanted, MayAsk: r.now >= r.askFrom, Shared: r.shared, End: r.end}
 }
 
-func (r *rig) read(_ media.TrackID, reading *h264.Reading) {
+func (r *rig) read(_ media.TrackID, reading *h264.Reading, _ int) {
 	if r.unread = append(r.unread, reading); !r.heldUp {
 		r.catchUp()
 	}
 }
+
+func (r *rig) stop() {}
+
+func (r *rig) usage() readUsage { return readUsage{} }
 
 func (r *rig) delay(mono.Time) time.Duration { return 0 }
 
