@@ -81,15 +81,33 @@ func (c *costs) measure(s *Sample, seats float64, behind bool) {
 // saturated reports whether a shard has been late for longer than a burst of work explains.
 func (c *costs) saturated() bool { return c.lateFor >= group }
 
+// busiest returns the highest shares among the shards: of the time that a shard has, what all its work and its viewers take; and of a whole core, what its viewers take.
+func (c *costs) busiest() (all, viewers, thread float64) {
+	for _, shard := range c.shards {
+		has, used := max(1-shard.stolen, idleBusy), shard.used-shard.senders
+		all, viewers, thread = max(all, shard.used/has), max(viewers, used/has), max(thread, used)
+	}
+	return all, viewers, thread
+}
+
+// idleDiscount returns how much of its time counts, for a shard that uses so much of a core.
+func idleDiscount(thread float64) float64 { return min((thread-idleBusy)/(loadedBusy-idleBusy), 1) }
+
+// pricedShare returns how much of the viewers' processor time the prices account for.
+// It returns 1 where that time is not known: on an idle shard, and on one that it shares with senders by a rough estimate.
+func (c *costs) pricedShare() float64 {
+	all, viewers, thread := c.busiest()
+	if thread <= idleBusy || all-viewers > idleBusy {
+		return 1
+	}
+	return min(viewers*idleDiscount(thread)/thread, 1)
+}
+
 // prices returns the shares of the edge's processor time that a seat and a bit/s take, and that all senders do.
 func (c *costs) prices() (seat, bit, senders float64) {
-	var all, busy, used float64
-	for _, shard := range c.shards {
-		has, viewers := max(1-shard.stolen, idleBusy), shard.used-shard.senders
-		all, busy, used = max(all, shard.used/has), max(busy, viewers/has), max(used, viewers)
-	}
+	all, busy, thread := c.busiest()
 	senders = all - busy
-	if busy *= min((used-idleBusy)/(loadedBusy-idleBusy), 1); busy <= 0 || c.seats*c.bits < 1 {
+	if busy *= idleDiscount(thread); busy <= 0 || c.seats*c.bits < 1 {
 		return 0, 0, senders
 	}
 	// Keyframes vary the bits of a tick, which is what tells the two costs apart.

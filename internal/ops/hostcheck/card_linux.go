@@ -73,7 +73,7 @@ func defaultLinks() (indexes []int, err error) {
 	return indexes, err
 }
 
-// withLowerLinks returns some interfaces and then those below them. A bond, a bridge or a VLAN may claim an offload that its cards lack.
+// withLowerLinks returns some interfaces and then those below them. The cards under a bond, a bridge or a VLAN are the ones that segment.
 func withLowerLinks(links []netlink.Link, indexes []int) []netlink.Link {
 	found := slices.DeleteFunc(slices.Clone(links), func(link netlink.Link) bool { return !slices.Contains(indexes, link.Attrs().Index) })
 	for i := 0; i < len(found); i++ {

@@ -1,0 +1,34 @@
+package overload
+
+import (
+	"testing"
+	"time"
+)
+
+func TestANearlyIdleEdgeOffersACrowdNoMoreThanItCarries(t *testing.T) {
+	for _, seated := range []int{55, 70, 100, 150, 200} {
+		m := newModel(1).carrying(1000)
+		m.layers = [...]Rate{layers[0], layers[0], layers[0]}
+		m.offer(seated, false)
+		m.run(settledAfter + 2*group)
+		if room := m.Newcomers.Viewers; room > 1000 || room < 500 {
+			t.Errorf("with %d viewers, an edge that carries 1,000 has room for %d", seated, room)
+		}
+	}
+}
+
+func TestACrowdGetsNoMoreRoomUntilItHasBeenMeasured(t *testing.T) {
+	m := newModel(1).carrying(1000).seat(300)
+	m.Bitrate = 1e12 // so that the path sets no bound of its own
+	m.run(Interval)
+	filled := 300 + m.offer(100_000, false)
+	m.carrying(5000)
+	for range group/Interval - 1 {
+		if m.run(Interval); m.Newcomers.Viewers > filled {
+			t.Fatalf("its room has grown from %d to %d", filled, m.Newcomers.Viewers)
+		}
+	}
+	if m.run(time.Second); m.Newcomers.Viewers <= filled {
+		t.Errorf("its viewers have proved cheap, and it has room for only %d", m.Newcomers.Viewers)
+	}
+}

@@ -1,0 +1,29 @@
+# A sudden crowd overfilled the processor of a lightly loaded edge
+
+Ids: none
+
+State: partly fixed
+
+Found by: seed 3 of the simulation's `handshake-rush`
+
+**How it showed.** An edge with 2 viewers seated 25 within 0.2 s, and sent 11 away 2 s later. An earlier viewer's video froze for 1.1 s in the first keyframe's round.
+
+**Causes.** Both made a viewer seem cheaper than it was.
+
+1. Between 5% and 20% of a core, a shard's time is discounted, since much of it goes on waking up. That keeps an idle edge from lowering layers. But the room for newcomers was worked out from the same
+   price, here about half the true one, and a crowd takes all its room between two samples. The room now goes by the thread's whole time. Time that other programs take is still discounted, so a busy host refuses nobody for it.
+2. A joiner counts as up to three viewers from the moment it connects, while a late shard has yet to do its work. So the price fell by a quarter just after the edge had filled, and the room rose from 23 to 27.
+   Now a crowd that has taken all the room gets no more until it has been there for a group.
+
+| 100 seeds of `handshake-rush` | Sent viewers away | An earlier viewer froze for over 1 s | Broke P4 |
+|---|---|---|---|
+| 0f49a61 | 35 | 2 | 0 |
+| Before | 37 | 4 | 1 |
+| The first change alone | 25 | 1 | 0 |
+| The second alone | 20 | 3 | 0 |
+| Both | 3 | 0 | 1 |
+
+**Open.** In seed 54, three of 3,000 who came in one second were granted a session, got no picture, and heard `full` only after 3 s. That is ten times the HTTPS connections that a door promises to answer.
+Under 5% of a core there is no price, and only the seats and the path bound a crowd.
+
+**Tests.** `TestANearlyIdleEdgeOffersACrowdNoMoreThanItCarries` and `TestACrowdGetsNoMoreRoomUntilItHasBeenMeasured` in `edge/overload`.
