@@ -23,6 +23,10 @@ Found by: seed 3 of the simulation's `handshake-rush`
 | The second alone | 20 | 3 | 0 |
 | Both | 3 | 0 | 1 |
 
+**Too cautious at first.** Applied to every edge, this refused viewers with room to spare in 30 of 100 seeds of `fill`, and 120 of 300 in the model of a node that has senders too.
+So it holds only once some viewer has been there for a group, and the first change only where senders take under 5% of the shard.
+On real processes, 552 viewers who came in one second to an edge with 48 were all admitted, before and after (one run each).
+
 **Open.** In seed 54, three of 3,000 who came in one second were granted a session, got no picture, and heard `full` only after 3 s. That is ten times the HTTPS connections that a door promises to answer.
 Under 5% of a core there is no price, and only the seats and the path bound a crowd.
 

@@ -134,7 +134,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	overhead := p.overhead(extra)
 	lowest, sending := t.lowest.plus(1, overhead), p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead)
 	t.promised = t.promised.plus(1, overhead)
-	mark := c.newcomersMark(now, &t, viewers, sending)
+	mark := c.newcomersMark(now, &t, sending)
 	d.Newcomers, d.Movers, d.rush = c.newcomersRoom(&t, viewers, mark), t.room(viewers, lowest, failoverLimit), c.rushRoom(now, s, &t, lowest, mark)
 	if d.rush.coming > 0 && viewers >= d.rush.newcomers && s.Offers >= leastOffers && !d.Behind && c.path.clear() && now.Sub(c.pausedAt) >= pauseEvery {
 		d.Pause, c.pausedAt = pauseFor, now
@@ -168,7 +168,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 
 // newcomersMark returns how much may be promised. Headroom is kept only as far as all that is wanted does not fit.
 // If the prices have kept the door shut for a group and no shard was full in that time, newcomers get the time that lies idle.
-func (c *Controller) newcomersMark(now mono.Time, t *totals, viewers int, sending load) load {
+func (c *Controller) newcomersMark(now mono.Time, t *totals, sending load) load {
 	mark := admitLimit
 	mark[processor] -= min(headroom*t.crowd, max(t.wanted[processor]-shedLimit[processor], 0))
 	if t.promised[processor] < mark[processor]-leastRaise || c.costs.busy >= fullBusy {
@@ -181,19 +181,20 @@ func (c *Controller) newcomersMark(now mono.Time, t *totals, viewers int, sendin
 	if c.path.enforced() && c.path.present-c.path.waryFrom < lapse {
 		mark = mark.plus(-c.path.pacer.trust(), wariness)
 	}
-	// A crowd takes all its room at once, so that must not rest on a discount. An edge that fills from empty has nobody to protect,
-	// and its first viewers seem costly while they catch up.
-	if t.arrivals < viewers {
-		mark[processor] *= c.costs.pricedShare()
-	}
 	return mark
 }
 
-// newcomersRoom returns the room under a mark. Once a crowd has taken all the processor time, it gets no more until it has been measured:
-// its viewers count as soon as they connect, and their work only when it is done, so at first each seems cheaper than it is.
+// newcomersRoom returns the room under a mark, less what a sudden crowd could take of the earlier viewers' processor time.
 func (c *Controller) newcomersRoom(t *totals, viewers int, mark load) Room {
-	const unmeasuredShare = 0.25 // of the viewers, beyond which those of the last group are a crowd
+	if t.arrivals == viewers { // an edge that fills from empty has nobody to protect, and its first viewers seem costly while they catch up
+		c.lastRoom = Room{}
+		return t.room(viewers, t.promised, mark)
+	}
+	mark[processor] *= c.costs.pricedShare() // a crowd takes all its room at once, so that must not rest on a discount
 	room := t.room(viewers, t.promised, mark)
+
+	// It then gets no more until it has been measured. Its viewers count as soon as they connect, and their work only when it is done.
+	const unmeasuredShare = 0.25 // of the viewers, beyond which those of the last group are a crowd
 	filled := c.lastRoom.Limit == limits[processor] && viewers >= c.lastRoom.Viewers
 	if filled && room.Viewers > viewers && float64(t.arrivals) > unmeasuredShare*float64(viewers) {
 		room = Room{viewers, limits[processor]}
