@@ -30,4 +30,4 @@ On real processes, 552 viewers who came in one second to an edge with 48 were al
 **Open.** In seed 54, three of 3,000 who came in one second were granted a session, got no picture, and heard `full` only after 3 s. That is ten times the HTTPS connections that a door promises to answer.
 Under 5% of a core there is no price, and only the seats and the path bound a crowd.
 
-**Tests.** `TestANearlyIdleEdgeOffersACrowdNoMoreThanItCarries` and `TestACrowdGetsNoMoreRoomUntilItHasBeenMeasured` in `edge/overload`.
+**Tests.** `TestANearlyIdleEdgeOffersACrowdNoMoreThanItCarries` and `TestACrowdGetsNoMoreRoomUntilItHasBeenMeasured` in `edge/overload`. In `TestKnownIssues` of `internal/sim`, `a-swamped-door-is-late-to-refuse` is expected to fail.
