@@ -18,6 +18,9 @@ A filter in astits's two hooks does both. SRT's sequence numbers tell it of loss
 **A picture goes on only when it is known to be whole,** since the gateway says `markers=exact`. A PES packet without a length ends only when the next begins, which costs a frame.
 Stuffing in a packet nearly always marks the end too, but the standard allows it anywhere, so we do not use it.
 
+That was not enough for PES packets that state a length. The gateway infers from the first pictures that each is one packet, and a muxer that changed its habit would get a partial picture through.
+So the gateway does not say `markers=exact` for video that it passes on from a transport stream, and the origin proves each picture. That costs the origin its reading. The SRT delays in the manual were measured before this change.
+
 **Timestamps pass through ffmpeg.** Counting samples would be out by 180 ms after three minutes if a sample clock is wrong by one part in 1,000. The child gets and gives MPEG-TS with `-copyts`, and its resampler follows the timestamps.
 Over 27 hours of such audio, converted faster than real time and across the 33-bit wrap, every Opus packet followed the last by exactly 20 ms, and the error at the end was 10.2 ms one way and 9.4 ms the other (`-run InSync -sync-length 27h`).
 The first try had one step of 9 ms, when the resampler first stretched and started afresh to do it. `flags=res` keeps it running from the start. ffmpeg 5.1 gives the same figures over three minutes.

@@ -213,3 +213,17 @@ func TestEachStreamGetsAStandbyOnceTheFleetHasASecondOrigin(t *testing.T) {
 		}
 	})
 }
+
+func TestTheOriginMustProvePicturesWhoseEndsAreInferred(t *testing.T) {
+	for _, inferred := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, Config{Doors: []string{"http://door"}, MaxFeeds: 1})
+			w.call("cup/game?token=good", func(c *caller) {
+				c.tracks = append(c.tracks, feed.Track{ID: 1, Video: true, Codec: feed.H264, EndsInferred: inferred})
+			}).want(t, 3*time.Second, "")
+			if got := w.takeOffers(); len(got) != 1 || strings.Contains(got[0], "markers=exact") == inferred {
+				t.Errorf("with inferred ends %v, the offers went to %q", inferred, got)
+			}
+		})
+	}
+}

@@ -46,6 +46,8 @@ type output struct {
 	log    *slog.Logger
 	fail   func(error) // hears that the fleet has refused the stream for good, and that no session is left
 
+	endsInferred bool // the gateway cannot vouch for its markers, so the origin must prove each picture whole
+
 	id        string // tells its sessions' labels from another gateway's
 	stop      context.CancelFunc
 	sessions  sync.WaitGroup
@@ -123,13 +125,13 @@ func (o *output) publish(ctx context.Context, r role, connected func()) {
 // Neither needs a permit to ask it, though: RTMP and SRT carry no keyframe requests, and the offer says so.
 func (o *output) config(r role) publish.Config {
 	label := func(r role) []string { return []string{o.id + "-" + r.String()} }
-	query := url.Values{"priority": {strconv.Itoa(o.priority)}, "label": label(r), "apart-from": label(second - r), "markers": {"exact"}}
+	query := url.Values{"priority": {strconv.Itoa(o.priority)}, "label": label(r), "apart-from": label(second - r)}
 	if o.trail != "" {
 		query.Set("trail", o.trail)
 	}
 	config := publish.Config{
 		Endpoint: endpoint(o.doors.urls[0], o.stream) + "?" + query.Encode(), Doors: o.doors.urls[1:], Signaller: o.doors.signaller(o.token),
-		Codec: media.H264, Audio: o.audio, Deaf: true,
+		Codec: media.H264, Audio: o.audio, Deaf: true, UnstatedMarkers: o.endsInferred,
 		Observer: &sessionLog{log: o.log.With("session", r.String()), losses: rate.NewLimiter(rate.Every(warningInterval), 3)},
 	}
 	for layer := range o.layers {

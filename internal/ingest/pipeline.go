@@ -104,6 +104,7 @@ func (p *pipeline) routeVideo(tracks []feed.Track, out *output) error {
 			return needsLadder("the video is "+string(track.Codec), "set the encoder to H.264")
 		}
 		p.routes[track.ID] = &route{sink: videoSink(out)}
+		out.endsInferred = out.endsInferred || track.EndsInferred
 	}
 	return nil
 }

@@ -1,5 +1,7 @@
 # A drain stops stock browser players for 16 s
 
+State: fixed
+
 Fixed. An edge ended a session with a DTLS close_notify and then ignored its checks. Chromium leaves `connectionState` alone until ICE fails, and stock players watch only that.
 
 For 30 s after a viewer's session has ended, its checks now get a signed STUN error 403 (RFC 7675, section 5.2). A page that joins again on `failed` then had a gap of 2.6 s in one run, where it had 16 to 18 s.

@@ -1,5 +1,7 @@
 # With migration, a neighbour's death freezes viewers on a narrow path
 
+State: open
+
 Open, and only with `--migrate`. Add `migrate: true` to the fleet of `overload/kill-one`, whose paths are short of packets and do not state it.
 In three runs, 20 to 28% of the surviving edge's viewers froze for over 1 s. Without migration at most 0.14% did, though the scenario failed on P4.
 

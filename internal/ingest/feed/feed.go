@@ -62,6 +62,8 @@ type Track struct {
 	Video    bool
 	Codec    Codec
 	Language string // as the feed states it, if it does
+	// EndsInferred says that the container does not mark the end of a picture, so a packet may lack its last part.
+	EndsInferred bool
 }
 
 // Packet is one whole picture, one Opus packet, or one or more frames of other audio. Its receiver owns the data.

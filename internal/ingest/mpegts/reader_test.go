@@ -164,7 +164,7 @@ func TestTracksHaveTheirCodecsAndLanguages(t *testing.T) {
 	s.add(bounded, 0, []byte{1})
 	r := NewReader(s)
 	_, _ = r.Read()
-	if want := []feed.Track{{ID: videoPID, Video: true, Codec: feed.H264}, {ID: 0x202, Codec: feed.AAC, Language: "spa"}, {ID: 0x201, Codec: feed.AC3}}; !slices.Equal(r.Tracks(), want) {
+	if want := []feed.Track{{ID: videoPID, Video: true, Codec: feed.H264, EndsInferred: true}, {ID: 0x202, Codec: feed.AAC, Language: "spa"}, {ID: 0x201, Codec: feed.AC3}}; !slices.Equal(r.Tracks(), want) {
 		t.Errorf("the tracks are %+v", r.Tracks())
 	}
 }
