@@ -109,6 +109,6 @@ We did not measure them one by one. `edge/line.go` now also holds offers behind 
 5. **The guard on a stated path.** Viewers whose own machine stalls can still make it set a limit, and viewers who fail over then hear `measuring`. That was seen in one run of four on a loaded machine.
 6. **Calls about sessions need no credit.** A crowd's goodbyes drop about 100 packets on a small path, and a flood of `DELETE` for made-up sessions would reach an edge.
 7. **A turn reserves nothing,** and a flood of offers makes the turns of others later than they need be. An offer that never connects does not get its credit back.
-   With 400 idle offers a second at two combined edges of 25 Mbit/s, 33 of 60 newcomers who shared the flood's token and address waited over 3 s. All got in.
+   With 400 idle offers a second at two combined edges of 25 Mbit/s, 33 of 60 newcomers who shared the flood's token and address waited over 3 s. All got in. `TestKnownIssues/idle-offers-take-the-credits` is expected to fail.
 8. **A small packet still counts as 600 bytes** when `--max-packets` is given too, which wastes bits on thin streams.
 9. **The largest fleet with credits on real processes** has had a few edges. The 1,000 edges are a model.

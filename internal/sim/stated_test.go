@@ -20,6 +20,7 @@ func init() {
 	schedules["stated-spare"] = schedule{statedSpare, 10}
 	schedules["stated-door-fails"] = schedule{statedDoorFails, 6}
 	schedules["reserved-deaths"] = schedule{reservedDeaths, 10}
+	schedules["idle-flood"] = schedule{idleFlood, 0}
 	schedules["stated-kickoff"] = schedule{statedKickoff, 2}
 }
 
@@ -162,4 +163,17 @@ func reservedDeaths(w *world) {
 	}
 	time.Sleep(8 * time.Second)
 	w.expect(seated, 0, fmt.Sprint("P5: not back in ", resumeWithin), func(v *watcher) bool { return v.longestGap(since(killed)).length() > resumeWithin })
+}
+
+// idleFlood has offers that never connect come far faster than a stated edge admits viewers. There is room for the newcomers among them.
+func idleFlood(w *world) {
+	const perSecond, seconds = 400, 6
+	l := twoEdges(thin, 400*time.Millisecond, simnet.Path{Bitrate: 12e6, Queue: 60 * time.Millisecond})
+	l.edges, l.doors, l.maxMbit = 1, 1, 12
+	w.start(l)
+	for _, v := range w.arrive(perSecond*seconds, seconds*time.Second) {
+		v.mute = true
+	}
+	time.Sleep(3 * time.Second)
+	w.await(w.arrive(10, 0), startWithin, "kept waiting by idle offers")
 }
