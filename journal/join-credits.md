@@ -86,6 +86,7 @@ With combined nodes and no flags, just before and after credits: `cold-flood` fa
 
 - **That every edge should charge for refusals.** An edge with a front door has paid for a refusal before any credit can save it. With that charge and a burst of 0.25 s, `flood-packets` failed 24 seeds of 40, where it had failed 3.
   Such an edge now charges only for grants and has a burst of a second, and 2 of 40 are refused early.
+- **That the ledger should hold back viewers who fail over at every edge.** In `faults/full-links`, whose edges have front doors, 83 of them heard `busy`, and a drain's gap went from 0.26 s to 2.1 s. Only edges without a door do so now.
 - **That a queued offer needs no other node.** A viewer whose edge has restarted may go back to it. Without that, all five seeds of `collapse-kill-one` overfilled the other edge and froze its 700 viewers.
 - **That more slack would end the last freezes.** At 93% of the stated path in place of 97%, 3 viewers froze in 200 seeds, against none. The causes were the two rules in the table above.
 - **That the overhead may be negative.** It is measured against what is allotted, so it falls while upgrades wait for a keyframe. Edges then filled to 92% of the path, and 7 viewers froze in 180 seeds. An edge without a door now takes it for zero at least.

@@ -158,6 +158,9 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 		stated := c.pathPrices(c.capacity(s.Feed))
 		d.Spare = stated.book(s.Viewers, c.had, stated.overhead(extra), c.capacity(s.Feed))
 	}
+	if !c.NoDoor { // a viewer who is failing over would ask again on this same path, and is already staggered
+		d.Spare.Movers = unstated.Movers
+	}
 	d.Lowered = countLowered(s.Viewers)
 	p.markSurplus(s.Viewers, c.surplusMark().plus(-1, overhead))
 	d.Joins = c.joins(&p, sending, len(s.Shards))
