@@ -113,3 +113,5 @@ We did not measure them one by one. `edge/line.go` now also holds offers behind 
    With 400 idle offers a second at two combined edges of 25 Mbit/s, 33 of 60 newcomers who shared the flood's token and address waited over 3 s. All got in. `TestKnownIssues/idle-offers-take-the-credits` is expected to fail.
 8. **A small packet still counts as 600 bytes** when `--max-packets` is given too, which wastes bits on thin streams.
 9. **The largest fleet with credits on real processes** has had a few edges. The 1,000 edges are a model.
+10. **`faults/full-links` still misses one threshold that the release met:** three viewers move between healthy edges, probably by hand-overs. Without lowering layers in advance for viewers who fail over, one run had no such move,
+    but a drain's gap of 1.7 s. `faults/overload-bitrate` misses its threshold as the release does (0.52% and 0.53% frozen side by side, and 1.72% in another run).
