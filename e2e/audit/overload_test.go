@@ -85,7 +85,7 @@ func (j *judge) surplus(v *viewer, who string) {
 		deadline := a.from + firstFrameLimit
 		if a.status != http.StatusCreated {
 			j.counts["refusals"]++
-			if !slices.Contains([]string{"full", "busy"}, a.reason()) || a.header.Get("Retry-After") == "" {
+			if !slices.Contains([]string{"full", "busy", "queued"}, a.reason()) || a.header.Get("Retry-After") == "" {
 				j.find("P4 no reason", "at %v %v: %s", a.from, a.reply, who)
 			}
 		} else if len(sessions) > 0 {
