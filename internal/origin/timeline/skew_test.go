@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -30,6 +31,7 @@ type layer struct {
 	stall, pause time.Duration
 	clockStops   bool
 	leap         time.Duration // its timestamps leap by this then
+	pausesAgain  time.Duration // so long after the first pause began
 
 	next int
 }
@@ -55,6 +57,11 @@ func shoot(random *rand.Rand, layers []layer, held time.Duration) (frames [media
 				if captured >= troubleAt {
 					if own += l.leap; l.clockStops {
 						own -= l.pause
+					}
+				}
+				if again := troubleAt + l.pausesAgain; l.pausesAgain > 0 && captured >= again {
+					if own -= l.pause; captured < again+l.pause {
+						continue
 					}
 				}
 				if n < l.first || captured >= troubleAt && captured < troubleAt+l.pause {
@@ -254,5 +261,17 @@ func TestOneLayersFaultLeavesNoDoubtBetweenTheOthers(t *testing.T) {
 		if last := frames[2][len(frames[2])-1]; top.reportError.Abs() > plausible.Duration() && last.Skew+last.Slip > guessedSkew {
 			t.Errorf("%s: they outweigh arrival and keyframes, by %v", name, (last.Skew + last.Slip).Duration())
 		}
+	}
+}
+
+func TestALayerThatPausesTwiceWithItsClockStoppedCannotStepBack(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+seedCount(); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 4))
+			paused := layer{base: random.Uint32(), clockStops: true, pause: time.Duration(10+random.IntN(80)) * frameTime}
+			paused.pausesAgain = 2*time.Second + time.Duration(random.IntN(600))*frameTime
+			t.Logf("%+v", paused)
+			wantNoStepBack(t, shoot(random, []layer{{}, {base: 1 << 30}, paused}, 0))
+		})
 	}
 }

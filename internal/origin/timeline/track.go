@@ -105,7 +105,10 @@ func (k *rtpClock) note(queued bool) {
 	if queued && k.emitted {
 		transit = min(transit, k.transit.Value())
 	}
+	least := k.transit.Value()
 	k.transit.Add(k.arrived, transitPeriod, transit)
+	// Lateness is counted from the least transit. As that rises it takes in what was made up, which must not excuse a later pause too.
+	k.madeUp = max(k.madeUp-max(k.transit.Value()-least, 0), 0)
 	k.remember(k.timestamp)
 }
 
