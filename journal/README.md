@@ -16,6 +16,8 @@ A file describes the code as it was at the time, so a later decision may have re
 - [The last flight of an encoder's handshake](last-flight.md)
 - [When a publisher gives its origin up](publishing-again.md)
 - [What is taken from an offer](offers.md)
+- [A picture leaves the origin once it is proved whole](proving-pictures-whole.md)
+- [An origin measures its senders, and refuses the next](origin-capacity.md)
 
 ## Order, takeovers and keyframe requests
 
@@ -23,6 +25,10 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Which publication is the newest](epochs.md)
 - [Standby senders](standby-senders.md)
 - [One keyframe gate](keyframe-gate.md)
+- [A sender's lateness is measured or stated](trail.md)
+- [A cursor names its publication](named-cursors.md)
+- [A total order of senders](order-of-senders.md)
+- [Keyframe requests need a permit from a majority, which stays open until its receipt](permits.md)
 
 ## The tree and the fleet
 
@@ -31,6 +37,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Keeping the origins' load flat](trunks.md)
 - [When a parent's link is full](full-parents.md)
 - [Membership, and calls between nodes](membership-and-calls.md)
+- [Two answers need a majority of the voters](answers-need-a-majority.md)
 
 ## Failover and drains
 
@@ -40,6 +47,8 @@ A file describes the code as it was at the time, so a later decision may have re
 - [A dead edge's viewers move in turn](staggered-moves.md)
 - [A second fault while a mover waits](second-faults.md)
 - [A drain names the frame at which another edge takes over](drain-hand-over.md)
+- [Who may send on a session](session-ownership.md)
+- [A session that outlives its edge](migration.md)
 
 ## A viewer's link
 
@@ -66,6 +75,9 @@ A file describes the code as it was at the time, so a later decision may have re
 - [A rush of movers](rush-of-movers.md)
 - [Media goes first, by the kernel's own priorities](keyframe-round.md)
 - [Surviving a neighbour's death on a busy core](warm-heap.md)
+- [Seats for offers that may never connect](seat-reservations.md)
+- [Stated capacity, front doors apart, join credits and a ledger](join-credits.md)
+- [Calibrating an edge's path](calibration.md)
 
 ## Speed
 
@@ -84,6 +96,13 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Tokens and the secret](tokens-and-secrets.md)
 - [Revoking one holder](revocation.md)
 - [What the operator sees](seeing-trouble.md)
+- [Telling a saved file of revocations from one that is being copied](revocation-writers.md)
+
+## The gateway
+
+- [The ingest gateway](ingest-gateway.md)
+- [One language at a time](languages.md)
+- [Timed data travels in the frames](timed-data.md)
 
 ## The lab and its judge
 
@@ -95,6 +114,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [What the lab's audience costs](audience-cost.md)
 - [The lab on many machines, and a narrow path without privileges](lab-on-machines.md)
 - [The benchmark](benchmark.md)
+- [The lab holds P5 to its strict reading, and taps packet indexes](strict-failover.md)
 
 ## Measured runs
 

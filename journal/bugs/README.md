@@ -4,9 +4,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Open
 
+- [A backup and its arbiter that fail together stop a healthy edge's viewers](backup-and-arbiter-fail-together.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
+- [With migration, a neighbour's death freezes viewers on a narrow path](migrations-overflow-a-narrow-path.md)
+- [A rolling restart uses up a stock client's backups](rolling-restart-uses-up-backups.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
@@ -20,6 +23,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A path that narrows for a second leaves a few viewers dark for over 3 s](brief-narrowing-darkens.md)
 - [The budget for repairs took every uplink for a full one](budget-blind-to-room.md)
 - [A crowd took the picture from those who were watching](collapse.md)
+- [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
@@ -46,6 +50,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [A drain stops stock browser players for 16 s](a-drain-stops-stock-players-for-16-s.md)
 - [A forged alert can hide a goodbye](a-forged-alert-can-hide-a-goodbye.md)
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
 - [A viewer that is sent nothing makes its edge spin](a-viewer-that-is-sent-nothing-makes-the-edge-spin.md)
@@ -168,9 +173,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A session's requests went only to the door that granted it](one-door-for-a-session.md)
 - [A door passed one edge's `draining` or `unfed` off as the fleet's](one-edge-speaks-for-the-fleet.md)
 - [The doubt about one layer held up the viewers of all](one-layers-doubt-on-all.md)
+- [One seed of the simulation gave two different runs](one-seed-two-runs.md)
 - [A sender that marks each slice went from one slice to several](one-slice-proves-nothing.md)
 - [One origin's bad uplink made the whole fleet unfed](one-uplink-starves-all.md)
 - [A sender's opening keyframe was thrown away](opening-keyframe-dropped.md)
+- [A full origin closed a whole crowd of senders, though some fitted](origin-closes-too-many.md)
 - [An origin lost frames from 32 senders, with cores idle](origin-collapses.md)
 - [An origin that nobody could find took senders](origin-nobody-finds.md)
 - [An origin that wakes during a takeover makes it begin again](origin-wakes-in-a-takeover.md)
@@ -220,6 +227,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A pasted link revoked nobody](revocation-misread.md)
 - [A packet that was too large to seal would end the process](seal-panics.md)
 - [Seats were miscounted](seats-miscounted.md)
+- [A layer's second pause repeated pictures](second-pause-of-a-layer.md)
 - [A slip in a rotation replaced the secret in force, in silence](secret-joined-by-a-slip.md)
 - [A node that started before its seed's name advertised the wrong address for good](seed-name-comes-late.md)
 - [An origin closed a working ffmpeg after its NAT's address changed](sender-changes-address.md)
