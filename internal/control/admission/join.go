@@ -31,6 +31,9 @@ const (
 	keptTurns = joinTurns + 2
 	// A join that would wait longer than this is refused. A client counts on its picture within 1.6 s of an answer.
 	newcomerWait, moverWait = 600 * time.Millisecond, 1200 * time.Millisecond
+	// The wait is only a forecast, and at the start of a rush it can be four times too short. A newcomer's offer whose turn comes after
+	// offerExpiry is refused, since its handshake would end too late, and hold up the answers to those behind it.
+	offerExpiry = 2 * newcomerWait
 	// Newcomers may pass a mover's flights for all that time, but its offer only for offerPatience: it would send another.
 	offerPatience = 100 * time.Millisecond
 	// Movers may come at moversPerCore a second. Their requests are read in no order, so any faster they would hold up
@@ -80,7 +83,12 @@ func (q *Queue) Offer(class Class) (j *Join, done func(), err error) {
 	if err := j.book(); err != nil {
 		return nil, nil, err
 	}
-	return j, j.await(j.came, min(offerPatience, j.patience())), nil
+	done = j.await(j.came, min(offerPatience, j.patience()))
+	if class == Newcomer && mono.Now().Sub(j.came) > offerExpiry {
+		done()
+		return nil, nil, refuse(signal.Processor)
+	}
+	return j, done, nil
 }
 
 // Flight waits for the turn in which a flight of the handshake is answered. A handshake that
