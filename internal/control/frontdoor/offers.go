@@ -77,7 +77,8 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 }
 
 // answerWithin counts from when an offer reached the machine. It leaves a viewer time to hear a reason within the 3 s that it is promised.
-const answerWithin = 2600 * time.Millisecond
+// That must also hold for its second request, which it sends 0.45 s after a first that was lost on its way.
+const answerWithin = 2300 * time.Millisecond
 
 // watch answers a WHEP offer. Whatever can refuse it by its head comes before its body is read.
 func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
