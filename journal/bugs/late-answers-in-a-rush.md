@@ -1,0 +1,26 @@
+# In a rush of joins, a few viewers had neither a picture nor a reason in 3 s
+
+Ids: none
+
+State: partly fixed
+
+Found by: seeds 2 and 9 of the simulation's `newcomer-rush`
+
+**Causes.**
+
+1. The join queue refuses an offer by a forecast of its wait. At the start of a rush it forecast under 0.6 s, booked some 180 offers, and they waited up to 2.6 s. They were then granted, and their handshakes ended too late.
+   A newcomer's offer whose turn comes after 1.2 s is now refused.
+2. A door answered within 2.6 s of a request's arrival. Some viewers' first answer was that to their second request, which left 0.45 s later, so it came after 3.12 s.
+   The first request seems to have been lost once on its way. A door now answers within 2.3 s.
+
+| `newcomer-rush` | Failing seeds |
+|---|---|
+| Before | 2 of 28 |
+| The first change alone | 2 of 56 |
+| The second alone | 1 of 3 |
+| The first, and no wait in the join queue for an offer that has used up its time in line (not kept) | 3 of 56 |
+| Both | 1 of 56 |
+
+**Open.** Seed 30 still fails, for one viewer of 900. It has not been traced. The forecast itself is as wrong as before.
+
+**Tests.** `TestANewcomerWhoseTurnComesTooLateIsRefused` in `admission`, and `newcomer-rush`. In `TestKnownIssues` of `internal/sim`, `a-rush-of-joins-answers-one-late` is expected to fail.
