@@ -78,6 +78,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Seats for offers that may never connect](seat-reservations.md)
 - [Stated capacity, front doors apart, join credits and a ledger](join-credits.md)
 - [Calibrating an edge's path](calibration.md)
+- [Asking the network card for UDP segmentation](asking-the-card.md)
 
 ## Speed
 

@@ -30,6 +30,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
 - [Joins wait too long at a core that is full](joins-at-a-slow-core.md)
 - [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
+- [In a rush of joins, a few viewers had neither a picture nor a reason in 3 s](late-answers-in-a-rush.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
 - [A mover without names passed over keyframes](movers-without-names.md)
