@@ -42,7 +42,7 @@ var knownIssues = map[string]knownIssue{
 	"a-rush-during-a-fault-is-misled":  {"medley", `P4: neither a picture|P4: told "(full|measuring)"`, 220, 5000},
 	"a-full-core-drops-frames":         {"surge-processor", `the frames delivered fell`, 42, 400},
 	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 1124, 3000},
-	"a-rush-of-joins-answers-one-late": {"newcomer-rush", `P4: neither a picture`, 30, 300},
+	"a-rush-of-joins-answers-one-late": {"newcomer-rush", `P4: neither a picture`, 9, 300},
 	"a-swamped-door-is-late-to-refuse": {"handshake-rush", `P4: neither a picture`, 54, 1500},
 }
 

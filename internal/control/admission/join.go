@@ -69,6 +69,14 @@ func (q *Queue) Check(class Class) error {
 	return err
 }
 
+// Crowded reports whether joins are queueing, so that a newcomer's would wait noticeably.
+func (q *Queue) Crowded() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	wait, err := q.expectedWait(mono.Now(), Newcomer)
+	return err != nil || wait > offerPatience
+}
+
 // Behind reports whether a handshake that has been granted has waited for longer than a newcomer's may.
 func (q *Queue) Behind() bool {
 	q.mu.Lock()

@@ -77,8 +77,16 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 }
 
 // answerWithin counts from when an offer reached the machine. It leaves a viewer time to hear a reason within the 3 s that it is promised.
-// That must also hold for its second request, which it sends 0.45 s after a first that was lost on its way.
-const answerWithin = 2300 * time.Millisecond
+// A crowded door may be reading the viewer's second request, sent 0.45 s after the first, and so takes answerWithinCrowded.
+const answerWithin, answerWithinCrowded = 2600 * time.Millisecond, 2300 * time.Millisecond
+
+// timeToAnswer returns how long the search for a viewer's seat may take.
+func (d *Door) timeToAnswer(r *http.Request) time.Duration {
+	if d.config.Joins.Crowded() {
+		return answerWithinCrowded - intake.Waited(r)
+	}
+	return answerWithin - intake.Waited(r)
+}
 
 // watch answers a WHEP offer. Whatever can refuse it by its head comes before its body is read.
 func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
@@ -115,7 +123,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	request.Moved, request.Replaces = caller.moved(), caller.replaces
 	left := caller.left()
 	fled := left.Edges()
-	ctx, cancel := context.WithTimeout(r.Context(), answerWithin-intake.Waited(r))
+	ctx, cancel := context.WithTimeout(r.Context(), d.timeToAnswer(r))
 	defer cancel()
 	edge, reply, err := d.seat(ctx, caller, request)
 	if err == nil && request.Moved && (reply.Load.Queued || !reply.Load.HasRoom(false)) && d.neverConnected(r.Context(), caller.ticket.Played) {
