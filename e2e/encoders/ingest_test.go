@@ -246,9 +246,10 @@ func TestIngestPassesOnNothingThatSRTHasDamaged(t *testing.T) {
 	if strings.Contains(g.output.String(), "freezes") {
 		t.Error("a loss was not repaired")
 	}
-	for range 2 {
+	// SRT may repair the short outages late. The last is longer than the second for which libsrt keeps its packets.
+	for _, outage := range []time.Duration{700 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond} {
 		path.Set(link.Settings{Cut: link.Up})
-		time.Sleep(700 * time.Millisecond)
+		time.Sleep(outage)
 		path.Set(lossy)
 		more, _ := take(t, viewer, 2500*time.Millisecond)
 		pictures = append(pictures, more...)
