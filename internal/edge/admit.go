@@ -28,7 +28,7 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	if request.Replaces != "" {
 		replaced = e.roster.find(request.Replaces)
 	}
-	played := request.Moved || replaced != nil && replaced.played.Load()
+	played := request.Moved || replaced != nil && replaced.seating.played.Load()
 	checkRoom := func() error {
 		if err := e.roomFor(played, replaced); kind == reserving || !errors.Is(err, errReserved) {
 			return err
@@ -69,11 +69,11 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 		e.movers.Add(1)
 	}
 	v := newViewer(e, request, offered)
-	v.serial = e.serials.next()
-	v.join.Store(join)
-	v.demand.open(max(join.Due, v.asked), class == admission.Mover, e.control.decided().Lowered > 0)
-	if v.played.Store(played); replaced != nil {
-		v.seat = replaced.seat
+	v.entry.serial = e.serials.next()
+	v.entry.join.Store(join)
+	v.demand.open(max(join.Due, v.progress.asked), class == admission.Mover, e.control.decided().Lowered > 0)
+	if v.seating.played.Store(played); replaced != nil {
+		v.seating.seat = replaced.seating.seat
 		v.demand.inherit(replaced)
 	}
 	v.follow()
@@ -94,8 +94,8 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 		return signal.Grant{}, err
 	}
 	return signal.Grant{
-		Session: v.session.ID(), Serial: v.serial, Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive, Keyless: keyless,
-		Stagger: time.Duration(v.number) * e.joins.MoverGap(), Fingerprint: offered.Remote.Fingerprint,
+		Session: v.session.ID(), Serial: v.entry.serial, Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive, Keyless: keyless,
+		Stagger: time.Duration(v.seating.number) * e.joins.MoverGap(), Fingerprint: offered.Remote.Fingerprint,
 	}, nil
 }
 
@@ -119,7 +119,7 @@ func (e *Edge) limit(played bool) int { return signal.Load{Seats: e.seats}.Limit
 // roomFor returns why a viewer can have no seat. It needs none if it replaces a session that holds one.
 // The client hears `full` only if connected viewers alone leave no room.
 func (e *Edge) roomFor(played bool, replaced *viewer) error {
-	if replaced != nil && replaced.seated.Load() {
+	if replaced != nil && replaced.seating.seated.Load() {
 		return e.outOfService(false)
 	}
 	claims := int(e.reservations.claims.Load())

@@ -104,7 +104,7 @@ func (e *Edge) sampleViewers(now mono.Time) {
 	e.sweepOffers(now)
 	e.ledger.beginSample()
 	e.roster.each(func(v *viewer) {
-		if seated := v.seated.Load(); !seated && short {
+		if seated := v.seating.seated.Load(); !seated && short {
 			v.demand.displaced.Store(true)
 		} else if seated {
 			v.demand.displaced.Store(false)

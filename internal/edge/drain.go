@@ -27,6 +27,15 @@ const (
 	handOverWithin = time.Second
 )
 
+// departure is a viewer's state while it is told to move to another edge by itself.
+type departure struct {
+	leaveBy    mono.Time // zero until it has been told
+	soundUntil mono.Time // its session then lasts this long for the audio, even if the video has ended
+	seekFrom   mono.Time // it is not handed over for a stream that it lacks any earlier
+	drained    bool      // it is to be told with its next picture
+	seeking    bool      // it is one of the edge's seekers
+}
+
 // Drain refuses newcomers, hands every viewer over to another edge, and returns when none is left.
 // However many they are, all are told within half the time that ctx leaves.
 func (e *Edge) Drain(ctx context.Context) error {
@@ -64,8 +73,8 @@ func (v *viewer) drain(now mono.Time) {
 	}
 	if !v.awaitsPicture(now) {
 		v.depart(now)
-	} else if !v.drained {
-		v.drained = true
+	} else if !v.departure.drained {
+		v.departure.drained = true
 		for i := range v.streams {
 			v.streams[i].beforeFrame = v.depart
 		}
@@ -76,7 +85,7 @@ func (v *viewer) drain(now mono.Time) {
 func (v *viewer) awaitsPicture(now mono.Time) bool {
 	for i := range v.streams {
 		if s := &v.streams[i]; s.served != 0 && now.Sub(s.served) < picturePause {
-			return v.overlaps && !v.hearsSound(now)
+			return v.client.overlaps && !v.hearsSound(now)
 		}
 	}
 	return false
@@ -91,10 +100,10 @@ func (d *demand) handOver(now mono.Time) bool {
 // departIfDue carries out a hand-over if one of the viewer's pictures has just moved. Only that can carry the news in time.
 // It also ends a drain's wait for a picture that does not come.
 func (v *viewer) departIfDue(now mono.Time) {
-	if v.drained {
+	if v.departure.drained {
 		v.drain(now)
 	}
-	if v.leaveBy != 0 || mono.Time(v.demand.leaving.Load()) <= now {
+	if v.departure.leaveBy != 0 || mono.Time(v.demand.leaving.Load()) <= now {
 		return
 	}
 	for i := range v.streams {
@@ -110,10 +119,10 @@ func (v *viewer) departIfDue(now mono.Time) {
 // depart tells the viewer, on each line, the timestamp after which another edge is to take over the picture.
 // The sound goes on until the session ends. It carries the news too, since the picture may have no frame to carry it.
 func (v *viewer) depart(now mono.Time) {
-	if v.leaveBy != 0 {
+	if v.departure.leaveBy != 0 {
 		return
 	}
-	v.leaveBy = now.Add(drainLimit)
+	v.departure.leaveBy = now.Add(drainLimit)
 	v.noteLeaving()
 	for i := range v.streams {
 		s := &v.streams[i]
@@ -123,8 +132,8 @@ func (v *viewer) depart(now mono.Time) {
 		}
 		if s.sound != nil {
 			s.sound.track.Hint(uint32(after))
-			if v.overlaps {
-				v.soundUntil = now.Add(drainOverlap)
+			if v.client.overlaps {
+				v.departure.soundUntil = now.Add(drainOverlap)
 			}
 		}
 	}
@@ -132,7 +141,7 @@ func (v *viewer) depart(now mono.Time) {
 
 // hasLeft reports whether a departing viewer has had all that is ours to send.
 func (v *viewer) hasLeft(now mono.Time, fed bool) bool {
-	if v.leaveBy == 0 {
+	if v.departure.leaveBy == 0 {
 		return false
 	}
 	done := true
@@ -140,13 +149,13 @@ func (v *viewer) hasLeft(now mono.Time, fed bool) bool {
 		if s := &v.streams[i]; !s.frames.Done() || !s.video.Idle() {
 			done = false
 		} else if s.served != 0 {
-			v.leaveBy = min(v.leaveBy, now.Add(drainSpread))
+			v.departure.leaveBy = min(v.departure.leaveBy, now.Add(drainSpread))
 		}
 	}
 	if done || !fed {
-		v.leaveBy = min(v.leaveBy, now.Add(drainLinger))
+		v.departure.leaveBy = min(v.departure.leaveBy, now.Add(drainLinger))
 	}
-	return now >= v.leaveBy && (now >= v.soundUntil || !fed || !v.hearsSound(now))
+	return now >= v.departure.leaveBy && (now >= v.departure.soundUntil || !fed || !v.hearsSound(now))
 }
 
 // hearsSound reports whether any flows. Without it, only the session's end can tell a viewer whose pictures have ended to move.

@@ -24,7 +24,7 @@ func TestADrainTellsEveryoneHoweverLittleTimeEachHas(t *testing.T) {
 		var all []*viewer
 		for range viewers {
 			v := newViewer(r.Edge, request("", "game"), offered)
-			v.demand.open(v.asked.Add(time.Minute), false, false)
+			v.demand.open(v.progress.asked.Add(time.Minute), false, false)
 			if err := r.roster.seat(v, viewers, func() error { return v.open(offered.Remote) }); err != nil {
 				t.Fatal(err)
 			}
@@ -36,7 +36,7 @@ func TestADrainTellsEveryoneHoweverLittleTimeEachHas(t *testing.T) {
 		var told atomic.Int64
 		for _, v := range all {
 			v.session.Do(func(mono.Time) {
-				if v.leaveBy != 0 {
+				if v.departure.leaveBy != 0 {
 					told.Add(1)
 				}
 			})

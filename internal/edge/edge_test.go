@@ -209,7 +209,7 @@ func TestAnEdgeThatHearsNobodyGoesSilentSooner(t *testing.T) {
 		testkit.Eventually(t, patience, "it doubts itself", func() bool { return r.Load().Doubted })
 		for _, v := range r.roster.all() {
 			silentAfter := make(chan time.Duration)
-			v.session.Do(func(mono.Time) { silentAfter <- v.reported.Sub(v.unanswered) })
+			v.session.Do(func(mono.Time) { silentAfter <- v.reports.last.Sub(v.liveness.unanswered) })
 			if d := <-silentAfter; d > (unansweredDoubt+unansweredSilence)/2 {
 				t.Errorf("heartbeats went on for %v", d)
 			}
@@ -366,7 +366,7 @@ func TestALostLastPacketIsSentAgainUntilItIsAcknowledged(t *testing.T) {
 
 func TestShardsAndTheCascadeDoNotWaitBehindOffers(t *testing.T) {
 	var r roster
-	v := &viewer{session: new(transport.Session), seat: new(seat)}
+	v := &viewer{session: new(transport.Session), seating: seating{seat: new(seat)}}
 	if err := r.seat(v, 1, func() error { return nil }); err != nil {
 		t.Fatal(err)
 	}

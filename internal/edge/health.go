@@ -35,7 +35,7 @@ func (h *health) frozen(now mono.Time) bool {
 
 // notePictureLost takes a keyframe request. Other clients than browsers may send them by the clock.
 func (v *viewer) notePictureLost(now mono.Time, s *stream) {
-	if v.browser && s.opening.done && s == v.main() {
+	if v.client.browser && s.opening.done && s == v.main() {
 		v.health.brokenTill.Store(int64(now.Add(frozenAfter)))
 	}
 }
@@ -49,7 +49,7 @@ func (v *viewer) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, b
 			continue
 		}
 		lowest += demand.Rates[0]
-		if demand.Main && v.leaveBy == 0 && now.Sub(main.frames.Publication().LiveAt()) < frozenAfter/2 {
+		if demand.Main && v.departure.leaveBy == 0 && now.Sub(main.frames.Publication().LiveAt()) < frozenAfter/2 {
 			frozenAt = max(main.served, v.demand.came).Add(frozenAfter)
 		}
 	}
@@ -59,9 +59,9 @@ func (v *viewer) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, b
 
 // noteLeaving leaves a departing viewer for its next edge to count, if it will have a session at both.
 func (v *viewer) noteLeaving() {
-	v.health.leaving.Store(v.overlaps)
+	v.health.leaving.Store(v.client.overlaps)
 	for i := range v.streams {
-		if v.overlaps {
+		if v.client.overlaps {
 			v.countBelowBest(&v.streams[i], -1)
 		}
 	}
@@ -71,7 +71,7 @@ func (v *viewer) noteLeaving() {
 // those whose link has no room for the lowest layers, and those that are moving to another edge.
 func (e *Edge) troubled(now mono.Time) (frozen, tooThin, leaving int) {
 	e.roster.each(func(v *viewer) {
-		if !v.seated.Load() {
+		if !v.seating.seated.Load() {
 			return
 		}
 		if v.health.frozen(now) {

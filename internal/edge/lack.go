@@ -79,13 +79,13 @@ func (v *viewer) fedWithin(now mono.Time, d time.Duration) bool {
 // seekMore hands over a viewer that lacks a stream, when its turn has come. One that does not move by itself stays.
 func (v *viewer) seekMore(now mono.Time) {
 	if v.edge.seekers.room.Load() == 0 {
-		v.seekFrom = 0 // any seat that comes free is one that its door did not find
+		v.departure.seekFrom = 0 // any seat that comes free is one that its door did not find
 	}
-	if !v.overlaps || v.leaveBy != 0 || now < v.seekFrom || !v.lacksSome(now, unfedAfter) {
+	if !v.client.overlaps || v.departure.leaveBy != 0 || now < v.departure.seekFrom || !v.lacksSome(now, unfedAfter) {
 		return
 	}
-	turn := time.Duration(v.number) * v.edge.joins.MoverGap()
-	if v.seeking = v.lacksSome(now, unfedAfter+turn) && v.edge.seekers.join(); v.seeking {
+	turn := time.Duration(v.seating.number) * v.edge.joins.MoverGap()
+	if v.departure.seeking = v.lacksSome(now, unfedAfter+turn) && v.edge.seekers.join(); v.departure.seeking {
 		v.depart(now)
 	}
 }

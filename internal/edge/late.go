@@ -32,7 +32,7 @@ func (v *viewer) repairable(now mono.Time, s *stream, seq uint16) *media.Frame {
 		// No crowd can deepen this edge's lag, and repairs are few.
 		// It was that lag that made the viewer notice the loss late. Refused, it would ask ten times more.
 		transit -= min(v.repairGrace(), snugGrace)
-	case behind && v.queued == 0: // a repair goes ahead of frames that wait for the edge's own pace
+	case behind && v.progress.queued == 0: // a repair goes ahead of frames that wait for the edge's own pace
 		transit = max(transit, repairTransitBehind)
 	case !behind && f.Position >= s.key:
 		transit -= v.repairGrace()

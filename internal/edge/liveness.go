@@ -22,37 +22,58 @@ const (
 	regularFeedback, regularWithin = 3, 3 * time.Second
 )
 
+// liveness is the evidence that a viewer is still there.
+type liveness struct {
+	feedbacks    int           // the transport-cc reports that it has sent
+	reportGap    time.Duration // the usual time between them
+	acknowledged mono.Time     // the latest of them
+	unanswered   mono.Time     // the first numbered packet that the viewer has not been heard after
+	checks       checks
+	lost         bool // it has been counted as no longer answering
+}
+
 // patience returns how long the viewer is sent media that it does not acknowledge.
-func (v *viewer) patience() time.Duration {
-	return max(unansweredSilence, unansweredReports*v.reportGap)
+func (l *liveness) patience() time.Duration {
+	return max(unansweredSilence, unansweredReports*l.reportGap)
+}
+
+// noteSilence counts a viewer that has ignored its media for so long against the edge's reach and its path.
+func (v *viewer) noteSilence(now mono.Time, ignored time.Duration) {
+	if ignored > unansweredDoubt && !v.liveness.lost {
+		v.liveness.lost = true
+		v.edge.reach.lose(now)
+	}
+	if v.link.Overdue(now) {
+		v.receiver.troubled(now)
+	}
 }
 
 // givenUp reports whether the viewer has ignored its media for so long that it is sent no more.
 func (v *viewer) givenUp(now mono.Time, ignored time.Duration) bool {
-	return ignored > v.patience() || ignored > unansweredDoubt && v.edge.reach.doubted(now) || ignored > unansweredAlone && v.edge.reach.unconfirmed()
+	return ignored > v.liveness.patience() || ignored > unansweredDoubt && v.edge.reach.doubted(now) || ignored > unansweredAlone && v.edge.reach.unconfirmed()
 }
 
 // noteFeedback counts a transport-cc report.
 func (v *viewer) noteFeedback(now mono.Time) {
 	// A lull in the media moves the mean little. On a roomy link, not every report is read.
-	if v.feedbacks > 0 && !v.link.Roomy(now) {
-		v.reportGap += (min(now.Sub(v.acknowledged), 2*v.patience()/unansweredReports) - v.reportGap) / 4
+	if v.liveness.feedbacks > 0 && !v.link.Roomy(now) {
+		v.liveness.reportGap += (min(now.Sub(v.liveness.acknowledged), 2*v.liveness.patience()/unansweredReports) - v.liveness.reportGap) / 4
 	}
-	v.feedbacks, v.acknowledged, v.lost = v.feedbacks+1, now, false
+	v.liveness.feedbacks, v.liveness.acknowledged, v.liveness.lost = v.liveness.feedbacks+1, now, false
 }
 
 // ignoredFor returns how long a viewer that acknowledges media has failed to. One that has only offered to
 // may have gone just as it began. It has until unansweredLimit, by when it would have checked its consent, unless it is of a kind that answers.
 // If nobody else is heard either, it is the edge that was cut off just then, and the viewer must move with the rest.
 func (v *viewer) ignoredFor(now, heard mono.Time) time.Duration {
-	ignored := now.Sub(v.unanswered)
-	expected := v.feedbacks >= regularFeedback
+	ignored := now.Sub(v.liveness.unanswered)
+	expected := v.liveness.feedbacks >= regularFeedback
 	if !expected && v.streams[0].video.Numbered() {
-		answers := v.feedbacks > 0 || v.browser || v.overlaps
+		answers := v.liveness.feedbacks > 0 || v.client.browser || v.client.overlaps
 		expected = ignored > unansweredLimit || answers && ignored > unansweredAlone ||
-			v.unanswered.Sub(v.demand.came) < regularWithin && v.edge.reach.doubted(now)
+			v.liveness.unanswered.Sub(v.demand.came) < regularWithin && v.edge.reach.doubted(now)
 	}
-	if !expected || heard >= v.unanswered {
+	if !expected || heard >= v.liveness.unanswered {
 		return 0
 	}
 	return ignored

@@ -118,13 +118,13 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		}
 		return false
 	case right == backup.Quit, (v.failsViewer(now) || v.reachedMigration(now)) && cover.HandOver(conn, v):
-		v.lost = true // so that its end is not counted against the edge's reach
+		v.liveness.lost = true // so that its end is not counted against the edge's reach
 		conn.Abandon()
 		return false
 	case v.reachedMigration(now): // its backup can no longer take it
 		v.migration.plannedAt = 0
 		v.depart(now)
-	case v.overlaps && v.asked != 0 && v.main().frames.MissedKeyframe(): // it will ask again, and say what it has had
+	case v.client.overlaps && v.progress.asked != 0 && v.main().frames.MissedKeyframe(): // it will ask again, and say what it has had
 		conn.Close()
 		return false
 	}
@@ -146,10 +146,10 @@ func (v *viewer) waitsInVain(now mono.Time, conn *transport.Conn) bool {
 // A viewer that gets nothing may still be heard, so only its acknowledgements count.
 func (v *viewer) failsViewer(now mono.Time) bool {
 	m, reach := &v.migration, &v.edge.reach
-	if v.feedbacks < regularFeedback || !v.link.Overdue(now) {
+	if v.liveness.feedbacks < regularFeedback || !v.link.Overdue(now) {
 		m.reachedAt, m.unreached = now, false
 	}
-	unreachedFor := now.Sub(max(m.reachedAt, v.acknowledged))
+	unreachedFor := now.Sub(max(m.reachedAt, v.liveness.acknowledged))
 	if unreachedFor > unansweredDoubt && !m.unreached {
 		m.unreached = true
 		reach.lose(now)
@@ -161,7 +161,7 @@ func (v *viewer) failsViewer(now mono.Time) bool {
 // A client that can overlap two sessions does that: it loses not even a round trip, and gets new backups.
 func (v *viewer) planMigration(now mono.Time) bool {
 	m := &v.migration
-	if m.plannedAt == 0 && v.leaveBy == 0 && !v.overlaps && m.cover.CanHandOver() {
+	if m.plannedAt == 0 && v.departure.leaveBy == 0 && !v.client.overlaps && m.cover.CanHandOver() {
 		m.plannedAt = now
 		v.main().frames.StopAtKeyframe()
 	}

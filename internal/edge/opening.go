@@ -95,16 +95,16 @@ func (v *viewer) mayLackStart(s *stream) bool {
 
 // reviewStarts reviews every stream's start, and reports whether all have arrived.
 func (v *viewer) reviewStarts() bool {
-	if v.started {
+	if v.progress.started {
 		return true
 	}
-	v.started = true
+	v.progress.started = true
 	for i := range v.streams {
 		s := &v.streams[i]
 		v.reviewStart(s)
-		v.started = v.started && s.opening.arrived
+		v.progress.started = v.progress.started && s.opening.arrived
 	}
-	return v.started
+	return v.progress.started
 }
 
 // reviewStart acts on the latest feedback. It resends a stream's start if the viewer has asked for a keyframe and still lacks one.

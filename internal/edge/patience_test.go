@@ -16,10 +16,10 @@ func TestAViewerThatReportsSeldomIsWaitedForLonger(t *testing.T) {
 			now = now.Add(gap)
 			v.noteFeedback(now)
 		}
-		usual := v.patience()
+		usual := v.liveness.patience()
 		v.noteFeedback(now.Add(time.Minute))
-		if usual.Round(100*ms) != want || v.patience() > usual*3/2 {
-			t.Errorf("with reports %v apart it waits %v, and %v after a lull", gap, usual, v.patience())
+		if usual.Round(100*ms) != want || v.liveness.patience() > usual*3/2 {
+			t.Errorf("with reports %v apart it waits %v, and %v after a lull", gap, usual, v.liveness.patience())
 		}
 	}
 }

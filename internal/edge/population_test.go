@@ -270,11 +270,11 @@ func TestALowerLayerBeginsWithoutTheDebtOfTheHigher(t *testing.T) {
 	s := sitting{cameras: []camera{thinGame}, link: clearLink, later: thinLink(450)}
 	r := s.play(1, func(r *theatre) {
 		if stream := &r.v.streams[0]; stream.rank == 1 {
-			r.v.repairs = -1000 * repairCost
+			r.v.repairs.budget = -1000 * repairCost
 		}
 	})
-	if r.v.streams[0].rank != 0 || r.v.repairs < 0 {
-		t.Errorf("on layer %d it owes %d repairs", r.v.streams[0].rank, -r.v.repairs/repairCost)
+	if r.v.streams[0].rank != 0 || r.v.repairs.budget < 0 {
+		t.Errorf("on layer %d it owes %d repairs", r.v.streams[0].rank, -r.v.repairs.budget/repairCost)
 	}
 }
 

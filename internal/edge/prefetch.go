@@ -4,7 +4,7 @@ import "spillway.example/spillway/internal/base/prefetch"
 
 // prefetch starts loading what a tick will touch.
 func (v *viewer) prefetch() {
-	prefetch.Value(v)
+	prefetch.Until(v, &v.entry)
 	prefetch.Slice(v.streams)
 	v.link.Prefetch()
 	for i := range v.streams {

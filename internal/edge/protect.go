@@ -39,7 +39,7 @@ func (v *viewer) protect(now mono.Time, s *stream) {
 	if p.next = last + 1; s.frames.Behind(now) < onTime {
 		return
 	}
-	copied := now.Sub(v.namedSince) <= lossMemory && !v.edge.control.behind() && v.repairGrace() == ampleGrace
+	copied := now.Sub(v.repairs.namedSince) <= lossMemory && !v.edge.control.behind() && v.repairGrace() == ampleGrace
 	for noted := (*media.Frame)(nil); seq != p.next; seq++ {
 		f := s.video.FrameOf(seq)
 		if f == nil {
@@ -62,7 +62,7 @@ func (v *viewer) sendCopies(now mono.Time, s *stream, limit int) {
 	p, batch := &s.protection, &v.shard.batch
 	for ; len(p.copies) > 0 && now >= p.copies[0].due && batch.Bytes() < limit; p.copies = p.copies[1:] {
 		if v.canSpare(1) && batch.Repair(&s.video, p.copies[0].seq) {
-			v.repairs -= repairCost
+			v.repairs.budget -= repairCost
 			v.shard.repairs.Add(1)
 		}
 	}

@@ -23,7 +23,7 @@ func TestOnlyFramesTooLateForARepairGoTwiceAndOnlyOnALossyLink(t *testing.T) {
 		v, _ := lateViewer()
 		now := mono.Start.Add(1100*ms + c.delay)
 		if v.link, v.edge.control.decided().Behind = fastLink(), c.behind; c.lossy {
-			v.namedSince = now.Add(-time.Second)
+			v.repairs.namedSince = now.Add(-time.Second)
 		}
 		for n := range media.Position(2) {
 			v.edge.Frame(now, game, &media.Frame{Codec: media.VP8, Position: 1 + (11+n)*media.Second/10, Payloads: [][]byte{{1}}})

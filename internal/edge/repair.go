@@ -19,6 +19,13 @@ const (
 	mostNamed, namedWithin = 2048, 20 * time.Millisecond
 )
 
+// repairState limits the repairs that a viewer may ask for.
+type repairState struct {
+	budget     repairBudget
+	named      int       // the packets that it has asked for since namedSince
+	namedSince mono.Time // the first of those requests that are counted
+}
+
 // repairBudget counts hundredths of a packet. A viewer earns repairs in step
 // with its media, so one that asks without end costs only a third more.
 type repairBudget int
@@ -52,17 +59,17 @@ func (v *viewer) repair(now mono.Time, s *stream, nacks []byte) {
 // for again and again, and on a full path those requests take more than the repairs would.
 func (v *viewer) repairUpTo(now mono.Time, s *stream, nacks []byte, limit int) {
 	if v.shard.inDebt() && !v.edge.control.decided().Measured {
-		v.repairs = min(v.repairs, leanRepairs)
+		v.repairs.budget = min(v.repairs.budget, leanRepairs)
 	}
-	if now.Sub(v.namedSince) >= namedWithin {
-		v.named, v.namedSince = 0, now
+	if now.Sub(v.repairs.namedSince) >= namedWithin {
+		v.repairs.named, v.repairs.namedSince = 0, now
 	}
 	queued := slices.Clone(s.asked)
 	v.resendQueued(now, s, limit)
-	for ; len(nacks) >= nackSize && v.named < mostNamed; nacks = nacks[nackSize:] {
+	for ; len(nacks) >= nackSize && v.repairs.named < mostNamed; nacks = nacks[nackSize:] {
 		pair := rtcp.NackPair{PacketID: binary.BigEndian.Uint16(nacks), LostPackets: rtcp.PacketBitmap(binary.BigEndian.Uint16(nacks[2:]))}
 		for seq := range pair.Range {
-			switch v.named++; {
+			switch v.repairs.named++; {
 			case s.resent.Within(now, seq, v.link.UnderWay()), slices.Contains(queued, seq):
 			case v.shard.batch.Bytes() < limit:
 				v.resend(now, s, seq)
@@ -89,10 +96,10 @@ func (v *viewer) resend(now mono.Time, s *stream, seq uint16) {
 	}
 	if f.Key && f.Position > s.repairedKey {
 		// Whatever is owed, each keyframe has half of its overdraft, or one bad group would cost the next ones too.
-		s.repairedKey, v.repairs = f.Position, max(v.repairs, -overdraft(f)/2)
+		s.repairedKey, v.repairs.budget = f.Position, max(v.repairs.budget, -overdraft(f)/2)
 	}
 	for range v.copies(f) {
-		if v.repairs.affords(f) && v.shard.batch.Repair(&s.video, seq) {
+		if v.repairs.budget.affords(f) && v.shard.batch.Repair(&s.video, seq) {
 			s.resent.Note(now, seq)
 			s.drift.note(v.delivery(now, s, f))
 			v.spend(1)
@@ -112,13 +119,13 @@ func (v *viewer) copies(f *media.Frame) int {
 
 // spend charges the viewer and its shard for packets beyond the media.
 func (v *viewer) spend(packets int) {
-	v.repairs -= repairBudget(packets) * repairCost
+	v.repairs.budget -= repairBudget(packets) * repairCost
 	v.shard.repairDebt -= repairBudget(packets) * repairCost
 }
 
 // canSpare reports whether the viewer may have packets that it has not asked for, and still afford a few repairs.
 func (v *viewer) canSpare(packets int) bool {
-	return !v.shard.inDebt() && v.repairs >= leanRepairs+repairBudget(packets)*repairCost
+	return !v.shard.inDebt() && v.repairs.budget >= leanRepairs+repairBudget(packets)*repairCost
 }
 
 func (s *shardState) inDebt() bool { return s.repairDebt <= -mostShardDebt }
@@ -140,7 +147,7 @@ func overdraft(key *media.Frame) repairBudget {
 // packets but not that one. It would not miss it before the next frame, which
 // for a still picture may be seconds away.
 func (v *viewer) probeTail(now mono.Time, s *stream) {
-	if now < s.probeAt || v.feedbacks == 0 || !s.video.Idle() {
+	if now < s.probeAt || v.liveness.feedbacks == 0 || !s.video.Idle() {
 		return
 	}
 	s.probeAt = now.Add(tailWait)

@@ -25,7 +25,7 @@ func savers(count int) []*viewer {
 	e.Frame(mono.Start, game, &media.Frame{Codec: media.VP8, Key: true, Position: 1, Payloads: [][]byte{{1}}})
 	for i := range viewers {
 		v := newViewer(e, request("", "game"), trialOffer)
-		v.shard, v.link, v.repairs = shard, bwe.NewLink(mono.Start, 1, true), mostRepairs
+		v.shard, v.link, v.repairs.budget = shard, bwe.NewLink(mono.Start, 1, true), mostRepairs
 		v.follow()
 		v.gather(mono.Start)
 		v.send(mono.Start, new(nowhere))
@@ -192,7 +192,7 @@ func TestARepairIsNotChargedForTheQueueThatItGoesAheadOf(t *testing.T) {
 	for measured, want := range map[bool][2]int{false: {0, 1}, true: {0, 1}} {
 		v, key := lateViewer()
 		decision := v.edge.control.decided()
-		decision.Behind, decision.Measured, v.queued = true, measured, 500*time.Millisecond
+		decision.Behind, decision.Measured, v.progress.queued = true, measured, 500*time.Millisecond
 		if got := [...]int{askForPacket(v, key+10, 1), askForPacket(v, key+12, 1)}; got != want {
 			t.Errorf("measured %v: frames of 0.9 and 0.7 s ago got %v repairs, want %v", measured, got, want)
 		}
@@ -213,8 +213,8 @@ func TestARequestThatFindsTheEdgesPathFullCostsNothingAndIsAnsweredLater(t *test
 	line := &v.streams[0].video
 	nack := rtcp.TransportLayerNack{MediaSSRC: line.SSRC, Nacks: []rtcp.NackPair{{PacketID: line.OpeningPacket()}}}
 	v.feedback(mono.Start, &path{room: false}, nack.Header(), testkit.Must(nack.Marshal()))
-	if sent := v.shard.repairs.Load(); sent != 0 || v.repairs != mostRepairs {
-		t.Errorf("%d repairs were sent to a full path, and the budget is %d", sent, v.repairs)
+	if sent := v.shard.repairs.Load(); sent != 0 || v.repairs.budget != mostRepairs {
+		t.Errorf("%d repairs were sent to a full path, and the budget is %d", sent, v.repairs.budget)
 	}
 	v.feedback(mono.Start, &path{room: true}, nack.Header(), testkit.Must(nack.Marshal()))
 	if sent := v.shard.repairs.Load(); sent != 1 {

@@ -27,13 +27,20 @@ const (
 	copyRate, mostCopies = thinRate / 2, 4
 )
 
+// reportTimes is when a viewer was last sent sender reports.
+type reportTimes struct {
+	last    mono.Time // on any track
+	synced  mono.Time // on all its tracks
+	vouched mono.Time // when the edge had last been fed, as of the last
+}
+
 // report sends sender reports. They keep sound in step with the picture, and
 // tell a viewer that has had no media for a while that its edge is alive.
 func (v *viewer) report(now mono.Time, conn interface{ WriteRTCP(compound []byte) }) {
 	every, copies := v.syncEvery(now), 1
 	// On a stream of few packets, one burst of loss is as long a silence as a dead edge's.
 	unheard := v.link.Overdue(now) && v.canSpare(mostCopies) && !v.edge.control.behind()
-	switch quiet := now.Sub(v.sent); {
+	switch quiet := now.Sub(v.progress.sent); {
 	case unheard:
 		every, copies = lullHeartbeat, mostCopies
 	case quiet >= lullAfter && v.demand.payload < thinRate:
@@ -43,8 +50,8 @@ func (v *viewer) report(now mono.Time, conn interface{ WriteRTCP(compound []byte
 	case quiet >= heartbeatAfter:
 		every = heartbeatAfter
 	}
-	all := now.Sub(v.synced) >= v.syncEvery(now)
-	if !all && now.Sub(v.reported) < every || !v.worthStaying(now) {
+	all := now.Sub(v.reports.synced) >= v.syncEvery(now)
+	if !all && now.Sub(v.reports.last) < every || !v.worthStaying(now) {
 		return
 	}
 	if unheard {
@@ -52,7 +59,7 @@ func (v *viewer) report(now mono.Time, conn interface{ WriteRTCP(compound []byte
 	}
 	clock, streams := ntp.At(now), v.streams[:1]
 	if all {
-		v.synced, streams = now, v.streams
+		v.reports.synced, streams = now, v.streams
 	}
 	// Each report has a compound of its own, since GStreamer reads only the first in each.
 	write := func(track *egress.DownTrack, cname string, timestamp uint32) {
@@ -72,12 +79,12 @@ func (v *viewer) report(now mono.Time, conn interface{ WriteRTCP(compound []byte
 			write(&s.sound.track, s.id.Stream, position.Timestamp(media.Opus))
 		}
 	}
-	v.reported, v.vouched = now, v.edge.fedAt()
+	v.reports.last, v.reports.vouched = now, v.edge.fedAt()
 }
 
 // syncEvery returns the time between reports on all the viewer's tracks.
 func (v *viewer) syncEvery(now mono.Time) time.Duration {
-	if v.feedbacks >= regularFeedback && now.Sub(v.demand.came) > inSyncAfter {
+	if v.liveness.feedbacks >= regularFeedback && now.Sub(v.demand.came) > inSyncAfter {
 		return reportInSync
 	}
 	return reportEvery
@@ -87,7 +94,7 @@ func (v *viewer) syncEvery(now mono.Time) time.Duration {
 // picture may have spent most of its 3 s waiting for a keyframe, and cannot also wait for a feed to come
 // back. It gets a heartbeat only if the edge has been fed since the last.
 func (v *viewer) worthStaying(now mono.Time) bool {
-	return v.fedWithin(now, starvedAfter) && (v.edge.fedAt() > v.vouched || !v.lacksPicture()) && !v.stranded()
+	return v.fedWithin(now, starvedAfter) && (v.edge.fedAt() > v.reports.vouched || !v.lacksPicture()) && !v.stranded()
 }
 
 // lacksPicture reports whether a live stream has yet to start.

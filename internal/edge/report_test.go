@@ -31,8 +31,8 @@ func TestEveryTrackIsReportedInAFullCompoundOfItsOwn(t *testing.T) {
 			want[s.video.SSRC] = s.id.Stream
 		}
 		var sent compounds
-		v.sent = mono.Now()
-		v.report(v.sent, &sent)
+		v.progress.sent = mono.Now()
+		v.report(v.progress.sent, &sent)
 		for _, compound := range sent {
 			cname, err := rtcp.CompoundPacket(compound).CNAME()
 			ssrc := compound[0].(*rtcp.SenderReport).SSRC

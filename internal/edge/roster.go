@@ -40,7 +40,7 @@ func (r *roster) enter(v *viewer, open func() error) error {
 	if r.bySession == nil {
 		r.bySession = map[string]*viewer{}
 	}
-	v.number = r.takeNumber()
+	v.seating.number = r.takeNumber()
 	place := sort.Search(len(r.viewers), func(i int) bool { return r.viewers[i].demand.since > v.demand.since })
 	r.viewers, r.bySession[v.session.ID()] = slices.Insert(r.viewers, place, v), v
 	return nil
@@ -58,17 +58,17 @@ func (r *roster) takeNumber() int {
 
 // hold makes a viewer a holder of its seat, and reports whether it then is. A seat without one is taken anew, if fewer than limit are.
 func (r *roster) hold(v *viewer, limit int) bool {
-	for !v.seated.Load() {
-		switch holders, taken := v.seat.holders.Load(), r.taken.Load(); {
+	for !v.seating.seated.Load() {
+		switch holders, taken := v.seating.seat.holders.Load(), r.taken.Load(); {
 		case holders > 0:
-			v.seated.Store(v.seat.holders.CompareAndSwap(holders, holders+1))
+			v.seating.seated.Store(v.seating.seat.holders.CompareAndSwap(holders, holders+1))
 		case taken >= int64(limit):
 			return false
 		case r.taken.CompareAndSwap(taken, taken+1):
-			if v.seat.holders.Add(1) > 1 {
+			if v.seating.seat.holders.Add(1) > 1 {
 				r.taken.Add(-1) // its partner has just done the same
 			}
-			v.seated.Store(true)
+			v.seating.seated.Store(true)
 		}
 		r.confirm(v)
 	}
@@ -77,24 +77,24 @@ func (r *roster) hold(v *viewer, limit int) bool {
 
 // confirm counts a viewer's seat as more than a reservation, if it holds one and has connected.
 func (r *roster) confirm(v *viewer) {
-	if v.seated.Load() && v.demand.connected.Load() && !v.confirmed.Swap(true) && v.seat.connected.Add(1) == 1 {
+	if v.seating.seated.Load() && v.demand.connected.Load() && !v.seating.confirmed.Swap(true) && v.seating.seat.connected.Add(1) == 1 {
 		r.connected.Add(1)
 	}
 }
 
 // release ends a viewer's hold on its seat, if it has one. A silent viewer's session goes on without, in case it is heard again.
 func (r *roster) release(v *viewer) {
-	if v.seated.Swap(false) && v.seat.holders.Add(-1) == 0 {
+	if v.seating.seated.Swap(false) && v.seating.seat.holders.Add(-1) == 0 {
 		r.taken.Add(-1)
 	}
-	if v.confirmed.Swap(false) && v.seat.connected.Add(-1) == 0 {
+	if v.seating.confirmed.Swap(false) && v.seating.seat.connected.Add(-1) == 0 {
 		r.connected.Add(-1)
 	}
 }
 
 // remove notes that a viewer's session has ended.
 func (r *roster) remove(v *viewer) {
-	v.left.Store(true)
+	v.entry.left.Store(true)
 	r.release(v)
 }
 
@@ -105,7 +105,7 @@ func (r *roster) connectedSeats() int { return int(r.connected.Load()) }
 func (r *roster) find(session string) *viewer {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if v := r.bySession[session]; v != nil && !v.left.Load() {
+	if v := r.bySession[session]; v != nil && !v.entry.left.Load() {
 		return v
 	}
 	return nil
@@ -121,9 +121,9 @@ func (r *roster) each(visit func(*viewer)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.viewers = slices.DeleteFunc(r.viewers, func(v *viewer) bool {
-		if v.left.Load() {
+		if v.entry.left.Load() {
 			delete(r.bySession, v.session.ID())
-			r.numbered[v.number] = false
+			r.numbered[v.seating.number] = false
 			return true
 		}
 		visit(v)

@@ -24,12 +24,12 @@ func TestSeatNumbersAreDenseWhileACrowdGrowsAndTurnsOver(t *testing.T) {
 			grant := testkit.Must(r.Watch(request(offer, "game")))
 			var numbers []int
 			for _, v := range r.roster.all() {
-				numbers = append(numbers, v.number)
+				numbers = append(numbers, v.seating.number)
 			}
 			if slices.Sort(numbers); numbers[len(numbers)-1] != len(numbers)-1 || len(slices.Compact(numbers)) != r.roster.len() {
 				t.Fatalf("%d viewers have the numbers %v", r.roster.len(), numbers)
 			}
-			if number := r.roster.find(grant.Session).number; int(grant.Stagger/r.joins.MoverGap()) != number {
+			if number := r.roster.find(grant.Session).seating.number; int(grant.Stagger/r.joins.MoverGap()) != number {
 				t.Fatalf("number %d is to wait %v", number, grant.Stagger)
 			}
 		}

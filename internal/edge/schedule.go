@@ -12,7 +12,7 @@ func (v *viewer) nextTick(now mono.Time, tick time.Duration) (time.Duration, tra
 	interval := v.link.Interval(tick)
 	paced := interval < tick // the pacer has held something back
 	switch {
-	case v.queued > 0: // the path's queue is served in order
+	case v.progress.queued > 0: // the path's queue is served in order
 		return interval, transport.Routine
 	case v.link.Narrow():
 		return interval, transport.Prompt

@@ -18,6 +18,16 @@ type seat struct {
 	connected atomic.Int32 // those of them that have connected
 }
 
+// seating is one session's hold on its seat.
+type seating struct {
+	seat       *seat
+	number     int         // of the seat, which is its turn to move if the edge dies
+	claimUntil mono.Time   // zero unless it has connected and waits for a seat
+	seated     atomic.Bool // it is one of the seat's holders
+	confirmed  atomic.Bool // it is one of the seat's connected holders
+	played     atomic.Bool // here or, by its ticket, elsewhere
+}
+
 // checks are the ICE checks that a silent viewer is sent.
 type checks struct {
 	first, last mono.Time // first is zero if the viewer has been heard since
@@ -34,16 +44,16 @@ type checkable interface {
 // keepSeat frees the seat of a viewer that has answered neither media nor checks for unansweredSilence,
 // and takes one again once it is heard. It reports false if none is left for a viewer of its standing.
 func (v *viewer) keepSeat(now mono.Time, conn checkable) bool {
-	owesFeedback := v.feedbacks > 0 && conn.Heard() < v.unanswered
-	if v.checks.overdue(now, conn, owesFeedback) || owesFeedback && now.Sub(v.unanswered) > unansweredSilence {
+	owesFeedback := v.liveness.feedbacks > 0 && conn.Heard() < v.liveness.unanswered
+	if v.liveness.checks.overdue(now, conn, owesFeedback) || owesFeedback && now.Sub(v.liveness.unanswered) > unansweredSilence {
 		v.edge.roster.release(v)
 		return true
 	}
-	if !v.edge.roster.hold(v, v.edge.limit(v.played.Load())) {
+	if !v.edge.roster.hold(v, v.edge.limit(v.seating.played.Load())) {
 		return false
 	}
-	if !v.played.Load() {
-		v.played.Store(true)
+	if !v.seating.played.Load() {
+		v.seating.played.Store(true)
 	}
 	return true
 }

@@ -42,7 +42,7 @@ func (p *quietPeer) stay(v *viewer, d, speaks time.Duration) (seated time.Durati
 		if !p.gone && p.now.Sub(p.heard) >= speaks {
 			p.heard = p.now
 		}
-		if v.keepSeat(p.now, p) && v.seated.Load() {
+		if v.keepSeat(p.now, p) && v.seating.seated.Load() {
 			seated += tick
 		}
 	}
@@ -101,12 +101,12 @@ func TestSoundThatNeedsNoFeedbackIsNotUnanswered(t *testing.T) {
 	e.Begin(game)
 	opus := dial.Line{Audio: true, Formats: []dial.Format{{Name: "opus", PayloadType: 111}}}
 	v := newViewer(&e, request("", "game"), testkit.Must(offer.ParseViewer(dial.NewLocal(identity).Offer([]dial.Line{h264Line, opus}))))
-	v.shard, v.link, v.feedbacks = new(shardState), bwe.NewLink(mono.Start, 1, true), regularFeedback
+	v.shard, v.link, v.liveness.feedbacks = new(shardState), bwe.NewLink(mono.Start, 1, true), regularFeedback
 	e.Frame(mono.Start, game, &media.Frame{Track: media.Audio, Codec: media.Opus, Key: true, Position: media.Second, Payloads: [][]byte{{1}}})
 	v.follow()
 	v.gather(mono.Start)
 	p := &quietPeer{heard: mono.Start.Add(-ms)}
-	if v.send(mono.Start, p); v.sent == 0 {
+	if v.send(mono.Start, p); v.progress.sent == 0 {
 		t.Fatal("nothing was sent")
 	}
 	if ignored := v.ignoredFor(mono.Start.Add(4*time.Second), p.heard); ignored != 0 {

@@ -104,8 +104,8 @@ func (s standby) resume(m backup.Migration, handler transport.Handler) error {
 func (s standby) viewer(m backup.Migration) *viewer {
 	e := s.edge
 	v := newViewer(e, s.description.Request, &s.description.Offer)
-	v.session, v.choice, v.serial = s.Session, m.Choice, e.serials.next()
-	v.eager = true // its handshake is long over
+	v.session, v.choice, v.entry.serial = s.Session, m.Choice, e.serials.next()
+	v.client.eager = true // its handshake is long over
 	v.migration.cover.Inherit(m)
 	if m.HandedOver { // after a failure, all begin at once, and so on the lowest layers
 		v.migration.capacity = m.Capacity
@@ -121,9 +121,9 @@ func (s standby) viewer(m backup.Migration) *viewer {
 			stream.sound.track.Continue(was.Audio, lease.Jump)
 		}
 	}
-	v.played.Store(true)
+	v.seating.played.Store(true)
 	// Evening out ends the sessions of viewers that have moved before. A migration does not show that a client would come back.
-	v.demand.stays = !v.overlaps && !s.description.Request.Moved
+	v.demand.stays = !v.client.overlaps && !s.description.Request.Moved
 	v.demand.open(mono.Now(), true, e.control.decided().Lowered > 0)
 	v.follow()
 	v.demand.state(v.streams, 0)

@@ -53,7 +53,7 @@ func (e *Edge) Stats() Stats {
 	stats.Frozen, stats.TooThin, stats.Leaving = e.troubled(mono.Now())
 	stats.MostViewers = d.Movers.Viewers
 	e.roster.each(func(v *viewer) {
-		if v.seated.Load() {
+		if v.seating.seated.Load() {
 			stats.LowestBitrate += v.demand.sample().Demand[overload.Bottom].Bits
 		}
 	})

@@ -30,7 +30,7 @@ func TestALateShardPassesOverASurplusViewerUntilItIsOnTime(t *testing.T) {
 					time.Sleep(overload.Overdue + overload.Late)
 					// The shard ticks before it opens its mail again.
 					v.session.Do(func(mono.Time) {
-						served = v.sent > stalledAt
+						served = v.progress.sent > stalledAt
 						late <- v.receiver.conn.Late() > overload.Overdue
 					})
 				})

@@ -39,7 +39,7 @@ func (q *queue) play(frames int) {
 
 // tick returns how many frames leave.
 func (q *queue) tick(queued time.Duration) int {
-	q.queued = queued
+	q.progress.queued = queued
 	q.follow()
 	q.gather(q.now)
 	return q.shard.batch.Send(new(nowhere), &q.account).Fresh

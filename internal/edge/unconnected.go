@@ -43,15 +43,15 @@ func (r *reservations) stalled(now mono.Time) bool {
 func (v *viewer) arrive(now mono.Time) bool {
 	e := v.edge
 	v.demand.connected.Store(true)
-	v.join.Store(nil)
-	e.serials.update(v.serial, v.demand.connected.Load)
+	v.entry.join.Store(nil)
+	e.serials.update(v.entry.serial, v.demand.connected.Load)
 	e.reach.confirm()
-	limit := e.arrivalLimit(v.played.Load())
-	if v.seated.Load() || v.takeSeat(limit-int(e.reservations.claims.Load())) {
+	limit := e.arrivalLimit(v.seating.played.Load())
+	if v.seating.seated.Load() || v.takeSeat(limit-int(e.reservations.claims.Load())) {
 		e.roster.confirm(v)
 		return true
 	}
-	v.claimUntil = now.Add(claimLimit)
+	v.seating.claimUntil = now.Add(claimLimit)
 	if e.roster.connectedSeats()+int(e.reservations.claims.Add(1)) > limit {
 		v.endClaim()
 		return false
@@ -62,7 +62,7 @@ func (v *viewer) arrive(now mono.Time) bool {
 // takeSeat gives a viewer without a reservation a seat and its room on the path, if both are free.
 func (v *viewer) takeSeat(limit int) bool {
 	e := v.edge
-	shared := v.seat.holders.Load() > 0
+	shared := v.seating.seat.holders.Load() > 0
 	return (shared || e.roster.len() < limit && e.ledger.book(v) == nil) && e.roster.hold(v, limit)
 }
 
@@ -84,12 +84,12 @@ func (v *viewer) awaitSeat(now mono.Time, conn *transport.Conn) mono.Time {
 
 // pursueClaim takes a seat if one has come free. It reports false if none will, because the reservations have all been used.
 func (v *viewer) pursueClaim(now mono.Time) bool {
-	e, expired := v.edge, now > v.claimUntil
-	if e.roster.connectedSeats() >= e.arrivalLimit(v.played.Load()) {
+	e, expired := v.edge, now > v.seating.claimUntil
+	if e.roster.connectedSeats() >= e.arrivalLimit(v.seating.played.Load()) {
 		return false
 	}
 	// Reservations that outlast the claim are those of moved viewers who came later. They have left it a seat within their own, higher limit.
-	if !v.takeSeat(e.arrivalLimit(v.played.Load() || expired)) {
+	if !v.takeSeat(e.arrivalLimit(v.seating.played.Load() || expired)) {
 		return !expired
 	}
 	v.endClaim()
@@ -99,17 +99,17 @@ func (v *viewer) pursueClaim(now mono.Time) bool {
 
 // endClaim ends the viewer's claim, if it has one. If that brought no seat, its ticket gives it no seat of a moved viewer either.
 func (v *viewer) endClaim() {
-	if v.claimUntil != 0 {
-		v.claimUntil = 0
+	if v.seating.claimUntil != 0 {
+		v.seating.claimUntil = 0
 		v.edge.reservations.claims.Add(-1)
-		v.edge.serials.update(v.serial, v.seated.Load)
+		v.edge.serials.update(v.entry.serial, v.seating.seated.Load)
 	}
 }
 
 // lapse gives back what the viewer's offer has reserved, unless it has connected.
 func (v *viewer) lapse() {
-	if v.join.Swap(nil) != nil {
-		v.edge.serials.update(v.serial, v.demand.connected.Load)
+	if v.entry.join.Swap(nil) != nil {
+		v.edge.serials.update(v.entry.serial, v.demand.connected.Load)
 		v.edge.roster.release(v)
 	}
 }
@@ -123,7 +123,7 @@ func (e *Edge) sweepOffers(now mono.Time) {
 			return
 		}
 		age := now.Sub(v.demand.came)
-		if join := v.join.Load(); join != nil && v.seated.Load() {
+		if join := v.entry.join.Load(); join != nil && v.seating.seated.Load() {
 			if reserved++; age > connectWithin || age > overdueAfter && !join.Begun() {
 				overdue++
 			}
@@ -131,7 +131,7 @@ func (e *Edge) sweepOffers(now mono.Time) {
 		if age > connectWithin {
 			v.lapse()
 		}
-		if !v.seated.Load() {
+		if !v.seating.seated.Load() {
 			unseated = append(unseated, v)
 		}
 	})

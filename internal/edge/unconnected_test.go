@@ -78,7 +78,7 @@ func TestOffersWithoutASeatAreBounded(t *testing.T) {
 	r.shards = r.shards[:0] // so that the bound is none at all
 	v := r.grantProvisionally()
 	r.sweepOffers(mono.Now())
-	testkit.Eventually(t, time.Second*5, "it has ended", v.left.Load)
+	testkit.Eventually(t, time.Second*5, "it has ended", v.entry.left.Load)
 }
 
 func TestAnEdgeKnowsWhichOffersNeverConnected(t *testing.T) {
@@ -90,7 +90,7 @@ func TestAnEdgeKnowsWhichOffersNeverConnected(t *testing.T) {
 	}
 	late.arrive(mono.Now())
 	for i, v := range []*viewer{waiting, prompt, late, never} {
-		if got := r.NeverConnected(v.serial); got != (v == never) {
+		if got := r.NeverConnected(v.entry.serial); got != (v == never) {
 			t.Errorf("offer %d never connected: %v", i, got)
 		}
 	}
@@ -110,8 +110,8 @@ func TestAnOfferThatIsShedLosesItsSeatAndIsEndedOnceItConnects(t *testing.T) {
 	d := r.control.controller.Idle(1)
 	d.Shed, d.Movers = 1, overload.Room{Limit: signal.Bitrate}
 	r.carryOut(d)
-	if time.Sleep(100 * ms); v.left.Load() || r.roster.len() != 0 || v.arrive(mono.Now()) {
-		t.Errorf("it has been ended: %v; %d seats are taken", v.left.Load(), r.roster.len())
+	if time.Sleep(100 * ms); v.entry.left.Load() || r.roster.len() != 0 || v.arrive(mono.Now()) {
+		t.Errorf("it has been ended: %v; %d seats are taken", v.entry.left.Load(), r.roster.len())
 	}
 }
 
@@ -141,10 +141,10 @@ func TestReservationsAreKeptAndOnlyConnectedViewersFillAnEdge(t *testing.T) {
 					}
 				}
 				for _, v := range r.roster.all() {
-					if v.claimUntil != 0 {
+					if v.seating.claimUntil != 0 {
 						claims++
 					}
-					if v.claimUntil != 0 && !v.pursueClaim(now) {
+					if v.seating.claimUntil != 0 && !v.pursueClaim(now) {
 						v.endClaim()
 						r.roster.remove(v)
 					} else if v.demand.connected.Load() {

@@ -22,7 +22,7 @@ func TestAViewerThatGoesBeforeItsFirstReportLosesItsSeatLikeAnyOther(t *testing.
 		"not if it checks its consent": {transportCC: 3, heard: sent.Add(5 * time.Second), after: unansweredLimit + time.Second},
 		"nor if it offered no reports": {after: 2 * unansweredLimit},
 	} {
-		v := viewer{edge: new(Edge), unanswered: sent, streams: []stream{{video: egress.NewVideoTrack(offer.Line{TransportCC: c.transportCC})}}}
+		v := viewer{edge: new(Edge), liveness: liveness{unanswered: sent}, streams: []stream{{video: egress.NewVideoTrack(offer.Line{TransportCC: c.transportCC})}}}
 		if got := v.ignoredFor(sent.Add(c.after), c.heard); got != c.want {
 			t.Errorf("%s: ignored for %v, want %v", name, got, c.want)
 		}
@@ -48,7 +48,7 @@ func TestAViewerThatJoinsJustBeforeItsEdgeIsCutOffMovesWithTheRest(t *testing.T)
 		"the others are":            {0, 500 * time.Millisecond, 0},
 		"it has never sent reports": {lostInARow, 2 * regularWithin, 0},
 	} {
-		v := viewer{edge: new(Edge), unanswered: sent, streams: []stream{{video: egress.NewVideoTrack(offer.Line{TransportCC: 3})}}}
+		v := viewer{edge: new(Edge), liveness: liveness{unanswered: sent}, streams: []stream{{video: egress.NewVideoTrack(offer.Line{TransportCC: 3})}}}
 		v.demand.open(sent.Add(-c.watched), false, false)
 		for range c.othersLost {
 			v.edge.reach.lose(now)

@@ -1,0 +1,144 @@
+package edge
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/bwe"
+	"spillway.example/spillway/internal/edge/egress"
+	"spillway.example/spillway/internal/edge/overload"
+	"spillway.example/spillway/internal/rtc/transport"
+)
+
+const (
+	// settleTime follows the handshake, which we finish first. Firefox drops what comes sooner, and
+	// never asks for it. Other browsers take media right behind our last flight; of the rest we cannot know.
+	settleTime = 30 * time.Millisecond
+	// A surplus viewer that has to wait hears from the edge this often, which is just enough to keep it from moving.
+	surplusHeartbeat = 200 * time.Millisecond
+	// After longestWait it has given up its group, and is sent the next keyframe. Only that can take it to a lower layer.
+	longestWait = time.Second
+)
+
+// progress is how far the sending of a viewer's media has got.
+type progress struct {
+	asked   mono.Time     // when the offer came, or its main stream last had no sender; zero once the first frame has left
+	sent    mono.Time     // the latest media, repairs aside
+	planned mono.Time     // the latest choice of layers
+	queued  time.Duration // how long this tick has waited for the edge's own link
+	started bool          // every stream's start has arrived
+}
+
+// Tick does all that is due for the viewer, and returns when to call it again.
+func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
+	if v.shard == nil {
+		if !v.connect(now, conn) {
+			conn.Close()
+			return mono.Never
+		}
+		if !v.client.eager {
+			return now.Add(settleTime)
+		}
+	}
+	v.prefetch()
+	if !v.keepSession(now, conn) {
+		return now.Add(leaseWait)
+	}
+	v.edge.control.collect(now, v.shard, conn)
+	v.follow()
+	if v.seating.claimUntil != 0 {
+		return v.awaitSeat(now, conn)
+	}
+	ignored, fed := v.ignoredFor(now, conn.Heard()), v.fedWithin(now, unfedAfter)
+	if ignored > unansweredLimit || v.hasLeft(now, fed) || !v.keepSeat(now, conn) {
+		conn.Close()
+		return mono.Never
+	}
+	v.noteSilence(now, ignored)
+	tick := v.edge.control.decided().Tick
+	if !fed || v.givenUp(now, ignored) || v.demand.displaced.Load() {
+		conn.SetUrgency(transport.Routine)
+		return now.Add(tick)
+	}
+	if v.planDue(now, conn.Behind()) {
+		v.plan(now)
+	}
+	if v.yieldsTick(now, conn) {
+		conn.SetUrgency(transport.Routine)
+		return now.Add(tick)
+	}
+	return v.serve(now, conn, tick)
+}
+
+// connect sets the viewer up on its shard, in its first tick. It reports false if the edge has no seat for it.
+func (v *viewer) connect(now mono.Time, conn *transport.Conn) bool {
+	v.shard = &v.edge.shards[conn.Shard()]
+	if !v.arrive(now) {
+		return false
+	}
+	v.link = bwe.NewLink(now, rand.Uint64(), v.streams[0].video.Numbered())
+	v.link.Assume(v.migration.capacity)
+	v.receiver.conn, v.receiver.feedback = conn, &v.shard.feedback
+	v.link.Observer = &v.receiver
+	if !v.client.browser {
+		v.link.BeGentle()
+	}
+	return true
+}
+
+// yieldsTick reports whether a surplus viewer must leave this tick to the others. It is then sent only heartbeats.
+func (v *viewer) yieldsTick(now mono.Time, conn *transport.Conn) bool {
+	yields := v.demand.surplus.Load() && v.progress.asked == 0 && v.departure.leaveBy == 0 && conn.Late() > overload.Overdue && now.Sub(v.main().served) < longestWait
+	if yields && now.Sub(max(v.progress.sent, v.reports.last)) >= surplusHeartbeat {
+		v.report(now, conn)
+	}
+	return yields
+}
+
+// serve sends the media and the reports that are due, and returns the time of the next tick.
+func (v *viewer) serve(now mono.Time, conn *transport.Conn, tick time.Duration) mono.Time {
+	v.shard.ticks.Add(1)
+	v.progress.queued = conn.Queued()
+	if !conn.Backlogged() {
+		v.gather(now)
+		v.send(now, conn)
+	}
+	v.departIfDue(now)
+	v.seekMore(now)
+	v.report(now, conn)
+	interval, urgency := v.nextTick(now, tick)
+	conn.SetUrgency(urgency)
+	return now.Add(interval - v.progress.queued)
+}
+
+// follow takes note of the senders that have come or gone. Until it is called again, the viewer sees no such change.
+func (v *viewer) follow() {
+	for i := range v.streams {
+		v.streams[i].frames.Follow()
+	}
+}
+
+// outlet is the part of a transport.Conn that sending needs.
+type outlet interface {
+	egress.Writer
+	Heard() mono.Time
+}
+
+// send sends the shard's batch.
+func (v *viewer) send(now mono.Time, conn outlet) {
+	sent := v.shard.batch.Send(conn, &v.account)
+	if sent.Bytes == 0 {
+		return
+	}
+	v.link.Sent(now, sent.First, sent.Numbered, sent.Bytes)
+	v.receiver.sent(sent.Numbered)
+	v.repairs.budget.earn(sent.Fresh, mostRepairs)
+	v.shard.repairDebt.earn(sent.Fresh, 0)
+	if sent.Fresh > 0 { // a client may drop a repair unseen, so that is no sign of life
+		v.progress.sent = now
+	}
+	if sent.Numbered > 0 && conn.Heard() >= v.liveness.unanswered {
+		v.liveness.unanswered = now
+	}
+}
