@@ -70,6 +70,8 @@ type Config struct {
 	Sink Sink
 	// Load is required on an edge, and polled for every heartbeat.
 	Load func() signal.Load
+	// Packager marks a node on the edges' tier that seats no viewers. Front doors never hear of its load.
+	Packager bool
 	// WallClock starts epochs and timelines. The default is time.Now.
 	WallClock func() time.Time
 	// Host is the machine; the zero Host is the real one.

@@ -81,6 +81,9 @@ type Frame struct {
 	Alone bool
 	// Deaf marks the video frames of a sender that takes no keyframe requests, or ignores them.
 	Deaf bool
+	// AfterLoss, at an edge, says that the edge may have missed the frame before this one on its track.
+	// A track's first frame has it too, unless the edge has had the publication from its very start.
+	AfterLoss bool
 	// Publication is set at an edge.
 	Publication Publication
 	// Skew, on video frames, is how far this layer's positions may lie above another's for the same picture. Slip is how

@@ -16,6 +16,8 @@ func (n PublicationName) Valid() bool { return n%2 == 1 }
 // Publication is what an edge knows of the publication that a frame belongs to.
 type Publication struct {
 	Name PublicationName
+	// Ordinal counts the stream's publications for as long as the fleet remembers the stream. It is the same at every edge.
+	Ordinal int64
 	// Concurrent says that its sender was connected beside that of the edge's previous publication. Otherwise it may be the same encoder, carrying on.
 	Concurrent bool
 	// Lead is the most by which it places a picture later than that previous publication did.

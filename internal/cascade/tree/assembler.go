@@ -10,6 +10,15 @@ import (
 type assembler struct {
 	frame   *media.Frame // the one now arriving
 	chained [media.Tracks]bool
+	intact  [media.Tracks]bool // no frame of the track has been missed since the last one that was let through
+}
+
+// newAssembler returns one for the start of a publication, or for the point after a gap.
+func newAssembler(atStart bool) (a assembler) {
+	for track := range a.intact {
+		a.intact[track] = atStart
+	}
+	return a
 }
 
 // add takes the next chunk, and returns the frame that it completes if that can be decoded
@@ -32,6 +41,7 @@ func (a *assembler) add(chunk *wire.Chunk, floor media.Position) (frame *media.F
 	frame, a.frame = a.frame, nil
 	chained := &a.chained[frame.Track]
 	*chained = (*chained || frame.Key) && frame.Position.After(floor)
+	frame.AfterLoss, a.intact[frame.Track] = !a.intact[frame.Track], *chained
 	if !*chained {
 		return nil, true
 	}

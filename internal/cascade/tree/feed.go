@@ -71,7 +71,7 @@ func (n *Node) carry(now mono.Time, r *record, taken identity, first repair.Seq)
 
 // moveTo continues the feed at chunk first, with nothing before it.
 func (f *feed) moveTo(first repair.Seq) {
-	f.next, f.pushed, f.assembler = first, first, assembler{}
+	f.next, f.pushed, f.assembler = first, first, newAssembler(first == firstChunk)
 	f.log.restart(first)
 }
 

@@ -135,7 +135,7 @@ func (n *Node) SetLoad(load signal.Load) { n.load = load }
 
 // refreshLoads begins a round, and picks the loads to send up: an edge's own, or a sample of a relay's children.
 func (n *Node) refreshLoads(now mono.Time) {
-	if n.Tier == Edge {
+	if n.Tier == Edge && !n.Packager {
 		n.loadsUp = []wire.Load{{Name: n.Name, Zone: n.Zone, Load: n.load, Parted: n.partedFrom(now)}}
 		n.loads.merge(now, n.loadsUp, false, n.Random)
 	}

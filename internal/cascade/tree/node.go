@@ -62,6 +62,7 @@ type Config struct {
 	Log     *slog.Logger
 
 	Election Election // zero for the default
+	Packager bool     // the node is on the edges' tier, but seats no viewers and so reports no load
 }
 
 // Node is one origin, relay or edge. Only one goroutine may use it at a time.

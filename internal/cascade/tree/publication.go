@@ -136,6 +136,7 @@ func (p *Publication) begin(now mono.Time, wall time.Time, start media.Position,
 	r.epoch = wire.Epoch{
 		Number: max(wall.UnixMilli(), r.epoch.Number+1, r.air.epoch.Number+1), Origin: n.Name,
 		Publication: 1 + wire.PublicationID(n.Random.Int64N(wire.MaxPublicationID-1)),
+		Ordinal:     max(r.epoch.Ordinal, r.air.epoch.Ordinal) + 1,
 	}
 	p.epoch, p.feed = r.epoch, n.carry(now, r, identity{epoch: r.epoch, startedAt: now, frameAt: arrived}, firstChunk)
 	p.feed.position, p.feed.source = start, p.source

@@ -246,7 +246,7 @@ type shown struct {
 // fit relates a new feed, whose origin had its newest frame at frameAt, to what the edge has shown. The feed's floor is the
 // position up to which it may hold those pictures. Its lead serves viewers who have seen more of the last publication elsewhere.
 func (s *shown) fit(f *feed, offer *wire.Offer, frameAt mono.Time, doubt time.Duration) {
-	f.floor, f.named = s.position, media.Publication{Name: media.PublicationName(f.id) | 1}
+	f.floor, f.named = s.position, media.Publication{Name: media.PublicationName(f.id) | 1, Ordinal: offer.Epoch.Ordinal}
 	if s.by == 0 || s.publication == f.id || f.source.follows(s.source) {
 		return
 	}

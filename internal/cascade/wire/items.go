@@ -21,6 +21,8 @@ type Epoch struct {
 	Origin string
 	// Publication tells apart two epochs that an origin chose alike, before and after a restart.
 	Publication PublicationID
+	// Ordinal is one more than that of the highest epoch that the origin had heard of. Packagers number their segments with it.
+	Ordinal int64
 }
 
 // Compare returns -1, 0 or +1 as e is below, equal to or above other.
@@ -44,6 +46,7 @@ func (h *Heard) code(c *coder) {
 	number(c, &h.Epoch.Number)
 	c.text(&h.Epoch.Origin)
 	number(c, &h.Epoch.Publication)
+	number(c, &h.Epoch.Ordinal)
 	c.near(&h.Cutoff, h.Epoch.Number)
 	number(c, &h.Position)
 	c.age(&h.Age)

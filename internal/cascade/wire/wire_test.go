@@ -14,7 +14,7 @@ import (
 
 var (
 	heard = Heard{
-		Stream: media.StreamID{Broadcast: "cup", Stream: "game"}, Epoch: Epoch{Number: 1 << 41, Origin: "origin-1", Publication: 7},
+		Stream: media.StreamID{Broadcast: "cup", Stream: "game"}, Epoch: Epoch{Number: 1 << 41, Origin: "origin-1", Publication: 7, Ordinal: 3},
 		Position: 1 << 47, Age: 20 * time.Millisecond,
 	}
 	load     = Load{Name: "edge-1", Zone: "west", Load: signal.Load{Seats: 5000, Viewers: 12, Closed: true}, Age: time.Second}
