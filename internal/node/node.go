@@ -16,10 +16,10 @@ import (
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/tree"
-	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/frontdoor"
+	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/token"
@@ -42,6 +42,7 @@ type Node struct {
 
 	listeners  listeners
 	fleet      *fleet.Fleet
+	protocol   *protocol.Agreement
 	calls      *rpc.Endpoint
 	permits    *permit.Peer
 	door       *frontdoor.Door
@@ -76,6 +77,8 @@ type Machine struct {
 	DroppedLogLines func() uint64
 	// Election is left zero, except by simulations.
 	Election tree.Election
+	// Protocol is left zero, except by simulations of other releases.
+	Protocol protocol.Range
 }
 
 // Start starts a node on the machine.
@@ -109,9 +112,11 @@ func (n *Node) join() (err error) {
 	if p.has(fleet.Edge) {
 		n.self.Paced, n.self.Size = p.statesPath() || p.NoDoor, n.edgeSize()
 	}
-	n.self.Protocol = fmt.Sprintf("%s links/%d", rpc.Protocol, wire.Version)
+	n.self.Protocol = cmp.Or(n.machine.Protocol, protocol.ThisRelease())
+	n.protocol = protocol.NewAgreement(n.self.Protocol)
 	n.calls, err = rpc.New(rpc.Config{
 		Name: p.Name, Alias: n.self.Alias(), Ring: n.ring, Host: n.machine.Host, Exchanged: n.makeWay, Log: n.log,
+		Protocol: n.protocol,
 		Find: func(name string) (netip.AddrPort, bool) {
 			member, ok := n.fleet.View().Find(name)
 			return n.callAddress(member), ok
@@ -122,7 +127,7 @@ func (n *Node) join() (err error) {
 	}
 	n.fleet, err = fleet.Join(fleet.Config{
 		Self: n.self, Listen: p.gossip, Advertise: p.gossipAdvertise, Seeds: p.seeds, Voters: p.voters, Ring: n.ring, Transport: n.machine.Gossip,
-		Witness: witness{n}, Log: n.log,
+		Protocol: n.protocol, Witness: witness{n}, Log: n.log,
 	})
 	if err != nil {
 		return fmt.Errorf("--gossip: %w", err)

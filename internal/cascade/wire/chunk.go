@@ -1,13 +1,15 @@
 package wire
 
 import (
+	"spillway.example/spillway/internal/control/framing"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/repair"
 )
 
 // Chunk is one payload of a frame. A publication's chunks are numbered in one
 // sequence, all tracks together, and those of a frame follow each other.
-// A chunk is encoded once, by its origin, and never changes.
+// A chunk is encoded once, by its origin, and relays pass on its bytes. It stays in caches while nodes
+// are upgraded and rolled back, so it has no stamp, and can only gain fields, behind its payload.
 type Chunk struct {
 	Publication   PublicationID
 	Seq           repair.Seq
@@ -30,21 +32,31 @@ func (k *Chunk) Encoded() []byte { return k.encoded }
 
 func (*Chunk) tag() byte { return tagChunk }
 
-// code leaves the padding unread.
-func (k *Chunk) code(c *coder) {
-	number(c, &k.Publication)
-	number(c, &k.Seq)
-	c.flags(&k.First, &k.Last, &k.Key, &k.Preamble, &k.Alone, &k.Deaf)
-	number(c, &k.Track)
-	number(c, &k.Codec)
-	number(c, &k.Position)
-	number(c, &k.Width)
-	number(c, &k.Height)
-	number(c, &k.Layers)
-	number(c, &k.Skew)
-	number(c, &k.Slip)
-	c.bytes(&k.Payload, media.MaxPayload)
-	c.failed = c.failed || k.Track >= media.Tracks || k.Layers > media.MaxLayers || min(k.Skew, k.Slip) < 0 || max(k.Skew, k.Slip) > media.MaxSkew
+// code leaves unread what follows the payload: the fields of a later release, and padding. Padding reads as fields that are zero.
+func (k *Chunk) code(c *framing.Coder) {
+	framing.Number(c, &k.Publication)
+	framing.Number(c, &k.Seq)
+	c.Flags(&k.First, &k.Last, &k.Key, &k.Preamble, &k.Alone, &k.Deaf)
+	framing.Number(c, &k.Track)
+	framing.Number(c, &k.Codec)
+	framing.Number(c, &k.Position)
+	framing.Number(c, &k.Width)
+	framing.Number(c, &k.Height)
+	framing.Number(c, &k.Layers)
+	framing.Number(c, &k.Skew)
+	framing.Number(c, &k.Slip)
+	c.Require(c.More())
+	c.Bytes(&k.Payload, media.MaxPayload)
+	c.Require(k.Track < media.Tracks && k.Layers <= media.MaxLayers && min(k.Skew, k.Slip) >= 0 && max(k.Skew, k.Slip) <= media.MaxSkew)
+}
+
+// parseChunk keeps data.
+func parseChunk(data []byte) (Message, error) {
+	k, c := &Chunk{encoded: data}, framing.Consuming(data[1:])
+	if k.code(&c); c.Failed() {
+		return nil, ErrMalformed
+	}
+	return k, nil
 }
 
 // maxPadding is the most that a chunk is padded by. Sending that many bytes
@@ -64,9 +76,10 @@ func Cut(publication PublicationID, first repair.Seq, frame *media.Frame) []Chun
 			Track: frame.Track, Codec: frame.Codec, Position: frame.Position, Key: frame.Key, Preamble: frame.Preamble,
 			Width: frame.Width, Height: frame.Height, Layers: frame.Layers, Skew: frame.Skew, Slip: frame.Slip, Alone: frame.Alone, Deaf: frame.Deaf, Payload: payload,
 		}
-		c := coder{buf: append(make([]byte, 0, maxHeader+len(payload)), tagChunk)}
+		c := framing.Appending(append(make([]byte, 0, maxHeader+len(payload)), tagChunk))
 		k.code(&c)
-		k.encoded, k.Payload = c.buf, c.buf[len(c.buf)-len(payload):]
+		k.encoded = c.Written()
+		k.Payload = k.encoded[len(k.encoded)-len(payload):]
 		largest = max(largest, len(k.encoded))
 	}
 	for i := range chunks {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"spillway.example/spillway/internal/control/framing"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/repair"
@@ -40,16 +41,16 @@ type Heard struct {
 	Age      time.Duration // since the frame at that position
 }
 
-func (h *Heard) code(c *coder) {
-	c.text(&h.Stream.Broadcast)
-	c.text(&h.Stream.Stream)
-	number(c, &h.Epoch.Number)
-	c.text(&h.Epoch.Origin)
-	number(c, &h.Epoch.Publication)
-	number(c, &h.Epoch.Ordinal)
-	c.near(&h.Cutoff, h.Epoch.Number)
-	number(c, &h.Position)
-	c.age(&h.Age)
+func (h *Heard) code(c *framing.Coder) {
+	c.Text(&h.Stream.Broadcast)
+	c.Text(&h.Stream.Stream)
+	framing.Number(c, &h.Epoch.Number)
+	c.Text(&h.Epoch.Origin)
+	framing.Number(c, &h.Epoch.Publication)
+	framing.Number(c, &h.Epoch.Ordinal)
+	c.Near(&h.Cutoff, h.Epoch.Number)
+	framing.Number(c, &h.Position)
+	c.Age(&h.Age)
 }
 
 // Offer describes a publication that a parent carries.
@@ -83,32 +84,34 @@ type Key struct {
 }
 
 // code gives positions from the publication's newest, which takes fewer bytes.
-func (keys *Keys) code(c *coder, newest media.Position) {
-	for i := range keys {
-		k := &keys[i]
-		if number(c, &k.Digest); k.Digest != 0 {
-			back := newest - k.Position
-			if number(c, &back); c.reading {
-				k.Position = newest - back
+func (keys *Keys) code(c *framing.Coder, newest media.Position) {
+	c.Group(func(c *framing.Coder) {
+		for i := range keys {
+			k := &keys[i]
+			if framing.Number(c, &k.Digest); k.Digest != 0 {
+				back := newest - k.Position
+				if framing.Number(c, &back); c.Reading() {
+					k.Position = newest - back
+				}
 			}
 		}
-	}
+	})
 }
 
-func (o *Offer) code(c *coder) {
-	o.Heard.code(c)
-	c.age(&o.StartAge)
-	c.age(&o.OriginAge)
-	number(c, &o.Oldest)
-	number(c, &o.Seed)
-	number(c, &o.End)
-	c.flags(&o.Ended, &o.Starved, &o.Sounds)
-	c.age(&o.Lease)
+func (o *Offer) code(c *framing.Coder) {
+	c.Group(o.Heard.code)
+	c.Age(&o.StartAge)
+	c.Age(&o.OriginAge)
+	framing.Number(c, &o.Oldest)
+	framing.Number(c, &o.Seed)
+	framing.Number(c, &o.End)
+	c.Flags(&o.Ended, &o.Starved, &o.Sounds)
+	c.Age(&o.Lease)
 	o.Source.code(c, o.Epoch)
-	c.age(&o.Doubt)
-	c.age(&o.Lag)
-	number(c, &o.Follows)
-	number(c, &o.Lead)
+	c.Age(&o.Doubt)
+	c.Age(&o.Lag)
+	framing.Number(c, &o.Follows)
+	framing.Number(c, &o.Lead)
 	o.Keys.code(c, o.Position)
 }
 
@@ -123,18 +126,23 @@ type Source struct {
 	Skipped    time.Duration // the trail that it went on air with
 	Restarted  bool          // its origin took it for the last sender, started again, and so skipped no default trail
 	Opening    int64         // the digest of this session's first sample
+
+	unknown string // what a later release says of the sender, which goes wherever the Source is copied
 }
 
-func (s *Source) code(c *coder, epoch Epoch) {
-	number(c, &s.Sender)
-	c.near(&s.Number, epoch.Number)
-	number(c, &s.Priority)
-	c.age(&s.SenderAge)
-	c.age(&s.SessionAge)
-	c.flags(&s.Trail.Stated, &s.Restarted)
-	c.age(&s.Trail.Length)
-	c.age(&s.Skipped)
-	number(c, &s.Opening)
+func (s *Source) code(c *framing.Coder, epoch Epoch) {
+	c.Group(func(c *framing.Coder) {
+		framing.Number(c, &s.Sender)
+		c.Near(&s.Number, epoch.Number)
+		framing.Number(c, &s.Priority)
+		c.Age(&s.SenderAge)
+		c.Age(&s.SessionAge)
+		c.Flags(&s.Trail.Stated, &s.Restarted)
+		c.Age(&s.Trail.Length)
+		c.Age(&s.Skipped)
+		framing.Number(c, &s.Opening)
+		c.Unknown(&s.unknown)
+	})
 }
 
 // Claim says that a sender is waiting for its stream, with its bid if it makes one. Its origin repeats it
@@ -145,11 +153,11 @@ type Claim struct {
 	Bid
 }
 
-func (k *Claim) code(c *coder) {
-	c.text(&k.Stream.Broadcast)
-	c.text(&k.Stream.Stream)
-	number(c, &k.Standby)
-	k.Bid.code(c)
+func (k *Claim) code(c *framing.Coder) {
+	c.Text(&k.Stream.Broadcast)
+	c.Text(&k.Stream.Stream)
+	framing.Number(c, &k.Standby)
+	c.Group(k.Bid.code)
 }
 
 // Bid says who claims a stream. The zero Bid is nobody's.
@@ -167,12 +175,12 @@ func (b Bid) Beats(other Bid) bool {
 	return cmp.Or(cmp.Compare(b.Priority, other.Priority), cmp.Compare(b.Session, other.Session)) >= 0
 }
 
-func (b *Bid) code(c *coder) {
-	number(c, &b.Session)
-	number(c, &b.Priority)
-	number(c, &b.Against)
-	c.age(&b.Delay)
-	c.flags(&b.Yield)
+func (b *Bid) code(c *framing.Coder) {
+	framing.Number(c, &b.Session)
+	framing.Number(c, &b.Priority)
+	framing.Number(c, &b.Against)
+	c.Age(&b.Delay)
+	c.Flags(&b.Yield)
 }
 
 // OnAir tells an origin what its child has of a stream. Origins do not hear from each other.
@@ -189,14 +197,14 @@ type OnAir struct {
 	Bid        Bid           // the best that the child has lately heard
 }
 
-func (a *OnAir) code(c *coder) {
-	a.Heard.code(c)
+func (a *OnAir) code(c *framing.Coder) {
+	c.Group(a.Heard.code)
 	a.Source.code(c, a.Epoch)
-	c.age(&a.Doubt)
-	c.flags(&a.Carried, &a.Delivering, &a.Starved, &a.Sounds)
+	c.Age(&a.Doubt)
+	c.Flags(&a.Carried, &a.Delivering, &a.Starved, &a.Sounds)
 	a.Keys.code(c, a.Position)
-	number(c, &a.Standby)
-	a.Bid.code(c)
+	framing.Number(c, &a.Standby)
+	c.Group(a.Bid.code)
 }
 
 // Served says that a stream reaches viewers through some node.
@@ -207,12 +215,12 @@ type Served struct {
 	Streams int           // how many streams it gets
 }
 
-func (s *Served) code(c *coder) {
-	c.text(&s.Stream.Broadcast)
-	c.text(&s.Stream.Stream)
-	c.text(&s.Origin)
-	c.age(&s.Age)
-	number(c, &s.Streams)
+func (s *Served) code(c *framing.Coder) {
+	c.Text(&s.Stream.Broadcast)
+	c.Text(&s.Stream.Stream)
+	c.Text(&s.Origin)
+	c.Age(&s.Age)
+	framing.Number(c, &s.Streams)
 }
 
 // Reached says when a relay last had word from an origin.
@@ -221,9 +229,9 @@ type Reached struct {
 	Age    time.Duration
 }
 
-func (r *Reached) code(c *coder) {
-	c.text(&r.Origin)
-	c.age(&r.Age)
+func (r *Reached) code(c *framing.Coder) {
+	c.Text(&r.Origin)
+	c.Age(&r.Age)
 }
 
 // KeyframeRequest asks for a keyframe of one layer. It is repeated in every Report until one comes.
@@ -233,11 +241,11 @@ type KeyframeRequest struct {
 	From        repair.Seq // any keyframe with a chunk at or after this number will do
 }
 
-func (w *KeyframeRequest) code(c *coder) {
-	number(c, &w.Publication)
-	number(c, &w.Layer)
-	number(c, &w.From)
-	c.failed = c.failed || w.Layer >= media.MaxLayers
+func (w *KeyframeRequest) code(c *framing.Coder) {
+	framing.Number(c, &w.Publication)
+	framing.Number(c, &w.Layer)
+	framing.Number(c, &w.From)
+	c.Require(w.Layer < media.MaxLayers)
 }
 
 // Load is one edge's occupancy.
@@ -249,20 +257,21 @@ type Load struct {
 	Age    time.Duration // since the edge measured it
 }
 
-func (l *Load) code(c *coder) {
-	c.text(&l.Name)
-	c.text(&l.Zone)
-	number(c, &l.Seats)
-	number(c, &l.Viewers)
-	c.flags(&l.Closed, &l.Doubted, &l.Short, &l.Queued)
-	c.text(&l.Parted)
-	c.age(&l.Age)
+func (l *Load) code(c *framing.Coder) {
+	c.Text(&l.Name)
+	c.Text(&l.Zone)
+	framing.Number(c, &l.Seats)
+	framing.Number(c, &l.Viewers)
+	c.Flags(&l.Closed, &l.Doubted, &l.Short, &l.Queued)
+	c.Text(&l.Parted)
+	c.Age(&l.Age)
+	c.Unknown(&l.Unknown)
 }
 
 // Range is the chunks from From up to, but not including, To.
 type Range struct{ From, To repair.Seq }
 
-func (r *Range) code(c *coder) {
-	number(c, &r.From)
-	number(c, &r.To)
+func (r *Range) code(c *framing.Coder) {
+	framing.Number(c, &r.From)
+	framing.Number(c, &r.To)
 }

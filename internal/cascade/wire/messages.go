@@ -4,17 +4,19 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/framing"
 )
 
 // Hello opens a link. The child repeats it until a Beat or a Goodbye answers.
 type Hello struct {
-	Version int
-	Name    string // the fields below it are read only if the version matches
-	Zone    string
-	Tier    uint8
-	Clock   mono.Time // the child's, to be echoed
-	Unfed   bool      // the child has no other parent, and may take a standby's place
-	Twin    bool      // it has its parent's name, and yet is in another process
+	Version  int
+	Mismatch error // is not sent. The reader sets it if the child's protocol versions do not fit the fleet's
+	Name     string
+	Zone     string
+	Tier     uint8
+	Clock    mono.Time // the child's, to be echoed
+	Unfed    bool      // the child has no other parent, and may take a standby's place
+	Twin     bool      // it has its parent's name, and yet is in another process
 	// Whom it means to reach. Another node may have that one's address by now.
 	Parent     string
 	ParentTier uint8
@@ -22,18 +24,15 @@ type Hello struct {
 
 func (*Hello) tag() byte { return tagHello }
 
-func (h *Hello) code(c *coder) {
-	number(c, &h.Version)
-	c.text(&h.Name)
-	if h.Version != Version {
-		return
-	}
-	c.text(&h.Zone)
-	number(c, &h.Tier)
-	number(c, &h.Clock)
-	c.flags(&h.Unfed, &h.Twin)
-	c.text(&h.Parent)
-	number(c, &h.ParentTier)
+func (h *Hello) code(c *framing.Coder) {
+	c.Text(&h.Name)
+	c.Text(&h.Zone)
+	framing.Number(c, &h.Tier)
+	framing.Number(c, &h.Clock)
+	c.Flags(&h.Unfed, &h.Twin)
+	c.Text(&h.Parent)
+	framing.Number(c, &h.ParentTier)
+	framing.Number(c, &h.Version)
 }
 
 // Goodbye closes a link.
@@ -43,7 +42,7 @@ type Goodbye struct {
 
 func (*Goodbye) tag() byte { return tagGoodbye }
 
-func (g *Goodbye) code(c *coder) { c.text(&g.Refusal) }
+func (g *Goodbye) code(c *framing.Coder) { c.Text(&g.Refusal) }
 
 // Beat is a parent's heartbeat.
 type Beat struct {
@@ -63,37 +62,37 @@ type Beat struct {
 
 func (*Beat) tag() byte { return tagBeat }
 
-func (b *Beat) code(c *coder) {
-	number(c, &b.Echo)
-	c.age(&b.Held)
-	c.age(&b.FedAge)
-	c.flags(&b.Complete, &b.Full)
-	number(c, &b.Sent)
-	number(c, &b.Publications)
+func (b *Beat) code(c *framing.Coder) {
+	framing.Number(c, &b.Echo)
+	c.Age(&b.Held)
+	c.Age(&b.FedAge)
+	c.Flags(&b.Complete, &b.Full)
+	framing.Number(c, &b.Sent)
+	framing.Number(c, &b.Publications)
 }
 
-func (b *Beat) write(p *packer) {
-	writeItems(p, tagOffer, b.Offers)
-	writeItems(p, tagReached, b.Reached)
-	writeItems(p, tagServed, b.Served)
-	writeItems(p, tagClaim, b.Claims)
-	writeItems(p, tagLoad, b.Loads)
+func (b *Beat) write(w *framing.Writer) {
+	framing.WriteItems(w, tagOffer, b.Offers, (*Offer).code)
+	framing.WriteItems(w, tagReached, b.Reached, (*Reached).code)
+	framing.WriteItems(w, tagServed, b.Served, (*Served).code)
+	framing.WriteItems(w, tagClaim, b.Claims, (*Claim).code)
+	framing.WriteItems(w, tagLoad, b.Loads, (*Load).code)
 }
 
-func (b *Beat) read(c *coder, tag byte) {
+func (b *Beat) read(c *framing.Coder, tag byte) {
 	switch tag {
 	case tagClaim:
-		readItem(c, &b.Claims)
+		framing.ReadItem(c, &b.Claims, (*Claim).code)
 	case tagServed:
-		readItem(c, &b.Served)
+		framing.ReadItem(c, &b.Served, (*Served).code)
 	case tagReached:
-		readItem(c, &b.Reached)
+		framing.ReadItem(c, &b.Reached, (*Reached).code)
 	case tagOffer:
-		readItem(c, &b.Offers)
+		framing.ReadItem(c, &b.Offers, (*Offer).code)
 	case tagLoad:
-		readItem(c, &b.Loads)
+		framing.ReadItem(c, &b.Loads, (*Load).code)
 	default:
-		c.failed = true
+		c.SkipItem()
 	}
 }
 
@@ -118,37 +117,37 @@ type Report struct {
 
 func (*Report) tag() byte { return tagReport }
 
-func (r *Report) code(c *coder) {
-	number(c, &r.Clock)
-	c.age(&r.RTT)
-	c.flags(&r.Active, &r.Deaf, &r.Fed, &r.Trunk, &r.Drained)
-	number(c, &r.Received)
-	number(c, &r.Lost)
-	number(c, &r.Streams)
+func (r *Report) code(c *framing.Coder) {
+	framing.Number(c, &r.Clock)
+	c.Age(&r.RTT)
+	c.Flags(&r.Active, &r.Deaf, &r.Fed, &r.Trunk, &r.Drained)
+	framing.Number(c, &r.Received)
+	framing.Number(c, &r.Lost)
+	framing.Number(c, &r.Streams)
 }
 
-func (r *Report) write(p *packer) {
-	writeItems(p, tagKeyframeRequest, r.KeyframeRequests)
-	writeItems(p, tagOnAir, r.OnAir)
-	writeItems(p, tagServed, r.Served)
-	writeItems(p, tagHeard, r.Heard)
-	writeItems(p, tagLoad, r.Loads)
+func (r *Report) write(w *framing.Writer) {
+	framing.WriteItems(w, tagKeyframeRequest, r.KeyframeRequests, (*KeyframeRequest).code)
+	framing.WriteItems(w, tagOnAir, r.OnAir, (*OnAir).code)
+	framing.WriteItems(w, tagServed, r.Served, (*Served).code)
+	framing.WriteItems(w, tagHeard, r.Heard, (*Heard).code)
+	framing.WriteItems(w, tagLoad, r.Loads, (*Load).code)
 }
 
-func (r *Report) read(c *coder, tag byte) {
+func (r *Report) read(c *framing.Coder, tag byte) {
 	switch tag {
 	case tagKeyframeRequest:
-		readItem(c, &r.KeyframeRequests)
+		framing.ReadItem(c, &r.KeyframeRequests, (*KeyframeRequest).code)
 	case tagOnAir:
-		readItem(c, &r.OnAir)
+		framing.ReadItem(c, &r.OnAir, (*OnAir).code)
 	case tagServed:
-		readItem(c, &r.Served)
+		framing.ReadItem(c, &r.Served, (*Served).code)
 	case tagHeard:
-		readItem(c, &r.Heard)
+		framing.ReadItem(c, &r.Heard, (*Heard).code)
 	case tagLoad:
-		readItem(c, &r.Loads)
+		framing.ReadItem(c, &r.Loads, (*Load).code)
 	default:
-		c.failed = true
+		c.SkipItem()
 	}
 }
 
@@ -160,14 +159,14 @@ type Request struct {
 
 func (*Request) tag() byte { return tagRequest }
 
-func (r *Request) code(c *coder) { number(c, &r.Publication) }
+func (r *Request) code(c *framing.Coder) { framing.Number(c, &r.Publication) }
 
-func (r *Request) write(p *packer) { writeItems(p, tagRange, r.Ranges) }
+func (r *Request) write(w *framing.Writer) { framing.WriteItems(w, tagRange, r.Ranges, (*Range).code) }
 
-func (r *Request) read(c *coder, tag byte) {
+func (r *Request) read(c *framing.Coder, tag byte) {
 	if tag != tagRange {
-		c.failed = true
+		c.SkipItem()
 		return
 	}
-	readItem(c, &r.Ranges)
+	framing.ReadItem(c, &r.Ranges, (*Range).code)
 }

@@ -5,28 +5,30 @@
 // Any message may be lost, repeated or late, so Beats and Reports carry whole
 // state, never changes, and nothing is acknowledged.
 //
-// A message is a tag byte and varint fields. The nodes' clocks are unrelated:
-// times travel as ages, or go back to the node that read them.
+// Package framing has the format. The nodes' clocks are unrelated: times travel
+// as ages, or go back to the node that read them.
 package wire
 
 import (
 	"bytes"
 	"errors"
-	"time"
+
+	"spillway.example/spillway/internal/control/framing"
+	"spillway.example/spillway/internal/control/protocol"
 )
 
 const (
-	// Version changes with any change of format or meaning. Hello and Goodbye keep their
-	// tags and first fields for ever, so that any two versions can refuse each other by name.
-	Version = 4
+	// Version is that of the Hello. Package protocol has the versions of all other messages.
+	Version = 0
 	// MaxMessage makes 1,232 bytes with SRTP's header and tag, which any IPv6 path carries.
 	MaxMessage = 1204
 	// MaxName bounds the names of nodes, zones, broadcasts and streams, in bytes.
-	MaxName = 255
+	MaxName = framing.MaxText
 	// Forever is the highest age.
-	Forever = 365 * 24 * time.Hour
+	Forever = framing.MaxAge
 )
 
+// The tags of messages and items. A new one goes at the end, and none is ever used again.
 const (
 	tagHello byte = iota + 1
 	tagGoodbye
@@ -45,28 +47,43 @@ const (
 	tagReached
 )
 
-// ErrMalformed is returned for bytes that are no message of this version.
-var ErrMalformed = errors.New("malformed link message")
+var (
+	// ErrMalformed is returned for bytes that no release would write.
+	ErrMalformed = errors.New("malformed link message")
+	// ErrUnknown is returned for a kind of message that a later release has added.
+	ErrUnknown = errors.New("unknown kind of link message")
+)
 
 // Message is a *Hello, *Goodbye, *Beat, *Report, *Request or *Chunk.
 type Message interface {
 	tag() byte
-	code(*coder)
+	code(*framing.Coder)
 }
 
 // listing is a message whose fields are followed by lists of tagged items.
 type listing interface {
-	write(*packer)
-	read(c *coder, tag byte)
+	write(*framing.Writer)
+	read(c *framing.Coder, tag byte)
 }
 
+// Decoder reads the messages that one node receives.
+type Decoder struct {
+	Protocol *protocol.Agreement // is told of every sender's versions
+}
+
+// Parse is Decoder.Parse for a reader that is no member of a fleet.
+func Parse(data []byte) (Message, error) { return Decoder{}.Parse(data) }
+
 // Parse reads one message. The result shares no memory with data.
-func Parse(data []byte) (Message, error) {
+// Any error but ErrMalformed means a sound message of another release, which is to be ignored.
+func (d Decoder) Parse(data []byte) (Message, error) {
 	if len(data) == 0 || len(data) > MaxMessage {
 		return nil, ErrMalformed
 	}
 	var message Message
 	switch data[0] {
+	case tagChunk:
+		return parseChunk(bytes.Clone(data))
 	case tagHello:
 		message = new(Hello)
 	case tagGoodbye:
@@ -77,37 +94,62 @@ func Parse(data []byte) (Message, error) {
 		message = new(Report)
 	case tagRequest:
 		message = new(Request)
-	case tagChunk:
-		data = bytes.Clone(data)
-		message = &Chunk{encoded: data}
 	default:
-		return nil, ErrMalformed
+		return nil, ErrUnknown
 	}
-	c := coder{buf: data[1:], reading: true}
-	message.code(&c)
-	if lists, ok := message.(listing); ok {
-		for c.more() {
-			lists.read(&c, c.tag())
-		}
-	}
-	if c.failed {
-		return nil, ErrMalformed
+	if err := d.read(message, data[1:]); err != nil {
+		return nil, err
 	}
 	return message, nil
 }
 
-// Encoder writes messages. Its zero value is ready, and it reuses one buffer.
-type Encoder struct{ packer packer }
+func (d Decoder) read(message Message, data []byte) error {
+	c := framing.Consuming(data)
+	stamp := c.ReadStamp()
+	if c.Failed() {
+		return ErrMalformed
+	}
+	mismatch := d.Protocol.Accept(stamp)
+	if mismatch != nil && !versionless(message) {
+		return mismatch
+	}
+	if hello, ok := message.(*Hello); ok {
+		hello.Mismatch = mismatch
+	}
+	c.Group(message.code)
+	if lists, ok := message.(listing); ok {
+		for c.More() {
+			lists.read(&c, c.Tag())
+		}
+	}
+	if c.Failed() {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// versionless reports whether every release reads the message, so that any two can refuse each other by name.
+func versionless(message Message) bool {
+	return message.tag() == tagHello || message.tag() == tagGoodbye
+}
+
+// Encoder writes one node's messages, other than chunks, which Cut writes. Its zero value is ready, and it reuses one buffer.
+type Encoder struct {
+	Protocol *protocol.Agreement // says which version to write
+
+	writer framing.Writer
+}
 
 // Encode calls send once, or several times if the message's lists are too long
 // for one datagram. The bytes are valid only during the call.
 func (e *Encoder) Encode(message Message, send func([]byte)) {
-	p := &e.packer
-	p.buf, p.send = append(p.buf[:0], message.tag()), send
-	message.code(&p.coder)
-	p.header = len(p.buf)
-	if lists, ok := message.(listing); ok {
-		lists.write(p)
+	stamp := e.Protocol.Stamp()
+	if versionless(message) {
+		stamp.Version = protocol.Any
 	}
-	send(p.buf)
+	e.writer.Begin(message.tag(), stamp, message.code, MaxMessage, send)
+	if lists, ok := message.(listing); ok {
+		lists.write(&e.writer)
+	}
+	e.writer.End()
 }

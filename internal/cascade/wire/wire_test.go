@@ -19,7 +19,7 @@ var (
 	}
 	load     = Load{Name: "edge-1", Zone: "west", Load: signal.Load{Seats: 5000, Viewers: 12, Closed: true}, Age: time.Second}
 	examples = []Message{
-		&Hello{Version: Version, Name: "edge-1", Zone: "west", Tier: 3, Clock: 1 << 50, Unfed: true, Parent: "relay-1", ParentTier: 2},
+		&Hello{Name: "edge-1", Zone: "west", Tier: 3, Clock: 1 << 50, Unfed: true, Parent: "relay-1", ParentTier: 2},
 		&Goodbye{Refusal: "no room"},
 		&Beat{
 			Echo: 1 << 50, Held: time.Millisecond, FedAge: Forever, Complete: true, Publications: 1, Loads: []Load{load},
@@ -64,14 +64,6 @@ func TestLongListsAreSplit(t *testing.T) {
 	}
 }
 
-func TestAnotherVersionIsReadAsFarAsItsName(t *testing.T) {
-	datagram := encode(&Hello{Version: Version + 1, Name: "newer"})[0]
-	datagram = append(datagram, 0xff, 0xff, 0xff)
-	if got, err := Parse(datagram); err != nil || !reflect.DeepEqual(got, &Hello{Version: Version + 1, Name: "newer"}) {
-		t.Errorf("got %+v, %v", got, err)
-	}
-}
-
 func TestChunksOfAFrameAreOfOneSize(t *testing.T) {
 	frame := &media.Frame{Track: 2, Codec: media.H264, Position: 1 << 58, Key: true, Preamble: true, Width: math.MaxUint16, Height: math.MaxUint16, Layers: media.MaxLayers}
 	for _, size := range []int{30, media.MaxPayload - 1, media.MaxPayload, media.MaxPayload} {
@@ -103,7 +95,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(Cut(1, 1, &media.Frame{Payloads: [][]byte{{1, 2, 3}}})[0].Encoded())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		first, err := Parse(data)
-		if err != nil {
+		if _, chunk := first.(*Chunk); err != nil || chunk { // a chunk is passed on as it came
 			return
 		}
 		written := encode(first)[0]

@@ -20,16 +20,18 @@ import (
 	"github.com/hashicorp/memberlist"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/secret"
 )
 
 // Config describes this node's place in the fleet.
 type Config struct {
 	Self      Member
-	Listen    netip.AddrPort // UDP and TCP; port 0 picks a free one
-	Advertise netip.AddrPort // where others reach Listen
-	Seeds     []string       // HOST:PORT of other nodes; any one that answers is enough
-	Voters    []string       // HOST:PORT of the voters; with none, this node is the only one
+	Listen    netip.AddrPort      // UDP and TCP; port 0 picks a free one
+	Advertise netip.AddrPort      // where others reach Listen
+	Seeds     []string            // HOST:PORT of other nodes; any one that answers is enough
+	Voters    []string            // HOST:PORT of the voters; with none, this node is the only one
+	Protocol  *protocol.Agreement // nil for a new one of this release. It gives Self its Protocol
 	Ring      *secret.Ring
 	Transport memberlist.Transport // nil for this machine's sockets
 	Witness   Witness              // nil if there is none
@@ -53,6 +55,10 @@ type Fleet struct {
 
 // Join starts to gossip. It returns at once, and keeps trying the seeds for as long as it takes.
 func Join(config Config) (*Fleet, error) {
+	if config.Protocol == nil {
+		config.Protocol = protocol.NewAgreement(protocol.ThisRelease())
+	}
+	config.Self.Protocol = config.Protocol.Stamp().Sender
 	drained := config.Self
 	drained.Drained, drained.Votes = true, listID(distinctAddresses(config.Voters))
 	meta, err := json.Marshal(drained) // the longer of its two forms

@@ -51,6 +51,9 @@ func (f *Fleet) reconnect(ctx context.Context) {
 		} else if !withMajority {
 			f.callSeeds(func(last reply) bool { return last != answered })
 		}
+		if f.Joined() {
+			f.reviewProtocol()
+		}
 		f.reviewParted()
 		f.heal()
 		f.roster.forget(mono.Now())

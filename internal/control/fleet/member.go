@@ -6,9 +6,11 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+
+	"spillway.example/spillway/internal/control/protocol"
 )
 
-// Role is a job that a node does. A node may have several.
+// Role is a job that a node does. A node may have several, and one of a later release may have some that this one does not know.
 type Role string
 
 // The roles, from the sender's end to the viewer's.
@@ -26,7 +28,7 @@ type Member struct {
 	Roles    []Role         `json:"r"`
 	Zone     string         `json:"z,omitempty"`
 	Version  string         `json:"v"`
-	Protocol string         `json:"c"`           // of its links and calls. Nodes that differ in it are not of one fleet
+	Protocol protocol.Range `json:"c"`           // the versions that it speaks
 	Link     netip.AddrPort `json:"l"`           // UDP for media links, TCP for calls
 	URL      string         `json:"u,omitempty"` // its front door, if clients can reach it
 	Public   bool           `json:"p,omitempty"` // that door asks viewers for no token

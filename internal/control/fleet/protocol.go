@@ -1,8 +1,6 @@
 package fleet
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"sync"
@@ -11,6 +9,7 @@ import (
 	"github.com/hashicorp/memberlist"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/protocol"
 )
 
 // mismatchLife outlasts the pauses between the calls of a node that looks for its fleet.
@@ -23,30 +22,14 @@ type mismatch struct {
 	from mono.Time
 }
 
-// memberFields is a Member without its methods.
-type memberFields Member
-
-// MarshalJSON puts the member in an array. Releases that state no protocol check none either, but list no node that they cannot read.
-func (m Member) MarshalJSON() ([]byte, error) { return json.Marshal([1]memberFields{memberFields(m)}) }
-
-// UnmarshalJSON also reads the bare object of those releases, so that they are refused by name.
-func (m *Member) UnmarshalJSON(meta []byte) error {
-	return json.Unmarshal(bytes.Trim(meta, "[]"), (*memberFields)(m))
-}
-
 // NotifyAlive is called by memberlist, which ignores a node for which it fails. One that
 // can neither link nor be called would otherwise be waited for, and be sent clients.
 func (f *Fleet) NotifyAlive(node *memberlist.Node) error {
-	var other Member
-	if err := json.Unmarshal(node.Meta, &other); err != nil {
-		return err
-	}
-	self := f.config.Self
-	if other.Protocol == self.Protocol {
+	err := f.admit(node.Meta)
+	if err == nil {
 		return nil
 	}
-	err := fmt.Errorf("protocol mismatch: %s at %s is no member, since it runs %s and speaks %s; this node runs %s and speaks %s",
-		givenName(node.Name), node.Address(), other.Version, cmp.Or(other.Protocol, "an earlier protocol"), self.Version, self.Protocol)
+	err = fmt.Errorf("%s at %s is no member: %w", givenName(node.Name), node.Address(), err)
 	if f.Mismatch() == nil {
 		f.mismatch.mu.Lock()
 		f.mismatch.err, f.mismatch.from = err, mono.Now()
@@ -54,6 +37,32 @@ func (f *Fleet) NotifyAlive(node *memberlist.Node) error {
 		f.config.Log.Warn("a node was refused", "error", err)
 	}
 	return err
+}
+
+func (f *Fleet) admit(meta []byte) error {
+	var other Member
+	if json.Unmarshal(meta, &other) != nil {
+		return fmt.Errorf("it runs a release that cannot share a fleet with this node's %s", f.config.Self.Version)
+	}
+	if err := f.config.Protocol.Admit(other.Protocol); err != nil {
+		return fmt.Errorf("it runs %s and this node %s: %w", other.Version, f.config.Self.Version, err)
+	}
+	return nil
+}
+
+// reviewProtocol tells the agreement which versions the members speak. One that was drained and has gone no longer counts.
+func (f *Fleet) reviewProtocol() {
+	var alive, absent []protocol.Range
+	view := f.View()
+	for _, member := range view.Alive {
+		alive = append(alive, member.Protocol)
+	}
+	for _, member := range view.Absent {
+		if !member.Drained {
+			absent = append(absent, member.Protocol)
+		}
+	}
+	f.config.Protocol.Review(alive, absent)
 }
 
 // Mismatch names a node of another protocol that has lately been heard of, or is nil.

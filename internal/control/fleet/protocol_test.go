@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"encoding/json"
 	"log/slog"
 	"net/netip"
 	"strings"
@@ -10,6 +9,7 @@ import (
 	"github.com/hashicorp/memberlist"
 
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/protocol"
 )
 
 func TestANodeOfAnotherProtocolIsNoMember(t *testing.T) {
@@ -17,27 +17,23 @@ func TestANodeOfAnotherProtocolIsNoMember(t *testing.T) {
 	ring, listen := newRing(t), netip.MustParseAddrPort(anyPort)
 	old := start(t, "old", anyPort, ring)
 	upgraded := testkit.Must(Join(Config{
-		Self: Member{Name: "new", Version: "v9", Protocol: "nine"}, Listen: listen, Advertise: listen, Ring: ring, Log: slog.New(slog.DiscardHandler),
+		Self: Member{Name: "new", Version: "v9"}, Protocol: protocol.NewAgreement(protocol.Range{Oldest: 90, Newest: 91}),
+		Listen: listen, Advertise: listen, Ring: ring, Log: slog.New(slog.DiscardHandler),
 	}))
 	defer upgraded.crash()
 	<-old.exchange(upgraded.Addr())
 	<-upgraded.exchange(old.Addr())
 	for _, f := range []*Fleet{old, upgraded} {
-		if err := f.Mismatch(); len(f.View().Alive) != 1 || err == nil || !strings.Contains(err.Error(), "runs v9 and speaks nine") {
+		if err := f.Mismatch(); len(f.View().Alive) != 1 || err == nil || !strings.Contains(err.Error(), "v9") || !strings.Contains(err.Error(), "90-91") {
 			t.Errorf("%s has the members %v, and says %v", f.config.Self.Name, f.View().Alive, err)
 		}
 	}
 }
 
-func TestAReleaseThatStatesNoProtocolCannotListThisOneAndIsNamed(t *testing.T) {
-	var theirMember struct {
-		Version string `json:"v"`
-	}
-	if meta := testkit.Must(json.Marshal(Member{Version: "v9"})); json.Unmarshal(meta, &theirMember) == nil {
-		t.Errorf("it can read %s", meta)
-	}
-	f := &Fleet{config: Config{Self: Member{Protocol: "nine"}, Log: slog.New(slog.DiscardHandler)}}
-	if err := f.NotifyAlive(&memberlist.Node{Meta: []byte(`{"r":["edge"],"v":"b88c99b"}`)}); err == nil || !strings.Contains(err.Error(), "runs b88c99b") {
+func TestANodeWhoseDescriptionCannotBeReadIsRefusedByName(t *testing.T) {
+	f := &Fleet{config: Config{Self: Member{Version: "v9"}, Log: slog.New(slog.DiscardHandler)}}
+	err := f.NotifyAlive(&memberlist.Node{Name: "edge-3", Meta: []byte(`[{"r":["edge"],"v":"v0.6.0","c":"spillway-calls/2 links/3"}]`)})
+	if err == nil || f.Mismatch() == nil || !strings.Contains(err.Error(), "edge-3") || !strings.Contains(err.Error(), "cannot share a fleet with this node's v9") {
 		t.Errorf("it is refused with %v", err)
 	}
 }

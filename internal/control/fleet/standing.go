@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/protocol"
 )
 
 const (
@@ -112,11 +113,11 @@ func (f *Fleet) arrive(ctx context.Context) {
 
 // greeting goes with each member list that a node sends.
 type greeting struct {
-	Instance string   `json:"i"`
-	Protocol string   `json:"c"`
-	Joined   bool     `json:"j"`
-	Alias    string   `json:"a"`
-	Origins  []string `json:"o"` // that may have senders
+	Instance string         `json:"i"`
+	Protocol protocol.Range `json:"c"` // the versions that all its live members speak
+	Joined   bool           `json:"j"`
+	Alias    string         `json:"a"`
+	Origins  []string       `json:"o"` // that may have senders
 }
 
 // delegate is a memberlist.Delegate. It says who this node is, and hears when another's list has been merged.
@@ -135,14 +136,14 @@ func (delegate) GetBroadcasts(int, int) [][]byte { return nil }
 
 func (d delegate) LocalState(bool) []byte {
 	f := d.fleet
-	state, _ := json.Marshal(greeting{f.standing.instance, f.config.Self.Protocol, f.Joined(), f.config.Self.Alias(), f.possibleOrigins()}) // it cannot fail
+	state, _ := json.Marshal(greeting{f.standing.instance, f.config.Protocol.Common(), f.Joined(), f.config.Self.Alias(), f.possibleOrigins()}) // it cannot fail
 	return state
 }
 
 func (d delegate) MergeRemoteState(state []byte, _ bool) {
 	var other greeting
 	s := &d.fleet.standing
-	if json.Unmarshal(state, &other) != nil || other.Instance == s.instance || other.Protocol != d.fleet.config.Self.Protocol {
+	if json.Unmarshal(state, &other) != nil || other.Instance == s.instance || !other.Protocol.Overlaps(d.fleet.config.Protocol.Common()) {
 		return
 	}
 	d.fleet.hear(other.Alias, other.Origins)

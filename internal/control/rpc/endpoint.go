@@ -1,12 +1,14 @@
 // Package rpc carries calls between nodes: MessagePack over HTTP/2, with mutual TLS
 // under a key that is derived from the cluster secret.
+//
+// Fields go by name, so an older release skips those that it does not know. A call whose
+// meaning changes gets a new name, which is used once protocol.Agreement has its version.
 package rpc
 
 import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -16,13 +18,12 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/host"
+	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/secret"
 )
 
-// Protocol changes whenever two releases could misread each other's calls.
-const Protocol = "spillway-calls/3"
-
 const (
+	// protocolHeader holds the versions that the caller speaks.
 	protocolHeader = "Spillway-Protocol"
 	// connectWithin bounds each of the TCP and the TLS handshakes.
 	connectWithin = 2 * time.Second
@@ -45,6 +46,8 @@ type Config struct {
 	Find  func(node string) (netip.AddrPort, bool) // where a node takes calls
 	Host  host.Host
 	Log   *slog.Logger
+	// Protocol admits callers. Nil means a new agreement of this release.
+	Protocol *protocol.Agreement
 	// Exchanged, if set, is told the size of each message to or from another node.
 	Exchanged func(bytes int)
 }
@@ -52,6 +55,7 @@ type Config struct {
 // Endpoint makes and takes calls. Register its methods before any is called.
 type Endpoint struct {
 	config   Config
+	versions string         // for protocolHeader
 	handlers map[string]any // by method name, for calls to this node itself
 	mux      *http.ServeMux
 	server   *http.Server
@@ -70,7 +74,10 @@ func New(config Config) (*Endpoint, error) {
 	if config.Exchanged == nil {
 		config.Exchanged = func(int) {}
 	}
-	e := &Endpoint{config: config, handlers: map[string]any{}, mux: http.NewServeMux()}
+	if config.Protocol == nil {
+		config.Protocol = protocol.NewAgreement(protocol.ThisRelease())
+	}
+	e := &Endpoint{config: config, versions: config.Protocol.Stamp().Sender.String(), handlers: map[string]any{}, mux: http.NewServeMux()}
 	e.server = &http.Server{
 		Handler:           http.HandlerFunc(e.admit),
 		ReadHeaderTimeout: 2 * connectWithin,
@@ -134,9 +141,17 @@ func (e *Endpoint) admit(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusForbidden)
 		return
 	}
-	if theirs := r.Header.Get(protocolHeader); theirs != Protocol {
-		http.Error(w, fmt.Sprintf("protocol mismatch: this node speaks %q, the caller %q", Protocol, theirs), http.StatusBadRequest)
+	if err := e.admitVersions(r.Header.Get(protocolHeader)); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
 	e.mux.ServeHTTP(w, r)
+}
+
+func (e *Endpoint) admitVersions(header string) error {
+	var caller protocol.Range
+	if err := caller.UnmarshalText([]byte(header)); err != nil {
+		return err
+	}
+	return e.config.Protocol.Admit(caller)
 }

@@ -39,7 +39,7 @@ func (h Handler[Request, Reply]) answer(ctx context.Context, request Request) en
 
 func (e envelope[Reply]) open() (Reply, error) {
 	if e.Refusal != nil {
-		return e.Reply, e.Refusal
+		return e.Reply, e.Refusal.Known()
 	}
 	return e.Reply, nil
 }
@@ -99,7 +99,7 @@ func (e *Endpoint) post(ctx context.Context, node, path string, request, answer 
 	if err != nil {
 		return err
 	}
-	call.Header.Set(protocolHeader, Protocol)
+	call.Header.Set(protocolHeader, e.versions)
 	e.config.Exchanged(len(body))
 	return e.roundTrip(call, answer)
 }

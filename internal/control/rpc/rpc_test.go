@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
 )
@@ -106,9 +107,9 @@ func TestAnotherProtocolIsRefusedByName(t *testing.T) {
 	nodes := addresses{}
 	e := nodes.start(t, "a", ours)
 	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+nodes["a"].String()+double.path("a"), strings.NewReader("1"))
-	request.Header.Set(protocolHeader, "spillway-calls/1") // whose doors may send no holder
+	request.Header.Set(protocolHeader, "1-2")
 	err := e.roundTrip(request, new(envelope[int]))
-	if err == nil || !strings.Contains(err.Error(), Protocol) || !strings.Contains(err.Error(), "spillway-calls/1") {
+	if err == nil || !strings.Contains(err.Error(), protocol.ThisRelease().String()) || !strings.Contains(err.Error(), "1-2") {
 		t.Errorf("got %v, want both versions named", err)
 	}
 }

@@ -1,6 +1,7 @@
 package signal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -94,11 +95,23 @@ func AsRefusal(err error) *Refusal {
 	return Refuse(Unavailable, "%v", err)
 }
 
+// Known returns the refusal of another node, or Unavailable in its place if only a later release knows its reason.
+// A front door then tries another node, and a client asks again.
+func (r *Refusal) Known() *Refusal {
+	if r.Reason.status() == 0 {
+		return Refuse(Unavailable, "%v", r)
+	}
+	return r
+}
+
 // LacksRoom reports whether the reason says that the edges can take no viewer now, so that every door would say the same.
 func (r Reason) LacksRoom() bool { return r == Full || r == Queued || r == Measuring }
 
 // Status returns the HTTP status that goes with the reason.
-func (r Reason) Status() int {
+func (r Reason) Status() int { return cmp.Or(r.status(), http.StatusBadRequest) }
+
+// status is zero for a reason that this release does not know.
+func (r Reason) status() int {
 	switch r {
 	case Full, Queued, Measuring, Busy, Draining, Unfed, Unavailable:
 		return http.StatusServiceUnavailable
@@ -124,8 +137,10 @@ func (r Reason) Status() int {
 		return http.StatusPreconditionFailed
 	case RateLimited:
 		return http.StatusTooManyRequests
-	default:
+	case BadRequest, BadOffer:
 		return http.StatusBadRequest
+	default:
+		return 0
 	}
 }
 

@@ -100,6 +100,8 @@ type Load struct {
 	Shortage Limit
 	// Credit is for the door that has called. The hints leave it out too.
 	Credit Credit `codec:",omitempty"`
+	// Unknown holds the fields that a later release has added to a hint, so that the tree passes them on.
+	Unknown string `codec:"-"`
 }
 
 // Limit returns the number of viewers at which a newcomer, or a moved viewer, is turned away.
