@@ -7,6 +7,7 @@ import (
 
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/rtc/udp"
 )
@@ -52,6 +53,8 @@ type Config struct {
 	Tier  Tier
 	// Election is left zero, except by simulations.
 	Election tree.Election
+	// Protocol decides which version the links write. Nil will do in a fleet of this release alone.
+	Protocol *protocol.Agreement
 	// Listen is the UDP address of the node's links. Nobody dials an edge, which may leave it unset.
 	Listen netip.AddrPort
 	// Socket, if set, takes the place of Listen: a port that was opened with OpenPort before the fleet was told of it.

@@ -66,7 +66,7 @@ func (n *Node) startRole(role fleet.Role) error {
 	p := n.plan
 	config := cascade.Config{
 		Name: p.Name, Alias: n.self.Alias(), Zone: p.Zone, Tier: tiers[role], Parents: n.parents, Standing: n.standing, Stopped: n.fleet.Stopped,
-		Via: p.via, Host: n.machine.Host, Election: n.machine.Election, Log: n.log,
+		Via: p.via, Host: n.machine.Host, Election: n.machine.Election, Protocol: n.protocol, Log: n.log,
 		Keys:      cascade.Keys{Current: n.ring.PSKName, Lookup: n.ring.PSK},
 		WallClock: func() time.Time { return time.Now().Add(p.ClockOffset) },
 	}

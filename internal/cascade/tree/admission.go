@@ -126,8 +126,8 @@ func (n *Node) hasRoomForStray(now mono.Time) bool {
 // mismatch says why the node can be no parent to this child, if it cannot.
 func (n *Node) mismatch(hello *wire.Hello) (refusal string) {
 	tier := Tier(hello.Tier)
-	if hello.Version != wire.Version {
-		return fmt.Sprintf("the child speaks link protocol %d and the parent speaks %d", hello.Version, wire.Version)
+	if hello.Mismatch != nil {
+		return hello.Mismatch.Error()
 	}
 	if hello.Parent != n.Name || Tier(hello.ParentTier) != n.Tier {
 		return fmt.Sprintf("the child dialled %s %.64s, and reached %s %.64s", Tier(hello.ParentTier), hello.Parent, n.Tier, n.Name)

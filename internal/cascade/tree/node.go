@@ -13,6 +13,7 @@ package tree
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -21,6 +22,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
@@ -61,8 +63,9 @@ type Config struct {
 	Random  *rand.Rand
 	Log     *slog.Logger
 
-	Election Election // zero for the default
-	Packager bool     // the node is on the edges' tier, but seats no viewers and so reports no load
+	Election Election            // zero for the default
+	Protocol *protocol.Agreement // nil in a fleet of this release alone
+	Packager bool                // the node is on the edges' tier, but seats no viewers and so reports no load
 }
 
 // Node is one origin, relay or edge. Only one goroutine may use it at a time.
@@ -99,6 +102,7 @@ func New(config Config) *Node {
 	config.Election = cmp.Or(config.Election, defaultElection)
 	return &Node{
 		Config:     config,
+		encoder:    wire.Encoder{Protocol: config.Protocol},
 		refusals:   rate.Sometimes{First: 8, Interval: 10 * time.Second},
 		feedByID:   map[wire.PublicationID]*feed{},
 		memory:     memory{byStream: map[media.StreamID]*record{}},
@@ -125,9 +129,11 @@ func (n *Node) Connected(now mono.Time, link LinkID) {
 
 // Receive takes one message from a link. It does not keep the bytes. Call Tick after a batch of them.
 func (n *Node) Receive(now mono.Time, link LinkID, data []byte) {
-	message, err := wire.Parse(data)
-	if err != nil {
+	message, err := wire.Decoder{Protocol: n.Protocol}.Parse(data)
+	if errors.Is(err, wire.ErrMalformed) {
 		n.counters.Malformed++
+	} else if err != nil {
+		return // it is meant for another release
 	} else if p := n.parentByLink[link]; p != nil {
 		n.fromParent(now, p, message)
 	} else if c := n.childByLink[link]; c != nil {

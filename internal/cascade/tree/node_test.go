@@ -12,6 +12,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
@@ -63,9 +64,10 @@ func encode(message wire.Message) (data []byte) {
 
 func TestVersionMismatchIsNamedOnBothSides(t *testing.T) {
 	parent, child := newBench(Origin), newBench(Relay)
-	parent.Receive(mono.Start, 2, encode(&wire.Hello{Version: wire.Version + 1, Name: "newcomer"}))
+	later := wire.Encoder{Protocol: protocol.NewAgreement(protocol.Range{Oldest: 90, Newest: 91})}
+	later.Encode(&wire.Hello{Name: "newcomer"}, func(data []byte) { parent.Receive(mono.Start, 2, data) })
 	child.Receive(mono.Start, 1, parent.sent[0])
-	reason := fmt.Sprintf("link protocol %d and the parent speaks %d", wire.Version+1, wire.Version)
+	reason := fmt.Sprintf("speaks versions 90-91 and the other %v", protocol.ThisRelease())
 	for log, peer := range map[string]string{parent.logged.String(): "child=newcomer", child.logged.String(): "parent=origin"} {
 		if !strings.Contains(log, reason) || !strings.Contains(log, peer) {
 			t.Errorf("the log lacks the reason or %s: %s", peer, log)
@@ -341,7 +343,7 @@ func TestASenderThatLostItsFirstKeyframeIsAsked(t *testing.T) {
 
 // hello is a child's greeting to this node.
 func (b *bench) hello(from wire.Hello) []byte {
-	from.Version, from.Parent, from.ParentTier = wire.Version, b.Name, uint8(b.Tier)
+	from.Parent, from.ParentTier = b.Name, uint8(b.Tier)
 	return encode(&from)
 }
 

@@ -176,7 +176,7 @@ func (n *Node) report(now mono.Time, p *parent) {
 	l := p.link
 	if l.answeredAt == 0 {
 		n.send(l.id, &wire.Hello{
-			Version: wire.Version, Name: n.Name, Zone: n.Zone, Tier: uint8(n.Tier), Clock: now, Unfed: !n.Ready(now),
+			Name: n.Name, Zone: n.Zone, Tier: uint8(n.Tier), Clock: now, Unfed: !n.Ready(now),
 			Twin: p.Name == n.Name && !n.isOwn(p.Peer), Parent: p.Name, ParentTier: uint8(p.Tier),
 		})
 		return

@@ -9,7 +9,6 @@ import (
 
 // Hello opens a link. The child repeats it until a Beat or a Goodbye answers.
 type Hello struct {
-	Version  int
 	Mismatch error // is not sent. The reader sets it if the child's protocol versions do not fit the fleet's
 	Name     string
 	Zone     string
@@ -32,7 +31,6 @@ func (h *Hello) code(c *framing.Coder) {
 	c.Flags(&h.Unfed, &h.Twin)
 	c.Text(&h.Parent)
 	framing.Number(c, &h.ParentTier)
-	framing.Number(c, &h.Version)
 }
 
 // Goodbye closes a link.

@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// Version is that of the Hello. Package protocol has the versions of all other messages.
-	Version = 0
 	// MaxMessage makes 1,232 bytes with SRTP's header and tag, which any IPv6 path carries.
 	MaxMessage = 1204
 	// MaxName bounds the names of nodes, zones, broadcasts and streams, in bytes.
