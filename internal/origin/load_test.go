@@ -44,9 +44,12 @@ func TestAnOriginSaysWhetherItIsFullOrOnlyMeasuring(t *testing.T) {
 		{loadSample{load: 0.02}, 1, 63, "", 0},
 		{loadSample{load: 0.4, overflow: true}, 8, 4, "", 0},
 		{loadSample{load: 0.4}, 8, 8, signal.Unavailable, 0},
+		{loadSample{load: 0.9}, 8, 0, signal.Full, 0},
 		{loadSample{load: 0.92}, 8, 0, signal.Full, 0},
 		{loadSample{load: 0.8, overflow: true}, 8, 0, signal.Full, 1},
+		{loadSample{load: 0.9, overflow: true}, 8, 0, signal.Full, 2},
 		{loadSample{load: 0.92, overflow: true}, 8, 0, signal.Full, 2},
+		{loadSample{load: 1.0}, 8, 0, signal.Full, 2},
 		{loadSample{load: 1.1}, 8, 0, signal.Full, 3},
 	} {
 		var c capacity
