@@ -57,10 +57,9 @@ one `sendto` for each packet 13 to 20%, and the feed's own goroutine 12 to 23%. 
 1. **Processor time.** Try segmented sends in `client/dial`'s UDP writer, from the feed's own goroutine. SRT would still need batched reads, which gosrt lacks.
 2. **SRT at 30 frames a second.** At a stuffed packet, the origin's slice reader could prove that the picture is whole. It would save a frame, at a cost in processor time.
 3. **Captions:** see [timed data](timed-data.md). **Languages** have [their own list](languages.md).
-4. **Remove `feed.py`,** with its part of `docs/encoders.md` and an upgrade step. Its tests are the only ones of GStreamer's simulcast and of `whip.py`'s waiting and reopening, so move those to `webrtcbin.py`.
-5. The gateway has no metrics or health endpoint, cannot call an SRT encoder that listens, and takes no PCM. It checks tokens only at the doors that it was given.
-6. `internal/sim` has no gateway. Its logic is tested in virtual time against a stand-in door, and its failovers with real processes.
-7. Untested: OBS, hardware encoders, RTMP timestamps past 32 bits, and the ladder's delay and cost at 1080p. Each fuzz target of the gateway has run for one to three minutes and found nothing.
+4. The gateway has no metrics or health endpoint, cannot call an SRT encoder that listens, and takes no PCM. It checks tokens only at the doors that it was given.
+5. `internal/sim` has no gateway. Its logic is tested in virtual time against a stand-in door, and its failovers with real processes.
+6. Untested: OBS, hardware encoders, RTMP timestamps past 32 bits, and the ladder's delay and cost at 1080p. Each fuzz target of the gateway has run for one to three minutes and found nothing.
 
 **An outage longer than SRT's latency is not always a loss.** The test of damaged feeds cut the link twice for 0.7 s, at a latency of 0.4 s, and once the gateway reported no loss. libsrt keeps its packets for about a second, so late repairs are the likely cause.
 The test now adds a third outage of 1.5 s, with the same assertions, and passed 10 runs of 10.

@@ -3,12 +3,15 @@
 package encoders
 
 import (
+	"context"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"spillway.example/spillway/client"
 )
 
 const (
@@ -129,4 +132,21 @@ func TestFFmpegBFramesAreNamed(t *testing.T) {
 	files := "concat:" + record(t, "plain.ts", "-t 1") + "|" + record(t, "reordered.ts", "-t 20 -bf 2 -output_ts_offset 1.1")
 	publish(t, ffmpeg(t, door(), fleet.PublishToken, "-analyzeduration 200000 -i", files, "-c:v copy"))
 	wantWarning(t, "B-frames")
+}
+
+func TestFFmpegSoundAloneIsHeard(t *testing.T) {
+	t.Parallel()
+	args := strings.Fields("-nostdin -v warning -re " + sound + " -c:a libopus -ac 2 -f whip -authorization " + fleet.PublishToken)
+	run(t, exec.Command("ffmpeg", append(args, endpoint(t, door(), "whip"))...))
+	viewer := join(t)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	var last client.Frame
+	for i := range 250 {
+		frame, err := viewer.Next(ctx)
+		if err != nil || !frame.Audio() || i > 0 && int32(frame.Timestamp-last.Timestamp) <= 0 {
+			t.Fatalf("packet %d: %+v after %d, %v", i, frame, last.Timestamp, err)
+		}
+		last = frame
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -18,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/ops/launch"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/lab/link"
@@ -200,4 +202,22 @@ func wantWarning(t *testing.T, text string) {
 	if !eventually(5*time.Second, func() bool { return strings.Contains(fmt.Sprint(senderOf(t).Warnings), text) }) {
 		t.Errorf("no warning of %q within 5 s: %+v", text, senderOf(t))
 	}
+}
+
+func freePort(t *testing.T) int {
+	t.Helper()
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	return listener.Addr().(*net.TCPAddr).Port
+}
+
+// run keeps a program going until the test ends.
+func run(t *testing.T, cmd *exec.Cmd) {
+	t.Helper()
+	p := testkit.Must(start(cmd))
+	t.Cleanup(func() {
+		if output := p.stop(); t.Failed() {
+			t.Logf("%s:\n%s", cmd.Args[0], output)
+		}
+	})
 }

@@ -252,13 +252,17 @@ func TestIngestPassesOnNothingThatSRTHasDamaged(t *testing.T) {
 		time.Sleep(outage)
 		path.Set(lossy)
 		more, _ := take(t, viewer, 2500*time.Millisecond)
+		if len(more) < frameRate/2 {
+			t.Errorf("the video has not gone on after an outage of %v: %d pictures came", outage, len(more))
+		}
+		if outage > time.Second && len(gapsIn(slices.Concat(pictures[len(pictures)-1:], more), 90_000, 100*time.Millisecond)) == 0 {
+			t.Errorf("an outage of %v cost no picture, so it has tested nothing", outage)
+		}
 		pictures = append(pictures, more...)
 	}
 	g.awaitOutput(t, "freezes until its next keyframe")
 	wantRising(t, pictures)
-	if decode(t, pictures); len(gapsIn(pictures, 90_000, 100*time.Millisecond)) == 0 {
-		t.Error("the video has not gone on after the outage")
-	}
+	decode(t, pictures)
 }
 
 func TestIngestTellsAnEncoderWhatToChange(t *testing.T) {

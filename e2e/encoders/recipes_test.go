@@ -196,35 +196,3 @@ func TestGStreamerOutlivesEveryDoorWhileItsOriginIsHeard(t *testing.T) {
 		t.Error("it gave its session up with the balancer")
 	}
 }
-
-func TestAFeedThatIsPartlyReplacedIsStartedAgain(t *testing.T) {
-	t.Parallel()
-	address := fmt.Sprintf("rtmp://127.0.0.1:%d/live/game", freePort(t))
-	encoder := testkit.Must(start(hardware("flvmux streamable=true", "rtmp2sink location="+address)))
-	defer encoder.stop()
-	main := endpoint(t, door(), "whip")
-	feeding := publish(t, withToken(exec.Command(feed, address, main, main+"-other", "--layers", "90:100", "180:200", "270:300")))
-	run(t, withToken(exec.Command(webrtcbin, main, "vp8")))
-	if !eventually(patience, func() bool { all := sendersOf(t); return len(all) == 1 && all[0].Codec == "VP8" }) {
-		t.Fatalf("the operator sees %+v", sendersOf(t))
-	}
-	time.Sleep(2 * time.Second) // it looks at its sessions once a second
-	encoder.stop()
-	if !feeding.exitsWithin(patience) || feeding.cmd.ProcessState.Success() {
-		t.Errorf("it ended with %v", feeding.cmd.ProcessState)
-	}
-}
-
-func TestAFeedExitsWhenItsRTMPEncoderFallsSilent(t *testing.T) {
-	t.Parallel()
-	address := fmt.Sprintf("rtmp://127.0.0.1:%d/live/game", freePort(t))
-	encoder := hardware("flvmux streamable=true", "rtmp2sink location="+address)
-	encoder.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	run(t, encoder)
-	feeding := publish(t, withToken(exec.Command(feed, address, endpoint(t, door(), "whip"), "--layers", "90:100", "180:200", "270:300")))
-	testkit.Must(0, syscall.Kill(-encoder.Process.Pid, syscall.SIGSTOP))
-	defer syscall.Kill(-encoder.Process.Pid, syscall.SIGCONT) //nolint:errcheck // it is about to be stopped
-	if !feeding.exitsWithin(patience) || feeding.cmd.ProcessState.Success() {
-		t.Errorf("it ended with %v", feeding.cmd.ProcessState)
-	}
-}

@@ -12,7 +12,7 @@ func TestGStreamersEncoderOpensWithAKeyframeFromACameraOrARecording(t *testing.T
 	t.Parallel()
 	const program = `import sys; sys.path.insert(0, "../../examples/gstreamer")
 from whip import Gst, publish
-sys.exit(publish(Gst.parse_launch(sys.argv[1]), sys.argv[2:]))`
+sys.exit(publish(Gst.parse_launch(sys.argv[1]), sys.argv[2]))`
 	for name, source := range map[string]string{"a recording": "videotestsrc num-buffers=900", "a camera": "videotestsrc is-live=true"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

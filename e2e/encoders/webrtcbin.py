@@ -31,7 +31,7 @@ PIPELINE = """
 
 def main(url, codec="vp8"):
     video = ENCODERS[codec].format(period=int(os.environ.get("KEYFRAME_FRAMES", 60)))
-    return publish(Gst.parse_launch(PIPELINE.format(video=video)), [url])
+    return publish(Gst.parse_launch(PIPELINE.format(video=video)), url)
 
 
 if __name__ == "__main__":

@@ -28,9 +28,6 @@ _ = Gst.Event, Gst.EventType, Gst.Query, Gst.Structure
 # The count begins again whenever the origin's RTCP has come, since media passes no door.
 FAILED_LOOKS = 3
 
-# A session that has ended for any other reason is opened again, a second later, while another session lives.
-FINAL_REASONS = ("replaced", "unauthorized", "forbidden", "revoked")
-
 MEDIA = Gst.PadProbeType.BUFFER | Gst.PadProbeType.BUFFER_LIST
 FORCE_KEYFRAME = "GstForceKeyUnit, all-headers=true"
 
@@ -92,7 +89,6 @@ class Session(threading.Thread):
             ice.emit("add-local-ip-address", "127.0.0.1")  # libnice leaves loopback out unless told
         self.ice = ice  # dropping the last reference to it here would free it under webrtcbin
         self.connected = False
-        self.drops = {}  # the probes that keep media from a session that has ended, by the pad that they are on
         webrtc.connect("notify::connection-state", self.note_connection)
         for pad in webrtc.sinkpads:
             pad.get_peer().add_probe(MEDIA, self.drop_until_connected)
@@ -146,7 +142,7 @@ class Session(threading.Thread):
         self.webrtc.get_by_name("rtpbin").emit("get-internal-session", 0).props.rtcp_min_interval = Gst.SECOND
 
     def post(self, offer):
-        """Send the offer until an origin is there for it. Another session may be playing, so no loop would start this one again."""
+        """Send the offer until an origin is there for it."""
         url = self.url
         if marks_exactly(self.webrtc.parent):
             url += ("&" if "?" in url else "?") + "markers=exact"
@@ -189,43 +185,19 @@ class Session(threading.Thread):
                 self.say(line)
             said = news
 
-    def renewed(self):
-        """Return this session while it lives. Once it is lost, the first call stops its media and the second returns a new one."""
-        if self.is_alive() or self.reason in FINAL_REASONS:
-            return self
-        inputs = {pad.name: pad.get_peer() for pad in self.webrtc.sinkpads}
-        if not self.drops:  # a buffer that is inside webrtcbin when that stops would stop its queue too
-            self.drops = {pad: pad.add_probe(MEDIA, lambda *_: Gst.PadProbeReturn.DROP) for pad in inputs.values()}
-            return self
-        pipeline = self.webrtc.parent
-        pipeline.remove(self.webrtc)
-        self.webrtc.set_state(Gst.State.NULL)
-        webrtc = Gst.ElementFactory.make("webrtcbin", self.webrtc.name)
-        webrtc.props.bundle_policy = self.webrtc.props.bundle_policy
-        pipeline.add(webrtc)
-        for name, pad in inputs.items():
-            pad.link(webrtc.request_pad_simple(name))
-        session = Session(webrtc, self.url)
-        webrtc.sync_state_with_parent()
-        for pad, drop in self.drops.items():
-            pad.remove_probe(drop)
-        session.start()
-        return session
-
     def end(self):
         if self.locations and self.is_alive():
             with contextlib.suppress(OSError):  # failing this, the origin times the session out
                 request("DELETE", self.locations[0]).close()
 
 
-def publish(pipeline, urls):
-    """Play a pipeline whose webrtcbins are named whip0, whip1 and so on, one for each URL.
+def publish(pipeline, url):
+    """Play a pipeline whose webrtcbin is named whip0.
 
-    A session that is lost is opened again while another lives.
-    Returns 1, for a loop to start it again, once the source has ended or every session has.
-    Returns 0 after Ctrl-C or SIGTERM, and if another sender has replaced every session.
+    Returns 1, for a loop to start it again, once the source or the session has ended.
+    Returns 0 after Ctrl-C or SIGTERM, and if another sender has replaced this one.
     """
-    sessions = [Session(pipeline.get_by_name(f"whip{i}"), url) for i, url in enumerate(urls)]
+    session = Session(pipeline.get_by_name("whip0"), url)
     loop, status = GLib.MainLoop(), 1
 
     def interrupted():
@@ -237,26 +209,17 @@ def publish(pipeline, urls):
         print(message.parse_error()[0].message if message.type == Gst.MessageType.ERROR else "the source has ended", file=sys.stderr)
         loop.quit()
 
-    def reopen_lost_sessions():
-        if any(session.is_alive() for session in sessions):
-            sessions[:] = [session.renewed() for session in sessions]
-        return GLib.SOURCE_CONTINUE
-
     for number in (signal.SIGINT, signal.SIGTERM):
         GLib.unix_signal_add(GLib.PRIORITY_DEFAULT, number, interrupted)
     bus = pipeline.get_bus()
     bus.add_signal_watch()
     bus.connect("message::error", stopped)
     bus.connect("message::eos", stopped)
-    bus.connect("message::application", stopped)
     bus.connect("message::latency", lambda *_: pipeline.recalculate_latency())
-    GLib.timeout_add(200, lambda: any(session.is_alive() for session in sessions) or loop.quit())
-    GLib.timeout_add(1000, reopen_lost_sessions)
-    for session in sessions:
-        session.start()
+    GLib.timeout_add(200, lambda: session.is_alive() or loop.quit())
+    session.start()
     pipeline.set_state(Gst.State.PLAYING)
     loop.run()
-    for session in sessions:
-        session.end()
+    session.end()
     pipeline.set_state(Gst.State.NULL)
-    return 0 if all(session.reason == "replaced" for session in sessions) else status
+    return 0 if session.reason == "replaced" else status
