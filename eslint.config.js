@@ -5,7 +5,7 @@ import globals from 'globals';
 const markup = ['innerHTML', 'outerHTML', 'insertAdjacentHTML'].map((property) => ({ property }));
 
 export default [
-  { ignores: ['dist', 'reports', '.tools'] },
+  { ignores: ['dist', 'reports', '.tools', 'web/assets/vendor'] },
   js.configs.recommended,
   {
     languageOptions: { globals: globals.browser },

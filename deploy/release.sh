@@ -21,7 +21,7 @@ for platform; do
 	name=spillway-$version-$os-$arch
 	mkdir "$stage/$name"
 	CGO_ENABLED=0 GOOS=$os GOARCH=$arch go build -trimpath -ldflags="$ldflags" -o "$stage/$name/" ./cmd/...
-	git ls-files README.md internal/cascade/README.md LICENSE CHANGELOG.md deploy docs examples journal scenarios e2e/encoders/webrtcbin.py |
+	git ls-files README.md internal/cascade/README.md LICENSE CHANGELOG.md deploy docs examples journal scenarios e2e/encoders/webrtcbin.py 'web/assets/vendor/*.txt' |
 		tar -cf - -T - | tar -xf - -C "$stage/$name"
 	tar -czf "$out/$name.tar.gz" -C "$stage" "$name"
 	echo "$out/$name.tar.gz"

@@ -56,7 +56,7 @@ one `sendto` for each packet 13 to 20%, and the feed's own goroutine 12 to 23%. 
 
 1. **Processor time.** Try segmented sends in `client/dial`'s UDP writer, from the feed's own goroutine. SRT would still need batched reads, which gosrt lacks.
 2. **SRT at 30 frames a second.** At a stuffed packet, the origin's slice reader could prove that the picture is whole. It would save a frame, at a cost in processor time.
-3. **Captions:** see [timed data](timed-data.md). **Languages** have [their own list](languages.md).
+3. **Languages** have [their own list](languages.md).
 4. The gateway has no metrics or health endpoint, cannot call an SRT encoder that listens, and takes no PCM. It checks tokens only at the doors that it was given.
 5. `internal/sim` has no gateway. Its logic is tested in virtual time against a stand-in door, and its failovers with real processes.
 6. Untested: OBS, hardware encoders, RTMP timestamps past 32 bits, and the ladder's delay and cost at 1080p. Each fuzz target of the gateway has run for one to three minutes and found nothing.

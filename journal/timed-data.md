@@ -24,5 +24,13 @@ It then gives the message to all origins, and answers once the one on air has it
 `timedData` is off by default. With it every frame passes a worker, whose cost has not been measured, and only Chromium has been tested. A transform whose worker does not run
 would stop the video, so it is set only once the worker has answered. Turn it on for a broadcast that has messages or SEI to show.
 
-**Captions are not done.** The plan was to decode CEA-608 at the origin with a Go library, and to send the text as a second kind of message, so that the player needs no third-party code.
-`github.com/Eyevinn/go-608` was not available from the module proxy. No other library has been tried. Caption data does reach both clients, as SEI of type 4.
+**Captions are decoded in the player.**
+
+| Option | Why, or why not |
+|---|---|
+| Decode at the origin, and send the text as a second kind of message | The first plan. The work is done once, and a late joiner gets the current caption. `github.com/Eyevinn/go-608` was not available, and the origin would parse one more format from strangers. Not built |
+| The decoders inside hls.js or mux.js | They come with a whole demuxer and want MP4 or transport streams. Not tried |
+| **`@svta/cml-608` in the player** | Chosen. It is one module of 42 kB without dependencies, loaded only when a frame has captions. Servers do nothing |
+
+The library is made for files: it reports a cue only when the cue has ended. A live player would always be one caption behind, so ours reads the decoder's screens, which its types mark as private.
+The unit tests would fail if a new version moved them. A late joiner misses the caption that is being sent, as on a television.

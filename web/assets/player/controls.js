@@ -15,7 +15,7 @@ const QUALITIES = { auto: 'Auto', medium: 'Medium', low: 'Low' };
 /** For the states whose headline would not fit on a phone. @type {Partial<Record<State, string>>} */
 const BADGES = { full: 'Full', busy: 'Busy', 'too-thin': 'Too slow' };
 
-/** @typedef {{toggleSound(): void, toggleFigures(): void, toggleFullScreen(): void}} Actions */
+/** @typedef {{toggleSound(): void, toggleFigures(): void, toggleFullScreen(): void, captions: string, readonly captionChannels: string[]}} Actions */
 
 /** The bar under the pictures. */
 export class Controls {
@@ -23,8 +23,10 @@ export class Controls {
   #sound = button('Sound', 'M', ICONS.sound);
   #volume = html('input', { type: 'range', min: 0, max: 1, step: 0.05, 'aria-label': 'Volume' });
   #language = html('select', { 'aria-label': 'Language', title: 'Language' });
+  #captions = html('select', { 'aria-label': 'Captions', 'aria-keyshortcuts': 'C', title: 'Captions (C)' });
   #quality = html('select', { 'aria-label': 'Quality', title: 'Quality' });
   #figures = button('Figures', 'S', ICONS.figures);
+  #actions;
 
   /**
    * @param {Viewer} viewer
@@ -32,17 +34,19 @@ export class Controls {
    * @param {Actions} actions
    */
   constructor(viewer, title, actions) {
+    this.#actions = actions;
     const fullScreen = button('Full screen', 'F', ICONS.fullScreen);
     fullScreen.hidden = !document.fullscreenEnabled;
     this.#quality.append(...Object.entries(QUALITIES).map(([value, label]) => html('option', { value }, label)));
     this.element = html('div', { class: 'spillway-controls' },
       this.#state, html('span', { class: 'spillway-title' }, title),
-      this.#sound, this.#volume, this.#language, this.#quality, this.#figures, fullScreen);
+      this.#sound, this.#volume, this.#language, this.#captions, this.#quality, this.#figures, fullScreen);
 
     this.#sound.onclick = () => actions.toggleSound();
     this.#figures.onclick = () => actions.toggleFigures();
     fullScreen.onclick = () => actions.toggleFullScreen();
     this.#language.onchange = () => (viewer.languages.current = this.#language.value);
+    this.#captions.onchange = () => (actions.captions = this.#captions.value);
     this.#quality.onchange = () => (viewer.quality = /** @type {Quality} */ (this.#quality.value));
     this.#volume.oninput = () => {
       viewer.sound.volume = this.#volume.valueAsNumber;
@@ -62,20 +66,23 @@ export class Controls {
     this.#sound.querySelector('path')?.setAttribute('d', muted ? ICONS.muted : ICONS.sound);
     this.#volume.valueAsNumber = muted ? 0 : volume;
     this.#quality.value = viewer.quality;
-    this.#renderLanguages(viewer);
+    renderMenu(this.#language, viewer.languages.all, viewer.languages.current, nameOf);
+    const { captions, captionChannels } = this.#actions;
+    renderMenu(this.#captions, ['off', ...captionChannels], captionChannels.includes(captions) ? captions : 'off', (value) => (value === 'off' ? 'CC off' : value));
   }
+}
 
-  /**
-   * The options are replaced only when they have changed, since that closes an open menu.
-   * @param {Viewer} viewer
-   */
-  #renderLanguages({ languages: { all: languages, current: language } }) {
-    if ([...this.#language.options].map(({ value }) => value).join() !== languages.join()) {
-      this.#language.replaceChildren(...languages.map((value) => html('option', { value }, nameOf(value))));
-    }
-    this.#language.hidden = languages.length < 2;
-    this.#language.value = language;
-  }
+/**
+ * Shows a menu if it has a choice. Its options are replaced only when they have changed, since that closes an open menu.
+ * @param {HTMLSelectElement} menu
+ * @param {string[]} values
+ * @param {string} current
+ * @param {(value: string) => string} labelOf
+ */
+function renderMenu(menu, values, current, labelOf) {
+  if ([...menu.options].map(({ value }) => value).join() !== values.join()) menu.replaceChildren(...values.map((value) => html('option', { value }, labelOf(value))));
+  menu.hidden = values.length < 2;
+  if (menu.value !== current) menu.value = current;
 }
 
 /**

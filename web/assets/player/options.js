@@ -9,7 +9,7 @@
  * @property {Quality} [quality] of the main picture; "auto" by default
  * @property {boolean} [muted] false by default, which plays sound if the browser allows it
  * @property {string} [language] of the commentary, such as "es", or "original" for none; by default the browser's
- * @property {boolean} [timedData] fire "message" and "sei". It is off by default, since every frame must then pass a worker (journal/timed-data.md)
+ * @property {boolean} [timedData] fire "message", "caption" and "sei". It is off by default, since every frame must then pass a worker (journal/timed-data.md)
  * @property {string} [edge] the edge to try first
  */
 

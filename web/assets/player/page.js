@@ -1,7 +1,9 @@
 import { readAddress } from '../common/address.js';
+import { CHANNELS } from './captions.js';
 import { Player } from './player.js';
 
 const { server, names: [broadcast], setting, flag } = readAddress(location.href);
+const channel = (setting('captions') ?? 'CC1').toUpperCase();
 const player = new Player(document.body, {
   server,
   broadcast,
@@ -9,6 +11,7 @@ const player = new Player(document.body, {
   streams: setting('streams')?.split(',').filter(Boolean),
   edge: setting('edge'),
   timedData: flag('messages'),
+  captions: flag('captions') ? (CHANNELS.find((name) => name === channel) ?? 'off') : undefined,
   language: setting('language'),
 });
 

@@ -1,4 +1,5 @@
 import { html, setAttributes, setText } from '../common/dom.js';
+import { CHANNELS } from './captions.js';
 import { Controls } from './controls.js';
 import { Figures } from './figures.js';
 import { Tile } from './tile.js';
@@ -6,6 +7,7 @@ import { Viewer } from './viewer.js';
 import { describe } from './words.js';
 
 /** @import { Picture } from './picture.js' */
+/** @import { Overlays } from './tile.js' */
 /** @import { ViewerOptions } from './viewer.js' */
 
 const FIGURES_MS = 1000;
@@ -20,26 +22,50 @@ export class Player {
   #grid = html('div', { class: 'spillway-grid' }, this.#notice, this.#figures.element);
   /** @type {Map<Picture, Tile>} */
   #tiles = new Map();
+  /** @type {Overlays} */
+  #overlays;
   #controls;
   #timer;
 
   /**
    * Starts to play inside `container`, whose width it fills.
    * @param {Element | ShadowRoot} container
-   * @param {ViewerOptions & {title?: string}} options the title is the broadcast's name by default
+   * @param {ViewerOptions & {title?: string, captions?: Overlays['captions']}} options the title is the broadcast's name by default
    */
   constructor(container, options) {
     if (typeof container?.append !== 'function') throw new TypeError('the container must be an element');
-    this.viewer = new Viewer(options);
+    this.#overlays = { messages: options?.timedData ?? false, captions: checkCaptions(options?.captions ?? 'off') };
+    this.viewer = new Viewer({ ...options, timedData: this.#overlays.messages || options?.captions !== undefined });
     const title = options.title ?? options.broadcast;
     this.#controls = new Controls(this.viewer, title, this);
     this.element = html('section', { class: 'spillway', tabindex: -1, 'aria-label': title },
       html('link', { rel: 'stylesheet', href: STYLESHEET }), this.#grid, this.#controls.element, this.viewer.sound.element);
     this.element.onkeydown = (event) => this.#press(event);
-    for (const type of ['change', 'message']) this.viewer.addEventListener(type, () => this.#render());
+    for (const type of ['change', 'message', 'caption']) this.viewer.addEventListener(type, () => this.#render());
     this.#timer = setInterval(() => this.#figures.render(this.viewer), FIGURES_MS);
     this.#render();
     container.append(this.element);
+  }
+
+  /** The channel of captions that is shown, or "off". */
+  get captions() {
+    return this.#overlays.captions;
+  }
+
+  set captions(channel) {
+    this.#overlays.captions = checkCaptions(channel);
+    this.#render();
+  }
+
+  /** The channels on which the main picture has had captions. */
+  get captionChannels() {
+    const main = this.viewer.pictures.find(({ name }) => name === this.viewer.main);
+    return CHANNELS.filter((channel) => main?.timedData.captions.texts.has(channel));
+  }
+
+  toggleCaptions() {
+    const channels = this.captionChannels;
+    if (channels.length > 0) this.captions = channels.some((channel) => channel === this.captions) ? 'off' : channels[0];
   }
 
   toggleSound() {
@@ -78,6 +104,7 @@ export class Player {
     const picture = this.viewer.pictures[Number(key) - 1];
     if (picture) this.#choose(picture);
     else if (key === 'm') this.toggleSound();
+    else if (key === 'c') this.toggleCaptions();
     else if (key === 's') this.toggleFigures();
     else if (key === 'f') this.toggleFullScreen();
     else return;
@@ -112,7 +139,13 @@ export class Player {
         this.#tiles.set(picture, tile);
         this.#notice.before(tile.element);
       }
-      tile.render(index + 1, picture.name === this.viewer.main, this.viewer.refusal);
+      tile.render(index + 1, picture.name === this.viewer.main, this.#overlays, this.viewer.refusal);
     });
   }
+}
+
+/** @param {Overlays['captions']} value */
+function checkCaptions(value) {
+  if (value !== 'off' && !CHANNELS.includes(value)) throw new RangeError(`captions must be off or one of ${CHANNELS.join(', ')}`);
+  return value;
 }

@@ -1,3 +1,5 @@
+import { Captions } from './captions.js';
+
 /** @import { FrameSEI, SEI } from './sei.js' */
 
 // An origin writes a message as unregistered user data: this UUID, a serial number in hex, and the text.
@@ -5,10 +7,11 @@ const USER_DATA = 5;
 const UUID = [0x9b, 0x4f, 0x1c, 0x6e, 0x52, 0xd7, 0x4a, 0x38, 0xa1, 0x6c, 0xe3, 0x27, 0x85, 0xf9, 0x4d, 0xb2];
 const SERIAL_DIGITS = 16;
 
-/** Fires one stream's "sei" and "message" events. Every keyframe repeats the latest message, and each is fired only once. */
+/** Fires one stream's "sei", "message" and "caption" events. Every keyframe repeats the latest message, and each is fired only once. */
 export class TimedData {
   /** The text of the latest message. */
   message = '';
+  captions = new Captions((channel, text) => this.#fire('caption', { channel, text }));
   #serial = 0;
   #stream;
   #target;
@@ -25,6 +28,7 @@ export class TimedData {
   /** @param {FrameSEI} frame one that has just been shown */
   show({ timestamp, messages }) {
     for (const sei of messages) {
+      this.captions.add(sei);
       const ours = readMessage(sei);
       if (!ours) this.#fire('sei', { timestamp, ...sei });
       else if (ours.serial > this.#serial) {

@@ -1,0 +1,49 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { CHANNELS, Captions } from '../assets/player/captions.js';
+import { ERASE, ERASE_HIDDEN, LOAD, NEW_LINE, ROLL_UP, SHOW, START_OF_ROW, captionPayloads } from './cea608.js';
+
+/** Returns captions whose first, "Hello" on CC1, came before the decoder had loaded. */
+async function started(/** @type {import('node:test').TestContext} */ t) {
+  t.mock.timers.enable({ apis: ['setTimeout'] });
+  let changed = () => {};
+  const captions = new Captions(() => changed());
+  const add = (/** @type {Uint8Array[]} */ payloads, type = 4) => payloads.forEach((payload) => captions.add({ type, payload }));
+  add(captionPayloads('CC1', LOAD, 'Hello', SHOW));
+  await new Promise((resolve) => (changed = () => resolve(0)));
+  assert.deepEqual([...captions.texts], [['CC1', 'Hello']]);
+  return { texts: captions.texts, add };
+}
+
+test('each channel has its own captions, which pop on or roll up', async (t) => {
+  const { texts, add } = await started(t);
+  add(captionPayloads('CC1', LOAD, 'Goal'));
+  assert.equal(texts.get('CC1'), 'Hello');
+  add(captionPayloads('CC1', SHOW));
+  for (const channel of CHANNELS.slice(1)) add(captionPayloads(channel, ROLL_UP, 'one', NEW_LINE, 'two', NEW_LINE, channel));
+  add(captionPayloads('CC2', ERASE));
+  assert.deepEqual(Object.fromEntries(texts), { CC1: 'Goal', CC2: '', CC3: 'two\nCC3', CC4: 'two\nCC4' });
+});
+
+test('a caption whose erasure was skipped goes after 16 s', async (t) => {
+  const { texts, add } = await started(t);
+  t.mock.timers.tick(15_000);
+  add(captionPayloads('CC1', LOAD, 'Goal', SHOW));
+  t.mock.timers.tick(15_999);
+  assert.equal(texts.get('CC1'), 'Goal');
+  t.mock.timers.tick(1);
+  assert.equal(texts.get('CC1'), '');
+});
+
+test('other SEI is left alone, and captions recover from random bytes', async (t) => {
+  const { texts, add } = await started(t);
+  const [erase] = captionPayloads('CC1', ERASE);
+  add([erase], 5);
+  add([erase.with(7, 6), ...Array.from(erase.subarray(1), (_, length) => erase.slice(0, length))]);
+  assert.equal(texts.get('CC1'), 'Hello');
+  let seed = 1;
+  const random = () => (seed = (seed * 48271) % 0x7fffffff) >> 8;
+  add(Array.from({ length: 3000 }, () => erase.with(10, 0xfc | (random() & 1)).with(11, random() % 48).with(12, random())));
+  add(captionPayloads('CC1', LOAD, ERASE_HIDDEN, START_OF_ROW, 'Goal', SHOW));
+  assert.equal(texts.get('CC1'), 'Goal');
+});
