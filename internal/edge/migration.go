@@ -19,8 +19,8 @@ const (
 	feedLostAfter = starvedAfter / 2
 	// leaseWait is how often a session whose lease has run out looks for a new one.
 	leaseWait = 20 * time.Millisecond
-	// After longestLeaseWait, a viewer is told to ask again. That leaves it half of the 5 s that a failover may take.
-	longestLeaseWait = 2 * time.Second
+	// After longestLeaseWait, a viewer is told to ask again. A browser's next check may be 2.5 s away, and a failover may take 5 s.
+	longestLeaseWait = time.Second
 )
 
 // migration is a viewer's state for moving to a backup edge.
@@ -154,7 +154,7 @@ func (v *viewer) failsViewer(now mono.Time) bool {
 		m.unreached = true
 		reach.lose(now)
 	}
-	return !v.fedWithin(now, starvedAfter) || unreachedFor > unansweredSilence && reach.unconfirmed()
+	return (!v.fedWithin(now, starvedAfter) || unreachedFor > unansweredSilence && reach.unconfirmed()) && !m.cover.Waking(now)
 }
 
 // planMigration has the viewer go to its backup at its main picture's next keyframe, and reports false if it must depart instead.

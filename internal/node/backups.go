@@ -10,40 +10,39 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/edge/backup"
-	"spillway.example/spillway/internal/edge/lease"
 )
 
-// What edges ask of their backups and arbiters.
-const (
-	exchangeCall rpc.Method[backup.Request, backup.Reply] = "backup"
-	claimCall    rpc.Method[backup.Claim, lease.Process]  = "claim"
-)
+// backupStream carries what edges ask of their backups and arbiters.
+const backupStream rpc.Stream[backup.Request, backup.Reply] = "backup"
 
 // startBackups has the node arbitrate between other edges. Its own edge joins in when it starts.
 func (n *Node) startBackups() {
-	describe := func(m fleet.Member) backup.Member {
-		return backup.Member{Name: m.Name, Zone: m.Zone, Machine: m.Link.Addr(), Edge: m.Has(fleet.Edge)}
+	describe := func(m fleet.Member, absent bool) backup.Member {
+		return backup.Member{
+			Name: m.Name, Zone: m.Zone, Machine: m.Link.Addr(),
+			Origin: m.Has(fleet.Origin), Relay: m.Has(fleet.Relay), Edge: m.Has(fleet.Edge), Absent: absent,
+		}
 	}
+	var view *fleet.View
+	var others []backup.Member
 	n.backups = backup.New(backup.Config{
-		Self: describe(n.self), ZoneOnly: n.plan.ZoneOnly, Log: n.log,
-		Members: func() (others []backup.Member) {
-			view := n.fleet.View()
-			for _, m := range slices.Concat(view.Alive, view.Absent) { // calls know better than gossip who is alive
-				if m.Link != n.self.Link && !m.Drained {
-					others = append(others, describe(m))
+		Self: describe(n.self, false), ZoneOnly: n.plan.ZoneOnly, Host: n.machine.Host, Log: n.log,
+		Members: func() []backup.Member {
+			if latest := n.fleet.View(); latest != view {
+				view, others = latest, nil
+				for i, m := range slices.Concat(view.Alive, view.Absent) {
+					if m.Link != n.self.Link && !m.Drained {
+						others = append(others, describe(m, i >= len(view.Alive)))
+					}
 				}
 			}
 			return others
 		},
-		Exchange: func(ctx context.Context, node string, request backup.Request) (backup.Reply, error) {
-			return exchangeCall.Call(ctx, n.calls, node, request)
-		},
-		Claim: func(ctx context.Context, node string, claim backup.Claim) (lease.Process, error) {
-			return claimCall.Call(ctx, n.calls, node, claim)
+		Dial: func(ctx context.Context, node string) (func(backup.Request) (backup.Reply, error), error) {
+			return backupStream.Dial(ctx, n.calls, node)
 		},
 	})
-	exchangeCall.Handle(n.calls, n.backups.Exchange)
-	claimCall.Handle(n.calls, n.backups.Claim)
+	backupStream.Handle(n.calls, n.backups.Exchange)
 	n.onClose(n.backups.Close)
 }
 

@@ -26,10 +26,9 @@ func init() {
 	schedules["migrate-chaos"] = schedule{migrateChaos, 40}
 	schedules["migrate-stranded"] = schedule{migrateStranded, 5}
 	schedules["migrate-even-out"] = schedule{migrateEvenOut, 4}
+	schedules["migrate-two-helpers-fail"] = schedule{migrateTwoHelpersFail, 5}
 
-	schedules["migrate-two-helpers-fail"] = schedule{migrateTwoHelpersFail, 0}
 	schedules["migrate-rolling-restart"] = schedule{migrateRollingRestart, 0}
-	knownIssues["a-backup-and-its-arbiter-stop-a-healthy-edge"] = knownIssue{"migrate-two-helpers-fail", `had no video`, 1, 3}
 	knownIssues["a-rolling-restart-uses-up-backups"] = knownIssue{"migrate-rolling-restart", `had no video`, 1, 3}
 }
 
@@ -287,31 +286,34 @@ func migrateEvenOut(w *world) {
 	w.expectGaps(crowd.where(isStock), began, videoGap, forever)
 }
 
-// killHelpers kills an edge's only backup together with their arbiter, and returns that edge's viewers.
-func (w *world) killHelpers() audience {
-	w.startMigrating(2, func(l *layout) { l.origins, l.senderQuery = 2, "?origin=origin-2" })
+// killHelpers kills the idle one of two origins together with all edges but one, and returns that edge's viewers.
+func (w *world) killHelpers(edges int) audience {
+	w.startMigrating(edges, func(l *layout) { l.origins, l.senderQuery = 2, "?origin=origin-2" })
 	crowd, rest := w.seatMixed(16).split(w.edges[0])
 	w.leave(rest)
 	w.kill(w.origins[0])
-	w.kill(w.edges[1])
+	for _, edge := range w.edges[1:] {
+		w.kill(edge)
+	}
 	return crowd
 }
 
 // migrateStranded has an edge lose its right to send for good. Our clients ask again, and stock clients are told to.
 func migrateStranded(w *world) {
-	crowd, began, refused, tap := w.killHelpers(), now(), map[netip.Addr]bool{}, w.network.Tap
+	crowd, began, refused, tap := w.killHelpers(3), now(), map[netip.Addr]bool{}, w.network.Tap
 	w.network.Tap = func(from, to netip.AddrPort, datagram []byte) {
 		tap(from, to, datagram)
 		refused[to.Addr()] = refused[to.Addr()] || bytes.Contains(datagram, []byte("Forbidden"))
 	}
-	time.Sleep(6 * time.Second)
+	time.Sleep(4 * time.Second)
 	w.expect(crowd.where(isStock), 0, "got no STUN error 403", func(v *watcher) bool { return !refused[v.machine.Addr()] })
+	time.Sleep(2 * time.Second)
 	w.expectGaps(crowd.where(func(v *watcher) bool { return !v.stock }), began, resumeWithin, resumeWithin)
-	w.viewers = nil // P6 does not hold, as migrateTwoHelpersFail shows
+	w.viewers = nil // P6 does not hold for stock clients once most of the fleet is gone
 }
 
 func migrateTwoHelpersFail(w *world) {
-	crowd, began := w.killHelpers(), now()
+	crowd, began := w.killHelpers(2), now()
 	time.Sleep(4 * time.Second)
 	w.expectGaps(crowd, began, freeze, forever)
 }

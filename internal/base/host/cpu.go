@@ -27,6 +27,14 @@ func (h Host) Yield() {
 	}
 }
 
+// AwaitResume blocks while a simulated process is paused. A real pause stops every goroutine by itself, but a simulated one
+// stops only those that use the machine. A goroutine that measures pauses by its timers therefore calls this.
+func (h Host) AwaitResume() {
+	if pausable, ok := h.Simulated.(interface{ AwaitResume() }); ok {
+		pausable.AwaitResume()
+	}
+}
+
 // ProcessTime returns the processor time that all threads of the real process have used.
 func ProcessTime() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
 

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -12,25 +14,29 @@ import (
 )
 
 const (
-	// reviewInterval is how often an edge reads the list of members.
+	// reviewInterval is how often an edge reads the list of members, and looks over its sessions' backups.
 	reviewInterval = 500 * time.Millisecond
-	// spreadPerShard is over how many other edges an edge spreads its backups, for each of its shards. Each costs ten calls a second.
-	spreadPerShard = 4
-	// watchedArbiters is how many nodes an edge keeps in touch with, besides its backups, so as to have an arbiter at hand.
-	watchedArbiters = 2
+	// An edge spreads its backups over spreadPerShard other edges for each of its shards, and over maxSpread at most. Each costs ten calls a second.
+	spreadPerShard, maxSpread = 4, 32
+	// To find a number of usable nodes, an edge tries at most searchFactor times as many.
+	searchFactor = 4
 )
 
 // Member is another node, as far as choosing it needs.
 type Member struct {
-	Name, Zone string
-	Machine    netip.Addr
-	Edge       bool
+	Name, Zone          string
+	Machine             netip.Addr
+	Origin, Relay, Edge bool
+	Absent              bool // gossip has lost it. It is tried last, but calls know better who is alive
 }
 
-// choice is the edges from which new sessions get their backups.
+// choice is the nodes from which sessions get their backups, and pacts their arbiters.
 type choice struct {
-	spread   int // how many usable ones are wanted
+	spread   int      // how many usable backups are wanted
+	members  []Member // as the Config gave them
+	ordered  []Member // the same, in the order in which they are tried
 	edges    []*peer
+	arbiters []*peer
 	reviewAt mono.Time
 }
 
@@ -46,75 +52,102 @@ func rank(faults ...bool) (n int) {
 
 // backupRank prefers another machine, and then the edge's own zone.
 func (s *Service) backupRank(m Member) int {
-	return rank(m.Machine == s.config.Self.Machine, m.Zone != s.config.Self.Zone)
+	return rank(m.Absent, m.Machine == s.config.Self.Machine, m.Zone != s.config.Self.Zone)
 }
 
-// arbiterRank prefers a node that is unlikely to fail together with either edge. Edges come last, since operators stop those by the dozen.
-func (s *Service) arbiterRank(m, backup Member) int {
-	return rank(m.Machine == backup.Machine, m.Machine == s.config.Self.Machine, m.Zone != s.config.Self.Zone, m.Edge)
+// ringPosition places a node on a ring. Each edge begins its choice with the nodes after itself, so all back up about as many sessions.
+// A hash keeps nodes with neighbouring names apart, since those tend to share a rack and to be restarted together.
+func ringPosition(name string) uint64 {
+	sum := sha256.Sum256([]byte(name))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
-// review chooses the nodes to keep in touch with, if that is due, and returns when it next is.
+// review decides which nodes to keep in touch with, if that is due, and returns when it next is.
 func (s *Service) review(now mono.Time) mono.Time {
-	c, self := &s.choice, s.config.Self
+	c := &s.choice
 	if now < c.reviewAt {
 		return c.reviewAt
 	}
-	// Each edge begins with the names after its own, so that all edges back up about as many sessions.
-	members := slices.SortedFunc(slices.Values(s.config.Members()), func(a, b Member) int {
-		return cmp.Or(s.backupRank(a)-s.backupRank(b), rank(a.Name < self.Name)-rank(b.Name < self.Name), cmp.Compare(a.Name, b.Name))
-	})
+	if members := s.config.Members(); !slices.Equal(members, c.members) {
+		s.setMembers(members)
+	}
+	s.listBackups(now)
+	s.listArbiters()
+	for _, owned := range s.sessions {
+		s.reviewSession(owned)
+	}
+	for _, o := range s.owners {
+		if o.side.State() == lease.Open {
+			o.panel.keepInTouch()
+		}
+	}
+	for _, p := range s.peers {
+		p.reviewPact(now)
+	}
+	c.reviewAt = nextBeat(now, reviewInterval)
+	return c.reviewAt
+}
+
+func (s *Service) setMembers(members []Member) {
 	for _, p := range s.peers {
 		p.listed = false
 	}
+	own, distances := ringPosition(s.config.Self.Name), make(map[string]uint64, len(members))
 	for _, m := range members {
+		distances[m.Name] = ringPosition(m.Name) - own
 		if p := s.peers[m.Name]; p != nil {
 			p.member, p.listed = m, true
 		}
 	}
+	s.choice.members = members
+	s.choice.ordered = slices.SortedFunc(slices.Values(members), func(a, b Member) int {
+		return cmp.Or(s.backupRank(a)-s.backupRank(b), cmp.Compare(distances[a.Name], distances[b.Name]))
+	})
+}
 
-	c.edges, c.reviewAt = c.edges[:0], now.Add(reviewInterval)
-	var usable []Member
-	for _, m := range members {
-		if len(usable) == c.spread || len(usable) >= lease.MaxBackups && s.backupRank(m) > s.backupRank(usable[len(usable)-1]) {
-			break
+// listBackups lists the edges from which new sessions get their backups. It looks past those that are unusable or full.
+func (s *Service) listBackups(now mono.Time) {
+	c := &s.choice
+	c.edges = c.edges[:0]
+	var usable, roomy, lastRank int
+	for _, m := range c.ordered {
+		if !m.Edge || s.config.ZoneOnly && m.Zone != s.config.Self.Zone {
+			continue
 		}
-		if m.Edge && (!s.config.ZoneOnly || m.Zone == self.Zone) {
-			p := s.peer(m)
-			if c.edges = append(c.edges, p); p.health == untried || p.mayBackUp(now) {
-				usable = append(usable, m)
-			}
+		if roomy == c.spread || usable == 2*c.spread || len(c.edges) == searchFactor*c.spread || usable >= lease.MaxBackups && roomy > 0 && s.backupRank(m) > lastRank {
+			return
+		}
+		p := s.peer(m.Name)
+		if c.edges = append(c.edges, p); p.health == untried || p.mayBackUp(now) {
+			usable, roomy, lastRank = usable+1, roomy+rank(p.health == untried || p.condition.Room > 0), s.backupRank(m)
 		}
 	}
-
-	slices.SortStableFunc(members, func(a, b Member) int { return s.arbiterRank(a, self) - s.arbiterRank(b, self) })
-	for watched := 0; watched < watchedArbiters && len(members) > 0; members = members[1:] {
-		if s.peer(members[0]).health != down {
-			watched++
-		}
-	}
-	return c.reviewAt
 }
 
 // chooseBackups returns the backups for a new session, in the order in which they would take over.
-func (s *Service) chooseBackups(now mono.Time) []*peer {
-	chosen := slices.DeleteFunc(slices.Clone(s.choice.edges), func(p *peer) bool { return !p.mayBackUp(now) || s.chooseArbiter(p) == nil })
-	rand.Shuffle(len(chosen), func(i, j int) { chosen[i], chosen[j] = chosen[j], chosen[i] })
-	slices.SortStableFunc(chosen, func(a, b *peer) int {
-		return cmp.Or(rank(!a.condition.Serving)-rank(!b.condition.Serving), s.backupRank(a.member)-s.backupRank(b.member))
-	})
-	return chosen[:min(len(chosen), lease.MaxBackups)]
-}
-
-// chooseArbiter returns the best arbiter for a pact with a backup, or nil if no third node answers.
-func (s *Service) chooseArbiter(backup *peer) (best *peer) {
-	for _, p := range s.peers {
-		if p == backup || p.health != up || !p.listed {
-			continue
+// Among equals, an edge is drawn in proportion to its room, so a dead edge's sessions go where they fit.
+func (s *Service) chooseBackups(now mono.Time) (chosen []*peer) {
+	for range lease.MaxBackups {
+		var best *peer
+		var bestRank, equals, room int
+		for _, p := range s.choice.edges {
+			if !p.mayBackUp(now) || slices.Contains(chosen, p) {
+				continue
+			}
+			besideFirst := len(chosen) > 0 && p.member.Machine == chosen[0].member.Machine
+			r := rank(!p.condition.Serving, p.member.Machine == s.config.Self.Machine, p.condition.Room <= 0, p.member.Zone != s.config.Self.Zone, besideFirst)
+			if best == nil || r < bestRank {
+				bestRank, equals, room = r, 0, 0
+			}
+			if weight := max(p.condition.Room, 1); r == bestRank && equals < s.choice.spread {
+				if equals, room = equals+1, room+weight; rand.N(room) < weight {
+					best = p
+				}
+			}
 		}
-		if best == nil || cmp.Or(s.arbiterRank(p.member, backup.member)-s.arbiterRank(best.member, backup.member), cmp.Compare(p.name, best.name)) < 0 {
-			best = p
+		if best != nil {
+			chosen = append(chosen, best)
 		}
 	}
-	return best
+	return chosen
 }

@@ -4,25 +4,38 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 )
 
-func member(name, zone string, machine byte, edge bool) Member {
-	return Member{name, zone, netip.AddrFrom4([4]byte{10, 0, 0, machine}), edge}
+// member makes a node whose roles are the words in its name.
+func member(name, zone string, machine int) Member {
+	return Member{
+		Name: name, Zone: zone, Machine: netip.AddrFrom4([4]byte{10, 0, byte(machine >> 8), byte(machine)}),
+		Origin: strings.Contains(name, "origin"), Relay: strings.Contains(name, "relay"), Edge: strings.Contains(name, "edge"),
+	}
 }
 
-// settled returns the Service of one of the members, once all but the dead have answered it.
-func settled(members []Member, self int, dead ...string) *Service {
+func edges(count int) (members []Member) {
+	for i := range count {
+		members = append(members, member(fmt.Sprint("edge-", i), "", i))
+	}
+	return members
+}
+
+// settled returns the Service of one of the members, once the nodes that it calls have answered or failed to.
+func settled(members []Member, self int, changes ...func(*peer)) *Service {
 	s := New(Config{Self: members[self], Members: func() []Member { return slices.Delete(slices.Clone(members), self, self+1) }})
 	s.choice.spread = spreadPerShard
-	for round := range time.Duration(3) {
+	for round := range time.Duration(2 * searchFactor) {
 		s.review(mono.Start.Add(round * reviewInterval))
-		for name, p := range s.peers {
-			if p.health, p.roundTrip, p.condition = up, time.Millisecond, (Condition{Willing: p.member.Edge, Serving: true}); slices.Contains(dead, name) {
-				p.health = down
+		for _, p := range s.peers {
+			p.health, p.roundTrip, p.condition = up, time.Millisecond, Condition{Willing: p.member.Edge, Serving: true, Room: 100}
+			for _, change := range changes {
+				change(p)
 			}
 		}
 	}
@@ -30,11 +43,7 @@ func settled(members []Member, self int, dead ...string) *Service {
 }
 
 func TestEveryEdgeBacksUpAboutAsManySessions(t *testing.T) {
-	var members []Member
-	for i := range byte(20) {
-		members = append(members, member(fmt.Sprint("edge-", i), "", i, true))
-	}
-	first := map[string]int{}
+	members, first := edges(20), map[string]int{}
 	for i := range members {
 		s := settled(members, i)
 		for range 1000 {
@@ -48,21 +57,79 @@ func TestEveryEdgeBacksUpAboutAsManySessions(t *testing.T) {
 	}
 }
 
-func TestBackupsAndArbitersAreUnlikelyToFailWithTheOwner(t *testing.T) {
-	s := settled([]Member{
-		member("self", "a", 1, true), member("same-machine", "a", 1, true), member("dead", "a", 2, true), member("near", "a", 3, true), member("far", "b", 4, true),
-		member("origin-beside-self", "a", 1, false), member("relay", "a", 5, false),
-	}, 0, "dead")
-	for range 20 {
-		chosen := s.chooseBackups(mono.Start)
-		if got := fmt.Sprint(chosen[0].name, " ", chosen[1].name, " ", s.chooseArbiter(chosen[0]).name); got != "near far relay" {
-			t.Fatalf("the backups and the arbiter are %s", got)
+func TestBackupsAreDrawnInProportionToTheirRoom(t *testing.T) {
+	rooms := map[string]int{"edge-1": 0, "edge-2": 100, "edge-3": 900}
+	s, first := settled(edges(4), 0, func(p *peer) { p.condition.Room = rooms[p.name] }), map[string]int{}
+	for range 10_000 {
+		first[s.chooseBackups(mono.Start)[0].name]++
+	}
+	if first["edge-1"] > 0 || first["edge-2"] < 750 || first["edge-2"] > 1250 {
+		t.Errorf("with the room %v, the first backups are %v", rooms, first)
+	}
+}
+
+func TestAnEdgeOfALargeFleetCallsFewNodes(t *testing.T) {
+	members := edges(1000)
+	for i := range 40 {
+		members = append(members, member(fmt.Sprint([]string{"origin-", "relay-"}[min(i/4, 1)], i), "", 1000+i))
+	}
+	for name, c := range map[string]struct {
+		change func(*peer)
+		most   int
+	}{
+		"healthy":  {func(*peer) {}, 11},
+		"full":     {func(p *peer) { p.condition.Room = 0 }, 14},
+		"far away": {func(p *peer) { p.roundTrip = time.Second }, 22},
+		"dead":     {func(p *peer) { p.health = down }, 44},
+	} {
+		if peers := len(settled(members, 0, c.change).peers); peers > c.most {
+			t.Errorf("when all others are %s, it calls %d", name, peers)
 		}
 	}
 }
 
-func TestTwoNodesDoNotBackEachOtherUp(t *testing.T) {
-	if chosen := settled([]Member{member("one", "", 1, true), member("two", "", 2, true)}, 0).chooseBackups(mono.Start); len(chosen) > 0 {
-		t.Error("a backup is chosen, although nobody could arbitrate")
+func TestBackupsAreUnlikelyToFailWithTheOwner(t *testing.T) {
+	s := settled([]Member{
+		member("edge", "a", 1), member("edge-beside", "a", 1), member("edge-dead", "a", 2), member("edge-near", "a", 3), member("edge-far", "b", 4),
+	}, 0, func(p *peer) {
+		if p.name == "edge-dead" {
+			p.health = down
+		}
+	})
+	for range 20 {
+		if chosen := s.chooseBackups(mono.Start); chosen[0].name != "edge-near" || chosen[1].name != "edge-far" {
+			t.Fatalf("the backups are %s and %s", chosen[0].name, chosen[1].name)
+		}
+	}
+}
+
+// In each fleet the owner comes first, and its backup second. Tie-breakers are in brackets.
+func TestNoMachineOrZoneTakesABackupAndItsPanelFromAnOwnerWithAFeed(t *testing.T) {
+	for _, c := range []struct {
+		fleet []Member
+		want  string
+	}{
+		{[]Member{member("origin-edge", "", 1), member("edge", "", 2)}, ""},
+		{[]Member{member("edge", "", 1), member("origin-edge", "", 2)}, ""},
+		{[]Member{member("edge-1", "", 1), member("edge-2", "", 1), member("edge-3", "", 1), member("origin", "", 1)}, "origin"},
+		{[]Member{member("edge-1", "", 1), member("edge-2", "", 2), member("origin-1", "", 1), member("origin-2", "", 2)}, "(origin-1)"},
+		{[]Member{member("edge-1", "a", 1), member("edge-2", "b", 2), member("origin-1", "a", 3), member("origin-2", "b", 4)}, "(origin-1)"},
+		{[]Member{member("edge-1", "a", 1), member("edge-2", "b", 2), member("origin-1", "a", 3), member("origin-3", "c", 4)}, "(origin-3)"},
+		{[]Member{member("edge-1", "", 1), member("edge-2", "", 2), member("origin", "", 2)}, "origin"},
+		{[]Member{member("origin-edge", "", 1), member("edge", "", 2), member("relay", "", 2)}, ""},
+		{[]Member{member("origin-edge", "", 1), member("edge-2", "", 2), member("edge-3", "", 3), member("origin", "", 4)}, "(edge-3) (origin)"},
+		{append(edges(3), member("origin-1", "", 7), member("origin-2", "", 8)), "(edge-2) origin-1 origin-2"},
+		{append(edges(3), member("origin-1", "", 7), member("origin-2", "", 8), member("relay", "", 9)), "origin-1 origin-2 relay"},
+	} {
+		s := settled(c.fleet, 0)
+		var names []string
+		for _, a := range s.chooseArbiters(s.peers[c.fleet[1].Name]) {
+			if names = append(names, a.Node); a.Voter.BreaksTies {
+				names[len(names)-1] = "(" + a.Node + ")"
+			}
+		}
+		if slices.Sort(names); strings.Join(names, " ") != c.want {
+			t.Errorf("the panel is %q, and not %q, in %+v", names, c.want, c.fleet)
+		}
 	}
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +14,10 @@ const (
 	upkeepInterval = 100 * time.Millisecond
 	// refreshInterval bounds the age of the state that a backup has of a thin stream.
 	refreshInterval = 30 * time.Second
+	// lineupDelay is how long a change of a session's other backups may wait to be told to its first.
+	lineupDelay = 2 * time.Second
+	// wakingTime is how long a process that has stood still takes to catch up with its feed and its viewers.
+	wakingTime = time.Second
 )
 
 // Conn is the part of a transport.Conn that a Cover needs.
@@ -39,34 +42,32 @@ const (
 	Quit       // the session is its backup's
 )
 
-// backups are the edges that stand by for a session, in the order in which they may take it over.
-type backups struct {
-	session  string
-	standIns []*standIn
-}
-
-// standIn is one of a session's backups.
-type standIn struct {
-	peer    *peer
-	process lease.Process
-	spent   bool // it will never take the session over
-}
-
 // Cover keeps one session's backups able to take over. It belongs to the session's shard. The zero Cover has no backups.
 type Cover struct {
 	service *Service
-	backups atomic.Pointer[backups] // nil until they are known
+	session atomic.Pointer[session] // nil while it has no backups
+	closed  atomic.Bool
 
 	until    *atomic.Int64 // the bond's pact's, which every tick reads; nil without a bond
-	bond     *bond
 	budget   lease.Budget
-	covered  bool // the bond's backup has the session's secrets
 	upkeepAt mono.Time
-	staleAt  mono.Time // when the backup is to be sent the session's state again
+
+	bond    *bond
+	asks    uint64    // how many leases it has asked for under that bond
+	told    *lineup   // the latest that went with one of those
+	keyed   *bond     // the latest whose backup is known to have the session's secrets
+	covered bool      // the bond's backup could take over
+	staleAt mono.Time // when the backup is to be sent the session's state again
 }
 
 // Init ties a new session's Cover to a Service, which may be nil.
 func (c *Cover) Init(s *Service) { c.service = s }
+
+// Inherit ties the Cover of a migrated session to its remaining backups.
+func (c *Cover) Inherit(m Migration) {
+	c.service = m.service
+	c.session.Store(m.session)
+}
 
 // Step looks after the session's leases, and returns what the edge may do. Call it at the start of each tick.
 func (c *Cover) Step(now mono.Time, conn Conn, session Session) Right {
@@ -82,6 +83,8 @@ func (c *Cover) Step(now mono.Time, conn Conn, session Session) Right {
 	switch until := mono.Time(c.until.Load()); {
 	case until == 0:
 		return Quit
+	case until == mono.Never:
+		c.upkeep(now, conn, session)
 	case now >= until || conn.Counts().Packets >= c.budget.Limit():
 		c.upkeepAt = 0
 		return Wait
@@ -93,47 +96,56 @@ func (c *Cover) upkeep(now mono.Time, conn Conn, session Session) {
 	c.upkeepAt = now.Add(upkeepInterval)
 	if b := c.bond; b != nil {
 		granted := b.granted.Load() // before spent, which the Service writes first
-		if b.backup.spent = b.backup.spent || b.spent.Load(); b.spent.Load() || mono.Time(c.until.Load()) == mono.Never {
+		if b.spent.Load() || mono.Time(c.until.Load()) == mono.Never {
 			c.budget.Free(b.pact.id)
 			c.unbind()
 		} else if granted != 0 {
 			c.budget.Grant(b.pact.id, granted)
-			c.setCovered(!b.backup.spent)
+			c.keyed = b
 		}
 	}
-	sealed := conn.Counts().Packets
-	if c.bond == nil {
-		c.enrol(sealed)
+	sealed, owned := conn.Counts().Packets, c.session.Load()
+	if c.bond == nil && owned != nil {
+		c.enrol(owned, sealed)
 	}
-	if c.bond != nil && (now >= c.staleAt || c.budget.Due(sealed)) {
-		c.staleAt = now.Add(refreshInterval)
-		c.ask(sealed, session, false)
+	if c.bond != nil {
+		current := owned != nil && owned.bond.Load() == c.bond
+		c.setCovered(current && c.keyed == c.bond && len(c.bond.pact.arbiters) > 0)
+		latest := c.told
+		if current {
+			latest = owned.lineup.Load()
+		}
+		if latest != c.told {
+			c.staleAt = min(c.staleAt, now.Add(lineupDelay))
+		}
+		if now >= c.staleAt || c.budget.Due(sealed) {
+			c.staleAt = now.Add(refreshInterval)
+			c.ask(sealed, session, latest)
+		}
 	}
 	conn.SetLease(transport.Lease{Packets: c.budget.Limit(), Until: c.until})
 }
 
 // enrol puts the session into the pact with its first usable backup, or asks for such a pact.
-func (c *Cover) enrol(sealed uint64) {
-	list := c.backups.Load()
-	if list == nil {
+func (c *Cover) enrol(owned *session, sealed uint64) {
+	l := owned.lineup.Load()
+	i, ok := l.firstBackup()
+	if !ok {
 		return
 	}
-	for _, backup := range list.standIns {
-		view := backup.peer.view.Load()
-		switch {
-		case backup.spent || !view.usable || view.process != backup.process:
-			continue
-		case view.pact == nil:
-			if !backup.peer.wanted.Swap(true) {
-				c.service.kick()
-			}
-		default:
-			c.bond, c.until, c.staleAt = &bond{pact: view.pact, backup: backup}, &view.pact.until, 0
-			c.budget.Enrol(view.pact.id, sealed)
-			view.pact.sessions.Add(1)
+	p := l.peers[i]
+	t := p.view.Load().pact
+	if t == nil || t.id.Backup != l.Places[i].Process {
+		if c.upkeepAt = 0; !p.wanted.Swap(true) {
+			c.service.kick()
 		}
 		return
 	}
+	c.bond = &bond{pact: t, peer: p, hold: HoldID{owned.description.Session, l.Places[i].Hold}}
+	c.until, c.asks, c.told, c.staleAt = &t.until, 0, nil, 0
+	c.budget.Enrol(t.id, sealed)
+	t.sessions.Add(1)
+	owned.bond.Store(c.bond)
 }
 
 func (c *Cover) unbind() {
@@ -155,62 +167,92 @@ func (c *Cover) setCovered(covered bool) {
 }
 
 // ask sends the backup the session's state, with the next renewal.
-func (c *Cover) ask(sealed uint64, session Session, handedOver bool) {
-	list := c.backups.Load()
-	l := Lease{Session: list.session, Limit: c.budget.Ask(sealed), HandedOver: handedOver, State: session.State(!c.covered)}
-	for _, later := range list.standIns[slices.Index(list.standIns, c.bond.backup)+1:] {
-		if !later.spent {
-			l.Later = append(l.Later, Address{later.peer.name, later.process})
-		}
+func (c *Cover) ask(sealed uint64, session Session, latest *lineup) {
+	b := c.bond
+	l := &Lease{Hold: b.hold, Limit: c.budget.Ask(sealed), State: session.State(!c.hasSecrets(b.pact.id.Backup, b.hold))}
+	if latest != c.told {
+		l.Lineup, c.told = &latest.Lineup, latest
 	}
-	c.bond.pact.mail.Put(ask{c.bond, l})
+	c.asks++
+	b.pact.mail.Put(ask{b, l})
+}
+
+func (c *Cover) hasSecrets(backup lease.Process, hold HoldID) bool {
+	return c.keyed != nil && c.keyed.pact.id.Backup == backup && c.keyed.hold == hold
 }
 
 // Changed has the backup sent the session's state soon.
 func (c *Cover) Changed() { c.staleAt, c.upkeepAt = 0, 0 }
 
-// CanHandOver reports whether a backup has the session's secrets, a feed and room.
-func (c *Cover) CanHandOver() bool {
-	if !c.covered {
-		return false
-	}
-	p := c.bond.backup.peer
-	view := p.view.Load()
-	return view.serving && view.pact == c.bond.pact && p.room.Load() > 0 && !c.bond.spent.Load()
+// Waking reports whether the process has just stood still. Its feed and its viewers then seem lost, although they are not.
+func (c *Cover) Waking(now mono.Time) bool {
+	return now.Sub(mono.Time(c.service.clock.wokeAt.Load())) < wakingTime
 }
 
-// HandOver gives the session to its backup, if that can take it. The caller must then abandon the session, and send nothing more.
+// heir returns the place to which the session would be handed, and that of the backup which has a feed and room for it.
+// A session in a pact can go only to that pact's backup, which passes it on if the two differ.
+func (c *Cover) heir() (l *lineup, heir, taker int, ok bool) {
+	owned := c.session.Load()
+	if owned == nil {
+		return nil, 0, 0, false
+	}
+	l = owned.lineup.Load()
+	if taker, ok = l.taker(); !ok || c.bond == nil {
+		return l, taker, taker, ok
+	}
+	for i, place := range l.Places {
+		if place.Process == c.bond.pact.id.Backup && place.Hold == c.bond.hold.Number {
+			return l, i, taker, true
+		}
+	}
+	return nil, 0, 0, false
+}
+
+// CanHandOver reports whether one of the session's backups has a feed and room.
+func (c *Cover) CanHandOver() bool {
+	_, _, _, ok := c.heir()
+	return ok
+}
+
+// HandOver gives the session to a backup, if one can take it. The caller must then abandon the session, and send nothing more.
 func (c *Cover) HandOver(conn Conn, session Session) bool {
-	if !c.CanHandOver() {
+	l, heir, taker, ok := c.heir()
+	if !ok {
 		return false
 	}
-	c.bond.backup.peer.room.Add(-1)
-	c.ask(conn.Counts().Packets, session, true)
-	c.service.handedOver.Add(1)
-	c.service.kick()
+	s, place := c.service, l.Places[heir]
+	hold := HoldID{c.session.Load().description.Session, place.Hold}
+	t := transfer{stoppedAt: mono.Now()}
+	t.Lease = Lease{Hold: hold, Limit: c.budget.Ask(conn.Counts().Packets), Lineup: &l.Lineup, State: session.State(!c.hasSecrets(place.Process, hold))}
+	l.peers[taker].room.Add(-1)
+	s.handedOver.Add(1)
+	s.tasks.Put(func() { l.peers[heir].transfer(place.Process, t) })
+	s.kick()
 	return true
 }
 
 // Dismiss tells the backups that they are no longer needed. A session that goes on keeps to its leases until its backup has confirmed that.
 func (c *Cover) Dismiss() {
-	list := c.backups.Load()
-	if list == nil {
-		return
+	if c.session.Load() != nil {
+		c.dismissSession()
+		c.setCovered(false)
 	}
-	for _, backup := range list.standIns {
-		if p := backup.peer; !backup.spent {
-			backup.spent = true
-			c.service.tasks.Put(func() { p.ended = append(p.ended, list.session) })
-		}
+}
+
+func (c *Cover) dismissSession() {
+	if owned := c.session.Swap(nil); owned != nil {
+		c.service.tasks.Put(func() { c.service.dismiss(owned) })
 	}
-	c.setCovered(false)
 }
 
 // Close notes that the session has left this edge.
 func (c *Cover) Close() {
-	if b := c.bond; b != nil {
-		session := c.backups.Load().session
-		c.service.tasks.Put(func() { delete(b.pact.bonds, session) })
+	c.closed.Store(true)
+	if owned := c.session.Swap(nil); owned != nil {
+		c.service.tasks.Put(func() { c.service.forget(owned) })
+	}
+	if c.bond != nil {
+		c.bond.pact.mail.Put(ask{bond: c.bond})
 	}
 	c.unbind()
 }

@@ -3,62 +3,76 @@ package backup
 import (
 	"time"
 
-	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/edge/lease"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
 // introduceWithin is how long a viewer's answer waits for its backups.
 const introduceWithin = maxRoundTrip + leastCallGap
 
-// introduction is a Description on its way to one backup.
+// introduction is an Introduction on its way to one backup.
 type introduction struct {
-	description *Description
-	done        chan acceptance
+	Introduction
+	session *session
+	place   int
+	refused bool
+	done    chan<- struct{} // nil if nobody waits for it
 }
 
-// acceptance is a backup's reply to an introduction. It has no candidates if the backup does not stand by.
-type acceptance struct {
-	process    lease.Process
-	candidates []transport.Candidate
-}
-
-// Introduce chooses a new session's backups, and waits until they stand by. It returns the names and candidates of those that do,
-// for the answer. A backup that did not yet know the session would ignore the viewer's first check, and some clients send only one.
-// Any goroutine but a shard may call it, once.
+// Introduce chooses a new session's backups, and returns their names and candidates for the answer. It waits until they stand by,
+// because a backup ignores the checks of a session that it does not know, and some clients send only one.
+// A backup that is slow to reply is listed all the same. Any goroutine but a shard may call it.
 func (c *Cover) Introduce(description Description) (names []string, candidates [][]transport.Candidate) {
 	s := c.service
 	s.mu.Lock()
-	chosen := s.chooseBackups(mono.Now())
-	replies := make([]chan acceptance, len(chosen))
+	chosen := s.chooseBackups(s.clock.look())
+	owned, done := &session{description: &description}, make(chan struct{}, len(chosen))
+	places := []Place{{Node: s.config.Self.Name}}
+	var sent []*introduction
 	for i, p := range chosen {
-		replies[i] = make(chan acceptance, 1)
-		p.begun = append(p.begun, introduction{&description, replies[i]})
+		sent = append(sent, &introduction{Introduction: Introduction{Description: &description}, session: owned, place: i + 1, done: done})
+		places, p.begun = append(places, Place{Node: p.name}), append(p.begun, sent[i])
 	}
+	owned.lineup.Store(s.newLineup(Lineup{Places: places}))
+	s.own(owned)
 	s.mu.Unlock()
+	if c.session.Store(owned); c.closed.Load() || len(chosen) == 0 {
+		c.dismissSession()
+		return nil, nil
+	}
 	s.kick()
+	await(done, len(chosen), introduceWithin)
 
-	list := &backups{session: description.Session}
-	deadline := time.Now().Add(introduceWithin)
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for i, p := range chosen {
-		if accepted := await(replies[i], deadline); len(accepted.candidates) > 0 {
-			list.standIns = append(list.standIns, &standIn{peer: p, process: accepted.process})
-			names, candidates = append(names, p.name), append(candidates, accepted.candidates)
+		if !sent[i].refused && p.candidates != nil {
+			names, candidates = append(names, p.name), append(candidates, p.candidates)
 		}
 	}
-	c.backups.Store(list)
 	return names, candidates
 }
 
-// await returns an acceptance that has come by the deadline or by now, or else the zero one.
-func await(reply <-chan acceptance, deadline time.Time) acceptance {
-	if len(reply) > 0 {
-		return <-reply
+// await returns after so many signals, or after a time.
+func await(signals <-chan struct{}, count int, limit time.Duration) {
+	for timeout := time.After(limit); count > 0; count-- {
+		select {
+		case <-signals:
+		case <-timeout:
+			return
+		}
 	}
-	select {
-	case accepted := <-reply:
-		return accepted
-	case <-time.After(time.Until(deadline)):
-		return acceptance{}
+}
+
+// introduced takes the outcome of an introduction. The first of the holds is the one that the peer has made for it, if there is any.
+func (p *peer) introduced(b *introduction, holds []uint64) {
+	switch b.refused = len(holds) == 0 || holds[0] == 0; {
+	case b.refused:
+	case b.session.dismissed:
+		p.ended = append(p.ended, HoldID{b.Description.Session, holds[0]})
+	default:
+		b.session.setPlace(b.place, Place{Node: p.name, Process: p.process, Hold: holds[0]})
+	}
+	if b.done != nil {
+		b.done <- struct{}{}
 	}
 }

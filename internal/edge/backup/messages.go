@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"time"
+
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/edge/egress"
@@ -10,22 +12,32 @@ import (
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
-// Request is all that an owner has to tell one other node at a time. An empty one asks only how that node is.
+// Messages are MessagePack maps. A node skips the fields that it does not know, and reads missing ones as zero.
+
+// Request is all that an edge has to tell one other node at a time. An empty one asks only how that node is.
 type Request struct {
-	Begun   []Description  `codec:",omitempty"`
-	Ended   []string       `codec:",omitempty"` // sessions for which the backup is no longer needed
-	Renewal *lease.Renewal `codec:",omitempty"`
-	Arbiter string         `codec:",omitempty"` // the name of the renewed pact's
-	Leases  []Lease        `codec:",omitempty"` // of that pact's sessions
+	From   lease.Process
+	Claims []lease.Pact `codec:",omitempty"` // for which it asks the node's vote
+
+	// To is the process for which the rest is meant. Any other ignores it.
+	To        lease.Process
+	Begun     []Introduction `codec:",omitempty"`
+	Ended     []HoldID       `codec:",omitempty"` // that are no longer needed
+	Transfers []Transfer     `codec:",omitempty"`
+	Renewal   *Renewal       `codec:",omitempty"`
 }
 
 // Reply answers a Request.
 type Reply struct {
-	Process    lease.Process
-	Condition  Condition
-	Candidates []transport.Candidate `codec:",omitempty"` // where it stands by for all the begun sessions; none if it does not
-	Answer     lease.Answer
-	Spent      []string `codec:",omitempty"` // the pact's sessions that it will never take over
+	Process   lease.Process
+	Condition Condition
+	Votes     []lease.Process `codec:",omitempty"` // one for each claim
+
+	Holds      []uint64              `codec:",omitempty"` // one number for each begun session; zero if it does not stand by
+	Candidates []transport.Candidate `codec:",omitempty"` // where it stands by for those
+	Answer     lease.Answer          `codec:",omitempty"`
+	Contested  bool                  `codec:",omitempty"` // it has claimed the renewed pact, so some votes are used up
+	Spent      []HoldID              `codec:",omitempty"` // under which it will never take a session over
 }
 
 // Condition is how fit an edge is to take sessions over. The zero Condition is that of a node which takes none.
@@ -35,13 +47,27 @@ type Condition struct {
 	Room    int  // for so many more viewers who are failing over
 }
 
-// Claim asks an arbiter for a pact.
-type Claim struct {
-	Pact     lease.Pact
-	Claimant lease.Process
+// Renewal renews the pact between a Request's two processes.
+type Renewal struct {
+	Serial    uint64
+	Forfeited uint64    `codec:",omitempty"` // as in lease.Renewal
+	Release   bool      `codec:",omitempty"`
+	Panel     []Arbiter `codec:",omitempty"` // until the backup has granted a renewal
+	Leases    []Lease   `codec:",omitempty"`
 }
 
-// Description is what never changes about a session. A backup is sent it once, before the viewer has the answer.
+// Arbiter is one node of a pact's panel.
+type Arbiter struct {
+	Node  string
+	Voter lease.Voter
+}
+
+// Introduction asks an edge to stand by for a session, in place of any hold that it has on it.
+type Introduction struct {
+	Description *Description
+}
+
+// Description is what stays the same about a session until ICE is restarted.
 type Description struct {
 	Session string
 	Local   transport.Credentials
@@ -49,19 +75,39 @@ type Description struct {
 	Offer   offer.Viewer
 }
 
-// Lease asks for a session's next packet lease.
-type Lease struct {
-	Session    string
-	Limit      uint64
-	HandedOver bool      `codec:",omitempty"` // the owner has stopped for good, and the backup is to take over now
-	Later      []Address `codec:",omitempty"` // the session's backups after this one
-	State      State
+// HoldID names one lease.Hold of a backup's process.
+type HoldID struct {
+	Session string
+	Number  uint64
 }
 
-// Address names the process that stands by for a session.
-type Address struct {
+// Lease asks for a session's next packet lease.
+type Lease struct {
+	Hold   HoldID
+	Limit  uint64
+	Lineup *Lineup `codec:",omitempty"` // nil if it is the same as in the last Lease
+	State  State
+}
+
+// Transfer gives a backup a session at once. Its sender will never send on the session again.
+type Transfer struct {
+	Lease Lease
+	// Inherited marks a session that its sender has won from a failed edge, and has no room for. The Lease is that edge's last.
+	Inherited bool          `codec:",omitempty"`
+	StopsIn   time.Duration `codec:",omitempty"` // until the last edge that served the session sends nothing; it may be negative
+}
+
+// Lineup is the edges that a session's client knows, in the order of their ICE priority, lowest first.
+type Lineup struct {
+	Places []Place
+	Owner  int // the index of the edge that sends
+}
+
+// Place is one of a session's edges.
+type Place struct {
 	Node    string
-	Process lease.Process
+	Process lease.Process `codec:",omitempty"` // that stands by there; zero if none does
+	Hold    uint64        `codec:",omitempty"`
 }
 
 // State is where a session stood when its owner asked for a lease.

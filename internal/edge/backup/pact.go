@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -10,52 +9,60 @@ import (
 	"spillway.example/spillway/internal/edge/lease"
 )
 
-// emptyLimit is how long a pact without sessions is kept open.
-const emptyLimit = 500 * time.Millisecond
+const (
+	// ownerPatience is how long after its last granted renewal an owner claims the pact. One that is alive
+	// so claims before its backup does, and has the verdict before its term ends.
+	ownerPatience = 250 * time.Millisecond
+	// emptyLimit is how long a pact without sessions is kept open.
+	emptyLimit = 500 * time.Millisecond
+	// leastPactAge is how long a pact lasts before it is ended for a better one. Its sessions have no cover for a few ticks in between.
+	leastPactAge = 2 * time.Second
+	// maxLeases of the largest kind fit in one call.
+	maxLeases = 2 * maxBatch
+)
 
 // pact is the owner's record of an open pact and its sessions.
 type pact struct {
-	id lease.Pact
+	id       lease.Pact
+	arbiters []Arbiter
 
 	// Shards use these.
 	until    atomic.Int64 // as lease.Owner.SendUntil
 	sessions atomic.Int64
 	mail     mailbox.Box[ask]
 
-	arbiter *peer
-	claim   claim
-	asks    []ask            // that have yet to be granted, oldest first
-	bonds   map[string]*bond // by session
-	usedAt  mono.Time        // when it last had a session
-	renewed bool             // the backup has granted a renewal
-	ending  bool             // the backup is to release it
+	panel     *panel
+	asks      []ask // that have yet to be granted, oldest first
+	bonds     map[HoldID]*bond
+	usedAt    mono.Time // when it last had a session
+	openedAt  mono.Time
+	renewedAt runTime // when the latest granted renewal was sent, or the pact was opened
+	renewed   bool    // the backup has granted a renewal
+	misplaced bool    // a session of it has a better backup
+	ending    bool    // the backup is to release it
 }
 
 // bond is one session's place in a pact. The Service writes it, and the session's shard reads it.
 type bond struct {
 	pact    *pact
-	backup  *standIn
-	granted atomic.Uint64 // the highest limit; zero until the backup has the session's secrets
+	peer    *peer
+	hold    HoldID
+	granted atomic.Uint64 // the highest limit
+	grants  atomic.Uint64 // how many of its leases have been granted
 	spent   atomic.Bool   // the backup will never take the session over
 }
 
-// ask is a Lease on its way to the backup.
+// ask is a Lease on its way to the backup. One without a lease says that the session has left this edge.
 type ask struct {
 	bond  *bond
-	lease Lease
+	lease *Lease
 }
 
 // tendPact opens, claims or closes the pact with a peer. It returns when it next has something to do.
 func (p *peer) tendPact(now mono.Time) mono.Time {
-	s := p.service
+	next := mono.Never
 	if p.pact != nil {
-		p.pact.until.Store(int64(p.side.SendUntil()))
-		if p.side.State() == lease.Lost {
-			s.config.Log.Warn("this edge was out of reach, and leaves some sessions to their backup", "backup", p.name, "sessions", p.pact.sessions.Load())
-		}
-		if p.side.State() != lease.Open {
-			p.pact = nil
-		}
+		next = p.defendPact(now)
 	}
 	if p.wanted.Swap(false) && p.pact == nil && p.mayBackUp(now) {
 		p.openPact(now)
@@ -65,67 +72,101 @@ func (p *peer) tendPact(now mono.Time) mono.Time {
 		return mono.Never
 	}
 	for _, a := range t.mail.Take() {
-		if t.asks, t.bonds[a.lease.Session] = append(t.asks, a), a.bond; a.lease.HandedOver {
-			delete(t.bonds, a.lease.Session)
+		if a.lease == nil {
+			delete(t.bonds, a.bond.hold)
+		} else {
+			t.asks, t.bonds[a.bond.hold] = append(t.asks, a), a.bond
 		}
 	}
 	if t.sessions.Load() > 0 {
 		t.usedAt = now
 	}
-	// Without its arbiter, the pact would stop the owner's sessions if the backup failed too.
-	arbiterLost := t.arbiter.health != up || !t.arbiter.listed || t.arbiter.process != t.id.Arbiter
-	t.ending = t.ending || arbiterLost || !p.condition.Willing || now.Sub(t.usedAt) > emptyLimit
-	return s.press(now, p.side.ClaimAt(), &t.claim, t.arbiter.name, t.id, func(winner lease.Process) { p.decided(t, winner) })
+	// A panel that has lost a node, or has given some of its votes, might not decide the next failure.
+	t.ending = t.ending || !t.panel.whole() || t.panel.claimed || !p.condition.Willing || now.Sub(t.usedAt) > emptyLimit
+	return min(next, nextBeat(now, lease.RenewInterval))
+}
+
+// defendPact claims the open pact if the backup is silent, and closes it once it is decided. It returns when it next has something to do.
+func (p *peer) defendPact(now mono.Time) mono.Time {
+	s, t := p.service, p.pact
+	winner, next := t.panel.press(now, s.clock.after(t.renewedAt, ownerPatience), t.id, s.self)
+	if winner == s.self && p.side.State() == lease.Open {
+		p.restUntil = now.Add(restAfterFailure)
+		s.config.Log.Info("a backup edge does not answer; its sessions turn to their next", "backup", p.name, "sessions", t.sessions.Load())
+	}
+	if p.side.Decided(t.id, winner); now >= s.clock.after(t.renewedAt, abandonAfter) {
+		p.side.Forfeit()
+	}
+	if p.side.State() == lease.Lost {
+		s.config.Log.Warn("this edge was out of reach, and leaves some sessions to their backup", "backup", p.name, "sessions", t.sessions.Load())
+	}
+	if p.side.State() != lease.Open {
+		p.publish(now)
+		p.pact = nil
+	}
+	return next
 }
 
 func (p *peer) openPact(now mono.Time) {
-	if arbiter := p.service.chooseArbiter(p); arbiter != nil {
-		p.side.Open(now, p.service.self, p.process, arbiter.process)
-		p.pact = &pact{id: p.side.Pact(), arbiter: arbiter, bonds: map[string]*bond{}, usedAt: now}
-		p.pact.until.Store(int64(p.side.SendUntil()))
+	s := p.service
+	arbiters := s.chooseArbiters(p)
+	p.side.Open(now, s.self, p.process)
+	p.pact = &pact{
+		id: p.side.Pact(), arbiters: arbiters, panel: s.newPanel(arbiters), bonds: map[HoldID]*bond{},
+		usedAt: now, openedAt: now, renewedAt: s.clock.now(),
 	}
 }
 
-// decided takes the outcome of the owner's claim.
-func (p *peer) decided(t *pact, winner lease.Process) {
-	now := mono.Now()
-	switch p.side.Decided(t.id, winner); {
-	case t != p.pact:
-	case winner == p.service.self:
-		p.restUntil = now.Add(restAfterFailure)
-		p.service.config.Log.Info("a backup edge does not answer; its sessions turn to their next", "backup", p.name, "sessions", t.sessions.Load())
-	case now.Sub(p.side.ClaimAt()) > abandonAfter:
-		p.side.Forfeit()
+// reviewPact ends an open pact if its sessions would then get a better backup or a larger panel.
+func (p *peer) reviewPact(now mono.Time) {
+	t := p.pact
+	if t == nil {
+		return
 	}
+	t.panel.keepInTouch()
+	if now.Sub(t.openedAt) >= leastPactAge && (t.misplaced || strength(p.service.chooseArbiters(p)) > strength(t.arbiters)) {
+		t.ending = true
+	}
+	t.misplaced = false
+}
+
+// strength orders panels by their ordinary voters, and then by their tie-breakers.
+func strength(arbiters []Arbiter) (n int) {
+	for _, a := range arbiters {
+		n += 1 + lease.MaxPanel*rank(!a.Voter.BreaksTies)
+	}
+	return n
 }
 
 // urgent reports whether the next call should not wait for the usual renewal.
-func (t *pact) urgent() bool {
-	return !t.renewed || t.ending || len(t.asks) >= maxBatch || slices.ContainsFunc(t.asks, func(a ask) bool { return a.lease.HandedOver })
-}
+func (t *pact) urgent() bool { return !t.renewed || t.ending || len(t.asks) > 0 }
 
-// fill adds the pact's part to a request. A release waits for the last lease, which may be a hand-over.
-func (t *pact) fill(request *Request, renewal lease.Renewal) {
-	renewal.Release = t.ending && len(t.asks) == 0
-	request.Renewal, request.Arbiter = &renewal, t.arbiter.name
-	for _, a := range t.asks[:min(len(t.asks), maxBatch)] {
-		request.Leases = append(request.Leases, a.lease)
+// renewal returns the pact's part of the next request.
+func (t *pact) renewal(r lease.Renewal) *Renewal {
+	renewal := &Renewal{Serial: r.Pact.Serial, Forfeited: r.Forfeited, Release: t.ending}
+	if t.ending {
+		return renewal
 	}
+	if !t.renewed {
+		renewal.Panel = t.arbiters
+	}
+	renewal.Leases = make([]Lease, min(len(t.asks), maxLeases))
+	for i := range renewal.Leases {
+		renewal.Leases[i] = *t.asks[i].lease
+	}
+	return renewal
 }
 
-// answered passes the backup's reply on to the sessions.
-func (t *pact) answered(request *Request, reply *Reply) {
-	if reply.Answer != lease.Granted {
+// renewalAnswered passes the backup's reply on to the open pact's sessions.
+func (p *peer) renewalAnswered(c *call, reply *Reply) {
+	t := p.pact
+	if p.side.Answered(t.id, c.at, reply.Answer); reply.Answer != lease.Granted {
+		p.service.kick()
 		return
 	}
-	t.renewed = true
-	for _, session := range reply.Spent {
-		if b := t.bonds[session]; b != nil {
-			b.spent.Store(true)
-			delete(t.bonds, session)
-		}
-	}
-	for _, a := range take(&t.asks, len(request.Leases)) {
+	t.renewed, t.renewedAt, t.ending = true, p.calledRun, t.ending || reply.Contested
+	for _, a := range take(&t.asks, len(c.request.Renewal.Leases)) {
 		a.bond.granted.Store(a.lease.Limit)
+		a.bond.grants.Add(1)
 	}
 }

@@ -9,9 +9,10 @@ import (
 	"testing"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 )
 
-// The model is one session, its three edges and an arbiter, which run the package's own types. The search tries every
+// The model is one session, its three edges and a panel of arbiters, which run the package's own types. The search tries every
 // enabled step in every state, breadth first, until it finds no new state. Only a few kinds of step are limited in number.
 //
 // No step is ever forced. A node that is killed or paused is one that takes no step, for good or for a while, and a cut is
@@ -23,23 +24,31 @@ var (
 	mostSends   = flag.Int("sends", 3, "how often its edges may send")
 	mostPacts   = flag.Int("pacts", 0, "how many pacts they may open (default: a few small mixes of pacts and mishaps)")
 	mostMishaps = flag.Int("mishaps", 1, "how many restarts, lost replies and delayed calls there may be, with -pacts")
+	mostHolds   = flag.Int("holds", 0, "how often an edge may be told of the session anew, with -pacts")
+	panelName   = flag.String("panel", "one", "the arbiters, with -pacts: none, one, tie or tie-breaker")
 )
 
 // allowance is how many more steps of each limited kind a run may take.
-type allowance struct{ terms, sends, pacts, mishaps int }
+type allowance struct{ terms, sends, pacts, mishaps, holds int }
 
-const edges = 1 + MaxBackups
+const edges, arbiters, tenures = 1 + MaxBackups, 3, 6
 
-// pairs lists the owner and the backup of each possible pact. A session only moves to a later edge.
-var pairs = [...]struct{ owner, backup int }{{0, 1}, {0, 2}, {1, 2}}
+// The arbiters are the processes 4 to 6.
+var panels = map[string]*Panel{"none": {}, "one": {{4, false}}, "tie": {{4, false}, {5, false}}, "tie-breaker": {{4, false}, {5, false}, {6, true}}}
+
+// pairs lists the owner and the backup of each possible pact. The first edge can stand by only once it has been told of the session anew.
+var pairs = [...]struct{ owner, backup int }{{0, 1}, {0, 2}, {1, 2}, {1, 0}}
 
 type edge struct {
-	self   Process
-	owns   bool
-	sealed uint64
-	budget Budget
-	hold   Hold
-	start  mono.Time // it sends only frames that the origin got at this time or later
+	self     Process
+	owns     bool
+	tenure   uint8 // how many migrations came before the one to this edge
+	holdName uint8
+	bondName uint8 // of its backup's hold, when it enrolled the session
+	sealed   uint64
+	budget   Budget
+	hold     Hold
+	start    mono.Time // it sends only frames that the origin got at this time or later
 }
 
 type callKind uint8
@@ -47,19 +56,21 @@ type callKind uint8
 const (
 	noCall callKind = iota
 	renewal
+	transfer
 	ownerClaim
 	backupClaim
 )
 
 // call is a request, and once it is served, its reply too.
 type call struct {
-	kind    callKind
-	pair    int
-	caller  Process
-	renewal Renewal
-	sentAt  mono.Time
-	limit   uint64 // zero if the session has no part in it
-	handed  bool
+	kind     callKind
+	pair     int
+	caller   Process
+	renewal  Renewal
+	sentAt   mono.Time
+	limit    uint64 // zero if the session has no part in it
+	holdName uint8
+	arbiter  int
 
 	served, spent bool
 	answer        Answer
@@ -67,18 +78,22 @@ type call struct {
 }
 
 type model struct {
-	flaw     flaw
-	left     allowance
-	now      mono.Time
-	edges    [edges]edge
-	owners   [len(pairs)]Owner
-	backups  [len(pairs)]Backup
-	arbiter  Process
-	verdicts [len(pairs)]Arbiter
-	delayed  call
+	flaw       flaw
+	left       allowance
+	now        mono.Time
+	edges      [edges]edge
+	owners     [len(pairs)]Owner
+	backups    [len(pairs)]Backup
+	panel      *Panel
+	arbiters   [arbiters]Process
+	votes      [arbiters][len(pairs)]Arbiter
+	tallies    [len(pairs)][2][arbiters]uint8 // as the owner and the backup know them
+	migrations uint8
+	delayed    call
 
-	// What each edge has put on the wire. A frame is named by the time at which the origin got it.
-	wire [edges]struct {
+	// What each owner in turn has put on the wire. A frame is named by the time at which the origin got it.
+	wire [tenures]struct {
+		stopped               bool // it has handed the session over, so the next needs no fence
 		firstIndex, endIndex  uint64
 		firstFrame, lastFrame mono.Time
 	}
@@ -94,27 +109,30 @@ const (
 	startsAtOnce
 	restartsUnderOldName
 	needsNoArbiter
+	reusesHoldName
 	sendsAfterHandOver
 )
 
-func newModel(f flaw, left allowance) model {
-	m := model{flaw: f, left: left, now: mono.Start, arbiter: 4}
+func newModel(f flaw, panel string, left allowance) model {
+	m := model{flaw: f, left: left, now: mono.Start, panel: panels[panel], arbiters: [...]Process{4, 5, 6}}
 	for i := range m.edges {
 		m.edges[i].self = Process(i + 1)
 	}
-	m.edges[0].owns = true
+	m.edges[0].owns = m.edges[0].hold.Accept()
 	return m
 }
 
 // violation says which invariant the wire breaks, if any.
 func (m *model) violation() string {
-	for _, p := range pairs {
-		switch earlier, later := m.wire[p.owner], m.wire[p.backup]; {
-		case earlier.endIndex == 0 || later.endIndex == 0:
-		case later.firstIndex < earlier.endIndex+fence:
-			return "an index is used twice, or inside the fence"
-		case later.firstFrame <= earlier.lastFrame:
-			return "a frame is repeated or out of order"
+	for i, later := range m.wire {
+		for _, earlier := range m.wire[:i] {
+			switch {
+			case earlier.endIndex == 0 || later.endIndex == 0:
+			case later.firstIndex < earlier.endIndex, later.firstIndex < earlier.endIndex+fence && !earlier.stopped:
+				return "an index is used twice, or inside the fence"
+			case later.firstFrame <= earlier.lastFrame:
+				return "a frame is repeated or out of order"
+			}
 		}
 	}
 	return ""
@@ -122,7 +140,7 @@ func (m *model) violation() string {
 
 // send has an edge send all that it may: every packet of its lease, and every frame from its start until now.
 func (m *model) send(i int) {
-	e, w := &m.edges[i], &m.wire[i]
+	e, w := &m.edges[i], &m.wire[m.edges[i].tenure]
 	for p := range pairs {
 		if o := &m.owners[p]; o.State() != None && o.Pact() == e.budget.Pact() && m.now >= o.SendUntil() && m.flaw != ignoresTerm {
 			return
@@ -143,91 +161,144 @@ func (m *model) send(i int) {
 }
 
 func (m *model) enrol(p int) {
-	e, o := &m.edges[pairs[p].owner], &m.owners[p]
-	if !e.owns && o.State() == None {
+	e, o, backup := &m.edges[pairs[p].owner], &m.owners[p], &m.edges[pairs[p].backup]
+	if !e.owns && o.State() == None || pairs[p].backup == 0 && backup.hold.Spent() {
 		return // a pact that never held the session changes nothing
 	}
 	if o.State() != Open {
 		m.left.pacts--
+		m.tallies[p][0] = [arbiters]uint8{}
 	}
-	o.Open(m.now, e.self, m.edges[pairs[p].backup].self, m.arbiter)
+	o.Open(m.now, e.self, backup.self)
 	if e.owns && e.budget.Limit() == Unlimited {
 		e.budget.Enrol(o.Pact(), e.sealed)
+		e.bondName = backup.holdName
 	}
 }
 
-var requests = [...]string{"renews the term", "renews both leases", "asks for release", "hands over", "owner claims", "backup claims"}
+var requests = [...]string{"renews the term", "renews both leases", "asks for release", "hands over"}
 
 // request makes one of the requests, or returns no call if that is not possible now.
 func (m *model) request(p int, what string) call {
-	e, o, b := &m.edges[pairs[p].owner], &m.owners[p], &m.backups[p]
-	if what == "backup claims" {
-		if b.ClaimAt() == mono.Never {
-			return call{}
-		}
-		return call{kind: backupClaim, pair: p, caller: b.Pact().Backup, renewal: Renewal{Pact: b.Pact()}}
+	e, o := &m.edges[pairs[p].owner], &m.owners[p]
+	if what == "hands over" {
+		return m.handOver(p)
 	}
 	if o.State() != Open {
 		return call{}
 	}
 	c := call{kind: renewal, pair: p, caller: e.self, renewal: o.Renewal(), sentAt: m.now}
 	switch what {
-	case "owner claims":
-		c.kind, c.sentAt = ownerClaim, 0
 	case "asks for release":
 		c.renewal.Release = true
-	case "renews both leases", "hands over":
+	case "renews both leases":
 		if !e.owns || e.budget.Pact() != o.Pact() {
 			return call{}
 		}
-		c.limit, c.handed = e.budget.Ask(e.sealed), what == "hands over"
-		e.owns = !c.handed || m.flaw == sendsAfterHandOver
+		c.limit, c.holdName = e.budget.Ask(e.sealed), e.bondName
 	}
 	return c
 }
 
+// handOver stops an owner, which may have sent nothing. A session that is in a pact can go only to that pact's backup.
+func (m *model) handOver(p int) call {
+	e, backup := &m.edges[pairs[p].owner], &m.edges[pairs[p].backup]
+	c := call{kind: transfer, pair: p, limit: e.sealed, holdName: e.bondName}
+	switch {
+	case !e.owns, pairs[p].backup == 0 && backup.hold.Spent():
+		return call{}
+	case e.budget.Limit() == Unlimited:
+		c.holdName = backup.holdName
+	case e.budget.Pact().Backup != backup.self:
+		return call{}
+	}
+	c.sentAt = max(e.start, m.now+1) // a call takes some time, which the model's clock does not show
+	e.owns, m.wire[e.tenure].stopped = m.flaw == sendsAfterHandOver, true
+	return c
+}
+
+// claim asks one arbiter for its vote.
+func (m *model) claim(p int, kind callKind, arbiter int) call {
+	pact, state, caller := m.owners[p].Pact(), m.owners[p].State(), m.owners[p].Pact().Owner
+	if kind == backupClaim {
+		pact, state, caller = m.backups[p].Pact(), m.backups[p].State(), m.backups[p].Pact().Backup
+	}
+	if state != Open || arbiter > 0 && m.panel[arbiter].Process == 0 {
+		return call{}
+	}
+	return call{kind: kind, pair: p, caller: caller, renewal: Renewal{Pact: pact}, arbiter: arbiter}
+}
+
 func (m *model) serve(c call) call {
-	pact := c.renewal.Pact
-	if c.served = true; c.kind != renewal {
-		if c.winner = m.verdicts[c.pair].Claim(m.arbiter, pact, c.caller); m.flaw == needsNoArbiter {
-			c.winner = c.caller
+	e, pact := &m.edges[pairs[c.pair].backup], c.renewal.Pact
+	named := c.holdName == e.holdName
+	switch c.served = true; c.kind {
+	case ownerClaim, backupClaim:
+		c.caller, c.winner = m.arbiters[c.arbiter], m.votes[c.arbiter][c.pair].Claim(pact, c.caller)
+	case transfer:
+		if named && e.hold.Accept() {
+			m.migrate(e, c.limit, c.sentAt)
 		}
-		return c
+	default:
+		var won Inheritance
+		earlier := m.backups[c.pair].Pact()
+		c.answer, won = m.backups[c.pair].Renew(m.now, e.self, c.renewal)
+		if m.inherit(e, won); m.backups[c.pair].Pact() != earlier {
+			m.tallies[c.pair][1] = [arbiters]uint8{}
+		}
+		if c.answer == Granted && c.limit != 0 && named {
+			e.hold.Raise(pact, c.limit)
+		}
+		c.spent = c.answer == Granted && c.limit != 0 && (!named || e.hold.Spent())
 	}
-	e := &m.edges[pairs[c.pair].backup]
-	var won Inheritance
-	c.answer, won = m.backups[c.pair].Renew(m.now, e.self, c.renewal)
-	m.inherit(e, won)
-	if c.answer == Granted && c.limit != 0 && e.hold.Raise(pact, c.limit) && c.handed {
-		m.inherit(e, Inheritance{pact, m.now + 1}) // a call takes some time, which the model's clock does not show
-	}
-	c.spent = e.hold.Spent()
 	return c
 }
 
 func (m *model) inherit(e *edge, won Inheritance) {
-	if sealed, ok := e.hold.Inherit(won.Pact); ok {
-		if e.owns, e.sealed, e.start = true, sealed, won.StoppedAt; m.flaw == startsAtOnce {
-			e.start = m.now
-		}
+	if m.flaw == startsAtOnce {
+		won.StoppedAt = m.now
+	}
+	if limit := e.hold.limit; e.hold.Inherit(won.Pact) {
+		m.migrate(e, Past(limit), won.StoppedAt)
 	}
 }
 
+func (m *model) migrate(to *edge, sealed uint64, start mono.Time) {
+	m.migrations++
+	to.owns, to.tenure, to.budget, to.sealed, to.start = true, m.migrations, Budget{}, sealed, start
+}
+
 func (m *model) reply(c call) {
-	e, o, pact := &m.edges[pairs[c.pair].owner], &m.owners[c.pair], c.renewal.Pact
-	switch c.kind {
-	case backupClaim:
-		m.inherit(&m.edges[pairs[c.pair].backup], m.backups[c.pair].Decided(pact, c.winner))
-	case ownerClaim:
-		o.Decided(pact, c.winner)
-	default:
-		if o.Answered(pact, c.sentAt, c.answer); c.answer == Granted && c.spent {
+	e, o, b, pact := &m.edges[pairs[c.pair].owner], &m.owners[c.pair], &m.backups[c.pair], c.renewal.Pact
+	switch {
+	case c.kind == backupClaim && pact == b.Pact():
+		m.inherit(&m.edges[pairs[c.pair].backup], b.Decided(pact, m.count(&m.tallies[c.pair][1], c, pact.Backup)))
+	case c.kind == ownerClaim && pact == o.Pact():
+		o.Decided(pact, m.count(&m.tallies[c.pair][0], c, pact.Owner))
+	case c.kind == renewal:
+		if o.Answered(pact, c.sentAt, c.answer); c.spent && c.holdName == e.bondName {
 			e.budget.Free(pact)
-		} else if c.answer == Granted {
+		} else if c.answer == Granted && c.holdName == e.bondName {
 			e.budget.Grant(pact, c.limit)
 		}
 	}
 	m.settle(c.pair)
+}
+
+// count adds an arbiter's reply to the votes that a side knows of, and returns the winner.
+func (m *model) count(known *[arbiters]uint8, c call, side Process) Process {
+	if m.flaw == needsNoArbiter {
+		return side
+	}
+	var tally Tally
+	for i, vote := range known {
+		tally[i] = Process(vote)
+	}
+	tally.Count(m.panel, c.caller, c.winner)
+	for i := range known {
+		known[i] = uint8(tally[i])
+	}
+	return tally.Winner(m.panel, c.renewal.Pact)
 }
 
 // settle applies the outcome of a pact to the owner's session.
@@ -240,7 +311,7 @@ func (m *model) settle(p int) {
 	}
 }
 
-// restart empties a node's memory. The node after the last edge is the arbiter.
+// restart empties a node's memory. The node after the last edge is the first arbiter.
 func (m *model) restart(i int) {
 	m.left.mishaps--
 	self := Process(11 + i)
@@ -248,15 +319,15 @@ func (m *model) restart(i int) {
 		self = Process(1 + i)
 	}
 	if i == edges {
-		if m.arbiter < 10 {
-			m.arbiter, m.verdicts = self, [len(pairs)]Arbiter{}
+		if m.arbiters[0] < 10 {
+			m.arbiters[0], m.votes[0] = self, [len(pairs)]Arbiter{}
 		}
 		return
 	}
 	if m.edges[i].self > 10 {
-		return // once is enough: the new process never has the session
+		return // once is enough
 	}
-	m.edges[i] = edge{self: self}
+	m.edges[i] = edge{self: self, holdName: m.edges[i].holdName} // real names include the process, so they are never used again
 	m.edges[i].hold.Drop()
 	for p, pair := range pairs {
 		switch i {
@@ -266,6 +337,17 @@ func (m *model) restart(i int) {
 			m.backups[p] = Backup{}
 		}
 	}
+}
+
+// introduce gives an edge that does not own the session a new hold.
+func (m *model) introduce(e *edge) {
+	if e.owns {
+		return
+	}
+	if m.left.holds--; m.flaw != reusesHoldName {
+		e.holdName++
+	}
+	e.hold = Hold{}
 }
 
 type step struct {
@@ -280,6 +362,7 @@ func allSteps() (steps []step) {
 	for i := range edges {
 		add(fmt.Sprint(i, " sends"), func(m *model) { m.send(i) })
 		add(fmt.Sprint(i, " restarts"), func(m *model) { m.restart(i) })
+		add(fmt.Sprint(i, " is told anew"), func(m *model) { m.introduce(&m.edges[i]) })
 		if i > 0 {
 			add(fmt.Sprint(i, " drops its hold"), func(m *model) { m.left.mishaps--; m.edges[i].hold.Drop() })
 		}
@@ -308,14 +391,21 @@ func allSteps() (steps []step) {
 	for p, pair := range pairs {
 		add(fmt.Sprint(pair, " enrols"), func(m *model) { m.enrol(p) })
 		add(fmt.Sprint(pair, " forfeits"), func(m *model) { m.owners[p].Forfeit(); m.settle(p) })
-		for _, what := range requests {
+		addCall := func(name string, request func(*model) call) {
 			for _, fate := range fates {
-				add(fmt.Sprint(pair, " ", what, fate.name), func(m *model) {
-					if c := m.request(p, what); c.kind != noCall {
+				add(fmt.Sprint(pair, " ", name, fate.name), func(m *model) {
+					if c := request(m); c.kind != noCall {
 						fate.do(m, c)
 					}
 				})
 			}
+		}
+		for _, what := range requests {
+			addCall(what, func(m *model) call { return m.request(p, what) })
+		}
+		for a := range arbiters {
+			addCall(fmt.Sprint("owner claims at ", a), func(m *model) call { return m.claim(p, ownerClaim, a) })
+			addCall(fmt.Sprint("backup claims at ", a), func(m *model) call { return m.claim(p, backupClaim, a) })
 		}
 	}
 	return steps
@@ -336,7 +426,7 @@ func search(from model) (run string, states int) {
 			}
 			for i, s := range steps {
 				*next = *at
-				if s.do(next); *next == *at || min(next.left.terms, next.left.sends, next.left.pacts, next.left.mishaps) < 0 {
+				if s.do(next); *next == *at || min(next.left.terms, next.left.sends, next.left.pacts, next.left.mishaps, next.left.holds) < 0 {
 					continue
 				}
 				hash := maphash.Comparable(seed, *next)
@@ -359,8 +449,8 @@ func search(from model) (run string, states int) {
 }
 
 // after returns the state that some named steps lead to.
-func after(names ...string) model {
-	m, steps := newModel(sound, allowance{}), allSteps()
+func after(panel string, names ...string) model {
+	m, steps := newModel(sound, panel, allowance{}), allSteps()
 	for _, name := range names {
 		steps[slices.IndexFunc(steps, func(s step) bool { return s.name == name })].do(&m)
 	}
@@ -368,48 +458,86 @@ func after(names ...string) model {
 }
 
 func TestNoInterleavingReusesAnIndexOrRepeatsAFrame(t *testing.T) {
-	mixes := [][2]int{{1, 1}, {2, 0}}
+	type mix struct {
+		panel                 string
+		pacts, mishaps, holds int
+	}
+	mixes := []mix{{"one", 1, 0, 1}}
+	if testkit.Full() {
+		mixes = []mix{{"one", 1, 1, 0}, {"one", 2, 0, 0}, {"one", 1, 0, 2}, {"none", 1, 0, 1}, {"tie-breaker", 1, 0, 0}}
+	}
 	if *mostPacts > 0 {
-		mixes = [][2]int{{*mostPacts, *mostMishaps}}
+		mixes = []mix{{*panelName, *mostPacts, *mostMishaps, *mostHolds}}
 	}
 	for _, mix := range mixes {
-		left := allowance{*mostTerms, *mostSends, mix[0], mix[1]}
-		run, states := search(newModel(sound, left))
-		if t.Logf("%+v: %d states", left, states); run != "" {
-			t.Error(run)
-		}
+		t.Run(fmt.Sprint(mix), func(t *testing.T) {
+			t.Parallel()
+			run, states := search(newModel(sound, mix.panel, allowance{*mostTerms, *mostSends, mix.pacts, mix.mishaps, mix.holds}))
+			if t.Logf("%+v: %d states", mix, states); run != "" {
+				t.Error(run)
+			}
+		})
 	}
 }
 
 func TestTheSearchFindsEachBrokenRule(t *testing.T) {
 	for f := sound + 1; f <= sendsAfterHandOver; f++ {
-		run, _ := search(newModel(f, allowance{1, 3, 1, 1}))
+		left := allowance{1, 3, 1, 1, 0}
+		if f == reusesHoldName {
+			left.pacts, left.holds = 0, 1
+		}
+		run, _ := search(newModel(f, "one", left))
 		if t.Logf("flaw %d: %s", f, run); run == "" {
 			t.Errorf("flaw %d goes unnoticed", f)
 		}
 	}
 }
 
-func TestASessionSurvivesTheLossOfAnyOneNode(t *testing.T) {
+func TestASessionSurvivesTheLossOfNodes(t *testing.T) {
 	playing := []string{"{0 1} enrols", "{0 1} renews both leases", "0 sends"}
 	for name, c := range map[string]struct {
+		panel  string
 		steps  []string
 		sender int
 	}{
-		"the owner":   {[]string{"a term passes", "{0 1} backup claims"}, 1},
-		"the backup":  {[]string{"1 restarts", "{0 1} owner claims", "a term passes"}, 0},
-		"the arbiter": {[]string{"the arbiter restarts", "{0 1} asks for release", "a term passes"}, 0},
-		"two owners in turn": {[]string{
-			"{0 1} backup claims", "{1 2} enrols", "{1 2} renews both leases", "a term passes", "{1 2} backup claims",
+		"the owner":                 {"one", []string{"a term passes", "{0 1} backup claims at 0"}, 1},
+		"the backup":                {"one", []string{"1 restarts", "{0 1} owner claims at 0", "a term passes"}, 0},
+		"the arbiter":               {"one", []string{"the arbiter restarts", "{0 1} asks for release", "a term passes"}, 0},
+		"the backup and an arbiter": {"tie-breaker", []string{"{0 1} owner claims at 1", "{0 1} owner claims at 2", "a term passes"}, 0},
+		"the owner and an arbiter":  {"tie-breaker", []string{"{0 1} backup claims at 1", "{0 1} backup claims at 2", "a term passes"}, 1},
+		"two owners in turn": {"one", []string{
+			"{0 1} backup claims at 0", "{1 2} enrols", "{1 2} renews both leases", "a term passes", "{1 2} backup claims at 0",
 		}, 2},
-		"the verdict": {[]string{
-			"{0 1} backup claims, reply lost", "{0 1} owner claims", "a term passes", "{0 1} enrols", "{0 1} renews the term",
+		"the verdict": {"one", []string{
+			"{0 1} backup claims at 0, reply lost", "{0 1} owner claims at 0", "a term passes", "{0 1} enrols", "{0 1} renews the term",
 		}, 1},
 	} {
-		m := after(slices.Concat(playing, c.steps)...)
+		m := after(c.panel, slices.Concat(playing, c.steps)...)
 		for i := range edges {
-			if m.send(i); (m.wire[i].lastFrame == m.now) != (i == c.sender) {
+			before := m.edges[i].sealed
+			if m.send(i); (m.edges[i].sealed > before) != (i == c.sender) {
 				t.Errorf("after the loss of %s, only edge %d should send, but the wire shows %+v", name, c.sender, m.wire)
+			}
+		}
+	}
+}
+
+// Votes only add up, so it is enough to try the tallies in which every node has voted.
+func TestEveryPanelHasExactlyOneWinner(t *testing.T) {
+	pact := Pact{Owner: 1, Backup: 2, Serial: 1}
+	for size := range MaxPanel + 1 {
+		for ordinary := range size + 1 {
+			for split := range 1 << size {
+				var panel Panel
+				var known [2]Tally // each side knows only the votes for itself
+				for i := range size {
+					side := split >> i & 1
+					panel[i] = Voter{Process(10 + i), i >= ordinary}
+					known[side].Count(&panel, panel[i].Process, Process(1+side))
+				}
+				if (known[0].Winner(&panel, pact) == pact.Owner) == (known[1].Winner(&panel, pact) == pact.Backup) {
+					t.Fatalf("both sides or neither win %v with the votes %b", panel, split)
+				}
 			}
 		}
 	}

@@ -66,7 +66,8 @@ func (b *Budget) Free(pact Pact) {
 	}
 }
 
-// Hold is a backup's side of one session's packet lease. A backup gets a Hold only once, when the session begins.
+// Hold is a backup's side of one session's packet lease. Each time that a backup is told of a session, it makes a new Hold with a new name,
+// so no message can bring back one that is spent.
 type Hold struct {
 	pact  Pact
 	limit uint64
@@ -85,15 +86,17 @@ func (h *Hold) Raise(pact Pact, limit uint64) bool {
 	return true
 }
 
-// Inherit makes the backup the session's owner, if the session is in the given pact. The backup must have won that pact,
-// or the owner must have stopped for good and handed the session over. It returns the count of sealed packets to go on from.
-func (h *Hold) Inherit(pact Pact) (sealed uint64, ok bool) {
-	if h.spent || h.limit == 0 || pact != h.pact {
-		return 0, false
-	}
-	sealed = h.limit + fence
-	h.Drop()
-	return sealed, true
+// Inherit makes the backup the session's owner, if the session is in the given pact. The backup must have won that pact.
+func (h *Hold) Inherit(pact Pact) bool { return h.limit != 0 && pact == h.pact && h.Accept() }
+
+// Past returns the count of sealed packets from which a backup goes on after a lease.
+func Past(limit uint64) uint64 { return limit + fence }
+
+// Accept makes the backup the owner of a session that is handed over, and reports false if the Hold is spent. The last owner must have
+// stopped for good, while the session was in no pact with another backup. It does not matter how a pact with this one has ended since.
+func (h *Hold) Accept() bool {
+	defer h.Drop()
+	return !h.spent
 }
 
 // Drop gives the session up for good.

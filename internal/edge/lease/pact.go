@@ -1,7 +1,7 @@
 // Package lease decides which edge may send on a viewer's session, and with which packet indexes. It does no I/O.
 //
 // A session's owner is the edge that sends on it. The owner enrols the session in a pact with one of the session's
-// backup edges. One pact holds all the sessions that the two edges share, and names a third node as its arbiter.
+// backup edges. One pact holds all the sessions that the two edges share, and names a panel of other nodes as its arbiters.
 // While the pact is open, the owner needs two leases from the backup:
 //
 //   - a lease of time, for the whole pact, which keeps frames in order;
@@ -24,9 +24,6 @@ const (
 	RenewInterval = 100 * time.Millisecond
 	// Term is how long a granted renewal lets the owner send. A viewer loses about this much audio when its edge dies.
 	Term = 400 * time.Millisecond
-	// Each side claims the pact at the arbiter after this much silence. An owner that is alive claims first,
-	// and has the verdict before its term ends.
-	ownerPatience, backupPatience = 250 * time.Millisecond, 320 * time.Millisecond
 )
 
 // Process identifies one run of a node. It is drawn at random at each start, so a node that has lost
@@ -35,8 +32,8 @@ type Process uint64
 
 // Pact identifies one agreement between two edges.
 type Pact struct {
-	Owner, Backup, Arbiter Process
-	Serial                 uint64 // counts the pacts of this owner with this backup, from 1
+	Owner, Backup Process
+	Serial        uint64 // counts the pacts of this owner with this backup, from 1
 }
 
 // State is what one side knows of a pact.
@@ -83,9 +80,9 @@ func (o *Owner) Pact() Pact { return o.pact }
 func (o *Owner) State() State { return o.state }
 
 // Open begins the next pact, unless one is open. Its first term needs no grant, because the backup hears of it later than now.
-func (o *Owner) Open(now mono.Time, self, backup, arbiter Process) {
+func (o *Owner) Open(now mono.Time, self, backup Process) {
 	if o.state != Open {
-		o.pact, o.state, o.renewed = Pact{self, backup, arbiter, o.pact.Serial + 1}, Open, now
+		o.pact, o.state, o.renewed = Pact{self, backup, o.pact.Serial + 1}, Open, now
 	}
 }
 
@@ -108,7 +105,7 @@ func (o *Owner) Answered(pact Pact, sentAt mono.Time, answer Answer) {
 	}
 }
 
-// Decided takes the arbiter's verdict on a pact.
+// Decided takes the panel's verdict on a pact.
 func (o *Owner) Decided(pact Pact, winner Process) {
 	switch {
 	case pact != o.pact || o.state != Open:
@@ -138,14 +135,6 @@ func (o *Owner) SendUntil() mono.Time {
 	}
 }
 
-// ClaimAt returns when to claim the pact at its arbiter, unless a renewal is granted first.
-func (o *Owner) ClaimAt() mono.Time {
-	if o.state != Open {
-		return mono.Never
-	}
-	return o.renewed.Add(ownerPatience)
-}
-
 // Backup is the backup's side of its successive pacts with one owner.
 type Backup struct {
 	pact  Pact
@@ -162,6 +151,9 @@ type Inheritance struct {
 
 // Pact returns the latest pact.
 func (b *Backup) Pact() Pact { return b.pact }
+
+// State returns the state of the latest pact.
+func (b *Backup) State() State { return b.state }
 
 // Renew answers a renewal. It also returns an inheritance if the renewal shows that the owner has forfeited an open pact.
 func (b *Backup) Renew(now mono.Time, self Process, r Renewal) (answer Answer, won Inheritance) {
@@ -185,7 +177,7 @@ func (b *Backup) Renew(now mono.Time, self Process, r Renewal) (answer Answer, w
 	return Granted, won
 }
 
-// Decided takes the arbiter's verdict on a pact, and returns an inheritance if the backup has just won.
+// Decided takes the panel's verdict on a pact, and returns an inheritance if the backup has just won.
 func (b *Backup) Decided(pact Pact, winner Process) Inheritance {
 	switch {
 	case pact != b.pact || b.state != Open:
@@ -196,29 +188,4 @@ func (b *Backup) Decided(pact Pact, winner Process) Inheritance {
 		return Inheritance{pact, b.heard.Add(Term)}
 	}
 	return Inheritance{}
-}
-
-// ClaimAt returns when to claim the pact at its arbiter, unless a renewal comes first.
-func (b *Backup) ClaimAt() mono.Time {
-	if b.state != Open {
-		return mono.Never
-	}
-	return b.heard.Add(backupPatience)
-}
-
-// Arbiter decides the successive pacts of one owner with one backup. It must be kept for as long as its process runs.
-type Arbiter struct {
-	serial uint64
-	winner Process
-}
-
-// Claim awards a pact to the first side that claims it, and returns the winner. It returns zero if it cannot know.
-func (a *Arbiter) Claim(self Process, pact Pact, claimant Process) Process {
-	if pact.Arbiter != self || pact.Serial < a.serial {
-		return 0
-	}
-	if pact.Serial > a.serial {
-		a.serial, a.winner = pact.Serial, claimant
-	}
-	return a.winner
 }

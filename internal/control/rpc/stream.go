@@ -1,0 +1,146 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+const (
+	// streamProtocol is what an HTTP/1.1 request upgrades its connection to.
+	streamProtocol = "spillway-stream"
+	// lengthSize is the size of the length that precedes each message.
+	lengthSize = 4
+	// streamIdleLimit is how long a server keeps a stream on which no call comes.
+	streamIdleLimit = time.Minute
+)
+
+// Stream names a call that one node makes to another many times a second, and fixes its types. Its calls go one after
+// another over a TLS connection of their own, so each costs one write and one read at either end.
+type Stream[Request, Reply any] string
+
+func (s Stream[Request, Reply]) path(node string) string { return Method[Request, Reply](s).path(node) }
+
+// Handle makes the endpoint answer the stream's calls. The handler's context ends when the caller's connection does.
+func (s Stream[Request, Reply]) Handle(e *Endpoint, handler func(context.Context, Request) Reply) {
+	serving, stop := context.WithCancel(context.Background())
+	e.server.RegisterOnShutdown(stop)
+	serve := func(w http.ResponseWriter, _ *http.Request) {
+		conn, _, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusUpgradeRequired)
+			return
+		}
+		ctx, cancel := context.WithCancel(serving)
+		defer cancel()
+		p := newPipe(ctx, e, conn.(*tls.Conn))
+		_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+streamProtocol+"\r\n\r\n")
+		for err == nil {
+			var request Request
+			if err = errors.Join(conn.SetDeadline(time.Now().Add(streamIdleLimit)), p.receive(&request)); err == nil {
+				err = p.send(handler(ctx, request))
+			}
+		}
+	}
+	e.mux.HandleFunc("GET "+s.path(e.config.Name), serve)
+	if e.config.Alias != "" {
+		e.mux.HandleFunc("GET "+s.path(e.config.Alias), serve)
+	}
+}
+
+// Dial connects to a node, until the context ends. It returns a function that makes one call at a time. After an error, the caller must dial again.
+func (s Stream[Request, Reply]) Dial(ctx context.Context, e *Endpoint, node string) (call func(Request) (Reply, error), err error) {
+	p, err := e.upgrade(ctx, node, s.path(node))
+	if err != nil {
+		return nil, fmt.Errorf("calling %s: %w", node, err)
+	}
+	return func(request Request) (reply Reply, err error) {
+		if err = p.send(request); err == nil {
+			err = p.receive(&reply)
+		}
+		return reply, err
+	}, nil
+}
+
+func (e *Endpoint) upgrade(ctx context.Context, node, path string) (*pipe, error) {
+	address, ok := e.config.Find(node)
+	if !ok {
+		return nil, ErrUnknownNode
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address.String()+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(protocolHeader, e.versions)
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", streamProtocol)
+	plain, err := e.dial(ctx, "tcp", address.String())
+	if err != nil {
+		return nil, err
+	}
+	config := e.keyed.Load().identity.tlsConfig()
+	config.NextProtos = nil
+	p := newPipe(ctx, e, tls.Client(plain, config))
+	if err := request.Write(p.conn); err != nil {
+		return nil, err
+	}
+	response, err := http.ReadResponse(p.reader, request)
+	if err != nil {
+		return nil, err
+	}
+	if response.Body.Close(); response.StatusCode != http.StatusSwitchingProtocols {
+		return nil, errors.New(response.Status)
+	}
+	return p, nil
+}
+
+// pipe is one end of a stream's connection.
+type pipe struct {
+	endpoint *Endpoint
+	conn     *tls.Conn
+	reader   *bufio.Reader
+	verified *keyed // the secrets under which the peer was last accepted
+}
+
+// newPipe returns a pipe that closes when the context ends.
+func newPipe(ctx context.Context, e *Endpoint, conn *tls.Conn) *pipe {
+	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
+	return &pipe{endpoint: e, conn: conn, reader: bufio.NewReader(conn)}
+}
+
+// verify checks the peer again whenever the secrets have changed, since a connection can outlive the secret that opened it.
+func (p *pipe) verify() error {
+	if keyed := p.endpoint.keyed.Load(); keyed != p.verified {
+		if err := keyed.identity.verify(p.conn.ConnectionState()); err != nil {
+			return err
+		}
+		p.verified = keyed
+	}
+	return nil
+}
+
+func (p *pipe) send(message any) error {
+	body, err := encode(message)
+	if err := errors.Join(err, p.verify()); err != nil {
+		return err
+	}
+	p.endpoint.config.Exchanged(len(body))
+	_, err = p.conn.Write(append(binary.BigEndian.AppendUint32(make([]byte, 0, lengthSize+len(body)), uint32(len(body))), body...))
+	return err
+}
+
+func (p *pipe) receive(message any) error {
+	var length [lengthSize]byte
+	if _, err := io.ReadFull(p.reader, length[:]); err != nil {
+		return err
+	}
+	size := int64(binary.BigEndian.Uint32(length[:]))
+	p.endpoint.config.Exchanged(int(min(size, maxMessage)))
+	return errors.Join(decode(p.reader, size, message), p.verify())
+}

@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/lease"
+)
+
+// This file decides when a backup takes an owner for failed. Safety depends on none of these times.
+
+const (
+	// backupPatience is the silence after which a backup claims the pact. It is the longest that keeps the gap in the audio under 0.5 s.
+	backupPatience = 370 * time.Millisecond
+	// If the owner's connection has closed, its process has most likely ended. The backup then claims after closedPatience,
+	// so that viewers are nominated by the end of the term. It leaves an owner that is alive redialTime to connect again.
+	closedPatience, redialTime = 300 * time.Millisecond, 200 * time.Millisecond
+	// stallPatience applies if either edge has lately stalled and come back, or the backup cannot carry the sessions.
+	// Viewers are then better off waiting out another stall than migrating.
+	stallPatience = 900 * time.Millisecond
+	// A gap of stallGap between two renewals shows a stall, which is remembered for stallMemory.
+	stallGap, stallMemory = 2 * lease.RenewInterval, 30 * time.Second
+)
+
+// owner is an edge whose sessions this one backs up. It is kept for good, so that a pact which has ended is never opened again.
+type owner struct {
+	side  lease.Backup
+	panel *panel   // of the latest pact
+	spent []HoldID // to tell it of
+
+	heardAt    runTime
+	stalledAt  mono.Time       // when it last came back from a stall
+	connection context.Context // of its latest renewal
+	closedAt   runTime         // when that ended; zero while it is open
+}
+
+// heardFrom notes an owner's renewal. If it continues a pact, it was due a renewal's interval after the last.
+func (s *Service) heardFrom(now mono.Time, o *owner, continues bool) {
+	if continues && now > s.clock.after(o.heardAt, stallGap) {
+		o.stalledAt = now
+	}
+	o.heardAt = s.clock.now()
+}
+
+// noteConnection has the Service learn when the connection that carries an owner's renewals ends.
+func (s *Service) noteConnection(connection context.Context, o *owner) {
+	if o.connection == connection {
+		return
+	}
+	o.connection, o.closedAt = connection, 0
+	context.AfterFunc(connection, func() {
+		s.tasks.Put(func() {
+			if o.connection == connection {
+				o.closedAt = s.clock.now()
+			}
+		})
+		s.kick()
+	})
+}
+
+// watch claims the pact of an owner that has fallen silent. It returns when it next has something to do.
+func (s *Service) watch(now mono.Time, o *owner) mono.Time {
+	gone := now >= s.clock.after(o.heardAt, abandonAfter)
+	if o.side.State() != lease.Open {
+		if gone && o.closedAt != 0 {
+			o.spent = nil
+		}
+		return mono.Never
+	}
+	pact := o.side.Pact()
+	winner, next := o.panel.press(now, s.claimAt(now, o), pact, s.self)
+	if winner == 0 && gone {
+		winner = pact.Owner // giving a pact up is always safe
+	}
+	s.inherit(o.side.Decided(pact, winner))
+	return min(next, nextBeat(now, lease.RenewInterval)) // the clock sees a stall only if a step is due in it
+}
+
+// claimAt returns when to claim an owner's open pact, unless a renewal comes first.
+func (s *Service) claimAt(now mono.Time, o *owner) mono.Time {
+	due := s.clock.after(o.heardAt, backupPatience)
+	if now.Sub(max(o.stalledAt, mono.Time(s.clock.wokeAt.Load()))) < stallMemory || now >= due && !s.canCarry(o.side.Pact()) {
+		due = s.clock.after(o.heardAt, stallPatience)
+	}
+	if o.closedAt != 0 {
+		due = min(due, max(s.clock.after(o.heardAt, closedPatience), s.clock.after(o.closedAt, redialTime)))
+	}
+	return due
+}
+
+// canCarry reports whether this edge has a feed, and room for all the sessions of a pact.
+func (s *Service) canCarry(pact lease.Pact) bool {
+	condition := s.edge.Condition()
+	for _, w := range s.wards {
+		if w.hold.Pact() == pact {
+			condition.Room--
+		}
+	}
+	return condition.Serving && condition.Room >= 0
+}

@@ -1,0 +1,127 @@
+package backup
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/lease"
+)
+
+// Each takeover exchanges about six packets that no pacer holds back. So each shard takes takeoverBurst of them at most
+// between two pauses, which still gets through its share of a dead edge's sessions before their lease has run out.
+const takeoverBurst, takeoverPause = 8, 2 * time.Millisecond
+
+// ErrNoRoomYet has a session passed to its next backup if that has room, and otherwise tried again after roomRetry.
+var ErrNoRoomYet = errors.New("the edge may yet make room")
+
+const roomRetry = 50 * time.Millisecond
+
+// Migration is a session that this edge now owns.
+type Migration struct {
+	State
+	Sealed     uint64    // the count of packets to go on from
+	StoppedAt  mono.Time // from when the last owner sends nothing
+	HandedOver bool      // the State is where the last owner stopped, and not some seconds before
+
+	service *Service
+	session *session
+	ward    *ward
+}
+
+// inherit takes over all the sessions of a pact, if one has been won.
+func (s *Service) inherit(won lease.Inheritance) {
+	if won == (lease.Inheritance{}) {
+		return
+	}
+	var migrations []Migration
+	for _, w := range s.wards {
+		if w.hold.Inherit(won.Pact) {
+			migrations = append(migrations, s.migration(w, won.StoppedAt, false))
+		}
+	}
+	if len(migrations) > 0 {
+		s.config.Log.Warn("another edge has fallen silent; taking its sessions over", "sessions", len(migrations))
+		go s.takeOver(migrations)
+	}
+}
+
+// accept takes over the sessions that another edge gives to this one, and returns their number.
+func (s *Service) accept(now mono.Time, transfers []Transfer) int {
+	var migrations []Migration
+	for _, t := range transfers {
+		if w := s.ward(t.Lease.Hold); w != nil && w.hold.Accept() {
+			w.note(&t.Lease)
+			migrations = append(migrations, s.migration(w, now.Add(t.StopsIn), !t.Inherited))
+		}
+	}
+	if len(migrations) > 0 {
+		go s.takeOver(migrations)
+	}
+	return len(migrations)
+}
+
+// migration turns a ward into a session of this edge.
+func (s *Service) migration(w *ward, stoppedAt mono.Time, handedOver bool) Migration {
+	delete(s.wards, w.id.Session)
+	mine := Lineup{Places: []Place{{Node: s.config.Self.Name}}}
+	if l := w.latest.Lineup; l != nil {
+		if i := slices.IndexFunc(l.Places, func(p Place) bool { return p.Process == s.self }); i >= 0 {
+			mine = *l
+			mine.Owner, mine.Places[i] = i, Place{Node: l.Places[i].Node}
+		}
+	}
+	owned := &session{description: w.description}
+	owned.lineup.Store(s.newLineup(mine))
+	s.pending.Add(1)
+	return Migration{w.latest.State, lease.Past(w.latest.Limit), stoppedAt, handedOver, s, owned, w}
+}
+
+// takeOver runs outside the lock, so that a thousand migrations hold up no renewal.
+func (s *Service) takeOver(migrations []Migration) {
+	s.kick() // the later backups may be new to this edge
+	var done, failed int
+	var cause error
+	for ; len(migrations) > 0; time.Sleep(roomRetry) {
+		migrations = slices.DeleteFunc(migrations, func(m Migration) (settled bool) {
+			switch err := m.ward.standby.TakeOver(m); {
+			case errors.Is(err, ErrNoRoomYet):
+				if !s.passOn(m) {
+					return false
+				}
+			case err != nil:
+				failed, cause = failed+1, err
+				s.tasks.Put(func() { s.dismiss(m.session) })
+			default:
+				s.takenOver.Add(1)
+				s.tasks.Put(func() { s.own(m.session) })
+				if done++; done%(takeoverBurst*s.shards) == 0 {
+					time.Sleep(takeoverPause)
+				}
+			}
+			s.pending.Add(-1)
+			return true
+		})
+	}
+	if failed > 0 {
+		s.config.Log.Warn("some sessions could not be taken over; their viewers must ask again", "sessions", failed, "error", cause)
+	}
+}
+
+// passOn gives a session on which this edge has sent nothing to its next backup, if that has a feed and room.
+func (s *Service) passOn(m Migration) bool {
+	l := m.session.lineup.Load()
+	i, ok := l.taker()
+	if !ok {
+		return false
+	}
+	m.ward.standby.Close()
+	t := transfer{Transfer{Lease: m.ward.latest, Inherited: !m.HandedOver}, m.StoppedAt}
+	t.Lease.Hold.Number, t.Lease.Lineup = l.Places[i].Hold, &l.Lineup
+	l.peers[i].room.Add(-1)
+	s.handedOver.Add(1)
+	s.tasks.Put(func() { l.peers[i].transfer(l.Places[i].Process, t) })
+	s.kick()
+	return true
+}

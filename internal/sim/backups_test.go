@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// These schedules try the protocol between edges: who wins a pact when several nodes fail, and what stalls cost.
+
+func init() {
+	schedules["migrate-any-two-fail"] = schedule{migrateAnyTwoFail, 20}
+	schedules["migrate-half-stops"] = schedule{migrateHalfStops, 20}
+	schedules["migrate-fleet-pauses"] = schedule{migrateFleetPauses, 20}
+	schedules["migrate-edge-stutters"] = schedule{migrateEdgeStutters, 10}
+}
+
+// withSpares adds an idle origin, and perhaps relays.
+func (w *world) withSpares(l *layout) {
+	l.origins, l.relays, l.senderQuery = 2, oneOf(w, 0, 2), "?origin=origin-2"
+}
+
+// migrateAnyTwoFail takes an edge away together with an origin or a relay. The edge's viewers migrate, and no others do.
+func migrateAnyTwoFail(w *world) {
+	w.startMigrating(between(w, 3, 5), w.withSpares)
+	crowd := w.seatMixed(12)
+	edge, began := w.edge(crowd[0].edgeAt(now())), now()
+	own, others := crowd.split(edge)
+	w.silence(edge)
+	w.silence(oneOf(w, slices.Concat(w.origins[:1], w.relays)...))
+	time.Sleep(6 * time.Second)
+	w.expectMigrations(own, began, 1)
+	w.expectGaps(own, began, videoGap, time.Second) // the backup may have to find another relay
+	w.expectMigrations(others, began, 0)
+	w.expectGaps(others, began, w.bystanderGap(), w.bystanderGap())
+}
+
+// bystanderGap is the longest gap for the viewers of a healthy edge while other nodes fail. One of them may be its relay.
+func (w *world) bystanderGap() time.Duration {
+	if len(w.relays) > 0 {
+		return time.Second
+	}
+	return bystanderGap
+}
+
+// migrateHalfStops takes half of each tier away. The viewers of the other half keep their sessions.
+func migrateHalfStops(w *world) {
+	w.startMigrating(between(w, 2, 8), w.withSpares)
+	stayers := w.seatMixed(16)
+	began := now()
+	for _, s := range slices.Concat(w.origins[:1], w.relays[:len(w.relays)/2], w.edges[:len(w.edges)/2]) {
+		_, stayers = stayers.split(s)
+		oneOf(w, w.kill, w.pause)(s)
+	}
+	time.Sleep(6 * time.Second)
+	w.expectMigrations(stayers, began, 0)
+	w.expectGaps(stayers, began, w.bystanderGap(), w.bystanderGap())
+	w.viewers = stayers // a stock client whose edge stopped together with its backups has no video
+}
+
+func hasMigrated(v *watcher) bool { return len(v.migrations) > 0 }
+
+// migrateFleetPauses stops every node at once, as a virtual machine's host does. That costs the pause, and no session.
+func migrateFleetPauses(w *world) {
+	w.startMigrating(between(w, 2, 4), w.withSpares)
+	crowd := w.seatMixed(12).where(isStock)
+	began, length := now(), between(w, 300*time.Millisecond, 1100*time.Millisecond)
+	for _, s := range w.servers() {
+		time.AfterFunc(length+between(w, 0, 50*time.Millisecond), w.pause(s))
+	}
+	time.Sleep(8 * time.Second)
+	w.expect(crowd, 0, "migrated", hasMigrated)
+	w.expectGaps(crowd, began, length+freeze, length+freeze)
+}
+
+// migrateEdgeStutters has a busy machine stop an edge again and again, for longer than a lease. Its backups learn to wait.
+func migrateEdgeStutters(w *world) {
+	w.startMigrating(between(w, 2, 4))
+	crowd := w.seatMixed(12).where(isStock)
+	edge, began := w.edge(crowd[0].edgeAt(now())), now()
+	for stall := 220 * time.Millisecond; now() < began+10*time.Second; stall = between(w, 100*time.Millisecond, 700*time.Millisecond) {
+		resume := w.pause(edge)
+		time.Sleep(stall)
+		resume()
+		time.Sleep(between(w, 200*time.Millisecond, time.Second))
+	}
+	time.Sleep(2 * time.Second)
+	w.expect(crowd, 0, "migrated", hasMigrated)
+	own, others := crowd.split(edge)
+	w.expectGaps(others, began, bystanderGap, bystanderGap)
+
+	began = now()
+	w.kill(edge) // which they notice as soon as ever
+	time.Sleep(4 * time.Second)
+	w.expectGaps(own, began, videoGap, audioGap)
+}
