@@ -2,6 +2,7 @@ package treesim
 
 import (
 	"bytes"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -237,6 +238,9 @@ func (e *end) travel(size int, arrive func()) {
 func (h *host) Send(id tree.LinkID, message []byte) {
 	if len(message) > wire.MaxMessage {
 		h.world.require(false, "%s sent a message of %d bytes", h.Name, len(message))
+	}
+	if *digests {
+		h.world.digest = crc32.Update(h.world.digest^uint32(h.world.now)^uint32(id), crc32.IEEETable, message)
 	}
 	far, message := h.ends[id].far, bytes.Clone(message)
 	far.far.carry(len(message)+srtpOverhead, func() {

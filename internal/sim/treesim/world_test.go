@@ -24,6 +24,7 @@ var (
 	onlySeed = flag.Uint64("seed", 0, "run this seed alone, and print what happens")
 	skip     = flag.Uint64("skip", 0, "pass over so many seeds, for fresh ones")
 	times    = flag.Int("times", 1, "run so many times the usual number of seeds")
+	digests  = flag.Bool("digests", false, "print a checksum of each run's messages, to show that a change keeps behaviour the same")
 )
 
 func TestMain(m *testing.M) {
@@ -54,6 +55,7 @@ type world struct {
 	randomElections bool      // each node draws its own, so only P1 to P3 are judged
 	splitUntil      mono.Time // until then no edge may be hearing two origins
 
+	digest  uint32 // of every message and its time, with -digests
 	failure error
 }
 
@@ -79,6 +81,9 @@ func eachSeed(t *testing.T, seeds int, scenario func(*world)) {
 				if scenario(w); w.failure != nil {
 					failures.Add(1)
 					t.Errorf("-seed %d: %v", seed, w.failure)
+				}
+				if *digests {
+					fmt.Printf("digest %s %d %08x\n", t.Name(), seed, w.digest)
 				}
 			}
 		})
