@@ -6,6 +6,10 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/host"
+	"spillway.example/spillway/internal/cascade/election"
+	"spillway.example/spillway/internal/cascade/feed"
+	"spillway.example/spillway/internal/cascade/loads"
+	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/signal"
@@ -15,26 +19,26 @@ import (
 // The vocabulary of the tree, so that users of a Node need only this package.
 type (
 	// Tier is a node's level in the tree.
-	Tier = tree.Tier
+	Tier = topology.Tier
 	// Peer is an origin or a relay that may be dialled.
-	Peer = tree.Peer
+	Peer = topology.Peer
 	// Standing is what gossip says of the node's own place in the fleet.
-	Standing = tree.Standing
+	Standing = topology.Standing
 	// Sink takes what an edge receives.
-	Sink = tree.Sink
+	Sink = feed.Sink
 	// EdgeLoad is what was last heard of one edge.
-	EdgeLoad = tree.EdgeLoad
+	EdgeLoad = loads.Edge
 	// Stats is a snapshot of a node, for operators.
 	Stats = tree.Stats
 	// StreamStats describes one carried publication.
-	StreamStats = tree.StreamStats
+	StreamStats = feed.Stats
 )
 
 // The tiers, from the top.
 const (
-	Origin = tree.Origin
-	Relay  = tree.Relay
-	Edge   = tree.Edge
+	Origin = topology.Origin
+	Relay  = topology.Relay
+	Edge   = topology.Edge
 )
 
 // Keys are the pre-shared keys of links. They have names so that the cluster secret can rotate.
@@ -52,7 +56,7 @@ type Config struct {
 	Zone  string
 	Tier  Tier
 	// Election is left zero, except by simulations.
-	Election tree.Election
+	Election election.Timing
 	// Protocol decides which version the links write. Nil will do in a fleet of this release alone.
 	Protocol *protocol.Agreement
 	// Listen is the UDP address of the node's links. Nobody dials an edge, which may leave it unset.

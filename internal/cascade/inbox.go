@@ -38,7 +38,7 @@ func (b *inbox) requestKeyframe(request keyframeRequest) {
 	}
 }
 
-func (b *inbox) deliver(now mono.Time, node *tree.Node) {
+func (b *inbox) deliver(now mono.Time, edge *tree.Edge) {
 	for _, call := range b.calls.Take() {
 		call(now)
 	}
@@ -47,6 +47,6 @@ func (b *inbox) deliver(now mono.Time, node *tree.Node) {
 	b.keyframeRequests = nil
 	b.mu.Unlock()
 	for _, request := range keyframeRequests {
-		node.RequestKeyframe(now, request.stream, request.layer)
+		edge.RequestKeyframe(now, request.stream, request.layer)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/rtc/transport"
 	"spillway.example/spillway/internal/rtc/udp"
@@ -37,7 +39,7 @@ type linkKey struct {
 }
 
 type secureLink struct {
-	id       tree.LinkID
+	id       hop.LinkID
 	key      linkKey
 	path     udp.Path
 	dialled  bool
@@ -56,18 +58,19 @@ type links struct {
 	log    *slog.Logger
 	// post has that one run a function, from any other goroutine.
 	post func(func(now mono.Time))
-	node *tree.Node
+	node tree.Node
+	leaf bool // nobody may dial it
 
-	byID     map[tree.LinkID]*secureLink
+	byID     map[hop.LinkID]*secureLink
 	byKey    map[linkKey]*secureLink
 	arriving transport.HalfOpen[*secureLink] // children's unfinished handshakes
-	lastID   tree.LinkID
+	lastID   hop.LinkID
 	header   rtp.Header // reused
 	failures rate.Sometimes
 }
 
-// Dial implements tree.Network.
-func (s *links) Dial(peer tree.Peer) tree.LinkID {
+// Dial implements hop.Network.
+func (s *links) Dial(peer topology.Peer) hop.LinkID {
 	addr, diverted := s.via[peer.Name]
 	if !diverted {
 		addr = peer.Addr
@@ -76,8 +79,8 @@ func (s *links) Dial(peer tree.Peer) tree.LinkID {
 	return s.open(mono.Now(), path, rand.Uint32(), true).id
 }
 
-// Send implements tree.Network.
-func (s *links) Send(id tree.LinkID, message []byte) {
+// Send implements hop.Network.
+func (s *links) Send(id hop.LinkID, message []byte) {
 	l := s.byID[id]
 	if l == nil || l.keys == nil {
 		return
@@ -95,8 +98,8 @@ func (s *links) Send(id tree.LinkID, message []byte) {
 	}
 }
 
-// Close implements tree.Network.
-func (s *links) Close(id tree.LinkID) {
+// Close implements hop.Network.
+func (s *links) Close(id hop.LinkID) {
 	if l := s.byID[id]; l != nil {
 		l.dtls.Close()
 		s.arriving.Leave(l)
@@ -164,7 +167,7 @@ func (s *links) receive(now mono.Time, from udp.Path, datagram []byte) {
 
 func (s *links) receiveHandshake(now mono.Time, from udp.Path, number uint32, dialled bool, record []byte) {
 	l := s.byKey[linkKey{peer: from.Peer, number: number}]
-	if l == nil && !dialled && s.node.Tier != Edge && isClientHello(record) {
+	if l == nil && !dialled && !s.leaf && isClientHello(record) {
 		l = s.open(now, from, number, false)
 		if displaced, ok := s.arriving.Enter(from.Peer.Addr(), l); ok {
 			s.Close(displaced.id)
@@ -183,7 +186,7 @@ func isClientHello(record []byte) bool {
 
 // expire abandons the handshakes that have taken too long.
 func (s *links) expire(now mono.Time) {
-	for l, ok := s.arriving.Oldest(); ok && now.Sub(l.openedAt) >= tree.DialTimeout+time.Second; l, ok = s.arriving.Oldest() {
+	for l, ok := s.arriving.Oldest(); ok && now.Sub(l.openedAt) >= hop.DialTimeout+time.Second; l, ok = s.arriving.Oldest() {
 		s.Close(l.id)
 	}
 }

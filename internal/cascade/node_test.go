@@ -15,7 +15,8 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/election"
+	"spillway.example/spillway/internal/cascade/hop"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/status"
@@ -122,7 +123,7 @@ func attend(t testing.TB, p *Publication) {
 	t.Cleanup(polling.Wait)
 	polling.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(5 * time.Millisecond) {
-			p.Poll(tree.Sending{})
+			p.Poll(election.Sending{})
 		}
 	})
 }
@@ -169,7 +170,7 @@ func TestThreeTiers(t *testing.T) {
 		s.send(100)
 		s.reaches(t, &sink)
 
-		wanted := func() uint8 { return s.Poll(tree.Sending{}).Wanted }
+		wanted := func() uint8 { return s.Poll(election.Sending{}).Wanted }
 		sendKeyframe := func(layer media.TrackID) {
 			frame := &media.Frame{Track: layer, Codec: media.H264, Position: media.Position(len(s.sent)) * 1500, Key: true, Payloads: [][]byte{{1}}}
 			s.sent = append(s.sent, frame)
@@ -217,7 +218,7 @@ func TestAColdNodeIsNotReadyByAListThatIsStillComingIn(t *testing.T) {
 			},
 		})
 		testkit.Eventually(t, patience, "the first origin answers", func() bool {
-			return slices.ContainsFunc(edge.Stats().Parents, func(l tree.LinkStats) bool { return l.State == status.Active })
+			return slices.ContainsFunc(edge.Stats().Parents, func(l hop.Stats) bool { return l.State == status.Active })
 		})
 		if edge.FedAt() != 0 || edge.Doubt(game) == nil {
 			t.Error("the edge takes one origin for the fleet")

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
@@ -12,12 +12,12 @@ import (
 // Publication is one sender's session at its origin. Its methods may be called from any goroutine.
 type Publication struct {
 	node  *Node
-	inner *tree.Publication
+	inner *election.Sender
 }
 
 // TakesSenders reports whether the origin is ready, or may be the last node alive.
 func (n *Node) TakesSenders() (takes bool) {
-	n.locked(func(now mono.Time) { takes = n.tree.TakesSenders(now) })
+	n.locked(func(now mono.Time) { takes = n.origin != nil && n.origin.TakesSenders(now) })
 	return takes
 }
 
@@ -29,9 +29,12 @@ func (n *Node) Publish(stream media.StreamID, rank signal.Rank) (*Publication, e
 
 // Resume is Publish for a sender that may have had a session before.
 func (n *Node) Resume(stream media.StreamID, rank signal.Rank, past signal.Past) (*Publication, error) {
+	if n.origin == nil {
+		return nil, signal.Refuse(signal.Unavailable, "this node is not an origin")
+	}
 	p := &Publication{node: n}
 	var err error
-	if n.locked(func(now mono.Time) { p.inner, err = n.tree.Resume(now, n.config.WallClock(), stream, rank, past) }); err != nil {
+	if n.locked(func(now mono.Time) { p.inner, err = n.origin.Publish(now, n.config.WallClock(), stream, rank, past) }); err != nil {
 		return nil, err
 	}
 	return p, nil
@@ -43,24 +46,24 @@ func (p *Publication) Name(session string) (number int64) {
 	return number
 }
 
-// Approach reports whether the sender's handshake must wait, as tree.Publication.Approach does.
+// Approach reports whether the sender's handshake must wait, as election.Sender.Approach does.
 func (p *Publication) Approach() (waits bool) {
 	p.node.locked(func(now mono.Time) { waits = p.inner.Approach(now) })
 	p.node.socket.Wake()
 	return waits
 }
 
-// Deliver takes the sender's next frame, as tree.Publication.Deliver does. The frame is the publication's from then on.
+// Deliver takes the sender's next frame, as election.Sender.Deliver does. The frame is the publication's from then on.
 func (p *Publication) Deliver(frame *media.Frame, captured mono.Time) {
 	p.node.locked(func(now mono.Time) { p.inner.Deliver(now, p.node.config.WallClock(), frame, captured) })
 	p.node.socket.Wake()
 }
 
 // Poll says what the origin must do about the sender. Call it every few milliseconds.
-func (p *Publication) Poll(sending tree.Sending) (orders tree.Orders) {
+func (p *Publication) Poll(sending election.Sending) (orders election.Orders) {
 	var news bool
 	p.node.locked(func(now mono.Time) {
-		orders, news = p.inner.Poll(now, p.node.config.WallClock(), sending), p.node.tree.HasNews()
+		orders, news = p.inner.Poll(now, p.node.config.WallClock(), sending), p.node.origin.HasNews()
 	})
 	if news {
 		p.node.socket.Wake()

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
@@ -39,7 +39,7 @@ type agedLoad struct {
 // loadSource tells a front door of the edges' loads.
 type loadSource interface {
 	// Edges returns the edges lately heard of, emptiest first.
-	Edges() []tree.EdgeLoad
+	Edges() []cascade.EdgeLoad
 	// Ready reports whether the source reaches an origin, and FedAt when it last did.
 	Ready() bool
 	FedAt() mono.Time
@@ -54,7 +54,7 @@ func (n *Node) loads() loadSource {
 
 // remoteLoads is the loadSource of a node that has no place in the tree.
 type remoteLoads struct {
-	edges   atomic.Pointer[[]tree.EdgeLoad]
+	edges   atomic.Pointer[[]cascade.EdgeLoad]
 	heardAt atomic.Int64
 }
 
@@ -62,7 +62,7 @@ func (r *remoteLoads) FedAt() mono.Time { return mono.Time(r.heardAt.Load()) }
 
 func (r *remoteLoads) Ready() bool { return mono.Now().Sub(r.FedAt()) < remoteLoadLife }
 
-func (r *remoteLoads) Edges() []tree.EdgeLoad {
+func (r *remoteLoads) Edges() []cascade.EdgeLoad {
 	if !r.Ready() {
 		return nil
 	}
@@ -70,9 +70,9 @@ func (r *remoteLoads) Edges() []tree.EdgeLoad {
 }
 
 func (r *remoteLoads) store(askedAt mono.Time, loads []agedLoad) {
-	edges := make([]tree.EdgeLoad, len(loads))
+	edges := make([]cascade.EdgeLoad, len(loads))
 	for i, load := range loads {
-		edges[i] = tree.EdgeLoad{Name: load.Name, Zone: load.Zone, Load: load.Load, At: askedAt.Add(-load.Age)}
+		edges[i] = cascade.EdgeLoad{Name: load.Name, Zone: load.Zone, Load: load.Load, At: askedAt.Add(-load.Age)}
 	}
 	r.edges.Store(&edges)
 	r.heardAt.Store(int64(askedAt))

@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/health"
+	"spillway.example/spillway/internal/cascade/hop"
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge"
@@ -35,7 +36,7 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	// Even if it is full, which would keep the viewer from every door; and though it may still have a last picture.
 	here := func(wanted signal.Subscription) bool { return !e.node.lowest().Beyond(id(wanted.Stream)) }
 	if !slices.ContainsFunc(request.Streams, here) && e.node.state() == status.Ready {
-		return signal.Grant{}, tree.ErrSplit
+		return signal.Grant{}, health.ErrSplit
 	}
 	grant, err := e.Edge.Watch(request)
 	if err == nil {
@@ -82,13 +83,13 @@ func (n *Node) unjoined() bool {
 func (n *Node) dialled() bool {
 	own := len(n.trees) - 1
 	children := n.trees[0].Stats().Children
-	return len(children) > own || slices.ContainsFunc(children, func(c tree.LinkStats) bool { return c.Name != "" && c.Name != n.plan.Name })
+	return len(children) > own || slices.ContainsFunc(children, func(c hop.Stats) bool { return c.Name != "" && c.Name != n.plan.Name })
 }
 
 // doubt returns a *signal.Refusal if the stream may be live though the edge has nothing of it, and otherwise nil.
 func (n *Node) doubt(id media.StreamID) error {
 	if n.unjoined() {
-		return tree.Unjoined(id)
+		return health.Unjoined(id)
 	}
 	if name, hidden := n.fleet.HiddenOrigin(); hidden {
 		return signal.Refuse(signal.Unavailable, "the edge has never had word from origin %s, which may have %s", name, id.Stream)

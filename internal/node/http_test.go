@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"spillway.example/spillway/internal/base/testkit"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
@@ -221,12 +221,12 @@ func TestAStreamIsListedOnlyOnceItCanBeWatched(t *testing.T) {
 		publication := testkit.Must(n.trees[0].Publish(game, signal.Rank{}))
 		defer publication.End()
 		publication.Deliver(&media.Frame{Codec: media.H264}, 0) // a delta, which no viewer can start at
-		publication.Poll(tree.Sending{})
+		publication.Poll(election.Sending{})
 		if c.expect(c.offer(n, "/whep/cup/game"), 409, signal.NotLive); listed() {
 			t.Error("it is listed before its first keyframe")
 		}
 		publication.Deliver(&media.Frame{Codec: media.H264, Key: true, Position: 3000, Payloads: [][]byte{{0x65, 0x88}}}, 0)
-		c.eventually("it is listed", func() bool { publication.Poll(tree.Sending{}); return listed() })
+		c.eventually("it is listed", func() bool { publication.Poll(election.Sending{}); return listed() })
 		c.expect(c.offer(n, "/whep/cup/game"), 201, "")
 
 		// A cold edge is not sent a group this long and large, so it has the stream without a keyframe.
@@ -240,7 +240,7 @@ func TestAStreamIsListedOnlyOnceItCanBeWatched(t *testing.T) {
 			return c.expect(c.offer(n, "/whep/cup/game?edge=cold"), 201, "").header.Get("Spillway-Edge")
 		}
 		c.eventually("the cold edge has heard of it", func() bool {
-			publication.Poll(tree.Sending{})
+			publication.Poll(election.Sending{})
 			return len(n.lowest().Streams()) == 1 && n.edge.Publication(game) != nil
 		})
 		if listed() {
@@ -250,7 +250,7 @@ func TestAStreamIsListedOnlyOnceItCanBeWatched(t *testing.T) {
 			t.Errorf("a viewer was seated on %q, which has no keyframe", edge)
 		}
 		publication.Deliver(&media.Frame{Codec: media.H264, Key: true, Position: position + 3000, Payloads: [][]byte{{0x65, 0x88}}}, 0)
-		c.eventually("the cold edge lists it", func() bool { publication.Poll(tree.Sending{}); return listed() })
+		c.eventually("the cold edge lists it", func() bool { publication.Poll(election.Sending{}); return listed() })
 		if edge := servedBy(); edge != "cold" {
 			t.Errorf("the cold edge lists it, and a viewer was seated on %q", edge)
 		}

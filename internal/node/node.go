@@ -15,7 +15,7 @@ import (
 
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/frontdoor"
@@ -76,7 +76,7 @@ type Machine struct {
 	// DroppedLogLines, if set, counts the lines for which the log had no room.
 	DroppedLogLines func() uint64
 	// Election is left zero, except by simulations.
-	Election tree.Election
+	Election election.Timing
 	// Protocol is left zero, except by simulations of other releases.
 	Protocol protocol.Range
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/hop"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/ops/status"
@@ -29,7 +29,7 @@ func (n *Node) watchRivals() error {
 		return nil
 	}
 	feedsCall.Handle(n.calls, func(context.Context, struct{}) (bool, error) {
-		fed := func(child tree.LinkStats) bool { return child.State == status.Active }
+		fed := func(child hop.Stats) bool { return child.State == status.Active }
 		return !n.drain.begun.Load() && n.trees[0].TakesSenders() && slices.ContainsFunc(n.trees[0].Stats().Children, fed), nil
 	})
 	ctx, cancel := context.WithCancel(context.Background())

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/assemble"
@@ -122,10 +122,10 @@ type h264Settings interface {
 // diagnoseUplink warns of a sender that is too late to take over. Frames that are withheld break its chain,
 // and then only its reports show that the next would be as old.
 func (s *sender) diagnoseUplink(now mono.Time) []Warning {
-	if s.orders.State == signal.OnAir || now >= s.behindUntil && s.timeline.Queue() <= tree.LongestLag {
+	if s.orders.State == signal.OnAir || now >= s.behindUntil && s.timeline.Queue() <= election.LongestLag {
 		return nil
 	}
-	return []Warning{{Behind, fmt.Sprintf("its media comes over %v late, so it cannot take over in time; lower its bitrate or mend its uplink, and restart it", tree.LongestLag)}}
+	return []Warning{{Behind, fmt.Sprintf("its media comes over %v late, so it cannot take over in time; lower its bitrate or mend its uplink, and restart it", election.LongestLag)}}
 }
 
 func (s *sender) diagnose(now mono.Time, t *upTrack) (warnings []Warning) {

@@ -16,7 +16,7 @@ import (
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/internal/origin/permit"
@@ -26,7 +26,7 @@ import (
 
 // MaxSenders is the most sessions at one origin, those still connecting included. It is twice
 // the cascade's limit on streams, so that a restarted encoder can replace its own dead session.
-const MaxSenders = 2 * tree.MaxPublications
+const MaxSenders = 2 * election.MaxSenders
 
 // Config is what an origin needs.
 type Config struct {

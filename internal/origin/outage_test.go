@@ -8,7 +8,7 @@ import (
 	"github.com/pion/rtp"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
@@ -17,10 +17,10 @@ import (
 type dated struct {
 	*rig
 	oldest time.Duration // of the pictures, when they left the origin
-	told   tree.Sending
+	told   election.Sending
 }
 
-func (d *dated) Poll(s tree.Sending) tree.Orders {
+func (d *dated) Poll(s election.Sending) election.Orders {
 	d.told = s
 	return d.rig.Poll(s)
 }
@@ -63,7 +63,7 @@ func TestAStaleFrameIsDatedTrulyAndBeginsNoPublication(t *testing.T) {
 		}
 		if state == signal.OnAir {
 			d.wantComplete(0)
-		} else if d.oldest > tree.LongestLag {
+		} else if d.oldest > election.LongestLag {
 			t.Errorf("%s: a picture that was %v old could have gone on air", state, d.oldest)
 		}
 	}
@@ -102,7 +102,7 @@ func TestFramesOverAPathThatHasBecomeSlowerForGoodKeepTheirAge(t *testing.T) {
 		delay := slower
 		run := d.slowPath(&delay)
 		run(time.Minute)
-		if late := slower > tree.LongestLag; d.told.Behind || d.told.Late != late {
+		if late := slower > election.LongestLag; d.told.Behind || d.told.Late != late {
 			t.Errorf("%v slower: it is said to be behind: %t, and late: %t", slower, d.told.Behind, d.told.Late)
 		}
 		d.sender.publication, delay = d.rig, 0 // the backlog comes at once, with the report that ends it

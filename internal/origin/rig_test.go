@@ -16,7 +16,7 @@ import (
 	"github.com/pion/rtp"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/codec"
@@ -330,8 +330,8 @@ func (r *rig) Deliver(f *media.Frame, captured mono.Time) {
 	r.positions[instant] = f.Position
 }
 
-func (r *rig) Poll(tree.Sending) tree.Orders {
-	return tree.Orders{State: cmp.Or(r.state, signal.OnAir), Wanted: r.wanted, MayAsk: r.now >= r.askFrom, Shared: r.shared, End: r.end}
+func (r *rig) Poll(election.Sending) election.Orders {
+	return election.Orders{State: cmp.Or(r.state, signal.OnAir), Wanted: r.wanted, MayAsk: r.now >= r.askFrom, Shared: r.shared, End: r.end}
 }
 
 func (r *rig) read(_ media.TrackID, reading *h264.Reading, _ int) {

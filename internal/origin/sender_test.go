@@ -10,7 +10,7 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/origin/keyframe"
 	"spillway.example/spillway/internal/rtc/offer"
@@ -283,8 +283,8 @@ func TestReasonsToClose(t *testing.T) {
 	eachSlicing(t, func(t *testing.T, newRig rigMaker) {
 		r := newRig(t, 720)
 		r.run(time.Second)
-		r.end = tree.ErrSuperseded
-		if r.run(tickEvery); !errors.Is(r.closed, tree.ErrSuperseded) {
+		r.end = election.ErrSuperseded
+		if r.run(tickEvery); !errors.Is(r.closed, election.ErrSuperseded) {
 			t.Errorf("superseded: closed with %v", r.closed)
 		}
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/host"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/node"
 	"spillway.example/spillway/internal/ops/launch"
@@ -118,7 +118,7 @@ func (w *world) boot(s *server) {
 	s.machine, s.down, s.counted = w.network.Add(s.addr, path, costs), false, simnet.Usage{}
 	machine := node.Machine{Host: host.Host{Simulated: s.machine}, Gossip: must(s.machine.Gossip(gossipPort))}
 	if w.randomElections {
-		machine.Election = tree.RandomElection(w.random)
+		machine.Election = election.RandomTiming(w.random)
 	}
 	s.logLevel = new(slog.LevelVar)
 	s.node = must(machine.Start(config, w.ring, w.newLog(s.logLevel)))

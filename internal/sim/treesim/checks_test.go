@@ -118,10 +118,10 @@ func (w *world) addViewers() {
 func (h *host) serving() bool { return h.running() && h.world.now.Sub(h.node.FedAt()) < edgePatience }
 
 func (h *host) serves(stream media.StreamID) bool {
-	if !h.serving() || h.node.Side(h.world.now).Misses(stream) {
+	if !h.serving() || h.asEdge().Side(h.world.now).Misses(stream) {
 		return false
 	}
-	since, lacked := h.node.Lacks(h.world.now)[stream]
+	since, lacked := h.asEdge().Lacks(h.world.now)[stream]
 	return !lacked || h.world.now.Sub(since) < edgePatience
 }
 
@@ -162,7 +162,7 @@ func (v *viewer) watch() {
 		v.decode(w, "a viewer on "+v.edge.Name, frame, stamp)
 	}
 	if layer := v.cursor.KeyframeRequest(w.now); layer != nil {
-		v.edge.do(func() { v.edge.node.RequestKeyframe(w.now, v.stream, layer.Slot()) })
+		v.edge.do(func() { v.edge.asEdge().RequestKeyframe(w.now, v.stream, layer.Slot()) })
 	}
 }
 
@@ -206,7 +206,7 @@ func (w *world) requireFed(limit time.Duration) {
 			if w.now.Sub(edge.node.FedAt()) > limit {
 				w.require(false, "%s has been unfed for over %v", edge.Name, limit)
 			}
-			for stream, since := range edge.node.Lacks(w.now) {
+			for stream, since := range edge.asEdge().Lacks(w.now) {
 				w.require(w.now.Sub(since) <= limit, "%s has lacked %s for over %v", edge.Name, stream, limit)
 			}
 		}

@@ -38,7 +38,7 @@ func (w *world) withDeafBidder() (onAir, bidder *sender) {
 // requireAskedForAMover asks for a keyframe as a mover's edge does. Of its 5 s, a mover has spent one by then.
 func (w *world) requireAskedForAMover(s *sender) {
 	began, edge := w.now, pick(w, w.edges)
-	edge.do(func() { edge.node.RequestKeyframe(w.now, s.stream, 0) })
+	edge.do(func() { edge.asEdge().RequestKeyframe(w.now, s.stream, 0) })
 	for waited := 0; waited < 80 && s.askedAt < began; waited++ {
 		w.run(50 * time.Millisecond)
 	}
@@ -70,7 +70,7 @@ func TestRequestsOfViewersKeepNoSenderOffTheAir(t *testing.T) {
 		older, newer := w.inTurn(browser, pairings[0][1], pairings[0][0])
 		newer.encoder, newer.dialAt = new(encoder), 0
 		w.every(500*time.Millisecond+w.upTo(5*time.Second), func() {
-			w.edges[0].do(func() { w.edges[0].node.RequestKeyframe(w.now, older.stream, 0) })
+			w.edges[0].do(func() { w.edges[0].asEdge().RequestKeyframe(w.now, older.stream, 0) })
 		})
 		w.run(steady + 14*time.Second) // a turn that it gives up, 8 s of waiting at most, and a whole turn
 		w.requireStates(newer)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -82,7 +82,7 @@ func TestOriginThatStartsBehindACutSendsItsSenderAway(t *testing.T) {
 // strand restarts an origin where it reaches only a new edge, without which it would put nothing on air. It returns
 // what ends that edge, which by then must have had pictures at positions ahead of every other edge's.
 func (w *world) strand(origin *host) (end func()) {
-	witness := &host{world: w, Peer: tree.Peer{Name: "witness", Tier: tree.Edge}}
+	witness := &host{world: w, Peer: topology.Peer{Name: "witness", Tier: topology.Edge}}
 	w.impairAll(origin, link.Settings{Cut: link.Both})
 	w.impairAll(witness, link.Settings{Cut: link.Both})
 	w.impair(witness, origin, link.Settings{})

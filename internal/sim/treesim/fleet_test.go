@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/downstream"
+	"spillway.example/spillway/internal/cascade/loads"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -21,7 +22,7 @@ func TestKeyframeStormIsMerged(t *testing.T) {
 		for _, edge := range w.edges {
 			w.every(10*time.Millisecond, func() {
 				if w.now < stormUntil {
-					edge.do(func() { edge.node.RequestKeyframe(w.now, s.stream, 1) })
+					edge.do(func() { edge.asEdge().RequestKeyframe(w.now, s.stream, 1) })
 				}
 			})
 		}
@@ -38,7 +39,7 @@ func TestWantLapses(t *testing.T) {
 	eachSeed(t, 2, func(w *world) {
 		w.playing(small, thin)
 		s, edge := w.senders[0], w.edges[0]
-		edge.do(func() { edge.node.RequestKeyframe(w.now, s.stream, 2) })
+		edge.do(func() { edge.asEdge().RequestKeyframe(w.now, s.stream, 2) })
 		w.run(20 * time.Millisecond)
 		w.require(s.session.publication.Wanted(w.now) == 1<<2, "the want did not go up at once")
 		w.run(7 * time.Second)
@@ -104,11 +105,11 @@ func TestLargeTree(t *testing.T) {
 func TestFullParentSendsChildrenDownTheList(t *testing.T) {
 	testkit.Slow(t)
 	eachSeed(t, 1, func(w *world) {
-		w.build(shape{origins: 1, relays: 2, edges: tree.MaxChildren + 100})
+		w.build(shape{origins: 1, relays: 2, edges: downstream.MaxChildren + 100})
 		w.run(4 * time.Second)
 		for _, relay := range w.relays {
 			stats := relay.node.Stats(w.now)
-			w.require(len(stats.Children) <= tree.MaxChildren+5 && stats.Refusals > 0, "%s has %d children", relay.Name, len(stats.Children))
+			w.require(len(stats.Children) <= downstream.MaxChildren+5 && stats.Refusals > 0, "%s has %d children", relay.Name, len(stats.Children))
 		}
 		for _, edge := range w.edges {
 			w.require(edge.node.Ready(w.now), "%s is not ready", edge.Name)
@@ -153,7 +154,7 @@ func TestEveryDoorFindsTheLastFreeSeats(t *testing.T) {
 					edge.load = signal.Load{Seats: 5000, Viewers: 5000}
 				}
 				w.run(3 * time.Second)
-				free := func(e tree.EdgeLoad) bool { return e.Viewers < e.Seats }
+				free := func(e loads.Edge) bool { return e.Viewers < e.Seats }
 				for _, h := range w.hosts {
 					edges := h.node.Edges()
 					w.require(len(edges) > 1 && !slices.ContainsFunc(edges, free), "%s cannot tell that the fleet is full", h.Name)

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/election"
+	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/signal"
@@ -27,7 +30,7 @@ const (
 
 // host is a machine that runs one node. It is that node's network.
 type host struct {
-	tree.Peer
+	topology.Peer
 	world  *world
 	skew   time.Duration // of its wall clock
 	load   signal.Load
@@ -35,10 +38,10 @@ type host struct {
 	twin   *host       // the other role in its process, if there is one
 	doubts []*host     // those that its gossip has lost
 
-	node    *tree.Node // nil while it is down
-	sink    *sink      // an edge's
+	node    tree.Node // nil while it is down
+	sink    *sink     // an edge's
 	permits *permit.Peer
-	ends    map[tree.LinkID]*end
+	ends    map[hop.LinkID]*end
 	paused  bool
 	backlog []func()
 	tickAt  mono.Time
@@ -49,7 +52,7 @@ type path struct{ up, down link.Model }
 
 // end is one node's end of a link.
 type end struct {
-	id   tree.LinkID
+	id   hop.LinkID
 	host *host
 	out  *link.Model
 	far  *end
@@ -68,15 +71,15 @@ func (w *world) path(child, parent *host) *path {
 func (h *host) start() {
 	w := h.world
 	h.kill()
-	h.ends, h.sink = map[tree.LinkID]*end{}, newSink(h)
-	var election tree.Election
+	h.ends, h.sink = map[hop.LinkID]*end{}, newSink(h)
+	var timing election.Timing
 	if w.randomElections {
-		election = tree.RandomElection(w.random)
-		w.log(h.Name).Info("drawn", "election", election)
+		timing = election.RandomTiming(w.random)
+		w.log(h.Name).Info("drawn", "election", timing)
 	}
 	node := tree.New(tree.Config{
-		Election: election,
-		Name:     h.Name, Zone: h.Zone, Tier: h.Tier, Network: h, Sink: h.sink,
+		Election: timing,
+		Self:     h.Peer, Network: h, Sink: h.sink,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Log: w.log(h.Name),
 	})
 	h.node = node
@@ -95,7 +98,7 @@ func (h *host) start() {
 }
 
 // view returns what membership tells this node.
-func (h *host) view() []tree.Peer {
+func (h *host) view() []topology.Peer {
 	peers := slices.Clone(h.world.listed)
 	for i := range peers {
 		peers[i].Absent = slices.Contains(h.doubts, h.world.hostByName[peers[i].Name])
@@ -114,6 +117,9 @@ func (h *host) process() []*host {
 	}
 	return []*host{h, h.twin}
 }
+
+func (h *host) asEdge() *tree.Edge     { return h.node.(*tree.Edge) }
+func (h *host) asOrigin() *tree.Origin { return h.node.(*tree.Origin) }
 
 func (h *host) running() bool { return h.node != nil && !h.paused }
 
@@ -139,7 +145,9 @@ func (h *host) do(input func()) {
 }
 
 func (h *host) tick() {
-	h.node.SetLoad(h.load)
+	if h.Tier == topology.Edge {
+		h.asEdge().SetLoad(h.load)
+	}
 	next := h.node.Tick(h.world.now)
 	if next >= h.tickAt {
 		return
@@ -169,9 +177,9 @@ func (h *host) parentIn(state status.LinkState) *host {
 	return nil
 }
 
-func (h *host) counters() tree.Counters { return h.node.Stats(h.world.now).Counters }
+func (h *host) counters() hop.Counters { return h.node.Stats(h.world.now).Counters }
 
-func (h *host) Dial(peer tree.Peer) tree.LinkID {
+func (h *host) Dial(peer topology.Peer) hop.LinkID {
 	w := h.world
 	parent := w.hostByName[peer.Name]
 	p := w.path(h, parent)
@@ -235,7 +243,7 @@ func (e *end) travel(size int, arrive func()) {
 	}
 }
 
-func (h *host) Send(id tree.LinkID, message []byte) {
+func (h *host) Send(id hop.LinkID, message []byte) {
 	if len(message) > wire.MaxMessage {
 		h.world.require(false, "%s sent a message of %d bytes", h.Name, len(message))
 	}
@@ -250,4 +258,4 @@ func (h *host) Send(id tree.LinkID, message []byte) {
 	})
 }
 
-func (h *host) Close(id tree.LinkID) { delete(h.ends, id) }
+func (h *host) Close(id hop.LinkID) { delete(h.ends, id) }

@@ -55,7 +55,7 @@ func TestAStandbyThatLosesPicturesWhileItWaitsToBeAskedTakesOverInTime(t *testin
 // loseKeyframe has a primary ask in a split, while its standby loses all for a time.
 func (w *world) loseKeyframe(lasts time.Duration) {
 	primary, standby := w.beforeSplit(browser)
-	ask := func() { w.edges[0].do(func() { w.edges[0].node.RequestKeyframe(w.now, primary.stream, 0) }) }
+	ask := func() { w.edges[0].do(func() { w.edges[0].asEdge().RequestKeyframe(w.now, primary.stream, 0) }) }
 	ask()
 	w.run(3*time.Second + w.upTo(time.Second))
 	w.cutApart(primary, standby)

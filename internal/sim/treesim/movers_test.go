@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/origin/keyframe"
@@ -79,7 +79,7 @@ func (w *world) tryHandOver(v *viewer, next *host) {
 // delayingFault makes an edge fall behind the others, and leaves the timeline as it is.
 func (w *world) delayingFault() (heal func()) {
 	h := pick(w, w.hosts)
-	if h.Tier == tree.Origin {
+	if h.Tier == topology.Origin {
 		h = pick(w, w.edges)
 	}
 	switch w.random.IntN(6) {

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/lab/link"
 )
@@ -45,13 +46,13 @@ func (w *world) requirePictures(d, limit time.Duration) {
 
 // denies reports whether an edge would say that the stream is not live.
 func (h *host) denies(stream media.StreamID) bool {
-	return h.serves(stream) && h.sink.Publication(stream) == nil && h.node.Doubt(h.world.now, stream) == nil
+	return h.serves(stream) && h.sink.Publication(stream) == nil && h.asEdge().Doubt(h.world.now, stream) == nil
 }
 
 // replace restarts a host under another name or role, at the same address. Gossip gives the old one up.
-func (w *world) replace(h *host, name string, tier tree.Tier) {
+func (w *world) replace(h *host, name string, tier topology.Tier) {
 	w.log("fault").Info("replace", "node", h.Name, "by", name, "tier", tier)
-	w.listed = slices.DeleteFunc(w.listed, func(p tree.Peer) bool { return p.Name == h.Name })
+	w.listed = slices.DeleteFunc(w.listed, func(p topology.Peer) bool { return p.Name == h.Name })
 	h.Name, h.Tier, w.hostByName[name] = name, tier, h
 	w.listed = append(w.listed, h.Peer)
 	for _, role := range h.process() {
@@ -227,10 +228,10 @@ func TestAnEdgeThatGossipGivesUpSoonAfterAnOriginIsASignOfASplit(t *testing.T) {
 		w.edges[1].kill()
 		w.run(6 * time.Second)
 		w.require(edge.denies(stream), "the loads were sign enough")
-		edge.node.SetStanding(tree.Standing{LostEdges: []string{w.edges[1].Name}})
+		edge.node.SetStanding(topology.Standing{LostEdges: []string{w.edges[1].Name}})
 		w.run(time.Second)
 		w.require(!edge.denies(stream), "it speaks for the other side")
-		edge.node.RuleOut(w.now, w.origins[0].Name)
+		edge.asEdge().RuleOut(w.now, w.origins[0].Name)
 		w.run(time.Second)
 		w.require(edge.denies(stream), "it waits for an origin that has stopped")
 	})
@@ -243,9 +244,9 @@ func TestASplitEndsOnceItsEdgesAreKnownToHaveStopped(t *testing.T) {
 		edge.doubts = w.origins[:1]
 		var refusing []string
 		w.every(100*time.Millisecond, func() {
-			for _, name := range edge.node.Parted() {
+			for _, name := range edge.asEdge().Parted() {
 				if slices.Contains(refusing, name) {
-					edge.node.RuleOut(w.now, name)
+					edge.asEdge().RuleOut(w.now, name)
 				}
 			}
 		})
@@ -306,7 +307,7 @@ func TestTheLossOfAnOriginOrOfEdgesAloneIsNoSignOfASplit(t *testing.T) {
 				}
 				w.every(50*time.Millisecond, func() {
 					for _, edge := range w.edges[1:] {
-						w.require(edge.node.Side(w.now) == nil, "%s takes the fleet to be split", edge.Name)
+						w.require(edge.asEdge().Side(w.now) == nil, "%s takes the fleet to be split", edge.Name)
 					}
 				})
 				first.kill()
@@ -436,11 +437,11 @@ func TestAnEdgeThatLacksAnOriginCallsNoStreamNotLive(t *testing.T) {
 func TestAnOriginAtARelaysAddressIsNotTakenForIt(t *testing.T) {
 	eachSeed(t, 4, func(w *world) {
 		w.playing(shape{origins: 2, relays: 1, edges: 2})
-		w.replace(w.relays[0], []string{"relay-0", "origin-2"}[w.seed%2], tree.Origin)
+		w.replace(w.relays[0], []string{"relay-0", "origin-2"}[w.seed%2], topology.Origin)
 		w.run(recovery)
 		for _, edge := range w.edges {
 			links := edge.node.Stats(w.now).Parents
-			links = slices.DeleteFunc(links, func(l tree.LinkStats) bool { return l.RTT == 0 })
+			links = slices.DeleteFunc(links, func(l hop.Stats) bool { return l.RTT == 0 })
 			w.require(len(links) == 3, "%s is linked to %+v", edge.Name, links)
 		}
 		w.sendAt(w.origins[0], thin)
@@ -454,7 +455,7 @@ func TestTheSurvivorOfTwoCarriesOnUnderANewName(t *testing.T) {
 		w.build(shape{origins: 2, edges: 2})
 		w.combine()
 		w.run(3 * time.Second)
-		w.replace(w.origins[1], "successor", tree.Origin)
+		w.replace(w.origins[1], "successor", topology.Origin)
 		w.sendAt(w.origins[1], thin)
 		w.run(recovery)
 		children := w.origins[1].node.Stats(w.now).Children
@@ -491,8 +492,8 @@ func TestRandomPartialFaults(t *testing.T) {
 				a, b := pick(w, w.hosts), pick(w, w.hosts)
 				switch {
 				case slices.Contains(whole.process(), a) || slices.Contains(whole.process(), b):
-				case a.Tier == tree.Relay && w.random.IntN(3) == 0:
-					w.replace(a, pick(w, []string{a.Name, fmt.Sprint("successor-", i)}), pick(w, []tree.Tier{tree.Origin, tree.Relay}))
+				case a.Tier == topology.Relay && w.random.IntN(3) == 0:
+					w.replace(a, pick(w, []string{a.Name, fmt.Sprint("successor-", i)}), pick(w, []topology.Tier{topology.Origin, topology.Relay}))
 				default:
 					settings := link.Settings{Cut: pick(w, []link.Direction{link.Up, link.Down, link.Both})}
 					w.log("fault").Info("cut", "between", a.Name, "and", b.Name, "direction", settings.Cut)

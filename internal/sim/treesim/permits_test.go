@@ -25,7 +25,7 @@ func (w *world) requireKeyframes(edge *host) {
 	stream := w.senders[0].stream
 	for range 8 {
 		began := w.now
-		edge.do(func() { edge.node.RequestKeyframe(w.now, stream, 0) })
+		edge.do(func() { edge.asEdge().RequestKeyframe(w.now, stream, 0) })
 		before := edge.sink.tracks(stream)[0].key
 		for w.failure == nil && edge.sink.tracks(stream)[0].key == before {
 			w.require(w.now.Sub(began) < 3*time.Second, "%s got no keyframe in 3 s", edge.Name)
@@ -51,7 +51,7 @@ func TestTheMajoritysSideOfASplitGetsItsKeyframesInTime(t *testing.T) {
 		for _, s := range connections {
 			s.stock, s.trip = true, w.upTo(60*time.Millisecond)
 		}
-		w.every(100*time.Millisecond, func() { w.edges[1].do(func() { w.edges[1].node.RequestKeyframe(w.now, connections[0].stream, 0) }) })
+		w.every(100*time.Millisecond, func() { w.edges[1].do(func() { w.edges[1].asEdge().RequestKeyframe(w.now, connections[0].stream, 0) }) })
 		w.run(9*time.Second + w.upTo(3*time.Second))
 		w.awaitReceipt(connections[minority])
 		cut()

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -235,7 +235,7 @@ func (w *world) stray(s *sender) (heal func()) {
 func (w *world) partition() (heal func()) {
 	var sides [2][]*host
 	for _, h := range w.hosts {
-		if h.twin != nil && h.Tier == tree.Edge {
+		if h.twin != nil && h.Tier == topology.Edge {
 			continue
 		}
 		side := w.random.IntN(2)

@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/status"
@@ -15,11 +16,11 @@ import (
 func (h *host) askRivals() {
 	w := h.world
 	feeds := func(other *host) bool {
-		fed := func(child tree.LinkStats) bool { return child.State == status.Active }
+		fed := func(child hop.Stats) bool { return child.State == status.Active }
 		return other != h && other.running() && slices.ContainsFunc(other.node.Stats(w.now).Children, fed)
 	}
-	if h.Tier == tree.Origin {
-		h.node.SetStanding(tree.Standing{Unrivalled: h.node.Unheard() && !slices.ContainsFunc(w.origins, feeds)})
+	if h.Tier == topology.Origin {
+		h.node.SetStanding(topology.Standing{Unrivalled: h.asOrigin().Unheard() && !slices.ContainsFunc(w.origins, feeds)})
 	}
 }
 
@@ -70,7 +71,7 @@ func TestADrainedEdgeKeepsNoSenderOnAir(t *testing.T) {
 		}
 		w.run(10 * time.Second)
 		drained.load.Closed, w.edges = true, w.edges[1:]
-		drained.node.SetStanding(tree.Standing{Drained: true})
+		drained.node.SetStanding(topology.Standing{Drained: true})
 		w.run(time.Second)
 		for _, other := range slices.Concat(w.relays, w.edges) {
 			w.sever(other, home, severed)
@@ -86,7 +87,7 @@ func TestASenderThatKeepsReconnectingKeepsNoOtherAtAnOriginThatHasLostItsOnlyEdg
 		w.impairAll(s.prefer, severed)
 		var refusal error
 		w.every(2*time.Second+w.upTo(3*time.Second), func() {
-			_, refusal = s.prefer.node.Publish(w.now, media.StreamID{Broadcast: "cup", Stream: "impatient"}, plain)
+			_, refusal = s.prefer.asOrigin().Publish(w.now, time.Time{}, media.StreamID{Broadcast: "cup", Stream: "impatient"}, plain, signal.Past{})
 		})
 		w.run(12 * time.Second)
 		w.require(s.refusal != nil, "it is kept, unseen")

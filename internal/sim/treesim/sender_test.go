@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
@@ -115,8 +116,8 @@ type encoder struct {
 // session is an origin's side of a sender.
 type session struct {
 	origin      *host
-	node        *tree.Node
-	publication *tree.Publication
+	node        tree.Node
+	publication *election.Sender
 	gate        keyframe.Gate
 	asker       *permit.Asker
 	down        wayDown
@@ -149,11 +150,11 @@ func (s *sender) addStandby(origin *host, priority int, sameEncoder bool) *sende
 	return standby
 }
 
-func (c *session) poll(s *sender) (orders tree.Orders) {
+func (c *session) poll(s *sender) (orders election.Orders) {
 	takes := !s.deaf || s.feigns
 	c.origin.do(func() {
-		sending := tree.SendingOf(s.world.now, &c.gate, takes)
-		sending.Late = s.delay > tree.LongestLag
+		sending := election.SendingOf(s.world.now, &c.gate, takes)
+		sending.Late = s.delay > election.LongestLag
 		orders = c.publication.Poll(s.world.now, c.origin.wallClock(), sending)
 	})
 	c.state = orders.State
@@ -200,7 +201,7 @@ func (s *sender) attend() {
 	}
 }
 
-func (s *sender) askForKeyframes(c *session, orders tree.Orders) {
+func (s *sender) askForKeyframes(c *session, orders election.Orders) {
 	now := s.world.now
 	c.gate.OffAir = orders.State != signal.OnAir
 	due := c.gate.Due(now, keyframe.Layers(orders.Wanted)|^c.chained)
@@ -239,7 +240,7 @@ func (s *sender) publish() {
 		return
 	}
 	past := s.past()
-	if p, err := origin.node.Resume(w.now, origin.wallClock(), s.stream, s.offeredRank(), past); err == nil {
+	if p, err := origin.asOrigin().Publish(w.now, origin.wallClock(), s.stream, s.offeredRank(), past); err == nil {
 		if number := p.Name(fmt.Sprint(w.posted)); s.first.Session == "" && !s.stock {
 			s.first = signal.Past{Session: fmt.Sprint(w.posted), Number: number}
 		}

@@ -74,7 +74,7 @@ func (w *world) breakSender(s *sender, kind int) (mend func()) {
 func (w *world) askAlways() {
 	w.every(100*time.Millisecond, func() {
 		if edge := pick(w, w.edges); edge.running() {
-			edge.do(func() { edge.node.RequestKeyframe(w.now, w.senders[0].stream, 0) })
+			edge.do(func() { edge.asEdge().RequestKeyframe(w.now, w.senders[0].stream, 0) })
 		}
 	})
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/catalog"
 )
 
 // Origins hear of each other's streams only through their children, so senders that come together may all be admitted at first.
@@ -15,7 +15,7 @@ func TestSendersPastTheFleetsLimitAreToldSo(t *testing.T) {
 	eachSeed(t, 1, func(w *world) {
 		w.build(shape{origins: 5, edges: 2})
 		w.run(time.Second)
-		for i := range tree.MaxStreams + 6 {
+		for i := range catalog.MaxStreams + 6 {
 			w.addSender(encoding{interval: time.Second, keyInterval: time.Second, layers: 1, chunks: 1, chunkSize: truthSize}).prefer = w.origins[i%5]
 		}
 		w.run(8 * time.Second)
@@ -30,6 +30,6 @@ func TestSendersPastTheFleetsLimitAreToldSo(t *testing.T) {
 				w.require(edge.sink.Publication(s.stream) != nil, "%s is accepted, and %s does not carry it", s.stream, edge.Name)
 			}
 		}
-		w.require(carried == tree.MaxStreams, "%d streams are carried", carried)
+		w.require(carried == catalog.MaxStreams, "%d streams are carried", carried)
 	})
 }

@@ -382,7 +382,7 @@ func (w *world) split(e encoding) {
 	for i, edge := range w.edges {
 		w.every(100*time.Millisecond, func() {
 			if w.random.IntN(10) == 0 {
-				edge.do(func() { edge.node.RequestKeyframe(w.now, connections[i].stream, 0) })
+				edge.do(func() { edge.asEdge().RequestKeyframe(w.now, connections[i].stream, 0) })
 			}
 		})
 	}
@@ -417,7 +417,7 @@ func TestASplitFleetKeepsClearOfTheRequestThatPutsAStandbyOnAir(t *testing.T) {
 		e := browser
 		e.slow = w.upTo(pick(w, []time.Duration{300 * time.Millisecond, 2 * time.Second}))
 		primary, standby := w.beforeSplit(e)
-		ask := func() { w.edges[0].do(func() { w.edges[0].node.RequestKeyframe(w.now, primary.stream, 0) }) }
+		ask := func() { w.edges[0].do(func() { w.edges[0].asEdge().RequestKeyframe(w.now, primary.stream, 0) }) }
 		ask()
 		w.run(3*time.Second + w.upTo(time.Second))
 		w.cutApart(primary, standby)

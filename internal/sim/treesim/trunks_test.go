@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/downstream"
+	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -23,14 +25,14 @@ func (w *world) childrenOf(parent *host, among []*host) []*host {
 	}
 	links := parent.node.Stats(w.now).Children
 	return slices.DeleteFunc(slices.Clone(among), func(h *host) bool {
-		return !h.running() || !slices.ContainsFunc(links, func(l tree.LinkStats) bool { return l.Name == h.Name })
+		return !h.running() || !slices.ContainsFunc(links, func(l hop.Stats) bool { return l.Name == h.Name })
 	})
 }
 
 // trunkInUse returns a trunk that feeds a branch.
 func (w *world) trunkInUse() *host {
 	for {
-		if feeder := pick(w, w.relays).feeder(); feeder.Tier == tree.Relay {
+		if feeder := pick(w, w.relays).feeder(); feeder.Tier == topology.Relay {
 			return feeder
 		}
 	}
@@ -74,8 +76,8 @@ func TestWhichRelaysAreTrunks(t *testing.T) {
 				w.requireOriginsFeed(want, 0)
 				for _, relay := range w.relays {
 					feeder := relay.feeder()
-					direct := feeder.Tier == tree.Origin
-					w.require(direct || feeder.Zone == relay.Zone && feeder.feeder().Tier == tree.Origin, "%s feeds from %s", relay.Name, feeder.Name)
+					direct := feeder.Tier == topology.Origin
+					w.require(direct || feeder.Zone == relay.Zone && feeder.feeder().Tier == topology.Origin, "%s feeds from %s", relay.Name, feeder.Name)
 				}
 			})
 		})
@@ -167,14 +169,14 @@ func TestOriginFailsAboveBranches(t *testing.T) {
 
 func TestOriginsFeedFewEdgesWhileRelaysLive(t *testing.T) {
 	eachRoundTrip(t, 1, func(w *world, roundTrip time.Duration) {
-		w.playing(shape{origins: 2, relays: 3, edges: 3 * tree.MaxStrays}, thin)
+		w.playing(shape{origins: 2, relays: 3, edges: 3 * downstream.MaxStrays}, thin)
 		for _, edge := range w.edges {
 			for _, relay := range w.relays {
 				w.impair(edge, relay, link.Settings{Cut: link.Both})
 			}
 		}
 		w.run(4 * time.Second)
-		w.requireOriginsFeed(len(w.relays), tree.MaxStrays)
+		w.requireOriginsFeed(len(w.relays), downstream.MaxStrays)
 		for _, relay := range w.relays {
 			relay.kill()
 		}
@@ -187,7 +189,7 @@ func TestOriginsFeedFewEdgesWhileRelaysLive(t *testing.T) {
 func TestAnEdgeThatOneOriginFeedsIsTakenByTheOther(t *testing.T) {
 	eachSeed(t, 3, func(w *world) {
 		w.delay = zoned
-		w.playing(shape{origins: 2, relays: 3, edges: 3 * tree.MaxStrays, zones: 3}, thin)
+		w.playing(shape{origins: 2, relays: 3, edges: 3 * downstream.MaxStrays, zones: 3}, thin)
 		for _, edge := range w.edges {
 			for _, relay := range w.relays {
 				w.impair(edge, relay, link.Settings{Cut: link.Both})
@@ -200,7 +202,7 @@ func TestAnEdgeThatOneOriginFeedsIsTakenByTheOther(t *testing.T) {
 		}
 		w.run(2 * time.Second)
 		served = w.childrenOf(w.senders[0].session.origin, w.edges)
-		w.require(len(served) <= len(w.origins)*tree.MaxStrays, "the origin feeds %d edges", len(served))
+		w.require(len(served) <= len(w.origins)*downstream.MaxStrays, "the origin feeds %d edges", len(served))
 	})
 }
 
@@ -216,7 +218,7 @@ func (w *world) loseRelays(edges int) {
 
 func TestOriginsTakeMoreEdgesOneByOne(t *testing.T) {
 	eachSeed(t, 2, func(w *world) {
-		w.loseRelays(3 * tree.MaxStrays)
+		w.loseRelays(3 * downstream.MaxStrays)
 		w.run(7 * time.Second)
 		served := len(w.childrenOf(w.senders[0].session.origin, w.edges))
 		w.require(served < len(w.edges), "all %d edges came in at once", served)
@@ -231,7 +233,7 @@ func (w *world) charge(share *float64) (origin *host) {
 	origin = w.senders[0].session.origin
 	w.every(poll, func() {
 		fed := len(w.childrenOf(origin, w.hosts))
-		origin.node.NoteWork(time.Duration(min(float64(fed)**share, 1)*float64(poll)), poll)
+		origin.asOrigin().NoteWork(time.Duration(min(float64(fed)**share, 1)*float64(poll)), poll)
 	})
 	return origin
 }
@@ -263,7 +265,7 @@ func TestACrowdOfEdgesThatLoseEveryRelayIsFed(t *testing.T) {
 		for range 20 {
 			w.run(time.Second)
 			served := len(w.childrenOf(origin, w.hosts))
-			w.require(served >= tree.MaxStrays && served <= 21, "it feeds %d children, where 25 take all its time", served)
+			w.require(served >= downstream.MaxStrays && served <= 21, "it feeds %d children, where 25 take all its time", served)
 		}
 	})
 }
@@ -271,7 +273,7 @@ func TestACrowdOfEdgesThatLoseEveryRelayIsFed(t *testing.T) {
 func TestEveryRelayDies(t *testing.T) {
 	testkit.Slow(t)
 	eachRoundTrip(t, 2, func(w *world, _ time.Duration) {
-		w.playing(shape{origins: 2, relays: 3, edges: 3 * tree.MaxStrays}, lively)
+		w.playing(shape{origins: 2, relays: 3, edges: 3 * downstream.MaxStrays}, lively)
 		for _, relay := range w.relays {
 			relay.kill()
 		}

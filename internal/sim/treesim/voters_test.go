@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/ops/launch"
 	"spillway.example/spillway/internal/origin/permit"
 )
@@ -23,7 +23,7 @@ func (w *world) voters() []*host {
 func (h *host) startVoting() {
 	w, node := h.world, h.node
 	list := permit.List{Size: len(w.electorate), Self: slices.Index(w.electorate, h)}
-	if list.Self < 0 && h.Tier != tree.Origin {
+	if list.Self < 0 && h.Tier != topology.Origin {
 		return
 	}
 	h.permits = permit.NewPeer(caller{h}, rand.New(rand.NewPCG(w.random.Uint64(), 0)))

@@ -16,7 +16,8 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
-	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -47,10 +48,10 @@ type world struct {
 	hostByName             map[string]*host
 	senders                []*sender
 	viewers                []*viewer
-	listed                 []tree.Peer // what membership says
+	listed                 []topology.Peer // what membership says
 	paths                  map[[2]*host]*path
 	delay                  func(a, b *host) time.Duration
-	lastLink               tree.LinkID
+	lastLink               hop.LinkID
 
 	randomElections bool      // each node draws its own, so only P1 to P3 are judged
 	splitUntil      mono.Time // until then no edge may be hearing two origins
@@ -105,18 +106,18 @@ func everywhere(roundTrip time.Duration) func(a, b *host) time.Duration {
 
 // build starts a fleet, each node at a moment of its own.
 func (w *world) build(s shape) {
-	tier := func(tier tree.Tier, count int) (hosts []*host) {
+	tier := func(tier topology.Tier, count int) (hosts []*host) {
 		for i := range count {
-			h := &host{world: w, Peer: tree.Peer{Name: fmt.Sprint(tier, "-", i), Zone: fmt.Sprint("zone-", i%max(s.zones, 1)), Tier: tier}}
+			h := &host{world: w, Peer: topology.Peer{Name: fmt.Sprint(tier, "-", i), Zone: fmt.Sprint("zone-", i%max(s.zones, 1)), Tier: tier}}
 			hosts, w.hosts, w.hostByName[h.Name] = append(hosts, h), append(w.hosts, h), h
-			if tier != tree.Edge {
+			if tier != topology.Edge {
 				w.listed = append(w.listed, h.Peer)
 			}
 			w.after(w.upTo(100*time.Millisecond), h.start)
 		}
 		return hosts
 	}
-	w.origins, w.relays, w.edges = tier(tree.Origin, s.origins), tier(tree.Relay, s.relays), tier(tree.Edge, s.edges)
+	w.origins, w.relays, w.edges = tier(topology.Origin, s.origins), tier(topology.Relay, s.relays), tier(topology.Edge, s.edges)
 	w.electorate = w.voters()
 }
 
@@ -225,7 +226,7 @@ func (w *world) impairAll(h *host, settings link.Settings) {
 
 // mayBranch reports whether both are relays, in a fleet with so many that one may feed from the other.
 func (w *world) mayBranch(child, parent *host) bool {
-	return len(w.relays) > trunks && child.Tier == tree.Relay && parent.Tier == tree.Relay
+	return len(w.relays) > trunks && child.Tier == topology.Relay && parent.Tier == topology.Relay
 }
 
 type event struct {

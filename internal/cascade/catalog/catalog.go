@@ -1,0 +1,174 @@
+// Package catalog is a node's memory of streams: for each, the highest epoch and position that it has heard of.
+//
+// Records outlast publications, and children repeat them to their parents. So an origin, even one that has just
+// restarted, begins the next publication above all that viewers have seen.
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/media"
+)
+
+const (
+	// MaxStreams is the most live streams in a fleet.
+	MaxStreams = 256
+	// MaxRecords is the most streams that a node remembers. The longest idle is forgotten first.
+	MaxRecords = 4 * MaxStreams
+	// repeatFor is how long a changed record goes up in every report, in case some are lost.
+	repeatFor = time.Second
+	// recordsPerRound is how many other records go up in a report, each in its turn.
+	recordsPerRound = 8
+	// claimLife is how long word of a waiting sender counts. It outlasts a few lost beats.
+	claimLife = 500 * time.Millisecond
+)
+
+// Record is what a node knows of a stream.
+type Record struct {
+	Stream media.StreamID
+
+	// The most that was heard from anyone.
+	Epoch      wire.Epoch
+	Cutoff     int64 // as of that epoch, senders numbered below it have been replaced
+	Position   media.Position
+	PositionAt mono.Time // when that position was live
+
+	Carried   Span      // the last publication that this node carried
+	ClaimedAt mono.Time // when the node last heard of a sender that is waiting to go on air
+
+	changedAt mono.Time // when the parents last had to be told
+	slot      int       // its row in every Table
+	pins      int
+}
+
+// Span is a publication's place in the order of epochs, and in real time.
+type Span struct {
+	Epoch     wire.Epoch
+	StartedAt mono.Time
+	FrameAt   mono.Time // when its origin had its newest frame
+}
+
+// Hear merges what another node knew at sentAt.
+func (r *Record) Hear(now, sentAt mono.Time, heard *wire.Heard) {
+	if cmp.Or(heard.Epoch.Compare(r.Epoch), cmp.Compare(heard.Cutoff, r.Cutoff)) > 0 {
+		r.Epoch, r.Cutoff, r.changedAt = heard.Epoch, heard.Cutoff, now
+	}
+	r.Reach(sentAt.Add(-heard.Age), heard.Position)
+}
+
+// HearOffer is Hear for a publication that a parent offers. If that is out of date, the parents are told.
+func (r *Record) HearOffer(now, sentAt mono.Time, offered *wire.Heard) {
+	if r.Hear(now, sentAt, offered); r.Overtakes(offered.Epoch, offered.Position) {
+		r.changedAt = now
+	}
+}
+
+// Reach notes a position that seems to have been live at the given time. The message may have waited in a socket through
+// a pause, so the position is dated no later than the timeline can have got there. A sender may run a sixteenth slow.
+func (r *Record) Reach(at mono.Time, position media.Position) {
+	if position <= r.Position {
+		return
+	}
+	gained := position - r.Position
+	if longest := gained + gained/16; r.Position > 0 && longest < media.Ticks(at.Sub(r.PositionAt)) {
+		at = r.PositionAt.Add(longest.Duration())
+	}
+	r.Position, r.PositionAt = position, at
+}
+
+// Overtakes reports whether a publication is out of date: a higher epoch exists,
+// or viewers have been shown a position so far ahead that they would wait too long for this one.
+func (r *Record) Overtakes(epoch wire.Epoch, position media.Position) bool {
+	return r.Epoch.Compare(epoch) > 0 || r.Position > position+media.Second
+}
+
+// Awaited reports whether a sender is waiting to continue the stream.
+func (r *Record) Awaited(now mono.Time) bool { return now.Sub(r.ClaimedAt) < claimLife }
+
+// Pin keeps the record from being forgotten, until a matching Unpin.
+func (r *Record) Pin() { r.pins++ }
+
+// Unpin undoes one Pin.
+func (r *Record) Unpin() { r.pins-- }
+
+// Catalog holds a node's records. Its zero value is empty.
+type Catalog struct {
+	// NewsForChildren is set when a beat must go out at once, and NewsForOrigins when a report must. Whoever sends those clears them.
+	NewsForChildren, NewsForOrigins bool
+
+	records  []*Record // a slice, so that a simulated run repeats exactly
+	byStream map[media.StreamID]*Record
+	turn     int
+}
+
+// Records returns every record, oldest first. The caller must not change the slice.
+func (c *Catalog) Records() []*Record { return c.records }
+
+// Find returns the stream's record, or nil.
+func (c *Catalog) Find(stream media.StreamID) *Record { return c.byStream[stream] }
+
+// Of returns the stream's record, which may be new.
+func (c *Catalog) Of(stream media.StreamID) *Record {
+	if r := c.byStream[stream]; r != nil {
+		return r
+	}
+	r := &Record{Stream: stream, slot: len(c.records)}
+	switch len(c.records) {
+	case 0:
+		c.byStream = map[media.StreamID]*Record{}
+	case MaxRecords:
+		r.slot = c.forgetOne()
+	}
+	c.records, c.byStream[stream] = append(c.records, r), r
+	return r
+}
+
+func (c *Catalog) forgetOne() (slot int) {
+	usedAt := func(r *Record) mono.Time {
+		if r.pins > 0 {
+			return mono.Never
+		}
+		return r.PositionAt
+	}
+	idlest := slices.MinFunc(c.records, func(a, b *Record) int { return cmp.Compare(usedAt(a), usedAt(b)) })
+	c.records = slices.DeleteFunc(c.records, func(r *Record) bool { return r == idlest })
+	delete(c.byStream, idlest.Stream)
+	return idlest.slot
+}
+
+// Heard lists the records for a report: those that have lately changed, and those whose turn it is.
+func (c *Catalog) Heard(now mono.Time) (heard []wire.Heard) {
+	for i := range c.records {
+		r := c.records[(c.turn+i)%len(c.records)]
+		if i < recordsPerRound || now.Sub(r.changedAt) < repeatFor {
+			heard = append(heard, wire.Heard{Stream: r.Stream, Epoch: r.Epoch, Cutoff: r.Cutoff, Position: r.Position, Age: now.Sub(r.PositionAt)})
+		}
+	}
+	return heard
+}
+
+// NextRound gives other records their turn.
+func (c *Catalog) NextRound() { c.turn = (c.turn + recordsPerRound) % max(len(c.records), 1) }
+
+// Table holds one part's own state for each record, and forgets it with the record. Its zero value is empty.
+type Table[T any] struct{ rows []row[T] }
+
+type row[T any] struct {
+	record *Record
+	value  *T
+}
+
+// Of returns the state for a record, which starts as the zero T.
+func (t *Table[T]) Of(r *Record) *T {
+	for len(t.rows) <= r.slot {
+		t.rows = append(t.rows, row[T]{})
+	}
+	if t.rows[r.slot].record != r {
+		t.rows[r.slot] = row[T]{r, new(T)}
+	}
+	return t.rows[r.slot].value
+}

@@ -1,0 +1,307 @@
+// Package downstream is the side of an origin or a relay that faces its children.
+//
+// A parent keeps almost nothing for each child. It pushes new chunks, says in every beat what its logs hold, and answers
+// requests. Repairing a loss, resuming at another parent and seeding a cold node are then all the same thing: the child asks
+// for what it lacks. admission.go decides which children to take, and uplink.go how many the parent's own link can feed.
+package downstream
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/feed"
+	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/cascade/loads"
+	"spillway.example/spillway/internal/cascade/topology"
+	"spillway.example/spillway/internal/cascade/wire"
+)
+
+const (
+	// childSilence is how long a child may go unheard and still count as in touch. One report may be lost.
+	childSilence = 250 * time.Millisecond
+	// childTimeout is the silence after which a child is dropped. It will have dialled again by then.
+	childTimeout = hop.LinkTimeout + hop.ReportTimeout
+)
+
+// Owner is what Children needs from the rest of its node.
+type Owner interface {
+	// TakeReport takes the contents of a child's report.
+	TakeReport(now, sentAt mono.Time, report *wire.Report)
+	// ChildLeft says that a child which was in touch has said goodbye, or is drained.
+	ChildLeft()
+	// FillBeat adds what is the same for every child, apart from the offers.
+	FillBeat(now mono.Time, beat *wire.Beat)
+}
+
+// child is a parent's side of one link.
+type child struct {
+	link    hop.LinkID
+	greeted bool // its Hello has been accepted
+	name    string
+	zone    string
+	tier    topology.Tier
+	own     bool      // it is in this process
+	unfedAt mono.Time // until it is greeted: when it connected, or last said that it is unfed
+
+	// What its latest report said.
+	heardAt mono.Time
+	clock   mono.Time // its own
+	rtt     time.Duration
+	trunk   bool
+	active  bool // it asks to be fed
+	drained bool
+	deaf    bool // it no longer hears this node
+
+	full       bool      // the uplink has no seat for it
+	unseatedAt mono.Time // when it was last not fed
+	flow       flow
+	beatDue    bool
+	repairs    uint64
+	request    *wire.Request // its latest
+	requestAt  mono.Time
+}
+
+// fed reports whether the child is sent new chunks.
+func (c *child) fed() bool { return c.active && !c.full }
+
+// inTouch reports whether the child and its parent hear each other.
+func (c *child) inTouch(now mono.Time) bool {
+	return c.greeted && !c.deaf && !c.drained && now.Sub(c.heardAt) < childSilence
+}
+
+// repeats reports whether a request is only a copy of the last, and notes it if not.
+func (c *child) repeats(now mono.Time, request *wire.Request) bool {
+	if now.Sub(c.requestAt) < hop.ReorderWait && request.Publication == c.request.Publication && slices.Equal(request.Ranges, c.request.Ranges) {
+		return true
+	}
+	c.request, c.requestAt = request, now
+	return false
+}
+
+// Children is all the children of one node.
+type Children struct {
+	self     topology.Peer
+	owner    Owner
+	port     *hop.Port
+	feeds    *feed.Set
+	edges    *loads.Table
+	log      *slog.Logger
+	warnings rate.Sometimes // paces the log, and nothing else
+
+	all    []*child // in order of precedence, which is the order of sending
+	byLink map[hop.LinkID]*child
+	strays strayQueue
+	uplink uplink
+}
+
+// New returns the children of a node that has none yet.
+func New(self topology.Peer, owner Owner, port *hop.Port, feeds *feed.Set, edges *loads.Table, log *slog.Logger) *Children {
+	return &Children{
+		self: self, owner: owner, port: port, feeds: feeds, edges: edges, log: log,
+		warnings: rate.Sometimes{First: 8, Interval: 10 * time.Second}, byLink: map[hop.LinkID]*child{},
+	}
+}
+
+// Accept takes a link that a child has dialled.
+func (d *Children) Accept(now mono.Time, link hop.LinkID) {
+	c := &child{link: link, heardAt: now, unfedAt: now, flow: flow{leastRTT: hop.MaxRTT}}
+	d.all, d.byLink[link] = append(d.all, c), c
+}
+
+// Close says goodbye to every child.
+func (d *Children) Close() {
+	for len(d.all) > 0 {
+		d.dismiss(d.all[0], "")
+	}
+}
+
+func (d *Children) dismiss(c *child, refusal string) {
+	d.port.Write(c.link, &wire.Goodbye{Refusal: refusal})
+	d.port.Close(c.link)
+	d.unlist(c)
+	delete(d.byLink, c.link)
+}
+
+func (d *Children) unlist(c *child) {
+	d.all = slices.DeleteFunc(d.all, func(other *child) bool { return other == c })
+}
+
+// Receive takes a message, if its link leads to a child.
+func (d *Children) Receive(now mono.Time, link hop.LinkID, message wire.Message) {
+	c := d.byLink[link]
+	if c == nil {
+		return
+	}
+	switch message := message.(type) {
+	case *wire.Hello:
+		d.takeHello(now, c, message)
+	case *wire.Report:
+		d.takeReport(now, c, message)
+	case *wire.Request:
+		d.takeRequest(now, c, message)
+	case *wire.Goodbye:
+		if c.inTouch(now) {
+			d.owner.ChildLeft()
+		}
+		d.dismiss(c, "")
+	default:
+		d.port.Counters.Malformed++
+	}
+}
+
+func (d *Children) takeReport(now mono.Time, c *child, report *wire.Report) {
+	if !c.greeted || report.Clock < c.clock {
+		return
+	}
+	if report.Drained && c.inTouch(now) {
+		d.owner.ChildLeft()
+	}
+	c.heardAt, c.clock, c.rtt = now, report.Clock, report.RTT
+	c.trunk, c.drained, c.deaf, c.flow.streams = report.Trunk, report.Drained, report.Deaf, report.Streams
+	c.flow.sample(report)
+	if report.Active != c.active {
+		c.active, c.beatDue = report.Active, c.beatDue || report.Active
+		d.seatLast(c)
+	}
+	sentAt := now.Add(-c.rtt / 2)
+	for i := range report.Heard {
+		d.feeds.Catalog.Of(report.Heard[i].Stream).Hear(now, sentAt, &report.Heard[i])
+	}
+	d.owner.TakeReport(now, sentAt, report)
+	for _, request := range report.KeyframeRequests {
+		d.port.Counters.KeyframeRequests++
+		d.feeds.TakeKeyframeRequest(now, request)
+	}
+	d.edges.Merge(sentAt, report.Loads, true)
+}
+
+// takeRequest answers from the log. A request never goes further up: what is not here yet is being fetched anyway, and will be pushed.
+func (d *Children) takeRequest(now mono.Time, c *child, request *wire.Request) {
+	f := d.feeds.ByID(request.Publication)
+	if f == nil || !c.greeted || c.full || c.repeats(now, request) {
+		return
+	}
+	cost, burst, credit := d.repairTerms(now, c)
+	spentTo := &d.uplink.repairsSpentTo
+	*spentTo = max(*spentTo, now.Add(-burst))
+	for _, r := range request.Ranges {
+		for _, entry := range f.Between(r.From, r.To) {
+			if *spentTo >= now.Add(credit) {
+				return
+			}
+			*spentTo = spentTo.Add(cost)
+			d.port.Counters.RepairsSent++
+			c.repairs++
+			c.flow.sent++
+			d.port.Send(c.link, entry.Chunk.Encoded())
+		}
+	}
+}
+
+// Send sends the new chunks and the beats that are due. On a beat, active children get one, and on a round all do.
+func (d *Children) Send(now mono.Time, beat, round bool) {
+	// Chunks go first, so that the beat counts them. But a child drops those of a publication that has yet to be announced.
+	if !d.feeds.Catalog.NewsForChildren {
+		d.push()
+	}
+	d.sendBeats(now, beat, round)
+	d.push()
+}
+
+// push sends the newly released chunks, child by child, so that each gets them in few sends.
+// A queue that overflows drops the end of a burst, which is for the children that matter least.
+func (d *Children) push() {
+	for _, f := range d.feeds.All() {
+		fresh := f.TakeUnpushed()
+		if len(fresh) == 0 {
+			continue
+		}
+		d.uplink.pushed += len(fresh)
+		for _, c := range d.all {
+			if !c.fed() {
+				continue
+			}
+			for _, entry := range fresh {
+				d.port.Send(c.link, entry.Chunk.Encoded())
+			}
+			c.flow.sent += int64(len(fresh))
+			d.port.Counters.ChunksSent += uint64(len(fresh))
+		}
+	}
+}
+
+// sendBeats also drops the children that have fallen silent.
+func (d *Children) sendBeats(now mono.Time, beat, round bool) {
+	var common *wire.Beat
+	for _, c := range slices.Backward(d.all) {
+		if now.Sub(c.heardAt) > childTimeout {
+			d.dismiss(c, "")
+			continue
+		}
+		if due := round || beat && c.active || c.beatDue || d.feeds.Catalog.NewsForChildren; !due || !c.greeted {
+			continue
+		}
+		if common == nil {
+			common = &wire.Beat{Publications: len(d.feeds.All())}
+			d.owner.FillBeat(now, common)
+			for _, f := range d.feeds.All() {
+				common.Offers = append(common.Offers, f.Offer(now))
+			}
+		}
+		message := *common
+		message.Echo, message.Held, message.Full, message.Sent = c.clock, now.Sub(c.heardAt), c.full, c.flow.sent
+		if c.active && round || c.beatDue {
+			message.Loads = d.edges.ForChildren(now, c.zone)
+		}
+		// The first beat must have the served streams, or an edge would count as fed by an idle origin until it heard of them.
+		if c.active && !round && !c.beatDue {
+			message.Served = nil
+		}
+		c.beatDue = false
+		d.port.Write(c.link, &message)
+	}
+	d.feeds.Catalog.NewsForChildren = false
+}
+
+func (d *Children) count(passes func(*child) bool) (n int) {
+	for _, c := range d.all {
+		if passes(c) {
+			n++
+		}
+	}
+	return n
+}
+
+// InTouch returns how many children in other processes are in touch, and whether there is one in this process.
+func (d *Children) InTouch(now mono.Time) (others int, hasOwn bool) {
+	return d.count(func(c *child) bool { return c.inTouch(now) && !c.own }), d.count(func(c *child) bool { return c.own }) > 0
+}
+
+// AnyServes reports whether so many streams reach viewers through one of the fed children.
+func (d *Children) AnyServes(now mono.Time, streams int) bool {
+	return slices.ContainsFunc(d.all, func(c *child) bool { return c.fed() && c.inTouch(now) && c.flow.streams >= streams })
+}
+
+// RoundTrips returns the shortest and the longest round trip to a child that is in touch.
+func (d *Children) RoundTrips(now mono.Time) (nearest, farthest time.Duration) {
+	nearest = hop.MaxRTT
+	for _, c := range d.all {
+		if c.inTouch(now) {
+			nearest, farthest = min(nearest, c.rtt), max(farthest, c.rtt)
+		}
+	}
+	return nearest, farthest
+}
+
+// Stats describes the links.
+func (d *Children) Stats(now mono.Time) (stats []hop.Stats) {
+	for _, c := range d.all {
+		state := hop.State(c.greeted, now.Sub(c.heardAt) < hop.ReportTimeout, c.fed() && !c.drained)
+		stats = append(stats, hop.Stats{Name: c.name, State: state, RTT: c.rtt, Repairs: c.repairs})
+	}
+	return stats
+}

@@ -1,0 +1,236 @@
+package election
+
+import (
+	"cmp"
+	"hash/fnv"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/catalog"
+	"spillway.example/spillway/internal/cascade/feed"
+	"spillway.example/spillway/internal/cascade/splice"
+	"spillway.example/spillway/internal/cascade/trail"
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
+)
+
+const (
+	// MaxSenders is the most senders that one origin takes.
+	MaxSenders = 64
+	// reportLife is how long a child's word counts that frames are coming, or that it knows what is on air. One report may be lost.
+	reportLife = 250 * time.Millisecond
+	// carriedLife is how long its word counts that it carries a stream. Several reports may be lost.
+	carriedLife = 500 * time.Millisecond
+)
+
+var errTooManyStreams = signal.Refuse(signal.Full, "the fleet has its limit of %d live streams", catalog.MaxStreams)
+
+// Surroundings is what Senders needs to know of its origin's children.
+type Surroundings interface {
+	// RoundTrips returns the shortest and the longest round trip to a child that is in touch.
+	RoundTrips(now mono.Time) (nearest, farthest time.Duration)
+	// Unheard reports whether no child may be hearing the origin.
+	Unheard() bool
+	// Outdone reports whether that has lasted so long that senders should be sent to another origin.
+	Outdone(now mono.Time) bool
+}
+
+// Senders is an origin's part in elections: all its senders, and what its children say of each stream.
+type Senders struct {
+	name   string // the origin's
+	around Surroundings
+	feeds  *feed.Set
+	timing Timing
+	random *rand.Rand
+	log    *slog.Logger
+
+	all      []*Sender
+	contests catalog.Table[contest]
+	warnings rate.Sometimes // paces the log, and nothing else
+
+	informedAt, informedSince mono.Time // the latest report from a child that knows what is on air, and the first of an unbroken run
+	tickedAt, wokeAt          mono.Time // the origin's latest tick, and the latest after a pause
+}
+
+// contest is what an origin knows of one stream. All but its own senders comes from its children.
+type contest struct {
+	splice.Tail
+	senders    []*Sender
+	sampleLife time.Duration
+
+	deliveringAt mono.Time      // when a child last said that frames are coming
+	delivered    bool           // one has ever said so of the tail's sender
+	stoppedAt    media.Position // the highest after which a child has had no frame for a lease
+	starvedAt    mono.Time      // when a child last said that frames are sent and do not arrive
+}
+
+func (c *contest) carried(now mono.Time) bool { return now.Sub(c.CarriedAt) < carriedLife }
+
+// delivering reports whether frames are known to be coming. If not, that may only be for want of reports.
+func (c *contest) delivering(now mono.Time) bool { return now.Sub(c.deliveringAt) < reportLife }
+
+// advance notes how far a publication has got, and reports whether its epoch is the highest so far.
+func (c *contest) advance(now, sentAt mono.Time, said *wire.OnAir) (latest bool) {
+	lastSender := c.Source.Sender
+	order := c.Update(now, sentAt, said, c.sampleLife)
+	if order > 0 {
+		c.stoppedAt, c.delivered = 0, c.delivered && said.Sender == lastSender
+	}
+	return order >= 0
+}
+
+// hear takes what a child says of the stream.
+func (c *contest) hear(now, sentAt mono.Time, said *wire.OnAir) {
+	if c.sampleLife = trail.RepeatWindow; len(c.senders) > 0 {
+		c.sampleLife = signal.MaxTrail
+	}
+	if said.Carried {
+		c.CarriedAt = now
+	}
+	if !c.advance(now, sentAt, said) {
+		return
+	}
+	// A far child is slow to learn that frames have stopped. It counts only if it has had more than one that knows.
+	if said.Carried && !said.Delivering && !said.Starved {
+		c.stoppedAt = max(c.stoppedAt, said.Position)
+	}
+	if said.Delivering && said.Position > c.stoppedAt {
+		c.deliveringAt, c.delivered = now, true
+	}
+	if said.Starved && !c.delivering(now) {
+		c.starvedAt = now
+	}
+}
+
+// NewSenders returns the senders of the named origin, which has none yet. The zero Timing means the default.
+func NewSenders(name string, around Surroundings, feeds *feed.Set, timing Timing, random *rand.Rand, log *slog.Logger) *Senders {
+	return &Senders{
+		name: name, around: around, feeds: feeds, timing: cmp.Or(timing, defaultTiming), random: random, log: log,
+		warnings: rate.Sometimes{First: 8, Interval: 10 * time.Second},
+	}
+}
+
+// Len returns how many senders there are.
+func (o *Senders) Len() int { return len(o.all) }
+
+// Add takes a sender's offer. Nothing changes for viewers until it goes on air. The error is a *signal.Refusal.
+func (o *Senders) Add(now mono.Time, wall time.Time, stream media.StreamID, rank signal.Rank, past signal.Past) (*Sender, error) {
+	r := o.feeds.Catalog.Find(stream)
+	if len(o.all) >= MaxSenders && (r == nil || o.feeds.Of(r) == nil && len(o.contests.Of(r).senders) == 0) {
+		return nil, signal.Refuse(signal.Full, "this origin has its limit of %d senders", MaxSenders)
+	}
+	if live, _ := o.countStreams(now); live >= catalog.MaxStreams && (r == nil || !o.live(now, r)) {
+		o.warnings.Do(func() { o.log.Warn("refused a sender", "stream", stream, "reason", errTooManyStreams.Detail) })
+		return nil, errTooManyStreams
+	}
+	r = o.feeds.Catalog.Of(stream)
+	s := &Sender{origin: o, record: r, contest: o.contests.Of(r), session: o.newID(), rank: rank, resumed: past.Session != ""}
+	source := splice.Source{Source: wire.Source{Sender: s.session, Priority: rank.Priority, Trail: rank.Trail}, SenderAt: now.Add(-past.Age), SessionAt: now}
+	if s.resumed {
+		source.Sender = senderID(past.Session)
+	}
+	source.Number = number(source, s.contest.Source, r.Cutoff, past, wall)
+	s.candidate = splice.NewCandidate(source, r, &s.contest.Tail)
+	// A sender that resumes by age alone gets a slightly different number each time, which may fall below its own cutoff.
+	s.standing.heedsCutoff = past.Number != 0 || !s.resumed && source.Number < r.Cutoff
+	if s.outranked(now) {
+		return nil, s.refusal()
+	} else if s.wasReplaced() {
+		return nil, errReplaced
+	}
+	r.Pin()
+	o.all, s.contest.senders = append(o.all, s), append(s.contest.senders, s)
+	return s, nil
+}
+
+func (o *Senders) newID() wire.PublicationID {
+	return 1 + wire.PublicationID(o.random.Int64N(wire.MaxPublicationID-1))
+}
+
+// senderID returns the id that all of a sender's sessions share.
+func senderID(firstSession string) wire.PublicationID {
+	hash := fnv.New64a()
+	hash.Write([]byte(firstSession))
+	return 1 + wire.PublicationID(hash.Sum64()%(wire.MaxPublicationID-1))
+}
+
+// NoteTick says that the origin is running, after a pause of the given length or none.
+func (o *Senders) NoteTick(now mono.Time, pause time.Duration) {
+	if o.tickedAt = now; pause > 0 {
+		o.wokeAt = now
+		for _, s := range o.all {
+			s.longestPause = max(s.longestPause, pause)
+		}
+	}
+}
+
+// TakeReport takes what a child's arbiter says.
+func (o *Senders) TakeReport(now, sentAt mono.Time, report *wire.Report) {
+	if report.Fed {
+		if now.Sub(o.informedAt) > carriedLife {
+			o.informedSince = now
+		}
+		o.informedAt = now
+	}
+	for i := range report.OnAir {
+		said := &report.OnAir[i]
+		c := o.contests.Of(o.feeds.Catalog.Of(said.Stream))
+		c.hear(now, sentAt, said)
+		for _, s := range c.senders {
+			if s.Airing() && said.Bid.Against == s.airing.feed.ID {
+				s.giveWay(now, said.Bid)
+			}
+			if !report.Deaf {
+				s.hear(now, sentAt, said)
+			}
+		}
+	}
+}
+
+// informed reports whether a child is telling the origin what is on air.
+func (o *Senders) informed(now mono.Time) bool { return now.Sub(o.informedAt) < reportLife }
+
+// Claims lists for the children the senders that are waiting, with their bids.
+func (o *Senders) Claims(now mono.Time) (list []wire.Claim) {
+	for _, s := range o.all {
+		if claim, waits := s.claim(now); waits {
+			list = append(list, claim)
+		}
+	}
+	return list
+}
+
+// live reports whether the fleet carries a stream, as far as the origin knows.
+func (o *Senders) live(now mono.Time, r *catalog.Record) bool {
+	return o.contests.Of(r).carried(now) || o.feeds.Of(r).Live()
+}
+
+// countStreams returns how many streams are live in the fleet, and the one that nodes are likeliest to have
+// had no room for: of those that no child carries, or else of all, the one that began last.
+func (o *Senders) countStreams(now mono.Time) (live int, last *catalog.Record) {
+	lastCarried := false
+	for _, r := range o.feeds.Catalog.Records() {
+		if !o.live(now, r) {
+			continue
+		}
+		live++
+		if carried := o.contests.Of(r).carried(now); last == nil || lastCarried && !carried || lastCarried == carried && r.Epoch.Compare(last.Epoch) > 0 {
+			last, lastCarried = r, carried
+		}
+	}
+	return live, last
+}
+
+// EnforceLimit ends a sender that was admitted while another origin took the fleet's last place.
+func (o *Senders) EnforceLimit(now mono.Time) {
+	if live, last := o.countStreams(now); live > catalog.MaxStreams && now.Sub(last.Carried.StartedAt) > 2*carriedLife {
+		for _, s := range o.contests.Of(last).senders {
+			s.standing.surplus = s.standing.surplus || s.Airing()
+		}
+	}
+}

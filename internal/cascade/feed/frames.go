@@ -1,0 +1,109 @@
+package feed
+
+import (
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/catalog"
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/media"
+)
+
+// Sink takes what an edge receives.
+type Sink interface {
+	// Begin announces a new publication of the stream: the old one's tracks are over.
+	Begin(id media.StreamID)
+	// Frame delivers frames in the origin's order. A delta always follows its predecessor
+	// on its track, and every frame lies after all frames of earlier publications.
+	Frame(now mono.Time, id media.StreamID, frame *media.Frame)
+	// End says that the sender has left, or that its origin has long been out of reach.
+	End(id media.StreamID)
+}
+
+// framer is the side of a feed that faces an edge's sink.
+type framer struct {
+	assembler assembler
+	floor     media.Position    // the pictures up to it may have been shown
+	described media.Publication // as its frames describe it
+}
+
+// assemble takes an edge's next chunk, and gives the sink the frame that it completes.
+func (s *Set) assemble(now mono.Time, f *Feed, chunk *wire.Chunk) {
+	frame, needsKeyframe := f.frames.assembler.add(chunk, f.frames.floor)
+	if needsKeyframe && chunk.Track != media.Audio {
+		s.mergeRequest(now, f, chunk.Track, f.next, renewedRequestLife)
+	}
+	if frame == nil {
+		return
+	}
+	frame.Age = max(now.Sub(f.Record.Carried.FrameAt)+(f.intake.offered-frame.Position).Duration(), 0)
+	// A frame that no beat has told of was sent at some time after the latest beat.
+	if frame.Doubt = f.doubt; frame.Position > f.intake.offered {
+		frame.Doubt += max(now.Sub(f.vouchedAt)-frame.Age, 0)
+	}
+	frame.Publication = f.frames.described
+	frame.Publication.Lag = f.Lag + f.Source.LongestTrail()
+	s.streams.Of(f.Record).shown.Note(frame.Position, f.ID, f.Source, now.Add(-max(frame.Age-f.doubt, 0)))
+	s.sink.Frame(now, f.Record.Stream, frame)
+}
+
+// keep leaves an ended publication with the sink while another sender is about to continue the stream. New viewers get its last picture meanwhile.
+func (s *Set) keep(now mono.Time, r *catalog.Record) {
+	s.streams.Of(r).keptSince = now
+	r.Pin()
+	s.endUnlessAwaited(now, r)
+}
+
+func (s *Set) endUnlessAwaited(now mono.Time, r *catalog.Record) {
+	if since := s.streams.Of(r).keptSince; since != 0 && (!r.Awaited(now) || now.Sub(since) > LongestGroup) {
+		s.stopKeeping(r)
+		s.sink.End(r.Stream)
+	}
+}
+
+func (s *Set) stopKeeping(r *catalog.Record) {
+	if st := s.streams.Of(r); st.keptSince != 0 {
+		st.keptSince = 0
+		r.Unpin()
+	}
+}
+
+// assembler turns gap-free chunks back into frames, and lets through only those
+// whose chain is whole. Its zero value suits the point after a gap.
+type assembler struct {
+	frame   *media.Frame // the one now arriving
+	chained [media.Tracks]bool
+	intact  [media.Tracks]bool // no frame of the track has been missed since the last one that was let through
+}
+
+// newAssembler returns one for the start of a publication, or for the point after a gap.
+func newAssembler(atStart bool) (a assembler) {
+	for track := range a.intact {
+		a.intact[track] = atStart
+	}
+	return a
+}
+
+// add takes the next chunk, and returns the frame that it completes, if that can be decoded and lies after floor.
+func (a *assembler) add(chunk *wire.Chunk, floor media.Position) (frame *media.Frame, needsKeyframe bool) {
+	if chunk.First {
+		a.frame = chunk.Frame()
+	}
+	if a.frame == nil {
+		return nil, false
+	}
+	a.frame.Payloads = append(a.frame.Payloads, chunk.Payload)
+	if len(a.frame.Payloads) > media.MaxFramePayloads {
+		*a = assembler{}
+		return nil, false
+	}
+	if !chunk.Last {
+		return nil, false
+	}
+	frame, a.frame = a.frame, nil
+	chained := &a.chained[frame.Track]
+	*chained = (*chained || frame.Key) && frame.Position.After(floor)
+	frame.AfterLoss, a.intact[frame.Track] = !a.intact[frame.Track], *chained
+	if !*chained {
+		return nil, true
+	}
+	return frame, false
+}

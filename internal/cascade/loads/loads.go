@@ -1,0 +1,198 @@
+// Package loads spreads the edges' occupancy through the tree, so that every front door knows where there is room.
+// Each edge reports its own load, and each parent passes a bounded sample up and down.
+package loads
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/control/signal"
+)
+
+const (
+	// Life is how old a load may be: the time to cross four long links, and a few lost messages.
+	Life = 1500 * time.Millisecond
+	// maxEntries bounds the edges that a node knows of. The fullest are dropped.
+	maxEntries = 512
+	// A sample has the emptiest edges of the receiver's zone, the emptiest of all, and others in turn. The emptiest lead to the
+	// last free seats and to an edge that has just restarted. The others keep every front door from choosing the same few.
+	sampleInZone, sampleEmptiest, sampleSize = 6, 4, 24
+)
+
+// Edge is what was last heard of one edge.
+type Edge struct {
+	Name string
+	Zone string
+	signal.Load
+	At mono.Time // when the edge measured it, on this node's clock
+}
+
+type entry struct {
+	Edge
+	parted  string    // as in wire.Load
+	lot     uint32    // a random number that breaks ties, differently on each node, and orders the turns
+	belowAt mono.Time // when a child last spoke of it
+}
+
+// audience is whom a sample is for: the parents, or the children in one zone.
+type audience struct {
+	up   bool
+	zone string
+}
+
+// Table is what one node knows of the edges.
+type Table struct {
+	random  *rand.Rand
+	entries []*entry // emptiest first, as of the last round
+	byName  map[string]*entry
+	samples map[string][]wire.Load // this round's, by the receiver's zone
+	turns   map[audience]uint32    // the lot at which each one's next sample goes on
+	lapses  lapses
+}
+
+// NewTable returns an empty table.
+func NewTable(random *rand.Rand) *Table {
+	return &Table{random: random, byName: map[string]*entry{}, samples: map[string][]wire.Load{}, turns: map[audience]uint32{}}
+}
+
+// Merge takes loads that were sent at the given time.
+func (t *Table) Merge(sentAt mono.Time, list []wire.Load, fromChild bool) {
+	for _, load := range list {
+		e := t.byName[load.Name]
+		if e == nil {
+			e = &entry{lot: t.random.Uint32()}
+			t.entries, t.byName[load.Name] = append(t.entries, e), e
+		}
+		if measuredAt := sentAt.Add(-load.Age); measuredAt > e.At {
+			e.Edge, e.parted = Edge{Name: load.Name, Zone: load.Zone, Load: load.Load, At: measuredAt}, load.Parted
+		}
+		if fromChild {
+			e.belowAt = sentAt
+		}
+	}
+}
+
+// NextRound sorts the table and drops what is old or surplus. It returns the edges in service that have fallen silent.
+func (t *Table) NextRound(now mono.Time) (vanished []Edge) {
+	slices.SortFunc(t.entries, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(fill(a.Load), fill(b.Load)), cmp.Compare(a.lot, b.lot))
+	})
+	kept := 0
+	t.entries = slices.DeleteFunc(t.entries, func(e *entry) bool {
+		if now.Sub(e.At) <= Life && kept < maxEntries {
+			kept++
+			return false
+		}
+		if delete(t.byName, e.Name); !e.Closed && kept < maxEntries {
+			vanished = append(vanished, e.Edge)
+		}
+		return true
+	})
+	clear(t.samples)
+	return t.lapses.note(now, vanished, t.entries)
+}
+
+// fill is the share of an edge's seats that are taken. A closed or doubted edge counts as fuller than any other.
+func fill(load signal.Load) float64 {
+	if load.Closed || load.Doubted || load.Seats <= 0 {
+		return 2
+	}
+	return float64(load.Viewers) / float64(load.Seats)
+}
+
+// Find returns the load of the named edge, if it has lately been heard of.
+func (t *Table) Find(name string) (load signal.Load, found bool) {
+	if e := t.byName[name]; e != nil {
+		return e.Load, true
+	}
+	return load, false
+}
+
+// AnyParted reports whether some edge takes an origin that passes the test to be on the other side of a split.
+func (t *Table) AnyParted(passes func(origin string) bool) bool {
+	return slices.ContainsFunc(t.entries, func(e *entry) bool { return e.parted != "" && passes(e.parted) })
+}
+
+// Edges returns the edges lately heard of, emptiest first. Full and closed edges are among them, at the
+// end: a list without room means that the fleet has none, and an empty one that nothing is known.
+func (t *Table) Edges() []Edge {
+	edges := make([]Edge, len(t.entries))
+	for i, e := range t.entries {
+		edges[i] = e.Edge
+	}
+	return edges
+}
+
+// ForChildren returns this round's sample for the children in a zone.
+func (t *Table) ForChildren(now mono.Time, zone string) []wire.Load {
+	if t.samples[zone] == nil {
+		t.samples[zone] = t.sample(now, audience{zone: zone}, t.entries)
+	}
+	return t.samples[zone]
+}
+
+// ForParents returns the next sample of the edges below a relay in the given zone.
+func (t *Table) ForParents(now mono.Time, zone string) []wire.Load {
+	below := slices.DeleteFunc(slices.Clone(t.entries), func(e *entry) bool { return now.Sub(e.belowAt) > Life })
+	return t.sample(now, audience{up: true, zone: zone}, below)
+}
+
+// sample picks from entries, which are in order.
+func (t *Table) sample(now mono.Time, to audience, entries []*entry) []wire.Load {
+	var picked, others []*entry
+	inZone := 0
+	for i, e := range entries {
+		if e.Zone == to.zone {
+			inZone++
+		}
+		if i < sampleEmptiest || e.Zone == to.zone && inZone <= sampleInZone {
+			picked = append(picked, e)
+		} else {
+			others = append(others, e)
+		}
+	}
+	if room := sampleSize - len(picked); len(others) > room {
+		turn := t.turns[to]
+		slices.SortFunc(others, func(a, b *entry) int { return cmp.Compare(a.lot-turn, b.lot-turn) })
+		t.turns[to], others = others[room].lot, others[:room]
+	}
+	sample := make([]wire.Load, 0, sampleSize)
+	for _, e := range append(picked, others...) {
+		sample = append(sample, wire.Load{Name: e.Name, Zone: e.Zone, Load: e.Load, Parted: e.parted, Age: now.Sub(e.At)})
+	}
+	return sample
+}
+
+// lapses is a run of loads that have grown too old.
+type lapses struct {
+	since, last mono.Time
+	known       int // how many edges were known as it began
+	edges       []Edge
+}
+
+// note takes a round's lapsed loads, and returns the edges that have fallen silent. In a fleet that is larger than a sample, an
+// edge may only have missed its turn. It then counts if it is the last of its zone, or if many lapse after a calm.
+func (l *lapses) note(now mono.Time, lapsed []Edge, left []*entry) (vanished []Edge) {
+	const manyOneIn = 8
+	if len(lapsed) == 0 {
+		return nil
+	}
+	if now.Sub(l.last) > 2*Life {
+		*l = lapses{since: now, known: len(left) + len(lapsed)}
+	}
+	if l.last = now; len(left)+len(lapsed) <= sampleSize {
+		return lapsed
+	}
+	if now.Sub(l.since) < Life {
+		if l.edges = append(l.edges, lapsed...); len(l.edges)*manyOneIn >= l.known {
+			return l.edges
+		}
+	}
+	return slices.DeleteFunc(lapsed, func(gone Edge) bool {
+		return slices.ContainsFunc(left, func(e *entry) bool { return e.Zone == gone.Zone })
+	})
+}

@@ -1,0 +1,193 @@
+package splice
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/catalog"
+	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/cascade/trail"
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
+)
+
+const (
+	// startMargin puts a new timeline clear of the old one, whose layers and ages are not exact.
+	startMargin = 200 * time.Millisecond
+	// tailLife is how long after the last word of a publication a new timeline is still fitted to it. Edges keep it no longer.
+	tailLife = 10 * time.Second
+)
+
+// Tail is what an origin knows of the end of a stream: the newest frame of the highest epoch that it or a child has carried.
+type Tail struct {
+	Epoch     wire.Epoch
+	Source    Source
+	FrameAt   mono.Time   // when its origin had that frame
+	CarriedAt mono.Time   // when a child last said that it carries the stream
+	Ended     bool        // its sender has left
+	HasAudio  bool        // audio came up to that frame
+	Samples   trail.Aired // of that sender
+
+	position media.Position
+	doubt    time.Duration // how far FrameAt may be out
+}
+
+// Update takes an account of a publication, and compares its epoch with the highest so far. Samples are kept for sampleLife.
+func (t *Tail) Update(now, sentAt mono.Time, said *wire.OnAir, sampleLife time.Duration) (order int) {
+	order = said.Epoch.Compare(t.Epoch)
+	if order > 0 {
+		if said.Sender != t.Source.Sender {
+			t.Samples = trail.Aired{}
+		}
+		t.Epoch, t.Source, t.Ended = said.Epoch, SourceOf(sentAt, said.Source), false
+	}
+	// Of two accounts of one frame, the one with the earlier upper bound is the more exact.
+	frameAt, doubt := sentAt.Add(-said.Age), said.Doubt+now.Sub(sentAt)
+	if order > 0 || order == 0 && (said.Position > t.position || said.Position == t.position && frameAt.Add(doubt) < t.FrameAt.Add(t.doubt)) {
+		t.position, t.FrameAt, t.doubt, t.HasAudio = said.Position, frameAt, doubt, said.Sounds
+	}
+	for _, key := range said.Keys {
+		if key.Digest != 0 && order >= 0 {
+			t.Samples.Add(frameAt.Add((key.Position-said.Position).Duration()-doubt), key.Position, key.Digest, sampleLife)
+		}
+	}
+	t.Ended = t.Ended || order >= 0 && !said.Carried && said.Epoch != wire.Epoch{}
+	return order
+}
+
+// Candidate compares one sender's frames with the tail of its stream.
+type Candidate struct {
+	Source Source
+
+	record  *catalog.Record
+	tail    *Tail
+	aired   bool
+	trail   time.Duration
+	sampler trail.Sampler
+	meter   trail.Meter
+}
+
+// NewCandidate returns the candidate for a new session.
+func NewCandidate(source Source, record *catalog.Record, tail *Tail) *Candidate {
+	return &Candidate{Source: source, record: record, tail: tail}
+}
+
+// Digest takes each of the sender's frames, and returns its digest if it is a sample, as trail.Sampler does.
+func (c *Candidate) Digest(frame *media.Frame) int64 { return c.sampler.Digest(frame) }
+
+// Compare takes a sample that came while the sender was off the air, to measure its trail by.
+func (c *Candidate) Compare(now mono.Time, digest int64, captured mono.Time) {
+	c.meter.Add(now, digest, captured)
+}
+
+// Aired reports whether the session has ever been on air.
+func (c *Candidate) Aired() bool { return c.aired }
+
+// Trail returns how much later the sender's pictures may be than those on air, beyond the delay that its origin can time.
+// Every change of sender skips that much.
+func (c *Candidate) Trail() time.Duration { return c.trail }
+
+// ReviseTrail updates the trail. It is measured where both senders send the same bytes, and is otherwise the stated one or the default.
+func (c *Candidate) ReviseTrail(now mono.Time) {
+	measured, exact := c.meter.Read(now, c.reference())
+	allowed := c.Source.trailBehind(c.tail.Source, c.lastFrameAt(now))
+	if exact {
+		allowed = min(allowed, c.Source.Trail.Length)
+	}
+	c.trail = max(measured+hop.BeatInterval-UnknownLag, allowed)
+}
+
+// reference describes the sender on air. If that opened with the same frame long before, both play the same
+// file or test pattern. This sender is then a replay, and not a connection that trails by all that time.
+func (c *Candidate) reference() trail.Reference {
+	t := c.tail
+	ref := trail.Reference{Aired: &t.Samples, FrameAt: t.FrameAt, Identity: t.Source.Priority, Limit: signal.MaxTrail}
+	if t.Source.Opening == c.sampler.Opening && c.Source.SessionAt.Sub(t.Source.SessionAt) > trail.SettleTime {
+		ref.Limit = trail.SettleTime
+	}
+	return ref
+}
+
+// tailIsLatest reports whether the publication that children carry is the last that anyone has heard of.
+func (c *Candidate) tailIsLatest(now mono.Time) bool {
+	t := c.tail
+	return t.FrameAt != 0 && now.Sub(max(t.FrameAt, t.CarriedAt)) < tailLife && t.position+media.Second >= c.record.Position
+}
+
+// ShownUntil returns the latest time at which an origin can have had the last frame on air.
+func (c *Candidate) ShownUntil(now mono.Time) mono.Time {
+	last := c.tail.FrameAt.Add(c.tail.doubt)
+	if c.tailIsLatest(now) {
+		return last.Add(max(c.record.Position-c.tail.position, 0).Duration())
+	}
+	return max(last, c.record.PositionAt)
+}
+
+// lastFrameAt is ShownUntil for comparing with the time of an offer. It leaves out the doubt after
+// a goodbye, since a sender that hangs up and calls again at once would always fall within it.
+func (c *Candidate) lastFrameAt(now mono.Time) mono.Time {
+	if c.tail.Ended {
+		return c.ShownUntil(now).Add(-c.tail.doubt)
+	}
+	return c.ShownUntil(now)
+}
+
+// Resumes reports whether the stream's last publication is an earlier session of this sender.
+func (c *Candidate) Resumes(now mono.Time) bool {
+	return !c.aired && c.tailIsLatest(now) && c.Source.Resumes(c.tail.Source)
+}
+
+// Restarts reports whether the sender counts as the last one on air, started again.
+func (c *Candidate) Restarts(now mono.Time) bool {
+	return c.Source.restarts(c.tail.Source, c.lastFrameAt(now))
+}
+
+// MayStartAt reports whether a keyframe that was captured at the given time follows all that was shown.
+func (c *Candidate) MayStartAt(now, captured mono.Time) bool {
+	return c.Resumes(now) || c.gap(now, captured) > 0
+}
+
+// gap returns how long after the last frame on air a picture was captured, at the least.
+func (c *Candidate) gap(now, captured mono.Time) time.Duration {
+	gap := max(captured.Add(-UnknownLag), c.Source.SessionAt).Add(-c.trail).Sub(c.ShownUntil(now))
+	if c.tail.Ended && c.trail == 0 {
+		gap = max(gap, c.Source.SessionAt.Sub(c.lastFrameAt(now)))
+	}
+	return gap
+}
+
+// Joint says how a new publication joins the one before.
+type Joint struct {
+	Start   media.Position     // of its first keyframe
+	Floor   media.Position     // its pictures up to this position may have been shown
+	Follows wire.PublicationID // the publication that it was fitted to, or zero
+	Lead    media.Position     // it places no picture more than this much later than that one did
+}
+
+// Start puts the sender on air at a keyframe for which MayStartAt holds.
+// The origin last woke from a pause at wokeAt, and what it heard then may be as old as the pause.
+func (c *Candidate) Start(now mono.Time, wall time.Time, arrived, captured, wokeAt mono.Time) Joint {
+	r, t := c.record, c.tail
+	c.meter.Settle(c.reference())
+	c.Source.Opening, c.Source.Skipped, c.Source.Restarted = c.sampler.Opening, c.trail, c.Restarts(now)
+	joint := Joint{Start: max(media.Position(wall.UnixMicro()*9/100)-media.Ticks(now.Sub(arrived)), media.Second), Floor: r.Position}
+	stoppedAt := r.PositionAt
+	if c.tailIsLatest(now) {
+		joint.Follows = t.Epoch.Publication
+		// A sender that was slower than real time has left PositionAt far behind its last frame.
+		// Making that up would be a jump in the timestamps with no silence, and a browser would freeze for as long.
+		if last := t.FrameAt.Add(-t.doubt); last.Sub(max(r.PositionAt, wokeAt)) > ageError {
+			stoppedAt = last
+		}
+	}
+	if r.Position > 0 {
+		joint.Start = r.Position + media.Ticks(max(arrived.Sub(stoppedAt), 0)+startMargin)
+	}
+	if joint.Follows != 0 && !c.Resumes(now) {
+		joint.Lead = max(joint.Start-max(r.Position, t.position)-max(media.Ticks(c.gap(now, captured)), 2*media.SameInstant), 0)
+		joint.Floor += joint.Lead
+	}
+	c.aired = true
+	return joint
+}

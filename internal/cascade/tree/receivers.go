@@ -1,0 +1,213 @@
+package tree
+
+import (
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/downstream"
+	"spillway.example/spillway/internal/cascade/election"
+	"spillway.example/spillway/internal/cascade/feed"
+	"spillway.example/spillway/internal/cascade/health"
+	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/cascade/topology"
+	"spillway.example/spillway/internal/cascade/upstream"
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
+)
+
+// receiver is what relays and edges share: they feed from parents.
+type receiver struct {
+	core
+	parents *upstream.Parents
+	monitor *health.Monitor
+	arbiter *election.Arbiter
+	loadsUp []wire.Load // for this round's reports
+	// leadsToViewers reports whether viewers can get so many streams through the node.
+	leadsToViewers func(now mono.Time, streams int) bool
+}
+
+func newReceiver(config Config, sink feed.Sink) *receiver {
+	r := &receiver{core: newCore(config, sink)}
+	r.parents = upstream.New(r.self, r, r.port, r.feeds, config.Random, config.Log)
+	r.monitor = health.NewMonitor(r.self, r.feeds, r.parents, r.served)
+	r.arbiter = election.NewArbiter(r.feeds, config.Election)
+	return r
+}
+
+// tickParents does what is due on the side of the parents, apart from asking for chunks.
+func (r *receiver) tickParents(now mono.Time, beat, round bool) {
+	if r.parents.TakeNews() || beat {
+		r.monitor.ReviewFeeds(now)
+		r.monitor.ReviewStreams(now)
+		r.parents.Choose(now)
+		r.feeds.Retire(now)
+	}
+	r.parents.SendReports(now, round)
+}
+
+// tickClock is clock.tick, and tells the monitor of a pause.
+func (r *receiver) tickClock(now mono.Time) (beat, round bool) {
+	pause, beat, round := r.clock.tick(now)
+	if pause > 0 {
+		r.monitor.Woke(now, pause)
+	}
+	return beat, round
+}
+
+func (r *receiver) SetStanding(standing topology.Standing) {
+	r.standing, r.monitor.Joining = standing, standing.Joining
+}
+
+func (r *receiver) SetPeers(now mono.Time, peers []topology.Peer) { r.parents.SetPeers(now, peers) }
+func (r *receiver) FedAt() mono.Time                              { return r.monitor.FedAt() }
+func (r *receiver) Ready(now mono.Time) bool                      { return r.monitor.Ready(now) }
+func (r *receiver) Switched(now mono.Time)                        { r.monitor.ReviewFeeds(now) }
+func (r *receiver) ServesViewers(now mono.Time, origin string) bool {
+	return r.served.From(now, origin)
+}
+func (r *receiver) Connected(now mono.Time, link hop.LinkID) { r.parents.Connected(now, link) }
+func (r *receiver) Close(now mono.Time)                      { r.parents.Close(now) }
+
+func (r *receiver) Stats(now mono.Time) Stats {
+	return Stats{Parents: r.parents.Stats(now), Streams: r.Streams(), Counters: r.port.Counters}
+}
+
+func (r *receiver) TakeBeat(now, sentAt mono.Time, beat *wire.Beat) {
+	for i := range beat.Offers {
+		if began := r.feeds.TakeOffer(now, sentAt, &beat.Offers[i]); began != nil {
+			r.arbiter.Decided(began.Record)
+		}
+	}
+	for _, claim := range beat.Claims {
+		r.arbiter.TakeClaim(now, claim)
+	}
+	r.served.Merge(sentAt, beat.Served)
+	r.edges.Merge(sentAt, beat.Loads, false)
+}
+
+func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.Report) {
+	if got := r.monitor.StreamsGot(now); r.Ready(now) && r.leadsToViewers(now, got) {
+		report.Streams = got
+	}
+	report.Loads, report.Served = r.loadsUp, r.monitor.ServedFor(now, to, report.Streams)
+	if report.Drained = r.standing.Drained; report.Drained {
+		return // what reaches a drained node reaches no viewer
+	}
+	if report.Heard = r.feeds.Catalog.Heard(now); to.Tier == topology.Origin {
+		report.OnAir, report.Fed = r.arbiter.OnAir(now), r.monitor.KnowsWhatIsOnAir(now)
+	}
+}
+
+// Relay passes chunks from its parents to its children, and never looks inside them.
+type Relay struct {
+	*receiver
+	children *downstream.Children
+}
+
+func newRelay(config Config) *Relay {
+	r := &Relay{receiver: newReceiver(config, nil)}
+	r.children = downstream.New(r.self, r, r.port, r.feeds, r.edges, config.Log)
+	r.leadsToViewers = r.children.AnyServes
+	return r
+}
+
+// Tick implements Node.
+func (r *Relay) Tick(now mono.Time) (next mono.Time) {
+	beat, round := r.tickClock(now)
+	if round {
+		r.edges.NextRound(now)
+		r.loadsUp = r.edges.ForParents(now, r.self.Zone)
+		r.children.ReviewUplink(now, r.Ready(now))
+	}
+	r.tickParents(now, beat, round)
+	r.children.Send(now, beat, round)
+	return min(r.clock.beatAt, r.parents.RequestMissing(now))
+}
+
+// Connected implements Node.
+func (r *Relay) Connected(now mono.Time, link hop.LinkID) {
+	if !r.parents.Connected(now, link) {
+		r.children.Accept(now, link)
+	}
+}
+
+// Receive implements Node.
+func (r *Relay) Receive(now mono.Time, link hop.LinkID, data []byte) {
+	if message, ok := r.parse(data); ok && !r.parents.Receive(now, link, message) {
+		r.children.Receive(now, link, message)
+	}
+}
+
+// Close implements Node.
+func (r *Relay) Close(now mono.Time) {
+	r.parents.Close(now)
+	r.children.Close()
+}
+
+// Stats implements Node.
+func (r *Relay) Stats(now mono.Time) Stats {
+	stats := r.receiver.Stats(now)
+	stats.Children = r.children.Stats(now)
+	return stats
+}
+
+// TakeReport implements downstream.Owner.
+func (r *Relay) TakeReport(_, sentAt mono.Time, report *wire.Report) {
+	r.served.Merge(sentAt, report.Served)
+}
+
+// ChildLeft implements downstream.Owner.
+func (r *Relay) ChildLeft() {}
+
+// FillBeat implements downstream.Owner.
+func (r *Relay) FillBeat(now mono.Time, beat *wire.Beat) {
+	beat.FedAge, beat.Claims, beat.Served = now.Sub(r.FedAt()), r.arbiter.Claims(now), r.served.List(now)
+	r.parents.DescribeReach(now, beat)
+}
+
+// Edge is a leaf of the tree. It turns chunks back into frames for its Sink.
+type Edge struct {
+	*receiver
+	*health.Split
+	load     signal.Load
+	packager bool
+}
+
+func newEdge(config Config) *Edge {
+	e := &Edge{receiver: newReceiver(config, config.Sink), packager: config.Packager}
+	e.Split = health.NewSplit(e.monitor, e.edges)
+	e.leadsToViewers = func(mono.Time, int) bool { return !e.load.Closed }
+	return e
+}
+
+// SetLoad gives the edge its own occupancy, for its next report.
+func (e *Edge) SetLoad(load signal.Load) { e.load = load }
+
+// RequestKeyframe asks for a new keyframe of a layer, on behalf of the edge's viewers.
+func (e *Edge) RequestKeyframe(now mono.Time, stream media.StreamID, layer media.TrackID) {
+	e.port.Counters.KeyframeRequests++
+	e.feeds.RequestKeyframe(now, stream, layer)
+}
+
+// Lacks returns the streams that viewers would get elsewhere and do not get here, and since when.
+func (e *Edge) Lacks(now mono.Time) map[media.StreamID]mono.Time { return e.monitor.Lacks(now) }
+
+// Tick implements Node.
+func (e *Edge) Tick(now mono.Time) (next mono.Time) {
+	beat, round := e.tickClock(now)
+	if round && !e.packager {
+		e.loadsUp = []wire.Load{{Name: e.self.Name, Zone: e.self.Zone, Load: e.load, Parted: e.PartedFrom(now)}}
+		e.edges.Merge(now, e.loadsUp, false)
+	}
+	if round {
+		e.Note(now, e.edges.NextRound(now), e.standing.LostEdges)
+	}
+	e.tickParents(now, beat, round)
+	return min(e.clock.beatAt, e.parents.RequestMissing(now))
+}
+
+// Receive implements Node.
+func (e *Edge) Receive(now mono.Time, link hop.LinkID, data []byte) {
+	if message, ok := e.parse(data); ok {
+		e.parents.Receive(now, link, message)
+	}
+}

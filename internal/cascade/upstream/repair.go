@@ -1,0 +1,208 @@
+package upstream
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/feed"
+	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/media/repair"
+)
+
+const (
+	// requestInterval is how often a child asks for up to hop.RequestBurst chunks, which makes 110 Mbit/s of full ones.
+	requestInterval = 4 * time.Millisecond
+	// Little else goes up a link, so one burst of loss can take every request for half a second. A request for an overdue
+	// hole therefore goes in copies, one more for each copyInterval of its age. The parent answers only the first.
+	copyInterval, maxCopies = 20 * time.Millisecond, 8
+)
+
+// repairs is the state of a node's requests for chunks.
+type repairs struct {
+	dueAt mono.Time
+	holes []repair.Seq // reused
+}
+
+// RequestMissing asks for missing chunks at a steady pace, shared evenly between the feeds that lack some. It returns when to call it again.
+func (u *Parents) RequestMissing(now mono.Time) (next mono.Time) {
+	blocked := 0
+	for _, f := range u.feeds.All() {
+		if u.supplier(now, f) != nil {
+			blocked++
+		}
+	}
+	if blocked == 0 {
+		return mono.Never
+	}
+	if now < u.repairs.dueAt {
+		return u.repairs.dueAt
+	}
+	for _, f := range u.feeds.All() {
+		if l := u.supplier(now, f); l != nil {
+			if room := l.window.room(now, l.queue); room > 0 {
+				u.request(now, f, l, max(min(l.pace.allowance(now, l.rtt), room)/blocked, 1))
+			}
+		}
+	}
+	u.repairs.dueAt = now.Add(requestInterval)
+	return u.repairs.dueAt
+}
+
+// supplier returns the link that can fill the feed's first hole, if it has one.
+func (u *Parents) supplier(now mono.Time, f *feed.Feed) *Link {
+	if _, blocked := f.Blocked(); blocked {
+		if l, held := u.furthest(now, f, (*Link).feeding); held != nil && held.End > f.Next() {
+			return l
+		}
+	}
+	return nil
+}
+
+func (u *Parents) request(now mono.Time, f *feed.Feed, l *Link, limit int) {
+	retry := max(l.rtt+l.rtt/4, l.window.leastRTT+l.queue) + 2*hop.ReorderWait
+	holes, insists := f.DueHoles(u.repairs.holes[:0], now, retry, limit, !l.pace.strained(now))
+	if u.repairs.holes = holes; len(holes) == 0 {
+		return
+	}
+	u.port.Counters.RepairsAsked += uint64(len(holes))
+	l.repairs += uint64(len(holes))
+	l.pace.asked += len(holes)
+	l.window.ask(now, len(holes))
+	request := &wire.Request{Publication: f.ID}
+	for _, seq := range holes {
+		if last := len(request.Ranges) - 1; last >= 0 && request.Ranges[last].To == seq {
+			request.Ranges[last].To++
+		} else {
+			request.Ranges = append(request.Ranges, wire.Range{From: seq, To: seq + 1})
+		}
+	}
+	copies := 1
+	if since, _ := f.Blocked(); insists && now.Sub(since) > retry {
+		copies = min(1+int(now.Sub(since)/copyInterval), maxCopies)
+	}
+	for range copies {
+		u.port.Write(l.id, request)
+	}
+}
+
+const (
+	// answerWait is how long an answer may take beyond the round trip, before it counts as lost.
+	answerWait = 50 * time.Millisecond
+	// Of minSample answers or more, minShare get through even a bad link, unless they overflow it.
+	minSample, minShare = 100, 0.75
+	// paceMemory is how long a slow pace outlasts the need to ask. It may have been the parent that was slow.
+	paceMemory = time.Second
+)
+
+// repairPace slows a child's requests to what its link carries, since answers that overflow it take live chunks and
+// beats with them. It starts at full speed, because a node that resumes at another parent has no time to find out.
+type repairPace struct {
+	slack    float64 // the part of hop.RequestBurst that is held back
+	asked    int     // chunks since the last review
+	due      int     // those from before it
+	answered int
+	reviewAt mono.Time
+	fullAt   mono.Time // when the link last overflowed
+}
+
+// allowance returns how many chunks may be asked for at once.
+func (p *repairPace) allowance(now mono.Time, rtt time.Duration) int {
+	if now.Sub(p.reviewAt) > paceMemory {
+		*p = repairPace{}
+	}
+	if now >= p.reviewAt {
+		p.review(now)
+		p.reviewAt = now.Add(rtt + answerWait)
+	}
+	return int(hop.RequestBurst - p.slack)
+}
+
+// strained reports whether the link has lately overflowed.
+func (p *repairPace) strained(now mono.Time) bool { return now.Sub(p.fullAt) < paceMemory }
+
+func (p *repairPace) review(now mono.Time) {
+	burst := hop.RequestBurst - p.slack
+	if share := float64(p.answered) / float64(p.due); p.due >= minSample && share < minShare {
+		burst *= max(share*minShare, 0.125)
+		p.fullAt, p.asked = now, 0 // the rest went at the old pace, so their loss would be no news
+	} else {
+		burst *= 1.25
+	}
+	p.slack = hop.RequestBurst - min(max(burst, 1), hop.RequestBurst)
+	p.due, p.asked, p.answered = p.asked, 0, min(max(p.answered-p.due, 0), p.asked)
+}
+
+const (
+	// minWindow chunks may be awaited on any link. They take 80 ms at 8 Mbit/s.
+	minWindow = 64
+	// queuedWindow is the most while there is a deep queue. Answers drain only at the rate that the live chunks leave.
+	queuedWindow = minWindow / 4
+	// queueMemory is how long a parent's answers are known to fill a queue. It outlasts the links that this has cost.
+	queueMemory = 30 * time.Second
+)
+
+// repairWindow bounds the answers that are on their way from a parent. A deep queue loses none of them, so
+// repairPace does not notice it, but it delays them and the beats until the link counts as dead.
+type repairWindow struct {
+	batches     []batch // oldest first
+	awaited     int
+	congestedAt mono.Time // when answers last filled a queue
+	earned      float64   // chunks beyond minWindow since then
+	leastRTT    time.Duration
+	measuredAt  mono.Time
+}
+
+// batch is the unanswered chunks of one request.
+type batch struct {
+	askedAt mono.Time
+	chunks  int
+}
+
+// measure takes a round trip, and returns how much of it was spent in a queue. The least rises slowly, since a path may get longer.
+func (w *repairWindow) measure(now mono.Time, sample time.Duration) (queue time.Duration) {
+	if w.measuredAt == 0 {
+		w.leastRTT = sample
+	}
+	w.leastRTT, w.measuredAt = min(sample, w.leastRTT+now.Sub(w.measuredAt)/100), now
+	return sample - w.leastRTT
+}
+
+// room returns how many more chunks may be asked for. Until a queue has shown, that is a round trip's worth at full pace.
+func (w *repairWindow) room(now mono.Time, queue time.Duration) int {
+	if queue > deepQueue {
+		return queuedWindow - w.awaited
+	}
+	extra := int(hop.RequestBurst * w.leastRTT / requestInterval)
+	if w.congestedAt != 0 && now.Sub(w.congestedAt) < queueMemory {
+		extra = min(extra, int(w.earned))
+	}
+	return minWindow + extra - w.awaited
+}
+
+func (w *repairWindow) ask(now mono.Time, chunks int) {
+	w.batches, w.awaited = append(w.batches, batch{now, chunks}), w.awaited+chunks
+}
+
+// answer counts a chunk that was asked for.
+func (w *repairWindow) answer(queue time.Duration) {
+	if w.awaited == 0 {
+		return
+	}
+	if w.awaited--; queue < hop.StandingQueue {
+		w.earned += 0.25
+	}
+	if w.batches[0].chunks--; w.batches[0].chunks == 0 {
+		w.batches = w.batches[1:]
+	}
+}
+
+// settle takes a beat that left after the parent had all requests made before askedBy. Answers that have not come before it are lost.
+func (w *repairWindow) settle(now, askedBy mono.Time, congested bool) {
+	if congested {
+		w.congestedAt, w.earned = now, 0
+	}
+	for len(w.batches) > 0 && w.batches[0].askedAt < askedBy {
+		w.batches, w.awaited = w.batches[1:], w.awaited-w.batches[0].chunks
+	}
+}
