@@ -42,16 +42,18 @@ var layers = []struct {
 }{
 	{shared, `internal/base/mono internal/base/hold internal/base/prefetch internal/base/stack internal/base/hugepages internal/base/host internal/media internal/base/mailbox internal/base/recent internal/base/ntp internal/media/repair internal/media/timed internal/control/protocol internal/control/framing internal/control/signal
 		internal/media/codec/cut internal/media/codec/h264/slicedata internal/media/codec/h264 internal/media/codec/vp8 internal/media/codec/opus internal/media/codec internal/media/assemble
-		internal/rtc/gcm internal/rtc/sdp internal/rtc/udp internal/rtc/transport internal/control/secret internal/control/token internal/ops/status internal/ops/launch internal/ops/cli internal/ops/logqueue`},
+		internal/rtc/gcm internal/rtc/sdp internal/rtc/udp internal/rtc/transport internal/control/secret internal/control/token internal/ops/status internal/ops/launch internal/ops/cli internal/ops/logqueue
+		internal/ingest/feed internal/ingest/mpegts internal/ingest/ffmpeg`},
 	{server, `internal/rtc/offer internal/origin/keyframe internal/origin/permit internal/origin/timeline internal/edge/lease internal/edge/meter internal/edge/cache internal/edge/bwe internal/edge/egress internal/edge/backup internal/edge/overload internal/control/admission
 		internal/cascade/wire internal/cascade/trail internal/cascade/topology internal/cascade/hop internal/cascade/catalog internal/cascade/splice internal/cascade/feed internal/cascade/loads
 		internal/cascade/upstream internal/cascade/downstream internal/cascade/health internal/cascade/election internal/cascade/tree internal/cascade internal/origin internal/edge
-		web internal/control/fleet internal/control/rpc internal/control/placement internal/control/intake internal/control/frontdoor internal/ops/admin internal/ops/hostcheck internal/ops/calibrate internal/node`},
+		web internal/control/fleet internal/control/rpc internal/control/placement internal/control/intake internal/control/frontdoor internal/ops/admin internal/ops/hostcheck internal/ops/calibrate
+		internal/packager/cmaf internal/packager/hls internal/packager/recording internal/packager internal/node`},
 	{client, `internal/client/retry internal/client/dial internal/client/publish internal/client/viewer client
-		internal/ingest/feed internal/ingest/mpegts internal/ingest/rtmp internal/ingest/srt internal/ingest/ffmpeg internal/ingest`},
+		internal/ingest/rtmp internal/ingest/srt internal/ingest`},
 	{judge, `lab/synth lab/record lab/check`},
 	{lab, `scenarios lab/internal/oneline lab/link lab/handshake lab/senders lab/audience lab/scenario lab/report lab/run lab/bench/card lab/bench/floor lab/bench`},
-	{program, `internal/base/testkit internal/sim/simnet internal/sim/virtual internal/sim cmd/spillway cmd/spillway-lab`},
+	{program, `internal/base/testkit internal/packager/hlstest internal/sim/simnet internal/sim/virtual internal/sim cmd/spillway cmd/spillway-lab`},
 }
 
 func TestDependenciesRunOneWay(t *testing.T) {
@@ -79,7 +81,7 @@ func TestDependenciesRunOneWay(t *testing.T) {
 
 // The state machines take the time and packets as arguments, which is what lets a fleet run in virtual time.
 func TestStateMachinesDoNoIO(t *testing.T) {
-	machines := strings.Fields(`internal/media/repair internal/media/assemble internal/origin/keyframe internal/origin/permit internal/origin/timeline
+	machines := strings.Fields(`internal/packager/cmaf internal/packager/hls internal/media/repair internal/media/assemble internal/origin/keyframe internal/origin/permit internal/origin/timeline
 		internal/edge/lease internal/edge/meter internal/edge/cache internal/edge/bwe internal/edge/egress internal/edge/overload internal/cascade/wire internal/cascade/trail internal/cascade/topology internal/cascade/hop internal/cascade/catalog internal/cascade/splice internal/cascade/feed internal/cascade/loads
 		internal/cascade/upstream internal/cascade/downstream internal/cascade/health internal/cascade/election internal/cascade/tree`)
 	forbidden := []string{"net", "net/http", "os", "syscall", "context", module + "internal/rtc/udp", module + "internal/rtc/transport"}

@@ -40,6 +40,14 @@ groups:
         annotations:
           summary: "The slowest joins on {{ $labels.instance }} take {{ $value | humanizeDuration }}."
 
+  - name: spillway-recording
+    rules:
+      - alert: SpillwayRecordingFailing
+        expr: spillway_recording_failing == 1 or increase(spillway_recording_dropped_segments_total[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The recording's disk on {{ $labels.instance }} is full, failing or too slow."
+
   - name: spillway-senders
     rules:
       # It goes by the edges, since an origin that has died reports nothing. No node knows

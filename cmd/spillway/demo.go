@@ -54,8 +54,11 @@ func (c *demoCommand) Run(ctx context.Context, log logFlags, lines *logqueue.Que
 		return err
 	}
 	fmt.Print("The Tidewater Cup is live.\n\n")
-	fmt.Printf("  Watch:  %s/watch/%s\n  Fleet:  %s/\n\n", first.HTTP, demoBroadcast, first.Admin)
-	fmt.Printf("Add a stream of your own from OBS, with B-frames off:\n  Server:      %s/%s/obs\n  Stream key:  %s\n", gateway.URLs()[0], demoBroadcast, fleet.PublishToken)
+	fmt.Printf("  Watch:  %s/watch/%s\n  Fleet:  %s/\n", first.HTTP, demoBroadcast, first.Admin)
+	for _, packager := range fleet.Role("packager") {
+		fmt.Printf("  HLS:    %s/hls/%s/%s/index.m3u8\n", packager.HTTP, demoBroadcast, cast[0].Stream)
+	}
+	fmt.Printf("\nAdd a stream of your own from OBS, with B-frames off:\n  Server:      %s/%s/obs\n  Stream key:  %s\n", gateway.URLs()[0], demoBroadcast, fleet.PublishToken)
 	if gateway.NoAAC() != nil {
 		fmt.Println("  OBS's audio has to be converted, so first install ffmpeg and start the demo again.")
 	}

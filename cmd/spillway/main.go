@@ -29,6 +29,7 @@ type commands struct {
 	Revoke    revokeCommand    `cmd:"" help:"Shut out a holder or a token."`
 	Status    statusCommand    `cmd:"" help:"Show the fleet."`
 	Drain     drainCommand     `cmd:"" help:"Empty a node."`
+	Export    exportCommand    `cmd:"" help:"Write a recorded stream as one MP4 file."`
 	Calibrate calibrateCommand `cmd:"" help:"Measure what an edge's network carries, and print the flags that state it."`
 	Publish   publishCommand   `cmd:"" endless:"" help:"Send the test pattern."`
 	Watch     watchCommand     `cmd:"" endless:"" help:"Watch, with live figures."`

@@ -24,7 +24,7 @@ func TestTheAlertsNameOnlyMetricsThatNodesExport(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		n := c.add("solo", "origin,edge")
+		n := c.add("solo", "origin,edge,packager", func(config *Config) { config.Record = t.TempDir() })
 		c.publish(n, "game", 0)
 		rules := string(testkit.Must(os.ReadFile("../../deploy/alerts.yml")))
 		for _, name := range regexp.MustCompile(`spillway_\w+`).FindAllString(rules, -1) {

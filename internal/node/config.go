@@ -19,7 +19,7 @@ import (
 
 // Config describes a node. Its tags are for the kong flag parser.
 type Config struct {
-	Role     []string `default:"origin,edge" enum:"origin,relay,edge,door" help:"One or more of origin, relay and edge; or door, for a front door that carries no media."`
+	Role     []string `default:"origin,edge" enum:"origin,relay,edge,packager,door" help:"One or more of origin, relay, edge and packager; or door, for a front door that carries no media."`
 	Name     string   `help:"Unique in the fleet (default: the host name)."`
 	Zone     string   `help:"Viewers and edges stay within their zone while it has room."`
 	ZoneOnly bool     `help:"Have this front door seat viewers only in its zone, and refuse them when that has no room."`
@@ -52,6 +52,10 @@ type Config struct {
 	TLSKey      string   `name:"tls-key" placeholder:"FILE" and:"tls" help:"The certificate's key."`
 	TURN        []string `placeholder:"turn:USER:PASSWORD@HOST:PORT" help:"TURN or STUN servers to tell clients of."`
 
+	HLSURL string `name:"hls-url" placeholder:"URL" help:"Where players get this packager's HLS, such as a CDN in front of it (default: its front door)."`
+	Record string `placeholder:"DIR" help:"Have a packager keep every stream's segments in this directory."`
+	FFmpeg string `name:"ffmpeg" default:"ffmpeg" placeholder:"PATH" help:"The program with which a packager makes AAC audio for older devices. Give an empty path for no AAC."`
+
 	Via         map[string]string `placeholder:"NAME=HOST:PORT" mapsep:"," help:"For rehearsals: dial that parent's link through another address."`
 	CallVia     map[string]string `placeholder:"NAME=HOST:PORT" mapsep:"," help:"For rehearsals: call that node through another address."`
 	ClockOffset time.Duration     `help:"For rehearsals: shift the wall clock that orders publications."`
@@ -75,7 +79,7 @@ type plan struct {
 
 func (c Config) plan() (*plan, error) {
 	p := &plan{Config: c}
-	for _, step := range []func() error{p.identify, p.checkSizes, p.readAddresses, p.readDoor, p.readRevocations} {
+	for _, step := range []func() error{p.identify, p.checkSizes, p.readAddresses, p.readDoor, p.checkPackager, p.readRevocations} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -89,14 +93,14 @@ func (p *plan) has(role fleet.Role) bool { return slices.Contains(p.roles, role)
 func (p *plan) statesPath() bool { return p.MaxMbit > 0 || p.MaxPackets > 0 }
 
 func (p *plan) identify() error {
-	for _, role := range []fleet.Role{fleet.Origin, fleet.Relay, fleet.Edge, fleet.Door} {
+	for _, role := range []fleet.Role{fleet.Origin, fleet.Relay, fleet.Edge, fleet.Packager, fleet.Door} {
 		// An origin already does all that a relay beside it would.
 		if slices.Contains(p.Role, string(role)) && (role != fleet.Relay || !p.has(fleet.Origin)) {
 			p.roles = append(p.roles, role)
 		}
 	}
 	if len(p.roles) == 0 {
-		return errors.New("--role: give one or more of origin, relay, edge and door")
+		return errors.New("--role: give one or more of origin, relay, edge, packager and door")
 	}
 	if p.NoDoor && p.has(fleet.Door) {
 		return errors.New("--no-door cannot go with --role door")
@@ -157,12 +161,15 @@ func (p *plan) readDoor() (err error) {
 			return err
 		}
 	}
-	if p.URL != "" {
-		base, err := url.Parse(p.URL)
-		if err != nil || base.Scheme != "http" && base.Scheme != "https" || base.Host == "" || strings.ContainsAny(p.URL, "<>?#@") {
-			return fmt.Errorf("--url: %q is not like https://edge1.example.com", p.URL)
-		}
-		p.URL = strings.TrimSuffix(base.String(), "/")
+	p.URL, err = baseURL("--url", p.URL)
+	return err
+}
+
+// baseURL checks a flag's URL, unless it is empty, and returns it without a final slash.
+func baseURL(flag, text string) (string, error) {
+	base, err := url.Parse(text)
+	if text != "" && (err != nil || base.Scheme != "http" && base.Scheme != "https" || base.Host == "" || strings.ContainsAny(text, "<>?#@")) {
+		return "", fmt.Errorf("%s: %q is not like https://edge1.example.com", flag, text)
 	}
-	return nil
+	return strings.TrimSuffix(base.String(), "/"), nil
 }

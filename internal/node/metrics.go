@@ -67,6 +67,9 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 			}
 		}
 	}
+	if n.packager != nil {
+		s.packager(n.packager.Stats())
+	}
 	if n.origin != nil {
 		s.origin(n.origin.Stats())
 	}

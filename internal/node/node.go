@@ -109,6 +109,9 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 func (n *Node) join() (err error) {
 	p := n.plan
 	n.self = fleet.Member{Name: p.Name, Roles: p.roles, Zone: p.Zone, Version: Version(), Link: p.linkAddress(), URL: p.doorURL(), Public: p.Public}
+	if p.has(fleet.Packager) {
+		n.self.HLS = cmp.Or(p.HLSURL, n.self.URL)
+	}
 	if p.has(fleet.Edge) {
 		n.self.Paced, n.self.Size = p.statesPath() || p.NoDoor, n.edgeSize()
 	}
@@ -180,7 +183,7 @@ func (n *Node) serve() error {
 	n.door = frontdoor.New(frontdoor.Config{
 		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Proxied: p.URL != "", Joins: n.joins, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
 		Calls: n.calls, Members: n.fleet.View, Parted: n.fleet.Parted, Hints: n.hints, Unaccounted: n.unaccounted, Draining: n.drain.begun.Load, Log: n.log,
-		HasFleetsSecret: n.fleet.HasFleetsSecret,
+		HasFleetsSecret: n.fleet.HasFleetsSecret, Packager: n.hlsHandler(),
 	})
 	operators := admin.New(admin.Config{
 		Name: p.Name, Loopback: p.admin.Addr().IsLoopback(), Tokens: tokens, Calls: n.calls, Members: n.fleet.View,

@@ -30,6 +30,7 @@ func (n *Node) report() status.Node {
 	report := admin.BlankReport(n.self, n.state())
 	report.Warnings = append(report.Warnings, n.advice...)
 	report.Warnings = append(report.Warnings, n.votingWarnings()...)
+	report.Warnings = append(report.Warnings, n.recordingWarnings()...)
 	revoked := n.plan.revocations
 	report.Revocations = status.Revocations{Entries: revoked.Len(), Digest: revoked.Digest(), Modified: revoked.Modified()}
 	for _, file := range n.files {

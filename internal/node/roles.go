@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/origin"
+	"spillway.example/spillway/internal/packager"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -20,6 +21,7 @@ type roles struct {
 	endpoint *transport.Endpoint // shared by origin and edge
 	origin   *origin.Origin
 	edge     *edge.Edge
+	packager *packager.Packager
 	backups  *backup.Service // on every node, as an arbiter at least
 	// trees are the node's places in the cascade, highest first: an edge beside
 	// an origin or a relay is a child like any other.
@@ -51,13 +53,21 @@ func (n *Node) startRoles() (err error) {
 			n.endpoint.Close()
 		}
 	})
+	if p.has(fleet.Packager) {
+		if err := n.newPackager(); err != nil {
+			return err
+		}
+	}
 	for _, role := range p.roles {
-		if role == fleet.Door {
+		if role == fleet.Door || role == fleet.Packager && p.has(fleet.Edge) {
 			continue
 		}
 		if err := n.startRole(role); err != nil {
 			return err
 		}
+	}
+	if n.packager != nil {
+		n.packager.Start(n.lowest())
 	}
 	return nil
 }
@@ -78,6 +88,9 @@ func (n *Node) startRole(role fleet.Role) error {
 		n.onClose(n.edge.Close)
 		config.Sink, config.Load = n.edge, n.edge.Load
 	}
+	if n.packager != nil && config.Tier == cascade.Edge {
+		n.feedPackager(&config)
+	}
 	tree, err := cascade.Start(config)
 	if err != nil {
 		return fmt.Errorf("--link: %w", err)
@@ -96,13 +109,13 @@ func (n *Node) startRole(role fleet.Role) error {
 
 var _ edge.Sided = (*cascade.Node)(nil)
 
-var tiers = map[fleet.Role]cascade.Tier{fleet.Origin: cascade.Origin, fleet.Relay: cascade.Relay, fleet.Edge: cascade.Edge}
+var tiers = map[fleet.Role]cascade.Tier{fleet.Origin: cascade.Origin, fleet.Relay: cascade.Relay, fleet.Edge: cascade.Edge, fleet.Packager: cascade.Edge}
 
 func (n *Node) standing() cascade.Standing {
 	// A bare origin tells no viewer anything, and may be the first of a fleet that is started one ready node at a time.
 	joined := !n.plan.has(fleet.Edge) && n.fleet.Called() || n.fleet.Joined() || n.fleet.Alone()
 	attended := slices.ContainsFunc(n.fleet.View().Alive, func(m fleet.Member) bool {
-		return m.Name != n.plan.Name && !m.Drained && (m.Has(fleet.Relay) || m.Has(fleet.Edge))
+		return m.Name != n.plan.Name && !m.Drained && (m.Has(fleet.Relay) || m.Has(fleet.Edge) || m.Has(fleet.Packager))
 	})
 	return cascade.Standing{
 		Joining: !joined, Attended: attended, Unrivalled: n.unrivalled.Load(), LostEdges: n.lostEdges(),

@@ -15,10 +15,11 @@ type Role string
 
 // The roles, from the sender's end to the viewer's.
 const (
-	Origin Role = "origin"
-	Relay  Role = "relay"
-	Edge   Role = "edge"
-	Door   Role = "door" // it is there for its front door, and carries no media unless it has another role
+	Origin   Role = "origin"
+	Relay    Role = "relay"
+	Edge     Role = "edge"
+	Packager Role = "packager" // a leaf of the tree, like an edge, that serves HLS
+	Door     Role = "door"     // it is there for its front door, and carries no media unless it has another role
 )
 
 // Member is what a node tells the others about itself. The keys are short
@@ -31,6 +32,7 @@ type Member struct {
 	Protocol protocol.Range `json:"c"`           // the versions that it speaks
 	Link     netip.AddrPort `json:"l"`           // UDP for media links, TCP for calls
 	URL      string         `json:"u,omitempty"` // its front door, if clients can reach it
+	HLS      string         `json:"h,omitempty"` // where players get its packager's HLS
 	Public   bool           `json:"p,omitempty"` // that door asks viewers for no token
 	Votes    string         `json:"e,omitempty"` // the ID of its list of voters, if it is on that list
 	Drained  bool           `json:"d,omitempty"` // it carries no media until it is restarted

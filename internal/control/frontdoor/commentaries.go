@@ -12,11 +12,13 @@ import (
 // streamList is the answer to GET /streams.
 type streamList struct {
 	Streams      []string     `json:"streams"`
-	Commentaries []commentary `json:"commentaries,omitempty"`
+	Commentaries []Commentary `json:"commentaries,omitempty"`
+	// HLS holds the base URLs of packagers, or of the CDNs in front of them.
+	HLS []string `json:"hls,omitempty"`
 }
 
-// commentary is a stream of audio alone whose name gives its language.
-type commentary struct {
+// Commentary is a stream of audio alone whose name gives its language.
+type Commentary struct {
 	Stream string `json:"stream"`
 	// Language is a BCP 47 tag, a track's number, or both, as in es.3.
 	Language string `json:"language"`
@@ -30,16 +32,16 @@ var (
 	languageName = regexp.MustCompile(`^[a-z]{2}(-[A-Z0-9][A-Za-z0-9]+)*$`)
 )
 
-// commentaries picks the commentaries from a broadcast's streams. A broadcast of nothing else has none, so that it can be played.
-func commentaries(broadcast string, streams []string, audioOnly []media.StreamID) (found []commentary) {
+// Commentaries picks the commentaries from a broadcast's streams. A broadcast of nothing else has none, so that it can be played.
+func Commentaries(broadcast string, streams []string, audioOnly []media.StreamID) (found []Commentary) {
 	for _, stream := range streams {
 		if !slices.Contains(audioOnly, media.StreamID{Broadcast: broadcast, Stream: stream}) {
 			continue
 		}
 		if parts := trackName.FindStringSubmatch(stream); parts != nil && slices.Contains(streams, parts[1]) {
-			found = append(found, commentary{Stream: stream, Language: parts[2], Of: parts[1]})
+			found = append(found, Commentary{Stream: stream, Language: parts[2], Of: parts[1]})
 		} else if _, err := language.Parse(stream); err == nil && languageName.MatchString(stream) {
-			found = append(found, commentary{Stream: stream, Language: stream})
+			found = append(found, Commentary{Stream: stream, Language: stream})
 		}
 	}
 	if len(found) == len(streams) {

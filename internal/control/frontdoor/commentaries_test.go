@@ -19,7 +19,7 @@ func TestACommentaryIsAudioAloneThatIsNamedForItsLanguage(t *testing.T) {
 		for stream := range strings.FieldsSeq(c.audio) {
 			audioOnly = append(audioOnly, media.StreamID{Broadcast: "cup", Stream: stream})
 		}
-		if got := fmt.Sprint(commentaries("cup", strings.Fields(c.video+" "+c.audio), audioOnly)); got != c.want {
+		if got := fmt.Sprint(Commentaries("cup", strings.Fields(c.video+" "+c.audio), audioOnly)); got != c.want {
 			t.Errorf("%q and %q give %s", c.video, c.audio, got)
 		}
 	}

@@ -37,6 +37,7 @@ type Config struct {
 	Unaccounted     func(edge string) bool       // whether it might have room though the hints do not say so
 	Draining        func() bool
 	HasFleetsSecret func() bool // whether the node is known to have the secret that its fleet signs with
+	Packager        Packager    // nil unless the node is one
 	Log             *slog.Logger
 }
 
@@ -72,6 +73,7 @@ func New(config Config) *Door {
 	})
 	d.route("/messages/{broadcast}/{stream}", resource{http.MethodPost: d.postMessage})
 	d.route("/streams/{broadcast}", resource{http.MethodGet: d.listStreams})
+	d.routeHLS()
 	d.mux.HandleFunc("GET /readyz", d.ready)
 	web.MountPublic(d.mux)
 	d.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
@@ -115,7 +117,9 @@ func (d *Door) ready(w http.ResponseWriter, _ *http.Request) {
 // resource maps methods to handlers. A handler writes nothing if it returns an error.
 type resource map[string]func(http.ResponseWriter, *http.Request) error
 
-func (d *Door) route(pattern string, methods resource) {
+func (d *Door) route(pattern string, methods resource) { d.routeWithin(d.limits, pattern, methods) }
+
+func (d *Door) routeWithin(limits *limits, pattern string, methods resource) {
 	allowed := []string{http.MethodOptions, http.MethodHead}
 	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPatch, http.MethodDelete} {
 		if methods[method] != nil {
@@ -139,7 +143,7 @@ func (d *Door) route(pattern string, methods resource) {
 			d.refuse(w, r, signal.Refuse(signal.BadMethod, "the methods here are %s", allow))
 			return
 		}
-		leave, err := d.limits.enter(r.RemoteAddr)
+		leave, err := limits.enter(r.RemoteAddr)
 		if err == nil {
 			defer leave()
 			err = methods[r.Method](w, r)

@@ -71,7 +71,7 @@ func (d *Door) listStreams(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("Spillway-Only", caller.scope.Stream)
 	}
 	w.Header().Set("Content-Type", jsonType)
-	_ = json.NewEncoder(w).Encode(streamList{names, commentaries(broadcast, names, live.AudioOnly)}) // fails only if the client has gone
+	_ = json.NewEncoder(w).Encode(streamList{names, Commentaries(broadcast, names, live.AudioOnly), d.hlsServers(r)}) // fails only if the client has gone
 	return nil
 }
 
@@ -115,6 +115,11 @@ func (d *Door) askForStreams() (Listing, error) {
 	for streams = range answers {
 		if err = nil; !streams.Draining {
 			break
+		}
+	}
+	if err != nil && d.config.Packager != nil { // its viewers need no edge
+		if streams.Streams, streams.AudioOnly = d.config.Packager.Live(); len(streams.Streams) > 0 {
+			streams.Partial, err = true, nil
 		}
 	}
 	return streams, err

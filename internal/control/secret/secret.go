@@ -39,11 +39,12 @@ const (
 	Links
 	Calls
 	Calibration
+	Segments
 	naming
 	purposes
 )
 
-var labels = [purposes]string{"tokens", "tickets", "gossip", "links", "calls", "calibration", "naming"}
+var labels = [purposes]string{"tokens", "tickets", "gossip", "links", "calls", "calibration", "segments", "naming"}
 
 // derived is the keys of one secret.
 type derived [purposes][32]byte

@@ -1,4 +1,4 @@
-// Package ffmpeg converts a track in an ffmpeg child process: audio to Opus, or video to a ladder of H.264 layers.
+// Package ffmpeg converts a track in an ffmpeg child process: audio to Opus or AAC, or video to a ladder of H.264 layers.
 // Timestamps pass through the child, so its output stays in sync with the feed's other tracks.
 package ffmpeg
 
@@ -69,16 +69,24 @@ func (j Job) arguments() []string {
 
 // ToOpus returns the job that converts audio to stereo Opus, or false if it cannot take that codec.
 func ToOpus(codec feed.Codec) (Job, bool) {
+	// At a constant bitrate no packet is so small that the muxer would hold it back for the next.
+	job := audioJob(codec, "-c:a libopus -b:a 96k -vbr off -frame_duration 20")
+	return job, slices.Contains([]feed.Codec{feed.AAC, feed.AACLATM, feed.MPEGAudio, feed.AC3, feed.EAC3}, codec)
+}
+
+// OpusToAAC returns the job that converts Opus to stereo AAC-LC at 48 kHz.
+func OpusToAAC() Job { return audioJob(feed.Opus, "-c:a aac -aac_coder fast -b:a 128k") }
+
+func audioJob(from feed.Codec, encoder string) Job {
 	return Job{
 		input: "-probesize 32 -analyzeduration 1 -correct_ts_overflow 0 -threads 1 -f mpegts",
 		// The resampler makes the count of samples follow the timestamps. It ignores 10 ms, which covers their rounding,
 		// stretches by up to 100 samples a second for a sample clock that drifts, and fills gaps of over 100 ms with silence.
 		// Without flags=res it would start afresh, with a step in its timestamps, when it first stretches.
-		filters: "-filter_threads 1 -af aresample=48000:flags=res:async=100:min_comp=0.01:min_hard_comp=0.1",
-		// At a constant bitrate no packet is so small that the muxer would hold it back for the next.
-		outputs:      []string{"-ac 2 -c:a libopus -b:a 96k -vbr off -frame_duration 20"},
-		newWriter:    func(w io.Writer) func(feed.Packet) error { return mpegts.NewAudioWriter(w, codec).Write },
+		filters:      "-filter_threads 1 -af aresample=48000:flags=res:async=100:min_comp=0.01:min_hard_comp=0.1",
+		outputs:      []string{"-ac 2 " + encoder},
+		newWriter:    func(w io.Writer) func(feed.Packet) error { return mpegts.NewAudioWriter(w, from).Write },
 		startsAt:     func(feed.Packet) bool { return true },
 		survivesLoss: true,
-	}, slices.Contains([]feed.Codec{feed.AAC, feed.AACLATM, feed.MPEGAudio, feed.AC3, feed.EAC3}, codec)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
@@ -25,9 +26,11 @@ const (
 type Config struct {
 	Binary                 string // the spillway program
 	Origins, Relays, Edges int
-	Doors                  int  // nodes that are only front doors. If there are any, the edges have none
-	Seats                  int  // per edge; 0 is the edge's default
-	Public                 bool // watching needs no token
+	Doors                  int // nodes that are only front doors. If there are any, the edges have none
+	Packagers              int
+	Record                 string // an absolute path; each packager records to a directory of its own name in it
+	Seats                  int    // per edge; 0 is the edge's default
+	Public                 bool   // watching needs no token
 	// LANMedia offers the media ports on this machine's network addresses,
 	// because Firefox ignores loopback candidates. All else stays on loopback.
 	LANMedia bool
@@ -46,7 +49,7 @@ type Fleet struct {
 	PublishToken string  `json:"publish_token"`
 	ViewToken    string  `json:"view_token"`
 	SecretFile   string  `json:"secret_file"`
-	Nodes        []*Node `json:"nodes"` // those on this machine: origins, relays, edges, and then doors
+	Nodes        []*Node `json:"nodes"` // those on this machine: origins, relays, edges, packagers, and then doors
 	All          []*Node `json:"-"`     // the same, with those on other machines
 
 	ports    portBlocks
@@ -62,6 +65,12 @@ func Plan(config Config) (*Fleet, error) {
 	}
 	if config.Doors < 0 {
 		return nil, errors.New("--doors cannot be negative")
+	}
+	if config.Packagers < 0 {
+		return nil, errors.New("--packagers cannot be negative")
+	}
+	if config.Record != "" && config.Packagers == 0 {
+		return nil, errors.New("--record needs --packagers")
 	}
 	if config.Seats < 0 {
 		return nil, errors.New("--seats cannot be negative")
@@ -82,7 +91,7 @@ func (f *Fleet) plan(config Config) error {
 	for _, tier := range []struct {
 		role  string
 		count int
-	}{{"origin", config.Origins}, {"relay", config.Relays}, {"edge", config.Edges}, {"door", config.Doors}} {
+	}{{"origin", config.Origins}, {"relay", config.Relays}, {"edge", config.Edges}, {"packager", config.Packagers}, {"door", config.Doors}} {
 		for i := range tier.count {
 			ports, err := f.place(config.Layout, tier.role, i)
 			if err != nil {
@@ -150,6 +159,9 @@ func (n *Node) command(config Config, edges int) []string {
 	if n.Role == "edge" && config.Seats != 0 {
 		argv = append(argv, "--seats", strconv.Itoa(config.Seats))
 	}
+	if n.Role == "packager" && config.Record != "" {
+		argv = append(argv, "--record", filepath.Join(config.Record, n.Name))
+	}
 	if config.RevokedFile != "" {
 		argv = append(argv, "--revoked-file", config.RevokedFile)
 	}
@@ -166,7 +178,7 @@ func (f *Fleet) Start(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	started := 0
-	for _, role := range []string{"origin", "relay", "edge", "door"} {
+	for _, role := range []string{"origin", "relay", "edge", "packager", "door"} {
 		for _, node := range f.Role(role) {
 			if err := node.Start(); err != nil {
 				return err

@@ -56,7 +56,7 @@ func warnOfRevocations(nodes []Node) {
 
 // tier is the place of the node's highest role, origins first.
 func (n Node) tier() int {
-	return slices.IndexFunc([]string{"origin", "relay", "edge", "door"}, func(role string) bool { return slices.Contains(n.Roles, role) })
+	return slices.IndexFunc([]string{"origin", "relay", "edge", "packager", "door"}, func(role string) bool { return slices.Contains(n.Roles, role) })
 }
 
 func (a *Audience) add(b Audience) {

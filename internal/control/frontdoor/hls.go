@@ -1,0 +1,128 @@
+package frontdoor
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/media"
+)
+
+const (
+	// maxHLSServers is how many addresses of packagers or CDNs a player is given.
+	maxHLSServers = 4
+	// cacheAccess is how long a cache may remember that a token is good. A revocation takes that much longer behind it.
+	cacheAccess = "max-age=10"
+)
+
+// Packager serves HLS. Its methods write nothing if they return an error.
+type Packager interface {
+	ServePlaylist(w http.ResponseWriter, r *http.Request, request PlaylistRequest) error
+	// ServeFile serves a segment, whose signature takes the place of a token.
+	ServeFile(w http.ResponseWriter, r *http.Request, stream media.StreamID, signature, name string) error
+	// Live lists the streams that it has, and those of them that have no video.
+	Live() (streams, audioOnly []media.StreamID)
+}
+
+// PlaylistRequest is a request whose token allows its stream.
+type PlaylistRequest struct {
+	Stream media.StreamID
+	Name   string
+	Query  url.Values
+	Scope  token.Scope
+}
+
+// routeHLS adds the /hls/ addresses. Their requests wait for parts, so they are counted apart from offers.
+func (d *Door) routeHLS() {
+	limits := newLimits()
+	d.routeWithin(limits, "/hls/{broadcast}/{stream}/access", resource{http.MethodGet: d.checkAccess})
+	d.routeWithin(limits, "/hls/{broadcast}/{stream}/{name}", resource{http.MethodGet: d.servePlaylist})
+	d.routeWithin(limits, "/hls/{broadcast}/{stream}/{signature}/{name}", resource{http.MethodGet: d.serveSegment})
+}
+
+var errNoPackager = signal.Refuse(signal.NotFound, "this node is no packager; GET /streams/{broadcast} lists those that the fleet has")
+
+func streamOf(r *http.Request) (media.StreamID, error) {
+	id := media.StreamID{Broadcast: r.PathValue("broadcast"), Stream: r.PathValue("stream")}
+	return id, checkNames(id.Broadcast, id.Stream)
+}
+
+// readPlaylistRequest checks the token. It may be in the query, since most HLS players cannot set a header.
+func (d *Door) readPlaylistRequest(r *http.Request) (request PlaylistRequest, err error) {
+	if request.Stream, err = streamOf(r); err != nil {
+		return request, err
+	}
+	if request.Query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+		return request, signal.Refuse(signal.BadRequest, "the query is malformed")
+	}
+	if request.Name = r.PathValue("name"); d.config.Public {
+		return request, nil
+	}
+	shown := cmp.Or(request.Query.Get("token"), token.Bearer(r))
+	if shown == "" {
+		return request, signal.Refuse(signal.Unauthorized, "a token to watch is needed, as ?token=")
+	}
+	if request.Scope, _, err = d.config.Tokens.CheckViewer(shown, token.Ticket{}, request.Stream.Broadcast, time.Now()); err != nil {
+		return request, err
+	}
+	request.Query.Set("token", shown)
+	return request, request.Scope.Allows(request.Stream.Stream)
+}
+
+// checkAccess tells a cache whether a token allows a stream. Any door answers, so the packager's load need not grow with the audience.
+func (d *Door) checkAccess(w http.ResponseWriter, r *http.Request) error {
+	if _, err := d.readPlaylistRequest(r); err != nil {
+		return err
+	}
+	w.Header().Set("Vary", "Authorization")
+	w.Header().Set("Cache-Control", cacheAccess)
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (d *Door) servePlaylist(w http.ResponseWriter, r *http.Request) error {
+	if d.config.Packager == nil {
+		return errNoPackager
+	}
+	request, err := d.readPlaylistRequest(r)
+	if err != nil {
+		return err
+	}
+	if d.config.Draining() {
+		return signal.Refuse(signal.Draining, "the packager is being taken out of service")
+	}
+	w.Header().Set("Vary", "Authorization") // or a cache would give strangers what a token in that header has fetched
+	w.Header().Set("Access-Control-Expose-Headers", "Age")
+	return d.config.Packager.ServePlaylist(w, r, request)
+}
+
+func (d *Door) serveSegment(w http.ResponseWriter, r *http.Request) error {
+	if d.config.Packager == nil {
+		return errNoPackager
+	}
+	id, err := streamOf(r)
+	if err != nil {
+		return err
+	}
+	w.Header().Del("Access-Control-Expose-Headers")
+	return d.config.Packager.ServeFile(w, r, id, r.PathValue("signature"), r.PathValue("name"))
+}
+
+// hlsServers returns the base URLs at which a player gets HLS, those of this zone first.
+func (d *Door) hlsServers(r *http.Request) (urls []string) {
+	view := d.config.Members()
+	for _, packagers := range [][]fleet.Member{view.InZone(fleet.Packager, d.config.Zone), view.WithRole(fleet.Packager)} {
+		for _, member := range fleet.Sample(packagers, 2*maxHLSServers) {
+			usable := member.HLS != "" && (isHTTPS(member.HLS) || !d.secure(r)) && !member.Drained && !view.IsAbsent(member.Name)
+			if usable && len(urls) < maxHLSServers && !slices.Contains(urls, member.HLS) {
+				urls = append(urls, member.HLS)
+			}
+		}
+	}
+	return urls
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade"
+	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/frontdoor"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/ingest/ffmpeg"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager"
+)
+
+func (p *plan) checkPackager() (err error) {
+	switch packages := p.has(fleet.Packager); {
+	case !packages && (p.Record != "" || p.HLSURL != ""):
+		return errors.New("--record and --hls-url need --role packager")
+	case packages && p.NoDoor:
+		return errors.New("--no-door cannot go with --role packager, which serves HLS on --http")
+	}
+	p.HLSURL, err = baseURL("--hls-url", p.HLSURL)
+	return err
+}
+
+// newPackager makes the node's packager, which waits for its place in the tree.
+func (n *Node) newPackager() (err error) {
+	config := packager.Config{Name: n.plan.Name, Ring: n.ring, Record: n.plan.Record, Log: n.log}
+	if n.plan.FFmpeg != "" {
+		if config.FFmpeg, err = ffmpeg.Find(context.Background(), n.plan.FFmpeg, "aac"); err != nil {
+			n.log.Warn("HLS will have no AAC audio, which older devices need", "error", err)
+		}
+	}
+	if n.packager, err = packager.New(config); err != nil {
+		return err
+	}
+	n.onClose(n.packager.Close)
+	return nil
+}
+
+// feedPackager has a leaf of the tree deliver to the packager. If the node is an edge too, the two share the leaf.
+func (n *Node) feedPackager(leaf *cascade.Config) {
+	if leaf.Sink != nil {
+		leaf.Sink = sinks{leaf.Sink, n.packager}
+		return
+	}
+	leaf.Sink, leaf.Packager, leaf.Load = n.packager, true, func() signal.Load { return signal.Load{Closed: true} }
+}
+
+// sinks delivers to several sinks in turn.
+type sinks []cascade.Sink
+
+func (all sinks) Begin(id media.StreamID) {
+	for _, sink := range all {
+		sink.Begin(id)
+	}
+}
+
+func (all sinks) Frame(now mono.Time, id media.StreamID, frame *media.Frame) {
+	for _, sink := range all {
+		sink.Frame(now, id, frame)
+	}
+}
+
+func (all sinks) End(id media.StreamID) {
+	for _, sink := range all {
+		sink.End(id)
+	}
+}
+
+// hlsHandler returns the packager for the front door, or a nil interface.
+func (n *Node) hlsHandler() frontdoor.Packager {
+	if n.packager == nil {
+		return nil
+	}
+	return n.packager
+}
+
+func (n *Node) recordingWarnings() []string {
+	if n.packager != nil {
+		if recording := n.packager.Stats().Recording; recording != nil && recording.Problem != "" {
+			return []string{recording.Problem}
+		}
+	}
+	return nil
+}
+
+func (s series) packager(stats packager.Stats) {
+	const requestsHelp = "HLS requests that the packager has served."
+	s.gauge("hls_streams", "Live streams that reach the packager.", float64(stats.Streams))
+	s.with("kind", "playlist").counter("hls_requests_total", requestsHelp, stats.Playlists)
+	s.with("kind", "media").counter("hls_requests_total", requestsHelp, stats.Files)
+	s.counter("hls_bytes_total", "Bytes of the playlists and media that the packager has served.", stats.Bytes)
+	if r := stats.Recording; r != nil {
+		s.gauge("recording_failing", "1 while the recording's disk is full, failing or too slow.", oneIf(r.Problem != ""))
+		s.gauge("recording_queued_bytes", "Bytes of segments that wait for the disk.", float64(r.QueuedBytes))
+		s.counter("recording_segments_total", "Segments that the recorder has dealt with.", r.Stored)
+		s.counter("recording_dropped_segments_total", "Segments that the recording lacks, because the disk did not take them.", r.Dropped)
+	}
+}

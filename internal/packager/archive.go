@@ -1,0 +1,117 @@
+package packager
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net/url"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/frontdoor"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
+	"spillway.example/spillway/internal/packager/recording"
+)
+
+const (
+	// recordedPrefix begins the names of a recording's media playlists.
+	recordedPrefix = "recorded-"
+	// maxDiskRequests bounds the requests that wait for the disk, so that one which hangs leaves room for the live viewers.
+	maxDiskRequests = 256
+)
+
+// archive reads recordings for viewers.
+type archive struct {
+	dir      string
+	log      *slog.Logger
+	failures rate.Sometimes
+	waiting  chan struct{}
+	reads    singleflight.Group
+}
+
+func newArchive(dir string, log *slog.Logger) *archive {
+	return &archive{dir: dir, log: log, failures: rate.Sometimes{Interval: 10 * time.Second}, waiting: make(chan struct{}, maxDiskRequests)}
+}
+
+// fromDisk runs a read, or shares the result of one with the same key that is under way.
+func fromDisk[T any](a *archive, key string, read func() (T, error)) (value T, err error) {
+	select {
+	case a.waiting <- struct{}{}:
+		defer func() { <-a.waiting }()
+	default:
+		return value, signal.Refuse(signal.Busy, "too many requests are waiting for the recording's disk")
+	}
+	result, err, _ := a.reads.Do(key, func() (any, error) { return read() })
+	if err != nil {
+		a.failures.Do(func() { a.log.Error("a recording cannot be read", "error", err) })
+		return value, signal.Refuse(signal.Unavailable, "the recording cannot be read; the packager's log says why")
+	}
+	return result.(T), nil
+}
+
+// file returns nil and no error if there is no such file.
+func (a *archive) file(id media.StreamID, name string) ([]byte, error) {
+	return fromDisk(a, id.String()+"/"+name, func() ([]byte, error) {
+		data, err := recording.ReadFile(a.dir, id, name)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, nil
+		}
+		return data, err
+	})
+}
+
+// clip is the part of a recording that a request asks for.
+type clip struct {
+	*recording.Recording
+	ended bool // it will not grow
+}
+
+func (p *Packager) readClip(request frontdoor.PlaylistRequest) (clip, error) {
+	if p.archive == nil {
+		return clip{}, signal.Refuse(signal.NotFound, "this packager keeps no recordings")
+	}
+	var limits [2]time.Time
+	for i, name := range []string{"from", "to"} {
+		if text := request.Query.Get(name); text != "" && limits[i].UnmarshalText([]byte(text)) != nil {
+			return clip{}, signal.Refuse(signal.BadRequest, "%s= must be a time such as 2030-06-01T18:00:00Z", name)
+		}
+	}
+	whole, err := fromDisk(p.archive, request.Stream.String(), func() (*recording.Recording, error) { return recording.Read(p.archive.dir, request.Stream) })
+	if err != nil {
+		return clip{}, err
+	}
+	from, to := limits[0], limits[1]
+	c := clip{whole.Between(from, to), true}
+	if c.Empty() {
+		return clip{}, signal.Refuse(signal.NotFound, "this packager has no recording of %v at that time", request.Stream)
+	}
+	if s := p.stream(request.Stream); s != nil && (to.IsZero() || whole.End().Before(to.Add(maxWait))) {
+		s.read(func(state *hls.Stream) { c.ended = state.Over(mono.Now()) })
+	}
+	return c, nil
+}
+
+func (p *Packager) recordedIndex(request frontdoor.PlaylistRequest) ([]byte, error) {
+	c, err := p.readClip(request)
+	if err != nil {
+		return nil, err
+	}
+	offers, err := fromDisk(p.archive, request.Stream.String()+"?"+keep(request.Query, "from", "to").Encode(), c.Offers)
+	return hls.Index(offers, func(offer hls.Offer) string {
+		address := url.URL{Path: recordedPrefix + offer.Rendition.Playlist(), RawQuery: keep(request.Query, "token", "from", "to").Encode()}
+		return address.String()
+	}), err
+}
+
+func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition hls.Rendition) ([]byte, error) {
+	c, err := p.readClip(request)
+	if err != nil {
+		return nil, err
+	}
+	return c.Playlist(rendition, c.ended).Text(p.addresses(request.Stream)), nil
+}

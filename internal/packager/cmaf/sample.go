@@ -1,0 +1,101 @@
+package cmaf
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"spillway.example/spillway/internal/ingest/feed"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec"
+)
+
+const (
+	lastPictureLength = media.Second / 30
+	aacFrameLength    = mpeg4audio.SamplesPerAccessUnit * media.Second / audioRate
+)
+
+// Sample is one picture or one audio packet, as MP4 stores it.
+type Sample struct {
+	Position media.Position
+	Length   media.Position // how long it lasts if no sample follows it
+	Init     *Init          // set if, and only if, a decoder can start here
+	Data     []byte
+}
+
+// Key reports whether a decoder can start at the sample.
+func (s Sample) Key() bool { return s.Init != nil }
+
+// End returns where the sample ends if none follows it.
+func (s Sample) End() media.Position { return s.Position + s.Length }
+
+// H264 converts a frame. A keyframe keeps its parameter sets, so the size of the picture can change inside a segment.
+func H264(frame *media.Frame) (Sample, error) {
+	picture, err := codec.FormatOf(media.H264).Unpack(nil, frame.Payloads)
+	if err != nil {
+		return Sample{}, err
+	}
+	sample, units := Sample{Position: frame.Position, Length: lastPictureLength}, slices.Collect(feed.Units(picture))
+	if sample.Data, err = h264.AVCC(units).Marshal(); err != nil || !frame.Key {
+		return sample, err
+	}
+	sets := map[h264.NALUType][]byte{}
+	for _, unit := range units {
+		sets[h264.NALUType(unit[0]&0x1f)] = unit
+	}
+	if sets[h264.NALUTypeSPS] == nil || sets[h264.NALUTypePPS] == nil {
+		return Sample{}, errors.New("a keyframe lacks its parameter sets")
+	}
+	sample.Init, err = newInit(&codecs.H264{SPS: slices.Clone(sets[h264.NALUTypeSPS]), PPS: slices.Clone(sets[h264.NALUTypePPS])})
+	return sample, err
+}
+
+// Opus converts one packet.
+func Opus(position media.Position, packet []byte) Sample {
+	return Sample{Position: position, Length: media.Ticks(feed.OpusDuration(packet)), Init: opusInit, Data: packet}
+}
+
+// AAC converts consecutive ADTS frames of stereo AAC-LC at 48 kHz.
+func AAC(position media.Position, frames []byte) (samples []Sample, err error) {
+	var packets mpeg4audio.ADTSPackets
+	if err := packets.Unmarshal(frames); err != nil {
+		return nil, err
+	}
+	for _, packet := range packets {
+		samples = append(samples, Sample{Position: position, Length: aacFrameLength, Init: aacInit, Data: packet.AU})
+		position += aacFrameLength
+	}
+	return samples, nil
+}
+
+// Fragment returns one moof and mdat. Each sample lasts until the next, and the last one until end.
+func (i *Init) Fragment(samples []Sample, end media.Position) []byte {
+	track := &fmp4.PartTrack{ID: 1, BaseTime: i.time(samples[0].Position), Samples: make([]*fmp4.Sample, len(samples))}
+	for n, sample := range slices.Backward(samples) {
+		track.Samples[n] = &fmp4.Sample{Duration: uint32(i.time(end) - i.time(sample.Position)), IsNonSyncSample: !sample.Key(), Payload: sample.Data}
+		end = sample.Position
+	}
+	// Sequence numbers only have to rise. A count would depend on when the packager started.
+	part := fmp4.Part{SequenceNumber: uint32(samples[0].Position / (media.Second / 100)), Tracks: []*fmp4.PartTrack{track}}
+	data, _ := marshal(part.Marshal) // only the writer could fail, and it is memory
+	return data
+}
+
+// Rewrite turns a segment of this track into one fragment of another file. There it has the given track ID, sequence number and start.
+func (i *Init) Rewrite(segment []byte, id int, sequence uint32, start media.Position) ([]byte, error) {
+	var parts fmp4.Parts
+	if err := parts.Unmarshal(segment); err != nil {
+		return nil, err
+	}
+	joined := &fmp4.PartTrack{ID: id, BaseTime: i.time(start)}
+	for _, part := range parts {
+		for _, track := range part.Tracks {
+			joined.Samples = append(joined.Samples, track.Samples...)
+		}
+	}
+	return marshal(fmp4.Part{SequenceNumber: sequence, Tracks: []*fmp4.PartTrack{joined}}.Marshal)
+}

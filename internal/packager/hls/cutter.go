@@ -1,0 +1,122 @@
+package hls
+
+import (
+	"fmt"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
+)
+
+// cutter turns an unbroken run of one rendition's samples, all of one publication, into segments and parts.
+//
+// A slot's segment begins at the slot's first keyframe. If the slot has none, it begins at the slot's last sample; and after an
+// empty slot, at the first. Its number is the slot's plus the publication's ordinal, so two publications that meet in one slot both get one.
+type cutter struct {
+	rendition   Rendition
+	publication media.Publication
+	prefix      string // of its file names
+	opened      func(*Segment)
+	closed      func(*Segment)
+
+	held    cmaf.Sample   // the newest sample, which waits because the next one gives its duration
+	init    *cmaf.Init    // of the latest keyframe
+	slot    int64         // the latest one whose segment has begun
+	segment *Segment      // nil while the cutter passes over a segment whose start it may have missed
+	samples int           // in that segment
+	pending []cmaf.Sample // of the open part
+}
+
+// begin takes the run's first sample, a keyframe. If the publication had samples before it, then one of those may have begun this slot's segment.
+func (c *cutter) begin(first cmaf.Sample, afterLoss bool) {
+	c.held, c.slot = first, slotOf(first.Position)
+	if !afterLoss {
+		c.slot--
+	}
+}
+
+func (c *cutter) add(next cmaf.Sample) {
+	sample := c.held
+	c.held = next
+	c.cutBefore(sample, slotOf(next.Position) > slotOf(sample.Position))
+	if c.segment == nil {
+		return
+	}
+	if len(c.pending) > 0 && next.Position-c.pending[0].Position > partTarget {
+		c.closePart(sample.Position, false)
+	}
+	c.pending, c.samples = append(c.pending, sample), c.samples+1
+	if next.Position-c.pending[0].Position >= minPartLength {
+		c.closePart(next.Position, false)
+	}
+}
+
+// finish ends the run. Another packager may have had more of it, so the names of the last part and segment say how many samples they hold.
+func (c *cutter) finish() {
+	c.cutBefore(c.held, false)
+	c.pending, c.samples = append(c.pending, c.held), c.samples+1
+	c.closeSegment(c.held.End(), true)
+}
+
+// cutBefore begins a new segment if the sample is the first of one.
+func (c *cutter) cutBefore(sample cmaf.Sample, lastOfSlot bool) {
+	if sample.Key() {
+		c.init = sample.Init
+	}
+	slot := slotOf(sample.Position)
+	if afterEmptySlot := slot > c.slot+1; slot > c.slot && (sample.Key() || lastOfSlot || afterEmptySlot) {
+		c.closeSegment(sample.Position, false)
+		c.openSegment(sample)
+	}
+}
+
+func (c *cutter) openSegment(first cmaf.Sample) {
+	c.slot, c.samples = slotOf(first.Position), 0
+	number := c.slot + c.publication.Ordinal
+	c.segment = &Segment{
+		Rendition: c.rendition, Publication: c.publication.Name, Name: fmt.Sprintf("%s-%d.m4s", c.prefix, number),
+		Start: first.Position, End: first.Position, Independent: first.Key(), Init: c.init, ordinal: c.publication.Ordinal, number: number,
+	}
+	c.opened(c.segment)
+}
+
+// nextPartName returns the name of the part that will be closed next, unless the run ends first.
+func (c *cutter) nextPartName() string {
+	first := c.held
+	if len(c.pending) > 0 {
+		first = c.pending[0]
+	}
+	return fmt.Sprintf(partPrefix+"%s-%d.m4s", c.prefix, first.Position)
+}
+
+func (c *cutter) closePart(end media.Position, cutShort bool) {
+	if len(c.pending) == 0 {
+		return
+	}
+	first, name := c.pending[0], c.nextPartName()
+	if cutShort {
+		name = fmt.Sprintf(partPrefix+"%s-%d-first%d.m4s", c.prefix, first.Position, len(c.pending))
+	}
+	c.segment.parts = append(c.segment.parts, part{name, end - first.Position, first.Key(), c.segment.Init.Fragment(c.pending, end)})
+	c.segment.End, c.pending = end, nil
+}
+
+func (c *cutter) closeSegment(end media.Position, cutShort bool) {
+	segment := c.segment
+	if segment == nil {
+		return
+	}
+	c.closePart(end, cutShort)
+	if cutShort {
+		segment.Name = fmt.Sprintf("%s-%d-first%d.m4s", c.prefix, segment.number, c.samples)
+	}
+	size := 0
+	for _, part := range segment.parts {
+		size += len(part.data)
+	}
+	segment.Data = make([]byte, 0, size)
+	for i, part := range segment.parts { // the parts then share the segment's memory
+		segment.Data = append(segment.Data, part.data...)
+		segment.parts[i].data = segment.Data[len(segment.Data)-len(part.data):]
+	}
+	c.closed(segment)
+}

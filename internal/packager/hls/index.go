@@ -1,0 +1,97 @@
+package hls
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
+)
+
+// Bitrate measures a rendition's segments.
+type Bitrate struct {
+	peak   int
+	bytes  int
+	length media.Position
+}
+
+// Add counts one segment.
+func (b *Bitrate) Add(bytes int, length media.Position) {
+	b.bytes, b.length = b.bytes+bytes, b.length+length
+	b.peak = max(b.peak, bitsPerSecond(bytes, max(length, slotLength)))
+}
+
+// Mean returns the bits a second over all segments.
+func (b Bitrate) Mean() int { return bitsPerSecond(b.bytes, max(b.length, 1)) }
+
+// Peak returns the bits a second of the largest segment.
+func (b Bitrate) Peak() int { return max(b.peak, b.Mean()) }
+
+func bitsPerSecond(bytes int, length media.Position) int {
+	return int(8 * float64(bytes) / seconds(length))
+}
+
+// Offer describes a rendition that can be played.
+type Offer struct {
+	Rendition Rendition
+	Init      *cmaf.Init
+	Bitrate   Bitrate
+	// Commentary and Language are set for the audio of another stream.
+	Commentary, Language string
+}
+
+// Index writes a multivariant playlist. Each video layer is offered once with each audio codec, and a player picks a codec that it has.
+// The function gives the address of each rendition's playlist.
+func Index(offers []Offer, address func(Offer) string) []byte {
+	text := []byte("#EXTM3U\n#EXT-X-VERSION:6\n")
+	layers := slices.DeleteFunc(slices.Clone(offers), func(o Offer) bool { return !o.Rendition.IsVideo() })
+	slices.SortStableFunc(layers, func(a, b Offer) int { return cmp.Compare(a.Bitrate.Mean(), b.Bitrate.Mean()) })
+	if len(layers) == 0 {
+		layers = offers
+	}
+	if len(layers) == len(offers) {
+		for _, offer := range layers {
+			text = appendVariant(text, address(offer), offer, nil)
+		}
+		return text
+	}
+	for _, codec := range []Rendition{Opus, AAC} {
+		group := slices.DeleteFunc(slices.Clone(offers), func(o Offer) bool { return o.Rendition != codec })
+		if len(group) == 0 {
+			continue
+		}
+		for i, audio := range group {
+			text = appendAudio(text, address(audio), audio, i == 0)
+		}
+		for _, layer := range layers {
+			text = appendVariant(text, address(layer), layer, &group[0])
+		}
+	}
+	return text
+}
+
+func appendAudio(text []byte, address string, audio Offer, first bool) []byte {
+	text = fmt.Appendf(text, "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=%q,NAME=%q", audio.Rendition, cmp.Or(audio.Language, "original"))
+	if tag, _, _ := strings.Cut(audio.Language, "."); strings.Trim(tag, "0123456789") != "" { // a track's number is no language
+		text = fmt.Appendf(text, ",LANGUAGE=%q", tag)
+	}
+	if first {
+		text = append(text, ",DEFAULT=YES"...)
+	}
+	return fmt.Appendf(text, ",AUTOSELECT=YES,CHANNELS=\"2\",URI=%q\n", address)
+}
+
+func appendVariant(text []byte, address string, main Offer, audio *Offer) []byte {
+	peak, mean, codecs, group := main.Bitrate.Peak(), main.Bitrate.Mean(), main.Init.Codec, ""
+	if audio != nil {
+		peak, mean, codecs = peak+audio.Bitrate.Peak(), mean+audio.Bitrate.Mean(), codecs+","+audio.Init.Codec
+		group = fmt.Sprintf(",AUDIO=%q", audio.Rendition)
+	}
+	text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS=%q", peak, mean, codecs)
+	if main.Rendition.IsVideo() {
+		text = fmt.Appendf(text, ",RESOLUTION=%dx%d", main.Init.Width, main.Init.Height)
+	}
+	return fmt.Appendf(text, "%s\n%s\n", group, address)
+}

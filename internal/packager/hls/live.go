@@ -1,0 +1,124 @@
+package hls
+
+import (
+	"slices"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media"
+)
+
+const (
+	// A rendition has stopped once it is maxTrackLag behind the others. Video as a whole gets maxVideoLag, since a still screen sends few frames.
+	maxTrackLag, maxVideoLag = 3 * media.Second, 10 * media.Second
+	// maxStartWait is how long a stream's first rendition waits for the others before it is offered without them.
+	maxStartWait = 4 * slotLength
+)
+
+// running returns the tracks that the latest publication's sender is sending, or was when it left.
+func (s *Stream) running() (tracks []*track) {
+	var video, newest media.Position
+	for r := range Renditions {
+		if newest = max(newest, s.tracks[r].newest); r.IsVideo() {
+			video = newest
+		}
+	}
+	for r := range Renditions {
+		t := &s.tracks[r]
+		keepsUp := newest-t.newest <= maxTrackLag || r.IsVideo() && video-t.newest <= maxTrackLag && newest-video <= maxVideoLag
+		if keepsUp && t.newest != 0 && (t.cutter != nil || !s.Live()) {
+			tracks = append(tracks, t)
+		}
+	}
+	return tracks
+}
+
+// Offers lists the renditions for the stream's index. It lists none until all that are running can be played, since players read the index only once.
+func (s *Stream) Offers() (offers []Offer) {
+	running := s.running()
+	waited := slices.ContainsFunc(running, func(t *track) bool { return t.window.length() >= maxStartWait })
+	for _, t := range running {
+		if t.playable() {
+			offers = append(offers, Offer{Rendition: t.rendition, Init: t.window.last().Init, Bitrate: t.window.bitrate()})
+		} else if !waited {
+			return nil
+		}
+	}
+	if len(offers) > 0 && !offers[0].Rendition.IsVideo() && !s.AudioOnly() {
+		return nil
+	}
+	return offers
+}
+
+// AudioOnly reports whether the stream has no video.
+func (s *Stream) AudioOnly() bool {
+	return !slices.ContainsFunc(s.running(), func(t *track) bool { return t.rendition.IsVideo() })
+}
+
+// Target is what a blocking reload waits for. A Part of -1 stands for the whole segment, and the zero Target is always reached.
+type Target struct {
+	Number int64
+	Part   int
+}
+
+// Revision returns a value that changes whenever a part or a segment is added.
+func (s *Stream) Revision() (newest [Renditions]Target) {
+	for r := range s.tracks {
+		if w := s.tracks[r].window; len(w) > 0 {
+			newest[r] = Target{w.last().number, len(w.last().parts)}
+		}
+	}
+	return newest
+}
+
+// Progress says how a playlist stands to a Target.
+type Progress uint8
+
+// The answers to a blocking reload.
+const (
+	Waiting Progress = iota
+	Reached
+	TooFar // HLS has a server refuse to wait for more than two segments
+)
+
+// Progress says whether the rendition's playlist can be served, and holds the target. One that has ended always does.
+func (s *Stream) Progress(now mono.Time, r Rendition, target Target) Progress {
+	switch t := &s.tracks[r]; {
+	case !t.playable():
+		return Waiting
+	case s.Over(now) || t.window.has(target.Number, target.Part):
+		return Reached
+	case target.Number > t.window.last().number+2:
+		return TooFar
+	}
+	return Waiting
+}
+
+// Playlist returns that of a rendition whose Progress is Reached.
+func (s *Stream) Playlist(now mono.Time, r Rendition) Playlist {
+	t := &s.tracks[r]
+	listed := t.window.listed()
+	p := Playlist{Entries: listed.entries(), Ended: s.Over(now), live: true, number: listed[0].number, ordinal: listed[0].ordinal}
+	if last := &p.Entries[len(p.Entries)-1]; p.Ended {
+		last.open, last.Length = false, listed.last().End-last.Start
+		return p
+	}
+	if t.cutter != nil && t.cutter.segment != nil {
+		p.hint = t.cutter.nextPartName()
+	}
+	for _, other := range s.running() {
+		if other != t && other.playable() {
+			p.reports = append(p.reports, other.report())
+		}
+	}
+	return p
+}
+
+// report names the newest part of a playable track.
+func (t *track) report() report {
+	for _, segment := range slices.Backward(t.window) {
+		if len(segment.parts) > 0 {
+			return report{t.rendition, Target{segment.number, len(segment.parts) - 1}}
+		}
+	}
+	return report{rendition: t.rendition}
+}

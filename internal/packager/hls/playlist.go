@@ -1,0 +1,112 @@
+package hls
+
+import (
+	"fmt"
+	"time"
+
+	"spillway.example/spillway/internal/media"
+)
+
+// EndTag is the last line of a playlist that has ended.
+const EndTag = "#EXT-X-ENDLIST\n"
+
+// gapName is the address of every gap. Players do not fetch it.
+const gapName = "gap.m4s"
+
+// Playlist is a media playlist: a live one from Stream.Playlist, or otherwise one that only grows.
+type Playlist struct {
+	Entries []Entry
+	Ended   bool
+
+	live            bool
+	number, ordinal int64  // of the first entry
+	hint            string // the name of the next part
+	reports         []report
+}
+
+// Entry is one segment of a playlist.
+type Entry struct {
+	Name, Init    string // both empty for a gap
+	Start, Length media.Position
+	Discontinuity bool
+
+	parts []part
+	open  bool // only its parts are listed
+}
+
+// report tells a player that changes rendition which part to ask for.
+type report struct {
+	rendition Rendition
+	newest    Target
+}
+
+// Gaps returns entries that cover a stretch of the timeline which has no media.
+func Gaps(start, end media.Position) (gaps []Entry) {
+	for ; start < end; start += targetDuration {
+		gaps = append(gaps, Entry{Start: start, Length: min(end-start, targetDuration)})
+	}
+	return gaps
+}
+
+// Time returns the time of day of a position. A stream's timeline starts at its first origin's clock.
+func Time(position media.Position) time.Time {
+	return time.Unix(int64(position/media.Second), int64((position % media.Second).Duration())).UTC()
+}
+
+func seconds(length media.Position) float64 { return float64(length) / float64(media.Second) }
+
+// Text writes the playlist. The function gives the address of each file.
+func (p Playlist) Text(address func(name string) string) []byte {
+	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n", targetDuration/media.Second)
+	if p.live {
+		text = fmt.Appendf(text, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.2f\n#EXT-X-PART-INF:PART-TARGET=%.2f\n", seconds(partHoldBack), seconds(partTarget))
+		text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", p.number, p.ordinal)
+	} else {
+		text = append(text, "#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-MEDIA-SEQUENCE:0\n"...)
+	}
+	init := ""
+	for _, entry := range p.Entries {
+		if text = entry.Append(text, init, address); entry.Init != "" {
+			init = entry.Init
+		}
+	}
+	if p.hint != "" {
+		text = fmt.Appendf(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=%q\n", address(p.hint))
+	}
+	for _, r := range p.reports {
+		text = fmt.Appendf(text, "#EXT-X-RENDITION-REPORT:URI=%q,LAST-MSN=%d,LAST-PART=%d\n", r.rendition.Playlist(), r.newest.Number, r.newest.Part)
+	}
+	if p.Ended {
+		text = append(text, EndTag...)
+	}
+	return text
+}
+
+// Append adds the entry to a playlist in which the given initialisation section is in force.
+func (e Entry) Append(text []byte, init string, address func(name string) string) []byte {
+	if e.open && len(e.parts) == 0 {
+		return text
+	}
+	if e.Discontinuity {
+		text = append(text, "#EXT-X-DISCONTINUITY\n"...)
+	}
+	if e.Init != "" && e.Init != init {
+		text = fmt.Appendf(text, "#EXT-X-MAP:URI=%q\n", address(e.Init))
+	}
+	text = Time(e.Start).AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
+	for _, part := range e.parts {
+		// One frame can outlast the target if its sender pauses, and players refuse a playlist that says so.
+		text = fmt.Appendf(text, "#EXT-X-PART:DURATION=%.5f,URI=%q", seconds(min(part.length, partTarget)), address(part.name))
+		if part.independent {
+			text = append(text, ",INDEPENDENT=YES"...)
+		}
+		text = append(text, '\n')
+	}
+	switch {
+	case e.open:
+		return text
+	case e.Name == "":
+		return fmt.Appendf(text, "#EXT-X-GAP\n#EXTINF:%.5f,\n%s\n", seconds(e.Length), gapName)
+	}
+	return fmt.Appendf(text, "#EXTINF:%.5f,\n%s\n", seconds(e.Length), address(e.Name))
+}

@@ -1,0 +1,90 @@
+// Package hls cuts a stream into segments and parts, and writes its playlists (RFC 8216 and its low-latency extension). It does no I/O.
+//
+// Packagers never talk to each other, and yet any two give the same bytes for the same name, and the same number to the same
+// segment. That holds because names, numbers and bytes are computed only from what the origin put into the frames, and
+// because a packager makes a segment only if it has had every frame that the segment's boundaries depend on.
+// journal/packager.md explains the design.
+package hls
+
+import (
+	"strings"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
+)
+
+const (
+	// slotLength divides the timeline. One segment of each rendition begins in each slot.
+	slotLength = 2 * media.Second
+	// targetDuration bounds a segment, which ends before the slot after its own does.
+	targetDuration = 2 * slotLength
+	// A part is closed once it is minPartLength long, or when its next sample would take it over partTarget.
+	// That makes five parts of 0.4 s from a group of 2 s at the usual frame rates. HLS wants 85% of the target or more.
+	minPartLength = 39 * media.Second / 100
+	partTarget    = 45 * media.Second / 100
+	// partHoldBack is how far behind the newest part a player stays. HLS recommends three times the target or more.
+	partHoldBack = 150 * media.Second / 100
+)
+
+func slotOf(position media.Position) int64 { return int64(position / slotLength) }
+
+// Rendition is one of a stream's tracks, or the packager's own AAC copy of its audio.
+type Rendition uint8
+
+// The audio renditions. Those below them are the video layers, by their media.TrackID.
+const (
+	Opus = Rendition(media.Audio) + iota
+	AAC
+	// Renditions is how many there are.
+	Renditions
+)
+
+var renditionNames = [Renditions]string{"video0", "video1", "video2", "opus", "aac"}
+
+func (r Rendition) String() string { return renditionNames[r] }
+
+// Playlist returns the file name of the rendition's playlist.
+func (r Rendition) Playlist() string { return r.String() + ".m3u8" }
+
+// IsVideo reports whether the rendition is a video layer.
+func (r Rendition) IsVideo() bool { return r < Opus }
+
+// RenditionOf returns the rendition whose playlist has the given file name.
+func RenditionOf(playlist string) (Rendition, bool) {
+	for r := range Renditions {
+		if r.Playlist() == playlist {
+			return r, true
+		}
+	}
+	return 0, false
+}
+
+// Segment is a run of one rendition's samples. It never changes once it is closed.
+type Segment struct {
+	Rendition   Rendition
+	Publication media.PublicationName
+	Name        string
+	Start, End  media.Position
+	Independent bool       // it begins with a keyframe
+	Init        *cmaf.Init // nil for a gap, which takes the number of a slot that had no frame
+	Data        []byte     // nil until it is closed
+
+	ordinal int64 // of the publication, and so its discontinuity sequence number
+	number  int64 // its media sequence number
+	parts   []part
+}
+
+func (s *Segment) isGap() bool { return s.Init == nil }
+
+const partPrefix = "part-"
+
+// IsPart reports whether a file name is that of a part. Parts are never recorded.
+func IsPart(name string) bool { return strings.HasPrefix(name, partPrefix) }
+
+// part is a piece of a segment that can be fetched before the segment is closed.
+type part struct {
+	name        string
+	length      media.Position
+	independent bool
+	data        []byte
+}

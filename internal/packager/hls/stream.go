@@ -1,0 +1,134 @@
+package hls
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
+)
+
+const (
+	// A stream's playlists end endAfter its sender has left. Players stop for good at that, so a sender gets time to come back.
+	endAfter = 20 * time.Second
+	// forgetAfter leaves players time to fetch the last segments.
+	forgetAfter = time.Minute
+	// keyframeDue is the age at which a layer needs a new keyframe. An encoder that makes one every 2 s is never asked.
+	keyframeDue = slotLength + media.Second/20
+	// maxSilence is the longest hole in the audio that is filled. A longer one covers a whole slot, and is listed as a gap.
+	maxSilence = 2 * slotLength
+	// maxAACJitter is how far an AAC frame may lie from the end of the one before. More means that the encoder has started again.
+	maxAACJitter = media.Second / 100
+)
+
+// opusSilence is an Opus packet of 20 ms.
+var opusSilence = []byte{0xf8, 0xff, 0xfe}
+
+// Stream holds the newest segments of one stream. It is not safe for concurrent use, except that readers may share it.
+type Stream struct {
+	tracks      [Renditions]track
+	publication media.Publication
+	source      string // the publication's name, as file names have it
+	changes     []change
+	unsupported error     // why the publication's video cannot be packaged
+	endedAt     mono.Time // zero while it has a sender
+}
+
+// NewStream returns a stream that passes each segment to closed once it is whole.
+func NewStream(closed func(*Segment)) *Stream {
+	s := new(Stream)
+	for r := range Renditions {
+		s.tracks[r] = track{rendition: r, closed: closed}
+	}
+	return s
+}
+
+// Add takes the next frame, as the tree delivers it to an edge.
+func (s *Stream) Add(frame *media.Frame) {
+	if s.endedAt = 0; frame.Publication.Name != s.publication.Name {
+		s.begin(frame)
+	}
+	switch {
+	case s.unsupported != nil:
+	case frame.Codec == media.Opus:
+		s.addOpus(frame)
+	case frame.Codec != media.H264:
+		s.unsupported = fmt.Errorf("HLS carries only H.264 video, and the sender's is %v", frame.Codec)
+	default:
+		var sample cmaf.Sample
+		if sample, s.unsupported = cmaf.H264(frame); s.unsupported == nil {
+			s.tracks[frame.Track].add(s.publication, s.source, sample, frame.AfterLoss)
+		}
+	}
+}
+
+func (s *Stream) begin(first *media.Frame) {
+	s.finishTracks()
+	s.publication, s.source, s.unsupported = first.Publication, fmt.Sprintf("%08x", first.Publication.Name), nil
+	s.changes = append(s.changes, change{s.publication.Ordinal, first.Position})
+	s.changes = slices.Delete(s.changes, 0, max(len(s.changes)-keptSegments, 0))
+}
+
+// addOpus fills holes with silence. Browsers play audio samples back to back whatever their times, so the audio would run ahead of the video.
+func (s *Stream) addOpus(frame *media.Frame) {
+	t := &s.tracks[Opus]
+	for t.cutter != nil && !frame.AfterLoss && frame.Position-t.newest <= maxSilence {
+		silence := cmaf.Opus(max(t.cutter.held.End(), t.newest+1), opusSilence)
+		if silence.Position+silence.Length/2 > frame.Position {
+			break
+		}
+		t.add(s.publication, s.source, silence, false)
+	}
+	t.add(s.publication, s.source, cmaf.Opus(frame.Position, frame.Payloads[0]), frame.AfterLoss)
+}
+
+// AddAAC takes what an encoder has made of the current publication's audio. Two encoders give different bytes, so each needs a name of its own.
+func (s *Stream) AddAAC(encoder string, sample cmaf.Sample) {
+	if t := &s.tracks[AAC]; s.unsupported == nil && (t.cutter == nil || sample.Position > t.newest) {
+		t.add(s.publication, encoder, sample, t.cutter != nil && sample.Position > t.cutter.held.End()+maxAACJitter)
+	}
+}
+
+// End notes that the sender has left. Another may still follow.
+func (s *Stream) End(now mono.Time) {
+	s.finishTracks()
+	s.endedAt = now
+}
+
+func (s *Stream) finishTracks() {
+	for r := range s.tracks {
+		s.tracks[r].finish()
+	}
+}
+
+// Live reports whether the stream has a sender.
+func (s *Stream) Live() bool { return s.endedAt == 0 }
+
+// Over reports whether the stream's playlists have ended.
+func (s *Stream) Over(now mono.Time) bool { return !s.Live() && now.Sub(s.endedAt) >= endAfter }
+
+// Expired reports whether no player needs the stream any more.
+func (s *Stream) Expired(now mono.Time) bool { return !s.Live() && now.Sub(s.endedAt) >= forgetAfter }
+
+// Unsupported returns why the stream cannot be packaged, or nil if it can.
+func (s *Stream) Unsupported() error { return s.unsupported }
+
+// NeedsKeyframe reports whether a layer's group has become too long for a segment. It depends on the frames alone, never on viewers.
+func (s *Stream) NeedsKeyframe(layer media.TrackID) bool {
+	t := &s.tracks[layer]
+	return t.cutter != nil && s.unsupported == nil && t.newest-t.keyAt >= keyframeDue
+}
+
+// File returns an initialisation section, a segment or a part. If there is none of that name, coming says whether it is the next part.
+func (s *Stream) File(name string) (data []byte, coming bool) {
+	for r := range s.tracks {
+		t := &s.tracks[r]
+		if data := t.window.file(name); data != nil {
+			return data, false
+		}
+		coming = coming || t.cutter != nil && t.cutter.nextPartName() == name
+	}
+	return nil, coming
+}

@@ -1,0 +1,62 @@
+package hls
+
+import (
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
+)
+
+// track is one rendition of a stream.
+type track struct {
+	rendition Rendition
+	closed    func(*Segment)
+
+	window window
+	cutter *cutter        // nil between two runs
+	newest media.Position // of its latest sample
+	keyAt  media.Position // of its latest keyframe
+}
+
+// add takes the next sample. The source goes into file names, and must stand for these very samples at any packager.
+func (t *track) add(publication media.Publication, source string, sample cmaf.Sample, afterLoss bool) {
+	if afterLoss {
+		t.finish()
+	}
+	switch {
+	case t.cutter != nil:
+		t.cutter.add(sample)
+	case sample.Key():
+		t.begin(publication, source, sample, afterLoss)
+	default:
+		return
+	}
+	if t.newest = sample.Position; sample.Key() {
+		t.keyAt = sample.Position
+	}
+}
+
+func (t *track) begin(publication media.Publication, source string, first cmaf.Sample, afterLoss bool) {
+	// Other packagers have the frames that this one has lost. A playlist with a gap would contradict theirs, and a shorter one does not.
+	if len(t.window) > 0 && t.window.last().Publication == publication.Name {
+		t.window, afterLoss = nil, true
+	}
+	previous := t.newest
+	t.cutter = &cutter{
+		rendition: t.rendition, publication: publication, prefix: t.rendition.String() + "-" + source,
+		opened: func(segment *Segment) { t.window.add(segment, previous) }, closed: t.closed,
+	}
+	t.cutter.begin(first, afterLoss)
+}
+
+// finish closes the open segment, since no sample will follow the latest directly.
+func (t *track) finish() {
+	if t.cutter != nil {
+		t.cutter.finish()
+		t.cutter = nil
+	}
+}
+
+// playable reports whether a playlist would have a whole segment, and enough for a player to stay behind the newest part.
+func (t *track) playable() bool {
+	listed := t.window.listed()
+	return len(listed) > 1 && listed.length() >= partHoldBack
+}

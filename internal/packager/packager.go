@@ -1,0 +1,210 @@
+// Package packager serves the streams that reach a leaf of the tree as low-latency HLS, and records them.
+//
+// One goroutine takes the frames and owns the encoders. Requests only read, and wait for it to say that something has changed.
+package packager
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/base/mailbox"
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/secret"
+	"spillway.example/spillway/internal/ingest/ffmpeg"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
+	"spillway.example/spillway/internal/packager/recording"
+)
+
+// Config describes a packager.
+type Config struct {
+	Name   string
+	Ring   *secret.Ring
+	FFmpeg ffmpeg.Program // empty to offer no AAC
+	Record string         // the recordings' directory; empty to keep none
+	Log    *slog.Logger
+}
+
+// Tree is the packager's place in the cascade.
+type Tree interface {
+	// Ready reports whether frames reach the packager.
+	Ready() bool
+	// Doubt returns a refusal if a stream may be live although the packager has nothing of it.
+	Doubt(media.StreamID) error
+	RequestKeyframe(media.StreamID, media.TrackID)
+}
+
+// Packager is a sink of the tree, and the handler of a front door's /hls/ addresses.
+type Packager struct {
+	config   Config
+	tree     Tree
+	recorder *recording.Recorder // nil without a directory
+	archive  *archive
+
+	inbox    mailbox.Box[func()]
+	wake     chan struct{}
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+	encoders map[media.StreamID]*encoder
+
+	mu      sync.RWMutex // only the packager's goroutine changes the map
+	streams map[media.StreamID]*stream
+
+	playlistsServed, filesServed, bytesServed atomic.Uint64
+}
+
+// New returns a packager that queues frames until Start is called.
+func New(config Config) (p *Packager, err error) {
+	p = &Packager{
+		config: config, wake: make(chan struct{}, 1), stop: func() {},
+		encoders: map[media.StreamID]*encoder{}, streams: map[media.StreamID]*stream{},
+	}
+	if config.Record != "" {
+		if p.recorder, err = recording.Open(config.Record, config.Log); err != nil {
+			return nil, fmt.Errorf("--record: %w", err)
+		}
+		p.archive = newArchive(config.Record, config.Log)
+	}
+	return p, nil
+}
+
+// Start begins to package what the tree delivers.
+func (p *Packager) Start(tree Tree) {
+	ctx, stop := context.WithCancel(context.Background())
+	p.tree, p.stop = tree, stop
+	p.running.Go(func() { p.run(ctx) })
+}
+
+func (p *Packager) run(ctx context.Context) {
+	for ticks := time.Tick(time.Second); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-p.wake:
+		case <-ticks:
+			p.forgetExpired()
+		}
+		for _, work := range p.inbox.Take() {
+			work()
+		}
+	}
+	for id := range p.streams {
+		p.end(id)
+	}
+}
+
+func (p *Packager) post(work func()) {
+	if p.inbox.Put(work) {
+		select {
+		case p.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Begin implements cascade.Sink. Each frame names its publication, so there is nothing to do.
+func (*Packager) Begin(media.StreamID) {}
+
+// Frame implements cascade.Sink.
+func (p *Packager) Frame(_ mono.Time, id media.StreamID, frame *media.Frame) {
+	p.post(func() { p.add(id, frame) })
+}
+
+// End implements cascade.Sink.
+func (p *Packager) End(id media.StreamID) { p.post(func() { p.end(id) }) }
+
+func (p *Packager) add(id media.StreamID, frame *media.Frame) {
+	s, known := p.streams[id]
+	if !known {
+		s = newStream(func(segment *hls.Segment) {
+			if p.recorder != nil {
+				p.recorder.Add(id, segment)
+			}
+		})
+	}
+	s.update(func(state *hls.Stream) { state.Add(frame) })
+	if !known {
+		p.mu.Lock()
+		p.streams[id] = s
+		p.mu.Unlock()
+	}
+	if frame.Track != media.Audio && s.state.NeedsKeyframe(frame.Track) {
+		p.tree.RequestKeyframe(id, frame.Track)
+	}
+	p.encode(id, s, frame)
+}
+
+func (p *Packager) end(id media.StreamID) {
+	p.stopEncoder(id)
+	if s := p.streams[id]; s != nil && s.state.Live() {
+		s.update(func(state *hls.Stream) { state.End(mono.Now()) })
+		if p.recorder != nil {
+			p.recorder.End(id)
+		}
+	}
+}
+
+func (p *Packager) forgetExpired() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for id, s := range p.streams {
+		if s.state.Expired(mono.Now()) {
+			delete(p.streams, id)
+		} else if !s.state.Live() {
+			s.update(func(*hls.Stream) {}) // its playlists may have ended by now
+		}
+	}
+}
+
+func (p *Packager) stream(id media.StreamID) *stream {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.streams[id]
+}
+
+// Live lists the streams that have a sender, those with video first, and says which have none.
+func (p *Packager) Live() (streams, audioOnly []media.StreamID) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, id := range slices.SortedFunc(maps.Keys(p.streams), byName) {
+		p.streams[id].read(func(state *hls.Stream) {
+			if state.Live() && state.Unsupported() == nil && state.AudioOnly() {
+				audioOnly = append(audioOnly, id)
+			} else if state.Live() {
+				streams = append(streams, id)
+			}
+		})
+	}
+	return append(streams, audioOnly...), audioOnly
+}
+
+// Stats is what an operator sees of a packager.
+type Stats struct {
+	Streams                 int
+	Playlists, Files, Bytes uint64           // that it has served
+	Recording               *recording.Stats // nil if it keeps none
+}
+
+// Stats returns the packager's counters.
+func (p *Packager) Stats() Stats {
+	live, _ := p.Live()
+	stats := Stats{Streams: len(live), Playlists: p.playlistsServed.Load(), Files: p.filesServed.Load(), Bytes: p.bytesServed.Load()}
+	if p.recorder != nil {
+		stats.Recording = new(p.recorder.Stats())
+	}
+	return stats
+}
+
+// Close records the open segments and ends the encoders. Close the tree first.
+func (p *Packager) Close() {
+	p.stop()
+	p.running.Wait()
+	if p.recorder != nil {
+		p.recorder.Close()
+	}
+}

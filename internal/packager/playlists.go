@@ -1,0 +1,182 @@
+package packager
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/frontdoor"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
+)
+
+const (
+	// maxWait is how long a request is held for something that has not come: twice the longest segment.
+	maxWait = 8 * time.Second
+
+	// A cache may keep the answer to a blocking reload, since its address names a moment. Any other playlist is soon out of date.
+	cacheBlocking, cacheCurrent = "public, max-age=6", "public, max-age=1"
+)
+
+var errNothingNew = signal.Refuse(signal.Unavailable, "the packager has had too little of the stream in the last %v", maxWait)
+
+// ServePlaylist implements frontdoor.Packager.
+func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request frontdoor.PlaylistRequest) (err error) {
+	ctx, cancel := context.WithTimeout(r.Context(), maxWait)
+	defer cancel()
+	var text []byte
+	caching := cacheCurrent
+	name, recorded := strings.CutPrefix(request.Name, recordedPrefix)
+	switch rendition, known := hls.RenditionOf(name); {
+	case request.Name == "index.m3u8":
+		text, err = p.liveIndex(ctx, request)
+	case request.Name == "recording.m3u8":
+		text, err = p.recordedIndex(request)
+	case known && recorded:
+		text, err = p.recordedPlaylist(request, rendition)
+	case known:
+		if text, err = p.livePlaylist(ctx, request, rendition); request.Query.Has("_HLS_msn") {
+			caching = cacheBlocking
+		}
+	default:
+		err = signal.Refuse(signal.NotFound, "a stream's playlists are index.m3u8 and recording.m3u8")
+	}
+	if err == nil {
+		p.playlistsServed.Add(1)
+		p.respond(w, r, "application/vnd.apple.mpegurl", caching, text)
+	}
+	return err
+}
+
+// liveStream returns a stream whose playlists are up to date.
+func (p *Packager) liveStream(id media.StreamID) (*stream, error) {
+	if !p.tree.Ready() {
+		return nil, signal.Refuse(signal.Unfed, "the packager reaches no origin")
+	}
+	if s := p.stream(id); s != nil {
+		return s, nil
+	}
+	if err := p.tree.Doubt(id); err != nil {
+		return nil, err
+	}
+	return nil, signal.Refuse(signal.NotLive, "%v is not live", id)
+}
+
+func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequest) ([]byte, error) {
+	s, err := p.liveStream(request.Stream)
+	if err != nil {
+		return nil, err
+	}
+	var offers []hls.Offer
+	var timeline hls.Timeline
+	if !s.await(ctx, func(state *hls.Stream) bool {
+		offers, timeline, err = state.Offers(), state.Timeline(), state.Unsupported()
+		return len(offers) > 0 || err != nil
+	}) {
+		return nil, errNothingNew
+	}
+	if err != nil {
+		return nil, signal.Refuse(signal.UnsupportedCodec, "%v", err)
+	}
+	if offers[0].Rendition.IsVideo() {
+		offers = append(offers, p.commentaries(request, timeline)...)
+	}
+	return hls.Index(offers, func(offer hls.Offer) string {
+		address := url.URL{Path: offer.Rendition.Playlist()}
+		query := keep(request.Query, "token")
+		if offer.Commentary != "" {
+			address.Path = "../" + offer.Commentary + "/" + address.Path
+			query.Set("with", request.Stream.Stream)
+		}
+		address.RawQuery = query.Encode()
+		return address.String()
+	}), nil
+}
+
+// commentaries returns the renditions of the commentaries that go with a stream, and that the viewer may hear. Each language is offered once.
+func (p *Packager) commentaries(request frontdoor.PlaylistRequest, main hls.Timeline) (offers []hls.Offer) {
+	live, audioOnly := p.Live()
+	var names []string
+	for _, id := range live {
+		if id.Broadcast == request.Stream.Broadcast && request.Scope.Allows(id.Stream) == nil {
+			names = append(names, id.Stream)
+		}
+	}
+	offered := map[string]bool{}
+	for _, c := range frontdoor.Commentaries(request.Stream.Broadcast, names, audioOnly) {
+		s := p.stream(media.StreamID{Broadcast: request.Stream.Broadcast, Stream: c.Stream})
+		if s == nil || c.Of != "" && c.Of != request.Stream.Stream || offered[c.Language] {
+			continue
+		}
+		s.read(func(state *hls.Stream) {
+			if !state.Timeline().InStepWith(main) {
+				return
+			}
+			for _, offer := range state.Offers() {
+				offer.Commentary, offer.Language, offered[c.Language] = c.Stream, c.Language, true
+				offers = append(offers, offer)
+			}
+		})
+	}
+	return offers
+}
+
+// keep returns the named parameters of a query.
+func keep(query url.Values, names ...string) url.Values {
+	kept := maps.Clone(query)
+	maps.DeleteFunc(kept, func(name string, _ []string) bool { return !slices.Contains(names, name) })
+	return kept
+}
+
+func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistRequest, rendition hls.Rendition) ([]byte, error) {
+	target, err := readTarget(request.Query)
+	if err != nil {
+		return nil, err
+	}
+	s, err := p.liveStream(request.Stream)
+	if err != nil {
+		return nil, err
+	}
+	var playlist hls.Playlist
+	var progress hls.Progress
+	if !s.await(ctx, func(state *hls.Stream) bool {
+		now := mono.Now()
+		if progress = state.Progress(now, rendition, target); progress == hls.Reached {
+			playlist = state.Playlist(now, rendition)
+		}
+		return progress != hls.Waiting
+	}) {
+		return nil, errNothingNew
+	}
+	if progress == hls.TooFar {
+		return nil, signal.Refuse(signal.BadRequest, "_HLS_msn is more than two segments ahead of the playlist")
+	}
+	if main := p.stream(media.StreamID{Broadcast: request.Stream.Broadcast, Stream: request.Query.Get("with")}); main != nil {
+		main.read(func(state *hls.Stream) { playlist.Accompany(state.Timeline()) })
+	}
+	return playlist.Text(p.addresses(request.Stream)), nil
+}
+
+// readTarget reads the parameters of a blocking reload.
+func readTarget(query url.Values) (hls.Target, error) {
+	if !query.Has("_HLS_msn") && !query.Has("_HLS_part") {
+		return hls.Target{}, nil
+	}
+	number, err := strconv.ParseUint(query.Get("_HLS_msn"), 10, 62)
+	target := hls.Target{Number: int64(number), Part: -1}
+	if err == nil && query.Has("_HLS_part") {
+		number, err = strconv.ParseUint(query.Get("_HLS_part"), 10, 16)
+		target.Part = int(number)
+	}
+	if err != nil {
+		return target, signal.Refuse(signal.BadRequest, "_HLS_msn must be a segment's number, and _HLS_part, which needs it, a part's")
+	}
+	return target, nil
+}

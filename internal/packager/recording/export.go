@@ -1,0 +1,82 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
+	"spillway.example/spillway/internal/packager/hls"
+)
+
+// exported is a segment with its place in an exported file.
+type exported struct {
+	stored
+	track int // an index of the file's tracks
+	at    media.Position
+}
+
+// Export writes the recording as one fragmented MP4, with each take's best video layer and the given audio rendition.
+// No frame is changed. The time between takes is left out.
+func (r *Recording) Export(ctx context.Context, out io.Writer, audio hls.Rendition) error {
+	tracks, segments, err := r.layOut(audio)
+	if err != nil {
+		return err
+	}
+	header, err := cmaf.Header(tracks...)
+	if err != nil {
+		return err
+	}
+	if _, err := out.Write(header); err != nil {
+		return err
+	}
+	for i, s := range segments {
+		path := filepath.Join(r.folder, s.name)
+		data, err := os.ReadFile(path)
+		if err := cmp.Or(ctx.Err(), err); err != nil {
+			return err
+		}
+		if len(data) != s.bytes {
+			return fmt.Errorf("%s is damaged: it has %d bytes, and was stored with %d", path, len(data), s.bytes)
+		}
+		if data, err = tracks[s.track].Rewrite(data, s.track+1, uint32(i+1), s.at); err != nil {
+			return fmt.Errorf("%s is damaged: %w", path, err)
+		}
+		if _, err := out.Write(data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// layOut returns the file's tracks, and its segments in the order of their times.
+func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments []exported, err error) {
+	for _, pick := range []func(*take) []stored{(*take).bestLayer, func(t *take) []stored { return t.segments[audio] }} {
+		first, elapsed := len(segments), media.Position(0)
+		for _, t := range r.takes {
+			for _, s := range pick(&t) {
+				segments = append(segments, exported{s, len(tracks), elapsed + s.start - t.start})
+			}
+			elapsed += t.end - t.start
+		}
+		if len(segments) > first {
+			init, err := r.readInit(segments[first].stored)
+			if err != nil {
+				return nil, nil, err
+			}
+			tracks = append(tracks, init)
+		}
+	}
+	slices.SortStableFunc(segments, func(a, b exported) int { return cmp.Compare(a.at, b.at) })
+	return tracks, segments, nil
+}
+
+// Has reports whether any of the recording is stored in a rendition.
+func (r *Recording) Has(rendition hls.Rendition) bool {
+	return slices.ContainsFunc(r.takes, func(t take) bool { return len(t.segments[rendition]) > 0 })
+}

@@ -1,0 +1,196 @@
+package recording
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
+	"spillway.example/spillway/internal/packager/hls"
+)
+
+// minEdgeGap is the shortest hole at the start or end of a take that a playlist lists. Renditions are cut
+// at different places, so shorter ones are usual, and players align them by their timestamps.
+const minEdgeGap = 4 * media.Second
+
+// Recording is what was stored of one stream when it was read. It never changes.
+type Recording struct {
+	folder string
+	takes  []take
+}
+
+// take is a stretch of one publication, with no long break.
+type take struct {
+	start, end media.Position
+	segments   [hls.Renditions][]stored
+}
+
+func (t *take) add(r hls.Rendition, s stored) {
+	if t.end == 0 {
+		t.start = s.start
+	}
+	t.start, t.end, t.segments[r] = min(t.start, s.start), max(t.end, s.end), append(t.segments[r], s)
+}
+
+// Read reads a stream's stored playlists. A packager may be writing them meanwhile.
+func Read(dir string, id media.StreamID) (*Recording, error) { return read(folderOf(dir, id)) }
+
+func read(folder string) (*Recording, error) {
+	takes := map[int]*take{}
+	for r := range hls.Renditions {
+		segments, _, err := readPlaylist(folder, r)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range segments {
+			if takes[s.take] == nil {
+				takes[s.take] = new(take)
+			}
+			takes[s.take].add(r, s)
+		}
+	}
+	recording := &Recording{folder: folder}
+	for _, number := range slices.Sorted(maps.Keys(takes)) {
+		recording.takes = append(recording.takes, *takes[number])
+	}
+	return recording, nil
+}
+
+// ReadFile returns one of a stream's stored segments or initialisation sections.
+func ReadFile(dir string, id media.StreamID, name string) ([]byte, error) {
+	if !fileName.MatchString(name) {
+		return nil, os.ErrNotExist
+	}
+	return os.ReadFile(filepath.Join(folderOf(dir, id), name))
+}
+
+// Empty reports whether the recording has no segment.
+func (r *Recording) Empty() bool { return len(r.takes) == 0 }
+
+// End returns the time of day at which a recording that is not empty ends.
+func (r *Recording) End() time.Time { return hls.Time(r.takes[len(r.takes)-1].end) }
+
+// Length returns how long the recording plays.
+func (r *Recording) Length() (length time.Duration) {
+	for _, t := range r.takes {
+		length += (t.end - t.start).Duration()
+	}
+	return length
+}
+
+// Between returns the segments that cover a span of time, from the keyframe before it. A zero time sets no limit.
+func (r *Recording) Between(from, to time.Time) *Recording {
+	clip := &Recording{folder: r.folder}
+	for _, whole := range r.takes {
+		var kept take
+		for rendition, segments := range whole.segments {
+			first := slices.IndexFunc(segments, func(s stored) bool { return hls.Time(s.end).After(from) })
+			if first < 0 {
+				continue
+			}
+			for first > 0 && !segments[first].independent {
+				first--
+			}
+			for _, s := range segments[first:] {
+				if to.IsZero() || hls.Time(s.start).Before(to) {
+					kept.add(hls.Rendition(rendition), s)
+				}
+			}
+		}
+		if kept.end != 0 {
+			clip.takes = append(clip.takes, kept)
+		}
+	}
+	return clip
+}
+
+// Offers lists the renditions that the recording has.
+func (r *Recording) Offers() (offers []hls.Offer, err error) {
+	for rendition := range hls.Renditions {
+		var segments []stored
+		for _, t := range r.takes {
+			segments = append(segments, t.segments[rendition]...)
+		}
+		if len(segments) == 0 {
+			continue
+		}
+		init, err := r.readInit(segments[0])
+		if err != nil {
+			return nil, err
+		}
+		offers = append(offers, hls.Offer{Rendition: rendition, Init: init, Bitrate: bitrateOf(segments)})
+	}
+	return offers, nil
+}
+
+func bitrateOf(segments []stored) (bitrate hls.Bitrate) {
+	for _, s := range segments {
+		bitrate.Add(s.bytes, s.end-s.start)
+	}
+	return bitrate
+}
+
+func (r *Recording) readInit(s stored) (*cmaf.Init, error) {
+	path := filepath.Join(r.folder, s.init)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	init, err := cmaf.ParseInit(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return init, nil
+}
+
+// Playlist returns the whole of one rendition, with a discontinuity between takes. Where a sender lacked that video layer, its best one stands in.
+// Unless the recording has ended, the last take's segments may still come, so nothing is listed in their place.
+func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
+	p := hls.Playlist{Ended: ended}
+	for i, t := range r.takes {
+		segments, growing := t.segments[rendition], !ended && i == len(r.takes)-1
+		if len(segments) == 0 && growing && t.end-t.start < maxHole {
+			break
+		}
+		if len(segments) == 0 && rendition.IsVideo() {
+			segments = t.bestLayer()
+		}
+		if entries := t.entries(segments, growing); len(entries) > 0 {
+			entries[0].Discontinuity = i > 0
+			p.Entries = append(p.Entries, entries...)
+		}
+	}
+	return p
+}
+
+// entries lists some of the take's segments, with gaps for what they leave out.
+func (t *take) entries(segments []stored, growing bool) (entries []hls.Entry) {
+	reached := t.start
+	for i, s := range segments {
+		if i > 0 || s.start-reached >= minEdgeGap {
+			entries = append(entries, hls.Gaps(reached, s.start)...)
+		}
+		entry := hls.Gaps(s.start, s.end)[0] // a segment whose sender has paused is listed no longer than a gap may be
+		entry.Name, entry.Init = s.name, s.init
+		entries, reached = append(entries, entry), s.start+entry.Length
+	}
+	if !growing && (len(segments) == 0 || t.end-reached >= minEdgeGap) {
+		entries = append(entries, hls.Gaps(reached, t.end)...)
+	}
+	return entries
+}
+
+// bestLayer returns the segments of the video layer that has the most bytes.
+func (t *take) bestLayer() []stored {
+	size := func(segments []stored) (bytes int) {
+		for _, s := range segments {
+			bytes += s.bytes
+		}
+		return bytes
+	}
+	return slices.MaxFunc(t.segments[:media.MaxLayers], func(a, b []stored) int { return size(a) - size(b) })
+}

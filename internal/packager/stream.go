@@ -1,0 +1,56 @@
+package packager
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
+)
+
+// stream shares an hls.Stream between the packager's goroutine, which alone changes it, and the requests.
+type stream struct {
+	mu      sync.RWMutex
+	state   *hls.Stream
+	changed chan struct{} // closed, and replaced, when there is news for a waiting request
+}
+
+func newStream(closed func(*hls.Segment)) *stream {
+	return &stream{state: hls.NewStream(closed), changed: make(chan struct{})}
+}
+
+func byName(a, b media.StreamID) int { return cmp.Compare(a.String(), b.String()) }
+
+func (s *stream) update(change func(*hls.Stream)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := s.state.Revision()
+	if change(s.state); s.state.Revision() != before || !s.state.Live() {
+		close(s.changed)
+		s.changed = make(chan struct{})
+	}
+}
+
+// read returns a channel that is closed at the next change.
+func (s *stream) read(look func(*hls.Stream)) <-chan struct{} {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	look(s.state)
+	return s.changed
+}
+
+// await calls done at each change until it returns true, and reports whether it has before the context ended.
+func (s *stream) await(ctx context.Context, done func(*hls.Stream) bool) (ok bool) {
+	for {
+		changed := s.read(func(state *hls.Stream) { ok = done(state) })
+		if ok {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
