@@ -90,9 +90,7 @@ func startFleet(t *testing.T) *fleet {
 	for i, zone := range []string{"near", "near", "far"} {
 		f.edges = append(f.edges, node(i+2, fmt.Sprintf("--name edge-%d --role edge --zone %s --join 198.51.100.1:7946", i+1, zone)))
 	}
-	f.await(t, "all nodes are ready", func(view status.Fleet) bool {
-		return strings.Count(fmt.Sprint(view.Nodes), " "+string(status.Ready)+" ") == 4
-	})
+	f.awaitReady(t)
 
 	encoder := exec.Command("../encoders/webrtcbin.py", door+"/whip/cup/game", "vp8")
 	token := testkit.Must(exec.Command(f.binary, "token", "--action=publish", "--broadcast=cup").Output())
@@ -101,6 +99,23 @@ func startFleet(t *testing.T) *fleet {
 	f.await(t, "the stream is live", func(view status.Fleet) bool { return len(view.Senders) > 0 && len(view.Senders[0].Layers) > 0 })
 	time.Sleep(2 * time.Second) // an edge calls the others once a second, and only then lists them as backups
 	return f
+}
+
+// replace starts an edge again once its process has ended.
+func (f *fleet) replace(t *testing.T, edge int) {
+	old := f.edges[edge]
+	overdue := time.AfterFunc(patience, func() { _ = old.Process.Kill() })
+	if _ = old.Wait(); !overdue.Stop() {
+		t.Fatal("the edge did not stop")
+	}
+	f.edges[edge] = start(t, exec.Command(old.Path, old.Args[1:]...))
+	f.awaitReady(t)
+}
+
+func (f *fleet) awaitReady(t *testing.T) {
+	f.await(t, "all nodes are ready", func(view status.Fleet) bool {
+		return strings.Count(fmt.Sprint(view.Nodes), " "+string(status.Ready)+" ") == 4
+	})
 }
 
 func (f *fleet) await(t *testing.T, what string, holds func(status.Fleet) bool) {

@@ -20,6 +20,7 @@ type phase struct {
 	signal       syscall.Signal
 	lasts        time.Duration
 	video, audio time.Duration
+	replace      bool // the edge then gets a new process, and the phase lasts until that is ready
 }
 
 // These are the promised gaps, with an allowance for a busy machine and for GStreamer's jitter buffer, which waits 200 ms at a jump.
@@ -33,15 +34,26 @@ const (
 // A client that has not really followed a migration may play on at first, and fails after about 30 s.
 func TestStockClientsPlayOnThroughAKillAndADrain(t *testing.T) {
 	play(t,
-		phase{"kill", 0, syscall.SIGKILL, 40 * time.Second, failedVideo, failedAudio},
-		phase{"drain", 1, syscall.SIGTERM, 10 * time.Second, planned, planned})
+		phase{"kill", 0, syscall.SIGKILL, 40 * time.Second, failedVideo, failedAudio, false},
+		phase{"drain", 1, syscall.SIGTERM, 10 * time.Second, planned, planned, false})
 }
 
 func TestStockClientsPlayOnThroughAPauseAndAKill(t *testing.T) {
 	play(t,
-		phase{"pause", 0, syscall.SIGSTOP, 4 * time.Second, failedVideo, failedAudio},
-		phase{"wake", 0, syscall.SIGCONT, 6 * time.Second, planned, planned},
-		phase{"kill", 1, syscall.SIGKILL, 40 * time.Second, failedVideo, failedAudio})
+		phase{"pause", 0, syscall.SIGSTOP, 4 * time.Second, failedVideo, failedAudio, false},
+		phase{"wake", 0, syscall.SIGCONT, 6 * time.Second, planned, planned, false},
+		phase{"kill", 1, syscall.SIGKILL, 40 * time.Second, failedVideo, failedAudio, false})
+}
+
+// The third edge is the last that the clients would select. While it restarts, the second serves them without their feedback.
+func TestStockClientsPlayOnThroughARollingRestart(t *testing.T) {
+	play(t,
+		phase{"first restart", 0, syscall.SIGTERM, 4 * time.Second, planned, planned, true},
+		phase{"second restart", 1, syscall.SIGTERM, 4 * time.Second, planned, planned, true},
+		phase{"third restart", 2, syscall.SIGTERM, 6 * time.Second, planned, planned, true},
+		phase{"return", 2, 0, 8 * time.Second, planned, planned, false},
+		phase{"crash", 2, syscall.SIGKILL, time.Second, failedVideo, failedAudio, true},
+		phase{"second return", 2, 0, 40 * time.Second, failedVideo, planned, false})
 }
 
 func play(t *testing.T, phases ...phase) {
@@ -64,10 +76,16 @@ func play(t *testing.T, phases ...phase) {
 		if err := f.edges[p.edge].Process.Signal(p.signal); err != nil {
 			t.Fatal(err)
 		}
-		time.Sleep(p.lasts)
+		if time.Sleep(p.lasts); p.replace {
+			f.replace(t, p.edge)
+		}
 		times = append(times, time.Now())
 	}
 	time.Sleep(time.Second) // for the browsers' last reports
+	badStates := []string{"failed", "closed"}
+	if !slices.ContainsFunc(phases, func(p phase) bool { return p.replace }) {
+		badStates = append(badStates, "disconnected") // Firefox and Pion say that while their selected edge is away, and play on
+	}
 	for _, name := range names {
 		for i, p := range phases {
 			video, audio := records[name].longestGap("video", times[i], times[i+1]), records[name].longestGap("audio", times[i], times[i+1])
@@ -75,7 +93,7 @@ func play(t *testing.T, phases ...phase) {
 				t.Errorf("%s: the longest gaps after the %s are over %v and %v", name, p.name, p.video, p.audio)
 			}
 		}
-		for _, state := range []string{"disconnected", "failed", "closed"} {
+		for _, state := range badStates {
 			if at := records[name].times(state); len(at) > 0 {
 				t.Errorf("%s was %s after %v", name, state, at[0].Sub(times[0]))
 			}

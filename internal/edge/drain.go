@@ -68,7 +68,7 @@ func (e *Edge) Drain(ctx context.Context) error {
 // drain has the viewer migrate, or else depart. If only a picture can carry the news, that is with the next one: it might
 // otherwise be the keyframe at which the edge stops, and the viewer would ask for it elsewhere too late.
 func (v *viewer) drain(now mono.Time) {
-	if v.planMigration(now) {
+	if v.planMigration(now) || v.awaitsBackup(now) {
 		return
 	}
 	if !v.awaitsPicture(now) {

@@ -32,6 +32,8 @@ type migration struct {
 	ownedAt     mono.Time           // when the edge last had the right to send
 	reachedAt   mono.Time           // when the viewer last owed no acknowledgement
 	unreached   bool                // that has been counted against the edge's reach
+	checkedAt   mono.Time           // the latest check of a viewer that is served in the interim
+	drainedAt   mono.Time           // when a drain first found no backup for it
 	plannedAt   mono.Time           // zero unless a migration is planned
 }
 
@@ -102,15 +104,10 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		return true
 	}
 	cover := &v.migration.cover
-	if conn.OnTCP() || v.session.Restarted() {
+	if conn.OnTCP() {
 		cover.Dismiss()
 	}
-	for i := range v.streams {
-		if s := &v.streams[i]; s.backedUp != s.frames.Followed() {
-			s.backedUp = s.frames.Followed()
-			cover.Changed()
-		}
-	}
+	v.tellPublications()
 	switch right := cover.Step(now, conn, v); {
 	case right == backup.Wait:
 		if v.waitsInVain(now, conn) {
@@ -129,6 +126,7 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		return false
 	}
 	v.migration.ownedAt = now
+	v.serveInterim(now, conn)
 	return true
 }
 

@@ -38,8 +38,8 @@ type standby struct {
 }
 
 // StandBy implements backup.Edge.
-func (e *Edge) StandBy(d *backup.Description, closed func()) (backup.Standby, error) {
-	session, err := e.endpoint.StandBy(d.Session, d.Local, d.Offer.Remote, closed)
+func (e *Edge) StandBy(d *backup.Description, watcher transport.StandbyWatcher) (backup.Standby, error) {
+	session, err := e.endpoint.StandBy(d.Session, d.Local, d.Offer.Remote, watcher)
 	return standby{session, e, d}, err
 }
 

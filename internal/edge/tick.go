@@ -42,11 +42,11 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		}
 	}
 	v.prefetch()
+	v.follow()
 	if !v.keepSession(now, conn) {
 		return now.Add(leaseWait)
 	}
 	v.edge.control.collect(now, v.shard, conn)
-	v.follow()
 	if v.seating.claimUntil != 0 {
 		return v.awaitSeat(now, conn)
 	}

@@ -187,7 +187,7 @@ func TestASessionThatCannotMigrateIsNotCovered(t *testing.T) {
 		"first-candidate-only": func(f *migratingFleet, viewerToken string) *dial.Conn {
 			return f.connect(viewerToken, dial.Options{}, func(a *dial.Answer) { a.Candidates, a.Backups = a.Candidates[:1], nil })
 		},
-		"restarted": func(f *migratingFleet, viewerToken string) *dial.Conn {
+		"restarted-but-never-checked": func(f *migratingFleet, viewerToken string) *dial.Conn {
 			conn := f.connect(viewerToken, dial.Options{})
 			f.restartICE(conn)
 			return conn

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"spillway.example/spillway/internal/edge/lease"
 )
 
 // These schedules try the protocol between edges: who wins a pact when several nodes fail, and what stalls cost.
@@ -12,6 +14,9 @@ func init() {
 	schedules["migrate-half-stops"] = schedule{migrateHalfStops, 20}
 	schedules["migrate-fleet-pauses"] = schedule{migrateFleetPauses, 20}
 	schedules["migrate-edge-stutters"] = schedule{migrateEdgeStutters, 10}
+	schedules["migrate-rolling-restart"] = schedule{migrateRollingRestart, 10}
+	schedules["migrate-crashes-in-turn"] = schedule{migrateCrashesInTurn, 10}
+	schedules["migrate-owner-wakes-late"] = schedule{migrateOwnerWakesLate, 5}
 }
 
 // withSpares adds an idle origin, and perhaps relays.
@@ -92,4 +97,51 @@ func migrateEdgeStutters(w *world) {
 	w.kill(edge) // which they notice as soon as ever
 	time.Sleep(4 * time.Second)
 	w.expectGaps(own, began, videoGap, audioGap)
+}
+
+// migrateRollingRestart drains and replaces every edge in turn, twice over. Sessions are as well covered afterwards as before.
+func migrateRollingRestart(w *world) {
+	w.startMigrating(between(w, 2, 4), func(l *layout) { l.stream.frameRate = 25 })
+	crowd, began := w.seatMixed(8), now()
+	for _, i := range slices.Concat(w.random.Perm(len(w.edges)), w.random.Perm(len(w.edges))) {
+		restart := w.drain(w.edges[i])
+		time.Sleep(oneOf(w, 0, 8*time.Second))
+		restart()
+		time.Sleep(oneOf(w, 500*time.Millisecond, 4*time.Second))
+	}
+	time.Sleep(6 * time.Second)
+	w.expectGaps(crowd, began, resumeWithin, forever)
+	w.expectGaps(crowd.where(isStock), began, bystanderGap, bystanderGap)
+
+	began = now()
+	w.kill(w.edge(crowd[0].edgeAt(now())))
+	time.Sleep(4 * time.Second)
+	w.expectGaps(crowd.where(isStock), began, videoGap, audioGap)
+}
+
+// migrateCrashesInTurn kills a stock client's edge as often as a session can be taken over. Each edge is started again.
+func migrateCrashesInTurn(w *world) {
+	w.startMigrating(between(w, 2, 3))
+	crowd, began := w.seatMixed(8).where(isStock), now()
+	for range lease.MaxJumps {
+		restart := w.kill(w.edge(crowd[0].edgeAt(now())))
+		time.Sleep(between(w, 0, 5*time.Second))
+		restart()
+		time.Sleep(between(w, 8*time.Second, 12*time.Second))
+	}
+	w.expectGaps(crowd, began, videoGap, audioGap)
+}
+
+// migrateOwnerWakesLate wakes an edge whose backup has taken over and has since been restarted. The new process must not renew the old one's pact.
+func migrateOwnerWakesLate(w *world) {
+	w.startMigrating(3)
+	crowd, began := w.seatMixed(8), now()
+	resume := w.pause(w.edge(crowd[0].edgeAt(now())))
+	time.Sleep(3 * time.Second)
+	w.kill(w.edge(crowd[0].edgeAt(now())))()
+	time.Sleep(between(w, 0, 3*time.Second))
+	resume()
+	time.Sleep(5 * time.Second)
+	w.expectMigrations(crowd[:1], began, 2)
+	w.expectGaps(crowd[:1], began, videoGap, audioGap)
 }

@@ -4,26 +4,34 @@ import (
 	"net/netip"
 	"slices"
 	"sort"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
-// migrationWatch stands before a session's receiver, and records each new edge from which the session's media comes.
+// migrationWatch stands before a session's receiver, and records each change of the edge from which the session's media comes.
 type migrationWatch struct {
 	dial.Receiver
 	viewer  *watcher
-	sources []netip.Addr
+	source  netip.Addr
+	heardAt map[netip.Addr]mono.Time
 }
 
 func (m *migrationWatch) Receive(at mono.Time, from transport.Candidate, datagram []byte) {
-	if addr := from.Addr.Addr(); !slices.Contains(m.sources, addr) && transport.Classify(datagram) >= transport.KindRTP {
-		if m.sources = append(m.sources, addr); len(m.sources) > 1 {
+	const overtaken = 200 * time.Millisecond // an edge's last packets may come this long after its successor's first
+	if addr := from.Addr.Addr(); transport.Classify(datagram) >= transport.KindRTP {
+		if m.heardAt == nil {
+			m.source, m.heardAt = addr, map[netip.Addr]mono.Time{}
+		}
+		if addr != m.source && at.Sub(m.heardAt[addr]) > overtaken {
+			m.source = addr
 			edges := m.viewer.world.edges
 			edge := edges[slices.IndexFunc(edges, func(e *server) bool { return e.addr == addr })]
 			m.viewer.migrations = append(m.viewer.migrations, session{granted: now(), edge: edge.name})
 		}
+		m.heardAt[addr] = at
 	}
 	m.Receiver.Receive(at, from, datagram)
 }

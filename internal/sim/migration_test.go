@@ -27,9 +27,6 @@ func init() {
 	schedules["migrate-stranded"] = schedule{migrateStranded, 5}
 	schedules["migrate-even-out"] = schedule{migrateEvenOut, 4}
 	schedules["migrate-two-helpers-fail"] = schedule{migrateTwoHelpersFail, 5}
-
-	schedules["migrate-rolling-restart"] = schedule{migrateRollingRestart, 0}
-	knownIssues["a-rolling-restart-uses-up-backups"] = knownIssue{"migrate-rolling-restart", `had no video`, 1, 3}
 }
 
 // startMigrating starts an origin and edges that back each other up and have room to spare.
@@ -316,16 +313,6 @@ func migrateTwoHelpersFail(w *world) {
 	crowd, began := w.killHelpers(2), now()
 	time.Sleep(4 * time.Second)
 	w.expectGaps(crowd, began, freeze, forever)
-}
-
-func migrateRollingRestart(w *world) {
-	w.startMigrating(3)
-	crowd, began := w.seatMixed(6), now()
-	for _, edge := range w.edges {
-		w.drain(edge)()
-		time.Sleep(4 * time.Second)
-	}
-	w.expectGaps(crowd, began, resumeWithin, forever)
 }
 
 // migrateChaos has faults of all nodes overlap, many of them about as long as a lease. No index or frame is repeated, and clients that ask again recover.

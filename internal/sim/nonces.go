@@ -48,7 +48,7 @@ func (n nonces) reused(from netip.Addr, to netip.AddrPort, datagram []byte) bool
 	switch {
 	case kind == transport.KindRTP:
 		near, sent := used.latest[from]
-		if !sent {
+		if !sent || used.highest-near >= 1<<15 { // a session can come back to an edge
 			near = used.highest
 		}
 		index = near + int(int16(binary.BigEndian.Uint16(datagram[2:])-uint16(near)))

@@ -60,6 +60,7 @@ type Edge interface {
 	Watch(signal.WatchRequest) (signal.Grant, error)
 	Choose(session string, choice signal.Choice) error
 	Renew(session string, holder signal.Holder, ending bool)
+	RelistBackups(session, fragment string) string
 	Load() signal.Load
 	NeverConnected(serial uint64) bool
 }
@@ -245,5 +246,9 @@ func (d SessionService) patchICE(_ context.Context, request iceRequest) (iceRepl
 	if !ok {
 		return iceReply{}, errNoSession
 	}
-	return d.restarts.patch(session, request)
+	reply, err := d.restarts.patch(session, request)
+	if reply.Fragment != "" && d.Edge != nil {
+		reply.Fragment = d.Edge.RelistBackups(request.Session, reply.Fragment)
+	}
+	return reply, err
 }

@@ -17,10 +17,12 @@ const (
 	pingInterval = time.Second
 	// leastCallGap lets a rush of joins or hand-overs share its calls.
 	leastCallGap = 20 * time.Millisecond
+	// For newsTime after an introduction, a node is called as often as in a pact, to learn where it has heard the viewer.
+	newsTime = 2 * time.Second
 	// unneededLimit is how long the connection to a node is kept after its last use.
 	unneededLimit = 5 * time.Second
-	// maxBatch sessions of the largest kind fit in one call.
-	maxBatch = 64
+	// maxBatch sessions of the largest kind fit in one call, and so do maxNews short reports on sessions.
+	maxBatch, maxNews = 64, 1024
 	// transferLimit is how long a session is offered to a backup that does not answer. Its viewer has given it up by then.
 	transferLimit = 5 * time.Second
 )
@@ -35,6 +37,7 @@ type line struct {
 	calledAt   mono.Time
 	calledRun  runTime   // the same instant
 	answeredAt mono.Time // when the latest call that has been answered was made
+	newsUntil  mono.Time
 	neededAt   runTime
 }
 
@@ -117,7 +120,7 @@ func (p *peer) callAt() mono.Time {
 		return 0
 	case p.health != down && urgent:
 		return p.calledAt.Add(leastCallGap)
-	case p.pact != nil || urgent:
+	case p.pact != nil || urgent || p.calledAt < p.newsUntil:
 		return nextBeat(p.calledAt, lease.RenewInterval)
 	}
 	return nextBeat(p.calledAt, pingInterval)
@@ -136,9 +139,9 @@ type call struct {
 func (p *peer) call(now mono.Time) {
 	s := p.service
 	c := &call{at: now, pact: p.pact, begun: take(&p.begun, maxBatch), claims: p.claims}
-	c.request = Request{From: s.self, To: p.process, Ended: take(&p.ended, maxBatch*maxBatch)}
+	c.request = Request{From: s.self, To: p.process, Ended: take(&p.ended, maxNews)}
 	for _, b := range c.begun {
-		c.request.Begun = append(c.request.Begun, b.Introduction)
+		c.request.Begun, p.newsUntil = append(c.request.Begun, b.Introduction), now.Add(newsTime)
 	}
 	for _, claim := range c.claims {
 		c.request.Claims = append(c.request.Claims, claim.pact)
@@ -198,6 +201,9 @@ func (p *peer) answered(c *call, reply *Reply) {
 	for i, vote := range reply.Votes[:min(len(reply.Votes), len(c.claims))] {
 		n := c.claims[i].panel
 		n.votes.Count(&n.voters, reply.Process, cmp.Or(vote, abstention))
+	}
+	for _, r := range reply.Reached {
+		p.holdReached(r)
 	}
 	for _, hold := range reply.Spent {
 		p.holdSpent(hold)

@@ -74,7 +74,7 @@ func (s *Service) review(now mono.Time) mono.Time {
 	s.listBackups(now)
 	s.listArbiters()
 	for _, owned := range s.sessions {
-		s.reviewSession(owned)
+		s.reviewSession(now, owned)
 	}
 	for _, o := range s.owners {
 		if o.side.State() == lease.Open {

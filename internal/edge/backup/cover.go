@@ -7,6 +7,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/lease"
 	"spillway.example/spillway/internal/rtc/transport"
+	"spillway.example/spillway/internal/rtc/udp"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 // Conn is the part of a transport.Conn that a Cover needs.
 type Conn interface {
 	Counts() transport.Counts
+	Path() udp.Ends
 	SetLease(transport.Lease)
 }
 
@@ -47,10 +49,12 @@ type Cover struct {
 	service *Service
 	session atomic.Pointer[session] // nil while it has no backups
 	closed  atomic.Bool
+	interim bool // as of the last look at the lineup
 
 	until    *atomic.Int64 // the bond's pact's, which every tick reads; nil without a bond
 	budget   lease.Budget
 	upkeepAt mono.Time
+	awaited  uint64 // nothing may be sent until so many of the bond's leases are granted
 
 	bond    *bond
 	asks    uint64    // how many leases it has asked for under that bond
@@ -65,7 +69,7 @@ func (c *Cover) Init(s *Service) { c.service = s }
 
 // Inherit ties the Cover of a migrated session to its remaining backups.
 func (c *Cover) Inherit(m Migration) {
-	c.service = m.service
+	c.service, c.interim = m.service, m.session.lineup.Load().interim()
 	c.session.Store(m.session)
 }
 
@@ -85,7 +89,7 @@ func (c *Cover) Step(now mono.Time, conn Conn, session Session) Right {
 		return Quit
 	case until == mono.Never:
 		c.upkeep(now, conn, session)
-	case now >= until || conn.Counts().Packets >= c.budget.Limit():
+	case now >= until || conn.Counts().Packets >= c.budget.Limit() || c.awaited != 0:
 		c.upkeepAt = 0
 		return Wait
 	}
@@ -102,6 +106,9 @@ func (c *Cover) upkeep(now mono.Time, conn Conn, session Session) {
 		} else if granted != 0 {
 			c.budget.Grant(b.pact.id, granted)
 			c.keyed = b
+			if b.grants.Load() >= c.awaited {
+				c.awaited = 0
+			}
 		}
 	}
 	sealed, owned := conn.Counts().Packets, c.session.Load()
@@ -120,7 +127,7 @@ func (c *Cover) upkeep(now mono.Time, conn Conn, session Session) {
 		}
 		if now >= c.staleAt || c.budget.Due(sealed) {
 			c.staleAt = now.Add(refreshInterval)
-			c.ask(sealed, session, latest)
+			c.ask(conn, session, latest)
 		}
 	}
 	conn.SetLease(transport.Lease{Packets: c.budget.Limit(), Until: c.until})
@@ -130,7 +137,7 @@ func (c *Cover) upkeep(now mono.Time, conn Conn, session Session) {
 func (c *Cover) enrol(owned *session, sealed uint64) {
 	l := owned.lineup.Load()
 	i, ok := l.firstBackup()
-	if !ok {
+	if !ok || l.Failures >= lease.MaxJumps {
 		return
 	}
 	p := l.peers[i]
@@ -152,7 +159,7 @@ func (c *Cover) unbind() {
 	if c.bond != nil {
 		c.bond.pact.sessions.Add(-1)
 	}
-	c.bond, c.until = nil, nil
+	c.bond, c.until, c.awaited = nil, nil, 0
 	c.setCovered(false)
 }
 
@@ -167,14 +174,16 @@ func (c *Cover) setCovered(covered bool) {
 }
 
 // ask sends the backup the session's state, with the next renewal.
-func (c *Cover) ask(sealed uint64, session Session, latest *lineup) {
+func (c *Cover) ask(conn Conn, session Session, latest *lineup) {
 	b := c.bond
-	l := &Lease{Hold: b.hold, Limit: c.budget.Ask(sealed), State: session.State(!c.hasSecrets(b.pact.id.Backup, b.hold))}
+	l := &Lease{Hold: b.hold, Limit: c.budget.Ask(conn.Counts().Packets), Path: conn.Path(), State: session.State(!c.hasSecrets(b.pact.id.Backup, b.hold))}
 	if latest != c.told {
 		l.Lineup, c.told = &latest.Lineup, latest
 	}
 	c.asks++
-	b.pact.mail.Put(ask{b, l})
+	if b.pact.mail.Put(ask{b, l}); c.awaited != 0 {
+		c.service.kick()
+	}
 }
 
 func (c *Cover) hasSecrets(backup lease.Process, hold HoldID) bool {
@@ -183,6 +192,13 @@ func (c *Cover) hasSecrets(backup lease.Process, hold HoldID) bool {
 
 // Changed has the backup sent the session's state soon.
 func (c *Cover) Changed() { c.staleAt, c.upkeepAt = 0, 0 }
+
+// Outdated is Changed for a state from which the backup must not take over any more. The session waits until the backup has the new one.
+func (c *Cover) Outdated() {
+	if c.Changed(); c.bond != nil {
+		c.awaited = c.asks + 1
+	}
+}
 
 // Waking reports whether the process has just stood still. Its feed and its viewers then seem lost, although they are not.
 func (c *Cover) Waking(now mono.Time) bool {
@@ -214,6 +230,33 @@ func (c *Cover) CanHandOver() bool {
 	return ok
 }
 
+// ExpectsBackup reports whether an edge that has just restarted could yet stand by for the session again.
+func (c *Cover) ExpectsBackup() bool {
+	if owned := c.session.Load(); owned != nil {
+		l := owned.lineup.Load()
+		for i := range l.others() {
+			if place := l.Places[i]; place.Paths != nil || place.Recalled && place.Process != 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Interim reports whether the edge serves the session only until the one that its client has selected is back. The client's
+// feedback and checks then go to that one's address. It also reports whether the session can now go to an edge at which it may stay.
+func (c *Cover) Interim() (interim, over bool) {
+	if !c.interim {
+		return false, false
+	}
+	owned := c.session.Load()
+	if c.interim = owned != nil && owned.lineup.Load().interim(); !c.interim {
+		return false, false
+	}
+	l, heir, _, ok := c.heir()
+	return true, ok && heir >= l.Selected && l.takes(heir)
+}
+
 // HandOver gives the session to a backup, if one can take it. The caller must then abandon the session, and send nothing more.
 func (c *Cover) HandOver(conn Conn, session Session) bool {
 	l, heir, taker, ok := c.heir()
@@ -223,7 +266,7 @@ func (c *Cover) HandOver(conn Conn, session Session) bool {
 	s, place := c.service, l.Places[heir]
 	hold := HoldID{c.session.Load().description.Session, place.Hold}
 	t := transfer{stoppedAt: mono.Now()}
-	t.Lease = Lease{Hold: hold, Limit: c.budget.Ask(conn.Counts().Packets), Lineup: &l.Lineup, State: session.State(!c.hasSecrets(place.Process, hold))}
+	t.Lease = Lease{Hold: hold, Limit: c.budget.Ask(conn.Counts().Packets), Lineup: &l.Lineup, Path: conn.Path(), State: session.State(!c.hasSecrets(place.Process, hold))}
 	l.peers[taker].room.Add(-1)
 	s.handedOver.Add(1)
 	s.tasks.Put(func() { l.peers[heir].transfer(place.Process, t) })
@@ -233,15 +276,9 @@ func (c *Cover) HandOver(conn Conn, session Session) bool {
 
 // Dismiss tells the backups that they are no longer needed. A session that goes on keeps to its leases until its backup has confirmed that.
 func (c *Cover) Dismiss() {
-	if c.session.Load() != nil {
-		c.dismissSession()
-		c.setCovered(false)
-	}
-}
-
-func (c *Cover) dismissSession() {
 	if owned := c.session.Swap(nil); owned != nil {
 		c.service.tasks.Put(func() { c.service.dismiss(owned) })
+		c.setCovered(false)
 	}
 }
 

@@ -18,34 +18,74 @@ type introduction struct {
 	done    chan<- struct{} // nil if nobody waits for it
 }
 
-// Introduce chooses a new session's backups, and returns their names and candidates for the answer. It waits until they stand by,
-// because a backup ignores the checks of a session that it does not know, and some clients send only one.
-// A backup that is slow to reply is listed all the same. Any goroutine but a shard may call it.
+func (p *peer) introduce(b *introduction) {
+	b.session.introducing++
+	p.begun = append(p.begun, b)
+}
+
+// Introduce chooses a new session's backups, and returns their names and candidates for the answer.
+// It waits for a round trip to them. Any goroutine but a shard may call it.
 func (c *Cover) Introduce(description Description) (names []string, candidates [][]transport.Candidate) {
 	s := c.service
 	s.mu.Lock()
-	chosen := s.chooseBackups(s.clock.look())
-	owned, done := &session{description: &description}, make(chan struct{}, len(chosen))
-	places := []Place{{Node: s.config.Self.Name}}
-	var sent []*introduction
-	for i, p := range chosen {
-		sent = append(sent, &introduction{Introduction: Introduction{Description: &description}, session: owned, place: i + 1, done: done})
-		places, p.begun = append(places, Place{Node: p.name}), append(p.begun, sent[i])
-	}
-	owned.lineup.Store(s.newLineup(Lineup{Places: places}))
-	s.own(owned)
-	s.mu.Unlock()
-	if c.session.Store(owned); c.closed.Load() || len(chosen) == 0 {
-		c.dismissSession()
-		return nil, nil
-	}
-	s.kick()
-	await(done, len(chosen), introduceWithin)
+	defer s.mu.Unlock()
+	return c.introduce(&description, s.chooseBackups(s.clock.look()), 0)
+}
 
+// Reintroduce tells a session's other edges of the credentials of an ICE restart, and returns their candidates for the reply.
+// The client forgets which pair it had selected, so even edges that the session has left become its backups.
+// It waits like Introduce. For credentials that it has had, it only returns the candidates.
+func (c *Cover) Reintroduce(local, remote transport.Credentials) (candidates [][]transport.Candidate) {
+	s := c.service
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	earlier := c.session.Load()
+	if earlier == nil {
+		return nil
+	}
+	l, description := earlier.lineup.Load(), *earlier.description
+	var listed []*peer // the session's URL names these, and cannot change
+	for i, p := range l.peers {
+		if p != nil && !l.Places[i].Unlisted && p.mayBackUp(s.clock.look()) {
+			listed, candidates = append(listed, p), append(candidates, p.candidates)
+		}
+	}
+	if description.Local != local {
+		description.Local, description.Offer.Remote.Credentials = local, remote
+		s.dismiss(earlier)
+		_, candidates = c.introduce(&description, listed, l.Failures)
+	}
+	return candidates
+}
+
+// introduce gives the session a new lineup. It releases the lock while it waits for the backups to stand by, because a backup
+// ignores the checks of a session that it does not know, and some clients send only one. One that is slow to reply is listed all the same.
+func (c *Cover) introduce(d *Description, chosen []*peer, failures int) (names []string, candidates [][]transport.Candidate) {
+	s, places := c.service, []Place{{Node: c.service.config.Self.Name}}
+	for _, p := range chosen {
+		places = append(places, Place{Node: p.name})
+	}
+	owned := s.newSession(d, Lineup{Places: places, Failures: failures})
+	if c.session.Store(owned); c.closed.Load() || len(chosen) == 0 {
+		c.session.Store(nil)
+		return nil, nil
+	}
+	s.own(owned)
+	sent, done := make([]*introduction, len(chosen)), make(chan struct{}, len(chosen))
 	for i, p := range chosen {
-		if !sent[i].refused && p.candidates != nil {
+		sent[i] = &introduction{Introduction: Introduction{Description: d}, session: owned, place: i + 1, done: done}
+		p.introduce(sent[i])
+	}
+
+	s.mu.Unlock()
+	s.kick()
+	await(done, len(chosen), introduceWithin)
+	s.mu.Lock()
+
+	for i, p := range chosen {
+		if sent[i].refused || p.candidates == nil {
+			owned.changePlace(i+1, func(place *Place) { place.Unlisted = true })
+		} else {
 			names, candidates = append(names, p.name), append(candidates, p.candidates)
 		}
 	}
@@ -65,12 +105,16 @@ func await(signals <-chan struct{}, count int, limit time.Duration) {
 
 // introduced takes the outcome of an introduction. The first of the holds is the one that the peer has made for it, if there is any.
 func (p *peer) introduced(b *introduction, holds []uint64) {
+	b.session.introducing--
 	switch b.refused = len(holds) == 0 || holds[0] == 0; {
 	case b.refused:
 	case b.session.dismissed:
 		p.ended = append(p.ended, HoldID{b.Description.Session, holds[0]})
 	default:
-		b.session.setPlace(b.place, Place{Node: p.name, Process: p.process, Hold: holds[0]})
+		// The paths come back once the viewer has answered on them. If it does not, the place is given up.
+		b.session.changePlace(b.place, func(place *Place) {
+			place.Process, place.Hold, place.Paths, place.Recalled = p.process, holds[0], nil, b.Paths != nil
+		})
 	}
 	if b.done != nil {
 		b.done <- struct{}{}

@@ -10,6 +10,7 @@ import (
 	"spillway.example/spillway/internal/media/repair"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/transport"
+	"spillway.example/spillway/internal/rtc/udp"
 )
 
 // Messages are MessagePack maps. A node skips the fields that it does not know, and reads missing ones as zero.
@@ -38,6 +39,13 @@ type Reply struct {
 	Answer     lease.Answer          `codec:",omitempty"`
 	Contested  bool                  `codec:",omitempty"` // it has claimed the renewed pact, so some votes are used up
 	Spent      []HoldID              `codec:",omitempty"` // under which it will never take a session over
+	Reached    []Reached             `codec:",omitempty"`
+}
+
+// Reached tells an owner where a backup has heard a session's viewer.
+type Reached struct {
+	Hold  HoldID
+	Paths []udp.Ends
 }
 
 // Condition is how fit an edge is to take sessions over. The zero Condition is that of a node which takes none.
@@ -47,13 +55,11 @@ type Condition struct {
 	Room    int  // for so many more viewers who are failing over
 }
 
-// Renewal renews the pact between a Request's two processes.
+// Renewal renews a pact, and some of its sessions' leases.
 type Renewal struct {
-	Serial    uint64
-	Forfeited uint64    `codec:",omitempty"` // as in lease.Renewal
-	Release   bool      `codec:",omitempty"`
-	Panel     []Arbiter `codec:",omitempty"` // until the backup has granted a renewal
-	Leases    []Lease   `codec:",omitempty"`
+	lease.Renewal
+	Panel  []Arbiter `codec:",omitempty"` // until the backup has granted a renewal
+	Leases []Lease   `codec:",omitempty"`
 }
 
 // Arbiter is one node of a pact's panel.
@@ -65,6 +71,9 @@ type Arbiter struct {
 // Introduction asks an edge to stand by for a session, in place of any hold that it has on it.
 type Introduction struct {
 	Description *Description
+	// Paths are those that the last process at the edge's address knew. Without any, the viewer has yet to get the answer, and will check by itself.
+	Paths    []udp.Ends `codec:",omitempty"`
+	Selected bool       `codec:",omitempty"` // the edge's place is the lineup's Selected
 }
 
 // Description is what stays the same about a session until ICE is restarted.
@@ -85,7 +94,8 @@ type HoldID struct {
 type Lease struct {
 	Hold   HoldID
 	Limit  uint64
-	Lineup *Lineup `codec:",omitempty"` // nil if it is the same as in the last Lease
+	Lineup *Lineup  `codec:",omitempty"` // nil if it is the same as in the last Lease
+	Path   udp.Ends // from the owner to the viewer; zero if the owner has never served the session
 	State  State
 }
 
@@ -101,13 +111,20 @@ type Transfer struct {
 type Lineup struct {
 	Places []Place
 	Owner  int // the index of the edge that sends
+	// Selected is the highest place from which an earlier owner has sent. Most clients never select a lower one again.
+	// They play what a lower one sends, but send their checks and feedback to this one, and give up after about 25 s without an answer.
+	Selected int `codec:",omitempty"`
+	Failures int `codec:",omitempty"` // how often the session has been taken over from a failed edge
 }
 
 // Place is one of a session's edges.
 type Place struct {
-	Node    string
-	Process lease.Process `codec:",omitempty"` // that stands by there; zero if none does
-	Hold    uint64        `codec:",omitempty"`
+	Node     string
+	Process  lease.Process `codec:",omitempty"` // that stands by there; zero if none does
+	Hold     uint64        `codec:",omitempty"`
+	Paths    []udp.Ends    `codec:",omitempty"` // from there to the viewer, as far as they are known
+	Recalled bool          `codec:",omitempty"` // the process was told of the session later, and is of no use until it has Paths
+	Unlisted bool          `codec:",omitempty"` // the edge did not stand by in time for the answer
 }
 
 // State is where a session stood when its owner asked for a lease.

@@ -26,10 +26,14 @@ const (
 // owner is an edge whose sessions this one backs up. It is kept for good, so that a pact which has ended is never opened again.
 type owner struct {
 	side  lease.Backup
-	panel *panel   // of the latest pact
-	spent []HoldID // to tell it of
+	panel *panel // of the latest pact
 
-	heardAt    runTime
+	// It has yet to be told of these.
+	spent   []HoldID
+	reached []Reached
+
+	calledAt   runTime         // its latest request
+	heardAt    runTime         // its latest renewal
 	stalledAt  mono.Time       // when it last came back from a stall
 	connection context.Context // of its latest renewal
 	closedAt   runTime         // when that ended; zero while it is open
@@ -61,16 +65,15 @@ func (s *Service) noteConnection(connection context.Context, o *owner) {
 
 // watch claims the pact of an owner that has fallen silent. It returns when it next has something to do.
 func (s *Service) watch(now mono.Time, o *owner) mono.Time {
-	gone := now >= s.clock.after(o.heardAt, abandonAfter)
 	if o.side.State() != lease.Open {
-		if gone && o.closedAt != 0 {
-			o.spent = nil
+		if now >= s.clock.after(o.calledAt, abandonAfter) {
+			o.spent, o.reached = nil, nil
 		}
 		return mono.Never
 	}
 	pact := o.side.Pact()
 	winner, next := o.panel.press(now, s.claimAt(now, o), pact, s.self)
-	if winner == 0 && gone {
+	if winner == 0 && now >= s.clock.after(o.heardAt, abandonAfter) {
 		winner = pact.Owner // giving a pact up is always safe
 	}
 	s.inherit(o.side.Decided(pact, winner))

@@ -143,7 +143,8 @@ func (t *pact) urgent() bool { return !t.renewed || t.ending || len(t.asks) > 0 
 
 // renewal returns the pact's part of the next request.
 func (t *pact) renewal(r lease.Renewal) *Renewal {
-	renewal := &Renewal{Serial: r.Pact.Serial, Forfeited: r.Forfeited, Release: t.ending}
+	r.Release = t.ending
+	renewal := &Renewal{Renewal: r}
 	if t.ending {
 		return renewal
 	}

@@ -88,7 +88,10 @@ func (p *peer) publish(now mono.Time) {
 			view.pact = t
 		}
 	}
-	if view != *p.view.Load() {
+	if last := p.view.Load(); view != *last {
+		if view.usable && (!last.usable || last.process != view.process) {
+			p.service.choice.reviewAt = 0 // sessions may have a vacant place there
+		}
 		p.view.Store(new(view))
 	}
 }

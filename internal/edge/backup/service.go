@@ -52,14 +52,14 @@ type Service struct {
 	sessions map[string]*session      // that it owns
 	owners   map[lease.Process]*owner // the edges that it backs up
 	wards    map[string]*ward         // the sessions that it backs up
-	holds    uint64                   // how many wards it has had
+	holds    uint64                   // the number of the latest. They begin at random, so no other process has the same
 	arbiters map[[2]lease.Process]*lease.Arbiter
 }
 
 // New returns a Service that only arbitrates, until Attach.
 func New(config Config) *Service {
 	s := &Service{
-		config: config, self: lease.Process(rand.Uint64() | 1), wake: make(chan struct{}, 1), clock: runningClock{due: mono.Never},
+		config: config, self: lease.Process(rand.Uint64() | 1), holds: rand.Uint64() >> 1, wake: make(chan struct{}, 1), clock: runningClock{due: mono.Never},
 		peers: map[string]*peer{}, sessions: map[string]*session{}, owners: map[lease.Process]*owner{}, wards: map[string]*ward{},
 		arbiters: map[[2]lease.Process]*lease.Arbiter{},
 	}
@@ -97,9 +97,7 @@ func (s *Service) run() {
 
 // step does what is due, and returns when more will be.
 func (s *Service) step(now mono.Time) mono.Time {
-	for _, task := range s.tasks.Take() {
-		task()
-	}
+	s.runTasks()
 	next := s.review(now)
 	for _, p := range s.peers {
 		next = min(next, p.tendPact(now))
@@ -112,6 +110,12 @@ func (s *Service) step(now mono.Time) mono.Time {
 		p.publish(now)
 	}
 	return next
+}
+
+func (s *Service) runTasks() {
+	for _, task := range s.tasks.Take() {
+		task()
+	}
 }
 
 // kick has the Service take a step soon. It never blocks.
@@ -151,9 +155,7 @@ func (s *Service) Idle() bool {
 	if s.pending.Load() > 0 {
 		return false
 	}
-	for _, task := range s.tasks.Take() {
-		task()
-	}
+	s.runTasks()
 	for _, p := range s.peers {
 		if p.pact != nil || len(p.transfers) > 0 {
 			return false

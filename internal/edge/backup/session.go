@@ -4,6 +4,8 @@ import (
 	"iter"
 	"slices"
 	"sync/atomic"
+
+	"spillway.example/spillway/internal/base/mono"
 )
 
 // session is the Service's record of a session that this edge owns. An ICE restart replaces it.
@@ -11,6 +13,7 @@ type session struct {
 	description *Description
 	lineup      atomic.Pointer[lineup] // the Service writes it
 	bond        atomic.Pointer[bond]   // the session's shard writes it; nil while the session is in no pact
+	introducing int                    // how many introductions are under way
 	dismissed   bool                   // its backups are no longer needed
 	gone        bool                   // it has ended, or left this edge
 }
@@ -19,23 +22,46 @@ type session struct {
 type lineup struct {
 	Lineup
 	peers []*peer // in the order of the places; nil at the owner's
+	stock bool    // the client may not ask again, so even a lower place is better than none
 }
 
-func (s *Service) newLineup(of Lineup) *lineup {
-	l := &lineup{of, make([]*peer, len(of.Places))}
+// newSession returns the record of a session whose owner is this edge.
+func (s *Service) newSession(d *Description, of Lineup) *session {
+	l := &lineup{of, make([]*peer, len(of.Places)), !d.Offer.Overlaps}
 	for i, place := range of.Places {
 		if i != of.Owner {
 			l.peers[i] = s.peer(place.Node)
 		}
 	}
-	return l
+	owned := &session{description: d}
+	owned.lineup.Store(l)
+	return owned
 }
 
-// backups yields the places at which a usable edge stands by, in the order in which they should take over. Shards may call it.
+// others yields the places to which the session may go, best first. Those at which the client would stay come first, and the lowest
+// of them leaves the most for later. Shards may call this, like the lineup's other methods.
+func (l *lineup) others() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		lowest := max(l.Owner, l.Selected)
+		for i := lowest; i < len(l.Places); i++ {
+			if i != l.Owner && !yield(i) {
+				return
+			}
+		}
+		for i := lowest - 1; i >= 0 && l.stock; i-- {
+			if i != l.Owner && !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+// backups yields those of the others at which a usable edge stands by.
 func (l *lineup) backups() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for i := l.Owner + 1; i < len(l.Places); i++ {
-			if view := l.peers[i].view.Load(); view.usable && view.process == l.Places[i].Process && !yield(i) {
+		for i := range l.others() {
+			place, view := &l.Places[i], l.peers[i].view.Load()
+			if view.usable && view.process == place.Process && (!place.Recalled || place.Paths != nil) && !yield(i) {
 				return
 			}
 		}
@@ -53,18 +79,24 @@ func (l *lineup) firstBackup() (place int, ok bool) {
 // taker returns the place of the first backup that has a feed and room.
 func (l *lineup) taker() (place int, ok bool) {
 	for i := range l.backups() {
-		if p := l.peers[i]; p.view.Load().serving && p.room.Load() > 0 {
+		if l.takes(i) {
 			return i, true
 		}
 	}
 	return 0, false
 }
 
-// setPlace changes one of the session's places.
-func (owned *session) setPlace(i int, place Place) {
+func (l *lineup) takes(place int) bool {
+	return l.peers[place].view.Load().serving && l.peers[place].room.Load() > 0
+}
+
+func (l *lineup) interim() bool { return l.Owner < l.Selected }
+
+// changePlace changes one of the session's places.
+func (owned *session) changePlace(i int, change func(*Place)) {
 	l := *owned.lineup.Load()
 	l.Places = slices.Clone(l.Places)
-	l.Places[i] = place
+	change(&l.Places[i])
 	owned.lineup.Store(&l)
 }
 
@@ -95,10 +127,14 @@ func (s *Service) dismiss(owned *session) {
 }
 
 // reviewSession keeps in touch with a session's backups, and notes whether it is in a pact with the best of them.
-func (s *Service) reviewSession(owned *session) {
+// An edge that has restarted, or that the session has left, is asked to stand by again.
+func (s *Service) reviewSession(now mono.Time, owned *session) {
 	l := owned.lineup.Load()
-	for _, p := range l.peers[l.Owner+1:] {
-		p.need()
+	for i := range l.others() {
+		p, place := l.peers[i], &l.Places[i]
+		if p.need(); place.Process != p.process && place.Paths != nil && owned.introducing == 0 && p.mayBackUp(now) {
+			p.introduce(&introduction{Introduction: Introduction{owned.description, place.Paths, i == l.Selected && i > l.Owner}, session: owned, place: i})
+		}
 	}
 	if best, ok := l.firstBackup(); ok {
 		if b := owned.bond.Load(); b != nil && b.peer != l.peers[best] {
@@ -121,10 +157,17 @@ func (p *peer) placeOf(hold HoldID) (owned *session, place int) {
 // holdSpent takes a peer's word that it will never take a session over under a hold.
 func (p *peer) holdSpent(hold HoldID) {
 	if owned, i := p.placeOf(hold); owned != nil {
-		owned.setPlace(i, Place{Node: p.name})
+		owned.changePlace(i, func(place *Place) { place.Process, place.Recalled = 0, false })
 	}
 	if p.pact != nil && p.pact.id.Backup == p.process && p.pact.bonds[hold] != nil {
 		p.pact.bonds[hold].spent.Store(true)
 		delete(p.pact.bonds, hold)
+	}
+}
+
+// holdReached notes where a peer has heard a session's viewer.
+func (p *peer) holdReached(r Reached) {
+	if owned, i := p.placeOf(r.Hold); owned != nil {
+		owned.changePlace(i, func(place *Place) { place.Paths = r.Paths })
 	}
 }

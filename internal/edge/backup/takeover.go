@@ -7,6 +7,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/rtc/udp"
 )
 
 // Each takeover exchanges about six packets that no pacer holds back. So each shard takes takeoverBurst of them at most
@@ -65,17 +66,26 @@ func (s *Service) accept(now mono.Time, transfers []Transfer) int {
 // migration turns a ward into a session of this edge.
 func (s *Service) migration(w *ward, stoppedAt mono.Time, handedOver bool) Migration {
 	delete(s.wards, w.id.Session)
-	mine := Lineup{Places: []Place{{Node: s.config.Self.Name}}}
-	if l := w.latest.Lineup; l != nil {
-		if i := slices.IndexFunc(l.Places, func(p Place) bool { return p.Process == s.self }); i >= 0 {
-			mine = *l
-			mine.Owner, mine.Places[i] = i, Place{Node: l.Places[i].Node}
-		}
-	}
-	owned := &session{description: w.description}
-	owned.lineup.Store(s.newLineup(mine))
+	owned := s.newSession(w.description, s.succeed(&w.latest, handedOver))
 	s.pending.Add(1)
 	return Migration{w.latest.State, lease.Past(w.latest.Limit), stoppedAt, handedOver, s, owned, w}
+}
+
+// succeed returns a session's lineup with this edge as its owner, given the last owner's last lease.
+func (s *Service) succeed(last *Lease, handedOver bool) Lineup {
+	var l Lineup
+	if last.Lineup != nil {
+		l = *last.Lineup
+	}
+	mine := slices.IndexFunc(l.Places, func(p Place) bool { return p.Process == s.self })
+	if mine < 0 || min(l.Owner, l.Selected) < 0 || max(l.Owner, l.Selected) >= len(l.Places) {
+		return Lineup{Places: []Place{{Node: s.config.Self.Name}}}
+	}
+	if last.Path.Peer.IsValid() {
+		l.Places[l.Owner].Paths, l.Selected, l.Failures = []udp.Ends{last.Path}, max(l.Selected, l.Owner), l.Failures+rank(!handedOver)
+	}
+	l.Owner, l.Places[mine].Process = mine, 0
+	return l
 }
 
 // takeOver runs outside the lock, so that a thousand migrations hold up no renewal.
@@ -118,7 +128,7 @@ func (s *Service) passOn(m Migration) bool {
 	}
 	m.ward.standby.Close()
 	t := transfer{Transfer{Lease: m.ward.latest, Inherited: !m.HandedOver}, m.StoppedAt}
-	t.Lease.Hold.Number, t.Lease.Lineup = l.Places[i].Hold, &l.Lineup
+	t.Lease.Hold.Number, t.Lease.Lineup, t.Lease.Path = l.Places[i].Hold, &l.Lineup, udp.Ends{}
 	l.peers[i].room.Add(-1)
 	s.handedOver.Add(1)
 	s.tasks.Put(func() { l.peers[i].transfer(l.Places[i].Process, t) })

@@ -7,6 +7,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/lease"
 	"spillway.example/spillway/internal/rtc/transport"
+	"spillway.example/spillway/internal/rtc/udp"
 )
 
 // This file is a backup's answer to an owner's requests.
@@ -15,14 +16,16 @@ import (
 type Edge interface {
 	Condition() Condition
 	Candidates() []transport.Candidate
-	// StandBy opens a standby for another edge's session. If that closes before it is taken over, it calls closed.
-	StandBy(description *Description, closed func()) (Standby, error)
+	// StandBy opens a standby for another edge's session.
+	StandBy(*Description, transport.StandbyWatcher) (Standby, error)
 }
 
 // Standby is an edge's idle end of another edge's session.
 type Standby interface {
 	// ExpectCheck says that the viewer has connected to its owner.
 	ExpectCheck()
+	// Recall is as in transport.Session.
+	Recall(paths []udp.Ends, selected bool)
 	// TakeOver goes on with the session, or says why not. Unless that is ErrNoRoomYet, it closes the standby.
 	TakeOver(Migration) error
 	Close()
@@ -30,6 +33,7 @@ type Standby interface {
 
 // ward is a session that this edge backs up.
 type ward struct {
+	service     *Service
 	id          HoldID
 	description *Description
 	standby     Standby
@@ -37,6 +41,13 @@ type ward struct {
 	hold        lease.Hold
 	latest      Lease
 }
+
+// Reached implements transport.StandbyWatcher, as Closed does.
+func (w *ward) Reached(paths []udp.Ends) {
+	w.service.tasks.Put(func() { w.owner.reached = append(w.owner.reached, Reached{w.id, paths}) })
+}
+
+func (w *ward) Closed() { w.service.tasks.Put(func() { w.service.drop(w) }) }
 
 // note takes a lease in place of the last one. A lease leaves out what the backup already has.
 func (w *ward) note(l *Lease) {
@@ -62,6 +73,7 @@ func (s *Service) backUp(connection context.Context, request *Request, reply *Re
 		o = new(owner)
 		s.owners[request.From] = o
 	}
+	o.calledAt = s.clock.now()
 	for _, hold := range request.Ended {
 		if w := s.ward(hold); w != nil {
 			s.drop(w)
@@ -76,10 +88,11 @@ func (s *Service) backUp(connection context.Context, request *Request, reply *Re
 	}
 	reply.Condition.Room -= s.accept(now, request.Transfers)
 	if request.Renewal != nil {
-		s.renew(now, o, request.From, request.Renewal, reply)
+		s.renew(now, o, request.Renewal, reply)
 		s.noteConnection(connection, o)
 	}
-	reply.Spent = append(reply.Spent, take(&o.spent, maxBatch*maxBatch)...)
+	s.runTasks()
+	reply.Spent, reply.Reached = append(reply.Spent, take(&o.spent, maxNews)...), take(&o.reached, maxNews)
 }
 
 // standBy makes a ward of a session, and returns the number of its hold, or zero if it cannot.
@@ -93,12 +106,14 @@ func (s *Service) standBy(o *owner, introduction Introduction) uint64 {
 		earlier.standby.Close()
 	}
 	s.holds++
-	w := &ward{id: HoldID{d.Session, s.holds}, description: d, owner: o}
+	w := &ward{service: s, id: HoldID{d.Session, s.holds}, description: d, owner: o}
 	var err error
-	if w.standby, err = s.edge.StandBy(d, func() { s.tasks.Put(func() { s.drop(w) }) }); err != nil {
+	if w.standby, err = s.edge.StandBy(d, w); err != nil {
 		return 0
 	}
-	s.wards[d.Session] = w
+	if s.wards[d.Session] = w; len(introduction.Paths) > 0 {
+		w.standby.Recall(introduction.Paths, introduction.Selected)
+	}
 	return w.id.Number
 }
 
@@ -110,10 +125,10 @@ func (s *Service) drop(w *ward) {
 	}
 }
 
-func (s *Service) renew(now mono.Time, o *owner, from lease.Process, r *Renewal, reply *Reply) {
-	pact, earlier := lease.Pact{Owner: from, Backup: s.self, Serial: r.Serial}, o.side.Pact()
+func (s *Service) renew(now mono.Time, o *owner, r *Renewal, reply *Reply) {
+	pact, earlier := r.Pact, o.side.Pact()
 	var won lease.Inheritance
-	reply.Answer, won = o.side.Renew(now, s.self, lease.Renewal{Pact: pact, Forfeited: r.Forfeited, Release: r.Release})
+	reply.Answer, won = o.side.Renew(now, s.self, r.Renewal)
 	s.inherit(won)
 	if reply.Answer == lease.Ignored {
 		return

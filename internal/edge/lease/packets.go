@@ -14,13 +14,15 @@ const (
 	fence = 1100
 	// Jump is how far above each reported index a backup begins.
 	Jump = Span + fence
-	// MaxBackups is how many backups a session has, and so how often it can migrate.
+	// MaxBackups is how many backups a session has.
 	MaxBackups = 2
+	// MaxJumps is how often a session can be taken over from a failed edge.
+	MaxJumps = 3
 	// Unlimited is the limit of a session that is in no pact.
 	Unlimited = math.MaxUint64
 
 	// A viewer may get no packet on an RTX SSRC between migrations, and SRTP misreads an index that is 2^15 ahead (RFC 3711, 3.3.1).
-	_ = uint(1<<15 - MaxBackups*Jump - Span)
+	_ = uint(1<<15 - MaxJumps*Jump - renewAfter)
 )
 
 // Budget is the owner's side of one session's packet lease. The zero Budget is that of a session in no pact.

@@ -63,16 +63,24 @@ func (c *Conn) Checking() bool { return c.check != nil }
 func (c *Conn) AnswersChecks() bool { return c.answersChecks }
 
 func (c *Conn) sendCheck(ch *challenge) {
-	peer := c.session.Peer()
-	parts := append([]stun.Setter{
-		stun.BindingRequest, stun.NewTransactionIDSetter(ch.id),
-		stun.NewUsername(peer.Ufrag + ":" + c.session.local.Load().Ufrag),
-		stun.RawAttribute{Type: stun.AttrPriority, Value: []byte(challengePriority)},
-	}, c.role()...)
-	request, err := stun.Build(append(parts, stun.NewShortTermIntegrity(peer.Password), stun.Fingerprint)...)
-	if err == nil {
-		copy(c.shard().queue(ch.path, len(request.Raw)), request.Raw)
+	if request := c.session.buildCheck(ch.id, c.role()); request != nil {
+		copy(c.shard().queue(ch.path, len(request)), request)
 	}
+}
+
+// buildCheck returns a check, or nil if the peer's user name is too long for one.
+func (s *Session) buildCheck(id [stun.TransactionIDSize]byte, role []stun.Setter) []byte {
+	peer := s.Peer()
+	parts := append([]stun.Setter{
+		stun.BindingRequest, stun.NewTransactionIDSetter(id),
+		stun.NewUsername(peer.Ufrag + ":" + s.local.Load().Ufrag),
+		stun.RawAttribute{Type: stun.AttrPriority, Value: []byte(challengePriority)},
+	}, role...)
+	request, err := stun.Build(append(parts, stun.NewShortTermIntegrity(peer.Password), stun.Fingerprint)...)
+	if err != nil {
+		return nil
+	}
+	return request.Raw
 }
 
 // consented takes a STUN response from a checked path.

@@ -25,7 +25,7 @@ func (d *directory) remove(s *Session) {
 	if d.byID.CompareAndDelete(s.id, s) { // a standby is not there
 		d.count.Add(-1)
 	}
-	d.byUfrag.Delete(s.local.Load().Ufrag)
+	d.byUfrag.CompareAndDelete(s.local.Load().Ufrag, s) // a new standby may have taken its place
 }
 
 // rename gives a session new credentials.

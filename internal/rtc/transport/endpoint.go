@@ -44,6 +44,7 @@ type Endpoint struct {
 	chore          atomic.Pointer[func()]
 
 	ended       sync.Map     // the ICE passwords of viewers' sessions that have lately ended, by ufrag
+	recalls     sync.Map     // the recalls that await an answer, by transaction id
 	lingerUntil atomic.Int64 // see Linger
 
 	sessions directory

@@ -101,13 +101,16 @@ func (s *shard) answerCheck(now mono.Time, from path, datagram []byte) {
 	if session.refusing.Load() {
 		kind, attribute = stun.BindingError, stun.CodeBadRequest
 	}
-	if !s.respond(from, session.local.Load().Password, kind, attribute) {
-		return
+	if s.respond(from, session.local.Load().Password, kind, attribute) {
+		s.route(now, from, session, request.Contains(stun.AttrUseCandidate))
 	}
+}
 
+// route gives a session a path that has passed a check.
+func (s *shard) route(now mono.Time, from path, session *Session, nominated bool) {
 	s.claim(from, session)
 	from.stream.verify()
-	r, nominated := route{from, s}, request.Contains(stun.AttrUseCandidate)
+	r := route{from, s}
 	if owner := session.adopt(s); owner == s {
 		session.conn.checked(now, r, nominated)
 	} else {
@@ -156,7 +159,9 @@ func (c *Conn) remember(r route) {
 		c.routes[spare].remove(c.session)
 		c.routes = slices.Delete(c.routes, spare, spare+1)
 	}
-	c.routes = append(c.routes, r)
+	if c.routes = append(c.routes, r); c.standby != nil {
+		c.tellPaths()
+	}
 }
 
 // heardOn notes an authentic packet from a checked path.

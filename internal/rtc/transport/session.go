@@ -65,9 +65,6 @@ func (s *Session) Restart(peer Credentials) Local {
 	return s.Local()
 }
 
-// Restarted reports whether ICE has ever been restarted.
-func (s *Session) Restarted() bool { return s.peer.Load() != &s.remote.Credentials }
-
 // Do runs a task on the owning shard, where it may touch the handler, unless the session has ended.
 func (s *Session) Do(task func(now mono.Time)) {
 	s.post(func(now mono.Time) {

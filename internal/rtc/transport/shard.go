@@ -132,6 +132,8 @@ func (s *shard) receive(now mono.Time, from path, datagram []byte) {
 	case kind == KindSTUN && !isResponse(datagram):
 		s.answerCheck(now, from, datagram)
 		return
+	case kind == KindSTUN && s.recalled(now, from, datagram):
+		return
 	}
 	session := s.routes[from]
 	if session == nil {

@@ -2,12 +2,14 @@ package transport
 
 import (
 	"crypto/sha256"
+	"errors"
 	"time"
 
 	"github.com/pion/rtp"
 	"github.com/pion/stun/v4"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/rtc/udp"
 )
 
 // A standby session is a backup edge's end of a viewer's session at another edge. The answer lists the backup with a higher
@@ -26,8 +28,17 @@ const (
 
 // standby is the state of a Conn from StandBy until the viewer has answered a takeover.
 type standby struct {
-	id    [stun.TransactionIDSize]byte // of the latest keepalive
-	timer *time.Timer
+	id      [stun.TransactionIDSize]byte // of the latest keepalive
+	timer   *time.Timer
+	watcher StandbyWatcher
+}
+
+// StandbyWatcher hears what becomes of a standby. The owning shard calls it.
+type StandbyWatcher interface {
+	// Reached gives the paths on which the viewer has been heard, whenever there is a new one.
+	Reached([]udp.Ends)
+	// Closed says that the standby has closed without being taken over.
+	Closed()
 }
 
 // Goodbye is a Handler that ends its session as soon as the peer can be told.
@@ -42,9 +53,12 @@ func (closeHandler) RTCP(mono.Time, *Conn, []byte)             {}
 func (closed closeHandler) Closed()                            { closed() }
 
 // StandBy opens a standby for another edge's session. Endpoint.Session does not find it until TakeOver.
-// It closes by itself if the viewer never checks it, or stops answering. Unless it has been taken over, it then calls closed.
-func (e *Endpoint) StandBy(id string, local Credentials, remote Remote, closed func()) (*Session, error) {
-	s := e.newSession(id, local, remote, closeHandler(closed))
+// It closes by itself if the viewer never checks it, or stops answering.
+func (e *Endpoint) StandBy(id string, local Credentials, remote Remote, watcher StandbyWatcher) (*Session, error) {
+	if e.Session(id) != nil {
+		return nil, errors.New("the session has yet to leave this edge")
+	}
+	s := e.newSession(id, local, remote, closeHandler(watcher.Closed))
 	s.refusing.Store(true)
 
 	e.closing.RLock()
@@ -52,7 +66,7 @@ func (e *Endpoint) StandBy(id string, local Credentials, remote Remote, closed f
 	if e.closed {
 		return nil, ErrClosed
 	}
-	s.conn.standby = &standby{id: stun.NewTransactionID()}
+	s.conn.standby = &standby{id: stun.NewTransactionID(), watcher: watcher}
 	s.conn.standby.timer = time.AfterFunc(connectLimit, func() { s.Do(s.conn.keepAlive) })
 	e.sessions.byUfrag.Store(local.Ufrag, s)
 	return s, nil

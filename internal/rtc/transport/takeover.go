@@ -118,9 +118,12 @@ func (c *Conn) role() []stun.Setter {
 	}
 	// libjuice refuses a tie-breaker of zero with error 400, and keeps its role. After a migration it must:
 	// if it took control again, it would fail once its first pair had been silent for 30 s.
-	tieBreaker := make([]byte, 8)
 	if c.standby == nil && (c.keys == nil || !c.keys.inherited) {
-		tieBreaker[7] = 1
+		return controlledRole(1)
 	}
-	return []stun.Setter{stun.RawAttribute{Type: stun.AttrICEControlled, Value: tieBreaker}}
+	return controlledRole(0)
+}
+
+func controlledRole(tieBreaker byte) []stun.Setter {
+	return []stun.Setter{stun.RawAttribute{Type: stun.AttrICEControlled, Value: []byte{7: tieBreaker}}}
 }

@@ -13,6 +13,7 @@ import (
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/rtc/gcm"
 	"spillway.example/spillway/internal/rtc/transport"
+	"spillway.example/spillway/internal/rtc/udp"
 )
 
 // exposed is a handler that hands its Conn to the test.
@@ -57,7 +58,7 @@ func TestABackupTakesASessionOverAcrossARollover(t *testing.T) {
 			remote := transport.Remote{Credentials: client.Credentials, Fingerprint: identity.Fingerprint(), Passive: c.passive}
 			session := testkit.Must(owner.Open(remote, first))
 			local := session.Local()
-			standby := testkit.Must(backup.StandBy(session.ID(), local.Credentials, remote, func() {}))
+			standby := testkit.Must(backup.StandBy(session.ID(), local.Credentials, remote, unwatched{}))
 			requireRefusal(t, backup, local.Credentials, stun.CodeBadRequest)
 
 			v := &call{connected: make(chan struct{}), echoes: make(chan []byte, 8), failed: make(chan error, 1)}
@@ -105,3 +106,8 @@ func TestABackupTakesASessionOverAcrossARollover(t *testing.T) {
 		})
 	}
 }
+
+type unwatched struct{}
+
+func (unwatched) Reached([]udp.Ends) {}
+func (unwatched) Closed()            {}

@@ -15,3 +15,25 @@ type Path struct {
 }
 
 func (p Path) hasLocal() bool { return p.local != unique.Handle[netip.Addr]{} }
+
+// Ends are a Path as one process tells it to another. Local is invalid where the kernel chooses.
+type Ends struct {
+	Peer  netip.AddrPort
+	Local netip.Addr
+}
+
+// Ends returns the path's.
+func (p Path) Ends() Ends {
+	if !p.hasLocal() {
+		return Ends{Peer: p.Peer}
+	}
+	return Ends{p.Peer, p.local.Value()}
+}
+
+// Path returns the path between the ends.
+func (e Ends) Path() Path {
+	if !e.Local.IsValid() {
+		return Path{Peer: e.Peer}
+	}
+	return Path{e.Peer, unique.Make(e.Local)}
+}
