@@ -8,6 +8,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mailbox"
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -38,7 +39,7 @@ func (c *controlLoop) init(shards int) {
 func (c *controlLoop) decided() *overload.Decision { return c.decision.Load() }
 
 // behind reports whether viewers are better off skipping what they are late for. Unlike a change of layer, that saves work at once.
-func (c *controlLoop) behind() bool { return c.decided().Behind }
+func (c *controlLoop) behind() bool { return c.decided().Pressure >= pressure.Late }
 
 // SetRoomElsewhere tells the edge how many more viewers the other edges have room for.
 func (e *Edge) SetRoomElsewhere(seats int) { e.control.elsewhere.Store(int64(seats)) }

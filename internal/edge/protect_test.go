@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -22,7 +23,10 @@ func TestOnlyFramesTooLateForARepairGoTwiceAndOnlyOnALossyLink(t *testing.T) {
 	} {
 		v, _ := lateViewer()
 		now := mono.Start.Add(1100*ms + c.delay)
-		if v.link, v.edge.control.decided().Behind = fastLink(), c.behind; c.lossy {
+		if c.behind {
+			v.edge.control.decided().Pressure = pressure.Late
+		}
+		if v.link = fastLink(); c.lossy {
 			v.repairs.namedSince = now.Add(-time.Second)
 		}
 		for n := range media.Position(2) {

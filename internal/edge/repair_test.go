@@ -9,6 +9,7 @@ import (
 	"github.com/pion/rtcp"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/edge/bwe"
 	"spillway.example/spillway/internal/media"
@@ -175,7 +176,7 @@ func TestAnEdgeThatIsBehindRepairsNoStaleFrameButAKeyframe(t *testing.T) {
 	if got := [...]int{askForPacket(v, key, 1), askForPacket(v, stale, 1)}; got != [...]int{1, 1} {
 		t.Errorf("at an edge that keeps up, the keyframe and a frame of 0.7 s ago got %v repairs", got)
 	}
-	v.edge.control.decided().Behind = true
+	v.edge.control.decided().Pressure = pressure.Late
 	if got := [...]int{askForPacket(v, key, 1), askForPacket(v, stale, 1), askForPacket(v, fresh, 1)}; got != [...]int{1, 0, 1} {
 		t.Errorf("the keyframe, a frame of 0.7 s ago and one of 0.4 s ago got %v repairs", got)
 	}
@@ -192,7 +193,7 @@ func TestARepairIsNotChargedForTheQueueThatItGoesAheadOf(t *testing.T) {
 	for measured, want := range map[bool][2]int{false: {0, 1}, true: {0, 1}} {
 		v, key := lateViewer()
 		decision := v.edge.control.decided()
-		decision.Behind, decision.Measured, v.progress.queued = true, measured, 500*time.Millisecond
+		decision.Pressure, decision.Measured, v.progress.queued = pressure.Late, measured, 500*time.Millisecond
 		if got := [...]int{askForPacket(v, key+10, 1), askForPacket(v, key+12, 1)}; got != want {
 			t.Errorf("measured %v: frames of 0.9 and 0.7 s ago got %v repairs, want %v", measured, got, want)
 		}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/base/testkit"
-	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
@@ -27,11 +27,11 @@ func TestALateShardPassesOverASurplusViewerUntilItIsOnTime(t *testing.T) {
 				late := make(chan bool, 1)
 				v.session.Do(func(stalledAt mono.Time) {
 					r.play(false)
-					time.Sleep(overload.Overdue + overload.Late)
+					time.Sleep(pressure.OverdueLag + pressure.LateLag)
 					// The shard ticks before it opens its mail again.
 					v.session.Do(func(mono.Time) {
 						served = v.progress.sent > stalledAt
-						late <- v.receiver.conn.Late() > overload.Overdue
+						late <- v.receiver.conn.Late() > pressure.OverdueLag
 					})
 				})
 				select {

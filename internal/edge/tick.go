@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/edge/bwe"
 	"spillway.example/spillway/internal/edge/egress"
-	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -61,7 +61,7 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		conn.SetUrgency(transport.Routine)
 		return now.Add(tick)
 	}
-	if v.planDue(now, conn.Behind()) {
+	if v.planDue(now, conn.Pressure() >= pressure.Backlogged) {
 		v.plan(now)
 	}
 	if v.yieldsTick(now, conn) {
@@ -89,7 +89,7 @@ func (v *viewer) connect(now mono.Time, conn *transport.Conn) bool {
 
 // yieldsTick reports whether a surplus viewer must leave this tick to the others. It is then sent only heartbeats.
 func (v *viewer) yieldsTick(now mono.Time, conn *transport.Conn) bool {
-	yields := v.demand.surplus.Load() && v.progress.asked == 0 && v.departure.leaveBy == 0 && conn.Late() > overload.Overdue && now.Sub(v.main().served) < longestWait
+	yields := v.demand.surplus.Load() && v.progress.asked == 0 && v.departure.leaveBy == 0 && pressure.Of(conn.Late()) == pressure.Overdue && now.Sub(v.main().served) < longestWait
 	if yields && now.Sub(max(v.progress.sent, v.reports.last)) >= surplusHeartbeat {
 		v.report(now, conn)
 	}

@@ -5,15 +5,15 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/edge/overload"
 )
 
-// lateFrom is a lag that a shard's naps do not explain.
-const lateFrom = 10 * time.Millisecond
-
 // mediaIsLate reports whether joins should make way.
-func (n *Node) mediaIsLate() bool { return n.endpoint != nil && n.endpoint.Lag() > lateFrom }
+func (n *Node) mediaIsLate() bool {
+	return n.endpoint != nil && pressure.Of(n.endpoint.Lag()) >= pressure.Backlogged
+}
 
 // JoinsWait reports whether joins have lately had to wait for the processor.
 func (n *Node) JoinsWait() bool { return n.joins.Backlogged(mono.Now()) }

@@ -9,6 +9,7 @@ import (
 
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
@@ -67,7 +68,7 @@ func TestJoinsSlowDownWhileAShardIsLate(t *testing.T) {
 		stuck := make(chan struct{})
 		defer close(stuck)
 		edge.endpoint.Session(<-sessions).Do(func(mono.Time) { <-stuck })
-		c.eventually("the shard is late", func() bool { return edge.endpoint.Lag() > 20*lateFrom })
+		c.eventually("the shard is late", func() bool { return edge.endpoint.Lag() > 20*pressure.BackloggedLag })
 		began := time.Now()
 		for range 800 * edge.machine.Host.Cores() {
 			edge.joins.Connection()()

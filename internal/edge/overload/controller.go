@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 )
 
 const (
@@ -16,10 +17,6 @@ const (
 	// Any longer, and a 6 Mbit/s viewer's media would outgrow one send, so that it took more sends and not fewer.
 	LongestTick            = 66 * time.Millisecond
 	stretchFrom, stretchTo = 0.6, 0.8
-	// Late is a lag beyond that of a keyframe's round, on a core with time to spare.
-	Late = 120 * time.Millisecond
-	// Overdue is beyond it even on a full core or path. Surplus viewers wait from then on: any sooner, they would freeze to spare the others a moment.
-	Overdue = 2 * Late
 	// Shedding goes so much further than it must.
 	shedMargin = 0.04
 	// The viewers' demand may be reckoned too high by so much.
@@ -65,7 +62,10 @@ type Decision struct {
 	Joins             float64 // a second, that the edge can afford; zero if there is no limit
 	Spare             Spare   // what they may book of a stated path
 	SpareBits         bool    // the path has room for all that was asked for, so padding may save sends
-	Behind            bool    // frames leave so late that a viewer is better off skipping what is stale
+
+	Pressure      pressure.Level // of the latest shard, by its mean lag in the sample
+	PathShort     bool           // the path has too few bits or packets for all that was asked for
+	ProcessorBusy float64        // the share of the processor that all that would take
 
 	HandOver int // viewers to pass on to edges with room
 	Shed     int // viewers to send away, the newest first
@@ -103,9 +103,10 @@ func (c *Controller) Idle(shards int) Decision {
 // Step takes the next sample.
 func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	for _, shard := range s.Shards {
-		d.Behind = d.Behind || shard.Lag > Late
+		d.Pressure = max(d.Pressure, pressure.Of(shard.Lag))
 	}
-	c.measure(now, s, d.Behind)
+	late := d.Pressure >= pressure.Late
+	c.measure(now, s, late)
 	capacity := c.capacity(s.Feed)
 	if c.path.enforced() {
 		capacity = capacity.atMost(c.path.capacity())
@@ -117,12 +118,13 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	pressure := min(max((t.wanted[processor]-stretchFrom)/(stretchTo-stretchFrom), 0), 1)
 	c.tick += time.Duration(pressure * float64(LongestTick-c.tick))
 	d.Tick, d.SpareBits = c.tick, t.wanted[bits] < admitLimit[bits]
+	d.PathShort, d.ProcessorBusy = !d.SpareBits || t.wanted[packets] >= admitLimit[packets], t.wanted[processor]
 
 	heard := Rate{Packets: c.received * float64(viewers)}
 	c.measureExtra(s, t.sending.atLeast(t.allotted).Plus(heard))
 	need := t.allotted.Plus(heard).Plus(c.extra)
 	d.Measured = c.path.enforced()
-	d.Path = c.pace(s.Feed).atMost(c.path.pace(s, need, d.Behind))
+	d.Path = c.pace(s.Feed).atMost(c.path.pace(s, need, late))
 
 	extra := c.extra
 	if c.known() { // it is a slow mean, which has requests in it long after their crowd has left
@@ -136,7 +138,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	t.promised = t.promised.plus(1, overhead)
 	mark := c.newcomersMark(now, &t, sending)
 	d.Newcomers, d.Movers, d.rush = c.newcomersRoom(&t, viewers, mark), t.room(viewers, lowest, failoverLimit), c.rushRoom(now, s, &t, lowest, mark)
-	if d.rush.coming > 0 && viewers >= d.rush.newcomers && s.Offers >= leastOffers && !d.Behind && c.path.clear() && now.Sub(c.pausedAt) >= pauseEvery {
+	if d.rush.coming > 0 && viewers >= d.rush.newcomers && s.Offers >= leastOffers && !late && c.path.clear() && now.Sub(c.pausedAt) >= pauseEvery {
 		d.Pause, c.pausedAt = pauseFor, now
 	}
 	if p.seat[processor] > 0 && c.costs.saturated() { // the prices are too low, or joins take what they leave

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 )
@@ -88,7 +89,7 @@ func TestTheNewestWaitAtOnceAndAreShedOnlyAfterAWhile(t *testing.T) {
 	m := newModel(1).carrying(1000).seat(800)
 	m.core = 0.35 // for 580 on the lowest layer
 	m.run(time.Second)
-	if !m.viewers[799].Surplus || m.viewers[300].Surplus || m.shed > 0 || !m.Behind || m.offer(1, false) > 0 {
+	if !m.viewers[799].Surplus || m.viewers[300].Surplus || m.shed > 0 || m.Pressure < pressure.Late || m.offer(1, false) > 0 {
 		t.Errorf("after a second: %+v, with %d shed", m.Decision, m.shed)
 	}
 	if m.run(30 * time.Second); len(m.viewers) < 480 || len(m.viewers) > 620 {
@@ -110,10 +111,10 @@ func (m *model) feed(d time.Duration, busy float64, lag time.Duration) {
 
 func TestAShardThatStaysLateRefusesNewcomersWhateverThePricesSay(t *testing.T) {
 	m := newModel(1).carrying(1000).seat(300)
-	if m.feed(1500*time.Millisecond, 0.9, 2*Late); m.offer(1, false) == 0 {
+	if m.feed(1500*time.Millisecond, 0.9, pressure.OverdueLag); m.offer(1, false) == 0 {
 		t.Error("a short rush closed the door")
 	}
-	if m.feed(time.Second, 0.9, 2*Late); m.offer(1, false) > 0 || m.offer(1, true) == 0 {
+	if m.feed(time.Second, 0.9, pressure.OverdueLag); m.offer(1, false) > 0 || m.offer(1, true) == 0 {
 		t.Errorf("%+v", m.Decision)
 	}
 }
@@ -122,7 +123,7 @@ func TestTimeThatIsTakenFromAShardCountsSlowlyWhileItKeepsUp(t *testing.T) {
 	punctual, late := newModel(1).carrying(1000).seat(300), newModel(1).carrying(1000).seat(300)
 	before := punctual.Movers.Viewers
 	punctual.feed(time.Second, 0.85, 0)
-	late.feed(time.Second, 0.85, 2*Late)
+	late.feed(time.Second, 0.85, pressure.OverdueLag)
 	if punctual.Movers.Viewers < before*9/10 || late.Movers.Viewers > before*85/100 {
 		t.Errorf("its room went from %d to %d, and to %d if it was late", before, punctual.Movers.Viewers, late.Movers.Viewers)
 	}

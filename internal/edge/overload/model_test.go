@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 )
 
 // layers are what a viewer of the model takes, by steps down.
@@ -154,7 +155,7 @@ func (m *model) send() {
 		if key {
 			v.Sending = v.Demand[v.Steps]
 		}
-		if !v.Surplus || m.backlog < Late.Seconds() {
+		if !v.Surplus || m.backlog < pressure.LateLag.Seconds() {
 			rate, served = rate.Plus(v.Sending), served+1
 		}
 	}

@@ -3,6 +3,8 @@ package overload
 import (
 	"cmp"
 	"time"
+
+	"spillway.example/spillway/internal/base/pressure"
 )
 
 const (
@@ -65,8 +67,8 @@ func (c *costs) measure(s *Sample, seats float64, behind bool) {
 			lag = max(lag, shard.Lag.Seconds())
 		}
 	}
-	c.pressed = lag > Late.Seconds()/2
-	if c.lag += (lag - c.lag) * weight(4*span); c.lag > Late.Seconds()*2/3 {
+	c.pressed = lag > pressure.LateLag.Seconds()/2
+	if c.lag += (lag - c.lag) * weight(4*span); c.lag > pressure.LateLag.Seconds()*2/3 {
 		c.lateFor += s.Span
 	} else {
 		c.lateFor = 0

@@ -8,6 +8,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/prefetch"
+	"spillway.example/spillway/internal/base/pressure"
 )
 
 const (
@@ -216,11 +217,11 @@ func (c *Conn) SkipReports(until mono.Time) { c.skipUntil = until }
 
 // skips reports whether a report may go unread. While the shard is behind, the next one or two may as well.
 func (c *Conn) skips(now mono.Time) bool {
-	return now < c.skipUntil || now.Sub(c.skipUntil) < skippedBehind && c.Behind()
+	return now < c.skipUntil || now.Sub(c.skipUntil) < skippedBehind && c.Pressure() >= pressure.Backlogged
 }
 
-// Behind reports whether the shard has a backlog of ticks, as after a keyframe, so that other work is best put off.
-func (c *Conn) Behind() bool { return c.shard().behind }
+// Pressure returns the level of the owning shard.
+func (c *Conn) Pressure() pressure.Level { return c.shard().pressure }
 
 // Heard returns when the peer last sent something authentic, or a report that was skipped just after that.
 func (c *Conn) Heard() mono.Time { return c.heard }

@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mailbox"
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/rtc/udp"
 )
 
@@ -44,7 +45,7 @@ type shard struct {
 	throttle  throttle
 	tcp       streamBatch
 	stopped   bool
-	behind    bool // its ticks are later than a nap explains
+	pressure  pressure.Level // as of its last pass
 	wokeAt    mono.Time
 
 	promptedTill mono.Time // see mayPrompt
@@ -82,7 +83,7 @@ func (s *shard) run() {
 		now := mono.Now()
 		s.throttle.settle(now)
 		s.throttle.behind = s.timers.next() < now
-		s.behind = s.timers.next() < now.Add(-2*nap)
+		s.pressure = pressure.Of(now.Sub(min(s.timers.next(), now)))
 		s.meter.worked(s, start, now)
 		due := max(s.timers.next(), s.throttle.freeAt)
 		s.meter.due.Store(int64(due))

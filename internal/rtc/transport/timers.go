@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 )
 
 // Urgency says whose tick goes first when a shard is behind.
@@ -18,12 +19,9 @@ const (
 	urgencies
 )
 
-const (
-	// urgencyStep is how much longer a tick may be kept waiting than one of the next greater urgency.
-	urgencyStep = 100 * time.Millisecond
-	// A tick that is this late is passed over no more, or its viewer would take the silence for the edge's death.
-	longestWait = 300 * time.Millisecond
-)
+// urgencyStep is how much longer a tick may be kept waiting than one of the next greater urgency.
+// One that is overdue is passed over no more, or its viewer would take the silence for the edge's death.
+const urgencyStep = 100 * time.Millisecond
 
 // timerHeap orders a shard's connected sessions by their next tick. A session does not know its place, since
 // keeping that up to date would touch ten other sessions at every tick. So one that closes stays until it is due.
@@ -48,7 +46,7 @@ func (a *timerHeap) pop(now mono.Time) timer {
 		if deadline > now {
 			continue
 		}
-		if now.Sub(deadline) < longestWait {
+		if now.Sub(deadline) < pressure.OverdueLag {
 			deadline = deadline.Add(time.Duration(urgency) * urgencyStep)
 		}
 		if deadline < earliest {

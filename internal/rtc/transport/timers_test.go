@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 )
 
 func TestUrgentTicksGoFirstButStarveNobody(t *testing.T) {
@@ -29,8 +30,8 @@ func TestUrgentTicksGoFirstButStarveNobody(t *testing.T) {
 func TestATickThatIsVeryLateIsPassedOverNoMore(t *testing.T) {
 	var a timerHeap
 	routine, prompt := new(Conn), new(Conn)
-	a.push(routine, mono.Start.Add(-longestWait), Routine)
-	a.push(prompt, mono.Start.Add(-longestWait+time.Millisecond), Prompt)
+	a.push(routine, mono.Start.Add(-pressure.OverdueLag), Routine)
+	a.push(prompt, mono.Start.Add(-pressure.OverdueLag+time.Millisecond), Prompt)
 	if a.pop(mono.Start).conn != routine {
 		t.Error("a later tick went first")
 	}
