@@ -31,6 +31,7 @@ type demand struct {
 	peak      ladder // with it, and at once, since lowering a layer takes up to a group as it is
 	payload   int    // bit/s of the video that it asked for and its link takes
 	connected atomic.Bool
+	migrating atomic.Bool // it was taken over from another edge, and has yet to acknowledge media
 	sending   sharedRate
 
 	// The control loop writes these.
@@ -151,7 +152,7 @@ func onTheWire(t *cache.Track, rise int) overload.Rate {
 
 // sample returns the demand as the controller sees it.
 func (d *demand) sample() overload.Viewer {
-	v := overload.Viewer{Since: d.since, Moved: d.moved, Playing: d.connected.Load(), Sending: d.sending.load(), Steps: d.lowered()}
+	v := overload.Viewer{Since: d.since, Moved: d.moved, Playing: d.connected.Load(), Migrating: d.migrating.Load(), Sending: d.sending.load(), Steps: d.lowered()}
 	for steps := range v.Demand {
 		v.Demand[steps] = d.mean.taken[steps].load()
 		v.Rise[steps] = d.peak.taken[steps].load().Plus(v.Demand[steps].Times(-1))

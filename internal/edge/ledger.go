@@ -2,12 +2,19 @@ package edge
 
 import (
 	"sync"
+	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/overload"
 )
 
 var errPathBooked = &signal.Refusal{Reason: signal.Queued, Limit: signal.Joins, Detail: "the edge's path is booked by viewers who are joining or changing layers"}
+
+var errAwaitsTurn = &signal.Refusal{Reason: signal.Queued, Limit: signal.Joins, Detail: "the edge is taking other sessions over as fast as its path allows"}
+
+// migrationBurst is how much unused time migrations may make up for. Those that wait are tried about that often.
+const migrationBurst = 50 * time.Millisecond
 
 // ledger books the room of viewers who come between two samples of the control loop, which books everyone else's.
 type ledger struct {
@@ -15,6 +22,7 @@ type ledger struct {
 	spare   overload.Spare // as of the last sample
 	booked  overload.Rate  // since it began
 	counted overload.Rate  // the part of that which the sample under way includes
+	turnAt  mono.Time      // when the next migration may begin
 }
 
 // admits reports whether a viewer could book its room now.
@@ -22,6 +30,27 @@ func (l *ledger) admits(moved bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.spare.Admits(moved, l.booked)
+}
+
+// admitMigration returns why a session may not be taken over now, or else uses up a turn. Beyond what the path is known
+// to carry, a viewer is admitted as its offer would be, so that the guard has time to find a limit: one in each offerGap.
+// One that will make that offer by itself is left to.
+func (l *ledger) admitMigration(now mono.Time, asksAgain bool, offerGap time.Duration) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	gap := l.spare.MigrationGap
+	switch {
+	case l.spare.AdmitsMigration(l.booked):
+	case asksAgain || !l.spare.Admits(true, l.booked):
+		return errPathBooked
+	default:
+		gap = max(gap, offerGap)
+	}
+	if now < l.turnAt {
+		return errAwaitsTurn
+	}
+	l.turnAt = max(l.turnAt, now.Add(-migrationBurst)).Add(gap)
+	return nil
 }
 
 // book takes the room that a viewer needs to start, on its lowest layers if no more fits, or returns a *signal.Refusal.

@@ -58,6 +58,8 @@ func (s standby) TakeOver(m backup.Migration) error {
 	patience := stockRoomWait
 	if s.description.Offer.Overlaps {
 		patience = ownRoomWait
+	} else if errors.Is(err, errAwaitsTurn) { // its turn comes no later than its goodbye would
+		return backup.ErrNoRoomYet
 	}
 	if signal.IsRefusal(err) && mono.Now().Sub(m.StoppedAt) < patience {
 		return backup.ErrNoRoomYet
@@ -69,6 +71,9 @@ func (s standby) TakeOver(m backup.Migration) error {
 func (s standby) seat(m backup.Migration) error {
 	e := s.edge
 	if err := e.roomFor(true, nil); err != nil {
+		return err
+	}
+	if err := e.ledger.admitMigration(mono.Now(), s.description.Offer.Overlaps, e.joins.MoverGap()); err != nil {
 		return err
 	}
 	v := s.viewer(m)
@@ -122,6 +127,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 		}
 	}
 	v.seating.played.Store(true)
+	v.demand.migrating.Store(true)
 	// Evening out ends the sessions of viewers that have moved before. A migration does not show that a client would come back.
 	v.demand.stays = !v.client.overlaps && !s.description.Request.Moved
 	v.demand.open(mono.Now(), true, e.control.decided().Lowered > 0)

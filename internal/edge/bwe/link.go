@@ -37,20 +37,21 @@ type Observer interface {
 
 // Link is what an edge knows of the path to one viewer. All that a clean link touches lies before the ledger's arrays.
 type Link struct {
-	Observer    Observer // may be nil
-	transportCC bool
-	pacer       pacer
-	retuneAt    mono.Time     // when the pace may change without news
-	patientTill mono.Time     // Never until the first packet
-	feedbackAt  mono.Time     // the last transport-cc feedback; zero if none has come
-	usualWait   time.Duration // of the oldest train, until feedback comes
-	roundTrip   time.Duration // without a queue
-	mediaRate   int           // of the layers and sound last chosen
-	lowestRate  int           // of those that it began on
-	sentBytes   int
-	roomyAt     mono.Time // when the layers last took under a third of the capacity
-	snugSince   mono.Time // from when higher layers have just fitted; zero if they do not
-	shortSince  mono.Time // from when those that play have not
+	Observer     Observer // may be nil
+	transportCC  bool
+	pacer        pacer
+	retuneAt     mono.Time     // when the pace may change without news
+	patientTill  mono.Time     // Never until the first packet
+	feedbackAt   mono.Time     // the last transport-cc feedback; zero if none has come
+	usualWait    time.Duration // of the oldest train, until feedback comes
+	earlyReports uint8         // how many have set that outright
+	roundTrip    time.Duration // without a queue
+	mediaRate    int           // of the layers and sound last chosen
+	lowestRate   int           // of those that it began on
+	sentBytes    int
+	roomyAt      mono.Time // when the layers last took under a third of the capacity
+	snugSince    mono.Time // from when higher layers have just fitted; zero if they do not
+	shortSince   mono.Time // from when those that play have not
 
 	delays   delays
 	capacity capacity
@@ -109,8 +110,8 @@ func (l *Link) TransportFeedback(now mono.Time, packet []byte) {
 	if !ok || !l.transportCC || l.ledger.sent == 0 { // after a migration, the first may be on the last edge's packets
 		return
 	}
-	if waited := l.ledger.waited(now); l.feedbackAt == 0 {
-		l.usualWait = waited
+	if waited := l.ledger.waited(now); l.earlyReports < 2 { // after a migration, the first comes at any point of the viewer's period
+		l.usualWait, l.earlyReports = max(l.usualWait, waited), l.earlyReports+1
 	} else {
 		l.usualWait += (min(waited, max(2*l.usualWait, leastOverdue)) - l.usualWait) / 8
 	}

@@ -66,10 +66,11 @@ func (l load) fits(more, mark load) bool {
 
 // Viewer is one seat. The controller fills in the second part.
 type Viewer struct {
-	Since   mono.Time
-	Moved   bool             // it came from another edge
-	Playing bool             // it has connected
-	Demand  [Bottom + 1]Rate // what it would take, by steps down from the layers that it asked for
+	Since     mono.Time
+	Moved     bool             // it came from another edge
+	Playing   bool             // it has connected
+	Migrating bool             // it was taken over from another edge, and has yet to acknowledge media
+	Demand    [Bottom + 1]Rate // what it would take, by steps down from the layers that it asked for
 	// Rise comes on top of Demand when the sender's bitrate has just risen. That may be a passing burst,
 	// so it costs layers, which come back, and never a seat.
 	Rise    [Bottom + 1]Rate
@@ -111,6 +112,7 @@ type totals struct {
 	recent            int     // viewers who came less than settledAfter ago
 	arrivals          int     // newcomers, in the last group
 	movers            int     // moved viewers, in the same
+	connecting        int     // viewers whose handshake or migration is under way
 }
 
 // total adds the viewers up. Those who had not settled at wholeAt, when nobody was last lowered, are the crowd.
@@ -127,6 +129,9 @@ func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 		}
 		if v.Moved && now.Sub(v.Since) < group {
 			t.movers++
+		}
+		if !v.Playing || v.Migrating {
+			t.connecting++
 		}
 		promised := wanted
 		if !v.settled(now) {

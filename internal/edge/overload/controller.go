@@ -121,7 +121,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	d.PathShort, d.ProcessorBusy = !d.SpareBits || t.wanted[packets] >= admitLimit[packets], t.wanted[processor]
 
 	heard := Rate{Packets: c.received * float64(viewers)}
-	c.measureExtra(s, t.sending.atLeast(t.allotted).Plus(heard))
+	c.measureExtra(s, t.sending.atLeast(t.allotted).Plus(heard), handshake.Times(float64(t.connecting)))
 	need := t.allotted.Plus(heard).Plus(c.extra)
 	d.Measured = c.path.enforced()
 	d.Path = c.pace(s.Feed).atMost(c.path.pace(s, need, late))
@@ -156,13 +156,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 		used = used.plus(expected, load{bits: t.lowest[bits], packets: t.lowest[packets]})
 	}
 	p.allocate(now, s.Viewers, used, reserved, raiseMark(sending, now.Sub(c.wholeAt)))
-	if d.Spare = unstated; c.known() {
-		stated := c.pathPrices(c.capacity(s.Feed))
-		d.Spare = stated.book(s.Viewers, c.had, stated.overhead(extra), c.capacity(s.Feed))
-	}
-	if !c.NoDoor { // a viewer who is failing over would ask again on this same path, and is already staggered
-		d.Spare.Movers = unstated.Movers
-	}
+	d.Spare = c.spare(s, extra)
 	d.Lowered = countLowered(s.Viewers)
 	p.markSurplus(s.Viewers, c.surplusMark().plus(-1, overhead))
 	d.Joins = c.joins(&p, sending, len(s.Shards))
@@ -249,10 +243,14 @@ func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
 }
 
 // measureExtra learns what the path carries beyond the viewers' layers: repairs, heartbeats, checks and the answers to them.
-// Viewers who lose packets or hear nothing make far more of those.
-func (c *Controller) measureExtra(s *Sample, expected Rate) {
+// Viewers who lose packets or hear nothing make far more of those. What connecting viewers have booked passes, and does not add to it.
+func (c *Controller) measureExtra(s *Sample, expected, booked Rate) {
 	if !s.stalled() { // over more than a group, or it would swing with the keyframes, and the layers with it
-		c.extra = c.extra.Plus(s.rate().minus(expected).minus(c.extra).Times(weight(s.Span.Seconds() / 1.5)))
+		change := s.rate().minus(expected).minus(c.extra)
+		if c.known() && c.NoDoor {
+			change = change.minus(booked).atLeast(change.atMost(Rate{}))
+		}
+		c.extra = c.extra.Plus(change.Times(weight(s.Span.Seconds() / 1.5)))
 		c.extra = c.extra.atLeast(expected.Times(-leastOverhead)) // less may only mean that viewers are starting or the sender has stopped
 	}
 }

@@ -1,6 +1,9 @@
 package overload
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // The ledger of a stated path holds what is being sent or is about to be. A seat says that a viewer will fit once others have
 // been lowered, but a layer changes only at a keyframe. So whatever adds traffic must also find room here first (journal/join-credits.md).
@@ -14,12 +17,24 @@ const (
 )
 
 // handshake is what a viewer takes each second until it has connected.
+// A migration's checks and heartbeats take about the same, until its viewer acknowledges media.
 var handshake = Rate{Bits: 120e3, Packets: 50}
 
-// Spare is what may still be booked. It is infinite where no rate is stated, and negative where too much has been.
-type Spare struct{ Newcomers, Movers Rate }
+// pathPerMigration is how much of its path lets an edge begin one migration a second. Their first checks, which no pacer holds back, then take a quarter of it.
+var pathPerMigration = Rate{Bits: 32e3, Packets: 24}
 
-var unstated = Spare{Stated{}.rate(), Stated{}.rate()}
+// leastPath is what any path is taken to carry, since fewer than leastViewers cannot measure one.
+var leastPath = handshake.Times(leastViewers)
+
+// Spare is what may still be booked. It is infinite where no rate is stated, and negative where too much has been.
+type Spare struct {
+	Newcomers, Movers Rate
+	// Migrations come all at once, with no offer and no handshake to slow them down. So they may book only what the path is known to carry.
+	Migrations   Rate
+	MigrationGap time.Duration // the least time between two
+}
+
+var unstated = Spare{Newcomers: Stated{}.rate(), Movers: Stated{}.rate(), Migrations: Stated{}.rate()}
 
 // Admits reports whether there is room for one more, after so much has been booked. The last may overdraw, so that any viewer fits an idle edge.
 func (s Spare) Admits(moved bool, booked Rate) bool {
@@ -29,10 +44,15 @@ func (s Spare) Admits(moved bool, booked Rate) bool {
 	return !booked.exceeds(s.Newcomers)
 }
 
+// AdmitsMigration is Admits for a session that is taken over from another edge.
+func (s Spare) AdmitsMigration(booked Rate) bool { return !booked.exceeds(s.Migrations) }
+
 // Booking returns the viewer's entry in the ledger: the layers that it is on or has been allotted, whichever take more.
 func (v *Viewer) Booking() Rate {
 	booking := v.Sending.atLeast(v.peak(v.Steps))
 	switch {
+	case v.Migrating:
+		return booking.atLeast(handshake)
 	case v.Playing:
 		return booking
 	case v.Moved: // it begins at the next keyframe, so it has nothing to catch up on
@@ -67,7 +87,37 @@ func (p *prices) book(viewers []Viewer, had []int, booked load, path Rate) Spare
 		}
 		return Rate{share(bits, path.Bits), share(packets, path.Packets)}
 	}
-	return Spare{Newcomers: spare(0), Movers: spare(moverOverdraft)}
+	return Spare{Newcomers: spare(0), Movers: spare(moverOverdraft), Migrations: spare(moverOverdraft)}
+}
+
+// spare books the viewers and some extra traffic, and returns what is left.
+func (c *Controller) spare(s *Sample, extra Rate) Spare {
+	spare := unstated
+	if c.known() {
+		stated := c.pathPrices(c.capacity(s.Feed))
+		spare = stated.book(s.Viewers, c.had, stated.overhead(extra), c.capacity(s.Feed))
+	}
+	if c.known() && c.NoDoor && !c.path.enforced() {
+		spare.MigrationGap = migrationGap(c.rate())
+		return spare
+	}
+	if !c.NoDoor { // a viewer who is failing over would ask again on this same path, and is already staggered
+		spare.Movers = unstated.Movers
+	}
+	proven := c.path.capacity()
+	if !c.path.enforced() {
+		proven = proven.atLeast(leastPath).atLeast(Rate{c.Bitrate, c.Packets})
+	}
+	spare.MigrationGap = migrationGap(proven.atMost(c.rate()))
+	if len(s.Viewers) < leastViewers && !c.path.enforced() {
+		return spare
+	}
+	proven = proven.minus(extra.atLeast(Rate{})).minus(Rate{Packets: c.received * float64(len(s.Viewers))})
+	for i := range s.Viewers {
+		proven = proven.minus(s.Viewers[i].Booking())
+	}
+	spare.Migrations = spare.Migrations.atMost(proven)
+	return spare
 }
 
 // surplusMark returns the load beyond which the newest viewers wait while the edge is late.
@@ -77,4 +127,8 @@ func (c *Controller) surplusMark() load {
 		return shedLimit.plus(3*moverOverdraft, load{bits: 1, packets: 1})
 	}
 	return shedLimit
+}
+
+func migrationGap(path Rate) time.Duration {
+	return time.Duration(pathPerMigration.share(path) * float64(time.Second))
 }
