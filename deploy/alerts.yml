@@ -50,10 +50,14 @@ groups:
 
   - name: spillway-senders
     rules:
-      # It goes by the edges, since an origin that has died reports nothing. No node knows
-      # whether an end was planned, so the alert clears once the stream has been gone for 15 minutes.
+      - record: spillway:stream_live_timestamp_seconds
+        expr: max by (stream) (timestamp(spillway_stream_live))
+      # It goes by the edges, since an origin that has died reports nothing. It leaves out a stream whose sender
+      # signed off in its last 5 s, and clears once the stream has been gone for 15 minutes.
       - alert: SpillwayStreamOffAir
-        expr: max by (stream) (max_over_time(spillway_stream_live[15m])) unless on (stream) spillway_stream_live
+        expr: >
+          max_over_time(spillway:stream_live_timestamp_seconds[15m]) unless on (stream) spillway_stream_live unless on (stream)
+          max_over_time(spillway:stream_live_timestamp_seconds[15m]) - max by (stream) (max_over_time(spillway_stream_ended_timestamp_seconds[20m])) < 5
         for: 10s
         labels: {severity: page}
         annotations:

@@ -34,6 +34,17 @@ tests:
             exp_annotations: {summary: cup/cam1 is off the air.}
       - {alertname: SpillwayStreamOffAir, eval_time: 17m}
 
+  - name: a stream that is ended on purpose pages nobody, unless another sender had taken it over
+    interval: 5s
+    input_series:
+      - {series: 'spillway_stream_live{instance="edge", stream="cup/game"}', values: 1x11 stale}
+      - {series: 'spillway_stream_ended_timestamp_seconds{instance="a", stream="cup/game"}', values: _x12 57 stale}
+      - {series: 'spillway_stream_live{instance="edge", stream="cup/cam1"}', values: 1x11 stale}
+      - {series: 'spillway_stream_ended_timestamp_seconds{instance="a", stream="cup/cam1"}', values: _x9 42x24 stale}
+    alert_rule_test:
+      - {alertname: SpillwayStreamOffAir, eval_time: 70s, exp_alerts: &lost [{exp_labels: {severity: page, stream: cup/cam1}, exp_annotations: {summary: cup/cam1 is off the air.}}]}
+      - {alertname: SpillwayStreamOffAir, eval_time: 15m50s, exp_alerts: *lost}
+
   - name: a picture that stops beside its sound pages, unless it is a standby's or the whole stream has ended
     interval: 5s
     input_series:

@@ -26,6 +26,7 @@ type commands struct {
 	Ingest    ingestCommand    `cmd:"" endless:"" help:"Take encoders' feeds by RTMP and SRT, and publish them to a fleet."`
 	Secret    secretCommand    `cmd:"" help:"Print a new cluster secret."`
 	Token     tokenCommand     `cmd:"" help:"Sign a token."`
+	WatchKey  watchKeyCommand  `cmd:"" help:"Print a key with which a ticketing site can sign watch tokens, and no others."`
 	Revoke    revokeCommand    `cmd:"" help:"Shut out a holder or a token."`
 	Status    statusCommand    `cmd:"" help:"Show the fleet."`
 	Drain     drainCommand     `cmd:"" help:"Empty a node."`

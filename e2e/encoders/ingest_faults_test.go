@@ -4,11 +4,14 @@ package encoders
 
 import (
 	"context"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -210,4 +213,23 @@ func TestIngestHasARestartedEncoderBackAtItsFirstKeyframe(t *testing.T) {
 	run(t, encoder("-g 9999 -vf negate"))
 	awaitMore(t, r)
 	r.wantFlawless(t, "game")
+}
+
+func TestIngestTellsTheOriginWhetherAFeedEndedOnPurpose(t *testing.T) {
+	t.Parallel()
+	g := startGateway(t, door())
+	for name, stop := range map[string]os.Signal{"feed-stopped": os.Interrupt, "feed-crashed": os.Kill} {
+		t.Run(name, func(t *testing.T) {
+			encoder := publish(t, g.ffmpeg("rtmp", target(t), liveInputs+plainH264+"-c:a aac"))
+			awaitSenders(t, signal.OnAir)
+			testkit.Must(0, encoder.cmd.Process.Signal(stop))
+			awaitSenders(t)
+			response := testkit.Must(http.Get(fleet.Role("origin")[0].Admin + "/metrics"))
+			defer response.Body.Close()
+			series := `spillway_stream_ended_timestamp_seconds{stream="encoders/` + name
+			if got := strings.Contains(string(testkit.Must(io.ReadAll(response.Body))), series); got != (stop == os.Interrupt) {
+				t.Errorf("ended on purpose: %v", got)
+			}
+		})
+	}
 }

@@ -51,7 +51,7 @@ func (e *encoder) silence() time.Duration { return mono.Now().Sub(mono.Time(e.he
 
 // run accepts the call and publishes its feed. It returns the reason for the end, once the sessions have been closed.
 // A session's tracks and clock are fixed, so a feed that changes either is published afresh.
-func (e *encoder) run(call feed.Call, doors doors, tools tools, log *slog.Logger) error {
+func (e *encoder) run(call feed.Call, doors doors, tools tools, log *slog.Logger) (cause error) {
 	defer e.end(nil)
 	source, err := call.Accept()
 	if err != nil {
@@ -62,7 +62,7 @@ func (e *encoder) run(call feed.Call, doors doors, tools tools, log *slog.Logger
 	defer watchdog.Stop()
 	restarts := rate.NewLimiter(rate.Every(restartInterval), restartBurst)
 	current := new(pipeline)
-	defer func() { current.close() }()
+	defer func() { current.close(cause) }()
 	for {
 		packet, err := source.Read()
 		if err := cmp.Or(context.Cause(e.life), err); err != nil {
@@ -81,7 +81,7 @@ func (e *encoder) run(call feed.Call, doors doors, tools tools, log *slog.Logger
 			if current.tracks != nil {
 				log.Warn("a feed is published afresh", "stream", e.stream.String(), "because", err)
 			}
-			current.close()
+			current.close(err)
 			current = &pipeline{address: e.address, doors: doors, tools: tools, log: log, fail: e.end, epoch: time.Now().Add(-packet.DTS)}
 			if err = current.open(source.Tracks()); err == nil {
 				err = current.write(now, packet)

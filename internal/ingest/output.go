@@ -3,6 +3,8 @@ package ingest
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"io"
 	"log/slog"
 	"net/url"
 	"strconv"
@@ -13,6 +15,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/publish"
+	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -49,7 +52,7 @@ type output struct {
 	endsInferred bool // the gateway cannot vouch for its markers, so the origin must prove each picture whole
 
 	id        string // tells its sessions' labels from another gateway's
-	stop      context.CancelFunc
+	stop      context.CancelCauseFunc
 	sessions  sync.WaitGroup
 	keyed     chan struct{} // closed at the first frame that could go on air
 	keyedOnce sync.Once
@@ -62,7 +65,7 @@ type output struct {
 
 func (o *output) start() {
 	var ctx context.Context
-	ctx, o.stop = context.WithCancel(context.Background())
+	ctx, o.stop = context.WithCancelCause(context.Background())
 	o.id, o.keyed, o.holding = rand.Text(), make(chan struct{}), true
 	connecting, connected := context.WithTimeout(ctx, openingTime)
 	o.sessions.Go(func() { o.publish(ctx, first, connected) })
@@ -80,8 +83,9 @@ func (o *output) start() {
 	})
 }
 
-func (o *output) close() {
-	o.stop()
+// close ends the sessions. The cause is io.EOF if the encoder has ended its feed on purpose.
+func (o *output) close(cause error) {
+	o.stop(cause)
 	o.sessions.Wait()
 }
 
@@ -103,7 +107,7 @@ func (o *output) awaitSecondOrigin(ctx context.Context) bool {
 func (o *output) publish(ctx context.Context, r role, connected func()) {
 	publisher, err := publish.Dial(ctx, o.config(r), true)
 	if err == nil {
-		defer publisher.Close()
+		defer func() { hangUp(publisher, context.Cause(ctx)) }()
 		o.set(r, publisher)
 		connected()
 		select {
@@ -118,6 +122,15 @@ func (o *output) publish(ctx context.Context, r role, connected func()) {
 		o.log.Error("a session cannot be opened again, so the stream now depends on one origin", "session", r.String(), "error", err)
 	default:
 		o.fail(err)
+	}
+}
+
+// hangUp tells the origin whether the stream has ended on purpose, since any other end should raise an alert.
+func hangUp(publisher *publish.Publisher, cause error) {
+	if errors.Is(cause, io.EOF) && !errors.Is(cause, feed.ErrNoGoodbye) {
+		publisher.Close()
+	} else {
+		publisher.Fail()
 	}
 }
 

@@ -206,13 +206,13 @@ func (p *pipeline) write(now mono.Time, packet feed.Packet) error {
 }
 
 // close ends the children and the sessions. It may be called on the zero pipeline.
-func (p *pipeline) close() {
+func (p *pipeline) close(cause error) {
 	var closing sync.WaitGroup
 	for _, converter := range p.converters {
 		closing.Go(converter.Close)
 	}
 	for _, out := range p.outputs {
-		closing.Go(out.close)
+		closing.Go(func() { out.close(cause) })
 	}
 	closing.Wait()
 }

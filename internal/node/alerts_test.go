@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -20,13 +21,16 @@ import (
 )
 
 // An alert on a metric that has been renamed would never fire, and its own tests would still pass.
-func TestTheAlertsNameOnlyMetricsThatNodesExport(t *testing.T) {
+func TestTheAlertsAndTheDashboardNameOnlyMetricsThatNodesExport(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		n := c.add("solo", "origin,edge,packager", func(config *Config) { config.Record = t.TempDir() })
 		c.publish(n, "game", 0)
-		rules := string(testkit.Must(os.ReadFile("../../deploy/alerts.yml")))
+		ended := c.publish(n, "ended", 0)
+		time.Sleep(time.Second)
+		ended.Close()
+		rules := string(testkit.Must(os.ReadFile("../../deploy/alerts.yml"))) + string(testkit.Must(os.ReadFile("../../deploy/grafana.json")))
 		for _, name := range regexp.MustCompile(`spillway_\w+`).FindAllString(rules, -1) {
 			if name == "spillway_sender_warnings" {
 				continue // a healthy sender has no such series

@@ -28,7 +28,7 @@ type Config struct {
 
 	HTTP            string   `default:":8080" help:"The front door: WHIP, WHEP and the pages."`
 	NoDoor          bool     `help:"Open no front door, so that no crowd's requests take this node's network path. Other nodes' doors send it its clients."`
-	Admin           string   `default:"127.0.0.1:8081" help:"Health, metrics and the fleet view. Off loopback it needs an admin token, or a metrics token for health and metrics."`
+	Admin           string   `default:"127.0.0.1:8081" help:"Health, metrics and the fleet view. Off loopback it needs an admin token, or a metrics token for the metrics. Health needs none."`
 	Media           string   `default:":5004" help:"Senders' and viewers' media, UDP and TCP."`
 	Gossip          string   `default:":7946" help:"Membership, UDP and TCP."`
 	Link            string   `default:":7947" help:"Media between nodes (UDP) and their calls (TCP)."`
@@ -51,6 +51,7 @@ type Config struct {
 	TLSCert     string   `name:"tls-cert" placeholder:"FILE" and:"tls" help:"Serve HTTPS with this PEM chain. It is read again when it changes."`
 	TLSKey      string   `name:"tls-key" placeholder:"FILE" and:"tls" help:"The certificate's key."`
 	TURN        []string `placeholder:"turn:USER:PASSWORD@HOST:PORT" help:"TURN or STUN servers to tell clients of."`
+	TURNSecret  string   `name:"turn-secret" help:"The TURN servers' shared secret. Clients then get passwords that expire, for each server that has none in --turn."`
 
 	HLSURL string `name:"hls-url" placeholder:"URL" help:"Where players get this packager's HLS, such as a CDN in front of it (default: its front door)."`
 	Record string `placeholder:"DIR" help:"Have a packager keep every stream's segments in this directory."`
@@ -147,7 +148,7 @@ func (p *plan) readRevocations() (err error) {
 
 func (p *plan) readDoor() (err error) {
 	for _, text := range p.TURN {
-		server, err := frontdoor.ParseICEServer(text)
+		server, err := frontdoor.ParseICEServer(text, p.TURNSecret)
 		if err != nil {
 			return fmt.Errorf("--turn: %w", err)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"spillway.example/spillway/internal/cascade"
+	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/edge"
@@ -37,7 +38,8 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	view := n.fleet.View()
 	s.gauge("members", "Nodes that gossip reaches, this one included.", float64(len(view.Alive)))
-	s.gauge("members_absent", "Nodes that gossip has lost within the hour.", float64(len(view.Absent)))
+	lost := slices.DeleteFunc(slices.Clone(view.Absent), func(member fleet.Member) bool { return member.Drained })
+	s.gauge("members_absent", "Nodes that gossip has lost within the hour, but for those that were drained first.", float64(len(lost)))
 	s.gauge("host_warnings", "Things that the host check would change.", float64(len(n.advice)))
 	s.counter("log_dropped_lines_total", "Lines of the log that were dropped, because nothing read them.", n.machine.DroppedLogLines())
 	s.revocations(n.plan.revocations)
@@ -169,6 +171,9 @@ func (s series) refusals(name, help string, counts map[signal.Reason]uint64) {
 func (s series) origin(stats origin.Stats) {
 	s.gauge("sender_load_ratio", "The share that senders take of the processor time that the origin has for them. From 0.75 it refuses more.", stats.Load)
 	s.gauge("senders", "Connected senders.", float64(len(stats.Senders)))
+	for stream, at := range stats.SignOffs {
+		s.with("stream", stream.String()).gauge("stream_ended_timestamp_seconds", "When its sender ended it on purpose, if that was in the last two minutes.", float64(at.UnixMilli())/1000)
+	}
 	type setting struct {
 		stream  string
 		problem origin.Problem

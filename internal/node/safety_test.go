@@ -129,7 +129,7 @@ func TestTheAdminListenerNeedsATokenOffLoopback(t *testing.T) {
 		c := newCluster(t)
 		base := c.add("all", "origin,edge", func(c *Config) { c.Admin = "0.0.0.0:0" }).adminURL()
 		good := c.token(token.Admin, token.AnyBroadcast)
-		for _, path := range []string{"/", "/metrics", "/healthz", "/readyz", "/debug/pprof/", "/fleet.json"} {
+		for _, path := range []string{"/", "/metrics", "/debug/pprof/", "/fleet.json"} {
 			c.expect(c.do(http.MethodGet, base+path, ""), 401, signal.Unauthorized)
 			c.expect(c.do(http.MethodGet, base+path, "", "Authorization", "Bearer "+c.token(token.Publish, token.AnyBroadcast)), 403, signal.Forbidden)
 			c.expect(c.do(http.MethodGet, base+path, "", "Authorization", "Bearer "+good), 200, "")

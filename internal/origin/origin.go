@@ -46,6 +46,7 @@ type Origin struct {
 	mu       sync.Mutex
 	sessions map[*sender]*transport.Session
 	endings  endings
+	signOffs signOffs
 	messages messageLogs
 	capacity capacity
 	draining bool
@@ -57,7 +58,7 @@ func New(config Config) *Origin {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	return &Origin{config: config, readTurns: newReadTurns(config.Host.Cores()), sessions: map[*sender]*transport.Session{}, messages: messageLogs{}, emptied: make(chan struct{})}
+	return &Origin{config: config, readTurns: newReadTurns(config.Host.Cores()), signOffs: signOffs{}, sessions: map[*sender]*transport.Session{}, messages: messageLogs{}, emptied: make(chan struct{})}
 }
 
 // Publish answers a WHIP offer. Errors are *signal.Refusal. The new session
@@ -168,6 +169,9 @@ func (o *Origin) remove(s *sender) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	s.asker.End(mono.Now(), o.sessions[s].PeerLeft())
+	if o.sessions[s].PeerLeft() {
+		o.signOffs.note(s)
+	}
 	delete(o.sessions, s)
 	s.messages.leave(mono.Now())
 	o.noteEmptied()

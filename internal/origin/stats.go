@@ -2,6 +2,7 @@ package origin
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -26,6 +27,8 @@ const (
 type Stats struct {
 	Senders []SenderStats // those that have connected, by stream; the one on air first
 	Load    float64       // the share that they take of the processor time that there is for them
+	// SignOffs has the streams that their senders have lately ended on purpose, and when.
+	SignOffs map[media.StreamID]time.Time
 }
 
 // Standbys counts a stream's senders that stand by, and can take over in time.
@@ -103,7 +106,7 @@ type TrackStats struct {
 func (o *Origin) Stats() Stats {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	stats := Stats{Load: o.capacity.current(mono.Now())}
+	stats := Stats{Load: o.capacity.current(mono.Now()), SignOffs: maps.Clone(o.signOffs.recent())}
 	for s := range o.sessions {
 		if snapshot := s.snapshot.Load(); snapshot != nil {
 			stats.Senders = append(stats.Senders, *snapshot)

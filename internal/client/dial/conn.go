@@ -148,6 +148,12 @@ func (c *Conn) Close() {
 	c.call.Signaller.Leave(c.Grant.Location)
 }
 
+// Fail is Close for a sender whose source has failed. It sends no DTLS goodbye, which cannot say that.
+func (c *Conn) Fail() {
+	c.Abandon()
+	c.call.Signaller.Leave(c.Grant.Location + "?failed")
+}
+
 // Abandon ends the session without a word to the server, as a crash would.
 func (c *Conn) Abandon() {
 	c.end(net.ErrClosed)

@@ -41,12 +41,12 @@ var errUnheard = errors.New("the origin no longer hears this sender")
 
 // Publisher keeps a stream published. Any goroutine may use it.
 type Publisher struct {
-	config  Config
-	current atomic.Pointer[Session]
-	life    context.Context
-	end     context.CancelCauseFunc
-	crash   atomic.Bool // end without a goodbye
-	stopped chan struct{}
+	config   Config
+	current  atomic.Pointer[Session]
+	life     context.Context
+	end      context.CancelCauseFunc
+	farewell atomic.Pointer[func(*dial.Conn)] // ends the last session, if not by Close
+	stopped  chan struct{}
 
 	// Whoever is connecting owns these: Dial, and after it the goroutine in run or its search.
 	doors      dial.Doors
@@ -105,9 +105,14 @@ func (p *Publisher) Close() {
 	<-p.stopped
 }
 
+// Fail is Close for a Spillway origin, which is told that the stream has not ended on purpose.
+func (p *Publisher) Fail() { p.closeBy((*dial.Conn).Fail) }
+
 // Abandon ends the publication without a word to the server, as a crash would.
-func (p *Publisher) Abandon() {
-	p.crash.Store(true)
+func (p *Publisher) Abandon() { p.closeBy((*dial.Conn).Abandon) }
+
+func (p *Publisher) closeBy(farewell func(*dial.Conn)) {
+	p.farewell.Store(&farewell)
 	p.Close()
 }
 
@@ -162,8 +167,8 @@ func (p *Publisher) ending(conn *dial.Conn, err error) error {
 }
 
 func (p *Publisher) hangUp(conn *dial.Conn) {
-	if p.crash.Load() {
-		conn.Abandon()
+	if farewell := p.farewell.Load(); farewell != nil {
+		(*farewell)(conn)
 	} else {
 		conn.Close()
 	}

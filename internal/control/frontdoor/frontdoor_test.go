@@ -86,7 +86,7 @@ func TestICEServers(t *testing.T) {
 		"turn:me:a%0Ab@turn.example.com":   "",
 		"https://me:pass@turn.example.com": "",
 	} {
-		if got, err := ParseICEServer(text); got.link != want || (err != nil) != (want == "") {
+		if got, err := ParseICEServer(text, ""); got.link != want || (err != nil) != (want == "") {
 			t.Errorf("%s: got %s, %v", text, got.link, err)
 		}
 	}
@@ -95,7 +95,7 @@ func TestICEServers(t *testing.T) {
 func FuzzParseICEServer(f *testing.F) {
 	f.Add("turn:me:pass@turn.example.com:3478?transport=udp")
 	f.Fuzz(func(t *testing.T, text string) {
-		if server, _ := ParseICEServer(text); strings.ContainsAny(server.link, "\r\n\x00") {
+		if server, _ := ParseICEServer(text, ""); strings.ContainsAny(server.link, "\r\n\x00") {
 			t.Errorf("%q cannot stand in a header", server.link)
 		}
 	})

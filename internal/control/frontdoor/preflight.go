@@ -55,6 +55,6 @@ func (d *Door) tellViewerOfICEServers(w http.ResponseWriter, r *http.Request) er
 
 func (d *Door) linkICEServers(header http.Header) {
 	for _, server := range d.config.ICEServers {
-		header.Add("Link", server.link)
+		header.Add("Link", server.linkAt(time.Now()))
 	}
 }

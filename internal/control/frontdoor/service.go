@@ -27,6 +27,7 @@ const (
 	noShowCall  rpc.Method[uint64, bool]                           = "no-show"
 	findCall    rpc.Method[string, struct{}]                       = "find"
 	statusCall  rpc.Method[string, signal.SenderStatus]            = "sender"
+	failedCall  rpc.Method[string, struct{}]                       = "source-failed"
 	endCall     rpc.Method[string, struct{}]                       = "end"
 	renewCall   rpc.Method[renewRequest, struct{}]                 = "renew"
 	layersCall  rpc.Method[layersRequest, struct{}]                = "layers"
@@ -68,6 +69,7 @@ type Edge interface {
 // Origin is what a session service needs of its node's origin.
 type Origin interface {
 	Publish(signal.PublishRequest) (signal.Grant, error)
+	NoteSourceFailed(session string)
 	TakeLimit(signal.PublishRequest) error
 	LatestMessage(media.StreamID) timed.Message
 	PostMessage(media.StreamID, timed.Message) (onAir bool, err error)
@@ -113,6 +115,10 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 		publishCall.Handle(calls, d.publish)
 		limitCall.Handle(calls, func(_ context.Context, request signal.PublishRequest) (timed.Message, error) {
 			return d.Origin.LatestMessage(request.Stream), d.Origin.TakeLimit(request)
+		})
+		failedCall.Handle(calls, func(ctx context.Context, session string) (struct{}, error) {
+			d.Origin.NoteSourceFailed(session)
+			return d.end(ctx, session)
 		})
 		latestMessageCall.Handle(calls, func(_ context.Context, stream media.StreamID) (timed.Message, error) {
 			return d.Origin.LatestMessage(stream), nil

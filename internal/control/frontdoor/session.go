@@ -69,7 +69,11 @@ func (d *Door) findSession(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (d *Door) endSession(_ http.ResponseWriter, r *http.Request) error {
-	_, err := callHolder(d, r, endCall, r.PathValue("session"))
+	call := endCall
+	if r.URL.Query().Has("failed") {
+		call = failedCall
+	}
+	_, err := callHolder(d, r, call, r.PathValue("session"))
 	return err
 }
 

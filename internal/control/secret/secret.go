@@ -40,11 +40,12 @@ const (
 	Calls
 	Calibration
 	Segments
+	WatchTokens
 	naming
 	purposes
 )
 
-var labels = [purposes]string{"tokens", "tickets", "gossip", "links", "calls", "calibration", "segments", "naming"}
+var labels = [purposes]string{"tokens", "tickets", "gossip", "links", "calls", "calibration", "segments", "watch-tokens", "naming"}
 
 // derived is the keys of one secret.
 type derived [purposes][32]byte

@@ -26,7 +26,7 @@ const (
 	Publish Action = "publish"
 	Watch   Action = "watch"
 	Admin   Action = "admin"
-	Metrics Action = "metrics" // read a node's metrics and health, and change nothing
+	Metrics Action = "metrics" // read a node's metrics, and change nothing
 )
 
 // includes holds only between the two actions of the admin listener.
@@ -133,16 +133,24 @@ func verify(ring *secret.Ring, purpose secret.Purpose, text string, claims jwt.C
 	if strings.ContainsAny(text, "\r\n") {
 		return jwt.ErrTokenMalformed
 	}
-	var set jwt.VerificationKeySet
-	for _, key := range ring.Keys(purpose) {
-		set.Keys = append(set.Keys, key)
-	}
-	_, err := jwt.ParseWithClaims(text, claims, func(*jwt.Token) (any, error) { return set, nil }, append(options,
+	_, err := jwt.ParseWithClaims(text, claims, func(*jwt.Token) (any, error) { return keysFor(ring, purpose, claims), nil }, append(options,
 		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
 		jwt.WithStrictDecoding(),
 		jwt.WithExpirationRequired(),
 		jwt.WithTimeFunc(func() time.Time { return now }))...)
 	return err
+}
+
+// keysFor returns the keys that may have signed these claims. A ticketing site's key is among them only if they ask to watch.
+func keysFor(ring *secret.Ring, purpose secret.Purpose, claims jwt.Claims) (set jwt.VerificationKeySet) {
+	keys := ring.Keys(purpose)
+	if token, ok := claims.(*tokenClaims); ok && token.Action == Watch {
+		keys = append(keys, ring.Keys(secret.WatchTokens)...)
+	}
+	for _, key := range keys {
+		set.Keys = append(set.Keys, key)
+	}
+	return set
 }
 
 // Bearer returns the token in a request's Authorization header, or "".

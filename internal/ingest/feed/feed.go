@@ -3,6 +3,8 @@ package feed
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -119,3 +121,6 @@ func Ticks(t time.Duration) int64 {
 
 // FromTicks is the inverse of Ticks.
 func FromTicks(ticks int64) time.Duration { return time.Duration(ticks) * 100 * time.Microsecond / 9 }
+
+// ErrNoGoodbye is the io.EOF of a connection that has closed while its feed was running, as when the encoder crashes.
+var ErrNoGoodbye = fmt.Errorf("the encoder did not say goodbye: %w", io.EOF)

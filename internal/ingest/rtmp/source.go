@@ -2,6 +2,7 @@ package rtmp
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -45,6 +46,8 @@ func (s *source) Read() (feed.Packet, error) {
 		msg, err := s.next()
 		if err == nil {
 			err = s.take(0, msg)
+		} else if errors.Is(err, io.EOF) {
+			err = feed.ErrNoGoodbye
 		}
 		if err == nil && len(s.tracks) > feed.MaxTracks {
 			err = feed.ErrTooManyTracks

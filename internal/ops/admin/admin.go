@@ -59,8 +59,6 @@ func New(config Config) http.Handler {
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, config.readiness()) })
-	mux.HandleFunc("GET /readyz", config.serveReadiness)
 	mux.HandleFunc("GET /fleet.json", func(w http.ResponseWriter, r *http.Request) {
 		view := survey.fleet
 		if r.URL.Query().Has("anew") {
@@ -78,7 +76,13 @@ func New(config Config) http.Handler {
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	web.MountAdmin(mux)
-	return config.guard(mux)
+
+	// Probes need no token, since its expiry would make a whole fleet look dead.
+	outer := http.NewServeMux()
+	outer.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, config.readiness()) })
+	outer.HandleFunc("GET /readyz", config.serveReadiness)
+	outer.Handle("/", config.guard(mux))
+	return outer
 }
 
 func (c Config) readiness() status.Readiness {

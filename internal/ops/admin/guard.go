@@ -36,12 +36,10 @@ func (c Config) guard(next http.Handler) http.Handler {
 // actionFor returns the least action that allows a request. A monitor's token reads no more than it must:
 // the fleet view names senders and their addresses, and a profile costs processor time.
 func actionFor(r *http.Request) token.Action {
-	switch r.URL.Path {
-	case "/metrics", "/healthz", "/readyz":
+	if r.URL.Path == "/metrics" {
 		return token.Metrics
-	default:
-		return token.Admin
 	}
+	return token.Admin
 }
 
 // shownToken also takes a Basic password, for which a browser asks by itself.

@@ -89,9 +89,7 @@ func (s *survey) missed(known *fleet.View, reports []status.Node) []status.Node 
 // absentReports describes the members that gossip has given up.
 func absentReports(known *fleet.View) (reports []status.Node) {
 	for _, member := range known.Absent {
-		report := BlankReport(member, status.Unreachable)
-		report.Warnings = []string{"it was lost before the node that gathered this view had heard of it"}
-		reports = append(reports, report)
+		reports = append(reports, silentReport(known, member, "it was lost before the node that gathered this view had heard of it"))
 	}
 	return reports
 }
@@ -118,9 +116,18 @@ func (s *survey) ask(member fleet.Member) status.Node {
 	defer cancel()
 	report, err := reportCall.Call(ctx, s.config.Calls, member.Name, struct{}{})
 	if err != nil {
-		report = BlankReport(member, status.Unreachable)
-		report.Warnings = []string{err.Error()}
+		return silentReport(s.config.Members(), member, err.Error())
 	}
+	return report
+}
+
+// silentReport describes a member that gives no report. One that was drained before it went has been stopped on purpose.
+func silentReport(known *fleet.View, member fleet.Member, warning string) status.Node {
+	if member.Drained && known.IsAbsent(member.Name) {
+		return BlankReport(member, status.Stopped)
+	}
+	report := BlankReport(member, status.Unreachable)
+	report.Warnings = []string{warning}
 	return report
 }
 

@@ -18,7 +18,11 @@ const (
 	Unfed       State = "unfed" // it reaches no origin, or is still being seeded
 	Draining    State = "draining"
 	Unreachable State = "unreachable" // it did not answer the node that gathered the view
+	Stopped     State = "stopped"     // it was drained, and has gone
 )
+
+// Reports tells whether a node in this state has given a report of its own.
+func (s State) Reports() bool { return s != Unreachable && s != Stopped }
 
 // Readiness is the body of /healthz and /readyz.
 type Readiness struct {

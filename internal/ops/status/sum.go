@@ -35,19 +35,19 @@ func Sum(now time.Time, self string, nodes []Node) Fleet {
 func warnOfRevocations(nodes []Node) {
 	var sizes []int
 	for _, node := range nodes {
-		if node.State != Unreachable {
+		if node.State.Reports() {
 			sizes = append(sizes, node.Revocations.Entries)
 		}
 	}
 	slices.Sort(sizes)
 	var newest Node
 	for _, node := range nodes {
-		if list := node.Revocations; node.State != Unreachable && list.Entries >= sizes[len(sizes)/2] && list.Modified.After(newest.Revocations.Modified) {
+		if list := node.Revocations; node.State.Reports() && list.Entries >= sizes[len(sizes)/2] && list.Modified.After(newest.Revocations.Modified) {
 			newest = node
 		}
 	}
 	for i, node := range nodes {
-		if node.State != Unreachable && node.Revocations.Digest != newest.Revocations.Digest {
+		if node.State.Reports() && node.Revocations.Digest != newest.Revocations.Digest {
 			nodes[i].Warnings = append(nodes[i].Warnings, fmt.Sprintf("its revocations differ from those of %s (%d here, %d there): give every node the same --revoked-file",
 				newest.Name, node.Revocations.Entries, newest.Revocations.Entries))
 		}

@@ -22,7 +22,7 @@ export const TIERS = ['origin', 'relay', 'edge', 'door'];
 /** @type {Tone[]} */
 const WORST_FIRST = ['bad', 'warn', 'good', 'idle'];
 /** @type {Record<Report['state'], Tone>} */
-const NODE_TONES = { ready: 'good', draining: 'warn', unfed: 'bad', unreachable: 'bad' };
+const NODE_TONES = { ready: 'good', draining: 'warn', unfed: 'bad', unreachable: 'bad', stopped: 'idle' };
 /** @type {Record<Link['state'], Tone>} */
 const LINK_TONES = { active: 'good', standby: 'idle', dialling: 'idle', silent: 'bad' };
 

@@ -106,7 +106,7 @@ function showNodes() {
   if (node?.report.state === 'draining') drainError = '';
   setText(drainResult, (node && panels.drainProgress(node.report)) || drainError);
   drainButton.hidden = !node;
-  drainButton.disabled = node?.report.state === 'draining' || node?.report.state === 'unreachable';
+  drainButton.disabled = ['draining', 'unreachable', 'stopped'].includes(node?.report.state ?? '');
 }
 
 async function drain() {

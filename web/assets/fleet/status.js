@@ -29,7 +29,7 @@
  * @property {string} zone
  * @property {string} version
  * @property {string} http
- * @property {'ready' | 'unfed' | 'draining' | 'unreachable'} state
+ * @property {'ready' | 'unfed' | 'draining' | 'unreachable' | 'stopped'} state
  * @property {boolean} drained
  * @property {Link[] | null} parents
  * @property {number} children
