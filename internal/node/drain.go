@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/fleet"
 )
 
@@ -29,7 +30,9 @@ func (n *Node) Drain() <-chan struct{} {
 			defer close(n.drain.done)
 			ctx, cancel := context.WithTimeout(context.Background(), drainWithin)
 			defer cancel()
+			n.permits.PrepareToLeave(mono.Now())
 			err := n.drainRoles(ctx)
+			n.awaitVoters(ctx)
 			if n.edge != nil {
 				n.endpoint.Linger(ctx)
 			}

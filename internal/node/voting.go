@@ -72,6 +72,16 @@ func (n *Node) startVoting() error {
 	return nil
 }
 
+// awaitVoters keeps a draining voter until those that were restarted before it have caught up.
+func (n *Node) awaitVoters(ctx context.Context) {
+	const within, lookInterval = 2 * permitCallTimeout, 20 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	for ctx.Err() == nil && n.permits.Needed(mono.Now()) {
+		time.Sleep(lookInterval)
+	}
+}
+
 func (n *Node) voterList() permit.List {
 	voters := n.fleet.Voters()
 	return permit.List{ID: n.fleet.VotersID(), Size: len(voters), Self: voters.Self(), Rivalled: n.fleet.RivalVoter() != ""}

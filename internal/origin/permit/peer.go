@@ -31,16 +31,18 @@ type Peer struct {
 	random  *rand.Rand
 	list    List
 	seen    Incarnations
-	remotes []remote // by place in the list
-	voter   *voter   // nil unless the node is on the list
+	remotes []remote  // by place in the list
+	voter   *voter    // nil unless the node is on the list
+	leaving mono.Time // since when the node has been about to stop; zero if it is not
 }
 
 // remote is what a peer knows of one voter.
 type remote struct {
-	state    VoterState
-	calledAt mono.Time // of the last roll call
-	calling  bool      // that call awaits its reply
-	unsent   []notice  // those that have failed, for the next tick
+	state     VoterState
+	stateAsOf mono.Time // when the roll call that showed it was sent
+	calledAt  mono.Time // of the last roll call
+	calling   bool      // that call awaits its reply
+	unsent    []notice  // those that have failed, for the next tick
 }
 
 // notice is a Record on the sender's clock.
@@ -66,7 +68,7 @@ func (p *Peer) Tick(now mono.Time, list List) {
 	}
 	for to := range p.remotes {
 		r := &p.remotes[to]
-		hurry := r.state == CatchingUp || p.state(now) == CatchingUp
+		hurry := r.state == CatchingUp || p.state(now) == CatchingUp || r.calledAt < p.leaving
 		if !r.calling && (hurry || now.Sub(r.calledAt) >= rollCallEvery) {
 			p.callRoll(now, to)
 		}
@@ -124,6 +126,22 @@ func (p *Peer) Voters() (states []VoterState) {
 	return states
 }
 
+// PrepareToLeave says that the node will stop soon. It goes on voting until it does.
+func (p *Peer) PrepareToLeave(now mono.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.leaving = now
+}
+
+// Needed reports whether another voter that has just started may still be copying this one's records.
+// If the node stopped now, too few might be left to copy from, and no permit would be granted for a Lapse.
+func (p *Peer) Needed(now mono.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.state(now) == Ready && p.list.Size > 1 &&
+		slices.ContainsFunc(p.remotes, func(r remote) bool { return r.state == CatchingUp || r.stateAsOf < p.leaving })
+}
+
 // Answer takes a call from any peer, this one included.
 func (p *Peer) Answer(now mono.Time, call Call) Reply {
 	p.mu.Lock()
@@ -163,7 +181,7 @@ func (p *Peer) callRoll(sentAt mono.Time, to int) {
 	}
 	r.calledAt, r.calling = sentAt, true
 	p.call(kind, to, Record{}, func(now mono.Time, reply Reply) {
-		r.state, r.calling = reply.State, false
+		r.state, r.stateAsOf, r.calling = reply.State, sentAt, false
 		if kind == Sync && reply.State >= CatchingUp {
 			v.copyFrom(now, sentAt, to, reply)
 		}
