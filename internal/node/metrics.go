@@ -32,6 +32,7 @@ func (metrics) Describe(chan<- *prometheus.Desc) {}
 func (m metrics) Collect(out chan<- prometheus.Metric) {
 	n, s := m.node, series{out: out}
 	s.with("version", n.self.Version).gauge("build_info", "Always 1.", 1)
+	s.gauge("protocol_in_use", "The version of the protocol that the node writes to other nodes.", float64(n.ProtocolInUse()))
 	current := n.state()
 	for _, state := range []status.State{status.Ready, status.Unfed, status.Draining} {
 		s.with("state", string(state)).gauge("state", "1 for the state that the node is in.", oneIf(state == current))

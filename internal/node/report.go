@@ -28,6 +28,7 @@ func (n *Node) state() status.State {
 // report describes the node for the fleet view.
 func (n *Node) report() status.Node {
 	report := admin.BlankReport(n.self, n.state())
+	report.ProtocolInUse = n.ProtocolInUse()
 	report.Warnings = append(report.Warnings, n.advice...)
 	report.Warnings = append(report.Warnings, n.votingWarnings()...)
 	report.Warnings = append(report.Warnings, n.recordingWarnings()...)

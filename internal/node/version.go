@@ -3,6 +3,8 @@ package node
 import (
 	"cmp"
 	"runtime/debug"
+
+	"spillway.example/spillway/internal/control/protocol"
 )
 
 // release is set at link time by deploy/release.sh.
@@ -16,3 +18,6 @@ func Version() string {
 	}
 	return cmp.Or(release, module, "(devel)")
 }
+
+// ProtocolInUse returns the version of the protocol that the node writes to other nodes.
+func (n *Node) ProtocolInUse() protocol.Version { return n.protocol.Stamp().Version }

@@ -134,7 +134,7 @@ func silentReport(known *fleet.View, member fleet.Member, warning string) status
 // BlankReport returns a report that says only who the member is and its state.
 func BlankReport(member fleet.Member, state status.State) status.Node {
 	report := status.Node{
-		Name: member.Name, Zone: member.Zone, Version: member.Version, HTTP: member.URL, State: state,
+		Name: member.Name, Zone: member.Zone, Version: member.Version, Protocol: member.Protocol, HTTP: member.URL, State: state,
 		Parents: []status.ParentLink{}, Senders: []status.Sender{}, Warnings: []string{},
 	}
 	for _, role := range member.Roles {

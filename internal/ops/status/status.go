@@ -5,6 +5,7 @@ package status
 import (
 	"time"
 
+	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
@@ -40,6 +41,9 @@ type Fleet struct {
 	Nodes   []Node    `json:"nodes"` // origins, relays, edges, doors; each by name
 	// SurvivedDeaths is how many of its largest edges could die now, and leave room for all viewers.
 	SurvivedDeaths int `json:"survived_deaths"`
+	// Releases has more than one entry while the fleet is upgraded or rolled back.
+	Releases       []Release          `json:"releases"`
+	ProtocolsInUse []protocol.Version `json:"protocols_in_use"`
 }
 
 // Node is one node's report. Counts run from its start.
@@ -51,6 +55,9 @@ type Node struct {
 	HTTP    string   `json:"http"`
 	State   State    `json:"state"`
 	Drained bool     `json:"drained"` // it is draining, and nobody depends on it any more
+	// Protocol is the versions that it speaks to other nodes, and ProtocolInUse the one that it writes now.
+	Protocol      protocol.Range   `json:"protocol"`
+	ProtocolInUse protocol.Version `json:"protocol_in_use,omitempty"`
 	// ZoneOnly says that its door seats viewers only in its zone.
 	ZoneOnly bool `json:"zone_only,omitempty"`
 	Audience

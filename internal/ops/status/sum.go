@@ -15,6 +15,7 @@ func Sum(now time.Time, self string, nodes []Node) Fleet {
 		return cmp.Or(cmp.Compare(a.tier(), b.tier()), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	fleet := Fleet{Time: now, Self: self, Nodes: nodes, Senders: []Sender{}, SurvivedDeaths: survivedDeaths(nodes)}
+	fleet.Releases, fleet.ProtocolsInUse = releasesOf(nodes), protocolsInUse(nodes)
 	fleet.Totals.Refusals = map[signal.Reason]uint64{}
 	for _, node := range nodes {
 		if node.State != Ready {
@@ -54,9 +55,13 @@ func warnOfRevocations(nodes []Node) {
 	}
 }
 
-// tier is the place of the node's highest role, origins first.
+// tier is the place of the node's highest role, origins first. Roles that only a later release knows come last.
 func (n Node) tier() int {
-	return slices.IndexFunc([]string{"origin", "relay", "edge", "packager", "door"}, func(role string) bool { return slices.Contains(n.Roles, role) })
+	roles := []string{"origin", "relay", "edge", "packager", "door"}
+	if i := slices.IndexFunc(roles, func(role string) bool { return slices.Contains(n.Roles, role) }); i >= 0 {
+		return i
+	}
+	return len(roles)
 }
 
 func (a *Audience) add(b Audience) {

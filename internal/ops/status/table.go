@@ -34,6 +34,7 @@ func (f Fleet) WriteTable(out io.Writer) error {
 func (f Fleet) writeTotals(w io.Writer) {
 	t := f.Totals
 	fmt.Fprintf(w, "Nodes:\t%d\n", len(f.Nodes))
+	f.writeReleases(w)
 	fmt.Fprintf(w, "Viewers:\t%d of %d seats in service\n", t.Viewers, t.Seats)
 	if t.Covered > 0 {
 		fmt.Fprintf(w, "Covered by a backup:\t%d (%d%%)\n", t.Covered, 100*t.Covered/max(t.Viewers, t.Covered))

@@ -51,7 +51,7 @@ async function refresh() {
     const fleet = await call('/fleet.json', 'GET').then((response) => response.json()).finally(() => clearTimeout(late));
     await released;
     view = model.update(fleet);
-    showFigures(view);
+    showFigures(view, fleet);
     showNodes();
     setText(status, `Seen from ${fleet.self} at ${new Date(fleet.time).toLocaleTimeString()}`);
     setAttributes(status, { 'data-tone': undefined });
@@ -79,13 +79,16 @@ function fill(id, contents) {
   patch(byId(id, HTMLElement), contents);
 }
 
-/** @param {View} shown */
-function showFigures(shown) {
+/**
+ * @param {View} shown
+ * @param {Fleet} fleet
+ */
+function showFigures(shown, fleet) {
   const { totals } = shown;
   fill('viewers', [...panels.viewers(totals), viewerTrend.plot(totals.viewers)]);
   fill('first-frame', [...panels.firstFrame(totals), firstFrameTrend.plot(totals.first_frame_ms.p99)]);
   fill('layers', panels.layers(totals));
-  fill('readiness', panels.readiness(shown.nodes));
+  fill('readiness', [...panels.readiness(shown.nodes), ...panels.releases(fleet)]);
   fill('warnings', panels.warnings(shown.warnings));
   fill('senders', panels.senders(shown.senders));
   fill('requests', panels.requests(shown));

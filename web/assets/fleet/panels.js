@@ -4,7 +4,7 @@ import { UNKNOWN, bitrate, count, duration, size } from '../common/units.js';
 import { TIERS, stateOf, worseFirst } from './model.js';
 
 /** @import { Flow, Node, View } from './model.js' */
-/** @import { Audience, Report } from './status.js' */
+/** @import { Audience, Fleet, Report } from './status.js' */
 
 const LAYER_NAMES = ['Best', 'Second', 'Third'];
 const SENDER_STATES = { starting: 'starting', 'on-air': 'on air', standby: 'standing by', stalled: 'stalled', ended: 'ended' };
@@ -44,6 +44,17 @@ export function readiness(nodes) {
     return html('div', { 'data-tone': those[0].tone }, `${count(those.length)} ${state}`);
   });
   return [...figure(count(nodes.length - unready.length), byTier.filter(Boolean).join(', ')), ...states];
+}
+
+/**
+ * Says how many nodes run each release, and which protocol they write.
+ * @param {Fleet} fleet
+ */
+export function releases(fleet) {
+  const all = fleet.releases ?? [];
+  const tone = all.length > 1 ? 'warn' : 'idle';
+  const lines = all.map((release) => html('div', { 'data-tone': tone }, `${count(release.nodes.length)} on ${release.version}`));
+  return [...lines, html('div', { class: 'faint' }, `protocol ${fleet.protocols_in_use?.join(' and ') ?? UNKNOWN} in use`)];
 }
 
 /** @param {View['warnings']} list */
@@ -98,11 +109,11 @@ export function refusals(list) {
  * Lists the nodes most in need of attention: those in trouble, then the busiest. Rows change places only
  * when a state does, so that the one being aimed at stays under the pointer.
  * @param {Node[]} all
- * @param {string} filter part of a name, zone or state
+ * @param {string} filter part of a name, zone, state or release
  */
 export function nodes(all, filter) {
   const found = all
-    .filter((node) => `${node.name} ${node.report.zone} ${stateOf(node)}`.toLowerCase().includes(filter.toLowerCase()))
+    .filter((node) => `${node.name} ${node.report.zone} ${stateOf(node)} ${node.report.version}`.toLowerCase().includes(filter.toLowerCase()))
     .sort((a, b) => worseFirst(a.tone, b.tone) || b.report.viewers - a.report.viewers);
   const shown = found.slice(0, MOST_ROWS).sort((a, b) => worseFirst(a.tone, b.tone) || all.indexOf(a) - all.indexOf(b));
   const rows = shown.map((node) => [

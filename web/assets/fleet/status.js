@@ -7,6 +7,8 @@
  * @property {Audience} totals
  * @property {Sender[] | null} senders
  * @property {Report[]} nodes
+ * @property {{version: string, protocol: string, nodes: string[]}[] | null} releases
+ * @property {number[] | null} protocols_in_use
  */
 
 /**
