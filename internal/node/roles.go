@@ -119,7 +119,7 @@ func (n *Node) standing() cascade.Standing {
 	})
 	return cascade.Standing{
 		Joining: !joined, Attended: attended, Unrivalled: n.unrivalled.Load(), LostEdges: n.lostEdges(),
-		Drained: n.fleet.Drained(), Foreign: n.fleet.Foreign(),
+		Drained: n.fleet.Drained(), Foreign: n.fleet.Foreign() || n.fleet.Misfit(),
 	}
 }
 

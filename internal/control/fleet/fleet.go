@@ -77,6 +77,7 @@ func Join(config Config) (*Fleet, error) {
 	f.roster.put(entry{Member: config.Self}) // before any namesake
 	f.config.Seeds = distinctAddresses(config.Seeds)
 	f.standing.instance, f.standing.replies = rand.Text(), make([]atomic.Int32, len(f.config.Seeds))
+	f.standing.startedAt = mono.Now()
 	f.standing.joined.Store(len(config.Seeds) == 0)
 	keys := config.Ring.Keys(secret.Gossip)
 	if f.keyring, err = memberlist.NewKeyring(keys, keys[0]); err != nil {

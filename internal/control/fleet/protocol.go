@@ -65,6 +65,12 @@ func (f *Fleet) reviewProtocol() {
 	f.config.Protocol.Review(alive, absent)
 }
 
+// Misfit reports whether the node should stay out of service, because it was started into a fleet with which it shares no
+// protocol. An origin would otherwise take senders that nobody can watch. A node that was running first stays in service.
+func (f *Fleet) Misfit() bool {
+	return f.standing.misfit.Load() && !f.standing.fits.Load() && f.Mismatch() != nil
+}
+
 // Mismatch names a node of another protocol that has lately been heard of, or is nil.
 func (f *Fleet) Mismatch() error {
 	f.mismatch.mu.Lock()

@@ -16,6 +16,8 @@ const (
 	seedPatience = time.Second
 	// heardLife is how long an answer shows that the node still has its fleet's secret. Gossip asks some member every second.
 	heardLife = 5 * time.Second
+	// foundWithin is how soon a node that starts hears of its fleet, even if it is the only seed.
+	foundWithin = 10 * time.Second
 )
 
 // standing is what a node has observed of its own place in the fleet (journal/answers-need-a-majority.md).
@@ -27,6 +29,9 @@ type standing struct {
 	joined      atomic.Bool
 	hadMajority atomic.Bool // at some time since it started
 	drained     atomic.Bool
+	startedAt   mono.Time
+	misfit      atomic.Bool // as it started, it found a fleet with which it shares no protocol
+	fits        atomic.Bool // it has found one with which it does
 }
 
 func (s *standing) met() bool { return s.heardAt.Load() != 0 }
@@ -143,11 +148,18 @@ func (d delegate) LocalState(bool) []byte {
 func (d delegate) MergeRemoteState(state []byte, _ bool) {
 	var other greeting
 	s := &d.fleet.standing
-	if json.Unmarshal(state, &other) != nil || other.Instance == s.instance || !other.Protocol.Overlaps(d.fleet.config.Protocol.Common()) {
+	if json.Unmarshal(state, &other) != nil || !other.Protocol.Overlaps(d.fleet.config.Protocol.Common()) {
+		if mono.Now().Sub(s.startedAt) < foundWithin {
+			s.misfit.Store(true)
+		}
+		return
+	}
+	if other.Instance == s.instance {
 		return
 	}
 	d.fleet.hear(other.Alias, other.Origins)
 	if s.heardAt.Store(int64(mono.Now())); other.Joined {
 		s.joined.Store(true)
+		s.fits.Store(true)
 	}
 }
