@@ -52,6 +52,7 @@ type runCommand struct {
 	scenarioFlags
 	reportFlag
 	binaryFlag
+	UpgradeTo string `placeholder:"FILE" type:"existingfile" help:"The spillway program that an upgrade among the faults starts. By default the same as --binary."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -74,7 +75,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err := os.RemoveAll(saved); err != nil { // its logs are about to go
 		return err
 	}
-	r, err := run.Whole(ctx, s, run.Local{Binary: c.Binary, Logs: filepath.Join(c.Report, "logs"), Progress: os.Stderr})
+	r, err := run.Whole(ctx, s, run.Local{Binary: c.Binary, UpgradeTo: c.UpgradeTo, Logs: filepath.Join(c.Report, "logs"), Progress: os.Stderr})
 	if err != nil {
 		return err
 	}

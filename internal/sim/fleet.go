@@ -11,6 +11,7 @@ import (
 
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/cascade/election"
+	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/node"
 	"spillway.example/spillway/internal/ops/launch"
@@ -38,6 +39,7 @@ type layout struct {
 	feedback               time.Duration // between a viewer's reports
 	viewerPath             simnet.Path
 	migrate                bool
+	protocol               protocol.Range // that all nodes start with; this release's if zero
 	https                  bool
 	thinning               float64 // as in simnet.Network
 
@@ -56,8 +58,9 @@ type server struct {
 	node        *node.Node
 	logLevel    *slog.LevelVar
 	clockOffset time.Duration
-	down        bool         // it is dead, paused, cut off or draining
-	counted     simnet.Usage // as of the last second
+	protocol    protocol.Range // of its next process; the layout's if zero
+	down        bool           // it is dead, paused, cut off or draining
+	counted     simnet.Usage   // as of the last second
 }
 
 // start starts the fleet and the sender, and returns once the edges are fed.
@@ -117,6 +120,7 @@ func (w *world) boot(s *server) {
 	path.Delay = cmp.Or(path.Delay, 500*time.Microsecond)
 	s.machine, s.down, s.counted = w.network.Add(s.addr, path, costs), false, simnet.Usage{}
 	machine := node.Machine{Host: host.Host{Simulated: s.machine}, Gossip: must(s.machine.Gossip(gossipPort))}
+	machine.Protocol = cmp.Or(s.protocol, w.layout.protocol)
 	if w.randomElections {
 		machine.Election = election.RandomTiming(w.random)
 	}

@@ -80,6 +80,8 @@ func (p *play) inflictOnFleet(ctx context.Context, f *scenario.Fault, nodes []st
 		return p.crashLoop(ctx, f, nodes)
 	case scenario.RollingRestart:
 		return p.rollingRestart(ctx, f, nodes)
+	case scenario.Upgrade, scenario.RollBack:
+		return p.changeRelease(ctx, f, nodes)
 	}
 	return p.hold(ctx, f, nodes, func() (undo, error) { return p.fleet.disturb(ctx, f, nodes) })
 }
@@ -118,6 +120,7 @@ func (p *play) rollingRestart(ctx context.Context, f *scenario.Fault, nodes []st
 			return unfinished
 		}
 		entry := p.announce(f, []string{name})
+		p.fleet.nodes[name].setProgram(p.fleet.programFor(f.Do))
 		err := p.fleet.nodes[name].replace(ctx)
 		p.note(entry)
 		if err != nil && ctx.Err() != nil {

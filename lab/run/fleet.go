@@ -37,6 +37,9 @@ type fleet struct {
 	// With HTTPS, keyFile holds the edges' certificate and key, and roots trusts it.
 	keyFile string
 	roots   *x509.CertPool
+
+	programFor      func(scenario.Action) string
+	changingRelease sync.Mutex // held throughout an upgrade or a roll-back
 }
 
 // startFleet starts the scenario's nodes, or those that local's layout puts on this machine.
@@ -50,7 +53,7 @@ func startFleet(ctx context.Context, s *scenario.Scenario, local Local) (*fleet,
 	if err != nil {
 		return nil, err
 	}
-	f := &fleet{Fleet: plan, nodes: map[string]*node{}, network: &network{}, unpin: func() {}}
+	f := &fleet{Fleet: plan, nodes: map[string]*node{}, network: &network{}, unpin: func() {}, programFor: local.programFor}
 	if err := f.start(ctx, s, local); err != nil {
 		f.close()
 		return nil, fmt.Errorf("the fleet did not start (its logs are in %s): %w", local.Logs, err)

@@ -33,6 +33,9 @@ type Local struct {
 	Progress io.Writer // takes a line every few seconds, and one for each fault
 	NAT      NAT       // in front of the edges' media ports; the zero value is none
 
+	// UpgradeTo is the program that the fault "upgrade" starts. The default is Binary.
+	UpgradeTo string
+
 	// With a Layout only this machine's nodes run here, and all machines need the same SecretFile.
 	Layout     *launch.Layout
 	SecretFile string

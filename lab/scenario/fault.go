@@ -23,6 +23,8 @@ const (
 	Drain          Action = "drain"           // through the admin listener; restarted after For, if that is set
 	Terminate      Action = "terminate"       // SIGTERM; started again after For, if that is set
 	RollingRestart Action = "rolling-restart" // SIGTERM, start and wait until ready, one node after another
+	Upgrade        Action = "upgrade"         // a rolling restart with another program
+	RollBack       Action = "roll-back"       // and with the first program again
 	Cut            Action = "cut"             // from its viewers, its parents, its children or its peers
 	Degrade        Action = "degrade"         // its links to its parents or its children become Link
 	BlockGossip    Action = "block-gossip"
@@ -86,6 +88,8 @@ var forms = map[Action]form{
 	Drain:          {"target", "for"},
 	Terminate:      {"target", "for"},
 	RollingRestart: {"target", "every"},
+	Upgrade:        {"target", "every"},
+	RollBack:       {"target", "every"},
 	Cut:            {"target from", "way for"},
 	Degrade:        {"target from link", "for"},
 	BlockGossip:    {"", "for"},
@@ -133,7 +137,7 @@ func (f *Fault) Name(nodes string) string {
 // Entry begins the fault's entry in a record, given the role of its nodes and the words for them.
 func (f *Fault) Entry(role Role, nodes string) record.Fault {
 	entry := record.Fault{Name: f.Name(nodes), Effect: f.effect(role), Stream: f.Stream}
-	entry.EndsProcess = slices.Contains([]Action{Kill, Restart, CrashLoop, Drain, Terminate, RollingRestart}, f.Do)
+	entry.EndsProcess = slices.Contains([]Action{Kill, Restart, CrashLoop, Drain, Terminate, RollingRestart, Upgrade, RollBack}, f.Do)
 	if f.Do == DegradeViewers {
 		entry.Group, entry.Rate = f.Group, int(f.Link.Rate)
 	}
@@ -145,7 +149,7 @@ func (f *Fault) effect(role Role) record.Effect {
 		return record.CallsCut
 	}
 	switch f.Do {
-	case Drain, Terminate, RollingRestart:
+	case Drain, Terminate, RollingRestart, Upgrade, RollBack:
 		if role == Edge {
 			return record.EdgeDrain
 		}

@@ -14,7 +14,7 @@ import (
 // FitsMachines reports a fault that cannot be done when no one process holds the whole fleet.
 func (s *Scenario) FitsMachines() error {
 	for _, f := range s.Faults {
-		if f.Do == BlockGossip || f.Do == RollingRestart {
+		if f.Do == BlockGossip || f.Do == RollingRestart || f.Do == Upgrade || f.Do == RollBack {
 			return fmt.Errorf("the fault at %v: %s needs the whole fleet on one machine", f.At, f.Do)
 		}
 		if f.Target.Choice != Nobody && f.Target.Known(s.Fleet) == nil {

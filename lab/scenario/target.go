@@ -125,7 +125,11 @@ func (t Target) Known(f Fleet) []string {
 	case Named:
 		return t.Nodes
 	case All:
-		return slices.DeleteFunc(f.Names(t.Role), func(node string) bool { return t.Zone != "" && f.Zone(node) != t.Zone })
+		names := f.Names(t.Role)
+		if t.Role == AnyRole {
+			names = append(names, f.Names(Door)...)
+		}
+		return slices.DeleteFunc(names, func(node string) bool { return t.Zone != "" && f.Zone(node) != t.Zone })
 	}
 	return nil
 }

@@ -28,17 +28,22 @@ func (m *Machine) Gossip(port uint16) (memberlist.Transport, error) {
 	}
 	g := &gossip{machine: m, listener: listener, packets: make(chan *memberlist.Packet, 64), streams: make(chan net.Conn)}
 	g.socket = m.Open(port, func(from netip.AddrPort, datagram []byte) {
-		if len(g.packets) < cap(g.packets) {
+		if len(g.packets) < cap(g.packets) && !m.gossipBlocked {
 			g.packets <- &memberlist.Packet{Buf: bytes.Clone(datagram), From: net.UDPAddrFromAddrPort(from), Timestamp: time.Now()}
 		}
 	})
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			g.streams <- conn
+			if !m.gossipBlocked {
+				g.streams <- conn
+			}
 		}
 	}()
 	return g, nil
 }
+
+// BlockGossip loses all gossip to and from the machine from now on, and nothing else.
+func (m *Machine) BlockGossip() { m.gossipBlocked = true }
 
 func (g *gossip) FinalAdvertiseAddr(string, int) (net.IP, int, error) {
 	return g.machine.Addr().AsSlice(), int(g.socket.addr.Port()), nil
@@ -47,13 +52,19 @@ func (g *gossip) FinalAdvertiseAddr(string, int) (net.IP, int, error) {
 func (g *gossip) WriteTo(datagram []byte, address string) (time.Time, error) {
 	to, err := netip.ParseAddrPort(address)
 	g.machine.AwaitResume()
-	g.socket.Send(to, datagram)
+	if !g.machine.gossipBlocked {
+		g.socket.Send(to, datagram)
+	}
 	return time.Now(), err
 }
 
 func (g *gossip) DialTimeout(address string, timeout time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	if g.machine.gossipBlocked {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	return g.machine.Dial(ctx, address)
 }
 

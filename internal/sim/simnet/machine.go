@@ -24,6 +24,8 @@ type Machine struct {
 	listeners map[uint16]*listener
 	conns     []*conn
 	lastPort  uint16
+
+	gossipBlocked bool
 }
 
 // Add puts a machine at an address, in place of any that was there. Work takes it no time if its costs are zero.

@@ -1,0 +1,73 @@
+//go:build e2e
+
+package upgrade
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/report"
+	"spillway.example/spillway/lab/run"
+	"spillway.example/spillway/lab/scenario"
+)
+
+// Make each release's commit the default here, as soon as work on the next begins.
+var previous = flag.String("previous", "", "the commit of the previous release")
+
+// longestGap holds also while an origin is replaced, because the scenario's senders are taken over at once.
+const longestGap = record.Second
+
+func TestUpgradeToTheNextReleaseAndRollBack(t *testing.T) {
+	t.Parallel()
+	rehearse(t, build(t, checkout), buildNext(t))
+}
+
+func TestUpgradeFromThePreviousReleaseAndRollBack(t *testing.T) {
+	if *previous == "" {
+		changelog := testkit.Must(os.ReadFile(filepath.Join(checkout, "CHANGELOG.md")))
+		if _, latest, _ := strings.Cut(string(changelog), "\n## "); !strings.HasPrefix(latest, "0.7.0") {
+			t.Fatal("the changelog has a release after 0.7.0: make the previous release's commit the default of -previous")
+		}
+		t.Skip("no release before 0.7.0 can share a fleet with another")
+	}
+	t.Parallel()
+	rehearse(t, buildCommit(t, *previous), build(t, checkout))
+}
+
+// rehearse plays the lab's scenario, which also waits for the new protocol to be turned on, and off again.
+func rehearse(t *testing.T, from, to string) {
+	s := testkit.Must(scenario.Parse(testkit.Must(os.ReadFile(filepath.Join(checkout, "scenarios/faults/upgrade.yaml"))), scenario.Overrides{}))
+	played, err := run.Whole(t.Context(), s, run.Local{Binary: from, UpgradeTo: to, Logs: t.ArtifactDir(), Progress: t.Output()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := report.New(s, played)
+	for _, promise := range result.Promises {
+		if promise.Broken > 0 {
+			t.Errorf("%v is broken", promise.ID)
+		}
+	}
+	for _, figure := range result.Figures {
+		if figure.Missed {
+			t.Errorf("the threshold %s is missed", figure.Name)
+		}
+	}
+	if len(played.Viewers) < s.Viewers {
+		t.Errorf("the record has only %d viewers", len(played.Viewers))
+	}
+	for _, viewer := range played.Viewers {
+		for _, line := range viewer.Lines {
+			for _, gap := range line.Gaps {
+				if gap.Length() > longestGap {
+					t.Errorf("viewer %d (%s) had no video of %s from %v to %v", viewer.ID, viewer.Group, line.Stream, gap.From, gap.To)
+				}
+			}
+		}
+	}
+	result.Print(t.Output())
+}
