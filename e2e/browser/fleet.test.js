@@ -110,3 +110,17 @@ test('the fleet page says that it is out of date long before its request times o
   await cluster.revive('origin-1', 'paused');
   await page.getByText('Seen from').waitFor();
 });
+
+test('the fleet page shows the mix of releases, and finds the nodes of one', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const fleet = healthyFleet(2, 4);
+  for (const [index, node] of fleet.nodes.entries()) node.version = index < 6 ? 'v0.8.0' : 'v0.7.0';
+  fleet.nodes[5].roles = ['added-later'];
+  const release = (/** @type {string} */ version) => ({ version, protocol: '5-5', nodes: fleet.nodes.filter((node) => node.version === version).map(({ name }) => name) });
+  const page = await openPage(t, cluster.node('origin-1').admin);
+  await page.route('**/fleet.json', (route) => route.fulfill({ json: { ...fleet, releases: ['v0.7.0', 'v0.8.0'].map(release), protocols_in_use: [5] } }));
+  await page.locator('#readiness', { hasText: /2 on v0\.7\.0.*6 on v0\.8\.0.*protocol 5 in use/ }).waitFor();
+  await page.getByLabel('Filter the nodes').fill('v0.7');
+  assert.deepEqual(await page.locator('#nodes [data-node]').allTextContents(), ['edge-3', 'edge-4']);
+  await page.screenshot({ path: `${ROOT}/reports/browser/fleet-upgrade.png`, fullPage: true });
+});
