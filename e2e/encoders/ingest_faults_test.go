@@ -224,7 +224,7 @@ func TestIngestTellsTheOriginWhetherAFeedEndedOnPurpose(t *testing.T) {
 			awaitSenders(t, signal.OnAir)
 			testkit.Must(0, encoder.cmd.Process.Signal(stop))
 			awaitSenders(t)
-			response := testkit.Must(http.Get(fleet.Role("origin")[0].Admin + "/metrics"))
+			response := testkit.Must(http.Get(fleet.Role("origin")[0].Admin + "/metrics")) //nolint:bodyclose // it is closed below
 			defer response.Body.Close()
 			series := `spillway_stream_ended_timestamp_seconds{stream="encoders/` + name
 			if got := strings.Contains(string(testkit.Must(io.ReadAll(response.Body))), series); got != (stop == os.Interrupt) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/token"
 )
