@@ -108,7 +108,7 @@ func (d *demand) state(streams []stream, budget int) {
 		}
 		var sound overload.Rate
 		if s.sound != nil && !s.muted {
-			sound = onTheWire(p.Audio(), 0)
+			sound = s.sound.rate(p.Audio(), s.sound.track.Redundancy())
 		}
 		peakSending, sending = peakSending.Plus(sound), sending.Plus(sound)
 		for steps := range mean {
@@ -145,8 +145,12 @@ func (d *demand) state(streams []stream, budget int) {
 
 // onTheWire returns a track's rate and a rise of so many bit/s, as the port will charge them.
 func onTheWire(t *cache.Track, rise int) overload.Rate {
-	packets := float64(t.PacketRate()) + float64(rise)/(8*media.MaxPayload)
-	bits := (1+paddingShare)*float64(t.Rate()+rise) + 8*(packetOverhead+transport.WireOverhead)*packets
+	return wireRate(float64(t.Rate()+rise), float64(t.PacketRate())+float64(rise)/(8*media.MaxPayload))
+}
+
+// wireRate adds padding and headers to a payload of so many bits and packets a second.
+func wireRate(payload, packets float64) overload.Rate {
+	bits := (1+paddingShare)*payload + 8*(packetOverhead+transport.WireOverhead)*packets
 	return overload.Rate{Bits: max(bits, 8*transport.LeastCharge*packets), Packets: packets}
 }
 

@@ -70,6 +70,17 @@ func (l *ledger) book(v *viewer) error {
 	return nil
 }
 
+// bookExtra takes room for more than a seated viewer is being sent, and reports whether there is any.
+func (l *ledger) bookExtra(extra overload.Rate) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fits := l.spare.Admits(false, l.booked.Plus(extra))
+	if fits {
+		l.booked = l.booked.Plus(extra)
+	}
+	return fits
+}
+
 // beginSample notes that the viewers who have booked so far are about to be counted.
 func (l *ledger) beginSample() {
 	l.mu.Lock()

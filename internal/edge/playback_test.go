@@ -16,6 +16,7 @@ const (
 
 // playback follows one picture of a sitting from its first frame, as the lab's judge does.
 type playback struct {
+	buffer            time.Duration // the playout delay
 	first             time.Duration // from the join; zero if none has come
 	longest           time.Duration // gap
 	longestAt         mono.Time     // its end
@@ -33,12 +34,12 @@ type playback struct {
 func (p *playback) show(now, filmedAt mono.Time, layer int, path time.Duration, joinedAt mono.Time) {
 	delay := now.Sub(filmedAt) - path
 	if p.first == 0 {
-		p.first, p.quickest, p.lag, p.shownAt, p.filmedAt = now.Sub(joinedAt), delay, delay+playoutBuffer, now, filmedAt
+		p.first, p.quickest, p.lag, p.shownAt, p.filmedAt = now.Sub(joinedAt), delay, delay+p.buffer, now, filmedAt
 	}
 	p.stop(now)
 	stood := now.Sub(p.shownAt)
 	p.quickest = min(p.quickest, delay)
-	lag := max(delay, p.quickest+playoutBuffer)
+	lag := max(delay, p.quickest+p.buffer)
 	skipped := filmedAt.Sub(p.filmedAt)
 	if skipped <= 100*ms {
 		stood, skipped = stood-skipped, 0

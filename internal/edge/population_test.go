@@ -67,8 +67,11 @@ var populations = map[string]population{
 		camera{fps: 20, rates: []int{300e3, 1e6}, keyRatio: 9, uplink: link.Settings{Delay: 80 * ms, Jitter: 40 * ms, Loss: 0.005, Rate: 1900 * link.Kbit, Queue: 600 * ms}}),
 	"capped": always(40*time.Second, link.Settings{Delay: 20 * ms, Rate: 2500 * link.Kbit, Queue: 100 * ms, Jitter: 2 * ms},
 		camera{fps: 30, rates: []int{500e3, 2e6, 6e6}, sound: 64e3}),
-	"mix-thin": always(40*time.Second, link.Settings{Delay: 20 * ms, Rate: 3500 * link.Kbit, Queue: 200 * ms, Loss: 0.01, Burst: 4}, loudGame),
-	"mix-fast": always(20*time.Second, link.Settings{Delay: 20 * ms, Loss: 0.002}, allFour...),
+	"mix-thin":  always(40*time.Second, link.Settings{Delay: 20 * ms, Rate: 3500 * link.Kbit, Queue: 200 * ms, Loss: 0.01, Burst: 4}, loudGame),
+	"near":      always(40*time.Second, link.Settings{Delay: 5 * ms, Rate: 100 * link.Mbit}, allFour...),
+	"bursty":    always(40*time.Second, link.Settings{Delay: 20 * ms, Loss: 0.02, Burst: 4}, allFour...),
+	"far-lossy": always(40*time.Second, link.Settings{Delay: 75 * ms, Loss: 0.05}, caster),
+	"mix-fast":  always(20*time.Second, link.Settings{Delay: 20 * ms, Loss: 0.002}, allFour...),
 }
 
 // due returns the bit/s of video that fit a sitting's link with a third to spare, and whether the lowest layers do.
@@ -93,6 +96,7 @@ type viewing struct {
 	at                    time.Duration
 	carried, late         bool
 	rate, frozen          float64 // bit/s, and the share of the time
+	frozenFixed, buffer   float64 // that share behind a fixed 200 ms; the last playout delay, in ms
 	switches, sends, wire float64 // in a minute; in a second; over the bytes of video
 	first                 time.Duration
 }
@@ -110,6 +114,8 @@ func (s sitting) judge(seed uint64) viewing {
 		}
 		v.first, v.late = max(v.first, p.first+handshake*s.link.Delay), v.late || p.late > 0
 		v.frozen += p.frozen.Seconds() / watched.Seconds() / float64(len(r.screens))
+		v.frozenFixed += screen.fixed.frozen.Seconds() / watched.Seconds() / float64(len(r.screens))
+		v.buffer = float64(p.buffer / ms)
 		v.switches += float64(p.switches) / watched.Minutes()
 		switch {
 		case p.first == 0:
@@ -170,6 +176,8 @@ func (c *census) add(v viewing) {
 	mean := func(sum *float64, value float64) { *sum += (value - *sum) / float64(c.viewers) }
 	mean(&c.rate, v.rate)
 	mean(&c.frozen, v.frozen)
+	mean(&c.frozenFixed, v.frozenFixed)
+	mean(&c.buffer, v.buffer)
 	mean(&c.switches, v.switches)
 	mean(&c.sends, v.sends)
 	mean(&c.wire, v.wire)
@@ -187,8 +195,8 @@ func (c *census) add(v viewing) {
 
 func (c *census) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%.1f%% of %d clean; %.2f Mbit/s shown of %.2f sent, %.2f%% frozen, %.1f switches a minute, %.1f sends a second, slowest start %v",
-		100*float64(c.clean)/float64(c.viewers), c.viewers, c.rate/1e6, c.wire/1e6, 100*c.frozen, c.switches, c.sends, c.first.Round(ms))
+	fmt.Fprintf(&text, "%.1f%% of %d clean; %.2f Mbit/s shown of %.2f sent, %.2f%% frozen behind %.0f ms (%.2f%% behind 200), %.1f switches a minute, %.1f sends a second, slowest start %v",
+		100*float64(c.clean)/float64(c.viewers), c.viewers, c.rate/1e6, c.wire/1e6, 100*c.frozen, c.buffer, 100*c.frozenFixed, c.switches, c.sends, c.first.Round(ms))
 	for _, taint := range slices.Sorted(maps.Keys(c.tainted)) {
 		seeds := c.tainted[taint]
 		fmt.Fprintf(&text, "\n  %d %s: %v", len(seeds), taint, seeds[:min(len(seeds), 12)])
@@ -295,5 +303,23 @@ func TestARoomyLinkNeedsOnlyAThirdOfItsReports(t *testing.T) {
 		if read := s.play(seed, nil); 2*skimmed.unread < skimmed.reports || skimmed.bytes > read.bytes+read.bytes/500 || skimmed.frames < read.frames-10 {
 			t.Errorf("seed %d: with %d of %d reports unread %+v; with none %+v", seed, skimmed.unread, skimmed.reports, skimmed.seen, read.seen)
 		}
+	}
+}
+
+func TestThePlayoutDelayFreezesNoMoreThanAFixedOne(t *testing.T) {
+	testkit.Slow(t)
+	const slack = 0.0005 // of the time
+	for name, ratio := range map[string]float64{"near": 1, "mix-fast": 1, "mix-thin": 1, "bursty": 1, "phones": 1, "far-lossy": 0.25, "snug": 0.6} {
+		if c := populations[name].census(0, 20); c.frozen > ratio*c.frozenFixed+slack {
+			t.Errorf("%s: %v", name, &c)
+		}
+	}
+}
+
+func TestANearViewerOfAnIdleEdgeIsAskedForAShortDelay(t *testing.T) {
+	s := populations["near"](0)
+	s.tick, s.length = 4*ms, 15*time.Second
+	if v := s.judge(1); v.buffer > 70 || v.frozen > v.frozenFixed {
+		t.Errorf("%+v", v)
 	}
 }

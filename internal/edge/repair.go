@@ -2,6 +2,7 @@ package edge
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 	"time"
 
@@ -22,8 +23,9 @@ const (
 // repairState limits the repairs that a viewer may ask for.
 type repairState struct {
 	budget     repairBudget
-	named      int       // the packets that it has asked for since namedSince
-	namedSince mono.Time // the first of those requests that are counted
+	lateness   time.Duration // the most that a repair will have been behind its sender, since the last plan
+	named      int           // the packets that it has asked for since namedSince
+	namedSince mono.Time     // the first of those requests that are counted
 }
 
 // repairBudget counts hundredths of a packet. A viewer earns repairs in step
@@ -58,23 +60,34 @@ func (v *viewer) repair(now mono.Time, s *stream, nacks []byte) {
 // repairUpTo gathers so many bytes at most. The rest goes with the viewer's next ticks: refused, it would be asked
 // for again and again, and on a full path those requests take more than the repairs would.
 func (v *viewer) repairUpTo(now mono.Time, s *stream, nacks []byte, limit int) {
+	requested, queued := v.requested(now, nacks), slices.Clone(s.asked)
+	v.resendQueued(now, s, limit)
+	for seq := range requested {
+		switch {
+		case s.resent.Within(now, seq, v.link.UnderWay()), slices.Contains(queued, seq):
+		case v.shard.batch.Bytes() < limit:
+			v.resend(now, s, seq)
+		default:
+			s.asked.Add(seq)
+		}
+	}
+}
+
+// requested brings the viewer's limits on repairs up to date, and yields as many of a NACK's packets as may be looked up.
+func (v *viewer) requested(now mono.Time, nacks []byte) iter.Seq[uint16] {
 	if v.shard.inDebt() && !v.edge.control.decided().Measured {
 		v.repairs.budget = min(v.repairs.budget, leanRepairs)
 	}
 	if now.Sub(v.repairs.namedSince) >= namedWithin {
 		v.repairs.named, v.repairs.namedSince = 0, now
 	}
-	queued := slices.Clone(s.asked)
-	v.resendQueued(now, s, limit)
-	for ; len(nacks) >= nackSize && v.repairs.named < mostNamed; nacks = nacks[nackSize:] {
-		pair := rtcp.NackPair{PacketID: binary.BigEndian.Uint16(nacks), LostPackets: rtcp.PacketBitmap(binary.BigEndian.Uint16(nacks[2:]))}
-		for seq := range pair.Range {
-			switch v.repairs.named++; {
-			case s.resent.Within(now, seq, v.link.UnderWay()), slices.Contains(queued, seq):
-			case v.shard.batch.Bytes() < limit:
-				v.resend(now, s, seq)
-			default:
-				s.asked.Add(seq)
+	return func(yield func(uint16) bool) {
+		for rest := nacks; len(rest) >= nackSize && v.repairs.named < mostNamed; rest = rest[nackSize:] {
+			pair := rtcp.NackPair{PacketID: binary.BigEndian.Uint16(rest), LostPackets: rtcp.PacketBitmap(binary.BigEndian.Uint16(rest[2:]))}
+			for seq := range pair.Range {
+				if v.repairs.named++; !yield(seq) {
+					return
+				}
 			}
 		}
 	}
@@ -101,7 +114,9 @@ func (v *viewer) resend(now mono.Time, s *stream, seq uint16) {
 	for range v.copies(f) {
 		if v.repairs.budget.affords(f) && v.shard.batch.Repair(&s.video, seq) {
 			s.resent.Note(now, seq)
-			s.drift.note(v.delivery(now, s, f))
+			sent := v.delivery(now, s, f)
+			s.drift.note(sent)
+			v.repairs.lateness = max(v.repairs.lateness, sent.lateness)
 			v.spend(1)
 			v.shard.repairs.Add(1)
 		}

@@ -130,6 +130,7 @@ type screen struct {
 	toEdge           link.Model
 	filmed           []filmed // on their way to the edge, in order of arrival
 	playback         playback
+	fixed            playback // of a player that keeps to playoutBuffer, whatever it is asked
 }
 
 type filmed struct {
@@ -208,11 +209,12 @@ func (r *theatre) open(cameras []camera, browser bool, seed uint64) {
 	lines := slices.Repeat([]dial.Line{picture}, len(cameras))
 	for i, c := range cameras {
 		s := &screen{camera: c, id: media.StreamID{Broadcast: game.Broadcast, Stream: fmt.Sprint(i)}, frame: r.random.IntN(c.cycle() * c.fps), wanted: true}
+		s.playback.buffer, s.fixed.buffer = playoutBuffer, playoutBuffer
 		s.assembler = assemble.New(assemble.Config{
 			Codec: media.VP8, Patience: 700 * ms, Persistence: min(12*r.delay, 1500*ms), AwaitStart: true, Deliver: func(_ mono.Time, f *assemble.Frame) { r.show(s, f) },
 		})
 		if s.toEdge = link.NewModel(c.uplink, link.Up, seed+1); c.sound > 0 {
-			lines = append(lines, dial.Line{Audio: true, Formats: []dial.Format{{Name: "opus", PayloadType: 111}}, Extensions: trialLine.Extensions})
+			lines = append(lines, dial.Line{Audio: true, Formats: redLine.Formats, Extensions: trialLine.Extensions})
 		}
 		r.screens, names = append(r.screens, s), append(names, s.id.Stream)
 		r.edge.Begin(s.id)
@@ -363,6 +365,11 @@ func (r *theatre) receive(raw []byte) {
 			s.assembler.Push(r.now, &p.Header, p.Payload)
 		case line.RTXSSRC:
 			s.assembler.PushRTX(r.now, &p.Header, p.Payload)
+		default:
+			continue
+		}
+		if asked := new(rtp.PlayoutDelayExtension); asked.Unmarshal(p.GetExtension(2)) == nil {
+			s.playback.buffer = time.Duration(asked.MinDelay) * 10 * ms
 		}
 	}
 }
@@ -389,6 +396,7 @@ func (r *theatre) show(s *screen, f *assemble.Frame) {
 		r.skips++
 	}
 	s.playback.show(r.now, filmedAt, int(f.Payloads[0][timeAt+8]), r.delay, r.joinedAt)
+	s.fixed.show(r.now, filmedAt, 0, r.delay, r.joinedAt)
 	if s.filmedAt = filmedAt; r.warm() {
 		behind := r.now.Sub(filmedAt)
 		r.frames, r.behind = r.frames+1, max(r.behind, behind)

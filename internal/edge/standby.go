@@ -116,6 +116,8 @@ func (s standby) viewer(m backup.Migration) *viewer {
 		v.migration.capacity = m.Capacity
 	}
 	v.migration.renewed = m.Renewed
+	v.playout.Inherit()
+	v.askForDelay(v.playout.Delay())
 	v.account.Continue(m.Numbered + lease.Jump)
 	for i, was := range m.Streams {
 		stream := &v.streams[i]

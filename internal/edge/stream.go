@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"time"
+
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/edge/egress"
@@ -11,12 +13,13 @@ import (
 // stream is one of the streams that a viewer watches.
 type stream struct {
 	id          media.StreamID
-	wanted      int       // the highest layer
-	rank        int       // of the layer being sent, as counted in the statistics; -1 if none
-	place       uint8     // in the statistics: 1 on the best layer, 2 on the next, or 0 for none
-	served      mono.Time // when a frame last left whole; zero until the first has
-	probeAt     mono.Time // when to see whether its last packet has arrived
-	arrived     mono.Time // when the frame in hand began to wait
+	wanted      int           // the highest layer
+	rank        int           // of the layer being sent, as counted in the statistics; -1 if none
+	place       uint8         // in the statistics: 1 on the best layer, 2 on the next, or 0 for none
+	served      mono.Time     // when a frame last left whole; zero until the first has
+	probeAt     mono.Time     // when to see whether its last packet has arrived
+	arrived     mono.Time     // when the frame in hand began to wait
+	lateness    time.Duration // the most that a frame has left behind its sender since the last plan
 	turn        turn
 	asked       repair.Queue
 	protection  protection
@@ -49,10 +52,4 @@ func (s *stream) leading(at media.Position) (*egress.DownTrack, uint32) {
 		return &s.sound.track, at.Timestamp(media.Opus)
 	}
 	return &s.video, uint32(at)
-}
-
-type sound struct {
-	frames cache.AudioCursor
-	track  egress.DownTrack
-	served mono.Time // when a packet last left
 }

@@ -34,6 +34,7 @@ type layout struct {
 	group                  time.Duration // between the sender's own keyframes; groupLength if zero
 	deaf                   bool          // the sender ignores keyframe requests
 	sound                  bool          // the stream has sound too
+	soundBytes             int           // of filling in each audio packet
 	senderQuery            string        // ends the sender's URL
 	senderDelay            time.Duration // one way; 5 ms if zero
 	feedback               time.Duration // between a viewer's reports

@@ -134,7 +134,8 @@ func (s *sender) speak(publisher *publish.Publisher) {
 	for number := now()/length + 1; ; number++ {
 		time.Sleep(number*length - now())
 		if session := publisher.Session(); session != nil {
-			session.WriteAudio(time.Now(), binary.BigEndian.AppendUint32([]byte{opusHeader}, uint32(number-s.behind/length)))
+			packet := binary.BigEndian.AppendUint32([]byte{opusHeader}, uint32(number-s.behind/length))
+			session.WriteAudio(time.Now(), append(packet, make([]byte, s.world.layout.soundBytes)...))
 		}
 	}
 }

@@ -80,6 +80,10 @@ func (s *scribe) tap(now mono.Time, session, stream int, header *rtp.Header, pay
 	s.Packet(s.viewer.audience.time(now), s.sessions[session], stream, header, payload)
 }
 
+func (s *scribe) playoutDelay(now mono.Time, stream int, extension []byte) {
+	s.PlayoutDelay(s.viewer.audience.time(now), stream, extension)
+}
+
 func (s *scribe) NACKed(now mono.Time, packets int) {
 	s.Viewer.NACKed(s.viewer.audience.time(now), packets)
 }

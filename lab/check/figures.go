@@ -112,16 +112,19 @@ var catalogue = []Figure{
 	{Name: "outage_offers", Label: "Offers a second from each viewer, with every origin down", Unit: Ratio},
 	{Name: "outage_cpu", Label: "Edges' CPU then, over that of the 5 s before", Unit: Ratio},
 	{Name: "behind_max", Label: "Furthest that a picture ran behind live, if over 1 s", Unit: Milliseconds},
-	{Name: "frozen", Label: "Frozen time behind a 200 ms buffer", Unit: Share},
+	{Name: "frozen", Label: "Frozen time behind the playout delay that was asked for", Unit: Share},
 	{Name: "frozen_worst_group", Label: "Frozen time of the worst group", Unit: Share},
 	{Name: "witness_gap_max", Label: "Witnesses' longest time between frames", Unit: Milliseconds},
 	{Name: "witness_frames_lost", Label: "Live frames that witnesses missed", Unit: Count},
 	{Name: "sound", Label: "Share of witnesses' moving picture that had its sound", Unit: Share, AtLeast: true},
+	{Name: "audio_lost", Label: "Audio packets that never reached the decoder, outages aside", Unit: Share},
 	{Name: "witness_nacks", Label: "Packets that witnesses asked for", Unit: Count},
 	{Name: "delay_p50", Label: "Delay added, median", Unit: Milliseconds},
 	{Name: "delay_p99", Label: "Delay added, p99", Unit: Milliseconds},
 	{Name: "delay_max", Label: "Delay added, longest", Unit: Milliseconds},
 	{Name: "keyframe_delay_p99", Label: "Delay added to keyframes, p99", Unit: Milliseconds},
+	{Name: "playout_p50", Label: "Playout delay that viewers were asked for, median", Unit: Milliseconds},
+	{Name: "playout_p99", Label: "Playout delay that viewers were asked for, p99", Unit: Milliseconds},
 	{Name: "wire_ratio", Label: "UDP payload per verified byte, at witnesses", Unit: Ratio},
 	{Name: "wire_ratio_ip", Label: "The same with IP and UDP headers", Unit: Ratio},
 	{Name: "imbalance", Label: "Busiest edge above the mean, at the peak", Unit: Share},
@@ -163,12 +166,14 @@ type Limit struct {
 	ifMeasured bool // a run that does not measure the figure does not miss it
 }
 
-// DefaultThresholds returns what every run is held to unless its scenario says otherwise. The last five limit what would keep
-// every promise and still serve viewers badly: asking for keyframes always or never, sending everything twice, holding frames back, and leaving sound out.
+// DefaultThresholds returns what every run is held to unless its scenario says otherwise. The last seven limit what would keep
+// every promise and still serve viewers badly: asking for keyframes always or never, sending everything twice, holding frames back, leaving sound out,
+// repairing no audio, and hiding freezes behind a long buffer.
 func DefaultThresholds() Thresholds {
 	return Thresholds{
 		"clean": {Value: 0.99}, "crashes": {Value: 0}, "covered": {0.99, true},
 		"needless_requests": {2, true}, "unasked_wait_p50": {1000, true}, "wire_ratio": {1.8, true}, "delay_p50": {500, true}, "sound": {0.95, true},
+		"audio_lost": {0.01, true}, "playout_p50": {500, true},
 	}
 }
 

@@ -105,6 +105,10 @@ func (t *trial) measureViewers(r readings, v *Verdict) {
 		all.Merge(g)
 	}
 	r.ratio("frozen", float64(all.Frozen), float64(all.Watched))
+	r.ratio("audio_lost", float64(all.AudioLost), float64(all.AudioPackets))
+	if asked := t.Tally.Playout; asked.Count() > 0 {
+		r["playout_p50"], r["playout_p99"] = float64(asked.Quantile(0.5)), float64(asked.Quantile(0.99))
+	}
 }
 
 func furthestBehind(v *record.Viewer) (behind record.Millis) {

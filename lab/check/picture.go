@@ -18,8 +18,8 @@ const (
 	maxStalls = 64
 	// liveLimit is how far behind live a picture may run (P6).
 	liveLimit = record.Second
-	// playoutBuffer is how long the modelled player holds a frame back to ride out repairs.
-	playoutBuffer = 200 * time.Millisecond
+	// outagePackets of audio lost in a row are an outage, which is judged by its length and not as loss.
+	outagePackets = int64(shortestGap) * int64(time.Millisecond) / int64(synth.AudioFrame)
 )
 
 // picture is one line as a viewer's decoder sees it.
@@ -71,8 +71,12 @@ func (v *Viewer) Video(now time.Time, line int, payloads [][]byte) {
 func (v *Viewer) Audio(now time.Time, line int, payload []byte) {
 	v.update(now, func(at record.Millis) {
 		p := &v.pictures[line]
+		previous := p.audio
 		truth, err := p.reader.Audio(payload)
 		if v.admit(at, line, &p.audio, truth, err) {
+			if lost := int64(truth.Frame-previous.last.Frame) - 1; previous.begun && lost < outagePackets {
+				v.group.AudioPackets, v.group.AudioLost = v.group.AudioPackets+lost+1, v.group.AudioLost+lost
+			}
 			v.noteSilence(at, line)
 			account := &v.account.Lines[line]
 			p.heard, account.FirstAudio = at, cmp.Or(account.FirstAudio, at)
@@ -120,6 +124,9 @@ func (v *Viewer) count(at record.Millis, line int, truth synth.Truth, delay time
 		return
 	}
 	v.account.Lines[line].Settled[min(truth.Layer, record.MaxLayers-1)]++
+	if p := &v.pictures[line].player; truth.Key && p.told {
+		tally.Playout.Add(record.ToMillis(p.asked))
+	}
 	if !v.account.Witness {
 		return
 	}
@@ -192,7 +199,7 @@ func (v *Viewer) closePicture(at record.Millis, line int) {
 		gap := v.stall(line, p.arrived, at, p.video.last.Frame)
 		gap.Open = true
 		keep(&account.Gaps, gap)
-		v.group.Frozen += gap.Length().Duration() - playoutBuffer
+		v.group.Frozen += gap.Length().Duration() - min(p.player.buffer(), gap.Length().Duration())
 	}
 }
 
@@ -208,29 +215,4 @@ func keep(stalls *[]record.Stall, s record.Stall) {
 		i := slices.IndexFunc(*stalls, func(s record.Stall) bool { return s.Span == shortest.Span })
 		*stalls = slices.Delete(*stalls, i, i+1)
 	}
-}
-
-// player models a player that shows each frame playoutBuffer after the quickest
-// that any frame has come, or on arrival if that is later.
-type player struct {
-	begun    bool
-	quickest time.Duration
-	frame    uint32
-	sent     time.Time
-	lag      time.Duration // how long after it was sent the last frame was shown
-}
-
-// show returns how long the picture stood still, beyond its own time, before this frame.
-func (p *player) show(t synth.Truth, delay time.Duration) (frozen time.Duration) {
-	if !p.begun || delay < p.quickest {
-		p.quickest = delay
-	}
-	lag := max(delay, p.quickest+playoutBuffer)
-	if p.begun {
-		elapsed := t.Sent.Sub(p.sent)
-		skipped := elapsed - elapsed/time.Duration(t.Frame-p.frame)
-		frozen = max(0, skipped+lag-p.lag)
-	}
-	p.begun, p.frame, p.sent, p.lag = true, t.Frame, t.Sent, lag
-	return frozen
 }

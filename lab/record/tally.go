@@ -11,6 +11,8 @@ type Tally struct {
 	// Delay and KeyDelay are what the servers added to settled witnesses' deltas and keyframes.
 	Delay    Histogram `json:"delay,omitempty"`
 	KeyDelay Histogram `json:"key_delay,omitempty"`
+	// Playout is the playout delay that settled viewers had been asked for, at each keyframe.
+	Playout Histogram `json:"playout,omitempty"`
 
 	Frames     Series `json:"frames,omitempty"`      // verified video frames
 	Verified   Series `json:"verified,omitempty"`    // bytes of verified video and audio
@@ -39,6 +41,9 @@ type GroupTally struct {
 	WirePackets int64         `json:"wire_packets"` // datagrams received
 	Watched     time.Duration `json:"watched"`      // summed over pictures, each from its first frame
 	Frozen      time.Duration `json:"frozen"`       // of that, how long a buffered player stood still
+	// AudioPackets counts the audio packets that were due, and AudioLost those that never reached the decoder. Outages are left out of both.
+	AudioPackets int64 `json:"audio_packets,omitempty"`
+	AudioLost    int64 `json:"audio_lost,omitempty"`
 }
 
 // Group returns the tally of the named group, creating it if need be.
@@ -56,6 +61,7 @@ func (t *Tally) Group(name string) *GroupTally {
 func (t *Tally) Merge(o *Tally) {
 	t.Delay.Merge(o.Delay)
 	t.KeyDelay.Merge(o.KeyDelay)
+	t.Playout.Merge(o.Playout)
 	t.Frames.Merge(o.Frames)
 	t.Verified.Merge(o.Verified)
 	t.WorstDelay.MergePeaks(o.WorstDelay)
@@ -80,6 +86,8 @@ func (g *GroupTally) Merge(o *GroupTally) {
 	g.WirePackets += o.WirePackets
 	g.Watched += o.Watched
 	g.Frozen += o.Frozen
+	g.AudioPackets += o.AudioPackets
+	g.AudioLost += o.AudioLost
 }
 
 // Named holds a series for each name.

@@ -1,6 +1,8 @@
 // What a test can do in the page. Pictures are judged by their pixels, not by what the player says.
 import { drawNumber, fingerprint, readNumber } from './barcode.js';
 
+export * from './stopwatch.js';
+
 /** @import { ViewerOptions, Quality, Player } from '../../../web/assets/player/index.js' */
 
 /** What a stream's part of the screen changed to, and when. @typedef {{at: number, number: number | null}} Sight */

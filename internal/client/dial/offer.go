@@ -17,10 +17,11 @@ import (
 
 // The header extensions that clients act on.
 const (
-	MidURI         = sdp.MidURI
-	RIDURI         = sdp.RIDURI
-	RepairedRIDURI = sdp.RepairedRIDURI
-	TransportCCURI = sdp.TransportCCURI
+	MidURI          = sdp.MidURI
+	RIDURI          = sdp.RIDURI
+	RepairedRIDURI  = sdp.RepairedRIDURI
+	TransportCCURI  = sdp.TransportCCURI
+	PlayoutDelayURI = sdp.PlayoutDelayURI
 )
 
 // Format is one payload type of a media line.

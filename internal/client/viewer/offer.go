@@ -12,13 +12,13 @@ type Offer struct{ lines []dial.Line }
 const h264 = "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id="
 
 var (
-	// extensions is what Chromium offers. Only transport-cc is read; the rest do no harm.
+	// extensions is what Chromium offers. Only transport-cc and the playout delay are read; the rest do no harm.
 	extensions = []string{
 		"urn:ietf:params:rtp-hdrext:toffset",
 		"http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time",
 		"urn:3gpp:video-orientation",
 		dial.TransportCCURI,
-		"http://www.webrtc.org/experiments/rtp-hdrext/playout-delay",
+		dial.PlayoutDelayURI,
 		"http://www.webrtc.org/experiments/rtp-hdrext/video-content-type",
 		"http://www.webrtc.org/experiments/rtp-hdrext/video-timing",
 		"http://www.webrtc.org/experiments/rtp-hdrext/color-space",
@@ -34,7 +34,7 @@ var (
 	audio = dial.Line{
 		Audio:      true,
 		Extensions: []string{1: extensions[1], 3: dial.TransportCCURI, 8: dial.MidURI},
-		Formats:    []dial.Format{{Name: "opus", PayloadType: 111, Parameters: "minptime=10;useinbandfec=1"}},
+		Formats:    []dial.Format{{Name: "opus", PayloadType: 111, Parameters: "minptime=10;useinbandfec=1"}, {Name: "red", PayloadType: 63, Parameters: "111/111"}},
 	}.Prepared()
 	// undecodable brings a video line to the size of a browser's.
 	undecodable = []dial.Format{

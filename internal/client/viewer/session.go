@@ -55,14 +55,15 @@ type session struct {
 	watchdog       retry.Watchdog
 	handOverAt     mono.Time // when to seek a successor; Never unless the edge is draining
 
-	transportCC uint8 // the extension's id; 0 if it was not negotiated
-	interval    time.Duration
-	feedbackAt  mono.Time // when transport-cc is next due
-	reported    mono.Time // when the last receiver report left
-	spoke       mono.Time // when any RTCP last left
-	scratch     []byte
-	missing     []uint16
-	arrivals    arrivals // last, since little of it is touched at a time
+	transportCC  uint8 // the extension's id; 0 if it was not negotiated
+	playoutDelay uint8 // likewise, and 0 if nobody wants it
+	interval     time.Duration
+	feedbackAt   mono.Time // when transport-cc is next due
+	reported     mono.Time // when the last receiver report left
+	spoke        mono.Time // when any RTCP last left
+	scratch      []byte
+	missing      []uint16
+	arrivals     arrivals // last, since little of it is touched at a time
 }
 
 func newSession(now, startAt mono.Time, v *Viewer, asked offered, grant *dial.Grant) *session {
@@ -86,6 +87,9 @@ func newSession(now, startAt mono.Time, v *Viewer, asked offered, grant *dial.Gr
 			}
 		}
 		s.transportCC = cmp.Or(s.transportCC, line.Extension(dial.TransportCCURI))
+		if v.config.PlayoutDelay != nil {
+			s.playoutDelay = cmp.Or(s.playoutDelay, line.Extension(dial.PlayoutDelayURI))
+		}
 	}
 	s.peer = dial.NewPeer(startAt, asked.local, grant.Answer, v.config.Options, v.driver.Wire(s.edge, s), s)
 	return s

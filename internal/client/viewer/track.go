@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pion/rtcp"
@@ -32,6 +33,7 @@ type receiveTrack struct {
 	source      dial.Source
 	payloadType uint8 // of the last packet
 	codec       media.Codec
+	red         uint8 // the payload type of redundant audio, or zero
 	audio       bool
 	shown       bool // a frame of it has been delivered
 	names       names
@@ -68,6 +70,8 @@ func (t *receiveTrack) answer(line dial.Line) {
 	for _, f := range line.Formats {
 		if codec := f.Codec(); codec != 0 {
 			t.formats = append(t.formats, format{f.PayloadType, f.RTX, codec})
+		} else if t.audio && strings.EqualFold(f.Name, "red") {
+			t.red = f.PayloadType
 		}
 	}
 }
@@ -90,6 +94,14 @@ func (t *receiveTrack) adopt(now mono.Time, header *rtp.Header, payload []byte) 
 }
 
 func (t *receiveTrack) receive(now mono.Time, header *rtp.Header, payload []byte) {
+	if t.red != 0 && header.PayloadType == t.red && len(t.formats) > 0 {
+		t.receiveRED(now, header, payload)
+	} else {
+		t.receivePlain(now, header, payload)
+	}
+}
+
+func (t *receiveTrack) receivePlain(now mono.Time, header *rtp.Header, payload []byte) {
 	s := t.session
 	if tap := s.viewer.config.Tap; tap != nil && !t.audio {
 		tap(now, s.number, t.stream, header, payload)
@@ -102,6 +114,7 @@ func (t *receiveTrack) receive(now mono.Time, header *rtp.Header, payload []byte
 		t.highest = header.SequenceNumber
 	}
 	t.readCSRCs(now, header)
+	t.readPlayoutDelay(now, header)
 	if t.heard = now; t.backlog.since == 0 && !t.audio {
 		t.backlog = backlog{since: now, bytes: s.bytes}
 	}
@@ -112,7 +125,17 @@ func (t *receiveTrack) receiveRepair(now mono.Time, header *rtp.Header, payload 
 	const originalNumber = 2 // bytes
 	if t.assembler != nil {
 		t.readCSRCs(now, header)
+		t.readPlayoutDelay(now, header)
 		t.assembler.PushRTX(now, header, t.condensed(payload, originalNumber))
+	}
+}
+
+// readPlayoutDelay passes a packet's playout-delay extension to Config.PlayoutDelay.
+func (t *receiveTrack) readPlayoutDelay(now mono.Time, header *rtp.Header) {
+	if s := t.session; s.playoutDelay != 0 {
+		if extension := header.GetExtension(s.playoutDelay); extension != nil {
+			s.viewer.config.PlayoutDelay(now, t.stream, extension)
+		}
 	}
 }
 
@@ -140,9 +163,12 @@ func (t *receiveTrack) changeFormat(now mono.Time, header *rtp.Header) bool {
 	t.codec, t.progressed = t.formats[i].codec, now
 	// Asking for a lost start would hide from the lab how a server copes with browsers.
 	config := assemble.Config{Codec: t.codec, Patience: videoPatience, AwaitStart: true, Deliver: t.deliver}
-	if t.audio {
+	switch {
+	case t.red != 0:
+		config.Patience = redPatience
+	case t.audio:
 		config.Patience = audioPatience
-	} else {
+	default:
 		config.Persistence = min(persistentTrips*t.session.peer.RTT(), longestPersistence)
 	}
 	t.assembler = assemble.New(config)

@@ -62,6 +62,8 @@ type Config struct {
 	Seed uint64
 	// Tap, if set, sees each original video packet as it arrives, before any filtering.
 	Tap func(now mono.Time, session, stream int, header *rtp.Header, payload []byte)
+	// PlayoutDelay, if set, gets the contents of every playout-delay header extension.
+	PlayoutDelay func(now mono.Time, stream int, extension []byte)
 	// Condense, if set, shortens each H.264 payload in place before it is kept for its frame. It must leave the headers.
 	Condense func(payload []byte) []byte
 }

@@ -104,6 +104,9 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if request.Streams, err = parseSubscriptions(broadcast, r.PathValue("stream"), query); err != nil {
 		return err
 	}
+	if request.PlayoutDelay, err = parsePlayoutDelay(query); err != nil {
+		return err
+	}
 	for _, wanted := range request.Streams {
 		if err := caller.scope.Allows(wanted.Stream); err != nil {
 			return err

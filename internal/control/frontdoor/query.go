@@ -78,6 +78,19 @@ func parseStreams(inPath string, query url.Values) ([]string, error) {
 	return streams, nil
 }
 
+// parsePlayoutDelay reads playout-delay=DURATION, and returns zero if it is absent.
+func parsePlayoutDelay(query url.Values) (time.Duration, error) {
+	if !query.Has("playout-delay") {
+		return 0, nil
+	}
+	text := strings.TrimSpace(strings.Join(query["playout-delay"], ","))
+	delay, err := time.ParseDuration(text)
+	if err != nil || delay < signal.MinPlayoutDelay || delay > signal.MaxPlayoutDelay {
+		return 0, signal.Refuse(signal.BadRequest, "playout-delay=%.20q is not a duration from %v to %v with a unit, such as 300ms", text, signal.MinPlayoutDelay, signal.MaxPlayoutDelay)
+	}
+	return delay, nil
+}
+
 // parseRank reads a sender's priority and trail. A priority that is mistyped must not pass for none, which would replace the sender on air.
 func parseRank(rawQuery string) (signal.Rank, error) {
 	query, err := url.ParseQuery(rawQuery)

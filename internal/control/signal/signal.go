@@ -47,7 +47,12 @@ type WatchRequest struct {
 	Offer     string
 	// Waited is how long the door has been looking for an edge, if the viewer moves without names. Such a viewer can use any keyframe since its request.
 	Waited time.Duration `codec:",omitempty"`
+	// PlayoutDelay is how long the viewer's browser is to buffer. Zero leaves that to the edge.
+	PlayoutDelay time.Duration `codec:",omitempty"`
 }
+
+// The limits of WatchRequest.PlayoutDelay. At zero, a browser would stop keeping audio and video in step.
+const MinPlayoutDelay, MaxPlayoutDelay = 10 * time.Millisecond, 2 * time.Second
 
 // Subscription is what a viewer wants of one stream.
 type Subscription struct {

@@ -110,7 +110,14 @@ func (l *Link) staysSnug(now mono.Time, fits bool) bool {
 
 // Carries reports whether layers of some rate leave the link any room.
 func (l *Link) Carries(rate int) bool {
-	return float64(rate) < fullShare*min(cmp.Or(l.capacity.rate, maxRate), l.pacer.rate)
+	return float64(rate) < l.fullRate()
+}
+
+// Spare returns the bit/s that the link has beyond the layers and audio last chosen.
+func (l *Link) Spare() int { return max(int(l.fullRate())-l.mediaRate, 0) }
+
+func (l *Link) fullRate() float64 {
+	return fullShare * min(cmp.Or(l.capacity.rate, maxRate), l.pacer.rate)
 }
 
 // Budget returns the rate to which layers and sound may be raised at once. It is zero until the link is measured, or patience ends.

@@ -53,9 +53,12 @@ type Link struct {
 	snugSince    mono.Time // from when higher layers have just fitted; zero if they do not
 	shortSince   mono.Time // from when those that play have not
 
+	longestTransit time.Duration // of any train since TakeLongestTransit
+
 	delays   delays
 	capacity capacity
 	detector detector
+	loss     lossMeter
 	limit    limit
 	probe    probe
 	ledger   ledger
@@ -82,7 +85,7 @@ func (l *Link) Sent(now mono.Time, first repair.Seq, packets, bytes int) {
 	}
 	l.advance(now)
 	l.pacer.spend(bytes)
-	l.sentBytes += bytes
+	l.sentBytes, l.longestTransit = l.sentBytes+bytes, max(l.longestTransit, l.pacer.queue())
 	if l.probe.rate > 0 {
 		l.probe.owed -= float64(bytes)
 		l.pacer.busySince = now // padding is no backlog
@@ -131,11 +134,13 @@ func (l *Link) learn(now mono.Time, t *result) {
 		if seen = l.delays.observe(t, l.capacity.packetTime()); idle {
 			wait = seen.queue
 		}
+		l.longestTransit = max(l.longestTransit, t.delay(t.latest)-seen.least)
 		l.capacity.observe(&seen, &l.delays)
 	}
 	if l.pacer.depth.observe(t); t.received+t.lost < t.packets {
 		l.capacity.interrupt()
 	}
+	l.loss.add(now, t.received+t.lost, t.lost)
 	if l.Observer != nil && t.received+t.lost > 0 {
 		l.Observer.Delivered(t.sentAt, int(t.received), int(t.lost), wait)
 	}
@@ -165,6 +170,7 @@ func (l *Link) impose(now mono.Time, why cause, delivered float64) {
 // ReceiverReport takes the report block of the viewer's main picture; rtt is zero
 // if unknown. It steers only viewers that send no transport-cc feedback.
 func (l *Link) ReceiverReport(now mono.Time, fractionLost uint8, rtt time.Duration) {
+	l.ReportedLoss(now, fractionLost)
 	why, delivered := l.reports.observe(now, l.sentBytes, float64(fractionLost)/256, rtt)
 	if why != uncongested && now.Sub(l.feedbackAt) > feedbackTimeout {
 		l.impose(now, why, delivered)

@@ -15,6 +15,13 @@ func (l *Link) Transit(bytes int) time.Duration {
 	return l.pacer.queue() + timeFor(bytes, l.pacer.rate)
 }
 
+// TakeLongestTransit returns the longest that a train has taken since the last call, beyond the path's own delay.
+// It goes by the pacer's estimate as well as by feedback, since some reports go unread.
+func (l *Link) TakeLongestTransit() (longest time.Duration) {
+	longest, l.longestTransit = l.longestTransit, 0
+	return longest
+}
+
 // Allowance returns the bytes that may leave now. A train may exceed it by one packet.
 func (l *Link) Allowance(now mono.Time) int {
 	l.advance(now)

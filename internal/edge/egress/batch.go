@@ -29,6 +29,9 @@ type Batch struct {
 	copies   []byte
 	payloads [][]byte
 
+	resends []*gcm.Packet // audio packets to send again. Some may be written only with this batch
+	red     redCache
+
 	row     []slot
 	packets []gcm.Packet
 }
@@ -103,13 +106,17 @@ func (b *Batch) add(l *DownTrack, f *sentFrame, index, limit int, rtx bool) *run
 // Send writes and empties the batch.
 func (b *Batch) Send(w Writer, account *Account) Sent {
 	sent := Sent{First: account.numbered + 1}
-	if len(b.runs) == 0 && b.probes.track == nil {
+	if len(b.runs)+len(b.resends) == 0 && b.probes.track == nil {
 		return sent
 	}
 	row := b.lineUp()
 	cutIntoTrains(row, account.price())
 	for _, s := range row {
 		b.write(s.run, &sent)
+	}
+	for _, p := range b.resends {
+		b.packets = append(b.packets, *p)
+		sent.Bytes += p.Size()
 	}
 	account.settle(b.bytes, sent.Bytes)
 	if b.probes.track != nil {
@@ -118,7 +125,7 @@ func (b *Batch) Send(w Writer, account *Account) Sent {
 	}
 	w.WriteRTP(b.packets)
 	account.numbered += repair.Seq(sent.Numbered)
-	b.runs, b.bytes = b.runs[:0], 0
+	b.runs, b.resends, b.bytes = b.runs[:0], b.resends[:0], 0
 	b.copies, b.payloads, b.packets = b.copies[:0], b.payloads[:0], b.packets[:0]
 	return sent
 }
@@ -127,4 +134,7 @@ func (b *Batch) write(r *run, sent *Sent) {
 	start := len(b.packets)
 	b.packets = slices.Grow(b.packets, r.packets())[:start+r.packets()]
 	r.write(b.packets[start:], sent)
+	if kept := r.track.audio.at(r.seq); kept != nil {
+		kept.packet = b.packets[start]
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/pion/rtp"
 
@@ -17,7 +18,7 @@ import (
 var (
 	withRTX    = offer.Line{Formats: []offer.Format{{Codec: media.H264, PayloadType: 102, RTXPayloadType: 103}}, TransportCC: 4, PlayoutDelay: 5}
 	withoutRTX = offer.Line{Formats: []offer.Format{{Codec: media.H264, PayloadType: 102}}, TransportCC: 4, PlayoutDelay: 5}
-	opus       = offer.Line{Formats: []offer.Format{{Codec: media.Opus, PayloadType: 111}}, TransportCC: 4}
+	plainOpus  = offer.Line{Formats: []offer.Format{{Codec: media.Opus, PayloadType: 111}}, TransportCC: 4}
 )
 
 // wire records packets.
@@ -75,7 +76,7 @@ func TestARicherSessionPadsMoreAndSendsLessOften(t *testing.T) {
 	for saved, want := range map[int]int{0: 4, mostSaved / 4: 2, mostSaved: 1} {
 		var b Batch
 		var w wire
-		sound, small, big := NewAudioTrack(opus, true), NewVideoTrack(withRTX), NewVideoTrack(withRTX)
+		sound, small, big := NewAudioTrack(plainOpus, true), NewVideoTrack(withRTX), NewVideoTrack(withRTX)
 		b.whole(&sound, frame(media.Audio, 240), frame(media.Audio, 250))
 		b.whole(&small, frame(0, 1000), frame(0, 700, 699))
 		b.whole(&big, frame(1, slices.Repeat([]int{1100}, 11)...), frame(1, slices.Repeat([]int{1150}, 12)...))
@@ -89,7 +90,7 @@ func TestPaddingSavesSendsWithinItsBudget(t *testing.T) {
 	var b Batch
 	var w wire
 	var account Account
-	sound, small, big := NewAudioTrack(opus, true), NewVideoTrack(withRTX), NewVideoTrack(withRTX)
+	sound, small, big := NewAudioTrack(plainOpus, true), NewVideoTrack(withRTX), NewVideoTrack(withRTX)
 	const ticks = 1000
 	gathered, sent := 0, 0
 	for range ticks {
@@ -142,6 +143,7 @@ func TestAKeyframeCarriesItsParameterSetsTwiceAndThePlayoutDelay(t *testing.T) {
 	var w wire
 	l, key := NewVideoTrack(withRTX), frame(0, 30, 200, 200)
 	key.Key, key.Preamble = true, true
+	l.AskForDelay(200*time.Millisecond, 500*time.Millisecond)
 	b.whole(&l, key)
 	b.Send(&w, &Account{})
 	var delay rtp.PlayoutDelayExtension
@@ -174,7 +176,7 @@ func TestSoundIsPaddedOnlyForAClientKnownToStripPadding(t *testing.T) {
 	for _, strips := range []bool{false, true} {
 		var b Batch
 		var w wire
-		sound, picture := NewAudioTrack(opus, strips), NewVideoTrack(withRTX)
+		sound, picture := NewAudioTrack(plainOpus, strips), NewVideoTrack(withRTX)
 		b.whole(&sound, frame(media.Audio, 200), frame(media.Audio, 240), frame(media.Audio, 220))
 		b.whole(&picture, frame(0, 300, 300))
 		b.Send(&w, &Account{padding: mostSaved})

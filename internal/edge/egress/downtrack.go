@@ -27,6 +27,7 @@ type DownTrack struct {
 	named    bool       // its keyframes carry their publication's name
 	seq      repair.Seq // of the next packet
 	rtx      repair.Seq
+	delay    playoutDelay
 	hint     hint
 	hinted   repair.Seq // the frames that begin here or later carry the hint
 	// The first packets of the keyframe that asks for no playout delay, zero unless that holds, and of the latest frame that was to state a change.
@@ -36,6 +37,12 @@ type DownTrack struct {
 	largest int32     // scratch, while a batch is lined up
 	offset  int       // how many of its packets have been taken
 	history history
+
+	audio        *audioHistory // nil on a video track, and until an audio track needs it
+	numberedFrom repair.Seq    // packets before this one carry no transport-wide number
+	redundancy   uint8         // extra copies of each audio frame
+	redType      uint8         // the payload type of RED, or zero
+	duplicates   bool          // copies are sent as duplicate packets, for want of RED
 
 	key             repair.Seq // the first packet of the latest keyframe
 	opened          repair.Seq // its transport number, zero until it has left, or repaired
@@ -62,14 +69,7 @@ type sentFrame struct {
 	*media.Frame
 	first     repair.Seq
 	timestamp uint32
-}
-
-// NewAudioTrack returns a track that does not repair. Its packets are padded only for a client that is
-// known to strip padding: libdatachannel hands it to the decoder, and Opus takes it for sound.
-func NewAudioTrack(offered offer.Line, stripsPadding bool) DownTrack {
-	l := newTrack(offered)
-	l.unpadded = !stripsPadding
-	return l
+	delay     playoutDelay // as of its first sending; kept only for keyframes
 }
 
 func newTrack(offered offer.Line) DownTrack {
@@ -115,35 +115,6 @@ func (l *DownTrack) Hint(value uint32) {
 // NamePublications has each keyframe, and so each audio frame, carry its publication's name as a CSRC. Call it before the first frame.
 func (l *DownTrack) NamePublications() { l.named = true }
 
-// Unbuffer has the repairs of the latest keyframe ask a browser to show frames as they come, and not by their timestamps.
-// One that does not need them keeps its buffer. An exact track, whose repairs must equal what they repair, asks nothing.
-func (l *DownTrack) Unbuffer() {
-	if !l.exact {
-		l.unbuffered = l.key
-	}
-}
-
-// UnbufferNow is Unbuffer for a browser that has yet to get that keyframe, and may get it late. The next frame asks too.
-func (l *DownTrack) UnbufferNow() {
-	if l.Unbuffer(); l.unbuffered != 0 {
-		l.restate()
-	}
-}
-
-// Rebuffer asks for the usual delay again, with the next frame.
-func (l *DownTrack) Rebuffer() {
-	if l.unbuffered != 0 {
-		l.unbuffered = 0
-		l.restate()
-	}
-}
-
-func (l *DownTrack) restate() {
-	if l.restated = l.seq; !l.Idle() {
-		l.restated = l.sending.first + repair.Seq(len(l.sending.Payloads))
-	}
-}
-
 // Idle reports whether the track is ready for another frame.
 func (l *DownTrack) Idle() bool { return l.sending.Frame == nil }
 
@@ -157,7 +128,7 @@ func (l *DownTrack) Begin(f *media.Frame, stamp media.Position) {
 	if !l.Takes(f.Codec) {
 		return
 	}
-	l.sending, l.offset = sentFrame{f, l.seq, stamp.Timestamp(f.Codec)}, 0
+	l.sending, l.offset = sentFrame{f, l.seq, stamp.Timestamp(f.Codec), l.delay}, 0
 	if l.video() {
 		l.history.add(l.sending)
 		if f.Key {

@@ -18,10 +18,6 @@ const (
 	rtxPrefix = 2
 )
 
-// playoutDelay asks browsers for a buffer of 200 to 500 ms: two 12-bit fields in
-// units of 10 ms. With less, repairs come too late to be shown.
-const playoutDelay = 20<<12 | 50
-
 // header is what the headers of one frame's packets share.
 type header struct {
 	bytes [32]byte
@@ -32,14 +28,6 @@ type header struct {
 
 // wordsBeforeNumber is how far before the transport number the extensions' length lies.
 const wordsBeforeNumber = 3
-
-// statesDelay reports whether a frame carries the playout delay, which a browser keeps until it gets another.
-func (l *DownTrack) statesDelay(f *sentFrame) bool {
-	if l.unbuffered != 0 {
-		return f.first == l.unbuffered || f.first == l.restated
-	}
-	return f.Key || f.first == l.restated
-}
 
 // set makes a zero header that of a frame on a track, sent as RTX or not.
 func (h *header) set(l *DownTrack, f *sentFrame, rtx bool) {
@@ -64,17 +52,13 @@ func (h *header) set(l *DownTrack, f *sentFrame, rtx bool) {
 	}
 	// Each extension fills one word, and begins with its id and its length less one.
 	end := size + 4
-	if l.Numbered() {
+	if l.Numbered() && f.first >= l.numberedFrom {
 		b[end], h.numberAt = l.numberID<<4|1, uint8(end+1)
 		end += 4
 	}
 	// Two CSRCs leave no room for the playout delay within 1,200 bytes. That happens only in a drain, and a browser keeps its last.
-	if l.delayID != 0 && l.statesDelay(f) && size < fixedHeader+8 {
-		element := uint32(l.delayID<<4|2) << 24
-		if l.unbuffered == 0 {
-			element |= playoutDelay
-		}
-		binary.BigEndian.PutUint32(b[end:], element)
+	if delay, stated := l.delayOf(f); stated && size < fixedHeader+8 {
+		binary.BigEndian.PutUint32(b[end:], uint32(l.delayID<<4|2)<<24|uint32(delay.least)<<12|uint32(delay.most))
 		end += 4
 	}
 	if words := (end-size)/4 - 1; words > 0 {

@@ -11,7 +11,7 @@ import (
 // historyFrames covers two seconds at 60 frames a second. A later repair is of no use to a live viewer.
 const historyFrames = 128
 
-// history is a track's latest frames. They are shared, so it costs 16 bytes a frame and nothing per packet.
+// history is a track's latest frames. They are shared, so it costs 18 bytes a frame and nothing per packet.
 type history struct {
 	*historyRing // nil on an audio track
 	count        uint
@@ -21,11 +21,15 @@ type history struct {
 type historyRing struct {
 	frames [historyFrames]*media.Frame
 	marks  [historyFrames]struct{ first, timestamp uint32 }
+	delays [historyFrames]playoutDelay // written only for keyframes
 }
 
 func (h *history) add(f sentFrame) {
 	at := h.count % historyFrames
 	h.frames[at], h.marks[at].first, h.marks[at].timestamp = f.Frame, uint32(f.first), f.timestamp
+	if f.Key {
+		h.delays[at] = f.delay
+	}
 	h.count++
 }
 
@@ -34,7 +38,7 @@ func (h *history) find(seq repair.Seq) sentFrame {
 	kept := int(min(h.count, historyFrames))
 	newest := func(back int) sentFrame {
 		at := (h.count - 1 - uint(back)) % historyFrames
-		return sentFrame{h.frames[at], seq + repair.Seq(int32(h.marks[at].first-uint32(seq))), h.marks[at].timestamp}
+		return sentFrame{h.frames[at], seq + repair.Seq(int32(h.marks[at].first-uint32(seq))), h.marks[at].timestamp, h.delays[at]}
 	}
 	if back := sort.Search(kept, func(back int) bool { return newest(back).first <= seq }); back < kept {
 		return newest(back)

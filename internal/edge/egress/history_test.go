@@ -13,7 +13,7 @@ func TestHistoryFindsFramesAcrossTheWrapOfItsNumbers(t *testing.T) {
 	h := history{historyRing: new(historyRing)}
 	var sent []sentFrame
 	for i := range 2 * historyFrames {
-		sent = append(sent, sentFrame{new(media.Frame), start + repair.Seq(i*packets), uint32(i)})
+		sent = append(sent, sentFrame{new(media.Frame), start + repair.Seq(i*packets), uint32(i), playoutDelay{}})
 		h.add(sent[i])
 	}
 	for i, want := range sent {

@@ -63,7 +63,7 @@ type mixViewer struct {
 
 func newMixViewer(casters int) *mixViewer {
 	v := &mixViewer{random: rand.New(rand.NewPCG(1, 2))}
-	v.sources = []*source{{track: NewAudioTrack(opus, true), every: 20 * time.Millisecond, frames: []*media.Frame{frame(media.Audio, 240)}}}
+	v.sources = []*source{{track: NewAudioTrack(plainOpus, true), every: 20 * time.Millisecond, frames: []*media.Frame{frame(media.Audio, 240)}}}
 	for i := range casters {
 		v.sources = append(v.sources, newSource(v.random, 300_000, 30, 15*(i+1)))
 	}

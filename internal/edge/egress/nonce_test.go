@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/pion/rtp"
 
@@ -49,7 +50,7 @@ func TestNoNonceSealsTwoDifferentPackets(t *testing.T) {
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		w := &nonces{T: t, used: map[gcm.Nonce][]byte{}, highest: map[uint32]repair.Seq{}}
-		tracks := []DownTrack{NewAudioTrack(opus, seed%2 == 0)}
+		tracks := []DownTrack{NewAudioTrack([]offer.Line{plainOpus, redOpus, nackOpus}[seed/10], seed%2 == 0)}
 		for _, line := range []offer.Line{withRTX, withoutRTX, unnumbered} {
 			tracks = append(tracks, NewVideoTrack(line))
 		}
@@ -65,6 +66,12 @@ func TestNoNonceSealsTwoDifferentPackets(t *testing.T) {
 		for range 4000 {
 			l := &tracks[random.IntN(len(tracks))]
 			switch step := random.IntN(100); {
+			case step < 50 && !l.video():
+				b.TakeAudio(l, randomFrame(random, true), media.Position(l.seq)*media.Second/50)
+			case step < 65 && !l.video():
+				b.RepairAudio(l, uint16(l.seq)-uint16(random.IntN(40)))
+			case step < 70 && !l.video():
+				l.SetRedundancy(random.IntN(MaxRedundancy + 1))
 			case step < 50:
 				if l.Idle() {
 					l.Begin(randomFrame(random, !l.video()), media.Position(random.Uint32()))
@@ -78,6 +85,7 @@ func TestNoNonceSealsTwoDifferentPackets(t *testing.T) {
 				l.Hint(random.Uint32())
 			case !l.video():
 			default:
+				l.AskForDelay(time.Duration(random.IntN(50))*delayUnit, 50*delayUnit)
 				b.Probe(l, random.IntN(5000))
 			}
 		}

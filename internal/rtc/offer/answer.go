@@ -112,8 +112,10 @@ func (w *writer) heading(s slot) {
 		fmt.Fprintf(w, "m=%s 9 %s", s.kind, s.protocol)
 		for _, format := range s.formats {
 			fmt.Fprintf(w, " %d", format.PayloadType)
-			if format.RTXPayloadType != 0 {
-				fmt.Fprintf(w, " %d", format.RTXPayloadType)
+			for _, companion := range [...]uint8{format.RTXPayloadType, format.REDPayloadType} {
+				if companion != 0 {
+					fmt.Fprintf(w, " %d", companion)
+				}
 			}
 		}
 		w.line("")
@@ -186,6 +188,9 @@ func (w *writer) format(f Format) {
 	}
 	if f.RTXPayloadType != 0 {
 		w.line("a=rtpmap:%d rtx/90000\r\na=fmtp:%[1]d apt=%d", f.RTXPayloadType, f.PayloadType)
+	}
+	if f.REDPayloadType != 0 {
+		w.line("a=rtpmap:%d red/48000/2\r\na=fmtp:%[1]d %d/%[2]d", f.REDPayloadType, f.PayloadType)
 	}
 }
 

@@ -14,6 +14,7 @@ type Format struct {
 	Codec          media.Codec
 	PayloadType    uint8
 	RTXPayloadType uint8 // zero if repairs are plain resends
+	REDPayloadType uint8 // of redundant Opus (RFC 2198); zero unless a viewer takes it
 	Feedback       Feedback
 
 	h264 h264Parameters
@@ -49,13 +50,14 @@ func parseFeedback(name string) Feedback {
 type offered struct {
 	Format
 	parameters string
+	red        uint8 // the payload type of RED that carries it, or zero
 }
 
 // payloadTable is what a section's attributes say about each payload type.
 type payloadTable [128]struct {
 	encoding, parameters string
 	feedback             Feedback
-	rtx                  uint8
+	rtx, red             uint8
 }
 
 // carried returns the formats of a section that Spillway carries, in the offerer's order of preference.
@@ -63,10 +65,16 @@ func carried(s sdp.Section) []offered {
 	var table payloadTable
 	everywhere := table.read(s.Payloads)
 	listed := payloadTypes(make([]uint8, 0, len(table)), s.Formats)
-	for _, rtx := range listed {
-		if strings.EqualFold(table[rtx].encoding, "rtx/90000") {
-			if repaired, ok := payloadType(parameter(table[rtx].parameters, "apt")); ok {
-				table[repaired].rtx = rtx
+	for _, pt := range listed {
+		switch entry := &table[pt]; {
+		case strings.EqualFold(entry.encoding, "rtx/90000"):
+			if repaired, ok := payloadType(parameter(entry.parameters, "apt")); ok {
+				table[repaired].rtx = pt
+			}
+		case s.Kind == audio && strings.EqualFold(entry.encoding, "red/48000/2"):
+			first, _, _ := strings.Cut(entry.parameters, "/")
+			if primary, ok := payloadType(first); ok && strings.HasPrefix(entry.parameters+"/", first+"/"+first+"/") {
+				table[primary].red = pt
 			}
 		}
 	}
@@ -85,7 +93,7 @@ func carried(s sdp.Section) []offered {
 			format.RTXPayloadType = 0
 		}
 		if ok {
-			formats = append(formats, offered{format, entry.parameters})
+			formats = append(formats, offered{format, entry.parameters, entry.red})
 		}
 	}
 	return formats

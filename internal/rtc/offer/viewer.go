@@ -106,6 +106,7 @@ func (v *Viewer) check(d *description) error {
 func playable(carried []offered) []Format {
 	var formats []Format
 	for _, c := range carried {
+		c.REDPayloadType = c.red
 		switch i := indexOf(formats, c.Codec); {
 		case c.Codec == media.H264 && c.h264.mode == singleUnits:
 		case i < 0:

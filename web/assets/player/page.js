@@ -12,6 +12,7 @@ const player = new Player(document.body, {
   edge: setting('edge'),
   timedData: flag('messages'),
   captions: flag('captions') ? (CHANNELS.find((name) => name === channel) ?? 'off') : undefined,
+  playoutDelay: setting('playout-delay') ? Number(setting('playout-delay')?.replace(/ms$/, '')) : undefined,
   language: setting('language'),
 });
 
@@ -19,7 +20,7 @@ document.title = `${broadcast} · Spillway`;
 if (window.top === window) player.element.focus();
 addEventListener('hashchange', () => {
   const pasted = readAddress(location.href).setting;
-  if (['streams', 'edge', 'language'].some((name) => pasted(name) !== setting(name))) location.reload();
+  if (['streams', 'edge', 'language', 'playout-delay'].some((name) => pasted(name) !== setting(name))) location.reload();
   else player.viewer.token = pasted('token');
 });
 Object.assign(window, { player }); // for the console

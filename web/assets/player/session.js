@@ -2,6 +2,7 @@ import { Backoff } from '../common/backoff.js';
 import { prepareCertificate } from '../common/certificate.js';
 import { Connection } from '../common/connection.js';
 import { sessionPath } from '../common/doors.js';
+import { CommentaryDelay } from './commentary-delay.js';
 import { Line } from './line.js';
 import { Progress } from './progress.js';
 import { tuneOffer, watchPath } from './request.js';
@@ -12,8 +13,6 @@ import { prepareSEI } from './sei.js';
 
 // A drain marks every line at once, but each mark is seen only when that line's next frame is.
 const COLLECT_MS = 250;
-// A browser does not keep a commentary in step with another stream's video. So it is buffered for the least time that video is.
-const COMMENTARY_DELAY_MS = 200;
 
 /** One WHEP session with an edge, carrying every stream. */
 export class Session {
@@ -23,6 +22,7 @@ export class Session {
   ticket;
   #doors;
   #choices;
+  #commentaries;
   /** The layers and the muted streams that the edge knows of, as text to compare. */
   #told;
   #patching = false;
@@ -44,9 +44,9 @@ export class Session {
     this.connection = new Connection(doors);
     this.lines = choices.map((choice) => new Line(this.connection.peer, choice.name, choice.after, choice.askedAt));
     for (const [index, line] of this.lines.entries()) {
-      if (choices[index].commentary) line.audio.jitterBufferTarget = COMMENTARY_DELAY_MS;
-      else if (choices[index].timedData) line.collectSEI();
+      if (choices[index].timedData && !choices[index].commentary) line.collectSEI();
     }
+    this.#commentaries = new CommentaryDelay(this.lines.filter((_, index) => choices[index].commentary).map((line) => line.audio));
   }
 
   /**
@@ -99,6 +99,7 @@ export class Session {
     if (this.connection.closed) return;
     if (this.connection.alive) this.connection.syncToken(now); // also in a hand-over, or this session would outlive its successor's revocation
     this.progress.sample(now, this.connection.stats);
+    this.#commentaries.follow(this.connection.stats, this.lines[0]?.video.track.id);
     for (const line of this.lines) line.poll();
     if (this.lines.some((line) => line.draining)) this.#drainSeenAt = Math.min(this.#drainSeenAt, now);
   }

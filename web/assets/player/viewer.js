@@ -255,7 +255,8 @@ export class Viewer extends EventTarget {
     const session = (this.#next = await Session.create(this.#doors, choices, Math.min(this.#wait.since, askedAt)));
     const wanted = () => !this.#pageHidden && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost);
     try {
-      await session.request(this.#options.broadcast, old?.placementOfNext(moving, this.#played) ?? { edge: this.#options.edge }, { wanted, refused: (refusal) => this.#refused(refusal) });
+      const { broadcast, edge, playoutDelay } = this.#options;
+      await session.request(broadcast, { ...(old?.placementOfNext(moving, this.#played) ?? { edge }), playoutDelay }, { wanted, refused: (refusal) => this.#refused(refusal) });
       this.#wait.answer(performance.now());
       const mayWake = cause === 'lost' && old?.connection.heard && !old.connection.ended;
       // Connecting takes at least as long as the offer did.

@@ -1,0 +1,97 @@
+package edge
+
+import (
+	"encoding/binary"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/cache"
+	"spillway.example/spillway/internal/edge/egress"
+	"spillway.example/spillway/internal/edge/overload"
+	"spillway.example/spillway/internal/media/repair"
+)
+
+// copiesFromLoss is the share of lost packets from which each audio frame gets one extra copy, and two.
+// A copy stays until the loss has fallen to half of that.
+var copiesFromLoss = [egress.MaxRedundancy]float64{0.005, 0.01}
+
+// sound is the audio of one stream that a viewer watches.
+type sound struct {
+	frames cache.AudioCursor
+	track  egress.DownTrack
+	served mono.Time      // when a packet last left
+	resent *repair.Resent // nil until the viewer first asks for a packet again
+}
+
+// gather takes the audio that is due. Muted audio is passed over, so that it is live when it is wanted again.
+func (s *sound) gather(now mono.Time, batch *egress.Batch, muted bool) {
+	for f, stamp := s.frames.Next(); f != nil; f, stamp = s.frames.Next() {
+		if !muted {
+			s.served = now
+			batch.TakeAudio(&s.track, f, stamp)
+		}
+	}
+}
+
+// rate returns what the audio takes of the edge's path, with so many extra copies of each frame.
+func (s *sound) rate(audio *cache.Track, copies int) overload.Rate {
+	if s.track.Duplicates() {
+		return onTheWire(audio, 0).Times(float64(1 + copies))
+	}
+	return wireRate(float64((1+copies)*audio.Rate()), float64(audio.PacketRate()))
+}
+
+// planRedundancy chooses how many extra copies of its audio the viewer is sent. The copies take at most half
+// of the room that the layers leave on its link, so they never cost it a layer, and they stop if the link is congested.
+func (v *viewer) planRedundancy(now mono.Time) {
+	loss, room := v.link.Loss(now), v.link.Spare()/2
+	pathHasRoom := !v.edge.control.decided().PathShort
+	if v.shard.inDebt() || v.demand.lowered() > 0 && !pathHasRoom {
+		room = 0 // it may be the edge's own path that loses the packets
+	}
+	for i := range v.streams {
+		s := &v.streams[i]
+		if s.sound == nil || s.muted || s.frames.Publication() == nil || !s.sound.track.TakesRedundancy() {
+			continue
+		}
+		audio, had := s.frames.Publication().Audio(), s.sound.track.Redundancy()
+		copies := min(copiesFor(loss, had), room/max(audio.Rate(), 1))
+		if copies > had && !(pathHasRoom && v.edge.ledger.bookExtra(s.sound.rate(audio, copies).Plus(s.sound.rate(audio, had).Times(-1)))) {
+			copies = had
+		}
+		s.sound.track.SetRedundancy(copies)
+		room -= copies * audio.Rate()
+	}
+}
+
+// copiesFor returns how many extra copies a share of lost packets calls for, on a track that has had so many.
+func copiesFor(loss float64, had int) (copies int) {
+	for copies < len(copiesFromLoss) && (loss >= copiesFromLoss[copies] || copies < had && loss >= copiesFromLoss[copies]/2) {
+		copies++
+	}
+	return copies
+}
+
+// sound returns the audio that has the SSRC at the start of b, or nil.
+func (v *viewer) sound(b []byte) *sound {
+	ssrc := binary.BigEndian.Uint32(b)
+	for i := range v.streams {
+		if s := v.streams[i].sound; s != nil && s.track.SSRC == ssrc {
+			return s
+		}
+	}
+	return nil
+}
+
+// repairAudio gathers the audio packets that a NACK names. Like fresh audio, they do not wait for the pacer.
+func (v *viewer) repairAudio(now mono.Time, s *sound, nacks []byte) {
+	if s.resent == nil {
+		s.resent = new(repair.Resent)
+	}
+	for seq := range v.requested(now, nacks) {
+		if v.repairs.budget >= repairCost && !s.resent.Within(now, seq, v.link.UnderWay()) && v.shard.batch.RepairAudio(&s.track, seq) {
+			s.resent.Note(now, seq)
+			v.spend(1)
+			v.shard.repairs.Add(1)
+		}
+	}
+}
