@@ -53,6 +53,7 @@ faults:
   - {at: 28s, do: degrade-viewers, group: squeezed, link: {delay: 20ms, rate: 5Mbit, queue: 200ms}, for: 15s}
 
 thresholds:
+  audio_lost: 0.2%
   clean: 99%
   first_frame_p99: 1.5s
   frozen_worst_group: 0.5%

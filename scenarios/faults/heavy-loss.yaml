@@ -19,6 +19,7 @@ faults:
   - {at: 12s, do: degrade-viewers, group: lossy-with-thumbnails, link: *lossy, for: 30s}
 
 thresholds:
+  audio_lost: 8%
   clean: none # the promises are what must hold
   bitrate: 40% # that of the viewers who lose nothing
   frozen: 50% # the others, for as long as the loss lasts and 5 s more
