@@ -8,7 +8,7 @@ import (
 
 const (
 	// The share of lost packets is taken over about lossWindowPackets, and over leastLossPackets on a link that has carried fewer.
-	lossWindowPackets, leastLossPackets = 2048, 256
+	lossWindowPackets, leastLossPackets = 2048, 1024
 	// lossMemory is how long after its last loss a link counts as clean again.
 	lossMemory = 20 * time.Second
 	// reportPackets is the weight of one receiver report, which states only a share.
