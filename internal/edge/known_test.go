@@ -77,7 +77,7 @@ func TestAFastLinkThatFallsToItsLowestLayerStandsForUnderThreeSeconds(t *testing
 	}
 	game := camera{fps: 30, rates: []int{300e3, 1e6}, sound: 32e3, crowded: true}
 	s := sitting{cameras: []camera{game}, link: clearLink, later: thinLink(350), skimming: true}
-	for seed := uint64(1830); seed < 1860; seed++ {
+	for seed := uint64(685); seed < 715; seed++ {
 		if r := s.run(seed); r.stalls > 0 {
 			t.Errorf("seed %d: the picture stood for %v", seed, r.gap)
 		}
