@@ -61,6 +61,7 @@ func TestANodeThatHasHeardNobodyLatelyDoubtsItsSecret(t *testing.T) {
 	t.Parallel()
 	ring, voters := newRing(t), []string{keptPort(t), keptPort(t)}
 	a, b := startWithVoters(t, "a", voters[0], ring, voters...), startWithVoters(t, "b", voters[1], ring, voters...)
+	awaitAlive(t, 2, a) // a voter may answer a call before it lists itself
 	testkit.Eventually(t, 20*time.Second, "it knows its secret", a.HasFleetsSecret)
 	a.crash()
 	b.crash()
