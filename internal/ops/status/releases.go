@@ -19,6 +19,9 @@ type Release struct {
 // releasesOf groups the nodes by their builds, in the order of their protocols and then of their names.
 func releasesOf(nodes []Node) (releases []Release) {
 	for _, node := range nodes {
+		if node.State == Stopped {
+			continue
+		}
 		i := slices.IndexFunc(releases, func(r Release) bool { return r.Version == node.Version && r.Protocol == node.Protocol })
 		if i < 0 {
 			i, releases = len(releases), append(releases, Release{Version: node.Version, Protocol: node.Protocol})

@@ -16,7 +16,7 @@ func TestTheTableShowsTheMixOfReleases(t *testing.T) {
 		"Release: v0.9.0 (protocols 5-5) on 2 of 4 nodes: origin-1, edge-2 Release: v0.10.0 (protocols 5-6) on 2 of 4 nodes: edge-1, archive-1 Protocol in use: 5 ": {
 			node("archive-1", "v0.10.0", 6, 5), node("edge-1", "v0.10.0", 6, 5), node("edge-2", "v0.9.0", 5, 0), node("origin-1", "v0.9.0", 5, 5),
 		},
-		"Release: v0.10.0 (protocols 5-6) on all nodes Protocol in use: 5, 6 ": {node("edge-1", "v0.10.0", 6, 6), node("edge-2", "v0.10.0", 6, 5)},
+		"Release: v0.10.0 (protocols 5-6) on all nodes Protocol in use: 5, 6 ": {node("edge-1", "v0.10.0", 6, 6), node("edge-2", "v0.10.0", 6, 5), {Version: "v0.9.0", State: Stopped}},
 	} {
 		var table strings.Builder
 		if err := Sum(time.Now(), "edge-1", nodes).WriteTable(&table); err != nil || !strings.Contains(strings.Join(strings.Fields(table.String()), " "), want) {
