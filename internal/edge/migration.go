@@ -25,24 +25,24 @@ const (
 
 // migration is a viewer's state for moving to a backup edge.
 type migration struct {
-	cover       backup.Cover
-	description *backup.Description // from the viewer's admission until its backups are introduced
-	renewed     *signal.Holder      // nil until its token is renewed
-	capacity    float64             // of its link, as an edge that handed it over had measured that
-	ownedAt     mono.Time           // when the edge last had the right to send
-	reachedAt   mono.Time           // when the viewer last owed no acknowledgement
-	unreached   bool                // that has been counted against the edge's reach
-	checkedAt   mono.Time           // the latest check of a viewer that is served in the interim
-	drainedAt   mono.Time           // when a drain first found no backup for it
-	plannedAt   mono.Time           // zero unless a migration is planned
+	cover     backup.Cover
+	viewing   *backup.Viewing // from the viewer's admission until its backups are introduced
+	renewed   *signal.Holder  // nil until its token is renewed
+	capacity  float64         // of its link, as an edge that handed it over had measured that
+	ownedAt   mono.Time       // when the edge last had the right to send
+	reachedAt mono.Time       // when the viewer last owed no acknowledgement
+	unreached bool            // that has been counted against the edge's reach
+	checkedAt mono.Time       // the latest check of a viewer that is served in the interim
+	drainedAt mono.Time       // when a drain first found no backup for it
+	plannedAt mono.Time       // zero unless a migration is planned
 }
 
 // prepareMigration notes what the viewer's backups will need to know, if the edge has any.
 func (v *viewer) prepareMigration(request signal.WatchRequest, offered *offer.Viewer) {
 	if v.edge.backups != nil {
-		d := &backup.Description{Request: request, Offer: *offered}
+		d := &backup.Viewing{Request: request, Offer: *offered}
 		d.Request.Offer, d.Request.Replaces, d.Offer.Remote.Turns = "", "", nil
-		v.migration.description = d
+		v.migration.viewing = d
 		v.migration.cover.Init(v.edge.backups)
 	}
 }
@@ -56,10 +56,11 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 	if v == nil {
 		return
 	}
-	d := *v.migration.description
-	d.Session, d.Local, v.migration.description = grant.Session, v.session.Local().Credentials, nil
-	names, candidates := v.migration.cover.Introduce(d)
-	grant.Backups, grant.Answer = names, d.Offer.WithBackups(grant.Answer, candidates)
+	viewing := v.migration.viewing
+	d := backup.Description{Session: grant.Session, Local: v.session.Local().Credentials, Remote: viewing.Offer.Remote}
+	v.migration.viewing, viewing.Offer.Remote = nil, transport.Remote{}
+	names, candidates := v.migration.cover.Introduce(d, viewing)
+	grant.Backups, grant.Answer = names, viewing.Offer.WithBackups(grant.Answer, candidates)
 }
 
 // Renew tells a session's backups of its new token. A session that is ending, because that token does not cover it, loses them.

@@ -33,21 +33,22 @@ func (e *Edge) Candidates() []transport.Candidate { return e.endpoint.Candidates
 // standby is the idle end of another edge's session. It holds no seat.
 type standby struct {
 	*transport.Session
-	edge        *Edge
-	description *backup.Description
+	edge    *Edge
+	viewing *backup.Viewing // nil until it is taken over
 }
 
 // StandBy implements backup.Edge.
 func (e *Edge) StandBy(d *backup.Description, watcher transport.StandbyWatcher) (backup.Standby, error) {
-	session, err := e.endpoint.StandBy(d.Session, d.Local, d.Offer.Remote, watcher)
-	return standby{session, e, d}, err
+	session, err := e.endpoint.StandBy(d.Session, d.Local, d.Remote, watcher)
+	return standby{Session: session, edge: e}, err
 }
 
 // TakeOver seats the viewer like any that is failing over.
 func (s standby) TakeOver(m backup.Migration) error {
+	s.viewing = m.Viewing
 	err := s.seat(m)
 	if err == nil {
-		request := s.description.Request
+		request := s.viewing.Request
 		if m.Renewed != nil {
 			request.Holder = *m.Renewed
 		}
@@ -56,7 +57,7 @@ func (s standby) TakeOver(m backup.Migration) error {
 	}
 	// Bookings are settled several times a second. A client that asks again by itself waits for that only until it would.
 	patience := stockRoomWait
-	if s.description.Offer.Overlaps {
+	if s.viewing.Offer.Overlaps {
 		patience = ownRoomWait
 	} else if errors.Is(err, errAwaitsTurn) { // its turn comes no later than its goodbye would
 		return backup.ErrNoRoomYet
@@ -73,7 +74,7 @@ func (s standby) seat(m backup.Migration) error {
 	if err := e.roomFor(true, nil); err != nil {
 		return err
 	}
-	if err := e.ledger.admitMigration(mono.Now(), s.description.Offer.Overlaps, e.joins.MoverGap()); err != nil {
+	if err := e.ledger.admitMigration(mono.Now(), s.viewing.Offer.Overlaps, e.joins.MoverGap()); err != nil {
 		return err
 	}
 	v := s.viewer(m)
@@ -86,7 +87,7 @@ func (s standby) seat(m backup.Migration) error {
 // turnAway ends a session for which there is no room, without setting off a rush of offers. Our own clients notice the silence
 // in their turn. Another's session is taken over only to say goodbye, at the pace at which the edge can take offers.
 func (s standby) turnAway(m backup.Migration) {
-	if s.description.Offer.Overlaps {
+	if s.viewing.Offer.Overlaps {
 		s.Close()
 		return
 	}
@@ -108,7 +109,7 @@ func (s standby) resume(m backup.Migration, handler transport.Handler) error {
 // viewer returns one that goes on above every index, and after every frame, that the last owner can have sent.
 func (s standby) viewer(m backup.Migration) *viewer {
 	e := s.edge
-	v := newViewer(e, s.description.Request, &s.description.Offer)
+	v := newViewer(e, s.viewing.Request, &s.viewing.Offer)
 	v.session, v.choice, v.entry.serial = s.Session, m.Choice, e.serials.next()
 	v.client.eager = true // its handshake is long over
 	v.migration.cover.Inherit(m)
@@ -131,7 +132,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	v.seating.played.Store(true)
 	v.demand.migrating.Store(true)
 	// Evening out ends the sessions of viewers that have moved before. A migration does not show that a client would come back.
-	v.demand.stays = !v.client.overlaps && !s.description.Request.Moved
+	v.demand.stays = !v.client.overlaps && !s.viewing.Request.Moved
 	v.demand.open(mono.Now(), true, e.control.decided().Lowered > 0)
 	v.follow()
 	v.demand.state(v.streams, 0)

@@ -9,7 +9,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
+
+	"github.com/hashicorp/go-msgpack/v2/codec"
 )
 
 const (
@@ -106,12 +109,17 @@ type pipe struct {
 	conn     *tls.Conn
 	reader   *bufio.Reader
 	verified *keyed // the secrets under which the peer was last accepted
+
+	// These are kept between messages, because new ones must look up how to code each type.
+	encoder     *codec.Encoder
+	decoder     *codec.Decoder
+	body, frame []byte
 }
 
 // newPipe returns a pipe that closes when the context ends.
 func newPipe(ctx context.Context, e *Endpoint, conn *tls.Conn) *pipe {
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-	return &pipe{endpoint: e, conn: conn, reader: bufio.NewReader(conn)}
+	return &pipe{endpoint: e, conn: conn, reader: bufio.NewReader(conn), encoder: codec.NewEncoderBytes(new([]byte), format), decoder: codec.NewDecoderBytes(nil, format)}
 }
 
 // verify checks the peer again whenever the secrets have changed, since a connection can outlive the secret that opened it.
@@ -126,12 +134,13 @@ func (p *pipe) verify() error {
 }
 
 func (p *pipe) send(message any) error {
-	body, err := encode(message)
-	if err := errors.Join(err, p.verify()); err != nil {
+	p.encoder.ResetBytes(&p.body)
+	if err := errors.Join(p.encoder.Encode(message), p.verify()); err != nil {
 		return err
 	}
-	p.endpoint.config.Exchanged(len(body))
-	_, err = p.conn.Write(append(binary.BigEndian.AppendUint32(make([]byte, 0, lengthSize+len(body)), uint32(len(body))), body...))
+	p.endpoint.config.Exchanged(len(p.body))
+	p.frame = append(binary.BigEndian.AppendUint32(p.frame[:0], uint32(len(p.body))), p.body...)
+	_, err := p.conn.Write(p.frame)
 	return err
 }
 
@@ -140,7 +149,15 @@ func (p *pipe) receive(message any) error {
 	if _, err := io.ReadFull(p.reader, length[:]); err != nil {
 		return err
 	}
-	size := int64(binary.BigEndian.Uint32(length[:]))
-	p.endpoint.config.Exchanged(int(min(size, maxMessage)))
-	return errors.Join(decode(p.reader, size, message), p.verify())
+	size := binary.BigEndian.Uint32(length[:])
+	if size > maxMessage {
+		return fmt.Errorf("a message has over %d bytes", maxMessage)
+	}
+	p.endpoint.config.Exchanged(int(size))
+	p.frame = slices.Grow(p.frame[:0], int(size))[:size]
+	if _, err := io.ReadFull(p.reader, p.frame); err != nil {
+		return err
+	}
+	p.decoder.ResetBytes(p.frame) // it copies what it keeps
+	return errors.Join(p.decoder.Decode(message), p.verify())
 }

@@ -29,8 +29,9 @@ const (
 
 // line is the connection to a peer. It has one call under way at a time.
 type line struct {
-	send   func(Request) (Reply, error) // nil unless it is connected
-	hangUp context.CancelFunc           // nil unless it is connected or connecting
+	calls     chan *call // to the connection's goroutine; nil unless it is connected or connecting
+	hangUp    context.CancelFunc
+	connected bool
 
 	calling    bool
 	awaited    bool // a claim waits for the answer
@@ -44,8 +45,9 @@ type line struct {
 func (l *line) close() {
 	if l.hangUp != nil {
 		l.hangUp()
+		close(l.calls)
 	}
-	l.send, l.hangUp = nil, nil
+	l.calls, l.hangUp, l.connected = nil, nil, false
 }
 
 // outbox is what waits for the next call to a peer, besides the renewal of a pact.
@@ -99,7 +101,7 @@ func (p *peer) tendCalls(now mono.Time) mono.Time {
 		p.call(now)
 	}
 	limit := clock.after(p.calledRun, callTimeout)
-	if p.send == nil {
+	if !p.connected {
 		limit = clock.after(p.calledRun, dialTimeout)
 	}
 	if now >= limit {
@@ -123,7 +125,7 @@ func (p *peer) callAt() mono.Time {
 	case p.pact != nil || urgent || p.calledAt < p.newsUntil:
 		return nextBeat(p.calledAt, lease.RenewInterval)
 	}
-	return nextBeat(p.calledAt, pingInterval)
+	return nextBeat(p.calledAt.Add(pingInterval-lease.RenewInterval), lease.RenewInterval)
 }
 
 // call is one exchange with a peer.
@@ -154,38 +156,48 @@ func (p *peer) call(now mono.Time) {
 		c.request.Renewal = c.pact.renewal(p.side.Renewal())
 	}
 	p.calling, p.calledAt, p.calledRun = true, now, s.clock.now()
-	send, connection := p.send, s.ctx
-	if send == nil {
+	if p.calls == nil {
+		var connection context.Context
 		connection, p.hangUp = context.WithCancel(s.ctx)
+		p.calls = make(chan *call, 1)
+		go p.carry(connection, p.calls)
 	}
-	go func() {
+	p.calls <- c
+}
+
+// carry makes the calls of one connection.
+func (p *peer) carry(connection context.Context, calls <-chan *call) {
+	send, err := p.service.config.Dial(connection, p.name)
+	for c := range calls {
 		var reply Reply
-		var err error
-		if send == nil {
-			send, err = s.config.Dial(connection, p.name)
-		}
 		sentAt := mono.Now()
 		if err == nil {
 			reply, err = send(c.request)
 		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		now, before := s.clock.look(), p.view.Load()
-		if p.calling = false; err != nil || p.hangUp == nil {
-			p.close()
-			p.health, reply = down, Reply{}
-		} else {
-			p.send, p.roundTrip = send, min(p.roundTrip, now.Sub(sentAt))
-			p.answered(c, &reply)
-		}
-		for i, b := range c.begun {
-			p.introduced(b, reply.Holds[min(i, len(reply.Holds)):])
-		}
-		// A renewal that changes nothing needs no step of its own, which saves a wake-up.
-		if p.publish(now); p.health != up || p.view.Load() != before || p.awaited || p.callAt() < s.clock.due {
-			s.kick()
-		}
-	}()
+		p.finish(c, sentAt, &reply, err)
+	}
+}
+
+// finish takes the outcome of a call.
+func (p *peer) finish(c *call, sentAt mono.Time, reply *Reply, err error) {
+	s := p.service
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, before := s.clock.look(), p.view.Load()
+	if p.calling = false; err != nil || p.calls == nil {
+		p.close()
+		p.health, reply.Holds = down, nil
+	} else {
+		p.connected, p.roundTrip = true, min(p.roundTrip, now.Sub(sentAt))
+		p.answered(c, reply)
+	}
+	for i, b := range c.begun {
+		p.introduced(b, reply.Holds[min(i, len(reply.Holds)):])
+	}
+	// A renewal that changes nothing needs no step of its own, which saves a wake-up.
+	if p.publish(now); p.health != up || p.view.Load() != before || p.awaited || p.callAt() < s.clock.due {
+		s.kick()
+	}
 }
 
 func (p *peer) answered(c *call, reply *Reply) {

@@ -45,7 +45,8 @@ func (c *runningClock) after(since runTime, d time.Duration) mono.Time {
 	return mono.Time(since).Add(c.stalled + d)
 }
 
-// nextBeat returns the first multiple of an interval after a time. Calls to all peers then share one wake-up.
+// nextBeat returns the first multiple of an interval after a time, by the time of day. An edge's calls, and those that it gets
+// from machines with well-set clocks, then share one wake-up. Nothing else depends on the time of day.
 func nextBeat(after mono.Time, interval time.Duration) mono.Time {
-	return (after/mono.Time(interval) + 1) * mono.Time(interval)
+	return after.Add(interval - time.Duration(uint64(after.UnixNano())%uint64(interval)))
 }

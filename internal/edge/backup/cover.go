@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// upkeepInterval is how often a session looks after its leases. Its other ticks only compare them.
-	upkeepInterval = 100 * time.Millisecond
+	// upkeepInterval is how often a session looks after its leases while it awaits a grant, and restInterval otherwise. Its other ticks only compare them.
+	upkeepInterval, restInterval = 100 * time.Millisecond, time.Second
 	// refreshInterval bounds the age of the state that a backup has of a thin stream.
 	refreshInterval = 30 * time.Second
 	// lineupDelay is how long a change of a session's other backups may wait to be told to its first.
-	lineupDelay = 2 * time.Second
+	lineupDelay = 10 * time.Second
 	// wakingTime is how long a process that has stood still takes to catch up with its feed and its viewers.
 	wakingTime = time.Second
 )
@@ -51,16 +51,18 @@ type Cover struct {
 	closed  atomic.Bool
 	interim bool // as of the last look at the lineup
 
-	until    *atomic.Int64 // the bond's pact's, which every tick reads; nil without a bond
-	budget   lease.Budget
-	upkeepAt mono.Time
-	awaited  uint64 // nothing may be sent until so many of the bond's leases are granted
+	until      *atomic.Int64 // the bond's pact's, which every tick reads; nil without a bond
+	budget     lease.Budget
+	upkeepAt   mono.Time
+	upkeepFrom uint64 // the count of sealed packets at which the next lease is due
+	awaited    uint64 // nothing may be sent until so many of the bond's leases are granted
 
 	bond    *bond
-	asks    uint64    // how many leases it has asked for under that bond
-	told    *lineup   // the latest that went with one of those
-	keyed   *bond     // the latest whose backup is known to have the session's secrets
-	covered bool      // the bond's backup could take over
+	asks    uint64  // how many leases it has asked for under that bond
+	told    *lineup // the latest that went with one of those
+	keyed   *bond   // the latest whose backup is known to have the session's secrets
+	covered bool    // the bond's backup could take over
+	askedAt mono.Time
 	staleAt mono.Time // when the backup is to be sent the session's state again
 }
 
@@ -78,7 +80,8 @@ func (c *Cover) Step(now mono.Time, conn Conn, session Session) Right {
 	if c.service == nil {
 		return Send
 	}
-	if now >= c.upkeepAt {
+	sealed := conn.Counts().Packets
+	if now >= c.upkeepAt || sealed >= c.upkeepFrom {
 		c.upkeep(now, conn, session)
 	}
 	if c.until == nil {
@@ -89,7 +92,7 @@ func (c *Cover) Step(now mono.Time, conn Conn, session Session) Right {
 		return Quit
 	case until == mono.Never:
 		c.upkeep(now, conn, session)
-	case now >= until || conn.Counts().Packets >= c.budget.Limit() || c.awaited != 0:
+	case now >= until || sealed >= c.budget.Limit() || c.awaited != 0:
 		c.upkeepAt = 0
 		return Wait
 	}
@@ -98,15 +101,16 @@ func (c *Cover) Step(now mono.Time, conn Conn, session Session) Right {
 
 func (c *Cover) upkeep(now mono.Time, conn Conn, session Session) {
 	c.upkeepAt = now.Add(upkeepInterval)
+	settled := false // every lease that it has asked for is granted
 	if b := c.bond; b != nil {
+		grants := b.grants.Load()
 		granted := b.granted.Load() // before spent, which the Service writes first
 		if b.spent.Load() || mono.Time(c.until.Load()) == mono.Never {
 			c.budget.Free(b.pact.id)
 			c.unbind()
 		} else if granted != 0 {
 			c.budget.Grant(b.pact.id, granted)
-			c.keyed = b
-			if b.grants.Load() >= c.awaited {
+			if c.keyed, settled = b, grants == c.asks; grants >= c.awaited {
 				c.awaited = 0
 			}
 		}
@@ -125,11 +129,14 @@ func (c *Cover) upkeep(now mono.Time, conn Conn, session Session) {
 		if latest != c.told {
 			c.staleAt = min(c.staleAt, now.Add(lineupDelay))
 		}
-		if now >= c.staleAt || c.budget.Due(sealed) {
-			c.staleAt = now.Add(refreshInterval)
+		if now >= c.staleAt || sealed >= c.budget.DueAt(now.Sub(c.askedAt)) {
+			c.askedAt, c.staleAt = now, now.Add(refreshInterval)
 			c.ask(conn, session, latest)
+		} else if current && settled {
+			c.upkeepAt = min(now.Add(restInterval), c.staleAt)
 		}
 	}
+	c.upkeepFrom = c.budget.DueAt(now.Sub(c.askedAt))
 	conn.SetLease(transport.Lease{Packets: c.budget.Limit(), Until: c.until})
 }
 
@@ -176,18 +183,21 @@ func (c *Cover) setCovered(covered bool) {
 // ask sends the backup the session's state, with the next renewal.
 func (c *Cover) ask(conn Conn, session Session, latest *lineup) {
 	b := c.bond
-	l := &Lease{Hold: b.hold, Limit: c.budget.Ask(conn.Counts().Packets), Path: conn.Path(), State: session.State(!c.hasSecrets(b.pact.id.Backup, b.hold))}
+	l := c.lease(conn, session, b.pact.id.Backup, b.hold)
 	if latest != c.told {
 		l.Lineup, c.told = &latest.Lineup, latest
 	}
 	c.asks++
-	if b.pact.mail.Put(ask{b, l}); c.awaited != 0 {
+	if b.pact.mail.Put(ask{b, l, c.awaited != 0 || c.asks == 1 && c.keyed != nil}); c.awaited != 0 {
 		c.service.kick()
 	}
 }
 
-func (c *Cover) hasSecrets(backup lease.Process, hold HoldID) bool {
-	return c.keyed != nil && c.keyed.pact.id.Backup == backup && c.keyed.hold == hold
+// lease returns the session's next Lease for one of a backup's holds.
+func (c *Cover) lease(conn Conn, session Session, backup lease.Process, hold HoldID) *Lease {
+	hasSecrets := c.keyed != nil && c.keyed.pact.id.Backup == backup && c.keyed.hold == hold
+	state := session.State(!hasSecrets)
+	return &Lease{Hold: hold, Limit: c.budget.Ask(conn.Counts().Packets), Path: conn.Path(), Secrets: state.Secrets, State: Packed[State]{value: &state}}
 }
 
 // Changed has the backup sent the session's state soon.
@@ -235,7 +245,7 @@ func (c *Cover) ExpectsBackup() bool {
 	if owned := c.session.Load(); owned != nil {
 		l := owned.lineup.Load()
 		for i := range l.others() {
-			if place := l.Places[i]; place.Paths != nil || place.Recalled && place.Process != 0 {
+			if l.Places[i].Paths != nil {
 				return true
 			}
 		}
@@ -265,8 +275,8 @@ func (c *Cover) HandOver(conn Conn, session Session) bool {
 	}
 	s, place := c.service, l.Places[heir]
 	hold := HoldID{c.session.Load().description.Session, place.Hold}
-	t := transfer{stoppedAt: mono.Now()}
-	t.Lease = Lease{Hold: hold, Limit: c.budget.Ask(conn.Counts().Packets), Lineup: &l.Lineup, Path: conn.Path(), State: session.State(!c.hasSecrets(place.Process, hold))}
+	t := transfer{Transfer{Lease: *c.lease(conn, session, place.Process, hold)}, mono.Now()}
+	t.Lease.Lineup = &l.Lineup
 	l.peers[taker].room.Add(-1)
 	s.handedOver.Add(1)
 	s.tasks.Put(func() { l.peers[heir].transfer(place.Process, t) })
@@ -278,6 +288,7 @@ func (c *Cover) HandOver(conn Conn, session Session) bool {
 func (c *Cover) Dismiss() {
 	if owned := c.session.Swap(nil); owned != nil {
 		c.service.tasks.Put(func() { c.service.dismiss(owned) })
+		c.upkeepAt = 0
 		c.setCovered(false)
 	}
 }

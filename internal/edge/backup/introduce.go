@@ -25,11 +25,16 @@ func (p *peer) introduce(b *introduction) {
 
 // Introduce chooses a new session's backups, and returns their names and candidates for the answer.
 // It waits for a round trip to them. Any goroutine but a shard may call it.
-func (c *Cover) Introduce(description Description) (names []string, candidates [][]transport.Candidate) {
+func (c *Cover) Introduce(description Description, viewing *Viewing) (names []string, candidates [][]transport.Candidate) {
+	var err error
+	if description.Viewing, err = pack(viewing); err != nil {
+		c.service.config.Log.Error("a session cannot be described to its backups", "error", err)
+		return nil, nil
+	}
 	s := c.service
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return c.introduce(&description, s.chooseBackups(s.clock.look()), 0)
+	return c.introduce(&description, s.chooseBackups(s.clock.look()), Lineup{Stock: !viewing.Offer.Overlaps})
 }
 
 // Reintroduce tells a session's other edges of the credentials of an ICE restart, and returns their candidates for the reply.
@@ -51,21 +56,22 @@ func (c *Cover) Reintroduce(local, remote transport.Credentials) (candidates [][
 		}
 	}
 	if description.Local != local {
-		description.Local, description.Offer.Remote.Credentials = local, remote
+		description.Local, description.Remote.Credentials = local, remote
 		s.dismiss(earlier)
-		_, candidates = c.introduce(&description, listed, l.Failures)
+		_, candidates = c.introduce(&description, listed, Lineup{Stock: l.Stock, Failures: l.Failures})
 	}
 	return candidates
 }
 
 // introduce gives the session a new lineup. It releases the lock while it waits for the backups to stand by, because a backup
 // ignores the checks of a session that it does not know, and some clients send only one. One that is slow to reply is listed all the same.
-func (c *Cover) introduce(d *Description, chosen []*peer, failures int) (names []string, candidates [][]transport.Candidate) {
-	s, places := c.service, []Place{{Node: c.service.config.Self.Name}}
+func (c *Cover) introduce(d *Description, chosen []*peer, l Lineup) (names []string, candidates [][]transport.Candidate) {
+	s := c.service
+	l.Places = []Place{{Node: s.config.Self.Name}}
 	for _, p := range chosen {
-		places = append(places, Place{Node: p.name})
+		l.Places = append(l.Places, Place{Node: p.name})
 	}
-	owned := s.newSession(d, Lineup{Places: places, Failures: failures})
+	owned := s.newSession(d, l)
 	if c.session.Store(owned); c.closed.Load() || len(chosen) == 0 {
 		c.session.Store(nil)
 		return nil, nil
@@ -111,9 +117,8 @@ func (p *peer) introduced(b *introduction, holds []uint64) {
 	case b.session.dismissed:
 		p.ended = append(p.ended, HoldID{b.Description.Session, holds[0]})
 	default:
-		// The paths come back once the viewer has answered on them. If it does not, the place is given up.
 		b.session.changePlace(b.place, func(place *Place) {
-			place.Process, place.Hold, place.Paths, place.Recalled = p.process, holds[0], nil, b.Paths != nil
+			place.Process, place.Hold, place.Recalled = p.process, holds[0], b.Paths != nil
 		})
 	}
 	if b.done != nil {

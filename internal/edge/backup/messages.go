@@ -80,6 +80,12 @@ type Introduction struct {
 type Description struct {
 	Session string
 	Local   transport.Credentials
+	Remote  transport.Remote
+	Viewing Packed[Viewing]
+}
+
+// Viewing is what a session's viewer has asked for, and can play.
+type Viewing struct {
 	Request signal.WatchRequest // without the offer's text
 	Offer   offer.Viewer
 }
@@ -92,11 +98,12 @@ type HoldID struct {
 
 // Lease asks for a session's next packet lease.
 type Lease struct {
-	Hold   HoldID
-	Limit  uint64
-	Lineup *Lineup  `codec:",omitempty"` // nil if it is the same as in the last Lease
-	Path   udp.Ends // from the owner to the viewer; zero if the owner has never served the session
-	State  State
+	Hold    HoldID
+	Limit   uint64
+	Lineup  *Lineup            `codec:",omitempty"` // nil if it is the same as in the last Lease
+	Path    udp.Ends           // from the owner to the viewer; zero if the owner has never served the session
+	Secrets *transport.Secrets `codec:",omitempty"` // nil once the backup has them
+	State   Packed[State]
 }
 
 // Transfer gives a backup a session at once. Its sender will never send on the session again.
@@ -113,8 +120,9 @@ type Lineup struct {
 	Owner  int // the index of the edge that sends
 	// Selected is the highest place from which an earlier owner has sent. Most clients never select a lower one again.
 	// They play what a lower one sends, but send their checks and feedback to this one, and give up after about 25 s without an answer.
-	Selected int `codec:",omitempty"`
-	Failures int `codec:",omitempty"` // how often the session has been taken over from a failed edge
+	Selected int  `codec:",omitempty"`
+	Failures int  `codec:",omitempty"` // how often the session has been taken over from a failed edge
+	Stock    bool `codec:",omitempty"` // its client may not ask again, so even a lower place is better than none
 }
 
 // Place is one of a session's edges.
@@ -123,13 +131,13 @@ type Place struct {
 	Process  lease.Process `codec:",omitempty"` // that stands by there; zero if none does
 	Hold     uint64        `codec:",omitempty"`
 	Paths    []udp.Ends    `codec:",omitempty"` // from there to the viewer, as far as they are known
-	Recalled bool          `codec:",omitempty"` // the process was told of the session later, and is of no use until it has Paths
+	Recalled bool          `codec:",omitempty"` // the process was told of the session later, and is of no use until it has heard the viewer
 	Unlisted bool          `codec:",omitempty"` // the edge did not stand by in time for the answer
 }
 
 // State is where a session stood when its owner asked for a lease.
 type State struct {
-	Secrets  *transport.Secrets `codec:",omitempty"` // nil once the backup has them
+	Secrets  *transport.Secrets `codec:"-"` // they travel in the Lease
 	Reports  uint32             // RTCP packets so far
 	Numbered repair.Seq         // the latest transport-wide number
 	Choice   uint32             // the serial number of the viewer's latest choice of layers

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -54,8 +55,9 @@ type bond struct {
 
 // ask is a Lease on its way to the backup. One without a lease says that the session has left this edge.
 type ask struct {
-	bond  *bond
-	lease *Lease
+	bond   *bond
+	lease  *Lease
+	urgent bool // the session waits for the grant, or has lost the cover that it had
 }
 
 // tendPact opens, claims or closes the pact with a peer. It returns when it next has something to do.
@@ -139,7 +141,9 @@ func strength(arbiters []Arbiter) (n int) {
 }
 
 // urgent reports whether the next call should not wait for the usual renewal.
-func (t *pact) urgent() bool { return !t.renewed || t.ending || len(t.asks) > 0 }
+func (t *pact) urgent() bool {
+	return !t.renewed || t.ending || len(t.asks) >= maxBatch || slices.ContainsFunc(t.asks, func(a ask) bool { return a.urgent })
+}
 
 // renewal returns the pact's part of the next request.
 func (t *pact) renewal(r lease.Renewal) *Renewal {

@@ -82,6 +82,7 @@ func (s *Service) run() {
 	for {
 		select {
 		case <-s.ctx.Done():
+			s.hangUp()
 			return
 		case <-s.wake:
 		case <-timer.C:
@@ -92,6 +93,14 @@ func (s *Service) run() {
 		s.clock.due = due
 		s.mu.Unlock()
 		timer.Reset(due.Sub(mono.Now()))
+	}
+}
+
+func (s *Service) hangUp() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.peers {
+		p.close()
 	}
 }
 

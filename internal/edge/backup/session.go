@@ -22,12 +22,11 @@ type session struct {
 type lineup struct {
 	Lineup
 	peers []*peer // in the order of the places; nil at the owner's
-	stock bool    // the client may not ask again, so even a lower place is better than none
 }
 
 // newSession returns the record of a session whose owner is this edge.
 func (s *Service) newSession(d *Description, of Lineup) *session {
-	l := &lineup{of, make([]*peer, len(of.Places)), !d.Offer.Overlaps}
+	l := &lineup{of, make([]*peer, len(of.Places))}
 	for i, place := range of.Places {
 		if i != of.Owner {
 			l.peers[i] = s.peer(place.Node)
@@ -48,7 +47,7 @@ func (l *lineup) others() iter.Seq[int] {
 				return
 			}
 		}
-		for i := lowest - 1; i >= 0 && l.stock; i-- {
+		for i := lowest - 1; i >= 0 && l.Stock; i-- {
 			if i != l.Owner && !yield(i) {
 				return
 			}
@@ -61,7 +60,7 @@ func (l *lineup) backups() iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for i := range l.others() {
 			place, view := &l.Places[i], l.peers[i].view.Load()
-			if view.usable && view.process == place.Process && (!place.Recalled || place.Paths != nil) && !yield(i) {
+			if view.usable && view.process == place.Process && !place.Recalled && !yield(i) {
 				return
 			}
 		}
@@ -157,7 +156,12 @@ func (p *peer) placeOf(hold HoldID) (owned *session, place int) {
 // holdSpent takes a peer's word that it will never take a session over under a hold.
 func (p *peer) holdSpent(hold HoldID) {
 	if owned, i := p.placeOf(hold); owned != nil {
-		owned.changePlace(i, func(place *Place) { place.Process, place.Recalled = 0, false })
+		owned.changePlace(i, func(place *Place) {
+			if place.Recalled { // the viewer has not answered there
+				place.Paths = nil
+			}
+			place.Process, place.Recalled = 0, false
+		})
 	}
 	if p.pact != nil && p.pact.id.Backup == p.process && p.pact.bonds[hold] != nil {
 		p.pact.bonds[hold].spent.Store(true)
@@ -168,6 +172,6 @@ func (p *peer) holdSpent(hold HoldID) {
 // holdReached notes where a peer has heard a session's viewer.
 func (p *peer) holdReached(r Reached) {
 	if owned, i := p.placeOf(r.Hold); owned != nil {
-		owned.changePlace(i, func(place *Place) { place.Paths = r.Paths })
+		owned.changePlace(i, func(place *Place) { place.Paths, place.Recalled = r.Paths, false })
 	}
 }

@@ -22,6 +22,7 @@ const roomRetry = 50 * time.Millisecond
 // Migration is a session that this edge now owns.
 type Migration struct {
 	State
+	Viewing    *Viewing
 	Sealed     uint64    // the count of packets to go on from
 	StoppedAt  mono.Time // from when the last owner sends nothing
 	HandedOver bool      // the State is where the last owner stopped, and not some seconds before
@@ -36,7 +37,7 @@ func (s *Service) inherit(won lease.Inheritance) {
 	if won == (lease.Inheritance{}) {
 		return
 	}
-	var migrations []Migration
+	var migrations []*Migration
 	for _, w := range s.wards {
 		if w.hold.Inherit(won.Pact) {
 			migrations = append(migrations, s.migration(w, won.StoppedAt, false))
@@ -50,7 +51,7 @@ func (s *Service) inherit(won lease.Inheritance) {
 
 // accept takes over the sessions that another edge gives to this one, and returns their number.
 func (s *Service) accept(now mono.Time, transfers []Transfer) int {
-	var migrations []Migration
+	var migrations []*Migration
 	for _, t := range transfers {
 		if w := s.ward(t.Lease.Hold); w != nil && w.hold.Accept() {
 			w.note(&t.Lease)
@@ -64,11 +65,11 @@ func (s *Service) accept(now mono.Time, transfers []Transfer) int {
 }
 
 // migration turns a ward into a session of this edge.
-func (s *Service) migration(w *ward, stoppedAt mono.Time, handedOver bool) Migration {
+func (s *Service) migration(w *ward, stoppedAt mono.Time, handedOver bool) *Migration {
 	delete(s.wards, w.id.Session)
 	owned := s.newSession(w.description, s.succeed(&w.latest, handedOver))
 	s.pending.Add(1)
-	return Migration{w.latest.State, lease.Past(w.latest.Limit), stoppedAt, handedOver, s, owned, w}
+	return &Migration{Sealed: lease.Past(w.latest.Limit), StoppedAt: stoppedAt, HandedOver: handedOver, service: s, session: owned, ward: w}
 }
 
 // succeed returns a session's lineup with this edge as its owner, given the last owner's last lease.
@@ -84,18 +85,23 @@ func (s *Service) succeed(last *Lease, handedOver bool) Lineup {
 	if last.Path.Peer.IsValid() {
 		l.Places[l.Owner].Paths, l.Selected, l.Failures = []udp.Ends{last.Path}, max(l.Selected, l.Owner), l.Failures+rank(!handedOver)
 	}
+	for i, place := range l.Places {
+		if place.Recalled { // only the last owner would learn how that ends
+			l.Places[i].Process, l.Places[i].Recalled = 0, false
+		}
+	}
 	l.Owner, l.Places[mine].Process = mine, 0
 	return l
 }
 
 // takeOver runs outside the lock, so that a thousand migrations hold up no renewal.
-func (s *Service) takeOver(migrations []Migration) {
+func (s *Service) takeOver(migrations []*Migration) {
 	s.kick() // the later backups may be new to this edge
 	var done, failed int
 	var cause error
 	for ; len(migrations) > 0; time.Sleep(roomRetry) {
-		migrations = slices.DeleteFunc(migrations, func(m Migration) (settled bool) {
-			switch err := m.ward.standby.TakeOver(m); {
+		migrations = slices.DeleteFunc(migrations, func(m *Migration) (settled bool) {
+			switch err := m.try(); {
 			case errors.Is(err, ErrNoRoomYet):
 				if !s.passOn(m) {
 					return false
@@ -119,8 +125,21 @@ func (s *Service) takeOver(migrations []Migration) {
 	}
 }
 
+// try has the edge go on with the session.
+func (m *Migration) try() error {
+	w := m.ward
+	if m.Viewing == nil {
+		m.Viewing, m.Secrets = new(Viewing), w.latest.Secrets
+		if err := errors.Join(w.description.Viewing.unpack(m.Viewing), w.latest.State.unpack(&m.State)); err != nil {
+			w.standby.Close()
+			return err
+		}
+	}
+	return w.standby.TakeOver(*m)
+}
+
 // passOn gives a session on which this edge has sent nothing to its next backup, if that has a feed and room.
-func (s *Service) passOn(m Migration) bool {
+func (s *Service) passOn(m *Migration) bool {
 	l := m.session.lineup.Load()
 	i, ok := l.taker()
 	if !ok {

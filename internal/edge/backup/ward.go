@@ -40,18 +40,19 @@ type ward struct {
 	owner       *owner // the latest to speak of it
 	hold        lease.Hold
 	latest      Lease
+	paths       []udp.Ends // on which it has heard the viewer
 }
 
 // Reached implements transport.StandbyWatcher, as Closed does.
 func (w *ward) Reached(paths []udp.Ends) {
-	w.service.tasks.Put(func() { w.owner.reached = append(w.owner.reached, Reached{w.id, paths}) })
+	w.service.tasks.Put(func() { w.paths, w.owner.reached = paths, append(w.owner.reached, Reached{w.id, paths}) })
 }
 
 func (w *ward) Closed() { w.service.tasks.Put(func() { w.service.drop(w) }) }
 
 // note takes a lease in place of the last one. A lease leaves out what the backup already has.
 func (w *ward) note(l *Lease) {
-	l.State.Secrets, l.Lineup = cmp.Or(l.State.Secrets, w.latest.State.Secrets), cmp.Or(l.Lineup, w.latest.Lineup)
+	l.Secrets, l.Lineup = cmp.Or(l.Secrets, w.latest.Secrets), cmp.Or(l.Lineup, w.latest.Lineup)
 	w.latest = *l
 }
 
@@ -146,6 +147,9 @@ func (s *Service) renew(now mono.Time, o *owner, r *Renewal, reply *Reply) {
 		if w := s.ward(l.Hold); w == nil {
 			reply.Spent = append(reply.Spent, l.Hold)
 		} else if w.hold.Raise(pact, l.Limit) {
+			if w.owner != o && w.paths != nil {
+				o.reached = append(o.reached, Reached{w.id, w.paths})
+			}
 			if w.owner = o; w.latest.Limit == 0 {
 				w.standby.ExpectCheck()
 			}

@@ -1,6 +1,9 @@
 package lease
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // A packet lease bounds the count of all the packets that a session has sealed, RTP and RTCP, on every SSRC together.
 // Each packet advances one index by one at most. So if the owner reports its indexes when it asks for Span more packets,
@@ -8,8 +11,9 @@ import "math"
 const (
 	// Span is how many packets a lease allows.
 	Span = 8192
-	// renewAfter packets of a lease, the owner asks for the next. The rest lasts a second at 50 Mbit/s.
-	renewAfter = Span / 4
+	// The owner asks for the next lease when reserve packets are left, which last a second unless the session is fast.
+	// One that has used as many within a second asks at once. The rest then lasts a second at 50 Mbit/s.
+	reserve = Span / 4
 	// fence exceeds the clients' replay windows. Once a viewer has a packet from the backup, it drops any late one from the owner.
 	fence = 1100
 	// Jump is how far above each reported index a backup begins.
@@ -22,7 +26,7 @@ const (
 	Unlimited = math.MaxUint64
 
 	// A viewer may get no packet on an RTX SSRC between migrations, and SRTP misreads an index that is 2^15 ahead (RFC 3711, 3.3.1).
-	_ = uint(1<<15 - MaxJumps*Jump - renewAfter)
+	_ = uint(1<<15 - MaxJumps*Jump - reserve)
 )
 
 // Budget is the owner's side of one session's packet lease. The zero Budget is that of a session in no pact.
@@ -45,8 +49,16 @@ func (b *Budget) Limit() uint64 {
 // Enrol puts a session that is in no pact into one. Its first lease needs no grant, because the backup never hears of a lower one.
 func (b *Budget) Enrol(pact Pact, sealed uint64) { *b = Budget{pact, sealed + Span, sealed + Span} }
 
-// Due reports whether it is time to Ask.
-func (b *Budget) Due(sealed uint64) bool { return sealed+Span >= b.asked+renewAfter }
+// DueAt returns the count of sealed packets at which to Ask, given the time since the last Ask.
+func (b *Budget) DueAt(since time.Duration) uint64 {
+	switch {
+	case b.pact.Serial == 0:
+		return Unlimited
+	case since < time.Second:
+		return b.asked - Span + reserve
+	}
+	return b.asked - reserve
+}
 
 // Ask returns the limit to ask the backup for. The session's present indexes must go with it.
 func (b *Budget) Ask(sealed uint64) uint64 {

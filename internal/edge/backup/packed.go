@@ -1,0 +1,50 @@
+package backup
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/hashicorp/go-msgpack/v2/codec"
+)
+
+// Packed is a part of a message that its receiver keeps as it came. A backup needs most of what it is told only if it takes over.
+type Packed[T any] struct {
+	value *T // at the sender, until it is encoded
+	data  []byte
+}
+
+var format = new(codec.MsgpackHandle)
+
+// encoder is kept between uses, because a new one must look up how to encode each type.
+type encoder struct {
+	*codec.Encoder
+	scratch []byte
+}
+
+var encoders = sync.Pool{New: func() any { return &encoder{Encoder: codec.NewEncoderBytes(new([]byte), format)} }}
+
+// pack encodes a value now, so that it can be dropped.
+func pack[T any](value *T) (Packed[T], error) {
+	data, err := Packed[T]{value: value}.MarshalBinary()
+	return Packed[T]{data: data}, err
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (p Packed[T]) MarshalBinary() ([]byte, error) {
+	if p.value == nil {
+		return p.data, nil
+	}
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	e.ResetBytes(&e.scratch)
+	err := e.Encode(p.value)
+	return bytes.Clone(e.scratch), err
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (p *Packed[T]) UnmarshalBinary(data []byte) error {
+	*p = Packed[T]{data: bytes.Clone(data)}
+	return nil
+}
+
+func (p Packed[T]) unpack(into *T) error { return codec.NewDecoderBytes(p.data, format).Decode(into) }
