@@ -48,8 +48,16 @@ func (f *migratingFleet) awaitCovered(edge *Node) {
 	f.eventually(edge.plan.Name+" has its session covered", func() bool { return edge.backups.Stats().Covered == 1 })
 }
 
-// connect opens a session at the first edge that never asks again.
+// connect opens a session, and waits until it is covered.
 func (f *migratingFleet) connect(viewerToken string, options dial.Options, changes ...func(*dial.Answer)) *dial.Conn {
+	f.Helper()
+	conn := f.open(viewerToken, options, changes...)
+	f.awaitCovered(f.edges[0])
+	return conn
+}
+
+// open opens a session at the first edge that never asks again.
+func (f *migratingFleet) open(viewerToken string, options dial.Options, changes ...func(*dial.Answer)) *dial.Conn {
 	f.Helper()
 	granted := testkit.Must(dial.Ask(f.Context(), dial.Call{
 		Signaller: dial.Signaller{Token: viewerToken}, URL: f.origin.self.URL + "/whep/cup/game?edge=near-1", Options: options,
@@ -60,7 +68,6 @@ func (f *migratingFleet) connect(viewerToken string, options dial.Options, chang
 	}
 	conn := testkit.Must(granted.Connect(f.Context(), ample))
 	f.Cleanup(conn.Abandon)
-	f.awaitCovered(f.edges[0])
 	return conn
 }
 

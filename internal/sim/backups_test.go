@@ -17,6 +17,7 @@ func init() {
 	schedules["migrate-rolling-restart"] = schedule{migrateRollingRestart, 10}
 	schedules["migrate-crashes-in-turn"] = schedule{migrateCrashesInTurn, 10}
 	schedules["migrate-owner-wakes-late"] = schedule{migrateOwnerWakesLate, 5}
+	schedules["migrate-first-backup-is-full"] = schedule{migrateFirstBackupIsFull, 10}
 }
 
 // withSpares adds an idle origin, and perhaps relays.
@@ -144,4 +145,28 @@ func migrateOwnerWakesLate(w *world) {
 	time.Sleep(5 * time.Second)
 	w.expectMigrations(crowd[:1], began, 2)
 	w.expectGaps(crowd[:1], began, videoGap, audioGap)
+}
+
+// migrateFirstBackupIsFull fills one of a crowd's two backups, and then takes its edge away. The other backup gets the sessions.
+func migrateFirstBackupIsFull(w *world) {
+	const seats = 12
+	w.startMigrating(3, func(l *layout) { l.seats = seats })
+	crowd := w.seatOn(w.edges[0], seats)
+	w.seatOn(w.edges[1], seats)
+	began := now()
+	oneOf(w, w.kill, w.drain)(w.edges[0])
+	time.Sleep(6 * time.Second)
+	w.expectMigrations(crowd, began, 1)
+	w.expectGaps(crowd, began, videoGap, audioGap)
+}
+
+// seatOn seats stock clients on one edge.
+func (w *world) seatOn(edge *server, count int) audience {
+	crowd := w.arrive(count, time.Second)
+	for _, v := range crowd {
+		v.stock, v.browser, v.query = true, true, "?edge="+edge.name
+	}
+	time.Sleep(4 * time.Second)
+	w.expect(crowd, 0, "not watching on "+edge.name, func(v *watcher) bool { return !v.watchesAt(now()) || v.edgeAt(now()) != edge.name })
+	return crowd
 }

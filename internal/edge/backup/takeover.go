@@ -19,6 +19,9 @@ var ErrNoRoomYet = errors.New("the edge may yet make room")
 
 const roomRetry = 50 * time.Millisecond
 
+// turnWait is how long a session waits for its turn at an edge that has room, before it is passed on. That uses up a backup.
+const turnWait = 150 * time.Millisecond
+
 // Migration is a session that this edge now owns.
 type Migration struct {
 	State
@@ -142,7 +145,7 @@ func (m *Migration) try() error {
 func (s *Service) passOn(m *Migration) bool {
 	l := m.session.lineup.Load()
 	i, ok := l.taker()
-	if !ok {
+	if !ok || mono.Now().Sub(m.StoppedAt) < turnWait && s.edge.Condition().Room > 0 {
 		return false
 	}
 	m.ward.standby.Close()

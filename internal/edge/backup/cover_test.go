@@ -1,0 +1,115 @@
+package backup
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/rtc/transport"
+	"spillway.example/spillway/internal/rtc/udp"
+)
+
+// fakeEdge is an edge with room, whose standbys do nothing.
+type fakeEdge struct{ Standby }
+
+func (fakeEdge) Condition() Condition                                              { return Condition{Willing: true, Serving: true, Room: 100} }
+func (fakeEdge) Candidates() []transport.Candidate                                 { return make([]transport.Candidate, 1) }
+func (fakeEdge) ExpectCheck()                                                      {}
+func (e fakeEdge) StandBy(*Description, transport.StandbyWatcher) (Standby, error) { return e, nil }
+
+// rig is one session of an edge that has a backup and an arbiter.
+type rig struct {
+	cover  Cover
+	sealed uint64
+	choice uint32
+	leases atomic.Int64  // that the backup has had
+	known  atomic.Uint32 // the choice in the latest of those
+}
+
+func (r *rig) Counts() transport.Counts { return transport.Counts{Packets: r.sealed} }
+func (r *rig) Path() udp.Ends           { return udp.Ends{} }
+func (r *rig) SetLease(transport.Lease) {}
+func (r *rig) State(bool) State         { return State{Choice: r.choice} }
+
+const tick, oneWay = 20 * time.Millisecond, 30 * time.Millisecond
+
+func (r *rig) step() Right {
+	time.Sleep(tick)
+	return r.cover.Step(mono.Now(), r, r)
+}
+
+func newRig(t *testing.T) *rig {
+	mono.Restart()
+	r, members, services := new(rig), append(edges(2), member("origin", "", 9)), map[string]*Service{}
+	dial := func(ctx context.Context, node string) (func(Request) (Reply, error), error) {
+		return func(request Request) (Reply, error) {
+			time.Sleep(oneWay)
+			defer time.Sleep(oneWay)
+			if request.Renewal != nil {
+				for _, l := range request.Renewal.Leases {
+					r.leases.Add(1)
+					r.known.Store(l.State.value.Choice)
+				}
+			}
+			return services[node].Exchange(ctx, request), nil
+		}, nil
+	}
+	t.Cleanup(func() { time.Sleep(time.Second) }) // for the last calls
+	for i, m := range members {
+		others := slices.Delete(slices.Clone(members), i, i+1)
+		services[m.Name] = New(Config{Self: m, Members: func() []Member { return others }, Dial: dial, Log: slog.New(slog.DiscardHandler)})
+		t.Cleanup(services[m.Name].Close)
+	}
+	for _, m := range members[:2] {
+		services[m.Name].Attach(fakeEdge{}, 1)
+	}
+	time.Sleep(time.Second)
+	r.cover.Init(services[members[0].Name])
+	r.cover.Introduce(Description{Session: "one"}, new(Viewing))
+	for range time.Second / tick {
+		r.step()
+	}
+	if !r.cover.covered {
+		t.Fatal("the session is not covered")
+	}
+	return r
+}
+
+func TestASessionWaitsUntilItsBackupHasReplacedAnOutdatedState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.cover.Changed() // the grant of this earlier lease must not count
+		r.step()
+		r.choice++
+		r.cover.Outdated()
+		began := time.Now()
+		for r.step() == Wait && time.Since(began) < time.Second {
+			continue
+		}
+		if waited := time.Since(began); r.known.Load() != r.choice || waited > 4*oneWay+3*tick {
+			t.Errorf("it goes on after %v, when the backup has the state %d", waited, r.known.Load())
+		}
+	})
+}
+
+func TestLeasesComeInTimeForAnyRateAndSeldomForALowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for i, perSecond := range []uint64{700, 5000, 100, 5000} {
+			before := r.leases.Load()
+			for range 20 * time.Second / tick {
+				if r.sealed += perSecond * uint64(tick) / uint64(time.Second); r.step() != Send {
+					t.Fatalf("at %d packets a second, the lease runs out", perSecond)
+				}
+			}
+			if leases := r.leases.Load() - before; i == 0 && leases > 3 {
+				t.Errorf("%d leases in 20 s", leases)
+			}
+		}
+	})
+}
