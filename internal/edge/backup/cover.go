@@ -51,7 +51,8 @@ type Cover struct {
 	closed  atomic.Bool
 	interim bool // as of the last look at the lineup
 
-	until      *atomic.Int64 // the bond's pact's, which every tick reads; nil without a bond
+	pact       *pact  // the bond's, which every tick reads; nil without a bond
+	spent      uint64 // its count of spent bonds, as of the last upkeep
 	budget     lease.Budget
 	upkeepAt   mono.Time
 	upkeepFrom uint64 // the count of sealed packets at which the next lease is due
@@ -81,13 +82,13 @@ func (c *Cover) Step(now mono.Time, conn Conn, session Session) Right {
 		return Send
 	}
 	sealed := conn.Counts().Packets
-	if now >= c.upkeepAt || sealed >= c.upkeepFrom {
+	if now >= c.upkeepAt || sealed >= c.upkeepFrom || c.pact != nil && c.pact.spent.Load() != c.spent {
 		c.upkeep(now, conn, session)
 	}
-	if c.until == nil {
+	if c.pact == nil {
 		return Send
 	}
-	switch until := mono.Time(c.until.Load()); {
+	switch until := mono.Time(c.pact.until.Load()); {
 	case until == 0:
 		return Quit
 	case until == mono.Never:
@@ -103,9 +104,10 @@ func (c *Cover) upkeep(now mono.Time, conn Conn, session Session) {
 	c.upkeepAt = now.Add(upkeepInterval)
 	settled := false // every lease that it has asked for is granted
 	if b := c.bond; b != nil {
+		c.spent = c.pact.spent.Load()
 		grants := b.grants.Load()
 		granted := b.granted.Load() // before spent, which the Service writes first
-		if b.spent.Load() || mono.Time(c.until.Load()) == mono.Never {
+		if b.spent.Load() || mono.Time(c.pact.until.Load()) == mono.Never {
 			c.budget.Free(b.pact.id)
 			c.unbind()
 		} else if granted != 0 {
@@ -137,7 +139,11 @@ func (c *Cover) upkeep(now mono.Time, conn Conn, session Session) {
 		}
 	}
 	c.upkeepFrom = c.budget.DueAt(now.Sub(c.askedAt))
-	conn.SetLease(transport.Lease{Packets: c.budget.Limit(), Until: c.until})
+	var bounds transport.Lease
+	if c.pact != nil {
+		bounds = transport.Lease{Packets: c.budget.Limit(), Until: &c.pact.until}
+	}
+	conn.SetLease(bounds)
 }
 
 // enrol puts the session into the pact with its first usable backup, or asks for such a pact.
@@ -156,7 +162,7 @@ func (c *Cover) enrol(owned *session, sealed uint64) {
 		return
 	}
 	c.bond = &bond{pact: t, peer: p, hold: HoldID{owned.description.Session, l.Places[i].Hold}}
-	c.until, c.asks, c.told, c.staleAt = &t.until, 0, nil, 0
+	c.pact, c.asks, c.told, c.staleAt = t, 0, nil, 0
 	c.budget.Enrol(t.id, sealed)
 	t.sessions.Add(1)
 	owned.bond.Store(c.bond)
@@ -166,7 +172,7 @@ func (c *Cover) unbind() {
 	if c.bond != nil {
 		c.bond.pact.sessions.Add(-1)
 	}
-	c.bond, c.until, c.awaited = nil, nil, 0
+	c.bond, c.pact, c.awaited = nil, nil, 0
 	c.setCovered(false)
 }
 

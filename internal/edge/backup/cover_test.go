@@ -46,7 +46,9 @@ func (r *rig) step() Right {
 func newRig(t *testing.T) *rig {
 	mono.Restart()
 	r, members, services := new(rig), append(edges(2), member("origin", "", 9)), map[string]*Service{}
+	attached := make(chan struct{})
 	dial := func(ctx context.Context, node string) (func(Request) (Reply, error), error) {
+		<-attached
 		return func(request Request) (Reply, error) {
 			time.Sleep(oneWay)
 			defer time.Sleep(oneWay)
@@ -68,6 +70,7 @@ func newRig(t *testing.T) *rig {
 	for _, m := range members[:2] {
 		services[m.Name].Attach(fakeEdge{}, 1)
 	}
+	close(attached)
 	time.Sleep(time.Second)
 	r.cover.Init(services[members[0].Name])
 	r.cover.Introduce(Description{Session: "one"}, new(Viewing))

@@ -28,7 +28,8 @@ type pact struct {
 	arbiters []Arbiter
 
 	// Shards use these.
-	until    atomic.Int64 // as lease.Owner.SendUntil
+	until    atomic.Int64  // as lease.Owner.SendUntil
+	spent    atomic.Uint64 // how many of its bonds have been, so that sessions at rest notice
 	sessions atomic.Int64
 	mail     mailbox.Box[ask]
 

@@ -165,6 +165,7 @@ func (p *peer) holdSpent(hold HoldID) {
 	}
 	if p.pact != nil && p.pact.id.Backup == p.process && p.pact.bonds[hold] != nil {
 		p.pact.bonds[hold].spent.Store(true)
+		p.pact.spent.Add(1)
 		delete(p.pact.bonds, hold)
 	}
 }
