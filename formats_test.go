@@ -54,6 +54,10 @@ func (f *formats) add(path string, t types.Type) {
 		*f = append(*f, fmt.Sprint(path, " ", named))
 		return
 	}
+	if named != nil && named.Obj().Name() == "Packed" { // it travels as bytes that hold its argument
+		f.add(path+"(packed)", named.TypeArgs().At(0))
+		return
+	}
 	switch u := t.Underlying().(type) {
 	case *types.Struct:
 		for i := range u.NumFields() {
