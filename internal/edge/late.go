@@ -16,12 +16,21 @@ const (
 	snugGrace, ampleGrace = 450 * time.Millisecond, 1200 * time.Millisecond
 )
 
+// sharesDelay reports whether the viewer is late only because its edge is recovering from a want of processor time.
+// Nothing that would freeze its video until a keyframe is then given up: neither a frame nor a repair (journal/pressure.md).
+func (v *viewer) sharesDelay() bool {
+	return v.edge.control.decided().Recovering && v.repairGrace() > 0
+}
+
 // repairable returns the frame of a packet, or nil if that is no longer to be repaired.
 // Where there is no room, a stale frame is given up just as it would be if it were yet to be sent. So it is if the picture is drifting.
 func (v *viewer) repairable(now mono.Time, s *stream, seq uint16) *media.Frame {
 	f, transit := s.video.FrameOf(seq), v.link.Transit(media.MaxPayload)
 	if f == nil || f == s.drift.forgone {
 		return nil
+	}
+	if v.sharesDelay() {
+		return f
 	}
 	if s.frames.Stale(now, f, transit) && s.drift.slides(v.delivery(now, s, f)) {
 		s.drift.forgone = f

@@ -18,7 +18,7 @@ func (v *viewer) nextTick(now mono.Time, tick time.Duration) (time.Duration, tra
 		return interval, transport.Prompt
 	case !paced:
 		return interval, transport.Routine
-	case v.demand.lowered() == 0 && v.edge.control.behind(): // the thickest streams are the first to outgrow late ticks
+	case v.edge.control.behind() && (v.demand.lowered() == 0 || v.edge.control.decided().Recovering): // the thickest streams are the first to outgrow late ticks
 		return interval, transport.Prompt
 	}
 	// A keyframe outgrows everyone's burst at once. What is left over waits no longer than any frame, and no shorter:

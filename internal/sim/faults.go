@@ -128,6 +128,21 @@ func (w *world) slow(s *server, speed float64) (restore func()) {
 	return func() { s.machine.SetCosts(w.layout.costs) }
 }
 
+// steal slows a node as its host's other guests do, by stopping it for a part of every few milliseconds.
+func (w *world) steal(s *server, speed float64) (restore func()) {
+	const period = 9 * time.Millisecond
+	w.step("%s has its core for %.0f%% of the time", s.name, 100*speed)
+	awake, over := time.Duration(speed*float64(period)), false
+	go func() {
+		for ; !over; time.Sleep(awake) {
+			s.machine.Pause()
+			time.Sleep(period - awake)
+			s.machine.Resume()
+		}
+	}()
+	return func() { over = true }
+}
+
 // drain empties a node and stops it.
 func (w *world) drain(s *server) (restart func()) {
 	machine, drained := s.machine, s.node.Drain()

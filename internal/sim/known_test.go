@@ -27,7 +27,6 @@ var knownIssues = map[string]knownIssue{
 	"requests-fill-the-path":           {"collapse-requests", `a gap over 3s`, 1, 3},
 	"movers-overflow-the-path":         {"collapse-movers", `a gap over 1s`, 1, 100},
 	"idle-offers-take-the-credits":     {"idle-flood", `kept waiting by idle offers`, 1, 5},
-	"a-slowdown-freezes-a-viewer":      {"core-slows", `a seated viewer froze`, 1, 300},
 	"movers-overfill-an-unknown-path":  {"cold-movers", `and then sent away`, 1, 5},
 	"a-brief-narrowing-darkens-a-few":  {"narrows-briefly", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
 	"a-limit-lasts-over-10-seconds":    {"narrows-briefly", `still refused 10 s after`, 1, 300},

@@ -6,7 +6,10 @@ import (
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
-func init() { schedules["core-slows"] = schedule{coreSlows, 0} }
+func init() {
+	schedules["core-slows"] = schedule{coreSlows, 20}
+	schedules["unsegmented-core-slows"] = schedule{unsegmentedCoreSlows, 12}
+}
 
 // coreSlows takes a third of the speed of a core that is as full as its edge lets it become.
 func coreSlows(w *world) {
@@ -16,9 +19,26 @@ func coreSlows(w *world) {
 	w.start(l)
 	each := l.thinning * (17*l.costs.Send.Seconds() + 135*l.costs.Kilobyte.Seconds() + 7*l.costs.Receive.Seconds())
 	w.arrive(int(between(w, 0.8, 1.0)/each), 6*time.Second)
+	w.slowFullCore(w.slow)
+}
+
+// unsegmentedCoreSlows does the same to an edge that sends a thick stream packet by packet, so that late ticks save it next to nothing.
+// The stream has its real size, since a late tick then outgrows a viewer's burst, and each viewer loses a packet or two a second.
+func unsegmentedCoreSlows(w *world) {
+	top := between(w, 4_000_000, 7_000_000)
+	l := twoEdges(stream{frameRate: oneOf(w, 30, 60), bitrates: [...]int{top / 8, top * 2 / 5, top}}, between(w, 50*time.Millisecond, 100*time.Millisecond), simnet.Path{})
+	l.edges, l.doors, l.thinning = 1, between(w, 0, 1), between(w, 8.0, 14)
+	l.costs.Kilobyte = 5 * time.Microsecond
+	w.start(l)
+	each := l.thinning * (17*l.costs.Send.Seconds() + float64(top)/7500*l.costs.Kilobyte.Seconds() + 17*l.costs.Receive.Seconds())
+	w.arrive(int(between(w, 0.8, 1.2)/each), 6*time.Second)
+	w.slowFullCore(oneOf(w, w.slow, w.steal))
+}
+
+func (w *world) slowFullCore(slow func(*server, float64) (restore func())) {
 	time.Sleep(between(w, 17*time.Second, 17*time.Second+groupLength))
 	seated, began := w.viewers.watchingAt(now()), now()
-	restore := w.slow(w.edges[0], 2.0/3)
+	restore := slow(w.edges[0], 2.0/3)
 	time.Sleep(between(w, 3*time.Second, 10*time.Second))
 	restore()
 	time.Sleep(2 * time.Second)

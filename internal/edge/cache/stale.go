@@ -20,6 +20,8 @@ const (
 	restsAfter = 400 * time.Millisecond
 	// lastKey is how late a backlog may make a keyframe. It is less, since a leap to a keyframe stops no picture.
 	lastKey = 500 * time.Millisecond
+	// leapFrom is the backlog that LeapIfLate drops at a keyframe. It is longer than an overdue tick explains.
+	leapFrom = 350 * time.Millisecond
 	// The frames behind a huge keyframe may be keySlack later than it, and must gain a second in every leastGain.
 	keySlack, leastGain = 150 * time.Millisecond, 4
 	// longestSkip keeps a skip, with the lag before it, within the 3 s that a picture may stand still.
@@ -70,6 +72,17 @@ func (c *Cursor) SkipStale(now mono.Time, transit func(bytes int) time.Duration)
 		c.position = key.Position
 	case key == nil && now.Sub(c.skipAt) > answerWithin.Duration() && next != nil && next.Position > c.position:
 		c.skipping, c.caughtUp = false, false
+	}
+}
+
+// LeapIfLate is SkipStale for a viewer whose backlog will soon end. It gives frames up only once there is a keyframe
+// to go on from, so that the video runs late for a while but never freezes.
+func (c *Cursor) LeapIfLate(now mono.Time, transit func(bytes int) time.Duration) {
+	if c.skipping {
+		c.SkipStale(now, transit)
+	} else if c.Waited(now) > leapFrom {
+		_, key := c.nextKey()
+		c.skipping, c.skipAt = key != nil, now
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	shedMargin = 0.04
 	// The viewers' demand may be reckoned too high by so much.
 	leastOverhead = 0.05
+	// Recent viewers are a crowd once they are more than crowdViewers of all.
+	crowdViewers = 0.25
 	// handOverShare of the viewers may be handed to other edges in a second.
 	handOverShare = 0.025
 )
@@ -66,6 +68,10 @@ type Decision struct {
 	Pressure      pressure.Level // of the latest shard, by its mean lag in the sample
 	PathShort     bool           // the path has too few bits or packets for all that was asked for
 	ProcessorBusy float64        // the share of the processor that all that would take
+
+	// Recovering says that the edge has been short of processor time for its settled audience, and that lower layers
+	// will end that at the next keyframes. Until then all viewers share the delay, and none gives up a frame.
+	Recovering bool
 
 	HandOver int // viewers to pass on to edges with room
 	Shed     int // viewers to send away, the newest first
@@ -158,7 +164,8 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	p.allocate(now, s.Viewers, used, reserved, raiseMark(sending, now.Sub(c.wholeAt)))
 	d.Spare = c.spare(s, extra)
 	d.Lowered = countLowered(s.Viewers)
-	p.markSurplus(s.Viewers, c.surplusMark().plus(-1, overhead))
+	d.Recovering = c.costs.recovers(sending[processor], lowest[processor]) && float64(t.recent) <= crowdViewers*float64(viewers)
+	p.markSurplus(s.Viewers, c.surplusMark(d.Recovering).plus(-1, overhead))
 	d.Joins = c.joins(&p, sending, len(s.Shards))
 	c.nameEstimates(&d, c.capacity(s.Feed))
 	d.Shed, d.HandOver = c.shed(now, s.Span, lowest, p.senders, &t, viewers), c.evenOut(now, s, d.Lowered)
@@ -193,9 +200,8 @@ func (c *Controller) newcomersRoom(t *totals, viewers int, mark load) Room {
 	room := t.room(viewers, t.promised, mark)
 
 	// It then gets no more until it has been measured. Its viewers count as soon as they connect, and their work only when it is done.
-	const unmeasuredShare = 0.25 // of the viewers, beyond which those of the last group are a crowd
 	filled := c.lastRoom.Limit == limits[processor] && viewers >= c.lastRoom.Viewers
-	if filled && room.Viewers > viewers && float64(t.arrivals) > unmeasuredShare*float64(viewers) {
+	if filled && room.Viewers > viewers && float64(t.arrivals) > crowdViewers*float64(viewers) {
 		room = Room{viewers, limits[processor]}
 	}
 	c.lastRoom = room
@@ -220,8 +226,9 @@ func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
 	if c.path.requests.measure(s); behind {
 		c.behindAt = now
 	}
-	playing, span := 0.0, s.Span.Seconds()
+	playing, due, span := 0.0, 1.0, s.Span.Seconds()
 	for i := range s.Viewers {
+		due += s.Viewers[i].Sending.Bits
 		switch v := &s.Viewers[i]; {
 		case v.Playing && now.Sub(v.Since) < group: // it counts for more while it catches up
 			playing += min(max(v.Sending.Bits/max(v.Demand[v.Steps].Bits, 1), 1), 3)
@@ -229,8 +236,10 @@ func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
 			playing++
 		}
 	}
-	// A shard that is far behind makes fewer ticks, and its seats must not seem cheaper for that.
-	c.costs.measure(s, min(playing, 1.5*float64(s.Ticks)*c.tick.Seconds()/span), behind)
+	// A shard that is far behind serves only a share of its seats, and they must not seem cheaper for that.
+	// If it makes few ticks but sends more in each, its bits show that share.
+	served := max(1.5*float64(s.Ticks)*c.tick.Seconds()/span, playing*s.rate().Bits/due)
+	c.costs.measure(s, min(playing, served), behind)
 	c.path.observe(now, s, c.costs.pressed)
 	if playing > 0 {
 		share := weight(span) / 4

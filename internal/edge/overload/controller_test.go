@@ -250,3 +250,22 @@ func TestACrowdThatComesAtOnceLeavesHeadroomToo(t *testing.T) {
 		t.Errorf("it would seat %d at once, and %d by degrees", room, len(gradual.viewers))
 	}
 }
+
+func TestASettledAudienceSharesTheDelayOfACoreThatLosesAThird(t *testing.T) {
+	m := newModel(1).carrying(1000).seat(850)
+	m.core = 2.0 / 3
+	m.run(500 * time.Millisecond)
+	m.during(time.Second, func() {
+		if !m.Recovering || m.viewers[849].Surplus {
+			t.Fatalf("recovering: %v; the newest viewer waits: %v", m.Recovering, m.viewers[849].Surplus)
+		}
+	})
+	// A lowered viewer costs 0.6 of a whole one, so 460 must be.
+	if m.Lowered < 460 {
+		t.Errorf("only %d are lowered in time for the next keyframe", m.Lowered)
+	}
+	m.core = 2
+	if m.run(10 * time.Second); m.Recovering || m.shed > 0 {
+		t.Errorf("still recovering: %v; %d were shed", m.Recovering, m.shed)
+	}
+}

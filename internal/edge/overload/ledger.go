@@ -122,11 +122,15 @@ func (c *Controller) spare(s *Sample, extra Rate) Spare {
 
 // surplusMark returns the load beyond which the newest viewers wait while the edge is late.
 // Those whom the ledger has let in must not: what it overdraws ends within a group by itself, unless a front door adds to it.
-func (c *Controller) surplusMark() load {
+func (c *Controller) surplusMark(recovering bool) load {
+	mark := shedLimit
 	if c.NoDoor && c.known() && !c.path.enforced() {
-		return shedLimit.plus(3*moverOverdraft, load{bits: 1, packets: 1})
+		mark = mark.plus(3*moverOverdraft, load{bits: 1, packets: 1})
 	}
-	return shedLimit
+	if recovering {
+		mark[processor] = math.Inf(1)
+	}
+	return mark
 }
 
 func migrationGap(path Rate) time.Duration {

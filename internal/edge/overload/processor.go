@@ -16,6 +16,10 @@ const (
 	leastBitShare, mostBitShare = 0.35, 0.7
 	// patience is how many times more slowly time that is taken from a shard counts while the shard keeps up.
 	patience = 5
+	// urgency is how many times faster the means follow a shard that is late.
+	urgency = 4
+	// Up to mostSharedLoad, viewers who share a core evenly fall behind by 0.8 s at most in a group.
+	mostSharedLoad = 1.7
 )
 
 // Shard is what one shard did in a sample.
@@ -32,10 +36,12 @@ type Shard struct {
 type costs struct {
 	shards []shardTime
 
-	pressed bool          // such a shard was late in the last sample
-	lag     float64       // in seconds, of the worst shard that had no rest, over the last half second
-	lateFor time.Duration // for how long that has been high
-	busy    float64       // of the busiest shard, over the last second: longer than a keyframe fills it
+	pressed     bool          // a shard that had no rest was falling behind in the last sample
+	relief      time.Duration // what is left of a group since one last was
+	lateSamples int           // in a row, in which such a shard was late
+	lag         float64       // in seconds, of the worst shard that had no rest, over the last half second
+	lateFor     time.Duration // for how long that has been high
+	busy        float64       // of the busiest shard, over the last second: longer than a keyframe fills it
 
 	// Moving means, each second.
 	seats, bits float64
@@ -51,6 +57,9 @@ type shardTime struct{ used, senders, stolen float64 }
 func (c *costs) measure(s *Sample, seats float64, behind bool) {
 	span := s.Span.Seconds()
 	w, t, lag, busy := weight(span), 0.0, 0.0, 0.0
+	if c.late() {
+		w = weight(urgency * span)
+	}
 	c.shards = append(c.shards, make([]shardTime, len(s.Shards)-len(c.shards))...)
 	for i, shard := range s.Shards {
 		mean, used := &c.shards[i], shard.Thread.Seconds()/span
@@ -68,6 +77,12 @@ func (c *costs) measure(s *Sample, seats float64, behind bool) {
 		}
 	}
 	c.pressed = lag > pressure.LateLag.Seconds()/2
+	if c.relief -= s.Span; c.pressed {
+		c.relief = group
+	}
+	if c.lateSamples++; lag <= pressure.LateLag.Seconds() {
+		c.lateSamples = 0
+	}
 	if c.lag += (lag - c.lag) * weight(4*span); c.lag > pressure.LateLag.Seconds()*2/3 {
 		c.lateFor += s.Span
 	} else {
@@ -78,6 +93,15 @@ func (c *costs) measure(s *Sample, seats float64, behind bool) {
 	c.seats, c.ticks, c.bits = c.seats+(seats-c.seats)*w, c.ticks+(v-c.ticks)*w, c.bits+(b-c.bits)*w
 	old := 1 - w/patience
 	c.vv, c.vb, c.bb, c.vt, c.bt = old*c.vv+v*v, old*c.vb+v*b, old*c.bb+b*b, old*c.vt+v*t, old*c.bt+b*t
+}
+
+// late reports whether a shard has been late, and without rest, for longer than a keyframe explains.
+func (c *costs) late() bool { return c.lateSamples >= 2 }
+
+// recovers reports whether viewers may have a backlog for want of processor time, which lower layers will end
+// before anyone is a second behind. It takes the load of the layers being sent, and that of the lowest.
+func (c *costs) recovers(sending, lowest float64) bool {
+	return c.relief > 0 && sending < mostSharedLoad && lowest < shedLimit[processor]
 }
 
 // saturated reports whether a shard has been late for longer than a burst of work explains.

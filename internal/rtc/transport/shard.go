@@ -27,7 +27,7 @@ const (
 	// A pass reads and ticks only so much, so that neither starves the other.
 	batchesPerPass = 4
 	ticksPerPass   = 32
-	longestTicks   = 10 * time.Millisecond // for those beyond ticksPerPass
+	longestTicks   = 10 * time.Millisecond
 
 	// maxMail bounds the packets waiting to be handed from one goroutine to another.
 	maxMail = 8192
@@ -169,7 +169,8 @@ func (s *shard) receiveUnchecked(from path, datagram []byte) {
 func (s *shard) tick(passBegan mono.Time) {
 	now := mono.Now()
 	fairEnd := now.Add(min(2*now.Sub(passBegan), longestTicks))
-	for ticks := 0; ticks < ticksPerPass || now < fairEnd; ticks++ {
+	end := now.Add(max(2*now.Sub(passBegan), longestTicks)) // thick ticks must not hold up requests for repairs, nor the meter
+	for ticks := 0; ticks < ticksPerPass && now < end || now < fairEnd; ticks++ {
 		due := s.timers.next()
 		if due > now || !s.throttle.open(now) {
 			break
