@@ -56,9 +56,17 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 	if v == nil {
 		return
 	}
+	// Backups add a fifth to a join. While viewers who are failing over wait for the processor, those who can ask again go without.
+	if v.client.overlaps && v.demand.moved && e.joinsWait(mono.Now()) {
+		v.migration.viewing = nil
+		return
+	}
 	viewing := v.migration.viewing
 	d := backup.Description{Session: grant.Session, Local: v.session.Local().Credentials, Remote: viewing.Offer.Remote}
 	v.migration.viewing, viewing.Offer.Remote = nil, transport.Remote{}
+	if d.Stagger = grant.Stagger; !v.client.overlaps {
+		d.Stagger = time.Hour
+	}
 	names, candidates := v.migration.cover.Introduce(d, viewing)
 	grant.Backups, grant.Answer = names, viewing.Offer.WithBackups(grant.Answer, candidates)
 }

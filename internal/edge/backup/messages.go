@@ -82,6 +82,8 @@ type Description struct {
 	Local   transport.Credentials
 	Remote  transport.Remote
 	Viewing Packed[Viewing]
+	// Stagger is how much longer than others the client waits before it asks again. It is very long for one that may never.
+	Stagger time.Duration
 }
 
 // Viewing is what a session's viewer has asked for, and can play.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -100,6 +101,8 @@ func (s *Service) succeed(last *Lease, handedOver bool) Lineup {
 // takeOver runs outside the lock, so that a thousand migrations hold up no renewal.
 func (s *Service) takeOver(migrations []*Migration) {
 	s.kick() // the later backups may be new to this edge
+	// If there is not room for all at once, those who are left are the first to ask again by themselves.
+	slices.SortFunc(migrations, func(a, b *Migration) int { return cmp.Compare(b.ward.description.Stagger, a.ward.description.Stagger) })
 	var done, failed int
 	var cause error
 	for ; len(migrations) > 0; time.Sleep(roomRetry) {
