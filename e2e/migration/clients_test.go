@@ -27,6 +27,8 @@ import (
 type record struct {
 	mu     sync.Mutex
 	events map[string][]time.Time
+
+	restartsICE bool // if the client is a browser, it does so once it has connected, and reports media only afterwards
 }
 
 func (r *record) add(at time.Time, event string) {
@@ -98,6 +100,9 @@ func servePage(t *testing.T, url string, r *record) string {
 	server := &httptest.Server{Listener: testkit.Must(net.Listen("tcp", viewerAddress+":0")), Config: &http.Server{Handler: mux}}
 	server.Start()
 	t.Cleanup(server.Close)
+	if r.restartsICE {
+		return server.URL + "/?restart#" + url
+	}
 	return server.URL + "/#" + url
 }
 

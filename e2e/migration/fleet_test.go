@@ -66,15 +66,17 @@ func (f *fleet) command(args ...string) *exec.Cmd {
 	return exec.Command("nsenter", append([]string{"--net", "--target", fmt.Sprint(f.network)}, args...)...)
 }
 
-func startFleet(t *testing.T) *fleet {
+func startFleet(t *testing.T, ipv6 bool) *fleet {
 	os.Setenv("SPILLWAY_SECRET", secret.Generate()) // the test has this process to itself
 	holder := exec.Command("sleep", "600")
 	holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	f := &fleet{binary: testkit.Must(launch.Build(t.Context(), t.TempDir())), network: start(t, holder).Process.Pid}
 	for _, cmd := range []*exec.Cmd{
 		exec.Command("sh", "-ec", fmt.Sprintf(`ip link add uplink type veth peer name downlink netns %d
-			ip addr add %s/24 dev uplink; ip link set uplink addrgenmode none up; ip route add default via 198.51.100.1`, f.network, viewerAddress)),
-		f.command("sh", "-ec", "ip link set lo up; for n in 1 2 3 4; do ip addr add 198.51.100.$n/24 dev downlink; done; ip link set downlink addrgenmode none up"),
+			ip addr add %s/24 dev uplink; ip link set uplink addrgenmode none up; ip route add default via 198.51.100.1
+			ip addr add 2001:db8::100/64 dev uplink nodad; ip route add default via 2001:db8::1`, f.network, viewerAddress)),
+		f.command("sh", "-ec", `ip link set lo up; ip link set downlink addrgenmode none up
+			for n in 1 2 3 4; do ip addr add 198.51.100.$n/24 dev downlink; ip addr add 2001:db8::$n/64 dev downlink nodad; done`),
 	} {
 		if output, err := cmd.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, output)
@@ -84,6 +86,9 @@ func startFleet(t *testing.T) *fleet {
 	node := func(number int, flags string) *exec.Cmd {
 		const ports = "node --migrate --public --shards 1 --http @:8080 --admin 127.0.0.#:8081 --media @:5004 --gossip @:7946 --link @:7947 "
 		flags = strings.NewReplacer("@", fmt.Sprint("198.51.100.", number), "#", fmt.Sprint(number)).Replace(ports) + flags
+		if ipv6 && number > 1 {
+			flags += fmt.Sprintf(" --media [2001:db8::%d]:5004", number)
+		}
 		return start(t, f.command(append([]string{f.binary}, strings.Fields(flags)...)...))
 	}
 	node(1, "--name origin --role origin")

@@ -33,13 +33,13 @@ const (
 
 // A client that has not really followed a migration may play on at first, and fails after about 30 s.
 func TestStockClientsPlayOnThroughAKillAndADrain(t *testing.T) {
-	play(t,
+	play(t, setting{},
 		phase{"kill", 0, syscall.SIGKILL, 40 * time.Second, failedVideo, failedAudio, false},
 		phase{"drain", 1, syscall.SIGTERM, 10 * time.Second, planned, planned, false})
 }
 
 func TestStockClientsPlayOnThroughAPauseAndAKill(t *testing.T) {
-	play(t,
+	play(t, setting{},
 		phase{"pause", 0, syscall.SIGSTOP, 4 * time.Second, failedVideo, failedAudio, false},
 		phase{"wake", 0, syscall.SIGCONT, 6 * time.Second, planned, planned, false},
 		phase{"kill", 1, syscall.SIGKILL, 40 * time.Second, failedVideo, failedAudio, false})
@@ -47,7 +47,7 @@ func TestStockClientsPlayOnThroughAPauseAndAKill(t *testing.T) {
 
 // The third edge is the last that the clients would select. While it restarts, the second serves them without their feedback.
 func TestStockClientsPlayOnThroughARollingRestart(t *testing.T) {
-	play(t,
+	play(t, setting{},
 		phase{"first restart", 0, syscall.SIGTERM, 4 * time.Second, planned, planned, true},
 		phase{"second restart", 1, syscall.SIGTERM, 4 * time.Second, planned, planned, true},
 		phase{"third restart", 2, syscall.SIGTERM, 6 * time.Second, planned, planned, true},
@@ -56,14 +56,24 @@ func TestStockClientsPlayOnThroughARollingRestart(t *testing.T) {
 		phase{"second return", 2, 0, 40 * time.Second, failedVideo, planned, false})
 }
 
-func play(t *testing.T, phases ...phase) {
+func TestStockClientsMigrateOverIPv6AndAfterAnICERestart(t *testing.T) {
+	play(t, setting{ipv6: true, restartICE: true}, phase{"kill", 0, syscall.SIGKILL, 40 * time.Second, failedVideo, failedAudio, false})
+}
+
+// setting is how a test differs from the usual.
+type setting struct {
+	ipv6       bool // the edges have only that for media
+	restartICE bool
+}
+
+func play(t *testing.T, s setting, phases ...phase) {
 	t.Parallel()
 	if !testkit.OwnNetwork(t, symmetricNAT) {
 		return
 	}
-	f, records, names := startFleet(t), map[string]*record{}, slices.Sorted(maps.Keys(clients))
+	f, records, names := startFleet(t, s.ipv6), map[string]*record{}, slices.Sorted(maps.Keys(clients))
 	for _, name := range names {
-		records[name] = &record{events: map[string][]time.Time{}}
+		records[name] = &record{events: map[string][]time.Time{}, restartsICE: s.restartICE}
 		clients[name](t, door+"/whep/cup/game?edge=edge-1", records[name])
 		testkit.Eventually(t, patience, name+" plays", func() bool { return len(records[name].times("video")) > 10 })
 		t.Logf("%-14s connected in %v", name, records[name].times("connected")[0].Sub(records[name].times("answered")[0]).Round(time.Millisecond))
