@@ -54,17 +54,21 @@ func (f *formats) add(path string, t types.Type) {
 		*f = append(*f, fmt.Sprint(path, " ", named))
 		return
 	}
-	if named != nil && named.Obj().Name() == "Packed" { // it travels as bytes that hold its argument
+	if named != nil && named.Obj().Name() == "Packed" { // it travels as bytes that hold its argument, whose fields go by position
 		f.add(path+"(packed)", named.TypeArgs().At(0))
 		return
 	}
 	switch u := t.Underlying().(type) {
 	case *types.Struct:
+		position := 0
 		for i := range u.NumFields() {
 			field, tag := u.Field(i), reflect.StructTag(u.Tag(i))
 			if name, _, _ := strings.Cut(cmp.Or(tag.Get("codec"), tag.Get("json")), ","); field.Embedded() && name == "" {
 				f.add(path, field.Type())
 			} else if field.Exported() && name != "-" {
+				if position++; strings.Contains(path, "(packed)") {
+					name = fmt.Sprint(position, ":", field.Name())
+				}
 				f.add(path+"."+cmp.Or(name, field.Name()), field.Type())
 			}
 		}

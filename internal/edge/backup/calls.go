@@ -16,11 +16,11 @@ const (
 	// pingInterval is the time between calls to a node with which there is no pact.
 	pingInterval = time.Second
 	// leastCallGap lets a rush of joins or hand-overs share its calls.
-	leastCallGap = 20 * time.Millisecond
+	leastCallGap = 5 * time.Millisecond
 	// For newsTime after an introduction, a node is called as often as in a pact, to learn where it has heard the viewer.
 	newsTime = 2 * time.Second
 	// unneededLimit is how long the connection to a node is kept after its last use.
-	unneededLimit = 5 * time.Second
+	unneededLimit = 2 * sweepInterval
 	// maxBatch sessions of the largest kind fit in one call, and so do maxNews short reports on sessions.
 	maxBatch, maxNews = 64, 1024
 	// transferLimit is how long a session is offered to a backup that does not answer. Its viewer has given it up by then.

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// reviewInterval is how often an edge reads the list of members, and looks over its sessions' backups.
+	// reviewInterval is how often an edge reads the list of members.
 	reviewInterval = 500 * time.Millisecond
+	// sweepInterval is how often it looks over all its sessions' backups, unless one of those has changed.
+	sweepInterval = 5 * time.Second
 	// An edge spreads its backups over spreadPerShard other edges for each of its shards, and over maxSpread at most. Each costs ten calls a second.
 	spreadPerShard, maxSpread = 4, 32
 	// To find a number of usable nodes, an edge tries at most searchFactor times as many.
@@ -38,6 +40,7 @@ type choice struct {
 	edges    []*peer
 	arbiters []*peer
 	reviewAt mono.Time
+	sweepAt  mono.Time
 }
 
 // rank turns some faults, worst first, into a number that is lower for a better choice.
@@ -73,8 +76,11 @@ func (s *Service) review(now mono.Time) mono.Time {
 	}
 	s.listBackups(now)
 	s.listArbiters()
-	for _, owned := range s.sessions {
-		s.reviewSession(now, owned)
+	if now >= c.sweepAt {
+		c.sweepAt = now.Add(sweepInterval)
+		for _, owned := range s.sessions {
+			s.reviewSession(now, owned)
+		}
 	}
 	for _, o := range s.owners {
 		if o.side.State() == lease.Open {

@@ -46,10 +46,11 @@ const (
 
 // Cover keeps one session's backups able to take over. It belongs to the session's shard. The zero Cover has no backups.
 type Cover struct {
-	service *Service
-	session atomic.Pointer[session] // nil while it has no backups
-	closed  atomic.Bool
-	interim bool // as of the last look at the lineup
+	service   *Service
+	session   atomic.Pointer[session] // nil while it has no backups
+	closed    atomic.Bool
+	inherited bool // it has migrated to this edge
+	interim   bool // as of the last look at the lineup
 
 	pact       *pact  // the bond's, which every tick reads; nil without a bond
 	spent      uint64 // its count of spent bonds, as of the last upkeep
@@ -74,6 +75,7 @@ func (c *Cover) Init(s *Service) { c.service = s }
 func (c *Cover) Inherit(m Migration) {
 	c.service, c.interim = m.service, m.session.lineup.Load().interim()
 	c.session.Store(m.session)
+	c.inherited = true
 }
 
 // Step looks after the session's leases, and returns what the edge may do. Call it at the start of each tick.
@@ -194,7 +196,8 @@ func (c *Cover) ask(conn Conn, session Session, latest *lineup) {
 		l.Lineup, c.told = &latest.Lineup, latest
 	}
 	c.asks++
-	if b.pact.mail.Put(ask{b, l, c.awaited != 0 || c.asks == 1 && c.keyed != nil}); c.awaited != 0 {
+	urgent := c.awaited != 0 || c.asks == 1 && (c.keyed != nil || c.inherited)
+	if b.pact.mail.Put(ask{b, l, urgent}); urgent {
 		c.service.kick()
 	}
 }

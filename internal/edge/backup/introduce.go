@@ -7,7 +7,7 @@ import (
 )
 
 // introduceWithin is how long a viewer's answer waits for its backups.
-const introduceWithin = maxRoundTrip + leastCallGap
+const introduceWithin = maxRoundTrip + 20*time.Millisecond
 
 // introduction is an Introduction on its way to one backup.
 type introduction struct {
@@ -114,6 +114,7 @@ func (p *peer) introduced(b *introduction, holds []uint64) {
 	b.session.introducing--
 	switch b.refused = len(holds) == 0 || holds[0] == 0; {
 	case b.refused:
+		p.service.choice.sweepAt = 0
 	case b.session.dismissed:
 		p.ended = append(p.ended, HoldID{b.Description.Session, holds[0]})
 	default:

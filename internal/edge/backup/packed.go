@@ -8,12 +8,18 @@ import (
 )
 
 // Packed is a part of a message that its receiver keeps as it came. A backup needs most of what it is told only if it takes over.
+//
+// Inside it, fields go by their position, since their names would be nine tenths of its size. So a struct there can grow only at its end.
 type Packed[T any] struct {
 	value *T // at the sender, until it is encoded
 	data  []byte
 }
 
-var format = new(codec.MsgpackHandle)
+var format = func() *codec.MsgpackHandle {
+	h := new(codec.MsgpackHandle)
+	h.StructToArray = true
+	return h
+}()
 
 // encoder is kept between uses, because a new one must look up how to encode each type.
 type encoder struct {

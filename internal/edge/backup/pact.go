@@ -58,7 +58,7 @@ type bond struct {
 type ask struct {
 	bond   *bond
 	lease  *Lease
-	urgent bool // the session waits for the grant, or has lost the cover that it had
+	urgent bool // the session waits for the grant, has lost the cover that it had, or has just migrated
 }
 
 // tendPact opens, claims or closes the pact with a peer. It returns when it next has something to do.
@@ -104,8 +104,10 @@ func (p *peer) defendPact(now mono.Time) mono.Time {
 		s.config.Log.Warn("this edge was out of reach, and leaves some sessions to their backup", "backup", p.name, "sessions", t.sessions.Load())
 	}
 	if p.side.State() != lease.Open {
-		p.publish(now)
-		p.pact = nil
+		t.until.Store(int64(p.side.SendUntil()))
+		if p.pact = nil; p.side.State() == lease.Won && t.sessions.Load() > 0 {
+			p.wanted.Store(true) // so that they find the next at once
+		}
 	}
 	return next
 }
@@ -130,7 +132,6 @@ func (p *peer) reviewPact(now mono.Time) {
 	if now.Sub(t.openedAt) >= leastPactAge && (t.misplaced || strength(p.service.chooseArbiters(p)) > strength(t.arbiters)) {
 		t.ending = true
 	}
-	t.misplaced = false
 }
 
 // strength orders panels by their ordinary voters, and then by their tie-breakers.

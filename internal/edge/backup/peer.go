@@ -90,7 +90,7 @@ func (p *peer) publish(now mono.Time) {
 	}
 	if last := p.view.Load(); view != *last {
 		if view.usable && (!last.usable || last.process != view.process) {
-			p.service.choice.reviewAt = 0 // sessions may have a vacant place there
+			p.service.choice.reviewAt, p.service.choice.sweepAt = 0, 0 // sessions may have a vacant place there
 		}
 		p.view.Store(new(view))
 	}

@@ -156,6 +156,7 @@ func (p *peer) placeOf(hold HoldID) (owned *session, place int) {
 // holdSpent takes a peer's word that it will never take a session over under a hold.
 func (p *peer) holdSpent(hold HoldID) {
 	if owned, i := p.placeOf(hold); owned != nil {
+		p.service.choice.sweepAt = 0
 		owned.changePlace(i, func(place *Place) {
 			if place.Recalled { // the viewer has not answered there
 				place.Paths = nil
@@ -173,6 +174,9 @@ func (p *peer) holdSpent(hold HoldID) {
 // holdReached notes where a peer has heard a session's viewer.
 func (p *peer) holdReached(r Reached) {
 	if owned, i := p.placeOf(r.Hold); owned != nil {
+		if owned.lineup.Load().Places[i].Recalled {
+			p.service.choice.sweepAt = 0
+		}
 		owned.changePlace(i, func(place *Place) { place.Paths, place.Recalled = r.Paths, false })
 	}
 }

@@ -117,7 +117,10 @@ func (s *Service) takeOver(migrations []*Migration) {
 				s.tasks.Put(func() { s.dismiss(m.session) })
 			default:
 				s.takenOver.Add(1)
-				s.tasks.Put(func() { s.own(m.session) })
+				s.tasks.Put(func() {
+					s.own(m.session)
+					s.choice.sweepAt = 0 // its last owner may be able to stand by
+				})
 				if done++; done%(takeoverBurst*s.shards) == 0 {
 					time.Sleep(takeoverPause)
 				}
