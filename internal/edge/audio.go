@@ -43,7 +43,7 @@ func (s *sound) rate(audio *cache.Track, copies int) overload.Rate {
 // planRedundancy chooses how many extra copies of its audio the viewer is sent. The copies take at most half
 // of the room that the layers leave on its link, so they never cost it a layer, and they stop if the link is congested.
 func (v *viewer) planRedundancy(now mono.Time) {
-	loss, room := v.link.Loss(now), v.link.Spare()/2
+	loss, room, used := v.link.Loss(now), v.link.Spare()/2, 0
 	pathHasRoom := !v.edge.control.decided().PathShort
 	if v.shard.inDebt() || v.demand.lowered() > 0 && !pathHasRoom {
 		room = 0 // it may be the edge's own path that loses the packets
@@ -54,13 +54,14 @@ func (v *viewer) planRedundancy(now mono.Time) {
 			continue
 		}
 		audio, had := s.frames.Publication().Audio(), s.sound.track.Redundancy()
-		copies := min(copiesFor(loss, had), room/max(audio.Rate(), 1))
+		copies := min(copiesFor(loss, had), (room-used)/max(audio.Rate(), 1))
 		if copies > had && !(pathHasRoom && v.edge.ledger.bookExtra(s.sound.rate(audio, copies).Plus(s.sound.rate(audio, had).Times(-1)))) {
 			copies = had
 		}
 		s.sound.track.SetRedundancy(copies)
-		room -= copies * audio.Rate()
+		used += copies * audio.Rate()
 	}
+	v.link.UseSpare(used)
 }
 
 // copiesFor returns how many extra copies a share of lost packets calls for, on a track that has had so many.

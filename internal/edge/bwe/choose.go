@@ -116,6 +116,9 @@ func (l *Link) Carries(rate int) bool {
 // Spare returns the bit/s that the link has beyond the layers and audio last chosen.
 func (l *Link) Spare() int { return max(int(l.fullRate())-l.mediaRate, 0) }
 
+// UseSpare says how many of those bit/s redundant audio takes, so that the pacer leaves room for them in a tick.
+func (l *Link) UseSpare(rate int) { l.redundantRate = rate }
+
 func (l *Link) fullRate() float64 {
 	return fullShare * min(cmp.Or(l.capacity.rate, maxRate), l.pacer.rate)
 }

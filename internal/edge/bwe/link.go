@@ -53,6 +53,7 @@ type Link struct {
 	snugSince    mono.Time // from when higher layers have just fitted; zero if they do not
 	shortSince   mono.Time // from when those that play have not
 
+	redundantRate  int           // of copies of the audio, which come on top of mediaRate
 	longestTransit time.Duration // of any train since TakeLongestTransit
 
 	delays   delays

@@ -65,7 +65,7 @@ func (l *Link) retune(now mono.Time) {
 	}
 	_, pace := l.limit.at(now)
 	l.pacer.at = max(l.pacer.at, now)
-	l.pacer.set(min(rate, pace, maxRate), jitter, float64(l.mediaRate), l.detector.loss)
+	l.pacer.set(min(rate, pace, maxRate), jitter, float64(l.mediaRate+l.redundantRate), l.detector.loss)
 	l.retuneAt = now.Add(feedbackTimeout)
 	for _, change := range [...]mono.Time{l.patientTill, l.limit.until} {
 		if change > now {
