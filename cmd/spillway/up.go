@@ -18,13 +18,14 @@ const readyWithin = 2 * time.Minute
 
 // fleetFlags size a local fleet.
 type fleetFlags struct {
-	Origins   int    `default:"2" help:"How many origins."`
-	Relays    int    `default:"2" help:"How many relays; with none, edges feed from the origins."`
-	Edges     int    `default:"3" help:"How many edges."`
-	Packagers int    `help:"How many packagers, which serve HLS."`
-	Record    string `type:"path" placeholder:"DIR" help:"Have each packager record to a directory of its own name in this one."`
-	Seats     int    `placeholder:"PER_EDGE" help:"The most newcomers that each edge admits."`
-	State     string `placeholder:"FILE" help:"Write the tokens and nodes here, as JSON, once every node is ready."`
+	Origins     int    `default:"2" help:"How many origins."`
+	Relays      int    `default:"2" help:"How many relays; with none, edges feed from the origins."`
+	Edges       int    `default:"3" help:"How many edges."`
+	Packagers   int    `help:"How many packagers, which serve HLS."`
+	Record      string `type:"path" placeholder:"DIR" help:"Have each packager record to a directory of its own name in this one."`
+	Seats       int    `placeholder:"PER_EDGE" help:"The most newcomers that each edge admits."`
+	NoMigration bool   `help:"Give sessions no backup edges, so that viewers must ask again when their edge fails or drains."`
+	State       string `placeholder:"FILE" help:"Write the tokens and nodes here, as JSON, once every node is ready."`
 	secretFlag
 }
 
@@ -44,7 +45,7 @@ func (f fleetFlags) start(ctx context.Context, log logFlags, config launch.Confi
 	config.Origins, config.Relays, config.Edges, config.Seats = f.Origins, f.Relays, f.Edges, f.Seats
 	config.Packagers, config.Record = f.Packagers, f.Record
 	config.Secret, config.SecretFile, config.Log = os.Getenv(secretVariable), f.SecretFile, os.Stderr
-	config.LogLevel, config.LogFormat = log.LogLevel, log.LogFormat
+	config.LogLevel, config.LogFormat, config.NoMigration = log.LogLevel, log.LogFormat, f.NoMigration
 	if err := launch.ClearState(f.State); err != nil {
 		return nil, err
 	}

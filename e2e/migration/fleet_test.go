@@ -84,7 +84,7 @@ func startFleet(t *testing.T, ipv6 bool) *fleet {
 	}
 
 	node := func(number int, flags string) *exec.Cmd {
-		const ports = "node --migrate --public --shards 1 --http @:8080 --admin 127.0.0.#:8081 --media @:5004 --gossip @:7946 --link @:7947 "
+		const ports = "node --public --shards 1 --http @:8080 --admin 127.0.0.#:8081 --media @:5004 --gossip @:7946 --link @:7947 "
 		flags = strings.NewReplacer("@", fmt.Sprint("198.51.100.", number), "#", fmt.Sprint(number)).Replace(ports) + flags
 		if ipv6 && number > 1 {
 			flags += fmt.Sprintf(" --media [2001:db8::%d]:5004", number)

@@ -46,9 +46,9 @@ func (n *Node) startBackups() {
 	n.onClose(n.backups.Close)
 }
 
-// withBackups has an edge take part in migrations, if those are on.
+// withBackups has an edge take part in migrations, unless those are turned off.
 func (n *Node) withBackups(config edge.Config) edge.Config {
-	if n.plan.Migrate {
+	if !n.plan.NoMigration {
 		config.Backups = n.backups
 		config.Migrated = func(session string, request signal.WatchRequest) { n.holders.Adopt(session, request) } // n.holders is set later
 	}

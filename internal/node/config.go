@@ -37,21 +37,19 @@ type Config struct {
 	GossipAdvertise string   `placeholder:"IP:PORT" help:"Where other nodes reach --gossip, if its port is mapped."`
 	URL             string   `help:"This front door as clients reach it, for others to name as an alternative (default: from --http and --announce)."`
 
-	Seats        int `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
-	ReserveEdges int `placeholder:"N" help:"Refuse newcomers early enough to keep room for the viewers of the zone's N largest edges. Give every edge of the zone the same."`
-	MaxMbit      int `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. Once the mean passes 78% of it, or 82% with --no-door, the edge lowers layers and then refuses."`
-	MaxPackets   int `help:"The packets a second that an edge's link carries, both ways together. It is filled as for --max-mbit."`
-	Shards       int `help:"Goroutines that carry media (default: one per core)."`
-	// Migrate lets any client play on when its edge dies or drains. It is off because it costs full edges too much, and
-	// two nodes that fail together can stop a third's viewers. Turn it on where stock players watch and edges have room to spare (journal/migration.md).
-	Migrate     bool     `negatable:"" help:"Give each viewer's session two backup edges, which take it over if this edge fails or drains. It needs three nodes, and this flag on the other edges too."`
-	Unsegmented bool     `help:"Send to viewers packet by packet, at several times the CPU cost: for a network card that mishandles segmented sends."`
-	Public      bool     `help:"Let anyone watch at this front door, without a token."`
-	RevokedFile string   `placeholder:"FILE" help:"Lists holders and tokens to shut out, one a line. It is read again every second."`
-	TLSCert     string   `name:"tls-cert" placeholder:"FILE" and:"tls" help:"Serve HTTPS with this PEM chain. It is read again when it changes."`
-	TLSKey      string   `name:"tls-key" placeholder:"FILE" and:"tls" help:"The certificate's key."`
-	TURN        []string `placeholder:"turn:USER:PASSWORD@HOST:PORT" help:"TURN or STUN servers to tell clients of."`
-	TURNSecret  string   `name:"turn-secret" help:"The TURN servers' shared secret. Clients then get passwords that expire, for each server that has none in --turn."`
+	Seats        int      `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
+	ReserveEdges int      `placeholder:"N" help:"Refuse newcomers early enough to keep room for the viewers of the zone's N largest edges. Give every edge of the zone the same."`
+	MaxMbit      int      `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. Once the mean passes 78% of it, or 82% with --no-door, the edge lowers layers and then refuses."`
+	MaxPackets   int      `help:"The packets a second that an edge's link carries, both ways together. It is filled as for --max-mbit."`
+	Shards       int      `help:"Goroutines that carry media (default: one per core)."`
+	NoMigration  bool     `help:"Give this edge's sessions no backup edges, and back up no others. Viewers must then ask again when their edge fails or drains."`
+	Unsegmented  bool     `help:"Send to viewers packet by packet, at several times the CPU cost: for a network card that mishandles segmented sends."`
+	Public       bool     `help:"Let anyone watch at this front door, without a token."`
+	RevokedFile  string   `placeholder:"FILE" help:"Lists holders and tokens to shut out, one a line. It is read again every second."`
+	TLSCert      string   `name:"tls-cert" placeholder:"FILE" and:"tls" help:"Serve HTTPS with this PEM chain. It is read again when it changes."`
+	TLSKey       string   `name:"tls-key" placeholder:"FILE" and:"tls" help:"The certificate's key."`
+	TURN         []string `placeholder:"turn:USER:PASSWORD@HOST:PORT" help:"TURN or STUN servers to tell clients of."`
+	TURNSecret   string   `name:"turn-secret" help:"The TURN servers' shared secret. Clients then get passwords that expire, for each server that has none in --turn."`
 
 	HLSURL string `name:"hls-url" placeholder:"URL" help:"Where players get this packager's HLS, such as a CDN in front of it (default: its front door)."`
 	Record string `placeholder:"DIR" help:"Have a packager keep every stream's segments in this directory."`

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"path"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/ops/status"
+	"spillway.example/spillway/internal/rtc/transport"
 	"spillway.example/spillway/internal/sim/virtual"
 	"spillway.example/spillway/lab/link"
 )
@@ -22,18 +24,19 @@ import (
 // migratingFleet is an origin with two streams, and three edges. Zones make a session of the first edge go to the second, and then to the third.
 type migratingFleet struct {
 	*cluster
-	origin  *Node
-	edges   []*Node
-	revoked string // the file
+	origin   *Node
+	edges    []*Node
+	identity *transport.Identity // the viewer's
+	revoked  string              // the file
 }
 
 func newMigratingFleet(t *testing.T, changes ...func(*Config)) *migratingFleet {
-	f := &migratingFleet{cluster: newCluster(t), revoked: filepath.Join(t.TempDir(), "revoked")}
+	f := &migratingFleet{cluster: newCluster(t), identity: testkit.Must(transport.NewIdentity()), revoked: filepath.Join(t.TempDir(), "revoked")}
 	f.write(f.revoked, "")
 	f.origin = f.add("origin", "origin")
 	for _, name := range []string{"near-1", "near-2", "far-1"} {
 		f.edges = append(f.edges, f.add(name, "edge", append(changes, func(c *Config) {
-			c.Migrate, c.RevokedFile = true, f.revoked
+			c.RevokedFile = f.revoked
 			c.Zone, _, _ = strings.Cut(name, "-")
 		})...))
 	}
@@ -48,6 +51,13 @@ func (f *migratingFleet) awaitCovered(edge *Node) {
 	f.eventually(edge.plan.Name+" has its session covered", func() bool { return edge.backups.Stats().Covered == 1 })
 }
 
+func (f *migratingFleet) ask(viewerToken, query string, options dial.Options) *dial.Granted {
+	return testkit.Must(dial.Ask(f.Context(), dial.Call{
+		Signaller: dial.Signaller{Token: viewerToken}, URL: f.origin.self.URL + "/whep/cup/game" + query, Options: options, Identity: f.identity,
+		Lines: []dial.Line{{Formats: []dial.Format{{Name: "H264", Parameters: "packetization-mode=1", PayloadType: 96}}}},
+	}))
+}
+
 // connect opens a session, and waits until it is covered.
 func (f *migratingFleet) connect(viewerToken string, options dial.Options, changes ...func(*dial.Answer)) *dial.Conn {
 	f.Helper()
@@ -59,10 +69,7 @@ func (f *migratingFleet) connect(viewerToken string, options dial.Options, chang
 // open opens a session at the first edge that never asks again.
 func (f *migratingFleet) open(viewerToken string, options dial.Options, changes ...func(*dial.Answer)) *dial.Conn {
 	f.Helper()
-	granted := testkit.Must(dial.Ask(f.Context(), dial.Call{
-		Signaller: dial.Signaller{Token: viewerToken}, URL: f.origin.self.URL + "/whep/cup/game?edge=near-1", Options: options,
-		Lines: []dial.Line{{Formats: []dial.Format{{Name: "H264", Parameters: "packetization-mode=1", PayloadType: 96}}}},
-	}))
+	granted := f.ask(viewerToken, "?edge=near-1", options)
 	for _, change := range changes {
 		change(granted.Answer)
 	}
@@ -220,6 +227,30 @@ func TestZoneOnlyKeepsBackupsInTheZone(t *testing.T) {
 		f := newMigratingFleet(t, func(c *Config) { c.ZoneOnly = true })
 		if url := f.connect(f.token(token.Watch, "cup"), dial.Options{}).Grant.Location; !strings.Contains(url, "/near-1+near-2/") {
 			t.Error(url)
+		}
+	})
+}
+
+func TestATicketFollowsItsSessionToABackup(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		f := newMigratingFleet(t, func(c *Config) { c.Seats = 1 })
+		viewerToken := f.token(token.Watch, "cup")
+		grant := f.connect(viewerToken, dial.Options{}).Grant
+		f.drain(0)
+		ask := func(query string) string {
+			next := f.ask(viewerToken, "?ticket="+grant.Ticket+query, dial.Options{})
+			defer f.do(http.MethodDelete, next.Location, "")
+			return next.Node
+		}
+		if edge := ask("&replaces=" + path.Base(grant.Location)); edge != "near-2" {
+			t.Errorf("it replaces its session at %s, and not on its seat", edge)
+		}
+		f.expect(f.do(http.MethodDelete, grant.Location, ""), http.StatusOK, "")
+		for range 8 {
+			if time.Sleep(time.Second / 2); ask("&from=near-2") != "far-1" {
+				t.Error("it is sent back to the edge that it is leaving")
+			}
 		}
 	})
 }

@@ -82,8 +82,7 @@ func TestARenewedTokenFollowsItsSessionToABackupEdge(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		path, withFile := c.revokedFile()
-		migrating := func(config *Config) { config.Migrate = true }
-		origin, first, backup := c.add("origin", "origin", migrating), c.add("first", "edge", migrating), c.add("backup", "edge", migrating, withFile)
+		origin, first, backup := c.add("origin", "origin"), c.add("first", "edge"), c.add("backup", "edge", withFile)
 		c.publish(origin, "game", 0)
 		time.Sleep(3 * time.Second)
 		var location firstLocation

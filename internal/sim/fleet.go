@@ -39,8 +39,8 @@ type layout struct {
 	senderDelay            time.Duration // one way; 5 ms if zero
 	feedback               time.Duration // between a viewer's reports
 	viewerPath             simnet.Path
-	migrate                bool
 	protocol               protocol.Range // that all nodes start with; this release's if zero
+	noMigration            bool
 	https                  bool
 	thinning               float64 // as in simnet.Network
 
@@ -66,7 +66,7 @@ type server struct {
 
 // start starts the fleet and the sender, and returns once the edges are fed.
 func (w *world) start(l layout) {
-	l.migrate = l.migrate || w.migrate
+	l.noMigration = l.noMigration || w.noMigration
 	w.layout, w.network.MediaPort, w.network.Thinning = l, mediaPort, cmp.Or(l.thinning, 1)
 	w.step("%+v", l)
 	w.origins = w.newServers("origin", 1, l.origins)
@@ -101,7 +101,7 @@ func (w *world) boot(s *server) {
 		Role: strings.Split(s.role, ","), Name: s.name, Shards: 1, Public: true, ClockOffset: s.clockOffset,
 		HTTP: s.at(httpPort), Admin: s.at(adminPort), Media: s.at(mediaPort), Gossip: s.at(gossipPort), Link: s.at(linkPort),
 	}
-	config.Migrate = w.layout.migrate
+	config.NoMigration = w.layout.noMigration
 	for _, origin := range w.origins {
 		config.Join = append(config.Join, origin.at(gossipPort))
 	}

@@ -32,7 +32,7 @@ func init() {
 // startMigrating starts an origin and edges that back each other up and have room to spare.
 func (w *world) startMigrating(edges int, changes ...func(*layout)) {
 	l, _ := w.smallLayout(seats, edges)
-	l.migrate, l.sound, l.thinning, l.seats, l.deaf = true, true, 1, 100, oneOf(w, false, false, true)
+	l.sound, l.thinning, l.seats, l.deaf = true, 1, 100, oneOf(w, false, false, true)
 	l.viewerPath.Delay, l.viewerPath.Loss = between(w, 5*time.Millisecond, 30*time.Millisecond), 0
 	for _, change := range changes {
 		change(&l)
@@ -272,7 +272,7 @@ func migrateNoRoom(w *world) {
 // migrateEvenOut crowds an edge with migrated sessions, and then offers room elsewhere. Evening out must not end a stock client's session.
 func migrateEvenOut(w *world) {
 	l, capacity := w.smallLayout(statedBits, 2)
-	l.migrate, l.viewerPath.Loss = true, 0
+	l.viewerPath.Loss = 0
 	w.start(l)
 	time.Sleep(2 * time.Second)
 	crowd, began := w.seatMixed(capacity*6/10), now()

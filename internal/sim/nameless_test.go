@@ -22,6 +22,7 @@ func (e editedRequests) RoundTrip(r *http.Request) (*http.Response, error) {
 func moveWithoutNames(w *world) {
 	l, _ := w.smallLayout(seats, 3)
 	l.deaf, l.group, l.stream.frameRate, l.viewerPath.Delay, l.viewerPath.Loss = true, time.Minute, 50, 5*time.Millisecond, 0
+	l.noMigration = true
 	w.start(l)
 	v := w.seat(1, 1)[0]
 	time.Sleep(5 * time.Second)

@@ -159,9 +159,7 @@ func (v *watcher) Request(_ mono.Time, url, offer string, done func(mono.Time, *
 }
 
 func (v *watcher) Wire(_ string, receiver dial.Receiver) dial.Wire {
-	if v.world.layout.migrate {
-		receiver = &migrationWatch{Receiver: receiver, viewer: v}
-	}
+	receiver = &migrationWatch{Receiver: receiver, viewer: v}
 	open := func(receiver dial.Receiver) dial.Wire { return v.machine.Wire(v.do, v.post, receiver) }
 	if v.wire != nil {
 		return v.wire(open, receiver)

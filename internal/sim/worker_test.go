@@ -25,11 +25,11 @@ import (
 )
 
 var (
-	seeds   = flag.Int("seeds", 0, "run so many seeds of each schedule, in place of its own number")
-	oneSeed = flag.Uint64("seed", 0, "run this seed alone, and describe the run")
-	migrate = flag.Bool("migrate", false, "run every schedule with migration on")
-	work    = flag.String("work", "", "be the worker for this schedule")
-	profile = flag.String("profile", "", "with -seed, write the worker's CPU profile to this file")
+	seeds       = flag.Int("seeds", 0, "run so many seeds of each schedule, in place of its own number")
+	oneSeed     = flag.Uint64("seed", 0, "run this seed alone, and describe the run")
+	noMigration = flag.Bool("no-migration", false, "run every schedule with migration off")
+	work        = flag.String("work", "", "be the worker for this schedule")
+	profile     = flag.String("profile", "", "with -seed, write the worker's CPU profile to this file")
 )
 
 // workDir holds the worker's program, and the files that its nodes read.
@@ -55,7 +55,7 @@ func run(t *testing.T, schedule string, seed uint64, verbose bool) (output strin
 		t.Fatal(err)
 	}
 	command := exec.Command(program, "-test.run=^TestWorker$", fmt.Sprint("-test.v=", verbose),
-		"-work="+schedule, fmt.Sprint("-seed=", seed), "-profile="+*profile, fmt.Sprint("-migrate=", *migrate))
+		"-work="+schedule, fmt.Sprint("-seed=", seed), "-profile="+*profile, fmt.Sprint("-no-migration=", *noMigration))
 	command.Dir, command.Env = workDir, []string{"GOMAXPROCS=1", "GOGC=off", "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1"}
 	text, err := command.CombinedOutput()
 	return string(text), err == nil
@@ -75,7 +75,7 @@ func TestWorker(t *testing.T) {
 	over := make(chan *world)
 	go synctest.Test(t, func(*testing.T) {
 		w := newWorld(*oneSeed)
-		w.migrate = *migrate
+		w.noMigration = *noMigration
 		play := schedules[*work].play
 		if move, ok := slowMoves[*work]; ok {
 			play = move.play

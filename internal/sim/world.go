@@ -38,7 +38,7 @@ type world struct {
 	nonces                 nonces
 	watching               map[netip.Addr]bool // the viewers' addresses
 	randomElections        bool                // each node draws its own, so only P1 to P3 are judged
-	migrate                bool                // every schedule runs with --migrate
+	noMigration            bool                // every edge has --no-migration
 	cutOff                 map[*simnet.Machine]reach
 	side                   map[netip.Addr]int // of a cut between nodes, from 1
 

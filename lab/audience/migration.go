@@ -3,7 +3,6 @@ package audience
 import (
 	"net/netip"
 	"slices"
-	"strings"
 
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/rtc/transport"
@@ -15,17 +14,13 @@ type backup struct {
 	addr netip.AddrPort
 }
 
-// backupsOf returns a session's backups. Its URL names them after its first edge, in the order of the answer's candidates.
-// Every edge of a lab's fleet announces as many addresses as the next.
+// backupsOf returns a session's backups, once for each address.
 func backupsOf(grant *dial.Grant) (backups []backup) {
 	if grant == nil {
 		return nil
 	}
-	_, session, _ := strings.Cut(grant.Location, "/session/")
-	holders, _, _ := strings.Cut(session, "/")
-	names, candidates := strings.Split(holders, "+")[1:], grant.Answer.Backups
-	for i := 0; i < len(candidates) && len(names) > 0; i++ {
-		backups = append(backups, backup{names[i*len(names)/len(candidates)], candidates[i].Addr})
+	for _, candidate := range grant.Answer.Backups {
+		backups = append(backups, backup{grant.EdgeAt(candidate), candidate.Addr})
 	}
 	return backups
 }

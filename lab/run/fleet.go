@@ -92,8 +92,8 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 		if shards := s.Fleet.EdgeShards; shards > 0 && n.Role == string(scenario.Edge) {
 			n.Argv, f.nodes[n.Name].account.Shards = append(n.Argv, fmt.Sprintf("--shards=%d", shards)), shards
 		}
-		if s.Fleet.Migrate && n.Role == string(scenario.Edge) {
-			n.Argv = append(n.Argv, "--migrate")
+		if s.Fleet.NoMigration && n.Role == string(scenario.Edge) {
+			n.Argv = append(n.Argv, "--no-migration")
 		}
 		if s.Fleet.Unsegmented && n.Role == string(scenario.Edge) {
 			n.Argv = append(n.Argv, "--unsegmented")

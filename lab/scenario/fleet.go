@@ -31,8 +31,8 @@ type Fleet struct {
 	// HTTPS puts the viewers' front doors on TLS, with an ECDSA key, or with an RSA key of 2,048 bits.
 	HTTPS bool `yaml:"https"`
 	RSA   bool `yaml:"rsa"`
-	// Migrate gives the edges --migrate.
-	Migrate bool `yaml:"migrate"`
+	// NoMigration gives the edges --no-migration.
+	NoMigration bool `yaml:"no_migration"`
 	// Unsegmented makes the edges send packet by packet.
 	Unsegmented bool `yaml:"unsegmented"`
 	// EdgeRate is the speed of each edge's link, which the edge is told of. Zero is unlimited.

@@ -111,7 +111,7 @@ func (s *Scenario) Claims() check.Fleet {
 	return check.Fleet{
 		Origins: f.Origins, Relays: f.Relays, Edges: f.Edges,
 		Seats: s.SeatsPerEdge(), EdgeCores: f.EdgeCores, EdgeRate: int(f.EdgeRate), JoinRate: f.declaredJoins(), StatedPackets: f.statedPackets(),
-		SharedCores: f.EdgesShareCores, Reach: s.Reach(), Migrates: f.Migrate,
+		SharedCores: f.EdgesShareCores, Reach: s.Reach(), Migrates: !f.NoMigration,
 	}
 }
 

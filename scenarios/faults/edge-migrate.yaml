@@ -3,7 +3,7 @@ about: >
   One edge is killed, and then another is paused.
 duration: 32s
 viewers: 300
-fleet: {origins: 2, edges: 5, seats: 60%, migrate: true}
+fleet: {origins: 2, edges: 5, seats: 60%}
 
 senders:
   - {stream: game, frame_rate: 30, layers: [{rate: 200kbit}, {rate: 600kbit}], audio: 48kbit, keyframes: {every: 2s}}

@@ -26,6 +26,8 @@ type Answer struct {
 	Backups []transport.Candidate
 	// Lines are in the order of the answer. One that was rejected or is inactive has no formats.
 	Lines []Line
+
+	backupRanks []int // for each of the Backups, its edge's place in the session's URL
 }
 
 // ParseAnswer reads the answer of any WHIP or WHEP server.
@@ -76,7 +78,7 @@ func (a *Answer) readTransport(attributes sdp.Attributes) {
 				if a.Candidates = append(a.Candidates, candidate); len(a.Candidates) == 1 {
 					firstPriority = priority
 				} else if priority > firstPriority && !candidate.TCP {
-					a.Backups = append(a.Backups, candidate)
+					a.addBackup(candidate, attribute.Value)
 				}
 			}
 		}

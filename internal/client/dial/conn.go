@@ -38,6 +38,7 @@ type Call struct {
 	URL       string
 	Lines     []Line
 	Options   Options
+	Identity  *transport.Identity // nil for a new one
 	// Via, if set, maps each of the server's UDP addresses to the one to send to, such as a proxy's.
 	// TCP is then not used.
 	Via func(netip.AddrPort) netip.AddrPort
@@ -65,12 +66,13 @@ type Granted struct {
 }
 
 // Ask makes an offer. A refusal is a *RefusedError.
-func Ask(ctx context.Context, call Call) (*Granted, error) {
-	identity, err := transport.NewIdentity()
-	if err != nil {
-		return nil, err
+func Ask(ctx context.Context, call Call) (_ *Granted, err error) {
+	if call.Identity == nil {
+		if call.Identity, err = transport.NewIdentity(); err != nil {
+			return nil, err
+		}
 	}
-	local := NewLocal(identity)
+	local := NewLocal(call.Identity)
 	grant, err := call.Signaller.Post(ctx, call.URL, local.Offer(call.Lines))
 	if err != nil {
 		return nil, err

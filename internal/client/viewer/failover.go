@@ -128,7 +128,7 @@ func (v *Viewer) stay() {
 
 // resume forgets that the viewer meant to leave its session.
 func (v *Viewer) resume() {
-	v.ticket.text, v.wait, v.barred = v.current.ticket, wait{}, nil
+	v.latest, v.wait, v.barred = v.current, wait{}, nil
 	for i := range v.current.tracks {
 		v.current.tracks[i].told = nil
 	}
@@ -206,7 +206,7 @@ func (v *Viewer) admit(now mono.Time, asked offered, grant *dial.Grant) {
 		v.end(now, errNoCodec)
 		return
 	}
-	v.leftTicket, v.ticket.text, v.lastWord = v.ticket.text, grant.Ticket, lastWord{}
+	v.lastWord = lastWord{}
 	v.wait.granted = v.wait.granted || now.Sub(v.wait.since) < explainAfter/2
 	if v.doors, v.policy.Shared = v.doors.Learn(grant.Doors), ""; len(grant.Doors) > 0 && len(v.doors.All) > 1 && v.doors.All[0] == asked.Door {
 		v.policy.Shared = asked.Door
@@ -216,6 +216,7 @@ func (v *Viewer) admit(now mono.Time, asked offered, grant *dial.Grant) {
 		startAt = max(now, v.current.deadline().Add(wakeGrace-now.Sub(asked.At)))
 	}
 	s := newSession(now, startAt, v, asked, grant)
+	v.earlier, v.latest = v.latest, s
 	if v.current == nil {
 		v.current = s
 	} else {
@@ -286,7 +287,7 @@ func (v *Viewer) deliver(now mono.Time, t *receiveTrack, frame *assemble.Frame) 
 			v.listening[t.stream] = heard
 		}
 	}
-	if v.ticket.played = true; !t.shown {
+	if v.hasPlayed = true; !t.shown {
 		v.wait = wait{}
 	}
 	v.observer.Frame(now, t.stream, t.codec, frame)

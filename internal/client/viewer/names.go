@@ -88,7 +88,7 @@ func (v *Viewer) startOver() {
 	if !v.startsOver {
 		return
 	}
-	v.startsOver, v.ticket.text = false, v.leftTicket
+	v.startsOver, v.latest = false, v.earlier
 	if s := cmp.Or(v.successor, v.current); s != nil {
 		v.doors = v.doors.Prefer(s.door) // it has just found a seat
 	}

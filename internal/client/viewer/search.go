@@ -49,10 +49,23 @@ func (v *Viewer) ask(now mono.Time) mono.Time {
 func (v *Viewer) post(now mono.Time, offer retry.Offer, done func(mono.Time, offered, *dial.Grant, error)) {
 	asked := offered{offer, dial.NewLocal(v.config.Identity)}
 	asked.local.Overlaps = true
-	url := v.config.Target.url(offer.Door, v.ticket, v.resumeAfter(now), v.sightings(now)...)
+	url := v.config.Target.url(offer.Door, v.ticket(), v.resumeAfter(now), v.sightings(now)...)
 	v.driver.Request(now, url, asked.local.Offer(v.config.Offer.lines), func(now mono.Time, grant *dial.Grant, err error) {
 		done(now, asked, grant, err)
 	})
+}
+
+// ticket returns the one that the next offer shows.
+func (v *Viewer) ticket() ticket {
+	s := v.latest
+	if s == nil {
+		return ticket{}
+	}
+	shown := ticket{text: s.grant.Ticket, played: v.hasPlayed}
+	if edge := s.presentEdge(); edge != s.edge {
+		shown.from = edge
+	}
+	return shown
 }
 
 // refused takes the failure of an offer, with or without a reason.

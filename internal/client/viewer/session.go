@@ -34,7 +34,8 @@ type session struct {
 	viewer   *Viewer
 	peer     *dial.Peer
 	number   int
-	edge     string
+	grant    *dial.Grant
+	edge     string // that granted it
 	location string
 	tracks   []receiveTrack // one per offered line
 	bytes    uint64
@@ -46,7 +47,6 @@ type session struct {
 	startAt        mono.Time   // when it begins to connect
 	tentative      *dial.Grant // nil once the viewer has chosen it over the session before
 	unneeded       bool        // the session before had spoken again when this one connected
-	ticket         string
 	minBitrate     int
 	connected      bool
 	connectedAt    mono.Time
@@ -68,9 +68,9 @@ type session struct {
 
 func newSession(now, startAt mono.Time, v *Viewer, asked offered, grant *dial.Grant) *session {
 	s := &session{
-		viewer: v, edge: grant.Node, location: grant.Location,
+		viewer: v, grant: grant, edge: grant.Node, location: grant.Location,
 		door: asked.Door, offerTook: now.Sub(asked.At), soughtAt: cmp.Or(v.wait.since, asked.At), granted: now, startAt: startAt,
-		tentative: grant, ticket: grant.Ticket, minBitrate: grant.MinBitrate, watchdog: retry.Watchdog{Stagger: grant.Stagger},
+		tentative: grant, minBitrate: grant.MinBitrate, watchdog: retry.Watchdog{Stagger: grant.Stagger},
 		handOverAt: mono.Never, interval: cmp.Or(v.config.FeedbackInterval, browserFeedback),
 		tracks: make([]receiveTrack, len(v.config.Offer.lines)),
 	}
@@ -93,6 +93,12 @@ func newSession(now, startAt mono.Time, v *Viewer, asked offered, grant *dial.Gr
 	}
 	s.peer = dial.NewPeer(startAt, asked.local, grant.Answer, v.config.Options, v.driver.Wire(s.edge, s), s)
 	return s
+}
+
+// presentEdge returns the edge that holds the session: the one that granted it, or a backup to which it has migrated.
+func (s *session) presentEdge() string {
+	path, _ := s.peer.Path()
+	return s.grant.EdgeAt(path)
 }
 
 // Receive implements dial.Receiver.

@@ -64,6 +64,7 @@ func (t Target) WithLayers(layers []int) (Target, error) {
 // ticket names the edge that a viewer is leaving. Only one that has played may use it to be let in ahead of newcomers.
 type ticket struct {
 	text   string
+	from   string // the backup to which its session has migrated, if it has
 	played bool
 }
 
@@ -76,6 +77,9 @@ func (t Target) url(door string, ticket ticket, after []cursor, sightings ...med
 			key = "ticket"
 		}
 		query.Set(key, ticket.text)
+		if ticket.from != "" {
+			query.Set("from", ticket.from)
+		}
 		query.Del("edge") // the first choice has had its turn
 	}
 	if slices.ContainsFunc(after, func(c cursor) bool { return c.set }) {

@@ -14,7 +14,7 @@ func TestTargetURLs(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := target.url(target.doors.All[0], ticket{"T", true}, after); got != want {
+		if got := target.url(target.doors.All[0], ticket{text: "T", played: true}, after); got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}

@@ -76,17 +76,18 @@ type Viewer struct {
 	observer Observer
 	policy   *retry.Policy
 
-	current    *session // nil while there is none
-	successor  *session // the session that is taking over from current, which is draining or silent
-	wait       wait
-	lastWord   lastWord
-	barred     error // why there will be no successor to current
-	doors      dial.Doors
-	ticket     ticket
-	leftTicket string   // the one shown for the newest session, which does not steer away from that session's edge
-	cursors    []cursor // one per line: the streams' video, then their audio
-	played     []played // what the frame at each of those was
-	listening  []cursor // one per stream: how far its sound has gone past its last picture
+	current   *session // nil while there is none
+	successor *session // the session that is taking over from current, which is draining or silent
+	wait      wait
+	lastWord  lastWord
+	barred    error // why there will be no successor to current
+	doors     dial.Doors
+	latest    *session // whose ticket the next offer shows, even once it is closed
+	earlier   *session // whose ticket was shown for the latest, and so does not steer away from that one's edge
+	hasPlayed bool
+	cursors   []cursor // one per line: the streams' video, then their audio
+	played    []played // what the frame at each of those was
+	listening []cursor // one per stream: how far its sound has gone past its last picture
 
 	unanswered []mono.Time // when each offer under way was sent, in order
 
@@ -246,7 +247,7 @@ func (v *Viewer) Stats(now mono.Time) Stats {
 		if s != nil && s.tentative == nil {
 			s.count(&stats)
 			path, _ := s.peer.Path()
-			stats.Edge, stats.TCP, stats.RTT = s.edge, path.TCP, s.peer.RTT()
+			stats.Edge, stats.TCP, stats.RTT = s.presentEdge(), path.TCP, s.peer.RTT()
 			stats.Playing = stats.Playing || s.connected && now < s.deadline()
 		}
 	}

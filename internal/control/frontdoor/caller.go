@@ -25,7 +25,7 @@ type caller struct {
 // identify checks a viewer's token. A bad ticket is no error: its holder is served as a newcomer.
 func (d *Door) identify(r *http.Request, query url.Values) (c caller, err error) {
 	broadcast, now := r.PathValue("broadcast"), time.Now()
-	c.ticket = d.config.Tokens.ReadTicket(cmp.Or(query.Get("ticket"), query.Get("avoid")), broadcast, now)
+	c.ticket = d.config.Tokens.ReadTicket(cmp.Or(query.Get("ticket"), query.Get("avoid")), broadcast, now).MigratedTo(query.Get("from"))
 	c.played, c.prefer = c.ticket.Edge != "" && query.Get("ticket") != "", query.Get("edge")
 	if c.played && query.Get("replaces") != "" {
 		c.replaces, c.prefer = query.Get("replaces"), c.ticket.Edge

@@ -1,12 +1,15 @@
 package frontdoor
 
 import (
+	"cmp"
+	"context"
 	"net/http"
 	"strings"
 	"time"
 
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/edge/lease"
 )
 
@@ -15,6 +18,8 @@ const (
 	holderSeparator = "+"
 	// askBackupsAfter is how long a session's first edge may be silent before its backups are asked too.
 	askBackupsAfter = 200 * time.Millisecond
+	// findHolderWithin is how much of an offer's time the search for its earlier session may take.
+	findHolderWithin = 2 * askBackupsAfter
 )
 
 // holderList returns the part of a session's URL that names the nodes which may hold it.
@@ -23,12 +28,26 @@ func holderList(node string, backups []string) string {
 }
 
 // callHolder calls the node that holds a session: the first that its URL names, or a backup edge to which it has migrated.
-func callHolder[Request, Reply any](d *Door, r *http.Request, method rpc.Method[Request, Reply], request Request) (reply Reply, err error) {
-	nodes := strings.SplitN(r.PathValue("node"), holderSeparator, 1+lease.MaxBackups)
-	if len(nodes) == 1 {
-		return callNode(r.Context(), d, nodes[0], method, request)
+func callHolder[Request, Reply any](d *Door, r *http.Request, method rpc.Method[Request, Reply], request Request) (Reply, error) {
+	_, reply, err := callAnyHolder(r.Context(), d, strings.SplitN(r.PathValue("node"), holderSeparator, 1+lease.MaxBackups), method, request)
+	return reply, err
+}
+
+// holderOf returns the edge that holds a ticket's session now. That is the ticket's own edge unless a backup says otherwise.
+func (d *Door) holderOf(ctx context.Context, session string, ticket token.Ticket) string {
+	if ticket.Backups == "" {
+		return ticket.Edge
 	}
+	ctx, cancel := context.WithTimeout(ctx, findHolderWithin)
+	defer cancel()
+	holder, _, _ := callAnyHolder(ctx, d, append([]string{ticket.Edge}, ticket.BackupEdges()...), findCall, session) // an error leaves it empty
+	return cmp.Or(holder, ticket.Edge)
+}
+
+// callAnyHolder calls the first of some nodes, and the others too unless it soon answers that it has the session.
+func callAnyHolder[Request, Reply any](ctx context.Context, d *Door, nodes []string, method rpc.Method[Request, Reply], request Request) (holder string, reply Reply, err error) {
 	type result struct {
+		node  string
 		reply Reply
 		err   error
 	}
@@ -36,8 +55,8 @@ func callHolder[Request, Reply any](d *Door, r *http.Request, method rpc.Method[
 	askUpTo := func(count int) {
 		for ; asked < count; asked++ {
 			go func(node string) {
-				reply, err := callNode(r.Context(), d, node, method, request)
-				results <- result{reply, err}
+				reply, err := callNode(ctx, d, node, method, request)
+				results <- result{node, reply, err}
 			}(nodes[asked])
 		}
 	}
@@ -45,6 +64,9 @@ func callHolder[Request, Reply any](d *Door, r *http.Request, method rpc.Method[
 	err = errNoSession
 	for silence, answered := time.After(askBackupsAfter), 0; answered < len(nodes); askUpTo(len(nodes)) {
 		select {
+		case <-ctx.Done():
+			askUpTo(len(nodes)) // a DELETE must reach the holder although its page has closed
+			return "", reply, ctx.Err()
 		case <-silence:
 		case got := <-results:
 			answered++
@@ -53,9 +75,9 @@ func callHolder[Request, Reply any](d *Door, r *http.Request, method rpc.Method[
 			case got.err != nil && refusal.Reason == signal.Unavailable:
 				err = got.err
 			default:
-				return got.reply, got.err
+				return got.node, got.reply, got.err
 			}
 		}
 	}
-	return reply, err
+	return "", reply, err
 }

@@ -124,6 +124,9 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	request.Moved, request.Replaces = caller.moved(), caller.replaces
+	if caller.replaces != "" {
+		caller.prefer = d.holderOf(r.Context(), caller.replaces, caller.ticket)
+	}
 	left := caller.left()
 	fled := left.Edges()
 	ctx, cancel := context.WithTimeout(r.Context(), d.timeToAnswer(r))
@@ -137,7 +140,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return d.config.Joins.Defer(d.sendOn(err, fled))
 	}
-	ticket := token.Ticket{Broadcast: broadcast, Edge: edge, Holder: caller.holder, Played: token.Stay{Edge: edge, Serial: reply.Grant.Serial}}
+	ticket := token.Ticket{Broadcast: broadcast, Edge: edge, Backups: strings.Join(reply.Grant.Backups, ","), Holder: caller.holder, Played: token.Stay{Edge: edge, Serial: reply.Grant.Serial}}
 	if ticket.Client = token.ClientID(reply.Grant.Fingerprint); caller.played {
 		ticket.Played = caller.ticket.Played // it may fail here, and a false claim must not be made good by moving
 	}
@@ -149,7 +152,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Spillway-Edge", edge)
 	w.Header().Set("Spillway-Ticket", next)
 	w.Header().Set("Spillway-Min-Bitrate", strconv.Itoa(reply.Grant.MinBitrate))
-	w.Header().Set("Spillway-Stagger", strconv.FormatInt(stagger(reply.Grant.Stagger, d.neighbours()).Milliseconds(), 10))
+	w.Header().Set("Spillway-Stagger", strconv.FormatInt(stagger(reply.Grant, d.neighbours()).Milliseconds(), 10))
 	if len(reply.Grant.NotLive) > 0 {
 		w.Header().Set("Spillway-Not-Live", strings.Join(reply.Grant.NotLive, ","))
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/signal"
 )
 
 // A dead edge's viewers all notice at once, and their offers would overfill the other edges' paths before any
@@ -12,9 +13,17 @@ import (
 // With longestStagger, the longest watchdog and the longest wait for a handshake, the last is still back within the 5 s that are promised.
 const longestStagger = 2 * time.Second
 
-// stagger returns how much longer than others a viewer should bear its edge's silence, given what the edge says and how many others there are.
-func stagger(alone time.Duration, others int) time.Duration {
-	return alone / time.Duration(max(others, 1)) % longestStagger
+// migrationWait keeps a viewer from asking again while a backup is taking its session over. With the clients' own 600 ms, it
+// covers a backup that has given the silent edge longer than usual.
+const migrationWait = 500 * time.Millisecond
+
+// stagger returns how much longer than its watchdog a viewer should bear its edge's silence, given how many other edges there are.
+func stagger(grant signal.Grant, others int) time.Duration {
+	var least time.Duration
+	if len(grant.Backups) > 0 {
+		least = migrationWait
+	}
+	return least + grant.Stagger/time.Duration(max(others, 1))%(longestStagger-least)
 }
 
 // neighbours returns how many edges would share the viewers of one that died: the rest of the zone's, or else of the fleet's.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"spillway.example/spillway/internal/control/signal"
 )
 
 func TestAnEdgesViewersMoveNoFasterThanTheOthersCanTakeThem(t *testing.T) {
@@ -19,7 +21,7 @@ func TestAnEdgesViewersMoveNoFasterThanTheOthersCanTakeThem(t *testing.T) {
 	} {
 		var waits []time.Duration
 		for i := range c.viewers {
-			waits = append(waits, stagger(time.Duration(i)*2*time.Millisecond, c.edges-1))
+			waits = append(waits, stagger(signal.Grant{Stagger: time.Duration(i) * 2 * time.Millisecond}, c.edges-1))
 		}
 		slices.Sort(waits)
 		if median, last := waits[c.viewers/2], waits[c.viewers-1]; (last-c.last).Abs() > c.last/10 || (median-c.last/2).Abs() > c.last/10 {

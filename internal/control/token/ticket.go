@@ -3,6 +3,7 @@ package token
 import (
 	"crypto/sha256"
 	"encoding/base64"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,7 +27,8 @@ const (
 type Ticket struct {
 	Broadcast string        `json:"broadcast"`
 	Edge      string        `json:"edge"`
-	Before    string        `json:"before,omitempty"` // the edges that the viewer has left after brief stays in a row, oldest first, with commas
+	Backups   string        `json:"backups,omitempty"` // the edges to which the session may migrate, with commas
+	Before    string        `json:"before,omitempty"`  // the edges that the viewer has left after brief stays in a row, oldest first, with commas
 	Holder    signal.Holder `json:"for,omitzero"`
 	Played    Stay          `json:"played,omitzero"`  // the session that makes a mover of the viewer, if it says that it has played
 	Client    string        `json:"client,omitempty"` // that client's DTLS certificate, as ClientID gives it
@@ -49,6 +51,17 @@ type Stay struct {
 	Serial uint64 `json:"serial"`
 }
 
+// MigratedTo returns the ticket of a session that has gone on to an edge. That changes nothing unless the edge is one of its backups.
+func (t Ticket) MigratedTo(edge string) Ticket {
+	if slices.Contains(t.BackupEdges(), edge) {
+		if t.brief {
+			t.Before = strings.Join(signal.Lately(t.before(), t.Edge), ",")
+		}
+		t.Edge, t.Backups = edge, ""
+	}
+	return t
+}
+
 // Edges returns all that the ticket names, the newest last.
 func (t Ticket) Edges() []string {
 	if t.Edge == "" {
@@ -57,8 +70,13 @@ func (t Ticket) Edges() []string {
 	return append(t.before(), t.Edge)
 }
 
-func (t Ticket) before() []string {
-	return strings.FieldsFunc(t.Before, func(r rune) bool { return r == ',' })
+// BackupEdges returns the edges to which the session may migrate.
+func (t Ticket) BackupEdges() []string { return splitNames(t.Backups) }
+
+func (t Ticket) before() []string { return splitNames(t.Before) }
+
+func splitNames(list string) []string {
+	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
 }
 
 type ticketClaims struct {

@@ -30,6 +30,7 @@ type Config struct {
 	Packagers              int
 	Record                 string // an absolute path; each packager records to a directory of its own name in it
 	Seats                  int    // per edge; 0 is the edge's default
+	NoMigration            bool   // edges do not back up each other's sessions
 	Public                 bool   // watching needs no token
 	// LANMedia offers the media ports on this machine's network addresses,
 	// because Firefox ignores loopback candidates. All else stays on loopback.
@@ -161,6 +162,9 @@ func (n *Node) command(config Config, edges int) []string {
 	}
 	if n.Role == "packager" && config.Record != "" {
 		argv = append(argv, "--record", filepath.Join(config.Record, n.Name))
+	}
+	if n.Role == "edge" && config.NoMigration {
+		argv = append(argv, "--no-migration")
 	}
 	if config.RevokedFile != "" {
 		argv = append(argv, "--revoked-file", config.RevokedFile)

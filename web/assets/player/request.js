@@ -26,6 +26,7 @@ const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r
  * @typedef {object} Placement
  * @property {string} [ticket] of the last session, for a viewer that has played
  * @property {string} [avoid] the same, for one that has not
+ * @property {string} [from] the backup edge to which that session had migrated
  * @property {string} [replaces] that session's id, to keep its seat
  * @property {string} [edge] the one to try first
  * @property {number} [playoutDelay] in ms, if the site fixes it
@@ -37,7 +38,7 @@ const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r
  * @param {StreamChoice[]} choices
  * @param {Placement} placement
  */
-export function watchPath(broadcast, choices, { ticket, avoid, replaces, edge, playoutDelay }) {
+export function watchPath(broadcast, choices, { ticket, avoid, from, replaces, edge, playoutDelay }) {
   const query = new URLSearchParams({
     streams: choices.map((choice) => choice.name).join(),
     layer: choices.map((choice) => choice.layer).join(),
@@ -51,6 +52,7 @@ export function watchPath(broadcast, choices, { ticket, avoid, replaces, edge, p
   if (ticket) query.set('ticket', ticket);
   else if (avoid) query.set('avoid', avoid);
   else if (edge) query.set('edge', edge);
+  if (from) query.set('from', from);
   if (replaces) query.set('replaces', replaces);
   if (playoutDelay !== undefined) query.set('playout-delay', `${playoutDelay}ms`);
   return `/whep/${encodeURIComponent(broadcast)}?${query}`;

@@ -4,6 +4,7 @@ import { Connection } from '../common/connection.js';
 import { sessionPath } from '../common/doors.js';
 import { CommentaryDelay } from './commentary-delay.js';
 import { Line } from './line.js';
+import { selectedEdge } from './migration.js';
 import { Progress } from './progress.js';
 import { tuneOffer, watchPath } from './request.js';
 import { prepareSEI } from './sei.js';
@@ -16,10 +17,11 @@ const COLLECT_MS = 250;
 
 /** One WHEP session with an edge, carrying every stream. */
 export class Session {
-  /** The name of the edge. */
+  /** The name of the edge that holds it now. A migration changes that. */
   edge = '';
   /** Shown when moving, to be let in ahead of newcomers, on another edge. @type {string | undefined} */
   ticket;
+  #firstEdge = '';
   #doors;
   #choices;
   #commentaries;
@@ -68,7 +70,7 @@ export class Session {
   async request(broadcast, placement, interest) {
     const { headers } = await this.connection.request(watchPath(broadcast, this.#choices, placement), tuneOffer, interest);
     this.progress.minBitrate = Number(headers.get('Spillway-Min-Bitrate'));
-    this.edge = headers.get('Spillway-Edge') ?? '';
+    this.edge = this.#firstEdge = headers.get('Spillway-Edge') ?? '';
     this.ticket = headers.get('Spillway-Ticket') ?? undefined;
     const [notLive, keyless] = ['Spillway-Not-Live', 'Spillway-Keyless'].map((name) => headers.get(name)?.split(/\s*,\s*/) ?? []);
     for (const line of this.lines) {
@@ -85,7 +87,8 @@ export class Session {
    */
   placementOfNext(moving, played) {
     if (!moving) return { ticket: this.ticket, replaces: this.id };
-    return played ? { ticket: this.ticket } : { avoid: this.ticket };
+    const from = this.edge === this.#firstEdge ? undefined : this.edge;
+    return played ? { ticket: this.ticket, from } : { avoid: this.ticket, from };
   }
 
   /** The edge's name for it. */
@@ -98,6 +101,8 @@ export class Session {
     await this.connection.sample(now);
     if (this.connection.closed) return;
     if (this.connection.alive) this.connection.syncToken(now); // also in a hand-over, or this session would outlive its successor's revocation
+    const { reply, stats } = this.connection;
+    if (reply) this.edge = selectedEdge(sessionPath(reply) ?? '', reply.body, stats) ?? this.edge;
     this.progress.sample(now, this.connection.stats);
     this.#commentaries.follow(this.connection.stats, this.lines[0]?.video.track.id);
     for (const line of this.lines) line.poll();
