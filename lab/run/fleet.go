@@ -47,7 +47,7 @@ func startFleet(ctx context.Context, s *scenario.Scenario, local Local) (*fleet,
 	own := s.Fleet.OwnNames
 	plan, err := launch.Plan(launch.Config{
 		Binary: local.Binary, Origins: s.Fleet.Origins, Relays: s.Fleet.Relays, Edges: s.Fleet.Edges, Doors: s.Fleet.Doors, Seats: s.SeatsPerEdge(),
-		Layout: local.Layout, SecretFile: local.SecretFile,
+		Layout: local.Layout, SecretFile: local.SecretFile, NoMigration: s.Fleet.NoMigration,
 		Names: map[string][]string{"origin": own.Origins, "relay": own.Relays, "edge": own.Edges},
 	})
 	if err != nil {
@@ -91,9 +91,6 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 		}
 		if shards := s.Fleet.EdgeShards; shards > 0 && n.Role == string(scenario.Edge) {
 			n.Argv, f.nodes[n.Name].account.Shards = append(n.Argv, fmt.Sprintf("--shards=%d", shards)), shards
-		}
-		if s.Fleet.NoMigration && n.Role == string(scenario.Edge) {
-			n.Argv = append(n.Argv, "--no-migration")
 		}
 		if s.Fleet.Unsegmented && n.Role == string(scenario.Edge) {
 			n.Argv = append(n.Argv, "--unsegmented")
