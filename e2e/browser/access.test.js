@@ -13,7 +13,7 @@ const IDLE_OFFER = [
 /**
  * Starts a fleet with a stream that both browsers can play.
  * @param {import('node:test').TestContext} t
- * @param {{edges: number, seats?: number}} size
+ * @param {{edges: number, seats?: number, flags?: string[]}} size
  */
 async function liveCluster(t, size) {
   const cluster = await Cluster.start(t, size);
@@ -25,12 +25,12 @@ async function liveCluster(t, size) {
 
 for (const browser of /** @type {const} */ (['chromium', 'firefox'])) {
   test(`${browser} keeps its certificate, and so fails over twice on an expired token`, async (t) => {
-    const cluster = await liveCluster(t, { edges: 3 });
+    const cluster = await liveCluster(t, { edges: 3, flags: ['--no-migration'] });
     const call = await openSite(t, browser, cluster.door);
     const expiry = sleep(6000);
     await join(call, ['game'], { token: cluster.sign('--ttl=5s') });
     await expiry;
-    for (const fault of /** @type {const} */ (['killed', 'drained'])) await survive(t, cluster, call, ['game'], fault);
+    for (const fault of /** @type {const} */ (['killed', 'drained'])) await survive(t, cluster, call, ['game'], fault, 'asks again');
   });
 
   test(`${browser} gets a seat through a flood of offers that never connect`, async (t) => {

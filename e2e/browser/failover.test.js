@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { Cluster, LAYERS } from './support/cluster.js';
-import { join, spread, survive } from './support/screen.js';
+import { FOUR_FAULTS, join, spread, survive } from './support/screen.js';
 import { openSite } from './support/site.js';
 import { until } from './support/wait.js';
 
@@ -9,19 +9,19 @@ const FAULTS = /** @type {const} */ (['killed', 'paused', 'drained']);
 const STREAMS = ['game', 'cam1'];
 const SENDERS = [{ stream: 'game', audio: '32kbit' }, { stream: 'cam1', layers: LAYERS.slice(0, 1), keyframes: { phase: '700ms' } }];
 
-test('at a 40 ms round trip the picture comes quickly, and outlives three edges', async (t) => {
-  const cluster = await Cluster.start(t, { edges: 4 });
+test('at a 40 ms round trip the picture comes quickly, and outlives four edges', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 5 });
   await cluster.send(SENDERS);
   const call = await openSite(t, 'chromium', (await cluster.link('delay: 20ms')).door);
 
   const times = [];
   while (times.length < 10) times.push(await join(call, STREAMS, { token: cluster.token, streams: STREAMS }));
   t.diagnostic(`first picture: ${spread(times)}`);
-  for (const fault of FAULTS) await survive(t, cluster, call, STREAMS, fault);
+  for (const [fault, way] of FOUR_FAULTS) await survive(t, cluster, call, STREAMS, fault, way);
 });
 
 test('a hidden tab moves too, when its edge is also its front door', async (t) => {
-  const cluster = await Cluster.start(t, { edges: 4 });
+  const cluster = await Cluster.start(t, { edges: 4, flags: ['--no-migration'] });
   await cluster.send(SENDERS);
   const call = await openSite(t, 'chromium', cluster.door);
   await call('hide');
@@ -31,6 +31,6 @@ test('a hidden tab moves too, when its edge is also its front door', async (t) =
     await join(call, STREAMS, { server: edge.http, edge: edge.name, token: cluster.token, streams: STREAMS, muted: true });
     await until('the tab to be hidden', async () => (await call('status')).hidden);
     assert.equal((await call('status')).edge, edge.name);
-    await survive(t, cluster, call, STREAMS, fault);
+    await survive(t, cluster, call, STREAMS, fault, 'asks again');
   }
 });

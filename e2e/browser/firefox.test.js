@@ -1,10 +1,10 @@
 import { test } from 'node:test';
 import { Cluster } from './support/cluster.js';
-import { join, spread, survive } from './support/screen.js';
+import { FOUR_FAULTS, join, spread, survive } from './support/screen.js';
 import { openSite } from './support/site.js';
 
-test('Firefox gets a picture in 30 joins of 30, and outlives three edges', async (t) => {
-  const cluster = await Cluster.start(t, { edges: 4 });
+test('Firefox gets a picture in 30 joins of 30, and outlives four edges', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 5 });
   const sender = await openSite(t, 'chromium', cluster.door);
   await sender('publishVP8', 'game', cluster.publishToken);
   await cluster.live('game');
@@ -13,5 +13,5 @@ test('Firefox gets a picture in 30 joins of 30, and outlives three edges', async
   const times = [];
   while (times.length < 30) times.push(await join(call, ['game'], { token: cluster.token }));
   t.diagnostic(`first picture: ${spread(times)}`);
-  for (const fault of /** @type {const} */ (['killed', 'paused', 'drained'])) await survive(t, cluster, call, ['game'], fault);
+  for (const [fault, way] of FOUR_FAULTS) await survive(t, cluster, call, ['game'], fault, way);
 });

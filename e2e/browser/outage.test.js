@@ -24,7 +24,7 @@ test('expected failure: with one address for all doors, the picture is back with
   const server = await proxy.prints(/http:\S+/);
   const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`);
   process.kill(proxy.pid, 'SIGSTOP');
-  const queued = [0, 1].map(() => connect(Number(new URL(server).port), '127.0.0.1'));
+  const queued = [0, 1].map(() => connect(Number(new URL(server).port), '127.0.0.1').on('error', () => {})); // the kernel may reset them
   await Promise.all(queued.map((socket) => once(socket, 'connect')));
   await page.evaluate(`player.close(); window.viewer = new player.viewer.constructor(${JSON.stringify({ server, broadcast: 'cup', token: cluster.token })}); 0`);
   await sleep(OUTAGE_MS);

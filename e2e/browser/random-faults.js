@@ -70,7 +70,8 @@ test(`browsers keep the promises through ${FAULTS} random faults of seed ${SEED}
         const ms = Math.max((await longestGapSince(faultAt, call, streams)) - darkMs, 0);
         (gaps[`${browser}, ${struck ? 'its edge' : what} ${kind}`] ??= []).push(ms);
         assert.ok(ms <= (darkMs || (struck && kind !== 'terminated') ? RESUME_MS : STALL_MS), `${browser}'s picture stopped for ${ms} ms`);
-        const moved = (await call('status')).moves > before[index].moves;
+        const { moves, edge } = await call('status');
+        const moved = moves > before[index].moves || edge !== before[index].edge;
         if (!struck && !what.startsWith('every')) assert.ok(!moved, `${browser} moved for nothing`);
         if (struck && lengthMs >= STALL_MS) assert.ok(moved, `${browser} did not move`);
       }

@@ -77,7 +77,7 @@ test('a new token counts even before the old one is refused, and may be for fewe
 });
 
 test('a picture that has ended stays gone through a move, and its sound alone is live and moves with a ticket', async (t) => {
-  const cluster = await Cluster.start(t, { edges: 3 });
+  const cluster = await Cluster.start(t, { edges: 3, flags: ['--no-migration'] });
   const camera = await cluster.send([{ stream: 'cam1' }]);
   const page = await openPage(t, `${cluster.door}/watch/cup?edge=edge-1#token=${cluster.token}`);
   await plays(page, 'cam1');

@@ -99,7 +99,7 @@ test('the runbook: behind haproxy, Chromium keeps its picture through a dead enc
     assert.ok(Math.max(...times) < SILENT_DOOR_MS);
   });
   assert.deepEqual(await viewer(), { edge: 'edge-1', moves: 0 });
-  await survive('An edge dies', 'backup', RESUME_MS, () => until('a move', async () => (await viewer()).moves > 0));
+  await survive('An edge dies', 'backup', RESUME_MS, () => until('a migration', async () => (await viewer()).edge !== 'edge-1'));
   await plays(page, 'cam1');
 
   const revokedAt = Date.now();
@@ -112,7 +112,7 @@ test('the runbook: behind haproxy, Chromium keeps its picture through a dead enc
 
   const senders = (await sights()).map(({ sender }) => sender).filter((sender, index, all) => sender !== all[index - 1]);
   assert.deepEqual(senders, ['primary', 'backup', 'primary', 'backup']);
-  assert.deepEqual([(await viewer()).moves, [...doors]], [1, [`https://${runbook.network}1:8443/live`]]);
+  assert.deepEqual([(await viewer()).moves, [...doors]], [0, [`https://${runbook.network}1:8443/live`]]);
   await page.screenshot({ path: `${ROOT}/reports/browser/runbook.png` });
 
   // deploy/alerts_test.yml tests how long an alert waits before it fires.

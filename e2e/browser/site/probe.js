@@ -21,6 +21,12 @@ let player;
 /** @type {Record<string, Sight[]>} */
 let seen = {};
 let interruptions = 0;
+let offers = 0;
+const { fetch: realFetch } = window;
+window.fetch = (url, init) => {
+  if (init?.method === 'POST') offers++;
+  return realFetch(url, init);
+};
 /** @type {ReturnType<typeof fingerprint>[]} */
 const fingerprints = [];
 
@@ -53,7 +59,7 @@ export function status() {
   const pair = stats.find((entry) => entry.type === 'candidate-pair' && entry.nominated);
   return {
     state, moves, reason: refusal?.reason, retryAfterMs: refusal?.retryAfterMs, edge: session?.edge ?? '', muted: sound.muted,
-    interruptions, hidden: document.hidden,
+    interruptions, offers, hidden: document.hidden,
     protocol: stats.find((entry) => entry.id === pair?.remoteCandidateId)?.protocol,
     heights: [...document.querySelectorAll('video')].map((video) => video.videoHeight),
     video: stats.filter((entry) => entry.type === 'inbound-rtp' && entry.kind === 'video'),

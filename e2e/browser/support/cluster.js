@@ -95,6 +95,18 @@ export class Cluster {
     assert.equal(response.status, 204, await response.text());
   }
 
+  /**
+   * Waits until backups could take over all of an edge's viewers.
+   * @param {string} name
+   */
+  async covered(name) {
+    await until(`the viewers of ${name} to be covered`, async () => {
+      const metrics = await (await fetch(`${this.node(name).admin}/metrics`)).text();
+      const [viewers, covered] = ['viewers', 'viewers_covered'].map((gauge) => Number(metrics.match(new RegExp(`^spillway_${gauge} (\\d+)`, 'm'))?.[1]));
+      return covered > 0 && covered >= viewers;
+    });
+  }
+
   /** @returns {Promise<number>} how many viewers the fleet has */
   async viewers() {
     return (await (await fetch(`${this.nodes[0].admin}/fleet.json`)).json()).totals.viewers;

@@ -11,6 +11,8 @@ import { until } from './wait.js';
 export const FIRST_PICTURE_MS = 3000;
 export const RESUME_MS = 5000;
 export const STALL_MS = 3000;
+/** The first two use up the session's backups, and the third brings a session with new ones. */
+export const FOUR_FAULTS = /** @type {const} */ ([['killed', 'migrates'], ['paused', 'migrates'], ['paused', 'asks again'], ['drained', 'migrates']]);
 
 /**
  * Waits until each stream has shown some new pictures, and returns all that they have shown.
@@ -63,10 +65,12 @@ export function assertRising(pictures) {
  * @param {Call} call
  * @param {string[]} streams
  * @param {'killed' | 'paused' | 'drained'} fault
+ * @param {'migrates' | 'asks again'} way how the viewer must get to its next edge
  */
-export async function survive(t, cluster, call, streams, fault) {
+export async function survive(t, cluster, call, streams, fault, way) {
   await moving(call, streams, 30);
   const before = await call('status');
+  if (way === 'migrates') await cluster.covered(before.edge);
   const faultAt = Date.now();
   await cluster.inflict(before.edge, fault);
   await until('a move to another edge', async () => {
@@ -75,14 +79,15 @@ export async function survive(t, cluster, call, streams, fault) {
   });
   const shown = await moving(call, streams, 15);
   const gaps = shown.map((sights) => longestGap(sights, faultAt));
-  t.diagnostic(`edge ${fault}: longest gap ${gaps.map((gap) => gap.ms).join(' and ')} ms`);
+  t.diagnostic(`edge ${fault}, and it ${way}: longest gap ${gaps.map((gap) => gap.ms).join(' and ')} ms`);
   shown.forEach(assertRising);
   for (const { ms, endedAt } of gaps) {
     if (fault === 'drained') assert.ok(ms <= STALL_MS, `the picture stopped for ${ms} ms`);
     else assert.ok(endedAt - faultAt <= RESUME_MS, `the picture came back after ${endedAt - faultAt} ms`);
   }
   const after = await call('status');
-  assert.equal(after.moves, before.moves + 1);
+  assert.equal(after.moves - before.moves, way === 'migrates' ? 0 : 1);
+  if (way === 'migrates') assert.equal(after.offers, before.offers, 'it made an offer although it migrated');
   if (fault === 'drained') assert.equal(after.interruptions, before.interruptions, 'the old session ended before the new one began');
 }
 
