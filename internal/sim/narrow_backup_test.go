@@ -13,7 +13,7 @@ func init() { schedules["narrow-backup"] = schedule{narrowBackup, 4} }
 func narrowBackup(w *world) {
 	packets := between(w, 4000, 8000)
 	l := twoEdges(thin, 400*time.Millisecond, simnet.Path{Packets: float64(packets), Queue: 20 * time.Millisecond})
-	l.relays, l.seats, l.maxMbit, l.migrate = 2, 1750, packets*105/23_000, true
+	l.relays, l.seats, l.maxMbit = 2, 1750, packets*105/23_000
 	w.start(l)
 	w.arrive(int(float64(packets)*between(w, 0.055, 0.061)), 6*time.Second)
 	time.Sleep(between(w, 10*time.Second, 10*time.Second+groupLength))
