@@ -26,9 +26,9 @@ const LISTEN = `{
   }, 20);
 }`;
 
-for (const picture of ['moves', 'stands still', 'is absent']) {
-  test(`a drain at a 200 ms round trip costs no sound when the picture ${picture}`, async (t) => {
-    const cluster = await Cluster.start(t, { edges: 2 });
+for (const [picture, way] of [['moves', 'migrates'], ['moves', 'asks again'], ['stands still', 'asks again'], ['is absent', 'asks again']]) {
+  test(`a drain at a 200 ms round trip costs no sound when the picture ${picture} and the player ${way}`, async (t) => {
+    const cluster = await Cluster.start(t, { edges: 2, flags: way === 'migrates' ? [] : ['--no-migration'] });
     const studio = await openPage(t, 'about:blank');
     await studio.addInitScript(`{
       const { addTransceiver } = RTCPeerConnection.prototype;
@@ -46,17 +46,18 @@ for (const picture of ['moves', 'stands still', 'is absent']) {
     await page.evaluate('window.first = player.viewer.session');
     await page.evaluate(LISTEN);
     await cluster.inflict('edge-1', 'drained');
-    await until('the first session to close', () => page.evaluate('first.connection.closed'));
+    await until('the viewer to leave', () => page.evaluate('first.connection.closed || first.edge === "edge-2"'));
     await sounds(page);
     const silence = Number(await page.evaluate('silence'));
     t.diagnostic(`longest silence: ${Math.round(silence)} ms`);
     assert.equal(await page.evaluate('player.viewer.session.edge'), 'edge-2');
+    assert.equal(await page.evaluate('player.viewer.session === first'), way === 'migrates');
     assert.ok(silence <= LONGEST_SILENCE_MS, `the sound stopped for ${silence} ms`);
   });
 }
 
 test('the picture goes on when the next edge drains too', async (t) => {
-  const cluster = await Cluster.start(t, { edges: 3 });
+  const cluster = await Cluster.start(t, { edges: 3, flags: ['--no-migration'] });
   const studio = await openPage(t, `${cluster.door}/publish/cup/game#token=${cluster.publishToken}`);
   await goLive(studio).click();
   await studio.getByText('Live on').waitFor();
@@ -87,7 +88,7 @@ test('the picture goes on when the next edge drains too', async (t) => {
 
 // The page is told other names in its first session, as if that were on the far side of a split.
 test('a drain into another publication asks again with the very last frames, and plays nothing of the session between', async (t) => {
-  const cluster = await Cluster.start(t, { edges: 2 });
+  const cluster = await Cluster.start(t, { edges: 2, flags: ['--no-migration'] });
   await cluster.send([{ stream: 'game', audio: '32kbit' }]);
   const page = await openPage(t, 'about:blank');
   await page.addInitScript(`{

@@ -129,7 +129,7 @@ test('the page says that no edge can be reached', async (t) => {
 });
 
 test('a player asks to resume after its last picture, however long ago that was', async (t) => {
-  const cluster = await Cluster.start(t);
+  const cluster = await Cluster.start(t, { flags: ['--no-migration'] });
   const sender = await cluster.send([{ stream: 'game' }]);
   const page = await openPage(t, `${cluster.door}/watch/cup?edge=edge-1#token=${cluster.token}`);
   await plays(page, 'game');

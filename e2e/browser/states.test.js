@@ -107,7 +107,7 @@ test('a picture lets go of the lines that never brought it a frame', async (t) =
 });
 
 test('a page whose stream is unavailable finds the next one', async (t) => {
-  const cluster = await Cluster.start(t);
+  const cluster = await Cluster.start(t, { flags: ['--no-migration'] });
   const warmUp = await cluster.send([{ stream: 'early' }]);
   const page = await openPage(t, `${cluster.door}/watch/cup?edge=edge-1#token=${cluster.token}`);
   await plays(page, 'early');

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -55,7 +56,7 @@ func (v *viewer) serveInterim(now mono.Time, conn *transport.Conn) {
 		conn.Check()
 	}
 	if over && v.progress.asked == 0 {
-		v.planMigration(now)
+		v.planHandOver(now, backup.LowestLayers)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	drainLimit = 11 * time.Second
 	// handOverWithin is how long a hand-over waits for a picture to carry it. The room elsewhere that it counted on may then be gone.
 	handOverWithin = time.Second
+	// stayFor is how long evening out passes over a stock client whose backups had no room, so that others get their turn.
+	stayFor = 10 * time.Second
 )
 
 // departure is a viewer's state while it is told to move to another edge by itself.
@@ -68,7 +71,7 @@ func (e *Edge) Drain(ctx context.Context) error {
 // drain has the viewer migrate, or else depart. If only a picture can carry the news, that is with the next one: it might
 // otherwise be the keyframe at which the edge stops, and the viewer would ask for it elsewhere too late.
 func (v *viewer) drain(now mono.Time) {
-	if v.planMigration(now) || v.awaitsBackup(now) {
+	if v.planHandOver(now, backup.LowestLayers) || v.awaitsBackup(now) {
 		return
 	}
 	if !v.awaitsPicture(now) {
@@ -91,10 +94,14 @@ func (v *viewer) awaitsPicture(now mono.Time) bool {
 	return false
 }
 
-// handOver asks the viewer to leave for an edge with room, and reports false if it is about to already, or must stay.
+// handOver asks the viewer to leave for an edge with room, and reports false if it is about to already, or has lately had to stay.
 func (d *demand) handOver(now mono.Time) bool {
 	until := d.leaving.Load()
-	return !d.stays && mono.Time(until) <= now && d.leaving.CompareAndSwap(until, int64(now.Add(handOverWithin)))
+	again := mono.Time(until)
+	if d.stays && again != 0 && again != mono.Never {
+		again = again.Add(stayFor)
+	}
+	return again <= now && d.leaving.CompareAndSwap(until, int64(now.Add(handOverWithin)))
 }
 
 // departIfDue carries out a hand-over if one of the viewer's pictures has just moved. Only that can carry the news in time.
@@ -104,6 +111,12 @@ func (v *viewer) departIfDue(now mono.Time) {
 		v.drain(now)
 	}
 	if v.departure.leaveBy != 0 || mono.Time(v.demand.leaving.Load()) <= now {
+		return
+	}
+	if planned := v.migration.plan.since != 0; v.planHandOver(now, backup.AllLayers) && !planned {
+		v.edge.control.handedOver.Add(1)
+	}
+	if v.migration.plan.since != 0 || v.demand.stays {
 		return
 	}
 	for i := range v.streams {

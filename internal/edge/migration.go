@@ -25,21 +25,23 @@ const (
 
 // migration is a viewer's state for moving to a backup edge.
 type migration struct {
-	cover     backup.Cover
-	viewing   *backup.Viewing // from the viewer's admission until its backups are introduced
-	renewed   *signal.Holder  // nil until its token is renewed
-	capacity  float64         // of its link, as an edge that handed it over had measured that
-	ownedAt   mono.Time       // when the edge last had the right to send
-	reachedAt mono.Time       // when the viewer last owed no acknowledgement
-	unreached bool            // that has been counted against the edge's reach
-	checkedAt mono.Time       // the latest check of a viewer that is served in the interim
-	drainedAt mono.Time       // when a drain first found no backup for it
-	plannedAt mono.Time       // zero unless a migration is planned
+	cover      backup.Cover
+	viewing    *backup.Viewing // from the viewer's admission until its backups are introduced
+	renewed    *signal.Holder  // nil until its token is renewed
+	capacity   float64         // of its link, as an edge that handed it over had measured that
+	ownedAt    mono.Time       // when the edge last had the right to send
+	reachedAt  mono.Time       // when the viewer last owed no acknowledgement
+	unreached  bool            // that has been counted against the edge's reach
+	checkedAt  mono.Time       // the latest check of a viewer that is served in the interim
+	drainedAt  mono.Time       // when a drain first found no backup for it
+	plan       handOverPlan
+	continuing bool // it was handed to this edge, and some stream has yet to find its last frame
 }
 
-// prepareMigration notes what the viewer's backups will need to know, if the edge has any.
+// prepareMigration notes what the viewer's backups will need to know, if the edge has any. A client that moves by itself
+// and does not ask for names may not follow a nomination, as the Go client of 0.6.0 does not. It gets none.
 func (v *viewer) prepareMigration(request signal.WatchRequest, offered *offer.Viewer) {
-	if v.edge.backups != nil {
+	if v.edge.backups != nil && (offered.WantsNames || !offered.Overlaps) {
 		d := &backup.Viewing{Request: request, Offer: *offered}
 		d.Request.Offer, d.Request.Replaces, d.Offer.Remote.Turns = "", "", nil
 		v.migration.viewing = d
@@ -53,7 +55,7 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 		return
 	}
 	v := e.roster.find(grant.Session)
-	if v == nil {
+	if v == nil || v.migration.viewing == nil {
 		return
 	}
 	// Backups add a fifth to a join. While viewers who are failing over wait for the processor, those who can ask again go without.
@@ -89,6 +91,7 @@ func (e *Edge) Renew(session string, holder signal.Holder, ending bool) {
 func (v *viewer) State(withSecrets bool) backup.State {
 	conn := v.receiver.conn
 	state := backup.State{Reports: conn.Counts().Reports, Numbered: v.account.Numbered(), Capacity: v.link.Capacity(), Choice: v.choice, Renewed: v.migration.renewed}
+	state.Planned = v.migration.plan.since != 0
 	if withSecrets {
 		if secrets, err := conn.Secrets(); err == nil { // without them, the backup says why it cannot take over
 			state.Secrets = &secrets
@@ -101,6 +104,11 @@ func (v *viewer) State(withSecrets bool) backup.State {
 			stream.Place, stream.Audio = s.frames.Place(&s.sound.frames), s.sound.track.Numbers()
 		} else {
 			stream.Place = s.frames.Place(nil)
+		}
+		if v.migration.plan.seamless && s.video.Idle() {
+			stream.Timestamps = append(s.video.Timestamps(repairableFrames), s.inherited...)
+		} else {
+			stream.Place.Last = nil
 		}
 		state.Streams = append(state.Streams, stream)
 	}
@@ -116,6 +124,9 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 	if conn.OnTCP() {
 		cover.Dismiss()
 	}
+	if v.migration.continuing {
+		v.continueStreams(now)
+	}
 	v.tellPublications()
 	switch right := cover.Step(now, conn, v); {
 	case right == backup.Wait:
@@ -123,13 +134,10 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 			conn.Revoke()
 		}
 		return false
-	case right == backup.Quit, (v.failsViewer(now) || v.reachedMigration(now)) && cover.HandOver(conn, v):
+	case right == backup.Quit, v.handOverDue(now) && cover.HandOver(conn, v):
 		v.liveness.lost = true // so that its end is not counted against the edge's reach
 		conn.Abandon()
 		return false
-	case v.reachedMigration(now): // its backup can no longer take it
-		v.migration.plannedAt = 0
-		v.depart(now)
 	case v.client.overlaps && v.progress.asked != 0 && v.main().frames.MissedKeyframe(): // it will ask again, and say what it has had
 		conn.Close()
 		return false
@@ -162,29 +170,6 @@ func (v *viewer) failsViewer(now mono.Time) bool {
 		reach.lose(now)
 	}
 	return (!v.fedWithin(now, starvedAfter) || unreachedFor > unansweredSilence && reach.unconfirmed()) && !m.cover.Waking(now)
-}
-
-// planMigration has the viewer go to its backup at its main picture's next keyframe, and reports false if it must depart instead.
-// A client that can overlap two sessions does that: it loses not even a round trip, and gets new backups.
-func (v *viewer) planMigration(now mono.Time) bool {
-	m := &v.migration
-	if m.plannedAt == 0 && v.departure.leaveBy == 0 && !v.client.overlaps && m.cover.CanHandOver() {
-		m.plannedAt = now
-		v.main().frames.StopAtKeyframe()
-	}
-	return m.plannedAt != 0
-}
-
-// reachedMigration reports whether a planned migration is due. It asks for the keyframe if that does not come by itself.
-func (v *viewer) reachedMigration(now mono.Time) bool {
-	if v.migration.plannedAt == 0 {
-		return false
-	}
-	main, waited := v.main(), now.Sub(v.migration.plannedAt)
-	if waited > drainSpread && !main.frames.Done() && !main.frames.KeyframeAhead() {
-		v.edge.requestKeyframe(main.id, main.frames.Layer())
-	}
-	return main.frames.Done() && main.video.Idle() || waited > drainLimit
 }
 
 // endMigration tells the viewer's backups that its session is over, unless it may go on at one of them.

@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/media/repair"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -23,6 +24,9 @@ func (e *Edge) Condition() backup.Condition {
 	condition := backup.Condition{Willing: !e.draining.Load(), Serving: e.fedWithin(now, feedLostAfter) && !e.reach.doubted(now)}
 	if e.roomFor(true, nil) == nil {
 		condition.Room = min(e.limit(true), e.control.decided().RoomFor(true, viewers).Viewers) - viewers
+	}
+	if decided := e.control.decided(); decided.Lowered == 0 {
+		condition.Ample = min(condition.Room, decided.RoomFor(false, viewers).Viewers-viewers)
 	}
 	return condition
 }
@@ -74,8 +78,10 @@ func (s standby) seat(m backup.Migration) error {
 	if err := e.roomFor(true, nil); err != nil {
 		return err
 	}
-	if err := e.ledger.admitMigration(mono.Now(), s.viewing.Offer.Overlaps, e.joins.MoverGap()); err != nil {
-		return err
+	if !m.HandedOver || !m.Planned { // an owner paces a drain itself
+		if err := e.ledger.admitMigration(mono.Now(), s.viewing.Offer.Overlaps, e.joins.MoverGap()); err != nil {
+			return err
+		}
 	}
 	v := s.viewer(m)
 	if err := e.ledger.book(v); err != nil {
@@ -103,7 +109,15 @@ func (s standby) resume(m backup.Migration, handler transport.Handler) error {
 	if m.Secrets == nil {
 		return errors.New("the session's keys did not come")
 	}
-	return s.Session.TakeOver(*m.Secrets, transport.Counts{Packets: m.Sealed, Reports: m.Reports + lease.Jump}, handler)
+	return s.Session.TakeOver(*m.Secrets, transport.Counts{Packets: m.Sealed, Reports: m.Reports + uint32(jump(m))}, m.Viewer, handler)
+}
+
+// jump returns how far above the indexes in its state a migrated session goes on. An edge that has handed it over used no higher ones.
+func jump(m backup.Migration) repair.Seq {
+	if m.HandedOver {
+		return 0
+	}
+	return lease.Jump
 }
 
 // viewer returns one that goes on above every index, and after every frame, that the last owner can have sent.
@@ -114,19 +128,19 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	v.client.eager = true // its handshake is long over
 	v.migration.cover.Inherit(m)
 	if m.HandedOver { // after a failure, all begin at once, and so on the lowest layers
-		v.migration.capacity = m.Capacity
+		v.migration.capacity, v.migration.continuing = m.Capacity, true
 	}
 	v.migration.renewed = m.Renewed
 	v.playout.Inherit()
 	v.askForDelay(v.playout.Delay())
-	v.account.Continue(m.Numbered + lease.Jump)
+	v.account.Continue(m.Numbered + jump(m))
 	for i, was := range m.Streams {
 		stream := &v.streams[i]
-		stream.wanted, stream.muted, stream.jumped = was.Layer, was.Muted, true
+		stream.wanted, stream.muted, stream.jumped, stream.inherited = was.Layer, was.Muted, !m.HandedOver, was.Timestamps
 		stream.frames = cache.MigratedCursor(m.StoppedAt, &e.Store, stream.id, was.Place, m.HandedOver)
-		stream.video.Continue(was.Video, lease.Jump)
+		stream.video.Continue(was.Video, jump(m))
 		if stream.sound != nil {
-			stream.sound.track.Continue(was.Audio, lease.Jump)
+			stream.sound.track.Continue(was.Audio, jump(m))
 		}
 	}
 	v.seating.played.Store(true)

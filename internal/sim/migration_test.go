@@ -174,18 +174,19 @@ func migrateTwice(w *world) {
 	w.expectGaps(crowd, began, videoGap, audioGap)
 }
 
-// migrateDrain drains an edge, which costs no viewer a frame.
+// migrateDrain drains an edge, which costs no viewer a frame, on paths of any length.
 func migrateDrain(w *world) {
-	w.startMigrating(between(w, 2, 4), func(l *layout) { l.stream.frameRate = 25 })
+	w.startMigrating(between(w, 2, 4), func(l *layout) {
+		l.stream.frameRate, l.viewerPath.Delay = 25, between(w, 5*time.Millisecond, 110*time.Millisecond)
+	})
 	crowd := w.seatMixed(12)
 	edge, began := w.edge(crowd[0].edgeAt(now())), now()
 	own, _ := crowd.split(edge)
 	w.drain(edge)
 	time.Sleep(8 * time.Second)
-	w.expectMigrations(own.where(isStock), began, 1)
+	w.expectMigrations(own, began, 1)
 	w.expectUnbrokenSound(crowd, began)
-	w.expectGaps(crowd, began, freeze, bystanderGap) // our own clients overlap two sessions, and do not migrate
-	w.expectGaps(crowd.where(isStock), began, bystanderGap, bystanderGap)
+	w.expectGaps(crowd, began, bystanderGap, bystanderGap)
 	w.expect(crowd, 0, "lost a frame", func(v *watcher) bool {
 		frames := v.framesIn(since(began))
 		return int(frames[len(frames)-1].number-frames[0].number) != len(frames)-1

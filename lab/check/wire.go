@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pion/rtp"
@@ -59,6 +60,9 @@ type flawFunc func(kind record.FlawKind, frame uint32, detail string)
 
 // advance follows the sequence numbers, and reports whether the packet is new.
 func (v *Viewer) advance(at record.Millis, w *wire, header *rtp.Header, flaw flawFunc) bool {
+	if !w.started {
+		v.carryOver(w, header)
+	}
 	step := int16(header.SequenceNumber - w.sequence)
 	switch {
 	case !w.started:
@@ -81,6 +85,22 @@ func (v *Viewer) advance(at record.Millis, w *wire, header *rtp.Header, flaw fla
 	}
 	w.started, w.sequence = true, header.SequenceNumber
 	return true
+}
+
+// carryOver lets a migrated session's wire go on from the last edge's, if its first packet has the very next number.
+// The decoder then sees one unbroken stream, whose next frame need not be a keyframe.
+func (v *Viewer) carryOver(w *wire, header *rtp.Header) {
+	for session := w.session; session > 0 && v.account.Sessions[session].Migrated; session-- {
+		i := slices.IndexFunc(v.wires, func(last wire) bool { return last.session == session-1 && last.line == w.line })
+		if i < 0 {
+			continue // that edge sent nothing on this line
+		}
+		if last := &v.wires[i]; last.chain.begun && !last.midFrame && header.SequenceNumber == last.sequence+1 {
+			w.chain, w.first, w.sequence, w.started = last.chain, last.chain.last.Frame+1, last.sequence, true
+			w.torn, w.unchained = last.torn, last.unchained
+		}
+		return
+	}
 }
 
 // resume takes up a wire after a cut. Repairs do not show on it, so the chain begins again at the next whole frame.

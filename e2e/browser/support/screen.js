@@ -11,6 +11,8 @@ import { until } from './wait.js';
 export const FIRST_PICTURE_MS = 3000;
 export const RESUME_MS = 5000;
 export const STALL_MS = 3000;
+// A hand-over waits for no keyframe. The rest is for a busy machine.
+const HAND_OVER_MS = 700;
 /** The first two use up the session's backups, and the third brings a session with new ones. */
 export const FOUR_FAULTS = /** @type {const} */ ([['killed', 'migrates'], ['paused', 'migrates'], ['paused', 'asks again'], ['drained', 'migrates']]);
 
@@ -82,7 +84,7 @@ export async function survive(t, cluster, call, streams, fault, way) {
   t.diagnostic(`edge ${fault}, and it ${way}: longest gap ${gaps.map((gap) => gap.ms).join(' and ')} ms`);
   shown.forEach(assertRising);
   for (const { ms, endedAt } of gaps) {
-    if (fault === 'drained') assert.ok(ms <= STALL_MS, `the picture stopped for ${ms} ms`);
+    if (fault === 'drained') assert.ok(ms <= (way === 'migrates' ? HAND_OVER_MS : STALL_MS), `the picture stopped for ${ms} ms`);
     else assert.ok(endedAt - faultAt <= RESUME_MS, `the picture came back after ${endedAt - faultAt} ms`);
   }
   const after = await call('status');

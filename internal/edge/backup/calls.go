@@ -210,6 +210,7 @@ func (p *peer) answered(c *call, reply *Reply) {
 	}
 	take(&p.transfers, len(c.request.Transfers))
 	p.room.Store(int64(reply.Condition.Room - len(p.transfers)))
+	p.ample.Store(int64(reply.Condition.Ample - len(p.transfers) - len(c.request.Transfers)))
 	for i, vote := range reply.Votes[:min(len(reply.Votes), len(c.claims))] {
 		n := c.claims[i].panel
 		n.votes.Count(&n.voters, reply.Process, cmp.Or(vote, abstention))

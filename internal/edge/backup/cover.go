@@ -243,10 +243,28 @@ func (c *Cover) heir() (l *lineup, heir, taker int, ok bool) {
 	return nil, 0, 0, false
 }
 
-// CanHandOver reports whether one of the session's backups has a feed and room.
-func (c *Cover) CanHandOver() bool {
-	_, _, _, ok := c.heir()
-	return ok
+// Outlook is what a session could expect if it were handed over now.
+type Outlook uint8
+
+// The outlooks, worst first.
+const (
+	NoTaker      Outlook = iota // no backup has a feed and room
+	LowestLayers                // the backup has no room for more
+	InterimPlace                // it has, but the session could not stay there
+	AllLayers
+)
+
+// Outlook returns the session's.
+func (c *Cover) Outlook() Outlook {
+	switch l, _, taker, ok := c.heir(); {
+	case !ok:
+		return NoTaker
+	case l.peers[taker].ample.Load() <= 0:
+		return LowestLayers
+	case taker < max(l.Owner, l.Selected):
+		return InterimPlace
+	}
+	return AllLayers
 }
 
 // ExpectsBackup reports whether an edge that has just restarted could yet stand by for the session again.
@@ -287,6 +305,7 @@ func (c *Cover) HandOver(conn Conn, session Session) bool {
 	t := transfer{Transfer{Lease: *c.lease(conn, session, place.Process, hold)}, mono.Now()}
 	t.Lease.Lineup = &l.Lineup
 	l.peers[taker].room.Add(-1)
+	l.peers[taker].ample.Add(-1)
 	s.handedOver.Add(1)
 	s.tasks.Put(func() { l.peers[heir].transfer(place.Process, t) })
 	s.kick()

@@ -53,6 +53,7 @@ type Condition struct {
 	Willing bool // it is an edge that takes part in migrations, and is not draining
 	Serving bool // it has a feed, and viewers reach it
 	Room    int  // for so many more viewers who are failing over
+	Ample   int  `codec:",omitempty"` // for so many of them on the layers that they want
 }
 
 // Renewal renews a pact, and some of its sessions' leases.
@@ -145,6 +146,7 @@ type State struct {
 	Choice   uint32             // the serial number of the viewer's latest choice of layers
 	Renewed  *signal.Holder     `codec:",omitempty"` // of the token that the session runs on, unless that is its offer's
 	Capacity float64            // of the viewer's link, in bit/s; zero if it is not known
+	Planned  bool               `codec:",omitempty"` // the owner has chosen to hand the session over, and has not failed it
 	Streams  []Stream
 }
 
@@ -154,4 +156,5 @@ type Stream struct {
 	Muted        bool
 	Place        cache.Place
 	Video, Audio egress.Numbers
+	Timestamps   []uint32 `codec:",omitempty"` // of the last video frames, newest first, for the backup to repair; only in a hand-over
 }

@@ -35,6 +35,7 @@ type peer struct {
 	view   atomic.Pointer[peerView]
 	wanted atomic.Bool  // a session is waiting for a pact
 	room   atomic.Int64 // for sessions that are handed over
+	ample  atomic.Int64 // and for those that keep their layers
 
 	member     Member
 	listed     bool // it is among the members

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -27,9 +28,10 @@ const turnWait = 150 * time.Millisecond
 type Migration struct {
 	State
 	Viewing    *Viewing
-	Sealed     uint64    // the count of packets to go on from
-	StoppedAt  mono.Time // from when the last owner sends nothing
-	HandedOver bool      // the State is where the last owner stopped, and not some seconds before
+	Sealed     uint64         // the count of packets to go on from
+	StoppedAt  mono.Time      // from when the last owner sends nothing
+	HandedOver bool           // the State is where the last owner stopped, and not some seconds before
+	Viewer     netip.AddrPort // where the last owner reached the viewer; zero if that is not known
 
 	service *Service
 	session *session
@@ -73,7 +75,7 @@ func (s *Service) migration(w *ward, stoppedAt mono.Time, handedOver bool) *Migr
 	delete(s.wards, w.id.Session)
 	owned := s.newSession(w.description, s.succeed(&w.latest, handedOver))
 	s.pending.Add(1)
-	return &Migration{Sealed: lease.Past(w.latest.Limit), StoppedAt: stoppedAt, HandedOver: handedOver, service: s, session: owned, ward: w}
+	return &Migration{Sealed: lease.Past(w.latest.Limit), StoppedAt: stoppedAt, HandedOver: handedOver, Viewer: w.latest.Path.Peer, service: s, session: owned, ward: w}
 }
 
 // succeed returns a session's lineup with this edge as its owner, given the last owner's last lease.

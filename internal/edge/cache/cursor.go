@@ -62,9 +62,8 @@ type Cursor struct {
 	skipping bool                  // it has given up the rest of the group
 	skipAt   mono.Time             // when it did
 
-	handOver   media.Position // another edge sends from the first keyframe after this
-	stop       media.Position // that keyframe
-	stopsAtKey bool           // see StopAtKeyframe
+	handOver media.Position // another edge sends from the first keyframe after this
+	stop     media.Position // that keyframe
 }
 
 // NewCursor returns a cursor at the cached group, or at the first keyframe after a timestamp.
@@ -122,7 +121,7 @@ func (c *Cursor) Aim(layer *Track) { c.target = layer }
 
 // Next takes the frame that is due, if any, and returns it with the position to stamp it with.
 func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
-	if now < c.due || !c.placed() || c.publication == nil {
+	if now < c.due || !c.placed() || c.publication == nil || c.lastSent != nil {
 		return nil, 0
 	}
 	track, f := c.choose(now)
@@ -200,11 +199,7 @@ func (c *Cursor) openingKey(now mono.Time, layer *Track, seen media.Position) *F
 	if key == nil || seen == beginning {
 		return key
 	}
-	candidates := []*Frame{nil, layer.firstKeyAfter(max(seen+c.openingSkip(now, key), key.Position-handOverLead)), key}
-	if c.migrated != nil && !c.begun { // a planned migration has stopped just before the first
-		candidates[0] = layer.firstKeyAfter(max(seen, key.Position-handOverLead))
-	}
-	for _, key := range candidates {
+	for _, key := range []*Frame{layer.firstKeyAfter(max(seen+c.openingSkip(now, key), key.Position-handOverLead)), key} {
 		if key != nil && key.Position.After(seen+c.openingSkip(now, key)) && (!c.nameless() || key.originAt() > c.came) {
 			return key
 		}

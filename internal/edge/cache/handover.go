@@ -30,12 +30,6 @@ func (c *Cursor) beyondHandOver(now mono.Time, f *Frame) bool {
 	if !(f.Position + f.Slip).After(c.handOver) {
 		return false
 	}
-	if c.stopsAtKey {
-		if f.Key {
-			c.stop = beginning
-		}
-		return c.Done()
-	}
 	unsure := false
 	for _, layer := range c.publication.Layers() {
 		// Even a layer that has stopped may come back with the keyframe, until another has brought one.

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -16,6 +17,14 @@ type Place struct {
 
 	// Seen and Heard are their last video and audio frames. They count only if the edge has stopped there.
 	Seen, Heard media.Sighting
+	// Last is that video frame, if the viewer has all of it and can go on without a keyframe.
+	Last *FrameID `codec:",omitempty"`
+}
+
+// FrameID names a video frame within its publication, at every edge.
+type FrameID struct {
+	Slot     media.TrackID
+	Position uint32
 }
 
 // Followed returns the name of the publication in which the cursor has its place, or zero.
@@ -31,6 +40,11 @@ func (c *Cursor) Place(audio *AudioCursor) Place {
 	place, reached := Place{After: c.after, Name: c.Followed()}, max(c.stamp, c.position)
 	if c.begun {
 		place.Seen = media.Sighting{Name: c.name, Timestamp: uint32(c.stamp + c.shift)}
+	} else if c.lastSent != nil { // it is handed on before this edge has sent any video
+		place.Name, place.Seen, place.Heard, place.Last = c.migrated.Name, c.migrated.Seen, c.migrated.Heard, c.lastSent
+	}
+	if c.track != nil && !c.skipping {
+		place.Last = &FrameID{c.track.slot, uint32(c.position)}
 	}
 	if audio != nil && audio.position != beginning {
 		place.Heard = media.Sighting{Name: audio.name, Timestamp: (audio.position + c.shift).Timestamp(media.Opus)}
@@ -44,23 +58,50 @@ func (c *Cursor) Place(audio *AudioCursor) Place {
 	return place
 }
 
-// StopAtKeyframe ends the cursor just before the next keyframe that it would take, or at once if it has no video.
-func (c *Cursor) StopAtKeyframe() {
-	c.HandOver()
-	c.handOver, c.stopsAtKey = beginning, true
-}
-
 // MigratedCursor returns a cursor that goes on from another edge's, which sends nothing from the given time on.
 // Unless that edge has handed the session over, its place is some seconds old, and it may have sent any frame until then.
 func MigratedCursor(stoppedAt mono.Time, store *Store, id media.StreamID, place Place, handedOver bool) Cursor {
 	if !handedOver {
-		place.Seen, place.Heard = media.Sighting{}, media.Sighting{}
+		place = Place{After: place.After, Name: place.Name}
 	}
 	c := NewCursor(stoppedAt, store, id, place.After)
 	unknown := media.Sighting{Name: media.UnknownPublication}
 	c.Recall(cmp.Or(place.Seen, unknown), cmp.Or(place.Heard, unknown))
-	c.migrated = &place
+	c.migrated, c.lastSent = &place, place.Last
 	return c
+}
+
+// Continue looks for the last video frame that a handed-over cursor's last edge has sent, and takes up the layer behind it.
+// It reports false while that frame may still come, and the cursor then takes nothing. Otherwise it returns that frame and
+// those before it, so many at most and newest first. If there are none, the cursor begins at a keyframe.
+func (c *Cursor) Continue(now mono.Time, most int) (sent []*media.Frame, done bool) {
+	id := c.lastSent
+	if id == nil || !c.placed() || c.publication == nil {
+		return nil, id == nil
+	}
+	layers := c.publication.Layers()
+	i := slices.IndexFunc(layers, func(layer *Track) bool { return layer.slot == id.Slot })
+	if i < 0 || !c.continues() {
+		c.lastSent = nil
+		return nil, true
+	}
+	track, position := layers[i], c.position.Nearest(id.Position)
+	last := track.reaching(position)
+	if last == nil && track.Running(now) {
+		return nil, false
+	}
+	if c.lastSent = nil; last == nil || last.Position != position {
+		return nil, true
+	}
+	c.track, c.target, c.next, c.name, c.doubt = track, track, last.number+1, c.seen.Name, doubtOf(last)
+	c.position, c.stamp = position, (position+c.shift).Nearest(c.seen.Timestamp)-c.shift
+	c.begun, c.inside, c.restamp = true, true, false
+	for f := last; f != nil && len(sent) < most; f = track.at(f.number - 1) {
+		if sent = append(sent, f.Frame); f.Key {
+			break
+		}
+	}
+	return sent, true
 }
 
 // continues reports whether the cursor has migrated into the very publication that the last edge was sending.
@@ -76,7 +117,7 @@ const backupsApart = lease.RenewInterval + 30*time.Millisecond
 
 // needsNoKeyframe reports whether a migrated cursor has yet to learn which keyframes it may use, or has one to begin at.
 func (c *Cursor) needsNoKeyframe(now mono.Time, layer *Track) bool {
-	return c.migrated != nil && !c.begun && (now < c.came.Add(backupsApart) || c.placed() && layer.keyAfter(c.position) != nil)
+	return c.migrated != nil && !c.begun && (c.lastSent != nil || now < c.came.Add(backupsApart) || c.placed() && layer.keyAfter(c.position) != nil)
 }
 
 // MissedKeyframe reports whether a migrated cursor has had to pass over a keyframe that came as the last edge

@@ -32,7 +32,8 @@ type resumption struct {
 	seen, heard media.Sighting // its last video and audio frames, if it has named them
 	unplaced    bool           // it has yet to be put on the timeline
 
-	migrated *Place // nil unless the session has come from another edge
+	migrated *Place   // nil unless the session has come from another edge
+	lastSent *FrameID // that edge's last video frame, until Continue has found it or given it up
 
 	unseen [media.MaxLayers]bool // the slots that were too far short of the mover's timestamp for it to have come from them
 }

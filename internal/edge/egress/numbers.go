@@ -1,6 +1,11 @@
 package egress
 
-import "spillway.example/spillway/internal/media/repair"
+import (
+	"slices"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/repair"
+)
 
 // Numbers are what another edge needs to go on with a track.
 type Numbers struct {
@@ -9,15 +14,45 @@ type Numbers struct {
 	Packets, Octets uint32     // as in sender reports
 }
 
-// Numbers returns the track's, between two batches.
+// Numbers returns the track's, between two batches. The rest of a frame in hand counts as lost, so that a viewer never takes its start for all of it.
 func (l *DownTrack) Numbers() Numbers {
-	return Numbers{l.SSRC, l.RTXSSRC, l.seq, l.rtx, l.packets, l.octets}
+	next := l.seq
+	if !l.Idle() {
+		next = l.sending.first + repair.Seq(len(l.sending.Payloads))
+	}
+	return Numbers{l.SSRC, l.RTXSSRC, next, l.rtx, l.packets, l.octets}
 }
 
 // Continue has a new track go on from another edge's, so many indexes higher.
 func (l *DownTrack) Continue(from Numbers, jump repair.Seq) {
 	l.SSRC, l.RTXSSRC, l.packets, l.octets = from.SSRC, from.RTXSSRC, from.Packets, from.Octets
 	l.seq, l.rtx = from.Next+jump, from.NextRTX+jump
+}
+
+// Timestamps returns those of the track's latest frames, so many at most and newest first.
+func (l *DownTrack) Timestamps(most int) (timestamps []uint32) {
+	for f := l.history.find(l.seq - 1); f.Frame != nil && len(timestamps) < most; f = l.history.find(f.first - 1) {
+		timestamps = append(timestamps, f.timestamp)
+	}
+	return timestamps
+}
+
+// Remember lets a track repair the last frames that another edge sent, given newest first with their Timestamps.
+// Call it after Continue with no jump, and before Begin. A track without RTX ignores them: its repairs reuse their indexes,
+// which only the edge that wrote those packets may do.
+func (l *DownTrack) Remember(frames []*media.Frame, timestamps []uint32) {
+	if l.exact {
+		return
+	}
+	frames = frames[:min(len(frames), len(timestamps))]
+	first := l.seq
+	for _, f := range frames {
+		first -= repair.Seq(len(f.Payloads))
+	}
+	for i, f := range slices.Backward(frames) {
+		l.history.add(sentFrame{Frame: f, first: first, timestamp: timestamps[i]})
+		first += repair.Seq(len(f.Payloads))
+	}
 }
 
 // Numbered returns the session's latest transport-wide number.

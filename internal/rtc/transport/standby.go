@@ -106,7 +106,7 @@ func (c *Conn) standbyAnswered(now mono.Time, from path, datagram []byte) {
 	switch {
 	case !showsLife(&response):
 	case c.takeover != nil && response.TransactionID == from.sign(c.takeover.id):
-		c.takeoverAnswered(now, from)
+		c.startMedia(now, from)
 	case response.TransactionID == from.sign(c.standby.id):
 		c.heard = now
 	}

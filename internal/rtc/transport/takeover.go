@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"net/netip"
 	"time"
 
 	"github.com/pion/dtls/v3"
@@ -47,8 +48,9 @@ type takeover struct {
 }
 
 // TakeOver turns a standby into a session that goes on from the given counts. The handler's first Tick follows once the viewer
-// has answered. Unless it returns an error, the handler's Closed will be called exactly once, in place of the standby's.
-func (s *Session) TakeOver(secrets Secrets, from Counts, handler Handler) error {
+// has answered, or at once if the viewer is known to be at a host from which the standby was checked.
+// Unless it returns an error, the handler's Closed will be called exactly once, in place of the standby's.
+func (s *Session) TakeOver(secrets Secrets, from Counts, knownAt netip.AddrPort, handler Handler) error {
 	state := new(dtls.State)
 	if state.UnmarshalBinary(secrets.DTLS) != nil {
 		return errors.New("the session's DTLS state cannot be read")
@@ -72,6 +74,9 @@ func (s *Session) TakeOver(secrets Secrets, from Counts, handler Handler) error 
 		s.refusing.Store(false)
 		c.checkEveryRoute(stun.NewTransactionID()) // Pion changes its role at the first check, and answers only the second
 		c.nominate(now)
+		if known, ok := c.pathTo(knownAt); ok && !c.closed {
+			c.startMedia(now, known)
+		}
 	})
 	return nil
 }
@@ -102,8 +107,21 @@ func (c *Conn) nominate(now mono.Time) {
 	time.AfterFunc(wait, func() { c.session.Do(c.nominate) })
 }
 
-// takeoverAnswered starts the media. Chromium would drop any that came from an address before a check had passed on it.
-func (c *Conn) takeoverAnswered(now mono.Time, from path) {
+// pathTo returns the checked path to an address. Behind a symmetric NAT the port differs, so the only path to that host will do.
+func (c *Conn) pathTo(peer netip.AddrPort) (found path, ok bool) {
+	toHost := 0
+	for _, r := range c.routes {
+		if r.path.Peer == peer {
+			return r.path, true
+		} else if r.path.Peer.Addr() == peer.Addr() {
+			found, toHost = r.path, toHost+1
+		}
+	}
+	return found, toHost == 1
+}
+
+// startMedia must follow a nomination. Chromium drops any media from an address until a check has come from there.
+func (c *Conn) startMedia(now mono.Time, from path) {
 	c.standby.timer.Stop()
 	c.standby, c.heard = nil, now
 	c.moveTo(from)

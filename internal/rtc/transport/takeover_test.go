@@ -97,7 +97,7 @@ func TestABackupTakesASessionOverAcrossARollover(t *testing.T) {
 			requireNext("two")
 			time.Sleep(100 * time.Millisecond) // a goodbye would have arrived
 
-			if err := standby.TakeOver(secrets, transport.Counts{}, second); err != nil {
+			if err := standby.TakeOver(secrets, transport.Counts{}, netip.AddrPort{}, second); err != nil {
 				t.Fatal(err)
 			}
 			conn = await(t, second.conns, "the viewer's answer")

@@ -1,0 +1,82 @@
+package edge
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup"
+)
+
+// In a hand-over, an edge stops sending between two frames and tells a backup exactly where. The backup goes on with the next
+// frame and the next packet indexes, so the viewer needs no keyframe. See journal/drain-hand-over.md.
+
+const (
+	// frameEndWait is how long a hand-over waits for a moment at which no stream is in the middle of a frame.
+	frameEndWait = time.Second
+	// loweringWait is how long it waits for the viewer to reach its lowest layers: until the sender can be asked again, and a round trip.
+	loweringWait = 2500 * time.Millisecond
+	// repairableFrames of each stream are described to the backup. At 60 frames a second, older ones are not worth repairing.
+	repairableFrames = 50
+)
+
+// handOverPlan is a viewer's state while it waits to be handed to a backup.
+type handOverPlan struct {
+	since    mono.Time      // zero unless a hand-over is planned
+	needs    backup.Outlook // with a worse one, the plan is dropped
+	lowers   bool           // the viewer goes to its lowest layers first, since the backup has no room for more
+	seamless bool           // the hand-over is due, and the viewer has been getting what it was sent
+}
+
+// planHandOver has the viewer go to a backup soon, and reports false if none offers it so much.
+func (v *viewer) planHandOver(now mono.Time, needs backup.Outlook) bool {
+	m := &v.migration
+	if m.plan.since == 0 && v.departure.leaveBy == 0 && v.shard != nil && m.cover.Outlook() >= needs {
+		m.plan = handOverPlan{since: now, needs: needs}
+	}
+	return m.plan.since != 0
+}
+
+// handOverDue reports whether the session should go to a backup before this tick sends anything.
+func (v *viewer) handOverDue(now mono.Time) bool {
+	m := &v.migration
+	if m.plan.seamless = false; v.failsViewer(now) {
+		m.plan.seamless = !m.unreached
+		return true
+	}
+	if m.plan.since == 0 {
+		return false
+	}
+	outlook, patience := m.cover.Outlook(), frameEndWait
+	if outlook < m.plan.needs {
+		m.plan = handOverPlan{}
+		return false
+	}
+	if m.plan.lowers = m.plan.lowers || outlook == backup.LowestLayers; m.plan.lowers {
+		patience += loweringWait
+	}
+	ready := true
+	for i := range v.streams {
+		s := &v.streams[i]
+		ready = ready && s.video.Idle() && (!m.plan.lowers || s.frames.Rank() <= 0)
+	}
+	m.plan.seamless = ready || now.Sub(m.plan.since) > patience
+	return m.plan.seamless
+}
+
+// continueStreams has each stream of a session that was handed to this edge go on behind its last frame, once the edge has that frame.
+func (v *viewer) continueStreams(now mono.Time) {
+	v.migration.continuing = false
+	for i := range v.streams {
+		s := &v.streams[i]
+		sent, done := s.frames.Continue(now, repairableFrames)
+		if len(sent) > 0 {
+			s.video.Remember(sent, s.inherited)
+			s.served, s.opening = now, opening{done: true, arrived: true}
+		}
+		if done {
+			s.inherited = nil
+		} else {
+			v.migration.continuing = true
+		}
+	}
+}
