@@ -170,7 +170,7 @@ func (a *Audience) Edges() map[string]int {
 
 // Health returns the audience's own lag and drops so far, by which a run may be void. It also works after Close.
 func (a *Audience) Health(name string) record.Part {
-	part := record.Part{Name: name}
+	part := record.Part{Name: name, NotesBackups: true}
 	for _, w := range a.workers {
 		if lag := record.ToMillis(time.Duration(w.worstLag.Load())); lag > part.Lag {
 			part.Lag, part.LagAt = lag, a.config.Judge.Clock(a.time(mono.Time(w.worstLagAt.Load())))

@@ -154,3 +154,21 @@ func TestAFailoversAudioGapAndRequestsAreReported(t *testing.T) {
 		}
 	}
 }
+
+func TestAMigrationNeedsNoKeyframeOnlyIfNothingIsMissing(t *testing.T) {
+	handOver := func(jump uint16, next int) func(*world) {
+		return func(w *world) {
+			w.kill("edge-1", 153)
+			g := w.seat().play(high, 0, 153).migrate(153, "edge-2")
+			g.sequence += jump
+			g.send(next, footage[high][next])
+			g.Video(when(153), 0, footage[high][153])
+			g.play(high, 154, lastFrame)
+		}
+	}
+	runTrials(t, []trial{
+		{name: "the next frame has the next number", serve: handOver(0, 153)},
+		{name: "the numbers jump", serve: handOver(9000, 153), broken: "P1 clean"},
+		{name: "a frame is repeated", serve: handOver(0, 152), broken: "P1 P2 clean"},
+	})
+}

@@ -77,6 +77,8 @@ type Part struct {
 	// less the link's delay. It bounds how far this machine's clock is ahead of
 	// the senders'; below zero, the clock is behind by at least that much.
 	FastestTrip *time.Duration `json:"fastest_trip,omitempty"`
+	// NotesBackups says that its viewers record their sessions' backup edges. Those of 0.6.0 did not.
+	NotesBackups bool `json:"notes_backups,omitempty"`
 }
 
 // Effect is what a fault means for the promises.

@@ -46,7 +46,7 @@ type Report struct {
 func New(s *scenario.Scenario, r *record.Record) *Report {
 	report := &Report{
 		Scenario: s.Name, About: strings.TrimSpace(s.About), Seed: s.Seed, Start: r.Start.UTC(), Duration: record.ToMillis(s.Duration),
-		Verdict: check.Judge(r, s.Claims(), s.Thresholds),
+		Verdict: check.Judge(r, s.Claims(r), s.Thresholds),
 	}
 	report.Setup = describe(s, describeFleet(s, r, len(report.Edges)))
 	report.addMachines(s, r)

@@ -122,7 +122,7 @@ func (s *Scenario) Abridge(r *record.Record, shards int) {
 
 // AbridgeTo makes a record fit so many bytes.
 func (s *Scenario) AbridgeTo(r *record.Record, limit int) {
-	check.Abridge(r, limit, s.Claims(), s.schedule())
+	check.Abridge(r, limit, s.Claims(r), s.schedule())
 }
 
 // schedule returns the faults as the record would have them, had each been done on time.

@@ -10,6 +10,7 @@ import (
 	"spillway.example/spillway/lab/audience"
 	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/senders"
 )
 
@@ -105,13 +106,13 @@ func (s *Scenario) Sender(stream string) *senders.Config {
 	return nil
 }
 
-// Claims returns what the checker is to assume of the fleet.
-func (s *Scenario) Claims() check.Fleet {
+// Claims returns what the checker is to assume of the fleet in a record.
+func (s *Scenario) Claims(r *record.Record) check.Fleet {
 	f := s.Fleet
 	return check.Fleet{
 		Origins: f.Origins, Relays: f.Relays, Edges: f.Edges,
 		Seats: s.SeatsPerEdge(), EdgeCores: f.EdgeCores, EdgeRate: int(f.EdgeRate), JoinRate: f.declaredJoins(), StatedPackets: f.statedPackets(),
-		SharedCores: f.EdgesShareCores, Reach: s.Reach(), Migrates: !f.NoMigration,
+		SharedCores: f.EdgesShareCores, Reach: s.Reach(), Migrates: !f.NoMigration && slices.ContainsFunc(r.Parts, func(p record.Part) bool { return p.NotesBackups }),
 	}
 }
 

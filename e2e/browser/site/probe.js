@@ -24,7 +24,7 @@ let interruptions = 0;
 let offers = 0;
 const { fetch: realFetch } = window;
 window.fetch = (url, init) => {
-  if (init?.method === 'POST') offers++;
+  if (init?.method === 'POST' && String(url).includes('/whep/')) offers++;
   return realFetch(url, init);
 };
 /** @type {ReturnType<typeof fingerprint>[]} */

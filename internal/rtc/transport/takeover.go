@@ -107,17 +107,16 @@ func (c *Conn) nominate(now mono.Time) {
 	time.AfterFunc(wait, func() { c.session.Do(c.nominate) })
 }
 
-// pathTo returns the checked path to an address. Behind a symmetric NAT the port differs, so the only path to that host will do.
+// pathTo returns the checked path to an address. Behind a symmetric NAT the port differs, so the latest path to that host will do.
 func (c *Conn) pathTo(peer netip.AddrPort) (found path, ok bool) {
-	toHost := 0
 	for _, r := range c.routes {
 		if r.path.Peer == peer {
 			return r.path, true
 		} else if r.path.Peer.Addr() == peer.Addr() {
-			found, toHost = r.path, toHost+1
+			found, ok = r.path, true
 		}
 	}
-	return found, toHost == 1
+	return found, ok
 }
 
 // startMedia must follow a nomination. Chromium drops any media from an address until a check has come from there.
