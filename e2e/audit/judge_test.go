@@ -133,6 +133,7 @@ func (j *judge) viewer(v *viewer, who string) {
 		return
 	}
 	for i, s := range v.sessions {
+		j.migrations(s, who)
 		if i > 0 {
 			j.counts["moves"]++
 			if f := j.faultIn(span{s.asked, s.asked}); !slices.Contains(f.edges, v.sessions[i-1].edge) {
@@ -147,6 +148,23 @@ func (j *judge) viewer(v *viewer, who string) {
 	}
 	if v.sound {
 		j.sound(v, who)
+	}
+}
+
+// migrations checks that a session has left only edges that were harmed, and that its numbers have jumped only then.
+func (j *judge) migrations(s *session, who string) {
+	for _, m := range s.migrations {
+		j.counts["migrations"]++
+		if f := j.faultIn(span{m.at, m.at}); !slices.Contains(f.edges, m.from) {
+			j.find("migrated for nothing", "at %v from %s (%s): %s", m.at, m.from, f.name, who)
+		}
+	}
+	for _, l := range s.lines {
+		for _, f := range l.frames {
+			if f.Jumped && len(j.faultIn(span{f.At - settling, f.At}).edges) == 0 {
+				j.find("P1 hole", "the numbers jumped at %v, with no fault: %s", f.At, who)
+			}
+		}
 	}
 }
 
@@ -184,7 +202,7 @@ func (j *judge) order(v *viewer, index int, who string) {
 			switch {
 			case f.Stream != v.senders[index%len(v.senders)].stream:
 				broken("wrong stream")
-			case !f.key() && (i == 0 || !f.follows(last.truth)):
+			case !f.key() && (i == 0 || f.Jumped || !f.follows(last.truth)):
 				broken("P1 chain")
 			case last.At != 0 && f.Index <= last.Index:
 				broken("P2 order")
@@ -201,7 +219,7 @@ func (j *judge) timing(v *viewer, index int, who string) {
 	source := v.senders[index]
 	last, disturbed := v.sessions[0].asked, time.Duration(0)
 	var shown *session
-	arrive := func(s *session, at time.Duration) {
+	arrive := func(s *session, at time.Duration, jumped bool) {
 		gap := span{last, at}
 		switch {
 		case shown == nil && s == v.sessions[0]:
@@ -209,13 +227,15 @@ func (j *judge) timing(v *viewer, index int, who string) {
 		case shown != s:
 			j.wait("P4 first frame after a move", source, span{s.asked, at}, firstFrameLimit, s.asked, who)
 			j.wait("P5 resume", source, gap, resumeLimit, s.asked, who)
+		case jumped:
+			j.wait("P5 resume", source, gap, resumeLimit, last+silenceLimit, who)
 		default:
 			j.wait("P6 stall", source, gap, stallLimit, j.faultIn(gap).to, who)
 		}
 	}
 	for _, s := range v.sessions {
 		for _, f := range s.lines[index].frames {
-			arrive(s, f.At)
+			arrive(s, f.At, f.Jumped)
 			if gap := (span{last, f.At}); shown == nil {
 				j.measure("first frame", f.At-last)
 				disturbed = f.At
@@ -229,7 +249,7 @@ func (j *judge) timing(v *viewer, index int, who string) {
 			last, shown = f.At, s
 		}
 	}
-	arrive(v.sessions[len(v.sessions)-1], v.stay.to)
+	arrive(v.sessions[len(v.sessions)-1], v.stay.to, false)
 }
 
 func (j *judge) gap(source *sender, gap span, who string) {
@@ -250,7 +270,7 @@ func (j *judge) layers(v *viewer, index int, who string) {
 		var since time.Duration // when the layer became wrong
 		for i, f := range frames {
 			// A mover starts on whichever layer has a keyframe first.
-			chosen := i == 0 && s == v.sessions[0] || i > 0 && frames[i-1].Layer != f.Layer
+			chosen := i == 0 && s == v.sessions[0] || i > 0 && !f.Jumped && frames[i-1].Layer != f.Layer
 			switch {
 			case f.Layer > wanted && chosen:
 				j.find("layer above the wanted", "%+v: %s", f, who)

@@ -72,21 +72,52 @@ func TestOverload(t *testing.T) {
 			}
 		})
 	}
+	all := crowdRecord{slices.Concat(undisturbed, surge), leastServed}
 	for i, v := range surge {
-		v.locked(func() { j.surplus(v, fmt.Sprint("viewer of the crowd ", i)) })
+		v.locked(func() { j.surplus(v, all, fmt.Sprint("viewer of the crowd ", i)) })
 	}
 	j.report(t)
 }
 
+// crowdRecord is all the viewers of one edge, once they have left.
+type crowdRecord struct {
+	viewers []*viewer
+	room    int // the fewest that the edge must serve
+}
+
+// explains reports whether the record bears out a refusal's reason. The edge is full only if its viewers fill its room.
+// It is busy, or has a queue, only while it is admitting others.
+func (c crowdRecord) explains(refused attempt) bool {
+	const joinTime = 2 * time.Second // from an answer until its viewer has caught up with live
+	seated, joining := 0, 0
+	for _, v := range c.viewers {
+		for _, s := range v.sessions {
+			if s.admitted <= refused.to+freeze/4 && s.left+freeze >= refused.from {
+				seated++
+				if s.admitted+joinTime >= refused.from {
+					joining++
+				}
+			}
+		}
+	}
+	switch refused.reason() {
+	case "full":
+		return seated >= c.room
+	case "busy", "queued":
+		return joining > 0
+	}
+	return false
+}
+
 // surplus checks a viewer that may be refused or sent away: each request ends in time with a picture or a reason.
-func (j *judge) surplus(v *viewer, who string) {
+func (j *judge) surplus(v *viewer, all crowdRecord, who string) {
 	sessions := v.sessions
 	for _, a := range v.attempts {
 		deadline := a.from + firstFrameLimit
 		if a.status != http.StatusCreated {
-			j.counts["refusals"]++
-			if !slices.Contains([]string{"full", "busy", "queued"}, a.reason()) || a.header.Get("Retry-After") == "" {
-				j.find("P4 no reason", "at %v %v: %s", a.from, a.reply, who)
+			j.counts["refusals: "+a.reason()]++
+			if !all.explains(a) || a.header.Get("Retry-After") == "" {
+				j.find("P4 no true reason", "at %v %v: %s", a.from, a.reply, who)
 			}
 		} else if len(sessions) > 0 {
 			frames := sessions[0].lines[0].frames

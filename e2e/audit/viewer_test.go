@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -45,16 +46,23 @@ type attempt struct {
 	reply
 }
 
+// migration is ICE's change to one of a session's backup edges.
+type migration struct {
+	at   time.Duration
+	from string
+}
+
 // session is one admitted PeerConnection.
 type session struct {
-	peer        *webrtc.PeerConnection
-	edge        string
-	location    string
-	ticket      string
-	doors       []string
-	asked, left time.Duration // asked is the first request that led to it
-	heard       time.Duration
-	lines       []*downTrack
+	peer            *webrtc.PeerConnection
+	edge            string // that ICE has selected
+	migrations      []migration
+	location        string
+	ticket          string
+	doors           []string
+	asked, left     time.Duration // asked is the first request that led to it
+	admitted, heard time.Duration
+	lines           []*downTrack
 }
 
 // viewer watches, moves by itself when its edge falls silent, and records all that it gets.
@@ -195,18 +203,31 @@ func (s *session) learn(target string, header http.Header) {
 	s.doors = append(s.doors, "http://"+door.Host)
 }
 
+// follow notes the edge that a candidate's foundation stands for.
+func (s *session) follow(foundation string) {
+	const foundationsPerEdge = 100
+	edges := strings.Split(path.Base(path.Dir(s.location)), "+")
+	number, _ := strconv.Atoi(foundation)
+	if rank := (number - 1) / foundationsPerEdge; rank < len(edges) && edges[rank] != s.edge && s.left == 0 {
+		s.migrations, s.edge = append(s.migrations, migration{now(), s.edge}), edges[rank]
+	}
+}
+
 func (v *viewer) start(s *session, answer reply) {
 	var receivers []*webrtc.RTPReceiver
 	for _, transceiver := range s.peer.GetTransceivers() {
 		receivers, s.lines = append(receivers, transceiver.Receiver()), append(s.lines, &downTrack{})
 	}
-	s.heard = now() + silenceLimit // the handshake comes first
+	s.admitted, s.heard = now(), now()+silenceLimit // the handshake comes first
 	v.locked(func() { v.sessions = append(v.sessions, s) })
 	s.peer.OnTrack(func(track *webrtc.TrackRemote, receiver *webrtc.RTPReceiver) {
 		if v.asksAtOnce && track.Kind() == webrtc.RTPCodecTypeVideo {
 			_ = s.peer.WriteRTCP([]rtcp.Packet{&rtcp.PictureLossIndication{MediaSSRC: uint32(track.SSRC())}})
 		}
 		v.read(s, slices.Index(receivers, receiver), track)
+	})
+	receivers[0].Transport().ICETransport().OnSelectedCandidatePairChange(func(pair *webrtc.ICECandidatePair) {
+		v.locked(func() { s.follow(pair.Remote.Foundation) })
 	})
 	if err := accept(s.peer, answer); err != nil {
 		v.fleet.t.Error("Pion refuses the answer:", err)

@@ -10,6 +10,9 @@ import (
 	"github.com/pion/rtp"
 )
 
+// leastJump is how far the numbers must jump to pass for a backup's takeover. No loss on loopback comes near that.
+const leastJump = 1000
+
 // packet is one RTP packet in the record.
 type packet struct {
 	At        time.Duration
@@ -28,6 +31,7 @@ type frame struct {
 	truth
 	At        time.Duration
 	Timestamp uint32
+	Jumped    bool // it is the first from a backup that has taken over
 }
 
 // finding is a broken promise.
@@ -45,6 +49,7 @@ type downTrack struct {
 	newest    uint16
 	timestamp uint32
 	pending   [][]byte
+	jumped    bool
 }
 
 func (l *downTrack) flaw(promise, format string, arguments ...any) {
@@ -67,7 +72,10 @@ func (l *downTrack) add(mimeType string, p *rtp.Packet, resent bool) bool {
 		l.copies++
 		return false
 	}
-	if step > 1 {
+	switch {
+	case step > leastJump:
+		l.pending, l.jumped = nil, true
+	case step > 1:
 		l.flaw("P1 hole", "packet %d came after %d", p.SequenceNumber, l.newest)
 	}
 	l.ssrc, l.newest = p.SSRC, p.SequenceNumber
@@ -92,6 +100,6 @@ func (l *downTrack) add(mimeType string, p *rtp.Packet, resent bool) bool {
 	if mimeType == h264.MimeType && t.key() && (!bytes.HasPrefix(coded, []byte(nalSPS)) || !bytes.Contains(coded, []byte(nalPPS))) {
 		l.flaw("P1 parameter sets", "keyframe %+v has none", t)
 	}
-	l.frames = append(l.frames, frame{t, now(), p.Timestamp})
+	l.frames, l.jumped = append(l.frames, frame{t, now(), p.Timestamp, l.jumped}), false
 	return true
 }
