@@ -59,7 +59,7 @@ export function status() {
   const pair = stats.find((entry) => entry.type === 'candidate-pair' && entry.nominated);
   return {
     state, moves, reason: refusal?.reason, retryAfterMs: refusal?.retryAfterMs, edge: session?.edge ?? '', muted: sound.muted,
-    interruptions, offers, hidden: document.hidden,
+    interruptions, offers, silenceMs: session?.connection.silenceMs ?? 0, hidden: document.hidden,
     protocol: stats.find((entry) => entry.id === pair?.remoteCandidateId)?.protocol,
     heights: [...document.querySelectorAll('video')].map((video) => video.videoHeight),
     video: stats.filter((entry) => entry.type === 'inbound-rtp' && entry.kind === 'video'),

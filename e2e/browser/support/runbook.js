@@ -23,7 +23,8 @@ export class Runbook {
   constructor(t) {
     const read = (/** @type {string[]} */ ...path) => readFileSync(join(ROOT, ...path), 'utf8').replaceAll('127.0.10.', this.network);
     mkdirSync(join(this.#home, 'deploy'));
-    for (const name of readdirSync(join(ROOT, 'deploy'))) writeFileSync(join(this.#home, 'deploy', name), read('deploy', name));
+    const files = readdirSync(join(ROOT, 'deploy'), { withFileTypes: true }).filter((entry) => entry.isFile());
+    for (const { name } of files) writeFileSync(join(this.#home, 'deploy', name), read('deploy', name));
     this.#blocks = read('docs', 'runbook.md').split(/^## /m).flatMap((section) =>
       [...section.matchAll(/^```sh\n(.*?)^```/gms)].map(([, commands]) => ({ heading: section.split('\n')[0], commands })));
 

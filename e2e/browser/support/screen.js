@@ -72,7 +72,10 @@ export function assertRising(pictures) {
 export async function survive(t, cluster, call, streams, fault, way) {
   await moving(call, streams, 30);
   const before = await call('status');
-  if (way === 'migrates') await cluster.covered(before.edge);
+  if (way === 'migrates') {
+    await cluster.covered(before.edge);
+    await until('the player to allow for a migration', async () => (await call('status')).silenceMs > 1000);
+  }
   const faultAt = Date.now();
   await cluster.inflict(before.edge, fault);
   await until('a move to another edge', async () => {

@@ -169,10 +169,15 @@ export class Connection {
     return this.#pulse.heard;
   }
 
+  /** How long the server may be silent before it counts as lost. */
+  get silenceMs() {
+    return this.#silenceMs ?? this.#pulse.watchdog.silenceMs;
+  }
+
   /** Whether the server is silent, deaf or has hung up. Only the last is final. */
   get lost() {
     if (this.ended || this.unheard) return true;
-    if (this.heard) return this.#pulse.silentMs >= (this.#silenceMs ?? this.#pulse.watchdog.silenceMs);
+    if (this.heard) return this.#pulse.silentMs >= this.silenceMs;
     const { answered, unanswered, silentMs, ageMs } = this.#pulse;
     const handshakeMs = unanswered ? RECHECK_MS : HANDSHAKE_MS;
     return silentMs >= (answered ? handshakeMs : this.#answerMs) * 2 ** Math.max(this.#failedBefore - 1, 0) || ageMs >= LONGEST_HANDSHAKE_MS;
