@@ -42,7 +42,7 @@ var knownIssues = map[string]knownIssue{
 	"a-full-core-drops-frames":         {"surge-processor", `the frames delivered fell`, 42, 400},
 	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 1124, 3000},
 	"a-rush-of-joins-answers-one-late": {"newcomer-rush", `P4: neither a picture`, 9, 300},
-	"a-swamped-door-is-late-to-refuse": {"handshake-rush", `P4: neither a picture`, 54, 1500},
+	"a-swamped-door-is-late-to-refuse": {"fallback-handshake-rush", `P4: neither a picture`, 54, 1500},
 }
 
 func TestKnownIssues(t *testing.T) {
