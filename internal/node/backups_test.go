@@ -13,9 +13,8 @@ import (
 // connectInTwoNodes starts two edges, of which one is also the origin, and opens a session at the first. Nobody can arbitrate between them.
 func connectInTwoNodes(t *testing.T, origin int) (*migratingFleet, *dial.Conn) {
 	f, names := &migratingFleet{cluster: newCluster(t), edges: make([]*Node, 2)}, []string{"near-1", "near-2"}
-	migrate := func(c *Config) { c.Migrate = true }
-	f.origin = f.add(names[origin], "origin,edge", migrate)
-	f.edges[origin], f.edges[1-origin] = f.origin, f.add(names[1-origin], "edge", migrate)
+	f.origin = f.add(names[origin], "origin,edge")
+	f.edges[origin], f.edges[1-origin] = f.origin, f.add(names[1-origin], "edge")
 	f.publish(f.origin, "game", 32*link.Kbit)
 	time.Sleep(3 * time.Second)
 	conn := f.open(f.token(token.Watch, "cup"), dial.Options{})
