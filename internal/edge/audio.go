@@ -33,11 +33,11 @@ func (s *sound) gather(now mono.Time, batch *egress.Batch, muted bool) {
 }
 
 // rate returns what the audio takes of the edge's path, with so many extra copies of each frame.
-func (s *sound) rate(audio *cache.Track, copies int) overload.Rate {
+func (s *sound) rate(tariff tariff, audio *cache.Track, copies int) overload.Rate {
 	if s.track.Duplicates() {
-		return onTheWire(audio, 0).Times(float64(1 + copies))
+		return tariff.track(audio, 0).Times(float64(1 + copies))
 	}
-	return wireRate(float64((1+copies)*audio.Rate()), float64(audio.PacketRate()))
+	return tariff.payload(float64((1+copies)*audio.Rate()), float64(audio.PacketRate()))
 }
 
 // planRedundancy chooses how many extra copies of its audio the viewer is sent. The copies take at most half
@@ -55,7 +55,7 @@ func (v *viewer) planRedundancy(now mono.Time) {
 		}
 		audio, had := s.frames.Publication().Audio(), s.sound.track.Redundancy()
 		copies := min(copiesFor(loss, had), (room-used)/max(audio.Rate(), 1))
-		if copies > had && !(pathHasRoom && v.edge.ledger.bookExtra(s.sound.rate(audio, copies).Plus(s.sound.rate(audio, had).Times(-1)))) {
+		if copies > had && !(pathHasRoom && v.edge.ledger.bookExtra(s.sound.rate(v.demand.tariff, audio, copies).Plus(s.sound.rate(v.demand.tariff, audio, had).Times(-1)))) {
 			copies = had
 		}
 		s.sound.track.SetRedundancy(copies)

@@ -21,10 +21,11 @@ const (
 
 // demand is what passes between a viewer's shard and the control loop.
 type demand struct {
-	came  mono.Time // when its handshake could begin
-	since mono.Time // the same, or that of the session which it replaces
-	moved bool
-	stays bool // it is never handed over to even out the load
+	came   mono.Time // when its handshake could begin
+	since  mono.Time // the same, or that of the session which it replaces
+	moved  bool
+	tariff tariff
+	stays  bool // it is never handed over to even out the load
 
 	// The shard writes these.
 	mean      ladder // without a rise of the sender's bitrate, which may be a passing burst
@@ -108,7 +109,7 @@ func (d *demand) state(streams []stream, budget int) {
 		}
 		var sound overload.Rate
 		if s.sound != nil && !s.muted {
-			sound = s.sound.rate(p.Audio(), s.sound.track.Redundancy())
+			sound = s.sound.rate(d.tariff, p.Audio(), s.sound.track.Redundancy())
 		}
 		peakSending, sending = peakSending.Plus(sound), sending.Plus(sound)
 		for steps := range mean {
@@ -123,12 +124,12 @@ func (d *demand) state(streams []stream, budget int) {
 		payload, lowest = payload+layers[top].Rate(), lowest+layers[0].Rate()
 		for steps := range mean {
 			layer := layers[max(top-steps, 0)]
-			mean[steps] = mean[steps].Plus(onTheWire(layer, 0))
-			peak[steps], risen = peak[steps].Plus(onTheWire(layer, layer.Rise())), risen || layer.Rise() > 0
+			mean[steps] = mean[steps].Plus(d.tariff.track(layer, 0))
+			peak[steps], risen = peak[steps].Plus(d.tariff.track(layer, layer.Rise())), risen || layer.Rise() > 0
 		}
 		layer := cmp.Or(s.frames.Layer(), s.frames.Target(), layers[0])
-		present := onTheWire(layer, 0)
-		peakSending, sending = peakSending.Plus(onTheWire(layer, layer.Rise())), sending.Plus(present)
+		present := d.tariff.track(layer, 0)
+		peakSending, sending = peakSending.Plus(d.tariff.track(layer, layer.Rise())), sending.Plus(present)
 		catchUp = catchUp.Plus(present.Times(float64(s.frames.CatchUpRate()) / float64(max(layer.Rate(), 1))))
 	}
 	d.sending.store(sending.Plus(catchUp))
@@ -143,15 +144,20 @@ func (d *demand) state(streams []stream, budget int) {
 	d.peak.follow(&peak, risen, share, peakSending.Bits)
 }
 
-// onTheWire returns a track's rate and a rise of so many bit/s, as the port will charge them.
-func onTheWire(t *cache.Track, rise int) overload.Rate {
-	return wireRate(float64(t.Rate()+rise), float64(t.PacketRate())+float64(rise)/(8*media.MaxPayload))
+// tariff turns media into what the port will charge for it.
+type tariff struct {
+	leastCharge int // bytes a packet
 }
 
-// wireRate adds padding and headers to a payload of so many bits and packets a second.
-func wireRate(payload, packets float64) overload.Rate {
+// track returns a track's rate and a rise of so many bit/s.
+func (c tariff) track(t *cache.Track, rise int) overload.Rate {
+	return c.payload(float64(t.Rate()+rise), float64(t.PacketRate())+float64(rise)/(8*media.MaxPayload))
+}
+
+// payload adds padding and headers to a payload of so many bits and packets a second.
+func (c tariff) payload(payload, packets float64) overload.Rate {
 	bits := (1+paddingShare)*payload + 8*(packetOverhead+transport.WireOverhead)*packets
-	return overload.Rate{Bits: max(bits, 8*transport.LeastCharge*packets), Packets: packets}
+	return overload.Rate{Bits: max(bits, 8*float64(c.leastCharge)*packets), Packets: packets}
 }
 
 // sample returns the demand as the controller sees it.

@@ -60,6 +60,7 @@ type Edge struct {
 	cache.Store
 	endpoint *transport.Endpoint
 	seats    int
+	tariff   tariff
 	log      *slog.Logger
 	upstream atomic.Pointer[Upstream]
 	shards   []shardState
@@ -94,6 +95,7 @@ func New(config Config) *Edge {
 		shards: make([]shardState, shards), joins: config.Joins, joinsWait: config.Joins.Backlogged, stop: make(chan struct{}),
 	}
 	e.line.init()
+	e.tariff = tariff{config.Endpoint.LeastCharge()}
 	e.control.controller.Stated = overload.Stated{Bitrate: float64(config.Bitrate), Packets: float64(config.Packets), NoDoor: config.NoDoor}
 	e.control.init(shards)
 	e.joins.Credits.NoDoor = config.NoDoor

@@ -39,7 +39,7 @@ func (n *Node) startRoles() (err error) {
 	n.startBackups()
 	if p.has(fleet.Origin) || p.has(fleet.Edge) {
 		n.endpoint, err = transport.Listen(transport.Config{
-			Addr: p.media, Announce: p.announce, Shards: p.Shards, Unsegmented: p.Unsegmented,
+			Addr: p.media, Announce: p.announce, Shards: p.Shards, Unsegmented: p.Unsegmented, TrueSizes: p.MaxPackets > 0,
 			Host: n.machine.Host, Log: n.log,
 		})
 		if err != nil {

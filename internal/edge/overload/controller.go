@@ -219,6 +219,9 @@ func (c *Controller) pathPrices(path Rate) prices {
 }
 
 func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
+	if c.trusted() {
+		c.path.stated = c.rate()
+	}
 	if s.stalled() {
 		c.path.observe(now, s, true)
 		return
@@ -256,7 +259,7 @@ func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
 func (c *Controller) measureExtra(s *Sample, expected, booked Rate) {
 	if !s.stalled() { // over more than a group, or it would swing with the keyframes, and the layers with it
 		change := s.rate().minus(expected).minus(c.extra)
-		if c.known() && c.NoDoor {
+		if c.trusted() {
 			change = change.minus(booked).atLeast(change.atMost(Rate{}))
 		}
 		c.extra = c.extra.Plus(change.Times(weight(s.Span.Seconds() / 1.5)))

@@ -97,7 +97,7 @@ func (c *Controller) spare(s *Sample, extra Rate) Spare {
 		stated := c.pathPrices(c.capacity(s.Feed))
 		spare = stated.book(s.Viewers, c.had, stated.overhead(extra), c.capacity(s.Feed))
 	}
-	if c.known() && c.NoDoor && !c.path.enforced() {
+	if c.trusted() && !c.path.enforced() {
 		spare.MigrationGap = migrationGap(c.rate())
 		return spare
 	}
@@ -124,7 +124,7 @@ func (c *Controller) spare(s *Sample, extra Rate) Spare {
 // Those whom the ledger has let in must not: what it overdraws ends within a group by itself, unless a front door adds to it.
 func (c *Controller) surplusMark(recovering bool) load {
 	mark := shedLimit
-	if c.NoDoor && c.known() && !c.path.enforced() {
+	if c.trusted() && !c.path.enforced() {
 		mark = mark.plus(3*moverOverdraft, load{bits: 1, packets: 1})
 	}
 	if recovering {

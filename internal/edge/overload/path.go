@@ -39,14 +39,16 @@ type path struct {
 	history
 	judged int64 // the first slot that has yet to be
 
-	best  [4]Rate // delivered, in this group and those before
-	state pathState
+	best   [4]Rate // delivered, in this group and those before
+	state  pathState
+	stated Rate // zero unless the operator has stated the path, and no front door shares it
 
 	// The latest slots that had enough feedback, found the path full, met a wait that the traffic does not explain,
 	// lost packets behind a queue, and saw a cut.
 	heardAt, fullAt, noiseAt, overflowAt, cutAt int64
 	// The latest in which a burst met a queue or loss that the traffic explains, and both.
 	queuedAt, spiltAt int64
+	lossAt            int64 // the latest that lost more than the viewers' own links explain
 	// waryFrom is the first cut of the latest overflow, which may take several within a group.
 	waryFrom int64
 	// slowAt is the present slot when a round that was about as fast as any was last found to have queued.
@@ -98,7 +100,7 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 		p.liftLimit()
 		p.queuedAt = p.present // the audience grows warily all the same
 	}
-	if len(s.Viewers) >= leastViewers {
+	if len(s.Viewers) >= leastViewers && (p.mayOverrule() || p.seemsOverstated()) {
 		p.enforceLimit()
 	}
 }
@@ -213,6 +215,9 @@ func (p *path) judge(from, to int64) {
 	arrived := lately.received > lately.sent.Packets/2 && !p.links.lossy(lately)
 	silent := heeded && p.vote.standing && lately.timed < min(leastTrains, lately.trains/silentShare) && !arrived
 	lossy, slow := p.links.beyondUsual(r, t)
+	if lossy && t.lost > strayLoss {
+		p.lossAt = to
+	}
 	// A short queue drops what a long one would have delayed.
 	spilt := r.queued > 0 && lossy && r.delivered.Times(outrunBy).exceeds(c)
 	if spilt && heeded && to-p.noiseAt > round {
@@ -290,7 +295,7 @@ func (p *path) endGroup(at int64) {
 // cut takes a rate for all that the path has. Of bits and packets, the one that came nearer its limit is likely the short one,
 // and the other falls little further: viewers who ask for repairs crowd out the bits of a path that is short of packets.
 func (p *path) cut(to Rate) {
-	if to.Bits == 0 {
+	if to.Bits == 0 || !p.mayOverrule() {
 		return
 	}
 	if c := p.capacity(); p.limited() {

@@ -32,3 +32,15 @@ func (p *path) liftLimit() { p.state = open }
 func (p *path) limited() bool { return p.state != open }
 
 func (p *path) enforced() bool { return p.state == limitEnforced }
+
+// mayOverrule reports whether the guard may take the path for less than was stated, whatever it has measured.
+// That takes loss, since viewers whose own machines fall behind report delay too.
+func (p *path) mayOverrule() bool {
+	return p.stated == Rate{} || p.enforced() || p.lossAt > 0 && p.present-p.lossAt < slotsIn(burstVote)
+}
+
+// seemsOverstated reports whether bursts have queued at a rate that is below the stated one, but not by more than an operator errs.
+func (p *path) seemsOverstated() bool {
+	share := p.capacity().share(p.stated)
+	return share*narrowedBy > 1 && share*outrunBy < 1
+}

@@ -29,6 +29,7 @@ type Config struct {
 	Announce    []netip.Addr   // where peers are told to send; Addr's own if empty
 	Shards      int            // one per core if zero
 	Unsegmented bool           // send packet by packet, even if the kernel takes trains
+	TrueSizes   bool           // the path's packets have a stated limit of their own, so LeastCharge does not apply
 	Host        host.Host
 	Log         *slog.Logger
 }
@@ -39,6 +40,7 @@ type Endpoint struct {
 	candidates     []Candidate
 	shards         []*shard
 	bytes, packets bucket
+	trueSizes      bool
 	tcp            net.Listener
 	running        sync.WaitGroup
 	chore          atomic.Pointer[func()]
@@ -69,7 +71,7 @@ func listen(config Config) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Endpoint{identity: identity}
+	e := &Endpoint{trueSizes: config.TrueSizes, identity: identity}
 	// TCP binds first and alone, so a second node on this port fails instead of sharing it.
 	if e.tcp, err = config.Host.Listen(config.Addr); err != nil {
 		return nil, err

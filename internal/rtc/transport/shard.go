@@ -59,7 +59,7 @@ type shard struct {
 func newShard(e *Endpoint, socket *udp.Socket) *shard {
 	return &shard{
 		endpoint: e, index: len(e.shards), socket: socket, routes: map[path]*Session{}, displaced: map[path]*Session{},
-		throttle: throttle{bytes: &e.bytes, packets: &e.packets},
+		throttle: throttle{bytes: &e.bytes, packets: &e.packets, trueSizes: e.trueSizes},
 	}
 }
 

@@ -67,6 +67,7 @@ func (b *bucket) charge(now mono.Time, units int64, burst time.Duration) mono.Ti
 type throttle struct {
 	bytes, packets *bucket      // shared by all shards
 	aside          atomic.Int64 // packets that handshakes and TCP have sent, and that have yet to be counted
+	trueSizes      bool         // as in Config
 	Traffic
 	charged Traffic
 	freeAt  mono.Time
@@ -99,8 +100,18 @@ func Segments(bytes int) int {
 
 // countSent counts some datagrams of about one size, which have so many bytes together.
 func (t *throttle) countSent(count, size int) {
-	t.count(count, max(size+count*WireOverhead, count*LeastCharge))
+	t.count(count, max(size+count*WireOverhead, count*t.leastCharge()))
 }
+
+func (t *throttle) leastCharge() int {
+	if t.trueSizes {
+		return 0
+	}
+	return LeastCharge
+}
+
+// LeastCharge returns the bytes that a datagram counts for at least, at this port.
+func (e *Endpoint) LeastCharge() int { return e.shards[0].throttle.leastCharge() }
 
 func (t *throttle) countReceived() {
 	t.Received++
@@ -127,7 +138,8 @@ func (t *throttle) mayRepair(now mono.Time) bool {
 // settle charges what has been counted, and returns how long the path is then taken for.
 func (t *throttle) settle(now mono.Time) time.Duration {
 	if !t.ticking && t.aside.Load() > 0 {
-		t.countSent(int(t.aside.Swap(0)), 0)
+		packets := int(t.aside.Swap(0))
+		t.count(packets, packets*LeastCharge) // which is about their mean size
 	}
 	burst := throttleBurst
 	if t.behind {
