@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/offer"
@@ -44,11 +43,7 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	if books && (!e.ledger.admits(played) || !played && e.reservations.claims.Load() > 0) {
 		return signal.Grant{}, errPathBooked
 	}
-	class := admission.Newcomer
-	if played {
-		class = admission.Mover
-	}
-	join, done, err := e.joins.Offer(class)
+	join, done, err := e.joins.Offer()
 	if err != nil {
 		return signal.Grant{}, err
 	}
@@ -71,7 +66,7 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	v := newViewer(e, request, offered)
 	v.entry.serial = e.serials.next()
 	v.entry.join.Store(join)
-	v.demand.open(max(join.Due, v.progress.asked), class == admission.Mover, e.control.decided().Lowered > 0)
+	v.demand.open(v.progress.asked, played, e.control.decided().Lowered > 0)
 	if v.seating.played.Store(played); replaced != nil {
 		v.seating.seat = replaced.seating.seat
 		v.demand.inherit(replaced)

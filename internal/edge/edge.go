@@ -68,7 +68,6 @@ type Edge struct {
 	migrated func(session string, request signal.WatchRequest)
 
 	roster       roster
-	line         line
 	control      controlLoop
 	ledger       ledger
 	joins        *admission.Queue
@@ -94,7 +93,6 @@ func New(config Config) *Edge {
 		endpoint: config.Endpoint, seats: cmp.Or(config.Seats, DefaultSeats(shards, false)), log: cmp.Or(config.Log, slog.Default()),
 		shards: make([]shardState, shards), joins: config.Joins, joinsWait: config.Joins.Backlogged, stop: make(chan struct{}),
 	}
-	e.line.init()
 	e.tariff = tariff{config.Endpoint.LeastCharge()}
 	e.control.controller.Stated = overload.Stated{Bitrate: float64(config.Bitrate), Packets: float64(config.Packets), NoDoor: config.NoDoor}
 	e.control.init(shards)
@@ -151,7 +149,7 @@ func (e *Edge) Load() signal.Load {
 	if load.Short = decided.Lowered > 0; load.Short || 4*load.Viewers >= 3*decided.Newcomers.Viewers {
 		load.Seats = min(load.Seats, max(decided.Newcomers.Viewers, load.Viewers))
 	}
-	if e.mayWait(e.roomFor(false, nil)) {
+	if e.places(e.roomFor(false, nil)) > 0 {
 		load.Short, load.Queued = true, true
 		load.Viewers = min(load.Viewers, load.Seats-1)
 	} else if err := e.closedTo(false); err != nil {

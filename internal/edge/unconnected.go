@@ -20,8 +20,10 @@ const (
 	connectWithin = 1500 * time.Millisecond
 	// overdueAfter is how long a reservation's handshake may take to begin before it counts as overdue.
 	overdueAfter = connectWithin / 3
-	// claimLimit is how long a connected viewer waits for a seat. It outlasts every newcomer's reservation, which begins up to 600 ms late in a long join queue.
+	// claimLimit is how long a connected viewer waits for a seat. It outlasts every newcomer's reservation, with time to spare for a control loop that is late.
 	claimLimit = 600*time.Millisecond + connectWithin + overload.Interval
+	// lookEvery is how often a viewer with a claim looks for a free seat.
+	lookEvery = 10 * time.Millisecond
 	// mostUnconnected bounds the memory of a shard's offers that hold no seat. At the most that a core answers, each has about a second.
 	mostUnconnected = 4096
 )
@@ -30,6 +32,18 @@ const (
 type reservations struct {
 	claims    atomic.Int64 // the connected viewers that wait for one to lapse
 	stalledAt atomic.Int64 // the last sweep at which most were overdue
+	sweptAt   atomic.Int64 // the last sweep
+	awaitedAt atomic.Int64 // when a door was last told to hold an offer until one lapses
+}
+
+// awaited reports whether offers are waiting at doors for a reservation. Each is tried again after every sweep.
+func (r *reservations) awaited(now mono.Time) bool {
+	return now.Sub(mono.Time(r.awaitedAt.Load())) < 2*overload.Interval
+}
+
+// untilSweep returns the time until reservations next lapse, which is also when the control loop finds new room.
+func (r *reservations) untilSweep(now mono.Time) time.Duration {
+	return overload.Interval - now.Sub(mono.Time(r.sweptAt.Load()))%overload.Interval
 }
 
 // stalled reports whether most reservations have lately been overdue. Only then is a provisional grant worth its handshake:
@@ -116,6 +130,7 @@ func (v *viewer) lapse() {
 
 // sweepOffers lets old reservations lapse, and ends the oldest sessions that have neither connected nor a seat if they are too many.
 func (e *Edge) sweepOffers(now mono.Time) {
+	e.reservations.sweptAt.Store(int64(now))
 	var reserved, overdue int
 	var unseated []*viewer
 	e.roster.each(func(v *viewer) {

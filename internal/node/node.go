@@ -113,7 +113,7 @@ func (n *Node) join() (err error) {
 		n.self.HLS = cmp.Or(p.HLSURL, n.self.URL)
 	}
 	if p.has(fleet.Edge) {
-		n.self.Paced, n.self.Size = p.statesPath() || p.NoDoor, n.edgeSize()
+		n.self.Size = n.edgeSize()
 	}
 	n.self.Protocol = cmp.Or(n.machine.Protocol, protocol.ThisRelease())
 	n.protocol = protocol.NewAgreement(n.self.Protocol)

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
-	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/rtc/transport"
@@ -54,7 +54,7 @@ func (c *cluster) fillJoinQueue(n *Node) {
 	for range n.machine.Host.Cores() * int(time.Second/turn) {
 		rush.Go(func() {
 			for ctx.Err() == nil {
-				if _, done, err := n.joins.Offer(admission.Newcomer); err == nil {
+				if _, done, err := n.joins.Offer(); err == nil {
 					time.Sleep(turn)
 					done()
 				} else {
@@ -86,7 +86,7 @@ func TestADoorWhoseOwnQueueIsFullDoesNotCallTheFleetFull(t *testing.T) {
 		c.eventually("the busy door knows of the room", func() bool { return busy.roomElsewhere() > 0 })
 		c.fillJoinQueue(busy)
 		for range 10 {
-			c.eventually("its queue is full", func() bool { return busy.joins.Check(admission.Newcomer) != nil })
+			c.eventually("its queue is full", func() bool { return busy.joins.Credits.Grant(mono.Now()).Scarce })
 			c.expect(c.offer(busy, "/whep/cup/game"), http.StatusCreated, "")
 		}
 	})

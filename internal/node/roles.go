@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/origin"
@@ -40,7 +41,7 @@ func (n *Node) startRoles() (err error) {
 	if p.has(fleet.Origin) || p.has(fleet.Edge) {
 		n.endpoint, err = transport.Listen(transport.Config{
 			Addr: p.media, Announce: p.announce, Shards: p.Shards, Unsegmented: p.Unsegmented, TrueSizes: p.MaxPackets > 0,
-			Host: n.machine.Host, Log: n.log,
+			Host: n.machine.Host, Log: n.log, NewID: func() string { return token.NewSessionID(n.ring) },
 		})
 		if err != nil {
 			return fmt.Errorf("--media: %w", err)

@@ -26,7 +26,6 @@ var knownIssues = map[string]knownIssue{
 	"movers-wait-at-a-slow-core":       {"collapse-kill-one", `P5 or P6: a long gap`, 1, 30},
 	"requests-fill-the-path":           {"collapse-requests", `a gap over 3s`, 1, 3},
 	"movers-overflow-the-path":         {"collapse-movers", `a gap over 1s`, 1, 100},
-	"idle-offers-take-the-credits":     {"idle-flood", `kept waiting by idle offers`, 1, 5},
 	"movers-overfill-an-unknown-path":  {"cold-movers", `and then sent away`, 1, 5},
 	"a-brief-narrowing-darkens-a-few":  {"narrows-briefly", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
 	"a-limit-lasts-over-10-seconds":    {"narrows-briefly", `still refused 10 s after`, 1, 300},
@@ -41,7 +40,6 @@ var knownIssues = map[string]knownIssue{
 	"a-rush-during-a-fault-is-misled":  {"medley", `P4: neither a picture|P4: told "(full|measuring)"`, 220, 5000},
 	"a-full-core-drops-frames":         {"surge-processor", `the frames delivered fell`, 42, 400},
 	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 1124, 3000},
-	"a-rush-of-joins-answers-one-late": {"newcomer-rush", `P4: neither a picture`, 9, 300},
 	"a-swamped-door-is-late-to-refuse": {"fallback-handshake-rush", `P4: neither a picture`, 54, 1500},
 }
 

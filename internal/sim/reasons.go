@@ -42,7 +42,7 @@ func (w *world) checkQueues() {
 	window := max(time.Second/2, time.Duration(4/w.layout.declaredJoins()*float64(time.Second)))
 	grants := map[string][]time.Duration{}
 	for _, v := range w.viewers {
-		for _, s := range v.sessions {
+		for _, s := range slices.Concat(v.sessions, v.unused) {
 			grants[s.edge] = append(grants[s.edge], s.granted)
 		}
 	}

@@ -20,7 +20,7 @@ func init() {
 	schedules["stated-spare"] = schedule{statedSpare, 10}
 	schedules["stated-door-fails"] = schedule{statedDoorFails, 6}
 	schedules["reserved-deaths"] = schedule{reservedDeaths, 10}
-	schedules["idle-flood"] = schedule{idleFlood, 0}
+	schedules["idle-flood"] = schedule{idleFlood, 3}
 	schedules["stated-kickoff"] = schedule{statedKickoff, 2}
 }
 

@@ -41,7 +41,8 @@ type watcher struct {
 	// wire, if set, stands between a session and its own.
 	wire func(open func(dial.Receiver) dial.Wire, receiver dial.Receiver) dial.Wire
 
-	onWire      picture // the last whose first packet came
+	unused      []session // that were granted to it while it was mute
+	onWire      picture   // the last whose first packet came
 	wireSession int
 	frame       []byte // scratch
 	sounds      []sound
@@ -151,6 +152,9 @@ func (v *watcher) Request(_ mono.Time, url, offer string, done func(mono.Time, *
 		defer cancel()
 		grant, err := v.signaller.Post(ctx, url, offer)
 		if v.mute {
+			if err == nil {
+				v.unused = append(v.unused, session{granted: now(), edge: grant.Node})
+			}
 			v.machine.Kill()
 			v.stop()
 		}

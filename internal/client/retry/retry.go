@@ -62,6 +62,7 @@ type search struct {
 	sent        int
 	abroad      bool // the last offer did not go home, and no reason has come since
 	homeUnsure  bool // home's last word was `unavailable`
+	hasTurn     bool // the last reason came with a time to come back
 	passedUp    bool // a session
 	doors       map[string]doorState
 	scouts      []string // the lost doors at which offers are under way
@@ -155,6 +156,9 @@ func (p *Policy) Scout(now mono.Time, refused Offer, door string) (Offer, bool) 
 	return Offer{door, now, s}, true
 }
 
+// HasTurn reports whether the offer is made at a turn that a door has given. It then says so, to go before those who have just come.
+func (o Offer) HasTurn() bool { return o.search.hasTurn }
+
 // Scouted reports whether the offer's search has tried a lost door.
 func (o Offer) Scouted() bool { return o.search.scouted }
 
@@ -176,14 +180,19 @@ func (p *Policy) Doubts(reason signal.Reason) bool {
 	return true
 }
 
-// Failed takes an offer's refusal, whose reason is empty if no door gave one. It reports whether
+// Failed takes an offer's refusal, whose reason is empty if no door gave one, and Queued if it gave a turn. It reports whether
 // asking on is pointless for now, because the whole fleet has refused or an offer has failed at each of the doors.
 func (p *Policy) Failed(now mono.Time, offer Offer, reason signal.Reason, retryAfter time.Duration, doors int) (exhausted bool) {
-	if now.Sub(offer.At) < HedgeAfter {
+	s := offer.search
+	switch {
+	case reason == signal.Queued: // the door has paced the crowd, so the offer counts for nothing
+		p.spent, s.failures = p.spent.Add(-offerEvery), 0
+	case now.Sub(offer.At) < HedgeAfter:
 		p.spent = p.spent.Add(quickEvery - offerEvery)
 	}
-	s := offer.search
-	s.failures++
+	if s.failures++; reason != "" {
+		s.hasTurn = reason == signal.Queued
+	}
 	if reason == signal.Unfed {
 		s.unfed++
 	}

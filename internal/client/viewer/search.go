@@ -3,6 +3,7 @@ package viewer
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
@@ -50,6 +51,10 @@ func (v *Viewer) post(now mono.Time, offer retry.Offer, done func(mono.Time, off
 	asked := offered{offer, dial.NewLocal(v.config.Identity)}
 	asked.local.Overlaps = true
 	url := v.config.Target.url(offer.Door, v.ticket(), v.resumeAfter(now), v.sightings(now)...)
+	if offer.HasTurn() {
+		path, query, _ := strings.Cut(url, "?")
+		url = strings.TrimSuffix(path+"?turn=1&"+query, "&")
+	}
 	v.driver.Request(now, url, asked.local.Offer(v.config.Offer.lines), func(now mono.Time, grant *dial.Grant, err error) {
 		done(now, asked, grant, err)
 	})
@@ -76,7 +81,9 @@ func (v *Viewer) refused(now mono.Time, offer retry.Offer, err error) {
 	}
 	v.doors = v.doors.Learn(refusal.Doors)
 	reason := signal.Reason(refusal.Reason)
-	if reason == signal.Busy && refusal.Limit != "" {
+	if refusal.Wait > 0 {
+		reason = signal.Queued
+	} else if reason == signal.Busy && refusal.Limit != "" {
 		reason = signal.Full // the edges' room is reserved, so every door would say the same
 	}
 	exhausted := v.policy.Failed(now, offer, reason, refusal.RetryAfter, len(v.doors.All))

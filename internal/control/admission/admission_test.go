@@ -23,8 +23,8 @@ type node struct {
 	callers   sync.WaitGroup
 
 	mu          sync.Mutex
-	took        [Mover + 1][]time.Duration // from the offer to the end of the handshake
-	refusals    [Mover + 1][]*signal.Refusal
+	took        []time.Duration // from the offer to the end of the handshake
+	credits     []signal.Credit // as of each refusal
 	connections int
 }
 
@@ -53,29 +53,26 @@ func (n *node) work(done func()) {
 	done()
 }
 
-func (n *node) join(class Class) {
+func (n *node) join() {
 	began := time.Now()
-	err := n.Check(class)
-	if err == nil {
-		err = n.shakeHands(class)
-	}
+	err := n.shakeHands()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if err != nil {
-		n.refusals[class] = append(n.refusals[class], signal.AsRefusal(n.Defer(err)))
+		n.credits = append(n.credits, n.Credits.Grant(mono.Now()))
 	} else {
-		n.took[class] = append(n.took[class], time.Since(began))
+		n.took = append(n.took, time.Since(began))
 	}
 }
 
-func (n *node) shakeHands(class Class) error {
-	join, done, err := n.Offer(class)
+func (n *node) shakeHands() error {
+	join, done, err := n.Offer()
 	if err != nil {
 		return err
 	}
 	time.Sleep(cmp.Or(n.offerStep, n.step))
 	done()
-	for range joinTurns - 1 {
+	for range 2 {
 		time.Sleep(10 * ms) // a round trip
 		n.work(join.Flight())
 	}
@@ -83,11 +80,11 @@ func (n *node) shakeHands(class Class) error {
 }
 
 // arrive has viewers come evenly over a span.
-func (n *node) arrive(class Class, count int, span time.Duration) {
+func (n *node) arrive(count int, span time.Duration) {
 	for i := range count {
 		n.callers.Go(func() {
 			time.Sleep(span * time.Duration(i) / time.Duration(count))
-			n.join(class)
+			n.join()
 		})
 	}
 }
@@ -121,23 +118,13 @@ func TestAFloodIsAdmittedAsFastAsItCanBeServedAndTheRestAreToldWhy(t *testing.T)
 	} {
 		const span = 20 * time.Second
 		n := run(t, c.cores, c.step, c.late, func(n *node) {
-			n.arrive(Newcomer, int(3*c.rate*span.Seconds()), span)
+			n.arrive(int(3*c.rate*span.Seconds()), span)
 		})
-		took, refusals := n.took[Newcomer], n.refusals[Newcomer]
+		took := n.took
 		rate, settled := float64(len(took))/span.Seconds(), slices.Max(took[len(took)/2:])
-		if limit := refusals[len(refusals)-1].Limit; rate < 0.95*c.rate || rate > 1.15*c.rate || settled > 3*newcomerWait/2 || limit != c.limit {
+		if limit := n.credits[len(n.credits)/2].Shortfall; rate < 0.95*c.rate || rate > 1.15*c.rate || settled > 2*offerLimit || limit != c.limit {
 			t.Errorf("%+v: %.0f a second joined in up to %v, and the rest were refused by %q", c, rate, settled, limit)
 		}
-	}
-}
-
-func TestNewcomersPassARushOfMovers(t *testing.T) {
-	n := run(t, 1, 2*ms, false, func(n *node) {
-		n.arrive(Mover, 180, 400*ms)
-		n.arrive(Newcomer, 100, 2*time.Second)
-	})
-	if len(n.took[Mover]) != 180 || len(n.took[Newcomer]) != 100 || slices.Max(n.took[Newcomer]) > 200*ms {
-		t.Errorf("%d movers joined, and %d newcomers in up to %v", len(n.took[Mover]), len(n.took[Newcomer]), slices.Max(n.took[Newcomer]))
 	}
 }
 
@@ -147,39 +134,21 @@ func TestTheQueueIsBackloggedDuringARushAndOnlyThen(t *testing.T) {
 			time.Sleep(wait)
 			return n.Backlogged(mono.Now())
 		}
-		n.arrive(Newcomer, 200, 4*time.Second)
+		n.arrive(200, 4*time.Second)
 		calm := after(time.Second)
-		n.arrive(Mover, 100, 0)
+		n.arrive(100, 0)
 		if rush, later := after(300*ms), after(2*time.Second); calm || !rush || later {
 			t.Errorf("backlogged before: %v; in the rush: %v; after it: %v", calm, rush, later)
 		}
 	})
 }
 
-func TestAFloodOfNewcomersKeepsNoMoverOut(t *testing.T) {
-	n := run(t, 1, 2*ms, false, func(n *node) {
-		n.arrive(Newcomer, 10_000, 10*time.Second)
-		time.Sleep(3 * time.Second)
-		n.arrive(Mover, 100, 50*ms)
-	})
-	if took := n.took[Mover]; len(took) != 100 || slices.Max(took) > moverWait+newcomerWait+100*joinTurns*n.step {
-		t.Errorf("%d movers joined, in up to %v", len(took), slices.Max(took))
-	}
-}
-
-func TestMoversWhoWouldWaitTooLongAreRefusedAtOnce(t *testing.T) {
-	n := run(t, 1, ms, false, func(n *node) { n.arrive(Mover, 2000, 50*ms) })
-	if took := n.took[Mover]; len(took) < 380 || slices.Max(took) > moverWait+100*ms {
-		t.Errorf("%d movers joined, in up to %v", len(took), slices.Max(took))
-	}
-}
-
 func TestAFloodOfConnectionsAndOneOfJoinsEachLeaveTheOtherHalf(t *testing.T) {
 	n := run(t, 1, ms, false, func(n *node) {
 		n.flood(9 * time.Second)
-		n.arrive(Newcomer, 9000, 9*time.Second)
+		n.arrive(9000, 9*time.Second)
 	})
-	if joins := len(n.took[Newcomer]); n.connections < 4200 || joins < 1400 {
+	if joins := len(n.took); n.connections < 4200 || joins < 1400 {
 		t.Errorf("it took %d connections and %d joins", n.connections, joins)
 	}
 }
@@ -193,14 +162,14 @@ func TestANodeWhoseMediaIsLateStillTakesItsStatedConnections(t *testing.T) {
 
 func TestAHandshakeThatHasBegunKeepsItsPlaceButNotForEver(t *testing.T) {
 	run(t, 1, ms, false, func(n *node) {
-		join, done, _ := n.Offer(Newcomer)
+		join, done, _ := n.Offer()
 		n.work(done)
-		n.arrive(Newcomer, 100, 0)
-		for turn := 1; turn <= keptTurns; turn++ {
+		n.arrive(100, 0)
+		for turn := 1; turn <= keptFlights+1; turn++ {
 			time.Sleep(ms / 2)
 			began := time.Now()
 			n.work(join.Flight())
-			if passed := time.Since(began) < 3*ms; passed != (turn < keptTurns) {
+			if passed := time.Since(began) < 3*ms; passed != (turn <= keptFlights) {
 				t.Errorf("flight %d took %v", turn, time.Since(began))
 			}
 		}
@@ -210,9 +179,9 @@ func TestAHandshakeThatHasBegunKeepsItsPlaceButNotForEver(t *testing.T) {
 func TestWorkOutsideTheQueueSlowsItToo(t *testing.T) {
 	n := run(t, 1, ms, false, func(n *node) {
 		n.host.Simulated = machine{cores: 1, backlog: 4 * ms}
-		n.arrive(Newcomer, 3000, 10*time.Second)
+		n.arrive(3000, 10*time.Second)
 	})
-	if joined := len(n.took[Newcomer]); joined > 800 {
+	if joined := len(n.took); joined > 800 {
 		t.Errorf("%d joined", joined)
 	}
 }
@@ -237,16 +206,29 @@ func TestRetryAfterGrowsWithTheCrowdThatIsRefused(t *testing.T) {
 	}
 }
 
-// Their offers are all answered before the first flight comes.
-func TestMoversAreNotPromisedThePaceOfTheirOffers(t *testing.T) {
-	var behind bool
+// An offer is far less work than its handshake, and a rush begins with offers alone.
+func TestARushIsGrantedOnlyAsFarAsItsHandshakesArePrompt(t *testing.T) {
 	n := run(t, 1, 3*ms, false, func(n *node) {
 		n.offerStep = ms
-		n.arrive(Mover, 600, 300*ms)
-		time.Sleep(time.Second)
-		behind = n.Behind()
+		n.arrive(600, 300*ms)
 	})
-	if took := n.took[Mover]; len(took) < 120 || slices.Max(took) > 2*moverWait || !behind {
-		t.Errorf("%d movers joined, in up to %v; it was behind: %v", len(took), slices.Max(took), behind)
+	if len(n.took) < 65 || slices.Max(n.took) > 2*offerLimit {
+		t.Errorf("%d joined, in up to %v", len(n.took), slices.Max(n.took))
 	}
+}
+
+func TestTheWindowShrinksInARushAndOpensAgain(t *testing.T) {
+	run(t, 1, 5*ms, false, func(n *node) {
+		after := func(wait time.Duration) signal.Credit {
+			time.Sleep(wait)
+			return n.Credits.Grant(mono.Now())
+		}
+		n.arrive(400, 2*time.Second)
+		early, late := after(300*ms), after(time.Second)
+		time.Sleep(time.Second)
+		n.arrive(usualWindow, 2*time.Second)
+		if calm := after(2 * time.Second); early.Scarce || !late.Scarce || late.Offers > usualWindow/3 || calm != (signal.Credit{Offers: usualWindow}) {
+			t.Errorf("early in the rush %+v, later %+v, and after it %+v", early, late, calm)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"maps"
 	"sync"
 	"time"
@@ -19,11 +20,13 @@ const (
 	refusalCost, pollCost = 2, 1
 	// An edge admits at its declared rate while those take no more than this share of its joins.
 	mostWasted = 0.1
+	// While a crowd is being given its turns, that takes about a third of a combined node's time for joins. It has all of it when they come back.
+	unburdenedGain = 1.5
 )
 
-// Credits holds the front doors to the rate of joins that an edge can afford (journal/join-credits.md).
+// Credits holds the front doors to the joins that an edge can afford (journal/join-credits.md). Its processor limits the offers under way, and its path their rate.
 //
-// It is a token bucket that is charged as each call is answered, and may go into debt. Each reply tells the door its share of the tokens,
+// The rate is a token bucket that is charged as each call is answered, and may go into debt. Each reply tells the door its share of the tokens,
 // or how long the debt will take to pay. So nothing is set aside for any door, and one that dies or pauses strands nothing.
 // The zero value sets no limit. Any goroutine may use it.
 type Credits struct {
@@ -36,6 +39,7 @@ type Credits struct {
 	wasted    float64 // the part of that which admitted nobody
 	estimated bool    // the rate rests on an estimate of the path
 	filledAt  mono.Time
+	processor window
 	doors     map[string]*recentSum // the offers that each has lately sent
 }
 
@@ -75,14 +79,39 @@ func (c *Credits) ChargePoll(now mono.Time) {
 	}
 }
 
+func (c *Credits) noteTurn(now mono.Time, ahead int, waited time.Duration, served bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.processor.noteTurn(now, ahead, waited, served)
+}
+
 // Grant returns the credit to send with a reply.
 func (c *Credits) Grant(now mono.Time) (credit signal.Credit) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.fill(now); c.rate == 0 {
+	c.fill(now)
+	doors := max(len(c.doors), 1)
+	credit = c.pathCredit(float64(doors))
+	if share := max(c.processor.size/doors, 1); c.processor.size > 0 {
+		credit.Offers = min(cmp.Or(credit.Offers, share), share)
+	}
+	if !c.processor.saturated(now) {
 		return credit
 	}
-	doors := float64(max(len(c.doors), 1))
+	if rate := c.processor.rate(now); !credit.Scarce {
+		credit.Scarce, credit.Rate, credit.Shortfall = true, unburdenedGain*rate/float64(doors), signal.Processor
+		if rate >= float64(StatedJoins*c.processor.cores) {
+			credit.Shortfall = signal.Joins
+		}
+	}
+	return credit
+}
+
+// pathCredit returns each door's share of the token bucket.
+func (c *Credits) pathCredit(doors float64) (credit signal.Credit) {
+	if c.rate == 0 {
+		return credit
+	}
 	credit.Offers, credit.Pause = max(int((c.burst()-c.used)/doors), 1), c.pause()
 	credit.Rate, credit.Scarce = c.rate/doors, c.used > c.burst()/2
 	if c.estimated {
@@ -99,12 +128,12 @@ func (c *Credits) GrantTo(now mono.Time, door string) signal.Credit {
 	credit := c.Grant(now)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if own := c.doors[door]; own != nil && c.NoDoor && credit.Scarce {
+	if own := c.doors[door]; own != nil && credit.Scarce && (c.NoDoor || c.processor.saturated(now)) {
 		all := 0.0
 		for _, offers := range c.doors {
 			all += offers.at(now)
 		}
-		credit.Rate = max(credit.Rate, c.rate*own.at(now)/all)
+		credit.Rate *= max(float64(len(c.doors))*own.at(now)/all, 1)
 	}
 	return credit
 }

@@ -1,7 +1,7 @@
-// Package admission gives joins the processor time that media leaves, and refuses those that would wait too long for it.
+// Package admission gives joins the processor time that media leaves, and tells front doors how many offers to send.
 //
-// The costly steps of a join take turns in one queue, one turn at a time for each core. Nothing is estimated in advance:
-// the queue measures how fast it drains, so it is right however slow or shared the cores are (journal/join-queue.md).
+// The costly steps of a join take turns in one queue, one turn at a time for each core (journal/join-queue.md).
+// Credits keep that queue short, so that a crowd waits at the doors (journal/one-wait.md).
 package admission
 
 import (
@@ -25,11 +25,8 @@ const (
 	mostDebt = 100 * time.Millisecond
 	// Connections may be connectionLead ahead of joins in the time that they take, or a flood would leave none to admit anyone with.
 	connectionLead = 20 * time.Millisecond
-	// The time from one turn to the next is a mean over drainSpan, which takes in a keyframe's round and the time between two.
-	// It has usualTurns of usualGap mixed in, for want of others. Beyond longestGap the process stood still.
-	drainSpan            = 2 * time.Second
-	usualTurns           = 100
-	usualGap, longestGap = time.Millisecond, 50 * time.Millisecond
+	// Rates are means over recentSpan, which takes in a keyframe's round and the time between two.
+	recentSpan = 2 * time.Second
 
 	// The queue is backlogged for backlogLasts after a join has waited backlogWait for a turn.
 	backlogWait, backlogLasts = 50 * time.Millisecond, 500 * time.Millisecond
@@ -45,6 +42,7 @@ type Queue struct {
 	late  func() bool
 
 	backloggedTill atomic.Int64
+	offersWaiting  atomic.Int64
 
 	mu          sync.Mutex
 	free        int           // turns that may begin now
@@ -54,10 +52,6 @@ type Queue struct {
 	paidAt      mono.Time     // when the turns that were taken from late media will have been paid for
 	resting     bool          // a timer will dispatch again
 
-	passedAt       mono.Time // when a join's turn last began while others waited; zero if none did
-	passedWork     int       // of that turn
-	passed, waited recentSum // the work of such turns, and the seconds until the next
-
 	offered, admitted, refused recentSum
 }
 
@@ -65,32 +59,24 @@ type Queue struct {
 type turn struct {
 	join     *Join // nil for a connection's
 	deadline mono.Time
-	owed     int // this turn and those that its join has yet to take
 	begun    chan struct{}
-}
-
-// work returns how many offers a join's turn is worth.
-func (t *turn) work() int {
-	if t.owed == joinTurns {
-		return 1
-	}
-	return flightWork
 }
 
 // NewQueue returns the queue of a node. Late reports whether its media is waiting for the processor.
 func NewQueue(machine host.Host, late func() bool) *Queue {
 	cores := machine.Cores()
-	return &Queue{host: machine, cores: cores, late: late, free: cores}
+	return &Queue{host: machine, cores: cores, late: late, free: cores, Credits: Credits{processor: window{cores: cores, size: usualWindow * cores}}}
 }
 
 // Connection waits for a turn to take some new connections, or to answer a TLS hello. The caller must call
 // done once, and before it waits for anyone. None is refused: the listener asks for one at a time, and holds the rest.
-func (q *Queue) Connection() (done func()) { return q.await(&turn{}) }
+func (q *Queue) Connection() (done func()) { return q.await(&turn{}, nil) }
 
 // Backlogged reports whether joins have lately had to wait for the processor. It takes no lock.
 func (q *Queue) Backlogged(now mono.Time) bool { return now < mono.Time(q.backloggedTill.Load()) }
 
-func (q *Queue) await(t *turn) (done func()) {
+// await returns nil if the limit comes before the turn does.
+func (q *Queue) await(t *turn, limit <-chan time.Time) (done func()) {
 	t.begun = make(chan struct{})
 	asked := mono.Now()
 	q.mu.Lock()
@@ -102,7 +88,13 @@ func (q *Queue) await(t *turn) (done func()) {
 	}
 	q.dispatch()
 	q.mu.Unlock()
-	<-t.begun
+	select {
+	case <-t.begun:
+	case <-limit:
+		if q.withdraw(t) {
+			return nil
+		}
+	}
 	// What the last turns have set going outside the queue, such as reading and writing HTTP, goes first. So it slows the queue too.
 	q.host.Yield()
 	began := mono.Now()
@@ -110,6 +102,15 @@ func (q *Queue) await(t *turn) (done func()) {
 		q.backloggedTill.Store(int64(began.Add(backlogLasts)))
 	}
 	return func() { q.finish(t, mono.Now().Sub(began)) }
+}
+
+// withdraw takes a join's turn out of the queue, and reports false if it has already begun.
+func (q *Queue) withdraw(t *turn) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	waiting := len(q.joins)
+	q.joins = slices.DeleteFunc(q.joins, func(other *turn) bool { return other == t })
+	return len(q.joins) < waiting
 }
 
 func (q *Queue) finish(t *turn, took time.Duration) {
@@ -140,15 +141,7 @@ func (q *Queue) dispatch() {
 			close(pop(&q.connections).begun)
 			continue
 		}
-		t := pop(&q.joins)
-		if q.passedAt != 0 {
-			q.passed.add(now, float64(q.passedWork))
-			q.waited.add(now, min(now.Sub(q.passedAt), longestGap).Seconds())
-		}
-		if q.passedAt, q.passedWork = now, t.work(); len(q.joins) == 0 {
-			q.passedAt = 0
-		}
-		close(t.begun)
+		close(pop(&q.joins).begun)
 	}
 }
 
@@ -166,26 +159,19 @@ func (q *Queue) rest() {
 	})
 }
 
-// timeFor returns how long so much work would take, if the queue went on draining as it has.
-func (q *Queue) timeFor(now mono.Time, work int) time.Duration {
-	const usualWork = usualTurns * (1 + (joinTurns-1)*flightWork) / joinTurns
-	gap := (q.waited.at(now) + usualTurns*usualGap.Seconds()/float64(q.cores)) / (q.passed.at(now) + usualWork)
-	return time.Duration(float64(work) * gap * float64(time.Second))
-}
-
-// recentSum adds up what has happened in about the last drainSpan.
+// recentSum adds up what has happened in about the last recentSpan.
 type recentSum struct {
 	sum  float64
 	last mono.Time
 }
 
 func (s *recentSum) at(now mono.Time) float64 {
-	return s.sum * math.Exp(-now.Sub(s.last).Seconds()/drainSpan.Seconds())
+	return s.sum * math.Exp(-now.Sub(s.last).Seconds()/recentSpan.Seconds())
 }
 
 func (s *recentSum) add(now mono.Time, more float64) { s.sum, s.last = s.at(now)+more, now }
 
-func (s *recentSum) perSecond(now mono.Time) float64 { return s.at(now) / drainSpan.Seconds() }
+func (s *recentSum) perSecond(now mono.Time) float64 { return s.at(now) / recentSpan.Seconds() }
 
 func pop(turns *[]*turn) *turn {
 	first := (*turns)[0]

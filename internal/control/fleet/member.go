@@ -36,7 +36,6 @@ type Member struct {
 	Public   bool           `json:"p,omitempty"` // that door asks viewers for no token
 	Votes    string         `json:"e,omitempty"` // the ID of its list of voters, if it is on that list
 	Drained  bool           `json:"d,omitempty"` // it carries no media until it is restarted
-	Paced    bool           `json:"j,omitempty"` // its edge always gives front doors credits for joins
 	Size     Size           `json:"s,omitzero"`  // of its edge
 }
 

@@ -6,7 +6,7 @@ import (
 	"net/url"
 	"time"
 
-	"spillway.example/spillway/internal/control/admission"
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/rtc/offer"
@@ -20,6 +20,9 @@ type caller struct {
 	played   bool         // it has had a picture, in that session or an earlier one
 	replaces string       // that session, if the viewer still has it and wants other streams
 	prefer   string       // an edge to ask first
+	returns  bool         // it says that it has waited for its turn
+	name     string       // the same for offers that share a token and an address. It only orders those that wait
+	came     mono.Time    // when its offer reached the machine
 }
 
 // identify checks a viewer's token. A bad ticket is no error: its holder is served as a newcomer.
@@ -27,6 +30,7 @@ func (d *Door) identify(r *http.Request, query url.Values) (c caller, err error)
 	broadcast, now := r.PathValue("broadcast"), time.Now()
 	c.ticket = d.config.Tokens.ReadTicket(cmp.Or(query.Get("ticket"), query.Get("avoid")), broadcast, now).MigratedTo(query.Get("from"))
 	c.played, c.prefer = c.ticket.Edge != "" && query.Get("ticket") != "", query.Get("edge")
+	c.returns = query.Has("turn")
 	if c.played && query.Get("replaces") != "" {
 		c.replaces, c.prefer = query.Get("replaces"), c.ticket.Edge
 	}
@@ -58,14 +62,6 @@ func (d *Door) checkOwner(r *http.Request, c *caller, sdp string) error {
 		refusal.Detail += ", and the ticket was issued to a client with another DTLS certificate"
 	}
 	return err
-}
-
-// class ranks those who have played above newcomers.
-func (c caller) class() admission.Class {
-	if c.played {
-		return admission.Mover
-	}
-	return admission.Newcomer
 }
 
 // moved reports whether the viewer may take one of the seats that are kept for those who have lost theirs.

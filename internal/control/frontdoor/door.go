@@ -49,6 +49,7 @@ type Door struct {
 	edges                    *placement.Pool
 	origins                  *placement.Pool
 	limits                   *limits
+	sessionPace              *sessionPace
 	lineup                   lineup
 	refusals, senderRefusals tally
 	unheard                  unheard
@@ -56,7 +57,7 @@ type Door struct {
 
 // New returns a front door.
 func New(config Config) *Door {
-	d := &Door{config: config, mux: http.NewServeMux(), limits: newLimits()}
+	d := &Door{config: config, mux: http.NewServeMux(), limits: newLimits(), sessionPace: newSessionPace()}
 	if base, err := url.Parse(config.URL); err == nil {
 		d.prefix = base.EscapedPath()
 	}

@@ -29,7 +29,7 @@ func holderList(node string, backups []string) string {
 
 // callHolder calls the node that holds a session: the first that its URL names, or a backup edge to which it has migrated.
 func callHolder[Request, Reply any](d *Door, r *http.Request, method rpc.Method[Request, Reply], request Request) (Reply, error) {
-	_, reply, err := callAnyHolder(r.Context(), d, strings.SplitN(r.PathValue("node"), holderSeparator, 1+lease.MaxBackups), method, request)
+	_, reply, err := callAnyHolder(r.Context(), d, strings.SplitN(r.PathValue("node"), holderSeparator, 1+lease.MaxBackups), r.PathValue("session"), method, request)
 	return reply, err
 }
 
@@ -40,12 +40,12 @@ func (d *Door) holderOf(ctx context.Context, session string, ticket token.Ticket
 	}
 	ctx, cancel := context.WithTimeout(ctx, findHolderWithin)
 	defer cancel()
-	holder, _, _ := callAnyHolder(ctx, d, append([]string{ticket.Edge}, ticket.BackupEdges()...), findCall, session) // an error leaves it empty
+	holder, _, _ := callAnyHolder(ctx, d, append([]string{ticket.Edge}, ticket.BackupEdges()...), session, findCall, session) // an error leaves it empty
 	return cmp.Or(holder, ticket.Edge)
 }
 
 // callAnyHolder calls the first of some nodes, and the others too unless it soon answers that it has the session.
-func callAnyHolder[Request, Reply any](ctx context.Context, d *Door, nodes []string, method rpc.Method[Request, Reply], request Request) (holder string, reply Reply, err error) {
+func callAnyHolder[Request, Reply any](ctx context.Context, d *Door, nodes []string, session string, method rpc.Method[Request, Reply], request Request) (holder string, reply Reply, err error) {
 	type result struct {
 		node  string
 		reply Reply
@@ -55,7 +55,7 @@ func callAnyHolder[Request, Reply any](ctx context.Context, d *Door, nodes []str
 	askUpTo := func(count int) {
 		for ; asked < count; asked++ {
 			go func(node string) {
-				reply, err := callNode(ctx, d, node, method, request)
+				reply, err := callNode(ctx, d, node, session, method, request)
 				results <- result{node, reply, err}
 			}(nodes[asked])
 		}
@@ -72,7 +72,7 @@ func callAnyHolder[Request, Reply any](ctx context.Context, d *Door, nodes []str
 			answered++
 			switch refusal := signal.AsRefusal(got.err); {
 			case got.err != nil && refusal.Reason == signal.NoSession:
-			case got.err != nil && refusal.Reason == signal.Unavailable:
+			case got.err != nil && refusal.Reason.RetryAfter() > 0:
 				err = got.err
 			default:
 				return got.node, got.reply, got.err

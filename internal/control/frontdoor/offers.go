@@ -11,12 +11,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/intake"
 	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/rtc/sdp"
 )
 
 // publish answers a WHIP offer.
@@ -76,18 +78,6 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// answerWithin counts from when an offer reached the machine. It leaves a viewer time to hear a reason within the 3 s that it is promised.
-// A crowded door may be reading the viewer's second request, sent 0.45 s after the first, and so takes answerWithinCrowded.
-const answerWithin, answerWithinCrowded = 2600 * time.Millisecond, 2300 * time.Millisecond
-
-// timeToAnswer returns how long the search for a viewer's seat may take.
-func (d *Door) timeToAnswer(r *http.Request) time.Duration {
-	if d.config.Joins.Crowded() {
-		return answerWithinCrowded - intake.Waited(r)
-	}
-	return answerWithin - intake.Waited(r)
-}
-
 // watch answers a WHEP offer. Whatever can refuse it by its head comes before its body is read.
 func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	broadcast := r.PathValue("broadcast")
@@ -100,7 +90,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 		return signal.Refuse(signal.BadRequest, "the query is malformed")
 	}
 	request := signal.WatchRequest{Broadcast: broadcast, Holder: caller.holder}
-	request.Caller = caller.holder.Token + " " + subscriber(r.RemoteAddr).String()
+	caller.name = caller.holder.Token + " " + subscriber(r.RemoteAddr).String()
 	if request.Streams, err = parseSubscriptions(broadcast, r.PathValue("stream"), query); err != nil {
 		return err
 	}
@@ -112,11 +102,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	if err := d.config.Joins.Check(caller.class()); err != nil {
-		if err = d.edges.AwaitPassOn(caller.moved(), d.config.Joins.Behind, err); err != nil {
-			return d.config.Joins.Defer(err)
-		}
-	}
+	d.config.Joins.CountOffer()
 	if request.Offer, err = readOffer(w, r); err != nil {
 		return err
 	}
@@ -129,13 +115,12 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	}
 	left := caller.left()
 	fled := left.Edges()
-	ctx, cancel := context.WithTimeout(r.Context(), d.timeToAnswer(r))
-	defer cancel()
-	edge, reply, err := d.seat(ctx, caller, request)
+	caller.came = mono.Now().Add(-intake.Waited(r))
+	edge, reply, err := d.seat(r.Context(), caller, request)
 	if err == nil && request.Moved && (reply.Load.Queued || !reply.Load.HasRoom(false)) && d.neverConnected(r.Context(), caller.ticket.Played) {
 		d.abandon(edge, reply.Grant.Session) // its seat was one that no newcomer could have had
 		caller.played, request.Moved = false, false
-		edge, reply, err = d.seat(ctx, caller, request)
+		edge, reply, err = d.seat(r.Context(), caller, request)
 	}
 	if err != nil {
 		return d.config.Joins.Defer(d.sendOn(err, fled))
@@ -181,7 +166,10 @@ func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequ
 			}
 			return reply, err
 		}
-		return placement.Offer{Prefer: prefer, Moved: request.Moved, Subject: subject(request), Caller: request.Caller, Ask: ask, Undo: d.abandon}
+		return placement.Offer{
+			Prefer: prefer, Moved: request.Moved, Replaces: request.Replaces != "", AsksAgain: sdp.HasFlag(request.Offer, sdp.AsksAgain),
+			Returns: caller.returns, Came: caller.came, Subject: subject(request), Caller: caller.name, Ask: ask, Undo: d.abandon,
+		}
 	}
 	whole := d.fleeing(caller.left().Edges(), fleet.Edge, offer(d.allowed(d.known(caller.prefer, fleet.Edge)), request))
 	edge, reply, err = d.edges.Place(ctx, whole)

@@ -28,10 +28,7 @@ func (d *Door) newPool(role fleet.Role, hints func() []placement.Candidate, unac
 		Probe: func(ctx context.Context, node string) (signal.Load, error) {
 			return loadCall.Call(ctx, d.config.Calls, node, role)
 		},
-		Paced: func(node string) bool {
-			member, _ := d.config.Members().Find(node)
-			return role == fleet.Edge && member.Paced
-		},
+		Credited:    role == fleet.Edge,
 		Unaccounted: unaccounted, Log: d.config.Log,
 	})
 }

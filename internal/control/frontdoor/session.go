@@ -24,7 +24,7 @@ const sessionCallWithin = 2 * time.Second
 var errNoSession = signal.Refuse(signal.NoSession, "there is no such session")
 
 // callNode calls a node that a session's URL names.
-func callNode[Request, Reply any](ctx context.Context, d *Door, node string, method rpc.Method[Request, Reply], request Request) (reply Reply, err error) {
+func callNode[Request, Reply any](ctx context.Context, d *Door, node, id string, method rpc.Method[Request, Reply], request Request) (reply Reply, err error) {
 	leave, err := d.limits.call(node)
 	if err != nil {
 		return reply, err
@@ -33,6 +33,11 @@ func callNode[Request, Reply any](ctx context.Context, d *Door, node string, met
 	// A page that is closing sends DELETE and does not wait, so the call goes on without it.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sessionCallWithin)
 	defer cancel()
+	done, err := d.sessionPace.await(ctx, d.config.Members(), heldSession{node, id}, token.IsSessionID(d.config.Tokens.Ring, id))
+	if err != nil {
+		return reply, err
+	}
+	defer done()
 	reply, err = method.Call(ctx, d.config.Calls, node, request)
 	for _, namesake := range d.config.Members().Namesakes(node) { // another door may know it by that name
 		if signal.IsRefusal(err) && signal.AsRefusal(err).Reason == signal.NoSession {

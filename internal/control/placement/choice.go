@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -49,6 +50,9 @@ func (p prospect) hopeful() bool { return p < spent }
 // assumedEmpty stands in for hints where the tree gives none. Its seats only scale the offers under way.
 var assumedEmpty = signal.Load{Seats: 1000}
 
+// neverCalled stands in for the entry of a node that has none.
+var neverCalled entry
+
 // rating is how a candidate stands.
 type rating struct {
 	name      string
@@ -82,8 +86,8 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, ove
 		if r.prospect, r.occupancy = l.assess(now, candidate, offer.Moved); slices.Contains(offer.Doubts, candidate.Name) {
 			r.prospect = max(r.prospect, doubted)
 		}
-		if e := l.entries[candidate.Name]; e != nil && !e.mayCall(now) {
-			if r.occupancy++; overdue && e.answerFor(now, offer) != nil { // those with credit come first, however full
+		if e := l.entries[candidate.Name]; e != nil && (!e.mayCall(now) || now < e.holds[offer.kind()].until(false)) {
+			if r.occupancy++; overdue && !e.mayCall(now) && e.answerFor(now, offer) != nil { // those with credit come first, however full
 				r.prospect = max(r.prospect, spent)
 			}
 		}
@@ -111,10 +115,7 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, ove
 
 // assess returns a candidate's prospect and the share of its seats that is taken or spoken for.
 func (l *ledger) assess(now mono.Time, candidate Candidate, moved bool) (prospect, float64) {
-	var known entry
-	if e := l.entries[candidate.Name]; e != nil {
-		known = *e
-	}
+	known := cmp.Or(l.entries[candidate.Name], &neverCalled)
 	load := known.latest(now, candidate)
 	switch {
 	case known.silent && !candidate.Own && !known.hasRestarted(candidate):

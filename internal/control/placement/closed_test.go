@@ -8,23 +8,22 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 )
 
-// Edge 0 refuses at once. Edge 1 answers other calls, and holds this offer.
+// Edge 0 refuses at once. Edge 1 has the door hold this offer.
 func TestOneEdgesRefusalIsNotTheFleetsWhileAnotherHoldsTheOffer(t *testing.T) {
 	for _, reason := range []signal.Reason{signal.Draining, signal.Unfed, signal.Full} {
-		for held, want := range map[time.Duration]string{signal.LongestInLine + 400*time.Millisecond: "1", paused: "busy"} {
+		for held, want := range map[time.Duration]string{signal.LongestInLine - 100*time.Millisecond: "1", paused: "busy"} {
 			simulate(t, 2, 4, func(t *testing.T, w *world) {
 				w.edges[0].load.Closed = reason != signal.Full
-				got, _, err := w.door().Place(context.Background(), Offer{Prefer: "0", Undo: func(string, string) {}, Ask: func(ctx context.Context, node string) (Reply, error) {
+				began := time.Now()
+				got, _, err := w.door().Place(context.Background(), Offer{Prefer: "0", Undo: func(string, string) {}, Ask: func(_ context.Context, node string) (Reply, error) {
 					if node == "0" {
 						time.Sleep(time.Millisecond)
 						return Reply{Load: w.edges[0].load}, signal.Refuse(reason, "")
 					}
-					select {
-					case <-ctx.Done():
-						return Reply{}, ctx.Err()
-					case <-time.After(held):
-						return Reply{Load: w.edges[1].load}, nil
+					if time.Since(began) < held {
+						return Reply{Load: w.edges[1].load}, &signal.Refusal{Reason: signal.Busy, Hold: signal.Hold{Places: 1, Pause: 100 * time.Millisecond}}
 					}
+					return Reply{Load: w.edges[1].load}, nil
 				}})
 				if err != nil {
 					got = string(signal.AsRefusal(err).Reason)

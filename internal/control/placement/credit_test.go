@@ -72,7 +72,7 @@ func (f pacedFleet) door() func(Offer) *signal.Refusal {
 		Probe: func(_ context.Context, node string) (signal.Load, error) {
 			return f.call(node, func(e *pacedEdge) { e.ChargePoll(mono.Now()) }), nil
 		},
-		Count: func() int { return len(f) }, Paced: func(string) bool { return true }, Log: slog.New(slog.DiscardHandler),
+		Count: func() int { return len(f) }, Credited: true, Log: slog.New(slog.DiscardHandler),
 	})
 	return func(offer Offer) *signal.Refusal {
 		offer.Undo = func(string, string) {}
@@ -162,7 +162,7 @@ func TestAQueuedViewerIsAdmittedAtAboutTheTimeThatItWasTold(t *testing.T) {
 				if queued.Add(1); refusal.Reason != signal.Queued || refusal.Turn > crowd/edges/joins*time.Second {
 					t.Errorf("got %v, with a wait of %v", refusal, refusal.Turn)
 				}
-				if time.Sleep(refusal.Turn + refusal.Turn/8); place(Offer{}) != nil {
+				if time.Sleep(refusal.Turn + refusal.Turn/8); place(Offer{Returns: true}) != nil {
 					late.Add(1)
 				}
 			}
@@ -185,6 +185,24 @@ func TestMoversAndOtherCallersPassAFlood(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestAViewerWhoComesBackAtItsTurnPassesAFloodThatSharesItsAddress(t *testing.T) {
+	paced(t, 1, 20, func(t *testing.T, f pacedFleet) {
+		place := f.door()
+		var all sync.WaitGroup
+		defer all.Wait()
+		all.Go(func() { flood(1000, 8*time.Second, func() { _ = place(Offer{}) }) })
+		time.Sleep(3 * time.Second)
+		flood(5, 2*time.Second, func() {
+			if first := place(Offer{}); first != nil {
+				time.Sleep(first.Turn)
+				if second := place(Offer{Returns: true}); first.Turn > time.Second || second != nil {
+					t.Errorf("after a wait of %v it got %v", first.Turn, second)
+				}
+			}
+		})
 	})
 }
 

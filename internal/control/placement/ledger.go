@@ -43,10 +43,10 @@ func find(candidates []Candidate, name string) Candidate {
 
 // ledger is what a door has learnt at first hand about the nodes that it calls.
 type ledger struct {
-	mu      sync.Mutex
-	entries map[string]*entry
-	sweptAt mono.Time
-	paced   func(node string) bool
+	mu       sync.Mutex
+	entries  map[string]*entry
+	sweptAt  mono.Time
+	credited bool
 }
 
 type entry struct {
@@ -83,7 +83,7 @@ func (l *ledger) update(now mono.Time, name string, change func(*entry)) {
 	defer l.mu.Unlock()
 	if l.entries[name] == nil {
 		l.sweep(now)
-		if l.entries[name] = new(entry); l.paced != nil && l.paced(name) {
+		if l.entries[name] = new(entry); l.credited {
 			l.entries[name].credit.Offers = 1
 		}
 	}
@@ -112,10 +112,12 @@ func (l *ledger) settled(now mono.Time, name string) {
 }
 
 func (l *ledger) heard(now mono.Time, name string, load signal.Load) {
-	l.updateAccount(name, func(e *entry) {
-		e.load, e.heardAt, e.silent, e.stopped = load, now, false, false
-		e.credit, e.usableAt = load.Credit, now.Add(load.Credit.Pause)
-	})
+	l.updateAccount(name, func(e *entry) { e.hear(now, load) })
+}
+
+func (e *entry) hear(now mono.Time, load signal.Load) {
+	e.load, e.heardAt, e.silent, e.stopped = load, now, false, false
+	e.credit, e.usableAt = load.Credit, now.Add(load.Credit.Pause)
 }
 
 // missed notes a call that has had no answer, unless the node has answered another since the given time.
@@ -161,8 +163,7 @@ func (l *ledger) silentLoads(now mono.Time, candidates []Candidate) map[string]*
 			if e.seemsDead(now, candidate) {
 				candidate.Load = nil
 			}
-			known := *e
-			loads[candidate.Name] = known.latest(now, candidate)
+			loads[candidate.Name] = e.latest(now, candidate)
 		}
 	}
 	return loads

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -224,56 +223,6 @@ func TestAFleetIsNotSaidToLackSeatsWhileAnEdgeHasSomeThatItCannotFill(t *testing
 			}
 		})
 	}
-}
-
-var noTime = signal.RefuseFull(signal.Joins, "")
-
-func TestADoorPassesOnOnlySoManyOffersAndCanStillGetRoundAPausedEdge(t *testing.T) {
-	simulate(t, 2, 100, func(t *testing.T, w *world) {
-		door, passed := w.door(), 0
-		for range 10 * repeatBurst {
-			err := door.PassOn(false, false, noTime)
-			if elsewhere, ok := errors.AsType[*OutOfReach](err); err == nil {
-				passed++
-			} else if !ok || elsewhere.Reason != signal.Busy || len(elsewhere.Nodes) != 2 {
-				t.Fatalf("with room at two edges, one of a flood is told %v", err)
-			}
-		}
-		if passed != 300 {
-			t.Errorf("it passes on %d of a flood", passed)
-		}
-		w.with("0", func(e *edge) { e.delay = paused })
-		var flood sync.WaitGroup
-		flood.Go(func() {
-			for range 2000 {
-				time.Sleep(time.Millisecond / 2)
-				_ = door.PassOn(false, false, noTime)
-			}
-		})
-		for range 50 {
-			flood.Go(func() {
-				if got, took := w.join(door, Offer{Prefer: "0"}); got != "1" || took > time.Second/2 {
-					t.Errorf("with the first choice paused, the outcome is %s after %v", got, took)
-				}
-			})
-		}
-		flood.Wait()
-	})
-}
-
-func TestADoorPassesNothingOnToAFleetThatItHasJustFoundFull(t *testing.T) {
-	simulate(t, 2, 1, func(t *testing.T, w *world) {
-		door := w.door()
-		before := door.PassOn(false, false, noTime)
-		for _, e := range w.edges {
-			e.refusal = signal.Full // by their queues of joins, which their loads do not show
-		}
-		w.join(door, Offer{})
-		after := door.PassOn(false, false, noTime)
-		if time.Sleep(searchEvery); before != nil || !errors.Is(after, noTime) || door.PassOn(false, false, noTime) != nil {
-			t.Errorf("before it says %v; just after, %v", before, after)
-		}
-	})
 }
 
 func TestAClientHearsTheReasonInTimeWhenNothingAnswers(t *testing.T) {

@@ -3,8 +3,8 @@
 package placement
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -20,8 +20,6 @@ import (
 const (
 	// probeWithin allows for a first call to another continent, handshakes included.
 	probeWithin = 600 * time.Millisecond
-	// catchUpWithin ends before our clients send another offer, and with giveUpAfter is under the 3 s in which a reason is promised.
-	catchUpWithin = 300 * time.Millisecond
 	// A door repeats only so many offers because a node is slow or busy. The burst covers all that are
 	// under way when one pauses. When all are busy, repeats would crowd out the offers themselves.
 	repeatsPerSecond, repeatBurst = 50, 300
@@ -38,9 +36,9 @@ type Config struct {
 	Probe func(ctx context.Context, node string) (signal.Load, error)
 	// Unaccounted reports whether a node might have room although no hint says so, because the door has lost its feed.
 	Unaccounted func(node string) bool
-	// Paced, if set, reports whether a node gives out credits. Until it has given some, it is sent one offer at a time.
-	Paced func(node string) bool
-	Log   *slog.Logger
+	// Credited says that the nodes give out credits. Until one has given some, it is sent one offer at a time.
+	Credited bool
+	Log      *slog.Logger
 }
 
 // Pool places offers on the nodes of one role. It is safe for concurrent use.
@@ -51,7 +49,6 @@ type Pool struct {
 	verdicts  map[bool]*verdict // by Moved
 	turns     map[bool]*turns   // likewise
 	repeats   *rate.Limiter
-	passedOn  *rate.Limiter // as many again, or a flood would leave none to get round a paused node with
 	probes    singleflight.Group
 	complain  rate.Sometimes
 }
@@ -60,11 +57,10 @@ type Pool struct {
 func NewPool(config Config) *Pool {
 	return &Pool{
 		config:   config,
-		ledger:   ledger{entries: map[string]*entry{}, paced: config.Paced},
+		ledger:   ledger{entries: map[string]*entry{}, credited: config.Credited},
 		turns:    map[bool]*turns{false: {}, true: {}},
 		verdicts: map[bool]*verdict{false: newVerdict(), true: newVerdict()},
 		repeats:  rate.NewLimiter(repeatsPerSecond, repeatBurst),
-		passedOn: rate.NewLimiter(repeatsPerSecond, repeatBurst),
 		complain: rate.Sometimes{Interval: 10 * time.Second},
 	}
 }
@@ -83,16 +79,31 @@ type Offer struct {
 	Doubts []string // nodes that the client could not reach a moment before that
 	Abroad bool     // nodes in other zones come before those in the door's own
 	Moved  bool     // the client may use the seats that are kept for moved viewers
+	// Replaces says that the client has a seat on the preferred node, and AsksAgain that it can do without a reservation.
+	Replaces, AsksAgain bool
+	// Returns says that the client was given a turn, and has waited for it.
+	Returns bool
+	// Came is when the offer reached the machine, if that was before Place. All its time limits count from then.
+	Came mono.Time
 	// Subject names what is asked for, and Caller who asks. Offers that wait for credit are told apart by them.
 	Subject, Caller string
 	// Ask makes the offer to one node. It returns a *signal.Refusal if the node says no.
 	Ask func(ctx context.Context, node string) (Reply, error)
 	// Undo ends a session that is not needed after all.
 	Undo func(node, session string)
+
+	ranked, repeat bool // it has been in a line; its caller already had an offer there. The ledger's lock guards them
 }
+
+// deadline returns when the offer may wait in no line any more.
+func (o *Offer) deadline() mono.Time { return o.Came.Add(signal.LongestInLine) }
 
 // Place returns the node that took the offer, or else a *signal.Refusal, which may be wrapped in an *OutOfReach.
 func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply, err error) {
+	offer.Came = cmp.Or(offer.Came, mono.Now())
+	if offer.Returns {
+		p.turns[offer.Moved].noteReturn(mono.Now())
+	}
 	if node, reply, err = p.place(ctx, offer); isQueued(signal.AsRefusal(err)) {
 		now := mono.Now()
 		err = p.turns[offer.Moved].next(now, *signal.AsRefusal(err), func() float64 { return p.ledger.joinRate(now, offer.Moved) })
@@ -101,7 +112,7 @@ func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply
 }
 
 func (p *Pool) place(ctx context.Context, offer Offer) (node string, reply Reply, err error) {
-	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter-mono.Now().Sub(offer.Came))
 	defer cancel()
 	s, began := p.newSearch(offer), mono.Now()
 	for _, name := range p.ledger.dueProbes(began, s.candidates) {
@@ -144,43 +155,15 @@ func (p *Pool) newSearch(offer Offer) *search {
 	return s
 }
 
-// PassOn takes the refusal of the door's own node, which has no time for an offer, and returns nil if the offer is to be placed all the same.
-// That refusal holds for the fleet only if a search has just found so, or there is no other node. What is left of a flood is sent to other doors.
-// So is all of it while the node is behind with the handshakes that it has granted, since placing offers would take their time.
-func (p *Pool) PassOn(moved, behind bool, own error) error {
-	now := mono.Now()
-	if p.verdicts[moved].foundFull(now) {
-		return own
-	}
-	switch others := slices.DeleteFunc(p.config.Candidates(), func(c Candidate) bool { return c.Own }); {
-	case len(others) == 0:
-		return own
-	case !behind && p.passedOn.Allow():
-		return nil
-	default:
-		return &OutOfReach{errBusy, p.ledger.withRoom(now, others, moved)}
-	}
-}
-
-// AwaitPassOn is PassOn, but holds a newcomer for a moment while the node is behind. As a rule that is in a rush which leaves other edges
-// no time either, and a search soon finds so. To send a crowd round the doors would add to the rush. A mover has no time to lose.
-func (p *Pool) AwaitPassOn(moved bool, behind func() bool, own error) error {
-	for began := mono.Now(); ; time.Sleep(searchEvery / 2) {
-		isBehind := behind()
-		if err := p.PassOn(moved, isBehind, own); moved || !isBehind || !errors.Is(err, errBusy) || mono.Now().Sub(began) >= catchUpWithin {
-			return err
-		}
-	}
-}
-
 // probe brings the ledger up to date on one node. Probes that overlap are one
 // call, so a crowd at a full fleet costs the nodes little.
 func (p *Pool) probe(node string) {
 	<-p.probes.DoChan(node, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), probeWithin)
 		defer cancel()
-		load, err := p.config.Probe(ctx, node)
-		p.learn(node, load, err)
+		if load, err := p.config.Probe(ctx, node); p.hasAnswered(node, err) {
+			p.ledger.heard(mono.Now(), node, load)
+		}
 		return nil, nil
 	})
 }
@@ -199,10 +182,9 @@ func (p *Pool) probeAll(nodes []string) <-chan struct{} {
 	return done
 }
 
-// learn records the outcome of a call, and reports whether the node answered.
-func (p *Pool) learn(node string, load signal.Load, err error) bool {
+// hasAnswered reports whether a node answered a call, and records it if not.
+func (p *Pool) hasAnswered(node string, err error) bool {
 	if err == nil || signal.IsRefusal(err) {
-		p.ledger.heard(mono.Now(), node, load)
 		return true
 	}
 	p.ledger.failed(mono.Now(), node, err)

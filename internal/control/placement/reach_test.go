@@ -239,7 +239,7 @@ func TestAnEdgeThatIsSlowToAnswerOneOfferIsNotTakenForFull(t *testing.T) {
 // On a door that is short of processor time, a search can run out before its call has even left.
 func TestAnEdgeThatHasMissedNoCallIsNotTakenForFull(t *testing.T) {
 	simulate(t, 2, 4, func(t *testing.T, w *world) {
-		s := search{pool: w.door(), waiting: map[string]mono.Time{"1": mono.Now()}, refusal: noTime}
+		s := search{pool: w.door(), waiting: map[string]mono.Time{"1": mono.Now()}, refusal: signal.RefuseFull(signal.Joins, "")}
 		time.Sleep(time.Second)
 		if err := s.reason(); signal.AsRefusal(err).Reason != signal.Busy {
 			t.Errorf("got %v", err)

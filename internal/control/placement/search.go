@@ -15,8 +15,6 @@ const (
 	// patience is how much longer than the hedge a node may take before the search goes
 	// on as if it were dead. Together they are under the second that a pause may cost a join.
 	patience = 450 * time.Millisecond
-	// heldWithin is how long an edge may hold an offer in line, and a round trip.
-	heldWithin = signal.LongestInLine + patience
 	// giveUpAfter leaves a client time to hear the reason within the 3 s that it is promised.
 	giveUpAfter = 2500 * time.Millisecond
 	// maxPolled covers a small fleet whole. In a large one the tree's hints lead to the last free seats.
@@ -42,7 +40,6 @@ type search struct {
 	over     chan struct{} // closed when nobody reads outcomes any more
 
 	resampled bool
-	calledOn  bool
 	unpolled  int             // how many nodes are beyond those that it polls
 	polled    []string        // the nodes of that sample that were asked for their load
 	polling   <-chan struct{} // not nil while a fresh sample is being taken
@@ -54,9 +51,10 @@ type search struct {
 }
 
 type outcome struct {
-	node  string
-	reply Reply
-	err   error
+	node      string
+	candidate Candidate
+	reply     Reply
+	err       error
 }
 
 // shun leaves out the nodes that neither this client nor others can reach. A seat there would bring no picture and no reason.
@@ -156,36 +154,16 @@ func (s *search) advance(now mono.Time) bool {
 		return len(s.waiting) > 0
 	case prospect <= spent:
 		s.ask(now, best)
-	case s.polling != nil:
-	case s.expectsAnswer(now):
-		s.callOnTheLate()
+	case s.polling != nil, s.expectsAnswer(now):
 	case s.offer.Avoid != "" && !s.asked[s.offer.Avoid] && s.mayGoBack(now, best == ""):
 		s.ask(now, s.offer.Avoid)
 	case s.refusal == nil && best != "", prospect == full && s.heardOnlyOfClosedNodes():
 		s.creditBy = now
 		s.ask(now, best) // for the true reason, which only the node knows
 	default:
-		return len(s.waiting) > 0 && (s.refusal == nil || s.inLine(now))
+		return len(s.waiting) > 0 && s.refusal == nil
 	}
 	return true
-}
-
-// callOnTheLate asks the nodes that have the offer for their load, when no other has room. An edge may be holding it in line.
-func (s *search) callOnTheLate() {
-	if !s.calledOn {
-		s.calledOn = true
-		s.pool.probeAll(slices.Sorted(maps.Keys(s.waiting)))
-	}
-}
-
-// inLine reports whether the offer may be in line at a node that has answered another call since.
-func (s *search) inLine(now mono.Time) bool {
-	for node, askedAt := range s.waiting {
-		if now.Sub(askedAt) < heldWithin && s.pool.ledger.heardSince(node, askedAt) {
-			return true
-		}
-	}
-	return false
 }
 
 // mayGoBack reports whether to ask the node that the client has left, given whether it is the last one to ask.
@@ -245,13 +223,13 @@ func (s *search) expectsAnswer(now mono.Time) bool {
 func (s *search) ask(now mono.Time, node string) {
 	s.asked[node], s.waiting[node] = true, now
 	s.pool.ledger.offered(now, node)
-	creditBy := s.creditBy
+	creditBy, candidate := s.creditBy, find(s.candidates, node)
 	go func() {
 		stack.Reserve()
 		reply, err := s.call(node, creditBy)
 		s.pool.ledger.settled(mono.Now(), node)
 		select {
-		case s.outcomes <- outcome{node, reply, err}:
+		case s.outcomes <- outcome{node, candidate, reply, err}:
 		case <-s.over:
 			if err == nil {
 				s.offer.Undo(node, reply.Grant.Session)
@@ -263,27 +241,19 @@ func (s *search) ask(now mono.Time, node string) {
 // call sends the offer once the door has credit for it, or returns the door's own answer.
 func (s *search) call(node string, creditBy mono.Time) (Reply, error) {
 	ledger := &s.pool.ledger
-	if err := ledger.awaitCredit(node, &s.offer, creditBy, s.over); err != nil {
+	if err := ledger.awaitTurn(node, &s.offer, creditBy, s.over); err != nil {
 		return Reply{}, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), giveUpAfter)
 	defer cancel()
 	sentAt := mono.Now()
 	late := time.AfterFunc(s.hedgeAfter, func() { ledger.missed(mono.Now(), node, sentAt) })
-	if s.pool.config.Paced != nil && s.pool.config.Paced(node) {
-		// If the offers that the node holds in line have all the credit, no other reply can show that it is alive.
-		defer time.AfterFunc(s.hedgeAfter/2, func() {
-			if !ledger.heardSince(node, sentAt) {
-				s.pool.probe(node)
-			}
-		}).Stop()
-	}
 	reply, err := s.offer.Ask(ctx, node)
 	late.Stop()
-	if s.pool.learn(node, reply.Load, err) {
+	if s.pool.hasAnswered(node, err) {
 		s.pool.replyTime.replied(mono.Now().Sub(sentAt))
 	}
-	ledger.answered(node, &s.offer, err)
+	ledger.answered(node, &s.offer, reply.Load, err)
 	return reply, err
 }
 
@@ -296,6 +266,14 @@ func outweighs(limit, other signal.Limit) bool {
 	return limit != "" && other != "" && (other == signal.Seats || limit == signal.Estimate)
 }
 
+// reconsider lets the offer go back to a node that may soon have room. It then waits in line there, unless another node is a better choice.
+func (s *search) reconsider(node Candidate) {
+	delete(s.asked, node.Name)
+	if !slices.ContainsFunc(s.candidates, func(c Candidate) bool { return c.Name == node.Name }) {
+		s.candidates = append(s.candidates, node)
+	}
+}
+
 // refused notes a failed call, and reports whether every other node would say the same.
 func (s *search) refused(o outcome) (final bool) {
 	delete(s.waiting, o.node)
@@ -303,6 +281,10 @@ func (s *search) refused(o outcome) (final bool) {
 		return false
 	}
 	refusal := signal.AsRefusal(o.err)
+	if refusal.Hold.Places > 0 && mono.Now() < s.offer.deadline() {
+		s.reconsider(o.candidate)
+		return false
+	}
 	s.busy = refusal.Reason == signal.Unavailable || refusal.Reason == signal.Busy
 	if s.busy && (o.reply.Load == signal.Load{} || o.reply.Load.HasRoom(s.offer.Moved)) {
 		s.missedRoom = refusal

@@ -21,7 +21,6 @@ type verdict struct {
 	mu        sync.Mutex
 	refusal   error
 	reachedAt mono.Time
-	fullTill  mono.Time // whatever later searches have found
 	searches  *rate.Limiter
 }
 
@@ -39,13 +38,6 @@ func (v *verdict) share(now mono.Time) error {
 	return v.refusal
 }
 
-// foundFull reports whether any search has just found no room.
-func (v *verdict) foundFull(now mono.Time) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return now < v.fullTill
-}
-
 // reach records how a search ended. One mover's "full" is not the next one's, whose old edge may take it back.
 func (v *verdict) reach(now mono.Time, moved bool, err error) {
 	v.mu.Lock()
@@ -55,9 +47,6 @@ func (v *verdict) reach(now mono.Time, moved bool, err error) {
 		return
 	}
 	reason := signal.AsRefusal(err).Reason
-	if reason == signal.Full {
-		v.fullTill = now.Add(searchEvery) // no longer, since a queue of joins drains in a moment
-	}
 	_, cutOff := errors.AsType[*OutOfReach](err)
 	if cutOff || reason == signal.Unfed || reason == signal.Full && !moved {
 		v.refusal = err

@@ -2,9 +2,7 @@ package placement
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -115,16 +113,6 @@ func TestWithoutACrowdAFreedSeatIsFoundAtOnce(t *testing.T) {
 		time.Sleep(justHeard + time.Millisecond)
 		if got, _ := w.join(door, Offer{}); refused != "full" || got != "1" {
 			t.Errorf("got %s, and then %s", refused, got)
-		}
-	})
-}
-
-func TestADoorThatIsBehindWithItsHandshakesPassesNoOfferOn(t *testing.T) {
-	simulate(t, 2, 4, func(t *testing.T, w *world) {
-		w.edges[0].own = true
-		refusal, ok := errors.AsType[*OutOfReach](w.door().PassOn(true, true, noTime))
-		if !ok || !slices.Equal(refusal.Nodes, []string{"1"}) {
-			t.Errorf("got %v", refusal)
 		}
 	})
 }

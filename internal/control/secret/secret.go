@@ -41,11 +41,12 @@ const (
 	Calibration
 	Segments
 	WatchTokens
+	Sessions
 	naming
 	purposes
 )
 
-var labels = [purposes]string{"tokens", "tickets", "gossip", "links", "calls", "calibration", "segments", "watch-tokens", "naming"}
+var labels = [purposes]string{"tokens", "tickets", "gossip", "links", "calls", "calibration", "segments", "watch-tokens", "sessions", "naming"}
 
 // derived is the keys of one secret.
 type derived [purposes][32]byte

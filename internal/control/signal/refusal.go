@@ -66,6 +66,7 @@ type Refusal struct {
 	Detail   string
 	Wait     time.Duration // before asking again, if that is longer than the reason's RetryAfter
 	Turn     time.Duration // beside Queued: how long those who are ahead will take to be admitted
+	Hold     Hold          `codec:",omitempty"` // only nodes see it
 }
 
 // RefuseFull returns the refusal of an edge that has reached a limit.

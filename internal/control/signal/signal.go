@@ -11,7 +11,7 @@ import (
 // MaxStreams is the most streams in one viewer session.
 const MaxStreams = 8
 
-// LongestInLine is how long an edge may hold a newcomer's offer back. That leaves time to join within the 3 s that it is promised.
+// LongestInLine is how long a front door may hold an offer back, from when it reached the machine. That leaves time to join within the 3 s that it is promised.
 const LongestInLine = 1610 * time.Millisecond
 
 // PublishRequest is an authorised WHIP offer.
@@ -38,7 +38,6 @@ type PublishRequest struct {
 type WatchRequest struct {
 	Broadcast string
 	Holder    Holder
-	Caller    string         // the same for offers that share a token and an address. It only orders those that wait
 	Streams   []Subscription // one per video line of the offer
 	Moved     bool           // the viewer showed a valid ticket from another session
 	Replaces  string         // a session on this edge, whose seat the new one takes over

@@ -30,6 +30,7 @@ type Config struct {
 	Shards      int            // one per core if zero
 	Unsegmented bool           // send packet by packet, even if the kernel takes trains
 	TrueSizes   bool           // the path's packets have a stated limit of their own, so LeastCharge does not apply
+	NewID       func() string  // makes a session's ID; rand.Text if nil
 	Host        host.Host
 	Log         *slog.Logger
 }
@@ -37,6 +38,7 @@ type Config struct {
 // Endpoint is a node's media port. Its methods may be called from any goroutine.
 type Endpoint struct {
 	identity       *Identity
+	newID          func() string
 	candidates     []Candidate
 	shards         []*shard
 	bytes, packets bucket
@@ -71,7 +73,10 @@ func listen(config Config) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Endpoint{trueSizes: config.TrueSizes, identity: identity}
+	e := &Endpoint{trueSizes: config.TrueSizes, identity: identity, newID: config.NewID}
+	if e.newID == nil {
+		e.newID = rand.Text
+	}
 	// TCP binds first and alone, so a second node on this port fails instead of sharing it.
 	if e.tcp, err = config.Host.Listen(config.Addr); err != nil {
 		return nil, err
@@ -131,7 +136,7 @@ func (e *Endpoint) SetChore(chore func()) { e.chore.Store(&chore) }
 // Open prepares a session for a peer whose offer was accepted. Unless it
 // returns an error, the handler's Closed will be called exactly once.
 func (e *Endpoint) Open(remote Remote, handler Handler) (*Session, error) {
-	s := e.newSession(rand.Text(), NewCredentials(), remote, handler)
+	s := e.newSession(e.newID(), NewCredentials(), remote, handler)
 
 	e.closing.RLock()
 	defer e.closing.RUnlock()

@@ -81,8 +81,9 @@ export class Doors {
     if (!policy.searching) policy.begin(0);
     const reply = await search(policy, {
       doors: () => this.#doors,
-      send: (door) => {
-        const target = typeof path === 'string' ? path : path();
+      send: (door, atTurn) => {
+        let target = typeof path === 'string' ? path : path();
+        if (atTurn) target += `${target.includes('?') ? '&' : '?'}turn=1`;
         if (awaited.has(door)) return this.#sendApart(door, target, message);
         awaited.add(door);
         return this.#send(door, target, message).finally(() => awaited.delete(door));

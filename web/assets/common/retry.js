@@ -20,7 +20,7 @@ const BURST_PACKETS = 24;
 const SPACING_SPAN_MS = 1000;
 
 /** @typedef {{asked: number, freeAt: number, underWay: number, failed: boolean}} DoorState */
-/** @typedef {{nextAt: number, heldUntil: number, failures: number, unfed: number, told: boolean, sent: number, abroad: boolean, homeUnsure: boolean, passedUp: boolean, doors: Map<string, DoorState>}} Search */
+/** @typedef {{nextAt: number, heldUntil: number, failures: number, unfed: number, told: boolean, sent: number, abroad: boolean, homeUnsure: boolean, hasTurn: boolean, passedUp: boolean, doors: Map<string, DoorState>}} Search */
 /** @typedef {{door: string, at: number, search: Search}} Offer */
 
 /** @type {DoorState} */
@@ -53,7 +53,7 @@ export class Policy {
    */
   begin(failedSessions) {
     const nextAt = this.#grantedAt + this.#jitter(2 * LEAST_PAUSE_MS * 2 ** Math.min(failedSessions, 3));
-    this.#search = { nextAt, heldUntil: -Infinity, failures: 0, unfed: 0, told: false, sent: 0, abroad: false, homeUnsure: false, passedUp: false, doors: new Map() };
+    this.#search = { nextAt, heldUntil: -Infinity, failures: 0, unfed: 0, told: false, sent: 0, abroad: false, homeUnsure: false, hasTurn: false, passedUp: false, doors: new Map() };
   }
 
   /** Calls the search off. */
@@ -139,11 +139,15 @@ export class Policy {
    * fleet has refused or an offer has failed at each of the doors.
    * @param {number} now
    * @param {Offer} offer
-   * @param {{reason: string, retryAfterMs: number, limit?: string}} refusal
+   * @param {{reason: string, retryAfterMs: number, limit?: string, waitMs?: number}} refusal
    * @param {number} doors
    */
-  failed(now, { door, at, search }, { reason, retryAfterMs, limit }, doors) {
-    if (now - at < HEDGE_MS) this.#spent += QUICK_EVERY_MS - OFFER_EVERY_MS;
+  failed(now, { door, at, search }, { reason, retryAfterMs, limit, waitMs }, doors) {
+    const turn = reason === 'queued' || !!waitMs;
+    if (turn) { // the door has paced the crowd, so the offer counts for nothing
+      this.#spent -= OFFER_EVERY_MS;
+      search.failures = 0;
+    } else if (now - at < HEDGE_MS) this.#spent += QUICK_EVERY_MS - OFFER_EVERY_MS;
     search.failures++;
     if (reason === 'unfed') search.unfed++;
     if (door === this.#home) search.homeUnsure = reason === 'unavailable';
@@ -153,7 +157,7 @@ export class Policy {
     search.doors.set(door, { asked, freeAt, underWay: underWay - 1, failed: true });
     const told = reason !== 'unreachable';
     search.told ||= told;
-    if (told) search.abroad = false;
+    if (told) Object.assign(search, { abroad: false, hasTurn: turn });
     search.nextAt = search.failures > FREE_FAILURES && (told || !search.told) ? now + pause : now;
     const final = NO_ROOM.includes(reason) || !!limit || reason === 'not-live';
     if (final || search.unfed > FREE_FAILURES) search.heldUntil = Math.max(search.heldUntil, freeAt);

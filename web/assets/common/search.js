@@ -8,7 +8,7 @@ import { sleep } from './sleep.js';
  * @template T
  * @typedef {object} Errand
  * @property {() => string[]} doors in order; they may change as replies come
- * @property {(door: string) => Promise<T>} send rejects with a Refusal
+ * @property {(door: string, atTurn: boolean) => Promise<T>} send rejects with a Refusal; `atTurn` says that a door has given this time to come back
  * @property {(late: T) => void} discard undoes a success that came too late
  * @property {(offer: Offer, refusal: Refusal) => void} [reorder] hears each failure before the next door is chosen
  * @property {(offer: Offer) => boolean} [passUp] whether to discard a success and go on
@@ -41,7 +41,7 @@ export function search(policy, { doors, send, discard, reorder = () => {}, passU
       if (at <= now) {
         const offer = policy.send(now, door);
         underWay++;
-        send(door).then((result) => succeed(offer, result), (refusal) => fail(offer, refusal));
+        send(door, offer.search.hasTurn).then((result) => succeed(offer, result), (refusal) => fail(offer, refusal));
       }
       const mine = ++turn;
       sleep(Math.min(policy.next(now, doors()).at - now, HEDGE_MS)).then(() => mine === turn && step());
