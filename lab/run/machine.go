@@ -102,6 +102,7 @@ func layOut(ctx context.Context, s *scenario.Scenario, self Machine) (*launch.La
 		layout.Origins = append(layout.Origins, slices.Repeat(one, m.Origins)...)
 		layout.Relays = append(layout.Relays, slices.Repeat(one, m.Relays)...)
 		layout.Edges = append(layout.Edges, slices.Repeat(one, m.Edges)...)
+		layout.Doors = append(layout.Doors, slices.Repeat(one, m.Doors)...)
 		if m.Host == self.Host {
 			layout.Self = address
 		}
@@ -113,8 +114,8 @@ func layOut(ctx context.Context, s *scenario.Scenario, self Machine) (*launch.La
 func (p *play) openOn(ctx context.Context, m *scenario.Machine, visits func() []scenario.Visit) (err error) {
 	s, f := p.scenario, p.fleet
 	if m.HasAudience() {
-		near, far := doorsOf(s, m, f)
-		server := Server{Doors: near, farDoors: far, confined: s.Layout.Confined, Broadcast: broadcast, Token: f.ViewToken}
+		near, far := s.DoorsOf(m)
+		server := Server{Doors: f.doorsOf(near), farDoors: f.doorsOf(far), confined: s.Layout.Confined, Broadcast: broadcast, Token: f.ViewToken}
 		if p.crowd, err = startCrowd(s, server, p.start, visits(), shardOf(s, m)); err != nil {
 			return err
 		}
@@ -128,19 +129,12 @@ func (p *play) openOn(ctx context.Context, m *scenario.Machine, visits func() []
 	return err
 }
 
-// doorsOf returns the doors to which a machine's viewers come: its own edges', or else its zone's, or else all. The rest are far.
-func doorsOf(s *scenario.Scenario, m *scenario.Machine, f *fleet) (near, far []string) {
-	for _, edge := range s.Fleet.Names(scenario.Edge) {
-		if slices.Contains(m.Nodes, edge) || (m.Edges == 0 && s.Fleet.Zone(edge) == m.Zone) {
-			near = append(near, f.door(edge))
-		} else {
-			far = append(far, f.door(edge))
-		}
+// doorsOf returns the front doors of the named nodes.
+func (f *fleet) doorsOf(nodes []string) (doors []string) {
+	for _, node := range nodes {
+		doors = append(doors, f.door(node))
 	}
-	if near == nil {
-		return far, nil
-	}
-	return near, far
+	return doors
 }
 
 // shardOf numbers a machine among those that have an audience.

@@ -22,6 +22,7 @@ type Machine struct {
 	Origins int    `yaml:"origins"`
 	Relays  int    `yaml:"relays"`
 	Edges   int    `yaml:"edges"`
+	Doors   int    `yaml:"doors"`   // if any machine has some, the edges have no front doors
 	Senders bool   `yaml:"senders"` // by default they are on the first machine
 	// Audience gives it a shard of the audience. By default those with edges have one.
 	Audience *bool `yaml:"audience"`
@@ -40,7 +41,7 @@ type Layout struct {
 	Visitors link.Share `yaml:"visitors"`
 }
 
-// Reach returns, for each edge whose door keeps viewers in its zone, the edges of that zone.
+// Reach returns, for each node whose door keeps viewers in its zone, the edges of that zone.
 func (s *Scenario) Reach() map[string][]string {
 	if s.Machines == nil || !s.Layout.Confined || s.Layout.Visitors > 0 {
 		return nil
@@ -50,9 +51,9 @@ func (s *Scenario) Reach() map[string][]string {
 		zone := s.Fleet.Zone(edge)
 		zones[zone] = append(zones[zone], edge)
 	}
-	for _, edges := range zones {
-		for _, edge := range edges {
-			reach[edge] = edges
+	for _, node := range slices.Concat(s.Fleet.Names(Edge), s.Fleet.Names(Door)) {
+		if edges := zones[s.Fleet.Zone(node)]; edges != nil {
+			reach[node] = edges
 		}
 	}
 	return reach
@@ -60,11 +61,13 @@ func (s *Scenario) Reach() map[string][]string {
 
 // Size returns how many of its nodes have the role.
 func (m *Machine) Size(role Role) int {
-	return Fleet{Origins: m.Origins, Relays: m.Relays, Edges: m.Edges}.Size(role)
+	return Fleet{Origins: m.Origins, Relays: m.Relays, Edges: m.Edges, Doors: m.Doors}.Size(role)
 }
 
 // EdgeNames returns the names of its edges.
-func (m *Machine) EdgeNames() []string { return m.Nodes[len(m.Nodes)-m.Edges:] }
+func (m *Machine) EdgeNames() []string {
+	return m.Nodes[len(m.Nodes)-m.Doors-m.Edges : len(m.Nodes)-m.Doors]
+}
 
 // HasAudience reports whether it runs a shard of the audience.
 func (m *Machine) HasAudience() bool { return *cmp.Or(m.Audience, new(m.Edges > 0)) }
@@ -75,6 +78,22 @@ func (s *Scenario) Machine(host string) *Machine {
 		return &s.Machines[i]
 	}
 	return nil
+}
+
+// DoorsOf returns the nodes to whose front doors a machine's viewers come: its own, or else its zone's, or else all. The rest are far.
+func (s *Scenario) DoorsOf(m *Machine) (near, far []string) {
+	role := s.Fleet.ViewersAsk()
+	for _, node := range s.Fleet.Names(role) {
+		if slices.Contains(m.Nodes, node) || m.Size(role) == 0 && s.Fleet.Zone(node) == m.Zone {
+			near = append(near, node)
+		} else {
+			far = append(far, node)
+		}
+	}
+	if near == nil {
+		return far, nil
+	}
+	return near, far
 }
 
 // loadMachines reads a list of machines from a file.
@@ -102,11 +121,11 @@ func parseMachines(text []byte) ([]Machine, error) {
 	hosts, timed := map[string]bool{}, slices.ContainsFunc(machines, func(m Machine) bool { return m.Speed != 0 })
 	for i := range machines {
 		m, at := &machines[i], file.item(i)
-		at.whole("origins", "relays", "edges")
+		at.whole("origins", "relays", "edges", "doors")
 		at.require(signal.CheckName("host", m.Host) == nil, "each machine needs a host: a name or an IPv4 address")
 		at.require(!hosts[m.Host], "%s is listed twice", m.Host)
 		at.require(m.Zone == "" || signal.CheckName("zone", m.Zone) == nil, "%q cannot be the name of a zone", m.Zone)
-		at.require(min(m.Origins, m.Relays, m.Edges) >= 0 && max(m.Origins, m.Relays, m.Edges) <= maxNodes, "a machine has 0 to %d nodes of a role", maxNodes)
+		at.require(min(m.Origins, m.Relays, m.Edges, m.Doors) >= 0 && max(m.Origins, m.Relays, m.Edges, m.Doors) <= maxNodes, "a machine has 0 to %d nodes of a role", maxNodes)
 		at.require(m.Size(AnyRole) > 0 || m.Senders || m.HasAudience(), "%s has nothing to run", m.Host)
 		at.require(!timed || !m.HasAudience() || (m.Speed > 0 && !math.IsInf(m.Speed, 0)), "%s needs a speed above 0, as others have one", m.Host)
 		hosts[m.Host], origins, edges = true, origins+m.Origins, edges+m.Edges
@@ -129,9 +148,9 @@ func parseMachines(text []byte) ([]Machine, error) {
 // spread makes the fleet that of the machines. Nodes are numbered in the order of the list.
 func (s *Scenario) spread(machines []Machine) {
 	f := &s.Fleet
-	s.Machines, f.Origins, f.Relays, f.Edges = machines, 0, 0, 0
+	s.Machines, f.Origins, f.Relays, f.Edges, f.Doors = machines, 0, 0, 0, 0
 	for _, m := range machines {
-		f.Origins, f.Relays, f.Edges = f.Origins+m.Origins, f.Relays+m.Relays, f.Edges+m.Edges
+		f.Origins, f.Relays, f.Edges, f.Doors = f.Origins+m.Origins, f.Relays+m.Relays, f.Edges+m.Edges, f.Doors+m.Doors
 	}
 	f.homes = map[string]*Machine{}
 	for _, role := range Tiers {

@@ -170,3 +170,17 @@ func TestABadListOfMachinesNamesTheLineAndTheCause(t *testing.T) {
 		}
 	}
 }
+
+func TestMachinesCanHaveFrontDoorsApart(t *testing.T) {
+	s := load(t, "scale/event", listed(t, "edges: 3, doors: 1", "edges: 1, zone: east", "doors: 2, zone: east"))
+	for i, want := range map[int][]string{1: {"door-1"}, 2: {"door-2", "door-3"}} {
+		m := &s.Machines[i]
+		if near, _ := s.DoorsOf(m); !slices.Equal(near, want) || !slices.Equal(s.Reach()[near[0]], m.EdgeNames()) {
+			t.Errorf("the viewers on %s come to %v, which reach %v", m.Host, near, s.Reach()[near[0]])
+		}
+	}
+	text := []byte("duration: 30s\nviewers: 10\nlayout: {confined: true}")
+	if _, err := Parse(text, listed(t, "edges: 1, doors: 1", "edges: 1")); err == nil || !strings.Contains(err.Error(), "on m1 are confined") {
+		t.Errorf("with confined viewers who have no door, got %v", err)
+	}
+}

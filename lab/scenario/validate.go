@@ -112,7 +112,12 @@ func (s *Scenario) validateFleet(at place) {
 		}
 	}
 	at.require(!f.HTTPS || s.Machines == nil, "https needs the whole fleet on one machine")
-	at.key("doors").require(f.Doors == 0 || s.Machines == nil, "doors need the whole fleet on one machine")
+	for i := range s.Machines {
+		if m := &s.Machines[i]; s.Layout.Confined && f.Doors > 0 && m.HasAudience() {
+			near, _ := s.DoorsOf(m)
+			at.require(f.Zone(near[0]) == m.Zone, "the viewers on %s are confined, so the list of machines needs a door there or in its zone", m.Host)
+		}
+	}
 	at.key("edge_packets").require(f.EdgePackets >= 0, "edge_packets cannot be negative")
 	at.key("edge_cores").require(f.EdgeCores >= 0, "edge_cores cannot be negative")
 	at.key("edge_shards").require(f.EdgeShards >= 0, "edge_shards cannot be negative")
