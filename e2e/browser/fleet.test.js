@@ -28,6 +28,8 @@ test('the fleet page follows a surge, a crash and a drain', async (t) => {
   await page.screenshot({ path: `${ROOT}/reports/browser/fleet-crash.png`, fullPage: true });
 
   await shows('viewers', /of 45 seats in service/);
+  await shows('viewers', /room for \d edge deaths?\s*capacity unknown on 3 edges/);
+  await shows('detail', /Stated capacity\s*unknown/);
   const [dialog] = await Promise.all([page.waitForEvent('dialog').then((asked) => asked.accept().then(() => asked)), page.getByRole('button', { name: 'Drain' }).click()]);
   assert.match(dialog.message(), /the other edges have room for \d+ of its \d+ viewers/);
   await shows('viewers', /of 30 seats in service/);

@@ -85,7 +85,7 @@ function fill(id, contents) {
  */
 function showFigures(shown, fleet) {
   const { totals } = shown;
-  fill('viewers', [...panels.viewers(totals), viewerTrend.plot(totals.viewers)]);
+  fill('viewers', [...panels.viewers(totals), ...panels.capacity(fleet), viewerTrend.plot(totals.viewers)]);
   fill('first-frame', [...panels.firstFrame(totals), firstFrameTrend.plot(totals.first_frame_ms.p99)]);
   fill('layers', panels.layers(totals));
   fill('readiness', [...panels.readiness(shown.nodes), ...panels.releases(fleet)]);

@@ -20,6 +20,17 @@ export function viewers(totals) {
   return [...figure(count(totals.viewers), `of ${count(totals.seats)} seats in service`), ...troubles];
 }
 
+/**
+ * Says how many edges may die, and how many have no stated capacity.
+ * @param {Fleet} fleet
+ */
+export function capacity({ survived_deaths: deaths, nodes: all }) {
+  const unknown = all.filter((report) => report.seats > 0 && !report.capacity).length;
+  const lines = [html('div', { 'data-tone': deaths > 0 ? 'idle' : 'warn' }, `room for ${count(deaths)} edge ${deaths === 1 ? 'death' : 'deaths'}`)];
+  if (unknown > 0) lines.push(html('div', { class: 'faint' }, `capacity unknown on ${count(unknown)} ${unknown === 1 ? 'edge' : 'edges'}`));
+  return lines;
+}
+
 /** @param {Audience} totals */
 export function firstFrame({ first_frame_ms: { p50, p99 } }) {
   return p99 > 0 ? figure(duration(p99), `p99; p50 ${duration(p50)}; worst edge`) : figure(UNKNOWN, 'no joins yet');
@@ -136,6 +147,7 @@ export function detail(node) {
     'Front door': report.http,
     Version: report.version,
     Viewers: occupancy(report),
+    'Stated capacity': report.seats > 0 && statedCapacity(report),
     'Layers, low to top': report.seats > 0 && report.layers.map(count).join(' / '),
     'Keyframe requests': count(report.requests_received),
     'Repairs to viewers': report.seats > 0 && count(report.viewer_repairs),
@@ -152,6 +164,12 @@ export function detail(node) {
 export function drainProgress({ name, state, drained, viewers: left, children }) {
   if (drained) return `The drain is finished: ${name} is empty, and can be stopped.`;
   return state === 'draining' ? `Draining: ${count(left)} viewers and ${count(children)} children are left.` : '';
+}
+
+/** @param {Report} report */
+function statedCapacity({ capacity: stated }) {
+  if (!stated) return 'unknown: give --max-mbit and --max-packets';
+  return [stated.mbit > 0 && bitrate(stated.mbit * 1e6), stated.packets > 0 && `${count(stated.packets)} packets/s`].filter(Boolean).join(', ');
 }
 
 /** @param {Report} report */

@@ -5,6 +5,7 @@
  * @property {string} time
  * @property {string} self
  * @property {Audience} totals
+ * @property {number} survived_deaths
  * @property {Sender[] | null} senders
  * @property {Report[]} nodes
  * @property {{version: string, protocol: string, nodes: string[]}[] | null} releases
@@ -33,6 +34,7 @@
  * @property {string} http
  * @property {'ready' | 'unfed' | 'draining' | 'unreachable' | 'stopped'} state
  * @property {boolean} drained
+ * @property {{mbit: number, packets: number}} [capacity] of an edge's path, as stated; a rate of zero is unknown
  * @property {Link[] | null} parents
  * @property {number} children
  * @property {number} requests_received
