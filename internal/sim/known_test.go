@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -23,7 +22,6 @@ type knownIssue struct {
 
 // knownIssues are those of docs/known-issues.md.
 var knownIssues = map[string]knownIssue{
-	"movers-wait-at-a-slow-core":       {"collapse-kill-one", `P5 or P6: a long gap`, 1, 30},
 	"requests-fill-the-path":           {"collapse-requests", `a gap over 3s`, 1, 3},
 	"movers-overflow-the-path":         {"collapse-movers", `a gap over 1s`, 1, 100},
 	"movers-overfill-an-unknown-path":  {"cold-movers", `and then sent away`, 1, 5},
@@ -38,7 +36,6 @@ var knownIssues = map[string]knownIssue{
 	"a-flood-is-refused-early":         {"flood-bits", `refused with room to spare`, 10, 50},
 	"a-narrowed-path-is-slow-to-learn": {"squeeze-bits", `neither a picture nor a reason|a gap over 3s`, 38, 300},
 	"a-rush-during-a-fault-is-misled":  {"medley", `P4: neither a picture|P4: told "(full|measuring)"`, 220, 5000},
-	"a-full-core-drops-frames":         {"surge-processor", `the frames delivered fell`, 42, 400},
 	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 1124, 3000},
 	"a-swamped-door-is-late-to-refuse": {"fallback-handshake-rush", `P4: neither a picture`, 54, 1500},
 }
@@ -132,16 +129,5 @@ func TestMostSeedsOfAFloodKeepThePromises(t *testing.T) {
 	}
 	if len(failures) > tolerated {
 		t.Errorf("%d of %d seeds failed:\n%s", len(failures), seeds, strings.Join(failures, "\n"))
-	}
-}
-
-// Its known issue must stay as small as it is: a few of the 1,400 are late.
-func TestFewMoversWaitTooLongAtASlowCore(t *testing.T) {
-	testkit.Slow(t)
-	t.Parallel()
-	const tolerated = 30
-	output, _ := run(t, "collapse-kill-one", 1, false)
-	if late := regexp.MustCompile(`a long gap without a reason: (\d+) of`).FindStringSubmatch(output); late != nil && must(strconv.Atoi(late[1])) > tolerated {
-		t.Error(output)
 	}
 }

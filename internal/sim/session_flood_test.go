@@ -27,7 +27,10 @@ func sessionFlood(w *world) {
 		return must(signaller.Post(context.Background(), door+"/whep/"+broadcast+"/"+streamName, offer)).Location
 	}
 	request := func(caller *http.Client, method, url string) int {
-		reply := must(caller.Do(must(http.NewRequestWithContext(context.Background(), method, url, nil))))
+		reply, err := caller.Do(must(http.NewRequestWithContext(context.Background(), method, url, nil)))
+		if err != nil {
+			panic(err)
+		}
 		defer reply.Body.Close()
 		must(io.Copy(io.Discard, reply.Body))
 		return reply.StatusCode

@@ -28,6 +28,7 @@ var schedules = map[string]schedule{
 	"calm-learnt":          {calm(bits, packets), 6},
 	"swell-bits":           {swell(bits), 4},
 	"swell-packets":        {swell(packets), 4},
+	"surge-processor":      {surge(processor, 2, 2, 10), 30},
 	"surge-bits":           {surge(bits, 2), 4},
 	"surge-packets":        {surge(packets, 2), 4},
 	"surge-stated-bits":    {surge(statedBits, 2, 2, 10), 70},
@@ -45,6 +46,7 @@ var schedules = map[string]schedule{
 	"even-out":             {evenOut(processor, statedBits), 70},
 	"tree-fails":           {treeFails, 280},
 	"medley":               {medley, 170},
+	"collapse-kill-one":    {collapseKillOne, 1},
 	"collapse-surge":       {collapseSurge, 1},
 	"collapse-crowd":       {collapseCrowd, 2},
 	"collapse-https":       {collapseHTTPS, 1},
@@ -65,7 +67,6 @@ var schedules = map[string]schedule{
 	"move-while-catching-up": {moveWhileCatchingUp, 20},
 
 	// The fleet still fails some seeds of these, so CI runs them as known issues.
-	"collapse-kill-one": {collapseKillOne, 0},
 	"collapse-requests": {collapseRequests, 0},
 	"collapse-movers":   {collapseMovers, 0},
 	"narrows-briefly":   {narrowsBriefly, 0},
@@ -74,7 +75,6 @@ var schedules = map[string]schedule{
 	"tight-goodbyes":    {tightGoodbyes, 0},
 	"cold-flood":        {coldFlood, 0},
 	"cold-movers":       {coldMovers, 0},
-	"surge-processor":   {surge(processor, 2, 2, 10), 0},
 	"flood-bits":        {surge(bits, 10), 0},
 	"flood-packets":     {surge(packets, 10), 0},
 	"squeeze-bits":      {squeeze(bits), 0},

@@ -63,7 +63,7 @@ func (c *Credits) ChargeOffer(now mono.Time, door string, granted bool) {
 	if c.doors[door] == nil {
 		c.doors[door] = new(recentSum)
 	}
-	if c.doors[door].add(now, 1); granted {
+	if c.doors[door].count(now); granted {
 		c.used++
 	} else if c.NoDoor {
 		c.waste(refusalCost)

@@ -51,7 +51,7 @@ func (q *Queue) Offer() (j *Join, done func(), err error) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.admitted.add(now, 1)
+	q.admitted.count(now)
 	return j, done, nil
 }
 
@@ -73,7 +73,7 @@ func (j *Join) Begun() bool { return j.begun.Load() }
 func (q *Queue) CountOffer() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.offered.add(mono.Now(), 1)
+	q.offered.count(mono.Now())
 }
 
 // Offers returns how many a second have lately come to the node's door, or been admitted from any door if those are more.
@@ -101,7 +101,7 @@ func (q *Queue) Defer(err error) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := mono.Now()
-	q.refused.add(now, 1)
+	q.refused.count(now)
 	taken := q.Credits.bound(max(q.offered.perSecond(now)-q.refused.perSecond(now), float64(retriesWanted*q.cores)))
 	refusal.Wait = min(time.Duration(1+math.Round(q.refused.perSecond(now)/taken))*time.Second, signal.LongestRetry)
 	return &refusal

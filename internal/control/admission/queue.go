@@ -169,7 +169,7 @@ func (s *recentSum) at(now mono.Time) float64 {
 	return s.sum * math.Exp(-now.Sub(s.last).Seconds()/recentSpan.Seconds())
 }
 
-func (s *recentSum) add(now mono.Time, more float64) { s.sum, s.last = s.at(now)+more, now }
+func (s *recentSum) count(now mono.Time) { s.sum, s.last = s.at(now)+1, now }
 
 func (s *recentSum) perSecond(now mono.Time) float64 { return s.at(now) / recentSpan.Seconds() }
 

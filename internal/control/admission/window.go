@@ -41,7 +41,7 @@ func (w *window) noteTurn(now mono.Time, ahead int, waited time.Duration, served
 		w.waitsUntil = now
 	}
 	if served {
-		w.served.add(now, 1)
+		w.served.count(now)
 	}
 }
 
