@@ -19,7 +19,7 @@ export function healthyFleet(relays, edges) {
     })),
   ];
   const viewers = nodes.reduce((sum, node) => sum + node.viewers, 0);
-  return { time: new Date(0).toISOString(), self: 'origin-1', totals: { ...NOBODY, viewers, seats: edges * 5000 }, senders: null, nodes, releases: null, protocols_in_use: null };
+  return { time: new Date(0).toISOString(), survived_deaths: 0, self: 'origin-1', totals: { ...NOBODY, viewers, seats: edges * 5000 }, senders: null, nodes, releases: null, protocols_in_use: null };
 }
 
 /**
