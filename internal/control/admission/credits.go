@@ -92,7 +92,7 @@ func (c *Credits) Grant(now mono.Time) (credit signal.Credit) {
 	c.fill(now)
 	doors := max(len(c.doors), 1)
 	credit = c.pathCredit(float64(doors))
-	if share := max(c.processor.size/doors, 1); c.processor.size > 0 {
+	if share := max(int(c.processor.size)/doors, 1); c.processor.size > 0 {
 		credit.Offers = min(cmp.Or(credit.Offers, share), share)
 	}
 	if !c.processor.saturated(now) {

@@ -65,7 +65,7 @@ type turn struct {
 // NewQueue returns the queue of a node. Late reports whether its media is waiting for the processor.
 func NewQueue(machine host.Host, late func() bool) *Queue {
 	cores := machine.Cores()
-	return &Queue{host: machine, cores: cores, late: late, free: cores, Credits: Credits{processor: window{cores: cores, size: usualWindow * cores}}}
+	return &Queue{host: machine, cores: cores, late: late, free: cores, Credits: Credits{processor: window{cores: cores, size: float64(usualWindow * cores)}}}
 }
 
 // Connection waits for a turn to take some new connections, or to answer a TLS hello. The caller must call

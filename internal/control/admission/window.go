@@ -21,7 +21,7 @@ const (
 // It follows the waits that offers have had, and forecasts none. The zero value sets no limit.
 type window struct {
 	cores int
-	size  int
+	size  float64
 
 	waitsFrom, waitsUntil mono.Time // the latest period in which offers had to wait
 	served                recentSum // the offers that had their turn in it
@@ -29,10 +29,13 @@ type window struct {
 
 // noteTurn takes the wait of an offer that had so many others ahead of it.
 func (w *window) noteTurn(now mono.Time, ahead int, waited time.Duration, served bool) {
-	if waited > targetWait {
-		w.size = max(min(w.size, int(time.Duration(ahead+1)*targetWait/waited)), leastWindow*w.cores)
-	} else if waited <= backlogWait {
-		w.size = min(w.size+1, max(usualWindow*w.cores, 2*ahead))
+	switch {
+	case waited > targetWait:
+		w.size = max(min(w.size, float64(ahead+1)*float64(targetWait)/float64(waited)), float64(leastWindow*w.cores))
+	case now.Sub(w.waitsUntil) < reliefAfter: // the handshakes of prompt offers are still to come, so it grows by one for each full window
+		w.size += 1 / w.size
+	case waited <= backlogWait:
+		w.size = min(w.size+1, float64(max(usualWindow*w.cores, 2*ahead)))
 	}
 	if waited > backlogWait {
 		if began := now.Add(-waited); began.Sub(w.waitsUntil) > reliefAfter {
