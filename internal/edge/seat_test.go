@@ -192,7 +192,7 @@ func TestRefusedOffersTakeNothingOfThePath(t *testing.T) {
 		if _, err := r.Watch(request(text, "game")); err != nil {
 			t.Error(err)
 		}
-		if _, err := r.Watch(request(text, "game")); signal.AsRefusal(err) != errPathBooked {
+		if _, err := r.Watch(request(text, "game")); err == nil || err.Error() != errPathBooked.Error() {
 			t.Errorf("once the path is booked, an offer gets %v", err)
 		}
 	})
