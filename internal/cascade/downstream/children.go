@@ -246,7 +246,7 @@ func (d *Children) sendBeats(now mono.Time, beat, round bool) {
 			continue
 		}
 		if common == nil {
-			common = &wire.Beat{Publications: len(d.feeds.All())}
+			common = &wire.Beat{Publications: len(d.feeds.All()), Children: d.count((*child).fed)}
 			d.owner.FillBeat(now, common)
 			for _, f := range d.feeds.All() {
 				common.Offers = append(common.Offers, f.Offer(now))

@@ -111,6 +111,9 @@ func Rank(child, parent Peer, trunks map[string]bool) uint64 {
 	return rank
 }
 
+// Alike reports whether two ranks differ only by hashing, so that neither parent is the better placed.
+func Alike(a, b uint64) bool { return a != 0 && b != 0 && a>>62 == b>>62 }
+
 // hash returns a random number for a pair of names, on which all nodes agree.
 func hash(chooser, chosen string) uint64 {
 	sum := sha256.Sum256([]byte(chooser + "\x00" + chosen))

@@ -26,6 +26,9 @@ const (
 	dialPatience = 200 * time.Millisecond
 	// scoutInterval paces the search for a better relay, and is how long each gets to prove itself.
 	scoutInterval = time.Second
+	// minSurplus is how many more children a relay must feed than another, for one of them to move.
+	minSurplus = 3
+	lessBusy   = "it feeds fewer children"
 )
 
 // choice is the selection that an edge or a branch makes among its relays.
@@ -33,7 +36,9 @@ type choice struct {
 	due        bool    // something was heard that may change it
 	primary    *Parent // the relay that feeds the node
 	chosenAt   mono.Time
+	reason     string    // why
 	suppliedAt mono.Time // when the primary was last usable
+	balanceAt  mono.Time // when to move to a less busy relay, or zero
 	scoutAt    mono.Time
 	scoutTurn  int
 }
@@ -111,7 +116,7 @@ func (u *Parents) choosePrimary(now mono.Time) {
 		c.primary.fitSince, c.primary.Link.releaseAt = 0, now.Add(next.Link.rtt+overlap)
 	}
 	u.log.Info("feeding from a relay", "relay", next.Name, "reason", reason)
-	c.primary, c.chosenAt, next.Link.active = next, now, true
+	c.primary, c.chosenAt, c.reason, c.balanceAt, next.Link.active = next, now, reason, 0, true
 	u.owner.Switched(now)
 }
 
@@ -129,11 +134,35 @@ func (u *Parents) successor(now mono.Time) (next *Parent, reason string) {
 	case u.stuck(now):
 		return u.bestRelay(fit), "chunks did not get through"
 	default:
-		return u.bestRelay(func(p *Parent) bool {
-			return fit(p) && p.rank < current.rank && now.Sub(p.fitSince) > returnAfter && !p.holdOff.Running(now) &&
-				(p.Link.complete || !current.Link.complete)
-		}), "it is preferred"
+		return u.improvement(now)
 	}
+}
+
+// improvement returns a relay to move to from one that works: a preferred one, or one like it that feeds fewer children.
+// Hashing alone gives the busiest relay up to twice the mean. Each child's choice between its two relays evens that out.
+func (u *Parents) improvement(now mono.Time) (next *Parent, reason string) {
+	c, current := &u.choice, u.choice.primary
+	next = u.bestRelay(func(p *Parent) bool {
+		return p != current && p.fitSince != 0 && now.Sub(p.fitSince) > returnAfter && !p.holdOff.Running(now) && (p.Link.complete || !current.Link.complete)
+	})
+	if next == nil {
+		c.balanceAt = 0
+		return nil, ""
+	}
+	alike, surplus := topology.Alike(next.rank, current.rank), current.Link.children-next.Link.children
+	switch {
+	case next.rank < current.rank && (!alike || c.reason != lessBusy):
+		return next, "it is preferred"
+	case !alike || surplus < minSurplus:
+		c.balanceAt = 0
+	case c.balanceAt == 0:
+		// All the relay's children see the same counts. They spread their moves so that a quarter of the surplus has left when the counts show it.
+		spread := 4 * (2*hop.RoundInterval + next.Link.rtt) * time.Duration(min(max(current.Link.children/surplus, 1), 100))
+		c.balanceAt = now.Add(time.Duration(u.random.Int64N(int64(spread))))
+	case now >= c.balanceAt:
+		return next, lessBusy
+	}
+	return nil, ""
 }
 
 // leads reports whether a parent has chunks that the feeding one lacks. When a partition

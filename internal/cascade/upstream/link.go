@@ -42,6 +42,7 @@ type Link struct {
 	fedAt    mono.Time // on this node's clock
 	complete bool      // it reaches every origin
 	full     bool      // its own link has no room for this node
+	children int       // how many it feeds
 	offers   map[wire.PublicationID]*offer
 	reached  map[string]mono.Time // by origin: a relay's last word from it
 
@@ -124,7 +125,7 @@ func (l *Link) record(sentAt mono.Time, beat *wire.Beat) {
 	}
 	maps.DeleteFunc(l.offers, func(_ wire.PublicationID, held *offer) bool { return sentAt.Sub(held.sentAt) > offerLife })
 	maps.DeleteFunc(l.reached, func(_ string, reachedAt mono.Time) bool { return sentAt.Sub(reachedAt) > expectedFor })
-	l.complete, l.full, l.lost = beat.Complete, beat.Full, beat.Sent-min(l.received, beat.Sent)
+	l.complete, l.full, l.children, l.lost = beat.Complete, beat.Full, beat.Children, beat.Sent-min(l.received, beat.Sent)
 	// A node is not caught up with publications of which it has yet to hear.
 	if len(l.offers) >= beat.Publications {
 		l.fedAt = max(l.fedAt, sentAt.Add(-beat.FedAge))

@@ -51,6 +51,7 @@ type Beat struct {
 	Full         bool          // its link has no room to feed this child
 	Sent         int64         // chunks sent on this link so far
 	Publications int           // how many Offers there are, over all datagrams of this beat
+	Children     int           // how many the parent feeds
 	Offers       []Offer
 	Claims       []Claim
 	Served       []Served
@@ -67,6 +68,7 @@ func (b *Beat) code(c *framing.Coder) {
 	c.Flags(&b.Complete, &b.Full)
 	framing.Number(c, &b.Sent)
 	framing.Number(c, &b.Publications)
+	framing.Number(c, &b.Children)
 }
 
 func (b *Beat) write(w *framing.Writer) {
