@@ -13,6 +13,7 @@ import (
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/udp"
 )
 
@@ -77,6 +78,10 @@ type Config struct {
 	Sink Sink
 	// Load is required on an edge, and polled for every heartbeat.
 	Load func() signal.Load
+	// Watched lists the streams that an edge's viewers need, and is polled twice a second. Without it, a subscription never ends.
+	Watched func() []media.StreamID
+	// AlwaysSelective makes a simulated fleet of a few streams behave as one of many.
+	AlwaysSelective bool
 	// Packager marks a node on the edges' tier that seats no viewers. Front doors never hear of its load.
 	Packager bool
 	// WallClock starts epochs and timelines. The default is time.Now.

@@ -34,6 +34,8 @@ const (
 // Upstream is the cascade, as an edge uses it. Its methods are called from every shard.
 type Upstream interface {
 	RequestKeyframe(media.StreamID, media.TrackID)
+	// Subscribe begins to fetch a stream that Watched is about to list. It does not wait.
+	Subscribe(media.StreamID)
 	// FedAt returns the last moment at which the edge reached an origin and was caught up.
 	FedAt() mono.Time
 	// LackedSince returns since when the edge has gone without a stream that viewers would get elsewhere, if it has.
@@ -76,6 +78,7 @@ type Edge struct {
 	reservations reservations
 	serials      serials
 	seekers      seekers
+	backedUp     streamCounts
 	reserve      atomic.Uint64 // the bits of a float64: the share of its room that is kept for viewers who fail over
 	draining     atomic.Bool
 	goodbyes     atomic.Int64 // inherited sessions that wait to be turned away

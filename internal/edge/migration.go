@@ -65,6 +65,9 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 	}
 	viewing := v.migration.viewing
 	d := backup.Description{Session: grant.Session, Local: v.session.Local().Credentials, Remote: viewing.Offer.Remote}
+	for i := range v.streams {
+		d.Broadcast, d.Streams = v.streams[i].id.Broadcast, append(d.Streams, v.streams[i].id.Stream)
+	}
 	v.migration.viewing, viewing.Offer.Remote = nil, transport.Remote{}
 	if d.Stagger = grant.Stagger; !v.client.overlaps {
 		d.Stagger = time.Hour

@@ -177,3 +177,5 @@ func acknowledge(first, count uint16) *rtcp.TransportLayerCC {
 	feedback.Header = rtcp.Header{Type: rtcp.TypeTransportSpecificFeedback, Count: rtcp.FormatTCC, Length: uint16(feedback.MarshalSize()/4 - 1)}
 	return feedback
 }
+
+func (r *rig) Subscribe(media.StreamID) {}

@@ -229,6 +229,8 @@ func (r *theatre) open(cameras []camera, browser bool, seed uint64) {
 
 func (r *theatre) FedAt() mono.Time { return r.now }
 
+func (r *theatre) Subscribe(media.StreamID) {}
+
 func (r *theatre) LackedSince(media.StreamID) (mono.Time, bool) { return 0, false }
 
 func (r *theatre) RequestKeyframe(id media.StreamID, _ media.TrackID) {

@@ -39,12 +39,17 @@ type standby struct {
 	*transport.Session
 	edge    *Edge
 	viewing *backup.Viewing // nil until it is taken over
+	release func()          // ends its claim on its streams
 }
 
 // StandBy implements backup.Edge.
 func (e *Edge) StandBy(d *backup.Description, watcher transport.StandbyWatcher) (backup.Standby, error) {
-	session, err := e.endpoint.StandBy(d.Session, d.Local, d.Remote, watcher)
-	return standby{Session: session, edge: e}, err
+	release := e.holdStreams(d.Broadcast, d.Streams)
+	session, err := e.endpoint.StandBy(d.Session, d.Local, d.Remote, releasingWatcher{watcher, release})
+	if err != nil {
+		release()
+	}
+	return standby{Session: session, edge: e, release: release}, err
 }
 
 // TakeOver seats the viewer like any that is failing over.
@@ -106,6 +111,7 @@ func (s standby) turnAway(m backup.Migration) {
 }
 
 func (s standby) resume(m backup.Migration, handler transport.Handler) error {
+	s.release() // its viewer, if there is one, is in the roster
 	if m.Secrets == nil {
 		return errors.New("the session's keys did not come")
 	}

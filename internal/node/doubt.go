@@ -38,6 +38,14 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	if !slices.ContainsFunc(request.Streams, here) && e.node.state() == status.Ready {
 		return signal.Grant{}, health.ErrSplit
 	}
+	// An edge that is about to refuse a crowd must not fetch all that the crowd asks for.
+	if !slices.ContainsFunc(request.Streams, missing) || request.Replaces != "" || e.Load().HasRoom(request.Moved) {
+		streams := make([]media.StreamID, len(request.Streams))
+		for i, wanted := range request.Streams {
+			streams[i] = id(wanted.Stream)
+		}
+		e.node.lowest().Fetch(streams, func(stream media.StreamID) bool { return e.Live(stream) != nil })
+	}
 	grant, err := e.Edge.Watch(request)
 	if err == nil {
 		e.ListBackups(&grant)
@@ -56,9 +64,9 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 // listing lists the live streams, and says whether the edge would know of all.
 func (n *Node) listing() (frontdoor.Listing, error) {
 	n.awaitFleet(func() bool { return len(n.lowest().Streams()) == 0 })
-	streams, err := n.liveStreams()
+	streams, audioOnly, err := n.liveStreams()
 	_, hidden := n.fleet.HiddenOrigin()
-	return frontdoor.Listing{Streams: streams, AudioOnly: n.audioOnly(streams), Partial: hidden || n.lowest().Split() || n.unjoined(), Draining: n.drain.begun.Load()}, err
+	return frontdoor.Listing{Streams: streams, AudioOnly: audioOnly, Partial: hidden || n.lowest().MayMissStreams() || n.unjoined(), Draining: n.drain.begun.Load()}, err
 }
 
 // awaitFleet holds a request for something that is missing, while it is too soon for an origin that knows of no fleet to take itself for the whole of it.

@@ -60,15 +60,27 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	if n.endpoint != nil {
 		s.endpoint(n.endpoint.Stats())
 	}
+	var onAir []string
 	if n.edge != nil {
 		s.edge(n.edge.Stats())
 		s.backups(n.backups.Stats())
-		live, _ := n.liveStreams() // an unfed edge has none
+		live, _, _ := n.liveStreams() // an unfed edge has none
 		for _, stream := range live {
 			if n.edge.OnAir(stream) {
-				s.with("stream", stream.String()).gauge("stream_live", "1 for each stream whose frames reach this edge.", 1)
+				onAir = append(onAir, stream.String())
 			}
 		}
+	}
+	if n.origin != nil {
+		for _, stream := range n.trees[0].Streams() {
+			if stream.Unwatched {
+				onAir = append(onAir, stream.ID.String())
+			}
+		}
+	}
+	slices.Sort(onAir)
+	for _, stream := range slices.Compact(onAir) {
+		s.with("stream", stream).gauge("stream_live", "1 for each stream whose frames reach this edge, or reach this origin while nobody watches.", 1)
 	}
 	if n.packager != nil {
 		s.packager(n.packager.Stats())

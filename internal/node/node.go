@@ -77,6 +77,8 @@ type Machine struct {
 	DroppedLogLines func() uint64
 	// Election is left zero, except by simulations.
 	Election election.Timing
+	// AlwaysSelective is as in cascade.Config.
+	AlwaysSelective bool
 	// Protocol is left zero, except by simulations of other releases.
 	Protocol protocol.Range
 }

@@ -77,7 +77,7 @@ func (n *Node) startRole(role fleet.Role) error {
 	p := n.plan
 	config := cascade.Config{
 		Name: p.Name, Alias: n.self.Alias(), Zone: p.Zone, Tier: tiers[role], Parents: n.parents, Standing: n.standing, Stopped: n.fleet.Stopped,
-		Via: p.via, Host: n.machine.Host, Election: n.machine.Election, Protocol: n.protocol, Log: n.log,
+		Via: p.via, Host: n.machine.Host, Election: n.machine.Election, AlwaysSelective: n.machine.AlwaysSelective, Protocol: n.protocol, Log: n.log,
 		Keys:      cascade.Keys{Current: n.ring.PSKName, Lookup: n.ring.PSK},
 		WallClock: func() time.Time { return time.Now().Add(p.ClockOffset) },
 	}
@@ -87,7 +87,7 @@ func (n *Node) startRole(role fleet.Role) error {
 	if role == fleet.Edge {
 		n.edge = edge.New(n.withBackups(edge.Config{Endpoint: n.endpoint, Seats: n.seatsFor(n.endpoint.Shards()), Bitrate: p.MaxMbit * 1e6, Packets: p.MaxPackets, NoDoor: p.NoDoor, Joins: n.joins, Log: n.log}))
 		n.onClose(n.edge.Close)
-		config.Sink, config.Load = n.edge, n.edge.Load
+		config.Sink, config.Load, config.Watched = n.edge, n.edge.Load, n.edge.Watched
 	}
 	if n.packager != nil && config.Tier == cascade.Edge {
 		n.feedPackager(&config)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/signal"
@@ -38,34 +37,43 @@ func (n *Node) unaccounted(edge string) bool {
 	return !lost || lostAt > tree.FedAt()
 }
 
-// audioOnly returns those of some live streams whose senders have offered no video.
-func (n *Node) audioOnly(streams []media.StreamID) (found []media.StreamID) {
-	for _, id := range streams {
-		if p := n.edge.Live(id); p != nil && p.SoundOnly() && !p.AwaitsPicture() {
-			found = append(found, id)
-		}
-	}
-	return found
-}
-
-// liveStreams lists the streams that an offer would be granted. Those with sound come first, as the likeliest main pictures, and sound alone last.
-func (n *Node) liveStreams() ([]media.StreamID, error) {
+// liveStreams lists the streams that an offer would be granted, and those of them whose senders have offered no video.
+// Streams with audio and video come first, as the likeliest main pictures, and audio alone last.
+func (n *Node) liveStreams() (streams, audioOnly []media.StreamID, err error) {
 	if !n.lowest().Ready() {
-		return nil, signal.Refuse(signal.Unfed, "the edge reaches no origin")
+		return nil, nil, signal.Refuse(signal.Unfed, "the edge reaches no origin")
 	}
-	var loud, mute, unseen []media.StreamID
-	for _, stream := range slices.SortedFunc(slices.Values(n.lowest().Streams()), byStreamName) {
-		switch publication := n.edge.Live(stream.ID); {
-		case publication == nil || n.lowest().Beyond(stream.ID):
-		case publication.SoundOnly():
-			unseen = append(unseen, stream.ID)
-		case publication.Audio().Rate() > 0:
-			loud = append(loud, stream.ID)
+	var withAudio, withoutAudio, withoutVideo []media.StreamID
+	add := func(id media.StreamID, hasAudio, hasVideo, offersVideo bool) {
+		switch {
+		case n.lowest().Beyond(id):
+		case !hasVideo:
+			if withoutVideo = append(withoutVideo, id); !offersVideo {
+				audioOnly = append(audioOnly, id)
+			}
+		case hasAudio:
+			withAudio = append(withAudio, id)
 		default:
-			mute = append(mute, stream.ID)
+			withoutAudio = append(withoutAudio, id)
 		}
 	}
-	return slices.Concat(loud, mute, unseen), nil
+	carried := map[media.StreamID]bool{}
+	for _, stream := range n.lowest().Streams() {
+		if p := n.edge.Live(stream.ID); p != nil {
+			carried[stream.ID] = true
+			add(stream.ID, p.Audio().Rate() > 0, !p.SoundOnly(), p.AwaitsPicture())
+		}
+	}
+	for _, listing := range n.lowest().Listed() {
+		if !carried[listing.Stream] {
+			add(listing.Stream, listing.HasAudio, !listing.AudioOnly, !listing.AudioOnly)
+		}
+	}
+	for _, group := range [][]media.StreamID{withAudio, withoutAudio, withoutVideo} {
+		slices.SortFunc(group, func(a, b media.StreamID) int { return cmp.Compare(a.Stream, b.Stream) })
+		streams = append(streams, group...)
+	}
+	return streams, audioOnly, nil
 }
 
 func (n *Node) minBitrate(id media.StreamID) int {
@@ -76,8 +84,6 @@ func (n *Node) minBitrate(id media.StreamID) int {
 	}
 	return 0
 }
-
-func byStreamName(a, b cascade.StreamStats) int { return cmp.Compare(a.ID.Stream, b.ID.Stream) }
 
 func (n *Node) session(id string) (frontdoor.Session, bool) {
 	if n.endpoint == nil {

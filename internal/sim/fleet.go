@@ -122,7 +122,7 @@ func (w *world) boot(s *server) {
 	s.machine, s.down, s.counted = w.network.Add(s.addr, path, costs), false, simnet.Usage{}
 	machine := node.Machine{Host: host.Host{Simulated: s.machine}, Gossip: must(s.machine.Gossip(gossipPort))}
 	machine.Protocol = cmp.Or(s.protocol, w.layout.protocol)
-	if w.randomElections {
+	if machine.AlwaysSelective = w.selective; w.randomElections {
 		machine.Election = election.RandomTiming(w.random)
 	}
 	s.logLevel = new(slog.LevelVar)

@@ -37,6 +37,7 @@ type world struct {
 	clients                uint32 // how many addresses they have been given
 	nonces                 nonces
 	watching               map[netip.Addr]bool // the viewers' addresses
+	selective              bool                // nodes take only the streams that they want, however few there are
 	randomElections        bool                // each node draws its own, so only P1 to P3 are judged
 	noMigration            bool                // every edge has --no-migration
 	cutOff                 map[*simnet.Machine]reach

@@ -16,9 +16,9 @@ import (
 
 const (
 	// MaxStreams is the most live streams in a fleet.
-	MaxStreams = 256
+	MaxStreams = 4096
 	// MaxRecords is the most streams that a node remembers. The longest idle is forgotten first.
-	MaxRecords = 4 * MaxStreams
+	MaxRecords = 2 * MaxStreams
 	// repeatFor is how long a changed record goes up in every report, in case some are lost.
 	repeatFor = time.Second
 	// recordsPerRound is how many other records go up in a report, each in its turn.
@@ -88,6 +88,9 @@ func (r *Record) Overtakes(epoch wire.Epoch, position media.Position) bool {
 
 // Awaited reports whether a sender is waiting to continue the stream.
 func (r *Record) Awaited(now mono.Time) bool { return now.Sub(r.ClaimedAt) < claimLife }
+
+// Compare orders records in a way that is the same in every run.
+func (r *Record) Compare(other *Record) int { return cmp.Compare(r.slot, other.slot) }
 
 // Pin keeps the record from being forgotten, until a matching Unpin.
 func (r *Record) Pin() { r.pins++ }

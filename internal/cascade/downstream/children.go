@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/catalog"
 	"spillway.example/spillway/internal/cascade/feed"
 	"spillway.example/spillway/internal/cascade/hop"
 	"spillway.example/spillway/internal/cascade/loads"
@@ -48,18 +49,24 @@ type child struct {
 	unfedAt mono.Time // until it is greeted: when it connected, or last said that it is unfed
 
 	// What its latest report said.
-	heardAt mono.Time
-	clock   mono.Time // its own
-	rtt     time.Duration
-	trunk   bool
-	active  bool // it asks to be fed
-	drained bool
-	deaf    bool // it no longer hears this node
+	heardAt   mono.Time
+	clock     mono.Time // its own
+	rtt       time.Duration
+	trunk     bool
+	arbiter   bool
+	score     int  // as in wire.Report.Streams
+	active    bool // it asks to be fed
+	drained   bool
+	deaf      bool // it no longer hears this node
+	scope     wire.Scope
+	wants     map[*catalog.Record]mono.Time // when each was last named
+	directory int64                         // the version that it has
 
 	full       bool      // the uplink has no seat for it
 	unseatedAt mono.Time // when it was last not fed
 	flow       flow
 	beatDue    bool
+	pacer      hop.Pacer
 	repairs    uint64
 	request    *wire.Request // its latest
 	requestAt  mono.Time
@@ -96,6 +103,10 @@ type Children struct {
 	byLink map[hop.LinkID]*child
 	strays strayQueue
 	uplink uplink
+
+	lacksArbiters bool         // it is an origin, and every child must arbitrate
+	announced     int64        // the directory's version at the last call of Send
+	offers        []wire.Offer // reused
 }
 
 // New returns the children of a node that has none yet.
@@ -108,7 +119,7 @@ func New(self topology.Peer, owner Owner, port *hop.Port, feeds *feed.Set, edges
 
 // Accept takes a link that a child has dialled.
 func (d *Children) Accept(now mono.Time, link hop.LinkID) {
-	c := &child{link: link, heardAt: now, unfedAt: now, flow: flow{leastRTT: hop.MaxRTT}}
+	c := &child{link: link, heardAt: now, unfedAt: now, wants: map[*catalog.Record]mono.Time{}, flow: flow{leastRTT: hop.MaxRTT}}
 	d.all, d.byLink[link] = append(d.all, c), c
 }
 
@@ -161,8 +172,9 @@ func (d *Children) takeReport(now mono.Time, c *child, report *wire.Report) {
 		d.owner.ChildLeft()
 	}
 	c.heardAt, c.clock, c.rtt = now, report.Clock, report.RTT
-	c.trunk, c.drained, c.deaf, c.flow.streams = report.Trunk, report.Drained, report.Deaf, report.Streams
+	c.trunk, c.drained, c.deaf, c.score = report.Trunk, report.Drained, report.Deaf, report.Streams
 	c.flow.sample(report)
+	d.takeWants(now, c, report)
 	if report.Active != c.active {
 		c.active, c.beatDue = report.Active, c.beatDue || report.Active
 		d.seatLast(c)
@@ -202,69 +214,12 @@ func (d *Children) takeRequest(now mono.Time, c *child, request *wire.Request) {
 	}
 }
 
-// Send sends the new chunks and the beats that are due. On a beat, active children get one, and on a round all do.
-func (d *Children) Send(now mono.Time, beat, round bool) {
-	// Chunks go first, so that the beat counts them. But a child drops those of a publication that has yet to be announced.
-	if !d.feeds.Catalog.NewsForChildren {
-		d.push()
+// WidestScope returns the most that any child wants of the streams that it does not name.
+func (d *Children) WidestScope() (scope wire.Scope) {
+	for _, c := range d.all {
+		scope = max(scope, c.scope)
 	}
-	d.sendBeats(now, beat, round)
-	d.push()
-}
-
-// push sends the newly released chunks, child by child, so that each gets them in few sends.
-// A queue that overflows drops the end of a burst, which is for the children that matter least.
-func (d *Children) push() {
-	for _, f := range d.feeds.All() {
-		fresh := f.TakeUnpushed()
-		if len(fresh) == 0 {
-			continue
-		}
-		d.uplink.pushed += len(fresh)
-		for _, c := range d.all {
-			if !c.fed() {
-				continue
-			}
-			for _, entry := range fresh {
-				d.port.Send(c.link, entry.Chunk.Encoded())
-			}
-			c.flow.sent += int64(len(fresh))
-			d.port.Counters.ChunksSent += uint64(len(fresh))
-		}
-	}
-}
-
-// sendBeats also drops the children that have fallen silent.
-func (d *Children) sendBeats(now mono.Time, beat, round bool) {
-	var common *wire.Beat
-	for _, c := range slices.Backward(d.all) {
-		if now.Sub(c.heardAt) > childTimeout {
-			d.dismiss(c, "")
-			continue
-		}
-		if due := round || beat && c.active || c.beatDue || d.feeds.Catalog.NewsForChildren; !due || !c.greeted {
-			continue
-		}
-		if common == nil {
-			common = &wire.Beat{Publications: len(d.feeds.All()), Children: d.count((*child).fed)}
-			d.owner.FillBeat(now, common)
-			for _, f := range d.feeds.All() {
-				common.Offers = append(common.Offers, f.Offer(now))
-			}
-		}
-		message := *common
-		message.Echo, message.Held, message.Full, message.Sent = c.clock, now.Sub(c.heardAt), c.full, c.flow.sent
-		if c.active && round || c.beatDue {
-			message.Loads = d.edges.ForChildren(now, c.zone)
-		}
-		// The first beat must have the served streams, or an edge would count as fed by an idle origin until it heard of them.
-		if c.active && !round && !c.beatDue {
-			message.Served = nil
-		}
-		c.beatDue = false
-		d.port.Write(c.link, &message)
-	}
-	d.feeds.Catalog.NewsForChildren = false
+	return scope
 }
 
 func (d *Children) count(passes func(*child) bool) (n int) {
@@ -281,9 +236,9 @@ func (d *Children) InTouch(now mono.Time) (others int, hasOwn bool) {
 	return d.count(func(c *child) bool { return c.inTouch(now) && !c.own }), d.count(func(c *child) bool { return c.own }) > 0
 }
 
-// AnyServes reports whether so many streams reach viewers through one of the fed children.
-func (d *Children) AnyServes(now mono.Time, streams int) bool {
-	return slices.ContainsFunc(d.all, func(c *child) bool { return c.fed() && c.inTouch(now) && c.flow.streams >= streams })
+// AnyServes reports whether one of the fed children has at least this score, as in wire.Report.Streams.
+func (d *Children) AnyServes(now mono.Time, score int) bool {
+	return slices.ContainsFunc(d.all, func(c *child) bool { return c.fed() && c.inTouch(now) && c.score >= score })
 }
 
 // RoundTrips returns the shortest and the longest round trip to a child that is in touch.

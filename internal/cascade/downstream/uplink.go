@@ -50,7 +50,6 @@ const (
 // flow is what a child's reports say of the chunks that it is sent.
 type flow struct {
 	sent     int64 // in all, repairs included
-	streams  int   // how many reach viewers through the child
 	leastRTT time.Duration
 	last     struct { // the totals at the latest sample
 		clock                mono.Time
@@ -95,8 +94,8 @@ func (c *child) precedence() int {
 type uplink struct {
 	steadyAt   mono.Time // when the node will have been fed for long enough
 	reviewedAt mono.Time
-	pushed     int     // new chunks since then
-	feedRate   float64 // what one child takes
+	pushed     float64 // new chunks since then, for the average child
+	feedRate   float64 // what the average child takes
 	proven     float64 // what the children have lately taken without trouble
 	arrived    float64 // in the last round
 	peak       float64 // the best that two rounds have delivered since the last cut; keyframes measure it at no extra cost
@@ -145,7 +144,7 @@ func (d *Children) repairTerms(now mono.Time, c *child) (cost, burst, credit tim
 // ReviewUplink changes the number of seats by what the last round showed. Ready says whether the node is fed.
 func (d *Children) ReviewUplink(now mono.Time, ready bool) {
 	u := &d.uplink
-	pushRate := float64(u.pushed) / now.Sub(u.reviewedAt).Seconds()
+	pushRate := u.pushed / now.Sub(u.reviewedAt).Seconds()
 	if u.reviewedAt, u.pushed = now, 0; !ready {
 		u.steadyAt = now.Add(steadyAfter)
 	}

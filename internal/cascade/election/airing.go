@@ -124,7 +124,8 @@ func (s *Sender) forward(now mono.Time, f heldFrame) {
 	if !a.opened.Has(f.Track) || blocksRival {
 		return
 	}
-	a.feed.Lag, a.feed.HasAudio = f.arrived.Sub(f.captured)+splice.UnknownLag, s.arrivals.audioOnly() || now.Sub(s.arrivals.audioAt) < audioBreak
+	a.feed.Lag = f.arrived.Sub(f.captured) + splice.UnknownLag
+	a.feed.Tracks = wire.Tracks{HasAudio: s.arrivals.audioOnly() || now.Sub(s.arrivals.audioAt) < audioBreak, AudioOnly: s.arrivals.audioOnly()}
 	if f.digest != 0 {
 		a.feed.Keys[f.Track] = wire.Key{Position: f.Position, Digest: f.digest}
 	}

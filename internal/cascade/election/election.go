@@ -75,6 +75,7 @@ type Arbiter struct {
 	feeds   *feed.Set
 	bidLife time.Duration
 	ballots catalog.Table[ballot]
+	list    []wire.OnAir // reused
 }
 
 // ballot is what an arbiter has heard of the senders that are waiting for one stream.
@@ -108,12 +109,15 @@ func (a *Arbiter) TakeClaim(now mono.Time, claim wire.Claim) {
 // Decided says that a stream has a new publication, which voids its bids.
 func (a *Arbiter) Decided(r *catalog.Record) { a.ballots.Of(r).bid = wire.Bid{} }
 
-// OnAir lists for the origins the streams that the node carries or has heard a bid for.
-func (a *Arbiter) OnAir(now mono.Time) (list []wire.OnAir) {
+// OnAir lists for the origins the streams that the node has a feed of, or has heard a bid for.
+// The list is valid until the next call. Available says of a bare feed whether viewers could get it through this node.
+func (a *Arbiter) OnAir(now mono.Time, available func(*feed.Feed) bool) []wire.OnAir {
+	list := a.list[:0]
 	for _, r := range a.feeds.Catalog.Records() {
 		f, b, item := a.feeds.Of(r), a.ballots.Of(r), wire.OnAir{Heard: wire.Heard{Stream: r.Stream}}
 		if f != nil {
 			item = f.OnAir(now)
+			item.Available = f.Bare() && available(f)
 		}
 		if now.Sub(b.bidAt) < a.bidLife {
 			item.Bid = b.bid
@@ -125,6 +129,7 @@ func (a *Arbiter) OnAir(now mono.Time) (list []wire.OnAir) {
 			list = append(list, item)
 		}
 	}
+	a.list = list
 	return list
 }
 

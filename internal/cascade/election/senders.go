@@ -20,15 +20,13 @@ import (
 )
 
 const (
-	// MaxSenders is the most senders that one origin takes.
-	MaxSenders = 64
+	// MaxSenders is the most senders that one origin takes. Its measured load usually stops it sooner.
+	MaxSenders = 1024
 	// reportLife is how long a child's word counts that frames are coming, or that it knows what is on air. One report may be lost.
 	reportLife = 250 * time.Millisecond
 	// carriedLife is how long its word counts that it carries a stream. Several reports may be lost.
 	carriedLife = 500 * time.Millisecond
 )
-
-var errTooManyStreams = signal.Refuse(signal.Full, "the fleet has its limit of %d live streams", catalog.MaxStreams)
 
 // Surroundings is what Senders needs to know of its origin's children.
 type Surroundings interface {
@@ -42,6 +40,9 @@ type Surroundings interface {
 
 // Senders is an origin's part in elections: all its senders, and what its children say of each stream.
 type Senders struct {
+	// MaxStreams is the fleet's limit. Only tests lower it.
+	MaxStreams int
+
 	name   string // the origin's
 	around Surroundings
 	feeds  *feed.Set
@@ -64,6 +65,7 @@ type contest struct {
 	sampleLife time.Duration
 
 	deliveringAt mono.Time      // when a child last said that frames are coming
+	arrivingAt   mono.Time      // when one that takes them last did
 	delivered    bool           // one has ever said so of the tail's sender
 	stoppedAt    media.Position // the highest after which a child has had no frame for a lease
 	starvedAt    mono.Time      // when a child last said that frames are sent and do not arrive
@@ -99,10 +101,13 @@ func (c *contest) hear(now, sentAt mono.Time, said *wire.OnAir) {
 	if said.Carried && !said.Delivering && !said.Starved {
 		c.stoppedAt = max(c.stoppedAt, said.Position)
 	}
-	if said.Delivering && said.Position > c.stoppedAt {
-		c.deliveringAt, c.delivered = now, true
+	// A child with a bare feed knows only that frames are sent. Those that take them know better whether they arrive.
+	if said.Delivering && said.Position > c.stoppedAt && (!said.Bare || now.Sub(c.starvedAt) >= carriedLife) {
+		if c.deliveringAt, c.delivered = now, true; !said.Bare {
+			c.arrivingAt = now
+		}
 	}
-	if said.Starved && !c.delivering(now) {
+	if said.Starved && now.Sub(c.arrivingAt) >= reportLife {
 		c.starvedAt = now
 	}
 }
@@ -110,7 +115,7 @@ func (c *contest) hear(now, sentAt mono.Time, said *wire.OnAir) {
 // NewSenders returns the senders of the named origin, which has none yet. The zero Timing means the default.
 func NewSenders(name string, around Surroundings, feeds *feed.Set, timing Timing, random *rand.Rand, log *slog.Logger) *Senders {
 	return &Senders{
-		name: name, around: around, feeds: feeds, timing: cmp.Or(timing, defaultTiming), random: random, log: log,
+		MaxStreams: catalog.MaxStreams, name: name, around: around, feeds: feeds, timing: cmp.Or(timing, defaultTiming), random: random, log: log,
 		warnings: rate.Sometimes{First: 8, Interval: 10 * time.Second},
 	}
 }
@@ -124,9 +129,9 @@ func (o *Senders) Add(now mono.Time, wall time.Time, stream media.StreamID, rank
 	if len(o.all) >= MaxSenders && (r == nil || o.feeds.Of(r) == nil && len(o.contests.Of(r).senders) == 0) {
 		return nil, signal.Refuse(signal.Full, "this origin has its limit of %d senders", MaxSenders)
 	}
-	if live, _ := o.countStreams(now); live >= catalog.MaxStreams && (r == nil || !o.live(now, r)) {
-		o.warnings.Do(func() { o.log.Warn("refused a sender", "stream", stream, "reason", errTooManyStreams.Detail) })
-		return nil, errTooManyStreams
+	if live, _ := o.countStreams(now); live >= o.MaxStreams && (r == nil || !o.live(now, r)) {
+		o.warnings.Do(func() { o.log.Warn("refused a sender", "stream", stream, "reason", o.tooManyStreams().Detail) })
+		return nil, o.tooManyStreams()
 	}
 	r = o.feeds.Catalog.Of(stream)
 	s := &Sender{origin: o, record: r, contest: o.contests.Of(r), session: o.newID(), rank: rank, resumed: past.Session != ""}
@@ -146,6 +151,10 @@ func (o *Senders) Add(now mono.Time, wall time.Time, stream media.StreamID, rank
 	r.Pin()
 	o.all, s.contest.senders = append(o.all, s), append(s.contest.senders, s)
 	return s, nil
+}
+
+func (o *Senders) tooManyStreams() *signal.Refusal {
+	return signal.Refuse(signal.Full, "the fleet has its limit of %d live streams", o.MaxStreams)
 }
 
 func (o *Senders) newID() wire.PublicationID {
@@ -207,30 +216,30 @@ func (o *Senders) Claims(now mono.Time) (list []wire.Claim) {
 
 // live reports whether the fleet carries a stream, as far as the origin knows.
 func (o *Senders) live(now mono.Time, r *catalog.Record) bool {
-	return o.contests.Of(r).carried(now) || o.feeds.Of(r).Live()
+	c := o.contests.Of(r)
+	return c.carried(now) && !c.Ended || o.feeds.Of(r).Live()
 }
 
-// countStreams returns how many streams are live in the fleet, and the one that nodes are likeliest to have
-// had no room for: of those that no child carries, or else of all, the one that began last.
+// countStreams returns how many streams are live in the fleet, and the one that began last.
 func (o *Senders) countStreams(now mono.Time) (live int, last *catalog.Record) {
-	lastCarried := false
 	for _, r := range o.feeds.Catalog.Records() {
 		if !o.live(now, r) {
 			continue
 		}
-		live++
-		if carried := o.contests.Of(r).carried(now); last == nil || lastCarried && !carried || lastCarried == carried && r.Epoch.Compare(last.Epoch) > 0 {
-			last, lastCarried = r, carried
+		if live++; last == nil || o.contests.Of(r).Epoch.Compare(o.contests.Of(last).Epoch) > 0 {
+			last = r
 		}
 	}
 	return live, last
 }
 
-// EnforceLimit ends a sender that was admitted while another origin took the fleet's last place.
-func (o *Senders) EnforceLimit(now mono.Time) {
-	if live, last := o.countStreams(now); live > catalog.MaxStreams && now.Sub(last.Carried.StartedAt) > 2*carriedLife {
+// EnforceLimit ends a sender that was admitted while another origin took the fleet's last place. It returns how many streams are live.
+func (o *Senders) EnforceLimit(now mono.Time) (live int) {
+	live, last := o.countStreams(now)
+	if live > o.MaxStreams && now.Sub(last.Carried.StartedAt) > 2*carriedLife {
 		for _, s := range o.contests.Of(last).senders {
 			s.standing.surplus = s.standing.surplus || s.Airing()
 		}
 	}
+	return live
 }

@@ -96,7 +96,7 @@ func (s *Sender) displaces(now mono.Time, steadyFor time.Duration) bool {
 func (s *Sender) reviewStanding(now mono.Time, sending Sending) error {
 	o, c, st := s.origin, s.contest, &s.standing
 	if st.surplus {
-		return errTooManyStreams
+		return o.tooManyStreams()
 	}
 	// A sender that takes no requests is ffmpeg, which would not notice. It may as well wait for the network to heal.
 	if sending.Askable && o.around.Outdone(now) {

@@ -12,6 +12,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/catalog"
+	"spillway.example/spillway/internal/cascade/directory"
 	"spillway.example/spillway/internal/cascade/splice"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/media"
@@ -41,7 +42,7 @@ type Feed struct {
 	LeaseEnd mono.Time      // until then it counts as delivering
 	Lag      time.Duration  // this and the next five are as in wire.Offer
 	Keys     wire.Keys
-	HasAudio bool
+	Tracks   wire.Tracks
 	doubt    time.Duration
 	follows  wire.PublicationID
 	lead     media.Position
@@ -50,6 +51,8 @@ type Feed struct {
 	vouchedAt mono.Time
 	endedAt   mono.Time // zero until the sender has left and all its chunks are here
 	keyframes keyframeRequests
+	bare      bool         // the node follows its offers, and takes no chunks
+	listed    wire.Listing // as the directory has it
 
 	intake intake   // on relays and edges
 	log    chunkLog // on origins and relays
@@ -67,6 +70,9 @@ func (f *Feed) VouchedAt() mono.Time { return f.vouchedAt }
 
 // Live reports whether there is a feed, and it has not ended.
 func (f *Feed) Live() bool { return f != nil && f.endedAt == 0 }
+
+// Bare reports whether the node only follows the publication's offers.
+func (f *Feed) Bare() bool { return f.bare }
 
 // restartAt continues the feed at chunk first, with nothing before it.
 func (f *Feed) restartAt(first repair.Seq) {
@@ -92,7 +98,7 @@ func (f *Feed) Offer(now mono.Time) wire.Offer {
 	return wire.Offer{
 		Heard: f.heard(now), StartAge: now.Sub(f.Record.Carried.StartedAt), OriginAge: now.Sub(f.vouchedAt),
 		Oldest: f.log.oldest, Seed: f.log.seed(), End: f.log.pushed, Ended: !f.Live() && f.log.pushed == f.next,
-		Starved: f.Starved(), Sounds: f.HasAudio, Lease: f.LeaseEnd.Sub(now), Source: f.Source.Wire(now),
+		Starved: f.Starved(), Bare: f.bare, Tracks: f.Tracks, Lease: f.LeaseEnd.Sub(now), Source: f.Source.Wire(now),
 		Doubt: f.doubt, Lag: f.Lag, Follows: f.follows, Lead: f.lead, Keys: f.Keys,
 	}
 }
@@ -101,14 +107,15 @@ func (f *Feed) Offer(now mono.Time) wire.Offer {
 func (f *Feed) OnAir(now mono.Time) wire.OnAir {
 	chunksArrive := f.Position > f.intake.offered+media.Ticks(chunkLease) && now.Sub(f.intake.releasedAt) < chunkLease
 	return wire.OnAir{
-		Heard: f.heard(now), Source: f.Source.Wire(now), Doubt: f.doubt, Keys: f.Keys, Sounds: f.HasAudio,
+		Heard: f.heard(now), Source: f.Source.Wire(now), Doubt: f.doubt, Keys: f.Keys, HasAudio: f.Tracks.HasAudio, Bare: f.bare,
 		Carried: f.Live(), Delivering: f.Live() && !f.Starved() && (now < f.LeaseEnd || chunksArrive), Starved: f.Live() && f.Starved(),
 	}
 }
 
 // Set is all the feeds of one node, at most one for each stream.
 type Set struct {
-	Catalog *catalog.Catalog
+	Catalog   *catalog.Catalog
+	Directory directory.Directory
 
 	log     *slog.Logger
 	sink    Sink    // nil except on an edge
@@ -116,12 +123,17 @@ type Set struct {
 	byID    map[wire.PublicationID]*Feed
 	streams catalog.Table[stream]
 
-	keyframeNews bool
+	demand   demand
+	unpushed []*Feed // those with chunks for the children
+	blocked  []*Feed // those that may have a hole
+
+	keyframeNews, newsForParents bool
 }
 
 // stream is what a Set keeps for each stream.
 type stream struct {
 	feed      *Feed
+	interest  interest
 	shown     splice.Shown // on an edge
 	keptSince mono.Time    // on an edge: since when the sink has been left an ended publication, or zero
 }
@@ -173,7 +185,7 @@ func (s *Set) Vouch(now mono.Time) {
 func (s *Set) carry(now mono.Time, r *catalog.Record, span catalog.Span, first repair.Seq) *Feed {
 	st := s.streams.Of(r)
 	if st.feed != nil {
-		s.forget(st.feed)
+		s.remove(st.feed)
 	}
 	s.stopKeeping(r)
 	f := &Feed{Record: r, ID: span.Epoch.Publication, vouchedAt: now}
@@ -182,11 +194,18 @@ func (s *Set) carry(now mono.Time, r *catalog.Record, span catalog.Span, first r
 	r.Carried, st.feed = span, f
 	s.feeds, s.byID[f.ID] = append(s.feeds, f), f
 	s.Catalog.NewsForChildren, s.Catalog.NewsForOrigins = true, true
+	s.list(now, f)
 	s.log.Debug("carrying a publication", "stream", r.Stream, "origin", span.Epoch.Origin, "epoch", span.Epoch.Number)
 	return f
 }
 
+// forget drops a feed that has no successor.
 func (s *Set) forget(f *Feed) {
+	s.remove(f)
+	s.Directory.Put(wire.Listing{Stream: f.Record.Stream, Ended: true})
+}
+
+func (s *Set) remove(f *Feed) {
 	s.feeds = slices.DeleteFunc(s.feeds, func(other *Feed) bool { return other == f })
 	delete(s.byID, f.ID)
 	s.streams.Of(f.Record).feed = nil
@@ -207,11 +226,14 @@ func (s *Set) release(now mono.Time, f *Feed, chunk *wire.Chunk) {
 	if isKeyframe && chunk.Last {
 		f.keyframes.layers[chunk.Track].keyEnd = f.next
 	}
-	if s.sink == nil {
-		f.log.add(now, chunk)
-	} else {
+	if s.sink != nil {
 		s.assemble(now, f, chunk)
+		return
 	}
+	if f.log.pushed == f.log.end() {
+		s.unpushed = append(s.unpushed, f)
+	}
+	f.log.add(now, chunk)
 }
 
 // Finish notes that a publication is over.
@@ -220,15 +242,17 @@ func (s *Set) Finish(now mono.Time, f *Feed) {
 		return
 	}
 	f.endedAt, s.Catalog.NewsForChildren, s.Catalog.NewsForOrigins = now, true, true
-	if s.sink != nil {
+	if s.list(now, f); s.sink != nil && !f.bare {
 		s.keep(now, f.Record)
 	}
 }
 
-// Retire trims the logs, and drops the publications that have ended or lost their origin.
+// Retire trims the logs, and drops the publications that have ended, have lost their origin or are no longer wanted.
 func (s *Set) Retire(now mono.Time) {
+	s.expireWants(now)
 	for _, f := range slices.Backward(s.feeds) {
 		f.log.trim(now)
+		s.list(now, f)
 		if now.Sub(f.vouchedAt) > OrphanTimeout || !f.Live() && now.Sub(f.endedAt) > endedLinger {
 			s.Finish(now, f)
 			s.forget(f)
@@ -244,12 +268,13 @@ type Stats struct {
 	ID          media.StreamID
 	CachedBytes int    // kept for children
 	Requests    uint64 // keyframe requests received from children, before merging
+	Unwatched   bool   // at an origin: its frames come, and no child wants them
 }
 
-// Stats lists the live publications, and the streams that an edge keeps for a waiting sender.
+// Stats lists the live publications that the node carries, and the streams that an edge keeps for a waiting sender.
 func (s *Set) Stats() (streams []Stats) {
 	for _, f := range s.feeds {
-		if f.Live() {
+		if f.Live() && !f.bare {
 			streams = append(streams, Stats{ID: f.Record.Stream, CachedBytes: f.log.size(), Requests: f.keyframes.received})
 		}
 	}

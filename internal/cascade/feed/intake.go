@@ -22,6 +22,8 @@ const (
 	windowSpan = 1 << 16
 	// A feed is starved once it has been over starvedLag behind for starvedAfter, which is longer than a failover to another parent takes.
 	starvedLag, starvedAfter = 300 * time.Millisecond, time.Second
+	// maxFeeds leaves room for the publications that have just ended, and for those that origins admit together at the fleet's limit.
+	maxFeeds = catalog.MaxStreams * 3 / 2
 	// maxMarks covers more than StaleAfter, even if three parents' beats each leave a mark.
 	maxMarks = 128
 )
@@ -38,6 +40,8 @@ type intake struct {
 	releasedAt  mono.Time
 	bulkAt      mono.Time // when it last had more holes than could be asked for at once
 
+	seedTo    media.Position // the origin had sent this much when the feed began
+	inBlocked bool           // it is in its Set's list
 	starved   bool
 	flipSince mono.Time // since when it has looked the opposite of starved, or zero
 }
@@ -48,17 +52,27 @@ func (s *Set) TakeOffer(now, sentAt mono.Time, offer *wire.Offer) (began *Feed) 
 	r.HearOffer(now, sentAt, &offer.Heard)
 	span := catalog.Span{Epoch: offer.Epoch, StartedAt: sentAt.Add(-offer.StartAge), FrameAt: sentAt.Add(-offer.Age)}
 	f := s.Of(r)
-	if f == nil || offer.Epoch != r.Carried.Epoch {
-		// One that is halfway to being dropped as an orphan is left alone, or the node would drop it and take it up again by turns.
-		if offer.Ended || offer.OriginAge > OrphanTimeout/2 || !splice.Admits(r.Carried, span) || f == nil && len(s.feeds) >= catalog.MaxStreams {
+	takesChunks := s.Wants(r) && !offer.Bare
+	// One that is halfway to being dropped as an orphan is left alone, or the node would drop it and take it up again by turns.
+	worthTaking := !offer.Ended && offer.OriginAge <= OrphanTimeout/2
+	switch {
+	case f == nil || offer.Epoch != r.Carried.Epoch:
+		// A bare offer of a wanted stream does not displace what the node has. That parent is about to fetch the chunks.
+		follows := s.Scope() >= wire.AllOffers && (f == nil || f.bare) && s.streams.Of(r).keptSince == 0
+		if !worthTaking || !takesChunks && !follows || !splice.Admits(r.Carried, span) || f == nil && len(s.feeds) >= maxFeeds {
 			return nil
 		}
-		f = s.adopt(now, sentAt, r, span, offer)
+		f = s.adopt(now, sentAt, r, span, offer, takesChunks)
 		began = f
+	case f.bare && takesChunks && worthTaking && f.Live():
+		f = s.adopt(now, sentAt, r, span, offer, true)
+	}
+	if f.bare && offer.End > f.next {
+		f.restartAt(offer.End)
 	}
 	in := &f.intake
 	if offer.Position >= in.offered {
-		f.doubt, f.Lag, f.Keys, f.HasAudio = offer.Doubt+now.Sub(sentAt), offer.Lag, offer.Keys, offer.Sounds
+		f.doubt, f.Lag, f.Keys, f.Tracks = offer.Doubt+now.Sub(sentAt), offer.Lag, offer.Keys, offer.Tracks
 	}
 	r.Carried.StartedAt, r.Carried.FrameAt = span.StartedAt, max(r.Carried.FrameAt, span.FrameAt)
 	f.Position, in.offered = max(f.Position, offer.Position), max(in.offered, offer.Position)
@@ -78,11 +92,14 @@ func (s *Set) TakeOffer(now, sentAt mono.Time, offer *wire.Offer) (began *Feed) 
 	return began
 }
 
-// adopt begins to carry an offered publication, from its latest groups.
-func (s *Set) adopt(now, sentAt mono.Time, r *catalog.Record, span catalog.Span, offer *wire.Offer) *Feed {
+// adopt begins to carry an offered publication, from its latest groups, or else to follow it with a bare feed.
+func (s *Set) adopt(now, sentAt mono.Time, r *catalog.Record, span catalog.Span, offer *wire.Offer, takesChunks bool) *Feed {
 	f := s.carry(now, r, span, offer.Seed)
 	f.Source, f.follows, f.lead = splice.SourceOf(sentAt, offer.Source), offer.Follows, offer.Lead
-	f.intake = intake{window: repair.NewWindow[*wire.Chunk](offer.Seed, windowSpan), restartedAt: now}
+	if f.bare = !takesChunks; f.bare {
+		return f
+	}
+	f.intake = intake{window: repair.NewWindow[*wire.Chunk](offer.Seed, windowSpan), restartedAt: now, seedTo: offer.Position}
 	if s.sink != nil {
 		f.frames.floor, f.frames.described = s.streams.Of(r).shown.Fit(now, sentAt, offer)
 		s.sink.Begin(r.Stream)
@@ -94,6 +111,7 @@ func (s *Set) adopt(now, sentAt mono.Time, r *catalog.Record, span catalog.Span,
 func (s *Set) TakeChunk(now mono.Time, f *Feed, chunk *wire.Chunk) bool {
 	isNew := f.intake.window.Put(now, chunk.Seq, chunk)
 	s.drain(now, f)
+	s.noteHoles(f)
 	return isNew
 }
 
@@ -120,11 +138,27 @@ func (s *Set) Follow(now mono.Time, f *Feed, held Holding) (skipped bool) {
 		s.drain(now, f)
 	}
 	in.window.Expect(now, held.End)
+	s.noteHoles(f)
 	return skipped
 }
 
-// Measure compares the feed with the furthest end that a live, fed parent offers. It updates CaughtUpAt and Starved.
-func (f *Feed) Measure(now mono.Time, furthest repair.Seq) {
+func (s *Set) noteHoles(f *Feed) {
+	if _, blocked := f.Blocked(); blocked && !f.intake.inBlocked {
+		s.blocked, f.intake.inBlocked = append(s.blocked, f), true
+	}
+}
+
+// WithHoles returns the feeds that lack chunks. The caller must not change the slice.
+func (s *Set) WithHoles() []*Feed {
+	s.blocked = slices.DeleteFunc(s.blocked, func(f *Feed) bool {
+		_, f.intake.inBlocked = f.Blocked()
+		return !f.intake.inBlocked || s.byID[f.ID] != f
+	})
+	return s.blocked
+}
+
+// Measure compares a feed with the furthest end that a live, fed parent offers. It updates CaughtUpAt and Starved.
+func (s *Set) Measure(now mono.Time, f *Feed, furthest repair.Seq) {
 	in := &f.intake
 	in.horizon.note(now, furthest)
 	// Skipping alone brings no picture, so it counts only once a chunk has followed.
@@ -136,7 +170,7 @@ func (f *Feed) Measure(now mono.Time, furthest repair.Seq) {
 	}
 	in.offeredAt = now
 	// A skip catches up for a moment, so it takes as long to stop being starved as to begin.
-	behind := now.Sub(in.caughtUpAt) > starvedLag
+	behind := !s.fetching(now, f) && now.Sub(in.caughtUpAt) > starvedLag
 	if hold.While(&in.flipSince, behind != in.starved, now); in.flipSince != 0 && now.Sub(in.flipSince) > starvedAfter {
 		in.starved, in.flipSince = behind, 0
 	}
@@ -144,6 +178,9 @@ func (f *Feed) Measure(now mono.Time, furthest repair.Seq) {
 
 // Starved reports whether parents keep offering chunks that do not arrive. Beats are small, and may get through where media does not.
 func (f *Feed) Starved() bool { return f.intake.starved }
+
+// Seeded reports whether the feed has passed on what the origin had sent when it began.
+func (f *Feed) Seeded() bool { return !f.bare && f.intake.released >= f.intake.seedTo }
 
 // CaughtUpAt returns when the feed last had all that its parents offered.
 func (f *Feed) CaughtUpAt() mono.Time { return f.intake.caughtUpAt }
@@ -165,7 +202,12 @@ func (f *Feed) EndOfferedAt(t mono.Time) repair.Seq {
 }
 
 // Blocked reports whether the feed has a hole, and since when it has had its first.
-func (f *Feed) Blocked() (since mono.Time, blocked bool) { return f.intake.window.Blocked() }
+func (f *Feed) Blocked() (since mono.Time, blocked bool) {
+	if f.bare {
+		return 0, false
+	}
+	return f.intake.window.Blocked()
+}
 
 // Stalled reports whether the feed has a hole, and since when it has been behind. Seeding does not count while it makes progress.
 func (f *Feed) Stalled() (since mono.Time, stalled bool) {

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"slices"
+
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/media"
@@ -70,11 +72,16 @@ func (l *chunkLog) add(now mono.Time, chunk *wire.Chunk) {
 	l.frame = l.end()
 }
 
-// TakeUnpushed returns the chunks that were released since the last call.
-func (f *Feed) TakeUnpushed() []Entry {
-	fresh := f.Between(f.log.pushed, f.next)
-	f.log.pushed = f.next
-	return fresh
+// TakeUnpushed yields the chunks that were released since the last call, feed by feed.
+func (s *Set) TakeUnpushed(yield func(*Feed, []Entry) bool) {
+	for i, f := range s.unpushed {
+		fresh := f.Between(f.log.pushed, f.next)
+		if f.log.pushed = f.next; s.byID[f.ID] == f && !yield(f, fresh) {
+			s.unpushed = s.unpushed[i+1:]
+			return
+		}
+	}
+	s.unpushed = slices.Delete(s.unpushed, 0, len(s.unpushed))
 }
 
 // Between returns the chunks numbered from from up to to, as far as the log has them.

@@ -5,7 +5,7 @@
 //
 // A node that lacks a stream cannot tell by itself whether all do, as when the sender or its origin has failed. Its viewers
 // gain by failing over only if some do not. So nodes say which streams reach viewers through them (Served). An edge gives up
-// only the viewers of a stream that it lacks, and only for an edge that gets more streams, so the best edge always stays.
+// only the viewers of a stream that it lacks, and only for an edge with a higher score, so the best edge always stays.
 package health
 
 import (
@@ -31,7 +31,7 @@ const (
 	lackedAfter = upstream.OriginTimeout / 2
 	// originSilence is how long there may be no word from an origin before its streams are in doubt.
 	originSilence = 250 * time.Millisecond
-	// servedTie is how close in time two accounts of a served stream must be for the number of streams to decide between them.
+	// servedTie is how close in time two accounts of a served stream must be for their scores to decide between them.
 	servedTie = 300 * time.Millisecond
 )
 
@@ -43,9 +43,10 @@ type Served struct {
 
 // account says that a stream reaches viewers through some node.
 type account struct {
-	origin  string
-	at      mono.Time // when that node last had all of it
-	streams int       // how many streams that node gets
+	origin string
+	at     mono.Time // when that node last had all of it
+	score  int       // its score
+	bare   bool      // as in wire.Served
 }
 
 // stands reports whether the account is recent. It travels the same ways as a load.
@@ -57,10 +58,28 @@ func NewServed(c *catalog.Catalog) *Served { return &Served{catalog: c} }
 // Merge takes what another node said at sentAt.
 func (s *Served) Merge(sentAt mono.Time, list []wire.Served) {
 	for _, item := range list {
-		best, said := s.best.Of(s.catalog.Of(item.Stream)), account{item.Origin, sentAt.Add(-item.Age), item.Streams}
-		if lead := said.at.Sub(best.at); lead > servedTie || said.streams == best.streams && lead > 0 || said.streams > best.streams && lead > -servedTie {
-			*best = said
+		s.merge(sentAt, item)
+	}
+}
+
+// MergeAvailable takes a child's word to an origin of the streams that it could fetch. Nobody may be watching those anywhere else.
+func (s *Served) MergeAvailable(sentAt mono.Time, report *wire.Report) {
+	for i := range report.OnAir {
+		if said := &report.OnAir[i]; said.Available {
+			s.merge(sentAt, wire.Served{Stream: said.Stream, Origin: said.Epoch.Origin, Streams: report.Streams, Bare: true})
 		}
+	}
+}
+
+func (s *Served) merge(sentAt mono.Time, item wire.Served) {
+	best, said := s.best.Of(s.catalog.Of(item.Stream)), account{item.Origin, sentAt.Add(-item.Age), item.Streams, item.Bare}
+	lead := said.at.Sub(best.at)
+	better := lead > servedTie || said.score == best.score && lead > 0 || said.score > best.score && lead > -servedTie
+	if said.bare != best.bare { // word from a node that gets the chunks counts for more
+		better = said.bare && lead > readyWithin || best.bare && lead >= -readyWithin
+	}
+	if better {
+		*best = said
 	}
 }
 
@@ -75,7 +94,7 @@ func (s *Served) List(now mono.Time) (list []wire.Served) {
 }
 
 func (a *account) wire(now mono.Time, r *catalog.Record) wire.Served {
-	return wire.Served{Stream: r.Stream, Origin: a.origin, Age: now.Sub(a.at), Streams: a.streams}
+	return wire.Served{Stream: r.Stream, Origin: a.origin, Age: now.Sub(a.at), Streams: a.score, Bare: a.bare}
 }
 
 // From reports whether a stream of the named origin is served.
@@ -134,13 +153,16 @@ func (m *Monitor) ReviewFeeds(now mono.Time) {
 			fedAt = max(fedAt, p.Link.FedAt())
 		}
 	}
-	got := m.StreamsGot(now)
+	score := m.Score(now)
 	for _, f := range m.feeds.All() {
-		if others := m.othersGot(now, f.Record, got); m.parents.Compare(now, f) {
+		if f.Bare() {
+			continue
+		}
+		if others := m.scoreWithout(now, f.Record, score); m.parents.Compare(now, f) {
 			stream := m.streams.Of(f.Record)
 			stream.gotAt = max(stream.gotAt, min(f.CaughtUpAt(), f.VouchedAt()))
 			// A node with nothing else to serve loses nothing by being unfed, and a cold one waits for what is coming.
-			if others == 0 || !m.Ready(now) && !f.Starved() {
+			if others == 0 || !m.Ready(now) && !f.Starved() && now >= m.feeds.DueAt(f.Record) {
 				fedAt = min(fedAt, f.CaughtUpAt())
 			}
 		}
@@ -150,10 +172,10 @@ func (m *Monitor) ReviewFeeds(now mono.Time) {
 
 // ReviewStreams updates what Lacks reports. A stream that the node has only just heard of gets time to arrive.
 func (m *Monitor) ReviewStreams(now mono.Time) {
-	got := m.StreamsGot(now)
+	score := m.Score(now)
 	for _, r := range m.feeds.Catalog.Records() {
 		stream := m.streams.Of(r)
-		stream.fedAt = max(cmp.Or(stream.fedAt, now), now.Add(-m.behindOn(now, r, got)))
+		stream.fedAt = max(cmp.Or(stream.fedAt, now), now.Add(-m.behindOn(now, r, score)))
 	}
 }
 
@@ -177,7 +199,7 @@ func (m *Monitor) awaitsOrigins(now mono.Time, p *upstream.Parent) bool {
 	awaited := func(origin *upstream.Parent) bool {
 		return unanswered(now, origin) && now.Sub(max(m.awaitFrom, origin.KnownAt)) < hop.DialTimeout
 	}
-	return m.Joining && now.Sub(m.awaitFrom) < hop.DialTimeout || m.parents.FirstToAnswer(now, p) ||
+	return (m.Joining || m.parents.DirectoryIsPartial(now)) && now.Sub(m.awaitFrom) < hop.DialTimeout || m.parents.FirstToAnswer(now, p) ||
 		slices.ContainsFunc(m.parents.Origins(), awaited) && !m.matchesOthers(now)
 }
 
@@ -188,73 +210,108 @@ func unanswered(now mono.Time, origin *upstream.Parent) bool {
 
 // gets reports whether a feed's chunks arrive, or would if its sender had any. The feed may be nil.
 func (m *Monitor) gets(now mono.Time, f *feed.Feed) bool {
-	return f.Live() && !f.Starved() && now.Sub(m.streams.Of(f.Record).gotAt) < readyWithin
+	return f.Live() && !f.Bare() && !f.Starved() && now.Sub(m.streams.Of(f.Record).gotAt) < readyWithin
 }
 
-// StreamsGot returns how many streams the node gets.
-func (m *Monitor) StreamsGot(now mono.Time) (got int) {
+// Available reports whether the node has fresh word of a feed from another process, and so could fetch it.
+func (m *Monitor) Available(now mono.Time, f *feed.Feed) bool {
+	return f.Live() && now.Sub(f.VouchedAt()) < lackedAfter && f.Origin() != m.self.Name
+}
+
+// Score says how well the node serves viewers, for comparing it with others. It is the number of streams that the node gets.
+// In a selective fleet nodes want different streams, so it counts down from the fleet's limit for each one that the node misses.
+func (m *Monitor) Score(now mono.Time) (score int) {
+	if m.feeds.Selective() {
+		score = catalog.MaxStreams
+		for _, r := range m.feeds.Wanted() {
+			if m.misses(now, r) {
+				score--
+			}
+		}
+		return score
+	}
 	for _, f := range m.feeds.All() {
 		if m.gets(now, f) {
-			got++
+			score++
 		}
 	}
-	return got
+	return score
 }
 
-// othersGot returns how many of the streams that the node gets are not this one.
-func (m *Monitor) othersGot(now mono.Time, r *catalog.Record, got int) int {
-	if m.gets(now, m.feeds.Of(r)) {
-		return got - 1
+// misses reports whether the node has long gone without a stream that it wants and another node has.
+func (m *Monitor) misses(now mono.Time, r *catalog.Record) bool {
+	return m.behindBest(now, r) >= readyWithin
+}
+
+// scoreWithout returns the node's score without one stream.
+func (m *Monitor) scoreWithout(now mono.Time, r *catalog.Record, score int) int {
+	if selective := m.feeds.Selective(); selective && !m.misses(now, r) || !selective && m.gets(now, m.feeds.Of(r)) {
+		return score - 1
 	}
-	return got
+	return score
 }
 
-// matchesOthers reports whether another node is known to serve viewers, and none to get more streams than this one.
+// matchesOthers reports whether another node is known to serve viewers, and none to have a higher score.
 func (m *Monitor) matchesOthers(now mono.Time) bool {
 	most := 0
 	for _, item := range m.served.List(now) {
+		if r := m.feeds.Catalog.Find(item.Stream); m.feeds.Selective() && m.feeds.Wants(r) && !m.gets(now, m.feeds.Of(r)) {
+			return false // its score would not show that yet
+		}
 		most = max(most, item.Streams)
 	}
-	return most > 0 && m.StreamsGot(now) >= most
+	return most > 0 && m.Score(now) >= most
 }
 
-// behindOn returns how much longer the node has gone without a stream than a node that gets more streams.
-func (m *Monitor) behindOn(now mono.Time, r *catalog.Record, got int) time.Duration {
+// behindBest returns how much longer the node has gone without a stream that it wants than the best other node.
+func (m *Monitor) behindBest(now mono.Time, r *catalog.Record) time.Duration {
 	best := m.served.best.Of(r)
-	if !best.stands(now) || best.streams <= m.othersGot(now, r, got) {
+	if !best.stands(now) || !m.feeds.Wants(r) {
 		return 0
 	}
-	return max(best.at.Sub(m.streams.Of(r).gotAt), 0)
+	gotAt := max(m.streams.Of(r).gotAt, m.feeds.DueAt(r))
+	if f := m.feeds.Of(r); best.bare && f != nil {
+		gotAt = max(gotAt, f.VouchedAt()) // the other node has only word of the stream, and may not get its chunks either
+	}
+	return max(best.at.Sub(gotAt), 0)
+}
+
+// behindOn is behindBest if that node has a higher score, and otherwise zero.
+func (m *Monitor) behindOn(now mono.Time, r *catalog.Record, score int) time.Duration {
+	if behind := m.behindBest(now, r); behind > 0 && m.served.best.Of(r).score > m.scoreWithout(now, r, score) {
+		return behind
+	}
+	return 0
 }
 
 // behindOthers returns how far the node as a whole is behind. An edge is behind only if it has nothing else
 // to serve. A relay answers only for what it is offered, since its children fetch the rest themselves.
 func (m *Monitor) behindOthers(now mono.Time) (longest time.Duration) {
-	got := m.StreamsGot(now)
-	for _, r := range m.feeds.Catalog.Records() {
+	score := m.Score(now)
+	for _, r := range m.feeds.Wanted() {
 		f, isEdge := m.feeds.Of(r), m.self.Tier == topology.Edge
 		offered := f != nil && now.Sub(f.OfferedAt()) < hop.BeatInterval && now.Sub(f.VouchedAt()) < upstream.OriginTimeout
-		if isEdge && m.othersGot(now, r, got) == 0 || !isEdge && offered {
-			longest = max(longest, m.behindOn(now, r, got))
+		if isEdge && m.scoreWithout(now, r, score) == 0 || !isEdge && offered {
+			longest = max(longest, m.behindOn(now, r, score))
 		}
 	}
 	return longest
 }
 
-// ServedFor lists what to tell a parent, given how many streams reach viewers through this node. That is the streams that the node
+// ServedFor lists what to tell a parent, given the score that the node reports. That is the streams that the node
 // gets and the parent does not, and those that the node lacks and others get. Some edge may hear of the latter only through this parent.
-func (m *Monitor) ServedFor(now mono.Time, to *upstream.Parent, streams int) (list []wire.Served) {
+func (m *Monitor) ServedFor(now mono.Time, to *upstream.Parent, score int) (list []wire.Served) {
 	for _, f := range m.feeds.All() {
 		known := to.Tier == topology.Relay && to.Link.KeepsUpWith(f)
 		current := f.BehindOrigin() < media.Ticks(readyWithin) // it may have all of what a parent has that is itself far behind
 		remote := f.Origin() != m.self.Name                    // a stream from its own process says nothing of the origin's uplink
-		if streams > 0 && m.gets(now, f) && current && remote && !known {
-			list = append(list, (&account{f.Origin(), m.streams.Of(f.Record).gotAt, streams}).wire(now, f.Record))
+		if score > 0 && m.gets(now, f) && current && remote && !known {
+			list = append(list, (&account{f.Origin(), m.streams.Of(f.Record).gotAt, score, false}).wire(now, f.Record))
 		}
 	}
-	for _, r := range m.feeds.Catalog.Records() {
-		if best := m.served.best.Of(r); best.stands(now) && best.at.Sub(m.streams.Of(r).gotAt) > lackedAfter {
-			list = append(list, best.wire(now, r))
+	for _, r := range m.feeds.Wanted() {
+		if m.behindBest(now, r) > lackedAfter {
+			list = append(list, m.served.best.Of(r).wire(now, r))
 		}
 	}
 	return list

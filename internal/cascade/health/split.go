@@ -144,6 +144,11 @@ func (s *Split) Side(now mono.Time) Side {
 			side[r.Stream] = true
 		}
 	}
+	if m.feeds.Selective() {
+		for _, listing := range m.feeds.Directory.All() {
+			side[listing.Stream] = side[listing.Stream] || !listing.Orphaned
+		}
+	}
 	return side
 }
 
@@ -152,6 +157,12 @@ func (s *Split) Doubt(now mono.Time, stream media.StreamID) error {
 	m := s.monitor
 	if f := m.feeds.Of(m.feeds.Catalog.Find(stream)); f.Live() && f.Starved() {
 		return signal.Refuse(signal.Unavailable, "%s is being sent, but does not get through from origin %s", stream.Stream, f.Origin())
+	}
+	if m.feeds.Selective() && m.feeds.Directory.Lists(stream) {
+		return signal.Refuse(signal.Unavailable, "%s is live, but has not reached this edge yet", stream.Stream)
+	}
+	if m.parents.DirectoryIsPartial(now) {
+		return signal.Refuse(signal.Unavailable, "the edge is still learning which streams are live")
 	}
 	if m.Joining {
 		return Unjoined(stream)

@@ -4,6 +4,7 @@ package hop
 import (
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/ops/status"
@@ -56,6 +57,24 @@ type Port struct {
 // Write encodes a message and sends it, in as many datagrams as it needs.
 func (p *Port) Write(link LinkID, message wire.Message) {
 	p.Encoder.Encode(message, func(data []byte) { p.Send(link, data) })
+}
+
+// Pacer decides when a link's next beat or report goes. One with news goes ahead of its time, but since
+// each carries whole state, the link first rests for a time that grows with the size of the last.
+type Pacer struct {
+	news      bool
+	restUntil mono.Time
+}
+
+// Due reports whether to send now, given whether it is the regular time and whether there is news.
+func (p *Pacer) Due(now mono.Time, regular, news bool) bool {
+	p.news = p.news || news
+	return regular || p.news && now >= p.restUntil
+}
+
+// Sent says that a message about so many streams has gone. Below 20 there is no rest, and at 1,000 it lasts a beat.
+func (p *Pacer) Sent(now mono.Time, streams int) {
+	p.news, p.restUntil = false, now.Add(time.Duration(streams/20)*time.Millisecond)
 }
 
 // Counters are a node's totals. They only ever rise.

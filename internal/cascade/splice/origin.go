@@ -45,7 +45,7 @@ func (t *Tail) Update(now, sentAt mono.Time, said *wire.OnAir, sampleLife time.D
 	// Of two accounts of one frame, the one with the earlier upper bound is the more exact.
 	frameAt, doubt := sentAt.Add(-said.Age), said.Doubt+now.Sub(sentAt)
 	if order > 0 || order == 0 && (said.Position > t.position || said.Position == t.position && frameAt.Add(doubt) < t.FrameAt.Add(t.doubt)) {
-		t.position, t.FrameAt, t.doubt, t.HasAudio = said.Position, frameAt, doubt, said.Sounds
+		t.position, t.FrameAt, t.doubt, t.HasAudio = said.Position, frameAt, doubt, said.HasAudio
 	}
 	for _, key := range said.Keys {
 		if key.Digest != 0 && order >= 0 {

@@ -79,16 +79,33 @@ type Shown struct {
 	publication wire.PublicationID
 	source      Source
 	by          mono.Time // its origin had it no later
+
+	fitted    wire.PublicationID // the last one given to Fit, with the results
+	floor     media.Position
+	described media.Publication
+	abandoned bool
 }
 
 // Note takes a frame that is being passed on, and the latest time at which its origin can have had it.
 func (s *Shown) Note(position media.Position, publication wire.PublicationID, source Source, by mono.Time) {
-	*s = Shown{max(s.position, position), publication, source, max(s.by, by)}
+	s.position, s.publication, s.source, s.by = max(s.position, position), publication, source, max(s.by, by)
 }
+
+// Abandon says that the edge has dropped the stream because nobody watches it. If it takes
+// up the same publication again, the new viewers may start at a keyframe that earlier ones were shown.
+func (s *Shown) Abandon() { s.abandoned = true }
 
 // Fit relates a publication that the edge begins to carry to what it has shown. Frames up to floor may repeat a picture,
 // and must be dropped. The description tells viewers who have seen more of the last publication elsewhere how much to skip.
 func (s *Shown) Fit(now, sentAt mono.Time, offer *wire.Offer) (floor media.Position, described media.Publication) {
+	if !s.abandoned || s.fitted != offer.Epoch.Publication {
+		s.floor, s.described = s.fit(now, sentAt, offer)
+	}
+	s.fitted, s.abandoned = offer.Epoch.Publication, false
+	return s.floor, s.described
+}
+
+func (s *Shown) fit(now, sentAt mono.Time, offer *wire.Offer) (floor media.Position, described media.Publication) {
 	id, source := offer.Epoch.Publication, SourceOf(sentAt, offer.Source)
 	floor, described = s.position, media.Publication{Name: media.PublicationName(id) | 1, Ordinal: offer.Epoch.Ordinal}
 	if s.by == 0 || s.publication == id || source.Resumes(s.source) {

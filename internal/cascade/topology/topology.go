@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"net/netip"
 	"slices"
 )
@@ -18,6 +19,8 @@ const (
 	Redundancy = 2
 	// minFleetTrunks is the fewest trunks in a fleet. So few copies are cheap, and spare a small fleet a hop.
 	minFleetTrunks = 6
+	// StreamsPerTrunk is how many live streams make for one trunk in each zone, so that no relay has to carry all that its zone watches.
+	StreamsPerTrunk = 256
 )
 
 // Tier is a node's level in the tree. A parent is on a higher tier than its child, unless both are relays.
@@ -74,9 +77,15 @@ func bySeniority(a, b Peer) int {
 	return cmp.Or(cmp.Compare(hash("", a.Name), hash("", b.Name)), cmp.Compare(a.Name, b.Name))
 }
 
+// TrunksPerZone returns the fewest trunks in a zone, given the last answer and how many trunks' worth of streams are live.
+// It falls only once one and a half trunks are spare, so that streams which come and go do not keep changing the tree.
+func TrunksPerZone(last int, worth float64) int {
+	return max(Redundancy, int(math.Ceil(worth)), min(last, int(worth+1.5)))
+}
+
 // Trunks returns the names of the trunks, as the relay self sees the fleet. Each zone gives its most senior remaining relay,
 // in rounds, until there are enough. Absent relays do not count, so a dead trunk is replaced, and a relay without gossip relies on no other.
-func Trunks(self Peer, peers []Peer) map[string]bool {
+func Trunks(self Peer, peers []Peer, perZone int) map[string]bool {
 	relays := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return p.Tier != Relay || p.Absent || p.Name == self.Name })
 	relays = append(relays, self)
 	slices.SortFunc(relays, bySeniority)
@@ -85,7 +94,7 @@ func Trunks(self Peer, peers []Peer) map[string]bool {
 		zones[relay.Zone] = append(zones[relay.Zone], relay.Name)
 	}
 	trunks := map[string]bool{}
-	for round := 0; round < Redundancy || len(trunks) < min(minFleetTrunks, len(relays)); round++ {
+	for round := 0; round < perZone || len(trunks) < min(minFleetTrunks, len(relays)); round++ {
 		for _, names := range zones {
 			if round < len(names) {
 				trunks[names[round]] = true

@@ -1,12 +1,14 @@
 package tree
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/downstream"
 	"spillway.example/spillway/internal/cascade/election"
+	"spillway.example/spillway/internal/cascade/feed"
 	"spillway.example/spillway/internal/cascade/health"
 	"spillway.example/spillway/internal/cascade/hop"
 	"spillway.example/spillway/internal/cascade/topology"
@@ -32,6 +34,7 @@ func newOrigin(config Config) *Origin {
 		*health.Attendance
 	}{o.children, &o.attendance}
 	o.senders = election.NewSenders(o.self.Name, surroundings, o.feeds, config.Election, config.Random, config.Log)
+	o.senders.MaxStreams = cmp.Or(config.MaxStreams, o.senders.MaxStreams)
 	return o
 }
 
@@ -70,11 +73,12 @@ func (o *Origin) Tick(now mono.Time) (next mono.Time) {
 	}
 	if round {
 		o.edges.NextRound(now)
+		o.feeds.Directory.Tidy(now, o.feeds.Directory.Version())
 		o.children.ReviewUplink(now, o.Ready(now))
 	}
 	if beat {
 		o.feeds.Vouch(now)
-		o.senders.EnforceLimit(now)
+		o.feeds.SetDemand(now, o.selectivity.note(now, o.senders.EnforceLimit(now) > SmallFleet, selectiveHold), wire.AllChunks)
 		situation := health.Situation{Standing: o.standing, HasSenders: o.senders.Len() > 0}
 		if situation.Children, situation.HasEdge = o.children.InTouch(now); o.attendance.Review(now, situation) {
 			o.log.Warn("cut off from every relay and edge; senders that can are led to publish at another origin")
@@ -110,6 +114,16 @@ func (o *Origin) FedAt() mono.Time { return o.attendance.FedAt() }
 // Ready implements Node.
 func (o *Origin) Ready(now mono.Time) bool { return o.attendance.Ready(now) }
 
+// Streams implements Node.
+func (o *Origin) Streams() []feed.Stats {
+	now, streams := o.clock.tickedAt, o.feeds.Stats()
+	for i := range streams {
+		r := o.feeds.Catalog.Find(streams[i].ID)
+		streams[i].Unwatched = now < o.feeds.Of(r).LeaseEnd && o.children.Unwatched(now, r)
+	}
+	return streams
+}
+
 // Stats implements Node.
 func (o *Origin) Stats(now mono.Time) Stats {
 	return Stats{Children: o.children.Stats(now), Streams: o.Streams(), Counters: o.port.Counters}
@@ -119,6 +133,7 @@ func (o *Origin) Stats(now mono.Time) Stats {
 func (o *Origin) TakeReport(now, sentAt mono.Time, report *wire.Report) {
 	o.senders.TakeReport(now, sentAt, report)
 	o.served.Merge(sentAt, report.Served)
+	o.served.MergeAvailable(sentAt, report)
 }
 
 // ChildLeft implements downstream.Owner.

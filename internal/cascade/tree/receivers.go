@@ -1,6 +1,8 @@
 package tree
 
 import (
+	"cmp"
+
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/downstream"
 	"spillway.example/spillway/internal/cascade/election"
@@ -21,13 +23,23 @@ type receiver struct {
 	monitor *health.Monitor
 	arbiter *election.Arbiter
 	loadsUp []wire.Load // for this round's reports
-	// leadsToViewers reports whether viewers can get so many streams through the node.
-	leadsToViewers func(now mono.Time, streams int) bool
+	role    role
+	needs   wire.Scope // as the role last said
+	reviews hop.Pacer
 }
 
-func newReceiver(config Config, sink feed.Sink) *receiver {
-	r := &receiver{core: newCore(config, sink)}
+// role is what differs between a relay and an edge, as seen from their parents.
+type role interface {
+	// leadsToViewers reports whether the node's score holds for some viewers below it.
+	leadsToViewers(now mono.Time, score int) bool
+	// renewWants names the streams that are needed below the node, and returns what is needed of the others.
+	renewWants(now mono.Time) wire.Scope
+}
+
+func newReceiver(config Config, role role, sink feed.Sink) *receiver {
+	r := &receiver{core: newCore(config, sink), role: role}
 	r.parents = upstream.New(r.self, r, r.port, r.feeds, config.Random, config.Log)
+	r.parents.StreamsPerTrunk = cmp.Or(config.StreamsPerTrunk, r.parents.StreamsPerTrunk)
 	r.monitor = health.NewMonitor(r.self, r.feeds, r.parents, r.served)
 	r.arbiter = election.NewArbiter(r.feeds, config.Election)
 	return r
@@ -35,13 +47,29 @@ func newReceiver(config Config, sink feed.Sink) *receiver {
 
 // tickParents does what is due on the side of the parents, apart from asking for chunks.
 func (r *receiver) tickParents(now mono.Time, beat, round bool) {
-	if r.parents.TakeNews() || beat {
+	if r.reviews.Due(now, beat, r.parents.TakeNews()) {
+		r.reviews.Sent(now, len(r.feeds.All())/2)
+		r.needs = r.role.renewWants(now)
+		r.setDemand(now, r.feeds.Selective())
 		r.monitor.ReviewFeeds(now)
 		r.monitor.ReviewStreams(now)
 		r.parents.Choose(now)
 		r.feeds.Retire(now)
 	}
 	r.parents.SendReports(now, round)
+}
+
+func (r *receiver) setDemand(now mono.Time, selective bool) {
+	scope := r.needs
+	if r.parents.Arbitrates() {
+		scope = max(scope, wire.AllOffers)
+	}
+	r.feeds.SetDemand(now, selective, scope)
+}
+
+// followsAll reports whether the node has a feed of every live stream that it can hear of.
+func (r *receiver) followsAll(now mono.Time) bool {
+	return r.feeds.Scope() >= wire.AllOffers && !r.parents.OffersArePartial(now)
 }
 
 // tickClock is clock.tick, and tells the monitor of a pause.
@@ -72,6 +100,7 @@ func (r *receiver) Stats(now mono.Time) Stats {
 }
 
 func (r *receiver) TakeBeat(now, sentAt mono.Time, beat *wire.Beat) {
+	r.setDemand(now, r.selectivity.note(now, beat.Selective, selectiveEcho))
 	for i := range beat.Offers {
 		if began := r.feeds.TakeOffer(now, sentAt, &beat.Offers[i]); began != nil {
 			r.arbiter.Decided(began.Record)
@@ -85,15 +114,16 @@ func (r *receiver) TakeBeat(now, sentAt mono.Time, beat *wire.Beat) {
 }
 
 func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.Report) {
-	if got := r.monitor.StreamsGot(now); r.Ready(now) && r.leadsToViewers(now, got) {
-		report.Streams = got
+	if score := r.monitor.Score(now); r.Ready(now) && r.role.leadsToViewers(now, score) {
+		report.Streams = score
 	}
 	report.Loads, report.Served = r.loadsUp, r.monitor.ServedFor(now, to, report.Streams)
 	if report.Drained = r.standing.Drained; report.Drained {
 		return // what reaches a drained node reaches no viewer
 	}
 	if report.Heard = r.feeds.Catalog.Heard(now); to.Tier == topology.Origin {
-		report.OnAir, report.Fed = r.arbiter.OnAir(now), r.monitor.KnowsWhatIsOnAir(now)
+		report.OnAir = r.arbiter.OnAir(now, func(f *feed.Feed) bool { return report.Streams > 0 && r.monitor.Available(now, f) })
+		report.Fed = r.monitor.KnowsWhatIsOnAir(now) && r.followsAll(now)
 	}
 }
 
@@ -104,17 +134,25 @@ type Relay struct {
 }
 
 func newRelay(config Config) *Relay {
-	r := &Relay{receiver: newReceiver(config, nil)}
+	r := new(Relay)
+	r.receiver = newReceiver(config, r, nil)
 	r.children = downstream.New(r.self, r, r.port, r.feeds, r.edges, config.Log)
-	r.leadsToViewers = r.children.AnyServes
 	return r
 }
+
+func (r *Relay) leadsToViewers(now mono.Time, score int) bool {
+	return r.children.AnyServes(now, score)
+}
+
+// renewWants has no streams to name, since each child's report does that.
+func (r *Relay) renewWants(mono.Time) wire.Scope { return r.children.WidestScope() }
 
 // Tick implements Node.
 func (r *Relay) Tick(now mono.Time) (next mono.Time) {
 	beat, round := r.tickClock(now)
 	if round {
 		r.edges.NextRound(now)
+		r.feeds.Directory.Tidy(now, r.children.Acknowledged())
 		r.loadsUp = r.edges.ForParents(now, r.self.Zone)
 		r.children.ReviewUplink(now, r.Ready(now))
 	}
@@ -161,6 +199,7 @@ func (r *Relay) ChildLeft() {}
 // FillBeat implements downstream.Owner.
 func (r *Relay) FillBeat(now mono.Time, beat *wire.Beat) {
 	beat.FedAge, beat.Claims, beat.Served = now.Sub(r.FedAt()), r.arbiter.Claims(now), r.served.List(now)
+	beat.Partial, beat.Unlisted = !r.followsAll(now), r.parents.DirectoryIsPartial(now)
 	r.parents.DescribeReach(now, beat)
 }
 
@@ -168,16 +207,19 @@ func (r *Relay) FillBeat(now mono.Time, beat *wire.Beat) {
 type Edge struct {
 	*receiver
 	*health.Split
-	load     signal.Load
-	packager bool
+	load          signal.Load
+	packager      bool
+	subscriptions subscriptions
 }
 
 func newEdge(config Config) *Edge {
-	e := &Edge{receiver: newReceiver(config, config.Sink), packager: config.Packager}
+	e := &Edge{packager: config.Packager, subscriptions: subscriptions{renewedAt: map[media.StreamID]mono.Time{}}}
+	e.receiver = newReceiver(config, e, config.Sink)
 	e.Split = health.NewSplit(e.monitor, e.edges)
-	e.leadsToViewers = func(mono.Time, int) bool { return !e.load.Closed }
 	return e
 }
+
+func (e *Edge) leadsToViewers(mono.Time, int) bool { return !e.load.Closed }
 
 // SetLoad gives the edge its own occupancy, for its next report.
 func (e *Edge) SetLoad(load signal.Load) { e.load = load }
@@ -200,6 +242,7 @@ func (e *Edge) Tick(now mono.Time) (next mono.Time) {
 	}
 	if round {
 		e.Note(now, e.edges.NextRound(now), e.standing.LostEdges)
+		e.feeds.Directory.Tidy(now, e.feeds.Directory.Version())
 	}
 	e.tickParents(now, beat, round)
 	return min(e.clock.beatAt, e.parents.RequestMissing(now))

@@ -33,8 +33,13 @@ type Config struct {
 	Election election.Timing     // zero for the default
 	Protocol *protocol.Agreement // nil in a fleet of this release alone
 
+	// Tests set these, to get the behaviour of a fleet with many streams from a few.
+	AlwaysSelective bool
+	StreamsPerTrunk int
+	MaxStreams      int
+
 	Sink     feed.Sink // an edge's
-	Packager bool      // the node is on the edges' tier, but seats no viewers and so reports no load
+	Packager bool      // the node is on the edges' tier, but seats no viewers and so reports no load. It wants every stream
 }
 
 // Node is what every tier does. Only one goroutine may use a node at a time.
@@ -87,20 +92,23 @@ func New(config Config) Node {
 
 // core is the state that every tier has.
 type core struct {
-	self     topology.Peer
-	standing topology.Standing
-	decoder  wire.Decoder
-	port     *hop.Port
-	feeds    *feed.Set
-	served   *health.Served
-	edges    *loads.Table
-	clock    clock
+	self        topology.Peer
+	standing    topology.Standing
+	decoder     wire.Decoder
+	port        *hop.Port
+	feeds       *feed.Set
+	served      *health.Served
+	edges       *loads.Table
+	clock       clock
+	selectivity selectivity
 }
 
 func newCore(config Config, sink feed.Sink) core {
 	feeds := feed.NewSet(sink, config.Log)
+	feeds.SetDemand(0, config.AlwaysSelective, wire.AllChunks)
 	return core{
-		self: config.Self, feeds: feeds, served: health.NewServed(feeds.Catalog), edges: loads.NewTable(config.Random),
+		selectivity: selectivity{always: config.AlwaysSelective},
+		self:        config.Self, feeds: feeds, served: health.NewServed(feeds.Catalog), edges: loads.NewTable(config.Random),
 		decoder: wire.Decoder{Protocol: config.Protocol}, port: &hop.Port{Network: config.Network, Encoder: wire.Encoder{Protocol: config.Protocol}},
 	}
 }

@@ -86,9 +86,12 @@ func (u *Parents) lags(now mono.Time, l *Link) bool {
 		if leader == nil || !f.Live() {
 			return false
 		}
-		due, held := f.EndOfferedAt(now.Add(-lagLimit)), l.offers[f.ID]
+		due, held := f.EndOfferedAt(now.Add(-lagLimit)), l.holding(f)
 		if held == nil {
 			return due > 0
+		}
+		if u.fetching(now, f) {
+			return false
 		}
 		return held.End < due || l.active && held.End < ahead.End && ahead.vouchedAt.Sub(held.vouchedAt) > lagLimit
 	})
@@ -170,15 +173,18 @@ func (u *Parents) improvement(now mono.Time) (next *Parent, reason string) {
 func (u *Parents) leads(now mono.Time, l *Link) bool {
 	return l.usable(now) && slices.ContainsFunc(u.feeds.All(), func(f *feed.Feed) bool {
 		leader, held := u.furthest(now, f, (*Link).healthy)
-		return leader == l && held.End > f.Next() && now.Sub(f.CaughtUpAt()) > lagLimit
+		return leader == l && held.End > f.Next() && now.Sub(f.CaughtUpAt()) > lagLimit && !u.fetching(now, f)
 	})
 }
+
+// fetching reports whether a feed was wanted so lately that the parents may still be getting it themselves.
+func (u *Parents) fetching(now mono.Time, f *feed.Feed) bool { return now < u.feeds.DueAt(f.Record) }
 
 // stuck reports whether a feed has long been behind what the present relay has.
 func (u *Parents) stuck(now mono.Time) bool {
 	return slices.ContainsFunc(u.feeds.All(), func(f *feed.Feed) bool {
 		since, stalled := f.Stalled()
-		return stalled && now.Sub(max(since, u.choice.chosenAt)) > stuckLimit && u.supplier(now, f) != nil
+		return stalled && now.Sub(max(since, u.choice.chosenAt)) > stuckLimit && !u.fetching(now, f) && u.supplier(now, f) != nil
 	})
 }
 

@@ -2,10 +2,12 @@ package upstream
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/hold"
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/directory"
 	"spillway.example/spillway/internal/cascade/feed"
 	"spillway.example/spillway/internal/cascade/hop"
 	"spillway.example/spillway/internal/cascade/wire"
@@ -24,13 +26,14 @@ const (
 
 // Link is a child's side of one connection to a parent.
 type Link struct {
-	id         hop.LinkID
-	openedAt   mono.Time
-	connected  bool      // the handshake is done
-	answeredAt mono.Time // when the first beat came
-	active     bool      // the node asks it for new chunks, rather than keeping it as a standby
-	saidActive bool      // what the last report said of that
-	releaseAt  mono.Time // when it is to stop being active, having been replaced
+	id            hop.LinkID
+	openedAt      mono.Time
+	connected     bool      // the handshake is done
+	answeredAt    mono.Time // when the first beat came
+	active        bool      // the node asks it for new chunks, rather than keeping it as a standby
+	saidActive    bool      // what the last report said of that
+	saidDirectory int64     // and of the directory's version
+	releaseAt     mono.Time // when it is to stop being active, having been replaced
 
 	aliveAt    mono.Time     // when the newest beat would have come, had it not been held up
 	rtt        time.Duration // near the least of recent samples
@@ -39,13 +42,19 @@ type Link struct {
 	congested  bool          // it has been deep for longer than a pause of either node explains
 
 	// What the parent's beats say.
-	fedAt    mono.Time // on this node's clock
-	complete bool      // it reaches every origin
-	full     bool      // its own link has no room for this node
-	children int       // how many it feeds
-	offers   map[wire.PublicationID]*offer
-	reached  map[string]mono.Time // by origin: a relay's last word from it
+	fedAt     mono.Time // on this node's clock
+	complete  bool      // it reaches every origin
+	full      bool      // its own link has no room for this node
+	children  int       // how many it feeds
+	partial   bool      // its offers leave out some live streams
+	directory directory.Replica
+	listedAt  mono.Time // when that was last complete
+	arbitrate bool      // it is an origin that lacks arbiters
+	offers    map[wire.PublicationID]*offer
+	reached   map[string]mono.Time // by origin: a relay's last word from it
 
+	reports        hop.Pacer
+	prunedAt       mono.Time
 	received, lost int64 // chunks
 	repairs        uint64
 	pace           repairPace
@@ -55,6 +64,7 @@ type Link struct {
 // offer is what a parent has of one publication.
 type offer struct {
 	feed.Holding
+	bare      bool
 	sentAt    mono.Time
 	vouchedAt mono.Time // when the parent last had word from the origin
 }
@@ -78,9 +88,20 @@ func (l *Link) Relied(now mono.Time) bool { return l.active && l.healthy(now) }
 // FedAt returns when the parent was last fed.
 func (l *Link) FedAt() mono.Time { return l.fedAt }
 
+// holding returns what the parent has of a feed's chunks, or nil if either of the two takes none.
+func (l *Link) holding(f *feed.Feed) *offer {
+	if f.Bare() {
+		return nil
+	}
+	if held := l.offers[f.ID]; held != nil && !held.bare {
+		return held
+	}
+	return nil
+}
+
 // KeepsUpWith reports whether the parent offers a feed, and has heard from its origin about as lately as this node has.
 func (l *Link) KeepsUpWith(f *feed.Feed) bool {
-	held := l.offers[f.ID]
+	held := l.holding(f)
 	return held != nil && f.VouchedAt().Sub(held.vouchedAt) < lagLimit
 }
 
@@ -120,14 +141,24 @@ func (l *Link) record(sentAt mono.Time, beat *wire.Beat) {
 			held = new(offer)
 			l.offers[said.Epoch.Publication] = held
 		}
+		if held.bare != said.Bare {
+			*held = offer{bare: said.Bare}
+		}
 		held.Holding = feed.Holding{Oldest: max(held.Oldest, said.Oldest), Seed: max(said.Seed, held.Oldest), End: max(held.End, said.End)}
 		held.sentAt, held.vouchedAt = max(held.sentAt, sentAt), max(held.vouchedAt, sentAt.Add(-said.OriginAge))
 	}
-	maps.DeleteFunc(l.offers, func(_ wire.PublicationID, held *offer) bool { return sentAt.Sub(held.sentAt) > offerLife })
-	maps.DeleteFunc(l.reached, func(_ string, reachedAt mono.Time) bool { return sentAt.Sub(reachedAt) > expectedFor })
+	if sentAt.Sub(l.prunedAt) > hop.BeatInterval/2 { // once for a beat, which may have many datagrams
+		l.prunedAt = sentAt
+		maps.DeleteFunc(l.offers, func(_ wire.PublicationID, held *offer) bool { return sentAt.Sub(held.sentAt) > offerLife })
+		maps.DeleteFunc(l.reached, func(_ string, reachedAt mono.Time) bool { return sentAt.Sub(reachedAt) > expectedFor })
+	}
 	l.complete, l.full, l.children, l.lost = beat.Complete, beat.Full, beat.Children, beat.Sent-min(l.received, beat.Sent)
+	if l.arbitrate = beat.Arbitrate; l.directory.Version() >= beat.Directory && !beat.Unlisted {
+		l.listedAt = l.aliveAt
+	}
 	// A node is not caught up with publications of which it has yet to hear.
 	if len(l.offers) >= beat.Publications {
+		l.partial = beat.Partial
 		l.fedAt = max(l.fedAt, sentAt.Add(-beat.FedAge))
 		for _, said := range beat.Reached {
 			l.reached[said.Origin] = max(l.reached[said.Origin], sentAt.Add(l.rtt/2-said.Age))
@@ -138,11 +169,21 @@ func (l *Link) record(sentAt mono.Time, beat *wire.Beat) {
 // furthest returns the link that offers the most of a feed, among those that qualify.
 func (u *Parents) furthest(now mono.Time, f *feed.Feed, qualifies func(*Link, mono.Time) bool) (best *Link, held *offer) {
 	for _, p := range u.linked {
-		if offered := p.Link.offers[f.ID]; offered != nil && qualifies(p.Link, now) && (held == nil || offered.End > held.End) {
+		if offered := p.Link.holding(f); offered != nil && qualifies(p.Link, now) && (held == nil || offered.End > held.End) {
 			best, held = p.Link, offered
 		}
 	}
 	return best, held
+}
+
+// OffersArePartial reports whether a parent that the node relies on leaves some live streams out of its offers.
+func (u *Parents) OffersArePartial(now mono.Time) bool {
+	return slices.ContainsFunc(u.linked, func(p *Parent) bool { return p.Link.partial && p.Link.Relied(now) })
+}
+
+// DirectoryIsPartial reports whether there may be live streams that the node neither carries nor lists.
+func (u *Parents) DirectoryIsPartial(now mono.Time) bool {
+	return u.feeds.Selective() && slices.ContainsFunc(u.linked, func(p *Parent) bool { return p.Link.Relied(now) && now.Sub(p.Link.listedAt) >= parentSilence })
 }
 
 // Compare measures a feed against what the healthy parents offer, and marks what it is to fetch from those that feed it.
@@ -150,7 +191,7 @@ func (u *Parents) furthest(now mono.Time, f *feed.Feed, qualifies func(*Link, mo
 func (u *Parents) Compare(now mono.Time, f *feed.Feed) (offered bool) {
 	_, held := u.furthest(now, f, (*Link).healthy)
 	if offered = held != nil && f.Live(); offered {
-		f.Measure(now, held.End)
+		u.feeds.Measure(now, f, held.End)
 	}
 	if _, held = u.furthest(now, f, (*Link).feeding); held != nil && u.feeds.Follow(now, f, held.Holding) {
 		u.port.Counters.Skips++

@@ -110,3 +110,8 @@ func (u *Parents) FirstToAnswer(now mono.Time, p *Parent) bool {
 	return !p.isRelay() && now.Sub(p.Link.answeredAt) <= dialPatience &&
 		slices.ContainsFunc(u.origins, func(origin *Parent) bool { return origin.Link != nil && !origin.Link.healthy(now) })
 }
+
+// Arbitrates reports whether origins count on the node to tell them what is on air.
+func (u *Parents) Arbitrates() bool {
+	return u.arbiter || slices.ContainsFunc(u.linked, func(p *Parent) bool { return p.Link.arbitrate })
+}

@@ -13,6 +13,7 @@ import (
 
 	"spillway.example/spillway/internal/base/hold"
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/directory"
 	"spillway.example/spillway/internal/cascade/feed"
 	"spillway.example/spillway/internal/cascade/hop"
 	"spillway.example/spillway/internal/cascade/topology"
@@ -67,6 +68,9 @@ type Parent struct {
 
 // Parents is all the parents of one node.
 type Parents struct {
+	// StreamsPerTrunk is topology.StreamsPerTrunk. Only tests lower it.
+	StreamsPerTrunk int
+
 	self   topology.Peer
 	owner  Owner
 	port   *hop.Port
@@ -79,13 +83,15 @@ type Parents struct {
 	linked     []*Parent // those with a link
 	byLink     map[hop.LinkID]*Parent
 	trunkSince mono.Time // zero on branches and edges
+	zoneTrunks int
+	arbiter    bool // it would be a trunk however few the streams
 	choice     choice
 	repairs    repairs
 }
 
 // New returns the parents of a node that knows of none yet.
 func New(self topology.Peer, owner Owner, port *hop.Port, feeds *feed.Set, random *rand.Rand, log *slog.Logger) *Parents {
-	return &Parents{self: self, owner: owner, port: port, feeds: feeds, random: random, log: log, byLink: map[hop.LinkID]*Parent{}}
+	return &Parents{StreamsPerTrunk: topology.StreamsPerTrunk, self: self, owner: owner, port: port, feeds: feeds, random: random, log: log, byLink: map[hop.LinkID]*Parent{}}
 }
 
 // Origins returns the known origins. The caller must not change the slice.
@@ -112,7 +118,8 @@ func (u *Parents) SetPeers(now mono.Time, peers []topology.Peer) {
 	})
 	var trunks map[string]bool
 	if u.self.Tier == topology.Relay {
-		trunks = topology.Trunks(u.self, peers)
+		u.zoneTrunks = topology.TrunksPerZone(u.zoneTrunks, float64(u.feeds.Directory.Len())/float64(u.StreamsPerTrunk))
+		trunks, u.arbiter = topology.Trunks(u.self, peers, u.zoneTrunks), topology.Trunks(u.self, peers, topology.Redundancy)[u.self.Name]
 		hold.While(&u.trunkSince, trunks[u.self.Name], now)
 	}
 	for _, p := range u.all {
@@ -163,6 +170,7 @@ func (u *Parents) Receive(now mono.Time, id hop.LinkID, message wire.Message) bo
 	case *wire.Chunk:
 		u.takeChunk(now, p.Link, message)
 	case *wire.Beat:
+		u.feeds.Directory.Apply(&p.Link.directory, message.Changes)
 		if sentAt, fresh := p.Link.takeBeat(now, message); fresh {
 			p.heardAt, p.failed, u.choice.due = now, false, true
 			u.owner.TakeBeat(now, sentAt, message)
@@ -180,7 +188,7 @@ func (u *Parents) Receive(now mono.Time, id hop.LinkID, message wire.Message) bo
 func (u *Parents) takeChunk(now mono.Time, l *Link, chunk *wire.Chunk) {
 	l.received++
 	f := u.feeds.ByID(chunk.Publication)
-	if !f.Live() || now.Sub(l.aliveAt) > hop.LinkTimeout {
+	if !f.Live() || f.Bare() || now.Sub(l.aliveAt) > hop.LinkTimeout {
 		return
 	}
 	if held := l.offers[f.ID]; held != nil {
@@ -208,11 +216,11 @@ func (u *Parents) takeGoodbye(now mono.Time, p *Parent, refusal string) {
 
 // SendReports reports to every parent once a round, and at once to those that must hear something.
 func (u *Parents) SendReports(now mono.Time, round bool) {
-	keyframeNews := u.feeds.TakeKeyframeNews()
+	keyframeNews, demandNews := u.feeds.TakeKeyframeNews(), u.feeds.TakeDemandNews()
 	for _, p := range u.linked {
 		l := p.Link
-		news := l.answeredAt != 0 && (l.active != l.saidActive || l.active && keyframeNews || !p.isRelay() && u.feeds.Catalog.NewsForOrigins)
-		if l.connected && (round || news) {
+		news := l.answeredAt != 0 && (l.active != l.saidActive || demandNews || l.directory.Version()-l.saidDirectory >= directory.ChangesPerBeat || l.active && keyframeNews || !p.isRelay() && u.feeds.Catalog.NewsForOrigins)
+		if l.connected && l.reports.Due(now, round, news) {
 			u.report(now, p)
 		}
 	}
@@ -231,12 +239,15 @@ func (u *Parents) report(now mono.Time, p *Parent) {
 		})
 		return
 	}
-	report := wire.Report{Clock: now, RTT: l.rtt, Active: l.active, Deaf: !l.alive(now), Trunk: u.trunkSince != 0, Received: l.received, Lost: l.lost}
+	report := wire.Report{Clock: now, RTT: l.rtt, Active: l.active, Deaf: !l.alive(now), Trunk: u.trunkSince != 0, Arbiter: u.arbiter, Received: l.received, Lost: l.lost}
 	u.owner.FillReport(now, p, &report)
-	l.saidActive = l.active
+	u.feeds.DescribeDemand(&report)
+	report.Directory = l.directory.Version()
+	l.saidActive, l.saidDirectory = report.Active, report.Directory
+	l.reports.Sent(now, len(report.OnAir)+len(report.Wants))
 	for _, f := range u.feeds.All() {
 		for layer := range media.TrackID(media.MaxLayers) {
-			if request, stands := f.KeyframeRequest(now, layer); stands && l.active && l.offers[f.ID] != nil {
+			if request, stands := f.KeyframeRequest(now, layer); stands && l.active && l.holding(f) != nil {
 				report.KeyframeRequests = append(report.KeyframeRequests, request)
 			}
 		}
@@ -278,6 +289,7 @@ func (u *Parents) hangUp(now mono.Time, p *Parent) {
 		u.port.Write(p.Link.id, &wire.Goodbye{})
 	}
 	u.port.Close(p.Link.id)
+	u.feeds.Directory.Close(now, &p.Link.directory)
 	delete(u.byLink, p.Link.id)
 	u.linked = slices.DeleteFunc(u.linked, func(other *Parent) bool { return other == p })
 	p.Link, p.fitSince, p.dialAt = nil, 0, now

@@ -27,7 +27,7 @@ type repairs struct {
 // RequestMissing asks for missing chunks at a steady pace, shared evenly between the feeds that lack some. It returns when to call it again.
 func (u *Parents) RequestMissing(now mono.Time) (next mono.Time) {
 	blocked := 0
-	for _, f := range u.feeds.All() {
+	for _, f := range u.feeds.WithHoles() {
 		if u.supplier(now, f) != nil {
 			blocked++
 		}
@@ -38,7 +38,7 @@ func (u *Parents) RequestMissing(now mono.Time) (next mono.Time) {
 	if now < u.repairs.dueAt {
 		return u.repairs.dueAt
 	}
-	for _, f := range u.feeds.All() {
+	for _, f := range u.feeds.WithHoles() {
 		if l := u.supplier(now, f); l != nil {
 			if room := l.window.room(now, l.queue); room > 0 {
 				u.request(now, f, l, max(min(l.pace.allowance(now, l.rtt), room)/blocked, 1))

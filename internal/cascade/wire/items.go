@@ -63,8 +63,9 @@ type Offer struct {
 	End       repair.Seq    // one past the newest chunk
 	Ended     bool          // the sender has left, and End is final
 	Starved   bool          // the parent itself does not get the chunks that it is offered
-	Sounds    bool          // sound has come up to its newest frame, and a still picture would not stop that
-	Lease     time.Duration // for how long it counts as delivering, if nothing more is heard
+	Bare      bool          // the parent only follows the publication, and holds no chunks
+	Tracks
+	Lease time.Duration // for how long it counts as delivering, if nothing more is heard
 	Source
 	Doubt time.Duration // how far its ages may be out, since nobody knows which way of a round trip is the slower
 	Lag   time.Duration // how much older than Age its newest picture may be
@@ -105,7 +106,7 @@ func (o *Offer) code(c *framing.Coder) {
 	framing.Number(c, &o.Oldest)
 	framing.Number(c, &o.Seed)
 	framing.Number(c, &o.End)
-	c.Flags(&o.Ended, &o.Starved, &o.Sounds)
+	c.Flags(&o.Ended, &o.Starved, &o.HasAudio, &o.AudioOnly, &o.Bare)
 	c.Age(&o.Lease)
 	o.Source.code(c, o.Epoch)
 	c.Age(&o.Doubt)
@@ -191,7 +192,9 @@ type OnAir struct {
 	Carried    bool          // it has not ended
 	Delivering bool          // its frames are coming
 	Starved    bool          // they are sent, and do not arrive
-	Sounds     bool          // as in its offer
+	HasAudio   bool          // as in its offer
+	Bare       bool          // the child takes no chunks of it, so it cannot tell whether they would arrive
+	Available  bool          // it is bare, but viewers could ask for it through this child
 	Keys       Keys
 	Standby    PublicationID // one that the child has lately heard of
 	Bid        Bid           // the best that the child has lately heard
@@ -201,7 +204,7 @@ func (a *OnAir) code(c *framing.Coder) {
 	c.Group(a.Heard.code)
 	a.Source.code(c, a.Epoch)
 	c.Age(&a.Doubt)
-	c.Flags(&a.Carried, &a.Delivering, &a.Starved, &a.Sounds)
+	c.Flags(&a.Carried, &a.Delivering, &a.Starved, &a.HasAudio, &a.Bare, &a.Available)
 	a.Keys.code(c, a.Position)
 	framing.Number(c, &a.Standby)
 	c.Group(a.Bid.code)
@@ -212,7 +215,8 @@ type Served struct {
 	Stream  media.StreamID
 	Origin  string
 	Age     time.Duration // since that node last had all of it
-	Streams int           // how many streams it gets
+	Streams int           // that node's score, as in Report
+	Bare    bool          // it only has word of the stream, and could fetch it
 }
 
 func (s *Served) code(c *framing.Coder) {
@@ -221,6 +225,7 @@ func (s *Served) code(c *framing.Coder) {
 	c.Text(&s.Origin)
 	c.Age(&s.Age)
 	framing.Number(c, &s.Streams)
+	c.Flags(&s.Bare)
 }
 
 // Reached says when a relay last had word from an origin.

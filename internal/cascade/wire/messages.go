@@ -5,6 +5,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/framing"
+	"spillway.example/spillway/internal/media"
 )
 
 // Hello opens a link. The child repeats it until a Beat or a Goodbye answers.
@@ -52,6 +53,12 @@ type Beat struct {
 	Sent         int64         // chunks sent on this link so far
 	Publications int           // how many Offers there are, over all datagrams of this beat
 	Children     int           // how many the parent feeds
+	Selective    bool          // the fleet has so many streams that each node takes only those that it wants
+	Partial      bool          // there may be live streams without an Offer here
+	Unlisted     bool          // there may be live streams that its directory does not list yet
+	Arbitrate    bool          // an origin lacks arbiters, so the child is to follow every stream
+	Directory    int64         // the number of the latest change to the parent's directory
+	Changes      []Change      // the next ones that this child lacks
 	Offers       []Offer
 	Claims       []Claim
 	Served       []Served
@@ -65,13 +72,15 @@ func (b *Beat) code(c *framing.Coder) {
 	framing.Number(c, &b.Echo)
 	c.Age(&b.Held)
 	c.Age(&b.FedAge)
-	c.Flags(&b.Complete, &b.Full)
+	c.Flags(&b.Complete, &b.Full, &b.Selective, &b.Partial, &b.Unlisted, &b.Arbitrate)
 	framing.Number(c, &b.Sent)
 	framing.Number(c, &b.Publications)
 	framing.Number(c, &b.Children)
+	framing.Number(c, &b.Directory)
 }
 
 func (b *Beat) write(w *framing.Writer) {
+	framing.WriteItems(w, tagChange, b.Changes, (*Change).code)
 	framing.WriteItems(w, tagOffer, b.Offers, (*Offer).code)
 	framing.WriteItems(w, tagReached, b.Reached, (*Reached).code)
 	framing.WriteItems(w, tagServed, b.Served, (*Served).code)
@@ -81,6 +90,8 @@ func (b *Beat) write(w *framing.Writer) {
 
 func (b *Beat) read(c *framing.Coder, tag byte) {
 	switch tag {
+	case tagChange:
+		framing.ReadItem(c, &b.Changes, (*Change).code)
 	case tagClaim:
 		framing.ReadItem(c, &b.Claims, (*Claim).code)
 	case tagServed:
@@ -105,9 +116,13 @@ type Report struct {
 	Fed              bool          // it is in touch with the origins, so what it leaves out of OnAir is not on air
 	Drained          bool          // it is an edge that will never have a viewer again
 	Trunk            bool          // it is a relay that has no parents but the origins
+	Arbiter          bool          // it is one of the trunks that always follow every stream
 	Received         int64         // chunks that have come on this link so far
 	Lost             int64         // those that a beat has counted, and that have not
-	Streams          int           // how many reach viewers through it
+	Streams          int           // its score: higher the more streams reach viewers through it, and zero if none do
+	Directory        int64         // it has the parent's directory up to this change
+	Scope            Scope
+	Wants            []media.StreamID
 	Served           []Served
 	KeyframeRequests []KeyframeRequest
 	Heard            []Heard
@@ -120,14 +135,18 @@ func (*Report) tag() byte { return tagReport }
 func (r *Report) code(c *framing.Coder) {
 	framing.Number(c, &r.Clock)
 	c.Age(&r.RTT)
-	c.Flags(&r.Active, &r.Deaf, &r.Fed, &r.Trunk, &r.Drained)
+	c.Flags(&r.Active, &r.Deaf, &r.Fed, &r.Trunk, &r.Drained, &r.Arbiter)
 	framing.Number(c, &r.Received)
 	framing.Number(c, &r.Lost)
 	framing.Number(c, &r.Streams)
+	framing.Number(c, &r.Directory)
+	framing.Number(c, &r.Scope)
+	r.Scope = min(r.Scope, AllChunks)
 }
 
 func (r *Report) write(w *framing.Writer) {
 	framing.WriteItems(w, tagKeyframeRequest, r.KeyframeRequests, (*KeyframeRequest).code)
+	framing.WriteItems(w, tagWant, r.Wants, codeStream)
 	framing.WriteItems(w, tagOnAir, r.OnAir, (*OnAir).code)
 	framing.WriteItems(w, tagServed, r.Served, (*Served).code)
 	framing.WriteItems(w, tagHeard, r.Heard, (*Heard).code)
@@ -138,6 +157,8 @@ func (r *Report) read(c *framing.Coder, tag byte) {
 	switch tag {
 	case tagKeyframeRequest:
 		framing.ReadItem(c, &r.KeyframeRequests, (*KeyframeRequest).code)
+	case tagWant:
+		framing.ReadItem(c, &r.Wants, codeStream)
 	case tagOnAir:
 		framing.ReadItem(c, &r.OnAir, (*OnAir).code)
 	case tagServed:

@@ -3,7 +3,7 @@
 // A child says Hello, then sends a Report ten times a second and a Request for
 // chunks that it lacks. A parent sends Beats and Chunks. Either may say Goodbye.
 // Any message may be lost, repeated or late, so Beats and Reports carry whole
-// state, never changes, and nothing is acknowledged.
+// state. Only the directory, which may be large, goes as changes that are acknowledged.
 //
 // Package framing has the format. The nodes' clocks are unrelated: times travel
 // as ages, or go back to the node that read them.
@@ -43,6 +43,8 @@ const (
 	tagClaim
 	tagServed
 	tagReached
+	tagWant
+	tagChange
 )
 
 var (

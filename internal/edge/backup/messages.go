@@ -85,6 +85,10 @@ type Description struct {
 	Viewing Packed[Viewing]
 	// Stagger is how much longer than others the client waits before it asks again. It is very long for one that may never.
 	Stagger time.Duration
+
+	// A backup subscribes to these at once, without unpacking the Viewing.
+	Broadcast string
+	Streams   []string
 }
 
 // Viewing is what a session's viewer has asked for, and can play.

@@ -1,6 +1,7 @@
 package treesim
 
 import (
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -84,6 +85,13 @@ func (s *sink) Frame(now mono.Time, id media.StreamID, frame *media.Frame) {
 	s.Store.Frame(now, id, frame)
 }
 
+// End lets a stream that was dropped for want of viewers start again at any keyframe.
+func (s *sink) End(id media.StreamID) {
+	if s.Store.End(id); !slices.Contains(s.host.wanted, id) {
+		delete(s.streams, id)
+	}
+}
+
 // viewer reads one stream through a real cursor, changes layer at random, and moves when its edge falls silent.
 type viewer struct {
 	decoder
@@ -130,6 +138,7 @@ func (v *viewer) join(edge *host) {
 	if v.arrivedAt != 0 {
 		after = new(uint32(v.at))
 	}
+	edge.do(func() { edge.asEdge().Subscribe(v.world.now, v.stream) })
 	v.edge, v.sink, v.heardAt = edge, edge.sink, v.world.now
 	v.cursor = cache.NewCursor(v.world.now, &v.sink.Store, v.stream, after)
 	if after != nil && !v.stock {

@@ -14,6 +14,7 @@ import (
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/lab/link"
@@ -38,8 +39,9 @@ type host struct {
 	twin   *host       // the other role in its process, if there is one
 	doubts []*host     // those that its gossip has lost
 
-	node    tree.Node // nil while it is down
-	sink    *sink     // an edge's
+	node    tree.Node        // nil while it is down
+	sink    *sink            // an edge's
+	wanted  []media.StreamID // an edge's, as it was last told
 	permits *permit.Peer
 	ends    map[hop.LinkID]*end
 	paused  bool
@@ -78,8 +80,8 @@ func (h *host) start() {
 		w.log(h.Name).Info("drawn", "election", timing)
 	}
 	node := tree.New(tree.Config{
-		Election: timing,
-		Self:     h.Peer, Network: h, Sink: h.sink,
+		Election: timing, AlwaysSelective: w.selective, MaxStreams: w.maxStreams, StreamsPerTrunk: w.streamsPerTrunk,
+		Self: h.Peer, Network: h, Sink: h.sink,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Log: w.log(h.Name),
 	})
 	h.node = node
@@ -89,6 +91,7 @@ func (h *host) start() {
 		if h.node == node {
 			h.do(func() {
 				h.askRivals()
+				h.listWatched()
 				node.SetPeers(w.now, h.view())
 			})
 			w.after(500*time.Millisecond, list)

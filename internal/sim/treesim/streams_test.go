@@ -6,16 +6,16 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
-	"spillway.example/spillway/internal/cascade/catalog"
 )
 
 // Origins hear of each other's streams only through their children, so senders that come together may all be admitted at first.
 func TestSendersPastTheFleetsLimitAreToldSo(t *testing.T) {
 	testkit.Slow(t)
 	eachSeed(t, 1, func(w *world) {
+		w.maxStreams = 256
 		w.build(shape{origins: 5, edges: 2})
 		w.run(time.Second)
-		for i := range catalog.MaxStreams + 6 {
+		for i := range w.maxStreams + 6 {
 			w.addSender(encoding{interval: time.Second, keyInterval: time.Second, layers: 1, chunks: 1, chunkSize: truthSize}).prefer = w.origins[i%5]
 		}
 		w.run(8 * time.Second)
@@ -30,6 +30,6 @@ func TestSendersPastTheFleetsLimitAreToldSo(t *testing.T) {
 				w.require(edge.sink.Publication(s.stream) != nil, "%s is accepted, and %s does not carry it", s.stream, edge.Name)
 			}
 		}
-		w.require(carried == catalog.MaxStreams, "%d streams are carried", carried)
+		w.require(carried == w.maxStreams, "%d streams are carried", carried)
 	})
 }

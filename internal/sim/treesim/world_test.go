@@ -22,10 +22,11 @@ import (
 )
 
 var (
-	onlySeed = flag.Uint64("seed", 0, "run this seed alone, and print what happens")
-	skip     = flag.Uint64("skip", 0, "pass over so many seeds, for fresh ones")
-	times    = flag.Int("times", 1, "run so many times the usual number of seeds")
-	digests  = flag.Bool("digests", false, "print a checksum of each run's messages, to show that a change keeps behaviour the same")
+	onlySeed  = flag.Uint64("seed", 0, "run this seed alone, and print what happens")
+	skip      = flag.Uint64("skip", 0, "pass over so many seeds, for fresh ones")
+	times     = flag.Int("times", 1, "run so many times the usual number of seeds")
+	selective = flag.Bool("selective", false, "run every fleet as if it had many streams")
+	digests   = flag.Bool("digests", false, "print a checksum of each run's messages, to show that a change keeps behaviour the same")
 )
 
 func TestMain(m *testing.M) {
@@ -53,6 +54,10 @@ type world struct {
 	delay                  func(a, b *host) time.Duration
 	lastLink               hop.LinkID
 
+	selective       bool      // nodes take only what they want, however few the streams
+	maxStreams      int       // the fleet's limit, if it is lowered
+	streamsPerTrunk int       // likewise
+	unwatched       bool      // edges want only what their viewers watch. Otherwise each wants every sender's stream
 	randomElections bool      // each node draws its own, so only P1 to P3 are judged
 	splitUntil      mono.Time // until then no edge may be hearing two origins
 
@@ -94,7 +99,7 @@ func eachSeed(t *testing.T, seeds int, scenario func(*world)) {
 
 func newWorld(seed uint64) *world {
 	return &world{
-		seed: seed, random: rand.New(rand.NewPCG(seed, 0)), now: mono.Start,
+		seed: seed, selective: *selective, random: rand.New(rand.NewPCG(seed, 0)), now: mono.Start,
 		hostByName: map[string]*host{}, paths: map[[2]*host]*path{}, delay: everywhere(10 * time.Millisecond),
 	}
 }

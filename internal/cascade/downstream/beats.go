@@ -1,0 +1,148 @@
+package downstream
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/catalog"
+	"spillway.example/spillway/internal/cascade/directory"
+	"spillway.example/spillway/internal/cascade/topology"
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/media"
+)
+
+// wantTimeout is how long a child's reports may leave a stream out before it is sent no more of it.
+const wantTimeout = time.Second
+
+// takeWants notes what a child's report subscribes to. A relay then wants it too.
+func (d *Children) takeWants(now mono.Time, c *child, report *wire.Report) {
+	c.beatDue = c.beatDue || report.Directory-c.directory >= directory.ChangesPerBeat
+	c.arbiter, c.scope, c.directory = report.Arbiter && report.Fed, report.Scope, report.Directory
+	for _, stream := range report.Wants {
+		r := d.feeds.Catalog.Of(stream)
+		c.beatDue = c.beatDue || !d.takes(c, r, wire.AllOffers)
+		c.wants[r] = now
+		d.feeds.Want(now, r)
+	}
+}
+
+// takes reports whether a child gets a stream's offers, or with wire.AllChunks its chunks.
+func (d *Children) takes(c *child, r *catalog.Record, what wire.Scope) bool {
+	return d.takesAll(c, what) || c.wants[r] != 0
+}
+
+func (d *Children) takesAll(c *child, what wire.Scope) bool {
+	return !d.feeds.Selective() || c.scope >= what || what == wire.AllOffers && d.lacksArbiters
+}
+
+// Unwatched reports whether the node feeds children, and none of them names a stream, so that no edge carries it.
+func (d *Children) Unwatched(now mono.Time, r *catalog.Record) bool {
+	fed := func(c *child) bool { return c.fed() && c.inTouch(now) }
+	return d.feeds.Selective() && slices.ContainsFunc(d.all, fed) && !slices.ContainsFunc(d.all, func(c *child) bool { return fed(c) && c.wants[r] != 0 })
+}
+
+// Acknowledged returns the version of the node's directory that every child has.
+func (d *Children) Acknowledged() int64 {
+	version := d.feeds.Directory.Version()
+	for _, c := range d.all {
+		version = min(version, c.directory)
+	}
+	return version
+}
+
+// Send sends the new chunks and the beats that are due. On a beat, active children get one, and on a round all do.
+func (d *Children) Send(now mono.Time, beat, round bool) {
+	// Chunks go first, so that the beat counts them. But a child drops those of a publication that has yet to be announced.
+	news := d.feeds.Catalog.NewsForChildren
+	if d.feeds.Catalog.NewsForChildren = false; !news {
+		d.push()
+	}
+	if version := d.feeds.Directory.Version(); d.feeds.Selective() && version != d.announced {
+		news, d.announced = true, version
+	}
+	var common *wire.Beat
+	for _, c := range slices.Backward(d.all) {
+		if now.Sub(c.heardAt) > childTimeout {
+			d.dismiss(c, "")
+			continue
+		}
+		if round {
+			maps.DeleteFunc(c.wants, func(_ *catalog.Record, at mono.Time) bool { return c.heardAt.Sub(at) > wantTimeout })
+		}
+		if c.greeted && c.pacer.Due(now, round || beat && c.active, news || c.beatDue) {
+			if common == nil {
+				d.lacksArbiters = d.self.Tier == topology.Origin && d.count(func(c *child) bool { return c.arbiter && c.inTouch(now) }) == 0
+				common = &wire.Beat{Arbitrate: d.lacksArbiters, Selective: d.feeds.Selective(), Children: d.count((*child).fed)}
+				d.owner.FillBeat(now, common)
+			}
+			d.sendBeat(now, c, common, round)
+		}
+	}
+	d.push()
+}
+
+// push sends the newly released chunks, child by child, so that each gets them in few sends.
+// A queue that overflows drops the end of a burst, which is for the children that matter least.
+func (d *Children) push() {
+	for f, fresh := range d.feeds.TakeUnpushed {
+		var fed, takers float64
+		for _, c := range d.all {
+			if !c.fed() {
+				continue
+			}
+			if fed++; !d.takes(c, f.Record, wire.AllChunks) {
+				continue
+			}
+			for _, entry := range fresh {
+				d.port.Send(c.link, entry.Chunk.Encoded())
+			}
+			takers++
+			c.flow.sent += int64(len(fresh))
+			d.port.Counters.ChunksSent += uint64(len(fresh))
+		}
+		if !d.feeds.Selective() {
+			d.uplink.pushed += float64(len(fresh))
+		} else if takers > 0 {
+			d.uplink.pushed += float64(len(fresh)) * takers / fed
+		}
+	}
+}
+
+// sendBeat sends a child its part of what is common to all.
+func (d *Children) sendBeat(now mono.Time, c *child, common *wire.Beat, round bool) {
+	if d.takesAll(c, wire.AllOffers) && common.Offers == nil {
+		d.offers = d.offers[:0]
+		for _, f := range d.feeds.All() {
+			d.offers = append(d.offers, f.Offer(now))
+		}
+		common.Offers = d.offers
+	}
+	beat := *common
+	beat.Echo, beat.Held, beat.Full, beat.Sent = c.clock, now.Sub(c.heardAt), c.full, c.flow.sent
+	if c.active && round || c.beatDue {
+		beat.Loads = d.edges.ForChildren(now, c.zone)
+	}
+	// The first beat must have the served streams, or an edge would count as fed by an idle origin until it heard of them.
+	if c.active && !round && !c.beatDue {
+		beat.Served = nil
+	}
+	unwanted := func(stream media.StreamID) bool { return c.wants[d.feeds.Catalog.Find(stream)] == 0 }
+	if !d.takesAll(c, wire.AllChunks) {
+		beat.Served = slices.DeleteFunc(slices.Clone(beat.Served), func(s wire.Served) bool { return unwanted(s.Stream) })
+	}
+	if !d.takesAll(c, wire.AllOffers) {
+		beat.Claims = slices.DeleteFunc(slices.Clone(beat.Claims), func(k wire.Claim) bool { return unwanted(k.Stream) })
+		beat.Offers, beat.Partial = nil, true
+		for _, r := range slices.SortedFunc(maps.Keys(c.wants), (*catalog.Record).Compare) {
+			if f := d.feeds.Of(r); f != nil {
+				beat.Offers = append(beat.Offers, f.Offer(now))
+			}
+		}
+	}
+	beat.Directory, beat.Changes = d.feeds.Directory.Version(), d.feeds.Directory.ChangesAfter(c.directory)
+	beat.Publications, c.beatDue = len(beat.Offers), false
+	c.pacer.Sent(now, len(beat.Offers)+len(beat.Changes))
+	d.port.Write(c.link, &beat)
+}

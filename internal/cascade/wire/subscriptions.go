@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"spillway.example/spillway/internal/control/framing"
+	"spillway.example/spillway/internal/media"
+)
+
+// Scope says what a child wants of the streams that its reports do not name, in a fleet that is Selective.
+type Scope uint8
+
+// Each scope includes those before it.
+const (
+	Named     Scope = iota // nothing
+	AllOffers              // their offers
+	AllChunks              // their offers and chunks
+)
+
+// Listing is a stream's entry in the directory of live streams.
+type Listing struct {
+	Stream   media.StreamID
+	Ended    bool // the entry is to be removed
+	Orphaned bool // there has lately been no word from its origin
+	Tracks
+}
+
+// Tracks says what kinds of media a publication has.
+type Tracks struct {
+	HasAudio  bool // audio has come up to its newest frame, and a still picture would not stop that
+	AudioOnly bool // its sender has offered no video
+}
+
+// Change is one entry of a relay's directory. Changes are numbered, and a stream's latest replaces its earlier ones.
+type Change struct {
+	Listing
+	After, Number int64 // no change between these two matters any longer
+}
+
+func (l *Change) code(c *framing.Coder) {
+	codeStream(&l.Stream, c)
+	c.Flags(&l.Ended, &l.Orphaned, &l.HasAudio, &l.AudioOnly)
+	framing.Number(c, &l.After)
+	framing.Number(c, &l.Number)
+}
+
+func codeStream(id *media.StreamID, c *framing.Coder) {
+	c.Text(&id.Broadcast)
+	c.Text(&id.Stream)
+}

@@ -1,0 +1,73 @@
+package edge
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/rtc/transport"
+)
+
+// Watched lists the streams that the edge needs: those of its viewers, and of the sessions that it backs up.
+func (e *Edge) Watched() []media.StreamID {
+	streams := e.backedUp.clone()
+	e.roster.each(func(v *viewer) {
+		for i := range v.streams {
+			streams[v.streams[i].id]++
+		}
+	})
+	return slices.Collect(maps.Keys(streams))
+}
+
+// streamCounts counts the sessions that need each stream. Its zero value is empty.
+type streamCounts struct {
+	mu       sync.Mutex
+	sessions map[media.StreamID]int
+}
+
+// holdStreams keeps a backed-up session's streams at the edge until release is called, which may be done more than once.
+func (e *Edge) holdStreams(broadcast string, streams []string) (release func()) {
+	for _, id := range e.backedUp.add(broadcast, streams, 1) {
+		if upstream := e.upstream.Load(); upstream != nil {
+			(*upstream).Subscribe(id)
+		}
+	}
+	return sync.OnceFunc(func() { e.backedUp.add(broadcast, streams, -1) })
+}
+
+// add changes the counts of a session's streams, and returns those that had none.
+func (c *streamCounts) add(broadcast string, streams []string, sessions int) (added []media.StreamID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sessions == nil {
+		c.sessions = map[media.StreamID]int{}
+	}
+	for _, stream := range streams {
+		id := media.StreamID{Broadcast: broadcast, Stream: stream}
+		if c.sessions[id] == 0 {
+			added = append(added, id)
+		}
+		if c.sessions[id] += sessions; c.sessions[id] == 0 {
+			delete(c.sessions, id)
+		}
+	}
+	return added
+}
+
+func (c *streamCounts) clone() map[media.StreamID]int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Collect(maps.All(c.sessions))
+}
+
+// releasingWatcher lets go of a standby's streams when it closes.
+type releasingWatcher struct {
+	transport.StandbyWatcher
+	release func()
+}
+
+func (w releasingWatcher) Closed() {
+	w.release()
+	w.StandbyWatcher.Closed()
+}
