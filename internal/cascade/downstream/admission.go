@@ -41,6 +41,7 @@ func (d *Children) takeHello(now mono.Time, c *child, hello *wire.Hello) {
 		c.clock, c.heardAt, c.beatDue = hello.Clock, now, true
 	}
 	if c.greeted {
+		d.takeDemand(now, c, hello.Demand)
 		return
 	}
 	if hello.Unfed {
@@ -65,6 +66,7 @@ func (d *Children) takeHello(now mono.Time, c *child, hello *wire.Hello) {
 		return
 	}
 	c.greeted, c.name, c.zone, c.tier, c.own = true, hello.Name, hello.Zone, tier, own
+	d.takeDemand(now, c, hello.Demand)
 	d.seatLast(c)
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/catalog"
-	"spillway.example/spillway/internal/cascade/directory"
 	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/media"
@@ -16,11 +15,10 @@ import (
 // wantTimeout is how long a child's reports may leave a stream out before it is sent no more of it.
 const wantTimeout = time.Second
 
-// takeWants notes what a child's report subscribes to. A relay then wants it too.
-func (d *Children) takeWants(now mono.Time, c *child, report *wire.Report) {
-	c.beatDue = c.beatDue || report.Directory-c.directory >= directory.ChangesPerBeat
-	c.arbiter, c.scope, c.directory = report.Arbiter && report.Fed, report.Scope, report.Directory
-	for _, stream := range report.Wants {
+// takeDemand notes what a child subscribes to. A relay then wants it too.
+func (d *Children) takeDemand(now mono.Time, c *child, demand wire.Demand) {
+	c.scope = demand.Scope
+	for _, stream := range demand.Wants {
 		r := d.feeds.Catalog.Of(stream)
 		c.beatDue = c.beatDue || !d.takes(c, r, wire.AllOffers)
 		c.wants[r] = now
@@ -71,7 +69,7 @@ func (d *Children) Send(now mono.Time, beat, round bool) {
 		if round {
 			maps.DeleteFunc(c.wants, func(_ *catalog.Record, at mono.Time) bool { return c.heardAt.Sub(at) > wantTimeout })
 		}
-		if c.greeted && c.pacer.Due(now, round || beat && c.active, news || c.beatDue) {
+		if c.offersDue = c.offersDue || news; c.greeted && c.pacer.Due(now, round || beat && c.active, news || c.beatDue) {
 			if common == nil {
 				d.lacksArbiters = d.self.Tier == topology.Origin && d.count(func(c *child) bool { return c.arbiter && c.inTouch(now) }) == 0
 				common = &wire.Beat{Arbitrate: d.lacksArbiters, Selective: d.feeds.Selective(), Children: d.count((*child).fed)}
@@ -112,7 +110,9 @@ func (d *Children) push() {
 
 // sendBeat sends a child its part of what is common to all.
 func (d *Children) sendBeat(now mono.Time, c *child, common *wire.Beat, round bool) {
-	if d.takesAll(c, wire.AllOffers) && common.Offers == nil {
+	// A child that only follows a stream needs its offer no more often than a standby does.
+	all := d.takesAll(c, wire.AllChunks) || d.takesAll(c, wire.AllOffers) && (round || c.beatDue || c.offersDue)
+	if all && common.Offers == nil {
 		d.offers = d.offers[:0]
 		for _, f := range d.feeds.All() {
 			d.offers = append(d.offers, f.Offer(now))
@@ -134,7 +134,12 @@ func (d *Children) sendBeat(now mono.Time, c *child, common *wire.Beat, round bo
 	}
 	if !d.takesAll(c, wire.AllOffers) {
 		beat.Claims = slices.DeleteFunc(slices.Clone(beat.Claims), func(k wire.Claim) bool { return unwanted(k.Stream) })
-		beat.Offers, beat.Partial = nil, true
+		beat.Partial = true
+	}
+	if all {
+		c.offersDue = false
+	} else {
+		beat.Offers = nil
 		for _, r := range slices.SortedFunc(maps.Keys(c.wants), (*catalog.Record).Compare) {
 			if f := d.feeds.Of(r); f != nil {
 				beat.Offers = append(beat.Offers, f.Offer(now))
@@ -142,7 +147,9 @@ func (d *Children) sendBeat(now mono.Time, c *child, common *wire.Beat, round bo
 		}
 	}
 	beat.Directory, beat.Changes = d.feeds.Directory.Version(), d.feeds.Directory.ChangesAfter(c.directory)
-	beat.Publications, c.beatDue = len(beat.Offers), false
+	if beat.Publications, c.beatDue = len(beat.Offers), false; d.takesAll(c, wire.AllOffers) {
+		beat.Publications = len(d.feeds.All())
+	}
 	c.pacer.Sent(now, len(beat.Offers)+len(beat.Changes))
 	d.port.Write(c.link, &beat)
 }

@@ -14,6 +14,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/catalog"
+	"spillway.example/spillway/internal/cascade/directory"
 	"spillway.example/spillway/internal/cascade/feed"
 	"spillway.example/spillway/internal/cascade/hop"
 	"spillway.example/spillway/internal/cascade/loads"
@@ -66,6 +67,7 @@ type child struct {
 	unseatedAt mono.Time // when it was last not fed
 	flow       flow
 	beatDue    bool
+	offersDue  bool // there has been news since it was last sent every offer
 	pacer      hop.Pacer
 	repairs    uint64
 	request    *wire.Request // its latest
@@ -174,7 +176,9 @@ func (d *Children) takeReport(now mono.Time, c *child, report *wire.Report) {
 	c.heardAt, c.clock, c.rtt = now, report.Clock, report.RTT
 	c.trunk, c.drained, c.deaf, c.score = report.Trunk, report.Drained, report.Deaf, report.Streams
 	c.flow.sample(report)
-	d.takeWants(now, c, report)
+	d.takeDemand(now, c, report.Demand)
+	c.beatDue = c.beatDue || report.Directory-c.directory >= directory.ChangesPerBeat
+	c.arbiter, c.directory = report.Arbiter && report.Fed, report.Directory
 	if report.Active != c.active {
 		c.active, c.beatDue = report.Active, c.beatDue || report.Active
 		d.seatLast(c)

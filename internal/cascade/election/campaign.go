@@ -71,14 +71,22 @@ func (s *Sender) hasRival(now mono.Time) bool {
 	return now.Sub(s.campaign.rivalAt) < s.origin.timing.BidLife
 }
 
+// informed returns the reports that tell the origin who has the sender's stream.
+func (s *Sender) informed(now mono.Time) *reports {
+	if s.origin.hearsInTurn(now) {
+		return &s.contest.informed
+	}
+	return &s.origin.informed
+}
+
 // vacant reports whether the origin knows that viewers get no frames of the stream.
 func (s *Sender) vacant(now mono.Time) bool {
-	o, quietSince := s.origin, s.origin.informedSince
+	o, quietSince := s.origin, s.informed(now).first
 	if !s.contest.Ended {
 		quietSince = max(quietSince, s.contest.deliveringAt)
 	}
 	local := o.feeds.Of(s.record)
-	return o.informed(now) && o.informedAt.Sub(quietSince) >= o.timing.VacantAfter && (!local.Live() || now >= local.LeaseEnd)
+	return s.informed(now).fresh(now) && s.informed(now).last.Sub(quietSince) >= o.timing.VacantAfter && (!local.Live() || now >= local.LeaseEnd)
 }
 
 // lag returns how long the sender's next keyframe is likely to take from capture.
@@ -109,7 +117,7 @@ func (s *Sender) reviseBid(now mono.Time, sending Sending) {
 	var bid wire.Bid
 	vacant := s.vacant(now)
 	switch {
-	case s.state != standby || now < c.restUntil || !o.informed(now) || s.outranked(now):
+	case s.state != standby || now < c.restUntil || !s.informed(now).fresh(now) || s.outranked(now):
 	case vacant:
 		bid = s.bidForVacancy(now, sending)
 	case s.candidate.Restarts(now): // a bid would hold back the frame that shows the two to be connected together
@@ -249,7 +257,7 @@ func (s *Sender) startsByAudio(now mono.Time) bool {
 // tryToStart goes on air, if the stream is the sender's to take and it holds a keyframe.
 func (s *Sender) tryToStart(now mono.Time, wall time.Time) {
 	c := &s.campaign
-	if hold.While(&c.keyHeldSince, len(s.held) > 0, now); len(s.held) == 0 || s.state == ended || !s.origin.informed(now) || s.outranked(now) {
+	if hold.While(&c.keyHeldSince, len(s.held) > 0, now); len(s.held) == 0 || s.state == ended || !s.informed(now).fresh(now) || s.outranked(now) {
 		return
 	}
 	resumes, vacant := s.candidate.Resumes(now), s.vacant(now)

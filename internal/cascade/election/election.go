@@ -8,21 +8,14 @@
 package election
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"reflect"
 	"time"
 
-	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/cascade/catalog"
 	"spillway.example/spillway/internal/cascade/feed"
 	"spillway.example/spillway/internal/cascade/hop"
-	"spillway.example/spillway/internal/cascade/wire"
 )
-
-// standbyLife is how long an arbiter repeats that a sender with a priority is standing by.
-const standbyLife = 250 * time.Millisecond
 
 // Timing holds the times that decide when a stream changes its sender. They bear only on how long viewers wait.
 // P1 to P3 hold for any values, also different ones at each node, and the simulations check that with RandomTiming.
@@ -68,77 +61,4 @@ func RandomTiming(random *rand.Rand) Timing {
 		field.SetInt(int64(float64(field.Int()) * math.Pow(10, 2*random.Float64()-1)))
 	}
 	return timing
-}
-
-// Arbiter is a relay's or an edge's part in elections.
-type Arbiter struct {
-	feeds   *feed.Set
-	bidLife time.Duration
-	ballots catalog.Table[ballot]
-	list    []wire.OnAir // reused
-}
-
-// ballot is what an arbiter has heard of the senders that are waiting for one stream.
-type ballot struct {
-	bid       wire.Bid // the best
-	bidAt     mono.Time
-	standby   wire.PublicationID // the last that has a priority
-	standbyAt mono.Time
-}
-
-// NewArbiter returns an arbiter. The zero Timing means the default.
-func NewArbiter(feeds *feed.Set, timing Timing) *Arbiter {
-	return &Arbiter{feeds: feeds, bidLife: cmp.Or(timing, defaultTiming).BidLife}
-}
-
-// TakeClaim notes a waiting sender, and keeps its bid if that is the best.
-func (a *Arbiter) TakeClaim(now mono.Time, claim wire.Claim) {
-	r := a.feeds.Catalog.Of(claim.Stream)
-	b := a.ballots.Of(r)
-	if r.ClaimedAt = now; claim.Standby != 0 {
-		b.standby, b.standbyAt = claim.Standby, now
-	}
-	if lapsed := b.bid.Session == 0 || now.Sub(b.bidAt) >= a.bidLife; claim.Session != 0 && (lapsed || claim.Beats(b.bid)) {
-		if lapsed || claim.Bid != b.bid {
-			a.feeds.Catalog.NewsForOrigins = true
-		}
-		b.bid, b.bidAt = claim.Bid, now
-	}
-}
-
-// Decided says that a stream has a new publication, which voids its bids.
-func (a *Arbiter) Decided(r *catalog.Record) { a.ballots.Of(r).bid = wire.Bid{} }
-
-// OnAir lists for the origins the streams that the node has a feed of, or has heard a bid for.
-// The list is valid until the next call. Available says of a bare feed whether viewers could get it through this node.
-func (a *Arbiter) OnAir(now mono.Time, available func(*feed.Feed) bool) []wire.OnAir {
-	list := a.list[:0]
-	for _, r := range a.feeds.Catalog.Records() {
-		f, b, item := a.feeds.Of(r), a.ballots.Of(r), wire.OnAir{Heard: wire.Heard{Stream: r.Stream}}
-		if f != nil {
-			item = f.OnAir(now)
-			item.Available = f.Bare() && available(f)
-		}
-		if now.Sub(b.bidAt) < a.bidLife {
-			item.Bid = b.bid
-		}
-		if now.Sub(b.standbyAt) < standbyLife {
-			item.Standby = b.standby
-		}
-		if f != nil || item.Bid.Session != 0 {
-			list = append(list, item)
-		}
-	}
-	a.list = list
-	return list
-}
-
-// Claims lists for a relay's children the streams that have a sender waiting, without the bids.
-func (a *Arbiter) Claims(now mono.Time) (list []wire.Claim) {
-	for _, r := range a.feeds.Catalog.Records() {
-		if r.Awaited(now) {
-			list = append(list, wire.Claim{Stream: r.Stream})
-		}
-	}
-	return list
 }

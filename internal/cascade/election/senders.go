@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/catalog"
 	"spillway.example/spillway/internal/cascade/feed"
+	"spillway.example/spillway/internal/cascade/hop"
 	"spillway.example/spillway/internal/cascade/splice"
 	"spillway.example/spillway/internal/cascade/trail"
 	"spillway.example/spillway/internal/cascade/wire"
@@ -54,15 +55,30 @@ type Senders struct {
 	contests catalog.Table[contest]
 	warnings rate.Sometimes // paces the log, and nothing else
 
-	informedAt, informedSince mono.Time // the latest report from a child that knows what is on air, and the first of an unbroken run
-	tickedAt, wokeAt          mono.Time // the origin's latest tick, and the latest after a pause
+	informed         reports   // on all streams at once, as in a fleet that is not selective
+	selectiveAt      mono.Time // when a child last sent a report that left streams out
+	tickedAt, wokeAt mono.Time // the origin's latest tick, and the latest after a pause
 }
+
+// reports is an unbroken run of reports from children that know what is on air.
+type reports struct{ first, last mono.Time }
+
+func (r *reports) note(now mono.Time) {
+	if now.Sub(r.last) > carriedLife {
+		r.first = now
+	}
+	r.last = now
+}
+
+func (r *reports) fresh(now mono.Time) bool { return now.Sub(r.last) < reportLife }
 
 // contest is what an origin knows of one stream. All but its own senders comes from its children.
 type contest struct {
 	splice.Tail
 	senders    []*Sender
 	sampleLife time.Duration
+	informed   reports   // on this stream
+	heardAt    mono.Time // when any child last spoke of it
 
 	deliveringAt mono.Time      // when a child last said that frames are coming
 	arrivingAt   mono.Time      // when one that takes them last did
@@ -75,6 +91,22 @@ func (c *contest) carried(now mono.Time) bool { return now.Sub(c.CarriedAt) < ca
 
 // delivering reports whether frames are known to be coming. If not, that may only be for want of reports.
 func (c *contest) delivering(now mono.Time) bool { return now.Sub(c.deliveringAt) < reportLife }
+
+// refreshedLately reports whether a time is that of the latest word on a stream that children report only in its turn.
+func (c *contest) refreshedLately(now, at mono.Time) bool {
+	return now.Sub(c.heardAt) < 2*refreshInterval+reportLife && c.heardAt.Sub(at) < reportLife
+}
+
+// presume takes the latest word on an uncontested stream to hold still, since a change would have been reported at once.
+// That is enough to answer an offer. No sender goes on air before there is fresh word.
+func (c *contest) presume(now mono.Time) {
+	if c.refreshedLately(now, c.CarriedAt) {
+		c.CarriedAt = now
+	}
+	if c.refreshedLately(now, c.deliveringAt) {
+		c.deliveringAt = now
+	}
+}
 
 // advance notes how far a publication has got, and reports whether its epoch is the highest so far.
 func (c *contest) advance(now, sentAt mono.Time, said *wire.OnAir) (latest bool) {
@@ -91,7 +123,7 @@ func (c *contest) hear(now, sentAt mono.Time, said *wire.OnAir) {
 	if c.sampleLife = trail.RepeatWindow; len(c.senders) > 0 {
 		c.sampleLife = signal.MaxTrail
 	}
-	if said.Carried {
+	if c.heardAt = now; said.Carried {
 		c.CarriedAt = now
 	}
 	if !c.advance(now, sentAt, said) {
@@ -135,6 +167,9 @@ func (o *Senders) Add(now mono.Time, wall time.Time, stream media.StreamID, rank
 	}
 	r = o.feeds.Catalog.Of(stream)
 	s := &Sender{origin: o, record: r, contest: o.contests.Of(r), session: o.newID(), rank: rank, resumed: past.Session != ""}
+	if o.hearsInTurn(now) && now.Sub(s.contest.heardAt) > hop.RoundInterval {
+		s.contest.presume(now)
+	}
 	source := splice.Source{Source: wire.Source{Sender: s.session, Priority: rank.Priority, Trail: rank.Trail}, SenderAt: now.Add(-past.Age), SessionAt: now}
 	if s.resumed {
 		source.Sender = senderID(past.Session)
@@ -149,6 +184,9 @@ func (o *Senders) Add(now mono.Time, wall time.Time, stream media.StreamID, rank
 		return nil, errReplaced
 	}
 	r.Pin()
+	if o.hearsInTurn(now) {
+		o.feeds.Catalog.NewsForChildren = true
+	}
 	o.all, s.contest.senders = append(o.all, s), append(s.contest.senders, s)
 	return s, nil
 }
@@ -180,16 +218,17 @@ func (o *Senders) NoteTick(now mono.Time, pause time.Duration) {
 
 // TakeReport takes what a child's arbiter says.
 func (o *Senders) TakeReport(now, sentAt mono.Time, report *wire.Report) {
-	if report.Fed {
-		if now.Sub(o.informedAt) > carriedLife {
-			o.informedSince = now
-		}
-		o.informedAt = now
+	if report.Selective {
+		o.selectiveAt = now
+	} else if report.Fed {
+		o.informed.note(now)
 	}
 	for i := range report.OnAir {
 		said := &report.OnAir[i]
 		c := o.contests.Of(o.feeds.Catalog.Of(said.Stream))
-		c.hear(now, sentAt, said)
+		if c.hear(now, sentAt, said); report.Fed {
+			c.informed.note(now)
+		}
 		for _, s := range c.senders {
 			if s.Airing() && said.Bid.Against == s.airing.feed.ID {
 				s.giveWay(now, said.Bid)
@@ -201,8 +240,20 @@ func (o *Senders) TakeReport(now, sentAt mono.Time, report *wire.Report) {
 	}
 }
 
-// informed reports whether a child is telling the origin what is on air.
-func (o *Senders) informed(now mono.Time) bool { return now.Sub(o.informedAt) < reportLife }
+// hearsInTurn reports whether children leave uncontested streams out of most reports. They may do so before this origin knows the fleet to be selective.
+func (o *Senders) hearsInTurn(now mono.Time) bool {
+	return o.feeds.Selective() || now.Sub(o.selectiveAt) < carriedLife
+}
+
+// Asks lists the streams of which a selective origin needs word in every report: those with a sender that is off the air.
+func (o *Senders) Asks(now mono.Time) (list []media.StreamID) {
+	for _, s := range o.all {
+		if o.hearsInTurn(now) && !s.Airing() {
+			list = append(list, s.record.Stream)
+		}
+	}
+	return list
+}
 
 // Claims lists for the children the senders that are waiting, with their bids.
 func (o *Senders) Claims(now mono.Time) (list []wire.Claim) {
@@ -217,7 +268,7 @@ func (o *Senders) Claims(now mono.Time) (list []wire.Claim) {
 // live reports whether the fleet carries a stream, as far as the origin knows.
 func (o *Senders) live(now mono.Time, r *catalog.Record) bool {
 	c := o.contests.Of(r)
-	return c.carried(now) && !c.Ended || o.feeds.Of(r).Live()
+	return (c.carried(now) || o.hearsInTurn(now) && c.refreshedLately(now, c.CarriedAt)) && !c.Ended || o.feeds.Of(r).Live()
 }
 
 // countStreams returns how many streams are live in the fleet, and the one that began last.

@@ -93,12 +93,13 @@ func (s *Set) DueAt(r *catalog.Record) mono.Time {
 	return s.demand.allSince.Add(fetchTime)
 }
 
-// DescribeDemand fills in what a report says of the node's wants.
-func (s *Set) DescribeDemand(report *wire.Report) {
-	report.Scope, report.Wants = s.demand.scope, make([]media.StreamID, len(s.demand.named))
+// Demand returns what the node subscribes to at its parents.
+func (s *Set) Demand() wire.Demand {
+	d := wire.Demand{Scope: s.demand.scope, Wants: make([]media.StreamID, len(s.demand.named))}
 	for i, r := range s.demand.named {
-		report.Wants[i] = r.Stream
+		d.Wants[i] = r.Stream
 	}
+	return d
 }
 
 // TakeDemandNews reports whether a stream has become wanted since the last call.

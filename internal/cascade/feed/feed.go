@@ -103,12 +103,17 @@ func (f *Feed) Offer(now mono.Time) wire.Offer {
 	}
 }
 
+// Delivering reports whether the publication's frames are coming.
+func (f *Feed) Delivering(now mono.Time) bool {
+	chunksArrive := f.Position > f.intake.offered+media.Ticks(chunkLease) && now.Sub(f.intake.releasedAt) < chunkLease
+	return f.Live() && !f.Starved() && (now < f.LeaseEnd || chunksArrive)
+}
+
 // OnAir describes the feed to origins.
 func (f *Feed) OnAir(now mono.Time) wire.OnAir {
-	chunksArrive := f.Position > f.intake.offered+media.Ticks(chunkLease) && now.Sub(f.intake.releasedAt) < chunkLease
 	return wire.OnAir{
 		Heard: f.heard(now), Source: f.Source.Wire(now), Doubt: f.doubt, Keys: f.Keys, HasAudio: f.Tracks.HasAudio, Bare: f.bare,
-		Carried: f.Live(), Delivering: f.Live() && !f.Starved() && (now < f.LeaseEnd || chunksArrive), Starved: f.Live() && f.Starved(),
+		Carried: f.Live(), Delivering: f.Delivering(now), Starved: f.Live() && f.Starved(),
 	}
 }
 

@@ -199,8 +199,16 @@ func (m *Monitor) awaitsOrigins(now mono.Time, p *upstream.Parent) bool {
 	awaited := func(origin *upstream.Parent) bool {
 		return unanswered(now, origin) && now.Sub(max(m.awaitFrom, origin.KnownAt)) < hop.DialTimeout
 	}
-	return (m.Joining || m.parents.DirectoryIsPartial(now)) && now.Sub(m.awaitFrom) < hop.DialTimeout || m.parents.FirstToAnswer(now, p) ||
+	return (m.Joining || m.awaitsStreams(now)) && now.Sub(m.awaitFrom) < hop.DialTimeout || m.parents.FirstToAnswer(now, p) ||
 		slices.ContainsFunc(m.parents.Origins(), awaited) && !m.matchesOthers(now)
+}
+
+// awaitsStreams reports whether a selective node has yet to learn what is live, or to catch up with a live stream that it wants.
+func (m *Monitor) awaitsStreams(now mono.Time) bool {
+	return m.parents.DirectoryIsPartial(now) || m.feeds.Selective() && slices.ContainsFunc(m.feeds.Wanted(), func(r *catalog.Record) bool {
+		f := m.feeds.Of(r)
+		return m.feeds.Directory.Lists(r.Stream) && (f == nil || now.Sub(f.CaughtUpAt()) > readyWithin)
+	})
 }
 
 // unanswered reports whether gossip has an origin alive, and the node has no word from it.

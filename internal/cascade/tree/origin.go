@@ -142,4 +142,5 @@ func (o *Origin) ChildLeft() { o.attendance.ChildLeft() }
 // FillBeat implements downstream.Owner.
 func (o *Origin) FillBeat(now mono.Time, beat *wire.Beat) {
 	beat.FedAge, beat.Complete, beat.Claims, beat.Served = now.Sub(o.FedAt()), true, o.senders.Claims(now), o.served.List(now)
+	beat.Asks = o.senders.Asks(now)
 }

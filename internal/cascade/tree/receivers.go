@@ -56,6 +56,9 @@ func (r *receiver) tickParents(now mono.Time, beat, round bool) {
 		r.parents.Choose(now)
 		r.feeds.Retire(now)
 	}
+	if round {
+		r.arbiter.NextRound()
+	}
 	r.parents.SendReports(now, round)
 }
 
@@ -99,12 +102,15 @@ func (r *receiver) Stats(now mono.Time) Stats {
 	return Stats{Parents: r.parents.Stats(now), Streams: r.Streams(), Counters: r.port.Counters}
 }
 
-func (r *receiver) TakeBeat(now, sentAt mono.Time, beat *wire.Beat) {
+func (r *receiver) TakeBeat(now, sentAt mono.Time, from topology.Peer, beat *wire.Beat) {
 	r.setDemand(now, r.selectivity.note(now, beat.Selective, selectiveEcho))
 	for i := range beat.Offers {
 		if began := r.feeds.TakeOffer(now, sentAt, &beat.Offers[i]); began != nil {
 			r.arbiter.Decided(began.Record)
 		}
+	}
+	for _, stream := range beat.Asks {
+		r.arbiter.TakeAsk(now, from, stream)
 	}
 	for _, claim := range beat.Claims {
 		r.arbiter.TakeClaim(now, claim)
@@ -122,7 +128,7 @@ func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.R
 		return // what reaches a drained node reaches no viewer
 	}
 	if report.Heard = r.feeds.Catalog.Heard(now); to.Tier == topology.Origin {
-		report.OnAir = r.arbiter.OnAir(now, func(f *feed.Feed) bool { return report.Streams > 0 && r.monitor.Available(now, f) })
+		report.OnAir = r.arbiter.OnAir(now, to.Peer, func(f *feed.Feed) bool { return report.Streams > 0 && r.monitor.Available(now, f) })
 		report.Fed = r.monitor.KnowsWhatIsOnAir(now) && r.followsAll(now)
 	}
 }

@@ -38,7 +38,7 @@ type Owner interface {
 	// Ready reports whether the node is fed.
 	Ready(now mono.Time) bool
 	// TakeBeat takes the contents of a fresh beat.
-	TakeBeat(now, sentAt mono.Time, beat *wire.Beat)
+	TakeBeat(now, sentAt mono.Time, from topology.Peer, beat *wire.Beat)
 	// FillReport adds to a report all that is not about the link itself.
 	FillReport(now mono.Time, to *Parent, report *wire.Report)
 	// Switched says that another relay now feeds the node.
@@ -173,7 +173,7 @@ func (u *Parents) Receive(now mono.Time, id hop.LinkID, message wire.Message) bo
 		u.feeds.Directory.Apply(&p.Link.directory, message.Changes)
 		if sentAt, fresh := p.Link.takeBeat(now, message); fresh {
 			p.heardAt, p.failed, u.choice.due = now, false, true
-			u.owner.TakeBeat(now, sentAt, message)
+			u.owner.TakeBeat(now, sentAt, p.Peer, message)
 		}
 	case *wire.Goodbye:
 		u.takeGoodbye(now, p, message.Refusal)
@@ -235,16 +235,15 @@ func (u *Parents) report(now mono.Time, p *Parent) {
 	if l.answeredAt == 0 {
 		u.port.Write(l.id, &wire.Hello{
 			Name: self.Name, Zone: self.Zone, Tier: uint8(self.Tier), Clock: now, Unfed: !u.owner.Ready(now),
-			Twin: p.Name == self.Name && p.ID() != self.ID(), Parent: p.Name, ParentTier: uint8(p.Tier),
+			Twin: p.Name == self.Name && p.ID() != self.ID(), Parent: p.Name, ParentTier: uint8(p.Tier), Demand: u.feeds.Demand(),
 		})
 		return
 	}
 	report := wire.Report{Clock: now, RTT: l.rtt, Active: l.active, Deaf: !l.alive(now), Trunk: u.trunkSince != 0, Arbiter: u.arbiter, Received: l.received, Lost: l.lost}
 	u.owner.FillReport(now, p, &report)
-	u.feeds.DescribeDemand(&report)
-	report.Directory = l.directory.Version()
+	report.Selective, report.Demand, report.Directory = u.feeds.Selective(), u.feeds.Demand(), l.directory.Version()
 	l.saidActive, l.saidDirectory = report.Active, report.Directory
-	l.reports.Sent(now, len(report.OnAir)+len(report.Wants))
+	l.reports.Sent(now, max(len(u.feeds.All()), len(report.Wants)))
 	for _, f := range u.feeds.All() {
 		for layer := range media.TrackID(media.MaxLayers) {
 			if request, stands := f.KeyframeRequest(now, layer); stands && l.active && l.holding(f) != nil {

@@ -20,6 +20,7 @@ type Hello struct {
 	// Whom it means to reach. Another node may have that one's address by now.
 	Parent     string
 	ParentTier uint8
+	Demand     // so that the first beat has the offers that it needs
 }
 
 func (*Hello) tag() byte { return tagHello }
@@ -32,6 +33,17 @@ func (h *Hello) code(c *framing.Coder) {
 	c.Flags(&h.Unfed, &h.Twin)
 	c.Text(&h.Parent)
 	framing.Number(c, &h.ParentTier)
+	h.Demand.code(c)
+}
+
+func (h *Hello) write(w *framing.Writer) { framing.WriteItems(w, tagWant, h.Wants, codeStream) }
+
+func (h *Hello) read(c *framing.Coder, tag byte) {
+	if tag != tagWant {
+		c.SkipItem()
+		return
+	}
+	framing.ReadItem(c, &h.Wants, codeStream)
 }
 
 // Goodbye closes a link.
@@ -60,6 +72,7 @@ type Beat struct {
 	Directory    int64         // the number of the latest change to the parent's directory
 	Changes      []Change      // the next ones that this child lacks
 	Offers       []Offer
+	Asks         []media.StreamID // a selective origin has senders waiting for these, and needs word of them in every Report
 	Claims       []Claim
 	Served       []Served
 	Reached      []Reached // only from a relay
@@ -84,6 +97,7 @@ func (b *Beat) write(w *framing.Writer) {
 	framing.WriteItems(w, tagOffer, b.Offers, (*Offer).code)
 	framing.WriteItems(w, tagReached, b.Reached, (*Reached).code)
 	framing.WriteItems(w, tagServed, b.Served, (*Served).code)
+	framing.WriteItems(w, tagWant, b.Asks, codeStream)
 	framing.WriteItems(w, tagClaim, b.Claims, (*Claim).code)
 	framing.WriteItems(w, tagLoad, b.Loads, (*Load).code)
 }
@@ -92,6 +106,8 @@ func (b *Beat) read(c *framing.Coder, tag byte) {
 	switch tag {
 	case tagChange:
 		framing.ReadItem(c, &b.Changes, (*Change).code)
+	case tagWant:
+		framing.ReadItem(c, &b.Asks, codeStream)
 	case tagClaim:
 		framing.ReadItem(c, &b.Claims, (*Claim).code)
 	case tagServed:
@@ -109,20 +125,20 @@ func (b *Beat) read(c *framing.Coder, tag byte) {
 
 // Report is a child's heartbeat.
 type Report struct {
-	Clock            mono.Time     // the child's, to be echoed
-	RTT              time.Duration // as the child measures it
-	Active           bool          // the child wants new chunks pushed, rather than only standing by
-	Deaf             bool          // it has stopped hearing the parent
-	Fed              bool          // it is in touch with the origins, so what it leaves out of OnAir is not on air
-	Drained          bool          // it is an edge that will never have a viewer again
-	Trunk            bool          // it is a relay that has no parents but the origins
-	Arbiter          bool          // it is one of the trunks that always follow every stream
-	Received         int64         // chunks that have come on this link so far
-	Lost             int64         // those that a beat has counted, and that have not
-	Streams          int           // its score: higher the more streams reach viewers through it, and zero if none do
-	Directory        int64         // it has the parent's directory up to this change
-	Scope            Scope
-	Wants            []media.StreamID
+	Clock     mono.Time     // the child's, to be echoed
+	RTT       time.Duration // as the child measures it
+	Active    bool          // the child wants new chunks pushed, rather than only standing by
+	Deaf      bool          // it has stopped hearing the parent
+	Fed       bool          // it is in touch with the origins, so it knows what is on air. Unless the fleet is selective, OnAir has all of that
+	Drained   bool          // it is an edge that will never have a viewer again
+	Trunk     bool          // it is a relay that has no parents but the origins
+	Arbiter   bool          // it is one of the trunks that always follow every stream
+	Selective bool          // as in Beat, so OnAir leaves out most streams
+	Received  int64         // chunks that have come on this link so far
+	Lost      int64         // those that a beat has counted, and that have not
+	Streams   int           // its score: higher the more streams reach viewers through it, and zero if none do
+	Directory int64         // it has the parent's directory up to this change
+	Demand
 	Served           []Served
 	KeyframeRequests []KeyframeRequest
 	Heard            []Heard
@@ -135,13 +151,12 @@ func (*Report) tag() byte { return tagReport }
 func (r *Report) code(c *framing.Coder) {
 	framing.Number(c, &r.Clock)
 	c.Age(&r.RTT)
-	c.Flags(&r.Active, &r.Deaf, &r.Fed, &r.Trunk, &r.Drained, &r.Arbiter)
+	c.Flags(&r.Active, &r.Deaf, &r.Fed, &r.Trunk, &r.Drained, &r.Arbiter, &r.Selective)
 	framing.Number(c, &r.Received)
 	framing.Number(c, &r.Lost)
 	framing.Number(c, &r.Streams)
 	framing.Number(c, &r.Directory)
-	framing.Number(c, &r.Scope)
-	r.Scope = min(r.Scope, AllChunks)
+	r.Demand.code(c)
 }
 
 func (r *Report) write(w *framing.Writer) {

@@ -15,6 +15,17 @@ const (
 	AllChunks              // their offers and chunks
 )
 
+// Demand is what a child subscribes to.
+type Demand struct {
+	Scope Scope
+	Wants []media.StreamID // these travel as items
+}
+
+func (d *Demand) code(c *framing.Coder) {
+	framing.Number(c, &d.Scope)
+	d.Scope = min(d.Scope, AllChunks)
+}
+
 // Listing is a stream's entry in the directory of live streams.
 type Listing struct {
 	Stream   media.StreamID

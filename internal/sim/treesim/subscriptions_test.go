@@ -121,6 +121,7 @@ func TestAStreamGoesOnlyWhereItIsWatched(t *testing.T) {
 
 func TestViewersPlayOnAsTheFleetBecomesSelectiveAndSmallAgain(t *testing.T) {
 	eachRoundTrip(t, 3, func(w *world, _ time.Duration) {
+		w.selective = false
 		w.tournament(shape{origins: 2, relays: int(w.seed % 3 * 4), edges: 2}, tree.SmallFleet, sparse)
 		w.requireFed(time.Second)
 		idle := w.edges[1]
