@@ -43,6 +43,7 @@ type shard struct {
 	timers    timerHeap
 	meter     meter
 	throttle  throttle
+	place     *pathPlace // apart, so that other shards do not read a cache line that is often written
 	tcp       streamBatch
 	stopped   bool
 	pressure  pressure.Level // as of its last pass
@@ -59,6 +60,7 @@ type shard struct {
 func newShard(e *Endpoint, socket *udp.Socket) *shard {
 	return &shard{
 		endpoint: e, index: len(e.shards), socket: socket, routes: map[path]*Session{}, displaced: map[path]*Session{},
+		place:    new(pathPlace),
 		throttle: throttle{bytes: &e.bytes, packets: &e.packets, trueSizes: e.trueSizes},
 	}
 }
@@ -85,7 +87,7 @@ func (s *shard) run() {
 		s.throttle.behind = s.timers.next() < now
 		s.pressure = pressure.Of(now.Sub(min(s.timers.next(), now)))
 		s.meter.worked(s, start, now)
-		due := max(s.timers.next(), s.throttle.freeAt)
+		due := max(s.timers.next(), s.throttle.freeAt, s.throttle.turnAt)
 		s.meter.due.Store(int64(due))
 		if idle := due.Sub(now); !unread && idle > 0 && !s.stopped {
 			s.rest(idle)
@@ -170,9 +172,10 @@ func (s *shard) tick(passBegan mono.Time) {
 	now := mono.Now()
 	fairEnd := now.Add(min(2*now.Sub(passBegan), longestTicks))
 	end := now.Add(max(2*now.Sub(passBegan), longestTicks)) // thick ticks must not hold up requests for repairs, nor the meter
+	latestTurn := s.latestTurn(now)
 	for ticks := 0; ticks < ticksPerPass && now < end || now < fairEnd; ticks++ {
 		due := s.timers.next()
-		if due > now || !s.throttle.open(now) {
+		if due > now || !s.takesPath(now, due, latestTurn) {
 			break
 		}
 		s.meter.ticked(now.Sub(due))

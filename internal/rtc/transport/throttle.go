@@ -75,6 +75,7 @@ type throttle struct {
 	credit  int       // the packets that they have sent beyond all others
 	behind  bool      // the last pass left ticks overdue
 	shutAt  mono.Time // when a tick last had to wait for the path
+	turnAt  mono.Time // when to look again whether other shards have older ticks
 }
 
 // MakeWay counts bytes that the node has sent or received by TCP against the limit, as a packet sent for each segment or its
