@@ -38,7 +38,7 @@ type Batch struct {
 
 // Account is what a session carries from one batch to the next. The zero Account is a new session's.
 type Account struct {
-	PadFreely bool // bytes matter less than sends
+	Padding Padding
 
 	numbered repair.Seq // the latest transport-wide number
 	padding  int        // the bytes that it may spend on saving sends

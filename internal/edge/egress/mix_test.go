@@ -114,19 +114,34 @@ func TestTheMixStaysWithinItsSendsAndItsWireBytes(t *testing.T) {
 }
 
 func TestThinLayersTakeNoMoreSendsThanThickOnesIfBytesAreFree(t *testing.T) {
-	sends := func(game int, free bool) int {
+	sends := func(game int, padding Padding) int {
 		var batch Batch
 		var m meter
 		v := newMixViewer(3)
-		v.sources[len(v.sources)-1], v.account.PadFreely = newSource(v.random, game, 60, 0), free
+		v.sources[len(v.sources)-1], v.account.Padding = newSource(v.random, game, 60, 0), padding
 		for range 2000 {
 			v.tick(&batch, &m, 66*time.Millisecond)
 		}
 		return m.sends
 	}
 	for _, game := range []int{600_000, 2_000_000} {
-		if thick, thin, padded := sends(6_000_000, false), sends(game, false), sends(game, true); thin <= thick || padded > thick {
+		if thick, thin, padded := sends(6_000_000, PadWithinBudget), sends(game, PadWithinBudget), sends(game, PadFreely); thin <= thick || padded > thick {
 			t.Errorf("%d sends at the top; at %d bit/s %d, and %d with free padding", thick, game, thin, padded)
+		}
+	}
+}
+
+func TestWithoutPaddingTheMixCostsLittleMoreThanItsHeaders(t *testing.T) {
+	for _, tick := range []time.Duration{4 * time.Millisecond, 48 * time.Millisecond} {
+		var batch Batch
+		var m meter
+		v := newMixViewer(3)
+		v.account.Padding = PadNothing
+		for v.now < 20*time.Second {
+			v.tick(&batch, &m, tick)
+		}
+		if ratio := float64(m.wire) / float64(m.payload); ratio > 1.075 {
+			t.Errorf("at a tick of %v: %.3f bytes on the wire for each of payload", tick, ratio)
 		}
 	}
 }

@@ -18,12 +18,27 @@ const (
 	leastPrice, savingsShare = maxPadding, 16
 )
 
+// Padding says how many bytes a session may spend on saving sends.
+type Padding uint8
+
+// The choices of padding.
+const (
+	PadWithinBudget Padding = iota // paddingPercent
+	PadFreely                      // freePaddingPercent
+	PadNothing                     // only the few bytes by which nearly equal packets differ
+)
+
 // price returns how many bytes of padding the session would rather have than another send.
-func (a *Account) price() int32 { return leastPrice + int32(max(a.padding, 0))/savingsShare }
+func (a *Account) price() int32 {
+	if a.Padding == PadNothing {
+		return runSpread
+	}
+	return leastPrice + int32(max(a.padding, 0))/savingsShare
+}
 
 func (a *Account) settle(gathered, sent int) {
 	percent := paddingPercent
-	if a.PadFreely {
+	if a.Padding == PadFreely {
 		percent = freePaddingPercent
 	}
 	a.padding = min(max(a.padding+gathered*percent/100-(sent-gathered), -mostOwed), mostSaved)

@@ -9,14 +9,6 @@ import (
 )
 
 const (
-	// A send costs about the same whatever its size, so a busy edge serves each viewer less often and sends more at a time.
-	// Delay grows with the tick and cost with viewers per tick, so the best tick grows as the root of a shard's viewers.
-	tickScale               = 2200 * time.Microsecond
-	shortestTick, usualTick = 10 * time.Millisecond, 54 * time.Millisecond
-	// LongestTick is reached when the processor is short, before anyone loses a layer. It lengthens between these loads.
-	// Any longer, and a 6 Mbit/s viewer's media would outgrow one send, so that it took more sends and not fewer.
-	LongestTick            = 66 * time.Millisecond
-	stretchFrom, stretchTo = 0.6, 0.8
 	// Shedding goes so much further than it must.
 	shedMargin = 0.04
 	// The viewers' demand may be reckoned too high by so much.
@@ -63,7 +55,7 @@ type Decision struct {
 	Newcomers, Movers Room    // beyond which they are refused
 	Joins             float64 // a second, that the edge can afford; zero if there is no limit
 	Spare             Spare   // what they may book of a stated path
-	SpareBits         bool    // the path has room for all that was asked for, so padding may save sends
+	Pad               bool    // processor time is short and bits are not, so packets are padded to save sends
 
 	Pressure      pressure.Level // of the latest shard, by its mean lag in the sample
 	PathShort     bool           // the path has too few bits or packets for all that was asked for
@@ -86,6 +78,7 @@ type Controller struct {
 	costs        costs
 	path         path
 	tick         time.Duration
+	savingSends  bool    // the processor is busy enough for that
 	received     float64 // packets a second from each viewer, as a slow mean
 	receivedFrom float64 // the viewers behind that mean, as a mean of the same kind
 	extra        Rate    // a second, beyond what the viewers are reckoned to take
@@ -120,11 +113,11 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	p := c.prices(capacity)
 	viewers, t := len(s.Viewers), p.total(now, c.wholeAt, s.Viewers)
 
-	c.tick = min(max(tickScale*time.Duration(math.Sqrt(float64(viewers/len(s.Shards)))), shortestTick), usualTick)
-	pressure := min(max((t.wanted[processor]-stretchFrom)/(stretchTo-stretchFrom), 0), 1)
-	c.tick += time.Duration(pressure * float64(LongestTick-c.tick))
-	d.Tick, d.SpareBits = c.tick, t.wanted[bits] < admitLimit[bits]
-	d.PathShort, d.ProcessorBusy = !d.SpareBits || t.wanted[packets] >= admitLimit[packets], t.wanted[processor]
+	spareBits := t.wanted[bits] < admitLimit[bits]
+	d.PathShort, d.ProcessorBusy = !spareBits || t.wanted[packets] >= admitLimit[packets], t.wanted[processor]
+	c.tick = tickFor(viewers/len(s.Shards), d.ProcessorBusy)
+	c.savingSends = d.ProcessorBusy >= padFrom || c.savingSends && d.ProcessorBusy >= padUntil
+	d.Tick, d.Pad = c.tick, c.savingSends && spareBits
 
 	heard := Rate{Packets: c.received * float64(viewers)}
 	c.measureExtra(s, t.sending.atLeast(t.allotted).Plus(heard), handshake.Times(float64(t.connecting)))
