@@ -44,7 +44,7 @@ type WatchOptions struct {
 	// TCP takes the media over TCP from the start. Otherwise TCP is used when UDP gets no answer.
 	TCP bool
 	// OnRefusal hears why there is no picture while the viewer keeps trying: each refusal, and within 3 s its own reasons
-	// "door-busy", "no-connection" and "link-too-thin". It also hears "not-live", with no Status, of a session in which
+	// "door-busy", "no-connection", "link-too-thin" and "packet-loss". It also hears "not-live", with no Status, of a session in which
 	// only some streams have a sender, and likewise "unavailable" if some must wait for a keyframe. It is called on a goroutine of its own.
 	OnRefusal func(*RefusedError)
 	// HTTPClient makes the requests; nil means a copy of http.DefaultClient that pings its HTTP/2 connections. In your own,

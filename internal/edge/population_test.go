@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -57,8 +58,21 @@ func phones(seed uint64) sitting {
 	return always(45*time.Second, link.Settings{Network: network}, cameras...)(seed)
 }
 
+// mobile draws slow, lossy links with deep queues. Each carries the lowest layer with a third to spare.
+func mobile(seed uint64) sitting {
+	random := rand.New(rand.NewPCG(seed, 1))
+	between := func(least, most float64) float64 { return least + (most-least)*random.Float64() }
+	millis := func(least, most float64) time.Duration { return time.Duration(between(least, most)) * ms }
+	lowest := int(between(150e3, 500e3))
+	return always(45*time.Second, link.Settings{
+		Rate: link.Rate(between(1.34, 3) * float64(lowest+100e3)), Swing: max(between(-6, 8), 1), Queue: millis(500, 3000),
+		Delay: millis(30, 150), Jitter: millis(5, 50), Stall: millis(0, 250), Loss: link.Share(between(0.005, 0.05)), Burst: between(1, 4),
+	}, camera{fps: 15 << random.IntN(2), rates: []int{lowest, 5 * lowest / 2, 6 * lowest}, keyRatio: between(4, 10), sound: 32e3, crowded: seed%3 == 0})(seed)
+}
+
 var populations = map[string]population{
 	"phones": phones,
+	"mobile": mobile,
 	"jitter": always(40*time.Second, link.Settings{Delay: 50 * ms, Rate: 7 * link.Mbit, Queue: 300 * ms, Jitter: 30 * ms, Loss: 0.02, Burst: 4},
 		camera{fps: 60, rates: []int{500e3, 4e6}, groups: []int{6}, deaf: true, keyRatio: 12}),
 	"snug": always(25*time.Second, link.Settings{Delay: 100 * ms, Rate: 700 * link.Kbit, Queue: 800 * ms, Jitter: 50 * ms, Loss: 0.025, Burst: 3},

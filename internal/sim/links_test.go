@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -13,17 +15,24 @@ import (
 
 func init() {
 	schedules["lossy-audio"] = schedule{lossyAudio, 20}
+	schedules["mobile-links"] = schedule{mobileLinks(2 * time.Second), 20}
+	schedules["mobile-links-strict"] = schedule{mobileLinks(furthestLag), 0}
+	knownIssues["a-mobile-viewer-runs-late"] = knownIssue{"mobile-links-strict", `a frame came over 1s late`, 1, 30}
 }
 
 // lastMile puts the lab's model of a link on a viewer's media. The delay stays that of the viewer's machine.
 type lastMile struct {
 	viewer   *watcher
 	up, down link.Model
+	lostAt   time.Duration // the latest packet on its way to the viewer
 }
 
 func (v *watcher) behind(settings link.Settings) *lastMile {
 	seed := v.world.random.Uint64()
-	m := &lastMile{v, link.NewModel(settings, link.Up, seed), link.NewModel(settings, link.Down, seed)}
+	m := &lastMile{viewer: v, up: link.NewModel(settings, link.Up, seed), down: link.NewModel(settings, link.Down, seed)}
+	v.bearsOut = func(reason string) bool {
+		return reason == dial.PacketLoss && m.lostAt != 0 && now()-m.lostAt < longestStall+freeze
+	}
 	v.wire = func(open func(dial.Receiver) dial.Wire, receiver dial.Receiver) dial.Wire {
 		w := &modelledWire{mile: m, receiver: receiver}
 		w.Wire = open(w)
@@ -41,6 +50,8 @@ func (m *lastMile) carry(way *link.Model, datagram []byte, deliver func(mono.Tim
 	if arrival, copies := way.Send(mono.Now(), len(datagram)); copies > 0 {
 		kept := bytes.Clone(datagram)
 		m.viewer.world.network.At(arrival, func() { m.viewer.do(func(now mono.Time) { deliver(now, kept) }) })
+	} else if way == &m.down {
+		m.lostAt = now()
 	}
 }
 
@@ -116,5 +127,33 @@ func lossyAudio(w *world) {
 	oneCopy := float64(8 * 50 * l.soundBytes)
 	if _, after := measure(link.Settings{}, 22*time.Second, 2*groupLength); after > before+oneCopy/2 {
 		w.failf("a viewer is sent %.0f bit/s after the loss has ended, and was sent %.0f before it", after, before)
+	}
+}
+
+// mobileLinks draws slow, lossy links with deep queues. Each carries the lowest layer, at its slowest with a third to spare.
+// No frame may be later than furthest, once a viewer has settled.
+func mobileLinks(furthest time.Duration) func(*world) {
+	return func(w *world) {
+		lowest := between(w, 150_000, 500_000)
+		l := twoEdges(stream{frameRate: oneOf(w, 15, 30), keyRatio: between(w, 4, 10), bitrates: [...]int{lowest, 5 * lowest / 2, 6 * lowest}}, 0, simnet.Path{})
+		l.sound, l.soundBytes, l.viewerPath = true, 80, simnet.Path{Delay: between(w, 30*time.Millisecond, 120*time.Millisecond)}
+		w.start(l)
+		crowd := w.arrive(12, 4*time.Second).where(func(v *watcher) bool { return v.id%4 != 0 }) // the others are witnesses
+		for _, v := range crowd {
+			settings := link.Settings{
+				Rate: link.Rate(between(w, 1.33, 3) * float64(lowest+100_000)), Swing: oneOf(w, 1, between(w, 1.0, 8)), Queue: between(w, 500*time.Millisecond, 3*time.Second),
+				Jitter: between(w, 5*time.Millisecond, 50*time.Millisecond), Stall: between(w, 0, 250*time.Millisecond),
+				Loss: link.Share(between(w, 0.005, 0.05)), Burst: between(w, 1.0, 4),
+			}
+			w.step("viewer %d has %+v", v.id, settings)
+			v.behind(settings)
+			v.browser = oneOf(w, true, true, false)
+		}
+		time.Sleep(45 * time.Second)
+		w.expect(crowd, 0, fmt.Sprintf("a frame came over %v late", furthest), func(v *watcher) bool {
+			return slices.ContainsFunc(v.framesIn(since(v.came+10*time.Second)), func(f shown) bool {
+				return f.at-time.Duration(f.number)*l.stream.interval()-l.viewerPath.Delay > furthest
+			})
+		})
 	}
 }

@@ -30,16 +30,17 @@ const (
 type stream struct {
 	frameRate int
 	bitrates  [media.MaxLayers]int // lowest first
+	keyRatio  int                  // if not keyframeRatio
 }
 
 func (s stream) interval() time.Duration { return time.Second / time.Duration(s.frameRate) }
 
 // frameSize returns the bytes of a frame, on average.
 func (s stream) frameSize(layer int, key bool) int {
-	perGroup := int(groupLength / s.interval())
-	delta := s.bitrates[layer] / 8 / s.frameRate * perGroup / (perGroup + keyframeRatio - 1)
+	perGroup, ratio := int(groupLength/s.interval()), cmp.Or(s.keyRatio, keyframeRatio)
+	delta := s.bitrates[layer] / 8 / s.frameRate * perGroup / (perGroup + ratio - 1)
 	if key {
-		return keyframeRatio * delta
+		return ratio * delta
 	}
 	return delta
 }

@@ -40,6 +40,8 @@ type watcher struct {
 	counterMode bool // it has only AES-CM
 	// wire, if set, stands between a session and its own.
 	wire func(open func(dial.Receiver) dial.Wire, receiver dial.Receiver) dial.Wire
+	// bearsOut, if set, reports whether a reason of the client's own is true of that wire.
+	bearsOut func(reason string) bool
 
 	unused      []session // that were granted to it while it was mute
 	onWire      picture   // the last whose first packet came
@@ -224,6 +226,9 @@ func (v *watcher) Failed(_ mono.Time, err error) {
 	s := setback{at: now(), err: err}
 	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok && (refusal.Status != 0 || refusal.Reason == dial.DoorBusy && v.world.doorsAreSwamped()) {
 		s.reason, s.wait = refusal.Reason, refusal.RetryAfter
+	}
+	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok && v.bearsOut != nil && v.bearsOut(refusal.Reason) {
+		s.reason = refusal.Reason
 	}
 	v.setbacks = append(v.setbacks, s)
 }

@@ -29,6 +29,14 @@ test('a link is not blamed for a picture that moves, for a still sender or for l
   assert.equal(after(5000, 1_000_000).tooThin(5000), undefined);
 });
 
+test('loss is named while it keeps video that arrives from making a frame', () => {
+  const lossy = (/** @type {number} */ now) => ({ nackCount: Number(now > 1000) });
+  assert.deepEqual([after(2700, 1e6, lossy).tooLossy(2700), after(2800, 1e6, lossy).tooLossy(2800)], [false, true]);
+  assert.equal(after(1500, 1e6, lossy).tooLossy(2800), false, 'the video has stopped');
+  assert.equal(after(2800, 1e6).tooLossy(2800), false, 'nothing was lost');
+  assert.equal(after(6000, 1e6, (now) => ({ ...lossy(now), framesDecoded: Number(now > 2000) })).tooLossy(6000), false, 'the loss was repaired');
+});
+
 test('a start is false only if the keyframe must have arrived whole', () => {
   const starts = [[3e6, 0, 0], [3e6, 1, 0], [3e6, 0, 5], [2e5, 0, 0]].map(([rate, nackCount, framesDecoded]) =>
     after(1000, rate, () => ({ pliCount: 3, nackCount, framesDecoded })).falseStart);

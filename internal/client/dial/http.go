@@ -62,6 +62,7 @@ const (
 	DoorBusy     = "door-busy"
 	LinkTooThin  = "link-too-thin"
 	NoConnection = "no-connection"
+	PacketLoss   = "packet-loss"
 )
 
 // RefusedError is a server's refusal of a request, or a viewer's own reason for having no picture.

@@ -8,13 +8,15 @@ import (
 	"spillway.example/spillway/internal/client/dial"
 )
 
-// A viewer is promised a picture or a reason within 3 s. Three reasons cannot come from a server: a door that has no time for a handshake
-// cannot speak, and an edge learns of a blocked port or a thin link only after it has answered. The player has the same rules.
+// A viewer is promised a picture or a reason within 3 s. Four reasons cannot come from a server: a door that has no time for a handshake
+// cannot speak, and an edge learns of a blocked port, or a thin or lossy link, only after it has answered. The player has the same rules.
 const (
 	explainAfter = 2800 * time.Millisecond
 	// A link's rate is judged over thinSpan or more, and is too thin below thinShare of the lowest layers', which vary.
 	thinSpan  = time.Second
 	thinShare = 0.9
+	// Loss explains a wait only while packets come at most stillComing apart. After that, the edge or the sender has stopped.
+	stillComing = time.Second
 )
 
 // wait is the time from an offer to a picture or a refusal, whatever other offers follow meanwhile.
@@ -34,6 +36,7 @@ func (w *wait) begin(now mono.Time) {
 type backlog struct {
 	since     mono.Time // its first packet; zero if there is none
 	bytes     uint64    // the session's count at that packet
+	lossy     bool      // a packet has been asked for again meanwhile
 	explained bool
 }
 
@@ -70,7 +73,7 @@ func (v *Viewer) playing(now mono.Time) bool {
 	return v.current != nil && v.current.granted < v.wait.since && v.current.connected && now < v.current.deadline()
 }
 
-// explain says so if a picture's packets have been coming too slowly ever to be live.
+// explain says so if a picture's packets have been coming too slowly ever to be live, or keep coming but make no frame because some were lost.
 func (t *receiveTrack) explain(now mono.Time) mono.Time {
 	s := t.session
 	due := s.soughtAt.Add(explainAfter)
@@ -87,6 +90,9 @@ func (t *receiveTrack) explain(now mono.Time) mono.Time {
 			Reason: dial.LinkTooThin,
 			Detail: fmt.Sprintf("%.0f kbit/s arrive, and the lowest quality takes %d", rate/1000, s.minBitrate/1000),
 		})
+	} else if t.backlog.lossy && now.Sub(t.heard) < stillComing {
+		t.backlog.explained = true
+		s.viewer.observer.Failed(now, &dial.RefusedError{Reason: dial.PacketLoss, Detail: "video arrives, but packets were lost on the way from the edge"})
 	}
 	return mono.Never // only a packet can change that
 }

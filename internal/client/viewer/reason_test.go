@@ -94,7 +94,7 @@ func TestALinkThatIsTooThinIsNamedInTime(t *testing.T) {
 		want       []string
 	}{
 		"thin":                      {10 * arrives, false, []string{dial.LinkTooThin}},
-		"wide enough, but lossy":    {arrives, false, nil},
+		"wide enough, but lossy":    {arrives, false, []string{dial.PacketLoss}},
 		"thin, yet with a picture":  {10 * arrives, true, nil},
 		"another server's, no rate": {0, false, nil},
 	} {

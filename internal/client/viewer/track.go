@@ -238,6 +238,7 @@ func (t *receiveTrack) keyframeDue(now mono.Time) mono.Time {
 }
 
 func (t *receiveTrack) nack(now mono.Time, numbers []uint16) {
+	t.backlog.lossy = true
 	pairs := rtcp.NackPairsFromSequenceNumbers(numbers)
 	t.session.send(now, &rtcp.TransportLayerNack{SenderSSRC: ownSSRC, MediaSSRC: t.source.SSRC, Nacks: pairs})
 	t.session.viewer.observer.NACKed(now, len(numbers))

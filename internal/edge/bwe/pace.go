@@ -10,6 +10,10 @@ import (
 // So the pace is searchGain times a rate that is only a lower bound, and firmGain times one that was measured.
 const searchGain, firmGain = 1.6, 1.1
 
+// If the lower bound is the true rate, searching builds a queue for a round trip, until feedback shows it.
+// So on a long path the gain is less, and builds searchQueue at most. See journal/mobile-links.md.
+const searchQueue = 50 * time.Millisecond
+
 // Transit returns how long some bytes would take to arrive if they were the next to leave, beyond the path's own delay.
 func (l *Link) Transit(bytes int) time.Duration {
 	return l.pacer.queue() + timeFor(bytes, l.pacer.rate)
@@ -59,7 +63,7 @@ func (l *Link) retune(now mono.Time) {
 	case !known && l.ledger.sent > 0 && l.feedbackAt == 0 && l.sentBytes >= max(openingBytes, int(bytesIn(openingTime, rate))):
 		rate = waitingRate
 	case jitter > 0 && !firm:
-		rate *= searchGain
+		rate *= min(searchGain, 1+float64(searchQueue)/float64(max(l.roundTrip, 1)))
 	case jitter > 0, !firm && l.feedbackAt != 0 && l.pacer.returnAt != 0 && now.Sub(l.pacer.busySince) > windowSpan:
 		rate *= firmGain
 	}

@@ -17,6 +17,9 @@ export class Progress {
   #frames = 0;
   #videoBytes = 0;
   #progressedAt;
+  #nacks = 0;
+  /** Whether a packet has been asked for again since the last frame. */
+  #lossy = false;
   /** The video that has come without a break since the last frame. @type {{since: number, from: number, until: number} | undefined} */
   #backlog;
   /** The rate of the last backlog that was long enough to judge, in bit/s. */
@@ -44,6 +47,9 @@ export class Progress {
       this.#backlog = { since, from, until: now };
       if (now - since >= THIN_SPAN_MS) this.#rate = (8000 * (bytes - from)) / (now - since);
     }
+    const nacks = sum(video, 'nackCount');
+    this.#lossy = frames === this.#frames && (this.#lossy || nacks > this.#nacks);
+    this.#nacks = nacks;
     this.#frames = frames;
     this.#videoBytes = videoBytes;
     // A second's worth of bytes is more than the keyframes, so with no loss they have all arrived.
@@ -57,6 +63,14 @@ export class Progress {
    */
   tooThin(now) {
     return now - this.#progressedAt >= EXPLAIN_MS && this.#rate < THIN_SHARE * this.minBitrate ? this.#rate : undefined;
+  }
+
+  /**
+   * Whether video keeps coming, but has lost packets and has made no frame for too long.
+   * @param {number} now ms
+   */
+  tooLossy(now) {
+    return this.#lossy && now - this.#progressedAt >= EXPLAIN_MS && now - (this.#backlog?.until ?? -Infinity) <= IDLE_MS;
   }
 }
 

@@ -11,7 +11,7 @@ const BUSY = ['door-busy', 'busy', 'queued', 'measuring'];
  * @returns {State}
  */
 export function stateOf(refusal, playing, first) {
-  if (refusal?.reason === 'link-too-thin') return 'too-thin';
+  if (refusal?.reason === 'link-too-thin' || refusal?.reason === 'packet-loss') return 'too-thin';
   if (playing) return 'playing';
   if (refusal?.reason === 'full' || refusal?.reason === 'not-live') return refusal.reason;
   if (refusal && !refusal.passing) return 'failed';

@@ -83,6 +83,7 @@ export class Viewer extends EventTarget {
     if (!this.#stage.connected) return this.#wait.excuse(now, navigator.onLine) ?? (ended ? this.#lineup.excuse : this.#refusal);
     const rate = this.session?.progress.tooThin(now);
     if (rate !== undefined) return new Refusal('link-too-thin', `only ${Math.round(rate / 1000)} kbit/s arrive`);
+    if (this.session?.progress.tooLossy(now)) return new Refusal('packet-loss', 'video arrives, but packets were lost on the way from the edge');
     return this.#refusal ?? this.#lineup.denial ?? (this.#stage.onAir(now) ? undefined : this.#lineup.excuse);
   }
 

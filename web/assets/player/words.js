@@ -65,6 +65,7 @@ function describeWait(ms) {
 export function describe(state, refusal) {
   if (state === 'failed' && refusal?.reason === 'forbidden') return [STATES.failed[0], `This link does not allow it: ${refusal.message}.`];
   if (state === 'failed' && refusal) return [STATES.failed[0], FAILURES[refusal.expired ? 'expired' : refusal.reason] ?? refusal.message];
+  if (state === 'too-thin' && refusal?.reason === 'packet-loss') return ['The connection is unsteady', 'Part of the video is being lost on the way. The picture will be back by itself.'];
   if (state === 'busy' && refusal?.reason === 'queued') return ['You are in the queue', `Your turn comes in ${describeWait(refusal.waitMs)}. Stay on this page.`];
   return (['connecting', 'reconnecting', 'busy'].includes(state) && WAITS[refusal?.early ? 'early' : (refusal?.reason ?? '')]) || STATES[state];
 }
