@@ -18,6 +18,11 @@ func init() {
 	schedules["migrate-crashes-in-turn"] = schedule{migrateCrashesInTurn, 10}
 	schedules["migrate-owner-wakes-late"] = schedule{migrateOwnerWakesLate, 5}
 	schedules["migrate-first-backup-is-full"] = schedule{migrateFirstBackupIsFull, 10}
+
+	schedules["migrate-two-edges-fail"] = schedule{migrateTwoEdgesFail, 0}
+	schedules["migrate-most-nodes-fail"] = schedule{migrateMostNodesFail, 0}
+	knownIssues["an-edge-fails-with-its-first-backup"] = knownIssue{"migrate-two-edges-fail", `had no video`, 1, 3}
+	knownIssues["a-backup-fails-with-most-of-its-arbiters"] = knownIssue{"migrate-most-nodes-fail", `had no video`, 1, 3}
 }
 
 // withSpares adds an idle origin, and perhaps relays.
@@ -169,4 +174,21 @@ func (w *world) seatOn(edge *server, count int) audience {
 	time.Sleep(4 * time.Second)
 	w.expect(crowd, 0, "not watching on "+edge.name, func(v *watcher) bool { return !v.watchesAt(now()) || v.edgeAt(now()) != edge.name })
 	return crowd
+}
+
+// migrateTwoEdgesFail kills two of three edges at once. Every session has a backup that survives.
+func migrateTwoEdgesFail(w *world) {
+	w.startMigrating(3)
+	crowd, began := w.seatOn(w.edges[0], 8), now()
+	w.kill(w.edges[0])
+	w.kill(w.edges[1])
+	time.Sleep(6 * time.Second)
+	w.expectGaps(crowd, began, resumeWithin, forever)
+}
+
+// migrateMostNodesFail leaves an edge only the origin that feeds it.
+func migrateMostNodesFail(w *world) {
+	crowd, began := w.killHelpers(3), now()
+	time.Sleep(4 * time.Second)
+	w.expectGaps(crowd, began, freeze, forever)
 }

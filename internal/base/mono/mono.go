@@ -30,6 +30,12 @@ func Restart() { started = time.Now() }
 // UnixNano returns the time of day at t, as it would be had the wall clock never been stepped.
 func (t Time) UnixNano() int64 { return started.UnixNano() + int64(t-Start) }
 
+// NextBeat returns the first multiple of an interval after t, by the time of day. Timers that keep to one beat
+// share a wake-up, and so do the messages that such timers send from other machines with well-set clocks.
+func (t Time) NextBeat(interval time.Duration) Time {
+	return t.Add(interval - time.Duration(uint64(t.UnixNano())%uint64(interval)))
+}
+
 // Add returns t+d.
 func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 

@@ -123,9 +123,9 @@ func (p *peer) callAt() mono.Time {
 	case p.health != down && urgent:
 		return p.calledAt.Add(leastCallGap)
 	case p.pact != nil || urgent || p.calledAt < p.newsUntil:
-		return nextBeat(p.calledAt, lease.RenewInterval)
+		return p.calledAt.NextBeat(lease.RenewInterval)
 	}
-	return nextBeat(p.calledAt.Add(pingInterval-lease.RenewInterval), lease.RenewInterval)
+	return p.calledAt.Add(pingInterval-lease.RenewInterval).NextBeat(lease.RenewInterval)
 }
 
 // call is one exchange with a peer.

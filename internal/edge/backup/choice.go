@@ -90,7 +90,7 @@ func (s *Service) review(now mono.Time) mono.Time {
 	for _, p := range s.peers {
 		p.reviewPact(now)
 	}
-	c.reviewAt = nextBeat(now, reviewInterval)
+	c.reviewAt = now.NextBeat(reviewInterval)
 	return c.reviewAt
 }
 

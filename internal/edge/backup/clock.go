@@ -44,9 +44,3 @@ func (c *runningClock) now() runTime { return runTime(c.lookedAt.Add(-c.stalled)
 func (c *runningClock) after(since runTime, d time.Duration) mono.Time {
 	return mono.Time(since).Add(c.stalled + d)
 }
-
-// nextBeat returns the first multiple of an interval after a time, by the time of day. An edge's calls, and those that it gets
-// from machines with well-set clocks, then share one wake-up. Nothing else depends on the time of day.
-func nextBeat(after mono.Time, interval time.Duration) mono.Time {
-	return after.Add(interval - time.Duration(uint64(after.UnixNano())%uint64(interval)))
-}

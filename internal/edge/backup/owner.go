@@ -77,7 +77,7 @@ func (s *Service) watch(now mono.Time, o *owner) mono.Time {
 		winner = pact.Owner // giving a pact up is always safe
 	}
 	s.inherit(o.side.Decided(pact, winner))
-	return min(next, nextBeat(now, lease.RenewInterval)) // the clock sees a stall only if a step is due in it
+	return min(next, now.NextBeat(lease.RenewInterval)) // the clock sees a stall only if a step is due in it
 }
 
 // claimAt returns when to claim an owner's open pact, unless a renewal comes first.

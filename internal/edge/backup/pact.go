@@ -86,7 +86,7 @@ func (p *peer) tendPact(now mono.Time) mono.Time {
 	}
 	// A panel that has lost a node, or has given some of its votes, might not decide the next failure.
 	t.ending = t.ending || !t.panel.whole() || t.panel.claimed || !p.condition.Willing || now.Sub(t.usedAt) > emptyLimit
-	return min(next, nextBeat(now, lease.RenewInterval))
+	return min(next, now.NextBeat(lease.RenewInterval))
 }
 
 // defendPact claims the open pact if the backup is silent, and closes it once it is decided. It returns when it next has something to do.

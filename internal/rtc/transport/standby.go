@@ -22,6 +22,8 @@ const (
 	keepaliveInterval = 10 * time.Second
 	// keepaliveRetry follows a keepalive that has not been answered.
 	keepaliveRetry = 2 * time.Second
+	// keepaliveBeat gathers the standbys' timers. A wake-up for each would cost more than its keepalive.
+	keepaliveBeat = 100 * time.Millisecond
 	// firstCheckWithin is how long after connecting to its owner a viewer may take to reach a backup, if checks are lost.
 	firstCheckWithin = 1500 * time.Millisecond
 )
@@ -86,12 +88,16 @@ func (c *Conn) keepAlive(now mono.Time) {
 	case silence >= consentLimit:
 		c.Close()
 	case silence < keepaliveInterval:
-		c.standby.timer.Reset(keepaliveInterval - silence)
+		c.standby.wakeAfter(now, keepaliveInterval-silence)
 	default:
 		c.standby.id = stun.NewTransactionID()
 		c.checkEveryRoute(c.standby.id)
-		c.standby.timer.Reset(keepaliveRetry)
+		c.standby.wakeAfter(now, keepaliveRetry)
 	}
+}
+
+func (s *standby) wakeAfter(now mono.Time, d time.Duration) {
+	s.timer.Reset(now.Add(d).NextBeat(keepaliveBeat).Sub(now))
 }
 
 func (c *Conn) checkEveryRoute(id [stun.TransactionIDSize]byte) {
