@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"net/netip"
+	"time"
 
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -68,12 +69,17 @@ func (n nonces) reused(from netip.Addr, to netip.AddrPort, datagram []byte) bool
 	return earlier != 0 && earlier != tag
 }
 
-// tapNonces fails the run if an edge ever uses a key and index twice.
+// tapNonces fails the run if an edge ever uses a key and index twice. It also notes whose media a cut drops.
 func (w *world) tapNonces() {
-	w.nonces = nonces{}
+	w.nonces, w.mediaCutAt = nonces{}, map[netip.Addr]time.Duration{}
 	w.network.Tap = func(from, to netip.AddrPort, datagram []byte) {
 		if from.Port() == mediaPort && w.watching[to.Addr()] && w.nonces.reused(from.Addr(), to, datagram) {
 			w.failf("P1: %v used a key and index for a second packet to %v, at %v", from, to, now())
+		}
+		for machine, lost := range w.cutOff {
+			if machine.Addr() == from.Addr() && lost&toViewers != 0 && transport.Classify(datagram) == transport.KindRTP {
+				w.mediaCutAt[to.Addr()] = now()
+			}
 		}
 	}
 }

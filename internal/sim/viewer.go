@@ -206,7 +206,8 @@ func (v *watcher) tap(_ mono.Time, session, _ int, _ *rtp.Header, payload []byte
 		v.wireSession, v.onWire = session, picture{}
 	}
 	got := readPicture(payload[1:])
-	if !slices.ContainsFunc(v.staysOf(session), v.world.hasLostPackets) { // that ends when the edge which lost them is restarted
+	cut := v.world.mediaCutAt[v.machine.Addr()] >= v.sessions[session].granted    // perhaps that of a backup which it has yet to hear
+	if !cut && !slices.ContainsFunc(v.staysOf(session), v.world.hasLostPackets) { // that ends when the edge which lost them is restarted
 		v.checkOrder(got, v.onWire, "on the wire")
 	}
 	v.onWire = got

@@ -36,10 +36,11 @@ type world struct {
 	viewers                audience
 	clients                uint32 // how many addresses they have been given
 	nonces                 nonces
-	watching               map[netip.Addr]bool // the viewers' addresses
-	selective              bool                // nodes take only the streams that they want, however few there are
-	randomElections        bool                // each node draws its own, so only P1 to P3 are judged
-	noMigration            bool                // every edge has --no-migration
+	mediaCutAt             map[netip.Addr]time.Duration // when a cut last dropped media on its way to each viewer
+	watching               map[netip.Addr]bool          // the viewers' addresses
+	selective              bool                         // nodes take only the streams that they want, however few there are
+	randomElections        bool                         // each node draws its own, so only P1 to P3 are judged
+	noMigration            bool                         // every edge has --no-migration
 	cutOff                 map[*simnet.Machine]reach
 	side                   map[netip.Addr]int // of a cut between nodes, from 1
 

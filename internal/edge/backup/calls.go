@@ -125,7 +125,7 @@ func (p *peer) callAt() mono.Time {
 	case p.pact != nil || urgent || p.calledAt < p.newsUntil:
 		return p.calledAt.NextBeat(lease.RenewInterval)
 	}
-	return p.calledAt.Add(pingInterval-lease.RenewInterval).NextBeat(lease.RenewInterval)
+	return p.calledAt.Add(pingInterval - lease.RenewInterval).NextBeat(lease.RenewInterval)
 }
 
 // call is one exchange with a peer.

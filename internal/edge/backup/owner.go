@@ -15,7 +15,7 @@ const (
 	backupPatience = 370 * time.Millisecond
 	// If the owner's connection has closed, its process has most likely ended. The backup then claims after closedPatience,
 	// so that viewers are nominated by the end of the term. It leaves an owner that is alive redialTime to connect again.
-	closedPatience, redialTime = 300 * time.Millisecond, 200 * time.Millisecond
+	closedPatience, redialTime = 250 * time.Millisecond, 200 * time.Millisecond
 	// stallPatience applies if either edge has lately stalled and come back, or the backup cannot carry the sessions.
 	// Viewers are then better off waiting out another stall than migrating.
 	stallPatience = 900 * time.Millisecond

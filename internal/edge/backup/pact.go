@@ -12,7 +12,7 @@ import (
 
 const (
 	// ownerPatience is how long after its last granted renewal an owner claims the pact. One that is alive
-	// so claims before its backup does, and has the verdict before its term ends.
+	// so claims before its backup does, and has the verdict of nearby arbiters before its term ends.
 	ownerPatience = 250 * time.Millisecond
 	// emptyLimit is how long a pact without sessions is kept open.
 	emptyLimit = 500 * time.Millisecond

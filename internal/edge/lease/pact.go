@@ -22,8 +22,8 @@ import (
 const (
 	// RenewInterval is the time between an owner's renewals.
 	RenewInterval = 100 * time.Millisecond
-	// Term is how long a granted renewal lets the owner send. A viewer loses about this much audio when its edge dies.
-	Term = 400 * time.Millisecond
+	// Term is how long a granted renewal lets the owner send. A viewer loses this much audio when its edge dies, and up to 100 ms more.
+	Term = 300 * time.Millisecond
 )
 
 // Process identifies one run of a node. It is drawn at random at each start, so a node that has lost
