@@ -24,6 +24,7 @@ func (e *Edge) Condition() backup.Condition {
 	condition := backup.Condition{Willing: !e.draining.Load(), Serving: e.fedWithin(now, feedLostAfter) && !e.reach.doubted(now)}
 	if e.roomFor(true, nil) == nil {
 		condition.Room = min(e.limit(true), e.control.decided().RoomFor(true, viewers).Viewers) - viewers
+		condition.AtOnce = min(condition.Room, e.control.decided().Spare.MigrationsFitting())
 	}
 	if decided := e.control.decided(); decided.Lowered == 0 {
 		condition.Ample = min(condition.Room, decided.RoomFor(false, viewers).Viewers-viewers)

@@ -46,7 +46,7 @@ func moveInALongGroup(w *world) {
 // moveTwiceFromAfar kills an edge just after a keyframe was asked for, and the other just before the next.
 func moveTwiceFromAfar(w *world) {
 	l, _ := w.smallLayout(seats, 2)
-	l.stream.frameRate = 50
+	l.stream.frameRate, l.noMigration = 50, true
 	l.group, l.viewerPath.Delay, l.viewerPath.Loss = time.Hour, 180*time.Millisecond, 0
 	w.start(l)
 	v := w.seat(1, 1)[0]

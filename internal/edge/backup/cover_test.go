@@ -17,7 +17,9 @@ import (
 // fakeEdge is an edge with room, whose standbys do nothing.
 type fakeEdge struct{ Standby }
 
-func (fakeEdge) Condition() Condition                                              { return Condition{Willing: true, Serving: true, Room: 100} }
+func (fakeEdge) Condition() Condition {
+	return Condition{Willing: true, Serving: true, Room: 100, AtOnce: 100}
+}
 func (fakeEdge) Candidates() []transport.Candidate                                 { return make([]transport.Candidate, 1) }
 func (fakeEdge) ExpectCheck()                                                      {}
 func (e fakeEdge) StandBy(*Description, transport.StandbyWatcher) (Standby, error) { return e, nil }

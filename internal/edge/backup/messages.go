@@ -54,6 +54,7 @@ type Condition struct {
 	Serving bool // it has a feed, and viewers reach it
 	Room    int  // for so many more viewers who are failing over
 	Ample   int  `codec:",omitempty"` // for so many of them on the layers that they want
+	AtOnce  int  `codec:",omitempty"` // for so many of them before any layer has been lowered
 }
 
 // Renewal renews a pact, and some of its sessions' leases.

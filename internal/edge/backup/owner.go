@@ -97,8 +97,8 @@ func (s *Service) canCarry(pact lease.Pact) bool {
 	condition := s.edge.Condition()
 	for _, w := range s.wards {
 		if w.hold.Pact() == pact {
-			condition.Room--
+			condition.AtOnce--
 		}
 	}
-	return condition.Serving && condition.Room >= 0
+	return condition.Serving && condition.AtOnce >= 0
 }

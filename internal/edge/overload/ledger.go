@@ -32,6 +32,9 @@ type Spare struct {
 	// Migrations come all at once, with no offer and no handshake to slow them down. So they may book only what the path is known to carry.
 	Migrations   Rate
 	MigrationGap time.Duration // the least time between two
+	// unmeasuredSeats is how many more viewers an edge can take before it has enough to measure its path. After that only proven counts.
+	unmeasuredSeats int
+	proven          Rate
 }
 
 var unstated = Spare{Newcomers: Stated{}.rate(), Movers: Stated{}.rate(), Migrations: Stated{}.rate()}
@@ -46,6 +49,17 @@ func (s Spare) Admits(moved bool, booked Rate) bool {
 
 // AdmitsMigration is Admits for a session that is taken over from another edge.
 func (s Spare) AdmitsMigration(booked Rate) bool { return !booked.exceeds(s.Migrations) }
+
+// MigrationsFitting returns how many sessions could be taken over at once, at most.
+func (s Spare) MigrationsFitting() int {
+	fitting := func(free Rate) int {
+		return int(math.Ceil(min(free.Bits/handshake.Bits, free.Packets/handshake.Packets, math.MaxInt32)))
+	}
+	if s.unmeasuredSeats > 0 {
+		return min(fitting(s.Migrations), max(fitting(s.proven), s.unmeasuredSeats))
+	}
+	return fitting(s.Migrations)
+}
 
 // Booking returns the viewer's entry in the ledger: the layers that it is on or has been allotted, whichever take more.
 func (v *Viewer) Booking() Rate {
@@ -109,12 +123,13 @@ func (c *Controller) spare(s *Sample, extra Rate) Spare {
 		proven = proven.atLeast(leastPath).atLeast(Rate{c.Bitrate, c.Packets})
 	}
 	spare.MigrationGap = migrationGap(proven.atMost(c.rate()))
-	if len(s.Viewers) < leastViewers && !c.path.enforced() {
-		return spare
-	}
 	proven = proven.minus(extra.atLeast(Rate{})).minus(Rate{Packets: c.received * float64(len(s.Viewers))})
 	for i := range s.Viewers {
 		proven = proven.minus(s.Viewers[i].Booking())
+	}
+	if len(s.Viewers) < leastViewers && !c.path.enforced() {
+		spare.unmeasuredSeats, spare.proven = leastViewers-len(s.Viewers), proven
+		return spare
 	}
 	spare.Migrations = spare.Migrations.atMost(proven)
 	return spare
