@@ -45,6 +45,9 @@ func TestCallsGossipAndTicketsOnlyGainFields(t *testing.T) {
 	}
 }
 
+// packed marks the path of what is in a backup.Packed, where fields go by their places.
+const packed = "(packed)"
+
 // formats has a line for each field, and for each constant of a field's type.
 type formats []string
 
@@ -58,11 +61,18 @@ func (f *formats) add(path string, t types.Type) {
 		f.add(path+"(packed)", named.TypeArgs().At(0))
 		return
 	}
+	if named != nil && named.Obj().Name() == "Packed" {
+		f.add(path+packed, named.TypeArgs().At(0))
+		return
+	}
 	switch u := t.Underlying().(type) {
 	case *types.Struct:
 		position := 0
 		for i := range u.NumFields() {
 			field, tag := u.Field(i), reflect.StructTag(u.Tag(i))
+			if field.Exported() && strings.Contains(path, packed) {
+				*f = append(*f, fmt.Sprint(path, " has ", field.Name(), " in place ", i))
+			}
 			if name, _, _ := strings.Cut(cmp.Or(tag.Get("codec"), tag.Get("json")), ","); field.Embedded() && name == "" {
 				f.add(path, field.Type())
 			} else if field.Exported() && name != "-" {

@@ -39,7 +39,7 @@ var nextRelease = []struct{ file, behind, code string }{
 	{"control/framing/coder.go", "func (c *Coder) Unknown(fields *string) {\n", "if c.reading { return }\n"}, // it knows that field
 	{"cascade/wire/chunk.go", "k.Payload = k.encoded[len(k.encoded)-len(payload):]\n", "k.encoded = append(k.encoded, 42)\n"},
 
-	// A field in every call and reply, such as those for permits and backups; one in tickets; and a field and a role in gossip.
+	// A field in every call and reply, such as those for permits and backups; one in sessions' copies and in tickets; and a field and a role in gossip.
 	{"control/rpc/method.go", "func encode(message any) (body []byte, err error) {\n", `
 		defer func() {
 			const field = "\xa5Added\x92\x01\xa1x"
@@ -52,6 +52,7 @@ var nextRelease = []struct{ file, behind, code string }{
 			}
 		}()
 	`},
+	{"edge/backup/packed.go", "err := e.Encode(p.value)\n", "if e.scratch[0] < 0x9f { e.scratch[0]++ } else { e.scratch[2]++ }; e.scratch = append(e.scratch, 42)\n"},
 	{"control/token/ticket.go", "type Ticket struct {\n", "Added [2]int\n"},
 	{"control/fleet/member.go", "type Member struct {\n", "Added [2]int\n"},
 	{"control/fleet/standing.go", "self := d.fleet.config.Self\n", `self.Roles = append([]Role{"added"}, self.Roles...)` + "\n"},

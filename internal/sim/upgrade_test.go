@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"net/http"
+	"encoding/json"
 	"slices"
 	"strings"
 	"time"
@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/ops/launch"
+	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
@@ -46,18 +47,22 @@ func (w *world) startForUpgrade(changes ...func(*layout)) audience {
 	return w.seat(9, 1)
 }
 
-// isReady asks a node's /readyz.
 func (w *world) isReady(s *server) bool {
+	return askAdmin[status.Readiness](w, s, "/readyz").State == status.Ready
+}
+
+// askAdmin gets a page of a node's admin listener. It returns the zero value if the node does not answer.
+func askAdmin[T any](w *world, s *server, path string) (answer T) {
 	client := httpClient(w.newClient(simnet.Path{Delay: time.Millisecond}))
-	client.Timeout = time.Second
+	client.Timeout = 8 * time.Second
 	defer client.CloseIdleConnections()
-	monitor := must(token.Sign(w.ring, token.Scope{Action: token.Metrics, Broadcast: token.AnyBroadcast}, time.Now().Add(time.Hour)))
-	response, err := client.Get("http://:" + monitor + "@" + s.at(adminPort) + "/readyz")
-	if err != nil {
-		return false
+	operator := must(token.Sign(w.ring, token.Scope{Action: token.Admin, Broadcast: token.AnyBroadcast}, time.Now().Add(time.Hour)))
+	response, err := client.Get("http://:" + operator + "@" + s.at(adminPort) + path)
+	if err == nil {
+		defer response.Body.Close()
+		_ = json.NewDecoder(response.Body).Decode(&answer)
 	}
-	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	return answer
 }
 
 // replace follows the manual: it drains a node, starts it with another release, and waits until it is ready.
@@ -93,9 +98,10 @@ func (w *world) serversBut(one *server) []*server {
 	return slices.DeleteFunc(w.servers(), func(s *server) bool { return s == one })
 }
 
-// upgradeAndRollBack replaces every node twice, with no pause between nodes, while viewers keep coming.
+// upgradeAndRollBack replaces every node twice, with no pause between nodes, while viewers keep coming. Some are stock clients, which never ask again.
 func upgradeAndRollBack(w *world) {
-	crowd, began := w.startForUpgrade(), now()
+	crowd := w.startForUpgrade()
+	crowd, began := append(crowd, w.seatMixed(6)...), now()
 	for _, s := range w.inAnyOrder(w.servers()) {
 		w.expectProtocol(w.servers(), thisRelease.Newest)
 		w.arrive(1, time.Second)
@@ -139,9 +145,15 @@ func upgradeWithFaults(w *world) {
 // upgradeMissesANode leaves one node behind, which gossip has given up. Either only its gossip is blocked, or it wakes afterwards.
 func upgradeMissesANode(w *world) {
 	crowd := w.startForUpgrade(func(l *layout) { l.relays, l.edges = 3, 4 })
-	missed, mend := oneOf(w, w.relays[2], w.edges[3]), func() {}
+	missed := oneOf(w, w.relays[2], w.edges[3])
+	var mend func()
 	if oneOf(w, true, false) {
 		missed.machine.BlockGossip()
+		mend = func() { // only its links show that it is there
+			if !slices.ContainsFunc(w.serversBut(missed), func(s *server) bool { return s.node.ProtocolInUse() == thisRelease.Newest }) {
+				w.failf("all nodes write a protocol that %s lacks", missed.name)
+			}
+		}
 	} else {
 		mend = oneOf(w, w.pause, func(s *server) func() { return w.cut(s, everyone) })(missed)
 	}

@@ -14,7 +14,8 @@ senders:
   - {stream: camera, origin: origin-2, layers: *layers}
 groups:
   - {name: witnesses, share: 25%, witness: true, watch: &both [{stream: game, layer: 1}, {stream: camera, layer: 0}], link: {delay: 15ms}}
-  - {name: homes, share: 75%, watch: *both, link: {delay: 25ms, loss: 0.5%}}
+  - {name: homes, share: 50%, watch: *both, link: {delay: 25ms, loss: 0.5%}}
+  - {name: stock, share: 25%, conduct: stock, watch: *both, link: {delay: 25ms}}
 arrivals: [{from: 0s, to: 2s, share: 100%}]
 churn: {share: 20%, stay: 8s}
 faults:
