@@ -105,6 +105,12 @@ func (f *Fleet) gossipConfig() *memberlist.Config {
 	c.TCPTimeout = 3 * time.Second
 	c.UDPBufferSize = 1200                  // fits any tunnel
 	c.DeadNodeReclaimTime = time.Nanosecond // a node may come back at once with another gossip address
+	if f.config.Self.Zone != "" {
+		// Zones may be 600 ms apart. A probe gets time for that round trip, and for one more by way of other nodes.
+		// Otherwise every lost probe raises a suspicion, and some members are given up (journal/far-zones.md).
+		c.ProbeTimeout, c.ProbeInterval = 700*time.Millisecond, 1500*time.Millisecond
+		c.IndirectChecks, c.SuspicionMult = 5, 3
+	}
 	return c
 }
 

@@ -29,6 +29,8 @@ const (
 	drainCall  rpc.Method[struct{}, status.Node]   = "drain"
 
 	callWithin = 1500 * time.Millisecond
+	// farCallWithin allows for the three round trips of a first call to a zone 600 ms away, and for a lost packet.
+	farCallWithin = 3 * time.Second
 )
 
 // Config is what the listener needs of its node.
@@ -97,10 +99,18 @@ func (c Config) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 	writeJSON(w, code, readiness)
 }
 
+func (c Config) callTimeout(node string) time.Duration {
+	self, _ := c.Members().Find(c.Name)
+	if other, _ := c.Members().Find(node); other.Zone != self.Zone {
+		return farCallWithin
+	}
+	return callWithin
+}
+
 // forward calls the node that the path names, and answers with its report.
 func (c Config) forward(method rpc.Method[struct{}, status.Node], code int) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := context.WithTimeout(r.Context(), callWithin)
+		ctx, cancel := context.WithTimeout(r.Context(), c.callTimeout(r.PathValue("node")))
 		defer cancel()
 		report, err := method.Call(ctx, c.Calls, r.PathValue("node"), struct{}{})
 		switch {

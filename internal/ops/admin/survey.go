@@ -77,7 +77,7 @@ func (s *survey) missed(known *fleet.View, reports []status.Node) []status.Node 
 	if witness.Absent <= len(known.Absent) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), callWithin)
+	ctx, cancel := context.WithTimeout(context.Background(), s.config.callTimeout(witness.Name))
 	defer cancel()
 	absent, _ := absentCall.Call(ctx, s.config.Calls, witness.Name, struct{}{}) // the next view asks again
 	return slices.DeleteFunc(absent, func(report status.Node) bool {
@@ -112,7 +112,7 @@ func (s *survey) gather(members []fleet.Member, chosen []int, reports []status.N
 }
 
 func (s *survey) ask(member fleet.Member) status.Node {
-	ctx, cancel := context.WithTimeout(context.Background(), callWithin)
+	ctx, cancel := context.WithTimeout(context.Background(), s.config.callTimeout(member.Name))
 	defer cancel()
 	report, err := reportCall.Call(ctx, s.config.Calls, member.Name, struct{}{})
 	if err != nil {

@@ -12,8 +12,8 @@ import { Trend } from './trend.js';
 // The node that serves this page asks every other for each view.
 const REFRESH_MS = 2000;
 const TIMEOUT_MS = 10_000;
-// A view takes up to 1.5 s while another node is silent.
-const LATE_MS = 2500;
+// A view takes up to 3 s while a node of another zone is silent.
+const LATE_MS = 4000;
 const LONGEST_PRESS_MS = 5000;
 
 const status = byId('status', HTMLElement);
