@@ -25,7 +25,8 @@ const (
 	// since it would not hear requests either. Four reports in a row may be lost.
 	ReportTimeout = 500 * time.Millisecond
 	// MaxRTT is the longest round trip that is believed. A longer one means that a node was paused.
-	MaxRTT = 600 * time.Millisecond
+	// It leaves some room for jitter above the 600 ms that a link may have.
+	MaxRTT = 650 * time.Millisecond
 	// StandingQueue is the growth of a round trip that counts as a queue on the path.
 	StandingQueue = 30 * time.Millisecond
 	// ReorderWait is how long a child waits for a missing chunk before it asks for it.

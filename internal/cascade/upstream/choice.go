@@ -81,12 +81,13 @@ func (u *Parents) Choose(now mono.Time) {
 // lags reports whether a parent lacks chunks that another has offered for lagLimit. If an active parent has lost their
 // origin, the time counts from then, since the other may have had a gap too, under the same trunk.
 func (u *Parents) lags(now mono.Time, l *Link) bool {
+	allowed := lagLimit + u.farRepairTime()
 	return slices.ContainsFunc(u.feeds.All(), func(f *feed.Feed) bool {
 		leader, ahead := u.furthest(now, f, (*Link).healthy)
 		if leader == nil || !f.Live() {
 			return false
 		}
-		due, held := f.EndOfferedAt(now.Add(-lagLimit)), l.holding(f)
+		due, held := f.EndOfferedAt(now.Add(-allowed)), l.holding(f)
 		if held == nil {
 			return due > 0
 		}
@@ -219,13 +220,14 @@ func (u *Parents) keepRelays(now mono.Time) (hopeful bool) {
 	}
 	var promising, answering int
 	var kept tally
+	reserve := u.chooseReserve()
 	for _, p := range u.all {
-		if !p.isRelay() || p.Link == nil && (promising >= enough || !u.dial(now, p)) {
+		if !p.isRelay() || p.Link == nil && (promising >= enough && p != reserve || !u.dial(now, p)) {
 			continue
 		}
 		l := p.Link
 		onTrial := l.answeredAt == 0 || now.Sub(l.answeredAt) < scoutInterval
-		useful := answering < enough || l.usable(now) && (kept.usable < topology.Redundancy || l.complete && !kept.complete)
+		useful := p == reserve || answering < enough || l.usable(now) && (kept.usable < topology.Redundancy || l.complete && !kept.complete)
 		switch {
 		case !useful && !onTrial && !l.active:
 			u.hangUp(now, p)

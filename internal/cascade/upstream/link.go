@@ -28,7 +28,7 @@ const (
 type Link struct {
 	id            hop.LinkID
 	openedAt      mono.Time
-	connected     bool      // the handshake is done
+	connectedAt   mono.Time // when the handshake was done
 	answeredAt    mono.Time // when the first beat came
 	active        bool      // the node asks it for new chunks, rather than keeping it as a standby
 	saidActive    bool      // what the last report said of that
@@ -107,7 +107,7 @@ func (l *Link) KeepsUpWith(f *feed.Feed) bool {
 
 func (l *Link) expired(now mono.Time) bool {
 	if l.answeredAt == 0 {
-		return now.Sub(l.openedAt) > hop.DialTimeout
+		return now.Sub(l.openedAt) > hop.DialTimeout && now.Sub(l.connectedAt) > hop.LinkTimeout
 	}
 	return now.Sub(l.aliveAt) > hop.LinkTimeout
 }
@@ -169,7 +169,7 @@ func (l *Link) record(sentAt mono.Time, beat *wire.Beat) {
 // furthest returns the link that offers the most of a feed, among those that qualify.
 func (u *Parents) furthest(now mono.Time, f *feed.Feed, qualifies func(*Link, mono.Time) bool) (best *Link, held *offer) {
 	for _, p := range u.linked {
-		if offered := p.Link.holding(f); offered != nil && qualifies(p.Link, now) && (held == nil || offered.End > held.End) {
+		if offered := p.Link.holding(f); offered != nil && qualifies(p.Link, now) && !u.inReserve(now, p.Link) && (held == nil || offered.End > held.End) {
 			best, held = p.Link, offered
 		}
 	}

@@ -59,6 +59,7 @@ type Parent struct {
 	listedAt mono.Time // by gossip
 	heardAt  mono.Time
 	failed   bool      // a link has been lost since it was last heard
+	near     bool      // its last link was not far
 	dialAt   mono.Time // it may not be dialled sooner
 	fitSince mono.Time // since when it has been fit to feed the node, or zero
 	holdOff  hold.Off  // from returning to it
@@ -154,7 +155,7 @@ func (u *Parents) remember(now mono.Time, peer topology.Peer) {
 func (u *Parents) Connected(now mono.Time, id hop.LinkID) bool {
 	p := u.byLink[id]
 	if p != nil {
-		p.Link.connected = true
+		p.Link.connectedAt = now
 		u.report(now, p)
 	}
 	return p != nil
@@ -220,7 +221,7 @@ func (u *Parents) SendReports(now mono.Time, round bool) {
 	for _, p := range u.linked {
 		l := p.Link
 		news := l.answeredAt != 0 && (l.active != l.saidActive || demandNews || l.directory.Version()-l.saidDirectory >= directory.ChangesPerBeat || l.active && keyframeNews || !p.isRelay() && u.feeds.Catalog.NewsForOrigins)
-		if l.connected && l.reports.Due(now, round, news) {
+		if l.connectedAt != 0 && l.reports.Due(now, round, news) {
 			u.report(now, p)
 		}
 	}
@@ -284,7 +285,7 @@ func (u *Parents) hangUp(now mono.Time, p *Parent) {
 	if p.Link == nil {
 		return
 	}
-	if p.Link.connected {
+	if p.Link.connectedAt != 0 {
 		u.port.Write(p.Link.id, &wire.Goodbye{})
 	}
 	u.port.Close(p.Link.id)

@@ -137,6 +137,7 @@ func (w *Window[T]) LastUnasked(highest Seq, count int) (lowest Seq) {
 type Schedule struct {
 	Reorder time.Duration // the wait before the first request, in case the packet is only late
 	Retry   time.Duration // the wait between requests: a little over a round trip
+	MaxAge  time.Duration // holes that were noticed longer ago are passed over; zero is no limit
 	Skip    Seq           // how many of the window's first numbers to pass over
 	Limit   int           // the most holes to ask for at once
 }
@@ -145,7 +146,7 @@ type Schedule struct {
 func (w *Window[T]) Due(holes []Seq, now mono.Time, s Schedule) []Seq {
 	for seq, left := w.next+s.Skip, s.Limit; seq < w.end && left > 0; seq++ {
 		hole := w.at(seq)
-		if hole.present || now.Sub(hole.missed) < s.Reorder || now.Sub(hole.asked) < s.Retry {
+		if age := now.Sub(hole.missed); hole.present || age < s.Reorder || s.MaxAge > 0 && age > s.MaxAge || now.Sub(hole.asked) < s.Retry {
 			continue
 		}
 		hole.asked = now

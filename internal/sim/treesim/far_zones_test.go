@@ -1,0 +1,94 @@
+package treesim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/ops/status"
+	"spillway.example/spillway/lab/link"
+)
+
+// dense has the packets of a real stream, 900 a second, though they are small.
+var dense = encoding{interval: time.Second / 50, keyInterval: 2 * time.Second, layers: 3, chunks: 6, chunkSize: truthSize}
+
+// eachFarFleet runs a scenario on three zones whose links to each other lose 1%. The last zone has no origin.
+func eachFarFleet(t *testing.T, seeds int, scenario func(w *world, roundTrip time.Duration)) {
+	testkit.Slow(t)
+	for _, roundTrip := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
+			eachSeed(t, seeds, func(w *world) {
+				w.delay = func(a, b *host) time.Duration {
+					if a.Zone == b.Zone {
+						return time.Millisecond
+					}
+					return roundTrip/2 + time.Millisecond
+				}
+				w.build(shape{origins: 2, relays: 6, edges: 6, zones: 3})
+				w.loseBetweenZones()
+				w.addSender(dense)
+				w.run(15*time.Second + w.upTo(2*time.Second))
+				scenario(w, roundTrip)
+			})
+		})
+	}
+}
+
+func (w *world) loseBetweenZones() {
+	for _, child := range w.hosts {
+		for _, parent := range w.hosts {
+			if child.Zone != parent.Zone {
+				w.impair(child, parent, link.Settings{Loss: 0.01})
+			}
+		}
+	}
+}
+
+func (w *world) requireFedInOwnZone() {
+	for _, edge := range w.edges {
+		for _, l := range edge.node.Stats(w.now).Parents {
+			w.require(l.State != status.Active || w.hostByName[l.Name].Zone == edge.Zone, "%s feeds from %s", edge.Name, l.Name)
+		}
+	}
+}
+
+func TestALossBetweenFarZonesCostsOneRoundTrip(t *testing.T) {
+	eachFarFleet(t, 3, func(w *world, roundTrip time.Duration) {
+		w.requireFed(edgePatience)
+		longer := 0
+		for range 20 {
+			got := w.measure(time.Second)
+			w.require(got.missed == 0, "%+v", got)
+			if got.lag > roundTrip*3/2+100*time.Millisecond {
+				longer++
+			}
+		}
+		w.require(longer <= 2, "in %d seconds of 20, a frame waited for more than one repair", longer)
+		w.requireFedInOwnZone()
+	})
+}
+
+func TestAFarZoneLosesItsRelays(t *testing.T) {
+	eachFarFleet(t, 4, func(w *world, roundTrip time.Duration) {
+		relays, killed := []*host{w.relays[2], w.relays[5]}, w.seed%2 == 0
+		for _, relay := range relays {
+			if killed {
+				relay.kill()
+			}
+			for _, origin := range w.origins {
+				w.impair(relay, origin, link.Settings{Cut: link.Both})
+			}
+		}
+		got := w.measure(6 * time.Second)
+		w.require(got.stall < 3*roundTrip+500*time.Millisecond, "%+v", got)
+		w.loseBetweenZones()
+		for _, relay := range relays {
+			if killed {
+				relay.start()
+			}
+		}
+		w.run(15 * time.Second)
+		w.requireFedInOwnZone()
+	})
+}
