@@ -29,6 +29,7 @@ const (
 type layout struct {
 	origins, relays, edges int
 	doors                  int // nodes that are only front doors. If there are any, the edges have none
+	zones                  zoning
 	stream                 stream
 	encoders               [media.MaxLayers]encoderFaults
 	group                  time.Duration // between the sender's own keyframes; groupLength if zero
@@ -69,6 +70,9 @@ func (w *world) start(l layout) {
 	l.noMigration = l.noMigration || w.noMigration
 	w.layout, w.network.MediaPort, w.network.Thinning = l, mediaPort, cmp.Or(l.thinning, 1)
 	w.step("%+v", l)
+	if l.zones.count > 0 {
+		w.network.Distance = w.distance
+	}
 	w.origins = w.newServers("origin", 1, l.origins)
 	w.relays = w.newServers("relay", 2, l.relays)
 	w.edges = w.newServers("edge", 3, l.edges)
@@ -98,7 +102,7 @@ func (s *server) at(port uint16) string { return netip.AddrPortFrom(s.addr, port
 // boot gives the server a new process.
 func (w *world) boot(s *server) {
 	config := node.Config{
-		Role: strings.Split(s.role, ","), Name: s.name, Shards: 1, Public: true, ClockOffset: s.clockOffset,
+		Role: strings.Split(s.role, ","), Name: s.name, Zone: w.zoneName(s), Shards: 1, Public: true, ClockOffset: s.clockOffset,
 		HTTP: s.at(httpPort), Admin: s.at(adminPort), Media: s.at(mediaPort), Gossip: s.at(gossipPort), Link: s.at(linkPort),
 	}
 	config.NoMigration = w.layout.noMigration

@@ -43,6 +43,7 @@ type world struct {
 	noMigration            bool                         // every edge has --no-migration
 	cutOff                 map[*simnet.Machine]reach
 	side                   map[netip.Addr]int // of a cut between nodes, from 1
+	homes                  map[netip.Addr]viewerHome
 
 	faults   []fault
 	narrowed span // when a "full" may have come from a path narrower than the layout's. Unlike a fault, it excuses nothing else

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"spillway.example/spillway/internal/ops/launch"
+	"spillway.example/spillway/lab/link"
 	"spillway.example/spillway/lab/scenario"
 )
 
@@ -23,17 +24,16 @@ type callLine struct {
 	mended sync.Cond
 }
 
-// layCallLines puts a line between every two nodes, if the scenario cuts any.
+// layCallLines puts a line between every two nodes, if the scenario cuts any, and otherwise between those that a zone link joins.
 func (n *network) layCallLines(s *scenario.Scenario, plan *launch.Fleet) error {
-	if !slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.From == scenario.FromPeers }) {
-		return nil
-	}
+	cuts := slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.From == scenario.FromPeers })
 	for _, caller := range plan.Nodes {
 		for _, callee := range plan.All {
-			if caller == callee {
+			over, far := zoneLink(s, plan, caller, callee)
+			if caller == callee || !cuts && !far {
 				continue
 			}
-			line, err := openCallLine(caller.Name, callee.Name, callee.Link)
+			line, err := openCallLine(caller.Name, callee.Name, callee.Link, over)
 			if err != nil {
 				return err
 			}
@@ -60,14 +60,14 @@ func (n *network) cutCalls(nodes []string) undo {
 	}
 }
 
-func openCallLine(caller, callee string, target netip.AddrPort) (*callLine, error) {
+func openCallLine(caller, callee string, target netip.AddrPort, over link.Settings) (*callLine, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	line := &callLine{caller: caller, callee: callee, listener: listener}
 	line.mended.L = &line.mu
-	go serve(listener, func(near net.Conn) { splice(heldConn{near, line}, target) })
+	go serve(listener, func(near net.Conn) { splice(heldConn{near, line}, target, over) })
 	return line, nil
 }
 

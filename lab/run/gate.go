@@ -15,13 +15,14 @@ const portTries = 20
 type gate struct {
 	datagrams *link.Proxy
 	streams   net.Listener
+	base      link.Settings // while it is open
 	shut      atomic.Bool
 }
 
-func openGate(target netip.AddrPort) (g *gate, err error) {
-	g = &gate{}
+func openGate(target netip.AddrPort, base link.Settings) (g *gate, err error) {
+	g = &gate{base: base}
 	for range portTries {
-		if g.datagrams, err = link.Listen(link.ProxyConfig{Target: target}); err != nil {
+		if g.datagrams, err = link.Listen(link.ProxyConfig{Target: target, Settings: base, Seed: uint64(target.Port()) << 16}); err != nil {
 			return nil, err
 		}
 		if g.streams, err = net.Listen("tcp", g.datagrams.Addr().String()); err == nil {
@@ -36,13 +37,13 @@ func openGate(target netip.AddrPort) (g *gate, err error) {
 // forward passes a caller on. Gossip's connections are brief, so shutting leaves open ones alone.
 func (g *gate) forward(caller net.Conn, target netip.AddrPort) {
 	if !g.shut.Load() {
-		splice(caller, target)
+		splice(caller, target, g.base)
 	}
 }
 
 func (g *gate) setShut(shut bool) {
 	g.shut.Store(shut)
-	var settings link.Settings
+	settings := g.base
 	if shut {
 		settings.Cut = link.Both
 	}

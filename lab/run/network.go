@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"spillway.example/spillway/internal/ops/launch"
@@ -36,16 +37,48 @@ func (n *network) lay(s *scenario.Scenario, plan *launch.Fleet) error {
 	if err := n.layCallLines(s, plan); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.BlockGossip }) {
-		return nil
+	return n.layGates(s, plan)
+}
+
+// zoneLink returns the link between two nodes, and whether their calls and gossip take it. They do between zones on one machine.
+func zoneLink(s *scenario.Scenario, plan *launch.Fleet, a, b *launch.Node) (over link.Settings, far bool) {
+	if len(plan.Nodes) < len(plan.All) || s.Fleet.Zone(a.Name) == s.Fleet.Zone(b.Name) {
+		return over, false
 	}
+	return s.Fleet.LinkBetween(a.Name, b.Name), s.Fleet.HasLink(a.Name, b.Name)
+}
+
+// layGates puts a gate before the gossip port of each node, if the scenario blocks or delays gossip.
+// A gate cannot tell who calls, so all of a node's gossip takes its longest zone link.
+func (n *network) layGates(s *scenario.Scenario, plan *launch.Fleet) error {
+	blocks := slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.BlockGossip })
+	gated := map[string]string{}
 	for _, node := range plan.Nodes {
-		gate, err := openGate(node.Gossip)
+		var longest link.Settings
+		for _, other := range plan.All {
+			if over, far := zoneLink(s, plan, node, other); far && over.Delay > longest.Delay {
+				longest = over
+			}
+		}
+		if !blocks && longest.Delay == 0 {
+			continue
+		}
+		gate, err := openGate(node.Gossip, longest)
 		if err != nil {
 			return err
 		}
-		n.gates = append(n.gates, gate)
+		n.gates, gated[node.Gossip.String()] = append(n.gates, gate), gate.datagrams.Addr().String()
 		node.Argv = append(node.Argv, "--gossip-advertise", gate.datagrams.Addr().String())
+	}
+	for _, node := range plan.Nodes {
+		for _, flag := range []string{"--join", "--voters"} {
+			list := &node.Argv[slices.Index(node.Argv, flag)+1]
+			addresses := strings.Split(*list, ",")
+			for i, address := range addresses {
+				addresses[i] = cmp.Or(gated[address], address)
+			}
+			*list = strings.Join(addresses, ",")
+		}
 	}
 	return nil
 }

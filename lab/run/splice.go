@@ -4,6 +4,9 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"time"
+
+	"spillway.example/spillway/lab/link"
 )
 
 // serve handles each of a listener's connections and then closes it, until the listener is closed.
@@ -20,15 +23,16 @@ func serve(listener net.Listener, handle func(net.Conn)) {
 	}
 }
 
-// splice copies both ways between a caller and a TCP port, until either side closes.
-func splice(caller io.ReadWriter, target netip.AddrPort) {
+// splice copies both ways between a caller and a TCP port, over a link, until either side closes.
+func splice(caller io.ReadWriter, target netip.AddrPort, over link.Settings) {
+	time.Sleep(2 * over.Delay) // the handshake
 	callee, err := net.Dial("tcp", target.String())
 	if err != nil {
 		return
 	}
 	go func() {
 		defer callee.Close()
-		_, _ = io.Copy(callee, caller)
+		over.Copy(callee, caller)
 	}()
-	_, _ = io.Copy(caller, callee)
+	over.Copy(caller, callee)
 }

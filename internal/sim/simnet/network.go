@@ -16,6 +16,8 @@ import (
 type Network struct {
 	// Lost, if set, reports whether a packet is lost on its way, as in a partition.
 	Lost func(from, to *Machine) bool
+	// Distance, if set, gives the delay and the share of packets lost between two machines, beside their own paths'.
+	Distance func(from, to *Machine) (delay time.Duration, loss float64)
 	// Tap, if set, is shown every UDP datagram as it is sent. It must not keep it.
 	Tap func(from, to netip.AddrPort, datagram []byte)
 	// Dropped, if set, reports whether a UDP datagram is lost, as at a firewall that lets TCP pass.
@@ -117,6 +119,12 @@ func (n *Network) arrival(from *Machine, address netip.Addr, size int, media boo
 	if to != from {
 		if at = from.path.send(now, size, weight); at == mono.Never || n.loses(from) || n.loses(to) {
 			return mono.Never
+		}
+		if n.Distance != nil {
+			delay, loss := n.Distance(from, to)
+			if at = at.Add(delay); loss > 0 && n.random.Float64() < loss {
+				return mono.Never
+			}
 		}
 		// The receiver's queue is judged as of now, which spares every packet a second event.
 		wait := to.path.receive(now, weight)

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"log/slog"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/ops/status"
+)
+
+func init() {
+	schedules["zones-calm"] = schedule{zonesCalm, 6}
+	schedules["zones-one-is-lost"] = schedule{zoneIsLost(150 * time.Millisecond), 10}
+	schedules["zones-one-is-unfed"] = schedule{zoneIsUnfed, 8}
+	schedules["zones-upgrade"] = schedule{zonesUpgrade, 4}
+
+	schedules["zones-farthest-is-lost"] = schedule{zoneIsLost(300 * time.Millisecond), 0}
+	knownIssues["a-join-across-600-ms-is-too-slow"] = knownIssue{"zones-farthest-is-lost", `a gap over 5s`, 1, 20}
+}
+
+const zoneCount = 3
+
+// startFarApart starts three zones of two relays and two edges each. The first two have an origin. It seats viewers in all.
+func (w *world) startFarApart(changes ...func(*layout)) (byZone map[int]audience) {
+	l, _ := w.smallLayout(seats, 2*zoneCount)
+	l.origins, l.relays, l.doors, l.seats, l.thinning = 2, 2*zoneCount, oneOf(w, 0, 2*zoneCount), 100, 1
+	l.zones = zoning{count: zoneCount, delay: oneOf[time.Duration](w, 50, 100, 150, 225, 300) * time.Millisecond, loss: 0.01}
+	l.viewerPath.Loss, l.senderQuery = 0, oneOf(w, "", "?priority=1")
+	for _, change := range changes {
+		change(&l)
+	}
+	w.homes = map[netip.Addr]viewerHome{}
+	w.start(l)
+	for _, s := range w.servers() {
+		w.awaitReady(s, 20*time.Second)
+	}
+	time.Sleep(10 * time.Second)
+	byZone = map[int]audience{}
+	for zone := 1; zone <= zoneCount; zone++ {
+		byZone[zone] = w.arriveIn(zone, 6, time.Second)
+	}
+	time.Sleep(between(w, 6*time.Second, 6*time.Second+groupLength))
+	w.expect(w.viewers, 0, "no picture although there is room", func(v *watcher) bool { return !v.watchesAt(now()) })
+	return byZone
+}
+
+// arriveIn brings viewers who live in a zone, and know only its doors.
+func (w *world) arriveIn(zone, count int, span time.Duration) audience {
+	crowd, doors := w.arrive(count, span), w.frontDoors
+	if doors == nil {
+		doors = w.edges
+	}
+	for _, v := range crowd {
+		v.given = w.inZone(doors, zone)
+		w.network.At(mono.Start.Add(v.came), func() { w.homes[v.machine.Addr()] = viewerHome{zone, v.id%4 == 0} })
+	}
+	return crowd
+}
+
+// zonesCalm has no fault. Gossip suspects nobody, status shows every node, and viewers stay in their zones.
+func zonesCalm(w *world) {
+	byZone, began := w.startFarApart(func(l *layout) { l.group = oneOf(w, groupLength, time.Hour) }), now()
+	for _, s := range w.servers() {
+		s.logLevel.Set(slog.LevelDebug)
+	}
+	for range 10 {
+		w.arriveIn(between(w, 1, zoneCount), 1, 0)
+		time.Sleep(4 * time.Second)
+	}
+	view := askAdmin[status.Fleet](w, oneOf(w, w.servers()...), "/fleet.json")
+	well := slices.DeleteFunc(view.Nodes, func(n status.Node) bool { return n.State != status.Ready || n.Absent > 0 })
+	if len(well) < len(w.servers())-1 { // one call may lose two packets
+		w.failf("status shows only %d nodes as ready and in touch with all", len(well))
+	}
+	if suspicions := strings.Count(w.history.String(), "no acks received"); suspicions > 1 {
+		w.failf("gossip raised %d suspicions", suspicions)
+	}
+	for zone := 1; zone <= zoneCount; zone++ {
+		w.expect(byZone[zone], 0, "moved, or is served from another zone", func(v *watcher) bool {
+			return v.movedIn(since(began)) || w.zoneOf(w.edge(v.edgeAt(now())).addr) != zone
+		})
+	}
+}
+
+// zoneIsLost takes all nodes of a zone away at once. Its viewers nearly fill the others, whose own viewers stay where they are.
+func zoneIsLost(delay time.Duration) func(*world) {
+	return func(w *world) {
+		byZone, began, lost := w.startFarApart(func(l *layout) { l.seats, l.zones.delay = 6, delay }), now(), between(w, 1, zoneCount)
+		fault := oneOf(w, w.kill, func(s *server) func() { return w.cut(s, everyone) })
+		for _, s := range w.inZone(w.servers(), lost) {
+			fault(s)
+		}
+		w.arriveIn(lost%zoneCount+1, 4, 10*time.Second)
+		time.Sleep(25 * time.Second)
+		w.keepPicture(byZone[lost], since(began), resumeWithin)
+		w.expect(byZone[lost%zoneCount+1], 0, "moved although its edge was well", func(v *watcher) bool { return v.movedIn(since(began)) })
+	}
+}
+
+// zoneIsUnfed cuts a zone's relays from every node that could feed them.
+func zoneIsUnfed(w *world) {
+	w.startFarApart()
+	relays := w.inZone(w.relays, between(w, 1, zoneCount))
+	w.side = map[netip.Addr]int{}
+	for _, s := range slices.Concat(w.origins, w.relays) {
+		if w.side[s.addr] = 1; slices.Contains(relays, s) {
+			w.side[s.addr] = 2
+		}
+	}
+	w.step("%s and %s lose their parents", relays[0].name, relays[1].name)
+	time.Sleep(between(w, 4*time.Second, 15*time.Second))
+	w.side = nil
+	time.Sleep(15 * time.Second)
+}
+
+// zonesUpgrade replaces every node, so that each joins from far away.
+func zonesUpgrade(w *world) {
+	w.startFarApart()
+	for _, s := range w.inAnyOrder(w.servers()) {
+		s.protocol = nextRelease
+		w.drain(s)()
+		w.awaitReady(s, 20*time.Second)
+	}
+	time.Sleep(agreeWithin)
+	w.expectProtocol(w.servers(), nextRelease.Newest)
+}
