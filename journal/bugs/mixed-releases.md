@@ -19,3 +19,5 @@ Two fleets of one protocol and one secret can still merge at a reused address. T
 **Test.** `TestAnotherProtocolIsRefusedByName` in `control/rpc`, `TestAnOriginTakesNoSenderWithoutAHolder` in `control/frontdoor`, `TestANodeOfAnotherProtocolIsNoMember` in `control/fleet`.
 
 **A second look.** A later test from outside put a node of b88c99b in a new node's `--join`. The old fleet, which checks no protocol, listed the new nodes and sent viewers to them. It does skip a member that it cannot read, so a member now describes itself in a JSON array. A gossip label was not taken: it drops the call unread, so nobody could name both versions. The old nodes' gossip library still probes the new ones, so the two fleets' nodes need different names. `TestAReleaseThatStatesNoProtocolCannotListThisOneAndIsNamed`.
+
+**Since then.** Nodes state a range of versions, and [adjacent releases share a fleet](../adjacent-releases.md). The array and its test are gone.

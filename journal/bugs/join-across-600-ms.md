@@ -1,0 +1,13 @@
+# A viewer whose zone is lost can take over 5 s to join one that is 600 ms away
+
+State: open
+
+Found by: the simulation of far zones
+
+**How it showed.** All nodes of a zone were cut off at once. Two of its six viewers had no video for over 5 s. The one that was traced asked again after 1.2 s, and played 4.4 s later.
+
+**Cause.** A join needs a connection, an offer, an ICE check and a handshake, each across the whole distance, and a lost packet adds to that. A session has no backup so far away, because renewals would not come in time.
+
+**What might help.** A client could keep a connection to one far door open, which saves a round trip, or two with TLS. That was not tried.
+
+**Test.** `TestKnownIssues/a-join-across-600-ms-is-too-slow`. The schedule `zones-one-is-lost` keeps P5 at 300 ms.

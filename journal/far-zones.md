@@ -1,0 +1,51 @@
+# Zones that are far apart
+
+## The problem
+
+The lab delayed only media between zones, and the simulation of whole fleets had no zones. Both now delay and lose calls and gossip too.
+All figures are for three zones with 1% loss each way between them. Times between zones are round trips.
+
+## What broke, and what each change gains
+
+The first three are from `treesim`, with 900 chunks a second and four seeds. Each was measured on top of those before it.
+
+**Links of 600 ms never came up,** although that is the stated limit. A round trip of 602 ms counted as a pause. The bound is now 650 ms. A dial whose handshake was slow also gets a second for its Hello, which was not measured by itself.
+
+**A lost repair cost a second round trip.** That happens to 2% of holes, and so every few seconds. On a link of over 225 ms, a child now asks for each new hole twice, 40 ms apart. That costs as much traffic again as the link loses.
+
+| Round trip | Furthest behind live in 20 s, before | Asking twice |
+|---|---|---|
+| 300 ms | 862 ms in every seed | 506 ms in two seeds, and 862 ms in two |
+| 450 ms | 1,277 to 1,318 ms | 733 ms in three seeds, and 1,276 ms in one |
+
+**Both of an edge's relays were in its own zone.** When they lost their parents, the edge had to dial another zone, which takes four round trips. It now keeps a *reserve* link to one relay there, if that is over 160 ms away.
+
+| Round trip | Longest stall, before | With a reserve |
+|---|---|---|
+| 200 ms | 1.3 to 2.3 s, with frames lost | 0.5 to 0.8 s, none lost |
+| 300 ms | Up to 3.1 s, with frames lost | 0.8 to 1.0 s, none lost |
+| 600 ms | See below | 0.9 to 2.0 s |
+
+At 450 and 600 ms that test had shown no extra stall before, which I first took for good news. The likely cause is that edges never left the far origin that they had dialled at their start:
+a near relay waits for repairs, so it trails a far parent's offers by over 300 ms, and never counted as fit. An edge now ignores the offers of a far standby, and allows a near relay one far round trip while it feeds from afar.
+With that, edges at 600 ms also stopped turning unfed with no fault, as they had in three seeds of four.
+
+A reserve costs a standby's beats. In a fleet that sends streams only where they are watched, the far relay also carries the edge's streams.
+
+**Gossip gave up living members.** With 44 nodes 600 ms apart, in two minutes, four seeds:
+
+| Probes | Suspicions | Members given up |
+|---|---|---|
+| memberlist's LAN profile | 69 to 80 | 1 or 2 |
+| 700 ms for an answer, 1.5 s in all, five helpers | 0 or 1 | 0 |
+
+Only nodes with `--zone` use the second, which by its settings gives a dead node up a second or two later. memberlist's WAN profile was not tried: it would take 30 s or more, longer than the tree waits for a sign of a split.
+More retransmissions would hide the false deaths but keep the suspicions, whose traffic grows with the fleet.
+
+**`status` waited 1.5 s for a node,** and a first call takes three round trips. It now waits 3 s for a node of another zone.
+
+## What is left
+
+- A viewer whose whole zone is lost needs about six round trips to join another, after 1.2 s to notice. That keeps P5 at 300 ms, and took up to 5.6 s in one traced run at 600 ms ([the bug](bugs/join-across-600-ms.md)).
+- Any loss still stalls a zone for a round trip. At 600 ms that puts its edges 0.96 s behind live, which leaves viewers nothing of P6's second. Only forward error correction would help, and it was not built.
+- A door waits 200 ms for the other origins' latest timed message, and for an edge's word that a viewer never connected. From further away it goes without. That was read from the code, and not run.
