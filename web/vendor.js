@@ -5,6 +5,7 @@ import { argv } from 'node:process';
 /** Each library's package, and its module in that package. */
 const LIBRARIES = {
   cea608: ['@svta/cml-608', 'dist/index.js'],
+  hls: ['hls.js', 'dist/hls.min.mjs'],
 };
 
 export const VENDOR = new URL('assets/vendor/', import.meta.url);

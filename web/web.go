@@ -26,7 +26,7 @@ const basePolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img
 
 const (
 	// The watch page may be framed by anyone, and fails over to front doors that it learns of later.
-	watchPolicy = basePolicy + "connect-src http: https:; worker-src blob:"
+	watchPolicy = basePolicy + "connect-src http: https:; media-src blob: http: https:; worker-src blob:"
 	// Pages that can open a camera or drain a node may not be framed.
 	publishPolicy = watchPolicy + "; frame-ancestors 'none'"
 	fleetPolicy   = basePolicy + "connect-src 'self'; frame-ancestors 'none'"

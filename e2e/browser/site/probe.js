@@ -54,12 +54,13 @@ export function sights() {
 }
 
 export function status() {
-  const { state, refusal, session, moves, sound } = player.viewer;
+  const { state, refusal, session, moves, sound, behindLive } = player.viewer;
   const stats = session?.connection.stats ?? [];
   const pair = stats.find((entry) => entry.type === 'candidate-pair' && entry.nominated);
   return {
     state, moves, reason: refusal?.reason, retryAfterMs: refusal?.retryAfterMs, edge: session?.edge ?? '', muted: sound.muted,
     interruptions, offers, silenceMs: session?.connection.silenceMs ?? 0, hidden: document.hidden,
+    behindLive, badge: document.querySelector('.spillway-state')?.textContent,
     protocol: stats.find((entry) => entry.id === pair?.remoteCandidateId)?.protocol,
     heights: [...document.querySelectorAll('video')].map((video) => video.videoHeight),
     video: stats.filter((entry) => entry.type === 'inbound-rtp' && entry.kind === 'video'),
@@ -74,6 +75,24 @@ export function setQuality(quality) {
 /** Puts another tab in front of this one. */
 export function hide() {
   open('about:blank');
+}
+
+/** Acts as a browser without WebRTC. */
+export function removeWebRTC() {
+  Reflect.deleteProperty(window, 'RTCPeerConnection');
+}
+
+/**
+ * Returns the addresses that the page has fetched, and that hold a text.
+ * @param {string} text
+ */
+export function fetched(text) {
+  return performance.getEntriesByType('resource').map(({ name }) => name).filter((name) => name.includes(text));
+}
+
+/** From now on, answers lose their TCP candidates. */
+export function blockTCP() {
+  editAnswers((answer) => answer.replace(/^a=candidate:\S+ \d+ tcp .*\r\n/gim, ''));
 }
 
 /** Acts as a network that blocks UDP: from now on, answers lose their UDP candidates. */

@@ -1,6 +1,6 @@
 import { html, setAttributes, setText, svg } from '../common/dom.js';
 import { nameOf } from './languages.js';
-import { describe } from './words.js';
+import { describe, describeBehindLive } from './words.js';
 
 /** @import { Quality, State, Viewer } from './viewer.js' */
 
@@ -60,7 +60,9 @@ export class Controls {
    */
   render(viewer, figuresShown) {
     const { muted, volume } = viewer.sound;
-    setText(this.#state, viewer.refusal?.reason === 'offline' ? 'Offline' : (BADGES[viewer.state] ?? describe(viewer.state)[0]));
+    const [behind, why] = viewer.behindLive ? describeBehindLive(viewer.behindLive.reason) : [];
+    setText(this.#state, behind ?? (viewer.refusal?.reason === 'offline' ? 'Offline' : (BADGES[viewer.state] ?? describe(viewer.state)[0])));
+    this.#state.title = why ?? '';
     setAttributes(this.#sound, { 'aria-pressed': String(!muted), class: muted && 'spillway-invite' });
     setAttributes(this.#figures, { 'aria-pressed': String(figuresShown) });
     this.#sound.querySelector('path')?.setAttribute('d', muted ? ICONS.muted : ICONS.sound);

@@ -19,7 +19,7 @@ export class Figures {
     const stats = session?.connection.stats ?? [];
     const facts = {
       Edge: session?.edge ?? UNKNOWN,
-      Path: describePath(stats),
+      Path: viewer.behindLive ? `HLS, ${duration(viewer.behindLive.delayMs)} behind` : describePath(stats),
       'First picture': duration(viewer.firstPictureMs),
       Moves: count(viewer.moves),
     };

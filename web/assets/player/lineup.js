@@ -20,6 +20,8 @@ export class Lineup {
   barred = false;
   /** Those of the names that are commentaries. Streams that were named are never taken for any. @type {Commentary[]} */
   commentaries = [];
+  /** The base URLs at which the fleet serves HLS. @type {string[]} */
+  hlsServers = [];
   #doors;
   #path;
   #fixed;
@@ -104,8 +106,9 @@ export class Lineup {
     }).finally(() => (this.#lookedAt = performance.now()));
     if (token !== this.#tokens) return this.look(now, ticket); // that list was for a token that has gone
     this.denial = undefined;
-    /** @type {{streams?: string[], commentaries?: Commentary[]}} */
-    const { streams: live = [], commentaries = [] } = JSON.parse(reply.body);
+    /** @type {{streams?: string[], commentaries?: Commentary[], hls?: string[]}} */
+    const { streams: live = [], commentaries = [], hls = [] } = JSON.parse(reply.body);
+    this.hlsServers = hls;
     const only = reply.headers.get('Spillway-Only');
     const allowed = (/** @type {string} */ name) => !only || name === only;
     if (!this.#fixed) {

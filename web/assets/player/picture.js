@@ -5,6 +5,8 @@ import { Voice } from './voice.js';
 
 /** @import { Line } from './line.js' */
 
+/** @typedef {'starting' | 'not-live' | 'playing' | 'sound' | 'stalled' | 'idle'} PictureState */
+
 // The longest gap that the service promises while a sender sends.
 const STALL_MS = 3000;
 // When a sender stops, its sound may outlast its picture by this much.
@@ -62,6 +64,8 @@ export class Picture {
   #displaced = false;
   /** @type {number | undefined} */
   #frameCallback;
+  /** Its state while HLS has the video element. @type {PictureState | undefined} */
+  #lent;
 
   /**
    * @param {string} name
@@ -109,6 +113,7 @@ export class Picture {
    * @param {boolean} connected whether an edge is being heard, so that a picture which stands has no sender
    */
   follow(now, newest, connected) {
+    if (this.#lent) return;
     this.#advance();
     this.#ended = !this.#moving(now) && (this.#ended || (connected && this.#movedAt > -Infinity && this.state(now) !== 'starting'));
     this.#blank = !this.#moving(now) && (this.#blank || (connected && this.line !== undefined && this.state(now) !== 'starting'));
@@ -133,22 +138,62 @@ export class Picture {
   hold() {
     if (!this.line) return;
     this.#advance();
+    this.cover();
+    if (this.#frameCallback !== undefined) this.video.cancelVideoFrameCallback(this.#frameCallback); // it would keep the line's peer alive
+    this.video.srcObject = null;
+    this.line = undefined;
+  }
+
+  /** Lays a copy of the video's frame over it. */
+  cover() {
     if (this.#still.hidden && this.video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA) {
       this.#still.width = this.video.videoWidth;
       this.#still.height = this.video.videoHeight;
       this.#still.getContext('2d')?.drawImage(this.video, 0, 0);
       this.#still.hidden = false;
     }
-    if (this.#frameCallback !== undefined) this.video.cancelVideoFrameCallback(this.#frameCallback); // it would keep the line's peer alive
-    this.video.srcObject = null;
-    this.line = undefined;
+  }
+
+  /**
+   * Leaves the video element to HLS, until `giveBack`.
+   * @param {PictureState} state
+   */
+  lend(state) {
+    this.hold();
+    this.#hide(state === 'stalled' || state === 'idle');
+    this.#lent = state;
+  }
+
+  /**
+   * Shows the frames that HLS is playing. Their publication is not known, so the next edge will start at a keyframe that is later than all.
+   * @param {number | undefined} timestamp of the latest
+   */
+  reveal(timestamp) {
+    this.#still.hidden = true;
+    this.#publication = this.#handover = this.voice.heard = undefined;
+    this.cursor = timestamp ?? this.cursor;
+  }
+
+  giveBack() {
+    if (this.#lent) [this.#attachedAt, this.#ended, this.#blank] = [performance.now(), false, false];
+    this.#lent = undefined;
+  }
+
+  /**
+   * Whether a line has brought something that it can play at once, in place of HLS.
+   * @param {Line | undefined} line
+   */
+  canShow(line) {
+    if (!line || !this.accepts(line)) return false;
+    return line.cursor === undefined ? line.sounding && this.#lent !== 'playing' : changeover({ cursor: this.cursor, running: true }, line) === 'show';
   }
 
   /**
    * @param {number} now ms
-   * @returns {'starting' | 'not-live' | 'playing' | 'sound' | 'stalled'}
+   * @returns {PictureState}
    */
   state(now) {
+    if (this.#lent) return this.#lent;
     if (this.#moving(now)) return 'playing';
     if (now - this.#attachedAt < STALL_MS && !this.#notLive) return 'starting';
     if (now - this.#heardAt < STALL_MS && this.#heardAt - this.#movedAt > SOUND_TAIL_MS) return 'sound';

@@ -4,7 +4,7 @@ import { Controls } from './controls.js';
 import { Figures } from './figures.js';
 import { Tile } from './tile.js';
 import { Viewer } from './viewer.js';
-import { describe } from './words.js';
+import { describe, describeBehindLive } from './words.js';
 
 /** @import { Picture } from './picture.js' */
 /** @import { Overlays } from './tile.js' */
@@ -112,11 +112,11 @@ export class Player {
   }
 
   #render() {
-    const { state, refusal, pictures } = this.viewer;
-    const [headline, explanation] = describe(state, refusal);
+    const { state, refusal, pictures, behindLive } = this.viewer;
+    const [headline, explanation] = behindLive ? describeBehindLive(behindLive.reason) : describe(state, refusal);
     setText(this.#headline, headline);
     setText(this.#explanation, explanation);
-    setAttributes(this.element, { 'data-state': state, 'data-single': pictures.length < 2 });
+    setAttributes(this.element, { 'data-state': state, 'data-behind': !!behindLive, 'data-single': pictures.length < 2 });
     this.element.style.setProperty('--thumbnails', String(Math.max(pictures.length - 1, 3)));
     this.#renderTiles(pictures);
     this.#controls.render(this.viewer, !this.#figures.element.hidden);

@@ -18,3 +18,32 @@ export function stateOf(refusal, playing, first) {
   if (refusal && BUSY.includes(refusal.reason)) return 'busy';
   return first && (!refusal || refusal.early || refusal.reason === 'no-picture') ? 'connecting' : 'reconnecting';
 }
+
+/**
+ * Returns a text that changes whenever the viewer must fire "change".
+ * @param {import('./viewer.js').Viewer} viewer
+ * @param {number} now ms
+ */
+export function summaryOf({ state, main, quality, languages, sound, refusal, session, pictures, behindLive }, now) {
+  const states = pictures.map((picture) => [picture.name, picture.state(now)]);
+  return JSON.stringify([state, main, quality, languages.current, languages.all, sound.muted, sound.volume, refusal?.reason, refusal?.waitMs, session?.edge, states, !!behindLive]);
+}
+
+/** @typedef {'join' | 'lost' | 'drain' | 'lineup' | 'false-start'} Cause */
+
+/**
+ * Returns why the viewer needs a new session, if it does.
+ * @param {number} now ms
+ * @param {import('./stage.js').Stage} stage
+ * @param {string[]} names the streams to watch
+ * @param {boolean} restarted whether the newest session has itself replaced a false start
+ * @returns {Cause | undefined}
+ */
+export function causeOf(now, stage, names, restarted) {
+  const session = stage.newest;
+  if (!session) return 'join';
+  if (session.connection.lost) return 'lost';
+  if (session.draining(now)) return 'drain';
+  if (session.progress.falseStart && !restarted) return 'false-start';
+  return session.lines.length === names.length && names.every((name) => stage.serves(name)) ? undefined : 'lineup';
+}

@@ -3,13 +3,14 @@ import { lackOfWebRTC } from '../common/connection.js';
 import { Doors } from '../common/doors.js';
 import { Refusal } from '../common/refusal.js';
 import { sleep } from '../common/sleep.js';
+import { Fallback } from './fallback.js';
 import { Focus } from './focus.js';
 import { Languages } from './languages.js';
 import { Lineup } from './lineup.js';
 import { Session } from './session.js';
 import { Sound } from './sound.js';
 import { Stage } from './stage.js';
-import { stateOf } from './state.js';
+import { causeOf, stateOf, summaryOf } from './state.js';
 import { Wait } from './wait.js';
 
 // How late a picture may change over to a new session.
@@ -24,7 +25,7 @@ const LAYERS = { auto: 2, medium: 1, low: 0 };
 
 /** @typedef {keyof typeof LAYERS} Quality */
 /** @typedef {import('./state.js').State} State */
-/** Why a new session is needed. @typedef {'join' | 'lost' | 'drain' | 'lineup' | 'false-start'} Cause */
+/** @typedef {import('./state.js').Cause} Cause */
 /** @typedef {import('./options.js').ViewerOptions} ViewerOptions */
 
 /**
@@ -40,6 +41,7 @@ export class Viewer extends EventTarget {
   #doors;
   #lineup;
   #stage;
+  #fallback;
   /** Paces what the doors' policy for offers does not: looks at a broadcast that is not live, and the browser's own errors. */
   #backoff = new Backoff();
   #wait = new Wait();
@@ -70,6 +72,7 @@ export class Viewer extends EventTarget {
     this.languages = new Languages(this.#lineup, options.language, navigator.languages);
     this.sound = new Sound(options.muted ?? false);
     this.#stage = new Stage(this.sound, this);
+    this.#fallback = new Fallback(this, options, this.#lineup, () => this.#doors.bearer);
     const { signal } = this.#closing;
     addEventListener('pagehide', () => this.#leavePage(), { signal });
     addEventListener('pageshow', () => (this.#pageHidden = false), { signal });
@@ -78,6 +81,15 @@ export class Viewer extends EventTarget {
 
   /** Why there is no picture: the last refusal until a session is granted, or a reason of the viewer's own. */
   get refusal() {
+    return this.#fallback.explain(this.#webrtcRefusal);
+  }
+
+  /** Why it plays by HLS, and how far behind; undefined if it does not. */
+  get behindLive() {
+    return this.#fallback.status;
+  }
+
+  get #webrtcRefusal() {
     const now = performance.now();
     const ended = this.#refusal?.reason === 'full' && this.#lineup.offAir;
     if (!this.#stage.connected) return this.#wait.excuse(now, navigator.onLine) ?? (ended ? this.#lineup.excuse : this.#refusal);
@@ -134,8 +146,11 @@ export class Viewer extends EventTarget {
   /** @returns {State} */
   get state() {
     if (this.#closed) return 'closed';
-    const playing = this.#stage.connected && this.#stage.onAir(performance.now());
-    return stateOf(this.refusal, playing, !this.#played && !this.session?.connection.lost);
+    return stateOf(this.refusal, this.#playsWebRTC || !!this.behindLive, !this.#played && !this.session?.connection.lost);
+  }
+
+  get #playsWebRTC() {
+    return this.#stage.connected && this.#stage.onAir(performance.now());
   }
 
   /** Leaves the broadcast and frees the seat. */
@@ -150,6 +165,7 @@ export class Viewer extends EventTarget {
     this.#pageHidden = true;
     this.#doors.rest();
     this.#next?.close();
+    this.#fallback.close();
     this.#stage.close();
   }
 
@@ -166,7 +182,7 @@ export class Viewer extends EventTarget {
   #tick(now) {
     if (this.pictures.some((picture) => picture.cursor !== undefined)) this.firstPictureMs ??= now - this.#startedAt;
     this.#played ||= this.firstPictureMs !== undefined || !!this.session?.lines.some((line) => line.sounding);
-    const cause = this.#cause(now);
+    const cause = causeOf(now, this.#stage, this.#lineup.names, this.#restarted);
     if (cause) {
       if (this.#opening) this.#wait.begin(now);
       if (this.#mayOpen(now)) this.#open(now, cause);
@@ -178,6 +194,8 @@ export class Viewer extends EventTarget {
     }
     this.#lineup.noteStanding(now, !this.#stage.onAir(now + FORESIGHT_MS));
     if (this.session?.connection.alive) this.#tend(now, this.session);
+    if (!this.session && !this.#opening) this.#stage.arrange(this.#lineup.names);
+    this.#fallback.tick(now, this.#webrtcRefusal, LAYERS[this.#quality]);
     this.#announce(now);
   }
 
@@ -192,23 +210,9 @@ export class Viewer extends EventTarget {
     session.syncChoices(now, (name) => this.#layer(name), (name) => this.languages.mutes(name));
   }
 
-  /**
-   * @param {number} now ms
-   * @returns {Cause | undefined}
-   */
-  #cause(now) {
-    const { session } = this;
-    if (!session) return 'join';
-    if (session.connection.lost) return 'lost';
-    if (session.draining(now)) return 'drain';
-    if (session.progress.falseStart && !this.#restarted) return 'false-start';
-    const { names } = this.#lineup;
-    return session.lines.length === names.length && names.every((name) => this.#stage.serves(name)) ? undefined : 'lineup';
-  }
-
   /** @param {number} now ms */
   #mayOpen(now) {
-    if (this.#opening || !this.#backoff.ready(now) || this.state === 'failed') return false;
+    if (this.#opening || !this.#backoff.ready(now) || stateOf(this.#webrtcRefusal, this.#playsWebRTC, false) === 'failed') return false;
     return this.#doors.seek(now, this.session?.connection.failedInARow ?? 0);
   }
 
@@ -282,9 +286,7 @@ export class Viewer extends EventTarget {
 
   /** @param {number} now ms */
   #announce(now) {
-    const pictures = this.pictures.map((picture) => [picture.name, picture.state(now)]);
-    const { state, main, quality, languages, sound, refusal, session } = this;
-    const summary = JSON.stringify([state, main, quality, languages.current, languages.all, sound.muted, sound.volume, refusal?.reason, refusal?.waitMs, session?.edge, pictures]);
+    const summary = summaryOf(this, now);
     if (summary === this.#announced) return;
     this.#announced = summary;
     this.dispatchEvent(new Event('change'));

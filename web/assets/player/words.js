@@ -35,8 +35,24 @@ const FAILURES = {
   'unsupported-codec': 'This browser cannot play this kind of video. Try another browser.',
 };
 
+/** Why a viewer watches by HLS. @type {Record<string, string | undefined>} */
+const BEHIND_LIVE = {
+  'no-webrtc': 'This browser has no WebRTC, so the video is a few seconds late.',
+  'unsupported-codec': 'This browser cannot play the live video, so this one is a few seconds late.',
+  'no-connection': 'The live video cannot get through, so this one is a few seconds late. It goes live by itself when it can.',
+};
+
+/**
+ * Says that the viewer watches by HLS.
+ * @param {string} reason
+ * @returns {Notice}
+ */
+export function describeBehindLive(reason) {
+  return ['Behind live', BEHIND_LIVE[reason] ?? 'The broadcast has no seat free, so the video is a few seconds late. It goes live by itself when there is one.'];
+}
+
 /** What a picture says about its own stream. */
-const PICTURE_WORDS = { starting: '', playing: '', sound: 'Sound only', 'not-live': 'Not live yet', stalled: 'Waiting for the sender' };
+const PICTURE_WORDS = { starting: '', playing: '', sound: 'Sound only', 'not-live': 'Not live yet', stalled: 'Waiting for the sender', idle: 'Choose to watch' };
 
 /**
  * Returns the note on a picture.

@@ -1,0 +1,81 @@
+import assert from 'node:assert/strict';
+import { createSocket } from 'node:dgram';
+import { once } from 'node:events';
+import { test } from 'node:test';
+import { Cluster } from './support/cluster.js';
+import { RESUME_MS, assertRising, longestGap, moving } from './support/screen.js';
+import { openSite } from './support/site.js';
+import { until } from './support/wait.js';
+
+/** @import { Call } from './support/site.js' */
+
+const GAME = { stream: 'game', audio: '64kbit' };
+
+/**
+ * Waits until a viewer plays by HLS, and says so.
+ * @param {Call} call
+ * @param {string} reason
+ */
+async function behindLive(call, reason) {
+  await until(`HLS because of ${reason}`, async () => {
+    const status = await call('status');
+    return status.state === 'playing' && status.behindLive?.reason === reason && status.badge === 'Behind live';
+  }, 30_000);
+  await moving(call, ['game'], 30);
+}
+
+test('a viewer without WebRTC and one whom a full fleet refuses both watch by HLS, through the death of a packager', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, seats: 1, flags: ['--packagers=2'] });
+  await cluster.send([GAME]);
+  const [seated, refused, bare] = await Promise.all([1, 2, 3].map(() => openSite(t, 'chromium', cluster.door)));
+  await seated('join', { token: cluster.token });
+  await moving(seated, ['game'], 5);
+  await bare('removeWebRTC');
+  for (const call of [refused, bare]) await call('join', { token: cluster.token });
+  await Promise.all([behindLive(refused, 'full'), behindLive(bare, 'no-webrtc')]);
+  assert.deepEqual(await seated('fetched', 'vendor/hls'), [], 'a viewer with a seat has loaded hls.js');
+
+  // Each viewer is on one of the two. 90 frames are more than a player has buffered.
+  for (const [name, fault] of /** @type {const} */ ([['packager-1', 'paused'], ['packager-2', 'killed']])) {
+    const faultAt = Date.now();
+    await cluster.inflict(name, fault);
+    for (const [shown] of await Promise.all([refused, bare].map((call) => moving(call, ['game'], 90)))) {
+      const { ms } = longestGap(shown, faultAt);
+      t.diagnostic(`${name} ${fault}: longest gap ${ms} ms`);
+      assert.ok(ms <= RESUME_MS, `the video froze for ${ms} ms`);
+    }
+    if (fault === 'killed') break;
+    await cluster.revive(name, fault);
+    await until(`${name} to have a playlist again`, async () => (await fetch(`${cluster.node(name).http}/hls/cup/game/index.m3u8?token=${cluster.token}`)).ok);
+  }
+
+  const [[live], [late]] = await Promise.all([seated, bare].map((call) => moving(call, ['game'], 1)));
+  const delays = late.flatMap(({ at, number }) => live.filter((sight) => sight.number === number).map((sight) => at - sight.at)).sort((a, b) => a - b);
+  t.diagnostic(`behind WebRTC: median ${delays[delays.length >> 1]} ms, at most ${delays.at(-1)} ms`);
+
+  await seated('leave');
+  await until('a return to WebRTC', async () => (await refused('status')).badge === 'Live', 30_000);
+  for (const call of [refused, bare]) assertRising((await moving(call, ['game'], 15))[0]);
+  t.diagnostic(`through the return to WebRTC: longest gap ${longestGap((await refused('sights')).game, Date.now() - 3000).ms} ms`);
+});
+
+test('a viewer whose media becomes blocked goes on by HLS, also through a change of sender, and sees no picture twice', async (t) => {
+  const cluster = await Cluster.start(t, { flags: ['--packagers=1'] });
+  await cluster.send([{ ...GAME, origin: 'origin-1' }]);
+  const blackHole = createSocket('udp4').bind(0, '127.0.0.1');
+  t.after(() => blackHole.close());
+  const [call] = await Promise.all([openSite(t, 'chromium', cluster.door), once(blackHole, 'listening')]);
+  await call('join', { token: cluster.token });
+  await moving(call, ['game'], 60);
+  await call('blockTCP');
+  await call('divertMedia', blackHole.address().port);
+  for (const edge of ['edge-1', 'edge-2']) await cluster.inflict(edge, 'killed');
+  await cluster.revive('edge-1', 'killed');
+  await behindLive(call, 'no-connection');
+
+  const faultAt = Date.now();
+  await cluster.inflict('origin-1', 'killed');
+  const [shown] = await moving(call, ['game'], 150);
+  t.diagnostic(`origin killed: longest gap ${longestGap(shown, faultAt).ms} ms`);
+  assertRising(shown);
+});

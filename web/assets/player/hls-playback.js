@@ -1,0 +1,116 @@
+import { ANY_PACKAGER, loaderFor } from './hls-loader.js';
+
+/** @import Hls from 'hls.js' */
+/** @import { Mirrors } from './mirrors.js' */
+
+// A player that is a little late catches up by playing faster, and one that is over MAX_EXTRA_DELAY_S late skips ahead.
+const CATCH_UP_RATE = 1.15;
+const MAX_EXTRA_DELAY_S = 2;
+// Each stall adds this much to the buffer. The default of hls.js, a whole second, would leave a viewer 3 s behind after one change of sender.
+const DELAY_PER_STALL_S = 0.2;
+const KEPT_BEHIND_S = 10;
+const TICKS_PER_MS = 90;
+
+function hasMediaSource() {
+  return 'MediaSource' in globalThis || 'ManagedMediaSource' in globalThis;
+}
+
+/** Whether the browser can play HLS, through hls.js or by itself. */
+export function canPlayHLS() {
+  return hasMediaSource() || document.createElement('video').canPlayType('application/vnd.apple.mpegurl') !== '';
+}
+
+/** Plays one stream's HLS in a video element, until it fails or is closed. */
+export class HLSPlayback {
+  /** Whether it has met an error that only a new start can mend. */
+  failed = false;
+  /** Whether that error says that the stream or the browser has no codec for HLS. */
+  unsupported = false;
+  #video;
+  /** @type {Hls | undefined} */
+  #hls;
+  #closing = new AbortController();
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {string} path of the stream's index
+   * @param {Mirrors} mirrors
+   * @param {() => string} token
+   */
+  constructor(video, path, mirrors, token) {
+    this.#video = video;
+    video.addEventListener('error', () => (this.failed = true), { signal: this.#closing.signal });
+    if (hasMediaSource()) this.#start(path, mirrors, token).catch(() => (this.failed = true));
+    else video.src = `${mirrors.first}${path}?token=${encodeURIComponent(token())}`;
+  }
+
+  /**
+   * @param {string} path
+   * @param {Mirrors} mirrors
+   * @param {() => string} token
+   */
+  async #start(path, mirrors, token) {
+    const { default: Hls, LoadStats } = /** @type {typeof import('hls.js')} */ (/** @type {unknown} */ (await import('../vendor/hls.js')));
+    if (this.#closing.signal.aborted) return;
+    const hls = (this.#hls = new Hls({
+      loader: loaderFor(mirrors, token, LoadStats), enableWorker: false, backBufferLength: KEPT_BEHIND_S,
+      maxLiveSyncPlaybackRate: CATCH_UP_RATE, liveSyncOnStallIncrease: DELAY_PER_STALL_S,
+    }));
+    hls.on(Hls.Events.ERROR, (_, { fatal, details, response }) => {
+      this.failed ||= fatal;
+      this.unsupported ||= response?.code === 422 || details === Hls.ErrorDetails.MANIFEST_INCOMPATIBLE_CODECS_ERROR;
+    });
+    hls.on(Hls.Events.MANIFEST_PARSED, () => dropAAC(hls));
+    hls.loadSource(ANY_PACKAGER + path);
+    hls.attachMedia(this.#video);
+  }
+
+  /** The RTP timestamp of the frame on the screen, if it is known. A playlist's dates are the stream's timeline. */
+  get timestamp() {
+    const ms = this.#hls?.playingDate?.getTime();
+    return ms ? (ms * TICKS_PER_MS) % 2 ** 32 : undefined;
+  }
+
+  /** Whether `timestamp` will ever be known. */
+  get knowsTime() {
+    return hasMediaSource();
+  }
+
+  /** How far it plays behind the packager, if that is known. */
+  get delayMs() {
+    return this.#hls?.latency ? Math.round(this.#hls.latency * 1000) : undefined;
+  }
+
+  /**
+   * Applies the viewer's choices, and keeps up with the stream. Returns false if the index, which is read only once, lacks the commentary.
+   * @param {number} layer the highest wanted
+   * @param {string} language
+   */
+  steer(layer, language) {
+    const hls = this.#hls;
+    if (!hls?.latestLevelDetails) return true;
+    if (hls.autoLevelCapping !== layer) hls.autoLevelCapping = layer;
+    const live = hls.liveSyncPosition ?? 0;
+    if (this.#video.played.length > 0 && !this.#video.paused && live - this.#video.currentTime > MAX_EXTRA_DELAY_S) this.#video.currentTime = live;
+    const track = hls.audioTracks.findIndex(({ name }) => name === language);
+    if (track >= 0 && track !== hls.audioTrack) hls.audioTrack = track;
+    return track >= 0 || language === 'original';
+  }
+
+  close() {
+    this.#closing.abort();
+    this.#hls?.destroy();
+    this.#video.removeAttribute('src');
+    this.#video.load();
+  }
+}
+
+/**
+ * Leaves only the Opus variants, if the browser plays them. They are the sender's own audio, and the same at every packager.
+ * @param {Hls} hls
+ */
+function dropAAC(hls) {
+  const isOpus = (/** @type {{audioCodec?: string}} */ level) => level.audioCodec?.toLowerCase() === 'opus';
+  if (!hls.levels.some(isOpus)) return;
+  for (let index = hls.levels.length - 1; index >= 0; index--) if (!isOpus(hls.levels[index])) hls.removeLevel(index);
+}
