@@ -1,0 +1,94 @@
+vcl 4.1;
+# A cache in front of two packagers: varnishd -a :80 -f /etc/spillway/varnish.vcl -s malloc,2g
+# Change the addresses below, and give the packagers this cache's URL as --hls-url. docs/hls.md explains the rules.
+import directors;
+import std;
+
+probe ready { .url = "/readyz"; .interval = 1s; .timeout = 1s; .window = 2; .threshold = 1; .initial = 1; }
+backend packager1 { .host = "192.0.2.11:8080"; .probe = ready; .connect_timeout = 0.5s; }
+backend packager2 { .host = "192.0.2.12:8080"; .probe = ready; .connect_timeout = 0.5s; }
+# Any front doors. They check each viewer's token every 10 s.
+backend door1 { .host = "192.0.2.21:8080"; .probe = ready; .connect_timeout = 0.5s; }
+backend door2 { .host = "192.0.2.22:8080"; .probe = ready; .connect_timeout = 0.5s; }
+
+sub vcl_init {
+    new doors = directors.round_robin();
+    doors.add_backend(door1);
+    doors.add_backend(door2);
+}
+
+# A request for a media playlist first becomes a check of its token. vcl_deliver restarts it if that passes.
+sub vcl_recv {
+    if (req.url !~ "^/hls/") {
+        return (synth(404));
+    }
+    unset req.http.Cookie;
+    unset req.http.Authorization;
+    if (req.restarts > 0) {
+        set req.url = req.http.X-Playlist;
+        set req.http.X-Checked = "yes";
+    } else {
+        unset req.http.X-Checked;
+    }
+    unset req.http.X-Playlist;
+    if (req.restarts == 0 && req.url ~ "^/hls/[\w.-]+/[\w.-]+/(recorded-)?(video\d|opus|aac)\.m3u8(\?|$)") {
+        set req.http.X-Playlist = req.url;
+        set req.url = regsub(req.url, "^(/hls/[^/]+/[^/]+/).*", "\1access");
+        if (req.http.X-Playlist ~ "[?&]token=") {
+            set req.url = req.url + regsub(req.http.X-Playlist, "^.*?[?&](token=[^&]*).*", "?\1");
+        }
+    }
+}
+
+# Viewers whose tokens have passed share one copy of a media playlist.
+sub vcl_hash {
+    if (req.http.X-Checked) {
+        hash_data("checked " + regsub(req.url, "([?&]token=)[^&]*", "\1"));
+        return (lookup);
+    }
+}
+
+sub vcl_deliver {
+    if (req.http.X-Playlist && resp.status == 204) {
+        return (restart);
+    }
+}
+
+# The first packager gets a short time to answer, and then the second is asked.
+sub vcl_backend_fetch {
+    set bereq.first_byte_timeout = 10s;
+    if (bereq.http.X-Playlist) {
+        set bereq.backend = doors.backend();
+        set bereq.first_byte_timeout = 2s;
+    } else if (!std.healthy(packager2)) {
+        set bereq.backend = packager1;
+    } else if (bereq.retries == 0 && std.healthy(packager1)) {
+        set bereq.backend = packager1;
+        set bereq.first_byte_timeout = 1s;
+    } else {
+        set bereq.backend = packager2;
+    }
+}
+
+sub vcl_backend_response {
+    set beresp.grace = 0s;
+    if ((beresp.status == 404 || beresp.status >= 500) && bereq.retries == 0) {
+        return (retry);
+    }
+    # One viewer's token has just been revoked, and the others who wait for this playlist must not get its refusal.
+    if (bereq.http.X-Checked && (beresp.status == 401 || beresp.status == 403)) {
+        return (abandon);
+    }
+    # Refusals are shared for a moment too, or a crowd that waits for a stream would all reach the packager.
+    if (beresp.status >= 400) {
+        set beresp.ttl = 0.5s;
+        return (deliver);
+    }
+    set beresp.do_gzip = beresp.http.Content-Type ~ "mpegurl";
+}
+
+sub vcl_backend_error {
+    if (bereq.retries < 2) {
+        return (retry);
+    }
+}
