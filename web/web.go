@@ -1,19 +1,25 @@
 // Package web serves the pages that are built into the binary: the player, the publisher and the
-// fleet view. They are plain ES modules, sent as they were written.
+// fleet view. They are plain ES modules, which a node bundles when they are first asked for.
 package web
 
 import (
 	"bytes"
+	"compress/gzip"
 	"crypto/sha256"
 	"embed"
 	"fmt"
-	"io/fs"
+	"maps"
 	"mime"
 	"net/http"
 	"net/url"
 	"path"
+	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 //go:embed pages assets
@@ -35,7 +41,7 @@ const (
 // MountPublic adds a front door's pages: /watch/{broadcast}, /publish/{broadcast}/{stream} and
 // /assets/. They hold no secrets, so they need no token.
 func MountPublic(mux *http.ServeMux) {
-	mux.Handle("GET /watch/{broadcast}", page("watch.html", "../", watchPolicy, "player", "common"))
+	mux.Handle("GET /watch/{broadcast}", page("watch.html", "../", watchPolicy))
 	mux.Handle("GET /publish/{broadcast}/{stream}", page("publish.html", "../../", publishPolicy))
 	mux.HandleFunc("GET /watch/{broadcast}/{$}", dropSlash)
 	mux.HandleFunc("GET /publish/{broadcast}/{stream}/{$}", dropSlash)
@@ -57,65 +63,66 @@ func MountAdmin(mux *http.ServeMux) {
 	mountAssets(mux)
 }
 
-// page serves a page that asks at once for the modules in some directories. A browser would
-// otherwise find them one level of imports at a time, at a round trip each. Its links
-// lead by way of root, which is relative for the pages that a load balancer may put below a prefix.
-func page(name, root, policy string, preload ...string) http.HandlerFunc {
-	var links strings.Builder
-	for _, directory := range preload {
-		modules, _ := fs.Glob(files, "assets/"+directory+"/*.js") // fails only for a malformed pattern
-		for _, module := range modules {
-			fmt.Fprintf(&links, `<link rel="modulepreload" href="/%s">`, module)
-		}
-	}
-	content, err := files.ReadFile("pages/" + name)
-	if err != nil {
-		panic(err) // the page is missing from the build
-	}
-	content = bytes.Replace(content, []byte("</head>"), []byte(links.String()+"</head>"), 1)
-	html := newFile(name, bytes.ReplaceAll(content, []byte(`"/assets/`), []byte(`"`+root+"assets/")))
+// assetLink matches a page's link to an asset.
+var assetLink = regexp.MustCompile(`"/assets/[^"]+"`)
+
+// page serves a page whose links name the versions of their assets. They lead by way of root,
+// which is relative for the pages that a load balancer may put below a prefix.
+func page(name, root, policy string) http.HandlerFunc {
+	html := sync.OnceValue(func() *file {
+		return newFile(name, assetLink.ReplaceAllFunc(embedded("pages/"+name), func(link []byte) []byte {
+			asset := strings.Trim(string(link), `"/`)
+			return fmt.Appendf(nil, `"%s%s?v=%s"`, root, asset, assets[asset]().version)
+		}))
+	})
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("Referrer-Policy", "no-referrer") // the address may hold a token
-		html.ServeHTTP(w, r)
+		html().serve(w, r, "no-cache")
 	}
 }
 
 // mountAssets adds a route for each asset. Other sites may import them.
 func mountAssets(mux *http.ServeMux) {
-	err := fs.WalkDir(files, "assets", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		content, err := files.ReadFile(name)
-		asset := newFile(name, content)
+	for _, name := range slices.Sorted(maps.Keys(assets)) {
 		mux.HandleFunc("GET /"+name, func(w http.ResponseWriter, r *http.Request) {
+			// A module that imports others is checked every time, so that those of two releases do not mix.
+			asset, caching := assets[name](), "no-cache"
+			if version := r.URL.Query().Get("v"); version == asset.version {
+				caching = "public, max-age=31536000, immutable"
+			} else if version == "" && standsAlone(name) {
+				caching = "public, max-age=600"
+			}
 			w.Header().Set("Access-Control-Allow-Origin", "*")
-			asset.ServeHTTP(w, r)
+			asset.serve(w, r, caching)
 		})
-		return err
-	})
-	if err != nil {
-		panic(err) // embedded files cannot fail to be read
 	}
 }
 
 // file is ready to be sent to any number of browsers.
 type file struct {
-	content           []byte
-	contentType, etag string
+	plain, compressed    []byte
+	contentType, version string
 }
 
-func newFile(name string, content []byte) file {
-	sum := sha256.Sum256(content)
-	return file{content: content, contentType: mime.TypeByExtension(path.Ext(name)), etag: fmt.Sprintf(`"%x"`, sum[:12])}
+func newFile(name string, content []byte) *file {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, _ = writer.Write(content) // it writes to memory
+	writer.Close()
+	return &file{content, compressed.Bytes(), mime.TypeByExtension(path.Ext(name)), fmt.Sprintf("%.12x", sha256.Sum256(content))}
 }
 
-// ServeHTTP has browsers revalidate every time, so that modules of two releases do not mix.
-func (f file) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("ETag", f.etag)
-	w.Header().Set("Cache-Control", "no-cache")
-	w.Header().Set("Content-Type", f.contentType)
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(f.content))
+func (f *file) serve(w http.ResponseWriter, r *http.Request, caching string) {
+	header, content, etag := w.Header(), f.plain, f.version
+	if httpguts.HeaderValuesContainsToken(r.Header.Values("Accept-Encoding"), "gzip") {
+		header.Set("Content-Encoding", "gzip")
+		content, etag = f.compressed, f.version+"-gzip"
+	}
+	header.Set("Vary", "Accept-Encoding")
+	header.Set("ETag", `"`+etag+`"`)
+	header.Set("Cache-Control", caching)
+	header.Set("Content-Type", f.contentType)
+	header.Set("X-Content-Type-Options", "nosniff")
+	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
 }

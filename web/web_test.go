@@ -1,11 +1,16 @@
 package web_test
 
 import (
+	"bytes"
+	"compress/gzip"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/web"
 )
 
@@ -59,6 +64,23 @@ func TestAPagesAddressMayEndInASlash(t *testing.T) {
 	for path, want := range map[string]string{"/watch/cup/?streams=a,b": "../cup?streams=a,b", "/publish/cup/cam1/": "../cam1"} {
 		if response := get(web.MountPublic, path, ""); response.Code != http.StatusFound || response.Header().Get("Location") != want {
 			t.Errorf("%s: status %d, headers %v", path, response.Code, response.Header())
+		}
+	}
+}
+
+func TestThePlayerIsOneCompressedFileThatLoadsHLSOnlyWhenNeeded(t *testing.T) {
+	mux := http.NewServeMux()
+	web.MountPublic(mux)
+	link := regexp.MustCompile(`/assets/player/page\.js\?v=\w+`).FindString(get(web.MountPublic, "/watch/cup", "").Body.String())
+	for path, caching := range map[string]string{link: "immutable", link + "0": "no-cache", "/assets/player/index.js": "max-age=600"} {
+		request, response := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
+		request.Header.Set("Accept-Encoding", "br, gzip")
+		if mux.ServeHTTP(response, request); !strings.Contains(response.Header().Get("Cache-Control"), caching) || response.Body.Len() > 40<<10 {
+			t.Errorf("%s: %d bytes, with the headers %v", path, response.Body.Len(), response.Header())
+		}
+		script := testkit.Must(io.ReadAll(testkit.Must(gzip.NewReader(response.Body))))
+		if regexp.MustCompile(`from ?["']\.`).Match(script) || !bytes.Contains(script, []byte(`import("../vendor/hls.js")`)) {
+			t.Errorf("%s imports other modules at once, or holds hls.js", path)
 		}
 	}
 }

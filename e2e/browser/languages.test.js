@@ -4,7 +4,7 @@ import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
 import { Program, ROOT, built, installed } from './support/programs.js';
 import { sleep, until } from './support/wait.js';
-import { inbound, plays, trackConnections } from './support/watch-page.js';
+import { inbound, plays, says, trackConnections } from './support/watch-page.js';
 
 /** @import { Page } from 'playwright-core' */
 
@@ -24,6 +24,11 @@ function hearsOnly(page, wanted) {
     for (const { muted, paused, srcObject } of document.querySelectorAll('audio')) {
       if (!muted && !paused && srcObject instanceof MediaStream) context.createMediaStreamSource(srcObject).connect(analyser);
     }
+    for (const video of document.querySelectorAll('video')) {
+      const captured = !video.muted && !video.paused && video.readyState > video.HAVE_CURRENT_DATA && Reflect.get(video, 'captureStream').call(video);
+      if (captured && captured.getAudioTracks().length > 0) context.createMediaStreamSource(captured).connect(analyser);
+      if (captured) setTimeout(() => captured.getTracks().forEach((/** @type {MediaStreamTrack} */ track) => track.stop()), 160);
+    }
     await new Promise((resolve) => setTimeout(resolve, 150));
     const decibels = new Float32Array(analyser.frequencyBinCount);
     analyser.getFloatFrequencyData(decibels);
@@ -42,15 +47,27 @@ async function flowing(page) {
   return (await inbound(page, 'audio')).filter(({ id, packetsReceived }) => packetsReceived !== before.find((track) => track.id === id)?.packetsReceived).length;
 }
 
+/**
+ * Starts a gateway, and returns a function that starts an encoder with three audio tracks.
+ * @param {import('node:test').TestContext} t
+ * @param {Cluster} cluster
+ */
+function gatewayFor(t, cluster) {
+  const gateway = new Program(t, built('spillway'), ['ingest', cluster.door, '--rtmp=127.0.0.1:0']);
+  return async () => {
+    const encoder = new Program(t, installed('ffmpeg'), [
+      ...['testsrc2=s=320x180:r=30', ...Object.values(TONES).map((tone) => `sine=${tone}:r=48000`)].flatMap((source) => ['-re', '-f', 'lavfi', '-i', source]),
+      ...'-map 0 -map 1 -map 2 -map 3 -c:v libx264 -threads 1 -preset veryfast -tune zerolatency -pix_fmt yuv420p -g 30 -c:a aac -f flv'.split(' '),
+      `${await gateway.prints(/rtmp:[/\d.:]+/)}/cup/game?token=${cluster.publishToken}&languages=en,spa,de`,
+    ]);
+    await cluster.live('game', 'game.es', 'game.de');
+    return encoder;
+  };
+}
+
 test('a feed\'s audio tracks are languages, of which the page gets and plays one', async (t) => {
   const cluster = await Cluster.start(t);
-  const gateway = new Program(t, built('spillway'), ['ingest', cluster.door, '--rtmp=127.0.0.1:0']);
-  new Program(t, installed('ffmpeg'), [
-    ...['testsrc2=s=320x180:r=30', ...Object.values(TONES).map((tone) => `sine=${tone}:r=48000`)].flatMap((source) => ['-re', '-f', 'lavfi', '-i', source]),
-    ...'-map 0 -map 1 -map 2 -map 3 -c:v libx264 -threads 1 -preset veryfast -tune zerolatency -pix_fmt yuv420p -g 30 -c:a aac -f flv'.split(' '),
-    `${await gateway.prints(/rtmp:[/\d.:]+/)}/cup/game?token=${cluster.publishToken}&languages=en,spa,de`,
-  ]);
-  await cluster.live('game', 'game.es', 'game.de');
+  await gatewayFor(t, cluster)();
   const page = await openPage(t, 'about:blank');
   await trackConnections(page);
   await page.addInitScript(() => Object.defineProperty(navigator, 'languages', { value: ['es-MX', 'en'] }));
@@ -80,4 +97,26 @@ test('a feed\'s audio tracks are languages, of which the page gets and plays one
   await page.setViewportSize({ width: 360, height: 640 });
   await page.screenshot({ path: `${ROOT}/reports/browser/languages.png` });
   assert.equal(await page.locator('.spillway-controls').evaluate((bar) => bar.scrollWidth - bar.clientWidth), 0, 'the controls fit a phone');
+});
+
+test('a page without WebRTC has the languages too, also after the encoder has been restarted', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=1'] });
+  const startEncoder = gatewayFor(t, cluster);
+  const encoder = await startEncoder();
+  const page = await openPage(t, 'about:blank');
+  await page.addInitScript('delete window.RTCPeerConnection');
+  await page.goto(`${cluster.door}/watch/cup#token=${cluster.token}&language=es`);
+  await plays(page, 'game', 180);
+  await hearsOnly(page, TONES.Español);
+  for (const label of /** @type {const} */ (['Original', 'Deutsch'])) {
+    await page.getByLabel('Language').selectOption({ label });
+    await hearsOnly(page, TONES[label]);
+  }
+  await page.screenshot({ path: `${ROOT}/reports/browser/behind-live.png` });
+
+  await encoder.stop();
+  await says(page, 'Not live');
+  await startEncoder();
+  await says(page, 'Behind live');
+  await hearsOnly(page, TONES.Deutsch);
 });

@@ -46,8 +46,9 @@ func startVarnish(t *testing.T, fleet *launch.Fleet) string {
 	if err := os.WriteFile(filepath.Join(dir, "rules.vcl"), []byte(rules), 0o600); err != nil || strings.Contains(rules, "192.0.2.") {
 		t.Fatalf("the rules name a server that the test does not have, or cannot be written: %v", err)
 	}
-	cmd := exec.Command("varnishd", "-F", "-j", "none", "-n", dir, "-a", "127.0.0.1:0", "-T", "127.0.0.1:0", "-f", filepath.Join(dir, "rules.vcl"), "-s", "malloc,256m")
-	cmd.Stderr, cmd.SysProcAttr = t.Output(), &syscall.SysProcAttr{Setpgid: true}
+	cmd := exec.Command("varnishd", "-F", "-j", "none", "-n", dir, "-a", "127.0.0.1:0", "-T", "127.0.0.1:0", "-f", filepath.Join(dir, "rules.vcl"),
+		"-s", "malloc,256m", "-p", "thread_queue_limit=100000", "-p", "thread_pool_max=500")
+	cmd.Stderr, cmd.SysProcAttr = t.Output(), &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}

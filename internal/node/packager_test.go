@@ -197,7 +197,7 @@ func TestPlaylistsNeedATokenAndSegmentsASignature(t *testing.T) {
 			c.expect(c.getHLS(n, name+sign("league", "", time.Hour)), 403, signal.Forbidden)
 			c.expect(c.getHLS(n, name+sign("cup", "cam", time.Hour)), 403, signal.Forbidden)
 		}
-		for _, query := range []string{"&_HLS_msn=x", "&_HLS_part=1", "&_HLS_msn=1&_HLS_part=-1", "&_HLS_msn=99999999999", "&a=%zz"} {
+		for _, query := range []string{"&_HLS_msn=x", "&_HLS_part=1", "&_HLS_msn=1&_HLS_part=-1", "&_HLS_msn=99999999999", "&a=%zz", "&audio=mp3"} {
 			c.expect(c.getHLS(n, "video0.m3u8"+ann+query), 400, signal.BadRequest)
 		}
 		c.expect(c.do(http.MethodGet, n.self.URL+"/hls/cup/cam/index.m3u8"+sign("cup", "", time.Hour), ""), 409, signal.NotLive)

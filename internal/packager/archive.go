@@ -102,7 +102,7 @@ func (p *Packager) recordedIndex(request frontdoor.PlaylistRequest) ([]byte, err
 		return nil, err
 	}
 	offers, err := fromDisk(p.archive, request.Stream.String()+"?"+keep(request.Query, "from", "to").Encode(), c.Offers)
-	return hls.Index(offers, func(offer hls.Offer) string {
+	return hls.Index(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {
 		address := url.URL{Path: recordedPrefix + offer.Rendition.Playlist(), RawQuery: keep(request.Query, "token", "from", "to").Encode()}
 		return address.String()
 	}), err

@@ -35,10 +35,12 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 	caching := cacheCurrent
 	name, recorded := strings.CutPrefix(request.Name, recordedPrefix)
 	switch rendition, known := hls.RenditionOf(name); {
+	case !slices.Contains([]string{"", hls.Opus.String(), hls.AAC.String()}, request.Query.Get("audio")):
+		err = signal.Refuse(signal.BadRequest, "audio= must be opus or aac")
 	case request.Name == "index.m3u8":
-		text, err = p.liveIndex(ctx, request)
+		text, err = p.liveIndex(ctx, withDefaultAudio(w, r, request))
 	case request.Name == "recording.m3u8":
-		text, err = p.recordedIndex(request)
+		text, err = p.recordedIndex(withDefaultAudio(w, r, request))
 	case known && recorded:
 		text, err = p.recordedPlaylist(request, rendition)
 	case known:
@@ -53,6 +55,15 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 		p.respond(w, r, "application/vnd.apple.mpegurl", caching, text)
 	}
 	return err
+}
+
+// withDefaultAudio has an index offer only AAC to a browser's own player. Chromium's would change codecs as it adapts, and fail.
+func withDefaultAudio(w http.ResponseWriter, r *http.Request, request frontdoor.PlaylistRequest) frontdoor.PlaylistRequest {
+	w.Header().Add("Vary", "Sec-Fetch-Dest")
+	if element := r.Header.Get("Sec-Fetch-Dest"); !request.Query.Has("audio") && (element == "video" || element == "audio") {
+		request.Query.Set("audio", hls.AAC.String())
+	}
+	return request
 }
 
 // liveStream returns a stream whose playlists are up to date.
@@ -88,7 +99,7 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 	if offers[0].Rendition.IsVideo() {
 		offers = append(offers, p.commentaries(request, timeline)...)
 	}
-	return hls.Index(offers, func(offer hls.Offer) string {
+	return hls.Index(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {
 		address := url.URL{Path: offer.Rendition.Playlist()}
 		query := keep(request.Query, "token")
 		if offer.Commentary != "" {

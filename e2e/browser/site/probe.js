@@ -44,6 +44,26 @@ export function join(options) {
   return at;
 }
 
+/** @type {import('hls.js').default | undefined} */
+let stockHLS;
+
+/**
+ * Plays a playlist as the stream "game", with hls.js as it comes and in place of any before it.
+ * @param {string} url
+ * @param {number} [startPosition] in seconds; by default, live
+ */
+export async function playWithStockHLS(url, startPosition = -1) {
+  /** @type {typeof import('hls.js')} */
+  const { default: Hls } = await import(`${server}/assets/vendor/hls.js`);
+  stockHLS?.destroy();
+  const hls = (stockHLS = new Hls({ startPosition }));
+  const video = document.body.appendChild(Object.assign(document.createElement('video'), { autoplay: true }));
+  hls.loadSource(url);
+  hls.attachMedia(video);
+  seen = {};
+  setInterval(() => hls === stockHLS && video.played.length > 0 && look('game', video), LOOK_MS);
+}
+
 export function leave() {
   player.close();
 }
@@ -172,12 +192,18 @@ export async function publishVP8(stream, token) {
 /** @param {Player} watched */
 async function keepLooking(watched) {
   for (; watched.viewer.state !== 'closed'; await sleep(LOOK_MS)) {
-    for (const { name, element, video } of watched.viewer.pictures) {
-      const number = numberOn(element.querySelector('canvas:not([hidden])') ?? video);
-      const last = seen[name]?.at(-1)?.number ?? null;
-      if (number !== last) (seen[name] ??= []).push({ at: Date.now(), number });
-    }
+    for (const { name, element, video } of watched.viewer.pictures) look(name, element.querySelector('canvas:not([hidden])') ?? video);
   }
+}
+
+/**
+ * @param {string} name of the stream
+ * @param {Element} topmost
+ */
+function look(name, topmost) {
+  const number = numberOn(topmost);
+  const last = seen[name]?.at(-1)?.number ?? null;
+  if (number !== last) (seen[name] ??= []).push({ at: Date.now(), number });
 }
 
 /** @param {Element} topmost a video, or the canvas that covers it */

@@ -42,15 +42,21 @@ type Offer struct {
 	Commentary, Language string
 }
 
+// PreferAudio leaves out the other audio codec, if there is the wanted one.
+func PreferAudio(offers []Offer, codec string) []Offer {
+	wanted := func(o Offer) bool { return o.Rendition.String() == codec }
+	if !slices.ContainsFunc(offers, wanted) {
+		return offers
+	}
+	return slices.DeleteFunc(slices.Clone(offers), func(o Offer) bool { return !o.Rendition.IsVideo() && !wanted(o) })
+}
+
 // Index writes a multivariant playlist. Each video layer is offered once with each audio codec, and a player picks a codec that it has.
 // The function gives the address of each rendition's playlist.
 func Index(offers []Offer, address func(Offer) string) []byte {
 	text := []byte("#EXTM3U\n#EXT-X-VERSION:6\n")
 	layers := slices.DeleteFunc(slices.Clone(offers), func(o Offer) bool { return !o.Rendition.IsVideo() })
 	slices.SortStableFunc(layers, func(a, b Offer) int { return cmp.Compare(a.Bitrate.Mean(), b.Bitrate.Mean()) })
-	if len(layers) == 0 {
-		layers = offers
-	}
 	if len(layers) == len(offers) {
 		for _, offer := range layers {
 			text = appendVariant(text, address(offer), offer, nil)
@@ -60,6 +66,10 @@ func Index(offers []Offer, address func(Offer) string) []byte {
 	for _, codec := range []Rendition{Opus, AAC} {
 		group := slices.DeleteFunc(slices.Clone(offers), func(o Offer) bool { return o.Rendition != codec })
 		if len(group) == 0 {
+			continue
+		}
+		if len(layers) == 0 {
+			text = appendVariant(text, address(group[0]), group[0], nil)
 			continue
 		}
 		for i, audio := range group {

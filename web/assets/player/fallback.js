@@ -72,7 +72,7 @@ export class Fallback {
   explain(refusal) {
     if (this.status) return undefined;
     const mayPlay = this.#enabled && !this.#unsupported && (this.#mirrors.first || !this.#looked);
-    if (!mayPlay || !refusal || refusal.passing || PATIENCE_MS[refusal.reason] === undefined) return refusal;
+    if (!mayPlay || !refusal || refusal.passing || this.#patienceWith(refusal) === undefined) return refusal;
     return this.#lineup.denial ?? (this.#lineup.offAir ? this.#lineup.excuse : undefined);
   }
 
@@ -85,7 +85,7 @@ export class Fallback {
     const { pictures, main, session } = this.#viewer;
     const seated = this.#reason && session?.connection.alive && pictures.some((picture) => picture.canShow(session.line(picture.name)));
     if (!this.#enabled || seated || refusal?.denied || this.#lineup.denial) return this.close();
-    const patience = pictures.some(({ line }) => line) && session?.connection.alive ? undefined : PATIENCE_MS[refusal?.reason ?? ''];
+    const patience = this.#patienceWith(refusal);
     this.#refusedSince = patience === undefined ? Infinity : Math.min(this.#refusedSince, now);
     this.#mirrors.update(this.#lineup.hlsServers);
     const due = refusal && now - this.#refusedSince >= (patience ?? 0);
@@ -95,6 +95,14 @@ export class Fallback {
     if (main !== this.#main) [this.#main, this.#activeAt] = [main, now];
     for (const picture of pictures) picture.lend(picture.name === main ? this.#stateOf(now, picture) : 'idle');
     this.#play(now, pictures.find(({ name }) => name === main), layer);
+  }
+
+  /**
+   * Returns how long a refusal must last before HLS starts, or undefined if it never does. A session that still plays some streams is kept.
+   * @param {Refusal | undefined} refusal
+   */
+  #patienceWith(refusal) {
+    return this.#viewer.session?.connection.alive ? undefined : PATIENCE_MS[refusal?.reason ?? ''];
   }
 
   /**

@@ -41,7 +41,7 @@ export class HLSPlayback {
     this.#video = video;
     video.addEventListener('error', () => (this.failed = true), { signal: this.#closing.signal });
     if (hasMediaSource()) this.#start(path, mirrors, token).catch(() => (this.failed = true));
-    else video.src = `${mirrors.first}${path}?token=${encodeURIComponent(token())}`;
+    else video.src = `${mirrors.first}${path}?audio=aac&token=${encodeURIComponent(token())}`;
   }
 
   /**
@@ -60,8 +60,9 @@ export class HLSPlayback {
       this.failed ||= fatal;
       this.unsupported ||= response?.code === 422 || details === Hls.ErrorDetails.MANIFEST_INCOMPATIBLE_CODECS_ERROR;
     });
-    hls.on(Hls.Events.MANIFEST_PARSED, () => dropAAC(hls));
-    hls.loadSource(ANY_PACKAGER + path);
+    // Opus is the sender's own audio, and the same at every packager.
+    const audio = Hls.getMediaSource()?.isTypeSupported('audio/mp4; codecs="opus"') ? 'opus' : 'aac';
+    hls.loadSource(`${ANY_PACKAGER}${path}?audio=${audio}`);
     hls.attachMedia(this.#video);
   }
 
@@ -103,14 +104,4 @@ export class HLSPlayback {
     this.#video.removeAttribute('src');
     this.#video.load();
   }
-}
-
-/**
- * Leaves only the Opus variants, if the browser plays them. They are the sender's own audio, and the same at every packager.
- * @param {Hls} hls
- */
-function dropAAC(hls) {
-  const isOpus = (/** @type {{audioCodec?: string}} */ level) => level.audioCodec?.toLowerCase() === 'opus';
-  if (!hls.levels.some(isOpus)) return;
-  for (let index = hls.levels.length - 1; index >= 0; index--) if (!isOpus(hls.levels[index])) hls.removeLevel(index);
 }

@@ -1,0 +1,41 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { openPage } from './support/browsers.js';
+import { Cluster } from './support/cluster.js';
+import { scratch } from './support/programs.js';
+import { assertRising, moving } from './support/screen.js';
+import { openSite } from './support/site.js';
+import { until } from './support/wait.js';
+import { says } from './support/watch-page.js';
+
+test('a stock hls.js plays through a break between two senders, and replays all of it afterwards', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=1', `--record=${scratch()}`] });
+  const address = (/** @type {string} */ name) => `${cluster.node('packager-1').http}/hls/cup/game/${name}.m3u8?token=${cluster.token}`;
+  await cluster.send([{ stream: 'game', audio: '64kbit', origin: 'origin-1' }]);
+  const call = await openSite(t, 'chromium', cluster.door);
+  await call('playWithStockHLS', address('index'));
+  await moving(call, ['game'], 30);
+  await cluster.inflict('origin-1', 'killed');
+  const [live] = await moving(call, ['game'], 150);
+  assertRising(live);
+
+  await call('playWithStockHLS', address('recording'), 0);
+  await until('the replay to pass the live picture', async () => Number((await call('sights')).game?.at(-1)?.number) > Number(live[110].number), 40_000);
+  const { game: replayed } = await call('sights');
+  assertRising(replayed);
+  assert.ok(Number(replayed[0].number) <= Number(live[0].number), `the replay began at frame ${replayed[0].number}`);
+});
+
+test('a browser with neither WebRTC nor Media Source plays HLS by itself, and can choose another stream', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=1'] });
+  await cluster.send([{ stream: 'game', audio: '64kbit' }, { stream: 'cam1' }]);
+  const page = await openPage(t, 'about:blank');
+  await page.addInitScript('delete window.RTCPeerConnection; delete window.MediaSource');
+  await page.goto(`${cluster.door}/watch/cup#token=${cluster.token}&streams=game,cam1`);
+  for (const stream of ['game', 'cam1']) {
+    await page.getByLabel(`Watch ${stream}`).click();
+    const video = page.locator(`video[data-stream="${stream}"]`);
+    await until(`${stream} to play`, () => video.evaluate((/** @type {HTMLVideoElement} */ element) => element.getVideoPlaybackQuality().totalVideoFrames > 45), 40_000);
+    await says(page, 'Behind live');
+  }
+});
