@@ -15,6 +15,7 @@ test('a stock hls.js plays through a break between two senders, and replays all 
   const call = await openSite(t, 'chromium', cluster.door);
   await call('playWithStockHLS', address('index'));
   await moving(call, ['game'], 30);
+  assert.deepEqual(await call('fetched', 'aac'), [], 'it prefers the audio that only one packager has');
   await cluster.inflict('origin-1', 'killed');
   const [live] = await moving(call, ['game'], 150);
   assertRising(live);
@@ -38,4 +39,7 @@ test('a browser with neither WebRTC nor Media Source plays HLS by itself, and ca
     await until(`${stream} to play`, () => video.evaluate((/** @type {HTMLVideoElement} */ element) => element.getVideoPlaybackQuality().totalVideoFrames > 45), 40_000);
     await says(page, 'Behind live');
   }
+  const src = `${cluster.node('packager-1').http}/hls/cup/game/index.m3u8?token=${cluster.token}`;
+  await page.evaluate(`player.close(); window.bare = document.body.appendChild(Object.assign(document.createElement('video'), ${JSON.stringify({ autoplay: true, src })})); 0`);
+  await until('a bare video element to play', () => page.evaluate('bare.getVideoPlaybackQuality().totalVideoFrames > 90'), 40_000);
 });

@@ -97,7 +97,8 @@ func appendVariant(text []byte, address string, main Offer, audio *Offer) []byte
 	peak, mean, codecs, group := main.Bitrate.Peak(), main.Bitrate.Mean(), main.Init.Codec, ""
 	if audio != nil {
 		peak, mean, codecs = peak+audio.Bitrate.Peak(), mean+audio.Bitrate.Mean(), codecs+","+audio.Init.Codec
-		group = fmt.Sprintf(",AUDIO=%q", audio.Rendition)
+		// Of two variants with the same video, players prefer that with Opus, which any packager can continue.
+		group = fmt.Sprintf(",AUDIO=%q,SCORE=%d", audio.Rendition, 2*(main.Bitrate.Mean()/1000+1)+int(AAC-audio.Rendition))
 	}
 	text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS=%q", peak, mean, codecs)
 	if main.Rendition.IsVideo() {
