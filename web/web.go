@@ -66,12 +66,15 @@ func MountAdmin(mux *http.ServeMux) {
 // assetLink matches a page's link to an asset.
 var assetLink = regexp.MustCompile(`"/assets/[^"]+"`)
 
-// page serves a page whose links name the versions of their assets. They lead by way of root,
+// page serves a page that names the version of its script. Its links lead by way of root,
 // which is relative for the pages that a load balancer may put below a prefix.
 func page(name, root, policy string) http.HandlerFunc {
 	html := sync.OnceValue(func() *file {
 		return newFile(name, assetLink.ReplaceAllFunc(embedded("pages/"+name), func(link []byte) []byte {
 			asset := strings.Trim(string(link), `"/`)
+			if path.Ext(asset) != ".js" { // the player links to its stylesheet too, and knows no version
+				return fmt.Appendf(nil, `"%s%s"`, root, asset)
+			}
 			return fmt.Appendf(nil, `"%s%s?v=%s"`, root, asset, assets[asset]().version)
 		}))
 	})

@@ -15,7 +15,7 @@ test('a stock hls.js plays through a break between two senders, and replays all 
   const call = await openSite(t, 'chromium', cluster.door);
   await call('playWithStockHLS', address('index'));
   await moving(call, ['game'], 30);
-  assert.deepEqual(await call('fetched', 'aac'), [], 'it prefers the audio that only one packager has');
+  assert.deepEqual(await call('fetched', '/aac.m3u8'), [], 'it prefers the audio that only one packager has');
   await cluster.inflict('origin-1', 'killed');
   const [live] = await moving(call, ['game'], 150);
   assertRising(live);

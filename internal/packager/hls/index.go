@@ -63,12 +63,17 @@ func Index(offers []Offer, address func(Offer) string) []byte {
 		}
 		return text
 	}
+	var audioRate Bitrate
 	for _, codec := range []Rendition{Opus, AAC} {
 		group := slices.DeleteFunc(slices.Clone(offers), func(o Offer) bool { return o.Rendition != codec })
 		if len(group) == 0 {
 			continue
 		}
-		if len(layers) == 0 {
+		// AAC never states a lower rate than Opus. hls.js takes the cheaper codec, and only Opus can be continued by any packager.
+		if group[0].Bitrate.Mean() > audioRate.Mean() {
+			audioRate = group[0].Bitrate
+		}
+		if group[0].Bitrate = audioRate; len(layers) == 0 {
 			text = appendVariant(text, address(group[0]), group[0], nil)
 			continue
 		}
@@ -97,8 +102,7 @@ func appendVariant(text []byte, address string, main Offer, audio *Offer) []byte
 	peak, mean, codecs, group := main.Bitrate.Peak(), main.Bitrate.Mean(), main.Init.Codec, ""
 	if audio != nil {
 		peak, mean, codecs = peak+audio.Bitrate.Peak(), mean+audio.Bitrate.Mean(), codecs+","+audio.Init.Codec
-		// Of two variants with the same video, players prefer that with Opus, which any packager can continue.
-		group = fmt.Sprintf(",AUDIO=%q,SCORE=%d", audio.Rendition, 2*(main.Bitrate.Mean()/1000+1)+int(AAC-audio.Rendition))
+		group = fmt.Sprintf(",AUDIO=%q", audio.Rendition)
 	}
 	text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS=%q", peak, mean, codecs)
 	if main.Rendition.IsVideo() {

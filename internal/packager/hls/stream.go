@@ -21,6 +21,8 @@ const (
 	maxSilence = 2 * slotLength
 	// maxAACJitter is how far an AAC frame may lie from the end of the one before. More means that the encoder has started again.
 	maxAACJitter = media.Second / 100
+	// maxSlotBytes bounds a stream's memory, whatever its timestamps do. It is 134 Mbit/s.
+	maxSlotBytes = 32 << 20
 )
 
 // opusSilence is an Opus packet of 20 ms.
@@ -32,6 +34,8 @@ type Stream struct {
 	publication media.Publication
 	source      string // the publication's name, as file names have it
 	changes     []change
+	slot        int64     // the latest that a frame has reached
+	slotBytes   int       // that have come since
 	unsupported error     // why the publication's video cannot be packaged
 	endedAt     mono.Time // zero while it has a sender
 }
@@ -50,8 +54,13 @@ func (s *Stream) Add(frame *media.Frame) {
 	if s.endedAt = 0; frame.Publication.Name != s.publication.Name {
 		s.begin(frame)
 	}
-	switch {
+	if slot := slotOf(frame.Position); slot > s.slot {
+		s.slot, s.slotBytes = slot, 0
+	}
+	switch s.slotBytes += frame.Size(); {
 	case s.unsupported != nil:
+	case s.slotBytes > maxSlotBytes:
+		s.unsupported = fmt.Errorf("the sender has sent over %d MB for 2 s of its timestamps", maxSlotBytes>>20)
 	case frame.Codec == media.Opus:
 		s.addOpus(frame)
 	case frame.Codec != media.H264:
@@ -67,6 +76,7 @@ func (s *Stream) Add(frame *media.Frame) {
 func (s *Stream) begin(first *media.Frame) {
 	s.finishTracks()
 	s.publication, s.source, s.unsupported = first.Publication, fmt.Sprintf("%08x", first.Publication.Name), nil
+	s.slot, s.slotBytes = 0, 0
 	s.changes = append(s.changes, change{s.publication.Ordinal, first.Position})
 	s.changes = slices.Delete(s.changes, 0, max(len(s.changes)-keptSegments, 0))
 }

@@ -98,6 +98,12 @@ func TestMemoryIsBounded(t *testing.T) {
 	if p.Offers() != nil {
 		t.Error("a stream is offered although none of its video can be decoded")
 	}
+	stuck := audioOf(sent(2, time.Hour, 130, 131))[0]
+	for stuck.Payloads[0] = append(stuck.Payloads[0], make([]byte, 1000)...); p.Unsupported() == nil; stuck.Position++ {
+		if p.Add(stuck); stuck.Position > noon+131*media.Second {
+			t.Fatal("90 MB were taken for one second")
+		}
+	}
 }
 
 func TestTheIndexWaitsForAllRenditionsAndLeavesOutOneThatHasStopped(t *testing.T) {
