@@ -37,14 +37,14 @@ export function layOut(nodes, width) {
 }
 
 /**
- * Gives each tier a row, and another to the relays that feed from relays. Front doors have no links, and go on top.
+ * Gives each tier a row, and another to the relays that feed from relays. Packagers share the edges' row. Front doors have no links, and go on top.
  * @param {Node[]} nodes
  */
 function sortIntoRows(nodes) {
-  const [origins, relays, edges, doors] = TIERS.map((tier) => nodes.filter((node) => node.tier === tier));
+  const [origins, relays, edges, packagers, doors] = TIERS.map((tier) => nodes.filter((node) => node.tier === tier));
   const branches = relays.filter((relay) => relays.some((other) => other.name === relay.feeder));
   const trunks = relays.filter((relay) => !branches.includes(relay));
-  return [doors, origins, trunks, branches, edges].filter((row) => row.length > 0);
+  return [doors, origins, trunks, branches, [...edges, ...packagers]].filter((row) => row.length > 0);
 }
 
 /**

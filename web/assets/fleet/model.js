@@ -1,6 +1,6 @@
 /** @import { Fleet, Link, Report } from './status.js' */
 
-/** @typedef {'origin' | 'relay' | 'edge' | 'door'} Tier */
+/** @typedef {'origin' | 'relay' | 'edge' | 'packager' | 'door'} Tier */
 /** @typedef {'good' | 'warn' | 'bad' | 'idle'} Tone */
 /** A counter, and how fast it has risen since the view before. @typedef {{total: number, perSecond: number}} Flow */
 
@@ -18,7 +18,7 @@
 /** @typedef {ReturnType<Model['update']>} View */
 
 /** @type {Tier[]} */
-export const TIERS = ['origin', 'relay', 'edge', 'door'];
+export const TIERS = ['origin', 'relay', 'edge', 'packager', 'door'];
 /** @type {Tone[]} */
 const WORST_FIRST = ['bad', 'warn', 'good', 'idle'];
 /** @type {Record<Report['state'], Tone>} */

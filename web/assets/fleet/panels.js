@@ -99,7 +99,7 @@ export function senders(list) {
 export function requests({ nodes, senders: list }) {
   /** @param {number[]} values */
   const total = (values) => count(values.reduce((a, b) => a + b, 0));
-  const received = TIERS.filter((tier) => tier !== 'door').reverse().map((tier) => [
+  const received = TIERS.filter((tier) => tier !== 'door' && tier !== 'packager').reverse().map((tier) => [
     `Received by ${tier}s`,
     total(nodes.filter((node) => node.tier === tier).map((node) => node.report.requests_received)),
   ]);

@@ -60,5 +60,6 @@ function drawNode({ node, labelled, x, y, width, height }, selected, names) {
 function caption(node) {
   const { viewers, seats, children } = node.report;
   if (node.tone !== 'good') return viewers > 0 ? `${stateOf(node)}, ${count(viewers)}` : stateOf(node);
+  if (node.tier === 'packager') return 'HLS';
   return seats > 0 ? `${count(viewers)} of ${count(seats)}` : `${count(children)} below`;
 }
