@@ -48,7 +48,7 @@ func startVarnish(t *testing.T, fleet *launch.Fleet) string {
 	}
 	cmd := exec.Command("varnishd", "-F", "-j", "none", "-n", dir, "-a", "127.0.0.1:0", "-T", "127.0.0.1:0", "-f", filepath.Join(dir, "rules.vcl"),
 		"-s", "malloc,256m", "-p", "thread_queue_limit=100000", "-p", "thread_pool_max=500")
-	cmd.Stderr, cmd.SysProcAttr = t.Output(), &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
+	cmd.Stderr, cmd.SysProcAttr = t.Output(), &syscall.SysProcAttr{Setpgid: true}
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/ops/launch"
@@ -27,11 +29,15 @@ var (
 	kills = flag.Int("kills", 4, "how often the recording packager is killed")
 )
 
-// slicesOf returns the coded pictures of an H.264 stream. The lab's have one slice each.
+// slicesOf returns the coded pictures of an H.264 stream. Each of the lab's is an SEI unit, which makes it unique, and one slice.
 func slicesOf(stream []byte) (pictures []string) {
+	var sei string
 	for unit := range feed.Units(stream) {
-		if kind := unit[0] & 0x1f; kind == 1 || kind == 5 {
-			pictures = append(pictures, string(unit))
+		switch h264.NALUType(unit[0] & 0x1f) {
+		case h264.NALUTypeSEI:
+			sei += string(unit)
+		case h264.NALUTypeIDR, h264.NALUTypeNonIDR:
+			pictures, sei = append(pictures, sei+string(unit)), ""
 		}
 	}
 	return pictures
