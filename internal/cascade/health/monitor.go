@@ -228,22 +228,26 @@ func (m *Monitor) Available(now mono.Time, f *feed.Feed) bool {
 
 // Score says how well the node serves viewers, for comparing it with others. It is the number of streams that the node gets.
 // In a selective fleet nodes want different streams, so it counts down from the fleet's limit for each one that the node misses.
-func (m *Monitor) Score(now mono.Time) (score int) {
-	if m.feeds.Selective() {
-		score = catalog.MaxStreams
-		for _, r := range m.feeds.Wanted() {
-			if m.misses(now, r) {
-				score--
-			}
-		}
-		return score
+func (m *Monitor) Score(now mono.Time) int {
+	if !m.feeds.Selective() {
+		return m.streamsGot(now)
 	}
-	for _, f := range m.feeds.All() {
-		if m.gets(now, f) {
-			score++
+	score := catalog.MaxStreams
+	for _, r := range m.feeds.Wanted() {
+		if m.misses(now, r) {
+			score--
 		}
 	}
 	return score
+}
+
+func (m *Monitor) streamsGot(now mono.Time) (got int) {
+	for _, f := range m.feeds.All() {
+		if m.gets(now, f) {
+			got++
+		}
+	}
+	return got
 }
 
 // misses reports whether the node has long gone without a stream that it wants and another node has.
@@ -295,11 +299,11 @@ func (m *Monitor) behindOn(now mono.Time, r *catalog.Record, score int) time.Dur
 // behindOthers returns how far the node as a whole is behind. An edge is behind only if it has nothing else
 // to serve. A relay answers only for what it is offered, since its children fetch the rest themselves.
 func (m *Monitor) behindOthers(now mono.Time) (longest time.Duration) {
-	score := m.Score(now)
+	score, got := m.Score(now), m.streamsGot(now)
 	for _, r := range m.feeds.Wanted() {
 		f, isEdge := m.feeds.Of(r), m.self.Tier == topology.Edge
 		offered := f != nil && now.Sub(f.OfferedAt()) < hop.BeatInterval && now.Sub(f.VouchedAt()) < upstream.OriginTimeout
-		if isEdge && m.scoreWithout(now, r, score) == 0 || !isEdge && offered {
+		if nothingElse := got == 0 || got == 1 && m.gets(now, f); isEdge && nothingElse || !isEdge && offered {
 			longest = max(longest, m.behindOn(now, r, score))
 		}
 	}

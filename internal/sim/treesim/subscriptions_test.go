@@ -269,6 +269,22 @@ func TestASlowFetchCostsOtherViewersNothing(t *testing.T) {
 	})
 }
 
+// Every edge wants every stream here, so that all the usual checks apply. The flag -selective runs the other tests that way.
+func TestRandomFaultsInASelectiveFleet(t *testing.T) {
+	eachSeed(t, *schedules/20, func(w *world) {
+		switch w.selective = true; w.seed % 8 {
+		case 0:
+			w.randomSchedule(w.manyRelays, w.branchFault)
+		case 1, 3, 5:
+			w.connectionFaults()
+		case 7:
+			w.randomSchedule(w.fewRelays, w.forgetfulFault)
+		default:
+			w.randomSchedule(w.fewRelays, w.randomFault)
+		}
+	})
+}
+
 func TestTheDirectoryOfTwoThousandStreamsCostsAnIdleEdgeLittle(t *testing.T) {
 	testkit.Slow(t)
 	eachSeed(t, 1, func(w *world) {
