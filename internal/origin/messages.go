@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/catalog"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/timed"
@@ -20,7 +21,7 @@ const (
 	// messageLife is how long a stream's latest message outlasts its last sender here: through a reconnect, but not until the next match.
 	messageLife = time.Minute
 	// maxMessageLogs is more than a fleet has streams. Beyond it, only streams with a sender here get a log.
-	maxMessageLogs = 512
+	maxMessageLogs = catalog.MaxStreams + MaxSenders
 )
 
 // messageLog holds a stream's recent timed messages. Its senders' shards read recent; all else belongs to the origin's lock.

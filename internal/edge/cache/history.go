@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maxHistories is as many streams as a fleet can have live.
+	// maxHistories is how many streams' histories are kept. A viewer who names a publication of another is placed by time.
 	maxHistories = 256
 	// maxEarlier is how many of a stream's publications are remembered. A viewer who names an older one is placed by time.
 	maxEarlier = 16

@@ -20,7 +20,7 @@ func TestEdgesSpreadEvenlyOverRelaysAndThenStay(t *testing.T) {
 				survey := func() (busiest, children int, switches uint64) {
 					fed := map[*host]int{}
 					for _, h := range slices.Concat(w.relays, w.edges) {
-						if parent := h.feeder(); parent.Tier == topology.Relay {
+						if parent := h.feeder(); parent != nil && parent.Tier == topology.Relay {
 							fed[parent]++
 							busiest, children, switches = max(busiest, fed[parent]), children+1, switches+h.counters().Switches
 						}

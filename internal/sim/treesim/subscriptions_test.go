@@ -166,7 +166,7 @@ func TestEdgesKnowWhatIsLiveOverLossyLinksWhileStreamsComeAndGo(t *testing.T) {
 			live[0].quit()
 			s := w.addSender(sparse)
 			live, liveSince[s] = append(live[1:], s), w.now
-			if i%30 == 0 {
+			if i%30 == 0 && w.failure == nil {
 				pick(w, slices.Concat(w.edges, []*host{w.edges[0].feeder()})).start()
 			}
 			w.run(80 * time.Millisecond)
@@ -191,6 +191,16 @@ func TestALoneViewerSurvivesFaultsAboveItsEdge(t *testing.T) {
 		"both its relays die": {1500 * time.Millisecond, func(_ *world, edge, _ *host) {
 			edge.parentIn(status.Standby).kill()
 			edge.feeder().kill()
+		}},
+		"only relays that do not carry the stream still reach it": {4500 * time.Millisecond, func(w *world, edge, origin *host) {
+			w.impair(edge, origin, cut)
+			for _, relay := range w.relays {
+				if relay == edge.feeder() || relay == edge.parentIn(status.Standby) {
+					w.impair(relay, origin, cut)
+				} else {
+					w.impair(edge, relay, cut)
+				}
+			}
 		}},
 		"its edge can reach the stream by no way": {4500 * time.Millisecond, func(w *world, edge, origin *host) {
 			w.impair(edge, origin, cut)
@@ -246,6 +256,37 @@ func TestAViewerWhoseStreamIsDroppedAndFetchedAgainSeesNothingTwice(t *testing.T
 		w.viewers = []*viewer{v}
 		w.run(9 * time.Second)
 		w.requirePlay(time.Second, 300*time.Millisecond)
+	})
+}
+
+func TestAFarZonesFirstViewerOfAHeavyStreamIsLiveWithinASecond(t *testing.T) {
+	eachSeed(t, 6, func(w *world) {
+		w.selective, w.delay = true, zoned
+		w.tournament(shape{origins: 1, relays: 12, edges: 3, zones: 3}, 1, heavy)
+		edge, askedAt := w.edges[2], w.now
+		for w.requireFirstPicture(edge, w.senders[0]); edge.asEdge().Subscribe(w.now, w.senders[0].stream) == tree.Fetching; {
+			w.run(10 * time.Millisecond)
+		}
+		w.log("measured").Info("caught up", "after", w.now.Sub(askedAt))
+		w.require(w.now.Sub(askedAt) < time.Second, "the edge caught up after %v", w.now.Sub(askedAt))
+	})
+}
+
+func TestAFullRelayWhoseChildrenTakeUnequalSharesFeedsAsManyAsFit(t *testing.T) {
+	testkit.Slow(t)
+	eachQueue(t, func(w *world, queue time.Duration) {
+		w.selective = true
+		w.tournament(shape{origins: 1, relays: 2, edges: 10}, 3, heavy)
+		for i, edge := range w.edges {
+			for _, s := range w.senders[:1+i%2*2] {
+				w.seat(edge, s)
+			}
+		}
+		w.run(3 * time.Second)
+		limit(w.relays[:1], 5, queue)
+		w.run(8 * time.Second)
+		w.requirePlay(4*time.Second, time.Second)
+		w.require(slices.ContainsFunc(w.edges, func(edge *host) bool { return edge.feeder() == w.relays[0] }), "the full relay feeds nobody")
 	})
 }
 
