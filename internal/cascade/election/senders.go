@@ -5,6 +5,7 @@ import (
 	"hash/fnv"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -84,6 +85,7 @@ type contest struct {
 	arrivingAt   mono.Time      // when one that takes them last did
 	delivered    bool           // one has ever said so of the tail's sender
 	stoppedAt    media.Position // the highest after which a child has had no frame for a lease
+	missedAt     mono.Time      // when one that takes them last said that they have stopped
 	starvedAt    mono.Time      // when a child last said that frames are sent and do not arrive
 }
 
@@ -131,7 +133,9 @@ func (c *contest) hear(now, sentAt mono.Time, said *wire.OnAir) {
 	}
 	// A far child is slow to learn that frames have stopped. It counts only if it has had more than one that knows.
 	if said.Carried && !said.Delivering && !said.Starved {
-		c.stoppedAt = max(c.stoppedAt, said.Position)
+		if c.stoppedAt = max(c.stoppedAt, said.Position); !said.Bare {
+			c.missedAt = now
+		}
 	}
 	// A child with a bare feed knows only that frames are sent. Those that take them know better whether they arrive.
 	if said.Delivering && said.Position > c.stoppedAt && (!said.Bare || now.Sub(c.starvedAt) >= carriedLife) {
@@ -245,11 +249,15 @@ func (o *Senders) hearsInTurn(now mono.Time) bool {
 	return o.feeds.Selective() || now.Sub(o.selectiveAt) < carriedLife
 }
 
-// Asks lists the streams of which a selective origin needs word in every report: those with a sender that is off the air.
+// Asks lists the streams of which a selective origin needs word in every report: those with a sender that is off the air, and
+// those that have stopped reaching a child that carries them. That child needs to know whether others still hear of them.
 func (o *Senders) Asks(now mono.Time) (list []media.StreamID) {
-	for _, s := range o.all {
-		if o.hearsInTurn(now) && !s.Airing() {
-			list = append(list, s.record.Stream)
+	if !o.hearsInTurn(now) {
+		return nil
+	}
+	for _, r := range o.feeds.Catalog.Records() {
+		if c := o.contests.Of(r); now.Sub(c.missedAt) < carriedLife || slices.ContainsFunc(c.senders, func(s *Sender) bool { return !s.Airing() }) {
+			list = append(list, r.Stream)
 		}
 	}
 	return list

@@ -76,7 +76,7 @@ func (s *Served) merge(sentAt mono.Time, item wire.Served) {
 	lead := said.at.Sub(best.at)
 	better := lead > servedTie || said.score == best.score && lead > 0 || said.score > best.score && lead > -servedTie
 	if said.bare != best.bare { // word from a node that gets the chunks counts for more
-		better = said.bare && lead > readyWithin || best.bare && lead >= -readyWithin
+		better = said.bare && lead > 2*servedTie || best.bare && lead >= -2*servedTie
 	}
 	if better {
 		*best = said

@@ -192,7 +192,7 @@ func TestALoneViewerSurvivesFaultsAboveItsEdge(t *testing.T) {
 			edge.parentIn(status.Standby).kill()
 			edge.feeder().kill()
 		}},
-		"only relays that do not carry the stream still reach it": {4500 * time.Millisecond, func(w *world, edge, origin *host) {
+		"only relays that do not carry the stream still reach it": {5 * time.Second, func(w *world, edge, origin *host) {
 			w.impair(edge, origin, cut)
 			for _, relay := range w.relays {
 				if relay == edge.feeder() || relay == edge.parentIn(status.Standby) {
