@@ -30,6 +30,8 @@ At 450 and 600 ms that test had shown no extra stall before, which I first took 
 a near relay waits for repairs, so it trails a far parent's offers by over 300 ms, and never counted as fit. An edge now ignores the offers of a far standby, and allows a near relay one far round trip while it feeds from afar.
 With that, edges at 600 ms also stopped turning unfed with no fault, as they had in three seeds of four.
 
+At first far relays got that allowance too. An edge whose reserve was in a third zone then stayed there, 0.97 s behind live or more in six seeds of eight. Without it, it finds the sender's zone, and is 0.51 s behind in seven.
+
 A reserve costs a standby's beats. In a fleet that sends streams only where they are watched, the far relay also carries the edge's streams.
 
 **Gossip gave up living members.** With 44 nodes 600 ms apart, in two minutes, four seeds:
@@ -47,5 +49,6 @@ More retransmissions would hide the false deaths but keep the suspicions, whose 
 ## What is left
 
 - A viewer whose whole zone is lost needs about six round trips to join another, after 1.2 s to notice. That keeps P5 at 300 ms, and took up to 5.6 s in one traced run at 600 ms ([the bug](bugs/join-across-600-ms.md)).
+- A failover across a link that is both long and lossy still breaks P6 for a few seconds, so `faults/far-zones` fails ([the bug](bugs/late-after-a-far-failover.md)).
 - Any loss still stalls a zone for a round trip. At 600 ms that puts its edges 0.96 s behind live, which leaves viewers nothing of P6's second. Only forward error correction would help, and it was not built.
 - A door waits 200 ms for the other origins' latest timed message, and for an edge's word that a viewer never connected. From further away it goes without. That was read from the code, and not run.

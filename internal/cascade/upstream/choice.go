@@ -81,7 +81,10 @@ func (u *Parents) Choose(now mono.Time) {
 // lags reports whether a parent lacks chunks that another has offered for lagLimit. If an active parent has lost their
 // origin, the time counts from then, since the other may have had a gap too, under the same trunk.
 func (u *Parents) lags(now mono.Time, l *Link) bool {
-	allowed := lagLimit + u.farRepairTime()
+	allowed := lagLimit
+	if l.rtt < farRTT { // a near parent has already waited for the repairs that a far one's offers leave out
+		allowed += u.farRepairTime()
+	}
 	return slices.ContainsFunc(u.feeds.All(), func(f *feed.Feed) bool {
 		leader, ahead := u.furthest(now, f, (*Link).healthy)
 		if leader == nil || !f.Live() {

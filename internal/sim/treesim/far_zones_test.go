@@ -19,20 +19,24 @@ func eachFarFleet(t *testing.T, seeds int, scenario func(w *world, roundTrip tim
 	for _, roundTrip := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond} {
 		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
 			eachSeed(t, seeds, func(w *world) {
-				w.delay = func(a, b *host) time.Duration {
-					if a.Zone == b.Zone {
-						return time.Millisecond
-					}
-					return roundTrip/2 + time.Millisecond
-				}
-				w.build(shape{origins: 2, relays: 6, edges: 6, zones: 3})
-				w.loseBetweenZones()
-				w.addSender(dense)
-				w.run(15*time.Second + w.upTo(2*time.Second))
+				w.playingFarApart(roundTrip)
 				scenario(w, roundTrip)
 			})
 		})
 	}
+}
+
+func (w *world) playingFarApart(roundTrip time.Duration) {
+	w.delay = func(a, b *host) time.Duration {
+		if a.Zone == b.Zone {
+			return time.Millisecond
+		}
+		return roundTrip/2 + time.Millisecond
+	}
+	w.build(shape{origins: 2, relays: 6, edges: 6, zones: 3})
+	w.loseBetweenZones()
+	w.addSender(dense)
+	w.run(15*time.Second + w.upTo(2*time.Second))
 }
 
 func (w *world) loseBetweenZones() {
@@ -90,5 +94,34 @@ func TestAFarZoneLosesItsRelays(t *testing.T) {
 		}
 		w.run(15 * time.Second)
 		w.requireFedInOwnZone()
+	})
+}
+
+// loseLastZonesRelays returns the worst of the 4 s that follow, in zones 300 ms apart.
+func (w *world) loseLastZonesRelays() tally {
+	w.playingFarApart(300 * time.Millisecond)
+	w.relays[2].kill()
+	w.relays[5].kill()
+	return w.measure(4 * time.Second)
+}
+
+// Its reserve may be in a third zone, so that chunks cross two long links.
+func TestAnEdgeThatFeedsFromAfarFindsTheSendersZone(t *testing.T) {
+	testkit.Slow(t)
+	eachSeed(t, 3, func(w *world) {
+		w.loseLastZonesRelays()
+		got := w.measure(8 * time.Second)
+		w.require(got.lag < 900*time.Millisecond, "an edge is %v behind live", got.lag)
+	})
+}
+
+func TestAFailoverAcrossALongLossyLinkStaysWithinASecondOfLive(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.ExpectFailure(t, "behind live") {
+		return
+	}
+	eachSeed(t, 2, func(w *world) {
+		got := w.loseLastZonesRelays()
+		w.require(got.lag < time.Second, "an edge is %v behind live", got.lag)
 	})
 }
