@@ -31,7 +31,7 @@ the backup will never send. Feedback shows only that the backup has not sent *ye
 Closing that needs a deadline on the backup's right, so the keys' safety would rest on clocks, and on every client enforcing a replay window. With GStreamer's 6.4 s for each of the two
 confirmations, a lease would have to last 13 s. SRTP allows a jump of 32,767, which at two jumps is about 1,200 packets a second.
 
-B's gain is real: the owner never waits for another node, so a backup and an arbiter that fail together cost nothing at first. That is A's weak point. **A was chosen.**
+B's gain is real: the owner never waits for another node, so a backup and an arbiter that fail together cost nothing at first. That is A's weak point. **A was chosen,** and its one arbiter later became [a panel](arbiters.md).
 
 ## What changed from the first sketch of A
 
@@ -51,8 +51,8 @@ A delayed call can arrive at any time and repeatedly, but only one is held at a 
 
 | Pacts | Mishaps | Clock steps | Sends | States | Time |
 |---|---|---|---|---|---|
-| 1 | 1 | 1 | 3 | 44,270 | 1 s, in every `go test` |
-| 2 | 0 | 1 | 3 | 64,310 | 1 s, likewise |
+| 1 | 1 | 1 | 3 | 44,270 | 1 s |
+| 2 | 0 | 1 | 3 | 64,310 | 1 s |
 | 1 | 4 | 1 | 3 | 4,167,801 | 2 min |
 | 3 | 0 | 2 | 3 | 6,463,133 | 2 min |
 | 2 | 1 | 2 | 3 | 15,278,477 | 5 min |
@@ -62,9 +62,22 @@ A delayed call can arrive at any time and repeatedly, but only one is held at a 
 None was unsafe. The same search finds each of six rules broken on purpose: ignoring either lease, starting at once, restarting under the old identity, winning without the arbiter, and sending after a hand-over.
 A first version bounded the depth instead, and reached only six steps in two million states.
 
+The model has since gained panels, hand-overs outside pacts, holds that are given anew, and a return to the first edge. It finds a seventh broken rule, a hold's name that is used again.
+None of these was unsafe either. Five larger searches, such as two pacts with a mishap and a new hold, were stopped unfinished after 18 minutes on a busy machine.
+
+| Panel | Pacts | Mishaps | New holds | States |
+|---|---|---|---|---|
+| One arbiter | 1 | 1 | 1 | 1,374,313 |
+| One arbiter | 1 | 2 | 0 | 1,572,626 |
+| One arbiter | 2 | 0 | 1 | 1,787,171 |
+| Two and a tie-breaker | 1 | 1 | 0 | 5,626,788 |
+| Empty | 1 | 0 | 1 | 37,186 |
+
+A separate test tries every split of the votes of every panel, and finds exactly one winner.
+
 The model does not run `internal/edge/backup`, which carries the messages, nor the cursors. The simulation covers those, with a tap that fails any run in which an index is used twice.
 
 ## What is not proved
 
-- The owner tells its backup of a change of publication with its next renewal, and does not wait for the grant. If it dies in those 0.2 s, and the backup is still on the old publication because of a split, frames could repeat.
+- A change of publication is outside the model. The owner used to tell its backup with the next renewal, so frames could repeat if it died in between during a split. It now sends nothing until that lease is granted. A test of `Cover` checks the wait, and no schedule has shown the repeat.
 - A machine whose monotonic clock stops, as in a suspended virtual machine, can send past its time lease. Indexes stay safe. Order then rests on the viewer's replay window and the fence of 1,100.

@@ -1,13 +1,11 @@
-# A backup and its arbiter that fail together stop a healthy edge's viewers
+# A backup and its arbiters that fail together stop a healthy edge's viewers
 
-State: open
+State: partly fixed
 
-Open, and only with `--migrate`. The owner cannot tell this from being cut off while the backup takes over, so it stops when its lease ends. That is the price of never repeating a frame or an index.
-Our clients ask again. A stock client gets STUN error 403 after 2 s. The known issue `a-backup-and-its-arbiter-stop-a-healthy-edge` in `internal/sim` shows it, and so does `side-stops` with `-migrate`, in about half of its seeds.
+The owner cannot tell this from being cut off while the backup takes over, so it stops when its lease ends. That is the price of never repeating a frame or an index.
+Our clients ask again. A stock client gets STUN error 403 at its first check after 1 s.
 
-Arbiters are already chosen on other machines, and among origins and relays first. Neither of these was tried:
+With one arbiter, two failures were enough. With [a panel](../arbiters.md), the loss of one machine, of one zone, or of half of a small fleet is not. Nor are two nodes, unless one is the only origin.
 
-| Remedy | Gain | Cost |
-|---|---|---|
-| A majority of three arbiters | Survives a backup and any one other node | Does not help when half of a small fleet stops |
-| Take a cleanly closed connection as proof that the backup's process ended before it could claim | Covers all kills on machines that stay up | The keys' safety would then rest on a clock and on TCP |
+It still happens when the backup fails with three of four origins and relays, or with one of two and every tie-breaker.
+The known issue `a-backup-fails-with-most-of-its-arbiters` in `internal/sim` shows it by killing three of five nodes, and `migrate-stranded` checks the fallback.

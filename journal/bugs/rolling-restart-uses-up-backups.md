@@ -1,8 +1,8 @@
 # A rolling restart uses up a stock client's backups
 
-State: open
+State: fixed
 
-Open, and only with `--migrate`; without it, the first drain ends the session. A restarted backup has lost its standbys, no backup can be added behind a NAT, and [a session cannot return](../migration.md) to an edge that it has left.
-So the session ends at the first drain that finds it without a backup. The known issue `a-rolling-restart-uses-up-backups` in `internal/sim` shows it.
+A restarted backup had lost its standbys, no backup could be added behind a NAT, and a session never went back to an edge that it had left. So it ended at the first drain that found it without a backup.
 
-The remedy, not begun, is for the new process to take its predecessor's sessions and standbys at the same address. That needs no change of ICE.
+A restarted edge now stands by again, and a lower edge serves while the highest is away ([the design](../returning-sessions.md)).
+The schedule `migrate-rolling-restart` and `TestStockClientsPlayOnThroughARollingRestart` check that.
