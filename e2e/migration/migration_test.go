@@ -78,11 +78,15 @@ func play(t *testing.T, s setting, phases ...phase) {
 		testkit.Eventually(t, patience, name+" plays", func() bool { return len(records[name].times("video")) > 10 })
 		t.Logf("%-14s connected in %v", name, records[name].times("connected")[0].Sub(records[name].times("answered")[0]).Round(time.Millisecond))
 	}
-	f.await(t, "every session is covered", func(view status.Fleet) bool { return view.Totals.Covered == len(clients) })
+	covered := func(view status.Fleet) bool { return view.Totals.Covered == len(clients) }
+	f.await(t, "every session is covered", covered)
 	time.Sleep(3 * time.Second)
 
 	times := []time.Time{time.Now()}
 	for _, p := range phases {
+		if p.replace && p.signal == syscall.SIGKILL {
+			f.await(t, "every session is covered again", covered)
+		}
 		if err := f.edges[p.edge].Process.Signal(p.signal); err != nil {
 			t.Fatal(err)
 		}
