@@ -151,11 +151,12 @@ func (j *judge) viewer(v *viewer, who string) {
 	}
 }
 
-// migrations checks that a session has left only edges that were harmed, and that its numbers have jumped only then.
+// migrations checks that a session has only left an edge that was harmed, or gone back to one, and that its numbers have jumped only at a fault.
 func (j *judge) migrations(s *session, who string) {
 	for _, m := range s.migrations {
 		j.counts["migrations"]++
-		if f := j.faultIn(span{m.at, m.at}); !slices.Contains(f.edges, m.from) {
+		returns := slices.ContainsFunc(j.faults, func(f fault) bool { return f.from < m.at && m.at < f.from+patience && slices.Contains(f.edges, m.to) })
+		if f := j.faultIn(span{m.at, m.at}); !slices.Contains(f.edges, m.from) && !returns {
 			j.find("migrated for nothing", "at %v from %s (%s): %s", m.at, m.from, f.name, who)
 		}
 	}

@@ -35,7 +35,7 @@ var (
 	opus = webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus, ClockRate: 48000, Channels: 2}
 )
 
-func (s stack) newPeer() *webrtc.PeerConnection {
+func (s stack) newPeer(sourceChanged ...func(port int)) *webrtc.PeerConnection {
 	media, interceptors := &webrtc.MediaEngine{}, &interceptor.Registry{}
 	if s.noRTX {
 		check(media.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: h264, PayloadType: 102}, webrtc.RTPCodecTypeVideo))
@@ -58,25 +58,48 @@ func (s stack) newPeer() *webrtc.PeerConnection {
 	if s.aesCM {
 		settings.SetSRTPProtectionProfiles(dtls.SRTP_AES128_CM_HMAC_SHA1_80)
 	}
-	settings.SetNet(roomyNet{must(stdnet.NewNet())})
+	settings.SetNet(roomyNet{must(stdnet.NewNet()), sourceChanged})
 	api := webrtc.NewAPI(webrtc.WithMediaEngine(media), webrtc.WithInterceptorRegistry(interceptors), webrtc.WithSettingEngine(settings))
 	return must(api.NewPeerConnection(webrtc.Configuration{Certificates: []webrtc.Certificate{*certificate}}))
 }
 
 // roomyNet enlarges sockets' receive buffers, so that a client which reads late is still a witness.
-type roomyNet struct{ transport.Net }
+type roomyNet struct {
+	transport.Net
+	sourceChanged []func(port int)
+}
+
+// sourceWatch tells of each change of the port from which RTP and RTCP come.
+type sourceWatch struct {
+	transport.UDPConn
+	changed func(port int)
+	port    int
+}
+
+func (w *sourceWatch) ReadFrom(datagram []byte) (int, net.Addr, error) {
+	const rtpVersion = 2
+	size, from, err := w.UDPConn.ReadFrom(datagram)
+	if source, ok := from.(*net.UDPAddr); ok && size > 0 && datagram[0]>>6 == rtpVersion && source.Port != w.port {
+		w.port = source.Port
+		w.changed(w.port)
+	}
+	return size, from, err
+}
 
 func (n roomyNet) ListenUDP(network string, address *net.UDPAddr) (transport.UDPConn, error) {
 	conn, err := n.Net.ListenUDP(network, address)
 	if err == nil && *buffer > 0 {
 		err = conn.SetReadBuffer(*buffer)
 	}
+	for _, changed := range n.sourceChanged {
+		conn = &sourceWatch{UDPConn: conn, changed: changed}
+	}
 	return conn, err
 }
 
 // newReceiver returns a peer with video lines and then audio lines.
-func (s stack) newReceiver(videos, audios int) *webrtc.PeerConnection {
-	peer := s.newPeer()
+func (s stack) newReceiver(videos, audios int, sourceChanged ...func(port int)) *webrtc.PeerConnection {
+	peer := s.newPeer(sourceChanged...)
 	for line := range videos + audios {
 		kind := webrtc.RTPCodecTypeVideo
 		if line >= videos {

@@ -46,16 +46,17 @@ type attempt struct {
 	reply
 }
 
-// migration is ICE's change to one of a session's backup edges.
+// migration is a change of the edge from which a session's media comes.
 type migration struct {
-	at   time.Duration
-	from string
+	at       time.Duration
+	from, to string
 }
 
 // session is one admitted PeerConnection.
 type session struct {
 	peer            *webrtc.PeerConnection
-	edge            string // that ICE has selected
+	edge            string         // that sends its media
+	edges           map[int]string // by port
 	migrations      []migration
 	location        string
 	ticket          string
@@ -142,7 +143,8 @@ func (v *viewer) open(ctx context.Context, old *session) *session {
 	if v.sound {
 		audios = 1
 	}
-	s := &session{peer: v.newReceiver(len(v.senders), audios)}
+	s := new(session)
+	s.peer = v.newReceiver(len(v.senders), audios, func(port int) { v.locked(func() { s.follow(port) }) })
 	offer := offerOf(s.peer)
 	s.asked = now()
 	for try := rand.IntN(100); ctx.Err() == nil; try++ {
@@ -154,6 +156,7 @@ func (v *viewer) open(ctx context.Context, old *session) *session {
 		admitted := a.status == http.StatusCreated
 		if admitted {
 			s.learn(target, a.header)
+			s.learnPorts(a.body)
 		}
 		if old != nil && !v.silent(old) {
 			break
@@ -203,13 +206,21 @@ func (s *session) learn(target string, header http.Header) {
 	s.doors = append(s.doors, "http://"+door.Host)
 }
 
-// follow notes the edge that a candidate's foundation stands for.
-func (s *session) follow(foundation string) {
-	const foundationsPerEdge = 100
+var candidate = regexp.MustCompile(`a=candidate:(\d+) 1 udp \d+ \S+ (\d+) `)
+
+// learnPorts notes the edge behind each of an answer's ports. The session's URL names the edges, and each has 100 foundations.
+func (s *session) learnPorts(answer string) {
 	edges := strings.Split(path.Base(path.Dir(s.location)), "+")
-	number, _ := strconv.Atoi(foundation)
-	if rank := (number - 1) / foundationsPerEdge; rank < len(edges) && edges[rank] != s.edge && s.left == 0 {
-		s.migrations, s.edge = append(s.migrations, migration{now(), s.edge}), edges[rank]
+	s.edges = map[int]string{}
+	for _, match := range candidate.FindAllStringSubmatch(answer, -1) {
+		s.edges[must(strconv.Atoi(match[2]))] = edges[(must(strconv.Atoi(match[1]))-1)/100]
+	}
+}
+
+// follow notes the port from which media now comes.
+func (s *session) follow(port int) {
+	if edge := s.edges[port]; edge != s.edge && s.left == 0 {
+		s.migrations, s.edge = append(s.migrations, migration{now(), s.edge, edge}), edge
 	}
 }
 
@@ -225,9 +236,6 @@ func (v *viewer) start(s *session, answer reply) {
 			_ = s.peer.WriteRTCP([]rtcp.Packet{&rtcp.PictureLossIndication{MediaSSRC: uint32(track.SSRC())}})
 		}
 		v.read(s, slices.Index(receivers, receiver), track)
-	})
-	receivers[0].Transport().ICETransport().OnSelectedCandidatePairChange(func(pair *webrtc.ICECandidatePair) {
-		v.locked(func() { s.follow(pair.Remote.Foundation) })
 	})
 	if err := accept(s.peer, answer); err != nil {
 		v.fleet.t.Error("Pion refuses the answer:", err)
