@@ -21,6 +21,9 @@ const (
 	maxLag = 700 * media.Second / 1000
 	// oldGroup is the age at which a periodic keyframe is no longer worth waiting for.
 	oldGroup = 3 * media.Second
+	// A joiner catches up by itself if that takes no longer than longestCatchUp, as it does in a group of up to longestGroup.
+	longestCatchUp = 5 * media.Second
+	longestGroup   = (catchUp - 1) * longestCatchUp
 	// freshenWithin is how soon after a frame a request may go that only shortens a viewer's catching up.
 	freshenWithin = 500 * time.Millisecond
 	// layersWithin is how long a new publication's layers take to appear. A viewer
@@ -235,12 +238,12 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	c.track, c.former, c.next, c.position, c.restamp, c.skipping = track, former{}, f.number+1, f.Position, false, false
 }
 
-// freshen is for a viewer who has a picture, and whom a keyframe would only spare some catching up. It returns the layer if that is worth a request now.
-// The sender cannot be asked again for 2 s, which must cost a viewer who is failing over as little as it can. So where frames are
+// freshen is for a viewer who has a picture, and whom a keyframe would only spare some catching up. It returns the layer if its group is so long that a request is due.
+// The sender cannot be asked again for 2 s, for which a viewer who is failing over would have to wait. So where frames are
 // rare, the request goes just after one, and those 2 s pass while the next is awaited anyway.
-func freshen(now mono.Time, layer *Track) *Track {
+func freshen(now mono.Time, layer *Track, long media.Position) *Track {
 	key, newest := layer.key.Load(), layer.newest.Load()
-	if key != nil && min(newest.Position-key.Position, media.Position(newest.number-key.number)*longestStep) < oldGroup {
+	if key != nil && min(newest.Position-key.Position, media.Position(newest.number-key.number)*longestStep) < long {
 		return nil
 	}
 	if now.Sub(newest.arrived) > freshenWithin {
@@ -263,7 +266,7 @@ func (c *Cursor) KeyframeRequest(now mono.Time) *Track {
 	newest := target.newest.Load().Position
 	switch key := target.key.Load(); {
 	case !c.begun && c.placed() && c.openingKey(now, target, c.position) != nil:
-		return freshen(now, target) // it is about to start from the cache
+		return freshen(now, target, longestGroup) // it is about to start from the cache
 	case c.track == nil:
 		return target
 	case target != c.track && (!c.track.Running(now) || target.Rate() < c.track.Rate()):
@@ -278,7 +281,10 @@ func (c *Cursor) KeyframeRequest(now mono.Time) *Track {
 		return target
 	}
 	if pending := target.at(c.next); pending != nil && c.lag(pending) > maxLag {
-		return freshen(now, target)
+		if since := newest - c.joined; !c.caughtUp && since <= longestCatchUp {
+			return freshen(now, target, longestGroup+since)
+		}
+		return freshen(now, target, oldGroup)
 	}
 	return nil
 }

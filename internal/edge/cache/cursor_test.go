@@ -163,8 +163,8 @@ func TestAJoinerCatchesUpFromALongGroup(t *testing.T) {
 	w.aim(0)
 	s.run(1, w)
 	// Pacing waits after a frame, and the keyframe takes no time, so one delta goes with it.
-	if len(w.frames) != 2 || instant(w.frames[0]) != 0 || w.KeyframeRequest(s.now) == nil {
-		t.Fatalf("began with %d frames, or did not request a fresher keyframe", len(w.frames))
+	if len(w.frames) != 2 || instant(w.frames[0]) != 0 || w.KeyframeRequest(s.now) != nil {
+		t.Fatalf("began with %d frames, or requested a keyframe that it can do without", len(w.frames))
 	}
 	s.run(100, w)
 	if got := len(w.frames); got < 290 || got > 310 {
@@ -199,14 +199,19 @@ func TestSwitchesKeepEveryPromise(t *testing.T) {
 	}
 }
 
-// Each keyframe that is asked for goes to the whole audience.
-func TestAJoinerAsksForAKeyframeOnlyIfTheGroupIsOld(t *testing.T) {
-	for frames, want := range map[int]bool{80: false, 300: true} {
-		s := newShow(t, aligned(600)...)
-		s.run(frames)
-		w := s.join(nil)
-		if w.aim(0); (w.KeyframeRequest(s.now) != nil) != want {
-			t.Errorf("%d frames into a group, it requests a keyframe: %v", frames, !want)
+// After a request, a viewer who is failing over could not have a keyframe for 2 s.
+func TestAJoinerAsksForAKeyframeOnlyIfItCannotCatchUpInTime(t *testing.T) {
+	for age, want := range map[time.Duration]bool{time.Second: false, 6 * time.Second: false, 9500 * time.Millisecond: false, 11 * time.Second: true} {
+		s := newShow(t, aligned(2000)...)
+		s.run(int(age / frameTime))
+		w, asked := s.join(nil), false
+		w.aim(0)
+		for range 8 * time.Second / frameTime {
+			asked = asked || w.KeyframeRequest(s.now) != nil
+			s.run(1, w)
+		}
+		if w.requireLive(0); asked != want {
+			t.Errorf("%v into a group, it requests a keyframe: %v", age, asked)
 		}
 	}
 }

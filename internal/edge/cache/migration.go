@@ -95,7 +95,7 @@ func (c *Cursor) Continue(now mono.Time, most int) (sent []*media.Frame, done bo
 	}
 	c.track, c.target, c.next, c.name, c.doubt = track, track, last.number+1, c.seen.Name, doubtOf(last)
 	c.position, c.stamp = position, (position+c.shift).Nearest(c.seen.Timestamp)-c.shift
-	c.begun, c.inside, c.restamp = true, true, false
+	c.begun, c.inside, c.restamp, c.joined = true, true, false, position
 	for f := last; f != nil && len(sent) < most; f = track.at(f.number - 1) {
 		if sent = append(sent, f.Frame); f.Key {
 			break

@@ -28,7 +28,7 @@ func TestAViewerOfSlowSlidesDoesNotPassForOneThatLags(t *testing.T) {
 
 // A request just before a slide would keep the origin from asking until after the next, so a viewer who fails over would miss that.
 func TestAJoinerOfSlowSlidesAsksOnlyAfterASlideAndIfItHasManyToCatchUpOn(t *testing.T) {
-	for _, slides := range []int{3, 30} {
+	for _, slides := range []int{3, 30, 50} {
 		for phase := 1; phase < ticksPerSlide; phase += 7 {
 			s := newSlides(t)
 			s.run(slides*ticksPerSlide + phase)
@@ -42,7 +42,7 @@ func TestAJoinerOfSlowSlidesAsksOnlyAfterASlideAndIfItHasManyToCatchUpOn(t *test
 				}
 				s.run(1, w)
 			}
-			if asked != (slides == 30) {
+			if asked != (slides == 50) {
 				t.Errorf("with %d slides to catch up on, it has asked: %v", slides, asked)
 			}
 		}

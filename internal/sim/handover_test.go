@@ -1,0 +1,106 @@
+package sim
+
+import "time"
+
+func init() {
+	schedules["hand-over-with-loss"] = schedule{handOverWithLoss, 20}
+	schedules["hand-over-to-even-out"] = schedule{handOverToEvenOut, 4}
+	schedules["hand-over-to-a-full-edge"] = schedule{handOverToAFullEdge, 6}
+	schedules["migrate-after-a-join"] = schedule{migrateAfterAJoin, 20}
+
+	schedules["edge-dies-in-a-handshake"] = schedule{edgeDiesInAHandshake, 0}
+	knownIssues["an-edge-dies-in-a-stock-clients-handshake"] = knownIssue{"edge-dies-in-a-handshake", `a stock client has no picture`, 1, 1}
+}
+
+func lostAFrameSince(began time.Duration) func(*watcher) bool {
+	return func(v *watcher) bool {
+		frames := v.framesIn(since(began - freeze))
+		return len(frames) == 0 || int(frames[len(frames)-1].number-frames[0].number) != len(frames)-1
+	}
+}
+
+// handOverWithLoss loses the last packets that a draining edge sends. Only its backups can repair those, and no keyframe comes to help.
+func handOverWithLoss(w *world) {
+	w.startMigrating(between(w, 2, 3), func(l *layout) { l.stream.frameRate, l.deaf, l.group = 25, true, time.Minute })
+	crowd := w.seatMixed(8)
+	time.Sleep(2 * time.Second)
+	edge, began := w.edge(crowd[0].edgeAt(now())), now()
+	own, _ := crowd.split(edge)
+	w.cut(edge, toViewers)
+	time.Sleep(between(w, 50*time.Millisecond, 120*time.Millisecond))
+	w.drain(edge)
+	time.Sleep(4 * time.Second)
+	w.expectMigrations(own, began, 1)
+	w.expectGaps(crowd, began, freeze/2, freeze/2)
+	w.expect(crowd, 0, "lost a frame", lostAFrameSince(began))
+}
+
+// handOverToEvenOut crowds two edges with a dead one's stock clients, and then empties one of the two.
+func handOverToEvenOut(w *world) {
+	l, capacity := w.smallLayout(statedBits, 3)
+	l.viewerPath.Loss = 0
+	w.start(l)
+	time.Sleep(2 * time.Second)
+	crowd := w.arrive(capacity, time.Second)
+	for _, v := range crowd {
+		v.stock = true
+	}
+	time.Sleep(5 * time.Second)
+	w.kill(w.edges[0])
+	time.Sleep(5 * time.Second)
+	gone, crowd := crowd.split(w.edges[2])
+	w.leave(gone)
+	began := now()
+	time.Sleep(25 * time.Second)
+	evenedOut := crowd.where(func(v *watcher) bool { return v.edgeAt(now()) == w.edges[2].name })
+	if len(evenedOut) == 0 {
+		w.failf("no stock client has gone to the edge with room")
+	}
+	w.expect(evenedOut, 0, "lost a frame", lostAFrameSince(began))
+	w.awaitTopLayer(evenedOut, 2*groupLength)
+	w.expectGaps(crowd, began, freeze, forever)
+}
+
+// handOverToAFullEdge drains an edge beside one that has room for its viewers only on their lowest layers.
+func handOverToAFullEdge(w *world) {
+	l, capacity := w.smallLayout(statedBits, 2)
+	l.viewerPath.Loss = 0
+	w.start(l)
+	time.Sleep(2 * time.Second)
+	crowd, began := w.seatMixed(capacity*7/10), now()
+	w.drain(w.edges[0])
+	time.Sleep(10 * time.Second)
+	w.expect(crowd, 0, "still at the drained edge", func(v *watcher) bool { return v.edgeAt(now()) == w.edges[0].name })
+	w.expectGaps(crowd, began, freeze, forever)
+}
+
+// migrateAfterAJoin kills an edge just after viewers have joined a stream whose sender makes keyframes only when asked.
+func migrateAfterAJoin(w *world) {
+	w.startMigrating(3, func(l *layout) {
+		l.stream.frameRate, l.deaf, l.group = 25, false, time.Hour
+		l.encoders[1].begins, l.encoders[2].begins = forever, forever // a rise to another layer would need a keyframe
+	})
+	crowd := w.seatMixed(9)
+	time.Sleep(5 * time.Second)
+	w.sender.keyDue = true
+	time.Sleep(between(w, 3*time.Second, 8*time.Second))
+	w.arrive(3, 0)
+	time.Sleep(between(w, 700*time.Millisecond, time.Second))
+	began := now()
+	w.kill(w.edge(crowd[0].edgeAt(now())))
+	time.Sleep(5 * time.Second)
+	w.expectGaps(crowd, began, freeze, audioGap)
+}
+
+// edgeDiesInAHandshake kills an edge between its answer and the end of the handshake. No backup has the keys by then.
+func edgeDiesInAHandshake(w *world) {
+	w.startMigrating(3)
+	crowd := w.arrive(1, 0)
+	v := crowd[0]
+	v.stock, v.browser = true, true
+	for until := now() + startWithin; len(v.sessions) == 0 && now() < until; {
+		time.Sleep(time.Millisecond)
+	}
+	w.kill(w.edge(v.edgeAt(now())))
+	w.await(crowd, resumeWithin, "a stock client has no picture")
+}
