@@ -2,6 +2,7 @@ import { certificates } from './certificate.js';
 import { Backoff } from './backoff.js';
 import { sessionPath } from './doors.js';
 import { iceServers } from './links.js';
+import { deferBackups } from './migration.js';
 import { Pulse } from './pulse.js';
 import { Refusal } from './refusal.js';
 import { sleep } from './sleep.js';
@@ -97,7 +98,7 @@ export class Connection {
       this.#answerMs = HANDSHAKE_MS;
     }
     await this.#unlessClosed(() => this.peer.setLocalDescription({ type: 'offer', sdp: this.#offer }));
-    await this.#unlessClosed(() => this.peer.setRemoteDescription({ type: 'answer', sdp: this.reply?.body }));
+    await this.#unlessClosed(() => this.peer.setRemoteDescription({ type: 'answer', sdp: deferBackups(this.peer, this.reply?.body ?? '') }));
     this.#pulse = new Pulse(performance.now(), Number(this.reply?.headers.get('Spillway-Stagger')));
   }
 
