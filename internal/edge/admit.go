@@ -40,7 +40,10 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	}
 	// A provisional viewer books once it has connected, and then goes before newcomers.
 	books := replaced == nil && kind == reserving
-	if books && (!e.ledger.admits(played) || !played && e.reservations.claims.Load() > 0) {
+	if books && !played && e.reservations.claims.Load() > 0 {
+		return signal.Grant{}, errReserved
+	}
+	if books && !e.ledger.admits(played) {
 		return signal.Grant{}, errPathBooked
 	}
 	join, done, err := e.joins.Offer()

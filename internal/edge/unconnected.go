@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -83,7 +84,12 @@ func (v *viewer) takeSeat(limit int) bool {
 // arrivalLimit returns the number of seats within which a viewer without a reservation must find one.
 // The edge must also be able to carry it, since all the offers made during a network cut connect together when it heals.
 func (e *Edge) arrivalLimit(played bool) int {
-	return min(e.limit(played), e.control.decided().Movers.Viewers)
+	decided := e.control.decided()
+	limit := min(e.limit(played), decided.Movers.Viewers)
+	if !played {
+		limit = min(limit, decided.Newcomers.Viewers)
+	}
+	return limit
 }
 
 // awaitSeat is the tick of a viewer that has a claim. It is sent only heartbeats.
@@ -132,6 +138,7 @@ func (v *viewer) lapse() {
 func (e *Edge) sweepOffers(now mono.Time) {
 	e.reservations.sweptAt.Store(int64(now))
 	var reserved, overdue int
+	var lapsed bool
 	var unseated []*viewer
 	e.roster.each(func(v *viewer) {
 		if v.demand.connected.Load() {
@@ -140,7 +147,7 @@ func (e *Edge) sweepOffers(now mono.Time) {
 		age := now.Sub(v.demand.came)
 		if join := v.entry.join.Load(); join != nil && v.seating.seated.Load() {
 			if reserved++; age > connectWithin || age > overdueAfter && !join.Begun() {
-				overdue++
+				overdue, lapsed = overdue+1, lapsed || age > connectWithin && !join.Begun()
 			}
 		}
 		if age > connectWithin {
@@ -150,7 +157,9 @@ func (e *Edge) sweepOffers(now mono.Time) {
 			unseated = append(unseated, v)
 		}
 	})
-	if 2*overdue > reserved {
+	// Until one has lapsed, the delay may be that of a busy edge.
+	busy := e.control.decided().Pressure >= pressure.Late || e.joins.Backlogged(now)
+	if 2*overdue > reserved && (lapsed || !busy) {
 		e.reservations.stalledAt.Store(int64(now))
 	}
 	for _, v := range unseated[:max(len(unseated)-mostUnconnected*len(e.shards), 0)] {

@@ -13,7 +13,7 @@ func init() {
 		"drain-slides":           {drainSlides, 20},
 		"drain-slides-in-doubt":  {drainSlidesInDoubt, 20},
 		"mover-rush":             {moverRush, 2},
-		"handshake-rush":         {handshakeRush, 0},
+		"handshake-rush":         {handshakeRush, 3},
 	} {
 		schedules["fallback-"+name] = schedule{func(w *world) {
 			w.noMigration = true

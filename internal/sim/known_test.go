@@ -37,7 +37,6 @@ var knownIssues = map[string]knownIssue{
 	"a-narrowed-path-is-slow-to-learn": {"squeeze-bits", `neither a picture nor a reason|a gap over 3s`, 38, 300},
 	"a-rush-during-a-fault-is-misled":  {"medley", `P4: neither a picture|P4: told "(full|measuring)"`, 220, 5000},
 	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 1124, 3000},
-	"a-swamped-door-is-late-to-refuse": {"fallback-handshake-rush", `P4: neither a picture`, 54, 1500},
 }
 
 func TestKnownIssues(t *testing.T) {

@@ -107,10 +107,10 @@ func (c *Credits) Grant(now mono.Time) (credit signal.Credit) {
 	return credit
 }
 
-// pathCredit returns each door's share of the token bucket.
+// pathCredit returns each door's share of the token bucket. Without one, its rate is the least that the processor should allow.
 func (c *Credits) pathCredit(doors float64) (credit signal.Credit) {
 	if c.rate == 0 {
-		return credit
+		return signal.Credit{Rate: float64(StatedJoins*c.processor.cores) / doors}
 	}
 	credit.Offers, credit.Pause = max(int((c.burst()-c.used)/doors), 1), c.pause()
 	credit.Rate, credit.Scarce = c.rate/doors, c.used > c.burst()/2

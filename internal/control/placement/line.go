@@ -154,7 +154,8 @@ func (e *entry) serveLine(now mono.Time) (next mono.Time) {
 			w.turn <- known
 		case now >= deadline && e.silent:
 			w.turn <- errNoReply
-		case now < heldUntil && hold.refusal != nil && (now >= deadline || ahead[kind] >= hold.Places):
+		// An offer for which there is no place is refused only by an answer that is newer than it.
+		case now < heldUntil && hold.refusal != nil && (now >= deadline || ahead[kind] >= hold.Places && e.last[kind].at >= w.offer.Came):
 			w.turn <- hold.refusal
 		case now >= deadline, left == longestLine:
 			w.turn <- errLineTooLong

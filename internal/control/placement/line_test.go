@@ -87,7 +87,7 @@ func TestHowLongAnOfferIsHeld(t *testing.T) {
 	}{
 		"until its deadline":                  {edges: 1, want: "busy", after: signal.LongestInLine},
 		"which counts from its arrival":       {edges: 1, age: time.Second, want: "busy", after: signal.LongestInLine - time.Second},
-		"not if the places are taken":         {edges: 1, ahead: 3, want: "busy"},
+		"for one try, if no place is left":    {edges: 1, ahead: 3, want: "busy", after: 70 * time.Millisecond},
 		"not if another edge has room":        {edges: 2, want: "1"},
 		"a mover does not wait behind others": {edges: 1, ahead: 2, offer: Offer{Moved: true}, want: "0"},
 		"nor one that keeps its seat":         {edges: 1, ahead: 2, offer: Offer{Replaces: true, Prefer: "0"}, want: "0"},

@@ -193,8 +193,9 @@ func (c *Controller) newcomersRoom(t *totals, viewers int, mark load) Room {
 	room := t.room(viewers, t.promised, mark)
 
 	// It then gets no more until it has been measured. Its viewers count as soon as they connect, and their work only when it is done.
+	// A shard that has no rest cannot be measured either: it sends more with each tick, so its viewers seem cheaper than they will be.
 	filled := c.lastRoom.Limit == limits[processor] && viewers >= c.lastRoom.Viewers
-	if filled && room.Viewers > viewers && float64(t.arrivals) > crowdViewers*float64(viewers) {
+	if filled && room.Viewers > viewers && (float64(t.arrivals) > crowdViewers*float64(viewers) || c.costs.busy >= fullBusy) {
 		room = Room{viewers, limits[processor]}
 	}
 	c.lastRoom = room
