@@ -21,12 +21,14 @@ Three facts had to come from the tree. None adds a byte to a chunk.
   With it, the packager passes over the rest of that slot. That costs up to 2 s after a start.
 - **The publication's ordinal** (`Epoch.Ordinal`). It solves two problems. A packager that starts late cannot count the discontinuities. And the last segment of one sender and the first of the next often
   fall in one slot. I first gave the newcomer the next slot's number, which made its first segment up to 6 s long, and still left the discontinuity number unknown. Slot plus ordinal needs no special case.
-- **That a leaf seats nobody** (`Config.Packager`), so that doors do not hear of it as a closed edge.
+- **That a leaf seats nobody** (`Config.Seatless`), so that doors do not hear of it as a closed edge. At first the same flag also subscribed to every stream, so a node that was both edge and packager got only the watched ones.
 
 Names hold the publication. A whole segment is named by its number, and a part by its first position, which is known early enough for the preload hint. Numbered parts would have hinted at a sixth part
 of every segment, since the fifth closes a frame before the packager knows that the segment has ended. The last segment of a publication may differ between packagers, if its origin died while one was still repairing. So its name says how many frames it holds.
 
 After a loss, a packager could list gaps. But then its playlist would contradict the other's, which hls.js treats as an error. It starts its window again, and a shorter playlist contradicts nothing.
+
+Holes in the audio are filled with silent Opus packets. That is a precaution against players that play decoded audio back to back; I did not measure what they do without it.
 
 **Evidence.** The seeded test feeds three packagers one broadcast of four senders, with pauses, 2 to 30 frames a second and groups of 0.5 to 9 s. One packager loses frames and one is restarted.
 It found one bug, in about a quarter of 100 seeds: the last frame of a publication skipped the rule for boundaries, so after a pause it made a segment of 7 s, or was lost.
@@ -48,7 +50,6 @@ Segments are signed one by one, so that an address reveals no other. Varnish is 
 - **Chromium's own player changes between the Opus and AAC variants as it adapts, and then fails.** I guessed that equal bandwidths would stop that. They did not: it starts on the first of two equal variants and moves to the last.
   A request with `Sec-Fetch-Dest: video` now gets only AAC.
 - **hls.js chose AAC**, which only one packager can continue. `SCORE` did not change that. Of two codecs that it likes equally it takes the lower bitrate, so the index never states a lower one for AAC.
-- Holes in the audio are filled with silent Opus packets, because a browser plays decoded audio back to back.
 - With the only packager paused for 4 s, a stock hls.js used up its two retries and stopped. Our player starts again, and froze for 5 to 7 s.
 
 ## The player

@@ -82,8 +82,10 @@ type Config struct {
 	Watched func() []media.StreamID
 	// AlwaysSelective makes a simulated fleet of a few streams behave as one of many.
 	AlwaysSelective bool
-	// Packager marks a node on the edges' tier that seats no viewers. Front doors never hear of its load.
+	// Packager marks a node on the edges' tier that takes every stream, watched or not.
 	Packager bool
+	// Seatless marks one that seats no viewers. Front doors never hear of its load.
+	Seatless bool
 	// WallClock starts epochs and timelines. The default is time.Now.
 	WallClock func() time.Time
 	// Host is the machine; the zero Host is the real one.

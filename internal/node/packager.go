@@ -42,11 +42,11 @@ func (n *Node) newPackager() (err error) {
 
 // feedPackager has a leaf of the tree deliver to the packager. If the node is an edge too, the two share the leaf.
 func (n *Node) feedPackager(leaf *cascade.Config) {
-	if leaf.Sink != nil {
+	if leaf.Packager = true; leaf.Sink != nil {
 		leaf.Sink = sinks{leaf.Sink, n.packager}
 		return
 	}
-	leaf.Sink, leaf.Packager, leaf.Load = n.packager, true, func() signal.Load { return signal.Load{Closed: true} }
+	leaf.Sink, leaf.Seatless, leaf.Load = n.packager, true, func() signal.Load { return signal.Load{Closed: true} }
 }
 
 // sinks delivers to several sinks in turn.

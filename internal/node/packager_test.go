@@ -272,3 +272,29 @@ func TestARecordingCanBeRewoundAndReplayed(t *testing.T) {
 		c.expect(c.getHLS(n, "recording.m3u8?from=2100-01-01T00:00:00Z"), 404, signal.NotFound)
 	})
 }
+
+// In a fleet of many streams, an edge gets only those that its viewers watch.
+func TestAPackagerGetsTheStreamsThatNobodyWatches(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		const streams = 12
+		c := newCluster(t)
+		origin := c.add("origin", "origin")
+		c.add("relay", "relay")
+		packagers := []*Node{c.add("alone", "packager"), c.add("shared", "edge,packager")}
+		options := senders.Options{Doors: []string{origin.self.URL}, Broadcast: "cup", Token: c.token(token.Publish, "cup"), Wait: true}
+		for i := range streams {
+			config := senders.Config{Stream: fmt.Sprint("cam", i), FrameRate: 5, Layers: []senders.Layer{{Rate: 50 * link.Kbit}}}
+			t.Cleanup(testkit.Must(senders.Start(t.Context(), options, config)).Close)
+		}
+		time.Sleep(5 * time.Second)
+		for _, n := range packagers {
+			if got := n.packager.Stats().Streams; got != streams {
+				t.Errorf("%s has %d of %d streams", n.plan.Name, got, streams)
+			}
+		}
+		if !slices.ContainsFunc(origin.hints(), func(c placement.Candidate) bool { return c.Name == "shared" }) {
+			t.Error("the doors do not hear of the edge that is also a packager")
+		}
+	})
+}

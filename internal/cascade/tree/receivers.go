@@ -215,11 +215,12 @@ type Edge struct {
 	*health.Split
 	load          signal.Load
 	packager      bool
+	seatless      bool
 	subscriptions subscriptions
 }
 
 func newEdge(config Config) *Edge {
-	e := &Edge{packager: config.Packager, subscriptions: subscriptions{renewedAt: map[media.StreamID]mono.Time{}}}
+	e := &Edge{packager: config.Packager, seatless: config.Seatless, subscriptions: subscriptions{renewedAt: map[media.StreamID]mono.Time{}}}
 	e.receiver = newReceiver(config, e, config.Sink)
 	e.Split = health.NewSplit(e.monitor, e.edges)
 	return e
@@ -242,7 +243,7 @@ func (e *Edge) Lacks(now mono.Time) map[media.StreamID]mono.Time { return e.moni
 // Tick implements Node.
 func (e *Edge) Tick(now mono.Time) (next mono.Time) {
 	beat, round := e.tickClock(now)
-	if round && !e.packager {
+	if round && !e.seatless {
 		e.loadsUp = []wire.Load{{Name: e.self.Name, Zone: e.self.Zone, Load: e.load, Parted: e.PartedFrom(now)}}
 		e.edges.Merge(now, e.loadsUp, false)
 	}

@@ -39,7 +39,8 @@ type Config struct {
 	MaxStreams      int
 
 	Sink     feed.Sink // an edge's
-	Packager bool      // the node is on the edges' tier, but seats no viewers and so reports no load. It wants every stream
+	Packager bool      // the leaf feeds a packager, and so wants every stream
+	Seatless bool      // the leaf seats no viewers, and so reports no load
 }
 
 // Node is what every tier does. Only one goroutine may use a node at a time.

@@ -81,7 +81,7 @@ func (s *Stream) begin(first *media.Frame) {
 	s.changes = slices.Delete(s.changes, 0, max(len(s.changes)-keptSegments, 0))
 }
 
-// addOpus fills holes with silence. Browsers play audio samples back to back whatever their times, so the audio would run ahead of the video.
+// addOpus fills holes with silence. In a player that plays audio samples back to back, the audio would otherwise run ahead of the video.
 func (s *Stream) addOpus(frame *media.Frame) {
 	t := &s.tracks[Opus]
 	for t.cutter != nil && !frame.AfterLoss && frame.Position-t.newest <= maxSilence {
