@@ -2,6 +2,7 @@ package edge
 
 import (
 	"encoding/binary"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/cache"
@@ -14,11 +15,15 @@ import (
 // A copy stays until the loss has fallen to half of that.
 var copiesFromLoss = [egress.MaxRedundancy]float64{0.005, 0.01}
 
+// Duplicates hide the loss that they repair from the viewer's reports. With no video to measure the link by, they are kept for blindHold.
+const blindHold = 2 * time.Minute
+
 // sound is the audio of one stream that a viewer watches.
 type sound struct {
 	frames cache.AudioCursor
 	track  egress.DownTrack
 	served mono.Time      // when a packet last left
+	raised mono.Time      // when it last got more copies
 	resent *repair.Resent // nil until the viewer first asks for a packet again
 }
 
@@ -54,8 +59,16 @@ func (v *viewer) planRedundancy(now mono.Time) {
 			continue
 		}
 		audio, had := s.frames.Publication().Audio(), s.sound.track.Redundancy()
-		copies := min(copiesFor(loss, had), (room-used)/max(audio.Rate(), 1))
-		if copies > had && !(pathHasRoom && v.edge.ledger.bookExtra(s.sound.rate(v.demand.tariff, audio, copies).Plus(s.sound.rate(v.demand.tariff, audio, had).Times(-1)))) {
+		copies := copiesFor(loss, had)
+		if copies < had && s.sound.track.Duplicates() && now.Sub(s.sound.raised) < blindHold && v.main().soundOnly() {
+			copies = had
+		}
+		rate := func(copies int) overload.Rate { return s.sound.rate(v.demand.tariff, audio, copies) }
+		switch copies = min(copies, (room-used)/max(audio.Rate(), 1)); {
+		case copies <= had:
+		case pathHasRoom && v.edge.ledger.bookExtra(rate(copies).Plus(rate(had).Times(-1))):
+			s.sound.raised = now
+		default:
 			copies = had
 		}
 		s.sound.track.SetRedundancy(copies)

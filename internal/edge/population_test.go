@@ -270,7 +270,7 @@ func TestATickIsOneSendIfTheQueueTakesIt(t *testing.T) {
 		for seed := range uint64(4) {
 			s := populations["mix-thin"](seed)
 			s.tick, s.link.Queue = 54*ms, queue
-			r := s.play(seed, nil)
+			r := s.play(seed, func(r *theatre) { r.edge.control.decided().PathShort = queue < s.tick }) // redundant audio would add to a short queue's sends
 			if sends := float64(r.sends) / r.now.Sub(r.joinedAt).Seconds(); sends > float64(most.sends) || r.overflowed > int64(most.overflowed) || r.gap > 600*ms {
 				t.Errorf("with %v of queue: %.1f sends a second; %+v", queue, sends, r.seen)
 			}

@@ -199,6 +199,7 @@ func (s sitting) play(seed uint64, watch func(*theatre)) *theatre {
 func (r *theatre) open(cameras []camera, browser bool, seed uint64) {
 	r.edge.joinsWait = func(mono.Time) bool { return false }
 	r.edge.control.init(1)
+	r.edge.ledger.settle(r.edge.control.decided().Spare)
 	r.edge.control.decided().Tick, r.edge.control.decided().Pad = r.tick, r.tick >= 45*ms // as on an edge that is half busy
 	r.edge.Attach(r)
 	var names []string
