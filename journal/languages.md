@@ -20,6 +20,6 @@ A bare name counts only with two letters, because `mic` and `mix` are ISO 639-3 
 So only the first language can replace a stream's own audio.
 
 **Left.**
-- A commentary has its own timeline, so the browser cannot keep it in step with the video. It is buffered for 200 ms, the least that video is. The error has not been measured. It will do for commentary, and not for dubbing.
+- A commentary has its own timeline, so the browser cannot keep it in step with the video. It was buffered for 200 ms, and since [the playout delay varies](playout-delay.md) follows the main video's buffer. The error has not been measured. It will do for commentary, and not for dubbing.
 - Commentaries count towards a session's 8 streams, and each has an unused video line in the offer.
 - A player that is given `streams` has no menu. The Go client cannot mute one stream in a running session.

@@ -57,6 +57,10 @@ In the rig the rest are keyframes, which are repaired however late, since giving
 **A narrowed link and a sender that ignores requests.** The layer in play no longer fits, and the thinner one's next keyframe is up to a period away. Its cached group repeats pictures (P2), and its deltas have no chain (P1).
 That leaves running behind, or standing.
 
+## Slow mobile links
+
+[mobile-links.md](../mobile-links.md) draws them at random. Their long waits now have a reason, and late frames are a fifth fewer.
+
 ## Tests
 
 `TestALateRepairEndsAStallButDoesNotLetAPictureDrift`, `TestOnASnugLinkNoFrameRunsLate` and `TestAtHeavyLossNoMovingPictureRunsLate` in `internal/edge`, where `TestAFallOntoAShortQueueCostsOneGroup` fails if the first fix comes without the second.
