@@ -53,9 +53,9 @@ Concealed samples, in one run of 30 s each, with 64 kbit/s of Opus. Bursts have 
 | Firefox, plain page, the same | 0.04%, 0.05% | 0.00%, 0.00% |
 | Our player in Chromium, 10 ms | 0.00% | 0.00% |
 | Audio alone, Chromium with RED | 0.15% | **0.59%** |
-| Audio alone, Firefox | 0.26% | **0.05%** |
+| Audio alone, Firefox | 0.26% | 0.05% |
 | Audio alone, Chromium with only NACK (an edited offer), 10 ms | 0.41% | **0.63%** |
 | The same at 150 ms | **4.08%** | |
 
-With audio alone a burst takes four audio packets in a row, and the browser's buffer is about 75 ms, so the aim of 0.5% is missed there. The edge has no way to ask for a longer audio buffer.
+With audio alone a burst takes four audio packets in a row, and Chromium's buffer is about 75 ms, so the aim of 0.5% is missed there. The edge has no way to ask for a longer audio buffer.
 In the lab, `last-mile` loses 0.05% of its audio packets, `links/phones` 0.16%, and the headline 0.17%, nearly all on links below the threshold.
