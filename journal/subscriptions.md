@@ -20,6 +20,7 @@ A node knows a stream in one of three ways.
 - **Elections keep their rules.** An origin asks its arbiters about the streams that are contested, and hears of the others once a second.
 - **No tier carries everything.** A trunk subscribes like any relay. A stream that nobody watches does not leave its origin, and each zone has a trunk for every 256 live streams.
 - **A small fleet still carries everything.** Origins count the live streams, and say in their beats when there are more than 8. Up to there the cost is bounded, and no viewer ever waits for a fetch.
+- **A large audience goes everywhere.** Otherwise a restarted edge would be ready before it had the final. Popularity goes by viewers, not by subscriptions, since backups and prefetching would keep those up.
 - **Health** compared the numbers of streams that nodes get. With subscriptions it compares how many wanted streams they miss that another node has.
 - **A new subscription has 2 s to arrive** before it counts against a node or its relay. Otherwise one slow fetch of a side match would make a relay unfed, and move the final's edges.
 
@@ -56,6 +57,8 @@ Real processes on 8 cores of a busy machine, one run each, so they are sizes and
 | 2,000 thin streams, 4 origins, 2 relays, every stream reported at full rate | A relay takes 34 Mbit/s and sends 60, on 45% of a core. Origins refused 100 senders for want of processor time |
 | The same with uncontested streams once a second, and bare offers ten times a second | 21 and 13 Mbit/s, on 31% of a core. No sender is refused, and no viewer is harmed when a relay is killed. The idle edge takes 0.1 Mbit/s |
 
+A relay that feeds 100 edges with four streams took 72% of a core (68 to 76) before the split and subscriptions, and 69% (62 to 77) after, in three alternating runs.
+
 In virtual time, the first viewer of an 8 Mbit/s stream, 150 ms from its origin, has its edge caught up in 260 to 330 ms. With 32 streams that every zone watches, two trunks a zone carry all 32, and eight at most 21.
 
 ## Spreading edges over relays
@@ -71,9 +74,8 @@ Having every edge compute one assignment from gossip was not tried: one edge com
 1. **Placement.** Doors must pack a small audience onto few edges, and backups must be chosen among edges that have the stream. Until then every backup of a session fetches its streams, and trunks carry more than they need.
    A door's hedge after 250 ms can also make a second edge fetch a stream. `wire.Report.Wants` already tells each relay which edges have what.
 2. **The `tournament` scenario**, including a stream that goes from no viewers to 15% of the seats in 10 s. Nothing has tested that surge. Each held offer polls the tree every 10 ms.
-3. **Popular streams at a new edge.** In a selective fleet it is ready before it has the final, so its first viewers wait for one fetch. A flag in the directory could have it fetch those beforehand.
-4. **Lists and pages.** A door without an edge copies the whole list of streams from an edge up to five times a second; it should ask for one broadcast. `status` and the fleet page were not tried with 2,000 streams.
-5. **Packagers** take every stream, and so make two relays carry everything. They should share the streams out.
-6. **Arbiters' cost** still grows with the fleet: about a quarter of a core at 2,000 streams. Dividing streams among arbiters would end that. The limit of 4,096 has not been run.
-7. **Sharding over cores.** `feed.Set`, `catalog` and `election` hold state only by stream, so they can be divided. Links, `health.Monitor` and the uplink are per node.
-8. Seats on a full link go by the average child's rate. Counting each child's own would seat more.
+3. **Lists and pages.** A door without an edge copies the whole list of streams from an edge up to five times a second; it should ask for one broadcast. `status` and the fleet page were not tried with 2,000 streams.
+4. **Packagers** take every stream, and so make two relays carry everything. They should share the streams out.
+5. **Arbiters' cost** still grows with the fleet: about a quarter of a core at 2,000 streams. Dividing streams among arbiters would end that. The limit of 4,096 has not been run.
+6. **Sharding over cores.** `feed.Set`, `catalog` and `election` hold state only by stream, so they can be divided. Links, `health.Monitor` and the uplink are per node.
+7. Seats on a full link go by the average child's rate. Counting each child's own would seat more.

@@ -78,8 +78,8 @@ type Config struct {
 	Sink Sink
 	// Load is required on an edge, and polled for every heartbeat.
 	Load func() signal.Load
-	// Watched lists the streams that an edge's viewers need, and is polled twice a second. Without it, a subscription never ends.
-	Watched func() []media.StreamID
+	// Watched lists the streams that an edge's viewers need, and those with many viewers. It is polled twice a second. Without it, a subscription never ends.
+	Watched func() (streams, crowded []media.StreamID)
 	// AlwaysSelective makes a simulated fleet of a few streams behave as one of many.
 	AlwaysSelective bool
 	// Packager marks a node on the edges' tier that takes every stream, watched or not.

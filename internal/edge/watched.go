@@ -9,15 +9,25 @@ import (
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
-// Watched lists the streams that the edge needs: those of its viewers, and of the sessions that it backs up.
-func (e *Edge) Watched() []media.StreamID {
-	streams := e.backedUp.clone()
+// crowdViewers is how many viewers of one stream make a crowd. A stream with crowds at two edges goes to every edge.
+const crowdViewers = 100
+
+// Watched lists the streams that the edge needs: those of its viewers, and of the sessions that it backs up. It also lists those that have a crowd.
+func (e *Edge) Watched() (streams, crowded []media.StreamID) {
+	viewers := map[media.StreamID]int{}
 	e.roster.each(func(v *viewer) {
 		for i := range v.streams {
-			streams[v.streams[i].id]++
+			viewers[v.streams[i].id]++
 		}
 	})
-	return slices.Collect(maps.Keys(streams))
+	for id, count := range viewers {
+		if streams = append(streams, id); count >= crowdViewers {
+			crowded = append(crowded, id)
+		}
+	}
+	e.backedUp.mu.Lock()
+	defer e.backedUp.mu.Unlock()
+	return slices.AppendSeq(streams, maps.Keys(e.backedUp.sessions)), crowded
 }
 
 // streamCounts counts the sessions that need each stream. Its zero value is empty.
@@ -53,12 +63,6 @@ func (c *streamCounts) add(broadcast string, streams []string, sessions int) (ad
 		}
 	}
 	return added
-}
-
-func (c *streamCounts) clone() map[media.StreamID]int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return maps.Collect(maps.All(c.sessions))
 }
 
 // releasingWatcher lets go of a standby's streams when it closes.

@@ -32,7 +32,7 @@ const (
 // Owner is what Children needs from the rest of its node.
 type Owner interface {
 	// TakeReport takes the contents of a child's report.
-	TakeReport(now, sentAt mono.Time, report *wire.Report)
+	TakeReport(now, sentAt mono.Time, from topology.Peer, report *wire.Report)
 	// ChildLeft says that a child which was in touch has said goodbye, or is drained.
 	ChildLeft()
 	// FillBeat adds what is the same for every child, apart from the offers.
@@ -187,7 +187,7 @@ func (d *Children) takeReport(now mono.Time, c *child, report *wire.Report) {
 	for i := range report.Heard {
 		d.feeds.Catalog.Of(report.Heard[i].Stream).Hear(now, sentAt, &report.Heard[i])
 	}
-	d.owner.TakeReport(now, sentAt, report)
+	d.owner.TakeReport(now, sentAt, topology.Peer{Name: c.name, Zone: c.zone, Tier: c.tier}, report)
 	for _, request := range report.KeyframeRequests {
 		d.port.Counters.KeyframeRequests++
 		d.feeds.TakeKeyframeRequest(now, request)

@@ -130,7 +130,8 @@ func (o *Origin) Stats(now mono.Time) Stats {
 }
 
 // TakeReport implements downstream.Owner.
-func (o *Origin) TakeReport(now, sentAt mono.Time, report *wire.Report) {
+func (o *Origin) TakeReport(now, sentAt mono.Time, from topology.Peer, report *wire.Report) {
+	o.crowds.takeReport(now, from, report.Crowded)
 	o.senders.TakeReport(now, sentAt, report)
 	o.served.Merge(sentAt, report.Served)
 	o.served.MergeAvailable(sentAt, report)
@@ -142,5 +143,5 @@ func (o *Origin) ChildLeft() { o.attendance.ChildLeft() }
 // FillBeat implements downstream.Owner.
 func (o *Origin) FillBeat(now mono.Time, beat *wire.Beat) {
 	beat.FedAge, beat.Complete, beat.Claims, beat.Served = now.Sub(o.FedAt()), true, o.senders.Claims(now), o.served.List(now)
-	beat.Asks = o.senders.Asks(now)
+	beat.Asks, beat.Popular = o.senders.Asks(now), o.crowds.popular(now)
 }

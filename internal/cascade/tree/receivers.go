@@ -34,6 +34,8 @@ type role interface {
 	leadsToViewers(now mono.Time, score int) bool
 	// renewWants names the streams that are needed below the node, and returns what is needed of the others.
 	renewWants(now mono.Time) wire.Scope
+	// crowded lists the streams that have many viewers at the node, or below it.
+	crowded(now mono.Time) []media.StreamID
 }
 
 func newReceiver(config Config, role role, sink feed.Sink) *receiver {
@@ -109,6 +111,10 @@ func (r *receiver) TakeBeat(now, sentAt mono.Time, from topology.Peer, beat *wir
 			r.arbiter.Decided(began.Record)
 		}
 	}
+	for _, stream := range beat.Popular {
+		r.crowds.of(now, stream).aboveAt = now
+		r.feeds.Want(now, r.feeds.Catalog.Of(stream))
+	}
 	for _, stream := range beat.Asks {
 		r.arbiter.TakeAsk(now, from, stream)
 	}
@@ -126,6 +132,9 @@ func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.R
 	report.Loads, report.Served = r.loadsUp, r.monitor.ServedFor(now, to, report.Streams)
 	if report.Drained = r.standing.Drained; report.Drained {
 		return // what reaches a drained node reaches no viewer
+	}
+	if r.feeds.Selective() {
+		report.Crowded = r.role.crowded(now)
 	}
 	if report.Heard = r.feeds.Catalog.Heard(now); to.Tier == topology.Origin {
 		report.OnAir = r.arbiter.OnAir(now, to.Peer, func(f *feed.Feed) bool { return report.Streams > 0 && r.monitor.Available(now, f) })
@@ -149,6 +158,8 @@ func newRelay(config Config) *Relay {
 func (r *Relay) leadsToViewers(now mono.Time, score int) bool {
 	return r.children.AnyServes(now, score)
 }
+
+func (r *Relay) crowded(now mono.Time) []media.StreamID { return r.crowds.crowded(now) }
 
 // renewWants has no streams to name, since each child's report does that.
 func (r *Relay) renewWants(mono.Time) wire.Scope { return r.children.WidestScope() }
@@ -195,7 +206,8 @@ func (r *Relay) Stats(now mono.Time) Stats {
 }
 
 // TakeReport implements downstream.Owner.
-func (r *Relay) TakeReport(_, sentAt mono.Time, report *wire.Report) {
+func (r *Relay) TakeReport(now, sentAt mono.Time, from topology.Peer, report *wire.Report) {
+	r.crowds.takeReport(now, from, report.Crowded)
 	r.served.Merge(sentAt, report.Served)
 }
 
@@ -206,6 +218,7 @@ func (r *Relay) ChildLeft() {}
 func (r *Relay) FillBeat(now mono.Time, beat *wire.Beat) {
 	beat.FedAge, beat.Claims, beat.Served = now.Sub(r.FedAt()), r.arbiter.Claims(now), r.served.List(now)
 	beat.Partial, beat.Unlisted = !r.followsAll(now), r.parents.DirectoryIsPartial(now)
+	beat.Popular = r.crowds.popular(now)
 	r.parents.DescribeReach(now, beat)
 }
 

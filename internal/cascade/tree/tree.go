@@ -102,6 +102,7 @@ type core struct {
 	edges       *loads.Table
 	clock       clock
 	selectivity selectivity
+	crowds      crowds
 }
 
 func newCore(config Config, sink feed.Sink) core {

@@ -45,6 +45,7 @@ const (
 	tagReached
 	tagWant
 	tagChange
+	tagPopular
 )
 
 var (

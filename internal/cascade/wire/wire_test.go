@@ -28,10 +28,10 @@ var (
 		&Report{Clock: 5, RTT: time.Millisecond, Active: true, KeyframeRequests: []KeyframeRequest{{7, 2, 99}}, Heard: []Heard{heard}, Loads: []Load{load}},
 		&Request{Publication: 7, Ranges: []Range{{1, 2}, {10, 60}}},
 		&Beat{
-			Children: 3, Asks: []media.StreamID{heard.Stream}, Selective: true, Partial: true, Unlisted: true, Arbitrate: true, Directory: 9, Served: []Served{{Stream: heard.Stream, Bare: true}},
+			Children: 3, Popular: []media.StreamID{heard.Stream}, Asks: []media.StreamID{heard.Stream}, Selective: true, Partial: true, Unlisted: true, Arbitrate: true, Directory: 9, Served: []Served{{Stream: heard.Stream, Bare: true}},
 			Changes: []Change{{Listing{heard.Stream, true, false, Tracks{true, false}}, 4, 9}}, Offers: []Offer{{Heard: heard, Bare: true, Tracks: Tracks{AudioOnly: true}}},
 		},
-		&Report{Arbiter: true, Directory: 4, Demand: Demand{AllOffers, []media.StreamID{heard.Stream}}, Selective: true, OnAir: []OnAir{{Heard: heard, Bare: true, Available: true}}},
+		&Report{Arbiter: true, Crowded: []media.StreamID{heard.Stream}, Directory: 4, Demand: Demand{AllOffers, []media.StreamID{heard.Stream}}, Selective: true, OnAir: []OnAir{{Heard: heard, Bare: true, Available: true}}},
 	}
 )
 

@@ -42,6 +42,7 @@ type host struct {
 	node    tree.Node        // nil while it is down
 	sink    *sink            // an edge's
 	wanted  []media.StreamID // an edge's, as it was last told
+	crowded []media.StreamID // those with many viewers
 	permits *permit.Peer
 	ends    map[hop.LinkID]*end
 	paused  bool

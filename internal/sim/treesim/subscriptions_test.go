@@ -33,7 +33,7 @@ func (h *host) watched() (streams []media.StreamID) {
 func (h *host) listWatched() {
 	if h.Tier == topology.Edge {
 		h.wanted = h.watched()
-		h.asEdge().SetWatched(h.world.now, h.wanted)
+		h.asEdge().SetWatched(h.world.now, h.wanted, h.crowded)
 	}
 }
 
@@ -287,6 +287,30 @@ func TestAFullRelayWhoseChildrenTakeUnequalSharesFeedsAsManyAsFit(t *testing.T) 
 		w.run(8 * time.Second)
 		w.requirePlay(4*time.Second, time.Second)
 		w.require(slices.ContainsFunc(w.edges, func(edge *host) bool { return edge.feeder() == w.relays[0] }), "the full relay feeds nobody")
+	})
+}
+
+func TestANewEdgeHasAPopularStreamBeforeItIsReadyAndDropsItWhenTheCrowdHasGone(t *testing.T) {
+	eachSeed(t, 6, func(w *world) {
+		w.selective, w.delay = true, zoned
+		w.tournament(shape{origins: 2, relays: int(w.seed % 3 * 6), edges: 4, zones: 3}, 2, lively)
+		final, idle, busy := w.senders[0], w.edges[2], []*host{w.edges[0], w.edges[3]}
+		for _, edge := range busy {
+			w.require(len(idle.node.Streams()) == 0, "a crowd that fits one edge has spread its stream")
+			w.seat(edge, final)
+			edge.crowded = []media.StreamID{final.stream}
+			w.run(2 * time.Second)
+		}
+		idle.start()
+		for range 250 {
+			w.run(10 * time.Millisecond)
+			age := w.now.Sub(idle.sink.tracks(final.stream)[0].last.capturedAt)
+			w.require(!idle.serving() || age < time.Second, "the edge serves without the stream")
+		}
+		w.require(idle.serving() && len(idle.node.Streams()) == 1, "the edge serves: %v, with %d streams", idle.serving(), len(idle.node.Streams()))
+		busy[0].crowded = nil
+		w.run(8 * time.Second)
+		w.require(len(idle.node.Streams()) == 0, "the stream has outlasted its crowd")
 	})
 }
 
