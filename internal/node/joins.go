@@ -70,14 +70,20 @@ func (n *Node) watchRoom() error {
 	return nil
 }
 
-// roomElsewhere returns how many more viewers the other edges of the zone are known to have room for.
-func (n *Node) roomElsewhere() (seats int) {
+// roomElsewhere returns this edge's share of the room that the other edges of the zone are known to have.
+// Each edge that is short counts on that room, and the viewers who found it taken would move for nothing.
+func (n *Node) roomElsewhere() int {
+	seats, sharers := 0, 1
 	for _, edge := range n.lowest().Edges() {
-		if load := edge.Load; edge.Name != n.plan.Name && edge.Zone == n.plan.Zone && load.HasRoom(false) && !load.Doubted && !load.Short {
+		switch load := edge.Load; {
+		case edge.Name == n.plan.Name || edge.Zone != n.plan.Zone:
+		case load.Short:
+			sharers++
+		case load.HasRoom(false) && !load.Doubted:
 			seats += load.Seats - load.Viewers
 		}
 	}
-	return seats
+	return (seats + sharers - 1) / sharers
 }
 
 // moverRoomElsewhere returns how many more moved viewers the other edges, of any zone, are known to have room for.

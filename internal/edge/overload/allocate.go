@@ -2,6 +2,7 @@ package overload
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -145,6 +146,15 @@ func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 		t.promised = t.promised.plus(1, promised)
 	}
 	return t
+}
+
+// lowestShare returns what the lowest layers take of the scarcest resource, over what all that is wanted would.
+func (t *totals) lowestShare() float64 {
+	most := slices.Max(t.wanted[:])
+	if most == 0 {
+		return 1
+	}
+	return t.lowest[slices.Index(t.wanted[:], most)] / most
 }
 
 // Movable reports whether the viewer has long been kept low. Only one that has moved before is known to come back if it is handed over.

@@ -161,7 +161,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	p.markSurplus(s.Viewers, c.surplusMark(d.Recovering).plus(-1, overhead))
 	d.Joins = c.joins(&p, sending, len(s.Shards))
 	c.nameEstimates(&d, c.capacity(s.Feed))
-	d.Shed, d.HandOver = c.shed(now, s.Span, lowest, p.senders, &t, viewers), c.evenOut(now, s, d.Lowered)
+	d.Shed, d.HandOver = c.shed(now, s.Span, lowest, p.senders, &t, viewers), c.evenOut(now, s, &t, d.Lowered)
 	return d
 }
 
@@ -289,15 +289,17 @@ func (c *Controller) shed(now mono.Time, span time.Duration, lowest load, sender
 }
 
 // evenOut returns how many to hand over, while viewers are kept low here and other edges have room.
-func (c *Controller) evenOut(now mono.Time, s *Sample, lowered int) int {
+func (c *Controller) evenOut(now mono.Time, s *Sample, t *totals, lowered int) int {
 	if lowered == 0 {
 		c.wholeAt = now
 	}
 	if now.Sub(c.wholeAt) < settledAfter/2 {
 		return 0
 	}
+	// Other edges count their room in viewers of the lowest layers, and these are to have all that they want.
+	room := float64(s.Elsewhere) * t.lowestShare()
 	// One takes about a group to leave, and until then the room that it will take still shows.
-	rate := min(handOverShare*float64(len(s.Viewers)), float64(min(lowered, s.Elsewhere))/(2*group.Seconds()))
+	rate := min(handOverShare*float64(len(s.Viewers)), min(float64(lowered), room)/(2*group.Seconds()))
 	due, rest := math.Modf(c.handOver + rate*min(s.Span, group).Seconds())
 	c.handOver = rest
 	return int(due)
