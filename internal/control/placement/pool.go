@@ -58,7 +58,7 @@ func NewPool(config Config) *Pool {
 	return &Pool{
 		config:   config,
 		ledger:   ledger{entries: map[string]*entry{}, credited: config.Credited},
-		turns:    map[bool]*turns{false: {}, true: {}},
+		turns:    map[bool]*turns{false: {}, true: {longest: longestMoverTurn}},
 		verdicts: map[bool]*verdict{false: newVerdict(), true: newVerdict()},
 		repeats:  rate.NewLimiter(repeatsPerSecond, repeatBurst),
 		complain: rate.Sometimes{Interval: 10 * time.Second},

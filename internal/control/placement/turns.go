@@ -20,11 +20,16 @@ const (
 	usualReturns, leastExpected, returnsDecay = 0.5, 8, 0.95
 	// A viewer is due back within graceSlots of its turn.
 	graceSlots = 5
+	// longestMoverTurn bounds the wait of a viewer who is failing over. The edges' rates are at their lowest just after a death,
+	// and a turn that went by those would keep it away long after they have room.
+	longestMoverTurn = 1500 * time.Millisecond
 )
 
 // turns spaces out the viewers whom a door has told to come back, at the rate at which it gets credit.
 // It holds no request open and promises no seat.
 type turns struct {
+	longest time.Duration // zero if a turn may be any time away
+
 	mu      sync.Mutex
 	slots   [2 * signal.LongestRetry / turnSlot]int // a ring: how many are expected back in each slot
 	slot    int                                     // the present one, counted from the clock's zero
@@ -69,6 +74,9 @@ func (t *turns) next(now mono.Time, refusal signal.Refusal, rate func() float64)
 		coming *= min(t.returned/t.expected/usualReturns, 1)
 	}
 	refusal.Turn = turnSlot + time.Duration(coming/t.rate/overbooking*float64(time.Second))
+	if t.longest > 0 {
+		refusal.Turn = min(refusal.Turn, t.longest)
+	}
 	away := min(refusal.Turn, signal.LongestRetry)
 	t.slots[(t.slot+int(overbooking*float64(away)/float64(turnSlot)))%len(t.slots)]++
 	t.ahead++
