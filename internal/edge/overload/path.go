@@ -100,7 +100,7 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 		p.liftLimit()
 		p.queuedAt = p.present // the audience grows warily all the same
 	}
-	if len(s.Viewers) >= leastViewers && (p.mayOverrule() || p.seemsOverstated()) {
+	if len(s.Viewers) >= leastViewers && p.credible() {
 		p.enforceLimit()
 	}
 }

@@ -39,8 +39,12 @@ func (p *path) mayOverrule() bool {
 	return p.stated == Rate{} || p.enforced() || p.lossAt > 0 && p.present-p.lossAt < slotsIn(burstVote)
 }
 
-// seemsOverstated reports whether bursts have queued at a rate that is below the stated one, but not by more than an operator errs.
-func (p *path) seemsOverstated() bool {
+// credible reports whether a limit that has been found is worth enforcing. On a stated path it must be clearly below
+// the stated rate, and without loss by no more than an operator errs.
+func (p *path) credible() bool {
+	if p.stated == (Rate{}) {
+		return true
+	}
 	share := p.capacity().share(p.stated)
-	return share*narrowedBy > 1 && share*outrunBy < 1
+	return share*outrunBy < 1 && (share*narrowedBy > 1 || p.mayOverrule())
 }
