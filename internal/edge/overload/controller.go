@@ -214,7 +214,7 @@ func (c *Controller) pathPrices(path Rate) prices {
 
 func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
 	if c.trusted() {
-		c.path.stated = c.rate()
+		c.path.stated = c.capacity(s.Feed)
 	}
 	if s.stalled() {
 		c.path.observe(now, s, true)
