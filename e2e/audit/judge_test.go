@@ -161,9 +161,9 @@ func (j *judge) migrations(s *session, who string) {
 		}
 	}
 	for _, l := range s.lines {
-		for _, f := range l.frames {
-			if f.Jumped && len(j.faultIn(span{f.At - settling, f.At}).edges) == 0 {
-				j.find("P1 hole", "the numbers jumped at %v, with no fault: %s", f.At, who)
+		for i, f := range l.frames {
+			if f.Jumped && i > 0 && !s.migratedIn(span{l.frames[i-1].At, f.At}) {
+				j.find("P1 hole", "the numbers jumped at %v, with no change of edge: %s", f.At, who)
 			}
 		}
 	}
@@ -220,7 +220,7 @@ func (j *judge) timing(v *viewer, index int, who string) {
 	source := v.senders[index]
 	last, disturbed := v.sessions[0].asked, time.Duration(0)
 	var shown *session
-	arrive := func(s *session, at time.Duration, jumped bool) {
+	arrive := func(s *session, at time.Duration) {
 		gap := span{last, at}
 		switch {
 		case shown == nil && s == v.sessions[0]:
@@ -228,7 +228,7 @@ func (j *judge) timing(v *viewer, index int, who string) {
 		case shown != s:
 			j.wait("P4 first frame after a move", source, span{s.asked, at}, firstFrameLimit, s.asked, who)
 			j.wait("P5 resume", source, gap, resumeLimit, s.asked, who)
-		case jumped:
+		case s.migratedIn(gap):
 			j.wait("P5 resume", source, gap, resumeLimit, last+silenceLimit, who)
 		default:
 			j.wait("P6 stall", source, gap, stallLimit, j.faultIn(gap).to, who)
@@ -236,7 +236,7 @@ func (j *judge) timing(v *viewer, index int, who string) {
 	}
 	for _, s := range v.sessions {
 		for _, f := range s.lines[index].frames {
-			arrive(s, f.At, f.Jumped)
+			arrive(s, f.At)
 			if gap := (span{last, f.At}); shown == nil {
 				j.measure("first frame", f.At-last)
 				disturbed = f.At
@@ -250,11 +250,11 @@ func (j *judge) timing(v *viewer, index int, who string) {
 			last, shown = f.At, s
 		}
 	}
-	arrive(v.sessions[len(v.sessions)-1], v.stay.to, false)
+	arrive(v.sessions[len(v.sessions)-1], v.stay.to)
 }
 
 func (j *judge) gap(source *sender, gap span, who string) {
-	f := j.faultIn(gap)
+	f := j.faultIn(span{gap.from, min(gap.to, gap.from+freeze)}) // a long one may last into the next fault
 	if !source.deaf {
 		j.measure("gap: "+f.name, gap.to-gap.from)
 	}

@@ -217,6 +217,10 @@ func (s *session) learnPorts(answer string) {
 	}
 }
 
+func (s *session) migratedIn(during span) bool {
+	return slices.ContainsFunc(s.migrations, func(m migration) bool { return during.from <= m.at && m.at <= during.to })
+}
+
 // follow notes the port from which media now comes.
 func (s *session) follow(port int) {
 	if edge := s.edges[port]; edge != s.edge && s.left == 0 {

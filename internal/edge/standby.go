@@ -144,6 +144,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	for i, was := range m.Streams {
 		stream := &v.streams[i]
 		stream.wanted, stream.muted, stream.jumped, stream.inherited = was.Layer, was.Muted, !m.HandedOver, was.Timestamps
+		stream.jumpUnreported = stream.jumped
 		stream.frames = cache.MigratedCursor(m.StoppedAt, &e.Store, stream.id, was.Place, m.HandedOver)
 		stream.video.Continue(was.Video, jump(m))
 		if stream.sound != nil {

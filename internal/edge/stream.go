@@ -34,9 +34,10 @@ type stream struct {
 	listening   bool           // the offer has no video line for it
 	muted       bool           // the viewer has asked not to be sent its audio for now
 
-	backedUp  media.PublicationName // the latest of which the viewer's backup has been told
-	inherited []uint32              // the timestamps of the last frames that another edge sent, until this one has found those
-	jumped    bool                  // a migration has made its numbers jump, and the viewer has yet to ask for a keyframe because of that
+	backedUp       media.PublicationName // the latest of which the viewer's backup has been told
+	inherited      []uint32              // the timestamps of the last frames that another edge sent, until this one has found those
+	jumpUnreported bool                  // a migration has made its numbers jump, and no receiver report has covered that yet
+	jumped         bool                  // a migration has made its numbers jump, and the viewer has yet to ask for a keyframe because of that
 
 	beforeFrame func(mono.Time) // if set, it is called between taking a picture and sending it
 }
