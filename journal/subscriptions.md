@@ -53,7 +53,7 @@ Real processes on 8 cores of a busy machine, one run each, so they are sizes and
 | Fleet | Result |
 |---|---|
 | 200 streams of 1.15 Mbit/s, 200 viewers by Zipf's law on two edges | The idle edge takes under 0.05 Mbit/s. It was 309 |
-| 36 streams of 7.8 Mbit/s, one relay, 16 edges, 48 viewers | The relay takes 139 Mbit/s and sends 819, on 39% of a core, and no viewer freezes. Sessions had no backups in this run |
+| 36 streams of 7.8 Mbit/s, one relay, 16 edges, 48 viewers | The relay takes 139 Mbit/s and sends 819, on 39% of a core, and no viewer freezes. That was without backups. With them it takes 191 and sends 2,062, on 76%, still with no freeze |
 | 2,000 thin streams, 4 origins, 2 relays, every stream reported at full rate | A relay takes 34 Mbit/s and sends 60, on 45% of a core. Origins refused 100 senders for want of processor time |
 | The same with uncontested streams once a second, and bare offers ten times a second | 21 and 13 Mbit/s, on 31% of a core. No sender is refused, and no viewer is harmed when a relay is killed. The idle edge takes 0.1 Mbit/s |
 
