@@ -14,6 +14,11 @@ Totals move by up to 15% between runs, so the profile is the better guide. Its f
 | A standing TLS connection for each pair (one run of 500 viewers, on a busy machine) | 4.7% | Over 6% | | |
 | State and descriptions decoded only at a takeover; a third as many leases; upkeep once a second; coders and goroutines kept; one beat for all renewals | 1.6 to 1.8% | About 4% | 24 | 20 ms later |
 | Fields by position; sessions swept only after a change; 5 ms between calls in place of 20 | 0.9 to 1.1% | About 3.3% | 15 | 4 ms later |
+| Standbys' timers on the renewals' beat, in place of 320 wake-ups a second | 0.5 to 0.7% | About 2.1% | 16 | 5 ms later |
+
+After the last step, four alternating runs on a quiet machine took 62.0, 62.2, 62.6 and 64.8 core-seconds, against 59.2, 60.3, 60.4 and 60.4. The medians are **3.4% apart, which misses the target.**
+What the profile does not show may be colder caches and switches between threads. That was not traced. In the 14 s in which all viewers joined, the medians were 8% apart. All 4,000 sessions were covered in each run.
+The largest part left is the check at each tick, at 0.7%.
 
 The changes within a row were not measured one by one, but the profiles separate some. Fields by position took encoding from 0.53% to 0.14%. Sweeping took 0.28% and now takes 0.05%. Upkeep fell from 1.1% to 0.2%.
 

@@ -30,6 +30,8 @@ Longest video gaps, in ms. Hand-overs still waited for a keyframe then, and jump
 | Back | 381 | 92 | 418 | 73 | 55 |
 | A kill, with only lower edges left | 573 | 561 | 819 | 536 | 537 |
 
+With hand-overs between any two frames, a later run had no gap over 130 ms in any client until the kill.
+
 Firefox and Pion reported `disconnected` during the 14 s, and recovered. A page that reconnects at that state will do so.
 
 ## What it changed in the protocol
