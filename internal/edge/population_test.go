@@ -266,13 +266,20 @@ func TestALayerThatJustFitsIsTakenAndKept(t *testing.T) {
 }
 
 func TestATickIsOneSendIfTheQueueTakesIt(t *testing.T) {
-	for queue, most := range map[time.Duration]struct{ sends, overflowed int }{200 * ms: {21, 0}, 30 * ms: {38, 45}} {
+	// Behind a short queue the sends follow the bytes, and two copies of 96 kbit/s of audio add to a layer of 2 Mbit/s.
+	const withCopies = (2e6 + 3*96e3) / (2e6 + 96e3)
+	for _, c := range []struct {
+		queue          time.Duration
+		redundantAudio bool
+		mostSends      float64
+		mostOverflowed int64
+	}{{200 * ms, false, 21, 0}, {200 * ms, true, 21, 0}, {30 * ms, false, 38, 45}, {30 * ms, true, 38 * withCopies, 45}} {
 		for seed := range uint64(4) {
 			s := populations["mix-thin"](seed)
-			s.tick, s.link.Queue = 54*ms, queue
-			r := s.play(seed, func(r *theatre) { r.edge.control.decided().PathShort = queue < s.tick }) // redundant audio would add to a short queue's sends
-			if sends := float64(r.sends) / r.now.Sub(r.joinedAt).Seconds(); sends > float64(most.sends) || r.overflowed > int64(most.overflowed) || r.gap > 600*ms {
-				t.Errorf("with %v of queue: %.1f sends a second; %+v", queue, sends, r.seen)
+			s.tick, s.link.Queue = 54*ms, c.queue
+			r := s.play(seed, func(r *theatre) { r.edge.control.decided().PathShort = !c.redundantAudio })
+			if sends := float64(r.sends) / r.now.Sub(r.joinedAt).Seconds(); sends > c.mostSends || r.overflowed > c.mostOverflowed || r.gap > 600*ms {
+				t.Errorf("%+v: %.1f sends a second; %+v", c, sends, r.seen)
 			}
 		}
 	}
