@@ -150,8 +150,8 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 	return true
 }
 
-// waitsInVain reports whether a viewer has not migrated, long after this edge lost both its backup and its arbiter.
-// If the edge has had a feed all that time, those two are probably gone for good, and only a new session can help.
+// waitsInVain reports whether a viewer has not migrated, long after this edge lost both its backup and most of its arbiters.
+// If the edge has had a feed all that time, those are probably gone for good, and only a new session can help.
 func (v *viewer) waitsInVain(now mono.Time, conn *transport.Conn) bool {
 	m := &v.migration
 	if !v.fedWithin(now, starvedAfter) || conn.Late() > lease.Term { // what a paused process hears on waking is old
@@ -172,7 +172,7 @@ func (v *viewer) failsViewer(now mono.Time) bool {
 		m.unreached = true
 		reach.lose(now)
 	}
-	return (!v.fedWithin(now, starvedAfter) || unreachedFor > unansweredSilence && reach.unconfirmed()) && !m.cover.Waking(now)
+	return (!v.fedWithin(now, starvedAfter) || unreachedFor > unansweredSilence && reach.unconfirmedFor(now, unansweredDoubt)) && !m.cover.Waking(now)
 }
 
 // endMigration tells the viewer's backups that its session is over, unless it may go on at one of them.

@@ -20,13 +20,17 @@ const (
 // reach notices that viewers cannot reach the edge, or cannot hear it. Such an edge
 // empties and still answers offers, so front doors would send it everyone.
 type reach struct {
-	lost   atomic.Int64 // in a row
-	lostAt atomic.Int64
+	lost        atomic.Int64 // in a row
+	lostAt      atomic.Int64
+	firstLostAt atomic.Int64 // of that row
 }
 
 // lose notes a viewer that never connected, has stopped answering, or left unable to hear.
 func (r *reach) lose(now mono.Time) {
 	r.lostAt.Store(int64(now))
+	if r.lost.Load() == 0 {
+		r.firstLostAt.Store(int64(now))
+	}
 	r.lost.Add(1)
 }
 
@@ -39,6 +43,11 @@ func (r *reach) confirm() {
 
 // unconfirmed reports whether no viewer has been heard since the last was lost.
 func (r *reach) unconfirmed() bool { return r.lost.Load() > 0 }
+
+// unconfirmedFor reports whether that has been so for a while. On a healthy edge it lasts only until the next viewer's feedback.
+func (r *reach) unconfirmedFor(now mono.Time, d time.Duration) bool {
+	return r.unconfirmed() && now.Sub(mono.Time(r.firstLostAt.Load())) >= d
+}
 
 func (r *reach) doubted(now mono.Time) bool {
 	return r.lost.Load() >= lostInARow && now.Sub(mono.Time(r.lostAt.Load())) < doubtFor

@@ -18,6 +18,7 @@ func init() {
 	schedules["migrate-crashes-in-turn"] = schedule{migrateCrashesInTurn, 10}
 	schedules["migrate-owner-wakes-late"] = schedule{migrateOwnerWakesLate, 5}
 	schedules["migrate-first-backup-is-full"] = schedule{migrateFirstBackupIsFull, 10}
+	schedules["migrate-no-bad-viewer"] = schedule{migrateNoBadViewer, 3}
 
 	schedules["migrate-two-edges-fail"] = schedule{migrateTwoEdgesFail, 0}
 	schedules["migrate-most-nodes-fail"] = schedule{migrateMostNodesFail, 0}
@@ -191,4 +192,16 @@ func migrateMostNodesFail(w *world) {
 	crowd, began := w.killHelpers(3), now()
 	time.Sleep(4 * time.Second)
 	w.expectGaps(crowd, began, freeze, forever)
+}
+
+// migrateNoBadViewer has the links of half of the viewers go quiet for a while. Their edges are healthy, so none of them is handed over.
+func migrateNoBadViewer(w *world) {
+	w.startMigrating(2)
+	crowd := w.seatMixed(32)
+	for _, v := range crowd.where(isStock) {
+		time.AfterFunc(between(w, 0, 2*time.Second), func() { v.machine.Hold(2*time.Second, 0) })
+	}
+	time.Sleep(7 * time.Second)
+	w.expect(crowd, 0, "migrated", hasMigrated)
+	w.viewers = nil // P6 does not hold on such links
 }

@@ -14,18 +14,23 @@ import (
 // migrationWatch stands before a session's receiver, and records each change of the edge from which the session's media comes.
 type migrationWatch struct {
 	dial.Receiver
-	viewer  *watcher
-	source  netip.Addr
-	heardAt map[netip.Addr]mono.Time
+	viewer    *watcher
+	source    netip.Addr
+	heardAt   map[netip.Addr]mono.Time
+	checkedAt map[netip.Addr]mono.Time
 }
 
 func (m *migrationWatch) Receive(at mono.Time, from transport.Candidate, datagram []byte) {
 	const overtaken = 200 * time.Millisecond // an edge's last packets may come this long after its successor's first
-	if addr := from.Addr.Addr(); transport.Classify(datagram) >= transport.KindRTP {
+	switch addr, kind := from.Addr.Addr(), transport.Classify(datagram); {
+	case kind == transport.KindSTUN && m.checkedAt != nil:
+		m.checkedAt[addr] = at
+	case kind >= transport.KindRTP:
 		if m.heardAt == nil {
-			m.source, m.heardAt = addr, map[netip.Addr]mono.Time{}
+			m.source, m.heardAt, m.checkedAt = addr, map[netip.Addr]mono.Time{}, map[netip.Addr]mono.Time{}
 		}
-		if addr != m.source && at.Sub(m.heardAt[addr]) > overtaken {
+		// A session returns to an edge only after that has checked the viewer again. One that was paused in the middle of a send finishes it on waking.
+		if addr != m.source && (m.heardAt[addr] == 0 || m.checkedAt[addr].Sub(m.heardAt[addr]) > overtaken) {
 			m.source = addr
 			edges := m.viewer.world.edges
 			edge := edges[slices.IndexFunc(edges, func(e *server) bool { return e.addr == addr })]
