@@ -51,7 +51,10 @@ type WatchRequest struct {
 }
 
 // The limits of WatchRequest.PlayoutDelay. At zero, a browser would stop keeping audio and video in step.
-const MinPlayoutDelay, MaxPlayoutDelay = 10 * time.Millisecond, 2 * time.Second
+const (
+	MinPlayoutDelay = 10 * time.Millisecond
+	MaxPlayoutDelay = 2 * time.Second
+)
 
 // Subscription is what a viewer wants of one stream.
 type Subscription struct {
