@@ -2,7 +2,8 @@
 
 **Problem.** P5 held only for clients that ask again. A plain WHEP page had no video for good once its edge died. For our own clients, every failover was a whole new join on the survivors.
 
-**State.** It works, behind `--migrate`, which is off. [The manual](../docs/migration.md) says how, and [session-ownership.md](session-ownership.md) has the protocol. [What is left](#what-is-left) is at the end.
+**State.** It is on by default. [The manual](../docs/migration.md) says what it does. [session-ownership.md](session-ownership.md) and [arbiters.md](arbiters.md) have the protocol, [returning-sessions.md](returning-sessions.md) rolling restarts,
+[backup-cost.md](backup-cost.md) the cost, and [exact-hand-over.md](exact-hand-over.md) drains. The first three sections below describe the first version, which was off by default.
 
 ## How a client is moved
 
@@ -72,22 +73,43 @@ In the simulation, 1,000 seeds of `migrate-chaos`, in which faults of all nodes 
 | A drained viewer can begin on the lowest layer, like any that moves | That costs a group of low quality, and one seed in 20 froze for 280 ms | A hand-over passes the link's measured rate on: 0 of 50 |
 | Passing runs show that the tap on indexes works | It had no viewer's address, and saw nothing. Removing the jump on purpose showed that | Removing the jump of RTP or of SRTCP fails both seeds tried, and the schedules require that the tap has seen each edge |
 
+## Making it the default
+
+**Tickets.** A ticket named the session's first edge. So a viewer who had migrated and was then drained avoided the wrong edge, and in `overload/kill-one` over 100 were sent back to the edge that they were leaving.
+
+| Option | Verdict |
+|---|---|
+| The door asks the backups who has the session | Used for `replaces=`, where the session lives and any client must keep its seat. For a failover it would add calls to a rush, and wait for a dead edge |
+| The client names its edge with `from=`, which must be one of the ticket's backups | Used for the rest. `split-drain` went from 4 failing seeds of 20 to none |
+| A header that maps addresses to names | Not built: a proxy that rewrites candidates would break it. The candidate's foundation gives the edge's place in the URL |
+
+**Our clients' patience.** They asked again after 600 ms, and a backup may wait 900 ms for an edge that has stalled before. `Spillway-Stagger` now begins at 500 ms if the session has backups.
+That costs a session whose backups have gone since: 1.55 s in Chromium, against 1.0 to 1.2 s before.
+
+**The clients of 0.6.0** get no backups. From its source, that Go client would play a backup's media and send its feedback to the dead edge. Its lab, against this fleet with 100 viewers, passed `faults/drain` (gap p99 338 ms) and `faults/edge-kill` (1,103 ms).
+
+**Chromium's join.** It checks one pair every 48 ms, the backups first.
+
+| Option | From the answer to `connected` | Verdict |
+|---|---|---|
+| Backups of higher priority | 137 to 173 ms | Kept for plain pages |
+| Backups of lower priority, for Chromium alone | 29, 72, 80 and 136 ms | A kill and a drain worked. But it reported `failed` when a paused edge woke, and in a rolling restart |
+| The page adds the backups once ICE has connected | Not measured | Used in our player. Its first picture at a 40 ms round trip went from 467 to 313 ms (medians of 10, on a machine whose load varied) |
+
+**Joiners' keyframe requests.** Any request shuts the gate for 2.25 s, and nobody knows that an edge will die a second later. So a failover never waits only if joiners never ask.
+
+| A joiner asks once the group is | The gate is shut, with steady joins | A joiner catches up for at most |
+|---|---|---|
+| 3 s old, as before | 75% of the time | 1.5 s |
+| **10 s old** | 22% | 5 s |
+| Too long for the cache | 3 to 7% | 17 to 34 s, which breaks P6 |
+
+Those figures are worked out. In `migrate-after-a-join` the gap was 1.4 to 1.8 s in four seeds of four, and is now under 1 s in all 20. A joiner who rises to another layer still asks at 3 s.
+
+**What the audit found.** A viewer without transport-cc stayed on its lowest layer for 10 s after a failover. Its first receiver report counts the jump of 9,292 as loss, so that report is now passed over.
+
 ## What is left
 
-Before it can be the default, in this order:
-
-1. **A backup and an arbiter that fail together stop a healthy edge's viewers** ([the bug](bugs/backup-and-arbiter-fail-together.md)). The schedule `side-stops` forbids that, and the protocol requires it. One of the two must change.
-2. **`overload/kill-one` is worse with migration** ([the bug](bugs/migrations-overflow-a-narrow-path.md)).
-3. **The cost.** Send renewals as a few bytes on one standing stream or on the link's UDP socket, and keep calls for descriptions and leases. `backup.Config.Exchange` is the seam. A description is the whole parsed offer, and could be far smaller.
-4. **Tickets name the session's first edge.** After a migration, the door avoids the wrong edge, and `replaces=` misses the session. `split-drain` fails some seeds with `-migrate`, probably for that reason.
-5. Run the browser tests, the audit, `e2e/field` and the lab's fault scenarios with it. None has been. Many expect a new session after a fault. Our own player has never been migrated in a test.
-
-After that:
-
-- **A rolling restart ends stock clients' sessions** ([the bug](bugs/rolling-restart-uses-up-backups.md)).
-- Evening out still ends sessions, and leaves migrated stock clients where they are. `viewer.planMigration` would do it, once a backup's reply says whether it has room for higher layers.
-- A migration's keyframe request can wait 2.25 s behind one that only freshened the cache for joiners. Slow slides were not tried.
-- Chromium's join waits about 50 ms for each backup's address. Nothing was tried to cut that.
-- A backup is chosen without regard to its room, and one without room does not pass the session to the next.
-- A fleet of two nodes has no arbiter, and so no backups. An ICE restart drops a session's backups, although it could list new ones.
-- Nothing was deleted. Staggered moves and overlapping sessions are still the default path.
+- [An edge that dies during a handshake](bugs/edge-dies-in-a-handshake.md) leaves a stock client with nothing.
+- If the sender restarts as the edge dies, the backup skips the default trail of 2.5 s, though no second sender was there. The audit saw 4.9 s without video. The edge would need the fact that the old publication had ended.
+- Evening out can migrate a session only to a backup, and the emptiest edge is often a new one. Our clients then open a second session, and stock clients stay.

@@ -8,7 +8,7 @@ import (
 )
 
 // In a hand-over, an edge stops sending between two frames and tells a backup exactly where. The backup goes on with the next
-// frame and the next packet indexes, so the viewer needs no keyframe. See journal/drain-hand-over.md.
+// frame and the next packet indexes, so the viewer needs no keyframe. See journal/exact-hand-over.md.
 
 const (
 	// frameEndWait is how long a hand-over waits for a moment at which no stream is in the middle of a frame.

@@ -49,3 +49,6 @@ Believing only the final frame of an ended publication would cover the restart, 
 Neither helps a viewer who was still catching up, since its timestamps are not the positions of frames.
 
 **Test.** `TestAMoverWithoutNamesGetsAKeyframeThatCameDuringItsMove` in `edge/cache` is expected to fail.
+
+**With migration** most of the audit's clients never ask again. In two runs of two minutes, one of 356 moves still met this: both of its edges failed within a second, and its offer waited at a paused door while the keyframe came.
+A lone sender without a priority would make "the first keyframe after `after=`" safe in any publication. But no edge can know that a second one has not started beyond a split, so that was not built.

@@ -20,7 +20,6 @@ The trace also showed requests that nobody needed, each of which shuts the gate 
 
 With the edge paused at 12 different moments, all runs kept P4 and P5. The gap was one frame or two (2.2 or 4.2 s), and the senders got 1 to 4 requests, where they had got 6 to 9.
 
-**What it does not cover.** With flowing video that has no periodic keyframes, a joiner still asks once the group is 3 s old. A viewer who fails over just after that keyframe waits until 2.25 s after it.
-P3 leaves one way to rule that out, which is that joiners never ask. A browser's group would then grow until the cache drops it, and joiners would spend half its age catching up.
+With migration the scenario's longest gap is 2.0 s, which is one frame. A joiner now asks only if catching up takes over 5 s ([why](../migration.md#making-it-the-default)).
 
 **Tests.** `slides_test.go` in `edge/cache`.

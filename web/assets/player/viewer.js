@@ -33,7 +33,7 @@ const LAYERS = { auto: 2, medium: 1, low: 0 };
  * It fires "change" whenever its state, its pictures or its settings have changed.
  */
 export class Viewer extends EventTarget {
-  /** How many times it has left an edge that failed or was draining. */
+  /** How many times it has needed a new session because its edge failed or was draining. */
   moves = 0;
   /** From construction to the first decoded frame. @type {number | undefined} */
   firstPictureMs;
