@@ -108,8 +108,11 @@ Those figures are worked out. In `migrate-after-a-join` the gap was 1.4 to 1.8 s
 
 **What the audit found.** A viewer without transport-cc stayed on its lowest layer for 10 s after a failover. Its first receiver report counts the jump of 9,292 as loss, so that report is now passed over.
 
+**What the lab's scenarios found.** In `faults/sender-habits`, a keyframe of a sender with groups of 8 s came 11 ms after the kill. Only viewers whose main picture that was asked again, and the rest froze it for 8 s. Now any stream counts, and the backup does not take such a session of our clients at all.
+
 ## What is left
 
 - [An edge that dies during a handshake](bugs/edge-dies-in-a-handshake.md) leaves a stock client with nothing.
 - If the sender restarts as the edge dies, the backup skips the default trail of 2.5 s, though no second sender was there. The audit saw 4.9 s without video. The edge would need the fact that the old publication had ended.
+- A stock client loses a whole group if its keyframe falls in the last lease. An edge could renew at once before it sends such a keyframe, and the backup would then know that it had not.
 - Evening out can migrate a session only to a backup, and the emptiest edge is often a new one. Our clients then open a second session, and stock clients stay.

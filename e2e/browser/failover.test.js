@@ -20,8 +20,9 @@ test('at a 40 ms round trip the picture comes quickly, and outlives four edges',
   for (const [fault, way] of FOUR_FAULTS) await survive(t, cluster, call, STREAMS, fault, way);
 });
 
-test('a hidden tab moves too, when its edge is also its front door', async (t) => {
-  const cluster = await Cluster.start(t, { edges: 4, flags: ['--no-migration'] });
+/** @param {import('node:test').TestContext} t @param {'migrates' | 'asks again'} way */
+async function outliveOwnDoors(t, way) {
+  const cluster = await Cluster.start(t, { edges: 4, flags: way === 'migrates' ? [] : ['--no-migration'] });
   await cluster.send(SENDERS);
   const call = await openSite(t, 'chromium', cluster.door);
   await call('hide');
@@ -31,6 +32,10 @@ test('a hidden tab moves too, when its edge is also its front door', async (t) =
     await join(call, STREAMS, { server: edge.http, edge: edge.name, token: cluster.token, streams: STREAMS, muted: true });
     await until('the tab to be hidden', async () => (await call('status')).hidden);
     assert.equal((await call('status')).edge, edge.name);
-    await survive(t, cluster, call, STREAMS, fault, 'asks again');
+    await survive(t, cluster, call, STREAMS, fault, way);
   }
-});
+}
+
+for (const way of /** @type {const} */ (['migrates', 'asks again'])) {
+  test(`a hidden tab ${way} too, when its edge is also its front door`, (t) => outliveOwnDoors(t, way));
+}

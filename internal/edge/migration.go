@@ -17,6 +17,8 @@ const (
 	// A backup that has reached no origin for feedLostAfter is handed no session. When all edges lose their feed
 	// together, each has heard that of its backups before it would hand over at starvedAfter.
 	feedLostAfter = starvedAfter / 2
+	// placedWithin is how long a migrated session may take to learn where its streams go on.
+	placedWithin = 3 * time.Second
 	// leaseWait is how often a session whose lease has run out looks for a new one.
 	leaseWait = 20 * time.Millisecond
 	// After longestLeaseWait, a viewer is told to ask again. A browser's next check may be 2.5 s away, and a failover may take 5 s.
@@ -141,13 +143,23 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		v.liveness.lost = true // so that its end is not counted against the edge's reach
 		conn.Abandon()
 		return false
-	case v.client.overlaps && v.progress.asked != 0 && v.main().frames.MissedKeyframe(): // it will ask again, and say what it has had
+	case now.Sub(v.demand.came) < placedWithin && v.hadBetterAskAgain():
 		conn.Close()
 		return false
 	}
 	v.migration.ownedAt = now
 	v.serveInterim(now, conn)
 	return true
+}
+
+// hadBetterAskAgain reports whether one of our own clients would get a stream sooner in a new session, whose offer says what it has had.
+func (v *viewer) hadBetterAskAgain() bool {
+	for i := range v.streams {
+		if s := &v.streams[i]; v.client.overlaps && !s.listening && s.frames.MissedKeyframe() {
+			return true
+		}
+	}
+	return false
 }
 
 // waitsInVain reports whether a viewer has not migrated, long after this edge lost both its backup and most of its arbiters.

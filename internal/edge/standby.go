@@ -90,6 +90,9 @@ func (s standby) seat(m backup.Migration) error {
 		}
 	}
 	v := s.viewer(m)
+	if v.hadBetterAskAgain() {
+		return errors.New("the last edge may have sent the only keyframe for a long time")
+	}
 	if err := e.ledger.book(v); err != nil {
 		return err
 	}

@@ -120,15 +120,18 @@ func (c *Cursor) needsNoKeyframe(now mono.Time, layer *Track) bool {
 	return c.migrated != nil && !c.begun && (c.lastSent != nil || now < c.came.Add(backupsApart) || c.placed() && layer.keyAfter(c.position) != nil)
 }
 
-// MissedKeyframe reports whether a migrated cursor has had to pass over a keyframe that came as the last edge
+// MissedKeyframe reports whether a migrated cursor must pass over a keyframe that came as the last edge
 // failed, while the sender takes no requests and its next is far off. Only the viewer knows whether it has had that one.
 func (c *Cursor) MissedKeyframe() bool {
-	if c.begun || c.migrated == nil || c.unplaced || c.target == nil || c.migrated.Seen.Name != 0 {
+	if c.begun || c.migrated == nil || c.migrated.Seen.Name != 0 || c.publication == nil || len(c.publication.Layers()) == 0 {
 		return false
 	}
-	key, wait := c.target.key.Load(), c.target.untilKeyframe()
-	return key != nil && !key.Position.After(c.position) && c.came.Sub(key.arrived) < lease.Term && (wait <= 0 || wait > answerWithin) &&
-		c.target.newest.Load().Deaf
+	layer := cmp.Or(c.target, c.publication.Layers()[0])
+	key, wait := layer.key.Load(), layer.untilKeyframe()
+	if key == nil || !layer.newest.Load().Deaf || wait > 0 && wait <= answerWithin || c.came.Sub(key.arrived) >= lease.Term {
+		return false
+	}
+	return key.originAt() < c.came || !c.unplaced && !key.Position.After(c.position)
 }
 
 // lastBefore returns a position that covers every frame which the origin may have had before a given time.
