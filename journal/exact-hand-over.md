@@ -22,9 +22,11 @@ So only stock clients migrated in a drain, and ours overlapped two sessions.
 | Let the last edge go on repairing | Both edges would use the RTX stream's indexes |
 | Repair a track without RTX at the backup | Such a repair reuses its index, so one differing byte would reuse a nonce |
 
-## Wrong guess
+## Wrong guesses
 
 At first the backup sent at once only if exactly one checked path led to the viewer's host. Chromium checks from each interface, and behind one NAT all those are one host, so it still waited a round trip.
+
+No jump seemed best for every hand-over. But a viewer whom its edge no longer reached then had a small hole that nobody could repair, and the Go client held the next keyframe for 700 ms behind it (`medley`). Such a viewer's video numbers now skip 4,200.
 
 ## Overlapping sessions stay
 

@@ -17,6 +17,8 @@ const (
 	loweringWait = 2500 * time.Millisecond
 	// repairableFrames of each stream are described to the backup. At 60 frames a second, older ones are not worth repairing.
 	repairableFrames = 50
+	// A viewer that has missed packets has its video numbers skip more than a receiver would wait for. It then plays the next keyframe at once.
+	missedSkip = 4200
 )
 
 // handOverPlan is a viewer's state while it waits to be handed to a backup.
@@ -25,6 +27,7 @@ type handOverPlan struct {
 	needs    backup.Outlook // with a worse one, the plan is dropped
 	lowers   bool           // the viewer goes to its lowest layers first, since the backup has no room for more
 	seamless bool           // the hand-over is due, and the viewer has been getting what it was sent
+	missed   bool           // it is due, and the viewer has missed packets
 }
 
 // planHandOver has the viewer go to a backup soon, and reports false if none offers it so much.
@@ -39,8 +42,8 @@ func (v *viewer) planHandOver(now mono.Time, needs backup.Outlook) bool {
 // handOverDue reports whether the session should go to a backup before this tick sends anything.
 func (v *viewer) handOverDue(now mono.Time) bool {
 	m := &v.migration
-	if m.plan.seamless = false; v.failsViewer(now) {
-		m.plan.seamless = !m.unreached
+	if m.plan.seamless, m.plan.missed = false, false; v.failsViewer(now) {
+		m.plan.seamless, m.plan.missed = !m.unreached, m.unreached
 		return true
 	}
 	if m.plan.since == 0 {

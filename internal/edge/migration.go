@@ -115,6 +115,9 @@ func (v *viewer) State(withSecrets bool) backup.State {
 		} else {
 			stream.Place.Last = nil
 		}
+		if v.migration.plan.missed {
+			stream.Video.Next += missedSkip
+		}
 		state.Streams = append(state.Streams, stream)
 	}
 	return state
