@@ -251,12 +251,18 @@ func TestIngestPassesOnNothingThatSRTHasDamaged(t *testing.T) {
 		path.Set(link.Settings{Cut: link.Up})
 		time.Sleep(outage)
 		path.Set(lossy)
-		more, _ := take(t, viewer, 2500*time.Millisecond)
-		if len(more) < frameRate/2 {
-			t.Errorf("the video has not gone on after an outage of %v: %d pictures came", outage, len(more))
+		// The gateway fills the outage with silence, so only pictures tell how far the feed has come.
+		var more []client.Frame
+		for deadline := time.Now().Add(patience); len(more) < 2*frameRate; {
+			if time.Now().After(deadline) {
+				t.Fatalf("the video has not gone on after an outage of %v", outage)
+			}
+			next, _ := take(t, viewer, 100*time.Millisecond)
+			more = append(more, next...)
 		}
-		if outage > time.Second && len(gapsIn(slices.Concat(pictures[len(pictures)-1:], more), 90_000, 100*time.Millisecond)) == 0 {
-			t.Errorf("an outage of %v cost no picture, so it has tested nothing", outage)
+		gap := slices.Max(gapsIn(slices.Concat(pictures[len(pictures)-1:], more), 90_000, 0))
+		if gap > outage+2500*time.Millisecond || outage > time.Second && gap < 100*time.Millisecond {
+			t.Errorf("an outage of %v made a gap of %v", outage, gap)
 		}
 		pictures = append(pictures, more...)
 	}
