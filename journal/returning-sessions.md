@@ -39,3 +39,9 @@ Firefox and Pion reported `disconnected` during the 14 s, and recovered. A page 
 A backup used to get a hold only once, which kept a late message from reviving it. Now each hold has a name. The model finds a reused index within eight steps if names are used again.
 
 Only takeovers from a failed edge jump the indexes. An SSRC on which nothing arrives in between can bear three jumps, so that is the limit. Sending one packet on each SSRC after a takeover would lift it. That was not tried.
+
+## The tests on a starved machine
+
+With ten clients and two encoders on three cores that other work also used, two of five runs of the new tests missed a limit. Browsers' video stopped for up to 1.1 s while their audio and Pion's video did not, so their decoders were probably starved.
+GStreamer's audio stopped for 1.3 to 1.6 s at a kill, where the other clients' stopped for 0.3 s. Its log in a third such run showed why. The video had been arriving late, so it had set an offset of 0.6 s on the audio
+for lip sync. Its jitter buffer waits out that offset only at a hole, and the jump of a takeover is one.
