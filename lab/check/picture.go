@@ -74,7 +74,7 @@ func (v *Viewer) Audio(now time.Time, line int, payload []byte) {
 		previous := p.audio
 		truth, err := p.reader.Audio(payload)
 		if v.admit(at, line, &p.audio, truth, err) {
-			if lost := int64(truth.Frame-previous.last.Frame) - 1; previous.begun && lost < outagePackets {
+			if lost := int64(truth.Frame-previous.last.Frame) - 1; previous.begun && lost < outagePackets && truth.Publication == previous.last.Publication && !v.movedAround(p.heard) {
 				v.group.AudioPackets, v.group.AudioLost = v.group.AudioPackets+lost+1, v.group.AudioLost+lost
 			}
 			v.noteSilence(at, line)
@@ -82,6 +82,13 @@ func (v *Viewer) Audio(now time.Time, line int, payload []byte) {
 			p.heard, account.FirstAudio = at, cmp.Or(account.FirstAudio, at)
 		}
 	})
+}
+
+// movedAround reports whether the viewer has changed edges since shortly before a moment.
+// The audio that a move or a new publication skips is a gap, which is judged by its length and not as loss.
+func (v *Viewer) movedAround(at record.Millis) bool {
+	session := v.playing()
+	return session > 0 && at < v.account.Sessions[session].Admitted+shortestGap
 }
 
 // noteSilence records the time since a line's last audio, if that is long.

@@ -40,16 +40,25 @@ func TestLostAudioIsCountedApartFromOutages(t *testing.T) {
 		share  float64
 		missed string
 	}{
-		"one in 300": {func(n int) bool { return n%300 == 7 }, 5.0 / 1499, ""},
-		"one in 50":  {func(n int) bool { return n%50 == 7 }, 30.0 / 1499, "audio_lost"},
-		"an outage":  {func(n int) bool { return n/25 == 7 }, 0, ""},
+		"one in 300":           {func(n int) bool { return n%300 == 7 }, 5.0 / 1499, ""},
+		"one in 50":            {func(n int) bool { return n%50 == 7 }, 30.0 / 1499, "audio_lost"},
+		"at a migration":       {func(n int) bool { return n/10 == 100 }, 0, ""},
+		"at a new publication": {func(n int) bool { return n/10 == 129 }, 0, ""},
+		"an outage":            {func(n int) bool { return n/25 == 7 }, 0, ""},
 	} {
 		w := newWorld()
 		w.sender.Audio = 1000
 		g := w.seat()
+		publication := synth.Truth{Publication: 1}.Publication
 		for n := range 5 * lastFrame {
+			if n == 1295 && c.lost(n) {
+				publication++
+			}
+			if n == 1005 && c.lost(n) {
+				g.Migrated(when(n/5), "edge-2")
+			}
 			if !c.lost(n) {
-				g.Audio(when(n/5), 0, synth.AppendAudio(nil, synth.Truth{Stream: synth.TagOf(stream), Publication: 1, Frame: uint32(n), Sent: when(n / 5)}, 100))
+				g.Audio(when(n/5), 0, synth.AppendAudio(nil, synth.Truth{Stream: synth.TagOf(stream), Publication: publication, Frame: uint32(n), Sent: when(n / 5)}, 100))
 			}
 			if n%5 == 4 {
 				g.play(high, n/5, n/5+1)
