@@ -38,6 +38,10 @@ A file describes the code as it was at the time, so a later decision may have re
 - [When a parent's link is full](full-parents.md)
 - [Membership, and calls between nodes](membership-and-calls.md)
 - [Two answers need a majority of the voters](answers-need-a-majority.md)
+- [Adjacent releases share a fleet](adjacent-releases.md)
+- [Zones that are far apart](far-zones.md)
+- [A stream goes only where it is watched](subscriptions.md)
+- [Splitting the tree into parts](tree-split.md)
 
 ## Failover and drains
 
@@ -49,6 +53,10 @@ A file describes the code as it was at the time, so a later decision may have re
 - [A drain names the frame at which another edge takes over](drain-hand-over.md)
 - [Who may send on a session](session-ownership.md)
 - [A session that outlives its edge](migration.md)
+- [Who decides between an edge and its backup](arbiters.md)
+- [Sessions that outlast a rolling restart](returning-sessions.md)
+- [What backups cost an edge](backup-cost.md)
+- [A hand-over goes on with the next frame](exact-hand-over.md)
 
 ## A viewer's link
 
@@ -60,6 +68,9 @@ A file describes the code as it was at the time, so a later decision may have re
 - [A burst of loss in the handshake](lossy-set-up.md)
 - [Firefox can acknowledge a keyframe and throw it away](firefox-false-start.md)
 - [The address of a reply, and packets too large for the way out](source-address-and-mtu.md)
+- [Repairing lost audio](audio-repair.md)
+- [Choosing each viewer's playout delay](playout-delay.md)
+- [Slow, lossy links with deep queues](mobile-links.md)
 
 ## Admission and overload
 
@@ -91,6 +102,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [A busy edge's shards read the feed](feed-on-the-shard.md)
 - [Sending through a packet ring](packet-ring.md)
 - [What a join costs](join-cost.md)
+- [Saving sends only when the processor is short](short-tick-and-padding.md)
 
 ## Access and operating
 
@@ -98,12 +110,16 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Revoking one holder](revocation.md)
 - [What the operator sees](seeing-trouble.md)
 - [Telling a saved file of revocations from one that is being copied](revocation-writers.md)
+- [Telling a planned end from a failure](planned-ends.md)
 
-## The gateway
+## The gateway, the packager and the player
 
 - [The ingest gateway](ingest-gateway.md)
 - [One language at a time](languages.md)
 - [Timed data travels in the frames](timed-data.md)
+- [Packagers agree by construction](packager.md)
+- [A recording is its playlists](recording.md)
+- [A node bundles the player](player-bundle.md)
 
 ## The lab and its judge
 

@@ -4,12 +4,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Open
 
-- [A backup and its arbiter that fail together stop a healthy edge's viewers](backup-and-arbiter-fail-together.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
+- [A session does not migrate if its edge and its first backup fail together](edge-and-first-backup-fail-together.md)
+- [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
+- [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [With migration, a neighbour's death freezes viewers on a narrow path](migrations-overflow-a-narrow-path.md)
-- [A rolling restart uses up a stock client's backups](rolling-restart-uses-up-backups.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
@@ -19,6 +20,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Partly fixed
 
+- [A backup and its arbiters that fail together stop a healthy edge's viewers](backup-and-arbiter-fail-together.md)
 - [A sender that waited to go on air kept movers from their keyframe](bidder-keeps-movers-waiting.md)
 - [A path that narrows for a second leaves a few viewers dark for over 3 s](brief-narrowing-darkens.md)
 - [The budget for repairs took every uplink for a full one](budget-blind-to-room.md)
@@ -30,6 +32,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
 - [Joins wait too long at a core that is full](joins-at-a-slow-core.md)
 - [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
+- [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)
 - [In a rush of joins, a few viewers had neither a picture nor a reason in 3 s](late-answers-in-a-rush.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
@@ -58,6 +61,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Alerts missed a first burst, and a standby's setting](alerts-that-miss.md)
 - [`feed.py` did not wait for an origin, and the publish page left `apart` out](apart-not-heeded.md)
 - [A bad line and a restart let a holder back in](bad-line-at-a-start.md)
+- [A healthy edge hands over a viewer whose own link is bad](bad-link-hands-a-viewer-over.md)
 - [Bad paths to some children made a parent shed the healthy ones](bad-paths-shed-the-healthy.md)
 - [The shipped haproxy.cfg often did not retry an encoder's offer](balancer-does-not-retry.md)
 - [Behind the balancer, a frozen door held movers, or sent them abroad](balancer-feeds-a-silent-door.md)
@@ -226,6 +230,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A second encoder beyond a split passed for a restart](restart-beyond-a-split.md)
 - [An edge went back to a relay with a bad path every 3 s](return-to-a-bad-path.md)
 - [A pasted link revoked nobody](revocation-misread.md)
+- [A rolling restart uses up a stock client's backups](rolling-restart-uses-up-backups.md)
 - [A packet that was too large to seal would end the process](seal-panics.md)
 - [Seats were miscounted](seats-miscounted.md)
 - [A layer's second pause repeated pictures](second-pause-of-a-layer.md)
@@ -280,6 +285,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The steps of an upgrade left viewers dark](upgrade-steps.md)
 - [`drain` counted on a standby that could give no picture](useless-standby.md)
 - [Valid streams lost frames at the origin](valid-streams-dropped.md)
+- [Voters that were restarted in a row granted no permit](voters-restarted-in-a-row.md)
 - [A VP8 frame that was never sent went unnoticed](vp8-picture-ids.md)
 - [Viewers who waited for the start drifted into other zones while the fleet might be split](waiters-drift-in-a-split.md)
 - [The keyframe that a change of layer asked for was not used](wasted-keyframe.md)
