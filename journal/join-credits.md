@@ -101,6 +101,8 @@ We did not measure them one by one. `edge/line.go` now also holds offers behind 
 
 ## What is left
 
+[one-wait.md](one-wait.md) has since dealt with items 1, 3, 6 and 7, and [scenario-sweep.md](scenario-sweep.md) has later runs.
+
 1. **Viewers who fail over onto a path that is full of higher layers.** They wait for a keyframe to free the room, and about one seed in 100 of `stated-spare` has one or two who take just over 5 s.
    The ledger refuses them at once, so they use up their six prompt offers and their pauses double. Holding such an offer at the door, or not counting a refusal with `wait_ms` against the client, should end that.
 2. **A machine that slows.** About 5% of the seeds of `core-slows` freeze one or two viewers, and the lab's scenario of that name freezes 27% ([full-core-or-link.md](bugs/full-core-or-link.md)).

@@ -2,6 +2,8 @@
 
 Code: `internal/control/admission`. It replaces the budget of [door-budget.md](door-budget.md) and the shards' [handshake queues](handshake-queue.md).
 
+Its forecast and its two classes were later [replaced by credits](one-wait.md).
+
 **Problem.** The budget booked each step at an estimated cost, in four leaky buckets, against the time that it believed to be spare. Two edges on one core each booked
 all of it. A cost that was wrong let work pile up in Go's run queue, where nobody could order or refuse it. In the headline, a survivor's 210 movers
 took 2.7 to 3.9 s to connect on a busy machine, and newcomers who came 2 s after the kill waited 1.4 s behind them, since movers yielded for only a second.

@@ -35,4 +35,6 @@ These figures are of the first fix.
 On seven shared cores, `all-edges-killed` broke P4 404 times before and 74 and 115 times after; b88c99b did 173 times. `kill-one` failed twice before, and passed once in two runs after, as did b88c99b.
 Some of those are [joins that wait at a full core](joins-at-a-slow-core.md).
 
-**Tests.** In `placement`, `TestADoorThatIsBehindSendsANewcomerToOtherDoorsOnlyIfNoSearchFindsThemFull`. `TestADoorThatIsBehindTellsAMoverThatItIsBusy`.
+**Later.** [One line at the door](../one-wait.md) replaced this rule. A busy door no longer sends anybody to other doors.
+
+**Tests.** The schedules `newcomer-rush` and `newcomer-flood`.

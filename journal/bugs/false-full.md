@@ -25,5 +25,5 @@ With 900 viewers in half a second at a door that runs a tenth of the time, about
 Instead the door holds the refusal back until its hints are newer than the offer, and searches again if they show room. A door without hints says `unavailable`.
 That costs half a second for each `full` that is not shared, in which our clients send a second offer. A crowd still shares a refusal, while ten of it a second search.
 
-**Tests.** In `placement`: `TestADoorPassesOnOnlySoManyOffersAndCanStillGetRoundAPausedEdge`, `TestAnEdgeThatIsSlowToAnswerOneOfferIsNotTakenForFull`, `TestAnEdgeThatHasMissedNoCallIsNotTakenForFull`, `TestADoorWithoutAFeedDoesNotSayFullOfEdgesBehindAFirewall` and three cases of `TestOneOffer`.
+**Tests.** In `placement`: `TestAnEdgeThatIsSlowToAnswerOneOfferIsNotTakenForFull`, `TestAnEdgeThatHasMissedNoCallIsNotTakenForFull`, `TestADoorWithoutAFeedDoesNotSayFullOfEdgesBehindAFirewall` and three cases of `TestOneOffer`.
 `TestAZoneOnlyDoorSpeaksForItsZoneAlone` in `node`. `TestTheLastSeatOfALargeFleetIsFoundAsSoonAsItIsFree` and `TestADoorWithoutAFeedDoesNotSayFullOfALargeFleet` in `placement`.

@@ -37,5 +37,5 @@ In the three seeds that we traced, those who still froze had asked for no repair
 Real processes are far worse. In one run of the lab's `overload/core-slows`, 71 of 260 viewers froze for 1.0 to 2.1 s, over 8 of the slowdown's 10 s. Its edge sends packet by packet, so late ticks save
 little, and it loses its time by being stopped. The simulation models neither yet, and should before a fix is tried.
 
-**Tests.** `TestACrowdThatComesAtOnceLeavesHeadroomToo`. In `TestKnownIssues` of `internal/sim`, `a-full-core-drops-frames`, `a-hand-over-stalls` and `a-slowdown-freezes-a-viewer` are expected to fail.
+**Tests.** `TestACrowdThatComesAtOnceLeavesHeadroomToo`. In `TestKnownIssues` of `internal/sim`, `a-hand-over-stalls` and `a-slowdown-freezes-a-viewer` are expected to fail.
 hand-over-stalls.md has the cause of the second.

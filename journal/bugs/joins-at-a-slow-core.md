@@ -2,7 +2,7 @@
 
 Ids: K21, K24, K27
 
-State: partly fixed
+State: fixed
 
 Found by: audit.md, join-queue.md and docs/promises.md
 
@@ -27,9 +27,8 @@ On processes, on five cores of a busy machine, `overload/kill-one` kept every pr
 
 **Cost.** In a rush on a slow core more movers are refused at first, and come back after `Retry-After`. In one of those three runs the last was back after 14.5 s, where the others took 11.
 
-**Open.** A viewer of a sparse stream whose turn to move is the last asks 3.2 s after the death, and a join of 1.8 s is then too long. Serving those first was not tried.
+**Later.** A few viewers were still late, since their joins took 1.8 s. [One line at the door](../one-wait.md) replaced these rules. It serves those who are failing over first, and none was late in 30 seeds.
 With two busy processes on the edges' core, 22% had a picture at the worst second, and all were back within 9 s. An edge cannot take time from another process.
 `overload/https-10x` still has no valid run: the lab needs more cores for it than we had. collapse.md has the flood at an empty edge whose path is narrow.
 
-**Tests.** `TestMoversAreNotPromisedThePaceOfTheirOffers` in `admission`, and `TestADoorThatIsBehindWithItsHandshakesPassesNoOfferOn` in `placement`.
-In `internal/sim`, `TestFewMoversWaitTooLongAtASlowCore` holds the gain, and `TestKnownIssues/movers-wait-at-a-slow-core` is expected to fail.
+**Tests.** `TestARushIsGrantedOnlyAsFarAsItsHandshakesArePrompt` in `admission`, and the schedule `collapse-kill-one`.

@@ -11,7 +11,7 @@ Found by: collapse.md
 **Cause.** The audience of an edge that has viewers could only double each second, beyond what its bursts had been seen to carry. That is the fix of [collapse.md](collapse.md).
 Only keyframes made such bursts, and whoever came between two was refused. One packet that was lost by chance also passed for a queue, and slowed the growth for 6 s.
 
-**Fix.** Offers beyond that bound wait in line for up to 1.6 s (`edge/line.go`). Meanwhile the edge pauses its media for 100 ms in every 300, and the burst that follows measures the path.
+**Fix.** Offers beyond that bound wait in line for up to 1.6 s (now [at the door](../one-wait.md)). Meanwhile the edge pauses its media for 100 ms in every 300, and the burst that follows measures the path.
 While those pass freely and show room for the lowest layers, the audience doubles with each round of feedback. No seat is given on a guess that was not given before.
 
 On processes, 900 came in half a second to a door that ran a tenth of the time. At first 4 runs of 9 still brought `full`, to 6 to 433 viewers. Their one process read late, which passed for trouble on the path and shortened the line.

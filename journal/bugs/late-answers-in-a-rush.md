@@ -2,7 +2,7 @@
 
 Ids: none
 
-State: partly fixed
+State: fixed
 
 Found by: seeds 2 and 9 of the simulation's `newcomer-rush`
 
@@ -21,9 +21,9 @@ Found by: seeds 2 and 9 of the simulation's `newcomer-rush`
 | The first, and no wait in the join queue for an offer that has used up its time in line (not kept) | 3 of 56 |
 | Both | 1 of 56 |
 
-**Open.** Seed 30 still fails, for one viewer of 900. It has not been traced. The forecast itself is as wrong as before.
+**Fix.** Both rules, and the one below, were later replaced by [one line at the door](../one-wait.md), which has one deadline and no forecast. No seed of 150 fails.
 
-**Tests.** `TestANewcomerWhoseTurnComesTooLateIsRefused` in `admission`, and `newcomer-rush`. In `TestKnownIssues` of `internal/sim`, `a-rush-of-joins-answers-one-late` is expected to fail.
+**Tests.** `TestInARushEveryViewerHasAHandshakeOrAReasonInTimeHoweverSlowTheEdge` and `TestHowLongAnOfferIsHeld` in `placement`, and `newcomer-rush`.
 
 ## The shorter time is only for crowded doors
 
@@ -36,4 +36,4 @@ With 2.6 s restored, its first 48 seeds went from 4 such failures to 1. Why the 
 | While a granted handshake is overdue | 1 | 2 and 9 |
 | **While a newcomer would wait over 0.1 s in the join queue** | 1 | 9 |
 
-These samples are small, and the rule was chosen on them. The expected failure now begins its search at seed 9.
+These samples are small, and the rule was chosen on them.
