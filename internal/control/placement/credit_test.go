@@ -150,6 +150,12 @@ func TestDoorsThatStopStrandNoCredit(t *testing.T) {
 }
 
 func TestAQueuedViewerIsAdmittedAtAboutTheTimeThatItWasTold(t *testing.T) {
+	for name, saysSo := range map[string]bool{"our client": true, "a stock client": false} {
+		t.Run(name, func(t *testing.T) { queueACrowd(t, saysSo) })
+	}
+}
+
+func queueACrowd(t *testing.T, saysSo bool) {
 	const edges, joins, crowd = 2, 50, 500
 	paced(t, edges, joins, func(t *testing.T, f pacedFleet) {
 		place := f.door()
@@ -162,7 +168,7 @@ func TestAQueuedViewerIsAdmittedAtAboutTheTimeThatItWasTold(t *testing.T) {
 				if queued.Add(1); refusal.Reason != signal.Queued || refusal.Turn > crowd/edges/joins*time.Second {
 					t.Errorf("got %v, with a wait of %v", refusal, refusal.Turn)
 				}
-				if time.Sleep(refusal.Turn + refusal.Turn/8); place(Offer{Returns: true}) != nil {
+				if time.Sleep(refusal.Turn + refusal.Turn/8); place(Offer{Returns: saysSo}) != nil {
 					late.Add(1)
 				}
 			}

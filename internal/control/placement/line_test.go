@@ -124,10 +124,10 @@ func TestInARushEveryViewerHasAHandshakeOrAReasonInTimeHoweverSlowTheEdge(t *tes
 				var mu sync.Mutex
 				var joined, calls int
 				var longest time.Duration
-				visit := func(door *Pool, name string) {
+				visit := func(door *Pool, name string, moved bool) {
 					var join *admission.Join
 					began := time.Now()
-					_, _, err := door.Place(context.Background(), Offer{Undo: func(string, string) {}, Ask: func(context.Context, string) (Reply, error) {
+					_, _, err := door.Place(context.Background(), Offer{Moved: moved, Undo: func(string, string) {}, Ask: func(context.Context, string) (Reply, error) {
 						j, done, err := q.Offer()
 						if join = j; err == nil {
 							time.Sleep(offerTakes)
@@ -149,13 +149,16 @@ func TestInARushEveryViewerHasAHandshakeOrAReasonInTimeHoweverSlowTheEdge(t *tes
 					defer mu.Unlock()
 					if longest = max(longest, time.Since(began)); err == nil {
 						joined++
+					} else if moved {
+						t.Errorf("with offers of %v at %d doors, a viewer who is failing over got %v", offerTakes, doors, err)
 					}
 				}
 				var crowds sync.WaitGroup
 				for i := range doors {
 					door := w.door()
 					door.ledger.credited = true
-					crowds.Go(func() { flood(10*capacity/doors, span, func() { visit(door, string(rune('a'+i))) }) })
+					crowds.Go(func() { flood(10*capacity/doors, span, func() { visit(door, string(rune('a'+i)), false) }) })
+					crowds.Go(func() { flood(1, span, func() { visit(door, string(rune('a'+i)), true) }) })
 				}
 				crowds.Wait()
 				if longest > 2500*time.Millisecond || joined < capacity*int(span/time.Second) || calls > joined*5/4+100 {
@@ -164,4 +167,19 @@ func TestInARushEveryViewerHasAHandshakeOrAReasonInTimeHoweverSlowTheEdge(t *tes
 			})
 		}
 	}
+}
+
+func TestAFloodedDoorGetsRoundAPausedEdge(t *testing.T) {
+	simulate(t, 2, 10_000, func(t *testing.T, w *world) {
+		door := w.door()
+		door.ledger.credited, w.edges[0].delay = true, paused
+		var all sync.WaitGroup
+		defer all.Wait()
+		all.Go(func() { flood(2000, time.Second, func() { w.join(door, Offer{}) }) })
+		flood(50, time.Second, func() {
+			if got, took := w.join(door, Offer{Prefer: "0"}); got != "1" || took > time.Second/2 {
+				t.Errorf("with the first choice paused, the outcome is %s after %v", got, took)
+			}
+		})
+	})
 }
