@@ -36,13 +36,14 @@ func (o *Offer) kind() offerKind {
 
 // account is a door's credit at one node, and the offers that wait for it (journal/join-credits.md). The ledger's lock guards it.
 type account struct {
-	credit   signal.Credit
-	usableAt mono.Time // when the credit's pause ends
-	underWay int       // offers
-	waiters  []*waiter // in the order of their turns
-	wake     *time.Timer
-	last     [offerKinds]lastAnswer
-	holds    [offerKinds]hold
+	credit    signal.Credit
+	usableAt  mono.Time // when the credit's pause ends
+	underWay  int       // offers
+	waiters   []*waiter // in the order of their turns
+	releaseAt mono.Time // when the next held offer may leave
+	wake      *time.Timer
+	last      [offerKinds]lastAnswer
+	holds     [offerKinds]hold
 }
 
 // lastAnswer is a node's answer to the latest offer of a kind. The refusal is nil if that was granted.

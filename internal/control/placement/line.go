@@ -21,6 +21,8 @@ const (
 	longestLine = 1024
 	// repeatDelay is how much later than others a caller's further offers try for room that has come free. So a flood at one door cannot take it all.
 	repeatDelay = 20 * time.Millisecond
+	// Offers that an edge had the door hold leave releaseGap apart, after a burst of releaseBurst. The answers to a whole line at once would overflow a small path.
+	releaseGap, releaseBurst = time.Millisecond, 16 * releaseGap
 )
 
 var (
@@ -74,6 +76,7 @@ func withoutHold(refusal *signal.Refusal) *signal.Refusal {
 type waiter struct {
 	offer    *Offer
 	creditBy mono.Time  // from then on, it is refused if credit is scarce
+	held     bool       // it has waited for room
 	turn     chan error // gets nil once the offer may be sent, or else its refusal
 }
 
@@ -135,6 +138,7 @@ func (l *ledger) updateAccount(name string, change func(*entry)) {
 // serveLine gives the waiters the credit that there is, and refuses those that may wait no longer. It returns when to look again.
 func (e *entry) serveLine(now mono.Time) (next mono.Time) {
 	var ahead [offerKinds]int
+	var releasing [offerKinds]bool
 	next, left, mayCall, scarce := mono.Never, 0, e.mayCall(now), e.current(now).Scarce
 	e.waiters = slices.DeleteFunc(e.waiters, func(w *waiter) bool {
 		kind, deadline := w.offer.kind(), w.offer.deadline()
@@ -144,7 +148,11 @@ func (e *entry) serveLine(now mono.Time) (next mono.Time) {
 		if scarce && now >= w.creditBy {
 			known = e.answerFor(now, w.offer)
 		}
+		releasing[kind] = releasing[kind] || w.held && now < e.releaseAt
 		switch {
+		case releasing[kind] && now < deadline:
+			next = min(next, e.releaseAt, deadline)
+			return false
 		// Scarce credit is not spent on hearing again that the node is full, since viewers who fail over may need it.
 		case mayCall && now >= heldUntil && (known == nil || !e.lacksRoom(w.offer)):
 			e.underWay, hold.tries = e.underWay+1, hold.tries-1
@@ -165,9 +173,13 @@ func (e *entry) serveLine(now mono.Time) (next mono.Time) {
 					next = min(next, at)
 				}
 			}
+			w.held = w.held || now < heldUntil && hold.Pause > 0
 			ahead[kind]++
 			left++
 			return false
+		}
+		if w.held {
+			e.releaseAt = max(e.releaseAt, now.Add(-releaseBurst)).Add(releaseGap)
 		}
 		return true
 	})
