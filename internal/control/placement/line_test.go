@@ -127,7 +127,7 @@ func TestInARushEveryViewerHasAHandshakeOrAReasonInTimeHoweverSlowTheEdge(t *tes
 				visit := func(door *Pool, name string, moved bool) {
 					var join *admission.Join
 					began := time.Now()
-					_, _, err := door.Place(context.Background(), Offer{Moved: moved, Undo: func(string, string) {}, Ask: func(context.Context, string) (Reply, error) {
+					offer := Offer{Moved: moved, Undo: func(string, string) {}, Ask: func(context.Context, string) (Reply, error) {
 						j, done, err := q.Offer()
 						if join = j; err == nil {
 							time.Sleep(offerTakes)
@@ -138,7 +138,12 @@ func TestInARushEveryViewerHasAHandshakeOrAReasonInTimeHoweverSlowTheEdge(t *tes
 						defer mu.Unlock()
 						calls++
 						return Reply{Load: signal.Load{Seats: roomy.Seats, Credit: q.Credits.GrantTo(mono.Now(), name)}}, err
-					}})
+					}}
+					_, _, err := door.Place(context.Background(), offer)
+					for offer.Returns = true; moved && err != nil && time.Since(began) < 2*time.Second; {
+						time.Sleep(signal.AsRefusal(err).Turn + roundTrip)
+						_, _, err = door.Place(context.Background(), offer)
+					}
 					for flight := 0; err == nil && flight < 2; flight++ {
 						time.Sleep(roundTrip)
 						done := join.Flight()
@@ -181,5 +186,21 @@ func TestAFloodedDoorGetsRoundAPausedEdge(t *testing.T) {
 				t.Errorf("with the first choice paused, the outcome is %s after %v", got, took)
 			}
 		})
+	})
+}
+
+func TestALineThatEndsIsNotAnsweredAllAtOnce(t *testing.T) {
+	simulate(t, 1, 100, func(t *testing.T, w *world) {
+		e, door := &holdingEdge{places: 256}, w.door()
+		var crowd sync.WaitGroup
+		for range 250 {
+			crowd.Go(func() { e.join(door, Offer{}) })
+			time.Sleep(3 * time.Millisecond)
+		}
+		began := time.Now()
+		e.release(250)
+		if crowd.Wait(); len(e.seated) != 250 || time.Since(began) < 200*time.Millisecond {
+			t.Errorf("%d were seated in %v", len(e.seated), time.Since(began))
+		}
 	})
 }
