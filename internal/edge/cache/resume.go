@@ -44,6 +44,9 @@ func (c *Cursor) Recall(seen, heard media.Sighting) {
 	c.unplaced = c.unplaced || seen.Name != 0 || heard.Name != 0
 }
 
+// Resume puts a mover on the timeline if it can, which its audio waits for. Next does that too, so only a viewer that takes no video needs this.
+func (c *Cursor) Resume() { c.placed() }
+
 // placed puts a mover on the timeline if it can, and reports whether that is done. It takes a frame that the origin has
 // had since the mover came. A publication without one may be dead, and older than what the viewer has seen, whatever its positions.
 // Only a session that was handed over within one publication needs no such frame.
@@ -102,7 +105,7 @@ func (c *Cursor) playedUpTo(last media.Sighting, clock media.Codec) media.Positi
 	switch continues := c.continues(); {
 	case last.Name == 0, continues && last.Name == p.name && clock != media.Opus:
 		return beginning // its after= says all that is known
-	case continues && last.Name == p.name:
+	case c.migrated != nil && last.Name == p.name && clock == media.Opus: // its last edge has said exactly where it stopped
 		return c.locate(last.Timestamp, clock, p.newestPosition()) + audioRounding
 	case continues && clock == media.Opus:
 		return lastBefore(c.came, p.Audio())
