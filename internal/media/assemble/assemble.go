@@ -42,6 +42,7 @@ type Config struct {
 	Tail time.Duration
 	// AwaitStart treats a lost start as a browser does, which cannot know of packets before the
 	// lowest that it has. They are not asked for, but are taken if they come before another keyframe.
+	// The same holds after a jump in the numbers, as when a backup edge takes over.
 	AwaitStart bool
 	// Primed says that parameter sets came in the SDP, so the first keyframe need not bring them.
 	Primed bool
@@ -89,7 +90,8 @@ type Assembler struct {
 
 	window *repair.Window[*packet] // nil until the first packet
 	first  repair.Seq              // the lowest number received
-	began  repair.Seq              // the number that came first
+	lowest repair.Seq              // the same, since the last jump whose start was awaited
+	began  repair.Seq              // the number that came first, likewise
 	keyAt  repair.Seq              // the highest number at which a decoder could start
 
 	newest uint32 // the timestamp of the highest number
@@ -154,13 +156,22 @@ func (a *Assembler) push(now mono.Time, header *rtp.Header, payload []byte) {
 	seq := a.number(header)
 	if a.resume && seq >= a.window.End() {
 		a.skipTo(now, seq)
-		a.resume, a.first, a.reception = false, seq, reception{}
+		a.resume, a.first, a.lowest, a.reception = false, seq, seq, reception{}
 	} else if !a.window.Fits(seq) {
-		a.skipTo(now, seq)
+		a.jumpTo(now, seq, payload)
 	}
 	if a.accept(now, seq, header, payload, false) {
 		a.reception.received(now, header.Timestamp, a.config.Codec)
 	}
+}
+
+// jumpTo goes on at a packet that is far ahead. If that is no place to start, the packets just before it may yet come.
+func (a *Assembler) jumpTo(now mono.Time, seq repair.Seq, payload []byte) {
+	if a.config.AwaitStart && !a.format.BeginsKey(payload) {
+		a.lowest, a.began = seq, seq
+		seq -= awaited
+	}
+	a.skipTo(now, seq)
 }
 
 // skipTo gives up all that is below seq.
@@ -212,7 +223,7 @@ func (a *Assembler) Stats() Stats { return a.stats }
 
 func (a *Assembler) start(now mono.Time, header *rtp.Header, payload []byte) {
 	a.first, a.newest = repair.Seq(header.SequenceNumber), header.Timestamp
-	a.began = a.first
+	a.lowest, a.began = a.first, a.first
 	next := a.first
 	if whole := a.format.BeginsKey(payload) || a.config.Primed && a.format.Begins(payload); !whole && !a.resume {
 		next -= lookback
@@ -251,7 +262,7 @@ func (a *Assembler) take(now mono.Time, seq repair.Seq, header *rtp.Header, payl
 	var p packet
 	p.set(now, header.Timestamp, header.Marker || a.config.Codec == media.Opus, a.format.BeginsKey(payload), payload)
 	a.stats.Received++
-	a.first = min(a.first, seq)
+	a.first, a.lowest = min(a.first, seq), min(a.lowest, seq)
 	if seq < a.window.End() {
 		a.stats.Repaired++
 		missed, asked := a.window.Hole(seq)
@@ -318,7 +329,7 @@ func (a *Assembler) release(now mono.Time) {
 // giveUp skips the hole that is next in order.
 func (a *Assembler) giveUp(now mono.Time) {
 	hole := a.window.Next()
-	if hole > a.first {
+	if hole > a.lowest {
 		a.stats.Lost++
 	}
 	a.skipTo(now, hole+1)

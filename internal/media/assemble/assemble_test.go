@@ -156,6 +156,30 @@ func TestAnAwaitedStartIsNotAskedForButIsTakenLate(t *testing.T) {
 	b.want(0, 1)
 }
 
+func TestAStartThatIsLostAfterAJumpIsAwaitedToo(t *testing.T) {
+	for _, resent := range []bool{true, false} {
+		b := newBench(t, 60_000)
+		b.config.AwaitStart = true
+		b.send(true)
+		b.next += 9000
+		start := b.next
+		b.send(true, 0, 1)
+		b.send(false)
+		if b.wait(2 * patience); len(b.asked) > 0 || !b.NeedsKey() {
+			t.Fatalf("asked for %v, needs a key: %v", b.asked, b.NeedsKey())
+		}
+		if !resent {
+			b.send(true)
+			b.want(0, 3)
+			continue
+		}
+		b.repair(start)
+		b.wait(patience / 2)
+		b.answer()
+		b.want(0, 1, 2)
+	}
+}
+
 func TestLostLastPacketIsAskedFor(t *testing.T) {
 	b := newBench(t, 0)
 	b.send(true, 4)

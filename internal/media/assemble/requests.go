@@ -91,7 +91,7 @@ func (a *Assembler) Poll(now mono.Time, missing []uint16) (_ []uint16, next mono
 		r.holes = a.window.Due(r.holes[:0], now, schedule)
 		a.budget.spend(now, r.holes, spare)
 		for _, hole := range r.holes {
-			if (hole > a.first || !a.config.AwaitStart) && !a.trial.holds(hole) {
+			if (hole > a.lowest || !a.config.AwaitStart) && !a.trial.holds(hole) {
 				missing = append(missing, uint16(hole))
 				r.asked(now, hole, a.window.Next())
 			}
