@@ -3,17 +3,21 @@ package sim
 import (
 	"log/slog"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/ops/status"
 )
 
 func init() {
 	schedules["zones-calm"] = schedule{zonesCalm, 6}
 	schedules["zones-one-is-lost"] = schedule{zoneIsLost(150 * time.Millisecond), 10}
+	schedules["zones-nearest-is-lost"] = schedule{zoneIsLost(50 * time.Millisecond), 6} // near enough for backups
 	schedules["zones-one-is-unfed"] = schedule{zoneIsUnfed, 8}
 	schedules["zones-upgrade"] = schedule{zonesUpgrade, 4}
 
@@ -96,7 +100,20 @@ func zoneIsLost(delay time.Duration) func(*world) {
 		w.arriveIn(lost%zoneCount+1, 4, 10*time.Second)
 		time.Sleep(25 * time.Second)
 		w.keepPicture(byZone[lost], since(began), resumeWithin)
+		w.keepPicture(byZone[lost], since(began), 2*resumeWithin) // the limit of the known issue
 		w.expect(byZone[lost%zoneCount+1], 0, "moved although its edge was well", func(v *watcher) bool { return v.movedIn(since(began)) })
+	}
+}
+
+// The known issue fails nearly every seed, so it would hide any other failure of its schedule.
+func TestALostZoneAt600MillisecondsCostsOnlyTime(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	known := regexp.MustCompile(`(?m)^(a gap over 5s|P5 or P6: a long gap without a reason: [1-6] of).*\n`)
+	for seed := range uint64(10) {
+		if output, _ := run(t, "zones-farthest-is-lost", seed+1, false); known.ReplaceAllString(output, "") != "" {
+			t.Errorf("seed %d: %s", seed+1, output)
+		}
 	}
 }
 
