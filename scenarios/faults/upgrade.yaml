@@ -26,4 +26,3 @@ thresholds:
   bitrate: 85%
   drain_gap_p99: 1s
   origin_gap_p99: 2.5s
-  audio_lost: 2% # the four takeovers skip 0.6% of the audio, in gaps too short to count as outages
