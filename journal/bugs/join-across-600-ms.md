@@ -5,9 +5,11 @@ State: open
 Found by: the simulation of far zones
 
 **How it showed.** All nodes of a zone were cut off at once. Two of its six viewers had no video for over 5 s. The one that was traced asked again after 1.2 s, and played 4.4 s later.
+22 of 24 seeds fail so. In one of ten, a newcomer in a surviving zone was seated in the other one, and had video only after 3.2 s or more. That breaks P4.
 
 **Cause.** A join needs a connection, an offer, an ICE check and a handshake, each across the whole distance, and a lost packet adds to that. A session has no backup so far away, because renewals would not come in time.
 
 **What might help.** A client could keep a connection to one far door open, which saves a round trip, or two with TLS. That was not tried.
 
-**Test.** `TestKnownIssues/a-join-across-600-ms-is-too-slow`. The schedule `zones-one-is-lost` keeps P5 at 300 ms.
+**Test.** `TestKnownIssues/a-join-across-600-ms-is-too-slow`. The schedules `zones-nearest-is-lost` and `zones-one-is-lost` keep P5 at 100 and 300 ms.
+`TestALostZoneAt600MillisecondsCostsOnlyTime` requires that all are back within 10 s, and that nothing else fails.
