@@ -110,6 +110,19 @@ Those figures are worked out. In `migrate-after-a-join` the gap was 1.4 to 1.8 s
 
 **What the lab's scenarios found.** In `faults/sender-habits`, a keyframe of a sender with groups of 8 s came 11 ms after the kill. Only viewers whose main picture that was asked again, and the rest froze it for 8 s. Now any stream counts, and the backup does not take such a session of our clients at all.
 
+**The headline,** with five edges of one shard on eight shared cores, one run each:
+
+| | 1,500 viewers, a lease of 400 ms | 2,500 viewers, a third of them stock, a lease of 300 ms |
+|---|---|---|
+| Video gap p99 | 1,336 ms | 1,189 ms |
+| Audio gap p99 | 568 ms | 419 ms |
+| The dead edge's viewers who made a request | 0.4% | 0.7% |
+| Those who were joining as it died | 2 of 252 | 4 of 424, one of them a stock client, which broke P4 |
+| First frame p99 in the surge | 414 ms | 412 ms |
+| Clean viewers | 100% | 99.96% |
+
+Those who were joining are about 1%, so they decide the p99. Audio waits up to 100 ms beyond the lease, until a beat proves that the origin has had a later frame.
+
 ## What is left
 
 - [An edge that dies during a handshake](bugs/edge-dies-in-a-handshake.md) leaves a stock client with nothing.

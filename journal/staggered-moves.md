@@ -71,3 +71,8 @@ The count later gave way to seat numbers, and the rate fell to 300: see [warm-he
 - At rest the queue already dropped 100 to 500 packets in each quarter second. Every Go viewer counted the beat of its feedback from the clock's zero, so all those of a process
   reported in the same instant. Each now has its own beat, as browsers do. That ended the drops at rest, and did nothing for the worst second (the first row has a run before and one after).
 - A slice of 100 µs for the lowered threads (`sched_setattr`), so that a waking one runs at once, gained nothing in three pairs of runs.
+
+## With migration
+
+The stagger stays, for sessions that cannot migrate. In `overload/kill-one` with `no_migration`, no bystander froze with it or without it, since offers now wait at the door.
+But the dead edge's viewers had a gap p99 of 9,360 ms without it, against 4,743 ms with it (one run each). Three seeds each of `collapse-kill-one` and `narrow-backup` passed both ways.
