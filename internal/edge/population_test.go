@@ -344,3 +344,16 @@ func TestANearViewerOfAnIdleEdgeIsAskedForAShortDelay(t *testing.T) {
 		t.Errorf("%+v", v)
 	}
 }
+
+func TestParameterSetsDoNotMakeALinkLookSlow(t *testing.T) {
+	const carried = 2.5e6 * 1180 / (1180 + 28) // without IP and UDP
+	s := sitting{
+		cameras: []camera{{fps: 30, rates: []int{500e3}, preamble: true}}, tick: 4 * ms, length: 12 * time.Second, browser: true,
+		link: link.Settings{Delay: 20 * ms, Rate: 2500 * link.Kbit, Queue: 100 * ms},
+	}
+	for seed := range uint64(8) {
+		if got := s.play(seed, nil).v.link.Capacity(); got < 0.98*carried || got > 1.03*carried {
+			t.Errorf("seed %d: it is measured at %.0f bit/s, and carries %.0f", seed, got, carried)
+		}
+	}
+}

@@ -40,6 +40,7 @@ type camera struct {
 	keyRatio  float64 // if not eight
 	groups    []int   // the seconds between its own keyframes, in turn, if not two
 	crowded   bool    // other viewers ask for keyframes all the time
+	preamble  bool    // its keyframes begin with a tiny packet, as in H.264
 	deaf      bool    // it ignores requests
 	sound     int     // bit/s; only the first cameras of a sitting may have any
 	uplink    link.Settings
@@ -272,9 +273,15 @@ func (r *theatre) film() {
 		for layer, rate := range s.rates {
 			size := int(deltas * float64(rate/8*group) / (float64(group*s.fps-1) + keyRatio))
 			r.coded = slices.Grow(append(append(r.coded[:0], head...), byte(layer)), size)
+			payloads := vp8.Format{}.Pack(r.coded[:len(head)+size], media.MaxPayload)
+			if key && s.preamble {
+				const startBit = 0x10
+				payloads[0][0] &^= startBit
+				payloads = append(vp8.Format{}.Pack(r.coded[:len(head)+1], media.MaxPayload), payloads...)
+			}
 			r.upload(s, &media.Frame{
 				Track: media.TrackID(layer), Codec: media.VP8, Key: key, Width: 320 << layer, Height: 180 << layer,
-				Position: media.Ticks(elapsed), Payloads: vp8.Format{}.Pack(r.coded[:len(head)+size], media.MaxPayload),
+				Position: media.Ticks(elapsed), Payloads: payloads, Preamble: key && s.preamble,
 			})
 		}
 	}

@@ -132,6 +132,9 @@ func (v *viewer) send(now mono.Time, conn outlet) {
 		return
 	}
 	v.link.Sent(now, sent.First, sent.Numbered, sent.Bytes)
+	if sent.SmallHead {
+		v.link.SentSmallHead(sent.First)
+	}
 	v.receiver.sent(sent.Numbered)
 	v.repairs.budget.earn(sent.Fresh, mostRepairs)
 	v.shard.repairDebt.earn(sent.Fresh, 0)

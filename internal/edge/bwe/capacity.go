@@ -99,8 +99,8 @@ func (c *capacity) measureTrain(t *passage, bytes int, d *delays) {
 	// The head's own time on the wire is not part of the spread, and its size is unknown.
 	behindHead := bytes - packetSize
 	if bytes >= longTrain {
-		behindHead = bytes - t.share(1)
-		c.doubt(rateOf(bytes-t.share(1)/2, max(spread-d.jitter-clockSlack, 1)))
+		behindHead = bytes - t.head
+		c.doubt(rateOf(bytes-t.head/2, max(spread-d.jitter-clockSlack, 1)))
 		if spread > hostJitter {
 			c.confirm(t, bytes, d)
 		}
@@ -123,7 +123,7 @@ func (c *capacity) measureTrain(t *passage, bytes int, d *delays) {
 // confirm takes a long train. If its spread stands out from the jitter and is about what the estimate expects, it refines that.
 func (c *capacity) confirm(t *passage, bytes int, d *delays) {
 	spread := t.latest - t.earliest
-	rate := rateOf(bytes-t.share(1), spread)
+	rate := rateOf(bytes-t.head, spread)
 	if rate > evenMargin*c.rate {
 		return
 	}
@@ -132,7 +132,7 @@ func (c *capacity) confirm(t *passage, bytes int, d *delays) {
 		d.evenAt = t.sentAt
 	}
 	if (even || d.measured()) && spread > 3*d.jitter+hostNoise {
-		// The head may be smaller than the mean, as parameter sets are.
+		// The head may be smaller than the mean.
 		if c.firmAt = t.sentAt; rate*evenMargin > c.rate {
 			c.set(c.rate + (min(max(c.rate, rate), rateOf(bytes, spread))-c.rate)/8)
 		}
@@ -171,7 +171,7 @@ func (c *capacity) measureBusy(t *passage, bytes int, jitter time.Duration) {
 	b := &c.busy
 	if b.bytes += bytes; !t.behind || b.sentAt == 0 {
 		// The head of a train meets less jitter than a tail, which also waits for all before it.
-		*b = spell{sentAt: t.sentAt, arrival: t.earliest + jitter/4, bytes: bytes - t.share(1)}
+		*b = spell{sentAt: t.sentAt, arrival: t.earliest + jitter/4, bytes: bytes - t.head}
 	}
 	took := t.latest - b.arrival
 	if took < leastSpell+spellJitters*jitter || b.bytes < shortTrain {

@@ -51,6 +51,7 @@ type passage struct {
 	*result
 	least   time.Duration // the delay of a packet that does not wait
 	queue   time.Duration // how much longer its head took
+	head    int           // the bytes of its first packet, as far as they are known
 	behind  bool          // it reached the bottleneck before the last train had left it, whatever the jitter
 	stalled bool          // it met a stall, so it measures nothing
 }
@@ -65,7 +66,7 @@ func (d *delays) observe(t *result, packetTime time.Duration) passage {
 	least := d.baseline.Value()
 	queue := delay - least
 	seen := passage{
-		result: t, least: least, queue: queue, behind: d.lastAt != 0 && t.delay(d.arrival)-least > d.noise(),
+		result: t, head: t.share(1), least: least, queue: queue, behind: d.lastAt != 0 && t.delay(d.arrival)-least > d.noise(),
 		stalled: max(min(pause-interval, queue), t.gap) > max(stallGap, 2*packetTime) && !t.even(),
 	}
 	d.queue = max(queue-packetTime, 0) // the least delay may be a tiny packet's

@@ -54,6 +54,7 @@ type Link struct {
 	shortSince   mono.Time // from when those that play have not
 
 	redundantRate  int           // of copies of the audio, which come on top of mediaRate
+	smallHead      repair.Seq    // the first number of the latest train that began with a tiny packet
 	longestTransit time.Duration // of any train since TakeLongestTransit
 
 	delays   delays
@@ -107,6 +108,10 @@ func (l *Link) Sent(now mono.Time, first repair.Seq, packets, bytes int) {
 	}
 }
 
+// SentSmallHead notes that the train from a number on began with a tiny packet, as H.264's parameter sets are.
+// Taken for one of the mean size, it would make a thin link look up to a tenth slower than it is.
+func (l *Link) SentSmallHead(first repair.Seq) { l.smallHead = first }
+
 // TransportFeedback takes one RTCP transport-cc packet. It ignores anything else,
 // and feedback on sound alone, which says nothing of the room for video.
 func (l *Link) TransportFeedback(now mono.Time, packet []byte) {
@@ -136,6 +141,9 @@ func (l *Link) learn(now mono.Time, t *result) {
 			wait = seen.queue
 		}
 		l.longestTransit = max(l.longestTransit, t.delay(t.latest)-seen.least)
+		if t.first == l.smallHead && t.first != 0 {
+			seen.head = 0
+		}
 		l.capacity.observe(&seen, &l.delays)
 	}
 	if l.pacer.depth.observe(t); t.received+t.lost < t.packets {

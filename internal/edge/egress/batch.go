@@ -46,11 +46,12 @@ type Account struct {
 
 // Sent describes what a batch sent.
 type Sent struct {
-	First    repair.Seq // the first transport number
-	Numbered int        // packets that took one
-	Fresh    int        // packets that were not repairs
-	Bytes    int
-	Video    int // of those, the payload of fresh video
+	First     repair.Seq // the first transport number
+	Numbered  int        // packets that took one
+	Fresh     int        // packets that were not repairs
+	SmallHead bool       // the first packet held only parameter sets, without padding
+	Bytes     int
+	Video     int // of those, the payload of fresh video
 }
 
 // Bytes returns the size of what has been gathered.
@@ -111,6 +112,7 @@ func (b *Batch) Send(w Writer, account *Account) Sent {
 	}
 	row := b.lineUp()
 	cutIntoTrains(row, account.price())
+	sent.SmallHead = len(row) > 0 && row[0].run.twice && row[0].run.padded == row[0].run.size
 	for _, s := range row {
 		b.write(s.run, &sent)
 	}
