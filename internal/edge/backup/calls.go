@@ -186,13 +186,16 @@ func (p *peer) finish(c *call, sentAt mono.Time, reply *Reply, err error) {
 	now, before := s.clock.look(), p.view.Load()
 	if p.calling = false; err != nil || p.calls == nil {
 		p.close()
-		p.health, reply.Holds = down, nil
+		p.health, *reply = down, Reply{}
 	} else {
 		p.connected, p.roundTrip = true, min(p.roundTrip, now.Sub(sentAt))
 		p.answered(c, reply)
 	}
 	for i, b := range c.begun {
 		p.introduced(b, reply.Holds[min(i, len(reply.Holds)):])
+	}
+	for _, r := range reply.Reached { // after the holds, since a near viewer can answer before the reply has left
+		p.holdReached(r)
 	}
 	// A renewal that changes nothing needs no step of its own, which saves a wake-up.
 	if p.publish(now); p.health != up || p.view.Load() != before || p.awaited || p.callAt() < s.clock.due {
@@ -214,9 +217,6 @@ func (p *peer) answered(c *call, reply *Reply) {
 	for i, vote := range reply.Votes[:min(len(reply.Votes), len(c.claims))] {
 		n := c.claims[i].panel
 		n.votes.Count(&n.voters, reply.Process, cmp.Or(vote, abstention))
-	}
-	for _, r := range reply.Reached {
-		p.holdReached(r)
 	}
 	for _, hold := range reply.Spent {
 		p.holdSpent(hold)

@@ -14,15 +14,18 @@ import (
 	"spillway.example/spillway/internal/rtc/udp"
 )
 
-// fakeEdge is an edge with room, whose standbys do nothing.
+// fakeEdge is an edge with room, whose standbys hear their viewers at once.
 type fakeEdge struct{ Standby }
 
 func (fakeEdge) Condition() Condition {
 	return Condition{Willing: true, Serving: true, Room: 100, AtOnce: 100}
 }
-func (fakeEdge) Candidates() []transport.Candidate                                 { return make([]transport.Candidate, 1) }
-func (fakeEdge) ExpectCheck()                                                      {}
-func (e fakeEdge) StandBy(*Description, transport.StandbyWatcher) (Standby, error) { return e, nil }
+func (fakeEdge) Candidates() []transport.Candidate { return make([]transport.Candidate, 1) }
+func (fakeEdge) ExpectCheck()                      {}
+func (e fakeEdge) StandBy(_ *Description, watcher transport.StandbyWatcher) (Standby, error) {
+	watcher.Reached(make([]udp.Ends, 1))
+	return e, nil
+}
 
 // rig is one session of an edge that has a backup and an arbiter.
 type rig struct {
@@ -115,6 +118,14 @@ func TestLeasesComeInTimeForAnyRateAndSeldomForALowOne(t *testing.T) {
 			if leases := r.leases.Load() - before; i == 0 && leases > 3 {
 				t.Errorf("%d leases in 20 s", leases)
 			}
+		}
+	})
+}
+
+func TestAnOwnerLearnsOfAViewerThatAnswersBeforeTheBackupHasReplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if place := newRig(t).cover.session.Load().lineup.Load().Places[1]; place.Paths == nil {
+			t.Errorf("the owner knows %+v", place)
 		}
 	})
 }
