@@ -34,8 +34,8 @@ The schedule `core-slows` takes a third of a full core's speed. These are the vi
 
 In the three seeds that we traced, those who still froze had asked for no repair then, and the shard was about 200 ms late. We did not find out whether they were held back as surplus or by their own pacers.
 
-Real processes are far worse. In one run of the lab's `overload/core-slows`, 71 of 260 viewers froze for 1.0 to 2.1 s, over 8 of the slowdown's 10 s. Its edge sends packet by packet, so late ticks save
-little, and it loses its time by being stopped. The simulation models neither yet, and should before a fix is tried.
+Real processes were far worse: 71 of 260 viewers froze in `overload/core-slows`. [pressure.md](../pressure.md) has the causes and the fix, and those of `faults/overload-bitrate`.
+A core that slows still holds its newest viewers back if lower layers cannot end the shortage, or if a crowd has just come.
 
-**Tests.** `TestACrowdThatComesAtOnceLeavesHeadroomToo`. In `TestKnownIssues` of `internal/sim`, `a-hand-over-stalls` and `a-slowdown-freezes-a-viewer` are expected to fail.
-hand-over-stalls.md has the cause of the second.
+**Tests.** `TestACrowdThatComesAtOnceLeavesHeadroomToo`, and the schedules `core-slows` and `unsegmented-core-slows`. In `TestKnownIssues` of `internal/sim`, `a-hand-over-stalls` is expected to fail.
+hand-over-stalls.md has its cause.

@@ -1,0 +1,63 @@
+# Room for migrations, and what became of the estimator
+
+## The problem
+
+With migration, `overload/kill-one` froze between 20% and all of the surviving edge's viewers. A log of the controller's samples showed why. The backup took over 690 sessions in 0.3 s, and the packets at its port went
+from 13,000 to 44,000 a second, on a path of 23,000. Until its viewer acknowledges media, a migrated session exchanges about 38 packets a second in checks and heartbeats, where that thin stream takes 14.
+An offer is slowed by its stagger, by credits and by its handshake. Nothing slowed a migration, and the ledger did not apply to it at an edge with a front door.
+
+The schedule `narrow-backup` has that case, at sizes that come from the seed.
+
+## The design
+
+- A migration books a handshake's traffic until its viewer acknowledges media.
+- It may book only what the path is known to carry: the stated rate, or else the most that keyframes have been seen to deliver. We can be that strict because a viewer who is refused asks again, as before.
+- Migrations begin no faster than lets their first checks take a quarter of that path.
+- Beyond that room, a stock client is admitted at the pace of offers, since it may never ask again. Our own clients are left to ask.
+
+| Step | `narrow-backup`, failing seeds | Other |
+|---|---|---|
+| Before | 8 of 8 | `collapse-kill-one`: 595 to 757 viewers late a seed |
+| Booking within the known path | 2 of 24 | |
+| Pacing, and booking until the first feedback | 0 of 24 | `reserved-deaths`: 5 of 24 fail |
+| Booked traffic not counted as overhead too, and a viewer's first two reports taken for its period | | `reserved-deaths`: 0 of 24. `collapse-kill-one`: 235 late in 4 seeds |
+| Sessions with the longest stagger first | | 226 late in 4 seeds |
+| No backups for our own clients while their joins wait for the processor | | 131, and 87 after other changes |
+
+A migrated viewer's first report comes at any point of its period. The edge took that wait for the usual one, found every later report overdue, and sent bursts of heartbeats for seconds.
+
+Unpaced takeovers once dropped a healthy edge's own renewals, so that its backup claimed its sessions too.
+
+**Wrong guess:** keeping our clients' sessions until their stagger has run out, so that more migrate. They then all land on the one backup, and 3 of 12 seeds of `narrow-backup` failed.
+
+## Needless moves in evening out
+
+In `faults/full-links`, 3 to 6 viewers a run were moved from one full edge to another. The restarted edge had filled while they were on their way. Each short edge had counted on all of its room, and that room is counted in viewers of the lowest layers.
+Letting doors compare more edges left 3 such moves, and letting the viewers wait for the emptier edge's credit left 5, so both were dropped. Sharing the room among the short edges left 3. Also counting it in the layers that viewers want left none.
+
+## The guard on a stated path
+
+Viewers whose own machines fall behind report a growing delay, which the guard took for a queue. `stated-viewers-stall` has that case. The other side of the trade is a capacity that is overstated by 30%.
+
+| The guard may limit a stated path | `stated-viewers-stall`, failing seeds | Froze in 40 overstated seeds of `stated-crowd`; `stated-death` |
+|---|---|---|
+| On delay or loss, as before | 7 of 16 | 401; 167 |
+| Only after loss | 0 of 16 | 1,353; 325 |
+| After loss, or when bursts queue at 50 to 90% of the stated rate | 1 of 24 | 433; 132 |
+
+## Deleting the estimator's rules
+
+The plan was to delete `overload/rush.go`, `shaper.go`, `Yield` and `Pause` once credits and the ledger were in. But those protect only edges that have no door and a stated path, and other fleets must get no worse.
+So we switched each rule off in the simulation. The samples are small, and only large differences count.
+
+| Switched off | Schedule | With the rule | Without |
+|---|---|---|---|
+| `shaper.go` | `token-bucket`, failing seeds | 1 of 8 | 8 of 8 |
+| `Pause` | `tight-kickoff` | 0 of 8 | 3 of 8 |
+| Room for requests on a learnt path | `collapse-goodbyes` and `tight-goodbyes`, viewers who froze in 10 seeds | 252 | 596 |
+| All that counts requests, and `Yield` | `cold-flood`, viewers without a picture or a reason in 16 seeds | 176 | 598 |
+| | `tight-goodbyes`, the same in 6 seeds | 0 | 780 |
+| That, and the bound on growth | `tight-kickoff`; `flood-packets`, failing seeds | 0 of 16; 0 of 8 | 6 of 16; 5 of 8 |
+| Room for requests on a stated path, and taking them out of the overhead | `surge-stated-bits`; `collapse-stated-rate` | 0 of 70; 0 of 8 | The same |
+
+Only the last row's two rules were deleted, since the ledger does their work.
