@@ -40,11 +40,11 @@ func (p *path) mayOverrule() bool {
 }
 
 // credible reports whether a limit that has been found is worth enforcing. On a stated path it must be clearly below
-// the stated rate, and without loss by no more than an operator errs.
+// the stated rate. Without loss, it must also be no further below than an operator errs, and the traffic must explain all recent delay.
 func (p *path) credible() bool {
 	if p.stated == (Rate{}) {
 		return true
 	}
 	share := p.capacity().share(p.stated)
-	return share*outrunBy < 1 && (share*narrowedBy > 1 || p.mayOverrule())
+	return share*outrunBy < 1 && (share*narrowedBy > 1 && p.present-p.noiseAt >= slotsIn(burstVote) || p.mayOverrule())
 }
