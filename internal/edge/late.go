@@ -16,10 +16,11 @@ const (
 	snugGrace, ampleGrace = 450 * time.Millisecond, 1200 * time.Millisecond
 )
 
-// sharesDelay reports whether the viewer is late only because its edge is recovering from a want of processor time.
+// sharesDelay reports whether the viewer is late only because its edge is recovering from a want of processor time, or from a burst.
 // Nothing that would freeze its video until a keyframe is then given up: neither a frame nor a repair (journal/pressure.md).
 func (v *viewer) sharesDelay() bool {
-	return v.edge.control.decided().Recovering && v.repairGrace() > 0
+	d := v.edge.control.decided()
+	return (d.Recovering || d.Bursting) && v.repairGrace() > 0
 }
 
 // repairable returns the frame of a packet, or nil if that is no longer to be repaired.

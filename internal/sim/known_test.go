@@ -27,7 +27,6 @@ var knownIssues = map[string]knownIssue{
 	"movers-overfill-an-unknown-path":  {"cold-movers", `and then sent away`, 1, 5},
 	"a-brief-narrowing-darkens-a-few":  {"narrows-briefly", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
 	"a-limit-lasts-over-10-seconds":    {"narrows-briefly", `still refused 10 s after`, 1, 300},
-	"a-burst-makes-a-picture-skip":     {"bitrate-bursts", `a gap over 1s`, 13, 1000},
 	"a-sudden-kickoff-is-refused":      {"sudden-kickoff", `P4: told "measuring"`, 1, 20},
 	"a-shaped-path-overflows-again":    {"long-token-bucket", `still seated and sent away`, 1, 10},
 	"goodbyes-overflow-the-path":       {"tight-goodbyes", `a gap over 1s`, 1, 20},

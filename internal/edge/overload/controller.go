@@ -65,6 +65,9 @@ type Decision struct {
 	// will end that at the next keyframes. Until then all viewers share the delay, and none gives up a frame.
 	Recovering bool
 
+	// Bursting says the same of a path that is late only because a sender's bitrate has just risen, with no lower layer to fall to.
+	Bursting bool
+
 	HandOver int // viewers to pass on to edges with room
 	Shed     int // viewers to send away, the newest first
 
@@ -158,7 +161,8 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	d.Spare = c.spare(s, extra)
 	d.Lowered = countLowered(s.Viewers)
 	d.Recovering = c.costs.recovers(sending[processor], lowest[processor]) && float64(t.recent) <= crowdViewers*float64(viewers)
-	p.markSurplus(s.Viewers, c.surplusMark(d.Recovering).plus(-1, overhead))
+	d.Bursting = late && t.rise[bits] > 0 && lowest[bits] < admitLimit[bits] && t.wanted[bits] < near*t.lowest[bits]
+	p.markSurplus(s.Viewers, c.surplusMark(&d).plus(-1, overhead))
 	d.Joins = c.joins(&p, sending, len(s.Shards))
 	c.nameEstimates(&d, c.capacity(s.Feed))
 	d.Shed, d.HandOver = c.shed(now, s.Span, lowest, p.senders, &t, viewers), c.evenOut(now, s, &t, d.Lowered)

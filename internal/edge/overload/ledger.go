@@ -137,12 +137,15 @@ func (c *Controller) spare(s *Sample, extra Rate) Spare {
 
 // surplusMark returns the load beyond which the newest viewers wait while the edge is late.
 // Those whom the ledger has let in must not: what it overdraws ends within a group by itself, unless a front door adds to it.
-func (c *Controller) surplusMark(recovering bool) load {
+func (c *Controller) surplusMark(d *Decision) load {
 	mark := shedLimit
 	if c.trusted() && !c.path.enforced() {
 		mark = mark.plus(3*moverOverdraft, load{bits: 1, packets: 1})
 	}
-	if recovering {
+	if d.Bursting {
+		mark[bits], mark[packets] = math.Inf(1), math.Inf(1)
+	}
+	if d.Recovering {
 		mark[processor] = math.Inf(1)
 	}
 	return mark
