@@ -43,6 +43,8 @@ It does not apply to a viewer whose own link is too thin for its layers.
 
 `overload/core-slows` passed both runs that were made after the sixth row, with nobody frozen for over 1 s. Viewers still stutter: 3 and 6% of their time was behind the playout delay.
 
+The same rule covers a sender's passing burst on a full path, if there is no lower layer and the mean fits. `bitrate-bursts` then had no gap over 1 s in 380 seeds.
+
 ## Wrong guesses
 
 - **Faster prices alone** froze 64 viewers in 16 seeds, against 1. A late shard makes few ticks, so a seat seemed to cost several times more, the lowest layers no longer seemed to fit, and viewers were shed.

@@ -44,6 +44,7 @@ Viewers whose own machines fall behind report a growing delay, which the guard t
 | On delay or loss, as before | 7 of 16 | 401; 167 |
 | Only after loss | 0 of 16 | 1,353; 325 |
 | After loss, or when bursts queue at 50 to 90% of the stated rate | 1 of 24 | 433; 132 |
+| The same, but without loss only if the traffic explains all recent delay, which was kept | 0 of 16 | 511, on a later build with migration; not run |
 
 ## Deleting the estimator's rules
 
@@ -58,6 +59,6 @@ So we switched each rule off in the simulation. The samples are small, and only 
 | All that counts requests, and `Yield` | `cold-flood`, viewers without a picture or a reason in 16 seeds | 176 | 598 |
 | | `tight-goodbyes`, the same in 6 seeds | 0 | 780 |
 | That, and the bound on growth | `tight-kickoff`; `flood-packets`, failing seeds | 0 of 16; 0 of 8 | 6 of 16; 5 of 8 |
-| Room for requests on a stated path, and taking them out of the overhead | `surge-stated-bits`; `collapse-stated-rate` | 0 of 70; 0 of 8 | The same |
+| Room for requests on a stated path, and taking them out of the overhead | `surge-stated-bits` | 0 of 300 | 3 of 200 |
 
-Only the last row's two rules were deleted, since the ledger does their work.
+Nothing was deleted. The last row's rules showed no effect in 70 seeds, so we removed them, and put them back after the larger sample. These rules can go only if fleets without a stated path are given up.
