@@ -43,11 +43,11 @@ type migration struct {
 // prepareMigration notes what the viewer's backups will need to know, if the edge has any. A client that moves by itself
 // and does not ask for names may not follow a nomination, as the Go client of 0.6.0 does not. It gets none.
 func (v *viewer) prepareMigration(request signal.WatchRequest, offered *offer.Viewer) {
+	v.migration.cover.Init(v.edge.backups)
 	if v.edge.backups != nil && (offered.WantsNames || !offered.Overlaps) {
 		d := &backup.Viewing{Request: request, Offer: *offered}
 		d.Request.Offer, d.Request.Replaces, d.Offer.Remote.Turns = "", "", nil
 		v.migration.viewing = d
-		v.migration.cover.Init(v.edge.backups)
 	}
 }
 

@@ -28,6 +28,7 @@ type migratingFleet struct {
 	edges    []*Node
 	identity *transport.Identity // the viewer's
 	revoked  string              // the file
+	web      *http.Client        // the viewer's, if not the usual one
 }
 
 func newMigratingFleet(t *testing.T, changes ...func(*Config)) *migratingFleet {
@@ -53,7 +54,7 @@ func (f *migratingFleet) awaitCovered(edge *Node) {
 
 func (f *migratingFleet) ask(viewerToken, query string, options dial.Options) *dial.Granted {
 	return testkit.Must(dial.Ask(f.Context(), dial.Call{
-		Signaller: dial.Signaller{Token: viewerToken}, URL: f.origin.self.URL + "/whep/cup/game" + query, Options: options, Identity: f.identity,
+		Signaller: dial.Signaller{Token: viewerToken, Client: f.web}, URL: f.origin.self.URL + "/whep/cup/game" + query, Options: options, Identity: f.identity,
 		Lines: []dial.Line{{Formats: []dial.Format{{Name: "H264", Parameters: "packetization-mode=1", PayloadType: 96}}}},
 	}))
 }
