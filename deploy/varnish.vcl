@@ -5,7 +5,7 @@ vcl 4.1;
 import directors;
 import std;
 
-probe ready { .url = "/readyz"; .interval = 1s; .timeout = 1s; .window = 2; .threshold = 1; .initial = 1; }
+probe ready { .url = "/readyz"; .interval = 0.25s; .timeout = 1s; .window = 2; .threshold = 1; .initial = 1; }
 backend packager1 { .host = "192.0.2.11:8080"; .probe = ready; .connect_timeout = 0.5s; }
 backend packager2 { .host = "192.0.2.12:8080"; .probe = ready; .connect_timeout = 0.5s; }
 # Any front doors. They check each viewer's token every 10 s.
@@ -16,6 +16,10 @@ sub vcl_init {
     new doors = directors.round_robin();
     doors.add_backend(door1);
     doors.add_backend(door2);
+    # It stays with one packager until that fails. In a split fleet, the other may have another sender.
+    new packagers = directors.fallback(sticky = true);
+    packagers.add_backend(packager1);
+    packagers.add_backend(packager2);
 }
 
 # A request for a media playlist first becomes a check of its token. vcl_deliver restarts it if that passes.
@@ -55,25 +59,31 @@ sub vcl_deliver {
     }
 }
 
-# The first packager gets a short time to answer, and then the second is asked.
+# A request that is not answered soon is made again, since the probes may have given its packager up by then.
 sub vcl_backend_fetch {
-    set bereq.first_byte_timeout = 10s;
+    set bereq.first_byte_timeout = 1.5s;
+    if (bereq.retries == 3) {
+        set bereq.first_byte_timeout = 10s;
+    }
+    if (bereq.retries == 0) {
+        unset bereq.http.X-Failed;
+    }
     if (bereq.http.X-Playlist) {
         set bereq.backend = doors.backend();
-        set bereq.first_byte_timeout = 2s;
-    } else if (!std.healthy(packager2)) {
-        set bereq.backend = packager1;
-    } else if (bereq.retries == 0 && std.healthy(packager1)) {
-        set bereq.backend = packager1;
-        set bereq.first_byte_timeout = 1s;
-    } else {
+    } else if (bereq.http.X-Failed == "packager1" && std.healthy(packager2)) {
         set bereq.backend = packager2;
+    } else if (bereq.http.X-Failed == "packager2" && std.healthy(packager1)) {
+        set bereq.backend = packager1;
+    } else {
+        set bereq.backend = packagers.backend().resolve();
     }
+    set bereq.http.X-Asked-At = std.real(time = now);
 }
 
 sub vcl_backend_response {
     set beresp.grace = 0s;
-    if ((beresp.status == 404 || beresp.status >= 500) && bereq.retries == 0) {
+    if ((beresp.status == 404 || beresp.status >= 500) && bereq.retries < 3 && !bereq.http.X-Failed) {
+        set bereq.http.X-Failed = bereq.backend;
         return (retry);
     }
     # One viewer's token has just been revoked, and the others who wait for this playlist must not get its refusal.
@@ -89,7 +99,10 @@ sub vcl_backend_response {
 }
 
 sub vcl_backend_error {
-    if (bereq.retries < 2) {
+    if (std.real(time = now) - std.real(bereq.http.X-Asked-At, 0) < 1.4) { # the connection has failed, and not timed out
+        set bereq.http.X-Failed = bereq.backend;
+    }
+    if (bereq.retries < 3) {
         return (retry);
     }
 }

@@ -50,6 +50,8 @@ Segments are signed one by one, so that an address reveals no other. Varnish is 
 - **Chromium's own player changes between the Opus and AAC variants as it adapts, and then fails.** I guessed that equal bandwidths would stop that. They did not: it starts on the first of two equal variants and moves to the last.
   A request with `Sec-Fetch-Dest: video` now gets only AAC.
 - **hls.js chose AAC**, which only one packager can continue. `SCORE` did not change that. Of two codecs that it likes equally it takes the lower bitrate, so the index never states a lower one for AAC.
+- **A commentary stalled hls.js for good at a change of the main sender.** I had copied the main stream's discontinuities into the commentary's playlist, at its next segment. hls.js then loaded that audio before the video, and never recovered.
+  It also aligns playlists by their discontinuities, which lay a second apart. An index with commentaries now leads to playlists without the tags, and our player always asks for those.
 - With the only packager paused for 4 s, a stock hls.js used up its two retries and stopped. Our player starts again, and froze for 5 to 7 s.
 
 ## The player
@@ -58,6 +60,8 @@ hls.js gets a loader of our own, which asks the next packager after an error or 
 
 HLS is about 1.5 s behind WebRTC, so a viewer who falls back would see those frames twice. Playlists' dates are the stream's positions, so the player knows each HLS frame's RTP timestamp, and keeps the last picture up until it has passed it.
 On the way back it gives the edge `after=` without a publication, which starts it at a new keyframe.
+
+hls.js reads the index once, and a commentary can become playable a few seconds after its stream. A viewer who joined in between never got the language. The player now reads the index again until it has it.
 
 ## Measurements
 

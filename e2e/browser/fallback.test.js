@@ -1,8 +1,12 @@
 import assert from 'node:assert/strict';
+import { randomUUID } from 'node:crypto';
 import { createSocket } from 'node:dgram';
 import { once } from 'node:events';
+import { writeFileSync } from 'node:fs';
+import { join } from 'node:path';
 import { test } from 'node:test';
 import { Cluster } from './support/cluster.js';
+import { scratch } from './support/programs.js';
 import { RESUME_MS, assertRising, longestGap, moving } from './support/screen.js';
 import { openSite } from './support/site.js';
 import { until } from './support/wait.js';
@@ -78,4 +82,22 @@ test('a viewer whose media becomes blocked goes on by HLS, also through a change
   const [shown] = await moving(call, ['game'], 150);
   t.diagnostic(`origin killed: longest gap ${longestGap(shown, faultAt).ms} ms`);
   assertRising(shown);
+});
+
+// Two fleets with one secret stand in for the two sides of a split. The second one's sender shows each picture later.
+test('a viewer who is passed to the other side of a split sees no picture twice', async (t) => {
+  const secretFile = join(scratch(), 'key');
+  writeFileSync(secretFile, randomUUID());
+  const sides = await Promise.all([1, 2].map(() => Cluster.start(t, { edges: 1, flags: ['--packagers=1', `--secret-file=${secretFile}`] })));
+  const [own, other] = sides.map((side) => side.node('packager-1').http);
+  await sides[0].send([GAME]);
+  await sides[1].send([GAME]);
+  const call = await openSite(t, 'chromium', sides[0].door);
+  await call('removeWebRTC');
+  await call('join', { token: sides[0].token });
+  await behindLive(call, 'no-webrtc');
+  await call('divertRequests', own, other);
+  const [shown] = await moving(call, ['game'], 90);
+  assertRising(shown);
+  assert.ok(shown.some(({ number }, index) => index > 0 && Number(number) > Number(shown[index - 1].number) + 15), 'it skipped nothing for the trail');
 });

@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
-import { scratch } from './support/programs.js';
+import { Program, built, installed, scratch } from './support/programs.js';
 import { assertRising, moving } from './support/screen.js';
 import { openSite } from './support/site.js';
 import { until } from './support/wait.js';
@@ -20,11 +20,28 @@ test('a stock hls.js plays through a break between two senders, and replays all 
   const [live] = await moving(call, ['game'], 150);
   assertRising(live);
 
-  await call('playWithStockHLS', address('recording'), 0);
+  await call('playWithStockHLS', address('recording'), { startPosition: 0 });
   await until('the replay to pass the live picture', async () => Number((await call('sights')).game?.at(-1)?.number) > Number(live[110].number), 40_000);
   const { game: replayed } = await call('sights');
   assertRising(replayed);
   assert.ok(Number(replayed[0].number) <= Number(live[0].number), `the replay began at frame ${replayed[0].number}`);
+});
+
+test('a stock hls.js that plays a commentary goes on when only the main sender changes', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=1'] });
+  const gateway = new Program(t, built('spillway'), ['ingest', cluster.door, '--rtmp=127.0.0.1:0']);
+  const commentary = `${await gateway.prints(/rtmp:[/\d.:]+/)}/cup/game.es?token=${cluster.publishToken}`;
+  new Program(t, installed('ffmpeg'), [...'-re -f lavfi -i sine=500:r=48000 -c:a aac -f flv'.split(' '), commentary]);
+  const first = await cluster.send([{ stream: 'game', audio: '64kbit' }]);
+  const index = `${cluster.node('packager-1').http}/hls/cup/game/index.m3u8?token=${cluster.token}`;
+  await until('the commentary to be offered', async () => (await (await fetch(index)).text()).includes('LANGUAGE="es"'), 30_000);
+  const call = await openSite(t, 'chromium', cluster.door);
+  await call('playWithStockHLS', index, { audioPreference: { lang: 'es' } });
+  await moving(call, ['game'], 30);
+  assert.notDeepEqual(await call('fetched', '/game.es/'), []);
+  await first.stop();
+  await cluster.send([{ stream: 'game', audio: '64kbit' }]);
+  await moving(call, ['game'], 180);
 });
 
 test('a browser with neither WebRTC nor Media Source plays HLS by itself, and can choose another stream', async (t) => {

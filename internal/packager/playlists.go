@@ -20,6 +20,8 @@ import (
 const (
 	// maxWait is how long a request is held for something that has not come: twice the longest segment.
 	maxWait = 8 * time.Second
+	// continuous is the parameter that asks for live playlists without discontinuities.
+	continuous = "continuous"
 
 	// A cache may keep the answer to a blocking reload, since its address names a moment. Any other playlist is soon out of date.
 	cacheBlocking, cacheCurrent = "public, max-age=6", "public, max-age=1"
@@ -86,9 +88,9 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 		return nil, err
 	}
 	var offers []hls.Offer
-	var timeline hls.Timeline
+	var newest media.Position
 	if !s.await(ctx, func(state *hls.Stream) bool {
-		offers, timeline, err = state.Offers(), state.Timeline(), state.Unsupported()
+		offers, newest, err = state.Offers(), state.Newest(), state.Unsupported()
 		return len(offers) > 0 || err != nil
 	}) {
 		return nil, errNothingNew
@@ -97,14 +99,17 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 		return nil, signal.Refuse(signal.UnsupportedCodec, "%v", err)
 	}
 	if offers[0].Rendition.IsVideo() {
-		offers = append(offers, p.commentaries(request, timeline)...)
+		offers = append(offers, p.commentaries(request, newest)...)
+	}
+	// HLS wants a discontinuity at the same moment in every rendition, and a commentary's sender changes at moments of its own.
+	if offers[len(offers)-1].Commentary != "" {
+		request.Query.Set(continuous, "1")
 	}
 	return hls.Index(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {
 		address := url.URL{Path: offer.Rendition.Playlist()}
-		query := keep(request.Query, "token")
+		query := keep(request.Query, "token", continuous)
 		if offer.Commentary != "" {
 			address.Path = "../" + offer.Commentary + "/" + address.Path
-			query.Set("with", request.Stream.Stream)
 		}
 		address.RawQuery = query.Encode()
 		return address.String()
@@ -112,7 +117,7 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 }
 
 // commentaries returns the renditions of the commentaries that go with a stream, and that the viewer may hear. Each language is offered once.
-func (p *Packager) commentaries(request frontdoor.PlaylistRequest, main hls.Timeline) (offers []hls.Offer) {
+func (p *Packager) commentaries(request frontdoor.PlaylistRequest, main media.Position) (offers []hls.Offer) {
 	live, audioOnly := p.Live()
 	var names []string
 	for _, id := range live {
@@ -127,7 +132,7 @@ func (p *Packager) commentaries(request frontdoor.PlaylistRequest, main hls.Time
 			continue
 		}
 		s.read(func(state *hls.Stream) {
-			if !state.Timeline().InStepWith(main) {
+			if !state.InStepWith(main) {
 				return
 			}
 			for _, offer := range state.Offers() {
@@ -169,8 +174,8 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	if progress == hls.TooFar {
 		return nil, signal.Refuse(signal.BadRequest, "_HLS_msn is more than two segments ahead of the playlist")
 	}
-	if main := p.stream(media.StreamID{Broadcast: request.Stream.Broadcast, Stream: request.Query.Get("with")}); main != nil {
-		main.read(func(state *hls.Stream) { playlist.Accompany(state.Timeline()) })
+	if request.Query.Get(continuous) == "1" {
+		playlist.DropDiscontinuities()
 	}
 	return playlist.Text(p.addresses(request.Stream)), nil
 }

@@ -50,13 +50,13 @@ let stockHLS;
 /**
  * Plays a playlist as the stream "game", with hls.js as it comes and in place of any before it.
  * @param {string} url
- * @param {number} [startPosition] in seconds; by default, live
+ * @param {Partial<import('hls.js').HlsConfig>} [config]
  */
-export async function playWithStockHLS(url, startPosition = -1) {
+export async function playWithStockHLS(url, config = {}) {
   /** @type {typeof import('hls.js')} */
   const { default: Hls } = await import(`${server}/assets/vendor/hls.js`);
   stockHLS?.destroy();
-  const hls = (stockHLS = new Hls({ startPosition }));
+  const hls = (stockHLS = new Hls(config));
   const video = document.body.appendChild(Object.assign(document.createElement('video'), { autoplay: true }));
   hls.loadSource(url);
   hls.attachMedia(video);
@@ -108,6 +108,16 @@ export function removeWebRTC() {
  */
 export function fetched(text) {
   return performance.getEntriesByType('resource').map(({ name }) => name).filter((name) => name.includes(text));
+}
+
+/**
+ * From now on, the HLS that the page fetches from one server comes from another.
+ * @param {string} from
+ * @param {string} to
+ */
+export function divertRequests(from, to) {
+  const original = fetch;
+  window.fetch = (url, options) => original(String(url).replace(`${from}/hls/`, `${to}/hls/`), options);
 }
 
 /** From now on, answers lose their TCP candidates. */
@@ -201,6 +211,7 @@ async function keepLooking(watched) {
  * @param {Element} topmost
  */
 function look(name, topmost) {
+  if (topmost instanceof HTMLVideoElement && topmost.seeking) return; // it keeps its last frame on the screen, but cannot be drawn
   const number = numberOn(topmost);
   const last = seen[name]?.at(-1)?.number ?? null;
   if (number !== last) (seen[name] ??= []).push({ at: Date.now(), number });

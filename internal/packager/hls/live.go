@@ -54,6 +54,20 @@ func (s *Stream) AudioOnly() bool {
 	return !slices.ContainsFunc(s.running(), func(t *track) bool { return t.rendition.IsVideo() })
 }
 
+// Newest returns the position of the stream's latest frame.
+func (s *Stream) Newest() (newest media.Position) {
+	for _, t := range s.running() {
+		newest = max(newest, t.newest)
+	}
+	return newest
+}
+
+// InStepWith reports whether another stream's Newest is close enough for a player to put the two streams together.
+func (s *Stream) InStepWith(other media.Position) bool {
+	lead := s.Newest() - other
+	return max(lead, -lead) <= maxTrackLag
+}
+
 // Target is what a blocking reload waits for. A Part of -1 stands for the whole segment, and the zero Target is always reached.
 type Target struct {
 	Number int64

@@ -48,6 +48,14 @@ func Gaps(start, end media.Position) (gaps []Entry) {
 	return gaps
 }
 
+// DropDiscontinuities leaves changes of sender unmarked. Players can do without the marks, since the timestamps run on and each sender begins with a keyframe.
+func (p *Playlist) DropDiscontinuities() {
+	p.ordinal = 0
+	for i := range p.Entries {
+		p.Entries[i].Discontinuity = false
+	}
+}
+
 // Time returns the time of day of a position. A stream's timeline starts at its first origin's clock.
 func Time(position media.Position) time.Time {
 	return time.Unix(int64(position/media.Second), int64((position % media.Second).Duration())).UTC()

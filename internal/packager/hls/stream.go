@@ -2,7 +2,6 @@ package hls
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -32,8 +31,7 @@ var opusSilence = []byte{0xf8, 0xff, 0xfe}
 type Stream struct {
 	tracks      [Renditions]track
 	publication media.Publication
-	source      string // the publication's name, as file names have it
-	changes     []change
+	source      string    // the publication's name, as file names have it
 	slot        int64     // the latest that a frame has reached
 	slotBytes   int       // that have come since
 	unsupported error     // why the publication's video cannot be packaged
@@ -77,8 +75,6 @@ func (s *Stream) begin(first *media.Frame) {
 	s.finishTracks()
 	s.publication, s.source, s.unsupported = first.Publication, fmt.Sprintf("%08x", first.Publication.Name), nil
 	s.slot, s.slotBytes = 0, 0
-	s.changes = append(s.changes, change{s.publication.Ordinal, first.Position})
-	s.changes = slices.Delete(s.changes, 0, max(len(s.changes)-keptSegments, 0))
 }
 
 // addOpus fills holes with silence. In a player that plays audio samples back to back, the audio would otherwise run ahead of the video.

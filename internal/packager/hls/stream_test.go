@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/hlstest"
 )
@@ -121,22 +122,33 @@ func TestTheIndexWaitsForAllRenditionsAndLeavesOutOneThatHasStopped(t *testing.T
 	}
 }
 
-func TestACommentaryHasTheDiscontinuitiesOfItsStream(t *testing.T) {
+func TestACommentaryAndItsStreamHaveOneDiscontinuityNumber(t *testing.T) {
 	game, commentary := newPackager(""), newPackager("")
 	game.addAll(slices.Concat(sent(3, 2*time.Second, 0, 8), sent(4, 2*time.Second, 8.5, 16)))
 	commentary.addAll(audioOf(slices.Concat(sent(1, time.Second, 0, 3), sent(2, time.Second, 3.5, 16))))
-	playlist := commentary.Playlist(mono.Start, Opus)
-	playlist.Accompany(game.Timeline())
-	for _, s := range hlstest.Parse(string(playlist.Text(ownName))).Segments {
-		if after := s.Time.Sub(Time(noon)); after < 8*time.Second && s.Discontinuity != 3 || after >= 10*time.Second && s.Discontinuity != 4 {
-			t.Errorf("the segment at %v has the discontinuity number %d", after, s.Discontinuity)
+	for _, playlist := range []Playlist{game.Playlist(mono.Start, 0), commentary.Playlist(mono.Start, Opus)} {
+		playlist.DropDiscontinuities()
+		if segments := hlstest.Parse(string(playlist.Text(ownName))).Segments; segments[len(segments)-1].Discontinuity != 0 {
+			t.Errorf("a discontinuity is left: %+v", segments)
 		}
 	}
-	if !commentary.Timeline().InStepWith(game.Timeline()) {
+	if !commentary.InStepWith(game.Newest()) {
 		t.Error("the two are not in step")
 	}
-	if game.addAll(sent(5, 2*time.Second, 60, 61)); commentary.Timeline().InStepWith(game.Timeline()) {
+	if game.addAll(sent(5, 2*time.Second, 60, 61)); commentary.InStepWith(game.Newest()) {
 		t.Error("timelines that are 45 s apart are in step")
+	}
+}
+
+func TestPackagersAgreeAcrossASplit(t *testing.T) {
+	if testkit.ExpectFailure(t, `an earlier playlist had`) {
+		return
+	}
+	primary, standby, judge := newPackager("the primary's side"), newPackager("the standby's side"), hlstest.NewJudge(t)
+	primary.addAll(sent(1, 2*time.Second, 0, 14))
+	standby.addAll(slices.Concat(sent(1, 2*time.Second, 0, 5), sent(2, 2*time.Second, 7, 14)))
+	for _, p := range []*packager{primary, standby} {
+		judge.Check(p.name, p.playlist(mono.Start, 0), p.fetch)
 	}
 }
 

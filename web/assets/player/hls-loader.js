@@ -9,10 +9,11 @@ export const ANY_PACKAGER = 'https://packager.invalid';
  * hls.js then never notices that a packager has died.
  * @param {Mirrors} mirrors
  * @param {() => string} token
+ * @param {(playlist: string, path: string) => boolean} admit says whether hls.js may have a playlist
  * @param {typeof LoadStats} Stats
  * @returns {new () => Loader<LoaderContext>}
  */
-export function loaderFor(mirrors, token, Stats) {
+export function loaderFor(mirrors, token, admit, Stats) {
   return class {
     /** @type {LoaderContext | null} */
     context = null;
@@ -56,7 +57,10 @@ export function loaderFor(mirrors, token, Stats) {
       stats.total = stats.loaded;
       const data = new Uint8Array(stats.loaded);
       chunks.reduce((offset, chunk) => (data.set(chunk, offset), offset + chunk.length), 0);
-      return responseType === 'arraybuffer' ? data.buffer : new TextDecoder().decode(data);
+      if (responseType === 'arraybuffer') return data.buffer;
+      const playlist = new TextDecoder().decode(data);
+      if (!admit(playlist, address.pathname)) throw new Error('the playlist contradicts an earlier one');
+      return playlist;
     }
 
     /** Ends the requests, and returns the callbacks unless the load had ended already. */

@@ -1,6 +1,7 @@
 import { ANY_PACKAGER, loaderFor } from './hls-loader.js';
 
 /** @import Hls from 'hls.js' */
+/** @import { Senders } from './hls-senders.js' */
 /** @import { Mirrors } from './mirrors.js' */
 
 // A player that is a little late catches up by playing faster, and one that is over MAX_EXTRA_DELAY_S late skips ahead.
@@ -8,6 +9,8 @@ const CATCH_UP_RATE = 1.15;
 const MAX_EXTRA_DELAY_S = 2;
 // Each stall adds this much to the buffer. The default of hls.js, a whole second, would leave a viewer 3 s behind after one change of sender.
 const DELAY_PER_STALL_S = 0.2;
+// How often the index is read again while it lacks the wanted commentary.
+const INDEX_AGAIN_MS = 2000;
 const KEPT_BEHIND_S = 10;
 const TICKS_PER_MS = 90;
 
@@ -26,7 +29,15 @@ export class HLSPlayback {
   failed = false;
   /** Whether that error says that the stream or the browser has no codec for HLS. */
   unsupported = false;
+  /** Whether that error is a playlist from the other side of a split. */
+  crossedSplit = false;
+  /** Whether the index, which hls.js reads only once, has gained the commentary that the viewer wants. */
+  outdated = false;
   #video;
+  /** @type {(() => Promise<Response>) | undefined} */
+  #fetchIndex;
+  #nextIndexAt = 0;
+  #senders;
   /** @type {Hls | undefined} */
   #hls;
   #closing = new AbortController();
@@ -36,8 +47,10 @@ export class HLSPlayback {
    * @param {string} path of the stream's index
    * @param {Mirrors} mirrors
    * @param {() => string} token
+   * @param {Senders} senders of this stream
    */
-  constructor(video, path, mirrors, token) {
+  constructor(video, path, mirrors, token, senders) {
+    this.#senders = senders;
     this.#video = video;
     video.addEventListener('error', () => (this.failed = true), { signal: this.#closing.signal });
     if (hasMediaSource()) this.#start(path, mirrors, token).catch(() => (this.failed = true));
@@ -52,8 +65,10 @@ export class HLSPlayback {
   async #start(path, mirrors, token) {
     const { default: Hls, LoadStats } = /** @type {typeof import('hls.js')} */ (/** @type {unknown} */ (await import('../vendor/hls.js')));
     if (this.#closing.signal.aborted) return;
+    const ownFolder = path.slice(0, path.lastIndexOf('/') + 1); // a commentary's sender is on air beside the stream's
+    const loader = loaderFor(mirrors, token, (playlist, from) => !from.startsWith(ownFolder) || this.#admit(playlist), LoadStats);
     const hls = (this.#hls = new Hls({
-      loader: loaderFor(mirrors, token, LoadStats), enableWorker: false, backBufferLength: KEPT_BEHIND_S,
+      loader, enableWorker: false, backBufferLength: KEPT_BEHIND_S,
       maxLiveSyncPlaybackRate: CATCH_UP_RATE, liveSyncOnStallIncrease: DELAY_PER_STALL_S,
     }));
     hls.on(Hls.Events.ERROR, (_, { fatal, details, response }) => {
@@ -62,8 +77,17 @@ export class HLSPlayback {
     });
     // Opus is the sender's own audio, and the same at every packager.
     const audio = Hls.getMediaSource()?.isTypeSupported('audio/mp4; codecs="opus"') ? 'opus' : 'aac';
-    hls.loadSource(`${ANY_PACKAGER}${path}?audio=${audio}`);
+    // hls.js can stall for good if a discontinuity's audio is loaded before its video, and it needs no mark at a change of sender.
+    hls.loadSource(`${ANY_PACKAGER}${path}?audio=${audio}&continuous=1`);
+    this.#fetchIndex = () => mirrors.fetch(`${path}?audio=${audio}&token=${encodeURIComponent(token())}`, AbortSignal.timeout(INDEX_AGAIN_MS));
     hls.attachMedia(this.#video);
+  }
+
+  /** @param {string} playlist */
+  #admit(playlist) {
+    this.crossedSplit ||= !this.#senders.admit(playlist);
+    this.failed ||= this.crossedSplit;
+    return !this.crossedSplit;
   }
 
   /** The RTP timestamp of the frame on the screen, if it is known. A playlist's dates are the stream's timeline. */
@@ -83,19 +107,27 @@ export class HLSPlayback {
   }
 
   /**
-   * Applies the viewer's choices, and keeps up with the stream. Returns false if the index, which is read only once, lacks the commentary.
+   * Applies the viewer's choices, and keeps up with the stream.
    * @param {number} layer the highest wanted
    * @param {string} language
    */
   steer(layer, language) {
     const hls = this.#hls;
-    if (!hls?.latestLevelDetails) return true;
+    if (!hls?.latestLevelDetails) return;
     if (hls.autoLevelCapping !== layer) hls.autoLevelCapping = layer;
     const live = hls.liveSyncPosition ?? 0;
     if (this.#video.played.length > 0 && !this.#video.paused && live - this.#video.currentTime > MAX_EXTRA_DELAY_S) this.#video.currentTime = live;
     const track = hls.audioTracks.findIndex(({ name }) => name === language);
     if (track >= 0 && track !== hls.audioTrack) hls.audioTrack = track;
-    return track >= 0 || language === 'original';
+    if (track < 0 && language !== 'original') this.#lookFor(language).catch(() => {}); // there is always the next look
+  }
+
+  /** @param {string} language */
+  async #lookFor(language) {
+    if (performance.now() < this.#nextIndexAt) return;
+    this.#nextIndexAt = performance.now() + INDEX_AGAIN_MS;
+    const index = await (await this.#fetchIndex?.())?.text();
+    this.outdated ||= !!index?.includes(`NAME="${language}"`);
   }
 
   close() {
