@@ -31,3 +31,11 @@ This change alone, in `tidewater` with 3,750 viewers and migration, three altern
 | Delay, median and p99 | 30-31; 67-82 ms | 30-31; 69-86 ms |
 | Cores at the peak | 2.73-2.87 | 2.75-3.06 |
 | Wire bytes, over the run | 1.147 | 1.137-1.139 |
+
+## Unpadded parameter sets misled the estimator
+
+A train is measured without its first packet, which was taken to be of the mean size. An H.264 keyframe begins with tiny parameter sets, which padding had often hidden.
+Chromium on 2.5 Mbit/s then once took 13 s to reach a layer of 2. The edge now tells the estimator of such a head. The lowest early estimate of 40 lab viewers rose from a median of 2,315 kbit/s to 2,407.
+
+With three browsers and their fleets on three cores, 1 join of 36 still settled late, and 1 of 20 before. In its trace one keyframe measured 9% slow, probably from the machine's noise,
+and each later keyframe corrects only an eighth of such an error. A quicker recovery has not been tried.
