@@ -121,7 +121,8 @@ Those figures are worked out. In `migrate-after-a-join` the gap was 1.4 to 1.8 s
 | First frame p99 in the surge | 414 ms | 412 ms |
 | Clean viewers | 100% | 99.96% |
 
-Those who were joining are about 1%, so they decide the p99. Audio waits up to 100 ms beyond the lease, until a beat proves that the origin has had a later frame.
+In the second run, migrated viewers had a median of 584 ms, but ten took 1.1 to 1.2 s. Their edge had used most of its lease, so the numbers jumped by under 4,096, and the Go client waited 700 ms for that hole. It now gives up any of over 1,000.
+Those who were joining are about 1%, so they can decide the p99. Audio waits up to 100 ms beyond the lease, until a beat proves that the origin has had a later frame.
 
 ## What is left
 

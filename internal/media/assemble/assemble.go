@@ -23,6 +23,8 @@ import (
 const (
 	// span is the most packets that can wait behind a hole: over 6 s at 6 Mbit/s.
 	span = 4096
+	// longestHole is the most packets in a row that a browser asks for. A backup edge that takes over skips more.
+	longestHole = 1000
 	// lookback is how many earlier numbers are asked for when a track's first
 	// packet is no place to start, which means that the true first ones were lost.
 	lookback = 16
@@ -157,7 +159,7 @@ func (a *Assembler) push(now mono.Time, header *rtp.Header, payload []byte) {
 	if a.resume && seq >= a.window.End() {
 		a.skipTo(now, seq)
 		a.resume, a.first, a.lowest, a.reception = false, seq, seq, reception{}
-	} else if !a.window.Fits(seq) {
+	} else if !a.window.Fits(seq) || !a.config.Foreign && seq > a.window.End()+longestHole {
 		a.jumpTo(now, seq, payload)
 	}
 	if a.accept(now, seq, header, payload, false) {

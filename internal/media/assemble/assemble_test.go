@@ -252,14 +252,16 @@ func TestPaddingAndMissingMarkers(t *testing.T) {
 }
 
 func TestJumpInNumbersRestartsAtAKeyframe(t *testing.T) {
-	b := newBench(t, 0)
-	b.send(true)
-	b.next += 20_000
-	b.send(false)
-	b.send(true)
-	b.want(0, 2)
-	if len(b.asked) > 0 {
-		t.Errorf("asked for %d packets", len(b.asked))
+	for _, jump := range []uint16{1100, 3200, 20_000} {
+		b := newBench(t, 0)
+		b.send(true)
+		b.next += jump
+		b.send(false)
+		b.send(true)
+		b.want(0, 2)
+		if len(b.asked) > 0 {
+			t.Errorf("after a jump of %d it asked for %d packets", jump, len(b.asked))
+		}
 	}
 }
 
