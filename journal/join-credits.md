@@ -97,11 +97,12 @@ With combined nodes and no flags, just before and after credits: `cold-flood` fa
 The join queue no longer books the path: `BookPath`, `LimitPath`, `Lapse`, `TurnAway` and the sleep before a handshake are gone.
 
 `overload/rush.go`, `shaper.go`, `MakeWay`, `Yield`, `Pause`, `PassOn` and `verdict.go` remain. They protect edges that have a front door or no stated path, which credits cannot do, and those must get no worse.
-We did not measure them one by one. `edge/line.go` now also holds offers behind [reservations](seat-reservations.md).
+[room-for-migrations.md](room-for-migrations.md) has what happens without the estimator's. `edge/line.go` now also holds offers behind [reservations](seat-reservations.md).
 
 ## What is left
 
 [one-wait.md](one-wait.md) has since dealt with items 1, 3, 6 and 7, and [scenario-sweep.md](scenario-sweep.md) has later runs.
+[pressure.md](pressure.md) deals with items 2 and 4, and [room-for-migrations.md](room-for-migrations.md) with 5 and 10. Item 8 is done: `stated-small-packets` failed 4 seeds of 4, and now none of 16.
 
 1. **Viewers who fail over onto a path that is full of higher layers.** They wait for a keyframe to free the room, and about one seed in 100 of `stated-spare` has one or two who take just over 5 s.
    The ledger refuses them at once, so they use up their six prompt offers and their pauses double. Holding such an offer at the door, or not counting a refusal with `wait_ms` against the client, should end that.

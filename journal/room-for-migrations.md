@@ -62,3 +62,19 @@ So we switched each rule off in the simulation. The samples are small, and only 
 | Room for requests on a stated path, and taking them out of the overhead | `surge-stated-bits` | 0 of 300 | 3 of 200 |
 
 Nothing was deleted. The last row's rules showed no effect in 70 seeds, so we removed them, and put them back after the larger sample. These rules can go only if fleets without a stated path are given up.
+
+## What is left
+
+We also put two edges on one core, each behind a kernel queue of 20,500 packets a second that its front door shares, with 1,220 viewers and no stated limit of packets. One edge was down for 2 s.
+
+| Build | Least share with video | The same from 8 s on, where we want 95% |
+|---|---|---|
+| Migrations booked and paced | 43%; 29% | 72%; 82% |
+| The same with `--no-migration` | 50% | 78% |
+| A turn within 1.5 s for viewers who are failing over, who had been told 6 s | 23% | 99% |
+| The same, and a backlogged shard does not renew its time slice, which was not kept | 62% | 100% |
+
+So the surviving edge's viewers can still freeze there. In the third row its path overflowed for 3 s before the guard set a limit. In the fourth the limit came early, so that one run does not show that the change helps.
+In two earlier runs the shard got only 7 to 14% of the core for a second, while the other edge started. Renewing its slice needs one of the nicer threads every 4 ms, which may be why.
+
+`collapse-movers`, the simulation's known issue of this kind, failed 5 seeds of 6 with migration, and 3 of 12 before it. Its path is 88% full before the death.

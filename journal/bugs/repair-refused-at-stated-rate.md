@@ -19,4 +19,4 @@ That put the repair over its 0.85 s, and the picture stood until the next keyfra
 
 **A limit.** In those two a frame waits 0.7 s at the edge, and the viewer skips to the next keyframe, as in `bitrate-bursts-tight`. That keeps P6, but not this schedule's 1 s. So a change that reshuffles the runs can put such a run among CI's 12 seeds.
 
-`TestKnownIssues/a-burst-makes-a-picture-skip` is expected to fail on the runs that remain.
+The runs that remained passed once viewers [shared the delay of a burst](../pressure.md).
