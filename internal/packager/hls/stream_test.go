@@ -152,6 +152,25 @@ func TestPackagersAgreeAcrossASplit(t *testing.T) {
 	}
 }
 
+func TestAPackagerListsNoGapWhereAnotherHasASegment(t *testing.T) {
+	if testkit.ExpectFailure(t, `is a gap at one packager only`) {
+		return
+	}
+	whole, paused := newPackager("whole"), newPackager("paused")
+	for _, frame := range slices.Concat(sent(1, 2*time.Second, 0, 7), sent(2, 2*time.Second, 7.5, 14)) {
+		if frame.Position > noon+5*media.Second {
+			paused.deafTo = noon + 9*media.Second
+		}
+		whole.receive(t, frame, nil)
+		paused.receive(t, frame, nil)
+	}
+	for _, s := range paused.playlist(mono.Start, 0).Segments {
+		if slices.ContainsFunc(whole.playlist(mono.Start, 0).Segments, func(other hlstest.Segment) bool { return other.Number == s.Number && other.Gap != s.Gap }) {
+			t.Errorf("segment %d is a gap at one packager only", s.Number)
+		}
+	}
+}
+
 func TestVP8IsNotPackagedUntilASenderBringsH264(t *testing.T) {
 	p := newPackager("")
 	p.Add(&media.Frame{Codec: media.VP8, Key: true, Position: noon - media.Second, Publication: media.Publication{Name: 9}, Payloads: [][]byte{{0}}})
