@@ -122,6 +122,7 @@ Those figures are worked out. In `migrate-after-a-join` the gap was 1.4 to 1.8 s
 | Clean viewers | 100% | 99.96% |
 
 In the second run, migrated viewers had a median of 584 ms, but ten took 1.1 to 1.2 s. Their edge had used most of its lease, so the numbers jumped by under 4,096, and the Go client waited 700 ms for that hole. It now gives up any of over 1,000.
+That run, repeated, had a video gap p99 of 658 ms and an audio gap p99 of 477 ms, and 0.2% made a request. Two stock clients that were joining got no more video, which broke P4 and P5.
 Those who were joining are about 1%, so they can decide the p99. Audio waits up to 100 ms beyond the lease, until a beat proves that the origin has had a later frame.
 
 ## What is left
