@@ -49,7 +49,7 @@ The join queue no longer knows newcomers from viewers who are failing over. The 
 
 A flood of offers that never connect took all the credit, and pushed everybody's turn to 6 s. Giving an unused credit back would not help, since the call has used the path.
 Our clients now say `turn=1` when they come back. Such offers go first, and a door that sees under half of its turns used gives the next ones closer together.
-The parameter is not signed: a flood that copies it is on equal terms with viewers, as it was before. A refusal with a turn also costs the client none of its six prompt offers.
+The parameter is not signed: a flood that copies it is on equal terms with viewers, as it was before. A lasting crowd of stock clients looks like such a flood, and is told shorter waits than it will have. A refusal with a turn also costs the client none of its six prompt offers.
 
 ## Requests about sessions
 
@@ -67,15 +67,17 @@ So a session's ID ends in a tag made with the fleet's secret. Tagged requests wa
 ## What could not be deleted
 
 `PassOn`, `AwaitPassOn`, the edge's line, the forecast, the classes, the door's two times to answer and the polling of an edge that holds an offer are gone. The code did not shrink: the door's line, the window, the turns and the pace of
-session requests are about 135 lines longer than all that. We switched each remaining candidate off in turn.
+session requests are about 135 lines longer than all that. We switched the remaining candidates off in turn.
 
 | Without | Result |
 |---|---|
 | `verdict.go` | 1,000 offers at a full fleet of 100 edges cost 4,100 to 4,500 calls, against 620. Credits bound each edge's share, and not the door's total |
 | `Yield` | 15 viewers froze in 1 of 3 seeds of `collapse-goodbyes`, against none |
-ABLATIONS
+| `MakeWay` | No difference: 3 of 20 seeds fail either way, when `stated-crowd` and `stated-death` have combined nodes. But the simulation's TCP sends no acknowledgements, and it was not tried on real processes. It is the next to go |
+| `Pause` | `sudden-kickoff` fails 4 seeds of 12, against 3. That is too few to decide by |
+| The limit in `rush.go` | No difference in 6 seeds, which is also too few. `shaper.go` was not tried |
 
-They protect edges that are also front doors, whose path a request has taken before any credit can stop it.
+All but the first are there for edges that are also front doors, whose path a request has taken before any credit can stop it.
 
 ## Wrong guesses
 
@@ -87,6 +89,7 @@ They protect edges that are also front doors, whose path a request has taken bef
 ## What is left
 
 - About one seed of `handshake-rush` in 200 freezes an earlier viewer for just over 1 s ([crowd-overfills-an-idle-edge.md](bugs/crowd-overfills-an-idle-edge.md)).
-- A client sends a second copy of an offer after 0.45 s, also while a door holds the first on purpose. On a small, unstated path those copies can double the requests, and `tight-kickoff` fails 1 seed in 40, as it did before.
+- A client sends a second copy of an offer after 0.45 s, also while a door holds the first on purpose. On a small, unstated path those copies can double the requests, and `tight-kickoff` fails 5 seeds of 120.
+  It failed 7 before held offers left the door a millisecond apart, which is no proof of a gain, and 1 of 40 with the edge's line.
   An informational response could stop the Go client's copies, but a browser's `fetch` does not show one.
 - Offers are granted until their first handshakes arrive. If all of a rush is far away, the handshakes can queue for several round trips.

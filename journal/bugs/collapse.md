@@ -85,7 +85,7 @@ at the real sizes (one seed each), so the schedules have about half the viewers,
   Probably the stated rate paces the keyframes that would have measured the path. Applying `provenRoom` under a stated rate as well did not help in any of 5 seeds.
 - In `kill-one`, up to a fifth of the healthy edge's viewers still lose the picture at a time, for up to 2.5 s. The cause is the path, not the core that both edges share:
   the real case of 1,130 viewers lost none at 60,000 packets a second. In the simulation, the movers' requests and first frames overflow the survivor's queue while its core is 14% busy.
-  `movers-wait-at-a-slow-core` is another bug: its path drops nothing, and the healthy edge's viewers keep their picture.
+  [Joins at a slow core](joins-at-a-slow-core.md) were another bug: there the path drops nothing, and the healthy edge's viewers keep their picture.
 
 ## A limit before anything is lost
 

@@ -30,7 +30,6 @@ On real processes, 552 viewers who came in one second to an edge with 48 were al
 **Later.** In seed 54, three of 3,000 were granted a session and got no picture, because the edge still overfilled. [one-wait.md](../one-wait.md#a-core-with-no-rest) has the three causes. No seed of 430 now breaks P4.
 
 **Open.** In 2 of those seeds an earlier viewer froze for over 1 s. In the one that we read it was 1.2 s, as 3,000 connections came at once to a combined node, which is ten times what a door promises to answer.
-A search for it would take CI five minutes of a core whenever seeds shift, and more loss does not make it commoner, so it has no expected failure.
 Under 5% of a core there is no price, and only the seats and the path bound a crowd.
 
-**Tests.** `TestANearlyIdleEdgeOffersACrowdNoMoreThanItCarries` and `TestACrowdGetsNoMoreRoomUntilItHasBeenMeasured` in `edge/overload`. The schedule `handshake-rush`.
+**Tests.** `TestANearlyIdleEdgeOffersACrowdNoMoreThanItCarries` and `TestACrowdGetsNoMoreRoomUntilItHasBeenMeasured` in `edge/overload`. In `TestKnownIssues` of `internal/sim`, `a-swamped-door-freezes-a-viewer` is expected to fail.
