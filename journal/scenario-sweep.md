@@ -58,7 +58,7 @@ The cores are in brackets, and runs are in order. An empty cell was not run.
 | `faults/edge-migrate` | passed (3) |  |
 | `faults/edge-short-pause` | passed (8) |  |
 | `faults/edge-third-lost` | passed (8) | passed (3; 300 viewers), **failed** (8) |
-| `faults/edge-twice` | passed (8) | **failed** (3; 300 viewers) |
+| `faults/edge-twice` | passed (8) | **failed** (3; 300 viewers), **failed** (8) |
 | `faults/edge-unfed` | passed (8) |  |
 | `faults/edge-woken` | passed (8) |  |
 | `faults/far-zones` |  |  |
