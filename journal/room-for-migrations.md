@@ -33,7 +33,8 @@ Unpaced takeovers once dropped a healthy edge's own renewals, so that its backup
 ## Needless moves in evening out
 
 In `faults/full-links`, 3 to 6 viewers a run were moved from one full edge to another. The restarted edge had filled while they were on their way. Each short edge had counted on all of its room, and that room is counted in viewers of the lowest layers.
-Letting doors compare more edges left 3 such moves, and letting the viewers wait for the emptier edge's credit left 5, so both were dropped. Sharing the room among the short edges left 3. Also counting it in the layers that viewers want left none.
+Letting doors compare more edges left 3 such moves, and letting the viewers wait for the emptier edge's credit left 5, so both were dropped. Sharing the room among the short edges left 3. Also counting it in the layers that viewers want left none in one run, which missed the drain's gap instead, and 3 and 4 in two later ones.
+So the scenario still fails. A short edge's hint says that all its seats are taken, and a door cannot tell one with 45 viewers from one with 120. The hint needs the room for viewers who fail over.
 
 ## The guard on a stated path
 
@@ -62,6 +63,11 @@ So we switched each rule off in the simulation. The samples are small, and only 
 | Room for requests on a stated path, and taking them out of the overhead | `surge-stated-bits` | 0 of 300 | 3 of 200 |
 
 Nothing was deleted. The last row's rules showed no effect in 70 seeds, so we removed them, and put them back after the larger sample. These rules can go only if fleets without a stated path are given up.
+
+## Raising many viewers at once
+
+In one seed of `swell-bits`, a probe raised the learnt rate and 29 viewers of 100 rose to the top layer at one keyframe. That put everyone 0.2 s further behind.
+A crowd that has been low for 8 s on a learnt path now gets half of the spare room at a time. We kept the rule to streams whose layers differ by more than twice, after it made a seed of `collapse-goodbyes` fail. Its bounds were chosen on those two seeds.
 
 ## What is left
 
