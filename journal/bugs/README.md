@@ -4,19 +4,20 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Open
 
+- [A choice that is made just before an edge fails is lost](choice-lost-as-an-edge-fails.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [A session does not migrate if its edge and its first backup fail together](edge-and-first-backup-fail-together.md)
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
-- [With migration, a neighbour's death freezes viewers on a narrow path](migrations-overflow-a-narrow-path.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [A fast link that falls to its lowest layer can stand for over 3 s](sudden-fall.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
+- [An unwatched stream whose video has not started can be listed first](unwatched-stream-without-video-listed-first.md)
 
 ## Partly fixed
 
@@ -30,10 +31,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
-- [Joins wait too long at a core that is full](joins-at-a-slow-core.md)
 - [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
 - [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)
-- [In a rush of joins, a few viewers had neither a picture nor a reason in 3 s](late-answers-in-a-rush.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
 - [A mover without names passed over keyframes](movers-without-names.md)
@@ -41,6 +40,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender that takes no keyframe requests got no goodbye](no-goodbye.md)
 - [The player's offers all went into one dead HTTP/2 connection](offers-in-a-dead-connection.md)
 - [Stopping a sender just after starting its successor stops the picture for a group](old-sender-stopped-too-soon.md)
+- [Packagers on two sides of a split give two senders the same numbers](packagers-disagree-across-a-split.md)
 - [On a poor link, a picture stands or runs late](poor-links.md)
 - [A rush of viewers during a fault is sometimes answered late or wrongly](rush-during-a-fault.md)
 - [Some peers fill the send buffer that all share](send-buffer.md)
@@ -60,6 +60,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer that is sent nothing makes its edge spin](a-viewer-that-is-sent-nothing-makes-the-edge-spin.md)
 - [Alerts missed a first burst, and a standby's setting](alerts-that-miss.md)
 - [`feed.py` did not wait for an origin, and the publish page left `apart` out](apart-not-heeded.md)
+- [A stream with no video line falls silent after a migration](audio-only-viewer-silent-after-a-migration.md)
 - [A bad line and a restart let a holder back in](bad-line-at-a-start.md)
 - [A healthy edge hands over a viewer whose own link is bad](bad-link-hands-a-viewer-over.md)
 - [Bad paths to some children made a parent shed the healthy ones](bad-paths-shed-the-healthy.md)
@@ -117,6 +118,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A GStreamer sender's sound was now and then aligned by a guess](gstreamer-reports-rarely.md)
 - [A viewer's guess falls short of a drain's cursor](guess-short-of-a-drain.md)
 - [A half-copied file threw out somebody else](half-copied-revocations.md)
+- [A hand-over just after a change of sender repeats an audio frame](hand-over-repeats-an-audio-frame.md)
 - [While a main stream was off the air nobody was handed over, and then all at once](hand-overs-pile-up.md)
 - [A handshake was answered on a path that loses replies](handshake-on-wrong-path.md)
 - [A peer that hangs its handshake's reader would hold up others for 20 ms](hanging-handshake.md)
@@ -127,10 +129,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Idle HTTP/2 connections took four times the bound on memory](http2-memory.md)
 - [Appending a name joined it to the last](joined-names.md)
 - [A viewer who joined late in a long group lost it while catching up](joiner-loses-a-long-group.md)
+- [Joins wait too long at a core that is full](joins-at-a-slow-core.md)
 - [A key with an empty certificate served plain HTTP in silence](key-without-certificate.md)
 - [A keyframe that both connections waited for was shown by neither](keyframe-lost-between-connections.md)
 - [The lab passed a run in which nobody got any sound](lab-ignores-missing-sound.md)
 - [The lab passed runs that had not done or measured what was asked](lab-passes-wrongly.md)
+- [In a rush of joins, a few viewers had neither a picture nor a reason in 3 s](late-answers-in-a-rush.md)
 - [A caller that fell behind stayed behind](late-caller.md)
 - [A late layer held its viewers on the lowest](late-layer.md)
 - [A standby that was too far behind to go on air passed for a good one](late-standby-counted-on.md)
@@ -150,9 +154,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [After an outage of over 32,768 packets the picture never came back](long-outage.md)
 - [Ctrl-C did not stop the manual's ffmpeg loop](loop-survives-ctrl-c.md)
 - [A burst of joins was placed unevenly](lopsided-placement.md)
+- [The Go client froze for another group if it lost a backup's first packet](lost-start-after-a-migration.md)
 - [Commands of the manual destroyed a secret and a recording](manual-overwrites.md)
 - [A byte order mark made one secret two keys](mark-in-a-secret.md)
 - [Any sender's media could stand in for its Finished](media-for-finished.md)
+- [With migration, a neighbour's death freezes viewers on a narrow path](migrations-overflow-a-narrow-path.md)
 - [A few bad links made an edge throw out everyone else](minority-limits-the-edge.md)
 - [A publish link with a mistyped priority key replaced the sender on air](mistyped-priority-key.md)
 - [Nodes of two releases worked together](mixed-releases.md)
@@ -162,6 +168,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A takeover muted a healthy sender for a whole group](muted-for-a-guess.md)
 - [A muted viewer ended for good if it moved while its stream was sound alone](muted-mover.md)
 - [A name that began with a sign could not be revoked](name-with-a-sign.md)
+- [A rolling restart ends the sessions of a few very near viewers](near-viewer-loses-its-backups.md)
 - [A sender without markers was asked for a packet after each frame](needless-nacks.md)
 - [Half of ffmpeg 8.0's starts failed with a bad certificate](negative-serial.md)
 - [One lost keyframe request kept a sender off the air for good](never-asked-again.md)
@@ -173,6 +180,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Noise passed for a repair, and true repairs for noise](noise-and-true-repairs.md)
 - [Newcomers were told not-live while a standby was sending](not-live-with-a-standby.md)
 - [Offers that never connect could fill a public fleet](offers-that-never-connect.md)
+- [A client of 0.6.0 crashed its edge](old-client-crashes-its-edge.md)
 - [A silent node made the fleet view 2 s old](old-fleet-view.md)
 - [The newer of two senders was replaced by the older](older-sender-wins.md)
 - [A session's requests went only to the door that granted it](one-door-for-a-session.md)
