@@ -90,6 +90,9 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Stated capacity, front doors apart, join credits and a ledger](join-credits.md)
 - [Calibrating an edge's path](calibration.md)
 - [Asking the network card for UDP segmentation](asking-the-card.md)
+- [One pressure level, and a core that slows](pressure.md)
+- [One place where an offer waits](one-wait.md)
+- [Room for migrations, and what became of the estimator](room-for-migrations.md)
 
 ## Speed
 

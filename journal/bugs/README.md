@@ -4,8 +4,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Open
 
+- [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
 - [A choice that is made just before an edge fails is lost](choice-lost-as-an-edge-fails.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
+- [A keyframe that a client has discarded is sent again](discarded-keyframe-is-sent-again.md)
 - [A session does not migrate if its edge and its first backup fail together](edge-and-first-backup-fail-together.md)
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
