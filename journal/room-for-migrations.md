@@ -67,7 +67,9 @@ Nothing was deleted. The last row's rules showed no effect in 70 seeds, so we re
 ## Raising many viewers at once
 
 In one seed of `swell-bits`, a probe raised the learnt rate and 29 viewers of 100 rose to the top layer at one keyframe. That put everyone 0.2 s further behind.
-A crowd that has been low for 8 s on a learnt path now gets half of the spare room at a time. We kept the rule to streams whose layers differ by more than twice, after it made a seed of `collapse-goodbyes` fail. Its bounds were chosen on those two seeds.
+A crowd that has been low for 8 s on a learnt path now gets half of the spare room at a time. That holds for streams whose layers differ by more than twice. The bounds were chosen on that one seed.
+
+Media on a learnt path also waits for connections to close. In one seed of `collapse-goodbyes` it waited until it was 0.9 s late, and 113 of 240 viewers froze. It now waits only until it is overdue.
 
 ## What is left
 
