@@ -49,6 +49,7 @@ The same rule covers a sender's passing burst on a full path, if there is no low
 
 - **Faster prices alone** froze 64 viewers in 16 seeds, against 1. A late shard makes few ticks, so a seat seemed to cost several times more, the lowest layers no longer seemed to fit, and viewers were shed.
   A pass of 32 thick ticks also took 0.3 s in the simulation, in which the meter said nothing. This is probably why the same try had failed before.
+- **Trusting the fast prices for shedding.** In two seeds of `squeeze-processor`, edges sent away 5 of 8 and 7 of 9 viewers where 5 fitted. One round now sheds half at most for want of processor time.
 - **Keeping 15% of a late core for catching up** froze 2 viewers in 60 seeds, which is no gain, and took layers from earlier viewers in two tests of the controller.
 - **Leaping by pretending that the link is slow** also skipped the keyframes, and froze 44 viewers in 60 seeds.
 

@@ -170,6 +170,9 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	d.Joins = c.joins(&p, sending, len(s.Shards))
 	c.nameEstimates(&d, c.capacity(s.Feed))
 	d.Shed, d.HandOver = c.shed(now, s.Span, lowest, p.senders, &t, viewers), c.evenOut(now, s, &t, d.Lowered)
+	if lowest[processor] > shedLimit[processor] { // a late shard's prices overshoot, so the rest wait for the next measurement
+		d.Shed = min(d.Shed, (viewers+1)/2)
+	}
 	return d
 }
 
