@@ -147,6 +147,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Breaking the fleet on purpose](fault-campaign.md)
 - [Real browsers under random faults](browser-faults.md)
 - [An audit from outside](audit.md)
+- [A sweep of the fault and overload scenarios](scenario-sweep.md)
 
 ## Tests and code
 
