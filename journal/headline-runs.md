@@ -156,3 +156,19 @@ On a guest with Zen 5 cores:
 | a563f83 | 5,000 | 225836645 | 1 | **86.6** | **215** | 496 | 2,327 | P6 twice; not traced |
 | a563f83 | 5,000 | 2432220074 | 0 | 100 | 70 | 497 | 2,020 | |
 | a563f83 | 5,000 | 2310230667 | 1 | 100 | 75 | **537** | 2,190 | |
+
+## With migration on by default
+
+5,000 viewers, which is 1,000 a core, on Zen 3. The runs alternated, and none passed. Times are p99s in ms, but for the median delay.
+
+| Commit | Clean | Delay, median and p99 | First frame | Video gap | Audio gap | Of the dead edge's viewers, made a request | |
+|---|---|---|---|---|---|---|---|
+| 0f49a61 | **98.16** | 65, **191** | **518** | 2,105 | | | P4 13 times |
+| aeedbe6 | **96.66** | 38, **197** | **2,831** | 1,262 | 1,056 | 0.60% | |
+| 0f49a61 | **98.80** | 63, **159** | **560** | **2,758** | | | P4 55 times |
+| aeedbe6 | 99.06 | 38, **197** | **531** | 941 | 852 | 0.59% | |
+| 0f49a61 | 100 | 62, **120** | under 500 | 1,929 | | | |
+| aeedbe6 | 100 | 36, **122** | under 500 | 698 | 527 | 0.60% | |
+
+The failover no longer breaks P4, and its gap has about halved. But the four surviving cores are no less full, so the number of clean viewers has not risen.
+The fleet and the lab together used 12% more processor time. The first frames of the first run were not traced.

@@ -14,6 +14,8 @@ const (
 	frozenAfter = 1500 * time.Millisecond
 	// offAirAfter is the longest gap that is promised, and so longer than a standby takes to take over.
 	offAirAfter = 3 * time.Second
+	// hopelessLoss is the share of lost packets from which no repair keeps the video moving.
+	hopelessLoss = 0.6
 )
 
 // health is how a viewer fares, for the operator. Its shard writes it, and Stats reads it.
@@ -21,7 +23,7 @@ type health struct {
 	// frozenAt is when the viewer counts as frozen unless it is sent more, or zero if there is nothing to send.
 	// Being a deadline, it also catches the viewers that their shard skips or does not reach.
 	frozenAt atomic.Int64
-	// brokenTill follows a keyframe request, which is all that shows a picture that is sent but does not arrive whole.
+	// brokenTill follows a keyframe request or hopeless loss, which show a picture that is sent but does not arrive whole.
 	brokenTill atomic.Int64
 	tooThin    atomic.Bool
 	// leaving is set once the viewer has been told to open its next session elsewhere, beside this one.
@@ -54,6 +56,9 @@ func (v *viewer) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, b
 		}
 	}
 	v.health.frozenAt.Store(int64(frozenAt))
+	if v.link.Loss(now) > hopelessLoss {
+		v.health.brokenTill.Store(int64(now.Add(frozenAfter)))
+	}
 	v.health.tooThin.Store(budget < lowest && v.link.Budget(now) > 0)
 }
 

@@ -89,6 +89,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A frame that its sender cut short went out as whole](cut-frame.md)
 - [ffmpeg was dark for 6 s after its NAT changed address](dark-until-next-check.md)
 - [A Go client sent every offer into a dead HTTP/2 connection](dead-http2-connection.md)
+- [A viewer on a nearly dead link counted as frozen only half of the time](dead-link-counted-as-playing.md)
 - [A dead encoder was on air or standing by for 30 s](dead-sender-state.md)
 - [The right sender was thrown off for good](dismissed-on-weak-evidence.md)
 - [A door took an edge that held its offer in line for one that did not answer](door-gives-up-an-offer-in-line.md)
