@@ -1,11 +1,11 @@
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
-import { mkdirSync, writeFileSync } from 'node:fs';
+import { writeFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { ERASE, ERASE_HIDDEN, LOAD, SHOW, START_OF_ROW, captionPayloads } from '../../web/test/cea608.js';
 import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
-import { Program, ROOT, built, installed } from './support/programs.js';
+import { Program, ROOT, built, installed, scratch } from './support/programs.js';
 import { plays } from './support/watch-page.js';
 
 const ENGLISH = '<b>What a goal!</b>';
@@ -20,8 +20,7 @@ function captionedClip() {
     const payload = [1, 5].includes(unit.charCodeAt(0) % 32) && payloads.shift();
     return payload ? [Buffer.of(6, 4, payload.length, ...payload, 0x80).toString('latin1'), unit] : [unit];
   });
-  mkdirSync(`${ROOT}/reports/browser`, { recursive: true });
-  const path = `${ROOT}/reports/browser/captions.h264`;
+  const path = `${scratch()}/captions.h264`;
   writeFileSync(path, units.join('\0\0\x01'), 'latin1');
   return path;
 }
@@ -43,7 +42,8 @@ test('the page shows a feed\'s CEA-608 captions as text, and has a menu of their
   await page.getByLabel('Quality').selectOption('low');
   await plays(page, 'game', 60);
   await page.getByLabel('Captions').selectOption('CC3');
-  await shown(SPANISH).waitFor({ state: 'hidden' });
+  // The caption is erased for only 0.3 s in every 3 s, which a locator's polling can miss every time.
+  await page.waitForFunction(() => document.querySelector('.spillway-caption')?.textContent === '');
   await shown(SPANISH).waitFor();
   assert.equal(await shown(ENGLISH).count(), 0);
   assert.deepEqual(await page.getByLabel('Captions').locator('option').allTextContents(), ['CC off', 'CC1', 'CC3']);
