@@ -94,7 +94,7 @@ func (d *Children) push() {
 				continue
 			}
 			for _, entry := range fresh {
-				d.port.Send(c.link, entry.Chunk.Encoded())
+				d.sendChunk(c, entry.Chunk)
 			}
 			takers++
 			c.flow.sent += int64(len(fresh))
@@ -151,5 +151,6 @@ func (d *Children) sendBeat(now mono.Time, c *child, common *wire.Beat, round bo
 		beat.Publications = len(d.feeds.All())
 	}
 	c.pacer.Sent(now, len(beat.Offers)+len(beat.Changes))
+	c.protection.endBlock()
 	d.port.Write(c.link, &beat)
 }

@@ -66,6 +66,7 @@ type child struct {
 	full       bool      // the uplink has no seat for it
 	unseatedAt mono.Time // when it was last not fed
 	flow       flow
+	protection protection
 	beatDue    bool
 	offersDue  bool // there has been news since it was last sent every offer
 	pacer      hop.Pacer
@@ -176,6 +177,7 @@ func (d *Children) takeReport(now mono.Time, c *child, report *wire.Report) {
 	c.heardAt, c.clock, c.rtt = now, report.Clock, report.RTT
 	c.trunk, c.drained, c.deaf, c.score = report.Trunk, report.Drained, report.Deaf, report.Streams
 	c.flow.sample(report)
+	d.reviewProtection(c, report)
 	d.takeDemand(now, c, report.Demand)
 	c.beatDue = c.beatDue || report.Directory-c.directory >= directory.ChangesPerBeat
 	c.arbiter, c.directory = report.Arbiter && report.Fed, report.Directory
@@ -213,7 +215,7 @@ func (d *Children) takeRequest(now mono.Time, c *child, request *wire.Request) {
 			d.port.Counters.RepairsSent++
 			c.repairs++
 			c.flow.sent++
-			d.port.Send(c.link, entry.Chunk.Encoded())
+			d.sendChunk(c, entry.Chunk)
 		}
 	}
 }

@@ -220,19 +220,14 @@ func (f *Feed) Stalled() (since mono.Time, stalled bool) {
 
 // DueHoles appends the holes to ask for now: up to limit of those that are new, or were last asked for over retry ago.
 // If it may insist, and there are few, it adds some whose repair is overdue without waiting out another round trip.
-// On a long link it also asks for each new hole a second time, because a lost repair would put viewers over 1 s behind.
 func (f *Feed) DueHoles(holes []repair.Seq, now mono.Time, retry time.Duration, limit int, mayInsist bool) (due []repair.Seq, insists bool) {
 	const insistInterval, insistBurst = 40 * time.Millisecond, 8
-	const longRetry = 300 * time.Millisecond
 	in := &f.intake
 	if holes = in.window.Due(holes, now, repair.Schedule{Reorder: hop.ReorderWait, Retry: retry, Limit: limit}); len(holes) == limit {
 		in.bulkAt = now
 	}
 	if !mayInsist || now.Sub(in.bulkAt) <= retry {
 		return holes, false
-	}
-	if retry > longRetry {
-		holes = in.window.Due(holes, now, repair.Schedule{Reorder: insistInterval, Retry: insistInterval, MaxAge: 2 * insistInterval, Limit: insistBurst})
 	}
 	return in.window.Due(holes, now, repair.Schedule{Reorder: hop.ReorderWait + retry, Retry: insistInterval, Limit: insistBurst}), true
 }

@@ -27,6 +27,8 @@ const (
 	// MaxRTT is the longest round trip that is believed. A longer one means that a node was paused.
 	// It leaves some room for jitter above the 600 ms that a link may have.
 	MaxRTT = 650 * time.Millisecond
+	// FarRTT is the round trip from which a link counts as long.
+	FarRTT = 160 * time.Millisecond
 	// StandingQueue is the growth of a round trip that counts as a queue on the path.
 	StandingQueue = 30 * time.Millisecond
 	// ReorderWait is how long a child waits for a missing chunk before it asks for it.

@@ -68,12 +68,14 @@ func (u *Parents) Choose(now mono.Time) {
 		hold.While(&p.fitSince, p.Link.usable(now) && !u.lags(now, p.Link), now)
 	}
 	u.choosePrimary(now)
+	reserve := u.chooseReserve()
+	u.hedge(now, reserve)
 	for _, p := range u.linked {
 		if p.isRelay() {
 			p.Link.active = p == u.choice.primary || now < p.Link.releaseAt && p.Link.alive(now)
 		}
 	}
-	hopeful := u.keepRelays(now)
+	hopeful := u.keepRelays(now, reserve)
 	u.scout(now)
 	u.fallBack(now, hopeful)
 }
@@ -82,7 +84,7 @@ func (u *Parents) Choose(now mono.Time) {
 // origin, the time counts from then, since the other may have had a gap too, under the same trunk.
 func (u *Parents) lags(now mono.Time, l *Link) bool {
 	allowed := lagLimit
-	if l.rtt < farRTT { // a near parent has already waited for the repairs that a far one's offers leave out
+	if l.rtt < hop.FarRTT { // a near parent has already waited for the repairs that a far one's offers leave out
 		allowed += u.farRepairTime()
 	}
 	return slices.ContainsFunc(u.feeds.All(), func(f *feed.Feed) bool {
@@ -216,14 +218,13 @@ func (t *tally) add(now mono.Time, p *Parent) {
 
 // keepRelays walks down the list until enough relays answer and have room, and hangs up on the rest.
 // It reports whether any relay answers, or may yet.
-func (u *Parents) keepRelays(now mono.Time) (hopeful bool) {
+func (u *Parents) keepRelays(now mono.Time, reserve *Parent) (hopeful bool) {
 	enough := topology.Redundancy
 	if u.self.Tier == topology.Relay {
 		enough++ // a zone's branches all share its two trunks, and the loss of both must not stall every edge there
 	}
 	var promising, answering int
 	var kept tally
-	reserve := u.chooseReserve()
 	for _, p := range u.all {
 		if !p.isRelay() || p.Link == nil && (promising >= enough && p != reserve || !u.dial(now, p)) {
 			continue

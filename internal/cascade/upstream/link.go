@@ -10,6 +10,7 @@ import (
 	"spillway.example/spillway/internal/cascade/directory"
 	"spillway.example/spillway/internal/cascade/feed"
 	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/cascade/parity"
 	"spillway.example/spillway/internal/cascade/wire"
 )
 
@@ -58,7 +59,8 @@ type Link struct {
 	received, lost int64 // chunks
 	repairs        uint64
 	pace           repairPace
-	window         *repairWindow // the parent's, which outlasts the link
+	window         *repairWindow   // the parent's, which outlasts the link
+	parity         *parity.Decoder // nil until the parent uses forward error correction
 }
 
 // offer is what a parent has of one publication.

@@ -170,6 +170,10 @@ func (u *Parents) Receive(now mono.Time, id hop.LinkID, message wire.Message) bo
 	switch message := message.(type) {
 	case *wire.Chunk:
 		u.takeChunk(now, p.Link, message)
+	case *wire.Symbol:
+		if u.takeSymbol(now, p.Link, message) != nil {
+			u.port.Counters.Malformed++
+		}
 	case *wire.Beat:
 		u.feeds.Directory.Apply(&p.Link.directory, message.Changes)
 		if sentAt, fresh := p.Link.takeBeat(now, message); fresh {
@@ -184,24 +188,29 @@ func (u *Parents) Receive(now mono.Time, id hop.LinkID, message wire.Message) bo
 	return true
 }
 
-// takeChunk stores a chunk. One that comes on a silent link is dropped, since it may have waited
-// in the socket through a long pause. If it is still of use, it will be asked for again.
+// takeChunk counts a chunk that has come on a link, and stores it.
 func (u *Parents) takeChunk(now mono.Time, l *Link, chunk *wire.Chunk) {
-	l.received++
+	if l.received++; u.storeChunk(now, l, chunk) {
+		l.pace.answered++
+		l.window.answer(l.queue)
+	}
+}
+
+// storeChunk passes a chunk to its feed, and reports whether the parent had offered it before. One that comes on a silent link
+// is dropped, since it may have waited in the socket through a long pause. If it is still of use, it will be asked for again.
+func (u *Parents) storeChunk(now mono.Time, l *Link, chunk *wire.Chunk) (offered bool) {
 	f := u.feeds.ByID(chunk.Publication)
 	if !f.Live() || f.Bare() || now.Sub(l.aliveAt) > hop.LinkTimeout {
-		return
+		return false
 	}
 	if held := l.offers[f.ID]; held != nil {
-		if chunk.Seq < held.End {
-			l.pace.answered++
-			l.window.answer(l.queue)
-		}
+		offered = chunk.Seq < held.End
 		held.End = max(held.End, chunk.Seq+1)
 	}
 	if u.feeds.TakeChunk(now, f, chunk) {
 		u.port.Counters.ChunksReceived++
 	}
+	return offered
 }
 
 func (u *Parents) takeGoodbye(now mono.Time, p *Parent, refusal string) {

@@ -16,6 +16,8 @@ const (
 	// Little else goes up a link, so one burst of loss can take every request for half a second. A request for an overdue
 	// hole therefore goes in copies, one more for each copyInterval of its age. The parent answers only the first.
 	copyInterval, maxCopies = 20 * time.Millisecond, 8
+	// On a long link every request goes in farCopies, because losing it would put viewers over 1 s behind live.
+	farCopies = 2
 )
 
 // repairs is the state of a node's requests for chunks.
@@ -78,6 +80,9 @@ func (u *Parents) request(now mono.Time, f *feed.Feed, l *Link, limit int) {
 		}
 	}
 	copies := 1
+	if l.rtt >= hop.FarRTT {
+		copies = farCopies
+	}
 	if since, _ := f.Blocked(); insists && now.Sub(since) > retry {
 		copies = min(1+int(now.Sub(since)/copyInterval), maxCopies)
 	}

@@ -50,8 +50,11 @@ func (k *Chunk) code(c *framing.Coder) {
 	c.Require(k.Track < media.Tracks && k.Layers <= media.MaxLayers && min(k.Skew, k.Slip) >= 0 && max(k.Skew, k.Slip) <= media.MaxSkew)
 }
 
-// parseChunk keeps data.
-func parseChunk(data []byte) (Message, error) {
+// ParseChunk reads an encoded chunk, and keeps data.
+func ParseChunk(data []byte) (*Chunk, error) {
+	if len(data) == 0 || data[0] != tagChunk {
+		return nil, ErrMalformed
+	}
 	k, c := &Chunk{encoded: data}, framing.Consuming(data[1:])
 	if k.code(&c); c.Failed() {
 		return nil, ErrMalformed

@@ -75,7 +75,7 @@ func TestRecordedMessagesStillReadTheSame(t *testing.T) {
 	var present []string
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 6 { // so that two flags are unlikely to be equal in all
-		datagrams := [][]byte{Cut(77, 99, fill(new(media.Frame), random))[0].Encoded()}
+		datagrams := [][]byte{Cut(77, 99, fill(new(media.Frame), random))[0].Encoded(), (&Symbol{Block: 0x01020304, Index: 5, Chunks: 6, Data: []byte{7}}).Append(nil)}
 		for _, message := range []Message{new(Hello), new(Goodbye), new(Beat), new(Report), new(Request)} {
 			datagrams = append(datagrams, encode(fill(message, random))...)
 		}

@@ -1,7 +1,7 @@
 // Package wire is the format of the messages between a parent and its child.
 //
 // A child says Hello, then sends a Report ten times a second and a Request for
-// chunks that it lacks. A parent sends Beats and Chunks. Either may say Goodbye.
+// chunks that it lacks. A parent sends Beats and Chunks, the latter in Symbols on a long link. Either may say Goodbye.
 // Any message may be lost, repeated or late, so Beats and Reports carry whole
 // state. Only the directory, which may be large, goes as changes that are acknowledged.
 //
@@ -46,6 +46,7 @@ const (
 	tagWant
 	tagChange
 	tagPopular
+	tagSymbol
 )
 
 var (
@@ -55,7 +56,7 @@ var (
 	ErrUnknown = errors.New("unknown kind of link message")
 )
 
-// Message is a *Hello, *Goodbye, *Beat, *Report, *Request or *Chunk.
+// Message is a *Hello, *Goodbye, *Beat, *Report, *Request, *Chunk or *Symbol.
 type Message interface {
 	tag() byte
 	code(*framing.Coder)
@@ -84,7 +85,13 @@ func (d Decoder) Parse(data []byte) (Message, error) {
 	var message Message
 	switch data[0] {
 	case tagChunk:
-		return parseChunk(bytes.Clone(data))
+		chunk, err := ParseChunk(bytes.Clone(data))
+		if err != nil {
+			return nil, err
+		}
+		return chunk, nil
+	case tagSymbol:
+		return parseSymbol(data)
 	case tagHello:
 		message = new(Hello)
 	case tagGoodbye:

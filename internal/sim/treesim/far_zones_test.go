@@ -57,19 +57,12 @@ func (w *world) requireFedInOwnZone() {
 	}
 }
 
-func TestALossBetweenFarZonesCostsOneRoundTrip(t *testing.T) {
+func TestALossBetweenFarZonesCostsNoRoundTrip(t *testing.T) {
 	eachFarFleet(t, 3, func(w *world, roundTrip time.Duration) {
 		w.requireFed(edgePatience)
-		longer := 0
-		for range 20 {
-			got := w.measure(time.Second)
-			w.require(got.missed == 0, "%+v", got)
-			if got.lag > roundTrip*3/2+100*time.Millisecond {
-				longer++
-			}
-		}
-		w.require(longer <= 2, "in %d seconds of 20, a frame waited for more than one repair", longer)
-		w.requireFedInOwnZone()
+		w.every(100*time.Millisecond, w.requireFedInOwnZone)
+		got := w.measure(20 * time.Second)
+		w.require(got.missed == 0 && got.lag < roundTrip/2+100*time.Millisecond, "%+v", got)
 	})
 }
 
@@ -111,17 +104,36 @@ func TestAnEdgeThatFeedsFromAfarFindsTheSendersZone(t *testing.T) {
 	eachSeed(t, 3, func(w *world) {
 		w.loseLastZonesRelays()
 		got := w.measure(8 * time.Second)
-		w.require(got.lag < 900*time.Millisecond, "an edge is %v behind live", got.lag)
+		w.require(got.lag < 400*time.Millisecond, "an edge is %v behind live", got.lag)
 	})
 }
 
+// failOverToAFarZone has the last zone's relays die in even seeds, and lose their parents in odd ones.
+func (w *world) failOverToAFarZone(roundTrip, limit time.Duration) {
+	w.playingFarApart(roundTrip)
+	for _, relay := range []*host{w.relays[2], w.relays[5]} {
+		if w.seed%2 == 0 {
+			relay.kill()
+		}
+		for _, origin := range w.origins {
+			w.impair(relay, origin, link.Settings{Cut: link.Both})
+		}
+	}
+	got := w.measure(4 * time.Second)
+	w.require(got.missed == 0, "%d frames were missed", got.missed)
+	w.require(got.lag < limit, "an edge is %v behind live", got.lag)
+}
+
+// The limit leaves 0.2 s of P6's second for the viewer's own link.
 func TestAFailoverAcrossALongLossyLinkStaysWithinASecondOfLive(t *testing.T) {
+	testkit.Slow(t)
+	eachSeed(t, 4, func(w *world) { w.failOverToAFarZone(300*time.Millisecond, 800*time.Millisecond) })
+}
+
+func TestAFailoverAcross600MillisecondsStaysWithinASecondOfLive(t *testing.T) {
 	testkit.Slow(t)
 	if testkit.ExpectFailure(t, "behind live") {
 		return
 	}
-	eachSeed(t, 2, func(w *world) {
-		got := w.loseLastZonesRelays()
-		w.require(got.lag < time.Second, "an edge is %v behind live", got.lag)
-	})
+	eachSeed(t, 1, func(w *world) { w.failOverToAFarZone(600*time.Millisecond, time.Second) })
 }
