@@ -10,6 +10,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/rtc/offer"
 )
 
@@ -69,10 +70,12 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	v := newViewer(e, request, offered)
 	v.entry.serial = e.serials.next()
 	v.entry.join.Store(join)
+	v.visit.Visit = audience.NewVisit(v, identify(request, offered.Remote.Fingerprint), audience.History{})
 	v.demand.open(v.progress.asked, played, e.control.decided().Lowered > 0)
 	if v.seating.played.Store(played); replaced != nil {
 		v.seating.seat = replaced.seating.seat
 		v.demand.inherit(replaced)
+		replaced.visit.superseded.Store(true)
 	}
 	v.follow()
 	v.demand.state(v.streams, 0)
@@ -91,6 +94,7 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	if err != nil {
 		return signal.Grant{}, err
 	}
+	e.register.Add(v.visit.Visit, v.session.ID())
 	return signal.Grant{
 		Session: v.session.ID(), Serial: v.entry.serial, Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive, Keyless: keyless,
 		Stagger: time.Duration(v.seating.number) * e.joins.MoverGap(), Fingerprint: offered.Remote.Fingerprint,

@@ -10,6 +10,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/edge/overload"
+	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -66,6 +67,7 @@ func (e *Edge) runControl() {
 		e.sampleShards(now)
 		e.sampleViewers(now)
 		e.carryOut(c.controller.Step(now, &c.sample))
+		e.register.Observe(now)
 	}
 }
 
@@ -140,6 +142,7 @@ func (e *Edge) carryOut(d overload.Decision) {
 		case i >= len(c.viewers)-d.Shed && !c.sample.Viewers[i].Playing: // nothing can tell it of an end until it has connected
 			e.roster.release(v)
 		case i >= len(c.viewers)-d.Shed: // it asks again at once, and finds another edge or the reason
+			v.visit.endsAs(audience.Shed)
 			v.session.Close()
 		case handOver > 0 && c.sample.Viewers[i].Movable(c.sampledAt) && v.demand.handOver(c.sampledAt):
 			handOver--

@@ -19,6 +19,7 @@ import (
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -51,6 +52,7 @@ type Config struct {
 	NoDoor   bool // the node has no front door, so no crowd's requests take that path
 	Joins    *admission.Queue
 	Log      *slog.Logger
+	Register *audience.Register // where its viewers are counted; nil if nobody reads that
 
 	Backups *backup.Service // nil if sessions do not migrate
 	// Migrated is told of each session that the edge has taken over from another.
@@ -69,6 +71,7 @@ type Edge struct {
 	backups  *backup.Service
 	migrated func(session string, request signal.WatchRequest)
 
+	register     *audience.Register
 	roster       roster
 	control      controlLoop
 	ledger       ledger
@@ -96,6 +99,7 @@ func New(config Config) *Edge {
 		endpoint: config.Endpoint, seats: cmp.Or(config.Seats, DefaultSeats(shards, false)), log: cmp.Or(config.Log, slog.Default()),
 		shards: make([]shardState, shards), joins: config.Joins, joinsWait: config.Joins.Backlogged, stop: make(chan struct{}),
 	}
+	e.register = cmp.Or(config.Register, new(audience.Register))
 	e.tariff = tariff{config.Endpoint.LeastCharge()}
 	e.control.controller.Stated = overload.Stated{Bitrate: float64(config.Bitrate), Packets: float64(config.Packets), NoDoor: config.NoDoor}
 	e.control.init(shards)
@@ -116,6 +120,7 @@ func (e *Edge) Attach(upstream Upstream) { e.upstream.Store(&upstream) }
 func (e *Edge) Close() {
 	close(e.stop)
 	e.running.Wait()
+	e.register.Observe(mono.Now()) // for the lines of the last sessions
 }
 
 // fedAt returns when the edge last reached an origin and was caught up, or zero if it never has.

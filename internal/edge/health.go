@@ -28,11 +28,42 @@ type health struct {
 	tooThin    atomic.Bool
 	// leaving is set once the viewer has been told to open its next session elsewhere, beside this one.
 	leaving atomic.Bool
+	// mainLayer is as of plannedAt, when the viewer's layers were last chosen.
+	mainLayer sharedLayer
+	plannedAt atomic.Int64
+	// senderSilentAt is when the main picture's sender was last found silent. Only the shard uses it.
+	senderSilentAt mono.Time
 }
 
-func (h *health) frozen(now mono.Time) bool {
-	at := mono.Time(h.frozenAt.Load())
-	return at != 0 && (now >= at || now < mono.Time(h.brokenTill.Load()))
+// sharedLayer is a layer's rank, or -1, and whether it is its sender's best. One goroutine writes it, and another reads.
+type sharedLayer struct{ packed atomic.Int32 }
+
+func (l *sharedLayer) store(rank int, best bool) {
+	packed := int32(rank+1) << 1
+	if best {
+		packed |= 1
+	}
+	if packed != l.packed.Load() {
+		l.packed.Store(packed)
+	}
+}
+
+func (l *sharedLayer) load() (rank int, best bool) {
+	packed := l.packed.Load()
+	return int(packed>>1) - 1, packed&1 != 0
+}
+
+func (h *health) frozen(now mono.Time) bool { return h.frozenSince(now) != 0 }
+
+// frozenSince returns since when the main picture is known to be frozen, or zero if it is not.
+func (h *health) frozenSince(now mono.Time) mono.Time {
+	switch at := mono.Time(h.frozenAt.Load()); {
+	case at != 0 && now >= at:
+		return at.Add(-frozenAfter)
+	case at != 0 && now < mono.Time(h.brokenTill.Load()):
+		return now
+	}
+	return 0
 }
 
 // notePictureLost takes a keyframe request. Other clients than browsers may send them by the clock.
@@ -46,16 +77,21 @@ func (v *viewer) notePictureLost(now mono.Time, s *stream) {
 func (v *viewer) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, budget int) {
 	var frozenAt mono.Time
 	lowest := 0
+	if p := main.frames.Publication(); p == nil || now.Sub(p.LiveAt()) >= frozenAfter {
+		v.health.senderSilentAt = now
+	}
 	for _, demand := range demands {
 		if len(demand.Rates) == 0 {
 			continue
 		}
 		lowest += demand.Rates[0]
 		if demand.Main && v.departure.leaveBy == 0 && now.Sub(main.frames.Publication().LiveAt()) < frozenAfter/2 {
-			frozenAt = max(main.served, v.demand.came).Add(frozenAfter)
+			frozenAt = max(main.served, v.demand.came, v.health.senderSilentAt).Add(frozenAfter)
 		}
 	}
 	v.health.frozenAt.Store(int64(frozenAt))
+	v.health.mainLayer.store(main.rank, main.place == 1)
+	v.health.plannedAt.Store(int64(now))
 	if v.link.Loss(now) > hopelessLoss {
 		v.health.brokenTill.Store(int64(now.Add(frozenAfter)))
 	}

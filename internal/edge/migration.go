@@ -7,6 +7,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -81,7 +82,10 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 // Renew tells a session's backups of its new token. A session that is ending, because that token does not cover it, loses them.
 func (e *Edge) Renew(session string, holder signal.Holder, ending bool) {
 	v := e.roster.find(session)
-	if v == nil || e.backups == nil {
+	if v == nil {
+		return
+	}
+	if v.visit.Renew(holder); e.backups == nil {
 		return
 	}
 	v.session.Do(func(mono.Time) {
@@ -96,7 +100,7 @@ func (e *Edge) Renew(session string, holder signal.Holder, ending bool) {
 func (v *viewer) State(withSecrets bool) backup.State {
 	conn := v.receiver.conn
 	state := backup.State{Reports: conn.Counts().Reports, Numbered: v.account.Numbered(), Capacity: v.link.Capacity(), Choice: v.choice, Renewed: v.migration.renewed}
-	state.Planned = v.migration.plan.since != 0
+	state.Planned, state.History = v.migration.plan.since != 0, v.visit.History()
 	if withSecrets {
 		if secrets, err := conn.Secrets(); err == nil { // without them, the backup says why it cannot take over
 			state.Secrets = &secrets
@@ -139,11 +143,13 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 	switch right := cover.Step(now, conn, v); {
 	case right == backup.Wait:
 		if v.waitsInVain(now, conn) {
+			v.visit.endsAs(audience.EdgeFailed)
 			conn.Revoke()
 		}
 		return false
 	case right == backup.Quit, v.handOverDue(now) && cover.HandOver(conn, v):
 		v.liveness.lost = true // so that its end is not counted against the edge's reach
+		v.visit.endsAs(audience.Migrated)
 		conn.Abandon()
 		return false
 	case now.Sub(v.demand.came) < placedWithin && v.hadBetterAskAgain():

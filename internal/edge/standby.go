@@ -41,6 +41,8 @@ type standby struct {
 	edge    *Edge
 	viewing *backup.Viewing // nil until it is taken over
 	release func()          // ends its claim on its streams
+
+	fingerprint string // of its viewer's certificate
 }
 
 // StandBy implements backup.Edge.
@@ -50,7 +52,7 @@ func (e *Edge) StandBy(d *backup.Description, watcher transport.StandbyWatcher) 
 	if err != nil {
 		release()
 	}
-	return standby{Session: session, edge: e, release: release}, err
+	return standby{Session: session, edge: e, release: release, fingerprint: d.Remote.Fingerprint}, err
 }
 
 // TakeOver seats the viewer like any that is failing over.
@@ -76,6 +78,7 @@ func (s standby) TakeOver(m backup.Migration) error {
 		return backup.ErrNoRoomYet
 	}
 	s.turnAway(m)
+	s.registerLoss(m)
 	return err
 }
 
@@ -96,7 +99,11 @@ func (s standby) seat(m backup.Migration) error {
 	if err := e.ledger.book(v); err != nil {
 		return err
 	}
-	return e.roster.seat(v, e.limit(true), func() error { return s.resume(m, v) })
+	if err := e.roster.seat(v, e.limit(true), func() error { return s.resume(m, v) }); err != nil {
+		return err
+	}
+	e.register.Add(v.visit.Visit, s.ID())
+	return nil
 }
 
 // turnAway ends a session for which there is no room, without setting off a rush of offers. Our own clients notice the silence
@@ -135,6 +142,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	e := s.edge
 	v := newViewer(e, s.viewing.Request, &s.viewing.Offer)
 	v.session, v.choice, v.entry.serial = s.Session, m.Choice, e.serials.next()
+	v.visit.Visit = s.visit(v, m)
 	v.client.eager = true // its handshake is long over
 	v.migration.cover.Inherit(m)
 	if m.HandedOver { // after a failure, all begin at once, and so on the lowest layers

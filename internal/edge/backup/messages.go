@@ -8,6 +8,7 @@ import (
 	"spillway.example/spillway/internal/edge/egress"
 	"spillway.example/spillway/internal/edge/lease"
 	"spillway.example/spillway/internal/media/repair"
+	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/transport"
 	"spillway.example/spillway/internal/rtc/udp"
@@ -153,6 +154,7 @@ type State struct {
 	Capacity float64            // of the viewer's link, in bit/s; zero if it is not known
 	Planned  bool               `codec:",omitempty"` // the owner has chosen to hand the session over, and has not failed it
 	Streams  []Stream
+	History  audience.History
 }
 
 // Stream is the state of one of a session's streams.

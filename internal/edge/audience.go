@@ -1,0 +1,151 @@
+package edge
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/ops/audience"
+)
+
+// This file tells the node's audience.Register of each viewer. The control loop does the counting, from a few atomics in health and visit.
+
+// visit is a viewer's state for the Register. No tick touches it after the first frame.
+type visit struct {
+	*audience.Visit
+	firstFrame atomic.Int64 // the time from its offer
+	superseded atomic.Bool  // another session has been opened on its seat
+	end        atomic.Pointer[audience.End]
+	final      atomic.Pointer[audience.Detail]
+}
+
+// endsAs notes why the session is about to end. The first reason stands.
+func (v *visit) endsAs(end audience.End) { v.end.CompareAndSwap(nil, &end) }
+
+func identify(request signal.WatchRequest, fingerprint string) audience.Identity {
+	return audience.Identity{Fingerprint: fingerprint, Broadcast: request.Broadcast, Holder: request.Holder}
+}
+
+// visit returns that of a session which has migrated to this edge.
+func (s standby) visit(viewer audience.Viewer, m backup.Migration) *audience.Visit {
+	identity := identify(s.viewing.Request, s.fingerprint)
+	if m.Renewed != nil {
+		identity.Holder = *m.Renewed
+	}
+	return audience.NewVisit(viewer, identity, m.History.AfterMigration(time.Now().Add(m.StoppedAt.Sub(mono.Now()))))
+}
+
+// registerLoss has the line written for a session that this edge has inherited, and cannot go on with.
+func (s standby) registerLoss(m backup.Migration) {
+	lost := &lostViewer{End: audience.EdgeFailed}
+	if m.Planned {
+		lost.End = audience.Moved
+	}
+	for _, wanted := range s.viewing.Request.Streams {
+		lost.Streams = append(lost.Streams, audience.Stream{Name: wanted.Stream, Layer: -1})
+	}
+	m.History.Migrations-- // this one has not come about
+	s.edge.register.AddEnded(s.visit(lost, m), s.ID())
+}
+
+// lostViewer is an audience.Viewer whose session has ended already.
+type lostViewer audience.Detail
+
+func (l *lostViewer) Observe(mono.Time) audience.Observation {
+	return audience.Observation{Final: (*audience.Detail)(l)}
+}
+
+func (*lostViewer) Inspect(func(audience.Detail)) {}
+
+// Observe implements audience.Viewer.
+func (v *viewer) Observe(now mono.Time) audience.Observation {
+	seen := audience.Observation{Final: v.visit.final.Load(), FrozenSince: v.health.frozenSince(now), FirstFrame: time.Duration(v.visit.firstFrame.Load())}
+	seen.Layer, seen.OnBest = v.health.mainLayer.load()
+	plannedAt := mono.Time(v.health.plannedAt.Load())
+	countedTwice := v.health.leaving.Load() || v.visit.superseded.Load() && v.seating.seat.connected.Load() > 1
+	if seen.Connected = plannedAt != 0; v.seating.confirmed.Load() && !countedTwice {
+		seen.ServedAt = plannedAt
+	}
+	return seen
+}
+
+// Inspect implements audience.Viewer.
+func (v *viewer) Inspect(answer func(audience.Detail)) {
+	v.session.Do(func(now mono.Time) { answer(v.detail(now)) })
+}
+
+// endVisit tells the Register how the session has ended. Call it while the viewer still has its streams.
+func (v *viewer) endVisit(now mono.Time) {
+	detail := v.detail(now)
+	switch end, conn := v.visit.end.Load(), v.receiver.conn; {
+	case end != nil:
+		detail.End = *end
+	case conn == nil: // only a session that has migrated here counts without having connected
+		detail.End = audience.EdgeFailed
+	case !conn.Owned():
+		detail.End = audience.Migrated
+	case v.departure.leaveBy != 0:
+		detail.End = audience.Moved
+	case v.visit.superseded.Load() && v.seating.seat.holders.Load() > 1:
+		detail.End = audience.Replaced
+	case v.session.PeerLeft():
+		detail.End = audience.Left
+	case now.Sub(conn.Heard()) > unansweredSilence:
+		detail.End = audience.TimedOut
+	default:
+		detail.End = audience.Closed
+	}
+	v.visit.final.Store(&detail)
+}
+
+func (v *viewer) detail(now mono.Time) (detail audience.Detail) {
+	if conn := v.receiver.conn; conn != nil {
+		detail.Link = audience.Link{
+			Address: conn.PeerAddress().String(), Transport: "udp", RTT: float64(v.link.RoundTrip().Microseconds()) / 1000,
+			Loss: math.Round(v.link.Loss(now)*1000) / 1000, Capacity: int(v.link.Capacity()),
+		}
+		if conn.OnTCP() {
+			detail.Link.Transport = "tcp"
+		}
+	}
+	for i := range v.streams {
+		s := &v.streams[i]
+		described := audience.Stream{Name: s.id.Stream, Layer: -1, Why: audience.NotLive}
+		if p := s.frames.Publication(); p != nil && v.link != nil {
+			described.Layer, described.Layers = s.frames.Rank(), len(p.Layers())
+			described.Why = v.explainLayer(now, s, described.Layer, described.Layers)
+		}
+		detail.Streams = append(detail.Streams, described)
+	}
+	return detail
+}
+
+// explainLayer names the limit in plan that keeps a stream from a higher layer.
+func (v *viewer) explainLayer(now mono.Time, s *stream, rank, layers int) audience.Why {
+	canRise := func(lowered int) bool {
+		choices := s.choices(nil, now, lowered)
+		return len(choices) > 0 && choices[len(choices)-1] != s.frames.Layer()
+	}
+	switch {
+	case s.soundOnly():
+		return audience.AudioOnly
+	case rank < 0:
+		return audience.Starting
+	case s.frames.Target() != s.frames.Layer():
+		return audience.Switching
+	case rank == layers-1:
+		return audience.Best
+	case rank >= s.wanted:
+		return audience.Chosen
+	case !canRise(0):
+		return audience.SenderStalled
+	case !canRise(v.demand.lowered()), v.migration.plan.lowers:
+		return audience.EdgeLoad
+	case now.Sub(v.demand.came) < yieldFor:
+		return audience.Starting
+	}
+	return audience.ThinLink
+}

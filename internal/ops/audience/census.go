@@ -1,0 +1,143 @@
+package audience
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// idleRecordLife is how long a broadcast's figures outlast its last viewer. One that begins again after that starts from zero.
+	idleRecordLife = 6 * time.Hour
+	// A page of records ends once it has pageWeight shares, which is about 300 kB. A trend weighs about as much as trendWeight of them.
+	pageWeight, trendWeight = 2000, 30
+)
+
+// Census adds up the counts of a fleet's nodes. The zero Census is ready for use, from any goroutine.
+type Census struct {
+	mu       sync.Mutex
+	tallies  map[string]*tally
+	answered int
+}
+
+// tally is a broadcast's Record, and its audience in the latest round.
+type tally struct {
+	Record
+	gauges Gauges
+}
+
+func (c *Census) tally(broadcast string, since int64) *tally {
+	if c.tallies == nil {
+		c.tallies = map[string]*tally{}
+	}
+	if c.tallies[broadcast] == nil {
+		c.tallies[broadcast] = &tally{Record: Record{Broadcast: broadcast, Since: since, UsedAt: since, Nodes: map[string]Share{}}}
+	}
+	return c.tallies[broadcast]
+}
+
+// Count takes one round: the counts of every node that answered, by its name. A silent node has no viewers, and keeps its totals.
+func (c *Census) Count(now time.Time, round map[string][]Counts) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	at, present := now.Unix(), map[*tally]Gauges{}
+	for node, all := range round {
+		for _, counts := range all {
+			t := c.tally(counts.Broadcast, at)
+			share, gauges := t.Nodes[node], present[t]
+			if counts.Gauges.Viewers > 0 || counts.Totals.attempts() != share.Current.attempts() {
+				t.UsedAt = at
+			}
+			gauges.add(counts.Gauges)
+			t.Nodes[node], present[t] = share.read(counts), gauges
+		}
+	}
+	for _, t := range c.tallies {
+		// A viewer who changes edge during a round can be counted at both. So an audience must last for two rounds to be a peak.
+		point := Point{At: at, Viewers: int32(min(t.gauges.Viewers, present[t].Viewers)), Frozen: int32(present[t].Frozen)}
+		if point.Viewers > t.Peak.Viewers {
+			t.Peak = point
+		}
+		if t.gauges.Viewers > 0 || present[t].Viewers > 0 {
+			t.Trend.add(point)
+		}
+		t.gauges = present[t]
+	}
+	c.answered = len(round)
+	c.forget(now)
+}
+
+// forget drops the broadcasts that have long been idle, and the least important ones if there are still too many.
+func (c *Census) forget(now time.Time) {
+	maps.DeleteFunc(c.tallies, func(_ string, t *tally) bool { return now.Sub(utc(t.UsedAt)) > idleRecordLife })
+	if len(c.tallies) > MaxBroadcasts {
+		for _, t := range c.ranked()[MaxBroadcasts:] {
+			delete(c.tallies, t.Broadcast)
+		}
+	}
+}
+
+// ranked returns the largest audience first, and the broadcasts that have only had refusals last.
+func (c *Census) ranked() []*tally {
+	return slices.SortedFunc(maps.Values(c.tallies), func(a, b *tally) int {
+		return cmp.Or(cmp.Compare(b.gauges.Viewers, a.gauges.Viewers), cmp.Compare(min(b.Peak.Viewers, 1), min(a.Peak.Viewers, 1)),
+			cmp.Compare(b.UsedAt, a.UsedAt), cmp.Compare(a.Broadcast, b.Broadcast))
+	})
+}
+
+// Page returns the next few records after a broadcast's name, for another Census to merge. It is empty after the last.
+func (c *Census) Page(after string) (page []Record) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	weight := 0
+	for _, broadcast := range slices.Sorted(maps.Keys(c.tallies)) {
+		if t := c.tallies[broadcast]; broadcast > after && weight < pageWeight {
+			page, weight = append(page, t.clone()), weight+len(t.Nodes)+trendWeight
+		}
+	}
+	return page
+}
+
+// Merge takes in a page of another Census.
+func (c *Census) Merge(page []Record) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, record := range page {
+		c.tally(record.Broadcast, record.Since).merge(record)
+	}
+}
+
+// Query says what a Summary is to hold.
+type Query struct {
+	Broadcast string // empty for all, the largest audience first
+	Trends    int    // how many of the first come with their trend
+}
+
+// Summary is what a Census says of the fleet.
+type Summary struct {
+	Answered   int // nodes, in the latest round
+	Broadcasts []Figures
+}
+
+// Summarize answers a query.
+func (c *Census) Summarize(query Query) Summary {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	summary := Summary{Answered: c.answered}
+	for _, t := range c.ranked() {
+		if query.Broadcast != "" && query.Broadcast != t.Broadcast {
+			continue
+		}
+		figures := Figures{Broadcast: t.Broadcast, Since: t.Since, Peak: t.Peak, Gauges: t.gauges}
+		for _, share := range t.Nodes {
+			figures.Totals.add(share.sum())
+		}
+		if len(summary.Broadcasts) < query.Trends {
+			figures.Trend = slices.Clone(t.Trend.Points)
+		}
+		summary.Broadcasts = append(summary.Broadcasts, figures)
+	}
+	return summary
+}

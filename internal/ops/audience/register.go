@@ -1,0 +1,159 @@
+package audience
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"spillway.example/spillway/internal/base/mailbox"
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
+)
+
+const (
+	// MaxBroadcasts is how many broadcasts a node tells apart. Their counts fit in one call between nodes.
+	MaxBroadcasts = 3000
+	// A refusal adds a broadcast only while there are fewer than maxRefusedBroadcasts, since a client can make names up.
+	maxRefusedBroadcasts = MaxBroadcasts / 3
+	// idleEntryLife is how long a node keeps the counts of a broadcast with no viewers and no refusals. Every census and scrape has read them by then.
+	idleEntryLife = 10 * time.Minute
+	// A viewer counts as watching for servedLife after its edge last looked after it, which an overloaded edge may do a second late.
+	servedLife = 1500 * time.Millisecond
+	// A process that has made no observation for pauseThreshold has stood still, and its viewers may have migrated meanwhile.
+	pauseThreshold = time.Second
+)
+
+// Register keeps one node's sessions, and its counts for each broadcast. The zero Register is ready for use, from any goroutine.
+type Register struct {
+	// Node is the node's name. Ended, if it is set, is given each session that ends, and must not wait. Set both before the first use.
+	Node  string
+	Ended func(Session)
+
+	arrivals mailbox.Box[*Visit] // so that a join never waits for an observation
+
+	mu         sync.Mutex
+	visits     []*Visit
+	entries    map[string]*entry
+	observedAt mono.Time
+	resumedAt  mono.Time // after the latest pause
+}
+
+type entry struct {
+	Counts
+	usedAt mono.Time
+}
+
+// Add begins to count a visit, whose session has just been given an ID.
+func (r *Register) Add(visit *Visit, session string) {
+	visit.mu.Lock()
+	visit.identity.Session = session
+	visit.mu.Unlock()
+	r.arrivals.Put(visit)
+}
+
+// AddEnded is Add for a session that another edge has counted, and that only needs its line.
+func (r *Register) AddEnded(visit *Visit, session string) {
+	visit.counted = true
+	r.Add(visit, session)
+}
+
+// Observe looks at every viewer, and counts the time since the last call. Call it several times a second.
+func (r *Register) Observe(now mono.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	span := now.Sub(0).Truncate(time.Millisecond) - r.observedAt.Sub(0).Truncate(time.Millisecond)
+	if r.observedAt = now; span > pauseThreshold {
+		span, r.resumedAt = 0, now
+	}
+	for _, counts := range r.entries {
+		counts.Gauges = Gauges{}
+	}
+	r.visits = slices.DeleteFunc(append(r.visits, r.arrivals.Take()...), func(visit *Visit) bool {
+		seen := visit.viewer.Observe(now)
+		if seen.Connected {
+			if visit.counts == nil {
+				visit.counts = r.entry(visit.whose().Broadcast, MaxBroadcasts)
+			}
+			visit.counts.usedAt = now
+			visit.count(now, seen, seen.Final == nil && seen.ServedAt > max(r.resumedAt, now.Add(-servedLife)), span)
+		}
+		if seen.Final != nil && seen.Final.End != Migrated && visit.counted && r.Ended != nil {
+			r.Ended(visit.describe(r.Node, *seen.Final))
+		}
+		return seen.Final != nil
+	})
+}
+
+// entry returns a broadcast's, or that of Other if the broadcast has none and there are too many.
+func (r *Register) entry(broadcast string, limit int) *entry {
+	if r.entries[broadcast] == nil && len(r.entries) >= limit {
+		broadcast = Other
+	}
+	if r.entries == nil {
+		r.entries = map[string]*entry{}
+	}
+	if r.entries[broadcast] == nil {
+		broadcast = strings.Clone(broadcast) // it may be a part of a long request
+		r.entries[broadcast] = &entry{Counts: Counts{Broadcast: broadcast, Epoch: time.Now().UnixMicro()}}
+	}
+	return r.entries[broadcast]
+}
+
+// Refuse counts an offer that the node's front door has refused.
+func (r *Register) Refuse(now mono.Time, broadcast string, reason signal.Reason) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	counts := r.entry(broadcast, maxRefusedBroadcasts)
+	if counts.usedAt = now; counts.Totals.Refusals == nil {
+		counts.Totals.Refusals = map[signal.Reason]int64{}
+	}
+	counts.Totals.Refusals[reason]++
+}
+
+// Counts returns the node's counts, the largest audience first, and forgets the broadcasts that have long been idle.
+func (r *Register) Counts(now mono.Time) []Counts {
+	r.mu.Lock()
+	all, paused := make([]Counts, 0, len(r.entries)), len(r.visits) > 0 && now.Sub(r.observedAt) > pauseThreshold
+	for broadcast, kept := range r.entries {
+		counts := kept.Counts
+		if counts.Totals.Refusals = maps.Clone(counts.Totals.Refusals); paused {
+			counts.Gauges = Gauges{}
+		} else if now.Sub(kept.usedAt) > idleEntryLife {
+			delete(r.entries, broadcast)
+		}
+		all = append(all, counts)
+	}
+	r.mu.Unlock()
+	slices.SortFunc(all, largestFirst)
+	return all
+}
+
+// Find describes the oldest of the connected sessions that match, up to a limit, and returns how many match in all.
+// It leaves out any whose shard has not answered when the context ends.
+func (r *Register) Find(ctx context.Context, limit int, matches func(Identity) bool) (sessions []Session, total int) {
+	r.mu.Lock()
+	visits := slices.DeleteFunc(slices.Clone(r.visits), func(visit *Visit) bool { return visit.counts == nil })
+	r.mu.Unlock()
+	visits = slices.DeleteFunc(visits, func(visit *Visit) bool { return !matches(visit.whose()) })
+	total, visits = len(visits), visits[:min(len(visits), limit)]
+	type answer struct {
+		visit  *Visit
+		detail Detail
+	}
+	answers := make(chan answer, len(visits))
+	for _, visit := range visits {
+		visit.viewer.Inspect(func(detail Detail) { answers <- answer{visit, detail} })
+	}
+	for range visits {
+		select {
+		case got := <-answers:
+			sessions = append(sessions, got.visit.describe(r.Node, got.detail))
+		case <-ctx.Done():
+			return sessions, total
+		}
+	}
+	return sessions, total
+}
