@@ -46,6 +46,8 @@ export function join(options) {
 
 /** @type {import('hls.js').default | undefined} */
 let stockHLS;
+/** @type {string[]} */
+let stockErrors = [];
 
 /**
  * Plays a playlist as the stream "game", with hls.js as it comes and in place of any before it.
@@ -58,6 +60,8 @@ export async function playWithStockHLS(url, config = {}) {
   stockHLS?.destroy();
   const hls = (stockHLS = new Hls(config));
   const video = document.body.appendChild(Object.assign(document.createElement('video'), { autoplay: true }));
+  stockErrors = [];
+  hls.on(Hls.Events.ERROR, (_, { details, fatal, error }) => stockErrors.push(`${details}${fatal ? ' (fatal)' : ''}: ${error.message}`));
   hls.loadSource(url);
   hls.attachMedia(video);
   seen = {};
@@ -71,6 +75,14 @@ export function leave() {
 /** Returns what each stream has shown since its first numbered picture. */
 export function sights() {
   return seen;
+}
+
+/** Describes whichever player the page has, for the message of a test that fails. */
+export function describe() {
+  if (!stockHLS?.media) return status();
+  const { currentTime, buffered, paused, readyState } = stockHLS.media;
+  const ranges = Array.from({ length: buffered.length }, (_, i) => [buffered.start(i), buffered.end(i)]);
+  return { errors: stockErrors, currentTime, ranges, paused, readyState, heights: stockHLS.levels.map(({ height }) => height) };
 }
 
 export function status() {

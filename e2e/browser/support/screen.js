@@ -30,7 +30,7 @@ export async function moving(call, streams, pictures) {
     const sights = await call('sights');
     shown = streams.map((name) => sights[name] ?? []);
     return shown.every((all) => all.filter((sight) => sight.at >= since).length >= pictures);
-  }).catch(async (error) => assert.fail(`${error.message}: ${JSON.stringify([shown.map((all) => all.slice(-5)), await call('status')])}`));
+  }).catch(async (error) => assert.fail(`${error.message}: ${JSON.stringify([shown.map((all) => all.slice(-5)), await call('describe')])}`));
   return shown;
 }
 
