@@ -19,6 +19,10 @@ import (
 
 const audioRate, audioChannels = 48_000, 2
 
+// videoTimeStep is the fewest ticks that make a whole number of microseconds. A player moves its first keyframe to the time 0.
+// If that keyframe lies between two microseconds, Chromium can put it just before 0, and then drops it and its whole group.
+const videoTimeStep = 9
+
 // Init is the initialisation section of one track. It never changes.
 type Init struct {
 	Name          string // a file name made from a hash of Data
@@ -89,7 +93,7 @@ func Header(tracks ...*Init) ([]byte, error) {
 // time converts a position to the track's own clock.
 func (i *Init) time(position media.Position) uint64 {
 	if i.codec.IsVideo() {
-		return uint64(position)
+		return uint64(position - position%videoTimeStep)
 	}
 	return uint64(position * 8 / 15) // from 90 kHz to 48 kHz
 }
