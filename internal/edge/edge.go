@@ -7,6 +7,7 @@ package edge
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -182,10 +183,10 @@ func (e *Edge) Load() signal.Load {
 func (e *Edge) Movers() int { return int(e.movers.Load()) }
 
 // Choose changes the highest layers that a viewer wants, and whose audio it gets.
-func (e *Edge) Choose(session string, choice signal.Choice) error {
+func (e *Edge) Choose(ctx context.Context, session string, choice signal.Choice) error {
 	v := e.roster.find(session)
 	if v == nil {
-		return signal.Refuse(signal.NoSession, "no such viewer")
+		return errNoViewer
 	}
 	if len(choice.Layer) > 1 && len(choice.Layer) != len(v.streams) {
 		return signal.Refuse(signal.BadRequest, "%d layers for %d streams", len(choice.Layer), len(v.streams))
@@ -193,11 +194,10 @@ func (e *Edge) Choose(session string, choice signal.Choice) error {
 	if len(choice.Mute) > 1 && len(choice.Mute) != len(v.streams) {
 		return signal.Refuse(signal.BadRequest, "mute has %d items for %d streams", len(choice.Mute), len(v.streams))
 	}
-	v.session.Do(func(now mono.Time) {
+	return v.change(ctx, func(now mono.Time) {
 		if choice.Serial == 0 || choice.Serial > v.choice {
 			v.choice = max(v.choice, choice.Serial)
 			v.choose(now, choice)
 		}
 	})
-	return nil
 }

@@ -39,6 +39,7 @@ type migration struct {
 	drainedAt  mono.Time       // when a drain first found no backup for it
 	plan       handOverPlan
 	continuing bool // it was handed to this edge, and some stream has yet to find its last frame
+	goesOn     bool // the session has ended at this edge, but a backup may have it
 }
 
 // prepareMigration notes what the viewer's backups will need to know, if the edge has any. A client that moves by itself
@@ -77,23 +78,6 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 	}
 	names, candidates := v.migration.cover.Introduce(d, viewing)
 	grant.Backups, grant.Answer = names, viewing.Offer.WithBackups(grant.Answer, candidates)
-}
-
-// Renew tells a session's backups of its new token. A session that is ending, because that token does not cover it, loses them.
-func (e *Edge) Renew(session string, holder signal.Holder, ending bool) {
-	v := e.roster.find(session)
-	if v == nil {
-		return
-	}
-	if v.visit.Renew(holder); e.backups == nil {
-		return
-	}
-	v.session.Do(func(mono.Time) {
-		v.migration.renewed = &holder
-		if v.migration.cover.Changed(); ending {
-			v.migration.cover.Dismiss()
-		}
-	})
 }
 
 // State implements backup.Session.
@@ -198,7 +182,7 @@ func (v *viewer) failsViewer(now mono.Time) bool {
 
 // endMigration tells the viewer's backups that its session is over, unless it may go on at one of them.
 func (v *viewer) endMigration() {
-	if conn := v.receiver.conn; conn == nil || conn.Owned() {
+	if v.migration.goesOn = v.receiver.conn != nil && !v.receiver.conn.Owned(); !v.migration.goesOn {
 		v.migration.cover.Dismiss()
 	}
 	v.migration.cover.Close()

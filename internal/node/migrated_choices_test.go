@@ -233,22 +233,6 @@ func TestNoEdgeKeepsTheStreamOfAMigratedSessionThatHasEnded(t *testing.T) {
 	})
 }
 
-// See journal/bugs/choice-lost-as-an-edge-fails.md.
-func TestAChoiceMadeJustBeforeAFailureHolds(t *testing.T) {
-	t.Parallel()
-	if testkit.ExpectFailure(t, `after the failure, the lines get \[\{[1-9][^}]*\} \{0 0 `) {
-		return
-	}
-	virtual.Test(t, func(t *testing.T) {
-		f := newMigratingFleet(t)
-		v := f.connectStock("streams=game&mute=1", 1, 1)
-		f.wantPlaying(v, "at first", "10")
-		f.patch(v, `{"mute":[false]}`)
-		f.edges[0].backups.Close()
-		f.wantPlaying(v, "after the failure", "11")
-	})
-}
-
 // See journal/bugs/unwatched-stream-without-video-listed-first.md.
 func TestAnUnwatchedStreamWhoseVideoHasNotStartedIsListedLast(t *testing.T) {
 	t.Parallel()

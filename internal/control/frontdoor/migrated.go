@@ -81,3 +81,16 @@ func callAnyHolder[Request, Reply any](ctx context.Context, d *Door, nodes []str
 	}
 	return "", reply, err
 }
+
+// afterMigration makes a handler of calls about a session wait while that session is between two edges.
+func afterMigration[Request, Reply any](edge Edge, session func(Request) string, handle func(context.Context, Request) (Reply, error)) func(context.Context, Request) (Reply, error) {
+	if edge == nil {
+		return handle
+	}
+	return func(ctx context.Context, request Request) (reply Reply, err error) {
+		if err := edge.AwaitMigration(ctx, session(request)); err != nil {
+			return reply, err
+		}
+		return handle(ctx, request)
+	}
+}

@@ -59,8 +59,12 @@ type iceReply struct {
 // Edge is what a session service needs of its node's edge.
 type Edge interface {
 	Watch(signal.WatchRequest) (signal.Grant, error)
-	Choose(session string, choice signal.Choice) error
-	Renew(session string, holder signal.Holder, ending bool)
+	// These three return once the change would outlast the edge's failure.
+	Choose(ctx context.Context, session string, choice signal.Choice) error
+	Renew(ctx context.Context, session string, holder signal.Holder, ending bool) error
+	EndSession(ctx context.Context, session string) error
+
+	AwaitMigration(ctx context.Context, session string) error
 	RelistBackups(session, fragment string) string
 	Load() signal.Load
 	NeverConnected(serial uint64) bool
@@ -128,12 +132,13 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 		})
 	}
 	loadCall.Handle(calls, d.poll)
-	findCall.Handle(calls, d.find)
+	itself := func(session string) string { return session }
+	findCall.Handle(calls, afterMigration(d.Edge, itself, d.find))
 	statusCall.Handle(calls, d.status)
-	endCall.Handle(calls, d.end)
-	layersCall.Handle(calls, d.setLayers)
-	renewCall.Handle(calls, d.renew)
-	iceCall.Handle(calls, d.patchICE)
+	endCall.Handle(calls, afterMigration(d.Edge, itself, d.end))
+	layersCall.Handle(calls, afterMigration(d.Edge, func(r layersRequest) string { return r.Session }, d.setLayers))
+	renewCall.Handle(calls, afterMigration(d.Edge, func(r renewRequest) string { return r.Session }, d.renew))
+	iceCall.Handle(calls, afterMigration(d.Edge, func(r iceRequest) string { return r.Session }, d.patchICE))
 }
 
 func (d SessionService) poll(_ context.Context, role fleet.Role) (signal.Load, error) {
@@ -223,26 +228,31 @@ func (d SessionService) status(_ context.Context, id string) (signal.SenderStatu
 	return signal.SenderStatus{}, errNoSession
 }
 
-func (d SessionService) end(_ context.Context, id string) (struct{}, error) {
+func (d SessionService) end(ctx context.Context, id string) (struct{}, error) {
 	session, ok := d.Session(id)
 	if !ok {
 		return struct{}{}, errNoSession
 	}
-	session.CloseForPeer()
+	if d.Edge != nil {
+		if err := d.Edge.EndSession(ctx, id); err == nil || signal.AsRefusal(err).Reason != signal.NoSession {
+			return struct{}{}, err
+		}
+	}
+	session.CloseForPeer() // it is a sender's, or has just ended
 	return struct{}{}, nil
 }
 
-func (d SessionService) setLayers(_ context.Context, request layersRequest) (struct{}, error) {
+func (d SessionService) setLayers(ctx context.Context, request layersRequest) (struct{}, error) {
 	if d.Edge == nil {
 		return struct{}{}, signal.Refuse(signal.BadRequest, "only a viewer's session has layers to choose")
 	}
-	return struct{}{}, d.Edge.Choose(request.Session, request.Choice)
+	return struct{}{}, d.Edge.Choose(ctx, request.Session, request.Choice)
 }
 
-func (d SessionService) renew(_ context.Context, request renewRequest) (struct{}, error) {
+func (d SessionService) renew(ctx context.Context, request renewRequest) (struct{}, error) {
 	err := d.Holders.renew(request.Session, request.Token)
 	if held := d.Holders.of(request.Session); err == nil && held.needs.Action == token.Watch {
-		d.Edge.Renew(request.Session, held.holder, held.narrowed())
+		err = d.Edge.Renew(ctx, request.Session, held.holder, held.narrowed())
 	}
 	return struct{}{}, err
 }

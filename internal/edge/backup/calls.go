@@ -17,6 +17,8 @@ const (
 	pingInterval = time.Second
 	// leastCallGap lets a rush of joins or hand-overs share its calls.
 	leastCallGap = 5 * time.Millisecond
+	// receiptCallGap does the same for viewers' requests. A crowd that leaves would otherwise fill a narrow path with calls.
+	receiptCallGap = 25 * time.Millisecond
 	// For newsTime after an introduction, a node is called as often as in a pact, to learn where it has heard the viewer.
 	newsTime = 2 * time.Second
 	// unneededLimit is how long the connection to a node is kept after its last use.
@@ -122,6 +124,8 @@ func (p *peer) callAt() mono.Time {
 		return 0
 	case p.health != down && urgent:
 		return p.calledAt.Add(leastCallGap)
+	case p.health != down && p.pact != nil && p.pact.awaited():
+		return min(p.calledAt.Add(receiptCallGap), p.calledAt.NextBeat(lease.RenewInterval))
 	case p.pact != nil || urgent || p.calledAt < p.newsUntil:
 		return p.calledAt.NextBeat(lease.RenewInterval)
 	}

@@ -59,6 +59,7 @@ type Cover struct {
 	upkeepFrom uint64 // the count of sealed packets at which the next lease is due
 	awaited    uint64 // nothing may be sent until so many of the bond's leases are granted
 
+	leases  uint64 // how many it has made
 	bond    *bond
 	asks    uint64  // how many leases it has asked for under that bond
 	told    *lineup // the latest that went with one of those
@@ -135,7 +136,7 @@ func (c *Cover) upkeep(now mono.Time, conn Conn, session Session) {
 		}
 		if now >= c.staleAt || sealed >= c.budget.DueAt(now.Sub(c.askedAt)) {
 			c.askedAt, c.staleAt = now, now.Add(refreshInterval)
-			c.ask(conn, session, latest)
+			c.ask(conn, session, latest, nil)
 		} else if current && settled {
 			c.upkeepAt = min(now.Add(restInterval), c.staleAt)
 		}
@@ -188,16 +189,18 @@ func (c *Cover) setCovered(covered bool) {
 	c.covered = covered
 }
 
-// ask sends the backup the session's state, with the next renewal.
-func (c *Cover) ask(conn Conn, session Session, latest *lineup) {
+// ask sends the backup the session's state, with the next renewal. The channel, if any, is closed at the grant.
+func (c *Cover) ask(conn Conn, session Session, latest *lineup, granted chan<- struct{}) {
 	b := c.bond
 	l := c.lease(conn, session, b.pact.id.Backup, b.hold)
 	if latest != c.told {
 		l.Lineup, c.told = &latest.Lineup, latest
 	}
+	owned := c.session.Load()
+	l.Withdrawn = owned == nil || owned.bond.Load() != b
 	c.asks++
 	urgent := c.awaited != 0 || c.asks == 1 && (c.keyed != nil || c.inherited)
-	if b.pact.mail.Put(ask{b, l, urgent}); urgent {
+	if b.pact.mail.Put(ask{b, l, urgent, granted}); urgent || granted != nil {
 		c.service.kick()
 	}
 }
@@ -206,7 +209,8 @@ func (c *Cover) ask(conn Conn, session Session, latest *lineup) {
 func (c *Cover) lease(conn Conn, session Session, backup lease.Process, hold HoldID) *Lease {
 	hasSecrets := c.keyed != nil && c.keyed.pact.id.Backup == backup && c.keyed.hold == hold
 	state := session.State(!hasSecrets)
-	return &Lease{Hold: hold, Limit: c.budget.Ask(conn.Counts().Packets), Path: conn.Path(), Secrets: state.Secrets, State: Packed[State]{value: &state}}
+	c.leases++
+	return &Lease{Hold: hold, Number: c.leases, Limit: c.budget.Ask(conn.Counts().Packets), Path: conn.Path(), Secrets: state.Secrets, State: Packed[State]{value: &state}}
 }
 
 // Changed has the backup sent the session's state soon.

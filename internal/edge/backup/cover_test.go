@@ -21,6 +21,7 @@ func (fakeEdge) Condition() Condition {
 	return Condition{Willing: true, Serving: true, Room: 100, AtOnce: 100}
 }
 func (fakeEdge) Candidates() []transport.Candidate { return make([]transport.Candidate, 1) }
+func (fakeEdge) TakeOver(Migration) error          { time.Sleep(seatingTime); return nil }
 func (fakeEdge) ExpectCheck()                      {}
 func (e fakeEdge) StandBy(_ *Description, watcher transport.StandbyWatcher) (Standby, error) {
 	watcher.Reached(make([]udp.Ends, 1))
@@ -30,6 +31,7 @@ func (e fakeEdge) StandBy(_ *Description, watcher transport.StandbyWatcher) (Sta
 // rig is one session of an edge that has a backup and an arbiter.
 type rig struct {
 	cover  Cover
+	backup *Service
 	sealed uint64
 	choice uint32
 	leases atomic.Int64  // that the backup has had
@@ -41,7 +43,7 @@ func (r *rig) Path() udp.Ends           { return udp.Ends{} }
 func (r *rig) SetLease(transport.Lease) {}
 func (r *rig) State(bool) State         { return State{Choice: r.choice} }
 
-const tick, oneWay = 20 * time.Millisecond, 30 * time.Millisecond
+const tick, oneWay, seatingTime = 20 * time.Millisecond, 30 * time.Millisecond, 200 * time.Millisecond
 
 func (r *rig) step() Right {
 	time.Sleep(tick)
@@ -63,6 +65,10 @@ func newRig(t *testing.T) *rig {
 					r.known.Store(l.State.value.Choice)
 				}
 			}
+			for i := range request.Transfers {
+				state := &request.Transfers[i].Lease.State
+				*state, _ = pack(state.value)
+			}
 			return services[node].Exchange(ctx, request), nil
 		}, nil
 	}
@@ -76,6 +82,7 @@ func newRig(t *testing.T) *rig {
 		services[m.Name].Attach(fakeEdge{}, 1)
 	}
 	close(attached)
+	r.backup = services[members[1].Name]
 	time.Sleep(time.Second)
 	r.cover.Init(services[members[0].Name])
 	r.cover.Introduce(Description{Session: "one"}, new(Viewing))
@@ -126,6 +133,20 @@ func TestAnOwnerLearnsOfAViewerThatAnswersBeforeTheBackupHasReplied(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		if place := newRig(t).cover.session.Load().lineup.Load().Places[1]; place.Paths == nil {
 			t.Errorf("the owner knows %+v", place)
+		}
+	})
+}
+
+func TestARequestWaitsWhileItsSessionIsBetweenTwoEdges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		began := time.Now()
+		r.cover.HandOver(r, r)
+		if err := r.cover.service.AwaitMigration(t.Context(), "one"); err != nil || time.Since(began) < 2*oneWay {
+			t.Errorf("the owner lets it through after %v (%v), before the backup has confirmed the hand-over", time.Since(began), err)
+		}
+		if err := r.backup.AwaitMigration(t.Context(), "one"); err != nil || r.backup.Stats().TakenOver != 1 {
+			t.Errorf("the backup lets it through before the viewer is seated (%v)", err)
 		}
 	})
 }

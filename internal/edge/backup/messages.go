@@ -113,6 +113,9 @@ type Lease struct {
 	Path    udp.Ends           // from the owner to the viewer; zero if the owner has never served the session
 	Secrets *transport.Secrets `codec:",omitempty"` // nil once the backup has them
 	State   Packed[State]
+
+	Number    uint64 // orders one owner's leases, since those that follow no packet have the same limit
+	Withdrawn bool   `codec:",omitempty"` // the backup must not take the session over if the owner fails
 }
 
 // Transfer gives a backup a session at once. Its sender will never send on the session again.

@@ -32,6 +32,7 @@ type pact struct {
 	spent    atomic.Uint64 // how many of its bonds have been, so that sessions at rest notice
 	sessions atomic.Int64
 	mail     mailbox.Box[ask]
+	closed   chan struct{} // once until shows who has won
 
 	panel     *panel
 	asks      []ask // that have yet to be granted, oldest first
@@ -59,6 +60,8 @@ type ask struct {
 	bond   *bond
 	lease  *Lease
 	urgent bool // the session waits for the grant, has lost the cover that it had, or has just migrated
+	// granted is closed at the grant. It is nil unless a viewer's request waits for that.
+	granted chan<- struct{}
 }
 
 // tendPact opens, claims or closes the pact with a peer. It returns when it next has something to do.
@@ -105,6 +108,7 @@ func (p *peer) defendPact(now mono.Time) mono.Time {
 	}
 	if p.side.State() != lease.Open {
 		t.until.Store(int64(p.side.SendUntil()))
+		close(t.closed)
 		if p.pact = nil; p.side.State() == lease.Won && t.sessions.Load() > 0 {
 			p.wanted.Store(true) // so that they find the next at once
 		}
@@ -118,7 +122,7 @@ func (p *peer) openPact(now mono.Time) {
 	p.side.Open(now, s.self, p.process)
 	p.pact = &pact{
 		id: p.side.Pact(), arbiters: arbiters, panel: s.newPanel(arbiters), bonds: map[HoldID]*bond{},
-		usedAt: now, openedAt: now, renewedAt: s.clock.now(),
+		usedAt: now, openedAt: now, renewedAt: s.clock.now(), closed: make(chan struct{}),
 	}
 }
 
@@ -145,6 +149,11 @@ func strength(arbiters []Arbiter) (n int) {
 // urgent reports whether the next call should not wait for the usual renewal.
 func (t *pact) urgent() bool {
 	return !t.renewed || t.ending || len(t.asks) >= maxBatch || slices.ContainsFunc(t.asks, func(a ask) bool { return a.urgent })
+}
+
+// awaited reports whether a viewer's request waits for the next call.
+func (t *pact) awaited() bool {
+	return slices.ContainsFunc(t.asks, func(a ask) bool { return a.granted != nil })
 }
 
 // renewal returns the pact's part of the next request.
@@ -174,6 +183,8 @@ func (p *peer) renewalAnswered(c *call, reply *Reply) {
 	t.renewed, t.renewedAt, t.ending = true, p.calledRun, t.ending || reply.Contested
 	for _, a := range take(&t.asks, len(c.request.Renewal.Leases)) {
 		a.bond.granted.Store(a.lease.Limit)
-		a.bond.grants.Add(1)
+		if a.bond.grants.Add(1); a.granted != nil {
+			close(a.granted)
+		}
 	}
 }

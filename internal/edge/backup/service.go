@@ -43,7 +43,6 @@ type Service struct {
 	tasks  mailbox.Box[func()] // from shards, to be run under the lock
 
 	covered, takenOver, handedOver atomic.Int64
-	pending                        atomic.Int64 // migrations that have yet to be seated or passed on
 
 	mu       sync.Mutex
 	clock    runningClock
@@ -52,6 +51,7 @@ type Service struct {
 	sessions map[string]*session      // that it owns
 	owners   map[lease.Process]*owner // the edges that it backs up
 	wards    map[string]*ward         // the sessions that it backs up
+	arriving map[string]*ward         // those that it has won, and has yet to seat or pass on
 	holds    uint64                   // the number of the latest. They begin at random, so no other process has the same
 	arbiters map[[2]lease.Process]*lease.Arbiter
 }
@@ -61,7 +61,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, self: lease.Process(rand.Uint64() | 1), holds: rand.Uint64() >> 1, wake: make(chan struct{}, 1), clock: runningClock{due: mono.Never},
 		peers: map[string]*peer{}, sessions: map[string]*session{}, owners: map[lease.Process]*owner{}, wards: map[string]*ward{},
-		arbiters: map[[2]lease.Process]*lease.Arbiter{},
+		arriving: map[string]*ward{}, arbiters: map[[2]lease.Process]*lease.Arbiter{},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
@@ -161,10 +161,9 @@ func (s *Service) Exchange(connection context.Context, request Request) Reply {
 func (s *Service) Idle() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.pending.Load() > 0 {
+	if s.runTasks(); len(s.arriving) > 0 {
 		return false
 	}
-	s.runTasks()
 	for _, p := range s.peers {
 		if p.pact != nil || len(p.transfers) > 0 {
 			return false

@@ -74,7 +74,7 @@ func (s *Service) accept(now mono.Time, transfers []Transfer) int {
 func (s *Service) migration(w *ward, stoppedAt mono.Time, handedOver bool) *Migration {
 	delete(s.wards, w.id.Session)
 	owned := s.newSession(w.description, s.succeed(&w.latest, handedOver))
-	s.pending.Add(1)
+	s.arriving[w.id.Session] = w
 	return &Migration{Sealed: lease.Past(w.latest.Limit), StoppedAt: stoppedAt, HandedOver: handedOver, Viewer: w.latest.Path.Peer, service: s, session: owned, ward: w}
 }
 
@@ -127,12 +127,19 @@ func (s *Service) takeOver(migrations []*Migration) {
 					time.Sleep(takeoverPause)
 				}
 			}
-			s.pending.Add(-1)
+			s.tasks.Put(func() { s.arrived(m.ward) })
 			return true
 		})
 	}
 	if failed > 0 {
 		s.config.Log.Warn("some sessions could not be taken over; their viewers must ask again", "sessions", failed, "error", cause)
+	}
+}
+
+// arrived notes that a migration has been seated, passed on or given up.
+func (s *Service) arrived(w *ward) {
+	if s.arriving[w.id.Session] == w {
+		delete(s.arriving, w.id.Session)
 	}
 }
 

@@ -146,7 +146,7 @@ func (s *Service) renew(now mono.Time, o *owner, r *Renewal, reply *Reply) {
 		l := &r.Leases[i]
 		if w := s.ward(l.Hold); w == nil {
 			reply.Spent = append(reply.Spent, l.Hold)
-		} else if w.hold.Raise(pact, l.Limit) {
+		} else if w.hold.Raise(pact, l.Limit, l.Number, l.Withdrawn) {
 			if w.owner != o && w.paths != nil {
 				o.reached = append(o.reached, Reached{w.id, w.paths})
 			}

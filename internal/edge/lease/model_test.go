@@ -247,7 +247,7 @@ func (m *model) serve(c call) call {
 			m.tallies[c.pair][1] = [arbiters]uint8{}
 		}
 		if c.answer == Granted && c.limit != 0 && named {
-			e.hold.Raise(pact, c.limit)
+			e.hold.Raise(pact, c.limit, 0, false)
 		}
 		c.spent = c.answer == Granted && c.limit != 0 && (!named || e.hold.Spent())
 	}

@@ -83,20 +83,24 @@ func (b *Budget) Free(pact Pact) {
 // Hold is a backup's side of one session's packet lease. Each time that a backup is told of a session, it makes a new Hold with a new name,
 // so no message can bring back one that is spent.
 type Hold struct {
-	pact  Pact
-	limit uint64
-	spent bool
+	pact   Pact
+	limit  uint64
+	number uint64
+	spent  bool
 }
 
 // Pact returns the pact of the highest lease.
 func (h *Hold) Pact() Pact { return h.pact }
 
-// Raise takes a limit that came with a granted renewal. It reports whether the indexes that came with it replace those that the backup has.
-func (h *Hold) Raise(pact Pact, limit uint64) bool {
-	if h.spent || limit < h.limit {
+// Raise takes a lease that came with a granted renewal. It reports whether the state that came with it replaces the one that the backup has.
+// Leases with the same limit go by their numbers. One that withdraws the session leaves it in no pact.
+func (h *Hold) Raise(pact Pact, limit, number uint64, withdrawn bool) bool {
+	if h.spent || limit < h.limit || limit == h.limit && number < h.number {
 		return false
 	}
-	h.pact, h.limit = pact, limit
+	if h.pact, h.limit, h.number = pact, limit, number; withdrawn {
+		h.pact = Pact{}
+	}
 	return true
 }
 

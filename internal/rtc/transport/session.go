@@ -74,6 +74,17 @@ func (s *Session) Do(task func(now mono.Time)) {
 	})
 }
 
+// DoOrElse is Do, but the shard calls ended in place of the task if the session has ended.
+func (s *Session) DoOrElse(task func(now mono.Time), ended func()) {
+	s.post(func(now mono.Time) {
+		if s.conn.closed {
+			ended()
+		} else {
+			task(now)
+		}
+	})
+}
+
 // post runs a task on the owning shard.
 func (s *Session) post(task func(now mono.Time)) {
 	shards := s.endpoint.shards

@@ -1,0 +1,76 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+)
+
+// ErrMigrated says that a backup may have taken a session over without a change that its owner had made.
+var ErrMigrated = errors.New("the session has gone to a backup edge")
+
+// Receipt tells when a change of a session has become safe: no backup can then take the session over without it.
+// The empty Receipt is that of a session which no backup could take over.
+type Receipt []awaitedGrant
+
+// awaitedGrant is a lease for whose grant a request waits.
+type awaitedGrant struct {
+	pact    *pact
+	granted chan struct{}
+}
+
+// Wait returns once the change is safe. A backup that has failed holds it up until the owner has won their pact, after ownerPatience.
+// Any goroutine but a shard may call it.
+func (r Receipt) Wait(ctx context.Context) error {
+	for _, awaited := range r {
+		select {
+		case <-awaited.granted:
+		case <-awaited.pact.closed:
+			if mono.Time(awaited.pact.until.Load()) != mono.Never {
+				return ErrMigrated
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// Record sends the session's state to every backup that could take it over. After Dismiss, it withdraws the session from them.
+func (c *Cover) Record(conn Conn, session Session) (receipt Receipt) {
+	if c.bond != nil {
+		granted := make(chan struct{})
+		c.ask(conn, session, c.told, granted)
+		receipt = append(receipt, awaitedGrant{c.pact, granted})
+	}
+	return receipt
+}
+
+// AwaitMigration returns once a session is neither on its way from this edge to another, nor waiting for its seat here.
+// Meanwhile no edge would find it, although it lives.
+func (s *Service) AwaitMigration(ctx context.Context, session string) error {
+	const lookInterval = 10 * time.Millisecond
+	for s.migrates(session) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(lookInterval):
+		}
+	}
+	return nil
+}
+
+func (s *Service) migrates(session string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.runTasks()
+	for _, p := range s.peers {
+		if slices.ContainsFunc(p.transfers, func(t transfer) bool { return t.Lease.Hold.Session == session }) {
+			return true
+		}
+	}
+	return s.arriving[session] != nil
+}
