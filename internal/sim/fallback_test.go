@@ -12,6 +12,7 @@ func init() {
 		"drain-two":              {drainTwoWithSound, 20},
 		"drain-slides":           {drainSlides, 20},
 		"drain-slides-in-doubt":  {drainSlidesInDoubt, 20},
+		"takeover-drain":         {takeoverDrain, 30},
 		"mover-rush":             {moverRush, 2},
 		"handshake-rush":         {handshakeRush, 3},
 	} {

@@ -17,6 +17,17 @@ func takeoverDrain(w *world) {
 	time.Sleep(12 * time.Second)
 	w.expect(crowd, 0, "still at the drained edge", func(v *watcher) bool { return v.edgeAt(now()) == edge.name })
 	w.expectMovingPicture(crowd, began, time.Second)
+	w.expect(crowd, 0, "was sent a picture in two sessions", func(v *watcher) bool { return v.sentTwice })
 }
 
-func init() { schedules["takeover-drain"] = schedule{takeoverDrain, 30} }
+// splitDrainOverlap holds a drain across a split to P2 on the wire. Neither edge knows where the other's pictures end or begin.
+func splitDrainOverlap(w *world) {
+	splitDrain(w)
+	w.expect(w.viewers, 0, "was sent a picture in two sessions", func(v *watcher) bool { return v.sentTwice })
+}
+
+func init() {
+	schedules["takeover-drain"] = schedule{takeoverDrain, 30}
+	schedules["split-drain-overlap"] = schedule{splitDrainOverlap, 0}
+	knownIssues["sessions-overlap-across-a-split"] = knownIssue{"split-drain-overlap", `in two sessions`, 7, 300}
+}

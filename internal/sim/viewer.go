@@ -46,6 +46,8 @@ type watcher struct {
 	unused      []session // that were granted to it while it was mute
 	onWire      picture   // the last whose first packet came
 	wireSession int
+	sentTwice   bool   // a session began with a picture that the one before had reached, whether it was played or not
+	askedTwice  bool   // and it had not been played
 	frame       []byte // scratch
 	sounds      []sound
 }
@@ -199,13 +201,18 @@ func (v *watcher) tap(_ mono.Time, session, _ int, _ *rtp.Header, payload []byte
 	if !(vp8.Format{}).Begins(payload) || len(payload) <= pictureEnd {
 		return
 	}
+	got := readPicture(payload[1:])
 	if session != v.wireSession {
 		if session < v.wireSession {
 			return // a draining edge's last frames
 		}
+		if got.number <= v.onWire.number {
+			v.sentTwice = true
+			v.askedTwice = v.askedTwice || len(v.frames) > 0 && got.number > v.frames[len(v.frames)-1].number
+			v.world.step("viewer %d was sent %+v in session %d, after %+v", v.id, got, session, v.onWire)
+		}
 		v.wireSession, v.onWire = session, picture{}
 	}
-	got := readPicture(payload[1:])
 	cut := v.world.mediaCutAt[v.machine.Addr()] >= v.sessions[session].granted    // perhaps that of a backup which it has yet to hear
 	if !cut && !slices.ContainsFunc(v.staysOf(session), v.world.hasLostPackets) { // that ends when the edge which lost them is restarted
 		v.checkOrder(got, v.onWire, "on the wire")

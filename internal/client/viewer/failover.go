@@ -235,6 +235,9 @@ func (v *Viewer) resumeAfter(now mono.Time) []cursor {
 		if after[stream] = v.cursors[stream]; !after[stream].covers(v.listening[stream].timestamp) {
 			after[stream] = cmp.Or(v.listening[stream], v.cursors[stream])
 		}
+		if received := v.received[stream]; received.set && !after[stream].covers(received.timestamp) && !v.cursors[stream].covers(received.timestamp) {
+			after[stream] = received
+		}
 	}
 	if v.current == nil {
 		return after
@@ -283,6 +286,9 @@ func (v *Viewer) deliver(now mono.Time, t *receiveTrack, frame *assemble.Frame) 
 			return false
 		}
 		v.cursors[t.line], v.played[t.line] = cursor{frame.Timestamp, true}, played{t.names.at(frame.Timestamp), now}
+		if !t.shown && !t.audio { // what earlier sessions brought may lie on another timeline
+			v.received[t.stream] = cursor{t.timestamp, true}
+		}
 		if heard := t.heardAlone(now, frame.Timestamp); heard.set || !t.audio {
 			v.listening[t.stream] = heard
 		}

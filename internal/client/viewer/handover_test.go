@@ -125,3 +125,21 @@ func TestAMoverResumesAfterTheLaterOfItsPictureAndItsSound(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOfferDoesNotAskAgainForAKeyframeThatWasDiscarded(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.watchNamed().drainAfter = lastBeforePause
+		w.door = func(string) (*dial.Grant, error) {
+			if len(w.edges) > 1 {
+				return nil, nil
+			}
+			grant := w.grant()
+			w.edges[1].from, w.edges[1].publication = firstAfterPause, otherName
+			return grant, nil
+		}
+		w.run(time.Second)
+		if after := w.requests[2].Query().Get("after"); after != fmt.Sprint(firstAfterPause*frameTicks) {
+			w.t.Errorf("after=%s, though the keyframe at %d had come", after, firstAfterPause*frameTicks)
+		}
+	})
+}

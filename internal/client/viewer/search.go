@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/client/retry"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
 )
 
 // RequestTimeout is how long a driver waits for the answer to an offer.
@@ -18,6 +19,7 @@ const RequestTimeout = retry.Timeout
 type offered struct {
 	retry.Offer
 	local dial.Local
+	named []media.Sighting // the last frame of each line
 }
 
 // ask sends an offer if one is due, and returns when the next is.
@@ -48,9 +50,9 @@ func (v *Viewer) ask(now mono.Time) mono.Time {
 }
 
 func (v *Viewer) post(now mono.Time, offer retry.Offer, done func(mono.Time, offered, *dial.Grant, error)) {
-	asked := offered{offer, dial.NewLocal(v.config.Identity)}
+	asked := offered{offer, dial.NewLocal(v.config.Identity), v.sightings(now)}
 	asked.local.Overlaps = true
-	url := v.config.Target.url(offer.Door, v.ticket(), v.resumeAfter(now), v.sightings(now)...)
+	url := v.config.Target.url(offer.Door, v.ticket(), v.resumeAfter(now), asked.named...)
 	if offer.HasTurn() {
 		path, query, _ := strings.Cut(url, "?")
 		url = strings.TrimSuffix(path+"?turn=1&"+query, "&")

@@ -76,7 +76,7 @@ func newSession(now, startAt mono.Time, v *Viewer, asked offered, grant *dial.Gr
 	}
 	for i, offered := range v.config.Offer.lines {
 		t := &s.tracks[i]
-		*t = receiveTrack{session: s, line: i, stream: i % v.config.Target.streams, audio: offered.Audio}
+		*t = receiveTrack{session: s, line: i, stream: i % v.config.Target.streams, audio: offered.Audio, offeredName: asked.named[i].Name}
 	}
 	// Some servers reorder the lines, so they are matched by kind.
 	for _, line := range grant.Answer.Lines {

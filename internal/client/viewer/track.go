@@ -58,6 +58,10 @@ type receiveTrack struct {
 		timestamp uint32
 	}
 	clock soundClock
+
+	offeredName    media.PublicationName // of the line's last frame, as the session's offer gave it
+	preceding      cursor                // how much of that publication precedes the track's frames
+	unorderedSince mono.Time             // when the first frame came that could not be put in order
 }
 
 type format struct {
@@ -178,7 +182,7 @@ func (t *receiveTrack) changeFormat(now mono.Time, header *rtp.Header) bool {
 func (t *receiveTrack) deliver(now mono.Time, frame *assemble.Frame) {
 	t.progressed, t.timestamp, t.step = now, frame.Timestamp, int32(frame.Timestamp-t.timestamp)
 	t.backlog = backlog{}
-	if !t.hold(now, frame) {
+	if t.noteReceived(frame.Timestamp); !t.hold(now, frame) {
 		t.show(now, frame)
 	}
 }
@@ -186,7 +190,7 @@ func (t *receiveTrack) deliver(now mono.Time, frame *assemble.Frame) {
 // show passes a frame on. One that the viewer cannot use ends the chain.
 func (t *receiveTrack) show(now mono.Time, frame *assemble.Frame) bool {
 	if t.mayRepeat(frame) {
-		t.session.viewer.startsOver = true
+		t.session.viewer.startsOver = t.session.viewer.startsOver || !t.awaitsSameName(now)
 		return false
 	}
 	// Both edges send the sound during a drain. One that has reached what was heard already can take over without a gap.

@@ -87,6 +87,7 @@ type Viewer struct {
 	hasPlayed bool
 	cursors   []cursor // one per line: the streams' video, then their audio
 	played    []played // what the frame at each of those was
+	received  []cursor // one per stream: its newest whole video frame in any session, played or not
 	listening []cursor // one per stream: how far its sound has gone past its last picture
 
 	unanswered []mono.Time // when each offer under way was sent, in order
@@ -103,6 +104,7 @@ func New(config Config, driver Driver, observer Observer) *Viewer {
 	v := &Viewer{config: config, driver: driver, observer: observer, policy: retry.New(rand.New(rand.NewPCG(config.Seed, 0)).Float64)}
 	v.cursors = make([]cursor, len(config.Offer.lines))
 	v.played = make([]played, len(config.Offer.lines))
+	v.received = make([]cursor, config.Target.streams)
 	v.listening = make([]cursor, config.Target.streams)
 	v.doors, v.policy.Home = config.Target.doors, config.Target.doors.Home()
 	return v

@@ -225,6 +225,9 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 		}
 	}
 	if f.Key {
+		if !c.begun {
+			c.first = f.Position
+		}
 		c.begun, c.name = true, f.Publication.Name
 	}
 	if c.vital(f.Frame) {

@@ -18,6 +18,8 @@ const (
 	// A timestamp further ahead is from a timeline that was lost. That viewer's stamps are shifted past it, by a whole
 	// number of shiftSteps (12 minutes), so that any later edge can tell the shift from the timestamp alone.
 	shiftStep media.Position = 1 << 26
+	// longestOverlap is the most that Preceding vouches for. Clients take timestamps that are much further apart for different timelines.
+	longestOverlap = 25 * media.Second
 	// audioRounding is the most that a position loses on its way through a 48 kHz timestamp.
 	audioRounding = 4
 )
@@ -27,6 +29,7 @@ type resumption struct {
 	after   *uint32        // the timestamp that a mover's video is to begin after
 	came    mono.Time      // when the mover asked
 	resumed media.Position // where it was placed
+	first   media.Position // of the first frame taken
 	shift   media.Position // added to all that the viewer is told
 
 	seen, heard media.Sighting // its last video and audio frames, if it has named them
@@ -112,24 +115,53 @@ func (c *Cursor) playedUpTo(last media.Sighting, clock media.Codec) media.Positi
 	case continues:
 		return lastBefore(c.came, p.Layers()...)
 	}
-	sureAt := mono.Time(p.sureAt.Load()) // read first, so that a frame that arrives meanwhile can only raise the result
-	byTime := p.newestPosition() - media.Ticks(sureAt.Sub(c.came.Add(time.Duration(p.lag.Load())-last.Age)))
+	byTime := c.byTime(last)
 	if last.Name == p.name {
 		return min(c.locate(last.Timestamp, clock, p.newestPosition()), byTime)
 	}
-	lead := p.lead
-	for _, e := range slices.Backward(p.history.earlier) {
-		if e.name != last.Name {
-			lead += e.lead
-			continue
-		}
-		position := c.locate(last.Timestamp, clock, e.end)
-		if position > e.end { // up to there, all that the edge has had since follows it
-			position += lead
-		}
-		return min(position, byTime)
+	end, lead, carried := p.since(last.Name)
+	if !carried {
+		return byTime
 	}
-	return byTime
+	position := c.locate(last.Timestamp, clock, end)
+	if position > end { // up to there, all that the edge has had since follows it
+		position += lead
+	}
+	return min(position, byTime)
+}
+
+// byTime returns the position up to which the current publication may have pictures that any origin had when a frame was played.
+func (c *Cursor) byTime(last media.Sighting) media.Position {
+	p := c.publication
+	sureAt := mono.Time(p.sureAt.Load()) // read first, so that a frame that arrives meanwhile can only raise the result
+	return p.newestPosition() - media.Ticks(sureAt.Sub(c.came.Add(time.Duration(p.lag.Load())-last.Age)))
+}
+
+// since returns where an earlier publication ended at this edge, and the most by which p places a picture later than it did.
+func (p *Publication) since(name media.PublicationName) (end, lead media.Position, carried bool) {
+	lead = p.lead
+	for _, e := range slices.Backward(p.history.earlier) {
+		if e.name == name {
+			return e.end, lead, true
+		}
+		lead += e.lead
+	}
+	return 0, 0, false
+}
+
+// Preceding is for a viewer whose old session may have played on after its offer, as in a drain. If the frame just taken is
+// the cursor's first, and of another publication than the offer named, it returns the timestamp up to which the named one
+// precedes that frame. It is the inverse of playedUpTo. Without it the viewer could not order the two, and would discard the frame.
+func (c *Cursor) Preceding() (timestamp uint32, known bool) {
+	if c.position != c.first || c.migrated != nil || c.seen.Name == 0 || c.seen.Name == c.name {
+		return 0, false
+	}
+	before := c.first - media.SameInstant - 1
+	more := before - c.byTime(c.seen)
+	if end, lead, carried := c.publication.since(c.seen.Name); carried {
+		more = max(more, max(min(end, before), before-lead)-c.locate(c.seen.Timestamp, media.H264, end))
+	}
+	return c.seen.Timestamp + uint32(min(more, longestOverlap)), more > 0
 }
 
 // locate returns the position of a viewer's timestamp that lies near a given one. The viewer's last edge may not have shifted it.

@@ -48,7 +48,11 @@ func (h *header) set(l *DownTrack, f *sentFrame, rtx bool) {
 	if l.named && f.Key {
 		b[0]++
 		binary.BigEndian.PutUint32(b[size:], uint32(f.Publication.Name|1))
-		size += 4
+		if size += 4; l.follows && f.first == l.precedingOn && size < fixedHeader+8 {
+			b[0]++
+			binary.BigEndian.PutUint32(b[size:], l.preceding)
+			size += 4
+		}
 	}
 	// Each extension fills one word, and begins with its id and its length less one.
 	end := size + 4
@@ -56,7 +60,7 @@ func (h *header) set(l *DownTrack, f *sentFrame, rtx bool) {
 		b[end], h.numberAt = l.numberID<<4|1, uint8(end+1)
 		end += 4
 	}
-	// Two CSRCs leave no room for the playout delay within 1,200 bytes. That happens only in a drain, and a browser keeps its last.
+	// Two CSRCs leave no room for the playout delay within 1,200 bytes. That happens only in a move, and a browser keeps its last.
 	if delay, stated := l.delayOf(f); stated && size < fixedHeader+8 {
 		binary.BigEndian.PutUint32(b[end:], uint32(l.delayID<<4|2)<<24|uint32(delay.least)<<12|uint32(delay.most))
 		end += 4

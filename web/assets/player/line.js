@@ -1,6 +1,6 @@
 import { html } from '../common/dom.js';
 import { pickCodecs } from '../common/sdp.js';
-import { isBefore, later } from './cursor.js';
+import { isBefore, later, readCursors } from './cursor.js';
 import { tapSEI } from './sei.js';
 
 // An encoder that hears nothing still sends a packet every 400 ms.
@@ -18,6 +18,8 @@ export class Line {
   soundPublication;
   /** Whether it began in a publication that cannot be ordered after what was played meanwhile, so that it must not be used. */
   outdated = false;
+  /** Up to which timestamp the publication that the offer named precedes this line's video, if the edge has said. @type {number | undefined} */
+  preceding;
   /** When `cursor` last moved, in ms. */
   movedAt = -Infinity;
   /** When sound last came out of it, in ms. */
@@ -64,8 +66,10 @@ export class Line {
     const [video, audio] = [readMarks(this.video), readMarks(this.audio)];
     this.publication = video.publication ?? this.publication;
     this.soundPublication = audio.publication ?? this.soundPublication;
+    const { preceding, handover } = readCursors(video.cursors, this.cursor);
+    this.preceding ??= preceding;
     // The sound repeats the picture's cursor, for when that stands still. A picture that has not begun has none.
-    const mark = video.handover ?? audio.handover;
+    const mark = handover ?? audio.cursors[0];
     this.draining ||= mark !== undefined;
     if (this.cursor !== undefined) this.handover ??= mark;
     if (stamp !== undefined && stamp !== this.soundStamp) this.heardAt = performance.now();
@@ -120,12 +124,12 @@ export class Line {
 }
 
 /**
- * Reads the latest CSRCs that a receiver has played. An odd one names the publication, and an even one is a drain's cursor.
+ * Reads the latest CSRCs that a receiver has played. An odd one names the publication, and an even one is a cursor.
  * @param {RTCRtpReceiver} receiver
  */
 function readMarks(receiver) {
   const marks = receiver.getContributingSources().sort((a, b) => (b.rtpTimestamp - a.rtpTimestamp) | 0).map(({ source }) => source);
-  return { publication: marks.find((mark) => mark % 2 === 1), handover: marks.find((mark) => mark % 2 === 0) };
+  return { publication: marks.find((mark) => mark % 2 === 1), cursors: marks.filter((mark) => mark % 2 === 0) };
 }
 
 /**

@@ -45,6 +45,10 @@ export class Picture {
   cursor;
   /** The name of that frame's publication. @type {number | undefined} */
   #publication;
+  /** When that name last changed, in ms. */
+  #namedAt = Infinity;
+  /** The last frame of a newer line that has yet to be shown, or never will be. No later offer asks for it again. @type {number | undefined} */
+  #unshown;
   voice = new Voice();
   /** The value of `cursor` when the line began to feed the video. @type {number | undefined} */
   #cursorAtAttach;
@@ -86,7 +90,7 @@ export class Picture {
 
   /** The cursor that a new session should start after. */
   get resumePoint() {
-    return this.cursor === undefined ? undefined : later(this.#handover, this.cursor);
+    return this.cursor === undefined ? undefined : later(later(this.#handover, this.cursor), this.#unshown);
   }
 
   /**
@@ -124,10 +128,11 @@ export class Picture {
       this.#displaced = false;
       this.video.play().catch(() => {});
     }
-    this.voice.follow(newest);
+    this.voice.follow(now, newest);
     if (!newest || newest.closed || newest === this.line) return;
+    this.#unshown = newest.cursor ?? this.#unshown;
     const running = this.line !== undefined && this.#moving(now);
-    const shown = { cursor: this.cursor, publication: this.#publication, movedAt: this.#movedAt, handover: this.#handover, running };
+    const shown = { cursor: this.cursor, publication: this.#publication, namedAt: this.#namedAt, movedAt: this.#movedAt, handover: this.#handover, running };
     const step = newest.outdated ? 'hold' : changeover(shown, newest);
     newest.outdated ||= step === 'ask';
     if (step !== 'keep') this.hold();
@@ -170,7 +175,7 @@ export class Picture {
    */
   reveal(timestamp) {
     this.#still.hidden = true;
-    this.#publication = this.#handover = this.voice.heard = undefined;
+    this.#publication = this.#handover = this.#unshown = this.voice.heard = undefined;
     this.cursor = timestamp ?? this.cursor;
   }
 
@@ -227,6 +232,7 @@ export class Picture {
     this.#heardAt = Math.max(this.#heardAt, this.line?.heardAt ?? -Infinity);
     if (this.line?.cursor === undefined) return;
     this.cursor = later(this.cursor, this.line.cursor);
+    if ((this.line.publication ?? this.#publication) !== this.#publication) this.#namedAt = performance.now();
     this.#publication = this.line.publication ?? this.#publication;
     this.#handover = this.line.handover;
     this.#movedAt = Math.max(this.#movedAt, this.line.movedAt);
@@ -249,6 +255,7 @@ export class Picture {
   #show(line) {
     this.line = line;
     this.#cursorAtAttach = this.cursor;
+    this.#unshown = undefined;
     if (!this.#blank) this.#attachedAt = performance.now();
     this.#notLive = line.notLive;
     this.video.srcObject = new MediaStream([line.video.track]);
