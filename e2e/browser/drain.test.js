@@ -86,7 +86,7 @@ test('the picture goes on when the next edge drains too', async (t) => {
   assert.ok(stood <= 1000, `the picture stood for ${stood} ms`);
 });
 
-// The page is told other names in its first session, as if that were on the far side of a split.
+// The page is told other names in its first session, as if that were on the far side of a split, and never how much of that precedes a later one.
 test('a drain into another publication asks again with the very last frames, and plays nothing of the session between', async (t) => {
   const cluster = await Cluster.start(t, { edges: 2, flags: ['--no-migration'] });
   await cluster.send([{ stream: 'game', audio: '32kbit' }]);
@@ -106,7 +106,8 @@ test('a drain into another publication asks again with the very last frames, and
       return transceiver;
     };
     RTCRtpReceiver.prototype.getContributingSources = function () {
-      return getContributingSources.call(this).map((mark) => ({ ...mark, source: this.far && mark.source % 2 ? 7 : mark.source }));
+      const marks = getContributingSources.call(this).filter((mark) => this.far || mark.source % 2);
+      return marks.map((mark) => ({ ...mark, source: this.far && mark.source % 2 ? 7 : mark.source }));
     };
   }`);
   const heard = () => until('audio', () => page.evaluate('performance.now() - player.viewer.pictures[0].voice.heard?.at < 200'));
