@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/report"
 	"spillway.example/spillway/lab/run"
 	"spillway.example/spillway/lab/scenario"
 )
@@ -36,6 +37,38 @@ func (c *machineCommand) Run(ctx context.Context) error {
 	return part.play(c.Host, func(s *scenario.Scenario, start time.Time) (*record.Record, error) {
 		return run.OnMachine(ctx, s, c.Machine, local, start)
 	})
+}
+
+type togetherCommand struct {
+	scenarioFlags
+	binaryFlag
+	run.Machine `embed:""`
+	run.Meeting `embed:""`
+	NotBefore   moment `placeholder:"TIME" help:"Start no earlier than this, in Unix seconds or RFC 3339."`
+	SecretFile  string `required:"" placeholder:"FILE" help:"The cluster secret, the same on every machine."`
+	Out         string `default:"lab-report" placeholder:"DIR" help:"Where to write HOST.json.gz and the nodes' logs. The first machine gets those of all, and the report."`
+}
+
+func (c *togetherCommand) Run(ctx context.Context) error {
+	if err := report.Remove(c.Out); err != nil {
+		return err
+	}
+	s, err := c.load()
+	if err != nil {
+		return err
+	}
+	discard, err := c.find(ctx)
+	if err != nil {
+		return err
+	}
+	defer discard()
+	local := run.Local{Binary: c.Binary, Logs: filepath.Join(c.Out, "logs"), Progress: os.Stderr, SecretFile: c.SecretFile}
+	c.EarliestStart = c.NotBefore.Time
+	whole, err := run.Together(ctx, s, c.Machine, c.Meeting, local, c.Out)
+	if err != nil || whole == nil {
+		return err
+	}
+	return reportFlag{c.Out}.judge(s, whole)
 }
 
 type speedCommand struct{ binaryFlag }

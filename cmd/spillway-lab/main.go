@@ -22,6 +22,7 @@ type commands struct {
 	Bench       benchCommand    `cmd:"" help:"Measure this machine against every target."`
 	BenchOnCard cardCommand     `cmd:"" hidden:""`
 	Plot        plotCommand     `cmd:"" help:"Draw the results of benchmarks as SVG."`
+	Together    togetherCommand `cmd:"" help:"Play a scenario on a list of machines. Run it on each: they start when all are ready, and the first gives the verdict."`
 	Machine     machineCommand  `cmd:"" help:"Play all that a list of machines puts on this one. Run it on each, and then check."`
 	Speed       speedCommand    `cmd:"" help:"Measure this machine for a list of machines, in 20 seconds."`
 	Nodes       nodesCommand    `cmd:"" help:"Run this machine's part of a scenario's fleet, and the faults on it."`

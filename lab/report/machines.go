@@ -41,8 +41,8 @@ type MachineResult struct {
 // addMachines lists the machines, the busiest first. A run is void if one of them is missing or gave up.
 func (r *Report) addMachines(s *scenario.Scenario, whole *record.Record) {
 	var missing []string
-	for _, m := range s.Machines {
-		if !slices.ContainsFunc(whole.Machines, func(got record.Machine) bool { return got.Host == m.Host }) {
+	for i, m := range s.Machines {
+		if !s.LosesPower(&s.Machines[i]) && !slices.ContainsFunc(whole.Machines, func(got record.Machine) bool { return got.Host == m.Host }) {
 			missing = append(missing, m.Host)
 		}
 	}

@@ -105,6 +105,8 @@ func (c *crowd) spec(visit scenario.Visit) audience.Spec {
 	}
 	if visit.Vanish {
 		spec.Conduct = audience.Vanish
+	} else if visit.Stock {
+		spec.Conduct = audience.Stock
 	}
 	for line, watch := range g.Watch {
 		spec.Streams = append(spec.Streams, check.Want(watch))

@@ -52,6 +52,8 @@ func (p *play) inflict(ctx context.Context, f *scenario.Fault, nodes []string) e
 		if p.cast != nil {
 			return p.hold(ctx, f, nil, func() (undo, error) { return p.cast.disturb(f) })
 		}
+	case scenario.PowerOff, scenario.Isolate:
+		p.announceFromOutside(f)
 	case scenario.Cut:
 		if f.From != scenario.FromViewers {
 			return p.inflictOnFleet(ctx, f, nodes)
@@ -141,6 +143,17 @@ func (p *play) announce(f *scenario.Fault, nodes []string) record.Fault {
 	entry.From, entry.Nodes, entry.Count = p.now(), nodes, len(nodes)
 	p.say("fault: %s", entry.Name)
 	return entry
+}
+
+// announceFromOutside says which machines a fault is due to strike. scenarios/scale/rehearse.sh reads these lines.
+func (p *play) announceFromOutside(f *scenario.Fault) {
+	var length string
+	if f.For > 0 {
+		length = fmt.Sprintf(" for %v s", f.For.Seconds())
+	}
+	for _, m := range p.scenario.MachinesHit(f) {
+		p.say("due from outside: %s %s%s", f.Do, m.Host, length)
+	}
 }
 
 func (p *play) note(entry record.Fault) {

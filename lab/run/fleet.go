@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -44,6 +43,9 @@ type fleet struct {
 
 // startFleet starts the scenario's nodes, or those that local's layout puts on this machine.
 func startFleet(ctx context.Context, s *scenario.Scenario, local Local) (*fleet, error) {
+	if i := slices.IndexFunc(s.Faults, func(f scenario.Fault) bool { return f.Do.FromOutside() }); i >= 0 && s.Machines == nil {
+		return nil, fmt.Errorf("the fault at %v: %s needs a list of machines", s.Faults[i].At, s.Faults[i].Do)
+	}
 	own := s.Fleet.OwnNames
 	plan, err := launch.Plan(launch.Config{
 		Binary: local.Binary, Origins: s.Fleet.Origins, Relays: s.Fleet.Relays, Edges: s.Fleet.Edges, Doors: s.Fleet.Doors, Seats: s.SeatsPerEdge(),
@@ -67,7 +69,7 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 	}
 	reach := s.Reach()
 	for _, n := range f.Nodes {
-		file, err := os.Create(filepath.Join(local.Logs, n.Name+".log"))
+		file, err := os.Create(local.logPath(n.Name))
 		if err != nil {
 			return err
 		}

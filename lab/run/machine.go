@@ -17,14 +17,18 @@ import (
 const (
 	// logShare is the part of a machine's room for files that goes to its nodes' logs.
 	logShare = 0.05
-	maxRoom  = 1 << 20
+	// equalShare is the part of all machines' room that is shared equally. The rest follows their viewers, if the files are collected.
+	equalShare = 0.1
+	maxRoom    = 1 << 20
 )
 
 // Machine says which of a scenario's machines this one is. Its tags are for the kong flag parser.
 type Machine struct {
 	Host string `required:"" help:"This machine's host in the list."`
 	Port uint16 `default:"8080" help:"The front door of a machine's first node. Each node takes six ports from its own."`
-	Room int    `default:"60" placeholder:"MIB" help:"What the records and logs of all machines may take together, in equal shares."`
+	Room int    `default:"60" placeholder:"MIB" help:"What the records and logs of all machines may take together."`
+
+	collected bool // the first machine collects all files, so their shares need not be equal
 }
 
 // Validate reports a room that could hold no record.
@@ -35,15 +39,35 @@ func (m Machine) Validate() error {
 	return nil
 }
 
+func (m Machine) unlisted() error {
+	return fmt.Errorf("%q is not a host in the list of --machines", m.Host)
+}
+
+// room returns how many bytes the machine's record and logs may take.
+func (m Machine) room(s *scenario.Scenario) float64 {
+	share := 1 / float64(len(s.Machines))
+	if m.collected {
+		share = equalShare*share + (1-equalShare)*s.ShareOf(s.Machine(m.Host))
+	}
+	return float64(m.Room) * (1 << 20) * share
+}
+
 // OnMachine plays all that the scenario's list of machines puts on one of them: nodes, senders, viewers and their faults.
 func OnMachine(ctx context.Context, s *scenario.Scenario, self Machine, local Local, start time.Time) (*record.Record, error) {
-	m := s.Machine(self.Host)
-	if m == nil {
-		return nil, fmt.Errorf("%q is not a host in the list of --machines", self.Host)
+	if s.Machine(self.Host) == nil {
+		return nil, self.unlisted()
 	}
 	if err := inTime(start); err != nil {
 		return nil, err
 	}
+	ready, cancel := context.WithDeadlineCause(ctx, start, fmt.Errorf("the start time came; is the lab running on all %d machines?", len(s.Machines)))
+	defer cancel()
+	return onMachine(ctx, ready, s, self, local, func() (time.Time, error) { return start, nil })
+}
+
+// onMachine starts the machine's nodes, which must know the whole fleet before the context ready ends. It then asks when the run starts, and plays it.
+func onMachine(ctx, ready context.Context, s *scenario.Scenario, self Machine, local Local, startTime func() (time.Time, error)) (*record.Record, error) {
+	m := s.Machine(self.Host)
 	layout, err := layOut(ctx, s, self)
 	if err != nil {
 		return nil, err
@@ -57,16 +81,21 @@ func OnMachine(ctx context.Context, s *scenario.Scenario, self Machine, local Lo
 	if m.HasAudience() {
 		go visits()
 	}
-	room := float64(self.Room) * (1 << 20) / float64(len(s.Machines))
+	room := self.room(s)
 	local.Layout, local.logLimit = layout, int(logShare*room)
-	ready, cancel := context.WithDeadlineCause(ctx, start, fmt.Errorf("the start time came; is the lab running on all %d machines?", len(s.Machines)))
-	defer cancel()
 	fleet, err := startFleet(ready, s, local)
 	if err != nil {
 		return nil, err
 	}
 	defer fleet.close()
 	load.edgeCores = fleet.edgeCores
+	if m.HasAudience() {
+		visits()
+	}
+	start, err := startTime()
+	if err != nil {
+		return nil, err
+	}
 
 	p := &play{scenario: s, start: start, fleet: fleet, load: load, progress: local.Progress}
 	if err := p.openOn(ctx, m, visits); err != nil {

@@ -76,6 +76,35 @@ thresholds: {clean: none, no_picture: 0}
 	}
 }
 
+// It asks nothing of the pictures, so a busy machine cannot fail it.
+func TestMachinesAgreeOnTheStartAndTheFirstCollectsAll(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	_, local := prepare(t, "duration: 9s")
+	local.SecretFile = write(t, secret.Generate())
+	list := fmt.Sprintf("- {host: 127.%[1]d.1.1, origins: 1}\n- {host: 127.%[1]d.1.2, edges: 1, doors: 1}\n", 1+rand.N(250))
+	dirs, records := []string{t.TempDir(), t.TempDir()}, make([]*record.Record, 2)
+	var all errgroup.Group
+	for i, dir := range dirs {
+		s, local := testkit.Must(scenario.Parse([]byte(thinEvent+"duration: 9s"), scenario.Overrides{Machines: write(t, list)})), local
+		local.Logs = filepath.Join(dir, "logs")
+		all.Go(func() (err error) {
+			self := Machine{Host: s.Machines[i].Host, Port: 10_940, Room: 1}
+			records[i], err = Together(t.Context(), s, self, Meeting{MeetingPort: 10_930, Patience: time.Minute}, local, dir)
+			return err
+		})
+	}
+	if err := all.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	if whole := records[0]; len(whole.Machines) != 2 || len(whole.Nodes) != 3 || len(whole.Viewers) == 0 || records[1] != nil {
+		t.Errorf("the first has %d machines, %d nodes and %d viewers", len(whole.Machines), len(whole.Nodes), len(whole.Viewers))
+	}
+	if _, err := os.Stat(filepath.Join(dirs[0], "logs", "door-1.log")); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestALogKeepsItsBeginningAndItsEnd(t *testing.T) {
 	path := write(t, "")
 	file, err := os.Create(path)

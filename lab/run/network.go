@@ -91,7 +91,7 @@ func (n *network) layLinks(s *scenario.Scenario, plan *launch.Fleet) error {
 	for _, child := range plan.Nodes {
 		c := slices.Index(plan.All, child)
 		for p, parent := range plan.All {
-			mayDial := child.Role != string(scenario.Origin) && parent.Role != string(scenario.Edge) && parent != child
+			mayDial := child.Role != string(scenario.Origin) && parent.Role != string(scenario.Edge) && parent.Role != string(scenario.Door) && parent != child
 			if !mayDial || !faulted && !s.Fleet.HasLink(child.Name, parent.Name) {
 				continue
 			}

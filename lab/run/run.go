@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/netip"
 	"net/url"
+	"path/filepath"
 	"time"
 
 	"spillway.example/spillway/internal/ops/launch"
@@ -43,6 +44,8 @@ type Local struct {
 	logLimit int    // bytes, for all the nodes' logs together; zero is no limit
 	own      *gauge // if set, a whole run keeps the lab's own account there
 }
+
+func (l Local) logPath(node string) string { return filepath.Join(l.Logs, node+".log") }
 
 // NAT is an address that nodes bind, and the one by which viewers reach it.
 type NAT struct{ Inside, Outside netip.Addr }

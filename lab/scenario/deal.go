@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -31,6 +33,31 @@ func (s *Scenario) VisitsOn(machine *Machine) []Visit {
 		}
 	}
 	return mine
+}
+
+// ShareOf returns the machine's share of the audience, visitors aside.
+func (s *Scenario) ShareOf(m *Machine) float64 {
+	if !m.HasAudience() {
+		return 0
+	}
+	return cmp.Or(m.Speed, 1) / s.shards(func(*Machine) bool { return true }).total
+}
+
+// SetSpeeds replaces the list's speeds by measured ones, unless all of those are zero. A shared host that was measured at
+// a good moment may not keep its speed, so none counts for more than a tenth above the median (journal/whole-event.md).
+func (s *Scenario) SetSpeeds(byHost map[string]float64) error {
+	const mostOverMedian = 1.1
+	measured := slices.DeleteFunc(slices.Sorted(maps.Values(byHost)), func(speed float64) bool { return speed <= 0 })
+	if len(measured) == 0 {
+		return nil
+	}
+	for i := range s.Machines {
+		m := &s.Machines[i]
+		if m.Speed = min(byHost[m.Host], mostOverMedian*measured[len(measured)/2]); m.Speed <= 0 && m.HasAudience() {
+			return fmt.Errorf("%s has not measured its speed, as others have", m.Host)
+		}
+	}
+	return nil
 }
 
 // evenly returns a term of a sequence of which any stretch covers 0 to 1 evenly. The step is irrational.

@@ -28,6 +28,8 @@ const (
 	Cut            Action = "cut"             // from its viewers, its parents, its children or its peers
 	Degrade        Action = "degrade"         // its links to its parents or its children become Link
 	BlockGossip    Action = "block-gossip"
+	PowerOff       Action = "power-off" // its whole machine, for good; done from outside
+	Isolate        Action = "isolate"   // its whole machine, from all others; done from outside
 
 	Loss           Action = "loss"            // viewers' links lose more; witnesses are spared
 	DegradeViewers Action = "degrade-viewers" // a group's links become Link
@@ -93,6 +95,8 @@ var forms = map[Action]form{
 	Cut:            {"target from", "way for"},
 	Degrade:        {"target from link", "for"},
 	BlockGossip:    {"", "for"},
+	PowerOff:       {"target", ""},
+	Isolate:        {"target", "for"},
 	Loss:           {"loss", "burst for"},
 	DegradeViewers: {"group link", "for"},
 	AskKeyframes:   {"for every", ""},
@@ -137,7 +141,7 @@ func (f *Fault) Name(nodes string) string {
 // Entry begins the fault's entry in a record, given the role of its nodes and the words for them.
 func (f *Fault) Entry(role Role, nodes string) record.Fault {
 	entry := record.Fault{Name: f.Name(nodes), Effect: f.effect(role), Stream: f.Stream}
-	entry.EndsProcess = slices.Contains([]Action{Kill, Restart, CrashLoop, Drain, Terminate, RollingRestart, Upgrade, RollBack}, f.Do)
+	entry.EndsProcess = slices.Contains([]Action{Kill, PowerOff, Restart, CrashLoop, Drain, Terminate, RollingRestart, Upgrade, RollBack}, f.Do)
 	if f.Do == DegradeViewers {
 		entry.Group, entry.Rate = f.Group, int(f.Link.Rate)
 	}
@@ -154,7 +158,7 @@ func (f *Fault) effect(role Role) record.Effect {
 			return record.EdgeDrain
 		}
 		fallthrough
-	case Kill, Pause, Restart, CrashLoop, Cut:
+	case Kill, Pause, Restart, CrashLoop, Cut, PowerOff, Isolate:
 		return map[Role]record.Effect{Origin: record.OriginDead, Relay: record.RelayDead, Edge: record.EdgeDead, Door: record.Other, AnyRole: record.EdgeDead}[role]
 	case Slow:
 		if role == Edge {

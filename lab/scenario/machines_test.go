@@ -184,3 +184,59 @@ func TestMachinesCanHaveFrontDoorsApart(t *testing.T) {
 		t.Errorf("with confined viewers who have no door, got %v", err)
 	}
 }
+
+func TestAThirdOfEveryGroupOnEveryMachineNeverAsksAgain(t *testing.T) {
+	s := load(t, "scale/event", listed(t, slices.Repeat([]string{"edges: 2, doors: 1"}, 4)...))
+	for i := range s.Machines[1:] {
+		all, stock := map[string]float64{}, map[string]float64{}
+		for _, v := range s.VisitsOn(&s.Machines[1+i]) {
+			if all[v.Group.Name]++; v.Stock {
+				stock[v.Group.Name]++
+			}
+		}
+		for _, group := range []string{"witnesses", "everything", "thin"} {
+			if share := stock[group] / all[group]; !(share > 0.27 && share < 0.4) {
+				t.Errorf("on machine %d, %.0f of %.0f %s never ask again", i, stock[group], all[group], group)
+			}
+		}
+	}
+}
+
+func TestMeasuredSpeedsAreCappedNearTheMedian(t *testing.T) {
+	s := load(t, "scale/event", listed(t, "edges: 2", "edges: 2", "edges: 2", "edges: 2"))
+	if err := s.SetSpeeds(map[string]float64{"core": 0, "m0": 18, "m1": 20, "m2": 20, "m3": 40}); err != nil {
+		t.Fatal(err)
+	}
+	for host, want := range map[string]float64{"core": 0, "m0": 18.0 / 80, "m3": 22.0 / 80} {
+		if got := s.ShareOf(s.Machine(host)); got != want {
+			t.Errorf("%s has a share of %v, want %v", host, got, want)
+		}
+	}
+	if err := s.SetSpeeds(map[string]float64{"m0": 18}); err == nil {
+		t.Error("a machine with viewers needs no speed")
+	}
+}
+
+func TestAFaultFromOutsideStrikesAllNodesOfAMachine(t *testing.T) {
+	const text = "duration: 30s\nviewers: 10\nfaults:\n  - {at: 5s, do: power-off, target: "
+	list := listed(t, "relays: 1, edges: 2, audience: false", "edges: 1")
+	s, err := Parse([]byte(text+"edge-1}"), list)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	for _, f := range s.schedule() {
+		got = append(got, fmt.Sprint(f.Effect, f.Nodes, f.EndsProcess))
+	}
+	if want := []string{"relay-dead[relay-3] true", "edge-dead[edge-1 edge-2] true"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	if !s.LosesPower(s.Machine("m0")) || s.LosesPower(s.Machine("m1")) {
+		t.Error("m0 alone loses power")
+	}
+	for target, want := range map[string]string{"edge-3": "cannot strike m1", "origin-2": "cannot strike core", "an edge": "needs the names"} {
+		if _, err := Parse([]byte(text+target+"}"), list); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", target, err, want)
+		}
+	}
+}

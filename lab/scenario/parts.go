@@ -128,13 +128,14 @@ func (s *Scenario) AbridgeTo(r *record.Record, limit int) {
 // schedule returns the faults as the record would have them, had each been done on time.
 func (s *Scenario) schedule() []record.Fault {
 	var faults []record.Fault
-	for i := range s.Faults {
-		f := &s.Faults[i]
-		role, count := f.Target.Hits(s.Fleet)
-		span := record.Span{From: record.ToMillis(f.At), To: record.ToMillis(f.end(s.Duration))}
-		entry := f.Entry(role, f.Target.String())
-		entry.Span, entry.Nodes, entry.Count = span, f.Target.Known(s.Fleet), count
-		faults = append(faults, entry)
+	for _, whole := range s.Faults {
+		for _, f := range s.perRole(whole) {
+			role, count := f.Target.Hits(s.Fleet)
+			span := record.Span{From: record.ToMillis(f.At), To: record.ToMillis(f.end(s.Duration))}
+			entry := f.Entry(role, f.Target.String())
+			entry.Span, entry.Nodes, entry.Count = span, f.Target.Known(s.Fleet), count
+			faults = append(faults, entry)
+		}
 	}
 	return faults
 }

@@ -24,6 +24,8 @@ type Scenario struct {
 	Viewers int `yaml:"viewers"`
 	// Offload lets viewers' sockets take a segmented send whole (UDP_GRO).
 	Offload bool `yaml:"offload"`
+	// Stock is the share of each group that never asks again, unless the group has a conduct of its own.
+	Stock link.Share `yaml:"stock"`
 
 	Fleet    Fleet            `yaml:"fleet"`
 	Senders  []senders.Config `yaml:"senders"`  // the Tidewater Cup's if empty

@@ -248,6 +248,9 @@ func (s *Scenario) validateFault(at place, index int) {
 	if at.key("target").present {
 		s.validateTarget(at, index)
 	}
+	if f.Do.FromOutside() {
+		s.validateFromOutside(at.key("target"), f)
+	}
 }
 
 // validateForm checks that a fault has the keys that its action needs, and no others.

@@ -25,6 +25,7 @@ type Visit struct {
 	Edge          string // its first choice, if any
 	Arrive, Leave time.Duration
 	Vanish        bool // it leaves without a word, whatever its group does
+	Stock         bool // it is among the scenario's share of clients that never ask again
 }
 
 // Visits returns one shard's part of the audience, in order of arrival. Every
@@ -66,10 +67,15 @@ func (s *Scenario) fillGroups() []Visit {
 			if edge == eachEdge {
 				edge = edges[i%len(edges)]
 			}
-			seats = append(seats, Visit{Group: group, Edge: edge})
+			seats = append(seats, Visit{Group: group, Edge: edge, Stock: s.isStock(group, i)})
 		}
 	}
 	return seats
+}
+
+// isStock reports whether a group's viewer of the given number is a stock client. No backup covers a session on TCP, so those never are.
+func (s *Scenario) isStock(g *Group, number int) bool {
+	return g.Conduct == Conduct{} && !g.TCP && evenly(number+1, math.Phi) < float64(s.Stock)
 }
 
 // appendStays appends the visit, and under churn those of the viewers who take its place in turn until the end.

@@ -1,12 +1,13 @@
 about: >
   400,000 viewers of a thin stream on 80 edges, with three of the full mix on each, through the faults of
-  scale/event. It is meant for a list of machines with one edge each. Here moves cross machines: half of a
-  failing edge's viewers sit on the other machines, and the other half have to move to them.
+  scale/event. A third never ask again. It is meant for a list of machines with an edge and a front door each. Here
+  failovers cross machines: half of a failing edge's viewers sit on the other machines, and all migrate to those.
 duration: 130s
 viewers: 400000
+stock: 33.4%
 offload: false
 
-fleet: {origins: 2, relays: 8, edges: 80, seats: 7500, edge_cores: 3}
+fleet: {origins: 2, relays: 8, edges: 80, doors: 80, seats: 7500, edge_cores: 3}
 layout: {visitors: 50%}
 
 senders:

@@ -1,17 +1,19 @@
 about: >
-  The whole Tidewater Cup: 400,000 viewers of the mix, each on its edge's machine. 60,000 join in 10 s
+  The whole Tidewater Cup: 400,000 viewers of the mix, of whom a third never ask again. 60,000 join in 10 s
   while edges crash; then come a loss burst with a keyframe storm, loss on the links into every edge, a
   paused edge, eight edges lost at once, a relay's death and the active origin's. It is meant for a list of
-  machines, in which 13 or more have three edges: faults strike only those.
+  machines with two edges and a front door each. A viewer's edge and its backup are on its own machine.
 duration: 130s
 viewers: 400000
+stock: 33.4%
 
 fleet:
-  origins: 2 # a list of machines replaces these three
+  origins: 2 # a list of machines replaces these four
   relays: 2
   edges: 4
+  doors: 2
   seats: 10000 # the processor is the limit
-  edge_shards: 4 # on 8 cores that it shares with its audience
+  edge_shards: 4 # on 8 cores that it shares with the other edge and the audience
 layout: {confined: true}
 
 senders:

@@ -1,6 +1,7 @@
 #!/bin/sh
 # Plays a scenario on one machine as if on a list of them: rehearse.sh LIST SCENARIO [FLAGS]
-# Each host is a network namespace that sends 400 Mbit/s at most. Hosts with edges share out the cores, but for the first.
+# Each host is a network namespace that sends 400 Mbit/s at most, and runs `spillway-lab together` with the flags.
+# Hosts without edges share the first core, or the first OTHER_CORES. Those with edges share out the rest.
 # It needs Linux, iproute2, spillway and spillway-lab on PATH, and a list with one machine on a line. It writes to ./rehearsal.
 set -eu
 if [ "${REHEARSAL-}" != inside ]; then
@@ -8,8 +9,7 @@ if [ "${REHEARSAL-}" != inside ]; then
 fi
 list=$1
 shift
-set -- "$@" --machines "$list"
-hosts() { sed -n "/$1/s/.*host: *\([^,} ]*\).*/\1/p" "$list"; }
+hosts() { sed -n "/^ *#/d; /$1/s/.*host: *\([^,} ]*\).*/\1/p" "$list"; }
 
 mount -t tmpfs none /run
 ip link add name hub up type bridge
@@ -26,22 +26,44 @@ for host in $(hosts host:); do
 done
 mount --bind /run/hosts /etc/hosts
 
+# Does the faults on whole machines, when the first host's progress says that they are due.
+strike() {
+	grep --line-buffered 'due from outside' | while read -r _ _ _ _ _ action host _ seconds _; do
+		port=port$(sed -n "s/^10.9.0.\(.*\) $host\$/\1/p" /run/hosts)
+		if [ "$action" = power-off ]; then
+			ip netns pids "$host" | xargs kill -KILL
+		else
+			ip link set "$port" nomaster
+			[ -z "$seconds" ] || { sleep "$seconds" && ip link set "$port" master hub; } &
+		fi
+	done
+}
+
 cores=$(taskset -pc $$ | sed 's/.*: //' | tr , '\n' | while IFS=- read -r from to; do seq "$from" "${to:-$from}"; done)
-each=$((($(nproc) - 1) / $(hosts edges: | wc -l)))
-next=2
+others=${OTHER_CORES:-1}
+each=$((($(nproc) - others) / $(hosts edges: | wc -l)))
+next=$((others + 1))
+first=$(hosts host: | head -n 1)
 mkdir -p rehearsal
 spillway secret >/run/key
-start=$(($(date +%s) + ${WARM_UP:-8}))
+play() {
+	ip netns exec "$host" taskset -c "$own" spillway-lab together "$@" --machines "$list" --host "$host" --secret-file /run/key
+}
 for host in $(hosts host:); do
-	own=$(echo "$cores" | head -n 1)
-	if [ "$each" = 0 ]; then
+	own=$(echo "$cores" | head -n "$others" | paste -sd,)
+	if [ "$each" -le 0 ]; then
 		own=$(echo "$cores" | paste -sd,)
 	elif hosts edges: | grep -qx "$host"; then
 		own=$(echo "$cores" | sed -n "$next,$((next + each - 1))p" | paste -sd,)
 		next=$((next + each))
 	fi
-	ip netns exec "$host" taskset -c "$own" spillway-lab machine "$@" \
-		--host "$host" --start "$start" --secret-file /run/key --out rehearsal >"rehearsal/$host.txt" 2>&1 &
+	if [ "$host" = "$first" ]; then
+		{ { play "$@" --out rehearsal 2>&1 >&3 || echo $? >/run/status; } | tee "rehearsal/$host.txt" | strike; } 3>&1 &
+	else
+		play "$@" --out "/run/out/$host" >"rehearsal/$host.txt" 2>&1 &
+	fi
 done
 wait
-spillway-lab check "$@" --report rehearsal rehearsal/*.json.gz
+[ -e /run/status ] || exit 0
+[ -e rehearsal/report.json ] || tail -n 3 "rehearsal/$first.txt" >&2
+exit "$(cat /run/status)"

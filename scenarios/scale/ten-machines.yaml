@@ -1,11 +1,12 @@
 about: >
   The breadth test's faults on four edges and about ten machines. Each fault moves a quarter of the audience
-  or more, where the breadth test moves a tenth at most.
+  or more, where the breadth test moves a tenth at most. A third of the viewers never ask again.
 duration: 125s
 viewers: 17000
+stock: 33.4%
 offload: false
 
-fleet: {origins: 2, relays: 2, edges: 4, seats: 35%, edge_rate: 900Mbit}
+fleet: {origins: 2, relays: 2, edges: 4, doors: 2, seats: 35%, edge_rate: 900Mbit}
 
 senders:
   - stream: thin
