@@ -11,6 +11,7 @@ import (
 	"spillway.example/spillway/internal/cascade/loads"
 	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
@@ -78,8 +79,10 @@ type Config struct {
 	Sink Sink
 	// Load is required on an edge, and polled for every heartbeat.
 	Load func() signal.Load
-	// Watched lists the streams that an edge's viewers need, and those with many viewers. It is polled twice a second. Without it, a subscription never ends.
-	Watched func() (streams, crowded []media.StreamID)
+	// Watched lists the streams that an edge's viewers need, and the sizes of its audiences. It is polled twice a second. Without it, a subscription never ends.
+	Watched func() ([]media.StreamID, []affinity.Audience)
+	// Census, if it is set, is told of the fleet's audiences ten times a second. It gets nil while the fleet has few streams, and must not block.
+	Census func(*affinity.Census)
 	// AlwaysSelective makes a simulated fleet of a few streams behave as one of many.
 	AlwaysSelective bool
 	// Packager marks a node on the edges' tier that takes every stream, watched or not.

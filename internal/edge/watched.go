@@ -5,29 +5,39 @@ import (
 	"slices"
 	"sync"
 
+	"spillway.example/spillway/internal/control/affinity"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
-// crowdViewers is how many viewers of one stream make a crowd. A stream with crowds at two edges goes to every edge.
-const crowdViewers = 100
-
-// Watched lists the streams that the edge needs: those of its viewers, and of the sessions that it backs up. It also lists those that have a crowd.
-func (e *Edge) Watched() (streams, crowded []media.StreamID) {
+// Watched lists the streams that the edge needs: those of its viewers, and of the sessions that it backs up. It also lists its larger audiences.
+func (e *Edge) Watched() (streams []media.StreamID, audiences []affinity.Audience) {
 	viewers := map[media.StreamID]int{}
 	e.roster.each(func(v *viewer) {
 		for i := range v.streams {
 			viewers[v.streams[i].id]++
 		}
 	})
+	capacity := e.capacity()
 	for id, count := range viewers {
-		if streams = append(streams, id); count >= crowdViewers {
-			crowded = append(crowded, id)
+		streams = append(streams, id)
+		if size := affinity.Size(count) * affinity.OneEdge / affinity.Size(capacity); size >= affinity.LeastCounted {
+			audiences = append(audiences, affinity.Audience{Stream: id, Size: size})
 		}
 	}
 	e.backedUp.mu.Lock()
 	defer e.backedUp.mu.Unlock()
-	return slices.AppendSeq(streams, maps.Keys(e.backedUp.sessions)), crowded
+	return slices.AppendSeq(streams, maps.Keys(e.backedUp.sessions)), audiences
+}
+
+// capacity returns how many viewers the edge holds: its seats, unless it is near a lower limit of its processor or its path.
+func (e *Edge) capacity() int {
+	room, viewers := e.control.decided().Newcomers, e.roster.len()
+	if lasting := room.Limit == signal.Processor || room.Limit == signal.Bitrate || room.Limit == signal.Packets; lasting && viewers >= room.Viewers/2 {
+		return max(min(e.seats, room.Viewers), viewers, 1)
+	}
+	return max(e.seats, 1)
 }
 
 // streamCounts counts the sessions that need each stream. Its zero value is empty.

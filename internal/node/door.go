@@ -8,6 +8,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
@@ -34,6 +35,8 @@ type agedLoad struct {
 	Name, Zone string
 	Load       signal.Load
 	Age        time.Duration
+	// Census comes with the first load of an answer, if the fleet has many streams.
+	Census *affinity.Census `codec:",omitempty"`
 }
 
 // loadSource tells a front door of the edges' loads.
@@ -98,8 +101,11 @@ func (n *Node) loadsFor(_ context.Context, zone string) (loads []agedLoad, err e
 	for _, edge := range n.lowest().Edges() {
 		if near := edge.Zone == zone; room[near] > 0 {
 			room[near]--
-			loads = append(loads, agedLoad{edge.Name, edge.Zone, edge.Load, mono.Now().Sub(edge.At)})
+			loads = append(loads, agedLoad{Name: edge.Name, Zone: edge.Zone, Load: edge.Load, Age: mono.Now().Sub(edge.At)})
 		}
+	}
+	if len(loads) > 0 {
+		loads[0].Census = n.census.Load()
 	}
 	return loads, nil
 }
@@ -130,6 +136,9 @@ func (n *Node) askLoads(ctx context.Context, source string) bool {
 	loads, err := loadsCall.Call(ctx, n.calls, source, n.plan.Zone)
 	if err == nil && (len(loads) > 0 || len(n.remoteLoads.Edges()) == 0) {
 		n.remoteLoads.store(askedAt, loads)
+	}
+	if len(loads) > 0 {
+		n.census.Store(loads[0].Census)
 	}
 	return len(loads) > 0
 }

@@ -62,9 +62,9 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 }
 
 // listing lists the live streams, and says whether the edge would know of all.
-func (n *Node) listing() (frontdoor.Listing, error) {
+func (n *Node) listing(broadcasts []string) (frontdoor.Listing, error) {
 	n.awaitFleet(func() bool { return len(n.lowest().Streams()) == 0 })
-	streams, audioOnly, err := n.liveStreams()
+	streams, audioOnly, err := n.liveStreams(broadcasts...)
 	_, hidden := n.fleet.HiddenOrigin()
 	return frontdoor.Listing{Streams: streams, AudioOnly: audioOnly, Partial: hidden || n.lowest().MayMissStreams() || n.unjoined(), Draining: n.drain.begun.Load()}, err
 }

@@ -236,9 +236,6 @@ func TestNoEdgeKeepsTheStreamOfAMigratedSessionThatHasEnded(t *testing.T) {
 // See journal/bugs/unwatched-stream-without-video-listed-first.md.
 func TestAnUnwatchedStreamWhoseVideoHasNotStartedIsListedLast(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, `with many streams, the list is \{"streams":\["booth","game"`) {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		f := newMigratingFleet(t)
 		wantLast := func(when string) {

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/edge"
@@ -24,6 +26,8 @@ type roles struct {
 	edge     *edge.Edge
 	packager *packager.Packager
 	backups  *backup.Service // on every node, as an arbiter at least
+	homes    homes
+	census   atomic.Pointer[affinity.Census] // nil while the fleet has few streams
 	// trees are the node's places in the cascade, highest first: an edge beside
 	// an origin or a relay is a child like any other.
 	trees []*cascade.Node
@@ -37,6 +41,7 @@ func (r *roles) lowest() *cascade.Node { return r.trees[len(r.trees)-1] }
 
 func (n *Node) startRoles() (err error) {
 	p := n.plan
+	n.homes.node = n
 	n.startBackups()
 	if p.has(fleet.Origin) || p.has(fleet.Edge) {
 		n.endpoint, err = transport.Listen(transport.Config{
@@ -82,7 +87,7 @@ func (n *Node) startRole(role fleet.Role) error {
 		WallClock: func() time.Time { return time.Now().Add(p.ClockOffset) },
 	}
 	if len(n.trees) == 0 {
-		config.Socket = n.listeners.links
+		config.Socket, config.Census = n.listeners.links, n.census.Store
 	}
 	if role == fleet.Edge {
 		n.edge = edge.New(n.withBackups(edge.Config{Endpoint: n.endpoint, Seats: n.seatsFor(n.endpoint.Shards()), Bitrate: p.MaxMbit * 1e6, Packets: p.MaxPackets, NoDoor: p.NoDoor, Joins: n.joins, Log: n.log}))
@@ -120,7 +125,7 @@ func (n *Node) standing() cascade.Standing {
 	})
 	return cascade.Standing{
 		Joining: !joined, Attended: attended, Unrivalled: n.unrivalled.Load(), LostEdges: n.lostEdges(),
-		Drained: n.fleet.Drained(), Foreign: n.fleet.Foreign() || n.fleet.Misfit(),
+		Drained: n.fleet.Drained(), Foreign: n.fleet.Foreign() || n.fleet.Misfit(), Edges: len(n.fleet.View().WithRole(fleet.Edge)),
 	}
 }
 

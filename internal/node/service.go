@@ -38,15 +38,16 @@ func (n *Node) unaccounted(edge string) bool {
 }
 
 // liveStreams lists the streams that an offer would be granted, and those of them whose senders have offered no video.
-// Streams with audio and video come first, as the likeliest main pictures, and audio alone last.
-func (n *Node) liveStreams() (streams, audioOnly []media.StreamID, err error) {
+// Streams with audio and video come first, as the likeliest main pictures, and audio alone last. If broadcasts are named, it lists only theirs.
+func (n *Node) liveStreams(broadcasts ...string) (streams, audioOnly []media.StreamID, err error) {
 	if !n.lowest().Ready() {
 		return nil, nil, signal.Refuse(signal.Unfed, "the edge reaches no origin")
 	}
+	broadcasts = slices.Sorted(slices.Values(broadcasts))
 	var withAudio, withoutAudio, withoutVideo []media.StreamID
 	add := func(id media.StreamID, hasAudio, hasVideo, offersVideo bool) {
-		switch {
-		case n.lowest().Beyond(id):
+		switch _, named := slices.BinarySearch(broadcasts, id.Broadcast); {
+		case len(broadcasts) > 0 && !named, n.lowest().Beyond(id):
 		case !hasVideo:
 			if withoutVideo = append(withoutVideo, id); !offersVideo {
 				audioOnly = append(audioOnly, id)
@@ -66,7 +67,7 @@ func (n *Node) liveStreams() (streams, audioOnly []media.StreamID, err error) {
 	}
 	for _, listing := range n.lowest().Listed() {
 		if !carried[listing.Stream] {
-			add(listing.Stream, listing.HasAudio, !listing.AudioOnly, !listing.AudioOnly)
+			add(listing.Stream, listing.HasAudio, !listing.NoVideo, !listing.AudioOnly)
 		}
 	}
 	for _, group := range [][]media.StreamID{withAudio, withoutAudio, withoutVideo} {

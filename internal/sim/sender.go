@@ -26,6 +26,9 @@ const (
 	requestGap = 2 * time.Second
 )
 
+// mainStream is the one that every world has.
+var mainStream = media.StreamID{Broadcast: broadcast, Stream: streamName}
+
 // stream describes what the sender sends.
 type stream struct {
 	frameRate int
@@ -97,7 +100,9 @@ type sender struct {
 }
 
 // publish starts a sender. Being a camera, it states trail=0, unless the query gives another.
-func (w *world) publish(query string) *sender {
+func (w *world) publish(query string) *sender { return w.publishAs(mainStream, query) }
+
+func (w *world) publishAs(id media.StreamID, query string) *sender {
 	if !strings.Contains(query, "trail=") {
 		query = cmp.Or(query, "?") + "&trail=0"
 	}
@@ -105,10 +110,10 @@ func (w *world) publish(query string) *sender {
 	machine, doors := w.newClient(simnet.Path{Delay: cmp.Or(w.layout.senderDelay, 5*time.Millisecond)}), w.doors(w.origins)
 	s.machine = machine
 	config := publish.Config{
-		Endpoint: doors[0] + "/whip/" + broadcast + "/" + streamName + query, Doors: doors[1:], Codec: media.VP8, Audio: w.layout.sound, Observer: s, Began: func() { s.keyDue = true },
+		Endpoint: doors[0] + "/whip/" + id.String() + query, Doors: doors[1:], Codec: media.VP8, Audio: w.layout.sound, Observer: s, Began: func() { s.keyDue = true },
 		Signaller: dial.Signaller{
 			Client: httpClient(machine),
-			Token:  must(token.Sign(w.ring, token.Scope{Action: token.Publish, Broadcast: broadcast}, time.Now().Add(time.Hour))),
+			Token:  must(token.Sign(w.ring, token.Scope{Action: token.Publish, Broadcast: id.Broadcast}, time.Now().Add(time.Hour))),
 		},
 		Options: dial.Options{Wire: func(loop *dial.Loop, receiver dial.Receiver) dial.Wire {
 			return machine.Wire(loop.Do, loop.Post, receiver)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -26,8 +27,9 @@ var identity = sync.OnceValue(func() *transport.Identity { return must(transport
 
 // watcher drives one real viewer, and records what it sees.
 type watcher struct {
-	given []*server // whose doors it starts with, if not any edge's
-	query string    // ends its URL
+	given  []*server      // whose doors it starts with, if not any edge's
+	stream media.StreamID // if not the main one
+	query  string         // ends its URL
 	record
 	world       *world
 	machine     *simnet.Machine
@@ -106,7 +108,7 @@ func (v *watcher) begin() {
 	}
 	doors := w.doors(given)
 	config := viewer.Config{
-		Target: must(viewer.ParseTarget(doors[0]+"/whep/"+broadcast+"/"+streamName+v.query, doors[1:])), Offer: viewer.NewOffer(1, 0),
+		Target: must(viewer.ParseTarget(doors[0]+"/whep/"+cmp.Or(v.stream, mainStream).String()+v.query, doors[1:])), Offer: viewer.NewOffer(1, 0),
 		Identity: identity(), Patient: true, FeedbackInterval: w.layout.feedback, Seed: w.random.Uint64(), Options: dial.Options{Browser: v.browser, CounterMode: v.counterMode},
 	}
 	if w.layout.sound {

@@ -1,6 +1,6 @@
 # An unwatched stream whose video has not started can be listed first
 
-State: open
+State: fixed
 
 Found by: a review of the subscription code
 
@@ -10,6 +10,6 @@ An edge that carries the stream lists it last again.
 
 **Cause.** The directory's `wire.Tracks` says whether audio has come and whether video was offered, but not whether video has come. `Node.liveStreams` takes the offer for the video.
 
-**Possible fix.** Add that flag to `wire.Tracks`, from the frames' `Alone`. It was not tried, since it changes the messages between nodes.
+**Fix.** `wire.Tracks.NoVideo` says so. It and `AudioOnly` now come from the same fields of a frame that an edge's cache reads.
 
-**Test.** `TestAnUnwatchedStreamWhoseVideoHasNotStartedIsListedLast` in `internal/node` is an expected failure.
+**Test.** `TestAnUnwatchedStreamWhoseVideoHasNotStartedIsListedLast` in `internal/node`.

@@ -82,6 +82,15 @@ func (d *Directory) All() []wire.Listing {
 	return all
 }
 
+// Streams yields the names of the live streams.
+func (d *Directory) Streams(yield func(media.StreamID) bool) {
+	for _, c := range d.log {
+		if c.current() && !c.entry.Ended && !yield(c.entry.Stream) {
+			return
+		}
+	}
+}
+
 // Put sets the node's own listing of a stream, or removes it if it has Ended.
 func (d *Directory) Put(listing wire.Listing) { d.put(nil, listing) }
 

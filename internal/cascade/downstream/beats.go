@@ -126,7 +126,7 @@ func (d *Children) sendBeat(now mono.Time, c *child, common *wire.Beat, round bo
 	}
 	// The first beat must have the served streams, or an edge would count as fed by an idle origin until it heard of them.
 	if c.active && !round && !c.beatDue {
-		beat.Served = nil
+		beat.Served, beat.Audiences = nil, nil
 	}
 	unwanted := func(stream media.StreamID) bool { return c.wants[d.feeds.Catalog.Find(stream)] == 0 }
 	if !d.takesAll(c, wire.AllChunks) {

@@ -125,7 +125,7 @@ func (s *Sender) forward(now mono.Time, f heldFrame) {
 		return
 	}
 	a.feed.Lag = f.arrived.Sub(f.captured) + splice.UnknownLag
-	a.feed.Tracks = wire.Tracks{HasAudio: s.arrivals.audioOnly() || now.Sub(s.arrivals.audioAt) < audioBreak, AudioOnly: s.arrivals.audioOnly()}
+	a.feed.Tracks = wire.Tracks{HasAudio: s.arrivals.audioOnly() || now.Sub(s.arrivals.audioAt) < audioBreak, NoVideo: f.Alone, AudioOnly: f.Alone && f.Layers == 0}
 	if f.digest != 0 {
 		a.feed.Keys[f.Track] = wire.Key{Position: f.Position, Digest: f.digest}
 	}

@@ -3,6 +3,7 @@ package election
 import (
 	"cmp"
 	"hash/fnv"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -277,6 +278,17 @@ func (o *Senders) Claims(now mono.Time) (list []wire.Claim) {
 func (o *Senders) live(now mono.Time, r *catalog.Record) bool {
 	c := o.contests.Of(r)
 	return (c.carried(now) || o.hearsInTurn(now) && c.refreshedLately(now, c.CarriedAt)) && !c.Ended || o.feeds.Of(r).Live()
+}
+
+// LiveStreams yields the streams that are live in the fleet.
+func (o *Senders) LiveStreams(now mono.Time) iter.Seq[media.StreamID] {
+	return func(yield func(media.StreamID) bool) {
+		for _, r := range o.feeds.Catalog.Records() {
+			if o.live(now, r) && !yield(r.Stream) {
+				return
+			}
+		}
+	}
 }
 
 // countStreams returns how many streams are live in the fleet, and the one that began last.

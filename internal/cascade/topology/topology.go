@@ -61,6 +61,7 @@ type Standing struct {
 	Foreign    bool     // its fleet seems to use a secret which it lacks, so it could check no token
 	Drained    bool     // it is empty for good; its edge stays linked for the loads, which its front door uses
 	LostEdges  []string // the edges that gossip has just given up
+	Edges      int      // how many edges the fleet has
 	Unrivalled bool     // for an origin without children: every other origin is stopped, or has none either
 }
 

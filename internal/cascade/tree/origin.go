@@ -73,6 +73,7 @@ func (o *Origin) Tick(now mono.Time) (next mono.Time) {
 	}
 	if round {
 		o.edges.NextRound(now)
+		o.audiences.nextRound(now)
 		o.feeds.Directory.Tidy(now, o.feeds.Directory.Version())
 		o.children.ReviewUplink(now, o.Ready(now))
 	}
@@ -131,7 +132,7 @@ func (o *Origin) Stats(now mono.Time) Stats {
 
 // TakeReport implements downstream.Owner.
 func (o *Origin) TakeReport(now, sentAt mono.Time, from topology.Peer, report *wire.Report) {
-	o.crowds.takeReport(now, from, report.Crowded)
+	o.audiences.takeReport(now, from, report)
 	o.senders.TakeReport(now, sentAt, report)
 	o.served.Merge(sentAt, report.Served)
 	o.served.MergeAvailable(sentAt, report)
@@ -143,5 +144,5 @@ func (o *Origin) ChildLeft() { o.attendance.ChildLeft() }
 // FillBeat implements downstream.Owner.
 func (o *Origin) FillBeat(now mono.Time, beat *wire.Beat) {
 	beat.FedAge, beat.Complete, beat.Claims, beat.Served = now.Sub(o.FedAt()), true, o.senders.Claims(now), o.served.List(now)
-	beat.Asks, beat.Popular = o.senders.Asks(now), o.crowds.popular(now)
+	beat.Asks, beat.Audiences = o.senders.Asks(now), o.audiences.large
 }

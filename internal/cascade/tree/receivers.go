@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/upstream"
 	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
@@ -34,8 +35,8 @@ type role interface {
 	leadsToViewers(now mono.Time, score int) bool
 	// renewWants names the streams that are needed below the node, and returns what is needed of the others.
 	renewWants(now mono.Time) wire.Scope
-	// crowded lists the streams that have many viewers at the node, or below it.
-	crowded(now mono.Time) []media.StreamID
+	// ownAudiences lists the audiences at the node, or below it.
+	ownAudiences() []affinity.Audience
 }
 
 func newReceiver(config Config, role role, sink feed.Sink) *receiver {
@@ -60,6 +61,7 @@ func (r *receiver) tickParents(now mono.Time, beat, round bool) {
 	}
 	if round {
 		r.arbiter.NextRound()
+		r.audiences.nextRound(now)
 	}
 	r.parents.SendReports(now, round)
 }
@@ -111,9 +113,10 @@ func (r *receiver) TakeBeat(now, sentAt mono.Time, from topology.Peer, beat *wir
 			r.arbiter.Decided(began.Record)
 		}
 	}
-	for _, stream := range beat.Popular {
-		r.crowds.of(now, stream).aboveAt = now
-		r.feeds.Want(now, r.feeds.Catalog.Of(stream))
+	for _, audience := range beat.Audiences {
+		if r.audiences.takeTotal(now, audience); audience.Size.Fills(r.standing.Edges) {
+			r.feeds.Want(now, r.feeds.Catalog.Of(audience.Stream))
+		}
 	}
 	for _, stream := range beat.Asks {
 		r.arbiter.TakeAsk(now, from, stream)
@@ -133,8 +136,8 @@ func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.R
 	if report.Drained = r.standing.Drained; report.Drained {
 		return // what reaches a drained node reaches no viewer
 	}
-	if r.feeds.Selective() {
-		report.Crowded = r.role.crowded(now)
+	if r.feeds.Selective() && report.Active {
+		report.Audiences = r.role.ownAudiences()
 	}
 	if report.Heard = r.feeds.Catalog.Heard(now); to.Tier == topology.Origin {
 		report.OnAir = r.arbiter.OnAir(now, to.Peer, func(f *feed.Feed) bool { return report.Streams > 0 && r.monitor.Available(now, f) })
@@ -159,7 +162,7 @@ func (r *Relay) leadsToViewers(now mono.Time, score int) bool {
 	return r.children.AnyServes(now, score)
 }
 
-func (r *Relay) crowded(now mono.Time) []media.StreamID { return r.crowds.crowded(now) }
+func (r *Relay) ownAudiences() []affinity.Audience { return r.audiences.below }
 
 // renewWants has no streams to name, since each child's report does that.
 func (r *Relay) renewWants(mono.Time) wire.Scope { return r.children.WidestScope() }
@@ -207,7 +210,7 @@ func (r *Relay) Stats(now mono.Time) Stats {
 
 // TakeReport implements downstream.Owner.
 func (r *Relay) TakeReport(now, sentAt mono.Time, from topology.Peer, report *wire.Report) {
-	r.crowds.takeReport(now, from, report.Crowded)
+	r.audiences.takeReport(now, from, report)
 	r.served.Merge(sentAt, report.Served)
 }
 
@@ -218,7 +221,7 @@ func (r *Relay) ChildLeft() {}
 func (r *Relay) FillBeat(now mono.Time, beat *wire.Beat) {
 	beat.FedAge, beat.Claims, beat.Served = now.Sub(r.FedAt()), r.arbiter.Claims(now), r.served.List(now)
 	beat.Partial, beat.Unlisted = !r.followsAll(now), r.parents.DirectoryIsPartial(now)
-	beat.Popular = r.crowds.popular(now)
+	beat.Audiences = r.audiences.large
 	r.parents.DescribeReach(now, beat)
 }
 

@@ -8,6 +8,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/directory"
 	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -37,7 +38,7 @@ func (s *selectivity) note(now mono.Time, manyStreams bool, holdFor time.Duratio
 // subscriptions are the streams that an edge's viewers need, whether or not they are live.
 type subscriptions struct {
 	streams   []media.StreamID // oldest first
-	crowded   []media.StreamID // those with many viewers
+	audiences []affinity.Audience
 	renewedAt map[media.StreamID]mono.Time
 }
 
@@ -48,11 +49,11 @@ func (s *subscriptions) renew(now mono.Time, stream media.StreamID) {
 	s.renewedAt[stream] = now
 }
 
-// SetWatched lists the streams of the edge's viewers, and of the sessions that it backs up, and those with many viewers. Call it about once a second.
+// SetWatched lists the streams of the edge's viewers, and of the sessions that it backs up, and the sizes of its audiences. Call it about once a second.
 // Only this ends a subscription, so no delay or pause can take a stream from a viewer.
-func (e *Edge) SetWatched(now mono.Time, streams, crowded []media.StreamID) {
+func (e *Edge) SetWatched(now mono.Time, streams []media.StreamID, audiences []affinity.Audience) {
 	s := &e.subscriptions
-	s.crowded = crowded
+	s.audiences = audiences
 	for _, stream := range streams {
 		s.renew(now, stream)
 	}
@@ -109,7 +110,7 @@ func (e *Edge) Directory() *directory.Directory {
 // DirectoryIsPartial reports whether the edge is still learning which streams are live.
 func (e *Edge) DirectoryIsPartial(now mono.Time) bool { return e.parents.DirectoryIsPartial(now) }
 
-func (e *Edge) crowded(mono.Time) []media.StreamID { return e.subscriptions.crowded }
+func (e *Edge) ownAudiences() []affinity.Audience { return e.subscriptions.audiences }
 
 // renewWants leaves out the streams that have never been live, which may be any names that viewers have made up.
 func (e *Edge) renewWants(now mono.Time) wire.Scope {

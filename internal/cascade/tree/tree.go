@@ -18,6 +18,7 @@ import (
 	"spillway.example/spillway/internal/cascade/loads"
 	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/protocol"
 )
 
@@ -67,6 +68,8 @@ type Node interface {
 	Edges() []loads.Edge
 	// Streams lists the live publications that the node carries.
 	Streams() []feed.Stats
+	// Census returns what front doors need to know of the audiences, or nil unless the fleet is selective.
+	Census(now mono.Time) *affinity.Census
 	// Stats returns a snapshot of the node.
 	Stats(now mono.Time) Stats
 }
@@ -102,15 +105,15 @@ type core struct {
 	edges       *loads.Table
 	clock       clock
 	selectivity selectivity
-	crowds      crowds
+	audiences   audiences
 }
 
 func newCore(config Config, sink feed.Sink) core {
 	feeds := feed.NewSet(sink, config.Log)
 	feeds.SetDemand(0, config.AlwaysSelective, wire.AllChunks)
 	return core{
-		selectivity: selectivity{always: config.AlwaysSelective},
-		self:        config.Self, feeds: feeds, served: health.NewServed(feeds.Catalog), edges: loads.NewTable(config.Random),
+		selectivity: selectivity{always: config.AlwaysSelective}, audiences: newAudiences(),
+		self: config.Self, feeds: feeds, served: health.NewServed(feeds.Catalog), edges: loads.NewTable(config.Random),
 		decoder: wire.Decoder{Protocol: config.Protocol}, port: &hop.Port{Network: config.Network, Encoder: wire.Encoder{Protocol: config.Protocol}},
 	}
 }

@@ -106,7 +106,7 @@ func (o *Offer) code(c *framing.Coder) {
 	framing.Number(c, &o.Oldest)
 	framing.Number(c, &o.Seed)
 	framing.Number(c, &o.End)
-	c.Flags(&o.Ended, &o.Starved, &o.HasAudio, &o.AudioOnly, &o.Bare)
+	c.Flags(&o.Ended, &o.Starved, &o.HasAudio, &o.AudioOnly, &o.Bare, &o.NoVideo)
 	c.Age(&o.Lease)
 	o.Source.code(c, o.Epoch)
 	c.Age(&o.Doubt)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/framing"
 	"spillway.example/spillway/internal/media"
 )
@@ -72,8 +73,8 @@ type Beat struct {
 	Directory    int64         // the number of the latest change to the parent's directory
 	Changes      []Change      // the next ones that this child lacks
 	Offers       []Offer
-	Popular      []media.StreamID // these have large audiences, so every node is to carry them
-	Asks         []media.StreamID // a selective origin has senders waiting for these, and needs word of them in every Report
+	Audiences    []affinity.Audience // the large ones
+	Asks         []media.StreamID    // a selective origin has senders waiting for these, and needs word of them in every Report
 	Claims       []Claim
 	Served       []Served
 	Reached      []Reached // only from a relay
@@ -99,7 +100,7 @@ func (b *Beat) write(w *framing.Writer) {
 	framing.WriteItems(w, tagReached, b.Reached, (*Reached).code)
 	framing.WriteItems(w, tagServed, b.Served, (*Served).code)
 	framing.WriteItems(w, tagWant, b.Asks, codeStream)
-	framing.WriteItems(w, tagPopular, b.Popular, codeStream)
+	framing.WriteItems(w, tagAudience, b.Audiences, codeAudience)
 	framing.WriteItems(w, tagClaim, b.Claims, (*Claim).code)
 	framing.WriteItems(w, tagLoad, b.Loads, (*Load).code)
 }
@@ -110,8 +111,8 @@ func (b *Beat) read(c *framing.Coder, tag byte) {
 		framing.ReadItem(c, &b.Changes, (*Change).code)
 	case tagWant:
 		framing.ReadItem(c, &b.Asks, codeStream)
-	case tagPopular:
-		framing.ReadItem(c, &b.Popular, codeStream)
+	case tagAudience:
+		framing.ReadItem(c, &b.Audiences, codeAudience)
 	case tagClaim:
 		framing.ReadItem(c, &b.Claims, (*Claim).code)
 	case tagServed:
@@ -143,7 +144,7 @@ type Report struct {
 	Streams   int           // its score: higher the more streams reach viewers through it, and zero if none do
 	Directory int64         // it has the parent's directory up to this change
 	Demand
-	Crowded          []media.StreamID // these have many viewers at the child, or below it
+	Audiences        []affinity.Audience // at the child, or below it; only to a parent that feeds it
 	Served           []Served
 	KeyframeRequests []KeyframeRequest
 	Heard            []Heard
@@ -167,7 +168,7 @@ func (r *Report) code(c *framing.Coder) {
 func (r *Report) write(w *framing.Writer) {
 	framing.WriteItems(w, tagKeyframeRequest, r.KeyframeRequests, (*KeyframeRequest).code)
 	framing.WriteItems(w, tagWant, r.Wants, codeStream)
-	framing.WriteItems(w, tagPopular, r.Crowded, codeStream)
+	framing.WriteItems(w, tagAudience, r.Audiences, codeAudience)
 	framing.WriteItems(w, tagOnAir, r.OnAir, (*OnAir).code)
 	framing.WriteItems(w, tagServed, r.Served, (*Served).code)
 	framing.WriteItems(w, tagHeard, r.Heard, (*Heard).code)
@@ -180,8 +181,8 @@ func (r *Report) read(c *framing.Coder, tag byte) {
 		framing.ReadItem(c, &r.KeyframeRequests, (*KeyframeRequest).code)
 	case tagWant:
 		framing.ReadItem(c, &r.Wants, codeStream)
-	case tagPopular:
-		framing.ReadItem(c, &r.Crowded, codeStream)
+	case tagAudience:
+		framing.ReadItem(c, &r.Audiences, codeAudience)
 	case tagOnAir:
 		framing.ReadItem(c, &r.OnAir, (*OnAir).code)
 	case tagServed:

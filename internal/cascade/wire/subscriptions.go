@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/framing"
 	"spillway.example/spillway/internal/media"
 )
@@ -37,6 +38,7 @@ type Listing struct {
 // Tracks says what kinds of media a publication has.
 type Tracks struct {
 	HasAudio  bool // audio has come up to its newest frame, and a still picture would not stop that
+	NoVideo   bool // no video has come
 	AudioOnly bool // its sender has offered no video
 }
 
@@ -48,9 +50,14 @@ type Change struct {
 
 func (l *Change) code(c *framing.Coder) {
 	codeStream(&l.Stream, c)
-	c.Flags(&l.Ended, &l.Orphaned, &l.HasAudio, &l.AudioOnly)
+	c.Flags(&l.Ended, &l.Orphaned, &l.HasAudio, &l.AudioOnly, &l.NoVideo)
 	framing.Number(c, &l.After)
 	framing.Number(c, &l.Number)
+}
+
+func codeAudience(a *affinity.Audience, c *framing.Coder) {
+	codeStream(&a.Stream, c)
+	framing.Number(c, &a.Size)
 }
 
 func codeStream(id *media.StreamID, c *framing.Coder) {

@@ -45,7 +45,7 @@ const (
 	tagReached
 	tagWant
 	tagChange
-	tagPopular
+	tagAudience
 	tagSymbol
 )
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
@@ -28,10 +29,10 @@ var (
 		&Report{Clock: 5, RTT: time.Millisecond, Active: true, KeyframeRequests: []KeyframeRequest{{7, 2, 99}}, Heard: []Heard{heard}, Loads: []Load{load}},
 		&Request{Publication: 7, Ranges: []Range{{1, 2}, {10, 60}}},
 		&Beat{
-			Children: 3, Popular: []media.StreamID{heard.Stream}, Asks: []media.StreamID{heard.Stream}, Selective: true, Partial: true, Unlisted: true, Arbitrate: true, Directory: 9, Served: []Served{{Stream: heard.Stream, Bare: true}},
-			Changes: []Change{{Listing{heard.Stream, true, false, Tracks{true, false}}, 4, 9}}, Offers: []Offer{{Heard: heard, Bare: true, Tracks: Tracks{AudioOnly: true}}},
+			Children: 3, Audiences: []affinity.Audience{{Stream: heard.Stream, Size: 1500}}, Asks: []media.StreamID{heard.Stream}, Selective: true, Partial: true, Unlisted: true, Arbitrate: true, Directory: 9, Served: []Served{{Stream: heard.Stream, Bare: true}},
+			Changes: []Change{{Listing{heard.Stream, true, false, Tracks{HasAudio: true, NoVideo: true, AudioOnly: false}}, 4, 9}}, Offers: []Offer{{Heard: heard, Bare: true, Tracks: Tracks{AudioOnly: true}}},
 		},
-		&Report{Arbiter: true, Crowded: []media.StreamID{heard.Stream}, Directory: 4, Demand: Demand{AllOffers, []media.StreamID{heard.Stream}}, Selective: true, OnAir: []OnAir{{Heard: heard, Bare: true, Available: true}}},
+		&Report{Arbiter: true, Audiences: []affinity.Audience{{Stream: heard.Stream, Size: 30}}, Directory: 4, Demand: Demand{AllOffers, []media.StreamID{heard.Stream}}, Selective: true, OnAir: []OnAir{{Heard: heard, Bare: true, Available: true}}},
 	}
 )
 

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"spillway.example/spillway/internal/control/admission"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/rpc"
@@ -32,9 +33,10 @@ type Config struct {
 	ICEServers      []ICEServer
 	Calls           *rpc.Endpoint
 	Members         func() *fleet.View
-	Parted          func() []fleet.Member        // the absent that may be on the other side of a cut
-	Hints           func() []placement.Candidate // the tree's sample of edges
-	Unaccounted     func(edge string) bool       // whether it might have room though the hints do not say so
+	Parted          func() []fleet.Member                      // the absent that may be on the other side of a cut
+	Hints           func() []placement.Candidate               // the tree's sample of edges
+	Homes           func(signal.WatchRequest) []affinity.Group // the edges on which a viewer belongs, if not on any
+	Unaccounted     func(edge string) bool                     // whether it might have room though the hints do not say so
 	Draining        func() bool
 	HasFleetsSecret func() bool // whether the node is known to have the secret that its fleet signs with
 	Packager        Packager    // nil unless the node is one
@@ -50,7 +52,7 @@ type Door struct {
 	origins                  *placement.Pool
 	limits                   *limits
 	sessionPace              *sessionPace
-	lineup                   lineup
+	lineup                   *lineup
 	refusals, senderRefusals tally
 	unheard                  unheard
 }
@@ -61,6 +63,7 @@ func New(config Config) *Door {
 	if base, err := url.Parse(config.URL); err == nil {
 		d.prefix = base.EscapedPath()
 	}
+	d.lineup = newLineup(d.askForStreams)
 	d.edges = d.newPool(fleet.Edge, config.Hints, config.Unaccounted)
 	d.origins = d.newPool(fleet.Origin, func() []placement.Candidate { return nil }, func(string) bool { return false })
 
@@ -108,7 +111,7 @@ func (d *Door) ready(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	if d.config.Draining() {
 		signal.Refuse(signal.Draining, "the node is being emptied").Write(w)
-	} else if live, err := d.liveStreams(); err != nil {
+	} else if live, err := d.lineup.of(""); err != nil {
 		signal.AsRefusal(err).Write(w)
 	} else if live.Draining {
 		signal.Refuse(signal.Draining, "the edges that answer this door are being emptied").Write(w)

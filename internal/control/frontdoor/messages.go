@@ -41,7 +41,7 @@ func (d *Door) postMessage(w http.ResponseWriter, r *http.Request) error {
 	if !utf8.ValidString(text) || strings.Contains(text, "\x00") {
 		return signal.Refuse(signal.BadRequest, "a message must be text in UTF-8, with no zero byte")
 	}
-	if live, err := d.liveStreams(); err == nil && !live.Partial && !slices.Contains(live.Streams, stream) {
+	if live, err := d.lineup.of(stream.Broadcast); err == nil && !live.Partial && !slices.Contains(live.Streams, stream) {
 		return signal.Refuse(signal.NotLive, "nobody is sending %s", stream.Stream)
 	}
 	message := timed.Message{Serial: uint64(time.Now().UnixMicro()), Text: strings.TrimPrefix(text, "\ufeff")}

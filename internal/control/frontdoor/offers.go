@@ -167,7 +167,7 @@ func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequ
 			return reply, err
 		}
 		return placement.Offer{
-			Prefer: prefer, Moved: request.Moved, Replaces: request.Replaces != "", AsksAgain: sdp.HasFlag(request.Offer, sdp.AsksAgain),
+			Prefer: prefer, Homes: d.homes(request), Moved: request.Moved, Replaces: request.Replaces != "", AsksAgain: sdp.HasFlag(request.Offer, sdp.AsksAgain),
 			Returns: caller.returns, Came: caller.came, Subject: subject(request), Caller: caller.name, Ask: ask, Undo: d.abandon,
 		}
 	}

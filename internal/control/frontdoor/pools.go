@@ -49,6 +49,18 @@ func (d *Door) candidates(role fleet.Role, candidates []placement.Candidate) []p
 	return candidates
 }
 
+// homes returns placement.Offer.Homes for a viewer.
+func (d *Door) homes(request signal.WatchRequest) (homes []placement.Candidate) {
+	for _, group := range d.config.Homes(request) {
+		for _, edge := range group {
+			if near := edge.Zone == d.config.Zone; near || !d.config.ZoneOnly {
+				homes = append(homes, placement.Candidate{Name: edge.Name, Near: near, Rank: group.Rank(edge.Name)})
+			}
+		}
+	}
+	return homes
+}
+
 // subject names what a viewer asks for, so that a refusal which is about its streams is repeated only to those who ask for the same.
 func subject(request signal.WatchRequest) string {
 	names := []string{strconv.FormatBool(request.Partial), request.Broadcast}

@@ -23,7 +23,7 @@ const (
 	publishCall rpc.Method[signal.PublishRequest, placement.Reply] = "publish"
 	limitCall   rpc.Method[signal.PublishRequest, timed.Message]   = "limit"
 	loadCall    rpc.Method[fleet.Role, signal.Load]                = "load"
-	streamsCall rpc.Method[struct{}, Listing]                      = "streams"
+	streamsCall rpc.Method[listingRequest, Listing]                = "streams"
 	noShowCall  rpc.Method[uint64, bool]                           = "no-show"
 	findCall    rpc.Method[string, struct{}]                       = "find"
 	statusCall  rpc.Method[string, signal.SenderStatus]            = "sender"
@@ -97,8 +97,8 @@ type SessionService struct {
 	Holders  *Holders
 	Draining func() bool
 	Credits  *admission.Credits // the edge's
-	// Streams lists what the edge carries. It fails on an unfed edge.
-	Streams func() (Listing, error)
+	// Streams lists the live streams of some broadcasts, or of all if none is named. It fails on an unfed edge.
+	Streams func(broadcasts []string) (Listing, error)
 	// MinBitrate returns the rate of a stream's lowest layer in bit/s, or zero if it is not live.
 	MinBitrate func(media.StreamID) int
 
@@ -113,7 +113,7 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 		d.replacements = &replacements{session: d.Session, partners: map[string]string{}}
 		watchCall.Handle(calls, d.watch)
 		noShowCall.Handle(calls, func(_ context.Context, serial uint64) (bool, error) { return d.Edge.NeverConnected(serial), nil })
-		streamsCall.Handle(calls, func(context.Context, struct{}) (Listing, error) { return d.Streams() })
+		streamsCall.Handle(calls, func(_ context.Context, r listingRequest) (Listing, error) { return d.Streams(r.Broadcasts) })
 	}
 	if d.Origin != nil {
 		publishCall.Handle(calls, d.publish)

@@ -8,7 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"spillway.example/spillway/internal/base/mono"
+	"golang.org/x/time/rate"
+
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
@@ -17,12 +18,14 @@ import (
 const (
 	// lineupLife makes a surge of pages cost the edges a few calls a second.
 	lineupLife = 200 * time.Millisecond
+	// inquiriesPerSecond bounds how often a door asks the edges.
+	inquiriesPerSecond = 10
 	// lineupSources is how many edges are asked at once, so that a dead one delays nobody.
 	lineupSources = 4
 	lineupWithin  = 800 * time.Millisecond
 )
 
-// Listing is the streams that an edge carries, each broadcast's main picture first.
+// Listing is the live streams of some broadcasts, each broadcast's main picture first.
 type Listing struct {
 	Streams   []media.StreamID
 	AudioOnly []media.StreamID `codec:",omitempty"` // those of them that have no video
@@ -30,13 +33,30 @@ type Listing struct {
 	Draining  bool             // the edge seats nobody
 }
 
-// lineup is every live stream of every broadcast. It comes from an edge, since
-// an origin knows only its own senders.
+// listingRequest names the broadcasts whose streams are wanted. If it names none, all are.
+type listingRequest struct{ Broadcasts []string }
+
+// lineup is what a door has lately heard of broadcasts' streams. That comes from an edge, since an origin knows only its own senders.
+// Requests share their calls, so the edges' work grows neither with a crowd nor with the names that it asks for.
 type lineup struct {
-	mu      sync.Mutex // held while asking, so that those who come meanwhile share the answer
-	streams Listing
-	err     error
-	staleAt mono.Time
+	ask  func(listingRequest) (Listing, error)
+	pace *rate.Limiter
+
+	mu        sync.Mutex
+	inquiries map[string]*inquiry // the latest for each broadcast, until its answer is stale
+	next      *inquiry            // nil unless one is still taking names
+}
+
+// inquiry is one question to the edges.
+type inquiry struct {
+	listingRequest
+	answered chan struct{} // closed once the rest is set
+	listing  Listing
+	err      error
+}
+
+func newLineup(ask func(listingRequest) (Listing, error)) *lineup {
+	return &lineup{ask: ask, inquiries: map[string]*inquiry{}, pace: rate.NewLimiter(inquiriesPerSecond, inquiriesPerSecond)}
 }
 
 // listStreams tells the watch page what there is to watch.
@@ -53,7 +73,7 @@ func (d *Door) listStreams(w http.ResponseWriter, r *http.Request) error {
 	if err := checkNames(broadcast); err != nil {
 		return err
 	}
-	live, err := d.liveStreams()
+	live, err := d.lineup.of(broadcast)
 	if err != nil {
 		return err
 	}
@@ -75,23 +95,46 @@ func (d *Door) listStreams(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (d *Door) liveStreams() (Listing, error) {
-	l := &d.lineup
+// of returns a listing that has all the live streams of a broadcast, and perhaps those of others.
+func (l *lineup) of(broadcast string) (Listing, error) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	if mono.Now() >= l.staleAt {
-		l.streams, l.err = d.askForStreams()
-		l.staleAt = mono.Now().Add(lineupLife)
+	q := l.inquiries[broadcast]
+	if q == nil {
+		if l.next == nil {
+			l.next = &inquiry{answered: make(chan struct{})}
+			go l.inquire(l.next)
+		}
+		q = l.next
+		l.inquiries[broadcast], q.Broadcasts = q, append(q.Broadcasts, broadcast)
 	}
-	return l.streams, l.err
+	l.mu.Unlock()
+	<-q.answered
+	return q.listing, q.err
+}
+
+// inquire waits for its turn, gets the answer, and forgets it once it is stale.
+func (l *lineup) inquire(q *inquiry) {
+	time.Sleep(l.pace.Reserve().Delay())
+	l.mu.Lock()
+	l.next = nil
+	l.mu.Unlock()
+	q.listing, q.err = l.ask(q.listingRequest)
+	close(q.answered)
+	time.AfterFunc(lineupLife, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for _, broadcast := range q.Broadcasts {
+			delete(l.inquiries, broadcast)
+		}
+	})
 }
 
 // askForStreams asks this node if it is a fed edge, and otherwise takes the first answer of a few others, passing over those that drain.
-func (d *Door) askForStreams() (Listing, error) {
+func (d *Door) askForStreams(request listingRequest) (Listing, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), lineupWithin)
 	defer cancel()
 	if d.known(d.config.Name, fleet.Edge) != "" {
-		if streams, err := streamsCall.Call(ctx, d.config.Calls, d.config.Name, struct{}{}); err == nil {
+		if streams, err := streamsCall.Call(ctx, d.config.Calls, d.config.Name, request); err == nil {
 			return streams, nil
 		}
 	}
@@ -101,7 +144,7 @@ func (d *Door) askForStreams() (Listing, error) {
 	var calls sync.WaitGroup
 	for _, edge := range edges {
 		calls.Go(func() {
-			if streams, err := streamsCall.Call(ctx, d.config.Calls, edge.Name, struct{}{}); err == nil {
+			if streams, err := streamsCall.Call(ctx, d.config.Calls, edge.Name, request); err == nil {
 				answers <- streams
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -57,7 +58,13 @@ var neverCalled entry
 type rating struct {
 	name      string
 	prospect  prospect
+	rank      affinity.Rank
 	occupancy float64 // the share of its seats that is taken or spoken for
+}
+
+// compare orders ratings by all but their occupancy, the better first.
+func (r rating) compare(other rating) int {
+	return cmp.Or(cmp.Compare(r.prospect, other.prospect), cmp.Compare(other.rank, r.rank))
 }
 
 // choose returns the least occupied of a few of the most promising candidates, or else the door's
@@ -80,8 +87,10 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, ove
 		if !hinted[candidate.Near] && !candidate.Own {
 			// Ranked as unknown, the rest would never be tried once one had replied.
 			candidate.Load = &assumedEmpty
+		} else if candidate.Load == nil && candidate.Rank != affinity.Elsewhere {
+			candidate.Load = &assumedAverage
 		}
-		r := rating{name: candidate.Name}
+		r := rating{name: candidate.Name, rank: candidate.Rank}
 		candidate.Near = candidate.Near != offer.Abroad
 		if r.prospect, r.occupancy = l.assess(now, candidate, offer.Moved); slices.Contains(offer.Doubts, candidate.Name) {
 			r.prospect = max(r.prospect, doubted)
@@ -90,13 +99,16 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, ove
 			if r.occupancy++; overdue && !e.mayCall(now) && e.answerFor(now, offer) != nil { // those with credit come first, however full
 				r.prospect = max(r.prospect, spent)
 			}
+			if e.backlogged(now, offer) {
+				r.rank = affinity.Elsewhere
+			}
 		}
 		switch {
 		case candidate.Own:
 			own = r
-		case r.prospect < emptiest.prospect:
+		case r.compare(emptiest) < 0:
 			emptiest, fullest, compared = r, r.occupancy, 1
-		case r.prospect == emptiest.prospect && compared < enough:
+		case r.compare(emptiest) == 0 && compared < enough:
 			compared, fullest = compared+1, max(fullest, r.occupancy)
 			if r.occupancy < emptiest.occupancy {
 				emptiest = r
@@ -107,7 +119,7 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, ove
 	if offer.Moved {
 		bar = max(bar, min(ownMarginForMovers*fullest, ownOccupancyForMovers))
 	}
-	if own.prospect < emptiest.prospect || own.prospect == emptiest.prospect && (own.occupancy <= bar || !own.prospect.hopeful()) {
+	if order := own.compare(emptiest); order < 0 || order == 0 && own.occupancy <= bar || own.prospect == emptiest.prospect && !own.prospect.hopeful() {
 		return own.name, own.prospect
 	}
 	return emptiest.name, emptiest.prospect

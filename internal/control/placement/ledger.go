@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -27,10 +28,11 @@ const (
 // Candidate is a node that might take an offer.
 type Candidate struct {
 	Name string
-	Own  bool         // it is this door's node, and Load is no hint but its very load
-	Near bool         // it is in this door's zone
-	Load *signal.Load // the tree's hint, if there is one
-	At   mono.Time    // when the hint was true
+	Own  bool          // it is this door's node, and Load is no hint but its very load
+	Near bool          // it is in this door's zone
+	Load *signal.Load  // the tree's hint, if there is one
+	At   mono.Time     // when the hint was true
+	Rank affinity.Rank // for the audience of the offer in hand
 }
 
 // find returns the candidate of the given name, which has no hint if it is not among them.

@@ -79,6 +79,8 @@ type Offer struct {
 	Doubts []string // nodes that the client could not reach a moment before that
 	Abroad bool     // nodes in other zones come before those in the door's own
 	Moved  bool     // the client may use the seats that are kept for moved viewers
+	// Homes are the edges that have the audience which the viewer belongs to, and their substitutes. They have ranks, and no hints.
+	Homes []Candidate
 	// Replaces says that the client has a seat on the preferred node, and AsksAgain that it can do without a reservation.
 	Replaces, AsksAgain bool
 	// Returns says that the client was given a turn, and has waited for it.
@@ -146,7 +148,7 @@ func (p *Pool) newSearch(offer Offer) *search {
 		asked: map[string]bool{}, waiting: map[string]mono.Time{},
 		outcomes: make(chan outcome), over: make(chan struct{}),
 	}
-	s.candidates = p.config.Candidates()
+	s.candidates = withHomes(p.config.Candidates(), offer.Homes)
 	if i := slices.IndexFunc(s.candidates, func(c Candidate) bool { return c.Own }); i >= 0 {
 		s.own = s.candidates[i].Name
 	}

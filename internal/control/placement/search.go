@@ -8,6 +8,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/stack"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -141,7 +142,7 @@ func (s *search) advance(now mono.Time) bool {
 		best, prospect = "", silent // only the node that the client has left could change the answer
 	} else if prospect > spent && !s.resampled {
 		// Hints are a moment old, so nobody is turned away on them.
-		s.resampled, s.candidates = true, s.pool.config.Candidates()
+		s.resampled, s.candidates = true, withHomes(s.pool.config.Candidates(), s.offer.Homes)
 		s.unpolled = s.pool.config.Count() - len(s.candidates)
 		if best, prospect = s.choose(now); len(s.candidates) > 0 {
 			s.unpolled += max(len(s.candidates)-maxPolled, 0)
@@ -206,6 +207,9 @@ func (s *search) choose(now mono.Time) (string, prospect) {
 	s.candidates = slices.DeleteFunc(s.candidates, func(c Candidate) bool {
 		return s.asked[c.Name] || c.Name == s.offer.Avoid || slices.Contains(s.shunned, c.Name)
 	})
+	for i := 0; len(s.asked) >= homeTries && i < len(s.candidates); i++ {
+		s.candidates[i].Rank = affinity.Elsewhere
+	}
 	return s.pool.ledger.choose(now, s.candidates, &s.offer, now >= s.creditBy)
 }
 

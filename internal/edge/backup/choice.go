@@ -2,14 +2,13 @@ package backup
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/edge/lease"
 )
 
@@ -34,13 +33,14 @@ type Member struct {
 
 // choice is the nodes from which sessions get their backups, and pacts their arbiters.
 type choice struct {
-	spread   int      // how many usable backups are wanted
-	members  []Member // as the Config gave them
-	ordered  []Member // the same, in the order in which they are tried
-	edges    []*peer
-	arbiters []*peer
-	reviewAt mono.Time
-	sweepAt  mono.Time
+	spread         int      // how many usable backups are wanted
+	members        []Member // as the Config gave them
+	ordered        []Member // the same, in the order in which they are tried
+	edges          []*peer
+	withNeighbours []*peer // the edges, and those that may share an audience with this one
+	arbiters       []*peer
+	reviewAt       mono.Time
+	sweepAt        mono.Time
 }
 
 // rank turns some faults, worst first, into a number that is lower for a better choice.
@@ -58,13 +58,6 @@ func (s *Service) backupRank(m Member) int {
 	return rank(m.Absent, m.Machine == s.config.Self.Machine, m.Zone != s.config.Self.Zone)
 }
 
-// ringPosition places a node on a ring. Each edge begins its choice with the nodes after itself, so all back up about as many sessions.
-// A hash keeps nodes with neighbouring names apart, since those tend to share a rack and to be restarted together.
-func ringPosition(name string) uint64 {
-	sum := sha256.Sum256([]byte(name))
-	return binary.BigEndian.Uint64(sum[:])
-}
-
 // review decides which nodes to keep in touch with, if that is due, and returns when it next is.
 func (s *Service) review(now mono.Time) mono.Time {
 	c := &s.choice
@@ -75,6 +68,7 @@ func (s *Service) review(now mono.Time) mono.Time {
 		s.setMembers(members)
 	}
 	s.listBackups(now)
+	s.listNeighbours()
 	s.listArbiters()
 	if now >= c.sweepAt {
 		c.sweepAt = now.Add(sweepInterval)
@@ -98,9 +92,10 @@ func (s *Service) setMembers(members []Member) {
 	for _, p := range s.peers {
 		p.listed = false
 	}
-	own, distances := ringPosition(s.config.Self.Name), make(map[string]uint64, len(members))
+	// Each edge begins its choice with the nodes after itself on a ring, so all back up about as many sessions.
+	own, distances := affinity.Position(s.config.Self.Name), make(map[string]uint64, len(members))
 	for _, m := range members {
-		distances[m.Name] = ringPosition(m.Name) - own
+		distances[m.Name] = affinity.Position(m.Name) - own
 		if p := s.peers[m.Name]; p != nil {
 			p.member, p.listed = m, true
 		}
@@ -132,20 +127,30 @@ func (s *Service) listBackups(now mono.Time) {
 
 // chooseBackups returns the backups for a new session, in the order in which they would take over.
 // Among equals, an edge is drawn in proportion to its room, so a dead edge's sessions go where they fit.
-func (s *Service) chooseBackups(now mono.Time) (chosen []*peer) {
+// A session with home edges gets those, since they have its streams. But its first backup must have room for it beside this edge's other sessions.
+func (s *Service) chooseBackups(now mono.Time, homes []affinity.Group) (chosen []*peer) {
+	edges := s.choice.edges
+	if len(homes) > 0 {
+		edges = s.choice.withNeighbours
+	}
 	for range lease.MaxBackups {
 		var best *peer
 		var bestRank, equals, room int
-		for _, p := range s.choice.edges {
+		for _, p := range edges {
 			if !p.mayBackUp(now) || slices.Contains(chosen, p) {
 				continue
 			}
 			besideFirst := len(chosen) > 0 && p.member.Machine == chosen[0].member.Machine
 			r := rank(!p.condition.Serving, p.member.Machine == s.config.Self.Machine, p.condition.Room <= 0, p.member.Zone != s.config.Self.Zone, besideFirst)
+			weight := p.condition.Room
+			if len(homes) > 0 {
+				weight = p.spareRoom()
+				r = (2*r+rank(len(chosen) == 0 && weight <= 0))*int(affinity.Home+1) + distanceFromHome(homes, p.name)
+			}
 			if best == nil || r < bestRank {
 				bestRank, equals, room = r, 0, 0
 			}
-			if weight := max(p.condition.Room, 1); r == bestRank && equals < s.choice.spread {
+			if weight = max(weight, 1); r == bestRank && equals < s.choice.spread {
 				if equals, room = equals+1, room+weight; rand.N(room) < weight {
 					best = p
 				}

@@ -75,7 +75,7 @@ func newRig(t *testing.T) *rig {
 	t.Cleanup(func() { time.Sleep(time.Second) }) // for the last calls
 	for i, m := range members {
 		others := slices.Delete(slices.Clone(members), i, i+1)
-		services[m.Name] = New(Config{Self: m, Members: func() []Member { return others }, Dial: dial, Log: slog.New(slog.DiscardHandler)})
+		services[m.Name] = New(Config{Self: m, Homes: fixedHomes{}, Members: func() []Member { return others }, Dial: dial, Log: slog.New(slog.DiscardHandler)})
 		t.Cleanup(services[m.Name].Close)
 	}
 	for _, m := range members[:2] {

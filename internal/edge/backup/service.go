@@ -25,6 +25,7 @@ type Config struct {
 	ZoneOnly bool // backups must be in the node's own zone
 	// Members returns the other nodes that are in service. The Service does not change the list.
 	Members func() []Member
+	Homes   Homes
 	// Dial opens an encrypted connection to another node's Exchange, which lasts until the context ends.
 	Dial func(ctx context.Context, node string) (call func(Request) (Reply, error), err error)
 	Host host.Host

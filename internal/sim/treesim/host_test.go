@@ -13,6 +13,7 @@ import (
 	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/status"
@@ -39,15 +40,15 @@ type host struct {
 	twin   *host       // the other role in its process, if there is one
 	doubts []*host     // those that its gossip has lost
 
-	node    tree.Node        // nil while it is down
-	sink    *sink            // an edge's
-	wanted  []media.StreamID // an edge's, as it was last told
-	crowded []media.StreamID // those with many viewers
-	permits *permit.Peer
-	ends    map[hop.LinkID]*end
-	paused  bool
-	backlog []func()
-	tickAt  mono.Time
+	node      tree.Node        // nil while it is down
+	sink      *sink            // an edge's
+	wanted    []media.StreamID // an edge's, as it was last told
+	audiences []affinity.Audience
+	permits   *permit.Peer
+	ends      map[hop.LinkID]*end
+	paused    bool
+	backlog   []func()
+	tickAt    mono.Time
 }
 
 // path is the network between a child and a parent.

@@ -11,6 +11,7 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/status"
@@ -33,7 +34,7 @@ func (h *host) watched() (streams []media.StreamID) {
 func (h *host) listWatched() {
 	if h.Tier == topology.Edge {
 		h.wanted = h.watched()
-		h.asEdge().SetWatched(h.world.now, h.wanted, h.crowded)
+		h.asEdge().SetWatched(h.world.now, h.wanted, h.audiences)
 	}
 }
 
@@ -298,7 +299,7 @@ func TestANewEdgeHasAPopularStreamBeforeItIsReadyAndDropsItWhenTheCrowdHasGone(t
 		for _, edge := range busy {
 			w.require(len(idle.node.Streams()) == 0, "a crowd that fits one edge has spread its stream")
 			w.seat(edge, final)
-			edge.crowded = []media.StreamID{final.stream}
+			edge.audiences = []affinity.Audience{{Stream: final.stream, Size: affinity.OneEdge}}
 			w.run(2 * time.Second)
 		}
 		idle.start()
@@ -308,7 +309,7 @@ func TestANewEdgeHasAPopularStreamBeforeItIsReadyAndDropsItWhenTheCrowdHasGone(t
 			w.require(!idle.serving() || age < time.Second, "the edge serves without the stream")
 		}
 		w.require(idle.serving() && len(idle.node.Streams()) == 1, "the edge serves: %v, with %d streams", idle.serving(), len(idle.node.Streams()))
-		busy[0].crowded = nil
+		busy[0].audiences = nil
 		w.run(8 * time.Second)
 		w.require(len(idle.node.Streams()) == 0, "the stream has outlasted its crowd")
 	})

@@ -1,0 +1,129 @@
+package tree
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/topology"
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/control/affinity"
+	"spillway.example/spillway/internal/media"
+)
+
+// In a selective fleet, each edge reports the sizes of its audiences to the parents that feed it. Parents add them up,
+// and send down the large ones. Front doors spread such an audience over more edges.
+// Once it uses the whole fleet, every node carries its stream, so a new edge has the final before it is ready.
+
+const (
+	// reportedLife is how long another node's count is used. A dead edge's has lapsed by the time its viewers are counted at their backups.
+	reportedLife = 300 * time.Millisecond
+	// peakLife is how long a total stands before a lower one replaces it. It outlasts the failure of a relay.
+	peakLife = 2 * time.Second
+	// mostAudiences bounds the list in a message. The largest are kept.
+	mostAudiences = 128
+)
+
+// audiences is what a node has heard of the sizes of audiences.
+type audiences struct {
+	reported map[reporter]counts
+	totals   counts // of the large audiences, by the parents' word or the children's
+	peaks    counts // the same over a longer time, for front doors
+	// below and large are the children's sums and the totals, as of the last round.
+	below, large []affinity.Audience
+}
+
+// reporter names a child. A relay and an edge in one process have the same name.
+type reporter struct {
+	name string
+	tier topology.Tier
+}
+
+type count struct {
+	size affinity.Size
+	at   mono.Time
+}
+
+func newAudiences() audiences {
+	return audiences{reported: map[reporter]counts{}, totals: counts{}, peaks: counts{}}
+}
+
+// takeReport takes a child's counts. A child that only stands by is counted by another parent.
+func (a *audiences) takeReport(now mono.Time, from topology.Peer, report *wire.Report) {
+	child := reporter{from.Name, from.Tier}
+	if !report.Active {
+		delete(a.reported, child)
+		return
+	}
+	for _, audience := range report.Audiences {
+		if a.reported[child] == nil {
+			a.reported[child] = counts{}
+		}
+		a.reported[child][audience.Stream] = count{audience.Size, now}
+	}
+}
+
+// takeTotal takes a parent's total.
+func (a *audiences) takeTotal(now mono.Time, total affinity.Audience) {
+	a.totals.raise(now, total, reportedLife)
+}
+
+func (a *audiences) nextRound(now mono.Time) {
+	sums := counts{}
+	for child, reported := range a.reported {
+		if reported.expire(now, reportedLife); len(reported) == 0 {
+			delete(a.reported, child)
+		}
+		for stream, c := range reported {
+			sums[stream] = count{size: sums[stream].size + c.size}
+		}
+	}
+	a.below = sums.largest()
+	for _, sum := range a.below {
+		if sum.Size.Large() {
+			a.takeTotal(now, sum)
+		}
+	}
+	a.totals.expire(now, reportedLife)
+	a.large = a.totals.largest()
+	for _, total := range a.large {
+		a.peaks.raise(now, total, peakLife)
+	}
+	a.peaks.expire(now, peakLife)
+}
+
+type counts map[media.StreamID]count
+
+// raise notes a size. A lower one replaces the last only in the second half of that one's life.
+func (c counts) raise(now mono.Time, a affinity.Audience, life time.Duration) {
+	if last := c[a.Stream]; a.Size >= last.size || now.Sub(last.at) > life/2 {
+		c[a.Stream] = count{a.Size, now}
+	}
+}
+
+func (c counts) expire(now mono.Time, life time.Duration) {
+	maps.DeleteFunc(c, func(_ media.StreamID, last count) bool { return now.Sub(last.at) > life })
+}
+
+func (c counts) largest() (list []affinity.Audience) {
+	for stream, last := range c {
+		list = append(list, affinity.Audience{Stream: stream, Size: last.size})
+	}
+	slices.SortFunc(list, affinity.LargestFirst)
+	return list[:min(len(list), mostAudiences)]
+}
+
+// census returns Node.Census for the streams that the node knows to be live.
+func (c *core) census(live iter.Seq[media.StreamID]) *affinity.Census {
+	if !c.feeds.Selective() {
+		return nil
+	}
+	return &affinity.Census{Large: c.audiences.peaks.largest(), Divided: affinity.Divided(live)}
+}
+
+// Census implements Node.
+func (o *Origin) Census(now mono.Time) *affinity.Census { return o.census(o.senders.LiveStreams(now)) }
+
+func (r *receiver) Census(mono.Time) *affinity.Census { return r.census(r.feeds.Directory.Streams) }

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/control/affinity"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/sim/simnet"
+)
+
+func init() {
+	schedules["tournament-packs"] = schedule{tournamentPacks, 4}
+	schedules["tournament-surge"] = schedule{tournamentSurge, 4}
+}
+
+// startTournament starts a fleet with so many streams that it is selective. They are matches of their own, or co-streams in one broadcast.
+func (w *world) startTournament(edges, seats, streams int) (ids []media.StreamID) {
+	l := twoEdges(stream{frameRate: 5, bitrates: [...]int{10_000, 20_000, 45_000}}, 400*time.Millisecond, simnet.Path{})
+	l.origins, l.relays, l.edges, l.doors, l.seats = 2, 2, edges, oneOf(w, 0, 6), seats
+	l.thinning = 900 / float64(seats) // a join takes the same share of an edge as at full size
+	w.start(l)
+	oneBroadcast := oneOf(w, false, true)
+	for i := range streams {
+		id := media.StreamID{Broadcast: fmt.Sprint("match-", i, "-", w.random.IntN(1000)), Stream: streamName}
+		if oneBroadcast {
+			id = media.StreamID{Broadcast: broadcast, Stream: id.Broadcast}
+		}
+		w.publishAs(id, "")
+		ids = append(ids, id)
+	}
+	time.Sleep(3 * time.Second)
+	return ids
+}
+
+func (w *world) arriveAt(id media.StreamID, count int, span time.Duration) audience {
+	crowd := w.arrive(count, span)
+	for _, v := range crowd {
+		v.stream = id
+	}
+	return crowd
+}
+
+// carriers returns the edges in service that take a stream's media.
+func (w *world) carriers(id media.StreamID) (names []string) {
+	for _, edge := range w.edges {
+		if !edge.down && slices.Contains(edge.node.Carried(), id) {
+			names = append(names, edge.name)
+		}
+	}
+	return names
+}
+
+// tournamentPacks has audiences of up to one edge's seats, by Zipf's law. Each must reach three edges at most, also after one has died.
+func tournamentPacks(w *world) {
+	const seats = 60
+	ids := w.startTournament(between(w, 8, 14), seats, 12)
+	var first audience
+	for _, id := range ids {
+		first = append(first, w.arriveAt(id, 1, time.Second)...)
+	}
+	time.Sleep(2 * time.Second)
+	w.expect(first, 0, "a stream's first viewer has no picture in 1 s", func(v *watcher) bool { return len(v.framesIn(span{v.came, v.came + time.Second})) == 0 })
+	for i, id := range ids {
+		w.arriveAt(id, seats/(i+1)-3, 4*time.Second)
+	}
+	expectPacked := func(when string) {
+		time.Sleep(6 * time.Second)
+		for _, id := range ids {
+			if names := w.carriers(id); len(names) > affinity.GroupSize {
+				w.failf("%s, %v reaches %v", when, id, names)
+			}
+		}
+		w.expect(w.viewers, 0, "no picture "+when, func(v *watcher) bool { return !v.watchesAt(now()) })
+	}
+	expectPacked("once all have come")
+	began := now()
+	w.kill(w.edge(first[0].edgeAt(now())))
+	for _, id := range ids {
+		w.arriveAt(id, 2, 3*time.Second)
+	}
+	expectPacked("after a death")
+	w.expect(w.viewers, 0, "asked again and did not migrate", func(v *watcher) bool { return v.came < began && v.offersIn(since(began)) > 0 })
+}
+
+// tournamentSurge takes a stream from no viewers to 15% of the fleet's seats or more, in 10 s or less. All must have a picture in 3 s,
+// and the viewers of other streams must keep theirs.
+func tournamentSurge(w *world) {
+	const seats = 60
+	ids := w.startTournament(between(w, 24, 40), seats, 9)
+	var others audience
+	for _, id := range ids[1:] {
+		others = append(others, w.arriveAt(id, 6, time.Second)...)
+	}
+	time.Sleep(3 * time.Second)
+	began, lasts := now(), oneOf(w, 2*time.Second, 10*time.Second)
+	crowd := w.arriveAt(ids[0], seats*len(w.edges)*between(w, 15, 20)/100, lasts)
+	time.Sleep(lasts + startWithin)
+	w.expect(crowd, 0, "no picture in 3 s", func(v *watcher) bool { return len(v.framesIn(span{v.came, v.came + startWithin})) == 0 })
+	w.keepPicture(others, since(began), freeze)
+	var counts []int
+	for _, name := range w.carriers(ids[0]) {
+		on, _ := crowd.split(w.edge(name))
+		counts = append(counts, len(on))
+	}
+	w.step("the edges that carry the stream have %v of its viewers", counts)
+	if lasts == 10*time.Second && (slices.Max(counts) > seats*2/3 || len(counts) == len(w.edges)) {
+		w.failf("of %d edges, those that carry the stream have %v of its viewers", len(w.edges), counts)
+	}
+}
