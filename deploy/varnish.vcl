@@ -16,7 +16,7 @@ sub vcl_init {
     new doors = directors.round_robin();
     doors.add_backend(door1);
     doors.add_backend(door2);
-    # It stays with one packager until that fails. In a split fleet, the other may have another sender.
+    # It stays with one packager until that fails. Each has AAC segments of its own.
     new packagers = directors.fallback(sticky = true);
     packagers.add_backend(packager1);
     packagers.add_backend(packager2);

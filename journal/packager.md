@@ -1,7 +1,7 @@
 # Packagers agree by construction
 
 **Problem.** A CDN may send each request to either of two packagers, and either may die. So both must give the same bytes for a name, and the same media sequence and discontinuity numbers to a segment.
-That must hold when one has started an hour later or has lost frames. Packagers must not talk to each other, since nothing that plays may wait for another node.
+That must hold when one has started an hour later or has lost frames. Packagers must not talk to each other, since nothing that plays may wait for another node. That proved impossible at a change of sender: see [hls-lineages.md](hls-lineages.md).
 
 ## Cutting and numbering
 

@@ -14,7 +14,8 @@ test('the player is under 3 s behind the camera', async (t) => {
   const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=1', '--public'] });
   await cluster.send([{ stream: 'game', audio: '64kbit' }]);
   // The first segment's date is when the origin got frame 0, which on loopback is when the sender made it.
-  const playlist = await (await fetch(`${cluster.node('packager-1').http}/hls/cup/game/video0.m3u8`)).text();
+  const read = async (/** @type {string} */ name) => (await fetch(`${cluster.node('packager-1').http}/hls/cup/game/${name}`)).text();
+  const playlist = await read(/^video0.*/m.exec(await read('index.m3u8'))?.[0] ?? '');
   const firstFrameAt = Date.parse(/PROGRAM-DATE-TIME:(.*)/.exec(playlist)?.[1] ?? '');
   const call = await openSite(t, 'chromium', cluster.door);
   await call('removeWebRTC');

@@ -64,7 +64,7 @@ func startVarnish(t *testing.T, fleet *launch.Fleet) string {
 			return false
 		}
 		address = "127.0.0.1:" + string(port[1])
-		status, _ := get("http://" + address + streamPath + "video0.m3u8?token=" + fleet.ViewToken)
+		status, _ := get("http://" + address + streamPath + "index.m3u8?token=" + fleet.ViewToken)
 		return status == http.StatusOK
 	})
 	return address
@@ -121,14 +121,18 @@ func (c connection) get(path string, read func(*http.Response)) error {
 	return err
 }
 
+func unzip(response *http.Response) string {
+	return string(testkit.Must(io.ReadAll(testkit.Must(gzip.NewReader(response.Body)))))
+}
+
 func (c connection) reload(rendition, token, target string) (r reload, err error) {
-	path := rendition + "?token=" + token + target
+	path := rendition + "&token=" + token + target
 	err = c.get(path, func(response *http.Response) {
 		if known, ok := c.playlists.Load(rendition + target); ok && target != "" {
 			r = known.(reload)
 			return
 		}
-		playlist := hlstest.Parse(string(testkit.Must(io.ReadAll(testkit.Must(gzip.NewReader(response.Body))))))
+		playlist := hlstest.Parse(unzip(response))
 		for _, segment := range playlist.Segments {
 			for _, p := range segment.Parts {
 				r.parts, segment.Time = append(r.parts, part{p.URI, segment.Time}), segment.Time.Add(time.Duration(p.Seconds*float64(time.Second)))
@@ -148,12 +152,14 @@ func (c *crowd) watch(ctx context.Context, token string) error {
 	}
 	defer socket.Close()
 	conn := connection{socket, c, bufio.NewReaderSize(socket, 16<<10)}
-	if err := conn.get("index.m3u8?token="+token, nil); err != nil {
+	var index string
+	if err := conn.get("index.m3u8?token="+token, func(response *http.Response) { index = unzip(response) }); err != nil {
 		return err
 	}
+	renditions := []string{hlstest.Address(index, "video0.m3u8"), hlstest.Address(index, "opus.m3u8")}
 	var targets, played [2]string
 	for round := 0; ctx.Err() == nil; round++ {
-		for track, rendition := range []string{"video0.m3u8", "opus.m3u8"} {
+		for track, rendition := range renditions {
 			r, err := conn.reload(rendition, token, targets[track])
 			if err != nil {
 				return err
@@ -208,12 +214,13 @@ func TestACacheKeepsThePackagersLoadFlat(t *testing.T) {
 	tokenOf := func(holder string) string {
 		return testkit.Must(token.SignFor(ring, holder, token.Scope{Action: token.Watch, Broadcast: "cup"}, time.Now().Add(time.Hour)))
 	}
+	_, index := get("http://" + c.address + streamPath + "index.m3u8?token=" + fleet.ViewToken)
 	statusOf := func(query string) int {
-		status, _ := get("http://" + c.address + streamPath + "video0.m3u8" + query)
+		status, _ := get("http://" + c.address + streamPath + hlstest.Address(string(index), "video0.m3u8") + query)
 		return status
 	}
-	ann := "?token=" + tokenOf("ann")
-	if got := []int{statusOf(ann), statusOf(""), statusOf("?token="), statusOf("?token=guess")}; !slices.Equal(got, []int{200, 401, 401, 401}) {
+	ann := "&token=" + tokenOf("ann")
+	if got := []int{statusOf(ann), statusOf(""), statusOf("&token="), statusOf("&token=guess")}; !slices.Equal(got, []int{200, 401, 401, 401}) {
 		t.Errorf("a playlist that is in the cache gives %v to a viewer and three strangers", got)
 	}
 	run(t, binary, "revoke", "--revoked-file", revoked, "ann")

@@ -27,7 +27,10 @@ func (p *plan) checkPackager() (err error) {
 
 // newPackager makes the node's packager, which waits for its place in the tree.
 func (n *Node) newPackager() (err error) {
-	config := packager.Config{Name: n.plan.Name, Ring: n.ring, Record: n.plan.Record, Log: n.log}
+	config := packager.Config{
+		Name: n.plan.Name, Ring: n.ring, Record: n.plan.Record, Log: n.log,
+		Alias: n.self.Alias(), Calls: n.calls, Packagers: func() []fleet.Member { return n.fleet.View().WithRole(fleet.Packager) },
+	}
 	if n.plan.FFmpeg != "" {
 		if config.FFmpeg, err = ffmpeg.Find(context.Background(), n.plan.FFmpeg, "aac"); err != nil {
 			n.log.Warn("HLS will have no AAC audio, which older devices need", "error", err)

@@ -36,12 +36,20 @@ func (c *cluster) getHLS(n *Node, name string) response {
 	return c.do(http.MethodGet, n.self.URL+"/hls/cup/game/"+name, "")
 }
 
+// addressOf reads a packager's index, and returns the address of one of its playlists, with a token.
+func (c *cluster) addressOf(n *Node, playlist string) string {
+	c.Helper()
+	query := "token=" + c.token(token.Watch, "cup")
+	return hlstest.Address(c.expect(c.getHLS(n, "index.m3u8?"+query), 200, "").body, playlist) + "&" + query
+}
+
 // hlsViewer follows the video part by part, with blocking reloads.
 type hlsViewer struct {
 	*cluster
 	judge   *hlstest.Judge
 	decoder hlstest.Decoder
 	played  map[string]bool
+	address string
 	reload  string
 	latest  hlstest.Playlist
 }
@@ -53,10 +61,14 @@ func (c *cluster) newHLSViewer() *hlsViewer {
 // follow asks the packagers in turn, as a balancer would, and returns the longest wait for a playlist.
 func (v *hlsViewer) follow(d time.Duration, packagers ...*Node) (longest time.Duration) {
 	v.Helper()
+	if v.address == "" {
+		v.address = v.addressOf(packagers[0], "video0.m3u8")
+	}
 	for turn, until := 0, time.Now().Add(d); time.Now().Before(until); turn++ {
 		n, other, askedAt := packagers[turn%len(packagers)], packagers[(turn+1)%len(packagers)], time.Now()
-		v.latest = hlstest.Parse(v.expect(v.getHLS(n, "video0.m3u8?token="+v.token(token.Watch, "cup")+v.reload), 200, "").body)
+		v.latest = hlstest.Parse(v.expect(v.getHLS(n, v.address+v.reload), 200, "").body)
 		longest = max(longest, time.Since(askedAt))
+		v.judge.CheckHistory(n.plan.Name, v.latest)
 		v.judge.Check(n.plan.Name, v.latest, func(uri string) []byte { return []byte(v.expect(v.getHLS(n, uri), 200, "").body) })
 		for _, segment := range v.latest.Segments {
 			for _, part := range segment.Parts {
@@ -100,10 +112,11 @@ func TestAnHLSViewerCanAskAnyPackagerThroughEveryChangeOfSender(t *testing.T) {
 			t.Errorf("the newest frame is %v old, %d files were compared, and the playlist is %+v", age, v.judge.Shared, v.latest)
 		}
 
+		audio := c.addressOf(late, "opus.m3u8")
 		sender.Close()
 		c.eventually("the playlist ends", func() bool {
 			time.Sleep(15 * time.Second)
-			return hlstest.Parse(c.getHLS(late, "opus.m3u8?token="+c.token(token.Watch, "cup")).body).Ended
+			return hlstest.Parse(c.getHLS(late, audio).body).Ended
 		})
 	})
 }
@@ -142,11 +155,49 @@ func TestAPackagerThatIsCutOffSaysSoAndThenAgreesWithTheOthers(t *testing.T) {
 			v.follow(3*time.Second, whole, lossy)
 			path.cut = true
 			v.follow(cut, whole)
-			c.expect(c.getHLS(lossy, "video0.m3u8?token="+c.token(token.Watch, "cup")), 503, signal.Unfed)
+			c.expect(c.getHLS(lossy, v.address), 503, signal.Unfed)
 			path.cut = false
 			v.follow(12*time.Second, whole)
 		}
 		v.follow(3*time.Second, whole, lossy)
+	})
+}
+
+func TestAPlayerCannotCrossASplitWithoutStartingAgain(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		door, primary := c.add("standby", "origin"), c.add("primary", "origin")
+		toStandby, toPrimary := newTap(door.self.Link), newTap(primary.self.Link)
+		near := c.add("near", "packager", func(config *Config) { config.Via = map[string]string{"standby": toStandby.address} })
+		far := c.add("far", "packager", func(config *Config) { config.Via = map[string]string{"primary": toPrimary.address} })
+		c.send(door, senders.Config{Origin: "primary", Priority: new(2), Standbys: []senders.Standby{{Origin: "standby", Priority: 1}}})
+		time.Sleep(20 * time.Second) // the standby may have gone on air first
+		v := c.newHLSViewer()
+		v.follow(3*time.Second, near, far)
+		toStandby.cut, toPrimary.cut = true, true
+		v.follow(12*time.Second, near)
+		c.expect(c.getHLS(far, v.address), 404, signal.NotFound)
+		again := c.newHLSViewer()
+		again.follow(3*time.Second, far)
+		c.expect(c.getHLS(near, again.address), 404, signal.NotFound)
+	})
+}
+
+func TestADrainedPackagerDoesNotHoldUpAChangeOfSender(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		origin := c.add("origin", "origin")
+		stays, leaves := c.add("stays", "packager"), c.add("leaves", "packager")
+		sender, v := c.send(origin, senders.Config{}), c.newHLSViewer()
+		v.follow(5*time.Second, leaves, stays)
+		<-leaves.Drain()
+		c.expect(c.getHLS(leaves, v.address), 503, signal.Draining)
+		v.follow(2*time.Second, stays)
+		leaves.Close()
+		sender.Restart(0, true)
+		v.follow(6*time.Second, stays)
 	})
 }
 
@@ -197,15 +248,18 @@ func TestPlaylistsNeedATokenAndSegmentsASignature(t *testing.T) {
 			c.expect(c.getHLS(n, name+sign("league", "", time.Hour)), 403, signal.Forbidden)
 			c.expect(c.getHLS(n, name+sign("cup", "cam", time.Hour)), 403, signal.Forbidden)
 		}
+		video := hlstest.Address(c.getHLS(n, "index.m3u8"+ann).body, "video0.m3u8") + "&" + ann[1:]
+		c.expect(c.getHLS(n, "video0.m3u8"+ann), 400, signal.BadRequest)
+		c.expect(c.getHLS(n, "video0.m3u8"+ann+"&lineage=guess"), 404, signal.NotFound)
 		for _, query := range []string{"&_HLS_msn=x", "&_HLS_part=1", "&_HLS_msn=1&_HLS_part=-1", "&_HLS_msn=99999999999", "&a=%zz", "&audio=mp3"} {
-			c.expect(c.getHLS(n, "video0.m3u8"+ann+query), 400, signal.BadRequest)
+			c.expect(c.getHLS(n, video+query), 400, signal.BadRequest)
 		}
 		c.expect(c.do(http.MethodGet, n.self.URL+"/hls/cup/cam/index.m3u8"+sign("cup", "", time.Hour), ""), 409, signal.NotLive)
 		c.expect(c.getHLS(n, "recording.m3u8"+ann), 404, signal.NotFound)
 		c.expect(c.getHLS(door, "index.m3u8"+ann), 404, signal.NotFound)
 		c.expect(c.getHLS(door, "access"+ann), 204, "")
 
-		playlist := c.expect(c.getHLS(n, "video0.m3u8"+ann), 200, "")
+		playlist := c.expect(c.getHLS(n, video), 200, "")
 		hint := hlstest.Parse(playlist.body).Hint
 		if part := c.expect(c.getHLS(n, hint), 200, ""); strings.Contains(playlist.body, "token") || !strings.Contains(part.header.Get("Cache-Control"), "immutable") {
 			t.Errorf("viewers cannot share the playlist or its parts: %v\n%s", part.header, playlist.body)

@@ -15,6 +15,8 @@ import (
 
 	"spillway.example/spillway/internal/base/mailbox"
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/ingest/ffmpeg"
 	"spillway.example/spillway/internal/media"
@@ -29,6 +31,10 @@ type Config struct {
 	FFmpeg ffmpeg.Program // empty to offer no AAC
 	Record string         // the recordings' directory; empty to keep none
 	Log    *slog.Logger
+
+	Alias     string                // the node's own in the fleet
+	Packagers func() []fleet.Member // the fleet's, alive or absent
+	Calls     *rpc.Endpoint
 }
 
 // Tree is the packager's place in the cascade.
@@ -52,6 +58,7 @@ type Packager struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 	encoders map[media.StreamID]*encoder
+	peers    map[string]*peer
 
 	mu      sync.RWMutex // only the packager's goroutine changes the map
 	streams map[media.StreamID]*stream
@@ -63,7 +70,7 @@ type Packager struct {
 func New(config Config) (p *Packager, err error) {
 	p = &Packager{
 		config: config, wake: make(chan struct{}, 1), stop: func() {},
-		encoders: map[media.StreamID]*encoder{}, streams: map[media.StreamID]*stream{},
+		encoders: map[media.StreamID]*encoder{}, streams: map[media.StreamID]*stream{}, peers: map[string]*peer{},
 	}
 	if config.Record != "" {
 		if p.recorder, err = recording.Open(config.Record, config.Log); err != nil {
@@ -71,6 +78,7 @@ func New(config Config) (p *Packager, err error) {
 		}
 		p.archive = newArchive(config.Record, config.Log)
 	}
+	compare.Handle(config.Calls, p.answerComparison)
 	return p, nil
 }
 
@@ -82,12 +90,17 @@ func (p *Packager) Start(tree Tree) {
 }
 
 func (p *Packager) run(ctx context.Context) {
-	for ticks := time.Tick(time.Second); ctx.Err() == nil; {
+	for ticks := time.Tick(compareEvery); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-p.wake:
 		case <-ticks:
 			p.forgetExpired()
+			p.followFleet(ctx)
+			for _, s := range p.streams {
+				s.announce(func(state *hls.Stream) bool { return state.Tick(mono.Now()) || !state.Live() }) // its playlists may have ended by now
+			}
+			p.callPeers()
 		}
 		for _, work := range p.inbox.Take() {
 			work()
@@ -100,10 +113,15 @@ func (p *Packager) run(ctx context.Context) {
 
 func (p *Packager) post(work func()) {
 	if p.inbox.Put(work) {
-		select {
-		case p.wake <- struct{}{}:
-		default:
-		}
+		notify(p.wake)
+	}
+}
+
+// notify signals on a channel with room for one, unless a signal is waiting there already.
+func notify(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
 	}
 }
 
@@ -127,11 +145,15 @@ func (p *Packager) add(id media.StreamID, frame *media.Frame) {
 			}
 		})
 	}
+	before := s.state.Changes()
 	s.update(func(state *hls.Stream) { state.Add(frame) })
 	if !known {
 		p.mu.Lock()
 		p.streams[id] = s
 		p.mu.Unlock()
+	}
+	if s.state.Changes() != before {
+		p.callPeers()
 	}
 	if frame.Track != media.Audio && s.state.NeedsKeyframe(frame.Track) {
 		p.tree.RequestKeyframe(id, frame.Track)
@@ -152,13 +174,7 @@ func (p *Packager) end(id media.StreamID) {
 func (p *Packager) forgetExpired() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for id, s := range p.streams {
-		if s.state.Expired(mono.Now()) {
-			delete(p.streams, id)
-		} else if !s.state.Live() {
-			s.update(func(*hls.Stream) {}) // its playlists may have ended by now
-		}
-	}
+	maps.DeleteFunc(p.streams, func(_ media.StreamID, s *stream) bool { return s.state.Expired(mono.Now()) })
 }
 
 func (p *Packager) stream(id media.StreamID) *stream {

@@ -22,6 +22,8 @@ const (
 	maxWait = 8 * time.Second
 	// continuous is the parameter that asks for live playlists without discontinuities.
 	continuous = "continuous"
+	// lineage is the parameter by which the index ties a player to one history of senders. See hls.Lineage.
+	lineage = "lineage"
 
 	// A cache may keep the answer to a blocking reload, since its address names a moment. Any other playlist is soon out of date.
 	cacheBlocking, cacheCurrent = "public, max-age=6", "public, max-age=1"
@@ -88,9 +90,9 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 		return nil, err
 	}
 	var offers []hls.Offer
-	var newest media.Position
+	var newest, skip media.Position
 	if !s.await(ctx, func(state *hls.Stream) bool {
-		offers, newest, err = state.Offers(), state.Newest(), state.Unsupported()
+		offers, newest, skip, err = state.Offers(), state.Newest(), state.RestartSkip(), state.Unsupported()
 		return len(offers) > 0 || err != nil
 	}) {
 		return nil, errNothingNew
@@ -105,15 +107,17 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 	if offers[len(offers)-1].Commentary != "" {
 		request.Query.Set(continuous, "1")
 	}
-	return hls.Index(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {
+	index := hls.Index(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {
 		address := url.URL{Path: offer.Rendition.Playlist()}
 		query := keep(request.Query, "token", continuous)
+		query.Set(lineage, offer.Lineage)
 		if offer.Commentary != "" {
 			address.Path = "../" + offer.Commentary + "/" + address.Path
 		}
 		address.RawQuery = query.Encode()
 		return address.String()
-	}), nil
+	})
+	return hls.AppendRestartSkip(index, skip), nil
 }
 
 // commentaries returns the renditions of the commentaries that go with a stream, and that the viewer may hear. Each language is offered once.
@@ -160,16 +164,23 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	if err != nil {
 		return nil, err
 	}
+	id := request.Query.Get(lineage)
+	if id == "" {
+		return nil, signal.Refuse(signal.BadRequest, "lineage= is missing; take this playlist's address from index.m3u8")
+	}
 	var playlist hls.Playlist
 	var progress hls.Progress
 	if !s.await(ctx, func(state *hls.Stream) bool {
 		now := mono.Now()
-		if progress = state.Progress(now, rendition, target); progress == hls.Reached {
-			playlist = state.Playlist(now, rendition)
+		if progress = state.Progress(now, rendition, id, target); progress == hls.Reached {
+			playlist = state.Playlist(now, rendition, id)
 		}
 		return progress != hls.Waiting
 	}) {
 		return nil, errNothingNew
+	}
+	if progress == hls.Foreign {
+		return nil, signal.Refuse(signal.NotFound, "this packager cannot continue the playlist; ask another, or start again from index.m3u8")
 	}
 	if progress == hls.TooFar {
 		return nil, signal.Refuse(signal.BadRequest, "_HLS_msn is more than two segments ahead of the playlist")

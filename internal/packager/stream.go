@@ -9,7 +9,7 @@ import (
 	"spillway.example/spillway/internal/packager/hls"
 )
 
-// stream shares an hls.Stream between the packager's goroutine, which alone changes it, and the requests.
+// stream shares an hls.Stream between the packager's goroutine, which alone adds frames, the other packagers' calls and the requests.
 type stream struct {
 	mu      sync.RWMutex
 	state   *hls.Stream
@@ -23,10 +23,18 @@ func newStream(closed func(*hls.Segment)) *stream {
 func byName(a, b media.StreamID) int { return cmp.Compare(a.String(), b.String()) }
 
 func (s *stream) update(change func(*hls.Stream)) {
+	s.announce(func(state *hls.Stream) bool {
+		before := state.Revision()
+		change(state)
+		return state.Revision() != before || !state.Live()
+	})
+}
+
+// announce makes a change, and wakes the waiting requests if that reports news.
+func (s *stream) announce(change func(*hls.Stream) (news bool)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	before := s.state.Revision()
-	if change(s.state); s.state.Revision() != before || !s.state.Live() {
+	if change(s.state) {
 		close(s.changed)
 		s.changed = make(chan struct{})
 	}

@@ -106,7 +106,7 @@ func (c *cutter) closeSegment(end media.Position, cutShort bool) {
 		return
 	}
 	c.closePart(end, cutShort)
-	if cutShort {
+	if segment.cutShort = cutShort; cutShort {
 		segment.Name = fmt.Sprintf("%s-%d-first%d.m4s", c.prefix, segment.number, c.samples)
 	}
 	size := 0

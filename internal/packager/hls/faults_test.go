@@ -60,7 +60,7 @@ func (p *packager) fetch(name string) []byte {
 }
 
 func (p *packager) playlist(now mono.Time, r Rendition) hlstest.Playlist {
-	return hlstest.Parse(string(p.Playlist(now, r).Text(ownName)))
+	return hlstest.Parse(string(p.Playlist(now, r, p.Lineage(r)).Text(ownName)))
 }
 
 func (p *packager) addAll(frames []*media.Frame) {
@@ -145,13 +145,13 @@ func (p *packager) receive(t *testing.T, frame *media.Frame, judges map[Renditio
 		p.Add(frame)
 	}
 	for r, judge := range judges {
-		if p.Revision()[r] == before[r] || p.Progress(mono.Start, r, Target{}) != Reached {
+		if p.Revision()[r] == before[r] || p.Progress(mono.Start, r, p.Lineage(r), Target{}) != Reached {
 			continue
 		}
 		playlist := p.playlist(mono.Start, r)
 		judge.Check(p.name, playlist, p.fetch)
 		p.checkGrowth(t, r, playlist)
-		if number, part := playlist.Next(); p.Progress(mono.Start, r, Target{number, part}) != Waiting {
+		if number, part := playlist.Next(); p.Progress(mono.Start, r, p.Lineage(r), Target{number, part}) != Waiting {
 			t.Fatalf("%s would not block for part %d of %d, which it does not list", p.name, part, number)
 		}
 		if r.IsVideo() && p.Revision()[r].Number != before[r].Number {

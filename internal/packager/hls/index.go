@@ -38,6 +38,7 @@ type Offer struct {
 	Rendition Rendition
 	Init      *cmaf.Init
 	Bitrate   Bitrate
+	Lineage   string // of a live rendition
 	// Commentary and Language are set for the audio of another stream.
 	Commentary, Language string
 }
@@ -85,6 +86,11 @@ func Index(offers []Offer, address func(Offer) string) []byte {
 		}
 	}
 	return text
+}
+
+// AppendRestartSkip adds Stream.RestartSkip to an index, for our own player.
+func AppendRestartSkip(index []byte, skip media.Position) []byte {
+	return fmt.Appendf(index, "#EXT-X-SESSION-DATA:DATA-ID=\"spillway.restart-skip-ms\",VALUE=\"%d\"\n", skip.Duration().Milliseconds())
 }
 
 func appendAudio(text []byte, address string, audio Offer, first bool) []byte {

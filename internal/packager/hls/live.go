@@ -12,6 +12,8 @@ const (
 	maxTrackLag, maxVideoLag = 3 * media.Second, 10 * media.Second
 	// maxStartWait is how long a stream's first rendition waits for the others before it is offered without them.
 	maxStartWait = 4 * slotLength
+	// minRestartSkip covers the default trail. A trail that this sender states says nothing of one on the other side of a split.
+	minRestartSkip = 28 * media.Second / 10
 )
 
 // running returns the tracks that the latest publication's sender is sending, or was when it left.
@@ -37,9 +39,9 @@ func (s *Stream) Offers() (offers []Offer) {
 	running := s.running()
 	waited := slices.ContainsFunc(running, func(t *track) bool { return t.window.length() >= maxStartWait })
 	for _, t := range running {
-		if t.playable() {
-			offers = append(offers, Offer{Rendition: t.rendition, Init: t.window.last().Init, Bitrate: t.window.bitrate()})
-		} else if !waited {
+		if playable, lineage := t.window.playable(), s.Lineage(t.rendition); playable && lineage != "" {
+			offers = append(offers, Offer{Rendition: t.rendition, Init: t.window.last().Init, Bitrate: t.window.bitrate(), Lineage: lineage})
+		} else if playable || !waited {
 			return nil
 		}
 	}
@@ -60,6 +62,12 @@ func (s *Stream) Newest() (newest media.Position) {
 		newest = max(newest, t.newest)
 	}
 	return newest
+}
+
+// RestartSkip returns how much later the current publication may place a picture than another sender's did.
+// A player that has lost its lineage and starts again repeats no picture if it skips that much.
+func (s *Stream) RestartSkip() media.Position {
+	return max(s.publication.Lead, media.Ticks(s.lag), minRestartSkip)
 }
 
 // InStepWith reports whether another stream's Newest is close enough for a player to put the two streams together.
@@ -91,36 +99,41 @@ type Progress uint8
 const (
 	Waiting Progress = iota
 	Reached
-	TooFar // HLS has a server refuse to wait for more than two segments
+	TooFar  // HLS has a server refuse to wait for more than two segments
+	Foreign // the packager cannot show that its playlist continues the lineage
 )
 
-// Progress says whether the rendition's playlist can be served, and holds the target. One that has ended always does.
-func (s *Stream) Progress(now mono.Time, r Rendition, target Target) Progress {
-	switch t := &s.tracks[r]; {
-	case !t.playable():
+// Progress says whether the rendition's playlist can be served in a lineage, and holds the target. One that has ended always does.
+func (s *Stream) Progress(now mono.Time, r Rendition, lineage string, target Target) Progress {
+	all := s.lineagesOf(r)
+	held, known := all.Lineages[lineage]
+	switch w := s.tracks[r].window.from(held.From); {
+	case !known:
+		return Foreign
+	case held.Pending || !w.playable() || w.last().Publication != all.Change.Publication:
 		return Waiting
-	case s.Over(now) || t.window.has(target.Number, target.Part):
+	case s.Over(now) || w.has(target.Number, target.Part):
 		return Reached
-	case target.Number > t.window.last().number+2:
+	case target.Number > w.last().number+2:
 		return TooFar
 	}
 	return Waiting
 }
 
 // Playlist returns that of a rendition whose Progress is Reached.
-func (s *Stream) Playlist(now mono.Time, r Rendition) Playlist {
+func (s *Stream) Playlist(now mono.Time, r Rendition, lineage string) Playlist {
 	t := &s.tracks[r]
-	listed := t.window.listed()
+	listed := t.window.from(s.lineagesOf(r).Lineages[lineage].From).listed()
 	p := Playlist{Entries: listed.entries(), Ended: s.Over(now), live: true, number: listed[0].number, ordinal: listed[0].ordinal}
 	if last := &p.Entries[len(p.Entries)-1]; p.Ended {
-		last.open, last.Length = false, listed.last().End-last.Start
+		last.open, last.Length, last.parts = false, listed.last().End-last.Start, listed.last().parts
 		return p
 	}
 	if t.cutter != nil && t.cutter.segment != nil {
 		p.hint = t.cutter.nextPartName()
 	}
 	for _, other := range s.running() {
-		if other != t && other.playable() {
+		if other != t && other.window.playable() {
 			p.reports = append(p.reports, other.report())
 		}
 	}
@@ -130,8 +143,8 @@ func (s *Stream) Playlist(now mono.Time, r Rendition) Playlist {
 // report names the newest part of a playable track.
 func (t *track) report() report {
 	for _, segment := range slices.Backward(t.window) {
-		if len(segment.parts) > 0 {
-			return report{t.rendition, Target{segment.number, len(segment.parts) - 1}}
+		if parts := segment.firmParts(); len(parts) > 0 {
+			return report{t.rendition, Target{segment.number, len(parts) - 1}}
 		}
 	}
 	return report{rendition: t.rendition}

@@ -1,9 +1,9 @@
 // Package hls cuts a stream into segments and parts, and writes its playlists (RFC 8216 and its low-latency extension). It does no I/O.
 //
-// Packagers never talk to each other, and yet any two give the same bytes for the same name, and the same number to the same
+// Any two packagers give the same bytes for the same name, and the same number to the same
 // segment. That holds because names, numbers and bytes are computed only from what the origin put into the frames, and
 // because a packager makes a segment only if it has had every frame that the segment's boundaries depend on.
-// journal/packager.md explains the design.
+// They confer only on which publication follows which: see Lineage. journal/packager.md and journal/hls-lineages.md explain the design.
 package hls
 
 import (
@@ -69,12 +69,22 @@ type Segment struct {
 	Init        *cmaf.Init // nil for a gap, which takes the number of a slot that had no frame
 	Data        []byte     // nil until it is closed
 
-	ordinal int64 // of the publication, and so its discontinuity sequence number
-	number  int64 // its media sequence number
-	parts   []part
+	ordinal  int64 // of the publication, and so its discontinuity sequence number
+	number   int64 // its media sequence number
+	parts    []part
+	cutShort bool // its run ended, so another packager may have more of its last part
 }
 
 func (s *Segment) isGap() bool { return s.Init == nil }
+
+// firmParts returns the parts that a live playlist lists while this is its last segment. A player that
+// got a part which was cut short could go on to the next part at another packager, and so miss frames.
+func (s *Segment) firmParts() []part {
+	if s.cutShort {
+		return s.parts[:len(s.parts)-1]
+	}
+	return s.parts
+}
 
 const partPrefix = "part-"
 

@@ -31,16 +31,18 @@ var opusSilence = []byte{0xf8, 0xff, 0xfe}
 type Stream struct {
 	tracks      [Renditions]track
 	publication media.Publication
-	source      string    // the publication's name, as file names have it
-	slot        int64     // the latest that a frame has reached
-	slotBytes   int       // that have come since
-	unsupported error     // why the publication's video cannot be packaged
-	endedAt     mono.Time // zero while it has a sender
+	lag         time.Duration        // as the latest frame states it
+	source      string               // the publication's name, as file names have it
+	slot        int64                // the latest that a frame has reached
+	slotBytes   int                  // that have come since
+	unsupported error                // why the publication's video cannot be packaged
+	endedAt     mono.Time            // zero while it has a sender
+	heardAt     map[string]mono.Time // the other packagers that have lately spoken of it
 }
 
 // NewStream returns a stream that passes each segment to closed once it is whole.
 func NewStream(closed func(*Segment)) *Stream {
-	s := new(Stream)
+	s := &Stream{heardAt: map[string]mono.Time{}}
 	for r := range Renditions {
 		s.tracks[r] = track{rendition: r, closed: closed}
 	}
@@ -52,6 +54,7 @@ func (s *Stream) Add(frame *media.Frame) {
 	if s.endedAt = 0; frame.Publication.Name != s.publication.Name {
 		s.begin(frame)
 	}
+	s.lag = frame.Publication.Lag
 	if slot := slotOf(frame.Position); slot > s.slot {
 		s.slot, s.slotBytes = slot, 0
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/hlstest"
 )
@@ -69,7 +68,7 @@ func TestAPlaylistStartsAgainIfItsNumbersCannotContinue(t *testing.T) {
 		p.addAll(sent(5, 2*time.Second, 0, 10))
 		p.addAll(sent(ordinal, 2*time.Second, 11, 16))
 		cold.addAll(sent(ordinal, 2*time.Second, 11, 16))
-		if got, want := p.Playlist(mono.Start, 0).Text(ownName), cold.Playlist(mono.Start, 0).Text(ownName); string(got) != string(want) {
+		if got, want := p.Playlist(mono.Start, 0, p.Lineage(0)).Text(ownName), cold.Playlist(mono.Start, 0, cold.Lineage(0)).Text(ownName); string(got) != string(want) {
 			t.Errorf("with ordinal %d after 5:\n%s\nA packager that has had only that publication gives\n%s", ordinal, got, want)
 		}
 	}
@@ -81,11 +80,11 @@ func TestAPlaylistEndsOnlyOnceNoSenderHasComeBack(t *testing.T) {
 	p.End(mono.Start)
 	soon, late := mono.Start.Add(endAfter/2), mono.Start.Add(endAfter)
 	number, part := p.playlist(soon, 0).Next()
-	if p.playlist(soon, 0).Ended || p.Progress(soon, 0, Target{number, part}) != Waiting || p.Progress(soon, 0, Target{number + 3, 0}) != TooFar {
+	if p.playlist(soon, 0).Ended || p.Progress(soon, 0, p.Lineage(0), Target{number, part}) != Waiting || p.Progress(soon, 0, p.Lineage(0), Target{number + 3, 0}) != TooFar {
 		t.Error("the playlist does not wait for the next sender")
 	}
 	ended := p.playlist(late, 0)
-	if !ended.Ended || ended.Segments[len(ended.Segments)-1].URI == "" || p.Progress(late, 0, Target{number, part}) != Reached || p.Expired(late) {
+	if !ended.Ended || ended.Segments[len(ended.Segments)-1].URI == "" || p.Progress(late, 0, p.Lineage(0), Target{number, part}) != Reached || p.Expired(late) {
 		t.Errorf("the playlist has not ended with its last segment: %+v", ended)
 	}
 }
@@ -126,7 +125,7 @@ func TestACommentaryAndItsStreamHaveOneDiscontinuityNumber(t *testing.T) {
 	game, commentary := newPackager(""), newPackager("")
 	game.addAll(slices.Concat(sent(3, 2*time.Second, 0, 8), sent(4, 2*time.Second, 8.5, 16)))
 	commentary.addAll(audioOf(slices.Concat(sent(1, time.Second, 0, 3), sent(2, time.Second, 3.5, 16))))
-	for _, playlist := range []Playlist{game.Playlist(mono.Start, 0), commentary.Playlist(mono.Start, Opus)} {
+	for _, playlist := range []Playlist{game.Playlist(mono.Start, 0, game.Lineage(0)), commentary.Playlist(mono.Start, Opus, commentary.Lineage(Opus))} {
 		playlist.DropDiscontinuities()
 		if segments := hlstest.Parse(string(playlist.Text(ownName))).Segments; segments[len(segments)-1].Discontinuity != 0 {
 			t.Errorf("a discontinuity is left: %+v", segments)
@@ -137,37 +136,6 @@ func TestACommentaryAndItsStreamHaveOneDiscontinuityNumber(t *testing.T) {
 	}
 	if game.addAll(sent(5, 2*time.Second, 60, 61)); commentary.InStepWith(game.Newest()) {
 		t.Error("timelines that are 45 s apart are in step")
-	}
-}
-
-func TestPackagersAgreeAcrossASplit(t *testing.T) {
-	if testkit.ExpectFailure(t, `an earlier playlist had`) {
-		return
-	}
-	primary, standby, judge := newPackager("the primary's side"), newPackager("the standby's side"), hlstest.NewJudge(t)
-	primary.addAll(sent(1, 2*time.Second, 0, 14))
-	standby.addAll(slices.Concat(sent(1, 2*time.Second, 0, 5), sent(2, 2*time.Second, 7, 14)))
-	for _, p := range []*packager{primary, standby} {
-		judge.Check(p.name, p.playlist(mono.Start, 0), p.fetch)
-	}
-}
-
-func TestAPackagerListsNoGapWhereAnotherHasASegment(t *testing.T) {
-	if testkit.ExpectFailure(t, `is a gap at one packager only`) {
-		return
-	}
-	whole, paused := newPackager("whole"), newPackager("paused")
-	for _, frame := range slices.Concat(sent(1, 2*time.Second, 0, 7), sent(2, 2*time.Second, 7.5, 14)) {
-		if frame.Position > noon+5*media.Second {
-			paused.deafTo = noon + 9*media.Second
-		}
-		whole.receive(t, frame, nil)
-		paused.receive(t, frame, nil)
-	}
-	for _, s := range paused.playlist(mono.Start, 0).Segments {
-		if slices.ContainsFunc(whole.playlist(mono.Start, 0).Segments, func(other hlstest.Segment) bool { return other.Number == s.Number && other.Gap != s.Gap }) {
-			t.Errorf("segment %d is a gap at one packager only", s.Number)
-		}
 	}
 }
 

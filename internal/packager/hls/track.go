@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/cmaf"
 )
@@ -14,6 +15,10 @@ type track struct {
 	cutter *cutter        // nil between two runs
 	newest media.Position // of its latest sample
 	keyAt  media.Position // of its latest keyframe
+
+	lineages  lineages
+	changedAt mono.Time // of the first tick after its publication began; zero until then
+	number    int64     // of its latest segment
 }
 
 // add takes the next sample. The source goes into file names, and must stand for these very samples at any packager.
@@ -42,9 +47,19 @@ func (t *track) begin(publication media.Publication, source string, first cmaf.S
 	previous := t.newest
 	t.cutter = &cutter{
 		rendition: t.rendition, publication: publication, prefix: t.rendition.String() + "-" + source,
-		opened: func(segment *Segment) { t.window.add(segment, previous) }, closed: t.closed,
+		opened: func(segment *Segment) { t.open(segment, previous) }, closed: t.closed,
 	}
 	t.cutter.begin(first, afterLoss)
+}
+
+// open lists a segment that has just begun. The sample before its run lay at the given position.
+func (t *track) open(segment *Segment, previous media.Position) {
+	if segment.Publication != t.lineages.Change.Publication {
+		t.lineages.begin(Change{segment.Publication, previous, segment.number}, t.number != 0 && segment.number > t.number && segment.Start > previous)
+		t.changedAt = 0
+	}
+	t.number = segment.number
+	t.window.add(segment, previous)
 }
 
 // finish closes the open segment, since no sample will follow the latest directly.
@@ -53,10 +68,4 @@ func (t *track) finish() {
 		t.cutter.finish()
 		t.cutter = nil
 	}
-}
-
-// playable reports whether a playlist would have a whole segment, and enough for a player to stay behind the newest part.
-func (t *track) playable() bool {
-	listed := t.window.listed()
-	return len(listed) > 1 && listed.length() >= partHoldBack
 }

@@ -56,6 +56,20 @@ func (w window) listed() window {
 	return w[first:]
 }
 
+// from returns the segments with the given number or a higher one.
+func (w window) from(number int64) window {
+	if len(w) == 0 {
+		return nil
+	}
+	return w[min(max(number-w[0].number, 0), int64(len(w))):]
+}
+
+// playable reports whether a playlist would have a whole segment, and enough for a player to stay behind the newest part.
+func (w window) playable() bool {
+	listed := w.listed()
+	return len(listed) > 1 && listed.length() >= partHoldBack
+}
+
 // length returns how much of the timeline the window covers.
 func (w window) length() media.Position {
 	if len(w) == 0 {
@@ -69,9 +83,9 @@ func (w window) has(number int64, part int) bool {
 	last := w.last()
 	switch {
 	case number >= last.number:
-		return number == last.number && part >= 0 && part < len(last.parts)
+		return number == last.number && part >= 0 && part < len(last.firmParts())
 	case number == last.number-1 && len(w) > 1:
-		return part < len(w[len(w)-2].parts) || len(last.parts) > 0
+		return part < len(w[len(w)-2].parts) || len(last.firmParts()) > 0
 	}
 	return true
 }
@@ -88,7 +102,9 @@ func (w window) entries() []Entry {
 		if entry.open = i == len(w)-1; !entry.open {
 			entry.Length = w[i+1].Start - segment.Start
 		}
-		if len(w)-i <= segmentsWithParts {
+		if entry.open {
+			entry.parts = segment.firmParts()
+		} else if len(w)-i <= segmentsWithParts {
 			entry.parts = segment.parts
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,13 +20,14 @@ type Judge struct {
 	files    map[string][sha256.Size]byte
 	fetched  map[[2]string]bool
 	segments map[int64]Segment
+	history  map[int64]Segment
 	// Shared counts the files that a second packager has also served.
 	Shared int
 }
 
 // NewJudge returns a judge that has seen nothing.
 func NewJudge(t testing.TB) *Judge {
-	return &Judge{t: t, files: map[string][sha256.Size]byte{}, fetched: map[[2]string]bool{}, segments: map[int64]Segment{}}
+	return &Judge{t: t, files: map[string][sha256.Size]byte{}, fetched: map[[2]string]bool{}, segments: map[int64]Segment{}, history: map[int64]Segment{}}
 }
 
 // Check takes a playlist, and a function that fetches files from the packager which served it.
@@ -42,6 +44,25 @@ func (j *Judge) Check(packager string, p Playlist, fetch func(uri string) []byte
 			j.checkNumber(packager, s)
 			j.checkFiles(packager, s, p.PartTarget, fetch)
 		}
+	}
+}
+
+// CheckHistory takes a playlist whose address is that of all the earlier ones. A player goes from one
+// to the next by numbers alone, so each number must stand for the same segment or gap, and the same parts, in all.
+func (j *Judge) CheckHistory(packager string, p Playlist) {
+	j.t.Helper()
+	for _, s := range p.Segments {
+		known, seen := j.history[s.Number]
+		shared := min(len(known.Parts), len(s.Parts))
+		if seen && (!known.Time.Equal(s.Time) || known.Discontinuity != s.Discontinuity || known.Gap != s.Gap ||
+			known.URI != s.URI && known.URI != "" && s.URI != "" || !slices.Equal(known.Parts[:shared], s.Parts[:shared])) {
+			j.t.Fatalf("%s lists\n%+v\nand an earlier playlist at that address had\n%+v", packager, s, known)
+		}
+		if len(known.Parts) > len(s.Parts) {
+			s.Parts = known.Parts
+		}
+		s.URI = max(s.URI, known.URI)
+		j.history[s.Number] = s
 	}
 }
 

@@ -91,6 +91,12 @@ func Parse(text string) (p Playlist) {
 	return p
 }
 
+// Address returns the address that an index gives for a media playlist, without the token. It is empty if the index has no such playlist.
+func Address(index, name string) string {
+	address := regexp.MustCompile(regexp.QuoteMeta(name) + `\?[^"\n]*`).FindString(index)
+	return regexp.MustCompile(`&token=[^&]*`).ReplaceAllString(address, "")
+}
+
 // Next returns the part that a player asks for in its next blocking reload.
 func (p Playlist) Next() (number int64, part int) {
 	last := p.Segments[len(p.Segments)-1]

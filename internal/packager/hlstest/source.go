@@ -57,7 +57,7 @@ func (l *Leaf) Miss(frame *media.Frame) { l.missed[frame.Track] = frame.Publicat
 // Take returns the frame as the sink gets it, or nil if its chain is broken.
 func (l *Leaf) Take(frame *media.Frame) *media.Frame {
 	taken := *frame
-	if taken.AfterLoss = l.missed[frame.Track] == frame.Publication.Name; taken.AfterLoss && !frame.Key {
+	if taken.AfterLoss = frame.AfterLoss || l.missed[frame.Track] == frame.Publication.Name; taken.AfterLoss && !frame.Key {
 		return nil
 	}
 	l.missed[frame.Track] = 0

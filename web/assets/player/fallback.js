@@ -1,7 +1,6 @@
 import { Backoff } from '../common/backoff.js';
 import { isBefore } from './cursor.js';
 import { HLSPlayback, canPlayHLS } from './hls-playback.js';
-import { Senders } from './hls-senders.js';
 import { Mirrors } from './mirrors.js';
 
 /** @import { Refusal } from '../common/refusal.js' */
@@ -19,8 +18,6 @@ const RESTART_MS = 8000;
 const LOOK_AGAIN_MS = 30_000;
 // A browser's clock of the video may be a frame or two off the screen, in 90 kHz ticks.
 const CLOCK_ERROR_TICKS = 18_000;
-// The other side of a split may place the same picture this much later: a sender's default trail, and half a second.
-const SPLIT_TICKS = 270_000;
 
 /**
  * Plays the main picture by HLS while WebRTC cannot be had. The viewer goes on asking for a seat,
@@ -35,9 +32,8 @@ export class Fallback {
   #broadcast;
   #enabled;
   #mirrors = new Mirrors();
-  #senders = new Senders();
-  /** How far past the last frame that was shown the next one must be. */
-  #skipTicks = CLOCK_ERROR_TICKS;
+  /** Whether the last frame that was shown came by HLS. A new playback may then have another sender, as across a split. */
+  #restarting = false;
   #backoff = new Backoff();
   #refusedSince = Infinity;
   /** When the video last moved, or HLS was last asked for a stream. */
@@ -98,7 +94,7 @@ export class Fallback {
     if (due || this.#reason) this.#look(now);
     if (due && this.#mirrors.first) this.#reason = refusal.reason;
     if (!this.#reason) return;
-    if (main !== this.#main) [this.#main, this.#activeAt, this.#senders] = [main, now, new Senders()];
+    if (main !== this.#main) [this.#main, this.#activeAt, this.#restarting] = [main, now, false];
     for (const picture of pictures) picture.lend(picture.name === main ? this.#stateOf(now, picture) : 'idle');
     this.#play(now, pictures.find(({ name }) => name === main), layer);
   }
@@ -148,13 +144,12 @@ export class Fallback {
     if (!current) {
       if (!picture || this.#lineup.offAir || !this.#backoff.ready(now)) return;
       const path = `/hls/${encodeURIComponent(this.#broadcast)}/${encodeURIComponent(picture.name)}/index.m3u8`;
-      const playback = new HLSPlayback(picture.video, path, this.#mirrors, this.#token, this.#senders);
+      const playback = new HLSPlayback(picture.video, path, this.#mirrors, this.#token);
       this.#current = { playback, picture, startedAt: now, mediaTime: 0, movedAt: -Infinity, shown: false };
     } else if (current.playback.failed || now - Math.max(current.startedAt, current.movedAt) > RESTART_MS) {
       this.#unsupported = current.playback.unsupported;
       this.#backoff.failed(now);
-      if (current.playback.crossedSplit) this.#skipTicks = SPLIT_TICKS;
-      else this.#mirrors.rotate();
+      this.#mirrors.rotate();
       this.#stop();
     } else if (current.picture !== picture || current.playback.outdated) this.#stop();
     else {
@@ -170,14 +165,15 @@ export class Fallback {
   #follow(now) {
     if (!this.#current) return;
     const current = this.#current;
-    const { picture, picture: { video }, playback: { timestamp, knowsTime } } = current;
+    const { picture, picture: { video }, playback: { timestamp, knowsTime, restartSkipTicks } } = current;
+    const skipTicks = CLOCK_ERROR_TICKS + (this.#restarting ? restartSkipTicks : 0);
     const { sound } = this.#viewer;
     if (video.currentTime !== current.mediaTime && !video.seeking && video.readyState >= video.HAVE_CURRENT_DATA) {
       [current.mediaTime, current.movedAt, this.#activeAt] = [video.currentTime, now, now];
-      current.shown ||= picture.cursor === undefined || !knowsTime || (timestamp !== undefined && !isBefore(timestamp, picture.cursor + this.#skipTicks));
+      current.shown ||= picture.cursor === undefined || !knowsTime || (timestamp !== undefined && !isBefore(timestamp, picture.cursor + skipTicks));
       if (current.shown) {
         picture.reveal(timestamp);
-        this.#skipTicks = CLOCK_ERROR_TICKS;
+        this.#restarting = true;
       }
       this.#unsupported = false;
       this.#backoff.reset();

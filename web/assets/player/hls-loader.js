@@ -9,11 +9,10 @@ export const ANY_PACKAGER = 'https://packager.invalid';
  * hls.js then never notices that a packager has died.
  * @param {Mirrors} mirrors
  * @param {() => string} token
- * @param {(playlist: string, path: string) => boolean} admit says whether hls.js may have a playlist
  * @param {typeof LoadStats} Stats
  * @returns {new () => Loader<LoaderContext>}
  */
-export function loaderFor(mirrors, token, admit, Stats) {
+export function loaderFor(mirrors, token, Stats) {
   return class {
     /** @type {LoaderContext | null} */
     context = null;
@@ -57,10 +56,7 @@ export function loaderFor(mirrors, token, admit, Stats) {
       stats.total = stats.loaded;
       const data = new Uint8Array(stats.loaded);
       chunks.reduce((offset, chunk) => (data.set(chunk, offset), offset + chunk.length), 0);
-      if (responseType === 'arraybuffer') return data.buffer;
-      const playlist = new TextDecoder().decode(data);
-      if (!admit(playlist, address.pathname)) throw new Error('the playlist contradicts an earlier one');
-      return playlist;
+      return responseType === 'arraybuffer' ? data.buffer : new TextDecoder().decode(data);
     }
 
     /** Ends the requests, and returns the callbacks unless the load had ended already. */

@@ -1,7 +1,6 @@
 import { ANY_PACKAGER, loaderFor } from './hls-loader.js';
 
 /** @import Hls from 'hls.js' */
-/** @import { Senders } from './hls-senders.js' */
 /** @import { Mirrors } from './mirrors.js' */
 
 // A player that is a little late catches up by playing faster, and one that is over MAX_EXTRA_DELAY_S late skips ahead.
@@ -29,15 +28,14 @@ export class HLSPlayback {
   failed = false;
   /** Whether that error says that the stream or the browser has no codec for HLS. */
   unsupported = false;
-  /** Whether that error is a playlist from the other side of a split. */
-  crossedSplit = false;
+  /** How much later its sender may place a picture than that of an earlier playback, in 90 kHz ticks. The index states it. */
+  restartSkipTicks = 0;
   /** Whether the index, which hls.js reads only once, has gained the commentary that the viewer wants. */
   outdated = false;
   #video;
   /** @type {(() => Promise<Response>) | undefined} */
   #fetchIndex;
   #nextIndexAt = 0;
-  #senders;
   /** @type {Hls | undefined} */
   #hls;
   #closing = new AbortController();
@@ -47,10 +45,8 @@ export class HLSPlayback {
    * @param {string} path of the stream's index
    * @param {Mirrors} mirrors
    * @param {() => string} token
-   * @param {Senders} senders of this stream
    */
-  constructor(video, path, mirrors, token, senders) {
-    this.#senders = senders;
+  constructor(video, path, mirrors, token) {
     this.#video = video;
     video.addEventListener('error', () => (this.failed = true), { signal: this.#closing.signal });
     if (hasMediaSource()) this.#start(path, mirrors, token).catch(() => (this.failed = true));
@@ -65,15 +61,19 @@ export class HLSPlayback {
   async #start(path, mirrors, token) {
     const { default: Hls, LoadStats } = /** @type {typeof import('hls.js')} */ (/** @type {unknown} */ (await import('../vendor/hls.js')));
     if (this.#closing.signal.aborted) return;
-    const ownFolder = path.slice(0, path.lastIndexOf('/') + 1); // a commentary's sender is on air beside the stream's
-    const loader = loaderFor(mirrors, token, (playlist, from) => !from.startsWith(ownFolder) || this.#admit(playlist), LoadStats);
+    const loader = loaderFor(mirrors, token, LoadStats);
     const hls = (this.#hls = new Hls({
       loader, enableWorker: false, backBufferLength: KEPT_BEHIND_S,
       maxLiveSyncPlaybackRate: CATCH_UP_RATE, liveSyncOnStallIncrease: DELAY_PER_STALL_S,
     }));
     hls.on(Hls.Events.ERROR, (_, { fatal, details, response }) => {
-      this.failed ||= fatal;
+      // A playlist that no packager can continue needs a new index.
+      const ofPlaylist = details === Hls.ErrorDetails.LEVEL_LOAD_ERROR || details === Hls.ErrorDetails.AUDIO_TRACK_LOAD_ERROR;
+      this.failed ||= fatal || (ofPlaylist && response?.code === 404);
       this.unsupported ||= response?.code === 422 || details === Hls.ErrorDetails.MANIFEST_INCOMPATIBLE_CODECS_ERROR;
+    });
+    hls.on(Hls.Events.MANIFEST_LOADED, (_, { sessionData }) => {
+      this.restartSkipTicks = Number(sessionData?.['spillway.restart-skip-ms']?.VALUE ?? 0) * TICKS_PER_MS;
     });
     // Opus is the sender's own audio, and the same at every packager.
     const audio = Hls.getMediaSource()?.isTypeSupported('audio/mp4; codecs="opus"') ? 'opus' : 'aac';
@@ -81,13 +81,6 @@ export class HLSPlayback {
     hls.loadSource(`${ANY_PACKAGER}${path}?audio=${audio}&continuous=1`);
     this.#fetchIndex = () => mirrors.fetch(`${path}?audio=${audio}&token=${encodeURIComponent(token())}`, AbortSignal.timeout(INDEX_AGAIN_MS));
     hls.attachMedia(this.#video);
-  }
-
-  /** @param {string} playlist */
-  #admit(playlist) {
-    this.crossedSplit ||= !this.#senders.admit(playlist);
-    this.failed ||= this.crossedSplit;
-    return !this.crossedSplit;
   }
 
   /** The RTP timestamp of the frame on the screen, if it is known. A playlist's dates are the stream's timeline. */
