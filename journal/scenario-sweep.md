@@ -15,7 +15,7 @@ A pass there means more than a failure does. Most of `faults/` ran before migrat
 | `stated-bits-10x`, overstated by 30% | 101, and it passed | 85 with the same flag, and it passed | 0 |
 | `stated-surge`, overstated by 30% | 713 | 613, and it passed | 0 |
 
-The last run broke P4, which the release did not: 342 refusals said `full` while the paths were about 85% used, and had carried 97%. So an overstated path is not better in every way.
+The last run broke P4, which the release did not: 342 refusals said `full` while the paths were about 85% used, and had carried 97%. That has since been [fixed](bugs/full-by-a-cautious-estimate.md).
 The processor's row does not show that the fleet carries as many as the release. On these cores the same build varied by more than the difference.
 
 ## The failures

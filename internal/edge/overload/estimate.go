@@ -10,16 +10,19 @@ func (p *path) confirmed() bool {
 	return p.enforced() && !narrowed && !p.pacer.unsure && p.present-p.fullAt < slotsIn(group) && p.fullAt-p.waryFrom >= slotsIn(group)
 }
 
-// nameEstimates marks the limits in a decision that rest neither on the stated capacity nor on a confirmed measurement.
-// It changes no number, only the reason that a refused viewer hears.
+// nameEstimates marks the limits in a decision that rest neither on the stated capacity nor on a confirmed measurement
+// which the path's traffic bears out. It changes no number, only the reason that a refused viewer hears.
 func (c *Controller) nameEstimates(d *Decision, stated Rate) {
-	if d.rush.limit = signal.Rush; c.path.confirmed() || !c.path.enforced() && c.known() {
+	if d.rush.limit = signal.Rush; !c.path.enforced() && c.known() {
 		return
 	}
-	d.rush.limit = signal.Estimate
+	if !c.path.confirmed() {
+		d.rush.limit = signal.Estimate
+	}
 	learnt := c.path.capacity()
 	for _, room := range []*Room{&d.Newcomers, &d.Movers} {
-		if room.Limit == signal.Bitrate && learnt.Bits < stated.Bits || room.Limit == signal.Packets && learnt.Packets < stated.Packets {
+		byLearnt := room.Limit == signal.Bitrate && learnt.Bits < stated.Bits || room.Limit == signal.Packets && learnt.Packets < stated.Packets
+		if byLearnt && (!c.path.confirmed() || !c.path.usage.usedUp(learnt)) {
 			room.Limit = signal.Estimate
 		}
 	}

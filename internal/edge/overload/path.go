@@ -64,6 +64,7 @@ type path struct {
 	policer  policer
 	shaper   shaper
 	pacer    pacer
+	usage    usage
 }
 
 func (p *path) capacity() (c Rate) {
@@ -86,7 +87,10 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 	for ; startOf(p.judged+round+1) <= now.Add(-p.delay); p.judged += round {
 		p.judge(p.judged, p.judged+round)
 	}
-	if !p.limited() && p.swamped(slotAt(now.Add(-p.delay))) {
+	reported := slotAt(now.Add(-p.delay))
+	latest := p.sum(reported-round, reported)
+	p.usage.add(latest.over(Interval).Plus(p.requests.latest))
+	if !p.limited() && p.swamped(reported) {
 		p.findLimit()
 		p.fullAt, p.pacer = p.present, pacer{ceiling: p.capacity(), resting: cruiseFor, unsure: true}
 		p.doubt.filled(p.capacity())
