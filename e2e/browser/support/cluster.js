@@ -100,11 +100,12 @@ export class Cluster {
    * @param {string} name
    */
   async covered(name) {
+    let metrics = '';
     await until(`the viewers of ${name} to be covered`, async () => {
-      const metrics = await (await fetch(`${this.node(name).admin}/metrics`)).text();
+      metrics = await (await fetch(`${this.node(name).admin}/metrics`)).text();
       const [viewers, covered] = ['viewers', 'viewers_covered'].map((gauge) => Number(metrics.match(new RegExp(`^spillway_${gauge} (\\d+)`, 'm'))?.[1]));
       return covered > 0 && covered >= viewers;
-    });
+    }).catch((error) => assert.fail(`${error.message}: ${metrics.match(/^spillway_\S*(viewers|backup|migrat).*/gm)}`));
   }
 
   /** @returns {Promise<number>} how many viewers the fleet has */

@@ -2,7 +2,7 @@ import { execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { existsSync, mkdtempSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
-import { delimiter, join } from 'node:path';
+import { basename, delimiter, join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 import { until } from './wait.js';
 
@@ -12,6 +12,9 @@ export const ROOT = fileURLToPath(new URL('../../..', import.meta.url));
 
 const SCRATCH = mkdtempSync(join(tmpdir(), 'spillway-browser-'));
 process.on('exit', () => rmSync(SCRATCH, { recursive: true, force: true }));
+
+/** How many of a program's last characters are shown when its test fails. */
+const OUTPUT_SHOWN = 3000;
 
 let current = false;
 
@@ -58,7 +61,10 @@ export class Program {
     this.#child = spawn(path, args, { env: { ...process.env, ...env } });
     this.#closed = once(this.#child, 'close');
     for (const stream of [this.#child.stdout, this.#child.stderr]) stream.on('data', (text) => (this.output += text));
-    t.after(() => this.stop());
+    t.after(() => {
+      if ('error' in t && t.error) t.diagnostic(`${basename(path)} ${args[0]} printed:\n${this.output.slice(-OUTPUT_SHOWN)}`);
+      return this.stop();
+    });
   }
 
   get pid() {
