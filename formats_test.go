@@ -61,13 +61,12 @@ func (f *formats) add(path string, t types.Type) {
 		f.add(path+"(packed)", named.TypeArgs().At(0))
 		return
 	}
-	if named != nil && named.Obj().Name() == "Packed" {
-		f.add(path+packed, named.TypeArgs().At(0))
-		return
-	}
 	switch u := t.Underlying().(type) {
 	case *types.Struct:
 		position := 0
+		if u.NumFields() > 0 && strings.Contains(u.Tag(0), "toarray") {
+			path += packed
+		}
 		for i := range u.NumFields() {
 			field, tag := u.Field(i), reflect.StructTag(u.Tag(i))
 			if field.Exported() && strings.Contains(path, packed) {

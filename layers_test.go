@@ -40,14 +40,14 @@ var layers = []struct {
 	side     side
 	packages string
 }{
-	{shared, `internal/base/mono internal/base/hold internal/base/prefetch internal/base/pressure internal/base/stack internal/base/hugepages internal/base/host internal/media internal/base/mailbox internal/base/recent internal/base/ntp internal/media/repair internal/media/timed internal/control/protocol internal/control/framing internal/control/signal
+	{shared, `internal/base/mono internal/base/hold internal/base/prefetch internal/base/pressure internal/base/stack internal/base/hugepages internal/base/host internal/media internal/base/mailbox internal/base/statefile internal/base/recent internal/base/ntp internal/media/repair internal/media/timed internal/control/protocol internal/control/framing internal/control/signal
 		internal/media/codec/cut internal/media/codec/h264/slicedata internal/media/codec/h264 internal/media/codec/vp8 internal/media/codec/opus internal/media/codec internal/media/assemble
 		internal/rtc/gcm internal/rtc/sdp internal/rtc/udp internal/rtc/transport internal/control/secret internal/control/token internal/ops/audience internal/ops/status internal/ops/launch internal/ops/cli internal/ops/logqueue
 		internal/ingest/feed internal/ingest/mpegts internal/ingest/ffmpeg`},
 	{server, `internal/rtc/offer internal/origin/keyframe internal/origin/permit internal/origin/timeline internal/edge/lease internal/edge/meter internal/edge/cache internal/edge/bwe internal/edge/egress internal/edge/playout internal/control/affinity internal/edge/backup internal/edge/overload internal/control/admission
 		internal/cascade/wire internal/cascade/parity internal/cascade/trail internal/cascade/topology internal/cascade/hop internal/cascade/catalog internal/cascade/directory internal/cascade/splice internal/cascade/feed internal/cascade/loads
 		internal/cascade/upstream internal/cascade/downstream internal/cascade/health internal/cascade/election internal/cascade/tree internal/cascade internal/origin internal/edge
-		web internal/control/fleet internal/control/rpc internal/control/placement internal/control/intake internal/control/frontdoor internal/ops/admin internal/ops/hostcheck internal/ops/calibrate
+		web internal/control/fleet internal/control/rpc internal/control/peers internal/control/revocation internal/control/placement internal/control/intake internal/control/frontdoor internal/ops/webhook internal/ops/admin internal/ops/hostcheck internal/ops/calibrate
 		internal/packager/cmaf internal/packager/hls internal/packager/recording internal/packager internal/node`},
 	{client, `internal/client/retry internal/client/dial internal/client/publish internal/client/viewer client
 		internal/ingest/rtmp internal/ingest/srt internal/ingest`},

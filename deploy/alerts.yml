@@ -124,6 +124,23 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "The file of revocations on {{ $labels.instance }} is bad or out of date."
+      - alert: SpillwayRevocationStoreBad
+        expr: spillway_revocation_store_bad == 1
+        for: 30s
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} has not learnt who is revoked, or cannot keep that on disk. See spillway status."
+      - alert: SpillwayWebhooksFailing
+        expr: spillway_webhooks_pending > 0 and increase(spillway_webhook_failures_total[2m]) > 0
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} cannot deliver its webhooks."
+      - alert: SpillwaySessionLogLosingLines
+        expr: increase(spillway_session_log_lost_lines_total[5m]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its session log."
       - alert: SpillwayLinkSkipping
         expr: increase(spillway_link_skips_total[1m]) > 3
         labels: {severity: warn}

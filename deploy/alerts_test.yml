@@ -225,3 +225,29 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warn, instance: busy, role: relay}
             exp_annotations: {summary: busy can feed no more children. Add relays.}
+
+  - name: trouble with webhooks, the session log and stored revocations warns
+    interval: 5s
+    input_series:
+      - {series: 'spillway_webhooks_pending{instance="failing"}', values: 1x40}
+      - {series: 'spillway_webhook_failures_total{instance="failing"}', values: 0+1x40}
+      - {series: 'spillway_webhooks_pending{instance="busy"}', values: 1x40}
+      - {series: 'spillway_webhook_failures_total{instance="busy"}', values: 3x40}
+      - {series: 'spillway_session_log_lost_lines_total{instance="failing"}', values: 0+1x40}
+      - {series: 'spillway_revocation_store_bad{instance="failing"}', values: 1x40}
+    alert_rule_test:
+      - alertname: SpillwayWebhooksFailing
+        eval_time: 130s
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: failing}
+            exp_annotations: {summary: "failing cannot deliver its webhooks."}
+      - alertname: SpillwaySessionLogLosingLines
+        eval_time: 130s
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: failing}
+            exp_annotations: {summary: "failing cannot write its session log."}
+      - alertname: SpillwayRevocationStoreBad
+        eval_time: 130s
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: failing}
+            exp_annotations: {summary: "failing has not learnt who is revoked, or cannot keep that on disk. See spillway status."}

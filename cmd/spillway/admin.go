@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -20,7 +21,7 @@ func (f adminFlags) client() status.Client { return status.Client{URL: f.Admin, 
 
 type statusCommand struct {
 	adminFlags
-	JSON bool `help:"Print JSON instead of tables."`
+	outputFlags
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -28,12 +29,20 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !c.JSON {
-		return fleet.WriteTable(os.Stdout)
+	return c.print(fleet)
+}
+
+type outputFlags struct {
+	JSON bool `help:"Print JSON instead of tables."`
+}
+
+func (f outputFlags) print(answer interface{ WriteTable(io.Writer) error }) error {
+	if !f.JSON {
+		return answer.WriteTable(os.Stdout)
 	}
 	encoder := json.NewEncoder(os.Stdout)
 	encoder.SetIndent("", "  ")
-	return encoder.Encode(fleet)
+	return encoder.Encode(answer)
 }
 
 type drainCommand struct {

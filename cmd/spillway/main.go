@@ -20,20 +20,22 @@ import (
 const flushWithin = time.Second
 
 type commands struct {
-	Demo      demoCommand      `cmd:"" endless:"" help:"Start a local fleet and a synthetic Tidewater Cup, and print the watch page's address."`
-	Up        upCommand        `cmd:"" endless:"" help:"Start a fleet on free loopback ports, a process per node."`
-	Node      nodeCommand      `cmd:"" endless:"" help:"Run one node."`
-	Ingest    ingestCommand    `cmd:"" endless:"" help:"Take encoders' feeds by RTMP and SRT, and publish them to a fleet."`
-	Secret    secretCommand    `cmd:"" help:"Print a new cluster secret."`
-	Token     tokenCommand     `cmd:"" help:"Sign a token."`
-	WatchKey  watchKeyCommand  `cmd:"" help:"Print a key with which a ticketing site can sign watch tokens, and no others."`
-	Revoke    revokeCommand    `cmd:"" help:"Shut out a holder or a token."`
-	Status    statusCommand    `cmd:"" help:"Show the fleet."`
-	Drain     drainCommand     `cmd:"" help:"Empty a node."`
-	Export    exportCommand    `cmd:"" help:"Write a recorded stream as one MP4 file."`
-	Calibrate calibrateCommand `cmd:"" help:"Measure what an edge's network carries, and print the flags that state it."`
-	Publish   publishCommand   `cmd:"" endless:"" help:"Send the test pattern."`
-	Watch     watchCommand     `cmd:"" endless:"" help:"Watch, with live figures."`
+	Demo       demoCommand       `cmd:"" endless:"" help:"Start a local fleet and a synthetic Tidewater Cup, and print the watch page's address."`
+	Up         upCommand         `cmd:"" endless:"" help:"Start a fleet on free loopback ports, a process per node."`
+	Node       nodeCommand       `cmd:"" endless:"" help:"Run one node."`
+	Ingest     ingestCommand     `cmd:"" endless:"" help:"Take encoders' feeds by RTMP and SRT, and publish them to a fleet."`
+	Secret     secretCommand     `cmd:"" help:"Print a new cluster secret."`
+	Token      tokenCommand      `cmd:"" help:"Sign a token."`
+	WatchKey   watchKeyCommand   `cmd:"" help:"Print a key with which a ticketing site can sign watch tokens, and no others."`
+	WebhookKey webhookKeyCommand `cmd:"" help:"Print the key with which a receiver checks webhooks."`
+	Revoke     revokeCommand     `cmd:"" help:"Shut out a holder or a token."`
+	Status     statusCommand     `cmd:"" help:"Show the fleet."`
+	Sessions   sessionsCommand   `cmd:"" help:"Look up viewers' live sessions."`
+	Drain      drainCommand      `cmd:"" help:"Empty a node."`
+	Export     exportCommand     `cmd:"" help:"Write a recorded stream as one MP4 file."`
+	Calibrate  calibrateCommand  `cmd:"" help:"Measure what an edge's network carries, and print the flags that state it."`
+	Publish    publishCommand    `cmd:"" endless:"" help:"Send the test pattern."`
+	Watch      watchCommand      `cmd:"" endless:"" help:"Watch, with live figures."`
 
 	logFlags
 	Version kong.VersionFlag `env:"-" help:"Print the version."`

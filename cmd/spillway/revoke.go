@@ -1,28 +1,69 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
+	"strings"
 
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/ops/status"
 )
 
 type revokeCommand struct {
-	Who         []string `arg:"" help:"Holders' names, tokens, links that hold a token, or tokens' fingerprints as status shows them."`
-	RevokedFile string   `required:"" placeholder:"FILE" help:"The file of revocations that the nodes read."`
+	Who         []string `arg:"" optional:"" help:"Holders' names, tokens, links that hold a token, or tokens' fingerprints as status shows them."`
+	RevokedFile string   `placeholder:"FILE" help:"Add to this file of revocations that the nodes read, and do not use the admin API."`
 	Note        string   `placeholder:"TEXT" help:"Why, to be kept beside each entry."`
+	Undo        bool     `xor:"verb" help:"Let those back in who were revoked through the admin API."`
+	List        bool     `xor:"verb" help:"List those who are revoked through the admin API."`
+	adminFlags
 }
 
-func (c *revokeCommand) Run(log *slog.Logger) error {
-	revocations := make([]token.Revocation, len(c.Who))
-	for i, who := range c.Who {
-		var err error
-		if revocations[i], err = token.ParseRevocation(who); err != nil {
-			return fmt.Errorf("nothing was revoked: entry %d: %w", i+1, err) // it is not quoted, since it may hold a token
-		}
+func (c *revokeCommand) Run(ctx context.Context, log *slog.Logger) error {
+	revocations, err := token.ParseRevocations(c.Who)
+	switch {
+	case err != nil:
+		return fmt.Errorf("nothing was revoked: %w", err)
+	case c.List == (len(revocations) > 0):
+		return errors.New("give either whom to revoke, or --list")
+	case c.RevokedFile != "" && (c.Undo || c.List):
+		return errors.New("--undo and --list are for the admin API; read or edit a --revoked-file itself")
+	case c.RevokedFile != "":
+		return c.addToFile(revocations, log)
+	case !c.List:
+		return c.changeFleet(ctx)
 	}
+	all, err := c.client().Revocations(ctx)
+	if err != nil {
+		return err
+	}
+	return all.WriteTable(os.Stdout)
+}
+
+func (c *revokeCommand) changeFleet(ctx context.Context) error {
+	confirmed, err := c.client().Revoke(ctx, status.RevocationRequest{Holders: c.Who, Note: c.Note, Undo: c.Undo})
+	if err != nil {
+		return fmt.Errorf("not confirmed: %w", err)
+	}
+	verb := "Revoked"
+	if c.Undo {
+		verb = "Let back in:"
+	}
+	for _, holder := range confirmed.Holders {
+		fmt.Println(verb, holder)
+	}
+	if len(confirmed.Unreached) > 0 {
+		_, err = fmt.Printf("Confirmed. These nodes did not answer, and obey once they reach a voter: %s.\n", strings.Join(confirmed.Unreached, ", "))
+	} else {
+		_, err = fmt.Println("Confirmed, and in force at every node.")
+	}
+	return err
+}
+
+func (c *revokeCommand) addToFile(revocations []token.Revocation, log *slog.Logger) error {
 	done, err := token.Revoke(c.RevokedFile, c.Note, revocations...)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("nothing was revoked: there is no file %q; name the --revoked-file that the nodes were started with", c.RevokedFile)

@@ -68,6 +68,9 @@ type upCommand struct {
 	fleetFlags
 	Doors       int    `help:"How many nodes are only front doors. If there are any, the edges have none."`
 	RevokedFile string `type:"path" placeholder:"FILE" help:"Lists holders and tokens for every node to shut out."`
+	StateDir    string `type:"path" placeholder:"DIR" help:"Have each node keep its state in a directory of its own name in this one."`
+	SessionLog  string `type:"path" placeholder:"FILE" help:"Append one JSON line for each viewer's session that ends."`
+	Webhook     string `placeholder:"URL" help:"POST here when a stream starts, ends or is taken over."`
 	Public      bool   `help:"Let anyone watch, without a token."`
 	LANMedia    bool   `name:"lan-media" help:"Offer media on this machine's network address instead of loopback, which Firefox ignores."`
 }
@@ -75,7 +78,7 @@ type upCommand struct {
 func (c *upCommand) Run(ctx context.Context, log logFlags) error {
 	ctx, stop := untilHangUp(ctx)
 	defer stop()
-	fleet, err := c.start(ctx, log, launch.Config{Doors: c.Doors, RevokedFile: c.RevokedFile, Public: c.Public, LANMedia: c.LANMedia})
+	fleet, err := c.start(ctx, log, launch.Config{Doors: c.Doors, RevokedFile: c.RevokedFile, StateDir: c.StateDir, SessionLog: c.SessionLog, Webhook: c.Webhook, Public: c.Public, LANMedia: c.LANMedia})
 	if err != nil {
 		return err
 	}

@@ -25,18 +25,20 @@ func TestTheAlertsAndTheDashboardNameOnlyMetricsThatNodesExport(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		n := c.add("solo", "origin,edge,packager", func(config *Config) { config.Record = t.TempDir() })
+		n := c.add("solo", "origin,edge,packager", func(config *Config) { config.Record, config.Webhook = t.TempDir(), "http://127.0.0.1/" })
 		c.publish(n, "game", 0)
 		ended := c.publish(n, "ended", 0)
 		time.Sleep(time.Second)
 		ended.Close()
+		c.watch(n, "/whep/cup/game")
+		c.offer(n, "/whep/cup/missing")
 		rules := string(testkit.Must(os.ReadFile("../../deploy/alerts.yml"))) + string(testkit.Must(os.ReadFile("../../deploy/grafana.json")))
 		for _, name := range regexp.MustCompile(`spillway_\w+`).FindAllString(rules, -1) {
 			if name == "spillway_sender_warnings" {
 				continue // a healthy sender has no such series
 			}
 			c.eventually(name+" is exported", func() bool {
-				return strings.Contains(c.do(http.MethodGet, n.adminURL()+"/metrics", "").body, "# TYPE "+name+" ")
+				return strings.Contains(c.do(http.MethodGet, n.adminURL()+"/metrics", "").body, "# TYPE "+strings.TrimSuffix(name, "_bucket")+" ")
 			})
 		}
 	})

@@ -51,6 +51,10 @@ type Config struct {
 	TURN         []string `placeholder:"turn:USER:PASSWORD@HOST:PORT" help:"TURN or STUN servers to tell clients of."`
 	TURNSecret   string   `name:"turn-secret" help:"The TURN servers' shared secret. Clients then get passwords that expire, for each server that has none in --turn."`
 
+	StateDir   string `placeholder:"DIR" help:"Keep revocations from the admin API, and webhooks that are yet to be sent, in this directory. Each node needs its own."`
+	Webhook    string `placeholder:"URL" help:"Have an origin POST here when a stream starts, ends or is taken over. Give every origin the same."`
+	SessionLog string `placeholder:"FILE" help:"Have an edge append one JSON line for each viewer's session that ends. Give - for standard output."`
+
 	HLSURL string `name:"hls-url" placeholder:"URL" help:"Where players get this packager's HLS, such as a CDN in front of it (default: its front door)."`
 	Record string `placeholder:"DIR" help:"Have a packager keep every stream's segments in this directory."`
 	FFmpeg string `name:"ffmpeg" default:"ffmpeg" placeholder:"PATH" help:"The program with which a packager makes AAC audio for older devices. Give an empty path for no AAC."`
@@ -78,7 +82,7 @@ type plan struct {
 
 func (c Config) plan() (*plan, error) {
 	p := &plan{Config: c}
-	for _, step := range []func() error{p.identify, p.checkSizes, p.readAddresses, p.readDoor, p.checkPackager, p.readRevocations} {
+	for _, step := range []func() error{p.identify, p.checkSizes, p.readAddresses, p.readDoor, p.checkPackager, p.checkWebhook, p.readRevocations} {
 		if err := step(); err != nil {
 			return nil, err
 		}

@@ -10,11 +10,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/signal"
-	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/edge"
+	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/origin"
 	"spillway.example/spillway/internal/rtc/transport"
@@ -43,11 +44,18 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	s.gauge("members_absent", "Nodes that gossip has lost within the hour, but for those that were drained first.", float64(len(lost)))
 	s.gauge("host_warnings", "Things that the host check would change.", float64(len(n.advice)))
 	s.counter("log_dropped_lines_total", "Lines of the log that were dropped, because nothing read them.", n.machine.DroppedLogLines())
-	s.revocations(n.plan.revocations)
+	s.revocations(n.describeRevocations())
+	s.gauge("revocation_store_bad", "1 if the node has not learnt who is revoked through the admin API, or cannot keep that on disk.", oneIf(len(n.revocationWarnings()) > 0))
+	if n.sendsWebhooks() {
+		s.webhooks(n.webhooks.Stats())
+	}
 	s.gauge("revocation_file_bad", "1 if the file of revocations cannot be read, or has a bad or doubtful line.",
 		oneIf(slices.ContainsFunc(n.files, func(file *reloadable) bool { return file.name == revocationsFile && file.warning() != "" })))
 	s.refusals("refusals_total", "Viewers' offers that this front door refused.", n.door.Refusals())
 	s.refusals("sender_refusals_total", "Senders' offers that this front door refused.", n.door.SenderRefusals())
+	s.broadcasts(n.register.Counts(mono.Now()), n.edge != nil)
+	s.peaks(n.collector.Own(audience.Query{}))
+	s.counter("session_log_lost_lines_total", "Lines of the session log that could not be written.", n.sessionLog.lost())
 	var links udp.Stats
 	for i, tree := range n.trees {
 		s.with("role", string(n.plan.roles[i])).tree(tree.Stats(), tree.Busy())
@@ -90,11 +98,11 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-func (s series) revocations(revoked *token.Revocations) {
-	s.gauge("revocations", "Holders and tokens that are shut out.", float64(revoked.Len()))
-	digest, _ := strconv.ParseUint(revoked.Digest(), 16, 64) // that of no entries is empty, and so 0
+func (s series) revocations(revoked status.Revocations) {
+	s.gauge("revocations", "Holders and tokens that are shut out.", float64(revoked.Entries))
+	digest, _ := strconv.ParseUint(revoked.Digest, 16, 64) // that of no entries is empty, and so 0
 	s.gauge("revocations_digest", "The same where the same entries are in force.", float64(digest))
-	s.gauge("revocations_modified_timestamp_seconds", "When the latest file with them was written; 0 without a file.", float64(max(revoked.Modified().UnixMilli(), 0))/1000)
+	s.gauge("revocations_modified_timestamp_seconds", "When they were last changed; 0 if never.", float64(max(revoked.Modified.UnixMilli(), 0))/1000)
 }
 
 func (s series) tree(stats cascade.Stats, busy time.Duration) {

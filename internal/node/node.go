@@ -20,11 +20,13 @@ import (
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/protocol"
+	"spillway.example/spillway/internal/control/revocation"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/secret"
-	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/hostcheck"
+	"spillway.example/spillway/internal/ops/webhook"
 	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/internal/rtc/gcm"
 )
@@ -40,18 +42,21 @@ type Node struct {
 	log     *slog.Logger
 	self    fleet.Member
 
-	listeners  listeners
-	fleet      *fleet.Fleet
-	protocol   *protocol.Agreement
-	calls      *rpc.Endpoint
-	permits    *permit.Peer
-	door       *frontdoor.Door
-	holders    *frontdoor.Holders
-	joins      *admission.Queue           // the door and the edge share it
-	listed     atomic.Pointer[fleet.View] // the latest that the edge's tree is known to have had
-	startedAt  mono.Time
-	unrivalled atomic.Bool // as in cascade.Standing
+	listeners   listeners
+	fleet       *fleet.Fleet
+	protocol    *protocol.Agreement
+	calls       *rpc.Endpoint
+	permits     *permit.Peer
+	revocations *revocation.Service
+	webhooks    *webhook.Service // nil unless it is an origin
+	door        *frontdoor.Door
+	holders     *frontdoor.Holders
+	joins       *admission.Queue           // the door and the edge share it
+	listed      atomic.Pointer[fleet.View] // the latest that the edge's tree is known to have had
+	startedAt   mono.Time
+	unrivalled  atomic.Bool // as in cascade.Standing
 	roles
+	counting
 	drain  drain
 	files  []*reloadable
 	advice []string // from the host check
@@ -97,7 +102,10 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n := &Node{machine: m, plan: plan, ring: ring, log: log.With("node", plan.Name), startedAt: mono.Now(), failed: make(chan error, 1)}
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
-	for _, step := range []func() error{n.listen, n.askCard, n.join, n.prepareVoting, n.startRoles, n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.checkHost, n.serve, n.startVoting} {
+	for _, step := range []func() error{
+		n.lockState, n.listen, n.askCard, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.startRoles, n.openWebhooks,
+		n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.checkHost, n.serve, n.startVoting, n.followRevocations, n.startCollecting, n.sendWebhooks,
+	} {
 		if err := step(); err != nil {
 			n.Close()
 			return nil, err
@@ -110,7 +118,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 
 func (n *Node) join() (err error) {
 	p := n.plan
-	n.self = fleet.Member{Name: p.Name, Roles: p.roles, Zone: p.Zone, Version: Version(), Link: p.linkAddress(), URL: p.doorURL(), Public: p.Public}
+	n.self = fleet.Member{Name: p.Name, Roles: p.roles, Zone: p.Zone, Version: Version(), Link: p.linkAddress(), URL: p.doorURL(), Public: p.Public, KeepsState: p.StateDir != ""}
 	if p.has(fleet.Packager) {
 		n.self.HLS = cmp.Or(p.HLSURL, n.self.URL)
 	}
@@ -178,7 +186,7 @@ func (n *Node) checkHost() error {
 
 func (n *Node) serve() error {
 	p := n.plan
-	tokens := token.Verifier{Ring: n.ring, Revocations: p.revocations}
+	tokens := n.verifier()
 	n.holders = frontdoor.NewHolders(tokens, n.session)
 	n.watchFiles()
 	n.service().Open(n.calls)
@@ -186,9 +194,10 @@ func (n *Node) serve() error {
 		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Proxied: p.URL != "", Joins: n.joins, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
 		Calls: n.calls, Members: n.fleet.View, Parted: n.fleet.Parted, Hints: n.hints, Homes: n.homes.all, Unaccounted: n.unaccounted, Draining: n.drain.begun.Load, Log: n.log,
 		HasFleetsSecret: n.fleet.HasFleetsSecret, Packager: n.hlsHandler(),
+		Refused: func(broadcast string, reason signal.Reason) { n.register.Refuse(mono.Now(), broadcast, reason) },
 	})
 	operators := admin.New(admin.Config{
-		Name: p.Name, Loopback: p.admin.Addr().IsLoopback(), Tokens: tokens, Calls: n.calls, Members: n.fleet.View,
+		Peers: n.peers(), Collector: n.collector, Revocations: n.revocations, Loopback: p.admin.Addr().IsLoopback(), Tokens: tokens,
 		State: n.state, Report: n.report, Drain: func() { n.Drain() }, Metrics: metrics{n},
 	})
 	n.run(func() error { return n.calls.Serve(n.listeners.calls) }, n.calls.Close)

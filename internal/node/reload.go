@@ -110,9 +110,7 @@ func (n *Node) reloadRevocations() (changed bool, err error) {
 	if changed, err = n.plan.revocations.Reload(); !changed {
 		return false, err
 	}
-	for holder, sessions := range n.holders.Enforce() {
-		n.log.Warn("ended a revoked holder's sessions", "holder", holder, "sessions", sessions)
-	}
+	n.endRevokedSessions()
 	after := n.plan.revocations.Entries()
 	gone := slices.DeleteFunc(slices.Sorted(maps.Keys(before)), func(entry string) bool { return after[entry] })
 	for holders := range slices.Chunk(gone, namesPerLine) {

@@ -32,8 +32,8 @@ func (n *Node) report() status.Node {
 	report.Warnings = append(report.Warnings, n.advice...)
 	report.Warnings = append(report.Warnings, n.votingWarnings()...)
 	report.Warnings = append(report.Warnings, n.recordingWarnings()...)
-	revoked := n.plan.revocations
-	report.Revocations = status.Revocations{Entries: revoked.Len(), Digest: revoked.Digest(), Modified: revoked.Modified()}
+	report.Warnings = append(report.Warnings, slices.Concat(n.sessionLog.warnings(), n.revocationWarnings(), n.webhookWarnings())...)
+	report.Revocations = n.describeRevocations()
 	for _, file := range n.files {
 		if warning := file.warning(); warning != "" {
 			report.Warnings = append(report.Warnings, warning)

@@ -56,6 +56,8 @@ type SenderStats struct {
 	Repairs        uint64       // packets, on all tracks
 	Warnings       []Warning    // empty if the sender is healthy
 
+	PlacedSince time.Time // when it went on air, or began to stand by
+
 	outranks  bool               // it stands by only until it has proved steady
 	place     signal.SenderState // what the cascade has made of it, whatever its media does
 	placedAt  mono.Time
@@ -84,6 +86,9 @@ func (s SenderStats) SlowToStart() bool {
 		return w.Problem == NoKeyframes || w.Problem == IgnoresRequests || w.Problem == Behind
 	})
 }
+
+// Fresh reports whether the figures can still be true. They cannot be just after the process has stood still.
+func (s SenderStats) Fresh() bool { return mono.Now().Sub(s.placedAt.Add(s.placedFor)) < stalledAfter }
 
 func (s SenderStats) offAir() int {
 	if s.State == signal.OnAir {
@@ -132,9 +137,9 @@ func (s *sender) status() signal.SenderStatus {
 
 // review publishes a new snapshot, if one is due.
 func (s *sender) review(now mono.Time) {
-	last, placedAt := s.snapshot.Load(), now
+	last, placedAt, placedSince := s.snapshot.Load(), now, time.Time{}
 	if last != nil && last.place == s.orders.State {
-		placedAt = last.placedAt
+		placedAt, placedSince = last.placedAt, last.PlacedSince
 	}
 	state, quietFor := s.state(now, placedAt)
 	if now.Sub(s.health.reviewed) < reviewEvery && last.place == s.orders.State && last.State == state {
@@ -142,7 +147,7 @@ func (s *sender) review(now mono.Time) {
 	}
 	s.health.reviewed = now
 	stats := &SenderStats{
-		Stream: s.stream, Holder: s.holder, Address: s.address, Rank: s.rank, Trail: s.orders.Trail,
+		Stream: s.stream, Holder: s.holder, Address: s.address, Rank: s.rank, Trail: s.orders.Trail, PlacedSince: cmp.Or(placedSince, time.Now()),
 		State: state, QuietFor: quietFor, place: s.orders.State, outranks: s.orders.Outranks, placedAt: placedAt, placedFor: now.Sub(placedAt),
 		Codec: s.feedback.main.Codec, RequestsPassed: s.requests, Warnings: append(s.diagnoseUplink(now), s.diagnoseAsking(now)...),
 	}

@@ -122,6 +122,9 @@ func (w *world) boot(s *server) {
 		config.MaxPackets, config.NoDoor = w.layout.maxPackets, w.layout.doors > 0
 		config.ReserveEdges = w.layout.reserveEdges
 	}
+	if w.configure != nil {
+		w.configure(s, &config)
+	}
 	path.Delay = cmp.Or(path.Delay, 500*time.Microsecond)
 	s.machine, s.down, s.counted = w.network.Add(s.addr, path, costs), false, simnet.Usage{}
 	machine := node.Machine{Host: host.Host{Simulated: s.machine}, Gossip: must(s.machine.Gossip(gossipPort))}

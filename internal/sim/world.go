@@ -14,6 +14,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/secret"
+	"spillway.example/spillway/internal/node"
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
@@ -44,6 +45,9 @@ type world struct {
 	cutOff                 map[*simnet.Machine]reach
 	side                   map[netip.Addr]int // of a cut between nodes, from 1
 	homes                  map[netip.Addr]viewerHome
+
+	// configure, if it is set, changes the flags of each process as it starts.
+	configure func(*server, *node.Config)
 
 	faults   []fault
 	narrowed span // when a "full" may have come from a path narrower than the layout's. Unlike a fault, it excuses nothing else

@@ -37,6 +37,8 @@ type Member struct {
 	Votes    string         `json:"e,omitempty"` // the ID of its list of voters, if it is on that list
 	Drained  bool           `json:"d,omitempty"` // it carries no media until it is restarted
 	Size     Size           `json:"s,omitzero"`  // of its edge
+
+	KeepsState bool `json:"k,omitempty"` // it has a state directory
 }
 
 // Two nodes may be given one name, as by a copied configuration. Both are members, and their link addresses tell them apart.

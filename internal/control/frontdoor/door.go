@@ -41,6 +41,9 @@ type Config struct {
 	HasFleetsSecret func() bool // whether the node is known to have the secret that its fleet signs with
 	Packager        Packager    // nil unless the node is one
 	Log             *slog.Logger
+
+	// Refused, if it is set, is told of each refused viewer who had a right to watch the broadcast.
+	Refused func(broadcast string, reason signal.Reason)
 }
 
 // Door is the handler of a node's public listener.
@@ -111,6 +114,8 @@ func (d *Door) ready(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	if d.config.Draining() {
 		signal.Refuse(signal.Draining, "the node is being emptied").Write(w)
+	} else if err := d.config.Tokens.Doubt(); err != nil {
+		signal.AsRefusal(err).Write(w)
 	} else if live, err := d.lineup.of(""); err != nil {
 		signal.AsRefusal(err).Write(w)
 	} else if live.Draining {

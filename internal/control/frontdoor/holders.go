@@ -58,7 +58,7 @@ func (h *Holders) add(session string, held holding) error {
 		h.pruneAt = 2*len(h.holdings) + 1
 	}
 	h.holdings[session] = held
-	return h.tokens.Revocations.Check(held.holder)
+	return h.tokens.CheckHolder(held.holder)
 }
 
 // renew puts a session on another token. A revoked one ends the session, and any other that is refused changes nothing.
@@ -128,7 +128,7 @@ func (h *Holders) Enforce() map[string]int {
 	ended := map[string]int{}
 	for id, held := range holdings {
 		for _, holder := range []signal.Holder{held.holder, cmp.Or(held.narrower, held.holder)} {
-			if session, lives := h.session(id); lives && h.tokens.Revocations.Check(holder) != nil {
+			if session, lives := h.session(id); lives && h.tokens.CheckHolder(holder) != nil {
 				session.Close()
 				ended[holder.String()]++
 				break

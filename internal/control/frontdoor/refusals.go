@@ -46,6 +46,7 @@ func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 		d.senderRefusals.add(refusal.Reason)
 	} else if r.Method == http.MethodPost && !strings.HasPrefix(r.Pattern, "/messages/") {
 		d.refusals.add(refusal.Reason)
+		d.countForBroadcast(r.PathValue("broadcast"), refusal.Reason, err)
 	}
 	if refusal.Reason.RetryAfter() > 0 {
 		var first []string
@@ -61,6 +62,15 @@ func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 		w.Header().Set("Connection", "close") // or the refusal would wait for a stranger's body
 	}
 	refusal.Write(w)
+}
+
+// countForBroadcast leaves out the refusals that a stranger can get for any name at all.
+func (d *Door) countForBroadcast(broadcast string, reason signal.Reason, cause error) {
+	unchecked := reason == signal.RateLimited || errors.Is(cause, token.ErrSignature) || reason == signal.NotLive && d.config.Public
+	counts := reason.RetryAfter() > 0 || reason == signal.Revoked || reason == signal.UnsupportedCodec
+	if d.config.Refused != nil && counts && !unchecked && signal.CheckName("broadcast", broadcast) == nil {
+		d.config.Refused(broadcast, reason)
+	}
 }
 
 // forClient gives a refusal the reason that says only what the nodes know. A fleet is not full by an estimate or

@@ -42,11 +42,12 @@ const (
 	Segments
 	WatchTokens
 	Sessions
+	Webhooks
 	naming
 	purposes
 )
 
-var labels = [purposes]string{"tokens", "tickets", "gossip", "links", "calls", "calibration", "segments", "watch-tokens", "sessions", "naming"}
+var labels = [purposes]string{"tokens", "tickets", "gossip", "links", "calls", "calibration", "segments", "watch-tokens", "sessions", "webhooks", "naming"}
 
 // derived is the keys of one secret.
 type derived [purposes][32]byte

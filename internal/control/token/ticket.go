@@ -97,7 +97,7 @@ func SignTicket(ring *secret.Ring, ticket, last Ticket, now time.Time) (string, 
 func (v Verifier) ReadTicket(text, broadcast string, now time.Time) Ticket {
 	var claims ticketClaims
 	if text == "" || verify(v.Ring, secret.Tickets, text, &claims, now) != nil ||
-		claims.Broadcast != broadcast || v.Revocations.Check(claims.Holder) != nil {
+		claims.Broadcast != broadcast || v.CheckHolder(claims.Holder) != nil {
 		return Ticket{}
 	}
 	claims.brief = claims.ExpiresAt.Sub(now) > ticketLife-briefStay

@@ -71,6 +71,7 @@ var ErrSignature error = signal.Refuse(signal.Unauthorized, "the token is not on
 type Verifier struct {
 	Ring        *secret.Ring
 	Revocations *Revocations
+	Shared      SharedRevocations // may be nil
 }
 
 // Check returns the holder of a token that allows what is wanted at the given time, and
@@ -110,9 +111,9 @@ func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt
 	case claims.Broadcast != AnyBroadcast && claims.Broadcast != wanted.Broadcast:
 		err = signal.Refuse(signal.Forbidden, "the token is for another broadcast")
 	case early:
-		err = cmp.Or(v.Revocations.Check(holder), error(refuseEarly(claims.NotBefore.Time, now)))
+		err = cmp.Or(v.CheckHolder(holder), error(refuseEarly(claims.NotBefore.Time, now)))
 	default:
-		err = v.Revocations.Check(holder)
+		err = v.admitHolder(holder)
 	}
 	if err != nil {
 		return Scope{}, signal.Holder{}, err

@@ -1,5 +1,5 @@
 // Package admin is a node's listener for operators: health, metrics, profiles,
-// the fleet view and draining.
+// the fleet view, the audience, revoking and draining.
 package admin
 
 import (
@@ -8,13 +8,13 @@ import (
 	"errors"
 	"net/http"
 	"net/http/pprof"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/peers"
+	"spillway.example/spillway/internal/control/revocation"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
@@ -27,23 +27,19 @@ const (
 	reportCall rpc.Method[struct{}, status.Node]   = "report"
 	absentCall rpc.Method[struct{}, []status.Node] = "absent"
 	drainCall  rpc.Method[struct{}, status.Node]   = "drain"
-
-	callWithin = 1500 * time.Millisecond
-	// farCallWithin allows for the three round trips of a first call to a zone 600 ms away, and for a lost packet.
-	farCallWithin = 3 * time.Second
 )
 
 // Config is what the listener needs of its node.
 type Config struct {
-	Name     string
-	Loopback bool // only this machine can reach the listener, so it asks for no token
-	Tokens   token.Verifier
-	Calls    *rpc.Endpoint
-	Members  func() *fleet.View
-	State    func() status.State
-	Report   func() status.Node
-	Drain    func() // begins to empty the node, and returns at once
-	Metrics  prometheus.Collector
+	peers.Peers
+	Revocations *revocation.Service
+	Collector   *Collector
+	Loopback    bool // only this machine can reach the listener, so it asks for no token
+	Tokens      token.Verifier
+	State       func() status.State
+	Report      func() status.Node
+	Drain       func() // begins to empty the node, and returns at once
+	Metrics     prometheus.Collector
 }
 
 // New returns the listener's handler, and makes the node answer other nodes' listeners.
@@ -54,6 +50,7 @@ func New(config Config) http.Handler {
 		config.Drain()
 		return config.Report(), nil
 	})
+	sessionsCall.Handle(config.Calls, config.Collector.findSessions)
 
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(config.Metrics, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -68,6 +65,10 @@ func New(config Config) http.Handler {
 		}
 		writeJSON(w, http.StatusOK, view())
 	})
+	mux.HandleFunc("GET /broadcasts/{broadcast}", config.Collector.serveBroadcast)
+	mux.HandleFunc("GET /sessions", config.Collector.serveSessions)
+	mux.HandleFunc("GET /revocations", config.listRevocations)
+	mux.HandleFunc("POST /revocations", config.changeRevocations)
 	mux.HandleFunc("GET /nodes/{node}", config.forward(reportCall, http.StatusOK))
 	mux.HandleFunc("GET /nodes/{node}/drain-risks", func(w http.ResponseWriter, r *http.Request) {
 		writeJSON(w, http.StatusOK, map[string][]string{"risks": survey.present().DrainRisks(r.PathValue("node"))})
@@ -99,18 +100,10 @@ func (c Config) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 	writeJSON(w, code, readiness)
 }
 
-func (c Config) callTimeout(node string) time.Duration {
-	self, _ := c.Members().Find(c.Name)
-	if other, _ := c.Members().Find(node); other.Zone != self.Zone {
-		return farCallWithin
-	}
-	return callWithin
-}
-
 // forward calls the node that the path names, and answers with its report.
 func (c Config) forward(method rpc.Method[struct{}, status.Node], code int) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := context.WithTimeout(r.Context(), c.callTimeout(r.PathValue("node")))
+		ctx, cancel := context.WithTimeout(r.Context(), c.Timeout(r.PathValue("node")))
 		defer cancel()
 		report, err := method.Call(ctx, c.Calls, r.PathValue("node"), struct{}{})
 		switch {

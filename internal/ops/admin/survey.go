@@ -11,6 +11,8 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/peers"
+	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/ops/status"
 )
 
@@ -18,8 +20,6 @@ const (
 	// A view is reused for longer the more it cost: half a second for a few
 	// nodes and 3.5 s for a thousand, however many operators are looking.
 	reuseAtLeast, reusePerNode = 500 * time.Millisecond, 3 * time.Millisecond
-	// callsAtOnce lets a thousand distant nodes answer in a few round trips.
-	callsAtOnce = 256
 )
 
 // survey gathers the fleet view when somebody asks. Nodes report nothing unasked.
@@ -52,6 +52,11 @@ func (s *survey) view(fresh func() bool) status.Fleet {
 	if s.doneAt != 0 && fresh() {
 		return s.latest
 	}
+	var counted status.Fleet
+	var counting sync.WaitGroup
+	counting.Go(func() { // a failure leaves CountedBy empty
+		counted.Broadcasts, counted.CountedBy, _ = s.config.Collector.Fleet(context.Background(), audience.Query{})
+	})
 	known := s.config.Members()
 	members := slices.Concat(known.Alive, known.Absent)
 	reports, all := make([]status.Node, len(members)), make([]int, len(members))
@@ -66,7 +71,9 @@ func (s *survey) view(fresh func() bool) status.Fleet {
 		s.gather(members, prompt, reports, reuse/2)
 	}
 	reports = append(reports, s.missed(known, reports)...)
+	counting.Wait()
 	s.latest, s.doneAt = status.Sum(at, s.config.Name, reports), mono.Now()
+	s.latest.Broadcasts, s.latest.CountedBy = counted.Broadcasts, counted.CountedBy
 	return s.latest
 }
 
@@ -77,7 +84,7 @@ func (s *survey) missed(known *fleet.View, reports []status.Node) []status.Node 
 	if witness.Absent <= len(known.Absent) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), s.config.callTimeout(witness.Name))
+	ctx, cancel := context.WithTimeout(context.Background(), s.config.Timeout(witness.Name))
 	defer cancel()
 	absent, _ := absentCall.Call(ctx, s.config.Calls, witness.Name, struct{}{}) // the next view asks again
 	return slices.DeleteFunc(absent, func(report status.Node) bool {
@@ -98,7 +105,7 @@ func absentReports(known *fleet.View) (reports []status.Node) {
 func (s *survey) gather(members []fleet.Member, chosen []int, reports []status.Node, promptly time.Duration) []int {
 	slow := make([]bool, len(members))
 	var calls errgroup.Group
-	calls.SetLimit(callsAtOnce)
+	calls.SetLimit(peers.CallsAtOnce)
 	for _, i := range chosen {
 		calls.Go(func() error {
 			began := time.Now()
@@ -112,7 +119,7 @@ func (s *survey) gather(members []fleet.Member, chosen []int, reports []status.N
 }
 
 func (s *survey) ask(member fleet.Member) status.Node {
-	ctx, cancel := context.WithTimeout(context.Background(), s.config.callTimeout(member.Name))
+	ctx, cancel := context.WithTimeout(context.Background(), s.config.Timeout(member.Name))
 	defer cancel()
 	report, err := reportCall.Call(ctx, s.config.Calls, member.Name, struct{}{})
 	if err != nil {

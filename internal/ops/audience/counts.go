@@ -1,6 +1,6 @@
 // Package audience counts who watches each broadcast, and how well that goes.
 //
-// Each node has a Register of its own sessions and refusals. A few origins each have a Census, which adds up the Registers
+// Each node has a Register of its own sessions and refusals. A few origins each have a Collector, which adds up the Registers
 // of the whole fleet and remembers those of nodes that have died. Neither does any I/O. See journal/audience.md.
 package audience
 

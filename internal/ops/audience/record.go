@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Record is all that a Census knows of one broadcast. Merging two Records loses nothing of either, and may be repeated.
+// Record is all that a Collector knows of one broadcast. Merging two Records lowers no figure and counts nothing twice, so it may be repeated.
 // Its times are in seconds since 1970.
 type Record struct {
 	Broadcast     string
@@ -38,7 +38,7 @@ func (s Share) read(counts Counts) Share {
 	return s
 }
 
-// merge returns the share with what another census knows of it.
+// merge returns the share with what another collector knows of it.
 func (s Share) merge(other Share) Share {
 	if other.Epoch > s.Epoch {
 		s, other = other, s

@@ -18,7 +18,7 @@ const (
 	MaxBroadcasts = 3000
 	// A refusal adds a broadcast only while there are fewer than maxRefusedBroadcasts, since a client can make names up.
 	maxRefusedBroadcasts = MaxBroadcasts / 3
-	// idleEntryLife is how long a node keeps the counts of a broadcast with no viewers and no refusals. Every census and scrape has read them by then.
+	// idleEntryLife is how long a node keeps the counts of a broadcast with no viewers and no refusals. Every collector and scrape has read them by then.
 	idleEntryLife = 10 * time.Minute
 	// A viewer counts as watching for servedLife after its edge last looked after it, which an overloaded edge may do a second late.
 	servedLife = 1500 * time.Millisecond

@@ -28,6 +28,8 @@ type Config struct {
 	Origins, Relays, Edges int
 	Doors                  int // nodes that are only front doors. If there are any, the edges have none
 	Packagers              int
+	StateDir               string // an absolute path; each node keeps its state in a directory of its own name in it
+	SessionLog, Webhook    string // as for a node
 	Record                 string // an absolute path; each packager records to a directory of its own name in it
 	Seats                  int    // per edge; 0 is the edge's default
 	NoMigration            bool   // edges do not back up each other's sessions
@@ -165,6 +167,15 @@ func (n *Node) command(config Config, edges int) []string {
 	}
 	if n.Role == "edge" && config.NoMigration {
 		argv = append(argv, "--no-migration")
+	}
+	if config.StateDir != "" {
+		argv = append(argv, "--state-dir", filepath.Join(config.StateDir, n.Name))
+	}
+	if config.SessionLog != "" {
+		argv = append(argv, "--session-log", config.SessionLog)
+	}
+	if config.Webhook != "" {
+		argv = append(argv, "--webhook", config.Webhook)
 	}
 	if config.RevokedFile != "" {
 		argv = append(argv, "--revoked-file", config.RevokedFile)

@@ -13,6 +13,8 @@ const maxQueued = 1 << 20
 
 // Queue is a writer that never blocks. Each write is one line, which is passed on whole or dropped.
 type Queue struct {
+	Room int // in bytes; it may be changed before the first write
+
 	out    io.Writer
 	notice func(out io.Writer, dropped uint64)
 
@@ -26,13 +28,13 @@ type Queue struct {
 
 // New returns a queue that writes to out. Once it has caught up after dropping lines, it has notice write a line that says so.
 func New(out io.Writer, notice func(out io.Writer, dropped uint64)) *Queue {
-	return &Queue{out: out, notice: notice}
+	return &Queue{Room: maxQueued, out: out, notice: notice}
 }
 
 func (q *Queue) Write(line []byte) (int, error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.queued > 0 && q.queued+len(line) > maxQueued {
+	if q.queued > 0 && q.queued+len(line) > q.Room {
 		q.dropped++
 		q.untold++
 		return len(line), nil

@@ -1,6 +1,8 @@
 package status
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -19,6 +21,7 @@ const clientWithin = 15 * time.Second
 type Client struct {
 	URL   string // http:// may be left out
 	Token string
+	HTTP  *http.Client // nil for the default
 }
 
 // Self returns the name and state of the listener's own node.
@@ -53,6 +56,17 @@ func (c Client) Report(ctx context.Context, node string) (report Node, err error
 }
 
 func (c Client) do(ctx context.Context, method, path string, answer any) error {
+	return c.send(ctx, method, path, nil, answer)
+}
+
+// send makes a request with a JSON body, unless the message is nil.
+func (c Client) send(ctx context.Context, method, path string, message, answer any) error {
+	var body bytes.Buffer
+	if message != nil {
+		if err := json.NewEncoder(&body).Encode(message); err != nil {
+			return err
+		}
+	}
 	base := strings.TrimSuffix(c.URL, "/")
 	if strings.HasPrefix(base, ":") {
 		base = "localhost" + base
@@ -62,7 +76,7 @@ func (c Client) do(ctx context.Context, method, path string, answer any) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, clientWithin)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, base+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, base+path, &body)
 	if err != nil {
 		return err
 	}
@@ -70,7 +84,7 @@ func (c Client) do(ctx context.Context, method, path string, answer any) error {
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/ops/audience"
 )
 
 // State sums a node up in one word.
@@ -39,6 +40,9 @@ type Fleet struct {
 	Totals  Audience  `json:"totals"`
 	Senders []Sender  `json:"senders"`
 	Nodes   []Node    `json:"nodes"` // origins, relays, edges, doors; each by name
+	// Broadcasts have the largest audience first. CountedBy is the origin that has added them up, and is empty if none has answered.
+	Broadcasts []audience.Broadcast `json:"broadcasts"`
+	CountedBy  string               `json:"counted_by"`
 	// SurvivedDeaths is how many of its largest edges could die now, and leave room for all viewers.
 	SurvivedDeaths int `json:"survived_deaths"`
 	// Releases has more than one entry while the fleet is upgraded or rolled back.
@@ -109,10 +113,7 @@ type Audience struct {
 }
 
 // Percentiles of a time, in milliseconds. The fleet's are those of its worst edge.
-type Percentiles struct {
-	P50 float64 `json:"p50"`
-	P99 float64 `json:"p99"`
-}
+type Percentiles = audience.Percentiles
 
 // ParentLink is a node's link to a parent.
 type ParentLink struct {

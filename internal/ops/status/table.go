@@ -16,6 +16,7 @@ import (
 func (f Fleet) WriteTable(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	f.writeTotals(w)
+	f.writeBroadcasts(w)
 	fmt.Fprintln(w, "\nNODE\tROLE\tZONE\tSTATE\tVIEWERS\tCHILDREN\tREQUESTS\tPARENTS (state, round trip, repairs)")
 	for _, node := range f.Nodes {
 		node.writeRow(w)
@@ -44,11 +45,7 @@ func (f Fleet) writeTotals(w io.Writer) {
 	fmt.Fprintf(w, "Layers watched:\t%d, lowest first\n", t.Layers)
 	fmt.Fprintf(w, "First frame:\tp50 %.0f ms, p99 %.0f ms, on the worst edge\n", t.FirstFrame.P50, t.FirstFrame.P99)
 	fmt.Fprintf(w, "Repairs to viewers:\t%d\n", t.ViewerRepairs)
-	var refusals []string
-	for _, reason := range slices.Sorted(maps.Keys(t.Refusals)) {
-		refusals = append(refusals, fmt.Sprintf("%d %s", t.Refusals[reason], reason))
-	}
-	fmt.Fprintf(w, "Refusals:\t%s\n", list(refusals))
+	fmt.Fprintf(w, "Refusals:\t%s\n", listRefusals(t.Refusals))
 	revoked := 0
 	for _, node := range f.Nodes {
 		revoked = max(revoked, node.Revocations.Entries)

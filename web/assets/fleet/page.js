@@ -1,5 +1,6 @@
-import { byId, setAttributes, setText } from '../common/dom.js';
+import { byId, html, setAttributes, setText } from '../common/dom.js';
 import { Refusal } from '../common/refusal.js';
+import * as broadcasts from './broadcasts.js';
 import { Model } from './model.js';
 import * as panels from './panels.js';
 import { patch } from './patch.js';
@@ -19,6 +20,7 @@ const LONGEST_PRESS_MS = 5000;
 const status = byId('status', HTMLElement);
 const tree = byId('tree', HTMLElement);
 const filter = byId('filter', HTMLInputElement);
+const broadcastFilter = byId('broadcast-filter', HTMLInputElement);
 const drainButton = byId('drain', HTMLButtonElement);
 const drainResult = byId('drain-result', HTMLElement);
 const model = new Model();
@@ -27,7 +29,11 @@ const firstFrameTrend = new Trend();
 
 /** @type {View | undefined} */
 let view;
+/** @type {Fleet | undefined} */
+let latest;
 let selected = '';
+/** The broadcast whose chart is shown. Until one is chosen, that is the largest. */
+let chosenBroadcast = '';
 /** Why the selected node was not seen to drain. */
 let drainError = '';
 /** Settles once no button is held down. A redraw could move what is being clicked, or selected. */
@@ -53,6 +59,9 @@ async function refresh() {
     view = model.update(fleet);
     showFigures(view, fleet);
     showNodes();
+    latest = fleet;
+    showBroadcasts();
+    showChart();
     setText(status, `Seen from ${fleet.self} at ${new Date(fleet.time).toLocaleTimeString()}`);
     setAttributes(status, { 'data-tone': undefined });
   } catch (error) {
@@ -94,6 +103,27 @@ function showFigures(shown, fleet) {
   fill('requests', panels.requests(shown));
   fill('repairs', panels.repairs(shown.repairs));
   fill('refusals', panels.refusals(shown.refusals));
+}
+
+function showBroadcasts() {
+  if (latest) fill('broadcasts', broadcasts.list(latest, broadcastFilter.value.trim()));
+}
+
+function chartedBroadcast() {
+  return chosenBroadcast || latest?.broadcasts?.[0]?.name;
+}
+
+async function showChart() {
+  const name = chartedBroadcast();
+  /** @type {Element[]} */
+  let contents = [];
+  try {
+    if (name) contents = broadcasts.chart(await (await call(`/broadcasts/${encodeURIComponent(name)}`, 'GET')).json());
+  } catch (error) {
+    contents = [html('p', { 'data-tone': 'warn' }, `No chart of ${name}: ${Refusal.from(error, 'unreachable').message}`)];
+  }
+  await released;
+  if (name === chartedBroadcast()) fill('chart', contents);
 }
 
 function showNodes() {
@@ -148,8 +178,13 @@ document.body.onclick = ({ target }) => {
   drainError = '';
   showNodes();
 };
+byId('broadcasts', HTMLElement).onclick = ({ target }) => {
+  chosenBroadcast = (target instanceof HTMLElement && target.dataset.broadcast) || chosenBroadcast;
+  showChart();
+};
 document.body.onpointerdown = holdRedraws;
 drainButton.onclick = drain;
 filter.oninput = showNodes;
+broadcastFilter.oninput = showBroadcasts;
 addEventListener('resize', showNodes);
 refreshForever();

@@ -5,6 +5,8 @@
  * @property {string} time
  * @property {string} self
  * @property {Audience} totals
+ * @property {Broadcast[]} [broadcasts] the largest audience first
+ * @property {string} [counted_by] empty if no origin has answered
  * @property {number} survived_deaths
  * @property {Sender[] | null} senders
  * @property {Report[]} nodes
@@ -23,6 +25,21 @@
  * @property {{p50: number, p99: number}} first_frame_ms
  * @property {number} viewer_repairs
  * @property {Record<string, number> | null} refusals
+ */
+
+/**
+ * @typedef {object} Broadcast
+ * @property {string} name
+ * @property {number} viewers
+ * @property {number} peak
+ * @property {number} sessions
+ * @property {number} watch_seconds
+ * @property {{p50: number, p99: number}} first_frame_ms
+ * @property {number} frozen
+ * @property {number} freezes
+ * @property {number[]} layers
+ * @property {Record<string, number>} refusals
+ * @property {{at: number, viewers: number, frozen: number}[]} [trend] only from /broadcasts/NAME
  */
 
 /**

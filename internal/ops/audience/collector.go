@@ -15,8 +15,8 @@ const (
 	pageWeight, trendWeight = 2000, 30
 )
 
-// Census adds up the counts of a fleet's nodes. The zero Census is ready for use, from any goroutine.
-type Census struct {
+// Collector adds up the counts of a fleet's nodes. The zero Collector is ready for use, from any goroutine.
+type Collector struct {
 	mu       sync.Mutex
 	tallies  map[string]*tally
 	answered int
@@ -28,7 +28,7 @@ type tally struct {
 	gauges Gauges
 }
 
-func (c *Census) tally(broadcast string, since int64) *tally {
+func (c *Collector) tally(broadcast string, since int64) *tally {
 	if c.tallies == nil {
 		c.tallies = map[string]*tally{}
 	}
@@ -39,7 +39,7 @@ func (c *Census) tally(broadcast string, since int64) *tally {
 }
 
 // Count takes one round: the counts of every node that answered, by its name. A silent node has no viewers, and keeps its totals.
-func (c *Census) Count(now time.Time, round map[string][]Counts) {
+func (c *Collector) Count(now time.Time, round map[string][]Counts) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	at, present := now.Unix(), map[*tally]Gauges{}
@@ -70,7 +70,7 @@ func (c *Census) Count(now time.Time, round map[string][]Counts) {
 }
 
 // forget drops the broadcasts that have long been idle, and the least important ones if there are still too many.
-func (c *Census) forget(now time.Time) {
+func (c *Collector) forget(now time.Time) {
 	maps.DeleteFunc(c.tallies, func(_ string, t *tally) bool { return now.Sub(utc(t.UsedAt)) > idleRecordLife })
 	if len(c.tallies) > MaxBroadcasts {
 		for _, t := range c.ranked()[MaxBroadcasts:] {
@@ -80,15 +80,15 @@ func (c *Census) forget(now time.Time) {
 }
 
 // ranked returns the largest audience first, and the broadcasts that have only had refusals last.
-func (c *Census) ranked() []*tally {
+func (c *Collector) ranked() []*tally {
 	return slices.SortedFunc(maps.Values(c.tallies), func(a, b *tally) int {
 		return cmp.Or(cmp.Compare(b.gauges.Viewers, a.gauges.Viewers), cmp.Compare(min(b.Peak.Viewers, 1), min(a.Peak.Viewers, 1)),
 			cmp.Compare(b.UsedAt, a.UsedAt), cmp.Compare(a.Broadcast, b.Broadcast))
 	})
 }
 
-// Page returns the next few records after a broadcast's name, for another Census to merge. It is empty after the last.
-func (c *Census) Page(after string) (page []Record) {
+// Page returns the next few records after a broadcast's name, for another Collector to merge. It is empty after the last.
+func (c *Collector) Page(after string) (page []Record) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	weight := 0
@@ -100,8 +100,8 @@ func (c *Census) Page(after string) (page []Record) {
 	return page
 }
 
-// Merge takes in a page of another Census.
-func (c *Census) Merge(page []Record) {
+// Merge takes in a page of another Collector.
+func (c *Collector) Merge(page []Record) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, record := range page {
@@ -111,18 +111,17 @@ func (c *Census) Merge(page []Record) {
 
 // Query says what a Summary is to hold.
 type Query struct {
-	Broadcast string // empty for all, the largest audience first
-	Trends    int    // how many of the first come with their trend
+	Broadcast string // it comes with its trend. If it is empty, all come without, the largest audience first
 }
 
-// Summary is what a Census says of the fleet.
+// Summary is what a Collector says of the fleet.
 type Summary struct {
 	Answered   int // nodes, in the latest round
 	Broadcasts []Figures
 }
 
 // Summarize answers a query.
-func (c *Census) Summarize(query Query) Summary {
+func (c *Collector) Summarize(query Query) Summary {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	summary := Summary{Answered: c.answered}
@@ -134,7 +133,7 @@ func (c *Census) Summarize(query Query) Summary {
 		for _, share := range t.Nodes {
 			figures.Totals.add(share.sum())
 		}
-		if len(summary.Broadcasts) < query.Trends {
+		if query.Broadcast != "" {
 			figures.Trend = slices.Clone(t.Trend.Points)
 		}
 		summary.Broadcasts = append(summary.Broadcasts, figures)

@@ -1,0 +1,85 @@
+// Package statefile keeps a value in a JSON file, which a kill or a power cut leaves either as it was or wholly new.
+package statefile
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// File is where a T is kept. With an empty Path it keeps nothing. Only one goroutine may save it at a time.
+type File[T any] struct {
+	Path    string
+	Version int // of T's format. Adding a field does not change it
+}
+
+type content[T any] struct {
+	Version int `json:"version"`
+	State   T   `json:"state"`
+}
+
+// Load returns the zero T if there is no file.
+func (f File[T]) Load() (value T, _ error) {
+	text, err := os.ReadFile(f.Path)
+	if f.Path == "" || errors.Is(err, fs.ErrNotExist) {
+		return value, nil
+	} else if err != nil {
+		return value, err
+	}
+	var stored content[json.RawMessage]
+	if err = json.Unmarshal(text, &stored); stored.Version > f.Version {
+		return value, fmt.Errorf("%s has format %d, and this release reads up to %d", f.Path, stored.Version, f.Version)
+	} else if err == nil {
+		err = json.Unmarshal(stored.State, &value)
+	}
+	if err != nil {
+		return value, fmt.Errorf("%s is damaged: %w", f.Path, err)
+	}
+	return value, nil
+}
+
+// Save returns once the value is on disk.
+func (f File[T]) Save(value T) error {
+	if f.Path == "" {
+		return nil
+	}
+	draft, err := os.OpenFile(f.Path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	if err := errors.Join(json.NewEncoder(draft).Encode(content[T]{f.Version, value}), draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(draft.Name(), f.Path); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(f.Path))
+}
+
+// MakeDirectory makes one for state files, unless it is there.
+func MakeDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := MakeDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(parent)
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
+}

@@ -1,0 +1,100 @@
+// Package revocation keeps the revocations that are made through the admin API, and passes them between nodes.
+//
+// A change is confirmed once a majority of the voters has it on disk. A node that starts accepts no token until it has
+// read a majority of the voters, and so at least one that has each confirmed change. See journal/fleet-revocations.md.
+package revocation
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"spillway.example/spillway/internal/base/statefile"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
+)
+
+const fileVersion = 1
+
+// stored is the content of a node's file.
+type stored struct {
+	// Complete says that the node had caught up. It then has every change that it has ever confirmed, also on an earlier disk.
+	Complete bool    `json:"complete"`
+	Entries  []Entry `json:"entries"`
+}
+
+// Store is a node's list, and the file that keeps it. It is safe for concurrent use.
+type Store struct {
+	list     list
+	complete atomic.Bool
+	problem  atomic.Pointer[error] // of the latest write
+
+	saving        sync.Mutex
+	file          statefile.File[stored]
+	savedChanges  uint64
+	savedComplete bool
+}
+
+// Open reads a node's file, or begins one. With an empty path, the list is only in memory.
+func Open(path string) (*Store, error) {
+	s := &Store{file: statefile.File[stored]{Path: path, Version: fileVersion}}
+	kept, err := s.file.Load()
+	if err != nil {
+		return nil, err
+	}
+	s.list.merge(kept.Entries)
+	s.complete.Store(kept.Complete)
+	if s.savedChanges, s.savedComplete = s.list.changes, kept.Complete; !kept.Complete {
+		err = s.file.Save(kept) // a directory that cannot be written shows at the start
+	}
+	return s, err
+}
+
+func (s *Store) durable() bool { return s.file.Path != "" }
+
+// save returns once all that the list had at the call is on disk.
+func (s *Store) save() error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	complete := s.complete.Load()
+	_, changes := s.list.sizes()
+	if !s.durable() || changes == s.savedChanges && complete == s.savedComplete {
+		return nil
+	}
+	entries, upTo := s.list.since(0, math.MaxInt)
+	err := s.file.Save(stored{complete, entries})
+	if s.problem.Store(&err); err == nil {
+		s.savedChanges, s.savedComplete = upTo, complete
+	}
+	return err
+}
+
+// Problem returns why the file could not be written at the latest try, or nil.
+func (s *Store) Problem() error {
+	if problem := s.problem.Load(); problem != nil {
+		return *problem
+	}
+	return nil
+}
+
+// has reports whether a holder or its token is revoked.
+func (s *Store) has(holder signal.Holder) bool {
+	return s.Summary().Revoked > 0 && slices.ContainsFunc(token.KeysOf(holder), func(key string) bool {
+		entry, known := s.list.get(key)
+		return known && !entry.Restored
+	})
+}
+
+// Summary describes the revocations in force.
+func (s *Store) Summary() Summary {
+	s.list.mu.RLock()
+	defer s.list.mu.RUnlock()
+	return s.list.summary
+}
+
+// Revoked returns the entries in force, the oldest change first.
+func (s *Store) Revoked() []Entry {
+	entries, _ := s.list.since(0, math.MaxInt)
+	return slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Restored })
+}

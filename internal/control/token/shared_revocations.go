@@ -1,0 +1,60 @@
+package token
+
+import (
+	"cmp"
+	"fmt"
+
+	"spillway.example/spillway/internal/control/signal"
+)
+
+var errRevoked = signal.Refuse(signal.Revoked, "the operator has revoked this token")
+
+// SharedRevocations are those that were made through the admin API, and that nodes pass on to each other.
+type SharedRevocations interface {
+	// Has reports whether a holder or its token is revoked, as far as the node knows.
+	Has(signal.Holder) bool
+	// Doubt returns a *signal.Refusal while the node may lack a revocation from before its start, and otherwise nil.
+	Doubt() error
+}
+
+// CheckHolder returns a *signal.Refusal if the node knows a holder, or its token, to be revoked.
+func (v Verifier) CheckHolder(holder signal.Holder) error {
+	if v.Shared != nil && v.Shared.Has(holder) {
+		return errRevoked
+	}
+	return v.Revocations.Check(holder)
+}
+
+// admitHolder is CheckHolder for a token that no other node has checked. It also refuses while the node cannot know.
+func (v Verifier) admitHolder(holder signal.Holder) error {
+	doubt := v.Doubt() // first, since the node may catch up between the two
+	return cmp.Or(v.CheckHolder(holder), doubt)
+}
+
+// Doubt returns a *signal.Refusal while the node accepts no token, because it does not know who is revoked.
+func (v Verifier) Doubt() error {
+	if v.Shared == nil {
+		return nil
+	}
+	return v.Shared.Doubt()
+}
+
+// ParseRevocations is ParseRevocation for several texts. Its error does not quote the bad one, which may hold a token.
+func ParseRevocations(texts []string) (revocations []Revocation, err error) {
+	revocations = make([]Revocation, len(texts))
+	for i, text := range texts {
+		if revocations[i], err = ParseRevocation(text); err != nil {
+			return nil, fmt.Errorf("entry %d: %w", i+1, err)
+		}
+	}
+	return revocations, nil
+}
+
+// Key is the same for all spellings of one name, and for a token and its fingerprint.
+func (r Revocation) Key() string { return r.key }
+
+// Quoted returns a text that ParseRevocation reads as the same revocation.
+func (r Revocation) Quoted() string { return `"` + r.Text + `"` }
+
+// KeysOf returns the keys by which a holder can be revoked or looked up.
+func KeysOf(holder signal.Holder) []string { return []string{holder.Token, key(holder.Name)} }

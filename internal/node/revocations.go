@@ -1,0 +1,93 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+
+	"spillway.example/spillway/internal/base/statefile"
+	"spillway.example/spillway/internal/control/revocation"
+	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/ops/status"
+)
+
+// statePath returns the path of a file in the state directory, or "" if the node has none.
+func (p *plan) statePath(name string) string {
+	if p.StateDir == "" {
+		return ""
+	}
+	return filepath.Join(p.StateDir, name)
+}
+
+// lockState makes the state directory this node's own. Two nodes in one would overwrite what the other has confirmed.
+func (n *Node) lockState() error {
+	if n.plan.StateDir == "" {
+		return nil
+	}
+	if err := statefile.MakeDirectory(n.plan.StateDir); err != nil {
+		return fmt.Errorf("--state-dir: %w", err)
+	}
+	lock, err := os.OpenFile(n.plan.statePath("lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return fmt.Errorf("--state-dir: %w", err)
+	}
+	n.onClose(func() { lock.Close() })
+	if errors.Is(syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		return fmt.Errorf("--state-dir: another node is using %s; give each its own", n.plan.StateDir)
+	}
+	return nil
+}
+
+func (n *Node) openRevocations() error {
+	store, err := revocation.Open(n.plan.statePath("revocations.json"))
+	if err != nil {
+		return fmt.Errorf("--state-dir: %w; if you move that file away, the node copies the voters' revocations", err)
+	}
+	n.revocations = revocation.New(revocation.Config{Peers: n.peers(), Store: store, Voters: n.fleet.Voters, Changed: n.endRevokedSessions})
+	return nil
+}
+
+func (n *Node) followRevocations() error {
+	n.runUntilClosed(n.revocations.Run)
+	return nil
+}
+
+func (n *Node) endRevokedSessions() {
+	for holder, sessions := range n.holders.Enforce() {
+		n.log.Warn("ended a revoked holder's sessions", "holder", holder, "sessions", sessions)
+	}
+}
+
+func (n *Node) verifier() token.Verifier {
+	return token.Verifier{Ring: n.ring, Revocations: n.plan.revocations, Shared: n.revocations}
+}
+
+// describeRevocations sums up those of the node's file and those of the admin API together.
+func (n *Node) describeRevocations() status.Revocations {
+	file, shared := n.plan.revocations, n.revocations.Summary()
+	both := status.Revocations{Entries: file.Len() + shared.Revoked, Digest: file.Digest(), Modified: file.Modified()}
+	if shared.Revoked > 0 {
+		digest, _ := strconv.ParseUint(file.Digest(), 16, 64) // that of no entries is empty, and so 0
+		both.Digest = fmt.Sprintf("%016x", digest^shared.Digest)
+	}
+	if shared.Modified.After(both.Modified) {
+		both.Modified = shared.Modified
+	}
+	return both
+}
+
+func (n *Node) revocationWarnings() (warnings []string) {
+	if n.revocations.Doubt() != nil {
+		warnings = append(warnings, "it accepts no token, because it has not learnt who is revoked: start a majority of the voters, or all of them if they have new state directories")
+	}
+	if n.revocations.InUse() && n.plan.StateDir == "" && n.fleet.Voters().Self() >= 0 {
+		warnings = append(warnings, "it is a voter, but keeps no revocations on disk: give it --state-dir")
+	}
+	if err := n.revocations.Problem(); err != nil {
+		warnings = append(warnings, "it cannot write its revocations to disk: "+err.Error())
+	}
+	return warnings
+}

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/revocation"
+	"spillway.example/spillway/internal/control/secret"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/ops/status"
+	"spillway.example/spillway/internal/sim/virtual"
+)
+
+func TestRevokingThroughTheAdminAPI(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, folder := newCluster(t), t.TempDir()
+		voter, edge := c.add("voter", "origin", func(c *Config) { c.StateDir = folder }), c.add("edge", "edge")
+		c.publishLayers(voter, "cup")
+		shared, operator := c.token(token.Watch, "cup"), status.Client{URL: edge.adminURL()}
+		c.watchWith(edge, "/whep/cup/game", shared)
+		c.watchWith(edge, "/whep/cup/game", c.tokenFor("Eve", token.Watch))
+		stays := c.watchWith(edge, "/whep/cup/game", c.tokenFor("ann", token.Watch))
+		post := func(body string) response { return c.do(http.MethodPost, edge.adminURL()+"/revocations", body) }
+		for _, bad := range []string{
+			``, `{}`, `{"holders": ["ann", "two words"]}`, `{"holders": ["ann"], "restore": true}`, `{"holders": ["ann"]} {"holders": ["bob"]}`,
+			`{"holders": ["ann"], "note": "` + strings.Repeat("x", 201) + `"}`, `{"holders": ["ann"` + strings.Repeat(`, "ann"`, revocation.MaxBatch) + `]}`,
+		} {
+			c.expect(post(bad), 400, signal.BadRequest)
+		}
+		c.expect(post(`{"holders": ["ann"], "undo": true}`), 404, signal.NotFound)
+		if answer := c.expect(post("\ufeff"+`{"holders": ["eve", "`+shared+`"]}`), 200, ""); strings.Contains(answer.body, shared) {
+			t.Error("the answer has the token")
+		}
+		if c.play(stays, 500*time.Millisecond); edge.edge.Stats().Viewers != 1 {
+			t.Errorf("%d viewers are left", edge.edge.Stats().Viewers)
+		}
+
+		for batch := range 2 { // a newcomer must fetch several pages
+			names := make([]string, revocation.MaxBatch)
+			for i := range names {
+				names[i] = fmt.Sprint(strings.Repeat("𐐀", 120), batch, "-", i)
+			}
+			testkit.Must(operator.Revoke(c.Context(), status.RevocationRequest{Holders: names, Note: strings.Repeat("x", revocation.MaxNoteBytes)}))
+		}
+		c.expect(post(`{"holders": ["EVE"], "undo": true}`), 200, "")
+		late := c.add("late", "edge")
+		c.eventually("it has caught up", func() bool { return late.revocations.Doubt() == nil })
+		if got := late.describeRevocations(); got != voter.describeRevocations() || got.Entries != len(testkit.Must(operator.Revocations(c.Context())).Revoked) || got.Entries != 1001 {
+			t.Errorf("a new node has %+v", got)
+		}
+		c.watchWith(late, "/whep/cup/game", c.tokenFor("eve", token.Watch))
+
+		testkit.Must(0, os.RemoveAll(folder))
+		if answer := c.expect(post(`{"holders": ["bob"]}`), 503, signal.Unavailable); !strings.Contains(answer.body+fmt.Sprint(voter.report().Warnings), "cannot write its revocations") {
+			t.Errorf("a voter without its disk gives %s", answer.body)
+		}
+	})
+}
+
+func TestAFleetWithoutStateDirectoriesConfirmsNoRevocation(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("all", "origin,edge")
+		c.wantLines(c.expect(c.do(http.MethodPost, n.adminURL()+"/revocations", `{"holders": ["eve"]}`), 400, signal.BadRequest).body, "--state-dir,")
+	})
+}
+
+func TestANodeDoesNotStartOnStateThatItCannotTrust(t *testing.T) {
+	const released = `{"version":1,"state":{"complete":true,"entries":[{"key":"eve","holder":"Eve","stamp":1799418000000}]}}`
+	config := localConfig("all", "origin")
+	config.StateDir = t.TempDir()
+	start := func(content string) (*Node, error) {
+		testkit.Must(0, os.WriteFile(filepath.Join(config.StateDir, "revocations.json"), []byte(content), 0o600))
+		return Start(config, testkit.Must(secret.Parse(secret.Generate())), slog.New(slog.DiscardHandler))
+	}
+	for content, want := range map[string]string{"": "damaged", "{}": "damaged", released[:60]: "damaged", `{"version":2,"state":[]}`: "has format 2"} {
+		if _, err := start(content); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q gives %v", content, err)
+		}
+	}
+	n := testkit.Must(start(released))
+	defer n.Close()
+	if _, err := start(released); !strings.Contains(fmt.Sprint(err), "another node is using") || n.describeRevocations().Entries != 1 {
+		t.Errorf("the first node has %+v, and a second gives %v", n.describeRevocations(), err)
+	}
+}

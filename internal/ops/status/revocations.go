@@ -1,0 +1,57 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"text/tabwriter"
+	"time"
+)
+
+// RevocationRequest is the body of a POST to /revocations.
+type RevocationRequest struct {
+	Holders []string `json:"holders"` // names, tokens, links that hold a token, or fingerprints
+	Note    string   `json:"note,omitempty"`
+	Undo    bool     `json:"undo,omitempty"`
+}
+
+// Confirmation answers that.
+type Confirmation struct {
+	Holders   []string `json:"holders"`   // with fingerprints in place of tokens
+	Unreached []string `json:"unreached"` // the nodes that will obey once they reach a voter
+}
+
+// RevocationList is the body of a GET of /revocations.
+type RevocationList struct {
+	Revoked []Revoked `json:"revoked"`
+}
+
+// Revoked is one holder or token that is shut out.
+type Revoked struct {
+	Holder string    `json:"holder"`
+	At     time.Time `json:"at"`
+	Note   string    `json:"note,omitempty"`
+}
+
+// Revoke makes a change at every node.
+func (c Client) Revoke(ctx context.Context, request RevocationRequest) (confirmed Confirmation, err error) {
+	err = c.send(ctx, http.MethodPost, "/revocations", request, &confirmed)
+	return confirmed, err
+}
+
+// Revocations lists those that were made through the admin API.
+func (c Client) Revocations(ctx context.Context) (all RevocationList, err error) {
+	err = c.do(ctx, http.MethodGet, "/revocations", &all)
+	return all, err
+}
+
+// WriteTable prints the list for a terminal.
+func (l RevocationList) WriteTable(out io.Writer) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "HOLDER\tREVOKED\tNOTE")
+	for _, revoked := range l.Revoked {
+		fmt.Fprintf(w, "%s\t%s\t%q\n", revoked.Holder, revoked.At.Format(time.RFC3339), revoked.Note)
+	}
+	return w.Flush()
+}

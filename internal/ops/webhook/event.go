@@ -1,0 +1,112 @@
+// Package webhook tells an operator's back end when a stream starts, ends or is taken over.
+//
+// Every origin with a webhook follows the senders of all origins, and works out the same events with the same IDs.
+// The first by name sends them. The others send what it has not, so no event depends on one origin. See journal/webhooks.md.
+package webhook
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"spillway.example/spillway/internal/media"
+)
+
+// payloadVersion is the version of a webhook's body. Adding a field or a type does not change it.
+const payloadVersion = 1
+
+// Type is what has happened to a stream.
+type Type string
+
+// The types of event.
+const (
+	Started  Type = "stream.started"
+	Takeover Type = "stream.takeover" // another session has gone on air, without an end between
+	Ended    Type = "stream.ended"
+)
+
+// Reason says why a stream has ended.
+type Reason string
+
+// The reasons for an end.
+const (
+	Stopped    Reason = "stopped"     // its sender said goodbye
+	SenderLost Reason = "sender-lost" // its sender fell silent, or its origin ended the session
+	OriginLost Reason = "origin-lost" // its origin does not answer
+)
+
+// Airing is one session's time on air. Times in this package are in milliseconds since 1970.
+type Airing struct {
+	Stream   media.StreamID `json:"stream"`
+	Origin   string         `json:"origin"`
+	Since    int64          `json:"since"` // by that origin's clock
+	Holder   string         `json:"holder"`
+	Priority *int           `json:"priority,omitempty"`
+}
+
+func (a Airing) is(other Airing) bool { return a.Origin == other.Origin && a.Since == other.Since }
+
+// Event is one webhook.
+type Event struct {
+	ID     string `json:"id"`
+	Type   Type   `json:"type"`
+	Reason Reason `json:"reason,omitempty"`
+	At     int64  `json:"at"` // it rises with each event of a stream
+	Airing Airing `json:"airing"`
+	// NewestSince is the greatest Since in the stream's events so far. An airing that is no newer may have had an event already.
+	NewestSince int64 `json:"newest_since"`
+}
+
+func (e Event) live() bool { return e.Type == Started || e.Type == Takeover }
+
+// eventID hashes only facts that all origins see alike.
+func eventID(facts ...any) string {
+	sum := sha256.Sum256(fmt.Appendln(nil, facts...))
+	return fmt.Sprintf("evt_%x", sum[:12])
+}
+
+// thenOnAir returns the event that follows this one, which may be the zero Event, when a session is seen on air.
+func (e Event) thenOnAir(now int64, airing Airing) Event {
+	next := Event{ID: eventID(airing.Stream, airing.Origin, airing.Since), Type: Started, At: airing.Since, Airing: airing, NewestSince: airing.Since}
+	if airing.Since <= e.NewestSince {
+		next.ID, next.At, next.NewestSince = eventID(e.ID, next.ID), now, e.NewestSince
+	}
+	if next.At = max(next.At, e.At+1); e.live() {
+		next.Type = Takeover
+	}
+	return next
+}
+
+// thenEnded returns the event that follows this one when nothing has been on air since a time.
+func (e Event) thenEnded(lastOnAir int64, reason Reason) Event {
+	return Event{ID: eventID(e.ID, Ended), Type: Ended, Reason: reason, At: max(lastOnAir, e.At+1), Airing: e.Airing, NewestSince: e.NewestSince}
+}
+
+// Payload is the body of a webhook.
+type Payload struct {
+	Version   int       `json:"version"`
+	ID        string    `json:"id"`
+	Type      Type      `json:"type"`
+	Timestamp time.Time `json:"timestamp"`
+	Data      Data      `json:"data"`
+}
+
+// Data says which stream and sender a Payload is of.
+type Data struct {
+	Broadcast string `json:"broadcast"`
+	Stream    string `json:"stream"`
+	Live      bool   `json:"live"`
+	Origin    string `json:"origin"`
+	Holder    string `json:"holder"`
+	Priority  *int   `json:"priority,omitempty"`
+	Reason    Reason `json:"reason,omitempty"`
+}
+
+func (e Event) payload() ([]byte, error) {
+	a := e.Airing
+	return json.Marshal(Payload{
+		Version: payloadVersion, ID: e.ID, Type: e.Type, Timestamp: time.UnixMilli(e.At).UTC(),
+		Data: Data{Broadcast: a.Stream.Broadcast, Stream: a.Stream.Stream, Live: e.live(), Origin: a.Origin, Holder: a.Holder, Priority: a.Priority, Reason: e.Reason},
+	})
+}

@@ -1,0 +1,83 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"spillway.example/spillway/internal/base/host"
+	"spillway.example/spillway/internal/control/secret"
+)
+
+const (
+	postTimeout = 10 * time.Second
+	// maxAnswerBytes of an answer are read, so that its connection can be used again.
+	maxAnswerBytes = 4 << 10
+)
+
+// Key returns the key with which a receiver checks webhooks, in the form that Standard Webhooks libraries take.
+func Key(ring *secret.Ring) string {
+	return "whsec_" + base64.StdEncoding.EncodeToString(ring.Keys(secret.Webhooks)[0])
+}
+
+// sign returns one signature for each key, so that a receiver can change its key at any time during a rotation of the secret.
+func sign(keys [][]byte, id, timestamp string, body []byte) string {
+	signatures := make([]string, len(keys))
+	for i, key := range keys {
+		mac := hmac.New(sha256.New, key)
+		fmt.Fprintf(mac, "%s.%s.%s", id, timestamp, body)
+		signatures[i] = "v1," + base64.StdEncoding.EncodeToString(mac.Sum(nil))
+	}
+	return strings.Join(signatures, " ")
+}
+
+// newClient returns one that follows no redirect, which would turn the POST into a GET and pass for a delivery.
+func newClient(machine host.Host) *http.Client {
+	return &http.Client{
+		Timeout: postTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: postsAtOnce, IdleConnTimeout: postTimeout,
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return machine.Dial(ctx, address) },
+		},
+	}
+}
+
+// post makes one attempt. Its error does not have the URL, which may hold a password.
+func post(ctx context.Context, client *http.Client, receiver string, ring *secret.Ring, event Event) error {
+	body, err := event.payload()
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, receiver, bytes.NewReader(body))
+	if err != nil {
+		return errors.Unwrap(err)
+	}
+	timestamp := strconv.FormatInt(time.Now().Unix(), 10)
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Webhook-Id", event.ID)
+	request.Header.Set("Webhook-Timestamp", timestamp)
+	request.Header.Set("Webhook-Signature", sign(ring.Keys(secret.Webhooks), event.ID, timestamp, body))
+	response, err := client.Do(request)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		return failure.Err
+	} else if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, maxAnswerBytes) // only the status counts
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("the receiver answers %d %s", response.StatusCode, http.StatusText(response.StatusCode))
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"spillway.example/spillway/internal/node"
+	"spillway.example/spillway/internal/ops/webhook"
+	"spillway.example/spillway/internal/sim/simnet"
+)
+
+func init() {
+	schedules["webhooks-origin-fails"] = schedule{webhooksOriginFails, 20}
+	schedules["webhooks-origin-dies"] = schedule{webhooksOriginDies, 4}
+	schedules["webhooks-across-a-split"] = schedule{webhooksAcrossASplit, 4}
+	schedules["webhooks-lone-origin"] = schedule{webhooksLoneOrigin, 4}
+}
+
+// receiver is an operator's back end.
+type receiver struct {
+	events     []webhook.Payload // the first of each ID, as they came
+	duplicates int
+	fault      http.HandlerFunc // it answers in the receiver's place, if it is set
+}
+
+func (w *world) receiveWebhooks(withDisks bool) *receiver {
+	r, machine := new(receiver), w.newClient(simnet.Path{Delay: 10 * time.Millisecond})
+	address := netip.AddrPortFrom(machine.Addr(), 80)
+	server := http.Server{Handler: r, ReadTimeout: time.Minute}
+	go func() { _ = server.Serve(must(machine.Listen(address))) }()
+	w.keepDisks(func(config *node.Config) {
+		if config.Webhook = "http://" + address.String(); !withDisks {
+			config.StateDir = ""
+		}
+	})
+	return r
+}
+
+func (r *receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	var event webhook.Payload
+	switch {
+	case r.fault != nil:
+		r.fault(w, request)
+	case json.NewDecoder(request.Body).Decode(&event) != nil:
+		w.WriteHeader(http.StatusBadRequest)
+	case slices.ContainsFunc(r.events, func(had webhook.Payload) bool { return had.ID == event.ID }):
+		r.duplicates++
+	default:
+		r.events = append(r.events, event)
+	}
+}
+
+func failing(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }
+
+func hanging(w http.ResponseWriter, r *http.Request) {
+	time.Sleep(time.Minute)
+	failing(w, r)
+}
+
+func (w *world) expectEvents(r *receiver, want ...string) {
+	var got []string
+	for i, event := range r.events {
+		got = append(got, strings.TrimSpace(fmt.Sprint(strings.TrimPrefix(string(event.Type), "stream."), " ", event.Data.Origin, " ", event.Data.Reason)))
+		if i > 0 && !event.Timestamp.After(r.events[i-1].Timestamp) {
+			w.failf("%+v came after %+v", event, r.events[i-1])
+		}
+	}
+	if !slices.Equal(got, want) {
+		w.failf("at %v the receiver has had %q, not %q", now(), got, want)
+	}
+}
+
+// webhooksOriginFails fails the origin on air, which also sends the webhooks, or the standby's. The receiver may be down meanwhile.
+func webhooksOriginFails(w *world) {
+	r := w.receiveWebhooks(oneOf(w, false, true))
+	r.fault = oneOf[http.HandlerFunc](w, nil, nil, failing, hanging)
+	faulty, want := r.fault != nil, []string{"started origin-1", "ended origin-1 stopped"}
+	lost, last := w.startTwins(3, 5*time.Millisecond)
+	w.layout.group = groupLength
+	time.Sleep(between(w, 2*time.Second, 3*time.Second))
+	origin := oneOf(w, w.origins[0], w.origins[0], w.origins[1])
+	if origin == w.origins[0] {
+		want = []string{"started origin-1", "takeover origin-2", "ended origin-2 stopped"}
+	} else {
+		lost, last = last, lost
+	}
+	lost.machine.Kill()
+	mend := oneOf(w, w.kill, w.pause, func(s *server) func() { return w.cut(s, everyone) })(origin)
+	time.Sleep(between(w, 8*time.Second, 25*time.Second))
+	mend()
+	time.Sleep(10 * time.Second)
+	last.leave()
+	if time.Sleep(4 * time.Second); faulty {
+		r.fault = nil
+		time.Sleep(75 * time.Second)
+	}
+	if w.expectEvents(r, want...); r.duplicates > 0 && !faulty {
+		w.failf("a receiver that was well had %d duplicates", r.duplicates)
+	}
+}
+
+// webhooksOriginDies takes a stream's only sender away with its origin, so that another origin must tell of the end.
+func webhooksOriginDies(w *world) {
+	r := w.receiveWebhooks(false)
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.senderQuery = 2, "?origin=origin-1"
+	w.start(l)
+	time.Sleep(2 * time.Second)
+	w.sender.machine.Kill()
+	oneOf(w, w.kill, w.pause)(w.origins[0])
+	time.Sleep(16 * time.Second)
+	w.expectEvents(r, "started origin-1", "ended origin-1 origin-lost")
+}
+
+// webhooksAcrossASplit parts an origin and an edge from the sender. Its stream has not ended.
+func webhooksAcrossASplit(w *world) {
+	r := w.receiveWebhooks(false)
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.senderQuery = 2, "?origin=origin-2"
+	w.start(l)
+	time.Sleep(2 * time.Second)
+	heal := w.divide([]*server{w.origins[0], oneOf(w, w.edges...)})
+	time.Sleep(25 * time.Second)
+	heal()
+	time.Sleep(15 * time.Second)
+	w.expectEvents(r, "started origin-2")
+}
+
+// webhooksLoneOrigin kills the only origin with its sender, before the receiver has taken anything.
+func webhooksLoneOrigin(w *world) {
+	r := w.receiveWebhooks(true)
+	r.fault = oneOf(w, failing, hanging)
+	w.startSmall(seats, 1)
+	time.Sleep(2 * time.Second)
+	w.sender.machine.Kill()
+	w.kill(w.origins[0])()
+	r.fault = nil
+	time.Sleep(15 * time.Second)
+	w.expectEvents(r, "started origin-1", "ended origin-1 sender-lost")
+}
