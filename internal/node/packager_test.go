@@ -239,7 +239,7 @@ func TestPlaylistsNeedATokenAndSegmentsASignature(t *testing.T) {
 			return "?token=" + testkit.Must(token.SignFor(testkit.Must(secret.Load(c.secretFile)), "ann", scope, time.Now().Add(life)))
 		}
 		ann := sign("cup", "game", time.Hour)
-		if index := c.expect(c.getHLS(n, "index.m3u8"+ann), 200, ""); !strings.Contains(index.body, "\nvideo0.m3u8"+ann+"\n") {
+		if index := c.expect(c.getHLS(n, "index.m3u8"+ann), 200, ""); !strings.Contains(index.body, "\n"+hlstest.Address(index.body, "video0.m3u8")+"&"+ann[1:]+"\n") {
 			t.Errorf("the index does not pass the token on:\n%s", index.body)
 		}
 		for _, name := range []string{"index.m3u8", "video0.m3u8", "recording.m3u8", "access"} {
