@@ -75,7 +75,14 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err := os.RemoveAll(saved); err != nil { // its logs are about to go
 		return err
 	}
-	r, err := run.Whole(ctx, s, run.Local{Binary: c.Binary, UpgradeTo: c.UpgradeTo, Logs: filepath.Join(c.Report, "logs"), Progress: os.Stderr})
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	audience := []string{
+		self, "audience", c.Scenario, fmt.Sprint("--viewers=", s.Viewers), fmt.Sprint("--seed=", s.Seed), fmt.Sprint("--duration=", s.Duration), fmt.Sprint("--offload=", s.Offload),
+	}
+	r, err := run.Whole(ctx, s, run.Local{AudienceCommand: audience, Binary: c.Binary, UpgradeTo: c.UpgradeTo, Logs: filepath.Join(c.Report, "logs"), Progress: os.Stderr})
 	if err != nil {
 		return err
 	}

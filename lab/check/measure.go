@@ -61,6 +61,7 @@ func (t *trial) measure(v *Verdict, taints []Taint) readings {
 	t.measureNeedlessRequests(r)
 	t.measureUnaskedWaits(r)
 	t.measureNodes(r)
+	t.measureStreams(r)
 	t.measureLoad(r, v.Timeline.Joins)
 	t.measureBalance(r)
 	t.measureClocks(r)

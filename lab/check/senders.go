@@ -55,6 +55,9 @@ func (t *trial) longestOutage(s *record.Sender) (longest record.Millis) {
 	for i := range t.Viewers {
 		watched = record.Span{From: min(watched.From, t.Viewers[i].From), To: max(watched.To, t.Viewers[i].To)}
 	}
+	if s.Match != nil {
+		watched = watched.Within(*s.Match)
+	}
 	var stopped record.Millis
 	for _, next := range slices.Concat(s.Sending, []record.Span{{From: record.Never}}) {
 		outage := record.Span{From: stopped, To: next.From}.Within(watched)

@@ -231,7 +231,9 @@ func (t *trial) timeline() Timeline {
 		if len(uplink) > 0 && len(s.Sending) > 0 && s.Sending[0].From < 0 { // the first second holds all that came before it
 			uplink[0] = uplink[0] * int64(record.Second) / int64(record.Second-s.Sending[0].From)
 		}
-		line.Uplink[s.Stream] = uplink
+		if s.Match == nil {
+			line.Uplink[s.Stream] = uplink
+		}
 		for _, r := range s.Requests {
 			line.Requests.Add(record.ToMillis(r.At), 1)
 		}

@@ -119,6 +119,7 @@ type Fault struct {
 type Node struct {
 	Name   string `json:"name"`
 	Role   string `json:"role"`
+	Zone   string `json:"zone,omitempty"`
 	Door   string `json:"door,omitempty"`   // its front door's URL
 	Cores  int    `json:"cores,omitempty"`  // that it had to itself
 	Shards int    `json:"shards,omitempty"` // if it had no cores to itself, and was given so many shards
@@ -132,6 +133,16 @@ type Node struct {
 	Repairs   int64 `json:"repairs,omitempty"`
 	// RepairsSoFar is that count as each second began. So its first value is what the node asked for before the run.
 	RepairsSoFar Series `json:"repairs_so_far,omitempty"`
+	// Carried is what an edge said, now and then, of the streams that it takes. That is no evidence either.
+	Carried []Carriage `json:"carried,omitempty"`
+	// IdleBytes is what the lab's links brought an edge at which nobody watches.
+	IdleBytes Series `json:"idle_bytes,omitempty"`
+}
+
+// Carriage is the streams whose media an edge took at a moment.
+type Carriage struct {
+	At      Millis   `json:"at"`
+	Streams []string `json:"streams"`
 }
 
 // Merge adds another part of the same run to r.

@@ -9,6 +9,8 @@ type Sender struct {
 	Layers []Layer `json:"layers"`          // lowest first
 	// Sending lists when it had a publication and was sending video on it.
 	Sending []Span `json:"sending"`
+	// Match is when it was meant to send, if it is one of many small broadcasts.
+	Match *Span `json:"match,omitempty"`
 	// Deaf lists when it ignored keyframe requests.
 	Deaf     []Span    `json:"deaf,omitempty"`
 	Requests []Request `json:"requests,omitempty"`

@@ -82,6 +82,9 @@ func describe(s *scenario.Scenario, fleet string) []string {
 		}
 		setup = append(setup, sender.Stream+": "+strings.Join(rates, " / "))
 	}
+	if matches := s.DrawMatches(); matches != nil {
+		setup = append(setup, fmt.Sprintf("%d matches", len(matches)))
+	}
 	return setup
 }
 

@@ -18,6 +18,7 @@ import (
 type cast struct {
 	configs []senders.Config
 	senders []*senders.Sender // in the same order
+	matches matches
 }
 
 // startCast returns once every sender is live. It waits for the server until the run is over.
@@ -30,12 +31,16 @@ func startCast(ctx context.Context, s *scenario.Scenario, server Server, start t
 	}
 	ctx, cancel := context.WithDeadline(ctx, start.Add(s.Duration))
 	defer cancel()
-	var err error
-	c.senders, err = senders.StartAll(ctx, senders.Options{
+	options := senders.Options{
 		Doors: server.Doors, Broadcast: server.Broadcast, Endpoint: server.URL, Token: server.Token,
 		Wait: true, Start: start, Seed: s.Seed,
-	}, c.configs)
+	}
+	err := c.matches.open(ctx, s, options)
+	if err == nil {
+		c.senders, err = senders.StartAll(ctx, options, c.configs)
+	}
 	if err != nil {
+		c.matches.close()
 		return nil, fmt.Errorf("the senders did not go live: %w", err)
 	}
 	return c, nil
@@ -94,6 +99,8 @@ func (c *cast) close() *record.Record {
 		r.Senders = append(r.Senders, sender.Record())
 		health.Lag = max(health.Lag, record.ToMillis(sender.Lag()))
 	}
+	accounts, lag := c.matches.close()
+	r.Senders, health.Lag = append(r.Senders, accounts...), max(health.Lag, record.ToMillis(lag))
 	r.Parts = []record.Part{health}
 	return r
 }

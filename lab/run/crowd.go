@@ -114,14 +114,19 @@ func (c *crowd) spec(visit scenario.Visit) audience.Spec {
 			spec.Sounds = line + 1
 		}
 	}
+	broadcast := c.server.Broadcast
+	if m := visit.Match; m != nil {
+		broadcast, spec.Streams = cmp.Or(m.Broadcast, broadcast), []check.Want{{Stream: m.Stream, Layer: len(m.Layers) - 1}}
+		spec.Sounds = int(min(m.Audio, 1))
+	}
 	if c.server.URL != "" {
-		spec.URL = strings.ReplaceAll(c.server.URL, "{stream}", g.Watch[0].Stream)
+		spec.URL = strings.ReplaceAll(c.server.URL, "{stream}", spec.Streams[0].Stream)
 		return spec
 	}
 	doors := c.server.Doors
 	first := c.turn % len(doors)
 	c.turn++
-	spec.URL = audience.Endpoint(doors[first], c.server.Broadcast, spec.Streams, visit.Edge)
+	spec.URL = audience.Endpoint(doors[first], broadcast, spec.Streams, visit.Edge)
 	for i := range min(spareDoors, len(doors)-1) {
 		spec.Doors = append(spec.Doors, doors[(first+1+i)%len(doors)])
 	}
@@ -179,6 +184,9 @@ func (c *crowd) addRogues(f *scenario.Fault) (undo, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	group := scenario.Group{Name: "misbehaving", Watch: c.scenario.Groups[0].Watch, Conduct: f.Conduct}
+	if len(group.Watch) == 0 {
+		group.Watch = []scenario.Watch{{Stream: c.scenario.Senders[0].Stream}}
+	}
 	var rogues []*audience.Viewer
 	for i := c.shard.Index; i < f.Count && !c.gaveUp; i += c.shard.Count {
 		rogue, err := c.audience.Add(c.spec(scenario.Visit{ID: firstRogueID + c.rogues + i, Group: &group}))

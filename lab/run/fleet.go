@@ -78,9 +78,12 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 			log = &boundedLog{file: file, half: local.logLimit / len(f.Nodes) / 2}
 		}
 		f.logs, n.Log = append(f.logs, log), log
-		f.nodes[n.Name] = &node{Node: n, gauge: gauge{account: record.Node{Name: n.Name, Role: n.Role}}}
+		f.nodes[n.Name] = &node{Node: n, gauge: gauge{account: record.Node{Name: n.Name, Role: n.Role, Zone: s.Fleet.Zone(n.Name)}}}
 		if zone := s.Fleet.Zone(n.Name); zone != "" {
 			n.Argv = append(n.Argv, "--zone="+zone)
+		}
+		if n.Name == s.Fleet.Idle() {
+			n.Argv, n.HTTP = append(n.Argv, "--no-door"), ""
 		}
 		if reach[n.Name] != nil {
 			n.Argv = append(n.Argv, "--zone-only")

@@ -36,7 +36,7 @@ func (f Foreign) Check() error {
 func Against(ctx context.Context, s *scenario.Scenario, server Foreign, progress io.Writer) (*record.Record, error) {
 	defer keepOff(server.PID)()
 	p := &play{scenario: s, start: time.Now().Add(lead), whole: true, progress: progress}
-	if err := p.open(ctx, Server{URL: server.WHIP}, Server{URL: server.WHEP}); err != nil {
+	if err := p.open(ctx, Server{URL: server.WHIP}, Server{URL: server.WHEP}, Shard{Count: 1}); err != nil {
 		return nil, err
 	}
 

@@ -92,7 +92,7 @@ func (n *network) layLinks(s *scenario.Scenario, plan *launch.Fleet) error {
 		c := slices.Index(plan.All, child)
 		for p, parent := range plan.All {
 			mayDial := child.Role != string(scenario.Origin) && parent.Role != string(scenario.Edge) && parent.Role != string(scenario.Door) && parent != child
-			if !mayDial || !faulted && !s.Fleet.HasLink(child.Name, parent.Name) {
+			if !mayDial || !faulted && !s.Fleet.HasLink(child.Name, parent.Name) && child.Name != s.Fleet.Idle() {
 				continue
 			}
 			l := &nodeLink{child: child.Name, parent: parent.Name, base: s.Fleet.LinkBetween(child.Name, parent.Name)}

@@ -33,12 +33,12 @@ type play struct {
 	faults   []record.Fault
 }
 
-// open starts the cast and the whole crowd.
-func (p *play) open(ctx context.Context, publishing, watching Server) (err error) {
+// open starts the cast and a shard of the crowd.
+func (p *play) open(ctx context.Context, publishing, watching Server, shard Shard) (err error) {
 	if p.cast, err = startCast(ctx, p.scenario, publishing, p.start); err != nil {
 		return err
 	}
-	if p.crowd, err = startCrowd(p.scenario, watching, p.start, p.scenario.Visits(0, 1), Shard{Count: 1}); err != nil {
+	if p.crowd, err = startCrowd(p.scenario, watching, p.start, p.scenario.Visits(shard.Index, shard.Count), shard); err != nil {
 		p.cast.close()
 	}
 	return err
@@ -56,6 +56,12 @@ func (p *play) run(parent context.Context) (*record.Record, error) {
 	}
 	if p.crowd != nil {
 		tasks.Go(func() error { return p.crowd.admit(ctx) })
+	}
+	if p.cast != nil {
+		tasks.Go(func() error { return p.cast.matches.play(ctx) })
+	}
+	if idle := p.scenario.Fleet.Idle(); p.fleet != nil && (p.scenario.Matches != nil || idle != "") {
+		tasks.Go(func() error { p.fleet.followCarriage(ctx, p.start, idle); return nil })
 	}
 	if p.fleet != nil {
 		tasks.Go(func() error { p.fleet.meter(ctx, p.start); return nil })

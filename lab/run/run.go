@@ -6,12 +6,15 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"net/netip"
 	"net/url"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"spillway.example/spillway/internal/ops/launch"
 	"spillway.example/spillway/lab/record"
@@ -34,6 +37,9 @@ type Local struct {
 	Progress io.Writer // takes a line every few seconds, and one for each fault
 	NAT      NAT       // in front of the edges' media ports; the zero value is none
 
+	// AudienceCommand begins the command line that plays the same scenario's audience. Only a scenario with several audience processes needs it.
+	AudienceCommand []string
+
 	// UpgradeTo is the program that the fault "upgrade" starts. The default is Binary.
 	UpgradeTo string
 
@@ -53,19 +59,40 @@ type NAT struct{ Inside, Outside netip.Addr }
 // Whole starts a fleet, plays the scenario on it and returns the record.
 // If the machine is too small to pin the edges, it says so and runs them unpinned.
 func Whole(ctx context.Context, s *scenario.Scenario, local Local) (*record.Record, error) {
+	if s.AudienceProcesses > 1 && local.AudienceCommand == nil {
+		return nil, errors.New("only `spillway-lab run` plays a scenario with audience_processes")
+	}
 	fleet, err := startFleet(ctx, s, local)
 	if err != nil {
 		return nil, err
 	}
 	defer fleet.close()
 
-	p := &play{scenario: s, start: time.Now().Add(lead), whole: true, fleet: fleet, own: local.own, progress: local.Progress}
+	p := &play{scenario: s, start: time.Now().Add(leadFor(s)), whole: true, fleet: fleet, own: local.own, progress: local.Progress}
 	publishing := Server{Doors: fleet.doors(scenario.AnyRole), Broadcast: broadcast, Token: fleet.PublishToken}
 	watching := Server{Doors: fleet.doors(s.Fleet.ViewersAsk()), Broadcast: broadcast, Token: fleet.ViewToken, roots: fleet.roots}
-	if err := p.open(ctx, publishing, watching); err != nil {
+	shards := make([]*record.Record, max(s.AudienceProcesses, 1))
+	if err := p.open(ctx, publishing, watching, Shard{Count: len(shards)}); err != nil {
 		return nil, err
 	}
-	return p.run(ctx)
+	all, ctx := errgroup.WithContext(ctx)
+	for i := range shards {
+		all.Go(func() (err error) {
+			if i == 0 {
+				shards[i], err = p.run(ctx)
+			} else {
+				shards[i], err = local.playShard(ctx, watching, p.start, Shard{Index: i, Count: len(shards)})
+			}
+			return err
+		})
+	}
+	if err := all.Wait(); err != nil {
+		return nil, err
+	}
+	for _, other := range shards[1:] {
+		shards[0].Merge(other)
+	}
+	return shards[0], nil
 }
 
 // Server is a system under test that the lab did not start. Its tags are for the kong flag parser.

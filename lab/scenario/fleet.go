@@ -41,6 +41,8 @@ type Fleet struct {
 	EdgePackets int `yaml:"edge_packets"`
 	// EdgePath lies between each edge and its viewers. The edge is not told of it.
 	EdgePath audience.Bottleneck `yaml:"edge_path"`
+	// IdleEdge puts the last edge in a zone where nobody watches, and measures what it receives.
+	IdleEdge bool `yaml:"idle_edge"`
 	// Zones are dealt out in turn to the nodes of each tier.
 	Zones []string `yaml:"zones"`
 	// Link lies between every two nodes, and ZoneLink replaces it between zones.
@@ -164,11 +166,22 @@ func (f Fleet) Zone(node string) string {
 	if m := f.homes[node]; m != nil {
 		return m.Zone
 	}
+	if f.IdleEdge && node == f.Idle() {
+		return "idle"
+	}
 	if len(f.Zones) == 0 {
 		return ""
 	}
 	_, index := f.find(node)
 	return f.Zones[index%len(f.Zones)]
+}
+
+// Idle returns the name of the idle edge, if there is one.
+func (f Fleet) Idle() string {
+	if !f.IdleEdge {
+		return ""
+	}
+	return f.Names(Edge)[f.Edges-1]
 }
 
 // HasLink reports whether the scenario describes the link between two nodes.

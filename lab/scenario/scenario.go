@@ -22,6 +22,8 @@ type Scenario struct {
 	Duration time.Duration `yaml:"duration"`
 	// Viewers is the one number that scales the run: groups, waves and seats are shares of it.
 	Viewers int `yaml:"viewers"`
+	// AudienceProcesses is how many share the viewers of a run on one machine. Each viewer needs two or three open files.
+	AudienceProcesses int `yaml:"audience_processes"`
 	// Offload lets viewers' sockets take a segmented send whole (UDP_GRO).
 	Offload bool `yaml:"offload"`
 	// Stock is the share of each group that never asks again, unless the group has a conduct of its own.
@@ -31,6 +33,7 @@ type Scenario struct {
 	Senders  []senders.Config `yaml:"senders"`  // the Tidewater Cup's if empty
 	Groups   []Group          `yaml:"groups"`   // the Tidewater mix if empty
 	Arrivals []Wave           `yaml:"arrivals"` // the first quarter of the run if empty
+	Matches  *Matches         `yaml:"matches"`
 	Churn    Churn            `yaml:"churn"`
 	Faults   []Fault          `yaml:"faults"` // in order of time once loaded, the random ones included
 	Random   *Random          `yaml:"random"`
@@ -52,6 +55,8 @@ type Group struct {
 	Witness bool          `yaml:"witness"`
 	Watch   []Watch       `yaml:"watch"`
 	Link    link.Settings `yaml:"link"`
+	// Matches, in place of Watch, has each of them watch the top layer of one of the matches.
+	Matches bool `yaml:"matches"`
 	// Edge is the edge that they ask for first. The word "each" spreads them over all.
 	Edge string `yaml:"edge"`
 	// Local keeps them, in a list of machines, to those that always have an edge of their own.

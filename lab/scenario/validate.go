@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	maxViewers  = 10_000_000
-	maxNodes    = 10_000
-	maxDuration = 24 * time.Hour
+	maxViewers   = 10_000_000
+	maxNodes     = 10_000
+	maxProcesses = 100
+	maxDuration  = 24 * time.Hour
 	// minInterval keeps a repeated fault from becoming a busy loop.
 	minInterval = 10 * time.Millisecond
 
@@ -76,7 +77,7 @@ func (p place) whole(keys ...string) {
 func (s *Scenario) validate(root *yaml.Node) error {
 	var problems []error
 	file := place{root, true, &problems}.item(0)
-	file.whole("viewers", "seed")
+	file.whole("viewers", "seed", "audience_processes")
 	file.key("duration").require(s.Duration >= shortestStay && s.Duration <= maxDuration, "duration must be from %v to %v", shortestStay, maxDuration)
 	file.key("viewers").require(s.Viewers >= 1 && s.Viewers <= maxViewers, "viewers must be from 1 to %d", maxViewers)
 	s.validateFleet(file.key("fleet"))
@@ -85,9 +86,15 @@ func (s *Scenario) validate(root *yaml.Node) error {
 	}
 	s.validateSenders(file.key("senders"))
 	s.validateGroups(file.key("groups"))
+	s.validateMatches(file.key("matches"))
 	s.validateTimes(file)
 	for i := range s.Faults {
 		s.validateFault(file.key("faults").item(i), i)
+	}
+	if at := file.key("audience_processes"); at.present && len(problems) == 0 {
+		at.require(s.AudienceProcesses >= 1 && s.AudienceProcesses <= maxProcesses, "audience_processes must be from 1 to %d", maxProcesses)
+		at.require(!s.Fleet.HTTPS, "https cannot go with audience_processes")
+		at.report(s.FitsAudiences())
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Limits)) {
 		file.key("thresholds").key(name).report(s.Thresholds.Set(name, s.Limits[name]))
@@ -111,6 +118,7 @@ func (s *Scenario) validateFleet(at place) {
 			seen[name] = true
 		}
 	}
+	at.key("idle_edge").require(!f.IdleEdge || s.Machines == nil && f.Edges > 1, "idle_edge needs another edge, and the whole fleet on one machine")
 	at.require(!f.HTTPS || s.Machines == nil, "https needs the whole fleet on one machine")
 	for i := range s.Machines {
 		if m := &s.Machines[i]; s.Layout.Confined && f.Doors > 0 && m.HasAudience() {
@@ -176,7 +184,8 @@ func (s *Scenario) validateGroups(at place) {
 		here.whole("count")
 		here.require(g.Name != "" && !names[g.Name], "each group needs a name of its own")
 		here.require((g.Share > 0) != (g.Count > 0) && g.Count >= 0 && g.Count <= maxViewers, "a group needs either a share or a count")
-		here.require(len(g.Watch) > 0, "a group needs something to watch")
+		here.require(len(g.Watch) > 0 || g.Matches, "a group needs something to watch")
+		here.key("matches").require(!g.Matches || len(g.Watch) == 0 && s.Matches != nil, "a group that watches matches needs the scenario to have some, and can watch nothing else")
 		for j, watch := range g.Watch {
 			s.requireLayer(here.key("watch").item(j), watch.Stream, watch.Layer)
 		}

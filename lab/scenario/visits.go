@@ -16,12 +16,15 @@ const (
 	visitDraws = iota + 1
 	faultDraws
 	targetDraws
+	matchDraws
+	choiceDraws
 )
 
 // Visit is one viewer's time in the audience.
 type Visit struct {
 	ID            int
 	Group         *Group
+	Match         *Match // if its group watches matches
 	Edge          string // its first choice, if any
 	Arrive, Leave time.Duration
 	Vanish        bool // it leaves without a word, whatever its group does
@@ -39,12 +42,14 @@ func (s *Scenario) Visits(shard, shards int) []Visit {
 	waves := apportion(len(seats), s.Arrivals, func(w Wave) float64 { return float64(w.Share) })
 	for w, wave := range s.Arrivals {
 		for _, visit := range seats[:waves[w]] {
+			wave := s.waveOf(visit.Group, wave)
 			visit.Arrive = wave.From + time.Duration(random.Float64()*float64(wave.To-wave.From))
 			visit.Vanish = wave.Vanish
 			visits = s.appendStays(visits, visit, cmp.Or(wave.Leave, s.Duration), random)
 		}
 		seats = seats[waves[w]:]
 	}
+	visits = s.withMatches(visits)
 	slices.SortStableFunc(visits, func(a, b Visit) int { return cmp.Compare(a.Arrive, b.Arrive) })
 
 	var mine []Visit

@@ -1,0 +1,83 @@
+package run
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"spillway.example/spillway/lab/record"
+	"spillway.example/spillway/lab/scenario"
+	"spillway.example/spillway/lab/senders"
+)
+
+// matchGap spaces out the senders of the matches that are on before the run.
+const matchGap = 5 * time.Millisecond
+
+// matches is the senders of a scenario's matches.
+type matches struct {
+	options senders.Options
+	planned []scenario.Match
+	senders []*senders.Sender // in the same order; nil until it has started
+}
+
+// leadFor returns how long a scenario's senders have to go live before the clock of a whole run starts.
+func leadFor(s *scenario.Scenario) time.Duration {
+	return lead + time.Duration(len(s.DrawMatches()))*matchGap
+}
+
+// open returns once the matches that are on before the run are live.
+func (m *matches) open(ctx context.Context, s *scenario.Scenario, options senders.Options) error {
+	m.options, m.planned = options, s.DrawMatches()
+	m.senders = make([]*senders.Sender, len(m.planned))
+	all, ctx := errgroup.WithContext(ctx)
+	began := time.Now()
+	for i, match := range m.planned {
+		if match.From == 0 {
+			sleepUntil(ctx, began.Add(time.Duration(i)*matchGap))
+			all.Go(func() error { return m.start(ctx, i) })
+		}
+	}
+	return all.Wait()
+}
+
+func (m *matches) start(ctx context.Context, i int) (err error) {
+	options := m.options
+	first := i % max(len(options.Doors), 1)
+	options.Doors = slices.Concat(options.Doors[first:], options.Doors[:first])
+	options.Broadcast = cmp.Or(m.planned[i].Broadcast, options.Broadcast)
+	m.senders[i], err = senders.Start(ctx, options, m.planned[i].Config)
+	return err
+}
+
+// play starts and ends the other matches at their times.
+func (m *matches) play(ctx context.Context) error {
+	var all errgroup.Group
+	for i, match := range m.planned {
+		all.Go(func() error {
+			if match.From != 0 && sleepUntil(ctx, m.options.Start.Add(match.From)) {
+				return m.start(ctx, i)
+			}
+			if match.To != 0 && sleepUntil(ctx, m.options.Start.Add(match.To)) {
+				m.senders[i].Close()
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+// close returns the senders' accounts, and the worst of their lags.
+func (m *matches) close() (accounts []record.Sender, lag time.Duration) {
+	senders.CloseAll(m.senders)
+	for i, sender := range m.senders {
+		if sender != nil {
+			account := sender.Record()
+			account.Match = &record.Span{From: record.ToMillis(m.planned[i].From), To: cmp.Or(record.ToMillis(m.planned[i].To), record.Never)}
+			accounts, lag = append(accounts, account), max(lag, sender.Lag())
+		}
+	}
+	return accounts, lag
+}
