@@ -3,9 +3,12 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade"
+	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/signal"
@@ -18,8 +21,15 @@ func (p *plan) checkPackager() (err error) {
 	switch packages := p.has(fleet.Packager); {
 	case !packages && (p.Record != "" || p.HLSURL != ""):
 		return errors.New("--record and --hls-url need --role packager")
+	case len(p.RecordOnly) > 0 && p.Record == "":
+		return errors.New("--record-only needs --record")
 	case packages && p.NoDoor:
 		return errors.New("--no-door cannot go with --role packager, which serves HLS on --http")
+	}
+	for _, pattern := range p.RecordOnly {
+		if err := signal.CheckName("broadcast", strings.ReplaceAll(pattern, "*", "a")); err != nil {
+			return fmt.Errorf("--record-only %q: %w", pattern, err)
+		}
 	}
 	p.HLSURL, err = baseURL("--hls-url", p.HLSURL)
 	return err
@@ -28,7 +38,7 @@ func (p *plan) checkPackager() (err error) {
 // newPackager makes the node's packager, which waits for its place in the tree.
 func (n *Node) newPackager() (err error) {
 	config := packager.Config{
-		Name: n.plan.Name, Ring: n.ring, Record: n.plan.Record, Log: n.log,
+		Name: n.plan.Name, Ring: n.ring, Record: n.plan.Record, RecordOnly: n.plan.RecordOnly, Log: n.log,
 		Alias: n.self.Alias(), Calls: n.calls, Packagers: func() []fleet.Member { return n.fleet.View().WithRole(fleet.Packager) },
 	}
 	if n.plan.FFmpeg != "" {
@@ -45,7 +55,13 @@ func (n *Node) newPackager() (err error) {
 
 // feedPackager has a leaf of the tree deliver to the packager. If the node is an edge too, the two share the leaf.
 func (n *Node) feedPackager(leaf *cascade.Config) {
-	if leaf.Packager = true; leaf.Sink != nil {
+	leaf.Watched = func() (streams []media.StreamID, audiences []affinity.Audience) {
+		if n.edge != nil {
+			streams, audiences = n.edge.Watched()
+		}
+		return append(streams, n.packager.Watched()...), audiences
+	}
+	if leaf.Packager = n.plan.Record != "" && len(n.plan.RecordOnly) == 0; leaf.Sink != nil {
 		leaf.Sink = sinks{leaf.Sink, n.packager}
 		return
 	}

@@ -328,14 +328,15 @@ func TestARecordingCanBeRewoundAndReplayed(t *testing.T) {
 }
 
 // In a fleet of many streams, an edge gets only those that its viewers watch.
-func TestAPackagerGetsTheStreamsThatNobodyWatches(t *testing.T) {
+func TestAPackagerThatRecordsGetsTheStreamsThatNobodyWatches(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
 		const streams = 12
 		c := newCluster(t)
 		origin := c.add("origin", "origin")
 		c.add("relay", "relay")
-		packagers := []*Node{c.add("alone", "packager"), c.add("shared", "edge,packager")}
+		record := func(c *Config) { c.Record = t.TempDir() }
+		packagers := []*Node{c.add("alone", "packager", record), c.add("shared", "edge,packager", record)}
 		options := senders.Options{Doors: []string{origin.self.URL}, Broadcast: "cup", Token: c.token(token.Publish, "cup"), Wait: true}
 		for i := range streams {
 			config := senders.Config{Stream: fmt.Sprint("cam", i), FrameRate: 5, Layers: []senders.Layer{{Rate: 50 * link.Kbit}}}

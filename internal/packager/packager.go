@@ -15,6 +15,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mailbox"
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/secret"
@@ -30,7 +31,9 @@ type Config struct {
 	Ring   *secret.Ring
 	FFmpeg ffmpeg.Program // empty to offer no AAC
 	Record string         // the recordings' directory; empty to keep none
-	Log    *slog.Logger
+	// RecordOnly has patterns, as for path.Match, of the broadcasts to record. Without any, all are.
+	RecordOnly []string
+	Log        *slog.Logger
 
 	Alias     string                // the node's own in the fleet
 	Packagers func() []fleet.Member // the fleet's, alive or absent
@@ -44,6 +47,9 @@ type Tree interface {
 	// Doubt returns a refusal if a stream may be live although the packager has nothing of it.
 	Doubt(media.StreamID) error
 	RequestKeyframe(media.StreamID, media.TrackID)
+	// Listed and Fetch are as in cascade.Node.
+	Listed() []wire.Listing
+	Fetch(streams []media.StreamID, arrived func(media.StreamID) bool)
 }
 
 // Packager is a sink of the tree, and the handler of a front door's /hls/ addresses.
@@ -52,6 +58,7 @@ type Packager struct {
 	tree     Tree
 	recorder *recording.Recorder // nil without a directory
 	archive  *archive
+	demand   demand
 
 	inbox    mailbox.Box[func()]
 	wake     chan struct{}
@@ -79,6 +86,7 @@ func New(config Config) (p *Packager, err error) {
 		p.archive = newArchive(config.Record, config.Log)
 	}
 	compare.Handle(config.Calls, p.answerComparison)
+	shareDemand.Handle(config.Calls, p.takeDemand)
 	return p, nil
 }
 
@@ -95,6 +103,7 @@ func (p *Packager) run(ctx context.Context) {
 		case <-ctx.Done():
 		case <-p.wake:
 		case <-ticks:
+			p.wantRecorded()
 			p.forgetExpired()
 			p.followFleet(ctx)
 			for _, s := range p.streams {
@@ -140,7 +149,7 @@ func (p *Packager) add(id media.StreamID, frame *media.Frame) {
 	s, known := p.streams[id]
 	if !known {
 		s = newStream(func(segment *hls.Segment) {
-			if p.recorder != nil {
+			if p.records(id) {
 				p.recorder.Add(id, segment)
 			}
 		})
@@ -165,7 +174,7 @@ func (p *Packager) end(id media.StreamID) {
 	p.stopEncoder(id)
 	if s := p.streams[id]; s != nil && s.state.Live() {
 		s.update(func(state *hls.Stream) { state.End(mono.Now()) })
-		if p.recorder != nil {
+		if p.records(id) {
 			p.recorder.End(id)
 		}
 	}
@@ -174,7 +183,11 @@ func (p *Packager) end(id media.StreamID) {
 func (p *Packager) forgetExpired() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	maps.DeleteFunc(p.streams, func(_ media.StreamID, s *stream) bool { return s.state.Expired(mono.Now()) })
+	maps.DeleteFunc(p.streams, func(id media.StreamID, s *stream) bool {
+		// One that nobody wanted may have ended only here. If it is asked for again, it begins as it would at a new packager.
+		unwanted := p.tree.Listed() != nil && p.demand.since(id) == 0 && !p.records(id)
+		return s.state.Expired(mono.Now()) || unwanted && !s.state.Live()
+	})
 }
 
 func (p *Packager) stream(id media.StreamID) *stream {

@@ -71,7 +71,9 @@ func (p *Packager) startPeer(ctx context.Context, name string) *peer {
 			case <-ctx.Done():
 				return
 			case <-due:
-				p.compareWith(ctx, name)
+				if p.shareDemandWith(ctx, name) == nil {
+					p.compareWith(ctx, name)
+				}
 			}
 		}
 	})

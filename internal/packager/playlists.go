@@ -75,6 +75,7 @@ func (p *Packager) liveStream(id media.StreamID) (*stream, error) {
 	if !p.tree.Ready() {
 		return nil, signal.Refuse(signal.Unfed, "the packager reaches no origin")
 	}
+	p.fetch(id)
 	if s := p.stream(id); s != nil {
 		return s, nil
 	}
@@ -89,6 +90,7 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 	if err != nil {
 		return nil, err
 	}
+	p.fetchCommentaries(ctx, request.Stream)
 	var offers []hls.Offer
 	var newest, skip media.Position
 	if !s.await(ctx, func(state *hls.Stream) bool {

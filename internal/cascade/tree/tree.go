@@ -40,7 +40,7 @@ type Config struct {
 	MaxStreams      int
 
 	Sink     feed.Sink // an edge's
-	Packager bool      // the leaf feeds a packager, and so wants every stream
+	Packager bool      // the leaf feeds a packager that records every stream
 	Seatless bool      // the leaf seats no viewers, and so reports no load
 }
 
