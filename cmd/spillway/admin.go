@@ -22,12 +22,16 @@ func (f adminFlags) client() status.Client { return status.Client{URL: f.Admin, 
 type statusCommand struct {
 	adminFlags
 	outputFlags
+	status.Rows
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
 	fleet, err := c.client().Fleet(ctx)
 	if err != nil {
 		return err
+	}
+	if !c.JSON {
+		return fleet.WriteRows(os.Stdout, c.Rows)
 	}
 	return c.print(fleet)
 }

@@ -101,6 +101,14 @@ test('the fleet page stays small at 1,000 nodes, and shows their text as text', 
   assert.ok(elements < 5000 && height < 2000);
   await page.getByLabel('Filter the nodes').fill('edge-777');
   await page.getByRole('button', { name: 'edge-777' }).waitFor();
+
+  const sender = { stream: 'game', holder: 'studio', address: '192.0.2.1:5004', origin: 'origin-1', codec: 'H264', requests_received: 0, requests_passed: 0, repairs: 0 };
+  const senders = Array.from({ length: 2000 }, (_, i) => ({ ...sender, broadcast: `match-${i}`, state: i === 1500 ? 'stalled' : 'on-air' }));
+  Object.assign(fleet, { senders });
+  await page.locator('#senders').getByText('and 1,976 more').waitFor();
+  assert.match(await page.locator('#senders tbody tr').first().innerText(), /^match-1500\/game\s+stalled/);
+  await page.getByLabel('Filter the senders').fill('match-1234/');
+  await page.locator('#senders').getByText('match-1234/game').waitFor();
 });
 
 test('the fleet page says that it is out of date long before its request times out', async (t) => {

@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/edge/overload"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/origin"
@@ -74,8 +75,12 @@ func (n *Node) report() status.Node {
 		report.Room, report.Capacity = n.describeRoom(stats), status.Capacity{Mbit: n.plan.MaxMbit, Packets: n.plan.MaxPackets}
 	}
 	if n.origin != nil {
+		requests := map[media.StreamID]uint64{}
+		for _, stream := range n.trees[0].Streams() {
+			requests[stream.ID] = stream.Requests
+		}
 		for _, sender := range n.origin.Stats().Senders {
-			report.Senders = append(report.Senders, n.describeSender(sender))
+			report.Senders = append(report.Senders, n.describeSender(sender, requests[sender.Stream]))
 		}
 	}
 	report.Refusals, report.ZoneOnly = n.door.Refusals(), n.plan.ZoneOnly
@@ -103,7 +108,7 @@ func (n *Node) describeRoom(stats edge.Stats) (room status.Room) {
 	return room
 }
 
-func (n *Node) describeSender(stats origin.SenderStats) status.Sender {
+func (n *Node) describeSender(stats origin.SenderStats, requests uint64) status.Sender {
 	sender := status.Sender{
 		Broadcast: stats.Stream.Broadcast, Stream: stats.Stream.Stream, Origin: n.plan.Name, Codec: stats.Codec.String(),
 		Holder: stats.Holder.String(), Address: stats.Address.String(),
@@ -114,10 +119,8 @@ func (n *Node) describeSender(stats origin.SenderStats) status.Sender {
 		sender.Priority = &stats.Rank.Priority
 	}
 	sender.Trail = milliseconds(stats.Trail)
-	for _, stream := range n.trees[0].Streams() {
-		if stream.ID == stats.Stream && stats.State == signal.OnAir {
-			sender.RequestsReceived = stream.Requests
-		}
+	if stats.State == signal.OnAir {
+		sender.RequestsReceived = requests
 	}
 	for _, layer := range stats.Layers {
 		sender.Layers = append(sender.Layers, status.Layer{Width: layer.Width, Height: layer.Height, Bitrate: layer.Bitrate})

@@ -13,20 +13,15 @@ import (
 )
 
 // WriteTable prints the view for a terminal.
-func (f Fleet) WriteTable(out io.Writer) error {
+func (f Fleet) WriteTable(out io.Writer) error { return f.WriteRows(out, Rows{}) }
+
+// WriteRows is WriteTable with a choice of rows.
+func (f Fleet) WriteRows(out io.Writer, rows Rows) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	f.writeTotals(w)
 	f.writeBroadcasts(w)
-	fmt.Fprintln(w, "\nNODE\tROLE\tZONE\tSTATE\tVIEWERS\tCHILDREN\tREQUESTS\tPARENTS (state, round trip, repairs)")
-	for _, node := range f.Nodes {
-		node.writeRow(w)
-	}
-	if len(f.Senders) > 0 {
-		fmt.Fprintln(w, "\nSTREAM\tHOLDER\tADDRESS\tORIGIN\tSTATE\tCODEC\tREQUESTS\tPASSED\tREPAIRS\tLAYERS")
-	}
-	for _, sender := range f.Senders {
-		sender.writeRow(w)
-	}
+	writeRows(w, f.Nodes, rows, "NODE\tROLE\tZONE\tSTATE\tVIEWERS\tCHILDREN\tREQUESTS\tPARENTS (state, round trip, repairs)", "nodes")
+	writeRows(w, f.Senders, rows, "STREAM\tHOLDER\tADDRESS\tORIGIN\tSTATE\tCODEC\tREQUESTS\tPASSED\tREPAIRS\tLAYERS", "senders")
 	f.writeTakeovers(w)
 	f.writeWarnings(w)
 	return w.Flush()
@@ -51,6 +46,7 @@ func (f Fleet) writeTotals(w io.Writer) {
 		revoked = max(revoked, node.Revocations.Entries)
 	}
 	fmt.Fprintf(w, "Revoked:\t%d\n", revoked)
+	f.writeOverview(w)
 }
 
 func (n Node) writeRow(w io.Writer) {
@@ -86,11 +82,13 @@ func (s Sender) writeRow(w io.Writer) {
 // writeTakeovers says beforehand which takeovers will cost more than the wait for a keyframe.
 func (f Fleet) writeTakeovers(w io.Writer) {
 	const leastShown = 50 // milliseconds
-	for _, s := range f.Senders {
-		if s.State == signal.StandingBy && s.Trail >= leastShown {
-			fmt.Fprintf(w, "\nTakeover, %s/%s: the standby at %s may trail by %.1f s, so the video will freeze that much longer when it takes over. "+
-				"To shorten that, measure its trail and give it as trail= (docs/encoders.md).\n", s.Broadcast, s.Stream, s.Origin, s.Trail/1000)
-		}
+	trailing := slices.DeleteFunc(slices.Clone(f.Senders), func(s Sender) bool { return s.State != signal.StandingBy || s.Trail < leastShown })
+	for _, s := range trailing[:min(len(trailing), mostNamed)] {
+		fmt.Fprintf(w, "\nTakeover, %s/%s: the standby at %s may trail by %.1f s, so the video will freeze that much longer when it takes over. "+
+			"To shorten that, measure its trail and give it as trail= (docs/encoders.md).\n", s.Broadcast, s.Stream, s.Origin, s.Trail/1000)
+	}
+	if more := len(trailing) - mostNamed; more > 0 {
+		fmt.Fprintf(w, "\nThe same goes for %d more standbys; --json has their trails.\n", more)
 	}
 }
 

@@ -143,7 +143,10 @@ function warnings(senders, nodes) {
   /** @type {Map<string, string[]>} */
   const subjects = new Map();
   for (const { name, warnings: texts } of [...senders, ...nodes.map((node) => node.report)]) {
-    for (const text of texts ?? []) subjects.set(text, [...(subjects.get(text) ?? []), name]);
+    for (const text of texts ?? []) {
+      if (!subjects.has(text)) subjects.set(text, []);
+      subjects.get(text)?.push(name);
+    }
   }
   return [...subjects].map(([text, about]) => ({ text, about }));
 }

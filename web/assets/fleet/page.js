@@ -21,6 +21,7 @@ const status = byId('status', HTMLElement);
 const tree = byId('tree', HTMLElement);
 const filter = byId('filter', HTMLInputElement);
 const broadcastFilter = byId('broadcast-filter', HTMLInputElement);
+const senderFilter = byId('sender-filter', HTMLInputElement);
 const drainButton = byId('drain', HTMLButtonElement);
 const drainResult = byId('drain-result', HTMLElement);
 const model = new Model();
@@ -99,7 +100,7 @@ function showFigures(shown, fleet) {
   fill('layers', panels.layers(totals));
   fill('readiness', [...panels.readiness(shown.nodes), ...panels.releases(fleet)]);
   fill('warnings', panels.warnings(shown.warnings));
-  fill('senders', panels.senders(shown.senders));
+  showSenders();
   fill('requests', panels.requests(shown));
   fill('repairs', panels.repairs(shown.repairs));
   fill('refusals', panels.refusals(shown.refusals));
@@ -124,6 +125,10 @@ async function showChart() {
   }
   await released;
   if (name === chartedBroadcast()) fill('chart', contents);
+}
+
+function showSenders() {
+  if (view) fill('senders', panels.senders(view.senders, senderFilter.value.trim()));
 }
 
 function showNodes() {
@@ -186,5 +191,6 @@ document.body.onpointerdown = holdRedraws;
 drainButton.onclick = drain;
 filter.oninput = showNodes;
 broadcastFilter.oninput = showBroadcasts;
+senderFilter.oninput = showSenders;
 addEventListener('resize', showNodes);
 refreshForever();

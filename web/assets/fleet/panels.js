@@ -10,6 +10,7 @@ const LAYER_NAMES = ['Best', 'Second', 'Third'];
 const SENDER_STATES = { starting: 'starting', 'on-air': 'on air', standby: 'standing by', stalled: 'stalled', ended: 'ended' };
 const SENDER_TONES = { starting: 'idle', 'on-air': 'good', standby: 'idle', stalled: 'bad', ended: 'idle' };
 const MOST_ROWS = 12;
+const MOST_SENDERS = 24;
 const MOST_NAMES = 3;
 
 /** @param {Audience} totals */
@@ -76,9 +77,17 @@ export function warnings(list) {
   });
 }
 
-/** @param {View['senders']} list */
-export function senders(list) {
-  const rows = list.map((sender) => [
+/**
+ * Lists the senders. Of many, it lists those that have stalled or have warnings first.
+ * @param {View['senders']} all
+ * @param {string} filter part of a name, holder, origin or state
+ */
+export function senders(all, filter) {
+  const found = all.filter((sender) => contains(`${sender.name} ${sender.holder} ${sender.origin} ${SENDER_STATES[sender.state]}`, filter));
+  /** @param {View['senders'][number]} sender */
+  const urgency = (sender) => (sender.state === 'stalled' ? 2 : Math.min(sender.warnings?.length ?? 0, 1));
+  if (found.length > MOST_SENDERS) found.sort((a, b) => urgency(b) - urgency(a));
+  const rows = found.slice(0, MOST_SENDERS).map((sender) => [
     html('span', { 'data-tone': sender.warnings?.length ? 'warn' : undefined }, sender.name),
     html('span', { 'data-tone': SENDER_TONES[sender.state] }, SENDER_STATES[sender.state]),
     count(sender.priority),
@@ -92,7 +101,7 @@ export function senders(list) {
     count(sender.repairs),
   ]);
   const headings = ['Stream', 'State', 'Priority', 'Trail', 'Holder', 'Address', 'Origin', 'Codec', 'Layers', 'Requests → passed', 'Repairs'];
-  return tableOr('Nobody is sending.', headings, rows);
+  return [...tableOr(all.length > 0 ? 'No sender matches.' : 'Nobody is sending.', headings, rows), ...rest(found.length - rows.length)];
 }
 
 /** @param {View} view */
@@ -124,7 +133,7 @@ export function refusals(list) {
  */
 export function nodes(all, filter) {
   const found = all
-    .filter((node) => `${node.name} ${node.report.zone} ${stateOf(node)} ${node.report.version}`.toLowerCase().includes(filter.toLowerCase()))
+    .filter((node) => contains(`${node.name} ${node.report.zone} ${stateOf(node)} ${node.report.version}`, filter))
     .sort((a, b) => worseFirst(a.tone, b.tone) || b.report.viewers - a.report.viewers);
   const shown = found.slice(0, MOST_ROWS).sort((a, b) => worseFirst(a.tone, b.tone) || all.indexOf(a) - all.indexOf(b));
   const rows = shown.map((node) => [
@@ -134,8 +143,20 @@ export function nodes(all, filter) {
     occupancy(node.report),
     duration(node.report.first_frame_ms.p99 || undefined),
   ]);
-  const rest = found.length > rows.length ? [html('p', { class: 'faint' }, `and ${count(found.length - rows.length)} more`)] : [];
-  return [...tableOr('No node matches.', ['Node', 'State', 'Zone', 'Viewers', 'First frame p99'], rows), ...rest];
+  return [...tableOr('No node matches.', ['Node', 'State', 'Zone', 'Viewers', 'First frame p99'], rows), ...rest(found.length - rows.length)];
+}
+
+/**
+ * @param {string} text
+ * @param {string} part
+ */
+function contains(text, part) {
+  return text.toLowerCase().includes(part.toLowerCase());
+}
+
+/** @param {number} unlisted how many rows a table leaves out */
+function rest(unlisted) {
+  return unlisted > 0 ? [html('p', { class: 'faint' }, `and ${count(unlisted)} more`)] : [];
 }
 
 /** @param {Node} node */
