@@ -12,10 +12,10 @@ const addressesPerEdge = 100
 // WithBackups adds the UDP candidates of backup edges to an answer. They come last, for clients that use only the first.
 // Each edge has a higher priority than the one before, because Firefox and libnice move only to a pair of higher priority.
 //
-// libdatachannel gets them first. It checks each candidate as it reads it, and on a short path it would be done before it had read theirs.
+// libdatachannel and Firefox get them first. Those check each candidate as they read it, and on a short path they can be done before they have checked a backup.
 func (v *Viewer) WithBackups(answer string, backups [][]transport.Candidate) string {
 	next := "a=end-of-candidates"
-	if v.Libdatachannel {
+	if v.Libdatachannel || v.Firefox {
 		next = "a=candidate:"
 	}
 	w := new(writer)

@@ -11,7 +11,7 @@ import (
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
-func TestBackupsOutrankTheOwnerAndFollowItExceptForLibdatachannel(t *testing.T) {
+func TestBackupsOutrankTheOwnerAndFollowItUnlessTheClientChecksAsItReads(t *testing.T) {
 	at := func(addr string, tcp bool) transport.Candidate {
 		return transport.Candidate{Addr: netip.MustParseAddrPort(addr), TCP: tcp}
 	}
@@ -25,8 +25,9 @@ func TestBackupsOutrankTheOwnerAndFollowItExceptForLibdatachannel(t *testing.T) 
 	if want := []transport.Candidate{owner, first, second}; !slices.Equal(answer.Candidates, want) || !slices.Equal(answer.Backups, want[1:]) {
 		t.Errorf("candidates %v, of which %v outrank the first", answer.Candidates, answer.Backups)
 	}
-	v.Libdatachannel = true
-	if got := testkit.Must(dial.ParseAnswer(v.WithBackups(plain, backups))).Candidates; !slices.Equal(got, []transport.Candidate{first, second, owner}) {
-		t.Errorf("libdatachannel gets %v", got)
+	for client, v := range map[string]*offer.Viewer{"libdatachannel": {Libdatachannel: true}, "Firefox": {Firefox: true}} {
+		if got := testkit.Must(dial.ParseAnswer(v.WithBackups(plain, backups))).Candidates; !slices.Equal(got, []transport.Candidate{first, second, owner}) {
+			t.Errorf("%s gets %v", client, got)
+		}
 	}
 }
