@@ -60,14 +60,16 @@ func rehearse(t *testing.T, from, to string) {
 	if len(played.Viewers) < s.Viewers {
 		t.Errorf("the record has only %d viewers", len(played.Viewers))
 	}
+	longest := map[string]record.Millis{}
 	for _, viewer := range played.Viewers {
 		for _, line := range viewer.Lines {
 			for _, gap := range line.Gaps {
-				if gap.Length() > longestGap {
+				if longest[line.Stream] = max(longest[line.Stream], gap.Length()); gap.Length() > longestGap {
 					t.Errorf("viewer %d (%s) had no video of %s from %v to %v", viewer.ID, viewer.Group, line.Stream, gap.From, gap.To)
 				}
 			}
 		}
 	}
+	t.Log("longest gaps:", longest)
 	result.Print(t.Output())
 }
