@@ -114,6 +114,9 @@ func (n *node) setPaused(paused bool, signal func() error) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.paused = paused
+	if n.noticeCrash(); n.account.Crashed && n.gone() { // the verdict reports that, and an error here would leave none
+		return nil
+	}
 	return signal()
 }
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"net"
 	"net/netip"
@@ -60,8 +61,8 @@ func Together(ctx context.Context, s *scenario.Scenario, self Machine, how Meeti
 	if self.Host == first {
 		return p.chair(ctx)
 	}
-	if err = p.play(ctx); err == nil {
-		err = p.sendFiles(ctx)
+	if err = p.shareSpeeds(ctx); err == nil {
+		err = errors.Join(p.play(ctx), p.sendFiles(ctx)) // after a failure, the logs say why
 	}
 	p.leave(ctx, err)
 	return nil, err
@@ -119,7 +120,9 @@ func (p *participant) chair(ctx context.Context) (*record.Record, error) {
 	}
 	server := meeting.Serve(listener, config)
 	defer server.Close()
-	err = p.play(ctx)
+	if err = p.shareSpeeds(ctx); err == nil {
+		err = p.play(ctx)
+	}
 	if p.leave(ctx, err); err != nil {
 		return nil, err
 	}
@@ -133,7 +136,7 @@ func (p *participant) chair(ctx context.Context) (*record.Record, error) {
 
 // play plays this machine's part, and saves its record.
 func (p *participant) play(ctx context.Context) error {
-	if err := p.shareSpeeds(ctx); err != nil {
+	if err := os.RemoveAll(p.recordPath(p.self.Host)); err != nil {
 		return err
 	}
 	ready, cancel := context.WithTimeout(ctx, p.how.Patience)
@@ -183,7 +186,7 @@ func (p *participant) sendFiles(ctx context.Context) error {
 		if err == nil {
 			err = p.client.Send(ctx, filepath.Base(path), content)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("sending %s: %w", path, err)
 		}
 	}
