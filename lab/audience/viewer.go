@@ -131,11 +131,20 @@ func (v *Viewer) prefetch() {
 	}
 	v.core.Prefetch()
 	for _, w := range v.wires {
+		ids, spaces := w.indexes.Touches()
 		prefetch.Value(w.ipv4)
+		prefetch.Slice(w.backups)
+		prefetch.Slice(ids)
+		prefetch.Slice(spaces)
 	}
 	pictures, lines := v.scribe.Touches()
 	prefetch.Slice(pictures)
 	prefetch.Slice(lines)
+	for _, w := range v.wires {
+		for tags := range w.indexes.NextTags {
+			prefetch.Slice(tags)
+		}
+	}
 }
 
 // read takes what waits in the viewer's sockets.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/lab/record"
@@ -11,7 +12,7 @@ import (
 
 const (
 	// pageSize is how many consecutive packet indexes share one allocation.
-	pageSize = 128
+	pageSize = 512
 	// keptPages covers the 2^15 indexes behind the highest, which is as far back as a receiver can place a packet (RFC 3711, section 3.3.1).
 	keptPages = 1 << 15 / pageSize
 )
@@ -22,14 +23,17 @@ const (
 //
 // The zero IndexTap is ready. It belongs to one goroutine.
 type IndexTap struct {
+	ids    []spaceID // of the spaces, apart from them so that a search touches little memory
 	spaces []indexSpace
 }
 
+// spaceID is an SSRC, with rtcpSpace added for its RTCP.
+type spaceID uint64
+
+const rtcpSpace spaceID = 1 << 32
+
 // indexSpace is the packets that share one run of indexes: the RTP or the RTCP of one SSRC.
 type indexSpace struct {
-	ssrc uint32
-	rtcp bool
-
 	sender netip.AddrPort // of the latest packet
 	latest int64          // its index
 	page   *tagPage       // and the page that holds it
@@ -48,19 +52,22 @@ func (t *IndexTap) Note(from netip.AddrPort, datagram []byte) error {
 	if len(datagram) < shortest || datagram[0]>>6 != rtpVersion {
 		return nil
 	}
+	var id spaceID
 	var s *indexSpace
 	var index int64
 	protocol := "SRTP"
 	if firstRTCPType <= datagram[1] && datagram[1] <= lastRTCPType {
-		s, index, protocol = t.space(binary.BigEndian.Uint32(datagram[4:]), true), srtcpIndex(datagram), "SRTCP"
+		id = rtcpSpace | spaceID(binary.BigEndian.Uint32(datagram[4:]))
+		s, index, protocol = t.space(id), srtcpIndex(datagram), "SRTCP"
 	} else {
-		s = t.space(binary.BigEndian.Uint32(datagram[8:]), false)
+		id = spaceID(binary.BigEndian.Uint32(datagram[8:]))
+		s = t.space(id)
 		index = s.unwrap(from, binary.BigEndian.Uint16(datagram[2:]))
 	}
 	// With either cipher and either protocol, the tag covers the eighth and seventh bytes from the end.
 	slot, tag := s.slot(index), max(1, binary.BigEndian.Uint16(datagram[len(datagram)-8:]))
 	if *slot != 0 && *slot != tag {
-		return fmt.Errorf("%v sent a second, different packet under %s index %d of SSRC %d", from, protocol, index, s.ssrc)
+		return fmt.Errorf("%v sent a second, different packet under %s index %d of SSRC %d", from, protocol, index, uint32(id))
 	}
 	*slot = tag
 	return nil
@@ -75,14 +82,26 @@ func srtcpIndex(packet []byte) int64 {
 	return int64(binary.BigEndian.Uint32(packet[len(packet)-4:]) &^ encrypted)
 }
 
-func (t *IndexTap) space(ssrc uint32, rtcp bool) *indexSpace {
-	for i := range t.spaces {
-		if s := &t.spaces[i]; s.ssrc == ssrc && s.rtcp == rtcp {
-			return s
+func (t *IndexTap) space(id spaceID) *indexSpace {
+	if i := slices.Index(t.ids, id); i >= 0 {
+		return &t.spaces[i]
+	}
+	t.ids, t.spaces = append(t.ids, id), append(t.spaces, indexSpace{pages: map[int64]*tagPage{}, others: map[netip.AddrPort]int64{}})
+	return &t.spaces[len(t.spaces)-1]
+}
+
+// Touches returns the memory that each packet touches first, for a caller that wants to fetch it ahead.
+func (t *IndexTap) Touches() ([]spaceID, []indexSpace) { return t.ids, t.spaces } //nolint:revive // it is not to be read
+
+// NextTags yields the places that the next RTP packets will probably write, for the same caller.
+func (t *IndexTap) NextTags(yield func([]uint16) bool) {
+	const ahead = 32
+	for i, id := range t.ids {
+		s := &t.spaces[i]
+		if next := s.latest & (pageSize - 1); id < rtcpSpace && !yield(s.page[next:min(next+ahead, pageSize)]) {
+			return
 		}
 	}
-	t.spaces = append(t.spaces, indexSpace{ssrc: ssrc, rtcp: rtcp, pages: map[int64]*tagPage{}, others: map[netip.AddrPort]int64{}})
-	return &t.spaces[len(t.spaces)-1]
 }
 
 // unwrap returns the index with the given sequence number that is nearest to its sender's latest. A new sender goes on from the highest.
