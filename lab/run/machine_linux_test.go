@@ -14,7 +14,6 @@ import (
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/secret"
-	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/report"
 	"spillway.example/spillway/lab/scenario"
@@ -35,7 +34,8 @@ func TestOneCommandOnEachMachineMakesARun(t *testing.T) {
 	_, local := prepare(t, "duration: 9s")
 	local.SecretFile = write(t, secret.Generate())
 	list := fmt.Sprintf("- {host: 127.%[1]d.0.1, origins: 1}\n- {host: 127.%[1]d.0.2, edges: 2}\n- {host: 127.%[1]d.0.3, edges: 1}\n", 1+rand.N(250))
-	s, err := scenario.Parse([]byte(thinEvent+`
+	// The witnesses ask for the edge that the seed will draw. Those on the other machine are confined, and do not get it.
+	s, err := scenario.Parse([]byte(strings.Replace(thinEvent, "witness: true", "witness: true, edge: north", 1)+`
 duration: 9s
 fleet: {seats: 100%, names: {edges: [north, south, east]}}
 layout: {confined: true}
@@ -68,8 +68,8 @@ thresholds: {clean: none, no_picture: 0}
 	if want := "origins 1, relays 0, edges 3 on 3 machines, 0 sessions from one machine to another"; !strings.HasPrefix(result.Setup[0], want) {
 		t.Errorf("the fleet was %q, want %q", result.Setup[0], want)
 	}
-	if result.Promises[check.Resume-1].Checked == 0 {
-		t.Error("nobody moved")
+	if death := result.Faults[0]; death.Moves == 0 { // P5 counts no failover whose gap is under 300 ms
+		t.Errorf("nobody moved: %+v", death)
 	}
 	if slices.ContainsFunc(result.Machines, func(m report.MachineResult) bool { return m.Busy == 0 || m.MemoryMB == 0 }) {
 		t.Errorf("the machines' loads are %+v", result.Machines)
