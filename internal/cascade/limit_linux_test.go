@@ -1,0 +1,196 @@
+package cascade
+
+import (
+	"bufio"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
+)
+
+var (
+	relayCPUs   = flag.String("relay-cpus", "0", "the processors of BenchmarkRelayLimit's relay, as taskset takes them")
+	edgeCounts  = flag.String("edges", "1,10,50", "the numbers of edges that it feeds, one after another")
+	streamCount = flag.Int("streams", 8, "how many streams each edge takes; over 8, edges would have to subscribe")
+	rateScale   = flag.Float64("scale", 1, "each stream's bitrate, in units of 8 Mbit/s")
+	relayOf     = flag.String("relay-of", "", "run as that relay, below the origin at this address")
+)
+
+const (
+	settleFor, measureFor = 4 * time.Second, 4 * time.Second
+	// maxCleanDelay is the most that a frame may take from the origin to an edge that counts as clean.
+	maxCleanDelay = 200 * time.Millisecond
+)
+
+// BenchmarkRelayLimit runs a relay in a process of its own, and has it feed more and more real edges over loopback. It reports
+// the most media that reached clean edges: those that got every frame, intact and in time. docs/performance.md has the command.
+func BenchmarkRelayLimit(b *testing.B) {
+	debug.SetGCPercent(400)
+	if *relayOf != "" {
+		runRelay(b)
+		return
+	}
+	origin := start(b, Config{Name: "origin", Tier: Origin})
+	relay, usedBy := spawnRelay(b, origin)
+	var sent atomic.Int64
+	for i := range *streamCount {
+		p := testkit.Must(origin.Publish(media.StreamID{Stream: strconv.Itoa(i)}, signal.Rank{}))
+		attend(b, p)
+		go play(b, p, i, &sent)
+	}
+	var edges []*checker
+	var peak float64
+	for count := range strings.SplitSeq(*edgeCounts, ",") {
+		for ; len(edges) < testkit.Must(strconv.Atoi(count)); time.Sleep(time.Duration(*rateScale * float64(*streamCount) * float64(4*time.Millisecond))) {
+			edges = append(edges, &checker{next: map[uint32]uint32{}})
+			start(b, Config{Name: fmt.Sprint("edge-", len(edges)), Tier: Edge, Sink: edges[len(edges)-1], Parents: func() []Peer { return []Peer{relay} }})
+		}
+		time.Sleep(settleFor)
+		takeTallies(edges)
+		began, sentBefore, usedBefore := time.Now(), sent.Load(), usedBy()
+		time.Sleep(measureFor)
+		tallies, seconds, bytes := takeTallies(edges), time.Since(began).Seconds(), float64(sent.Load()-sentBefore)
+		tallies = slices.DeleteFunc(tallies, func(t tally) bool { return t.faults > 0 || float64(t.bytes) < 0.9*bytes })
+		delays := []time.Duration{0}
+		for _, t := range tallies {
+			delays = append(delays, t.delays...)
+		}
+		slices.Sort(delays)
+		each := 8 * bytes / seconds / 1e9
+		peak = max(peak, each*float64(len(tallies)))
+		fmt.Printf("%d of %d edges, %.1f of %.1f Gbit/s, %.2f cores, delay %.1f/%.1f ms\n", len(tallies), len(edges), each*float64(len(tallies)), each*float64(len(edges)),
+			(usedBy()-usedBefore).Seconds()/seconds, delays[len(delays)/2].Seconds()*1e3, delays[len(delays)*99/100].Seconds()*1e3)
+	}
+	b.ReportMetric(peak, "Gbit/s")
+}
+
+// spawnRelay returns the relay's address, and a function that gives the processor time that it has used.
+func spawnRelay(b *testing.B, origin *Node) (Peer, func() time.Duration) {
+	cmd := exec.CommandContext(b.Context(), "taskset", "-c", *relayCPUs, os.Args[0], "-test.run=^$", "-test.bench=RelayLimit", "-relay-of", origin.Addr().String())
+	in, out := testkit.Must(cmd.StdinPipe()), bufio.NewScanner(testkit.Must(cmd.StderrPipe()))
+	if err := cmd.Start(); err != nil || !out.Scan() {
+		b.Fatal("the relay did not start: ", err)
+	}
+	b.Cleanup(func() { _ = cmd.Wait() })
+	return Peer{Name: "relay", Tier: Relay, Addr: netip.MustParseAddrPort(out.Text())}, func() time.Duration {
+		fmt.Fprintln(in)
+		out.Scan()
+		return testkit.Must(time.ParseDuration(out.Text()))
+	}
+}
+
+// runRelay prints its address, and then its processor time for each line that it reads.
+func runRelay(b *testing.B) {
+	origin := Peer{Name: "origin", Tier: Origin, Addr: netip.MustParseAddrPort(*relayOf)}
+	fmt.Fprintln(os.Stderr, start(b, Config{Name: "relay", Tier: Relay, Parents: func() []Peer { return []Peer{origin} }}).Addr())
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		fmt.Fprintln(os.Stderr, time.Duration(usage.Utime.Nano()+usage.Stime.Nano()))
+	}
+}
+
+// A frame begins with its checksum, its track's id, its number in that track and the time at which it was sent.
+const trackAt, numberAt, timeAt, stampSize = 4, 8, 12, 20
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// play sends three layers and audio, with frames of uneven sizes and a keyframe every 2 s. Every fourth stream has 60 frames a second, and the others 30.
+func play(b *testing.B, p *Publication, stream int, sent *atomic.Int64) {
+	const ticksPerSecond, ticksPerAudio, keyframeRatio = 300, 6, 4
+	ticksPerFrame, noise, phase := 10, rand.NewChaCha8([32]byte{}), 10*rand.IntN(60)
+	if stream%4 == 0 {
+		ticksPerFrame = 5
+	}
+	var numbers [media.Tracks]uint32
+	began := time.Now().Add(rand.N(time.Second / 30))
+	for tick := 0; b.Context().Err() == nil; tick++ {
+		send := func(track media.TrackID, key bool, bits float64) {
+			data := make([]byte, max(int(bits/8), stampSize))
+			_, _ = noise.Read(data)
+			binary.BigEndian.PutUint32(data[trackAt:], uint32(stream)<<8|uint32(track))
+			binary.BigEndian.PutUint32(data[numberAt:], numbers[track])
+			binary.BigEndian.PutUint64(data[timeAt:], uint64(mono.Now()))
+			binary.BigEndian.PutUint32(data, crc32.Checksum(data[trackAt:], castagnoli))
+			count := (len(data) + media.MaxPayload - 1) / media.MaxPayload
+			payloads := slices.Collect(slices.Chunk(data, (len(data)+count-1)/count))
+			p.Deliver(&media.Frame{Track: track, Position: media.Position(tick) * media.Second / ticksPerSecond, Key: key, Payloads: payloads}, mono.Now())
+			numbers[track]++
+			sent.Add(int64(len(data)))
+		}
+		time.Sleep(time.Until(began.Add(time.Duration(tick) * time.Second / ticksPerSecond)))
+		if tick%ticksPerAudio == 0 {
+			send(media.Audio, true, 96e3*ticksPerAudio/ticksPerSecond)
+		}
+		if tick%ticksPerFrame != 0 {
+			continue
+		}
+		for layer, bitrate := range []float64{0.3e6, 1.5e6, 6e6} {
+			key, size := tick == 0 || (tick+phase)%(2*ticksPerSecond) == 0, 0.47+rand.Float64()
+			if key {
+				size = keyframeRatio
+			}
+			send(media.TrackID(layer), key, size**rateScale*bitrate*float64(ticksPerFrame)/ticksPerSecond)
+		}
+	}
+}
+
+// tally is what one edge has had since it was last asked.
+type tally struct {
+	bytes, faults int
+	delays        []time.Duration // of a sample of the frames
+}
+
+// checker is a sink that checks each frame's bytes, order and delay.
+type checker struct {
+	mu    sync.Mutex
+	tally tally
+	next  map[uint32]uint32 // by track
+}
+
+func (*checker) Begin(media.StreamID) {}
+func (*checker) End(media.StreamID)   {}
+
+func (c *checker) Frame(now mono.Time, _ media.StreamID, frame *media.Frame) {
+	stamp := frame.Payloads[0]
+	sum := crc32.Checksum(stamp[trackAt:], castagnoli)
+	for _, payload := range frame.Payloads[1:] {
+		sum = crc32.Update(sum, castagnoli, payload)
+	}
+	track, number, delay := binary.BigEndian.Uint32(stamp[trackAt:]), binary.BigEndian.Uint32(stamp[numberAt:]), now.Sub(mono.Time(binary.BigEndian.Uint64(stamp[timeAt:])))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if sum != binary.BigEndian.Uint32(stamp) || number != c.next[track] || delay > maxCleanDelay {
+		c.tally.faults++
+	}
+	if c.next[track], c.tally.bytes = number+1, c.tally.bytes+frame.Size(); number%7 == 0 {
+		c.tally.delays = append(c.tally.delays, delay)
+	}
+}
+
+func takeTallies(edges []*checker) (tallies []tally) {
+	for _, c := range edges {
+		c.mu.Lock()
+		tallies, c.tally = append(tallies, c.tally), tally{}
+		c.mu.Unlock()
+	}
+	return tallies
+}
