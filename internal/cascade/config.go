@@ -65,7 +65,9 @@ type Config struct {
 	Listen netip.AddrPort
 	// Socket, if set, takes the place of Listen: a port that was opened with OpenPort before the fleet was told of it.
 	Socket *udp.Socket
-	Keys   Keys
+	// Workers is the most goroutines that send to children at once. The default is one for each core.
+	Workers int
+	Keys    Keys
 	// Parents lists the fleet's origins and relays, on every tier. It is polled a few times
 	// a second. The node picks among them, and remembers those that drop off the list.
 	Parents func() []Peer

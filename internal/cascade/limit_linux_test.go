@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -99,6 +100,7 @@ func spawnRelay(b *testing.B, origin *Node) (Peer, func() time.Duration) {
 
 // runRelay prints its address, and then its processor time for each line that it reads.
 func runRelay(b *testing.B) {
+	runtime.GOMAXPROCS(runtime.NumCPU() + 2) // as a node has it
 	origin := Peer{Name: "origin", Tier: Origin, Addr: netip.MustParseAddrPort(*relayOf)}
 	fmt.Fprintln(os.Stderr, start(b, Config{Name: "relay", Tier: Relay, Parents: func() []Peer { return []Peer{origin} }}).Addr())
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {

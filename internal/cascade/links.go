@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"bytes"
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
@@ -12,24 +13,21 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/cascade/outbox"
 	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/rtc/transport"
 	"spillway.example/spillway/internal/rtc/udp"
 )
 
-// A link is a DTLS handshake and then SRTP packets, each of which holds one message.
+// A link is a DTLS handshake and then SRTP packets, whose format package outbox has.
 // The child draws a number for every link that it dials, which is the SSRC of the packets
 // and is put before the handshake's datagrams. So a child that dials again from the same
 // address gets a new link at once, and no unproved handshake can disturb a standing link.
 const (
-	toParent       = 'd' // the first byte of a handshake datagram; RTP starts at 128
-	toChild        = 'a'
-	envelopeSize   = 5
-	rtpHeaderSize  = 12
-	rtpVersion     = 0x80
-	rtpPayloadType = 96
-	rtpSSRCOffset  = 8
+	toParent     = 'd' // the first byte of a handshake datagram; RTP starts at 128
+	toChild      = 'a'
+	envelopeSize = 5
 )
 
 // linkKey is what a datagram says of its link.
@@ -47,12 +45,15 @@ type secureLink struct {
 	dtls     *transport.DTLS
 	keys     *transport.Keys // nil until the handshake is done
 	settled  bool
-	sequence uint16
+	out      *outbox.Link // set with the keys
+	in       outbox.Reader
 }
 
 // links is the tree's Network over one UDP socket. It belongs to whoever runs the tree.
 type links struct {
 	socket *udp.Socket
+	writer *outbox.Writer // for the links to parents
+	outbox *outbox.Outbox // for those to children
 	keys   Keys
 	via    map[string]netip.AddrPort
 	log    *slog.Logger
@@ -79,23 +80,35 @@ func (s *links) Dial(peer topology.Peer) hop.LinkID {
 	return s.open(mono.Now(), path, rand.Uint32(), true).id
 }
 
-// Send implements hop.Network.
+// Send implements hop.Network. What goes up the tree is little, and never waits behind media.
 func (s *links) Send(id hop.LinkID, message []byte) {
-	l := s.byID[id]
-	if l == nil || l.keys == nil {
-		return
+	switch l := s.byID[id]; {
+	case l == nil || l.keys == nil:
+	case l.dialled:
+		s.writer.Write(l.out, message)
+	default:
+		s.outbox.Add(l.out, [][]byte{bytes.Clone(message)})
 	}
-	size := rtpHeaderSize + len(message)
-	packet := s.socket.Queue(l.path, size+l.keys.Overhead())[:size]
-	l.sequence++
-	packet[0], packet[1] = rtpVersion, rtpPayloadType
-	binary.BigEndian.PutUint16(packet[2:], l.sequence)
-	binary.BigEndian.PutUint32(packet[4:], 0)
-	binary.BigEndian.PutUint32(packet[rtpSSRCOffset:], l.key.number)
-	copy(packet[rtpHeaderSize:], message)
-	if _, err := l.keys.SealRTP(packet); err != nil {
-		clear(packet) // it is already queued, and must not leave as plain text
+}
+
+// Push implements hop.Network.
+func (s *links) Push(id hop.LinkID, messages [][]byte) {
+	if l := s.byID[id]; l != nil && len(messages) > 0 {
+		s.outbox.Add(l.out, messages)
 	}
+}
+
+// SetLossy implements hop.Network.
+func (s *links) SetLossy(id hop.LinkID, lossy bool) {
+	if l := s.byID[id]; l != nil {
+		s.outbox.SetLossy(l.out, lossy)
+	}
+}
+
+// flush starts all that was sent on its way.
+func (s *links) flush(now mono.Time) {
+	s.outbox.Flush(now)
+	s.socket.Flush()
 }
 
 // Close implements hop.Network.
@@ -137,7 +150,7 @@ func (s *links) finish(now mono.Time, l *secureLink, keys *transport.Keys, err e
 			s.log.Warn("a link's handshake failed; do both nodes hold the same cluster secret?", "peer", l.key.peer, "error", err)
 		})
 	default:
-		l.keys = keys
+		l.keys, l.out = keys, outbox.NewLink(keys, l.path, l.key.number)
 		s.arriving.Leave(l)
 		s.node.Connected(now, l.id)
 	}
@@ -145,15 +158,15 @@ func (s *links) finish(now mono.Time, l *secureLink, keys *transport.Keys, err e
 
 func (s *links) receive(now mono.Time, from udp.Path, datagram []byte) {
 	switch {
-	case len(datagram) <= rtpHeaderSize:
+	case len(datagram) <= outbox.HeaderSize:
 	case datagram[0] == toParent || datagram[0] == toChild:
 		s.receiveHandshake(now, from, binary.BigEndian.Uint32(datagram[1:]), datagram[0] == toChild, datagram[envelopeSize:])
 	case transport.Classify(datagram) == transport.KindRTP:
-		l := s.byKey[linkKey{peer: from.Peer, number: binary.BigEndian.Uint32(datagram[rtpSSRCOffset:])}]
+		l := s.byKey[linkKey{peer: from.Peer, number: binary.BigEndian.Uint32(datagram[outbox.NumberOffset:])}]
 		if l == nil || l.keys == nil {
 			return
 		}
-		message, err := l.keys.OpenRTP(datagram, &s.header)
+		payload, err := l.keys.OpenRTP(datagram, &s.header)
 		if err != nil {
 			return
 		}
@@ -161,7 +174,7 @@ func (s *links) receive(now mono.Time, from udp.Path, datagram []byte) {
 			l.settled = true
 			l.dtls.Settle()
 		}
-		s.node.Receive(now, l.id, message)
+		l.in.Read(&s.header, payload, func(message []byte) { s.node.Receive(now, l.id, message) })
 	}
 }
 

@@ -55,8 +55,16 @@ func (p *Publication) Approach() (waits bool) {
 
 // Deliver takes the sender's next frame, as election.Sender.Deliver does. The frame is the publication's from then on.
 func (p *Publication) Deliver(frame *media.Frame, captured mono.Time) {
-	p.node.locked(func(now mono.Time) { p.inner.Deliver(now, p.node.config.WallClock(), frame, captured) })
-	p.node.socket.Wake()
+	n := p.node
+	var pushed bool
+	n.locked(func(now mono.Time) {
+		p.inner.Deliver(now, n.config.WallClock(), frame, captured)
+		pushed = n.origin.Push()
+		n.links.outbox.Flush(now)
+	})
+	if !pushed {
+		n.socket.Wake()
+	}
 }
 
 // Poll says what the origin must do about the sender. Call it every few milliseconds.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"slices"
@@ -51,7 +52,9 @@ func (n *Node) startRoles() (err error) {
 		if err != nil {
 			return fmt.Errorf("--media: %w", err)
 		}
-		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), n.endpoint.Shards()+spareThreads))
+	}
+	if n.endpoint != nil || p.has(fleet.Relay) {
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), cmp.Or(p.Shards, n.machine.Host.Cores())+spareThreads))
 	}
 	// Sessions close before the trees that they publish to.
 	defer n.onClose(func() {
@@ -83,6 +86,7 @@ func (n *Node) startRole(role fleet.Role) error {
 	config := cascade.Config{
 		Name: p.Name, Alias: n.self.Alias(), Zone: p.Zone, Tier: tiers[role], Parents: n.parents, Standing: n.standing, Stopped: n.fleet.Stopped,
 		Via: p.via, Host: n.machine.Host, Election: n.machine.Election, AlwaysSelective: n.machine.AlwaysSelective, Protocol: n.protocol, Log: n.log,
+		Workers:   p.Shards,
 		Keys:      cascade.Keys{Current: n.ring.PSKName, Lookup: n.ring.PSK},
 		WallClock: func() time.Time { return time.Now().Add(p.ClockOffset) },
 	}

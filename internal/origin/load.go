@@ -30,8 +30,9 @@ const (
 type usage struct {
 	at             mono.Time
 	shards         []transport.Work
-	packets, ticks int64 // the senders'
-	tree, reading  time.Duration
+	packets, ticks int64         // the senders'
+	tree, sending  time.Duration // as in cascade.Node.Work
+	reading        time.Duration
 	drops          uint64
 	lost           uint64        // packets that were never repaired
 	dropping       bool          // the media port has overflowed within the time that a repair may take
@@ -66,7 +67,7 @@ func (u usage) since(before usage, cores int) (sample loadSample) {
 	const ticksPerReport = 10 // a sender's RTCP and ICE checks are not counted
 	share, tree := min(float64(packets+ticks+ticks/ticksPerReport)/float64(max(events, 1)), 1), u.tree-before.tree
 	sample.period, sample.cores = u.at.Sub(before.at), cores
-	carrying := cost{max(share*busiest.Seconds(), tree.Seconds()), (share*threads.Seconds() + tree.Seconds()) / float64(cores)}.times(1 / sample.period.Seconds())
+	carrying := cost{max(share*busiest.Seconds(), tree.Seconds()), (share*threads.Seconds() + (tree + u.sending - before.sending).Seconds()) / float64(cores)}.times(1 / sample.period.Seconds())
 	reading := cost{machine: (u.reading - before.reading).Seconds() / float64(cores) / sample.period.Seconds()}
 	sample.load, sample.perEvent = carrying.plus(reading).load(), carrying.times(1/float64(max(packets+ticks, 1)))
 	sample.losing = u.dropping && u.lost > before.lost
@@ -82,8 +83,9 @@ func (o *Origin) govern(now mono.Time) {
 	}
 	u := usage{
 		at: now, packets: m.packets.Load(), ticks: m.ticks.Load(),
-		tree: o.config.Cascade.Busy(), reading: time.Duration(m.reading.Load()), drops: endpoint.Stats().ReadDrops,
+		reading: time.Duration(m.reading.Load()), drops: endpoint.Stats().ReadDrops,
 	}
+	u.tree, u.sending = o.config.Cascade.Work()
 	for shard := range endpoint.Shards() {
 		u.shards = append(u.shards, endpoint.Work(shard))
 	}

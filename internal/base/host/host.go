@@ -35,6 +35,8 @@ type Port interface {
 	Wake()
 	// Send sends data as datagrams of the given size, the last of which may be shorter.
 	Send(to netip.AddrPort, data []byte, segment int)
+	// Share returns a Port by which another goroutine may call Send.
+	Share() Port
 	// SendOne sends a datagram. Any goroutine may call it, as it may Wake and Drops.
 	SendOne(to netip.AddrPort, datagram []byte)
 	// Drops counts the datagrams that found the receive buffer full.

@@ -7,6 +7,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/catalog"
+	"spillway.example/spillway/internal/cascade/feed"
 	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/media"
@@ -81,11 +82,20 @@ func (d *Children) Send(now mono.Time, beat, round bool) {
 	d.push()
 }
 
+// Push sends the new chunks, and reports whether it could. News must be announced first, by Send.
+func (d *Children) Push() (pushed bool) {
+	if pushed = !d.feeds.Catalog.NewsForChildren; pushed {
+		d.push()
+	}
+	return pushed
+}
+
 // push sends the newly released chunks, child by child, so that each gets them in few sends.
 // A queue that overflows drops the end of a burst, which is for the children that matter least.
 func (d *Children) push() {
 	for f, fresh := range d.feeds.TakeUnpushed {
 		var fed, takers float64
+		var chunks [][]byte // all its takers share them
 		for _, c := range d.all {
 			if !c.fed() {
 				continue
@@ -93,11 +103,11 @@ func (d *Children) push() {
 			if fed++; !d.takes(c, f.Record, wire.AllChunks) {
 				continue
 			}
-			for _, entry := range fresh {
-				d.sendChunk(c, entry.Chunk)
+			if chunks == nil {
+				chunks = encoded(fresh)
 			}
+			d.sendChunks(c, chunks)
 			takers++
-			c.flow.sent += int64(len(fresh))
 			d.port.Counters.ChunksSent += uint64(len(fresh))
 		}
 		if !d.feeds.Selective() {
@@ -106,6 +116,14 @@ func (d *Children) push() {
 			d.uplink.pushed += float64(len(fresh)) * takers / fed
 		}
 	}
+}
+
+func encoded(entries []feed.Entry) [][]byte {
+	chunks := make([][]byte, len(entries))
+	for i, entry := range entries {
+		chunks[i] = entry.Chunk.Encoded()
+	}
+	return chunks
 }
 
 // sendBeat sends a child its part of what is common to all.

@@ -206,18 +206,18 @@ func (d *Children) takeRequest(now mono.Time, c *child, request *wire.Request) {
 	cost, burst, credit := d.repairTerms(now, c)
 	spentTo := &d.uplink.repairsSpentTo
 	*spentTo = max(*spentTo, now.Add(-burst))
+	var chunks [][]byte
 	for _, r := range request.Ranges {
 		for _, entry := range f.Between(r.From, r.To) {
 			if *spentTo >= now.Add(credit) {
-				return
+				break
 			}
-			*spentTo = spentTo.Add(cost)
-			d.port.Counters.RepairsSent++
-			c.repairs++
-			c.flow.sent++
-			d.sendChunk(c, entry.Chunk)
+			*spentTo, chunks = spentTo.Add(cost), append(chunks, entry.Chunk.Encoded())
 		}
 	}
+	d.port.Counters.RepairsSent += uint64(len(chunks))
+	c.repairs += uint64(len(chunks))
+	d.sendChunks(c, chunks)
 }
 
 // WidestScope returns the most that any child wants of the streams that it does not name.

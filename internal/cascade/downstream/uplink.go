@@ -20,6 +20,8 @@ const (
 	sampleTime, minSampleChunks = 80 * time.Millisecond, 30
 	// A child suffers if it loses more than heavyLoss of its chunks, or its round trip shows a queue.
 	heavyLoss = 0.2
+	// lossMemory is how many chunks its usual loss is averaged over.
+	lossMemory = 2000
 	// overflowRounds in a row make an overflow, where one may be a keyframe passing. A link that has just carried
 	// its present load well is doubted only after doubtRounds, since the children may be short of processor time.
 	overflowRounds, doubtRounds = 2, 15
@@ -57,6 +59,7 @@ type flow struct {
 	}
 
 	sendRate, arriveRate float64
+	loss                 float64 // the share of the chunks, over the last lossMemory of them
 	judged, suffers      bool
 	clean                int // samples in a row in which all arrived, without a queue
 }
@@ -72,6 +75,7 @@ func (f *flow) sample(report *wire.Report) {
 	f.sendRate, f.arriveRate, f.judged = sent/span.Seconds(), received/span.Seconds(), sent >= minSampleChunks
 	f.suffers = lost > heavyLoss*(received+lost) || report.RTT > f.leastRTT+hop.StandingQueue
 	if sent > 0 {
+		f.loss += (min(max(lost, 0)/sent, 1) - f.loss) * min(sent/lossMemory, 1)
 		if f.clean++; lost > 0 || f.suffers {
 			f.clean = 0
 		}

@@ -46,6 +46,10 @@ type Network interface {
 	Dial(topology.Peer) LinkID
 	// Send must not keep the message.
 	Send(link LinkID, message []byte)
+	// Push is Send for messages that never change, and which it may therefore keep. The link must lead to a child.
+	Push(link LinkID, messages [][]byte)
+	// SetLossy says whether a child's link loses or reorders packets. Otherwise its messages may share datagrams.
+	SetLossy(link LinkID, lossy bool)
 	// Close forgets a link, after sending what was passed to Send.
 	Close(LinkID)
 }

@@ -45,6 +45,10 @@ func (b *bench) Begin(media.StreamID)                          {}
 func (b *bench) End(media.StreamID)                            {}
 func (b *bench) Frame(mono.Time, media.StreamID, *media.Frame) {}
 
+func (b *bench) SetLossy(hop.LinkID, bool) {}
+
+func (b *bench) Push(_ hop.LinkID, messages [][]byte) { b.sent = append(b.sent, messages...) }
+
 // newBench returns a node whose link 1 leads to an origin, unless it is one, and whose link 2 leads to a child.
 func newBench(tier topology.Tier) *bench { return namedBench(tier.String(), tier) }
 

@@ -62,6 +62,9 @@ func (o *Origin) Unheard() bool { return o.attendance.Unheard() }
 // HasNews reports whether children are waiting to hear something at the next Tick.
 func (o *Origin) HasNews() bool { return o.feeds.Catalog.NewsForChildren }
 
+// Push sends children the frames that senders have delivered, and reports whether it could do that without a Tick.
+func (o *Origin) Push() bool { return o.children.Push() }
+
 // NoteWork says for how long the origin has worked in the span since the last call.
 func (o *Origin) NoteWork(worked, span time.Duration) { o.children.NoteWork(worked, span) }
 

@@ -77,6 +77,9 @@ func (s *system) bind(addr netip.AddrPort, options Options) (bound netip.AddrPor
 	return netip.AddrPortFrom(addr.Addr(), portOf(name)), err
 }
 
+// share returns the same descriptor, with room of its own for a batch to send.
+func (s *system) share() *system { return &system{fd: s.fd, family: s.family} }
+
 func (s *system) canSegment() bool {
 	_, err := unix.GetsockoptInt(s.fd, unix.SOL_UDP, unix.UDP_SEGMENT)
 	return err == nil

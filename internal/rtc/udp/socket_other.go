@@ -96,6 +96,7 @@ func (s *system) writeTo(data []byte, to Path) error {
 	return err
 }
 
+func (s *system) share() *system    { return s }
 func (s *system) canSegment() bool  { return false }
 func (s *system) readDrops() uint64 { return s.drops.Load() }
 func (s *system) close() error      { return s.conn.Close() }

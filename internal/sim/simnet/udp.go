@@ -156,6 +156,8 @@ func (p *port) Send(to netip.AddrPort, data []byte, segment int) {
 	}
 }
 
+func (p *port) Share() host.Port { return &port{Socket: p.Socket, owner: task{timed: true}} }
+
 func (p *port) SendOne(to netip.AddrPort, datagram []byte) {
 	var cost time.Duration
 	if sent := (flight{to, len(datagram)}); (datagram[0] == handshakeRecord || datagram[0] == changeCipher) && !p.flights[sent] {

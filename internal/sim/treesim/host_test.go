@@ -196,6 +196,14 @@ func (h *host) Dial(peer topology.Peer) hop.LinkID {
 	return near.id
 }
 
+func (h *host) SetLossy(hop.LinkID, bool) {}
+
+func (h *host) Push(link hop.LinkID, messages [][]byte) {
+	for _, message := range messages {
+		h.Send(link, message)
+	}
+}
+
 // handshake sends one flight, for as long as the child still wants the link.
 func (w *world) handshake(child *end, flight int) {
 	from := child
