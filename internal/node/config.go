@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/signal"
@@ -67,9 +66,6 @@ type Config struct {
 
 // maxShards is far above any machine's cores; each shard holds a socket and its buffers.
 const maxShards = 1024
-
-// originShards is the most that a node which is no edge has by default. More would only wait for the tree, which one goroutine runs.
-const originShards = 3
 
 // plan is a Config that has been checked, with its defaults worked out.
 type plan struct {
@@ -132,9 +128,6 @@ func (p *plan) checkSizes() error {
 	}
 	if p.Shards < 0 || p.Shards > maxShards {
 		return fmt.Errorf("--shards must be from 1 to %d", maxShards)
-	}
-	if p.Shards == 0 && !p.has(fleet.Edge) {
-		p.Shards = min(host.Host{}.Cores(), originShards)
 	}
 	return nil
 }

@@ -1,0 +1,30 @@
+#!/bin/bash
+# Runs SENDERS senders of 8 Mbit/s to one origin on CORES cores, with two relays that each take every stream, and four judged viewers for each.
+# Everything else runs on the machine's other cores. Build first: go build -o bin/ ./cmd/...
+set -euo pipefail
+senders=${1:?usage: origin.sh SENDERS CORES} cores=${2:?usage: origin.sh SENDERS CORES}
+bin=$(realpath "${BIN:-bin}") work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+allowed=$(taskset -cp $$ | sed 's/.*: //') # one range, such as 0-15
+first=${allowed%-*} last=${allowed#*-}
+
+cat >"$work/spillway" <<END
+#!/bin/bash
+[[ "\$*" == *role?origin* ]] && echo \$\$ >"$work/pid" && exec taskset -c $first-$((first + cores - 1)) "$bin/spillway" "\$@"
+exec "$bin/spillway" "\$@"
+END
+chmod +x "$work/spillway"
+{
+	printf 'duration: 24s\nviewers: %d\nfleet: {origins: 1, relays: 2, edges: 4, edge_shards: 1}\nsenders:\n' $((4 * senders))
+	for i in $(seq "$senders"); do
+		echo "  - {stream: s$i, layers: [{rate: 400kbit}, {rate: 1500kbit}, {rate: 6Mbit}], audio: 96kbit, keyframes: {phase: $((RANDOM % 2000))ms}}"
+	done
+	echo groups:
+	for i in $(seq "$senders"); do
+		echo "  - {name: g$i, count: 4, edge: each, watch: [{stream: s$i, layer: $((i % 3))}]}"
+	done
+} >"$work/origin.yaml"
+
+ticks() { awk '{print $14 + $15}' "/proc/$(<"$work/pid")/stat"; }
+(sleep 14 && before=$(ticks) && sleep 10 && echo "The origin used $((($(ticks) - before) / 10))% of a core.") &
+taskset -c $((first + cores))-"$last" "$bin/spillway-lab" run "$work/origin.yaml" --binary "$work/spillway" --report "${REPORT:-$work/report}"
