@@ -10,21 +10,21 @@ first=${allowed%-*} last=${allowed#*-}
 
 cat >"$work/spillway" <<END
 #!/bin/bash
-[[ "\$*" == *role?origin* ]] && echo \$\$ >"$work/pid" && exec taskset -c $first-$((first + cores - 1)) "$bin/spillway" "\$@"
+[[ "\$*" == *role?origin* ]] && echo \$\$ >"$work/pid" && exec taskset -c $first-$((first + cores - 1)) "$bin/spillway" "\$@" --shards $cores
 exec "$bin/spillway" "\$@"
 END
 chmod +x "$work/spillway"
 {
-	printf 'duration: 24s\nviewers: %d\nfleet: {origins: 1, relays: 2, edges: 4, edge_shards: 1}\nsenders:\n' $((4 * senders))
+	printf 'duration: 24s\nviewers: 8\nfleet: {origins: 1, relays: 2, edges: 4, edge_shards: 1}\nsenders:\n'
 	for i in $(seq "$senders"); do
 		echo "  - {stream: s$i, layers: [{rate: 400kbit}, {rate: 1500kbit}, {rate: 6Mbit}], audio: 96kbit, keyframes: {phase: $((RANDOM % 2000))ms}}"
 	done
-	echo groups:
+	printf 'groups:\n  - {name: crowd, share: 100%%, watch: [{stream: s1, layer: 0}]}\n'
 	for i in $(seq "$senders"); do
 		echo "  - {name: g$i, count: 4, edge: each, watch: [{stream: s$i, layer: $((i % 3))}]}"
 	done
 } >"$work/origin.yaml"
 
-ticks() { awk '{print $14 + $15}' "/proc/$(<"$work/pid")/stat"; }
+ticks() { local pid; pid=$(cat "$work/pid") && awk '{print $14 + $15}' "/proc/$pid/stat"; }
 (sleep 14 && before=$(ticks) && sleep 10 && echo "The origin used $((($(ticks) - before) / 10))% of a core.") &
 taskset -c $((first + cores))-"$last" "$bin/spillway-lab" run "$work/origin.yaml" --binary "$work/spillway" --report "${REPORT:-$work/report}"

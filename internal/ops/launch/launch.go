@@ -141,8 +141,11 @@ func (n *Node) command(config Config, edges int) []string {
 		media = fmt.Sprintf("0.0.0.0:%d", n.Media.Port())
 	}
 	shards := 1
-	if n.Role == "edge" {
+	switch n.Role {
+	case "edge":
 		shards = min(max(runtime.GOMAXPROCS(0)/edges, 1), maxShards)
+	case "relay":
+		shards = 0 // one for each core, which it starts only as its load requires
 	}
 	argv := []string{
 		config.Binary, "node", "--role", n.Role, "--name", n.Name,
