@@ -32,7 +32,6 @@ const (
 type strayQueue struct {
 	askedAt mono.Time // when the last of them asked
 	turnAt  mono.Time // when the next may come in
-	busy    float64   // the share of the time for which the origin has lately worked
 	shedAt  mono.Time
 }
 
@@ -114,7 +113,7 @@ func (d *Children) remoteEdges() int {
 func (d *Children) strayMustWait(now mono.Time, stray *child) bool {
 	q := &d.strays
 	// One that stays fed while it waits, as by another origin, would keep its viewers without this origin's streams.
-	if d.remoteEdges() < MaxStrays || now.Sub(stray.unfedAt) > fedElsewhereAfter && q.busy < fullShare {
+	if d.remoteEdges() < MaxStrays || now.Sub(stray.unfedAt) > fedElsewhereAfter && d.work.busy < fullShare {
 		return false
 	}
 	if now.Sub(q.askedAt) > hop.DialTimeout {
@@ -122,24 +121,17 @@ func (d *Children) strayMustWait(now mono.Time, stray *child) bool {
 	}
 	q.askedAt = now
 	strained := d.uplink.limited() || slices.ContainsFunc(d.all, func(c *child) bool { return c.fed() && c.flow.suffers })
-	turn := now >= q.turnAt && !strained && q.busy < roomyShare
+	turn := now >= q.turnAt && !strained && d.work.busy < roomyShare
 	if turn || strained {
 		q.turnAt = max(q.turnAt, now.Add(strayInterval))
 	}
 	return !turn
 }
 
-// NoteWork says for how long the origin has worked in the span since the last call.
-func (d *Children) NoteWork(worked, span time.Duration) {
-	const memory = time.Second
-	span = max(span, worked, time.Millisecond)
-	d.strays.busy += (float64(worked)/float64(span) - d.strays.busy) * min(float64(span)/float64(memory), 1)
-}
-
 // ShedStrays drops strays while the origin is too busy, as when more streams have begun, so that the relays keep their feed.
 func (d *Children) ShedStrays(now mono.Time) {
 	q := &d.strays
-	if q.busy < fullShare || now.Sub(q.shedAt) < strayInterval {
+	if d.work.busy < fullShare || now.Sub(q.shedAt) < strayInterval {
 		return
 	}
 	q.shedAt = now

@@ -106,6 +106,7 @@ type Children struct {
 	byLink map[hop.LinkID]*child
 	strays strayQueue
 	uplink uplink
+	work   work
 
 	lacksArbiters bool         // it is an origin, and every child must arbitrate
 	announced     int64        // the directory's version at the last call of Send

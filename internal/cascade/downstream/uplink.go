@@ -161,7 +161,7 @@ func (d *Children) ReviewUplink(now mono.Time, ready bool) {
 		u.feedRate += (pushRate - u.feedRate) / 10
 	}
 	arriving, suffering, losing := d.survey(now)
-	full := suffering && losing
+	full := suffering && losing || d.work.exhausted
 	if full {
 		u.strained, u.strainedAt = u.strained+1, now
 	} else {
@@ -173,9 +173,12 @@ func (d *Children) ReviewUplink(now mono.Time, ready bool) {
 	}
 	delivered := (arriving + u.arrived) / 2
 	u.peak, u.arrived = max(u.peak, delivered), arriving
-	overflows := full && u.strained >= overflowRounds && (load > u.proven+u.feedRate/2 || u.strained >= doubtRounds)
+	overflows := full && u.strained >= overflowRounds && (load > u.proven+u.feedRate/2 || u.strained >= doubtRounds || d.work.exhausted)
 	switch {
-	case overflows && !u.limited() && d.moveUnharmedLast(now):
+	case overflows && !u.limited() && !d.work.exhausted && d.moveUnharmedLast(now):
+	case overflows && d.work.exhausted:
+		u.cut(now, delivered)
+		d.warnings.Do(func() { d.log.Warn("this node is out of processor time, so it feeds fewer children", "limit", u.seats) })
 	case overflows:
 		u.cut(now, delivered)
 		// Each child that has shown that it fits keeps its seat, at the front of its kind.
@@ -183,7 +186,7 @@ func (d *Children) ReviewUplink(now mono.Time, ready bool) {
 		u.seats = max(u.seats, d.count((*child).unharmed))
 		d.warnings.Do(func() { d.log.Warn("this node's link is full, so it feeds fewer children", "limit", u.seats) })
 	case !u.limited():
-	case full:
+	case full || d.work.busy >= lastSeatShare:
 		u.growAt = now.Add(growInterval)
 	case now >= u.growAt:
 		u.grow(now, slices.ContainsFunc(d.all, func(c *child) bool { return c.active && c.full }))

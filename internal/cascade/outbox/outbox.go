@@ -235,6 +235,16 @@ func (o *Outbox) setHold(hold time.Duration) {
 	o.dispatch(mono.Now())
 }
 
+// Backlog returns the age of the next message for which no worker is free, or zero.
+func (o *Outbox) Backlog(now mono.Time) time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.due) == 0 {
+		return 0
+	}
+	return now.Sub(o.due[0].queue.batches[0].at)
+}
+
 // Busy returns how long the workers have worked, together.
 func (o *Outbox) Busy() time.Duration { return time.Duration(o.busy.Load()) }
 

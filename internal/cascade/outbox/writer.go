@@ -15,8 +15,10 @@ import (
 // A link's datagram is an SRTP packet whose SSRC is the link's number. Its payload type says what it holds. The timestamp has
 // the next 16 bits of the packet's index above the sequence number, and then the lead of a bundle's piece.
 const (
-	// HeaderSize is that of the RTP header, and NumberOffset where the link's number lies in it.
-	HeaderSize, NumberOffset = 12, 8
+	// HeaderSize is that of the RTP header.
+	HeaderSize = 12
+	// NumberOffset is where the link's number lies in it.
+	NumberOffset = 8
 
 	rtpVersion             = 0x80
 	messageType, pieceType = 96, 97

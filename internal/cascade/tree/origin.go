@@ -65,8 +65,10 @@ func (o *Origin) HasNews() bool { return o.feeds.Catalog.NewsForChildren }
 // Push sends children the frames that senders have delivered, and reports whether it could do that without a Tick.
 func (o *Origin) Push() bool { return o.children.Push() }
 
-// NoteWork says for how long the origin has worked in the span since the last call.
-func (o *Origin) NoteWork(worked, span time.Duration) { o.children.NoteWork(worked, span) }
+// NoteWork implements Parent.
+func (o *Origin) NoteWork(worked, span, backlog time.Duration) {
+	o.children.NoteWork(worked, span, backlog)
+}
 
 // Tick implements Node.
 func (o *Origin) Tick(now mono.Time) (next mono.Time) {

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"cmp"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/downstream"
@@ -212,6 +213,11 @@ func (r *Relay) Stats(now mono.Time) Stats {
 func (r *Relay) TakeReport(now, sentAt mono.Time, from topology.Peer, report *wire.Report) {
 	r.audiences.takeReport(now, from, report)
 	r.served.Merge(sentAt, report.Served)
+}
+
+// NoteWork implements Parent.
+func (r *Relay) NoteWork(worked, span, backlog time.Duration) {
+	r.children.NoteWork(worked, span, backlog)
 }
 
 // ChildLeft implements downstream.Owner.

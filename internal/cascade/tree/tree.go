@@ -74,6 +74,12 @@ type Node interface {
 	Stats(now mono.Time) Stats
 }
 
+// Parent is a Node that has children: an origin or a relay.
+type Parent interface {
+	// NoteWork is downstream.Children.NoteWork. Call it once a round.
+	NoteWork(worked, span, backlog time.Duration)
+}
+
 // Stats is a snapshot of a node, for operators.
 type Stats struct {
 	Parents  []hop.Stats
