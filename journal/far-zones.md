@@ -46,9 +46,38 @@ More retransmissions would hide the false deaths but keep the suspicions, whose 
 
 **`status` waited 1.5 s for a node,** and a first call takes three round trips. It now waits 3 s for a node of another zone.
 
+## Forward error correction
+
+All that still left a zone 1.1 to 1.7 s behind live when its relays failed, at 300 ms. Its backlog is some 600 chunks, so at 1% of loss it always lost a few, and each round of repairs took 0.4 s.
+
+| Option | Verdict |
+|---|---|
+| Send every chunk twice | Not built. It doubles the traffic, and one chunk in 10,000 still waits, which is one every 4 s of the Tidewater streams |
+| Skip to the next keyframe | Not built. It trades being late for a moment for a freeze of up to 2 s more |
+| Parity for each publication, made once at the origin | Not built. A thin stream has one or two chunks in 50 ms, so 2,000 of them would pay 100% or more. It would not cover repairs either |
+| **Reed-Solomon parity for each link** | Built, on `klauspost/reedsolomon` |
+
+A block has up to 48 chunks of any streams, and ends before each beat, so it needs no timer. It has two to five parity symbols. Chunks ignore trailing zeros, so no length needs protecting.
+A new link starts with parity, since a reserve has carried nothing by which to know its loss. A link that delivers 20,000 chunks in a row goes without. Asking twice for each hole is gone, and each request goes in two copies instead.
+The child still asks for a hole 10 ms after it sees it, so that a burst which parity cannot mend costs no more than before.
+
+The second change is a *hedge*. An edge asks its reserve for chunks once its relay, or the origin behind that, has been silent for 175 ms. It decides which relay to keep later, as before.
+
+These are the edges' greatest lags behind live in `treesim`, over 12 seeds for each round trip.
+
+| | Before (fewer seeds) | Parity | Parity and the hedge |
+|---|---|---|---|
+| 300 ms, no fault | 506 to 862 ms | 172 to 181 ms | The same |
+| 300 ms, the relays die | 1.1 to 1.7 s | 687 to 736 ms | 639 to 735 ms, and 929 ms once |
+| 300 ms, the relays lose their parents | | 827 to 962 ms | 623 to 724 ms |
+| 600 ms, no fault | 960 ms or more | 322 to 331 ms | The same |
+| 600 ms, either fault | | 1,127 to 1,388 ms | 1,073 to 1,335 ms |
+
+In one run of `faults/far-zones`, P6 was then kept for all 300 viewers, and the longest added delay was 795 ms. `BenchmarkLink` took 0.3 µs a chunk at the parent, and 1.1 µs for both ends, in one run on a busy machine.
+
 ## What is left
 
 - A viewer whose whole zone is lost needs about six round trips to join another, after 1.2 s to notice. That keeps P5 at 300 ms, and took up to 5.6 s in one traced run at 600 ms ([the bug](bugs/join-across-600-ms.md)).
-- A failover across a link that is both long and lossy still breaks P6 for a few seconds, so `faults/far-zones` fails ([the bug](bugs/late-after-a-far-failover.md)).
-- Any loss still stalls a zone for a round trip. At 600 ms that puts its edges 0.96 s behind live, which leaves viewers nothing of P6's second. Only forward error correction would help, and it was not built.
+- At 600 ms, a zone whose relays all fail still falls 1.1 to 1.3 s behind for a moment ([the bug](bugs/late-after-a-far-failover.md)).
+- `faults/far-zones` keeps all seven promises, and still fails: no backup covers the sessions of a zone that is lost whole ([the bug](bugs/a-lost-zone-is-not-covered.md)).
 - A door waits 200 ms for the other origins' latest timed message, and for an edge's word that a viewer never connected. From further away it goes without. That was read from the code, and not run.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"regexp"
@@ -17,12 +18,16 @@ import (
 func init() {
 	schedules["zones-calm"] = schedule{zonesCalm, 6}
 	schedules["zones-one-is-lost"] = schedule{zoneIsLost(150 * time.Millisecond), 10}
-	schedules["zones-nearest-is-lost"] = schedule{zoneIsLost(50 * time.Millisecond), 4} // near enough for backups
+	schedules["zones-nearest-is-lost"] = schedule{zoneIsLost(50 * time.Millisecond), 6} // near enough for backups
 	schedules["zones-one-is-unfed"] = schedule{zoneIsUnfed, 8}
 	schedules["zones-upgrade"] = schedule{zonesUpgrade, 4}
 
 	schedules["zones-farthest-is-lost"] = schedule{zoneIsLost(300 * time.Millisecond), 0}
 	knownIssues["a-join-across-600-ms-is-too-slow"] = knownIssue{"zones-farthest-is-lost", `a gap over 5s`, 1, 20}
+	schedules["zones-full-at-home"] = schedule{zoneIsFull, 0}
+	knownIssues["a-newcomer-seated-600-ms-away-starts-late"] = knownIssue{"zones-full-at-home", `P4: neither a picture`, 1, 20}
+	schedules["zones-stock-clients"] = schedule{zoneOfStockClientsIsLost, 0}
+	knownIssues["a-lost-zone-is-not-covered"] = knownIssue{"zones-stock-clients", `a gap over 5s`, 1, 3}
 }
 
 const zoneCount = 3
@@ -97,23 +102,62 @@ func zoneIsLost(delay time.Duration) func(*world) {
 		for _, s := range w.inZone(w.servers(), lost) {
 			fault(s)
 		}
-		w.arriveIn(lost%zoneCount+1, 4, 10*time.Second)
+		newcomers := w.arriveIn(lost%zoneCount+1, 4, 10*time.Second)
 		time.Sleep(25 * time.Second)
+		w.expectStarts(newcomers, lost%zoneCount+1)
 		w.keepPicture(byZone[lost], since(began), resumeWithin)
 		w.keepPicture(byZone[lost], since(began), 2*resumeWithin) // the limit of the known issue
 		w.expect(byZone[lost%zoneCount+1], 0, "moved although its edge was well", func(v *watcher) bool { return v.movedIn(since(began)) })
 	}
 }
 
-// The known issue fails nearly every seed, so it would hide any other failure of its schedule.
+// zoneIsFull brings more newcomers than their zone seats, so that most are seated a round trip of 600 ms away.
+func zoneIsFull(w *world) {
+	w.startFarApart(func(l *layout) { l.seats, l.zones.delay = 6, 300*time.Millisecond })
+	w.arriveIn(1, 16, 8*time.Second)
+	time.Sleep(12 * time.Second)
+}
+
+// zoneOfStockClientsIsLost takes away a zone that is 300 ms from the others, and whose viewers never ask again.
+func zoneOfStockClientsIsLost(w *world) {
+	w.startFarApart(func(l *layout) { l.zones.delay = 150 * time.Millisecond })
+	crowd := w.arriveIn(zoneCount, 6, time.Second)
+	for _, v := range crowd {
+		v.stock = true
+	}
+	time.Sleep(5 * time.Second)
+	began := now()
+	for _, s := range w.inZone(w.servers(), zoneCount) {
+		w.kill(s)
+	}
+	time.Sleep(7 * time.Second)
+	w.keepPicture(crowd, since(began), resumeWithin)
+}
+
+// expectStarts holds the newcomers of a zone to P4. Only one that is seated in another zone may take longer, by two round trips.
+func (w *world) expectStarts(newcomers audience, home int) {
+	w.expect(newcomers, 0, "a late start that distance does not explain", func(v *watcher) bool {
+		wait := span{v.came, v.came + startWithin}
+		if len(v.sessions) > 0 && w.zoneOf(w.edge(v.sessions[0].edge).addr) != home {
+			wait.to += 4 * w.layout.zones.delay
+		}
+		return len(v.framesIn(wait)) == 0 && !v.toldWhyIn(span{v.came, v.came + startWithin})
+	})
+}
+
+// The known issues fail nearly every seed, so they would hide any other failure of the schedule.
+// Only they are passed over here, and the schedule bounds whom they strike and for how long.
 func TestALostZoneAt600MillisecondsCostsOnlyTime(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
 	known := regexp.MustCompile(`(?m)^(a gap over 5s|P5 or P6: a long gap without a reason: [1-6] of|P4: neither a picture nor a reason in 3 s: 1 of).*\n`)
-	for seed := range uint64(5) {
-		if output, _ := run(t, "zones-farthest-is-lost", seed+1, false); known.ReplaceAllString(output, "") != "" {
-			t.Errorf("seed %d: %s", seed+1, output)
-		}
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			if output, _ := run(t, "zones-farthest-is-lost", seed+1, false); known.ReplaceAllString(output, "") != "" {
+				t.Error(output)
+			}
+		})
 	}
 }
 

@@ -4,13 +4,12 @@ State: partly fixed
 
 Found by: `faults/far-zones`
 
-**How it showed.** With zones 300 ms apart and 1% loss, the relays of one lost their parents. Among 300 viewers, P6 was broken 262 times, and frames were up to 1.7 s late. The other promises that the run tested were kept, also when a whole zone was lost.
+**How it showed.** With zones 300 ms apart and 1% loss, the relays of one lost their parents. Among 300 viewers, P6 was broken 262 times, and frames were up to 1.7 s late.
 
-**Cause.** The zone is already 0.5 s behind while it waits for a repair. Noticing the failure and asking another zone adds 0.55 s. The backlog then loses packets too, and is too large to be asked for twice.
+**Cause.** The zone was already 0.5 s behind while it waited for a repair. Noticing the failure and asking another zone added 0.55 s. The backlog then lost packets too.
 
-**Fixed so far.** [A reserve link](../far-zones.md) spares the dial. In `treesim`, edges whose relays die now stay within 0.76 s of live if the links lose nothing. With 1% loss they are 1.1 to 1.7 s behind in the first 4 s, and within 0.9 s after that.
-The last figure comes from a change that was made after the lab's run.
+**Fixed at 300 ms,** by [a reserve link, forward error correction and asking the reserve early](../far-zones.md). Edges stay within about 0.75 s of live.
 
-**What might help.** Forward error correction on long links, or skipping to the next keyframe, which trades lateness for a longer freeze. Neither was built.
+**Open at 600 ms.** The one-way delay, 175 ms to notice and one round trip already make 1.08 s. Only a second feed that always flows would help, and that costs each edge a copy of its streams across the long link. It was not built.
 
-**Test.** `TestAFailoverAcrossALongLossyLinkStaysWithinASecondOfLive` is expected to fail. `TestAFarZoneLosesItsRelays` and `TestAnEdgeThatFeedsFromAfarFindsTheSendersZone` cover the rest.
+**Test.** `TestAFailoverAcrossALongLossyLinkStaysWithinASecondOfLive` passes. `TestAFailoverAcross600MillisecondsStaysWithinASecondOfLive` is expected to fail.
