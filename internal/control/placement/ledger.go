@@ -58,6 +58,7 @@ type entry struct {
 	offers      int       // waiting for credit, or sent and not yet answered
 	silent      bool      // it missed a call, and has answered none since
 	silentSince mono.Time // when it did
+	wasDead     bool      // when last looked at, it was silent and the tree had no word of it
 	stopped     bool      // its machine said, at the last call, that nothing listens there
 	failedAt    mono.Time // when a call last ended without an answer
 	probedAt    mono.Time
@@ -74,6 +75,15 @@ func (e *entry) latest(now mono.Time, candidate Candidate) *signal.Load {
 
 func (e *entry) seemsDead(now mono.Time, candidate Candidate) bool {
 	return e.silent && candidate.At <= min(e.silentSince, now.Add(-freshHint))
+}
+
+// noteSignOfLife lets the silence of a node begin anew if the tree had lost it too, and now has word of it again.
+func (e *entry) noteSignOfLife(now mono.Time, candidate Candidate) {
+	dead := candidate.Load == nil || e.seemsDead(now, candidate)
+	if e.wasDead && !dead {
+		e.silentSince = candidate.At
+	}
+	e.wasDead = dead
 }
 
 // hasRestarted reports whether a node that had stopped has told the tree of its load since.
@@ -118,7 +128,7 @@ func (l *ledger) heard(now mono.Time, name string, load signal.Load) {
 }
 
 func (e *entry) hear(now mono.Time, load signal.Load) {
-	e.load, e.heardAt, e.silent, e.stopped = load, now, false, false
+	e.load, e.heardAt, e.silent, e.wasDead, e.stopped = load, now, false, false, false
 	e.credit, e.usableAt = load.Credit, now.Add(load.Credit.Pause)
 }
 
@@ -153,6 +163,26 @@ func (l *ledger) heardSince(name string, since mono.Time) bool {
 	defer l.mu.Unlock()
 	e := l.entries[name]
 	return e != nil && e.heardAt > since
+}
+
+// mayOnlyBeSlow reports whether a candidate with room has been silent for no longer than a lost packet or its distance explains,
+// and the tree shows it alive. Nobody is refused for that silence yet, whichever offer's call it missed.
+func (l *ledger) mayOnlyBeSlow(now mono.Time, candidates []Candidate, offer *Offer) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(candidates, func(c Candidate) bool {
+		e, limit := l.entries[c.Name], farPatience
+		if e == nil || !e.silent || e.stopped {
+			return false
+		}
+		if e.noteSignOfLife(now, c); e.wasDead {
+			return false
+		}
+		if c.Near {
+			limit = patience
+		}
+		return now.Sub(e.silentSince) < limit && e.latest(now, c).HasRoom(offer.Moved)
+	})
 }
 
 // silentLoads returns the latest loads of the candidates that fail to answer, by name. A load is nil if none is known.

@@ -246,3 +246,25 @@ func TestAnEdgeThatHasMissedNoCallIsNotTakenForFull(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEdgeThatIsOnlySlowIsNotOutOfReach(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"near": 650 * time.Millisecond, "far": 1100 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 2, 4, func(t *testing.T, w *world) {
+				seatAll(w.edges[0])
+				w.edges[0].own, w.edges[1].delay, w.edges[1].far = true, delay, name == "far"
+				door, answers := w.door(), make(chan string)
+				w.hintsOf(door, 0, "1")
+				for _, after := range []time.Duration{0, 260 * time.Millisecond} {
+					time.AfterFunc(after, func() {
+						got, _ := w.join(door, Offer{Prefer: "0"})
+						answers <- got
+					})
+				}
+				if first, second := <-answers, <-answers; first != "1" || second != "1" {
+					t.Errorf("got %s and %s, want the slow edge for both", first, second)
+				}
+			})
+		})
+	}
+}

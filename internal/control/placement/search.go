@@ -16,6 +16,8 @@ const (
 	// patience is how much longer than the hedge a node may take before the search goes
 	// on as if it were dead. Together they are under the second that a pause may cost a join.
 	patience = 450 * time.Millisecond
+	// farPatience is the same for a node of another zone. A first call takes three round trips, of up to 600 ms.
+	farPatience = 1700 * time.Millisecond
 	// giveUpAfter leaves a client time to hear the reason within the 3 s that it is promised.
 	giveUpAfter = 2500 * time.Millisecond
 	// maxPolled covers a small fleet whole. In a large one the tree's hints lead to the last free seats.
@@ -155,7 +157,7 @@ func (s *search) advance(now mono.Time) bool {
 		return len(s.waiting) > 0
 	case prospect <= spent:
 		s.ask(now, best)
-	case s.polling != nil, s.expectsAnswer(now):
+	case s.polling != nil, s.expectsAnswer(now), s.pool.ledger.mayOnlyBeSlow(now, s.pool.config.Candidates(), &s.offer):
 	case s.offer.Avoid != "" && !s.asked[s.offer.Avoid] && s.mayGoBack(now, best == ""):
 		s.ask(now, s.offer.Avoid)
 	case s.refusal == nil && best != "", prospect == full && s.heardOnlyOfClosedNodes():
