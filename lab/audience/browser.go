@@ -42,7 +42,9 @@ func newBrowser(endpoint string, roots *x509.CertPool, roundTrip time.Duration) 
 	}
 	b.plain.dial = dial
 	b.secure = sync.OnceValue(func() *http.Transport {
-		return &http.Transport{DialContext: dial, TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}
+		// A browser resumes its TLS session at a door that has closed its idle connection.
+		config := &tls.Config{RootCAs: roots, ClientSessionCache: tls.NewLRUClientSessionCache(1)}
+		return &http.Transport{DialContext: dial, TLSClientConfig: config, ForceAttemptHTTP2: true}
 	})
 	return b
 }
