@@ -34,6 +34,7 @@ type demand struct {
 	connected atomic.Bool
 	migrating atomic.Bool // it was taken over from another edge, and has yet to acknowledge media
 	sending   sharedRate
+	planned   int // the steps down by which its layers were last chosen
 
 	// The control loop writes these.
 	steps     atomic.Int32

@@ -155,7 +155,8 @@ func (e *Edge) Load() signal.Load {
 	load := signal.Load{Seats: e.seats, Viewers: e.roster.len(), Doubted: e.reach.doubted(mono.Now())}
 	decided := e.control.decided()
 	// The estimate of an edge with few viewers swings by the second, and a door would compare it with another's of a moment before.
-	if load.Short = decided.Lowered > 0; load.Short || 4*load.Viewers >= 3*decided.Newcomers.Viewers {
+	// One whose path is half taken knows its room, and other edges hand viewers over by it.
+	if load.Short = decided.Lowered > 0; load.Short || decided.PathBusy >= 0.5 || 4*load.Viewers >= 3*decided.Newcomers.Viewers {
 		load.Seats = min(load.Seats, max(decided.Newcomers.Viewers, load.Viewers))
 	}
 	if e.places(e.roomFor(false, nil)) > 0 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -23,5 +24,24 @@ func TestANewViewerRisesOnlyOnceOtherJoinsNoLongerWaitOrItHasYieldedEnough(t *te
 		if held := min(backlog, yieldFor); rose <= held || rose > held+group+2*planEvery {
 			t.Errorf("joins waited for %v, and it rose after %v", backlog, rose)
 		}
+	}
+}
+
+func TestAnUpgradeThatIsTakenBackJustBeforeItsKeyframeIsNotMade(t *testing.T) {
+	t.Parallel()
+	riseTime := func(takenBack time.Duration) (rose time.Duration) {
+		sitting{cameras: []camera{fullGame}, link: link.Settings{Delay: 20 * ms}, length: 4 * time.Second}.play(1, func(r *theatre) {
+			if r.now.Sub(r.joinedAt) >= takenBack {
+				r.v.demand.steps.Store(overload.Bottom)
+			}
+			if rose == 0 && r.v.streams[0].frames.Rank() > 0 {
+				rose = r.now.Sub(r.joinedAt)
+			}
+		})
+		return rose
+	}
+	usual := riseTime(time.Hour)
+	if rose := riseTime(usual - 20*ms); usual == 0 || rose != 0 {
+		t.Errorf("it rises after %v as a rule, and did after %v", usual, rose)
 	}
 }

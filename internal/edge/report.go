@@ -7,6 +7,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/ntp"
+	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/edge/egress"
 	"spillway.example/spillway/internal/media"
 )
@@ -43,6 +44,8 @@ func (v *viewer) report(now mono.Time, conn interface{ WriteRTCP(compound []byte
 	switch quiet := now.Sub(v.progress.sent); {
 	case unheard:
 		every, copies = lullHeartbeat, mostCopies
+	case quiet >= heartbeatAfter && v.progress.queued >= pressure.LateLag:
+		every = heartbeatAfter // its media is waiting for the edge's own path, and more heartbeats would take the media's place
 	case quiet >= lullAfter && v.demand.payload < thinRate:
 		every = thinHeartbeat
 	case quiet >= lullAfter:

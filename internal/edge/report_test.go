@@ -3,6 +3,7 @@ package edge
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/pion/rtcp"
 
@@ -43,6 +44,25 @@ func TestEveryTrackIsReportedInAFullCompoundOfItsOwn(t *testing.T) {
 		}
 		if len(want) > 0 {
 			t.Errorf("not reported: %v", want)
+		}
+	})
+}
+
+func TestHeartbeatsDoNotTakeThePathThatMediaWaitsFor(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		offered := testkit.Must(offer.ParseViewer(dial.NewLocal(identity).Offer([]dial.Line{h264Line})))
+		inHalfASecond := func(queued time.Duration) int {
+			v := newViewer(newRig(t, 1).Edge, request("", "game"), offered)
+			v.shard, v.link, v.demand.payload, v.streams[0].served = new(shardState), fastLink(), 1e6, mono.Now()
+			v.progress.sent, v.progress.queued = mono.Now().Add(-lullAfter), queued
+			var sent compounds
+			for i := range time.Duration(50) {
+				v.report(mono.Now().Add(i*10*time.Millisecond), &sent)
+			}
+			return len(sent)
+		}
+		if lull, waiting := inHalfASecond(0), inHalfASecond(300*time.Millisecond); lull < 30 || waiting < 3 || waiting > 4 {
+			t.Errorf("%d heartbeats in a lull, and %d behind a full path", lull, waiting)
 		}
 	})
 }

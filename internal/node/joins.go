@@ -73,6 +73,7 @@ func (n *Node) watchRoom() error {
 // roomElsewhere returns this edge's share of the room that the other edges of the zone are known to have.
 // Each edge that is short counts on that room, and the viewers who found it taken would move for nothing.
 func (n *Node) roomElsewhere() int {
+	const uncertainPart = 6 // an edge's estimate of its seats swings by about a sixth, so one that is full often shows that much room
 	seats, sharers := 0, 1
 	for _, edge := range n.lowest().Edges() {
 		switch load := edge.Load; {
@@ -80,7 +81,7 @@ func (n *Node) roomElsewhere() int {
 		case load.Short:
 			sharers++
 		case load.HasRoom(false) && !load.Doubted:
-			seats += load.Seats - load.Viewers
+			seats += max(load.Seats-load.Seats/uncertainPart-load.Viewers, 0)
 		}
 	}
 	return (seats + sharers - 1) / sharers

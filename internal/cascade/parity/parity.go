@@ -5,6 +5,8 @@
 package parity
 
 import (
+	"slices"
+
 	"github.com/klauspost/reedsolomon"
 
 	"spillway.example/spillway/internal/cascade/wire"
@@ -125,7 +127,7 @@ func (b *block) rebuild() (rebuilt [][]byte, err error) {
 		if i >= b.chunks {
 			symbols[i] = zeros
 		} else if chunk != nil && len(chunk) < b.size {
-			symbols[i] = append(chunk[:len(chunk):len(chunk)], zeros[len(chunk):]...)
+			symbols[i] = append(slices.Clip(chunk), zeros[len(chunk):]...)
 		}
 	}
 	if code.ReconstructData(symbols[:]) != nil {

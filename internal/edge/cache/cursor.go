@@ -50,6 +50,7 @@ type Cursor struct {
 	former former // between publications, what is known of the last
 	inside bool   // it has found its place in the current one
 
+	capped  bool // it may not open on a layer above the target
 	hurried bool // it has yet to ask for the keyframe that someone is waiting for
 
 	position media.Position        // of the last frame taken
@@ -122,6 +123,9 @@ func (c *Cursor) CatchUpRate() int {
 // Aim has the cursor move to a layer of the current publication, at that layer's next keyframe.
 func (c *Cursor) Aim(layer *Track) { c.target = layer }
 
+// Cap says whether a cursor that waits for a keyframe must pass over those of layers above its target.
+func (c *Cursor) Cap(capped bool) { c.capped = capped }
+
 // Next takes the frame that is due, if any, and returns it with the position to stamp it with.
 func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
 	if now < c.due || !c.placed() || c.publication == nil || c.lastSent != nil {
@@ -180,6 +184,9 @@ func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
 	seen := c.position
 	if !c.inside {
 		seen = c.former.seenUpTo(seen, c.publication, layers)
+	}
+	if rank := slices.Index(layers, c.target); c.capped && rank >= 0 {
+		layers = layers[:rank+1]
 	}
 	for _, choice := range [...][]*Track{{c.former.successor(layers), c.target}, layers} {
 		for _, layer := range choice {

@@ -392,3 +392,17 @@ func TestAPauseDoesNotLowerALayersRate(t *testing.T) {
 		t.Errorf("%d bit/s before a pause of 5 s, and %d after", before, layer.Rate())
 	}
 }
+
+func TestACappedMoverWaitsForItsOwnLayersKeyframe(t *testing.T) {
+	for capped, height := range map[bool]uint16{false: 360, true: 180} {
+		s := newShow(t, &layerPlan{slot: 0, period: 100}, &layerPlan{slot: 1, period: 100, at: 50})
+		s.run(220)
+		w := s.join(new(uint32(s.layers[0].previousSent.Position)))
+		w.aim(0)
+		w.Cap(capped)
+		s.run(100, w)
+		if w.requireLive(0); w.frames[0].Height != height {
+			t.Errorf("capped: %v; it began at a height of %d", capped, w.frames[0].Height)
+		}
+	}
+}

@@ -113,6 +113,7 @@ type totals struct {
 	recent            int     // viewers who came less than settledAfter ago
 	arrivals          int     // newcomers, in the last group
 	movers            int     // moved viewers, in the same
+	natives           int     // viewers who came as newcomers, at any time
 	connecting        int     // viewers whose handshake or migration is under way
 }
 
@@ -128,7 +129,9 @@ func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 		if now.Sub(v.Since) < settledAfter {
 			t.recent++
 		}
-		if v.Moved && now.Sub(v.Since) < group {
+		if !v.Moved {
+			t.natives++
+		} else if now.Sub(v.Since) < group {
 			t.movers++
 		}
 		if !v.Playing || v.Migrating {
@@ -245,6 +248,16 @@ func (t *totals) room(viewers int, taken, mark load) Room {
 		if fit := float64(viewers) * (1 + (mark[r]-taken[r])/lowest); lowest > 0 && fit < float64(room.Viewers) {
 			room = Room{max(int(fit), 0), limits[r]}
 		}
+	}
+	return room
+}
+
+// moversRoom returns the room for viewers who fail over, beside the load of the lowest layers. The moves' own checks and calls
+// raise that load for some seconds. They do not take away the share that was kept in reserve, as long as nobody would be shed.
+func (t *totals) moversRoom(viewers int, lowest load, reserve float64) Room {
+	room := t.room(viewers, lowest, failoverLimit)
+	if kept := int(math.Ceil(float64(t.natives) / (1 - reserve))); reserve > 0 {
+		room.Viewers = max(room.Viewers, min(kept, t.room(viewers, lowest, shedLimit).Viewers))
 	}
 	return room
 }

@@ -59,7 +59,8 @@ type Decision struct {
 
 	Pressure      pressure.Level // of the latest shard, by its mean lag in the sample
 	PathShort     bool           // the path has too few bits or packets for all that was asked for
-	ProcessorBusy float64        // the share of the processor that all that would take
+	PathBusy      float64        // the share of the path that all that would take
+	ProcessorBusy float64        // and that of the processor
 
 	// Recovering says that the edge has been short of processor time for its settled audience, and that lower layers
 	// will end that at the next keyframes. Until then all viewers share the delay, and none gives up a frame.
@@ -118,6 +119,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 
 	spareBits := t.wanted[bits] < admitLimit[bits]
 	d.PathShort, d.ProcessorBusy = !spareBits || t.wanted[packets] >= admitLimit[packets], t.wanted[processor]
+	d.PathBusy = max(t.wanted[bits], t.wanted[packets])
 	c.tick = tickFor(viewers/len(s.Shards), d.ProcessorBusy)
 	c.savingSends = d.ProcessorBusy >= padFrom || c.savingSends && d.ProcessorBusy >= padUntil
 	d.Tick, d.Pad = c.tick, c.savingSends && spareBits
@@ -139,7 +141,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	lowest, sending := t.lowest.plus(1, overhead), p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead)
 	t.promised = t.promised.plus(1, overhead)
 	mark := c.newcomersMark(now, &t, sending)
-	d.Newcomers, d.Movers, d.rush = c.newcomersRoom(&t, viewers, mark), t.room(viewers, lowest, failoverLimit), c.rushRoom(now, s, &t, lowest, mark)
+	d.Newcomers, d.Movers, d.rush = c.newcomersRoom(&t, viewers, mark), t.moversRoom(viewers, lowest, s.Reserve), c.rushRoom(now, s, &t, lowest, mark)
 	if d.rush.coming > 0 && viewers >= d.rush.newcomers && s.Offers >= leastOffers && !late && c.path.clear() && now.Sub(c.pausedAt) >= pauseEvery {
 		d.Pause, c.pausedAt = pauseFor, now
 	}
@@ -224,7 +226,7 @@ func (c *Controller) pathPrices(path Rate) prices {
 }
 
 func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
-	if c.trusted() {
+	if c.Trusted() {
 		c.path.stated = c.capacity(s.Feed)
 	}
 	if s.stalled() {
@@ -264,7 +266,7 @@ func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
 func (c *Controller) measureExtra(s *Sample, expected, booked Rate) {
 	if !s.stalled() { // over more than a group, or it would swing with the keyframes, and the layers with it
 		change := s.rate().minus(expected).minus(c.extra)
-		if c.trusted() {
+		if c.Trusted() {
 			change = change.minus(booked).atLeast(change.atMost(Rate{}))
 		}
 		c.extra = c.extra.Plus(change.Times(weight(s.Span.Seconds() / 1.5)))
@@ -308,7 +310,7 @@ func (c *Controller) evenOut(now mono.Time, s *Sample, t *totals, lowered int) i
 		return 0
 	}
 	// Other edges count their room in viewers of the lowest layers, and these are to have all that they want.
-	room := float64(s.Elsewhere) * t.lowestShare()
+	room := math.Floor(float64(s.Elsewhere) * t.lowestShare())
 	// One takes about a group to leave, and until then the room that it will take still shows.
 	rate := min(handOverShare*float64(len(s.Viewers)), min(float64(lowered), room)/(2*group.Seconds()))
 	due, rest := math.Modf(c.handOver + rate*min(s.Span, group).Seconds())

@@ -111,7 +111,7 @@ func (c *Controller) spare(s *Sample, extra Rate) Spare {
 		stated := c.pathPrices(c.capacity(s.Feed))
 		spare = stated.book(s.Viewers, c.had, stated.overhead(extra), c.capacity(s.Feed))
 	}
-	if c.trusted() && !c.path.enforced() {
+	if c.Trusted() && !c.path.enforced() {
 		spare.MigrationGap = migrationGap(c.rate())
 		return spare
 	}
@@ -139,7 +139,7 @@ func (c *Controller) spare(s *Sample, extra Rate) Spare {
 // Those whom the ledger has let in must not: what it overdraws ends within a group by itself, unless a front door adds to it.
 func (c *Controller) surplusMark(d *Decision) load {
 	mark := shedLimit
-	if c.trusted() && !c.path.enforced() {
+	if c.Trusted() && !c.path.enforced() {
 		mark = mark.plus(3*moverOverdraft, load{bits: 1, packets: 1})
 	}
 	if d.Bursting {

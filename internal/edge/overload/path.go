@@ -118,12 +118,12 @@ func (p *path) swamped(to int64) bool {
 }
 
 // pace returns the rate at which to send for an Interval. It is infinite where there is no limit.
-// The first sign of an overflow slows everything for a moment, which costs little if it proves to be none.
+// On a path that is not stated, the first sign of an overflow slows everything for a moment.
 func (p *path) pace(s *Sample, need Rate, behind bool) Rate {
 	switch {
 	case p.enforced():
 		return p.requests.makeWay(p.pacer.next(p.capacity(), s.rate().Plus(p.requests.latest), need, behind), need)
-	case p.present-p.overflowAt < 2*window && len(s.Viewers) >= leastViewers:
+	case p.present-p.overflowAt < 2*window && len(s.Viewers) >= leastViewers && p.stated == Rate{}:
 		return need.Times(drainGain)
 	}
 	return Rate{math.Inf(1), math.Inf(1)}

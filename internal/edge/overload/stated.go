@@ -26,8 +26,8 @@ type Stated struct {
 
 func (s Stated) known() bool { return s.Bitrate > 0 || s.Packets > 0 }
 
-// trusted reports whether the ledger accounts for all that takes the path.
-func (s Stated) trusted() bool { return s.known() && s.NoDoor }
+// Trusted reports whether the ledger accounts for all that takes the path.
+func (s Stated) Trusted() bool { return s.known() && s.NoDoor }
 
 func (s Stated) rate() Rate {
 	return Rate{cmp.Or(s.Bitrate, math.Inf(1)), cmp.Or(s.Packets, math.Inf(1))}
