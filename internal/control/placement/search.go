@@ -157,14 +157,14 @@ func (s *search) advance(now mono.Time) bool {
 		return len(s.waiting) > 0
 	case prospect <= spent:
 		s.ask(now, best)
-	case s.polling != nil, s.expectsAnswer(now), s.pool.ledger.mayOnlyBeSlow(now, s.pool.config.Candidates(), &s.offer):
+	case s.polling != nil, s.expectsAnswer(now):
 	case s.offer.Avoid != "" && !s.asked[s.offer.Avoid] && s.mayGoBack(now, best == ""):
 		s.ask(now, s.offer.Avoid)
 	case s.refusal == nil && best != "", prospect == full && s.heardOnlyOfClosedNodes():
 		s.creditBy = now
 		s.ask(now, best) // for the true reason, which only the node knows
 	default:
-		return len(s.waiting) > 0 && s.refusal == nil
+		return len(s.waiting) > 0 && s.refusal == nil || s.pool.ledger.mayOnlyBeSlow(now, s.pool.config.Candidates(), &s.offer)
 	}
 	return true
 }
