@@ -11,8 +11,9 @@ import (
 )
 
 func init() {
-	schedules["tournament-packs"] = schedule{tournamentPacks, 4}
-	schedules["tournament-surge"] = schedule{tournamentSurge, 4}
+	schedules["tournament-packs"] = schedule{tournamentPacks, 3}
+	schedules["tournament-surge"] = schedule{tournamentSurge, 3}
+	schedules["tournament-faults"] = schedule{tournamentFaults, 2}
 }
 
 // startTournament starts a fleet with so many streams that it is selective. They are matches of their own, or co-streams in one broadcast.
@@ -108,4 +109,22 @@ func tournamentSurge(w *world) {
 	if lasts == 10*time.Second && (slices.Max(counts) > seats*2/3 || len(counts) == len(w.edges)) {
 		w.failf("of %d edges, those that carry the stream have %v of its viewers", len(w.edges), counts)
 	}
+}
+
+// tournamentFaults has a relay fail, and then an origin with half of the senders, while viewers come.
+func tournamentFaults(w *world) {
+	ids := w.startTournament(4, 900, 50)
+	come := func() {
+		for _, id := range ids {
+			w.arriveAt(id, between(w, 0, 1), 4*time.Second)
+		}
+		time.Sleep(6 * time.Second)
+	}
+	come()
+	began, first := now(), w.viewers
+	oneOf(w, w.kill, w.pause)(oneOf(w, w.relays...))
+	come()
+	w.keepPicture(first, since(began), freeze)
+	oneOf(w, w.kill, w.pause)(oneOf(w, w.origins...))
+	come()
 }

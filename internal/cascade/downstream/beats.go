@@ -1,16 +1,15 @@
 package downstream
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/catalog"
 	"spillway.example/spillway/internal/cascade/feed"
+	"spillway.example/spillway/internal/cascade/hop"
 	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/wire"
-	"spillway.example/spillway/internal/media"
 )
 
 // wantTimeout is how long a child's reports may leave a stream out before it is sent no more of it.
@@ -22,14 +21,14 @@ func (d *Children) takeDemand(now mono.Time, c *child, demand wire.Demand) {
 	for _, stream := range demand.Wants {
 		r := d.feeds.Catalog.Of(stream)
 		c.beatDue = c.beatDue || !d.takes(c, r, wire.AllOffers)
-		c.wants[r] = now
+		c.wants.renew(now, r)
 		d.feeds.Want(now, r)
 	}
 }
 
 // takes reports whether a child gets a stream's offers, or with wire.AllChunks its chunks.
 func (d *Children) takes(c *child, r *catalog.Record, what wire.Scope) bool {
-	return d.takesAll(c, what) || c.wants[r] != 0
+	return d.takesAll(c, what) || c.wants.has(r)
 }
 
 func (d *Children) takesAll(c *child, what wire.Scope) bool {
@@ -39,7 +38,7 @@ func (d *Children) takesAll(c *child, what wire.Scope) bool {
 // Unwatched reports whether the node feeds children, and none of them names a stream, so that no edge carries it.
 func (d *Children) Unwatched(now mono.Time, r *catalog.Record) bool {
 	fed := func(c *child) bool { return c.fed() && c.inTouch(now) }
-	return d.feeds.Selective() && slices.ContainsFunc(d.all, fed) && !slices.ContainsFunc(d.all, func(c *child) bool { return fed(c) && c.wants[r] != 0 })
+	return d.feeds.Selective() && slices.ContainsFunc(d.all, fed) && !slices.ContainsFunc(d.all, func(c *child) bool { return fed(c) && c.wants.has(r) })
 }
 
 // Acknowledged returns the version of the node's directory that every child has.
@@ -61,20 +60,23 @@ func (d *Children) Send(now mono.Time, beat, round bool) {
 	if version := d.feeds.Directory.Version(); d.feeds.Selective() && version != d.announced {
 		news, d.announced = true, version
 	}
-	var common *wire.Beat
+	if round {
+		d.roundAt = now
+	}
+	var common *commonBeat
 	for _, c := range slices.Backward(d.all) {
 		if now.Sub(c.heardAt) > childTimeout {
 			d.dismiss(c, "")
 			continue
 		}
 		if round {
-			maps.DeleteFunc(c.wants, func(_ *catalog.Record, at mono.Time) bool { return c.heardAt.Sub(at) > wantTimeout })
+			c.wants.expire(c.heardAt.Add(-wantTimeout))
 		}
 		if c.offersDue = c.offersDue || news; c.greeted && c.pacer.Due(now, round || beat && c.active, news || c.beatDue) {
 			if common == nil {
 				d.lacksArbiters = d.self.Tier == topology.Origin && d.count(func(c *child) bool { return c.arbiter && c.inTouch(now) }) == 0
-				common = &wire.Beat{Arbitrate: d.lacksArbiters, Selective: d.feeds.Selective(), Children: d.count((*child).fed)}
-				d.owner.FillBeat(now, common)
+				common = &commonBeat{Beat: wire.Beat{Arbitrate: d.lacksArbiters, Selective: d.feeds.Selective(), Children: d.count((*child).fed)}}
+				d.owner.FillBeat(now, &common.Beat)
 			}
 			d.sendBeat(now, c, common, round)
 		}
@@ -126,49 +128,36 @@ func encoded(entries []feed.Entry) [][]byte {
 	return chunks
 }
 
-// sendBeat sends a child its part of what is common to all.
-func (d *Children) sendBeat(now mono.Time, c *child, common *wire.Beat, round bool) {
-	// A child that only follows a stream needs its offer no more often than a standby does.
-	all := d.takesAll(c, wire.AllChunks) || d.takesAll(c, wire.AllOffers) && (round || c.beatDue || c.offersDue)
-	if all && common.Offers == nil {
-		d.offers = d.offers[:0]
-		for _, f := range d.feeds.All() {
-			d.offers = append(d.offers, f.Offer(now))
-		}
-		common.Offers = d.offers
+// sendBeat sends a child its part of what is common to all. Between rounds, a child with many streams is told only what has changed.
+func (d *Children) sendBeat(now mono.Time, c *child, common *commonBeat, round bool) {
+	streams := len(c.wants.ordered)
+	if d.takesAll(c, wire.AllOffers) {
+		streams = len(d.feeds.All())
 	}
-	beat := *common
+	brief := !round && c.briefed && d.feeds.Selective() && streams >= hop.ManyStreams
+	beat := common.Beat
 	beat.Echo, beat.Held, beat.Full, beat.Sent = c.clock, now.Sub(c.heardAt), c.full, c.flow.sent
 	if c.active && round || c.beatDue {
 		beat.Loads = d.edges.ForChildren(now, c.zone)
 	}
 	// The first beat must have the served streams, or an edge would count as fed by an idle origin until it heard of them.
-	if c.active && !round && !c.beatDue {
+	if c.active && !round && !c.beatDue || brief {
 		beat.Served, beat.Audiences = nil, nil
+	} else if !d.takesAll(c, wire.AllChunks) {
+		beat.Served = common.servedOfWanted(c)
 	}
-	unwanted := func(stream media.StreamID) bool { return c.wants[d.feeds.Catalog.Find(stream)] == 0 }
-	if !d.takesAll(c, wire.AllChunks) {
-		beat.Served = slices.DeleteFunc(slices.Clone(beat.Served), func(s wire.Served) bool { return unwanted(s.Stream) })
-	}
-	if !d.takesAll(c, wire.AllOffers) {
-		beat.Claims = slices.DeleteFunc(slices.Clone(beat.Claims), func(k wire.Claim) bool { return unwanted(k.Stream) })
-		beat.Partial = true
-	}
-	if all {
-		c.offersDue = false
+	// A child that only follows a stream needs its offer no more often than a standby does.
+	if d.takesAll(c, wire.AllChunks) || d.takesAll(c, wire.AllOffers) && (round || c.beatDue || c.offersDue) {
+		beat.Offers, c.offersDue = d.offersOfAll(now, c, common, brief && c.scope < wire.AllChunks), false
 	} else {
-		beat.Offers = nil
-		for _, r := range slices.SortedFunc(maps.Keys(c.wants), (*catalog.Record).Compare) {
-			if f := d.feeds.Of(r); f != nil {
-				beat.Offers = append(beat.Offers, f.Offer(now))
-			}
-		}
+		beat.Offers, streams = d.offersOfWanted(now, c, brief)
+	}
+	if beat.Publications = len(d.feeds.All()); !d.takesAll(c, wire.AllOffers) {
+		beat.Claims = slices.DeleteFunc(slices.Clone(beat.Claims), func(k wire.Claim) bool { return !c.wants.has(d.feeds.Catalog.Find(k.Stream)) })
+		beat.Partial, beat.Publications = true, streams
 	}
 	beat.Directory, beat.Changes = d.feeds.Directory.Version(), d.feeds.Directory.ChangesAfter(c.directory)
-	if beat.Publications, c.beatDue = len(beat.Offers), false; d.takesAll(c, wire.AllOffers) {
-		beat.Publications = len(d.feeds.All())
-	}
-	c.pacer.Sent(now, len(beat.Offers)+len(beat.Changes))
-	c.protection.endBlock()
+	c.beatDue, c.briefed = false, true
+	c.pacer.Sent(now, streams+len(beat.Changes))
 	d.port.Write(c.link, &beat)
 }

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/cascade/catalog"
 	"spillway.example/spillway/internal/cascade/directory"
 	"spillway.example/spillway/internal/cascade/feed"
 	"spillway.example/spillway/internal/cascade/hop"
@@ -60,14 +59,15 @@ type child struct {
 	drained   bool
 	deaf      bool // it no longer hears this node
 	scope     wire.Scope
-	wants     map[*catalog.Record]mono.Time // when each was last named
-	directory int64                         // the version that it has
+	wants     subscriptions
+	directory int64 // the version that it has
 
 	full       bool      // the uplink has no seat for it
 	unseatedAt mono.Time // when it was last not fed
 	flow       flow
 	protection protection
 	beatDue    bool
+	briefed    bool // it has been sent a beat
 	offersDue  bool // there has been news since it was last sent every offer
 	pacer      hop.Pacer
 	repairs    uint64
@@ -108,9 +108,11 @@ type Children struct {
 	uplink uplink
 	work   work
 
-	lacksArbiters bool         // it is an origin, and every child must arbitrate
-	announced     int64        // the directory's version at the last call of Send
-	offers        []wire.Offer // reused
+	lacksArbiters bool      // it is an origin, and every child must arbitrate
+	announced     int64     // the directory's version at the last call of Send
+	roundAt       mono.Time // when the latest round began
+
+	offers, someOffers []wire.Offer // reused
 }
 
 // New returns the children of a node that has none yet.
@@ -123,7 +125,7 @@ func New(self topology.Peer, owner Owner, port *hop.Port, feeds *feed.Set, edges
 
 // Accept takes a link that a child has dialled.
 func (d *Children) Accept(now mono.Time, link hop.LinkID) {
-	c := &child{link: link, heardAt: now, unfedAt: now, wants: map[*catalog.Record]mono.Time{}, flow: flow{leastRTT: hop.MaxRTT}}
+	c := &child{link: link, heardAt: now, unfedAt: now, flow: flow{leastRTT: hop.MaxRTT}}
 	d.all, d.byLink[link] = append(d.all, c), c
 }
 

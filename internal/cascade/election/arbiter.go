@@ -40,6 +40,7 @@ type ballot struct {
 
 	summary   summary // of the stream when it was last looked at
 	changedAt mono.Time
+	anyAskAt  mono.Time            // the latest of the next, which spares most streams a look-up
 	askedAt   map[string]mono.Time // by origin
 }
 
@@ -80,22 +81,23 @@ func (a *Arbiter) TakeAsk(now mono.Time, origin topology.Peer, stream media.Stre
 		b.askedAt = maps.Collect(maps.All(b.askedAt))
 		maps.DeleteFunc(b.askedAt, func(_ string, at mono.Time) bool { return now.Sub(at) >= askLife })
 	}
-	b.askedAt[origin.ID()] = now
+	b.askedAt[origin.ID()], b.anyAskAt = now, now
 }
 
 // NextRound gives other uncontested streams their turn.
 func (a *Arbiter) NextRound() { a.round++ }
 
 // OnAir lists for an origin the streams that the node has a feed of, or has heard a bid for. The list is valid
-// until the next call. Available says of a bare feed whether viewers could get it through this node.
-func (a *Arbiter) OnAir(now mono.Time, to topology.Peer, available func(*feed.Feed) bool) []wire.OnAir {
+// until the next call. A brief one leaves out those that only have their turn.
+// Available says of a bare feed whether viewers could get it through this node.
+func (a *Arbiter) OnAir(now mono.Time, to topology.Peer, brief bool, available func(*feed.Feed) bool) []wire.OnAir {
 	const turns = int(refreshInterval / hop.RoundInterval)
 	a.list = a.list[:0]
 	for i, r := range a.feeds.Catalog.Records() {
 		f, b := a.feeds.Of(r), a.ballots.Of(r)
 		hasBid, hasStandby := b.bid.Session != 0 && now.Sub(b.bidAt) < a.bidLife, now.Sub(b.standbyAt) < standbyLife
-		due := hasBid || now.Sub(b.askedAt[to.ID()]) < askLife ||
-			f != nil && (b.changed(now, f) || !a.feeds.Selective() || (i+a.round)%turns == 0 || hasStandby && f.Origin() == to.Name)
+		due := hasBid || now.Sub(b.anyAskAt) < askLife && now.Sub(b.askedAt[to.ID()]) < askLife ||
+			f != nil && (b.changed(now, f) || !a.feeds.Selective() || !brief && (i+a.round)%turns == 0 || hasStandby && f.Origin() == to.Name)
 		if !due {
 			continue
 		}

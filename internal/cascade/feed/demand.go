@@ -102,6 +102,18 @@ func (s *Set) Demand() wire.Demand {
 	return d
 }
 
+// DemandSince is Demand with only the streams that have become wanted since a time.
+func (s *Set) DemandSince(since mono.Time) wire.Demand {
+	d := wire.Demand{Scope: s.demand.scope}
+	for _, r := range slices.Backward(s.demand.named) {
+		if s.streams.Of(r).interest.since < since {
+			break
+		}
+		d.Wants = append(d.Wants, r.Stream)
+	}
+	return d
+}
+
 // TakeDemandNews reports whether a stream has become wanted since the last call.
 func (s *Set) TakeDemandNews() (news bool) {
 	news, s.newsForParents = s.newsForParents, false

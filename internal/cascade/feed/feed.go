@@ -48,6 +48,7 @@ type Feed struct {
 	lead     media.Position
 
 	next      repair.Seq // every chunk before it has been released, or given up
+	beganAt   mono.Time
 	vouchedAt mono.Time
 	endedAt   mono.Time // zero until the sender has left and all its chunks are here
 	keyframes keyframeRequests
@@ -102,6 +103,21 @@ func (f *Feed) Offer(now mono.Time) wire.Offer {
 		Doubt: f.doubt, Lag: f.Lag, Follows: f.follows, Lead: f.lead, Keys: f.Keys,
 	}
 }
+
+// Progress is the part of an offer that a child must hear of as soon as it changes.
+type Progress struct {
+	id                  wire.PublicationID
+	end                 repair.Seq
+	live, starved, bare bool
+}
+
+// Progress returns the feed's.
+func (f *Feed) Progress() Progress {
+	return Progress{f.ID, f.log.pushed, f.Live(), f.Starved(), f.bare}
+}
+
+// ChangedAt returns when the feed began at this node, or ended.
+func (f *Feed) ChangedAt() mono.Time { return max(f.beganAt, f.endedAt) }
 
 // Delivering reports whether the publication's frames are coming.
 func (f *Feed) Delivering(now mono.Time) bool {
@@ -193,7 +209,7 @@ func (s *Set) carry(now mono.Time, r *catalog.Record, span catalog.Span, first r
 		s.remove(st.feed)
 	}
 	s.stopKeeping(r)
-	f := &Feed{Record: r, ID: span.Epoch.Publication, vouchedAt: now}
+	f := &Feed{Record: r, ID: span.Epoch.Publication, beganAt: now, vouchedAt: now}
 	f.restartAt(first)
 	r.Pin()
 	r.Carried, st.feed = span, f

@@ -66,8 +66,11 @@ func (p *Port) Write(link LinkID, message wire.Message) {
 	p.Encoder.Encode(message, func(data []byte) { p.Send(link, data) })
 }
 
+// ManyStreams is how many streams a link may concern before its messages between rounds are brief: they then hold only what has changed.
+const ManyStreams = 20
+
 // Pacer decides when a link's next beat or report goes. One with news goes ahead of its time, but since
-// each carries whole state, the link first rests for a time that grows with the size of the last.
+// each takes a look at every stream, the link first rests for a time that grows with their number.
 type Pacer struct {
 	news      bool
 	restUntil mono.Time
@@ -79,9 +82,9 @@ func (p *Pacer) Due(now mono.Time, regular, news bool) bool {
 	return regular || p.news && now >= p.restUntil
 }
 
-// Sent says that a message about so many streams has gone. Below 20 there is no rest, and at 1,000 it lasts a beat.
+// Sent says that a message about so many streams has gone. Below ManyStreams there is no rest, and at 1,000 it lasts a beat.
 func (p *Pacer) Sent(now mono.Time, streams int) {
-	p.news, p.restUntil = false, now.Add(time.Duration(streams/20)*time.Millisecond)
+	p.news, p.restUntil = false, now.Add(time.Duration(streams/ManyStreams)*time.Millisecond)
 }
 
 // Counters are a node's totals. They only ever rise.

@@ -52,7 +52,7 @@ func newReceiver(config Config, role role, sink feed.Sink) *receiver {
 // tickParents does what is due on the side of the parents, apart from asking for chunks.
 func (r *receiver) tickParents(now mono.Time, beat, round bool) {
 	if r.reviews.Due(now, beat, r.parents.TakeNews()) {
-		r.reviews.Sent(now, len(r.feeds.All())/2)
+		r.reviews.Sent(now, len(r.feeds.All()))
 		r.needs = r.role.renewWants(now)
 		r.setDemand(now, r.feeds.Selective())
 		r.monitor.ReviewFeeds(now)
@@ -133,7 +133,9 @@ func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.R
 	if score := r.monitor.Score(now); r.Ready(now) && r.role.leadsToViewers(now, score) {
 		report.Streams = score
 	}
-	report.Loads, report.Served = r.loadsUp, r.monitor.ServedFor(now, to, report.Streams)
+	if !report.Brief {
+		report.Loads, report.Served = r.loadsUp, r.monitor.ServedFor(now, to, report.Streams)
+	}
 	if report.Drained = r.standing.Drained; report.Drained {
 		return // what reaches a drained node reaches no viewer
 	}
@@ -141,7 +143,7 @@ func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.R
 		report.Audiences = r.role.ownAudiences()
 	}
 	if report.Heard = r.feeds.Catalog.Heard(now); to.Tier == topology.Origin {
-		report.OnAir = r.arbiter.OnAir(now, to.Peer, func(f *feed.Feed) bool { return report.Streams > 0 && r.monitor.Available(now, f) })
+		report.OnAir = r.arbiter.OnAir(now, to.Peer, report.Brief, func(f *feed.Feed) bool { return report.Streams > 0 && r.monitor.Available(now, f) })
 		report.Fed = r.monitor.KnowsWhatIsOnAir(now) && r.followsAll(now)
 	}
 }

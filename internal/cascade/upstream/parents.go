@@ -156,7 +156,7 @@ func (u *Parents) Connected(now mono.Time, id hop.LinkID) bool {
 	p := u.byLink[id]
 	if p != nil {
 		p.Link.connectedAt = now
-		u.report(now, p)
+		u.report(now, p, false)
 	}
 	return p != nil
 }
@@ -231,7 +231,7 @@ func (u *Parents) SendReports(now mono.Time, round bool) {
 		l := p.Link
 		news := l.answeredAt != 0 && (l.active != l.saidActive || demandNews || l.directory.Version()-l.saidDirectory >= directory.ChangesPerBeat || l.active && keyframeNews || !p.isRelay() && u.feeds.Catalog.NewsForOrigins)
 		if l.connectedAt != 0 && l.reports.Due(now, round, news) {
-			u.report(now, p)
+			u.report(now, p, !round && l.reportedAt != 0 && u.feeds.Selective() && len(u.feeds.All()) >= hop.ManyStreams)
 		}
 	}
 	if u.feeds.Catalog.NewsForOrigins = false; round {
@@ -240,7 +240,7 @@ func (u *Parents) SendReports(now mono.Time, round bool) {
 }
 
 // report sends a parent a report, or a Hello if it has yet to answer one.
-func (u *Parents) report(now mono.Time, p *Parent) {
+func (u *Parents) report(now mono.Time, p *Parent, brief bool) {
 	l, self := p.Link, u.self
 	if l.answeredAt == 0 {
 		u.port.Write(l.id, &wire.Hello{
@@ -249,9 +249,14 @@ func (u *Parents) report(now mono.Time, p *Parent) {
 		})
 		return
 	}
-	report := wire.Report{Clock: now, RTT: l.rtt, Active: l.active, Deaf: !l.alive(now), Trunk: u.trunkSince != 0, Arbiter: u.arbiter, Received: l.received, Lost: l.lost}
+	report := wire.Report{Brief: brief, Clock: now, RTT: l.rtt, Active: l.active, Deaf: !l.alive(now), Trunk: u.trunkSince != 0, Arbiter: u.arbiter, Received: l.received, Lost: l.lost}
 	u.owner.FillReport(now, p, &report)
-	report.Selective, report.Demand, report.Directory = u.feeds.Selective(), u.feeds.Demand(), l.directory.Version()
+	if brief {
+		report.Demand = u.feeds.DemandSince(l.reportedAt)
+	} else {
+		report.Demand, l.reportedAt = u.feeds.Demand(), now
+	}
+	report.Selective, report.Directory = u.feeds.Selective(), l.directory.Version()
 	l.saidActive, l.saidDirectory = report.Active, report.Directory
 	l.reports.Sent(now, max(len(u.feeds.All()), len(report.Wants)))
 	for _, f := range u.feeds.All() {

@@ -130,6 +130,7 @@ func (b *Beat) read(c *framing.Coder, tag byte) {
 
 // Report is a child's heartbeat.
 type Report struct {
+	Brief     bool          // is not sent. It has the writer leave out what can wait for the next round
 	Clock     mono.Time     // the child's, to be echoed
 	RTT       time.Duration // as the child measures it
 	Active    bool          // the child wants new chunks pushed, rather than only standing by

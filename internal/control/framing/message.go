@@ -9,7 +9,11 @@
 // know, and fields at the end of a group. docs/compatibility.md has the rules for a change.
 package framing
 
-import "spillway.example/spillway/internal/control/protocol"
+import (
+	"slices"
+
+	"spillway.example/spillway/internal/control/protocol"
+)
 
 func (c *Coder) stamp(s *protocol.Stamp) {
 	Number(c, &s.Version)
@@ -65,11 +69,18 @@ func (c *Coder) ReadStamp() (stamp protocol.Stamp) {
 	return stamp
 }
 
+// In a message of over longMessage bytes, a list gets its room at once, for items of smallItem bytes at least.
+const longMessage, smallItem = 1000, 16
+
 // ReadItem adds the item whose tag has just been read to a list.
 func ReadItem[T any](c *Coder, list *[]T, code func(*T, *Coder)) {
 	var zero T
+	first, before := len(*list) == 0, len(c.buf)
 	*list = append(*list, zero)
 	c.Group(func(c *Coder) { code(&(*list)[len(*list)-1], c) })
+	if first && before > longMessage { // most are then of one kind and size
+		*list = slices.Grow(*list, len(c.buf)/max(before-len(c.buf), smallItem))
+	}
 }
 
 // SkipItem passes over the item whose tag has just been read.

@@ -1,0 +1,75 @@
+package treesim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/lab/link"
+)
+
+// busyTournament starts a fleet in which two thirds of the streams are on three edges each, and then has
+// viewers come to further streams, and streams begin, at about the pace of scenarios/tournament.yaml.
+func (w *world) busyTournament(streams int) {
+	w.delay = everywhere(time.Millisecond / 2)
+	w.unwatched, w.selective = true, true
+	w.playing(shape{origins: 6, relays: 4, edges: 14}, slices.Repeat([]encoding{sparse}, streams)...)
+	watch := func(i int) {
+		for home := range 3 {
+			w.seat(w.edges[(i+home)%len(w.edges)], w.senders[i])
+		}
+	}
+	order := rand.New(rand.NewPCG(w.seed, 1)).Perm(streams)
+	for _, i := range order[:streams*2/3] {
+		watch(i)
+	}
+	w.run(3 * time.Second)
+	for n, i := range order[streams*2/3:] {
+		w.after(time.Duration(n)*100*time.Second/time.Duration(streams), func() { watch(i) })
+	}
+	w.every(1000*time.Second/time.Duration(streams), func() { w.addSender(sparse) })
+}
+
+// BenchmarkTournament gives the processor time that all nodes' trees take for a second of a fleet with 2,000 thin streams.
+func BenchmarkTournament(b *testing.B) {
+	w := newWorld(1)
+	w.busyTournament(2000)
+	before := w.traffic()
+	for b.Loop() {
+		w.run(time.Second)
+	}
+	if w.failure != nil {
+		b.Fatal(w.failure)
+	}
+	for name, hosts := range map[string][]*host{"origin": w.origins, "relay": w.relays, "edge": w.edges} {
+		var bytes float64
+		for _, h := range hosts {
+			bytes += float64(w.traffic()[h] - before[h])
+		}
+		b.ReportMetric(bytes*8/1e6/float64(len(hosts)*b.N), name+"-Mbit/s")
+	}
+}
+
+func TestMessagesBetweenRoundsHoldOnlyWhatHasChanged(t *testing.T) {
+	eachSeed(t, 2, func(w *world) {
+		const streams = 60
+		w.selective = true
+		w.tournament(shape{origins: 2, relays: 2, edges: 1}, streams+10, sparse)
+		edge := w.edges[0]
+		for _, s := range w.senders[:streams] {
+			w.seat(edge, s)
+		}
+		for _, relay := range w.relays {
+			w.impair(edge, relay, link.Settings{Loss: 0.02})
+		}
+		w.run(3 * time.Second)
+		before, began := w.traffic()[edge], w.now
+		for _, s := range w.senders[streams:] {
+			w.requireFirstPicture(edge, s)
+		}
+		each := float64(w.traffic()[edge]-before) * 8 / streams / w.now.Sub(began).Seconds()
+		w.require(each < 130_000, "the edge's links carry %.0f bit/s for each stream of 40,000", each)
+		w.requirePlay(3*time.Second, 600*time.Millisecond)
+	})
+}
