@@ -59,7 +59,7 @@ func (h handler) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	} else if h.sender.mayLeave(now) {
 		conn.Close()
 	}
-	return now.Add(tickEvery)
+	return now.Add(h.origin.tickInterval())
 }
 
 func (h handler) Closed() {

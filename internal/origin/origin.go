@@ -12,6 +12,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
@@ -39,9 +40,11 @@ type Config struct {
 
 // Origin holds senders' sessions. Its methods may be called from any goroutine.
 type Origin struct {
-	config    Config
-	readTurns readTurns
-	meter     loadMeter
+	config       Config
+	readTurns    readTurns
+	meter        loadMeter
+	offerTurn    chan struct{} // full while an offer is being answered
+	sessionCount atomic.Int64  // for shards, which read it without the lock
 
 	mu       sync.Mutex
 	sessions map[*sender]*transport.Session
@@ -58,7 +61,7 @@ func New(config Config) *Origin {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	return &Origin{config: config, readTurns: newReadTurns(config.Host.Cores()), signOffs: signOffs{}, sessions: map[*sender]*transport.Session{}, messages: messageLogs{}, emptied: make(chan struct{})}
+	return &Origin{config: config, offerTurn: make(chan struct{}, 1), readTurns: newReadTurns(config.Host.Cores()), signOffs: signOffs{}, sessions: map[*sender]*transport.Session{}, messages: messageLogs{}, emptied: make(chan struct{})}
 }
 
 // Publish answers a WHIP offer. Errors are *signal.Refusal. The new session
@@ -68,6 +71,11 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	if err != nil {
 		return signal.Grant{}, err
 	}
+	done, err := o.awaitTurn()
+	if err != nil {
+		return signal.Grant{}, err
+	}
+	defer done()
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -110,6 +118,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	past := signal.Past{Session: cmp.Or(request.Past.Session, session.ID()), Number: publication.Name(session.ID())}
 	reader.onRead(func() { session.Do(s.collect) })
 	o.sessions[s] = session
+	o.sessionCount.Add(1)
 	return signal.Grant{Session: session.ID(), Resume: past.Resume(), Answer: offered.Answer(offer.NearestFirst(session.Local(), request.From))}, nil
 }
 
@@ -173,6 +182,7 @@ func (o *Origin) remove(s *sender) {
 		o.signOffs.note(s)
 	}
 	delete(o.sessions, s)
+	o.sessionCount.Add(-1)
 	s.messages.leave(mono.Now())
 	o.noteEmptied()
 }
