@@ -37,11 +37,11 @@ func (h *homes) current() (*affinity.Census, []affinity.Ring) {
 	return census, h.rings
 }
 
-// all returns every group of the audience that a viewer belongs to.
-func (h *homes) all(request signal.WatchRequest) (groups []affinity.Group) {
+// sample returns some groups, in each zone, of the audience that a viewer belongs to.
+func (h *homes) sample(request signal.WatchRequest) (groups []affinity.Group) {
 	census, rings := h.current()
 	for _, ring := range rings {
-		groups = append(groups, ring.Groups(census.Of(request.Broadcast, request.Streams))...)
+		groups = append(groups, ring.SomeGroups(census.Of(request.Broadcast, request.Streams))...)
 	}
 	return groups
 }

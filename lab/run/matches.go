@@ -58,7 +58,9 @@ func (m *matches) play(ctx context.Context) error {
 	for i, match := range m.planned {
 		all.Go(func() error {
 			if match.From != 0 && sleepUntil(ctx, m.options.Start.Add(match.From)) {
-				return m.start(ctx, i)
+				if err := m.start(ctx, i); ctx.Err() == nil { // one that is still trying at the end shows as an outage
+					return err
+				}
 			}
 			if match.To != 0 && sleepUntil(ctx, m.options.Start.Add(match.To)) {
 				m.senders[i].Close()
@@ -73,11 +75,13 @@ func (m *matches) play(ctx context.Context) error {
 func (m *matches) close() (accounts []record.Sender, lag time.Duration) {
 	senders.CloseAll(m.senders)
 	for i, sender := range m.senders {
+		match := m.planned[i]
+		account := record.Sender{Stream: match.Stream}
 		if sender != nil {
-			account := sender.Record()
-			account.Match = &record.Span{From: record.ToMillis(m.planned[i].From), To: cmp.Or(record.ToMillis(m.planned[i].To), record.Never)}
-			accounts, lag = append(accounts, account), max(lag, sender.Lag())
+			account, lag = sender.Record(), max(lag, sender.Lag())
 		}
+		account.Match = &record.Span{From: record.ToMillis(match.From), To: cmp.Or(record.ToMillis(match.To), record.Never)}
+		accounts = append(accounts, account)
 	}
 	return accounts, lag
 }

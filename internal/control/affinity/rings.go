@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -81,30 +82,43 @@ func (r Ring) Groups(a Audience) (groups []Group) {
 	if a.Size.Fills(len(r.edges)) {
 		return nil
 	}
+	// The low bits of each score hold its edge's index.
 	key, scores := Position(a.Stream.Broadcast+"/"+a.Stream.Stream), make([]uint64, len(r.edges))
 	for i, position := range r.positions {
-		scores[i] = rand.NewPCG(key, position).Uint64() | 1
+		scores[i] = rand.NewPCG(key, position).Uint64()&^math.MaxUint32 | uint64(i)
 	}
-	for range a.Size.groups() {
-		first := slices.Index(scores, slices.Max(scores))
-		groups, scores[first] = append(groups, r.groupAt(first)), 0
+	if !a.Size.Large() {
+		return []Group{r.groupAt(int(slices.Max(scores) & math.MaxUint32))}
+	}
+	slices.Sort(scores)
+	for _, score := range slices.Backward(scores[len(scores)-a.Size.groups():]) {
+		groups = append(groups, r.groupAt(int(score&math.MaxUint32)))
 	}
 	return groups
 }
 
+// SomeGroups returns a few of the Groups at random, which are enough to place one viewer.
+func (r Ring) SomeGroups(a Audience) []Group {
+	const few = 3
+	groups := r.Groups(a)
+	rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+	return groups[:min(len(groups), few)]
+}
+
 func (r Ring) groupAt(first int) Group {
-	var byRepeats [groupSpan]Group // how many earlier edges are on the same machine
-	var earlier Group
+	group := make(Group, 0, groupSpan)
+	repeats := make([]int, 0, groupSpan) // for each of its edges, how many earlier ones are on the same machine
 	for i := range min(groupSpan, len(r.edges)) {
-		edge, repeats := r.edges[(first+i)%len(r.edges)], 0
-		for _, other := range earlier {
+		edge, count := r.edges[(first+i)%len(r.edges)], 0
+		for _, other := range group {
 			if other.Machine == edge.Machine {
-				repeats++
+				count++
 			}
 		}
-		byRepeats[repeats], earlier = append(byRepeats[repeats], edge), append(earlier, edge)
+		place, _ := slices.BinarySearch(repeats, count+1)
+		group, repeats = slices.Insert(group, place, edge), slices.Insert(repeats, place, count)
 	}
-	return slices.Concat(byRepeats[:]...)
+	return group
 }
 
 // GroupFor returns the group in which the named edge ranks highest, or else the audience's first. It is nil if the audience uses the whole zone.
