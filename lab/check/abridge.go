@@ -7,12 +7,16 @@ import (
 	"spillway.example/spillway/lab/record"
 )
 
-// Abridge makes an audience's record fit a file of limit bytes. It leaves out viewers at random,
-// so that the rest are a fair sample, and keeps what they hold against each promise.
+// Abridge makes an audience's record fit a file of limit bytes. It first drops what no verdict depends on.
+// Then it leaves out viewers at random, so that the rest are a fair sample, and keeps what they hold against each promise.
 //
 // A shard knows the faults, but neither when the senders paused nor how full the edges were. Both
 // can only excuse a violation, so it judges without them: it may count too many violations, and never too few.
 func Abridge(r *record.Record, limit int, fleet Fleet, faults []record.Fault) {
+	if r.Size() <= limit {
+		return
+	}
+	dropUnreadSilences(r.Viewers, faults)
 	size := r.Size()
 	if size <= limit {
 		return
@@ -32,6 +36,22 @@ func Abridge(r *record.Record, limit int, fleet Fleet, faults []record.Fault) {
 		}
 		r.Omitted = []record.Omitted{{Viewers: r.Audience() - kept, Findings: t.findings()}}
 		r.Viewers = r.Viewers[:kept]
+	}
+}
+
+// dropUnreadSilences keeps only the gaps in audio that a figure reads, which are those after a fault on the viewer's edge.
+// On a busy machine the others are two thirds of a record.
+func dropUnreadSilences(viewers []record.Viewer, faults []record.Fault) {
+	for i := range viewers {
+		v := &viewers[i]
+		unread := func(silence record.Stall) bool {
+			return !slices.ContainsFunc(faults, func(f record.Fault) bool {
+				return (f.Effect == record.EdgeDead || f.Effect == record.EdgeDrain) && silence.Overlaps(aftermath(&f)) && struck(&f, v)
+			})
+		}
+		for j := range v.Lines {
+			v.Lines[j].Silences = slices.DeleteFunc(v.Lines[j].Silences, unread)
+		}
 	}
 }
 

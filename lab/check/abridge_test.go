@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"spillway.example/spillway/internal/base/testkit"
@@ -67,5 +68,26 @@ func TestAnAbridgedRecordFitsAndHidesNoViolation(t *testing.T) {
 				t.Errorf("sender paused %t: %v is broken %d times in %d, and %d in %d in the whole record", paused, p.ID, p.Broken, p.Checked, whole.Broken, whole.Checked)
 			}
 		}
+	}
+}
+
+func TestARecordLosesUnreadAudioGapsBeforeAnyViewer(t *testing.T) {
+	faults := []record.Fault{{Span: record.Span{From: 10_000, To: 12_000}, Effect: record.EdgeDead, Nodes: []string{"edge-1"}, Count: 1}}
+	jittery := func() *record.Record {
+		r := &record.Record{Faults: faults}
+		for id := range record.Millis(100) {
+			line := record.Line{Stream: stream, FirstAudio: 1}
+			for at := id; at < 60_000; at += 1000 {
+				line.Silences = append(line.Silences, record.Stall{Span: record.Span{From: at, To: at + 150 + at/100}})
+			}
+			r.Viewers = append(r.Viewers, record.Viewer{Span: record.Span{To: 60_000}, Sessions: []record.Session{{Edge: "edge-1"}}, Lines: []record.Line{line}})
+		}
+		return r
+	}
+	abridged := jittery()
+	check.Abridge(abridged, abridged.Size()/3, check.Fleet{}, faults)
+	got, want := check.Judge(abridged, check.Fleet{}, nil), check.Judge(jittery(), check.Fleet{}, nil)
+	if len(abridged.Viewers) != 100 || !reflect.DeepEqual(got.Figures, want.Figures) {
+		t.Errorf("%d viewers are left, with the figures %v; want all, and %v", len(abridged.Viewers), got.Figures, want.Figures)
 	}
 }
