@@ -9,6 +9,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Write stores the record as gzipped JSON, which zcat and jq can read.
@@ -54,13 +57,22 @@ func (r *Record) Save(path string) error {
 
 // Load reads the parts of one run from their files and merges them.
 func Load(paths ...string) (*Record, error) {
+	records := make([]*Record, len(paths))
+	var reading errgroup.Group
+	reading.SetLimit(runtime.GOMAXPROCS(0))
+	for i, path := range paths {
+		reading.Go(func() (err error) {
+			records[i], err = loadFile(path)
+			return err
+		})
+	}
+	if err := reading.Wait(); err != nil {
+		return nil, err
+	}
 	merged := &Record{}
 	sources := map[string]string{}
 	for i, path := range paths {
-		next, err := loadFile(path)
-		if err != nil {
-			return nil, err
-		}
+		next := records[i]
 		if i == 0 {
 			merged.Start = next.Start
 		}
