@@ -20,3 +20,19 @@ It found that a restarted packager which got an *earlier* publication's segments
 `e2e/hls` kills a real packager at random moments, and has ffmpeg compare every confirmed frame with the sender's, both coded and decoded. No real power cut has been tried.
 
 **Not done.** Nothing deletes old recordings. Two packagers' recordings are not merged, although their equal names would make that easy. A replay reads the stream's playlists anew for each request, so a stream that has run for weeks needs an index by time.
+
+## Retention
+
+Deleting a stream's folder once it has been idle is simple, but never frees anything of a channel that runs on, or of a name that is used every day. So `--record-for` cuts segments from the start.
+
+- Age is the file's time of writing. The timeline is an origin's clock, and a wrong one must not delete a match that has just been played.
+- The stream's own writer does the cut, as a job in its queue, so there is still one writer for each folder. The playlists are replaced and synced first, and the files go afterwards.
+- A player that reloads a playlist finds its place by sequence numbers. So a comment in the stored playlist counts what has gone. Older readers skip it, and the format stays at version 1.
+- It is off by default, since a recording cannot be replaced.
+
+## Replay in our player
+
+The replay is a second video element with the browser's own controls, and the live viewer gives up its seat meanwhile. Lending it the live picture's element, as the HLS fallback does, would have fought the rule that no picture is shown twice.
+It stays with one packager, where the live fallback asks whichever answers: two packagers' recordings can have different holes, and so different timelines. It changes packager, or camera, by the time of day.
+
+The button is off by default. It needs `--record`, and a crowd that rewinds after a goal needs a CDN, which the player cannot know of.

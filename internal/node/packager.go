@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade"
@@ -21,6 +22,8 @@ func (p *plan) checkPackager() (err error) {
 	switch packages := p.has(fleet.Packager); {
 	case !packages && (p.Record != "" || p.HLSURL != ""):
 		return errors.New("--record and --hls-url need --role packager")
+	case p.RecordFor != 0 && (p.Record == "" || p.RecordFor < time.Minute):
+		return errors.New("--record-for needs --record, and must be at least 1m")
 	case len(p.RecordOnly) > 0 && p.Record == "":
 		return errors.New("--record-only needs --record")
 	case packages && p.NoDoor:
@@ -38,7 +41,7 @@ func (p *plan) checkPackager() (err error) {
 // newPackager makes the node's packager, which waits for its place in the tree.
 func (n *Node) newPackager() (err error) {
 	config := packager.Config{
-		Name: n.plan.Name, Ring: n.ring, Record: n.plan.Record, RecordOnly: n.plan.RecordOnly, Log: n.log,
+		Name: n.plan.Name, Ring: n.ring, Record: n.plan.Record, RecordOnly: n.plan.RecordOnly, RecordFor: n.plan.RecordFor, Log: n.log,
 		Alias: n.self.Alias(), Calls: n.calls, Packagers: func() []fleet.Member { return n.fleet.View().WithRole(fleet.Packager) },
 	}
 	if n.plan.FFmpeg != "" {

@@ -113,5 +113,17 @@ func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition
 	if err != nil {
 		return nil, err
 	}
-	return c.Playlist(rendition, c.ended).Text(p.addresses(request.Stream)), nil
+	playlist := c.Playlist(rendition, c.ended)
+	if p.config.RecordFor > 0 {
+		playlist.Slide(0, 0)
+	}
+	return playlist.Text(p.addresses(request.Stream)), nil
+}
+
+// Recorded implements frontdoor.Packager.
+func (p *Packager) Recorded(broadcast string) ([]string, error) {
+	if p.archive == nil {
+		return nil, nil
+	}
+	return fromDisk(p.archive, broadcast, func() ([]string, error) { return recording.Streams(p.archive.dir, broadcast) })
 }

@@ -33,6 +33,7 @@ type Config struct {
 	Record string         // the recordings' directory; empty to keep none
 	// RecordOnly has patterns, as for path.Match, of the broadcasts to record. Without any, all are.
 	RecordOnly []string
+	RecordFor  time.Duration // after which a segment is deleted; zero for never
 	Log        *slog.Logger
 
 	Alias     string                // the node's own in the fleet
@@ -95,6 +96,9 @@ func (p *Packager) Start(tree Tree) {
 	ctx, stop := context.WithCancel(context.Background())
 	p.tree, p.stop = tree, stop
 	p.running.Go(func() { p.run(ctx) })
+	if p.config.RecordFor > 0 {
+		go p.recorder.Retain(ctx, p.config.RecordFor)
+	}
 }
 
 func (p *Packager) run(ctx context.Context) {

@@ -2,6 +2,7 @@ package frontdoor
 
 import (
 	"cmp"
+	"encoding/json"
 	"net/http"
 	"net/url"
 	"slices"
@@ -25,6 +26,8 @@ type Packager interface {
 	ServePlaylist(w http.ResponseWriter, r *http.Request, request PlaylistRequest) error
 	// ServeFile serves a segment, whose signature takes the place of a token.
 	ServeFile(w http.ResponseWriter, r *http.Request, stream media.StreamID, signature, name string) error
+	// Recorded lists the streams of which it has a recording, the likeliest main picture first. The slice must not be changed.
+	Recorded(broadcast string) ([]string, error)
 	// Live lists the streams that it has, and those of them that have no video.
 	Live() (streams, audioOnly []media.StreamID)
 }
@@ -40,6 +43,7 @@ type PlaylistRequest struct {
 // routeHLS adds the /hls/ addresses. Their requests wait for parts, so they are counted apart from offers.
 func (d *Door) routeHLS() {
 	limits := newLimits()
+	d.routeWithin(limits, "/hls/{broadcast}/recordings", resource{http.MethodGet: d.listRecordings})
 	d.routeWithin(limits, "/hls/{broadcast}/{stream}/access", resource{http.MethodGet: d.checkAccess})
 	d.routeWithin(limits, "/hls/{broadcast}/{stream}/{name}", resource{http.MethodGet: d.servePlaylist})
 	d.routeWithin(limits, "/hls/{broadcast}/{stream}/{signature}/{name}", resource{http.MethodGet: d.serveSegment})
@@ -60,18 +64,44 @@ func (d *Door) readPlaylistRequest(r *http.Request) (request PlaylistRequest, er
 	if request.Query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
 		return request, signal.Refuse(signal.BadRequest, "the query is malformed")
 	}
-	if request.Name = r.PathValue("name"); d.config.Public {
-		return request, nil
-	}
-	shown := cmp.Or(request.Query.Get("token"), token.Bearer(r))
-	if shown == "" {
-		return request, signal.Refuse(signal.Unauthorized, "a token to watch is needed, as ?token=")
-	}
-	if request.Scope, _, err = d.config.Tokens.CheckViewer(shown, token.Ticket{}, request.Stream.Broadcast, time.Now()); err != nil {
+	request.Name = r.PathValue("name")
+	if request.Scope, err = d.checkHLSToken(r, request.Query); err != nil {
 		return request, err
 	}
-	request.Query.Set("token", shown)
 	return request, request.Scope.Allows(request.Stream.Stream)
+}
+
+// checkHLSToken also puts the token in the query, so that the addresses in a playlist have it.
+func (d *Door) checkHLSToken(r *http.Request, query url.Values) (scope token.Scope, err error) {
+	if d.config.Public {
+		return scope, nil
+	}
+	shown := cmp.Or(query.Get("token"), token.Bearer(r))
+	if shown == "" {
+		return scope, signal.Refuse(signal.Unauthorized, "a token to watch is needed, as ?token=")
+	}
+	query.Set("token", shown)
+	scope, _, err = d.config.Tokens.CheckViewer(shown, token.Ticket{}, r.PathValue("broadcast"), time.Now())
+	return scope, err
+}
+
+// listRecordings tells a player which of a broadcast's streams it can replay from this packager.
+func (d *Door) listRecordings(w http.ResponseWriter, r *http.Request) error {
+	if d.config.Packager == nil {
+		return errNoPackager
+	}
+	broadcast := r.PathValue("broadcast")
+	scope, err := d.checkHLSToken(r, r.URL.Query())
+	if err := cmp.Or(checkNames(broadcast), err); err != nil {
+		return err
+	}
+	streams, err := d.config.Packager.Recorded(broadcast)
+	if streams = slices.DeleteFunc(slices.Clone(streams), func(name string) bool { return scope.Allows(name) != nil }); len(streams) == 0 {
+		return cmp.Or[error](err, signal.Refuse(signal.NotFound, "this packager has no recording of %s", broadcast))
+	}
+	w.Header().Set("Content-Type", jsonType)
+	_ = json.NewEncoder(w).Encode(map[string][]string{"streams": streams}) // fails only if the client has gone
+	return nil
 }
 
 // checkAccess tells a cache whether a token allows a stream. Any door answers, so the packager's load need not grow with the audience.

@@ -49,7 +49,7 @@ func warnOfRevocations(nodes []Node) {
 	}
 	for i, node := range nodes {
 		if node.State.Reports() && node.Revocations.Digest != newest.Revocations.Digest {
-			nodes[i].Warnings = append(nodes[i].Warnings, fmt.Sprintf("its revocations differ from those of %s (%d here, %d there): give every node the same --revoked-file",
+			nodes[i].Warnings = append(nodes[i].Warnings, fmt.Sprintf("its revocations differ from those of %s (%d here, %d there): give every node the same --revoked-file, and see that it reaches the voters",
 				newest.Name, node.Revocations.Entries, newest.Revocations.Entries))
 		}
 	}

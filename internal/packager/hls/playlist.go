@@ -18,7 +18,7 @@ type Playlist struct {
 	Entries []Entry
 	Ended   bool
 
-	live            bool
+	live, slides    bool
 	number, ordinal int64  // of the first entry
 	hint            string // the name of the next part
 	reports         []report
@@ -56,6 +56,11 @@ func (p *Playlist) DropDiscontinuities() {
 	}
 }
 
+// Slide says that a playlist which is not live loses entries at its start. It adds to the entries and discontinuities that have gone.
+func (p *Playlist) Slide(entries, discontinuities int64) {
+	p.slides, p.number, p.ordinal = true, p.number+entries, p.ordinal+discontinuities
+}
+
 // Time returns the time of day of a position. A stream's timeline starts at its first origin's clock.
 func Time(position media.Position) time.Time {
 	return time.Unix(int64(position/media.Second), int64((position % media.Second).Duration())).UTC()
@@ -68,6 +73,8 @@ func (p Playlist) Text(address func(name string) string) []byte {
 	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n", targetDuration/media.Second)
 	if p.live {
 		text = fmt.Appendf(text, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.2f\n#EXT-X-PART-INF:PART-TARGET=%.2f\n", seconds(partHoldBack), seconds(partTarget))
+	}
+	if p.live || p.slides {
 		text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", p.number, p.ordinal)
 	} else {
 		text = append(text, "#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-MEDIA-SEQUENCE:0\n"...)

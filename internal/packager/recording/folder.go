@@ -44,12 +44,12 @@ func openFolder(dir string, id media.StreamID, sync func(*os.File) error) (*fold
 		return nil, err
 	}
 	for r := range hls.Renditions {
-		segments, size, err := readPlaylist(f.path, r)
+		playlist, err := readPlaylist(f.path, r)
 		if err != nil {
 			return nil, err
 		}
-		f.playlists[r].size = size
-		for _, s := range segments {
+		f.playlists[r].size = playlist.size
+		for _, s := range playlist.segments {
 			f.note(r, s)
 		}
 	}

@@ -61,23 +61,30 @@ func (s stored) text(previous stored) []byte {
 	return entry.Append(text, previous.init, ownName)
 }
 
-// readPlaylist returns the segments of a stored playlist, and the offset at which the last one's lines end.
-// What follows is the end tag, or a write that a crash has cut short. A playlist that does not exist has the size zero.
-func readPlaylist(folder string, r hls.Rendition) (segments []stored, size int64, err error) {
+// storedPlaylist is what a rendition's file says.
+type storedPlaylist struct {
+	segments []stored
+	expired  expired
+	// size is the offset at which the last segment's lines end. What follows is the end tag, or a write that a crash has cut short.
+	// A playlist that does not exist has the size zero.
+	size int64
+}
+
+func readPlaylist(folder string, r hls.Rendition) (p storedPlaylist, err error) {
 	path := filepath.Join(folder, r.Playlist())
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, 0, nil
+		return p, nil
 	} else if err != nil {
-		return nil, 0, err
+		return p, err
 	}
-	if segments, size, err = parsePlaylist(text); err != nil {
-		return nil, 0, fmt.Errorf("%s: %w", path, err)
+	if p, err = parsePlaylist(text); err != nil {
+		return p, fmt.Errorf("%s: %w", path, err)
 	}
-	return segments, size, nil
+	return p, nil
 }
 
-func parsePlaylist(text []byte) (segments []stored, size int64, err error) {
+func parsePlaylist(text []byte) (p storedPlaylist, err error) {
 	var next stored
 	var offset int64
 	number := 0
@@ -86,28 +93,32 @@ func parsePlaylist(text []byte) (segments []stored, size int64, err error) {
 		line := strings.TrimSpace(strings.TrimPrefix(string(raw), "\ufeff"))
 		if version, ok := strings.CutPrefix(line, versionTag); ok {
 			if version != strconv.Itoa(Version) {
-				return nil, 0, fmt.Errorf("it has format version %.20q, and this release reads version %d", version, Version)
+				return p, fmt.Errorf("it has format version %.20q, and this release reads version %d", version, Version)
 			}
-			size = offset
+			p.size = offset
+		} else if fields, ok := strings.CutPrefix(line, expiredTag); ok {
+			if _, err := fmt.Sscanf(fields, expiredFields, &p.expired.segments, &p.expired.breaks, &p.expired.entries, &p.expired.takes); err != nil {
+				return p, fmt.Errorf("line %d is damaged", number)
+			}
 		} else if fields, ok := strings.CutPrefix(line, segmentTag); ok {
 			if _, err := fmt.Sscanf(fields, segmentFields, &next.take, &next.publication, &next.start, &next.end, &next.bytes, &next.independent); err != nil {
 				next.bytes = 0
 			}
 		} else if name, ok := strings.CutPrefix(line, mapTag); ok {
 			next.init = strings.Trim(name, `"`)
-		} else if line != "" && line[0] != '#' && size > 0 {
+		} else if line != "" && line[0] != '#' && p.size > 0 {
 			if next.bytes <= 0 || next.end <= next.start || !fileName.MatchString(line) || !fileName.MatchString(next.init) {
 				if bytes.Contains(text[offset:], []byte(segmentTag)) { // a crash can damage only the last entry
-					return nil, 0, fmt.Errorf("the entry that ends on line %d is damaged", number)
+					return p, fmt.Errorf("the entry that ends on line %d is damaged", number)
 				}
 				break
 			}
 			next.name = line
-			segments, size, next = append(segments, next), offset, stored{init: next.init}
+			p.segments, p.size, next = append(p.segments, next), offset, stored{init: next.init}
 		}
 	}
-	if size == 0 {
-		return nil, 0, errors.New("it is not a playlist of a Spillway recording")
+	if p.size == 0 {
+		return p, errors.New("it is not a playlist of a Spillway recording")
 	}
-	return segments, size, nil
+	return p, nil
 }

@@ -46,14 +46,18 @@ type Recorder struct {
 // queue is what waits to be written of one stream. It has a goroutine while it has jobs.
 type queue struct {
 	jobs    []job
+	live    bool    // it has had a segment since its last end
 	problem error   // of the latest write
 	folder  *folder // it belongs to the goroutine, and is nil until that has opened it
 }
 
-// job is a segment to store. One without a segment marks the end of the stream.
+// job is a segment to store. One without a segment marks the end of the stream, unless it is a part of a sweep.
 type job struct {
 	segment  *hls.Segment
 	queuedAt time.Time
+
+	expireBefore time.Time
+	swept        chan struct{} // closed once that is done; nil outside a sweep
 }
 
 // Stats is what an operator must know of a recorder.
@@ -90,7 +94,7 @@ func (r *Recorder) Add(id media.StreamID, segment *hls.Segment) {
 		return
 	}
 	r.stats.QueuedBytes += len(segment.Data)
-	r.enqueue(id, segment)
+	r.enqueue(id, job{segment: segment})
 }
 
 // End marks a stream's stored playlists as ended, until another segment comes.
@@ -98,37 +102,46 @@ func (r *Recorder) End(id media.StreamID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.queues[id] != nil {
-		r.enqueue(id, nil)
+		r.enqueue(id, job{})
 	}
 }
 
-func (r *Recorder) enqueue(id media.StreamID, segment *hls.Segment) {
+func (r *Recorder) enqueue(id media.StreamID, j job) {
 	q := r.queues[id]
 	if q == nil {
 		q = new(queue)
 		r.queues[id] = q
 	}
-	if q.jobs = append(q.jobs, job{segment, time.Now()}); len(q.jobs) == 1 {
-		r.writers.Go(func() { r.drain(id, q, segment) })
+	j.queuedAt = time.Now()
+	if q.jobs = append(q.jobs, j); len(q.jobs) == 1 {
+		r.writers.Go(func() { r.drain(id, q, j) })
 	}
 }
 
 // drain does a queue's jobs, of which it is given the first, until none is left.
-func (r *Recorder) drain(id media.StreamID, q *queue, segment *hls.Segment) {
+func (r *Recorder) drain(id media.StreamID, q *queue, j job) {
 	for more := true; more; {
-		err := r.write(id, q, segment)
-		if r.noteOutcome(id, q, err) {
+		err := r.write(id, q, j)
+		if j.swept != nil {
+			if close(j.swept); err != nil { // the next sweep tries again, and no segment waits for it
+				r.log.Error("old segments cannot be deleted", "stream", id, "error", err)
+			}
+		} else if r.noteOutcome(id, q, err) {
 			select {
 			case <-time.After(retryEvery):
 				continue
 			case <-r.closed:
 			}
 		}
-		segment, more = r.advance(id, q, err == nil)
+		j, more = r.advance(id, q, err == nil)
 	}
 }
 
-func (r *Recorder) write(id media.StreamID, q *queue, segment *hls.Segment) (err error) {
+func (r *Recorder) write(id media.StreamID, q *queue, j job) (err error) {
+	if j.swept != nil {
+		q.folder = nil
+		return (&folder{path: folderOf(r.dir, id), sync: r.sync}).expire(j.expireBefore, !q.live)
+	}
 	if q.folder == nil {
 		opened, err := openFolder(r.dir, id, r.sync)
 		if err != nil {
@@ -136,10 +149,10 @@ func (r *Recorder) write(id media.StreamID, q *queue, segment *hls.Segment) (err
 		}
 		q.folder = opened
 	}
-	if segment == nil {
+	if j.segment == nil {
 		err = q.folder.finish()
 	} else {
-		err = q.folder.store(segment)
+		err = q.folder.store(j.segment)
 	}
 	if errors.Is(err, fs.ErrNotExist) { // the operator has moved the folder away
 		q.folder = nil
@@ -161,10 +174,11 @@ func (r *Recorder) noteOutcome(id media.StreamID, q *queue, err error) (retry bo
 }
 
 // advance removes a queue's first job, and returns the next.
-func (r *Recorder) advance(id media.StreamID, q *queue, written bool) (next *hls.Segment, more bool) {
+func (r *Recorder) advance(id media.StreamID, q *queue, written bool) (next job, more bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	done := q.jobs[0].segment
+	q.live = done != nil || q.live && q.jobs[0].swept != nil
 	q.jobs[0], q.jobs = job{}, q.jobs[1:]
 	if done != nil {
 		if r.stats.QueuedBytes -= len(done.Data); written {
@@ -174,12 +188,12 @@ func (r *Recorder) advance(id media.StreamID, q *queue, written bool) (next *hls
 		}
 	}
 	if len(q.jobs) > 0 {
-		return q.jobs[0].segment, true
+		return q.jobs[0], true
 	}
-	if done == nil {
+	if !q.live {
 		delete(r.queues, id)
 	}
-	return nil, false
+	return job{}, false
 }
 
 // Stats returns the recorder's counters and its health.

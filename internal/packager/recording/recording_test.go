@@ -271,8 +271,8 @@ video2-221de1ef-899703487.m4s
 `
 	want := stored{"video2-221de1ef-899703487.m4s", "init-4e304a163ea3d53b.mp4", 1, 572383727, 161946627644420, 161946627824420, 1496687, true}
 	for _, saved := range []string{text, "\ufeff" + strings.ReplaceAll(text, "\n", " \r\n"), strings.TrimSpace(text)} {
-		if segments, _, err := parsePlaylist([]byte(saved)); err != nil || !slices.Equal(segments, []stored{want}) {
-			t.Errorf("got %+v, %v", segments, err)
+		if got, err := parsePlaylist([]byte(saved)); err != nil || !slices.Equal(got.segments, []stored{want}) {
+			t.Errorf("got %+v, %v", got, err)
 		}
 	}
 }

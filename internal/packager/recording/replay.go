@@ -1,7 +1,9 @@
 package recording
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -19,8 +21,9 @@ const minEdgeGap = 4 * media.Second
 
 // Recording is what was stored of one stream when it was read. It never changes.
 type Recording struct {
-	folder string
-	takes  []take
+	folder  string
+	takes   []take
+	expired [hls.Renditions]expired
 }
 
 // take is a stretch of one publication, with no long break.
@@ -40,24 +43,76 @@ func (t *take) add(r hls.Rendition, s stored) {
 func Read(dir string, id media.StreamID) (*Recording, error) { return read(folderOf(dir, id)) }
 
 func read(folder string) (*Recording, error) {
-	takes := map[int]*take{}
+	recording := &Recording{folder: folder}
+	var segments [hls.Renditions][]stored
 	for r := range hls.Renditions {
-		segments, _, err := readPlaylist(folder, r)
+		playlist, err := readPlaylist(folder, r)
 		if err != nil {
 			return nil, err
 		}
-		for _, s := range segments {
+		segments[r], recording.expired[r] = playlist.segments, playlist.expired
+	}
+	recording.takes = takesOf(segments)
+	return recording, nil
+}
+
+func takesOf(segments [hls.Renditions][]stored) (ordered []take) {
+	takes := map[int]*take{}
+	for r := range hls.Renditions {
+		for _, s := range segments[r] {
 			if takes[s.take] == nil {
 				takes[s.take] = new(take)
 			}
 			takes[s.take].add(r, s)
 		}
 	}
-	recording := &Recording{folder: folder}
 	for _, number := range slices.Sorted(maps.Keys(takes)) {
-		recording.takes = append(recording.takes, *takes[number])
+		ordered = append(ordered, *takes[number])
 	}
-	return recording, nil
+	return ordered
+}
+
+func (r *Recording) segments(rendition hls.Rendition) (segments []stored) {
+	for _, t := range r.takes {
+		segments = append(segments, t.segments[rendition]...)
+	}
+	return segments
+}
+
+// fromKeyframe returns the segments from an index on, with those before it on which it depends. For the index -1 it returns none.
+func fromKeyframe(segments []stored, first int) []stored {
+	if first < 0 {
+		return nil
+	}
+	for first > 0 && !segments[first].independent {
+		first--
+	}
+	return segments[first:]
+}
+
+// Streams lists a broadcast's recorded streams. Those with video and audio come first, and those without video last.
+func Streams(dir, broadcast string) ([]string, error) {
+	folders, err := os.ReadDir(filepath.Join(dir, broadcast))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var withBoth, withoutAudio, withoutVideo []string
+	for _, folder := range folders {
+		has := func(name string) bool {
+			_, err := os.Stat(filepath.Join(dir, broadcast, folder.Name(), name))
+			return err == nil
+		}
+		switch {
+		case !has(indexName):
+		case !has(hls.Rendition(0).Playlist()):
+			withoutVideo = append(withoutVideo, folder.Name())
+		case !has(hls.Opus.Playlist()):
+			withoutAudio = append(withoutAudio, folder.Name())
+		default:
+			withBoth = append(withBoth, folder.Name())
+		}
+	}
+	return slices.Concat(withBoth, withoutAudio, withoutVideo), nil
 }
 
 // ReadFile returns one of a stream's stored segments or initialisation sections.
@@ -89,13 +144,7 @@ func (r *Recording) Between(from, to time.Time) *Recording {
 		var kept take
 		for rendition, segments := range whole.segments {
 			first := slices.IndexFunc(segments, func(s stored) bool { return hls.Time(s.end).After(from) })
-			if first < 0 {
-				continue
-			}
-			for first > 0 && !segments[first].independent {
-				first--
-			}
-			for _, s := range segments[first:] {
+			for _, s := range fromKeyframe(segments, first) {
 				if to.IsZero() || hls.Time(s.start).Before(to) {
 					kept.add(hls.Rendition(rendition), s)
 				}
@@ -111,10 +160,7 @@ func (r *Recording) Between(from, to time.Time) *Recording {
 // Offers lists the renditions that the recording has.
 func (r *Recording) Offers() (offers []hls.Offer, err error) {
 	for rendition := range hls.Renditions {
-		var segments []stored
-		for _, t := range r.takes {
-			segments = append(segments, t.segments[rendition]...)
-		}
+		segments := r.segments(rendition)
 		if len(segments) == 0 {
 			continue
 		}
@@ -151,6 +197,9 @@ func (r *Recording) readInit(s stored) (*cmaf.Init, error) {
 // Unless the recording has ended, the last take's segments may still come, so nothing is listed in their place.
 func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
 	p := hls.Playlist{Ended: ended}
+	if entries, takes := r.expired[rendition].entries, r.expiredTakes(); entries+takes > 0 {
+		p.Slide(entries, takes)
+	}
 	for i, t := range r.takes {
 		segments, growing := t.segments[rendition], !ended && i == len(r.takes)-1
 		if len(segments) == 0 && growing && t.end-t.start < maxHole {

@@ -8,6 +8,7 @@ const SPEAKER = 'M4 9.5v5h3.5L12 18.5v-13L7.5 9.5z';
 const ICONS = {
   sound: `${SPEAKER}M15.5 9a4.5 4.5 0 0 1 0 6M18.2 6.5a8.2 8.2 0 0 1 0 11`,
   muted: `${SPEAKER}M16 9.5l5 5m0-5l-5 5`,
+  rewind: 'M11 6l-8 6 8 6zM20 6l-8 6 8 6z',
   figures: 'M5 19v-6M12 19V5M19 19V9',
   fullScreen: 'M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5',
 };
@@ -15,7 +16,10 @@ const QUALITIES = { auto: 'Auto', medium: 'Medium', low: 'Low' };
 /** For the states whose headline would not fit on a phone. @type {Partial<Record<State, string>>} */
 const BADGES = { full: 'Full', busy: 'Busy', 'too-thin': 'Too slow' };
 
-/** @typedef {{toggleSound(): void, toggleFigures(): void, toggleFullScreen(): void, captions: string, readonly captionChannels: string[]}} Actions */
+/**
+ * @typedef {{toggleSound(): void, toggleFigures(): void, toggleFullScreen(): void, captions: string, readonly captionChannels: string[],
+ *   toggleReplay(): void, rewinds: boolean, readonly recording?: import('./replay.js').Replay}} Actions
+ */
 
 /** The bar under the pictures. */
 export class Controls {
@@ -26,6 +30,9 @@ export class Controls {
   #captions = html('select', { 'aria-label': 'Captions', 'aria-keyshortcuts': 'C', title: 'Captions (C)' });
   #quality = html('select', { 'aria-label': 'Quality', title: 'Quality' });
   #figures = button('Figures', 'S', ICONS.figures);
+  #rewind = button('Rewind', 'R', ICONS.rewind);
+  #goLive = html('button', { type: 'button', class: 'spillway-invite', 'aria-keyshortcuts': 'R' }, 'Go live');
+  #recorded = html('select', { 'aria-label': 'Recorded stream', title: 'Recorded stream' });
   #actions;
 
   /**
@@ -40,10 +47,12 @@ export class Controls {
     this.#quality.append(...Object.entries(QUALITIES).map(([value, label]) => html('option', { value }, label)));
     this.element = html('div', { class: 'spillway-controls' },
       this.#state, html('span', { class: 'spillway-title' }, title),
-      this.#sound, this.#volume, this.#language, this.#captions, this.#quality, this.#figures, fullScreen);
+      this.#rewind, this.#recorded, this.#goLive, this.#sound, this.#volume, this.#language, this.#captions, this.#quality, this.#figures, fullScreen);
 
     this.#sound.onclick = () => actions.toggleSound();
     this.#figures.onclick = () => actions.toggleFigures();
+    this.#rewind.onclick = this.#goLive.onclick = () => actions.toggleReplay();
+    this.#recorded.onchange = () => actions.recording && (actions.recording.stream = this.#recorded.value);
     fullScreen.onclick = () => actions.toggleFullScreen();
     this.#language.onchange = () => (viewer.languages.current = this.#language.value);
     this.#captions.onchange = () => (actions.captions = this.#captions.value);
@@ -61,7 +70,7 @@ export class Controls {
   render(viewer, figuresShown) {
     const { muted, volume } = viewer.sound;
     const [behind, why] = viewer.behindLive ? describeBehindLive(viewer.behindLive.reason) : [];
-    setText(this.#state, behind ?? (viewer.refusal?.reason === 'offline' ? 'Offline' : (BADGES[viewer.state] ?? describe(viewer.state)[0])));
+    setText(this.#state, (this.#actions.recording && 'Replay') ?? behind ?? (viewer.refusal?.reason === 'offline' ? 'Offline' : (BADGES[viewer.state] ?? describe(viewer.state)[0])));
     this.#state.title = why ?? '';
     setAttributes(this.#sound, { 'aria-pressed': String(!muted), class: muted && 'spillway-invite' });
     setAttributes(this.#figures, { 'aria-pressed': String(figuresShown) });
@@ -71,6 +80,17 @@ export class Controls {
     renderMenu(this.#language, viewer.languages.all, viewer.languages.current, nameOf);
     const { captions, captionChannels } = this.#actions;
     renderMenu(this.#captions, ['off', ...captionChannels], captionChannels.includes(captions) ? captions : 'off', (value) => (value === 'off' ? 'CC off' : value));
+    this.#renderReplay();
+  }
+
+  /** A replay's video has controls of its own, which take the place of the live ones. */
+  #renderReplay() {
+    const { recording, rewinds } = this.#actions;
+    for (const control of [this.#sound, this.#volume, this.#quality, this.#figures]) control.hidden = !!recording;
+    this.#rewind.hidden = !rewinds || !!recording;
+    this.#goLive.hidden = !recording;
+    renderMenu(this.#recorded, recording?.streams ?? [], recording?.stream ?? '', String);
+    if (recording) this.#language.hidden = this.#captions.hidden = true;
   }
 }
 

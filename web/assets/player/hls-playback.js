@@ -13,6 +13,25 @@ const INDEX_AGAIN_MS = 2000;
 const KEPT_BEHIND_S = 10;
 const TICKS_PER_MS = 90;
 
+/**
+ * Where to start a recording.
+ * @typedef {object} RecordingStart
+ * @property {number} seconds from its start, or back from its end if negative
+ * @property {number} [date] a time of day in ms, which goes first where the browser tells of such times
+ */
+
+/**
+ * Returns the place in a recording, in seconds.
+ * @param {RecordingStart} start
+ * @param {number} duration
+ * @param {{start: number, duration: number, programDateTime: number | null}[]} segments
+ */
+export function placeOf({ seconds, date }, duration, segments) {
+  if (date === undefined || segments.length === 0) return Math.max(seconds < 0 ? duration + seconds : Math.min(seconds, duration), 0);
+  const segment = segments.find((each) => date < Number(each.programDateTime) + 1000 * each.duration);
+  return segment ? segment.start + Math.max(date - Number(segment.programDateTime), 0) / 1000 : segments[segments.length - 1].start;
+}
+
 function hasMediaSource() {
   return 'MediaSource' in globalThis || 'ManagedMediaSource' in globalThis;
 }
@@ -45,11 +64,16 @@ export class HLSPlayback {
    * @param {string} path of the stream's index
    * @param {Mirrors} mirrors
    * @param {() => string} token
+   * @param {RecordingStart} [from] only for a recording
    */
-  constructor(video, path, mirrors, token) {
+  constructor(video, path, mirrors, token, from) {
     this.#video = video;
+    if (from && !hasMediaSource()) {
+      const seek = () => (video.currentTime = placeOf(from, video.seekable.length > 0 ? video.seekable.end(0) : 0, []));
+      video.addEventListener('loadeddata', seek, { signal: this.#closing.signal });
+    }
     video.addEventListener('error', () => (this.failed = true), { signal: this.#closing.signal });
-    if (hasMediaSource()) this.#start(path, mirrors, token).catch(() => (this.failed = true));
+    if (hasMediaSource()) this.#start(path, mirrors, token, from).catch(() => (this.failed = true));
     else video.src = `${mirrors.first}${path}?audio=aac&token=${encodeURIComponent(token())}`;
   }
 
@@ -57,14 +81,15 @@ export class HLSPlayback {
    * @param {string} path
    * @param {Mirrors} mirrors
    * @param {() => string} token
+   * @param {RecordingStart} [from]
    */
-  async #start(path, mirrors, token) {
+  async #start(path, mirrors, token, from) {
     const { default: Hls, LoadStats } = /** @type {typeof import('hls.js')} */ (/** @type {unknown} */ (await import('../vendor/hls.js')));
     if (this.#closing.signal.aborted) return;
     const loader = loaderFor(mirrors, token, LoadStats);
     const hls = (this.#hls = new Hls({
       loader, enableWorker: false, backBufferLength: KEPT_BEHIND_S,
-      maxLiveSyncPlaybackRate: CATCH_UP_RATE, liveSyncOnStallIncrease: DELAY_PER_STALL_S,
+      maxLiveSyncPlaybackRate: from ? 1 : CATCH_UP_RATE, liveSyncOnStallIncrease: DELAY_PER_STALL_S,
     }));
     hls.on(Hls.Events.ERROR, (_, { fatal, details, response }) => {
       // A playlist that no packager can continue needs a new index.
@@ -75,6 +100,7 @@ export class HLSPlayback {
     hls.on(Hls.Events.MANIFEST_LOADED, (_, { sessionData }) => {
       this.restartSkipTicks = Number(sessionData?.['spillway.restart-skip-ms']?.VALUE ?? 0) * TICKS_PER_MS;
     });
+    if (from) hls.once(Hls.Events.LEVEL_LOADED, (_, { details }) => hls.startLoad(placeOf(from, details.totalduration, details.fragments)));
     // Opus is the sender's own audio, and the same at every packager.
     const audio = Hls.getMediaSource()?.isTypeSupported('audio/mp4; codecs="opus"') ? 'opus' : 'aac';
     // hls.js can stall for good if a discontinuity's audio is loaded before its video, and it needs no mark at a change of sender.
@@ -83,9 +109,14 @@ export class HLSPlayback {
     hls.attachMedia(this.#video);
   }
 
+  /** The time of day of the frame on the screen, in ms, if it is known. */
+  get date() {
+    return this.#hls?.playingDate?.getTime();
+  }
+
   /** The RTP timestamp of the frame on the screen, if it is known. A playlist's dates are the stream's timeline. */
   get timestamp() {
-    const ms = this.#hls?.playingDate?.getTime();
+    const ms = this.date;
     return ms ? (ms * TICKS_PER_MS) % 2 ** 32 : undefined;
   }
 

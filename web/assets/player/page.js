@@ -14,13 +14,15 @@ const player = new Player(document.body, {
   captions: flag('captions') ? (CHANNELS.find((name) => name === channel) ?? 'off') : undefined,
   playoutDelay: setting('playout-delay') ? Number(setting('playout-delay')?.replace(/ms$/, '')) : undefined,
   language: setting('language'),
+  rewind: flag('rewind') || flag('replay'),
 });
+if (flag('replay')) player.replay(Number.parseInt(setting('replay') ?? '', 10) || 0);
 
 document.title = `${broadcast} · Spillway`;
 if (window.top === window) player.element.focus();
 addEventListener('hashchange', () => {
   const pasted = readAddress(location.href).setting;
-  if (['streams', 'edge', 'language', 'playout-delay'].some((name) => pasted(name) !== setting(name))) location.reload();
+  if (['streams', 'edge', 'language', 'playout-delay', 'replay'].some((name) => pasted(name) !== setting(name))) location.reload();
   else player.viewer.token = pasted('token');
 });
 Object.assign(window, { player }); // for the console

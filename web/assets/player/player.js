@@ -2,15 +2,17 @@ import { html, setAttributes, setText } from '../common/dom.js';
 import { CHANNELS } from './captions.js';
 import { Controls } from './controls.js';
 import { Figures } from './figures.js';
+import { Replay } from './replay.js';
 import { Tile } from './tile.js';
 import { Viewer } from './viewer.js';
-import { describe, describeBehindLive } from './words.js';
+import { describe, describeBehindLive, describeReplay } from './words.js';
 
 /** @import { Picture } from './picture.js' */
 /** @import { Overlays } from './tile.js' */
 /** @import { ViewerOptions } from './viewer.js' */
 
 const FIGURES_MS = 1000;
+const REWIND_S = 30;
 const STYLESHEET = new URL('player.css', import.meta.url).href;
 
 /** A whole player: a main picture, thumbnails and controls around a Viewer. */
@@ -25,18 +27,24 @@ export class Player {
   /** @type {Overlays} */
   #overlays;
   #controls;
+  #broadcast;
+  /** @type {Replay | undefined} */
+  #replay;
   #timer;
 
   /**
    * Starts to play inside `container`, whose width it fills.
    * @param {Element | ShadowRoot} container
-   * @param {ViewerOptions & {title?: string, captions?: Overlays['captions']}} options the title is the broadcast's name by default
+   * @param {ViewerOptions & {title?: string, captions?: Overlays['captions'], rewind?: boolean}} options the title is the broadcast's name by default
    */
   constructor(container, options) {
     if (typeof container?.append !== 'function') throw new TypeError('the container must be an element');
     this.#overlays = { messages: options?.timedData ?? false, captions: checkCaptions(options?.captions ?? 'off') };
     this.viewer = new Viewer({ ...options, timedData: this.#overlays.messages || options?.captions !== undefined });
     const title = options.title ?? options.broadcast;
+    this.#broadcast = options.broadcast;
+    /** Whether the controls offer the recording. It is off by default, since that takes a packager with --record, and a CDN for a crowd (journal/recording.md). */
+    this.rewinds = options.rewind ?? false;
     this.#controls = new Controls(this.viewer, title, this);
     this.element = html('section', { class: 'spillway', tabindex: -1, 'aria-label': title },
       html('link', { rel: 'stylesheet', href: STYLESHEET }), this.#grid, this.#controls.element, this.viewer.sound.element);
@@ -63,13 +71,55 @@ export class Player {
     return CHANNELS.filter((channel) => main?.timedData.captions.texts.has(channel));
   }
 
+  /** The replay that is shown in place of the live pictures, if one is. */
+  get recording() {
+    return this.#replay;
+  }
+
+  /**
+   * Gives up the seat, and plays the recording of the main picture.
+   * @param {number} [seconds] from its start, or back from its end if negative
+   */
+  replay(seconds = 0) {
+    if (!Number.isFinite(seconds)) throw new RangeError('seconds must be a number');
+    const { viewer } = this;
+    const stream = this.#replay?.stream ?? viewer.main;
+    this.#endReplay();
+    this.#replay = new Replay(viewer.doors, { broadcast: this.#broadcast, stream, seconds }, () => this.#render());
+    this.#notice.before(Object.assign(this.#replay.video, { muted: viewer.sound.muted, volume: viewer.sound.volume }));
+    viewer.suspend(true);
+    this.#figures.element.hidden = true;
+    this.#render();
+  }
+
+  goLive() {
+    this.#endReplay();
+    this.viewer.suspend(false);
+    this.#render();
+  }
+
+  toggleReplay() {
+    if (this.#replay) this.goLive();
+    else if (this.rewinds) this.replay(-REWIND_S);
+    this.element.focus({ preventScroll: true }); // what had the focus is hidden now
+  }
+
+  #endReplay() {
+    if (!this.#replay) return;
+    const { muted, volume } = this.#replay.video;
+    Object.assign(this.viewer.sound, { muted, volume });
+    this.#replay.close();
+    this.#replay = undefined;
+  }
+
   toggleCaptions() {
     const channels = this.captionChannels;
     if (channels.length > 0) this.captions = channels.some((channel) => channel === this.captions) ? 'off' : channels[0];
   }
 
   toggleSound() {
-    this.viewer.sound.muted = !this.viewer.sound.muted;
+    const sound = this.#replay?.video ?? this.viewer.sound;
+    sound.muted = !sound.muted;
     this.#render();
   }
 
@@ -87,6 +137,7 @@ export class Player {
   /** Leaves the broadcast and takes the player off the page. */
   close() {
     clearInterval(this.#timer);
+    this.#endReplay();
     this.viewer.close();
     this.element.remove();
   }
@@ -107,16 +158,19 @@ export class Player {
     else if (key === 'c') this.toggleCaptions();
     else if (key === 's') this.toggleFigures();
     else if (key === 'f') this.toggleFullScreen();
+    else if (key === 'r') this.toggleReplay();
     else return;
     event.preventDefault(); // or the quality menu, which keeps the focus, would take M for Medium
   }
 
   #render() {
     const { state, refusal, pictures, behindLive } = this.viewer;
-    const [headline, explanation] = behindLive ? describeBehindLive(behindLive.reason) : describe(state, refusal);
+    const replay = this.#replay;
+    const live = behindLive ? describeBehindLive(behindLive.reason) : describe(state, refusal);
+    const [headline, explanation] = replay ? describeReplay(replay) : live;
     setText(this.#headline, headline);
     setText(this.#explanation, explanation);
-    setAttributes(this.element, { 'data-state': state, 'data-behind': !!behindLive, 'data-single': pictures.length < 2 });
+    setAttributes(this.element, { 'data-state': replay?.state ?? state, 'data-behind': !!(replay ?? behindLive), 'data-replay': !!replay, 'data-single': pictures.length < 2 || !!replay });
     this.element.style.setProperty('--thumbnails', String(Math.max(pictures.length - 1, 3)));
     this.#renderTiles(pictures);
     this.#controls.render(this.viewer, !this.#figures.element.hidden);

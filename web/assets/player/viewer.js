@@ -38,7 +38,6 @@ export class Viewer extends EventTarget {
   /** From construction to the first decoded frame. @type {number | undefined} */
   firstPictureMs;
   #options;
-  #doors;
   #lineup;
   #stage;
   #fallback;
@@ -57,6 +56,7 @@ export class Viewer extends EventTarget {
   /** Whether it has had a picture or sound, and so moves ahead of newcomers. */
   #played = false;
   #pageHidden = false;
+  #suspended = false;
   #closing = new AbortController();
   #announced = '';
 
@@ -66,15 +66,15 @@ export class Viewer extends EventTarget {
     if (typeof options?.server !== 'string' || !options.broadcast) throw new TypeError('the options must have a server and a broadcast');
     if (!Array.isArray(options.streams ?? [])) throw new TypeError('streams must be an array of names');
     this.#options = options;
-    this.#doors = new Doors(options.server, options.token);
-    this.#lineup = new Lineup(this.#doors, options.broadcast, options.streams);
+    this.doors = new Doors(options.server, options.token);
+    this.#lineup = new Lineup(this.doors, options.broadcast, options.streams);
     this.quality = options.quality ?? 'auto';
     this.languages = new Languages(this.#lineup, options.language, navigator.languages);
     this.sound = new Sound(options.muted ?? false);
     this.#stage = new Stage(this.sound, this);
-    this.#fallback = new Fallback(this, options, this.#lineup, () => this.#doors.bearer);
+    this.#fallback = new Fallback(this, options, this.#lineup, () => this.doors.bearer);
     const { signal } = this.#closing;
-    addEventListener('pagehide', () => this.#leavePage(), { signal });
+    addEventListener('pagehide', () => this.#release(true), { signal });
     addEventListener('pageshow', () => (this.#pageHidden = false), { signal });
     this.#run();
   }
@@ -128,7 +128,7 @@ export class Viewer extends EventTarget {
    * @param {string | undefined} token
    */
   set token(token) {
-    this.#doors.token = token;
+    this.doors.token = token;
     this.#lineup.doubt();
     if (this.#refusal?.denied) this.#refusal = undefined;
     this.#backoff.reset();
@@ -153,17 +153,23 @@ export class Viewer extends EventTarget {
     return this.#stage.connected && this.#stage.onAir(performance.now());
   }
 
+  /** @param {boolean} suspended true gives up the seat, and false joins again like a newcomer */
+  suspend(suspended) {
+    this.#suspended = suspended;
+    if (suspended) this.#release();
+  }
+
   /** Leaves the broadcast and frees the seat. */
   close() {
     this.#closing.abort();
-    this.#leavePage();
+    this.#release(true);
     this.#announce(performance.now());
   }
 
-  /** Frees the seat while the browser still can. A page that comes back from its cache finds its session lost, and asks again. */
-  #leavePage() {
-    this.#pageHidden = true;
-    this.#doors.rest();
+  /** Frees the seat, also as the page is left. A page that comes back from its cache finds its session lost, and asks again. */
+  #release(leavingPage = false) {
+    this.#pageHidden ||= leavingPage;
+    this.doors.rest();
     this.#next?.close();
     this.#fallback.close();
     this.#stage.close();
@@ -173,7 +179,7 @@ export class Viewer extends EventTarget {
     while (!this.#closed) {
       const now = performance.now();
       await this.#stage.poll(now);
-      if (!this.#closed && !this.#pageHidden) this.#tick(now);
+      if (!this.#closed && !this.#pageHidden && !this.#suspended) this.#tick(now);
       await sleep(TICK_MS);
     }
   }
@@ -190,7 +196,7 @@ export class Viewer extends EventTarget {
       this.#refusal = undefined;
       this.#backoff.reset();
       this.#wait.end();
-      this.#doors.rest();
+      this.doors.rest();
     }
     this.#lineup.noteStanding(now, !this.#stage.onAir(now + FORESIGHT_MS));
     if (this.session?.connection.alive) this.#tend(now, this.session);
@@ -213,7 +219,7 @@ export class Viewer extends EventTarget {
   /** @param {number} now ms */
   #mayOpen(now) {
     if (this.#opening || !this.#backoff.ready(now) || stateOf(this.#webrtcRefusal, this.#playsWebRTC, false) === 'failed') return false;
-    return this.#doors.seek(now, this.session?.connection.failedInARow ?? 0);
+    return this.doors.seek(now, this.session?.connection.failedInARow ?? 0);
   }
 
   /**
@@ -252,13 +258,13 @@ export class Viewer extends EventTarget {
     const old = this.session;
     const moving = cause === 'lost' || cause === 'drain';
     const askedAt = performance.now();
-    if (moving && !this.#refusal) this.#doors.preferOthers();
+    if (moving && !this.#refusal) this.doors.preferOthers();
     this.#stage.arrange(this.#lineup.names);
     const choices = [...this.#stage.pictures.values()].map(({ name, resumePoint, seen, voice }) => (
       { name, layer: this.#layer(name), muted: this.languages.mutes(name), commentary: !this.#lineup.shown.includes(name),
         timedData: this.#options.timedData, after: resumePoint, seen, heard: voice.heard, askedAt }));
-    const session = (this.#next = await Session.create(this.#doors, choices, Math.min(this.#wait.since, askedAt)));
-    const wanted = () => !this.#pageHidden && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost);
+    const session = (this.#next = await Session.create(this.doors, choices, Math.min(this.#wait.since, askedAt)));
+    const wanted = () => !this.#pageHidden && !this.#suspended && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost);
     try {
       const { broadcast, edge, playoutDelay } = this.#options;
       await session.request(broadcast, { ...(old?.placementOfNext(moving, this.#played) ?? { edge }), playoutDelay }, { wanted, refused: (refusal) => this.#refused(refusal) });

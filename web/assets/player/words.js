@@ -51,6 +51,16 @@ export function describeBehindLive(reason) {
   return ['Behind live', BEHIND_LIVE[reason] ?? 'The broadcast has no seat free, so the video is a few seconds late. It goes live by itself when there is one.'];
 }
 
+/**
+ * Says what a replay is doing.
+ * @param {{state: State, refusal?: Refusal}} replay
+ * @returns {Notice}
+ */
+export function describeReplay({ state, refusal }) {
+  if (refusal?.reason === 'not-found') return ['No recording', 'There is no recording of this broadcast.'];
+  return state === 'playing' ? ['Replay', ''] : describe(state, refusal);
+}
+
 /** What a picture says about its own stream. */
 const PICTURE_WORDS = { starting: '', playing: '', sound: 'Sound only', 'not-live': 'Not live yet', stalled: 'Waiting for the sender', idle: 'Choose to watch' };
 

@@ -1,0 +1,30 @@
+# Revoking through the admin API
+
+**Problem.** Revoking meant copying a file to every node. A revocation that the API has confirmed must reach a node that was down, and survive a restart of all nodes. Nodes had no disk.
+
+| Option | Verdict |
+|---|---|
+| Every node appends to its `--revoked-file` | That file is often read-only, as in Kubernetes, or is overwritten by configuration management. A node cannot tell a line that the operator took out from one that it has missed |
+| Gossip | It says nothing of what is on disk, nor when a new node has heard all |
+| Raft | A leader, a log and a large dependency, for changes that need no order across holders |
+| A register for each holder, kept by a majority of the voters | Chosen. The voters are a fixed list already. A change reads a majority, takes a higher stamp, and is written to all nodes |
+
+## Who may answer
+
+A node that starts reads a majority of the voters before it accepts a token. A voter with a new disk may have confirmed a change on its old one, so it does not count towards that majority until it has caught up itself.
+A new fleet has only such voters, so an answer from all of them also does.
+
+Only the check of a token waits. An edge that has not caught up still takes viewers from doors that have, so a restart during the loss of the voters costs no seats.
+A fleet in which no node has `--state-dir` can have confirmed nothing, so it never waits, and behaves as before.
+
+## A wrong guess
+
+I let a node refuse from its own disk before it had caught up, thinking that a refusal is always safe. The schedule `revocations` failed on about half of its seeds: a node that had missed an undo told the holder `revoked`, which players take as final.
+Now such a node says `unavailable` to everybody.
+
+## Limits that I accepted
+
+- A voter cannot tell that its disk was restored from a backup. A change is hidden if that voter, and one that had missed the change, start while the third is down. It returns with the third. Asking all voters after every full restart would close that, but one dead voter would then keep the whole fleet from starting.
+- A running node that is cut off goes on with the list that it has. Stopping it would break the promises to every other viewer. The reply names the nodes that were not reached.
+- An undone revocation keeps its entry, since a node that was down would otherwise bring it back.
+- Each change rewrites the file. That is simple and atomic, and changes are rare.
