@@ -17,6 +17,8 @@ test('the fleet page follows a surge, a crash and a drain', async (t) => {
   cluster.lab(['audience', `${ROOT}/e2e/browser/surge.yaml`, `--door=${cluster.door}`, '--broadcast=cup', `--record=${scratch()}/audience.json.gz`]);
   await shows('viewers', /^60of 60 seats/);
   await shows('refusals', /full/);
+  await shows('broadcasts', /cup6060\d.* full/);
+  await page.getByRole('img', { name: 'Viewers of cup over time, up to 60' }).waitFor();
   await shows('first-frame', /\d m?s/);
   await page.screenshot({ path: `${ROOT}/reports/browser/fleet-surge.png`, fullPage: true });
 

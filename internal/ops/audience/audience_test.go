@@ -116,6 +116,26 @@ func TestThePeakIgnoresOneRoundsDoubleCountAndTheTrendKeepsIt(t *testing.T) {
 	}
 }
 
+func TestACollectorsRestartOrCutLeavesNoDipInTheTrend(t *testing.T) {
+	var steady, troubled Collector
+	round := map[string][]Counts{"edge": {{Broadcast: "cup", Gauges: Gauges{Viewers: 100}}}}
+	for i := range time.Duration(100) {
+		now := kickOff.Add(i * 1300 * time.Millisecond)
+		switch steady.Count(now, round); {
+		case i == 10:
+			troubled.Merge(steady.Page(""))
+		case i > 10 && i%7 == 0:
+			troubled.Count(now.Add(-600*time.Millisecond), nil)
+		case i > 10:
+			troubled.Count(now.Add(-600*time.Millisecond), round)
+		}
+	}
+	troubled.Merge(steady.Page(""))
+	if trend := troubled.Summarize(Query{Broadcast: "cup"}).Broadcasts[0].Trend; slices.ContainsFunc(trend[1:], func(p Point) bool { return p.Viewers != 100 }) {
+		t.Error(trend)
+	}
+}
+
 // largeRound has every node carry one broadcast, and a few of many others.
 func largeRound(nodes, perNode int) map[string][]Counts {
 	round := map[string][]Counts{}

@@ -20,6 +20,7 @@ type Collector struct {
 	mu       sync.Mutex
 	tallies  map[string]*tally
 	answered int
+	roundAt  time.Time
 }
 
 // tally is a broadcast's Record, and its audience in the latest round.
@@ -42,6 +43,7 @@ func (c *Collector) tally(broadcast string, since int64) *tally {
 func (c *Collector) Count(now time.Time, round map[string][]Counts) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	step := trendStep(now.Sub(cmp.Or(c.roundAt, now)))
 	at, present := now.Unix(), map[*tally]Gauges{}
 	for node, all := range round {
 		for _, counts := range all {
@@ -56,16 +58,16 @@ func (c *Collector) Count(now time.Time, round map[string][]Counts) {
 	}
 	for _, t := range c.tallies {
 		// A viewer who changes edge during a round can be counted at both. So an audience must last for two rounds to be a peak.
-		point := Point{At: at, Viewers: int32(min(t.gauges.Viewers, present[t].Viewers)), Frozen: int32(present[t].Frozen)}
-		if point.Viewers > t.Peak.Viewers {
-			t.Peak = point
+		if lasting := int32(min(t.gauges.Viewers, present[t].Viewers)); lasting > t.Peak.Viewers {
+			t.Peak = Point{At: at, Viewers: lasting}
 		}
 		if t.gauges.Viewers > 0 || present[t].Viewers > 0 {
-			t.Trend.add(point)
+			t.Trend.coarsen(step)
+			t.Trend.add(Point{At: at, Viewers: min(int32(present[t].Viewers), t.Peak.Viewers), Frozen: int32(present[t].Frozen)})
 		}
 		t.gauges = present[t]
 	}
-	c.answered = len(round)
+	c.answered, c.roundAt = len(round), now
 	c.forget(now)
 }
 

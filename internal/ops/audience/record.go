@@ -2,6 +2,7 @@ package audience
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -101,8 +102,20 @@ func (t *Trend) add(point Point) {
 	case t.Step >= longestTrendStep:
 		t.Points = slices.Delete(t.Points, 0, 1)
 	default:
-		t.merge(Trend{Step: 2 * max(t.Step, 1)})
+		t.coarsen(2 * max(t.Step, 1))
 	}
+}
+
+func (t *Trend) coarsen(step int64) {
+	if step > t.Step {
+		t.merge(Trend{Step: step})
+	}
+}
+
+// trendStep returns a step in which every collector has a round. The points of one that was cut off then vanish in a merge.
+func trendStep(betweenRounds time.Duration) int64 {
+	const longestRound = 15 * time.Second // any longer is a pause
+	return 1 << bits.Len(uint(min(betweenRounds, longestRound)/time.Second))
 }
 
 // merge adds another trend's points, at the coarser of the two steps.

@@ -12,6 +12,8 @@ const DELAY_PER_STALL_S = 0.2;
 const INDEX_AGAIN_MS = 2000;
 const KEPT_BEHIND_S = 10;
 const TICKS_PER_MS = 90;
+// hls.js takes a growing recording for a live stream, and jumps to its live point if one rendition starts after another. This makes that point the start.
+const FOR_RECORDINGS = { startPosition: 0, liveSyncDuration: 1e9, maxLiveSyncPlaybackRate: 1 };
 
 /**
  * Where to start a recording.
@@ -68,10 +70,7 @@ export class HLSPlayback {
    */
   constructor(video, path, mirrors, token, from) {
     this.#video = video;
-    if (from && !hasMediaSource()) {
-      const seek = () => (video.currentTime = placeOf(from, video.seekable.length > 0 ? video.seekable.end(0) : 0, []));
-      video.addEventListener('loadeddata', seek, { signal: this.#closing.signal });
-    }
+    if (from) video.addEventListener('loadedmetadata', () => this.#seek(from), { once: true, signal: this.#closing.signal });
     video.addEventListener('error', () => (this.failed = true), { signal: this.#closing.signal });
     if (hasMediaSource()) this.#start(path, mirrors, token, from).catch(() => (this.failed = true));
     else video.src = `${mirrors.first}${path}?audio=aac&token=${encodeURIComponent(token())}`;
@@ -89,7 +88,7 @@ export class HLSPlayback {
     const loader = loaderFor(mirrors, token, LoadStats);
     const hls = (this.#hls = new Hls({
       loader, enableWorker: false, backBufferLength: KEPT_BEHIND_S,
-      maxLiveSyncPlaybackRate: from ? 1 : CATCH_UP_RATE, liveSyncOnStallIncrease: DELAY_PER_STALL_S,
+      maxLiveSyncPlaybackRate: CATCH_UP_RATE, liveSyncOnStallIncrease: DELAY_PER_STALL_S, ...(from && FOR_RECORDINGS),
     }));
     hls.on(Hls.Events.ERROR, (_, { fatal, details, response }) => {
       // A playlist that no packager can continue needs a new index.
@@ -100,13 +99,20 @@ export class HLSPlayback {
     hls.on(Hls.Events.MANIFEST_LOADED, (_, { sessionData }) => {
       this.restartSkipTicks = Number(sessionData?.['spillway.restart-skip-ms']?.VALUE ?? 0) * TICKS_PER_MS;
     });
-    if (from) hls.once(Hls.Events.LEVEL_LOADED, (_, { details }) => hls.startLoad(placeOf(from, details.totalduration, details.fragments)));
     // Opus is the sender's own audio, and the same at every packager.
     const audio = Hls.getMediaSource()?.isTypeSupported('audio/mp4; codecs="opus"') ? 'opus' : 'aac';
     // hls.js can stall for good if a discontinuity's audio is loaded before its video, and it needs no mark at a change of sender.
     hls.loadSource(`${ANY_PACKAGER}${path}?audio=${audio}&continuous=1`);
     this.#fetchIndex = () => mirrors.fetch(`${path}?audio=${audio}&token=${encodeURIComponent(token())}`, AbortSignal.timeout(INDEX_AGAIN_MS));
     hls.attachMedia(this.#video);
+  }
+
+  /** @param {RecordingStart} from */
+  #seek(from) {
+    const { seekable } = this.#video;
+    const playlist = this.#hls?.latestLevelDetails;
+    const place = placeOf(from, playlist?.edge ?? (seekable.length > 0 ? seekable.end(0) : 0), playlist?.fragments ?? []);
+    if (place > 0 || !playlist) this.#video.currentTime = place;
   }
 
   /** The time of day of the frame on the screen, in ms, if it is known. */
