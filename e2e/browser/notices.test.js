@@ -39,7 +39,7 @@ test("the player refuses bad arguments, and works in a shadow root and under its
   });
   await page.keyboard.press('s');
   assert.ok(Number((await page.getByLabel('Volume').boundingBox())?.height) >= 24);
-  assert.equal(await page.locator('td').first().evaluate((cell) => getComputedStyle(cell).backgroundColor), 'rgba(0, 0, 0, 0)');
+  assert.equal(await page.evaluate("getComputedStyle(document.querySelector('td')).backgroundColor"), 'rgba(0, 0, 0, 0)'); // a cell is replaced every second
   for (const width of [1100, 390, 320]) {
     await page.setViewportSize({ width, height: 640 });
     await page.screenshot({ path: `${ROOT}/reports/browser/site-styles-${width}.png` });

@@ -23,6 +23,7 @@ import (
 func init() {
 	schedules["counts-through-failovers"] = schedule{countsThroughFailovers, 20}
 	schedules["counts-when-full"] = schedule{countsWhenFull, 20}
+	schedules["layers-explained"] = schedule{layersExplained, 20}
 }
 
 func (w *world) token(holder string, action token.Action) string {
@@ -155,5 +156,19 @@ func countsWhenFull(w *world) {
 	}
 	if figures.Layers != layers || figures.OnBest != layers[2] || figures.Freezes > 0 || figures.FirstFrameMS.P50 <= 0 || figures.FirstFrameMS.P50 > 1000*slowest.Seconds() {
 		w.failf("the fleet says %+v of viewers on the layers %v, who waited up to %v", figures, layers, slowest)
+	}
+}
+
+// layersExplained has more viewers than the edge can give the best layer.
+func layersExplained(w *world) {
+	crowd := w.arrive(w.startSmall(statedBits, 1)*3/2, 4*time.Second)
+	time.Sleep(15 * time.Second)
+	given := map[counts.Why]int{}
+	for _, session := range must(w.operator(w.origins[0]).Sessions(context.Background(), "", broadcast)).Sessions {
+		given[session.Streams[0].Why]++
+	}
+	lowered := crowd.watchingAt(now()).count(func(v *watcher) bool { return v.frames[len(v.frames)-1].layer < 2 })
+	if 2*(given[counts.EdgeLoad]+given[counts.Switching]) <= lowered {
+		w.failf("%d viewers lack the best layer, and the edge explains %v", lowered, given)
 	}
 }
