@@ -10,7 +10,7 @@
 | Once a second, run a task on each viewer's shard | A mailbox entry and a closure for each viewer, and a shard that is overloaded reports nothing. Kept only for look-ups, which need the link's state |
 | The control loop reads a few atomics of each viewer | Chosen. A shard stores one time when it chooses layers, about seven times a second, and the layer when that changes |
 
-The control loop already walks the viewers ten times a second, and `frozenAt` was already a deadline, so a viewer whom its shard neglects still counts as frozen.
+`frozenAt` was already a deadline, so a viewer whom its shard neglects still counts as frozen.
 The reason for a layer is worked out only when somebody asks, from the same `choices` that `plan` uses.
 
 The existing gauge of frozen viewers could flicker when a sender came back from a pause, since its deadline ran from the last frame. That was harmless in a gauge. In a counter it would have booked the whole pause as a freeze. The deadline now runs from the sender's return.
@@ -31,6 +31,9 @@ Merging takes the larger of each counter. A property test showed that this is a 
 Keeping every epoch would be exact, but has no bound for a channel that never ends. Merges are a minute apart, so I left it.
 
 The peak takes the lesser of two successive rounds. An edge that wakes from a pause, or a viewer who has a session at two edges, could otherwise raise it for good.
+
+The chart at first used that lesser figure too. A screenshot of a real fleet showed the audience fall to zero at an origin's restart, since its first round had none before it. No test had looked at the trend.
+A point is now the round's own figure, capped by the peak, and a step is longer than a round, so that merging covers the points of a collector that was cut off.
 
 ## One line for each session
 

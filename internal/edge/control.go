@@ -67,7 +67,7 @@ func (e *Edge) runControl() {
 		e.sampleShards(now)
 		e.sampleViewers(now)
 		e.carryOut(c.controller.Step(now, &c.sample))
-		e.register.Observe(now)
+		e.register.ObserveIfDue(now)
 	}
 }
 

@@ -22,8 +22,10 @@ const (
 	idleEntryLife = 10 * time.Minute
 	// A viewer counts as watching for servedLife after its edge last looked after it, which an overloaded edge may do a second late.
 	servedLife = 1500 * time.Millisecond
+	// observeInterval is the time between two looks at the viewers, each of which costs a few cache misses for every viewer.
+	observeInterval = 450 * time.Millisecond
 	// A process that has made no observation for pauseThreshold has stood still, and its viewers may have migrated meanwhile.
-	pauseThreshold = time.Second
+	pauseThreshold = 1500 * time.Millisecond
 )
 
 // Register keeps one node's sessions, and its counts for each broadcast. The zero Register is ready for use, from any goroutine.
@@ -60,7 +62,14 @@ func (r *Register) AddEnded(visit *Visit, session string) {
 	r.Add(visit, session)
 }
 
-// Observe looks at every viewer, and counts the time since the last call. Call it several times a second.
+// ObserveIfDue is for a caller that comes by ten times a second.
+func (r *Register) ObserveIfDue(now mono.Time) {
+	if now.Sub(r.observedAt) >= observeInterval {
+		r.Observe(now)
+	}
+}
+
+// Observe looks at every viewer, and counts the time since the last call. Only one goroutine may observe.
 func (r *Register) Observe(now mono.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
