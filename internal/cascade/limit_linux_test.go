@@ -52,33 +52,27 @@ func BenchmarkRelayLimit(b *testing.B) {
 	origin := start(b, Config{Name: "origin", Tier: Origin})
 	relay, usedBy := spawnRelay(b, origin)
 	var sent atomic.Int64
-	for i := range *streamCount {
-		p := testkit.Must(origin.Publish(media.StreamID{Stream: strconv.Itoa(i)}, signal.Rank{}))
-		attend(b, p)
-		go play(b, p, i, &sent)
-	}
+	publishAll(b, origin, *streamCount, *rateScale, &sent)
 	var edges []*checker
 	var peak float64
 	for count := range strings.SplitSeq(*edgeCounts, ",") {
 		for ; len(edges) < testkit.Must(strconv.Atoi(count)); time.Sleep(time.Duration(*rateScale * float64(*streamCount) * float64(4*time.Millisecond))) {
-			edges = append(edges, &checker{next: map[uint32]uint32{}})
+			edges = append(edges, newChecker())
 			start(b, Config{Name: fmt.Sprint("edge-", len(edges)), Tier: Edge, Sink: edges[len(edges)-1], Parents: func() []Peer { return []Peer{relay} }})
 		}
 		time.Sleep(settleFor)
-		takeTallies(edges)
-		began, sentBefore, usedBefore := time.Now(), sent.Load(), usedBy()
-		time.Sleep(measureFor)
-		tallies, seconds, bytes := takeTallies(edges), time.Since(began).Seconds(), float64(sent.Load()-sentBefore)
-		tallies = slices.DeleteFunc(tallies, func(t tally) bool { return t.faults > 0 || float64(t.bytes) < 0.9*bytes })
+		usedBefore := usedBy()
+		tallies, bytesEach := cleanEdges(edges, &sent, measureFor)
+		cores := (usedBy() - usedBefore).Seconds() / measureFor.Seconds()
 		delays := []time.Duration{0}
 		for _, t := range tallies {
 			delays = append(delays, t.delays...)
 		}
 		slices.Sort(delays)
-		each := 8 * bytes / seconds / 1e9
+		each := 8 * bytesEach / 1e9
 		peak = max(peak, each*float64(len(tallies)))
 		fmt.Printf("%d of %d edges, %.1f of %.1f Gbit/s, %.2f cores, delay %.1f/%.1f ms\n", len(tallies), len(edges), each*float64(len(tallies)), each*float64(len(edges)),
-			(usedBy()-usedBefore).Seconds()/seconds, delays[len(delays)/2].Seconds()*1e3, delays[len(delays)*99/100].Seconds()*1e3)
+			cores, delays[len(delays)/2].Seconds()*1e3, delays[len(delays)*99/100].Seconds()*1e3)
 	}
 	b.ReportMetric(peak, "Gbit/s")
 }
@@ -115,8 +109,16 @@ const trackAt, numberAt, timeAt, stampSize = 4, 8, 12, 20
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+func publishAll(t testing.TB, origin *Node, streams int, scale float64, sent *atomic.Int64) {
+	for i := range streams {
+		p := testkit.Must(origin.Publish(media.StreamID{Stream: strconv.Itoa(i)}, signal.Rank{}))
+		attend(t, p)
+		go play(t, p, i, scale, sent)
+	}
+}
+
 // play sends three layers and audio, with frames of uneven sizes and a keyframe every 2 s. Every fourth stream has 60 frames a second, and the others 30.
-func play(b *testing.B, p *Publication, stream int, sent *atomic.Int64) {
+func play(t testing.TB, p *Publication, stream int, scale float64, sent *atomic.Int64) {
 	const ticksPerSecond, ticksPerAudio, keyframeRatio = 300, 6, 4
 	ticksPerFrame, noise, phase := 10, rand.NewChaCha8([32]byte{}), 10*rand.IntN(60)
 	if stream%4 == 0 {
@@ -124,7 +126,7 @@ func play(b *testing.B, p *Publication, stream int, sent *atomic.Int64) {
 	}
 	var numbers [media.Tracks]uint32
 	began := time.Now().Add(rand.N(time.Second / 30))
-	for tick := 0; b.Context().Err() == nil; tick++ {
+	for tick := 0; t.Context().Err() == nil; tick++ {
 		send := func(track media.TrackID, key bool, bits float64) {
 			data := make([]byte, max(int(bits/8), stampSize))
 			_, _ = noise.Read(data)
@@ -150,7 +152,7 @@ func play(b *testing.B, p *Publication, stream int, sent *atomic.Int64) {
 			if key {
 				size = keyframeRatio
 			}
-			send(media.TrackID(layer), key, size**rateScale*bitrate*float64(ticksPerFrame)/ticksPerSecond)
+			send(media.TrackID(layer), key, size*scale*bitrate*float64(ticksPerFrame)/ticksPerSecond)
 		}
 	}
 }
@@ -167,6 +169,8 @@ type checker struct {
 	tally tally
 	next  map[uint32]uint32 // by track
 }
+
+func newChecker() *checker { return &checker{next: map[uint32]uint32{}} }
 
 func (*checker) Begin(media.StreamID) {}
 func (*checker) End(media.StreamID)   {}
@@ -186,6 +190,15 @@ func (c *checker) Frame(now mono.Time, _ media.StreamID, frame *media.Frame) {
 	if c.next[track], c.tally.bytes = number+1, c.tally.bytes+frame.Size(); number%7 == 0 {
 		c.tally.delays = append(c.tally.delays, delay)
 	}
+}
+
+// cleanEdges watches for a while. It returns the tallies of the edges that were clean, and the bytes a second that each was due.
+func cleanEdges(edges []*checker, sent *atomic.Int64, d time.Duration) (clean []tally, bytesEach float64) {
+	takeTallies(edges)
+	began, before := time.Now(), sent.Load()
+	time.Sleep(d)
+	bytes, seconds := float64(sent.Load()-before), time.Since(began).Seconds()
+	return slices.DeleteFunc(takeTallies(edges), func(t tally) bool { return t.faults > 0 || float64(t.bytes) < 0.9*bytes }), bytes / seconds
 }
 
 func takeTallies(edges []*checker) (tallies []tally) {

@@ -2,6 +2,7 @@ package cascade
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,7 +84,7 @@ func start(t testing.TB, config Config, parents ...*Node) *Node {
 		config.Parents = func() []Peer { return peers }
 	}
 	config.Load = func() signal.Load { return signal.Load{Seats: 10, Viewers: 3} }
-	config.Host, config.Log = virtual.Host(), slog.New(slog.DiscardHandler)
+	config.Host, config.Log = cmp.Or(config.Host, virtual.Host()), slog.New(slog.DiscardHandler)
 	if !config.Listen.IsValid() {
 		config.Listen = loopback
 	}
