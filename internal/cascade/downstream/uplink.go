@@ -106,7 +106,8 @@ type uplink struct {
 	strained   int     // rounds in which it was full; a quiet one halves the count
 	strainedAt mono.Time
 
-	seats, taken int // how many children may be fed, where zero is no limit, and how many are
+	seats, taken int  // how many children may be fed, where zero is no limit, and how many are
+	byProcessor  bool // the limit is that of the processors, and not of the link
 	capacity     float64
 	holdFor      time.Duration // how long that is believed
 	testedAt     mono.Time
@@ -161,7 +162,7 @@ func (d *Children) ReviewUplink(now mono.Time, ready bool) {
 		u.feedRate += (pushRate - u.feedRate) / 10
 	}
 	arriving, suffering, losing := d.survey(now)
-	full := suffering && losing || d.work.exhausted
+	full := suffering && losing
 	if full {
 		u.strained, u.strainedAt = u.strained+1, now
 	} else {
@@ -173,12 +174,13 @@ func (d *Children) ReviewUplink(now mono.Time, ready bool) {
 	}
 	delivered := (arriving + u.arrived) / 2
 	u.peak, u.arrived = max(u.peak, delivered), arriving
-	overflows := full && u.strained >= overflowRounds && (load > u.proven+u.feedRate/2 || u.strained >= doubtRounds || d.work.exhausted)
+	overflows := full && u.strained >= overflowRounds && (load > u.proven+u.feedRate/2 || u.strained >= doubtRounds)
 	switch {
-	case overflows && !u.limited() && !d.work.exhausted && d.moveUnharmedLast(now):
-	case overflows && d.work.exhausted:
-		u.cut(now, delivered)
+	case d.work.exhausted(load):
+		u.cutForProcessor(now, d.work.rate)
 		d.warnings.Do(func() { d.log.Warn("this node is out of processor time, so it feeds fewer children", "limit", u.seats) })
+	case overflows && !u.limited() && d.moveUnharmedLast(now):
+	case u.byProcessor && now.Sub(u.cutAt) < growInterval: // the children's reports still tell of the backlog
 	case overflows:
 		u.cut(now, delivered)
 		// Each child that has shown that it fits keeps its seat, at the front of its kind.
@@ -186,8 +188,10 @@ func (d *Children) ReviewUplink(now mono.Time, ready bool) {
 		u.seats = max(u.seats, d.count((*child).unharmed))
 		d.warnings.Do(func() { d.log.Warn("this node's link is full, so it feeds fewer children", "limit", u.seats) })
 	case !u.limited():
-	case full || d.work.busy >= lastSeatShare:
+	case full:
 		u.growAt = now.Add(growInterval)
+	case now >= u.growAt && u.byProcessor:
+		u.growForProcessor(now, d.work.busy)
 	case now >= u.growAt:
 		u.grow(now, slices.ContainsFunc(d.all, func(c *child) bool { return c.active && c.full }))
 	}
@@ -230,7 +234,7 @@ func (u *uplink) cut(now mono.Time, arriving float64) {
 	} else {
 		u.capacity, u.holdFor = max(arriving, minSampleChunks), min(max(2*u.holdFor, firstHold), longestHold)
 	}
-	u.proven, u.peak = min(u.proven, u.capacity), 0
+	u.proven, u.peak, u.byProcessor = min(u.proven, u.capacity), 0, false
 	share := cutShare
 	if u.seats > u.fit(safeShare) {
 		share, u.strained = safeShare, 0 // only a trial has failed, and the next reports still tell of it
@@ -242,7 +246,7 @@ func (u *uplink) cut(now mono.Time, arriving float64) {
 // and only once those that are fed have shown that they fit. A link that their keyframes still fill needs no such trial.
 func (u *uplink) grow(now mono.Time, waiting bool) {
 	u.capacity, u.growAt = max(u.capacity, u.proven, u.peak), now.Add(growInterval)
-	more := u.seats + 1 + u.seats/16
+	more := u.moreSeats()
 	switch since := now.Sub(u.cutAt); {
 	case !waiting && since > 2*longestHold:
 		u.seats, u.holdFor = 0, 0
@@ -252,6 +256,9 @@ func (u *uplink) grow(now mono.Time, waiting bool) {
 		u.seats = max(u.seats, min(more, u.fit(safeShare)))
 	}
 }
+
+// moreSeats returns the seats after one step of growth. Each newcomer must be seeded, so the step is small.
+func (u *uplink) moreSeats() int { return u.seats + 1 + u.seats/16 }
 
 // fit returns how many children a share of the capacity feeds.
 func (u *uplink) fit(share float64) int {

@@ -1,27 +1,60 @@
 package downstream
 
-import "time"
+import (
+	"time"
 
+	"spillway.example/spillway/internal/base/mono"
+)
+
+// A parent whose processors cannot keep up limits its seats, as one with a full link does. See journal/relays-on-many-cores.md.
 const (
 	// workMemory is how long a parent's share of busy time is averaged over.
 	workMemory = time.Second
-	// A parent is out of processor time if it is busy for exhaustedShare of the time, and messages have waited maxBacklog to be sent.
-	// Keyframes that come together cause a shorter backlog, and a thread that the machine holds up causes one at a low share.
-	exhaustedShare, maxBacklog = 0.85, 60 * time.Millisecond
-	// A parent that limits its seats adds none while it is busy for lastSeatShare of the time.
-	lastSeatShare = 0.92
+	// It is backlogged while it is busy for backloggedShare of the time, and its unsent messages would take maxBacklog or more.
+	backloggedShare, maxBacklog = 0.85, 40 * time.Millisecond
+	// A keyframe causes a backlog too. So the parent cuts seats only if its children need excessRatio times what it sends, or after stuckRounds.
+	excessRatio, stuckRounds = 1.1, 10
+	// With seats to spare and under ampleShare of busy time, it drops the limit.
+	ampleShare = 0.5
 )
 
-// work is what a parent knows of its own processors. The uplink treats their limit as it does that of its link.
+// work is what a parent knows of its own processors.
 type work struct {
-	busy      float64 // the share of the time for which it has lately worked
-	exhausted bool    // by the latest sample
+	busy       float64 // the share of the time for which it has lately worked
+	sent       int64   // the chunks that had left at the latest sample
+	rate       float64 // those that a second of work sends, over the present backlog
+	backlogged int     // samples in a row
 }
 
-// NoteWork says for how long the node has worked in the span since the last call, and how long its oldest message has been waiting for a processor.
-func (d *Children) NoteWork(worked, span, backlog time.Duration) {
+// NoteWork says for how long the node has worked in the span since the last call, and how many of its messages have yet to leave.
+func (d *Children) NoteWork(worked, span time.Duration, unsent int) {
+	w, counters := &d.work, &d.port.Counters
 	span = max(span, worked, time.Millisecond)
-	share := worked.Seconds() / span.Seconds()
-	d.work.busy += (share - d.work.busy) * min(span.Seconds()/workMemory.Seconds(), 1)
-	d.work.exhausted = share >= exhaustedShare && backlog >= maxBacklog
+	share, sent := worked.Seconds()/span.Seconds(), int64(counters.ChunksSent+counters.RepairsSent)-int64(unsent)
+	w.busy += (share - w.busy) * min(span.Seconds()/workMemory.Seconds(), 1)
+	w.rate += (float64(sent-w.sent)/max(worked, time.Millisecond).Seconds() - w.rate) / float64(min(w.backlogged+1, stuckRounds))
+	if w.sent, w.backlogged = sent, w.backlogged+1; share < backloggedShare || float64(unsent) < max(w.rate*maxBacklog.Seconds(), minSampleChunks) {
+		w.backlogged = 0
+	}
+}
+
+// exhausted reports whether the processors are too few for children that take so many chunks a second.
+func (w *work) exhausted(load float64) bool {
+	return w.backlogged >= overflowRounds && load > excessRatio*w.rate || w.backlogged >= stuckRounds
+}
+
+// cutForProcessor limits the seats to what the processors send, less the room to clear their backlog.
+func (u *uplink) cutForProcessor(now mono.Time, rate float64) {
+	u.capacity, u.byProcessor, u.cutAt, u.growAt = max(rate, minSampleChunks), true, now, now.Add(growInterval)
+	u.seats = min(max(u.taken, 1), u.fit(cutShare))
+}
+
+// growForProcessor adds the seats that the share of busy time leaves room for. Unlike a link, a processor needs no trial.
+func (u *uplink) growForProcessor(now mono.Time, busy float64) {
+	u.capacity, u.growAt = float64(max(u.taken, 1))*u.feedRate/max(busy, 0.01), now.Add(growInterval)
+	if busy < ampleShare && u.taken < u.seats {
+		u.seats, u.byProcessor = 0, false
+		return
+	}
+	u.seats = max(u.seats, min(u.moreSeats(), u.fit(safeShare)))
 }

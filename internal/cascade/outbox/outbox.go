@@ -80,6 +80,7 @@ type Outbox struct {
 
 	mu      sync.Mutex
 	hold    time.Duration
+	unsent  int       // messages in all the queues
 	held    []holding // oldest first
 	due     []*Link   // likewise
 	idle    []*Writer // one for each worker that is not running
@@ -127,6 +128,7 @@ func (o *Outbox) Flush(now mono.Time) {
 	for _, a := range o.added {
 		q := &a.link.queue
 		q.batches, q.messages = append(q.batches, batch{a.messages, now}), q.messages+len(a.messages)
+		o.unsent += len(a.messages)
 		o.advance(now, a.link)
 	}
 	clear(o.added)
@@ -185,6 +187,7 @@ func (o *Outbox) take(w *Writer) {
 		l := o.due[len(w.turn)]
 		q := &l.queue
 		w.turn, messages = append(w.turn, task{l, q.batches, q.lossy}), messages+q.messages
+		o.unsent -= q.messages
 		q.state, q.batches, q.spare, q.messages = writing, q.spare, nil, 0
 	}
 	o.due = slices.Delete(o.due, 0, len(w.turn))
@@ -235,14 +238,11 @@ func (o *Outbox) setHold(hold time.Duration) {
 	o.dispatch(mono.Now())
 }
 
-// Backlog returns the age of the next message for which no worker is free, or zero.
-func (o *Outbox) Backlog(now mono.Time) time.Duration {
+// Unsent returns how many of the flushed messages no worker has taken yet.
+func (o *Outbox) Unsent() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.due) == 0 {
-		return 0
-	}
-	return now.Sub(o.due[0].queue.batches[0].at)
+	return o.unsent
 }
 
 // Busy returns how long the workers have worked, together.

@@ -218,8 +218,8 @@ func (r *Relay) TakeReport(now, sentAt mono.Time, from topology.Peer, report *wi
 }
 
 // NoteWork implements Parent.
-func (r *Relay) NoteWork(worked, span, backlog time.Duration) {
-	r.children.NoteWork(worked, span, backlog)
+func (r *Relay) NoteWork(worked, span time.Duration, unsent int) {
+	r.children.NoteWork(worked, span, unsent)
 }
 
 // ChildLeft implements downstream.Owner.

@@ -77,7 +77,7 @@ type Node interface {
 // Parent is a Node that has children: an origin or a relay.
 type Parent interface {
 	// NoteWork is downstream.Children.NoteWork. Call it once a round.
-	NoteWork(worked, span, backlog time.Duration)
+	NoteWork(worked, span time.Duration, unsent int)
 }
 
 // Stats is a snapshot of a node, for operators.
