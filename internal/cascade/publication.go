@@ -9,10 +9,16 @@ import (
 	"spillway.example/spillway/internal/media"
 )
 
+// maxOrdersAge is far less than any of the election's times, which allow for round trips.
+const maxOrdersAge = 20 * time.Millisecond
+
 // Publication is one sender's session at its origin. Its methods may be called from any goroutine.
 type Publication struct {
 	node  *Node
 	inner *election.Sender
+
+	orders    election.Orders // the latest; they belong to the caller of Poll
+	orderedAt mono.Time
 }
 
 // TakesSenders reports whether the origin is ready, or may be the last node alive.
@@ -54,29 +60,55 @@ func (p *Publication) Approach() (waits bool) {
 }
 
 // Deliver takes the sender's next frame, as election.Sender.Deliver does. The frame is the publication's from then on.
+// It never waits for the turn: whoever has that passes the frame on.
 func (p *Publication) Deliver(frame *media.Frame, captured mono.Time) {
-	n := p.node
-	var pushed bool
-	n.locked(func(now mono.Time) {
-		p.inner.Deliver(now, n.config.WallClock(), frame, captured)
-		pushed = n.origin.Push()
-		n.links.outbox.Flush(now)
-	})
-	if !pushed {
-		n.socket.Wake()
+	p.node.frames.Put(delivery{p.inner, frame, captured})
+	if p.node.turn.TryLock() {
+		p.node.endTurn()
 	}
 }
 
-// Poll says what the origin must do about the sender. Call it every few milliseconds.
-func (p *Publication) Poll(sending election.Sending) (orders election.Orders) {
-	var news bool
-	p.node.locked(func(now mono.Time) {
-		orders, news = p.inner.Poll(now, p.node.config.WallClock(), sending), p.node.origin.HasNews()
-	})
-	if news {
-		p.node.socket.Wake()
+// delivery is a frame that waits for the turn.
+type delivery struct {
+	sender   *election.Sender
+	frame    *media.Frame
+	captured mono.Time
+}
+
+// passOnFrames gives the waiting frames to the tree, and their chunks to the outbox. The caller has the turn.
+func (n *Node) passOnFrames() {
+	waiting := n.frames.Take()
+	if len(waiting) == 0 {
+		return
 	}
-	return orders
+	now, wall := mono.Now(), n.config.WallClock()
+	for _, d := range waiting {
+		d.sender.Deliver(now, wall, d.frame, d.captured)
+	}
+	if !n.origin.Push() {
+		n.socket.Wake()
+	}
+	n.links.outbox.Flush(now)
+	n.busy.Add(int64(mono.Now().Sub(now)))
+}
+
+// Poll says what the origin must do about the sender. Call it every few milliseconds, from one goroutine at a time.
+// Rather than wait for the turn, it repeats orders that are less than maxOrdersAge old.
+func (p *Publication) Poll(sending election.Sending) election.Orders {
+	n := p.node
+	if !n.turn.TryLock() {
+		if mono.Now().Sub(p.orderedAt) < maxOrdersAge && p.orders.Wanted == 0 { // a keyframe may just have met that want
+			return p.orders
+		}
+		n.turn.Lock()
+	}
+	defer n.endTurn()
+	n.passOnFrames()
+	p.orderedAt = mono.Now()
+	if p.orders = p.inner.Poll(p.orderedAt, n.config.WallClock(), sending); n.origin.HasNews() {
+		n.socket.Wake()
+	}
+	return p.orders
 }
 
 // Paused returns the longest that the process has stood still since the publication was reserved.
