@@ -201,9 +201,10 @@ func (d *Children) takeReport(now mono.Time, c *child, report *wire.Report) {
 }
 
 // takeRequest answers from the log. A request never goes further up: what is not here yet is being fetched anyway, and will be pushed.
+// A parent with a backlog answers none, since the child would ask again before the answer had left.
 func (d *Children) takeRequest(now mono.Time, c *child, request *wire.Request) {
 	f := d.feeds.ByID(request.Publication)
-	if f == nil || !c.greeted || c.full || c.repeats(now, request) {
+	if f == nil || !c.greeted || c.full || d.work.backlogged >= overflowRounds || c.repeats(now, request) {
 		return
 	}
 	cost, burst, credit := d.repairTerms(now, c)

@@ -176,11 +176,12 @@ func (d *Children) ReviewUplink(now mono.Time, ready bool) {
 	u.peak, u.arrived = max(u.peak, delivered), arriving
 	overflows := full && u.strained >= overflowRounds && (load > u.proven+u.feedRate/2 || u.strained >= doubtRounds)
 	switch {
-	case d.work.exhausted(load):
+	case d.work.exhausted(load) && now.Sub(u.cutAt) >= growInterval:
 		u.cutForProcessor(now, d.work.rate)
+		d.work.busy = 1
 		d.warnings.Do(func() { d.log.Warn("this node is out of processor time, so it feeds fewer children", "limit", u.seats) })
 	case overflows && !u.limited() && d.moveUnharmedLast(now):
-	case u.byProcessor && now.Sub(u.cutAt) < growInterval: // the children's reports still tell of the backlog
+	case u.byProcessor && (now.Sub(u.cutAt) < settleTime || d.work.backlogged > 0): // the children's reports tell of that backlog
 	case overflows:
 		u.cut(now, delivered)
 		// Each child that has shown that it fits keeps its seat, at the front of its kind.

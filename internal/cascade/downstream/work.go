@@ -23,7 +23,7 @@ type work struct {
 	busy       float64 // the share of the time for which it has lately worked
 	sent       int64   // the chunks that had left at the latest sample
 	rate       float64 // those that a second of work sends, over the present backlog
-	backlogged int     // samples in a row
+	backlogged int     // busy samples since there was last no backlog
 }
 
 // NoteWork says for how long the node has worked in the span since the last call, and how many of its messages have yet to leave.
@@ -33,8 +33,12 @@ func (d *Children) NoteWork(worked, span time.Duration, unsent int) {
 	share, sent := worked.Seconds()/span.Seconds(), int64(counters.ChunksSent+counters.RepairsSent)-int64(unsent)
 	w.busy += (share - w.busy) * min(span.Seconds()/workMemory.Seconds(), 1)
 	w.rate += (float64(sent-w.sent)/max(worked, time.Millisecond).Seconds() - w.rate) / float64(min(w.backlogged+1, stuckRounds))
-	if w.sent, w.backlogged = sent, w.backlogged+1; share < backloggedShare || float64(unsent) < max(w.rate*maxBacklog.Seconds(), minSampleChunks) {
+	w.sent = sent
+	switch {
+	case float64(unsent) < max(w.rate*maxBacklog.Seconds(), minSampleChunks):
 		w.backlogged = 0
+	case share >= backloggedShare:
+		w.backlogged++
 	}
 }
 
@@ -46,7 +50,7 @@ func (w *work) exhausted(load float64) bool {
 // cutForProcessor limits the seats to what the processors send, less the room to clear their backlog.
 func (u *uplink) cutForProcessor(now mono.Time, rate float64) {
 	u.capacity, u.byProcessor, u.cutAt, u.growAt = max(rate, minSampleChunks), true, now, now.Add(growInterval)
-	u.seats = min(max(u.taken, 1), u.fit(cutShare))
+	u.seats = min(max(u.taken-1, 1), u.fit(cutShare))
 }
 
 // growForProcessor adds the seats that the share of busy time leaves room for. Unlike a link, a processor needs no trial.

@@ -80,7 +80,7 @@ type Outbox struct {
 
 	mu      sync.Mutex
 	hold    time.Duration
-	unsent  int       // messages in all the queues
+	unsent  int       // messages in all the queues and turns
 	held    []holding // oldest first
 	due     []*Link   // likewise
 	idle    []*Writer // one for each worker that is not running
@@ -186,8 +186,7 @@ func (o *Outbox) take(w *Writer) {
 	for messages := 0; messages < messagesPerTurn && len(w.turn) < len(o.due); {
 		l := o.due[len(w.turn)]
 		q := &l.queue
-		w.turn, messages = append(w.turn, task{l, q.batches, q.lossy}), messages+q.messages
-		o.unsent -= q.messages
+		w.turn, messages = append(w.turn, task{l, q.batches, q.messages, q.lossy}), messages+q.messages
 		q.state, q.batches, q.spare, q.messages = writing, q.spare, nil, 0
 	}
 	o.due = slices.Delete(o.due, 0, len(w.turn))
@@ -211,6 +210,7 @@ func (o *Outbox) endTurn(w *Writer) (more bool) {
 	now := mono.Now()
 	for _, t := range w.turn {
 		clear(t.batches)
+		o.unsent -= t.messages
 		t.link.queue.state, t.link.queue.spare = empty, t.batches[:0]
 		o.advance(now, t.link)
 	}
@@ -238,7 +238,7 @@ func (o *Outbox) setHold(hold time.Duration) {
 	o.dispatch(mono.Now())
 }
 
-// Unsent returns how many of the flushed messages no worker has taken yet.
+// Unsent returns how many of the flushed messages have yet to leave.
 func (o *Outbox) Unsent() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()

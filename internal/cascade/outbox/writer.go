@@ -51,9 +51,10 @@ type Writer struct {
 
 // task is all that a worker has to write to one link.
 type task struct {
-	link    *Link
-	batches []batch
-	lossy   bool
+	link     *Link
+	batches  []batch
+	messages int
+	lossy    bool
 }
 
 // NewWriter returns a writer to the socket.
