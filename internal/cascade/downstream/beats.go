@@ -159,5 +159,6 @@ func (d *Children) sendBeat(now mono.Time, c *child, common *commonBeat, round b
 	beat.Directory, beat.Changes = d.feeds.Directory.Version(), d.feeds.Directory.ChangesAfter(c.directory)
 	c.beatDue, c.briefed = false, true
 	c.pacer.Sent(now, streams+len(beat.Changes))
+	c.protection.endBlock()
 	d.port.Write(c.link, &beat)
 }
