@@ -74,7 +74,7 @@ func (k *rtpClock) align(now mono.Time, lead *rtpClock) {
 	k.said = k.estimates(lead)
 	offset, basis := k.said.best()
 	tolerance := driftTolerance
-	if miss := k.missAt(offset, lead); !k.audio && abs(miss) < sameCapture {
+	if miss := k.missAt(offset, lead); abs(miss) < sameCapture {
 		offset, tolerance = offset-miss, media.SameInstant
 	}
 	switch {
@@ -133,12 +133,20 @@ func (e estimates) best() (media.Position, evidence) {
 	return e.arrival, byArrival
 }
 
-// missAt returns how closely, at best, an offset puts one of k's recent frames on one of the lead's.
+// missAt returns how closely, at best, an offset puts one of k's recent frames on one of the lead's. Audio is never that close.
 func (k *rtpClock) missAt(offset media.Position, lead *rtpClock) media.Position {
 	closest := sameCapture
-	for _, ours := range k.recent {
-		for _, theirs := range lead.recent {
-			if miss := k.timeOf(ours) + offset - lead.timeOf(theirs) - lead.offset; abs(miss) < abs(closest) {
+	if k.audio {
+		return closest
+	}
+	leads := make([]media.Position, 0, remembered)
+	for _, timestamp := range lead.recent {
+		leads = append(leads, lead.timeOf(timestamp)+lead.offset)
+	}
+	for _, timestamp := range k.recent {
+		ours := k.timeOf(timestamp) + offset
+		for _, theirs := range leads {
+			if miss := ours - theirs; abs(miss) < abs(closest) {
 				closest = miss
 			}
 		}
