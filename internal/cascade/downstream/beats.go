@@ -123,7 +123,7 @@ func (d *Children) push() {
 func encoded(entries []feed.Entry) [][]byte {
 	chunks := make([][]byte, len(entries))
 	for i, entry := range entries {
-		chunks[i] = entry.Chunk.Encoded()
+		chunks[i] = entry.Encoded
 	}
 	return chunks
 }

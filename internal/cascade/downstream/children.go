@@ -216,7 +216,7 @@ func (d *Children) takeRequest(now mono.Time, c *child, request *wire.Request) {
 			if *spentTo >= now.Add(credit) {
 				break
 			}
-			*spentTo, chunks = spentTo.Add(cost), append(chunks, entry.Chunk.Encoded())
+			*spentTo, chunks = spentTo.Add(cost), append(chunks, entry.Encoded)
 		}
 	}
 	d.port.Counters.RepairsSent += uint64(len(chunks))

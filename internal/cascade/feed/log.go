@@ -35,11 +35,13 @@ type chunkLog struct {
 	frame   repair.Seq     // the first chunk of the frame now arriving; end if there is none
 }
 
-// Entry is a chunk in a log.
+// Entry is a chunk in a log. It has one pointer, since the garbage collector follows those of every entry.
 type Entry struct {
-	Chunk  *wire.Chunk
-	at     mono.Time
-	offset int64 // the log's added before this chunk
+	Encoded  []byte
+	position media.Position
+	first    bool // of its frame
+	at       mono.Time
+	offset   int64 // the log's added before this chunk
 }
 
 type layerState struct {
@@ -57,7 +59,7 @@ func (l *chunkLog) restart(first repair.Seq) {
 
 // add appends the chunk that is numbered end.
 func (l *chunkLog) add(now mono.Time, chunk *wire.Chunk) {
-	l.entries = append(l.entries, Entry{Chunk: chunk, at: now, offset: l.added})
+	l.entries = append(l.entries, Entry{Encoded: chunk.Encoded(), position: chunk.Position, first: chunk.First, at: now, offset: l.added})
 	l.added += int64(len(chunk.Encoded()) + chunkOverhead)
 	if !chunk.Last {
 		return
@@ -65,7 +67,7 @@ func (l *chunkLog) add(now mono.Time, chunk *wire.Chunk) {
 	if chunk.Track != media.Audio {
 		layer := &l.layers[chunk.Track]
 		layer.newest, layer.deaf, l.newest = chunk.Position, chunk.Deaf, max(l.newest, chunk.Position)
-		if chunk.Key && l.frame >= l.oldest && l.at(l.frame).Chunk.First {
+		if chunk.Key && l.frame >= l.oldest && l.at(l.frame).first {
 			layer.key = l.frame
 		}
 	}
@@ -102,7 +104,7 @@ func (l *chunkLog) seed() repair.Seq {
 			continue
 		}
 		key := l.at(layer.key)
-		if layer.deaf || l.newest-key.Chunk.Position <= longGroup || l.added-key.offset <= largeGroup {
+		if layer.deaf || l.newest-key.position <= longGroup || l.added-key.offset <= largeGroup {
 			seed = min(seed, layer.key)
 		}
 	}
