@@ -44,3 +44,17 @@ Two hints help, and safety rests on neither. A closed connection shortens the wa
 | A renewal need not repeat the two processes, since its request names them | A paused owner woke after its backup had taken over and been restarted. It addressed the new process, which built the pact from its own name and released it. Both edges sent, and the tap found reused indexes in 3 of 60 seeds. The model could not see it, since it does not run the messages | The renewal carries the whole pact. `migrate-owner-wakes-late` tries that case |
 | A lease of 400 ms keeps the audio's gap under 0.5 s | In a crowd it was 500 to 570 ms, because the backup also waits for proof that a frame is later than the lease | 300 ms |
 | The moment without cover between two pacts is too short to matter | The first lease waited for the next renewal. 3 of 100 seeds killed the owner just then | The next pact opens at once, and that lease is sent at once |
+
+## A paused process is not a dead machine
+
+With a patience of 370 ms, a process that was stopped for 0.6 s lost all its sessions, and `overload/hiccup` no longer limited that. Each such migration costs a keyframe, a drop to the lowest layer and one of three jumps.
+
+The two cases can be told apart, because the kernel of a stopped process still accepts connections. After 220 ms of silence the backup connects to the owner's link port. If that succeeds, it waits 800 ms.
+
+| Fault | Before | Now |
+|---|---|---|
+| A pause of 0.6 s (`overload/hiccup`) or 0.5 s (`faults/edge-short-pause`) | Sessions migrated | None did, in one run each |
+| A long pause: stock clients' audio gap | Under 0.5 s | 0.69 to 0.73 s in one run, and 0.93 s at most in the simulation |
+| A kill, a cut or a dead machine | Under 0.5 s | The same |
+
+At 900 ms, a second backup took over 20 ms after our clients had asked again. A virtual machine that is stopped as a whole still looks dead, and a cut behind a TCP proxy looks like a pause.

@@ -129,5 +129,22 @@ Those who were joining are about 1%, so they can decide the p99. Audio waits up 
 
 - [An edge that dies during a handshake](bugs/edge-dies-in-a-handshake.md) leaves a stock client with nothing.
 - If the sender restarts as the edge dies, the backup skips the default trail of 2.5 s, though no second sender was there. The audit saw 4.9 s without video. The edge would need the fact that the old publication had ended.
-- A stock client loses a whole group if its keyframe falls in the last lease. An edge could renew at once before it sends such a keyframe, and the backup would then know that it had not.
 - Evening out can migrate a session only to a backup, and the emptiest edge is often a new one. Our clients then open a second session, and stock clients stay.
+
+## Several failures in a row
+
+Three scenarios had passed without migration, and failed with it.
+
+| Scenario | Cause | Change |
+|---|---|---|
+| `faults/edge-third-lost` | A fifth of the sessions lost their edge and their first backup | [The second backup](second-backup.md) |
+| `faults/edge-twice`: 80% covered | Our clients' sessions used up their higher edges, and never got new ones | They go on at a lower edge too, and are then asked to overlap with a new session, after 2 s on average. So is one that has been taken over three times |
+| The same: P4 | A second failure cost the keyframe for which viewers were waiting | [Parked cursors](keyframe-at-a-failure.md). And a client that has had no video since a migration does not wait out its stagger |
+| `faults/full-and-cut`: 50% covered | Half of its viewers are on TCP, which cannot migrate | The judge's share leaves out viewers who ask again and are on TCP, or whose whole fleet died. So `lost-timeline` and `all-edges-killed` have that threshold again |
+
+A run on ten machines showed three more faults. A backup with room dropped our clients' sessions if their turn had not come in 200 ms, although they wait 1.1 s. A backup that passed a session on never stood by for it again.
+And an overloaded backup shed the stock clients that had just migrated, since they were its newest. It now takes other newcomers first.
+
+**A wrong guess.** Dropping the stagger at the nomination made our clients ask again after every takeover from a paused edge, since they had by then been silent for over 600 ms. The nomination now counts as a sign of life.
+
+`faults/edge-twice` then found an older fault. A session that had been told to overlap with a new one kept its backups. When its edge died, both sessions migrated, and both sent the same frames. It is now withdrawn from its backups when it is told.

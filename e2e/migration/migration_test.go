@@ -29,6 +29,7 @@ const (
 	failedVideo = 2600*time.Millisecond + allowance // the encoder's group is 2 s
 	failedAudio = 500*time.Millisecond + allowance
 	planned     = 250*time.Millisecond + allowance
+	pauseWait   = 430 * time.Millisecond // backups wait so much longer for a process that only stands still
 )
 
 // A client that has not really followed a migration may play on at first, and fails after about 30 s.
@@ -40,7 +41,7 @@ func TestStockClientsPlayOnThroughAKillAndADrain(t *testing.T) {
 
 func TestStockClientsPlayOnThroughAPauseAndAKill(t *testing.T) {
 	play(t, setting{},
-		phase{"pause", 0, syscall.SIGSTOP, 4 * time.Second, failedVideo, failedAudio, false},
+		phase{"pause", 0, syscall.SIGSTOP, 4 * time.Second, failedVideo, failedAudio + pauseWait, false},
 		phase{"wake", 0, syscall.SIGCONT, 6 * time.Second, planned, planned, false},
 		phase{"kill", 1, syscall.SIGKILL, 40 * time.Second, failedVideo, failedAudio, false})
 }

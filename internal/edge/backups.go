@@ -2,6 +2,7 @@ package edge
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -15,6 +16,10 @@ import (
 const (
 	// interimCheckInterval is the time between ICE checks to a viewer whose feedback goes to another address. Its answers show that it is there.
 	interimCheckInterval = 200 * time.Millisecond
+	// interimMeanStay spreads the offers of our own clients, so that they do not come as a rush.
+	interimMeanStay = 2 * time.Second
+	// parkAfter is longer than a migrated viewer waits for a keyframe if the sender can be asked at once.
+	parkAfter = 500 * time.Millisecond
 	// backupWait is how long a drain waits for an edge that has just restarted to stand by again.
 	backupWait = 3 * time.Second
 )
@@ -45,17 +50,63 @@ func (v *viewer) tellPublications() {
 	}
 }
 
+// parkStreams tells the backups of a migrated viewer which streams have long been waiting for their first keyframe.
+// Each then sends that keyframe only once the backups know of it, which takes a round trip.
+func (v *viewer) parkStreams(now mono.Time) {
+	m := &v.migration
+	m.awaitsKeys = false
+	for i := range v.streams {
+		s := &v.streams[i]
+		if s.listening || s.frames.Begun() {
+			continue
+		}
+		if m.awaitsKeys = true; s.frames.Unpark(now) {
+			m.cover.Outdated()
+		} else if now.Sub(v.demand.came) > parkAfter && s.frames.Park(now) {
+			m.cover.Changed()
+		}
+	}
+}
+
+// guardKeyframes has a stream with rare keyframes send each only after a renewal, unless that would delay it noticeably.
+func (v *viewer) guardKeyframes() {
+	m := &v.migration
+	for i := range v.streams {
+		if frames := &v.streams[i].frames; frames.NeedsGuard() && m.cover.Near() {
+			frames.Guard()
+			m.cover.Changed()
+		}
+	}
+}
+
+// boundStreams tells the streams when the session's lease ends, and asks for the next at once if a keyframe waits for it.
+func (v *viewer) boundStreams() {
+	cover := &v.migration.cover
+	end := cover.LeaseEnd()
+	for i := range v.streams {
+		frames := &v.streams[i].frames
+		if frames.SetLeaseEnd(end); frames.AwaitsRenewal() {
+			cover.RenewNow()
+		}
+	}
+}
+
 // serveInterim looks after a session that this edge has only while another restarts, and gives it back as soon as it can.
+// Our own clients need not wait for that edge. Once they have a picture, they are asked to overlap this session with a new one,
+// if there is room for that. So are those whose session could not be taken over again.
 func (v *viewer) serveInterim(now mono.Time, conn *transport.Conn) {
 	m := &v.migration
-	if now.Sub(m.checkedAt) < interimCheckInterval {
-		return
-	}
 	interim, over := m.cover.Interim()
-	if m.checkedAt = now; interim {
+	if interim {
 		conn.Check()
 	}
-	if over && v.progress.asked == 0 {
+	switch {
+	case v.progress.asked != 0:
+	case v.client.overlaps && v.edge.control.elsewhere.Load() > 0:
+		if (interim || m.cover.Worn()) && rand.N(interimMeanStay) < interimCheckInterval {
+			v.departSoon(now)
+		}
+	case over:
 		v.planHandOver(now, backup.LowestLayers)
 	}
 }

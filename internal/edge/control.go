@@ -134,14 +134,14 @@ func (e *Edge) carryOut(d overload.Decision) {
 		e.endpoint.Pause(d.Pause)
 	}
 	e.joins.Credits.SetRate(c.sampledAt, d.Joins, d.Measured)
-	handOver := d.HandOver
+	handOver, shed := d.HandOver, chooseShed(c.sampledAt, c.viewers, d.Shed)
 	for i, v := range slices.Backward(c.viewers) {
 		v.demand.steps.Store(int32(c.sample.Viewers[i].Steps))
 		v.demand.surplus.Store(c.sample.Viewers[i].Surplus)
 		switch {
-		case i >= len(c.viewers)-d.Shed && !c.sample.Viewers[i].Playing: // nothing can tell it of an end until it has connected
+		case shed[v] && !c.sample.Viewers[i].Playing: // nothing can tell it of an end until it has connected
 			e.roster.release(v)
-		case i >= len(c.viewers)-d.Shed: // it asks again at once, and finds another edge or the reason
+		case shed[v]: // it asks again at once, and finds another edge or the reason
 			v.visit.endsAs(audience.Shed)
 			v.session.Close()
 		case handOver > 0 && c.sample.Viewers[i].Movable(c.sampledAt) && v.demand.handOver(c.sampledAt):
@@ -151,6 +151,24 @@ func (e *Edge) carryOut(d overload.Decision) {
 	if c.shed.Add(int64(d.Shed)); d.Shed > 0 {
 		e.log.Warn("not even the lowest layers fit; the newest viewers are sent away", "limit", d.Movers.Limit, "viewers", len(c.viewers), "sent_away", d.Shed)
 	}
+}
+
+// chooseShed returns so many viewers to send away, given all from the oldest to the newest. It takes the newest.
+// But of those who came in the same rush, a stock client that has migrated goes last, since it may never ask again.
+func chooseShed(now mono.Time, viewers []*viewer, count int) map[*viewer]bool {
+	const rushLength = 10 * time.Second
+	if count == 0 {
+		return nil
+	}
+	shed := make(map[*viewer]bool, count)
+	for _, anyone := range []bool{false, true} {
+		for _, v := range slices.Backward(viewers) {
+			if len(shed) < count && (anyone || !v.demand.stays && now.Sub(v.demand.since) < rushLength) {
+				shed[v] = true
+			}
+		}
+	}
+	return shed
 }
 
 // collect passes a shard's feedback on, whenever it has a slot of that.

@@ -68,12 +68,16 @@ func (e *Edge) Drain(ctx context.Context) error {
 	return nil
 }
 
-// drain has the viewer migrate, or else depart. If only a picture can carry the news, that is with the next one: it might
-// otherwise be the keyframe at which the edge stops, and the viewer would ask for it elsewhere too late.
+// drain has the viewer migrate, or else depart.
 func (v *viewer) drain(now mono.Time) {
-	if v.planHandOver(now, backup.LowestLayers) || v.awaitsBackup(now) {
-		return
+	if !v.planHandOver(now, backup.LowestLayers) && !v.awaitsBackup(now) {
+		v.departSoon(now)
 	}
+}
+
+// departSoon has the viewer depart. If only a picture can carry the news, that is with the next one: it might
+// otherwise be the keyframe at which the edge stops, and the viewer would ask for it elsewhere too late.
+func (v *viewer) departSoon(now mono.Time) {
 	if !v.awaitsPicture(now) {
 		v.depart(now)
 	} else if !v.departure.drained {
@@ -136,6 +140,7 @@ func (v *viewer) depart(now mono.Time) {
 		return
 	}
 	v.departure.leaveBy = now.Add(drainLimit)
+	v.migration.cover.Dismiss() // a backup would go on past the timestamp, and repeat what the next session brings
 	v.noteLeaving()
 	for i := range v.streams {
 		s := &v.streams[i]

@@ -50,7 +50,7 @@ func (v *viewer) handOverDue(now mono.Time) bool {
 		return false
 	}
 	outlook, patience := m.cover.Outlook(), frameEndWait
-	if outlook < m.plan.needs {
+	if outlook < m.plan.needs || v.departure.leaveBy != 0 {
 		m.plan = handOverPlan{}
 		return false
 	}

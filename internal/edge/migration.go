@@ -35,10 +35,11 @@ type migration struct {
 	ownedAt    mono.Time       // when the edge last had the right to send
 	reachedAt  mono.Time       // when the viewer last owed no acknowledgement
 	unreached  bool            // that has been counted against the edge's reach
-	checkedAt  mono.Time       // the latest check of a viewer that is served in the interim
+	checkedAt  mono.Time       // the latest look at what need not be done in every tick
 	drainedAt  mono.Time       // when a drain first found no backup for it
 	plan       handOverPlan
 	continuing bool // it was handed to this edge, and some stream has yet to find its last frame
+	awaitsKeys bool // it has migrated to this edge, and some stream has yet to begin
 	goesOn     bool // the session has ended at this edge, but a backup may have it
 }
 
@@ -123,6 +124,9 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 	if v.migration.continuing {
 		v.continueStreams(now)
 	}
+	if v.migration.awaitsKeys {
+		v.parkStreams(now)
+	}
 	v.tellPublications()
 	switch right := cover.Step(now, conn, v); {
 	case right == backup.Wait:
@@ -131,7 +135,7 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 			conn.Revoke()
 		}
 		return false
-	case right == backup.Quit, v.handOverDue(now) && cover.HandOver(conn, v):
+	case right == backup.Quit, v.handOverDue(now) && cover.HandOver(now, conn, v):
 		v.liveness.lost = true // so that its end is not counted against the edge's reach
 		v.visit.endsAs(audience.Migrated)
 		conn.Abandon()
@@ -141,7 +145,12 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		return false
 	}
 	v.migration.ownedAt = now
-	v.serveInterim(now, conn)
+	if now.Sub(v.migration.checkedAt) >= interimCheckInterval {
+		v.migration.checkedAt = now
+		v.serveInterim(now, conn)
+		v.guardKeyframes()
+	}
+	v.boundStreams()
 	return true
 }
 

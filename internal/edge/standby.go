@@ -18,6 +18,9 @@ import (
 // A migration waits this long for room, if its client is a stock one or ours.
 const stockRoomWait, ownRoomWait = 2 * time.Second, 200 * time.Millisecond
 
+// ownTurnWait is how long after the lease's end one of our clients waits for its turn at an edge that has room. It would then ask again.
+const ownTurnWait = 750 * time.Millisecond
+
 // Condition implements backup.Edge.
 func (e *Edge) Condition() backup.Condition {
 	now, viewers := mono.Now(), e.roster.len()
@@ -69,9 +72,12 @@ func (s standby) TakeOver(m backup.Migration) error {
 	}
 	// Bookings are settled several times a second. A client that asks again by itself waits for that only until it would.
 	patience := stockRoomWait
-	if s.viewing.Offer.Overlaps {
+	switch own, hasRoom := s.viewing.Offer.Overlaps, errors.Is(err, errAwaitsTurn); {
+	case own && hasRoom:
+		patience = ownTurnWait
+	case own:
 		patience = ownRoomWait
-	} else if errors.Is(err, errAwaitsTurn) { // its turn comes no later than its goodbye would
+	case hasRoom: // its turn comes no later than its goodbye would
 		return backup.ErrNoRoomYet
 	}
 	if signal.IsRefusal(err) && mono.Now().Sub(m.StoppedAt) < patience {
@@ -148,7 +154,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	if m.HandedOver { // after a failure, all begin at once, and so on the lowest layers
 		v.migration.capacity, v.migration.continuing = m.Capacity, true
 	}
-	v.migration.renewed = m.Renewed
+	v.migration.renewed, v.migration.awaitsKeys = m.Renewed, true
 	v.playout.Inherit()
 	v.askForDelay(v.playout.Delay())
 	v.account.Continue(m.Numbered + jump(m))

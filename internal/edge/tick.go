@@ -38,6 +38,8 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 			return mono.Never
 		}
 		if !v.client.eager {
+			v.follow()
+			v.keepSession(now, conn) // so that its backups get the keys at once
 			return now.Add(settleTime)
 		}
 	}

@@ -38,6 +38,7 @@ func (n *Node) startBackups() {
 			}
 			return others
 		},
+		Accepts: n.calls.Accepts,
 		Dial: func(ctx context.Context, node string) (func(backup.Request) (backup.Reply, error), error) {
 			return backupStream.Dial(ctx, n.calls, node)
 		},

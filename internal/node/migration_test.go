@@ -60,9 +60,9 @@ func (f *migratingFleet) ask(viewerToken, query string, options dial.Options) *d
 }
 
 // connect opens a session, and waits until it is covered.
-func (f *migratingFleet) connect(viewerToken string, options dial.Options, changes ...func(*dial.Answer)) *dial.Conn {
+func (f *migratingFleet) connect(viewerToken string, options dial.Options) *dial.Conn {
 	f.Helper()
-	conn := f.open(viewerToken, options, changes...)
+	conn := f.open(viewerToken, options)
 	f.awaitCovered(f.edges[0])
 	return conn
 }
@@ -200,7 +200,11 @@ func TestASessionThatCannotMigrateIsNotCovered(t *testing.T) {
 	t.Parallel()
 	for name, connect := range map[string]func(*migratingFleet, string) *dial.Conn{
 		"first-candidate-only": func(f *migratingFleet, viewerToken string) *dial.Conn {
-			return f.connect(viewerToken, dial.Options{}, func(a *dial.Answer) { a.Candidates, a.Backups = a.Candidates[:1], nil })
+			conn := f.open(viewerToken, dial.Options{}, func(a *dial.Answer) { a.Candidates, a.Backups = a.Candidates[:1], nil })
+			if time.Sleep(time.Second); f.edges[0].backups.Stats().Covered != 0 || f.edges[0].backups.Idle() {
+				f.Error("the session should be in a pact, and not count as covered")
+			}
+			return conn
 		},
 		"restarted-but-never-checked": func(f *migratingFleet, viewerToken string) *dial.Conn {
 			conn := f.connect(viewerToken, dial.Options{})

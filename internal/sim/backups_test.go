@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/rtc/transport"
 )
 
 // These schedules try the protocol between edges: who wins a pact when several nodes fail, and what stalls cost.
@@ -20,9 +22,14 @@ func init() {
 	schedules["migrate-first-backup-is-full"] = schedule{migrateFirstBackupIsFull, 10}
 	schedules["migrate-no-bad-viewer"] = schedule{migrateNoBadViewer, 3}
 
-	schedules["migrate-two-edges-fail"] = schedule{migrateTwoEdgesFail, 0}
+	schedules["migrate-after-a-handshake"] = schedule{migrateAfterAHandshake, 10}
+	schedules["migrate-twice-in-a-group"] = schedule{migrateTwiceInAGroup, 10}
+	schedules["migrate-at-a-keyframe"] = schedule{migrateAtAKeyframe, 20}
+	schedules["migrate-in-pairs"] = schedule{migrateInPairs, 4}
+	schedules["migrate-two-edges-fail"] = schedule{migrateTwoEdgesFail, 20}
+	schedules["backup-fails-in-its-takeover"] = schedule{backupFailsInItsTakeover, 0}
 	schedules["migrate-most-nodes-fail"] = schedule{migrateMostNodesFail, 0}
-	knownIssues["an-edge-fails-with-its-first-backup"] = knownIssue{"migrate-two-edges-fail", `had no video`, 1, 3}
+	knownIssues["a-backup-fails-in-its-takeover"] = knownIssue{"backup-fails-in-its-takeover", `had no video`, 1, 3}
 	knownIssues["a-backup-fails-with-most-of-its-arbiters"] = knownIssue{"migrate-most-nodes-fail", `had no video`, 1, 3}
 }
 
@@ -177,15 +184,117 @@ func (w *world) seatOn(edge *server, count int) audience {
 	return crowd
 }
 
-// migrateTwoEdgesFail kills two of three edges at once. Every session has a backup that survives.
+// migrateTwoEdgesFail takes two edges away, too close together for one to take over from the other. Every session has a backup that survives.
 func migrateTwoEdgesFail(w *world) {
-	w.startMigrating(3)
-	crowd, began := w.seatOn(w.edges[0], 8), now()
+	w.startMigrating(between(w, 3, 6), oneOf(w, w.withSpares, func(*layout) {}))
+	crowd, began := w.seatMixed(24), now()
+	w.silence(w.edges[0])
+	time.Sleep(oneOf(w, 0, between(w, 0, 150*time.Millisecond)))
+	w.silence(w.edges[1])
+	time.Sleep(6 * time.Second)
+	w.expectGaps(crowd, began, videoGap+secondDelay, audioGap+secondDelay)
+	w.expect(crowd, 0, "asked again", func(v *watcher) bool { return v.offersIn(since(began)) > 0 })
+}
+
+// migrateAfterAHandshake kills an edge in the middle of a stream of joins. Every stock client that has finished its handshake plays on.
+func migrateAfterAHandshake(w *world) {
+	w.startMigrating(between(w, 2, 4))
+	crowd := w.arrive(between(w, 5, 40), time.Second)
+	for _, v := range crowd {
+		v.stock, v.browser, v.query = true, oneOf(w, true, false), "?edge="+w.edges[0].name
+	}
+	first := oneOf(w, crowd...)
+	for limit := now() + startWithin; first.connected == 0 && now() < limit; {
+		time.Sleep(time.Millisecond)
+	}
+	w.viewers = crowd.where(func(v *watcher) bool { return v.connected != 0 })
+	time.Sleep(10 * time.Millisecond) // for a call to the backup
 	w.kill(w.edges[0])
-	w.kill(w.edges[1])
+	w.await(w.viewers, videoGap, "no picture at its backup")
+}
+
+// migrateInPairs has edges fail two at a time, as in faults/edge-twice. Sessions use up their higher places, and go on at lower ones.
+func migrateInPairs(w *world) {
+	w.startMigrating(4, func(l *layout) { l.deaf = false })
+	crowd := w.seatMixed(16)
+	w.viewers = crowd.where(func(v *watcher) bool { return !v.stock })
+	w.leave(crowd.where(isStock)) // they would be taken over more often than their indexes allow
+	for range 3 {
+		began, order := now(), w.random.Perm(len(w.edges))
+		resumeFirst := w.pause(w.edges[order[0]])
+		time.Sleep(2050 * time.Millisecond)
+		resumeSecond := w.pause(w.edges[order[1]])
+		time.Sleep(3 * time.Second)
+		resumeFirst()
+		resumeSecond()
+		time.Sleep(8 * time.Second)
+		w.expectGaps(w.viewers, began, resumeWithin, 1200*time.Millisecond) // a client that waits in vain for a migration takes longer
+	}
+}
+
+// migrateTwiceInAGroup takes away a viewer's edge, and then its backup at about the time of the keyframe that it is waiting for.
+// If that had not been sent, the third edge begins with it.
+func migrateTwiceInAGroup(w *world) {
+	const group = 3 * time.Second
+	w.startMigrating(3, func(l *layout) { l.deaf, l.group = true, group })
+	crowd := w.seatOn(w.edges[0], 1)
+	keyAt := lastKeyframeAt(crowd[0]) + 2*group
+	time.Sleep(keyAt - 2*time.Second - now())
+	began, lead := now(), oneOf(w, between(w, 0, 100*time.Millisecond), between(w, 100*time.Millisecond, 250*time.Millisecond))
+	w.kill(w.edges[0])
+	time.Sleep(keyAt - lead - now())
+	w.silence(w.edge(crowd[0].edgeAt(now())))
+	time.Sleep(2 * group)
+	if lead > 100*time.Millisecond {
+		w.expectGaps(crowd, began, 3*time.Second, audioGap)
+	}
+	w.viewers = nil // a viewer that had part of the keyframe waits for two groups
+}
+
+func lastKeyframeAt(v *watcher) (at time.Duration) {
+	for _, f := range v.frames {
+		if f.key {
+			at = f.at
+		}
+	}
+	return at
+}
+
+// migrateAtAKeyframe takes an edge away at about the time of a rare keyframe. If the edge failed first, its viewers go on from that one.
+func migrateAtAKeyframe(w *world) {
+	const group = 4 * time.Second
+	w.startMigrating(between(w, 2, 3), func(l *layout) { l.deaf, l.group = true, group })
+	crowd := w.seatOn(w.edges[0], 4)
+	time.Sleep(3 * group)
+	lead := between(w, -100*time.Millisecond, 300*time.Millisecond)
+	time.Sleep(lastKeyframeAt(crowd[0]) + 2*group - lead - now())
+	began := now()
+	w.silence(w.edges[0])
+	time.Sleep(group + 2*time.Second)
+	if lead > 120*time.Millisecond { // the keyframe's way from the origin to the viewer takes less
+		w.expectGaps(crowd, began, time.Second, audioGap)
+	}
+	w.expectGaps(crowd, began, group+600*time.Millisecond, audioGap)
+}
+
+// backupFailsInItsTakeover cuts a backup off as it nominates itself to its first viewer.
+func backupFailsInItsTakeover(w *world) {
+	w.startMigrating(3)
+	crowd, began, tap := w.seatOn(w.edges[0], 1), now(), w.network.Tap
+	w.kill(w.edges[0])
+	w.network.Tap = func(from, to netip.AddrPort, datagram []byte) {
+		tap(from, to, datagram)
+		if i := slices.IndexFunc(w.edges, func(e *server) bool { return e.addr == from.Addr() }); i > 0 && w.watching[to.Addr()] && transport.Classify(datagram) == transport.KindSTUN {
+			w.network.Tap = tap
+			w.cut(w.edges[i], everyone)
+		}
+	}
 	time.Sleep(6 * time.Second)
 	w.expectGaps(crowd, began, resumeWithin, forever)
 }
+
+// secondDelay is how much later a session's second backup takes over than its first would.
+const secondDelay = 250 * time.Millisecond
 
 // migrateMostNodesFail leaves an edge only the origin that feeds it.
 func migrateMostNodesFail(w *world) {

@@ -15,6 +15,7 @@ type fault struct {
 	server      *server
 	from, until time.Duration // until is forever while it lasts
 	total       bool          // it left no node of its role in service
+	pauses      bool          // the process stands still, and its machine goes on
 	dropsMedia  bool          // on its way to viewers
 }
 
@@ -75,7 +76,9 @@ func (w *world) kill(s *server) (restart func()) {
 // pause stops a node's process.
 func (w *world) pause(s *server) (resume func()) {
 	s.machine.Pause()
-	return w.fail(s, "is paused", s.machine.Resume)
+	resume = w.fail(s, "is paused", s.machine.Resume)
+	w.faults[len(w.faults)-1].pauses = true
+	return resume
 }
 
 // cut loses a node's packets to or from some of its peers.

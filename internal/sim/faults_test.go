@@ -68,7 +68,7 @@ func hiccup(w *world) {
 	time.Sleep(600 * time.Millisecond)
 	resume()
 	time.Sleep(3 * time.Second)
-	w.expect(own, 0.05, "moved for a hiccup", func(v *watcher) bool { return v.movedIn(since(began)) })
+	w.expect(own, 0.05, "moved for a hiccup", func(v *watcher) bool { return v.movedIn(since(began)) || hasMigrated(v) })
 	w.keepPicture(others, since(began), w.toleratedGap())
 }
 

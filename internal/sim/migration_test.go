@@ -61,17 +61,31 @@ func (w *world) silence(s *server) (mend func()) {
 // expectGaps holds every viewer's video and audio to a longest gap, and its audio to the sender's order.
 func (w *world) expectGaps(crowd audience, began, video, audio time.Duration) {
 	for _, v := range crowd {
-		if gap := v.longestGap(since(began)); gap.length() > video {
+		if gap := v.longestGap(since(began)); gap.length() > video+w.pauseWait(v, gap.from) {
 			w.failf("viewer %d had no video from %v, which is over %v", v.id, gap, video)
 			w.examples = append(w.examples, v)
 		}
 		sounds := append(slices.Clip(v.sounds), sound{now(), 1 << 31})
 		for i, s := range sounds[1:] {
-			if last := sounds[i]; s.number <= last.number || s.at > began && s.at-last.at > audio {
+			if last := sounds[i]; s.number <= last.number || s.at > began && s.at-last.at > audio && s.at-last.at > audio+w.pauseWait(v, last.at) {
 				w.failf("viewer %d heard %+v after %+v, where %v is the longest gap", v.id, s, last, audio)
+				w.examples = append(w.examples, v)
 			}
 		}
 	}
+}
+
+// pauseWait is how much longer backups wait for an edge whose machine still takes connections.
+const pauseWait = 430 * time.Millisecond
+
+// pauseWait returns how much longer a gap may be that began as the viewer's own edge was paused.
+func (w *world) pauseWait(v *watcher, from time.Duration) time.Duration {
+	for _, f := range w.faults {
+		if f.pauses && f.server.name == v.edgeAt(f.from) && (from-f.from).Abs() < bystanderGap && hasMigrated(v) {
+			return pauseWait
+		}
+	}
+	return 0
 }
 
 func (w *world) expectMigrations(crowd audience, began time.Duration, count int) {
@@ -95,6 +109,9 @@ func migrateOwnerFails(w *world) {
 	own, others := crowd.split(edge)
 	mend := w.silence(edge)
 	time.Sleep(between(w, 400*time.Millisecond, 4*time.Second))
+	if w.faults[0].pauses {
+		time.Sleep(pauseWait)
+	}
 	mend()
 	time.Sleep(oneOf(w, 5*time.Second, 5*time.Second, 40*time.Second))
 	w.expectMigrations(own, began, 1)

@@ -45,8 +45,9 @@ type watcher struct {
 	// bearsOut, if set, reports whether a reason of the client's own is true of that wire.
 	bearsOut func(reason string) bool
 
-	unused      []session // that were granted to it while it was mute
-	onWire      picture   // the last whose first packet came
+	connected   time.Duration // when its latest handshake ended
+	unused      []session     // that were granted to it while it was mute
+	onWire      picture       // the last whose first packet came
 	wireSession int
 	sentTwice   bool   // a session began with a picture that the one before had reached, whether it was played or not
 	askedTwice  bool   // and it had not been played
@@ -252,6 +253,6 @@ func (v *watcher) Ended(_ mono.Time, err error) {
 	v.world.failf("viewer %d gave up at %v: %v", v.id, now(), err)
 }
 func (v *watcher) Asking(mono.Time)        { v.offers = append(v.offers, now()) }
-func (v *watcher) Connected(mono.Time)     {}
+func (v *watcher) Connected(mono.Time)     { v.connected = now() }
 func (v *watcher) NACKed(mono.Time, int)   {}
 func (v *watcher) AskedKeyframe(mono.Time) {}

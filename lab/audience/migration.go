@@ -1,9 +1,12 @@
 package audience
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
+	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -43,15 +46,35 @@ func (w *wire) edgeAt(addr netip.AddrPort) (string, *queue) {
 	return w.edge, w.queue
 }
 
-// noteMigration tells the checker when a backup sends its first packet of media or RTCP.
+// overtakenWithin is how long after its successor's first packet an edge's last may come.
+const overtakenWithin = 200 * time.Millisecond
+
+// holders follows a session from edge to edge.
+type holders struct {
+	source  netip.AddrPort       // of the present edge's latest packet
+	present string               // empty until the session has migrated
+	leftAt  map[string]mono.Time // the edges that it has left, until they check the viewer again
+}
+
+// noteMigration takes a datagram that is not from the present source. It tells the checker when another edge sends its first packet of media or RTCP.
+// A session returns to an edge only after that has checked the viewer again, since one that was paused in the middle of a send finishes it on waking.
 func (w *wire) noteMigration(from netip.AddrPort, datagram []byte) {
-	i := slices.IndexFunc(w.backups[w.passed:], func(b backup) bool { return b.addr == from })
-	if i < 0 || transport.Classify(datagram) < transport.KindRTP {
-		return
-	}
-	w.passed += i + 1
-	if v := w.viewer; w.session < len(v.scribe.sessions) {
-		v.scribe.sessions[w.session] = v.scribe.Migrated(v.audience.time(v.clock), w.backups[w.passed-1].edge)
-		v.scribe.BackedUp(v.audience.time(v.clock), edgesOf(w.backups[w.passed-1:])[1:])
+	v, h := w.viewer, &w.holders
+	edge, _ := w.edgeAt(from)
+	leftAt, left := h.leftAt[edge]
+	switch kind, present := transport.Classify(datagram), cmp.Or(h.present, w.edge); {
+	case kind == transport.KindSTUN && datagram[0] == 0 && v.clock.Sub(leftAt) > overtakenWithin: // a request
+		delete(h.leftAt, edge)
+	case kind < transport.KindRTP || left:
+	case edge == present:
+		h.source = from
+	default:
+		if h.leftAt == nil {
+			h.leftAt = map[string]mono.Time{}
+		}
+		if h.source, h.present, h.leftAt[present] = from, edge, v.clock; w.session < len(v.scribe.sessions) {
+			v.scribe.sessions[w.session] = v.scribe.Migrated(v.audience.time(v.clock), edge)
+			v.scribe.BackedUp(v.audience.time(v.clock), slices.DeleteFunc(append(edgesOf(w.backups), w.edge), func(e string) bool { return e == edge }))
+		}
 	}
 }

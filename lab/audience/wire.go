@@ -29,7 +29,7 @@ type wire struct {
 	indexes     check.IndexTap
 
 	backups []backup
-	passed  int // how many of them the session has reached or passed over
+	holders holders
 	session int // its number at the viewer
 
 	edge string              // that granted the session
@@ -107,7 +107,7 @@ func (w *wire) enter(at mono.Time, from *transport.Candidate, datagram []byte) {
 
 func (w *wire) hand(from *transport.Candidate, datagram []byte) {
 	w.viewer.untold = true
-	if w.passed < len(w.backups) {
+	if len(w.backups) > 0 && from.Addr != w.holders.source {
 		w.noteMigration(from.Addr, datagram)
 	}
 	w.receiver.Receive(w.viewer.clock, *from, datagram)

@@ -110,20 +110,40 @@ func (t *trial) meanLowestCost() float64 {
 	return sum / float64(max(1, len(t.Viewers)))
 }
 
-// measureCoverage counts the viewers of dead edges whose sessions no backup covered. Without migration, only those who never ask again need one.
+// measureCoverage counts the viewers of dead edges whose sessions no backup covered.
+// One who never asks again always needs a backup. In a fleet that migrates so do the others, unless they are on TCP or every edge has died.
 func (t *trial) measureCoverage(r readings) {
-	var needing, covered float64
+	var needing, covered, uncovered float64
 	for i := range t.Faults {
 		death := &t.Faults[i]
+		total := t.allEdgesDie(death)
 		for j := range t.Viewers {
 			if v := &t.Viewers[j]; death.Effect == record.EdgeDead && (t.fleet.Migrates || v.NeverAsks) && struck(death, v) {
-				needing, covered = needing+1, covered+oneIf(t.covered(v, death))
+				is := t.covered(v, death)
+				needing += oneIf(is || v.NeverAsks || !v.TCP && !total)
+				covered, uncovered = covered+oneIf(is), uncovered+oneIf(!is)
 			}
 		}
 	}
 	if needing > 0 {
-		r["covered"], r["uncovered"] = covered/needing, needing-covered
+		r["covered"] = covered / needing
 	}
+	if covered+uncovered > 0 {
+		r["uncovered"] = uncovered
+	}
+}
+
+// allEdgesDie reports whether every edge dies within a second of a death.
+func (t *trial) allEdgesDie(death *record.Fault) bool {
+	dead := map[string]bool{}
+	for i := range t.Faults {
+		if f := &t.Faults[i]; f.Effect == record.EdgeDead && max(f.From-death.From, death.From-f.From) <= record.Second {
+			for _, node := range f.Nodes {
+				dead[node] = true
+			}
+		}
+	}
+	return len(dead) == t.fleet.Edges
 }
 
 // askedDuring reports whether the viewer sent an offer for another session, or had one granted, within a span.

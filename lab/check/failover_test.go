@@ -126,6 +126,15 @@ func TestP5HoldsForACoveredClientThatNeverAsksAgain(t *testing.T) {
 				w.seat().play(high, 0, 150).move(156, "edge-2").play(high, 160, lastFrame)
 			},
 		},
+		{name: "over 1% are on TCP", serve: dark(98, check.Profile{OverTCP: true}, one), broken: "covered", excused: "P5 uncovered"},
+		{
+			name: "every edge dies, and our own clients ask again",
+			serve: func(w *world) {
+				w.fleet.Migrates, w.fleet.Edges, w.faults = true, 2, []record.Fault{fault("edge-2", 150, 152, true)}
+				w.kill("edge-1", 150)
+				w.seat().play(high, 0, 150).move(156, "edge-2").play(high, 160, lastFrame)
+			},
+		},
 		{
 			name: "a migration passes a stall off as a failover", broken: "P6",
 			serve: func(w *world) { w.stock(udp, one...).migrate(179, "edge-2").play(high, 180, lastFrame) },

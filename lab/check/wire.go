@@ -90,7 +90,10 @@ func (v *Viewer) advance(at record.Millis, w *wire, header *rtp.Header, flaw fla
 // carryOver lets a migrated session's wire go on from the last edge's, if its first packet has the very next number.
 // The decoder then sees one unbroken stream, whose next frame need not be a keyframe.
 func (v *Viewer) carryOver(w *wire, header *rtp.Header) {
-	for session := w.session; session > 0 && v.account.Sessions[session].Migrated; session-- {
+	for session := w.session; session > 0; session-- {
+		if s := &v.account.Sessions[session]; !s.Migrated && s.Admitted != record.Never { // an offer that is under way ends nothing
+			return
+		}
 		i := slices.IndexFunc(v.wires, func(last wire) bool { return last.session == session-1 && last.line == w.line })
 		if i < 0 {
 			continue // that edge sent nothing on this line

@@ -34,7 +34,7 @@ type Session struct {
 	NotLive   []string  `json:"not_live,omitempty"` // streams that the answer said were not live
 	Refusals  []Refusal `json:"refusals,omitempty"`
 	Error     string    `json:"error,omitempty"` // the last failure that came without a reason
-	// Backups are the edges that the answer listed to take the session over, and that it has not yet reached or passed.
+	// Backups are the other edges that the answer listed. Each may take the session over.
 	Backups []string `json:"backups,omitempty"`
 	// Migrated says that the session before went on at this edge, with no request.
 	Migrated bool `json:"migrated,omitempty"`

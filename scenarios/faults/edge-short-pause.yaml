@@ -11,5 +11,5 @@ faults:
   - {at: 18s, do: pause, target: the busiest edge, for: 500ms}
 
 thresholds:
-  asked_again: 10%
+  moved: 10%
   edge_gap_p99: 2.5s

@@ -14,7 +14,6 @@ faults:
   - {at: 14s, do: restart, target: edge-2, clock: -5s}
   - {at: 14s, do: restart, target: origin-1, clock: -5s}
 thresholds:
-  covered: none # no backup survives
   clean: none
   bitrate: 90%
   frozen: 20% # 5 s of 29

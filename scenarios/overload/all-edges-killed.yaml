@@ -18,7 +18,6 @@ faults:
 
 thresholds:
   clean: none
-  covered: none # no backup survives
   bitrate: 90%
   frozen: 45% # 13 s of 32
   edge_gap_p99: 13s

@@ -1,5 +1,5 @@
 about: >
-  An edge stands still for 0.6 s, as when its host is busy. That is no reason to ask for another.
+  An edge stands still for 0.6 s, as when its host is busy. That is no reason to move.
 duration: 16s
 viewers: 200
 fleet: {edges: 3}
@@ -19,4 +19,4 @@ thresholds:
   clean: none
   frozen: 2% # 0.6 s for a third of the viewers
   bitrate: 90%
-  asked_again: 5%
+  moved: 5%

@@ -23,6 +23,8 @@ const (
 type Watchdog struct {
 	// Stagger is added once the session has played for a span. Until then the viewer has no picture to keep, and none of its 3 s to spare.
 	Stagger time.Duration
+	// Pictureless is set from a migration until the next video packet. The viewer has no time to spare for the Stagger then either.
+	Pictureless bool
 
 	since, last mono.Time // the span's first and last counts
 	packets     int
@@ -37,10 +39,15 @@ func (w *Watchdog) Count(now mono.Time, packets int) {
 	}
 	w.last, w.packets = now, w.packets+packets
 	if span := now.Sub(w.since); span >= spacingSpan {
-		w.silence = min(max(burstPackets*span/time.Duration(w.packets), LeastSilence), mostSilence) + min(w.Stagger, mostStagger)
+		w.silence = min(max(burstPackets*span/time.Duration(w.packets), LeastSilence), mostSilence)
 		w.since, w.packets = now, 0
 	}
 }
 
 // Silence returns the longest silence that is no sign of a dead edge.
-func (w *Watchdog) Silence() time.Duration { return max(w.silence, LeastSilence) }
+func (w *Watchdog) Silence() time.Duration {
+	if w.silence == 0 || w.Pictureless {
+		return max(w.silence, LeastSilence)
+	}
+	return w.silence + min(w.Stagger, mostStagger)
+}

@@ -49,6 +49,7 @@ type session struct {
 	unneeded       bool        // the session before had spoken again when this one connected
 	minBitrate     int
 	connected      bool
+	hadVideo       bool
 	connectedAt    mono.Time
 	failure        error
 	played, beaten mono.Time // when the last RTP and RTCP packets came; the end of the handshake counts as RTCP
@@ -103,7 +104,15 @@ func (s *session) presentEdge() string {
 
 // Receive implements dial.Receiver.
 func (s *session) Receive(now mono.Time, from transport.Candidate, datagram []byte) {
+	if transport.Classify(datagram) != transport.KindSTUN {
+		s.peer.Receive(now, from, datagram)
+		return
+	}
+	before, _ := s.peer.Path()
 	s.peer.Receive(now, from, datagram)
+	if path, _ := s.peer.Path(); path != before && s.connected { // the session has migrated, and its silence counts anew
+		s.watchdog.Pictureless, s.beaten = s.hadVideo, now
+	}
 }
 
 // Connected implements dial.Handler.
@@ -133,6 +142,9 @@ func (s *session) RTP(now mono.Time, header *rtp.Header, payload []byte) {
 	}
 	for i := range s.tracks {
 		if t := &s.tracks[i]; t.source.SSRC == header.SSRC {
+			if !t.audio {
+				s.hadVideo, s.watchdog.Pictureless = true, false
+			}
 			t.receive(now, header, payload)
 			return
 		} else if t.source.RTX == header.SSRC {

@@ -71,6 +71,19 @@ func (s Stream[Request, Reply]) Dial(ctx context.Context, e *Endpoint, node stri
 	}, nil
 }
 
+// Accepts reports whether a node's machine takes a connection for it. That shows that its process exists, even if it is not running.
+func (e *Endpoint) Accepts(ctx context.Context, node string) bool {
+	address, ok := e.config.Find(node)
+	if !ok {
+		return false
+	}
+	conn, err := e.dial(ctx, "tcp", address.String())
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
+}
+
 func (e *Endpoint) upgrade(ctx context.Context, node, path string) (*pipe, error) {
 	address, ok := e.config.Find(node)
 	if !ok {

@@ -157,7 +157,7 @@ func (p *peer) call(now mono.Time) {
 		c.request.Transfers = append(c.request.Transfers, t.Transfer)
 	}
 	if c.pact != nil {
-		c.request.Renewal = c.pact.renewal(p.side.Renewal())
+		c.request.Renewal = c.pact.renewal(p.side.Renewal(), s.config.Self.Name)
 	}
 	p.calling, p.calledAt, p.calledRun = true, now, s.clock.now()
 	if p.calls == nil {

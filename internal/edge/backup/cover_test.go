@@ -75,7 +75,7 @@ func newRig(t *testing.T) *rig {
 	t.Cleanup(func() { time.Sleep(time.Second) }) // for the last calls
 	for i, m := range members {
 		others := slices.Delete(slices.Clone(members), i, i+1)
-		services[m.Name] = New(Config{Self: m, Homes: fixedHomes{}, Members: func() []Member { return others }, Dial: dial, Log: slog.New(slog.DiscardHandler)})
+		services[m.Name] = New(Config{Self: m, Homes: fixedHomes{}, Members: func() []Member { return others }, Dial: dial, Accepts: func(context.Context, string) bool { return false }, Log: slog.New(slog.DiscardHandler)})
 		t.Cleanup(services[m.Name].Close)
 	}
 	for _, m := range members[:2] {
@@ -89,7 +89,7 @@ func newRig(t *testing.T) *rig {
 	for range time.Second / tick {
 		r.step()
 	}
-	if !r.cover.covered {
+	if !r.cover.leases.covered {
 		t.Fatal("the session is not covered")
 	}
 	return r
@@ -131,7 +131,7 @@ func TestLeasesComeInTimeForAnyRateAndSeldomForALowOne(t *testing.T) {
 
 func TestAnOwnerLearnsOfAViewerThatAnswersBeforeTheBackupHasReplied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if place := newRig(t).cover.session.Load().lineup.Load().Places[1]; place.Paths == nil {
+		if place := newRig(t).cover.owned().lineup.Load().Places[1]; place.Paths == nil {
 			t.Errorf("the owner knows %+v", place)
 		}
 	})
@@ -141,8 +141,8 @@ func TestARequestWaitsWhileItsSessionIsBetweenTwoEdges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		began := time.Now()
-		r.cover.HandOver(r, r)
-		if err := r.cover.service.AwaitMigration(t.Context(), "one"); err != nil || time.Since(began) < 2*oneWay {
+		r.cover.HandOver(mono.Now(), r, r)
+		if err := r.cover.leases.service.AwaitMigration(t.Context(), "one"); err != nil || time.Since(began) < 2*oneWay {
 			t.Errorf("the owner lets it through after %v (%v), before the backup has confirmed the hand-over", time.Since(began), err)
 		}
 		if err := r.backup.AwaitMigration(t.Context(), "one"); err != nil || r.backup.Stats().TakenOver != 1 {

@@ -5,6 +5,7 @@ import (
 
 	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/lease"
 )
 
 // Homes says where audiences belong in a fleet with many streams. In any other fleet its methods return nothing.
@@ -32,7 +33,7 @@ func (p *peer) spareRoom() int {
 	if p.pact == nil {
 		return p.condition.Room
 	}
-	return p.condition.Room - int(p.pact.sessions.Load())
+	return p.condition.Room - int(p.pact.sessions[lease.First].Load())
 }
 
 // distanceFromHome is zero for a home edge of one of the groups, and highest for an edge that is in none.

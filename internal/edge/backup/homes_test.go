@@ -19,7 +19,7 @@ func TestBackupsAreTheHomeEdgesUnlessThoseCouldNotTakeTheSession(t *testing.T) {
 	homes := []affinity.Group{{{Name: "edge-0"}, {Name: "edge-11"}, {Name: "edge-12"}, {Name: "edge-13"}, {Name: "edge-14"}}}
 	entrust := func(p *peer) {
 		p.pact = new(pact)
-		p.pact.sessions.Store(int64(p.condition.Room))
+		p.pact.sessions[0].Store(int64(p.condition.Room))
 	}
 	for name, c := range map[string]struct {
 		change func(first, second *peer)

@@ -28,10 +28,10 @@ func (p *peer) introduce(b *introduction) {
 func (c *Cover) Introduce(description Description, viewing *Viewing) (names []string, candidates [][]transport.Candidate) {
 	var err error
 	if description.Viewing, err = pack(viewing); err != nil {
-		c.service.config.Log.Error("a session cannot be described to its backups", "error", err)
+		c.leases.service.config.Log.Error("a session cannot be described to its backups", "error", err)
 		return nil, nil
 	}
-	s := c.service
+	s := c.leases.service
 	homes := s.config.Homes.Groups(viewing.Request)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -42,10 +42,10 @@ func (c *Cover) Introduce(description Description, viewing *Viewing) (names []st
 // The client forgets which pair it had selected, so even edges that the session has left become its backups.
 // It waits like Introduce. For credentials that it has had, it only returns the candidates.
 func (c *Cover) Reintroduce(local, remote transport.Credentials) (candidates [][]transport.Candidate) {
-	s := c.service
+	s := c.leases.service
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	earlier := c.session.Load()
+	earlier := c.leases.session.Load()
 	if earlier == nil {
 		return nil
 	}
@@ -67,14 +67,14 @@ func (c *Cover) Reintroduce(local, remote transport.Credentials) (candidates [][
 // introduce gives the session a new lineup. It releases the lock while it waits for the backups to stand by, because a backup
 // ignores the checks of a session that it does not know, and some clients send only one. One that is slow to reply is listed all the same.
 func (c *Cover) introduce(d *Description, chosen []*peer, l Lineup) (names []string, candidates [][]transport.Candidate) {
-	s := c.service
+	s := c.leases.service
 	l.Places = []Place{{Node: s.config.Self.Name}}
 	for _, p := range chosen {
 		l.Places = append(l.Places, Place{Node: p.name})
 	}
 	owned := s.newSession(d, l)
-	if c.session.Store(owned); c.closed.Load() || len(chosen) == 0 {
-		c.session.Store(nil)
+	if c.leases.session.Store(owned); c.leases.closed.Load() || len(chosen) == 0 {
+		c.leases.session.Store(nil)
 		return nil, nil
 	}
 	s.own(owned)

@@ -62,6 +62,7 @@ type Condition struct {
 type Renewal struct {
 	lease.Renewal
 	Panel  []Arbiter `codec:",omitempty"` // until the backup has granted a renewal
+	Node   string    `codec:",omitempty"` // the owner's name, likewise
 	Leases []Lease   `codec:",omitempty"`
 }
 
@@ -116,6 +117,16 @@ type Lease struct {
 
 	Number    uint64 // orders one owner's leases, since those that follow no packet have the same limit
 	Withdrawn bool   `codec:",omitempty"` // the backup must not take the session over if the owner fails
+
+	// While the session is in a pact with its other backup too, this one must also win the Succession.
+	Succession Packed[Succession]
+	Rank       lease.Rank `codec:",omitempty"`
+}
+
+// Succession names a lease.Succession and its arbiters.
+type Succession struct {
+	Pact  lease.Pact
+	Panel []Arbiter
 }
 
 // Transfer gives a backup a session at once. Its sender will never send on the session again.
@@ -134,7 +145,7 @@ type Lineup struct {
 	// They play what a lower one sends, but send their checks and feedback to this one, and give up after about 25 s without an answer.
 	Selected int  `codec:",omitempty"`
 	Failures int  `codec:",omitempty"` // how often the session has been taken over from a failed edge
-	Stock    bool `codec:",omitempty"` // its client may not ask again, so even a lower place is better than none
+	Stock    bool `codec:",omitempty"` // its client may not ask again, so even a drain hands it to a lower place
 }
 
 // Place is one of a session's edges.

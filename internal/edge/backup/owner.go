@@ -19,12 +19,18 @@ const (
 	// stallPatience applies if either edge has lately stalled and come back, or the backup cannot carry the sessions.
 	// Viewers are then better off waiting out another stall than migrating.
 	stallPatience = 900 * time.Millisecond
+	// pausePatience applies if the owner's machine still takes connections for it. It outlasts a pause of 0.6 s,
+	// and leaves even a second backup time to take over before our clients ask again.
+	pausePatience = 800 * time.Millisecond
+	// knockAfter is the silence after which the backup connects to the owner's machine, to have the outcome by backupPatience.
+	knockAfter = backupPatience - maxRoundTrip - 30*time.Millisecond
 	// A gap of stallGap between two renewals shows a stall, which is remembered for stallMemory.
 	stallGap, stallMemory = 2 * lease.RenewInterval, 30 * time.Second
 )
 
 // owner is an edge whose sessions this one backs up. It is kept for good, so that a pact which has ended is never opened again.
 type owner struct {
+	node  string
 	side  lease.Backup
 	panel *panel // of the latest pact
 
@@ -37,6 +43,8 @@ type owner struct {
 	stalledAt  mono.Time       // when it last came back from a stall
 	connection context.Context // of its latest renewal
 	closedAt   runTime         // when that ended; zero while it is open
+	knocked    bool            // the backup has tried to connect to it since that renewal
+	paused     bool            // its machine has taken that connection, so only its process stands still
 }
 
 // heardFrom notes an owner's renewal. If it continues a pact, it was due a renewal's interval after the last.
@@ -44,7 +52,23 @@ func (s *Service) heardFrom(now mono.Time, o *owner, continues bool) {
 	if continues && now > s.clock.after(o.heardAt, stallGap) {
 		o.stalledAt = now
 	}
-	o.heardAt = s.clock.now()
+	o.heardAt, o.knocked, o.paused = s.clock.now(), false, false
+}
+
+// knock finds out whether a silent owner's process still exists, if that is due. Otherwise it returns when it will be.
+func (s *Service) knock(now mono.Time, o *owner) mono.Time {
+	if due := s.clock.after(o.heardAt, knockAfter); now < due {
+		return due
+	}
+	if !o.knocked && o.closedAt == 0 {
+		o.knocked = true
+		go func(node string, heardAt runTime) {
+			if s.config.Accepts(s.ctx, node) {
+				s.tasks.Put(func() { o.paused = o.paused || o.heardAt == heardAt })
+			}
+		}(o.node, o.heardAt)
+	}
+	return mono.Never
 }
 
 // noteConnection has the Service learn when the connection that carries an owner's renewals ends.
@@ -77,12 +101,15 @@ func (s *Service) watch(now mono.Time, o *owner) mono.Time {
 		winner = pact.Owner // giving a pact up is always safe
 	}
 	s.inherit(o.side.Decided(pact, winner))
-	return min(next, now.NextBeat(lease.RenewInterval)) // the clock sees a stall only if a step is due in it
+	return min(next, s.knock(now, o), now.NextBeat(lease.RenewInterval)) // the clock sees a stall only if a step is due in it
 }
 
 // claimAt returns when to claim an owner's open pact, unless a renewal comes first.
 func (s *Service) claimAt(now mono.Time, o *owner) mono.Time {
 	due := s.clock.after(o.heardAt, backupPatience)
+	if o.paused && o.closedAt == 0 {
+		due = s.clock.after(o.heardAt, pausePatience)
+	}
 	if now.Sub(max(o.stalledAt, mono.Time(s.clock.wokeAt.Load()))) < stallMemory || now >= due && !s.canCarry(o.side.Pact()) {
 		due = s.clock.after(o.heardAt, stallPatience)
 	}
@@ -92,13 +119,15 @@ func (s *Service) claimAt(now mono.Time, o *owner) mono.Time {
 	return due
 }
 
-// canCarry reports whether this edge has a feed, and room for all the sessions of a pact.
+// canCarry reports whether this edge has a feed, and room for the sessions of a pact. Those of which it is
+// the second backup would go to other edges, which it takes to have as much room as itself.
 func (s *Service) canCarry(pact lease.Pact) bool {
-	condition := s.edge.Condition()
+	var first, second int
 	for _, w := range s.wards {
 		if w.hold.Pact() == pact {
-			condition.AtOnce--
+			first, second = first+rank(w.latest.Rank == lease.First), second+rank(w.latest.Rank != lease.First)
 		}
 	}
-	return condition.Serving && condition.AtOnce >= 0
+	condition := s.edge.Condition()
+	return condition.Serving && condition.AtOnce >= max(first, second)
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +17,7 @@ const (
 	ownerPatience = 250 * time.Millisecond
 	// emptyLimit is how long a pact without sessions is kept open.
 	emptyLimit = 500 * time.Millisecond
-	// leastPactAge is how long a pact lasts before it is ended for a better one. Its sessions have no cover for a few ticks in between.
+	// leastPactAge is how long a pact lasts before it is ended for a better one.
 	leastPactAge = 2 * time.Second
 	// maxLeases of the largest kind fit in one call.
 	maxLeases = 2 * maxBatch
@@ -28,11 +29,13 @@ type pact struct {
 	arbiters []Arbiter
 
 	// Shards use these.
-	until    atomic.Int64  // as lease.Owner.SendUntil
-	spent    atomic.Uint64 // how many of its bonds have been, so that sessions at rest notice
-	sessions atomic.Int64
-	mail     mailbox.Box[ask]
-	closed   chan struct{} // once until shows who has won
+	until       atomic.Int64                   // as lease.Owner.SendUntil
+	spent       atomic.Uint64                  // how many of its bonds have been, so that sessions at rest notice
+	sessions    [lease.MaxBackups]atomic.Int64 // by the rank that its backup has for them
+	successions sync.Map                       // packed, by the second pact
+	mail        mailbox.Box[ask]
+	hurried     atomic.Bool   // a keyframe waits for the next renewal
+	closed      chan struct{} // once until shows who has won
 
 	panel     *panel
 	asks      []ask // that have yet to be granted, oldest first
@@ -41,25 +44,33 @@ type pact struct {
 	openedAt  mono.Time
 	renewedAt runTime // when the latest granted renewal was sent, or the pact was opened
 	renewed   bool    // the backup has granted a renewal
-	misplaced bool    // a session of it has a better backup
 	ending    bool    // the backup is to release it
 }
 
-// bond is one session's place in a pact. The Service writes it, and the session's shard reads it.
+func (t *pact) size() int64 { return t.sessions[lease.First].Load() + t.sessions[lease.Second].Load() }
+
+// bond is one session's place in a pact.
 type bond struct {
 	pact    *pact
-	peer    *peer
+	session *session
+	place   int
 	hold    HoldID
-	granted atomic.Uint64 // the highest limit
-	grants  atomic.Uint64 // how many of its leases have been granted
-	spent   atomic.Bool   // the backup will never take the session over
+
+	// The Service writes these, and the session's shard reads them.
+	granted atomic.Pointer[lease.Terms] // of the latest lease that has been
+	spent   atomic.Bool                 // the backup will never take the session over
+
+	// These belong to the shard.
+	asked, read *lease.Terms // of the latest lease, and of the latest whose grant it has seen
+	told        *lineup      // the latest that went with a lease
 }
 
-// ask is a Lease on its way to the backup. One without a lease says that the session has left this edge.
+// ask is a Lease on its way to the backup. One without a lease says that the session has left the pact.
 type ask struct {
 	bond   *bond
 	lease  *Lease
-	urgent bool // the session waits for the grant, has lost the cover that it had, or has just migrated
+	terms  *lease.Terms
+	urgent bool // the session waits for the grant, or has no cover until then
 	// granted is closed at the grant. It is nil unless a viewer's request waits for that.
 	granted chan<- struct{}
 }
@@ -78,13 +89,13 @@ func (p *peer) tendPact(now mono.Time) mono.Time {
 		return mono.Never
 	}
 	for _, a := range t.mail.Take() {
-		if a.lease == nil {
-			delete(t.bonds, a.bond.hold)
-		} else {
+		if a.lease != nil {
 			t.asks, t.bonds[a.bond.hold] = append(t.asks, a), a.bond
+		} else if t.bonds[a.bond.hold] == a.bond {
+			delete(t.bonds, a.bond.hold)
 		}
 	}
-	if t.sessions.Load() > 0 {
+	if t.size() > 0 {
 		t.usedAt = now
 	}
 	// A panel that has lost a node, or has given some of its votes, might not decide the next failure.
@@ -98,18 +109,18 @@ func (p *peer) defendPact(now mono.Time) mono.Time {
 	winner, next := t.panel.press(now, s.clock.after(t.renewedAt, ownerPatience), t.id, s.self)
 	if winner == s.self && p.side.State() == lease.Open {
 		p.restUntil = now.Add(restAfterFailure)
-		s.config.Log.Info("a backup edge does not answer; its sessions turn to their next", "backup", p.name, "sessions", t.sessions.Load())
+		s.config.Log.Info("a backup edge does not answer; its sessions turn to their next", "backup", p.name, "sessions", t.size())
 	}
 	if p.side.Decided(t.id, winner); now >= s.clock.after(t.renewedAt, abandonAfter) {
 		p.side.Forfeit()
 	}
 	if p.side.State() == lease.Lost {
-		s.config.Log.Warn("this edge was out of reach, and leaves some sessions to their backup", "backup", p.name, "sessions", t.sessions.Load())
+		s.config.Log.Warn("this edge was out of reach, and leaves some sessions to their backup", "backup", p.name, "sessions", t.size())
 	}
 	if p.side.State() != lease.Open {
 		t.until.Store(int64(p.side.SendUntil()))
 		close(t.closed)
-		if p.pact = nil; p.side.State() == lease.Won && t.sessions.Load() > 0 {
+		if p.pact = nil; p.side.State() == lease.Won && t.size() > 0 {
 			p.wanted.Store(true) // so that they find the next at once
 		}
 	}
@@ -126,14 +137,14 @@ func (p *peer) openPact(now mono.Time) {
 	}
 }
 
-// reviewPact ends an open pact if its sessions would then get a better backup or a larger panel.
+// reviewPact ends an open pact if its sessions would then get a larger panel.
 func (p *peer) reviewPact(now mono.Time) {
 	t := p.pact
 	if t == nil {
 		return
 	}
 	t.panel.keepInTouch()
-	if now.Sub(t.openedAt) >= leastPactAge && (t.misplaced || strength(p.service.chooseArbiters(p)) > strength(t.arbiters)) {
+	if now.Sub(t.openedAt) >= leastPactAge && strength(p.service.chooseArbiters(p)) > strength(t.arbiters) {
 		t.ending = true
 	}
 }
@@ -148,7 +159,7 @@ func strength(arbiters []Arbiter) (n int) {
 
 // urgent reports whether the next call should not wait for the usual renewal.
 func (t *pact) urgent() bool {
-	return !t.renewed || t.ending || len(t.asks) >= maxBatch || slices.ContainsFunc(t.asks, func(a ask) bool { return a.urgent })
+	return !t.renewed || t.hurried.Load() || t.ending || len(t.asks) >= maxBatch || slices.ContainsFunc(t.asks, func(a ask) bool { return a.urgent })
 }
 
 // awaited reports whether a viewer's request waits for the next call.
@@ -157,14 +168,15 @@ func (t *pact) awaited() bool {
 }
 
 // renewal returns the pact's part of the next request.
-func (t *pact) renewal(r lease.Renewal) *Renewal {
+func (t *pact) renewal(r lease.Renewal, node string) *Renewal {
 	r.Release = t.ending
+	t.hurried.Store(false)
 	renewal := &Renewal{Renewal: r}
 	if t.ending {
 		return renewal
 	}
 	if !t.renewed {
-		renewal.Panel = t.arbiters
+		renewal.Panel, renewal.Node = t.arbiters, node
 	}
 	renewal.Leases = make([]Lease, min(len(t.asks), maxLeases))
 	for i := range renewal.Leases {
@@ -182,8 +194,7 @@ func (p *peer) renewalAnswered(c *call, reply *Reply) {
 	}
 	t.renewed, t.renewedAt, t.ending = true, p.calledRun, t.ending || reply.Contested
 	for _, a := range take(&t.asks, len(c.request.Renewal.Leases)) {
-		a.bond.granted.Store(a.lease.Limit)
-		if a.bond.grants.Add(1); a.granted != nil {
+		if a.bond.granted.Store(a.terms); a.granted != nil {
 			close(a.granted)
 		}
 	}

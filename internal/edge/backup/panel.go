@@ -68,17 +68,22 @@ func (n *panel) press(now, due mono.Time, pact lease.Pact, side lease.Process) (
 	} else if heard := n.probe(now, pact, side); now < due {
 		next = due
 	} else if next = mono.Never; heard {
-		n.claimed = true
-		for i, p := range n.peers {
-			if n.votes[i] == 0 && p.process == n.voters[i].Process {
-				p.claims = append(p.claims, claim{pact, n})
-			}
-		}
+		n.claim(pact)
 	}
 	if n.claimed {
 		winner = n.votes.Winner(&n.voters, pact)
 	}
 	return winner, next
+}
+
+// claim asks for the votes that are not known. An arbiter that has been restarted has none.
+func (n *panel) claim(pact lease.Pact) {
+	n.claimed = true
+	for i, p := range n.peers {
+		if n.votes[i] == 0 && (p.process == n.voters[i].Process || p.health != up) {
+			p.claims = append(p.claims, claim{pact, n})
+		}
+	}
 }
 
 // probe has those arbiters called that have not answered during the silence. It reports whether a side could win with the others.

@@ -13,6 +13,8 @@ import (
 const (
 	// maxRoundTrip is the longest at which renewals are granted before the owner would claim the pact.
 	maxRoundTrip = 120 * time.Millisecond
+	// nearRoundTrip is the longest that a keyframe may wait for, since a playout buffer hides it.
+	nearRoundTrip = 15 * time.Millisecond
 	// restAfterFailure keeps sessions from going back and forth to a backup that answers only now and then.
 	restAfterFailure = time.Second
 )
@@ -57,6 +59,7 @@ type peer struct {
 type peerView struct {
 	process         lease.Process
 	usable, serving bool
+	far             bool  // its round trip is known to be over nearRoundTrip
 	pact            *pact // nil unless it takes more sessions
 }
 
@@ -83,7 +86,7 @@ func (p *peer) mayBackUp(now mono.Time) bool {
 
 // publish lets shards see what has changed.
 func (p *peer) publish(now mono.Time) {
-	view := peerView{process: p.process, usable: p.mayBackUp(now), serving: p.condition.Serving}
+	view := peerView{process: p.process, usable: p.mayBackUp(now), serving: p.condition.Serving, far: p.process != 0 && p.roundTrip > nearRoundTrip}
 	if t := p.pact; t != nil {
 		if t.until.Store(int64(p.side.SendUntil())); !t.ending && p.side.State() == lease.Open {
 			view.pact = t

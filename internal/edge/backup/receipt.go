@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/lease"
 )
 
 // ErrMigrated says that a backup may have taken a session over without a change that its owner had made.
@@ -41,11 +42,17 @@ func (r Receipt) Wait(ctx context.Context) error {
 
 // Record sends the session's state to every backup that could take it over. After Dismiss, it withdraws the session from them.
 func (c *Cover) Record(conn Conn, session Session) (receipt Receipt) {
-	if c.bond != nil {
-		granted := make(chan struct{})
-		c.ask(conn, session, c.told, granted)
-		receipt = append(receipt, awaitedGrant{c.pact, granted})
+	l := c.leases
+	if l == nil {
+		return nil
 	}
+	for r := range lease.Rank(lease.MaxBackups) {
+		if b := l.bonds[r]; b != nil && (b.session != c.owned() || !l.budget.Leasing(r)) {
+			l.withdraw(r, &receipt)
+		}
+	}
+	l.ask(conn, session, &receipt)
+	c.upkeepAt = 0
 	return receipt
 }
 
@@ -72,5 +79,6 @@ func (s *Service) migrates(session string) bool {
 			return true
 		}
 	}
-	return s.arriving[session] != nil
+	w := s.wards[session]
+	return s.arriving[session] != nil || w != nil && slices.ContainsFunc(s.contests, func(c *contest) bool { return c.won.Pact == w.hold.Pact() })
 }

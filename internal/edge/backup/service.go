@@ -28,8 +28,10 @@ type Config struct {
 	Homes   Homes
 	// Dial opens an encrypted connection to another node's Exchange, which lasts until the context ends.
 	Dial func(ctx context.Context, node string) (call func(Request) (Reply, error), err error)
-	Host host.Host
-	Log  *slog.Logger
+	// Accepts reports whether a node's machine takes a connection for it.
+	Accepts func(ctx context.Context, node string) bool
+	Host    host.Host
+	Log     *slog.Logger
 }
 
 // Service is one node's part in migrations: as an owner, a backup and an arbiter.
@@ -54,7 +56,8 @@ type Service struct {
 	wards    map[string]*ward         // the sessions that it backs up
 	arriving map[string]*ward         // those that it has won, and has yet to seat or pass on
 	holds    uint64                   // the number of the latest. They begin at random, so no other process has the same
-	arbiters map[[2]lease.Process]*lease.Arbiter
+	contests []*contest
+	arbiters map[[3]lease.Process]*lease.Arbiter
 }
 
 // New returns a Service that only arbitrates, until Attach.
@@ -62,7 +65,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, self: lease.Process(rand.Uint64() | 1), holds: rand.Uint64() >> 1, wake: make(chan struct{}, 1), clock: runningClock{due: mono.Never},
 		peers: map[string]*peer{}, sessions: map[string]*session{}, owners: map[lease.Process]*owner{}, wards: map[string]*ward{},
-		arriving: map[string]*ward{}, arbiters: map[[2]lease.Process]*lease.Arbiter{},
+		arriving: map[string]*ward{}, arbiters: map[[3]lease.Process]*lease.Arbiter{},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
@@ -115,6 +118,7 @@ func (s *Service) step(now mono.Time) mono.Time {
 	for _, o := range s.owners {
 		next = min(next, s.watch(now, o))
 	}
+	next = min(next, s.tendContests(now))
 	for _, p := range s.peers { // last, because pacts put their claims into the calls
 		next = min(next, p.tendCalls(now))
 		p.publish(now)
@@ -145,7 +149,7 @@ func (s *Service) Exchange(connection context.Context, request Request) Reply {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, pact := range request.Claims {
-		pair := [2]lease.Process{pact.Owner, pact.Backup}
+		pair := pact.Parties()
 		if s.arbiters[pair] == nil {
 			s.arbiters[pair] = new(lease.Arbiter)
 		}
@@ -162,7 +166,7 @@ func (s *Service) Exchange(connection context.Context, request Request) Reply {
 func (s *Service) Idle() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.runTasks(); len(s.arriving) > 0 {
+	if s.runTasks(); len(s.arriving)+len(s.contests) > 0 {
 		return false
 	}
 	for _, p := range s.peers {

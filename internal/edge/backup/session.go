@@ -6,13 +6,13 @@ import (
 	"sync/atomic"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/lease"
 )
 
 // session is the Service's record of a session that this edge owns. An ICE restart replaces it.
 type session struct {
 	description *Description
 	lineup      atomic.Pointer[lineup] // the Service writes it
-	bond        atomic.Pointer[bond]   // the session's shard writes it; nil while the session is in no pact
 	introducing int                    // how many introductions are under way
 	dismissed   bool                   // its backups are no longer needed
 	gone        bool                   // it has ended, or left this edge
@@ -37,52 +37,47 @@ func (s *Service) newSession(d *Description, of Lineup) *session {
 	return owned
 }
 
-// others yields the places to which the session may go, best first. Those at which the client would stay come first, and the lowest
+// others yields the places to which the session may go, by rank. Those at which the client would stay come first, and the lowest
 // of them leaves the most for later. Shards may call this, like the lineup's other methods.
-func (l *lineup) others() iter.Seq[int] {
-	return func(yield func(int) bool) {
-		lowest := max(l.Owner, l.Selected)
-		for i := lowest; i < len(l.Places); i++ {
-			if i != l.Owner && !yield(i) {
+func (l *lineup) others() iter.Seq2[lease.Rank, int] {
+	return func(yield func(lease.Rank, int) bool) {
+		lowest, r := max(l.Owner, l.Selected), lease.First
+		for step := range l.Places {
+			i := lowest + step
+			if i >= len(l.Places) {
+				i = len(l.Places) - 1 - step
+			}
+			if i == l.Owner {
+				continue
+			}
+			if r == lease.MaxBackups || !yield(r, i) {
 				return
 			}
-		}
-		for i := lowest - 1; i >= 0 && l.Stock; i-- {
-			if i != l.Owner && !yield(i) {
-				return
-			}
+			r++
 		}
 	}
 }
 
 // backups yields those of the others at which a usable edge stands by.
-func (l *lineup) backups() iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for i := range l.others() {
+func (l *lineup) backups() iter.Seq2[lease.Rank, int] {
+	return func(yield func(lease.Rank, int) bool) {
+		for r, i := range l.others() {
 			place, view := &l.Places[i], l.peers[i].view.Load()
-			if view.usable && view.process == place.Process && !place.Recalled && !yield(i) {
+			if view.usable && view.process == place.Process && !place.Recalled && !yield(r, i) {
 				return
 			}
 		}
 	}
 }
 
-// firstBackup returns the place of the edge that should take over if the owner fails.
-func (l *lineup) firstBackup() (place int, ok bool) {
-	for i := range l.backups() {
-		return i, true
-	}
-	return 0, false
-}
-
-// taker returns the place of the first backup that has a feed and room.
-func (l *lineup) taker() (place int, ok bool) {
-	for i := range l.backups() {
+// taker returns the first backup that has a feed and room.
+func (l *lineup) taker() (r lease.Rank, place int, ok bool) {
+	for r, i := range l.backups() {
 		if l.takes(i) {
-			return i, true
+			return r, i, true
 		}
 	}
-	return 0, false
+	return 0, 0, false
 }
 
 func (l *lineup) takes(place int) bool {
@@ -125,19 +120,14 @@ func (s *Service) dismiss(owned *session) {
 	}
 }
 
-// reviewSession keeps in touch with a session's backups, and notes whether it is in a pact with the best of them.
+// reviewSession keeps in touch with a session's backups.
 // An edge that has restarted, or that the session has left, is asked to stand by again.
 func (s *Service) reviewSession(now mono.Time, owned *session) {
 	l := owned.lineup.Load()
-	for i := range l.others() {
+	for _, i := range l.others() {
 		p, place := l.peers[i], &l.Places[i]
 		if p.need(); place.Process != p.process && place.Paths != nil && owned.introducing == 0 && p.mayBackUp(now) {
 			p.introduce(&introduction{Introduction: Introduction{owned.description, place.Paths, i == l.Selected && i > l.Owner}, session: owned, place: i})
-		}
-	}
-	if best, ok := l.firstBackup(); ok {
-		if b := owned.bond.Load(); b != nil && b.peer != l.peers[best] {
-			b.pact.misplaced = true
 		}
 	}
 }

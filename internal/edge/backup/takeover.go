@@ -38,23 +38,6 @@ type Migration struct {
 	ward    *ward
 }
 
-// inherit takes over all the sessions of a pact, if one has been won.
-func (s *Service) inherit(won lease.Inheritance) {
-	if won == (lease.Inheritance{}) {
-		return
-	}
-	var migrations []*Migration
-	for _, w := range s.wards {
-		if w.hold.Inherit(won.Pact) {
-			migrations = append(migrations, s.migration(w, won.StoppedAt, false))
-		}
-	}
-	if len(migrations) > 0 {
-		s.config.Log.Warn("another edge has fallen silent; taking its sessions over", "sessions", len(migrations))
-		go s.takeOver(migrations)
-	}
-}
-
 // accept takes over the sessions that another edge gives to this one, and returns their number.
 func (s *Service) accept(now mono.Time, transfers []Transfer) int {
 	var migrations []*Migration
@@ -73,13 +56,13 @@ func (s *Service) accept(now mono.Time, transfers []Transfer) int {
 // migration turns a ward into a session of this edge.
 func (s *Service) migration(w *ward, stoppedAt mono.Time, handedOver bool) *Migration {
 	delete(s.wards, w.id.Session)
-	owned := s.newSession(w.description, s.succeed(&w.latest, handedOver))
+	owned := s.newSession(w.description, s.succeed(&w.latest, w.paths, handedOver))
 	s.arriving[w.id.Session] = w
 	return &Migration{Sealed: lease.Past(w.latest.Limit), StoppedAt: stoppedAt, HandedOver: handedOver, Viewer: w.latest.Path.Peer, service: s, session: owned, ward: w}
 }
 
-// succeed returns a session's lineup with this edge as its owner, given the last owner's last lease.
-func (s *Service) succeed(last *Lease, handedOver bool) Lineup {
+// succeed returns a session's lineup with this edge as its owner, given the last owner's last lease and this edge's paths to the viewer.
+func (s *Service) succeed(last *Lease, paths []udp.Ends, handedOver bool) Lineup {
 	var l Lineup
 	if last.Lineup != nil {
 		l = *last.Lineup
@@ -96,7 +79,7 @@ func (s *Service) succeed(last *Lease, handedOver bool) Lineup {
 			l.Places[i].Process, l.Places[i].Recalled = 0, false
 		}
 	}
-	l.Owner, l.Places[mine].Process = mine, 0
+	l.Owner, l.Places[mine].Process, l.Places[mine].Paths = mine, 0, paths // so that it can stand by again if it passes the session on
 	return l
 }
 
@@ -159,16 +142,13 @@ func (m *Migration) try() error {
 // passOn gives a session on which this edge has sent nothing to its next backup, if that has a feed and room.
 func (s *Service) passOn(m *Migration) bool {
 	l := m.session.lineup.Load()
-	i, ok := l.taker()
+	_, i, ok := l.taker()
 	if !ok || mono.Now().Sub(m.StoppedAt) < turnWait && s.edge.Condition().Room > 0 {
 		return false
 	}
 	m.ward.standby.Close()
 	t := transfer{Transfer{Lease: m.ward.latest, Inherited: !m.HandedOver}, m.StoppedAt}
 	t.Lease.Hold.Number, t.Lease.Lineup, t.Lease.Path = l.Places[i].Hold, &l.Lineup, udp.Ends{}
-	l.peers[i].room.Add(-1)
-	s.handedOver.Add(1)
-	s.tasks.Put(func() { l.peers[i].transfer(l.Places[i].Process, t) })
-	s.kick()
+	s.give(l, i, t)
 	return true
 }

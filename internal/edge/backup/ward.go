@@ -138,7 +138,7 @@ func (s *Service) renew(now mono.Time, o *owner, r *Renewal, reply *Reply) {
 		return
 	}
 	if pact != earlier {
-		o.panel = s.newPanel(r.Panel)
+		o.panel, o.node = s.newPanel(r.Panel), r.Node
 		s.kick() // there is a new deadline to watch
 	}
 	reply.Contested = o.panel.claimed

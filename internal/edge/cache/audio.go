@@ -39,6 +39,10 @@ func (c *AudioCursor) Next() (*media.Frame, media.Position) {
 		f = newest
 	}
 	for ; f != nil; f = track.at(c.next) {
+		if f.arrived >= c.picture.leaseEnd {
+			c.next, c.started = f.number, true
+			break
+		}
 		c.next, c.started = f.number+1, true
 		if f.Position > max(c.position, c.picture.resumed) {
 			c.position, c.name = f.Position, f.Publication.Name

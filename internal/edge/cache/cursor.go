@@ -50,7 +50,10 @@ type Cursor struct {
 	former former // between publications, what is known of the last
 	inside bool   // it has found its place in the current one
 
-	capped  bool // it may not open on a layer above the target
+	capped   bool      // it may not open on a layer above the target
+	leaseEnd mono.Time // it takes no frame that has come since
+	guarded  bool      // nor a keyframe that has come since the lease was renewed
+
 	hurried bool // it has yet to ask for the keyframe that someone is waiting for
 
 	position media.Position        // of the last frame taken
@@ -74,7 +77,7 @@ type Cursor struct {
 func NewCursor(now mono.Time, store *Store, id media.StreamID, after *uint32) Cursor {
 	return Cursor{
 		store: store, id: id, resumption: resumption{after: after, unplaced: after != nil, came: now, resumed: beginning}, restamp: true,
-		position: beginning, stamp: beginning, anchor: beginning, handOver: forever, stop: forever,
+		position: beginning, stamp: beginning, anchor: beginning, handOver: forever, stop: forever, leaseEnd: mono.Never,
 	}
 }
 
@@ -91,7 +94,7 @@ func (c *Cursor) Follow() {
 	if c.track != nil {
 		c.former = former{c.track.key.Load()}
 	}
-	c.target, c.track, c.inside, c.doubt = nil, nil, false, doubt{}
+	c.target, c.track, c.inside, c.guarded, c.doubt = nil, nil, false, false, doubt{}
 	clear(c.unseen[:])
 }
 
@@ -128,11 +131,11 @@ func (c *Cursor) Cap(capped bool) { c.capped = capped }
 
 // Next takes the frame that is due, if any, and returns it with the position to stamp it with.
 func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
-	if now < c.due || !c.placed() || c.publication == nil || c.lastSent != nil {
+	if now < c.due || !c.placed() || c.publication == nil || c.lastSent != nil || c.parked {
 		return nil, 0
 	}
 	track, f := c.choose(now)
-	if f == nil || c.beyondHandOver(now, f) {
+	if f == nil || c.withholds(f) || c.beyondHandOver(now, f) {
 		return nil, 0
 	}
 	c.take(now, track, f)

@@ -19,6 +19,10 @@ type Place struct {
 	Seen, Heard media.Sighting
 	// Last is that video frame, if the viewer has all of it and can go on without a keyframe.
 	Last *FrameID `codec:",omitempty"`
+	// Parked says that the edge has sent no video, and sends none until its backups have a later Place.
+	Parked bool
+	// Guarded says that it sends no keyframe until they have granted a renewal which it sent after that came.
+	Guarded bool
 }
 
 // FrameID names a video frame within its publication, at every edge.
@@ -37,7 +41,7 @@ func (c *Cursor) Followed() media.PublicationName {
 
 // Place returns that of the cursor and of its stream's audio, which may be nil.
 func (c *Cursor) Place(audio *AudioCursor) Place {
-	place, reached := Place{After: c.after, Name: c.Followed()}, max(c.stamp, c.position)
+	place, reached := Place{After: c.after, Name: c.Followed(), Parked: c.parked, Guarded: c.guarded}, max(c.stamp, c.position)
 	if c.begun {
 		place.Seen = media.Sighting{Name: c.name, Timestamp: uint32(c.stamp + c.shift)}
 	} else if c.lastSent != nil { // it is handed on before this edge has sent any video
@@ -62,8 +66,9 @@ func (c *Cursor) Place(audio *AudioCursor) Place {
 // Unless that edge has handed the session over, its place is some seconds old, and it may have sent any frame until then.
 func MigratedCursor(stoppedAt mono.Time, store *Store, id media.StreamID, place Place, handedOver bool) Cursor {
 	if !handedOver {
-		place = Place{After: place.After, Name: place.Name}
+		place = Place{After: place.After, Name: place.Name, Parked: place.Parked, Guarded: place.Guarded}
 	}
+	place.Guarded = place.Guarded && !handedOver // its stop was not the end of a lease
 	c := NewCursor(stoppedAt, store, id, place.After)
 	unknown := media.Sighting{Name: media.UnknownPublication}
 	c.Recall(cmp.Or(place.Seen, unknown), cmp.Or(place.Heard, unknown))
@@ -123,7 +128,7 @@ func (c *Cursor) needsNoKeyframe(now mono.Time, layer *Track) bool {
 // MissedKeyframe reports whether a migrated cursor must pass over a keyframe that came as the last edge
 // failed, while the sender takes no requests and its next is far off. Only the viewer knows whether it has had that one.
 func (c *Cursor) MissedKeyframe() bool {
-	if c.begun || c.migrated == nil || c.migrated.Seen.Name != 0 || c.publication == nil || len(c.publication.Layers()) == 0 {
+	if c.begun || c.migrated == nil || c.migrated.Parked || c.migrated.Seen.Name != 0 || c.publication == nil || len(c.publication.Layers()) == 0 {
 		return false
 	}
 	layer := cmp.Or(c.target, c.publication.Layers()[0])
@@ -131,7 +136,7 @@ func (c *Cursor) MissedKeyframe() bool {
 	if key == nil || !layer.newest.Load().Deaf || wait > 0 && wait <= answerWithin || c.came.Sub(key.arrived) >= lease.Term {
 		return false
 	}
-	return key.originAt() < c.came || !c.unplaced && !key.Position.After(c.position)
+	return key.originAt() < c.came && !c.unsent(key) || !c.unplaced && !key.Position.After(c.position)
 }
 
 // lastBefore returns a position that covers every frame which the origin may have had before a given time.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -44,5 +45,31 @@ func TestAHandOverRepeatsNoAudioWhileTheLastVideoIsOfAnEarlierSender(t *testing.
 				t.Fatalf("audio frame %d follows frame %d", instant(next), instant(last))
 			}
 		})
+	}
+}
+
+func TestATickThatStallsTakesNoFrameFromBeyondItsLease(t *testing.T) {
+	s := newShow(t, aligned(50)...)
+	w := s.join(nil)
+	s.run(20, w)
+	audio := NewAudioCursor(w.Cursor)
+	audio.Next()
+	lastTaken := func() (picture, sound int) {
+		for f, _ := w.Next(s.now); f != nil; f, _ = w.Next(s.now) {
+			picture = instant(f)
+		}
+		for f, _ := audio.Next(); f != nil; f, _ = audio.Next() {
+			sound = instant(f)
+		}
+		return picture, sound
+	}
+	w.SetLeaseEnd(s.now.Add(3 * frameTime))
+	s.run(5)
+	if picture, sound := lastTaken(); picture != 21 || sound != 21 {
+		t.Errorf("within its lease it takes the video up to frame %d, and the audio up to %d", picture, sound)
+	}
+	w.SetLeaseEnd(mono.Never)
+	if picture, sound := lastTaken(); picture != 24 || sound != 24 {
+		t.Errorf("under the next lease it takes the video up to frame %d, and the audio up to %d", picture, sound)
 	}
 }

@@ -36,6 +36,7 @@ type resumption struct {
 	unplaced    bool           // it has yet to be put on the timeline
 
 	migrated *Place   // nil unless the session has come from another edge
+	parked   bool     // it takes no frame, and the edge's backups may count on that
 	lastSent *FrameID // that edge's last video frame, until Continue has found it or given it up
 
 	unseen [media.MaxLayers]bool // the slots that were too far short of the mover's timestamp for it to have come from them
@@ -106,14 +107,14 @@ func (c *Cursor) unshift(sawThis bool) media.Position {
 func (c *Cursor) playedUpTo(last media.Sighting, clock media.Codec) media.Position {
 	p := c.publication
 	switch continues := c.continues(); {
-	case last.Name == 0, continues && last.Name == p.name && clock != media.Opus:
+	case last.Name == 0, continues && (last.Name == p.name || c.migrated.Parked) && clock != media.Opus:
 		return beginning // its after= says all that is known
 	case c.migrated != nil && last.Name == p.name && clock == media.Opus: // its last edge has said exactly where it stopped
 		return c.locate(last.Timestamp, clock, p.newestPosition()) + audioRounding
 	case continues && clock == media.Opus:
 		return lastBefore(c.came, p.Audio())
 	case continues:
-		return lastBefore(c.came, p.Layers()...)
+		return c.sentBeforeFailure()
 	}
 	byTime := c.byTime(last)
 	if last.Name == p.name {

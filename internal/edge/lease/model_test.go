@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 	"strings"
 	"testing"
@@ -22,9 +23,10 @@ import (
 var (
 	mostTerms   = flag.Int("terms", 1, "how often the model's clock may advance")
 	mostSends   = flag.Int("sends", 3, "how often its edges may send")
-	mostPacts   = flag.Int("pacts", 0, "how many pacts they may open (default: a few small mixes of pacts and mishaps)")
+	mostPacts   = flag.Int("pacts", -1, "how many pacts they may open (default: a few small mixes of pacts and mishaps)")
 	mostMishaps = flag.Int("mishaps", 1, "how many restarts, lost replies and delayed calls there may be, with -pacts")
 	mostHolds   = flag.Int("holds", 0, "how often an edge may be told of the session anew, with -pacts")
+	fromBoth    = flag.Bool("both", false, "begin with the session in both pacts, with -pacts")
 	panelName   = flag.String("panel", "one", "the arbiters, with -pacts: none, one, tie or tie-breaker")
 )
 
@@ -37,18 +39,28 @@ const edges, arbiters, tenures = 1 + MaxBackups, 3, 6
 var panels = map[string]*Panel{"none": {}, "one": {{4, false}}, "tie": {{4, false}, {5, false}}, "tie-breaker": {{4, false}, {5, false}, {6, true}}}
 
 // pairs lists the owner and the backup of each possible pact. The first edge can stand by only once it has been told of the session anew.
-var pairs = [...]struct{ owner, backup int }{{0, 1}, {0, 2}, {1, 2}, {1, 0}}
+var pairs = [...]pair{{0, 1}, {0, 2}, {1, 2}, {1, 0}}
+
+type pair struct{ owner, backup int }
+
+// Each owner has two pairs in a row, of which the earlier is with its first backup.
+func rankOf(p int) Rank { return Rank(p % MaxBackups) }
+
+func pairOf(owner int, r Rank) int { return MaxBackups*owner + int(r) }
 
 type edge struct {
-	self     Process
-	owns     bool
-	tenure   uint8 // how many migrations came before the one to this edge
-	holdName uint8
-	bondName uint8 // of its backup's hold, when it enrolled the session
-	sealed   uint64
-	budget   Budget
-	hold     Hold
-	start    mono.Time // it sends only frames that the origin got at this time or later
+	self      Process
+	owns      bool
+	tenure    uint8 // how many migrations came before the one to this edge
+	holdName  uint8
+	bondNames [MaxBackups]uint8 // of its backups' holds, when it enrolled the session
+	sealed    uint64
+	budget    Budget
+	hold      Hold
+	contest   Pact            // the succession that the hold's latest lease names
+	won       Inheritance     // the pact of that lease, once it has won it
+	tally     [arbiters]uint8 // on the succession
+	start     mono.Time       // it sends only frames that the origin got at this time or later
 }
 
 type callKind uint8
@@ -59,6 +71,7 @@ const (
 	transfer
 	ownerClaim
 	backupClaim
+	successionClaim
 )
 
 // call is a request, and once it is served, its reply too.
@@ -68,7 +81,7 @@ type call struct {
 	caller   Process
 	renewal  Renewal
 	sentAt   mono.Time
-	limit    uint64 // zero if the session has no part in it
+	terms    Terms // zero if the session has no part in it
 	holdName uint8
 	arbiter  int
 
@@ -87,7 +100,8 @@ type model struct {
 	panel      *Panel
 	arbiters   [arbiters]Process
 	votes      [arbiters][len(pairs)]Arbiter
-	tallies    [len(pairs)][2][arbiters]uint8 // as the owner and the backup know them
+	heirVotes  [arbiters][len(pairs) / MaxBackups]Arbiter // on the successions of each owner
+	tallies    [len(pairs)][2][arbiters]uint8             // as the owner and the backup know them
 	migrations uint8
 	delayed    call
 
@@ -111,6 +125,11 @@ const (
 	needsNoArbiter
 	reusesHoldName
 	sendsAfterHandOver
+	needsNoSuccession
+	enrolsUnannounced
+	handsOverFromTwoPacts
+	heedsOnlyTheFirstTerm
+	flaws
 )
 
 func newModel(f flaw, panel string, left allowance) model {
@@ -142,7 +161,8 @@ func (m *model) violation() string {
 func (m *model) send(i int) {
 	e, w := &m.edges[i], &m.wire[m.edges[i].tenure]
 	for p := range pairs {
-		if o := &m.owners[p]; o.State() != None && o.Pact() == e.budget.Pact() && m.now >= o.SendUntil() && m.flaw != ignoresTerm {
+		ignored := m.flaw == ignoresTerm || m.flaw == heedsOnlyTheFirstTerm && rankOf(p) == Second
+		if o := &m.owners[p]; o.State() != None && o.Pact() == e.budget.Pact(rankOf(p)) && m.now >= o.SendUntil() && !ignored {
 			return
 		}
 	}
@@ -170,13 +190,26 @@ func (m *model) enrol(p int) {
 		m.tallies[p][0] = [arbiters]uint8{}
 	}
 	o.Open(m.now, e.self, backup.self)
-	if e.owns && e.budget.Limit() == Unlimited {
-		e.budget.Enrol(o.Pact(), e.sealed)
-		e.bondName = backup.holdName
+	if !e.owns {
+		return
+	}
+	r := rankOf(p)
+	if m.flaw == enrolsUnannounced {
+		e.budget.namedFrom = 0
+	}
+	if e.budget.Enrol(r, o.Pact(), e.sealed) {
+		e.bondNames[r] = backup.holdName
 	}
 }
 
-var requests = [...]string{"renews the term", "renews both leases", "asks for release", "hands over"}
+func (m *model) propose(owner int) {
+	first, second := &m.owners[pairOf(owner, First)], &m.owners[pairOf(owner, Second)]
+	if e := &m.edges[owner]; e.owns && first.State() == Open && second.State() == Open {
+		e.budget.Propose(first.Pact(), second.Pact())
+	}
+}
+
+var requests = [...]string{"renews the term", "renews both leases", "withdraws", "asks for release", "hands over"}
 
 // request makes one of the requests, or returns no call if that is not possible now.
 func (m *model) request(p int, what string) call {
@@ -191,25 +224,31 @@ func (m *model) request(p int, what string) call {
 	switch what {
 	case "asks for release":
 		c.renewal.Release = true
-	case "renews both leases":
-		if !e.owns || e.budget.Pact() != o.Pact() {
+	case "renews both leases", "withdraws":
+		r := rankOf(p)
+		if !e.owns || e.budget.Pact(r) != o.Pact() || !e.budget.Leasing(r) {
 			return call{}
 		}
-		c.limit, c.holdName = e.budget.Ask(e.sealed), e.bondName
+		if what == "withdraws" {
+			c.terms = e.budget.Withdraw(r)
+		} else {
+			c.terms = e.budget.Ask(e.sealed)
+		}
+		c.holdName = e.bondNames[r]
 	}
 	return c
 }
 
-// handOver stops an owner, which may have sent nothing. A session that is in a pact can go only to that pact's backup.
+// handOver stops an owner, which may have sent nothing.
 func (m *model) handOver(p int) call {
-	e, backup := &m.edges[pairs[p].owner], &m.edges[pairs[p].backup]
-	c := call{kind: transfer, pair: p, limit: e.sealed, holdName: e.bondName}
+	e, backup, r := &m.edges[pairs[p].owner], &m.edges[pairs[p].backup], rankOf(p)
+	c := call{kind: transfer, pair: p, terms: Terms{Limit: e.sealed}, holdName: e.bondNames[r]}
 	switch {
-	case !e.owns, pairs[p].backup == 0 && backup.hold.Spent():
+	case !e.owns, pairs[p].backup == 0 && backup.hold.Spent(), !e.budget.MayHandOver(r) && m.flaw != handsOverFromTwoPacts:
 		return call{}
-	case e.budget.Limit() == Unlimited:
+	case e.budget.Pact(r) == Pact{}:
 		c.holdName = backup.holdName
-	case e.budget.Pact().Backup != backup.self:
+	case e.budget.Pact(r).Backup != backup.self:
 		return call{}
 	}
 	c.sentAt = max(e.start, m.now+1) // a call takes some time, which the model's clock does not show
@@ -223,10 +262,19 @@ func (m *model) claim(p int, kind callKind, arbiter int) call {
 	if kind == backupClaim {
 		pact, state, caller = m.backups[p].Pact(), m.backups[p].State(), m.backups[p].Pact().Backup
 	}
-	if state != Open || arbiter > 0 && m.panel[arbiter].Process == 0 {
+	if state != Open {
 		return call{}
 	}
 	return call{kind: kind, pair: p, caller: caller, renewal: Renewal{Pact: pact}, arbiter: arbiter}
+}
+
+// claimSuccession asks one arbiter for its vote, if the pair's backup has won their pact.
+func (m *model) claimSuccession(p, arbiter int) call {
+	e := &m.edges[pairs[p].backup]
+	if e.won == (Inheritance{}) || e.hold.Spent() || e.contest.Of != m.backups[p].Pact().Owner {
+		return call{}
+	}
+	return call{kind: successionClaim, pair: p, caller: e.self, renewal: Renewal{Pact: e.contest}, arbiter: arbiter}
 }
 
 func (m *model) serve(c call) call {
@@ -235,9 +283,11 @@ func (m *model) serve(c call) call {
 	switch c.served = true; c.kind {
 	case ownerClaim, backupClaim:
 		c.caller, c.winner = m.arbiters[c.arbiter], m.votes[c.arbiter][c.pair].Claim(pact, c.caller)
+	case successionClaim:
+		c.caller, c.winner = m.arbiters[c.arbiter], m.heirVotes[c.arbiter][pairs[c.pair].owner].Claim(pact, c.caller)
 	case transfer:
 		if named && e.hold.Accept() {
-			m.migrate(e, c.limit, c.sentAt)
+			m.migrate(e, c.terms.Limit, c.sentAt)
 		}
 	default:
 		var won Inheritance
@@ -246,10 +296,11 @@ func (m *model) serve(c call) call {
 		if m.inherit(e, won); m.backups[c.pair].Pact() != earlier {
 			m.tallies[c.pair][1] = [arbiters]uint8{}
 		}
-		if c.answer == Granted && c.limit != 0 && named {
-			e.hold.Raise(pact, c.limit, 0, false)
+		leased := c.answer == Granted && c.terms.Number != 0
+		if leased && named && e.hold.Raise(pact, c.terms.Limit, c.terms.Number, c.terms.Withdrawn) {
+			e.contest, e.won, e.tally = c.terms.Succession, Inheritance{}, [arbiters]uint8{}
 		}
-		c.spent = c.answer == Granted && c.limit != 0 && (!named || e.hold.Spent())
+		c.spent = leased && (!named || e.hold.Spent())
 	}
 	return c
 }
@@ -258,14 +309,24 @@ func (m *model) inherit(e *edge, won Inheritance) {
 	if m.flaw == startsAtOnce {
 		won.StoppedAt = m.now
 	}
-	if limit := e.hold.limit; e.hold.Inherit(won.Pact) {
-		m.migrate(e, Past(limit), won.StoppedAt)
+	if won.Pact == (Pact{}) || won.Pact != e.hold.Pact() {
+		return
+	}
+	if e.won = won; e.contest == (Pact{}) || m.flaw == needsNoSuccession {
+		m.succeed(e)
+	}
+}
+
+func (m *model) succeed(e *edge) {
+	if limit := e.hold.limit; e.hold.Inherit(e.won.Pact) {
+		m.migrate(e, Past(limit), e.won.StoppedAt)
 	}
 }
 
 func (m *model) migrate(to *edge, sealed uint64, start mono.Time) {
 	m.migrations++
 	to.owns, to.tenure, to.budget, to.sealed, to.start = true, m.migrations, Budget{}, sealed, start
+	to.contest, to.won, to.tally = Pact{}, Inheritance{}, [arbiters]uint8{}
 }
 
 func (m *model) reply(c call) {
@@ -275,11 +336,16 @@ func (m *model) reply(c call) {
 		m.inherit(&m.edges[pairs[c.pair].backup], b.Decided(pact, m.count(&m.tallies[c.pair][1], c, pact.Backup)))
 	case c.kind == ownerClaim && pact == o.Pact():
 		o.Decided(pact, m.count(&m.tallies[c.pair][0], c, pact.Owner))
+	case c.kind == successionClaim:
+		if heir := &m.edges[pairs[c.pair].backup]; heir.won != (Inheritance{}) && pact == heir.contest && m.count(&heir.tally, c, heir.self) == heir.self {
+			m.succeed(heir)
+		}
 	case c.kind == renewal:
-		if o.Answered(pact, c.sentAt, c.answer); c.spent && c.holdName == e.bondName {
-			e.budget.Free(pact)
-		} else if c.answer == Granted && c.holdName == e.bondName {
-			e.budget.Grant(pact, c.limit)
+		r := rankOf(c.pair)
+		if o.Answered(pact, c.sentAt, c.answer); c.spent && c.holdName == e.bondNames[r] {
+			e.budget.Free(r, pact)
+		} else if c.answer == Granted && c.holdName == e.bondNames[r] {
+			e.budget.Grant(r, pact, c.terms)
 		}
 	}
 	m.settle(c.pair)
@@ -305,8 +371,8 @@ func (m *model) count(known *[arbiters]uint8, c call, side Process) Process {
 func (m *model) settle(p int) {
 	switch e, o := &m.edges[pairs[p].owner], &m.owners[p]; {
 	case o.State() == Won:
-		e.budget.Free(o.Pact())
-	case o.State() == Lost && e.budget.Pact() == o.Pact():
+		e.budget.Free(rankOf(p), o.Pact())
+	case o.State() == Lost && e.budget.Pact(rankOf(p)) == o.Pact():
 		e.owns = false
 	}
 }
@@ -321,6 +387,7 @@ func (m *model) restart(i int) {
 	if i == edges {
 		if m.arbiters[0] < 10 {
 			m.arbiters[0], m.votes[0] = self, [len(pairs)]Arbiter{}
+			clear(m.heirVotes[0][:])
 		}
 		return
 	}
@@ -347,7 +414,30 @@ func (m *model) introduce(e *edge) {
 	if m.left.holds--; m.flaw != reusesHoldName {
 		e.holdName++
 	}
-	e.hold = Hold{}
+	e.hold, e.contest, e.won, e.tally = Hold{}, Pact{}, Inheritance{}, [arbiters]uint8{}
+}
+
+// renumber closes the gaps between the numbers of leases. Only their order counts, so any number of leases then gives finitely many states.
+func (m *model) renumber() {
+	numbers := append(make([]*uint64, 0, 1+5*edges), &m.delayed.terms.Number)
+	for i := range m.edges {
+		e := &m.edges[i]
+		if !e.owns {
+			e.budget, e.bondNames = Budget{}, [MaxBackups]uint8{}
+		}
+		e.budget.number++ // the others may name the next lease
+		numbers = append(numbers, &e.budget.number, &e.budget.namedFrom, &e.budget.bonds[First].number, &e.budget.bonds[Second].number, &e.hold.number)
+	}
+	used := uint64(1)
+	for _, n := range numbers {
+		used |= 1 << *n
+	}
+	for _, n := range numbers {
+		*n = uint64(bits.OnesCount64(used & (1<<*n - 1)))
+	}
+	for i := range m.edges {
+		m.edges[i].budget.number--
+	}
 }
 
 type step struct {
@@ -355,8 +445,11 @@ type step struct {
 	do   func(*model)
 }
 
-func allSteps() (steps []step) {
-	add := func(name string, do func(*model)) { steps = append(steps, step{name, do}) }
+// allSteps leaves out most of the steps that are never possible from a state, to save time.
+func allSteps(from *model) (steps []step) {
+	add := func(name string, do func(*model)) {
+		steps = append(steps, step{name, func(m *model) { do(m); m.renumber() }})
+	}
 	add("a term passes", func(m *model) { m.left.terms--; m.now = m.now.Add(Term) })
 	add("the arbiter restarts", func(m *model) { m.restart(edges) })
 	for i := range edges {
@@ -388,8 +481,14 @@ func allSteps() (steps []step) {
 			}
 		})
 	}
+	if from.left.mishaps == 0 {
+		fates = fates[:1]
+	}
 	for p, pair := range pairs {
 		add(fmt.Sprint(pair, " enrols"), func(m *model) { m.enrol(p) })
+		if rankOf(p) == First {
+			add(fmt.Sprint(pair.owner, " proposes"), func(m *model) { m.propose(pair.owner) })
+		}
 		add(fmt.Sprint(pair, " forfeits"), func(m *model) { m.owners[p].Forfeit(); m.settle(p) })
 		addCall := func(name string, request func(*model) call) {
 			for _, fate := range fates {
@@ -404,8 +503,12 @@ func allSteps() (steps []step) {
 			addCall(what, func(m *model) call { return m.request(p, what) })
 		}
 		for a := range arbiters {
+			if a > 0 && from.panel[a].Process == 0 {
+				break
+			}
 			addCall(fmt.Sprint("owner claims at ", a), func(m *model) call { return m.claim(p, ownerClaim, a) })
 			addCall(fmt.Sprint("backup claims at ", a), func(m *model) call { return m.claim(p, backupClaim, a) })
+			addCall(fmt.Sprint("backup claims the succession at ", a), func(m *model) call { return m.claimSuccession(p, a) })
 		}
 	}
 	return steps
@@ -414,7 +517,10 @@ func allSteps() (steps []step) {
 // search returns the shortest run from a state to an unsafe one, or "" if there is none, and the number of states that it saw.
 // It keeps a 64-bit hash of each state and the steps that led there, since the states themselves would not fit in memory.
 func search(from model) (run string, states int) {
-	steps, seed := allSteps(), maphash.MakeSeed()
+	steps, seed := allSteps(&from), maphash.MakeSeed()
+	if len(steps) > 256 {
+		panic("a step's number must fit in a byte")
+	}
 	seen, frontier := map[uint64]struct{}{maphash.Comparable(seed, from): {}}, []string{""}
 	at, next := new(model), new(model)
 	for len(frontier) > 0 {
@@ -450,29 +556,48 @@ func search(from model) (run string, states int) {
 
 // after returns the state that some named steps lead to.
 func after(panel string, names ...string) model {
-	m, steps := newModel(sound, panel, allowance{}), allSteps()
+	m := newModel(sound, panel, allowance{mishaps: 1})
+	steps := allSteps(&m)
 	for _, name := range names {
 		steps[slices.IndexFunc(steps, func(s step) bool { return s.name == name })].do(&m)
 	}
 	return m
 }
 
+// inBothPacts are the steps after which both backups hold a lease.
+var inBothPacts = []string{"{0 1} enrols", "{0 2} enrols", "0 proposes", "{0 2} enrols", "{0 1} renews both leases", "{0 2} renews both leases"}
+
+// mix is where a search begins, and how far it goes.
+type mix struct {
+	panel                 string
+	both                  bool // it begins inBothPacts
+	pacts, mishaps, holds int
+}
+
+func (x mix) model(f flaw) model {
+	m := after(x.panel)
+	if x.both {
+		m = after(x.panel, inBothPacts...)
+	}
+	m.flaw, m.left = f, allowance{*mostTerms, *mostSends, x.pacts, x.mishaps, x.holds}
+	return m
+}
+
 func TestNoInterleavingReusesAnIndexOrRepeatsAFrame(t *testing.T) {
-	type mix struct {
-		panel                 string
-		pacts, mishaps, holds int
-	}
-	mixes := []mix{{"one", 1, 0, 1}}
+	mixes := []mix{{"one", false, 1, 0, 1}}
 	if testkit.Full() {
-		mixes = []mix{{"one", 1, 1, 0}, {"one", 2, 0, 0}, {"one", 1, 0, 2}, {"none", 1, 0, 1}, {"tie-breaker", 1, 0, 0}}
+		mixes = []mix{
+			{"one", false, 1, 1, 0}, {"one", false, 2, 0, 0}, {"one", false, 1, 0, 2}, {"none", false, 1, 0, 1}, {"tie-breaker", false, 1, 0, 0},
+			{"one", true, 0, 0, 0},
+		}
 	}
-	if *mostPacts > 0 {
-		mixes = []mix{{*panelName, *mostPacts, *mostMishaps, *mostHolds}}
+	if *mostPacts >= 0 {
+		mixes = []mix{{*panelName, *fromBoth, *mostPacts, *mostMishaps, *mostHolds}}
 	}
 	for _, mix := range mixes {
 		t.Run(fmt.Sprint(mix), func(t *testing.T) {
 			t.Parallel()
-			run, states := search(newModel(sound, mix.panel, allowance{*mostTerms, *mostSends, mix.pacts, mix.mishaps, mix.holds}))
+			run, states := search(mix.model(sound))
 			if t.Logf("%+v: %d states", mix, states); run != "" {
 				t.Error(run)
 			}
@@ -481,14 +606,33 @@ func TestNoInterleavingReusesAnIndexOrRepeatsAFrame(t *testing.T) {
 }
 
 func TestTheSearchFindsEachBrokenRule(t *testing.T) {
-	for f := sound + 1; f <= sendsAfterHandOver; f++ {
-		left := allowance{1, 3, 1, 1, 0}
-		if f == reusesHoldName {
-			left.pacts, left.holds = 0, 1
+	for f := sound + 1; f < flaws; f++ {
+		x := mix{"one", false, 1, 0, 0}
+		switch {
+		case f == restartsUnderOldName:
+			x.mishaps = 1
+		case f == reusesHoldName:
+			x.pacts, x.mishaps, x.holds = 0, 1, 1
+		case f == enrolsUnannounced:
+			x.pacts = 2
+		case f >= needsNoSuccession:
+			x = mix{"one", true, 0, 0, 0}
 		}
-		run, _ := search(newModel(f, "one", left))
+		run, _ := search(x.model(f))
 		if t.Logf("flaw %d: %s", f, run); run == "" {
 			t.Errorf("flaw %d goes unnoticed", f)
+		}
+	}
+}
+
+func TestEitherBackupCanTakeOverButNotBoth(t *testing.T) {
+	wins := func(backup int) []string {
+		return []string{fmt.Sprintf("{0 %d} backup claims at 0", backup), fmt.Sprintf("{0 %d} backup claims the succession at 0", backup)}
+	}
+	for _, order := range [][2]int{{1, 2}, {2, 1}} {
+		m := after("one", slices.Concat(inBothPacts, []string{"0 sends", "a term passes"}, wins(order[0]), wins(order[1]))...)
+		if !m.edges[order[0]].owns || m.edges[order[1]].owns {
+			t.Errorf("only edge %d should have taken over: %+v", order[0], m.edges)
 		}
 	}
 }

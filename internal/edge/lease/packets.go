@@ -1,9 +1,6 @@
 package lease
 
-import (
-	"math"
-	"time"
-)
+import "math"
 
 // A packet lease bounds the count of all the packets that a session has sealed, RTP and RTCP, on every SSRC together.
 // Each packet advances one index by one at most. So if the owner reports its indexes when it asks for Span more packets,
@@ -29,57 +26,6 @@ const (
 	_ = uint(1<<15 - MaxJumps*Jump - reserve)
 )
 
-// Budget is the owner's side of one session's packet lease. The zero Budget is that of a session in no pact.
-type Budget struct {
-	pact           Pact
-	granted, asked uint64
-}
-
-// Pact returns the pact that the session is in, or the zero Pact.
-func (b *Budget) Pact() Pact { return b.pact }
-
-// Limit returns how many packets the session may have sealed in all.
-func (b *Budget) Limit() uint64 {
-	if b.pact.Serial == 0 {
-		return Unlimited
-	}
-	return b.granted
-}
-
-// Enrol puts a session that is in no pact into one. Its first lease needs no grant, because the backup never hears of a lower one.
-func (b *Budget) Enrol(pact Pact, sealed uint64) { *b = Budget{pact, sealed + Span, sealed + Span} }
-
-// DueAt returns the count of sealed packets at which to Ask, given the time since the last Ask.
-func (b *Budget) DueAt(since time.Duration) uint64 {
-	switch {
-	case b.pact.Serial == 0:
-		return Unlimited
-	case since < time.Second:
-		return b.asked - Span + reserve
-	}
-	return b.asked - reserve
-}
-
-// Ask returns the limit to ask the backup for. The session's present indexes must go with it.
-func (b *Budget) Ask(sealed uint64) uint64 {
-	b.asked = sealed + Span
-	return b.asked
-}
-
-// Grant takes a limit that went with a granted renewal of a pact.
-func (b *Budget) Grant(pact Pact, limit uint64) {
-	if pact == b.pact {
-		b.granted = max(b.granted, limit)
-	}
-}
-
-// Free takes the session out of a pact. The owner must have won that pact, or a granted renewal of it must have said that the backup's Hold is spent.
-func (b *Budget) Free(pact Pact) {
-	if pact == b.pact {
-		*b = Budget{}
-	}
-}
-
 // Hold is a backup's side of one session's packet lease. Each time that a backup is told of a session, it makes a new Hold with a new name,
 // so no message can bring back one that is spent.
 type Hold struct {
@@ -104,14 +50,15 @@ func (h *Hold) Raise(pact Pact, limit, number uint64, withdrawn bool) bool {
 	return true
 }
 
-// Inherit makes the backup the session's owner, if the session is in the given pact. The backup must have won that pact.
+// Inherit makes the backup the session's owner, if the session is in the given pact. The backup must have won that pact,
+// and the succession if its latest lease names one.
 func (h *Hold) Inherit(pact Pact) bool { return h.limit != 0 && pact == h.pact && h.Accept() }
 
 // Past returns the count of sealed packets from which a backup goes on after a lease.
 func Past(limit uint64) uint64 { return limit + fence }
 
 // Accept makes the backup the owner of a session that is handed over, and reports false if the Hold is spent. The last owner must have
-// stopped for good, while the session was in no pact with another backup. It does not matter how a pact with this one has ended since.
+// stopped for good, while the session was in no pact with another backup (Budget.MayHandOver). It does not matter how a pact with this one has ended since.
 func (h *Hold) Accept() bool {
 	defer h.Drop()
 	return !h.spent

@@ -1,14 +1,17 @@
 // Package lease decides which edge may send on a viewer's session, and with which packet indexes. It does no I/O.
 //
-// A session's owner is the edge that sends on it. The owner enrols the session in a pact with one of the session's
-// backup edges. One pact holds all the sessions that the two edges share, and names a panel of other nodes as its arbiters.
+// A session's owner is the edge that sends on it. The owner enrols the session in a pact with each of the session's
+// two backup edges. One pact holds all the sessions that the two edges share, and names a panel of other nodes as its arbiters.
 // While the pact is open, the owner needs two leases from the backup:
 //
 //   - a lease of time, for the whole pact, which keeps frames in order;
 //   - a lease of packets, for each session, which keeps SRTP indexes from being used twice.
 //
-// A pact ends once, and at most one side wins it. The winner owns the sessions, free of any lease, and enrols each in a
-// new pact. The packet leases depend on no clock. The time lease assumes that clocks run at about the same rate.
+// A pact ends once, and at most one side wins it. An owner that wins is free of its leases, and one that loses stops the pact's sessions.
+// A backup that wins owns those sessions. If a session is in two pacts, both backups can win theirs, so they must also contest
+// the succession of the two, which at most one wins. Whoever then owns a session enrols it in new pacts.
+//
+// The packet leases depend on no clock. The time lease assumes that clocks run at about the same rate.
 //
 // journal/session-ownership.md has the reasons, and model_test.go enumerates the interleavings of this code.
 package lease
@@ -33,8 +36,19 @@ type Process uint64
 // Pact identifies one agreement between two edges.
 type Pact struct {
 	Owner, Backup Process
-	Serial        uint64 // counts the pacts of this owner with this backup, from 1
+	Serial        uint64  // counts the pacts of this owner with this backup, from 1
+	Of            Process `codec:",omitempty"` // zero, except in a Succession
 }
+
+// Succession returns the contest between the backups of two pacts of one owner, for the sessions that are in both.
+// It is decided like a pact, by the first pact's panel. The second backup takes the owner's side, so it wins without
+// the first in just the cases in which the owner would. Both pacts must be open, so that later successions have higher serials.
+func Succession(first, second Pact) Pact {
+	return Pact{Owner: second.Backup, Backup: first.Backup, Serial: first.Serial + second.Serial, Of: first.Owner}
+}
+
+// Parties returns what is the same in all the pacts that one Arbiter votes on.
+func (p Pact) Parties() [3]Process { return [...]Process{p.Owner, p.Backup, p.Of} }
 
 // State is what one side knows of a pact.
 type State uint8
@@ -82,7 +96,7 @@ func (o *Owner) State() State { return o.state }
 // Open begins the next pact, unless one is open. Its first term needs no grant, because the backup hears of it later than now.
 func (o *Owner) Open(now mono.Time, self, backup Process) {
 	if o.state != Open {
-		o.pact, o.state, o.renewed = Pact{self, backup, o.pact.Serial + 1}, Open, now
+		o.pact, o.state, o.renewed = Pact{Owner: self, Backup: backup, Serial: o.pact.Serial + 1}, Open, now
 	}
 }
 

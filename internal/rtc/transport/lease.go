@@ -14,12 +14,13 @@ type Counts struct {
 
 // Lease bounds what a session may send while another edge could take it over. The zero Lease bounds nothing.
 type Lease struct {
-	Packets uint64        // the highest that Counts.Packets may reach
-	Until   *atomic.Int64 // a mono.Time, which another goroutine moves
+	Packets uint64           // the highest that Counts.Packets may reach
+	Until   [2]*atomic.Int64 // a mono.Time or nil for each backup; another goroutine moves them
 }
 
-// SetLease has the session drop whatever a lease does not cover. Once the lease's time is over, closing the session
-// also says nothing to the peer, since a DTLS goodbye would end the session at its new edge too.
+// SetLease has the session drop the packets beyond a lease's count. Once the lease's time is over, closing the session says nothing
+// to the peer, since a DTLS goodbye would end the session at its new edge too. The time drops no packet, which would leave a hole
+// if the process stalled in a tick and the session went on. The handler must choose no frame that came after it.
 func (c *Conn) SetLease(lease Lease) { c.lease = lease }
 
 // Counts returns the session's counts so far.
@@ -28,17 +29,23 @@ func (c *Conn) Counts() Counts { return c.counts }
 // spend counts some packets, and reports whether they may be sealed and sent.
 func (c *Conn) spend(packets int) bool {
 	c.counts.Packets += uint64(packets)
-	return c.lease.Until == nil || c.counts.Packets <= c.lease.Packets && c.Owned()
+	return c.lease.Until == [2]*atomic.Int64{} || c.counts.Packets <= c.lease.Packets
 }
 
 // Owned reports whether the session is certainly this edge's. It reads the clock, because the process may have been paused since its tick began.
 func (c *Conn) Owned() bool {
-	return c.standby == nil && (c.lease.Until == nil || mono.Now() < mono.Time(c.lease.Until.Load()))
+	until := mono.Never
+	for _, end := range c.lease.Until {
+		if end != nil {
+			until = min(until, mono.Time(end.Load()))
+		}
+	}
+	return c.standby == nil && (until == mono.Never || mono.Now() < until)
 }
 
 // Abandon ends the session at this edge without a word to the peer.
 func (c *Conn) Abandon() {
-	c.lease = Lease{Until: new(atomic.Int64)}
+	c.lease = Lease{Until: [2]*atomic.Int64{new(atomic.Int64)}}
 	c.Close()
 }
 

@@ -83,18 +83,19 @@ func TestABackupTakesASessionOverAcrossARollover(t *testing.T) {
 			var secrets transport.Secrets
 			onShard(t, session, func() {
 				until.Store(int64(mono.Never))
-				conn.SetLease(transport.Lease{Packets: 2, Until: until})
+				conn.SetLease(transport.Lease{Packets: 2, Until: [2]*atomic.Int64{until}})
 				write(conn, 30_000, "one")
 				write(conn, 60_000, "two")
 				write(conn, 60_001, "beyond the lease of packets")
 				until.Store(int64(mono.Now()))
-				conn.SetLease(transport.Lease{Packets: 100, Until: until})
-				write(conn, 60_002, "beyond the lease of time")
+				conn.SetLease(transport.Lease{Packets: 100, Until: [2]*atomic.Int64{nil, until}})
+				write(conn, 60_002, "chosen before a stall")
 				secrets = testkit.Must(conn.Secrets())
 				conn.Close()
 			})
 			requireNext("one")
 			requireNext("two")
+			requireNext("chosen before a stall")
 			time.Sleep(100 * time.Millisecond) // a goodbye would have arrived
 
 			if err := standby.TakeOver(secrets, transport.Counts{}, netip.AddrPort{}, second); err != nil {

@@ -175,6 +175,11 @@ export class Connection {
     return this.#silenceMs ?? this.#pulse.watchdog.silenceMs;
   }
 
+  /** Notes that the session has gone on at a backup edge. */
+  migrated() {
+    this.#pulse.migrated();
+  }
+
   /** Whether the server is silent, deaf or has hung up. Only the last is final. */
   get lost() {
     if (this.ended || this.unheard) return true;

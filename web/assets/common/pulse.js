@@ -13,6 +13,7 @@ export class Pulse {
   unanswered = false;
   #count = 0;
   #packets = 0;
+  #videoPackets = 0;
   #answers = 0;
   #startedAt;
   #changedAt;
@@ -35,19 +36,23 @@ export class Pulse {
     let count = 0;
     let media = 0;
     let packets = 0;
+    let videoPackets = 0;
     let answers = 0;
     this.unanswered = false;
     for (const entry of stats) {
       count += arrivals(entry);
       media += evidenceOfKeys(entry);
       if (entry.type === 'inbound-rtp') packets += entry.packetsReceived ?? 0;
+      if (entry.type === 'inbound-rtp' && entry.kind === 'video') videoPackets += entry.packetsReceived ?? 0;
       if (entry.type !== 'candidate-pair') continue;
       answers += entry.responsesReceived ?? 0;
       this.answered ||= answers > 0 || entry.state === 'succeeded';
       this.unanswered ||= entry.responsesReceived > 0 && entry.requestsSent > entry.responsesReceived;
     }
     if (packets > this.#packets) this.watchdog.count(now, packets - this.#packets);
+    if (videoPackets > this.#videoPackets) this.watchdog.pictureless = false;
     this.#packets = packets;
+    this.#videoPackets = videoPackets;
     this.#sampledAt = now;
     this.heard ||= media > 0;
     // Answers keep a handshake that waits its turn alive. Later they do not count: an edge that has lost its feed gives them too.
@@ -55,6 +60,12 @@ export class Pulse {
     if (this.heard ? count > this.#count : answers > this.#answers) this.#changedAt = now;
     this.#answers = answers;
     this.#count = count;
+  }
+
+  /** Notes that the session has gone on at a backup edge. */
+  migrated() {
+    this.watchdog.pictureless = this.#videoPackets > 0;
+    this.#changedAt = this.#sampledAt; // its silence counts anew
   }
 
   get ageMs() {

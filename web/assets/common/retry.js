@@ -200,7 +200,9 @@ export class Policy {
 
 /** Says how long a session may be silent before its edge counts as dead. On a stream of few packets, a burst of loss lasts long. */
 export class Watchdog {
-  silenceMs = LEAST_SILENCE_MS;
+  /** Set from a migration until the next video packet. The viewer has no time to spare for the stagger then. */
+  pictureless = false;
+  #measuredMs = 0;
   #since = -Infinity;
   #last = -Infinity;
   #packets = 0;
@@ -209,6 +211,11 @@ export class Watchdog {
   /** @param {number} [staggerMs] what its edge asks it to add once it plays, so that not all viewers move at once */
   constructor(staggerMs = 0) {
     this.#staggerMs = staggerMs > 0 ? Math.min(staggerMs, MOST_STAGGER_MS) : 0;
+  }
+
+  get silenceMs() {
+    if (this.#measuredMs === 0) return LEAST_SILENCE_MS;
+    return this.#measuredMs + (this.pictureless ? 0 : this.#staggerMs);
   }
 
   /**
@@ -222,7 +229,7 @@ export class Watchdog {
     this.#last = now;
     this.#packets += packets;
     if (!paused && span < SPACING_SPAN_MS) return;
-    if (!paused) this.silenceMs = Math.min(Math.max((BURST_PACKETS * span) / this.#packets, LEAST_SILENCE_MS), MOST_SILENCE_MS) + this.#staggerMs;
+    if (!paused) this.#measuredMs = Math.min(Math.max((BURST_PACKETS * span) / this.#packets, LEAST_SILENCE_MS), MOST_SILENCE_MS);
     this.#since = now;
     this.#packets = 0;
   }

@@ -102,7 +102,9 @@ export class Session {
     if (this.connection.closed) return;
     if (this.connection.alive) this.connection.syncToken(now); // also in a hand-over, or this session would outlive its successor's revocation
     const { reply, stats } = this.connection;
-    if (reply) this.edge = selectedEdge(sessionPath(reply) ?? '', reply.body, stats) ?? this.edge;
+    const edge = (reply && selectedEdge(sessionPath(reply) ?? '', reply.body, stats)) ?? this.edge;
+    if (edge !== this.edge) this.connection.migrated();
+    this.edge = edge;
     this.progress.sample(now, this.connection.stats);
     this.#commentaries.follow(this.connection.stats, this.lines[0]?.video.track.id);
     for (const line of this.lines) line.poll();

@@ -1,0 +1,104 @@
+package backup
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+)
+
+// This file is the part of a Cover with which an edge gives a session to a backup of its own accord.
+
+// heirTime is how long after a call of HandOver the session stays out of its other backup's pact.
+const heirTime = 500 * time.Millisecond
+
+// Outlook is what a session could expect if it were handed over now.
+type Outlook uint8
+
+// The outlooks, worst first.
+const (
+	NoTaker      Outlook = iota // no backup has a feed and room, or the client had better open a new session
+	LowestLayers                // the backup has no room for more
+	InterimPlace                // it has, but the session could not stay there
+	AllLayers
+)
+
+// Outlook returns the session's.
+func (c *Cover) Outlook() Outlook {
+	owned := c.owned()
+	if owned == nil {
+		return NoTaker
+	}
+	l := owned.lineup.Load()
+	_, taker, ok := l.taker()
+	switch interim := taker < max(l.Owner, l.Selected); {
+	case !ok || interim && !l.Stock:
+		return NoTaker
+	case l.peers[taker].ample.Load() <= 0:
+		return LowestLayers
+	case interim:
+		return InterimPlace
+	}
+	return AllLayers
+}
+
+// ExpectsBackup reports whether an edge that has just restarted could yet stand by for the session again.
+func (c *Cover) ExpectsBackup() bool {
+	if owned := c.owned(); owned != nil {
+		l := owned.lineup.Load()
+		for _, i := range l.others() {
+			if l.Places[i].Paths != nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Interim reports whether the edge serves the session only until the one that its client has selected is back. The client's
+// feedback and checks then go to that one's address. It also reports whether the session can now go to an edge at which it may stay.
+func (c *Cover) Interim() (interim, over bool) {
+	if !c.interim {
+		return false, false
+	}
+	owned := c.owned()
+	if c.interim = owned != nil && owned.lineup.Load().interim(); !c.interim {
+		return false, false
+	}
+	l := owned.lineup.Load()
+	_, taker, ok := l.taker()
+	return true, ok && taker >= l.Selected
+}
+
+// HandOver gives the session to a backup, if one can take it. The caller must then abandon the session, and send nothing more.
+// The session must first leave its other backup's pact. That takes a round trip, in which the caller goes on serving it and calls again.
+func (c *Cover) HandOver(now mono.Time, conn Conn, session Session) bool {
+	owned := c.owned()
+	if owned == nil {
+		return false
+	}
+	l := owned.lineup.Load()
+	r, heir, ok := l.taker()
+	if !ok {
+		return false
+	}
+	held, place := c.leases, l.Places[heir]
+	hold := HoldID{owned.description.Session, place.Hold}
+	if b := held.bonds[r]; !held.budget.MayHandOver(r) || b != nil && (b.hold != hold || b.pact.id.Backup != place.Process) {
+		held.heir, held.heirUntil = r, now.Add(heirTime)
+		c.upkeep(now, conn, session)
+		return false
+	}
+	state, terms := session.State(!held.hasSecrets(r, place.Process, hold)), held.budget.Ask(conn.Counts().Packets)
+	last := Lease{Hold: hold, Limit: terms.Limit, Lineup: &l.Lineup, Path: conn.Path(), Secrets: state.Secrets, State: Packed[State]{value: &state}}
+	l.peers[heir].ample.Add(-1)
+	held.service.give(l, heir, transfer{Transfer{Lease: last}, mono.Now()})
+	return true
+}
+
+// give sends a session to the backup at one of its places. Any goroutine may call it.
+func (s *Service) give(l *lineup, place int, t transfer) {
+	l.peers[place].room.Add(-1)
+	s.handedOver.Add(1)
+	s.tasks.Put(func() { l.peers[place].transfer(l.Places[place].Process, t) })
+	s.kick()
+}

@@ -1,0 +1,216 @@
+package backup
+
+import (
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/lease"
+)
+
+const (
+	// upkeepInterval is how often a session looks after its leases while it awaits a grant, and restInterval otherwise. Its other ticks only compare them.
+	upkeepInterval, restInterval = 100 * time.Millisecond, time.Second
+	// refreshInterval bounds the age of the state that a backup has of a thin stream.
+	refreshInterval = 30 * time.Second
+	// lineupDelay is how long a change of a session's lineup may wait to be told to its backups.
+	lineupDelay = 10 * time.Second
+)
+
+// leases keeps one session in a pact with each of its backups, and asks them for its packet leases. It belongs to the session's shard.
+type leases struct {
+	service *Service
+	session atomic.Pointer[session] // nil while it has no backups
+	closed  atomic.Bool
+
+	budget     lease.Budget
+	bonds      [lease.MaxBackups]*bond // by rank
+	keyed      [lease.MaxBackups]*bond // the latest whose backup is known to have the session's secrets
+	succession Packed[Succession]      // the budget's latest
+	covered    bool                    // a backup could take over
+
+	askedAt mono.Time
+	staleAt mono.Time // when the backups are to be sent the session's state again
+	awaited uint64    // nothing may be sent while a backup can hold a lease with a lower number
+
+	// Until heirUntil, the session is about to be handed to the backup of this rank, and so leaves the other's pact.
+	heir      lease.Rank
+	heirUntil mono.Time
+}
+
+// upkeep does all that is due, and returns when to call it again.
+func (l *leases) upkeep(now mono.Time, conn Conn, session Session) mono.Time {
+	owned := l.session.Load()
+	for r := range lease.Rank(lease.MaxBackups) {
+		l.readGrants(now, r)
+		if b := l.bonds[r]; b != nil && l.budget.Leasing(r) && (b.session != owned || l.leaves(now, r)) {
+			l.withdraw(r, nil)
+		}
+	}
+	next := now.Add(restInterval)
+	if owned != nil {
+		next = now.Add(l.enrol(now, owned, conn.Counts().Packets))
+	}
+	covered := false
+	for r, b := range l.bonds {
+		if l.budget.Leasing(lease.Rank(r)) {
+			lineup := b.session.lineup.Load()
+			reached := lineup.Places[b.place].Paths != nil
+			if covered = covered || reached && l.keyed[r] == b && len(b.pact.arbiters) > 0; !reached {
+				next = min(next, now.Add(upkeepInterval))
+			}
+			if b.told != lineup {
+				l.staleAt = min(l.staleAt, now.Add(lineupDelay))
+			}
+		}
+	}
+	l.setCovered(covered)
+	if now >= l.staleAt || conn.Counts().Packets >= l.budget.DueAt(now.Sub(l.askedAt)) {
+		l.askedAt, l.staleAt = now, now.Add(refreshInterval)
+		l.ask(conn, session, nil)
+	}
+	if now < l.heirUntil {
+		return 0
+	}
+	for _, b := range l.bonds {
+		if b != nil && b.read != b.asked {
+			next = min(next, now.Add(upkeepInterval))
+		}
+	}
+	return min(next, l.staleAt)
+}
+
+func (l *leases) leaves(now mono.Time, r lease.Rank) bool { return now < l.heirUntil && r != l.heir }
+
+// readGrants takes what the Service has learnt about one of the bonds.
+func (l *leases) readGrants(now mono.Time, r lease.Rank) {
+	b := l.bonds[r]
+	if b == nil {
+		return
+	}
+	granted := b.granted.Load() // before spent, which the Service writes first
+	if b.spent.Load() || mono.Time(b.pact.until.Load()) == mono.Never {
+		l.budget.Free(r, b.pact.id)
+	} else if granted != b.read {
+		l.budget.Grant(r, b.pact.id, *granted)
+		l.keyed[r], b.read = b, granted
+	}
+	if l.budget.Pact(r) != b.pact.id {
+		l.unbind(r)
+		l.staleAt = min(l.staleAt, max(now, l.heirUntil)) // the other backup no longer needs the succession
+	}
+}
+
+// enrol puts the session into the pacts with its usable backups, as far as it may yet. It returns how soon to try again.
+func (l *leases) enrol(now mono.Time, owned *session, sealed uint64) time.Duration {
+	if l.bonds[lease.First] != nil && l.bonds[lease.Second] != nil {
+		return restInterval
+	}
+	lineup := owned.lineup.Load()
+	if lineup.Failures >= lease.MaxJumps {
+		return restInterval
+	}
+	var pacts [lease.MaxBackups]*pact
+	var places [lease.MaxBackups]int
+	waits := false
+	for r, i := range lineup.backups() {
+		p := lineup.peers[i]
+		switch t := p.view.Load().pact; {
+		case l.leaves(now, r):
+		case t != nil && t.id.Backup == lineup.Places[i].Process:
+			pacts[r], places[r] = t, i
+		case l.bonds[r] == nil:
+			if waits = true; !p.wanted.Swap(true) {
+				l.service.kick()
+			}
+		}
+	}
+	if first, second := pacts[lease.First], pacts[lease.Second]; first != nil && second != nil && l.budget.Propose(first.id, second.id) {
+		l.succession, l.staleAt = first.successionWith(second), 0
+	}
+	for r := range lease.Rank(lease.MaxBackups) {
+		if t := pacts[r]; t != nil && l.budget.Enrol(r, t.id, sealed) {
+			l.bonds[r], l.staleAt = &bond{pact: t, session: owned, place: places[r], hold: HoldID{owned.description.Session, lineup.Places[places[r]].Hold}}, 0
+			t.sessions[r].Add(1)
+		}
+	}
+	switch exposed := l.budget.Limit() == lease.Unlimited; {
+	case waits && exposed:
+		return 0
+	case waits || exposed:
+		return upkeepInterval
+	}
+	return restInterval
+}
+
+func (l *leases) unbind(r lease.Rank) {
+	if b := l.bonds[r]; b != nil {
+		b.pact.sessions[r].Add(-1)
+		b.pact.mail.Put(ask{bond: b})
+		l.bonds[r] = nil
+	}
+}
+
+func (l *leases) setCovered(covered bool) {
+	if covered != l.covered {
+		l.service.covered.Add(int64(rank(covered) - rank(l.covered)))
+		l.covered = covered
+	}
+}
+
+// hasSecrets reports whether one of a backup's holds is known to have the session's secrets.
+func (l *leases) hasSecrets(r lease.Rank, backup lease.Process, hold HoldID) bool {
+	b := l.keyed[r]
+	return b != nil && b.pact.id.Backup == backup && b.hold == hold
+}
+
+// ask sends the backups the session's state, with their next renewals. It adds those leases to the receipt, if there is one.
+func (l *leases) ask(conn Conn, session Session, receipt *Receipt) {
+	var needsSecrets [lease.MaxBackups]bool
+	leasing := false
+	for r := range lease.Rank(lease.MaxBackups) {
+		if b := l.bonds[r]; l.budget.Leasing(r) {
+			leasing, needsSecrets[r] = true, !l.hasSecrets(r, b.pact.id.Backup, b.hold)
+		}
+	}
+	if !leasing {
+		return
+	}
+	state, terms := session.State(needsSecrets != [lease.MaxBackups]bool{}), l.budget.Ask(conn.Counts().Packets)
+	exposed := !l.covered // no backup could take over, so one is told at once
+	for r := range lease.Rank(lease.MaxBackups) {
+		if !l.budget.Leasing(r) {
+			continue
+		}
+		b := l.bonds[r]
+		next := &Lease{Hold: b.hold, Limit: terms.Limit, Number: terms.Number, Path: conn.Path(), State: Packed[State]{value: &state}}
+		if needsSecrets[r] {
+			next.Secrets = state.Secrets
+		}
+		if terms.Succession != (lease.Pact{}) {
+			next.Succession, next.Rank = l.succession, r
+		}
+		if lineup := b.session.lineup.Load(); lineup != b.told {
+			next.Lineup, b.told = &lineup.Lineup, lineup
+		}
+		l.send(ask{bond: b, lease: next, terms: &terms, urgent: exposed && b.asked == nil || !l.budget.Replaced(l.awaited)}, receipt)
+		exposed = false
+	}
+}
+
+// withdraw tells a backup that it must not take the session over.
+func (l *leases) withdraw(r lease.Rank, receipt *Receipt) {
+	b, terms := l.bonds[r], l.budget.Withdraw(r)
+	last := &Lease{Hold: b.hold, Limit: terms.Limit, Number: terms.Number, Withdrawn: true}
+	l.send(ask{bond: b, lease: last, terms: &terms, urgent: receipt == nil}, receipt)
+}
+
+func (l *leases) send(a ask, receipt *Receipt) {
+	if a.bond.asked = a.terms; receipt != nil {
+		granted := make(chan struct{})
+		a.granted, *receipt = granted, append(*receipt, awaitedGrant{a.bond.pact, granted})
+	}
+	if a.bond.pact.mail.Put(a); a.urgent || receipt != nil {
+		l.service.kick()
+	}
+}
