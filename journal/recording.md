@@ -28,6 +28,7 @@ Deleting a stream's folder once it has been idle is simple, but never frees anyt
 - Age is the file's time of writing. The timeline is an origin's clock, and a wrong one must not delete a match that has just been played.
 - The stream's own writer does the cut, as a job in its queue, so there is still one writer for each folder. The playlists are replaced and synced first, and the files go afterwards.
 - A player that reloads a playlist finds its place by sequence numbers. So a comment in the stored playlist counts what has gone. Older readers skip it, and the format stays at version 1.
+  My unit test of those numbers passed while the packager served 0, because the clip for `from=` dropped them. A replay in Chromium showed it, by starting again after the second deletion.
 - It is off by default, since a recording cannot be replaced.
 
 ## Replay in our player

@@ -2,6 +2,11 @@ package node
 
 import (
 	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -35,5 +40,35 @@ func TestAViewerIsToldOfTheRecordingsThatItsTokenAllows(t *testing.T) {
 		c.expect(list("cup", token.Scope{Broadcast: "semi"}), 403, signal.Forbidden)
 		c.expect(list("semi", token.Scope{Broadcast: "semi"}), 404, signal.NotFound)
 		c.expect(list("cup%2F..", token.Scope{Broadcast: token.AnyBroadcast}), 400, signal.BadRequest)
+	})
+}
+
+func TestAReplayKeepsItsPlaceAsOldSegmentsAreDeleted(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, dir := newCluster(t), t.TempDir()
+		n := c.add("all", "origin,edge,packager", func(c *Config) { c.Record, c.RecordFor = dir, time.Minute })
+		c.publish(n, "game", 0)
+		queries, numbers := []string{"", "&from=" + time.Now().Add(15*time.Second).UTC().Format(time.RFC3339)}, map[string]int{}
+		var names []string
+		for range 20 {
+			time.Sleep(5 * time.Second)
+			for _, query := range queries {
+				playlist := c.expect(c.getHLS(n, "recorded-video0.m3u8?token="+c.token(token.Watch, "cup")+query), 200, "").body
+				first := testkit.Must(strconv.Atoi(regexp.MustCompile(`MEDIA-SEQUENCE:(\d+)`).FindStringSubmatch(playlist)[1]))
+				names = regexp.MustCompile(`.*\.m4s`).FindAllString(playlist, -1)
+				for i, name := range names {
+					if number, known := numbers[name]; !known { // the disk's clock is the real one
+						testkit.Must(0, os.Chtimes(filepath.Join(dir, "cup", "game", path.Base(name)), time.Now(), time.Now()))
+					} else if number != first+i {
+						t.Fatalf("%s had the number %d, and now has %d", name, number, first+i)
+					}
+					numbers[name] = first + i
+				}
+			}
+		}
+		if len(names) < 30 || len(names) > 38 {
+			t.Errorf("after 100 s, %d segments of 2 s are left", len(names))
+		}
 	})
 }

@@ -69,6 +69,8 @@ func (a *archive) file(id media.StreamID, name string) ([]byte, error) {
 type clip struct {
 	*recording.Recording
 	ended bool // it will not grow
+	whole *recording.Recording
+	from  time.Time
 }
 
 func (p *Packager) readClip(request frontdoor.PlaylistRequest) (clip, error) {
@@ -86,7 +88,7 @@ func (p *Packager) readClip(request frontdoor.PlaylistRequest) (clip, error) {
 		return clip{}, err
 	}
 	from, to := limits[0], limits[1]
-	c := clip{whole.Between(from, to), true}
+	c := clip{whole.Between(from, to), true, whole, from}
 	if c.Empty() {
 		return clip{}, signal.Refuse(signal.NotFound, "this packager has no recording of %v at that time", request.Stream)
 	}
@@ -115,7 +117,7 @@ func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition
 	}
 	playlist := c.Playlist(rendition, c.ended)
 	if p.config.RecordFor > 0 {
-		playlist.Slide(0, 0)
+		playlist.Slide(c.whole.NumberingOf(c.whole.Between(c.from, time.Time{}), rendition))
 	}
 	return playlist.Text(p.addresses(request.Stream)), nil
 }

@@ -197,9 +197,6 @@ func (r *Recording) readInit(s stored) (*cmaf.Init, error) {
 // Unless the recording has ended, the last take's segments may still come, so nothing is listed in their place.
 func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
 	p := hls.Playlist{Ended: ended}
-	if entries, takes := r.expired[rendition].entries, r.expiredTakes(); entries+takes > 0 {
-		p.Slide(entries, takes)
-	}
 	for i, t := range r.takes {
 		segments, growing := t.segments[rendition], !ended && i == len(r.takes)-1
 		if len(segments) == 0 && growing && t.end-t.start < maxHole {

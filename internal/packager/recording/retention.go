@@ -163,9 +163,14 @@ func (r *Recording) expiredBefore(kept *Recording, rendition hls.Rendition) expi
 			gone.breaks++
 		}
 	}
-	gone.entries += int64(len(r.Playlist(rendition, true).Entries) - len(kept.Playlist(rendition, true).Entries))
-	gone.takes = r.expiredTakes() + int64(len(r.takes)-len(kept.takes))
+	gone.entries, gone.takes = r.NumberingOf(kept, rendition)
 	return gone
+}
+
+// NumberingOf returns the media and discontinuity sequence numbers at which a later part of the recording begins. No deletion changes them.
+func (r *Recording) NumberingOf(rest *Recording, rendition hls.Rendition) (entries, takes int64) {
+	skipped := len(r.Playlist(rendition, true).Entries) - len(rest.Playlist(rendition, true).Entries)
+	return r.expired[rendition].entries + int64(skipped), r.expiredTakes() + int64(len(r.takes)-len(rest.takes))
 }
 
 // expiredTakes is the same for all renditions, also for one that began after they had gone.

@@ -47,7 +47,10 @@ func TestOldSegmentsGoWhileAStreamIsRecordedAndTheRestKeepTheirNumbers(t *testin
 			for r := range hls.Renditions {
 				text, _ := os.ReadFile(filepath.Join(folder, r.Playlist()))
 				maps.Copy(all[0], numbersOf(text))
-				maps.Copy(all[1], numbersOf(testkit.Must(Read(dir, game)).Playlist(r, false).Text(func(name string) string { return r.String() + name })))
+				whole := testkit.Must(Read(dir, game))
+				served := whole.Playlist(r, false)
+				served.Slide(whole.NumberingOf(whole, r))
+				maps.Copy(all[1], numbersOf(served.Text(func(name string) string { return r.String() + name })))
 			}
 			return all
 		}
