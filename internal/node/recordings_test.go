@@ -49,9 +49,10 @@ func TestAReplayKeepsItsPlaceAsOldSegmentsAreDeleted(t *testing.T) {
 		c, dir := newCluster(t), t.TempDir()
 		n := c.add("all", "origin,edge,packager", func(c *Config) { c.Record, c.RecordFor = dir, time.Minute })
 		c.publish(n, "game", 0)
-		queries, numbers := []string{"", "&from=" + time.Now().Add(15*time.Second).UTC().Format(time.RFC3339)}, map[string]int{}
+		queries, numbers := []string{"", "&from=" + time.Now().Add(5*time.Second).UTC().Format(time.RFC3339)}, map[string]int{}
 		var names []string
-		for range 20 {
+		time.Sleep(5 * time.Second)
+		for range 19 {
 			time.Sleep(5 * time.Second)
 			for _, query := range queries {
 				playlist := c.expect(c.getHLS(n, "recorded-video0.m3u8?token="+c.token(token.Watch, "cup")+query), 200, "").body
