@@ -1,15 +1,19 @@
 package sim
 
-import "time"
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/client/dial"
+)
 
 func init() {
 	schedules["hand-over-with-loss"] = schedule{handOverWithLoss, 20}
 	schedules["hand-over-to-even-out"] = schedule{handOverToEvenOut, 4}
 	schedules["hand-over-to-a-full-edge"] = schedule{handOverToAFullEdge, 6}
 	schedules["migrate-after-a-join"] = schedule{migrateAfterAJoin, 20}
-
-	schedules["edge-dies-in-a-handshake"] = schedule{edgeDiesInAHandshake, 0}
-	knownIssues["an-edge-dies-in-a-stock-clients-handshake"] = knownIssue{"edge-dies-in-a-handshake", `a stock client has no picture`, 1, 1}
+	schedules["edge-dies-in-a-handshake"] = schedule{edgeDiesInAHandshake, 12}
 }
 
 func lostAFrameSince(began time.Duration) func(*watcher) bool {
@@ -92,15 +96,27 @@ func migrateAfterAJoin(w *world) {
 	w.expectGaps(crowd, began, freeze, audioGap)
 }
 
-// edgeDiesInAHandshake kills an edge between its answer and the end of the handshake. No backup has the keys by then.
+// edgeDiesInAHandshake kills an edge while stock clients are at every step of joining it. Each must get video or learn of the failure.
 func edgeDiesInAHandshake(w *world) {
-	w.startMigrating(3)
-	crowd := w.arrive(1, 0)
-	v := crowd[0]
-	v.stock, v.browser = true, true
-	for until := now() + startWithin; len(v.sessions) == 0 && now() < until; {
-		time.Sleep(time.Millisecond)
+	w.startMigrating(between(w, 2, 4))
+	seated := w.seatMixed(12)
+	time.Sleep(2 * time.Second)
+	edge := w.edge(seated[0].edgeAt(now()))
+	var joining audience
+	for range 16 {
+		v := w.arrive(1, time.Millisecond)[0]
+		v.stock, v.browser, v.query, joining = true, true, "?edge="+edge.name, append(joining, v)
+		time.Sleep(between(w, 5*time.Millisecond, 20*time.Millisecond))
 	}
-	w.kill(w.edge(v.edgeAt(now())))
-	w.await(crowd, resumeWithin, "a stock client has no picture")
+	began := now()
+	w.kill(edge)
+	time.Sleep(resumeWithin)
+	told := func(v *watcher) bool {
+		return slices.ContainsFunc(v.setbacks, func(s setback) bool { return errors.Is(s.err, dial.ErrEdgeFailed) && s.at <= v.offers[0]+startWithin })
+	}
+	if !slices.ContainsFunc(joining, told) {
+		w.failf("no handshake was aborted")
+	}
+	w.expect(joining, 0, "had neither video nor word of the failure", func(v *watcher) bool { return len(v.framesIn(since(began+time.Second))) == 0 && !told(v) })
+	w.expect(slices.Concat(seated, joining), 0, "was aborted although it had connected", func(v *watcher) bool { return v.connected != 0 && told(v) })
 }

@@ -110,7 +110,7 @@ func (v *watcher) begin() {
 	doors := w.doors(given)
 	config := viewer.Config{
 		Target: must(viewer.ParseTarget(doors[0]+"/whep/"+cmp.Or(v.stream, mainStream).String()+v.query, doors[1:])), Offer: viewer.NewOffer(1, 0),
-		Identity: identity(), Patient: true, FeedbackInterval: w.layout.feedback, Seed: w.random.Uint64(), Options: dial.Options{Browser: v.browser, CounterMode: v.counterMode},
+		Identity: identity(), Patient: true, Stock: v.stock, FeedbackInterval: w.layout.feedback, Seed: w.random.Uint64(), Options: dial.Options{Browser: v.browser, CounterMode: v.counterMode},
 	}
 	if w.layout.sound {
 		config.Offer = viewer.NewOffer(1, 1)
@@ -240,6 +240,9 @@ func (v *watcher) Failed(_ mono.Time, err error) {
 	}
 	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok && v.bearsOut != nil && v.bearsOut(refusal.Reason) {
 		s.reason = refusal.Reason
+	}
+	if v.stock && errors.Is(err, dial.ErrEdgeFailed) && v.world.failedIn(v.world.edge(v.edgeAt(s.at)), span{v.sessions[0].granted, s.at}) {
+		s.reason = "handshake-aborted"
 	}
 	v.setbacks = append(v.setbacks, s)
 }

@@ -32,7 +32,10 @@ func (s *scribe) Asking(now mono.Time) {
 }
 
 func (s *scribe) Failed(now mono.Time, err error) {
-	if s.viewer.staysPut() { // so it has no reason to give
+	if s.viewer.staysPut() { // so it has no reason of its own to give
+		if errors.Is(err, dial.ErrEdgeFailed) {
+			s.Stated(s.viewer.audience.time(now), check.HandshakeAborted)
+		}
 		return
 	}
 	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok && refusal.Status == 0 {

@@ -57,7 +57,7 @@ func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
 	spec.Browser = spec.Conduct != Roam
 	config := viewer.Config{
 		Target: target, Offer: viewer.BrowserOffer(len(spec.Streams), spec.Sounds), Options: spec.Options,
-		Identity: a.identity, Patient: true, FeedbackInterval: spec.FeedbackInterval, Seed: seed, PlayoutDelay: v.scribe.playoutDelay,
+		Identity: a.identity, Patient: true, Stock: spec.NeverAsks, FeedbackInterval: spec.FeedbackInterval, Seed: seed, PlayoutDelay: v.scribe.playoutDelay,
 	}
 	if spec.Witness {
 		config.Tap = v.scribe.tap

@@ -181,3 +181,27 @@ func TestAMigrationNeedsNoKeyframeOnlyIfNothingIsMissing(t *testing.T) {
 		{name: "a frame is repeated", serve: handOver(0, 152), broken: "P1 P2 clean"},
 	})
 }
+
+func TestAnAbortedHandshakeIsAReasonOnlyIfItsEdgeDiedInIt(t *testing.T) {
+	aborted := func(p check.Profile, dead string, connects bool, at int) func(*world) {
+		return func(w *world) {
+			w.fleet.Edges, w.fleet.Seats = 4, 200
+			w.kill(dead, 101)
+			g := w.join(100, p)
+			g.Admitted(when(100), "edge-1", nil)
+			g.BackedUp(when(100), []string{"edge-2"})
+			if connects {
+				g.Connected(when(101))
+			}
+			g.Stated(when(at), check.HandshakeAborted)
+		}
+	}
+	stock := check.Profile{NeverAsks: true}
+	runTrials(t, []trial{
+		{name: "it did", serve: aborted(stock, "edge-1", false, 115), broken: "clean"},
+		{name: "another edge died", serve: aborted(stock, "edge-3", false, 115), broken: "P4 clean"},
+		{name: "the handshake was over", serve: aborted(stock, "edge-1", true, 115), broken: "P4 clean"},
+		{name: "the alert came too late", serve: aborted(stock, "edge-1", false, 131), broken: "P4 clean"},
+		{name: "the client could ask again", serve: aborted(check.Profile{}, "edge-1", false, 115), broken: "P4 clean"},
+	})
+}

@@ -14,6 +14,9 @@ const (
 	doorBusy    = "door-busy"
 )
 
+// HandshakeAborted is the reason of a client that never asks again, and whose handshake the fleet has ended with a DTLS alert.
+const HandshakeAborted = "handshake-aborted"
+
 // handshakeRate is the stated rate of new HTTPS connections at one door, a second for each core.
 const handshakeRate = 300
 
@@ -48,6 +51,8 @@ func (t *trial) trueUntil(v *record.Viewer, r record.Reason) (until record.Milli
 			}
 		}
 		return until, rate > 0 && float64(rate) < wireOverhead*t.lowestRate(v)
+	case HandshakeAborted:
+		return record.Never, v.NeverAsks && t.diedInHandshake(v.Sessions[len(v.Sessions)-1], r.At)
 	case doorBusy:
 		// A door has a few seconds' backlog to work off, and those that it turned away call again.
 		calls, limit := t.Tally.Connections[r.Door], handshakeRate*t.coresBehind(r.Door)
@@ -57,6 +62,13 @@ func (t *trial) trueUntil(v *record.Viewer, r record.Reason) (until record.Milli
 		return until, until > r.At
 	}
 	return 0, false
+}
+
+// diedInHandshake reports whether a session never connected, and a fault had its edge out of service between its offer and a moment.
+func (t *trial) diedInHandshake(s record.Session, by record.Millis) bool {
+	return s.Connected == 0 && slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
+		return f.Effect == record.EdgeDead && slices.Contains(f.Nodes, s.Edge) && f.Widen(0, inFlight).Overlaps(record.Span{From: s.Admitted, To: by})
+	})
 }
 
 // lowestRate returns what the lowest layers of a viewer's streams take, with their sound.

@@ -15,6 +15,9 @@ import (
 // ErrClosedByServer ends a session whose server said goodbye with a DTLS alert.
 var ErrClosedByServer = errors.New("the server closed the session")
 
+// ErrEdgeFailed ends a session whose backup edge has aborted the handshake.
+var ErrEdgeFailed = errors.New("the edge failed during the handshake")
+
 // maxEarly bounds the packets kept while the keys are still being derived. A
 // server may send from the moment that its own side of the handshake is done.
 const maxEarly = 512
@@ -145,7 +148,9 @@ func (p *Peer) Receive(now mono.Time, from transport.Candidate, datagram []byte)
 			p.dtls = p.start(p.config)
 		}
 	case transport.KindDTLS:
-		if p.dtls != nil {
+		if p.keys == nil && transport.IsAbort(datagram) {
+			p.fail(now, ErrEdgeFailed)
+		} else if p.dtls != nil {
 			p.dtls.Receive(datagram)
 		}
 	case transport.KindRTP, transport.KindRTCP:

@@ -33,6 +33,8 @@ const (
 	browserSilence = 1500 * time.Millisecond
 	// handshakeLimit gives up a server that answers checks and never finishes the handshake.
 	handshakeLimit = 5 * time.Second
+	// stockHandshakeLimit is when Chromium gives up an edge that answers nothing.
+	stockHandshakeLimit = 15 * time.Second
 	// maxStumbles is how many sessions may fail to connect before an impatient viewer gives up.
 	maxStumbles = 3
 	// drainWait is how long a drain's cursors are collected, from the first line that shows one. A line's
@@ -303,6 +305,8 @@ func (v *Viewer) deliver(now mono.Time, t *receiveTrack, frame *assemble.Frame) 
 // deadline returns when the session counts as dead, unless something is heard before.
 func (s *session) deadline() mono.Time {
 	switch {
+	case !s.connected && s.viewer.config.Stock:
+		return s.granted.Add(stockHandshakeLimit)
 	case !s.connected:
 		silence := connectSilence
 		switch _, answered := s.peer.Path(); {

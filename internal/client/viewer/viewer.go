@@ -56,6 +56,8 @@ type Config struct {
 	Identity *transport.Identity
 	// Patient keeps asking after temporary refusals and failures. Once connected, every viewer is patient.
 	Patient bool
+	// Stock has it wait for a silent edge's handshake as a plain WHEP page does, which has no other edge to turn to.
+	Stock bool
 	// FeedbackInterval is the time between transport-cc reports; zero means a browser's.
 	FeedbackInterval time.Duration
 	// Seed fixes the jitter of retries.

@@ -100,7 +100,9 @@ func (s *Service) watch(now mono.Time, o *owner) mono.Time {
 	if winner == 0 && now >= s.clock.after(o.heardAt, abandonAfter) {
 		winner = pact.Owner // giving a pact up is always safe
 	}
-	s.inherit(o.side.Decided(pact, winner))
+	if s.inherit(o.side.Decided(pact, winner)); winner == s.self {
+		s.abortUnkeyed(o)
+	}
 	return min(next, s.knock(now, o), now.NextBeat(lease.RenewInterval)) // the clock sees a stall only if a step is due in it
 }
 

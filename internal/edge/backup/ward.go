@@ -28,6 +28,8 @@ type Standby interface {
 	Recall(paths []udp.Ends, selected bool)
 	// TakeOver goes on with the session, or says why not. Unless that is ErrNoRoomYet, it closes the standby.
 	TakeOver(Migration) error
+	// Abort is as in transport.Session.
+	Abort()
 	Close()
 }
 
@@ -41,6 +43,7 @@ type ward struct {
 	hold        lease.Hold
 	latest      Lease
 	paths       []udp.Ends // on which it has heard the viewer
+	connected   bool       // the viewer is known to have finished its handshake
 }
 
 // Reached implements transport.StandbyWatcher, as Closed does.
@@ -53,7 +56,7 @@ func (w *ward) Closed() { w.service.tasks.Put(func() { w.service.drop(w) }) }
 // note takes a lease in place of the last one. A lease leaves out what the backup already has.
 func (w *ward) note(l *Lease) {
 	l.Secrets, l.Lineup = cmp.Or(l.Secrets, w.latest.Secrets), cmp.Or(l.Lineup, w.latest.Lineup)
-	w.latest = *l
+	w.latest, w.connected = *l, true
 }
 
 // ward returns the ward of a hold, or nil if that is spent.
@@ -107,7 +110,7 @@ func (s *Service) standBy(o *owner, introduction Introduction) uint64 {
 		earlier.standby.Close()
 	}
 	s.holds++
-	w := &ward{service: s, id: HoldID{d.Session, s.holds}, description: d, owner: o}
+	w := &ward{service: s, id: HoldID{d.Session, s.holds}, description: d, owner: o, connected: len(introduction.Paths) > 0}
 	var err error
 	if w.standby, err = s.edge.StandBy(d, w); err != nil {
 		return 0

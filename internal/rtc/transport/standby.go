@@ -111,6 +111,8 @@ func (c *Conn) standbyAnswered(now mono.Time, from path, datagram []byte) {
 	response := stun.Message{Raw: datagram}
 	switch {
 	case !showsLife(&response):
+	case c.takeover != nil && c.takeover.keys == nil && response.TransactionID == from.sign(c.takeover.id):
+		from.write(c.shard().socket, abortAlert)
 	case c.takeover != nil && response.TransactionID == from.sign(c.takeover.id):
 		c.startMedia(now, from)
 	case response.TransactionID == from.sign(c.standby.id):

@@ -41,7 +41,7 @@ func (c *Conn) Secrets() (Secrets, error) {
 
 // takeover is the state of a Conn from TakeOver until the client has its ICE role back.
 type takeover struct {
-	keys        *Keys
+	keys        *Keys // nil in an Abort
 	id          [stun.TransactionIDSize]byte
 	began       mono.Time
 	controlling bool
@@ -70,15 +70,20 @@ func (s *Session) TakeOver(secrets Secrets, from Counts, knownAt netip.AddrPort,
 		}
 		c.handler, c.counts = handler, from
 		c.dtls = &DTLS{config: c.dtlsConfig(), state: state, goodbye: secrets.Goodbye}
-		c.takeover = &takeover{keys: keys, id: stun.NewTransactionID(), began: now, controlling: true}
-		s.refusing.Store(false)
-		c.checkEveryRoute(stun.NewTransactionID()) // Pion changes its role at the first check, and answers only the second
-		c.nominate(now)
+		c.beginTakeover(now, keys)
 		if known, ok := c.pathTo(knownAt); ok && !c.closed {
 			c.startMedia(now, known)
 		}
 	})
 	return nil
+}
+
+// beginTakeover starts the nominations. Without keys, they lead only to abortAlert.
+func (c *Conn) beginTakeover(now mono.Time, keys *Keys) {
+	c.takeover = &takeover{keys: keys, id: stun.NewTransactionID(), began: now, controlling: true}
+	c.session.refusing.Store(false)
+	c.checkEveryRoute(stun.NewTransactionID()) // Pion changes its role at the first check, and answers only the second
+	c.nominate(now)
 }
 
 // nominate sends a takeover's next check, and books the one after. Nominations go on until the viewer's feedback shows that it has followed.
