@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -20,6 +21,8 @@ const (
 	feedLostAfter = starvedAfter / 2
 	// placedWithin is how long a migrated session may take to learn where its streams go on.
 	placedWithin = 3 * time.Second
+	// keyingWait is how long a stock client's handshake waits for a backup to confirm that it has the keys.
+	keyingWait = 250 * time.Millisecond
 	// leaseWait is how often a session whose lease has run out looks for a new one.
 	leaseWait = 20 * time.Millisecond
 	// After longestLeaseWait, a viewer is told to ask again. A browser's next check may be 2.5 s away, and a failover may take 5 s.
@@ -28,19 +31,20 @@ const (
 
 // migration is a viewer's state for moving to a backup edge.
 type migration struct {
-	cover      backup.Cover
-	viewing    *backup.Viewing // from the viewer's admission until its backups are introduced
-	renewed    *signal.Holder  // nil until its token is renewed
-	capacity   float64         // of its link, as an edge that handed it over had measured that
-	ownedAt    mono.Time       // when the edge last had the right to send
-	reachedAt  mono.Time       // when the viewer last owed no acknowledgement
-	unreached  bool            // that has been counted against the edge's reach
-	checkedAt  mono.Time       // the latest look at what need not be done in every tick
-	drainedAt  mono.Time       // when a drain first found no backup for it
-	plan       handOverPlan
-	continuing bool // it was handed to this edge, and some stream has yet to find its last frame
-	awaitsKeys bool // it has migrated to this edge, and some stream has yet to begin
-	goesOn     bool // the session has ended at this edge, but a backup may have it
+	cover          backup.Cover
+	viewing        *backup.Viewing // from the viewer's admission until its backups are introduced
+	renewed        *signal.Holder  // nil until its token is renewed
+	capacity       float64         // of its link, as an edge that handed it over had measured that
+	ownedAt        mono.Time       // when the edge last had the right to send
+	reachedAt      mono.Time       // when the viewer last owed no acknowledgement
+	unreached      bool            // that has been counted against the edge's reach
+	checkedAt      mono.Time       // the latest look at what need not be done in every tick
+	drainedAt      mono.Time       // when a drain first found no backup for it
+	plan           handOverPlan
+	continuing     bool // it was handed to this edge, and some stream has yet to find its last frame
+	awaitsKeys     bool // it has migrated to this edge, and some stream has yet to begin
+	holdsHandshake bool // see finishHandshake
+	goesOn         bool // the session has ended at this edge, but a backup may have it
 }
 
 // prepareMigration notes what the viewer's backups will need to know, if the edge has any. A client that moves by itself
@@ -79,6 +83,10 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 	}
 	names, candidates := v.migration.cover.Introduce(d, viewing)
 	grant.Backups, grant.Answer = names, viewing.Offer.WithBackups(grant.Answer, candidates)
+	if len(names) > 0 && !v.client.overlaps {
+		v.migration.holdsHandshake = true
+		v.session.HoldHandshake()
+	}
 }
 
 // State implements backup.Session.
@@ -129,6 +137,8 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 	}
 	v.tellPublications()
 	switch right := cover.Step(now, conn, v); {
+	case v.migration.holdsHandshake && !v.finishHandshake(now, conn):
+		return false
 	case right == backup.Wait:
 		if v.waitsInVain(now, conn) {
 			v.visit.endsAs(audience.EdgeFailed)
@@ -151,6 +161,18 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		v.guardKeyframes()
 	}
 	v.boundStreams()
+	return true
+}
+
+// finishHandshake lets a stock client connect once a backup has the session's keys, and reports whether it has.
+// If the edge fails at any moment, a backup can then either go on with the session or abort its handshake.
+func (v *viewer) finishHandshake(now mono.Time, conn *transport.Conn) bool {
+	m := &v.migration
+	if m.ownedAt = cmp.Or(m.ownedAt, now); m.cover.AwaitsKeying() && now.Sub(m.ownedAt) < keyingWait {
+		return false
+	}
+	m.holdsHandshake = false
+	conn.FinishHandshake()
 	return true
 }
 

@@ -152,6 +152,12 @@ func (c *Cover) RenewNow() {
 // Worn reports whether the session has been taken over as often as its packet indexes allow.
 func (c *Cover) Worn() bool { return c.worn }
 
+// AwaitsKeying reports whether the session has backups, none of which is known to have its secrets. The next Step looks again.
+func (c *Cover) AwaitsKeying() bool {
+	c.upkeepAt = 0
+	return c.leases.session.Load() != nil && c.leases.keyed == [lease.MaxBackups]*bond{}
+}
+
 // Waking reports whether the process has just stood still. Its feed and its viewers then seem lost, although they are not.
 func (c *Cover) Waking(now mono.Time) bool {
 	return now.Sub(mono.Time(c.leases.service.clock.wokeAt.Load())) < wakingTime

@@ -152,6 +152,7 @@ func (c *Conn) dtlsConfig() DTLSConfig {
 func (c *Conn) startHandshake() {
 	s := c.session
 	c.dtls = newDTLS(c.dtlsConfig())
+	c.dtls.held = s.holding.Load()
 	if !s.remote.Sends {
 		c.startPrompting()
 	}

@@ -40,6 +40,7 @@ type DTLS struct {
 	live    *liveHandshake // nil once Pion's connection is gone
 	state   *dtls.State    // set if the handshake has succeeded
 	closed  bool
+	held    bool // our last flight may not leave yet
 	goodbye []byte
 	flight  []byte // the last that we sent, until the peer surely has it; each of ours is one datagram
 	checks  int    // by the peer, since that flight first left
@@ -158,6 +159,9 @@ func (d *DTLS) send(datagram []byte) {
 	default:
 		if d.config.Sparing {
 			datagram = d.last.form(mono.Now(), datagram, d.config.Brittle)
+		}
+		if d.held && changesCipher(datagram) {
+			datagram = nil
 		}
 	}
 	d.mu.Unlock()

@@ -40,6 +40,7 @@ type Session struct {
 	owner       atomic.Pointer[shard]
 	unconnected *time.Timer // closes it at the connectLimit
 	refusing    atomic.Bool // it is an idle standby
+	holding     atomic.Bool // see HoldHandshake
 	conn        Conn        // belongs to the owner
 }
 

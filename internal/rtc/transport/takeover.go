@@ -26,6 +26,8 @@ type Secrets struct {
 	DTLS    []byte // the finished handshake, from which the SRTP keys are derived
 	Profile Profile
 	Goodbye []byte // the one close_notify that the session may ever send
+	// LastFlight ends the viewer's side of the handshake. It is nil unless that was held back.
+	LastFlight []byte
 }
 
 // String keeps the secrets out of logs.
@@ -36,7 +38,27 @@ func (c *Conn) Secrets() (Secrets, error) {
 	c.dtls.mu.Lock()
 	defer c.dtls.mu.Unlock()
 	state, err := c.dtls.state.MarshalBinary()
-	return Secrets{state, c.keys.profile, c.dtls.goodbye}, err
+	secrets := Secrets{DTLS: state, Profile: c.keys.profile, Goodbye: c.dtls.goodbye}
+	if c.dtls.held {
+		secrets.LastFlight = c.dtls.flight
+	}
+	return secrets, err
+}
+
+// HoldHandshake keeps the handshake's last flight back until Conn.FinishHandshake. Call it before the viewer has its answer.
+// The handler's ticks begin as usual, so it can first give the Secrets to a backup.
+func (s *Session) HoldHandshake() { s.holding.Store(true) }
+
+// FinishHandshake sends the handshake's last flight, unless the viewer is known to have it.
+func (c *Conn) FinishHandshake() {
+	c.dtls.mu.Lock()
+	flight := c.dtls.flight
+	c.dtls.held = false
+	c.dtls.mu.Unlock()
+	if flight != nil {
+		c.Flush() // it must not overtake a nomination
+		c.dtls.send(flight)
+	}
 }
 
 // takeover is the state of a Conn from TakeOver until the client has its ICE role back.
@@ -69,7 +91,7 @@ func (s *Session) TakeOver(secrets Secrets, from Counts, knownAt netip.AddrPort,
 			return
 		}
 		c.handler, c.counts = handler, from
-		c.dtls = &DTLS{config: c.dtlsConfig(), state: state, goodbye: secrets.Goodbye}
+		c.dtls = &DTLS{config: c.dtlsConfig(), state: state, goodbye: secrets.Goodbye, flight: secrets.LastFlight}
 		c.beginTakeover(now, keys)
 		if known, ok := c.pathTo(knownAt); ok && !c.closed {
 			c.startMedia(now, known)
@@ -129,6 +151,7 @@ func (c *Conn) startMedia(now mono.Time, from path) {
 	c.standby.timer.Stop()
 	c.standby, c.heard = nil, now
 	c.moveTo(from)
+	c.FinishHandshake()
 	c.connect(now, c.takeover.keys)
 }
 
