@@ -28,7 +28,7 @@ func TestStockClientsLearnThatTheirEdgeDiedInTheHandshake(t *testing.T) {
 				watchWithPion(t, url, &record{events: map[string][]time.Time{}})
 				f.await(t, "the edge has a backup", func(view status.Fleet) bool { return view.Totals.Covered == 1 })
 				testkit.Must(f.command("nft", "add table ip t; add chain ip t in { type filter hook input priority 0; };",
-					"add rule ip t in ip daddr 198.51.100.2 udp dport 5004", datagrams, "drop").Output())
+					"add rule ip t in tcp dport 5004 drop; add rule ip t in ip daddr 198.51.100.2 udp dport 5004", datagrams, "drop").Output())
 				watch(t, url, r)
 				testkit.Eventually(t, patience, "the answer", func() bool { return len(r.times("answered")) > 0 })
 				time.Sleep(500 * time.Millisecond)
