@@ -14,6 +14,9 @@ func init() {
 	schedules["hand-over-to-a-full-edge"] = schedule{handOverToAFullEdge, 6}
 	schedules["migrate-after-a-join"] = schedule{migrateAfterAJoin, 20}
 	schedules["edge-dies-in-a-handshake"] = schedule{edgeDiesInAHandshake, 12}
+
+	schedules["edge-dies-in-its-first-handshake"] = schedule{edgeDiesInItsFirstHandshake, 0}
+	knownIssues["an-edge-dies-in-its-first-viewers-handshake"] = knownIssue{"edge-dies-in-its-first-handshake", `a stock client has no picture`, 1, 1}
 }
 
 func lostAFrameSince(began time.Duration) func(*watcher) bool {
@@ -119,4 +122,17 @@ func edgeDiesInAHandshake(w *world) {
 	}
 	w.expect(joining, 0, "had neither video nor word of the failure", func(v *watcher) bool { return len(v.framesIn(since(began+time.Second))) == 0 && !told(v) })
 	w.expect(slices.Concat(seated, joining), 0, "was aborted although it had connected", func(v *watcher) bool { return v.connected != 0 && told(v) })
+}
+
+// edgeDiesInItsFirstHandshake kills an edge that has no pact yet, so no backup watches it.
+func edgeDiesInItsFirstHandshake(w *world) {
+	w.startMigrating(3)
+	crowd := w.arrive(1, 0)
+	v := crowd[0]
+	v.stock, v.browser = true, true
+	for until := now() + startWithin; len(v.sessions) == 0 && now() < until; {
+		time.Sleep(time.Millisecond)
+	}
+	w.kill(w.edge(v.edgeAt(now())))
+	w.await(crowd, resumeWithin, "a stock client has no picture")
 }

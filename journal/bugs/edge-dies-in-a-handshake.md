@@ -17,4 +17,25 @@ The window is about 0.2 s, so it caught two of a dying edge's 252 viewers while 
 | Backups get the certificate's key, and answer checks once the edge is dead | That helps only until the client has the edge's first flight, about half of the window. Every edge would hold others' private keys |
 | The backup also gets the handshake's state before each flight | It adds a round trip between edges to each flight of every join, and Pion cannot export an unfinished handshake |
 
-**Test.** The known issue `an-edge-dies-in-a-stock-clients-handshake` in `sim`.
+In a machine's share of the event, where edges crash during the surge, it still caught 1 to 7 of 2,000 viewers in each run. No large run could have passed.
+
+**What was built.** No design gives such a viewer video, so it gets the other half of P4: it is told. One invariant makes the two cases meet: *a stock client finishes its handshake only once a backup has the keys.*
+
+| The edge fails | Then |
+|---|---|
+| Before a backup has the keys | A backup that has won its pact waits 1 s for the edge to come back. It then nominates itself and sends a fatal DTLS alert, which needs no keys |
+| After that | A backup takes the session over. The keys come with the edge's last flight, which it sends first |
+
+Chromium, Firefox, GStreamer, Pion and libdatachannel all failed or closed 1.2 to 1.5 s after the kill. Each was tried once when held at its ICE checks, and once at its second flight.
+
+The alert alone was not enough: in one seed of 12 a viewer connected and played one frame, and no backup took it over. Holding the last flight closed that in 40 seeds of 40. It costs a stock client's join a round trip between edges, rounded up to 20 ms.
+
+An alert with no nomination and no vote was considered, since a client that has finished its handshake should ignore plain text. It would not reach a client whose ICE has yet to connect, and it would rest on every client's ignoring it.
+
+**The judge** counts the alert as a reason only for a client that never asks again, only if that session never connected, and only if the lab itself had put that edge out of service. The viewer is not clean.
+The lab's stock viewers used to give a silent handshake up after 1.5 s, like our own clients. They now wait 15 s, like Chromium.
+
+**What is left.** The viewer has no video until its page asks again. An edge's very first viewer gets no alert, since no pact is open by then. Our own clients' handshakes are not held, since they ask again.
+
+**Tests.** The schedule `edge-dies-in-a-handshake` in `sim`, `TestAnAbortedHandshakeIsAReasonOnlyIfItsEdgeDiedInIt`, and `TestStockClientsLearnThatTheirEdgeDiedInTheHandshake` with `SPILLWAY_TEST_HANDSHAKES=1`.
+The known issue `an-edge-dies-in-its-first-viewers-handshake` holds what is left.
