@@ -89,7 +89,7 @@ func (n *Node) passOnFrames() {
 		n.socket.Wake()
 	}
 	n.links.outbox.Flush(now)
-	n.busy.Add(int64(mono.Now().Sub(now)))
+	n.load.tree.Add(int64(mono.Now().Sub(now)))
 }
 
 // Poll says what the origin must do about the sender. Call it every few milliseconds, from one goroutine at a time.

@@ -106,7 +106,7 @@ func (s series) revocations(revoked status.Revocations) {
 }
 
 func (s series) tree(stats cascade.Stats, busy time.Duration) {
-	s.write(prometheus.CounterValue, "link_busy_seconds_total", "Time that the goroutine of the links has worked.", busy.Seconds())
+	s.write(prometheus.CounterValue, "link_busy_seconds_total", "Time that the links have worked: that of the goroutine which runs them or of the average sender, whichever is busier.", busy.Seconds())
 	parents := map[status.LinkState]int{status.Active: 0}
 	for _, link := range stats.Parents {
 		parents[link.State]++

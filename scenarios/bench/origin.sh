@@ -10,7 +10,8 @@ first=${allowed%-*} last=${allowed#*-}
 
 cat >"$work/spillway" <<END
 #!/bin/bash
-[[ "\$*" == *role?origin* ]] && echo \$\$ >"$work/pid" && exec taskset -c $first-$((first + cores - 1)) "$bin/spillway" "\$@" --shards $cores
+[[ "\$*" == *role?origin* ]] && echo \$\$ >"$work/origin" && exec taskset -c $first-$((first + cores - 1)) "$bin/spillway" "\$@" --shards $cores
+[[ "\$*" == *name?relay-1* ]] && echo \$\$ >"$work/relay"
 exec "$bin/spillway" "\$@"
 END
 chmod +x "$work/spillway"
@@ -25,6 +26,8 @@ chmod +x "$work/spillway"
 	done
 } >"$work/origin.yaml"
 
-ticks() { local pid; pid=$(cat "$work/pid") && awk '{print $14 + $15}' "/proc/$pid/stat"; }
-(sleep 14 && before=$(ticks) && sleep 10 && echo "The origin used $((($(ticks) - before) / 10))% of a core.") &
+ticks() { local pid; pid=$(cat "$work/$1") && awk '{print $14 + $15}' "/proc/$pid/stat"; }
+for node in origin relay; do
+	(sleep 14 && before=$(ticks $node) && sleep 10 && echo "The $node used $((($(ticks $node) - before) / 10))% of a core.") &
+done
 taskset -c $((first + cores))-"$last" "$bin/spillway-lab" run "$work/origin.yaml" --binary "$work/spillway" --report "${REPORT:-$work/report}"
