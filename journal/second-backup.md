@@ -46,6 +46,7 @@ handing over from two pacts, and heeding only the first term.
 | In no pact | One arbiter | 1 | 0 | 2 | 330,880 |
 | In no pact | Two and a tie-breaker | 1 | 0 | 0 | 313,810 |
 | In both pacts | One arbiter | 0 | 0 | 0 | 328,134 |
+| In both pacts | One arbiter | 1 more | 0 | 0 | 11,235,333 |
 
 At first the leases' numbers made the states infinitely many, and a search limited to three leases had finished 2 of 7 mixes after two minutes. Only their order matters, so the model now closes the gaps after each step.
 

@@ -28,6 +28,9 @@ func (t *trial) holdFailover(w wait, death *record.Fault) {
 	t.hold(w)
 }
 
+// longestRestart is how long an edge may stay away, and still be expected to stand by again for its sessions.
+const longestRestart = 15 * record.Second
+
 // covered reports whether the session that a viewer had at a death was on UDP, and had a backup that survived.
 func (t *trial) covered(v *record.Viewer, death *record.Fault) bool {
 	var session *record.Session
@@ -44,7 +47,7 @@ func (t *trial) covered(v *record.Viewer, death *record.Fault) bool {
 	}
 	return slices.ContainsFunc(session.Backups, func(backup string) bool {
 		return !slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
-			out := f.Widen(0, recovery).Overlaps(aftermath(death)) || f.EndsProcess && granted <= f.From && f.From <= death.From
+			out := f.Widen(0, recovery).Overlaps(aftermath(death)) || f.EndsProcess && f.Length() > longestRestart && granted <= f.From && f.From <= death.From
 			return out && (f.Effect == record.EdgeDead || f.Effect == record.EdgeDrain) && slices.Contains(f.Nodes, backup)
 		})
 	})

@@ -113,7 +113,7 @@ func TestP5HoldsForACoveredClientThatNeverAsksAgain(t *testing.T) {
 		{name: "its second backup survives", serve: dark(99, udp, two, fault("edge-2", 150, 300, true)), broken: "P5"},
 		{name: "its backup is made up", serve: dark(99, udp, []string{"nobody"}), broken: "P5"},
 		{name: "its backup was paused long ago", serve: dark(99, udp, one, fault("edge-2", 10, 20, false)), broken: "P5"},
-		{name: "its backup has restarted", serve: dark(99, udp, one, fault("edge-2", 10, 20, true)), excused: "P5 uncovered"},
+		{name: "its backup has restarted", serve: dark(99, udp, one, fault("edge-2", 10, 20, true)), broken: "P5"},
 		{name: "its backup dies too", serve: dark(99, udp, one, fault("edge-2", 150, 300, true)), excused: "P5 uncovered"},
 		{name: "it is on TCP", serve: dark(99, check.Profile{OverTCP: true}, one), excused: "P5 uncovered"},
 		{name: "over 1% have no backup", serve: dark(98, udp, nil), broken: "covered", excused: "P5 uncovered"},
