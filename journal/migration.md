@@ -94,6 +94,7 @@ That costs a session whose backups have gone since: 1.55 s in Chromium, against 
 |---|---|---|
 | Backups of higher priority | 137 to 173 ms | Kept for plain pages |
 | Backups of lower priority, for Chromium alone | 29, 72, 80 and 136 ms | A kill and a drain worked. But it reported `failed` when a paused edge woke, and in a rolling restart |
+| Backups with `network-cost 900`, which their own checks would later set to 0 | 65 ms | The session was never covered, in one run. Chromium probably prunes the dearer pairs before it has checked them |
 | The page adds the backups once ICE has connected | Not measured | Used in our player. Its first picture at a 40 ms round trip went from 467 to 313 ms (medians of 10, on a machine whose load varied) |
 
 **Joiners' keyframe requests.** Any request shuts the gate for 2.25 s, and nobody knows that an edge will die a second later. So a failover never waits only if joiners never ask.

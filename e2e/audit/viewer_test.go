@@ -60,6 +60,7 @@ type session struct {
 	migrations      []migration
 	location        string
 	ticket          string
+	stagger         time.Duration
 	doors           []string
 	asked, left     time.Duration // asked is the first request that led to it
 	admitted, heard time.Duration
@@ -112,8 +113,16 @@ func (v *viewer) run(ctx context.Context) {
 }
 
 func (v *viewer) silent(s *session) (silent bool) {
-	v.locked(func() { silent = now()-s.heard > silenceLimit })
+	v.locked(func() { silent = now()-s.heard > s.patience() })
 	return silent || ended(s.peer)
+}
+
+// patience is how long the manual has a client bear silence. Like our own clients, it adds the stagger only once it has played.
+func (s *session) patience() time.Duration {
+	if len(s.lines[0].frames) == 0 {
+		return silenceLimit
+	}
+	return silenceLimit + s.stagger
 }
 
 func (v *viewer) close(s *session) {
@@ -200,6 +209,8 @@ func (s *session) learn(target string, header http.Header) {
 	door := must(url.Parse(target))
 	s.location = must(door.Parse(header.Get("Location"))).String()
 	s.edge, s.ticket = header.Get("Spillway-Edge"), header.Get("Spillway-Ticket")
+	stagger, _ := strconv.Atoi(header.Get("Spillway-Stagger"))
+	s.stagger = time.Duration(stagger) * time.Millisecond
 	for _, link := range alternate.FindAllStringSubmatch(strings.Join(header.Values("Link"), ","), -1) {
 		s.doors = append(s.doors, "http://"+must(url.Parse(link[1])).Host)
 	}

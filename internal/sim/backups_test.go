@@ -25,6 +25,7 @@ func init() {
 	schedules["migrate-after-a-handshake"] = schedule{migrateAfterAHandshake, 10}
 	schedules["migrate-twice-in-a-group"] = schedule{migrateTwiceInAGroup, 10}
 	schedules["migrate-at-a-keyframe"] = schedule{migrateAtAKeyframe, 20}
+	schedules["migrate-in-an-overlap"] = schedule{migrateInAnOverlap, 4}
 	schedules["migrate-in-pairs"] = schedule{migrateInPairs, 4}
 	schedules["migrate-two-edges-fail"] = schedule{migrateTwoEdgesFail, 20}
 	schedules["backup-fails-in-its-takeover"] = schedule{backupFailsInItsTakeover, 0}
@@ -291,6 +292,38 @@ func backupFailsInItsTakeover(w *world) {
 	}
 	time.Sleep(6 * time.Second)
 	w.expectGaps(crowd, began, resumeWithin, forever)
+}
+
+// migrateInAnOverlap brings one of our clients to a lower edge, which asks it to open a new session and dies while it has both.
+// Only the new one may go on, or both would send the same frames.
+func migrateInAnOverlap(w *world) {
+	w.startMigrating(3, func(l *layout) { l.deaf = true })
+	v := w.arrive(1, 0)[0]
+	for range lease.MaxBackups {
+		time.Sleep(4 * time.Second)
+		w.drain(w.edge(v.edgeAt(now())))()
+	}
+	time.Sleep(8 * time.Second)
+	began := now()
+	w.kill(w.edge(v.edgeAt(now())))
+	time.Sleep(audioGap)
+	lower := w.edge(v.edgeAt(now()))
+	for v.connected < began && now() < began+30*time.Second {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if v.connected < began || lower.down {
+		w.failf("the session did not go on at a lower edge, or was not replaced")
+		return
+	}
+	time.Sleep(50 * time.Millisecond)
+	want := len(v.migrations)
+	if v.edgeAt(now()) == lower.name {
+		want++
+	}
+	w.kill(lower)
+	if time.Sleep(resumeWithin); len(v.migrations) != want {
+		w.failf("its sessions have migrated %d times, and not %d", len(v.migrations), want)
+	}
 }
 
 // secondDelay is how much later a session's second backup takes over than its first would.

@@ -14,6 +14,8 @@ func init() {
 	schedules["hand-over-to-a-full-edge"] = schedule{handOverToAFullEdge, 6}
 	schedules["migrate-after-a-join"] = schedule{migrateAfterAJoin, 20}
 	schedules["edge-dies-in-a-handshake"] = schedule{edgeDiesInAHandshake, 12}
+	schedules["failure-after-a-late-join"] = schedule{migrateAfterALateJoin, 0}
+	knownIssues["a-failover-waits-behind-a-joiners-request"] = knownIssue{"failure-after-a-late-join", `had no video`, 1, 3}
 
 	schedules["edge-dies-in-its-first-handshake"] = schedule{edgeDiesInItsFirstHandshake, 0}
 	knownIssues["an-edge-dies-in-its-first-viewers-handshake"] = knownIssue{"edge-dies-in-its-first-handshake", `a stock client has no picture`, 1, 1}
@@ -82,7 +84,12 @@ func handOverToAFullEdge(w *world) {
 }
 
 // migrateAfterAJoin kills an edge just after viewers have joined a stream whose sender makes keyframes only when asked.
-func migrateAfterAJoin(w *world) {
+func migrateAfterAJoin(w *world) { killAfterAJoin(w, 3*time.Second, 8*time.Second) }
+
+// migrateAfterALateJoin has them join so late in a group that they ask for a keyframe.
+func migrateAfterALateJoin(w *world) { killAfterAJoin(w, 11*time.Second, 14*time.Second) }
+
+func killAfterAJoin(w *world, leastGroup, mostGroup time.Duration) {
 	w.startMigrating(3, func(l *layout) {
 		l.stream.frameRate, l.deaf, l.group = 25, false, time.Hour
 		l.encoders[1].begins, l.encoders[2].begins = forever, forever // a rise to another layer would need a keyframe
@@ -90,7 +97,7 @@ func migrateAfterAJoin(w *world) {
 	crowd := w.seatMixed(9)
 	time.Sleep(5 * time.Second)
 	w.sender.keyDue = true
-	time.Sleep(between(w, 3*time.Second, 8*time.Second))
+	time.Sleep(between(w, leastGroup, mostGroup))
 	w.arrive(3, 0)
 	time.Sleep(between(w, 700*time.Millisecond, time.Second))
 	began := now()
