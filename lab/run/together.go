@@ -124,6 +124,9 @@ func (p *participant) chair(ctx context.Context) (*record.Record, error) {
 		err = p.play(ctx)
 	}
 	if p.leave(ctx, err); err != nil {
+		collecting, cancel := context.WithTimeout(ctx, leaveTimeout) // for the logs of the others, who fail with it
+		defer cancel()
+		_ = server.Await(collecting, survivors)
 		return nil, err
 	}
 	collecting, cancel := context.WithTimeout(ctx, collectTimeout)
