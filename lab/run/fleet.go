@@ -123,28 +123,36 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 		defer cancel()
 	}
 	if local.Layout != nil {
-		return f.startCold(ctx, local.Progress)
+		return f.startCold(ctx, local)
 	}
 	return f.Start(ctx)
 }
 
 // startCold starts this machine's nodes all at once, as the other machines do, and says how long they took.
-func (f *fleet) startCold(ctx context.Context, progress io.Writer) error {
+func (f *fleet) startCold(ctx context.Context, local Local) error {
 	began := time.Now()
 	for _, n := range f.Nodes {
 		if err := n.Start(); err != nil {
 			return err
 		}
 	}
-	for _, members := range []int{1, len(f.All)} {
+	await := func(members int) error {
 		for _, n := range f.Nodes {
 			if err := n.Await(ctx, members); err != nil {
 				return err
 			}
 		}
-		fmt.Fprintf(progress, "%v after their start, all are ready and know of at least %d nodes\n", time.Since(began).Round(time.Millisecond), members)
+		fmt.Fprintf(local.Progress, "%v after their start, all are ready and know of at least %d nodes\n", time.Since(began).Round(time.Millisecond), members)
+		return nil
 	}
-	return nil
+	err := await(1)
+	if err == nil && local.nodesReady != nil {
+		err = local.nodesReady()
+	}
+	if err != nil {
+		return err
+	}
+	return await(len(f.All))
 }
 
 // holds reports whether the node runs on this machine.

@@ -49,6 +49,8 @@ type Local struct {
 
 	logLimit int    // bytes, for all the nodes' logs together; zero is no limit
 	own      *gauge // if set, a whole run keeps the lab's own account there
+	// nodesReady, if set, is called when this machine's nodes are ready, before they have to know the whole fleet.
+	nodesReady func() error
 }
 
 func (l Local) logPath(node string) string { return filepath.Join(l.Logs, node+".log") }

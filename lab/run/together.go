@@ -142,6 +142,13 @@ func (p *participant) play(ctx context.Context) error {
 	if err := os.RemoveAll(p.recordPath(p.self.Host)); err != nil {
 		return err
 	}
+	// Origins and relays start first. An edge that finds no relay dials all the parents that it hears of.
+	awaitTree := func() error { _, err := p.reach(ctx, "origins-and-relays-ready", 0); return err }
+	if m := p.scenario.Machine(p.self.Host); m.Origins+m.Relays > 0 {
+		p.local.nodesReady = awaitTree
+	} else if err := awaitTree(); err != nil {
+		return err
+	}
 	ready, cancel := context.WithTimeout(ctx, p.how.Patience)
 	defer cancel()
 	r, err := onMachine(ctx, ready, p.scenario, p.self, p.local, func() (time.Time, error) {

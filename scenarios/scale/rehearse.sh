@@ -50,10 +50,11 @@ play() {
 	ip netns exec "$host" taskset -c "$own" spillway-lab together "$@" --machines "$list" --host "$host" --secret-file /run/key
 }
 for host in $(hosts host:); do
-	own=$(echo "$cores" | head -n "$others" | paste -sd,)
-	if [ "$each" -le 0 ]; then
-		own=$(echo "$cores" | paste -sd,)
-	elif hosts edges: | grep -qx "$host"; then
+	if [ "$others" -ge "$(nproc)" ] || ! hosts edges: | grep -qx "$host"; then
+		own=$(echo "$cores" | head -n "$others" | paste -sd,)
+	elif [ "$each" = 0 ]; then
+		own=$(echo "$cores" | tail -n +"$next" | paste -sd,)
+	else
 		own=$(echo "$cores" | sed -n "$next,$((next + each - 1))p" | paste -sd,)
 		next=$((next + each))
 	fi
