@@ -123,6 +123,7 @@ func (g *Gateway) listenSRT(config Config) error {
 	if err != nil {
 		return fmt.Errorf("--srt: %w", err)
 	}
+	listener.PicturesProved = config.Ladder == nil
 	g.urls = append(g.urls, "srt://"+listener.Addr().String())
 	g.acceptAll(listener.Close, func() (net.Addr, handshake, error) {
 		from, answer, err := listener.Next()

@@ -37,6 +37,9 @@ type filter struct {
 	pids        map[uint16]*pid
 	openPackets int
 	garbage     int // bytes that were skipped since the last PAT
+
+	trustsStuffing bool
+	closing        []byte // a closingPacket, from when it is due until the library has seen its header
 }
 
 // pid follows the packets of one PID.
@@ -47,6 +50,8 @@ type pid struct {
 	// starts are the first packets of the current unit and of the one before, unless something has been lost since.
 	starts [2]*astits.Packet
 	lost   bool // something has been lost since the reader last looked
+
+	stuffing stuffing
 }
 
 func newFilter(in io.Reader) *filter {
@@ -65,6 +70,9 @@ func (f *filter) want(number uint16, limit int) {
 
 // Read yields one packet.
 func (f *filter) Read(p []byte) (int, error) {
+	if f.closing != nil {
+		return copy(p, f.closing), nil
+	}
 	for f.err == nil {
 		var packet []byte
 		if packet, f.err = f.in.Peek(packetBytes); f.err != nil {
@@ -84,6 +92,10 @@ func (f *filter) Read(p []byte) (int, error) {
 
 // skips is the library's PacketSkipper, which sees each packet's header before the packet is gathered.
 func (f *filter) skips(packet *astits.Packet) bool {
+	if f.closing != nil {
+		f.closing = nil
+		return false
+	}
 	header, p := packet.Header, f.pids[packet.Header.PID]
 	if header.TransportErrorIndicator {
 		f.loseAll() // its PID may be wrong too
@@ -95,6 +107,12 @@ func (f *filter) skips(packet *astits.Packet) bool {
 	if p.starts[0] != nil && header.ContinuityCounter != (p.counter+1)%counterModulus {
 		p.lose()
 	}
+	if p.starts[0] == nil {
+		p.stuffing.latest = false // what came between is not known
+	}
+	if p.stuffing.follow(packet, p.packets) {
+		p.lose()
+	}
 	if p.counter = header.ContinuityCounter; header.PayloadUnitStartIndicator {
 		f.openPackets, p.packets, p.starts = f.openPackets-p.packets, 0, [2]*astits.Packet{packet, p.starts[0]}
 	}
@@ -104,6 +122,8 @@ func (f *filter) skips(packet *astits.Packet) bool {
 	f.openPackets, p.packets = f.openPackets+1, p.packets+1
 	if p.packets > p.limit || f.openPackets > maxOpenPackets {
 		f.err = feed.ErrFrameTooLarge
+	} else if f.trustsStuffing && p.limit == maxPicturePackets && p.stuffing.showsEnd(p.packets) {
+		f.closing, p.stuffing.ended = closingPacket(header), true
 	}
 	return false
 }

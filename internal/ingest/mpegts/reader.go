@@ -39,6 +39,10 @@ func NewReader(in io.Reader) *Reader {
 // The stream's own counters have four bits, so they miss one loss in sixteen.
 func (r *Reader) Lost() { r.filter.loseAll() }
 
+// TrustStuffing lets a picture without a stated length end at a stuffed packet, which saves a frame's time.
+// The standard allows stuffing anywhere, so whoever gets the pictures must prove each whole.
+func (r *Reader) TrustStuffing() { r.filter.trustsStuffing = true }
+
 // Tracks implements feed.Source.
 func (r *Reader) Tracks() []feed.Track { return r.list }
 
@@ -120,8 +124,8 @@ func (r *Reader) readPES(number uint16, pes *astits.PESData) error {
 	var err error
 	switch {
 	case track.Video:
-		length := int(pes.Header.PacketLength) // without one, it has ended because the next has begun
-		r.ready, err = r.joiners[track.ID].add(r.ready, piece{packet, timed, length, length == 0 && pid.continues()})
+		length := int(pes.Header.PacketLength) // without one, it has ended at stuffing or because the next has begun
+		r.ready, err = r.joiners[track.ID].add(r.ready, piece{packet, timed, length, length == 0 && !pid.stuffing.ended && pid.continues()})
 	case !timed:
 	case track.Codec == feed.Opus:
 		r.splitOpus(packet)

@@ -91,6 +91,9 @@ func TestEveryPictureIsWholeAndEveryGapIsMarked(t *testing.T) {
 			}
 			return s.Read(p[:packetBytes])
 		}))
+		if seed/4%2 == 0 {
+			r.TrustStuffing()
+		}
 		got, err := readAll(r)
 		if !errors.Is(err, io.EOF) || len(got) < len(sent)/2 {
 			t.Fatalf("seed %d: %d pictures, and then %v", seed, len(got), err)
@@ -133,9 +136,69 @@ func TestPicturesThatAMuxerCutsAreJoined(t *testing.T) {
 				}
 			}
 		}
-		got, _ := readAll(NewReader(s))
-		if !slices.EqualFunc(got, sent[:min(max(len(got), len(sent)-2), len(sent))], func(p feed.Packet, picture []byte) bool { return bytes.Equal(p.Data, picture) && !p.AfterLoss }) {
-			t.Errorf("cut %s, %d pictures came out as %d others", name, len(sent), len(got))
+		for _, r := range []*Reader{NewReader(bytes.NewReader(s.Bytes())), trusting(s)} {
+			got, _ := readAll(r)
+			if !slices.EqualFunc(got, sent[:min(max(len(got), len(sent)-2), len(sent))], func(p feed.Packet, picture []byte) bool { return bytes.Equal(p.Data, picture) && !p.AfterLoss }) {
+				t.Errorf("cut %s, %d pictures came out as %d others", name, len(sent), len(got))
+			}
+		}
+	}
+}
+
+func trusting(in io.Reader) *Reader {
+	r := NewReader(in)
+	r.TrustStuffing()
+	return r
+}
+
+func TestAPictureWithoutALengthEndsAtItsStuffing(t *testing.T) {
+	s, sent := newStream(t), pictures(rand.New(rand.NewPCG(2, 0)), 1000)
+	var ends []int
+	for i, picture := range sent {
+		s.add(unbounded, int64(i*frameTicks), picture)
+		ends = append(ends, s.Len())
+	}
+	r, total, waited := trusting(readerFunc(func(p []byte) (int, error) { return s.Read(p[:packetBytes]) })), s.Len(), 0
+	for i, picture := range sent[:len(sent)-1] {
+		if got := testkit.Must(r.Read()); !bytes.Equal(got.Data, picture) || got.AfterLoss {
+			t.Fatalf("picture %d has %d of %d bytes, with AfterLoss %v", i, len(got.Data), len(picture), got.AfterLoss)
+		}
+		if total-s.Len() > ends[i] {
+			waited++
+		}
+	}
+	if waited < trialUnits || waited > 2*trialUnits {
+		t.Errorf("%d of %d pictures waited for the next", waited, len(sent))
+	}
+}
+
+// A muxer that does so from the start loses nothing. One that begins later has one picture cut, which the origin finds, and the next marked.
+func TestAMuxerThatStuffsWithinPicturesIsNotTrusted(t *testing.T) {
+	for from, wantCut := range map[int]int{5: 0, 100: 1} {
+		s, sent := newStream(t), pictures(rand.New(rand.NewPCG(3, 0)), 300)
+		for i, picture := range sent {
+			if i < from || i%5 != 0 {
+				s.add(unbounded, int64(i*frameTicks), picture)
+				continue
+			}
+			// A second PES packet whose start is hidden: its header counts as part of the picture.
+			s.add(unbounded, int64(i*frameTicks), picture[:10])
+			s.add(unbounded, -1, picture[10:20])
+			last := s.Bytes()[s.Len()-packetBytes:]
+			last[1] &^= 0x40
+			sent[i] = slices.Concat(picture[:10], last[packetBytes-19:])
+		}
+		got, _ := readAll(trusting(s))
+		cut := 0
+		for i, packet := range got {
+			if !bytes.Equal(packet.Data, sent[i]) {
+				if cut++; !got[i+1].AfterLoss {
+					t.Errorf("picture %d was cut, and the next is not marked", i)
+				}
+			}
+		}
+		if cut != wantCut || len(got) != len(sent)-1 {
+			t.Errorf("with stuffing from picture %d, %d of %d pictures were cut", from, cut, len(got))
 		}
 	}
 }

@@ -29,6 +29,9 @@ var rejections = map[signal.Reason]gosrt.RejectionReason{
 // Listener is an SRT port.
 type Listener struct {
 	gosrt.Listener
+	// PicturesProved says that an origin will prove each picture whole, so that their ends may be inferred sooner. Set it before Next.
+	PicturesProved bool
+
 	passphrase string
 }
 
@@ -44,7 +47,7 @@ func Listen(address, passphrase string, latency time.Duration) (*Listener, error
 	if err != nil {
 		return nil, err
 	}
-	return &Listener{listener, passphrase}, nil
+	return &Listener{Listener: listener, passphrase: passphrase}, nil
 }
 
 // Next waits for a caller. The function that it returns checks the caller's passphrase and mode, and must be called.
@@ -72,7 +75,7 @@ func (l *Listener) answer(request gosrt.ConnRequest) (feed.Call, error) {
 		request.Reject(gosrt.REJX_BAD_MODE)
 		return nil, feed.ErrWantsToPlay
 	}
-	return &call{request: request, address: address, meter: feed.NewMeter()}, nil
+	return &call{request: request, address: address, meter: feed.NewMeter(), proved: l.PicturesProved}, nil
 }
 
 // parseStreamID takes a bare address, or SRT's access control form: #!::r=ADDRESS,m=publish.
@@ -97,6 +100,7 @@ type call struct {
 	request gosrt.ConnRequest
 	address string
 	meter   feed.Meter
+	proved  bool // as Listener.PicturesProved
 
 	conn    gosrt.Conn // nil until it is accepted
 	stream  *mpegts.Reader
@@ -110,7 +114,9 @@ func (c *call) Accept() (_ feed.Source, err error) {
 	if c.conn, err = c.request.Accept(); err != nil {
 		return nil, err
 	}
-	c.stream = mpegts.NewReader(c)
+	if c.stream = mpegts.NewReader(c); c.proved {
+		c.stream.TrustStuffing()
+	}
 	return c.stream, nil
 }
 

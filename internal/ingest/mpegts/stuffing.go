@@ -1,0 +1,50 @@
+package mpegts
+
+import "github.com/asticode/go-astits"
+
+// trialUnits is how many PES packets must have ended at their only stuffed packet before the muxer is taken to stuff nowhere else.
+const trialUnits = 25
+
+// stuffing infers where one PID's PES packets end. One that states no length would otherwise wait for the next to begin, a frame later.
+// A muxer must fill up a PES packet's last transport packet, and few stuff any other.
+type stuffing struct {
+	latest  bool // the latest packet was stuffed
+	ended   bool // and the PES packet was passed on there
+	within  bool // a PES packet has gone on after a stuffed packet
+	ends    int  // PES packets that have ended at one
+	largest int  // the most packets that a finished PES packet has had
+}
+
+// follow takes the PID's next packet and how many the PES packet had before it. It reports whether that was passed on too soon.
+func (s *stuffing) follow(packet *astits.Packet, before int) (cutShort bool) {
+	switch starts := packet.Header.PayloadUnitStartIndicator; {
+	case starts && s.latest:
+		s.ends++
+		fallthrough
+	case starts:
+		s.largest = max(s.largest, before)
+	case s.latest:
+		s.within, cutShort = true, s.ended
+	}
+	s.latest, s.ended = isStuffed(packet.AdaptationField), false
+	return cutShort
+}
+
+// showsEnd reports whether the PES packet is taken to end after so many packets. One of about the largest size may be
+// the first piece of a picture, from a muxer that cuts at that size.
+func (s *stuffing) showsEnd(packets int) bool {
+	return s.latest && !s.within && s.ends >= trialUnits && packets+1 < s.largest
+}
+
+// isStuffed reports whether an adaptation field is longer than its contents need. One that only sets a flag is not.
+func isStuffed(f *astits.PacketAdaptationField) bool {
+	const flagsOnly = 1
+	return f != nil && (f.StuffingLength > 0 || f.Length <= flagsOnly && !f.DiscontinuityIndicator && !f.RandomAccessIndicator && !f.ElementaryStreamPriorityIndicator)
+}
+
+// closingPacket returns a packet that makes the library hand over a PID's unit. Its counter is out of step, so the library then drops it.
+func closingPacket(last astits.PacketHeader) []byte {
+	const unitStart, fieldAndPayload, discontinuity = 0x40, 0x30, 0x80
+	counter := (last.ContinuityCounter + counterModulus/2) % counterModulus
+	return []byte{syncByte, unitStart | byte(last.PID>>8), byte(last.PID), fieldAndPayload | counter, 1, discontinuity, packetBytes - 1: 0}
+}
