@@ -25,6 +25,8 @@ type Config struct {
 	SRT           string        `name:"srt" placeholder:"ADDR" help:"Take SRT here."`
 	SRTPassphrase string        `name:"srt-passphrase" placeholder:"TEXT" help:"Take only SRT that is encrypted with this. Prefer the variable, since other users can see a flag."`
 	SRTLatency    time.Duration `name:"srt-latency" default:"120ms" help:"The least time that SRT has for repairs; use four round trips or more."`
+	// Monitor is off by default because it has no authentication, and names the streams. Give it an address on a private network.
+	Monitor string `placeholder:"ADDR" help:"Serve /healthz, /readyz and /metrics here, to anyone. Keep it on a private network."`
 
 	Priority int    `default:"1" help:"Of several gateways that get the same stream, the highest that is delivering is on air."`
 	Trail    string `placeholder:"DURATION" help:"The most by which this gateway's feeds are later than another sender's of the same stream (default: the fleet's)."`

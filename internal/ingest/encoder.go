@@ -36,6 +36,7 @@ type encoder struct {
 	end      context.CancelCauseFunc
 	released chan struct{} // closed once its slot is free
 	heardAt  atomic.Int64  // a mono.Time: when it was admitted, or its latest packet came
+	counts   feedCounts
 }
 
 func newEncoder(ctx context.Context, a address) *encoder {
@@ -82,7 +83,7 @@ func (e *encoder) run(call feed.Call, doors doors, tools tools, log *slog.Logger
 				log.Warn("a feed is published afresh", "stream", e.stream.String(), "because", err)
 			}
 			current.close(err)
-			current = &pipeline{address: e.address, doors: doors, tools: tools, log: log, fail: e.end, epoch: time.Now().Add(-packet.DTS)}
+			current = &pipeline{address: e.address, doors: doors, tools: tools, log: log, fail: e.end, counts: &e.counts, epoch: time.Now().Add(-packet.DTS)}
 			if err = current.open(source.Tracks()); err == nil {
 				err = current.write(now, packet)
 			}

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"spillway.example/spillway/internal/client/dial"
@@ -47,6 +48,8 @@ type Gateway struct {
 	callers  callers
 	feeds    feeds
 
+	refused, failed *prometheus.CounterVec
+
 	life    context.Context
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
@@ -62,7 +65,7 @@ func Start(ctx context.Context, config Config, log *slog.Logger) (*Gateway, erro
 		return nil, err
 	}
 	g := newGateway(config, tools, log)
-	if err := errors.Join(g.listenRTMP("rtmp", config.RTMP, nil), g.listenRTMP("rtmps", config.RTMPS, config.TLS), g.listenSRT(config)); err != nil {
+	if err := errors.Join(g.listenRTMP("rtmp", config.RTMP, nil), g.listenRTMP("rtmps", config.RTMPS, config.TLS), g.listenSRT(config), g.listenMonitor(config.Monitor)); err != nil {
 		g.Close()
 		return nil, err
 	}
@@ -73,6 +76,7 @@ func newGateway(config Config, tools tools, log *slog.Logger) *Gateway {
 	g := &Gateway{
 		log: log, refusals: rate.NewLimiter(refusalsPerSecond, refusalBurst), defaults: address{priority: config.Priority, trail: config.Trail},
 		doors: doors{config.Doors, dial.DefaultClient()}, tools: tools, feeds: feeds{limit: config.MaxFeeds, bySlot: map[slot]*encoder{}},
+		refused: newReasonCounter("refusals_total", "Callers that were refused."), failed: newReasonCounter("failed_feeds_total", "Feeds that ended otherwise than by their encoder's hanging up."),
 	}
 	g.life, g.stop = context.WithCancelCause(context.Background())
 	return g
@@ -84,7 +88,7 @@ func (g *Gateway) Close() {
 	g.running.Wait()
 }
 
-// URLs returns where the gateway listens, such as rtmp://127.0.0.1:1935: for RTMP, RTMPS and SRT, as far as it takes them.
+// URLs returns where the gateway listens, such as rtmp://127.0.0.1:1935: for RTMP, RTMPS, SRT and monitoring, as far as it takes them.
 func (g *Gateway) URLs() []string { return g.urls }
 
 // NoAAC returns why the gateway takes no audio but Opus, or nil if it can convert other audio.
@@ -172,6 +176,7 @@ func (g *Gateway) serve(log *slog.Logger, shake handshake) {
 			log.Info("the encoder has hung up")
 			err = nil
 		} else {
+			g.failed.WithLabelValues(string(refusalOf(err).Reason)).Inc()
 			log.Warn("a feed has ended", "error", err)
 		}
 	}
@@ -200,7 +205,10 @@ func (g *Gateway) admit(ctx context.Context, text string) (*encoder, error) {
 }
 
 func (g *Gateway) logRefusal(log *slog.Logger, err error) {
-	if !errors.Is(err, io.EOF) && g.refusals.Allow() { // a balancer's health check only connects
+	if errors.Is(err, io.EOF) { // a balancer's health check only connects
+		return
+	}
+	if g.refused.WithLabelValues(string(refusalOf(err).Reason)).Inc(); g.refusals.Allow() {
 		log.Warn("a caller was refused", "error", err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -47,7 +48,8 @@ type output struct {
 	layers int
 	audio  bool
 	log    *slog.Logger
-	fail   func(error) // hears that the fleet has refused the stream for good, and that no session is left
+	fail   func(error)   // hears that the fleet has refused the stream for good, and that no session is left
+	open   *atomic.Int64 // counts its sessions that are open
 
 	endsInferred bool // the gateway cannot vouch for its markers, so the origin must prove each picture whole
 
@@ -105,7 +107,10 @@ func (o *output) awaitSecondOrigin(ctx context.Context) bool {
 
 // publish keeps one session open until the context ends, or the fleet refuses it for good.
 func (o *output) publish(ctx context.Context, r role, connected func()) {
-	publisher, err := publish.Dial(ctx, o.config(r), true)
+	config, log := o.config(r), &sessionLog{log: o.log.With("session", r.String()), losses: rate.NewLimiter(rate.Every(warningInterval), 3), count: o.open}
+	config.Observer = log
+	defer log.become(sessionEnded)
+	publisher, err := publish.Dial(ctx, config, true)
 	if err == nil {
 		defer func() { hangUp(publisher, context.Cause(ctx)) }()
 		o.set(r, publisher)
@@ -145,7 +150,6 @@ func (o *output) config(r role) publish.Config {
 	config := publish.Config{
 		Endpoint: endpoint(o.doors.urls[0], o.stream) + "?" + query.Encode(), Doors: o.doors.urls[1:], Signaller: o.doors.signaller(o.token),
 		Codec: media.H264, Audio: o.audio, Deaf: true, UnstatedMarkers: o.endsInferred,
-		Observer: &sessionLog{log: o.log.With("session", r.String()), losses: rate.NewLimiter(rate.Every(warningInterval), 3)},
 	}
 	for layer := range o.layers {
 		config.Layers = append(config.Layers, publish.Layer{RID: strconv.Itoa(layer)})
@@ -207,15 +211,45 @@ func (o *output) send(write func(*publish.Session)) {
 	}
 }
 
-// sessionLog is a publish.Observer that logs when a session opens and is lost.
+// sessionLog is a publish.Observer that logs when a session opens and is lost, and counts it while it is open.
 type sessionLog struct {
 	log    *slog.Logger
 	losses *rate.Limiter // each failed attempt to open it again counts as one
+	count  *atomic.Int64
+
+	mu    sync.Mutex
+	state sessionState
 }
 
-func (l *sessionLog) Published(origin string) { l.log.Info("a session is open", "origin", origin) }
+type sessionState uint8
+
+const (
+	sessionDown sessionState = iota
+	sessionOpen
+	sessionEnded
+)
+
+func (l *sessionLog) become(state sessionState) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.state == sessionEnded, l.state == state:
+		return
+	case state == sessionOpen:
+		l.count.Add(1)
+	case l.state == sessionOpen:
+		l.count.Add(-1)
+	}
+	l.state = state
+}
+
+func (l *sessionLog) Published(origin string) {
+	l.become(sessionOpen)
+	l.log.Info("a session is open", "origin", origin)
+}
 
 func (l *sessionLog) Lost(err error) {
+	l.become(sessionDown)
 	if l.losses.Allow() {
 		l.log.Warn("a session is down, and will be opened again", "error", err)
 	}

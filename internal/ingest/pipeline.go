@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,6 +40,7 @@ type pipeline struct {
 	log     *slog.Logger
 	fail    func(error) // ends the feed, from any goroutine
 	epoch   time.Time   // when the feed's clock read zero
+	counts  *feedCounts
 
 	tracks     []feed.Track
 	routes     map[int]*route
@@ -59,7 +61,7 @@ func (p *pipeline) open(tracks []feed.Track) error {
 		}
 	}
 	main := p.newOutput(p.address.stream.Stream)
-	main.fail = p.fail
+	main.fail, main.open = p.fail, &p.counts.sessions
 	if err := p.routeVideo(video, main); err != nil {
 		return err
 	}
@@ -77,7 +79,7 @@ func (p *pipeline) open(tracks []feed.Track) error {
 }
 
 func (p *pipeline) newOutput(stream string) *output {
-	out := &output{address: p.address, doors: p.doors, epoch: p.epoch}
+	out := &output{address: p.address, doors: p.doors, epoch: p.epoch, open: new(atomic.Int64)}
 	out.stream.Stream = stream
 	out.log = p.log.With("stream", out.stream.String())
 	return out
@@ -197,9 +199,13 @@ func (p *pipeline) write(now mono.Time, packet feed.Packet) error {
 	if r == nil {
 		return nil
 	}
+	if p.counts.bytes.Add(int64(len(packet.Data))); packet.AfterLoss {
+		p.counts.losses.Add(1)
+	}
 	late, err := r.pace.observe(now, packet.DTS)
 	packet.AfterLoss, r.dropped = packet.AfterLoss || r.dropped, late
 	if late {
+		p.counts.late.Add(1)
 		return err
 	}
 	return r.sink(packet)
