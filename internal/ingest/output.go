@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/client/publish"
 	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/media"
@@ -149,7 +150,7 @@ func (o *output) config(r role) publish.Config {
 	}
 	config := publish.Config{
 		Endpoint: endpoint(o.doors.urls[0], o.stream) + "?" + query.Encode(), Doors: o.doors.urls[1:], Signaller: o.doors.signaller(o.token),
-		Codec: media.H264, Audio: o.audio, Deaf: true, UnstatedMarkers: o.endsInferred,
+		Codec: media.H264, Audio: o.audio, Deaf: true, UnstatedMarkers: o.endsInferred, Options: dial.Options{Wire: dial.SegmentedWire},
 	}
 	for layer := range o.layers {
 		config.Layers = append(config.Layers, publish.Layer{RID: strconv.Itoa(layer)})

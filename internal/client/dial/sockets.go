@@ -34,6 +34,7 @@ type Sockets struct {
 	cancel  context.CancelFunc
 	udp     *udpWriter
 	tcp     map[netip.AddrPort]chan []byte
+	trains  bool // see SegmentedWire
 }
 
 // NewSockets returns sockets that hand what they read to deliver, on goroutines
@@ -70,7 +71,7 @@ func (s *Sockets) listen() bool {
 		return false
 	}
 	_ = conn.SetReadBuffer(udp.BufferSize) // a smaller one only costs repairs
-	s.udp = &udpWriter{conn: conn}
+	s.udp = &udpWriter{conn: conn, trains: s.trains}
 	go func() {
 		buffer := make([]byte, udp.MaxDatagram)
 		for {
@@ -89,7 +90,9 @@ func (s *Sockets) listen() bool {
 type udpWriter struct {
 	conn    *net.UDPConn
 	queue   mailbox.Box[outgoing]
-	writing sync.Mutex // keeps the order
+	writing sync.Mutex // keeps the order, and guards the rest
+	trains  bool       // it sends runs of datagrams as trains
+	train   []byte     // scratch
 }
 
 type outgoing struct {
@@ -107,10 +110,40 @@ func (w *udpWriter) send(to netip.AddrPort, datagram []byte) {
 func (w *udpWriter) flush() {
 	w.writing.Lock()
 	defer w.writing.Unlock()
-	for _, o := range w.queue.Take() {
-		_ = w.conn.SetWriteDeadline(o.expires)
-		_, _ = w.conn.WriteToUDPAddrPort(o.datagram, o.to)
+	for waiting := w.queue.Take(); len(waiting) > 0; {
+		_ = w.conn.SetWriteDeadline(waiting[0].expires)
+		waiting = waiting[w.write(waiting):]
 	}
+}
+
+// write sends the first datagram, with those that can follow it in a train, and returns how many it has sent.
+func (w *udpWriter) write(waiting []outgoing) (count int) {
+	first := waiting[0]
+	if w.trains {
+		count = trainLength(waiting)
+	}
+	if count > 1 {
+		w.train = w.train[:0]
+		for _, o := range waiting[:count] {
+			w.train = append(w.train, o.datagram...)
+		}
+		if w.trains = udp.WriteTrain(w.conn, w.train, len(first.datagram), first.to); w.trains {
+			return count
+		}
+	}
+	_, _ = w.conn.WriteToUDPAddrPort(first.datagram, first.to)
+	return 1
+}
+
+// trainLength returns how many of the first datagrams make a train.
+func trainLength(waiting []outgoing) int {
+	segment, count := len(waiting[0].datagram), 1
+	for limit := min(len(waiting), udp.TrainLength(segment)); count < limit; count++ {
+		if next := waiting[count]; next.to != waiting[0].to || len(next.datagram) > segment || len(waiting[count-1].datagram) < segment {
+			break
+		}
+	}
+	return count
 }
 
 func (w *udpWriter) close() {
@@ -167,7 +200,17 @@ type Receiver interface {
 func (l *Loop) Wire(receiver Receiver) Wire { return DefaultWire(l, receiver) }
 
 // DefaultWire opens real sockets. It is to media what http.DefaultTransport is to requests: a test in virtual time replaces both.
-var DefaultWire = func(l *Loop, receiver Receiver) Wire {
+var DefaultWire = func(l *Loop, receiver Receiver) Wire { return newLoopWire(l, receiver) }
+
+// SegmentedWire is an Options.Wire on real sockets, which hands a frame's packets to the kernel in one send. That saves a sender of many streams
+// processor time (journal/ingest-gateway.md). It is not the default, because a queue on the sender's own machine then drops whole frames.
+func SegmentedWire(l *Loop, receiver Receiver) Wire {
+	wire := newLoopWire(l, receiver)
+	wire.trains = true
+	return wire
+}
+
+func newLoopWire(l *Loop, receiver Receiver) loopWire {
 	return loopWire{l, NewSockets(func(from transport.Candidate, datagram []byte) {
 		l.Do(func(now mono.Time) { receiver.Receive(now, from, datagram) })
 	})}
