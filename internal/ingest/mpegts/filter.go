@@ -122,7 +122,7 @@ func (f *filter) skips(packet *astits.Packet) bool {
 	f.openPackets, p.packets = f.openPackets+1, p.packets+1
 	if p.packets > p.limit || f.openPackets > maxOpenPackets {
 		f.err = feed.ErrFrameTooLarge
-	} else if f.trustsStuffing && p.limit == maxPicturePackets && p.stuffing.showsEnd(p.packets) {
+	} else if f.trustsStuffing && p.limit == maxPicturePackets && p.stuffing.showsEnd(p.packets) && (p.packets == 1 || statesNoLength(p.starts[0])) { // a packet has no payload yet
 		f.closing, p.stuffing.ended = closingPacket(header), true
 	}
 	return false

@@ -253,19 +253,32 @@ func FuzzReader(f *testing.F) {
 	s := newStream(f, astits.PMTElementaryStream{ElementaryPID: opusPID, StreamType: astits.StreamTypePrivateData, ElementaryStreamDescriptors: []*astits.Descriptor{{
 		Tag: astits.DescriptorTagRegistration, Length: 4, Registration: &astits.DescriptorRegistration{FormatIdentifier: 0x4f707573},
 	}}})
-	for i := range int64(5) {
-		s.add([]uint8{bounded, unbounded}[i%2], i*frameTicks, make([]byte, 60*i+1))
+	for i := range int64(trialUnits + 5) {
+		s.add([]uint8{bounded, unbounded}[i%2], i*frameTicks, make([]byte, 900/(i+1)))
 	}
 	testkit.Must(s.muxer.WriteData(&astits.MuxerData{PID: opusPID, PES: &astits.PESData{Data: []byte{0x7f, 0xe0, 2, 0xfc, 0}, Header: &astits.PESHeader{
 		StreamID: bounded, OptionalHeader: &astits.PESOptionalHeader{MarkerBits: 2, PTSDTSIndicator: astits.PTSDTSIndicatorOnlyPTS, PTS: new(astits.ClockReference)},
 	}}}))
 	f.Add(s.Bytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
-		r := NewReader(bytes.NewReader(input))
+		r := trusting(bytes.NewReader(input))
 		for packet, err := r.Read(); err == nil; packet, err = r.Read() {
 			if len(packet.Data) == 0 || !slices.ContainsFunc(r.Tracks(), hasID(uint16(packet.Track))) {
 				t.Fatalf("%+v is empty, or of no track", packet)
 			}
 		}
 	})
+}
+
+func TestAnAdaptationFieldOfFlagsAloneEndsNoPicture(t *testing.T) {
+	s, sent := newStream(t), pictures(rand.New(rand.NewPCG(4, 0)), 100)
+	for i, picture := range sent {
+		s.add(unbounded, int64(i*frameTicks), picture)
+	}
+	s.add(unbounded, 100*frameTicks, make([]byte, 500))
+	copy(s.Bytes()[s.Len()-2*packetBytes+4:], []byte{1, 0})
+	s.Bytes()[s.Len()-2*packetBytes+3] |= 0x20
+	if got, _ := readAll(trusting(s)); len(got[100].Data) != 498 {
+		t.Errorf("the picture has %d bytes of 498", len(got[100].Data))
+	}
 }

@@ -1,6 +1,10 @@
 package mpegts
 
-import "github.com/asticode/go-astits"
+import (
+	"encoding/binary"
+
+	"github.com/asticode/go-astits"
+)
 
 // trialUnits is how many PES packets must have ended at their only stuffed packet before the muxer is taken to stuff nowhere else.
 const trialUnits = 25
@@ -36,10 +40,16 @@ func (s *stuffing) showsEnd(packets int) bool {
 	return s.latest && !s.within && s.ends >= trialUnits && packets+1 < s.largest
 }
 
-// isStuffed reports whether an adaptation field is longer than its contents need. One that only sets a flag is not.
+// isStuffed reports whether an adaptation field is longer than its contents need. One of flags alone does not count, even if none is set:
+// GStreamer writes that when 183 bytes are left, and puts the last of them in another packet.
 func isStuffed(f *astits.PacketAdaptationField) bool {
-	const flagsOnly = 1
-	return f != nil && (f.StuffingLength > 0 || f.Length <= flagsOnly && !f.DiscontinuityIndicator && !f.RandomAccessIndicator && !f.ElementaryStreamPriorityIndicator)
+	return f != nil && (f.StuffingLength > 0 || f.Length == 0)
+}
+
+// statesNoLength reports whether a PES packet's first transport packet shows that it has no length.
+func statesNoLength(first *astits.Packet) bool {
+	const lengthAt, lengthEnd = 4, 6
+	return len(first.Payload) >= lengthEnd && binary.BigEndian.Uint16(first.Payload[lengthAt:]) == 0
 }
 
 // closingPacket returns a packet that makes the library hand over a PID's unit. Its counter is out of step, so the library then drops it.
