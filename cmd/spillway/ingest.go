@@ -29,6 +29,7 @@ type ingestCommand struct {
 }
 
 func (c *ingestCommand) Run(ctx context.Context, log *slog.Logger) error {
+	relaxTimers()
 	signal.Ignore(syscall.SIGPIPE) // the event must outlive whatever reads the log
 	c.Ladder = c.Rungs.ladder
 	if c.TLSCert != "" {
