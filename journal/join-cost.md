@@ -3,7 +3,7 @@
 A kickoff brings 200 joins a second, and an edge's death a thousand at once, onto cores that are busy sending. A heap
 profile showed about 200 kB allocated for each, so the guess was that copies of the offer were the cost.
 
-They are not. [The third look](#third-look-every-microsecond) has today's account. All figures are from a 32-core AMD EPYC guest that was busy with other work; they show sizes only.
+They are not. [The third look](#third-look-every-microsecond) has the account, and [the fourth](#fourth-look-1100-and-600) today's figures. All figures are from a 32-core AMD EPYC guest that was busy with other work; they show sizes only.
 
 ## Where the time goes
 
@@ -241,3 +241,53 @@ Not built, with estimates from the profiles:
 It costs 0.79 ms (0.74 to 0.94) in those runs, against a target of 0.6, and 2.5 to 4.0 ms over HTTPS. A third is the handshake, a third the TCP connection and its request, and the rest
 sockets, the viewer and wake-ups. The crowd now uses one key share and grows its stacks in one step, an estimated 2% each.
 Not verifying the edge's signature would save an eighth, still miss the target, and leave that check to the witnesses alone. It was left in.
+
+## Fourth look: 1,100 and 600
+
+The targets were lowered to 1,100 joins a second a core over HTTP, and 600 over HTTPS. **Both are missed, and nothing that was tried was kept.**
+On a Zen 3 guest, in three alternating runs, `bench --only joins` gave 342, 545 and 692 against 0f49a61's 630, 551 and 728. Over HTTPS it gave 425, 504 and 540 against 433, 519 and 367.
+
+That spread hides any change, since watching is about two thirds of what the edge does in that scenario. So the options below had a steadier one: four streams of one frame a second, without audio,
+and 1,500 viewers who come to an empty edge of two cores in 5 s. The cost of watching, from the seconds before and after, is taken away as before.
+
+### The profile
+
+One run each of `bench/joins` under `perf`, on a busy Zen 5 guest, in µs for each of 2,400 joins. The scheduler's and the shard's rows include some steady work, which was not taken away.
+
+| Part | HTTP | HTTPS |
+|---|---|---|
+| Pion's handshake and the SRTP keys, with cryptography and sends | 910 | 860 |
+| TLS's handshake | | 820 |
+| TCP and `net/http`, with HTTP/2 over HTTPS | 400 | 920 |
+| Scheduler, monitor thread, growing stacks | 700 | 740 |
+| Collecting garbage | 330 | 560 |
+| The door: token, ticket, query, placement | 260 | 360 |
+| Offer, answer, the viewer's state, and packing it for backups (45) | 300 | 280 |
+| On the shard | 210 | 230 |
+
+It is as flat as before: no function of ours takes over 4%. The first five rows, which are libraries, the kernel and the runtime, are three quarters of a join over HTTP.
+Doubling the rate would need a third of them gone even if our own code cost nothing.
+
+### Each option by itself
+
+Three runs each, and six of the unchanged code, five at a time on six cores each. `join-options.patch` has the switches.
+
+| Joins a second a core | HTTP | HTTPS | Verdict |
+|---|---|---|---|
+| 0f49a61 | 514 (505-523) | 376 (316-405) | |
+| This release | 549 (488-617) | 371 (326-389) | Credits, holders and packing for backups do not show |
+| One spare thread, not two | 531 (515-552) | 400 (343-409) | 3 to 11% over HTTPS in the same run, but the feed would wait behind handshakes |
+| No yielding before a turn | 514 (498-533) | 358 (351-380) | The guess was that four wake-ups would go. It is no better |
+| Profile-guided optimisation, with these joins' profile | 516 (513-567) | 372 (303-379) | Nothing |
+| `GOGC=400` | 548 (537-566) | 383 (363-384) | Nothing, since a rush already relaxes the collector. So less garbage has little to give |
+| HTTP/1.1 in place of HTTP/2 | | 407 (384-448) | 7 to 19% in the same run. But a page's requests would then open several connections, each with its TLS handshake, which the lab's viewers do not |
+| Those five together | 620 (611-636) | 440 (422-459) | 13% and 19%, and still far short |
+
+Our own DTLS state machine once gave 21 to 39%. With all of the above that would be about 800, so lifting the rule on libraries would not reach 1,100 by itself either.
+Not built: joining the answer's writes, worth 1.5% over HTTP and up to 3% over HTTPS by the profile. Front doors on their own machines already take the rows for TLS, TCP and the door off the edges.
+
+### `pion/sdp` or our own reader
+
+A kept library would be better than our 234 lines, unless it costs joins. It does. With `pion/sdp` also reading each offer, the edge took 474 (454-477) joins a second over HTTP, and 339 (289-360) over HTTPS.
+That is 7 to 16% fewer than the unchanged code in the same run, in all six pairs, with a median of 8%. A true replacement would win back our own splitting, which is 1%, and lose the comparing of repeated sections.
+No option above gains as much over HTTP. So our reader stays, and is still fuzzed against `pion/sdp`. That also refused a test offer whose last line has no line ending, which ours takes.

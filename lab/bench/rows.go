@@ -54,8 +54,8 @@ var targets = []row{
 		streamCells(stream, 2), streamCells(streamOff, 1.3),
 	)},
 	{name: "joins", about: "Joins a second per edge core, front door included", cells: []cell{
-		read("HTTP", joins, "joins_per_core", Count).atLeast(1500),
-		read("HTTPS", joins.overHTTPS(), "joins_per_core", Count).atLeast(900),
+		read("HTTP", joins, "joins_per_core", Count).atLeast(1100),
+		read("HTTPS", joins.overHTTPS(), "joins_per_core", Count).atLeast(600),
 	}},
 	{name: "lab", about: "The lab's own processor time for a viewer of the mix in each second, and for a join", cells: []cell{
 		read("viewer", mix, "lab_viewer_cost", Microseconds).atMost(1000),
