@@ -33,6 +33,7 @@ type Batch struct {
 	red     redCache
 
 	row     []slot
+	cuts    []cutting
 	packets []gcm.Packet
 }
 
@@ -111,10 +112,13 @@ func (b *Batch) Send(w Writer, account *Account) Sent {
 		return sent
 	}
 	row := b.lineUp()
-	cutIntoTrains(row, account.price())
-	sent.SmallHead = len(row) > 0 && row[0].run.twice && row[0].run.padded == row[0].run.size
+	b.cutIntoTrains(row, account.price())
+	if len(row) > 0 {
+		head := &b.runs[row[0].run]
+		sent.SmallHead = head.twice && head.padded == head.size
+	}
 	for _, s := range row {
-		b.write(s.run, &sent)
+		b.write(&b.runs[s.run], &sent)
 	}
 	for _, p := range b.resends {
 		b.packets = append(b.packets, *p)

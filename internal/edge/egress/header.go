@@ -1,6 +1,10 @@
 package egress
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"spillway.example/spillway/internal/rtc/gcm"
+)
 
 // The RTP header (RFC 3550) and its one-byte extensions (RFC 8285).
 const (
@@ -71,4 +75,31 @@ func (h *header) set(l *DownTrack, f *sentFrame, rtx bool) {
 		size = end
 	}
 	h.size = uint8(size)
+}
+
+// pad brings packets that have this header to a size. What is too much for RTP's padding lengthens the header extensions.
+func (h *header) pad(packets []gcm.Packet, size int) {
+	for i := range packets {
+		p, words := &packets[i], 0
+		spare := size - int(h.size) - len(p.Payload)
+		if spare > maxPadding && h.numberAt != 0 {
+			words = (spare - maxPadding + 3) / 4
+			length := h.numberAt - wordsBeforeNumber
+			binary.BigEndian.PutUint16(p.Header[length:], uint16(h.bytes[length+1])+uint16(words))
+		}
+		first := h.bytes[0]
+		if spare > 0 {
+			first |= hasPadding
+		}
+		p.Header[0], p.HeaderSize, p.Padding = first, uint16(int(h.size)+4*words), uint8(spare-4*words)
+	}
+}
+
+// number gives packets that have this header their transport-wide numbers, if it has a place for one.
+func (h *header) number(packets []gcm.Packet, first uint16) {
+	if at := int(h.numberAt); at != 0 {
+		for i := range packets {
+			binary.BigEndian.PutUint16(packets[i].Header[at:at+2], first+uint16(i))
+		}
+	}
 }

@@ -71,27 +71,22 @@ func (r *run) write(out []gcm.Packet, sent *Sent) {
 	if r.rtx {
 		ssrc, index = l.RTXSSRC, l.rtx
 	}
-	last, header, numberAt := len(r.payloads)-1, int(r.header.size), r.header.numberAt%32
-	bytes := 0
+	last, header := len(r.payloads)-1, int(r.header.size)
+	bytes := r.padded * len(r.payloads)
 	for i, payload := range r.payloads {
-		p, size := &out[i], r.padded
-		if i == last && r.endsTrain && !r.twice {
-			size = header + len(payload)
-		}
+		p := &out[i]
 		p.Header, p.Payload = r.header.bytes, payload
 		p.Nonce.Set(ssrc, uint64(index)+uint64(i))
 		binary.BigEndian.PutUint16(p.Header[sequenceAt:], uint16(index)+uint16(i))
-		spare, words := size-header-len(payload), 0
-		if numberAt != 0 {
-			words = max(spare-maxPadding+3, 0) / 4
-			binary.BigEndian.PutUint16(p.Header[numberAt-wordsBeforeNumber:], uint16(r.header.bytes[numberAt-wordsBeforeNumber+1])+uint16(words))
-			binary.BigEndian.PutUint16(p.Header[numberAt:], uint16(number)+uint16(i))
-		}
-		if p.HeaderSize, p.Padding = uint16(header+4*words), uint8(spare-4*words); p.Padding > 0 {
-			p.Header[0] |= hasPadding
-		}
-		bytes += size
 	}
+	if r.endsTrain && !r.twice {
+		r.header.pad(out[:last], r.padded)
+		out[last].HeaderSize, out[last].Padding = uint16(header), 0
+		bytes += out[last].Size() - r.padded
+	} else {
+		r.header.pad(out[:last+1], r.padded)
+	}
+	r.header.number(out[:last+1], uint16(number))
 	if r.marker {
 		out[last].Header[1] |= markerBit
 	}
