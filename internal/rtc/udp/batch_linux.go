@@ -109,7 +109,7 @@ type outbox struct {
 
 // send returns how many trains left, and why the next did not.
 func (s *system) send(trains []train) (sent int, err error) {
-	skipped := s.nearby.toSkip(s.fd)
+	skipped := s.nearby.toSkip(s.fd, trains)
 	for i := range trains {
 		if skipped[trains[i].to.Peer.Addr()] {
 			trains, err = trains[:i], errAbsent

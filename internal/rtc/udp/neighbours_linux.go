@@ -17,6 +17,8 @@ const (
 	absentShare = 4
 	// neighboursAge is how old the list of those hosts may be. A read of the kernel's table takes under a millisecond.
 	neighboursAge = 20 * time.Millisecond
+	// sendOverhead is the most that the kernel charges a send buffer for one send, beyond its bytes.
+	sendOverhead = 2048
 )
 
 var errAbsent = errors.New("the host is not on the local network")
@@ -28,11 +30,19 @@ var errAbsent = errors.New("the host is not on the local network")
 type neighbours struct {
 	absent map[netip.Addr]bool
 	readAt mono.Time
+	room   int // how much more can be sent before the buffer could hold more than their share
 }
 
-// toSkip returns the hosts that the socket must not send to now.
-func (n *neighbours) toSkip(fd int) map[netip.Addr]bool {
-	if info := memoryOf(fd); info[unix.SK_MEMINFO_WMEM_ALLOC] <= info[unix.SK_MEMINFO_SNDBUF]/absentShare {
+// toSkip returns the hosts that the socket must not send to now. It asks the kernel only when earlier sends may have used up the room.
+func (n *neighbours) toSkip(fd int, trains []train) map[netip.Addr]bool {
+	if n.room <= 0 {
+		info := memoryOf(fd)
+		n.room = int(info[unix.SK_MEMINFO_SNDBUF]/absentShare) - int(info[unix.SK_MEMINFO_WMEM_ALLOC])
+	}
+	if n.room >= 0 {
+		for i := range trains {
+			n.room -= len(trains[i].data) + sendOverhead
+		}
 		return nil
 	}
 	if now := mono.Now(); now.Sub(n.readAt) >= neighboursAge {
