@@ -54,6 +54,8 @@ type Conn struct {
 	urgency Urgency // of the tick being booked
 	late    time.Duration
 	queued  time.Duration
+
+	footprint prefetch.List
 }
 
 func (c *Conn) shard() *shard { return c.session.owner.Load() }
@@ -174,6 +176,7 @@ func (c *Conn) handshakeDone(now mono.Time, keys *Keys, err error) {
 
 func (c *Conn) connect(now mono.Time, keys *Keys) {
 	c.keys = keys
+	prefetch.AddUntil(&c.footprint, keys, &keys.header)
 	c.connected.Store(true)
 	c.tick(now, 0)
 	for _, datagram := range c.early {

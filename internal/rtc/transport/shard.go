@@ -41,6 +41,7 @@ type shard struct {
 	routes    map[path]*Session
 	displaced map[path]*Session // from routes, by another's check
 	timers    timerHeap
+	lookahead lookahead
 	meter     meter
 	throttle  throttle
 	place     *pathPlace // apart, so that other shards do not read a cache line that is often written
@@ -180,6 +181,7 @@ func (s *shard) tick(passBegan mono.Time) {
 		}
 		s.meter.ticked(now.Sub(due))
 		next := s.timers.pop(now)
+		s.lookahead.expect(s.timers[Routine].first())
 		next.conn.tick(now, now.Sub(next.due))
 		now = mono.Now()
 	}
