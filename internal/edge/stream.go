@@ -27,7 +27,7 @@ type stream struct {
 	frames      cache.Cursor
 	opening     opening
 	video       egress.DownTrack
-	resent      repair.Resent
+	resent      *repair.Resent // apart, so that a tick need not fetch it
 	key         media.Position // the latest keyframe that has begun to leave
 	repairedKey media.Position // the latest keyframe that was asked for
 	sound       *sound         // nil if the offer has no audio line for it

@@ -56,7 +56,7 @@ func (c *Cursor) SkipStale(now mono.Time, transit func(bytes int) time.Duration)
 	}
 	held := c.held(now)
 	late := func(f *Frame) bool {
-		return c.canSkip(c.track, f.Position) && now.Sub(f.arrived)-held+transit(f.Size()) > c.latest(f, transit)
+		return c.canSkip(c.track, f.Position) && now.Sub(f.arrived)-held+transit(f.size) > c.latest(f, transit)
 	}
 	next := c.track.at(c.next)
 	if next != nil && next != c.track.newest.Load() && !c.skipping {
@@ -93,7 +93,7 @@ func (c *Cursor) latest(f *Frame, transit func(bytes int) time.Duration) time.Du
 	if key == nil || f.Key || f.Position < key.Position || c.tooMuch(c.track) {
 		return limit
 	}
-	return max(limit, transit(key.Size())-transit(0)+keySlack-(f.Position-key.Position).Duration()/leastGain)
+	return max(limit, transit(key.size)-transit(0)+keySlack-(f.Position-key.Position).Duration()/leastGain)
 }
 
 // KeyframeAhead reports whether the layer being sent has a keyframe that is yet to be taken.
@@ -112,7 +112,7 @@ func (c *Cursor) nextKey() (*Track, *Frame) {
 // bytesThrough returns the size of the frames from the next one to last.
 func (c *Cursor) bytesThrough(last *Frame) (bytes int) {
 	for f := last; f != nil && f.number >= c.next; f = c.track.at(f.number - 1) {
-		bytes += f.Size()
+		bytes += f.size
 	}
 	return bytes
 }

@@ -40,6 +40,7 @@ const (
 type Frame struct {
 	*media.Frame
 	number  int64
+	size    int // of its payloads
 	arrived mono.Time
 	delayed time.Duration // by the sender's uplink and the tiers above, beyond the quickest that a frame reaches the origin
 }
@@ -147,7 +148,7 @@ func (t *Track) firstKeyAfter(p media.Position) *Frame {
 }
 
 func (t *Track) add(now mono.Time, frame *media.Frame) {
-	f := &Frame{Frame: frame, number: t.end.Load(), arrived: now}
+	f := &Frame{Frame: frame, number: t.end.Load(), size: frame.Size(), arrived: now}
 	if f.number == 0 {
 		t.opening = f.Position
 	}
@@ -174,7 +175,7 @@ func (t *Track) add(now mono.Time, frame *media.Frame) {
 }
 
 func (t *Track) makeRoom(f *Frame) {
-	t.bytes += f.Size()
+	t.bytes += f.size
 	for ; t.first < f.number; t.first++ {
 		oldest, key := t.at(t.first), t.key.Load()
 		full := f.number-t.first >= maxFrames || t.bytes > maxBytes
@@ -183,7 +184,7 @@ func (t *Track) makeRoom(f *Frame) {
 		}
 		t.key.CompareAndSwap(oldest, nil)
 		t.ring[t.first%maxFrames].Store(nil)
-		t.bytes -= oldest.Size()
+		t.bytes -= oldest.size
 	}
 }
 
