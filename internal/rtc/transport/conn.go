@@ -17,8 +17,6 @@ const (
 	// maxEarly bounds the packets kept from a peer that finishes its handshake a moment before us.
 	// A sender begins with a keyframe on every layer, and may not repair what we drop of them.
 	maxEarly, maxEarlyMedia = 32, 512
-	// skippedBehind is how much longer than it was asked to a shard skips reports, while it is behind.
-	skippedBehind = 100 * time.Millisecond
 )
 
 // Conn is a session as its handler sees it. It belongs to the owning shard.
@@ -27,7 +25,7 @@ type Conn struct {
 	handler Handler
 	closed  bool
 
-	skipUntil mono.Time
+	skip reportSkip
 
 	counts   Counts
 	lease    Lease
@@ -82,7 +80,7 @@ func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 		if kind == KindRTP {
 			c.dtls.overhear(datagram)
 		}
-	case kind == KindRTCP && c.skips(now) && from == c.path && c.keys.loneReport(datagram):
+	case kind == KindRTCP && from == c.path && c.skip.covers(now, c.Pressure(), datagram):
 		c.heard = now // it is not authentic, but the last that was came a moment ago
 	case kind == KindRTCP:
 		prefetch.Value(c.keys.in)
@@ -215,15 +213,6 @@ func (c *Conn) Late() time.Duration { return c.late }
 // Traffic returns that of the owning shard so far.
 func (c *Conn) Traffic() Traffic { return c.shard().throttle.Traffic }
 
-// SkipReports has the peer's transport-cc reports dropped unopened until a moment that is at most a fraction of a second away.
-// Opening one costs a dozen cache misses. All other feedback still comes, and so does a report that shares its packet.
-func (c *Conn) SkipReports(until mono.Time) { c.skipUntil = until }
-
-// skips reports whether a report may go unread. While the shard is behind, the next one or two may as well.
-func (c *Conn) skips(now mono.Time) bool {
-	return now < c.skipUntil || now.Sub(c.skipUntil) < skippedBehind && c.Pressure() >= pressure.Backlogged
-}
-
 // Pressure returns the level of the owning shard.
 func (c *Conn) Pressure() pressure.Level { return c.shard().pressure }
 
@@ -251,6 +240,9 @@ func (c *Conn) Close() {
 		return
 	}
 	c.closed = true
+	if c.keys != nil {
+		c.shard().skips.forget(c.path)
+	}
 	c.stopPrompting()
 	c.session.endpoint.sessions.remove(c.session)
 	if len(c.sources) > 0 {

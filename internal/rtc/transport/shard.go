@@ -40,6 +40,7 @@ type shard struct {
 	socket    *udp.Socket
 	routes    map[path]*Session
 	displaced map[path]*Session // from routes, by another's check
+	skips     *skipTable        // nil until it is crowded
 	timers    timerHeap
 	lookahead lookahead
 	meter     meter
@@ -133,6 +134,11 @@ func (s *shard) receive(now mono.Time, from path, datagram []byte) {
 	switch kind := Classify(datagram); {
 	case kind == KindRTP:
 		s.throttle.Media++
+	case kind == KindRTCP:
+		if slot := s.skips.find(from); slot != nil && slot.covers(now, s.pressure, datagram) {
+			slot.conn.heard = now
+			return
+		}
 	case kind == KindSTUN && !isResponse(datagram):
 		s.answerCheck(now, from, datagram)
 		return
