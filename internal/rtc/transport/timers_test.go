@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,5 +36,23 @@ func TestATickThatIsVeryLateIsPassedOverNoMore(t *testing.T) {
 	a.push(prompt, mono.Start.Add(-pressure.OverdueLag+time.Millisecond), Prompt)
 	if a.pop(mono.Start).conn != routine {
 		t.Error("a later tick went first")
+	}
+}
+
+func TestTimersComeOutInOrder(t *testing.T) {
+	var heap timers
+	var booked []mono.Time
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 5000 {
+		if due := mono.Time(random.IntN(100)); len(booked) == 0 || random.IntN(2) == 0 {
+			heap.push(timer{due: due})
+			booked = append(booked, due)
+			continue
+		}
+		slices.Sort(booked)
+		if got := heap.pop().due; got != booked[0] {
+			t.Fatalf("%d came before %d", got, booked[0])
+		}
+		booked = booked[1:]
 	}
 }
