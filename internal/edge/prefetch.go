@@ -14,13 +14,3 @@ func (v *viewer) prefetch() {
 		}
 	}
 }
-
-// listFootprint adds the part of that which stays in one place to a list.
-func (v *viewer) listFootprint(list *prefetch.List) {
-	prefetch.AddUntil(list, v, &v.entry)
-	prefetch.Add(list, v.streams)
-	v.link.ListFootprint(list)
-	for i := range v.streams {
-		prefetch.AddValue(list, v.streams[i].sound)
-	}
-}

@@ -83,7 +83,6 @@ func (v *viewer) connect(now mono.Time, conn *transport.Conn) bool {
 	v.link.Assume(v.migration.capacity)
 	v.receiver.conn, v.receiver.feedback = conn, &v.shard.feedback
 	v.link.Observer = &v.receiver
-	v.listFootprint(conn.Footprint())
 	if !v.client.browser {
 		v.link.BeGentle()
 	}

@@ -9,8 +9,3 @@ func (l *Link) Prefetch() {
 	prefetch.Value(&g.trains[g.oldest%keptTrains])
 	prefetch.Value(&g.trains[g.newest%keptTrains])
 }
-
-// ListFootprint adds the part of that which stays in one place to a list.
-func (l *Link) ListFootprint(list *prefetch.List) {
-	prefetch.AddUntil(list, l, &l.ledger.absences.words)
-}

@@ -17,6 +17,8 @@ const (
 	// maxEarly bounds the packets kept from a peer that finishes its handshake a moment before us.
 	// A sender begins with a keyframe on every layer, and may not repair what we drop of them.
 	maxEarly, maxEarlyMedia = 32, 512
+	// skippedBehind is how much longer than it was asked to a shard skips reports, while it is behind.
+	skippedBehind = 100 * time.Millisecond
 )
 
 // Conn is a session as its handler sees it. It belongs to the owning shard.
@@ -25,7 +27,7 @@ type Conn struct {
 	handler Handler
 	closed  bool
 
-	skip reportSkip
+	skipUntil mono.Time
 
 	counts   Counts
 	lease    Lease
@@ -52,8 +54,6 @@ type Conn struct {
 	urgency Urgency // of the tick being booked
 	late    time.Duration
 	queued  time.Duration
-
-	footprint prefetch.List
 }
 
 func (c *Conn) shard() *shard { return c.session.owner.Load() }
@@ -80,7 +80,7 @@ func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 		if kind == KindRTP {
 			c.dtls.overhear(datagram)
 		}
-	case kind == KindRTCP && from == c.path && c.skip.covers(now, c.Pressure(), datagram):
+	case kind == KindRTCP && c.skips(now) && from == c.path && c.keys.loneReport(datagram):
 		c.heard = now // it is not authentic, but the last that was came a moment ago
 	case kind == KindRTCP:
 		prefetch.Value(c.keys.in)
@@ -174,7 +174,6 @@ func (c *Conn) handshakeDone(now mono.Time, keys *Keys, err error) {
 
 func (c *Conn) connect(now mono.Time, keys *Keys) {
 	c.keys = keys
-	prefetch.AddUntil(&c.footprint, keys, &keys.header)
 	c.connected.Store(true)
 	c.tick(now, 0)
 	for _, datagram := range c.early {
@@ -213,6 +212,15 @@ func (c *Conn) Late() time.Duration { return c.late }
 // Traffic returns that of the owning shard so far.
 func (c *Conn) Traffic() Traffic { return c.shard().throttle.Traffic }
 
+// SkipReports has the peer's transport-cc reports dropped unopened until a moment that is at most a fraction of a second away.
+// Opening one costs a dozen cache misses. All other feedback still comes, and so does a report that shares its packet.
+func (c *Conn) SkipReports(until mono.Time) { c.skipUntil = until }
+
+// skips reports whether a report may go unread. While the shard is behind, the next one or two may as well.
+func (c *Conn) skips(now mono.Time) bool {
+	return now < c.skipUntil || now.Sub(c.skipUntil) < skippedBehind && c.Pressure() >= pressure.Backlogged
+}
+
 // Pressure returns the level of the owning shard.
 func (c *Conn) Pressure() pressure.Level { return c.shard().pressure }
 
@@ -240,9 +248,6 @@ func (c *Conn) Close() {
 		return
 	}
 	c.closed = true
-	if c.keys != nil {
-		c.shard().skips.forget(c.path)
-	}
 	c.stopPrompting()
 	c.session.endpoint.sessions.remove(c.session)
 	if len(c.sources) > 0 {

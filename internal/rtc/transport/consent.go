@@ -105,7 +105,6 @@ func (c *Conn) signedByPeer(response *stun.Message) bool {
 }
 
 func (c *Conn) moveTo(p path) {
-	c.shard().skips.forget(c.path)
 	if c.challenge != nil {
 		c.challenge.path = path{} // a late answer must not undo this
 	}

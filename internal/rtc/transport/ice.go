@@ -67,7 +67,6 @@ func (s *shard) claim(from path, session *Session) {
 		delete(s.displaced, from)
 	}
 	s.routes[from] = session
-	s.skips.forget(from)
 }
 
 // isResponse reports whether a STUN message is a response, of success or of error.

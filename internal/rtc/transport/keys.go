@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/pion/dtls/v3"
+	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 	"github.com/pion/srtp/v3"
 
@@ -191,6 +192,13 @@ func unpadded(header *rtp.Header, payload []byte) ([]byte, error) {
 // OpenRTCP decrypts a compound packet.
 func (k *Keys) OpenRTCP(packet []byte) (compound []byte, err error) {
 	return k.open(packet, rtcpSSRCOffset, func(uint32) ([]byte, error) { return k.in.DecryptRTCP(packet, packet, nil) })
+}
+
+// loneReport reports whether a sealed RTCP packet holds a transport-cc report and nothing else. Its first header is not encrypted.
+func (k *Keys) loneReport(packet []byte) bool {
+	var header rtcp.Header
+	return header.Unmarshal(packet) == nil && header.Type == rtcp.TypeTransportSpecificFeedback && header.Count == rtcp.FormatTCC &&
+		len(packet) == 4*(int(header.Length)+1)+k.RTCPOverhead()
 }
 
 // open runs decrypt, unless the packet comes from one source too many.

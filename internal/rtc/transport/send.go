@@ -28,7 +28,7 @@ func (c *Conn) WriteRTP(packets []gcm.Packet) {
 			room = s.tcp.queue(c.path.stream, size)
 		}
 		s.throttle.countSent(count, size)
-		if err := s.lookahead.seal(c.keys, room, packets[:count], segment); err != nil {
+		if err := c.keys.sealTrain(room, packets[:count]); err != nil {
 			c.abort(room)
 			return
 		}

@@ -40,9 +40,7 @@ type shard struct {
 	socket    *udp.Socket
 	routes    map[path]*Session
 	displaced map[path]*Session // from routes, by another's check
-	skips     *skipTable        // nil until it is crowded
 	timers    timerHeap
-	lookahead lookahead
 	meter     meter
 	throttle  throttle
 	place     *pathPlace // apart, so that other shards do not read a cache line that is often written
@@ -134,11 +132,6 @@ func (s *shard) receive(now mono.Time, from path, datagram []byte) {
 	switch kind := Classify(datagram); {
 	case kind == KindRTP:
 		s.throttle.Media++
-	case kind == KindRTCP:
-		if slot := s.skips.find(from); slot != nil && slot.covers(now, s.pressure, datagram) {
-			slot.conn.heard = now
-			return
-		}
 	case kind == KindSTUN && !isResponse(datagram):
 		s.answerCheck(now, from, datagram)
 		return
@@ -187,7 +180,6 @@ func (s *shard) tick(passBegan mono.Time) {
 		}
 		s.meter.ticked(now.Sub(due))
 		next := s.timers.pop(now)
-		s.lookahead.expect(s.timers[Routine].first())
 		next.conn.tick(now, now.Sub(next.due))
 		now = mono.Now()
 	}

@@ -68,14 +68,6 @@ func (t timers) next() mono.Time {
 	return t[0].due
 }
 
-// first returns the session that is due first, or nil.
-func (t timers) first() *Conn {
-	if len(t) == 0 {
-		return nil
-	}
-	return t[0].conn
-}
-
 func (t *timers) push(added timer) {
 	*t = append(*t, added)
 	heap, at := *t, len(*t)-1
