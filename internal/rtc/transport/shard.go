@@ -21,6 +21,9 @@ const (
 	// for each packet: a wake-up costs as much as ten packets do.
 	crowd = 32
 	nap   = 3 * time.Millisecond
+	// With more than largeCrowd, it naps for longer unless its path has a limit. That saves about 1%, and adds 1.5 ms of delay.
+	largeCrowd = 800
+	longNap    = 2 * nap
 
 	longestRun = 4 * time.Millisecond // between two sleeps
 
@@ -108,9 +111,12 @@ func (s *shard) renewSlice() {
 func (s *shard) crowded() bool { return s.timers.len() > crowd }
 
 func (s *shard) rest(idle time.Duration) {
-	if s.crowded() {
+	switch {
+	case s.timers.len() > largeCrowd && !s.throttle.limited():
+		s.socket.Nap(longNap)
+	case s.crowded():
 		s.socket.Nap(nap)
-	} else {
+	default:
 		s.socket.Wait(min(idle, time.Second))
 	}
 }

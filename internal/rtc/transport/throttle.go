@@ -162,3 +162,6 @@ func (t *throttle) open(now mono.Time) bool {
 
 // binding reports whether it is the path that ticks are waiting for.
 func (t *throttle) binding(now mono.Time) bool { return now.Sub(t.shutAt) <= bindingFor }
+
+// limited reports whether the path has a stated or measured rate.
+func (t *throttle) limited() bool { return t.bytes.each.Load()|t.packets.each.Load() != 0 }

@@ -35,9 +35,9 @@ const (
 	maxTrainDatagrams = 64
 	maxTrainBytes     = 65_000
 
-	// One flush stays within a core's own cache.
+	// A larger flush takes fewer system calls, and a smaller one stays in the core's own cache (journal/edge-cost.md).
 	maxTrains = 64
-	arenaSize = 192 << 10
+	arenaSize = 352 << 10
 
 	// refusalMemory is how many segmented sends Stats.Unsegmented looks back on.
 	refusalMemory = 64
