@@ -52,13 +52,16 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	if v.seating.claimUntil != 0 {
 		return v.awaitSeat(now, conn)
 	}
+	tick := v.edge.control.decided().Tick
+	if v.steady(now, conn) {
+		return v.serveSteady(now, conn, tick)
+	}
 	ignored, fed := v.ignoredFor(now, conn.Heard()), v.fedWithin(now, unfedAfter)
 	if ignored > unansweredLimit || v.hasLeft(now, fed) || !v.keepSeat(now, conn) {
 		conn.Close()
 		return mono.Never
 	}
 	v.noteSilence(now, ignored)
-	tick := v.edge.control.decided().Tick
 	if !fed || v.givenUp(now, ignored) || v.demand.displaced.Load() {
 		conn.SetUrgency(transport.Routine)
 		return now.Add(tick)
@@ -100,7 +103,6 @@ func (v *viewer) yieldsTick(now mono.Time, conn *transport.Conn) bool {
 
 // serve sends the media and the reports that are due, and returns the time of the next tick.
 func (v *viewer) serve(now mono.Time, conn *transport.Conn, tick time.Duration) mono.Time {
-	v.shard.ticks.Add(1)
 	v.progress.queued = conn.Queued()
 	if !conn.Backlogged() {
 		v.gather(now)
@@ -109,6 +111,12 @@ func (v *viewer) serve(now mono.Time, conn *transport.Conn, tick time.Duration) 
 	v.departIfDue(now)
 	v.seekMore(now)
 	v.report(now, conn)
+	return v.endTick(now, conn, tick)
+}
+
+// endTick counts a tick in which the viewer was served, and returns the time of the next.
+func (v *viewer) endTick(now mono.Time, conn *transport.Conn, tick time.Duration) mono.Time {
+	v.shard.ticks.Add(1)
 	interval, urgency := v.nextTick(now, tick)
 	conn.SetUrgency(urgency)
 	return now.Add(interval - v.progress.queued)

@@ -115,6 +115,11 @@ func (c *Cursor) Rank() int {
 // Target returns the layer last aimed at, or nil.
 func (c *Cursor) Target() *Track { return c.target }
 
+// OnTarget reports whether the cursor has caught up on the layer that it is aimed at, and is skipping nothing.
+func (c *Cursor) OnTarget() bool {
+	return c.track != nil && c.track == c.target && c.caughtUp && !c.skipping
+}
+
 // CatchUpRate returns the bit/s that the viewer takes beyond its layer's rate, while it catches up.
 func (c *Cursor) CatchUpRate() int {
 	if c.track == nil || c.caughtUp {
