@@ -56,6 +56,9 @@ With 200 edges on a core that feeds about 150, no edge was clean in three runs. 
 | Count the parent as fully busy at a cut | Passed in 8 seeds of 10. In the others children asked again for repairs that were still queued, and a noisy sample then cut to one seat |
 | **Answer no requests during a backlog, and cut once a second at most** | Passed in 10 of 10 |
 
+On real processes with 2,000 thin streams, those rules then cut four relays to one seat each. Their time went to beats and reports, and I had divided their few chunks by all of it.
+Only the workers' time counts now, and every message that they send.
+
 ## The origin
 
 Shards took the tree's turn for every frame, and every 5 ms for each sender. A shard is locked to its thread, so each wait costs two switches between threads. The origin counted that as load, and closed senders with half its cores idle.

@@ -5,24 +5,28 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/downstream"
 )
 
 // loadMeter measures how near a parent is to the limit of its processors.
 type loadMeter struct {
 	tree atomic.Int64 // how long the tree has run
-	busy atomic.Int64 // the sum of what sample has returned
+	busy atomic.Int64 // the sum of the samples' Busy
 
 	sampledAt            mono.Time
 	lastTree, lastWorker time.Duration
 }
 
-// sample takes the total times of the tree and of the average worker, and returns the greater rise since the last call.
+// sampleWork describes the time since the last call. It counts the busier of the tree and the average worker.
 // A sum would count twice, since each one's time includes that for which the other had its core.
-func (m *loadMeter) sample(now mono.Time, tree, worker time.Duration) (worked, span time.Duration) {
-	worked, span = max(tree-m.lastTree, worker-m.lastWorker), now.Sub(m.sampledAt)
+func (n *Node) sampleWork(now mono.Time) downstream.WorkSample {
+	tree, sending := n.Work()
+	m, worker := &n.load, sending/time.Duration(n.config.Workers)
+	s := downstream.WorkSample{Span: now.Sub(m.sampledAt), Busy: max(tree-m.lastTree, worker-m.lastWorker), Sending: worker - m.lastWorker}
+	s.Sent, s.Unsent = n.links.outbox.TakeCounts()
 	m.sampledAt, m.lastTree, m.lastWorker = now, tree, worker
-	m.busy.Add(int64(worked))
-	return worked, span
+	m.busy.Add(int64(s.Busy))
+	return s
 }
 
 // Work returns how long the tree has run, which it does on one core at a time, and how long the workers have together spent sending.

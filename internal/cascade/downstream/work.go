@@ -10,7 +10,7 @@ import (
 const (
 	// workMemory is how long a parent's share of busy time is averaged over.
 	workMemory = time.Second
-	// It is backlogged while it is busy for backloggedShare of the time, and its unsent messages would take maxBacklog or more.
+	// It is backlogged while its workers are busy for backloggedShare of the time, and its unsent messages would take maxBacklog or more.
 	backloggedShare, maxBacklog = 0.85, 40 * time.Millisecond
 	// A keyframe causes a backlog too. So the parent cuts seats only if its children need excessRatio times what it sends, or after stuckRounds.
 	excessRatio, stuckRounds = 1.1, 10
@@ -21,23 +21,30 @@ const (
 // work is what a parent knows of its own processors.
 type work struct {
 	busy       float64 // the share of the time for which it has lately worked
-	sent       int64   // the chunks that had left at the latest sample
-	rate       float64 // those that a second of work sends, over the present backlog
+	rate       float64 // the messages that its workers can send in a second, over the present backlog
 	backlogged int     // busy samples since there was last no backlog
 }
 
-// NoteWork says for how long the node has worked in the span since the last call, and how many of its messages have yet to leave.
-func (d *Children) NoteWork(worked, span time.Duration, unsent int) {
-	w, counters := &d.work, &d.port.Counters
-	span = max(span, worked, time.Millisecond)
-	share, sent := worked.Seconds()/span.Seconds(), int64(counters.ChunksSent+counters.RepairsSent)-int64(unsent)
-	w.busy += (share - w.busy) * min(span.Seconds()/workMemory.Seconds(), 1)
-	w.rate += (float64(sent-w.sent)/max(worked, time.Millisecond).Seconds() - w.rate) / float64(min(w.backlogged+1, stuckRounds))
-	w.sent = sent
+// WorkSample describes what a parent's processors have done over a span of time.
+type WorkSample struct {
+	Span    time.Duration
+	Busy    time.Duration // for the tree or for the average worker, whichever worked longer
+	Sending time.Duration // for the average worker
+	Sent    int           // messages of all kinds
+	Unsent  int           // those that have yet to leave at its end
+}
+
+// NoteWork takes the sample since the last call. Only the workers' time can limit the seats, since shedding children hardly lightens the tree's.
+func (d *Children) NoteWork(s WorkSample) { d.work.note(s) }
+
+func (w *work) note(s WorkSample) {
+	span := max(s.Span, s.Busy, time.Millisecond).Seconds()
+	w.busy += (s.Busy.Seconds()/span - w.busy) * min(span/workMemory.Seconds(), 1)
+	w.rate += (float64(s.Sent)/max(s.Sending, time.Millisecond).Seconds() - w.rate) / float64(min(w.backlogged+1, stuckRounds))
 	switch {
-	case float64(unsent) < max(w.rate*maxBacklog.Seconds(), minSampleChunks):
+	case float64(s.Unsent) < max(w.rate*maxBacklog.Seconds(), minSampleChunks):
 		w.backlogged = 0
-	case share >= backloggedShare:
+	case s.Sending.Seconds()/span >= backloggedShare:
 		w.backlogged++
 	}
 }

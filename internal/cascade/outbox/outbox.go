@@ -80,6 +80,7 @@ type Outbox struct {
 
 	mu      sync.Mutex
 	hold    time.Duration
+	sent    int       // messages since the last TakeCounts
 	unsent  int       // messages in all the queues and turns
 	held    []holding // oldest first
 	due     []*Link   // likewise
@@ -210,7 +211,7 @@ func (o *Outbox) endTurn(w *Writer) (more bool) {
 	now := mono.Now()
 	for _, t := range w.turn {
 		clear(t.batches)
-		o.unsent -= t.messages
+		o.sent, o.unsent = o.sent+t.messages, o.unsent-t.messages
 		t.link.queue.state, t.link.queue.spare = empty, t.batches[:0]
 		o.advance(now, t.link)
 	}
@@ -238,11 +239,12 @@ func (o *Outbox) setHold(hold time.Duration) {
 	o.dispatch(mono.Now())
 }
 
-// Unsent returns how many of the flushed messages have yet to leave.
-func (o *Outbox) Unsent() int {
+// TakeCounts returns how many messages have left since the last call, and how many that were flushed have yet to.
+func (o *Outbox) TakeCounts() (sent, unsent int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.unsent
+	sent, o.sent = o.sent, 0
+	return sent, o.unsent
 }
 
 // Busy returns how long the workers have worked, together.

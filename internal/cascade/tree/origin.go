@@ -66,8 +66,8 @@ func (o *Origin) HasNews() bool { return o.feeds.Catalog.NewsForChildren }
 func (o *Origin) Push() bool { return o.children.Push() }
 
 // NoteWork implements Parent.
-func (o *Origin) NoteWork(worked, span time.Duration, unsent int) {
-	o.children.NoteWork(worked, span, unsent)
+func (o *Origin) NoteWork(sample downstream.WorkSample) {
+	o.children.NoteWork(sample)
 }
 
 // Tick implements Node.

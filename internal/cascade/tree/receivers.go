@@ -2,7 +2,6 @@ package tree
 
 import (
 	"cmp"
-	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/downstream"
@@ -218,8 +217,8 @@ func (r *Relay) TakeReport(now, sentAt mono.Time, from topology.Peer, report *wi
 }
 
 // NoteWork implements Parent.
-func (r *Relay) NoteWork(worked, span time.Duration, unsent int) {
-	r.children.NoteWork(worked, span, unsent)
+func (r *Relay) NoteWork(sample downstream.WorkSample) {
+	r.children.NoteWork(sample)
 }
 
 // ChildLeft implements downstream.Owner.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/downstream"
 	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/cascade/feed"
 	"spillway.example/spillway/internal/cascade/health"
@@ -77,7 +78,7 @@ type Node interface {
 // Parent is a Node that has children: an origin or a relay.
 type Parent interface {
 	// NoteWork is downstream.Children.NoteWork. Call it once a round.
-	NoteWork(worked, span time.Duration, unsent int)
+	NoteWork(downstream.WorkSample)
 }
 
 // Stats is a snapshot of a node, for operators.

@@ -233,7 +233,7 @@ func (w *world) charge(share *float64) (origin *host) {
 	origin = w.senders[0].session.origin
 	w.every(poll, func() {
 		fed := len(w.childrenOf(origin, w.hosts))
-		origin.asOrigin().NoteWork(time.Duration(min(float64(fed)**share, 1)*float64(poll)), poll, 0)
+		origin.asOrigin().NoteWork(downstream.WorkSample{Busy: time.Duration(min(float64(fed)**share, 1) * float64(poll)), Span: poll})
 	})
 	return origin
 }
