@@ -43,4 +43,27 @@ A backup that inherits a session and cannot seat it writes the line too. The ID 
 ## What the tests show
 
 `counts-through-failovers` in the simulation kills, pauses, cuts or drains an edge, and then restarts both origins in turn. Viewers, peak, sessions, lines and migrations must equal the viewers' records exactly.
-Watch time may differ by 2 s for each viewer who failed over, since the dead edge's last round and the gap are missing.
+Watch time may differ by 0.5 s for each viewer, and by 2 s more for one who failed over, since the dead edge's last round and the gap are missing.
+
+One run of real processes had three origins, a relay, four edges and 1,000 of the lab's viewers on two broadcasts, for 80 s. An edge was killed, another was paused for 4 s, and an origin was killed and restarted.
+Edges still looked ten times a second then.
+
+| | The viewers' record | The fleet's figures | The session log |
+|---|---|---|---|
+| Peak | 700; 300 | 700; 300 | |
+| Sessions | 753; 325 | 753; 325 | 753; 325 lines, none twice |
+| Migrations | 367; 146 | | 367; 146 |
+| Seconds watched | 41,456; 17,742 | 41,281; 17,673 | 41,515; 17,765 |
+
+## Cost
+
+These are shares of one edge's processor profile over 60 s, with 700 viewers of the Tidewater mix, 10% churn, three collectors, a session log and a scrape every 5 s. Each is one run on a busy machine.
+The first edge had more threads and used 1.3 cores, and the second used 0.65.
+
+| | Looking at the viewers | All of counting, logging, scraping and following revocations |
+|---|---|---|
+| Ten looks a second | 0.50% (0.40 s) | |
+| Two looks a second | 0.10% (0.04 s) | 0.33% (0.13 s) |
+
+I had guessed 0.05% for ten looks, since the control loop has just walked the viewers. The HTTP/2 loops that carry all calls between nodes took a further 0.64%, which the profile cannot split between offers and counts.
+A collector's round and summary of 1,000 nodes with 20 broadcasts each take 80 ms (`BenchmarkARoundOfAThousandNodes`), without the calls.

@@ -87,8 +87,8 @@ func (f *folder) expire(before time.Time, ended bool) error {
 	kept := whole.withoutOldest(func(s stored) bool { return f.writtenBefore(s.name, before) })
 	needed, changed := map[string]bool{}, false
 	for r := range hls.Renditions {
-		for _, s := range kept.segments(r) {
-			needed[s.name], needed[s.init] = true, true
+		for _, s := range whole.segments(r) { // a player may have just read their names, so they go in the next sweep
+			needed[s.name], needed[s.init] = !kept.Empty(), !kept.Empty()
 		}
 		changed = changed || len(kept.segments(r)) < len(whole.segments(r))
 	}
@@ -99,7 +99,7 @@ func (f *folder) expire(before time.Time, ended bool) error {
 	}
 	files, err := os.ReadDir(f.path)
 	removed := false
-	for _, file := range files { // also those that an earlier call has left at a crash
+	for _, file := range files {
 		if name := file.Name(); ownFile.MatchString(name) && !needed[name] && f.writtenBefore(name, before) {
 			removed, err = true, errors.Join(err, f.remove(name))
 		}

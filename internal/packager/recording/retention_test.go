@@ -78,7 +78,8 @@ func TestOldSegmentsGoWhileAStreamIsRecordedAndTheRestKeepTheirNumbers(t *testin
 			}
 			for name, at := range written {
 				_, listed := after[0][name]
-				if _, err := os.Stat(filepath.Join(folder, name)); listed != (err == nil) || !listed && !at.Before(limit) {
+				_, justListed := before[0][name]
+				if _, err := os.Stat(filepath.Join(folder, name)); justListed != (err == nil) || !listed && !at.Before(limit) {
 					t.Fatalf("at %v, %s of %v is listed: %v; %v", now, name, at, listed, err)
 				}
 			}

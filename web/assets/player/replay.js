@@ -79,8 +79,8 @@ export class Replay {
     const { video } = this;
     if (this.#playback === undefined && this.#backoff.ready(now)) this.#open();
     if (!(this.#playback instanceof HLSPlayback)) return;
-    const hasFrame = video.readyState >= video.HAVE_CURRENT_DATA && !video.seeking;
-    if (hasFrame && (video.paused || video.currentTime !== this.#mediaTime)) {
+    const moves = video.readyState >= video.HAVE_CURRENT_DATA && !video.seeking && video.currentTime !== this.#mediaTime;
+    if (moves || (video.paused && this.#hasPlace)) {
       [this.#mediaTime, this.#movedAt] = [video.currentTime, now];
       this.#backoff.reset();
     }
@@ -129,10 +129,16 @@ export class Replay {
     });
   }
 
+  /** Whether the playback has started, so that the video's time is the viewer's place. */
+  get #hasPlace() {
+    const { played, readyState, HAVE_METADATA, HAVE_CURRENT_DATA } = this.video;
+    return played.length > 0 || readyState >= (this.#paused ? HAVE_METADATA : HAVE_CURRENT_DATA);
+  }
+
   /** Ends the playback, and remembers its place. */
   #stop() {
     if (!(this.#playback instanceof HLSPlayback)) return;
-    if (this.video.played.length > 0 || (this.#paused && this.video.readyState >= this.video.HAVE_CURRENT_DATA)) {
+    if (this.#hasPlace) {
       [this.#start, this.#paused] = [{ seconds: this.video.currentTime, date: this.#playback.date }, this.video.paused && !this.video.error];
     }
     this.#playback.close();
