@@ -62,9 +62,9 @@ func TestEachBroadcastHasItsOwnFigures(t *testing.T) {
 			c.watchWith(n, path, c.tokenFor("ann", token.Watch))
 		}
 		c.expect(c.offer(n, "/whep/semi/game"), 503, signal.Full)
-		for range 5 { // a sender's pauses are no freezes
+		for i := range time.Duration(16) { // a sender's pauses are no freezes
 			cup.SetPaused(true)
-			time.Sleep(2030 * time.Millisecond)
+			time.Sleep(2*time.Second + i*70*time.Millisecond)
 			cup.SetPaused(false)
 			time.Sleep(3 * time.Second)
 		}
