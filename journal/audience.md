@@ -13,7 +13,7 @@
 `frozenAt` was already a deadline, so a viewer whom its shard neglects still counts as frozen.
 The reason for a layer is worked out only when somebody asks, from the same `choices` that `plan` uses.
 
-The existing gauge of frozen viewers could flicker when a sender came back from a pause, since its deadline ran from the last frame. That was harmless in a gauge. In a counter it would have booked the whole pause as a freeze. The deadline now runs from the sender's return.
+The existing gauge of frozen viewers could flicker when a sender came back from a pause, since its deadline ran from the last frame. That was harmless in a gauge. In a counter it would have booked the whole pause as a freeze. The deadline now runs from the sender's return. I found that by reading, and no test has shown it. A test with sixteen pauses of varied length found another cause: after 3 s without video, a browser asks for a keyframe, which also counted.
 
 ## Over the fleet
 

@@ -66,9 +66,9 @@ func (h *health) frozenSince(now mono.Time) mono.Time {
 	return 0
 }
 
-// notePictureLost takes a keyframe request. Other clients than browsers may send them by the clock.
+// notePictureLost takes a keyframe request. Other clients than browsers may send them by the clock, and browsers do while the sender is silent.
 func (v *viewer) notePictureLost(now mono.Time, s *stream) {
-	if v.client.browser && s.opening.done && s == v.main() {
+	if v.client.browser && s.opening.done && s == v.main() && now.Sub(v.health.senderSilentAt) > frozenAfter/2 {
 		v.health.brokenTill.Store(int64(now.Add(frozenAfter)))
 	}
 }

@@ -1,0 +1,43 @@
+import { test } from 'node:test';
+import { openPage } from './support/browsers.js';
+import { Cluster } from './support/cluster.js';
+import { ROOT, scratch } from './support/programs.js';
+import { until } from './support/wait.js';
+import { says } from './support/watch-page.js';
+
+const PATIENCE_MS = 60_000;
+
+test('the watch page rewinds without a seat, changes camera in place, goes live again, and replays after the event', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=1', `--record=${scratch()}`] });
+  const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}&replay`);
+  await page.getByText('There is no recording of this broadcast').waitFor();
+  await page.getByRole('button', { name: 'Go live' }).click();
+  const sender = await cluster.send([{ stream: 'game', audio: '64kbit' }, { stream: 'cam1' }]);
+  await says(page, 'Live');
+  for (const stream of ['game', 'cam1']) {
+    const playlist = `${cluster.node('packager-1').http}/hls/cup/${stream}/recorded-video0.m3u8?token=${cluster.token}`;
+    await until(`10 s of ${stream} on disk`, async () => (await (await fetch(playlist)).text()).split('#EXTINF').length > 5, PATIENCE_MS);
+  }
+  /** @param {string} what @param {string} condition of the replay's video */
+  const video = (what, condition) => until(what, () => page.evaluate(`{ const video = window.player?.recording?.video; video && !video.seeking && ${condition} }`), PATIENCE_MS);
+  /** @param {number} viewers */
+  const seated = (viewers) => until(`${viewers} seats to be taken`, async () => (await (await fetch(`${cluster.node('edge-1').admin}/nodes/edge-1`)).json()).viewers === viewers, PATIENCE_MS);
+  await seated(1);
+
+  await page.getByRole('button', { name: 'Rewind' }).click();
+  await video('the recording to play', 'video.getVideoPlaybackQuality().totalVideoFrames > 15');
+  await seated(0);
+  await page.evaluate('player.recording.video.currentTime = 7');
+  await video('the seek', 'video.currentTime > 7.2');
+  await page.evaluate('player.recording.video.pause()');
+  await page.screenshot({ path: `${ROOT}/reports/browser/replay.png` });
+  await page.getByLabel('Recorded stream').selectOption('cam1');
+  await video('the other camera, paused at that place', 'video.paused && video.currentTime > 1');
+
+  await page.keyboard.press('r');
+  await says(page, 'Live');
+  await seated(1);
+  await sender.stop();
+  await page.reload();
+  await video('the main picture to play from its start', 'player.recording.stream === "game" && video.currentTime > 1 && video.played.start(0) < 4.5');
+});
