@@ -122,12 +122,12 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	return signal.Grant{Session: session.ID(), Resume: past.Resume(), Answer: offered.Answer(offer.NearestFirst(session.Local(), request.From))}, nil
 }
 
-// hasPartner reports whether a sender from which this one is to keep apart is here, and can carry the stream or has only just come.
+// hasPartner reports whether a sender from which this one is to keep apart is here. Unless it is named, it must be able to carry the stream, or have only just come.
 // One of the same rank may be this sender's last session.
 func (o *Origin) hasPartner(request signal.PublishRequest) bool {
 	for s := range o.sessions {
-		partner := request.Apart && !s.rank.SamePlace(request.Rank) || request.ApartFrom != "" && s.label == request.ApartFrom
-		if s.stream == request.Stream && partner && (mono.Now().Sub(s.offeredAt) < partnerGrace || s.snapshot.Load().carries()) {
+		named, other := request.ApartFrom != "" && s.label == request.ApartFrom, request.Apart && !s.rank.SamePlace(request.Rank)
+		if s.stream == request.Stream && (named || other && (mono.Now().Sub(s.offeredAt) < partnerGrace || s.snapshot.Load().carries())) {
 			return true
 		}
 	}

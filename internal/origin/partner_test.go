@@ -3,7 +3,9 @@ package origin
 import (
 	"testing"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/rtc/transport"
 )
 
 // A standby is starting from its primary's death until its next keyframe, which is when that primary looks for an origin.
@@ -24,5 +26,17 @@ func TestAStandbyThatIsSlowToTakeOverKeepsNoSenderOff(t *testing.T) {
 		if stats.State, stats.Layers = signal.Starting, []TrackStats{{Keyframes: 1}}; stats.carries() {
 			t.Errorf("one that %s leaves the stream dark", name)
 		}
+	}
+}
+
+// A feed that stalls silences both of a gateway's sessions. Neither moves once they share an origin.
+func TestANamedPartnerKeepsASenderOffEvenWhileItIsSilent(t *testing.T) {
+	silent := &sender{label: "first", offeredAt: mono.Now().Add(-2 * partnerGrace)}
+	o := &Origin{sessions: map[*sender]*transport.Session{silent: nil}}
+	if !o.hasPartner(signal.PublishRequest{ApartFrom: "first"}) {
+		t.Error("the second session would be let onto the first one's origin")
+	}
+	if o.hasPartner(signal.PublishRequest{ApartFrom: "second"}) {
+		t.Error("the first could not replace its own last session")
 	}
 }
