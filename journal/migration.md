@@ -139,7 +139,7 @@ Three scenarios had passed without migration, and failed with it.
 | Scenario | Cause | Change |
 |---|---|---|
 | `faults/edge-third-lost` | A fifth of the sessions lost their edge and their first backup | [The second backup](second-backup.md) |
-| `faults/edge-twice`: 80% covered | Our clients' sessions used up their higher edges, and never got new ones | They go on at a lower edge too, and are then asked to overlap with a new session, after 2 s on average. So is one that has been taken over three times |
+| `faults/edge-twice`: 80% covered | Our clients' sessions used up their higher edges, and never got new ones | They go on at a lower edge too, and are then asked to overlap with a new session, within 4 s. So is one that has been taken over three times |
 | The same: P4 | A second failure cost the keyframe for which viewers were waiting | [Parked cursors](keyframe-at-a-failure.md). And a client that has had no video since a migration does not wait out its stagger |
 | `faults/full-and-cut`: 50% covered | Half of its viewers are on TCP, which cannot migrate | The judge's share leaves out viewers who ask again and are on TCP, or whose whole fleet died. So `lost-timeline` and `all-edges-killed` have that threshold again |
 

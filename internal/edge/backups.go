@@ -16,8 +16,8 @@ import (
 const (
 	// interimCheckInterval is the time between ICE checks to a viewer whose feedback goes to another address. Its answers show that it is there.
 	interimCheckInterval = 200 * time.Millisecond
-	// interimMeanStay spreads the offers of our own clients, so that they do not come as a rush.
-	interimMeanStay = 2 * time.Second
+	// renewWithin is the time after a migration over which the offers of our own clients are spread, so that they do not come as a rush.
+	renewWithin = 4 * time.Second
 	// parkAfter is longer than a migrated viewer waits for a keyframe if the sender can be asked at once.
 	parkAfter = 500 * time.Millisecond
 	// backupWait is how long a drain waits for an edge that has just restarted to stand by again.
@@ -103,7 +103,7 @@ func (v *viewer) serveInterim(now mono.Time, conn *transport.Conn) {
 	switch {
 	case v.progress.asked != 0:
 	case v.client.overlaps && v.edge.control.elsewhere.Load() > 0:
-		if (interim || m.cover.Worn()) && rand.N(interimMeanStay) < interimCheckInterval {
+		if (interim || m.cover.Worn()) && rand.N(max(renewWithin-now.Sub(v.demand.came), 1)) < interimCheckInterval {
 			v.departSoon(now)
 		}
 	case over:

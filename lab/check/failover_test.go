@@ -205,3 +205,23 @@ func TestAnAbortedHandshakeIsAReasonOnlyIfItsEdgeDiedInIt(t *testing.T) {
 		{name: "the client could ask again", serve: aborted(check.Profile{}, "edge-1", false, 115), broken: "P4 clean"},
 	})
 }
+
+func TestANewSessionIsNeedlessUnlessItFollowsASecondFailover(t *testing.T) {
+	for name, c := range map[string]struct {
+		deaths, movedAt int
+		want            float64
+	}{"after one": {1, 130, 1}, "after two": {2, 130, 0}, "long after two": {2, 200, 1}} {
+		w := newWorld()
+		w.fleet.Edges = 4
+		w.kill("edge-1", 100)
+		g := w.seat().play(high, 0, 100).migrate(104, "edge-2").play(high, 110, 115)
+		if c.deaths == 2 {
+			w.kill("edge-2", 115)
+			g.migrate(119, "edge-3")
+		}
+		g.play(high, 120, c.movedAt).move(c.movedAt, "edge-4").play(high, c.movedAt+10, lastFrame)
+		if got := figure(t, w.judge(), "needless_moves"); got != c.want {
+			t.Errorf("%s, %v moves are needless", name, got)
+		}
+	}
+}

@@ -43,10 +43,10 @@ func (t *trial) measureMoves(r readings, moves record.Series) {
 	var left, seated float64
 	for i := range t.Viewers {
 		v, strayed := &t.Viewers[i], false
-		for _, s := range v.Sessions {
+		for j, s := range v.Sessions {
 			// Before its first picture a viewer is still joining, and may try again because its own link lost the handshake.
 			watching := slices.ContainsFunc(v.Lines, func(l record.Line) bool { return l.Start.To < s.Asked })
-			if edge, _ := edgeAt(v, s.Admitted-1); watching && !t.troubled(edge, s.Asked) && !t.evensOut(v, edge, s) {
+			if edge, _ := edgeAt(v, s.Admitted-1); watching && !t.troubled(edge, s.Asked) && !t.evensOut(v, edge, s) && !t.renews(v.Sessions[:j], s) {
 				r["needless_moves"] += oneIf(s.Admitted != record.Never)
 				strayed = true
 			}
@@ -54,6 +54,16 @@ func (t *trial) measureMoves(r readings, moves record.Series) {
 		left, seated = left+oneIf(strayed), seated+oneIf(slices.ContainsFunc(v.Lines, func(l record.Line) bool { return !l.Start.Open }))
 	}
 	r.ratio("left_healthy_edge", left, seated)
+}
+
+// renews reports whether an offer belongs to a failover. Its last session had migrated at least twice, so it may have used up
+// its backups, and the latest migration was from a troubled edge, no longer ago than a failover may take.
+func (t *trial) renews(earlier []record.Session, s record.Session) bool {
+	if s.Migrated || len(earlier) < 2 {
+		return false
+	}
+	before, last := earlier[len(earlier)-2], earlier[len(earlier)-1]
+	return before.Migrated && last.Migrated && t.troubled(before.Edge, last.Admitted) && s.Asked-last.Admitted <= resumeLimit
 }
 
 // evensOut reports whether a move was a hand-over that evens out the load: the viewer
