@@ -26,6 +26,7 @@ func init() {
 	schedules["migrate-twice-in-a-group"] = schedule{migrateTwiceInAGroup, 10}
 	schedules["migrate-at-a-keyframe"] = schedule{migrateAtAKeyframe, 20}
 	schedules["migrate-in-an-overlap"] = schedule{migrateInAnOverlap, 4}
+	schedules["migrate-past-a-lost-check"] = schedule{migratePastALostCheck, 4}
 	schedules["migrate-in-pairs"] = schedule{migrateInPairs, 4}
 	schedules["migrate-two-edges-fail"] = schedule{migrateTwoEdgesFail, 20}
 	schedules["backup-fails-in-its-takeover"] = schedule{backupFailsInItsTakeover, 0}
@@ -324,6 +325,21 @@ func migrateInAnOverlap(w *world) {
 	if time.Sleep(resumeWithin); len(v.migrations) != want {
 		w.failf("its sessions have migrated %d times, and not %d", len(v.migrations), want)
 	}
+}
+
+// migratePastALostCheck kills the edge of viewers who have just joined, and whose checks of one backup were lost.
+func migratePastALostCheck(w *world) {
+	w.startMigrating(3)
+	w.network.Dropped = func(from, to netip.AddrPort) bool { return w.watching[from.Addr()] && to.Addr() == w.edges[1].addr }
+	crowd := w.arrive(8, 0)
+	for _, v := range crowd {
+		v.stock, v.browser, v.query = true, true, "?edge="+w.edges[0].name
+	}
+	time.Sleep(time.Second)
+	began := now()
+	w.kill(w.edges[0])
+	time.Sleep(4 * time.Second)
+	w.expectGaps(crowd, began, videoGap, audioGap)
 }
 
 // secondDelay is how much later a session's second backup takes over than its first would.

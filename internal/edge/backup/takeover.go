@@ -24,6 +24,9 @@ const roomRetry = 50 * time.Millisecond
 // turnWait is how long a session waits for its turn at an edge that has room, before it is passed on. That uses up a backup.
 const turnWait = 150 * time.Millisecond
 
+// passOnWithin is how long a backup that has never heard a session's viewer tries to pass the session on. The viewer's check may have been lost.
+const passOnWithin = 300 * time.Millisecond
+
 // Migration is a session that this edge now owns.
 type Migration struct {
 	State
@@ -33,9 +36,10 @@ type Migration struct {
 	HandedOver bool           // the State is where the last owner stopped, and not some seconds before
 	Viewer     netip.AddrPort // where the last owner reached the viewer; zero if that is not known
 
-	service *Service
-	session *session
-	ward    *ward
+	service     *Service
+	session     *session
+	ward        *ward
+	passOnUntil mono.Time // zero if this edge has heard the viewer
 }
 
 // accept takes over the sessions that another edge gives to this one, and returns their number.
@@ -58,7 +62,11 @@ func (s *Service) migration(w *ward, stoppedAt mono.Time, handedOver bool) *Migr
 	delete(s.wards, w.id.Session)
 	owned := s.newSession(w.description, s.succeed(&w.latest, w.paths, handedOver))
 	s.arriving[w.id.Session] = w
-	return &Migration{Sealed: lease.Past(w.latest.Limit), StoppedAt: stoppedAt, HandedOver: handedOver, Viewer: w.latest.Path.Peer, service: s, session: owned, ward: w}
+	m := &Migration{Sealed: lease.Past(w.latest.Limit), StoppedAt: stoppedAt, HandedOver: handedOver, Viewer: w.latest.Path.Peer, service: s, session: owned, ward: w}
+	if w.paths == nil {
+		m.passOnUntil = mono.Now().Add(passOnWithin)
+	}
+	return m
 }
 
 // succeed returns a session's lineup with this edge as its owner, given the last owner's last lease and this edge's paths to the viewer.
@@ -128,6 +136,9 @@ func (s *Service) arrived(w *ward) {
 
 // try has the edge go on with the session.
 func (m *Migration) try() error {
+	if mono.Now() < m.passOnUntil {
+		return ErrNoRoomYet
+	}
 	w := m.ward
 	if m.Viewing == nil {
 		m.Viewing, m.Secrets = new(Viewing), w.latest.Secrets
@@ -143,7 +154,7 @@ func (m *Migration) try() error {
 func (s *Service) passOn(m *Migration) bool {
 	l := m.session.lineup.Load()
 	_, i, ok := l.taker()
-	if !ok || mono.Now().Sub(m.StoppedAt) < turnWait && s.edge.Condition().Room > 0 {
+	if !ok || m.passOnUntil == 0 && mono.Now().Sub(m.StoppedAt) < turnWait && s.edge.Condition().Room > 0 {
 		return false
 	}
 	m.ward.standby.Close()

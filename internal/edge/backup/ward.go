@@ -90,6 +90,7 @@ func (s *Service) backUp(connection context.Context, request *Request, reply *Re
 			reply.Holds = append(reply.Holds, s.standBy(o, introduction))
 		}
 	}
+	s.runTasks()
 	reply.Condition.Room -= s.accept(now, request.Transfers)
 	if request.Renewal != nil {
 		s.renew(now, o, request.Renewal, reply)
