@@ -46,7 +46,7 @@ func (t *trial) measureMoves(r readings, moves record.Series) {
 		for j, s := range v.Sessions {
 			// Before its first picture a viewer is still joining, and may try again because its own link lost the handshake.
 			watching := slices.ContainsFunc(v.Lines, func(l record.Line) bool { return l.Start.To < s.Asked })
-			if edge, _ := edgeAt(v, s.Admitted-1); watching && !t.troubled(edge, s.Asked) && !t.evensOut(v, edge, s) && !t.renews(v.Sessions[:j], s) {
+			if edge := edgeLeftFor(v, s); watching && !t.troubled(edge, s.Asked) && !t.evensOut(v, edge, s) && !t.renews(v.Sessions[:j], s) {
 				r["needless_moves"] += oneIf(s.Admitted != record.Never)
 				strayed = true
 			}
@@ -64,6 +64,16 @@ func (t *trial) renews(earlier []record.Session, s record.Session) bool {
 	}
 	before, last := earlier[len(earlier)-2], earlier[len(earlier)-1]
 	return before.Migrated && last.Migrated && t.troubled(before.Edge, last.Admitted) && s.Asked-last.Admitted <= resumeLimit
+}
+
+// edgeLeftFor returns the edge that a viewer left for a session, or meant to leave if it was never admitted.
+func edgeLeftFor(v *record.Viewer, s record.Session) string {
+	at := s.Admitted - 1
+	if s.Admitted == record.Never {
+		at = s.Asked
+	}
+	edge, _ := edgeAt(v, at)
+	return edge
 }
 
 // evensOut reports whether a move was a hand-over that evens out the load: the viewer

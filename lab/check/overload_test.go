@@ -160,6 +160,19 @@ func TestTheFiguresOfASurge(t *testing.T) {
 	}
 }
 
+func TestAnOfferThatAMigrationOvertakesIsFromTheEdgeBeforeIt(t *testing.T) {
+	for dead, want := range map[string]float64{"edge-1": 0, "edge-2": 1} {
+		w := newWorld()
+		w.kill(dead, 100)
+		v := w.seat().play(high, 0, 100)
+		v.Asking(when(110))
+		v.Migrated(when(112), "edge-2")
+		if got := figure(t, w.judge(), "left_healthy_edge"); got != want {
+			t.Errorf("with %s dead, %v left a healthy edge; want %v", dead, got, want)
+		}
+	}
+}
+
 func TestOnlyOtherEdgesViewersAreBystanders(t *testing.T) {
 	w := newWorld()
 	w.kill("edge-1", 100)
