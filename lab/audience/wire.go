@@ -27,6 +27,7 @@ type wire struct {
 	closing     bool // the session is over, though its goodbye may still be on the link
 	shut        bool // the sockets are closed for good
 	indexes     check.IndexTap
+	unmetered   train
 
 	backups []backup
 	holders holders
@@ -49,6 +50,22 @@ func (w *wire) read() {
 				w.enter(at, &source, datagram)
 			})
 		}
+	}
+	w.meter()
+}
+
+// train is datagrams of one size that an edge sent together.
+type train struct {
+	at          mono.Time
+	edge        string
+	size, count int
+}
+
+// meter tells the checker of the latest train. Telling it of each datagram would take its lock and a map's lookup every time.
+func (w *wire) meter() {
+	if t := &w.unmetered; t.count > 0 {
+		w.viewer.scribe.CarriedTrain(w.viewer.audience.time(t.at), t.edge, t.size, t.count)
+		t.count = 0
 	}
 }
 
@@ -87,7 +104,11 @@ func (w *wire) enter(at mono.Time, from *transport.Candidate, datagram []byte) {
 	}
 	path.bytes, path.packets, path.entered = path.bytes+int64(len(datagram)), path.packets+1, max(path.entered, at)
 	if v.audience.config.Metered {
-		v.scribe.Carried(v.audience.time(at), edge, len(datagram))
+		if t := &w.unmetered; t.at != at || t.size != len(datagram) || t.edge != edge {
+			w.meter()
+			t.at, t.size, t.edge = at, len(datagram), edge
+		}
+		w.unmetered.count++
 	}
 	arrival, copies := path.down.Send(path.entered, len(datagram))
 	switch {
@@ -209,6 +230,7 @@ func (w *wire) fromTCP(from transport.Candidate, datagram []byte) {
 	w.viewer.worker.post(func() {
 		w.viewer.read()
 		w.enter(at, &from, kept)
+		w.meter()
 		w.viewer.tick()
 		w.viewer.plan()
 	})

@@ -139,9 +139,12 @@ func (v *Viewer) Migrated(now time.Time, edge string) (session int) {
 }
 
 // Carried notes a datagram of the given payload size that an edge sent to the viewer, whether or not the viewer's link lost it.
-func (v *Viewer) Carried(now time.Time, edge string, size int) {
+func (v *Viewer) Carried(now time.Time, edge string, size int) { v.CarriedTrain(now, edge, size, 1) }
+
+// CarriedTrain is Carried for several datagrams of one size.
+func (v *Viewer) CarriedTrain(now time.Time, edge string, size, count int) {
 	v.update(now, func(at record.Millis) {
-		v.recorder.tally.Traffic.Add(edge, at, int64(max(size+datagramHeaders, leastDatagram)))
+		v.recorder.tally.Traffic.Add(edge, at, int64(count*max(size+datagramHeaders, leastDatagram)))
 	})
 }
 

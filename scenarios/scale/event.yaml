@@ -13,6 +13,7 @@ fleet:
   edges: 4
   doors: 2
   seats: 10000 # the processor is the limit
+  edge_rate: 50Gbit # stated, as the manual asks of a large event; the path is loopback
   edge_shards: 4 # on 8 cores that it shares with the other edge and the audience
 layout: {confined: true}
 

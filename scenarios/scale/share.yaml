@@ -5,7 +5,7 @@ duration: 130s
 viewers: 3080
 stock: 33.4%
 
-fleet: {origins: 2, relays: 2, edges: 2, doors: 1, seats: 10000, edge_shards: 4}
+fleet: {origins: 2, relays: 2, edges: 2, doors: 1, seats: 10000, edge_rate: 50Gbit, edge_shards: 4}
 layout: {confined: true}
 
 senders:
