@@ -26,7 +26,9 @@ func eachFarFleet(t *testing.T, seeds int, scenario func(w *world, roundTrip tim
 	}
 }
 
-func (w *world) playingFarApart(roundTrip time.Duration) {
+func (w *world) playingFarApart(roundTrip time.Duration) { w.sendingFarApart(dense, roundTrip) }
+
+func (w *world) sendingFarApart(stream encoding, roundTrip time.Duration) {
 	w.delay = func(a, b *host) time.Duration {
 		if a.Zone == b.Zone {
 			return time.Millisecond
@@ -35,7 +37,7 @@ func (w *world) playingFarApart(roundTrip time.Duration) {
 	}
 	w.build(shape{origins: 2, relays: 6, edges: 6, zones: 3})
 	w.loseBetweenZones()
-	w.addSender(dense)
+	w.addSender(stream)
 	w.run(15*time.Second + w.upTo(2*time.Second))
 }
 
@@ -63,6 +65,14 @@ func TestALossBetweenFarZonesCostsNoRoundTrip(t *testing.T) {
 		w.every(100*time.Millisecond, w.requireFedInOwnZone)
 		got := w.measure(20 * time.Second)
 		w.require(got.missed == 0 && got.lag < roundTrip/2+100*time.Millisecond, "%+v", got)
+	})
+}
+
+func TestParityDoesNotWaitForAThinStreamToFillABlock(t *testing.T) {
+	eachSeed(t, 1, func(w *world) {
+		w.sendingFarApart(lively, 300*time.Millisecond)
+		got := w.measure(4 * time.Second)
+		w.require(got.lag < 250*time.Millisecond, "%+v", got)
 	})
 }
 
