@@ -60,6 +60,18 @@ func TestAMoveIsNeedlessIfOnlyAnotherEdgeDied(t *testing.T) {
 	}
 }
 
+func TestOnlyAMigrationIsNeededWhenAnEdgesCallsAreCut(t *testing.T) {
+	for cut, want := range map[string]float64{"edge-1": 1, "edge-3": 2} {
+		w := newWorld()
+		w.faults = append(w.faults, record.Fault{Span: span(150, 200), Effect: record.CallsCut, Nodes: []string{cut}, Count: 1})
+		w.seat().play(high, 0, 150).move(156, "edge-2").play(high, 160, lastFrame)
+		w.seat().play(high, 0, 150).migrate(156, "edge-2").play(high, 160, lastFrame)
+		if moves := figure(t, w.judge(), "needless_moves"); moves != want {
+			t.Errorf("with %s cut off, %v moves are needless, want %v", cut, moves, want)
+		}
+	}
+}
+
 func TestAMoveIsNotNeedlessIfItEvensOutTheLoadAndLeavesNoGap(t *testing.T) {
 	for name, c := range map[string]struct {
 		layer, resumes int

@@ -46,7 +46,7 @@ func (t *trial) measureMoves(r readings, moves record.Series) {
 		for j, s := range v.Sessions {
 			// Before its first picture a viewer is still joining, and may try again because its own link lost the handshake.
 			watching := slices.ContainsFunc(v.Lines, func(l record.Line) bool { return l.Start.To < s.Asked })
-			if edge := edgeLeftFor(v, s); watching && !t.troubled(edge, s.Asked) && !t.evensOut(v, edge, s) && !t.renews(v.Sessions[:j], s) {
+			if edge := edgeLeftFor(v, s); watching && !t.troubled(edge, s.Asked) && !t.evensOut(v, edge, s) && !t.renews(v.Sessions[:j], s) && !t.migratesAcrossCut(edge, s) {
 				r["needless_moves"] += oneIf(s.Admitted != record.Never)
 				strayed = true
 			}
@@ -74,6 +74,13 @@ func edgeLeftFor(v *record.Viewer, s record.Session) string {
 	}
 	edge, _ := edgeAt(v, at)
 	return edge
+}
+
+// migratesAcrossCut reports whether a session migrated from an edge whose calls were cut. Such an edge cannot renew its leases, and must stop.
+func (t *trial) migratesAcrossCut(from string, s record.Session) bool {
+	return s.Migrated && slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
+		return f.Effect == record.CallsCut && slices.Contains(f.Nodes, from) && f.Widen(0, record.Second).Contains(s.Asked)
+	})
 }
 
 // evensOut reports whether a move was a hand-over that evens out the load: the viewer
