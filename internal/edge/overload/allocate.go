@@ -213,15 +213,6 @@ func raiseMark(sending load, lowFor time.Duration) load {
 	return mark
 }
 
-// halfwayOnPath returns a mark that gives out only half of the path's spare room. It is for a learnt path that a crowd
-// has been filling with layers far thinner than it wants. If all rose at one keyframe, that would make everyone late.
-func (l load) halfwayOnPath(sending load) load {
-	for _, r := range []int{bits, packets} {
-		l[r] = min(l[r], (l[r]+sending[r])/2+leastRaise)
-	}
-	return l
-}
-
 // markSurplus finds the newest viewers, whose present layers do not fit under a mark. Holding those back saves work at once.
 func (p *prices) markSurplus(viewers []Viewer, mark load) {
 	var sending load

@@ -159,13 +159,10 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 		expected := max(float64(t.movers)/float64(max(viewers, 1)), s.Reserve/(1-s.Reserve))
 		used = used.plus(expected, load{bits: t.lowest[bits], packets: t.lowest[packets]})
 	}
-	raiseTo, crowded := raiseMark(sending, now.Sub(c.wholeAt)), float64(t.recent) > crowdViewers*float64(viewers)
-	if d.Measured && crowded && now.Sub(c.wholeAt) >= 4*group && t.lowestShare() < 0.5 {
-		raiseTo = raiseTo.halfwayOnPath(sending)
-	}
-	p.allocate(now, s.Viewers, used, reserved, raiseTo)
+	p.allocate(now, s.Viewers, used, reserved, raiseMark(sending, now.Sub(c.wholeAt)))
 	d.Spare = c.spare(s, extra)
 	d.Lowered = countLowered(s.Viewers)
+	crowded := float64(t.recent) > crowdViewers*float64(viewers)
 	d.Recovering = c.costs.recovers(sending[processor], lowest[processor]) && !crowded
 	d.Bursting = late && t.rise[bits] > 0 && lowest[bits] < admitLimit[bits] && t.wanted[bits] < near*t.lowest[bits]
 	p.markSurplus(s.Viewers, c.surplusMark(&d).plus(-1, overhead))
