@@ -42,9 +42,6 @@ func (c *controlLoop) decided() *overload.Decision { return c.decision.Load() }
 // behind reports whether viewers are better off skipping what they are late for. Unlike a change of layer, that saves work at once.
 func (c *controlLoop) behind() bool { return c.decided().Pressure >= pressure.Late }
 
-// Pressure returns the level of the edge's latest shard, as of the last sample.
-func (e *Edge) Pressure() pressure.Level { return e.control.decided().Pressure }
-
 // SetRoomElsewhere tells the edge how many more viewers the other edges have room for.
 func (e *Edge) SetRoomElsewhere(seats int) { e.control.elsewhere.Store(int64(seats)) }
 

@@ -30,10 +30,10 @@ func (n *Node) makeWay(bytes int) {
 }
 
 // yieldToGoodbye has media on a learnt path wait for a connection to close. A crowd closes all of its own at once,
-// which is over before the overload controller's next sample. Media that is overdue waits no longer, or it would freeze.
+// which is over before the overload controller's next sample.
 func (n *Node) yieldToGoodbye() {
 	const packets = 2 // one each way
-	if n.endpoint != nil && !n.plan.statesPath() && (n.edge == nil || n.edge.Pressure() < pressure.Overdue) {
+	if n.endpoint != nil && !n.plan.statesPath() {
 		n.endpoint.Yield(mono.Now(), packets)
 	}
 }

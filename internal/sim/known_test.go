@@ -29,7 +29,7 @@ var knownIssues = map[string]knownIssue{
 	"a-limit-lasts-over-10-seconds":    {"narrows-briefly", `still refused 10 s after`, 1, 300},
 	"a-sudden-kickoff-is-refused":      {"sudden-kickoff", `P4: told "measuring"`, 1, 20},
 	"a-shaped-path-overflows-again":    {"long-token-bucket", `still seated and sent away`, 1, 10},
-	"goodbyes-overflow-the-path":       {"tight-goodbyes", `a gap over 1s`, 1, 20},
+	"goodbyes-overflow-the-path":       {"tight-goodbyes", `a gap over 1s`, 29, 200},
 	"a-flood-at-an-empty-edge":         {"cold-flood", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
 	"a-flood-is-not-always-carried":    {"flood-packets", `P5 or P6: a long gap|refused with room to spare|frames delivered fell`, 281, 1500},
 	"a-flood-is-refused-early":         {"flood-bits", `refused with room to spare`, 10, 50},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 )
 
 const (
@@ -83,9 +84,15 @@ type throttle struct {
 func (e *Endpoint) MakeWay(bytes int) { e.shards[0].throttle.aside.Add(int64(Segments(bytes))) }
 
 // Yield holds media back for some packets that have passed beside the port. Unlike MakeWay it counts no traffic,
-// since they may have taken another path. Any goroutine may call it.
+// since they may have taken another path. No tick is held until it is overdue, or the video would freeze. Any goroutine may call it.
 func (e *Endpoint) Yield(now mono.Time, packets int) {
-	if mono.Time(e.packets.freeAt.Load()).Sub(now) < longestYield {
+	until := now.Add(longestYield)
+	for _, s := range e.shards {
+		if now.Sub(mono.Time(s.place.until.Load())) < longestYield {
+			until = min(until, mono.Time(s.place.due.Load()).Add(pressure.OverdueLag))
+		}
+	}
+	if max(now, mono.Time(e.packets.freeAt.Load())) < until {
 		e.packets.charge(now, int64(packets), backlogBurst)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 )
 
 const tenToAMillisecond = 1250 - WireOverhead // at 100 Mbit/s
@@ -136,5 +137,19 @@ func TestMediaYieldsToOtherPacketsButNoLongerThanAQueueHoldsThem(t *testing.T) {
 		if wait := s.throttle.settle(mono.Start); wait < want-backlogBurst || wait > want+time.Millisecond {
 			t.Errorf("after %d packets it waits %v, want %v", packets, wait, want)
 		}
+	}
+}
+
+func TestMediaThatIsLateYieldsOnlyUntilItIsOverdue(t *testing.T) {
+	const late = 200 * time.Millisecond
+	s, now := newShard(new(Endpoint), nil), mono.Start.Add(time.Second)
+	s.endpoint.shards = []*shard{s}
+	s.endpoint.Limit(math.Inf(1), 10_000)
+	s.place.keep(now, now.Add(-late))
+	for range 100_000 {
+		s.endpoint.Yield(now, 1)
+	}
+	if wait := s.throttle.settle(now); (late + wait - pressure.OverdueLag).Abs() > time.Millisecond {
+		t.Errorf("it waits for %v more", wait)
 	}
 }
