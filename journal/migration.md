@@ -151,4 +151,4 @@ And an overloaded backup shed the stock clients that had just migrated, since th
 `faults/edge-twice` then found an older fault. A session that had been told to overlap with a new one kept its backups. When its edge died, both sessions migrated, and both sent the same frames. It is now withdrawn from its backups when it is told.
 
 In four of six runs of the headline, one stock client that had joined just before the kill got no more video. We kept no record, but it was the same viewer each time, and its seeded loss would explain that.
-A backup whose one check from the viewer is lost has no path to it, and gave the session up. It now passes the session to the other backup. `migrate-past-a-lost-check` shows both.
+A backup whose one check from the viewer is lost has no path to it, and gave the session up. It now passes the session to the other backup. A standby also waits 4 s for its first check, where it waited 1.5 s, since the next comes after 2.5 s. `migrate-past-a-lost-check` shows both.

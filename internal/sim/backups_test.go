@@ -26,11 +26,13 @@ func init() {
 	schedules["migrate-twice-in-a-group"] = schedule{migrateTwiceInAGroup, 10}
 	schedules["migrate-at-a-keyframe"] = schedule{migrateAtAKeyframe, 20}
 	schedules["migrate-in-an-overlap"] = schedule{migrateInAnOverlap, 4}
-	schedules["migrate-past-a-lost-check"] = schedule{migratePastALostCheck, 4}
+	schedules["migrate-past-a-lost-check"] = schedule{migratePastALostCheck, 8}
 	schedules["migrate-in-pairs"] = schedule{migrateInPairs, 4}
 	schedules["migrate-two-edges-fail"] = schedule{migrateTwoEdgesFail, 20}
 	schedules["backup-fails-in-its-takeover"] = schedule{backupFailsInItsTakeover, 0}
 	schedules["migrate-most-nodes-fail"] = schedule{migrateMostNodesFail, 0}
+	schedules["a-fourth-crash"] = schedule{func(w *world) { crashInTurn(w, lease.MaxJumps+1) }, 0}
+	knownIssues["a-session-is-taken-over-three-times-at-most"] = knownIssue{"a-fourth-crash", `had no video`, 1, 1}
 	knownIssues["a-backup-fails-in-its-takeover"] = knownIssue{"backup-fails-in-its-takeover", `had no video`, 1, 3}
 	knownIssues["a-backup-fails-with-most-of-its-arbiters"] = knownIssue{"migrate-most-nodes-fail", `had no video`, 1, 3}
 }
@@ -136,10 +138,12 @@ func migrateRollingRestart(w *world) {
 }
 
 // migrateCrashesInTurn kills a stock client's edge as often as a session can be taken over. Each edge is started again.
-func migrateCrashesInTurn(w *world) {
+func migrateCrashesInTurn(w *world) { crashInTurn(w, lease.MaxJumps) }
+
+func crashInTurn(w *world, times int) {
 	w.startMigrating(between(w, 2, 3))
 	crowd, began := w.seatMixed(8).where(isStock), now()
-	for range lease.MaxJumps {
+	for range times {
 		restart := w.kill(w.edge(crowd[0].edgeAt(now())))
 		time.Sleep(between(w, 0, 5*time.Second))
 		restart()
@@ -327,15 +331,19 @@ func migrateInAnOverlap(w *world) {
 	}
 }
 
-// migratePastALostCheck kills the edge of viewers who have just joined, and whose checks of one backup were lost.
+// migratePastALostCheck kills the edge of viewers who have just joined, and whose first checks of one backup were lost.
+// If that is their only backup, they are given time to check again.
 func migratePastALostCheck(w *world) {
-	w.startMigrating(3)
+	w.startMigrating(between(w, 2, 3))
 	w.network.Dropped = func(from, to netip.AddrPort) bool { return w.watching[from.Addr()] && to.Addr() == w.edges[1].addr }
 	crowd := w.arrive(8, 0)
 	for _, v := range crowd {
 		v.stock, v.browser, v.query = true, true, "?edge="+w.edges[0].name
 	}
-	time.Sleep(time.Second)
+	if time.Sleep(time.Second); len(w.edges) == 2 {
+		w.network.Dropped = nil
+		time.Sleep(5 * time.Second)
+	}
 	began := now()
 	w.kill(w.edges[0])
 	time.Sleep(4 * time.Second)

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/lease"
@@ -21,12 +22,13 @@ type session struct {
 // lineup is a Lineup with its peers. It is replaced, never changed.
 type lineup struct {
 	Lineup
-	peers []*peer // in the order of the places; nil at the owner's
+	peers []*peer   // in the order of the places; nil at the owner's
+	since mono.Time // when this edge got the session
 }
 
 // newSession returns the record of a session whose owner is this edge.
 func (s *Service) newSession(d *Description, of Lineup) *session {
-	l := &lineup{of, make([]*peer, len(of.Places))}
+	l := &lineup{of, make([]*peer, len(of.Places)), mono.Now()}
 	for i, place := range of.Places {
 		if i != of.Owner {
 			l.peers[i] = s.peer(place.Node)
@@ -70,7 +72,7 @@ func (l *lineup) backups() iter.Seq2[lease.Rank, int] {
 	}
 }
 
-// taker returns the first backup that has a feed and room.
+// taker returns the first backup that has a feed, room and a path to the viewer.
 func (l *lineup) taker() (r lease.Rank, place int, ok bool) {
 	for r, i := range l.backups() {
 		if l.takes(i) {
@@ -81,7 +83,9 @@ func (l *lineup) taker() (r lease.Rank, place int, ok bool) {
 }
 
 func (l *lineup) takes(place int) bool {
-	return l.peers[place].view.Load().serving && l.peers[place].room.Load() > 0
+	const firstNewsWithin = 1500 * time.Millisecond // until then, a backup may have heard the viewer without the owner knowing
+	reached := l.Places[place].Paths != nil || mono.Now().Sub(l.since) < firstNewsWithin
+	return reached && l.peers[place].view.Load().serving && l.peers[place].room.Load() > 0
 }
 
 func (l *lineup) interim() bool { return l.Owner < l.Selected }

@@ -25,7 +25,8 @@ const (
 	// keepaliveBeat gathers the standbys' timers. A wake-up for each would cost more than its keepalive.
 	keepaliveBeat = 100 * time.Millisecond
 	// firstCheckWithin is how long after connecting to its owner a viewer may take to reach a backup, if checks are lost.
-	firstCheckWithin = 1500 * time.Millisecond
+	// A connected browser checks again after 2.5 s.
+	firstCheckWithin = 4 * time.Second
 )
 
 // standby is the state of a Conn from StandBy until the viewer has answered a takeover.
