@@ -173,6 +173,17 @@ func TestAnOfferThatAMigrationOvertakesIsFromTheEdgeBeforeIt(t *testing.T) {
 	}
 }
 
+func TestAViewerWhomOneDeathLeftWithoutVideoIsNotCountedAtTheNext(t *testing.T) {
+	w := newWorld()
+	w.kill("edge-1", 100)
+	w.kill("edge-1", 200)
+	w.faults[0].EndsProcess = true
+	w.seat().play(high, 0, 100)
+	if faults := w.judge().Faults; faults[0].Gap.Count != 1 || faults[1].Gap.Count != 0 {
+		t.Errorf("got %+v", faults)
+	}
+}
+
 func TestOnlyOtherEdgesViewersAreBystanders(t *testing.T) {
 	w := newWorld()
 	w.kill("edge-1", 100)
