@@ -19,7 +19,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"spillway.example/spillway/internal/base/hugepages"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/rtc/transport"
 	"spillway.example/spillway/lab/check"
@@ -28,13 +27,6 @@ import (
 )
 
 const (
-	// A join leaves about joinGarbage bytes behind, and a collection in the middle of a surge doubles the workers'
-	// lag. The collector runs when the heap has doubled, so an untouched ballast puts it off until all have joined.
-	joinGarbage   = 200 << 10
-	heapPerViewer = 400 << 10 // with the collector's room
-	maxBallast    = 2 << 30
-	// tlsGarbage times as much is left over HTTPS, where a viewer at a flooded door begins several handshakes.
-	tlsGarbage = 3
 	// goodbyeWait bounds how long Close waits for the servers to hear that the viewers left.
 	goodbyeWait = 3 * time.Second
 )
@@ -52,6 +44,8 @@ type Config struct {
 	OnlyDoors []string
 	// Roots, if set, vouch for HTTPS doors.
 	Roots *x509.CertPool
+	// Heap, if set, has been prepared for this audience beforehand.
+	Heap *Heap
 }
 
 // Audience is the viewers of one process. Any goroutine may use it until Close.
@@ -60,7 +54,6 @@ type Audience struct {
 	identity *transport.Identity
 	workers  []*worker
 	added    atomic.Uint64
-	ballast  []byte
 
 	wall  time.Time // the checker's clock at the instant since
 	since mono.Time
@@ -83,17 +76,9 @@ func Start(config Config) (*Audience, error) {
 		return nil, err
 	}
 	a := &Audience{config: config, identity: identity, wall: time.Now(), since: mono.Now()}
-	ballast := min(config.Viewers*joinGarbage, maxBallast)
-	if config.Roots != nil {
-		ballast *= tlsGarbage
+	if config.Heap == nil {
+		a.config.Heap = PrepareHeap(config.Viewers, config.Roots != nil)
 	}
-	a.ballast = make([]byte, ballast)
-	heap := hugepages.Use(ballast + config.Viewers*heapPerViewer)
-	go func() {
-		for done := false; !done; {
-			done = heap.Back(ballast)
-		}
-	}()
 	a.life, a.end = context.WithCancel(context.Background())
 	unjudged := check.NewAudience(time.Now()) // takes down the rogues, and is never read
 	for range cmp.Or(config.Workers, runtime.GOMAXPROCS(0)) {
@@ -195,7 +180,7 @@ func (a *Audience) Close() {
 	a.end()
 	a.running.Wait()
 	a.notePaths()
-	a.ballast = nil
+	a.config.Heap.ballast = nil
 }
 
 // eachWorker runs a task on every worker at once, and waits for them. After Close it does nothing.

@@ -58,8 +58,8 @@ func startCrowd(s *scenario.Scenario, server Server, start time.Time, visits []s
 		only = server.Doors
 	}
 	c.audience, err = audience.Start(audience.Config{
-		OnlyDoors: only,
-		Judge:     c.judge, Viewers: min(len(visits), s.Viewers), Seed: s.Seed, Roots: server.roots,
+		OnlyDoors: only, Heap: shard.heap,
+		Judge: c.judge, Viewers: min(len(visits), s.Viewers), Seed: s.Seed, Roots: server.roots,
 		EdgePath: s.Fleet.EdgePath, Metered: s.Fleet.EdgeRate > 0 || s.Fleet.EdgePath.Limits(),
 	})
 	return c, err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/ops/launch"
+	"spillway.example/spillway/lab/audience"
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/scenario"
 )
@@ -89,8 +90,10 @@ func onMachine(ctx, ready context.Context, s *scenario.Scenario, self Machine, l
 	}
 	defer fleet.close()
 	load.edgeCores = fleet.edgeCores
+	var heap *audience.Heap
 	if m.HasAudience() {
-		visits()
+		heap = audience.PrepareHeap(min(len(visits()), s.Viewers), false)
+		heap.Wait()
 	}
 	start, err := startTime()
 	if err != nil {
@@ -98,7 +101,7 @@ func onMachine(ctx, ready context.Context, s *scenario.Scenario, self Machine, l
 	}
 
 	p := &play{scenario: s, start: start, fleet: fleet, load: load, progress: local.Progress}
-	if err := p.openOn(ctx, m, visits); err != nil {
+	if err := p.openOn(ctx, m, visits, heap); err != nil {
 		return nil, err
 	}
 	fmt.Fprintf(local.Progress, "ready %v before the start\n", time.Until(start).Round(time.Millisecond))
@@ -140,12 +143,14 @@ func layOut(ctx context.Context, s *scenario.Scenario, self Machine) (*launch.La
 }
 
 // openOn starts the cast and the crowd, if the machine has them.
-func (p *play) openOn(ctx context.Context, m *scenario.Machine, visits func() []scenario.Visit) (err error) {
+func (p *play) openOn(ctx context.Context, m *scenario.Machine, visits func() []scenario.Visit, heap *audience.Heap) (err error) {
 	s, f := p.scenario, p.fleet
 	if m.HasAudience() {
 		near, far := s.DoorsOf(m)
 		server := Server{Doors: f.doorsOf(near), farDoors: f.doorsOf(far), confined: s.Layout.Confined, Broadcast: broadcast, Token: f.ViewToken}
-		if p.crowd, err = startCrowd(s, server, p.start, visits(), shardOf(s, m)); err != nil {
+		shard := shardOf(s, m)
+		shard.heap = heap
+		if p.crowd, err = startCrowd(s, server, p.start, visits(), shard); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spillway.example/spillway/internal/ops/launch"
+	"spillway.example/spillway/lab/audience"
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/scenario"
 )
@@ -128,6 +129,8 @@ func (s Server) Validate() error {
 type Shard struct {
 	Index, Count int
 	Whole        bool // its record keeps every viewer, however large that makes it
+
+	heap *audience.Heap // if it has been prepared beforehand
 }
 
 // Senders plays the scenario's senders, and the faults on them.

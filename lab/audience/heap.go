@@ -1,0 +1,39 @@
+package audience
+
+import "spillway.example/spillway/internal/base/hugepages"
+
+const (
+	// A join leaves about joinGarbage bytes behind, and a collection in the middle of a surge doubles the workers'
+	// lag. The collector runs when the heap has doubled, so an untouched ballast puts it off until all have joined.
+	joinGarbage   = 200 << 10
+	heapPerViewer = 400 << 10 // with the collector's room
+	maxBallast    = 2 << 30
+	// tlsGarbage times as much is left over HTTPS, where a viewer at a flooded door begins several handshakes.
+	tlsGarbage = 3
+)
+
+// Heap is the memory that one audience will need.
+type Heap struct {
+	ballast []byte
+	backed  chan struct{}
+}
+
+// PrepareHeap sets memory aside for so many viewers, and has the kernel back it meanwhile.
+func PrepareHeap(viewers int, https bool) *Heap {
+	ballast := min(viewers*joinGarbage, maxBallast)
+	if https {
+		ballast *= tlsGarbage
+	}
+	h := &Heap{ballast: make([]byte, ballast), backed: make(chan struct{})}
+	pages := hugepages.Use(ballast + viewers*heapPerViewer)
+	go func() {
+		defer close(h.backed)
+		for done := false; !done; {
+			done = pages.Back(ballast)
+		}
+	}()
+	return h
+}
+
+// Wait returns when the kernel has backed the memory. That is slow in a virtual machine whose host has yet to back it too.
+func (h *Heap) Wait() { <-h.backed }
