@@ -222,3 +222,27 @@ When 2,000 viewers moved at once, with the lab on four cores, it lagged by 178, 
 - I expected the copies and the checksum to give a tenth. They gave 4%: a frame's blocks had been in the second-level cache, not in memory.
 - I expected a third from all the changes, by adding up the profile's shares. Much of a share is a wait for the step before, and moves to the next function.
 - I took the lab for the limit of a machine. With the cores shared it is the edge's round of keyframes, and the lab stays within its limit well beyond that.
+
+# The fourth attempt: 0.8 ms
+
+The aim was 0.8 ms a second for a viewer. **It was missed, and nothing measurable was gained.** 3,080 viewers of the mix shared 8 cores of Zen 3 with their edges. These are three alternating runs, in µs a second for a viewer, without the senders:
+
+| Edges; shards each | The lab before | With the record of packet indexes fetched ahead | The edges, in all six |
+|---|---|---|---|
+| 1; 4 | 1,272 to 1,357 | 1,194 to 1,323 | 680 to 810 |
+| 2; 2 | 1,295 to 1,381 | 1,271 to 1,332 | 765 to 850 |
+| 2; 4 | 1,252 to 1,401 | 1,303 to 1,332 | 793 to 915 |
+
+In a profile on Zen 5 that change took the check of indexes from 2.9% to 1.8%, which is inside the runs' spread. The rest is as flat as before:
+
+| | Share |
+|---|---|
+| The kernel: reading; sending feedback | 14%; 12% |
+| The ciphers, with the witnesses' | 16% |
+| The checksum; the rest of the checker, for each frame | 3%; 8% |
+| Timers and reports; fetching ahead | 5%; 4% |
+| The proxies on the links from the relays; Go's scheduler | 3%; 2% |
+| Some thirty functions that each packet passes, none over 2.5% | A third |
+
+Not built, with the gain that the profile allows: a path for the packets in the middle of a frame, 5%; proxies that pass whole trains, 3%; connected sockets, 3%, which cannot hear a backup.
+Together they would not reach 1.1 ms. What does move the lab's cost is the edge: [fewer and longer trains](sizing-the-event.md#the-runs) make it cheaper by a third.

@@ -1,0 +1,8 @@
+# After viewers' own loss, a backup on an unstated path refuses our clients
+
+State: open
+
+In `scale/event` without `edge_rate`, an edge is paused 10 s after all viewers have lost 2% of their packets. In both runs on real machines, its backup refused all of our own clients as `queued: the edge's path is booked`:
+543 of 866 sessions, and 982 of 1,504. They asked again, with gaps of up to 3.8 s. The same fault before the loss, or 18 s after it, migrated everyone. The path was loopback.
+
+A migration may book only what an unstated path has been proved to carry, and the loss probably lowers that. With `--max-mbit` it did not happen, in two runs. No test shows it yet.
