@@ -247,7 +247,7 @@ func (u *uplink) cut(now mono.Time, arriving float64) {
 // and only once those that are fed have shown that they fit. A link that their keyframes still fill needs no such trial.
 func (u *uplink) grow(now mono.Time, waiting bool) {
 	u.capacity, u.growAt = max(u.capacity, u.proven, u.peak), now.Add(growInterval)
-	more := u.moreSeats()
+	more := u.seats + 1 + u.seats/16
 	switch since := now.Sub(u.cutAt); {
 	case !waiting && since > 2*longestHold:
 		u.seats, u.holdFor = 0, 0
@@ -257,9 +257,6 @@ func (u *uplink) grow(now mono.Time, waiting bool) {
 		u.seats = max(u.seats, min(more, u.fit(safeShare)))
 	}
 }
-
-// moreSeats returns the seats after one step of growth. Each newcomer must be seeded, so the step is small.
-func (u *uplink) moreSeats() int { return u.seats + 1 + u.seats/16 }
 
 // fit returns how many children a share of the capacity feeds.
 func (u *uplink) fit(share float64) int {

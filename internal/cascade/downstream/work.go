@@ -42,6 +42,8 @@ func (w *work) note(s WorkSample) {
 	w.busy += (s.Busy.Seconds()/span - w.busy) * min(span/workMemory.Seconds(), 1)
 	w.rate += (float64(s.Sent)/max(s.Sending, time.Millisecond).Seconds() - w.rate) / float64(min(w.backlogged+1, stuckRounds))
 	switch {
+	case s.Span > childSilence: // the machine has stood still
+		w.backlogged = 0
 	case float64(s.Unsent) < max(w.rate*maxBacklog.Seconds(), minSampleChunks):
 		w.backlogged = 0
 	case s.Sending.Seconds()/span >= backloggedShare:
@@ -67,5 +69,5 @@ func (u *uplink) growForProcessor(now mono.Time, busy float64) {
 		u.seats, u.byProcessor = 0, false
 		return
 	}
-	u.seats = max(u.seats, min(u.moreSeats(), u.fit(safeShare)))
+	u.seats += max(u.fit(safeShare)-u.seats+1, 0) / 2 // the other half of the room is for seeding them
 }
