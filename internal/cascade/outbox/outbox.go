@@ -196,22 +196,23 @@ func (o *Outbox) take(w *Writer) {
 // work takes turns until no link is due.
 func (o *Outbox) work(w *Writer) {
 	for now, more := mono.Now(), true; more; {
-		w.writeTurn(now.Add(-maxAge))
+		sent := w.writeTurn(now.Add(-maxAge))
 		began := now
 		now = mono.Now()
 		o.busy.Add(int64(now.Sub(began)))
-		more = o.endTurn(w)
+		more = o.endTurn(w, sent)
 	}
 }
 
 // endTurn returns a writer's links, and reports whether it has been given others.
-func (o *Outbox) endTurn(w *Writer) (more bool) {
+func (o *Outbox) endTurn(w *Writer, sent int) (more bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := mono.Now()
+	o.sent += sent
 	for _, t := range w.turn {
 		clear(t.batches)
-		o.sent, o.unsent = o.sent+t.messages, o.unsent-t.messages
+		o.unsent -= t.messages
 		t.link.queue.state, t.link.queue.spare = empty, t.batches[:0]
 		o.advance(now, t.link)
 	}

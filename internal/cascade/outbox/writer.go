@@ -66,12 +66,13 @@ func (w *Writer) Write(l *Link, message []byte) {
 	w.seal(l)
 }
 
-// writeTurn sends the turn's messages, but for those that were added before a time.
-func (w *Writer) writeTurn(oldest mono.Time) {
+// writeTurn sends the turn's messages, but for those that were added before a time, and returns how many it has sent.
+func (w *Writer) writeTurn(oldest mono.Time) (sent int) {
 	for _, t := range w.turn {
 		for len(t.batches) > 0 && t.batches[0].at < oldest {
-			t.batches = t.batches[1:]
+			t.batches, t.messages = t.batches[1:], t.messages-len(t.batches[0].messages)
 		}
+		sent += t.messages
 		if t.lossy {
 			w.writeApart(t.link, t.batches)
 		} else {
@@ -79,6 +80,7 @@ func (w *Writer) writeTurn(oldest mono.Time) {
 		}
 	}
 	w.socket.Flush()
+	return sent
 }
 
 // writeApart gives each message a datagram.
