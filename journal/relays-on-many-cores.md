@@ -41,7 +41,20 @@ A lost datagram now usually takes two chunks, and so does one that is overtaken.
 
 Bundles help only if something has gathered. A busy outbox therefore holds messages, for up to 10 ms. Without the hold a backlog would do the same, but the relay would look full at any load.
 
-GAINS
+Each change's own gain, as the share of a Zen 3 core for 40 edges (2.6 Gbit/s), in three runs:
+
+| Build | Share of a core | Median delay |
+|---|---|---|
+| The last release | 58 to 62% | 1.2 to 1.5 ms |
+| The outbox and the vector cipher | 42 to 50% | 0.9 to 1.0 ms |
+| Those and the hold | 40 to 43% | 3.6 to 4.1 ms |
+| Those and bundles, without the hold | 32 to 37% | 0.7 to 0.9 ms |
+| All | 29 to 35% | 2.7 to 3.1 ms |
+
+I had expected more of the hold. At this load it gains about three points, which is within the noise, and costs 2 ms. It was not measured by itself near the limit, where it is longer, and may not be worth keeping.
+
+At 7 Gbit/s on Zen 5, the kernel's sends took 38% of the core, the tree 15%, sealing 12% and copying 6%. A core of Zen 3 feeds 10.5 to 12.8 Gbit/s, and [docs/performance.md](../docs/performance.md#relays-and-origins) has the rest.
+That is half of Zen 5's roofline. Sends are seldom full, since 10 ms of a child's feed is little more than one of them, and on loopback each also wakes a receiver.
 
 ## Overload
 
@@ -59,6 +72,9 @@ With 200 edges on a core that feeds about 150, no edge was clean in three runs. 
 On real processes with 2,000 thin streams, those rules then cut four relays to one seat each. Their time went to beats and reports, and I had divided their few chunks by all of it.
 Only the workers' time counts now, and every message that they send.
 
+A host that stalled its guest once left a relay with 22 of 110 edges, which it won back by only 6% a second. A sample that spans a stall no longer counts, and each step now adds half of the room.
+Stalls can still cost seats: a later such run on four cores fed 120 of 500 edges.
+
 ## The origin
 
 Shards took the tree's turn for every frame, and every 5 ms for each sender. A shard is locked to its thread, so each wait costs two switches between threads. The origin counted that as load, and closed senders with half its cores idle.
@@ -75,6 +91,7 @@ These are single runs of 128 VP8 senders on four cores of a shared Zen 5 machine
 
 ## What is left
 
-- A relay opens and orders what it receives on one core. INTAKE
+- A relay opens and orders what it receives on one core. With 128 streams of 8 Mbit/s and four edges, one of two relays took 58 to 72% of a core in all. Nothing limits what a relay subscribes to.
+- When 128 senders start together, two or three are asked for more repairs than P7 allows. I did not trace that. Their first keyframes probably overflow the origin's socket buffers.
 - Seats still go by the average child's rate.
 - All this ran on loopback, where the sender also pays for the receiver's half of the kernel. No real card was measured, nor one without offload.
