@@ -42,7 +42,7 @@ func (t *trial) covered(v *record.Viewer, death *record.Fault) bool {
 			}
 		}
 	}
-	if session == nil || v.TCP {
+	if session == nil || v.TCP || t.wasAborted(v) {
 		return false
 	}
 	return slices.ContainsFunc(session.Backups, func(backup string) bool {
@@ -115,6 +115,7 @@ func (t *trial) meanLowestCost() float64 {
 
 // measureCoverage counts the viewers of dead edges whose sessions no backup covered.
 // One who never asks again always needs a backup. In a fleet that migrates so do the others, unless they are on TCP or every edge has died.
+// A viewer whose handshake was aborted is uncovered, but is left out of the share, since it had no session to cover.
 func (t *trial) measureCoverage(r readings) {
 	var needing, covered, uncovered float64
 	for i := range t.Faults {
@@ -123,7 +124,7 @@ func (t *trial) measureCoverage(r readings) {
 		for j := range t.Viewers {
 			if v := &t.Viewers[j]; death.Effect == record.EdgeDead && (t.fleet.Migrates || v.NeverAsks) && struck(death, v) {
 				is := t.covered(v, death)
-				needing += oneIf(is || v.NeverAsks || !v.TCP && !total)
+				needing += oneIf(is || (v.NeverAsks || !v.TCP && !total) && !t.wasAborted(v))
 				covered, uncovered = covered+oneIf(is), uncovered+oneIf(!is)
 			}
 		}

@@ -204,6 +204,11 @@ func TestAnAbortedHandshakeIsAReasonOnlyIfItsEdgeDiedInIt(t *testing.T) {
 		{name: "the alert came too late", serve: aborted(stock, "edge-1", false, 131), broken: "P4 clean"},
 		{name: "the client could ask again", serve: aborted(check.Profile{}, "edge-1", false, 115), broken: "P4 clean"},
 	})
+	w := newWorld()
+	aborted(stock, "edge-1", false, 115)(w)
+	if got := figure(t, w.judge(), "uncovered"); got != 1 {
+		t.Errorf("%v viewers count as uncovered, although one never got video", got)
+	}
 }
 
 func TestANewSessionIsNeedlessUnlessItFollowsASecondFailover(t *testing.T) {

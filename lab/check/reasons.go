@@ -64,6 +64,17 @@ func (t *trial) trueUntil(v *record.Viewer, r record.Reason) (until record.Milli
 	return 0, false
 }
 
+// wasAborted reports whether a viewer was truly told that its edge had failed in its handshake.
+func (t *trial) wasAborted(v *record.Viewer) bool {
+	return slices.ContainsFunc(v.Reasons, func(r record.Reason) bool {
+		if r.Reason != HandshakeAborted {
+			return false
+		}
+		_, isTrue := t.trueUntil(v, r)
+		return isTrue
+	})
+}
+
 // diedInHandshake reports whether a session never connected, and a fault had its edge out of service between its offer and a moment.
 func (t *trial) diedInHandshake(s record.Session, by record.Millis) bool {
 	return s.Connected == 0 && slices.ContainsFunc(t.Faults, func(f record.Fault) bool {
