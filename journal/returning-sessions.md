@@ -38,7 +38,9 @@ Firefox and Pion reported `disconnected` during the 14 s, and recovered. A page 
 
 A backup used to get a hold only once, which kept a late message from reviving it. Now each hold has a name. The model finds a reused index within eight steps if names are used again.
 
-Only takeovers from a failed edge jump the indexes. An SSRC on which nothing arrives in between can bear three jumps, so that is the limit. Sending one packet on each SSRC after a takeover would lift it. That was not tried.
+Only takeovers from a failed edge jump the indexes. An SSRC on which nothing arrives in between can bear three jumps, so that is the limit. Both viewers whose late moves we traced in the audit had reached it, within 90 s.
+So after a third takeover, the edge sends each stream's last packet four more times as a repair, 200 ms apart, and then counts the jumps from zero. A line that is muted or has no sender keeps the limit.
+Smaller jumps for idle SSRCs would cover those too, but need a lease for each SSRC on the send path, and were not built.
 
 ## The tests on a starved machine
 

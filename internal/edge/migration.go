@@ -41,10 +41,11 @@ type migration struct {
 	checkedAt      mono.Time       // the latest look at what need not be done in every tick
 	drainedAt      mono.Time       // when a drain first found no backup for it
 	plan           handOverPlan
-	continuing     bool // it was handed to this edge, and some stream has yet to find its last frame
-	awaitsKeys     bool // it has migrated to this edge, and some stream has yet to begin
-	holdsHandshake bool // see finishHandshake
-	goesOn         bool // the session has ended at this edge, but a backup may have it
+	continuing     bool  // it was handed to this edge, and some stream has yet to find its last frame
+	awaitsKeys     bool  // it has migrated to this edge, and some stream has yet to begin
+	holdsHandshake bool  // see finishHandshake
+	exercises      uint8 // how often every SSRC has been given a packet since the session became worn
+	goesOn         bool  // the session has ended at this edge, but a backup may have it
 }
 
 // prepareMigration notes what the viewer's backups will need to know, if the edge has any. A client that moves by itself
@@ -159,6 +160,7 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		v.migration.checkedAt = now
 		v.serveInterim(now, conn)
 		v.guardKeyframes()
+		v.exerciseSSRCs(now)
 	}
 	v.boundStreams()
 	return true

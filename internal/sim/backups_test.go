@@ -31,8 +31,8 @@ func init() {
 	schedules["migrate-two-edges-fail"] = schedule{migrateTwoEdgesFail, 20}
 	schedules["backup-fails-in-its-takeover"] = schedule{backupFailsInItsTakeover, 0}
 	schedules["migrate-most-nodes-fail"] = schedule{migrateMostNodesFail, 0}
-	schedules["a-fourth-crash"] = schedule{func(w *world) { crashInTurn(w, lease.MaxJumps+1) }, 0}
-	knownIssues["a-session-is-taken-over-three-times-at-most"] = knownIssue{"a-fourth-crash", `had no video`, 1, 1}
+	schedules["a-fourth-crash-with-an-idle-line"] = schedule{aFourthCrashWithAnIdleLine, 0}
+	knownIssues["an-idle-line-bears-three-takeovers"] = knownIssue{"a-fourth-crash-with-an-idle-line", `no picture after`, 1, 1}
 	knownIssues["a-backup-fails-in-its-takeover"] = knownIssue{"backup-fails-in-its-takeover", `had no video`, 1, 3}
 	knownIssues["a-backup-fails-with-most-of-its-arbiters"] = knownIssue{"migrate-most-nodes-fail", `had no video`, 1, 3}
 }
@@ -137,19 +137,38 @@ func migrateRollingRestart(w *world) {
 	w.expectGaps(crowd.where(isStock), began, videoGap, audioGap)
 }
 
-// migrateCrashesInTurn kills a stock client's edge as often as a session can be taken over. Each edge is started again.
-func migrateCrashesInTurn(w *world) { crashInTurn(w, lease.MaxJumps) }
-
-func crashInTurn(w *world, times int) {
+// migrateCrashesInTurn kills a stock client's edge more often than an idle SSRC could bear. Losses are still repaired afterwards.
+func migrateCrashesInTurn(w *world) {
 	w.startMigrating(between(w, 2, 3))
 	crowd, began := w.seatMixed(8).where(isStock), now()
+	w.crashInTurn(crowd[0], between(w, lease.MaxJumps, 2*lease.MaxJumps-1))
+	w.expectGaps(crowd, began, videoGap, audioGap)
+
+	began = now()
+	heal := w.cut(w.edge(crowd[0].edgeAt(now())), toViewers)
+	time.Sleep(120 * time.Millisecond)
+	heal()
+	time.Sleep(3 * time.Second)
+	w.expect(crowd[:1], 0, "lost a frame", lostAFrameSince(began))
+}
+
+// crashInTurn kills a viewer's edge so many times. Each edge is started again.
+func (w *world) crashInTurn(v *watcher, times int) {
 	for range times {
-		restart := w.kill(w.edge(crowd[0].edgeAt(now())))
+		restart := w.kill(w.edge(v.edgeAt(now())))
 		time.Sleep(between(w, 0, 5*time.Second))
 		restart()
 		time.Sleep(between(w, 8*time.Second, 12*time.Second))
 	}
-	w.expectGaps(crowd, began, videoGap, audioGap)
+}
+
+// aFourthCrashWithAnIdleLine has a stock client offer a line of audio for a stream that has none.
+func aFourthCrashWithAnIdleLine(w *world) {
+	w.startMigrating(3, func(l *layout) { l.sound = false })
+	w.layout.sound = true
+	crowd := w.seatOn(w.edges[0], 1)
+	w.crashInTurn(crowd[0], lease.MaxJumps+1)
+	w.await(crowd, resumeWithin, "no picture after a fourth crash")
 }
 
 // migrateOwnerWakesLate wakes an edge whose backup has taken over and has since been restarted. The new process must not renew the old one's pact.

@@ -158,6 +158,19 @@ func (c *Cover) AwaitsKeying() bool {
 	return c.leases.session.Load() != nil && c.leases.keyed == [lease.MaxBackups]*bond{}
 }
 
+// ForgetJumps notes that the viewer has had packets on every SSRC since the last takeover, so that the indexes can jump again.
+func (c *Cover) ForgetJumps() {
+	c.worn = false
+	if owned := c.owned(); owned != nil {
+		c.leases.service.tasks.Put(func() {
+			l := *owned.lineup.Load()
+			l.Failures = 0
+			owned.lineup.Store(&l)
+		})
+		c.leases.service.kick()
+	}
+}
+
 // Waking reports whether the process has just stood still. Its feed and its viewers then seem lost, although they are not.
 func (c *Cover) Waking(now mono.Time) bool {
 	return now.Sub(mono.Time(c.leases.service.clock.wokeAt.Load())) < wakingTime

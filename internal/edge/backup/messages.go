@@ -144,7 +144,7 @@ type Lineup struct {
 	// Selected is the highest place from which an earlier owner has sent. Most clients never select a lower one again.
 	// They play what a lower one sends, but send their checks and feedback to this one, and give up after about 25 s without an answer.
 	Selected int  `codec:",omitempty"`
-	Failures int  `codec:",omitempty"` // how often the session has been taken over from a failed edge
+	Failures int  `codec:",omitempty"` // takeovers from a failed edge, whose jumps may have added up on an idle SSRC
 	Stock    bool `codec:",omitempty"` // its client may not ask again, so even a drain hands it to a lower place
 }
 

@@ -17,7 +17,7 @@ const (
 	Jump = Span + fence
 	// MaxBackups is how many backups a session has.
 	MaxBackups = 2
-	// MaxJumps is how often a session can be taken over from a failed edge.
+	// MaxJumps is how often a session can be taken over from a failed edge while one of its SSRCs carries nothing.
 	MaxJumps = 3
 	// Unlimited is the limit of a session that is in no pact.
 	Unlimited = math.MaxUint64
