@@ -152,3 +152,17 @@ And an overloaded backup shed the stock clients that had just migrated, since th
 
 In four of six runs of the headline, one stock client that had joined just before the kill got no more video. We kept no record, but it was the same viewer each time, and its seeded loss would explain that.
 A backup whose one check from the viewer is lost has no path to it, and gave the session up. It now passes the session to the other backup. A standby also waits 4 s for its first check, where it waited 1.5 s, since the next comes after 2.5 s. `migrate-past-a-lost-check` shows both.
+
+## The headline at 1,000 viewers a core
+
+`tidewater` cut to 48 s, with a third of its 5,000 viewers as stock clients, in three alternating runs on 32 AMD EPYC cores. The host took much time from the starred runs.
+
+| | One backup's leases | Both backups' leases, and other work on the edge |
+|---|---|---|
+| Video gap p99, ms | 1,358; 718; 1,392* | 777; 1,423*; 1,407 |
+| Audio gap p99, ms | 694; 572; 921* | 707; 968*; 803 |
+| Made a request | 0.59%; 0.59%; 0.48%* | 0.48%; 1.19%*; 0.24% |
+| First frame p99 in the surge, ms | 2,891; 431; 9,442* | 455; 9,179*; 621 |
+| Added delay p99, ms | 253; 124; 245* | 119; 255*; 219 |
+
+So the targets of 1 s and 0.5 s are missed at that load. The video's gap is over 1 s in just those runs whose survivors fell over 200 ms behind. The audio's was not traced.

@@ -86,3 +86,6 @@ So the surviving edge's viewers can still freeze there. In the third row its pat
 In two earlier runs the shard got only 7 to 14% of the core for a second, while the other edge started. Renewing its slice needs one of the nicer threads every 4 ms, which may be why.
 
 `collapse-movers`, the simulation's known issue of this kind, failed 5 seeds of 6 with migration, and 3 of 12 before it. Its path is 88% full before the death.
+
+Two later runs of that case had 57% and 60% at the least, so the survivor's viewers kept their video. But they had only 74% and 85% from 8 s on. In the second, 145 of 612 sessions fitted the proven room.
+The rest asked again, and the shared core admitted 15 to 65 a second, refusing the others as `busy`.
