@@ -139,12 +139,14 @@ Three scenarios had passed without migration, and failed with it.
 | Scenario | Cause | Change |
 |---|---|---|
 | `faults/edge-third-lost` | A fifth of the sessions lost their edge and their first backup | [The second backup](second-backup.md) |
-| `faults/edge-twice`: 80% covered | Our clients' sessions used up their higher edges, and never got new ones | They go on at a lower edge too, and are then asked to overlap with a new session, within 4 s. So is one that has been taken over three times |
+| `faults/edge-twice`: 80% covered | Our clients' sessions used up their higher edges, and never got new ones | They go on at a lower edge too, and are then asked to overlap with a new session, within 4 s. So, later, is one that cannot be taken over again |
 | The same: P4 | A second failure cost the keyframe for which viewers were waiting | [Parked cursors](keyframe-at-a-failure.md). And a client that has had no video since a migration does not wait out its stagger |
 | `faults/full-and-cut`: 50% covered | Half of its viewers are on TCP, which cannot migrate | The judge's share leaves out viewers who ask again and are on TCP, or whose whole fleet died. So `lost-timeline` and `all-edges-killed` have that threshold again |
 
 A run on ten machines showed three more faults. A backup with room dropped our clients' sessions if their turn had not come in 200 ms, although they wait 1.1 s. A backup that passed a session on never stood by for it again.
 And an overloaded backup shed the stock clients that had just migrated, since they were its newest. It now takes other newcomers first.
+
+Renewing as soon as another edge had room renewed sessions just as their awaited edge came back. The keyframes for that shut the gate before the next failure, in 3 of 20 seeds of `twin-leaves`. The edge's own room now counts too. Without any, the session waits for its hand-over.
 
 **A wrong guess.** Dropping the stagger at the nomination made our clients ask again after every takeover from a paused edge, since they had by then been silent for over 600 ms. The nomination now counts as a sign of life.
 

@@ -18,6 +18,8 @@ const (
 	interimCheckInterval = 200 * time.Millisecond
 	// renewWithin is the time after a migration over which the offers of our own clients are spread, so that they do not come as a rush.
 	renewWithin = 4 * time.Second
+	// renewAgainAfter is how long an edge may take to restart.
+	renewAgainAfter = 15 * time.Second
 	// parkAfter is longer than a migrated viewer waits for a keyframe if the sender can be asked at once.
 	parkAfter = 500 * time.Millisecond
 	// backupWait is how long a drain waits for an edge that has just restarted to stand by again.
@@ -130,13 +132,22 @@ func (v *viewer) serveInterim(now mono.Time, conn *transport.Conn) {
 	}
 	switch {
 	case v.progress.asked != 0:
-	case v.client.overlaps && v.edge.control.elsewhere.Load() > 0:
-		if (interim || m.cover.Worn()) && rand.N(max(renewWithin-now.Sub(v.demand.came), 1)) < interimCheckInterval {
-			v.departSoon(now)
-		}
 	case over:
 		v.planHandOver(now, backup.LowestLayers)
+	case v.client.overlaps && (interim || m.cover.Worn()) && renewalDue(now.Sub(v.demand.came), interim):
+		if v.edge.control.elsewhere.Load() > 0 || v.edge.roomFor(true, nil) == nil {
+			v.departSoon(now)
+		}
 	}
+}
+
+// renewalDue draws whether to renew a session at this look, so long after its migration. One in the interim is renewed at once.
+// If there was no room then, the room that comes is most likely that of the edge that it awaits, and a hand-over to that needs no keyframe.
+func renewalDue(age time.Duration, interim bool) bool {
+	if age >= renewAgainAfter {
+		return rand.N(renewWithin) < interimCheckInterval
+	}
+	return interim && age < renewWithin && rand.N(renewWithin-age) < 2*interimCheckInterval
 }
 
 // awaitsBackup reports whether a drain should wait before it ends a stock client's session. In a rolling restart,
