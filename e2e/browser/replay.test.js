@@ -39,5 +39,5 @@ test('the watch page rewinds without a seat, changes camera in place, goes live 
   await seated(1);
   await sender.stop();
   await page.reload();
-  await video('the main picture to play from its start', 'player.recording.stream === "game" && video.currentTime > 1 && video.played.start(0) < 4.5');
+  await video('the main picture to play from its start', 'player.recording.stream === "game" && video.currentTime > 1 && video.played.length > 0 && video.played.start(0) < 4.5');
 });
