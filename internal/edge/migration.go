@@ -84,7 +84,7 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 	}
 	names, candidates := v.migration.cover.Introduce(d, viewing)
 	grant.Backups, grant.Answer = names, viewing.Offer.WithBackups(grant.Answer, candidates)
-	if len(names) > 0 && !v.client.overlaps {
+	if len(names) > 0 && !v.client.overlaps && !d.Remote.Passive {
 		v.migration.holdsHandshake = true
 		v.session.HoldHandshake()
 	}

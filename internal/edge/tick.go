@@ -32,20 +32,19 @@ type progress struct {
 
 // Tick does all that is due for the viewer, and returns when to call it again.
 func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
-	if v.shard == nil {
-		if !v.connect(now, conn) {
-			conn.Close()
-			return mono.Never
-		}
-		if !v.client.eager {
-			v.follow()
-			v.keepSession(now, conn) // so that its backups get the keys at once
-			return now.Add(settleTime)
-		}
+	first := v.shard == nil
+	if first && !v.connect(now, conn) {
+		conn.Close()
+		return mono.Never
 	}
 	v.prefetch()
 	v.follow()
-	if !v.keepSession(now, conn) {
+	inHandshake := first || v.migration.holdsHandshake
+	maySend := v.keepSession(now, conn)
+	if inHandshake && !v.migration.holdsHandshake && !v.client.eager {
+		return now.Add(settleTime)
+	}
+	if !maySend {
 		return now.Add(leaseWait)
 	}
 	v.edge.control.collect(now, v.shard, conn)

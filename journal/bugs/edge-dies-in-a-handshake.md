@@ -30,12 +30,15 @@ Chromium, Firefox, GStreamer, Pion and libdatachannel all failed or closed 1.2 t
 
 The alert alone was not enough: in one seed of 12 a viewer connected and played one frame, and no backup took it over. Holding the last flight closed that in 40 seeds of 40. It costs a stock client's join a round trip between edges, rounded up to 20 ms.
 
+Holding the flight brought two bugs, which a review found. A viewer that offered `a=setup:passive` never connected, because the edge's last flight is then not the handshake's last. Such a handshake is no longer held.
+And the first keyframe left in the same tick as the held flight, although Firefox drops media that comes so soon. The pause of 30 ms now follows the flight.
+
 An alert with no nomination and no vote was considered, since a client that has finished its handshake should ignore plain text. It would not reach a client whose ICE has yet to connect, and it would rest on every client's ignoring it.
 
 **The judge** counts the alert as a reason only for a client that never asks again, only if that session never connected, and only if the lab itself had put that edge out of service. The viewer is not clean.
 The lab's stock viewers used to give a silent handshake up after 1.5 s, like our own clients. They now wait 15 s, like Chromium.
 
-**What is left.** The viewer has no video until its page asks again. An edge's very first viewer gets no alert, since no pact is open by then. Our own clients' handshakes are not held, since they ask again.
+**What is left.** The viewer has no video until its page asks again. An edge's very first viewer gets no alert, since no pact is open by then. Our own clients' handshakes are not held, since they ask again. Nor are those of passive viewers.
 
 **Tests.** The schedule `edge-dies-in-a-handshake` in `sim`, `TestAnAbortedHandshakeIsAReasonOnlyIfItsEdgeDiedInIt`, and `TestStockClientsLearnThatTheirEdgeDiedInTheHandshake` with `SPILLWAY_TEST_HANDSHAKES=1`.
 The known issue `an-edge-dies-in-its-first-viewers-handshake` holds what is left.

@@ -46,7 +46,7 @@ func (c *Conn) Secrets() (Secrets, error) {
 }
 
 // HoldHandshake keeps the handshake's last flight back until Conn.FinishHandshake. Call it before the viewer has its answer.
-// The handler's ticks begin as usual, so it can first give the Secrets to a backup.
+// The handler's ticks begin as usual, so it can first give the Secrets to a backup. The viewer must not be Passive, since it then sends that flight itself.
 func (s *Session) HoldHandshake() { s.holding.Store(true) }
 
 // FinishHandshake sends the handshake's last flight, unless the viewer is known to have it.
