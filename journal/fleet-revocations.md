@@ -11,8 +11,18 @@
 
 ## Who may answer
 
-A node that starts reads a majority of the voters before it accepts a token. A voter with a new disk may have confirmed a change on its old one, so it does not count towards that majority until it has caught up itself.
-A new fleet has only such voters, so an answer from all of them also does.
+A node that starts reads a majority of the voters before it accepts a token. A voter that has started may have an old or empty disk, so it does not count towards that majority until it has caught up itself.
+After a restart of most voters there is no such majority, so an answer from all of them also does.
+
+At first a voter's file said that it had once caught up, and a voter with such a file counted at once. A disk that is restored from a backup says the same.
+If that voter, and one that had missed a change, started while the third was down, doors admitted a holder whose revocation had been confirmed.
+
+| Option | Verdict |
+|---|---|
+| Trust the file, and tell operators to delete it after a restore | It gives a wrong answer when they forget |
+| Detect a restore by the file's inode and change time | A snapshot of the disk keeps both |
+| Confirm a change only once every voter has it | Nobody could be revoked while one voter is down |
+| **Trust no disk until its process has caught up** | Chosen. If one voter is dead and another restarts, doors that start must wait until the dead one runs again. An empty disk will do for it |
 
 Only the check of a token waits. An edge that has not caught up still takes viewers from doors that have, so a restart during the loss of the voters costs no seats.
 A fleet in which no node has `--state-dir` can have confirmed nothing, so it never waits, and behaves as before.
@@ -24,7 +34,7 @@ Now such a node says `unavailable` to everybody.
 
 ## Limits that I accepted
 
-- A voter cannot tell that its disk was restored from a backup. A change is hidden if that voter, and one that had missed the change, start while the third is down. It returns with the third. Asking all voters after every full restart would close that, but one dead voter would then keep the whole fleet from starting.
+- A change is lost if every voter that has it loses its disk before the others have copied it.
 - A running node that is cut off goes on with the list that it has. Stopping it would break the promises to every other viewer. The reply names the nodes that were not reached.
 - An undone revocation keeps its entry, since a node that was down would otherwise bring it back.
 - Each change rewrites the file. That is simple and atomic, and changes are rare.

@@ -81,7 +81,7 @@ func (n *Node) describeRevocations() status.Revocations {
 
 func (n *Node) revocationWarnings() (warnings []string) {
 	if n.revocations.Doubt() != nil {
-		warnings = append(warnings, "it accepts no token, because it has not learnt who is revoked: start a majority of the voters, or all of them if they have new state directories")
+		warnings = append(warnings, "it accepts no token, because it has not learnt who is revoked: start the voters that are missing, with an empty state directory if theirs is lost")
 	}
 	if n.revocations.InUse() && n.plan.StateDir == "" && n.fleet.Voters().Self() >= 0 {
 		warnings = append(warnings, "it is a voter, but keeps no revocations on disk: give it --state-dir")

@@ -76,7 +76,7 @@ func TestAFleetWithoutStateDirectoriesConfirmsNoRevocation(t *testing.T) {
 }
 
 func TestANodeDoesNotStartOnStateThatItCannotTrust(t *testing.T) {
-	const released = `{"version":1,"state":{"complete":true,"entries":[{"key":"eve","holder":"Eve","stamp":1799418000000}]}}`
+	const released = `{"version":1,"state":{"entries":[{"key":"eve","holder":"Eve","stamp":1799418000000}]}}`
 	config := localConfig("all", "origin")
 	config.StateDir = t.TempDir()
 	start := func(content string) (*Node, error) {

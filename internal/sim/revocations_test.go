@@ -17,7 +17,7 @@ import (
 
 func init() { schedules["revocations"] = schedule{revocationsThroughFaults, 20} }
 
-// keepDisks gives each process a copy of its predecessor's state directory, since a killed node's goroutines go on. An entry that is deleted is a lost disk.
+// keepDisks gives each process a copy of its predecessor's state directory, since a killed node's goroutines go on.
 func (w *world) keepDisks(change func(*node.Config)) (disks map[*server]string) {
 	disks = map[*server]string{}
 	w.configure = func(s *server, config *node.Config) {
@@ -30,7 +30,7 @@ func (w *world) keepDisks(change func(*node.Config)) (disks map[*server]string) 
 	return disks
 }
 
-// revocationsThroughFaults revokes and restores while nodes are down, and restarts the whole fleet in any order, one node with an empty disk.
+// revocationsThroughFaults revokes and restores while nodes are down, and restarts the whole fleet in any order, one voter with an old or empty disk.
 // No node that has started since a change was confirmed may ever contradict it.
 func revocationsThroughFaults(w *world) {
 	disks := w.keepDisks(func(config *node.Config) { config.Public = false })
@@ -40,6 +40,10 @@ func revocationsThroughFaults(w *world) {
 	revoked := map[string]bool{} // as confirmed
 	for range 3 {
 		order := w.inAnyOrder(w.servers())
+		restored, backup := oneOf(w, w.origins...), newDirectory()
+		if oneOf(w, true, true, false) {
+			must(restored, os.CopyFS(backup, os.DirFS(disks[restored])))
+		}
 		for _, s := range order[:between(w, 0, 2)] {
 			oneOf(w, w.kill, w.pause, func(s *server) func() { return w.cut(s, everyone) })(s)
 		}
@@ -58,7 +62,7 @@ func revocationsThroughFaults(w *world) {
 		for _, s := range order {
 			w.kill(s)
 		}
-		delete(disks, oneOf(w, order...))
+		disks[restored] = backup
 		for _, s := range w.inAnyOrder(order) {
 			w.boot(s)
 			w.step("%s starts", s.name)

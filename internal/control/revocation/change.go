@@ -30,7 +30,7 @@ func (s *Service) Change(ctx context.Context, who []token.Revocation, note strin
 		return nil, signal.Refuse(signal.BadRequest, "nothing was changed, because the voters have nowhere to keep revocations: start every node with --state-dir, or use --revoked-file")
 	}
 	if !current || !durable {
-		return nil, signal.Refuse(signal.Unavailable, "nothing was changed, because too few voters that keep revocations answer (%d of %d answer at all)", len(pages), len(voters))
+		return nil, signal.Refuse(signal.Unavailable, "nothing was changed, because too few voters keep revocations and have caught up (%d of %d answer at all)", len(pages), len(voters))
 	}
 	entries, err := s.prepare(who, note, restore)
 	if err != nil {

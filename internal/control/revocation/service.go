@@ -28,9 +28,10 @@ type cursor struct{ Process, After uint64 }
 
 // page is the next of a node's changes.
 type page struct {
-	Entries           []Entry `codec:",omitempty"`
-	Next              cursor
-	Complete, Durable bool // as of its Store
+	Entries  []Entry `codec:",omitempty"`
+	Next     cursor
+	CaughtUp bool // the process has every change that was confirmed before it started
+	Durable  bool // the node has a state directory
 }
 
 // Config is what a Service needs of its node.
@@ -61,7 +62,7 @@ func New(config Config) *Service {
 		if from.Process != s.process {
 			from = cursor{Process: s.process}
 		}
-		next := page{Next: from, Complete: s.complete.Load(), Durable: s.durable()}
+		next := page{Next: from, CaughtUp: s.caughtUp.Load(), Durable: s.durable()}
 		next.Entries, next.Next.After = s.list.since(from.After, MaxBatch)
 		return next, nil
 	})
@@ -146,7 +147,7 @@ func (s *Service) follow(ctx context.Context) {
 }
 
 // readVoters fetches all voters' changes, and returns their last pages. It reports whether those must include every confirmed change.
-// A voter whose disk is new may have confirmed one on its old disk, so it counts only if all voters answer, as in a new fleet.
+// A voter that starts cannot tell whether its disk is the one on which it confirmed them. So until it has caught up, it counts only if all voters answer.
 func (s *Service) readVoters(ctx context.Context, voters fleet.Voters) (pages map[string]page, current bool) {
 	var mu sync.Mutex
 	var fetches sync.WaitGroup
@@ -159,9 +160,8 @@ func (s *Service) readVoters(ctx context.Context, voters fleet.Voters) (pages ma
 			if answered {
 				pages[voter.Address] = last
 			}
-			if len(pages) == len(voters) || voters.Majority(func(v fleet.Voter) bool { return pages[v.Address].Complete }) {
+			if len(pages) == len(voters) || voters.Majority(func(v fleet.Voter) bool { return pages[v.Address].CaughtUp }) {
 				current = true
-				s.complete.Store(true)
 				if !s.caughtUp.Swap(true) {
 					s.config.Changed()
 				}

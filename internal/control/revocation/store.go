@@ -1,7 +1,8 @@
 // Package revocation keeps the revocations that are made through the admin API, and passes them between nodes.
 //
 // A change is confirmed once a majority of the voters has it on disk. A node that starts accepts no token until it has
-// read a majority of the voters, and so at least one that has each confirmed change. See journal/fleet-revocations.md.
+// read all the voters, or a majority that has caught up itself. One of those has each confirmed change, even if another
+// has come back with an old or empty disk. See journal/fleet-revocations.md.
 package revocation
 
 import (
@@ -19,21 +20,17 @@ const fileVersion = 1
 
 // stored is the content of a node's file.
 type stored struct {
-	// Complete says that the node had caught up. It then has every change that it has ever confirmed, also on an earlier disk.
-	Complete bool    `json:"complete"`
-	Entries  []Entry `json:"entries"`
+	Entries []Entry `json:"entries"`
 }
 
 // Store is a node's list, and the file that keeps it. It is safe for concurrent use.
 type Store struct {
-	list     list
-	complete atomic.Bool
-	problem  atomic.Pointer[error] // of the latest write
+	list    list
+	problem atomic.Pointer[error] // of the latest write
 
-	saving        sync.Mutex
-	file          statefile.File[stored]
-	savedChanges  uint64
-	savedComplete bool
+	saving       sync.Mutex
+	file         statefile.File[stored]
+	savedChanges uint64
 }
 
 // Open reads a node's file, or begins one. With an empty path, the list is only in memory.
@@ -44,9 +41,8 @@ func Open(path string) (*Store, error) {
 		return nil, err
 	}
 	s.list.merge(kept.Entries)
-	s.complete.Store(kept.Complete)
-	if s.savedChanges, s.savedComplete = s.list.changes, kept.Complete; !kept.Complete {
-		err = s.file.Save(kept) // a directory that cannot be written shows at the start
+	if s.savedChanges = s.list.changes; kept.Entries == nil {
+		err = s.file.Save(stored{[]Entry{}}) // a directory that cannot be written shows at the start
 	}
 	return s, err
 }
@@ -57,15 +53,14 @@ func (s *Store) durable() bool { return s.file.Path != "" }
 func (s *Store) save() error {
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	complete := s.complete.Load()
 	_, changes := s.list.sizes()
-	if !s.durable() || changes == s.savedChanges && complete == s.savedComplete {
+	if !s.durable() || changes == s.savedChanges {
 		return nil
 	}
 	entries, upTo := s.list.since(0, math.MaxInt)
-	err := s.file.Save(stored{complete, entries})
+	err := s.file.Save(stored{entries})
 	if s.problem.Store(&err); err == nil {
-		s.savedChanges, s.savedComplete = upTo, complete
+		s.savedChanges = upTo
 	}
 	return err
 }
