@@ -13,8 +13,8 @@ import (
 	"spillway.example/spillway/lab/senders"
 )
 
-// matchGap spaces out the senders of the matches that are on before the run.
-const matchGap = 5 * time.Millisecond
+// The senders of the matches that are on before the run start matchGap apart. The last then have matchLead to go live.
+const matchGap, matchLead = 15 * time.Millisecond, 5 * time.Second
 
 // matches is the senders of a scenario's matches.
 type matches struct {
@@ -25,7 +25,10 @@ type matches struct {
 
 // leadFor returns how long a scenario's senders have to go live before the clock of a whole run starts.
 func leadFor(s *scenario.Scenario) time.Duration {
-	return lead + time.Duration(len(s.DrawMatches()))*matchGap
+	if s.Matches == nil {
+		return lead
+	}
+	return matchLead + time.Duration(len(s.DrawMatches()))*matchGap
 }
 
 // open returns once the matches that are on before the run are live.

@@ -38,6 +38,10 @@ func (p *play) open(ctx context.Context, publishing, watching Server, shard Shar
 	if p.cast, err = startCast(ctx, p.scenario, publishing, p.start); err != nil {
 		return err
 	}
+	if err := inTime(p.start); err != nil && p.scenario.Matches != nil {
+		p.cast.close()
+		return fmt.Errorf("the senders took too long to go live: %w", err)
+	}
 	if p.crowd, err = startCrowd(p.scenario, watching, p.start, p.scenario.Visits(shard.Index, shard.Count), shard); err != nil {
 		p.cast.close()
 	}
