@@ -66,7 +66,15 @@ func TestAGrowingAudienceKeepsItsGroupsUntilItUsesTheWholeZone(t *testing.T) {
 		if len(groups) != step.groups || !slices.EqualFunc(groups[:len(last)], last, slices.Equal) {
 			t.Errorf("at size %d the groups are %v, after %v", step.size, groups, last)
 		}
-		last = groups
+		homes := map[string]bool{}
+		for _, group := range groups {
+			for _, edge := range group[:GroupSize] {
+				homes[edge.Name] = true
+			}
+		}
+		if last = groups; len(homes) != GroupSize*len(groups) {
+			t.Errorf("%d groups have %d homes", len(groups), len(homes))
+		}
 	}
 	if groups := r.Groups(match(1, 25*OneEdge)); groups != nil {
 		t.Errorf("a quarter of the seats gets %d groups", len(groups))

@@ -91,10 +91,20 @@ func (r Ring) Groups(a Audience) (groups []Group) {
 		return []Group{r.groupAt(int(slices.Max(scores) & math.MaxUint32))}
 	}
 	slices.Sort(scores)
-	for _, score := range slices.Backward(scores[len(scores)-a.Size.groups():]) {
-		groups = append(groups, r.groupAt(int(score&math.MaxUint32)))
+	taken := make([]bool, len(r.edges)) // a group that began there would overlap another
+	for _, score := range slices.Backward(scores) {
+		first := int(score & math.MaxUint32)
+		if taken[first] {
+			continue
+		}
+		if groups = append(groups, r.groupAt(first)); len(groups) == a.Size.groups() {
+			return groups
+		}
+		for i := first - GroupSize + 1; i < first+GroupSize; i++ {
+			taken[(i+len(taken))%len(taken)] = true
+		}
 	}
-	return groups
+	return nil
 }
 
 // SomeGroups returns a few of the Groups at random, which are enough to place one viewer.

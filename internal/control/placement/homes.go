@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/affinity"
@@ -31,4 +33,21 @@ func withHomes(candidates []Candidate, homes []Candidate) []Candidate {
 // backlogged reports whether an offer would wait too long in the node's line to be worth keeping with its audience.
 func (e *entry) backlogged(now mono.Time, offer *Offer) bool {
 	return now < e.holds[offer.kind()].until(false) || len(e.waiters) > 0 && now >= e.waiters[0].creditBy
+}
+
+// watchHome asks a home edge for its load while it holds an offer, until the context ends. An edge that answers is fetching
+// the stream, and has not failed. The search then waits for it, since every further edge that it asked would fetch the stream too.
+func (s *search) watchHome(ctx context.Context, node string) {
+	if !slices.ContainsFunc(s.offer.Homes, func(c Candidate) bool { return c.Name == node && c.Rank == affinity.Home }) {
+		return
+	}
+	interval := s.hedgeAfter / 2
+	time.AfterFunc(interval, func() {
+		if ctx.Err() != nil {
+			return
+		}
+		if s.watchHome(ctx, node); !s.pool.ledger.heardSince(node, mono.Now().Add(-interval/2)) {
+			s.pool.probe(node)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/affinity"
+	"spillway.example/spillway/internal/control/signal"
 )
 
 func homesOf(groups ...affinity.Group) (homes []Candidate) {
@@ -36,6 +38,27 @@ func TestAnAudienceFillsItsHomesEvenlyAndThenItsSubstitutesInTurn(t *testing.T) 
 					t.Fatalf("edge %d has %d viewers, where %v are due", i, got, want)
 				}
 			}
+		}
+	})
+}
+
+func TestAnOfferStaysWithHomesThatAreFetchingItsStreamAndLeavesPausedOnes(t *testing.T) {
+	simulate(t, 8, 10, func(t *testing.T, w *world) {
+		homes := homesOf(affinity.Group{{Name: "0"}, {Name: "1"}, {Name: "2"}, {Name: "3"}})
+		var asked atomic.Int64
+		_, _, err := w.door().Place(t.Context(), Offer{Homes: homes, Ask: func(context.Context, string) (Reply, error) {
+			asked.Add(1)
+			time.Sleep(time.Second)
+			return Reply{Load: signal.Load{Seats: 10}}, signal.Refuse(signal.Unavailable, "")
+		}})
+		if asked.Load() != affinity.GroupSize {
+			t.Errorf("%d edges were asked: %v", asked.Load(), err)
+		}
+		for _, home := range homes[:affinity.GroupSize] {
+			w.with(home.Name, func(e *edge) { e.delay = paused })
+		}
+		if outcome, took := w.join(w.door(), Offer{Homes: homes}); outcome != "3" || took > time.Second {
+			t.Errorf("with the homes paused, the outcome is %s after %v", outcome, took)
 		}
 	})
 }

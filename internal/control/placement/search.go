@@ -254,6 +254,7 @@ func (s *search) call(node string, creditBy mono.Time) (Reply, error) {
 	defer cancel()
 	sentAt := mono.Now()
 	late := time.AfterFunc(s.hedgeAfter, func() { ledger.missed(mono.Now(), node, sentAt) })
+	s.watchHome(ctx, node)
 	reply, err := s.offer.Ask(ctx, node)
 	late.Stop()
 	if s.pool.hasAnswered(node, err) {
