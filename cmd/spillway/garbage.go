@@ -115,6 +115,9 @@ func steerCollector(ctx context.Context, edge *node.Node, heap *hugepages.Heap) 
 		case newcomersRush:
 			percent = fillingPercent(live, seats-viewers)
 		}
+		if edge.HasManyStreams() { // their beats make garbage all the time, and a small heap would be collected ten times a second
+			percent = max(percent, growthPercent(live, busyGarbage))
+		}
 		if percent != set {
 			set = percent
 			debug.SetGCPercent(percent)

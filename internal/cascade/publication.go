@@ -14,8 +14,9 @@ const maxOrdersAge = 20 * time.Millisecond
 
 // Publication is one sender's session at its origin. Its methods may be called from any goroutine.
 type Publication struct {
-	node  *Node
-	inner *election.Sender
+	node   *Node
+	stream media.StreamID
+	inner  *election.Sender
 
 	orders    election.Orders // the latest; they belong to the caller of Poll
 	orderedAt mono.Time
@@ -38,7 +39,7 @@ func (n *Node) Resume(stream media.StreamID, rank signal.Rank, past signal.Past)
 	if n.origin == nil {
 		return nil, signal.Refuse(signal.Unavailable, "this node is not an origin")
 	}
-	p := &Publication{node: n}
+	p := &Publication{node: n, stream: stream}
 	var err error
 	if n.locked(func(now mono.Time) { p.inner, err = n.origin.Publish(now, n.config.WallClock(), stream, rank, past) }); err != nil {
 		return nil, err
@@ -108,6 +109,7 @@ func (p *Publication) Poll(sending election.Sending) election.Orders {
 	if p.orders = p.inner.Poll(p.orderedAt, n.config.WallClock(), sending); n.origin.HasNews() {
 		n.socket.Wake()
 	}
+	p.orders.MostWatched = n.origin.MostWatched(p.stream)
 	return p.orders
 }
 

@@ -72,3 +72,6 @@ func (n *Node) Carried() (streams []media.StreamID) {
 	}
 	return streams
 }
+
+// HasManyStreams reports whether the fleet is selective.
+func (n *Node) HasManyStreams() bool { return n.census.Load() != nil }

@@ -9,6 +9,7 @@ import (
 	"github.com/pion/rtp"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/offer"
 )
@@ -43,7 +44,8 @@ type connection interface {
 
 // feedback writes the origin's RTCP.
 type feedback struct {
-	main *offer.Input // the video, or else the audio
+	stagger time.Duration // as in signal.StaggerPacket
+	main    *offer.Input  // the video, or else the audio
 
 	arrivals   *twcc.Recorder
 	arrivalsAt mono.Time
@@ -93,10 +95,13 @@ func (f *feedback) report(now mono.Time, conn rtcpWriter, tracks []*upTrack) {
 			report.Reports = append(report.Reports, block)
 		}
 	}
-	writeCompound(conn, report)
+	compound := []rtcp.Packet{report}
 	if f.reportAt = now.Add(reportEvery); !f.takesRequests() && !f.main.Heartbeat && f.main.Codec != media.Opus {
 		f.reportAt = now.Add(rareReportEvery)
+	} else if f.stagger > 0 {
+		compound = append(compound, &rtcp.ApplicationDefined{SSRC: ownSSRC, Name: signal.StaggerPacket, Data: binary.BigEndian.AppendUint32(nil, uint32(f.stagger.Milliseconds()))})
 	}
+	writeCompound(conn, compound...)
 }
 
 // keyframeRequest returns a PLI, or a FIR for a sender that offered only that.

@@ -52,6 +52,7 @@ func (h handler) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	h.origin.meter.count(h.sender)
 	h.origin.govern(now)
 	h.sender.health.overflowedAt = mono.Time(h.origin.meter.droppedAt.Load())
+	h.sender.feedback.stagger = h.origin.stagger(h.sender)
 	if err := h.sender.tick(now, conn); err != nil {
 		h.sender.log.Warn("closing a sender's session", "reason", err)
 		h.origin.remember(now, h.sender, err)

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
@@ -48,6 +49,7 @@ type Origin struct {
 
 	mu       sync.Mutex
 	sessions map[*sender]*transport.Session
+	admitted int // senders so far
 	endings  endings
 	signOffs signOffs
 	messages messageLogs
@@ -101,6 +103,8 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	}
 	reader := &senderReader{turns: o.readTurns, newUntil: mono.Now().Add(newcomerTime), busy: &o.meter.reading}
 	s := newSender(request, offered, publication, reader, mono.Now, o.config.Log)
+	o.admitted++
+	s.number = o.admitted
 	s.asker = o.config.Permits.NewAsker(request.Stream, request.Past)
 	s.messages = o.messages.join(mono.Now(), request)
 	s.messageWriter = timed.NewWriter(s.messages.latest())
@@ -156,9 +160,16 @@ func (o *Origin) Drain(ctx context.Context) error {
 	if !o.draining {
 		o.draining = true
 		for s, session := range o.sessions {
-			session.Do(func(now mono.Time) {
+			leave := func(now mono.Time) {
 				if s.leaveBy = now.Add(receiptWait); s.mayLeave(now) {
 					session.Close()
+				}
+			}
+			session.Do(func(now mono.Time) {
+				if s.feedback.stagger == 0 {
+					leave(now)
+				} else {
+					time.AfterFunc(s.feedback.stagger, func() { session.Do(leave) })
 				}
 			})
 		}

@@ -11,9 +11,9 @@ import (
 )
 
 func init() {
-	schedules["tournament-packs"] = schedule{tournamentPacks, 3}
-	schedules["tournament-surge"] = schedule{tournamentSurge, 3}
-	schedules["tournament-faults"] = schedule{tournamentFaults, 2}
+	schedules["tournament-packs"] = schedule{tournamentPacks, 2}
+	schedules["tournament-surge"] = schedule{tournamentSurge, 2}
+	schedules["tournament-faults"] = schedule{tournamentFaults, 1}
 }
 
 // startTournament starts a fleet with so many streams that it is selective. They are matches of their own, or co-streams in one broadcast.
@@ -113,10 +113,10 @@ func tournamentSurge(w *world) {
 
 // tournamentFaults has a relay fail, and then an origin with half of the senders, while viewers come.
 func tournamentFaults(w *world) {
-	ids := w.startTournament(4, 900, 50)
+	ids := w.startTournament(4, 900, 200)
 	come := func() {
-		for _, id := range ids {
-			w.arriveAt(id, between(w, 0, 1), 4*time.Second)
+		for range 20 {
+			w.arriveAt(oneOf(w, ids...), 1, 4*time.Second)
 		}
 		time.Sleep(6 * time.Second)
 	}
@@ -125,6 +125,22 @@ func tournamentFaults(w *world) {
 	oneOf(w, w.kill, w.pause)(oneOf(w, w.relays...))
 	come()
 	w.keepPicture(first, since(began), freeze)
-	oneOf(w, w.kill, w.pause)(oneOf(w, w.origins...))
+
+	// The senders must not all come to the other origin at once. That of the final must.
+	final := w.arriveAt(ids[len(ids)-1], 80, time.Second)
+	time.Sleep(3 * time.Second)
+	failed := slices.IndexFunc(w.origins, func(s *server) bool { return slices.Contains(s.node.Carried(), ids[len(ids)-1]) })
+	senders := func() int { return len(w.origins[1-failed].node.Carried()) }
+	began, before := now(), senders()
+	oneOf(w, w.kill, w.pause, w.drain)(w.origins[failed])
+	most := 0
+	for range 20 {
+		time.Sleep(200 * time.Millisecond)
+		most, before = max(most, senders()-before), senders()
+	}
+	if most > 50 || senders() < len(ids) {
+		w.failf("%d senders came within 0.2 s, and %d of %d are live", most, senders(), len(ids))
+	}
+	w.keepPicture(final, since(began), 1500*time.Millisecond)
 	come()
 }

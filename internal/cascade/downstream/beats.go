@@ -6,6 +6,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/catalog"
+	"spillway.example/spillway/internal/cascade/directory"
 	"spillway.example/spillway/internal/cascade/feed"
 	"spillway.example/spillway/internal/cascade/hop"
 	"spillway.example/spillway/internal/cascade/topology"
@@ -14,6 +15,9 @@ import (
 
 // wantTimeout is how long a child's reports may leave a stream out before it is sent no more of it.
 const wantTimeout = time.Second
+
+// trialTime outlasts a link on which a child only tries a relay out. A standby is sent no long directory before then.
+const trialTime = 2 * time.Second
 
 // takeDemand notes what a child subscribes to. A relay then wants it too.
 func (d *Children) takeDemand(now mono.Time, c *child, demand wire.Demand) {
@@ -156,9 +160,11 @@ func (d *Children) sendBeat(now mono.Time, c *child, common *commonBeat, round b
 		beat.Claims = slices.DeleteFunc(slices.Clone(beat.Claims), func(k wire.Claim) bool { return !c.wants.has(d.feeds.Catalog.Find(k.Stream)) })
 		beat.Partial, beat.Publications = true, streams
 	}
-	beat.Directory, beat.Changes = d.feeds.Directory.Version(), d.feeds.Directory.ChangesAfter(c.directory)
+	if beat.Directory = d.feeds.Directory.Version(); c.active || d.feeds.Directory.Len() <= directory.ChangesPerBeat || now.Sub(c.connectedAt) >= trialTime {
+		beat.Changes = d.feeds.Directory.ChangesAfter(c.directory)
+	}
 	c.beatDue, c.briefed = false, true
-	c.pacer.Sent(now, streams+len(beat.Changes))
+	c.pacer.Sent(now, max(streams, d.feeds.Directory.Len()/2)+len(beat.Changes))
 	c.protection.endBlock()
 	d.port.Write(c.link, &beat)
 }

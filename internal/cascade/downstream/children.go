@@ -40,13 +40,14 @@ type Owner interface {
 
 // child is a parent's side of one link.
 type child struct {
-	link    hop.LinkID
-	greeted bool // its Hello has been accepted
-	name    string
-	zone    string
-	tier    topology.Tier
-	own     bool      // it is in this process
-	unfedAt mono.Time // until it is greeted: when it connected, or last said that it is unfed
+	link        hop.LinkID
+	connectedAt mono.Time
+	greeted     bool // its Hello has been accepted
+	name        string
+	zone        string
+	tier        topology.Tier
+	own         bool      // it is in this process
+	unfedAt     mono.Time // until it is greeted: when it connected, or last said that it is unfed
 
 	// What its latest report said.
 	heardAt   mono.Time
@@ -125,7 +126,7 @@ func New(self topology.Peer, owner Owner, port *hop.Port, feeds *feed.Set, edges
 
 // Accept takes a link that a child has dialled.
 func (d *Children) Accept(now mono.Time, link hop.LinkID) {
-	c := &child{link: link, heardAt: now, unfedAt: now, flow: flow{leastRTT: hop.MaxRTT}}
+	c := &child{link: link, connectedAt: now, heardAt: now, unfedAt: now, flow: flow{leastRTT: hop.MaxRTT}}
 	d.all, d.byLink[link] = append(d.all, c), c
 }
 

@@ -29,6 +29,9 @@ type Arbiter struct {
 	ballots catalog.Table[ballot]
 	round   int
 	list    []wire.OnAir // reused
+
+	notable  []notable
+	surveyed bool // that list is up to date
 }
 
 // ballot is what an arbiter has heard of the senders that are waiting for one stream.
@@ -91,13 +94,12 @@ func (a *Arbiter) NextRound() { a.round++ }
 // until the next call. A brief one leaves out those that only have their turn.
 // Available says of a bare feed whether viewers could get it through this node.
 func (a *Arbiter) OnAir(now mono.Time, to topology.Peer, brief bool, available func(*feed.Feed) bool) []wire.OnAir {
-	const turns = int(refreshInterval / hop.RoundInterval)
 	a.list = a.list[:0]
-	for i, r := range a.feeds.Catalog.Records() {
+	for _, notable := range a.notables(now) {
+		r := notable.record
 		f, b := a.feeds.Of(r), a.ballots.Of(r)
-		hasBid, hasStandby := b.bid.Session != 0 && now.Sub(b.bidAt) < a.bidLife, now.Sub(b.standbyAt) < standbyLife
-		due := hasBid || now.Sub(b.anyAskAt) < askLife && now.Sub(b.askedAt[to.ID()]) < askLife ||
-			f != nil && (b.changed(now, f) || !a.feeds.Selective() || !brief && (i+a.round)%turns == 0 || hasStandby && f.Origin() == to.Name)
+		hasBid, hasStandby := a.hasBid(now, b), now.Sub(b.standbyAt) < standbyLife
+		due := hasBid || now.Sub(b.askedAt[to.ID()]) < askLife || notable.news || notable.hasTurn && !brief || f != nil && hasStandby && f.Origin() == to.Name
 		if !due {
 			continue
 		}
@@ -115,6 +117,36 @@ func (a *Arbiter) OnAir(now mono.Time, to topology.Peer, brief bool, available f
 		a.list = append(a.list, item)
 	}
 	return a.list
+}
+
+func (a *Arbiter) hasBid(now mono.Time, b *ballot) bool {
+	return b.bid.Session != 0 && now.Sub(b.bidAt) < a.bidLife
+}
+
+// notable is a stream of which some origin may be due word.
+type notable struct {
+	record        *catalog.Record
+	news, hasTurn bool
+}
+
+// BeginReports says that anything may have changed since the last call of OnAir.
+func (a *Arbiter) BeginReports() { a.surveyed = false }
+
+// notables looks through all the streams, once for the reports to all origins.
+func (a *Arbiter) notables(now mono.Time) []notable {
+	const turns = int(refreshInterval / hop.RoundInterval)
+	if a.surveyed {
+		return a.notable
+	}
+	a.notable, a.surveyed = a.notable[:0], true
+	for i, r := range a.feeds.Catalog.Records() {
+		f, b := a.feeds.Of(r), a.ballots.Of(r)
+		found := notable{r, f != nil && (b.changed(now, f) || !a.feeds.Selective()), f != nil && (i+a.round)%turns == 0}
+		if found.news || found.hasTurn || a.hasBid(now, b) || now.Sub(b.anyAskAt) < askLife || now.Sub(b.standbyAt) < standbyLife {
+			a.notable = append(a.notable, found)
+		}
+	}
+	return a.notable
 }
 
 // changed reports whether the stream's summary has lately changed.

@@ -28,14 +28,15 @@ const (
 
 // Orders are what an origin is to do about a sender.
 type Orders struct {
-	State    signal.SenderState
-	Outranks bool          // it stands by, but will take over from the sender on air
-	Wanted   uint8         // bit 1<<layer is set for each layer whose keyframe is wanted
-	MayAsk   bool          // it is on air or about to be, so its keyframes are worth asking for
-	Shared   bool          // another connection may have its encoder, so each request needs a permit
-	Trail    time.Duration // what a takeover by the sender would skip now; zero while it is on air
-	Silent   bool          // the sender is to get no RTCP, so that one which can publish elsewhere does
-	End      error         // if set, the session is to be closed. A *signal.Refusal is for the sender to hear
+	State       signal.SenderState
+	Outranks    bool          // it stands by, but will take over from the sender on air
+	Wanted      uint8         // bit 1<<layer is set for each layer whose keyframe is wanted
+	MayAsk      bool          // it is on air or about to be, so its keyframes are worth asking for
+	Shared      bool          // another connection may have its encoder, so each request needs a permit
+	Trail       time.Duration // what a takeover by the sender would skip now; zero while it is on air
+	MostWatched bool          // its stream has one of the largest audiences of a fleet with many streams. The tree sets it
+	Silent      bool          // the sender is to get no RTCP, so that one which can publish elsewhere does
+	End         error         // if set, the session is to be closed. A *signal.Refusal is for the sender to hear
 }
 
 // Sender is one sender's session at its origin. It may go on air many times, each as a new publication.

@@ -230,7 +230,11 @@ func (o *Senders) TakeReport(now, sentAt mono.Time, report *wire.Report) {
 	}
 	for i := range report.OnAir {
 		said := &report.OnAir[i]
-		c := o.contests.Of(o.feeds.Catalog.Of(said.Stream))
+		r := o.feeds.Catalog.Of(said.Stream)
+		if report.Selective { // each record's own turn in the reports comes too seldom for the next timeline to go by
+			r.Reach(sentAt.Add(-said.Age), said.Position)
+		}
+		c := o.contests.Of(r)
 		if c.hear(now, sentAt, said); report.Fed {
 			c.informed.note(now)
 		}

@@ -22,8 +22,12 @@ const (
 	reportedLife = 300 * time.Millisecond
 	// peakLife is how long a total stands before a lower one replaces it. It outlasts the failure of a relay.
 	peakLife = 2 * time.Second
+	// dividedLife is how long the list of divided broadcasts is used, since making it visits every stream.
+	dividedLife = 500 * time.Millisecond
 	// mostAudiences bounds the list in a message. The largest are kept.
 	mostAudiences = 128
+	// mostWatched is how many streams go first when their origin fails.
+	mostWatched = 32
 )
 
 // audiences is what a node has heard of the sizes of audiences.
@@ -33,6 +37,10 @@ type audiences struct {
 	peaks    counts // the same over a longer time, for front doors
 	// below and large are the children's sums and the totals, as of the last round.
 	below, large []affinity.Audience
+	top          counts // the mostWatched of below, lately
+
+	divided   []string
+	dividedAt mono.Time
 }
 
 // reporter names a child. A relay and an edge in one process have the same name.
@@ -47,7 +55,7 @@ type count struct {
 }
 
 func newAudiences() audiences {
-	return audiences{reported: map[reporter]counts{}, totals: counts{}, peaks: counts{}}
+	return audiences{reported: map[reporter]counts{}, totals: counts{}, peaks: counts{}, top: counts{}}
 }
 
 // takeReport takes a child's counts. A child that only stands by is counted by another parent.
@@ -81,7 +89,11 @@ func (a *audiences) nextRound(now mono.Time) {
 		}
 	}
 	a.below = sums.largest()
-	for _, sum := range a.below {
+	a.top.expire(now, peakLife)
+	for i, sum := range a.below {
+		if i < mostWatched {
+			a.top.raise(now, sum, peakLife)
+		}
 		if sum.Size.Large() {
 			a.takeTotal(now, sum)
 		}
@@ -116,14 +128,25 @@ func (c counts) largest() (list []affinity.Audience) {
 }
 
 // census returns Node.Census for the streams that the node knows to be live.
-func (c *core) census(live iter.Seq[media.StreamID]) *affinity.Census {
+func (c *core) census(now mono.Time, live iter.Seq[media.StreamID]) *affinity.Census {
 	if !c.feeds.Selective() {
 		return nil
 	}
-	return &affinity.Census{Large: c.audiences.peaks.largest(), Divided: affinity.Divided(live)}
+	a := &c.audiences
+	if now.Sub(a.dividedAt) >= dividedLife {
+		a.divided, a.dividedAt = affinity.Divided(live), now
+	}
+	return &affinity.Census{Large: a.peaks.largest(), Divided: a.divided}
 }
 
-// Census implements Node.
-func (o *Origin) Census(now mono.Time) *affinity.Census { return o.census(o.senders.LiveStreams(now)) }
+// MostWatched reports whether a stream has one of the largest audiences.
+func (o *Origin) MostWatched(stream media.StreamID) bool { return o.audiences.top[stream].size > 0 }
 
-func (r *receiver) Census(mono.Time) *affinity.Census { return r.census(r.feeds.Directory.Streams) }
+// Census implements Node.
+func (o *Origin) Census(now mono.Time) *affinity.Census {
+	return o.census(now, o.senders.LiveStreams(now))
+}
+
+func (r *receiver) Census(now mono.Time) *affinity.Census {
+	return r.census(now, r.feeds.Directory.Streams)
+}

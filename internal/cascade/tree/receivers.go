@@ -23,7 +23,8 @@ type receiver struct {
 	parents *upstream.Parents
 	monitor *health.Monitor
 	arbiter *election.Arbiter
-	loadsUp []wire.Load // for this round's reports
+	loadsUp []wire.Load  // for this round's reports
+	heard   []wire.Heard // for the reports that leave together; nil until the first needs it
 	role    role
 	needs   wire.Scope // as the role last said
 	reviews hop.Pacer
@@ -63,6 +64,8 @@ func (r *receiver) tickParents(now mono.Time, beat, round bool) {
 		r.arbiter.NextRound()
 		r.audiences.nextRound(now)
 	}
+	r.arbiter.BeginReports()
+	r.heard = nil
 	r.parents.SendReports(now, round)
 }
 
@@ -141,7 +144,10 @@ func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.R
 	if r.feeds.Selective() && report.Active {
 		report.Audiences = r.role.ownAudiences()
 	}
-	if report.Heard = r.feeds.Catalog.Heard(now); to.Tier == topology.Origin {
+	if r.heard == nil {
+		r.heard = r.feeds.Catalog.Heard(now)
+	}
+	if report.Heard = r.heard; to.Tier == topology.Origin {
 		report.OnAir = r.arbiter.OnAir(now, to.Peer, report.Brief, func(f *feed.Feed) bool { return report.Streams > 0 && r.monitor.Available(now, f) })
 		report.Fed = r.monitor.KnowsWhatIsOnAir(now) && r.followsAll(now)
 	}

@@ -203,9 +203,9 @@ func (p *Publisher) serve(c connection) (connection, error) {
 				if heard = c.conn.Silence() < serverSilence; !heard {
 					trouble = dial.ErrSilent
 				}
-			case silence >= originSilence:
+			case silence >= originSilence+c.session.stagger:
 				trouble = dial.ErrSilent
-			case deafness >= originDeafness:
+			case deafness >= max(originDeafness, originSilence+c.session.stagger):
 				trouble = errUnheard
 			}
 		case <-reports.C:

@@ -3,6 +3,7 @@ package publish
 import (
 	"cmp"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/ntp"
 	"spillway.example/spillway/internal/client/dial"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/codec/opus"
 	"spillway.example/spillway/internal/rtc/udp"
@@ -37,6 +39,7 @@ type Session struct {
 	observer Observer
 	name     string
 	began    time.Time
+	stagger  time.Duration // as in signal.StaggerPacket. Only the publisher's goroutine uses it
 
 	mu     sync.Mutex
 	tracks []*sendTrack // the layers, and then audio if the server took it
@@ -163,6 +166,11 @@ func (s *Session) receive(feedback dial.Feedback) (heard bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, packet := range packets {
+		if report, ok := packet.(*rtcp.ReceiverReport); ok && len(report.Reports) > 0 {
+			s.stagger = 0
+		} else if app, ok := packet.(*rtcp.ApplicationDefined); ok && app.Name == signal.StaggerPacket && len(app.Data) >= 4 {
+			s.stagger = min(time.Duration(binary.BigEndian.Uint32(app.Data))*time.Millisecond, signal.LongestSenderStagger)
+		}
 		for _, ssrc := range packet.DestinationSSRC() {
 			i := slices.IndexFunc(s.tracks, func(t *sendTrack) bool { return t.source.SSRC == ssrc })
 			if i < 0 {

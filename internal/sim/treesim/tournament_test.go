@@ -73,3 +73,35 @@ func TestMessagesBetweenRoundsHoldOnlyWhatHasChanged(t *testing.T) {
 		w.requirePlay(3*time.Second, 600*time.Millisecond)
 	})
 }
+
+func TestAnIdleEdgeTakesLittleWhileItsRelaysMissAnOrigin(t *testing.T) {
+	eachSeed(t, 1, func(w *world) {
+		w.selective = true
+		w.tournament(shape{origins: 3, relays: 4, edges: 1}, 400, sparse)
+		edge := w.edges[0]
+		rate := func() float64 {
+			before := w.traffic()[edge]
+			w.run(3 * time.Second)
+			return float64(w.traffic()[edge]-before) * 8 / 3
+		}
+		calm := rate()
+		w.origins[2].kill()
+		w.run(4 * time.Second)
+		after := rate()
+		w.require(after < 3*calm, "its links carry %.0f bit/s, and carried %.0f", after, calm)
+	})
+}
+
+// With 400 streams, each one's record has its turn in the reports only every 5 s.
+func TestManyStreamsGoOnAtOnceAtAnotherOrigin(t *testing.T) {
+	eachSeed(t, 1, func(w *world) {
+		w.selective = true
+		w.tournament(shape{origins: 2, relays: 2, edges: 1}, 400, sparse)
+		for i := 0; i < len(w.senders); i += 19 {
+			w.seat(w.edges[0], w.senders[i])
+		}
+		w.run(3 * time.Second)
+		w.senders[0].session.origin.kill()
+		w.requirePlay(5*time.Second, 1500*time.Millisecond)
+	})
+}
