@@ -69,13 +69,6 @@ Within 18 s of a start, the busiest relay had 15 of 30 children on 2 relays, 11 
 A first version moved at a difference of two, and back to the hashed choice at a difference of one. It reached 10 and 9 on the last two, but took 114 moves where this takes 75, and had not settled after 26 s.
 Having every edge compute one assignment from gossip was not tried: one edge coming or going would move others.
 
-## What is left, in order
+## What followed
 
-1. **Placement.** Doors must pack a small audience onto few edges, and backups must be chosen among edges that have the stream. Until then every backup of a session fetches its streams, and trunks carry more than they need.
-   A door's hedge after 250 ms can also make a second edge fetch a stream. `wire.Report.Wants` already tells each relay which edges have what.
-2. **The `tournament` scenario**, including a stream that goes from no viewers to 15% of the seats in 10 s. Nothing has tested that surge. Each held offer polls the tree every 10 ms.
-3. **Lists and pages.** A door without an edge copies the whole list of streams from an edge up to five times a second; it should ask for one broadcast. `status` and the fleet page were not tried with 2,000 streams.
-4. **Packagers** take every stream, and so make two relays carry everything. They should share the streams out.
-5. **Arbiters' cost** still grows with the fleet: about a quarter of a core at 2,000 streams. Dividing streams among arbiters would end that. The limit of 4,096 has not been run.
-6. **Sharding over cores.** `feed.Set`, `catalog` and `election` hold state only by stream, so they can be divided. Links, `health.Monitor` and the uplink are per node.
-7. Seats on a full link go by the average child's rate. Counting each child's own would seat more.
+[Home edges](home-edges.md) replaced the rule for large audiences. [A whole tournament](tournament.md) has what 2,000 streams showed, and what is left.

@@ -1,0 +1,16 @@
+# A crowd of senders stalled the other origins
+
+State: partly fixed
+
+Found by: the scenario `tournament`
+
+**How it shows.** One of six origins with 2,000 senders was killed. Within 2 s no viewer of any stream had video, and the fleet had not recovered 25 s later. Starting 200 senders a second did the same.
+
+**Cause.** An origin's shards waited for its lock behind every offer, for up to 2.7 s. The dead origin's 333 senders all came within 0.2 s, and each offer is a call to every origin.
+Other senders then heard nothing for 0.4 s, and published again too.
+
+**Fix.** One offer at a time waits for the lock. An origin with over 32 senders tells each how much longer to wait, so that they come over 2.5 s ([the journal](../tournament.md)).
+
+**Open.** Nothing paces first offers, or senders that are not ours. On cores that the origins share with a saturating load, 200 a second still made origins close sessions, and the retries kept the cores saturated.
+
+**Tests.** `Schedules/tournament-faults` in `internal/sim`, and `TestOnlyOneOfACrowdOfOffersWaitsForTheLockThatShardsTake` in `internal/origin`. The open part has none.

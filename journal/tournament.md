@@ -1,0 +1,67 @@
+# A whole tournament on one fleet
+
+## The problem
+
+[Subscriptions](subscriptions.md) and [home edges](home-edges.md) had been tried with many streams or with many viewers, and never with both, or with an origin's death among 2,000 senders.
+The scenario `tournament` does all that on real processes. Every figure below is from one run on a shared 32-core guest, so they are sizes and not speeds.
+
+## Runs
+
+| Run | Result |
+|---|---|
+| 500 streams and 5,000 viewers on 8 cores | The cores saturated, and the lab ran out of its 20,000 open files. The audience is now shared between processes |
+| 2,000 senders, started at 200 a second | They never all went live ([the bug](bugs/senders-crowd-stalls-origins.md)). The lab now starts 67 a second, which takes 6 to 9 cores |
+| 2,000 streams and 2,000 viewers on 16 cores | An edge's and a relay's death passed. An origin's death darkened everything |
+| The same with staggered senders | Every promise was kept. Origins closed 112 sessions needlessly ([the bug](bugs/timeline-from-a-stale-record.md)), and the idle edge took 1.5 Mbit/s in one second |
+RESULTS
+
+With 2,000 streams of 24 kbit/s and 2,000 viewers, the lab took 4 cores, six origins 3.3, four relays 2 and fifteen edges 3.3. Most of the lab's and the origins' time goes into waking up for single packets.
+
+## Messages between rounds
+
+Every beat and report held the whole state, and any news sent one at once. With a new subscription every 50 ms, a link repeated hundreds of offers some 50 times a second.
+Now only the rounds have the whole state. `BenchmarkTournament` in `internal/sim/treesim` has 2,000 streams, of which two thirds are on three edges each:
+
+| Traffic of a node, both ways, in Mbit/s | Edge | Relay | Origin |
+|---|---|---|---|
+| Whole state | 44.5 | 314 | 106 |
+| Only changes between rounds | 26.3 | 240 | 99 |
+
+Messages could always be cut into datagrams of which any is lost, so a part of the state needed no new rule.
+
+## An origin's death
+
+| Option | Outcome |
+|---|---|
+| All senders publish again after 0.4 s of silence | Collapse, on a machine with 4 of 16 cores spare |
+| Doors or origins pace the offers | Not built. A refused or slow offer is repeated at another door, which is more work |
+| The answer to an offer gives the sender its turn | Not built. The final may have been published last, and would wait longest |
+| **Receiver reports carry the turn, which is zero for the 32 most watched streams** | Chosen. It also keeps a short stall of a healthy origin from sending its senders away |
+
+The cost is up to 2.5 s more of frozen video for a little-watched stream.
+
+While its relays miss an origin, an edge tries another relay every second, and each sent it the whole directory: 0.6 Mbit. A standby now gets a long directory only after 2 s.
+With 400 streams in virtual time, the idle edge's traffic then falls from 148 to 60 kbit/s.
+
+An origin ticked each sender every 5 ms, which was half of its time with 300 thin senders. It now ticks less often from 64 senders on, and every 20 ms at the least. A node of a selective fleet also lets its heap grow further between collections.
+Neither was measured by itself.
+
+## Packagers
+
+| Option | Outcome |
+|---|---|
+| Packagers share the streams out by hashing | Not built. A CDN would have to know which packager has which stream |
+| Each fetches what it is asked for | Not built. The second packager would have no segment when the first died |
+| **All fetch what any is asked for, and `--record-only` shares out recordings** | Chosen. A stream's first HLS viewer waits for a whole segment |
+
+## Wrong guesses
+
+- That 16 more cores, on which only low-priority work ran, would help. The kernel shared them out by session, whatever the priority, and the run collapsed as soon as viewers came.
+
+## What is left
+
+1. Each relay tells every origin of every stream that it wants and gets, ten times a second, and hears that back. That cost grows with streams times origins times trunks. Word on another origin's streams could go less often.
+2. Each arbiter follows every stream. Dividing the streams among them would end that. The limit of 4,096 streams has not been run.
+3. An origin that hears no arbiter for 0.25 s has all its children follow every stream, which adds load just when there is too much.
+4. A sender's offer is a call to every origin, and one that is refused is made to each in turn.
+5. Seats on a full link go by the average child's rate. Counting each child's own would seat more.
