@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -58,7 +59,7 @@ func startCrowd(s *scenario.Scenario, server Server, start time.Time, visits []s
 		only = server.Doors
 	}
 	c.audience, err = audience.Start(audience.Config{
-		OnlyDoors: only, Heap: shard.heap,
+		OnlyDoors: only, Heap: shard.heap, Workers: max(runtime.GOMAXPROCS(0)/max(s.AudienceProcesses, 1), 1),
 		Judge: c.judge, Viewers: min(len(visits), s.Viewers), Seed: s.Seed, Roots: server.roots,
 		EdgePath: s.Fleet.EdgePath, Metered: s.Fleet.EdgeRate > 0 || s.Fleet.EdgePath.Limits(),
 	})
