@@ -138,7 +138,7 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 	}
 	v.tellPublications()
 	switch right := cover.Step(now, conn, v); {
-	case v.migration.holdsHandshake && !v.finishHandshake(now, conn):
+	case v.migration.holdsHandshake && !v.finishHandshake(now, conn, right) && right == backup.Send:
 		return false
 	case right == backup.Wait:
 		if v.waitsInVain(now, conn) {
@@ -168,9 +168,11 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 
 // finishHandshake lets a stock client connect once a backup has the session's keys, and reports whether it has.
 // If the edge fails at any moment, a backup can then either go on with the session or abort its handshake.
-func (v *viewer) finishHandshake(now mono.Time, conn *transport.Conn) bool {
+// After keyingWait the edge goes on without a backup, unless it may be the one that is cut off. A connected client would ignore the abort.
+func (v *viewer) finishHandshake(now mono.Time, conn *transport.Conn, right backup.Right) bool {
 	m := &v.migration
-	if m.ownedAt = cmp.Or(m.ownedAt, now); m.cover.AwaitsKeying() && now.Sub(m.ownedAt) < keyingWait {
+	mayBeCutOff := right != backup.Send || !v.edge.fedWithin(now, keyingWait)
+	if m.ownedAt = cmp.Or(m.ownedAt, now); m.cover.AwaitsKeying() && (mayBeCutOff || now.Sub(m.ownedAt) < keyingWait) {
 		return false
 	}
 	m.holdsHandshake = false

@@ -14,9 +14,12 @@ func init() {
 	schedules["hand-over-to-a-full-edge"] = schedule{handOverToAFullEdge, 6}
 	schedules["migrate-after-a-join"] = schedule{migrateAfterAJoin, 20}
 	schedules["edge-dies-in-a-handshake"] = schedule{edgeDiesInAHandshake, 12}
+	schedules["edge-is-cut-in-a-handshake"] = schedule{edgeIsCutInAHandshake, 4}
 	schedules["failure-after-a-late-join"] = schedule{migrateAfterALateJoin, 0}
 	knownIssues["a-failover-waits-behind-a-joiners-request"] = knownIssue{"failure-after-a-late-join", `had no video`, 1, 3}
 
+	schedules["cut-edge-answers-offers"] = schedule{cutEdgeAnswersOffers, 0}
+	knownIssues["an-edge-answers-just-after-it-is-cut-off"] = knownIssue{"cut-edge-answers-offers", `neither video nor word`, 1, 8}
 	schedules["edge-dies-in-its-first-handshake"] = schedule{edgeDiesInItsFirstHandshake, 0}
 	knownIssues["an-edge-dies-in-its-first-viewers-handshake"] = knownIssue{"edge-dies-in-its-first-handshake", `a stock client has no picture`, 1, 1}
 }
@@ -108,6 +111,20 @@ func killAfterAJoin(w *world, leastGroup, mostGroup time.Duration) {
 
 // edgeDiesInAHandshake kills an edge while stock clients are at every step of joining it. Each must get video or learn of the failure.
 func edgeDiesInAHandshake(w *world) {
+	failInAHandshake(w, true, func(edge *server) { w.kill(edge) })
+}
+
+// edgeIsCutInAHandshake cuts it from the fleet instead. Its viewers still reach it, but it must finish no handshake that no backup has.
+func edgeIsCutInAHandshake(w *world) {
+	failInAHandshake(w, false, func(edge *server) { w.cut(edge, nodes) })
+}
+
+// cutEdgeAnswersOffers lets viewers use that edge's own door too. No backup hears of the offers that it answers just after the cut.
+func cutEdgeAnswersOffers(w *world) {
+	failInAHandshake(w, true, func(edge *server) { w.cut(edge, nodes) })
+}
+
+func failInAHandshake(w *world, ownDoor bool, fail func(edge *server)) {
 	w.startMigrating(between(w, 2, 4))
 	seated := w.seatMixed(12)
 	time.Sleep(2 * time.Second)
@@ -116,10 +133,13 @@ func edgeDiesInAHandshake(w *world) {
 	for range 16 {
 		v := w.arrive(1, time.Millisecond)[0]
 		v.stock, v.browser, v.query, joining = true, true, "?edge="+edge.name, append(joining, v)
+		if !ownDoor {
+			v.given = slices.DeleteFunc(slices.Clone(w.edges), func(e *server) bool { return e == edge })
+		}
 		time.Sleep(between(w, 5*time.Millisecond, 20*time.Millisecond))
 	}
 	began := now()
-	w.kill(edge)
+	fail(edge)
 	time.Sleep(resumeWithin)
 	told := func(v *watcher) bool {
 		return slices.ContainsFunc(v.setbacks, func(s setback) bool { return errors.Is(s.err, dial.ErrEdgeFailed) && s.at <= v.offers[0]+startWithin })
