@@ -141,6 +141,8 @@ func (e *Edge) carryOut(d overload.Decision) {
 		case shed[v]: // it asks again at once, and finds another edge or the reason
 			v.visit.endsAs(audience.Shed)
 			v.session.Close()
+		case i >= len(c.viewers)-min(d.Evacuate, int(overload.Interval/drainGap)): // at the pace of a drain
+			v.session.Do(v.evacuate)
 		case handOver > 0 && c.sample.Viewers[i].Movable(c.sampledAt) && v.demand.handOver(c.sampledAt):
 			handOver--
 		}

@@ -108,6 +108,16 @@ func (d *demand) handOver(now mono.Time) bool {
 	return again <= now && d.leaving.CompareAndSwap(until, int64(now.Add(handOverWithin)))
 }
 
+// relieveEdge plans a hand-over for the sake of the edge's load, and counts it.
+func (v *viewer) relieveEdge(now mono.Time, needs backup.Outlook) {
+	if planned := v.migration.plan.since != 0; v.planHandOver(now, needs) && !planned {
+		v.edge.control.handedOver.Add(1)
+	}
+}
+
+// evacuate has a viewer for whom the edge has no processor time go to a backup, if one has room.
+func (v *viewer) evacuate(now mono.Time) { v.relieveEdge(now, backup.LowestLayers) }
+
 // departIfDue carries out a hand-over if one of the viewer's pictures has just moved. Only that can carry the news in time.
 // It also ends a drain's wait for a picture that does not come.
 func (v *viewer) departIfDue(now mono.Time) {
@@ -117,9 +127,7 @@ func (v *viewer) departIfDue(now mono.Time) {
 	if v.departure.leaveBy != 0 || mono.Time(v.demand.leaving.Load()) <= now {
 		return
 	}
-	if planned := v.migration.plan.since != 0; v.planHandOver(now, backup.AllLayers) && !planned {
-		v.edge.control.handedOver.Add(1)
-	}
+	v.relieveEdge(now, backup.AllLayers)
 	if v.migration.plan.since != 0 || v.demand.stays {
 		return
 	}

@@ -9,6 +9,9 @@ import (
 func init() {
 	schedules["core-slows"] = schedule{coreSlows, 20}
 	schedules["unsegmented-core-slows"] = schedule{unsegmentedCoreSlows, 12}
+	schedules["one-layer-core-slows"] = schedule{oneLayerCoreSlows(3), 3}
+	schedules["lone-core-slows"] = schedule{oneLayerCoreSlows(1), 0}
+	knownIssues["a-slow-core-has-no-lower-layer-and-no-backup"] = knownIssue{"lone-core-slows", `a seated viewer froze`, 1, 20}
 }
 
 // coreSlows takes a third of the speed of a core that is as full as its edge lets it become.
@@ -33,6 +36,23 @@ func unsegmentedCoreSlows(w *world) {
 	each := l.thinning * (17*l.costs.Send.Seconds() + float64(top)/7500*l.costs.Kilobyte.Seconds() + 17*l.costs.Receive.Seconds())
 	w.arrive(int(between(w, 0.8, 1.2)/each), 6*time.Second)
 	w.slowFullCore(oneOf(w, w.slow, w.steal))
+}
+
+// oneLayerCoreSlows slows a full edge that has no lower layer to give. Any other edges have faster cores, and so have room.
+func oneLayerCoreSlows(edges int) func(*world) {
+	return func(w *world) {
+		rate := between(w, 1_000_000, 2_000_000)
+		l := twoEdges(stream{frameRate: 30, bitrates: [...]int{rate, rate, rate}}, between(w, 50*time.Millisecond, 100*time.Millisecond), simnet.Path{})
+		l.edges, l.doors, l.thinning = edges, 1, between(w, 8.0, 14)
+		l.costs.Kilobyte = 20 * time.Microsecond
+		w.start(l)
+		for _, edge := range w.edges[1:] {
+			w.slow(edge, 2)
+		}
+		each := l.thinning * (17*l.costs.Send.Seconds() + float64(rate)/7500*l.costs.Kilobyte.Seconds() + 17*l.costs.Receive.Seconds())
+		w.arrive(edges*int(between(w, 0.7, 0.85)/each), 6*time.Second)
+		w.slowFullCore(oneOf(w, w.slow, w.steal))
+	}
 }
 
 func (w *world) slowFullCore(slow func(*server, float64) (restore func())) {

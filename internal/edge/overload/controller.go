@@ -17,6 +17,8 @@ const (
 	crowdViewers = 0.25
 	// handOverShare of the viewers may be handed to other edges in a second.
 	handOverShare = 0.025
+	// evacuateAfter is how long the lowest layers may be too much for the processor. Longer, and the viewers who wait would freeze for a second.
+	evacuateAfter = 300 * time.Millisecond
 )
 
 // Sample is an edge over the time since the last one.
@@ -70,6 +72,7 @@ type Decision struct {
 	Bursting bool
 
 	HandOver int // viewers to pass on to edges with room
+	Evacuate int // viewers to pass on at once if their backups have room, the newest first, because they would soon be shed
 	Shed     int // viewers to send away, the newest first
 
 	rush rushRoom
@@ -171,6 +174,9 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	d.Shed, d.HandOver = c.shed(now, s.Span, lowest, p.senders, &t, viewers), c.evenOut(now, s, &t, d.Lowered)
 	if lowest[processor] > shedLimit[processor] { // a late shard's prices overshoot, so the rest wait for the next measurement
 		d.Shed = min(d.Shed, (viewers+1)/2)
+		if c.unfit >= evacuateAfter && c.costs.late() {
+			d.Evacuate = min(viewers-int(float64(viewers)*downgradeLimit[processor]/lowest[processor]), viewers/2)
+		}
 	}
 	return d
 }
