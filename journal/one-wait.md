@@ -73,7 +73,7 @@ session requests are about 135 lines longer than all that. We switched the remai
 |---|---|
 | `verdict.go` | 1,000 offers at a full fleet of 100 edges cost 4,100 to 4,500 calls, against 620. Credits bound each edge's share, and not the door's total |
 | `Yield` | 15 viewers froze in 1 of 3 seeds of `collapse-goodbyes`, against none |
-| `MakeWay` | No difference: 3 of 20 seeds fail either way, when `stated-crowd` and `stated-death` have combined nodes. But the simulation's TCP sends no acknowledgements, and it was not tried on real processes. It is the next to go |
+| `MakeWay` | No difference: 3 of 20 seeds fail either way, when `stated-crowd` and `stated-death` have combined nodes. But the simulation's TCP sends no acknowledgements, and it was not tried on real processes. [A later trial](estimator-rules.md) showed that it is needed |
 | `Pause` | `sudden-kickoff` fails 4 seeds of 12, against 3. That is too few to decide by |
 | The limit in `rush.go` | No difference in 6 seeds, which is also too few. `shaper.go` was not tried |
 
