@@ -21,6 +21,8 @@ const (
 	justHeard = 50 * time.Millisecond
 	// probeEvery spaces out checks on whether a silent node is back.
 	probeEvery = 500 * time.Millisecond
+	// warmEvery is half the time after which an idle connection to a node is closed.
+	warmEvery = time.Minute
 	// forgetAfter bounds the ledger in a fleet whose nodes come and go.
 	forgetAfter = 10 * time.Minute
 )
@@ -93,6 +95,11 @@ func (e *entry) hasRestarted(candidate Candidate) bool { return e.stopped && can
 func (l *ledger) update(now mono.Time, name string, change func(*entry)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	change(l.entryOf(now, name))
+}
+
+// entryOf returns the node's entry, which it makes if need be. The caller holds the lock.
+func (l *ledger) entryOf(now mono.Time, name string) *entry {
 	if l.entries[name] == nil {
 		l.sweep(now)
 		if l.entries[name] = new(entry); l.credited {
@@ -100,7 +107,7 @@ func (l *ledger) update(now mono.Time, name string, change func(*entry)) {
 		}
 	}
 	l.entries[name].usedAt = now
-	change(l.entries[name])
+	return l.entries[name]
 }
 
 func (l *ledger) sweep(now mono.Time) {
@@ -240,13 +247,17 @@ func (l *ledger) hasDoubtedRoom(now mono.Time, candidate Candidate, moved bool) 
 	return has
 }
 
-// dueProbes returns the silent candidates that should be checked on now.
+// dueProbes returns the candidates that should be called now: silent ones, and in a small fleet those of other zones whose connections may be cold.
+// The two round trips of a new connection would make a viewer that is seated far away start late.
 func (l *ledger) dueProbes(now mono.Time, candidates []Candidate) (names []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, candidate := range candidates {
 		if e := l.entries[candidate.Name]; e != nil && e.silent && now.Sub(e.probedAt) >= probeEvery {
 			e.probedAt = now
+			names = append(names, candidate.Name)
+		} else if l.credited && !candidate.Near && len(candidates) <= maxPolled && (e == nil || now.Sub(max(e.heardAt, e.probedAt)) >= warmEvery) {
+			l.entryOf(now, candidate.Name).probedAt = now
 			names = append(names, candidate.Name)
 		}
 	}
