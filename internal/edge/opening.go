@@ -35,6 +35,7 @@ const (
 type opening struct {
 	done      bool      // the start has arrived, and the viewer has its buffer
 	arrived   bool      // the first packet of some keyframe has
+	asked     bool      // the viewer has asked for a keyframe
 	doubtTill mono.Time // zero unless it seems to have been lost
 	began     mono.Time // when the stream's first packet left, or soon after
 	bufferAt  mono.Time // zero unless the viewer plays without a buffer
@@ -57,7 +58,11 @@ func (v *viewer) pictureLost(now mono.Time, s *stream) {
 	if s.jumped = false; !jumped {
 		v.notePictureLost(now, s)
 	}
-	if v.lacksStart(s) && s.opening.resends < maxResends {
+	again := s.opening.asked
+	if s.opening.asked = true; v.lacksStart(s) && s.opening.resends < maxResends {
+		if again && v.demand.moved && s.opening.resends == 0 { // its video is frozen, and a second request is a second opinion
+			s.opening.doubtTill = now
+		}
 		s.opening.doubtTill = cmp.Or(s.opening.doubtTill, now.Add(secondOpinion))
 		return
 	}
