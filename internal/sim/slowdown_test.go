@@ -47,10 +47,10 @@ func oneLayerCoreSlows(edges int) func(*world) {
 		l.costs.Kilobyte = 20 * time.Microsecond
 		w.start(l)
 		for _, edge := range w.edges[1:] {
-			w.slow(edge, 2)
+			w.slow(edge, 1.3)
 		}
 		each := l.thinning * (17*l.costs.Send.Seconds() + float64(rate)/7500*l.costs.Kilobyte.Seconds() + 17*l.costs.Receive.Seconds())
-		w.arrive(edges*int(between(w, 0.7, 0.85)/each), 6*time.Second)
+		w.arrive(edges*int(between(w, 0.85, 0.9)/each), 6*time.Second)
 		w.slowFullCore(oneOf(w, w.slow, w.steal))
 	}
 }
