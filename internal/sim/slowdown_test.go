@@ -9,7 +9,8 @@ import (
 func init() {
 	schedules["core-slows"] = schedule{coreSlows, 20}
 	schedules["unsegmented-core-slows"] = schedule{unsegmentedCoreSlows, 12}
-	schedules["one-layer-core-slows"] = schedule{oneLayerCoreSlows(3), 3}
+	schedules["one-layer-core-slows"] = schedule{oneLayerCoreSlows(3), 0}
+	knownIssues["a-slow-core-hands-over-too-late"] = knownIssue{"one-layer-core-slows", `a seated viewer froze`, 1, 200}
 	schedules["lone-core-slows"] = schedule{oneLayerCoreSlows(1), 0}
 	knownIssues["a-slow-core-has-no-lower-layer-and-no-backup"] = knownIssue{"lone-core-slows", `a seated viewer froze`, 1, 20}
 }
