@@ -4,22 +4,20 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Open
 
-- [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
-- [A choice that is made just before an edge fails is lost](choice-lost-as-an-edge-fails.md)
+- [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
-- [A keyframe that a client has discarded is sent again](discarded-keyframe-is-sent-again.md)
-- [A session does not migrate if its edge and its first backup fail together](edge-and-first-backup-fail-together.md)
-- [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
+- [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
 - [Failures that were seen once, and not traced](seen-once.md)
+- [Two sessions can carry the same pictures in a drain across a split](sessions-overlap-across-a-split.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [A fast link that falls to its lowest layer can stand for over 3 s](sudden-fall.md)
+- [A viewer on a thin link runs just over 1 s late after a long repair](thin-link-late-after-repair.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
-- [An unwatched stream whose video has not started can be listed first](unwatched-stream-without-video-listed-first.md)
 
 ## Partly fixed
 
@@ -29,6 +27,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The budget for repairs took every uplink for a full one](budget-blind-to-room.md)
 - [A crowd took the picture from those who were watching](collapse.md)
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
+- [A session did not migrate if its edge and its first backup failed together](edge-and-first-backup-fail-together.md)
+- [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
@@ -42,10 +42,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender that takes no keyframe requests got no goodbye](no-goodbye.md)
 - [The player's offers all went into one dead HTTP/2 connection](offers-in-a-dead-connection.md)
 - [Stopping a sender just after starting its successor stops the picture for a group](old-sender-stopped-too-soon.md)
-- [Packagers on two sides of a split give two senders the same numbers](packagers-disagree-across-a-split.md)
+- [A zone's only other edge drops sessions that would fit it 2 s later](one-neighbour-drops-sessions.md)
 - [On a poor link, a picture stands or runs late](poor-links.md)
 - [A rush of viewers during a fault is sometimes answered late or wrongly](rush-during-a-fault.md)
 - [Some peers fill the send buffer that all share](send-buffer.md)
+- [A crowd of senders stalled the other origins](senders-crowd-stalls-origins.md)
 - [On a path shaped by a token bucket, a full edge never settled](shaped-path-never-settles.md)
 - [`links/snug` fails in some runs](snug-link.md)
 - [A sender whose picture had stopped lost its sound when it published again](sound-waits-for-a-picture.md)
@@ -58,6 +59,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 - [A drain stops stock browser players for 16 s](a-drain-stops-stock-players-for-16-s.md)
 - [A forged alert can hide a goodbye](a-forged-alert-can-hide-a-goodbye.md)
+- [Both of a gateway's sessions end up at one origin](a-gateways-sessions-share-an-origin.md)
+- [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
 - [A viewer that is sent nothing makes its edge spin](a-viewer-that-is-sent-nothing-makes-the-edge-spin.md)
 - [Alerts missed a first burst, and a standby's setting](alerts-that-miss.md)
@@ -80,6 +83,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A good chain was refused, and a cut one taken](chain-misjudged.md)
 - [`check` gave a run faults that it never had](check-invents-faults.md)
 - [Another session's check silenced a viewer's address](check-takes-an-address.md)
+- [A choice that was made just before an edge failed was lost](choice-lost-as-an-edge-fails.md)
 - [A viewer got no reason when its stream turned to a codec that it lacked](codec-turns.md)
 - [A door closed a connection under its client's next request](connection-closed-early.md)
 - [One corrupt SPS led every later keyframe](corrupt-sps-kept.md)
@@ -91,6 +95,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A Go client sent every offer into a dead HTTP/2 connection](dead-http2-connection.md)
 - [A viewer on a nearly dead link counted as frozen only half of the time](dead-link-counted-as-playing.md)
 - [A dead encoder was on air or standing by for 30 s](dead-sender-state.md)
+- [A keyframe that a client has discarded is sent again](discarded-keyframe-is-sent-again.md)
 - [The right sender was thrown off for good](dismissed-on-weak-evidence.md)
 - [A door took an edge that held its offer in line for one that did not answer](door-gives-up-an-offer-in-line.md)
 - [A drain across a split showed pictures and sound twice](drain-across-a-split.md)
@@ -113,7 +118,9 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A GStreamer session that had waited put old media on air](feed-replays-its-wait.md)
 - [A chain or a secret that was cut short replaced the good one](files-cut-short.md)
 - [Filler on a still picture closed the session](filler-closes-session.md)
+- [Firefox connects without checking its backups, and so cannot migrate](firefox-connects-before-it-checks-a-backup.md)
 - [A few flooding viewers cost an edge 50 MB](flood-takes-the-reserve.md)
+- [An edge said `full` while it kept part of a learnt path free](full-by-a-cautious-estimate.md)
 - [Good files of revocations were refused on a guess](good-revocations-refused.md)
 - [Good tokens were called damaged](good-tokens-called-damaged.md)
 - [The goodbyes of a silent edge's viewers filled a door](goodbyes-fill-a-door.md)
@@ -128,6 +135,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)
 - [A caster who came back from an outage still replaced her successor](held-up-offer.md)
+- [A stock HLS player never starts, for one stream in about fifteen](hls-loses-its-first-group-to-rounding.md)
 - [Among dead doors, a client asked its own address once in 21 s](home-asked-too-rarely.md)
 - [Idle HTTP/2 connections took four times the bound on memory](http2-memory.md)
 - [Appending a name joined it to the last](joined-names.md)
@@ -200,6 +208,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A short outage ended the session of an encoder that seldom sends its sets](outage-doubts-parameter-sets.md)
 - [An outage was taken for the end of a picture](outage-taken-for-end-of-picture.md)
 - [A sender whose packets overtook each other was asked for a fifth of them again](overtaken-packets.md)
+- [Packagers on two sides of a split give two senders the same numbers](packagers-disagree-across-a-split.md)
 - [A page that had waited for minutes gave up for good](page-runs-out-of-peers.md)
 - [Two alerts paged for viewers who had no trouble](pages-for-a-senders-trouble.md)
 - [The lab refused a run by hand that had a fault](parts-by-hand-refused.md)
@@ -281,6 +290,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The recipe for two outputs crashed ffmpeg](tee-output-crashes.md)
 - [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
+- [With many streams, a new publication's timeline began in the past](timeline-from-a-stale-record.md)
 - [A standby that trails unseen repeats pictures](trailing-connection.md)
 - [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
 - [Tokens of one second were one token](twin-tokens.md)
@@ -291,6 +301,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`no-repair` blamed a sender that was never asked](unasked-sender-blamed.md)
 - [Nothing warned of uneven audio timestamps](uneven-audio-unnoticed.md)
 - [A log that nobody read stopped the node](unread-log.md)
+- [An unwatched stream whose video has not started can be listed first](unwatched-stream-without-video-listed-first.md)
 - [`up` left files behind and ignored the log flags](up-leftovers.md)
 - [`up` waited for a node that had ended](up-waits-for-an-ended-node.md)
 - [The steps of an upgrade left viewers dark](upgrade-steps.md)
