@@ -48,11 +48,14 @@ handing over from two pacts, and heeding only the first term.
 | In both pacts | One arbiter | 0 | 0 | 0 | 328,134 |
 | In both pacts | One arbiter | 1 more | 0 | 0 | 11,235,333 |
 
+A search from both pacts with one mishap was stopped unfinished after ten minutes.
+
 At first the leases' numbers made the states infinitely many, and a search limited to three leases had finished 2 of 7 mixes after two minutes. Only their order matters, so the model now closes the gaps after each step.
 
 ## What it costs
 
-Each lease, and the keys, now go to two edges.
+Each lease, and the keys, now go to two edges. [The cost](backup-cost.md) was 3.4% of an edge before, and has not been measured since.
+
 An owner now depends on two pacts. So [the loss of a backup together with most arbiters](bugs/backup-and-arbiter-fail-together.md) stops twice as many of its sessions.
 
 ## What is left
