@@ -143,6 +143,9 @@ Three scenarios had passed without migration, and failed with it.
 | The same: P4 | A second failure cost the keyframe for which viewers were waiting | [Parked cursors](keyframe-at-a-failure.md). And a client that has had no video since a migration does not wait out its stagger |
 | `faults/full-and-cut`: 50% covered | Half of its viewers are on TCP, which cannot migrate | The judge's share leaves out viewers who ask again and are on TCP, or whose whole fleet died. So `lost-timeline` and `all-edges-killed` have that threshold again |
 
+`faults/edge-twice` passed once with these, and failed P4 in the two latest runs, for 12 and 4 of about 4,700 starts, which took up to 4.0 s in those that we read. All sessions were covered.
+Those viewers had come to an edge that was then cut from them, and asked again only after 1.1 s. Probably they were there in the interim, where their ICE path does not change, so they kept their stagger.
+
 A run on ten machines showed three more faults. A backup with room dropped our clients' sessions if their turn had not come in 200 ms, although they wait 1.1 s. A backup that passed a session on never stood by for it again.
 And an overloaded backup shed the stock clients that had just migrated, since they were its newest. It now takes other newcomers first.
 
