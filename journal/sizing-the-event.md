@@ -20,9 +20,10 @@ The guests were Zen 5, with speeds from 18 to 31. Each fault on edges struck ano
 | 2,200; 4 | 04338b62 | Failed | 99.55% | 3.3 s | 3.8 to 7.3; 7.5 | P5 at one viewer |
 | 2,200; 3, capacity stated | bd608998 | Void: one shard lagged by 535 ms at 0.1 s | 99.94% | 1.26 s | 3.7 to 6.3; 6.7 | P5 at four viewers |
 | 2,200; 4, capacity stated | bd608998 | Failed | 99.98% | 1.21 s | 4.1 to 6.9; 7.4 | P5 at one viewer, P6 at one |
+| 2,200; 3, capacity stated | 2a220c51 | **Passed**, with 8,800 viewers | 99.97% | 1.46 s | 4.3 to 6.5; 7.0 | None |
 | Breadth, 5,000; one edge lost after the loss burst | 04338b62 | Failed, and passed once the judge was corrected | 99.86% | 2.1 s | 3.1 to 5.0; 5.7 | None |
 
-**The answers.** A guest does not carry 3,080 with two edges. It carries 2,200 with three shards an edge, and then has about 30% of its time spare, or 16% in its busiest second. So the event needs 182 such machines, and not 130.
+**The answers.** A guest does not carry 3,080 with two edges. It carries 2,200 with three shards an edge, and then has about 28% of its time spare, or 12% in its busiest second. The aim was a third. The event needs 182 such machines, and not 130.
 A relay fed ten edges, which was 378 Mbit/s, with 1.2 cores. In breadth the failing edge's machine passed 79,000 packets a second and dropped none.
 
 **A smaller share saves less than its size suggests.** A machine with 1,736 viewers used 6.3 cores, and one with 2,882 used 7.7. An edge with time to spare ticks more often and pads less, so it makes more and smaller trains, and
@@ -50,6 +51,21 @@ Two shards an edge are too few: after a failover one edge has the whole share, a
 | The judge counted a viewer whose offer a migration overtook as leaving the healthy backup | Corrected |
 | A record took 356 bytes a viewer, three times its room. Two thirds were gaps in audio that no figure reads | Those are dropped first |
 | A shard lagged in the run's first moment, on a fresh guest | Its heap is now backed before the machine says that it is ready. That this was the cause is a guess |
+
+## One share on one machine
+
+`scale/share` ran in namespaces on 8 cores of Zen 5, which also held its origins, relays and senders. The machine's other cores were busy. The aim of ten passes in a row was missed.
+
+| Viewers; shards | Verdict | What happened |
+|---|---|---|
+| 3,080; 4, three runs | Void | Other programs took up to half of those cores. In the first, witnesses saw holes: most at a migration back to the first edge, which the lab did not yet follow, and a dozen flaws that were not traced. In the second, an edge ended unbidden and its log was lost. That never recurred, and a failing machine now hands in its logs |
+| 3,080; 4 | Void | 7.4 cores were in use at 2,500 viewers. The lag came as a profiler started |
+| 2,000; 4 | Failed | 97% clean. One stock viewer's edge died in its handshake |
+| 2,200; 2 | Failed | 41% clean |
+| 2,200; 3 | No verdict | Stopped by hand |
+| 2,200; 3, on dc2dbdad, seeds 101 to 107 | **Five of seven passed** | 99.68 to 100% clean. At most one viewer of another edge, or of the slowed one, froze for over 1 s. The busiest second took 6.4 to 6.9 cores |
+
+Seed 103 broke P4 at [a stock viewer whose handshake nobody aborted](bugs/handshake-at-a-new-edge.md), and seed 104 with [five false refusals](bugs/refusals-during-a-takeover.md). The series was then stopped.
 
 ## One command
 
