@@ -1,0 +1,67 @@
+# What is left to save on an edge
+
+**Problem.** The headline needs 1,050 clean viewers a core on Zen 3, so each survivor carries 1,313. The delay's p99 holds only while a core is under about 76% busy, which allows 580 µs for a second of a viewer.
+0f49a61 took 670 to 760 on quiet hosts. Backups, audio repair and the audience's counts had since added to that.
+
+## The profile
+
+One Zen 5 core, 1,300 viewers of the mix, on a guest whose other cores were busy. Both builds had lowered some viewers, and the newer had lowered more. So compare the rows that do not grow with bytes.
+
+| µs for a second of a viewer | 0f49a61 | Before this work |
+|---|---|---|
+| kB sent; sends | 794; 25.0 | 671; 23.9 |
+| The kernel's sends: the receiver's half of loopback, and freeing the pages | 118 | 114 |
+| The same: allocating, zeroing and filling pages | 69 | 59 |
+| The same: the call, the route, IP and the device | 120 | 112 |
+| Sealing | 107 | 91 |
+| Ticks: choosing frames, planning trains, waiting for state | 113 | 112 |
+| Feedback: Go; the kernel | 53; 17 | 54; 21 |
+| Naps and Go's scheduler | 23 | 25 |
+| The feed | 19 | 22 |
+| The collector; the rest | 8; 16 | 14; 16 |
+| All | 663 | 637 |
+
+Sends and sealing are three fifths, and no function of ours but the cipher is over 1.5%.
+
+## Measuring a change of 1%
+
+One build costs from 620 to 1,000 µs on these guests, by the hour. Two edges on one core, which [had agreed within 1%](cache-misses.md), differed by up to 4% on a busy host.
+
+What worked was to switch every option on or off at random inside one running edge, each 400 ms, and to note the process's time and traffic in each slice.
+A robust regression of the differences between neighbouring slices then gives all options' gains from one run. An option that does nothing measured 0.0% and -0.7%, so that is the resolution.
+The edges had 850 or 900 viewers and a fixed tick of 66 ms: 220 s on Zen 5, and 660 s on Zen 3. [The trials' code](edge-cost-trials.patch) is kept as it ran, in four patches that do not apply together.
+
+## Each change by itself
+
+| Change | Zen 3 | Zen 5 | Kept |
+|---|---|---|---|
+| A short tick for steady viewers, as an upper bound: no checks at all, and a cursor of three lines | -3.5% | | No |
+| **The same through the usual cursor, and with the lease checked** | @STEADY@ | | Yes |
+| Flush at 512 kB, not 192 | -2.8% | +1.7% | No |
+| **Flush at 352 kB** | @ARENA@ | | Yes |
+| Naps of 8 ms, not 3 | -1.3% | -2.8% | No |
+| **Naps of 6 ms, with over 800 viewers** | @NAP@ | | Yes |
+| **An early end to the search for trains, a row without pointers, a heap without interfaces, and one system call fewer in most flushes** | -2.2, -2.2 and -3.5% in pairs on a busy host | | Yes |
+| **A cached frame keeps its size,** which each tick had added up for the latest keyframe | | Under 1%, by the profile | Yes |
+| A socket filter drops three large reports in four | -2.0% | -2.1% | No. It cannot tell a roomy link from one that needs its reports, short of compiling a new filter many times a second |
+| Padding without a budget | -1.1% | | No. The wire then takes about 1.157 times the media |
+| A report is opened every 400 ms, not every 264 | -0.7% | -0.2% | No |
+| The next viewer's state is fetched 16 lines at a time, between this one's packets | -0.7% | -0.4% | No |
+| The socket and the feed are read every 3 ms at most | -0.5% | -1.0% | No |
+| A roomy link's repairs wait for its next tick | -0.2% | -1.1% | No. They would be 33 ms later |
+| A tick of 76 ms, not 66 | -0.1% | | No |
+| A table finds a skipped report in one cache miss, not six | 0.0% | -0.6% | No |
+
+These showed no gain in pairs, which resolve only about 3%: sealing a whole pass after all its ticks, a NACK that brings its viewer's tick forward, profile-guided optimisation, and two forms of Karatsuba's product in the hash.
+Karatsuba was also level in the cipher's own benchmark on Zen 5, at both widths.
+
+## The short tick
+
+A viewer is steady while it is live on the layers that it wants, its link has three times their rate, and its edge is over half busy. Four ticks in five then only check the lease and pass frames on.
+The fifth is a full one, and chooses layers. Any event makes the next tick a full one: a lowered layer, a drain, a queued repair, loss, silence, or a frame that has waited 150 ms.
+The schedule `steady-links-narrow` passes 60 seeds, and fails if a viewer stays steady.
+
+**Wrong guess.** We expected 70 to 100 µs from compact state that is walked in order, with no timer heap or maps. The parts of that idea were built one by one, and together they are worth about 30.
+The heap was 5 µs and the map 6. Waiting for a viewer's state was 20, but hiding that wait gained at most 5. So the state was not laid out again.
+
+**Wrong guess.** A longer tick saves nothing, because a send holds 54 packets and a viewer of four streams has 59 in 66 ms. A send is worth about 7 µs on Zen 3, and a tick by itself very little.
