@@ -36,11 +36,11 @@ The edges had 850 or 900 viewers and a fixed tick of 66 ms: 220 s on Zen 5, and 
 | Change | Zen 3 | Zen 5 | Kept |
 |---|---|---|---|
 | A short tick for steady viewers, as an upper bound: no checks at all, and a cursor of three lines | -3.5% | | No |
-| **The same through the usual cursor, and with the lease checked** | @STEADY@ | | Yes |
+| **The same through the usual cursor, and with the lease checked** | -0.6%, on starved cores | | Yes |
 | Flush at 512 kB, not 192 | -2.8% | +1.7% | No |
-| **Flush at 352 kB** | @ARENA@ | | Yes |
+| **Flush at 352 kB** | -1.5%, on starved cores | | Yes |
 | Naps of 8 ms, not 3 | -1.3% | -2.8% | No |
-| **Naps of 6 ms, with over 800 viewers** | @NAP@ | | Yes |
+| **Naps of 6 ms, with over 800 viewers** | -0.5%, on starved cores | | Yes |
 | **An early end to the search for trains, a row without pointers, a heap without interfaces, and one system call fewer in most flushes** | -2.2, -2.2 and -3.5% in pairs on a busy host | | Yes |
 | **A cached frame keeps its size,** which each tick had added up for the latest keyframe | | Under 1%, by the profile | Yes |
 | A socket filter drops three large reports in four | -2.0% | -2.1% | No. It cannot tell a roomy link from one that needs its reports, short of compiling a new filter many times a second |
@@ -65,3 +65,53 @@ The schedule `steady-links-narrow` passes 60 seeds, and fails if a viewer stays 
 The heap was 5 µs and the map 6. Waiting for a viewer's state was 20, but hiding that wait gained at most 5. So the state was not laid out again.
 
 **Wrong guess.** A longer tick saves nothing, because a send holds 54 packets and a viewer of four streams has 59 in 66 ms. A send is worth about 7 µs on Zen 3, and a tick by itself very little.
+
+The rows marked "starved" are from 320 s on a host that kept the guest's cores waiting a fifth of the time. Those edges were often late, and a late edge gives no short ticks, so that row may understate its gain.
+
+## The headline
+
+**The target was missed, and the number of clean viewers has not risen.** Zen 3, three alternating runs. Both sizes ran at once, on 16 cores each, which probably makes a viewer dearer than in a lone run. Times are p99s in ms.
+
+| Viewers a core | Build | Seed | Clean, % | Delay | First frame | Video gap | Audio gap | Froze; low; refused | Broken |
+|---|---|---|---|---|---|---|---|---|---|
+| 1,050 | 0f49a61 | 24345 | 73.1 | 283 | 7,775 | 3,229 | | 43; 925; 445 | P4 |
+| 1,050 | 3dc1a11 | 15485 | 65.5 | 249 | 30,192 | 1,948 | 1,063 | 457; 881; 473 | P4 |
+| 1,050 | 0f49a61 | 18775 | 63.2 | 251 | 2,769 | 2,811 | | 73; 1,782; 76 | |
+| 1,050 | 3dc1a11 | 16734 | 64.3 | 259 | 19,713 | 1,630 | 839 | 248; 1,056; 573 | P4, P6 |
+| 1,050 | 0f49a61 | 2661 | 83.4 | 299 | 2,639 | 2,803 | | 285; 541; 46 | P4, P6 |
+| 1,050 | 3dc1a11 | 19515 | 81.4 | 283 | 5,331 | 979 | 786 | 32; 637; 308 | |
+| 850 | 0f49a61 | 15937 | 100 | 149 | 481 | 1,999 | | | |
+| 850 | 3dc1a11 | 17456 | 96.1 | 153 | 483 | 1,856 | 835 | 164; 0; 0 | |
+| 850 | 0f49a61 | 17526 | 100 | 145 | 411 | 2,056 | | | |
+| 850 | 3dc1a11 | 27690 | 96.5 | 169 | 608 | 1,320 | 652 | 151; 0; 0 | |
+| 850 | 0f49a61 | 29200 | 100 | 115 | 457 | 1,935 | | | |
+| 850 | 3dc1a11 | 23263 | 97.4 | 199 | 521 | 779 | 560 | 9; 101; 0 | |
+
+At 850 the newer build is worse: [migrated viewers freeze a second time](bugs/second-freeze-after-a-migration.md). The fleet and the lab together still take 11% more processor time than with 0f49a61, which was not traced.
+Nine further runs, at 900 and 1,050 a core, were on hosts that kept the cores waiting for 66 to 620 s a run. None of the seven whose share we saw was over 58% clean. The full headline was not run on Zen 5.
+
+**Why 1,050 is out of reach on these guests.** The floor alone takes 440 to 541 µs on Zen 3, and the headline allows 580. An edge takes 648 to 750. The upper bounds of all options above add up to about 12%, and we kept about half of that.
+Then the surge comes on top. A profile by the second, of three edges of which one was killed, gave these shares of a survivor's core:
+
+| % of a core | Before the surge | In it, at 27 joins a second | The second after the kill | Settled |
+|---|---|---|---|---|
+| Handshakes and HTTP | 0 | 6 | 6 | 1 |
+| Backups, and calls between nodes | 1 | 5 | 11 | 1 |
+| The collector | 0 | 2 | 6 | 1 |
+| The feed; Go's scheduler | 3; 3 | 3; 4 | 3; 4 | 3; 4 |
+
+A collection takes 60 ms, and came every 3 s in the surge and every 5 to 8 s after it. With forced collections, a slice's latest tick was 51 ms late at the median, against 9 without.
+The shard lost 27 ms of that while it waited to get its thread back from Go's scheduler. Not renewing its time slice gave 30 ms on Zen 5, but nothing on starved Zen 3 cores.
+On those, one, two and three spare threads gave 68, 86 and 116 ms. One spare thread had [delayed failovers before](keyframe-round.md), so nothing was changed. It deserves another trial now that most failovers need no handshake.
+
+## Eight cores
+
+`spillway-lab run bench/cost --duration 30s` with 6,400 viewers on 8 cores, and then 800 on one, three times, beside other benchmarks.
+
+| Viewers for each core used: of 8, of 1 | Eight cores carry, by cost | Clean on 8 cores | Its delay, p99 | The host kept the cores waiting |
+|---|---|---|---|---|
+| 1,261, 1,429 | 7.1 times | 49%; void | 319 ms | 58 s |
+| 1,368, 1,594 | 6.9 times | 74%; P6 broke | 363 ms | 39 s |
+| 1,272, 1,852 | 5.5 times | 100% | 89 ms | 2 s |
+
+So 7.5 times is not shown. Only the last run is sound. In it eight cores did carry eight times the viewers, but at 63% busy against 43%. Neighbouring virtual cores may share a real one, which we did not check.
