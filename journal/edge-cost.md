@@ -66,7 +66,7 @@ The heap was 5 µs and the map 6. Waiting for a viewer's state was 20, but hidin
 
 **Wrong guess.** A longer tick saves nothing, because a send holds 54 packets and a viewer of four streams has 59 in 66 ms. A send is worth about 7 µs on Zen 3, and a tick by itself very little.
 
-The rows marked "starved" are from 320 s on a host that kept the guest's cores waiting a fifth of the time. Those edges were often late, and a late edge gives no short ticks, so that row may understate its gain.
+The rows marked "starved" are from 320 s on a host that kept the guest's cores waiting over a quarter of the time. Those edges were often late, and a late edge gives no short ticks, so that row may understate its gain.
 
 ## The headline
 
@@ -88,9 +88,10 @@ The rows marked "starved" are from 320 s on a host that kept the guest's cores w
 | 850 | 3dc1a11 | 23263 | 97.4 | 199 | 521 | 779 | 560 | 9; 101; 0 | |
 
 At 850 the newer build is worse: [migrated viewers freeze a second time](bugs/second-freeze-after-a-migration.md). The fleet and the lab together still take 11% more processor time than with 0f49a61, which was not traced.
-Nine further runs, at 900 and 1,050 a core, were on hosts that kept the cores waiting for 66 to 620 s a run. None of the seven whose share we saw was over 58% clean. The full headline was not run on Zen 5.
+Nine further runs, at 900 and 1,050 a core, were on hosts that kept the cores waiting for 66 to 620 s a run. None of the seven whose share we saw was over 58% clean.
+Three alternating runs at 800 a core met such a host too, and four of the six were void. They were 87, 84 and 49% clean, and 0f49a61's were 0, 88 and 81%. The full headline was not run on Zen 5.
 
-**Why 1,050 is out of reach on these guests.** The floor alone takes 440 to 541 µs on Zen 3, and the headline allows 580. An edge takes 648 to 750. The upper bounds of all options above add up to about 12%, and we kept about half of that.
+**Why 1,050 is out of reach on these guests.** The floor alone takes 440 to 541 µs on Zen 3, and the headline allows 580. An edge takes 648 to 750. The upper bounds of all options above add up to about 15%, and we kept about a third of that.
 Then the surge comes on top. A profile by the second, of three edges of which one was killed, gave these shares of a survivor's core:
 
 | % of a core | Before the surge | In it, at 27 joins a second | The second after the kill | Settled |
