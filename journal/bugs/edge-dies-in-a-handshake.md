@@ -33,12 +33,16 @@ The alert alone was not enough: in one seed of 12 a viewer connected and played 
 Holding the flight brought two bugs, which a review found. A viewer that offered `a=setup:passive` never connected, because the edge's last flight is then not the handshake's last. Such a handshake is no longer held.
 And the first keyframe left in the same tick as the held flight, although Firefox drops media that comes so soon. The pause of 30 ms now follows the flight.
 
+The hold ended after 250 ms in any case, which broke the invariant for an edge that was cut from the fleet but not from its viewers. In three cuts of about 2 s, 26 of 36 joining Pion clients connected, and then got neither video nor an alert.
+The first guess was that the backup's nomination took their ICE pair. But 16 of 36 had no video with the alert taken out, so that was at most a part of it. An edge that has no lease, or has had no feed for 250 ms, now goes on holding.
+In the same test, 31 of 36 then got the alert within 3 s, and the others got video.
+
 An alert with no nomination and no vote was considered, since a client that has finished its handshake should ignore plain text. It would not reach a client whose ICE has yet to connect, and it would rest on every client's ignoring it.
 
 **The judge** counts the alert as a reason only for a client that never asks again, only if that session never connected, and only if the lab itself had put that edge out of service. The viewer is not clean.
 The lab's stock viewers used to give a silent handshake up after 1.5 s, like our own clients. They now wait 15 s, like Chromium.
 
-**What is left.** The viewer has no video until its page asks again. An edge's very first viewer gets no alert, since no pact is open by then. Our own clients' handshakes are not held, since they ask again. Nor are those of passive viewers.
+**What is left.** The viewer has no video until its page asks again. An edge's very first viewer gets no alert, since no pact is open by then. Nor does one whom an edge answers at its own door just after it was cut off. Our own clients' handshakes are not held, since they ask again. Nor are those of passive viewers.
 
-**Tests.** The schedule `edge-dies-in-a-handshake` in `sim`, `TestAnAbortedHandshakeIsAReasonOnlyIfItsEdgeDiedInIt`, and `TestStockClientsLearnThatTheirEdgeDiedInTheHandshake` with `SPILLWAY_TEST_HANDSHAKES=1`.
-The known issue `an-edge-dies-in-its-first-viewers-handshake` holds what is left.
+**Tests.** The schedules `edge-dies-in-a-handshake` and `edge-is-cut-in-a-handshake` in `sim`, `TestAnAbortedHandshakeIsAReasonOnlyIfItsEdgeDiedInIt`, and `TestStockClientsLearnThatTheirEdgeDiedInTheHandshake` with `SPILLWAY_TEST_HANDSHAKES=1`.
+The known issues `an-edge-dies-in-its-first-viewers-handshake` and `an-edge-answers-just-after-it-is-cut-off` hold what is left.
