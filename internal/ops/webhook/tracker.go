@@ -160,8 +160,19 @@ func (t *tracker) adopt(now time.Time, histories []History) {
 		if i := slices.IndexFunc(s.Pending, func(e Event) bool { return e.ID == other.Latest.ID }); i >= len(other.Pending) {
 			t.settle(now, s, s.Pending[i-len(other.Pending)].ID)
 		} else if other.Latest.ID != s.Latest.ID && other.Latest.At > s.Latest.At {
+			other.Pending = withEarlier(other.Pending, s.Pending)
 			s.History, s.waitingSince = other, now
 			t.changes++
 		}
 	}
+}
+
+// withEarlier puts an origin's own earlier events before another's pending ones. The other may never have had them,
+// and a receiver ignores a duplicate. If the other has delivered all of its events, earlier ones would come out of order.
+func withEarlier(others, own []Event) []Event {
+	if len(others) == 0 {
+		return nil
+	}
+	all := append(slices.DeleteFunc(own, func(e Event) bool { return e.At >= others[0].At }), others...)
+	return all[max(0, len(all)-maxPending):]
 }
