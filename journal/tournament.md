@@ -13,7 +13,11 @@ The scenario `tournament` does all that on real processes. Every figure below is
 | 2,000 senders, started at 200 a second | They never all went live ([the bug](bugs/senders-crowd-stalls-origins.md)). The lab now starts 67 a second, which takes 6 to 9 cores |
 | 2,000 streams and 2,000 viewers on 16 cores | An edge's and a relay's death passed. An origin's death darkened everything |
 | The same with staggered senders | Every promise was kept. Origins closed 112 sessions needlessly ([the bug](bugs/timeline-from-a-stale-record.md)), and the idle edge took 1.5 Mbit/s in one second |
-RESULTS
+| Full size on 32 cores, with those two mended | **It failed.** With 14,500 viewers it took 25 cores, and relays were 75% busy. Parents then took their links for full, and shed children. The surge saturated the machine, and nobody had video from then on |
+| 2,000 streams and 10,000 viewers on 32 cores | Every promise was kept, on 18 to 20 cores, and 99.56% were clean. The surge had a first frame in 309 ms at the 99th percentile, and an edge's first viewer in 825 ms at most. The idle edge took 0.1 Mbit/s, and 0.63 in its busiest second. **One threshold was missed:** six small streams reached four edges |
+
+Five of those six had one group of homes, and got a substitute as a first backup while the surge filled that group. The sixth was not traced.
+Why parents took their links for full was not traced either. A busy child reads late, which probably looks like loss and a queue.
 
 With 2,000 streams of 24 kbit/s and 2,000 viewers, the lab took 4 cores, six origins 3.3, four relays 2 and fifteen edges 3.3. Most of the lab's and the origins' time goes into waking up for single packets.
 
@@ -60,8 +64,9 @@ Neither was measured by itself.
 
 ## What is left
 
-1. Each relay tells every origin of every stream that it wants and gets, ten times a second, and hears that back. That cost grows with streams times origins times trunks. Word on another origin's streams could go less often.
-2. Each arbiter follows every stream. Dividing the streams among them would end that. The limit of 4,096 streams has not been run.
-3. An origin that hears no arbiter for 0.25 s has all its children follow every stream, which adds load just when there is too much.
-4. A sender's offer is a call to every origin, and one that is refused is made to each in turn.
-5. Seats on a full link go by the average child's rate. Counting each child's own would seat more.
+1. The run at full size. Begin with the false overflow, since it came 6 s before the machine saturated.
+2. Each relay tells every origin of every stream that it wants and gets, ten times a second, and hears that back. That cost grows with streams times origins times trunks. Word on another origin's streams could go less often.
+3. Each arbiter follows every stream. Dividing the streams among them would end that. The limit of 4,096 streams has not been run.
+4. An origin that hears no arbiter for 0.25 s has all its children follow every stream, which adds load just when there is too much.
+5. A sender's offer is a call to every origin, and one that is refused is made to each in turn.
+6. Seats on a full link go by the average child's rate. Counting each child's own would seat more.

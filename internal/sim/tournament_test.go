@@ -13,6 +13,7 @@ import (
 func init() {
 	schedules["tournament-packs"] = schedule{tournamentPacks, 2}
 	schedules["tournament-surge"] = schedule{tournamentSurge, 2}
+	schedules["tournament-two-homes-fail"] = schedule{play: twoHomesFail}
 	schedules["tournament-faults"] = schedule{tournamentFaults, 1}
 }
 
@@ -143,4 +144,18 @@ func tournamentFaults(w *world) {
 	}
 	w.keepPicture(final, since(began), 1500*time.Millisecond)
 	come()
+}
+
+// twoHomesFail kills two of the three edges of an audience that the third cannot seat, in a fleet with room to spare.
+func twoHomesFail(w *world) {
+	const seats = 24
+	id := w.startTournament(8, seats, 9)[0]
+	for _, v := range w.arriveAt(id, seats*11/8, 3*time.Second) {
+		v.stock = true
+	}
+	time.Sleep(5 * time.Second)
+	for _, name := range w.carriers(id)[:2] {
+		w.kill(w.edge(name))
+	}
+	time.Sleep(2 * resumeWithin)
 }
