@@ -11,10 +11,10 @@ import (
 )
 
 func init() {
-	schedules["tournament-packs"] = schedule{tournamentPacks, 2}
-	schedules["tournament-surge"] = schedule{tournamentSurge, 2}
+	schedules["tournament-packs"] = schedule{tournamentPacks, 4}
+	schedules["tournament-surge"] = schedule{tournamentSurge, 4}
 	schedules["tournament-two-homes-fail"] = schedule{play: twoHomesFail}
-	schedules["tournament-faults"] = schedule{tournamentFaults, 1}
+	schedules["tournament-faults"] = schedule{tournamentFaults, 2}
 }
 
 // startTournament starts a fleet with so many streams that it is selective. They are matches of their own, or co-streams in one broadcast.
