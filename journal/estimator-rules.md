@@ -18,6 +18,9 @@ Each figure is the number of failing seeds, with the viewers that they harmed in
 | A slower pace while those requests pass | `cold-flood`, 60; `squeeze-bits`, 60 | 25 (155); 5 | 30 (266); 1 | Kept |
 | A queue under a crowd's requests sets a limit | `cold-flood`, 20 | 8 (54) | 14 (119) | Kept |
 | Heavy loss under a crowd sets a limit (`swamped`) | `cold-flood`, 20 | 8 (54) | 8 (54) | Kept. With the rule above and three others also off, 501 viewers were harmed |
+| Less room for 20 s after an overflow (`wariness`) | Eleven schedules, 344; `cold-flood`, 60; `tight-goodbyes`, 50 | 25; 25 (155); 6 | 24; 22 (196); 8 | Kept, and the next to go |
+
+Without `wariness`, six scenarios of `overload/` on real processes passed too. But the search for the known issue `a-limit-lasts-over-10-seconds` had then reached seed 113 without an end, and we did not establish whether that bug had gone.
 
 The two rules for requests are a real trade. They cause the early refusals of `flood-bits` and most failures of `squeeze-bits`, but without them about twice as many viewers of a cold edge get neither video nor a reason.
 

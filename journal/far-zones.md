@@ -75,6 +75,11 @@ These are the edges' greatest lags behind live in `treesim`, over 12 seeds for e
 
 In one run of `faults/far-zones`, P6 was then kept for all 300 viewers, and the longest added delay was 795 ms. `BenchmarkLink` took 0.3 µs a chunk at the parent, and 1.1 µs for both ends, in one run on a busy machine.
 
+## Cold connections
+
+A door's first call to an edge takes three round trips. At 600 ms, three of four newcomers whose own zone was full started late in one seed, and the one that we traced had waited 2 s for its answer.
+With up to 24 edges, a door that gets offers now asks each far edge for its load once a minute, which keeps the connection open. That seed then passed. The gain was not measured over more seeds.
+
 ## What is left
 
 - A viewer whose whole zone is lost needs about six round trips to join another, after 1.2 s to notice. That keeps P5 at 300 ms, and took up to 5.6 s in one traced run at 600 ms ([the bug](bugs/join-across-600-ms.md)).

@@ -64,3 +64,11 @@ A shard that waits for the path now publishes when its oldest tick fell due, and
 
 - With one layer, or with everyone on the lowest, nothing ends the shortage. The newest viewers then wait, and are sent away after 2 s.
 - A core that loses over half of its speed is handled the same way.
+
+## Handing viewers over when no layer helps
+
+With one layer, a slowed edge held its newest viewers back for 2 s and then ended their sessions, even if their backups had room. It now hands them over once the lowest layers have not fitted for 0.3 s, at the pace of a drain.
+In `one-layer-core-slows`, 10 seeds of 20 froze 15 viewers without that, and 2 seeds froze 2 with it. Those two were not traced, so the schedule is a known issue, as is `lone-core-slows`, which has no backup.
+This was not run on real processes. A drain's pace is 330 viewers a second, which is too slow for an edge of many thousands.
+
+The first version of the schedule passed without the change too. Its other edges were twice as fast, and doors had left the slow one a third idle.

@@ -20,3 +20,6 @@ A lost packet costs its repair; and a leaving viewer's frames wait up to 0.4 s f
 With keyframes forced in pairs, a leaving viewer still gave up a group in 1 seed of 200, where it did in 2 of 30 without the fix. That schedule was not kept, since it tells the two apart too seldom.
 
 **Test.** None fails for certain without the fix. `TestKnownIssues/a-hand-over-stalls` is expected to fail.
+
+**One more cause, fixed.** A moved viewer lost the first packet of its keyframe. The edge waited 0.25 s for the report that showed this, and then 150 ms for a second report, although the viewer had asked twice.
+A moved viewer's second request now has the start sent again at once. Seed 3 of `even-out-learnt` failed without that.
