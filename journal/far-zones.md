@@ -78,7 +78,7 @@ In one run of `faults/far-zones`, P6 was then kept for all 300 viewers, and the 
 ## Cold connections
 
 A door's first call to an edge takes three round trips. At 600 ms, three of four newcomers whose own zone was full started late in one seed, and the one that we traced had waited 2 s for its answer.
-With up to 24 edges, a door that gets offers now asks each far edge for its load once a minute, which keeps the connection open. That seed then passed. The gain was not measured over more seeds.
+With up to 24 edges, a door that gets offers now asks each far edge for its load once a minute, which keeps the connection open. That seed then passed. `zones-full-at-home` had failed 4 seeds of 4, and then passed 16 of 16.
 
 ## What is left
 

@@ -24,8 +24,7 @@ func init() {
 
 	schedules["zones-farthest-is-lost"] = schedule{zoneIsLost(300 * time.Millisecond), 0}
 	knownIssues["a-join-across-600-ms-is-too-slow"] = knownIssue{"zones-farthest-is-lost", `a gap over 5s`, 1, 20}
-	schedules["zones-full-at-home"] = schedule{zoneIsFull, 0}
-	knownIssues["a-newcomer-seated-600-ms-away-starts-late"] = knownIssue{"zones-full-at-home", `P4: neither a picture`, 1, 20}
+	schedules["zones-full-at-home"] = schedule{zoneIsFull, 1}
 	schedules["zones-stock-clients"] = schedule{zoneOfStockClientsIsLost, 0}
 	knownIssues["a-lost-zone-is-not-covered"] = knownIssue{"zones-stock-clients", `a gap over 5s`, 1, 3}
 }

@@ -13,4 +13,4 @@ Found by: the simulation of far zones
 
 **Test.** `TestKnownIssues/a-join-across-600-ms-is-too-slow`. The schedules `zones-nearest-is-lost` and `zones-one-is-lost` keep P5 at 100 and 300 ms.
 `TestALostZoneAt600MillisecondsCostsOnlyTime` requires of ten seeds that all are back within 10 s, that only a newcomer who is seated in another zone starts late, by two round trips at most, and that nothing else fails.
-That late start has its own expected failure, `a-newcomer-seated-600-ms-away-starts-late`. Its four round trips take 2.6 s, so one lost packet is too many.
+Most late starts came from a cold connection between door and edge, which is [fixed](../far-zones.md#cold-connections) for up to 24 edges. The schedule `zones-full-at-home` covers that.
