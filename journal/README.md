@@ -42,6 +42,8 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Zones that are far apart](far-zones.md)
 - [A stream goes only where it is watched](subscriptions.md)
 - [Splitting the tree into parts](tree-split.md)
+- [Home edges](home-edges.md)
+- [A whole tournament on one fleet](tournament.md)
 
 ## Failover and drains
 
@@ -57,6 +59,8 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Sessions that outlast a rolling restart](returning-sessions.md)
 - [What backups cost an edge](backup-cost.md)
 - [A hand-over goes on with the next frame](exact-hand-over.md)
+- [A keyframe that comes just after an edge has failed](keyframe-at-a-failure.md)
+- [The second backup takes over without the first](second-backup.md)
 
 ## A viewer's link
 
@@ -93,6 +97,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [One pressure level, and a core that slows](pressure.md)
 - [One place where an offer waits](one-wait.md)
 - [Room for migrations, and what became of the estimator](room-for-migrations.md)
+- [Which of the estimator's rules can go](estimator-rules.md)
 
 ## Speed
 
@@ -106,6 +111,9 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Sending through a packet ring](packet-ring.md)
 - [What a join costs](join-cost.md)
 - [Saving sends only when the processor is short](short-tick-and-padding.md)
+- [Relays and origins on many cores](relays-on-many-cores.md)
+- [What each feature costs, against 0.6.0](feature-costs.md)
+- [What is left to save on an edge](edge-cost.md)
 
 ## Access and operating
 
@@ -114,6 +122,9 @@ A file describes the code as it was at the time, so a later decision may have re
 - [What the operator sees](seeing-trouble.md)
 - [Telling a saved file of revocations from one that is being copied](revocation-writers.md)
 - [Telling a planned end from a failure](planned-ends.md)
+- [Counting the audience](audience.md)
+- [Who sends a webhook](webhooks.md)
+- [Revoking through the admin API](fleet-revocations.md)
 
 ## The gateway, the packager and the player
 
@@ -123,6 +134,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Packagers agree by construction](packager.md)
 - [A recording is its playlists](recording.md)
 - [A node bundles the player](player-bundle.md)
+- [A playlist's address names one history of senders](hls-lineages.md)
 
 ## The lab and its judge
 
@@ -148,6 +160,10 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Real browsers under random faults](browser-faults.md)
 - [An audit from outside](audit.md)
 - [A sweep of the fault and overload scenarios](scenario-sweep.md)
+- [Hundreds of seeds on a stated path](stated-seeds.md)
+- [Migrations and credits between real machines](lost-machines.md)
+- [What a share of the event costs on the machines that will run it](sizing-the-event.md)
+- [A second sweep of the scenarios, with migration](second-sweep.md)
 
 ## Tests and code
 

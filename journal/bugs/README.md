@@ -5,11 +5,15 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 ## Open
 
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
+- [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
+- [Nobody aborts a handshake at an edge that dies a second after its start](handshake-at-a-new-edge.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
+- [Newcomers are refused while the only other edge takes sessions over](refusals-during-a-takeover.md)
+- [Viewers who migrate to a busy edge during a surge freeze a second time](second-freeze-after-a-migration.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Two sessions can carry the same pictures in a drain across a split](sessions-overlap-across-a-split.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
@@ -17,6 +21,9 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [A fast link that falls to its lowest layer can stand for over 3 s](sudden-fall.md)
 - [A viewer on a thin link runs just over 1 s late after a long repair](thin-link-late-after-repair.md)
+- [The tournament collapses at full size on 32 cores](tournament-collapses-at-full-size.md)
+- [Two home edges that fail together overfill the third](two-home-edges-fail.md)
+- [Two of the regular seeds meet rare bugs](two-seeds-meet-rare-bugs.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 
 ## Partly fixed
@@ -32,6 +39,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
+- [A hand-over just after a cut goes on without its keyframe](hand-over-just-after-a-cut.md)
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
 - [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
 - [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)
@@ -51,8 +59,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`links/snug` fails in some runs](snug-link.md)
 - [A sender whose picture had stopped lost its sound when it published again](sound-waits-for-a-picture.md)
 - [Frames that an outage had held up were taken for live](stale-frames-taken-for-live.md)
+- [A truly stated path froze its viewers after a failover](stated-path-overfills.md)
 - [Tests need a prompt machine](tests-need-a-prompt-machine.md)
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
+- [Unsent webhooks are replaced by another origin's later ones](unsent-webhooks-are-replaced.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 
 ## Fixed
