@@ -1,0 +1,12 @@
+# The event and the breadth test at 400,000 viewers, with backups
+
+**The questions.**
+
+1. Does `scale/breadth` pass as it ships, with 400,000 viewers on 80 edges?
+2. Does `scale/event` pass with 400,000 viewers and 2.6 Tbit/s? If not, which is the largest size that does, and what is the bottleneck?
+
+**Why fewer machines cannot answer them.** [A guest of 8 cores carries 2,200 viewers of the mix](sizing-the-event.md), so the event needs 182 of them, and 60 relays to feed them through the tunnel.
+No more than 52 nodes of this code have run together, and the event has 608. Only the full size shows whether they form one fleet, whether 182 front doors share the edges' credit,
+how evenly 80 edges fill, and which faults are too rare to show among 8,800 viewers.
+
+**The plan.** A pilot on eight machines checks the build and the command. Each scenario then runs once, so that what it finds can be fixed, and again on the final code.
