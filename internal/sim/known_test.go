@@ -40,12 +40,6 @@ var knownIssues = map[string]knownIssue{
 	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 1124, 3000},
 }
 
-// failingSeeds are the expected failures among the schedules' regular seeds, each with its whole output. See journal/bugs/two-seeds-meet-rare-bugs.md.
-var failingSeeds = map[string]string{
-	"tight-kickoff/1": "P4: neither a picture nor a reason in 3 s: 4 of 558, such as viewer 129",
-	"mobile-links/3":  "a frame came over 2s late: 1 of 9, such as viewer 9",
-}
-
 func TestKnownIssues(t *testing.T) {
 	testkit.Slow(t)
 	for _, name := range slices.Sorted(maps.Keys(knownIssues)) {

@@ -104,12 +104,7 @@ func TestSchedules(t *testing.T) {
 			for seed := first; seed < first+uint64(count); seed++ {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					t.Parallel()
-					output, ok := run(t, name, seed, *oneSeed != 0)
-					if known := failingSeeds[fmt.Sprint(name, "/", seed)]; known != "" && *oneSeed == 0 {
-						if strings.TrimSpace(output) != known {
-							t.Errorf("it no longer fails as failingSeeds says; remove it there if it passes\n%s", output)
-						}
-					} else if !ok {
+					if output, ok := run(t, name, seed, *oneSeed != 0); !ok {
 						t.Error(output)
 					} else if *oneSeed != 0 {
 						t.Log(output)
