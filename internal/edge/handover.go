@@ -5,6 +5,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/rtc/transport"
 )
 
 // In a hand-over, an edge stops sending between two frames and tells a backup exactly where. The backup goes on with the next
@@ -40,12 +41,16 @@ func (v *viewer) planHandOver(now mono.Time, needs backup.Outlook) bool {
 }
 
 // handOverDue reports whether the session should go to a backup before this tick sends anything.
-func (v *viewer) handOverDue(now mono.Time) bool {
+func (v *viewer) handOverDue(now mono.Time, conn *transport.Conn) bool {
 	m := &v.migration
-	if m.plan.seamless, m.plan.missed = false, false; v.failsViewer(now) {
-		m.plan.seamless, m.plan.missed = !m.unreached, m.unreached
-		return true
-	}
+	due := (v.failsViewer(now) || v.planIsReady(now)) && (m.unreached || !v.awaitsStartCheck(now, conn))
+	m.plan.seamless, m.plan.missed = due && !m.unreached, due && m.unreached
+	return due
+}
+
+// planIsReady reports whether a hand-over is planned, and the streams are at a good place for it.
+func (v *viewer) planIsReady(now mono.Time) bool {
+	m := &v.migration
 	if m.plan.since == 0 {
 		return false
 	}
@@ -62,8 +67,45 @@ func (v *viewer) handOverDue(now mono.Time) bool {
 		s := &v.streams[i]
 		ready = ready && s.video.Idle() && (!m.plan.lowers || s.frames.Rank() <= 0)
 	}
-	m.plan.seamless = ready || now.Sub(m.plan.since) > patience
-	return m.plan.seamless
+	return ready || now.Sub(m.plan.since) > patience
+}
+
+// startCheck is an ICE check that follows the streams' first keyframes. It stands in for transport-cc feedback,
+// which some clients do not send, and which an edge in the interim does not get.
+type startCheck struct {
+	first, last mono.Time // when it was sent; first is zero unless an answer is awaited
+	answered    mono.Time // when the latest that has been answered was first sent
+}
+
+// startInDoubt reports whether a stream has been sent video, and the viewer may have had none of its keyframes. A client asks
+// for no packet before the first that it has seen, so a backup must not go on with a delta frame then.
+func (v *viewer) startInDoubt(s *stream) bool {
+	checked := s.opening.began != 0 && s.opening.began <= v.startCheck.answered && !v.lacksStart(s)
+	return s.frames.Begun() && !s.opening.arrived && !checked
+}
+
+// awaitsStartCheck checks on a viewer while one of its starts is in doubt, and reports whether the hand-over should wait for that.
+func (v *viewer) awaitsStartCheck(now mono.Time, conn *transport.Conn) bool {
+	c, inDoubt := &v.startCheck, false
+	if c.first != 0 && !conn.Checking() {
+		*c = startCheck{answered: c.first}
+	}
+	for i := range v.streams {
+		s := &v.streams[i]
+		inDoubt = inDoubt || v.startInDoubt(s) && !v.lacksStart(s)
+	}
+	if !inDoubt {
+		return false
+	}
+	if c.first == 0 {
+		c.first = now
+		conn.ForgetCheck()
+	}
+	if now.Sub(c.last) >= checkEvery {
+		c.last = now
+		conn.Check()
+	}
+	return now.Sub(c.first) < unansweredDoubt
 }
 
 // continueStreams has each stream of a session that was handed to this edge go on behind its last frame, once the edge has that frame.

@@ -108,7 +108,7 @@ func (v *viewer) State(withSecrets bool) backup.State {
 		} else {
 			stream.Place = s.frames.Place(nil)
 		}
-		if v.migration.plan.seamless && s.video.Idle() {
+		if v.migration.plan.seamless && s.video.Idle() && !v.startInDoubt(s) {
 			stream.Timestamps = append(s.video.Timestamps(repairableFrames), s.inherited...)
 		} else {
 			stream.Place.Last = nil
@@ -146,7 +146,7 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 			conn.Revoke()
 		}
 		return false
-	case right == backup.Quit, v.handOverDue(now) && cover.HandOver(now, conn, v):
+	case right == backup.Quit, v.handOverDue(now, conn) && cover.HandOver(now, conn, v):
 		v.liveness.lost = true // so that its end is not counted against the edge's reach
 		v.visit.endsAs(audience.Migrated)
 		conn.Abandon()

@@ -2,14 +2,18 @@ package sim
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/client/dial"
+	"spillway.example/spillway/internal/rtc/transport"
 )
 
 func init() {
 	schedules["hand-over-with-loss"] = schedule{handOverWithLoss, 20}
+	schedules["hand-over-after-a-lost-start"] = schedule{handOverAfterALostStart, 20}
+	schedules["hand-over-without-feedback"] = schedule{handOverWithoutFeedback, 3}
 	schedules["hand-over-to-even-out"] = schedule{handOverToEvenOut, 4}
 	schedules["hand-over-to-a-full-edge"] = schedule{handOverToAFullEdge, 6}
 	schedules["migrate-after-a-join"] = schedule{migrateAfterAJoin, 20}
@@ -44,6 +48,51 @@ func handOverWithLoss(w *world) {
 	time.Sleep(4 * time.Second)
 	w.expectMigrations(own, began, 1)
 	w.expectGaps(crowd, began, freeze/2, freeze/2)
+	w.expect(crowd, 0, "lost a frame", lostAFrameSince(began))
+}
+
+// handOverAfterALostStart cuts an edge from its viewers just as it sends a client's first media. The edge then drains
+// or loses its feed, before it can have noticed the cut. The backup must begin with a keyframe.
+func handOverAfterALostStart(w *world) {
+	w.startMigrating(between(w, 2, 3), func(l *layout) { l.stream.frameRate, l.group = 25, time.Second })
+	edge := w.edge(w.seatMixed(8)[0].edgeAt(now()))
+	joining := w.arrive(1, 0)
+	witness, isCut, tap := joining[0], false, w.network.Tap
+	witness.stock, witness.unnumbered, witness.query = true, oneOf(w, false, true), "?edge="+edge.name
+	w.network.Tap = func(from, to netip.AddrPort, datagram []byte) {
+		if !isCut && witness.machine != nil && to.Addr() == witness.machine.Addr() && transport.Classify(datagram) >= transport.KindRTP {
+			isCut = true
+			w.cut(edge, oneOf(w, toViewers, viewers))
+		}
+		tap(from, to, datagram)
+	}
+	for until := now() + startWithin; !isCut && now() < until; {
+		time.Sleep(time.Millisecond)
+	}
+	if oneOf(w, true, false) {
+		time.Sleep(between(w, 50*time.Millisecond, 600*time.Millisecond))
+		w.drain(edge)
+	} else {
+		w.side = map[netip.Addr]int{edge.addr: 1, w.origins[0].addr: 2}
+	}
+	w.await(joining, resumeWithin, "had no video from a backup")
+	w.expect(joining, 0, "P1: its wire began with a delta frame", func(v *watcher) bool { return !v.firstOnWire.key })
+}
+
+// handOverWithoutFeedback drains clients that acknowledge no packet. They need no keyframe either.
+func handOverWithoutFeedback(w *world) {
+	w.startMigrating(between(w, 2, 3), func(l *layout) { l.stream.frameRate, l.deaf, l.group = 25, true, time.Minute })
+	crowd := w.arrive(6, time.Second)
+	for _, v := range crowd {
+		v.stock, v.unnumbered = true, true
+	}
+	time.Sleep(6 * time.Second)
+	edge, began := w.edge(crowd[0].edgeAt(now())), now()
+	own, _ := crowd.split(edge)
+	w.drain(edge)
+	time.Sleep(4 * time.Second)
+	w.expectMigrations(own, began, 1)
+	w.expectGaps(crowd, began, bystanderGap, bystanderGap)
 	w.expect(crowd, 0, "lost a frame", lostAFrameSince(began))
 }
 

@@ -40,6 +40,7 @@ type watcher struct {
 	browser     bool // it sends only what the player can
 	stock       bool // its offer has none of our flags, and it makes no other once it has had a session
 	counterMode bool // it has only AES-CM
+	unnumbered  bool // it does not offer transport-cc
 	// wire, if set, stands between a session and its own.
 	wire func(open func(dial.Receiver) dial.Wire, receiver dial.Receiver) dial.Wire
 	// bearsOut, if set, reports whether a reason of the client's own is true of that wire.
@@ -48,6 +49,7 @@ type watcher struct {
 	connected   time.Duration // when its latest handshake ended
 	unused      []session     // that were granted to it while it was mute
 	onWire      picture       // the last whose first packet came
+	firstOnWire picture
 	wireSession int
 	sentTwice   bool   // a session began with a picture that the one before had reached, whether it was played or not
 	askedTwice  bool   // and it had not been played
@@ -154,6 +156,9 @@ func (v *watcher) Request(_ mono.Time, url, offer string, done func(mono.Time, *
 	} else if v.stock {
 		offer = strings.ReplaceAll(offer, "a=spillway-", "a=unknown-")
 	}
+	if v.unnumbered {
+		offer = strings.ReplaceAll(offer, dial.TransportCCURI, "urn:unknown")
+	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), viewer.RequestTimeout)
 		defer cancel()
@@ -220,7 +225,7 @@ func (v *watcher) tap(_ mono.Time, session, _ int, _ *rtp.Header, payload []byte
 	if !cut && !slices.ContainsFunc(v.staysOf(session), v.world.hasLostPackets) { // that ends when the edge which lost them is restarted
 		v.checkOrder(got, v.onWire, "on the wire")
 	}
-	v.onWire = got
+	v.onWire, v.firstOnWire = got, cmp.Or(v.firstOnWire, got)
 }
 
 func (v *watcher) checkOrder(got, last picture, where string) {

@@ -39,7 +39,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
-- [A hand-over just after a cut goes on without its keyframe](hand-over-just-after-a-cut.md)
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
 - [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
 - [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)

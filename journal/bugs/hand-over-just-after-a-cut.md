@@ -1,6 +1,6 @@
 # A hand-over just after a cut goes on without its keyframe
 
-State: partly fixed
+State: fixed
 
 Found by: `faults/edge-twice`
 
@@ -11,8 +11,18 @@ Six witnesses had deltas without their chain on the wire, which the lab reports 
 These sessions were at a lower edge in the interim, where no feedback arrives at all, and were handed back as soon as their first frame had left.
 Their first backup had probably passed them on: its wait for a turn counts from the end of the lease, which is long over when a paused edge is taken over.
 
-**What is fixed.** Our own clients are not handed back in their first 4 s, in which they are asked to open a new session. Two runs since then had no such flaw. Stock clients can still meet it.
+**First try.** Our own clients are not handed back in their first 4 s, in which they are asked to open a new session. That left stock clients, drains and edges that lose their feed.
 
-**Options, not built.** Count that wait from the takeover. Or have a hand-over begin at a keyframe unless the viewer has acknowledged one of this edge's frames.
+**Fix.** A backup goes on with a delta frame only if the viewer is known to have got a keyframe from the last edge (`viewer.startInDoubt`). Otherwise it begins at a keyframe.
+Transport-cc feedback on the keyframe's first packet is the usual evidence. Some clients send none, and an edge in the interim gets none. The edge then sends an ICE check behind the keyframe, and the hand-over waits up to 0.5 s for its answer.
+That costs such a client's drain one round trip, in which its video plays on.
 
-**Test.** None. It showed in one of five runs of that scenario, on five successive builds.
+A planned hand-over also ignored that the edge had already found the viewer out of reach. It now goes on at a keyframe then, as an unplanned one did.
+
+| Other option | Why not |
+|---|---|
+| Feedback alone | Every drain of a client without transport-cc, and every return from the interim, would wait for a keyframe |
+| The backup resends the start as repairs | The delta frames would still come first |
+| Hand over only what has been acknowledged to the last packet | The video would stop for a round trip, and the backup can repair a hole that the client sees |
+
+**Tests.** `hand-over-after-a-lost-start` in `sim` failed 15 of its 20 seeds without the fix. `hand-over-without-feedback` shows that the check spares the keyframe.
