@@ -19,6 +19,7 @@ func init() {
 	schedules["webhooks-origin-dies"] = schedule{webhooksOriginDies, 4}
 	schedules["webhooks-across-a-split"] = schedule{webhooksAcrossASplit, 4}
 	schedules["webhooks-lone-origin"] = schedule{webhooksLoneOrigin, 4}
+	schedules["webhooks-origins-take-turns"] = schedule{webhooksOriginsTakeTurns, 4}
 }
 
 // receiver is an operator's back end.
@@ -142,4 +143,28 @@ func webhooksLoneOrigin(w *world) {
 	r.fault = nil
 	time.Sleep(15 * time.Second)
 	w.expectEvents(r, "started origin-1", "ended origin-1 sender-lost")
+}
+
+// webhooksOriginsTakeTurns has each origin see a sender while the other is down. The first one's event is on its disk alone, and comes late.
+func webhooksOriginsTakeTurns(w *world) {
+	r := w.receiveWebhooks(true)
+	r.fault = oneOf(w, failing, hanging)
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.senderQuery = 2, "?origin=origin-1"
+	w.start(l)
+	restartSecond := w.kill(w.origins[1])
+	w.sender.leave()
+	w.sender = w.publish("?origin=origin-1")
+	time.Sleep(5 * time.Second)
+	w.sender.machine.Kill()
+	restartFirst := w.kill(w.origins[0])
+	restartSecond()
+	r.fault = nil
+	time.Sleep(3 * time.Second)
+	w.sender = w.publish("?origin=origin-2")
+	time.Sleep(between(w, 10*time.Second, 30*time.Second))
+	restartFirst()
+	time.Sleep(5 * time.Second)
+	slices.SortFunc(r.events, func(a, b webhook.Payload) int { return a.Timestamp.Compare(b.Timestamp) })
+	w.expectEvents(r, "started origin-1", "takeover origin-1", "takeover origin-2")
 }

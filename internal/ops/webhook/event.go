@@ -54,8 +54,6 @@ type Event struct {
 	Reason Reason `json:"reason,omitempty"`
 	At     int64  `json:"at"` // it rises with each event of a stream
 	Airing Airing `json:"airing"`
-	// NewestSince is the greatest Since in the stream's events so far. An airing that is no newer may have had an event already.
-	NewestSince int64 `json:"newest_since"`
 }
 
 func (e Event) live() bool { return e.Type == Started || e.Type == Takeover }
@@ -68,11 +66,11 @@ func eventID(facts ...any) string {
 
 // thenOnAir returns the event that follows this one, which may be the zero Event, when a session is seen on air.
 func (e Event) thenOnAir(now int64, airing Airing) Event {
-	next := Event{ID: eventID(airing.Stream, airing.Origin, airing.Since), Type: Started, At: airing.Since, Airing: airing, NewestSince: airing.Since}
-	if airing.Since <= e.NewestSince {
-		next.ID, next.At, next.NewestSince = eventID(e.ID, next.ID), now, e.NewestSince
+	next := Event{ID: eventID(airing.Stream, airing.Origin, airing.Since), Type: Started, At: airing.Since, Airing: airing}
+	if airing.Since <= e.At { // the receiver may have had that ID with its earlier time, and must learn that the session outlasts this event
+		next.ID, next.At = eventID(e.ID, next.ID), max(now, e.At+1)
 	}
-	if next.At = max(next.At, e.At+1); e.live() {
+	if e.live() {
 		next.Type = Takeover
 	}
 	return next
@@ -80,7 +78,7 @@ func (e Event) thenOnAir(now int64, airing Airing) Event {
 
 // thenEnded returns the event that follows this one when nothing has been on air since a time.
 func (e Event) thenEnded(lastOnAir int64, reason Reason) Event {
-	return Event{ID: eventID(e.ID, Ended), Type: Ended, Reason: reason, At: max(lastOnAir, e.At+1), Airing: e.Airing, NewestSince: e.NewestSince}
+	return Event{ID: eventID(e.ID, Ended), Type: Ended, Reason: reason, At: max(lastOnAir, e.At+1), Airing: e.Airing}
 }
 
 // Payload is the body of a webhook.

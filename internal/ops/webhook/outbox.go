@@ -7,6 +7,7 @@ import (
 )
 
 // This file is the tracker's queue. A stream's events go one at a time and in order, and no stream waits for another's.
+// An event leaves the queue only by its own ID. The delivery of a later one proves nothing, since its origin may never have had this one.
 
 const (
 	// After a failure an event waits firstRetry, and then twice as long each time, up to longestRetry.
@@ -14,6 +15,8 @@ const (
 	// An event is given up after giveUpAfter, or when its stream has maxPending later ones.
 	giveUpAfter = 24 * time.Hour
 	maxPending  = 32
+	// maxSettled is how many settled events a stream remembers. An origin that has missed more may send a duplicate.
+	maxSettled = 2 * maxPending
 	// standInDelay is how long an origin leaves an event to each one before it. It outlasts an attempt that times out.
 	standInDelay = 15 * time.Second
 )
@@ -26,29 +29,49 @@ type attempt struct {
 	underWay     bool
 }
 
-func (t *tracker) add(now time.Time, s *stream, event Event) {
+// enqueue puts an event in its place in the queue, unless it is there already or has been settled.
+func (t *tracker) enqueue(now time.Time, s *stream, event Event) {
+	if s.place(event.ID) >= 0 || slices.Contains(s.Settled, event.ID) {
+		return
+	}
 	if len(s.Pending) == 0 {
 		s.waitingSince = now
 	}
-	if s.Latest, s.Pending = event, append(s.Pending, event); len(s.Pending) > maxPending {
-		s.Pending = s.Pending[1:]
+	s.Pending = append(s.Pending, event)
+	slices.SortStableFunc(s.Pending, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	if t.changes++; len(s.Pending) > maxPending {
+		s.remove(s.Pending[0].ID)
 		t.dropped++
 	}
+}
+
+// settle records that some origin has delivered an event, or has given it up.
+func (t *tracker) settle(now time.Time, s *stream, id string) {
+	if slices.Contains(s.Settled, id) {
+		return
+	}
+	if s.place(id) == 0 {
+		s.attempt = attempt{waitingSince: now, underWay: s.underWay}
+	}
+	s.remove(id)
 	t.changes++
 }
 
-// settle removes an event from the queue, with all before it. The receiver must not get those after it.
-func (t *tracker) settle(now time.Time, s *stream, id string) {
-	if i := slices.IndexFunc(s.Pending, func(e Event) bool { return e.ID == id }); i >= 0 {
-		s.Pending, s.attempt = s.Pending[i+1:], attempt{waitingSince: now, underWay: s.underWay}
-		t.changes++
-	}
+// place returns an event's index in the queue, or -1.
+func (s *stream) place(id string) int {
+	return slices.IndexFunc(s.Pending, func(e Event) bool { return e.ID == id })
+}
+
+// remove takes an event out of the queue, and keeps it from coming back with another origin's history.
+func (s *stream) remove(id string) {
+	s.Pending = slices.DeleteFunc(s.Pending, func(e Event) bool { return e.ID == id })
+	s.Settled = append(s.Settled[max(0, len(s.Settled)+1-maxSettled):], id)
 }
 
 // noteDelivered takes the IDs of events that other origins have delivered.
 func (t *tracker) noteDelivered(now time.Time, ids map[string]bool) {
 	for _, s := range t.streams {
-		for _, event := range s.Pending {
+		for _, event := range slices.Clone(s.Pending) {
 			if ids[event.ID] {
 				t.settle(now, s, event.ID)
 			}

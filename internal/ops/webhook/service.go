@@ -107,7 +107,7 @@ func (s *Service) page(_ context.Context, after string) (page []History, _ error
 	events := 0
 	for _, history := range s.tracker.histories() {
 		if history.name() > after && events < pageEvents {
-			page, events = append(page, history), events+1+len(history.Pending)
+			page, events = append(page, history), events+1+len(history.Pending)+len(history.Settled)
 		}
 	}
 	return page, nil

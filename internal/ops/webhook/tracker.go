@@ -29,8 +29,9 @@ type Report struct {
 
 // History is what a tracker knows of one stream. Origins store it, and pass it to each other.
 type History struct {
-	Latest  Event   `json:"latest"`
-	Pending []Event `json:"pending,omitempty"` // oldest first
+	Latest  Event    `json:"latest"`
+	Pending []Event  `json:"pending,omitempty"` // oldest first
+	Settled []string `json:"settled,omitempty"` // the IDs of the last events that were delivered or given up
 }
 
 // stream is a History, and the state of this origin's own work on it.
@@ -131,6 +132,13 @@ func (t *tracker) endIfDue(now time.Time, s *stream, seen sighting, originAnswer
 	}
 }
 
+// add takes an event that this origin has worked out.
+func (t *tracker) add(now time.Time, s *stream, event Event) {
+	s.Latest = event
+	t.changes++
+	t.enqueue(now, s, event)
+}
+
 // missing returns the streams that have been on air, were not in the last round, and have yet to end.
 func (t *tracker) missing() (ids []media.StreamID) {
 	for id, s := range t.streams {
@@ -144,7 +152,7 @@ func (t *tracker) missing() (ids []media.StreamID) {
 // histories returns all, in the order of their streams' names.
 func (t *tracker) histories() (all []History) {
 	for _, s := range t.streams {
-		all = append(all, History{s.Latest, slices.Clone(s.Pending)})
+		all = append(all, History{s.Latest, slices.Clone(s.Pending), slices.Clone(s.Settled)})
 	}
 	slices.SortFunc(all, func(a, b History) int { return cmp.Compare(a.name(), b.name()) })
 	return all
@@ -152,27 +160,20 @@ func (t *tracker) histories() (all []History) {
 
 func (h History) name() string { return h.Latest.Airing.Stream.String() }
 
-// adopt takes the histories that are ahead of its own, from its disk or from an origin that it has not been following.
+// adopt merges in the histories from its disk, or from an origin that it has not been following.
+// Afterwards it holds every event that either had pending, and that neither has settled.
 func (t *tracker) adopt(now time.Time, histories []History) {
 	for _, other := range histories {
 		s := t.stream(other.Latest.Airing.Stream)
-		// Of the events that both have had, the other has delivered those that it no longer holds.
-		if i := slices.IndexFunc(s.Pending, func(e Event) bool { return e.ID == other.Latest.ID }); i >= len(other.Pending) {
-			t.settle(now, s, s.Pending[i-len(other.Pending)].ID)
-		} else if other.Latest.ID != s.Latest.ID && other.Latest.At > s.Latest.At {
-			other.Pending = withEarlier(other.Pending, s.Pending)
-			s.History, s.waitingSince = other, now
+		for _, id := range other.Settled {
+			t.settle(now, s, id)
+		}
+		for _, event := range other.Pending {
+			t.enqueue(now, s, event)
+		}
+		if other.Latest.At > s.Latest.At {
+			s.Latest = other.Latest
 			t.changes++
 		}
 	}
-}
-
-// withEarlier puts an origin's own earlier events before another's pending ones. The other may never have had them,
-// and a receiver ignores a duplicate. If the other has delivered all of its events, earlier ones would come out of order.
-func withEarlier(others, own []Event) []Event {
-	if len(others) == 0 {
-		return nil
-	}
-	all := append(slices.DeleteFunc(own, func(e Event) bool { return e.At >= others[0].At }), others...)
-	return all[max(0, len(all)-maxPending):]
 }

@@ -1,11 +1,11 @@
 package webhook
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -35,13 +35,63 @@ func TestAnOriginKeepsUnsentEventsThatAnotherNeverHad(t *testing.T) {
 
 // See journal/bugs/unsent-webhooks-are-replaced.md.
 func TestAnEventIsSentAlthoughAnotherOriginDeliversALaterOneFirst(t *testing.T) {
-	if testkit.ExpectFailure(t, `nobody has sent`) {
-		return
-	}
 	first, second, earlier := meet()
 	sent, _ := second.due(time.Now(), 0)
 	first.noteDelivered(time.Now(), map[string]bool{sent.ID: true})
 	if sent != earlier && !slices.Contains(first.streams[game].Pending, earlier) {
 		t.Errorf("nobody has sent %+v, and it is no longer pending", earlier)
+	}
+}
+
+// Three origins see changes of sender, deliver events and hear from each other, each at random and on its own. Then all is well.
+func TestEveryEventIsDeliveredWhateverOriginsMiss(t *testing.T) {
+	for seed := range uint64(500) {
+		random, now := rand.New(rand.NewPCG(seed, 0)), time.UnixMilli(1e6)
+		origins := []*tracker{{}, {}, {}}
+		made, delivered := map[string]bool{}, map[string]bool{}
+		var report Report
+		var latest Event // by its timestamp, at the receiver
+		observe := func(origin *tracker) {
+			origin.observe(now, map[string]Report{"origin": report}, func(media.StreamID) bool { return true })
+			if s := origin.streams[game]; s != nil {
+				made[s.Latest.ID] = true
+			}
+		}
+		deliver := func(origin *tracker) {
+			if event, due := origin.due(now, 0); due {
+				if !delivered[event.ID] && event.At > latest.At {
+					latest = event
+				}
+				delivered[event.ID] = true
+				origin.finish(now, event, true)
+			}
+		}
+		for step := range 400 {
+			now = now.Add(4 * time.Second)
+			switch origin, choice := origins[random.IntN(3)], random.IntN(10); {
+			case step >= 60:
+				origin.adopt(now, origins[random.IntN(3)].histories())
+				observe(origin)
+				deliver(origin)
+			case choice == 0:
+				report.OnAir = []Airing{{Stream: game, Origin: "origin", Since: now.UnixMilli() - random.Int64N(60_000)}} // clocks differ
+			case choice == 1:
+				report.OnAir = nil
+			case choice == 2:
+				origin.adopt(now, origins[random.IntN(3)].histories())
+			case choice == 3:
+				origin.noteDelivered(now, delivered)
+			case choice <= 5:
+				deliver(origin)
+			default:
+				observe(origin)
+			}
+		}
+		if len(delivered) != len(made) {
+			t.Fatalf("seed %d: %d of %d events were delivered", seed, len(delivered), len(made))
+		}
+		if live := report.OnAir != nil; latest.live() != live || live && !latest.Airing.is(report.OnAir[0]) {
+			t.Fatalf("seed %d: the receiver goes by %+v, and on air is %+v", seed, latest, report.OnAir)
+		}
 	}
 }
