@@ -32,9 +32,21 @@ A fleet in which no node has `--state-dir` can have confirmed nothing, so it nev
 I let a node refuse from its own disk before it had caught up, thinking that a refusal is always safe. The schedule `revocations` failed on about half of its seeds: a node that had missed an undo told the holder `revoked`, which players take as final.
 Now such a node says `unavailable` to everybody.
 
+## When every voter loses its disk
+
+At first entries flowed only from the voters. If all came back empty, their doors and every node that started later admitted revoked holders for good, while the older nodes refused them.
+
+Now a fetch carries the caller's name and a digest of its list. A caller that has read everything and still differs must hold more, so the voter fetches from it in turn. Equal digests also spare a restarted node the whole list.
+
+| To close the time before the first such call | Result |
+|---|---|
+| A voter reads every member before it counts | One of 8 seeds failed. The voters had found each other, but gossip had not yet told them of any other member |
+| Every voter waits after every start | Not built. A lone node's restart would cost its viewers 3 s more |
+| **A voter that finds no file waits 3 s, unless a majority has caught up** | Chosen. Only a new fleet pays, once |
+
 ## Limits that I accepted
 
-- A change is lost if every voter that has it loses its disk before the others have copied it.
+- A change is lost only if every node has lost it. If the only nodes that have it are away, or every voter starts from an old backup, doors admit the holder until such a node calls a voter.
 - A running node that is cut off goes on with the list that it has. Stopping it would break the promises to every other viewer. The reply names the nodes that were not reached.
 - An undone revocation keeps its entry, since a node that was down would otherwise bring it back.
 - Each change rewrites the file. That is simple and atomic, and changes are rare.

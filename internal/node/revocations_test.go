@@ -24,6 +24,7 @@ func TestRevokingThroughTheAdminAPI(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c, folder := newCluster(t), t.TempDir()
 		voter, edge := c.add("voter", "origin", func(c *Config) { c.StateDir = folder }), c.add("edge", "edge")
+		c.eventually("the fleet knows that it is new", func() bool { return voter.revocations.Doubt() == nil && edge.revocations.Doubt() == nil })
 		c.publishLayers(voter, "cup")
 		shared, operator := c.token(token.Watch, "cup"), status.Client{URL: edge.adminURL()}
 		c.watchWith(edge, "/whep/cup/game", shared)

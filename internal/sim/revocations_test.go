@@ -15,7 +15,10 @@ import (
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
-func init() { schedules["revocations"] = schedule{revocationsThroughFaults, 20} }
+func init() {
+	schedules["revocations"] = schedule{revocationsThroughFaults, 20}
+	schedules["revocations-voters-wiped"] = schedule{revocationsOutliveTheVotersDisks, 8}
+}
 
 // keepDisks gives each process a copy of its predecessor's state directory, since a killed node's goroutines go on.
 func (w *world) keepDisks(change func(*node.Config)) (disks map[*server]string) {
@@ -74,6 +77,47 @@ func revocationsThroughFaults(w *world) {
 		time.Sleep(5 * time.Second)
 		w.expectRevoked(revoked, false)
 	}
+}
+
+// revocationsOutliveTheVotersDisks restarts all voters with empty disks, or one with an old disk. If the other nodes run meanwhile, no door may
+// contradict a confirmed change at any time. If they are down too, the voters must learn it from the first that is back.
+func revocationsOutliveTheVotersDisks(w *world) {
+	disks := w.keepDisks(func(config *node.Config) { config.Public = false })
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.thinning = 3, 1
+	w.start(l)
+	change := func(holder string, undo bool) {
+		must(w.operator(w.edges[0]).Revoke(context.Background(), status.RevocationRequest{Holders: []string{holder}, Undo: undo}))
+	}
+	change("bob", false)
+	backup := newDirectory()
+	if oneOf(w, true, false) {
+		must(backup, os.CopyFS(backup, os.DirFS(disks[w.origins[0]])))
+	}
+	change("bob", true)
+	change("ann", false)
+	revoked, othersRun := map[string]bool{"ann": true, "bob": false}, oneOf(w, true, false)
+	for _, s := range w.servers() {
+		if !othersRun || slices.Contains(w.origins, s) {
+			w.kill(s)
+		}
+	}
+	time.Sleep(between(w, 0, 20*time.Second))
+	for _, s := range w.inAnyOrder(w.origins) {
+		disks[s], backup = backup, newDirectory()
+		time.Sleep(oneOf(w, 0, time.Second))
+		w.boot(s)
+	}
+	for range 30 {
+		if time.Sleep(100 * time.Millisecond); othersRun {
+			w.expectRevoked(revoked, true)
+		}
+	}
+	if !othersRun {
+		w.boot(oneOf(w, w.edges...))
+	}
+	time.Sleep(5 * time.Second)
+	w.expectRevoked(revoked, false)
 }
 
 // expectRevoked shows each holder's token to every running door.

@@ -61,7 +61,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A truly stated path froze its viewers after a failover](stated-path-overfills.md)
 - [Tests need a prompt machine](tests-need-a-prompt-machine.md)
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
-- [Unsent webhooks are replaced by another origin's later ones](unsent-webhooks-are-replaced.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 
 ## Fixed
@@ -310,12 +309,14 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`no-repair` blamed a sender that was never asked](unasked-sender-blamed.md)
 - [Nothing warned of uneven audio timestamps](uneven-audio-unnoticed.md)
 - [A log that nobody read stopped the node](unread-log.md)
+- [Unsent webhooks are replaced by another origin's later ones](unsent-webhooks-are-replaced.md)
 - [An unwatched stream whose video has not started can be listed first](unwatched-stream-without-video-listed-first.md)
 - [`up` left files behind and ignored the log flags](up-leftovers.md)
 - [`up` waited for a node that had ended](up-waits-for-an-ended-node.md)
 - [The steps of an upgrade left viewers dark](upgrade-steps.md)
 - [`drain` counted on a standby that could give no picture](useless-standby.md)
 - [Valid streams lost frames at the origin](valid-streams-dropped.md)
+- [Revocations are lost with the voters' disks, though other nodes hold them](voters-lose-their-disks.md)
 - [Voters that were restarted in a row granted no permit](voters-restarted-in-a-row.md)
 - [A VP8 frame that was never sent went unnoticed](vp8-picture-ids.md)
 - [Viewers who waited for the start drifted into other zones while the fleet might be split](waiters-drift-in-a-split.md)

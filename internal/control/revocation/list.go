@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -24,12 +25,20 @@ func (e Entry) replaces(old Entry) bool {
 	return e.Stamp > old.Stamp || e.Stamp == old.Stamp && old.Restored && !e.Restored
 }
 
+func (e Entry) digest() uint64 { return hash(fmt.Sprintln(e.Key, e.Stamp, e.Restored)) }
+
+func hash(text string) uint64 {
+	sum := sha256.Sum256([]byte(text))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
 // list is a node's copy of the entries. Copies that have been given the same entries are equal, in whatever order those came.
 // It numbers its changes, so that another node can fetch only those that it lacks. The zero list is empty, and safe for concurrent use.
 type list struct {
 	mu      sync.RWMutex
 	entries map[string]change
 	changes uint64
+	digest  uint64 // of all entries, with their stamps
 	summary Summary
 }
 
@@ -58,8 +67,10 @@ func (l *list) merge(entries []Entry) (changed bool) {
 		}
 		if known {
 			l.summary.count(old.Entry, -1)
+			l.digest ^= old.digest()
 		}
 		l.summary.count(entry, 1)
+		l.digest ^= entry.digest()
 		l.changes++
 		l.entries[entry.Key], changed = change{entry, l.changes}, true
 	}
@@ -70,8 +81,8 @@ func (s *Summary) count(entry Entry, step int) {
 	if at := time.UnixMilli(entry.Stamp); at.After(s.Modified) {
 		s.Modified = at
 	}
-	if sum := sha256.Sum256([]byte(entry.Key)); !entry.Restored {
-		s.Revoked, s.Digest = s.Revoked+step, s.Digest^binary.BigEndian.Uint64(sum[:])
+	if !entry.Restored {
+		s.Revoked, s.Digest = s.Revoked+step, s.Digest^hash(entry.Key)
 	}
 }
 
@@ -87,6 +98,13 @@ func (l *list) sizes() (entries int, changes uint64) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return len(l.entries), l.changes
+}
+
+// version returns the number of the latest change, and a digest that is the same for lists with the same entries.
+func (l *list) version() (changes, digest uint64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.changes, l.digest
 }
 
 // since returns the first entries that have changed after a number, and the number up to which they are complete.

@@ -2,7 +2,7 @@
 //
 // A change is confirmed once a majority of the voters has it on disk. A node that starts accepts no token until it has
 // read all the voters, or a majority that has caught up itself. One of those has each confirmed change, even if another
-// has come back with an old or empty disk. See journal/fleet-revocations.md.
+// has come back with an old or empty disk. If all have, they take the list back from the other nodes. See journal/fleet-revocations.md.
 package revocation
 
 import (
@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"spillway.example/spillway/internal/base/statefile"
 	"spillway.example/spillway/internal/control/signal"
@@ -25,8 +26,9 @@ type stored struct {
 
 // Store is a node's list, and the file that keeps it. It is safe for concurrent use.
 type Store struct {
-	list    list
-	problem atomic.Pointer[error] // of the latest write
+	list      list
+	createdAt time.Time             // when this process began the file; zero if it found one
+	problem   atomic.Pointer[error] // of the latest write
 
 	saving       sync.Mutex
 	file         statefile.File[stored]
@@ -42,6 +44,7 @@ func Open(path string) (*Store, error) {
 	}
 	s.list.merge(kept.Entries)
 	if s.savedChanges = s.list.changes; kept.Entries == nil {
+		s.createdAt = time.Now()
 		err = s.file.Save(stored{[]Entry{}}) // a directory that cannot be written shows at the start
 	}
 	return s, err
