@@ -155,7 +155,7 @@ func (e *Edge) fullWith(viewers int, moved bool) error {
 
 // shortWith is fullWith for the limits other than seats.
 func (e *Edge) shortWith(viewers int, moved bool) error {
-	if room := e.control.decided().RoomFor(moved, viewers); viewers >= room.Viewers {
+	if room := e.control.roomFor(moved, viewers); viewers >= room.Viewers {
 		return shortages[room.Limit]
 	}
 	if !moved && viewers < e.seats && e.inReserve(viewers) {

@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/base/mailbox"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/pressure"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/rtc/transport"
@@ -20,6 +21,8 @@ type controlLoop struct {
 	feedback         mailbox.Box[*overload.Feedback]
 	elsewhere        atomic.Int64
 	shed, handedOver atomic.Int64
+	// unsampledMovers counts the sessions that have migrated here since the sample behind the decision.
+	unsampledMovers atomic.Int64
 	// These count what the node has exchanged by HTTP since the last sample.
 	requestBytes, requestSegments atomic.Int64
 
@@ -38,6 +41,16 @@ func (c *controlLoop) init(shards int) {
 }
 
 func (c *controlLoop) decided() *overload.Decision { return c.decision.Load() }
+
+// roomFor returns the room for the next viewer. Moved viewers take no processor time from newcomers until the controller has seen them.
+func (c *controlLoop) roomFor(moved bool, viewers int) overload.Room {
+	decided := c.decided()
+	room := decided.RoomFor(moved, viewers)
+	if room.Limit == signal.Processor {
+		room.Viewers += min(int(c.unsampledMovers.Load()), max(decided.Movers.Viewers-room.Viewers, 0))
+	}
+	return room
+}
 
 // behind reports whether viewers are better off skipping what they are late for. Unlike a change of layer, that saves work at once.
 func (c *controlLoop) behind() bool { return c.decided().Pressure >= pressure.Late }
@@ -60,10 +73,11 @@ func (e *Edge) runControl() {
 			return
 		case <-ticks:
 		}
-		now := mono.Now()
+		now, movers := mono.Now(), c.unsampledMovers.Load()
 		e.sampleShards(now)
 		e.sampleViewers(now)
 		e.carryOut(c.controller.Step(now, &c.sample))
+		c.unsampledMovers.Add(-movers)
 		e.register.ObserveIfDue(now)
 	}
 }

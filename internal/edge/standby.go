@@ -108,6 +108,7 @@ func (s standby) seat(m backup.Migration) error {
 	if err := e.roster.seat(v, e.limit(true), func() error { return s.resume(m, v) }); err != nil {
 		return err
 	}
+	e.control.unsampledMovers.Add(1)
 	e.register.Add(v.visit.Visit, s.ID())
 	return nil
 }

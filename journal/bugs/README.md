@@ -12,7 +12,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
-- [Newcomers are refused while the only other edge takes sessions over](refusals-during-a-takeover.md)
 - [Viewers who migrate to a busy edge during a surge freeze a second time](second-freeze-after-a-migration.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Two sessions can carry the same pictures in a drain across a split](sessions-overlap-across-a-split.md)

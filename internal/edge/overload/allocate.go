@@ -16,6 +16,9 @@ const Bottom = media.MaxLayers - 1
 // settledAfter is how long a newcomer's layers may be taken for other newcomers' seats.
 const settledAfter = 10 * time.Second
 
+// pricedAfter is how long the processor's prices take to follow a jump in the audience.
+const pricedAfter = 2 * group
+
 // headroom is set aside beside the processor time of a crowd's lowest layers. It is spent on the crowd's higher layers,
 // which can be taken back when the core slows. A seat cannot, and earlier viewers would pay for it with their layers.
 const headroom = 0.5
@@ -110,6 +113,7 @@ type totals struct {
 	allotted, sending Rate
 	promised          load    // what newcomers may not take
 	crowd             float64 // the processor time of the crowd's lowest layers
+	unpriced          float64 // the processor time that is forecast for moved viewers who came less than pricedAfter ago
 	recent            int     // viewers who came less than settledAfter ago
 	arrivals          int     // newcomers, in the last group
 	movers            int     // moved viewers, in the same
@@ -134,6 +138,9 @@ func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 		} else if now.Sub(v.Since) < group {
 			t.movers++
 		}
+		if v.Moved && now.Sub(v.Since) < pricedAfter {
+			t.unpriced += wanted[processor]
+		}
 		if !v.Playing || v.Migrating {
 			t.connecting++
 		}
@@ -149,6 +156,14 @@ func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 		t.promised = t.promised.plus(1, promised)
 	}
 	return t
+}
+
+// discountForecast makes viewers who have just moved count against newcomers only as far as the shards are measured to be busy,
+// or as far as everybody's lowest layers need. A fuller edge makes fewer sends for each viewer, so the prices
+// of the smaller audience forecast too much (journal/bugs/refusals-during-a-takeover.md).
+func (t *totals) discountForecast(busy, lowest float64) {
+	promised := &t.promised[processor]
+	*promised = min(*promised, max(*promised-t.unpriced, busy, lowest))
 }
 
 // lowestShare returns what the lowest layers take of the scarcest resource, over what all that is wanted would.

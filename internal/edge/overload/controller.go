@@ -143,6 +143,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	overhead := p.overhead(extra)
 	lowest, sending := t.lowest.plus(1, overhead), p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead)
 	t.promised = t.promised.plus(1, overhead)
+	t.discountForecast(c.costs.busy, lowest[processor])
 	mark := c.newcomersMark(now, &t, sending)
 	d.Newcomers, d.Movers, d.rush = c.newcomersRoom(&t, viewers, mark), t.moversRoom(viewers, lowest, s.Reserve), c.rushRoom(now, s, &t, lowest, mark)
 	if d.rush.coming > 0 && viewers >= d.rush.newcomers && s.Offers >= leastOffers && !late && c.path.clear() && now.Sub(c.pausedAt) >= pauseEvery {

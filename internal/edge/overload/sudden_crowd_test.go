@@ -32,3 +32,15 @@ func TestACrowdGetsNoMoreRoomUntilItHasBeenMeasured(t *testing.T) {
 		t.Errorf("its viewers have proved cheap, and it has room for only %d", m.Newcomers.Viewers)
 	}
 }
+
+func TestMoversDoNotOpenAFullEdgeToNewcomers(t *testing.T) {
+	for _, movers := range []int{1, 50, 300} {
+		m := newModel(1).carrying(1000).seat(800)
+		m.surge(100, 2*settledAfter)
+		m.offer(movers, true)
+		seated := len(m.viewers)
+		if m.surge(1000, 2*pricedAfter); len(m.viewers) > seated+seated/50 {
+			t.Errorf("after %d movers, %d newcomers joined %d viewers", movers, len(m.viewers)-seated, seated)
+		}
+	}
+}
