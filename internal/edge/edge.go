@@ -58,6 +58,8 @@ type Config struct {
 	Backups *backup.Service // nil if sessions do not migrate
 	// Migrated is told of each session that the edge has taken over from another.
 	Migrated func(session string, request signal.WatchRequest)
+	// ManyStreams reports whether the fleet packs audiences onto home edges. It may be nil.
+	ManyStreams func() bool
 }
 
 // Edge is the role that serves viewers. Its Store is the cascade's sink.
@@ -72,6 +74,7 @@ type Edge struct {
 	backups  *backup.Service
 	migrated func(session string, request signal.WatchRequest)
 
+	manyStreams  func() bool
 	register     *audience.Register
 	roster       roster
 	control      controlLoop
@@ -101,6 +104,7 @@ func New(config Config) *Edge {
 		shards: make([]shardState, shards), joins: config.Joins, joinsWait: config.Joins.Backlogged, stop: make(chan struct{}),
 	}
 	e.register = cmp.Or(config.Register, new(audience.Register))
+	e.manyStreams = config.ManyStreams
 	e.tariff = tariff{config.Endpoint.LeastCharge()}
 	e.control.controller.Stated = overload.Stated{Bitrate: float64(config.Bitrate), Packets: float64(config.Packets), NoDoor: config.NoDoor}
 	e.control.init(shards)

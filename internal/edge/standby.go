@@ -25,12 +25,13 @@ const ownTurnWait = 750 * time.Millisecond
 func (e *Edge) Condition() backup.Condition {
 	now, viewers := mono.Now(), e.roster.len()
 	condition := backup.Condition{Willing: !e.draining.Load(), Serving: e.fedWithin(now, feedLostAfter) && !e.reach.doubted(now)}
-	if e.roomFor(true, nil) == nil {
-		condition.Room = min(e.limit(true), e.control.decided().RoomFor(true, viewers).Viewers) - viewers
+	if e.roomForMigration() == nil {
+		condition.Room = min(e.migrationLimit(), e.control.decided().RoomFor(true, viewers).Viewers) - viewers
+		condition.Lasting = e.lastingRoom(condition.Room, viewers)
 		condition.AtOnce = min(condition.Room, e.control.decided().Spare.MigrationsFitting())
 	}
 	if decided := e.control.decided(); decided.Lowered == 0 {
-		condition.Ample = min(condition.Room, decided.RoomFor(false, viewers).Viewers-viewers)
+		condition.Ample = min(condition.Room, e.limit(true)-viewers, decided.RoomFor(false, viewers).Viewers-viewers)
 	}
 	return condition
 }
@@ -90,7 +91,7 @@ func (s standby) TakeOver(m backup.Migration) error {
 
 func (s standby) seat(m backup.Migration) error {
 	e := s.edge
-	if err := e.roomFor(true, nil); err != nil {
+	if err := e.roomForMigration(); err != nil {
 		return err
 	}
 	if !m.HandedOver || !m.Planned { // an owner paces a drain itself
@@ -105,7 +106,7 @@ func (s standby) seat(m backup.Migration) error {
 	if err := e.ledger.book(v); err != nil {
 		return err
 	}
-	if err := e.roster.seat(v, e.limit(true), func() error { return s.resume(m, v) }); err != nil {
+	if err := e.roster.seat(v, e.migrationLimit(), func() error { return s.resume(m, v) }); err != nil {
 		return err
 	}
 	e.control.unsampledMovers.Add(1)

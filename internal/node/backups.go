@@ -50,7 +50,7 @@ func (n *Node) startBackups() {
 // withBackups has an edge take part in migrations, unless those are turned off.
 func (n *Node) withBackups(config edge.Config) edge.Config {
 	if !n.plan.NoMigration {
-		config.Backups = n.backups
+		config.Backups, config.ManyStreams = n.backups, n.HasManyStreams
 		config.Migrated = func(session string, request signal.WatchRequest) { n.holders.Adopt(session, request) } // n.holders is set later
 	}
 	return config

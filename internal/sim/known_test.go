@@ -36,7 +36,6 @@ var knownIssues = map[string]knownIssue{
 	"a-swamped-door-freezes-a-viewer":  {"handshake-rush", `a gap over 1s`, 166, 1500},
 	"a-narrowed-path-is-slow-to-learn": {"squeeze-bits", `neither a picture nor a reason|a gap over 3s`, 38, 300},
 	"a-rush-during-a-fault-is-misled":  {"medley", `P4: neither a picture|P4: told "(full|measuring)"`, 220, 5000},
-	"two-homes-overfill-the-third":     {"tournament-two-homes-fail", `P5 or P6: a long gap`, 1, 10},
 	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 1124, 3000},
 }
 

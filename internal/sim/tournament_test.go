@@ -13,15 +13,18 @@ import (
 func init() {
 	schedules["tournament-packs"] = schedule{tournamentPacks, 4}
 	schedules["tournament-surge"] = schedule{tournamentSurge, 4}
-	schedules["tournament-two-homes-fail"] = schedule{play: twoHomesFail}
+	schedules["tournament-two-homes-fail"] = schedule{twoHomesFail, 8}
 	schedules["tournament-faults"] = schedule{tournamentFaults, 2}
 }
 
 // startTournament starts a fleet with so many streams that it is selective. They are matches of their own, or co-streams in one broadcast.
-func (w *world) startTournament(edges, seats, streams int) (ids []media.StreamID) {
+func (w *world) startTournament(edges, seats, streams int, changes ...func(*layout)) (ids []media.StreamID) {
 	l := twoEdges(stream{frameRate: 5, bitrates: [...]int{10_000, 20_000, 45_000}}, 400*time.Millisecond, simnet.Path{})
 	l.origins, l.relays, l.edges, l.doors, l.seats = 2, 2, edges, oneOf(w, 0, 6), seats
 	l.thinning = 900 / float64(seats) // a join takes the same share of an edge as at full size
+	for _, change := range changes {
+		change(&l)
+	}
 	w.start(l)
 	oneBroadcast := oneOf(w, false, true)
 	for i := range streams {
@@ -146,16 +149,29 @@ func tournamentFaults(w *world) {
 	come()
 }
 
-// twoHomesFail kills two of the three edges of an audience that the third cannot seat, in a fleet with room to spare.
+// twoHomesFail kills two of the three edges of an audience that the third has no seats for, in a fleet with room to spare.
+// In half of the runs the edges' paths are no larger than their seats, and the stream has no lower layer.
 func twoHomesFail(w *world) {
 	const seats = 24
-	id := w.startTournament(8, seats, 9)[0]
-	for _, v := range w.arriveAt(id, seats*11/8, 3*time.Second) {
+	id := w.startTournament(8, seats, 9, func(l *layout) {
+		if oneOf(w, false, true) {
+			w.step("the paths are tight")
+			l.stream.bitrates, l.maxMbit, l.thinning = [...]int{100_000, 0, 0}, 4, 0
+		}
+	})[0]
+	crowd := w.arriveAt(id, between(w, seats*11/8, seats*2), 6*time.Second)
+	for _, v := range crowd {
 		v.stock = true
 	}
-	time.Sleep(5 * time.Second)
-	for _, name := range w.carriers(id)[:2] {
-		w.kill(w.edge(name))
+	time.Sleep(8 * time.Second)
+	seated := func(edge *server) int {
+		on, _ := crowd.split(edge)
+		return len(on)
 	}
-	time.Sleep(2 * resumeWithin)
+	busiest := slices.SortedStableFunc(slices.Values(w.edges), func(a, b *server) int { return seated(b) - seated(a) })
+	w.step("%d viewers reach %v, and the busiest edges have %d and %d", len(crowd), w.carriers(id), seated(busiest[0]), seated(busiest[1]))
+	w.kill(busiest[0])
+	w.kill(busiest[1])
+	time.Sleep(resumeWithin + time.Second)
+	w.expect(crowd, 0, "no picture after the deaths", func(v *watcher) bool { return !v.watchesAt(now()) })
 }

@@ -127,8 +127,8 @@ func (s *Service) listBackups(now mono.Time) {
 
 // chooseBackups returns the backups for a new session, in the order in which they would take over.
 // Among equals, an edge is drawn in proportion to its room, so a dead edge's sessions go where they fit.
-// A session with home edges gets those, since they have its streams. But its first backup must have room for it beside this edge's other sessions.
-func (s *Service) chooseBackups(now mono.Time, homes []affinity.Group) (chosen []*peer) {
+// A session with home edges gets those, since they have its streams. homeRank has the exceptions.
+func (s *Service) chooseBackups(now mono.Time, homes []affinity.Group, stock bool) (chosen []*peer) {
 	edges := s.choice.edges
 	if len(homes) > 0 {
 		edges = s.choice.withNeighbours
@@ -145,7 +145,7 @@ func (s *Service) chooseBackups(now mono.Time, homes []affinity.Group) (chosen [
 			weight := p.condition.Room
 			if len(homes) > 0 {
 				weight = p.spareRoom()
-				r = (2*r+rank(len(chosen) == 0 && weight <= 0))*int(affinity.Home+1) + distanceFromHome(homes, p.name)
+				r = r*homeRanks + p.homeRank(homes, len(chosen) == 0, stock)
 			}
 			if best == nil || r < bestRank {
 				bestRank, equals, room = r, 0, 0

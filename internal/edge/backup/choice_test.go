@@ -33,7 +33,7 @@ func settled(members []Member, self int, changes ...func(*peer)) *Service {
 	for round := range time.Duration(2 * searchFactor) {
 		s.review(mono.Start.Add(round * reviewInterval))
 		for _, p := range s.peers {
-			p.health, p.roundTrip, p.condition = up, time.Millisecond, Condition{Willing: p.member.Edge, Serving: true, Room: 100}
+			p.health, p.roundTrip, p.condition = up, time.Millisecond, Condition{Willing: p.member.Edge, Serving: true, Room: 100, Lasting: 40}
 			for _, change := range changes {
 				change(p)
 			}
@@ -47,7 +47,7 @@ func TestEveryEdgeBacksUpAboutAsManySessions(t *testing.T) {
 	for i := range members {
 		s := settled(members, i)
 		for range 1000 {
-			first[s.chooseBackups(mono.Start, nil)[0].name]++
+			first[s.chooseBackups(mono.Start, nil, false)[0].name]++
 		}
 	}
 	for _, m := range members {
@@ -61,7 +61,7 @@ func TestBackupsAreDrawnInProportionToTheirRoom(t *testing.T) {
 	rooms := map[string]int{"edge-1": 0, "edge-2": 100, "edge-3": 900}
 	s, first := settled(edges(4), 0, func(p *peer) { p.condition.Room = rooms[p.name] }), map[string]int{}
 	for range 10_000 {
-		first[s.chooseBackups(mono.Start, nil)[0].name]++
+		first[s.chooseBackups(mono.Start, nil, false)[0].name]++
 	}
 	if first["edge-1"] > 0 || first["edge-2"] < 750 || first["edge-2"] > 1250 {
 		t.Errorf("with the room %v, the first backups are %v", rooms, first)
@@ -97,7 +97,7 @@ func TestBackupsAreUnlikelyToFailWithTheOwner(t *testing.T) {
 		}
 	})
 	for range 20 {
-		if chosen := s.chooseBackups(mono.Start, nil); chosen[0].name != "edge-near" || chosen[1].name != "edge-far" {
+		if chosen := s.chooseBackups(mono.Start, nil, false); chosen[0].name != "edge-near" || chosen[1].name != "edge-far" {
 			t.Fatalf("the backups are %s and %s", chosen[0].name, chosen[1].name)
 		}
 	}

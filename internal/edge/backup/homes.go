@@ -36,6 +36,53 @@ func (p *peer) spareRoom() int {
 	return p.condition.Room - int(p.pact.sessions[lease.First].Load())
 }
 
+// backupPair is a session's first and second backup. Either may be nil.
+type backupPair [lease.MaxBackups]*peer
+
+// count adds to the number of sessions that have this pair.
+func (b backupPair) count(sessions int) {
+	first, second := b[lease.First], b[lease.Second]
+	if first != nil {
+		first.asFirst += sessions
+	}
+	if second != nil {
+		if second.asSecond[first] += sessions; second.asSecond[first] == 0 {
+			delete(second.asSecond, first)
+		}
+	}
+}
+
+// countAs moves the session to another pair's count.
+func (owned *session) countAs(pair backupPair) {
+	owned.counted.count(-1)
+	owned.counted = pair
+	pair.count(1)
+}
+
+// couldSurviveAlone reports whether the peer would have room for one more session, if this edge failed together with
+// any other. That one is taken to leave the peer as many sessions as this one does, since it keeps to the same rule.
+func (p *peer) couldSurviveAlone() bool {
+	behindOne := 0
+	for _, sessions := range p.asSecond {
+		behindOne = max(behindOne, sessions)
+	}
+	return 2*(p.asFirst+behindOne+1) <= p.condition.Lasting
+}
+
+// homeRanks is above every result of homeRank.
+const homeRanks = 4 * int(affinity.Home+1)
+
+// homeRank ranks the peer as a backup of a session that has home edges. Lower is better, and home edges come before their substitutes.
+// But a first backup must have room for this edge's sessions. A stock client may never ask again, so each of its backups must
+// have room even if the other fails too. Where no edge has that, such sessions are spread over the homes and their substitutes.
+func (p *peer) homeRank(homes []affinity.Group, first, stock bool) int {
+	distance, crowded := distanceFromHome(homes, p.name), stock && !p.couldSurviveAlone()
+	if crowded && distance < int(affinity.Home) {
+		distance = 0
+	}
+	return rank(first && p.spareRoom() <= 0, crowded)*int(affinity.Home+1) + distance
+}
+
 // distanceFromHome is zero for a home edge of one of the groups, and highest for an edge that is in none.
 func distanceFromHome(groups []affinity.Group, name string) int {
 	best := affinity.Elsewhere

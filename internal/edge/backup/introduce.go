@@ -35,7 +35,8 @@ func (c *Cover) Introduce(description Description, viewing *Viewing) (names []st
 	homes := s.config.Homes.Groups(viewing.Request)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return c.introduce(&description, s.chooseBackups(s.clock.look(), homes), Lineup{Stock: !viewing.Offer.Overlaps})
+	stock := !viewing.Offer.Overlaps
+	return c.introduce(&description, s.chooseBackups(s.clock.look(), homes, stock), Lineup{Stock: stock})
 }
 
 // Reintroduce tells a session's other edges of the credentials of an ICE restart, and returns their candidates for the reply.

@@ -56,6 +56,7 @@ type Condition struct {
 	Room    int  // for so many more viewers who are failing over
 	Ample   int  `codec:",omitempty"` // for so many of them on the layers that they want
 	AtOnce  int  `codec:",omitempty"` // for so many of them before any layer has been lowered
+	Lasting int  `codec:",omitempty"` // for so many of them after its own audience has grown; only in a fleet with many streams
 }
 
 // Renewal renews a pact, and some of its sessions' leases.

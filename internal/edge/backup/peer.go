@@ -48,6 +48,9 @@ type peer struct {
 	roundTrip  time.Duration         // the shortest so far
 	restUntil  mono.Time
 
+	asFirst  int           // how many of this edge's sessions have it as their first backup
+	asSecond map[*peer]int // and as their second, by their first
+
 	line
 	outbox
 
@@ -67,7 +70,7 @@ type peerView struct {
 func (s *Service) peer(name string) *peer {
 	p := s.peers[name]
 	if p == nil {
-		p = &peer{service: s, name: name, roundTrip: callTimeout}
+		p = &peer{service: s, name: name, roundTrip: callTimeout, asSecond: map[*peer]int{}}
 		if i := slices.IndexFunc(s.choice.members, func(m Member) bool { return m.Name == name }); i >= 0 {
 			p.member, p.listed = s.choice.members[i], true
 		}

@@ -16,6 +16,7 @@ type session struct {
 	lineup      atomic.Pointer[lineup] // the Service writes it
 	introducing int                    // how many introductions are under way
 	dismissed   bool                   // its backups are no longer needed
+	counted     backupPair             // the backups in whose counts it is
 	gone        bool                   // it has ended, or left this edge
 }
 
@@ -100,13 +101,21 @@ func (owned *session) changePlace(i int, change func(*Place)) {
 
 // own has the Service look after a session's backups.
 func (s *Service) own(owned *session) {
-	if !owned.gone {
-		s.sessions[owned.description.Session] = owned
+	if owned.gone {
+		return
 	}
+	s.sessions[owned.description.Session] = owned
+	var pair backupPair
+	l := owned.lineup.Load()
+	for r, place := range l.others() {
+		pair[r] = l.peers[place]
+	}
+	owned.countAs(pair)
 }
 
 // forget ends the Service's care for a session. Its backups go on standing by.
 func (s *Service) forget(owned *session) {
+	owned.countAs(backupPair{})
 	if owned.gone = true; s.sessions[owned.description.Session] == owned {
 		delete(s.sessions, owned.description.Session)
 	}

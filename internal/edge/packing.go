@@ -1,0 +1,36 @@
+package edge
+
+import "spillway.example/spillway/internal/control/affinity"
+
+// In a fleet with many streams, audiences are packed onto groups of home edges that back each other up. The last edge of a group
+// can then inherit the sessions of the whole group, and those have nowhere else to go. So there, only the processor and the path
+// limit migrations. See journal/bugs/two-home-edges-fail.md.
+
+// migrationLimit returns the number of seats within which a migrating session must find one.
+func (e *Edge) migrationLimit() int {
+	if e.packed() {
+		return affinity.GroupSize * e.limit(true)
+	}
+	return e.limit(true)
+}
+
+// roomForMigration returns why the edge can take no session over.
+func (e *Edge) roomForMigration() error {
+	if e.packed() && e.roster.len() < e.migrationLimit() {
+		return e.closedTo(true)
+	}
+	return e.roomFor(true, nil)
+}
+
+// grownShare is how much of an edge one growing audience can take before front doors spread it over more edges.
+const grownShare = 0.6
+
+// lastingRoom returns the part of its room for migrations that the edge's own viewers are unlikely to take.
+func (e *Edge) lastingRoom(room, viewers int) int {
+	if !e.packed() {
+		return 0
+	}
+	return min(room, int((1-grownShare)*float64(room+viewers)))
+}
+
+func (e *Edge) packed() bool { return e.manyStreams != nil && e.manyStreams() }
