@@ -15,6 +15,7 @@ import (
 )
 
 func TestStrangersTieUpLittleAndDisturbNoLink(t *testing.T) {
+	testkit.Slow(t)
 	virtual.Test(t, func(t *testing.T) {
 		origin := start(t, Config{Name: "origin", Tier: Origin})
 		var sink recorder

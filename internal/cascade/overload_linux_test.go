@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/host"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/sim/simnet"
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
 // The relay's core suddenly becomes so slow that only some of its 24 edges fit.
 func TestARelayWithoutProcessorTimeKeepsMostOfItsPeak(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for _, fit := range []int{22, 16, 8} {
 		t.Run(fmt.Sprint(fit, " fit"), func(t *testing.T) {

@@ -21,6 +21,7 @@ import (
 )
 
 func TestPackagersOfAFleetWithManyStreamsTakeOnlyWhatIsPlayedOrRecorded(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	dir := t.TempDir()
 	virtual.Test(t, func(t *testing.T) {

@@ -39,6 +39,7 @@ func (o doorOutage) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestAPublishersRetryDoesNotDisplaceASenderThatBeganMeanwhile(t *testing.T) {
+	testkit.Slow(t)
 	for name, holds := range map[string]bool{"down": false, "frozen": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

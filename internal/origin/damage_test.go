@@ -174,6 +174,7 @@ func wrapping(number int, key bool) []byte {
 }
 
 func TestAnOutageCastsDoubtOnTheParameterSetsOnlyIfItHeldAKeyframe(t *testing.T) {
+	testkit.Slow(t)
 	const period = 48 // three laps of frame_num, so that only the clock shows a lost keyframe
 	for _, length := range []int{3, 9, 21, 35} {
 		for from := 2*period + 2; from < 3*period+1; from++ {

@@ -8,6 +8,7 @@ import (
 	"github.com/pion/rtp"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
@@ -95,6 +96,7 @@ func (d *dated) slowPath(delay *time.Duration) (run func(time.Duration)) {
 
 // After half a minute nothing tells such a path from a sender whose clocks both stood still.
 func TestFramesOverAPathThatHasBecomeSlowerForGoodKeepTheirAge(t *testing.T) {
+	testkit.Slow(t)
 	for _, slower := range []time.Duration{1500 * time.Millisecond, 2300 * time.Millisecond, 3 * time.Second, 7 * time.Second} {
 		d := &dated{rig: newRig(t, 720)}
 		d.run(11900 * time.Millisecond)
@@ -152,6 +154,7 @@ func TestAStandbyWhoseUplinkQueuesIsNotCountedOn(t *testing.T) {
 
 // ffmpeg reports every 5 s, so the silence may have passed for a stopped clock before a report shows the queue.
 func TestAPathThatHasBecomeSlowerIsKnownByTheNextOfRareReports(t *testing.T) {
+	testkit.Slow(t)
 	const reportEvery = 5 * time.Second
 	for _, slower := range []time.Duration{3 * time.Second, 7 * time.Second} {
 		for phase := time.Duration(0); phase < reportEvery; phase += time.Second {

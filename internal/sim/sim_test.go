@@ -18,7 +18,7 @@ type schedule struct {
 }
 
 // large reports whether one seed takes seconds, which is why the full run tries so few.
-func (s schedule) large() bool { return s.seeds < 20 }
+func (s schedule) large() bool { return s.seeds <= 20 }
 
 var schedules = map[string]schedule{
 	"machines":             {machines, 1},

@@ -606,6 +606,7 @@ func TestNoInterleavingReusesAnIndexOrRepeatsAFrame(t *testing.T) {
 }
 
 func TestTheSearchFindsEachBrokenRule(t *testing.T) {
+	testkit.Slow(t)
 	for f := sound + 1; f < flaws; f++ {
 		x := mix{"one", false, 1, 0, 0}
 		switch {

@@ -119,6 +119,7 @@ func TestFullParentSendsChildrenDownTheList(t *testing.T) {
 
 // Each door takes the emptiest of four edges from its sample, and learns nothing from their answers.
 func TestSurgeFillsEdgesEvenly(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 2, func(w *world) {
 		const viewers, surge = 60_000, 10 * time.Second
 		w.build(shape{origins: 2, relays: 4, edges: 80})
@@ -145,6 +146,7 @@ func TestSurgeFillsEdgesEvenly(t *testing.T) {
 }
 
 func TestEveryDoorFindsTheLastFreeSeats(t *testing.T) {
+	testkit.Slow(t)
 	for _, s := range []shape{{2, 0, 80, 1}, {2, 2, 80, 1}, {2, 6, 240, 3}} {
 		t.Run(fmt.Sprint(s), func(t *testing.T) {
 			eachSeed(t, 1, func(w *world) {

@@ -264,6 +264,7 @@ func TestASplitEndsOnceItsEdgesAreKnownToHaveStopped(t *testing.T) {
 }
 
 func TestASplitOfTwoMachinesEndsAfterAnHour(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 1, func(w *world) {
 		w.build(shape{origins: 2, edges: 2, zones: 2})
 		w.combine()
@@ -297,6 +298,7 @@ func TestASessionWithStreamsOnBothSidesOfACutGetsThemAll(t *testing.T) {
 }
 
 func TestTheLossOfAnOriginOrOfEdgesAloneIsNoSignOfASplit(t *testing.T) {
+	testkit.Slow(t)
 	for _, s := range []shape{{2, 0, 3, 1}, {2, 2, 4, 2}, {2, 4, 120, 2}, {2, 2, 60, 1}} {
 		t.Run(fmt.Sprint(s), func(t *testing.T) {
 			eachSeed(t, 2, func(w *world) {

@@ -35,6 +35,7 @@ func TestBadPathsToSomeChildrenCostTheOthersNothing(t *testing.T) {
 }
 
 func TestAnEdgeSeldomReturnsToARelayWithABadPath(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 6, func(w *world) {
 		w.playing(shape{origins: 1, relays: 2, edges: 1}, heavy)
 		edge := w.edges[0]

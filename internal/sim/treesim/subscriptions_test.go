@@ -121,6 +121,7 @@ func TestAStreamGoesOnlyWhereItIsWatched(t *testing.T) {
 }
 
 func TestViewersPlayOnAsTheFleetBecomesSelectiveAndSmallAgain(t *testing.T) {
+	testkit.Slow(t)
 	eachRoundTrip(t, 3, func(w *world, _ time.Duration) {
 		w.selective = false
 		w.tournament(shape{origins: 2, relays: int(w.seed % 3 * 4), edges: 2}, tree.SmallFleet, sparse)
@@ -147,6 +148,7 @@ func (s *sender) quit() {
 }
 
 func TestEdgesKnowWhatIsLiveOverLossyLinksWhileStreamsComeAndGo(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 3, func(w *world) {
 		w.tournament(shape{origins: 2, relays: 8, edges: 3}, 20, sparse)
 		for _, edge := range w.edges {
@@ -370,6 +372,7 @@ func TestTheDirectoryOfTwoThousandStreamsCostsAnIdleEdgeLittle(t *testing.T) {
 }
 
 func TestManyStreamsAreSpreadOverMoreTrunks(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 2, func(w *world) {
 		const streams = 32
 		w.streamsPerTrunk = streams / 8

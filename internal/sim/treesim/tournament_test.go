@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -75,6 +76,7 @@ func TestMessagesBetweenRoundsHoldOnlyWhatHasChanged(t *testing.T) {
 }
 
 func TestAnIdleEdgeTakesLittleWhileItsRelaysMissAnOrigin(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 1, func(w *world) {
 		w.selective = true
 		w.tournament(shape{origins: 3, relays: 4, edges: 1}, 400, sparse)
@@ -94,6 +96,7 @@ func TestAnIdleEdgeTakesLittleWhileItsRelaysMissAnOrigin(t *testing.T) {
 
 // With 400 streams, each one's record has its turn in the reports only every 5 s.
 func TestManyStreamsGoOnAtOnceAtAnotherOrigin(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 1, func(w *world) {
 		w.selective = true
 		w.tournament(shape{origins: 2, relays: 2, edges: 1}, 400, sparse)

@@ -116,6 +116,7 @@ func TestTrunkFails(t *testing.T) {
 }
 
 func TestBothTrunksOfAZoneDie(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 6, func(w *world) {
 		w.delay = zoned
 		w.playing(branched, lively)

@@ -116,6 +116,7 @@ func (w *world) runShortOfRoom(queue time.Duration) (playing int) {
 }
 
 func TestATrialOfOneMoreChildStallsFewOthers(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for seed := uint64(27); seed < 27+testkit.Seeds[uint64](373); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
