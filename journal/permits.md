@@ -57,6 +57,7 @@ These were considered and not built:
 |---|---|
 | Take a keyframe on the standby's connection for the receipt | It may be the encoder's own. For any time limit there is a keyframe period that falls inside it |
 | Take the death of the origin's process for the receipt | Its request may still be in the path |
+| Let a permit lapse after 7.75 s, which allows a path to hold a request for 5 s | Tried. Two requests came 450 ms apart in the first seed of `TestNoFaultsBringTwoRequestsTogether` |
 | Let the standby go on air at the keyframe that answered the lost request | It lies within the 250 ms that a takeover must skip. Digests could prove it unshown, which would bring the picture back in most of those 8. Movers would still wait, and a wrong proof repeats pictures. This is the next thing to try |
 
 ### A sender that answers no ICE checks

@@ -21,7 +21,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A fast link that falls to its lowest layer can stand for over 3 s](sudden-fall.md)
 - [A viewer on a thin link runs just over 1 s late after a long repair](thin-link-late-after-repair.md)
 - [The tournament collapses at full size on 32 cores](tournament-collapses-at-full-size.md)
-- [Two home edges that fail together overfill the third](two-home-edges-fail.md)
 - [Two of the regular seeds meet rare bugs](two-seeds-meet-rare-bugs.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 
@@ -135,6 +134,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A GStreamer sender's sound was now and then aligned by a guess](gstreamer-reports-rarely.md)
 - [A viewer's guess falls short of a drain's cursor](guess-short-of-a-drain.md)
 - [A half-copied file threw out somebody else](half-copied-revocations.md)
+- [A hand-over just after a cut goes on without its keyframe](hand-over-just-after-a-cut.md)
 - [A hand-over just after a change of sender repeats an audio frame](hand-over-repeats-an-audio-frame.md)
 - [While a main stream was off the air nobody was handed over, and then all at once](hand-overs-pile-up.md)
 - [A handshake was answered on a path that loses replies](handshake-on-wrong-path.md)
@@ -155,6 +155,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [In a rush of joins, a few viewers had neither a picture nor a reason in 3 s](late-answers-in-a-rush.md)
 - [A caller that fell behind stayed behind](late-caller.md)
 - [A late layer held its viewers on the lowest](late-layer.md)
+- [A backup never heard its viewer, and closed the session after 7 s](late-recall-takes-the-path.md)
 - [A standby that was too far behind to go on air passed for a good one](late-standby-counted-on.md)
 - [An encoder that started late passed for a distant one](late-start-passes-for-a-long-path.md)
 - [An edge gave up a layer just before the origin did](layer-left-before-its-repair.md)
@@ -242,6 +243,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A replaced sender's reconnect took the stream back](reconnect-displaces.md)
 - [A stock sender that kept reconnecting kept the others at an origin that nobody heard](reconnecting-sender-keeps-others-unseen.md)
 - [A refusal ended more than its own offer](refusal-ends-session.md)
+- [Newcomers are refused while the only other edge takes sessions over](refusals-during-a-takeover.md)
 - [Refused offers over HTTP/2 evicted good requests](refused-http2-bodies.md)
 - [An empty edge said `full` to those who waited for the start](refused-offers-book-the-path.md)
 - [Deltas followed a picture that the Go publisher had refused](refused-picture.md)
@@ -302,6 +304,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
 - [Tokens of one second were one token](twin-tokens.md)
 - [Two drains close together stopped the picture](two-drains-stop-the-picture.md)
+- [Two home edges that fail together overfilled the third](two-home-edges-fail.md)
 - [Two origins with one name both took senders, and edges got only one's streams](two-origins-with-one-name.md)
 - [Positions were trusted across timelines](two-timelines.md)
 - [A sender without a priority showed pictures twice as it took over](two-ways-on-air.md)

@@ -52,5 +52,5 @@ Neither helps a viewer who was still catching up, since its timestamps are not t
 
 **With migration** most of the audit's clients never ask again. In two runs of two minutes, one of 356 moves still met this: both of its edges failed within a second, and its offer waited at a paused door while the keyframe came.
 Later runs of `TestEdgesFail` and `TestFaultsInPairs` failed on 1 and 7 lines. Both viewers that we traced had had to ask again because their sessions had been [taken over three times](../returning-sessions.md).
-With that limit lifted, one run of those two and of `TestClientsMisbehave` had no late move. `TestFaultsInPairs` still failed: three viewers left a healthy edge after the death of an edge and an origin. That was not traced.
+With that limit lifted, one run of those two and of `TestClientsMisbehave` had no late move. `TestFaultsInPairs` still failed: three viewers left a healthy edge after the death of an edge and an origin. That was [another bug](late-recall-takes-the-path.md).
 A lone sender without a priority would make "the first keyframe after `after=`" safe in any publication. But no edge can know that a second one has not started beyond a split, so that was not built.

@@ -33,10 +33,15 @@ func (s *Session) Recall(paths []udp.Ends, selected bool) {
 	}
 }
 
+// ended reports whether the standby has closed or been replaced. A late answer to it would take the path from its successor.
+func (r recall) ended() bool {
+	return r.session.endpoint.sessions.withUfrag([]byte(r.session.local.Load().Ufrag)) != r.session
+}
+
 // check runs on no shard, so that the one at which the answer arrives gets the session.
 func (r recall) check(id [stun.TransactionIDSize]byte, wait time.Duration) {
 	e := r.session.endpoint
-	if _, open := e.recalls.Load(id); !open || wait > connectLimit {
+	if _, open := e.recalls.Load(id); !open || r.ended() || wait > connectLimit {
 		e.recalls.Delete(id)
 		return
 	}
@@ -51,7 +56,7 @@ func (s *shard) recalled(now mono.Time, from path, datagram []byte) bool {
 		return false
 	}
 	found, ok := s.endpoint.recalls.Load(response.TransactionID)
-	if !ok || found.(recall).path != from {
+	if !ok || found.(recall).path != from || found.(recall).ended() {
 		return false
 	}
 	s.endpoint.recalls.Delete(response.TransactionID)
