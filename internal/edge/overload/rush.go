@@ -166,7 +166,7 @@ func (c *Controller) provenRoom(now mono.Time, viewers []Viewer) int {
 	t.lowest = t.wanted // nobody is lowered for a limit that is not known
 	proven := t.room(len(viewers), t.wanted.plus(1, p.overhead(c.extra)).plus(1, c.path.requests.load(seenRate, askedAgain)), admitLimit).Viewers
 	growth := blindGrowth
-	if c.path.queuedLately() || c.path.vote.standing && c.path.requests.crowd(seenRate) {
+	if c.path.queuedLately() || c.path.vote.bursts && c.path.requests.crowd(seenRate) {
 		filling := now.Sub(viewers[0].Since) - seenWithin
 		growth = min(max(waryGrowth, 1+steadySlack*seenWithin.Seconds()/filling.Seconds()), growth)
 	}

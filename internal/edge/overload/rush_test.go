@@ -120,3 +120,21 @@ func TestAShortQueueThatACrowdOverflowsIsLimitedThoughNoWaitShows(t *testing.T) 
 		t.Errorf("with %d viewers it is held to %+v", len(m.viewers), m.Path)
 	}
 }
+
+// The trouble that one step of growth causes is a second old just when that step's viewers begin to count for the next.
+func TestAnAudienceDoesNotDoubleAgainAfterACrowdHasTroubledIt(t *testing.T) {
+	const seated = 100
+	for _, troubled := range []bool{false, true} {
+		m := newModel(1)
+		m.layers, m.smooth = [...]Rate{layers[0], layers[0], layers[0]}, true
+		m.seat(seated).requests.Packets = seated * layers[0].Packets / 2
+		for i := 0; troubled && i < seated; i++ {
+			m.viewers[i].Troubled = m.now
+		}
+		m.during(2*group, func() {
+			if room := m.RoomFor(false, seated).Viewers; room <= seated || (room >= 2*seated) == troubled {
+				t.Fatalf("troubled: %v; an edge with %d viewers has room for %d", troubled, seated, room)
+			}
+		})
+	}
+}
