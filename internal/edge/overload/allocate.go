@@ -115,6 +115,7 @@ type totals struct {
 	crowd             float64 // the processor time of the crowd's lowest layers
 	unpriced          float64 // the processor time that is forecast for moved viewers who came less than pricedAfter ago
 	recent            int     // viewers who came less than settledAfter ago
+	recentMovers      int     // those of them who came from another edge
 	arrivals          int     // newcomers, in the last group
 	movers            int     // moved viewers, in the same
 	natives           int     // viewers who came as newcomers, at any time
@@ -131,7 +132,9 @@ func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 		t.rise = t.rise.plus(1, p.of(v.peak(Bottom))).plus(-1, lowest)
 		t.allotted, t.sending = t.allotted.Plus(v.peak(v.Steps)), t.sending.Plus(v.Sending)
 		if now.Sub(v.Since) < settledAfter {
-			t.recent++
+			if t.recent++; v.Moved {
+				t.recentMovers++
+			}
 		}
 		if !v.Moved {
 			t.natives++
@@ -164,6 +167,13 @@ func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 func (t *totals) discountForecast(busy, lowest float64) {
 	promised := &t.promised[processor]
 	*promised = min(*promised, max(*promised-t.unpriced, busy, lowest))
+}
+
+// mayShareDelay reports whether all of so many viewers may run late together, so that the newest need not wait.
+// A crowd must not delay earlier viewers. But after a neighbour's failure the newest are its viewers, who were watching too.
+func (t *totals) mayShareDelay(viewers int) bool {
+	const failoverShare = 0.05
+	return float64(t.recent) <= crowdViewers*float64(viewers) || float64(t.recentMovers) > failoverShare*float64(viewers)
 }
 
 // lowestShare returns what the lowest layers take of the scarcest resource, over what all that is wanted would.

@@ -64,7 +64,7 @@ type Decision struct {
 	PathBusy      float64        // the share of the path that all that would take
 	ProcessorBusy float64        // and that of the processor
 
-	// Recovering says that the edge has been short of processor time for its settled audience, and that lower layers
+	// Recovering says that the edge has been short of processor time for viewers who were already watching, and that lower layers
 	// will end that at the next keyframes. Until then all viewers share the delay, and none gives up a frame.
 	Recovering bool
 
@@ -166,8 +166,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	p.allocate(now, s.Viewers, used, reserved, raiseMark(sending, now.Sub(c.wholeAt)))
 	d.Spare = c.spare(s, extra)
 	d.Lowered = countLowered(s.Viewers)
-	crowded := float64(t.recent) > crowdViewers*float64(viewers)
-	d.Recovering = c.costs.recovers(sending[processor], lowest[processor]) && !crowded
+	d.Recovering = c.costs.recovers(sending[processor], lowest[processor]) && t.mayShareDelay(viewers)
 	d.Bursting = late && t.rise[bits] > 0 && lowest[bits] < admitLimit[bits] && t.wanted[bits] < near*t.lowest[bits]
 	p.markSurplus(s.Viewers, c.surplusMark(&d).plus(-1, overhead))
 	d.Joins = c.joins(&p, sending, len(s.Shards))

@@ -269,3 +269,21 @@ func TestASettledAudienceSharesTheDelayOfACoreThatLosesAThird(t *testing.T) {
 		t.Errorf("still recovering: %v; %d were shed", m.Recovering, m.shed)
 	}
 }
+
+func TestViewersWhoFailOverInASurgeShareTheDelay(t *testing.T) {
+	for _, moved := range []bool{true, false} {
+		m := newModel(1).carrying(1000).seat(500)
+		m.surge(50, 3*time.Second)
+		if admitted := m.offer(200, moved); admitted != 200 {
+			t.Fatalf("%d of 200 were admitted", admitted)
+		}
+		m.run(group) // they rise to their highest layers
+		m.core = 2.0 / 3
+		m.run(500 * time.Millisecond)
+		m.during(time.Second, func() {
+			if newest := m.viewers[len(m.viewers)-1]; m.Recovering != moved || moved && newest.Surplus {
+				t.Fatalf("the newest failed over: %v; the delay is shared: %v; the last of them waits: %v", moved, m.Recovering, newest.Surplus)
+			}
+		})
+	}
+}
