@@ -31,7 +31,7 @@ The old edge plays on after the offer, so the new one cannot know the last frame
 | The client stops the old line and asks again | Chosen. It is then an ordinary move. After a plain takeover the edge knows the name, and starts at the cached keyframe |
 
 That costs one more join. At first it stopped the audio for over a second in 12 of 50 seeds of the two `split-drain` schedules. The second offer now goes to the door that granted the first, and none fails.
-The edge has since learnt to say how much of the old publication precedes its first keyframe, which spares most of those joins ([the bug](bugs/discarded-keyframe-is-sent-again.md)).
+The edge now makes that decision for video, before it sends any ([the bug](bugs/sessions-overlap-across-a-split.md)).
 
 ## Deleted
 

@@ -86,7 +86,7 @@ test('the picture goes on when the next edge drains too', async (t) => {
   assert.ok(stood <= 1000, `the picture stood for ${stood} ms`);
 });
 
-// The page is told other names in its first session, as if that were on the far side of a split, and never how much of that precedes a later one.
+// The page is told other names in its first session, as if that were on the far side of a split.
 test('a drain into another publication asks again with the very last frames, and plays nothing of the session between', async (t) => {
   const cluster = await Cluster.start(t, { edges: 2, flags: ['--no-migration'] });
   await cluster.send([{ stream: 'game', audio: '32kbit' }]);
@@ -106,8 +106,7 @@ test('a drain into another publication asks again with the very last frames, and
       return transceiver;
     };
     RTCRtpReceiver.prototype.getContributingSources = function () {
-      const marks = getContributingSources.call(this).filter((mark) => this.far || mark.source % 2);
-      return marks.map((mark) => ({ ...mark, source: this.far && mark.source % 2 ? 7 : mark.source }));
+      return getContributingSources.call(this).map((mark) => ({ ...mark, source: this.far && mark.source % 2 ? 7 : mark.source }));
     };
   }`);
   const heard = () => until('audio', () => page.evaluate('performance.now() - player.viewer.pictures[0].voice.heard?.at < 200'));
@@ -128,6 +127,7 @@ test('a drain into another publication asks again with the very last frames, and
   await plays(page, 'game');
   await heard();
   assert.deepEqual(await page.evaluate('[...sessions].map((session) => used.has(session))'), [true, false, true]);
+  assert.match(String(await page.evaluate('offers.find(({ seen }) => seen).seen')), /^7:\d+:playing$/);
   assert.match(String(await page.evaluate('offers.at(-1).seen')), /^7:\d+:\d+$/);
   assert.match(String(await page.evaluate('offers.at(-1).heard')), /^7:\d+:\d+/);
 });

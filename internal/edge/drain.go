@@ -181,7 +181,27 @@ func (v *viewer) hasLeft(now mono.Time, fed bool) bool {
 	if done || !fed {
 		v.departure.leaveBy = min(v.departure.leaveBy, now.Add(drainLinger))
 	}
-	return now >= v.departure.leaveBy && (now >= v.departure.soundUntil || !fed || !v.hearsSound(now))
+	return now >= v.departure.leaveBy && (now >= v.departure.soundUntil || !fed || !v.hearsSound(now) && !v.awaitsSound(now))
+}
+
+// awaitsSound reports whether audio is about to begin. It will tell the viewer of the drain, which the session's end could not: see mustStartOver.
+func (v *viewer) awaitsSound(now mono.Time) bool {
+	for i := range v.streams {
+		if s := &v.streams[i]; s.sound != nil && s.sound.served == 0 && !s.muted && s.sound.frames.CameSince(now.Add(-soundPause)) {
+			return true
+		}
+	}
+	return false
+}
+
+// mustStartOver reports whether the session cannot overlap the viewer's last one. Its end tells the client to stop that and ask again.
+func (v *viewer) mustStartOver() bool {
+	for i := 0; !v.progress.started && i < len(v.streams); i++ {
+		if s := &v.streams[i]; !s.listening && s.frames.Unordered() {
+			return true
+		}
+	}
+	return false
 }
 
 // hearsSound reports whether any flows. Without it, only the session's end can tell a viewer whose pictures have ended to move.

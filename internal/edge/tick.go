@@ -56,7 +56,7 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		return v.serveSteady(now, conn, tick)
 	}
 	ignored, fed := v.ignoredFor(now, conn.Heard()), v.fedWithin(now, unfedAfter)
-	if ignored > unansweredLimit || v.hasLeft(now, fed) || !v.keepSeat(now, conn) {
+	if ignored > unansweredLimit || v.hasLeft(now, fed) || v.mustStartOver() || !v.keepSeat(now, conn) {
 		conn.Close()
 		return mono.Never
 	}

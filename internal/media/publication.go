@@ -13,20 +13,6 @@ const UnknownPublication PublicationName = 2
 // Valid reports whether a CSRC, or a number from a viewer, can be a name.
 func (n PublicationName) Valid() bool { return n%2 == 1 }
 
-// precedingOffset puts the CSRC that PrecedingCSRC returns half the clock away from the timestamps, and so from a drain's CSRC.
-const precedingOffset = 1 << 31
-
-// PrecedingCSRC returns the CSRC with which a session's first keyframe says that it follows every frame up to the given
-// timestamp in the publication that the viewer's offer named.
-func PrecedingCSRC(timestamp uint32) uint32 { return timestamp&^1 + precedingOffset }
-
-// Preceding reverses PrecedingCSRC for an even CSRC of a video packet. It reports false for a drain's CSRC.
-func Preceding(csrc, packetTimestamp uint32) (timestamp uint32, ok bool) {
-	timestamp = csrc - precedingOffset
-	distance := int64(int32(timestamp - packetTimestamp))
-	return timestamp, max(distance, -distance) < precedingOffset/2
-}
-
 // Publication is what an edge knows of the publication that a frame belongs to.
 type Publication struct {
 	Name PublicationName
@@ -44,5 +30,8 @@ type Publication struct {
 type Sighting struct {
 	Name      PublicationName
 	Timestamp uint32        // as the viewer got it, on the track's own clock
-	Age       time.Duration // since it was played, at least
+	Age       time.Duration // since it was played, at least, or StillPlaying
 }
+
+// StillPlaying is the age of a Sighting whose session may bring more frames, as a draining edge's does.
+const StillPlaying time.Duration = -1

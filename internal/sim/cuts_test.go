@@ -55,5 +55,6 @@ func threeSidesDrain(soonest, latest time.Duration) func(*world) {
 		w.drain(edge)
 		time.Sleep(8 * time.Second)
 		w.expect(crowd, 0, "still at the drained edge", func(v *watcher) bool { return v.edgeAt(now()) == edge.name })
+		w.expectNoOverlap(crowd)
 	}
 }

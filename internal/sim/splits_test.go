@@ -227,7 +227,7 @@ func (w *world) drainAcross() {
 	time.Sleep(8 * time.Second)
 	w.expect(crowd, 0, "still at the drained edge", func(v *watcher) bool { return v.edgeAt(now()) == edge.name })
 	w.expectMovingPicture(crowd, began, longestStall)
-	w.expect(crowd, 0, "was sent a discarded picture again", func(v *watcher) bool { return v.askedTwice })
+	w.expectNoOverlap(w.viewers)
 	w.expect(w.viewers, 0, "the sound went back, or stopped for a second", func(v *watcher) bool {
 		for i, s := range v.sounds[1:] {
 			if last := v.sounds[i]; s.at > began && (s.number <= last.number || s.at-last.at > time.Second) {

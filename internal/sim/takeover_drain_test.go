@@ -17,17 +17,40 @@ func takeoverDrain(w *world) {
 	time.Sleep(12 * time.Second)
 	w.expect(crowd, 0, "still at the drained edge", func(v *watcher) bool { return v.edgeAt(now()) == edge.name })
 	w.expectMovingPicture(crowd, began, time.Second)
-	w.expect(crowd, 0, "was sent a picture in two sessions", func(v *watcher) bool { return v.sentTwice })
+	w.expectNoOverlap(crowd)
 }
 
-// splitDrainOverlap holds a drain across a split to P2 on the wire. Neither edge knows where the other's pictures end or begin.
-func splitDrainOverlap(w *world) {
-	splitDrain(w)
-	w.expect(w.viewers, 0, "was sent a picture in two sessions", func(v *watcher) bool { return v.sentTwice })
+// splitDrainWithoutAudio drains an edge that plays on until its own sender's next keyframe. The other side's may come meanwhile.
+// There is no audio, which would show the clients early that the sides differ.
+func splitDrainWithoutAudio(w *world) {
+	w.noMigration = true
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.seats, l.sound, l.deaf, l.thinning, l.senderQuery = 2, 20, false, true, 1, "?origin=origin-1&priority=2"
+	l.viewerPath.Delay, l.viewerPath.Loss, l.group = between(w, 5*time.Millisecond, 60*time.Millisecond), 0, groupLength
+	w.start(l)
+	time.Sleep(between(w, 0, groupLength))
+	behind := between(w, 0, 300*time.Millisecond)
+	w.publish("?origin=origin-2&priority=1&trail=" + behind.String()).behind = behind
+	time.Sleep(3 * time.Second)
+	crowd := w.arrive(5, time.Second)
+	for _, v := range crowd {
+		v.query = "?edge=" + w.edges[0].name
+	}
+	time.Sleep(4 * time.Second)
+	w.divide([]*server{w.origins[1], w.edges[1]})
+	time.Sleep(between(w, 4*time.Second, 8*time.Second))
+	w.drain(w.edges[0])
+	time.Sleep(8 * time.Second)
+	w.expect(crowd, 0, "does not play on the other side", func(v *watcher) bool { return v.edgeAt(now()) != w.edges[1].name || !v.watchesAt(now()) })
+	w.expectNoOverlap(crowd)
+}
+
+// expectNoOverlap holds the witnesses among a crowd to P2 on the wire, across their sessions.
+func (w *world) expectNoOverlap(crowd audience) {
+	w.expect(crowd, 0, "was sent a picture in two sessions", func(v *watcher) bool { return v.sentTwice })
 }
 
 func init() {
 	schedules["takeover-drain"] = schedule{takeoverDrain, 30}
-	schedules["split-drain-overlap"] = schedule{splitDrainOverlap, 0}
-	knownIssues["sessions-overlap-across-a-split"] = knownIssue{"split-drain-overlap", `in two sessions`, 7, 300}
+	schedules["split-drain-without-audio"] = schedule{splitDrainWithoutAudio, 20}
 }

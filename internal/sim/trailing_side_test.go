@@ -21,6 +21,7 @@ func splitDrainTrailing(w *world) {
 	w.drain(w.edges[0])
 	time.Sleep(6 * time.Second)
 	w.expect(crowd, 0, "still at the drained edge", func(v *watcher) bool { return v.edgeAt(now()) == w.edges[0].name })
+	w.expectNoOverlap(crowd)
 	w.expectMovingPicture(crowd, began, behind+l.group+time.Second)
 	w.expect(crowd, 0, "the sound went back, or stopped", func(v *watcher) bool {
 		for i, s := range v.sounds[1:] {

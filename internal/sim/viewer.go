@@ -52,7 +52,6 @@ type watcher struct {
 	firstOnWire picture
 	wireSession int
 	sentTwice   bool   // a session began with a picture that the one before had reached, whether it was played or not
-	askedTwice  bool   // and it had not been played
 	frame       []byte // scratch
 	sounds      []sound
 }
@@ -216,7 +215,6 @@ func (v *watcher) tap(_ mono.Time, session, _ int, _ *rtp.Header, payload []byte
 		}
 		if got.number <= v.onWire.number {
 			v.sentTwice = true
-			v.askedTwice = v.askedTwice || len(v.frames) > 0 && got.number > v.frames[len(v.frames)-1].number
 			v.world.step("viewer %d was sent %+v in session %d, after %+v", v.id, got, session, v.onWire)
 		}
 		v.wireSession, v.onWire = session, picture{}

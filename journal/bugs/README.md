@@ -14,7 +14,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
 - [Viewers who migrate to a busy edge during a surge freeze a second time](second-freeze-after-a-migration.md)
 - [Failures that were seen once, and not traced](seen-once.md)
-- [Two sessions can carry the same pictures in a drain across a split](sessions-overlap-across-a-split.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
@@ -269,6 +268,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A node that is origin and edge said `full` at a quarter of a core](senders-charged-to-viewers.md)
 - [An origin closed healthy senders when its children changed](sent-away-on-a-guess.md)
 - [Clients were sent back to nodes that they could not reach](sent-back-to-unreachable-node.md)
+- [Two sessions can carry the same pictures in a drain across a split](sessions-overlap-across-a-split.md)
 - [The publish page sent a small window at half its size](shared-window-at-half-size.md)
 - [A machine that was shut down in good order left the fleet "cut in two"](shutdown-taken-for-a-split.md)
 - [Viewers of slow slides took 6 s to fail over](slides-fail-over-late.md)

@@ -38,6 +38,6 @@ The simulation missed it twice over: it judged each session's wire by itself, an
 The mark is a CSRC, since a page can read nothing else. Odd ones are names and even ones a drain's cursor, so it is put half the clock away from the timestamps. It takes the
 playout delay's room on that one keyframe, so the next frame states that.
 
-**What remains** is another cause: [sessions that overlap across a split](sessions-overlap-across-a-split.md).
+Steps 2 and 3 were deleted by the fix for [sessions that overlap across a split](sessions-overlap-across-a-split.md). The edge no longer sends a keyframe that the client would discard.
 
 **Tests.** The schedule `fallback-takeover-drain`, the `split-drain` schedules, `TestAnOfferDoesNotAskAgainForAKeyframeThatWasDiscarded`, and `web/test/cursor.test.js`.

@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { changeover, isBefore, later, readCursors } from '../assets/player/cursor.js';
+import { changeover, isBefore, later } from '../assets/player/cursor.js';
 
 const LAST = 2 ** 32 - 1;
 
@@ -62,21 +62,4 @@ test('a line in another publication is not shown if the old one has played since
 
 test('a line in another publication is shown at once if the edge was told of the last frame', () => {
   assert.equal(changeover({ cursor: 100, publication: 11, movedAt: 0, running: false }, { after: 100, askedAt: 10, publication: 13, first: 900, cursor: 900 }), 'show');
-});
-
-test('a line in another publication is shown if its edge says that the last frame precedes it', () => {
-  const shown = { cursor: 990, publication: 11, namedAt: 0, movedAt: 500, handover: 900, running: true };
-  const next = { after: 900, askedAt: 10, first: 1000, cursor: 1000, publication: 13 };
-  assert.equal(changeover(shown, { ...next, preceding: 990 }), 'show');
-  assert.equal(changeover(shown, { ...next, preceding: 988 }), 'ask');
-  assert.equal(changeover({ ...shown, namedAt: 20 }, { ...next, preceding: 990 }), 'ask');
-});
-
-test('a CSRC half the clock away is not taken for a drain', () => {
-  for (const timestamp of [100, 2 ** 31, 2 ** 32 - 100]) {
-    const [preceding, handover] = [(timestamp - 9000) >>> 0, (timestamp + 9000) >>> 0];
-    const mark = (preceding + 2 ** 31) >>> 0;
-    assert.deepEqual(readCursors([mark], timestamp), { preceding, handover: undefined });
-    assert.deepEqual(readCursors([mark, handover], timestamp), { preceding, handover });
-  }
 });

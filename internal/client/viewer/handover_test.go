@@ -76,10 +76,13 @@ func drainToALateSide(t *testing.T, late int, firstFails bool) {
 		old := w.watchNamed()
 		old.drainAfter, old.oneGroup = lastBeforePause, true
 		w.door = func(string) (*dial.Grant, error) {
-			var name, timestamp, age int
 			seen := w.requests[len(w.requests)-1].Query().Get("seen")
 			last := w.frames[len(w.frames)-1]
-			if _, err := fmt.Sscanf(seen, "%d:%d:%d", &name, &timestamp, &age); err != nil || name != firstName || timestamp != last.number*frameTicks || int64(age) != w.now.Sub(last.at).Milliseconds() {
+			timestamp, age := last.number*frameTicks, fmt.Sprint(w.now.Sub(last.at).Milliseconds())
+			if w.viewer.current != nil {
+				age = "playing"
+			}
+			if seen != fmt.Sprintf("%d:%d:%s", firstName, timestamp, age) {
 				w.t.Errorf("seen=%s after %+v", seen, last)
 			}
 			grant := w.grant()

@@ -53,16 +53,13 @@ func (n *names) at(timestamp uint32) media.PublicationName {
 	return (*n)[0].name
 }
 
-// readCSRCs takes what an edge says in a packet's header: the publication's name, how much of the last one precedes it, and the cursor of a drain.
+// readCSRCs takes what an edge says in a packet's header: the publication's name, and the cursor of a drain.
 func (t *receiveTrack) readCSRCs(now mono.Time, header *rtp.Header) {
 	for _, csrc := range header.CSRC {
-		preceding, precedes := media.Preceding(csrc, header.Timestamp)
 		switch s, name := t.session, media.PublicationName(csrc); {
 		case s.edge == "":
 		case name.Valid():
 			t.names.note(name, header.Timestamp)
-		case precedes && !t.audio:
-			t.preceding = cursor{preceding, true}
 		default:
 			s.noteDrain(now, &s.tracks[t.stream], csrc)
 		}
@@ -75,25 +72,21 @@ func (v *Viewer) sightings(now mono.Time) []media.Sighting {
 	for line, last := range v.played {
 		list[line] = media.Sighting{Name: last.name, Timestamp: v.cursors[line].timestamp, Age: now.Sub(last.at)}
 	}
+	if s := v.current; s != nil && s.failure == nil && now < s.deadline() {
+		for t := range s.pictures() {
+			list[t.line].Age = media.StillPlaying
+		}
+	}
 	return list
 }
 
 // mayRepeat reports whether a frame that would begin a line cannot be put in order. In a drain the old edge plays on after the offer, so the
-// new one does not know the last frame. That is harmless within one publication, where timestamps decide, and as far as the new edge says that the old publication precedes.
+// new one does not know the last frame. That is harmless within one publication, where timestamps decide.
+// An edge sends no such video if it was told that the old session still plays. It does send such audio.
 func (t *receiveTrack) mayRepeat(frame *assemble.Frame) bool {
 	s := t.session
 	last := s.viewer.played[t.line]
-	precedes := last.name == t.offeredName && t.preceding.covers(s.viewer.cursors[t.line].timestamp)
-	return !t.shown && last.at > s.granted.Add(-s.offerTook) && t.names.at(frame.Timestamp) != last.name && !precedes
-}
-
-// awaitsSameName reports whether an audio frame that may repeat is just dropped. At a takeover the two edges change publication
-// a moment apart, and the old one's audio plays on meanwhile. Waiting pays only once video has come, which starting over would waste.
-func (t *receiveTrack) awaitsSameName(now mono.Time) bool {
-	s := t.session
-	t.unorderedSince = cmp.Or(t.unorderedSince, now)
-	hasVideo := slices.ContainsFunc(s.tracks, func(t receiveTrack) bool { return !t.audio && t.assembler != nil })
-	return t.audio && hasVideo && s == s.viewer.successor && now.Sub(t.unorderedSince) < overtakeWait
+	return !t.shown && last.at > s.granted.Add(-s.offerTook) && t.names.at(frame.Timestamp) != last.name
 }
 
 // noteReceived records a whole video frame, whether or not it will be played. No later offer asks for it again.
@@ -103,9 +96,14 @@ func (t *receiveTrack) noteReceived(timestamp uint32) {
 	}
 }
 
-// startOver ends both sessions after mayRepeat. The next offer then names the very last frames, as after an edge's death.
+// overlapRefused reports whether the edge has ended a session that was to overlap another, before it could take that one's place.
+func (s *session) overlapRefused() bool {
+	return s != nil && s.overlaps && s.connected && s.failure != nil && (s == s.viewer.successor || !s.hadVideo)
+}
+
+// startOver ends both sessions after mayRepeat or overlapRefused. The next offer then names the very last frames, as after an edge's death.
 func (v *Viewer) startOver() {
-	if !v.startsOver {
+	if !v.startsOver && !cmp.Or(v.successor, v.current).overlapRefused() {
 		return
 	}
 	v.startsOver, v.latest = false, v.earlier

@@ -13,6 +13,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/client/retry"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -47,6 +48,7 @@ type session struct {
 	startAt        mono.Time   // when it begins to connect
 	tentative      *dial.Grant // nil once the viewer has chosen it over the session before
 	unneeded       bool        // the session before had spoken again when this one connected
+	overlaps       bool        // its offer said that the session before was still playing
 	minBitrate     int
 	connected      bool
 	hadVideo       bool
@@ -73,11 +75,12 @@ func newSession(now, startAt mono.Time, v *Viewer, asked offered, grant *dial.Gr
 		door: asked.Door, offerTook: now.Sub(asked.At), soughtAt: cmp.Or(v.wait.since, asked.At), granted: now, startAt: startAt,
 		tentative: grant, minBitrate: grant.MinBitrate, watchdog: retry.Watchdog{Stagger: grant.Stagger},
 		handOverAt: mono.Never, interval: cmp.Or(v.config.FeedbackInterval, browserFeedback),
-		tracks: make([]receiveTrack, len(v.config.Offer.lines)),
+		overlaps: slices.ContainsFunc(asked.named, func(last media.Sighting) bool { return last.Age == media.StillPlaying }),
+		tracks:   make([]receiveTrack, len(v.config.Offer.lines)),
 	}
 	for i, offered := range v.config.Offer.lines {
 		t := &s.tracks[i]
-		*t = receiveTrack{session: s, line: i, stream: i % v.config.Target.streams, audio: offered.Audio, offeredName: asked.named[i].Name}
+		*t = receiveTrack{session: s, line: i, stream: i % v.config.Target.streams, audio: offered.Audio}
 	}
 	// Some servers reorder the lines, so they are matched by kind.
 	for _, line := range grant.Answer.Lines {

@@ -95,7 +95,11 @@ func (t Target) url(door string, ticket ticket, after []cursor, sightings ...med
 		items := make([]string, t.streams)
 		for line, s := range sightings {
 			if s.Name != 0 && line/t.streams == kind {
-				items[line%t.streams] = fmt.Sprintf("%d:%d:%d", s.Name, s.Timestamp, min(s.Age.Milliseconds(), math.MaxUint32))
+				age := strconv.FormatInt(min(s.Age.Milliseconds(), math.MaxUint32), 10)
+				if s.Age == media.StillPlaying {
+					age = "playing"
+				}
+				items[line%t.streams] = fmt.Sprintf("%d:%d:%s", s.Name, s.Timestamp, age)
 				query.Set(key, strings.Join(items, ","))
 			}
 		}

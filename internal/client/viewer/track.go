@@ -58,10 +58,6 @@ type receiveTrack struct {
 		timestamp uint32
 	}
 	clock soundClock
-
-	offeredName    media.PublicationName // of the line's last frame, as the session's offer gave it
-	preceding      cursor                // how much of that publication precedes the track's frames
-	unorderedSince mono.Time             // when the first frame came that could not be put in order
 }
 
 type format struct {
@@ -190,7 +186,7 @@ func (t *receiveTrack) deliver(now mono.Time, frame *assemble.Frame) {
 // show passes a frame on. One that the viewer cannot use ends the chain.
 func (t *receiveTrack) show(now mono.Time, frame *assemble.Frame) bool {
 	if t.mayRepeat(frame) {
-		t.session.viewer.startsOver = t.session.viewer.startsOver || !t.awaitsSameName(now)
+		t.session.viewer.startsOver = true
 		return false
 	}
 	// Both edges send the sound during a drain. One that has reached what was heard already can take over without a gap.

@@ -184,12 +184,17 @@ func number(key string, list []string, i int) (*uint32, error) {
 }
 
 // sighting returns the list's item i, which is NAME:TIMESTAMP:MILLISECONDS, or zero if it is empty or the list is.
+// In seen=, the word "playing" may take the place of the milliseconds.
 func sighting(key string, list []string, i int) (media.Sighting, error) {
 	if len(list) == 0 || list[i] == "" {
 		return media.Sighting{}, nil
 	}
 	var numbers []uint32
 	parts := strings.Split(list[i], ":")
+	playing := key == "seen" && parts[len(parts)-1] == "playing"
+	if playing {
+		parts[len(parts)-1] = "0"
+	}
 	for _, part := range parts {
 		if n, err := strconv.ParseUint(part, 10, 32); err == nil {
 			numbers = append(numbers, uint32(n))
@@ -198,7 +203,11 @@ func sighting(key string, list []string, i int) (media.Sighting, error) {
 	if len(parts) != 3 || len(numbers) != 3 || !media.PublicationName(numbers[0]).Valid() {
 		return media.Sighting{}, signal.Refuse(signal.BadRequest, "%s=%.40q is not NAME:TIMESTAMP:MILLISECONDS, with an odd CSRC as the name and each number under 2^32", key, list[i])
 	}
-	return media.Sighting{Name: media.PublicationName(numbers[0]), Timestamp: numbers[1], Age: time.Duration(numbers[2]) * time.Millisecond}, nil
+	age := time.Duration(numbers[2]) * time.Millisecond
+	if playing {
+		age = media.StillPlaying
+	}
+	return media.Sighting{Name: media.PublicationName(numbers[0]), Timestamp: numbers[1], Age: age}, nil
 }
 
 func checkNames(broadcast string, streams ...string) error {

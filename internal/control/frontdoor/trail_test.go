@@ -39,7 +39,7 @@ func TestSightingsAreReadForEachStream(t *testing.T) {
 		got[1].Heard != (media.Sighting{Name: 13, Timestamp: 960}) || got[1].After != nil || got[0].Heard.Name != 0 {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	for _, query := range []string{"seen=11:9000:40", "seen=11:9000,", "seen=12:9000:40,", "heard=11:9000:-1,", "heard=11:x:1:2,", "seen=11:4294967296:0,"} {
+	for _, query := range []string{"seen=11:9000:40", "seen=11:9000,", "seen=11:playing,", "heard=11:9000:playing,", "seen=12:9000:40,", "heard=11:9000:-1,", "heard=11:x:1:2,", "seen=11:4294967296:0,"} {
 		if _, err := parse(query); err == nil {
 			t.Errorf("%s was accepted", query)
 		}

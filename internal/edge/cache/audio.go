@@ -1,6 +1,9 @@
 package cache
 
-import "spillway.example/spillway/internal/media"
+import (
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media"
+)
 
 // AudioCursor chooses the sound of one stream for one viewer. It starts at the live edge, and keeps near it.
 // So the next edge never makes up for sound that this one has left out, and a hand-over does not end it.
@@ -16,6 +19,15 @@ type AudioCursor struct {
 // NewAudioCursor returns a cursor at the live edge, or where a mover's picture resumes if that is later.
 func NewAudioCursor(picture *Cursor) AudioCursor {
 	return AudioCursor{picture: picture, position: beginning}
+}
+
+// CameSince reports whether the edge has received audio of the stream since the given time.
+func (c *AudioCursor) CameSince(at mono.Time) bool {
+	if c.picture.publication == nil {
+		return false
+	}
+	newest := c.picture.publication.Audio().newest.Load()
+	return newest != nil && newest.arrived >= at
 }
 
 // Next takes the next frame, if there is one, and returns it with the position to stamp it with.

@@ -96,6 +96,9 @@ func (c *Cursor) Follow() {
 	}
 	c.target, c.track, c.inside, c.guarded, c.doubt = nil, nil, false, false, doubt{}
 	clear(c.unseen[:])
+	if c.handOver != forever { // that position means nothing in another publication
+		c.handOver, c.stop = beginning, beginning
+	}
 }
 
 // Publication returns the publication that the cursor follows, or nil.
@@ -140,7 +143,7 @@ func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
 		return nil, 0
 	}
 	track, f := c.choose(now)
-	if f == nil || c.withholds(f) || c.beyondHandOver(now, f) {
+	if f == nil || f.Key && c.Unordered() || c.withholds(f) || c.beyondHandOver(now, f) {
 		return nil, 0
 	}
 	c.take(now, track, f)
@@ -240,9 +243,6 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 		}
 	}
 	if f.Key {
-		if !c.begun {
-			c.first = f.Position
-		}
 		c.begun, c.name = true, f.Publication.Name
 	}
 	if c.vital(f.Frame) {

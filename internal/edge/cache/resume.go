@@ -18,8 +18,6 @@ const (
 	// A timestamp further ahead is from a timeline that was lost. That viewer's stamps are shifted past it, by a whole
 	// number of shiftSteps (12 minutes), so that any later edge can tell the shift from the timestamp alone.
 	shiftStep media.Position = 1 << 26
-	// longestOverlap is the most that Preceding vouches for. Clients take timestamps that are much further apart for different timelines.
-	longestOverlap = 25 * media.Second
 	// audioRounding is the most that a position loses on its way through a 48 kHz timestamp.
 	audioRounding = 4
 )
@@ -29,7 +27,6 @@ type resumption struct {
 	after   *uint32        // the timestamp that a mover's video is to begin after
 	came    mono.Time      // when the mover asked
 	resumed media.Position // where it was placed
-	first   media.Position // of the first frame taken
 	shift   media.Position // added to all that the viewer is told
 
 	seen, heard media.Sighting // its last video and audio frames, if it has named them
@@ -150,19 +147,11 @@ func (p *Publication) since(name media.PublicationName) (end, lead media.Positio
 	return 0, 0, false
 }
 
-// Preceding is for a viewer whose old session may have played on after its offer, as in a drain. If the frame just taken is
-// the cursor's first, and of another publication than the offer named, it returns the timestamp up to which the named one
-// precedes that frame. It is the inverse of playedUpTo. Without it the viewer could not order the two, and would discard the frame.
-func (c *Cursor) Preceding() (timestamp uint32, known bool) {
-	if c.position != c.first || c.migrated != nil || c.seen.Name == 0 || c.seen.Name == c.name {
-		return 0, false
-	}
-	before := c.first - media.SameInstant - 1
-	more := before - c.byTime(c.seen)
-	if end, lead, carried := c.publication.since(c.seen.Name); carried {
-		more = max(more, max(min(end, before), before-lead)-c.locate(c.seen.Timestamp, media.H264, end))
-	}
-	return c.seen.Timestamp + uint32(min(more, longestOverlap)), more > 0
+// Unordered reports whether the cursor cannot begin, because its viewer's old session is still playing another publication.
+// Nobody knows how far that will get, so any keyframe might repeat a picture. The viewer must stop that session and ask again.
+func (c *Cursor) Unordered() bool {
+	p := c.publication
+	return c.seen.Age == media.StillPlaying && !c.begun && p != nil && len(p.Layers()) > 0 && p.name != c.seen.Name
 }
 
 // locate returns the position of a viewer's timestamp that lies near a given one. The viewer's last edge may not have shifted it.

@@ -25,7 +25,6 @@ type DownTrack struct {
 	exact    bool
 	unpadded bool
 	named    bool       // its keyframes carry their publication's name
-	follows  bool       // one of them carries preceding
 	seq      repair.Seq // of the next packet
 	rtx      repair.Seq
 	delay    playoutDelay
@@ -49,9 +48,6 @@ type DownTrack struct {
 	opened          repair.Seq // its transport number, zero until it has left, or repaired
 	tail            repair.Seq // the transport number under which its latest packet last left
 	packets, octets uint32
-
-	preceding   uint32     // a CSRC; see StatePreceding
-	precedingOn repair.Seq // the first packet of the keyframe that carries it
 }
 
 type payloadTypes struct {
@@ -118,16 +114,6 @@ func (l *DownTrack) Hint(value uint32) {
 
 // NamePublications has each keyframe, and so each audio frame, carry its publication's name as a CSRC. Call it before the first frame.
 func (l *DownTrack) NamePublications() { l.named = true }
-
-// StatePreceding has the keyframe that was just begun say up to which timestamp the viewer's last publication precedes it.
-// Call it at most once. A track that names no publications says nothing, and neither does one that is draining.
-func (l *DownTrack) StatePreceding(timestamp uint32) {
-	csrc := media.PrecedingCSRC(timestamp)
-	if _, readable := media.Preceding(csrc, l.sending.timestamp); readable && l.named && !l.hint.set && !l.Idle() {
-		l.follows, l.preceding, l.precedingOn = true, csrc, l.sending.first
-		l.restate() // this keyframe has no room for the playout delay
-	}
-}
 
 // Idle reports whether the track is ready for another frame.
 func (l *DownTrack) Idle() bool { return l.sending.Frame == nil }

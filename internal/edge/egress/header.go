@@ -52,11 +52,7 @@ func (h *header) set(l *DownTrack, f *sentFrame, rtx bool) {
 	if l.named && f.Key {
 		b[0]++
 		binary.BigEndian.PutUint32(b[size:], uint32(f.Publication.Name|1))
-		if size += 4; l.follows && f.first == l.precedingOn && size < fixedHeader+8 {
-			b[0]++
-			binary.BigEndian.PutUint32(b[size:], l.preceding)
-			size += 4
-		}
+		size += 4
 	}
 	// Each extension fills one word, and begins with its id and its length less one.
 	end := size + 4

@@ -28,26 +28,13 @@ export function later(first, second) {
 }
 
 /**
- * Tells a video line's even CSRCs apart. One that is near its timestamps is a drain's cursor. One that is
- * half the clock away says up to which timestamp the viewer's last publication precedes the line.
- * @param {number[]} marks
- * @param {number | undefined} timestamp of the line's last frame
- * @returns {{handover?: number, preceding?: number}}
- */
-export function readCursors(marks, timestamp) {
-  if (timestamp === undefined) return {};
-  const near = (/** @type {number} */ mark) => Math.abs((mark - timestamp) | 0) < 2 ** 30;
-  return { handover: marks.find(near), preceding: marks.map((mark) => (mark + 2 ** 31) >>> 0).find(near) };
-}
-
-/**
- * What has been on the screen: the last frame, its publication and when that began, when the frame came, and the drain's cursor on the line that brought it.
- * @typedef {{cursor?: number, publication?: number, namedAt?: number, movedAt?: number, handover?: number}} Shown
+ * What has been on the screen: the last frame, its publication, when the frame came, and the drain's cursor on the line that brought it.
+ * @typedef {{cursor?: number, publication?: number, movedAt?: number, handover?: number}} Shown
  */
 
 /**
  * A newer session's line: where it was told to start and when, and its first and last frames so far.
- * @typedef {{after?: number, askedAt?: number, publication?: number, preceding?: number, first?: number, cursor?: number}} Next
+ * @typedef {{after?: number, askedAt?: number, publication?: number, first?: number, cursor?: number}} Next
  */
 
 /**
@@ -63,20 +50,11 @@ function mayRepeat({ cursor = 0, handover }, { after, first = 0, cursor: last = 
 }
 
 /**
- * Whether the new line's edge has said that all that was shown precedes it. It speaks of the publication that the offer named.
- * @param {Shown} shown
- * @param {Next} next
- */
-function precedes({ cursor = 0, namedAt = Infinity }, { preceding, askedAt = 0 }) {
-  return preceding !== undefined && namedAt <= askedAt && isBefore(cursor - 1, preceding);
-}
-
-/**
  * Decides what a picture does when a newer session offers its stream: `keep` the old line running,
  * `hold` the last frame, or `show` the new line. Nothing older than the last frame is ever shown.
  *
  * Timestamps can be compared only within one publication. If frames have been shown since the request and the new line begins in
- * another, only an edge can put the two in order. Unless it has, the picture must hold its last frame and `ask` again.
+ * another, only an edge can put the two in order. So the picture must hold its last frame and `ask` again.
  * @param {Shown & {running: boolean}} picture and whether more may follow
  * @param {Next} next
  * @returns {'keep' | 'hold' | 'show' | 'ask'}
@@ -84,7 +62,7 @@ function precedes({ cursor = 0, namedAt = Infinity }, { preceding, askedAt = 0 }
 export function changeover(picture, next) {
   if (picture.cursor === undefined) return 'show';
   if ((picture.movedAt ?? 0) > (next.askedAt ?? Infinity) && picture.publication !== next.publication) {
-    if (next.cursor !== undefined) return precedes(picture, next) ? 'show' : 'ask';
+    if (next.cursor !== undefined) return 'ask';
     return picture.running ? 'keep' : 'hold';
   }
   if (mayRepeat(picture, next)) return picture.running ? 'keep' : 'hold';

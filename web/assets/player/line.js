@@ -1,6 +1,6 @@
 import { html } from '../common/dom.js';
 import { pickCodecs } from '../common/sdp.js';
-import { isBefore, later, readCursors } from './cursor.js';
+import { isBefore, later } from './cursor.js';
 import { tapSEI } from './sei.js';
 
 // An encoder that hears nothing still sends a packet every 400 ms.
@@ -18,8 +18,6 @@ export class Line {
   soundPublication;
   /** Whether it began in a publication that cannot be ordered after what was played meanwhile, so that it must not be used. */
   outdated = false;
-  /** Up to which timestamp the publication that the offer named precedes this line's video, if the edge has said. @type {number | undefined} */
-  preceding;
   /** When `cursor` last moved, in ms. */
   movedAt = -Infinity;
   /** When sound last came out of it, in ms. */
@@ -66,10 +64,8 @@ export class Line {
     const [video, audio] = [readMarks(this.video), readMarks(this.audio)];
     this.publication = video.publication ?? this.publication;
     this.soundPublication = audio.publication ?? this.soundPublication;
-    const { preceding, handover } = readCursors(video.cursors, this.cursor);
-    this.preceding ??= preceding;
     // The sound repeats the picture's cursor, for when that stands still. A picture that has not begun has none.
-    const mark = handover ?? audio.cursors[0];
+    const mark = video.cursors[0] ?? audio.cursors[0];
     this.draining ||= mark !== undefined;
     if (this.cursor !== undefined) this.handover ??= mark;
     if (stamp !== undefined && stamp !== this.soundStamp) this.heardAt = performance.now();

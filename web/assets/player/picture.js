@@ -45,8 +45,6 @@ export class Picture {
   cursor;
   /** The name of that frame's publication. @type {number | undefined} */
   #publication;
-  /** When that name last changed, in ms. */
-  #namedAt = Infinity;
   /** The last frame of a newer line that has yet to be shown, or never will be. No later offer asks for it again. @type {number | undefined} */
   #unshown;
   voice = new Voice();
@@ -132,7 +130,7 @@ export class Picture {
     if (!newest || newest.closed || newest === this.line) return;
     this.#unshown = newest.cursor ?? this.#unshown;
     const running = this.line !== undefined && this.#moving(now);
-    const shown = { cursor: this.cursor, publication: this.#publication, namedAt: this.#namedAt, movedAt: this.#movedAt, handover: this.#handover, running };
+    const shown = { cursor: this.cursor, publication: this.#publication, movedAt: this.#movedAt, handover: this.#handover, running };
     const step = newest.outdated ? 'hold' : changeover(shown, newest);
     newest.outdated ||= step === 'ask';
     if (step !== 'keep') this.hold();
@@ -232,7 +230,6 @@ export class Picture {
     this.#heardAt = Math.max(this.#heardAt, this.line?.heardAt ?? -Infinity);
     if (this.line?.cursor === undefined) return;
     this.cursor = later(this.cursor, this.line.cursor);
-    if ((this.line.publication ?? this.#publication) !== this.#publication) this.#namedAt = performance.now();
     this.#publication = this.line.publication ?? this.#publication;
     this.#handover = this.line.handover;
     this.#movedAt = Math.max(this.#movedAt, this.line.movedAt);

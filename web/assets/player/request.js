@@ -17,6 +17,7 @@ const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r
  * @property {boolean} [timedData] its frames' SEI is to be read
  * @property {number} [after] start after this cursor
  * @property {Sighting} [seen] the last video frame
+ * @property {boolean} [playing] an older session may yet show more of its video
  * @property {Sighting} [heard] the last audio frame
  * @property {number} [askedAt] when those were read, in ms
  */
@@ -32,6 +33,11 @@ const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r
  * @property {number} [playoutDelay] in ms, if the site fixes it
  */
 
+/** @param {Sighting} last */
+function ageOf(last) {
+  return Math.min(Math.floor(performance.now() - last.at), 2 ** 32 - 1);
+}
+
 /**
  * Returns the WHEP path for a session.
  * @param {string} broadcast
@@ -46,7 +52,7 @@ export function watchPath(broadcast, choices, { ticket, avoid, from, replaces, e
   if (choices.some((choice) => choice.muted)) query.set('mute', choices.map((choice) => Number(!!choice.muted)).join());
   if (choices.some((choice) => choice.after !== undefined)) query.set('after', choices.map((choice) => choice.after).join());
   for (const key of /** @type {const} */ (['seen', 'heard'])) {
-    const items = choices.map(({ [key]: last }) => last && `${last.publication}:${last.timestamp}:${Math.min(Math.floor(performance.now() - last.at), 2 ** 32 - 1)}`);
+    const items = choices.map(({ [key]: last, playing }) => last && `${last.publication}:${last.timestamp}:${playing && key === 'seen' ? 'playing' : ageOf(last)}`);
     if (items.some(Boolean)) query.set(key, items.join());
   }
   if (ticket) query.set('ticket', ticket);

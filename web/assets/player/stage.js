@@ -92,10 +92,12 @@ export class Stage {
     for (const picture of this.pictures.values()) picture.follow(now, this.newest?.line(picture.name), this.connected);
     for (const line of this.#sessions.flatMap((session) => session.lines)) if (!this.pictures.has(line.name)) line.silence();
     this.#sound.resume();
+    // An edge ends a session that it cannot put in order after one that still plays. The next offer must name the very last frames.
+    const overlapRefused = this.newest?.connection.ended;
     for (const session of this.#older) {
       for (const line of session.lines) if (this.newest?.line(line.name)?.sounding) line.silence();
       const heard = session.lines.some((line) => line.audible(now) && this.newest?.line(line.name));
-      if (session.connection.lost || (this.#fedBy(session).length === 0 && !heard)) this.retire(session);
+      if (overlapRefused || session.connection.lost || (this.#fedBy(session).length === 0 && !heard)) this.retire(session);
     }
   }
 

@@ -260,9 +260,9 @@ export class Viewer extends EventTarget {
     const askedAt = performance.now();
     if (moving && !this.#refusal) this.doors.preferOthers();
     this.#stage.arrange(this.#lineup.names);
-    const choices = [...this.#stage.pictures.values()].map(({ name, resumePoint, seen, voice }) => (
+    const choices = [...this.#stage.pictures.values()].map(({ name, resumePoint, seen, voice, line }) => (
       { name, layer: this.#layer(name), muted: this.languages.mutes(name), commentary: !this.#lineup.shown.includes(name),
-        timedData: this.#options.timedData, after: resumePoint, seen, heard: voice.heard, askedAt }));
+        timedData: this.#options.timedData, after: resumePoint, seen, playing: !!line && this.#stage.connected, heard: voice.heard, askedAt }));
     const session = (this.#next = await Session.create(this.doors, choices, Math.min(this.#wait.since, askedAt)));
     const wanted = () => !this.#pageHidden && !this.#suspended && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost);
     try {
