@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"cmp"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -21,8 +20,6 @@ const (
 	feedLostAfter = starvedAfter / 2
 	// placedWithin is how long a migrated session may take to learn where its streams go on.
 	placedWithin = 3 * time.Second
-	// keyingWait is how long a stock client's handshake waits for a backup to confirm that it has the keys.
-	keyingWait = 250 * time.Millisecond
 	// leaseWait is how often a session whose lease has run out looks for a new one.
 	leaseWait = 20 * time.Millisecond
 	// After longestLeaseWait, a viewer is told to ask again. A browser's next check may be 2.5 s away, and a failover may take 5 s.
@@ -138,7 +135,7 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 	}
 	v.tellPublications()
 	switch right := cover.Step(now, conn, v); {
-	case v.migration.holdsHandshake && !v.finishHandshake(now, conn, right) && right == backup.Send:
+	case v.migration.holdsHandshake && !v.finishHandshake(now, conn, right):
 		return false
 	case right == backup.Wait:
 		if v.waitsInVain(now, conn) {
@@ -163,20 +160,6 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		v.exerciseSSRCs(now)
 	}
 	v.boundStreams()
-	return true
-}
-
-// finishHandshake lets a stock client connect once a backup has the session's keys, and reports whether it has.
-// If the edge fails at any moment, a backup can then either go on with the session or abort its handshake.
-// After keyingWait the edge goes on without a backup, unless it may be the one that is cut off. A connected client would ignore the abort.
-func (v *viewer) finishHandshake(now mono.Time, conn *transport.Conn, right backup.Right) bool {
-	m := &v.migration
-	mayBeCutOff := right != backup.Send || !v.edge.fedWithin(now, keyingWait)
-	if m.ownedAt = cmp.Or(m.ownedAt, now); m.cover.AwaitsKeying() && (mayBeCutOff || now.Sub(m.ownedAt) < keyingWait) {
-		return false
-	}
-	m.holdsHandshake = false
-	conn.FinishHandshake()
 	return true
 }
 

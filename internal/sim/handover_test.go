@@ -21,11 +21,10 @@ func init() {
 	schedules["edge-is-cut-in-a-handshake"] = schedule{edgeIsCutInAHandshake, 4}
 	schedules["failure-after-a-late-join"] = schedule{migrateAfterALateJoin, 0}
 	knownIssues["a-failover-waits-behind-a-joiners-request"] = knownIssue{"failure-after-a-late-join", `had no video`, 1, 3}
-
-	schedules["cut-edge-answers-offers"] = schedule{cutEdgeAnswersOffers, 0}
-	knownIssues["an-edge-answers-just-after-it-is-cut-off"] = knownIssue{"cut-edge-answers-offers", `neither video nor word`, 1, 8}
-	schedules["edge-dies-in-its-first-handshake"] = schedule{edgeDiesInItsFirstHandshake, 0}
-	knownIssues["an-edge-dies-in-its-first-viewers-handshake"] = knownIssue{"edge-dies-in-its-first-handshake", `a stock client has no picture`, 1, 1}
+	schedules["cut-edge-answers-offers"] = schedule{cutEdgeAnswersOffers, 8}
+	schedules["edge-dies-in-its-first-handshake"] = schedule{edgeDiesInItsFirstHandshake, 6}
+	schedules["edge-is-cut-briefly-in-a-handshake"] = schedule{edgeIsCutBrieflyInAHandshake, 8}
+	schedules["edge-and-backup-are-cut-in-a-handshake"] = schedule{edgeAndBackupAreCutInAHandshake, 8}
 }
 
 func lostAFrameSince(began time.Duration) func(*watcher) bool {
@@ -173,8 +172,36 @@ func cutEdgeAnswersOffers(w *world) {
 	failInAHandshake(w, true, func(edge *server) { w.cut(edge, nodes) })
 }
 
+// edgeIsCutBrieflyInAHandshake has it back before its backups would abort the handshakes, but after it has lost their pacts.
+func edgeIsCutBrieflyInAHandshake(w *world) {
+	w.startMigrating(between(w, 2, 4))
+	w.interruptHandshakes(false, func(edge *server) {
+		time.AfterFunc(between(w, 600*time.Millisecond, 1300*time.Millisecond), w.cut(edge, nodes))
+	})
+}
+
+// edgeAndBackupAreCutInAHandshake leaves the edge a backup that takes the keys. The other backup has none, and must not abort a session that has connected.
+func edgeAndBackupAreCutInAHandshake(w *world) {
+	w.startMigrating(3)
+	w.interruptHandshakes(true, func(edge *server) {
+		companion := w.edges[(slices.Index(w.edges, edge)+1)%len(w.edges)]
+		time.AfterFunc(2*time.Second, w.divide([]*server{edge, companion}))
+	})
+}
+
 func failInAHandshake(w *world, ownDoor bool, fail func(edge *server)) {
 	w.startMigrating(between(w, 2, 4))
+	if !slices.ContainsFunc(w.interruptHandshakes(ownDoor, fail), wasAborted) {
+		w.failf("no handshake was aborted")
+	}
+}
+
+func wasAborted(v *watcher) bool {
+	return slices.ContainsFunc(v.setbacks, func(s setback) bool { return errors.Is(s.err, dial.ErrEdgeFailed) && s.at <= v.offers[0]+startWithin })
+}
+
+// interruptHandshakes has an edge fail while stock clients join it, and returns those.
+func (w *world) interruptHandshakes(ownDoor bool, fail func(edge *server)) audience {
 	seated := w.seatMixed(12)
 	time.Sleep(2 * time.Second)
 	edge := w.edge(seated[0].edgeAt(now()))
@@ -187,28 +214,28 @@ func failInAHandshake(w *world, ownDoor bool, fail func(edge *server)) {
 		}
 		time.Sleep(between(w, 5*time.Millisecond, 20*time.Millisecond))
 	}
-	began := now()
 	fail(edge)
-	time.Sleep(resumeWithin)
-	told := func(v *watcher) bool {
-		return slices.ContainsFunc(v.setbacks, func(s setback) bool { return errors.Is(s.err, dial.ErrEdgeFailed) && s.at <= v.offers[0]+startWithin })
-	}
-	if !slices.ContainsFunc(joining, told) {
-		w.failf("no handshake was aborted")
-	}
-	w.expect(joining, 0, "had neither video nor word of the failure", func(v *watcher) bool { return len(v.framesIn(since(began+time.Second))) == 0 && !told(v) })
-	w.expect(slices.Concat(seated, joining), 0, "was aborted although it had connected", func(v *watcher) bool { return v.connected != 0 && told(v) })
+	time.Sleep(resumeWithin + 2*time.Second)
+	w.expect(joining, 0, "had neither video nor word of the failure", func(v *watcher) bool { return !v.watchesAt(now()) && !wasAborted(v) })
+	w.expect(slices.Concat(seated, joining), 0, "was aborted although it had connected", func(v *watcher) bool { return v.connected != 0 && wasAborted(v) })
+	return joining
 }
 
-// edgeDiesInItsFirstHandshake kills an edge that has no pact yet, so no backup watches it.
+// edgeDiesInItsFirstHandshake kills an edge that has no other session, and may have only just started.
 func edgeDiesInItsFirstHandshake(w *world) {
 	w.startMigrating(3)
+	edge := w.edges[0]
+	if oneOf(w, true, false) {
+		w.kill(edge)()
+		time.Sleep(time.Second)
+	}
 	crowd := w.arrive(1, 0)
 	v := crowd[0]
-	v.stock, v.browser = true, true
+	v.stock, v.browser, v.query, v.given = true, true, "?edge="+edge.name, w.edges[:1]
 	for until := now() + startWithin; len(v.sessions) == 0 && now() < until; {
 		time.Sleep(time.Millisecond)
 	}
 	w.kill(w.edge(v.edgeAt(now())))
-	w.await(crowd, resumeWithin, "a stock client has no picture")
+	time.Sleep(startWithin)
+	w.expect(crowd, 0, "was not told of the failure", func(v *watcher) bool { return !wasAborted(v) })
 }

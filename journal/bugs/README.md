@@ -8,7 +8,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
-- [Nobody aborts a handshake at an edge that dies a second after its start](handshake-at-a-new-edge.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
@@ -136,6 +135,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A hand-over just after a cut goes on without its keyframe](hand-over-just-after-a-cut.md)
 - [A hand-over just after a change of sender repeats an audio frame](hand-over-repeats-an-audio-frame.md)
 - [While a main stream was off the air nobody was handed over, and then all at once](hand-overs-pile-up.md)
+- [Nobody aborts a handshake at an edge that dies a second after its start](handshake-at-a-new-edge.md)
 - [A handshake was answered on a path that loses replies](handshake-on-wrong-path.md)
 - [A peer that hangs its handshake's reader would hold up others for 20 ms](hanging-handshake.md)
 - [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)

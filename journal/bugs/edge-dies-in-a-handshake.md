@@ -42,7 +42,18 @@ An alert with no nomination and no vote was considered, since a client that has 
 **The judge** counts the alert as a reason only for a client that never asks again, only if that session never connected, and only if the lab itself had put that edge out of service. The viewer is not clean.
 The lab's stock viewers used to give a silent handshake up after 1.5 s, like our own clients. They now wait 15 s, like Chromium.
 
-**What is left.** The viewer has no video until its page asks again. An edge's very first viewer gets no alert, since no pact is open by then. Nor does one whom an edge answers at its own door just after it was cut off. Our own clients' handshakes are not held, since they ask again. Nor are those of passive viewers.
+**Cuts broke it in four more ways.** A campaign of faults on real processes left eight of 922 viewers without video or an alert. All were stock clients in their handshakes.
 
-**Tests.** The schedules `edge-dies-in-a-handshake` and `edge-is-cut-in-a-handshake` in `sim`, `TestAnAbortedHandshakeIsAReasonOnlyIfItsEdgeDiedInIt`, and `TestStockClientsLearnThatTheirEdgeDiedInTheHandshake` with `SPILLWAY_TEST_HANDSHAKES=1`.
-The known issues `an-edge-dies-in-its-first-viewers-handshake` and `an-edge-answers-just-after-it-is-cut-off` hold what is left.
+| Case | Cause | Fix |
+|---|---|---|
+| The edge is cut off together with one backup | That backup took the keys, so the client connected. The other aborted. The client ignored the alert but followed the nomination, and its edge heard no more feedback | The handshake waits for *every* backup that is in a pact, until that has the keys or has lost. Both are now sent them at once |
+| The edge is back within a second of losing its pacts | Its call cancelled the backup's abort, and it then dropped the session in silence | An edge that gives up a held handshake always sends the alert itself, 1.5 s after the hold began |
+| A cut edge answers an offer at its own door | No backup hears of the session | The same, since no hold lasts longer |
+| The edge has no other viewer, as just after its start | No pact was open, so no backup watched it | A stock client's offer opens the pacts |
+
+The edge's own alert does rest on a connected client's ignoring plain text (RFC 6347, 4.1), in one case: a backup has got the keys and taken over, but its grant never reached the edge.
+
+**What is left.** The viewer has no video until its page asks again. Our own clients' handshakes are not held, since they ask again. Nor are those of passive viewers.
+If one backup is cut from the other edges and the edge dies within 0.3 s, that backup can abort a session which the other has taken over.
+
+**Tests.** The schedules whose names end in `handshake` and `cut-edge-answers-offers` in `sim`, `TestAnAbortedHandshakeIsAReasonOnlyIfItsEdgeDiedInIt`, and `TestStockClientsLearnThatTheirEdgeDiedInTheHandshake` with `SPILLWAY_TEST_HANDSHAKES=1`.

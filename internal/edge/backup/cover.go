@@ -152,12 +152,6 @@ func (c *Cover) RenewNow() {
 // Worn reports whether the session has been taken over as often as its packet indexes allow.
 func (c *Cover) Worn() bool { return c.worn }
 
-// AwaitsKeying reports whether the session has backups, none of which is known to have its secrets. The next Step looks again.
-func (c *Cover) AwaitsKeying() bool {
-	c.upkeepAt = 0
-	return c.leases.session.Load() != nil && c.leases.keyed == [lease.MaxBackups]*bond{}
-}
-
 // ForgetJumps notes that the viewer has had packets on every SSRC since the last takeover, so that the indexes can jump again.
 func (c *Cover) ForgetJumps() {
 	c.worn = false

@@ -3,6 +3,7 @@ package backup
 import (
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -82,7 +83,9 @@ func (c *Cover) introduce(d *Description, chosen []*peer, l Lineup) (names []str
 	sent, done := make([]*introduction, len(chosen)), make(chan struct{}, len(chosen))
 	for i, p := range chosen {
 		sent[i] = &introduction{Introduction: Introduction{Description: d}, session: owned, place: i + 1, done: done}
-		p.introduce(sent[i])
+		if p.introduce(sent[i]); l.Stock {
+			p.awaitHandshake(mono.Now())
+		}
 	}
 
 	s.mu.Unlock()

@@ -193,7 +193,8 @@ func (l *leases) ask(conn Conn, session Session, receipt *Receipt) {
 		if lineup := b.session.lineup.Load(); lineup != b.told {
 			next.Lineup, b.told = &lineup.Lineup, lineup
 		}
-		l.send(ask{bond: b, lease: next, terms: &terms, urgent: exposed && b.asked == nil || !l.budget.Replaced(l.awaited)}, receipt)
+		held := next.Secrets != nil && next.Secrets.LastFlight != nil // the handshake waits for the grant
+		l.send(ask{bond: b, lease: next, terms: &terms, urgent: (exposed || held) && b.asked == nil || !l.budget.Replaced(l.awaited)}, receipt)
 		exposed = false
 	}
 }

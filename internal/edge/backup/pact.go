@@ -95,7 +95,7 @@ func (p *peer) tendPact(now mono.Time) mono.Time {
 			delete(t.bonds, a.bond.hold)
 		}
 	}
-	if t.size() > 0 {
+	if t.size() > 0 || now < p.handshakesUntil {
 		t.usedAt = now
 	}
 	// A panel that has lost a node, or has given some of its votes, might not decide the next failure.

@@ -56,6 +56,8 @@ type peer struct {
 
 	side lease.Owner
 	pact *pact // nil unless one is open
+
+	handshakesUntil mono.Time // a pact without sessions stays open until then
 }
 
 // peerView is what shards know of a peer. It is replaced, never changed.

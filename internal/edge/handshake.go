@@ -1,0 +1,45 @@
+package edge
+
+import (
+	"cmp"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/ops/audience"
+	"spillway.example/spillway/internal/rtc/transport"
+)
+
+// A stock client finishes its handshake only once every backup that may act on the session has its keys. If the edge fails at any
+// moment, a backup can then either go on with the session or abort its handshake. See journal/bugs/edge-dies-in-a-handshake.md.
+
+const (
+	// keyingWait is how long a handshake waits for a backup that is in no pact with the edge.
+	keyingWait = 250 * time.Millisecond
+	// longestHold is when the edge aborts a handshake that it could not finish. A backup with the keys has taken over by then,
+	// and the client still learns of the failure within 3 s of its offer.
+	longestHold = 1500 * time.Millisecond
+)
+
+// finishHandshake lets the client connect if it may, and reports whether it has. It gives the session up if that cannot happen in time.
+func (v *viewer) finishHandshake(now mono.Time, conn *transport.Conn, right backup.Right) bool {
+	m := &v.migration
+	m.ownedAt = cmp.Or(m.ownedAt, now)
+	held := now.Sub(m.ownedAt)
+	mayBeCutOff := right != backup.Send || !v.edge.fedWithin(now, keyingWait)
+	switch keying := m.cover.Keying(); {
+	case keying == backup.Keyed, keying == backup.OutOfReach && !mayBeCutOff && held >= keyingWait:
+		m.holdsHandshake = false
+		conn.FinishHandshake()
+		return true
+	case right == backup.Quit:
+		v.visit.endsAs(audience.Migrated) // the backup may have got the keys, though it never said so
+	case held >= longestHold:
+		v.visit.endsAs(audience.EdgeFailed)
+	default:
+		return false
+	}
+	v.liveness.lost = true // so that its end is not counted against the edge's reach
+	conn.AbandonHandshake(longestHold - held)
+	return false
+}
