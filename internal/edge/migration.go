@@ -72,8 +72,8 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 	}
 	viewing := v.migration.viewing
 	d := backup.Description{Session: grant.Session, Local: v.session.Local().Credentials, Remote: viewing.Offer.Remote}
-	for i := range v.streams {
-		d.Broadcast, d.Streams = v.streams[i].id.Broadcast, append(d.Streams, v.streams[i].id.Stream)
+	for _, id := range v.entry.streams {
+		d.Broadcast, d.Streams = id.Broadcast, append(d.Streams, id.Stream)
 	}
 	v.migration.viewing, viewing.Offer.Remote = nil, transport.Remote{}
 	if d.Stagger = grant.Stagger; !v.client.overlaps {

@@ -15,8 +15,8 @@ import (
 func (e *Edge) Watched() (streams []media.StreamID, audiences []affinity.Audience) {
 	viewers := map[media.StreamID]int{}
 	e.roster.each(func(v *viewer) {
-		for i := range v.streams {
-			viewers[v.streams[i].id]++
+		for _, id := range v.entry.streams {
+			viewers[id]++
 		}
 	})
 	capacity := e.capacity()
