@@ -10,3 +10,6 @@ No more than 52 nodes of this code have run together, and the event has 608. Onl
 how evenly 80 edges fill, and which faults are too rare to show among 8,800 viewers.
 
 **The plan.** A pilot on eight machines checks the build and the command. Each scenario then runs once, so that what it finds can be fixed, and again on the final code.
+
+**A third question,** after the first runs. Five of the event's 182 machines lagged too far, so the final run should have 239, which with the relays makes 304 guests. Beyond 256, the guests' network delays
+a packet to a peer that has been idle for half a minute. Do gossip, arbiters and a relay's failover bear that? 304 guests of one core, with a thin stream, answer it for a seventh of the final run's cost.
