@@ -8,14 +8,18 @@ import (
 	"spillway.example/spillway/internal/media"
 )
 
-// stallAfter is how long a picture must have stood for that to be a stall, from which it may catch up.
-const stallAfter = 400 * time.Millisecond
+const (
+	// stallAfter is how long a picture must have stood for that to be a stall, from which it may catch up.
+	stallAfter = 400 * time.Millisecond
+	// Repairs that arrive within sameTrain of each other, which is about one frame's time, end a stall together.
+	sameTrain = 35 * time.Millisecond
+)
 
 // drift tells a picture that has stalled from one that slides behind, a repair at a time, while it keeps moving.
 // A late repair brings the first up to date at once. The second would go on running late, so it skips.
 type drift struct {
-	late    []delivery   // one for each frame that has just had any: the time of the last, and the lateness of the first
-	forgone *media.Frame // the latest that was given up for it
+	late    []delivery   // the last of each frame that has just had any
+	forgone *media.Frame // the latest that was given up. Older delta frames are later still, so they are given up with it
 }
 
 // delivery is when a packet of a frame will reach the viewer, and how far behind the sender.
@@ -44,9 +48,20 @@ func (d *drift) note(sent delivery) {
 	}
 }
 
-// slides reports whether a repair would follow an earlier frame without a stall, and be later still.
+// slides reports whether a repair would put the video further behind without a stall before it.
+// Frames are shown in order, so the frame before the repaired one is shown when the last packet of any earlier frame arrives.
 func (d *drift) slides(repair delivery) bool {
-	return slices.ContainsFunc(d.late, func(sent delivery) bool {
-		return sent.frame < repair.frame && repair.at.Sub(sent.at) < stallAfter && sent.lateness < repair.lateness
-	})
+	var last delivery
+	for _, sent := range d.late {
+		if sent.frame < repair.frame && sent.at > last.at {
+			last = sent
+		}
+	}
+	pause := repair.at.Sub(last.at)
+	return last.at != 0 && pause < stallAfter && pause > min((repair.frame-last.frame).Duration(), sameTrain)
+}
+
+// forgoes reports whether a frame has been given up for good.
+func (d *drift) forgoes(f *media.Frame) bool {
+	return d.forgone != nil && (f == d.forgone || !f.Key && f.Publication == d.forgone.Publication && f.Position < d.forgone.Position)
 }

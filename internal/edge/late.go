@@ -12,12 +12,12 @@ const (
 	repairTransitBehind = 250 * time.Millisecond
 	// A repair is worth more than a new frame as late: the frames behind the hole are at the viewer, which is then up to date at once.
 	// So it may be snugGrace later on a link with a little room, and ampleGrace on one that carries half as much again.
-	// Once a later keyframe has left, that does the same.
-	snugGrace, ampleGrace = 450 * time.Millisecond, 1200 * time.Millisecond
+	// Once a later keyframe has left, that does the same. The larger grace leaves a quarter of a second for a radio's stall, within 2 s.
+	snugGrace, ampleGrace = 450 * time.Millisecond, 900 * time.Millisecond
 )
 
 // sharesDelay reports whether the viewer is late only because its edge is recovering from a want of processor time, or from a burst.
-// Nothing that would freeze its video until a keyframe is then given up: neither a frame nor a repair (journal/pressure.md).
+// It then leaps to keyframes sooner, and its repairs get the most grace (journal/pressure.md). Its frames keep their deadline.
 func (v *viewer) sharesDelay() bool {
 	d := v.edge.control.decided()
 	return (d.Recovering || d.Bursting) && v.repairGrace() > 0
@@ -27,17 +27,16 @@ func (v *viewer) sharesDelay() bool {
 // Where there is no room, a stale frame is given up just as it would be if it were yet to be sent. So it is if the picture is drifting.
 func (v *viewer) repairable(now mono.Time, s *stream, seq uint16) *media.Frame {
 	f, transit := s.video.FrameOf(seq), v.link.Transit(media.MaxPayload)
-	if f == nil || f == s.drift.forgone {
+	if f == nil || s.drift.forgoes(f) {
 		return nil
-	}
-	if v.sharesDelay() {
-		return f
 	}
 	if s.frames.Stale(now, f, transit) && s.drift.slides(v.delivery(now, s, f)) {
 		s.drift.forgone = f
 		return nil
 	}
 	switch behind := v.edge.control.behind(); {
+	case v.sharesDelay():
+		transit -= ampleGrace
 	case behind && v.edge.control.controller.NoDoor && !v.shard.inDebt() && !v.edge.control.decided().Measured:
 		// No crowd can deepen this edge's lag, and repairs are few.
 		// It was that lag that made the viewer notice the loss late. Refused, it would ask ten times more.

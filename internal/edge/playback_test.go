@@ -26,7 +26,9 @@ type playback struct {
 	switchedAt        mono.Time
 	late              int // frames that came a second late, while not catching up from the join or a stall
 	lateAt            mono.Time
-	wasLate, excused  bool // the last frame was; and it is catching up from a stall
+	furthest          time.Duration // the most that a frame was behind, unless it ended a stall or was catching up from one
+	delay             time.Duration // of the last frame
+	wasLate, excused  bool          // the last frame was; and it is catching up from a stall
 	shownAt, filmedAt mono.Time
 	quickest, lag     time.Duration
 }
@@ -52,7 +54,10 @@ func (p *playback) show(now, filmedAt mono.Time, layer int, path time.Duration, 
 	if settled {
 		p.settled[layer]++
 	}
-	if delay < time.Second {
+	if settled && stood < shortestStall && delay > p.delay {
+		p.furthest = max(p.furthest, delay)
+	}
+	if p.delay = delay; delay < time.Second {
 		p.excused = false
 	} else if p.excused = p.excused || stood >= shortestStall && !p.wasLate; settled && !p.excused {
 		p.late, p.lateAt = p.late+1, now

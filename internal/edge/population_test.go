@@ -81,11 +81,13 @@ var populations = map[string]population{
 		camera{fps: 20, rates: []int{300e3, 1e6}, keyRatio: 9, uplink: link.Settings{Delay: 80 * ms, Jitter: 40 * ms, Loss: 0.005, Rate: 1900 * link.Kbit, Queue: 600 * ms}}),
 	"capped": always(40*time.Second, link.Settings{Delay: 20 * ms, Rate: 2500 * link.Kbit, Queue: 100 * ms, Jitter: 2 * ms},
 		camera{fps: 30, rates: []int{500e3, 2e6, 6e6}, sound: 64e3}),
-	"mix-thin":  always(40*time.Second, link.Settings{Delay: 20 * ms, Rate: 3500 * link.Kbit, Queue: 200 * ms, Loss: 0.01, Burst: 4}, loudGame),
-	"near":      always(40*time.Second, link.Settings{Delay: 5 * ms, Rate: 100 * link.Mbit}, allFour...),
-	"bursty":    always(40*time.Second, link.Settings{Delay: 20 * ms, Loss: 0.02, Burst: 4}, allFour...),
-	"far-lossy": always(40*time.Second, link.Settings{Delay: 75 * ms, Loss: 0.05}, caster),
-	"mix-fast":  always(20*time.Second, link.Settings{Delay: 20 * ms, Loss: 0.002}, allFour...),
+	"mix-thin":     always(40*time.Second, link.Settings{Delay: 20 * ms, Rate: 3500 * link.Kbit, Queue: 200 * ms, Loss: 0.01, Burst: 4}, loudGame),
+	"near":         always(40*time.Second, link.Settings{Delay: 5 * ms, Rate: 100 * link.Mbit}, allFour...),
+	"bursty":       always(40*time.Second, link.Settings{Delay: 20 * ms, Loss: 0.02, Burst: 4}, allFour...),
+	"far-lossy":    always(40*time.Second, link.Settings{Delay: 75 * ms, Loss: 0.05}, caster),
+	"busy-thin":    onBusyEdge(thinInABurst, 130*ms, 600e3, 2e6),
+	"swamped-thin": onBusyEdge(thinInABurst, 250*ms, 600e3, 2e6),
+	"mix-fast":     always(20*time.Second, link.Settings{Delay: 20 * ms, Loss: 0.002}, allFour...),
 }
 
 // due returns the bit/s of video that fit a sitting's link with a third to spare, and whether the lowest layers do.

@@ -40,6 +40,7 @@ type camera struct {
 	keyRatio  float64 // if not eight
 	groups    []int   // the seconds between its own keyframes, in turn, if not two
 	crowded   bool    // other viewers ask for keyframes all the time
+	stormed   bool    // they do so too, and each answer comes on top of its periodic keyframes
 	preamble  bool    // its keyframes begin with a tiny packet, as in H.264
 	deaf      bool    // it ignores requests
 	sound     int     // bit/s; only the first cameras of a sitting may have any
@@ -72,6 +73,7 @@ type sitting struct {
 	length      time.Duration // if not sittingLength
 	tick        time.Duration // if not 25 ms
 	stop        time.Duration // for so long in every 1.5 s, the edge stands still
+	busy        busyEdge      // zero if the edge's ticks are on time
 	shared      time.Duration // for so long after the join, an old session fills the link too
 	skimming    bool          // most reports go unread while the link is roomy
 	browser     bool          // it offers the playout delay
@@ -177,7 +179,7 @@ func (s sitting) play(seed uint64, watch func(*theatre)) *theatre {
 		if r.now.Sub(r.began)%(1500*ms) >= s.stop {
 			r.up.deliver(r.now, r.hear)
 			if r.now >= tickAt {
-				tickAt = r.serve()
+				tickAt = r.serve().Add(s.busy.nextLag(r))
 			}
 		}
 		r.down.deliver(r.now, r.receive)
@@ -260,7 +262,7 @@ func (r *theatre) film() {
 			group = s.cycle() // as in the lab, the keyframes that it is asked for come on top of its rate
 		}
 		key, deltas := s.periodic(s.frame), 0.7+0.6*r.random.Float64()
-		if (s.wanted || s.crowded) && r.now >= s.gate {
+		if (s.wanted || s.crowded || s.stormed) && r.now >= s.gate {
 			key, s.gate = true, r.now.Add(window)
 		}
 		if s.crowded && s.periodic(s.frame) {

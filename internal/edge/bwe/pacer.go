@@ -30,6 +30,8 @@ const (
 	// lateBurst is what a narrow link may be sent at once when the edge returns late to
 	// a backlog. It strains a short queue, but small trains that come late starve the link.
 	lateBurst = 3 * minBurst
+	// If the media of so late a tick is more than that, it may fill the queue up to deepestLateTrain.
+	deepestLateTrain = 160 * time.Millisecond
 	// longestPause bounds the harm of one wrong measurement.
 	longestPause = 500 * time.Millisecond
 	// minInterval bounds the sends that pacing may cost.
@@ -45,8 +47,8 @@ type pacer struct {
 	returnAt mono.Time     // when the edge was asked to come back to a backlog; zero if there is none
 	tick     time.Duration // how often the viewer is served without a backlog
 	depth    depth
-	wasLate  bool // the link had run idle when the edge last came back to a backlog
 	rate     float64
+	lateRate float64 // what late ticks must keep up with: the media's rate, or zero if the queue overflows
 	burst    int32
 	longest  int32 // the most that burst may be
 
@@ -66,6 +68,9 @@ func (p *pacer) set(rate float64, jitter time.Duration, media, loss float64) {
 	least := min(minBurst, max(bytesIn(span, rate), 2*packetSize))
 	usual, wanted := max(bytesIn(burstTime+jitter, rate), least), min(tickMargin*bytesIn(p.tick, media), bytesIn(deepestTrain, rate))
 	p.rate, p.burst = rate, min(p.depth.burst(int32(usual), int32(wanted)), p.longest)
+	if p.lateRate = media; loss > lossyShare {
+		p.lateRate = 0
+	}
 }
 
 // queue returns how long a packet would wait now.
@@ -76,27 +81,29 @@ func (p *pacer) room() int { return int(p.burst) - int(bytesIn(p.queue(), p.rate
 
 // allowance saves up for two packets, because single ones would never show that the pace is too slow.
 func (p *pacer) allowance() int {
-	room := p.room()
-	if late := p.at.Sub(max(p.returnAt, p.idleAt)); p.returnAt != 0 && late > 0 {
-		room = max(room, min(room+int(bytesIn(late, p.rate)), lateBurst))
-	}
+	room := p.room() + p.lagRoom()
 	if room < shortTrain {
 		return 0
 	}
 	return room
 }
 
+// lagRoom returns the bytes that the queue may hold beyond a burst, because the edge has come back late to a backlog.
+// The next tick will probably be as late, and the link must have enough to carry until then.
+func (p *pacer) lagRoom() int {
+	lag := p.at.Sub(p.returnAt) - timeFor(int(p.burst)/4, p.rate)
+	if p.returnAt == 0 || lag <= 0 {
+		return 0
+	}
+	needed := min(tickMargin*bytesIn(p.tick+lag, p.lateRate), bytesIn(deepestLateTrain, p.rate), float64(p.longest))
+	return max(min(int(bytesIn(lag, p.rate)), max(int(needed), lateBurst)-int(p.burst)), 0)
+}
+
 func (p *pacer) spend(bytes int) {
 	if p.returnAt == 0 || p.at.Sub(p.returnAt) > longestPause {
 		p.busySince = p.at
 	}
-	// What makes up for a late return was due while the link idled. That keeps an edge that is always late
-	// from falling behind. One that is on time again would only keep the queue as deep as that train made it.
-	from := max(p.idleAt, p.at)
-	if p.returnAt != 0 && p.wasLate {
-		from = max(p.idleAt, p.returnAt, p.at.Add(-timeFor(max(bytes-int(p.burst), 0), p.rate)))
-	}
-	p.idleAt = min(from.Add(timeFor(bytes, p.rate)), p.at.Add(timeFor(maxBurst, p.rate)+longestPause))
+	p.idleAt = min(max(p.idleAt, p.at).Add(timeFor(bytes, p.rate)), p.at.Add(timeFor(maxBurst, p.rate)+longestPause))
 }
 
 // correct takes when the queue will be empty, as feedback has it.
@@ -104,9 +111,6 @@ func (p *pacer) correct(idleAt mono.Time) { p.idleAt = min(idleAt, p.at.Add(long
 
 // interval returns to a backlog before the queue is empty, so that a late wake-up wastes none of the link.
 func (p *pacer) interval(tick time.Duration) time.Duration {
-	if p.returnAt != 0 {
-		p.wasLate = p.at.Sub(p.returnAt) > timeFor(int(p.burst)/4, p.rate)
-	}
 	if p.tick = tick; p.room() >= shortTrain {
 		p.returnAt = 0
 		return tick

@@ -75,12 +75,10 @@ func (c *Cursor) SkipStale(now mono.Time, transit func(bytes int) time.Duration)
 	}
 }
 
-// LeapIfLate is SkipStale for a viewer whose backlog will soon end. It gives frames up only once there is a keyframe
-// to go on from, so that the video runs late for a while but never freezes.
-func (c *Cursor) LeapIfLate(now mono.Time, transit func(bytes int) time.Duration) {
-	if c.skipping {
-		c.SkipStale(now, transit)
-	} else if c.Waited(now) > leapFrom {
+// LeapIfLate drops a backlog that SkipStale would keep, once there is a keyframe to go on from.
+// A viewer of a late edge then begins each group nearly live, and seldom reaches the deadline before the next.
+func (c *Cursor) LeapIfLate(now mono.Time) {
+	if !c.skipping && c.Waited(now) > leapFrom {
 		_, key := c.nextKey()
 		c.skipping, c.skipAt = key != nil, now
 	}

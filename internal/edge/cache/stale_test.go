@@ -286,13 +286,13 @@ func TestAViewerThatOnlyLeapsGivesUpNothingBeforeAKeyframe(t *testing.T) {
 	w := s.join(nil)
 	s.run(10, w)
 	s.run(int(time.Second / frameTime))
-	w.LeapIfLate(s.now, taking(0))
+	w.LeapIfLate(s.now)
 	if s.run(80, w); len(w.frames) != s.frame {
 		t.Fatalf("it got %d of %d frames", len(w.frames), s.frame)
 	}
 	s.run(190-s.frame, w)
 	s.run(int(500 * time.Millisecond / frameTime))
-	w.LeapIfLate(s.now, taking(0))
+	w.LeapIfLate(s.now)
 	if s.run(80, w); len(w.frames) != s.frame-10 {
 		t.Errorf("it got %d of %d frames, and should have left out the 10 before the keyframe", len(w.frames), s.frame)
 	}
