@@ -30,8 +30,9 @@ const (
 	// lateBurst is what a narrow link may be sent at once when the edge returns late to
 	// a backlog. It strains a short queue, but small trains that come late starve the link.
 	lateBurst = 3 * minBurst
-	// If the media of so late a tick is more than that, it may fill the queue up to deepestLateTrain.
-	deepestLateTrain = 160 * time.Millisecond
+	// An edge whose last tick was also over lastingLag late is busy, and has not merely stalled once.
+	// A tick may then send as much as the media needs until the next, up to deepestLateTrain of the queue.
+	lastingLag, deepestLateTrain = 20 * time.Millisecond, 160 * time.Millisecond
 	// longestPause bounds the harm of one wrong measurement.
 	longestPause = 500 * time.Millisecond
 	// minInterval bounds the sends that pacing may cost.
@@ -47,6 +48,7 @@ type pacer struct {
 	returnAt mono.Time     // when the edge was asked to come back to a backlog; zero if there is none
 	tick     time.Duration // how often the viewer is served without a backlog
 	depth    depth
+	wasLate  bool // the edge came back over lastingLag late to the last backlog
 	rate     float64
 	lateRate float64 // what late ticks must keep up with: the media's rate, or zero if the queue overflows
 	burst    int32
@@ -88,15 +90,25 @@ func (p *pacer) allowance() int {
 	return room
 }
 
-// lagRoom returns the bytes that the queue may hold beyond a burst, because the edge has come back late to a backlog.
-// The next tick will probably be as late, and the link must have enough to carry until then.
-func (p *pacer) lagRoom() int {
-	lag := p.at.Sub(p.returnAt) - timeFor(int(p.burst)/4, p.rate)
-	if p.returnAt == 0 || lag <= 0 {
+// lag returns how late the edge has come back to a backlog, beyond the slack that interval leaves it.
+func (p *pacer) lag() time.Duration {
+	if p.returnAt == 0 {
 		return 0
 	}
-	needed := min(tickMargin*bytesIn(p.tick+lag, p.lateRate), bytesIn(deepestLateTrain, p.rate), float64(p.longest))
-	return max(min(int(bytesIn(lag, p.rate)), max(int(needed), lateBurst)-int(p.burst)), 0)
+	return max(p.at.Sub(p.returnAt)-timeFor(int(p.burst)/4, p.rate), 0)
+}
+
+// lagRoom returns the bytes that the queue may hold beyond a burst in a late tick.
+// The next tick will probably be as late, and the link must have enough to carry until then.
+func (p *pacer) lagRoom() int {
+	lag, most := p.lag(), lateBurst
+	if lag == 0 {
+		return 0
+	}
+	if p.wasLate {
+		most = max(most, int(min(tickMargin*bytesIn(p.tick+lag, p.lateRate), bytesIn(deepestLateTrain, p.rate), float64(p.longest))))
+	}
+	return max(min(int(bytesIn(lag, p.rate)), most-int(p.burst)), 0)
 }
 
 func (p *pacer) spend(bytes int) {
@@ -111,6 +123,9 @@ func (p *pacer) correct(idleAt mono.Time) { p.idleAt = min(idleAt, p.at.Add(long
 
 // interval returns to a backlog before the queue is empty, so that a late wake-up wastes none of the link.
 func (p *pacer) interval(tick time.Duration) time.Duration {
+	if p.returnAt != 0 {
+		p.wasLate = p.lag() > lastingLag
+	}
 	if p.tick = tick; p.room() >= shortTrain {
 		p.returnAt = 0
 		return tick
