@@ -18,7 +18,7 @@ const (
 // drift tells a picture that has stalled from one that slides behind, a repair at a time, while it keeps moving.
 // A late repair brings the first up to date at once. The second would go on running late, so it skips.
 type drift struct {
-	late    []delivery   // the last of each frame that has just had any
+	late    []delivery   // one for each frame that has just had any: the time of the last, and the lateness of the first
 	forgone *media.Frame // the latest that was given up. Older delta frames are later still, so they are given up with it
 }
 
@@ -48,17 +48,21 @@ func (d *drift) note(sent delivery) {
 	}
 }
 
-// slides reports whether a repair would put the video further behind without a stall before it.
-// Frames are shown in order, so the frame before the repaired one is shown when the last packet of any earlier frame arrives.
+// slides reports whether a repair could put the video further behind without a stall before it.
+// It could if it is later than an earlier frame that has just arrived. It also could if it misses the train of the last
+// such frame, because that releases all the frames up to the repaired one, and those are less late.
 func (d *drift) slides(repair delivery) bool {
-	var last delivery
+	var last mono.Time
 	for _, sent := range d.late {
-		if sent.frame < repair.frame && sent.at > last.at {
-			last = sent
+		if sent.frame >= repair.frame || repair.at.Sub(sent.at) >= stallAfter {
+			continue
 		}
+		if sent.lateness < repair.lateness {
+			return true
+		}
+		last = max(last, sent.at)
 	}
-	pause := repair.at.Sub(last.at)
-	return last.at != 0 && pause < stallAfter && pause > min((repair.frame-last.frame).Duration(), sameTrain)
+	return last != 0 && repair.at.Sub(last) > sameTrain
 }
 
 // forgoes reports whether a frame has been given up for good.
