@@ -51,3 +51,6 @@ func (p Position) Nearest(timestamp uint32) Position {
 // GuessedLead is how far past its last frame a viewer takes a drain's hand-over to be, if no frame has come
 // to tell it: the edge's lead, and the stall. An edge never hands over later, or both edges could send a group.
 const GuessedLead = 700 * Second / 1000
+
+// NearKeyframes is how close two layers' keyframes must lie for an origin to suspect that they show one picture, and to give the later one that much Skew.
+const NearKeyframes = 300 * Second / 1000

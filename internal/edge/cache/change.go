@@ -121,6 +121,9 @@ func (c *Cursor) tooSoon(now mono.Time, layer *Track) bool {
 	case nil:
 		return c.position+c.openingSkip(now, newest) > newest.Position
 	}
+	if key := layer.key.Load(); key != nil && newest.Position-key.Position < media.NearKeyframes {
+		return true // it would get a skew that reaches back to the last one, and the sender could not be asked again for 2 s
+	}
 	return c.position+c.doubt.skipTo(newest) > newest.Position+layer.frameTime()
 }
 

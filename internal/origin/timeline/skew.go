@@ -13,7 +13,7 @@ const (
 	guessedSkew = 250 * media.Second / 1000
 	// Encoders put their layers' keyframes on the same picture. So keyframes that lie this close,
 	// and yet apart, show an error in the alignment. Further apart, they are staggered on purpose.
-	nearByReports = 300 * media.Second / 1000
+	nearByReports = media.NearKeyframes
 	nearByArrival = 600 * media.Second / 1000
 	// nearAtFirst is the same for two layers' first keyframes, which even a sender that staggers the rest makes together.
 	nearAtFirst = media.Second
