@@ -95,6 +95,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Calibrating an edge's path](calibration.md)
 - [Asking the network card for UDP segmentation](asking-the-card.md)
 - [One pressure level, and a core that slows](pressure.md)
+- [Thin links on an edge whose ticks run late](late-ticks.md)
 - [One place where an offer waits](one-wait.md)
 - [Room for migrations, and what became of the estimator](room-for-migrations.md)
 - [Which of the estimator's rules can go](estimator-rules.md)

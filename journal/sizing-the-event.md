@@ -47,7 +47,7 @@ Two shards an edge are too few: after a failover one edge has the whole share, a
 | An edge short of processor time shed the stock sessions that had just migrated to it, and 370 stayed without video | They are now shed last |
 | One or two sessions in a thousand were never taken over. Reading the code showed that a lost first check to a backup is repeated after 2.5 s, and the backup gave up after 1.5 | It now waits for 4 s |
 | 10 s after the loss burst, a backup on an unstated path refused all of our own clients, twice. The same fault at other times migrated everyone | The scenario now states the capacity, as the manual asks. [Open](bugs/loss-burst-stops-migrations.md) for unstated paths |
-| A viewer on a thin link ran 1.04 s behind live in the loss burst | [Open](bugs/thin-link-late-after-repair.md). One in 17,600 is about twenty in the large run |
+| A viewer on a thin link ran 1.04 s behind live in the loss burst | [Since fixed](bugs/thin-link-late-after-repair.md). One in 17,600 is about twenty in the large run |
 | The judge counted a viewer whose offer a migration overtook as leaving the healthy backup | Corrected |
 | A record took 356 bytes a viewer, three times its room. Two thirds were gaps in audio that no figure reads | Those are dropped first |
 | A shard lagged in the run's first moment, on a fresh guest | Its heap is now backed before the machine says that it is ready. That this was the cause is a guess |

@@ -17,9 +17,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [A fast link that falls to its lowest layer can stand for over 3 s](sudden-fall.md)
-- [A viewer on a thin link runs just over 1 s late after a long repair](thin-link-late-after-repair.md)
 - [The tournament collapses at full size on 32 cores](tournament-collapses-at-full-size.md)
-- [Two of the regular seeds meet rare bugs](two-seeds-meet-rare-bugs.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 
 ## Partly fixed
@@ -85,6 +83,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A door that was behind sent a crowd round doors that were as busy](busy-door-sends-a-crowd-round.md)
 - [Behind a deep queue, catching up kept the fleet dark](catching-up-fills-a-queue.md)
 - [A good chain was refused, and a cut one taken](chain-misjudged.md)
+- [A change of layer asked for a keyframe that it could not use](change-asks-too-near-a-keyframe.md)
 - [`check` gave a run faults that it never had](check-invents-faults.md)
 - [Another session's check silenced a viewer's address](check-takes-an-address.md)
 - [A choice that was made just before an edge failed was lost](choice-lost-as-an-edge-fails.md)
@@ -250,6 +249,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A renewed token cost the player its grace, or its main picture](renewed-token.md)
 - [A packet lost during a burst of the bitrate was not repaired](repair-refused-at-stated-rate.md)
 - [Requests for repairs swamped the sender's uplink](repair-storm.md)
+- [A frame that had been given up was repaired 2 s late](repair-two-seconds-late.md)
 - [A repeated ICE restart got no credentials](repeated-ice-restart.md)
 - [A moved viewer's timestamps went back by hours](reports-without-a-clock.md)
 - [Two keyframe requests reached the sender together](requests-after-a-stall.md)
@@ -297,6 +297,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stream that began behind a cut to the relays was never found](stream-behind-the-relays.md)
 - [With UDP blocked on a long path, the Go client dropped good sessions](tcp-on-a-long-path.md)
 - [The recipe for two outputs crashed ffmpeg](tee-output-crashes.md)
+- [On a busy edge, viewers on thin links ran over 1 s late](thin-link-late-after-repair.md)
 - [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
 - [With many streams, a new publication's timeline began in the past](timeline-from-a-stale-record.md)

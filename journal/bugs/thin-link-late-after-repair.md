@@ -1,8 +1,12 @@
-# A viewer on a thin link runs just over 1 s late after a long repair
+# On a busy edge, viewers on thin links ran over 1 s late
 
-State: open
+State: fixed
 
-In the loss burst of `scale/event`, a viewer with a link of 3.5 Mbit/s and 2% bursty loss froze for 0.9 s. Half a second later its frames came 1.02 to 1.04 s behind live, for another half second.
-A lost repair excused the first part, and the rest broke P6.
+**How it showed.** In `scale/event`, viewers with a link of 3.5 Mbit/s ran 1.0 to 1.5 s behind live with no stall before it, which breaks P6. The run of 400,000 had 201 such violations.
+The first was seen in a loss burst, just after a lost repair, so we blamed the repair. The others came in clusters on edges that were short of processor time, mostly with no burst.
 
-It was one of 1,760 such viewers in [two runs](../sizing-the-event.md), so a run of 400,000 would have about twenty, give or take a factor of several. It was not traced, and no test shows it yet.
+**Cause.** A late tick sent such a link 29 kB at most, which is less than its layer needs once ticks are 0.1 s apart. And an edge that was recovering applied no deadline to frames.
+
+**Fix and figures.** See [late-ticks.md](../late-ticks.md).
+
+**Tests.** `TestOnABusyEdgeMovingVideoStaysWithinASecondOfLive` and `TestLateTicksKeepUpWithAThinLinksLayer` in `internal/edge`.

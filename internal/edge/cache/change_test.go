@@ -138,6 +138,20 @@ func TestTheKeyframeThatAChangeAsksForIsUsed(t *testing.T) {
 	w.requireLive(2)
 }
 
+func TestAChangeAsksForNoKeyframeThatWouldBeTooNearTheLast(t *testing.T) {
+	s := newShow(t, aligned(100)...)
+	w := s.join(nil)
+	s.run(10, w)
+	w.aim(2)
+	s.run(195, w)
+	for w.aim(0); w.KeyframeRequest(s.now) == nil && s.frame < 250; {
+		s.run(1, w)
+	}
+	if since := time.Duration(s.frame-200) * frameTime; since <= media.NearKeyframes.Duration() || since > 400*time.Millisecond {
+		t.Errorf("it asked %v after the last keyframe", since)
+	}
+}
+
 func TestFramesOfAnEncoderThatRunsSlowAreWorthRepairing(t *testing.T) {
 	for _, speed := range []float64{0.9, 0.8, 0.5} {
 		s := newShow(t, &layerPlan{period: 100})
