@@ -180,7 +180,7 @@ func (d *Children) takeReport(now mono.Time, c *child, report *wire.Report) {
 	}
 	c.heardAt, c.clock, c.rtt = now, report.Clock, report.RTT
 	c.trunk, c.drained, c.deaf, c.score = report.Trunk, report.Drained, report.Deaf, report.Streams
-	c.flow.sample(report)
+	c.flow.sample(report, d.port.Lateness.InRoundTrip())
 	d.reviewProtection(c, report)
 	d.takeDemand(now, c, report.Demand)
 	c.beatDue = c.beatDue || report.Directory-c.directory >= directory.ChangesPerBeat

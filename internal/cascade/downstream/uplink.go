@@ -18,7 +18,7 @@ import (
 const (
 	// A child's link is judged over sampleTime or more, if minSampleChunks were sent in it.
 	sampleTime, minSampleChunks = 80 * time.Millisecond, 30
-	// A child suffers if it loses more than heavyLoss of its chunks, or its round trip shows a queue.
+	// A child suffers if it loses more than heavyLoss of its chunks, or its round trip shows a queue that neither node's lateness explains.
 	heavyLoss = 0.2
 	// lossMemory is how many chunks its usual loss is averaged over.
 	lossMemory = 2000
@@ -64,7 +64,8 @@ type flow struct {
 	clean                int // samples in a row in which all arrived, without a queue
 }
 
-func (f *flow) sample(report *wire.Report) {
+// sample takes a report. Late is how much of the round trip may be the parent's own delay.
+func (f *flow) sample(report *wire.Report, late time.Duration) {
 	last := &f.last
 	span := report.Clock.Sub(last.clock)
 	if span < sampleTime {
@@ -73,7 +74,7 @@ func (f *flow) sample(report *wire.Report) {
 	f.leastRTT = min(report.RTT, f.leastRTT+span/100) // it rises, since a path may get longer
 	sent, received, lost := float64(f.sent-last.sent), float64(report.Received-last.received), float64(report.Lost-last.lost)
 	f.sendRate, f.arriveRate, f.judged = sent/span.Seconds(), received/span.Seconds(), sent >= minSampleChunks
-	f.suffers = lost > heavyLoss*(received+lost) || report.RTT > f.leastRTT+hop.StandingQueue
+	f.suffers = lost > heavyLoss*(received+lost) || report.RTT-report.Late-late > f.leastRTT+hop.StandingQueue
 	if sent > 0 {
 		f.loss += (min(max(lost, 0)/sent, 1) - f.loss) * min(sent/lossMemory, 1)
 		if f.clean++; lost > 0 || f.suffers {

@@ -59,6 +59,7 @@ type Port struct {
 	Network
 	Encoder  wire.Encoder
 	Counters Counters
+	Lateness Lateness
 }
 
 // Write encodes a message and sends it, in as many datagrams as it needs.

@@ -72,7 +72,7 @@ func (o *Origin) NoteWork(sample downstream.WorkSample) {
 
 // Tick implements Node.
 func (o *Origin) Tick(now mono.Time) (next mono.Time) {
-	pause, beat, round := o.clock.tick(now)
+	pause, beat, round := o.tick(now)
 	if o.senders.NoteTick(now, pause); pause > 0 {
 		o.attendance.Woke(now, pause)
 	}

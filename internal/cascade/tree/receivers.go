@@ -82,9 +82,9 @@ func (r *receiver) followsAll(now mono.Time) bool {
 	return r.feeds.Scope() >= wire.AllOffers && !r.parents.OffersArePartial(now)
 }
 
-// tickClock is clock.tick, and tells the monitor of a pause.
+// tickClock is tick, and tells the monitor of a pause.
 func (r *receiver) tickClock(now mono.Time) (beat, round bool) {
-	pause, beat, round := r.clock.tick(now)
+	pause, beat, round := r.tick(now)
 	if pause > 0 {
 		r.monitor.Woke(now, pause)
 	}

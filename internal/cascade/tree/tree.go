@@ -58,6 +58,8 @@ type Node interface {
 	// Tick does what is due, and returns when to call it again at the latest.
 	// Also call it soon after a batch of messages, or anything else that changes the node.
 	Tick(now mono.Time) (next mono.Time)
+	// NoteStep says how long the last batch of messages and its Tick took.
+	NoteStep(now mono.Time, took time.Duration)
 	// Close says goodbye on every link, so that the nodes at their other ends need not wait for silence.
 	Close(now mono.Time)
 
@@ -128,6 +130,19 @@ func newCore(config Config, sink feed.Sink) core {
 func (c *core) SetStanding(standing topology.Standing) { c.standing = standing }
 func (c *core) Edges() []loads.Edge                    { return c.edges.Edges() }
 func (c *core) Streams() []feed.Stats                  { return c.feeds.Stats() }
+
+// NoteStep implements Node. A pause says nothing of the delays to come.
+func (c *core) NoteStep(now mono.Time, took time.Duration) {
+	if took < pauseThreshold {
+		c.port.Lateness.Note(now, took)
+	}
+}
+
+// tick is clock.tick, and notes by how much a beat is late.
+func (c *core) tick(now mono.Time) (pause time.Duration, beat, round bool) {
+	c.NoteStep(now, now.Sub(c.clock.beatAt))
+	return c.clock.tick(now)
+}
 
 // parse reads a message. One that is meant for another release is skipped without being counted.
 func (c *core) parse(data []byte) (message wire.Message, ok bool) {

@@ -256,7 +256,7 @@ func (u *Parents) report(now mono.Time, p *Parent, brief bool) {
 	} else {
 		report.Demand, l.reportedAt = u.feeds.Demand(), now
 	}
-	report.Selective, report.Directory = u.feeds.Selective(), l.directory.Version()
+	report.Selective, report.Directory, report.Late = u.feeds.Selective(), l.directory.Version(), u.port.Lateness.InRoundTrip()
 	l.saidActive, l.saidDirectory = report.Active, report.Directory
 	l.reports.Sent(now, max(len(u.feeds.All()), len(report.Wants)))
 	for _, f := range u.feeds.All() {

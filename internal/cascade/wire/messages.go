@@ -133,6 +133,7 @@ type Report struct {
 	Brief     bool          // is not sent. It has the writer leave out what can wait for the next round
 	Clock     mono.Time     // the child's, to be echoed
 	RTT       time.Duration // as the child measures it
+	Late      time.Duration // how much of that may be its own delay; as a rule zero
 	Active    bool          // the child wants new chunks pushed, rather than only standing by
 	Deaf      bool          // it has stopped hearing the parent
 	Fed       bool          // it is in touch with the origins, so it knows what is on air. Unless the fleet is selective, OnAir has all of that
@@ -167,6 +168,9 @@ func (r *Report) code(c *framing.Coder) {
 }
 
 func (r *Report) write(w *framing.Writer) {
+	if r.Late > 0 {
+		framing.WriteItems(w, tagLate, []time.Duration{r.Late}, codeAge)
+	}
 	framing.WriteItems(w, tagKeyframeRequest, r.KeyframeRequests, (*KeyframeRequest).code)
 	framing.WriteItems(w, tagWant, r.Wants, codeStream)
 	framing.WriteItems(w, tagAudience, r.Audiences, codeAudience)
@@ -178,6 +182,8 @@ func (r *Report) write(w *framing.Writer) {
 
 func (r *Report) read(c *framing.Coder, tag byte) {
 	switch tag {
+	case tagLate:
+		c.Group(func(c *framing.Coder) { codeAge(&r.Late, c) })
 	case tagKeyframeRequest:
 		framing.ReadItem(c, &r.KeyframeRequests, (*KeyframeRequest).code)
 	case tagWant:
@@ -196,6 +202,8 @@ func (r *Report) read(c *framing.Coder, tag byte) {
 		c.SkipItem()
 	}
 }
+
+func codeAge(age *time.Duration, c *framing.Coder) { c.Age(age) }
 
 // Request asks for chunks from the parent's cache: to repair a loss, to resume or to be seeded.
 type Request struct {

@@ -47,6 +47,7 @@ const (
 	tagChange
 	tagAudience
 	tagSymbol
+	tagLate
 )
 
 var (

@@ -33,6 +33,7 @@ var (
 			Changes: []Change{{Listing{heard.Stream, true, false, Tracks{HasAudio: true, NoVideo: true, AudioOnly: false}}, 4, 9}}, Offers: []Offer{{Heard: heard, Bare: true, Tracks: Tracks{AudioOnly: true}}},
 		},
 		&Report{Arbiter: true, Audiences: []affinity.Audience{{Stream: heard.Stream, Size: 30}}, Directory: 4, Demand: Demand{AllOffers, []media.StreamID{heard.Stream}}, Selective: true, OnAir: []OnAir{{Heard: heard, Bare: true, Available: true}}},
+		&Report{RTT: 90 * time.Millisecond, Late: 80 * time.Millisecond},
 	}
 )
 

@@ -2,6 +2,7 @@ package treesim
 
 import (
 	"bytes"
+	"cmp"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -48,7 +49,9 @@ type host struct {
 	ends      map[hop.LinkID]*end
 	paused    bool
 	backlog   []func()
+	room      int // of its socket; socketRoom if zero
 	tickAt    mono.Time
+	busyUntil mono.Time // what it sends leaves no sooner
 }
 
 // path is the network between a child and a parent.
@@ -144,7 +147,7 @@ func (h *host) do(input func()) {
 	if h.running() {
 		input()
 		h.tick()
-	} else if h.paused && len(h.backlog) < socketRoom {
+	} else if h.paused && len(h.backlog) < cmp.Or(h.room, socketRoom) {
 		h.backlog = append(h.backlog, input)
 	}
 }
@@ -250,7 +253,7 @@ func (e *end) carry(size int, arrive func()) {
 
 func (e *end) travel(size int, arrive func()) {
 	w := e.host.world
-	at, copies := e.out.Send(w.now, size)
+	at, copies := e.out.Send(max(w.now, e.host.busyUntil), size)
 	for range copies {
 		w.at(at, func() { e.far.host.do(arrive) })
 	}

@@ -1,12 +1,15 @@
 package treesim
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/lab/link"
 )
 
@@ -106,5 +109,41 @@ func TestManyStreamsGoOnAtOnceAtAnotherOrigin(t *testing.T) {
 		w.run(3 * time.Second)
 		w.senders[0].session.origin.kill()
 		w.requirePlay(5*time.Second, 1500*time.Millisecond)
+	})
+}
+
+// stutter has a host work in long steps, as on a busy machine. It reads at the start of each, sends at the end, and loses nothing.
+func (h *host) stutter(longest time.Duration) {
+	h.busyUntil = h.world.now.Add(h.world.upTo(longest))
+	h.wake()
+	for _, v := range h.world.viewers {
+		v.watch()
+	}
+	h.paused, h.room = true, math.MaxInt
+	h.world.at(h.busyUntil, func() { h.stutter(longest) })
+}
+
+// Round trips then grow while the load does, as they would on a full link.
+func TestBusyNodesDoNotTakeTheirLinksForFull(t *testing.T) {
+	eachSeed(t, 3, func(w *world) {
+		w.selective, w.delay = true, everywhere(time.Millisecond)
+		w.tournament(shape{origins: 2, relays: 2, edges: 8}, 6, heavy)
+		longest := 60*time.Millisecond + w.upTo(40*time.Millisecond)
+		for _, h := range slices.Concat(w.relays, w.edges) {
+			h.stutter(longest)
+		}
+		for _, s := range w.senders {
+			for _, edge := range w.edges {
+				w.seat(edge, s)
+			}
+			for range 5 {
+				w.run(100 * time.Millisecond)
+				for _, edge := range w.edges {
+					w.require(slices.Contains(w.relays, cmp.Or(edge.feeder(), edge.parentIn(status.Silent))), "%s has lost its seat at its relay", edge.Name)
+				}
+			}
+		}
+		w.run(time.Second)
+		w.requirePlay(2*time.Second, time.Second)
 	})
 }
