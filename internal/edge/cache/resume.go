@@ -88,7 +88,9 @@ func (c *Cursor) unshift(sawThis bool) media.Position {
 		return beginning
 	}
 	p := c.publication
-	limit := p.newestPosition() + maxLead
+	// A session that is handed over does not wait for a fresh frame, and its last edge may have had all those that this one lacks.
+	lacked := min(media.Ticks(max(c.came.Sub(mono.Time(p.sureAt.Load())), 0)), shiftStep/2)
+	limit := p.newestPosition() + lacked + maxLead
 	if began := mono.Time(p.began.Load()); began != 0 && c.came.Sub(began) > youngFor || sawThis {
 		limit += oldLead - maxLead
 	}
