@@ -1,6 +1,10 @@
 package edge
 
-import "spillway.example/spillway/internal/control/affinity"
+import (
+	"math"
+
+	"spillway.example/spillway/internal/control/affinity"
+)
 
 // In a fleet with many streams, audiences are packed onto groups of home edges that back each other up. The last edge of a group
 // can then inherit the sessions of the whole group, and those have nowhere else to go. So there, only the processor and the path
@@ -30,7 +34,8 @@ func (e *Edge) lastingRoom(room, viewers int) int {
 	if !e.packed() {
 		return 0
 	}
-	return min(room, int((1-grownShare)*float64(room+viewers)))
+	grown := min(int(math.Ceil(grownShare*float64(room+viewers))), e.seats)
+	return room - max(grown-viewers, 0)
 }
 
 func (e *Edge) packed() bool { return e.manyStreams != nil && e.manyStreams() }
