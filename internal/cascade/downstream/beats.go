@@ -148,7 +148,8 @@ func (d *Children) sendBeat(now mono.Time, c *child, common *commonBeat, round b
 	if c.active && !round && !c.beatDue || brief {
 		beat.Served, beat.Audiences = nil, nil
 	} else if !d.takesAll(c, wire.AllChunks) {
-		beat.Served = common.servedOfWanted(c)
+		ownOnly := round && d.self.Tier == topology.Origin && c.sparing.NextRound(c.link, streams)
+		beat.Served = common.servedOfWanted(c, func(r *catalog.Record) bool { return !ownOnly || d.feeds.Of(r) != nil })
 	}
 	// A child that only follows a stream needs its offer no more often than a standby does.
 	if d.takesAll(c, wire.AllChunks) || d.takesAll(c, wire.AllOffers) && (round || c.beatDue || c.offersDue) {

@@ -71,6 +71,7 @@ type child struct {
 	briefed    bool // it has been sent a beat
 	offersDue  bool // there has been news since it was last sent every offer
 	pacer      hop.Pacer
+	sparing    hop.Sparing
 	repairs    uint64
 	request    *wire.Request // its latest
 	requestAt  mono.Time

@@ -92,8 +92,8 @@ func (d *Children) offersOfWanted(now mono.Time, c *child, brief bool) (offers [
 	return d.someOffers, carried
 }
 
-// servedOfWanted returns the word on the streams that a child names.
-func (common *commonBeat) servedOfWanted(c *child) []wire.Served {
+// servedOfWanted returns the word on the streams that a child names, and that are due.
+func (common *commonBeat) servedOfWanted(c *child, due func(*catalog.Record) bool) []wire.Served {
 	if common.served == nil {
 		common.served = make(map[media.StreamID]*wire.Served, len(common.Served))
 		for i := range common.Served {
@@ -102,6 +102,9 @@ func (common *commonBeat) servedOfWanted(c *child) []wire.Served {
 	}
 	list := make([]wire.Served, 0, len(c.wants.ordered))
 	for _, wanted := range c.wants.ordered {
+		if !due(wanted.record) {
+			continue
+		}
 		if served := common.served[wanted.record.Stream]; served != nil {
 			list = append(list, *served)
 		}

@@ -102,6 +102,17 @@ func (s *Set) Demand() wire.Demand {
 	return d
 }
 
+// DemandAt is Demand without the streams that other origins than the named one are delivering.
+func (s *Set) DemandAt(now mono.Time, origin string) wire.Demand {
+	d := wire.Demand{Scope: s.demand.scope}
+	for _, r := range s.demand.named {
+		if f := s.Of(r); f == nil || f.Origin() == origin || !f.Delivering(now) {
+			d.Wants = append(d.Wants, r.Stream)
+		}
+	}
+	return d
+}
+
 // DemandSince is Demand with only the streams that have become wanted since a time.
 func (s *Set) DemandSince(since mono.Time) wire.Demand {
 	d := wire.Demand{Scope: s.demand.scope}

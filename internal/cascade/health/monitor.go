@@ -312,8 +312,11 @@ func (m *Monitor) behindOthers(now mono.Time) (longest time.Duration) {
 
 // ServedFor lists what to tell a parent, given the score that the node reports. That is the streams that the node
 // gets and the parent does not, and those that the node lacks and others get. Some edge may hear of the latter only through this parent.
-func (m *Monitor) ServedFor(now mono.Time, to *upstream.Parent, score int) (list []wire.Served) {
+func (m *Monitor) ServedFor(now mono.Time, to *upstream.Parent, score int, ownOnly bool) (list []wire.Served) {
 	for _, f := range m.feeds.All() {
+		if ownOnly && f.Origin() != to.Name {
+			continue
+		}
 		known := to.Tier == topology.Relay && to.Link.KeepsUpWith(f)
 		current := f.BehindOrigin() < media.Ticks(readyWithin) // it may have all of what a parent has that is itself far behind
 		remote := f.Origin() != m.self.Name                    // a stream from its own process says nothing of the origin's uplink

@@ -23,11 +23,17 @@ type receiver struct {
 	parents *upstream.Parents
 	monitor *health.Monitor
 	arbiter *election.Arbiter
-	loadsUp []wire.Load  // for this round's reports
-	heard   []wire.Heard // for the reports that leave together; nil until the first needs it
+	loadsUp []wire.Load   // for this round's reports
+	common  *commonReport // nil until the first report of a tick needs it
 	role    role
 	needs   wire.Scope // as the role last said
 	reviews hop.Pacer
+}
+
+// commonReport is what the reports that leave together share.
+type commonReport struct {
+	score int
+	heard []wire.Heard
 }
 
 // role is what differs between a relay and an edge, as seen from their parents.
@@ -65,7 +71,7 @@ func (r *receiver) tickParents(now mono.Time, beat, round bool) {
 		r.audiences.nextRound(now)
 	}
 	r.arbiter.BeginReports()
-	r.heard = nil
+	r.common = nil
 	r.parents.SendReports(now, round)
 }
 
@@ -132,11 +138,14 @@ func (r *receiver) TakeBeat(now, sentAt mono.Time, from topology.Peer, beat *wir
 }
 
 func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.Report) {
-	if score := r.monitor.Score(now); r.Ready(now) && r.role.leadsToViewers(now, score) {
-		report.Streams = score
+	if r.common == nil {
+		r.common = &commonReport{score: r.monitor.Score(now), heard: r.feeds.Catalog.Heard(now)}
+	}
+	if r.Ready(now) && r.role.leadsToViewers(now, r.common.score) {
+		report.Streams = r.common.score
 	}
 	if !report.Brief {
-		report.Loads, report.Served = r.loadsUp, r.monitor.ServedFor(now, to, report.Streams)
+		report.Loads, report.Served = r.loadsUp, r.monitor.ServedFor(now, to, report.Streams, report.OwnOnly)
 	}
 	if report.Drained = r.standing.Drained; report.Drained {
 		return // what reaches a drained node reaches no viewer
@@ -144,10 +153,7 @@ func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.R
 	if r.feeds.Selective() && report.Active {
 		report.Audiences = r.role.ownAudiences()
 	}
-	if r.heard == nil {
-		r.heard = r.feeds.Catalog.Heard(now)
-	}
-	if report.Heard = r.heard; to.Tier == topology.Origin {
+	if report.Heard = r.common.heard; to.Tier == topology.Origin {
 		report.OnAir = r.arbiter.OnAir(now, to.Peer, report.Brief, func(f *feed.Feed) bool { return report.Streams > 0 && r.monitor.Available(now, f) })
 		report.Fed = r.monitor.KnowsWhatIsOnAir(now) && r.followsAll(now)
 	}

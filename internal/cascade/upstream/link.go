@@ -55,6 +55,7 @@ type Link struct {
 	reached   map[string]mono.Time // by origin: a relay's last word from it
 
 	reports        hop.Pacer
+	sparing        hop.Sparing
 	reportedAt     mono.Time // when the last report went that was not brief
 	prunedAt       mono.Time
 	received, lost int64 // chunks

@@ -250,10 +250,14 @@ func (u *Parents) report(now mono.Time, p *Parent, brief bool) {
 		return
 	}
 	report := wire.Report{Brief: brief, Clock: now, RTT: l.rtt, Active: l.active, Deaf: !l.alive(now), Trunk: u.trunkSince != 0, Arbiter: u.arbiter, Received: l.received, Lost: l.lost}
+	report.OwnOnly = !brief && !p.isRelay() && u.feeds.Selective() && l.sparing.NextRound(l.id, len(u.feeds.Wanted()))
 	u.owner.FillReport(now, p, &report)
-	if brief {
+	switch {
+	case brief:
 		report.Demand = u.feeds.DemandSince(l.reportedAt)
-	} else {
+	case report.OwnOnly:
+		report.Demand, l.reportedAt = u.feeds.DemandAt(now, p.Name), now
+	default:
 		report.Demand, l.reportedAt = u.feeds.Demand(), now
 	}
 	report.Selective, report.Directory, report.Late = u.feeds.Selective(), l.directory.Version(), u.port.Lateness.InRoundTrip()

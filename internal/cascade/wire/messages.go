@@ -131,6 +131,7 @@ func (b *Beat) read(c *framing.Coder, tag byte) {
 // Report is a child's heartbeat.
 type Report struct {
 	Brief     bool          // is not sent. It has the writer leave out what can wait for the next round
+	OwnOnly   bool          // likewise, for the streams that come from other origins than the addressee
 	Clock     mono.Time     // the child's, to be echoed
 	RTT       time.Duration // as the child measures it
 	Late      time.Duration // how much of that may be its own delay; as a rule zero
