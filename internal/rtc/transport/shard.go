@@ -48,6 +48,7 @@ type shard struct {
 	throttle  throttle
 	place     *pathPlace // apart, so that other shards do not read a cache line that is often written
 	tcp       streamBatch
+	spool     spool
 	stopped   bool
 	pressure  pressure.Level // as of its last pass
 	wokeAt    mono.Time
@@ -125,10 +126,15 @@ func (s *shard) rest(idle time.Duration) {
 func (s *shard) read() bool {
 	for range batchesPerPass {
 		now := mono.Now()
-		n := s.socket.Read(func(from udp.Path, datagram []byte) { s.receive(now, path{Path: from}, datagram) })
-		if n < udp.ReadBatch {
+		receive := func(from udp.Path, datagram []byte) { s.receive(now, path{Path: from}, datagram) }
+		if len(s.spool) > 0 {
+			s.spool.drain(udp.ReadBatch, receive)
+		} else if s.socket.Read(receive) < udp.ReadBatch {
 			return false
 		}
+	}
+	if s.endpoint.spools {
+		s.spool.fill(s.socket.Read)
 	}
 	return true
 }
