@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/cascade/hop"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/lab/link"
 )
@@ -145,5 +146,25 @@ func TestBusyNodesDoNotTakeTheirLinksForFull(t *testing.T) {
 		}
 		w.run(time.Second)
 		w.requirePlay(2*time.Second, time.Second)
+	})
+}
+
+// Each origin then hears of the others' streams in only some rounds.
+func TestVeryManyWatchedStreamsOutliveACutAndAnOrigin(t *testing.T) {
+	testkit.Slow(t)
+	eachSeed(t, 1, func(w *world) {
+		w.selective = true
+		w.tournament(shape{origins: 3, relays: 2, edges: 1}, hop.VeryManyStreams, sparse)
+		edge := w.edges[0]
+		for _, s := range w.senders {
+			w.seat(edge, s)
+		}
+		w.run(3 * time.Second)
+		relay := edge.feeder()
+		w.requirePlay(2*time.Second, 600*time.Millisecond)
+		w.impair(relay, w.origins[0], link.Settings{Cut: link.Both})
+		w.requirePlay(3*time.Second, time.Second)
+		w.origins[1].kill()
+		w.requirePlay(3*time.Second, 1500*time.Millisecond)
 	})
 }
