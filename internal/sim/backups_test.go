@@ -27,6 +27,7 @@ func init() {
 	schedules["migrate-at-a-keyframe"] = schedule{migrateAtAKeyframe, 20}
 	schedules["migrate-in-an-overlap"] = schedule{migrateInAnOverlap, 4}
 	schedules["migrate-past-a-lost-check"] = schedule{migratePastALostCheck, 8}
+	schedules["migrate-after-lost-renewals"] = schedule{migrateAfterLostRenewals, 20}
 	schedules["migrate-in-pairs"] = schedule{migrateInPairs, 4}
 	schedules["migrate-two-edges-fail"] = schedule{migrateTwoEdgesFail, 20}
 	schedules["backup-fails-in-its-takeover"] = schedule{backupFailsInItsTakeover, 0}
@@ -367,6 +368,23 @@ func migratePastALostCheck(w *world) {
 	w.kill(w.edges[0])
 	time.Sleep(4 * time.Second)
 	w.expectGaps(crowd, began, videoGap, audioGap)
+}
+
+// migrateAfterLostRenewals has an edge win its pacts with one backup or both, because a short loss has held up their calls. It dies soon after.
+// Its sessions must be back in a pact by then. Some may still have the succession of the earlier pacts, and others that of the new ones.
+func migrateAfterLostRenewals(w *world) {
+	w.startMigrating(3)
+	edge := w.edges[0]
+	crowd, rest := w.seatMixed(24).split(edge)
+	w.leave(rest)
+	w.side = map[netip.Addr]int{edge.addr: 1, w.edges[1].addr: 2, w.edges[2].addr: oneOf(w, 1, 2)}
+	time.Sleep(400 * time.Millisecond)
+	w.side = nil
+	time.Sleep(between(w, 600*time.Millisecond, 1500*time.Millisecond))
+	began := now()
+	w.kill(edge)
+	time.Sleep(4 * time.Second)
+	w.expectGaps(crowd, began, videoGap+secondDelay, audioGap+secondDelay)
 }
 
 // secondDelay is how much later a session's second backup takes over than its first would.

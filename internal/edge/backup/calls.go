@@ -144,6 +144,8 @@ type call struct {
 // call sends what is waiting. Leases and transfers are sent again after a failure. A standby that is not told of its session's end closes by itself.
 func (p *peer) call(now mono.Time) {
 	s := p.service
+	// An arbiter forgets a succession once a later one is claimed, and a backup can have sessions in both.
+	slices.SortStableFunc(p.claims, func(a, b claim) int { return cmp.Compare(a.pact.Serial, b.pact.Serial) })
 	c := &call{at: now, pact: p.pact, begun: take(&p.begun, maxBatch), claims: p.claims}
 	c.request = Request{From: s.self, To: p.process, Ended: take(&p.ended, maxNews)}
 	for _, b := range c.begun {

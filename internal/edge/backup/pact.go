@@ -108,7 +108,7 @@ func (p *peer) defendPact(now mono.Time) mono.Time {
 	s, t := p.service, p.pact
 	winner, next := t.panel.press(now, s.clock.after(t.renewedAt, ownerPatience), t.id, s.self)
 	if winner == s.self && p.side.State() == lease.Open {
-		p.restUntil = now.Add(restAfterFailure)
+		p.failedAt, p.restUntil, p.newsUntil = now, t.openedAt.Add(pactInterval), now.Add(newsTime)
 		s.config.Log.Info("a backup edge does not answer; its sessions turn to their next", "backup", p.name, "sessions", t.size())
 	}
 	if p.side.Decided(t.id, winner); now >= s.clock.after(t.renewedAt, abandonAfter) {

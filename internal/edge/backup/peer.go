@@ -15,8 +15,9 @@ const (
 	maxRoundTrip = 120 * time.Millisecond
 	// nearRoundTrip is the longest that a keyframe may wait for, since a playout buffer hides it.
 	nearRoundTrip = 15 * time.Millisecond
-	// restAfterFailure keeps sessions from going back and forth to a backup that answers only now and then.
-	restAfterFailure = time.Second
+	// pactInterval is the least time from the opening of a pact that fails to that of the next.
+	// It keeps sessions from going back and forth to a backup that answers only now and then.
+	pactInterval = ownerPatience + time.Second
 )
 
 // health is what the latest call to a node has shown.
@@ -46,6 +47,7 @@ type peer struct {
 	condition  Condition
 	candidates []transport.Candidate // of that process; nil until it has stood by for a session
 	roundTrip  time.Duration         // the shortest so far
+	failedAt   mono.Time             // when this edge last won a pact from it. It must answer a later call before the next
 	restUntil  mono.Time
 
 	asFirst  int           // how many of this edge's sessions have it as their first backup
@@ -86,7 +88,7 @@ func (s *Service) peer(name string) *peer {
 func (p *peer) need() { p.neededAt = p.service.clock.now() }
 
 func (p *peer) mayBackUp(now mono.Time) bool {
-	return p.health == up && p.condition.Willing && p.roundTrip <= maxRoundTrip && now >= p.restUntil
+	return p.health == up && p.condition.Willing && p.roundTrip <= maxRoundTrip && now >= p.restUntil && p.answeredAt >= p.failedAt
 }
 
 // publish lets shards see what has changed.

@@ -33,7 +33,7 @@ func (t *pact) successionWith(second *pact) Packed[Succession] {
 type contest struct {
 	won        lease.Inheritance
 	wonAt      runTime
-	rank       lease.Rank
+	patience   time.Duration // for which the succession is left to the other backup
 	succession Packed[Succession]
 	wards      []*ward
 
@@ -46,7 +46,7 @@ func (s *Service) inherit(won lease.Inheritance) {
 	if won == (lease.Inheritance{}) {
 		return
 	}
-	bySuccession := map[string]*contest{}
+	bySuccession, incomplete := map[string]*contest{}, s.lacksSessions(won.Pact)
 	for _, w := range s.wards {
 		if w.hold.Pact() != won.Pact {
 			continue
@@ -54,12 +54,28 @@ func (s *Service) inherit(won lease.Inheritance) {
 		key := string(w.latest.Succession.data)
 		c := bySuccession[key]
 		if c == nil {
-			c = &contest{won: won, wonAt: s.clock.now(), rank: w.latest.Rank, succession: w.latest.Succession}
+			c = &contest{won: won, wonAt: s.clock.now(), succession: w.latest.Succession}
+			if w.latest.Rank != lease.First {
+				c.patience = secondPatience
+			} else if incomplete {
+				c.patience = 2 * secondPatience
+			}
 			bySuccession[key], s.contests = c, append(s.contests, c)
 		}
 		c.wards = append(c.wards, w)
 	}
 	s.kick()
+}
+
+// lacksSessions reports whether the owner failed while it was bringing sessions from an earlier pact into this one.
+// Their other backup has them all, and can take none of them over if this edge wins the succession.
+func (s *Service) lacksSessions(pact lease.Pact) bool {
+	for _, w := range s.wards {
+		if held := w.hold.Pact(); held.Owner == pact.Owner && held.Serial < pact.Serial && w.latest.Rank == lease.First {
+			return true
+		}
+	}
+	return false
 }
 
 // tendContests presses the contests, and takes over the sessions of those that are won. It returns when it next has something to do.
@@ -87,10 +103,10 @@ func (s *Service) tendContests(now mono.Time) mono.Time {
 
 // pressContest claims a succession if that is due. It returns the winner if that is known, and when to call it again.
 func (s *Service) pressContest(now mono.Time, c *contest) (winner lease.Process, next mono.Time) {
-	switch due := s.clock.after(c.wonAt, secondPatience); {
+	switch due := s.clock.after(c.wonAt, c.patience); {
 	case len(c.succession.data) == 0:
 		return s.self, mono.Never
-	case c.rank != lease.First && now < due:
+	case c.patience > 0 && now < due:
 		return 0, due
 	case now >= s.clock.after(c.wonAt, abandonAfter):
 		return abstention, mono.Never
