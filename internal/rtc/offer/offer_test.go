@@ -221,3 +221,28 @@ func TestARepeatedFormatIsReadOnce(t *testing.T) {
 		t.Errorf("an offer of %d bytes took %v", len(text), took)
 	}
 }
+
+func TestASoleFingerprintIsTheOneThatParsingFinds(t *testing.T) {
+	other, viewers := "sha-256 "+strings.Repeat("AB:", 31)+"AB\r\n", 0
+	for _, name := range sampleNames(t) {
+		text := sample(t, name)
+		parsed, err := ParseViewer(text)
+		if err != nil || strings.Contains(text, "sha-512") { // aiortc names several hashes
+			continue
+		}
+		viewers++
+		if sole, ok := SoleFingerprint(text); !ok || !strings.EqualFold(sole, parsed.Remote.Fingerprint) {
+			t.Errorf("%s gives %q, and not %q", name, sole, parsed.Remote.Fingerprint)
+		}
+		for _, key := range []string{"a=fingerprint:", " a= fingerprint : ", "a=x-fingerprint:"} {
+			for _, forged := range []string{strings.Replace(text, "\nm=", "\n"+key+other+"m=", 1), text + key + other} {
+				if sole, ok := SoleFingerprint(forged); ok {
+					t.Errorf("%s with %q gives %q", name, key, sole)
+				}
+			}
+		}
+	}
+	if _, ok := SoleFingerprint("v=0\r\n"); ok || viewers == 0 {
+		t.Errorf("an offer without a fingerprint has one, or none of the samples is a viewer's")
+	}
+}

@@ -70,6 +70,21 @@ func credentials(ufrag, password string) (transport.Credentials, error) {
 	return transport.Credentials{Ufrag: strings.Clone(ufrag), Password: strings.Clone(password)}, nil
 }
 
+// SoleFingerprint returns an offer's fingerprint as it is written, if every mention of one is the same. It is much cheaper
+// than parsing the offer, which can then only find that one or fail.
+func SoleFingerprint(text string) (sole string, ok bool) {
+	for first := true; ; first = false {
+		if _, text, ok = strings.Cut(text, "fingerprint"); !ok {
+			return strings.CutPrefix(strings.TrimSpace(sole), ":")
+		}
+		rest, _, _ := strings.Cut(text, "\n")
+		if !first && rest != sole {
+			return "", false
+		}
+		sole = rest
+	}
+}
+
 // fingerprint returns the first SHA-2 fingerprint, as "sha-256 AB:CD:...".
 func fingerprint(scope sdp.Attributes) (string, error) {
 	for value := range scope.All("fingerprint") {
