@@ -9,10 +9,14 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
+- [An edge that serves a stock client in the interim repairs nothing](interim-edge-gets-no-feedback.md)
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
+- [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
-- [Viewers who migrate to a busy edge during a surge freeze a second time](second-freeze-after-a-migration.md)
+- [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
+- [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
 - [Failures that were seen once, and not traced](seen-once.md)
+- [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
@@ -67,6 +71,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer that is sent nothing makes its edge spin](a-viewer-that-is-sent-nothing-makes-the-edge-spin.md)
 - [Alerts missed a first burst, and a standby's setting](alerts-that-miss.md)
 - [`feed.py` did not wait for an origin, and the publish page left `apart` out](apart-not-heeded.md)
+- [An edge doubled its audience a second after the last step had filled its path](audience-doubles-after-trouble.md)
 - [A stream with no video line falls silent after a migration](audio-only-viewer-silent-after-a-migration.md)
 - [A bad line and a restart let a holder back in](bad-line-at-a-start.md)
 - [A healthy edge hands over a viewer whose own link is bad](bad-link-hands-a-viewer-over.md)
@@ -112,6 +117,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`drain` did not warn of every loss](drain-without-warning.md)
 - [A drained edge kept a cut-off sender on air, and everyone was dark](drained-edge-keeps-a-sender-on-air.md)
 - [Clients drifted away from the address that they were given](drifting-through-doors.md)
+- [An edge panics while viewers leave](edge-panics-as-viewers-leave.md)
 - [The Go publisher asked its encoder twice, and after false alarms](encoder-asked-twice.md)
 - [A door said `full` without knowing it of the fleet](false-full.md)
 - [The pages gave false reasons and states](false-states-on-the-pages.md)
@@ -262,6 +268,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A rolling restart uses up a stock client's backups](rolling-restart-uses-up-backups.md)
 - [A packet that was too large to seal would end the process](seal-panics.md)
 - [Seats were miscounted](seats-miscounted.md)
+- [Viewers who migrate to a busy edge during a surge freeze a second time](second-freeze-after-a-migration.md)
 - [A layer's second pause repeated pictures](second-pause-of-a-layer.md)
 - [A slip in a rotation replaced the secret in force, in silence](secret-joined-by-a-slip.md)
 - [A node that started before its seed's name advertised the wrong address for good](seed-name-comes-late.md)
@@ -290,6 +297,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stalled sender that published again repeated pictures](stalled-sender-returns.md)
 - [A standby at the primary's origin had no metrics, and paged as it took over](standby-in-the-primarys-series.md)
 - [A primary and its standby ended up on one origin](standby-on-one-origin.md)
+- [A backup whose feed was far behind replayed an old keyframe](starved-backup-replays-a-keyframe.md)
 - [Stock clients that could not publish or play, and four departures from WHEP](stock-clients-and-whep.md)
 - [A viewer of a stopped layer passed over a keyframe](stopped-layer.md)
 - [A picture that stopped beside its sound raised no alert](stopped-picture-raises-no-alert.md)

@@ -11,4 +11,4 @@ With `--max-mbit` one run was steady. In 3 runs of 14 the origin, whose only edg
 
 **Cause.** Not traced. The limit may lapse or be raised by a probe, with the queue too deep for feedback to come in time. Nothing was tried, for lack of time.
 
-**Test.** None of its own, for the same reason. `TestKnownIssues/a-narrowed-path-is-slow-to-learn` expects the first collapse on such a path, but not the later ones.
+**Test.** `TestKnownIssues/a-deep-queue-keeps-collapsing`. In each of 12 seeds, 4 to 80 of its 80 viewers still froze 15 s or more after the path had narrowed.

@@ -120,6 +120,19 @@ func TestALostPackagerEndsOnlyTheLineagesThatItHeld(t *testing.T) {
 	}
 }
 
+// See journal/bugs/playlist-ends-with-a-lost-packager.md.
+func TestAPlaylistOutlivesAChangeOfSenderWhileAPackagerIsDead(t *testing.T) {
+	if testkit.ExpectFailure(t, `packager 0 answers`) {
+		return
+	}
+	w := newWorld(t, takeover(10, 11), sent(1, 2*time.Second, 0, 5))
+	w.runTo(5)
+	before := w.packagers[0].Lineage(0)
+	w.reaches = nowhere
+	w.runTo(14)
+	w.expect(before, Reached)
+}
+
 func TestALineageOutlivesTheRestartOfEveryPackagerInTurn(t *testing.T) {
 	w := newWorld(t, takeover(17, 18), takeover(17, 18))
 	w.runTo(4)

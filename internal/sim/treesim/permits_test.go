@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/origin/permit"
 )
 
@@ -97,5 +98,23 @@ func TestAnOriginThatFailsWithAnOpenPermitCostsItsLapseAndNoMore(t *testing.T) {
 		gap := w.measure(limit + time.Second).stall
 		w.require(gap < limit, "the video froze for %v", gap)
 		w.requireKeyframes(w.edges[0])
+	})
+}
+
+// See journal/bugs/open-permit-stops-requests.md.
+func TestAStandbyIsSoonAskedAfterAnOriginHasDiedWithAnOpenPermit(t *testing.T) {
+	if testkit.ExpectFailure(t, `the video froze`) {
+		return
+	}
+	eachSeed(t, 5, func(w *world) {
+		primary, standby := w.inTurn(browser, pairings[0][0], pairings[0][1])
+		standby.dialAt, primary.stock, primary.trip = 0, true, 20*time.Millisecond
+		w.run(5 * time.Second)
+		w.askAlways()
+		w.awaitRequest(primary)
+		primary.holds = true
+		primary.prefer.kill()
+		gap := w.measure(7 * time.Second).stall
+		w.require(gap < 5*time.Second, "the video froze for %v", gap)
 	})
 }

@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/sim/simnet"
+)
+
+// These schedules each bring about the trigger of one known issue, so they need no search for a seed.
+func init() {
+	for name, bug := range map[string]struct {
+		play   func(*world)
+		reason string
+	}{
+		"cut-calls-make-viewers-ask-again":       {edgeLosesItsCalls, `asked again`},
+		"a-deep-queue-keeps-collapsing":          {pathNarrowsBehindADeepQueue, `still froze`},
+		"one-neighbour-drops-sessions":           {edgeDiesBesideOneBusyNeighbour, `asked again`},
+		"a-keyframe-follows-a-death":             {edgeDiesJustBeforeAKeyframe, `had no video`},
+		"a-sender-restarts-as-an-edge-dies":      {senderRestartsAsAnEdgeDies, `had no video`},
+		"an-interim-edge-repairs-nothing":        {lossWhileTheSelectedEdgeIsAway, `lost a frame`},
+		"an-overstated-path-freezes-its-viewers": {crowdAtAnOverstatedPath, `a seated viewer froze`},
+	} {
+		schedules[name] = schedule{bug.play, 0}
+		knownIssues[name] = knownIssue{name, bug.reason, 1, 10}
+	}
+}
+
+func (w *world) expectNoOffers(crowd audience, began time.Duration) {
+	w.expect(crowd, 0, "asked again", func(v *watcher) bool { return v.offersIn(since(began)) > 0 })
+}
+
+// edgeLosesItsCalls cuts an edge's TCP to all other nodes during a viewer's handshake. It still has its feed and its viewers.
+func edgeLosesItsCalls(w *world) {
+	w.startMigrating(3)
+	edge := w.edges[0]
+	w.seatOn(edge, 4)
+	crowd := w.arrive(1, 0)
+	crowd[0].query = "?edge=" + edge.name
+	for until := now() + startWithin; len(crowd[0].sessions) == 0 && now() < until; {
+		time.Sleep(time.Millisecond)
+	}
+	began := now()
+	isUDP := false // the network asks Dropped just before Lost, and only of UDP
+	w.network.Dropped = func(_, _ netip.AddrPort) bool { isUDP = true; return false }
+	w.network.Lost = func(from, to *simnet.Machine) bool {
+		defer func() { isUDP = false }()
+		return !isUDP && (from == edge.machine || to == edge.machine) && from.Addr().As4()[0] == to.Addr().As4()[0]
+	}
+	time.Sleep(5 * time.Second)
+	w.expectNoOffers(crowd, began)
+}
+
+// pathNarrowsBehindADeepQueue leaves an edge little more than its viewers' lowest layers take.
+func pathNarrowsBehindADeepQueue(w *world) {
+	l := twoEdges(stream{frameRate: 10, bitrates: [...]int{120_000, 300_000, 700_000}}, 100*time.Millisecond, simnet.Path{})
+	l.edges = 1
+	w.start(l)
+	crowd := w.seatCalmly(80)
+	w.edges[0].machine.SetPath(simnet.Path{Bitrate: 12e6, Queue: 800 * time.Millisecond})
+	time.Sleep(15 * time.Second)
+	settled := now()
+	time.Sleep(20 * time.Second)
+	w.expect(crowd, 0, "still froze 15 s after the path had narrowed", func(v *watcher) bool { return v.longestGap(since(settled)).length() > freeze })
+}
+
+// edgeDiesBesideOneBusyNeighbour kills one of two edges. The other's stated path carries all viewers once it has lowered their layers.
+func edgeDiesBesideOneBusyNeighbour(w *world) {
+	l := twoEdges(stream{frameRate: 10, bitrates: [...]int{100_000, 200_000, 300_000}}, 250*time.Millisecond, simnet.Path{Bitrate: 16e6, Queue: 100 * time.Millisecond})
+	l.doors, l.maxMbit = 1, 16
+	w.start(l)
+	crowd, began := w.seatCalmly(90), now()
+	w.kill(w.edges[0])
+	time.Sleep(resumeWithin)
+	w.expectNoOffers(crowd.watchingAt(now()), began)
+}
+
+// awaitKeyframe returns just after a viewer has had its next keyframe.
+func (w *world) awaitKeyframe(v *watcher) {
+	for began := now(); now() < began+2*groupLength && !slices.ContainsFunc(v.framesIn(since(began)), func(f shown) bool { return f.key }); {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+// edgeDiesJustBeforeAKeyframe has a sender that ignores requests make its keyframe while the dead edge's lease still runs.
+func edgeDiesJustBeforeAKeyframe(w *world) {
+	w.startMigrating(3, func(l *layout) { l.deaf = true })
+	crowd := w.seatMixed(4).where(isStock)
+	w.awaitKeyframe(crowd[0])
+	time.Sleep(groupLength - 150*time.Millisecond)
+	began := now()
+	w.kill(w.edge(crowd[0].edgeAt(now())))
+	time.Sleep(resumeWithin)
+	w.expectGaps(crowd, began, freeze, forever)
+}
+
+// senderRestartsAsAnEdgeDies has a sender with a trail publish again while its viewers migrate.
+func senderRestartsAsAnEdgeDies(w *world) {
+	w.startMigrating(3, func(l *layout) { l.statesNoTrail, l.deaf = true, false })
+	crowd := w.seatMixed(6)
+	edge, began := w.edge(crowd[0].edgeAt(now())), now()
+	own, _ := crowd.split(edge)
+	w.sender.leave()
+	w.kill(edge)
+	w.sender = w.publish("")
+	time.Sleep(2 * resumeWithin)
+	w.expectGaps(own, began, startWithin, forever)
+}
+
+// lossWhileTheSelectedEdgeIsAway drains the higher of a stock client's two edges, and leaves it stopped. The client's feedback still goes there.
+func lossWhileTheSelectedEdgeIsAway(w *world) {
+	w.startMigrating(2, func(l *layout) { l.stream.frameRate = 25 })
+	crowd := w.seatOn(w.edges[0], 2)
+	w.drain(w.edges[0])()
+	time.Sleep(4 * time.Second)
+	w.drain(w.edges[1])
+	time.Sleep(2 * time.Second)
+	began, heal := now(), w.cut(w.edges[0], toViewers)
+	time.Sleep(120 * time.Millisecond)
+	heal()
+	time.Sleep(3 * time.Second)
+	w.expect(crowd, 0, "lost a frame", lostAFrameSince(began))
+}
+
+// crowdAtAnOverstatedPath states three times the rate that an edge's path carries.
+func crowdAtAnOverstatedPath(w *world) {
+	l := twoEdges(stream{frameRate: 10, bitrates: [...]int{100_000, 100_000, 100_000}}, 250*time.Millisecond, simnet.Path{Bitrate: 10e6, Queue: 300 * time.Millisecond})
+	l.edges, l.doors, l.maxMbit = 1, 1, 30
+	w.start(l)
+	first := w.seatCalmly(50)
+	w.arrive(150, time.Second)
+	time.Sleep(8 * time.Second)
+	w.neverFreeze(first, since(0))
+}
