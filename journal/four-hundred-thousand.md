@@ -13,3 +13,6 @@ how evenly 80 edges fill, and which faults are too rare to show among 8,800 view
 
 **A third question,** after the first runs. Five of the event's 182 machines lagged too far, so the final run should have 239, which with the relays makes 304 guests. Beyond 256, the guests' network delays
 a packet to a peer that has been idle for half a minute. Do gossip, arbiters and a relay's failover bear that? 304 guests of one core, with a thin stream, answer it for a seventh of the final run's cost.
+
+**A fourth question.** What makes the lab's worst lag on a guest: its collector, or its share of the cores during a round of keyframes? And do the fixes for thin links and takeovers hold on real processes?
+The lag differs threefold between guests, so this needs two dozen of them.
