@@ -31,16 +31,20 @@ func (r *roster) seat(v *viewer, limit int, open func() error) error {
 
 // enter opens a viewer's session, with a seat or without.
 func (r *roster) enter(v *viewer, open func() error) error {
-	if err := open(); err != nil {
+	r.mu.Lock()
+	v.seating.number = r.takeNumber() // the viewer's shard reads it as soon as the session is open
+	r.mu.Unlock()
+	err := open()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil {
+		r.numbered[v.seating.number] = false
 		r.release(v)
 		return err
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	if r.bySession == nil {
 		r.bySession = map[string]*viewer{}
 	}
-	v.seating.number = r.takeNumber()
 	place := sort.Search(len(r.viewers), func(i int) bool { return r.viewers[i].demand.since > v.demand.since })
 	r.viewers, r.bySession[v.session.ID()] = slices.Insert(r.viewers, place, v), v
 	return nil

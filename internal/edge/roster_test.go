@@ -35,3 +35,19 @@ func TestSeatNumbersAreDenseWhileACrowdGrowsAndTurnsOver(t *testing.T) {
 		}
 	})
 }
+
+func TestASeatIsNumberedBeforeItsSessionOpensAndFreedIfThatFails(t *testing.T) {
+	r := roster{numbered: []bool{true, true}}
+	for range 2 {
+		v := new(viewer)
+		err := r.enter(v, func() error {
+			if v.seating.number != 2 {
+				t.Errorf("the session opens with seat number %d, want 2", v.seating.number)
+			}
+			return errFull
+		})
+		if err == nil {
+			t.Error("the failure was lost")
+		}
+	}
+}

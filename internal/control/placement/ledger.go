@@ -68,6 +68,7 @@ type entry struct {
 }
 
 // latest returns the node's own word or the tree's hint, whichever is newer, or nil if there is neither.
+// The result may be read only under the ledger's lock.
 func (e *entry) latest(now mono.Time, candidate Candidate) *signal.Load {
 	if e.heardAt >= candidate.At && now.Sub(e.heardAt) < trustReply {
 		return &e.load
@@ -202,7 +203,11 @@ func (l *ledger) silentLoads(now mono.Time, candidates []Candidate) map[string]*
 			if e.seemsDead(now, candidate) {
 				candidate.Load = nil
 			}
-			loads[candidate.Name] = e.latest(now, candidate)
+			load := e.latest(now, candidate)
+			if load != nil {
+				load = new(*load)
+			}
+			loads[candidate.Name] = load
 		}
 	}
 	return loads
