@@ -1,7 +1,7 @@
 about: >
   A whole tournament on one fleet. Viewers choose among 2,000 thin matches by Zipf's law, beside the Tidewater final.
   Matches start and end, viewers change matches, one match that nobody watched fills 15% of the seats in 10 s, and two edges, a relay and an origin fail.
-duration: 90s
+duration: 110s
 viewers: 20000
 audience_processes: 5
 
@@ -18,7 +18,7 @@ matches:
   sender: {frame_rate: 5, layers: [{rate: 24kbit}]}
   starting: 5%
   ending: 5%
-  surge: {group: upset, from: 26s, to: 36s}
+  surge: {group: upset, from: 30s, to: 40s}
 
 groups:
   - {name: final, share: 2%, watch: &everything [{stream: game, layer: 2}, {stream: cam1}, {stream: cam2}, {stream: cam3}], link: {delay: 20ms, loss: 0.2%}}
@@ -30,14 +30,14 @@ groups:
   - {name: upset, share: 27%, matches: true, link: *clean}
 
 arrivals:
-  - {from: 0s, to: 24s, share: 100%}
+  - {from: 0s, to: 27s, share: 100%}
 churn: {share: 20%, stay: 30s}
 
 faults:
-  - {at: 42s, do: kill, target: edge-3, for: 8s}
-  - {at: 55s, do: kill, target: the busiest relay, for: 5s}
-  - {at: 65s, do: kill, target: the active origin}
-  - {at: 78s, do: pause, target: edge-8}
+  - {at: 48s, do: kill, target: edge-3, for: 10s}
+  - {at: 64s, do: kill, target: the busiest relay, for: 8s}
+  - {at: 78s, do: kill, target: the active origin}
+  - {at: 94s, do: pause, target: edge-8}
 
 thresholds:
   clean: 99%

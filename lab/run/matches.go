@@ -14,7 +14,7 @@ import (
 )
 
 // The senders of the matches that are on before the run start matchGap apart. The last then have matchLead to go live.
-const matchGap, matchLead = 15 * time.Millisecond, 5 * time.Second
+const matchGap, matchLead = 5 * time.Millisecond, 5 * time.Second
 
 // matches is the senders of a scenario's matches.
 type matches struct {
