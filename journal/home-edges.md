@@ -49,7 +49,7 @@ An audience that fits one edge must reach three at most. There are hundreds of d
 
 ## Limits
 
-- [Two homes that fail together](bugs/two-home-edges-fail.md) leave all their sessions to the third.
+- [Two homes that fail together](bugs/two-home-edges-fail.md) leave all their sessions to the third. Where that could not carry them, stock viewers put the stream on more edges.
 - Sizes are of the whole fleet, and groups are for each zone. An audience that is shared evenly by three zones is on three times the edges that it needs, once it is over 1.4 edges.
 - An edge that directly follows another of its machine on the ring is home to about a third as many audiences.
 - A viewer is not moved when its audience's homes change, so a failed edge's substitute keeps the stream until its sessions end.

@@ -92,6 +92,6 @@ These are single runs of 128 VP8 senders on four cores of a shared Zen 5 machine
 ## What is left
 
 - A relay opens and orders what it receives on one core. With 128 streams of 8 Mbit/s and four edges, one of two relays took 58 to 72% of a core in all. Nothing limits what a relay subscribes to.
-- When 128 senders start together, two or three are asked for more repairs than P7 allows. I did not trace that. Their first keyframes probably overflow the origin's socket buffers.
+- When 128 senders start together, two or three were asked for more repairs than P7 allows. That was [traced and fixed later](bugs/keyframes-overflow-an-origins-socket.md).
 - Seats still go by the average child's rate.
 - All this ran on loopback, where the sender also pays for the receiver's half of the kernel. No real card was measured, nor one without offload.

@@ -1,11 +1,22 @@
-# The tournament collapses at full size on 32 cores
+# Busy nodes took their links for full
 
-State: open
+State: fixed
 
-Found by: the scenario `tournament`, in one run
+Found by: the scenario `tournament`
 
-**How it shows.** With 2,000 streams and about 14,000 viewers on loopback, all four relays and several origins logged that their links were full. Most cut their seats to one or two. Six seconds later edges fell back on the origins, the machine saturated, and no viewer had video again.
+**How it showed.** With 2,000 streams and about 14,000 viewers on loopback, all four relays and several origins logged that their links were full. Most cut their seats to one or two. Six seconds later edges fell back on the origins, the machine saturated, and no viewer had video again.
 
-**Cause.** It was not traced. The machine was 80% busy and the relays 75%, so children probably read late, which a parent takes for loss and a queue. [The journal](../tournament.md) lists the costs that could be cut.
+**Cause.** A second run, on a machine that was half taken by other work, logged each child's figures. At the first cuts no child had lost a chunk. Round trips had grown from 3 to 25 ms to 60 to 150 ms, because both nodes waited for a processor and then took long steps.
+That counted as a queue. A child that read late seemed to get less than it was sent. The rule that doubts such an overflow for 1.5 s did not apply, since new subscriptions kept raising the load.
+The parent then took one slow round's rate for its link's capacity. Each child that it shed fetched hundreds of streams elsewhere, which added to the work.
 
-**Test.** Only the scenario shows it.
+**Fix.** Each node measures how late its beats are, and how long its steps take. Twice the longest such delay of the last second, at each end, is taken off a round trip before that counts as a queue. Loss counts as before.
+
+| Option | Why not |
+|---|---|
+| Count only loss | A deep queue loses nothing until it has made the parent seem silent |
+| The kernel's time stamps | They show the wait in a socket, but not the time from a step's start to its sends |
+
+The first model in virtual time only had nodes read late, and did not show the bug. One beat of each batch is fresh, and a child keeps the least round trip. They must send late too.
+
+**Test.** `TestBusyNodesDoNotTakeTheirLinksForFull` in `internal/sim/treesim`. [The journal](../tournament.md) has the runs on real processes.
