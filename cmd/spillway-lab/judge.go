@@ -24,6 +24,14 @@ func (f scenarioFlags) load() (*scenario.Scenario, error) {
 	return scenario.Load(f.Scenario, f.Overrides)
 }
 
+// loadForReport first removes the report in dir, so that a run which fails does not leave an earlier verdict there.
+func (f scenarioFlags) loadForReport(dir string) (*scenario.Scenario, error) {
+	if err := report.Remove(dir); err != nil {
+		return nil, err
+	}
+	return f.load()
+}
+
 type reportFlag struct {
 	Report string `default:"lab-report" placeholder:"DIR" help:"Where to write report.json and report.html."`
 }
@@ -56,13 +64,10 @@ type runCommand struct {
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
-	if err := report.Remove(c.Report); err != nil {
-		return err
-	}
+	s, err := c.loadForReport(c.Report)
 	if c.Machines != "" {
-		return errors.New("--machines: run `spillway-lab machine` on each of them")
+		return errors.New("--machines: run `spillway-lab together` on each of them")
 	}
-	s, err := c.load()
 	if err != nil {
 		return err
 	}
@@ -99,10 +104,7 @@ type checkCommand struct {
 }
 
 func (c *checkCommand) Run() error {
-	if err := report.Remove(c.Report); err != nil {
-		return err
-	}
-	s, err := c.load()
+	s, err := c.loadForReport(c.Report)
 	if err != nil {
 		return err
 	}

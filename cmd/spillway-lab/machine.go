@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/lab/record"
-	"spillway.example/spillway/lab/report"
 	"spillway.example/spillway/lab/run"
 	"spillway.example/spillway/lab/scenario"
 )
@@ -50,10 +49,7 @@ type togetherCommand struct {
 }
 
 func (c *togetherCommand) Run(ctx context.Context) error {
-	if err := report.Remove(c.Out); err != nil {
-		return err
-	}
-	s, err := c.load()
+	s, err := c.loadForReport(c.Out)
 	if err != nil {
 		return err
 	}
