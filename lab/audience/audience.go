@@ -77,7 +77,7 @@ func Start(config Config) (*Audience, error) {
 	}
 	a := &Audience{config: config, identity: identity, wall: time.Now(), since: mono.Now()}
 	if config.Heap == nil {
-		a.config.Heap = PrepareHeap(config.Viewers, config.Roots != nil)
+		a.config.Heap = PrepareHeap(config.Viewers, config.Roots != nil, 0)
 	}
 	a.life, a.end = context.WithCancel(context.Background())
 	unjudged := check.NewAudience(time.Now()) // takes down the rogues, and is never read

@@ -1,6 +1,10 @@
 package audience
 
-import "spillway.example/spillway/internal/base/hugepages"
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/hugepages"
+)
 
 const (
 	// A join leaves about joinGarbage bytes behind, and a collection in the middle of a surge doubles the workers'
@@ -10,6 +14,8 @@ const (
 	maxBallast    = 2 << 30
 	// tlsGarbage times as much is left over HTTPS, where a viewer at a flooded door begins several handshakes.
 	tlsGarbage = 3
+	// A viewer of the Tidewater mix then leaves under watchGarbage bytes a second.
+	watchGarbage = 4 << 10
 )
 
 // Heap is the memory that one audience will need.
@@ -19,8 +25,9 @@ type Heap struct {
 }
 
 // PrepareHeap sets memory aside for so many viewers, and has the kernel back it meanwhile.
-func PrepareHeap(viewers int, https bool) *Heap {
-	ballast := min(viewers*joinGarbage, maxBallast)
+// The first collection is put off until they have joined and watched for the given time, as far as maxBallast allows.
+func PrepareHeap(viewers int, https bool, watching time.Duration) *Heap {
+	ballast := min(viewers*(joinGarbage+watchGarbage*int(watching.Seconds())), maxBallast)
 	if https {
 		ballast *= tlsGarbage
 	}

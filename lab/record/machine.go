@@ -15,6 +15,7 @@ type Machine struct {
 	// Busy and EdgeBusy are the milliseconds for which those cores were not idle, whatever ran there.
 	Busy     Series `json:"busy,omitempty"`
 	EdgeBusy Series `json:"edge_busy,omitempty"`
+	Stolen   Series `json:"stolen,omitempty"` // the part of Busy in which a virtual machine's cores waited for the host
 	Memory   Series `json:"memory,omitempty"` // megabytes in use
 
 	// These are counted at the interface that has the machine's address.

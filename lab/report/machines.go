@@ -17,23 +17,25 @@ const shownMachines = 8
 
 // MachineResult is one machine's load, in its busiest second unless a field says otherwise.
 type MachineResult struct {
-	Host      string        `json:"host"`
-	Runs      string        `json:"runs"`
-	Speed     float64       `json:"speed,omitempty"`
-	Viewers   int           `json:"viewers"`
-	Crossed   int           `json:"crossed"` // sessions of its viewers at other machines' edges
-	Cores     int           `json:"cores"`
-	Busy      float64       `json:"busy"`
-	MeanBusy  float64       `json:"mean_busy"`
-	EdgeCores int           `json:"edge_cores"`
-	EdgeBusy  float64       `json:"edge_busy"`
-	MemoryMB  int64         `json:"memory_mb"`
-	SentMbit  float64       `json:"sent_mbit"`
-	MeanSent  float64       `json:"mean_sent_mbit"`
-	GotMbit   float64       `json:"received_mbit"`
-	Packets   int64         `json:"packets"`
-	Dropped   int64         `json:"dropped"` // in the whole run
-	Lag       record.Millis `json:"lag"`
+	Host       string        `json:"host"`
+	Runs       string        `json:"runs"`
+	Speed      float64       `json:"speed,omitempty"`
+	Viewers    int           `json:"viewers"`
+	Crossed    int           `json:"crossed"` // sessions of its viewers at other machines' edges
+	Cores      int           `json:"cores"`
+	Busy       float64       `json:"busy"`
+	MeanBusy   float64       `json:"mean_busy"`
+	Stolen     float64       `json:"stolen"` // the part of Busy that the host of a virtual machine withheld
+	MeanStolen float64       `json:"mean_stolen"`
+	EdgeCores  int           `json:"edge_cores"`
+	EdgeBusy   float64       `json:"edge_busy"`
+	MemoryMB   int64         `json:"memory_mb"`
+	SentMbit   float64       `json:"sent_mbit"`
+	MeanSent   float64       `json:"mean_sent_mbit"`
+	GotMbit    float64       `json:"received_mbit"`
+	Packets    int64         `json:"packets"`
+	Dropped    int64         `json:"dropped"` // in the whole run
+	Lag        record.Millis `json:"lag"`
 
 	origin bool
 }
@@ -70,6 +72,7 @@ func machineResult(m record.Machine, fleet scenario.Fleet, parts []record.Part) 
 	result := MachineResult{
 		Host: m.Host, Runs: strings.Join(m.Nodes, " "), Speed: m.Speed, Viewers: m.Viewers, Crossed: m.Crossed,
 		Cores: m.Cores, Busy: peak(m.Busy, cores), MeanBusy: mean(m.Busy, cores), EdgeCores: m.EdgeCores, EdgeBusy: peak(m.EdgeBusy, cores),
+		Stolen: peak(m.Stolen, cores), MeanStolen: mean(m.Stolen, cores),
 		MemoryMB: m.Memory.Peak(), SentMbit: peak(m.Sent, mbit), MeanSent: mean(m.Sent, mbit), GotMbit: peak(m.Received, mbit),
 		Packets: m.Packets.Peak(), Dropped: m.Dropped, origin: len(m.Nodes) > 0 && fleet.RoleOf(m.Nodes[0]) == scenario.Origin,
 	}
@@ -86,7 +89,7 @@ func machineResult(m record.Machine, fleet scenario.Fleet, parts []record.Part) 
 
 // machineColumns heads the cells of a MachineResult.
 var machineColumns = []string{
-	"Machine", "Nodes", "Viewers", "Sessions elsewhere", "Cores: mean, peak", "Edges' cores", "MB", "Mbit/s out: mean, peak", "In", "Packets/s", "Dropped", "Lag",
+	"Machine", "Nodes", "Viewers", "Sessions elsewhere", "Cores: mean, peak", "Of those, stolen", "Edges' cores", "MB", "Mbit/s out: mean, peak", "In", "Packets/s", "Dropped", "Lag",
 }
 
 // Cells words the result for a table.
@@ -95,8 +98,8 @@ func (m MachineResult) Cells() []string {
 	if m.EdgeCores > 0 {
 		edges = fmt.Sprintf("%.1f of %d", m.EdgeBusy, m.EdgeCores)
 	}
-	return strings.Split(fmt.Sprintf("%s\t%s\t%d\t%d\t%.1f, %.1f of %d\t%s\t%d\t%.1f, %.1f\t%.1f\t%d\t%d\t%v",
-		printable(m.Host), printable(m.Runs), m.Viewers, m.Crossed, m.MeanBusy, m.Busy, m.Cores, edges, m.MemoryMB,
+	return strings.Split(fmt.Sprintf("%s\t%s\t%d\t%d\t%.1f, %.1f of %d\t%.1f, %.1f\t%s\t%d\t%.1f, %.1f\t%.1f\t%d\t%d\t%v",
+		printable(m.Host), printable(m.Runs), m.Viewers, m.Crossed, m.MeanBusy, m.Busy, m.Cores, m.MeanStolen, m.Stolen, edges, m.MemoryMB,
 		m.MeanSent, m.SentMbit, m.GotMbit, m.Packets, m.Dropped, m.Lag), "\t")
 }
 

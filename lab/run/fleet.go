@@ -77,7 +77,7 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 		if local.logLimit > 0 {
 			log = &boundedLog{file: file, half: local.logLimit / len(f.Nodes) / 2}
 		}
-		f.logs, n.Log = append(f.logs, log), log
+		f.logs, n.Log, n.Nice = append(f.logs, log), log, local.nice
 		f.nodes[n.Name] = &node{Node: n, gauge: gauge{account: record.Node{Name: n.Name, Role: n.Role, Zone: s.Fleet.Zone(n.Name)}}}
 		if zone := s.Fleet.Zone(n.Name); zone != "" {
 			n.Argv = append(n.Argv, "--zone="+zone)

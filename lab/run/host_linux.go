@@ -96,12 +96,13 @@ func readCounters(device string) (counters, error) {
 	}
 	d := devices[device]
 	c := counters{
-		busy: map[int]time.Duration{}, sent: int64(d.TxBytes), received: int64(d.RxBytes),
+		busy: map[int]time.Duration{}, stolen: map[int]time.Duration{}, sent: int64(d.TxBytes), received: int64(d.RxBytes),
 		packets: int64(d.TxPackets + d.RxPackets), dropped: int64(d.TxDropped + d.RxDropped),
 		backlogDropped: int64(devices["lo"].RxDropped),
 	}
 	for core, t := range stat.CPU {
 		c.busy[int(core)] = time.Duration((t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal) * float64(time.Second))
+		c.stolen[int(core)] = time.Duration(t.Steal * float64(time.Second))
 	}
 	if total, free := memory.MemTotalBytes, memory.MemAvailableBytes; total != nil && free != nil {
 		c.memoryTotal, c.memoryUsed = int64(*total), int64(*total-*free)

@@ -22,7 +22,7 @@ const (
 
 // counters is a machine's use since it was started.
 type counters struct {
-	busy                             map[int]time.Duration // by core
+	busy, stolen                     map[int]time.Duration // by core
 	memoryUsed, memoryTotal          int64
 	sent, received, packets, dropped int64
 	backlogDropped                   int64 // on loopback, before any socket could count them
@@ -92,15 +92,16 @@ func (l *load) sample(now record.Millis) {
 	if err != nil {
 		return
 	}
-	busy := func(cores []int) (sum int64) {
+	growth := func(from, to map[int]time.Duration, cores []int) (sum int64) {
 		for _, core := range cores {
-			sum += (next.busy[core] - l.last.busy[core]).Milliseconds()
+			sum += (to[core] - from[core]).Milliseconds()
 		}
 		return sum
 	}
 	if a, second := &l.account, now-record.Second; l.last.busy != nil {
-		a.Busy.Add(second, busy(l.cores))
-		a.EdgeBusy.Add(second, busy(l.edgeCores))
+		a.Busy.Add(second, growth(l.last.busy, next.busy, l.cores))
+		a.EdgeBusy.Add(second, growth(l.last.busy, next.busy, l.edgeCores))
+		a.Stolen.Add(second, growth(l.last.stolen, next.stolen, l.cores))
 		a.Memory.Raise(second, next.memoryUsed/1e6)
 		a.Sent.Add(second, next.sent-l.last.sent)
 		a.Received.Add(second, next.received-l.last.received)

@@ -21,6 +21,7 @@ const (
 	// equalShare is the part of all machines' room that is shared equally. The rest follows their viewers, if the files are collected.
 	equalShare = 0.1
 	maxRoom    = 1 << 20
+	maxNice    = 19
 )
 
 // Machine says which of a scenario's machines this one is. Its tags are for the kong flag parser.
@@ -28,14 +29,20 @@ type Machine struct {
 	Host string `required:"" help:"This machine's host in the list."`
 	Port uint16 `default:"8080" help:"The front door of a machine's first node. Each node takes six ports from its own."`
 	Room int    `default:"60" placeholder:"MIB" help:"What the records and logs of all machines may take together."`
+	// A Nice of 3 cuts the lab's lag by a third where it shares cores with the edges. It is off because the edges then wait longer for
+	// a core. Set it when lags of just over the limit void a large run (journal/four-hundred-thousand.md).
+	Nice int `placeholder:"N" help:"Run the nodes this much nicer than the lab, from 0 to 19."`
 
 	collected bool // the first machine collects all files, so their shares need not be equal
 }
 
-// Validate reports a room that could hold no record.
+// Validate reports a room that could hold no record, or a niceness out of range.
 func (m Machine) Validate() error {
 	if m.Room < 1 || m.Room > maxRoom {
 		return fmt.Errorf("--room must be from 1 to %d MiB", maxRoom)
+	}
+	if m.Nice < 0 || m.Nice > maxNice {
+		return fmt.Errorf("--nice must be from 0 to %d", maxNice)
 	}
 	return nil
 }
@@ -83,7 +90,7 @@ func onMachine(ctx, ready context.Context, s *scenario.Scenario, self Machine, l
 		go visits()
 	}
 	room := self.room(s)
-	local.Layout, local.logLimit = layout, int(logShare*room)
+	local.Layout, local.logLimit, local.nice = layout, int(logShare*room), self.Nice
 	fleet, err := startFleet(ready, s, local)
 	if err != nil {
 		return nil, err
@@ -92,7 +99,7 @@ func onMachine(ctx, ready context.Context, s *scenario.Scenario, self Machine, l
 	load.edgeCores = fleet.edgeCores
 	var heap *audience.Heap
 	if m.HasAudience() {
-		heap = audience.PrepareHeap(min(len(visits()), s.Viewers), false)
+		heap = audience.PrepareHeap(min(len(visits()), s.Viewers), false, s.Duration)
 		heap.Wait()
 	}
 	start, err := startTime()

@@ -89,7 +89,7 @@ func TestMachinesAgreeOnTheStartAndTheFirstCollectsAll(t *testing.T) {
 		s, local := testkit.Must(scenario.Parse([]byte(thinEvent+"duration: 9s"), scenario.Overrides{Machines: write(t, list)})), local
 		local.Logs = filepath.Join(dir, "logs")
 		all.Go(func() (err error) {
-			self := Machine{Host: s.Machines[i].Host, Port: 10_940, Room: 1}
+			self := Machine{Host: s.Machines[i].Host, Port: 10_940, Room: 1, Nice: 1}
 			records[i], err = Together(t.Context(), s, self, Meeting{MeetingPort: 10_930, Patience: time.Minute}, local, dir)
 			return err
 		})
@@ -99,6 +99,9 @@ func TestMachinesAgreeOnTheStartAndTheFirstCollectsAll(t *testing.T) {
 	}
 	if whole := records[0]; len(whole.Machines) != 2 || len(whole.Nodes) != 3 || len(whole.Viewers) == 0 || records[1] != nil {
 		t.Errorf("the first has %d machines, %d nodes and %d viewers", len(whole.Machines), len(whole.Nodes), len(whole.Viewers))
+	}
+	if m := records[0].Machines[0]; len(m.Stolen) != len(m.Busy) {
+		t.Errorf("stolen time was recorded in %d of %d seconds", len(m.Stolen), len(m.Busy))
 	}
 	if _, err := os.Stat(filepath.Join(dirs[0], "logs", "door-1.log")); err != nil {
 		t.Error(err)

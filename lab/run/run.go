@@ -48,8 +48,10 @@ type Local struct {
 	Layout     *launch.Layout
 	SecretFile string
 
+	nice     int    // how much nicer the nodes are than the lab
 	logLimit int    // bytes, for all the nodes' logs together; zero is no limit
 	own      *gauge // if set, a whole run keeps the lab's own account there
+	load     *load  // and the machine's there
 	// nodesReady, if set, is called when this machine's nodes are ready, before they have to know the whole fleet.
 	nodesReady func() error
 }
@@ -71,7 +73,7 @@ func Whole(ctx context.Context, s *scenario.Scenario, local Local) (*record.Reco
 	}
 	defer fleet.close()
 
-	p := &play{scenario: s, start: time.Now().Add(leadFor(s)), whole: true, fleet: fleet, own: local.own, progress: local.Progress}
+	p := &play{scenario: s, start: time.Now().Add(leadFor(s)), whole: true, fleet: fleet, own: local.own, load: local.load, progress: local.Progress}
 	publishing := Server{Doors: fleet.doors(scenario.AnyRole), Broadcast: broadcast, Token: fleet.PublishToken}
 	watching := Server{Doors: fleet.doors(s.Fleet.ViewersAsk()), Broadcast: broadcast, Token: fleet.ViewToken, roots: fleet.roots}
 	shards := make([]*record.Record, max(s.AudienceProcesses, 1))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/scenario"
@@ -35,21 +36,23 @@ var (
 // Speed plays the Tidewater mix on this machine, with a real edge and audience. It returns
 // the Gbit/s that they would verify with all its cores busy, at the cost that it measured.
 func Speed(ctx context.Context, local Local) (float64, error) {
-	cores, err := allowedCores(0)
+	load, err := newLoad(new(scenario.Machine), netip.IPv6Loopback())
 	if err != nil {
 		return 0, err
 	}
+	cores := load.cores
 	s, err := scenario.Parse(fmt.Appendf(nil, speedScenario, speedViewers*len(cores), (len(cores)+1)/2), scenario.Overrides{})
 	if err != nil {
 		return 0, err
 	}
 	var own gauge
-	local.own = &own
+	local.own, local.load = &own, load
 	r, err := Whole(ctx, s, local)
 	if err != nil {
 		return 0, err
 	}
 	used := own.account.CPU
+	used.Merge(load.account.Stolen) // the kernel charges that to no process
 	for _, n := range r.Nodes {
 		used.Merge(n.CPU)
 	}

@@ -32,6 +32,7 @@ type Node struct {
 	Gossip netip.AddrPort `json:"-"`
 	Link   netip.AddrPort `json:"-"`
 	CPUs   []int          `json:"-"` // confines the process to these cores (Linux only)
+	Nice   int            `json:"-"` // runs the process under nice(1) with this adjustment
 	Log    io.Writer      `json:"-"`
 
 	current sync.Mutex // guards the fields below
@@ -68,7 +69,11 @@ func (n *Node) Start() error {
 	default:
 		return fmt.Errorf("%s is already running", n.Name)
 	}
-	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
+	argv := n.Argv
+	if n.Nice != 0 {
+		argv = append([]string{"nice", "-n", fmt.Sprint(n.Nice)}, argv...)
+	}
+	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stderr = n.Log
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "SPILLWAY_") })
 	started, exited := make(chan error), make(chan struct{})
