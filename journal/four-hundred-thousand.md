@@ -16,3 +16,5 @@ a packet to a peer that has been idle for half a minute. Do gossip, arbiters and
 
 **A fourth question.** What makes the lab's worst lag on a guest: its collector, or its share of the cores during a round of keyframes? And do the fixes for thin links and takeovers hold on real processes?
 The lag differs threefold between guests, so this needs two dozen of them.
+
+**A fifth question.** Breadth misses its limit on imbalance because an edge of three shards has only twelve backups. Do 48 meet it, and what do they cost? That needs all 80 edges, though not all their viewers.
