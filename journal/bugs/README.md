@@ -228,6 +228,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A pause of 1.1 s at the origin stopped the picture for 3.4 s](pause-costs-a-window.md)
 - [A paused origin delivered frames a second time](paused-origin-repeats.md)
 - [An encoder that gave each PPS a new id went dark](picture-set-ids.md)
+- [Pion connects without checking its backups, and so cannot migrate](pion-connects-before-it-checks-a-backup.md)
 - [A player that was left as it opened a session was dead after Back](player-dead-after-back.md)
 - [The player said "Not live" of a stream that was on air](player-false-not-live.md)
 - [The player showed old pictures again after 30 s without one](player-forgets-cursor.md)

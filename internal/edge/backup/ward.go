@@ -156,6 +156,7 @@ func (s *Service) renew(now mono.Time, o *owner, r *Renewal, reply *Reply) {
 			}
 			if w.owner = o; w.latest.Limit == 0 {
 				w.standby.ExpectCheck()
+				s.findViewer(w, l.Path.Peer)
 			}
 			w.note(l)
 		}
