@@ -182,6 +182,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Commands of the manual destroyed a secret and a recording](manual-overwrites.md)
 - [A byte order mark made one secret two keys](mark-in-a-secret.md)
 - [Any sender's media could stand in for its Finished](media-for-finished.md)
+- [A migrated session that is asked to move repeats a second of audio](migrated-session-hints-zero.md)
 - [With migration, a neighbour's death freezes viewers on a narrow path](migrations-overflow-a-narrow-path.md)
 - [A few bad links made an edge throw out everyone else](minority-limits-the-edge.md)
 - [A publish link with a mistyped priority key replaced the sender on air](mistyped-priority-key.md)

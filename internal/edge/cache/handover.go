@@ -16,10 +16,21 @@ func (c *Cursor) HandOver() (after media.Position, playing bool) {
 	p := c.publication
 	if p == nil || !c.begun || !c.inside {
 		c.handOver, c.stop = beginning, beginning
-		return c.stamp + c.shift, false
+		return c.reached() &^ 1, false // an odd CSRC would be a name
 	}
 	c.handOver = min(max(p.newestPosition(), c.stamp)+handOverLead, c.stamp+media.GuessedLead)
 	return c.handOver + c.shift, true
+}
+
+// reached returns a timestamp at or shortly before the viewer's last frame. After a migration, another edge may have sent that.
+func (c *Cursor) reached() media.Position {
+	switch {
+	case c.begun:
+		return c.stamp + c.shift
+	case c.after != nil:
+		return media.Position(*c.after)
+	}
+	return c.StampAt(c.came)
 }
 
 // Done reports whether the cursor has reached its hand-over.

@@ -156,3 +156,12 @@ func TestAHandOverBetweenSendersNamesTheLastPicture(t *testing.T) {
 		t.Errorf("it names %d, and the last picture was %d", after, w.stamp)
 	}
 }
+
+func TestACursorThatHasNotBegunHandsOverWhereItWasToBegin(t *testing.T) {
+	for _, timestamp := range []uint32{9000, 1<<31 + 9000} {
+		c := MigratedCursor(0, new(Store), media.StreamID{}, Place{After: &timestamp}, false)
+		if after, playing := c.HandOver(); uint32(after) != timestamp || playing || !c.Done() {
+			t.Errorf("one that was to begin after %d hands over at %d", timestamp, uint32(after))
+		}
+	}
+}
