@@ -21,6 +21,7 @@ func init() {
 	schedules["edge-is-cut-in-a-handshake"] = schedule{edgeIsCutInAHandshake, 4}
 	schedules["failure-after-a-late-join"] = schedule{migrateAfterALateJoin, 0}
 	knownIssues["a-failover-waits-behind-a-joiners-request"] = knownIssue{"failure-after-a-late-join", `had no video`, 1, 3}
+	schedules["edge-drains-in-a-handshake"] = schedule{edgeDrainsInAHandshake, 12}
 	schedules["cut-edge-answers-offers"] = schedule{cutEdgeAnswersOffers, 8}
 	schedules["edge-dies-in-its-first-handshake"] = schedule{edgeDiesInItsFirstHandshake, 6}
 	schedules["edge-is-cut-briefly-in-a-handshake"] = schedule{edgeIsCutBrieflyInAHandshake, 8}
@@ -187,6 +188,20 @@ func edgeAndBackupAreCutInAHandshake(w *world) {
 		companion := w.edges[(slices.Index(w.edges, edge)+1)%len(w.edges)]
 		time.AfterFunc(2*time.Second, w.divide([]*server{edge, companion}))
 	})
+}
+
+// edgeDrainsInAHandshake must hand over every stock client that it has answered, even if one of its backups has just been paused.
+func edgeDrainsInAHandshake(w *world) {
+	w.startMigrating(3)
+	joining := w.interruptHandshakes(false, func(edge *server) {
+		if oneOf(w, true, false) {
+			time.AfterFunc(between(w, time.Second, 2*time.Second), w.pause(w.edges[(slices.Index(w.edges, edge)+1)%len(w.edges)]))
+			time.Sleep(between(w, 0, 200*time.Millisecond))
+		}
+		w.drain(edge)
+	})
+	w.expect(w.viewers, 0, "has no video", func(v *watcher) bool { return !v.watchesAt(now()) })
+	w.expect(joining, 0, "was aborted", wasAborted)
 }
 
 func failInAHandshake(w *world, ownDoor bool, fail func(edge *server)) {

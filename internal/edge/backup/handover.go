@@ -41,12 +41,12 @@ func (c *Cover) Outlook() Outlook {
 	return AllLayers
 }
 
-// ExpectsBackup reports whether an edge that has just restarted could yet stand by for the session again.
+// ExpectsBackup reports whether an edge could yet stand by for the session, once it has restarted or the viewer has connected.
 func (c *Cover) ExpectsBackup() bool {
 	if owned := c.owned(); owned != nil {
 		l := owned.lineup.Load()
 		for _, i := range l.others() {
-			if l.Places[i].Paths != nil {
+			if l.mayReach(i) {
 				return true
 			}
 		}

@@ -84,9 +84,13 @@ func (l *lineup) taker() (r lease.Rank, place int, ok bool) {
 }
 
 func (l *lineup) takes(place int) bool {
-	const firstNewsWithin = 1500 * time.Millisecond // until then, a backup may have heard the viewer without the owner knowing
-	reached := l.Places[place].Paths != nil || mono.Now().Sub(l.since) < firstNewsWithin
-	return reached && l.peers[place].view.Load().serving && l.peers[place].room.Load() > 0
+	return l.mayReach(place) && l.peers[place].view.Load().serving && l.peers[place].room.Load() > 0
+}
+
+// mayReach reports whether the edge at a place has a path to the viewer, or may have one that the owner has yet to hear of.
+func (l *lineup) mayReach(place int) bool {
+	const firstNewsWithin = 1500 * time.Millisecond
+	return l.Places[place].Paths != nil || mono.Now().Sub(l.since) < firstNewsWithin
 }
 
 func (l *lineup) interim() bool { return l.Owner < l.Selected }
