@@ -28,6 +28,7 @@ func init() {
 	schedules["migrate-in-an-overlap"] = schedule{migrateInAnOverlap, 4}
 	schedules["migrate-past-a-lost-check"] = schedule{migratePastALostCheck, 8}
 	schedules["migrate-after-lost-renewals"] = schedule{migrateAfterLostRenewals, 20}
+	schedules["migrate-from-a-new-edge"] = schedule{migrateFromANewEdge, 6}
 	schedules["migrate-in-pairs"] = schedule{migrateInPairs, 4}
 	schedules["migrate-two-edges-fail"] = schedule{migrateTwoEdgesFail, 20}
 	schedules["backup-fails-in-its-takeover"] = schedule{backupFailsInItsTakeover, 0}
@@ -385,6 +386,24 @@ func migrateAfterLostRenewals(w *world) {
 	w.kill(edge)
 	time.Sleep(4 * time.Second)
 	w.expectGaps(crowd, began, videoGap+secondDelay, audioGap+secondDelay)
+}
+
+// migrateFromANewEdge kills an edge whose stock clients came the moment that it was ready.
+func migrateFromANewEdge(w *world) {
+	w.startMigrating(between(w, 2, 4))
+	edge := w.edges[0]
+	time.Sleep(between(w, 0, time.Second))
+	w.kill(edge)()
+	w.awaitReady(edge, 2*time.Second)
+	crowd := w.arrive(4, 100*time.Millisecond)
+	for _, v := range crowd {
+		v.stock, v.query, v.given = true, "?edge="+edge.name, w.edges[:1]
+	}
+	time.Sleep(4 * time.Second)
+	began := now()
+	w.kill(edge)
+	time.Sleep(4 * time.Second)
+	w.expectGaps(crowd, began, videoGap, audioGap)
 }
 
 // secondDelay is how much later a session's second backup takes over than its first would.

@@ -111,6 +111,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A drain did not warn that stock viewers would find no seat](drain-counts-movers-seats.md)
 - [`drain` counted seats that a zone's doors would not give](drain-counts-other-zones.md)
 - [A drain cut the sound](drain-cuts-sound.md)
+- [A drain ends the sessions of stock clients that are still connecting](drain-ends-connecting-sessions.md)
 - [A drain left viewers of a slow, silent stream dark](drain-of-slides.md)
 - [A drain with no answer was reported as a success or a failure](drain-outcomes.md)
 - [A drain's cursor was taken for one from a lost timeline](drain-taken-for-lost-timeline.md)
@@ -197,6 +198,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender without markers was asked for a packet after each frame](needless-nacks.md)
 - [Half of ffmpeg 8.0's starts failed with a bad certificate](negative-serial.md)
 - [One lost keyframe request kept a sender off the air for good](never-asked-again.md)
+- [An edge's viewers get no backups in its first half second](new-edge-has-no-backups.md)
 - [Beside a silent machine, a page whose stream had ended never found the next](next-stream-never-found.md)
 - [A newcomer in a split fleet was told of no door on the other side](no-door-across-a-split.md)
 - [Behind haproxy, nobody reached a door while none was ready](no-door-is-ready.md)

@@ -39,6 +39,7 @@ type choice struct {
 	edges          []*peer
 	withNeighbours []*peer // the edges, and those that may share an audience with this one
 	arbiters       []*peer
+	changedAt      mono.Time // when the members last did
 	reviewAt       mono.Time
 	sweepAt        mono.Time
 }
@@ -66,6 +67,7 @@ func (s *Service) review(now mono.Time) mono.Time {
 	}
 	if members := s.config.Members(); !slices.Equal(members, c.members) {
 		s.setMembers(members)
+		c.changedAt = now
 	}
 	s.listBackups(now)
 	s.listNeighbours()

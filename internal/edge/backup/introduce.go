@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/lease"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -37,7 +39,29 @@ func (c *Cover) Introduce(description Description, viewing *Viewing) (names []st
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stock := !viewing.Offer.Overlaps
-	return c.introduce(&description, s.chooseBackups(s.clock.look(), homes, stock), Lineup{Stock: stock})
+	chosen := s.chooseBackups(s.clock.look(), homes, stock)
+	if stock && len(chosen) < lease.MaxBackups && s.awaitNewEdges() {
+		chosen = s.chooseBackups(s.clock.look(), homes, stock)
+	}
+	return c.introduce(&description, chosen, Lineup{Stock: stock})
+}
+
+// awaitNewEdges waits for the first calls to edges that have just become known, as all have to an edge that has just started.
+// No backup can be added to a session later. It releases the lock meanwhile, and reports whether it has waited.
+func (s *Service) awaitNewEdges() (waited bool) {
+	c := &s.choice
+	unread := func() bool { return !slices.Equal(s.config.Members(), c.members) }
+	if unread() {
+		c.reviewAt, c.changedAt = 0, mono.Now()
+		s.kick()
+	}
+	isUntried := func(p *peer) bool { return p.health == untried }
+	for until := c.changedAt.Add(introduceWithin); mono.Now() < until && (unread() || slices.ContainsFunc(c.edges, isUntried)); waited = true {
+		s.mu.Unlock()
+		time.Sleep(leastCallGap)
+		s.mu.Lock()
+	}
+	return waited
 }
 
 // Reintroduce tells a session's other edges of the credentials of an ICE restart, and returns their candidates for the reply.
