@@ -22,11 +22,13 @@ const (
 	// Newcomers are not worth more memory than a full edge takes, since they can be refused. Their
 	// garbage may lie where the viewers of the empty seats will, each of which holds about viewerHeap.
 	viewerHeap = 24 << 10
-	// Shards that are busier than busyShards would have no time, after a neighbour's death, for collections or for the first touch of fresh pages.
-	// So until busyLasts later a heap of under smallHeap may grow by busyGarbage, and is backed in advance. A larger
-	// one grows by more anyway, and as much for each core would double what its viewers take (journal/warm-heap.md).
-	busyShards, busyLasts, busyGarbage = 0.5, time.Minute, 48 << 20
-	smallHeap                          = busyGarbage * 100 / garbagePercent
+	// On a nearly full core, each collection makes frames late, and so does the first touch of a page. A neighbour's death can fill
+	// shards that are busier than busyShards. So until busyLasts later their heap may grow to busyHeap, and is backed in advance.
+	// A heap of over smallHeap grows further anyway, so large edges take no more memory for this (journal/rare-collections.md).
+	busyShards, busyLasts, busyHeap = 0.4, time.Minute, 224 << 20
+	smallHeap                       = busyHeap * 100 / (100 + garbagePercent)
+	// The heap of a node with many streams may grow by streamsGarbage.
+	streamsGarbage = 48 << 20
 
 	// It is a rush if rushJoins for each core, or mostJoins in all, come within rushLooks, which take half a second.
 	// Their handshakes are done within rushLasts.
@@ -64,6 +66,9 @@ func growthPercent(live, growth int) int {
 	const step = 25
 	return min(max(100*growth/max(live, 1)/step*step, garbagePercent), rushPercent)
 }
+
+// reservePercent lets a busy edge's heap of so many live bytes grow towards busyHeap.
+func reservePercent(live int) int { return growthPercent(live, busyHeap-live) }
 
 // needsReserve reports whether an edge is busy, and has so many viewers that a quarter more would be a rush.
 // With fewer, it is a flood or another program that keeps its shards busy, and neither may cost it memory.
@@ -106,7 +111,7 @@ func steerCollector(ctx context.Context, edge *node.Node, heap *hugepages.Heap) 
 		percent, live := garbagePercent, sumMetrics("/gc/heap/live:bytes")
 		switch {
 		case keepsReserve(live, time.Since(busyAt)):
-			percent = growthPercent(live, busyGarbage)
+			percent = reservePercent(live)
 			if !edge.JoinsWait() {
 				heap.Back(rushHeap(live))
 			}
@@ -116,7 +121,7 @@ func steerCollector(ctx context.Context, edge *node.Node, heap *hugepages.Heap) 
 			percent = fillingPercent(live, seats-viewers)
 		}
 		if edge.HasManyStreams() { // their beats make garbage all the time, and a small heap would be collected ten times a second
-			percent = max(percent, growthPercent(live, busyGarbage))
+			percent = max(percent, growthPercent(live, streamsGarbage))
 		}
 		if percent != set {
 			set = percent

@@ -47,16 +47,16 @@ func TestAFillingEdgeTakesNoMoreMemoryThanAFullOne(t *testing.T) {
 	}
 }
 
-func TestABusyEdgesHeapGrowsByItsShareOfGarbage(t *testing.T) {
-	for live, want := range map[int]int{1 << 20: rushPercent, 24 << 20: 200, 400 << 20: garbagePercent} {
-		if got := growthPercent(live, busyGarbage); got != want {
+func TestABusyEdgesSmallHeapGrowsToTheSizeOfALargerOne(t *testing.T) {
+	for live, want := range map[int]int{1 << 20: rushPercent, 64 << 20: 250, 112 << 20: 100, smallHeap: garbagePercent, 400 << 20: garbagePercent} {
+		if got := reservePercent(live); got != want {
 			t.Errorf("a heap of %d MB may grow by %d%%, want %d%%", live>>20, got, want)
 		}
 	}
 }
 
 func TestOnlyASmallEdgeThatWasLatelyBusyKeepsAReserve(t *testing.T) {
-	small, calm, large := keepsReserve(90<<20, time.Second), keepsReserve(90<<20, 2*time.Minute), keepsReserve(100<<20, time.Second)
+	small, calm, large := keepsReserve(90<<20, time.Second), keepsReserve(90<<20, 2*time.Minute), keepsReserve(150<<20, time.Second)
 	if !small || calm || large {
 		t.Errorf("a small one: %v; once it is calm: %v; a large one: %v", small, calm, large)
 	}
