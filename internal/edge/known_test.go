@@ -68,18 +68,3 @@ func TestAViewerThatThrowsItsFirstKeyframeAwayHasAnotherInTime(t *testing.T) {
 		})
 	}
 }
-
-// About one such fall in 500 costs two keyframes, as in the lab's faults/thin-links.
-func TestAFastLinkThatFallsToItsLowestLayerStandsForUnderThreeSeconds(t *testing.T) {
-	t.Parallel()
-	if testkit.ExpectFailure(t, `the picture stood for`) {
-		return
-	}
-	game := camera{fps: 30, rates: []int{300e3, 1e6}, sound: 32e3, crowded: true}
-	s := sitting{cameras: []camera{game}, link: clearLink, later: thinLink(350), skimming: true}
-	for seed := uint64(685); seed < 715; seed++ {
-		if r := s.run(seed); r.stalls > 0 {
-			t.Errorf("seed %d: the picture stood for %v", seed, r.gap)
-		}
-	}
-}

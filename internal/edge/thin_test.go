@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/lab/link"
 )
@@ -106,6 +107,37 @@ func TestAViewerThatReportsSeldomGetsNoHeartbeatsForIt(t *testing.T) {
 		seldom := often
 		if seldom.reportEvery = every; seldom.runs(5).bytes > usual+usual/500 {
 			t.Errorf("with a report every %v it was sent %d bytes, not %d", every, seldom.runs(5).bytes, usual)
+		}
+	}
+}
+
+func TestAFastLinkThatFallsToItsLowestLayerStandsForUnderThreeSeconds(t *testing.T) {
+	t.Parallel()
+	game := camera{fps: 30, rates: []int{300e3, 1e6}, sound: 32e3, crowded: true}
+	s := sitting{cameras: []camera{game}, link: clearLink, later: thinLink(350), skimming: true}
+	for seed := uint64(685); seed < 715; seed++ {
+		if r := s.run(seed); r.stalls > 0 {
+			t.Errorf("seed %d: the picture stood for %v", seed, r.gap)
+		}
+	}
+}
+
+func TestALinkIsMeasuredBehindAQueueThatIsAlreadyFull(t *testing.T) {
+	t.Parallel()
+	const within = 2 * time.Second
+	s := sitting{cameras: []camera{thinCam, askedCam}, link: clearLink, later: thinLink(350), tick: 5 * ms, skimming: true, browser: true}
+	for seed := range uint64(100) {
+		var overflowedAt mono.Time
+		s.play(seed, func(r *theatre) {
+			if overflowedAt == 0 && r.down.model.Counters().Overflowed > 0 {
+				overflowedAt = r.now
+			}
+			if overflowedAt != 0 && r.now.Sub(overflowedAt) == within && r.v.link.Capacity() > 700e3 {
+				t.Errorf("seed %d: the link is still taken to carry %.0f bit/s", seed, r.v.link.Capacity())
+			}
+		})
+		if overflowedAt == 0 {
+			t.Errorf("seed %d: the queue never filled", seed)
 		}
 	}
 }

@@ -24,6 +24,8 @@ const (
 	evenMargin = 1.2
 	// A spell is long enough to be measured after leastSpell and spellJitters times the jitter.
 	leastSpell, spellJitters = 60 * time.Millisecond, 2
+	// Behind the viewer's own bottleneck, over one part in ownSpreadOneIn of a spell passes within trains.
+	ownSpreadOneIn = 4
 	// firmSpan is how long a measured rate is more than a lower bound: a usual group of pictures and a bit.
 	firmSpan = 2500 * time.Millisecond
 	// luckyMargin is how much faster than a firm rate the best of many trains may look.
@@ -54,9 +56,17 @@ type spell struct {
 	sentAt  mono.Time // of that packet; zero if there is none
 	arrival time.Duration
 	bytes   int
+	spread  time.Duration // the part of its time that passed within trains
+	lost    int32
 }
 
 func spellAfter(t *result) spell { return spell{sentAt: t.sentAt, arrival: t.latest} }
+
+// overflowed reports whether a spell that took so long kept a queue of its own full. Such a queue cannot grow, and drops packets instead.
+// A bottleneck that others share is much faster than this viewer's part of it, so there a train's packets arrive close together.
+func (s *spell) overflowed(took, queue time.Duration) bool {
+	return s.lost > 0 && queue >= longQueue && s.spread > took/ownSpreadOneIn
+}
 
 // proof is a train's claim that the link has at least some rate.
 type proof struct {
@@ -173,12 +183,13 @@ func (c *capacity) measureBusy(t *passage, bytes int, jitter time.Duration) {
 		// The head of a train meets less jitter than a tail, which also waits for all before it.
 		*b = spell{sentAt: t.sentAt, arrival: t.earliest + jitter/4, bytes: bytes - t.head}
 	}
+	b.spread, b.lost = b.spread+t.latest-t.earliest, b.lost+t.lost
 	took := t.latest - b.arrival
 	if took < leastSpell+spellJitters*jitter || b.bytes < shortTrain {
 		return
 	}
 	// A queue that our packets do not lengthen may be somebody else's. Then they arrive as they were sent, however slowly.
-	if grew := took - t.sentAt.Sub(b.sentAt); grew > jitter+hostJitter {
+	if grew := took - t.sentAt.Sub(b.sentAt); grew > jitter+hostJitter || b.overflowed(took, t.queue-jitter) {
 		rate, noise := rateOf(b.bytes, took), jitter/2+hostNoise
 		least, most := rateOf(b.bytes, took+noise), rateOf(b.bytes, took-noise)
 		c.proof, c.firmAt = proof{}, t.sentAt
