@@ -126,7 +126,7 @@ func TestALinkIsMeasuredBehindAQueueThatIsAlreadyFull(t *testing.T) {
 	t.Parallel()
 	const within = 2 * time.Second
 	s := sitting{cameras: []camera{thinCam, askedCam}, link: clearLink, later: thinLink(350), tick: 5 * ms, skimming: true, browser: true}
-	for seed := range uint64(100) {
+	for _, seed := range []uint64{151, 337, 382, 562} { // in these, the queue fills before a spell is long enough to measure
 		var overflowedAt mono.Time
 		s.play(seed, func(r *theatre) {
 			if overflowedAt == 0 && r.down.model.Counters().Overflowed > 0 {

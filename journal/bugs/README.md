@@ -20,7 +20,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
-- [A fast link that falls to its lowest layer can stand for over 3 s](sudden-fall.md)
 - [The tournament collapses at full size on 32 cores](tournament-collapses-at-full-size.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 
@@ -308,6 +307,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Lines of revocations that b88c99b obeyed were misread](stored-lines-misread.md)
 - [Of the edges that lost all relays, only eight for each origin were fed](stranded-edges.md)
 - [A stream that began behind a cut to the relays was never found](stream-behind-the-relays.md)
+- [A fast link that falls to its lowest layer can stand for over 3 s](sudden-fall.md)
 - [With UDP blocked on a long path, the Go client dropped good sessions](tcp-on-a-long-path.md)
 - [The recipe for two outputs crashed ffmpeg](tee-output-crashes.md)
 - [On a busy edge, viewers on thin links ran over 1 s late](thin-link-late-after-repair.md)

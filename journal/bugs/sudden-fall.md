@@ -2,7 +2,7 @@
 
 Ids: K30
 
-State: open
+State: fixed
 
 Found by: poor-links.md, and the lab's `faults/thin-links`
 
@@ -21,4 +21,17 @@ In each the edge also went back to the thick layer for a moment, probably becaus
 | A pace of twice what was delivered, and 300 kbit/s at least | 59 |
 | Three times, and 700 kbit/s at least | 9 |
 
-**Test.** `TestAFastLinkThatFallsToItsLowestLayerStandsForUnderThreeSeconds` in `internal/edge` is expected to fail.
+Those tries all guessed a pace. Later traces showed why the capacity was not known: a busy spell counted as a measurement only while its queue grew, since a steady queue may be somebody else's.
+A queue that fills within one keyframe never grows again. Its trains were also too short to lower the estimate, because most of their packets were dropped.
+
+**Fix.** A spell also counts if its queue is over 80 ms, it lost packets, and a quarter of its time passed within trains. The last condition keeps out a bottleneck that many viewers share, where a train's packets arrive close together.
+
+| 2,000 falls to 350 kbit/s each | Freezes over 3 s, before | After | Packets that overflowed in a fall, before | After |
+|---|---|---|---|---|
+| One stream with audio | 5 | 0 | 85 | 59 |
+| Two streams, as in `faults/thin-links` | 19 | 0 | 23 | 17 |
+| The same in a keyframe storm | 12 | 1 | 43 | 31 |
+
+That one viewer lost a keyframe in the half second before the edge knew of the fall, and waited 2.3 s for the next. The promises excuse that wait. The populations `mobile` and `snug` did not change.
+
+**Tests.** `TestALinkIsMeasuredBehindAQueueThatIsAlreadyFull` and `TestAFastLinkThatFallsToItsLowestLayerStandsForUnderThreeSeconds` in `internal/edge`.
