@@ -18,6 +18,8 @@ const (
 	copyInterval, maxCopies = 20 * time.Millisecond, 8
 	// On a long link every request goes in farCopies, because losing it would put viewers over 1 s behind live.
 	farCopies = 2
+	// With very many streams, dozens of feeds share a request's allowance, and a relay's long steps leave fewer turns. A node then asks for crowdedFactor times as much.
+	crowdedFactor = 4
 )
 
 // repairs is the state of a node's requests for chunks.
@@ -40,10 +42,14 @@ func (u *Parents) RequestMissing(now mono.Time) (next mono.Time) {
 	if now < u.repairs.dueAt {
 		return u.repairs.dueAt
 	}
+	factor := 1
+	if u.feeds.Directory.Len() >= hop.VeryManyStreams {
+		factor, blocked = crowdedFactor, min(blocked, crowdedFactor) // most of them have asked for all that they lack
+	}
 	for _, f := range u.feeds.WithHoles() {
 		if l := u.supplier(now, f); l != nil {
-			if room := l.window.room(now, l.queue); room > 0 {
-				u.request(now, f, l, max(min(l.pace.allowance(now, l.rtt), room)/blocked, 1))
+			if room := l.window.room(now, l.queue, factor); room > 0 {
+				u.request(now, f, l, max(min(factor*l.pace.allowance(now, l.rtt), room)/blocked, 1))
 			}
 		}
 	}
@@ -173,16 +179,16 @@ func (w *repairWindow) measure(now mono.Time, sample time.Duration) (queue time.
 	return sample - w.leastRTT
 }
 
-// room returns how many more chunks may be asked for. Until a queue has shown, that is a round trip's worth at full pace.
-func (w *repairWindow) room(now mono.Time, queue time.Duration) int {
+// room returns how many more chunks may be asked for. Until a queue has shown, that is a round trip's worth at full pace, times the factor.
+func (w *repairWindow) room(now mono.Time, queue time.Duration, factor int) int {
 	if queue > deepQueue {
 		return queuedWindow - w.awaited
 	}
 	extra := int(hop.RequestBurst * w.leastRTT / requestInterval)
 	if w.congestedAt != 0 && now.Sub(w.congestedAt) < queueMemory {
-		extra = min(extra, int(w.earned))
+		extra, factor = min(extra, int(w.earned)), 1
 	}
-	return minWindow + extra - w.awaited
+	return factor*(minWindow+extra) - w.awaited
 }
 
 func (w *repairWindow) ask(now mono.Time, chunks int) {

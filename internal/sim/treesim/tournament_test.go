@@ -10,6 +10,7 @@ import (
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/cascade/tree"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/lab/link"
 )
@@ -166,5 +167,28 @@ func TestVeryManyWatchedStreamsOutliveACutAndAnOrigin(t *testing.T) {
 		w.requirePlay(3*time.Second, time.Second)
 		w.origins[1].kill()
 		w.requirePlay(3*time.Second, 1500*time.Millisecond)
+	})
+}
+
+func TestTheFinalIsFetchedQuicklyAmongVeryManyStreams(t *testing.T) {
+	testkit.Slow(t)
+	eachSeed(t, 1, func(w *world) {
+		w.selective, w.delay = true, everywhere(5*time.Millisecond)
+		w.tournament(shape{origins: 1, relays: 2, edges: 1}, hop.VeryManyStreams, sparse)
+		for range 4 {
+			w.addSender(dense)
+		}
+		w.run(3800 * time.Millisecond) // their groups are then nearly whole
+		edge, began := w.edges[0], w.now
+		for _, s := range w.senders[hop.VeryManyStreams:] {
+			w.seat(edge, s)
+		}
+		for _, s := range w.senders[hop.VeryManyStreams:] {
+			for edge.asEdge().Subscribe(w.now, s.stream) == tree.Fetching {
+				w.run(10 * time.Millisecond)
+			}
+		}
+		w.require(w.now.Sub(began) < 700*time.Millisecond, "the final's streams took %v to arrive", w.now.Sub(began))
+		w.log("measured").Info("took", "d", w.now.Sub(began))
 	})
 }
