@@ -15,6 +15,8 @@ const (
 	leastOverhead = 0.05
 	// Recent viewers are a crowd once they are more than crowdViewers of all.
 	crowdViewers = 0.25
+	// While other work has just taken its cores, an edge's audience may grow by stallGrowth in a group.
+	stallGrowth = 0.1
 	// handOverShare of the viewers may be handed to other edges in a second.
 	handOverShare = 0.025
 	// evacuateAfter is how long the lowest layers may be too much for the processor. Longer, and the viewers who wait would freeze for a second.
@@ -207,6 +209,7 @@ func (c *Controller) newcomersRoom(t *totals, viewers int, mark load) Room {
 	}
 	mark[processor] *= c.costs.pricedShare() // a crowd takes all its room at once, so that must not rest on a discount
 	room := t.room(viewers, t.promised, mark)
+	room.Viewers = max(room.Viewers, c.roomInAStall(t, viewers, mark))
 
 	// It then gets no more until it has been measured. Its viewers count as soon as they connect, and their work only when it is done.
 	// A shard that has no rest cannot be measured either: it sends more with each tick, so its viewers seem cheaper than they will be.
@@ -216,6 +219,17 @@ func (c *Controller) newcomersRoom(t *totals, viewers int, mark load) Room {
 	}
 	c.lastRoom = room
 	return room
+}
+
+// roomInAStall returns the room of an edge that had some until other work took its cores. That often passes within a second or two.
+// So it costs layers at once, but a slow stream of newcomers is refused only if it lasts, or if the lowest layers do not fit.
+func (c *Controller) roomInAStall(t *totals, viewers int, mark load) int {
+	if c.lastRoom.Viewers <= viewers {
+		return 0
+	}
+	lowestFit := t.room(viewers, t.lowest, admitLimit).Viewers
+	mark[processor] /= c.costs.lastingShare()
+	return min(t.room(viewers, t.promised, mark).Viewers, lowestFit, int((1+stallGrowth)*float64(viewers-t.arrivals)))
 }
 
 func (c *Controller) prices(path Rate) prices {

@@ -51,7 +51,10 @@ type costs struct {
 }
 
 // shardTime holds moving shares of a core.
-type shardTime struct{ used, senders, stolen float64 }
+type shardTime struct {
+	used, senders, stolen float64
+	lasting               float64 // is stolen, but rises slowly even while the shard is late
+}
 
 // measure takes a sample in which so many viewers were being served.
 func (c *costs) measure(s *Sample, seats float64, behind bool) {
@@ -71,6 +74,11 @@ func (c *costs) measure(s *Sample, seats float64, behind bool) {
 		if change > 0 && !behind {
 			change /= patience
 		}
+		rise := (stolen - mean.lasting) * weight(span)
+		if rise > 0 {
+			rise /= patience
+		}
+		mean.lasting = min(mean.lasting+rise, mean.stolen+change)
 		mean.stolen, t, busy = mean.stolen+change, t+used, max(busy, used+stolen)
 		if used+stolen > admitLimit[processor] {
 			lag = max(lag, shard.Lag.Seconds())
@@ -114,6 +122,18 @@ func (c *costs) busiest() (all, viewers, thread float64) {
 		all, viewers, thread = max(all, shard.used/has), max(viewers, used/has), max(thread, used)
 	}
 	return all, viewers, thread
+}
+
+// lastingShare returns what would be left of the prices without the time that others have only just begun to take from the shards.
+func (c *costs) lastingShare() float64 {
+	var present, lasting float64
+	for _, shard := range c.shards {
+		present, lasting = max(present, shard.used/max(1-shard.stolen, idleBusy)), max(lasting, shard.used/max(1-shard.lasting, idleBusy))
+	}
+	if present == 0 {
+		return 1
+	}
+	return lasting / present
 }
 
 // idleDiscount returns how much of its time counts, for a shard that uses so much of a core.

@@ -44,3 +44,29 @@ func TestMoversDoNotOpenAFullEdgeToNewcomers(t *testing.T) {
 		}
 	}
 }
+
+func TestASurgeIsNotRefusedBecauseOthersHaveTheCoreForAMoment(t *testing.T) {
+	for phase := range 5 {
+		m := newModel(1).carrying(2500)
+		m.Bitrate = 1e12
+		m.seat(1000).surge(20, time.Duration(phase)*group/5)
+		m.core = 0.38
+		for i := range 2 * group / Interval {
+			if i == 15 {
+				m.core = 1
+			}
+			if m.run(Interval); m.offer(2, false) < 2 {
+				t.Fatalf("phase %d: after %d samples, an edge of %d viewers has room for %+v", phase, i, len(m.viewers), m.Newcomers)
+			}
+		}
+	}
+}
+
+func TestACoreThatOthersKeepSoonTakesNoMoreViewers(t *testing.T) {
+	m := newModel(1).carrying(2500)
+	m.Bitrate = 1e12
+	m.seat(1000).core = 0.38
+	if m.surge(20, 30*time.Second); len(m.viewers) > 1200 || m.shed > 0 {
+		t.Errorf("it has %d viewers, and has shed %d", len(m.viewers), m.shed)
+	}
+}
