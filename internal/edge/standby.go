@@ -18,8 +18,9 @@ import (
 // A migration waits this long for room, if its client is a stock one or ours.
 const stockRoomWait, ownRoomWait = 2 * time.Second, 200 * time.Millisecond
 
-// ownTurnWait is how long after the lease's end one of our clients waits for its turn at an edge that has room. It would then ask again.
-const ownTurnWait = 750 * time.Millisecond
+// ownTurnWait is how long after the lease's end one of our clients waits for its turn, at this edge or at its next backup.
+// Turns take that long only for a stream of few packets, whose viewers bear a silence of 1.75 s before they ask again.
+const ownTurnWait = 1400 * time.Millisecond
 
 // Condition implements backup.Edge.
 func (e *Edge) Condition() backup.Condition {
@@ -72,17 +73,20 @@ func (s standby) TakeOver(m backup.Migration) error {
 		return nil
 	}
 	// Bookings are settled several times a second. A client that asks again by itself waits for that only until it would.
-	patience := stockRoomWait
-	switch own, hasRoom := s.viewing.Offer.Overlaps, errors.Is(err, errAwaitsTurn); {
-	case own && hasRoom:
+	patience, notYet, hasRoom := stockRoomWait, backup.ErrNoRoomYet, errors.Is(err, errAwaitsTurn)
+	if hasRoom {
+		notYet = backup.ErrNoTurnYet
+	}
+	switch own := s.viewing.Offer.Overlaps; {
+	case own && (hasRoom || m.HasTaker):
 		patience = ownTurnWait
 	case own:
 		patience = ownRoomWait
 	case hasRoom: // its turn comes no later than its goodbye would
-		return backup.ErrNoRoomYet
+		return notYet
 	}
 	if signal.IsRefusal(err) && mono.Now().Sub(m.StoppedAt) < patience {
-		return backup.ErrNoRoomYet
+		return notYet
 	}
 	s.turnAway(m)
 	s.registerLoss(m)

@@ -4,9 +4,13 @@ State: open
 
 Found by: `faults/door-cut-off`
 
-**How it showed.** An edge that has its feed but cannot call its backups must give its sessions up. About 1,000 migrated, and 23 moves were counted as needless. As many viewers had made a new offer in the first three cuts. No promise broke.
+**How it shows.** An edge that has its feed but cannot call its backups must give its sessions up. About 1,000 migrate. A few viewers ask again, which the judge counts as needless moves: 23 in one run, and 2 in a later one. No promise breaks.
 
-**Cause.** A later run had 2 needless moves. Both viewers were in their handshake as a cut began, so no backup got their keys. They asked again after 0.8 s, and had connected 0.3 s later.
-Viewers who had joined in the second before a cut also sent an offer, just before their migration. The first run's 23 were not traced.
+**Cause.** Both viewers of the later run were granted 74 ms before a cut, and connected after it. They had backups, but no backup got their keys. Their edge stopped them with the rest, and they had a new session a second later.
 
-**Test.** `TestKnownIssues/cut-calls-make-viewers-ask-again`.
+An owner cannot know whether its last call arrived. So a session whose keys are in that call must stop, and may have no backup that can take it over. Two changes would hide that, and neither was made:
+
+- Our clients' handshakes could wait for a backup's receipt, as stock clients' do. That slows every join, and these viewers would still have to ask again.
+- The judge could excuse such a move. That would be a weaker check.
+
+**Test.** Only the scenario, which CI does not run.

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -18,6 +19,10 @@ const takeoverBurst, takeoverPause = 8, 2 * time.Millisecond
 
 // ErrNoRoomYet has a session passed to its next backup if that has room, and otherwise tried again after roomRetry.
 var ErrNoRoomYet = errors.New("the edge may yet make room")
+
+// ErrNoTurnYet is ErrNoRoomYet from an edge that has room, and only paces its takeovers. The session is then not passed to an earlier backup,
+// which could serve it only in the interim, and has probably left it to this edge for want of room.
+var ErrNoTurnYet = fmt.Errorf("the session awaits its turn: %w", ErrNoRoomYet)
 
 const roomRetry = 50 * time.Millisecond
 
@@ -35,6 +40,7 @@ type Migration struct {
 	StoppedAt  mono.Time      // from when the last owner sends nothing
 	HandedOver bool           // the State is where the last owner stopped, and not some seconds before
 	Viewer     netip.AddrPort // where the last owner reached the viewer; zero if that is not known
+	HasTaker   bool           // a later backup, at which the session could stay, has a feed and room
 
 	service     *Service
 	session     *session
@@ -102,7 +108,7 @@ func (s *Service) takeOver(migrations []*Migration) {
 		migrations = slices.DeleteFunc(migrations, func(m *Migration) (settled bool) {
 			switch err := m.try(); {
 			case errors.Is(err, ErrNoRoomYet):
-				if !s.passOn(m) {
+				if errors.Is(err, ErrNoTurnYet) && !m.HasTaker || !s.passOn(m) {
 					return false
 				}
 			case err != nil:
@@ -147,6 +153,9 @@ func (m *Migration) try() error {
 			return err
 		}
 	}
+	l := m.session.lineup.Load()
+	_, taker, ok := l.taker()
+	m.HasTaker = ok && taker > l.Owner
 	return w.standby.TakeOver(*m)
 }
 
