@@ -81,3 +81,14 @@ test('a path that the browser gives up is no sign of life', () => {
   pulse.sample(16_000, [media]);
   assert.equal(pulse.silentMs, 15_000);
 });
+
+test('a viewer whose packets come from another edge waits out no stagger until it has video', () => {
+  const pulse = new Pulse(0);
+  const picturelessAfter = (/** @type {number[]} */ [packetsReceived, first, second]) => {
+    const pairs = [first, second].map((bytesReceived, i) => ({ type: 'candidate-pair', id: `pair-${i}`, bytesReceived }));
+    pulse.sample(0, [{ type: 'inbound-rtp', kind: 'video', packetsReceived }, ...pairs]);
+    return pulse.watchdog.pictureless;
+  };
+  const samples = [[5, 0, 5000], [5, 0, 5100], [5, 100, 5100], [6, 1100, 5100], [6, 1200, 5100]];
+  assert.deepEqual(samples.map(picturelessAfter), [false, false, true, false, false]);
+});

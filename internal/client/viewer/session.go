@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -40,6 +41,7 @@ type session struct {
 	location string
 	tracks   []receiveTrack // one per offered line
 	bytes    uint64
+	source   netip.AddrPort // of the last packet that was not STUN
 
 	door           string // that granted it
 	offerTook      time.Duration
@@ -108,6 +110,9 @@ func (s *session) presentEdge() string {
 // Receive implements dial.Receiver.
 func (s *session) Receive(now mono.Time, from transport.Candidate, datagram []byte) {
 	if transport.Classify(datagram) != transport.KindSTUN {
+		if from.Addr != s.source { // a migration to an earlier edge changes the source, and not the path
+			s.source, s.watchdog.Pictureless = from.Addr, s.hadVideo
+		}
 		s.peer.Receive(now, from, datagram)
 		return
 	}

@@ -15,6 +15,10 @@ export class Pulse {
   #packets = 0;
   #videoPackets = 0;
   #answers = 0;
+  /** @type {Map<string, number>} the bytes that each candidate pair has brought */
+  #pairBytes = new Map();
+  /** The pair that brought the latest. */
+  #source = '';
   #startedAt;
   #changedAt;
   #sampledAt;
@@ -45,6 +49,7 @@ export class Pulse {
       if (entry.type === 'inbound-rtp') packets += entry.packetsReceived ?? 0;
       if (entry.type === 'inbound-rtp' && entry.kind === 'video') videoPackets += entry.packetsReceived ?? 0;
       if (entry.type !== 'candidate-pair') continue;
+      this.#followSource(entry.id, entry.bytesReceived ?? 0);
       answers += entry.responsesReceived ?? 0;
       this.answered ||= answers > 0 || entry.state === 'succeeded';
       this.unanswered ||= entry.responsesReceived > 0 && entry.requestsSent > entry.responsesReceived;
@@ -60,6 +65,19 @@ export class Pulse {
     if (this.heard ? count > this.#count : answers > this.#answers) this.#changedAt = now;
     this.#answers = answers;
     this.#count = count;
+  }
+
+  /**
+   * Notices a migration to an earlier edge, which changes the source of the packets and not the selected pair.
+   * @param {string} pair
+   * @param {number} bytes
+   */
+  #followSource(pair, bytes) {
+    if (pair !== this.#source && bytes > (this.#pairBytes.get(pair) ?? 0)) {
+      this.#source = pair;
+      this.watchdog.pictureless = this.#videoPackets > 0;
+    }
+    this.#pairBytes.set(pair, bytes);
   }
 
   /** Notes that the session has gone on at a backup edge. */
