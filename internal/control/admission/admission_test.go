@@ -196,13 +196,19 @@ func TestMoversAreSpacedByTheCoresOrByAThinPath(t *testing.T) {
 
 func TestRetryAfterGrowsWithTheCrowdThatIsRefused(t *testing.T) {
 	q, full := NewQueue(host.Host{Simulated: machine{cores: 1}}, nil), signal.RefuseFull(signal.Seats, "")
-	first := signal.AsRefusal(q.Defer(full))
+	first := signal.AsRefusal(q.Defer(full, false))
 	for range 1000 {
-		_ = q.Defer(full)
+		_ = q.Defer(full, false)
 	}
-	last, notLive := signal.AsRefusal(q.Defer(full)), signal.Refuse(signal.NotLive, "")
-	if first.Wait != time.Second || last.Wait != signal.LongestRetry || full.Wait != 0 || signal.AsRefusal(q.Defer(notLive)) != notLive {
+	last, notLive := signal.AsRefusal(q.Defer(full, false)), signal.Refuse(signal.NotLive, "")
+	if first.Wait != time.Second || last.Wait != signal.LongestRetry || full.Wait != 0 || signal.AsRefusal(q.Defer(notLive, false)) != notLive {
 		t.Errorf("the first waits %v and the last %v", first.Wait, last.Wait)
+	}
+	reserved := &signal.Refusal{Reason: signal.Full, Limit: signal.Packets, Reserved: true}
+	for moved, want := range map[bool]time.Duration{false: signal.LongestRetry, true: time.Second} {
+		if wait := signal.AsRefusal(q.Defer(reserved, moved)).Wait; wait != want {
+			t.Errorf("failing over: %v; the wait for room that is only reserved is %v", moved, wait)
+		}
 	}
 }
 

@@ -123,7 +123,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 		edge, reply, err = d.seat(r.Context(), caller, request)
 	}
 	if err != nil {
-		return d.config.Joins.Defer(d.sendOn(err, fled))
+		return d.config.Joins.Defer(d.sendOn(err, fled), request.Moved)
 	}
 	ticket := token.Ticket{Broadcast: broadcast, Edge: edge, Backups: strings.Join(reply.Grant.Backups, ","), Holder: caller.holder, Played: token.Stay{Edge: edge, Serial: reply.Grant.Serial}}
 	if ticket.Client = token.ClientID(reply.Grant.Fingerprint); caller.played {
