@@ -9,5 +9,6 @@ Found by: `faults/edge-twice`
 **Cause.** Our clients drop their stagger from a migration until the next video packet. They knew a migration by the change of their ICE path. But a client does not select an earlier edge again, so a session that is served in the interim kept the stagger.
 
 **Fix.** The Go client and the player also take a change in the source of their packets for a migration.
+That left 1 start of 4,679 late. Its offer had named the selected edge as the one to avoid, so the door seated it at the edge that was cut off. Offers now name the source.
 
 **Test.** The schedule `migrate-to-an-interim-that-fails`, and a case in `web/test/liveness.test.js`. No test has this case in a real browser.

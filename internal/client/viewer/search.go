@@ -69,7 +69,7 @@ func (v *Viewer) ticket() ticket {
 		return ticket{}
 	}
 	shown := ticket{text: s.grant.Ticket, played: v.hasPlayed}
-	if edge := s.presentEdge(); edge != s.edge {
+	if edge := s.grant.EdgeAt(s.source); edge != s.edge {
 		shown.from = edge
 	}
 	return shown

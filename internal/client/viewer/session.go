@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -41,7 +40,7 @@ type session struct {
 	location string
 	tracks   []receiveTrack // one per offered line
 	bytes    uint64
-	source   netip.AddrPort // of the last packet that was not STUN
+	source   transport.Candidate // of the last packet that was not STUN
 
 	door           string // that granted it
 	offerTook      time.Duration
@@ -110,8 +109,8 @@ func (s *session) presentEdge() string {
 // Receive implements dial.Receiver.
 func (s *session) Receive(now mono.Time, from transport.Candidate, datagram []byte) {
 	if transport.Classify(datagram) != transport.KindSTUN {
-		if from.Addr != s.source { // a migration to an earlier edge changes the source, and not the path
-			s.source, s.watchdog.Pictureless = from.Addr, s.hadVideo
+		if from != s.source { // a migration to an earlier edge changes the source, and not the path
+			s.source, s.watchdog.Pictureless = from, s.hadVideo
 		}
 		s.peer.Receive(now, from, datagram)
 		return

@@ -170,6 +170,11 @@ export class Connection {
     return this.#pulse.heard;
   }
 
+  /** The ID of the candidate pair that brought the latest packets. */
+  get source() {
+    return this.#pulse.source;
+  }
+
   /** How long the server may be silent before it counts as lost. */
   get silenceMs() {
     return this.#silenceMs ?? this.#pulse.watchdog.silenceMs;

@@ -11,6 +11,18 @@ const FOUNDATIONS_PER_EDGE = 100;
 export function selectedEdge(location, answer, stats) {
   const pairId = stats.find(({ type }) => type === 'transport')?.selectedCandidatePairId;
   const pair = stats.find(({ id, selected }) => id === pairId || (pairId === undefined && selected));
+  return edgeOfPair(location, answer, stats, pair?.id);
+}
+
+/**
+ * Is selectedEdge for any pair.
+ * @param {string} location
+ * @param {string} answer
+ * @param {any[]} stats
+ * @param {string} [pairId]
+ */
+export function edgeOfPair(location, answer, stats, pairId) {
+  const pair = stats.find(({ id }) => id === pairId);
   const remote = stats.find(({ id }) => id === pair?.remoteCandidateId);
   const foundation = answer.match(new RegExp(`^a=candidate:(\\d+) 1 udp ${remote?.priority} `, 'm'))?.[1];
   return location.split('/').at(-2)?.split('+')[Math.floor((Number(foundation) - 1) / FOUNDATIONS_PER_EDGE)];

@@ -11,14 +11,14 @@ export class Pulse {
   answered = false;
   /** Whether one of them has not been. Firefox does not say. */
   unanswered = false;
+  /** The ID of the candidate pair that brought the latest packets. */
+  source = '';
   #count = 0;
   #packets = 0;
   #videoPackets = 0;
   #answers = 0;
   /** @type {Map<string, number>} the bytes that each candidate pair has brought */
   #pairBytes = new Map();
-  /** The pair that brought the latest. */
-  #source = '';
   #startedAt;
   #changedAt;
   #sampledAt;
@@ -73,8 +73,8 @@ export class Pulse {
    * @param {number} bytes
    */
   #followSource(pair, bytes) {
-    if (pair !== this.#source && bytes > (this.#pairBytes.get(pair) ?? 0)) {
-      this.#source = pair;
+    if (pair !== this.source && bytes > (this.#pairBytes.get(pair) ?? 0)) {
+      this.source = pair;
       this.watchdog.pictureless = this.#videoPackets > 0;
     }
     this.#pairBytes.set(pair, bytes);

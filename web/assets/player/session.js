@@ -3,7 +3,7 @@ import { prepareCertificate } from '../common/certificate.js';
 import { Connection } from '../common/connection.js';
 import { sessionPath } from '../common/doors.js';
 import { CommentaryDelay } from './commentary-delay.js';
-import { selectedEdge } from '../common/migration.js';
+import { edgeOfPair, selectedEdge } from '../common/migration.js';
 import { Line } from './line.js';
 import { Progress } from './progress.js';
 import { tuneOffer, watchPath } from './request.js';
@@ -87,7 +87,9 @@ export class Session {
    */
   placementOfNext(moving, played) {
     if (!moving) return { ticket: this.ticket, replaces: this.id };
-    const from = this.edge === this.#firstEdge ? undefined : this.edge;
+    const { reply, stats, source } = this.connection;
+    const edge = (reply && edgeOfPair(sessionPath(reply) ?? '', reply.body, stats, source)) ?? this.edge;
+    const from = edge === this.#firstEdge ? undefined : edge;
     return played ? { ticket: this.ticket, from } : { avoid: this.ticket, from };
   }
 
