@@ -13,4 +13,4 @@ An owner cannot know whether its last call arrived. So a session whose keys are 
 - Our clients' handshakes could wait for a backup's receipt, as stock clients' do. That slows every join, and these viewers would still have to ask again.
 - The judge could excuse such a move. That would be a weaker check.
 
-**Test.** Only the scenario, which CI does not run.
+**Test.** `TestKnownIssues/cut-calls-make-viewers-ask-again`.

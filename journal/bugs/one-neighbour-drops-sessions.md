@@ -1,6 +1,6 @@
 # A zone's only other edge drops sessions that would fit it 2 s later
 
-State: fixed
+State: partly fixed
 
 **How it showed.** `scale/lost-machines` has two edges in each zone. When one with about 920 viewers lost power, the other took over 300, passed 400 on to the other zone, and dropped 220 of our own clients as
 `queued: the edge's path is booked`. They asked again, and were all seated at that same edge. Their gap was up to 2.9 s, which keeps P5 but misses the threshold of 2.5 s.
@@ -17,5 +17,8 @@ Before backups passed sessions on, 479 were dropped and the gap was 3.7 s. In na
 
 In the last failing seed, 69 sessions came to one second backup whose stated path could book 66. That is the ledger's rule, so the new schedule was given 13% fewer viewers.
 [The runs on real machines](../lost-machines.md) were not repeated.
+
+**What is left.** If no other backup has room either, sessions that fit only once layers have been lowered are still dropped. Lowering takes until the next keyframe, which is longer than our clients wait.
+`TestKnownIssues/one-neighbour-drops-sessions` has a fleet of two edges. About 20 of its 90 viewers ask again, and are then seated at the edge that dropped them.
 
 **Not done.** Counting the waits from each takeover would let a session pass back and forth without end between two edges whose paths are booked.
