@@ -11,4 +11,5 @@ Found by: `faults/edge-twice`
 **Fix.** The Go client and the player also take a change in the source of their packets for a migration.
 That left 1 start of 4,679 late. Its offer had named the selected edge as the one to avoid, so the door seated it at the edge that was cut off. Offers now name the source.
 
-**Test.** The schedule `migrate-to-an-interim-that-fails`, and a case in `web/test/liveness.test.js`. No test has this case in a real browser.
+**Test.** The schedule `migrate-to-an-interim-that-fails`, and a case in `web/test/liveness.test.js`.
+In one trial each, the player saw the new source in Chromium, and did not in Firefox. There a second failure can still cost over 3 s, as [it can for other reasons](slow-moves.md).
