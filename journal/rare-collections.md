@@ -38,6 +38,8 @@ The pages are backed from 40% busy, not 50%, which the headline's edges reached 
 
 It costs an edge of one core about 110 MB. [An earlier trial](warm-heap.md#memory) of 128 MB had shown no gain, in shortened runs beside other load.
 
+In those runs an edge backed only its present goal in advance, so it had to back about 40 MB more during the surge. It now backs the goal that a quarter more viewers would give it. That was not measured by itself.
+
 **Not built:** reusing the frames' memory, which would halve the garbage. Any mistake in a frame's lifetime would be a wrong picture.
 
 ## Two runs on one machine are not two lone runs

@@ -81,9 +81,10 @@ func keepsReserve(live int, sinceBusy time.Duration) bool {
 	return sinceBusy < busyLasts && live < smallHeap
 }
 
-// rushHeap returns how far a heap of so many live bytes will reach once a quarter more viewers have come.
+// rushHeap returns how far a busy edge's heap of so many live bytes will grow once a quarter more viewers have come, up to busyHeap.
 func rushHeap(live int) int {
-	return sumMetrics("/gc/heap/goal:bytes", "/memory/classes/heap/unused:bytes", "/memory/classes/heap/stacks:bytes") + live/4
+	live += live / 4
+	return min(live/100*(100+rushPercent), busyHeap)
 }
 
 func sumMetrics(names ...string) (sum int) {
@@ -113,7 +114,7 @@ func steerCollector(ctx context.Context, edge *node.Node, heap *hugepages.Heap) 
 		case keepsReserve(live, time.Since(busyAt)):
 			percent = reservePercent(live)
 			if !edge.JoinsWait() {
-				heap.Back(rushHeap(live))
+				heap.Back(rushHeap(live) + sumMetrics("/memory/classes/heap/unused:bytes", "/memory/classes/heap/stacks:bytes"))
 			}
 		case moversRush:
 			percent = rushPercent

@@ -76,3 +76,12 @@ func TestOnlyAnAudienceThatCanBringARushEarnsAReserve(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReserveIsBackedBeforeTheRushThatNeedsIt(t *testing.T) {
+	for live := 20 << 20; live < smallHeap*4/5; live += 1 << 20 {
+		later := live + live/4
+		if backed, needed := rushHeap(live), later/100*(100+reservePercent(later)); backed < needed || backed > busyHeap {
+			t.Errorf("with %d MB live, %d MB are backed, and a rush needs %d", live>>20, backed>>20, needed>>20)
+		}
+	}
+}

@@ -14,7 +14,7 @@ import (
 
 const (
 	// A full edge's heap stays within these, garbage and movers included.
-	heapForFrames, heapPerSeat = 64 << 20, 160 << 10
+	heapForFrames, heapPerSeat = 128 << 20, 160 << 10
 	// The viewers of fewSeats fit in small pages, so huge ones would only waste memory.
 	fewSeats = 100
 )
