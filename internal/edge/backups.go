@@ -81,12 +81,13 @@ func (v *viewer) guardKeyframes() {
 	}
 }
 
-// boundStreams tells the streams when the session's lease ends, and asks for the next at once if a keyframe waits for it.
-func (v *viewer) boundStreams() {
+// boundStreams tells the streams when the session's lease ends and whether the edge seems cut off. It asks for the next lease at once if a keyframe waits for it.
+func (v *viewer) boundStreams(now mono.Time) {
 	cover := &v.migration.cover
-	end := cover.LeaseEnd()
+	end, cutOff := cover.LeaseEnd(), v.migration.unreached && v.edge.reach.doubted(now)
 	for i := range v.streams {
 		frames := &v.streams[i].frames
+		frames.SetCutOff(cutOff)
 		if frames.SetLeaseEnd(end); frames.AwaitsRenewal() {
 			cover.RenewNow()
 		}

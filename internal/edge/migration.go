@@ -159,7 +159,7 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		v.guardKeyframes()
 		v.exerciseSSRCs(now)
 	}
-	v.boundStreams()
+	v.boundStreams(now)
 	return true
 }
 

@@ -17,6 +17,7 @@ func init() {
 		"cut-calls-make-viewers-ask-again":       {edgeLosesItsCalls, `asked again`},
 		"a-deep-queue-keeps-collapsing":          {pathNarrowsBehindADeepQueue, `still froze`},
 		"one-neighbour-drops-sessions":           {edgeDiesBesideOneBusyNeighbour, `asked again`},
+		"a-cut-backup-aborts-a-migrated-session": {backupIsCutAsAnEdgeDiesInAHandshake, `neither video nor word`},
 		"a-keyframe-follows-a-death":             {edgeDiesJustBeforeAKeyframe, `had no video`},
 		"a-sender-restarts-as-an-edge-dies":      {senderRestartsAsAnEdgeDies, `had no video`},
 		"an-interim-edge-repairs-nothing":        {lossWhileTheSelectedEdgeIsAway, `lost a frame`},

@@ -14,6 +14,7 @@ func init() {
 	schedules["hand-over-with-loss"] = schedule{handOverWithLoss, 20}
 	schedules["hand-over-after-a-lost-start"] = schedule{handOverAfterALostStart, 20}
 	schedules["hand-over-without-feedback"] = schedule{handOverWithoutFeedback, 3}
+	schedules["hand-over-after-a-keyframe-in-a-cut"] = schedule{handOverAfterAKeyframeInACut, 4}
 	schedules["hand-over-to-even-out"] = schedule{handOverToEvenOut, 4}
 	schedules["hand-over-to-a-full-edge"] = schedule{handOverToAFullEdge, 6}
 	schedules["migrate-after-a-join"] = schedule{migrateAfterAJoin, 20}
@@ -94,6 +95,18 @@ func handOverWithoutFeedback(w *world) {
 	w.expectMigrations(own, began, 1)
 	w.expectGaps(crowd, began, bystanderGap, bystanderGap)
 	w.expect(crowd, 0, "lost a frame", lostAFrameSince(began))
+}
+
+// handOverAfterAKeyframeInACut has the only keyframe come while an edge is finding out that it reaches no viewer. It must leave that to the backups.
+func handOverAfterAKeyframeInACut(w *world) {
+	w.startMigrating(3, func(l *layout) { l.stream.frameRate, l.deaf, l.group = 25, true, time.Minute })
+	crowd, _ := w.seatMixed(24).split(w.edges[0])
+	began := now()
+	w.cut(w.edges[0], toViewers)
+	time.Sleep(1200 * time.Millisecond)
+	w.sender.keyDue = true
+	time.Sleep(3 * time.Second)
+	w.expectGaps(crowd, began, 2*time.Second, forever)
 }
 
 // handOverToEvenOut crowds two edges with a dead one's stock clients, and then empties one of the two.
@@ -187,6 +200,17 @@ func edgeAndBackupAreCutInAHandshake(w *world) {
 	w.interruptHandshakes(true, func(edge *server) {
 		companion := w.edges[(slices.Index(w.edges, edge)+1)%len(w.edges)]
 		time.AfterFunc(2*time.Second, w.divide([]*server{edge, companion}))
+	})
+}
+
+// backupIsCutAsAnEdgeDiesInAHandshake keeps the keys from one backup, and also the news that the other has taken over.
+func backupIsCutAsAnEdgeDiesInAHandshake(w *world) {
+	w.startMigrating(3)
+	w.interruptHandshakes(true, func(edge *server) {
+		w.side = map[netip.Addr]int{w.edges[0].addr: 1, w.edges[1].addr: 1, w.edges[2].addr: 1}
+		w.side[w.edges[(slices.Index(w.edges, edge)+1)%len(w.edges)].addr] = 2
+		time.Sleep(100 * time.Millisecond)
+		w.kill(edge)
 	})
 }
 

@@ -54,6 +54,6 @@ The lab's stock viewers used to give a silent handshake up after 1.5 s, like our
 The edge's own alert does rest on a connected client's ignoring plain text (RFC 6347, 4.1), in one case: a backup has got the keys and taken over, but its grant never reached the edge.
 
 **What is left.** The viewer has no video until its page asks again. Our own clients' handshakes are not held, since they ask again. Nor are those of passive viewers.
-If one backup is cut from the other edges and the edge dies within 0.3 s, that backup can abort a session which the other has taken over.
+If one backup is cut from the other edges and the edge dies within 0.3 s, that backup can abort a session which the other has taken over. The known issue `a-cut-backup-aborts-a-migrated-session` holds that.
 
 **Tests.** The schedules whose names end in `handshake` and `cut-edge-answers-offers` in `sim`, `TestAnAbortedHandshakeIsAReasonOnlyIfItsEdgeDiedInIt`, and `TestStockClientsLearnThatTheirEdgeDiedInTheHandshake` with `SPILLWAY_TEST_HANDSHAKES=1`.

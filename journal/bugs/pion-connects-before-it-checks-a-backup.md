@@ -16,4 +16,4 @@ The next round then nominates that pair, and checks no other. A backup that has 
 | List the backups first, [as for Firefox](firefox-connects-before-it-checks-a-backup.md) | Pion's order does not follow the answer's |
 | Check every client so | One that uses only the first candidate might answer and yet not follow. A drain would then leave it without video, where now it gets a goodbye |
 
-**Test.** `TestBackupsFindAPionClientThatConnectedBeforeCheckingThem`.
+**Test.** `TestBackupsFindAPionClientThatConnectedBeforeCheckingThem`. In one run, 28 real Pion clients got their backups' candidates only once ICE had connected, and all migrated at a kill.

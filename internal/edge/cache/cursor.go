@@ -53,6 +53,7 @@ type Cursor struct {
 	capped   bool      // it may not open on a layer above the target
 	leaseEnd mono.Time // it takes no frame that has come since
 	guarded  bool      // nor a keyframe that has come since the lease was renewed
+	cutOff   bool      // nor any keyframe
 
 	hurried bool // it has yet to ask for the keyframe that someone is waiting for
 

@@ -53,9 +53,12 @@ func (c *Cursor) Guard() { c.guarded = true }
 // A session's backups have granted renewals that were sent a term before that time, or later.
 func (c *Cursor) SetLeaseEnd(end mono.Time) { c.leaseEnd = end }
 
+// SetCutOff keeps the cursor from taking a keyframe while the edge reaches no viewer. The next edge can then begin with that keyframe.
+func (c *Cursor) SetCutOff(cutOff bool) { c.cutOff = cutOff }
+
 // AwaitsRenewal reports whether a guarded cursor has a keyframe that it may take only under a later lease.
 func (c *Cursor) AwaitsRenewal() (waits bool) {
-	if !c.guarded {
+	if !c.guarded || c.cutOff {
 		return false
 	}
 	for _, layer := range c.publication.Layers() {
@@ -66,7 +69,7 @@ func (c *Cursor) AwaitsRenewal() (waits bool) {
 }
 
 func (c *Cursor) withholds(f *Frame) bool {
-	return f.arrived >= c.leaseEnd || c.guarded && f.Key && f.arrived >= c.leaseEnd.Add(-lease.Term)
+	return f.arrived >= c.leaseEnd || f.Key && (c.cutOff || c.guarded && f.arrived >= c.leaseEnd.Add(-lease.Term))
 }
 
 // unsent reports whether the last edge of a migrated cursor was guarded, and had its last renewal granted before a keyframe was made.
