@@ -37,6 +37,22 @@ func TestACutExcusesOnlyWhatItDropped(t *testing.T) {
 		{name: "a whole frame", serve: func(w *world) { cut(w, "edge-1").play(high, 120, lastFrame) }},
 		{name: "the end of one", serve: func(w *world) { w.seat().play(high, 0, 105).cut("edge-1", 105, 1, all).play(high, 106, lastFrame) }},
 		{name: "the first keyframe", serve: func(w *world) { w.seat().cut("edge-1", 0, 0, all).play(high, 1, lastFrame) }},
+		{
+			name: "a hand-over in the cut",
+			serve: func(w *world) {
+				w.seat().play(high, 0, 105).cut("edge-1", 105, 0, all).migrate(105, "edge-2").play(high, 106, lastFrame)
+			},
+		},
+		{
+			name: "one that skips more than was dropped", broken: "P1 clean", evidence: "depends on frame 105",
+			serve: func(w *world) {
+				w.seat().play(high, 0, 105).cut("edge-1", 105, 0, 1).migrate(105, "edge-2").play(high, 106, lastFrame)
+			},
+		},
+		{
+			name: "one after the first keyframe was dropped", broken: "P1 clean", evidence: "on the wire",
+			serve: func(w *world) { w.seat().cut("edge-1", 0, 0, all).migrate(0, "edge-2").play(high, 1, lastFrame) },
+		},
 		{name: "another edge was cut", serve: func(w *world) { cut(w, "edge-2").play(high, 120, lastFrame) }, broken: "P1 P7 clean"},
 		{
 			name: "more is missing than was dropped", broken: "P1 clean", evidence: "1 packets are missing",

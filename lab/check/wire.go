@@ -61,7 +61,7 @@ type flawFunc func(kind record.FlawKind, frame uint32, detail string)
 // advance follows the sequence numbers, and reports whether the packet is new.
 func (v *Viewer) advance(at record.Millis, w *wire, header *rtp.Header, flaw flawFunc) bool {
 	if !w.started {
-		v.carryOver(w, header)
+		v.carryOver(at, w, header)
 	}
 	step := int16(header.SequenceNumber - w.sequence)
 	switch {
@@ -88,8 +88,8 @@ func (v *Viewer) advance(at record.Millis, w *wire, header *rtp.Header, flaw fla
 }
 
 // carryOver lets a migrated session's wire go on from the last edge's, if its first packet has the very next number.
-// The decoder then sees one unbroken stream, whose next frame need not be a keyframe.
-func (v *Viewer) carryOver(w *wire, header *rtp.Header) {
+// The decoder then sees one unbroken stream, whose next frame need not be a keyframe. As within a session, packets that a cut has dropped may be missing.
+func (v *Viewer) carryOver(at record.Millis, w *wire, header *rtp.Header) {
 	for session := w.session; session > 0; session-- {
 		if s := &v.account.Sessions[session]; !s.Migrated && s.Admitted != record.Never { // an offer that is under way ends nothing
 			return
@@ -98,9 +98,15 @@ func (v *Viewer) carryOver(w *wire, header *rtp.Header) {
 		if i < 0 {
 			continue // that edge sent nothing on this line
 		}
-		if last := &v.wires[i]; last.chain.begun && !last.midFrame && header.SequenceNumber == last.sequence+1 {
-			w.chain, w.first, w.sequence, w.started = last.chain, last.chain.last.Frame+1, last.sequence, true
+		last := &v.wires[i]
+		missing := int(header.SequenceNumber - last.sequence - 1)
+		dropped := v.cuts.explain(last.sequence+1, packetID{v.account.Sessions[last.session].Edge, header.SSRC, header.SequenceNumber})
+		if last.chain.begun && missing == dropped && (missing > 0 || !last.midFrame) {
+			w.chain, w.first, w.sequence, w.started = last.chain, last.chain.last.Frame+1, header.SequenceNumber-1, true
 			w.torn, w.unchained = last.torn, last.unchained
+			if missing > 0 {
+				v.resume(at, w)
+			}
 		}
 		return
 	}
