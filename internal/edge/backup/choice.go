@@ -18,10 +18,19 @@ const (
 	// sweepInterval is how often it looks over all its sessions' backups, unless one of those has changed.
 	sweepInterval = 5 * time.Second
 	// An edge spreads its backups over spreadPerShard other edges for each of its shards, and over maxSpread at most. Each costs ten calls a second.
-	spreadPerShard, maxSpread = 4, 32
+	// An edge of one shard has no other core for those calls, and uses minSpread. See journal/spread-of-backups.md.
+	spreadPerShard, minSpread, maxSpread = 16, 4, 48
 	// To find a number of usable nodes, an edge tries at most searchFactor times as many.
 	searchFactor = 4
 )
+
+// spreadOf returns over how many edges one with so many shards spreads its backups.
+func spreadOf(shards int) int {
+	if shards == 1 {
+		return minSpread
+	}
+	return min(spreadPerShard*shards, maxSpread)
+}
 
 // Member is another node, as far as choosing it needs.
 type Member struct {

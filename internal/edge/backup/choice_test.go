@@ -28,8 +28,12 @@ func edges(count int) (members []Member) {
 
 // settled returns the Service of one of the members, once the nodes that it calls have answered or failed to.
 func settled(members []Member, self int, changes ...func(*peer)) *Service {
+	return settledWithShards(1, members, self, changes...)
+}
+
+func settledWithShards(shards int, members []Member, self int, changes ...func(*peer)) *Service {
 	s := New(Config{Self: members[self], Homes: fixedHomes{}, Members: func() []Member { return slices.Delete(slices.Clone(members), self, self+1) }})
-	s.choice.spread = spreadPerShard
+	s.choice.spread = spreadOf(shards)
 	for round := range time.Duration(2 * searchFactor) {
 		s.review(mono.Start.Add(round * reviewInterval))
 		for _, p := range s.peers {
@@ -53,6 +57,29 @@ func TestEveryEdgeBacksUpAboutAsManySessions(t *testing.T) {
 	for _, m := range members {
 		if count := first[m.Name]; count < 800 || count > 1200 {
 			t.Errorf("%s is the first backup of %d sessions, where the mean is 1,000", m.Name, count)
+		}
+	}
+}
+
+func TestTheLossOfATenthOfALargeFleetFillsTheRestEvenly(t *testing.T) {
+	const fleet, lost, sessions = 80, 8, 1000
+	members := edges(fleet)
+	for from := 0; from < fleet; from += lost {
+		taken, dead := map[string]int{}, members[from:from+lost]
+		for i := range dead {
+			s := settledWithShards(3, members, from+i)
+			for range sessions {
+				backups := s.chooseBackups(mono.Start, nil, false)
+				if alive := slices.DeleteFunc(backups, func(p *peer) bool { return slices.Contains(dead, p.member) }); len(alive) > 0 {
+					taken[alive[0].name]++
+				}
+			}
+		}
+		const mean = sessions * fleet / (fleet - lost)
+		for name, count := range taken {
+			if sessions+count > mean*115/100 {
+				t.Errorf("without edges %d to %d, %s has %d sessions, where the mean is %d", from, from+lost-1, name, sessions+count, mean)
+			}
 		}
 	}
 }

@@ -73,7 +73,7 @@ func New(config Config) *Service {
 
 // Attach has an edge take part in migrations. Call it before the node takes calls.
 func (s *Service) Attach(edge Edge, shards int) {
-	s.edge, s.shards, s.choice.spread = edge, shards, min(spreadPerShard*shards, maxSpread)
+	s.edge, s.shards, s.choice.spread = edge, shards, spreadOf(shards)
 	go s.run()
 }
 
