@@ -23,11 +23,12 @@ const (
 
 // progress is how far the sending of a viewer's media has got.
 type progress struct {
-	asked   mono.Time     // when the offer came, or its main stream last had no sender; zero once the first frame has left
-	sent    mono.Time     // the latest media, repairs aside
-	planned mono.Time     // the latest choice of layers
-	queued  time.Duration // how long this tick has waited for the edge's own link
-	started bool          // every stream's start has arrived
+	asked     mono.Time     // when the offer came, or its main stream last had no sender; zero once the first frame has left
+	sent      mono.Time     // the latest media, repairs aside
+	planned   mono.Time     // the latest choice of layers
+	queued    time.Duration // how long this tick has waited for the edge's own link
+	leftQueue time.Duration // and how long one had that then had to wait for the session's lease
+	started   bool          // every stream's start has arrived
 }
 
 // Tick does all that is due for the viewer, and returns when to call it again.
@@ -45,7 +46,11 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 		return now.Add(settleTime)
 	}
 	if !maySend {
+		v.progress.leftQueue = max(v.progress.leftQueue, conn.Queued())
 		return now.Add(leaseWait)
+	}
+	if v.progress.leftQueue > 0 && v.rejoinQueue(conn) {
+		return now.Add(-conn.Queued())
 	}
 	v.edge.control.collect(now, v.shard, conn)
 	if v.seating.claimUntil != 0 {

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/rtc/transport"
 )
 
 const (
@@ -38,4 +40,15 @@ func (s *stream) hasTurn(now mono.Time, queued time.Duration) bool {
 	}
 	waited := s.frames.Waited(now)
 	return waited == 0 || waited >= queued
+}
+
+// rejoinQueue gives a viewer whose lease has returned its old place in the queue for the edge's own link, and reports false if that queue was short.
+// Leases lapse together. Without their places, the first viewers would send their whole backlog, and the last would wait twice as long.
+func (v *viewer) rejoinQueue(conn *transport.Conn) bool {
+	waited := v.progress.leftQueue
+	if v.progress.leftQueue = 0; waited <= pressure.LateLag {
+		return false
+	}
+	conn.Requeue(waited)
+	return true
 }

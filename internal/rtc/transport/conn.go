@@ -206,6 +206,9 @@ func (c *Conn) SetUrgency(u Urgency) { c.urgency = u }
 // when the tick fell due, and books the next from then, makes the shard a queue in which the oldest media leaves first.
 func (c *Conn) Queued() time.Duration { return c.queued }
 
+// Requeue raises Queued from within Tick, so that the handler can book the next tick that far in the past.
+func (c *Conn) Requeue(waited time.Duration) { c.queued, c.urgency = max(c.queued, waited), Routine }
+
 // Late returns, from within Tick, how late that is, whether for the path or the processor.
 func (c *Conn) Late() time.Duration { return c.late }
 
