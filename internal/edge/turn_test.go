@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/offer"
+	"spillway.example/spillway/internal/rtc/transport"
 )
 
 // queue is one viewer of a stream of one packet a frame, whose ticks wait for the edge's link.
@@ -69,5 +70,15 @@ func TestAJoinerCatchesUpOnlyWhileTheLinkHasTimeToSpare(t *testing.T) {
 		if got < want-3 || got > want+3 {
 			t.Errorf("with ticks waiting %v, %d frames left in the time of 50, want about %d", queued, got, want)
 		}
+	}
+}
+
+func TestAViewerWhoseLeaseReturnsRejoinsALongQueueOnceAtItsOldPlace(t *testing.T) {
+	q, conn := newQueue(), new(transport.Conn)
+	if q.progress.leftQueue = 30 * ms; q.rejoinQueue(conn) || conn.Queued() != 0 {
+		t.Errorf("after a short queue its tick is booked %v ago", conn.Queued())
+	}
+	if q.progress.leftQueue = 300 * ms; !q.rejoinQueue(conn) || conn.Queued() != 300*ms || q.rejoinQueue(conn) {
+		t.Errorf("after a queue of 300 ms its tick is booked %v ago, or more than once", conn.Queued())
 	}
 }

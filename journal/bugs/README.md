@@ -157,6 +157,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A keyframe that both connections waited for was shown by neither](keyframe-lost-between-connections.md)
 - [The lab passed a run in which nobody got any sound](lab-ignores-missing-sound.md)
 - [The lab passed runs that had not done or measured what was asked](lab-passes-wrongly.md)
+- [A short lapse of leases put a full path's viewers out of order](lapsed-lease-loses-the-queue.md)
 - [In a rush of joins, a few viewers had neither a picture nor a reason in 3 s](late-answers-in-a-rush.md)
 - [A caller that fell behind stayed behind](late-caller.md)
 - [A late layer held its viewers on the lowest](late-layer.md)
