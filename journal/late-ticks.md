@@ -29,6 +29,8 @@ The rig's viewers have the event's link with 2% bursty loss and its keyframe sto
 
 With a mean of up to 130 ms (`busy-thin`), which is about what the records show, 81 of 600 ran over 1 s behind before, and none after. Those who froze for over 1 s fell from 25 to 1, and skips from 2,299 to 147.
 
+On real processes, `overload/core-slows-thin` broke P6 77 and 103 times before, and not at all after, in two alternating runs each.
+
 **The cost** is on links that cannot take a long train. They now freeze where they ran late, and overflow more.
 
 | Link; mean lag up to | Over 1 s behind, before | After | Froze for over 1 s, before | After |
