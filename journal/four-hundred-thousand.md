@@ -18,3 +18,5 @@ a packet to a peer that has been idle for half a minute. Do gossip, arbiters and
 The lag differs threefold between guests, so this needs two dozen of them.
 
 **A fifth question.** Breadth misses its limit on imbalance because an edge of three shards has only twelve backups. Do 48 meet it, and what do they cost? That needs all 80 edges, though not all their viewers.
+
+A second pilot of that size then checks the changes to the lab, before the final run depends on them.
