@@ -20,3 +20,52 @@ The lag differs threefold between guests, so this needs two dozen of them.
 **A fifth question.** Breadth misses its limit on imbalance because an edge of three shards has only twelve backups. Do 48 meet it, and what do they cost? That needs all 80 edges, though not all their viewers.
 
 A second pilot of that size then checks the changes to the lab, before the final run depends on them.
+
+## The runs before the final code
+
+The guests were Zen 5 on shared hosts. No machine was left out of any run.
+
+| Run | Build | Verdict | Clean | Violations | Core-hours |
+|---|---|---|---|---|---|
+| Event, 8,800 on 4 machines with viewers | bfc2281e | Failed | 99.93% | P6 5 | 2 |
+| Breadth, 400,000 | bfc2281e | Void: one shard lagged by 7.2 s, and gave up | 97.80% | P1 45, P2 7, P4 2,799, P5 2,833, P6 3,759, P7 129 | 51 |
+| Event, 400,000 on 182 | bfc2281e | Void: five shards lagged by 312 to 402 ms | 99.91% | P4 12, P6 202. Three edges crashed | 177 |
+| A thin event on 304 guests of one core | 34b33b0b | None: the fleet did not form in 60 s | | | 34 |
+| Event, 52,800 on 24. On half of them the lab was 3 steps less nice | b2333b86 | Void: one shard lagged by 602 ms | 97.80% | P4 1,096 and P7 2, all on that machine | 13 |
+| Breadth, 240,000, with 48 backups an edge | 42f1f5f3 with that change | **Passed** | 99.66% | None | 50 |
+| Event, 47,500 on 24, seed 2, `--nice 2` | 374aa1d8 | **Passed** | 99.97% | None | 13 |
+
+The event's 608 nodes formed a fleet in under 15 s, and it carried 2,696 Gbit/s at the first try.
+
+### What they found in the product
+
+| Finding | Outcome |
+|---|---|
+| Three of 364 edges panicked as their viewers left | [Fixed](bugs/edge-panics-as-viewers-leave.md). It was a data race |
+| 201 of the event's 202 late pictures were on thin links. They came in clusters, on six machines, mostly while those were short of processor time | [Fixed](bugs/thin-link-late-after-repair.md). We had taken it for a tail of random loss |
+| 408 stock viewers in breadth were never taken over, although one of their backups survived. Nearly all came from two edges whose tunnels were dropping packets | [Fixed](bugs/death-after-lost-renewals.md) |
+| Breadth's busiest edge was 30% above the mean | [Backups are spread wider](spread-of-backups.md) |
+| One machine said `full` for 0.3 s at the end of the surge | An edge whose time is stolen now closes only if that lasts. That this was the cause is inferred |
+
+Apart from those 408, and 23 late pictures behind full tunnels, every violation in the first breadth run was at a viewer that ran on the lagging machine or sat on its edge.
+Its host had stolen 389 core-seconds from it, against 217 at the next worst. The flaws under P1 and P2 were holes and reorderings on the wires of six of its witnesses, whose sessions had crossed
+a tunnel that dropped 146,000 packets. No decoder saw one.
+
+### What they found in the lab and the guests
+
+**A host can take a fifth of a guest's time after its speed has been measured.** One of 24 lost 8% during the measurement and 21% in the run. It refused 291 viewers, and lagged.
+The kernel charges stolen time to no process, so `speed` had ignored it. It now counts it, and reports give it for each machine. That still cannot foresee a change.
+
+**The lab's lag peaks in rounds of keyframes,** when eight workers and six shards all want the eight cores. With 2,200 viewers its median over machines was 177 ms.
+
+| Change | Worst lag of a machine |
+|---|---|
+| None, on 12 machines | 99 to 205 ms, median 149 |
+| The lab 3 steps less nice than the nodes, on 11 others in the same run | 81 to 133 ms, median 100. The twelfth was the machine that lost 21% |
+| No collection in the lab's heap until 115 s | Not measured by itself. Before, three of the four worst lags of the 24 came during a collection |
+| That, `--nice 2`, and 1,980 viewers | 68 to 153 ms, median 112 |
+
+`--nice` makes the edges wait in the lab's place, so it is no easier for them. The lag runs from a pass's oldest packet to the end of that pass, which overstates the wait by up to a pass. We left that measure as it was.
+
+**More than 256 guests cannot be used.** The fleet of 782 nodes did not form there. Its guests were full for the first 15 s, so larger ones might have done better, but a failed final run would have cost 250 core-hours.
+So the event has at most about 200 machines with viewers. Putting relays on those machines too would allow 254. We did not try it, since a trunk whose machine is busy delays every edge below it.
