@@ -21,11 +21,9 @@ Not run: `faults/edge-cut-from-viewers`, `edge-kill`, `edge-long-pause`, `edge-s
 
 ## Two of those, traced later
 
-`faults/sender-back-at-once` passed in its next run, with every session covered. It needed no further change once second backups could take over.
+`faults/sender-back-at-once` passed its next two runs, with seeds 1 and 2. It needed no further change once second backups could take over.
 
-`faults/origin-all-down` missed `outage_cpu` again, with 1.05 and 1.13, where 0f49a61 gave 0.92. A profile of two edges in the outage had no hot spot. Serving HTTP took 42%, and collecting garbage 10%.
-One part was new: to see whether a ticket is the client's own, the door parsed every offer, also those that it then refused. That took 6%, and made garbage.
-It now searches the text for fingerprints, and parses only if they differ from each other or from the ticket's. A cache of parsed offers was dropped on paper, because each retry has new ICE credentials.
+`faults/origin-all-down` [still misses its threshold](bugs/outage-costs-more-than-sending.md) in most runs.
 
 ## Every run, in order
 

@@ -16,6 +16,7 @@ func init() {
 	}{
 		"cut-calls-make-viewers-ask-again":       {edgeLosesItsCalls, `asked again`},
 		"a-deep-queue-keeps-collapsing":          {pathNarrowsBehindADeepQueue, `still froze`},
+		"an-unproven-path-refuses-migrations":    {edgeDiesBesideAnUnprovenPath, `asked again`},
 		"one-neighbour-drops-sessions":           {edgeDiesBesideOneBusyNeighbour, `asked again`},
 		"a-cut-backup-aborts-a-migrated-session": {backupIsCutAsAnEdgeDiesInAHandshake, `neither video nor word`},
 		"a-keyframe-follows-a-death":             {edgeDiesJustBeforeAKeyframe, `had no video`},
@@ -64,6 +65,21 @@ func pathNarrowsBehindADeepQueue(w *world) {
 	settled := now()
 	time.Sleep(20 * time.Second)
 	w.expect(crowd, 0, "still froze 15 s after the path had narrowed", func(v *watcher) bool { return v.longestGap(since(settled)).length() > freeze })
+}
+
+// edgeDiesBesideAnUnprovenPath kills an edge whose neighbour's path has no limit, but has never carried so many viewers.
+func edgeDiesBesideAnUnprovenPath(w *world) {
+	w.start(twoEdges(stream{frameRate: 10, bitrates: [...]int{80_000, 80_000, 80_000}}, 250*time.Millisecond, simnet.Path{}))
+	for i, count := range []int{160, 60} {
+		for _, v := range w.arrive(count, 5*time.Second) {
+			v.query = "?edge=" + w.edges[i].name
+		}
+	}
+	time.Sleep(8 * time.Second)
+	began := now()
+	w.kill(w.edges[0])
+	time.Sleep(resumeWithin)
+	w.expectNoOffers(w.viewers, began)
 }
 
 // edgeDiesBesideOneBusyNeighbour kills one of two edges. The other's stated path carries all viewers once it has lowered their layers.

@@ -5,6 +5,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 ## Open
 
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
+- [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
@@ -20,7 +21,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
-- [The tournament collapses at full size on 32 cores](tournament-collapses-at-full-size.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 
 ## Partly fixed
@@ -36,6 +36,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
+- [An edge said `full` because other work had its cores for a second](full-while-others-have-the-core.md)
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
 - [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
 - [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)
@@ -47,6 +48,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The player's offers all went into one dead HTTP/2 connection](offers-in-a-dead-connection.md)
 - [Stopping a sender just after starting its successor stops the picture for a group](old-sender-stopped-too-soon.md)
 - [A zone's only other edge drops sessions that would fit it 2 s later](one-neighbour-drops-sessions.md)
+- [With every origin down, edges work harder than they did sending](outage-costs-more-than-sending.md)
 - [On a poor link, a picture stands or runs late](poor-links.md)
 - [A rush of viewers during a fault is sometimes answered late or wrongly](rush-during-a-fault.md)
 - [Some peers fill the send buffer that all share](send-buffer.md)
@@ -155,6 +157,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Joins wait too long at a core that is full](joins-at-a-slow-core.md)
 - [A key with an empty certificate served plain HTTP in silence](key-without-certificate.md)
 - [A keyframe that both connections waited for was shown by neither](keyframe-lost-between-connections.md)
+- [Many keyframes at once overflowed an origin's socket](keyframes-overflow-an-origins-socket.md)
 - [The lab passed a run in which nobody got any sound](lab-ignores-missing-sound.md)
 - [The lab passed runs that had not done or measured what was asked](lab-passes-wrongly.md)
 - [A short lapse of leases put a full path's viewers out of order](lapsed-lease-loses-the-queue.md)
@@ -190,6 +193,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Nodes of two releases worked together](mixed-releases.md)
 - [A move from one fleet to another showed pictures twice, or blamed the link](move-between-fleets.md)
 - [A viewer that moved while it caught up lost a whole group](move-while-catching-up.md)
+- [A viewer who was failing over waited behind the refused crowd, for room that was only reserved](mover-waits-behind-the-crowd.md)
 - [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
 - [A takeover muted a healthy sender for a whole group](muted-for-a-guess.md)
 - [A muted viewer ended for good if it moved while its stream was sound alone](muted-mover.md)
@@ -296,6 +300,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two drains in a row cost a stream with sound a whole group](sound-passes-the-picture.md)
 - [A mover got a keyframe twice if the sound trailed a sparse picture](sound-trails-a-sparse-picture.md)
 - [A split went on though its edges had only crashed, and for ever in a fleet of two](split-outlasts-its-signs.md)
+- [A viewer who had migrated to an earlier edge waited out its stagger without a picture](stagger-in-the-interim.md)
 - [Keyframes went out with the parameter sets of another size](stale-parameter-sets.md)
 - [The wrong nodes were blamed for an old list](stale-revocations.md)
 - [A stalled sender that published again repeated pictures](stalled-sender-returns.md)
@@ -315,6 +320,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
 - [With many streams, a new publication's timeline began in the past](timeline-from-a-stale-record.md)
+- [Busy nodes took their links for full](tournament-collapses-at-full-size.md)
 - [A standby that trails unseen repeats pictures](trailing-connection.md)
 - [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
 - [Tokens of one second were one token](twin-tokens.md)

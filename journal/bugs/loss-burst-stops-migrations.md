@@ -5,6 +5,8 @@ State: open
 In `scale/event` without `edge_rate`, an edge is paused 10 s after all viewers have lost 2% of their packets. In both runs on real machines, its backup refused all of our own clients as `queued: the edge's path is booked`:
 543 of 866 sessions, and 982 of 1,504. They asked again, with gaps of up to 3.8 s. The same fault before the loss, or 18 s after it, migrated everyone. The path was loopback.
 
-A migration may book only what an unstated path has been proved to carry, and the loss probably lowers that. With `--max-mbit` it did not happen, in two runs. No test shows it yet.
+A migration may book only what an unstated path has been proved to carry, and the loss probably lowers that. With `--max-mbit` it did not happen, in two runs.
+
+**Test.** `TestKnownIssues/an-unproven-path-refuses-migrations` gets the same refusal from a backup that has never carried so many viewers. Loss alone did not bring it about in the simulation, with 200 viewers at 5 and 10%.
 
 Six simulated runs did not show it. They had 130 to 180 viewers on two edges, of whom three quarters lost 2 to 6% of their packets at random for 8 s. The real runs also had bursts of loss, keyframe requests and busy cores.
