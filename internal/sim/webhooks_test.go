@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/node"
 	"spillway.example/spillway/internal/ops/webhook"
 	"spillway.example/spillway/internal/sim/simnet"
@@ -19,6 +20,7 @@ func init() {
 	schedules["webhooks-origin-dies"] = schedule{webhooksOriginDies, 4}
 	schedules["webhooks-across-a-split"] = schedule{webhooksAcrossASplit, 4}
 	schedules["webhooks-lone-origin"] = schedule{webhooksLoneOrigin, 4}
+	schedules["webhooks-brief-senders"] = schedule{webhooksOfBriefSenders, 4}
 	schedules["webhooks-origins-take-turns"] = schedule{webhooksOriginsTakeTurns, 4}
 }
 
@@ -167,4 +169,25 @@ func webhooksOriginsTakeTurns(w *world) {
 	time.Sleep(5 * time.Second)
 	slices.SortFunc(r.events, func(a, b webhook.Payload) int { return a.Timestamp.Compare(b.Timestamp) })
 	w.expectEvents(r, "started origin-1", "takeover origin-1", "takeover origin-2")
+}
+
+// webhooksOfBriefSenders has senders come and go at one origin while another hangs, so that each round of calls times out.
+func webhooksOfBriefSenders(w *world) {
+	r := w.receiveWebhooks(false)
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.senderQuery = 3, "?origin=origin-2"
+	w.start(l)
+	time.Sleep(2 * time.Second)
+	w.pause(w.origins[2])
+	w.pause(w.edges[1])
+	const senders = 6
+	for i := range senders {
+		brief := w.publishAs(media.StreamID{Broadcast: "cup", Stream: fmt.Sprint("brief", i)}, l.senderQuery)
+		time.Sleep(between(w, 1500*time.Millisecond, 2*time.Second))
+		brief.leave()
+	}
+	time.Sleep(25 * time.Second)
+	if starts := slices.DeleteFunc(r.events, func(e webhook.Payload) bool { return e.Type != webhook.Started }); len(starts) != 1+senders {
+		w.failf("the receiver has had %d of %d starts", len(starts), 1+senders)
+	}
 }

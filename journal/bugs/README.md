@@ -84,6 +84,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A rise of the bitrate froze most viewers of a full link](bitrate-rises.md)
 - [A stream with no picture became the main one at every new session](blank-main-picture.md)
 - [After two blocked viewers, an edge granted a crowd more sessions than it had seats](blocked-viewers-mislead-doors.md)
+- [A sender came and went unreported while an origin was silent](brief-sender-has-no-webhook.md)
 - [One burst of loss in its handshake made a browser leave a healthy edge](burst-in-a-browsers-handshake.md)
 - [A passing burst of the bitrate sent viewers away](burst-sends-viewers-away.md)
 - [A door that was behind sent a crowd round doors that were as busy](busy-door-sends-a-crowd-round.md)

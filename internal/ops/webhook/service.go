@@ -116,6 +116,7 @@ func (s *Service) page(_ context.Context, after string) (page []History, _ error
 // Run sends webhooks until the context ends.
 func (s *Service) Run(ctx context.Context) {
 	go s.keepSaved(ctx)
+	go s.watchOwnSenders(ctx)
 	for range ticks(ctx, roundInterval) {
 		s.round(ctx)
 	}
@@ -136,10 +137,13 @@ func ticks(ctx context.Context, interval time.Duration) func(yield func() bool) 
 
 // round asks all origins for their senders, and sends the events that are due.
 func (s *Service) round(ctx context.Context) {
-	origins := s.config.Running(fleet.Origin)
+	began, origins := time.Now(), s.config.Running(fleet.Origin)
 	reports := peers.Call(ctx, s.config.Peers, origins, reportCall, struct{}{})
 	rank, delivered := s.followOthers(ctx, reports)
 	notLive := s.confirmEnds(ctx, len(reports) == len(origins))
+	if time.Since(began) > roundInterval/2 { // watchOwnSenders may have seen a later sender, which an old report would displace
+		reports[s.config.Name] = s.config.Senders()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
@@ -151,6 +155,22 @@ func (s *Service) round(ctx context.Context) {
 	s.tracker.observe(now, reports, notLive)
 	s.tracker.noteDelivered(now, delivered)
 	s.startDue(ctx)
+}
+
+// watchOwnSenders notes this origin's senders while a round waits for silent nodes. One could otherwise come and go unseen.
+func (s *Service) watchOwnSenders(ctx context.Context) {
+	for range ticks(ctx, roundInterval) {
+		s.mu.Lock()
+		overdue := time.Since(s.roundAt) > roundInterval*3/2
+		s.mu.Unlock()
+		if !overdue {
+			continue
+		}
+		own := s.config.Senders()
+		s.mu.Lock()
+		s.tracker.observeOwn(time.Now(), own)
+		s.mu.Unlock()
+	}
 }
 
 // followOthers takes note of the other origins that send to the same receiver.

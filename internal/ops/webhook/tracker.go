@@ -118,6 +118,19 @@ func (t *tracker) observe(now time.Time, reports map[string]Report, notLive func
 	}
 }
 
+// observeOwn takes this origin's report alone. That can show only that a session is newer than all of its stream's events.
+func (t *tracker) observeOwn(now time.Time, own Report) {
+	for _, airing := range own.OnAir {
+		s := t.stream(airing.Stream)
+		if airing.Since > s.Latest.At {
+			t.add(now, s, s.Latest.thenOnAir(now.UnixMilli(), airing))
+		}
+		if s.Latest.live() && s.Latest.Airing.is(airing) {
+			s.onAirAt, s.missingAt = now, time.Time{}
+		}
+	}
+}
+
 func (t *tracker) endIfDue(now time.Time, s *stream, seen sighting, originAnswers bool) {
 	reason, grace := SenderLost, endGrace
 	if seen.stoppedAt >= s.Latest.Airing.Since {
