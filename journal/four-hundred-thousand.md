@@ -62,7 +62,7 @@ The kernel charges stolen time to no process, so `speed` had ignored it. It now 
 |---|---|
 | None, on 12 machines | 99 to 205 ms, median 149 |
 | The lab 3 steps less nice than the nodes, on 11 others in the same run | 81 to 133 ms, median 100. The twelfth was the machine that lost 21% |
-| No collection in the lab's heap until 115 s | Not measured by itself. Before, three of the four worst lags of the 24 came during a collection |
+| No collection in the lab's heap until 115 s | Not measured by itself. Before, five of the 24 had their worst lag during a collection, the two worst among them |
 | That, `--nice 2`, and 1,980 viewers | 68 to 153 ms, median 112 |
 
 `--nice` makes the edges wait in the lab's place, so it is no easier for them. The lag runs from a pass's oldest packet to the end of that pass, which overstates the wait by up to a pass. We left that measure as it was.
