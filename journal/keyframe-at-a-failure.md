@@ -17,6 +17,10 @@ The backup lacks one fact: whether the edge sent that keyframe. Only a message b
 |---|---|---|
 | `migrate-at-a-keyframe`, with groups of 4 s | 6 of 20 seeds froze for over 4 s | None |
 | `migrate-twice-in-a-group` | 6 of 10 seeds failed | None |
+| `migrate-after-asking-again` | 5 of 8 seeds failed | None of 60 |
+
+At first only migrated sessions were parked. In one run of `faults/edge-twice`, some viewers had asked again after the first failure, and 9 starts then took up to 3.4 s.
+Such a session is now parked too, if its offer named its last frame in the same publication, and its old session has stopped.
 
 The longest freeze with such an encoder hardly changes. An edge that dies just *after* a keyframe still costs a whole group.
 

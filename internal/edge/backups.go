@@ -52,7 +52,7 @@ func (v *viewer) tellPublications() {
 	}
 }
 
-// parkStreams tells the backups of a migrated viewer which streams have long been waiting for their first keyframe.
+// parkStreams tells the backups of a viewer from another edge which streams have long been waiting for their first keyframe.
 // Each then sends that keyframe only once the backups know of it, which takes a round trip.
 func (v *viewer) parkStreams(now mono.Time) {
 	m := &v.migration

@@ -39,7 +39,7 @@ type migration struct {
 	drainedAt      mono.Time       // when a drain first found no backup for it
 	plan           handOverPlan
 	continuing     bool  // it was handed to this edge, and some stream has yet to find its last frame
-	awaitsKeys     bool  // it has migrated to this edge, and some stream has yet to begin
+	awaitsKeys     bool  // it has come from another edge, and some stream has yet to begin
 	holdsHandshake bool  // see finishHandshake
 	exercises      uint8 // how often every SSRC has been given a packet since the session became worn
 	goesOn         bool  // the session has ended at this edge, but a backup may have it
@@ -52,7 +52,7 @@ func (v *viewer) prepareMigration(request signal.WatchRequest, offered *offer.Vi
 	if v.edge.backups != nil && (offered.WantsNames || !offered.Overlaps) {
 		d := &backup.Viewing{Request: request, Offer: *offered}
 		d.Request.Offer, d.Request.Replaces, d.Offer.Remote.Turns = "", "", nil
-		v.migration.viewing = d
+		v.migration.viewing, v.migration.awaitsKeys = d, request.Moved
 	}
 }
 

@@ -15,8 +15,10 @@ func (c *Cursor) Begun() bool { return c.begun }
 
 // Park makes a migrated cursor that waits for its first keyframe take none until Unpark. If this edge fails too, its backup
 // then knows that the viewer has not had that keyframe, and need not wait for another. It reports whether the cursor's Place has changed.
+// It does the same for a viewer who has asked again, if that has named its last frame in this publication.
 func (c *Cursor) Park(now mono.Time) bool {
-	if c.begun || c.parked || c.migrated == nil || c.lastSent != nil || c.Followed() == 0 || c.canOpen(now) {
+	resumes := c.migrated != nil || c.seen.Name == c.Followed() && c.seen.Age != media.StillPlaying
+	if c.begun || c.parked || !resumes || c.lastSent != nil || c.Followed() == 0 || c.canOpen(now) {
 		return false
 	}
 	c.parked = true
