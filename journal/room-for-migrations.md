@@ -91,4 +91,4 @@ Two later runs of that case had 57% and 60% at the least, so the survivor's view
 The rest asked again, and the shared core admitted 15 to 65 a second, refusing the others as `busy`.
 
 A last run had 42% at the least, and 83% from 8 s on. 126 of 610 sessions fitted the proven room, and the shared core again admitted only 7 to 100 of the rest a second.
-We tried taking our own clients over beyond that room at the pace of offers, as stock clients are. The survivor's viewers then froze in 4 of 12 seeds of `narrow-backup`, so that was dropped.
+We tried taking our own clients over beyond that room at the pace of offers, as stock clients are. That gave 62% and 79% in one run, which still fails. The survivor's viewers also froze in 4 of 12 seeds of `narrow-backup`, so that was dropped.
