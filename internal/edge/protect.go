@@ -61,9 +61,15 @@ func (v *viewer) protect(now mono.Time, s *stream) {
 func (v *viewer) sendCopies(now mono.Time, s *stream, limit int) {
 	p, batch := &s.protection, &v.shard.batch
 	for ; len(p.copies) > 0 && now >= p.copies[0].due && batch.Bytes() < limit; p.copies = p.copies[1:] {
-		if v.canSpare(1) && batch.Repair(&s.video, p.copies[0].seq) {
+		if v.canSpare(1) && !v.copyExpired(now, s, p.copies[0]) && batch.Repair(&s.video, p.copies[0].seq) {
 			v.repairs.budget -= repairCost
 			v.shard.repairs.Add(1)
 		}
 	}
+}
+
+// copyExpired reports whether a late tick has kept a copy waiting past its frame's deadline.
+func (v *viewer) copyExpired(now mono.Time, s *stream, c plannedCopy) bool {
+	f := s.video.FrameOf(c.seq)
+	return f != nil && now.Sub(c.due) > copyGap && s.frames.Stale(now, f, v.link.Transit(v.shard.batch.Bytes()))
 }
