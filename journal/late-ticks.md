@@ -11,7 +11,7 @@ So they fell behind by 0.4 s a second. Their edges were also [recovering](pressu
 
 - **Every frame keeps its deadline,** whatever the edge's state. A recovering edge only leaps to keyframes sooner, and gives repairs the most grace.
 - **A late delta frame leaves in one train.** The deadline is checked when a frame is begun, and the next tick may be 0.3 s away.
-- **A late repair must end a stall, or travel with one that does.** A frame that has been given up stays so.
+- **A late repair must end a stall, or travel with one that does.** A frame that has been given up stays so, and an unrequested copy expires if its tick is late.
 - **Late ticks fill the link until the next one,** up to 160 ms of its queue. That needs two late ticks in a row, and stops at 10% loss. The pacer's model of the queue now counts such a train in full.
 
 The first three give the bound: a frame is expected within 0.8 s and a repair within 0.85 s, or the video has stalled first. The fourth keeps viewers away from the bound.
@@ -29,6 +29,8 @@ The rig's viewers have the event's link with 2% bursty loss and its keyframe sto
 
 With a mean of up to 130 ms (`busy-thin`), which is about what the records show, 81 of 600 ran over 1 s behind before, and none after. Those who froze for over 1 s fell from 25 to 1, and skips from 2,299 to 147.
 
+Of 10,000 fresh `swamped-thin` viewers, none ran over 1 s behind without a stall, and 4 passed 0.9 s.
+
 On real processes, `overload/core-slows-thin` broke P6 77 and 103 times before, and not at all after, in two alternating runs each.
 
 **The cost** is on links that cannot take a long train. They now freeze where they ran late, and overflow more.
@@ -38,6 +40,9 @@ On real processes, `overload/core-slows-thin` broke P6 77 and 103 times before, 
 | A queue of 60 ms; 130 ms | 0.3% | 0 | 0.5% | 7% |
 | A queue of 60 ms; 250 ms | 11% | 0 | 15% | 38% |
 | 1.3 Mbit/s with 4% loss; 400 ms | 27% | 0 | 15% | 41% |
+
+A client that is not a browser gets 32 kB at once at most, so long trains do not help it. With them switched off, no `busy-thin` viewer of 1,000 ran late, but 19% froze for over 1 s.
+That trial also found the copies: 2 of 1,000 viewers behind a short queue were 1.0 s late through one.
 
 `go test ./internal/edge -run xxx -bench Populations/busy-thin -benchtime 1x -links 2000` draws more.
 

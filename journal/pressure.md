@@ -27,7 +27,9 @@ The simulation had missed this because its stream is thin and only its costs are
 A core that is 35% short falls behind by 0.26 s a second, and lower layers end that at the next keyframe. Running late for one group is better than freezing.
 So while the controller says `Recovering`, all viewers share the delay: nobody is surplus, no frame is given up before there is a keyframe to go on from, and no repair is refused for being late.
 
-That holds only if the lowest layers fit, the load is under 1.7, and under a quarter of the viewers are new. A crowd must still not delay earlier viewers.
+That broke P6 at scale, so [frames now keep their deadline](late-ticks.md) in this state too.
+
+Sharing holds only if the lowest layers fit, the load is under 1.7, and under a quarter of the viewers are new. A crowd must still not delay earlier viewers.
 It does not apply to a viewer whose own link is too thin for its layers.
 
 | Step, in `unsegmented-core-slows` | Seeds | Viewers who froze | Over 1 s behind for a moment |
