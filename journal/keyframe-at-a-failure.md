@@ -20,7 +20,8 @@ The backup lacks one fact: whether the edge sent that keyframe. Only a message b
 | `migrate-after-asking-again` | 5 of 8 seeds failed | None of 60 |
 
 At first only migrated sessions were parked. In one run of `faults/edge-twice`, some viewers had asked again after the first failure, and 9 starts then took up to 3.4 s.
-Such a session is now parked too, if its offer named its last frame in the same publication, and its old session has stopped.
+Such a session is now parked too, if its offer named its last frame in the same publication, and its old session has stopped. The scenario then passed three runs of three.
+A session that is under 0.5 s old when its edge fails is not parked yet, and can still lose that keyframe.
 
 The longest freeze with such an encoder hardly changes. An edge that dies just *after* a keyframe still costs a whole group.
 
