@@ -158,6 +158,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Joins wait too long at a core that is full](joins-at-a-slow-core.md)
 - [A key with an empty certificate served plain HTTP in silence](key-without-certificate.md)
 - [A keyframe that both connections waited for was shown by neither](keyframe-lost-between-connections.md)
+- [An edge that is cut from its viewers uses up their next keyframe](keyframe-sent-into-a-cut.md)
 - [Many keyframes at once overflowed an origin's socket](keyframes-overflow-an-origins-socket.md)
 - [The lab passed a run in which nobody got any sound](lab-ignores-missing-sound.md)
 - [The lab passed runs that had not done or measured what was asked](lab-passes-wrongly.md)

@@ -52,6 +52,7 @@ The lab's stock viewers used to give a silent handshake up after 1.5 s, like our
 | The edge has no other viewer, as just after its start | No pact was open, so no backup watched it | A stock client's offer opens the pacts |
 
 The edge's own alert does rest on a connected client's ignoring plain text (RFC 6347, 4.1), in one case: a backup has got the keys and taken over, but its grant never reached the edge.
+We patched edges to send every connected client that alert. Chromium, Firefox, GStreamer, Pion and libdatachannel all played on, through a kill and a drain. That trial ran on two cores, and GStreamer's audio gap at the kill was 1.4 s.
 
 **What is left.** The viewer has no video until its page asks again. Our own clients' handshakes are not held, since they ask again. Nor are those of passive viewers.
 If one backup is cut from the other edges and the edge dies within 0.3 s, that backup can abort a session which the other has taken over. The known issue `a-cut-backup-aborts-a-migrated-session` holds that.

@@ -26,3 +26,4 @@ A planned hand-over also ignored that the edge had already found the viewer out 
 | Hand over only what has been acknowledged to the last packet | The video would stop for a round trip, and the backup can repair a hole that the client sees |
 
 **Tests.** `hand-over-after-a-lost-start` in `sim` failed 15 of its 20 seeds without the fix. `hand-over-without-feedback` shows that the check spares the keyframe.
+`faults/edge-twice` passed its one run afterwards, with 2,000 viewers.
