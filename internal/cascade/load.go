@@ -42,3 +42,23 @@ func (n *Node) Busy() time.Duration {
 	}
 	return time.Duration(n.load.busy.Load())
 }
+
+// A feed is heavy above heavyFeed datagrams a second, about 200 Mbit/s, as averaged over intakeMemory.
+const heavyFeed, intakeMemory = 20_000, time.Second
+
+// intakeMeter measures how fast datagrams come to a node.
+type intakeMeter struct {
+	heavy atomic.Bool
+
+	datagrams int // since the last sample
+	rate      float64
+	sampledAt mono.Time
+}
+
+func (m *intakeMeter) sample(now mono.Time) {
+	if span := now.Sub(m.sampledAt); span >= pollInterval {
+		m.rate += (float64(m.datagrams)/span.Seconds() - m.rate) * min(span.Seconds()/intakeMemory.Seconds(), 1)
+		m.datagrams, m.sampledAt = 0, now
+		m.heavy.Store(m.rate > heavyFeed)
+	}
+}

@@ -1,0 +1,13 @@
+# A heavy feed starved a crowded edge
+
+State: fixed
+
+Found by: `scenarios/bench/origin.sh 128 4`
+
+**How it showed.** Edges of one shard, each with 128 streams of 8 Mbit/s, got about 50,000 of 125,000 chunks a second once they had some dozens of viewers. Each used 0.84 cores.
+
+**Cause.** A shard with over 32 sessions reads the edge's feed between its naps, to save wake-ups. It reads 512 datagrams at most each time, and has its viewers to serve on the same thread.
+
+**Fix.** Above 20,000 datagrams a second, the feed stays on its own goroutine. The feed of the headline's four streams is a fifth of that.
+
+**Test.** `TestShardsLeaveAHeavyFeedToTheNodesOwnGoroutine` in `internal/cascade`.
