@@ -10,16 +10,37 @@ The scenario `tournament` does all that on real processes. Every figure below is
 | Run | Result |
 |---|---|
 | 500 streams and 5,000 viewers on 8 cores | The cores saturated, and the lab ran out of its 20,000 open files. The audience is now shared between processes |
-| 2,000 senders, started at 200 a second | They never all went live ([the bug](bugs/senders-crowd-stalls-origins.md)). The lab now starts 67 a second, which takes 6 to 9 cores |
+| 2,000 senders, started at 200 a second | They never all went live ([the bug](bugs/senders-crowd-stalls-origins.md)). The lab then started 67 a second, until the runs in the next section |
 | 2,000 streams and 2,000 viewers on 16 cores | An edge's and a relay's death passed. An origin's death darkened everything |
 | The same with staggered senders | Every promise was kept. Origins closed 112 sessions needlessly ([the bug](bugs/timeline-from-a-stale-record.md)), and the idle edge took 1.5 Mbit/s in one second |
 | Full size on 32 cores, with those two mended | **It failed.** With 14,500 viewers it took 25 cores, and relays were 75% busy. Parents then took their links for full, and shed children. The surge saturated the machine, and nobody had video from then on |
 | 2,000 streams and 10,000 viewers on 32 cores | Every promise was kept, on 18 to 20 cores, and 99.56% were clean. The surge had a first frame in 309 ms at the 99th percentile, and an edge's first viewer in 825 ms at most. The idle edge took 0.1 Mbit/s, and 0.63 in its busiest second. **One threshold was missed:** six small streams reached four edges |
 
 Five of those six had one group of homes, and got a substitute as a first backup while the surge filled that group. The sixth was not traced.
-Why parents took their links for full was not traced either. A busy child reads late, which probably looks like loss and a queue.
+Parents took their links for full because of [their own delays](bugs/tournament-collapses-at-full-size.md).
 
 With 2,000 streams of 24 kbit/s and 2,000 viewers, the lab took 4 cores, six origins 3.3, four relays 2 and fifteen edges 3.3. Most of the lab's and the origins' time goes into waking up for single packets.
+
+## At full size
+
+Once the false overflow was fixed, the scenario got back its 110 s and its 200 senders a second. Both versions then ran three times in turn, alone on a guest of 32 cores.
+
+| Version | Result |
+|---|---|
+| Before | All three collapsed at about 12,000 viewers |
+| After, where the guest's processors waited 3 s in all for the host's | 20,000 viewers, P1 to P7 kept, and 99.59% clean. The surge had a first frame in 322 ms at the 99th percentile, and the idle edge took 0.58 Mbit/s in its busiest second. **Two thresholds were missed:** a first viewer waited 1,282 ms, and a small audience reached seven edges |
+| After, twice, where they waited 26 and 32 s | Both seated 20,000, and got through the surge and an edge's death. **They collapsed** at 60 s, after that edge's return, and at 67 s, after the relay's death |
+
+The machine is 82 to 88% busy at the peak. The two collapses were not traced, since their logs were not kept. They had four lines and one line about a full link, which may be cause or effect.
+A run on 16 cores that was sized too large collapsed in the same way, and no full link came first. Its origins' shards waited up to 400 ms for the tree's turn, which is when a sender gives up. Relays spent half their time on reports about streams that kept changing.
+
+With 900 streams and 9,000 viewers on 16 cores that were 90% busy, P1 to P7 held, but the lab's senders lagged too much for a verdict. One stream reached a fourth edge, for [one stock viewer's backup](bugs/two-home-edges-fail.md).
+At full size, 48 streams did. That rule is the likely cause, and the two aims conflict on edges this full: three homes cannot both hold every backup and outlive two deaths. Video that is lost for good counts for more than an extra copy of a stream.
+
+| Change | Gain by itself |
+|---|---|
+| With 200 streams on a link, an origin hears of other origins' streams in every third round | 3% of a relay's bits with 200 streams on three origins, in virtual time. Reports were 19% of a relay's time in a profile. The gain in time was not measured by itself |
+| With 200 streams in the fleet, a node asks for four times as many chunks at once | Four thick streams reach a first viewer's edge in 330 ms, from 1,210, in virtual time |
 
 ## Messages between rounds
 
@@ -64,8 +85,8 @@ Neither was measured by itself.
 
 ## What is left
 
-1. The run at full size. Begin with the false overflow, since it came 6 s before the machine saturated.
-2. Each relay tells every origin of every stream that it wants and gets, ten times a second, and hears that back. That cost grows with streams times origins times trunks. Word on another origin's streams could go less often.
+1. Recovery from saturation. An origin's shard should not wait for the tree's turn in `Publication.Poll`, and an arbiter should not repeat hundreds of changing streams to every origin in every report.
+2. Each relay tells every origin of every stream that it wants and gets, three times a second or more, and hears that back. That cost grows with streams times origins times trunks.
 3. Each arbiter follows every stream. Dividing the streams among them would end that. The limit of 4,096 streams has not been run.
 4. An origin that hears no arbiter for 0.25 s has all its children follow every stream, which adds load just when there is too much.
 5. A sender's offer is a call to every origin, and one that is refused is made to each in turn.
