@@ -8,6 +8,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
+- [A session that is handed over before its first frame waits for a new keyframe](early-hand-over-skips-the-cache.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [An edge that serves a stock client in the interim repairs nothing](interim-edge-gets-no-feedback.md)
@@ -21,6 +22,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
+- [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 
 ## Partly fixed
