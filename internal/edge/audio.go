@@ -109,3 +109,18 @@ func (v *viewer) repairAudio(now mono.Time, s *sound, nacks []byte) {
 		}
 	}
 }
+
+// owesOnlyAudio reports whether all the viewer's senders have paused, and it has acknowledged all its video.
+// A viewer cannot report the loss of the last audio packet before a pause, and no edge sends that again, so its silence proves nothing.
+func (v *viewer) owesOnlyAudio(now mono.Time) bool {
+	for i := range v.streams {
+		s := &v.streams[i]
+		if p := s.frames.Publication(); p != nil && now.Sub(p.LiveAt()) < unansweredDoubt {
+			return false
+		}
+		if _, number := s.video.Tail(); number != 0 && v.link.Unconfirmed(number) {
+			return false
+		}
+	}
+	return true
+}

@@ -187,7 +187,7 @@ func (v *viewer) waitsInVain(now mono.Time, conn *transport.Conn) bool {
 // A viewer that gets nothing may still be heard, so only its acknowledgements count.
 func (v *viewer) failsViewer(now mono.Time) bool {
 	m, reach := &v.migration, &v.edge.reach
-	if v.liveness.feedbacks < regularFeedback || !v.link.Overdue(now) {
+	if v.liveness.feedbacks < regularFeedback || !v.link.Overdue(now) || v.owesOnlyAudio(now) {
 		m.reachedAt, m.unreached = now, false
 	}
 	unreachedFor := now.Sub(max(m.reachedAt, v.liveness.acknowledged))

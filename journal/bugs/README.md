@@ -237,6 +237,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two alerts paged for viewers who had no trouble](pages-for-a-senders-trouble.md)
 - [The lab refused a run by hand that had a fault](parts-by-hand-refused.md)
 - [A pause of 1.1 s at the origin stopped the picture for 3.4 s](pause-costs-a-window.md)
+- [When every sender paused, healthy edges handed a few viewers over](pause-moves-healthy-viewers.md)
 - [A paused origin delivered frames a second time](paused-origin-repeats.md)
 - [An encoder that gave each PPS a new id went dark](picture-set-ids.md)
 - [Pion connects without checking its backups, and so cannot migrate](pion-connects-before-it-checks-a-backup.md)
