@@ -17,6 +17,7 @@ func init() {
 		"cut-calls-make-viewers-ask-again":       {edgeLosesItsCalls, `asked again`},
 		"a-deep-queue-keeps-collapsing":          {pathNarrowsBehindADeepQueue, `still froze`},
 		"an-unproven-path-refuses-migrations":    {edgeDiesBesideAnUnprovenPath, `asked again`},
+		"a-paused-edge-costs-more-audio":         {edgeIsPaused, `lost audio`},
 		"one-neighbour-drops-sessions":           {edgeDiesBesideOneBusyNeighbour, `asked again`},
 		"a-cut-backup-aborts-a-migrated-session": {backupIsCutAsAnEdgeDiesInAHandshake, `neither video nor word`},
 		"a-keyframe-follows-a-death":             {edgeDiesJustBeforeAKeyframe, `had no video`},
@@ -149,4 +150,14 @@ func crowdAtAnOverstatedPath(w *world) {
 	w.arrive(150, time.Second)
 	time.Sleep(8 * time.Second)
 	w.neverFreeze(first, since(0))
+}
+
+// edgeIsPaused holds a paused edge's viewers to the gap in audio that a dead edge's have.
+func edgeIsPaused(w *world) {
+	w.startMigrating(3)
+	crowd := w.seatOn(w.edges[0], 2)
+	w.pause(w.edges[0])
+	time.Sleep(audioGap + 100*time.Millisecond)
+	w.expect(crowd, 0, "lost audio for too long", func(v *watcher) bool { return now()-v.sounds[len(v.sounds)-1].at > audioGap })
+	time.Sleep(resumeWithin)
 }
