@@ -16,6 +16,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
 - [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
+- [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
@@ -69,6 +70,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A drain stops stock browser players for 16 s](a-drain-stops-stock-players-for-16-s.md)
 - [A forged alert can hide a goodbye](a-forged-alert-can-hide-a-goodbye.md)
 - [Both of a gateway's sessions end up at one origin](a-gateways-sessions-share-an-origin.md)
+- [A heavy feed starved a crowded edge](a-heavy-feed-starves-a-crowded-edge.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
 - [A viewer that is sent nothing makes its edge spin](a-viewer-that-is-sent-nothing-makes-the-edge-spin.md)
