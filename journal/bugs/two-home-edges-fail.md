@@ -21,6 +21,8 @@ Found by: a fault campaign on real processes
 | No limit by seats. A backup needs room for 2.5 times the sessions in its pact | 14. The four that were read had tight paths, and the survivor's own audience had grown into the room after the backups were chosen |
 | No limit by seats. Exact counts, and only 40% of a backup's capacity counts as room | 0 |
 
+On real processes, 265 stock viewers sat on edges of 200 seats, and the two busiest were killed 50 ms apart. All were clean, and the longest gap was 468 ms.
+
 A survivor that hands its own sessions over to make room was not built. It cannot help when all its viewers belong to the same group.
 
 **Cost.** A stream with stock viewers reaches more than three edges once its homes use 20 to 40% of what they carry on the lowest layers. The lower figure is for edges that have only that audience.
