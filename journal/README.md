@@ -165,6 +165,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Migrations and credits between real machines](lost-machines.md)
 - [What a share of the event costs on the machines that will run it](sizing-the-event.md)
 - [A second sweep of the scenarios, with migration](second-sweep.md)
+- [The scenarios that the second sweep left open](third-sweep.md)
 
 ## Tests and code
 

@@ -74,3 +74,7 @@ In `one-layer-core-slows`, 10 seeds of 20 froze 15 viewers without that, and 2 s
 This was not run on real processes. A drain's pace is 330 viewers a second, which is too slow for an edge of many thousands.
 
 The first version of the schedule passed without the change too. Its other edges were twice as fast, and doors had left the slow one a third idle.
+
+Later traces of three such seeds showed a viewer who was surplus and had no tick until its hand-over. Ticks were then 0.33 s apart, and a hand-over takes two or more.
+Serving a viewer whose hand-over is planned still froze someone in 6 seeds of 120, against 3 of 50 before. Also planning the hand-over in place of the first wait left 2 of 120.
+Neither was kept, because the rest was not traced and their effect on surges was not measured.
