@@ -24,6 +24,9 @@ With 36 senders on one core, in three alternating runs each:
 | Before | 2,494, 2,959 and 2,584 | 948, 1,359 and 1,070 | Broken in all |
 | With the spool | 0 | 0 | Kept in all |
 
+With 128 senders on four of 32 cores, senders were asked for 2,458 to 10,200 packets in three runs without the spool. With it they were asked for 0 to 4 in eight runs of nine, and for 427 in one whose edges [starved](a-heavy-feed-starves-a-crowded-edge.md).
+Once that was fixed too, three runs had no repair and only clean viewers.
+
 A node that is also an edge has no spool. There a flood of viewers' packets should be dropped, and not delayed.
 
 **Test.** `TestASpoolingShardLosesNothingOfABurstThatItCannotKeepUpWith` in `internal/rtc/transport`.
