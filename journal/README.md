@@ -61,6 +61,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [A hand-over goes on with the next frame](exact-hand-over.md)
 - [A keyframe that comes just after an edge has failed](keyframe-at-a-failure.md)
 - [The second backup takes over without the first](second-backup.md)
+- [Over how many edges an edge spreads its backups](spread-of-backups.md)
 
 ## A viewer's link
 
@@ -75,6 +76,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Repairing lost audio](audio-repair.md)
 - [Choosing each viewer's playout delay](playout-delay.md)
 - [Slow, lossy links with deep queues](mobile-links.md)
+- [Thin links on an edge whose ticks run late](late-ticks.md)
 
 ## Admission and overload
 
@@ -95,7 +97,6 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Calibrating an edge's path](calibration.md)
 - [Asking the network card for UDP segmentation](asking-the-card.md)
 - [One pressure level, and a core that slows](pressure.md)
-- [Thin links on an edge whose ticks run late](late-ticks.md)
 - [One place where an offer waits](one-wait.md)
 - [Room for migrations, and what became of the estimator](room-for-migrations.md)
 - [Which of the estimator's rules can go](estimator-rules.md)
@@ -115,6 +116,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Relays and origins on many cores](relays-on-many-cores.md)
 - [What each feature costs, against 0.6.0](feature-costs.md)
 - [What is left to save on an edge](edge-cost.md)
+- [A busy edge collects its heap a third as often](rare-collections.md)
 
 ## Access and operating
 
@@ -166,6 +168,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [What a share of the event costs on the machines that will run it](sizing-the-event.md)
 - [A second sweep of the scenarios, with migration](second-sweep.md)
 - [The scenarios that the second sweep left open](third-sweep.md)
+- [The event and the breadth test at 400,000 viewers, with backups](four-hundred-thousand.md)
 
 ## Tests and code
 
