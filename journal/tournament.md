@@ -31,6 +31,8 @@ Once the false overflow was fixed, the scenario got back its 110 s and its 200 s
 | After, where the guest's processors waited 3 s in all for the host's | 20,000 viewers, P1 to P7 kept, and 99.59% clean. The surge had a first frame in 322 ms at the 99th percentile, and the idle edge took 0.58 Mbit/s in its busiest second. **Two thresholds were missed:** a first viewer waited 1,282 ms, and a small audience reached seven edges |
 | After, twice, where they waited 26 and 32 s | Both seated 20,000, and got through the surge and an edge's death. **They collapsed** at 60 s, after that edge's return, and at 67 s, after the relay's death |
 
+A fourth run of the final code, on another guest of 32 cores that also ran other tests, collapsed at about 15,000 viewers. It got 23 cores at most. There, [a false overflow still came first](bugs/tournament-collapses-at-full-size.md).
+
 The machine is 82 to 88% busy at the peak. The two collapses were not traced, since their logs were not kept. They had four lines and one line about a full link, which may be cause or effect.
 A run on 16 cores that was sized too large collapsed in the same way, and no full link came first. Its origins' shards waited up to 400 ms for the tree's turn, which is when a sender gives up. Relays spent half their time on reports about streams that kept changing.
 

@@ -1,6 +1,6 @@
 # Busy nodes took their links for full
 
-State: fixed
+State: partly fixed
 
 Found by: the scenario `tournament`
 
@@ -18,5 +18,8 @@ The parent then took one slow round's rate for its link's capacity. Each child t
 | The kernel's time stamps | They show the wait in a socket, but not the time from a step's start to its sends |
 
 The first model in virtual time only had nodes read late, and did not show the bug. One beat of each batch is fresh, and a child keeps the least round trip. They must send late too.
+
+**Open.** In a later run at full size, beside other work, three origins still cut their seats on loopback, 0.7 s before any link timed out. The fleet then collapsed.
+The children's figures were not logged. There are two candidates: a delay of over 250 ms counts as a pause and is not subtracted, and loss in a stalled child's own socket counts as the link's. The open part has no test.
 
 **Test.** `TestBusyNodesDoNotTakeTheirLinksForFull` in `internal/sim/treesim`. [The journal](../tournament.md) has the runs on real processes.
