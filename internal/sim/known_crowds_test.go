@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/sim/simnet"
+)
+
+// These schedules bring about two known issues of crowds.
+func init() {
+	addKnownIssue("a-crowd-of-senders-stalls-an-origin", sendersCrowdASlowOrigin, `lost a session`)
+	addKnownIssue("a-waking-edge-overflows-its-path", pausedEdgeWakes, `as the edge woke`)
+}
+
+// sendersCrowdASlowOrigin starts many senders at once on an origin that has the processor time for their media, but is slow to set them up.
+func sendersCrowdASlowOrigin(w *world) {
+	l := twoEdges(thin, 100*time.Millisecond, simnet.Path{})
+	l.edges = 1
+	w.start(l)
+	w.origins[0].machine.SetCosts(slower(measured, 3, 200))
+	time.Sleep(4 * time.Second)
+	crowd := make([]stockSender, 24)
+	for i := range crowd {
+		go crowd[i].run(w, fmt.Sprint("cam", i))
+	}
+	time.Sleep(15 * time.Second)
+	if i := slices.IndexFunc(crowd, func(s stockSender) bool { return s.sessions > 1 || s.sessions == 1 && !s.live }); i >= 0 {
+		w.failf("sender %d lost a session", i)
+	}
+}
+
+// pausedEdgeWakes wakes an edge whose stated path has a short queue. The overflow can drop its replies to the doors,
+// which then say "unavailable". That takes hundreds of seeds to see, so the schedule checks for the overflow itself.
+func pausedEdgeWakes(w *world) {
+	l := twoEdges(thin, 200*time.Millisecond, simnet.Path{Packets: 1500, Queue: 20 * time.Millisecond})
+	l.edges, l.doors, l.maxPackets = 3, 3, 1500
+	w.start(l)
+	w.seatCalmly(130)
+	edge := w.edges[0]
+	resume := w.pause(edge)
+	time.Sleep(3 * time.Second)
+	before := edge.machine.Usage().Dropped
+	resume()
+	time.Sleep(time.Second)
+	if dropped := edge.machine.Usage().Dropped - before; float64(dropped) > l.path.Packets/20 {
+		w.failf("its stated path dropped %d packets as the edge woke", dropped)
+	}
+}

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"spillway.example/spillway/internal/base/mono"
+)
+
+// These schedules bring about the known issues in which backups do not keep a session alive.
+func init() {
+	addKnownIssue("a-busy-edge-gives-no-backups", edgeDiesAfterABusyFailover, `asked again`)
+	addKnownIssue("a-passive-client-connects-too-soon", edgeDiesAsAPassiveClientConnects, `neither video nor word`)
+	addKnownIssue("consent-lapses-at-an-interim-edge", selectedEdgeStaysAway, `no consent check was answered`)
+}
+
+// addKnownIssue adds a schedule that fails for the reason with any seed.
+func addKnownIssue(name string, play func(*world), reason string) {
+	schedules[name] = schedule{play, 0}
+	knownIssues[name] = knownIssue{name, reason, 1, 10}
+}
+
+// edgeDiesAfterABusyFailover has our clients reconnect to edges whose joins wait for the processor, and then kills one of those.
+func edgeDiesAfterABusyFailover(w *world) {
+	w.startMigrating(3, func(l *layout) { l.sound, l.costs = false, slower(measured, 1, 25) })
+	restartSecond, restartThird := w.kill(w.edges[1]), w.kill(w.edges[2]) // so that the first sessions cannot migrate
+	time.Sleep(2 * time.Second)
+	crowd := w.seatCalmly(40)
+	restartSecond()
+	restartThird()
+	time.Sleep(4 * time.Second)
+	w.kill(w.edges[0])
+	time.Sleep(2 * resumeWithin)
+
+	began := now()
+	w.kill(w.edges[1])
+	time.Sleep(resumeWithin)
+	w.expectNoOffers(crowd.watchingAt(began), began)
+}
+
+// passiveOffers makes a client the server of its DTLS handshake.
+type passiveOffers struct{ http.RoundTripper }
+
+func (p passiveOffers) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r = r.Clone(r.Context()); r.Method == http.MethodPost {
+		r.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(must(io.ReadAll(r.Body)), []byte("a=setup:actpass"), []byte("a=setup:passive"))))
+	}
+	return p.RoundTripper.RoundTrip(r)
+}
+
+// edgeDiesAsAPassiveClientConnects kills an edge while a stock client's last flight is on its way, so no backup has the keys.
+func edgeDiesAsAPassiveClientConnects(w *world) {
+	w.startMigrating(3)
+	v := &watcher{world: w, tickAt: mono.Never, stock: true, browser: true, record: record{came: now(), left: forever}}
+	w.viewers = audience{v}
+	v.begin() // its offer leaves once this goroutine sleeps
+	v.signaller.Client.Transport = passiveOffers{v.signaller.Client.Transport}
+	for v.connected == 0 {
+		if time.Sleep(time.Millisecond); now() > v.came+startWithin {
+			w.failf("the client did not connect")
+			return
+		}
+	}
+	w.kill(w.edge(v.edgeAt(now())))
+	time.Sleep(resumeWithin)
+	w.expect(w.viewers, 0, "had neither video nor word of the failure", func(v *watcher) bool { return !v.watchesAt(now()) && !wasAborted(v) })
+}
+
+// selectedEdgeStaysAway leaves a stock client at an interim edge. Real clients end a session whose consent checks go unanswered
+// (RFC 7675). The simulated one does not, so the schedule watches the wire for the answers.
+func selectedEdgeStaysAway(w *world) {
+	const consentLasts = 25 * time.Second
+	w.startMigrating(2)
+	crowd := w.seatOn(w.edges[0], 1)
+	answeredAt, tap := now(), w.network.Tap
+	w.network.Tap = func(from, to netip.AddrPort, datagram []byte) {
+		tap(from, to, datagram)
+		if m := new(stun.Message); w.watching[to.Addr()] && stun.Decode(datagram, m) == nil && m.Type == stun.BindingSuccess {
+			answeredAt = now()
+		}
+	}
+	w.drain(w.edges[0])()
+	time.Sleep(4 * time.Second)
+	w.drain(w.edges[1])
+	time.Sleep(consentLasts + resumeWithin)
+	w.expect(crowd.watchingAt(now()), 0, "had video, but no consent check was answered", func(*watcher) bool { return now()-answeredAt > consentLasts })
+}
