@@ -6,24 +6,30 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
+- [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [A session that is handed over before its first frame waits for a new keyframe](early-hand-over-skips-the-cache.md)
+- [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
+- [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
 - [An edge that serves a stock client in the interim repairs nothing](interim-edge-gets-no-feedback.md)
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
 - [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
+- [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
+- [A fleet with 2,000 streams does not recover from saturated cores](saturated-tournament-does-not-recover.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
+- [Doors say `unavailable` for `full` just after an edge has died](unavailable-for-full-after-a-death.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 
 ## Partly fixed
@@ -32,6 +38,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender that waited to go on air kept movers from their keyframe](bidder-keeps-movers-waiting.md)
 - [A path that narrows for a second leaves a few viewers dark for over 3 s](brief-narrowing-darkens.md)
 - [The budget for repairs took every uplink for a full one](budget-blind-to-room.md)
+- [One burst of loss in its handshake made a browser leave a healthy edge](burst-in-a-browsers-handshake.md)
+- [A passing burst of the bitrate sent viewers away](burst-sends-viewers-away.md)
 - [A crowd took the picture from those who were watching](collapse.md)
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
 - [A session did not migrate if its edge and its first backup failed together](edge-and-first-backup-fail-together.md)
@@ -45,6 +53,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
+- [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
 - [A mover without names passed over keyframes](movers-without-names.md)
 - [One origin's narrow uplink left both relays unfed](narrow-origin-unfeeds-relays.md)
 - [A sender that takes no keyframe requests got no goodbye](no-goodbye.md)
@@ -62,6 +71,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Frames that an outage had held up were taken for live](stale-frames-taken-for-live.md)
 - [A truly stated path froze its viewers after a failover](stated-path-overfills.md)
 - [Tests need a prompt machine](tests-need-a-prompt-machine.md)
+- [On a busy edge, viewers on thin links ran over 1 s late](thin-link-late-after-repair.md)
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 
@@ -89,8 +99,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stream with no picture became the main one at every new session](blank-main-picture.md)
 - [After two blocked viewers, an edge granted a crowd more sessions than it had seats](blocked-viewers-mislead-doors.md)
 - [A sender came and went unreported while an origin was silent](brief-sender-has-no-webhook.md)
-- [One burst of loss in its handshake made a browser leave a healthy edge](burst-in-a-browsers-handshake.md)
-- [A passing burst of the bitrate sent viewers away](burst-sends-viewers-away.md)
 - [A door that was behind sent a crowd round doors that were as busy](busy-door-sends-a-crowd-round.md)
 - [Behind a deep queue, catching up kept the fleet dark](catching-up-fills-a-queue.md)
 - [A good chain was refused, and a cut one taken](chain-misjudged.md)
@@ -200,7 +208,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A move from one fleet to another showed pictures twice, or blamed the link](move-between-fleets.md)
 - [A viewer that moved while it caught up lost a whole group](move-while-catching-up.md)
 - [A viewer who was failing over waited behind the refused crowd, for room that was only reserved](mover-waits-behind-the-crowd.md)
-- [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
 - [A takeover muted a healthy sender for a whole group](muted-for-a-guess.md)
 - [A muted viewer ended for good if it moved while its stream was sound alone](muted-mover.md)
 - [A name that began with a sign could not be revoked](name-with-a-sign.md)
@@ -323,7 +330,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A fast link that falls to its lowest layer can stand for over 3 s](sudden-fall.md)
 - [With UDP blocked on a long path, the Go client dropped good sessions](tcp-on-a-long-path.md)
 - [The recipe for two outputs crashed ffmpeg](tee-output-crashes.md)
-- [On a busy edge, viewers on thin links ran over 1 s late](thin-link-late-after-repair.md)
 - [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
 - [With many streams, a new publication's timeline began in the past](timeline-from-a-stale-record.md)

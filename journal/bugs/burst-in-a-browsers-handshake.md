@@ -2,7 +2,7 @@
 
 Ids: lab-moves, edgy-1
 
-State: fixed
+State: partly fixed
 
 Found by: the lab's scenarios under `faults/`
 
@@ -28,3 +28,5 @@ If such an offer has also waited in an edge's line, the two waits add up: in the
 
 libnice nominates anew at each of our checks, so on a round trip of over 0.5 s it connects up to one round trip later: 3.0 s in place of 2.6 at 600 ms. From 1.2 s on it misses the limit of 6 s, and never connects.
 The same checks carry it through a burst of six lost packets, in 5 runs of 5 against none, so they stay. Not tried: sending none before the peer has nominated, which would leave a browser's lost hello unprompted.
+
+That has no expected failure, since it needs libnice, which runs only in real time.

@@ -2,7 +2,7 @@
 
 Ids: fleet-3
 
-State: fixed
+State: partly fixed
 
 Found by: a model tester (the fixes to feeds and seats)
 
@@ -20,4 +20,4 @@ Found by: a model tester (the fixes to feeds and seats)
 
 **A limit.** With `--max-mbit 8` in place of the schedule's 9, the bursts queue for longer. Nobody is sent away, but a picture stands for over 1 s in 5 of 20 seeds. With rises ignored altogether, it does in 11.
 Three of those seeds were traced. The burst is far more than the link carries, so its frames wait 0.7 s at the edge, and the viewer skips to the next keyframe rather than run a second behind.
-That is the rule for any link that is too thin, and breaks no promise. `bitrate-bursts-tight` holds 20 such seeds to P6.
+That is the rule for any link that is too thin, and breaks no promise. `bitrate-bursts-tight` holds 20 such seeds to P6, and `TestKnownIssues/a-burst-in-the-bitrate-freezes` is expected to fail.

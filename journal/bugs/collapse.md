@@ -163,3 +163,5 @@ A little loss has every viewer ask for its holes 15 times a second. What comes i
 Not tried: making the newest viewers surplus by the requests and the feedback of the moment, so that the oldest keep their picture.
 
 **Since then.** With [credits and the ledger](../join-credits.md), `a-stated-rate-lets-a-crowd-in` no longer showed in 100 seeds, and `collapse-stated-rate` is an ordinary schedule.
+
+`TestKnownIssues` now has `requests-fill-the-path`, `a-flood-at-an-empty-edge`, `a-flood-is-not-always-carried`, `a-flood-is-refused-early`, `a-narrowed-path-is-slow-to-learn`, `goodbyes-overflow-the-path` and `movers-overflow-the-path`.

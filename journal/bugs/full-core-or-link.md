@@ -38,4 +38,4 @@ Real processes were far worse: 71 of 260 viewers froze in `overload/core-slows`.
 A core that slows still holds its newest viewers back if lower layers cannot end the shortage, or if a crowd has just come.
 
 **Tests.** `TestACrowdThatComesAtOnceLeavesHeadroomToo`, and the schedules `core-slows` and `unsegmented-core-slows`. In `TestKnownIssues` of `internal/sim`, `a-hand-over-stalls` is expected to fail.
-hand-over-stalls.md has its cause.
+hand-over-stalls.md has its cause. `a-slow-core-hands-over-too-late` and `a-slow-core-has-no-lower-layer-and-no-backup` are expected to fail too.

@@ -21,3 +21,5 @@ The second row is the cost: those newcomers take room that earlier viewers' high
 **What is left.** An edge whose cores are taken for longer says `full`. That is true of the edge, but the judge counts only the edge's own processor time, and reports P4. Edges need cores of their own.
 
 **Test.** `TestASurgeIsNotRefusedBecauseOthersHaveTheCoreForAMoment` in `overload`.
+
+What is left has no expected failure, since that refusal is right.

@@ -8,4 +8,5 @@ Found by: the design of [returning sessions](../returning-sessions.md)
 
 **Cause.** Those clients never select an edge of lower priority than one that they have used. Their feedback and their consent checks still go to the edge that is away.
 
-**Test.** `TestKnownIssues/an-interim-edge-repairs-nothing` shows the lost repairs. No test shows the end of the session.
+**Tests.** In `TestKnownIssues`, `an-interim-edge-repairs-nothing` shows the lost repairs. `consent-lapses-at-an-interim-edge` shows that no check is answered for 25 s while the video plays.
+The simulated client does not end its session for that, so no test shows the end itself.

@@ -2,7 +2,7 @@
 
 Ids: fleet-1
 
-State: fixed
+State: partly fixed
 
 Found by: a model tester (the fixes to feeds and seats)
 

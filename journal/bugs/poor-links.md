@@ -59,7 +59,7 @@ That leaves running behind, or standing.
 
 ## Slow mobile links
 
-[mobile-links.md](../mobile-links.md) draws them at random. Their long waits now have a reason, and late frames are a fifth fewer.
+[mobile-links.md](../mobile-links.md) draws them at random. Their long waits now have a reason, and late frames are a fifth fewer. `TestKnownIssues/a-mobile-viewer-runs-late` is expected to fail.
 
 ## Tests
 

@@ -16,3 +16,10 @@ Nothing was tried, for lack of time and of a machine for the large runs.
 **Test.** None: without a cause or a way to repeat them, no test can be made to fail for them.
 
 An eighth: in one of three runs of `tidewater` with 3,750 viewers at 8231ff8, 15 of 12,683 starts broke P4, and the gap at the edge's death was 2.6 s (p99). Its record was not kept.
+
+Four more came later:
+
+- An edge [ended by itself](../sizing-the-event.md) on an overloaded machine.
+- During several faults of origins, [neither of a stream's senders was asked](origin-wakes-in-a-takeover.md) for a keyframe for 8 s.
+- On a busy machine, viewers who failed over to a stated edge heard `measuring`, and waited up to 7.9 s.
+- `overload/processor-2x` had [one `full` that the judge found false](../third-sweep.md).

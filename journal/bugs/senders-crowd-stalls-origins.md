@@ -13,4 +13,5 @@ Other senders then heard nothing for 0.4 s, and published again too.
 
 **Open.** Nothing paces first offers, or senders that are not ours. On cores that the origins share with a saturating load, 200 a second still made origins close sessions, and the retries kept the cores saturated.
 
-**Tests.** `Schedules/tournament-faults` in `internal/sim`, and `TestOnlyOneOfACrowdOfOffersWaitsForTheLockThatShardsTake` in `internal/origin`. The open part has none.
+**Tests.** `Schedules/tournament-faults` in `internal/sim`, and `TestOnlyOneOfACrowdOfOffersWaitsForTheLockThatShardsTake` in `internal/origin`.
+`TestKnownIssues/a-crowd-of-senders-stalls-an-origin` starts 24 senders at once on an origin that takes 200 times as long to set one up, and some lose their sessions. It does not show the lasting overload.

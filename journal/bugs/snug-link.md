@@ -17,7 +17,7 @@ Each viewer had two or three gaps of 0.4 to 0.8 s just before. So two keyframes 
 
 We cannot show that it is new. In the edge's rig, the same 5 of 3,000 viewers have a late frame now as at b88c99b, and [phones-and-wifi.md](../phones-and-wifi.md) already lists them.
 
-**Test.** `TestOnASnugLinkNoFrameRunsLate` in `internal/edge` is expected to fail. The rig also counts frames that the lab would excuse for a lost repair.
+**Test.** `TestOnASnugLinkNoFrameRunsLate` in `internal/edge` was expected to fail, and passes since [the fixes for poor links](poor-links.md). The rig also counts frames that the lab would excuse for a lost repair.
 
 ## A false limit held while those whom it refused kept asking
 

@@ -54,3 +54,5 @@ Plain `testing/synctest` does not serve, for the reasons in simulation.md.
 
 With a cold cache the standard library is built once more, which takes a core about a minute. With a warm one, the node's tests take a few seconds of processor time.
 Tests in virtual time run one goroutine at a time, so `-race` and `-cover` see nothing of them.
+
+What is left has no expected failure, since it shows only in real time.

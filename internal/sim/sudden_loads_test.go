@@ -8,8 +8,9 @@ import (
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
-// These schedules bring about two known issues of crowds.
+// These schedules bring about known issues of sudden loads.
 func init() {
+	addKnownIssue("a-burst-in-the-bitrate-freezes", bitrateBursts(7, freeze), `a gap over 1s`)
 	addKnownIssue("a-crowd-of-senders-stalls-an-origin", sendersCrowdASlowOrigin, `lost a session`)
 	addKnownIssue("a-waking-edge-overflows-its-path", pausedEdgeWakes, `as the edge woke`)
 }
