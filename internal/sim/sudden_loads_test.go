@@ -10,7 +10,7 @@ import (
 
 // These schedules bring about known issues of sudden loads.
 func init() {
-	addKnownIssue("a-burst-in-the-bitrate-freezes", bitrateBursts(7, freeze), `a gap over 1s`)
+	addKnownIssue("a-burst-in-the-bitrate-freezes", bitrateBursts(7, freeze), `a gap over 1s`) // in two seeds of three
 	addKnownIssue("a-crowd-of-senders-stalls-an-origin", sendersCrowdASlowOrigin, `lost a session`)
 	addKnownIssue("a-waking-edge-overflows-its-path", pausedEdgeWakes, `as the edge woke`)
 }

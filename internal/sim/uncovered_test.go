@@ -19,7 +19,7 @@ func init() {
 	addKnownIssue("consent-lapses-at-an-interim-edge", selectedEdgeStaysAway, `no consent check was answered`)
 }
 
-// addKnownIssue adds a schedule that fails for the reason with any seed.
+// addKnownIssue adds a schedule that must fail for the reason within its first ten seeds.
 func addKnownIssue(name string, play func(*world), reason string) {
 	schedules[name] = schedule{play, 0}
 	knownIssues[name] = knownIssue{name, reason, 1, 10}
