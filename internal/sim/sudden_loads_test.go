@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
@@ -13,6 +14,7 @@ func init() {
 	addKnownIssue("a-burst-in-the-bitrate-freezes", bitrateBursts(7, freeze), `a gap over 1s`) // in two seeds of three
 	addKnownIssue("a-crowd-of-senders-stalls-an-origin", sendersCrowdASlowOrigin, `lost a session`)
 	addKnownIssue("a-waking-edge-overflows-its-path", pausedEdgeWakes, `as the edge woke`)
+	addKnownIssue("a-death-brings-unavailable-for-full", onlyEdgeWithRoomDies, `told "unavailable"`)
 }
 
 // sendersCrowdASlowOrigin starts many senders at once on an origin that has the processor time for their media, but is slow to set them up.
@@ -48,4 +50,23 @@ func pausedEdgeWakes(w *world) {
 	if dropped := edge.machine.Usage().Dropped - before; float64(dropped) > l.path.Packets/20 {
 		w.failf("its stated path dropped %d packets as the edge woke", dropped)
 	}
+}
+
+// onlyEdgeWithRoomDies kills an edge during a stream of newcomers. The other edge is out of processor time.
+func onlyEdgeWithRoomDies(w *world) {
+	l, capacity := w.smallLayout(processor, 2)
+	l.doors = 1
+	w.start(l)
+	w.slow(w.edges[0], 30)
+	for _, v := range w.arrive(2*capacity, 3*time.Second) {
+		v.query = "?edge=" + w.edges[1].name
+	}
+	time.Sleep(8 * time.Second)
+	newcomers := w.arrive(30, time.Second)
+	time.Sleep(200 * time.Millisecond)
+	w.kill(w.edges[0])
+	time.Sleep(startWithin)
+	w.expect(newcomers, 0, `told "unavailable" by a door that reaches every live edge`, func(v *watcher) bool {
+		return slices.ContainsFunc(v.setbacks, func(s setback) bool { return s.reason == string(signal.Unavailable) })
+	})
 }

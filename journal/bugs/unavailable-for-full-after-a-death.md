@@ -6,4 +6,4 @@ State: open
 
 **Cause.** A door [still has the dead edge's last load](refusals-during-a-takeover.md), which shows room, so it cannot say that the fleet is full.
 
-**Test.** None. A directed schedule showed it in none of 8 seeds, so later changes may have fixed it.
+**Test.** `TestKnownIssues/a-death-brings-unavailable-for-full`, in which only the edge that dies has room.
