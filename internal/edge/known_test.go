@@ -68,3 +68,17 @@ func TestAViewerThatThrowsItsFirstKeyframeAwayHasAnotherInTime(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bugs/slow-rise-to-a-snug-layer.md.
+func TestALayerThatJustFitsIsTakenWithinFiveSeconds(t *testing.T) {
+	t.Parallel()
+	if testkit.ExpectFailure(t, `it settled after`) {
+		return
+	}
+	for seed := range uint64(40) {
+		r := justFits.play(seed, nil)
+		if took := r.screens[0].playback.switchedAt.Sub(r.screens[0].openedAt); took >= 5*time.Second {
+			t.Fatalf("seed %d: it settled after %v", seed, took)
+		}
+	}
+}

@@ -360,14 +360,16 @@ func TestParameterSetsDoNotMakeALinkLookSlow(t *testing.T) {
 	}
 }
 
+// justFits is the viewer of e2e/browser/links.test.js.
+var justFits = sitting{
+	cameras: []camera{{fps: 30, rates: []int{500e3, 2e6, 6e6}, sound: 32e3, preamble: true}}, tick: 4 * ms, browser: true,
+	link: link.Settings{Delay: 20 * ms, Rate: 2500 * link.Kbit, Queue: 100 * ms},
+}
+
 // A young stream's measured rate is too high until just after its second keyframe, so the rise comes at its third or fourth.
 func TestALayerThatJustFitsIsTakenByAYoungStreamsFourthKeyframe(t *testing.T) {
-	s := sitting{
-		cameras: []camera{{fps: 30, rates: []int{500e3, 2e6, 6e6}, sound: 32e3, preamble: true}}, tick: 4 * ms, browser: true,
-		link: link.Settings{Delay: 20 * ms, Rate: 2500 * link.Kbit, Queue: 100 * ms},
-	}
 	for seed := range uint64(8) {
-		s.play(seed, func(r *theatre) {
+		justFits.play(seed, func(r *theatre) {
 			if r.now == mono.Start {
 				r.screens[0].frame = 0
 			}

@@ -26,6 +26,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
+- [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
