@@ -32,6 +32,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
 - [Doors say `unavailable` for `full` just after an edge has died](unavailable-for-full-after-a-death.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
+- [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 
 ## Partly fixed
 
@@ -73,6 +74,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A truly stated path froze its viewers after a failover](stated-path-overfills.md)
 - [Tests need a prompt machine](tests-need-a-prompt-machine.md)
 - [On a busy edge, viewers on thin links ran over 1 s late](thin-link-late-after-repair.md)
+- [Busy nodes took their links for full](tournament-collapses-at-full-size.md)
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 
@@ -334,7 +336,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
 - [With many streams, a new publication's timeline began in the past](timeline-from-a-stale-record.md)
-- [Busy nodes took their links for full](tournament-collapses-at-full-size.md)
 - [A standby that trails unseen repeats pictures](trailing-connection.md)
 - [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
 - [Tokens of one second were one token](twin-tokens.md)
