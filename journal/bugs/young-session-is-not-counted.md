@@ -11,3 +11,5 @@ The record does not show which of them were missed. The count of viewers and the
 If the edge dies or hands the session over before then, nobody counts it.
 
 **Option, not built.** The session's history could say whether its first edge has counted it. That mends a drain. For a death, the edge would also have to learn that an origin has collected the count, and tell the backups.
+
+**Test.** `TestKnownIssues/a-young-session-is-not-counted` shows it for a death.
