@@ -3,6 +3,8 @@
 The lab and the simulations were written with the product, so they share its blind spots. This check starts from the manual instead. It lists what is promised, records what clients
 send and get while nodes fail, and judges those records with code that the project does not use.
 
+**[The final check](#the-final-check) failed in all three seeds,** each time on the same two bugs. It found no breach of P1 to P3.
+
 ## Method
 
 Each *world* is a fleet of 5 to 14 real processes. Every node and every group of clients has a network namespace of its own, behind one router. A seed chooses the faults:
@@ -58,6 +60,8 @@ and whether `queued` and `busy` are true.
 | A migrated Go client played a second of audio twice, which breaks P2 | 4417 | [Fixed](bugs/migrated-session-hints-zero.md) |
 | A session that is handed over before its first frame starts after 3.5 s | 67 | [Open](bugs/early-hand-over-skips-the-cache.md) |
 | A sender that was on air for 4 s at a cut-off origin had no webhook | 68 | [Fixed](bugs/brief-sender-has-no-webhook.md) |
+| A session that migrates just after it connects is missing from its broadcast's total | 77 | [Open](bugs/young-session-is-not-counted.md) |
+| A frame came 1.05 s late when a relay's uplink narrowed | 24876 | [Open](bugs/narrowed-relay-makes-a-frame-late.md) |
 
 Random worlds found each bug once, and a directed world then made it common. The repeated audio showed in one viewer of about 780. The first two directed worlds for it showed nothing:
 one had a single stream, and the other had the slow stream first. With the quick stream first, it showed in 15 viewers of 36.
@@ -90,7 +94,7 @@ That starvation caused a finding is an inference, except where the table says ho
 | 6121 | 23eca042 | 4 × `edges`, 2 × `storm`, 2 × `homes` | 1, 5, 3 | The drain, the stalling edge, and two quick Pion clients. The wrong count is one of those dark viewers |
 | 64 | With those fixes | `drainonly`, `drainjoin`, `interim` | 0, 0, 0 | |
 | 65, 66 | With those fixes | 3 × `rapid` each | 0, 0, 0 | |
-| 77 | With the race detector | The first eight | 2 wrong | A sender was on air for only 0.11 s, since the world did not wait for the doors. A broadcast's total lacked 3 of 179 sessions after edges were killed, which was not traced |
+| 77 | With the race detector | The first eight | 2 wrong | A sender was on air for only 0.11 s, since the world did not wait for the doors. A broadcast's total lacked 3 of 179 sessions after edges were killed, as in the final check |
 | 67 | 374aa1d8 | 2 × `edges` | 0, 0, 2 | The two open bugs |
 | 68 | 374aa1d8 | `browser`, `revoke`, `hookstorm` | 1, 0, 1 | The lost webhook. The player's page took 4.6 s to load and play, on two shared cores |
 | 6733 | 374aa1d8 | Seven worlds on 8 cores | 2, 1, 5 | Starved. Two viewers lost their edge and one backup while the other backup was stalled. Two session logs disagreed with clients whose goodbyes probably never left |
@@ -111,13 +115,44 @@ That starvation caused a finding is an inference, except where the table says ho
 ## Earlier bugs' scripts
 
 150 scripts reproduce the bugs of earlier releases on real processes. At bfc2281e, 140 passed. They include two for a takeover that repeated pictures, which failed in the last release.
+The whole set was not run again after the fixes above.
 
 | Scripts | Result | Reason |
 |---|---|---|
 | A sender ignores requests and has groups of 10 s, and an edge dies | A gap of 9 s, as in the last release | A [documented limit](../docs/promises.md#senders) |
 | Two old ffmpeg recipes | They fail, as in the last release | [The manual](../docs/encoders.md) has replaced both recipes |
-| A publisher's retries while all origins are down | It cannot run, and did not pass in the last release | It finds no refusals in the metric that it reads. That was not traced |
+| A publisher's retries while all origins are down | It cannot run, and did not pass in the last release | It reads the metric of viewers' refusals. It passes with that of senders' |
 | Two for `feed.py` | They cannot run | `spillway ingest` has replaced that program |
 | Two for haproxy | They cannot run | The shipped configuration now lists separate doors. Both pass with the last release's configuration |
 | Appending to the file of revocations | It cannot run | The runbook now uses `spillway revoke`. It passes with that command |
 | A viewer whose address changes | It cannot run | It starts one of two voters, and that node now says `unavailable` in place of `not-live`. It passes with both voters |
+
+## The final check
+
+Each of three fresh seeds played all 23 worlds once, on 20 cores. The two commits have the same product code. No viewer's process stalled for 80 ms unless a world paused it, so the machine explains none of these findings.
+
+| Seed | Commit | Viewers | Frames | Wrong, dark, late | Verdict |
+|---|---|---|---|---|---|
+| 13637 | 53941e04 | 3,393 | 1,623,227 | 2, 3, 1 | Failed |
+| 24876 | 53941e04 | 3,325 | 1,608,858 | 1, 2, 1 | Failed |
+| 9421 | 023f2502 | 3,359 | 1,597,953 | 1, 4, 0 | Failed |
+
+| Finding | 13637 | 24876 | 9421 |
+|---|---|---|---|
+| Of 120 joining stock clients in `cutkill`, those who [lost their video for good](bugs/edge-dies-in-a-handshake.md). That world cuts a backup from the other edges, and kills the edge 0.1 to 0.2 s later | 12 | 6 | 7 |
+| [The broadcast's total of sessions](bugs/young-session-is-not-counted.md) in `edges`, and the sessions that played | 193 of 206 | 175 of 179 | 199 of 206 |
+| Late starts at [an edge that stalls repeatedly](bugs/stuttering-edge-holds-its-joiners.md) | Two, of up to 3.44 s | None | None |
+| Late frames at [a narrowed relay](bugs/narrowed-relay-makes-a-frame-late.md) | None | One, of 1.05 s | None |
+
+The other wrong finding of seed 13637 was the world's own error. `isolation` measured the first origin, but both senders had been placed at the second, so it compared 0.05 with 0.07 Mbit/s of traffic that held no media.
+The world now puts the senders at the first origin, and its rule is the same. The relay's traffic grew by 3% in that run.
+
+Everything else held:
+
+- No frame was damaged, undecodable, repeated or out of order, over WebRTC, in HLS, in recordings or in exports. No two of 1,409 keyframe requests came too close together.
+- Stock clients' sessions survived 737 failures of their edges. In 692 interrupted handshakes, the client had its alert within 3 s.
+- The rolling restarts of edges, relays and doors lost no frame.
+- Beside the bad viewers, a witness's longest freeze was 0.06 s, and the media upstream grew by at most 7%.
+- Chromium had its first picture within 0.3 s in a plain page, and within 1.4 s of loading our player. Its longest freeze was 2.4 s.
+- No revoked holder got in, no webhook was lost, and every `full` was true.
+- The far zones kept every promise at round trips of 300, 160 and 220 ms. All three seeds drew a path without loss, so only the earlier runs cover loss there.
