@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"maps"
 	"regexp"
 	"runtime"
@@ -76,15 +77,29 @@ func TestEveryScheduleHasSeedsOrAKnownIssue(t *testing.T) {
 	}
 }
 
+// runSeeds returns the outputs of a schedule's first seeds, which it runs in parallel.
+func runSeeds(t *testing.T, schedule string, seeds int) []string {
+	outputs := make([]string, seeds)
+	t.Run(schedule, func(t *testing.T) {
+		for i := range outputs {
+			t.Run(fmt.Sprint(i+1), func(t *testing.T) {
+				t.Parallel()
+				outputs[i], _ = run(t, schedule, uint64(i+1), false)
+			})
+		}
+	})
+	return outputs
+}
+
 // Its known issue is that the edge takes a few seconds to find the room.
 // Its known issue must stay as rare as it is: about one seed in 36 takes longer.
 func TestRoomIsBack10SecondsAfterAPathHasWidened(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
 	const seeds, tolerated = 48, 3
-	var late []uint64
-	for seed := range uint64(seeds) {
-		if output, _ := run(t, "narrows-briefly", seed+1, false); strings.Contains(output, "panic") || strings.Contains(output, `told "full"`) {
+	var late []int
+	for seed, output := range runSeeds(t, "narrows-briefly", seeds) {
+		if strings.Contains(output, "panic") || strings.Contains(output, `told "full"`) {
 			t.Errorf("seed %d: %s", seed+1, output)
 		} else if strings.Contains(output, "still refused") {
 			late = append(late, seed+1)
@@ -103,8 +118,8 @@ func TestMostSeedsOfACrowdAtAPathThatIsNotMeasuredKeepMostPictures(t *testing.T)
 	for _, schedule := range []string{"cold-flood", "collapse-stated-rate"} {
 		const seeds, tolerated = 8, 2
 		var failures []string
-		for seed := range uint64(seeds) {
-			if output, _ := run(t, schedule, seed+1, false); many.MatchString(output) {
+		for _, output := range runSeeds(t, schedule, seeds) {
+			if many.MatchString(output) {
 				failures = append(failures, many.FindString(output))
 			}
 		}
@@ -121,8 +136,8 @@ func TestMostSeedsOfAFloodKeepThePromises(t *testing.T) {
 	const seeds, tolerated = 12, 3
 	broken := regexp.MustCompile(`(?m)^(P\d|a gap|neither|panic).*`)
 	var failures []string
-	for seed := range uint64(seeds) {
-		if output, _ := run(t, "flood-packets", seed+1, false); broken.MatchString(output) {
+	for _, output := range runSeeds(t, "flood-packets", seeds) {
+		if broken.MatchString(output) {
 			failures = append(failures, broken.FindString(output))
 		}
 	}
