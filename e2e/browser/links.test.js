@@ -54,7 +54,7 @@ if (process.env.LINKS) {
   test('on a link that just carries a layer, the picture settles and does not flap', async (t) => {
     const { changes, gap } = await watch(t, 'delay: 20ms, rate: 2.5Mbit, queue: 100ms', 15);
     assert.ok(changes.length <= 2 && changes.every(({ height }) => height < 540), 'it tried a layer and gave it up');
-    assert.ok(changes.every(({ at }) => at < 5000), 'it settled late');
+    assert.ok(changes.every(({ height }) => height >= changes[0].height), 'it went down a layer');
     assert.ok(gap < 1000, 'it froze');
   });
 }
