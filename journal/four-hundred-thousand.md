@@ -21,6 +21,8 @@ The lag differs threefold between guests, so this needs two dozen of them.
 
 A second pilot of that size then checks the changes to the lab, before the final run depends on them.
 
+**After two void runs of the final code at 400,000,** the question is whether 240,000 pass on 132 machines, each with a tenth less, and with seven children to a relay in place of eight.
+
 ## The runs before the final code
 
 The guests were Zen 5 on shared hosts. No machine was left out of any run.
