@@ -22,6 +22,7 @@ The lag differs threefold between guests, so this needs two dozen of them.
 A second pilot of that size then checks the changes to the lab, before the final run depends on them.
 
 **After two void runs of the final code at 400,000,** the question is whether 240,000 pass on 132 machines, each with a tenth less, and with seven children to a relay in place of eight.
+When that and 200,000 had each failed by one freeze, the same question was put for 160,000 on 86 machines.
 
 ## The runs before the final code
 
