@@ -72,3 +72,44 @@ The kernel charges stolen time to no process, so `speed` had ignored it. It now 
 
 **More than 256 guests cannot be used.** The fleet of 782 nodes did not form there. Its guests were full for the first 15 s, so larger ones might have done better, but a failed final run would have cost 250 core-hours.
 So the event has at most about 200 machines with viewers. Putting relays on those machines too would allow 254. We did not try it, since a trunk whose machine is busy delays every edge below it.
+
+## The final code
+
+All these runs are of da37bc4a, with seed 1. The event's had `--measure-speed --edge-shards 3 --nice 2`. They are in the order in which they ran.
+
+| Run | Verdict | Clean | Violations | Core-hours |
+|---|---|---|---|---|
+| Event, 8,080 on 4 machines with viewers | **Passed** | 99.98% | None | 2 |
+| Event, 400,000 on 198 | Void: one shard lagged by 780 ms | 99.50% | P4 2,538, P6 6, P7 28. All that the report quotes were on that machine | 203 |
+| The same, on the same machines | Void: the same shard lagged by 417 ms | 99.98% | P6 46. 0.17% left a healthy edge | 112 |
+| Event, 240,000 on 132 others | Failed | 99.91% | P6 once | 115 |
+| Event, 200,000 on the same | Failed | 99.99% | P6 once | 62 |
+| Breadth, 400,000 | Failed | 99.10% | P5 3, P6 10 | 51 |
+| Breadth, 260,000 on the same | **Passed** | 99.67% | None | 32 |
+| Event, 160,000 on 86 others | **Passed** | 99.98% | None | 58 |
+
+**One guest of 198 voided both runs of 400,000.** It measured an ordinary speed, and its host then stole 29% of its time. We repeated the run once, because a void run proves nothing and a new measurement would see that loss.
+It did, and gave the guest 990 viewers in place of 2,066. But the host now stole 49%. No other guest with viewers lost over 11%, or lagged by over 216 ms. Replacing that guest would have been leaving a machine out.
+
+**The second run would have failed without that guest too.** At 25 s one edge's pictures ran just over 1 s behind live for a moment, and viewers asked for another edge. A relay's host was stealing 1.8 of its 3 cores in that second, and its output fell by 40%.
+That this relay fed the edge is inferred.
+
+**The runs of 240,000 and 200,000 failed on [one rare bug](bugs/stock-viewer-unheard.md),** which showed three times among the 1.4 million viewers of the event's final runs. Two of those were on their run's most troubled machine.
+So the pass at 160,000 marks no limit of capacity, and another run of that size could fail. We had then used nearly all our machine time.
+
+**Breadth at 400,000 met every threshold, and broke promises 13 times, all at stock clients.**
+
+| Violations | Cause |
+|---|---|
+| P5, two | [A backup had restarted during the join](bugs/backup-restarts-during-a-join.md) |
+| P5, one | Not traced |
+| P6, eight freezes of 4.1 to 5.4 s | After a second death these were served [in the interim](../docs/backups.md#restarts), where no loss is repaired |
+| P6, two of 3.3 and 5.9 s | In the loss burst, on an edge whose host stole 34%. Not traced |
+
+The machines of the failing edges passed 86,000 to 132,000 packets a second, and their tunnels dropped up to 86,000 packets each. With 260,000 viewers the worst dropped 10,000.
+
+## Wrong guesses
+
+- We expected the lab's lag to be the last obstacle. Its median fell from 177 to about 120 ms, and then one host in 200 decided the verdict.
+- We expected a smaller share for each machine to give a pass. 1,515 viewers a machine failed just as 1,818 did, since the number of viewers sets the odds of a rare bug.
+- We took the late pictures on thin links for random loss. They came from late ticks.

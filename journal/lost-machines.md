@@ -30,6 +30,15 @@ They asked again, and the door seated them at that same edge 2 s later. [The bug
 
 In `ten-machines` one stock viewer was never taken over, probably for [a lost check](sizing-the-event.md#what-the-runs-found). Two thin viewers froze for 3.4 and 3.7 s after their third migration. That was not traced.
 
+## After the fixes
+
+With [the changes to a backup's waits](bugs/one-neighbour-drops-sessions.md), `lost-machines` ran twice more on ten machines, with seed 1. `ten-machines` was not run again.
+
+| Build | Verdict | Gap at a death, p99 | Asked again | Covered |
+|---|---|---|---|---|
+| 374aa1d8 | **Passed** | 2.31 s | 9.6% | 100% |
+| da37bc4a, the final code | **Passed** | 2.45 s | 9.0% | 100% |
+
 ## Rehearsals in namespaces
 
 | Run | Outcome |
