@@ -80,7 +80,7 @@ All these runs are of da37bc4a, with seed 1. The event's had `--measure-speed --
 | Run | Verdict | Clean | Violations | Core-hours |
 |---|---|---|---|---|
 | Event, 8,080 on 4 machines with viewers | **Passed** | 99.98% | None | 2 |
-| Event, 400,000 on 198 | Void: one shard lagged by 780 ms | 99.50% | P4 2,538, P6 6, P7 28. All that the report quotes were on that machine | 203 |
+| Event, 400,000 on 198 | Void: one shard lagged by 780 ms | 99.50% | P4 2,538, P6 6, P7 28. All were on that machine | 203 |
 | The same, on the same machines | Void: the same shard lagged by 417 ms | 99.98% | P6 46. 0.17% left a healthy edge | 112 |
 | Event, 240,000 on 132 others | Failed | 99.91% | P6 once | 115 |
 | Event, 200,000 on the same | Failed | 99.99% | P6 once | 62 |
@@ -91,10 +91,10 @@ All these runs are of da37bc4a, with seed 1. The event's had `--measure-speed --
 **One guest of 198 voided both runs of 400,000.** It measured an ordinary speed, and its host then stole 29% of its time. We repeated the run once, because a void run proves nothing and a new measurement would see that loss.
 It did, and gave the guest 990 viewers in place of 2,066. But the host now stole 49%. No other guest with viewers lost over 11%, or lagged by over 216 ms. Replacing that guest would have been leaving a machine out.
 
-**The second run would have failed without that guest too.** At 25 s one edge's pictures ran just over 1 s behind live for a moment, and viewers asked for another edge. A relay's host was stealing 1.8 of its 3 cores in that second, and its output fell by 40%.
-That this relay fed the edge is inferred.
+**The second run would have failed without that guest too.** At 25 s, 42 pictures on two edges ran just over 1 s behind live for a moment, and viewers asked for another edge. A relay's host was stealing 1.8 of its 3 cores in that second, and its output fell by 40%.
+That this relay fed those edges is inferred. In the same second [a stock client on a third edge lost its video for good](bugs/newcomer-lost-in-a-late-feed.md), which counts twice. The last two violations were the bug below.
 
-**The runs of 240,000 and 200,000 failed on [one rare bug](bugs/stock-viewer-unheard.md),** which showed three times among the 1.4 million viewers of the event's final runs. Two of those were on their run's most troubled machine.
+**The runs of 240,000 and 200,000 failed on [one rare bug](bugs/stock-viewer-unheard.md),** which showed five times among the 1.4 million viewers of the event's final runs. Two of those were on their run's most troubled machine.
 So the pass at 160,000 marks no limit of capacity, and another run of that size could fail. We had then used nearly all our machine time.
 
 **Breadth at 400,000 met every threshold, and broke promises 13 times, all at stock clients.**

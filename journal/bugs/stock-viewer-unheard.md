@@ -3,7 +3,7 @@
 State: open
 
 This alone failed `scale/event` [with 200,000 viewers and with 240,000](../four-hundred-thousand.md), at one viewer each. Both were stock clients on the thin link, which loses 1% in bursts of four packets. Their video froze for 3.4 and 3.2 s,
-and their audio stopped with it. A void run had a third such freeze, of 3.6 s.
+and their audio stopped with it. The two void runs of 400,000 had three more such freezes, of 3.1 to 3.6 s.
 
 The cause is inferred, since the records do not hold a viewer's lost reports. An edge sends nothing more to a viewer that has not answered for 1.2 s (`givenUp`), so that it moves. A stock client never does.
 The lab loses runs of packets, and a viewer that gets no media sends only about four a second. So once the edge has stopped, the rest of a long burst on the uplink takes seconds.
