@@ -6,6 +6,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
+- [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
@@ -30,6 +31,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
+- [A stock client that is not heard for 1.2 s freezes for over 3 s](stock-viewer-unheard.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
 - [Doors say `unavailable` for `full` just after an edge has died](unavailable-for-full-after-a-death.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
