@@ -24,6 +24,9 @@ That room now stays at what `--reserve-edges` had kept, as long as nobody would 
 
 Any change moves these failures to other seeds, so such small counts prove little by themselves. The logs are the evidence for each cause.
 
+At 7a6992aa, all 504 runs passed: seeds 1 to 84 of `stated-crowd`, `stated-cold-crowd`, `stated-death`, `stated-spare`, `stated-door-fails` and `reserved-deaths`.
+`overstated-crowd`, whose capacity is not true, failed 3 of those seeds on a false reason: `full` in 44 and 80, and `queued` in 17. They were not traced.
+
 ## Needless moves in evening out
 
 An edge told the tree that it had all of its `--seats` until it held three quarters of the viewers that it had room for. But it counts that room in viewers of the lowest layers, so with layers three times apart it was 90% full by then.
