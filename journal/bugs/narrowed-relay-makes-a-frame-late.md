@@ -9,4 +9,4 @@ A third left only after 1.4 s, because its chunks did not get through. Its viewe
 
 **Cause.** It was not traced further. The logs suggest that the relay kept the third edge, which lost time in waiting for repairs over the narrow link.
 
-**Test.** There is none.
+**Test.** `TestEdgesStayWithinASecondOfLiveWhenARelaysUplinkNarrows` in `treesim` is expected to fail. In each of 8 seeds, an edge ran 1.03 to 1.09 s behind.
