@@ -22,6 +22,7 @@ import (
 
 // Calls, gossip and tickets are MessagePack or JSON, so their formats are the names and kinds of their fields, and the values of their constants.
 func TestCallsGossipAndTicketsOnlyGainFields(t *testing.T) {
+	testkit.Slow(t)
 	source := loadSource(module + "internal/node")
 	var f formats
 	for _, p := range source.checked {

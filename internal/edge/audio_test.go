@@ -7,6 +7,7 @@ import (
 	"github.com/pion/rtcp"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/edge/bwe"
 	"spillway.example/spillway/internal/edge/egress"
@@ -36,6 +37,7 @@ func (r *rig) repairs() (count uint64) {
 }
 
 func TestRequestsForAudioAreAnsweredWithinTheViewersBudget(t *testing.T) {
+	testkit.Slow(t)
 	virtual.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		g := r.seatWith(t, nil, "game", redLine)

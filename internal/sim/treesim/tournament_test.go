@@ -127,6 +127,7 @@ func (h *host) stutter(longest time.Duration) {
 
 // Round trips then grow while the load does, as they would on a full link.
 func TestBusyNodesDoNotTakeTheirLinksForFull(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 3, func(w *world) {
 		w.selective, w.delay = true, everywhere(time.Millisecond)
 		w.tournament(shape{origins: 2, relays: 2, edges: 8}, 6, heavy)
