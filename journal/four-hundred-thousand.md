@@ -108,6 +108,19 @@ So the pass at 160,000 marks no limit of capacity, and another run of that size 
 
 The machines of the failing edges passed 86,000 to 132,000 packets a second, and their tunnels dropped up to 86,000 packets each. With 260,000 viewers the worst dropped 10,000.
 
+## One machine's share
+
+`scale/share --edge-shards 3` ran in namespaces on 8 cores of Zen 5, which also held its origins, relays and senders. Other tests ran on the machine's other cores. **The aim of ten passes in a row is missed.**
+
+| Viewers; build | Seed | Verdict |
+|---|---|---|
+| 2,200; da356958 | 201 | Passed, with 99.86% clean |
+| The same | 202 | Failed P4 and P7, with 3% clean. The whole machine's load average was near 290, and its host stole 0.6 of those cores |
+| 2,020; da37bc4a | 301, 302, 303, 305 | Passed, with 99.60 to 100% clean |
+| The same | 304 | Failed P4 157 times, from the first crash in the surge on. 74 viewers were refused, and 25% were clean. The busiest second took 7.5 cores, but so it did in a run that passed. Not traced |
+
+A fresh profile of the lab's viewer was [as flat as before](audience-cost.md), so nothing more was tried for its cost.
+
 ## Wrong guesses
 
 - We expected the lab's lag to be the last obstacle. Its median fell from 177 to about 120 ms, and then one host in 200 decided the verdict.
