@@ -169,6 +169,8 @@ A file describes the code as it was at the time, so a later decision may have re
 - [A second sweep of the scenarios, with migration](second-sweep.md)
 - [The scenarios that the second sweep left open](third-sweep.md)
 - [The event and the breadth test at 400,000 viewers, with backups](four-hundred-thousand.md)
+- [The outside check](outside-check.md)
+- [The figures of this release, run by run](final-figures.md)
 
 ## Tests and code
 
