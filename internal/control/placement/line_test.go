@@ -2,16 +2,22 @@ package placement
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/sim/virtual"
 )
+
+func TestMain(m *testing.M) { virtual.Main(m) }
 
 // holdingEdge is a model of an edge whose seats are reserved, but for those that the test frees.
 type holdingEdge struct {
@@ -116,62 +122,80 @@ func (oneCore) Yield()     {}
 
 // The edge has done no join before, so nothing could have forecast its pace.
 func TestInARushEveryViewerHasAHandshakeOrAReasonInTimeHoweverSlowTheEdge(t *testing.T) {
-	const turns, roundTrip, span = 7, 40 * time.Millisecond, 3 * time.Second
 	for _, offerTakes := range []time.Duration{time.Millisecond / 2, 2 * time.Millisecond, 8 * time.Millisecond} {
 		for _, doors := range []int{1, 5} {
-			simulate(t, 1, roomy.Seats, func(t *testing.T, w *world) {
-				q, capacity := admission.NewQueue(host.Host{Simulated: oneCore{}}, func() bool { return false }), int(time.Second/(turns*offerTakes))
-				var mu sync.Mutex
-				var joined, calls int
-				var longest time.Duration
-				visit := func(door *Pool, name string, moved bool) {
-					var join *admission.Join
-					began := time.Now()
-					offer := Offer{Moved: moved, Undo: func(string, string) {}, Ask: func(context.Context, string) (Reply, error) {
-						j, done, err := q.Offer()
-						if join = j; err == nil {
-							time.Sleep(offerTakes)
-							done()
-						}
-						q.Credits.ChargeOffer(mono.Now(), name, err == nil)
-						mu.Lock()
-						defer mu.Unlock()
-						calls++
-						return Reply{Load: signal.Load{Seats: roomy.Seats, Credit: q.Credits.GrantTo(mono.Now(), name)}}, err
-					}}
-					_, _, err := door.Place(context.Background(), offer)
-					for offer.Returns = true; moved && err != nil && time.Since(began) < 2*time.Second; {
-						time.Sleep(signal.AsRefusal(err).Turn + roundTrip)
-						_, _, err = door.Place(context.Background(), offer)
-					}
-					for flight := 0; err == nil && flight < 2; flight++ {
-						time.Sleep(roundTrip)
-						done := join.Flight()
-						time.Sleep(3 * offerTakes)
-						done()
-					}
-					mu.Lock()
-					defer mu.Unlock()
-					if longest = max(longest, time.Since(began)); err == nil {
-						joined++
-					} else if moved {
-						t.Errorf("with offers of %v at %d doors, a viewer who is failing over got %v", offerTakes, doors, err)
-					}
-				}
-				var crowds sync.WaitGroup
-				for i := range doors {
-					door := w.door()
-					door.ledger.credited = true
-					crowds.Go(func() { flood(10*capacity/doors, span, func() { visit(door, string(rune('a'+i)), false) }) })
-					crowds.Go(func() { flood(1, span, func() { visit(door, string(rune('a'+i)), true) }) })
-				}
-				crowds.Wait()
-				if longest > 2500*time.Millisecond || joined < capacity*int(span/time.Second) || calls > joined*5/4+100 {
-					t.Errorf("with offers of %v at %d doors, %d joined in %d calls, and one waited %v", offerTakes, doors, joined, calls, longest)
-				}
+			t.Run(fmt.Sprint(offerTakes.Microseconds(), "us-", doors), func(t *testing.T) {
+				virtual.Test(t, func(t *testing.T) { rush(t, offerTakes, doors) })
 			})
 		}
 	}
+}
+
+// About one order of simultaneous events in 30 shows this. See journal/bugs/mover-queued-at-a-very-slow-edge.md.
+func TestAViewerWhoFailsOverJoinsAVerySlowEdgeInTimeInEveryOrderOfEvents(t *testing.T) {
+	testkit.Slow(t)
+	if testkit.ExpectFailure(t, "failing over got queued|and one waited") {
+		return
+	}
+	for round := 0; round < 1000 && !t.Failed(); round++ {
+		synctest.Test(t, func(t *testing.T) { rush(t, 8*time.Millisecond, 5) })
+	}
+}
+
+// rush sends ten times the newcomers that an edge can admit through some doors, and a few viewers who are failing over.
+func rush(t *testing.T, offerTakes time.Duration, doors int) {
+	const turns, roundTrip, span = 7, 40 * time.Millisecond, 3 * time.Second
+	inWorld(t, 1, roomy.Seats, func(t *testing.T, w *world) {
+		q, capacity := admission.NewQueue(host.Host{Simulated: oneCore{}}, func() bool { return false }), int(time.Second/(turns*offerTakes))
+		var mu sync.Mutex
+		var joined, calls int
+		var longest time.Duration
+		visit := func(door *Pool, name string, moved bool) {
+			var join *admission.Join
+			began := time.Now()
+			offer := Offer{Moved: moved, Undo: func(string, string) {}, Ask: func(context.Context, string) (Reply, error) {
+				j, done, err := q.Offer()
+				if join = j; err == nil {
+					time.Sleep(offerTakes)
+					done()
+				}
+				q.Credits.ChargeOffer(mono.Now(), name, err == nil)
+				mu.Lock()
+				defer mu.Unlock()
+				calls++
+				return Reply{Load: signal.Load{Seats: roomy.Seats, Credit: q.Credits.GrantTo(mono.Now(), name)}}, err
+			}}
+			_, _, err := door.Place(context.Background(), offer)
+			for offer.Returns = true; moved && err != nil && time.Since(began) < 2*time.Second; {
+				time.Sleep(signal.AsRefusal(err).Turn + roundTrip)
+				_, _, err = door.Place(context.Background(), offer)
+			}
+			for flight := 0; err == nil && flight < 2; flight++ {
+				time.Sleep(roundTrip)
+				done := join.Flight()
+				time.Sleep(3 * offerTakes)
+				done()
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if longest = max(longest, time.Since(began)); err == nil {
+				joined++
+			} else if moved {
+				t.Errorf("with offers of %v at %d doors, a viewer who is failing over got %v", offerTakes, doors, err)
+			}
+		}
+		var crowds sync.WaitGroup
+		for i := range doors {
+			door := w.door()
+			door.ledger.credited = true
+			crowds.Go(func() { flood(10*capacity/doors, span, func() { visit(door, string(rune('a'+i)), false) }) })
+			crowds.Go(func() { flood(1, span, func() { visit(door, string(rune('a'+i)), true) }) })
+		}
+		crowds.Wait()
+		if longest > 2500*time.Millisecond || joined < capacity*int(span/time.Second) || calls > joined*5/4+100 {
+			t.Errorf("with offers of %v at %d doors, %d joined in %d calls, and one waited %v", offerTakes, doors, joined, calls, longest)
+		}
+	})
 }
 
 func TestAFloodedDoorGetsRoundAPausedEdge(t *testing.T) {

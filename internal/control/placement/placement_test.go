@@ -37,16 +37,19 @@ type world struct {
 // simulate runs a test in virtual time, with empty edges that are named 0, 1 and so on.
 func simulate(t *testing.T, edges, seats int, test func(*testing.T, *world)) {
 	t.Helper()
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(mono.Start.Sub(mono.Now())) // virtual time begins long before the clock does
-		w := new(world)
-		for i := range edges {
-			w.edges = append(w.edges, &edge{name: fmt.Sprint(i), load: signal.Load{Seats: seats}, delay: 2 * time.Millisecond})
-		}
-		w.refreshHints()
-		test(t, w)
-		time.Sleep(giveUpAfter) // the losers' calls end
-	})
+	synctest.Test(t, func(t *testing.T) { inWorld(t, edges, seats, test) })
+}
+
+// inWorld runs a test, which must be in virtual time already, on a new world.
+func inWorld(t *testing.T, edges, seats int, test func(*testing.T, *world)) {
+	time.Sleep(mono.Start.Sub(mono.Now())) // virtual time begins long before the clock does
+	w := new(world)
+	for i := range edges {
+		w.edges = append(w.edges, &edge{name: fmt.Sprint(i), load: signal.Load{Seats: seats}, delay: 2 * time.Millisecond})
+	}
+	w.refreshHints()
+	test(t, w)
+	time.Sleep(giveUpAfter) // the losers' calls end
 }
 
 func (w *world) refreshHints() {
