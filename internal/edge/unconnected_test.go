@@ -90,14 +90,14 @@ func TestAnEdgeKnowsWhichOffersNeverConnected(t *testing.T) {
 	}
 	late.arrive(mono.Now())
 	for i, v := range []*viewer{waiting, prompt, late, never} {
-		if got := r.NeverConnected(v.entry.serial); got != (v == never) {
+		if got := r.NeverConnected(v.entry.serial); got != (v == never || v == waiting) {
 			t.Errorf("offer %d never connected: %v", i, got)
 		}
 	}
 	for range 64 * (rememberedWords + 1) {
 		r.serials.next()
 	}
-	if len(r.serials.lapsed) > 0 {
+	if r.NeverConnected(never.entry.serial) || len(r.serials.unconnected) > rememberedWords {
 		t.Error("it never forgets")
 	}
 }
