@@ -37,13 +37,14 @@ func (v *viewer) change(ctx context.Context, apply func(now mono.Time)) error {
 }
 
 // Renew tells a session's backups of its new token. A session that is ending, because that token does not cover it, loses them.
-func (e *Edge) Renew(ctx context.Context, session string, holder signal.Holder, ending bool) error {
+func (e *Edge) Renew(ctx context.Context, session string, holder signal.Holder, serial uint32, ending bool) error {
 	v := e.roster.find(session)
 	if v == nil {
 		return errNoViewer
 	}
 	v.visit.Renew(holder)
 	return v.change(ctx, func(mono.Time) {
+		v.migration.renewal = serial
 		if v.migration.renewed = &holder; ending {
 			v.migration.cover.Dismiss()
 		}

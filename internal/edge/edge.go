@@ -57,7 +57,7 @@ type Config struct {
 
 	Backups *backup.Service // nil if sessions do not migrate
 	// Migrated is told of each session that the edge has taken over from another.
-	Migrated func(session string, request signal.WatchRequest)
+	Migrated func(session string, request signal.WatchRequest, inherited signal.Inheritance)
 	// ManyStreams reports whether the fleet packs audiences onto home edges. It may be nil.
 	ManyStreams func() bool
 }
@@ -72,7 +72,7 @@ type Edge struct {
 	upstream atomic.Pointer[Upstream]
 	shards   []shardState
 	backups  *backup.Service
-	migrated func(session string, request signal.WatchRequest)
+	migrated func(session string, request signal.WatchRequest, inherited signal.Inheritance)
 
 	manyStreams  func() bool
 	register     *audience.Register

@@ -31,6 +31,7 @@ type migration struct {
 	cover          backup.Cover
 	viewing        *backup.Viewing // from the viewer's admission until its backups are introduced
 	renewed        *signal.Holder  // nil until its token is renewed
+	renewal        uint32          // the serial number of that renewal
 	capacity       float64         // of its link, as an edge that handed it over had measured that
 	ownedAt        mono.Time       // when the edge last had the right to send
 	reachedAt      mono.Time       // when the viewer last owed no acknowledgement
@@ -90,7 +91,7 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 // State implements backup.Session.
 func (v *viewer) State(withSecrets bool) backup.State {
 	conn := v.receiver.conn
-	state := backup.State{Reports: conn.Counts().Reports, Numbered: v.account.Numbered(), Capacity: v.link.Capacity(), Choice: v.choice, Renewed: v.migration.renewed}
+	state := backup.State{Reports: conn.Counts().Reports, Numbered: v.account.Numbered(), Capacity: v.link.Capacity(), Choice: v.choice, Renewed: v.migration.renewed, Renewal: v.migration.renewal}
 	state.Planned, state.History = v.migration.plan.since != 0, v.visit.History()
 	if withSecrets {
 		if secrets, err := conn.Secrets(); err == nil { // without them, the backup says why it cannot take over

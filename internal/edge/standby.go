@@ -69,7 +69,7 @@ func (s standby) TakeOver(m backup.Migration) error {
 		if m.Renewed != nil {
 			request.Holder = *m.Renewed
 		}
-		s.edge.migrated(s.ID(), request)
+		s.edge.migrated(s.ID(), request, signal.Inheritance{Renewal: m.Renewal, Fingerprint: s.fingerprint})
 		return nil
 	}
 	// Bookings are settled several times a second. A client that asks again by itself waits for that only until it would.
@@ -160,6 +160,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	if m.HandedOver { // after a failure, all begin at once, and so on the lowest layers
 		v.migration.capacity, v.migration.continuing = m.Capacity, true
 	}
+	v.migration.renewal = m.Renewal
 	v.migration.renewed, v.migration.awaitsKeys = m.Renewed, true
 	v.playout.Inherit()
 	v.askForDelay(v.playout.Delay())

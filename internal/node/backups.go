@@ -51,7 +51,9 @@ func (n *Node) startBackups() {
 func (n *Node) withBackups(config edge.Config) edge.Config {
 	if !n.plan.NoMigration {
 		config.Backups, config.ManyStreams = n.backups, n.HasManyStreams
-		config.Migrated = func(session string, request signal.WatchRequest) { n.holders.Adopt(session, request) } // n.holders is set later
+		config.Migrated = func(session string, request signal.WatchRequest, inherited signal.Inheritance) {
+			n.holders.Adopt(session, request, inherited) // n.holders is set later
+		}
 	}
 	return config
 }

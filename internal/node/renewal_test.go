@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -14,13 +15,14 @@ import (
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
-// firstLocation is a client's transport that notes the path of its first session.
-type firstLocation struct{ path atomic.Pointer[string] }
+// firstLocation is a client's transport that notes the path and the ticket of its first session.
+type firstLocation struct{ path, ticket atomic.Pointer[string] }
 
 func (l *firstLocation) RoundTrip(r *http.Request) (*http.Response, error) {
 	reply, err := http.DefaultClient.Do(r)
 	if err == nil && reply.StatusCode == http.StatusCreated {
 		l.path.CompareAndSwap(nil, new(reply.Header.Get("Location")))
+		l.ticket.CompareAndSwap(nil, new(reply.Header.Get("Spillway-Ticket")))
 	}
 	return reply, err
 }
@@ -99,5 +101,64 @@ func TestARenewedTokenFollowsItsSessionToABackupEdge(t *testing.T) {
 		c.write(path, "bob\n")
 		time.Sleep(2 * time.Second)
 		c.expect(c.do(http.MethodGet, session, ""), 404, signal.NoSession)
+	})
+}
+
+func (c *cluster) renew(session, shown string, serial int) response {
+	return c.do(http.MethodPatch, session, fmt.Sprintf(`{"renew":true,"serial":%d}`, serial), "Content-Type", "application/json", "Authorization", "Bearer "+shown)
+}
+
+func TestARenewalKeepsItsOrderAndGivesATicketAtEveryEdgeOfASession(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		path, withFile := c.revokedFile()
+		origin, first, backup := c.add("origin", "origin", withFile), c.add("first", "edge", withFile), c.add("backup", "edge", withFile)
+		c.publish(origin, "game", 0)
+		time.Sleep(3 * time.Second)
+		var location firstLocation
+		old, latest := c.tokenFor("old", token.Watch), c.tokenFor("latest", token.Watch)
+		viewer := testkit.Must(client.Watch(c.Context(), origin.self.URL+"/whep/cup/game?edge=first",
+			client.WatchOptions{Token: old, HTTPClient: &http.Client{Transport: stockOffers{&location}}}))
+		defer viewer.Close()
+		session := origin.self.URL + *location.path.Load()
+		want := origin.verifier().ReadTicket(*location.ticket.Load(), "cup", time.Now())
+		check := func() {
+			t.Helper()
+			ticket := c.expect(c.renew(session, latest, 2), 204, "").header.Get("Spillway-Ticket")
+			c.write(path, "old\n")
+			time.Sleep(2 * time.Second)
+			c.expect(c.renew(session, c.tokenFor("late", token.Watch), 1), 400, signal.BadRequest)
+			c.expect(c.renew(session, old, 2), 400, signal.BadRequest)
+			got := origin.verifier().ReadTicket(ticket, "cup", time.Now())
+			if want.Holder = got.Holder; got != want || got.Holder.Name != "latest" {
+				t.Errorf("the new ticket is %+v, and not %+v", got, want)
+			}
+		}
+		check()
+		first.Drain()
+		c.eventually("the viewer has left", func() bool { return backup.report().Viewers == 1 && first.report().Viewers == 0 })
+		want.Played = token.Stay{}
+		check()
+		c.write(path, "latest\n")
+		time.Sleep(2 * time.Second)
+		c.expect(c.do(http.MethodGet, session, ""), 404, signal.NoSession)
+	})
+}
+
+func TestASenderIsShownWithTheHolderOfItsRenewedToken(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("all", "origin,edge")
+		var location firstLocation
+		sender := testkit.Must(client.Publish(c.Context(), n.self.URL+"/whip/cup/game",
+			client.PublishOptions{Token: c.tokenFor("ann", token.Publish), Audio: true, HTTPClient: &http.Client{Transport: &location}}))
+		defer sender.Close()
+		c.eventually("the sender is listed", func() bool { return len(n.report().Senders) == 1 })
+		c.expect(c.renew(n.self.URL+*location.path.Load(), c.tokenFor("bob", token.Publish), 0), 204, "")
+		if got := n.report().Senders[0].Holder; got != "bob" {
+			t.Errorf("its holder is shown as %s", got)
+		}
 	})
 }

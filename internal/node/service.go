@@ -95,7 +95,7 @@ func (n *Node) session(id string) (frontdoor.Session, bool) {
 }
 
 func (n *Node) service() frontdoor.SessionService {
-	service := frontdoor.SessionService{Draining: n.drain.begun.Load, Session: n.session, Holders: n.holders, Credits: &n.joins.Credits}
+	service := frontdoor.SessionService{Name: n.plan.Name, Draining: n.drain.begun.Load, Session: n.session, Holders: n.holders, Credits: &n.joins.Credits}
 	if n.edge != nil {
 		service.Edge, service.Streams, service.MinBitrate = knowingEdge{n.edge, n}, n.listing, n.minBitrate
 	}

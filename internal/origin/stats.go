@@ -114,7 +114,9 @@ func (o *Origin) Stats() Stats {
 	stats := Stats{Load: o.capacity.current(mono.Now()), SignOffs: maps.Clone(o.signOffs.recent())}
 	for s := range o.sessions {
 		if snapshot := s.snapshot.Load(); snapshot != nil {
-			stats.Senders = append(stats.Senders, *snapshot)
+			sender := *snapshot
+			sender.Holder = s.holder
+			stats.Senders = append(stats.Senders, sender)
 		}
 	}
 	slices.SortFunc(stats.Senders, func(a, b SenderStats) int {
@@ -147,7 +149,7 @@ func (s *sender) review(now mono.Time) {
 	}
 	s.health.reviewed = now
 	stats := &SenderStats{
-		Stream: s.stream, Holder: s.holder, Address: s.address, Rank: s.rank, Trail: s.orders.Trail, PlacedSince: cmp.Or(placedSince, time.Now()),
+		Stream: s.stream, Address: s.address, Rank: s.rank, Trail: s.orders.Trail, PlacedSince: cmp.Or(placedSince, time.Now()),
 		State: state, QuietFor: quietFor, place: s.orders.State, outranks: s.orders.Outranks, placedAt: placedAt, placedFor: now.Sub(placedAt),
 		Codec: s.feedback.main.Codec, RequestsPassed: s.requests, Warnings: append(s.diagnoseUplink(now), s.diagnoseAsking(now)...),
 	}

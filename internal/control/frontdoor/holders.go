@@ -26,6 +26,11 @@ type holding struct {
 	holder signal.Holder
 	// narrower is the holder of a renewed token that does not cover the session, or zero. The session is about to end.
 	narrower signal.Holder
+	renewed  renewalOrder // of the latest renewal
+
+	// A viewer's next ticket needs these.
+	client string // as token.ClientID gives it
+	offer  uint64 // the serial number of its offer; zero if it has migrated here, and so has connected
 }
 
 func (h holding) narrowed() bool { return h.narrower != signal.Holder{} }
@@ -62,12 +67,12 @@ func (h *Holders) add(session string, held holding) error {
 }
 
 // renew puts a session on another token. A revoked one ends the session, and any other that is refused changes nothing.
-func (h *Holders) renew(id, shown string) error {
+func (h *Holders) renew(id, shown string, order renewalOrder) error {
 	session, lives := h.session(id)
 	if !lives {
 		return errNoSession
 	}
-	err := h.rebind(id, shown)
+	err := h.rebind(id, shown, order)
 	if err != nil && signal.AsRefusal(err).Reason == signal.Revoked {
 		session.Close()
 	}
@@ -75,7 +80,7 @@ func (h *Holders) renew(id, shown string) error {
 }
 
 // rebind checks the token under the lock, so that a revocation cannot fall between the check and the entry.
-func (h *Holders) rebind(id, shown string) error {
+func (h *Holders) rebind(id, shown string, order renewalOrder) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	held, ok := h.holdings[id]
@@ -83,7 +88,10 @@ func (h *Holders) rebind(id, shown string) error {
 		return nil // a public door admitted it
 	}
 	scope, holder, err := h.tokens.Read(shown, held.needs, time.Now())
-	switch {
+	repeats := err == nil && holder == cmp.Or(held.narrower, held.holder)
+	switch late := order.follows(held.renewed); {
+	case late != nil && !repeats:
+		return late
 	case err != nil:
 		return err
 	case scope.Allows(held.needs.Stream) == nil:
@@ -96,6 +104,7 @@ func (h *Holders) rebind(id, shown string) error {
 		}
 		held.narrower = holder
 	}
+	held.renewed = renewalOrder{max(order.serial, held.renewed.serial), max(order.came, held.renewed.came)}
 	h.holdings[id] = held
 	return nil
 }
@@ -114,8 +123,10 @@ func (h *Holders) endIfNarrowed(id string) {
 }
 
 // Adopt registers a session that has migrated from another edge, and ends it if its holder is revoked.
-func (h *Holders) Adopt(id string, request signal.WatchRequest) {
-	if session, lives := h.session(id); lives && h.add(id, viewerHolding(request)) != nil {
+func (h *Holders) Adopt(id string, request signal.WatchRequest, inherited signal.Inheritance) {
+	held := viewerHolding(request)
+	held.client, held.renewed.serial = token.ClientID(inherited.Fingerprint), inherited.Renewal
+	if session, lives := h.session(id); lives && h.add(id, held) != nil {
 		session.Close()
 	}
 }

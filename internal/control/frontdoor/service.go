@@ -29,7 +29,7 @@ const (
 	statusCall  rpc.Method[string, signal.SenderStatus]            = "sender"
 	failedCall  rpc.Method[string, struct{}]                       = "source-failed"
 	endCall     rpc.Method[string, struct{}]                       = "end"
-	renewCall   rpc.Method[renewRequest, struct{}]                 = "renew"
+	renewCall   rpc.Method[renewRequest, renewReply]               = "renew"
 	layersCall  rpc.Method[layersRequest, struct{}]                = "layers"
 	iceCall     rpc.Method[iceRequest, iceReply]                   = "ice"
 )
@@ -37,11 +37,6 @@ const (
 type layersRequest struct {
 	Session string
 	Choice  signal.Choice
-}
-
-type renewRequest struct {
-	Session string
-	Token   string
 }
 
 type iceRequest struct {
@@ -61,7 +56,7 @@ type Edge interface {
 	Watch(signal.WatchRequest) (signal.Grant, error)
 	// These three return once the change would outlast the edge's failure.
 	Choose(ctx context.Context, session string, choice signal.Choice) error
-	Renew(ctx context.Context, session string, holder signal.Holder, ending bool) error
+	Renew(ctx context.Context, session string, holder signal.Holder, serial uint32, ending bool) error
 	EndSession(ctx context.Context, session string) error
 
 	AwaitMigration(ctx context.Context, session string) error
@@ -74,6 +69,7 @@ type Edge interface {
 type Origin interface {
 	Publish(signal.PublishRequest) (signal.Grant, error)
 	NoteSourceFailed(session string)
+	Renew(session string, holder signal.Holder)
 	TakeLimit(signal.PublishRequest) error
 	LatestMessage(media.StreamID) timed.Message
 	PostMessage(media.StreamID, timed.Message) (onAir bool, err error)
@@ -91,6 +87,7 @@ type Session interface {
 
 // SessionService is the far end of every front door: it serves them on the node that holds the sessions.
 type SessionService struct {
+	Name     string // of the node
 	Edge     Edge   // nil if the node is not one
 	Origin   Origin // likewise
 	Session  func(id string) (Session, bool)
@@ -204,6 +201,7 @@ func (d SessionService) admit(ctx context.Context, role fleet.Role, held holding
 	if !ok {
 		return reply, signal.Refuse(signal.Unavailable, "the session ended as it began")
 	}
+	held.client, held.offer = token.ClientID(grant.Fingerprint), grant.Serial
 	if err := cmp.Or(ctx.Err(), d.Holders.add(grant.Session, held)); err != nil {
 		session.Close()
 		return reply, err
@@ -247,14 +245,6 @@ func (d SessionService) setLayers(ctx context.Context, request layersRequest) (s
 		return struct{}{}, signal.Refuse(signal.BadRequest, "only a viewer's session has layers to choose")
 	}
 	return struct{}{}, d.Edge.Choose(ctx, request.Session, request.Choice)
-}
-
-func (d SessionService) renew(ctx context.Context, request renewRequest) (struct{}, error) {
-	err := d.Holders.renew(request.Session, request.Token)
-	if held := d.Holders.of(request.Session); err == nil && held.needs.Action == token.Watch {
-		err = d.Edge.Renew(ctx, request.Session, held.holder, held.narrowed())
-	}
-	return struct{}{}, err
 }
 
 func (d SessionService) patchICE(_ context.Context, request iceRequest) (iceReply, error) {

@@ -135,7 +135,7 @@ func (d *Door) patchJSON(w http.ResponseWriter, r *http.Request) error {
 	}
 	malformed := json.Unmarshal([]byte(body), &change)
 	if malformed == nil && change.Renew && change.Layer == nil && change.Mute == nil {
-		return d.renewToken(w, r)
+		return d.renewToken(w, r, change.Serial)
 	}
 	if malformed != nil || change.Renew || len(change.Layer)+len(change.Mute) == 0 || slices.ContainsFunc(change.Layer, func(layer int) bool { return layer < 0 }) {
 		return signal.Refuse(signal.BadRequest, `the body must be like {"layer":[2,0]}: one number from 0 up for each stream; or like {"mute":[true,false]}; or else {"renew":true}`)
@@ -144,15 +144,6 @@ func (d *Door) patchJSON(w http.ResponseWriter, r *http.Request) error {
 		change.Layer[i] = min(layer, topLayer)
 	}
 	if _, err := callHolder(d, r, layersCall, layersRequest{r.PathValue("session"), change.Choice}); err != nil {
-		return err
-	}
-	w.WriteHeader(http.StatusNoContent)
-	return nil
-}
-
-// renewToken puts the session on the request's token. The node that holds the session checks it, since only that knows what it must allow.
-func (d *Door) renewToken(w http.ResponseWriter, r *http.Request) error {
-	if _, err := callHolder(d, r, renewCall, renewRequest{Session: r.PathValue("session"), Token: token.Bearer(r)}); err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)

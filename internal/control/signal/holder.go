@@ -10,3 +10,9 @@ type Holder struct {
 
 // String returns what an operator sees, and can put in the file of revocations.
 func (h Holder) String() string { return cmp.Or(h.Name, h.Token) }
+
+// Inheritance is what the node that takes a viewer's session over must know to renew its token.
+type Inheritance struct {
+	Renewal     uint32 // the serial number of the latest renewal
+	Fingerprint string // of the viewer's DTLS certificate
+}

@@ -170,6 +170,7 @@ type State struct {
 	Planned  bool               `codec:",omitempty"` // the owner has chosen to hand the session over, and has not failed it
 	Streams  []Stream
 	History  audience.History
+	Renewal  uint32 `codec:",omitempty"` // the serial number of the latest renewal of its token
 }
 
 // Stream is the state of one of a session's streams.

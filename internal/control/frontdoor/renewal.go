@@ -1,0 +1,92 @@
+package frontdoor
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/intake"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
+)
+
+type renewRequest struct {
+	Session string
+	Token   string
+	Serial  uint32        // the client's number for it, or zero
+	Waited  time.Duration // at the front door, before it was read
+}
+
+type renewReply struct {
+	// Ticket lacks the session's edges, which the door knows. It is nil for a sender, and for a viewer that needed no token.
+	Ticket *token.Ticket `codec:",omitempty"`
+}
+
+// renewalOrder places a renewal among those of its session, which different doors may bring in any order.
+type renewalOrder struct {
+	serial uint32
+	came   mono.Time // when it reached its front door
+}
+
+// follows returns a *signal.Refusal unless the renewal is later than another. The client's numbers decide, if it gives them.
+func (o renewalOrder) follows(last renewalOrder) error {
+	switch {
+	case o.serial != 0 && o.serial <= last.serial:
+		return signal.Refuse(signal.BadRequest, "nothing was changed, because the session has had a renewal with the serial %d", last.serial)
+	case o.serial == 0 && last.came != 0 && o.came < last.came:
+		return signal.Refuse(signal.Unavailable, "nothing was changed, because a later renewal has overtaken this one")
+	}
+	return nil
+}
+
+// renewToken puts the session on the request's token. The node that holds the session checks it, since only that knows what it must allow.
+// A viewer gets a new ticket, because its last one falls with the old token.
+func (d *Door) renewToken(w http.ResponseWriter, r *http.Request, serial uint32) error {
+	if intake.Stale(r) {
+		return signal.Refuse(signal.Busy, "the request has waited too long at this front door")
+	}
+	reply, err := callHolder(d, r, renewCall, renewRequest{Session: r.PathValue("session"), Token: token.Bearer(r), Serial: serial, Waited: intake.Waited(r)})
+	if err != nil {
+		return err
+	}
+	if ticket := reply.Ticket; ticket != nil {
+		edges := strings.Split(r.PathValue("node"), holderSeparator)
+		ticket.Edge, ticket.Backups = edges[0], strings.Join(edges[1:], ",")
+		signed, err := token.SignTicket(d.config.Tokens.Ring, *ticket, token.Ticket{}, time.Now())
+		if err != nil {
+			return err
+		}
+		w.Header().Set("Spillway-Ticket", signed)
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// renew changes the session's holding, and then tells the edge or the origin. If another renewal comes between the two, it tells them again.
+func (d SessionService) renew(ctx context.Context, request renewRequest) (reply renewReply, err error) {
+	id := request.Session
+	if err = d.Holders.renew(id, request.Token, renewalOrder{request.Serial, mono.Now().Add(-request.Waited)}); err != nil {
+		return reply, err
+	}
+	for told, held := (holding{}), d.Holders.of(id); err == nil && held != told; told, held = held, d.Holders.of(id) {
+		switch held.needs.Action {
+		case token.Publish:
+			d.Origin.Renew(id, held.holder)
+		case token.Watch:
+			reply.Ticket, err = d.ticket(held), d.Edge.Renew(ctx, id, held.holder, held.renewed.serial, held.narrowed())
+		default: // it has ended
+		}
+	}
+	return reply, err
+}
+
+func (d SessionService) ticket(held holding) *token.Ticket {
+	ticket := &token.Ticket{Broadcast: held.needs.Broadcast, Holder: cmp.Or(held.narrower, held.holder), Client: held.client}
+	if held.offer != 0 {
+		ticket.Played = token.Stay{Edge: d.Name, Serial: held.offer}
+	}
+	return ticket
+}
