@@ -1,7 +1,11 @@
 package token
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
+	"math/big"
+	"reflect"
 	"strings"
 	"time"
 
@@ -17,18 +21,58 @@ const (
 	longestEarlyWait = 5 * time.Second
 )
 
-// tokenClaims is the body of a token. Its own fields hide those of jwt.RegisteredClaims, which
-// insist on strings where other sites often put their database's numbers.
+// tokenClaims is the body of a token. Of the registered claims, nodes read only sub, exp and nbf, so the others may have any type.
 type tokenClaims struct {
 	Scope
 	jwt.RegisteredClaims
-	Subject subject `json:"sub,omitempty"`
+}
 
-	// No node reads these, so they may have any type.
-	ID       any `json:"jti,omitempty"`
-	Issuer   any `json:"iss,omitempty"`
-	Audience any `json:"aud,omitempty"`
-	IssuedAt any `json:"iat,omitempty"`
+// UnmarshalJSON reads each claim by its own name. Left to encoding/json, a site's claim Stream would replace stream.
+func (c *tokenClaims) UnmarshalJSON(body []byte) error {
+	var claims map[string]json.RawMessage
+	if err := json.Unmarshal(body, &claims); err != nil {
+		return err
+	}
+	var expires, starts date
+	err := cmp.Or(
+		readClaim(claims, "action", &c.Action), readClaim(claims, "broadcast", &c.Broadcast), readClaim(claims, "stream", &c.Stream),
+		readClaim(claims, "sub", (*subject)(&c.Subject)), readClaim(claims, "exp", &expires), readClaim(claims, "nbf", &starts))
+	c.ExpiresAt, c.NotBefore = expires.at, starts.at
+	return err
+}
+
+// readClaim takes the name in another case only if the token lacks the name itself. Ignoring a lone Stream or Sub would lift a limit that its site meant.
+func readClaim(claims map[string]json.RawMessage, name string, into any) error {
+	spelling := ""
+	for given := range claims {
+		if spelling != name && (given == name || strings.EqualFold(given, name) && given > spelling) {
+			spelling = given
+		}
+	}
+	if spelling == "" {
+		return nil
+	}
+	err := json.Unmarshal(claims[spelling], into)
+	if mistyped, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mistyped.Type != reflect.TypeFor[json.Number]() {
+		mistyped.Field = name
+	}
+	return err
+}
+
+// date is a claim in seconds since 1970.
+type date struct{ at *jwt.NumericDate }
+
+// lastDate is the end of the year 9999. Sites write "never" as the largest number that they have, which would overflow.
+const lastDate = 253402300799
+
+func (d *date) UnmarshalJSON(claim []byte) error {
+	var number json.Number
+	if err := json.Unmarshal(claim, &number); err != nil || number == "" {
+		return err
+	}
+	seconds, _ := number.Float64() // one that is out of range is infinite
+	d.at = jwt.NewNumericDate(time.Unix(int64(min(max(seconds, 0), lastDate)), 0))
+	return nil
 }
 
 // GetNotBefore returns when nodes begin to accept the token. The parser's own leeway would also delay its expiry.
@@ -53,7 +97,21 @@ type subject string
 func (s *subject) UnmarshalJSON(claim []byte) error {
 	var number json.Number
 	if json.Unmarshal(claim, (*string)(s)) != nil && json.Unmarshal(claim, &number) == nil {
-		*s = subject(strings.TrimSuffix(number.String(), ".0")) // some languages write every number as a float
+		*s = subject(digits(number.String()))
 	}
 	return nil
+}
+
+// digits writes a whole number in one way, since some languages write every number as a float. Any other stays as it is.
+func digits(number string) string {
+	const longest, bits = 256, 1024 // more than any name has. They bound the work on a token whose signature is not yet checked
+	if len(number) > longest {
+		return number
+	}
+	value, _, err := big.ParseFloat(number, 10, bits, big.ToNearestEven)
+	if err != nil || !value.IsInt() || value.MantExp(nil) > bits {
+		return number
+	}
+	whole, _ := value.Int(nil)
+	return whole.String()
 }

@@ -23,6 +23,7 @@ type Revocation struct {
 }
 
 // ParseRevocation reads a holder's name, a token's fingerprint, a token, or a link that holds one.
+// Unlike a line of the file, a name may have nothing around it but double quotes. What is left of a longer text would be somebody else's name.
 func ParseRevocation(text string) (Revocation, error) {
 	text = strings.TrimSpace(text)
 	entry, _, err := parseEntry(text)
@@ -31,13 +32,20 @@ func ParseRevocation(text string) (Revocation, error) {
 		return Revocation{}, errors.New(`it may be a link or a name: give the link's token alone, or the name in two pairs of quotes, as '"NAME"'`)
 	case errors.Is(err, errNotOneToken):
 		return Revocation{}, errors.New("it holds a part of a token, or several")
-	case err != nil || entry == "" || strings.ContainsAny(text, "\r\n"):
+	case err != nil || entry == "" || strings.ContainsAny(text, "\r\n"), !hasToken(name) && key(unquote(text)) != entry:
 		return Revocation{}, errors.New("it is not one name or token: a name has 1 to 128 letters, digits and _ . @ + : | / = -, with no space")
 	case hasToken(name):
 		return Revocation{entry, entry}, nil
 	default:
 		return Revocation{name, entry}, nil
 	}
+}
+
+func unquote(text string) string {
+	for len(text) >= 2 && text[0] == '"' && text[len(text)-1] == '"' {
+		text = text[1 : len(text)-1]
+	}
+	return text
 }
 
 // Revoked is what Revoke has done.

@@ -50,7 +50,7 @@ func TestRevokeKeepsOnlyTheFingerprintOfAToken(t *testing.T) {
 }
 
 func TestRevokeRefusesWhatANodeWouldNotObey(t *testing.T) {
-	for _, who := range []string{"", "# ann", "ann smith", "ann\nbob", "ann # a note\nbob", signFor("ann")[:90], "https://example.com/watch/cup"} {
+	for _, who := range []string{"", "# ann", "ann#1234", "ann#EXT#@example.com", "ann # a note", "ann,", "ann'", "ann smith", "ann\nbob", "ann # a note\nbob", signFor("ann")[:90], "https://example.com/watch/cup"} {
 		if got, err := token.ParseRevocation(who); err == nil {
 			t.Errorf("%q is read as %q", who, got.Text)
 		}

@@ -52,7 +52,8 @@ func Sign(ring *secret.Ring, scope Scope, expires time.Time) (string, error) {
 
 // SignFor returns a token that names its holder, who can then be revoked by that name.
 func SignFor(ring *secret.Ring, holder string, scope Scope, expires time.Time) (string, error) {
-	claims := tokenClaims{Scope: scope, RegisteredClaims: expiring(expires), Subject: subject(holder), ID: rand.Text()[:idLength]}
+	claims := tokenClaims{Scope: scope, RegisteredClaims: expiring(expires)}
+	claims.Subject, claims.ID = holder, rand.Text()[:idLength]
 	return sign(ring, secret.Tokens, claims)
 }
 
@@ -92,7 +93,7 @@ func (v Verifier) Read(token string, wanted Scope, now time.Time) (Scope, signal
 func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt.ParserOption) (Scope, signal.Holder, error) {
 	var claims tokenClaims
 	err := verify(v.Ring, secret.Tokens, token, &claims, now, options...)
-	holder := holderOf(token, string(claims.Subject))
+	holder := holderOf(token, claims.Subject)
 	mistyped, _ := errors.AsType[*json.UnmarshalTypeError](err)
 	early := errors.Is(err, jwt.ErrTokenNotValidYet) // it is well signed, and is told to wait only if nothing else is wrong
 	switch {
@@ -101,7 +102,7 @@ func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt
 	case errors.Is(err, jwt.ErrTokenExpired):
 		err = &signal.Refusal{Reason: signal.Unauthorized, Expired: true, Detail: "the token has expired"}
 	case mistyped != nil && mistyped.Field != "":
-		err = signal.Refuse(signal.Unauthorized, "the token's claim %q must be a %s", strings.TrimPrefix(mistyped.Field, "Scope."), mistyped.Type.Kind())
+		err = signal.Refuse(signal.Unauthorized, "the token's claim %q must be a %s", mistyped.Field, mistyped.Type.Kind())
 	case errors.Is(err, jwt.ErrTokenMalformed):
 		err = signal.Refuse(signal.Unauthorized, "the token is damaged or incomplete")
 	case err != nil && !early:
