@@ -1,7 +1,9 @@
 // Package statefile keeps a value in a JSON file, which a kill or a power cut leaves either as it was or wholly new.
+// A checksum shows any later damage.
 package statefile
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,10 +18,14 @@ type File[T any] struct {
 	Version int // of T's format. Adding a field does not change it
 }
 
-type content[T any] struct {
+type content struct {
 	Version int `json:"version"`
-	State   T   `json:"state"`
+	// Checksum is of State's bytes. It is nil in the files of releases that wrote none, and those skip it.
+	Checksum *string         `json:"sha256"`
+	State    json.RawMessage `json:"state"`
 }
+
+func checksum(state []byte) string { return fmt.Sprintf("%x", sha256.Sum256(state)) }
 
 // Load returns the zero T if there is no file.
 func (f File[T]) Load() (value T, _ error) {
@@ -29,9 +35,11 @@ func (f File[T]) Load() (value T, _ error) {
 	} else if err != nil {
 		return value, err
 	}
-	var stored content[json.RawMessage]
+	var stored content
 	if err = json.Unmarshal(text, &stored); stored.Version > f.Version {
 		return value, fmt.Errorf("%s has format %d, and this release reads up to %d", f.Path, stored.Version, f.Version)
+	} else if err == nil && stored.Checksum != nil && *stored.Checksum != checksum(stored.State) {
+		err = errors.New("it does not match its checksum")
 	} else if err == nil {
 		err = json.Unmarshal(stored.State, &value)
 	}
@@ -46,12 +54,16 @@ func (f File[T]) Save(value T) error {
 	if f.Path == "" {
 		return nil
 	}
+	state, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
 	draft, err := os.OpenFile(f.Path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(draft.Name())
-	if err := errors.Join(json.NewEncoder(draft).Encode(content[T]{f.Version, value}), draft.Sync(), draft.Close()); err != nil {
+	if err := errors.Join(json.NewEncoder(draft).Encode(content{f.Version, new(checksum(state)), state}), draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(draft.Name(), f.Path); err != nil {

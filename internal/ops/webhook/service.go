@@ -56,6 +56,7 @@ type Service struct {
 	receiver string
 	client   *http.Client
 	file     statefile.File[[]History]
+	disk     statefile.Health
 	followed map[string]bool // the origins with the same receiver that answered in the last round. Only Run uses it
 
 	mu        sync.Mutex
@@ -265,9 +266,9 @@ func (s *Service) keepSaved(ctx context.Context) {
 		if changes := s.tracker.changes; changes != saved && s.file.Path != "" {
 			histories := s.tracker.histories()
 			s.mu.Unlock()
-			err := s.file.Save(histories)
+			err := s.disk.Watch(func() error { return s.file.Save(histories) })
 			s.mu.Lock()
-			if s.stats.DiskProblem = err; err == nil {
+			if err == nil {
 				saved = changes
 			}
 		}
@@ -280,6 +281,7 @@ func (s *Service) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stats := s.stats
+	stats.DiskProblem = s.disk.Problem()
 	if stats.Pending, stats.Dropped = s.tracker.pending(), s.tracker.dropped; stats.Pending == 0 {
 		stats.Problem = nil
 	}
