@@ -52,15 +52,20 @@ func (c *revokeCommand) changeFleet(ctx context.Context) error {
 	if c.Undo {
 		verb = "Let back in:"
 	}
+	var stillOut []error
 	for _, holder := range confirmed.Holders {
-		fmt.Println(verb, holder)
+		if nodes := confirmed.InFiles[holder]; len(nodes) > 0 {
+			stillOut = append(stillOut, fmt.Errorf("%s is no longer revoked through the admin API, but is still shut out: remove it from the --revoked-file of %s", holder, strings.Join(nodes, ", ")))
+		} else {
+			fmt.Println(verb, holder)
+		}
 	}
 	if len(confirmed.Unreached) > 0 {
 		_, err = fmt.Printf("Confirmed. These nodes did not answer, and obey once they reach a voter: %s.\n", strings.Join(confirmed.Unreached, ", "))
-	} else {
+	} else if len(stillOut) == 0 {
 		_, err = fmt.Println("Confirmed, and in force at every node.")
 	}
-	return err
+	return errors.Join(append(stillOut, err)...)
 }
 
 func (c *revokeCommand) addToFile(revocations []token.Revocation, log *slog.Logger) error {

@@ -46,7 +46,10 @@ func (n *Node) openRevocations() error {
 	if err != nil {
 		return fmt.Errorf("--state-dir: %w; if you move that file away, the node copies the voters' revocations", err)
 	}
-	n.revocations = revocation.New(revocation.Config{Peers: n.peers(), Store: store, Voters: n.fleet.Voters, Changed: n.endRevokedSessions})
+	n.revocations = revocation.New(revocation.Config{
+		Peers: n.peers(), Store: store, Voters: n.fleet.Voters, Joined: n.fleet.Joined, Changed: n.endRevokedSessions,
+		File: n.plan.revocations, Rumour: n.fleet.Revocations(),
+	})
 	return nil
 }
 

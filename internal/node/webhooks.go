@@ -29,12 +29,17 @@ func (n *Node) openWebhooks() (err error) {
 	}
 	n.webhooks, err = webhook.New(webhook.Config{
 		Peers: n.peers(), URL: n.plan.Webhook, Ring: n.ring, StatePath: n.plan.statePath("webhooks.json"),
-		Senders: n.reportSenders, KnowsFleet: func() bool { return !n.unjoined() }, Host: n.machine.Host, Log: n.log,
+		Senders: n.reportSenders, KnowsFleet: n.knowsEveryOrigin, Host: n.machine.Host, Log: n.log,
 	})
 	if err != nil {
 		return fmt.Errorf("--state-dir: %w; if you move that file away, the node copies the other origins' webhooks", err)
 	}
 	return nil
+}
+
+func (n *Node) knowsEveryOrigin() bool {
+	_, hidden := n.fleet.HiddenOrigin()
+	return !hidden && !n.unjoined()
 }
 
 func (n *Node) sendsWebhooks() bool { return n.webhooks != nil && n.plan.Webhook != "" }

@@ -50,7 +50,8 @@ type Fleet struct {
 	differs  chan string // the gossip address of a node whose member list is not like ours
 	stop     context.CancelFunc
 
-	electorate electorate
+	electorate  electorate
+	revocations Rumour
 }
 
 // Join starts to gossip. It returns at once, and keeps trying the seeds for as long as it takes.
@@ -72,7 +73,7 @@ func Join(config Config) (*Fleet, error) {
 		config.Witness = noWitness{}
 	}
 	f := &Fleet{config: config, differs: make(chan string)}
-	f.roster = roster{entries: map[string]entry{}, log: config.Log}
+	f.roster = roster{entries: map[string]entry{}, missed: map[string]entry{}, log: config.Log}
 	f.electorate = electorate{addresses: distinctAddresses(config.Voters), resolved: map[string][]string{}}
 	f.roster.put(entry{Member: config.Self}) // before any namesake
 	f.config.Seeds = distinctAddresses(config.Seeds)

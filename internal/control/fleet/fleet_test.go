@@ -86,7 +86,7 @@ func TestMembersLearnWhoTheOthersAre(t *testing.T) {
 	if _, ok := b.View().Find("c"); !ok {
 		t.Error("an absent member can no longer be found")
 	}
-	b.roster.forget(mono.Now().Add(2 * forgetAfter))
+	b.roster.forget(mono.Now().Add(2 * ForgetAfter))
 	if _, ok := b.View().Find("c"); ok {
 		t.Error("a long absent member is still known")
 	}

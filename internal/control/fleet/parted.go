@@ -44,7 +44,7 @@ func (f *Fleet) reviewParted() {
 	var origins, edges []entry
 	for _, member := range f.View().Absent {
 		e := f.roster.find(member.Name)
-		if e.Member = member; e.Drained || e.stoppedAt != 0 || mono.Now().Sub(e.absentSince) > forgetAfter {
+		if e.Member = member; e.Drained || e.stoppedAt != 0 || mono.Now().Sub(e.absentSince) > ForgetAfter {
 			continue
 		}
 		if e.Has(Origin) {

@@ -15,8 +15,8 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 )
 
-// forgetAfter is how long an absent member is still tried and shown.
-const forgetAfter = time.Hour
+// ForgetAfter is how long an absent member is still tried and shown.
+const ForgetAfter = time.Hour
 
 // roster follows memberlist's events. Unlike memberlist it remembers the absent, until another node has their name.
 type roster struct {
@@ -24,6 +24,7 @@ type roster struct {
 
 	mu      sync.Mutex
 	entries map[string]entry     // by alias
+	missed  map[string]entry     // by name: the absent that it has only heard of
 	listed  int                  // how many it has ever had
 	view    atomic.Pointer[View] // nil when out of date
 }
@@ -60,6 +61,7 @@ func (r *roster) put(e entry) {
 		e.order = r.listed
 	}
 	r.entries[alias] = e
+	delete(r.missed, e.Name)
 	r.view.Store(nil)
 	for key, other := range r.entries {
 		switch {
@@ -104,6 +106,9 @@ func (r *roster) current() *View {
 		}
 	}
 	view := newView(alive, absent)
+	for _, name := range slices.Sorted(maps.Keys(r.missed)) {
+		view.Missed = append(view.Missed, r.missed[name].Member)
+	}
 	r.view.Store(view)
 	return view
 }
@@ -141,9 +146,19 @@ func (r *roster) forget(now mono.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, member := range view.Absent {
-		if since := r.entries[member.Alias()].absentSince; since != 0 && now.Sub(since) > forgetAfter && view.covers(member) {
+		if r.entries[member.Alias()].longGone(now, view) {
 			delete(r.entries, member.Alias())
 			r.view.Store(nil)
 		}
 	}
+	for name, e := range r.missed {
+		if e.longGone(now, view) {
+			delete(r.missed, name)
+			r.view.Store(nil)
+		}
+	}
+}
+
+func (e entry) longGone(now mono.Time, view *View) bool {
+	return e.absentSince != 0 && now.Sub(e.absentSince) > ForgetAfter && view.covers(e.Member)
 }

@@ -123,6 +123,9 @@ type greeting struct {
 	Joined   bool           `json:"j"`
 	Alias    string         `json:"a"`
 	Origins  []string       `json:"o"` // that may have senders
+
+	Absent      []absence `json:"b,omitempty"`
+	Revocations bool      `json:"r,omitempty"` // it has heard that rumour
 }
 
 // delegate is a memberlist.Delegate. It says who this node is, and hears when another's list has been merged.
@@ -141,7 +144,10 @@ func (delegate) GetBroadcasts(int, int) [][]byte { return nil }
 
 func (d delegate) LocalState(bool) []byte {
 	f := d.fleet
-	state, _ := json.Marshal(greeting{f.standing.instance, f.config.Protocol.Common(), f.Joined(), f.config.Self.Alias(), f.possibleOrigins()}) // it cannot fail
+	state, _ := json.Marshal(greeting{ // it cannot fail
+		Instance: f.standing.instance, Protocol: f.config.Protocol.Common(), Joined: f.Joined(), Alias: f.config.Self.Alias(), Origins: f.possibleOrigins(),
+		Absent: f.roster.absences(mono.Now()), Revocations: f.revocations.Heard(),
+	})
 	return state
 }
 
@@ -157,6 +163,10 @@ func (d delegate) MergeRemoteState(state []byte, _ bool) {
 	if other.Instance == s.instance {
 		return
 	}
+	if other.Revocations {
+		d.fleet.revocations.Spread()
+	}
+	d.fleet.roster.hearOf(mono.Now(), other.Absent)
 	d.fleet.hear(other.Alias, other.Origins)
 	if s.heardAt.Store(int64(mono.Now())); other.Joined {
 		s.joined.Store(true)

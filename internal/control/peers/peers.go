@@ -39,10 +39,10 @@ func (p Peers) Timeout(node string) time.Duration {
 }
 
 // Running names the members with a role that may be running, in order, or all such members for the empty role.
-// One that gossip has lost may well be serving, unless it was drained first.
+// One that gossip has lost may well be serving, unless it was drained first. A call to one that this node has never met fails at once.
 func (p Peers) Running(role fleet.Role) (names []string) {
 	view := p.Members()
-	for i, member := range slices.Concat(view.Alive, view.Absent) {
+	for i, member := range slices.Concat(view.Alive, view.Absent, view.Missed) {
 		if (role == "" || member.Has(role)) && (i < len(view.Alive) || !member.Drained) {
 			names = append(names, member.Name)
 		}

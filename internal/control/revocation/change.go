@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
-	"spillway.example/spillway/internal/control/peers"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 )
@@ -17,36 +16,45 @@ const (
 	MaxEntries   = 100_000 // with those that were restored
 )
 
-// Change revokes some holders and tokens, or restores them. It returns the nodes that it has not reached, which catch up by themselves.
+// Confirmed says where a confirmed change has no effect yet.
+type Confirmed struct {
+	Unreached []string            // these nodes catch up by themselves
+	InFiles   map[string][]string // for each restored holder, the nodes whose --revoked-file still has it
+}
+
+// Change revokes some holders and tokens, or restores them.
 // Without an error, the change is confirmed. Errors are *signal.Refusal.
-func (s *Service) Change(ctx context.Context, who []token.Revocation, note string, restore bool) (unreached []string, err error) {
+func (s *Service) Change(ctx context.Context, who []token.Revocation, note string, restore bool) (Confirmed, error) {
 	if len(who) == 0 || len(who) > MaxBatch || len(note) > MaxNoteBytes {
-		return nil, signal.Refuse(signal.BadRequest, "give 1 to %d holders, and a note of at most %d bytes", MaxBatch, MaxNoteBytes)
+		return Confirmed{}, signal.Refuse(signal.BadRequest, "give 1 to %d holders, and a note of at most %d bytes", MaxBatch, MaxNoteBytes)
 	}
 	voters := s.config.Voters()
 	pages, current := s.readVoters(ctx, voters)
 	durable := voters.Majority(func(v fleet.Voter) bool { return pages[v.Address].Durable })
 	if !s.InUse() || len(pages) == len(voters) && !durable {
-		return nil, signal.Refuse(signal.BadRequest, "nothing was changed, because the voters have nowhere to keep revocations: start every node with --state-dir, or use --revoked-file")
+		return Confirmed{}, signal.Refuse(signal.BadRequest, "nothing was changed, because the voters have nowhere to keep revocations: start every node with --state-dir, or use --revoked-file")
 	}
 	if !current || !durable {
-		return nil, signal.Refuse(signal.Unavailable, "nothing was changed, because too few voters keep revocations and have caught up (%d of %d answer at all)", len(pages), len(voters))
+		return Confirmed{}, signal.Refuse(signal.Unavailable, "nothing was changed, because too few voters keep revocations and have caught up (%d of %d answer at all)", len(pages), len(voters))
 	}
 	entries, err := s.prepare(who, note, restore)
 	if err != nil {
-		return nil, err
+		return Confirmed{}, err
 	}
-	nodes := s.config.Running("")
-	onDisk := peers.Call(context.WithoutCancel(ctx), s.config.Peers, nodes, storeCall, entries)
-	if !voters.Majority(func(v fleet.Voter) bool { return onDisk[v.Name] }) {
-		return nil, signal.Refuse(signal.Unavailable, "the change is in force at %d nodes but is not confirmed, because too few voters have written it to disk: make it again", len(onDisk))
+	sent := s.spread(context.WithoutCancel(ctx), entries)
+	if !voters.Majority(func(v fleet.Voter) bool {
+		_, namedOthers := sent.obeyed[v.Name]
+		return sent.onDisk[v.Name] && (namedOthers || !pages[v.Address].Obeys)
+	}) {
+		return Confirmed{}, signal.Refuse(signal.Unavailable, "the change is in force at %d nodes but is not confirmed, because too few voters have written it to disk: make it again", len(sent.called)-len(sent.unreached()))
 	}
-	return peers.Silent(nodes, onDisk), nil
+	return Confirmed{sent.unreached(), sent.inFiles()}, nil
 }
 
 // prepare returns entries that replace all that the node knows of the same keys.
 func (s *Service) prepare(who []token.Revocation, note string, restore bool) (entries []Entry, err error) {
 	size, _ := s.list.sizes()
+	now := time.Now().UnixMilli()
 	for _, one := range who {
 		old, known := s.list.get(one.Key())
 		switch {
@@ -58,14 +66,14 @@ func (s *Service) prepare(who []token.Revocation, note string, restore bool) (en
 		default:
 			size++
 		}
-		entries = append(entries, Entry{Key: one.Key(), Holder: one.Text, Note: note, Restored: restore, Stamp: max(time.Now().UnixMilli(), old.Stamp+1)})
+		entries = append(entries, Entry{Key: one.Key(), Holder: one.Text, Note: note, Restored: restore, Stamp: max(now, old.Stamp+1)})
 	}
 	return entries, nil
 }
 
 // Current returns the entries in force, which include every confirmed change.
 func (s *Service) Current(ctx context.Context) ([]Entry, error) {
-	if _, current := s.readVoters(ctx, s.config.Voters()); !current && s.InUse() {
+	if _, current := s.readVoters(ctx, s.config.Voters()); !current && (s.InUse() || !s.config.Joined()) {
 		return nil, signal.Refuse(signal.Unavailable, "too few voters answer to know who is revoked")
 	}
 	return s.Revoked(), nil

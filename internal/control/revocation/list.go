@@ -27,6 +27,12 @@ func (e Entry) replaces(old Entry) bool {
 
 func (e Entry) digest() uint64 { return hash(fmt.Sprintln(e.Key, e.Stamp, e.Restored)) }
 
+// parts is the number of pieces in which two lists are compared. Each has some 25 entries of the longest list, or one batch.
+const parts = 4096
+
+// part goes by the stamp, so that a batch which a node has missed makes only one part differ.
+func (e Entry) part() uint64 { return uint64(e.Stamp) % parts }
+
 func hash(text string) uint64 {
 	sum := sha256.Sum256([]byte(text))
 	return binary.BigEndian.Uint64(sum[:])
@@ -36,15 +42,18 @@ func hash(text string) uint64 {
 // It numbers its changes, so that another node can fetch only those that it lacks. The zero list is empty, and safe for concurrent use.
 type list struct {
 	mu      sync.RWMutex
-	entries map[string]change
+	entries map[string]*change
+	log     []*change // by number, with some that have been replaced
 	changes uint64
-	digest  uint64 // of all entries, with their stamps
+	digest  uint64        // of all entries, with their stamps
+	parts   [parts]uint64 // the same for each part
 	summary Summary
 }
 
 type change struct {
 	Entry
-	number uint64
+	number   uint64
+	replaced bool
 }
 
 // Summary describes the revocations that are in force at a node.
@@ -58,7 +67,7 @@ func (l *list) merge(entries []Entry) (changed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.entries == nil {
-		l.entries = map[string]change{}
+		l.entries = map[string]*change{}
 	}
 	for _, entry := range entries {
 		old, known := l.entries[entry.Key]
@@ -66,15 +75,26 @@ func (l *list) merge(entries []Entry) (changed bool) {
 			continue
 		}
 		if known {
-			l.summary.count(old.Entry, -1)
-			l.digest ^= old.digest()
+			l.count(old.Entry, -1)
+			old.replaced = true
 		}
-		l.summary.count(entry, 1)
-		l.digest ^= entry.digest()
+		l.count(entry, 1)
 		l.changes++
-		l.entries[entry.Key], changed = change{entry, l.changes}, true
+		latest := &change{Entry: entry, number: l.changes}
+		l.entries[entry.Key], l.log, changed = latest, append(l.log, latest), true
+	}
+	if len(l.log) > 2*len(l.entries) {
+		l.log = slices.DeleteFunc(l.log, func(c *change) bool { return c.replaced })
 	}
 	return changed
+}
+
+// count adds an entry to the digests and the summary, or with a step of -1 takes it out.
+func (l *list) count(entry Entry, step int) {
+	digest := entry.digest()
+	l.digest ^= digest
+	l.parts[entry.part()] ^= digest
+	l.summary.count(entry, step)
 }
 
 func (s *Summary) count(entry Entry, step int) {
@@ -89,8 +109,10 @@ func (s *Summary) count(entry Entry, step int) {
 func (l *list) get(key string) (entry Entry, known bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	found, known := l.entries[key]
-	return found.Entry, known
+	if found := l.entries[key]; found != nil {
+		return found.Entry, true
+	}
+	return Entry{}, false
 }
 
 // sizes returns the number of entries, and that of the latest change.
@@ -107,24 +129,26 @@ func (l *list) version() (changes, digest uint64) {
 	return l.changes, l.digest
 }
 
-// since returns the first entries that have changed after a number, and the number up to which they are complete.
-func (l *list) since(after uint64, limit int) (entries []Entry, upTo uint64) {
-	var later []change
+// partDigests returns what another list's since needs, to leave out what this one has.
+func (l *list) partDigests() []uint64 {
 	l.mu.RLock()
-	if upTo = l.changes; after < upTo {
-		for _, c := range l.entries {
-			if c.number > after {
-				later = append(later, c)
-			}
+	defer l.mu.RUnlock()
+	return slices.Clone(l.parts[:])
+}
+
+// since returns the first entries that have changed after a number, and the number up to which they are complete.
+// Given a reader's partDigests, it leaves out the parts that are the same there.
+func (l *list) since(after uint64, limit int, theirs []uint64) (entries []Entry, upTo uint64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	first, _ := slices.BinarySearchFunc(l.log, after+1, func(c *change, number uint64) int { return cmp.Compare(c.number, number) })
+	for _, c := range l.log[first:] {
+		if c.replaced || len(theirs) == parts && theirs[c.part()] == l.parts[c.part()] {
+			continue
+		}
+		if entries = append(entries, c.Entry); len(entries) == limit {
+			return entries, c.number
 		}
 	}
-	l.mu.RUnlock()
-	slices.SortFunc(later, func(a, b change) int { return cmp.Compare(a.number, b.number) })
-	if len(later) > limit {
-		later, upTo = later[:limit], later[limit-1].number
-	}
-	for _, c := range later {
-		entries = append(entries, c.Entry)
-	}
-	return entries, upTo
+	return entries, l.changes
 }

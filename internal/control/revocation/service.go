@@ -12,16 +12,15 @@ import (
 	"spillway.example/spillway/internal/control/peers"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
 )
 
 const (
 	fetchCall rpc.Method[query, page] = "revocations-fetch"
-	// storeCall's reply says whether the entries are on the node's disk.
-	storeCall rpc.Method[[]Entry, bool] = "revocations-store"
 
 	// A node that has caught up asks for changes every followInterval, and less often in a large fleet. Until then it asks every catchUpInterval.
 	followInterval, followPerNode, catchUpInterval = time.Second, 2 * time.Millisecond, 100 * time.Millisecond
-	// collectTime is how long a voter with an empty disk waits for running nodes to call. It outlasts a followInterval and a call that times out.
+	// collectTime is how long a voter that starts waits for running nodes to call, in case its disk is old or empty. It outlasts a followInterval and a call that times out.
 	collectTime = 3 * time.Second
 )
 
@@ -33,6 +32,8 @@ type query struct {
 	From   cursor
 	Caller string
 	Digest uint64 // of the caller's list
+	// Parts are that list's partDigests. They come only after a full page, which may be the first of a whole list.
+	Parts []uint64 `codec:",omitempty"`
 }
 
 // page is the next of a node's changes.
@@ -42,6 +43,7 @@ type page struct {
 	CaughtUp   bool // the process has every change that was confirmed before it started
 	Collecting bool // other nodes may be about to give it entries that it has lost
 	Durable    bool // the node has a state directory
+	Obeys      bool // it knows obeyCall, which nodes of an earlier release do not
 }
 
 // Config is what a Service needs of its node.
@@ -49,7 +51,10 @@ type Config struct {
 	peers.Peers
 	Store   *Store
 	Voters  func() fleet.Voters
-	Changed func() // ends the sessions of those who are now revoked
+	Joined  func() bool        // as fleet.Fleet.Joined
+	Changed func()             // ends the sessions of those who are now revoked
+	File    *token.Revocations // the node's --revoked-file, or nil
+	Rumour  *fleet.Rumour      // that the fleet has a list
 }
 
 // Service keeps a node's Store in step with the voters'. It implements token.SharedRevocations.
@@ -57,10 +62,13 @@ type Service struct {
 	*Store
 	config   Config
 	process  uint64
+	started  time.Time
 	caughtUp atomic.Bool
 	inUse    atomic.Bool
-	ahead    atomic.Pointer[string]     // a node that holds entries which this one lacks, until it has been read
 	unusedIn atomic.Pointer[fleet.View] // the latest in which no member has a state directory
+
+	ahead     callers // those that hold entries which this node lacks, until they have been read
+	newcomers callers // those that have begun to read this node, until gossip has them in service
 
 	mu      sync.Mutex
 	cursors map[string]cursor // by voter
@@ -68,39 +76,42 @@ type Service struct {
 
 // New makes the node answer the others.
 func New(config Config) *Service {
-	s := &Service{Store: config.Store, config: config, process: rand.Uint64(), cursors: map[string]cursor{}}
+	s := &Service{Store: config.Store, config: config, process: rand.Uint64(), started: time.Now(), cursors: map[string]cursor{}}
+	if size, _ := s.list.sizes(); size > 0 {
+		config.Rumour.Spread()
+	}
 	fetchCall.Handle(config.Calls, s.nextPage)
-	storeCall.Handle(config.Calls, func(_ context.Context, entries []Entry) (bool, error) {
-		s.take(entries)
-		return s.save() == nil && s.durable(), nil
-	})
+	obeyCall.Handle(config.Calls, s.obey)
+	storeCall.Handle(config.Calls, s.store)
 	return s
 }
 
 // nextPage answers another node's fetch. A caller that has all of this list, and still differs, must hold more.
+// A node that has not caught up cannot wait to see that, and reads any caller that differs.
 func (s *Service) nextPage(_ context.Context, q query) (page, error) {
 	if q.From.Process != s.process {
 		q.From = cursor{Process: s.process}
+		s.newcomers.add(q.Caller, fleet.ForgetAfter) // before it reads, so that a change either is in its pages or finds it here
 	}
-	next := page{Next: q.From, CaughtUp: s.caughtUp.Load(), Durable: s.durable(), Collecting: time.Since(s.createdAt) < collectTime || s.ahead.Load() != nil}
-	switch changes, digest := s.list.version(); {
-	case q.Digest == digest:
+	next := page{Next: q.From, CaughtUp: s.caughtUp.Load(), Durable: s.durable(), Obeys: true, Collecting: time.Since(s.started) < collectTime || len(s.ahead.names()) > 0}
+	if changes, digest := s.list.version(); q.Digest == digest {
 		next.Next.After = changes
-	case q.From.After == changes:
-		s.ahead.Store(&q.Caller)
-	default:
-		next.Entries, next.Next.After = s.list.since(q.From.After, MaxBatch)
+		s.ahead.remove(q.Caller)
+	} else if next.Entries, next.Next.After = s.list.since(q.From.After, MaxBatch, q.Parts); q.Caller != s.config.Name && (len(next.Entries) == 0 || !next.CaughtUp) {
+		s.ahead.add(q.Caller, collectTime)
 	}
 	return next, nil
 }
 
-func (s *Service) take(entries []Entry) {
-	if s.list.merge(entries) {
+func (s *Service) take(entries []Entry) (changed bool) {
+	if changed = s.list.merge(entries); changed {
+		s.config.Rumour.Spread()
 		s.config.Changed()
 	}
+	return changed
 }
 
-// InUse reports whether any member has had a state directory. Without one, nothing can have been revoked in this way.
+// InUse reports whether any member has had a state directory, or is said to have had a list. Otherwise nothing can have been revoked in this way.
 func (s *Service) InUse() bool {
 	if view := s.config.Members(); !s.inUse.Load() && view != s.unusedIn.Load() {
 		if slices.ContainsFunc(slices.Concat(view.Alive, view.Absent), func(m fleet.Member) bool { return m.KeepsState }) {
@@ -108,13 +119,23 @@ func (s *Service) InUse() bool {
 		}
 		s.unusedIn.Store(view)
 	}
-	return s.inUse.Load()
+	return s.inUse.Load() || s.config.Rumour.Heard()
 }
 
 var errNotCaughtUp = signal.Refuse(signal.Unavailable, "this node has started, and too few voters have caught up or answer, so it does not know who is revoked")
 
-// Has implements token.SharedRevocations. Until the node has caught up, its list may have holders who have been let back in.
-func (s *Service) Has(holder signal.Holder) bool { return s.caughtUp.Load() && s.has(holder) }
+// Check implements token.SharedRevocations. A node serves nobody who is on its list. But until it has caught up,
+// that list may have holders who have been let back in, so it does not tell them that they are revoked.
+func (s *Service) Check(holder signal.Holder) error {
+	switch caughtUp := s.caughtUp.Load(); {
+	case !s.has(holder):
+		return nil
+	case caughtUp:
+		return token.ErrRevoked
+	default:
+		return errNotCaughtUp
+	}
+}
 
 // Doubt implements token.SharedRevocations.
 func (s *Service) Doubt() error {
@@ -156,9 +177,12 @@ func (s *Service) Run(ctx context.Context) {
 // follow fetches the latest changes. Voters ask all the others, and any other node that has caught up asks one.
 // It also reads a node that is ahead, so an entry returns to the voters for as long as any node has it.
 func (s *Service) follow(ctx context.Context) {
-	if node := s.ahead.Load(); node != nil {
-		s.fetch(ctx, *node)
-		s.ahead.Store(nil) // any other that is still ahead shows that in its next call
+	s.forgetListedNewcomers()
+	if ahead := s.ahead.names(); len(ahead) > 0 { // one a round, since the rest mostly have the same, and show that in their next calls
+		node := ahead[rand.N(len(ahead))]
+		if _, answered := s.fetch(ctx, node); answered {
+			s.ahead.remove(node)
+		}
 	}
 	voters := s.config.Voters()
 	if !s.caughtUp.Load() || voters.Self() >= 0 {
@@ -207,6 +231,9 @@ func (s *Service) fetch(ctx context.Context, node string) (last page, answered b
 		s.mu.Lock()
 		q := query{From: s.cursors[node], Caller: s.config.Name, Digest: digest}
 		s.mu.Unlock()
+		if len(last.Entries) == MaxBatch {
+			q.Parts = s.list.partDigests()
+		}
 		if last, answered = peers.Call(ctx, s.config.Peers, []string{node}, fetchCall, q)[node]; answered {
 			s.take(last.Entries)
 			s.mu.Lock()

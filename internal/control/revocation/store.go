@@ -9,8 +9,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"spillway.example/spillway/internal/base/statefile"
 	"spillway.example/spillway/internal/control/signal"
@@ -26,13 +24,12 @@ type stored struct {
 
 // Store is a node's list, and the file that keeps it. It is safe for concurrent use.
 type Store struct {
-	list      list
-	createdAt time.Time             // when this process began the file; zero if it found one
-	problem   atomic.Pointer[error] // of the latest write
+	list list
+	disk statefile.Health
 
 	saving       sync.Mutex
 	file         statefile.File[stored]
-	savedChanges uint64
+	savedChanges uint64 // zero at the start, so that a file without a checksum soon gets one
 }
 
 // Open reads a node's file, or begins one. With an empty path, the list is only in memory.
@@ -43,8 +40,7 @@ func Open(path string) (*Store, error) {
 		return nil, err
 	}
 	s.list.merge(kept.Entries)
-	if s.savedChanges = s.list.changes; kept.Entries == nil {
-		s.createdAt = time.Now()
+	if kept.Entries == nil {
 		err = s.file.Save(stored{[]Entry{}}) // a directory that cannot be written shows at the start
 	}
 	return s, err
@@ -60,21 +56,16 @@ func (s *Store) save() error {
 	if !s.durable() || changes == s.savedChanges {
 		return nil
 	}
-	entries, upTo := s.list.since(0, math.MaxInt)
-	err := s.file.Save(stored{entries})
-	if s.problem.Store(&err); err == nil {
+	entries, upTo := s.list.since(0, math.MaxInt, nil)
+	err := s.disk.Watch(func() error { return s.file.Save(stored{entries}) })
+	if err == nil {
 		s.savedChanges = upTo
 	}
 	return err
 }
 
-// Problem returns why the file could not be written at the latest try, or nil.
-func (s *Store) Problem() error {
-	if problem := s.problem.Load(); problem != nil {
-		return *problem
-	}
-	return nil
-}
+// Problem returns why the file cannot be written, or nil.
+func (s *Store) Problem() error { return s.disk.Problem() }
 
 // has reports whether a holder or its token is revoked.
 func (s *Store) has(holder signal.Holder) bool {
@@ -93,6 +84,6 @@ func (s *Store) Summary() Summary {
 
 // Revoked returns the entries in force, the oldest change first.
 func (s *Store) Revoked() []Entry {
-	entries, _ := s.list.since(0, math.MaxInt)
+	entries, _ := s.list.since(0, math.MaxInt, nil)
 	return slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Restored })
 }

@@ -146,7 +146,7 @@ func (r *Revocations) inFile(err error) error {
 // Check returns a *signal.Refusal if the holder, or its token, is revoked.
 func (r *Revocations) Check(holder signal.Holder) error {
 	if entries := r.current().entries; len(entries) > 0 && (entries[holder.Token] || entries[key(holder.Name)]) {
-		return errRevoked
+		return ErrRevoked
 	}
 	return nil
 }

@@ -7,22 +7,23 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 )
 
-var errRevoked = signal.Refuse(signal.Revoked, "the operator has revoked this token")
+// ErrRevoked refuses a holder or a token that is revoked.
+var ErrRevoked error = signal.Refuse(signal.Revoked, "the operator has revoked this token")
 
 // SharedRevocations are those that were made through the admin API, and that nodes pass on to each other.
 type SharedRevocations interface {
-	// Has reports whether a holder or its token is revoked, as far as the node knows.
-	Has(signal.Holder) bool
+	// Check returns a *signal.Refusal if the node's list has a holder or its token.
+	Check(signal.Holder) error
 	// Doubt returns a *signal.Refusal while the node may lack a revocation from before its start, and otherwise nil.
 	Doubt() error
 }
 
-// CheckHolder returns a *signal.Refusal if the node knows a holder, or its token, to be revoked.
+// CheckHolder returns a *signal.Refusal if either of the node's lists has a holder or its token.
 func (v Verifier) CheckHolder(holder signal.Holder) error {
-	if v.Shared != nil && v.Shared.Has(holder) {
-		return errRevoked
+	if err := v.Revocations.Check(holder); err != nil || v.Shared == nil {
+		return err
 	}
-	return v.Revocations.Check(holder)
+	return v.Shared.Check(holder)
 }
 
 // admitHolder is CheckHolder for a token that no other node has checked. It also refuses while the node cannot know.

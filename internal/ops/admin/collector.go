@@ -58,7 +58,12 @@ func (c *Collector) Own(query audience.Query) audience.Summary {
 
 // origins returns the first few live origins, by name.
 func (c *Collector) origins(count int) []string {
-	origins := slices.DeleteFunc(c.others.Running(fleet.Origin), c.others.Members().IsAbsent)
+	var origins []string
+	for _, member := range c.others.Members().Alive {
+		if member.Has(fleet.Origin) {
+			origins = append(origins, member.Name)
+		}
+	}
 	return origins[:min(len(origins), count)]
 }
 

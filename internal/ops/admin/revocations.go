@@ -8,6 +8,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"spillway.example/spillway/internal/control/revocation"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/ops/status"
@@ -32,15 +33,16 @@ func readRevocations(w http.ResponseWriter, r *http.Request) (request status.Rev
 }
 
 func (c Config) changeRevocations(w http.ResponseWriter, r *http.Request) {
-	var confirmed status.Confirmation
+	var done revocation.Confirmed
 	request, who, err := readRevocations(w, r)
 	if err == nil {
-		confirmed.Unreached, err = c.Revocations.Change(r.Context(), who, request.Note, request.Undo)
+		done, err = c.Revocations.Change(r.Context(), who, request.Note, request.Undo)
 	}
 	if err != nil {
 		signal.AsRefusal(err).Write(w)
 		return
 	}
+	confirmed := status.Confirmation{Unreached: done.Unreached, InFiles: done.InFiles}
 	for _, one := range who {
 		confirmed.Holders = append(confirmed.Holders, one.Text)
 	}

@@ -20,6 +20,8 @@ type RevocationRequest struct {
 type Confirmation struct {
 	Holders   []string `json:"holders"`   // with fingerprints in place of tokens
 	Unreached []string `json:"unreached"` // the nodes that will obey once they reach a voter
+	// InFiles has, for each holder of an undo, the nodes that still refuse it because of their --revoked-file.
+	InFiles map[string][]string `json:"in_files,omitempty"`
 }
 
 // RevocationList is the body of a GET of /revocations.
