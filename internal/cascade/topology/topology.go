@@ -84,7 +84,7 @@ func TrunksPerZone(last int, worth float64) int {
 	return max(Redundancy, int(math.Ceil(worth)), min(last, int(worth+1.5)))
 }
 
-// Trunks returns the names of the trunks, as the relay self sees the fleet. Each zone gives its most senior remaining relay,
+// Trunks returns the IDs of the trunks, as the relay self sees the fleet. Each zone gives its most senior remaining relay,
 // in rounds, until there are enough. Absent relays do not count, so a dead trunk is replaced, and a relay without gossip relies on no other.
 func Trunks(self Peer, peers []Peer, perZone int) map[string]bool {
 	relays := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return p.Tier != Relay || p.Absent || p.Name == self.Name })
@@ -92,13 +92,13 @@ func Trunks(self Peer, peers []Peer, perZone int) map[string]bool {
 	slices.SortFunc(relays, bySeniority)
 	zones := map[string][]string{}
 	for _, relay := range relays {
-		zones[relay.Zone] = append(zones[relay.Zone], relay.Name)
+		zones[relay.Zone] = append(zones[relay.Zone], relay.ID())
 	}
 	trunks := map[string]bool{}
-	for round := 0; round < perZone || len(trunks) < min(minFleetTrunks, len(relays)); round++ {
-		for _, names := range zones {
-			if round < len(names) {
-				trunks[names[round]] = true
+	for round := 0; round < len(relays) && (round < perZone || len(trunks) < minFleetTrunks); round++ {
+		for _, ids := range zones {
+			if round < len(ids) {
+				trunks[ids[round]] = true
 			}
 		}
 	}
@@ -115,7 +115,7 @@ func Rank(child, parent Peer, trunks map[string]bool) uint64 {
 	if parent.Zone != child.Zone {
 		rank |= 1 << 62
 	}
-	if !trunks[parent.Name] {
+	if !trunks[parent.ID()] {
 		rank |= 1 << 63
 	}
 	return rank

@@ -120,8 +120,8 @@ func (u *Parents) SetPeers(now mono.Time, peers []topology.Peer) {
 	var trunks map[string]bool
 	if u.self.Tier == topology.Relay {
 		u.zoneTrunks = topology.TrunksPerZone(u.zoneTrunks, float64(u.feeds.Directory.Len())/float64(u.StreamsPerTrunk))
-		trunks, u.arbiter = topology.Trunks(u.self, peers, u.zoneTrunks), topology.Trunks(u.self, peers, topology.Redundancy)[u.self.Name]
-		hold.While(&u.trunkSince, trunks[u.self.Name], now)
+		trunks, u.arbiter = topology.Trunks(u.self, peers, u.zoneTrunks), topology.Trunks(u.self, peers, topology.Redundancy)[u.self.ID()]
+		hold.While(&u.trunkSince, trunks[u.self.ID()], now)
 	}
 	for _, p := range u.all {
 		p.rank = topology.Rank(u.self, p.Peer, trunks)
