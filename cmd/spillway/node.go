@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -45,7 +46,6 @@ func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger, lines *logqueue
 	case <-ctx.Done(): // it may be waiting for a seed's name, and has nobody to drain
 		return nil
 	}
-	defer running.Close()
 	heap := new(hugepages.Heap)
 	if seats := running.Seats(); seats >= fewSeats {
 		heap = hugepages.Use(heapForFrames + seats*heapPerSeat)
@@ -56,9 +56,8 @@ func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger, lines *logqueue
 	}
 	select {
 	case err := <-running.Failed():
-		return err
+		return errors.Join(err, running.Stop(false))
 	case <-ctx.Done():
-		<-running.Drain()
-		return nil
+		return running.Stop(true)
 	}
 }

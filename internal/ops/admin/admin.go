@@ -37,6 +37,7 @@ type Config struct {
 	Loopback    bool // only this machine can reach the listener, so it asks for no token
 	Tokens      token.Verifier
 	State       func() status.State
+	Stuck       func() error // says which of the node's main loops has stopped, if one has
 	Report      func() status.Node
 	Drain       func() // begins to empty the node, and returns at once
 	Metrics     prometheus.Collector
@@ -82,7 +83,7 @@ func New(config Config) http.Handler {
 
 	// Probes need no token, since its expiry would make a whole fleet look dead.
 	outer := http.NewServeMux()
-	outer.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, config.readiness()) })
+	outer.HandleFunc("GET /healthz", config.serveHealth)
 	outer.HandleFunc("GET /readyz", config.serveReadiness)
 	outer.Handle("/", config.guard(mux))
 	return outer
@@ -90,6 +91,14 @@ func New(config Config) http.Handler {
 
 func (c Config) readiness() status.Readiness {
 	return status.Readiness{Name: c.Name, State: c.State(), Members: len(c.Members().Alive)}
+}
+
+func (c Config) serveHealth(w http.ResponseWriter, _ *http.Request) {
+	if err := c.Stuck(); err != nil {
+		signal.Refuse(signal.Unavailable, "%v: restart it", err).Write(w)
+		return
+	}
+	writeJSON(w, http.StatusOK, c.readiness())
 }
 
 func (c Config) serveReadiness(w http.ResponseWriter, _ *http.Request) {
