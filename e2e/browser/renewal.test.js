@@ -3,6 +3,7 @@ import { test } from 'node:test';
 import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
 import { scratch } from './support/programs.js';
+import { goLive, openStudio } from './support/studio.js';
 import { until } from './support/wait.js';
 import { plays, says } from './support/watch-page.js';
 
@@ -31,4 +32,16 @@ test('a player follows the token that it is renewed to: fewer streams, more, and
   await until('the edge to hang up', () => page.evaluate('player.viewer.session.connection.ended'));
   t.diagnostic(`the session ended ${Date.now() - revokedAt} ms after its revocation`);
   await says(page, 'This link has been withdrawn');
+});
+
+test('a publish page whose new token is refused says so, and fails over on the one that works', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const link = `${cluster.node('edge-1').http}/publish/cup/cam1#token=${cluster.publishToken}`;
+  const studio = await openStudio(t, link);
+  await goLive(studio).click();
+  const origin = (await studio.getByText('Live on').innerText()).replace('Live on ', '');
+  await studio.goto(link.slice(0, -5));
+  await studio.getByText('The new token was refused').waitFor();
+  await cluster.inflict(origin, 'killed');
+  await studio.getByText(`Live on ${origin === 'origin-1' ? 'origin-2' : 'origin-1'}`).waitFor();
 });

@@ -74,3 +74,36 @@ test('a publish page says that its media is blocked, and that its camera has sto
   await studio.evaluate((timer) => clearInterval(timer), drawing);
   await studio.getByText('the camera has stopped').waitFor();
 });
+
+test('a publish page whose every offer is slow displaces no sender that began after it', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  for (const delayMs of [1500, 800]) {
+    const link = `${cluster.door}/publish/cup/cam${delayMs}#token=${cluster.publishToken}`;
+    const [older, newer] = await Promise.all([openStudio(t, link), openStudio(t, link)]);
+    await newer.getByRole('button', { name: 'Preview' }).click();
+    await older.route('**/whip/**', (route) => sleep(delayMs).then(() => route.continue()));
+    await Promise.all([older.waitForRequest('**/whip/**'), goLive(older).click()]);
+    await sleep(delayMs / 2);
+    await goLive(newer).click();
+    await older.getByText('Replaced').waitFor();
+    await newer.getByText('Live on').waitFor();
+    await newer.getByRole('button', { name: 'Stop' }).click();
+  }
+});
+
+test('a publish page that was replaced while its origin was paused stays off the air after its successor has gone', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const studio = await openStudio(t, `${cluster.node('edge-1').http}/publish/cup/cam1#token=${cluster.publishToken}&origin=origin-2`);
+  await goLive(studio).click();
+  await studio.getByText('Live on origin-2').waitFor();
+  await studio.route(/\/(whip|session)\//, (route) => route.abort());
+  await cluster.inflict('origin-2', 'paused');
+  await sleep(2000);
+  const successor = await cluster.send([{ stream: 'cam1', origin: 'origin-1' }]);
+  await sleep(1500);
+  await successor.stop();
+  await cluster.revive('origin-2', 'paused');
+  await sleep(1500); // its first session is heard again before it can make a new offer
+  await studio.unrouteAll();
+  await studio.getByText('Replaced').waitFor();
+});

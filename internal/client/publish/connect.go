@@ -23,8 +23,8 @@ const (
 	connectSilence = time.Second
 	// handshakeLimit gives up a server that answers checks and never finishes the handshake.
 	handshakeLimit = 5 * time.Second
-	// firstTransit is how long a first offer may take to be granted. It doubles with each that takes longer, since the path may just be slow.
-	firstTransit = time.Second
+	// A first offer is made again if it takes transitSlack longer than it has allowed for, since an origin dates it by its arrival.
+	transitSlack = 300 * time.Millisecond
 	// maxStumbles is how many sessions may fail to connect before an impatient publisher gives up.
 	maxStumbles = 3
 )
@@ -107,7 +107,7 @@ func (p *Publisher) ask(ctx context.Context, patient bool, failed func(error)) (
 		}
 		if r.err == nil && p.heldUp(r) {
 			go p.config.Signaller.Leave(r.granted.Location)
-			p.transit, p.doors = 2*p.transit, p.doors.Prefer(r.Door)
+			p.transit, p.doors = mono.Now().Sub(r.At), p.doors.Prefer(r.Door)
 			p.policy.Begin(0)
 			continue
 		}
@@ -126,7 +126,7 @@ func (p *Publisher) ask(ctx context.Context, patient bool, failed func(error)) (
 
 // heldUp reports whether a sender's first offer took so long that it may have been numbered after a sender that began later.
 func (p *Publisher) heldUp(r reply) bool {
-	return p.resume == "" && !p.foreign && !p.query.Has("priority") && mono.Now().Sub(r.At) > p.transit
+	return p.resume == "" && !p.foreign && !p.query.Has("priority") && mono.Now().Sub(r.At) > p.transit+transitSlack
 }
 
 // offer asks one door, and ends the session if nobody wants it any more. That has sent no media, so it supersedes nothing.
@@ -184,7 +184,7 @@ func (p *Publisher) url(door string) string {
 	if p.resume != "" {
 		query.Set("resume", p.resume)
 	}
-	if waited := time.Since(p.beganAt).Milliseconds(); p.retrying && !p.foreign {
+	if waited := (time.Since(p.beganAt) + p.transit).Milliseconds(); p.retrying && !p.foreign {
 		query.Set("waited", strconv.FormatInt(max(waited, 0), 10))
 	}
 	return strings.TrimSuffix(door+p.path+"?"+query.Encode(), "?")

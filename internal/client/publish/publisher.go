@@ -59,7 +59,7 @@ type Publisher struct {
 	beganAt    time.Time     // by the wall clock, which also runs while the machine sleeps
 	retrying   bool          // an offer has been sent
 	foreign    bool          // the server is known not to be Spillway
-	transit    time.Duration // how long a first offer may take
+	transit    time.Duration // how long the last offer that was held up took; later ones count that as time waited
 }
 
 // Dial publishes a stream. It tries each front door once, or until ctx ends if it is patient;
@@ -68,7 +68,7 @@ func Dial(ctx context.Context, config Config, patient bool) (*Publisher, error) 
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	p := &Publisher{config: config, stopped: make(chan struct{}), policy: retry.New(rand.Float64), beganAt: time.Now().Round(0), transit: firstTransit}
+	p := &Publisher{config: config, stopped: make(chan struct{}), policy: retry.New(rand.Float64), beganAt: time.Now().Round(0)}
 	p.policy.OneOfferADoor = true // another server may take a second offer for a second sender
 	var err error
 	if p.doors, p.path, p.query, err = dial.ParseEndpoint(config.Endpoint, "/whip/", config.Doors); err != nil {

@@ -117,20 +117,24 @@ export class Connection {
   /**
    * Puts the session on the doors' token if that has changed, so that revoking the new one ends it. Call this regularly.
    * @param {number} now ms
+   * @returns {Promise<{token: string, refusal?: Refusal, ticket?: string} | undefined>} the server's verdict, if this call brought one
    */
   async syncToken(now) {
     const token = this.#doors.bearer;
     if (!this.reply || token === (this.#renewedTo ?? this.reply.token) || this.#renewing || !this.#renewBackoff.ready(now)) return;
     this.#renewing = true;
+    let verdict;
     try {
-      this.#renewedTo = (await this.#doors.ask(sessionPath(this.reply) ?? '', { method: 'PATCH', type: 'application/json', body: '{"renew":true}' })).token;
+      const reply = await this.#doors.ask(sessionPath(this.reply) ?? '', { method: 'PATCH', type: 'application/json', body: '{"renew":true}' });
+      verdict = { token: reply.token, ticket: reply.headers.get('Spillway-Ticket') ?? undefined };
       this.#renewBackoff.reset();
     } catch (error) {
       const refusal = Refusal.from(error, 'unreachable');
       if (refusal.passing) this.#renewBackoff.failed(performance.now(), refusal.retryAfterMs);
-      else this.#renewedTo = token;
+      else verdict = { token, refusal };
     }
-    this.#renewing = false;
+    [this.#renewing, this.#renewedTo] = [false, verdict?.token ?? this.#renewedTo];
+    return verdict;
   }
 
   /** How many connections in a row have not connected, up to this one. */

@@ -164,7 +164,8 @@ function refresh() {
   const soundEnded = opened?.media.getAudioTracks().some((track) => track.readyState === 'ended');
   const linked = readAddress(location.href).setting('priority');
   const pending = linked && linked !== linkPriority && linked !== priority.value && `The link's priority, ${linked}, counts once you stop and go live again.`;
-  setText(warnings, [soundEnded && SOUND_ENDED, pending, ...(publisher.status.warnings ?? [])].filter(Boolean).join('\n'));
+  const refused = publisher.tokenRefusal && `The new token was refused, so the earlier one is still in use: ${publisher.tokenRefusal.message}`;
+  setText(warnings, [soundEnded && SOUND_ENDED, pending, refused, ...(publisher.status.warnings ?? [])].filter(Boolean).join('\n'));
   const sent = connection?.stats.filter((entry) => entry.type === 'outbound-rtp' && entry.kind === 'video') ?? [];
   if (sent.length > 0) layers.replaceChildren(table(HEADINGS, sent.map(layerRow).sort(([a], [b]) => b.localeCompare(a))));
 }

@@ -17,8 +17,8 @@ const STATUS_MS = 500;
 const STATUS_TIMEOUT_MS = 1000;
 // An older answer no longer says whether we are.
 const STATUS_LIFE_MS = 2500;
-// A first offer that takes longer than this is made again.
-const TRANSIT_MS = 1000;
+// A first offer that takes this much longer than it has allowed for is made again.
+const TRANSIT_SLACK_MS = 300;
 // The most origins that a door takes in avoid=.
 const MAX_AVOIDED = 8;
 // These refusals are of the sender itself, and so hold for a session that it already has.
@@ -59,6 +59,8 @@ export class Publisher {
   status = { state: 'starting' };
   /** Whether a session has been granted and could not connect, since one was last alive. */
   blocked = false;
+  /** Why the newest token was refused, while it goes on with an earlier one. @type {Refusal | undefined} */
+  tokenRefusal;
   #options;
   #doors;
   #backoff = new Backoff();
@@ -76,8 +78,10 @@ export class Publisher {
   #resume = '';
   /** By the wall clock, which also runs while the machine sleeps. */
   #beganAt = Date.now();
-  /** How long an offer may take to be answered. It doubles with each that takes longer, since the path may just be slow. */
-  #transitMs = TRANSIT_MS;
+  /** How long the last offer that was held up took. Later ones count that as time waited, since an origin dates them by their arrival. */
+  #transitMs = 0;
+  /** The last token that a server has accepted. @type {string | undefined} */
+  #provenToken;
 
   /** @param {PublisherOptions} options */
   constructor(options) {
@@ -87,11 +91,11 @@ export class Publisher {
   }
 
   /**
-   * Takes the place of the token, from the next offer on.
+   * Takes the place of the token, also for the running session. If a server refuses it, the last one that worked is used again.
    * @param {string} token
    */
   set token(token) {
-    this.#doors.token = token;
+    [this.#doors.token, this.tokenRefusal] = [token, undefined];
     if (this.refusal?.denied && this.#going) this.refusal = undefined;
   }
 
@@ -146,12 +150,23 @@ export class Publisher {
 
   /** @param {number} now ms */
   #recover(now) {
-    this.connection?.syncToken(now);
+    this.connection?.syncToken(now).then((verdict) => verdict && this.#judged(verdict.token, verdict.refusal));
     [this.#wasAlive, this.blocked] = [true, false];
     this.#backoff.reset();
     this.#unreached = [];
-    this.#transitMs = TRANSIT_MS;
     if (this.#going) this.refusal = undefined;
+  }
+
+  /**
+   * Takes a server's answer to a request that showed a token, and returns whether it has gone back to an earlier one.
+   * @param {string} token
+   * @param {Refusal} [refusal]
+   */
+  #judged(token, refusal) {
+    if (!refusal) this.#provenToken = token;
+    if (this.#closed || !refusal?.denied || token !== this.#doors.bearer || token === (this.#provenToken ?? token)) return false;
+    [this.#doors.token, this.tokenRefusal] = [this.#provenToken, refusal];
+    return true;
   }
 
   async #askStatus() {
@@ -188,7 +203,9 @@ export class Publisher {
     if (previous && !(previous.heard && !previous.unheard && this.#options.priority)) this.#avoid(previous); // a standby's own origin gets another chance
     try {
       const attach = this.#addLines(next.peer);
-      this.#checkTransit(await next.request(() => this.#path(), undefined, { wanted }));
+      const reply = await next.request(() => this.#path(), undefined, { wanted });
+      this.#judged(reply.token);
+      this.#checkTransit(reply);
       await next.start(previous);
       if (previous?.heard && !previous.ended) await next.handshake(wanted);
       if (wanted() && (!next.lost || !previous?.heard || previous.ended)) {
@@ -199,7 +216,8 @@ export class Publisher {
         await attach();
       } else if (next.lost) this.#avoid(next);
     } catch (error) {
-      if (wanted()) this.refusal = Refusal.from(error, 'browser');
+      const refusal = Refusal.from(error, 'browser');
+      if (wanted() && !this.#judged(this.#doors.bearer, refusal)) this.refusal = refusal;
     }
     clearInterval(sampling);
     if (!wanted() && !this.#closed) this.#doors.rest(); // once closed, they may be searching for another publisher
@@ -212,8 +230,8 @@ export class Publisher {
    * @param {import('../common/doors.js').Reply} reply
    */
   #checkTransit({ tookMs }) {
-    if (this.#resume || this.#options.priority || tookMs <= this.#transitMs) return;
-    this.#transitMs *= 2;
+    if (this.#resume || this.#options.priority || tookMs <= this.#transitMs + TRANSIT_SLACK_MS) return;
+    this.#transitMs = Math.ceil(tookMs);
     this.#doors.offerAgain();
     this.#backoff.reset();
     throw new Refusal('unreachable', 'the offer was held up on its way');
@@ -236,7 +254,7 @@ export class Publisher {
     const query = new URLSearchParams({ trail, encoder: 'own', markers: 'exact', ...(priority && { priority }), ...(origin && { origin }), ...(apart && { apart: '' }) });
     if (this.#unreached.length > 0) query.set('avoid', this.#unreached.join());
     if (this.#resume) query.set('resume', this.#resume);
-    query.set('waited', String(Math.max(Date.now() - this.#beganAt, 0)));
+    query.set('waited', String(Math.max(Date.now() - this.#beganAt, 0) + this.#transitMs));
     return `/whip/${encodeURIComponent(broadcast)}/${encodeURIComponent(stream)}${query.size > 0 ? `?${query}` : ''}`;
   }
 
