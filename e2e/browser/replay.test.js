@@ -1,9 +1,10 @@
+import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
 import { ROOT, scratch } from './support/programs.js';
 import { until } from './support/wait.js';
-import { says } from './support/watch-page.js';
+import { plays, says } from './support/watch-page.js';
 
 const PATIENCE_MS = 60_000;
 
@@ -40,4 +41,16 @@ test('the watch page rewinds without a seat, changes camera in place, goes live 
   await sender.stop();
   await page.reload();
   await video('the main picture to play from its start', 'player.recording.stream === "game" && video.currentTime > 1 && video.played.length > 0 && video.played.start(0) < 4.5');
+});
+
+test('a viewer who has given its seat up for a replay returns as a newcomer', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  await cluster.send([{ stream: 'game' }]);
+  const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`);
+  await plays(page, 'game');
+  await page.evaluate('player.replay()');
+  const [offer] = await Promise.all([page.waitForRequest('**/whep/**'), page.evaluate('player.goLive()')]);
+  assert.ok(!new URL(offer.url()).searchParams.has('ticket'), 'it asked for a seat that is kept for failovers');
+  await plays(page, 'game');
+  assert.equal(await page.evaluate('player.viewer.moves'), 0);
 });

@@ -34,6 +34,24 @@ export function placeOf({ seconds, date }, duration, segments) {
   return segment ? segment.start + Math.max(date - Number(segment.programDateTime), 0) / 1000 : segments[segments.length - 1].start;
 }
 
+/**
+ * Makes a video ignore every seek into its past, until the signal. hls.js has no setting for that: when a live playlist
+ * stops growing, it goes back to the live point, and plays the last second again.
+ * @param {HTMLVideoElement} video
+ * @param {AbortSignal} signal
+ */
+function forbidSeekingBack(video, signal) {
+  const { prototype } = HTMLMediaElement;
+  Object.defineProperty(video, 'currentTime', {
+    configurable: true,
+    get: () => Reflect.get(prototype, 'currentTime', video),
+    set(seconds) {
+      if (seconds >= video.currentTime || video.played.length === 0) Reflect.set(prototype, 'currentTime', seconds, video);
+    },
+  });
+  signal.addEventListener('abort', () => Reflect.deleteProperty(video, 'currentTime'));
+}
+
 function hasMediaSource() {
   return 'MediaSource' in globalThis || 'ManagedMediaSource' in globalThis;
 }
@@ -71,6 +89,7 @@ export class HLSPlayback {
   constructor(video, path, mirrors, token, from) {
     this.#video = video;
     if (from) video.addEventListener('loadedmetadata', () => this.#seek(from), { once: true, signal: this.#closing.signal });
+    else forbidSeekingBack(video, this.#closing.signal);
     video.addEventListener('error', () => (this.failed = true), { signal: this.#closing.signal });
     if (hasMediaSource()) this.#start(path, mirrors, token, from).catch(() => (this.failed = true));
     else video.src = `${mirrors.first}${path}?audio=aac&token=${encodeURIComponent(token())}`;

@@ -37,6 +37,7 @@ function onLeaving(listener) {
 export class Picture {
   video = html('video', { playsinline: true, autoplay: true });
   #still = html('canvas', { hidden: true });
+  #stillIsBlack = false;
   /** Holds the video and its cover. */
   element = html('div', { class: 'spillway-picture' }, this.video, this.#still);
   /** The line that feeds the video, unless it is held. @type {Line | undefined} */
@@ -147,14 +148,19 @@ export class Picture {
     this.line = undefined;
   }
 
-  /** Lays a copy of the video's frame over it. */
+  /** Lays a copy of the video's frame over it. HLS starts in the past, so a lent video that has no frame is covered in black. */
   cover() {
     if (this.#still.hidden && this.video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA) {
       this.#still.width = this.video.videoWidth;
       this.#still.height = this.video.videoHeight;
       this.#still.getContext('2d')?.drawImage(this.video, 0, 0);
-      this.#still.hidden = false;
-    }
+      this.#still.hidden = this.#stillIsBlack = false;
+    } else if (this.#still.hidden && this.#lent) this.#coverInBlack();
+  }
+
+  #coverInBlack() {
+    if (!this.#stillIsBlack) this.#still.getContext('2d')?.fillRect(0, 0, this.#still.width, this.#still.height);
+    [this.#still.hidden, this.#stillIsBlack] = [false, true];
   }
 
   /**
@@ -164,6 +170,7 @@ export class Picture {
   lend(state) {
     this.hold();
     this.#hide(state === 'stalled' || state === 'idle');
+    if (state === 'idle' && !this.#still.hidden) this.#coverInBlack(); // its frame will be old by the time that it is shown again
     this.#lent = state;
   }
 

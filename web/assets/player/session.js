@@ -21,6 +21,8 @@ export class Session {
   edge = '';
   /** Shown when moving, to be let in ahead of newcomers, on another edge. @type {string | undefined} */
   ticket;
+  /** Whether the viewer has given it up, and so asks for the next like a newcomer. */
+  left = false;
   #firstEdge = '';
   #doors;
   #choices;
@@ -90,7 +92,7 @@ export class Session {
     const { reply, stats, source } = this.connection;
     const edge = (reply && edgeOfPair(sessionPath(reply) ?? '', reply.body, stats, source)) ?? this.edge;
     const from = edge === this.#firstEdge ? undefined : edge;
-    return played ? { ticket: this.ticket, from } : { avoid: this.ticket, from };
+    return played && !this.left ? { ticket: this.ticket, from } : { avoid: this.ticket, from };
   }
 
   /** The edge's name for it. */
@@ -98,11 +100,20 @@ export class Session {
     return this.connection.reply && sessionPath(this.connection.reply)?.split('/').at(-1);
   }
 
+  /**
+   * A ticket is good only while its token is not revoked, so a renewal brings a new one.
+   * @param {number} now ms
+   */
+  async #syncToken(now) {
+    const verdict = await this.connection.syncToken(now);
+    this.ticket = verdict?.ticket ?? this.ticket;
+  }
+
   /** @param {number} now ms */
   async poll(now) {
     await this.connection.sample(now);
     if (this.connection.closed) return;
-    if (this.connection.alive) this.connection.syncToken(now); // also in a hand-over, or this session would outlive its successor's revocation
+    if (this.connection.alive) this.#syncToken(now); // also in a hand-over, or this session would outlive its successor's revocation
     const { reply, stats } = this.connection;
     const edge = (reply && selectedEdge(sessionPath(reply) ?? '', reply.body, stats)) ?? this.edge;
     if (edge !== this.edge) this.connection.migrated();

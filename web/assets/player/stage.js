@@ -83,7 +83,9 @@ export class Stage {
     this.#older = this.#older.filter((other) => other !== session);
   }
 
+  /** Gives the seat up. */
   close() {
+    if (this.newest) this.newest.left = true;
     for (const session of this.#sessions) this.retire(session);
   }
 

@@ -279,7 +279,7 @@ export class Viewer extends EventTarget {
       if (old?.connection.lost) this.#stage.retire(old);
       this.#stage.add(session);
       this.#restarted = cause === 'false-start';
-      if (moving) this.moves++;
+      if (moving && !old?.left) this.moves++;
     } finally {
       if (this.session !== session) session.close();
     }
