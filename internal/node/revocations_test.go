@@ -95,3 +95,38 @@ func TestANodeDoesNotStartOnStateThatItCannotTrust(t *testing.T) {
 		t.Errorf("the first node has %+v, and a second gives %v", n.describeRevocations(), err)
 	}
 }
+
+func TestAnEdgeThatHasNotCaughtUpServesNobodyOnItsList(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, folder := newCluster(t), t.TempDir()
+		voter := c.add("voter", "origin", func(c *Config) { c.StateDir = folder })
+		edge := c.add("edge", "edge", func(c *Config) { c.Voters = []string{"127.0.0.1:1"} })
+		c.eventually("the voter has caught up", func() bool { return voter.revocations.Doubt() == nil })
+		c.publishLayers(voter, "cup")
+		c.watchWith(voter, "/whep/cup/game", c.tokenFor("eve", token.Watch))
+		stays := c.watchWith(voter, "/whep/cup/game", c.tokenFor("ann", token.Watch))
+		confirmed := testkit.Must(status.Client{URL: voter.adminURL()}.Revoke(c.Context(), status.RevocationRequest{Holders: []string{"eve"}}))
+		if c.play(stays, time.Second); edge.revocations.Doubt() == nil || len(confirmed.Unreached) > 0 || edge.edge.Stats().Viewers != 1 {
+			t.Errorf("the edge has %d viewers and the doubt %v, and the command named %v", edge.edge.Stats().Viewers, edge.revocations.Doubt(), confirmed.Unreached)
+		}
+	})
+}
+
+func TestAnUndoNamesTheNodesWhoseFileStillHasTheHolder(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, folder := newCluster(t), t.TempDir()
+		path, withFile := c.revokedFile()
+		c.write(path, "Ann\n")
+		voter := c.add("voter", "origin", func(c *Config) { c.StateDir = folder })
+		c.add("edge", "edge", withFile)
+		c.eventually("the voter has caught up", func() bool { return voter.revocations.Doubt() == nil })
+		for i, want := range []string{"map[]", "map[ann:[edge]]"} {
+			confirmed := testkit.Must(status.Client{URL: voter.adminURL()}.Revoke(c.Context(), status.RevocationRequest{Holders: []string{"ann", "bob"}, Undo: i == 1}))
+			if got := fmt.Sprint(confirmed.InFiles); got != want {
+				t.Errorf("got %s, and not %s", got, want)
+			}
+		}
+	})
+}

@@ -19,6 +19,7 @@ func init() {
 	schedules["webhooks-origin-fails"] = schedule{webhooksOriginFails, 20}
 	schedules["webhooks-origin-dies"] = schedule{webhooksOriginDies, 4}
 	schedules["webhooks-across-a-split"] = schedule{webhooksAcrossASplit, 4}
+	schedules["webhooks-restart-in-a-split"] = schedule{webhooksOriginRestartsInASplit, 2}
 	schedules["webhooks-lone-origin"] = schedule{webhooksLoneOrigin, 4}
 	schedules["webhooks-brief-senders"] = schedule{webhooksOfBriefSenders, 4}
 	schedules["webhooks-origins-take-turns"] = schedule{webhooksOriginsTakeTurns, 4}
@@ -131,6 +132,20 @@ func webhooksAcrossASplit(w *world) {
 	time.Sleep(25 * time.Second)
 	heal()
 	time.Sleep(15 * time.Second)
+	w.expectEvents(r, "started origin-2")
+}
+
+// webhooksOriginRestartsInASplit restarts the origin on the side that has most voters, and not the sender.
+func webhooksOriginRestartsInASplit(w *world) {
+	r := w.receiveWebhooks(true)
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.senderQuery = 2, "?origin=origin-2"
+	w.start(l)
+	time.Sleep(2 * time.Second)
+	w.divide([]*server{w.origins[0], w.edges[0]})
+	time.Sleep(25 * time.Second)
+	w.kill(w.origins[0])()
+	time.Sleep(25 * time.Second)
 	w.expectEvents(r, "started origin-2")
 }
 
