@@ -23,6 +23,8 @@ func init() {
 	schedules["revocations-door-just-started"] = schedule{aDoorThatHasJustStartedIsNotPassedOver, 4}
 	schedules["revocations-only-voter-restored"] = schedule{theOnlyVoterIsRestored, 6}
 	schedules["revocations-stateless-edge"] = schedule{anEdgeWithoutADiskStartsWhileTheVotersAreDown, 4}
+	schedules["revocations-turned-on"] = schedule{stateDirectoriesAreAddedToARunningFleet, 4}
+	schedules["revocations-forgotten-node"] = schedule{allWhoKnewACutOffNodeRestart, 0}
 	schedules["revocations-long-list"] = schedule{aLongListIsNotSentAgain, 1}
 }
 
@@ -225,4 +227,51 @@ func aLongListIsNotSentAgain(w *world) {
 	heal()
 	time.Sleep(4 * time.Second)
 	w.expectRevoked(map[string]bool{"ann": true}, false)
+}
+
+// stateDirectoriesAreAddedToARunningFleet restarts one node after another with a state directory. If a voter is dead, only an edge gets one.
+// The door that is not restarted must never close.
+func stateDirectoriesAreAddedToARunningFleet(w *world) {
+	added := false
+	w.startKeepingRevocations(func(config *node.Config) {
+		if !added {
+			config.StateDir = ""
+		}
+	})
+	added = true
+	restart := func(s *server) {
+		w.kill(s)()
+		for range 20 {
+			if time.Sleep(50 * time.Millisecond); !w.accepts(w.edges[0], "ann") {
+				w.failf("at %v, after the start of %s, a running door refuses a good token", now(), s.name)
+			}
+		}
+		w.expectRevoked(map[string]bool{"ann": false}, false)
+	}
+	voters := w.inAnyOrder(w.origins)
+	w.kill(voters[0])
+	time.Sleep(oneOf(w, 0, 15*time.Second))
+	restart(w.edges[1])
+	for _, voter := range voters {
+		restart(voter)
+	}
+	must(w.revoke(w.edges[0], false, "ann"))
+	w.expectRevoked(map[string]bool{"ann": true}, false)
+}
+
+// allWhoKnewACutOffNodeRestart shows a known issue.
+func allWhoKnewACutOffNodeRestart(w *world) {
+	w.startKeepingRevocations(func(*node.Config) {})
+	far, rest := w.edges[0], append(slices.Clone(w.origins), w.edges[1])
+	w.cut(far, nodes)
+	for _, s := range rest {
+		w.kill(s)
+	}
+	for _, s := range rest {
+		w.boot(s)
+	}
+	time.Sleep(5 * time.Second)
+	if confirmed := must(w.revoke(rest[0], false, "ann")); !slices.Contains(confirmed.Unreached, far.name) && w.accepts(far, "ann") {
+		w.failf("a forgotten node was not named")
+	}
 }

@@ -29,6 +29,7 @@ func (f *Fleet) NotifyAlive(node *memberlist.Node) error {
 	if err == nil {
 		return nil
 	}
+	f.standing.noteOtherProtocol()
 	err = fmt.Errorf("%s at %s is no member: %w", givenName(node.Name), node.Address(), err)
 	if f.Mismatch() == nil {
 		f.mismatch.mu.Lock()

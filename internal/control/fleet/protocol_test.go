@@ -5,9 +5,11 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hashicorp/memberlist"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/protocol"
 )
@@ -35,5 +37,15 @@ func TestANodeWhoseDescriptionCannotBeReadIsRefusedByName(t *testing.T) {
 	err := f.NotifyAlive(&memberlist.Node{Name: "edge-3", Meta: []byte(`[{"r":["edge"],"v":"v0.6.0","c":"spillway-calls/2 links/3"}]`)})
 	if err == nil || f.Mismatch() == nil || !strings.Contains(err.Error(), "edge-3") || !strings.Contains(err.Error(), "cannot share a fleet with this node's v9") {
 		t.Errorf("it is refused with %v", err)
+	}
+}
+
+func TestANodeIsAMisfitInAFleetThatSendsNoGreeting(t *testing.T) {
+	for age, misfit := range map[time.Duration]bool{0: true, 2 * foundWithin: false} {
+		f := &Fleet{config: Config{Log: slog.New(slog.DiscardHandler)}}
+		f.standing.startedAt = mono.Now().Add(-age)
+		if err := f.NotifyAlive(&memberlist.Node{Name: "old", Meta: []byte(`[]`)}); err == nil || f.Misfit() != misfit {
+			t.Errorf("%v after its start, it is a misfit: %v", age, f.Misfit())
+		}
 	}
 }

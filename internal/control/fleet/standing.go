@@ -36,6 +36,12 @@ type standing struct {
 
 func (s *standing) met() bool { return s.heardAt.Load() != 0 }
 
+func (s *standing) noteOtherProtocol() {
+	if mono.Now().Sub(s.startedAt) < foundWithin {
+		s.misfit.Store(true)
+	}
+}
+
 // count returns how many seeds last gave a reply.
 func (s *standing) count(wanted reply) (seeds int) {
 	for i := range s.replies {
@@ -155,9 +161,7 @@ func (d delegate) MergeRemoteState(state []byte, _ bool) {
 	var other greeting
 	s := &d.fleet.standing
 	if json.Unmarshal(state, &other) != nil || !other.Protocol.Overlaps(d.fleet.config.Protocol.Common()) {
-		if mono.Now().Sub(s.startedAt) < foundWithin {
-			s.misfit.Store(true)
-		}
+		s.noteOtherProtocol()
 		return
 	}
 	if other.Instance == s.instance {

@@ -156,6 +156,9 @@ func (s *Service) Run(ctx context.Context) {
 	}()
 	for {
 		pause := followInterval
+		if !s.caughtUp.Load() && s.nothingToCatchUpOn() {
+			s.caughtUp.Store(true)
+		}
 		if s.InUse() {
 			s.follow(ctx)
 			select {
@@ -172,6 +175,15 @@ func (s *Service) Run(ctx context.Context) {
 		case <-time.After(pause + time.Duration(len(s.config.Members().Alive))*followPerNode):
 		}
 	}
+}
+
+// nothingToCatchUpOn reports whether too few voters have a state directory to confirm a change, and no node has one from earlier.
+// A node that has seen that goes on serving when they get directories.
+func (s *Service) nothingToCatchUpOn() bool {
+	return s.config.Joined() && !s.config.Rumour.Heard() && !s.config.Voters().Majority(func(voter fleet.Voter) bool {
+		member, listed := s.config.Members().Find(voter.Name)
+		return !listed || member.KeepsState
+	})
 }
 
 // follow fetches the latest changes. Voters ask all the others, and any other node that has caught up asks one.
