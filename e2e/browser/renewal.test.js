@@ -26,7 +26,7 @@ test('a player follows the token that it is renewed to: fewer streams, more, and
   await renew(cluster.token);
   await plays(page, 'game');
 
-  await Promise.all([page.waitForResponse((response) => response.request().postData() === '{"renew":true}'), renew(cluster.sign('--holder=bob'))]);
+  await Promise.all([page.waitForResponse((response) => /^{"renew":true,"serial":[1-9]\d*}$/.test(response.request().postData() ?? '')), renew(cluster.sign('--holder=bob'))]);
   const revokedAt = Date.now();
   writeFileSync(revoked, 'bob\n');
   await until('the edge to hang up', () => page.evaluate('player.viewer.session.connection.ended'));

@@ -60,6 +60,8 @@ export class Connection {
   /** The last token that the server has judged since the offer's. @type {string | undefined} */
   #renewedTo;
   #renewing = false;
+  /** Numbers the renewals, so that one which a slow door brings late undoes no newer one. */
+  #renewals = 0;
   #renewBackoff = new Backoff();
   /** Each ends the wait for one of the peer's operations. @type {Set<() => void>} */
   #waits = new Set();
@@ -125,7 +127,8 @@ export class Connection {
     this.#renewing = true;
     let verdict;
     try {
-      const reply = await this.#doors.ask(sessionPath(this.reply) ?? '', { method: 'PATCH', type: 'application/json', body: '{"renew":true}' });
+      const body = JSON.stringify({ renew: true, serial: ++this.#renewals });
+      const reply = await this.#doors.ask(sessionPath(this.reply) ?? '', { method: 'PATCH', type: 'application/json', body });
       verdict = { token: reply.token, ticket: reply.headers.get('Spillway-Ticket') ?? undefined };
       this.#renewBackoff.reset();
     } catch (error) {
