@@ -25,6 +25,7 @@ func init() {
 	schedules["revocations-stateless-edge"] = schedule{anEdgeWithoutADiskStartsWhileTheVotersAreDown, 4}
 	schedules["revocations-turned-on"] = schedule{stateDirectoriesAreAddedToARunningFleet, 4}
 	schedules["revocations-forgotten-node"] = schedule{allWhoKnewACutOffNodeRestart, 0}
+	schedules["revocations-drained-node"] = schedule{aNodeThatWasDrainedAndStoppedIsNotNamed, 1}
 	schedules["revocations-long-list"] = schedule{aLongListIsNotSentAgain, 1}
 }
 
@@ -165,6 +166,19 @@ func aDoorThatHasJustStartedIsNotPassedOver(w *world) {
 			w.failf("at %v, %s may still be admitted; the command named %v", now(), holder, confirmed.Unreached)
 		}
 		time.Sleep(3 * time.Second)
+	}
+}
+
+// aNodeThatWasDrainedAndStoppedIsNotNamed restarts a voter in between, to which the drained node is then new.
+func aNodeThatWasDrainedAndStoppedIsNotNamed(w *world) {
+	w.startKeepingRevocations(func(*node.Config) {})
+	<-w.edges[1].node.Drain()
+	w.kill(w.origins[0])()
+	time.Sleep(20 * time.Second)
+	w.kill(w.edges[1])
+	time.Sleep(20 * time.Second)
+	if confirmed := must(w.revoke(w.edges[0], false, "ann")); len(confirmed.Unreached) > 0 {
+		w.failf("the command named %v", confirmed.Unreached)
 	}
 }
 

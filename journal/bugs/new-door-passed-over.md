@@ -15,3 +15,5 @@ Found by: a model tester (leads)
 **Cost.** A second round of calls, if a voter names a node that was not called.
 
 **Test.** The schedule `revocations-door-just-started` in `sim`.
+
+**A fault in the first fix.** A voter that restarted took a drained node for a new one, so `revoke` named it for an hour after it had been stopped. A drained reader now says so. The schedule `revocations-drained-node`.

@@ -29,9 +29,10 @@ type cursor struct{ Process, After uint64 }
 
 // query asks for the next page.
 type query struct {
-	From   cursor
-	Caller string
-	Digest uint64 // of the caller's list
+	From    cursor
+	Caller  string
+	Drained bool   `codec:",omitempty"` // the caller is
+	Digest  uint64 // of the caller's list
 	// Parts are that list's partDigests. They come only after a full page, which may be the first of a whole list.
 	Parts []uint64 `codec:",omitempty"`
 }
@@ -91,7 +92,9 @@ func New(config Config) *Service {
 func (s *Service) nextPage(_ context.Context, q query) (page, error) {
 	if q.From.Process != s.process {
 		q.From = cursor{Process: s.process}
-		s.newcomers.add(q.Caller, fleet.ForgetAfter) // before it reads, so that a change either is in its pages or finds it here
+		if !q.Drained {
+			s.newcomers.add(q.Caller, fleet.ForgetAfter) // before it reads, so that a change either is in its pages or finds it here
+		}
 	}
 	next := page{Next: q.From, CaughtUp: s.caughtUp.Load(), Durable: s.durable(), Obeys: true, Collecting: time.Since(s.started) < collectTime || len(s.ahead.names()) > 0}
 	if changes, digest := s.list.version(); q.Digest == digest {
@@ -238,10 +241,11 @@ func (s *Service) readVoters(ctx context.Context, voters fleet.Voters) (pages ma
 
 // fetch takes all of a node's changes that this one has not had, and returns the last page.
 func (s *Service) fetch(ctx context.Context, node string) (last page, answered bool) {
+	self, _ := s.config.Members().Find(s.config.Name)
 	for more := true; more; more = len(last.Entries) > 0 {
 		_, digest := s.list.version()
 		s.mu.Lock()
-		q := query{From: s.cursors[node], Caller: s.config.Name, Digest: digest}
+		q := query{From: s.cursors[node], Caller: s.config.Name, Drained: self.Drained, Digest: digest}
 		s.mu.Unlock()
 		if len(last.Entries) == MaxBatch {
 			q.Parts = s.list.partDigests()
