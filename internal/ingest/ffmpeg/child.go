@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -40,7 +39,7 @@ func startChild(program Program, job Job, first time.Duration, emit func(output 
 	ctx, kill := context.WithCancel(context.Background())
 	c := &child{queue: make(chan feed.Packet, queuePackets), shift: clockStart - first, kill: kill, exited: make(chan struct{})}
 	c.reached.Store(int64(first - clockStart))
-	cmd, complaints := exec.CommandContext(ctx, string(program), job.arguments()...), new(tail)
+	cmd, complaints := program.command(ctx, job.arguments()), new(tail)
 	cmd.Stderr, cmd.WaitDelay = complaints, time.Second
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "SPILLWAY_") }) // some are secrets
 	var pumps sync.WaitGroup
