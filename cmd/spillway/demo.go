@@ -32,7 +32,7 @@ func (c *demoCommand) Run(ctx context.Context, log logFlags, lines *logqueue.Que
 	if err != nil {
 		return err
 	}
-	defer fleet.Close()
+	defer fleet.Stop()
 	options := senders.Options{Broadcast: demoBroadcast, Token: fleet.PublishToken, Wait: true}
 	for _, node := range fleet.Nodes {
 		options.Doors = append(options.Doors, node.HTTP)

@@ -54,10 +54,13 @@ func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger, lines *logqueue
 	if os.Getenv("GOGC") == "" {
 		go steerCollector(ctx, running, heap)
 	}
+	fleetRuns, skipDrain := untilFleetStops(ctx)
+	defer skipDrain()
 	select {
-	case err := <-running.Failed():
-		return errors.Join(err, running.Stop(false))
+	case err = <-running.Failed():
+		skipDrain()
+	case <-fleetRuns.Done():
 	case <-ctx.Done():
-		return running.Stop(true)
 	}
+	return errors.Join(err, running.Stop(fleetRuns))
 }

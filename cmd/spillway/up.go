@@ -37,6 +37,16 @@ func untilHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
 	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }
 
+// untilFleetStops returns a context that ends only when a node's whole fleet is being stopped, by up or by the end of their terminal.
+func untilFleetStops(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, release := untilHangUp(context.WithoutCancel(ctx))
+	ctx, stop := signal.NotifyContext(ctx, launch.StopSignal)
+	return ctx, func() {
+		stop()
+		release()
+	}
+}
+
 // start returns a fleet that is ready. The caller must close it.
 func (f fleetFlags) start(ctx context.Context, log logFlags, config launch.Config) (fleet *launch.Fleet, err error) {
 	if config.Binary, err = os.Executable(); err != nil {
@@ -82,7 +92,7 @@ func (c *upCommand) Run(ctx context.Context, log logFlags) error {
 	if err != nil {
 		return err
 	}
-	defer fleet.Close()
+	defer fleet.Stop()
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tPID\tFRONT DOOR\tADMIN")
 	for _, node := range fleet.Nodes {

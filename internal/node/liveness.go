@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"time"
 )
@@ -30,14 +31,17 @@ func (n *Node) stuck() error {
 	return nil
 }
 
-// Stop closes the node, after a drain if one is wanted. If the node is stuck or takes too long, it returns
+// Stop closes the node, after a drain that lasts no longer than the context. If the node is stuck or takes too long, it returns
 // an error instead of waiting, and the caller must end the process.
-func (n *Node) Stop(drain bool) error {
+func (n *Node) Stop(drain context.Context) error {
 	closed := make(chan struct{})
 	go func() {
 		defer close(closed)
-		if drain {
-			<-n.Drain()
+		if drain.Err() == nil {
+			select {
+			case <-n.Drain():
+			case <-drain.Done():
+			}
 		}
 		n.Close()
 	}()

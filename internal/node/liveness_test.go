@@ -37,7 +37,7 @@ func TestANodeWhoseLoopHasStoppedFailsItsProbeAndDoesNotWaitToEnd(t *testing.T) 
 		time.Sleep(stuckAfter + time.Second)
 		c.expect(c.do(http.MethodGet, n.adminURL()+"/healthz", ""), http.StatusServiceUnavailable, signal.Unavailable)
 		began := time.Now()
-		if err := n.Stop(true); err == nil || time.Since(began) > drainWithin {
+		if err := n.Stop(t.Context()); err == nil || time.Since(began) > drainWithin {
 			t.Errorf("it stopped after %v, with %v", time.Since(began), err)
 		}
 		close(release)

@@ -11,8 +11,11 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
+	"syscall"
+	"time"
 )
 
 const (
@@ -20,6 +23,11 @@ const (
 	seedsPerRole = 2
 	// maxShards keeps a few edges on a large machine from each claiming all its cores.
 	maxShards = 8
+	// stopWithin is longer than a node that stops waits for its disk.
+	stopWithin = 10 * time.Second
+
+	// StopSignal makes a node end without a drain, which would be in vain when the whole fleet stops.
+	StopSignal = syscall.SIGUSR1
 )
 
 // Config describes a fleet. Its nodes are named origin-1, relay-1, edge-1 and so on.
@@ -240,7 +248,26 @@ func (f *Fleet) Node(name string) *Node {
 	return nil
 }
 
-// Close ends every node, paused ones too, and gives up the ports and its files.
+// Stop has every node store what it holds and end, and then closes the fleet. The origins go
+// last, so that the others write their open segments and their sessions' lines with the streams still on air.
+func (f *Fleet) Stop() {
+	defer f.Close()
+	for _, tier := range [][]*Node{slices.Concat(f.Role("door"), f.Role("packager"), f.Role("edge")), slices.Concat(f.Role("relay"), f.Role("origin"))} {
+		ctx, cancel := context.WithTimeout(context.Background(), stopWithin)
+		for _, node := range tier {
+			_, _ = node.Signal(StopSignal), node.Resume() // they fail only for a node that has already ended
+		}
+		for _, node := range tier {
+			select {
+			case <-node.Exited():
+			case <-ctx.Done():
+			}
+		}
+		cancel()
+	}
+}
+
+// Close kills every node, paused ones too, and gives up the ports and its files.
 func (f *Fleet) Close() {
 	for _, node := range f.Nodes {
 		_ = node.Signal(os.Kill) // fails only for a node that has already ended

@@ -2,6 +2,8 @@ package launch
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -34,5 +36,25 @@ func TestANodeRunsAsMuchNicerAsItIsTold(t *testing.T) {
 	}
 	if <-n.exited; log.String() != nicest {
 		t.Errorf("its niceness is %q", log.String())
+	}
+}
+
+func TestAFleetThatStopsLetsItsNodesStoreWhatTheyHold(t *testing.T) {
+	fleet, dir := testkit.Must(Plan(Config{Origins: 1, Edges: 1, Packagers: 1})), t.TempDir()
+	written := func(n *Node) string {
+		text, _ := os.ReadFile(filepath.Join(dir, n.Name))
+		return string(text)
+	}
+	for _, n := range fleet.Nodes {
+		n.Argv = []string{"sh", "-c", `trap 'echo stored > "$0"; exit' USR1; echo running > "$0"; while :; do sleep 0.05; done`, filepath.Join(dir, n.Name)}
+		testkit.Must(0, n.Start())
+		testkit.Eventually(t, time.Minute, "the node runs", func() bool { return written(n) != "" })
+	}
+	testkit.Must(0, fleet.Node("packager-1").Pause())
+	fleet.Stop()
+	for _, n := range fleet.Nodes {
+		if written(n) != "stored\n" {
+			t.Errorf("%s has not stored anything", n.Name)
+		}
 	}
 }
