@@ -90,9 +90,13 @@ sub vcl_backend_response {
     if (bereq.http.X-Checked && (beresp.status == 401 || beresp.status == 403)) {
         return (abandon);
     }
-    # Refusals are shared for a moment too, or a crowd that waits for a stream would all reach the packager.
+    # A refusal that follows from the address is shared for a moment too, or a crowd that waits for a stream would all reach the packager.
+    # Any other may be due to one viewer's headers, and goes to that viewer alone.
     if (beresp.status >= 400) {
-        set beresp.ttl = 0.5s;
+        set beresp.ttl = 0s;
+        if (beresp.status == 401 || beresp.status == 403 || beresp.status == 404 || beresp.status == 409 || beresp.status == 422 || beresp.status == 503) {
+            set beresp.ttl = 0.5s;
+        }
         return (deliver);
     }
     set beresp.do_gzip = beresp.http.Content-Type ~ "mpegurl";
@@ -104,5 +108,9 @@ sub vcl_backend_error {
     }
     if (bereq.retries < 3) {
         return (retry);
+    }
+    # A healthy server that drops the connection may have done so because of this very request.
+    if (bereq.http.X-Failed && std.healthy(bereq.backend)) {
+        return (abandon);
     }
 }

@@ -223,6 +223,17 @@ func TestACacheKeepsThePackagersLoadFlat(t *testing.T) {
 	if got := []int{statusOf(ann), statusOf(""), statusOf("&token="), statusOf("&token=guess")}; !slices.Equal(got, []int{200, 401, 401, 401}) {
 		t.Errorf("a playlist that is in the cache gives %v to a viewer and three strangers", got)
 	}
+	// The packager takes fewer bytes of headers than the cache. The extra parameter makes an address that the cache has no answer for yet.
+	padded := testkit.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+c.address+streamPath+hlstest.Address(string(index), "video0.m3u8")+ann+"&new", nil))
+	for i := range 4 {
+		padded.Header.Set(fmt.Sprint("X-Pad-", i), strings.Repeat("x", 7000))
+	}
+	if refused, err := http.DefaultClient.Do(padded); err != nil || refused.Body.Close() != nil || refused.StatusCode == http.StatusOK {
+		t.Fatalf("the oversized request was not refused: %v", err)
+	}
+	if status := statusOf("&token=" + tokenOf("bob") + "&new"); status != http.StatusOK {
+		t.Errorf("after one viewer's oversized request, another gets %d", status)
+	}
 	run(t, binary, "revoke", "--revoked-file", revoked, "ann")
 
 	var watching sync.WaitGroup
