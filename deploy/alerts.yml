@@ -43,10 +43,10 @@ groups:
   - name: spillway-recording
     rules:
       - alert: SpillwayRecordingFailing
-        expr: spillway_recording_failing == 1 or increase(spillway_recording_dropped_segments_total[5m]) > 0
+        expr: spillway_recording_failing == 1 or increase(spillway_recording_dropped_segments_total[5m]) > 0 or increase(spillway_recording_lost_frames_total[5m]) > 0
         labels: {severity: page}
         annotations:
-          summary: "The recording's disk on {{ $labels.instance }} is full, failing or too slow."
+          summary: "A recording on {{ $labels.instance }} has lost frames, or its disk is full, failing or too slow."
 
   - name: spillway-senders
     rules:

@@ -3,20 +3,23 @@ rule_files: [alerts.yml]
 evaluation_interval: 5s
 
 tests:
-  - name: a recording that cannot be written pages, and so does one that has lost segments between two scrapes
+  - name: a recording that cannot be written pages, and so does one that has lost segments or frames between two scrapes
     interval: 5s
     input_series:
       - {series: 'spillway_recording_failing{instance="a"}', values: 0x5 1x5}
       - {series: 'spillway_recording_dropped_segments_total{instance="b"}', values: 0x5 3x5}
+      - {series: 'spillway_recording_lost_frames_total{instance="c"}', values: 0x5 1x5}
     alert_rule_test:
       - {alertname: SpillwayRecordingFailing, eval_time: 20s}
       - alertname: SpillwayRecordingFailing
         eval_time: 40s
         exp_alerts:
           - exp_labels: {severity: page, instance: a}
-            exp_annotations: {summary: "The recording's disk on a is full, failing or too slow."}
+            exp_annotations: {summary: "A recording on a has lost frames, or its disk is full, failing or too slow."}
           - exp_labels: {severity: page, instance: b}
-            exp_annotations: {summary: "The recording's disk on b is full, failing or too slow."}
+            exp_annotations: {summary: "A recording on b has lost frames, or its disk is full, failing or too slow."}
+          - exp_labels: {severity: page, instance: c}
+            exp_annotations: {summary: "A recording on c has lost frames, or its disk is full, failing or too slow."}
 
   - name: a stream that ends is off air, and one that only loses an edge is not
     interval: 5s

@@ -33,6 +33,10 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	whole, missing := whole.OnDisk()
+	if len(missing) > 0 {
+		fmt.Fprintf(os.Stderr, "The folder lacks files that its playlists name, as a copy of a live recording may. Segments left out: %d, such as %s\n", len(missing), missing[0])
+	}
 	clip, audio := whole.Between(c.From, c.To), map[string]hls.Rendition{"opus": hls.Opus, "aac": hls.AAC}[c.Audio]
 	switch {
 	case whole.Empty():

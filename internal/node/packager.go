@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -102,8 +103,8 @@ func (n *Node) hlsHandler() frontdoor.Packager {
 
 func (n *Node) recordingWarnings() []string {
 	if n.packager != nil {
-		if recording := n.packager.Stats().Recording; recording != nil && recording.Problem != "" {
-			return []string{recording.Problem}
+		if recording := n.packager.Stats().Recording; recording != nil {
+			return slices.DeleteFunc([]string{recording.Problem, recording.Loss}, func(warning string) bool { return warning == "" })
 		}
 	}
 	return nil
@@ -119,6 +120,7 @@ func (s series) packager(stats packager.Stats) {
 		s.gauge("recording_failing", "1 while the recording's disk is full, failing or too slow.", oneIf(r.Problem != ""))
 		s.gauge("recording_queued_bytes", "Bytes of segments that wait for the disk.", float64(r.QueuedBytes))
 		s.counter("recording_segments_total", "Segments that the recorder has dealt with.", r.Stored)
-		s.counter("recording_dropped_segments_total", "Segments that the recording lacks, because the disk did not take them.", r.Dropped)
+		s.counter("recording_dropped_segments_total", "Segments that the recording lacks, because the disk did not take or keep them, or those that they depend on.", r.Dropped)
+		s.counter("recording_lost_frames_total", "Frames that the recording lacks, because they became part of no segment. A run that never arrived counts as one.", r.LostFrames)
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/json"
 	"net/http"
 	"os"
 	"path"
@@ -71,5 +72,35 @@ func TestAReplayKeepsItsPlaceAsOldSegmentsAreDeleted(t *testing.T) {
 		if len(names) < 30 || len(names) > 38 {
 			t.Errorf("after 100 s, %d segments of 2 s are left", len(names))
 		}
+	})
+}
+
+func TestPackagersAtOneAddressReplayTheFullestRecordingAndDoNotMixTheirs(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		early := c.add("early", "origin,edge,packager", func(c *Config) { c.Record = t.TempDir() })
+		c.publish(early, "game", 0)
+		time.Sleep(30 * time.Second)
+		// The first packager stands for the cache, which asks it when the other answers 404.
+		late := c.add("late", "packager", func(c *Config) { c.Record, c.HLSURL = t.TempDir(), early.self.URL })
+		time.Sleep(10 * time.Second)
+		query := "?token=" + c.token(token.Watch, "cup")
+		var list struct{ Seconds map[string]int }
+		testkit.Must(0, json.Unmarshal([]byte(c.do(http.MethodGet, late.self.URL+"/hls/cup/recordings"+query, "").body), &list))
+		if list.Seconds["game"] < 30 {
+			t.Errorf("the list says %v", list)
+		}
+		playlistIn := func(index response) string {
+			return regexp.MustCompile(`recorded-video0.*`).FindString(c.expect(index, 200, "").body)
+		}
+		fullest := playlistIn(c.getHLS(late, "recording.m3u8"+query))
+		if segments := strings.Count(c.expect(c.getHLS(early, fullest), 200, "").body, ".m4s"); segments < 15 {
+			t.Errorf("the replay has %d segments", segments)
+		}
+		c.expect(c.getHLS(late, fullest), 404, signal.NotFound)
+		own := playlistIn(c.getHLS(late, "recording.m3u8"+query+"&recorder=late"))
+		c.expect(c.getHLS(late, own), 200, "")
+		c.expect(c.getHLS(early, own), 404, signal.NotFound)
 	})
 }

@@ -1,6 +1,7 @@
 package packager
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 
@@ -11,15 +12,21 @@ import (
 	"spillway.example/spillway/internal/packager/hls"
 )
 
-// maxEncoders bounds the ffmpeg processes. Further streams have only Opus.
-const maxEncoders = 64
+const (
+	// maxEncoders bounds the ffmpeg processes. Further streams have only Opus.
+	maxEncoders = 64
+	// encoderQueue is how many packets may wait while an ffmpeg is started or ended. They last about 20 s.
+	encoderQueue = 1024
+)
+
+var errEncoderStuck = errors.New("the ffmpeg that makes its AAC can be neither started nor ended")
 
 // encoder makes AAC of one publication's audio.
 type encoder struct {
 	name        string // unique to this packager and this run, since another encoder would give other bytes
 	publication media.PublicationName
-	start       media.Position // the position of the converter's time zero
-	converter   *ffmpeg.Converter
+	start       media.Position   // the position of the converter's time zero
+	input       chan feed.Packet // to the goroutine that owns its ffmpeg, which ends when this is closed
 }
 
 // encode passes a frame to its stream's encoder if it is audio. Any frame of a new publication ends the old one's encoder.
@@ -35,13 +42,18 @@ func (p *Packager) encode(id media.StreamID, s *stream, frame *media.Frame) {
 	}
 	if e := p.encoders[id]; e != nil {
 		at := feed.FromTicks(int64(frame.Position - e.start))
-		e.converter.Write(feed.Packet{PTS: at, DTS: at, Data: frame.Payloads[0]})
+		select {
+		case e.input <- feed.Packet{PTS: at, DTS: at, Data: frame.Payloads[0]}:
+		default:
+			p.lose(id, errEncoderStuck)
+		}
 	}
 }
 
 func (p *Packager) startEncoder(id media.StreamID, s *stream, first *media.Frame) {
 	e := &encoder{name: fmt.Sprintf("%s-%08x", p.config.Name, rand.Uint32()), publication: first.Publication.Name, start: first.Position}
-	e.converter = ffmpeg.NewConverter(p.config.FFmpeg, ffmpeg.OpusToAAC(), func(_ int, packet feed.Packet) {
+	e.input = make(chan feed.Packet, encoderQueue)
+	converter := ffmpeg.NewConverter(p.config.FFmpeg, ffmpeg.OpusToAAC(), func(_ int, packet feed.Packet) {
 		samples, _ := cmaf.AAC(e.start+media.Position(feed.Ticks(packet.PTS)), packet.Data) // what cannot be read counts as lost
 		p.post(func() {
 			if p.encoders[id] != e {
@@ -53,11 +65,17 @@ func (p *Packager) startEncoder(id media.StreamID, s *stream, first *media.Frame
 		})
 	}, p.config.Log.With("stream", id))
 	p.encoders[id] = e
+	go func() { // nothing waits for it, since a process on a disk that hangs cannot even be killed
+		defer converter.Close()
+		for packet := range e.input {
+			converter.Write(packet)
+		}
+	}()
 }
 
 func (p *Packager) stopEncoder(id media.StreamID) {
 	if e := p.encoders[id]; e != nil {
 		delete(p.encoders, id)
-		p.running.Go(e.converter.Close)
+		close(e.input)
 	}
 }

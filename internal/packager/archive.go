@@ -2,6 +2,7 @@ package packager
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"net/url"
@@ -21,6 +22,8 @@ import (
 const (
 	// recordedPrefix begins the names of a recording's media playlists.
 	recordedPrefix = "recorded-"
+	// recorder is the parameter by which the index ties a player to one packager's recording. Each packager numbers the segments that it has.
+	recorder = "recorder"
 	// maxDiskRequests bounds the requests that wait for the disk, so that one which hangs leaves room for the live viewers.
 	maxDiskRequests = 256
 )
@@ -38,20 +41,30 @@ func newArchive(dir string, log *slog.Logger) *archive {
 	return &archive{dir: dir, log: log, failures: rate.Sometimes{Interval: 10 * time.Second}, waiting: make(chan struct{}, maxDiskRequests)}
 }
 
-// fromDisk runs a read, or shares the result of one with the same key that is under way.
+// fromDisk runs a read, or shares the result of one with the same key that is under way. It gives up on a disk that hangs.
 func fromDisk[T any](a *archive, key string, read func() (T, error)) (value T, err error) {
 	select {
 	case a.waiting <- struct{}{}:
-		defer func() { <-a.waiting }()
 	default:
 		return value, signal.Refuse(signal.Busy, "too many requests are waiting for the recording's disk")
 	}
-	result, err, _ := a.reads.Do(key, func() (any, error) { return read() })
-	if err != nil {
-		a.failures.Do(func() { a.log.Error("a recording cannot be read", "error", err) })
+	done := make(chan singleflight.Result, 1)
+	go func() {
+		result := <-a.reads.DoChan(key, func() (any, error) { return read() })
+		<-a.waiting
+		done <- result
+	}()
+	var result singleflight.Result
+	select {
+	case result = <-done:
+	case <-time.After(maxWait):
+		result.Err = fmt.Errorf("the disk has not answered for %v", maxWait)
+	}
+	if result.Err != nil {
+		a.failures.Do(func() { a.log.Error("a recording cannot be read", "error", result.Err) })
 		return value, signal.Refuse(signal.Unavailable, "the recording cannot be read; the packager's log says why")
 	}
-	return result.(T), nil
+	return result.Val.(T), nil
 }
 
 // file returns nil and no error if there is no such file.
@@ -73,21 +86,32 @@ type clip struct {
 	from  time.Time
 }
 
+// readSpan returns the times that a request gives as from= and to=, or zero times.
+func readSpan(query url.Values) (from, to time.Time, err error) {
+	var limits [2]time.Time
+	for i, name := range []string{"from", "to"} {
+		if text := query.Get(name); text != "" && limits[i].UnmarshalText([]byte(text)) != nil {
+			return from, to, signal.Refuse(signal.BadRequest, "%s= must be a time such as 2030-06-01T18:00:00Z", name)
+		}
+	}
+	return limits[0], limits[1], nil
+}
+
 func (p *Packager) readClip(request frontdoor.PlaylistRequest) (clip, error) {
 	if p.archive == nil {
 		return clip{}, signal.Refuse(signal.NotFound, "this packager keeps no recordings")
 	}
-	var limits [2]time.Time
-	for i, name := range []string{"from", "to"} {
-		if text := request.Query.Get(name); text != "" && limits[i].UnmarshalText([]byte(text)) != nil {
-			return clip{}, signal.Refuse(signal.BadRequest, "%s= must be a time such as 2030-06-01T18:00:00Z", name)
-		}
+	if name := request.Query.Get(recorder); name != "" && name != p.config.Name {
+		return clip{}, signal.Refuse(signal.NotFound, "the address is that of another packager's recording; ask that one, or start again from recording.m3u8")
+	}
+	from, to, err := readSpan(request.Query)
+	if err != nil {
+		return clip{}, err
 	}
 	whole, err := fromDisk(p.archive, request.Stream.String(), func() (*recording.Recording, error) { return recording.Read(p.archive.dir, request.Stream) })
 	if err != nil {
 		return clip{}, err
 	}
-	from, to := limits[0], limits[1]
 	c := clip{whole.Between(from, to), true, whole, from}
 	if c.Empty() {
 		return clip{}, signal.Refuse(signal.NotFound, "this packager has no recording of %v at that time", request.Stream)
@@ -104,8 +128,10 @@ func (p *Packager) recordedIndex(request frontdoor.PlaylistRequest) ([]byte, err
 		return nil, err
 	}
 	offers, err := fromDisk(p.archive, request.Stream.String()+"?"+keep(request.Query, "from", "to").Encode(), c.Offers)
+	query := keep(request.Query, "token", "from", "to")
+	query.Set(recorder, p.config.Name)
 	return hls.Index(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {
-		address := url.URL{Path: recordedPrefix + offer.Rendition.Playlist(), RawQuery: keep(request.Query, "token", "from", "to").Encode()}
+		address := url.URL{Path: recordedPrefix + offer.Rendition.Playlist(), RawQuery: query.Encode()}
 		return address.String()
 	}), err
 }
@@ -120,12 +146,4 @@ func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition
 		playlist.Slide(c.whole.NumberingOf(c.whole.Between(c.from, time.Time{}), rendition))
 	}
 	return playlist.Text(p.addresses(request.Stream)), nil
-}
-
-// Recorded implements frontdoor.Packager.
-func (p *Packager) Recorded(broadcast string) ([]string, error) {
-	if p.archive == nil {
-		return nil, nil
-	}
-	return fromDisk(p.archive, broadcast, func() ([]string, error) { return recording.Streams(p.archive.dir, broadcast) })
 }

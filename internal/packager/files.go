@@ -2,6 +2,7 @@ package packager
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -58,15 +59,13 @@ func (p *Packager) findFile(ctx context.Context, id media.StreamID, name string)
 		s.read(func(state *hls.Stream) { data, _ = state.File(name) })
 	}
 	if data == nil && p.archive != nil && !hls.IsPart(name) {
-		if data, err = p.archive.file(id, name); err != nil {
-			return nil, err
-		}
+		data, err = p.archive.file(id, name) // a live viewer's file may come even though the disk fails
 	}
 	if data == nil && s != nil && p.tree.Ready() {
 		data = s.awaitFile(ctx, name)
 	}
 	if data == nil {
-		return nil, signal.Refuse(signal.NotFound, "this packager does not have the file")
+		return nil, cmp.Or[error](err, signal.Refuse(signal.NotFound, "this packager does not have the file"))
 	}
 	return data, nil
 }

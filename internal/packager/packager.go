@@ -1,6 +1,6 @@
 // Package packager serves the streams that reach a leaf of the tree as low-latency HLS, and records them.
 //
-// One goroutine takes the frames and owns the encoders. Requests only read, and wait for it to say that something has changed.
+// One goroutine takes the frames, and waits for neither the disk nor an encoder. Requests only read, and wait for it to say that something has changed.
 package packager
 
 import (
@@ -62,6 +62,7 @@ type Packager struct {
 	demand   demand
 
 	inbox    mailbox.Box[func()]
+	room     inboxLimit
 	wake     chan struct{}
 	stop     context.CancelFunc
 	running  sync.WaitGroup
@@ -88,6 +89,7 @@ func New(config Config) (p *Packager, err error) {
 	}
 	compare.Handle(config.Calls, p.answerComparison)
 	shareDemand.Handle(config.Calls, p.takeDemand)
+	measureRecordings.Handle(config.Calls, p.ownRecordings)
 	return p, nil
 }
 
@@ -143,13 +145,28 @@ func (*Packager) Begin(media.StreamID) {}
 
 // Frame implements cascade.Sink.
 func (p *Packager) Frame(_ mono.Time, id media.StreamID, frame *media.Frame) {
-	p.post(func() { p.add(id, frame) })
+	if frame = p.room.admit(id, frame); frame == nil {
+		p.lose(id, errInboxFull)
+		return
+	}
+	atOrigin := time.Now().Add(-frame.Age)
+	p.post(func() {
+		p.room.release(frame)
+		p.add(id, frame, atOrigin)
+	})
+}
+
+// lose counts a frame that no segment will have, if its stream is recorded.
+func (p *Packager) lose(id media.StreamID, why error) {
+	if p.records(id) {
+		p.recorder.LoseFrame(id, why)
+	}
 }
 
 // End implements cascade.Sink.
 func (p *Packager) End(id media.StreamID) { p.post(func() { p.end(id) }) }
 
-func (p *Packager) add(id media.StreamID, frame *media.Frame) {
+func (p *Packager) add(id media.StreamID, frame *media.Frame, atOrigin time.Time) {
 	s, known := p.streams[id]
 	if !known {
 		s = newStream(func(segment *hls.Segment) {
@@ -157,9 +174,13 @@ func (p *Packager) add(id media.StreamID, frame *media.Frame) {
 				p.recorder.Add(id, segment)
 			}
 		})
+		s.state.Lost = func(why error) { p.lose(id, why) }
 	}
 	before := s.state.Changes()
-	s.update(func(state *hls.Stream) { state.Add(frame) })
+	s.update(func(state *hls.Stream) {
+		state.Add(frame)
+		state.NoteTime(frame.Position, atOrigin)
+	})
 	if !known {
 		p.mu.Lock()
 		p.streams[id] = s

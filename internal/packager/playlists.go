@@ -44,6 +44,11 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 	case request.Name == "index.m3u8":
 		text, err = p.liveIndex(ctx, withDefaultAudio(w, r, request))
 	case request.Name == "recording.m3u8":
+		if address := p.fullerRecording(ctx, request); address != "" {
+			w.Header().Set("Cache-Control", cacheCurrent)
+			http.Redirect(w, r, address, http.StatusFound)
+			return nil
+		}
 		text, err = p.recordedIndex(withDefaultAudio(w, r, request))
 	case known && recorded:
 		text, err = p.recordedPlaylist(request, rendition)

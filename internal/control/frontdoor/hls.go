@@ -2,6 +2,7 @@ package frontdoor
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/url"
@@ -26,10 +27,16 @@ type Packager interface {
 	ServePlaylist(w http.ResponseWriter, r *http.Request, request PlaylistRequest) error
 	// ServeFile serves a segment, whose signature takes the place of a token.
 	ServeFile(w http.ResponseWriter, r *http.Request, stream media.StreamID, signature, name string) error
-	// Recorded lists the streams of which it has a recording, the likeliest main picture first. The slice must not be changed.
-	Recorded(broadcast string) ([]string, error)
+	// Recorded lists the recordings that a player gets at its address, the likeliest main picture first.
+	Recorded(ctx context.Context, broadcast string) ([]Recording, error)
 	// Live lists the streams that it has, and those of them that have no video.
 	Live() (streams, audioOnly []media.StreamID)
+}
+
+// Recording says how much there is to replay of one stream.
+type Recording struct {
+	Stream string
+	Length time.Duration
 }
 
 // PlaylistRequest is a request whose token allows its stream.
@@ -85,7 +92,7 @@ func (d *Door) checkHLSToken(r *http.Request, query url.Values) (scope token.Sco
 	return scope, err
 }
 
-// listRecordings tells a player which of a broadcast's streams it can replay from this packager.
+// listRecordings tells a player which of a broadcast's streams it can replay at this address, and how much of each, so that it can choose the fullest recording.
 func (d *Door) listRecordings(w http.ResponseWriter, r *http.Request) error {
 	if d.config.Packager == nil {
 		return errNoPackager
@@ -95,12 +102,21 @@ func (d *Door) listRecordings(w http.ResponseWriter, r *http.Request) error {
 	if err := cmp.Or(checkNames(broadcast), err); err != nil {
 		return err
 	}
-	streams, err := d.config.Packager.Recorded(broadcast)
-	if streams = slices.DeleteFunc(slices.Clone(streams), func(name string) bool { return scope.Allows(name) != nil }); len(streams) == 0 {
+	recordings, err := d.config.Packager.Recorded(r.Context(), broadcast)
+	list := struct {
+		Streams []string       `json:"streams"`
+		Seconds map[string]int `json:"seconds"`
+	}{Seconds: map[string]int{}}
+	for _, recording := range recordings {
+		if scope.Allows(recording.Stream) == nil {
+			list.Streams, list.Seconds[recording.Stream] = append(list.Streams, recording.Stream), int(recording.Length.Seconds())
+		}
+	}
+	if len(list.Streams) == 0 {
 		return cmp.Or[error](err, signal.Refuse(signal.NotFound, "this packager has no recording of %s", broadcast))
 	}
 	w.Header().Set("Content-Type", jsonType)
-	_ = json.NewEncoder(w).Encode(map[string][]string{"streams": streams}) // fails only if the client has gone
+	_ = json.NewEncoder(w).Encode(list) // fails only if the client has gone
 	return nil
 }
 

@@ -86,7 +86,8 @@ func (i *Init) Fragment(samples []Sample, end media.Position) []byte {
 }
 
 // Rewrite turns a segment of this track into one fragment of another file. There it has the given track ID, sequence number and start.
-func (i *Init) Rewrite(segment []byte, id int, sequence uint32, start media.Position) ([]byte, error) {
+// A limit other than zero cuts it to that length.
+func (i *Init) Rewrite(segment []byte, id int, sequence uint32, start, limit media.Position) ([]byte, error) {
 	var parts fmp4.Parts
 	if err := parts.Unmarshal(segment); err != nil {
 		return nil, err
@@ -95,6 +96,16 @@ func (i *Init) Rewrite(segment []byte, id int, sequence uint32, start media.Posi
 	for _, part := range parts {
 		for _, track := range part.Tracks {
 			joined.Samples = append(joined.Samples, track.Samples...)
+		}
+	}
+	if limit > 0 {
+		left := i.time(limit)
+		for n, sample := range joined.Samples {
+			if uint64(sample.Duration)+i.time(media.SameInstant) >= left {
+				sample.Duration, joined.Samples = uint32(left), joined.Samples[:n+1]
+				break
+			}
+			left -= uint64(sample.Duration)
 		}
 	}
 	return marshal(fmp4.Part{SequenceNumber: sequence, Tracks: []*fmp4.PartTrack{joined}}.Marshal)

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"fmt"
+	"slices"
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/cmaf"
@@ -21,7 +22,8 @@ type cutter struct {
 	held    cmaf.Sample   // the newest sample, which waits because the next one gives its duration
 	init    *cmaf.Init    // of the latest keyframe
 	slot    int64         // the latest one whose segment has begun
-	segment *Segment      // nil while the cutter passes over a segment whose start it may have missed
+	segment *Segment      // nil until the run's first sample has its duration
+	listed  bool          // whether live playlists have that segment
 	samples int           // in that segment
 	pending []cmaf.Sample // of the open part
 }
@@ -38,9 +40,6 @@ func (c *cutter) add(next cmaf.Sample) {
 	sample := c.held
 	c.held = next
 	c.cutBefore(sample, slotOf(next.Position) > slotOf(sample.Position))
-	if c.segment == nil {
-		return
-	}
 	if len(c.pending) > 0 && next.Position-c.pending[0].Position > partTarget {
 		c.closePart(sample.Position, false)
 	}
@@ -65,18 +64,22 @@ func (c *cutter) cutBefore(sample cmaf.Sample, lastOfSlot bool) {
 	slot := slotOf(sample.Position)
 	if afterEmptySlot := slot > c.slot+1; slot > c.slot && (sample.Key() || lastOfSlot || afterEmptySlot) {
 		c.closeSegment(sample.Position, false)
-		c.openSegment(sample)
+		c.openSegment(sample, true)
+	} else if c.segment == nil { // other packagers may have begun this slot's segment earlier, so its rest is only recorded
+		c.openSegment(sample, false)
 	}
 }
 
-func (c *cutter) openSegment(first cmaf.Sample) {
-	c.slot, c.samples = slotOf(first.Position), 0
+func (c *cutter) openSegment(first cmaf.Sample, listed bool) {
+	c.slot, c.samples, c.listed = slotOf(first.Position), 0, listed
 	number := c.slot + c.publication.Ordinal
 	c.segment = &Segment{
 		Rendition: c.rendition, Publication: c.publication.Name, Name: fmt.Sprintf("%s-%d.m4s", c.prefix, number),
 		Start: first.Position, End: first.Position, Independent: first.Key(), Init: c.init, ordinal: c.publication.Ordinal, number: number,
 	}
-	c.opened(c.segment)
+	if listed {
+		c.opened(c.segment)
+	}
 }
 
 // nextPartName returns the name of the part that will be closed next, unless the run ends first.
@@ -97,7 +100,7 @@ func (c *cutter) closePart(end media.Position, cutShort bool) {
 		name = fmt.Sprintf(partPrefix+"%s-%d-first%d.m4s", c.prefix, first.Position, len(c.pending))
 	}
 	c.segment.parts = append(c.segment.parts, part{name, end - first.Position, first.Key(), c.segment.Init.Fragment(c.pending, end)})
-	c.segment.End, c.pending = end, nil
+	c.segment.End, c.segment.Idle, c.pending = end, max(end-c.pending[len(c.pending)-1].End(), 0), nil
 }
 
 func (c *cutter) closeSegment(end media.Position, cutShort bool) {
@@ -106,14 +109,17 @@ func (c *cutter) closeSegment(end media.Position, cutShort bool) {
 		return
 	}
 	c.closePart(end, cutShort)
-	if segment.cutShort = cutShort; cutShort {
+	if segment.cutShort = cutShort; !c.listed {
+		segment.Name = fmt.Sprintf("%s-at%d-first%d.m4s", c.prefix, segment.Start, c.samples)
+	} else if cutShort {
 		segment.Name = fmt.Sprintf("%s-%d-first%d.m4s", c.prefix, segment.number, c.samples)
 	}
 	size := 0
 	for _, part := range segment.parts {
 		size += len(part.data)
 	}
-	segment.Data = make([]byte, 0, size)
+	// A request may still be writing a playlist from the old list of parts.
+	segment.Data, segment.parts = make([]byte, 0, size), slices.Clone(segment.parts)
 	for i, part := range segment.parts { // the parts then share the segment's memory
 		segment.Data = append(segment.Data, part.data...)
 		segment.parts[i].data = segment.Data[len(segment.Data)-len(part.data):]

@@ -129,7 +129,7 @@ func (s *Stream) Playlist(now mono.Time, r Rendition, lineage string) Playlist {
 		last.open, last.Length, last.parts = false, listed.last().End-last.Start, listed.last().parts
 		return p
 	}
-	if t.cutter != nil && t.cutter.segment != nil {
+	if t.cutter != nil && t.cutter.listed {
 		p.hint = t.cutter.nextPartName()
 	}
 	for _, other := range s.running() {

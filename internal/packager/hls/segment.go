@@ -18,6 +18,8 @@ const (
 	slotLength = 2 * media.Second
 	// targetDuration bounds a segment, which ends before the slot after its own does.
 	targetDuration = 2 * slotLength
+	// MaxSegmentLength is the longest time in which one segment has frames.
+	MaxSegmentLength = targetDuration
 	// A part is closed once it is minPartLength long, or when its next sample would take it over partTarget.
 	// That makes five parts of 0.4 s from a group of 2 s at the usual frame rates. HLS wants 85% of the target or more.
 	minPartLength = 39 * media.Second / 100
@@ -68,6 +70,10 @@ type Segment struct {
 	Independent bool       // it begins with a keyframe
 	Init        *cmaf.Init // nil for a gap, which takes the number of a slot that had no frame
 	Data        []byte     // nil until it is closed
+	// Idle is how much longer than usual its last sample lasts, because the next one came late.
+	Idle media.Position
+	// Ahead is how far its positions lie ahead of the time of day. It is zero while they are about right.
+	Ahead media.Position
 
 	ordinal  int64 // of the publication, and so its discontinuity sequence number
 	number   int64 // its media sequence number

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -22,13 +23,20 @@ const (
 	maxAACJitter = media.Second / 100
 	// maxSlotBytes bounds a stream's memory, whatever its timestamps do. It is 134 Mbit/s.
 	maxSlotBytes = 32 << 20
+	// maxClockError is how far a recording's times may lie from the clock. It is more than a path's jitter, so that the times run evenly.
+	maxClockError = 2 * time.Second
 )
+
+var errTooLarge = fmt.Errorf("the sender has sent over %d MB for 2 s of its timestamps", maxSlotBytes>>20)
 
 // opusSilence is an Opus packet of 20 ms.
 var opusSilence = []byte{0xf8, 0xff, 0xfe}
 
 // Stream holds the newest segments of one stream. It is not safe for concurrent use, except that readers may share it.
 type Stream struct {
+	// Lost is called for each frame of an H.264 stream that no segment will have, and once for each run of frames that the stream has missed.
+	Lost func(why error)
+
 	tracks      [Renditions]track
 	publication media.Publication
 	lag         time.Duration        // as the latest frame states it
@@ -36,15 +44,22 @@ type Stream struct {
 	slot        int64                // the latest that a frame has reached
 	slotBytes   int                  // that have come since
 	unsupported error                // why the publication's video cannot be packaged
+	unreadable  error                // of the publication's latest picture that could not be read
+	hasPictures bool                 // some keyframe of the publication could be read
+	ahead       time.Duration        // as in Segment
 	endedAt     mono.Time            // zero while it has a sender
 	heardAt     map[string]mono.Time // the other packagers that have lately spoken of it
 }
 
 // NewStream returns a stream that passes each segment to closed once it is whole.
 func NewStream(closed func(*Segment)) *Stream {
-	s := &Stream{heardAt: map[string]mono.Time{}}
+	s := &Stream{Lost: func(error) {}, heardAt: map[string]mono.Time{}}
+	stamp := func(segment *Segment) {
+		segment.Ahead = media.Position(s.ahead.Milliseconds()) * (media.Second / 1000)
+		closed(segment)
+	}
 	for r := range Renditions {
-		s.tracks[r] = track{rendition: r, closed: closed}
+		s.tracks[r] = track{rendition: r, closed: stamp, lost: func(why error) { s.Lost(why) }}
 	}
 	return s
 }
@@ -59,25 +74,50 @@ func (s *Stream) Add(frame *media.Frame) {
 		s.slot, s.slotBytes = slot, 0
 	}
 	switch s.slotBytes += frame.Size(); {
+	case s.slotBytes > maxSlotBytes || errors.Is(s.unsupported, errTooLarge):
+		s.unsupported = errTooLarge
+		s.Lost(errTooLarge)
 	case s.unsupported != nil:
-	case s.slotBytes > maxSlotBytes:
-		s.unsupported = fmt.Errorf("the sender has sent over %d MB for 2 s of its timestamps", maxSlotBytes>>20)
 	case frame.Codec == media.Opus:
 		s.addOpus(frame)
 	case frame.Codec != media.H264:
 		s.unsupported = fmt.Errorf("HLS carries only H.264 video, and the sender's is %v", frame.Codec)
 	default:
-		var sample cmaf.Sample
-		if sample, s.unsupported = cmaf.H264(frame); s.unsupported == nil {
-			s.tracks[frame.Track].add(s.publication, s.source, sample, frame.AfterLoss)
-		}
+		s.addPicture(frame)
 	}
+}
+
+// addPicture takes an H.264 frame. One that cannot be read costs the rest of its group, on its own layer.
+func (s *Stream) addPicture(frame *media.Frame) {
+	t := &s.tracks[frame.Track]
+	sample, err := cmaf.H264(frame)
+	if err != nil {
+		t.skip(frame.Position, frame.Key)
+		s.unreadable = err
+		s.Lost(err)
+		return
+	}
+	s.hasPictures = s.hasPictures || sample.Key()
+	t.add(s.publication, s.source, sample, frame.AfterLoss)
 }
 
 func (s *Stream) begin(first *media.Frame) {
 	s.finishTracks()
 	s.publication, s.source, s.unsupported = first.Publication, fmt.Sprintf("%08x", first.Publication.Name), nil
-	s.slot, s.slotBytes = 0, 0
+	s.slot, s.slotBytes, s.unreadable, s.hasPictures, s.ahead = 0, 0, nil, false, 0
+	for r := range s.tracks {
+		s.tracks[r].skippedTo = 0
+	}
+}
+
+// NoteTime says at what time of day the origin had the frame that was added last. A sender that is
+// faster or slower than real time moves the timeline away from the clock, also for the senders after it.
+func (s *Stream) NoteTime(position media.Position, at time.Time) {
+	if ahead := Time(position).Sub(at); ahead.Abs() < maxClockError/2 {
+		s.ahead = 0
+	} else if (ahead - s.ahead).Abs() > maxClockError {
+		s.ahead = ahead
+	}
 }
 
 // addOpus fills holes with silence. In a player that plays audio samples back to back, the audio would otherwise run ahead of the video.
@@ -122,12 +162,17 @@ func (s *Stream) Over(now mono.Time) bool { return !s.Live() && now.Sub(s.endedA
 func (s *Stream) Expired(now mono.Time) bool { return !s.Live() && now.Sub(s.endedAt) >= forgetAfter }
 
 // Unsupported returns why the stream cannot be packaged, or nil if it can.
-func (s *Stream) Unsupported() error { return s.unsupported }
+func (s *Stream) Unsupported() error {
+	if s.unsupported == nil && !s.hasPictures {
+		return s.unreadable
+	}
+	return s.unsupported
+}
 
 // NeedsKeyframe reports whether a layer's group has become too long for a segment. It depends on the frames alone, never on viewers.
 func (s *Stream) NeedsKeyframe(layer media.TrackID) bool {
 	t := &s.tracks[layer]
-	return t.cutter != nil && s.unsupported == nil && t.newest-t.keyAt >= keyframeDue
+	return (t.cutter != nil || t.skippedTo != 0) && s.unsupported == nil && max(t.newest, t.skippedTo)-t.keyAt >= keyframeDue
 }
 
 // File returns an initialisation section, a segment or a part. If there is none of that name, coming says whether it is the next part.

@@ -149,3 +149,64 @@ func TestVP8IsNotPackagedUntilASenderBringsH264(t *testing.T) {
 		t.Error("the next sender's H.264 is not offered")
 	}
 }
+
+// picturesIn counts those of the first layer in the segments that a packager has closed.
+func picturesIn(t *testing.T, segments []*Segment) int {
+	var decoder hlstest.Decoder
+	for _, s := range segments {
+		if s.Rendition == 0 {
+			decoder.Play(t, s.Data)
+		}
+	}
+	return len(decoder.Frames)
+}
+
+func TestAKeyframeThatCannotBeReadCostsOnlyItsGroup(t *testing.T) {
+	for _, bad := range []int{1, 3} {
+		p, keyframes, lost := newPackager(""), 0, 0
+		p.Lost = func(error) { lost++ }
+		for _, frame := range sent(1, 2*time.Second, 0, 20) {
+			if frame.Key && frame.Track != media.Audio {
+				if keyframes++; keyframes == bad {
+					frame.Payloads = [][]byte{{0x67, 0x42, 0xc0, 0x1f, 0x8c}, {0x68, 0xce}, {0x65, 0x88}} // the SPS is cut short
+				}
+			}
+			p.Add(frame)
+		}
+		p.End(mono.Start)
+		if kept := picturesIn(t, p.closed); kept != 450 || lost != 50 || p.Unsupported() != nil {
+			t.Errorf("after keyframe %d, %d of 500 pictures are kept and %d count as lost: %v", bad, kept, lost, p.Unsupported())
+		}
+	}
+}
+
+func TestEveryPictureAfterALossIsRecordedFromTheNextKeyframe(t *testing.T) {
+	p, leaf, taken, lost := newPackager(""), hlstest.Leaf{}, 0, 0
+	p.Lost = func(error) { lost++ }
+	for _, frame := range sent(1, 400*time.Millisecond, 0, 10) {
+		if frame.Track == media.Audio {
+			continue
+		}
+		if frame.Position == noon+4*media.Second {
+			leaf.Miss(frame)
+		} else if frame = leaf.Take(frame); frame != nil {
+			p.Add(frame)
+			taken++
+		}
+	}
+	if p.End(mono.Start); picturesIn(t, p.closed) != taken || lost != 1 {
+		t.Errorf("%d of %d pictures are kept, and %d losses counted", picturesIn(t, p.closed), taken, lost)
+	}
+}
+
+// A request writes its playlist's text without the stream's lock.
+func TestClosingASegmentLeavesAnEarlierPlaylistUntouched(t *testing.T) {
+	p, frames := newPackager(""), sent(1, 2*time.Second, 0, 14)
+	p.addAll(frames[:len(frames)/2])
+	entries := p.tracks[0].window.entries()
+	part := &entries[len(entries)-1].parts[0]
+	before := &part.data[0]
+	if p.addAll(frames[len(frames)/2:]); &part.data[0] != before {
+		t.Error("the playlist's part has been written to")
+	}
+}

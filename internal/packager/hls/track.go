@@ -1,20 +1,32 @@
 package hls
 
 import (
+	"errors"
+
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/cmaf"
+)
+
+var (
+	errMissed     = errors.New("some did not reach the packager")
+	errNoKeyframe = errors.New("they depend on a frame that was lost or could not be read")
 )
 
 // track is one rendition of a stream.
 type track struct {
 	rendition Rendition
 	closed    func(*Segment)
+	lost      func(why error)
+
+	publication media.PublicationName // of its latest run
 
 	window window
 	cutter *cutter        // nil between two runs
 	newest media.Position // of its latest sample
 	keyAt  media.Position // of its latest keyframe
+	// skippedTo is the position of the latest frame that it could not take, while it waits for a keyframe. Otherwise it is zero.
+	skippedTo media.Position
 
 	lineages  lineages
 	changedAt mono.Time // of the first tick after its publication began; zero until then
@@ -30,12 +42,27 @@ func (t *track) add(publication media.Publication, source string, sample cmaf.Sa
 	case t.cutter != nil:
 		t.cutter.add(sample)
 	case sample.Key():
-		t.begin(publication, source, sample, afterLoss)
+		// Skipped frames have been counted, and AAC also begins again after a mere pause of the sender.
+		if t.publication == publication.Name && t.skippedTo == 0 && t.rendition != AAC {
+			t.lost(errMissed)
+		}
+		t.begin(publication, source, sample, afterLoss || t.skippedTo != 0)
+		t.publication, t.skippedTo = publication.Name, 0
 	default:
+		t.skip(sample.Position, false)
+		t.lost(errNoKeyframe)
 		return
 	}
 	if t.newest = sample.Position; sample.Key() {
 		t.keyAt = sample.Position
+	}
+}
+
+// skip ends the run at a frame that cannot be used. The next run begins at a keyframe.
+func (t *track) skip(position media.Position, key bool) {
+	t.finish()
+	if t.skippedTo = position; key {
+		t.keyAt = position
 	}
 }
 

@@ -2,6 +2,7 @@ package hlstest
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -13,10 +14,11 @@ import (
 
 // Sender describes a publication of one video layer and audio.
 type Sender struct {
-	Publication media.Publication
-	FrameRate   int
-	Group       time.Duration
-	Height      int
+	Publication  media.Publication
+	FrameRate    int
+	Group        time.Duration
+	Height       int
+	PictureBytes int // zero for 100
 	// Faults, if set, makes the sender pause, lose audio and answer keyframe requests.
 	Faults *rand.Rand
 }
@@ -36,7 +38,7 @@ func (s Sender) Frames(from, to media.Position) (frames []*media.Frame) {
 			}
 		}
 		key := at >= keyAt || befalls(10*s.FrameRate)
-		units, _ := video.Encode(synth.Shot{Frame: uint32(at / 90), Key: key, Bytes: 100, At: (at - from).Duration()})
+		units, _ := video.Encode(synth.Shot{Frame: uint32(at / 90), Key: key, Bytes: cmp.Or(s.PictureBytes, 100), At: (at - from).Duration()})
 		if sps, pps := video.ParameterSets(); key {
 			units, keyAt = append([][]byte{sps, pps}, units...), at+media.Ticks(s.Group)
 		}

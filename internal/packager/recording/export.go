@@ -3,8 +3,10 @@ package recording
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,7 +23,7 @@ type exported struct {
 	at    media.Position
 }
 
-// Export writes the recording as one fragmented MP4, with each take's best video layer and the given audio rendition.
+// Export writes the recording as one fragmented MP4, with the best video layer that has each picture and the given audio rendition.
 // No frame is changed. The time between takes is left out.
 func (r *Recording) Export(ctx context.Context, out io.Writer, audio hls.Rendition) error {
 	tracks, segments, err := r.layOut(audio)
@@ -44,7 +46,11 @@ func (r *Recording) Export(ctx context.Context, out io.Writer, audio hls.Renditi
 		if len(data) != s.bytes {
 			return fmt.Errorf("%s is damaged: it has %d bytes, and was stored with %d", path, len(data), s.bytes)
 		}
-		if data, err = tracks[s.track].Rewrite(data, s.track+1, uint32(i+1), s.at); err != nil {
+		var limit media.Position
+		if s.cut {
+			limit = s.end - s.start
+		}
+		if data, err = tracks[s.track].Rewrite(data, s.track+1, uint32(i+1), s.at, limit); err != nil {
 			return fmt.Errorf("%s is damaged: %w", path, err)
 		}
 		if _, err := out.Write(data); err != nil {
@@ -54,9 +60,38 @@ func (r *Recording) Export(ctx context.Context, out io.Writer, audio hls.Renditi
 	return nil
 }
 
+// OnDisk leaves out the segments whose files a copy of a live recording lacks, and those that depend on them. It returns the paths of all these.
+//
+// Such a copy's playlists may be newer than its list of files, and retention may have deleted files before they were copied.
+// A file that is missing anywhere else is damage, and stays in the recording for Export to report.
+func (r *Recording) OnDisk() (rest *Recording, missing []string) {
+	absent := func(name string) bool {
+		_, err := os.Stat(filepath.Join(r.folder, name))
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	var kept [hls.Renditions][]stored
+	for rendition := range hls.Renditions {
+		segments := r.segments(rendition)
+		gone := make([]bool, len(segments))
+		for i, s := range slices.Backward(segments) {
+			wasLast := i == len(segments)-1 || gone[i+1] || !segments[i+1].follows(s)
+			gone[i] = wasLast && (absent(s.name) || absent(s.init))
+		}
+		for i, s := range segments {
+			mayHaveExpired := len(kept[rendition]) == 0 || r.expired[rendition].segments > 0
+			if gone[i] = gone[i] || mayHaveExpired && absent(s.name) || i > 0 && gone[i-1] && !s.independent; gone[i] {
+				missing = append(missing, filepath.Join(r.folder, s.name))
+			} else {
+				kept[rendition] = append(kept[rendition], s)
+			}
+		}
+	}
+	return &Recording{folder: r.folder, takes: takesOf(kept)}, missing
+}
+
 // layOut returns the file's tracks, and its segments in the order of their times.
 func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments []exported, err error) {
-	for _, pick := range []func(*take) []stored{(*take).bestLayer, func(t *take) []stored { return t.segments[audio] }} {
+	for _, pick := range []func(*take) []stored{(*take).bestPictures, func(t *take) []stored { return t.segments[audio] }} {
 		first, elapsed := len(segments), media.Position(0)
 		for _, t := range r.takes {
 			for _, s := range pick(&t) {

@@ -1,10 +1,12 @@
 package recording
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/hls"
@@ -15,108 +17,257 @@ const (
 	maxHole = 10 * media.Second
 	// scratchName is where a file is written before it gets its name. No playlist ever names it.
 	scratchName = ".writing"
+	// maxRecent is how many of a rendition's segments a folder can list again in an older copy of its playlist. They last an hour.
+	maxRecent = 1800
+)
+
+var (
+	errChanged = errors.New("another program has changed the recording's playlists")
+	// errUnusable says that a segment can never be stored.
+	errUnusable = errors.New("a segment depends on frames that the recording lacks, or overlaps those that it has")
 )
 
 // folder writes one stream's recording. One goroutine uses it at a time.
 //
 // A playlist names a segment only once the segment's bytes and its name are both on disk. So whatever part of
 // the playlist survives a crash names only whole segments.
+//
+// The operator may move, replace or restore any file at any time. So a playlist is written only if it is still the file that was last read.
 type folder struct {
 	path string
 	sync func(*os.File) error
 
-	playlists    [hls.Renditions]playlistEnd
-	newest       stored // of any rendition
-	publications map[media.PublicationName]bool
-	indexed      bool // the index names every playlist
+	playlists [hls.Renditions]playlistEnd
+	newest    stored                    // of any rendition
+	reached   map[source]media.Position // the end of what is stored of each; nil if the playlists must be read
+	indexed   bool                      // the index names every playlist
+
+	recent [hls.Renditions][]stored // the last segments that the playlists have named
+	lost   int                      // how many of those have gone from the recording; the recorder resets it
+}
+
+// source is one rendition of one publication. Positions of two publications cannot be compared, since a fleet that restarts begins a new timeline.
+type source struct {
+	rendition   hls.Rendition
+	publication media.PublicationName
 }
 
 // playlistEnd is where a stored playlist goes on.
 type playlistEnd struct {
-	size int64 // zero if the file does not exist
+	file fs.FileInfo // as it was last read or written; nil if it does not exist
+	size int64
 	last stored
 }
 
-// openFolder makes a stream's folder, or finds where its recording has stopped.
-func openFolder(dir string, id media.StreamID, sync func(*os.File) error) (*folder, error) {
-	f := &folder{path: folderOf(dir, id), sync: sync, publications: map[media.PublicationName]bool{}}
-	if err := os.MkdirAll(f.path, 0o750); err != nil {
-		return nil, err
+// is reports whether a file, which may be nil, is the playlist as it was last read or written.
+func (p playlistEnd) is(file fs.FileInfo) bool {
+	if p.file == nil || file == nil {
+		return p.file == file
 	}
-	for r := range hls.Renditions {
-		playlist, err := readPlaylist(f.path, r)
-		if err != nil {
-			return nil, err
-		}
-		f.playlists[r].size = playlist.size
-		for _, s := range playlist.segments {
-			f.note(r, s)
-		}
-	}
-	return f, errors.Join(f.syncDirectory(filepath.Dir(f.path)), f.syncDirectory(dir))
+	return os.SameFile(p.file, file) && p.file.Size() == file.Size() && p.file.ModTime().Equal(file.ModTime())
 }
 
 func folderOf(dir string, id media.StreamID) string {
 	return filepath.Join(dir, id.Broadcast, id.Stream)
 }
 
+// stat returns nil and no error for a file that does not exist.
+func (f *folder) stat(name string) (fs.FileInfo, error) {
+	file, err := os.Stat(filepath.Join(f.path, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return file, err
+}
+
+// refresh finds where the recording has stopped, unless the playlists are as the folder has left them.
+func (f *folder) refresh() (err error) {
+	var found [hls.Renditions]playlistEnd
+	current := f.reached != nil
+	for r := range hls.Renditions {
+		if found[r].file, err = f.stat(r.Playlist()); err != nil {
+			return err
+		}
+		current = current && f.playlists[r].is(found[r].file)
+	}
+	if current {
+		return nil
+	}
+	if found == [hls.Renditions]playlistEnd{} { // the operator has taken the recording away, and a new one begins
+		clear(f.recent[:])
+	}
+	f.playlists, f.newest, f.reached, f.indexed = found, stored{}, map[source]media.Position{}, false
+	for r := range hls.Renditions {
+		if err := f.load(r); err != nil {
+			f.reached = nil
+			return err
+		}
+	}
+	return nil
+}
+
+// load reads a playlist. If that is an older copy, it lists the recent segments again whose files are still there, and counts the others as lost.
+func (f *folder) load(r hls.Rendition) error {
+	playlist, err := readPlaylist(f.path, r)
+	if err != nil {
+		return err
+	}
+	f.playlists[r].size = playlist.size
+	listed := map[string]bool{}
+	for _, s := range playlist.segments {
+		f.note(r, s)
+		listed[s.name] = true
+	}
+	unlisted := slices.DeleteFunc(slices.Clone(f.recent[r]), func(s stored) bool { return listed[s.name] })
+	lost := len(unlisted)
+	for _, s := range unlisted {
+		file, err := f.stat(s.name)
+		if file != nil && file.Size() == int64(s.bytes) && f.continuesWith(r, s) && s.take >= f.playlists[r].last.take {
+			playlist.segments, lost, err = append(playlist.segments, s), lost-1, f.list(r, s)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	f.recent[r], f.lost = slices.Clone(lastOf(playlist.segments)), f.lost+lost
+	return nil
+}
+
+func lastOf(segments []stored) []stored { return segments[max(len(segments)-maxRecent, 0):] }
+
 func (f *folder) note(r hls.Rendition, s stored) {
-	f.publications[s.publication] = true
+	f.reached[source{r, s.publication}] = s.end
 	if f.playlists[r].last = s; s.take > f.newest.take || s.take == f.newest.take && s.end > f.newest.end {
 		f.newest = s
 	}
 }
 
-// store adds a segment to the recording. After an error it can be called again with the same segment.
-// It passes over a segment that is there already, and one that depends on frames which are not.
+// continuesWith reports whether a segment can be played after those of a rendition's playlist.
+func (f *folder) continuesWith(r hls.Rendition, s stored) bool {
+	return s.start >= f.reached[source{r, s.publication}] && s.end > s.start && (s.independent || s.follows(f.playlists[r].last))
+}
+
+// store adds a segment to the recording, unless it is there already. After any error but errUnusable it can be called again with the same segment.
 func (f *folder) store(segment *hls.Segment) error {
-	end := &f.playlists[segment.Rendition]
+	if err := f.refresh(); err != nil {
+		return err
+	}
+	r := segment.Rendition
 	s := stored{
 		name: segment.Name, init: segment.Init.Name, take: f.newest.take, publication: segment.Publication,
-		start: segment.Start, end: segment.End, bytes: len(segment.Data), independent: segment.Independent,
+		start: segment.Start, end: segment.End, bytes: len(segment.Data), independent: segment.Independent, idle: segment.Idle, ahead: segment.Ahead,
 	}
-	// A new publication is kept wherever it lies, since a fleet that has restarted may have a clock that is behind.
-	if f.publications[s.publication] && s.start < end.last.end || !s.independent && !s.follows(end.last) || s.end <= s.start {
-		return nil
+	if s.start < s.end && s.end <= f.reached[source{r, s.publication}] {
+		return f.syncPath(filepath.Join(f.path, r.Playlist())) // whoever listed it may not have got that far
+	}
+	if !f.continuesWith(r, s) {
+		return errUnusable
 	}
 	if s.publication != f.newest.publication || s.start-f.newest.end > maxHole {
 		s.take++
 	}
-	if s.init != end.last.init {
-		if err := f.create(s.init, segment.Init.Data); err != nil {
-			return err
-		}
-	}
-	if err := f.create(s.name, segment.Data); err != nil {
+	if err := f.createFiles(segment); err != nil {
 		return err
 	}
-	if err := f.extend(segment.Rendition, s.text(end.last)); err != nil {
+	if err := f.list(r, s); err != nil {
 		return err
 	}
-	f.note(segment.Rendition, s)
+	f.recent[r] = lastOf(append(f.recent[r], s))
 	return f.writeIndex()
 }
 
-// extend adds lines to a rendition's playlist, which it makes if need be.
-func (f *folder) extend(r hls.Rendition, text []byte) (err error) {
+// createFiles makes a segment durable, with its initialisation section and the folder if those are new.
+func (f *folder) createFiles(segment *hls.Segment) error {
+	if f.newest.name == "" {
+		broadcast := filepath.Dir(f.path)
+		if err := cmp.Or(os.MkdirAll(f.path, 0o750), f.syncPath(broadcast), f.syncPath(filepath.Dir(broadcast))); err != nil {
+			return err
+		}
+	}
+	if segment.Init.Name != f.playlists[segment.Rendition].last.init {
+		if err := f.create(segment.Init.Name, segment.Init.Data); err != nil {
+			return err
+		}
+	}
+	return f.create(segment.Name, segment.Data)
+}
+
+// list adds a segment to a rendition's playlist, which it makes if need be.
+func (f *folder) list(r hls.Rendition, s stored) error {
 	end := &f.playlists[r]
-	if end.size == 0 {
-		text, f.indexed = append(playlistHeader(), text...), false
-		err = f.replace(r.Playlist(), text)
-	} else {
-		err = f.write(r.Playlist(), 0, end.size, text)
+	if end.file == nil {
+		if err := f.beginPlaylist(r); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		end.size += int64(len(text))
+	for _, name := range []string{s.init, s.name} { // they may have gone into a folder that has since been replaced
+		if file, err := f.stat(name); file == nil && (name == s.name || name != end.last.init) {
+			return cmp.Or(err, errChanged)
+		}
 	}
-	return err
+	text := s.text(end.last)
+	if err := f.extend(r, text); err != nil {
+		return err
+	}
+	end.size += int64(len(text))
+	f.note(r, s)
+	return nil
+}
+
+// beginPlaylist makes a playlist without segments. It never replaces one.
+func (f *folder) beginPlaylist(r hls.Rendition) error {
+	header := playlistHeader()
+	written, err := f.writeScratch(header)
+	if err != nil {
+		return err
+	}
+	if file, err := f.stat(r.Playlist()); file != nil || err != nil {
+		return cmp.Or(err, errChanged)
+	}
+	if err := f.nameScratch(r.Playlist(), written); err != nil {
+		return err
+	}
+	f.playlists[r], f.indexed = playlistEnd{file: written, size: int64(len(header))}, false
+	return nil
+}
+
+// extend puts lines after a playlist's last segment, in place of the end tag or of a write that has failed, and waits for the disk.
+func (f *folder) extend(r hls.Rendition, text []byte) error {
+	end := &f.playlists[r]
+	file, err := os.OpenFile(filepath.Join(f.path, r.Playlist()), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if found, err := file.Stat(); err != nil || !end.is(found) {
+		return cmp.Or(err, errChanged)
+	}
+	if end.file.Size() > end.size {
+		if err := file.Truncate(end.size); err != nil {
+			return err
+		}
+	}
+	if _, err := file.Write(text); err != nil {
+		return errors.Join(err, file.Truncate(end.size)) // a full disk may have taken half a line
+	}
+	written, err := file.Stat()
+	if err != nil || written.Size() != end.size+int64(len(text)) {
+		return cmp.Or(err, errChanged)
+	}
+	if end.file = written; end.last.name == "" { // the playlist's name may not be durable yet
+		return cmp.Or(f.sync(file), f.syncPath(f.path))
+	}
+	return f.sync(file)
 }
 
 // finish marks the playlists as ended, so that a player which reads the folder stops there. The next segment takes the mark's place.
 func (f *folder) finish() (err error) {
+	if err := f.refresh(); err != nil || f.newest.name == "" {
+		return err
+	}
 	for r := range hls.Renditions {
-		if size := f.playlists[r].size; size > 0 {
-			err = errors.Join(err, f.write(r.Playlist(), 0, size, []byte(hls.EndTag)))
+		if f.playlists[r].file != nil {
+			err = errors.Join(err, f.extend(r, []byte(hls.EndTag)))
 		}
 	}
 	return err
@@ -138,49 +289,58 @@ func (f *folder) writeIndex() error {
 	return err
 }
 
-// create makes a file durable. One that has the name already is kept: it is whole, and a name always stands for the same bytes.
+// create makes a file durable. A whole one that has the name already is kept, since a name always stands for the same bytes.
 func (f *folder) create(name string, data []byte) error {
-	switch _, err := os.Lstat(filepath.Join(f.path, name)); {
-	case err == nil:
-		return f.syncDirectory(f.path)
-	case errors.Is(err, fs.ErrNotExist):
-		return f.replace(name, data)
-	default:
+	switch file, err := f.stat(name); {
+	case err != nil:
 		return err
+	case file != nil && file.Size() == int64(len(data)):
+		return f.syncPath(f.path)
+	default:
+		return f.replace(name, data)
 	}
 }
 
 func (f *folder) replace(name string, data []byte) error {
-	if err := f.write(scratchName, os.O_CREATE, 0, data); err != nil {
+	written, err := f.writeScratch(data)
+	if err != nil {
 		return err
+	}
+	return f.nameScratch(name, written)
+}
+
+// writeScratch writes a file that has no name yet, and waits for the disk.
+func (f *folder) writeScratch(data []byte) (fs.FileInfo, error) {
+	file, err := os.OpenFile(filepath.Join(f.path, scratchName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o640)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if _, err := file.Write(data); err != nil {
+		return nil, errors.Join(err, file.Truncate(0)) // on a full disk, a playlist may need the room
+	}
+	if err := f.sync(file); err != nil {
+		return nil, err
+	}
+	return file.Stat()
+}
+
+// nameScratch gives the file that writeScratch has written its name.
+func (f *folder) nameScratch(name string, written fs.FileInfo) error {
+	if file, err := f.stat(scratchName); file == nil || !os.SameFile(file, written) || file.Size() != written.Size() {
+		return cmp.Or(err, errChanged)
 	}
 	if err := os.Rename(filepath.Join(f.path, scratchName), filepath.Join(f.path, name)); err != nil {
 		return err
 	}
-	return f.syncDirectory(f.path)
+	return f.syncPath(f.path)
 }
 
-// write replaces all that a file has from an offset on, and waits for the disk.
-func (f *folder) write(name string, flags int, offset int64, data []byte) error {
-	file, err := os.OpenFile(filepath.Join(f.path, name), os.O_WRONLY|flags, 0o640)
+func (f *folder) syncPath(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := file.Truncate(offset); err != nil {
-		return err
-	}
-	if _, err := file.WriteAt(data, offset); err != nil {
-		return errors.Join(err, file.Truncate(offset)) // a full disk may have taken half a line
-	}
 	return f.sync(file)
-}
-
-func (f *folder) syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return f.sync(directory)
 }

@@ -14,6 +14,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
+	"unicode"
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/hls"
@@ -26,8 +28,12 @@ const (
 	versionTag    = "#SPILLWAY-RECORDING:"
 	segmentTag    = "#SPILLWAY-SEGMENT:"
 	segmentFields = "take=%d,publication=%d,start=%d,end=%d,bytes=%d,key=%t"
+	timingFields  = ",idle=%d,ahead=%d" // they follow the others, except in recordings of release 0.7.0
 	mapTag        = `#EXT-X-MAP:URI=`
 	indexName     = "index.m3u8"
+
+	// maxEntryBytes is more than the lines of any one segment take.
+	maxEntryBytes = 500
 )
 
 // fileName matches the names of segments and initialisation sections, none of which leads out of the folder.
@@ -41,7 +47,15 @@ type stored struct {
 	start, end  media.Position
 	bytes       int
 	independent bool
+	idle, ahead media.Position // as in hls.Segment
+	cut         bool           // an export takes only the frames before its end, and the file has more
 }
+
+// framesEnd returns where the segment's last frame would end if it were not held until the next one.
+func (s stored) framesEnd() media.Position { return min(s.end-s.idle, s.start+hls.MaxSegmentLength) }
+
+// timeOf returns the time of day of a position in the segment.
+func (s stored) timeOf(position media.Position) time.Time { return hls.Time(position - s.ahead) }
 
 // follows reports whether the segment's first frame comes directly after the other's last.
 func (s stored) follows(previous stored) bool {
@@ -56,8 +70,8 @@ func playlistHeader() []byte {
 
 // text returns the lines that add the segment to a playlist. The previous segment is zero for the first.
 func (s stored) text(previous stored) []byte {
-	text := fmt.Appendf(nil, segmentTag+segmentFields+"\n", s.take, s.publication, s.start, s.end, s.bytes, s.independent)
-	entry := hls.Entry{Name: s.name, Init: s.init, Start: s.start, Length: s.end - s.start, Discontinuity: previous.name != "" && !s.follows(previous)}
+	text := fmt.Appendf(nil, segmentTag+segmentFields+timingFields+"\n", s.take, s.publication, s.start, s.end, s.bytes, s.independent, s.idle, s.ahead)
+	entry := hls.Entry{Name: s.name, Init: s.init, Start: s.start - s.ahead, Length: s.end - s.start, Discontinuity: previous.name != "" && !s.follows(previous)}
 	return entry.Append(text, previous.init, ownName)
 }
 
@@ -88,9 +102,21 @@ func parsePlaylist(text []byte) (p storedPlaylist, err error) {
 	var next stored
 	var offset int64
 	number := 0
-	for raw := range bytes.Lines(text[:bytes.LastIndexByte(text, '\n')+1]) {
+	text = text[:bytes.LastIndexByte(text, '\n')+1]
+	// A crash can damage only the last entry, which is then left out.
+	damaged := func() error {
+		rest, tag := text[p.size:], []byte(segmentTag)
+		if p.size == 0 || bytes.Contains(text[offset:], tag) || bytes.Count(rest, tag) > 1 || len(rest) > maxEntryBytes {
+			return fmt.Errorf("the entry on line %d is damaged", number)
+		}
+		return nil
+	}
+	for raw := range bytes.Lines(text) {
 		offset, number = offset+int64(len(raw)), number+1
 		line := strings.TrimSpace(strings.TrimPrefix(string(raw), "\ufeff"))
+		if strings.ContainsFunc(line, func(c rune) bool { return c != '\t' && unicode.IsControl(c) || c == unicode.ReplacementChar }) {
+			return p, damaged()
+		}
 		if version, ok := strings.CutPrefix(line, versionTag); ok {
 			if version != strconv.Itoa(Version) {
 				return p, fmt.Errorf("it has format version %.20q, and this release reads version %d", version, Version)
@@ -101,17 +127,19 @@ func parsePlaylist(text []byte) (p storedPlaylist, err error) {
 				return p, fmt.Errorf("line %d is damaged", number)
 			}
 		} else if fields, ok := strings.CutPrefix(line, segmentTag); ok {
-			if _, err := fmt.Sscanf(fields, segmentFields, &next.take, &next.publication, &next.start, &next.end, &next.bytes, &next.independent); err != nil {
+			if next.bytes != 0 && p.size > 0 { // the entry before has lost its name
+				return p, fmt.Errorf("the entry before line %d is damaged", number)
+			}
+			found, _ := fmt.Sscanf(fields, segmentFields+timingFields,
+				&next.take, &next.publication, &next.start, &next.end, &next.bytes, &next.independent, &next.idle, &next.ahead)
+			if found < strings.Count(segmentFields, "%") {
 				next.bytes = 0
 			}
 		} else if name, ok := strings.CutPrefix(line, mapTag); ok {
 			next.init = strings.Trim(name, `"`)
 		} else if line != "" && line[0] != '#' && p.size > 0 {
 			if next.bytes <= 0 || next.end <= next.start || !fileName.MatchString(line) || !fileName.MatchString(next.init) {
-				if bytes.Contains(text[offset:], []byte(segmentTag)) { // a crash can damage only the last entry
-					return p, fmt.Errorf("the entry that ends on line %d is damaged", number)
-				}
-				break
+				return p, damaged()
 			}
 			next.name = line
 			p.segments, p.size, next = append(p.segments, next), offset, stored{init: next.init}

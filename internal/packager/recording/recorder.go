@@ -3,12 +3,9 @@ package recording
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"sync"
-	"syscall"
 	"time"
 
 	"spillway.example/spillway/internal/media"
@@ -24,65 +21,103 @@ const (
 	retryEvery = time.Second
 	// closeWithin is how long a packager that stops waits for the disk.
 	closeWithin = 5 * time.Second
-	// lockName is a file that no broadcast's folder can be called.
-	lockName = ".lock"
+	// lossShownFor is how long the operator is warned after a recording has lost something.
+	lossShownFor = 5 * time.Minute
+	// logLossEvery spares the log a line for each frame.
+	logLossEvery = 10 * time.Second
+)
+
+var (
+	errBacklog = errors.New("too many segments are waiting for the disk")
+	errOverdue = errors.New("segments have waited for the disk for longer than --record-for")
+	errHung    = fmt.Errorf("the disk has not answered for %v", slowAfter)
 )
 
 // Recorder writes segments to a directory. Its methods never wait for the disk, except for Close, and any goroutine may call them.
 type Recorder struct {
-	dir     string
-	lock    *os.File
+	dir     directory
 	log     *slog.Logger
 	sync    func(*os.File) error // tests replace it
 	limit   int                  // and this
 	writers sync.WaitGroup
 	closed  chan struct{}
 
-	mu     sync.Mutex
-	queues map[media.StreamID]*queue
-	stats  Stats
+	mu               sync.Mutex
+	queues           map[media.StreamID]*queue
+	stats            Stats
+	unclaimed        error // why the directory has not been claimed since the start
+	lostAt, loggedAt time.Time
 }
 
-// queue is what waits to be written of one stream. It has a goroutine while it has jobs.
+// queue is what waits to be done to one stream's folder. It has a goroutine while there is any.
 type queue struct {
 	jobs    []job
-	live    bool    // it has had a segment since its last end
-	problem error   // of the latest write
-	folder  *folder // it belongs to the goroutine, and is nil until that has opened it
+	sweep   *sweep    // it goes before the jobs, which may be waiting for the room that it frees
+	busyAt  time.Time // when the goroutine began what it is doing; zero if there is no goroutine
+	live    bool      // it has had a segment since its last end
+	problem error     // of the latest write
+	folder  folder    // it belongs to the goroutine
 }
 
-// job is a segment to store. One without a segment marks the end of the stream, unless it is a part of a sweep.
+// job is a segment to store. One without a segment marks the end of the stream.
 type job struct {
 	segment  *hls.Segment
 	queuedAt time.Time
-
-	expireBefore time.Time
-	swept        chan struct{} // closed once that is done; nil outside a sweep
 }
 
 // Stats is what an operator must know of a recorder.
 type Stats struct {
 	Stored, Dropped uint64 // segments
+	LostFrames      uint64 // that never became part of a segment
 	QueuedBytes     int
 	Problem         string // why segments do not reach the disk; empty if they do
+	Loss            string // why a recording has lately lost frames or segments; empty if none has
 }
 
-// Open claims a directory, which it makes if need be.
+// Open claims a directory, which it makes if need be. If the disk is failing, the recorder says so in its Stats, and keeps trying.
 func Open(dir string, log *slog.Logger) (*Recorder, error) {
-	if err := os.MkdirAll(dir, 0o750); err != nil {
-		return nil, err
+	r := &Recorder{
+		dir: directory{path: dir, onDiskOf: onDiskOf}, log: log, sync: (*os.File).Sync, limit: maxQueuedBytes,
+		closed: make(chan struct{}), queues: map[media.StreamID]*queue{}, unclaimed: errHung,
 	}
-	lock, err := os.OpenFile(filepath.Join(dir, lockName), os.O_WRONLY|os.O_CREATE, 0o640)
+	first := make(chan error, 1)
+	r.writers.Go(func() {
+		err := r.claimAtStart()
+		for first <- err; err != nil && r.pause(); {
+			err = r.claimAtStart()
+		}
+	})
+	err := errHung
+	select {
+	case err = <-first:
+		if err != nil && !isDiskFault(err) {
+			r.Close()
+			return nil, err
+		}
+	case <-time.After(slowAfter):
+	}
 	if err != nil {
-		return nil, err
+		log.Error("nothing can be recorded until the disk works", "error", err)
 	}
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		lock.Close()
-		return nil, fmt.Errorf("%s cannot be locked (%w): each packager needs a directory of its own", dir, err)
+	return r, nil
+}
+
+func (r *Recorder) claimAtStart() error {
+	err := r.dir.claim()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unclaimed = err
+	return err
+}
+
+// pause waits until something that has failed is due to be tried again. It reports false if the recorder is closed.
+func (r *Recorder) pause() bool {
+	select {
+	case <-time.After(retryEvery):
+		return true
+	case <-r.closed:
+		return false
 	}
-	return &Recorder{
-		dir: dir, lock: lock, log: log, sync: (*os.File).Sync, limit: maxQueuedBytes, closed: make(chan struct{}), queues: map[media.StreamID]*queue{},
-	}, nil
 }
 
 // Add queues a closed segment. It drops the segment if too many are waiting.
@@ -90,11 +125,31 @@ func (r *Recorder) Add(id media.StreamID, segment *hls.Segment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stats.QueuedBytes+len(segment.Data) > r.limit {
-		r.stats.Dropped++
+		r.countLoss(&r.stats.Dropped, 1, id, errBacklog)
 		return
 	}
 	r.stats.QueuedBytes += len(segment.Data)
-	r.enqueue(id, job{segment: segment})
+	r.enqueue(id, segment)
+}
+
+// LoseFrame counts a frame that belongs in a stream's recording, and that no segment will have.
+func (r *Recorder) LoseFrame(id media.StreamID, why error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.countLoss(&r.stats.LostFrames, 1, id, why)
+}
+
+// countLoss is how the operator learns of anything that a recording lacks.
+func (r *Recorder) countLoss(counter *uint64, count int, id media.StreamID, why error) {
+	if count == 0 {
+		return
+	}
+	*counter += uint64(count)
+	r.stats.Loss, r.lostAt = fmt.Sprintf("the recording of %v has lost frames: %v", id, why), time.Now()
+	if r.lostAt.Sub(r.loggedAt) >= logLossEvery {
+		r.loggedAt = r.lostAt
+		r.log.Error("the recording has lost frames", "stream", id, "error", why)
+	}
 }
 
 // End marks a stream's stored playlists as ended, until another segment comes.
@@ -102,98 +157,105 @@ func (r *Recorder) End(id media.StreamID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.queues[id] != nil {
-		r.enqueue(id, job{})
+		r.enqueue(id, nil)
 	}
 }
 
-func (r *Recorder) enqueue(id media.StreamID, j job) {
+func (r *Recorder) enqueue(id media.StreamID, segment *hls.Segment) {
+	q := r.activate(id)
+	q.jobs = append(q.jobs, job{segment, time.Now()})
+}
+
+// activate returns a stream's queue, whose goroutine will look at it once the caller has released the lock.
+func (r *Recorder) activate(id media.StreamID) *queue {
 	q := r.queues[id]
 	if q == nil {
-		q = new(queue)
+		q = &queue{folder: folder{path: folderOf(r.dir.path, id), sync: r.sync}}
 		r.queues[id] = q
 	}
-	j.queuedAt = time.Now()
-	if q.jobs = append(q.jobs, j); len(q.jobs) == 1 {
-		r.writers.Go(func() { r.drain(id, q, j) })
+	if q.busyAt.IsZero() {
+		q.busyAt = time.Now()
+		r.writers.Go(func() { r.drain(id, q) })
 	}
+	return q
 }
 
-// drain does a queue's jobs, of which it is given the first, until none is left.
-func (r *Recorder) drain(id media.StreamID, q *queue, j job) {
-	for more := true; more; {
-		err := r.write(id, q, j)
-		if j.swept != nil {
-			if close(j.swept); err != nil { // the next sweep tries again, and no segment waits for it
-				r.log.Error("old segments cannot be deleted", "stream", id, "error", err)
-			}
-		} else if r.noteOutcome(id, q, err) {
-			select {
-			case <-time.After(retryEvery):
-				continue
-			case <-r.closed:
-			}
+// drain does a queue's work until none is left. Once the recorder is closed, each job gets one more try.
+func (r *Recorder) drain(id media.StreamID, q *queue) {
+	for open := true; ; {
+		switch s, j, more := r.next(id, q); {
+		case !more:
+			return
+		case s != nil:
+			r.expire(id, q, s)
+		case r.settle(id, q, r.write(q, j), open):
+			open = r.pause()
 		}
-		j, more = r.advance(id, q, err == nil)
 	}
 }
 
-func (r *Recorder) write(id media.StreamID, q *queue, j job) (err error) {
-	if j.swept != nil {
-		q.folder = nil
-		return (&folder{path: folderOf(r.dir, id), sync: r.sync}).expire(j.expireBefore, !q.live)
-	}
-	if q.folder == nil {
-		opened, err := openFolder(r.dir, id, r.sync)
-		if err != nil {
-			return err
-		}
-		q.folder = opened
-	}
-	if j.segment == nil {
-		err = q.folder.finish()
-	} else {
-		err = q.folder.store(j.segment)
-	}
-	if errors.Is(err, fs.ErrNotExist) { // the operator has moved the folder away
-		q.folder = nil
-	}
-	return err
-}
-
-// noteOutcome reports whether the job should be tried again.
-func (r *Recorder) noteOutcome(id media.StreamID, q *queue, err error) (retry bool) {
+// next returns a queue's sweep, or else its first job. If there is neither, the goroutine must end.
+func (r *Recorder) next(id media.StreamID, q *queue) (s *sweep, j job, more bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err != nil && q.problem == nil {
-		r.log.Error("the recording cannot be written", "stream", id, "error", err)
-	} else if err == nil && q.problem != nil {
-		r.log.Info("the recording is being written again", "stream", id)
-	}
-	q.problem = err
-	return err != nil && r.stats.QueuedBytes <= r.limit/2
-}
-
-// advance removes a queue's first job, and returns the next.
-func (r *Recorder) advance(id media.StreamID, q *queue, written bool) (next job, more bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	done := q.jobs[0].segment
-	q.live = done != nil || q.live && q.jobs[0].swept != nil
-	q.jobs[0], q.jobs = job{}, q.jobs[1:]
-	if done != nil {
-		if r.stats.QueuedBytes -= len(done.Data); written {
-			r.stats.Stored++
-		} else {
-			r.stats.Dropped++
+	r.countLoss(&r.stats.Dropped, q.folder.lost, id, errChanged)
+	s, q.sweep, q.busyAt, q.folder.lost = q.sweep, nil, time.Now(), 0
+	switch {
+	case s != nil:
+		// These would have been deleted by now. Written late, they would take the room of newer segments for another whole life.
+		for q.problem != nil && len(q.jobs) > 0 && q.jobs[0].queuedAt.Before(s.before) {
+			r.advance(id, q, errOverdue)
 		}
+		return s, j, true
+	case len(q.jobs) > 0:
+		return nil, q.jobs[0], true
 	}
-	if len(q.jobs) > 0 {
-		return q.jobs[0], true
-	}
-	if !q.live {
+	if q.busyAt = (time.Time{}); !q.live {
 		delete(r.queues, id)
 	}
-	return job{}, false
+	return nil, j, false
+}
+
+func (r *Recorder) write(q *queue, j job) error {
+	if err := r.dir.claim(); err != nil {
+		return err
+	}
+	if j.segment == nil {
+		return q.folder.finish()
+	}
+	return q.folder.store(j.segment)
+}
+
+// settle notes the outcome of a queue's first job. It removes the job, or reports that it should be tried again.
+func (r *Recorder) settle(id media.StreamID, q *queue, err error, mayRetry bool) (retry bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !errors.Is(err, errUnusable) { // which says nothing about the disk
+		if err != nil && q.problem == nil {
+			r.log.Error("the recording cannot be written", "stream", id, "error", err)
+		} else if err == nil && q.problem != nil {
+			r.log.Info("the recording is being written again", "stream", id)
+		}
+		q.problem, retry = err, err != nil && mayRetry && r.stats.QueuedBytes <= r.limit/2
+	}
+	if !retry {
+		r.advance(id, q, err)
+	}
+	return retry
+}
+
+// advance removes a queue's first job, which was done unless there is an error.
+func (r *Recorder) advance(id media.StreamID, q *queue, err error) {
+	done := q.jobs[0].segment
+	q.jobs[0], q.jobs, q.live = job{}, q.jobs[1:], done != nil
+	if done == nil {
+		return
+	}
+	if r.stats.QueuedBytes -= len(done.Data); err == nil {
+		r.stats.Stored++
+	} else {
+		r.countLoss(&r.stats.Dropped, 1, id, err)
+	}
 }
 
 // Stats returns the recorder's counters and its health.
@@ -201,12 +263,18 @@ func (r *Recorder) Stats() Stats {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	stats := r.stats
+	if time.Since(r.lostAt) > lossShownFor {
+		stats.Loss = ""
+	}
+	if r.unclaimed != nil {
+		stats.Problem = fmt.Sprintf("the recordings' directory cannot be written: %v", r.unclaimed)
+	}
 	for id, q := range r.queues {
 		if q.problem != nil {
 			stats.Problem = fmt.Sprintf("the recording of %v cannot be written: %v", id, q.problem)
 			break
 		}
-		if len(q.jobs) > 0 && time.Since(q.jobs[0].queuedAt) > slowAfter {
+		if len(q.jobs) > 0 && time.Since(q.jobs[0].queuedAt) > slowAfter || !q.busyAt.IsZero() && time.Since(q.busyAt) > slowAfter {
 			stats.Problem = fmt.Sprintf("the recording's disk is too slow: segments have waited for over %v", slowAfter)
 		}
 	}
@@ -219,7 +287,7 @@ func (r *Recorder) Close() {
 	done := make(chan struct{})
 	go func() {
 		r.writers.Wait()
-		r.lock.Close()
+		r.dir.release()
 		close(done)
 	}()
 	select {

@@ -41,6 +41,11 @@ func segmentsOf(ordinal int64, group time.Duration, from, to media.Position) (se
 
 func noSync(*os.File) error { return nil }
 
+func openFolder(dir string, id media.StreamID, sync func(*os.File) error) (*folder, error) {
+	f := &folder{path: folderOf(dir, id), sync: sync}
+	return f, f.refresh()
+}
+
 func record(t *testing.T, dir string, segments []*hls.Segment) {
 	t.Helper()
 	f := testkit.Must(openFolder(dir, game, noSync))
@@ -151,7 +156,8 @@ func TestAConfirmedSegmentSurvivesAnyPowerCut(t *testing.T) {
 					if f, err = openFolder(dir, game, d.sync); err != nil {
 						f = nil
 					}
-				} else if err = f.store(truth[next]); err == nil {
+				} else if err = f.store(truth[next]); err == nil || errors.Is(err, errUnusable) {
+					err = nil
 					if next++; truth[next-1].Name == f.playlists[truth[next-1].Rendition].last.name {
 						confirmed[truth[next-1].Name] = inodeOf(filepath.Join(d.path, truth[next-1].Name))
 					}
@@ -269,7 +275,10 @@ func TestVersionOneIsReadAlsoAfterAnEditorHasSavedIt(t *testing.T) {
 video2-221de1ef-899703487.m4s
 #EXT-X-ENDLIST
 `
-	want := stored{"video2-221de1ef-899703487.m4s", "init-4e304a163ea3d53b.mp4", 1, 572383727, 161946627644420, 161946627824420, 1496687, true}
+	want := stored{
+		name: "video2-221de1ef-899703487.m4s", init: "init-4e304a163ea3d53b.mp4", take: 1, publication: 572383727,
+		start: 161946627644420, end: 161946627824420, bytes: 1496687, independent: true,
+	}
 	for _, saved := range []string{text, "\ufeff" + strings.ReplaceAll(text, "\n", " \r\n"), strings.TrimSpace(text)} {
 		if got, err := parsePlaylist([]byte(saved)); err != nil || !slices.Equal(got.segments, []stored{want}) {
 			t.Errorf("got %+v, %v", got, err)

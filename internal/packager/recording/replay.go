@@ -29,14 +29,19 @@ type Recording struct {
 // take is a stretch of one publication, with no long break.
 type take struct {
 	start, end media.Position
+	ahead      media.Position // of the time of day, at its start
+	endedAt    time.Time
 	segments   [hls.Renditions][]stored
 }
 
 func (t *take) add(r hls.Rendition, s stored) {
-	if t.end == 0 {
-		t.start = s.start
+	if t.end == 0 || s.start < t.start {
+		t.start, t.ahead = s.start, s.ahead
 	}
-	t.start, t.end, t.segments[r] = min(t.start, s.start), max(t.end, s.end), append(t.segments[r], s)
+	if s.end > t.end {
+		t.end, t.endedAt = s.end, s.timeOf(s.end)
+	}
+	t.segments[r] = append(t.segments[r], s)
 }
 
 // Read reads a stream's stored playlists. A packager may be writing them meanwhile.
@@ -127,7 +132,7 @@ func ReadFile(dir string, id media.StreamID, name string) ([]byte, error) {
 func (r *Recording) Empty() bool { return len(r.takes) == 0 }
 
 // End returns the time of day at which a recording that is not empty ends.
-func (r *Recording) End() time.Time { return hls.Time(r.takes[len(r.takes)-1].end) }
+func (r *Recording) End() time.Time { return r.takes[len(r.takes)-1].endedAt }
 
 // Length returns how long the recording plays.
 func (r *Recording) Length() (length time.Duration) {
@@ -137,17 +142,30 @@ func (r *Recording) Length() (length time.Duration) {
 	return length
 }
 
+// Covered returns for how much time the recording's fullest rendition has frames. Unlike Length, it leaves out all holes.
+func (r *Recording) Covered() (longest time.Duration) {
+	for rendition := range hls.Renditions {
+		var covered time.Duration
+		for _, s := range r.segments(rendition) {
+			covered += (s.end - s.start).Duration()
+		}
+		longest = max(longest, covered)
+	}
+	return longest
+}
+
 // Between returns the segments that cover a span of time, from the keyframe before it. A zero time sets no limit.
 func (r *Recording) Between(from, to time.Time) *Recording {
 	clip := &Recording{folder: r.folder}
 	for _, whole := range r.takes {
 		var kept take
 		for rendition, segments := range whole.segments {
-			first := slices.IndexFunc(segments, func(s stored) bool { return hls.Time(s.end).After(from) })
+			first := slices.IndexFunc(segments, func(s stored) bool { return s.timeOf(s.end).After(from) })
 			for _, s := range fromKeyframe(segments, first) {
-				if to.IsZero() || hls.Time(s.start).Before(to) {
-					kept.add(hls.Rendition(rendition), s)
+				if !to.IsZero() && !s.timeOf(s.start).Before(to) {
+					break
 				}
+				kept.add(hls.Rendition(rendition), s)
 			}
 		}
 		if kept.end != 0 {
@@ -226,6 +244,9 @@ func (t *take) entries(segments []stored, growing bool) (entries []hls.Entry) {
 	}
 	if !growing && (len(segments) == 0 || t.end-reached >= minEdgeGap) {
 		entries = append(entries, hls.Gaps(reached, t.end)...)
+	}
+	for i := range entries {
+		entries[i].Start -= t.ahead
 	}
 	return entries
 }

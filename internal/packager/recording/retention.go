@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"syscall"
 	"time"
 
 	"spillway.example/spillway/internal/media"
@@ -53,19 +54,25 @@ func (r *Recorder) Retain(ctx context.Context, life time.Duration) {
 	}
 }
 
-// sweep has each stream's own writer delete what was written before a time.
+// sweep asks a stream's own writer to delete what was written before a time.
+type sweep struct {
+	before time.Time
+	done   chan struct{}
+}
+
+// sweep goes through all folders, also those of which a full disk has taken only a part.
 func (r *Recorder) sweep(ctx context.Context, before time.Time) {
-	broadcasts, err := os.ReadDir(r.dir)
+	broadcasts, err := os.ReadDir(r.dir.path)
 	if err != nil {
 		r.log.Error("old recordings cannot be deleted", "error", err)
 	}
 	for _, broadcast := range broadcasts {
-		streams, _ := Streams(r.dir, broadcast.Name()) // it need not be a folder of ours
-		for _, stream := range streams {
+		streams, _ := os.ReadDir(filepath.Join(r.dir.path, broadcast.Name())) // it need not be a folder
+		for _, stream := range slices.DeleteFunc(streams, func(entry fs.DirEntry) bool { return entry.Type().IsRegular() }) {
 			done := make(chan struct{})
 			r.mu.Lock()
 			if ctx.Err() == nil {
-				r.enqueue(media.StreamID{Broadcast: broadcast.Name(), Stream: stream}, job{expireBefore: before, swept: done})
+				r.activate(media.StreamID{Broadcast: broadcast.Name(), Stream: stream.Name()}).sweep = &sweep{before, done}
 			}
 			r.mu.Unlock()
 			select {
@@ -78,37 +85,74 @@ func (r *Recorder) sweep(ctx context.Context, before time.Time) {
 	}
 }
 
-// expire deletes what was written before a time. A file goes only once no stored playlist names it. The folder must then be opened again.
+// expire carries out a sweep. If that fails, the next one tries again.
+func (r *Recorder) expire(id media.StreamID, q *queue, s *sweep) {
+	defer close(s.done)
+	err := r.dir.claim()
+	if err == nil {
+		err = q.folder.expire(s.before, !q.live)
+	}
+	if err != nil {
+		r.log.Error("old segments cannot be deleted", "stream", id, "error", err)
+	}
+}
+
+// expire deletes what was written before a time. A player may have just read a segment's name, so its
+// file goes one sweep after its entry. But if the disk has no room for the shorter playlists, the files go first.
 func (f *folder) expire(before time.Time, ended bool) error {
+	if err := f.refresh(); err != nil && !isDiskFault(err) {
+		return err
+	}
 	whole, err := read(f.path)
 	if err != nil {
 		return err
 	}
 	kept := whole.withoutOldest(func(s stored) bool { return f.writtenBefore(s.name, before) })
-	needed, changed := map[string]bool{}, false
-	for r := range hls.Renditions {
-		for _, s := range whole.segments(r) { // a player may have just read their names, so they go in the next sweep
-			needed[s.name], needed[s.init] = !kept.Empty(), !kept.Empty()
-		}
-		changed = changed || len(kept.segments(r)) < len(whole.segments(r))
+	named, needed := whole.files(), kept.files()
+	changed := len(needed) < len(named)
+	for r := range f.recent {
+		f.recent[r] = slices.DeleteFunc(f.recent[r], func(s stored) bool { return named[s.name] && !needed[s.name] })
 	}
 	if changed {
-		if err := f.rewrite(whole, kept, ended); err != nil {
+		if err = f.rewrite(whole, kept, ended); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			_, err = f.removeMedia(before, needed)
+			err = errors.Join(err, f.rewrite(whole, kept, ended))
+		}
+		if err != nil {
 			return err
 		}
 	}
+	if !kept.Empty() {
+		needed = named
+	}
+	removed, err := f.removeMedia(before, needed)
+	if err == nil && kept.Empty() && (changed || removed) {
+		err = errors.Join(f.rewrite(kept, kept, ended), f.remove(scratchName), f.remove(indexName))
+		_, _ = os.Remove(f.path), os.Remove(filepath.Dir(f.path)) // a folder with anything else in it stays
+	}
+	return err
+}
+
+// files returns the names of the recording's segments and initialisation sections.
+func (r *Recording) files() map[string]bool {
+	names := map[string]bool{}
+	for rendition := range hls.Renditions {
+		for _, s := range r.segments(rendition) {
+			names[s.name], names[s.init] = true, true
+		}
+	}
+	return names
+}
+
+// removeMedia deletes the packager's own files that were written before a time and are not needed, and reports whether there were any.
+func (f *folder) removeMedia(before time.Time, needed map[string]bool) (removed bool, err error) {
 	files, err := os.ReadDir(f.path)
-	removed := false
 	for _, file := range files {
 		if name := file.Name(); ownFile.MatchString(name) && !needed[name] && f.writtenBefore(name, before) {
 			removed, err = true, errors.Join(err, f.remove(name))
 		}
 	}
-	if err == nil && kept.Empty() && (changed || removed) {
-		err = errors.Join(f.remove(scratchName), f.remove(indexName))
-		_, _ = os.Remove(f.path), os.Remove(filepath.Dir(f.path)) // a folder with anything else in it stays
-	}
-	return err
+	return removed, err
 }
 
 func (f *folder) writtenBefore(name string, before time.Time) bool {
@@ -142,7 +186,7 @@ func (f *folder) rewrite(whole, kept *Recording, ended bool) (err error) {
 	if f.indexed = kept.Empty(); err != nil {
 		return err
 	}
-	return errors.Join(f.writeIndex(), f.syncDirectory(f.path))
+	return errors.Join(f.writeIndex(), f.syncPath(f.path))
 }
 
 // withoutOldest leaves out each rendition's first segments for as long as they are old, and no newer one depends on them.

@@ -1,0 +1,89 @@
+package recording
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+)
+
+// lockName is a file that no broadcast's folder can be called.
+const lockName = ".lock"
+
+// directory is a recorder's claim to the directory of its recordings. It is safe for concurrent use.
+type directory struct {
+	path     string
+	onDiskOf func(fs.FileInfo, string) bool // tests replace it
+
+	mu   sync.Mutex
+	lock *os.File    // nil until it has been claimed
+	held fs.FileInfo // of the lock
+}
+
+// claim makes sure that the path leads to a directory whose lock the recorder holds. Nothing may be written unless it succeeds.
+//
+// It makes no lock on another disk than the one that had it. That is what a mount point looks like while
+// its disk is away, and whatever was written there would be hidden once the disk is back.
+func (d *directory) claim() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	path := filepath.Join(d.path, lockName)
+	if d.lock != nil {
+		switch found, err := os.Stat(path); {
+		case err == nil && os.SameFile(found, d.held):
+			return nil
+		case errors.Is(err, fs.ErrNotExist) && !d.onDiskOf(d.held, d.path):
+			return fmt.Errorf("the disk of %s has gone: mount it again, or create %s to record on the disk that is there now", d.path, path)
+		}
+	}
+	if err := os.MkdirAll(d.path, 0o750); err != nil {
+		return err
+	}
+	lock, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o640)
+	if err != nil {
+		return err
+	}
+	held, err := lock.Stat()
+	if err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	d.unlock() // a network disk that was mounted again may have the same lock under another identity
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		lock.Close()
+		return fmt.Errorf("%s cannot be locked (%w): each packager needs a directory of its own", d.path, err)
+	}
+	d.lock, d.held = lock, held
+	return nil
+}
+
+func (d *directory) release() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unlock()
+}
+
+func (d *directory) unlock() {
+	if d.lock != nil {
+		d.lock.Close()
+		d.lock = nil
+	}
+}
+
+// onDiskOf reports whether a path is on the same file system as a file, or would be if it were made.
+func onDiskOf(file fs.FileInfo, path string) bool {
+	found, err := os.Stat(path)
+	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
+		return onDiskOf(file, parent)
+	}
+	return err == nil && found.Sys().(*syscall.Stat_t).Dev == file.Sys().(*syscall.Stat_t).Dev
+}
+
+// isDiskFault tells a disk's trouble, which may pass, from a mistake in the packager's settings.
+func isDiskFault(err error) bool {
+	return slices.ContainsFunc([]error{syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.ESTALE, syscall.ENOTCONN},
+		func(fault error) bool { return errors.Is(err, fault) })
+}

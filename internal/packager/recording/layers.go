@@ -1,0 +1,69 @@
+package recording
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"spillway.example/spillway/internal/media"
+)
+
+// minLayerPause is the shortest time without a picture for which another layer stands in. Layers with a lower frame rate have shorter ones all the time.
+const minLayerPause = media.Second / 4
+
+// bestPictures returns the take's video, each stretch from the layer with the highest bitrate that has it.
+func (t *take) bestPictures() (best []stored) {
+	layers := slices.Clone(t.segments[:media.MaxLayers])
+	slices.SortStableFunc(layers, func(a, b []stored) int { return cmp.Compare(bytesPerTick(b), bytesPerTick(a)) })
+	best = layers[0]
+	for _, layer := range layers[1:] {
+		best = fillPauses(best, layer)
+	}
+	return best
+}
+
+// bytesPerTick leaves out the time in which the layer had stopped.
+func bytesPerTick(segments []stored) float64 {
+	bytes, ticks := 0, media.Position(1)
+	for _, s := range segments {
+		bytes, ticks = bytes+s.bytes, ticks+s.framesEnd()-s.start
+	}
+	return float64(bytes) / float64(ticks)
+}
+
+// fillPauses puts another layer's segments where a layer has no pictures. The other layer takes over at
+// its last keyframe before the pause, and hands back at the first keyframe after it, so no picture is left out.
+func fillPauses(own, other []stored) (merged []stored) {
+	var reached media.Position // the pictures in merged go on without a pause until here
+	fillUntil := func(keyframe media.Position) {
+		first := sort.Search(len(other), func(i int) bool { return other[i].framesEnd() > reached+media.SameInstant })
+		last := sort.Search(len(other), func(i int) bool { return other[i].start >= keyframe-media.SameInstant }) - 1
+		if first <= last && min(other[last].framesEnd(), keyframe)-max(other[first].start, reached) > minLayerPause {
+			standIns := fromKeyframe(other[:last+1], first)
+			merged = cutAt(append(cutAt(merged, standIns[0].start), standIns...), keyframe)
+		}
+	}
+	for _, s := range own {
+		if s.independent {
+			fillUntil(s.start)
+		}
+		if merged = append(merged, s); s.independent || s.start-reached <= minLayerPause {
+			reached = s.framesEnd()
+		}
+	}
+	fillUntil(math.MaxInt64)
+	return merged
+}
+
+// cutAt ends a list of segments at a position.
+func cutAt(segments []stored, end media.Position) []stored {
+	for len(segments) > 0 && segments[len(segments)-1].start >= end-media.SameInstant {
+		segments = segments[:len(segments)-1]
+	}
+	if n := len(segments); n > 0 && segments[n-1].end > end {
+		last := &segments[n-1]
+		last.idle, last.end, last.cut = max(end-last.framesEnd(), 0), end, true
+	}
+	return segments
+}
