@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -103,9 +102,7 @@ func (n *Node) hlsHandler() frontdoor.Packager {
 
 func (n *Node) recordingWarnings() []string {
 	if n.packager != nil {
-		if recording := n.packager.Stats().Recording; recording != nil {
-			return slices.DeleteFunc([]string{recording.Problem, recording.Loss}, func(warning string) bool { return warning == "" })
-		}
+		return n.packager.RecordingWarnings()
 	}
 	return nil
 }

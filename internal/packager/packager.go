@@ -237,6 +237,25 @@ func (p *Packager) Live() (streams, audioOnly []media.StreamID) {
 	return append(streams, audioOnly...), audioOnly
 }
 
+// RecordingWarnings says why the recordings do not get all that they should.
+func (p *Packager) RecordingWarnings() []string {
+	if p.recorder == nil {
+		return nil
+	}
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	var unrecorded string // one is enough, so that the node's report stays small
+	for _, id := range slices.SortedFunc(maps.Keys(p.streams), byName) {
+		p.streams[id].read(func(state *hls.Stream) {
+			if err := state.Unsupported(); err != nil && state.Live() && p.records(id) {
+				unrecorded = fmt.Sprintf("%v is not being recorded: %v", id, err)
+			}
+		})
+	}
+	stats := p.recorder.Stats()
+	return slices.DeleteFunc([]string{stats.Problem, stats.Loss, unrecorded}, func(warning string) bool { return warning == "" })
+}
+
 // Stats is what an operator sees of a packager.
 type Stats struct {
 	Streams                 int

@@ -2,8 +2,10 @@ package packager
 
 import (
 	"log/slog"
+	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
@@ -34,4 +36,13 @@ func TestARequestGivesUpOnADiskThatHangs(t *testing.T) {
 			t.Error("it got an answer")
 		}
 	})
+}
+
+func TestAStreamThatCannotBeRecordedIsNamed(t *testing.T) {
+	p := &Packager{recorder: testkit.Must(recording.Open(t.TempDir(), slog.New(slog.DiscardHandler))), streams: map[media.StreamID]*stream{}}
+	defer p.recorder.Close()
+	p.add(media.StreamID{Broadcast: "cup", Stream: "game"}, &media.Frame{Codec: media.VP8, Key: true}, time.Now())
+	if warnings := p.RecordingWarnings(); len(warnings) != 1 || !strings.Contains(warnings[0], "cup/game is not being recorded") {
+		t.Errorf("the warnings are %q", warnings)
+	}
 }
