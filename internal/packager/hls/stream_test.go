@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/hlstest"
 )
@@ -208,5 +209,19 @@ func TestClosingASegmentLeavesAnEarlierPlaylistUntouched(t *testing.T) {
 	before := &part.data[0]
 	if p.addAll(frames[len(frames)/2:]); &part.data[0] != before {
 		t.Error("the playlist's part has been written to")
+	}
+}
+
+func TestALivePlaylistGivesTheTimeOfDayWhenTheTimelineIsAhead(t *testing.T) {
+	if testkit.ExpectFailure(t, "its times are 1m0s ahead") {
+		return
+	}
+	p := newPackager("")
+	for _, frame := range sent(1, 2*time.Second, 60, 70) {
+		p.Add(frame)
+		p.NoteTime(frame.Position, Time(frame.Position).Add(-time.Minute))
+	}
+	if ahead := p.playlist(mono.Start, 0).Segments[0].Time.Sub(Time(noon)); ahead.Abs() > maxClockError {
+		t.Errorf("its times are %v ahead", ahead)
 	}
 }

@@ -158,3 +158,17 @@ func TestZerosAnywhereInAPlaylistAreNoticed(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayOfALayerThatHasStoppedGoesOn(t *testing.T) {
+	if testkit.ExpectFailure(t, "a gap where another layer has pictures") {
+		return
+	}
+	dir, top := t.TempDir(), slices.DeleteFunc(segmentsOf(1, 2*time.Second, 0, 6), func(s *hls.Segment) bool { return s.Rendition != 0 })
+	for _, s := range top {
+		s.Rendition, s.Name = 1, strings.Replace(s.Name, "video0", "video1", 1)
+	}
+	record(t, dir, append(top, segmentsOf(1, 2*time.Second, 0, 20)...))
+	if slices.ContainsFunc(testkit.Must(Read(dir, game)).Playlist(1, true).Entries, func(e hls.Entry) bool { return e.Name == "" }) {
+		t.Error("the playlist has a gap where another layer has pictures")
+	}
+}

@@ -1,0 +1,26 @@
+# A fast sender shifts a stream's later times
+
+Ids: packager-18 of f187c207
+State: partly fixed
+Found by: a model tester, on recordings and HLS
+
+## How it showed
+
+After a file of 90 s was sent at ten times real time, the next sender's times were 81 s ahead. `export --from --to` wrote none of the pictures that were asked for.
+
+## The cause
+
+A position on the timeline was taken for the time of day. The timeline may never go back, so it keeps any lead.
+
+## The fix
+
+The packager measures the lead against its clock, and stores it with each segment. Replays and exports go by that.
+Live playlists still give the timeline, since all packagers must give the same text. They would need the lead from the origin. Letting a break use up the lead would not do: 56 s would be left in this case.
+
+## The cost
+
+A recording's times follow the packager's clock where the two differ by over 2 s.
+
+## The test
+
+`TestAClipIsChosenByTheClockAfterASenderThatWasTooFast` in `internal/packager/recording`. `TestALivePlaylistGivesTheTimeOfDayWhenTheTimelineIsAhead` in `internal/packager/hls` is expected to fail.
