@@ -59,7 +59,7 @@ func number(s, last splice.Source, cutoff int64, past signal.Past, wall time.Tim
 
 // wasReplaced reports whether a successor has been on air since the sender was, even one that has gone by now.
 func (s *Sender) wasReplaced() bool {
-	return !s.rank.StandsBy && !s.candidate.Aired() && s.standing.heedsCutoff && s.source().Number < s.record.Cutoff
+	return !s.rank.StandsBy && (s.candidate.Aired() || s.standing.heedsCutoff) && s.source().Number < s.record.Cutoff
 }
 
 // outranked reports whether a sender that cannot stand by finds one on air that it may not displace.
