@@ -17,7 +17,7 @@ import (
 )
 
 // Make each release's commit the default here, as soon as work on the next begins.
-var previous = flag.String("previous", "", "the commit of the previous release")
+var previous = flag.String("previous", "f187c207", "the commit of the previous release")
 
 // longestGap holds also while an origin is replaced, because the scenario's senders are taken over at once.
 const longestGap = record.Second

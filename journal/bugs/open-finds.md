@@ -1,0 +1,268 @@
+# Open finds of f187c207
+
+State: open
+Found by: model testers
+
+These have no file or expected-failure test yet. The patches in ../unmerged address some.
+
+| Id | What happens |
+|---|---|
+| access-16 | One lost datagram at a stock Chromium viewer's start leaves it on UDP with no backups, so it goes dark when its edge dies or drains |
+| access-1 | One cut link makes doors list a live stream as absent, and refuse its timed messages as `not-live` |
+| access-2 | Doors that cannot call four edges fail `/readyz` and `/streams` while other edges seat everyone, and the player does not start |
+| access-3 | An edge that has lost a session during a pause confirms its ICE restart, and the viewer loses the session |
+| access-5 | An ICE restart while a backup edge restarts drops that backup for good, so a rolling restart ends the session |
+| access-6 | A narrower renewal takes a session's backups for good, even if a full token follows at once |
+| access-8 | A door that has not reached the fleet since its start answers 404 for live sessions |
+| access-9 | Viewers who wait for one broadcast use up the join credits, and empty edges refuse newcomers to a live one |
+| access-11 | `spillway publish` can exit before any goodbye has left, if its session's door is gone |
+| access-14 | An ICE restart that is sent again after a migration gets 204 and no credentials |
+| access-17 | `Watch` without `Wait` returns a dead door's connection error in place of the refusal |
+| access-15 | Five answers differ from docs/http.md |
+| cascade-5 | Once a fleet has had 8,192 streams, senders that start together never go on air, nor do later ones at their origin |
+| cascade-1 | With one encoder on two connections, a short cut of one origin takes viewers back in time by 2 s |
+| cascade-2 | Streams that have ended stay listed as live, with no fault |
+| cascade-13 | An encoder that restarts in a looped clip is not shown for a whole round of the loop |
+| cascade-7 | A stream with a still picture and live audio is refused to everybody, and its sender is never asked for a keyframe |
+| cascade-16 | A standby with the default trail never takes over from an origin whose uplink has narrowed, and halves the picture |
+| cascade-18 | A primary that yields no frame keeps a sound standby 3 s behind live, and freezes it every 18 s |
+| cascade-17 | With 60 streams, a primary and a standby throw each other off the air for as long as their origins are parted |
+| cascade-14 | A standby whose uplink had a delay of 1 s when it connected repeats pictures |
+| cascade-3 | With over 8 streams, a stream is `not-live` and unlisted during a takeover |
+| cascade-10 | A door whose edge is cut from one origin lists a live broadcast as empty |
+| cascade-11 | After a split that comes in two steps, a stream that is being watched is `not-live` |
+| cascade-6 | A replaced sender comes back on air through a restarted origin |
+| cascade-4 | With over 8 streams, frames are lost when both of an edge's relays die |
+| cascade-9 | A far zone slows every takeover, also for viewers beside the origins |
+| cascade-15 | With over 8 streams, an edge that cannot get one of a viewer's streams seats that viewer |
+| cascade-12 | A killed node that had another list of voters goes on blocking keyframe requests |
+| cascade-8 | When the fleet falls to 8 streams or fewer, lists lack live streams for a moment |
+| crowd-7 | One of two relays dies or loses the origin, and a packager that records 100 streams of 6 Mbit/s loses seconds of pictures from many recordings |
+| crowd-10 | With 20 streams, a rolling restart of three edges, as the manual gives it, freezes viewers for seconds |
+| crowd-9 | With 20 streams, a rolling restart of two relays freezes viewers for 3 to 5 s |
+| crowd-1 | When its newest viewers cost more than the others, an overloaded edge also ends its oldest sessions, and then gives their room to the newest |
+| crowd-2 | A backup with a few viewers of a thick stream ends a quarter of a dead edge's thin sessions, although it has room for all |
+| crowd-8 | The senders of a drained origin run into the doors' limit on publications, and are off the air for up to 7 s |
+| crowd-4 | A healthy origin with 1,000 senders that have warnings is `unreachable` in every other node's status, and its senders vanish |
+| crowd-3 | An edge that sends 55% of its stated rate answers `full` to every viewer of a thin stream |
+| crowd-6 | At 1,600 HLS viewers on HTTP/2, a packager keeps breaking its earlier viewers' connections in the middle of requests, and refuses nobody |
+| crowd-5 | Once 2,048 streams have ended at an origin in two minutes, a sender's goodbye is reported as `sender-lost` |
+| gateway-12 | RTMP's first SPS and PPS are put back over newer ones, and viewers get damaged pictures |
+| gateway-1 | Of two messages that are posted at once, one can get 204 and be thrown away |
+| gateway-2 | After an origin has hung, new viewers get an old message as the latest |
+| gateway-20 | A looped clip stays off the air for a whole loop after its feed reconnects |
+| gateway-3 | With `--ladder`, one SRT loss ends the video of an intra-refresh feed |
+| gateway-4 | Two SRT encoders keep displacing each other, and neither gets on air |
+| gateway-5 | A ladder's layer runs at 12 times its limit once the frame rate rises |
+| gateway-6 | `--ladder` drops all of CC3 and delays CC1 at 59.94 frames a second |
+| gateway-8 | AAC in 5.1(side), quad or 2.1 by RTMP goes on air without audio |
+| gateway-9 | AAC in LATM by SRT goes on air without audio |
+| gateway-22 | Messages that got 204 are lost if over 20 wait for one frame |
+| gateway-15 | A message that was refused with 422 reaches viewers later |
+| gateway-7 | An origin's death skips a trail between a gateway's own two sessions |
+| gateway-10 | ffmpeg cannot send RTMP through `-f tee` or `-f fifo` |
+| gateway-17 | A restarted SRT encoder is refused as a second encoder |
+| gateway-13 | A ladder stretches a source that changes its shape |
+| gateway-14 | The player shows XDS and the text service as captions |
+| gateway-11 | A commentary that cannot be taken ends the whole RTMP feed |
+| gateway-21 | A ladder holds three pictures back, which is 3 s for slides |
+| gateway-16 | SRT frames of 1.5 MB or more are lost, where the limit is 2.3 MB |
+| gateway-18 | `/readyz` is 200 at a gateway that can check no token |
+| gateway-19 | An SRT caller with `tlpktdrop=0` is refused without a line in the log |
+| history-25 | While viewers cannot reach one of three edges, doors send it 4 in 10 newcomers. Stock ones get neither video nor a reason |
+| history-20 | With two origins and no fault, a broadcast's `refusals` grow by themselves |
+| history-5 | A rolling restart of two origins, as the manual gives it, loses the peak and the totals |
+| history-1 | An edge that was cut from its viewers for 10 s never backs their sessions up again |
+| history-27 | After a cut of 3 s, sessions in the interim stay there with no backup, or are lost on their way back |
+| history-2 | After a cut of 4 s, sessions count as covered although their backup is void. A drain then loses them |
+| history-3 | A backup that cannot reach the viewers is given their sessions, and does not pass them on |
+| history-24 | Four nodes that are origin and edge do not survive the death of two |
+| history-6 | A confirmed timed message is lost at a takeover, and late joiners get the one before it |
+| history-4 | A drain gives sessions to a backup that has just fallen silent, although the other is healthy |
+| history-26 | In a plain rolling restart, requests about sessions that play get 404 |
+| history-7 | A sender that crashes is reported as `stopped` |
+| history-21 | An edge that was cut off 1.0 to 1.25 s ago grants sessions that get neither video nor a reason |
+| history-23 | For 4 s after a heal, a live stream is not listed, and posts to it get `not-live` |
+| history-22 | A session that migrates in a split also gets a line that says `edge-failed` |
+| history-8 | A door that has started, and has not met the fleet, says 404 for sessions that play |
+| history-9 | N5 |
+| history-10 | N11 |
+| history-11 | N12 |
+| history-12 | N13 |
+| history-13 | N16 |
+| history-14 | N17 |
+| history-15 | N27 |
+| history-16 | N31 |
+| history-17 | N32 |
+| history-18 | N33 |
+| history-19 | N34 |
+| leads-6 | With one idle link cut, `status` calls all viewers covered, and all go dark when their edge dies. |
+| leads-7 | A rolling restart of two edges ends the stock viewers who joined during its first step. |
+| leads-3 | With default settings and no fault, a second encoder repeats 1.3 to 1.6 s. |
+| leads-4 | A stray PPS in one dropped frame stops all later HLS playback in Chromium. |
+| leads-5 | A stray PPS in one dropped frame damages every later picture of an encoder that sends its sets once. |
+| leads-8 | A viewer who changes layer misses confirmed messages, and no picture. |
+| leads-14 | After a sender's break of about 2 s, some stock hls.js players freeze for 13 to 25 s. |
+| leads-16 | A draining node takes a new ffmpeg sender and then closes it, so its stream is off the air. |
+| leads-9 | A client that crosses a split with `after=` alone sees 1.4 to 1.7 s again. |
+| leads-10 | In a split, an encoder with one connection without a priority gets requests 0.01 s apart. |
+| leads-17 | One large Opus packet ends a gateway's whole feed, with its video. |
+| leads-18 | The shipped Varnish rules refuse a good Bearer token. |
+| migrate-1 | One edge dies, and 37 to 52 of its 200 sessions are ended although a backup has about 200 free seats |
+| migrate-12 | Two edges' machines fail together, and the third passes 84 to 101 of 200 sessions on to a dead one |
+| migrate-17 | An edge that is back within 2 s never stands by again for 9 to 15 of 40 Pion listeners, and the next drain ends them |
+| migrate-16 | An interim edge sends the best layer into a link that does not carry it, so there is no video until the dead edge is back |
+| migrate-2 | An edge that has lost a session answers its ICE restart with 200, and the viewer goes dark |
+| migrate-3 | A session migrates to an edge that its URL does not name. It plays, but every request gets 404 |
+| migrate-4 | A viewer who takes only audio stays at an interim edge for good, without repairs, and fails when an idle edge does |
+| migrate-13 | A drain hands sessions to an edge that has been cut from its viewers for 14 s, and they stay there |
+| migrate-5 | In a plain rolling restart, live sessions answer 404 `no-session` |
+| migrate-6 | A killed edge is started again at once. `DELETE` gets 404, and the session plays on |
+| migrate-7 | A renewal with a narrower token and then a full one leaves the session without backups |
+| migrate-8 | An ICE restart while a backup restarts loses that backup for good |
+| migrate-14 | An ICE restart that is repeated after 5 s lists backups that no longer stand by |
+| migrate-15 | Hand-overs' skips add up on an idle line, whose video then does not play when its sender returns |
+| migrate-9 | A replaced session that migrates is not ended, and takes a second seat |
+| migrate-10 | An ICE restart that is repeated after a migration gets 204 and no credentials |
+| migrate-11 | A drain puts every viewer without transport-cc on the lowest layer for a group |
+| night-2 | A door that wakes from a freeze posts an old score again, as the latest |
+| night-3 | After a finished rolling restart, one edge's death ends stock viewers that `status` calls covered |
+| night-4 | With the runbook's encoders, an origin's restart puts primary and standby on one origin, and nothing says so |
+| night-5 | The Kubernetes probe passes doors that refuse every token, so an update replaces all the doors that worked |
+| night-6 | With one of two balancers lost, the Go client and the gateway need over 15 s to connect |
+| night-7 | With host names in `--join` and Debian's usual `/etc/hosts`, three ready nodes refuse every token |
+| night-8 | A Kubernetes update takes the standby's origin before ffmpeg has returned from the primary's |
+| night-9 | An edge whose media port is closed leaves newcomers dark, with no alert and no warning |
+| night-10 | A packager in the runbook's fleet sends players to the balancer, which has no HLS |
+| night-11 | On Kubernetes, viewers are not told why while every origin is down |
+| night-12 | With `--reserve-edges 1`, `SpillwaySeatsRunningOut` cannot fire in the runbook's fleet |
+| night-13 | An expired certificate, or one for another host, gets no warning |
+| night-14 | An address from 100.64.0.0/10 silences the warning about private addresses |
+| night-15 | The manifests' `SPILLWAY_ADMIN` breaks the admin commands inside a pod |
+| packager-13 | The replay of a stream from the publish page never starts |
+| packager-12 | A sender without audio makes the replay hang or skip, or never start |
+| packager-5 | Stock HLS players freeze when a standby has fewer layers, or a layer or the audio stops |
+| packager-6 | Step 2 of a secret's rotation stops stock hls.js players |
+| packager-16 | Chromium's own player has sound and picture 1 s apart on a healthy stream |
+| packager-15 | After a packager's restart, the export plays with its sound 6 s ahead |
+| packager-14 | A packager without a feed says that a live event's recording has ended |
+| packager-17 | The Varnish rules refuse replays while no origin runs |
+| packager-8 | A long break of a connected sender takes its full time in replay and export |
+| packager-7 | Retention sets a replay's sequence numbers back to 0 |
+| packager-19 | A packager that is back at its address can still cause 404 (close to N67) |
+| state-24 | Step 2 of rotating the secret stops a stock hls.js player for good. |
+| state-2 | After a pause of the first origin, the peak and totals go back, and a restart of the second makes that final. |
+| state-23 | `drain` gives no warning, and then two thirds of the viewers get `full`. |
+| state-7 | A stream never ends for the receiver if the only origin stops just after `stream.started`. |
+| state-8 | Two different ends get the same webhook `id`, so the receiver drops the real one. |
+| state-1 | A scripted rolling restart by the manual's steps erases the audience's peak and totals. |
+| state-9 | After an outage of the only origin, an end has the restart's time, or is never sent. |
+| state-10 | A webhook says that a stream has ended while its audio plays on. |
+| state-20 | After a pause of its first origin, a sender that crashes is reported as `stopped`. |
+| state-11 | `status` calls every viewer covered although the backups have no room. |
+| state-13 | With two edges of one name, the totals count one twice when the other stops. |
+| state-21 | After an edge's death, the session log lacks the first frame's time and many layer seconds. |
+| state-14 | `SpillwayRevocationStoreBad` cannot fire for a node that has not learnt who is revoked. |
+| state-15 | While another origin is dead, `stream.ended` takes 30 s. |
+| state-22 | A second origin sends each event 15 s after the one before, so its delay grows. |
+| state-18 | The session log says `moved` of sessions that were dropped. |
+| state-25 | `up --state-dir` writes its state file while its doors refuse every token. |
+| connect-1 | After two short outages of its own link, a covered Firefox viewer goes dark at one edge's death |
+| connect-2 | A burst over 50 Mbit/s costs a feed its standby for good, and a stale 413 later blocks its failover |
+| connect-3 | Plain RTMP at the RTMPS port counts as `unavailable`, and no setting is named |
+| tools-3 | Removing a live stream's folder spoils what is recorded afterwards |
+| tools-4 | Moving it to another disk destroys stored segments |
+| tools-5 | A backup that is made during the event cannot be exported |
+| tools-6 | Step 3 of a rotation voids the tickets of viewers who have no old token |
+| tools-7 | The rolling restart that is advised after step 3 drops our own clients |
+| tools-9 | A packager that is away for under 0.5 s loses 6 to 7 s of video |
+| web-2 | "The broadcast is full" for 40 s, with empty thumbnails. The ended stream's last frame reappears every 10 s. `?streams=late,game` never plays while `late` is not live, and a browser without WebRTC stays on "Reconnecting" |
+| web-3 | Both commentaries play and become tiles, and the menu goes. After `game` returns, all three play for 3 to 7 s. The same happens if the commentators start first |
+| web-4 | French |
+| web-5 | The old score stays over moving video. The menu still shows CC1, and the statistics name the dead edge |
+| web-8 | The audio ignores both, and `goLive()` unmutes. `state` is `reconnecting`, and `moves` becomes 1. No `RangeError`. The closed player plays, audible and invisible |
+| web-9 | "There is no recording of this broadcast" |
+| web-10 | The bar is 473 px wide. Statistics and Full screen are off the screen |
+| web-11 | Nothing until a reload |
+| web-16 | A flat line at 6, or a ramp. After the last viewer it mostly ends above 0. `Collector.Count` adds no points while nobody watches, and `Trend.add` keeps each step's maximum |
+| web-17 | "Everyone on it moves to other nodes". The viewer loses its video. The page then says that the node can be stopped, while it is still recording. `lastOfItsKind` in ops/status/drain.go covers only origins and edges |
+| web-18 | The largest one's chart; "No broadcast matches" |
+
+## ledger-1: sessions go to a backup that lacks one of their streams
+
+- **Trigger.** `game` is at o1 and `cam` at o2, with no relays. e2 has been cut from o1 for 8 s, and e3 is whole. e1, whose stock viewers watch both streams, is drained (or killed, `FAULT=kill`).
+- **Expected.** They go on at e3. **Got.** All whose first backup is e2 (6 or 7 of 12) have no `game` for the remaining 12 s, with no alert. Sessions of one stream (`STREAMS=game`) do reach e3.
+- **Promises.** MG6, OP18, P5, B5. The manual admits that a session stays at an edge which loses a stream, but not that it is moved to one while its other backup has all. Related to history-3 and crowd-10.
+- **Counts.** 4 of 4 (three drains, one kill). Controls 0 of 2.
+- **Cause.** `Edge.Condition` (`internal/edge/standby.go`) has one `Serving` bit for all streams, on which `lineup.takes` relies; after a death, succession goes by rank. Afterwards `viewer.fedWithin` is true through the other stream, and `seekMore` (`lack.go`) skips stock clients.
+- **Fix.** Have backups report the streams that they lack, and hand a session on to one that has them all.
+
+## ledger-2: an edge that is cut off with two relays keeps its sessions, without a feed
+
+- **Trigger.** 3 origins, 3 relays, 5 edges, no zones. One split parts e1, r2 and r3 from the rest. Viewers reach every edge.
+- **Expected.** The backups, which are fed and on the side of every origin, take over. **Got.** All 12 stock viewers stay dark at e1 for the remaining 12 s, with no alert or STUN 403.
+- **Promises.** P5, B5, MG3, MG7. The listed limit is "most of the arbiters"; this is half. Related to history-24, where nobody wins; here the unfed owner does. The manual's advice to give a zone to nodes that fail together should avoid it, if the split follows the zone (not tried).
+- **Counts.** 2 of 2, and once more with ten streams (20 of 20). First seen in campaign seed 7102. Controls (e1 with one relay) 0 of 2.
+- **Cause.** `seatPanel` (`backup/arbiters.go`) seats two origins and two relays. `Tally.Winner` (`lease/panel.go`) gives the owner a 2:2 tie. Relays vote although they reach no origin, and the winner cannot reach a backup to hand over.
+- **Fix.** Let origins decide ties, or have an unfed relay withhold its vote from the owner.
+
+## connect-1
+
+- Trigger: three edges, two origins, one stock Firefox viewer. Its link is out twice for 3 s. Later its edge is killed and stays away.
+- Got: each outage moved the session to another edge. It counted as covered. After the kill it played for 26 s, and then failed for good, beside two healthy edges.
+- Cause (inferred from the viewer gauges and docs/backups.md): an edge whose only viewers are silent takes itself for cut off, and hands over (MG7). Two such moves leave
+  the client on its highest candidate, so the first real failure puts it in the interim. The ending is N16's; the trigger is new.
+- A lone GStreamer viewer was not moved, and survived (one run).
+
+## connect-2
+
+- Trigger: an RTMP feed runs at 60 Mbit/s for 7 s, and then at 0.1. 33 s later the origin on air is killed. The control's burst is 29 Mbit/s.
+- Got: one session is closed with 413, as EN21 says, and never opened again, while the feed goes on. At the kill the healthy origin answers the other session with
+  the old 413. There was no video in the 10 s that were watched, and the feed was not ended in that time. The control froze for 1.7 s.
+- Cause: `output.publish` in `internal/ingest/output.go` gives a role up at any final refusal. `endings.take` at the origin keeps its 413 for the next offer, which `isFinal` believes.
+- Fix: retry a refused role while the feed lives, or end the feed.
+
+## connect-3
+
+- Got: `refusals_total{reason="unavailable"}` rises while the doors are healthy, and the log has only Go's TLS error. The opposite mistake gets `bad-request` and advice.
+- Cause: `rtmp.Answer` returns `guard.err` raw, and `refusalOf` makes that `unavailable`.
+
+## tools-3
+
+- **Trigger.** `rm -rf` of a live stream's folder, which the manual allows. strace slows it to 5 s, to stand for a long recording. `rm` says "Directory not empty".
+- **Got.** For 10 of 20 streams, what was recorded afterwards could not be replayed (503) or exported. In one run `recording_failing` was 0, with no warning. In two, a warning named a missing `init-*.mp4`.
+- **Cause.** When a playlist has gone, the folder is opened again, and `folder.create` keeps the `init-*.mp4` that `rm` has not yet reached. Once that goes, `folder.store` never writes it again, since `s.init == end.last.init`.
+- **Fix.** Make sure of the init file and the index at each segment.
+
+## tools-4
+
+- **Trigger.** `mv` of a live stream's folder to another file system, slowed to 10 s. `mv` says "Directory not empty". The control renames it.
+- **Got.** 300 pictures of each stream are in neither folder, and the packager gives no warning. 4 of 8 streams also had tools-3.
+- **Cause.** The packager writes into the folder that `mv` has already listed, and then deletes. **Fix.** Say that a live folder must first be renamed on its own disk.
+
+## tools-5
+
+- **Trigger.** `tar` of the directory during the event, at 5 s for each stream. This was a lead of `packager`.
+- **Got.** `export` of the restored copy writes nothing, for 9 of 9 streams.
+- **Cause.** A playlist is copied later than the list of files, so it names segments that the copy lacks. `Export` stops at the first. **Fix.** Leave out missing last entries, with a warning.
+
+## tools-6
+
+- **Trigger.** A full fleet with `--public` doors rotates its secret, and then an edge dies. The viewers are Go clients on TCP, so they ask again.
+- **Expected.** They take the failover seats, as after step 2. The manual excepts only viewers "with an old token". **Got.** All 4 get `full`, and are dark 15 s later.
+- **Cause.** A ticket is signed at admission, and `ReadTicket` in `token/ticket.go` silently drops one whose secret has gone. **Fix.** Renew tickets in a rotation, or state the limit.
+
+## tools-7
+
+- **Trigger.** The three steps, and then the rolling restart that the manual advises after a leak. This was a lead of `state`.
+- **Expected.** Sessions with backups are kept. **Got.** 1 to 5 of 12 Go viewers end with 401 at the last edge's drain. All 12 stock viewers, with the same token, play on.
+- **Cause.** At a drain our clients are not served in the interim (docs/backups.md, Restarts). Those that have no higher edge left must make a new offer. The manual does say that an old token "cannot move".
+- **Fix.** Hand such a session over in the interim if its new offer is refused.
+
+
+## tools-9
+
+- **Trigger.** The encoder ignores requests, and has a keyframe every 10 s (N77 asks for 2 s). The packager is restarted cleanly, at once.
+- **Expected.** The recording "lacks the time for which its packager was down". **Got.** It lacks all video up to the next keyframe.
+- **Cause.** `folder.store` drops every segment that neither begins with a keyframe nor follows exactly on the one that SIGTERM cut short.
+
