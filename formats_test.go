@@ -40,11 +40,19 @@ func TestCallsGossipAndTicketsOnlyGainFields(t *testing.T) {
 	}
 	slices.Sort(f)
 	f = slices.Compact(f)
+	for _, line := range f {
+		if strings.HasSuffix(line, mapOfStructs) {
+			t.Errorf("%s: make it a structmap.Map", line)
+		}
+	}
 	recorded := testkit.Golden(t, "testdata/formats.txt", f)
 	if lost := slices.DeleteFunc(recorded, func(line string) bool { return slices.Contains(f, line) }); len(lost) > 0 {
 		t.Errorf("these are gone or changed:\n%s\n%s", strings.Join(lost, "\n"), testkit.GoldenAdvice)
 	}
 }
+
+// mapOfStructs marks a type that the MessagePack decoder gets wrong.
+const mapOfStructs = " is a map of structs, which the decoder reads into one value, so that they share their maps, slices and pointers"
 
 // packed marks the path of what is in a backup.Packed, where fields go by their places.
 const packed = "(packed)"
@@ -61,6 +69,11 @@ func (f *formats) add(path string, t types.Type) {
 	if named != nil && named.Obj().Name() == "Packed" { // it travels as bytes that hold its argument, whose fields go by position
 		f.add(path+"(packed)", named.TypeArgs().At(0))
 		return
+	}
+	if m, isMap := t.Underlying().(*types.Map); isMap && !strings.HasPrefix(types.Unalias(t).String(), module+"internal/base/structmap.") {
+		if _, isStruct := m.Elem().Underlying().(*types.Struct); isStruct {
+			*f = append(*f, path+mapOfStructs)
+		}
 	}
 	switch u := t.Underlying().(type) {
 	case *types.Struct:

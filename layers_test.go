@@ -40,7 +40,7 @@ var layers = []struct {
 	side     side
 	packages string
 }{
-	{shared, `internal/base/mono internal/base/hold internal/base/prefetch internal/base/pressure internal/base/stack internal/base/hugepages internal/base/host internal/media internal/base/mailbox internal/base/statefile internal/base/recent internal/base/ntp internal/media/repair internal/media/timed internal/control/protocol internal/control/framing internal/control/signal
+	{shared, `internal/base/mono internal/base/hold internal/base/prefetch internal/base/pressure internal/base/stack internal/base/hugepages internal/base/host internal/media internal/base/mailbox internal/base/structmap internal/base/statefile internal/base/recent internal/base/ntp internal/media/repair internal/media/timed internal/control/protocol internal/control/framing internal/control/signal
 		internal/media/codec/cut internal/media/codec/h264/slicedata internal/media/codec/h264 internal/media/codec/vp8 internal/media/codec/opus internal/media/codec internal/media/assemble
 		internal/rtc/gcm internal/rtc/sdp internal/rtc/udp internal/rtc/transport internal/control/secret internal/control/token internal/ops/audience internal/ops/status internal/ops/launch internal/ops/cli internal/ops/logqueue
 		internal/ingest/feed internal/ingest/mpegts internal/ingest/ffmpeg`},

@@ -126,6 +126,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer on a nearly dead link counted as frozen only half of the time](dead-link-counted-as-playing.md)
 - [A dead encoder was on air or standing by for 30 s](dead-sender-state.md)
 - [An edge that dies just after losing renewals leaves sessions behind](death-after-lost-renewals.md)
+- [Refusals multiply, because decoded structs share their maps](decoded-structs-share-their-maps.md)
 - [A keyframe that a client has discarded is sent again](discarded-keyframe-is-sent-again.md)
 - [The right sender was thrown off for good](dismissed-on-weak-evidence.md)
 - [A door took an edge that held its offer in line for one that did not answer](door-gives-up-an-offer-in-line.md)

@@ -70,7 +70,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | gateway-18 | `/readyz` is 200 at a gateway that can check no token |
 | gateway-19 | An SRT caller with `tlpktdrop=0` is refused without a line in the log |
 | history-25 | While viewers cannot reach one of three edges, doors send it 4 in 10 newcomers. Stock ones get neither video nor a reason |
-| history-20 | With two origins and no fault, a broadcast's `refusals` grow by themselves |
 | history-5 | A rolling restart of two origins, as the manual gives it, loses the peak and the totals |
 | history-1 | An edge that was cut from its viewers for 10 s never backs their sessions up again |
 | history-27 | After a cut of 3 s, sessions in the interim stay there with no backup, or are lost on their way back |

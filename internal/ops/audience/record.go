@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"spillway.example/spillway/internal/base/structmap"
 )
 
 // Record is all that a Collector knows of one broadcast. Merging two Records lowers no figure and counts nothing twice, so it may be repeated.
@@ -14,7 +16,7 @@ type Record struct {
 	Since, UsedAt int64 // when it first and last had a viewer or a refusal
 	Peak          Point
 	Trend         Trend
-	Nodes         map[string]Share
+	Nodes         structmap.Map[Share]
 }
 
 // Share is what one node has counted of a broadcast, through all its restarts.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"spillway.example/spillway/internal/base/structmap"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -43,7 +44,7 @@ func (c Change) overrules(other Change) bool {
 // History is what a packager tells the others of one rendition.
 type History struct {
 	Change   Change
-	Lineages map[string]Lineage
+	Lineages structmap.Map[Lineage]
 }
 
 // lineages is one rendition's History, and the rules by which it changes.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/structmap"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 )
 
 // Histories is what a packager tells the others of one stream, by the renditions' names.
-type Histories map[string]History
+type Histories = structmap.Map[History]
 
 // lineagesOf returns a rendition's lineages. AAC follows those of Opus, since its samples differ at each packager.
 func (s *Stream) lineagesOf(r Rendition) *lineages { return &s.tracks[min(r, Opus)].lineages }
