@@ -39,6 +39,7 @@ type camera struct {
 	delivered []int    // places in pictures; -1 for a frame that is none of them
 	keys      []bool
 	heights   []uint16
+	preamble  []byte // the latest
 }
 
 func newCamera(t *testing.T, slicesEach, size int) *camera {
@@ -64,7 +65,7 @@ func newScrambledCamera(t *testing.T, slicesEach, size int) *camera {
 func (c *camera) Deliver(f *media.Frame, _ mono.Time) {
 	payloads := f.Payloads
 	if f.Preamble {
-		payloads = payloads[1:]
+		c.preamble, payloads = payloads[0], payloads[1:]
 	}
 	picture, _ := codec.FormatOf(f.Codec).Unpack(nil, payloads)
 	if f.Codec == media.H264 {
@@ -72,6 +73,14 @@ func (c *camera) Deliver(f *media.Frame, _ mono.Time) {
 	}
 	c.delivered = append(c.delivered, slices.IndexFunc(c.pictures, func(p []byte) bool { return bytes.Equal(p, picture) }))
 	c.keys, c.heights = append(c.keys, f.Key), append(c.heights, f.Height)
+}
+
+// wantOwnSets fails unless the latest keyframe had the camera's parameter sets, and no others.
+func (c *camera) wantOwnSets() {
+	c.t.Helper()
+	if want := cut(c.video.ParameterSets())[0]; !bytes.Equal(c.preamble, want) {
+		c.t.Fatalf("the last keyframe has the sets %x, want %x", c.preamble, want)
+	}
 }
 
 // shoot returns the next frame's units and timestamp.
@@ -311,10 +320,11 @@ func FuzzOneBadPacket(f *testing.F) {
 	f.Add(uint8(7), int16(20_000), int32(1<<30), false, []byte{0x41, 0x9a})
 	f.Add(uint8(8), int16(0), int32(0), false, []byte{})
 	f.Add(uint8(4), int16(0), int32(0), true, []byte{0x41})
+	f.Add(uint8(4), int16(0), int32(0), true, cut([]byte{0x68, 0x50}, []byte{0x41, 0x80})[0])
+	f.Add(uint8(4), int16(0), int32(0), false, cut([]byte{0x68, 0x50}, []byte{0x41, 0x80})[0])
+	f.Add(uint8(4), int16(0), int32(0), true, cut([]byte{0x68, 0xcb, 0x83, 0xcb, 0x20}, []byte{0x41, 0x80})[0])
+	f.Add(uint8(4), int16(0), int32(0), false, cut([]byte{0x68, 0xcb, 0x83, 0xcb, 0x20}, []byte{0x41, 0x80})[0])
 	f.Fuzz(func(t *testing.T, place uint8, renumber int16, restamp int32, setsOnce bool, payload []byte) {
-		if stream, _ := avc.Unpack(nil, [][]byte{payload}); avc.HasPicture(payload) && pictureSetStart.Match(stream) {
-			t.Skip("a picture that brings a PPS changes it for good, and the camera's later slices then cannot be decoded")
-		}
 		c := newCamera(t, 1, 300)
 		c.setsOnce, c.offered.Video.Feedback = setsOnce, 0
 		c.sender.expect(c.offered.Video)
@@ -335,6 +345,12 @@ func FuzzOneBadPacket(f *testing.F) {
 				t.Fatalf("a frame is passed over in %v", c.delivered)
 			}
 		}
+		// If that packet may have changed a set which the camera never sends again, nothing after it is safe to show.
+		stream, _ := avc.Unpack(nil, [][]byte{payload})
+		if setsOnce && avc.HasPicture(payload) && pictureSetStart.Match(stream) && slices.Max(c.delivered) <= victim+maxRenumber {
+			return
+		}
+		c.wantOwnSets()
 		if last := c.delivered[max(len(c.delivered)-2*group, 0):]; len(last) < 2*group || last[0] != 2*group || slices.Contains(last, -1) {
 			t.Fatalf("the loss outlasts its group: %v", c.delivered)
 		}

@@ -175,7 +175,9 @@ func (t *upTrack) release(now mono.Time) {
 			t.waiting = slices.Delete(t.waiting, 0, 1)
 			t.pass(now, c)
 		case !errors.Is(err, errNotReadYet):
-			t.refuse(now, c.frame.Key, c.end, err)
+			if t.refuse(now, c.frame.Key, c.end, err); c.end != assemble.MarkerMissing || !c.frame.Key {
+				t.prover.recutter.Disown(c.timestamp)
+			}
 			t.dropGroup()
 		case now.Sub(c.assembled) > readPatience:
 			t.unread, t.yield.waiting = t.unread+1, now

@@ -29,31 +29,45 @@ var startCode = []byte{0, 0, 0, 1}
 // track holds what a sequence header says, and puts that back into the track's frames so that each can stand alone.
 type track struct {
 	feed.Track
-	header      []byte // the parameter sets, to go before each keyframe
-	lengthBytes int    // the size of the length before each NAL unit
+	sets        parameterSets // those in the video replace those of the sequence header
+	header      []byte        // the sets, to go before each keyframe
+	lengthBytes int           // the size of the length before each NAL unit
 	aac         *mpeg4audio.AudioSpecificConfig
 	lost        bool // a message has been aborted since the last frame
 }
 
 // configureVideo takes a sequence header, which has at most one of the three.
 func (t *track) configureVideo(avc *mp4.AVCDecoderConfiguration, hevc *mp4.HvcC, av1 *mp4.Av1C) error {
-	t.header = nil
+	t.header, t.sets = nil, nil
 	switch {
 	case avc != nil:
 		t.lengthBytes = int(avc.LengthSizeMinusOne) + 1
 		for _, set := range slices.Concat(avc.SequenceParameterSets, avc.PictureParameterSets) {
-			t.header = append(append(t.header, startCode...), set.NALUnit...)
+			t.sets.configure(feed.H264, set.NALUnit)
 		}
 	case hevc != nil:
 		t.lengthBytes = int(hevc.LengthSizeMinusOne) + 1
 		for _, array := range hevc.NaluArrays {
 			for _, set := range array.Nalus {
-				t.header = append(append(t.header, startCode...), set.NALUnit...)
+				t.sets.configure(feed.HEVC, set.NALUnit)
 			}
 		}
-	case av1 != nil:
+	}
+	if t.header = t.sets.annexB(); av1 != nil {
 		t.header = av1.ConfigOBUs
 	}
+	return t.checkHeader()
+}
+
+// takeSets brings the header up to date with the parameter sets in a picture.
+func (t *track) takeSets(picture []byte) error {
+	if t.sets.update(t.Codec, picture) {
+		t.header = t.sets.annexB()
+	}
+	return t.checkHeader()
+}
+
+func (t *track) checkHeader() error {
 	if len(t.header) > maxControlBytes {
 		return malformed("the video's sequence header is over %d kB", maxControlBytes>>10)
 	}
@@ -65,7 +79,9 @@ func (t *track) unwrap(payload []byte) (packet feed.Packet, err error) {
 	packet, t.lost = feed.Packet{Track: t.ID, Data: payload, AfterLoss: t.lost}, false
 	switch t.Codec {
 	case feed.H264, feed.HEVC:
-		packet.Data, err = t.annexB(payload)
+		if packet.Data, err = t.annexB(payload); err == nil {
+			err = t.takeSets(packet.Data)
+		}
 	case feed.AAC:
 		packet.Data, err = t.adts(payload)
 	}

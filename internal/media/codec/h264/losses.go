@@ -48,7 +48,10 @@ func (r *Recutter) Begin(timestamp uint32, missing int) {
 }
 
 // Salvage keeps the parameter sets in part of a frame.
-func (r *Recutter) Salvage(payloads [][]byte) {
+func (r *Recutter) Salvage(payloads [][]byte) { r.salvage(payloads, true) }
+
+// salvage is Salvage for a frame that has lost packets, or else is malformed.
+func (r *Recutter) salvage(payloads [][]byte, lost bool) {
 	for len(payloads) > 0 && isLaterFragment(payloads[0]) {
 		if payloads[0][1]&typeMask == typeIDR && r.losses.gap.missing > 0 {
 			r.lostKeyStart()
@@ -62,9 +65,12 @@ func (r *Recutter) Salvage(payloads [][]byte) {
 		units = units[:last] // it may be cut short
 	}
 	r.carried = nil
-	if number, known := r.keep(units, carried); known && units[leadingSlice(units)][0]&priorityMask != 0 {
+	before := r.sets
+	number, known := r.keep(units, carried)
+	if known && units[leadingSlice(units)][0]&priorityMask != 0 {
 		r.numbering.reference = number
 	}
+	r.vet(before, broughtBy(units), lost && known && units[leadingSlice(units)][0]&typeMask == typeIDR)
 }
 
 // lostKeyStart notes that one of the missing packets held the start of a keyframe. Any other may have held its sets.

@@ -29,6 +29,7 @@ type Recutter struct {
 	sequence  sequenceSet // that of the latest keyframe; zero before the first
 	numbering numbering
 	losses    losses
+	vetting   vetting
 	announced idSet // the picture sets that last led a frame
 
 	carried   []byte // units that came without a picture, in Annex B form. They join the next
@@ -46,6 +47,7 @@ type Recutter struct {
 // ones, since the stream may yet bring good ones.
 func NewRecutter(signalled [][]byte) *Recutter {
 	r := &Recutter{sets: parameterSets{sequences: map[uint32]keptSequence{}, pictures: map[uint32]keptPicture{}}}
+	r.vetting.changedAt = map[uint32]uint32{}
 	for _, unit := range signalled {
 		if len(unit) > 0 && isParameterSet(unit) {
 			r.sets, _ = r.sets.with(unit)
@@ -69,27 +71,28 @@ func (r *Recutter) UnusualPixels() string {
 }
 
 // Recut lays a frame out afresh.
-func (r *Recutter) Recut(payloads [][]byte) (*media.Frame, error) {
+func (r *Recutter) Recut(payloads [][]byte) (frame *media.Frame, err error) {
 	carried, doubted := r.carried, r.doubted
 	r.carried, r.doubted = nil, false
-	var err error
 	r.buffer, err = unpack(append(r.buffer[:0], carried...), payloads)
 	units := split(make([][]byte, 0, 16), r.buffer)
 	if err != nil || slices.ContainsFunc(units, func(unit []byte) bool { return unit[0]&forbiddenBit != 0 }) {
 		r.carried = carried
-		r.Salvage(payloads)
+		r.salvage(payloads, false)
 		return nil, errMalformed
 	}
 	if leadingSlice(units) < 0 {
 		return nil, r.carry(units, doubted)
 	}
 	r.pictureAt = r.losses.now
+	before, brought := r.sets, broughtBy(units)
 	r.keep(units, len(split(nil, carried)))
 	sets, units, err := r.absorb(units)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		frame, err = r.layOut(sets, units, doubted, r.vetting.after(before, brought))
 	}
-	return r.layOut(sets, units, doubted)
+	r.vet(before, brought, err == nil)
+	return frame, err
 }
 
 // carry keeps for the next picture what may come before one. Filler and the like belonged to the last.
@@ -129,7 +132,7 @@ func (r *Recutter) absorb(units [][]byte) (sets parameterSets, rest [][]byte, er
 	return sets, rest, nil
 }
 
-func (r *Recutter) layOut(sets parameterSets, units [][]byte, doubted bool) (*media.Frame, error) {
+func (r *Recutter) layOut(sets parameterSets, units [][]byte, doubted bool, trust trust) (*media.Frame, error) {
 	slice := units[leadingSlice(units)]
 	named, err := namedSets(units)
 	if err != nil {
@@ -159,9 +162,12 @@ func (r *Recutter) layOut(sets parameterSets, units [][]byte, doubted bool) (*me
 			return nil, errMissingPicture
 		}
 	}
+	if trust.doubted.meets(named) {
+		return nil, errDoubtedSet
+	}
 	var preamble [][]byte
 	if known && (frame.Key || sets.unsent || !r.announced.covers(named)) {
-		if preamble, r.announced, err = sets.unitsOf(sequence, named); err != nil {
+		if preamble, r.announced, err = sets.unitsOf(sequence, named, trust.strays); err != nil {
 			return nil, err
 		}
 		sets.unsent = false

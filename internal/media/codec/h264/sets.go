@@ -67,6 +67,7 @@ func (s parameterSets) knows(pictureSetID uint32) bool {
 type idSet [(maxPictureID + 1) / 64]uint64
 
 func (s *idSet) add(id uint32)      { s[id/64] |= 1 << (id % 64) }
+func (s *idSet) remove(id uint32)   { s[id/64] &^= 1 << (id % 64) }
 func (s *idSet) has(id uint32) bool { return s[id/64]&(1<<(id%64)) != 0 }
 
 func (s *idSet) covers(other idSet) bool {
@@ -76,6 +77,15 @@ func (s *idSet) covers(other idSet) bool {
 		}
 	}
 	return true
+}
+
+func (s *idSet) meets(other idSet) bool {
+	for i := range s {
+		if other[i]&s[i] != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // namedSets returns the picture sets that a frame's slices use.
@@ -93,8 +103,8 @@ func namedSets(units [][]byte) (named idSet, err error) {
 }
 
 // unitsOf returns a sequence set and those of its picture sets that are named, with
-// as many others as fit in one payload, since later frames may name any of them.
-func (s parameterSets) unitsOf(sequence keptSequence, named idSet) (units [][]byte, chosen idSet, err error) {
+// as many others as fit in one payload, since later frames may name any of them. Strays are not among those others.
+func (s parameterSets) unitsOf(sequence keptSequence, named, strays idSet) (units [][]byte, chosen idSet, err error) {
 	units, chosen = [][]byte{sequence.unit}, named
 	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(s.pictures)), func(id uint32) bool { return s.pictures[id].sequenceID != sequence.id })
 	room := media.MaxPayload - aggregateSize(units)
@@ -107,7 +117,7 @@ func (s parameterSets) unitsOf(sequence keptSequence, named idSet) (units [][]by
 		return nil, idSet{}, errSetsTooLarge
 	}
 	for _, id := range ids {
-		if size := aggregateLength + len(s.pictures[id].unit); !chosen.has(id) && size <= room {
+		if size := aggregateLength + len(s.pictures[id].unit); !chosen.has(id) && !strays.has(id) && size <= room {
 			chosen.add(id)
 			room -= size
 		}
