@@ -68,6 +68,9 @@ func (w *world) takeOffers() (offers []string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for key, query := range w.offers {
+		if strings.HasPrefix(query.Get("label"), query.Get("twins")+"-") {
+			query.Set("twins", "both")
+		}
 		query.Del("waited") // which the publisher adds to an offer that it repeats
 		offers = append(offers, strings.Fields(key)[0]+"?"+regexp.MustCompile(`[A-Z2-7]{26}-`).ReplaceAllString(query.Encode(), ""))
 	}
@@ -198,7 +201,7 @@ func TestEachStreamGetsAStandbyOnceTheFleetHasASecondOrigin(t *testing.T) {
 		c := w.call("cup/game?token=good&languages=,,fr", func(c *caller) {
 			c.tracks = append(c.tracks, feed.Track{ID: 1, Codec: feed.Opus, Language: "spa"}, feed.Track{ID: 2, Codec: feed.Opus}, feed.Track{ID: 3, Codec: "DTS"})
 		})
-		const primary, standby = "?apart-from=second&label=first&markers=exact&priority=2&trail=1s", "?apart-from=first&label=second&markers=exact&priority=2&trail=1s"
+		const primary, standby = "?apart-from=second&label=first&markers=exact&priority=2&trail=1s&twins=both", "?apart-from=first&label=second&markers=exact&priority=2&trail=1s&twins=both"
 		for _, want := range [][]string{
 			{"/whip/cup/game.es" + primary, "/whip/cup/game" + primary},
 			{"/whip/cup/game.es" + primary, "/whip/cup/game.es" + standby, "/whip/cup/game" + primary, "/whip/cup/game" + standby},

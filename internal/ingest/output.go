@@ -144,7 +144,7 @@ func hangUp(publisher *publish.Publisher, cause error) {
 // Neither needs a permit to ask it, though: RTMP and SRT carry no keyframe requests, and the offer says so.
 func (o *output) config(r role) publish.Config {
 	label := func(r role) []string { return []string{o.id + "-" + r.String()} }
-	query := url.Values{"priority": {strconv.Itoa(o.priority)}, "label": label(r), "apart-from": label(second - r)}
+	query := url.Values{"priority": {strconv.Itoa(o.priority)}, "label": label(r), "apart-from": label(second - r), "twins": {o.id}}
 	if o.trail != "" {
 		query.Set("trail", o.trail)
 	}

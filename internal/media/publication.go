@@ -24,6 +24,8 @@ type Publication struct {
 	Lead Position
 	// Lag is how long before its origin had the frame another sender's origin may have had the same picture. It includes the sender's trail.
 	Lag time.Duration
+	// Split says that the fleet may be cut in two, so that another publication may be on air elsewhere.
+	Split bool
 }
 
 // Sighting is the last frame that a viewer has played of one track. The zero Sighting says that the viewer has not told.

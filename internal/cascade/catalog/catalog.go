@@ -67,6 +67,9 @@ func (r *Record) HearOffer(now, sentAt mono.Time, offered *wire.Heard) {
 	}
 }
 
+// Repeat has the record go up in every report for a while, as if it had changed.
+func (r *Record) Repeat(now mono.Time) { r.changedAt = now }
+
 // Reach notes a position that seems to have been live at the given time. The message may have waited in a socket through
 // a pause, so the position is dated no later than the timeline can have got there. A sender may run a sixteenth slow.
 func (r *Record) Reach(at mono.Time, position media.Position) {

@@ -76,9 +76,11 @@ func (a *Arbiter) TakeClaim(now mono.Time, claim wire.Claim) {
 // Decided says that a stream has a new publication, which voids its bids.
 func (a *Arbiter) Decided(r *catalog.Record) { a.ballots.Of(r).bid = wire.Bid{} }
 
-// TakeAsk notes that an origin needs word of a stream in every report.
+// TakeAsk notes that an origin needs word of a stream in every report. That includes its record, which outlasts its feed.
 func (a *Arbiter) TakeAsk(now mono.Time, origin topology.Peer, stream media.StreamID) {
-	b := a.ballots.Of(a.feeds.Catalog.Of(stream))
+	r := a.feeds.Catalog.Of(stream)
+	r.Repeat(now)
+	b := a.ballots.Of(r)
 	if now.Sub(b.askedAt[origin.ID()]) >= askLife {
 		a.feeds.Catalog.NewsForOrigins = true
 		b.askedAt = maps.Collect(maps.All(b.askedAt))

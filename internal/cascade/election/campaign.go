@@ -71,9 +71,14 @@ func (s *Sender) hasRival(now mono.Time) bool {
 	return now.Sub(s.campaign.rivalAt) < s.origin.timing.BidLife
 }
 
+// needsAsking reports whether the children must be asked about the sender's stream, since their reports may leave out what it needs to know.
+func (s *Sender) needsAsking(now mono.Time) bool {
+	return s.origin.hearsInTurn(now) || s.mayBeReplaced()
+}
+
 // informed returns the reports that tell the origin who has the sender's stream.
 func (s *Sender) informed(now mono.Time) *reports {
-	if s.origin.hearsInTurn(now) {
+	if s.needsAsking(now) {
 		return &s.contest.informed
 	}
 	return &s.origin.informed
@@ -120,7 +125,6 @@ func (s *Sender) reviseBid(now mono.Time, sending Sending) {
 	case s.state != standby || now < c.restUntil || !s.informed(now).fresh(now) || s.outranked(now):
 	case vacant:
 		bid = s.bidForVacancy(now, sending)
-	case s.candidate.Restarts(now): // a bid would hold back the frame that shows the two to be connected together
 	case s.arrivals.steadySince != 0 && !sending.Late && s.contest.carried(now) && s.displaces(now, now.Sub(s.arrivals.steadySince)):
 		bid = s.challenge(now)
 	}
@@ -170,8 +174,7 @@ func (s *Sender) challenge(now mono.Time) wire.Bid {
 	if c.yieldSince != 0 && now.Sub(c.yieldSince) > s.origin.timing.YieldLife {
 		s.held = nil
 	}
-	// A sender that has to be stopped has not gone, so this one is no restart of it.
-	bid.Yield = len(s.held) > 0 && s.held[0].captured.Sub(s.candidate.ShownUntil(now)) > splice.UnknownLag+s.candidate.Trail() && !s.candidate.Restarts(now)
+	bid.Yield = len(s.held) > 0 && s.held[0].captured.Sub(s.candidate.ShownUntil(now)) > splice.UnknownLag+s.candidate.Trail()
 	return bid
 }
 
@@ -200,8 +203,9 @@ func (s *Sender) Approach(now mono.Time) (waits bool) {
 	if !c.bidsAhead && s.approaches(now) && shownUntil > s.source().SessionAt {
 		c.bidsAhead, s.origin.feeds.Catalog.NewsForChildren = true, true
 	}
-	// After a restart without a goodbye, the last frames may still be on their way.
-	restarted := !s.contest.Ended && !s.candidate.Resumes(now) && s.candidate.Restarts(now)
+	// After a restart without a goodbye, the last frames may still be on their way. A sender with a trail loses its first keyframe anyway.
+	restarted := !s.contest.Ended && !s.candidate.Resumes(now) && s.rank.Trail.OrDefault() == 0 &&
+		s.rank.Priority == s.contest.Source.Priority && s.source().SenderAt.Add(splice.UnknownLag) > shownUntil
 	overlaps := s.approaches(now) || restarted || s.contest.Ended && !s.candidate.MayStartAt(now, now)
 	return overlaps && now.Sub(c.approachedAt) < s.origin.timing.LongestApproach && now.Sub(shownUntil) <= splice.UnknownLag
 }

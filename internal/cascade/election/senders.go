@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"spillway.example/spillway/internal/base/hold"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/catalog"
 	"spillway.example/spillway/internal/cascade/feed"
@@ -60,6 +61,7 @@ type Senders struct {
 	informed         reports   // on all streams at once, as in a fleet that is not selective
 	selectiveAt      mono.Time // when a child last sent a report that left streams out
 	tickedAt, wokeAt mono.Time // the origin's latest tick, and the latest after a pause
+	splitSince       mono.Time // since when the fleet may be cut in two, or zero
 }
 
 // reports is an unbroken run of reports from children that know what is on air.
@@ -81,6 +83,7 @@ type contest struct {
 	sampleLife time.Duration
 	informed   reports   // on this stream
 	heardAt    mono.Time // when any child last spoke of it
+	ranked     bool      // a sender with a priority has been on air
 
 	deliveringAt mono.Time      // when a child last said that frames are coming
 	arrivingAt   mono.Time      // when one that takes them last did
@@ -115,7 +118,7 @@ func (c *contest) presume(now mono.Time) {
 func (c *contest) advance(now, sentAt mono.Time, said *wire.OnAir) (latest bool) {
 	lastSender := c.Source.Sender
 	order := c.Update(now, sentAt, said, c.sampleLife)
-	if order > 0 {
+	if c.ranked = c.ranked || said.Priority != 0; order > 0 {
 		c.stoppedAt, c.delivered = 0, c.delivered && said.Sender == lastSender
 	}
 	return order >= 0
@@ -179,6 +182,9 @@ func (o *Senders) Add(now mono.Time, wall time.Time, stream media.StreamID, rank
 	if s.resumed {
 		source.Sender = senderID(past.Session)
 	}
+	if rank.Twins != "" {
+		source.Twins = senderID(rank.Twins)
+	}
 	source.Number = number(source, s.contest.Source, r.Cutoff, past, wall)
 	s.candidate = splice.NewCandidate(source, r, &s.contest.Tail)
 	// A sender that resumes by age alone gets a slightly different number each time, which may fall below its own cutoff.
@@ -189,7 +195,7 @@ func (o *Senders) Add(now mono.Time, wall time.Time, stream media.StreamID, rank
 		return nil, errReplaced
 	}
 	r.Pin()
-	if o.hearsInTurn(now) {
+	if s.needsAsking(now) {
 		o.feeds.Catalog.NewsForChildren = true
 	}
 	o.all, s.contest.senders = append(o.all, s), append(s.contest.senders, s)
@@ -220,6 +226,9 @@ func (o *Senders) NoteTick(now mono.Time, pause time.Duration) {
 		}
 	}
 }
+
+// NoteSplit says whether another origin may be on the other side of a split.
+func (o *Senders) NoteSplit(now mono.Time, suspected bool) { hold.While(&o.splitSince, suspected, now) }
 
 // TakeReport takes what a child's arbiter says.
 func (o *Senders) TakeReport(now, sentAt mono.Time, report *wire.Report) {
@@ -256,9 +265,15 @@ func (o *Senders) hearsInTurn(now mono.Time) bool {
 
 // Asks lists the streams of which a selective origin needs word in every report: those with a sender that is off the air, and
 // those that have stopped reaching a child that carries them. That child needs to know whether others still hear of them.
+// Any other origin asks only for the cutoffs of senders that may have been replaced.
 func (o *Senders) Asks(now mono.Time) (list []media.StreamID) {
 	if !o.hearsInTurn(now) {
-		return nil
+		for _, s := range o.all {
+			if s.mayBeReplaced() {
+				list = append(list, s.record.Stream)
+			}
+		}
+		return list
 	}
 	for _, r := range o.feeds.Catalog.Records() {
 		if c := o.contests.Of(r); now.Sub(c.missedAt) < carriedLife || slices.ContainsFunc(c.senders, func(s *Sender) bool { return !s.Airing() }) {

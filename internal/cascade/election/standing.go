@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/cascade/trail"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/origin/keyframe"
 )
 
 // Only a higher priority, or a newer sender without one, displaces a sender that is delivering. A session is closed only on proof.
@@ -59,7 +60,12 @@ func number(s, last splice.Source, cutoff int64, past signal.Past, wall time.Tim
 
 // wasReplaced reports whether a successor has been on air since the sender was, even one that has gone by now.
 func (s *Sender) wasReplaced() bool {
-	return !s.rank.StandsBy && (s.candidate.Aired() || s.standing.heedsCutoff) && s.source().Number < s.record.Cutoff
+	return s.mayBeReplaced() && s.source().Number < s.record.Cutoff
+}
+
+// mayBeReplaced reports whether the stream's cutoff decides if the sender goes on air.
+func (s *Sender) mayBeReplaced() bool {
+	return !s.rank.StandsBy && (s.candidate.Aired() || s.standing.heedsCutoff)
 }
 
 // outranked reports whether a sender that cannot stand by finds one on air that it may not displace.
@@ -146,10 +152,25 @@ func (s *Sender) provenCutoff() int64 {
 	return 0
 }
 
-// sharesEncoder reports whether another connection may have the sender's encoder. The connections of one encoder must all have
-// priorities, since those are known even in a split. A sender without one counts only once another has been heard of.
+// sharesEncoder reports whether another connection may have the sender's encoder. A sender without a priority counts only
+// once another has been heard of, or in a split if the stream has had one with a priority.
 func (s *Sender) sharesEncoder(now mono.Time) bool {
-	return !s.rank.OwnEncoder && (s.rank.StandsBy || now < s.standing.othersUntil)
+	return !s.rank.OwnEncoder && (s.rank.StandsBy || now < s.standing.othersUntil || s.contest.ranked && s.origin.splitSince != 0)
+}
+
+// askedBeyondSplit reports whether an origin on the other side of a split may ask the sender's encoder for keyframes, unknown to the voters.
+//
+// A lone sender without a priority needs no permit. So a sender that may be its standby is not asked during a split. That
+// one is asked until the split is noticed, so a sender without a priority that began about then waits for a window.
+func (s *Sender) askedBeyondSplit(now mono.Time) bool {
+	since := s.origin.splitSince
+	switch {
+	case since == 0 || s.rank.OwnEncoder:
+		return false
+	case s.rank.StandsBy:
+		return s.rank.Priority <= 0
+	}
+	return now.Sub(since) < keyframe.Window && since.Sub(s.source().SessionAt) < 2*keyframe.Window
 }
 
 // noteOtherSenders takes what a child says of the stream's other senders. One with a priority may stay connected behind a split

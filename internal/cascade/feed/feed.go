@@ -135,6 +135,9 @@ func (f *Feed) OnAir(now mono.Time) wire.OnAir {
 
 // Set is all the feeds of one node, at most one for each stream.
 type Set struct {
+	// Split says that an edge takes its fleet to be cut in two.
+	Split bool
+
 	Catalog   *catalog.Catalog
 	Directory directory.Directory
 

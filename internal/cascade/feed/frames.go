@@ -40,7 +40,7 @@ func (s *Set) assemble(now mono.Time, f *Feed, chunk *wire.Chunk) {
 		frame.Doubt += max(now.Sub(f.vouchedAt)-frame.Age, 0)
 	}
 	frame.Publication = f.frames.described
-	frame.Publication.Lag = f.Lag + f.Source.LongestTrail()
+	frame.Publication.Lag, frame.Publication.Split = f.Lag+f.Source.LongestTrail(), s.Split
 	s.streams.Of(f.Record).shown.Note(frame.Position, f.ID, f.Source, now.Add(-max(frame.Age-f.doubt, 0)))
 	s.sink.Frame(now, f.Record.Stream, frame)
 }

@@ -97,8 +97,8 @@ func (s *Split) hearsOnlyItsEdge(now mono.Time, origin *upstream.Parent) bool {
 		now.Sub(max(origin.ReachedAt, origin.KnownAt, s.monitor.awaitFrom)) > splitAfter
 }
 
-// suspected reports whether the fleet may be cut in two. An edge that has missed the signs takes another edge's word for it.
-func (s *Split) suspected(now mono.Time) bool {
+// Suspected reports whether the fleet may be cut in two. An edge that has missed the signs takes another edge's word for it.
+func (s *Split) Suspected(now mono.Time) bool {
 	return s.PartedFrom(now) != "" || s.edges.AnyParted(func(name string) bool {
 		return !slices.ContainsFunc(s.monitor.parents.Origins(), func(origin *upstream.Parent) bool {
 			return origin.Name == name && (now.Sub(origin.ReachedAt) <= splitAfter || s.origins[origin].stoppedAt > origin.ReachedAt)
@@ -135,7 +135,7 @@ func (s Side) Misses(stream media.StreamID) bool { return s != nil && !s[stream]
 
 // Side returns the streams whose senders are on the edge's side of a split, or lately were.
 func (s *Split) Side(now mono.Time) Side {
-	if !s.suspected(now) {
+	if !s.Suspected(now) {
 		return nil
 	}
 	m, side := s.monitor, Side{}
@@ -172,7 +172,7 @@ func (s *Split) Doubt(now mono.Time, stream media.StreamID) error {
 			return signal.Refuse(signal.Unavailable, "the edge has no word from origin %s, which may have %s", origin.Name, stream.Stream)
 		}
 	}
-	if s.suspected(now) {
+	if s.Suspected(now) {
 		return ErrSplit
 	}
 	return nil

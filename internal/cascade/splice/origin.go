@@ -66,6 +66,7 @@ type Candidate struct {
 	trail   time.Duration
 	sampler trail.Sampler
 	meter   trail.Meter
+	brought trail.Aired // its own samples, on air or not
 }
 
 // NewCandidate returns the candidate for a new session.
@@ -74,7 +75,13 @@ func NewCandidate(source Source, record *catalog.Record, tail *Tail) *Candidate 
 }
 
 // Digest takes each of the sender's frames, and returns its digest if it is a sample, as trail.Sampler does.
-func (c *Candidate) Digest(frame *media.Frame) int64 { return c.sampler.Digest(frame) }
+func (c *Candidate) Digest(frame *media.Frame, captured mono.Time) int64 {
+	digest := c.sampler.Digest(frame)
+	if digest > 0 || digest < 0 && frame.Alone {
+		c.brought.Add(captured, frame.Position, digest, signal.MaxTrail)
+	}
+	return digest
+}
 
 // Compare takes a sample that came while the sender was off the air, to measure its trail by.
 func (c *Candidate) Compare(now mono.Time, digest int64, captured mono.Time) {
@@ -90,19 +97,34 @@ func (c *Candidate) Trail() time.Duration { return c.trail }
 
 // ReviseTrail updates the trail. It is measured where both senders send the same bytes, and is otherwise the stated one or the default.
 func (c *Candidate) ReviseTrail(now mono.Time) {
-	measured, exact := c.meter.Read(now, c.reference())
-	allowed := c.Source.trailBehind(c.tail.Source, c.lastFrameAt(now))
-	if exact {
+	measured, allowed := c.meter.Read(now, c.reference()), c.Source.trailBehind(c.tail.Source)
+	if measured.Exact {
 		allowed = min(allowed, c.Source.Trail.Length)
 	}
-	c.trail = max(measured+hop.BeatInterval-UnknownLag, allowed)
+	// A sender that has been overtaken brings pictures that were skipped, and nothing on air matches those.
+	if ahead := c.tail.Source.Ahead; !measured.Current && ahead.Of == c.Source.Priority {
+		measured.Trail = max(measured.Trail, ahead.By)
+	}
+	c.trail = max(measured.Trail+hop.BeatInterval-UnknownLag, allowed)
+}
+
+// ahead returns by how much the sender leads the last other one on air.
+func (c *Candidate) ahead() wire.Ahead {
+	t := c.tail
+	if t.Source.Sender == c.Source.Sender {
+		return t.Source.Ahead
+	}
+	if by := c.brought.Ahead(&t.Samples); by > 0 {
+		return wire.Ahead{By: by + 2*t.doubt, Of: t.Source.Priority} // the tail dates its samples as early as they can be
+	}
+	return wire.Ahead{}
 }
 
 // reference describes the sender on air. If that opened with the same frame long before, both play the same
 // file or test pattern. This sender is then a replay, and not a connection that trails by all that time.
 func (c *Candidate) reference() trail.Reference {
 	t := c.tail
-	ref := trail.Reference{Aired: &t.Samples, FrameAt: t.FrameAt, Identity: t.Source.Priority, Limit: signal.MaxTrail}
+	ref := trail.Reference{Aired: &t.Samples, FrameAt: t.FrameAt, Identity: t.Source.Priority, Limit: signal.MaxTrail, ConnectedAt: c.Source.SessionAt}
 	if t.Source.Opening == c.sampler.Opening && c.Source.SessionAt.Sub(t.Source.SessionAt) > trail.SettleTime {
 		ref.Limit = trail.SettleTime
 	}
@@ -138,11 +160,6 @@ func (c *Candidate) Resumes(now mono.Time) bool {
 	return !c.aired && c.tailIsLatest(now) && c.Source.Resumes(c.tail.Source)
 }
 
-// Restarts reports whether the sender counts as the last one on air, started again.
-func (c *Candidate) Restarts(now mono.Time) bool {
-	return c.Source.restarts(c.tail.Source, c.lastFrameAt(now))
-}
-
 // MayStartAt reports whether a keyframe that was captured at the given time follows all that was shown.
 func (c *Candidate) MayStartAt(now, captured mono.Time) bool {
 	return c.Resumes(now) || c.gap(now, captured) > 0
@@ -170,7 +187,7 @@ type Joint struct {
 func (c *Candidate) Start(now mono.Time, wall time.Time, arrived, captured, wokeAt mono.Time) Joint {
 	r, t := c.record, c.tail
 	c.meter.Settle(c.reference())
-	c.Source.Opening, c.Source.Skipped, c.Source.Restarted = c.sampler.Opening, c.trail, c.Restarts(now)
+	c.Source.Opening, c.Source.Skipped, c.Source.Ahead = c.sampler.Opening, c.trail, c.ahead()
 	joint := Joint{Start: max(media.Position(wall.UnixMicro()*9/100)-media.Ticks(now.Sub(arrived)), media.Second), Floor: r.Position}
 	stoppedAt := r.PositionAt
 	if c.tailIsLatest(now) {

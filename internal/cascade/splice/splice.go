@@ -50,15 +50,10 @@ func (s Source) Resumes(other Source) bool {
 // LongestTrail returns the greater of the stated trail, or its default, and the one that the sender went on air with.
 func (s Source) LongestTrail() time.Duration { return max(s.Trail.OrDefault(), s.Skipped) }
 
-// restarts reports whether a sender that states no trail is the last one, started again: the two have
-// the same priority, and were never connected together. An offer can overtake the last frames by a little.
-func (s Source) restarts(last Source, lastFrameAt mono.Time) bool {
-	return !s.Trail.Stated && s.SenderAt.Add(UnknownLag) > lastFrameAt && s.Priority == last.Priority
-}
-
-// trailBehind returns the trail to allow for where none has been measured.
-func (s Source) trailBehind(last Source, lastFrameAt mono.Time) time.Duration {
-	if s.Sender == last.Sender || s.restarts(last, lastFrameAt) {
+// trailBehind returns the trail to allow for where none has been measured. Only the same sender, or its twin,
+// has none. An encoder that has started again cannot be told from a second one, which may be later.
+func (s Source) trailBehind(last Source) time.Duration {
+	if s.Sender == last.Sender || s.Twins != 0 && s.Twins == last.Twins {
 		return 0
 	}
 	return s.Trail.OrDefault()
@@ -112,20 +107,13 @@ func (s *Shown) fit(now, sentAt mono.Time, offer *wire.Offer) (floor media.Posit
 		return floor, described
 	}
 	frameAt, doubt := sentAt.Add(-offer.Age), offer.Doubt+now.Sub(sentAt)
-	slack := doubt + max(source.trailBehind(s.source, s.by), source.Skipped)
-	lead, restarted := offer.Lead, source.Restarted
+	slack, lead := doubt+max(source.trailBehind(s.source), source.Skipped), offer.Lead
 	if s.publication != offer.Follows {
-		lead, restarted = offer.Position+media.Ticks(s.by.Sub(frameAt)+slack+offer.Lag)-s.position, source.restarts(s.source, s.by)
+		lead = offer.Position + media.Ticks(s.by.Sub(frameAt)+slack+offer.Lag) - s.position
+	} else if source.Restarted {
+		lead += media.Ticks(signal.DefaultTrail)
 	}
 	described.Concurrent, described.Lead = source.SessionAt.Add(doubt+UnknownLag) < s.by.Add(-doubt), lead
-	// A sender counts as a restart only if the last one had stopped. An edge or viewer that has had more of the last one,
-	// as on the other side of a split, knows that there are two encoders, and must skip the trail.
-	if restarted {
-		described.Lead += media.Ticks(signal.DefaultTrail)
-	}
-	if described.Concurrent {
-		lead = described.Lead
-	}
 	if source.SessionAt.Add(-slack) <= s.by {
 		floor += max(lead, 0)
 	}

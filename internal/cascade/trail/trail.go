@@ -67,7 +67,12 @@ type Aired struct {
 	VideoAt, AudioAt mono.Time // when the latest sample of each kind was on air; zero if none was
 	samples          map[int64]airedSample
 	prunedAt         mono.Time
+	firstAt          mono.Time // when the earliest was on air
+	round            round     // of the latest sample that was on air before
 }
+
+// round is the time from a sample to its return in a loop.
+type round struct{ from, to mono.Time }
 
 type airedSample struct {
 	position media.Position
@@ -82,7 +87,10 @@ func (a *Aired) Add(at mono.Time, position media.Position, digest int64, keep ti
 		return
 	}
 	if a.samples == nil {
-		a.samples = map[int64]airedSample{}
+		a.samples, a.firstAt = map[int64]airedSample{}, at
+	}
+	if known && at.Sub(last.at) > RepeatWindow && (digest > 0 || a.VideoAt == 0) {
+		a.round = round{last.at, at}
 	}
 	a.samples[digest] = airedSample{position, at, known && at.Sub(last.at) <= RepeatWindow}
 	if digest > 0 {
@@ -96,6 +104,26 @@ func (a *Aired) Add(at mono.Time, position media.Position, digest int64, keep ti
 	}
 }
 
+// latestAt returns the time of the latest video sample, or of the latest audio sample if there is no video.
+func (a *Aired) latestAt() mono.Time { return cmp.Or(a.VideoAt, a.AudioAt) }
+
+// loopedAt reports whether the sender is playing a loop, and the given time is within its latest round.
+func (a *Aired) loopedAt(at mono.Time) bool {
+	return a.round.to != 0 && a.latestAt().Sub(a.round.to) <= SettleTime && at >= a.round.from
+}
+
+// Ahead returns how much sooner than the other's sender this one had their last common sample, or zero if they have had none lately.
+func (a *Aired) Ahead(other *Aired) (ahead time.Duration) {
+	latest := other.latestAt().Add(-SettleTime)
+	for digest, theirs := range other.samples {
+		own, found := a.samples[digest]
+		if by := theirs.at.Sub(own.at); found && !own.repeated && !theirs.repeated && (theirs.at > latest || theirs.at == latest && by > ahead) {
+			latest, ahead = theirs.at, by
+		}
+	}
+	return max(ahead, 0)
+}
+
 // Reference describes the sender on air to a Meter.
 type Reference struct {
 	Aired   *Aired
@@ -104,6 +132,8 @@ type Reference struct {
 	Identity int
 	// Limit is the longest trail to believe.
 	Limit time.Duration
+	// ConnectedAt is when the measured sender's session began. While a loop is on air, a match with anything earlier is with its last round.
+	ConnectedAt mono.Time
 }
 
 // Meter measures the trail of a sender that is off the air. Its zero value is ready.
@@ -134,8 +164,15 @@ func (m *Meter) Add(now mono.Time, digest int64, captured mono.Time) {
 	m.open = append(m.open, sample{digest, now, captured, repeated})
 }
 
-// Read returns the trail by the latest sample that both senders have brought, or zero. It is exact if they are still seen to send the same bytes.
-func (m *Meter) Read(now mono.Time, ref Reference) (trail time.Duration, exact bool) {
+// Measurement is what a Meter has found. The zero Measurement is nothing.
+type Measurement struct {
+	Trail   time.Duration // by the latest sample that both senders have brought
+	Exact   bool          // they are still seen to send the same bytes
+	Current bool          // that sample is of the present sender's turn on air
+}
+
+// Read returns the measurement against the sender on air.
+func (m *Meter) Read(now mono.Time, ref Reference) Measurement {
 	for ; len(m.open) > 0 && now.Sub(m.open[0].arrived) > SettleTime; m.open = m.open[1:] {
 		m.settled.compare(m.open[0], ref)
 	}
@@ -144,9 +181,9 @@ func (m *Meter) Read(now mono.Time, ref Reference) (trail time.Duration, exact b
 		r.compare(s, ref)
 	}
 	if r.identity != ref.Identity {
-		return 0, false
+		return Measurement{}
 	}
-	return r.trail, r.agreement > 0
+	return Measurement{r.trail, r.agreement > 0, ref.Aired.firstAt != 0 && r.airedAt >= ref.Aired.firstAt}
 }
 
 // Settle closes the open comparisons. Call it as the sender goes on air, when the reference is about to be lost.
@@ -159,6 +196,7 @@ func (r *reading) compare(s sample, ref Reference) {
 	case s.repeated || aired.repeated:
 	case found && (aired.at < r.airedAt.Add(-matchSlack) || trail > ref.Limit):
 		// Each connection sends in order, so this is an earlier round of a loop.
+	case found && aired.at < ref.ConnectedAt && ref.Aired.loopedAt(aired.at):
 	case found:
 		*r = reading{ref.Identity, trail, aired.at, min(r.agreement+1, 2)}
 	case s.digest > 0 && dueAt.Sub(r.airedAt) > matchSlack && ref.FrameAt.Sub(dueAt) > matchSlack:

@@ -22,8 +22,8 @@ func play(keys int, lag, limit time.Duration, primary, standby func(n int) int64
 		}
 		if own := elapsed - lag; own >= 0 && own%period == 0 {
 			meter.Add(now, standby(int(own/period)), now)
-			trail, ok := meter.Read(now, ref)
-			trails, exact = append(trails, trail), append(exact, ok)
+			got := meter.Read(now, ref)
+			trails, exact = append(trails, got.Trail), append(exact, got.Exact)
 		}
 	}
 	return trails, exact

@@ -78,6 +78,7 @@ func (o *Origin) Tick(now mono.Time) (next mono.Time) {
 	}
 	if round {
 		o.edges.NextRound(now)
+		o.senders.NoteSplit(now, o.edges.AnyParted(func(origin string) bool { return origin != o.self.Name }))
 		o.audiences.nextRound(now)
 		o.feeds.Directory.Tidy(now, o.feeds.Directory.Version())
 		o.children.ReviewUplink(now, o.Ready(now))

@@ -284,6 +284,7 @@ func (e *Edge) Tick(now mono.Time) (next mono.Time) {
 	}
 	if round {
 		e.Note(now, e.edges.NextRound(now), e.standing.LostEdges)
+		e.feeds.Split = e.Suspected(now)
 		e.feeds.Directory.Tidy(now, e.feeds.Directory.Version())
 	}
 	e.tickParents(now, beat, round)

@@ -125,10 +125,18 @@ type Source struct {
 	SessionAge time.Duration // since this session's
 	Trail      signal.Trail
 	Skipped    time.Duration // the trail that it went on air with
-	Restarted  bool          // its origin took it for the last sender, started again, and so skipped no default trail
+	Restarted  bool          // its origin, of an earlier release, took it for the last sender and skipped no default trail
 	Opening    int64         // the digest of this session's first sample
+	Twins      PublicationID // the same for senders that get each frame at the same moment, or zero
+	Ahead      Ahead
 
 	unknown string // what a later release says of the sender, which goes wherever the Source is copied
+}
+
+// Ahead says how much sooner a sender brought the same frames than the one that it took the stream from.
+type Ahead struct {
+	By time.Duration
+	Of int // the priority of that one, which stays the same when it connects anew
 }
 
 func (s *Source) code(c *framing.Coder, epoch Epoch) {
@@ -142,6 +150,9 @@ func (s *Source) code(c *framing.Coder, epoch Epoch) {
 		c.Age(&s.Trail.Length)
 		c.Age(&s.Skipped)
 		framing.Number(c, &s.Opening)
+		framing.Number(c, &s.Twins)
+		c.Age(&s.Ahead.By)
+		framing.Number(c, &s.Ahead.Of)
 		c.Unknown(&s.unknown)
 	})
 }

@@ -105,20 +105,25 @@ func parseRank(rawQuery string) (signal.Rank, error) {
 	if own && slices.ContainsFunc(query["encoder"], func(value string) bool { return value != "own" }) {
 		return signal.Rank{}, signal.Refuse(signal.BadRequest, "encoder=%.20q is not known: write encoder=own if no other connection shares this encoder, or leave it out", strings.Join(query["encoder"], ","))
 	}
+	for _, given := range query["twins"] {
+		if err := signal.CheckName("twins", given); err != nil {
+			return signal.Rank{}, err
+		}
+	}
 	if !query.Has("priority") {
 		for key, values := range query {
 			if resemblesPriority(key) || strings.Contains(strings.ToLower(strings.Join(values, ",")), "priority=") {
 				return signal.Rank{}, signal.Refuse(signal.BadRequest, "%.20q seems to hold a mistyped priority: write ?priority=N, or &priority=N after another key", key)
 			}
 		}
-		return signal.Rank{Trail: trail, OwnEncoder: own}, nil
+		return signal.Rank{Trail: trail, OwnEncoder: own, Twins: query.Get("twins")}, nil
 	}
 	text := strings.TrimSpace(strings.Join(query["priority"], ","))
 	priority, err := strconv.Atoi(text)
 	if err != nil || priority < -signal.MaxPriority || priority > signal.MaxPriority {
 		return signal.Rank{}, signal.Refuse(signal.BadRequest, "priority=%.20q is not a whole number from %d to %d", text, -signal.MaxPriority, signal.MaxPriority)
 	}
-	return signal.Rank{Priority: priority, StandsBy: true, Trail: trail, OwnEncoder: own}, nil
+	return signal.Rank{Priority: priority, StandsBy: true, Trail: trail, OwnEncoder: own, Twins: query.Get("twins")}, nil
 }
 
 // parseTrail reads trail=DURATION. It requires a unit, since a bare number could be seconds or milliseconds.

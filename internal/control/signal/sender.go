@@ -12,6 +12,8 @@ type Rank struct {
 	// OwnEncoder says that no other connection shares its encoder, so it may be asked for keyframes without a permit.
 	OwnEncoder bool
 	Trail      Trail
+	// Twins is a name that senders share if they send each frame at the same moment. No trail is assumed between them.
+	Twins string
 }
 
 // SamePlace reports whether two senders gave the same priority, or both gave none.

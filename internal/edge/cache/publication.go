@@ -24,6 +24,8 @@ type Publication struct {
 	lag    atomic.Int64 // as the latest frame gave it
 	offset atomic.Int64 // a position, less the time at which it would arrive undelayed
 
+	rivalAt atomic.Int64 // when another sender may last have been on air elsewhere
+
 	pictured media.Position // the highest on any layer; the writer's
 	history  history
 
@@ -82,6 +84,9 @@ func (p *Publication) add(now mono.Time, f *media.Frame) {
 	}
 	if liveAt == 0 || f.Position > p.positionAt(now) {
 		p.offset.Store(int64(f.Position - media.Ticks(now.Sub(0))))
+	}
+	if f.Publication.Split || liveAt == 0 && p.concurrent {
+		p.rivalAt.Store(int64(now))
 	}
 	p.newest.Store(int64(max(f.Position, p.newestPosition())))
 	p.lag.Store(int64(f.Publication.Lag))

@@ -20,6 +20,8 @@ const (
 	shiftStep media.Position = 1 << 26
 	// audioRounding is the most that a position loses on its way through a 48 kHz timestamp.
 	audioRounding = 4
+	// rivalLife is longer than an edge takes to notice a split, and than the other side takes to change its sender after a heal.
+	rivalLife = 3 * time.Second
 )
 
 // resumption is how a viewer's timestamps carry on from its last session.
@@ -62,6 +64,9 @@ func (c *Cursor) placed() bool {
 	}
 	after, video, audio := c.unshift(sawThis), c.playedUpTo(c.seen, media.H264), c.playedUpTo(c.heard, media.Opus)
 	switch {
+	case c.nameless() && p.mayHaveRival(c.came):
+		video = c.byTime(media.Sighting{})
+		audio = video
 	case c.nameless(): // openingKey orders its video by time
 		audio = lastBefore(c.came, p.Audio())
 	case c.seen.Name == 0:
@@ -81,6 +86,12 @@ func (c *Cursor) placed() bool {
 
 // nameless reports whether the viewer has moved with a timestamp alone. That may be of another publication, so it begins at a keyframe that came after its request.
 func (r *resumption) nameless() bool { return r.after != nil && r.seen.Name == 0 && r.heard.Name == 0 }
+
+// mayHaveRival reports whether a viewer who came at the given time may have been watching another sender, beyond a split.
+func (p *Publication) mayHaveRival(came mono.Time) bool {
+	at := mono.Time(p.rivalAt.Load())
+	return at != 0 && came.Sub(at) < rivalLife
+}
 
 // unshift sets the viewer's shift, and returns the position of its timestamp.
 func (c *Cursor) unshift(sawThis bool) media.Position {

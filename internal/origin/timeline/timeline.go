@@ -49,6 +49,7 @@ type Timeline struct {
 	began   mono.Time
 	margin  media.Position // how far the timeline should run from our clock
 	pacedAt mono.Time
+	slewed  media.Position // the sum of what keepPace has added
 
 	stalled    bool           // a silence has been skipped that may have been a backlog
 	liveMargin media.Position // the lead's margin once that has drained
@@ -244,12 +245,17 @@ func (t *Timeline) keepPace(now mono.Time) {
 	if ahead > 0 {
 		change = -change
 	}
+	before := t.lead.offset
 	for layer := range media.MaxLayers {
 		t.tracks[layer].offset += change
 	}
 	if t.soundOnly && abs(ahead) > paceTolerance+driftTolerance {
 		t.lead.offset -= max(min(ahead, driftTolerance), -driftTolerance)
 	}
+	t.slewed = max(t.slewed+t.lead.offset-before, 0)
 }
+
+// Slewed returns how much lateness has been put down to a slow clock, and is hidden from DueAt. A path that has become slower looks the same.
+func (t *Timeline) Slewed() time.Duration { return t.slewed.Duration() }
 
 func abs(p media.Position) media.Position { return max(p, -p) }

@@ -2,6 +2,7 @@ package treesim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -110,6 +111,7 @@ type encoder struct {
 	requests int
 
 	still  bool // every second keyframe of a layer looks the same, as x264's of a still picture do
+	loop   int  // the keyframes of a layer look the same again after so many, as those of a looped clip do
 	hushed bool // every frame of sound looks the same
 }
 
@@ -446,11 +448,11 @@ func (s *sender) frame(track media.TrackID, at instant, key bool) *media.Frame {
 	for i := range chunks {
 		frame.Payloads = append(frame.Payloads, truth{at.captured, at.number, uint16(i), uint16(chunks)}.payload(size))
 	}
-	if at.still && key && track != media.Audio || s.hushed && track == media.Audio {
+	if (at.still || s.loop > 0) && key && track != media.Audio || s.hushed && track == media.Audio {
 		// The truth in them must differ. But bytes that are followed by their own CRC all have one CRC, which is what origins compare.
 		last, sum := &frame.Payloads[chunks-1], crc32.ChecksumIEEE(bytes.Join(frame.Payloads, nil))
 		if *last = binary.LittleEndian.AppendUint32(*last, sum); track != media.Audio {
-			*last = append(*last, byte(track), byte(at.captured.Sub(0)/s.keyInterval%2))
+			*last = append(*last, byte(track), byte(int(at.captured.Sub(0)/s.keyInterval)%cmp.Or(s.loop, 2)))
 		}
 	}
 	return frame

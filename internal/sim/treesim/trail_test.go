@@ -83,10 +83,14 @@ func TestALaterStandbyThatConnectsJustAfterItsPrimaryHasGoneRepeatsNothing(t *te
 	})
 }
 
-func TestARestartedEncoderWaitsForNoTrail(t *testing.T) {
-	eachSeed(t, 20, func(w *world) {
+func TestARestartedEncoderWaitsOnlyForItsTrail(t *testing.T) {
+	eachSeed(t, 40, func(w *world) {
 		w.delay = everywhere(40 * time.Millisecond)
-		s, _ := w.twoEncoders(stockEncoder, [2]signal.Rank{pick(w, []signal.Rank{plain, backup})}, signal.Trail{})
+		trail, limit := noTrail, 1500*time.Millisecond
+		if w.seed > 20 {
+			trail, limit = signal.Trail{}, signal.DefaultTrail+stockEncoder.keyInterval+500*time.Millisecond
+		}
+		s, _ := w.twoEncoders(stockEncoder, [2]signal.Rank{pick(w, []signal.Rank{plain, backup})}, trail)
 		// If it is back at once, its offer overtakes its last frames.
 		away := 400 * time.Millisecond
 		if w.seed%4 < 2 {
@@ -96,7 +100,7 @@ func TestARestartedEncoderWaitsForNoTrail(t *testing.T) {
 		s.leave(w.seed%2 == 0)
 		s.dialAt = w.now.Add(away)
 		gap := w.measure(5 * time.Second).stall
-		w.require(gap < 1500*time.Millisecond, "the video froze for %v", gap)
+		w.require(gap < limit, "the video froze for %v", gap)
 	})
 }
 
@@ -223,7 +227,7 @@ func healWithin(t *testing.T, limit time.Duration) {
 	})
 }
 
-// The newer sender's origin has lost the older one, so it takes the newer for a restart. Viewers come to it by a move or by the heal.
+// The newer sender's origin has lost the older one, and cannot tell that it is still on air. Viewers come to the newer by a move or by the heal.
 func TestAnEncoderThatStartsBeyondACutIsNoRestartForThoseWhoHadTheOther(t *testing.T) {
 	eachSeed(t, 30, func(w *world) {
 		w.build(shape{origins: 2, edges: 2})
@@ -238,7 +242,6 @@ func TestAnEncoderThatStartsBeyondACutIsNoRestartForThoseWhoHadTheOther(t *testi
 		w.addViewers()
 		w.run(5 * time.Second)
 		w.separate()
-		// Any sooner, and its own side could not tell it from a restart. The manual requires a priority or a trail for that.
 		newer.dialAt = w.now.Add(newer.behind + w.upTo(10*time.Second))
 		w.every(10*time.Millisecond, func() { older.dialAt = mono.Never })
 		w.run(newer.dialAt.Sub(w.now) + 4*time.Second + w.upTo(6*time.Second))

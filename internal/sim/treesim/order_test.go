@@ -1,0 +1,185 @@
+package treesim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/lab/link"
+)
+
+var noTrail = signal.Trail{Stated: true}
+
+func TestALaterEncoderThatFollowsAnotherOfItsRankRepeatsNothing(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		rank := pick(w, []signal.Rank{plain, backup})
+		first, second := w.twoEncoders(pick(w, []encoding{stockEncoder, browser}), [2]signal.Rank{rank, rank}, signal.Trail{})
+		first.leave(w.seed%2 == 0)
+		first.dialAt, second.dialAt = mono.Never, w.now.Add(w.upTo(2*time.Second))
+		w.run(10 * time.Second)
+		w.requireStates(second)
+	})
+}
+
+func TestAConnectionThatWasOvertakenRepeatsNothingWhenItReturns(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		w.build(small)
+		w.run(time.Second)
+		both := w.connect(stockEncoder, pairings[0][:]...)
+		for _, s := range both {
+			s.rank.Trail, s.stock = noTrail, true
+		}
+		late, early := both[0], both[1]
+		late.lag, early.dialAt = 2*time.Second+w.upTo(8*time.Second), mono.Never
+		w.addViewers()
+		w.run(late.lag + 3*time.Second)
+		early.dialAt = 0
+		w.run(late.lag + steady + w.upTo(2*time.Second))
+		w.impairAll(late.prefer, link.Settings{Cut: link.Both})
+		for end := w.now.Add(recovery); early.session.state != signal.OnAir && w.now < end && w.failure == nil; {
+			w.run(100 * time.Millisecond)
+		}
+		w.requireStates(early)
+		w.impairAll(late.prefer, link.Settings{})
+		w.run(time.Second + w.upTo(time.Second))
+		early.silent = true
+		w.run(late.lag + 6*time.Second)
+		w.requireStates(late)
+	})
+}
+
+func TestAnEncoderThatRestartsInALoopIsBackAtOnce(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		s, _ := w.twoEncoders(stockEncoder, [2]signal.Rank{pick(w, []signal.Rank{plain, backup})}, noTrail)
+		s.loop = 6 + w.random.IntN(20)
+		round := time.Duration(s.loop) * s.keyInterval
+		w.run(round + 2*s.keyInterval + w.upTo(round))
+		away := s.keyInterval + w.upTo(3*time.Second)
+		s.leave(true)
+		s.dialAt = w.now.Add(away)
+		gap := w.measure(away + 6*time.Second).stall
+		w.require(gap < away+time.Second, "after %v away in a loop of %v, the video froze for %v", away, round, gap)
+	})
+}
+
+func TestRandomFaultsOfLoopsAndSendersThatStateNothing(t *testing.T) {
+	eachSeed(t, *schedules/40, func(w *world) {
+		ranks := pick(w, [][2]signal.Rank{pairings[0], {backup, backup}, {plain, backup}})
+		first, second := w.twoEncoders(stockEncoder, ranks, signal.Trail{})
+		both := []*sender{first, second}
+		if w.seed%3 != 0 { // both pass on one clip
+			first.loop = 2 + w.random.IntN(12)
+			second.loop = first.loop
+		}
+		w.run(w.upTo(30 * time.Second))
+		second.dialAt = 0
+		for range 1 + w.random.IntN(6) {
+			length := w.upTo(pick(w, []time.Duration{time.Second, 4 * time.Second, 8 * time.Second}))
+			w.after(w.upTo(3*faultsFor), func() { w.after(length, w.connectionFault(both, length)) })
+		}
+		w.run(3*faultsFor + 7*recovery)
+		w.requireFlow(2*time.Second, 400*time.Millisecond)
+	})
+}
+
+func TestTwinsSkipNoTrailBetweenThem(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		rank := signal.Rank{Priority: 1, StandsBy: true, Twins: "gateway", Trail: signal.Trail{Stated: true, Length: 4 * time.Second}}
+		first, second := w.inTurn(stockEncoder, rank, rank)
+		first.stock, second.stock, second.dialAt, first.still = true, true, 0, w.seed%2 == 0
+		w.run(3*time.Second + w.upTo(10*time.Second))
+		w.breakSender(first, int(w.seed))
+		gap := w.measure(8 * time.Second).stall
+		w.require(gap <= stockEncoder.keyInterval+time.Second, "the twin took %v", gap)
+	})
+}
+
+func TestAViewerWhoCrossesASplitWithATimestampAloneSeesNothingTwice(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		w.build(shape{origins: 2, edges: 2})
+		w.run(time.Second)
+		both := w.connect(stockEncoder, pairings[0][:]...)
+		for i, s := range both {
+			s.unstated, s.stock, s.encoder, s.chunks = true, true, new(encoder), 1+i
+		}
+		both[1].behind, both[1].dialAt = signal.DefaultTrail, w.now.Add(3*time.Second)
+		w.addViewers()
+		w.run(8*time.Second + w.upTo(2*time.Second))
+		w.separate()
+		w.run(w.upTo(12 * time.Second))
+		v := w.viewers[0]
+		v.stock = true
+		v.join(w.edges[1])
+		w.run(8 * time.Second)
+		w.require(w.now.Sub(v.arrivedAt) < time.Second, "the viewer has no picture")
+	})
+}
+
+func TestAnEncoderThatStartsInASplitWithOneUnrankedConnectionIsAskedInTurn(t *testing.T) {
+	eachSeed(t, 30, func(w *world) {
+		w.build(shape{origins: 2, edges: 2})
+		w.run(time.Second)
+		e := stockEncoder
+		e.deaf = false
+		ranks := [][]signal.Rank{{plain, backup}, {backup, plain}}[w.seed%2]
+		both := w.connect(e, ranks...)
+		const splitIn = 8 * time.Second
+		for _, s := range both {
+			s.stock, s.dialAt = true, w.now.Add(splitIn+w.upTo(3*time.Second))
+			if s.rank == backup && w.seed%3 == 0 {
+				s.dialAt = 0
+			}
+		}
+		w.askAlways()
+		w.run(splitIn)
+		w.separate()
+		before := both[0].requests
+		w.run(20 * time.Second)
+		w.require(both[0].requests > before+3, "it was asked %d times", both[0].requests-before)
+	})
+}
+
+func TestARestartedOriginAsksWhetherASenderWasReplaced(t *testing.T) {
+	eachSeed(t, 6, func(w *world) {
+		older, newer := w.inTurn(stockEncoder, plain, plain)
+		older.leave(false)
+		older.dialAt, newer.encoder, newer.dialAt = mono.Never, new(encoder), 0
+		w.run(8 * time.Second)
+		newer.leave(true)
+		newer.dialAt = mono.Never
+		for _, origin := range w.origins[:1] { // these make each record's turn in the reports rare
+			for batch := range 20 {
+				for i := range 20 {
+					w.airBriefly(origin, media.StreamID{Broadcast: "past", Stream: fmt.Sprint(batch, "-", i)})
+				}
+				w.run(600 * time.Millisecond)
+			}
+		}
+		w.run(20*time.Second + w.upTo(5*time.Second))
+		older.prefer.kill()
+		older.prefer.start()
+		for !older.prefer.node.Ready(w.now) && w.failure == nil {
+			w.run(10 * time.Millisecond)
+		}
+		older.dialAt = 0
+		w.stopWhenReplaced(older)
+		before := w.now
+		w.run(5 * time.Second)
+		w.requireReplaced(older)
+		w.require(w.viewers[0].arrivedAt < before, "the replaced sender was shown")
+	})
+}
+
+// airBriefly publishes one keyframe of a stream.
+func (w *world) airBriefly(origin *host, stream media.StreamID) {
+	p, err := origin.asOrigin().Publish(w.now, origin.wallClock(), stream, plain, signal.Past{})
+	if w.require(err == nil, "%v was refused: %v", stream, err); err != nil {
+		return
+	}
+	frame := &media.Frame{Codec: media.H264, Key: true, Layers: 1, Payloads: [][]byte{truth{w.now, 1, 0, 1}.payload(truthSize)}}
+	origin.do(func() { p.Deliver(w.now, origin.wallClock(), frame, w.now) })
+	w.after(300*time.Millisecond, func() { origin.do(func() { p.End(w.now) }) })
+}

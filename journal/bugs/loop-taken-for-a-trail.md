@@ -1,0 +1,19 @@
+# The last round of a loop was taken for a trail
+
+Ids: cascade-13, gateway-20 of f187c207
+
+State: fixed
+
+Found by: a model tester (cascade, and gateway)
+
+**How it showed.** An encoder that reconnected in a looped clip stayed off the air for a whole round.
+
+**Cause.** Its first keyframe matched the same one of the last round.
+
+**Fix.** While the samples on air are seen to recur, a match with one from before the sender connected is ignored. Ignoring every such match would let a delayed copy of live pictures repeat them.
+
+**Cost.** A delayed copy that connects during a loop is measured only once it brings a picture that was aired after it connected.
+
+**What is left.** An origin that has not seen the clip recur cannot tell it from a delayed copy. So an encoder that is away just as its first round ends still waits for a round.
+
+**Tests.** `TestAnEncoderThatRestartsInALoopIsBackAtOnce`.

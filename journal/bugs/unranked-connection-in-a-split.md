@@ -1,0 +1,19 @@
+# A split let two origins ask one encoder together
+
+Ids: leads-10 of f187c207
+
+State: fixed
+
+Found by: a model tester (leads)
+
+**How it showed.** An encoder with one connection without a priority, and a standby at -1, got keyframe requests 0.01 s apart.
+
+**Cause.** The first needs no permit until it hears of another, and the split kept it from hearing.
+
+**Fix.** During a suspected split, a sender of priority 0 or less is not asked. One without a priority waits a window if it began as the split did, and needs permits if its stream has had a sender with a priority. Requiring permits of every lone sender would leave it without keyframes whenever one of two machines dies.
+
+**Cost.** Such a standby needs periodic keyframes, or `encoder=own`.
+
+**What is left.** Sides that have never met suspect no split. A connection without a priority is also not covered beside one with a positive priority that its origin has never heard of.
+
+**Tests.** `TestAnEncoderThatStartsInASplitWithOneUnrankedConnectionIsAskedInTurn`.
