@@ -62,7 +62,8 @@ func TestAPathThatHasLongBeenSlowerStillAgesItsFrames(t *testing.T) {
 				t.Fatal(r.closed)
 			}
 		}
-		if r.age < roundTrip-frameTime || r.age > roundTrip+150*time.Millisecond {
+		removed := r.sender.timeline.Slewed()
+		if want := late - max(removed-roundTrip, 0); removed < late/3 || (r.age-want).Abs() > 2*frameTime {
 			t.Errorf("with a round trip of %v, a frame counts as %v old", roundTrip, r.age)
 		}
 	}
