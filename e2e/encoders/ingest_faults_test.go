@@ -193,11 +193,11 @@ func TestIngestHandsOverToAStandbyGatewayAndEndsARevokedFeed(t *testing.T) {
 	}
 }
 
-// The encoder that is replaced has lost power, so its connection is still open. The new one makes only one keyframe.
+// The encoder that is replaced has lost power, so its connection is still open. The new one makes only one keyframe, which any trail would skip.
 func TestIngestHasARestartedEncoderBackAtItsFirstKeyframe(t *testing.T) {
 	t.Parallel()
 	f := startOwnFleet(t)
-	g := startGateway(t, f.door)
+	g := startGateway(t, f.door, "--trail", "0")
 	encoder := func(options string) *exec.Cmd {
 		return g.ffmpeg("rtmp", f.target("game"), liveInputs+plainH264+"-c:a aac "+options)
 	}

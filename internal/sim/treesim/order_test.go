@@ -136,6 +136,7 @@ func TestAnEncoderThatStartsInASplitWithOneUnrankedConnectionIsAskedInTurn(t *te
 		w.askAlways()
 		w.run(splitIn)
 		w.separate()
+		w.splitUntil = 0 // so that no two requests are excused
 		before := both[0].requests
 		w.run(20 * time.Second)
 		w.require(both[0].requests > before+3, "it was asked %d times", both[0].requests-before)
@@ -144,7 +145,12 @@ func TestAnEncoderThatStartsInASplitWithOneUnrankedConnectionIsAskedInTurn(t *te
 
 func TestARestartedOriginAsksWhetherASenderWasReplaced(t *testing.T) {
 	eachSeed(t, 6, func(w *world) {
-		older, newer := w.inTurn(stockEncoder, plain, plain)
+		w.build(small)
+		w.run(time.Second)
+		both := w.connect(stockEncoder, plain, plain)
+		older, newer := both[0], both[1]
+		newer.dialAt = mono.Never
+		w.run(4 * time.Second)
 		older.leave(false)
 		older.dialAt, newer.encoder, newer.dialAt = mono.Never, new(encoder), 0
 		w.run(8 * time.Second)
@@ -166,10 +172,11 @@ func TestARestartedOriginAsksWhetherASenderWasReplaced(t *testing.T) {
 		}
 		older.dialAt = 0
 		w.stopWhenReplaced(older)
-		before := w.now
+		w.every(10*time.Millisecond, func() {
+			w.require(older.session == nil || older.session.state != signal.OnAir, "the replaced sender is on air")
+		})
 		w.run(5 * time.Second)
 		w.requireReplaced(older)
-		w.require(w.viewers[0].arrivedAt < before, "the replaced sender was shown")
 	})
 }
 
