@@ -192,6 +192,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An encoder that started late passed for a distant one](late-start-passes-for-a-long-path.md)
 - [An edge gave up a layer just before the origin did](layer-left-before-its-repair.md)
 - [A change of layer stepped back](layers-out-of-step.md)
+- [A trail was measured in one direction only](lead-measured-one-way.md)
 - [A takeover from a slow encoder froze browsers](leap-after-a-slow-encoder.md)
 - [Viewers left a zone that had room, or were sent back to one that had none](leaving-a-zone.md)
 - [The judge passed false refusals, and ignored a witness's wire after a cut](lenient-judge.md)
@@ -204,6 +205,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [In a long group, a newcomer got `not-live`, or a session without a picture](long-groups.md)
 - [After an outage of over 32,768 packets the picture never came back](long-outage.md)
 - [Ctrl-C did not stop the manual's ffmpeg loop](loop-survives-ctrl-c.md)
+- [The last round of a loop was taken for a trail](loop-taken-for-a-trail.md)
 - [A burst of joins was placed unevenly](lopsided-placement.md)
 - [The Go client froze for another group if it lost a backup's first packet](lost-start-after-a-migration.md)
 - [Commands of the manual destroyed a secret and a recording](manual-overwrites.md)
@@ -264,6 +266,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The player showed old pictures again after 30 s without one](player-forgets-cursor.md)
 - [The player kept every peer connection that brought no picture](player-leaks-peers.md)
 - [The player misread sound alone, an ended picture and a paused one](player-misreports.md)
+- [The origin kept the PPS of a frame that it dropped](pps-of-a-dropped-frame.md)
 - [A mistyped key for the priority counted as none](priority-key.md)
 - [Clients dropped a mistyped priority, and replaced the sender on air](priority-lost-in-the-client.md)
 - [A public door sent its viewers to closed ones](public-door.md)
@@ -294,11 +297,14 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two origins asked one encoder within 2 s at a takeover](requests-at-a-takeover.md)
 - [Both sides of a split fleet ask one encoder](requests-in-a-split.md)
 - [A second encoder beyond a split passed for a restart](restart-beyond-a-split.md)
+- [A replaced sender came back through a restarted origin](restarted-origin-lacks-the-cutoff.md)
 - [An edge went back to a relay with a bad path every 3 s](return-to-a-bad-path.md)
 - [A pasted link revoked nobody](revocation-misread.md)
 - [A rolling restart uses up a stock client's backups](rolling-restart-uses-up-backups.md)
+- [RTMP's first parameter sets overwrote newer ones](rtmp-header-overwrites-sets.md)
 - [A packet that was too large to seal would end the process](seal-panics.md)
 - [Seats were miscounted](seats-miscounted.md)
+- [A second encoder was taken for a restart of the first](second-encoder-taken-for-a-restart.md)
 - [Viewers who migrate to a busy edge during a surge freeze a second time](second-freeze-after-a-migration.md)
 - [A layer's second pause repeated pictures](second-pause-of-a-layer.md)
 - [A slip in a rotation replaced the secret in force, in silence](secret-joined-by-a-slip.md)
@@ -318,6 +324,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A wait for the sender counted as a slow first frame](slow-first-frames.md)
 - [A layer of one frame a second counted as stopped](slow-layer.md)
 - [With `apart`, a standby with rare keyframes kept its primary off the last origin](slow-standby-keeps-primary-off.md)
+- [The bound on a sender's path could only fall](slow-uplink-is-forgotten.md)
 - [A path that had become seconds slower was taken for live after half a minute](slower-path-forgotten.md)
 - [A Go viewer dropped sound alone after a restart with a slow clock](sound-after-slow-restart.md)
 - [Two drains in a row cost a stream with sound a whole group](sound-passes-the-picture.md)
@@ -342,6 +349,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
 - [With many streams, a new publication's timeline began in the past](timeline-from-a-stale-record.md)
+- [A client that crossed a split with a timestamp alone saw pictures again](timestamp-alone-across-a-split.md)
+- [A gateway's own two sessions skipped a trail](trail-between-twins.md)
 - [A standby that trails unseen repeats pictures](trailing-connection.md)
 - [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
 - [Tokens of one second were one token](twin-tokens.md)
@@ -352,6 +361,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender without a priority showed pictures twice as it took over](two-ways-on-air.md)
 - [`no-repair` blamed a sender that was never asked](unasked-sender-blamed.md)
 - [Nothing warned of uneven audio timestamps](uneven-audio-unnoticed.md)
+- [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [A log that nobody read stopped the node](unread-log.md)
 - [Unsent webhooks are replaced by another origin's later ones](unsent-webhooks-are-replaced.md)
 - [An unwatched stream whose video has not started can be listed first](unwatched-stream-without-video-listed-first.md)

@@ -20,18 +20,14 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | access-17 | `Watch` without `Wait` returns a dead door's connection error in place of the refusal |
 | access-15 | Five answers differ from docs/http.md |
 | cascade-5 | Once a fleet has had 8,192 streams, senders that start together never go on air, nor do later ones at their origin |
-| cascade-1 | With one encoder on two connections, a short cut of one origin takes viewers back in time by 2 s |
 | cascade-2 | Streams that have ended stay listed as live, with no fault |
-| cascade-13 | An encoder that restarts in a looped clip is not shown for a whole round of the loop |
 | cascade-7 | A stream with a still picture and live audio is refused to everybody, and its sender is never asked for a keyframe |
 | cascade-16 | A standby with the default trail never takes over from an origin whose uplink has narrowed, and halves the picture |
 | cascade-18 | A primary that yields no frame keeps a sound standby 3 s behind live, and freezes it every 18 s |
 | cascade-17 | With 60 streams, a primary and a standby throw each other off the air for as long as their origins are parted |
-| cascade-14 | A standby whose uplink had a delay of 1 s when it connected repeats pictures |
 | cascade-3 | With over 8 streams, a stream is `not-live` and unlisted during a takeover |
 | cascade-10 | A door whose edge is cut from one origin lists a live broadcast as empty |
 | cascade-11 | After a split that comes in two steps, a stream that is being watched is `not-live` |
-| cascade-6 | A replaced sender comes back on air through a restarted origin |
 | cascade-4 | With over 8 streams, frames are lost when both of an edge's relays die |
 | cascade-9 | A far zone slows every takeover, also for viewers beside the origins |
 | cascade-15 | With over 8 streams, an edge that cannot get one of a viewer's streams seats that viewer |
@@ -47,10 +43,8 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | crowd-3 | An edge that sends 55% of its stated rate answers `full` to every viewer of a thin stream |
 | crowd-6 | At 1,600 HLS viewers on HTTP/2, a packager keeps breaking its earlier viewers' connections in the middle of requests, and refuses nobody |
 | crowd-5 | Once 2,048 streams have ended at an origin in two minutes, a sender's goodbye is reported as `sender-lost` |
-| gateway-12 | RTMP's first SPS and PPS are put back over newer ones, and viewers get damaged pictures |
 | gateway-1 | Of two messages that are posted at once, one can get 204 and be thrown away |
 | gateway-2 | After an origin has hung, new viewers get an old message as the latest |
-| gateway-20 | A looped clip stays off the air for a whole loop after its feed reconnects |
 | gateway-3 | With `--ladder`, one SRT loss ends the video of an intra-refresh feed |
 | gateway-4 | Two SRT encoders keep displacing each other, and neither gets on air |
 | gateway-5 | A ladder's layer runs at 12 times its limit once the frame rate rises |
@@ -59,7 +53,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | gateway-9 | AAC in LATM by SRT goes on air without audio |
 | gateway-22 | Messages that got 204 are lost if over 20 wait for one frame |
 | gateway-15 | A message that was refused with 422 reaches viewers later |
-| gateway-7 | An origin's death skips a trail between a gateway's own two sessions |
 | gateway-10 | ffmpeg cannot send RTMP through `-f tee` or `-f fifo` |
 | gateway-17 | A restarted SRT encoder is refused as a second encoder |
 | gateway-13 | A ladder stretches a source that changes its shape |
@@ -97,14 +90,9 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | history-19 | N34 |
 | leads-6 | With one idle link cut, `status` calls all viewers covered, and all go dark when their edge dies. |
 | leads-7 | A rolling restart of two edges ends the stock viewers who joined during its first step. |
-| leads-3 | With default settings and no fault, a second encoder repeats 1.3 to 1.6 s. |
-| leads-4 | A stray PPS in one dropped frame stops all later HLS playback in Chromium. |
-| leads-5 | A stray PPS in one dropped frame damages every later picture of an encoder that sends its sets once. |
 | leads-8 | A viewer who changes layer misses confirmed messages, and no picture. |
 | leads-14 | After a sender's break of about 2 s, some stock hls.js players freeze for 13 to 25 s. |
 | leads-16 | A draining node takes a new ffmpeg sender and then closes it, so its stream is off the air. |
-| leads-9 | A client that crosses a split with `after=` alone sees 1.4 to 1.7 s again. |
-| leads-10 | In a split, an encoder with one connection without a priority gets requests 0.01 s apart. |
 | leads-17 | One large Opus packet ends a gateway's whole feed, with its video. |
 | leads-18 | The shipped Varnish rules refuse a good Bearer token. |
 | migrate-1 | One edge dies, and 37 to 52 of its 200 sessions are ended although a backup has about 200 free seats |

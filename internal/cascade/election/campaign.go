@@ -73,7 +73,7 @@ func (s *Sender) hasRival(now mono.Time) bool {
 
 // needsAsking reports whether the children must be asked about the sender's stream, since their reports may leave out what it needs to know.
 func (s *Sender) needsAsking(now mono.Time) bool {
-	return s.origin.hearsInTurn(now) || s.mayBeReplaced()
+	return s.origin.hearsInTurn(now) || !s.Airing() && s.mayBeReplaced()
 }
 
 // informed returns the reports that tell the origin who has the sender's stream.

@@ -269,7 +269,7 @@ func (o *Senders) hearsInTurn(now mono.Time) bool {
 func (o *Senders) Asks(now mono.Time) (list []media.StreamID) {
 	if !o.hearsInTurn(now) {
 		for _, s := range o.all {
-			if s.mayBeReplaced() {
+			if s.needsAsking(now) {
 				list = append(list, s.record.Stream)
 			}
 		}
