@@ -36,7 +36,7 @@ func (v *viewer) change(ctx context.Context, apply func(now mono.Time)) error {
 	return errUnconfirmed
 }
 
-// Renew tells a session's backups of its new token. A session that is ending, because that token does not cover it, loses them.
+// Renew tells a session's backups of its new token. A session that is ending, because that token does not cover it, does not migrate.
 func (e *Edge) Renew(ctx context.Context, session string, holder signal.Holder, serial uint32, ending bool) error {
 	v := e.roster.find(session)
 	if v == nil {
@@ -44,10 +44,8 @@ func (e *Edge) Renew(ctx context.Context, session string, holder signal.Holder, 
 	}
 	v.visit.Renew(holder)
 	return v.change(ctx, func(mono.Time) {
-		v.migration.renewal = serial
-		if v.migration.renewed = &holder; ending {
-			v.migration.cover.Dismiss()
-		}
+		v.migration.renewed, v.migration.renewal = &holder, serial
+		v.migration.cover.Withhold(ending)
 	})
 }
 

@@ -125,9 +125,6 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		return true
 	}
 	cover := &v.migration.cover
-	if conn.OnTCP() {
-		cover.Dismiss()
-	}
 	if v.migration.continuing {
 		v.continueStreams(now)
 	}

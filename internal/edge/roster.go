@@ -126,7 +126,9 @@ func (r *roster) each(visit func(*viewer)) {
 	defer r.mu.Unlock()
 	r.viewers = slices.DeleteFunc(r.viewers, func(v *viewer) bool {
 		if v.entry.left.Load() {
-			delete(r.bySession, v.session.ID())
+			if id := v.session.ID(); r.bySession[id] == v { // the session may have come back
+				delete(r.bySession, id)
+			}
 			r.numbered[v.seating.number] = false
 			return true
 		}

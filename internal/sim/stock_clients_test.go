@@ -10,7 +10,6 @@ import (
 func init() {
 	addKnownIssue("a-young-session-is-not-counted", edgeDiesBeforeCountingASession, `the fleet counts 0.0 sessions`)
 	addKnownIssue("an-unheard-stock-client-freezes", stockClientLosesItsFeedback, `had no video`)
-	addKnownIssue("a-backup-restarts-during-a-join", backupRestartsDuringAJoin, `had no video`)
 }
 
 // joinUntil brings a stock client to the first edge, and returns once its join has reached a step.

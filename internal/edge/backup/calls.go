@@ -40,6 +40,7 @@ type line struct {
 	calledAt   mono.Time
 	calledRun  runTime   // the same instant
 	answeredAt mono.Time // when the latest call that has been answered was made
+	lastRead   uint64    // that call's serial
 	newsUntil  mono.Time
 	neededAt   runTime
 }
@@ -147,7 +148,8 @@ func (p *peer) call(now mono.Time) {
 	// An arbiter forgets a succession once a later one is claimed, and a backup can have sessions in both.
 	slices.SortStableFunc(p.claims, func(a, b claim) int { return cmp.Compare(a.pact.Serial, b.pact.Serial) })
 	c := &call{at: now, pact: p.pact, begun: take(&p.begun, maxBatch), claims: p.claims}
-	c.request = Request{From: s.self, To: p.process, Ended: take(&p.ended, maxNews)}
+	s.calls++
+	c.request = Request{From: s.self, To: p.process, Serial: s.calls, Answered: p.lastRead, Ended: take(&p.ended, maxNews)}
 	for _, b := range c.begun {
 		c.request.Begun, p.newsUntil = append(c.request.Begun, b.Introduction), now.Add(newsTime)
 	}
@@ -211,9 +213,9 @@ func (p *peer) finish(c *call, sentAt mono.Time, reply *Reply, err error) {
 
 func (p *peer) answered(c *call, reply *Reply) {
 	if reply.Process != p.process {
-		p.candidates, p.ended, p.transfers = nil, nil, nil // they were for its predecessor
+		p.ended, p.transfers = nil, nil // they were for its predecessor
 	}
-	p.health, p.process, p.condition, p.answeredAt = up, reply.Process, reply.Condition, c.at
+	p.health, p.process, p.condition, p.answeredAt, p.lastRead = up, reply.Process, reply.Condition, c.at, c.request.Serial
 	if reply.Candidates != nil {
 		p.candidates = reply.Candidates
 	}

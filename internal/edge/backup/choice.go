@@ -84,7 +84,7 @@ func (s *Service) review(now mono.Time) mono.Time {
 	if now >= c.sweepAt {
 		c.sweepAt = now.Add(sweepInterval)
 		for _, owned := range s.sessions {
-			s.reviewSession(now, owned)
+			s.mend(now, owned)
 		}
 	}
 	for _, o := range s.owners {

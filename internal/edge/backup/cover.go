@@ -178,7 +178,14 @@ func (c *Cover) owned() *session {
 	return c.leases.session.Load()
 }
 
-// Dismiss tells the backups that they are no longer needed. A session that goes on keeps to its leases until they have confirmed that.
+// Withhold says whether the backups must leave the session alone for now. They go on standing by.
+func (c *Cover) Withhold(withheld bool) {
+	if c.leases != nil {
+		c.leases.withheld, c.upkeepAt = withheld, 0
+	}
+}
+
+// Dismiss tells the backups that the session is ending, which cannot be undone. Until its end it keeps to its leases until they have confirmed that.
 func (c *Cover) Dismiss() {
 	if c.owned() == nil {
 		return

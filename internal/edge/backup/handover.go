@@ -25,7 +25,7 @@ const (
 // Outlook returns the session's.
 func (c *Cover) Outlook() Outlook {
 	owned := c.owned()
-	if owned == nil {
+	if owned == nil || c.leases.withheld {
 		return NoTaker
 	}
 	l := owned.lineup.Load()
@@ -43,7 +43,7 @@ func (c *Cover) Outlook() Outlook {
 
 // ExpectsBackup reports whether an edge could yet stand by for the session, once it has restarted or the viewer has connected.
 func (c *Cover) ExpectsBackup() bool {
-	if owned := c.owned(); owned != nil {
+	if owned := c.owned(); owned != nil && !c.leases.withheld {
 		l := owned.lineup.Load()
 		for _, i := range l.others() {
 			if l.mayReach(i) {
@@ -73,7 +73,7 @@ func (c *Cover) Interim() (interim, over bool) {
 // The session must first leave its other backup's pact. That takes a round trip, in which the caller goes on serving it and calls again.
 func (c *Cover) HandOver(now mono.Time, conn Conn, session Session) bool {
 	owned := c.owned()
-	if owned == nil {
+	if owned == nil || c.leases.withheld {
 		return false
 	}
 	l := owned.lineup.Load()

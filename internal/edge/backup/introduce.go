@@ -12,6 +12,9 @@ import (
 // introduceWithin is how long a viewer's answer waits for its backups.
 const introduceWithin = maxRoundTrip + 20*time.Millisecond
 
+// returnWithin is how long an edge that has left is expected back.
+const returnWithin = time.Minute
+
 // introduction is an Introduction on its way to one backup.
 type introduction struct {
 	Introduction
@@ -43,7 +46,22 @@ func (c *Cover) Introduce(description Description, viewing *Viewing) (names []st
 	if stock && len(chosen) < lease.MaxBackups && s.awaitNewEdges() {
 		chosen = s.chooseBackups(s.clock.look(), homes, stock)
 	}
+	if stock && len(chosen) == 0 {
+		chosen = s.awaitedEdge(s.clock.look())
+	}
 	return c.introduce(&description, chosen, Lineup{Stock: stock})
+}
+
+// awaitedEdge returns the edge that answered last, if it may only be restarting. A session without any backup keeps a place for it.
+func (s *Service) awaitedEdge(now mono.Time) (awaited []*peer) {
+	since := now.Add(-returnWithin)
+	for _, p := range s.peers {
+		allowed := p.roundTrip <= maxRoundTrip && (!s.config.ZoneOnly || p.member.Zone == s.config.Self.Zone)
+		if allowed && p.candidates != nil && (p.answeredAt > since || p.answeredAt == since && awaited != nil && p.name < awaited[0].name) {
+			awaited, since = []*peer{p}, p.answeredAt
+		}
+	}
+	return awaited
 }
 
 // awaitNewEdges waits for the first calls to edges that have just become known, as all have to an edge that has just started.
@@ -66,7 +84,7 @@ func (s *Service) awaitNewEdges() (waited bool) {
 
 // Reintroduce tells a session's other edges of the credentials of an ICE restart, and returns their candidates for the reply.
 // The client forgets which pair it had selected, so even edges that the session has left become its backups.
-// It waits like Introduce. For credentials that it has had, it only returns the candidates.
+// It waits like Introduce. For credentials with which the client has checked a backup, it only returns the candidates.
 func (c *Cover) Reintroduce(local, remote transport.Credentials) (candidates [][]transport.Candidate) {
 	s := c.leases.service
 	s.mu.Lock()
@@ -77,12 +95,12 @@ func (c *Cover) Reintroduce(local, remote transport.Credentials) (candidates [][
 	}
 	l, description := earlier.lineup.Load(), *earlier.description
 	var listed []*peer // the session's URL names these, and cannot change
-	for i, p := range l.peers {
-		if p != nil && !l.Places[i].Unlisted && p.mayBackUp(s.clock.look()) {
+	for _, p := range l.peers {
+		if p != nil {
 			listed, candidates = append(listed, p), append(candidates, p.candidates)
 		}
 	}
-	if description.Local != local {
+	if description.Local != local || !l.checksBackups() {
 		description.Local, description.Remote.Credentials = local, remote
 		s.dismiss(earlier)
 		_, candidates = c.introduce(&description, listed, Lineup{Stock: l.Stock, Failures: l.Failures})
@@ -91,7 +109,7 @@ func (c *Cover) Reintroduce(local, remote transport.Credentials) (candidates [][
 }
 
 // introduce gives the session a new lineup. It releases the lock while it waits for the backups to stand by, because a backup
-// ignores the checks of a session that it does not know, and some clients send only one. One that is slow to reply is listed all the same.
+// ignores the checks of a session that it does not know, and some clients send only one. One that is slow or away is listed all the same.
 func (c *Cover) introduce(d *Description, chosen []*peer, l Lineup) (names []string, candidates [][]transport.Candidate) {
 	s := c.leases.service
 	l.Places = []Place{{Node: s.config.Self.Name}}
@@ -107,7 +125,10 @@ func (c *Cover) introduce(d *Description, chosen []*peer, l Lineup) (names []str
 	sent, done := make([]*introduction, len(chosen)), make(chan struct{}, len(chosen))
 	for i, p := range chosen {
 		sent[i] = &introduction{Introduction: Introduction{Description: d}, session: owned, place: i + 1, done: done}
-		if p.introduce(sent[i]); l.Stock {
+		if !p.mayBackUp(mono.Now()) {
+			sent[i].refused = true
+			done <- struct{}{}
+		} else if p.introduce(sent[i]); l.Stock {
 			p.awaitHandshake(mono.Now())
 		}
 	}
@@ -120,9 +141,8 @@ func (c *Cover) introduce(d *Description, chosen []*peer, l Lineup) (names []str
 	for i, p := range chosen {
 		if sent[i].refused || p.candidates == nil {
 			owned.changePlace(i+1, func(place *Place) { place.Unlisted = true })
-		} else {
-			names, candidates = append(names, p.name), append(candidates, p.candidates)
 		}
+		names, candidates = append(names, p.name), append(candidates, p.candidates)
 	}
 	return names, candidates
 }
@@ -148,8 +168,11 @@ func (p *peer) introduced(b *introduction, holds []uint64) {
 		p.ended = append(p.ended, HoldID{b.Description.Session, holds[0]})
 	default:
 		b.session.changePlace(b.place, func(place *Place) {
-			place.Process, place.Hold, place.Recalled = p.process, holds[0], b.Paths != nil
+			place.Process, place.Hold, place.Recalled, place.Unlisted = p.process, holds[0], b.Paths != nil, false
 		})
+		if b.Paths != nil {
+			b.session.recalls[b.place].begin(mono.Now())
+		}
 	}
 	if b.done != nil {
 		b.done <- struct{}{}

@@ -27,6 +27,7 @@ type leases struct {
 	bonds      [lease.MaxBackups]*bond // by rank
 	keyed      [lease.MaxBackups]*bond // the latest whose backup is known to have the session's secrets
 	succession Packed[Succession]      // the budget's latest
+	withheld   bool                    // it is to be in no pact, although its backups stand by
 	covered    bool                    // a backup could take over
 
 	askedAt mono.Time
@@ -49,6 +50,7 @@ func (l *leases) upkeep(now mono.Time, conn Conn, session Session) mono.Time {
 	}
 	next := now.Add(restInterval)
 	if owned != nil {
+		owned.noteViewer(conn.Path().Peer)
 		next = now.Add(l.enrol(now, owned, conn.Counts().Packets))
 	}
 	covered := false
@@ -80,7 +82,9 @@ func (l *leases) upkeep(now mono.Time, conn Conn, session Session) mono.Time {
 	return min(next, l.staleAt)
 }
 
-func (l *leases) leaves(now mono.Time, r lease.Rank) bool { return now < l.heirUntil && r != l.heir }
+func (l *leases) leaves(now mono.Time, r lease.Rank) bool {
+	return l.withheld || now < l.heirUntil && r != l.heir
+}
 
 // readGrants takes what the Service has learnt about one of the bonds.
 func (l *leases) readGrants(now mono.Time, r lease.Rank) {

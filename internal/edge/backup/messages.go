@@ -22,7 +22,10 @@ type Request struct {
 	Claims []lease.Pact `codec:",omitempty"` // for which it asks the node's vote
 
 	// To is the process for which the rest is meant. Any other ignores it.
-	To        lease.Process
+	To lease.Process
+	// Serial counts the sender's requests, and Answered is that of the latest whose reply it has read from this node. Release 0.7.0 sends neither.
+	Serial, Answered uint64
+
 	Begun     []Introduction `codec:",omitempty"`
 	Ended     []HoldID       `codec:",omitempty"` // that are no longer needed
 	Transfers []Transfer     `codec:",omitempty"`
@@ -36,7 +39,7 @@ type Reply struct {
 	Votes     []lease.Process `codec:",omitempty"` // one for each claim
 
 	Holds      []uint64              `codec:",omitempty"` // one number for each begun session; zero if it does not stand by
-	Candidates []transport.Candidate `codec:",omitempty"` // where it stands by for those
+	Candidates []transport.Candidate `codec:",omitempty"` // where it stands by; also in the reply to a first call
 	Answer     lease.Answer          `codec:",omitempty"`
 	Contested  bool                  `codec:",omitempty"` // it has claimed the renewed pact, so some votes are used up
 	Spent      []HoldID              `codec:",omitempty"` // under which it will never take a session over
@@ -156,7 +159,8 @@ type Place struct {
 	Hold     uint64        `codec:",omitempty"`
 	Paths    []udp.Ends    `codec:",omitempty"` // from there to the viewer, as far as they are known
 	Recalled bool          `codec:",omitempty"` // the process was told of the session later, and is of no use until it has heard the viewer
-	Unlisted bool          `codec:",omitempty"` // the edge did not stand by in time for the answer
+	Unlisted bool          `codec:",omitempty"` // the edge did not stand by in time for the answer, and has not since
+	Ignored  bool          `codec:",omitempty"` // the viewer got its answer while the edge stood by, and did not check it
 }
 
 // State is where a session stood when its owner asked for a lease.

@@ -34,9 +34,9 @@ type owner struct {
 	side  lease.Backup
 	panel *panel // of the latest pact
 
-	// It has yet to be told of these.
-	spent   []HoldID
-	reached []Reached
+	news          // that it has yet to be told
+	told   news   // in the latest reply, which it may not have read
+	serial uint64 // of the request that had that reply
 
 	calledAt   runTime         // its latest request
 	heardAt    runTime         // its latest renewal
@@ -91,7 +91,7 @@ func (s *Service) noteConnection(connection context.Context, o *owner) {
 func (s *Service) watch(now mono.Time, o *owner) mono.Time {
 	if o.side.State() != lease.Open {
 		if now >= s.clock.after(o.calledAt, abandonAfter) {
-			o.spent, o.reached = nil, nil
+			o.news, o.told = news{}, news{}
 		}
 		return mono.Never
 	}

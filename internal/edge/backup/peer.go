@@ -45,7 +45,7 @@ type peer struct {
 	health     health
 	process    lease.Process
 	condition  Condition
-	candidates []transport.Candidate // of that process; nil until it has stood by for a session
+	candidates []transport.Candidate // the latest that it has told of, which outlast its process
 	roundTrip  time.Duration         // the shortest so far
 	failedAt   mono.Time             // when this edge last won a pact from it. It must answer a later call before the next
 	restUntil  mono.Time

@@ -40,14 +40,14 @@ func (r Receipt) Wait(ctx context.Context) error {
 	return nil
 }
 
-// Record sends the session's state to every backup that could take it over. After Dismiss, it withdraws the session from them.
+// Record sends the session's state to every backup that could take it over. After Dismiss or Withhold, it withdraws the session from them.
 func (c *Cover) Record(conn Conn, session Session) (receipt Receipt) {
 	l := c.leases
 	if l == nil {
 		return nil
 	}
 	for r := range lease.Rank(lease.MaxBackups) {
-		if b := l.bonds[r]; b != nil && (b.session != c.owned() || !l.budget.Leasing(r)) {
+		if b := l.bonds[r]; b != nil && (b.session != c.owned() || l.withheld || !l.budget.Leasing(r)) {
 			l.withdraw(r, &receipt)
 		}
 	}

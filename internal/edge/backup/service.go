@@ -56,6 +56,7 @@ type Service struct {
 	wards    map[string]*ward         // the sessions that it backs up
 	arriving map[string]*ward         // those that it has won, and has yet to seat or pass on
 	holds    uint64                   // the number of the latest. They begin at random, so no other process has the same
+	calls    uint64                   // the serial of its latest request
 	contests []*contest
 	arbiters map[[3]lease.Process]*lease.Arbiter
 }
@@ -157,6 +158,8 @@ func (s *Service) Exchange(connection context.Context, request Request) Reply {
 	}
 	if s.edge != nil && request.To == s.self {
 		s.backUp(connection, &request, &reply)
+	} else if s.edge != nil {
+		reply.Candidates = s.edge.Candidates()
 	}
 	return reply
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"iter"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,11 +14,13 @@ import (
 // session is the Service's record of a session that this edge owns. An ICE restart replaces it.
 type session struct {
 	description *Description
-	lineup      atomic.Pointer[lineup] // the Service writes it
-	introducing int                    // how many introductions are under way
-	dismissed   bool                   // its backups are no longer needed
-	counted     backupPair             // the backups in whose counts it is
-	gone        bool                   // it has ended, or left this edge
+	lineup      atomic.Pointer[lineup]         // the Service writes it
+	viewer      atomic.Pointer[netip.AddrPort] // where this edge reaches it; the session's shard writes it
+	recalls     []recalls                      // by place
+	introducing int                            // how many introductions are under way
+	dismissed   bool                           // its backups are no longer needed
+	counted     backupPair                     // the backups in whose counts it is
+	gone        bool                           // it has ended, or left this edge
 }
 
 // lineup is a Lineup with its peers. It is replaced, never changed.
@@ -35,7 +38,7 @@ func (s *Service) newSession(d *Description, of Lineup) *session {
 			l.peers[i] = s.peer(place.Node)
 		}
 	}
-	owned := &session{description: d}
+	owned := &session{description: d, recalls: make([]recalls, len(of.Places))}
 	owned.lineup.Store(l)
 	return owned
 }
@@ -137,18 +140,6 @@ func (s *Service) dismiss(owned *session) {
 	}
 }
 
-// reviewSession keeps in touch with a session's backups.
-// An edge that has restarted, or that the session has left, is asked to stand by again.
-func (s *Service) reviewSession(now mono.Time, owned *session) {
-	l := owned.lineup.Load()
-	for _, i := range l.others() {
-		p, place := l.peers[i], &l.Places[i]
-		if p.need(); place.Process != p.process && place.Paths != nil && owned.introducing == 0 && p.mayBackUp(now) {
-			p.introduce(&introduction{Introduction: Introduction{owned.description, place.Paths, i == l.Selected && i > l.Owner}, session: owned, place: i})
-		}
-	}
-}
-
 // placeOf finds the session and the place to which one of a peer's holds belongs.
 func (p *peer) placeOf(hold HoldID) (owned *session, place int) {
 	if owned = p.service.sessions[hold.Session]; owned != nil {
@@ -165,9 +156,7 @@ func (p *peer) holdSpent(hold HoldID) {
 	if owned, i := p.placeOf(hold); owned != nil {
 		p.service.choice.sweepAt = 0
 		owned.changePlace(i, func(place *Place) {
-			if place.Recalled { // the viewer has not answered there
-				place.Paths = nil
-			}
+			place.Ignored = place.Ignored || !place.Recalled && place.Paths == nil
 			place.Process, place.Recalled = 0, false
 		})
 	}
@@ -184,6 +173,7 @@ func (p *peer) holdReached(r Reached) {
 		if owned.lineup.Load().Places[i].Recalled {
 			p.service.choice.sweepAt = 0
 		}
+		owned.recalls[i] = recalls{}
 		owned.changePlace(i, func(place *Place) { place.Paths, place.Recalled = r.Paths, false })
 	}
 }

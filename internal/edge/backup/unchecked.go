@@ -4,8 +4,6 @@ import (
 	"net/netip"
 	"regexp"
 	"strings"
-
-	"spillway.example/spillway/internal/rtc/udp"
 )
 
 // pionUfrag matches the ICE user name fragments that Pion makes. Ours have the same length, but no lower case.
@@ -18,11 +16,5 @@ func (s *Service) findViewer(w *ward, viewer netip.AddrPort) {
 	if ufrag := w.description.Remote.Ufrag; w.paths != nil || !pionUfrag.MatchString(ufrag) || ufrag == strings.ToUpper(ufrag) {
 		return
 	}
-	paths := []udp.Ends{{Peer: viewer}} // for a socket that is bound to one address
-	for _, c := range s.edge.Candidates() {
-		if !c.TCP {
-			paths = append(paths, udp.Ends{Peer: viewer, Local: c.Addr.Addr()})
-		}
-	}
-	w.standby.Recall(paths, false)
+	w.standby.Recall(likelyPaths(viewer, s.edge.Candidates()), false)
 }

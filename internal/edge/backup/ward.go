@@ -77,6 +77,9 @@ func (s *Service) backUp(connection context.Context, request *Request, reply *Re
 		o = new(owner)
 		s.owners[request.From] = o
 	}
+	if !o.admit(request) {
+		return
+	}
 	o.calledAt = s.clock.now()
 	for _, hold := range request.Ended {
 		if w := s.ward(hold); w != nil {
@@ -97,7 +100,7 @@ func (s *Service) backUp(connection context.Context, request *Request, reply *Re
 		s.noteConnection(connection, o)
 	}
 	s.runTasks()
-	reply.Spent, reply.Reached = append(reply.Spent, take(&o.spent, maxNews)...), take(&o.reached, maxNews)
+	o.tell(reply)
 }
 
 // standBy makes a ward of a session, and returns the number of its hold, or zero if it cannot.

@@ -45,7 +45,11 @@ func (r recall) check(id [stun.TransactionIDSize]byte, wait time.Duration) {
 		e.recalls.Delete(id)
 		return
 	}
-	r.path.write(e.shards[0].socket, r.session.buildCheck(id, controlledRole(0)))
+	check := r.session.buildCheck(id, controlledRole(0))
+	r.path.write(e.shards[0].socket, check)
+	if wait > recallGap { // in a takeover Pion changes its role at one check, and answers only a second in a row
+		r.path.write(e.shards[0].socket, check)
+	}
 	time.AfterFunc(wait, func() { r.check(id, 2*wait) })
 }
 

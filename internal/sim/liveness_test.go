@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// The leases prove that two edges never both send on a session. These schedules check that one does: whatever has happened,
+// after a calm period every session is served and covered, and it then outlives its edge.
+
+func init() {
+	schedules["outlive-faults"] = schedule{outliveFaults, 12}
+	schedules["outlive-a-cut"] = schedule{outliveACut, 8}
+	schedules["outlive-a-join-in-a-restart"] = schedule{outliveAJoinInARestart, 4}
+	schedules["outlive-a-backups-restart"] = schedule{backupRestartsDuringAJoin, 4}
+	addKnownIssue("a-drain-trusts-a-failed-backup", drainBesideAFailedBackup, `no video|is not served`)
+}
+
+// calmPeriod is how long a fleet may take to bring every backup back.
+const calmPeriod = 35 * time.Second
+
+// expectLiveness is the check. The crowd must be all who watch.
+func (w *world) expectLiveness(crowd audience) {
+	time.Sleep(calmPeriod)
+	w.expect(crowd, 0, "is not served after a calm period", func(v *watcher) bool { return !v.watchesAt(now()) })
+	if covered := must(w.operator(w.origins[0]).Fleet(context.Background())).Totals.Covered; covered != len(crowd) {
+		w.failf("%d of %d sessions are covered after a calm period", covered, len(crowd))
+	}
+	began := now()
+	oneOf(w, w.drain, w.kill)(w.edge(oneOf(w, crowd...).edgeAt(now())))
+	time.Sleep(resumeWithin + time.Second)
+	w.expectGaps(crowd, began, resumeWithin, resumeWithin)
+}
+
+// seatStock seats stock clients wherever the doors of some edges put them.
+func (w *world) seatStock(count int, doors []*server) audience {
+	crowd := w.arrive(count, time.Second)
+	for _, v := range crowd {
+		v.stock, v.browser, v.given = true, true, doors
+	}
+	time.Sleep(2 * time.Second)
+	return crowd
+}
+
+// outliveFaults has one edge after another fail or drain and come back, while more viewers join the others.
+func outliveFaults(w *world) {
+	w.startMigrating(between(w, 2, 4))
+	crowd := w.seatStock(6, w.edges)
+	for range between(w, 1, 3) {
+		time.Sleep(between(w, 8*time.Second, 12*time.Second))
+		order := w.random.Perm(len(w.edges))
+		mend := oneOf(w, w.anyEdgeFault, w.anyEdgeFault, w.drain)(w.edges[order[0]])
+		var mended sync.WaitGroup
+		mended.Go(func() {
+			time.Sleep(between(w, 200*time.Millisecond, 10*time.Second))
+			mend()
+		})
+		time.Sleep(between(w, 0, 3*time.Second))
+		crowd = append(crowd, w.seatOn(w.edges[order[1]], 2)...)
+		mended.Wait()
+	}
+	w.expectLiveness(crowd)
+}
+
+// outliveACut cuts the only edge with viewers from them or from the fleet. Its backup's calls to it fail, or arrive late.
+func outliveACut(w *world) {
+	w.startMigrating(2)
+	crowd := w.seatOn(w.edges[0], 8)
+	heal := w.cut(w.edges[0], oneOf(w, viewers, nodes, toNodes))
+	time.Sleep(between(w, 3*time.Second, 15*time.Second))
+	heal()
+	w.expectLiveness(crowd)
+}
+
+// outliveAJoinInARestart has viewers join while the only other edge is away.
+func outliveAJoinInARestart(w *world) {
+	w.startMigrating(2)
+	restart := oneOf(w, w.drain, w.kill)(w.edges[1])
+	time.Sleep(between(w, 0, 8*time.Second))
+	crowd := w.seatOn(w.edges[0], 6)
+	restart()
+	w.expectLiveness(crowd)
+}
+
+// drainBesideAFailedBackup drains an edge just after one of its backups has failed, or long after one has lost its viewers.
+func drainBesideAFailedBackup(w *world) {
+	w.startMigrating(3)
+	crowd := w.seatOn(w.edges[0], 10)
+	var mend func()
+	if oneOf(w, true, false) {
+		mend = w.silence(w.edges[1])
+		time.Sleep(between(w, 0, 200*time.Millisecond))
+	} else {
+		mend = w.cut(w.edges[1], oneOf(w, viewers, toViewers, fromViewers))
+		time.Sleep(between(w, 0, 14*time.Second))
+	}
+	began, restart := now(), w.drain(w.edges[0])
+	time.Sleep(4 * time.Second)
+	w.expectGaps(crowd, began, freeze, freeze)
+	mend()
+	restart()
+	w.expectLiveness(crowd)
+}
