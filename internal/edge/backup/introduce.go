@@ -49,7 +49,7 @@ func (c *Cover) Introduce(description Description, viewing *Viewing) (names []st
 	if stock && len(chosen) == 0 {
 		chosen = s.awaitedEdge(s.clock.look())
 	}
-	return c.introduce(&description, chosen, Lineup{Stock: stock})
+	return c.introduce(&description, chosen, Lineup{Stock: stock, Follows: knownToFollow(&description, &viewing.Offer)})
 }
 
 // awaitedEdge returns the edge that answered last, if it may only be restarting. A session without any backup keeps a place for it.
@@ -103,7 +103,7 @@ func (c *Cover) Reintroduce(local, remote transport.Credentials) (candidates [][
 	if description.Local != local || !l.checksBackups() {
 		description.Local, description.Remote.Credentials = local, remote
 		s.dismiss(earlier)
-		_, candidates = c.introduce(&description, listed, Lineup{Stock: l.Stock, Failures: l.Failures})
+		_, candidates = c.introduce(&description, listed, Lineup{Stock: l.Stock, Follows: l.Follows, Failures: l.Failures})
 	}
 	return candidates
 }

@@ -47,7 +47,7 @@ func (r *recalls) begin(now mono.Time) {
 
 // mayFollowTo reports false for a client that seems to use only its answer's first candidate. It might answer another edge, and yet not play from it.
 func (l *lineup) mayFollowTo(place int) bool {
-	return !l.Places[place].Ignored || l.checksBackups()
+	return l.Follows || !l.Places[place].Ignored || l.checksBackups()
 }
 
 // checksBackups reports whether any edge but the one that answered it has heard the client.

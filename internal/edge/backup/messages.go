@@ -150,6 +150,7 @@ type Lineup struct {
 	Selected int  `codec:",omitempty"`
 	Failures int  `codec:",omitempty"` // takeovers from a failed edge, whose jumps may have added up on an idle SSRC
 	Stock    bool `codec:",omitempty"` // its client may not ask again, so even a drain hands it to a lower place
+	Follows  bool `codec:",omitempty"` // its client is of a kind that is known to follow a nomination
 }
 
 // Place is one of a session's edges.
