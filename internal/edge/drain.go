@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -26,6 +27,8 @@ const (
 	drainLimit = 11 * time.Second
 	// handOverWithin is how long a hand-over waits for a picture to carry it. The room elsewhere that it counted on may then be gone.
 	handOverWithin = time.Second
+	// silentWait is how long a drain goes on for viewers who are silent, and so have no seat.
+	silentWait = backup.UnheardWait + time.Second
 	// stayFor is how long evening out passes over a stock client whose backups had no room, so that others get their turn.
 	stayFor = 10 * time.Second
 )
@@ -49,7 +52,11 @@ func (e *Edge) Drain(ctx context.Context) error {
 	}
 	pace := time.NewTicker(drainGap)
 	defer pace.Stop()
-	for waiting, next := e.roster.all(), began; e.roster.len() > 0; {
+	seatedAt := began
+	for waiting, next := e.roster.all(), began; e.roster.len() > 0 || time.Since(seatedAt) < silentWait && slices.ContainsFunc(e.roster.all(), (*viewer).awaitsHeir); {
+		if e.roster.len() > 0 {
+			seatedAt = time.Now()
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -67,6 +74,9 @@ func (e *Edge) Drain(ctx context.Context) error {
 	}
 	return nil
 }
+
+// awaitsHeir reports whether the viewer has connected, and a backup may yet take it. Any goroutine may call it.
+func (v *viewer) awaitsHeir() bool { return v.demand.connected.Load() && v.migration.cover.HasPlaces() }
 
 // drain has the viewer migrate, or else depart.
 func (v *viewer) drain(now mono.Time) {

@@ -5,6 +5,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -43,7 +44,8 @@ func (v *viewer) planHandOver(now mono.Time, needs backup.Outlook) bool {
 // handOverDue reports whether the session should go to a backup before this tick sends anything.
 func (v *viewer) handOverDue(now mono.Time, conn *transport.Conn) bool {
 	m := &v.migration
-	due := (v.failsViewer(now) || v.planIsReady(now)) && (m.unreached || !v.awaitsStartCheck(now, conn))
+	m.motive = backup.Motive{Failing: v.failsViewer(now), Leaving: v.edge.draining.Load()}
+	due := (m.motive.Failing || v.planIsReady(now)) && (m.unreached || !v.awaitsStartCheck(now, conn))
 	m.plan.seamless, m.plan.missed = due && !m.unreached, due && m.unreached
 	return due
 }
@@ -124,4 +126,34 @@ func (v *viewer) continueStreams(now mono.Time) {
 			v.migration.continuing = true
 		}
 	}
+}
+
+// lags returns the ages of the newest frames of the viewer's streams, as a backup.Proposal has them.
+func (v *viewer) lags(now mono.Time) []time.Duration {
+	lags := make([]time.Duration, len(v.streams))
+	for i := range v.streams {
+		if lags[i] = -1; v.edge.gets(now, v.streams[i].id) {
+			lags[i] = v.edge.lag(now, v.streams[i].id)
+		}
+	}
+	return lags
+}
+
+// lag returns the age of a stream's newest frame, which is very great if the edge has none.
+func (e *Edge) lag(now mono.Time, id media.StreamID) time.Duration {
+	if p := e.Publication(id); p != nil {
+		return max(now.Sub(p.LiveAt()), 0)
+	}
+	return time.Hour
+}
+
+// KeepsUp implements backup.Edge.
+func (e *Edge) KeepsUp(d *backup.Description, lags []time.Duration) bool {
+	const hidden = 300 * time.Millisecond // by a viewer's buffer
+	for i, lag := range lags[:min(len(lags), len(d.Streams))] {
+		if lag >= 0 && e.lag(mono.Now(), media.StreamID{Broadcast: d.Broadcast, Stream: d.Streams[i]}) > lag+hidden {
+			return false
+		}
+	}
+	return true
 }

@@ -39,11 +39,12 @@ type migration struct {
 	checkedAt      mono.Time       // the latest look at what need not be done in every tick
 	drainedAt      mono.Time       // when a drain first found no backup for it
 	plan           handOverPlan
-	continuing     bool  // it was handed to this edge, and some stream has yet to find its last frame
-	awaitsKeys     bool  // it has come from another edge, and some stream has yet to begin
-	holdsHandshake bool  // see finishHandshake
-	exercises      uint8 // how often every SSRC has been given a packet since the session became worn
-	goesOn         bool  // the session has ended at this edge, but a backup may have it
+	motive         backup.Motive // of the hand-over that is due
+	continuing     bool          // it was handed to this edge, and some stream has yet to find its last frame
+	awaitsKeys     bool          // it has come from another edge, and some stream has yet to begin
+	holdsHandshake bool          // see finishHandshake
+	exercises      uint8         // how often every SSRC has been given a packet since the session became worn
+	goesOn         bool          // the session has ended at this edge, but a backup may have it
 }
 
 // prepareMigration notes what the viewer's backups will need to know, if the edge has any. A client that moves by itself
@@ -111,7 +112,7 @@ func (v *viewer) State(withSecrets bool) backup.State {
 		} else {
 			stream.Place.Last = nil
 		}
-		if v.migration.plan.missed {
+		if v.migration.plan.missed && s.served != 0 { // skips would add up on a line that carries nothing
 			stream.Video.Next += missedSkip
 		}
 		state.Streams = append(state.Streams, stream)
@@ -141,7 +142,7 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 			conn.Revoke()
 		}
 		return false
-	case right == backup.Quit, v.handOverDue(now, conn) && cover.HandOver(now, conn, v):
+	case right == backup.Quit, v.handOverDue(now, conn) && cover.HandOver(now, conn, v, v.migration.motive, v.lags(now)):
 		v.liveness.lost = true // so that its end is not counted against the edge's reach
 		v.visit.endsAs(audience.Migrated)
 		conn.Abandon()

@@ -14,7 +14,7 @@ func init() {
 	schedules["outlive-a-cut"] = schedule{outliveACut, 8}
 	schedules["outlive-a-join-in-a-restart"] = schedule{outliveAJoinInARestart, 4}
 	schedules["outlive-a-backups-restart"] = schedule{backupRestartsDuringAJoin, 4}
-	addKnownIssue("a-drain-trusts-a-failed-backup", drainBesideAFailedBackup, `no video|is not served`)
+	schedules["outlive-a-failed-heir"] = schedule{drainBesideAFailedBackup, 10}
 }
 
 // calmPeriod is how long a fleet may take to bring every backup back.

@@ -57,7 +57,8 @@ func (l *line) close() {
 type outbox struct {
 	begun     []*introduction
 	ended     []HoldID
-	transfers []transfer // kept until they are confirmed
+	proposals []*proposal // kept while they are wanted
+	transfers []transfer  // kept until they are confirmed
 
 	// Each step decides these anew.
 	probed bool // a side wants to know whether it answers
@@ -92,6 +93,7 @@ func (p *peer) tendCalls(now mono.Time) mono.Time {
 	defer func() { p.awaited, p.probed, p.claims = p.probed || len(p.claims) > 0, false, nil }()
 	clock := &p.service.clock
 	if !p.calling {
+		p.dropLapsedProposals(now)
 		p.transfers = slices.DeleteFunc(p.transfers, func(t transfer) bool { return now.Sub(t.stoppedAt) > transferLimit })
 		if p.pact == nil && !p.urgent() && now >= clock.after(p.neededAt, unneededLimit) {
 			p.close()
@@ -120,6 +122,14 @@ func (p *peer) urgent() bool {
 }
 
 func (p *peer) callAt() mono.Time {
+	if p.health == down {
+		return p.ownCallAt()
+	}
+	return min(p.ownCallAt(), p.proposeAt())
+}
+
+// ownCallAt returns when a call is due for anything but a proposal.
+func (p *peer) ownCallAt() mono.Time {
 	switch urgent := p.urgent(); {
 	case p.health != down && (p.probed || len(p.claims) > 0):
 		return 0
@@ -139,6 +149,7 @@ type call struct {
 	at      mono.Time
 	pact    *pact
 	begun   []*introduction
+	asked   []*proposal
 	claims  []claim
 }
 
@@ -147,11 +158,14 @@ func (p *peer) call(now mono.Time) {
 	s := p.service
 	// An arbiter forgets a succession once a later one is claimed, and a backup can have sessions in both.
 	slices.SortStableFunc(p.claims, func(a, b claim) int { return cmp.Compare(a.pact.Serial, b.pact.Serial) })
-	c := &call{at: now, pact: p.pact, begun: take(&p.begun, maxBatch), claims: p.claims}
+	c := &call{at: now, pact: p.pact, begun: take(&p.begun, maxBatch), asked: p.dueProposals(now), claims: p.claims}
 	s.calls++
 	c.request = Request{From: s.self, To: p.process, Serial: s.calls, Answered: p.lastRead, Ended: take(&p.ended, maxNews)}
 	for _, b := range c.begun {
 		c.request.Begun, p.newsUntil = append(c.request.Begun, b.Introduction), now.Add(newsTime)
+	}
+	for _, asked := range c.asked {
+		c.request.Proposals = append(c.request.Proposals, asked.Proposal)
 	}
 	for _, claim := range c.claims {
 		c.request.Claims = append(c.request.Claims, claim.pact)
@@ -199,6 +213,7 @@ func (p *peer) finish(c *call, sentAt mono.Time, reply *Reply, err error) {
 		p.connected, p.roundTrip = true, min(p.roundTrip, now.Sub(sentAt))
 		p.answered(c, reply)
 	}
+	p.judged(now, c.asked, reply.Verdicts)
 	for i, b := range c.begun {
 		p.introduced(b, reply.Holds[min(i, len(reply.Holds)):])
 	}

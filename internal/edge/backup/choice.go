@@ -78,6 +78,7 @@ func (s *Service) review(now mono.Time) mono.Time {
 		s.setMembers(members)
 		c.changedAt = now
 	}
+	s.dropLapsedPromises(now)
 	s.listBackups(now)
 	s.listNeighbours()
 	s.listArbiters()

@@ -170,6 +170,9 @@ func (c *Cover) Waking(now mono.Time) bool {
 	return now.Sub(mono.Time(c.leases.service.clock.wokeAt.Load())) < wakingTime
 }
 
+// HasPlaces reports whether the session's client knows of other edges. Any goroutine may call it.
+func (c *Cover) HasPlaces() bool { return c.owned() != nil }
+
 // owned returns the Service's record of the session, or nil if the session has no backups.
 func (c *Cover) owned() *session {
 	if c.leases == nil {

@@ -20,9 +20,12 @@ type fakeEdge struct{ Standby }
 func (fakeEdge) Condition() Condition {
 	return Condition{Willing: true, Serving: true, Room: 100, AtOnce: 100}
 }
-func (fakeEdge) Candidates() []transport.Candidate { return make([]transport.Candidate, 1) }
-func (fakeEdge) TakeOver(Migration) error          { time.Sleep(seatingTime); return nil }
-func (fakeEdge) ExpectCheck()                      {}
+func (fakeEdge) Candidates() []transport.Candidate          { return make([]transport.Candidate, 1) }
+func (fakeEdge) TakeOver(Migration) error                   { time.Sleep(seatingTime); return nil }
+func (fakeEdge) KeepsUp(*Description, []time.Duration) bool { return true }
+func (fakeEdge) AnsweredAt() mono.Time                      { return mono.Now() }
+func (fakeEdge) Close()                                     {}
+func (fakeEdge) ExpectCheck()                               {}
 func (e fakeEdge) StandBy(_ *Description, watcher transport.StandbyWatcher) (Standby, error) {
 	watcher.Reached(make([]udp.Ends, 1))
 	return e, nil
@@ -140,8 +143,10 @@ func TestAnOwnerLearnsOfAViewerThatAnswersBeforeTheBackupHasReplied(t *testing.T
 func TestARequestWaitsWhileItsSessionIsBetweenTwoEdges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
+		for !r.cover.HandOver(mono.Now(), r, r, Motive{}, nil) {
+			r.step()
+		}
 		began := time.Now()
-		r.cover.HandOver(mono.Now(), r, r)
 		if err := r.cover.leases.service.AwaitMigration(t.Context(), "one"); err != nil || time.Since(began) < 2*oneWay {
 			t.Errorf("the owner lets it through after %v (%v), before the backup has confirmed the hand-over", time.Since(began), err)
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/lease"
 )
 
 // This file is the part of a Cover with which an edge gives a session to a backup of its own accord.
@@ -69,15 +70,64 @@ func (c *Cover) Interim() (interim, over bool) {
 	return true, ok && taker >= l.Selected
 }
 
+// Motive is why an edge hands a session over, and so what it settles for. With the zero Motive the session may as well stay, and only its first taker will do.
+type Motive struct {
+	Failing bool // the edge cannot serve it, so any backup that reaches the viewer is better
+	Leaving bool // the edge drains, so in the end any backup with a seat is better than a goodbye
+}
+
+const (
+	// nextHeirAfter is how long a session's first taker may take to be ready before the next is asked too.
+	nextHeirAfter = 400 * time.Millisecond
+	// UnheardWait is how long a drain waits for a viewer to answer an heir. Its own link may be down for the moment.
+	UnheardWait = 1500 * time.Millisecond
+	// catchUpWait is how long a session that is being served waits for its heir's streams.
+	catchUpWait = 8 * time.Second
+)
+
+// settlesFor reports whether a verdict is good enough, so long after the search for an heir began.
+func (m Motive) settlesFor(v Verdict, waited time.Duration) bool {
+	return v >= Ready || v == Behind && (m.Failing || waited >= catchUpWait) || v == Unheard && m.Leaving && waited >= UnheardWait
+}
+
+// heirSearch is a session's state while it is to be handed over.
+type heirSearch struct {
+	proposals
+	since, triedAt mono.Time
+}
+
+// findHeir proposes the hand-over to the session's takers, and returns the first that has confirmed enough.
+func (l *leases) findHeir(now mono.Time, owned *session, lineup *lineup, motive Motive, lags []time.Duration) (rank lease.Rank, place int, ok bool) {
+	if l.search == nil || now.Sub(l.search.triedAt) > promiseTime {
+		l.search = &heirSearch{since: now}
+	}
+	l.search.triedAt = now
+	waited, best := now.Sub(l.search.since), Declined
+	for r, i := range lineup.backups() {
+		if !lineup.takes(i) {
+			continue
+		}
+		terms := Proposal{Hold: HoldID{owned.description.Session, lineup.Places[i].Hold}, Lags: lags}
+		if verdict := l.search.ask(now, lineup, r, i, terms); verdict > best {
+			rank, place, best = r, i, verdict
+		}
+		if motive == (Motive{}) || waited < nextHeirAfter || best >= Behind {
+			break
+		}
+	}
+	return rank, place, motive.settlesFor(best, waited)
+}
+
 // HandOver gives the session to a backup, if one can take it. The caller must then abandon the session, and send nothing more.
-// The session must first leave its other backup's pact. That takes a round trip, in which the caller goes on serving it and calls again.
-func (c *Cover) HandOver(now mono.Time, conn Conn, session Session) bool {
+// The backup must first confirm that, and the session must then leave its other backup's pact. Meanwhile the caller goes on
+// serving it, and calls again. The lags are as in a Proposal.
+func (c *Cover) HandOver(now mono.Time, conn Conn, session Session, motive Motive, lags []time.Duration) bool {
 	owned := c.owned()
 	if owned == nil || c.leases.withheld {
 		return false
 	}
 	l := owned.lineup.Load()
-	r, heir, ok := l.taker()
+	r, heir, ok := c.leases.findHeir(now, owned, l, motive, lags)
 	if !ok {
 		return false
 	}
@@ -90,6 +140,7 @@ func (c *Cover) HandOver(now mono.Time, conn Conn, session Session) bool {
 	}
 	state, terms := session.State(!held.hasSecrets(r, place.Process, hold)), held.budget.Ask(conn.Counts().Packets)
 	last := Lease{Hold: hold, Limit: terms.Limit, Lineup: &l.Lineup, Path: conn.Path(), Secrets: state.Secrets, State: Packed[State]{value: &state}}
+	held.search.end()
 	l.peers[heir].ample.Add(-1)
 	held.service.give(l, heir, transfer{Transfer{Lease: last}, mono.Now()})
 	return true

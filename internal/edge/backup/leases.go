@@ -37,6 +37,7 @@ type leases struct {
 	// Until heirUntil, the session is about to be handed to the backup of this rank, and so leaves the other's pact.
 	heir      lease.Rank
 	heirUntil mono.Time
+	search    *heirSearch // nil until a hand-over is tried
 }
 
 // upkeep does all that is due, and returns when to call it again.

@@ -28,6 +28,7 @@ type Request struct {
 
 	Begun     []Introduction `codec:",omitempty"`
 	Ended     []HoldID       `codec:",omitempty"` // that are no longer needed
+	Proposals []Proposal     `codec:",omitempty"`
 	Transfers []Transfer     `codec:",omitempty"`
 	Renewal   *Renewal       `codec:",omitempty"`
 }
@@ -40,6 +41,7 @@ type Reply struct {
 
 	Holds      []uint64              `codec:",omitempty"` // one number for each begun session; zero if it does not stand by
 	Candidates []transport.Candidate `codec:",omitempty"` // where it stands by; also in the reply to a first call
+	Verdicts   []Verdict             `codec:",omitempty"` // one for each proposal
 	Answer     lease.Answer          `codec:",omitempty"`
 	Contested  bool                  `codec:",omitempty"` // it has claimed the renewed pact, so some votes are used up
 	Spent      []HoldID              `codec:",omitempty"` // under which it will never take a session over
@@ -132,6 +134,25 @@ type Succession struct {
 	Pact  lease.Pact
 	Panel []Arbiter
 }
+
+// Proposal asks a backup whether it could serve a session now, and to keep a seat for it.
+type Proposal struct {
+	Hold HoldID
+	// Lags are the ages of the newest frames of the session's streams at the owner. One that the owner does not have is negative.
+	Lags     []time.Duration `codec:",omitempty"`
+	SeatOnly bool            `codec:",omitempty"` // nobody serves the session, so there is no time to check its viewer
+}
+
+// Verdict answers a Proposal.
+type Verdict uint32
+
+// The verdicts, worst first.
+const (
+	Declined Verdict = iota // the backup has no seat, or has never heard the viewer
+	Unheard                 // it keeps a seat, but the viewer has yet to answer its check
+	Behind                  // the viewer has answered, but the backup has yet to catch up with a stream
+	Ready
+)
 
 // Transfer gives a backup a session at once. Its sender will never send on the session again.
 type Transfer struct {

@@ -55,8 +55,9 @@ type Service struct {
 	owners   map[lease.Process]*owner // the edges that it backs up
 	wards    map[string]*ward         // the sessions that it backs up
 	arriving map[string]*ward         // those that it has won, and has yet to seat or pass on
-	holds    uint64                   // the number of the latest. They begin at random, so no other process has the same
-	calls    uint64                   // the serial of its latest request
+	promises map[HoldID]*promise
+	holds    uint64 // the number of the latest. They begin at random, so no other process has the same
+	calls    uint64 // the serial of its latest request
 	contests []*contest
 	arbiters map[[3]lease.Process]*lease.Arbiter
 }
@@ -66,7 +67,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, self: lease.Process(rand.Uint64() | 1), holds: rand.Uint64() >> 1, wake: make(chan struct{}, 1), clock: runningClock{due: mono.Never},
 		peers: map[string]*peer{}, sessions: map[string]*session{}, owners: map[lease.Process]*owner{}, wards: map[string]*ward{},
-		arriving: map[string]*ward{}, arbiters: map[[3]lease.Process]*lease.Arbiter{},
+		arriving: map[string]*ward{}, promises: map[HoldID]*promise{}, arbiters: map[[3]lease.Process]*lease.Arbiter{},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
@@ -143,7 +144,7 @@ func (s *Service) kick() {
 
 // Exchange answers another node. The context ends when that node's connection does.
 func (s *Service) Exchange(connection context.Context, request Request) Reply {
-	reply := Reply{Process: s.self}
+	reply := Reply{Process: s.self, Verdicts: make([]Verdict, len(request.Proposals))}
 	if s.edge != nil {
 		reply.Condition = s.edge.Condition()
 	}
@@ -161,6 +162,7 @@ func (s *Service) Exchange(connection context.Context, request Request) Reply {
 	} else if s.edge != nil {
 		reply.Candidates = s.edge.Candidates()
 	}
+	reply.Condition.Room -= len(s.arriving)
 	return reply
 }
 

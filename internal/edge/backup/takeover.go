@@ -45,11 +45,12 @@ type Migration struct {
 	service     *Service
 	session     *session
 	ward        *ward
+	proposals   proposals
 	passOnUntil mono.Time // zero if this edge has heard the viewer
 }
 
-// accept takes over the sessions that another edge gives to this one, and returns their number.
-func (s *Service) accept(now mono.Time, transfers []Transfer) int {
+// accept takes over the sessions that another edge gives to this one.
+func (s *Service) accept(now mono.Time, transfers []Transfer) {
 	var migrations []*Migration
 	for _, t := range transfers {
 		if w := s.ward(t.Lease.Hold); w != nil && w.hold.Accept() {
@@ -60,7 +61,6 @@ func (s *Service) accept(now mono.Time, transfers []Transfer) int {
 	if len(migrations) > 0 {
 		go s.takeOver(migrations)
 	}
-	return len(migrations)
 }
 
 // migration turns a ward into a session of this edge.
@@ -124,6 +124,7 @@ func (s *Service) takeOver(migrations []*Migration) {
 					time.Sleep(takeoverPause)
 				}
 			}
+			m.proposals.end()
 			s.tasks.Put(func() { s.arrived(m.ward) })
 			return true
 		})
@@ -159,16 +160,20 @@ func (m *Migration) try() error {
 	return w.standby.TakeOver(*m)
 }
 
-// passOn gives a session on which this edge has sent nothing to its next backup, if that has a feed and room.
+// passOn gives a session on which this edge has sent nothing to its next backup, once that has promised it a seat.
 func (s *Service) passOn(m *Migration) bool {
 	l := m.session.lineup.Load()
-	_, i, ok := l.taker()
+	r, i, ok := l.taker()
 	if !ok || m.passOnUntil == 0 && mono.Now().Sub(m.StoppedAt) < turnWait && s.edge.Condition().Room > 0 {
+		return false
+	}
+	hold := HoldID{m.ward.id.Session, l.Places[i].Hold}
+	if m.proposals.ask(mono.Now(), l, r, i, Proposal{Hold: hold, SeatOnly: true}) != Ready {
 		return false
 	}
 	m.ward.standby.Close()
 	t := transfer{Transfer{Lease: m.ward.latest, Inherited: !m.HandedOver}, m.StoppedAt}
-	t.Lease.Hold.Number, t.Lease.Lineup, t.Lease.Path = l.Places[i].Hold, &l.Lineup, udp.Ends{}
+	t.Lease.Hold, t.Lease.Lineup, t.Lease.Path = hold, &l.Lineup, udp.Ends{}
 	s.give(l, i, t)
 	return true
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/lease"
@@ -16,6 +17,8 @@ import (
 type Edge interface {
 	Condition() Condition
 	Candidates() []transport.Candidate
+	// KeepsUp reports whether the edge has a session's streams about as promptly as an owner with these lags.
+	KeepsUp(d *Description, lags []time.Duration) bool
 	// StandBy opens a standby for another edge's session.
 	StandBy(*Description, transport.StandbyWatcher) (Standby, error)
 }
@@ -24,8 +27,10 @@ type Edge interface {
 type Standby interface {
 	// ExpectCheck says that the viewer has connected to its owner.
 	ExpectCheck()
-	// Recall is as in transport.Session.
+	// These three are as in transport.Session.
 	Recall(paths []udp.Ends, selected bool)
+	Probe(since mono.Time)
+	AnsweredAt() mono.Time
 	// TakeOver goes on with the session, or says why not. Unless that is ErrNoRoomYet, it closes the standby.
 	TakeOver(Migration) error
 	// Abort is as in transport.Session.
@@ -71,7 +76,7 @@ func (s *Service) ward(hold HoldID) *ward {
 func (s *Service) backUp(connection context.Context, request *Request, reply *Reply) {
 	now, o := s.clock.look(), s.owners[request.From]
 	if o == nil {
-		if request.Begun == nil && request.Ended == nil && request.Transfers == nil && request.Renewal == nil {
+		if request.Begun == nil && request.Ended == nil && request.Proposals == nil && request.Transfers == nil && request.Renewal == nil {
 			return
 		}
 		o = new(owner)
@@ -94,7 +99,8 @@ func (s *Service) backUp(connection context.Context, request *Request, reply *Re
 		}
 	}
 	s.runTasks()
-	reply.Condition.Room -= s.accept(now, request.Transfers)
+	s.accept(now, request.Transfers)
+	s.judge(now, request.Proposals, reply.Condition.Room-len(s.arriving), reply.Verdicts)
 	if request.Renewal != nil {
 		s.renew(now, o, request.Renewal, reply)
 		s.noteConnection(connection, o)

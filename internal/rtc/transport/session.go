@@ -38,10 +38,11 @@ type Session struct {
 	local       atomic.Pointer[Credentials]
 	peer        atomic.Pointer[Credentials] // remote's, until ICE is restarted
 	owner       atomic.Pointer[shard]
-	unconnected *time.Timer // closes it at the connectLimit
-	refusing    atomic.Bool // it is an idle standby
-	holding     atomic.Bool // see HoldHandshake
-	conn        Conn        // belongs to the owner
+	unconnected *time.Timer  // closes it at the connectLimit
+	refusing    atomic.Bool  // it is an idle standby
+	holding     atomic.Bool  // see HoldHandshake
+	answeredAt  atomic.Int64 // see AnsweredAt
+	conn        Conn         // belongs to the owner
 }
 
 // ID returns the session's unguessable name.

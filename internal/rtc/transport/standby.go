@@ -32,6 +32,7 @@ const (
 // standby is the state of a Conn from StandBy until the viewer has answered a takeover.
 type standby struct {
 	id      [stun.TransactionIDSize]byte // of the latest keepalive
+	drawnAt mono.Time                    // when that id was
 	timer   *time.Timer
 	watcher StandbyWatcher
 }
@@ -91,11 +92,30 @@ func (c *Conn) keepAlive(now mono.Time) {
 	case silence < keepaliveInterval:
 		c.standby.wakeAfter(now, keepaliveInterval-silence)
 	default:
-		c.standby.id = stun.NewTransactionID()
+		c.standby.id, c.standby.drawnAt = stun.NewTransactionID(), now
 		c.checkEveryRoute(c.standby.id)
 		c.standby.wakeAfter(now, keepaliveRetry)
 	}
 }
+
+// Probe has a standby check its viewer, so that an answer shows that the two have reached each other since the given time.
+func (s *Session) Probe(since mono.Time) {
+	s.Do(func(now mono.Time) {
+		c := &s.conn
+		if c.standby == nil || c.takeover != nil {
+			return
+		}
+		if c.standby.drawnAt < since {
+			c.standby.id, c.standby.drawnAt = stun.NewTransactionID(), max(now, since)
+		} else { // after a takeover Pion changes its role at one check, and answers only a second in a row
+			c.checkEveryRoute(c.standby.id)
+		}
+		c.checkEveryRoute(c.standby.id)
+	})
+}
+
+// AnsweredAt returns when a standby first sent the latest of its checks that the viewer has answered.
+func (s *Session) AnsweredAt() mono.Time { return mono.Time(s.answeredAt.Load()) }
 
 func (s *standby) wakeAfter(now mono.Time, d time.Duration) {
 	s.timer.Reset(now.Add(d).NextBeat(keepaliveBeat).Sub(now))
@@ -118,6 +138,7 @@ func (c *Conn) standbyAnswered(now mono.Time, from path, datagram []byte) {
 		c.startMedia(now, from)
 	case response.TransactionID == from.sign(c.standby.id):
 		c.heard = now
+		c.session.answeredAt.Store(int64(c.standby.drawnAt))
 	}
 }
 
