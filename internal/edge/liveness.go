@@ -48,9 +48,18 @@ func (v *viewer) noteSilence(now mono.Time, ignored time.Duration) {
 	}
 }
 
-// givenUp reports whether the viewer has ignored its media for so long that it is sent no more.
+// givenUp reports whether the viewer has ignored its media for so long that it is sent no more. Silence makes only our own clients move.
+// It leaves others nothing to answer, so they are served for as long as that takes nobody's room.
 func (v *viewer) givenUp(now mono.Time, ignored time.Duration) bool {
-	return ignored > v.liveness.patience() || ignored > unansweredDoubt && v.edge.reach.doubted(now) || ignored > unansweredAlone && v.edge.reach.unconfirmed()
+	if ignored <= unansweredDoubt || !v.client.overlaps && v.edge.hasRoomToSpare() {
+		return false
+	}
+	return ignored > v.liveness.patience() || v.edge.reach.doubted(now) || ignored > unansweredAlone && v.edge.reach.unconfirmed()
+}
+
+// hasRoomToSpare reports whether the edge has lowered no layer, and could carry a newcomer.
+func (e *Edge) hasRoomToSpare() bool {
+	return e.control.decided().Lowered == 0 && e.shortWith(e.roster.len(), false) == nil
 }
 
 // noteFeedback counts a transport-cc report.

@@ -45,7 +45,8 @@ type checkable interface {
 // and takes one again once it is heard. It reports false if none is left for a viewer of its standing.
 func (v *viewer) keepSeat(now mono.Time, conn checkable) bool {
 	owesFeedback := v.liveness.feedbacks > 0 && conn.Heard() < v.liveness.unanswered
-	if v.liveness.checks.overdue(now, conn, owesFeedback) || owesFeedback && now.Sub(v.liveness.unanswered) > unansweredSilence {
+	ignoresMedia := owesFeedback && now.Sub(v.liveness.unanswered) > unansweredSilence
+	if v.liveness.checks.overdue(now, conn, owesFeedback && (v.client.overlaps || !ignoresMedia)) || ignoresMedia {
 		v.edge.roster.release(v)
 		return true
 	}

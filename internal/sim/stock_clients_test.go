@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// These schedules each bring about a known issue for one stock client.
+// These schedules each bring about some trouble for one stock client.
 func init() {
 	addKnownIssue("a-young-session-is-not-counted", edgeDiesBeforeCountingASession, `the fleet counts 0.0 sessions`)
-	addKnownIssue("an-unheard-stock-client-freezes", stockClientLosesItsFeedback, `had no video`)
+	schedules["unheard-stock-client"] = schedule{stockClientLosesItsFeedback, 6}
 }
 
 // joinUntil brings a stock client to the first edge, and returns once its join has reached a step.
@@ -36,7 +36,7 @@ func edgeDiesBeforeCountingASession(w *world) {
 }
 
 // stockClientLosesItsFeedback drops a run of a client's packets, as many as it usually sends in 2.5 s.
-// The edge stops its media, so the client sends fewer, and the run lasts longer.
+// If the edge stopped its media, the client would send fewer, and the run would last longer.
 func stockClientLosesItsFeedback(w *world) {
 	w.startMigrating(2, func(l *layout) { l.feedback = 50 * time.Millisecond })
 	unheard := w.seatOn(w.edges[0], 12)[:1]
