@@ -131,8 +131,8 @@ func (v *viewer) serveInterim(now mono.Time, conn *transport.Conn) {
 	if interim {
 		conn.Check()
 	}
-	switch {
-	case v.progress.asked != 0:
+	switch main := v.main(); {
+	case v.progress.asked != 0 && main.frames.Publication() != nil && !main.soundOnly(): // its first picture is on its way
 	case over && (!v.client.overlaps || now.Sub(v.demand.came) >= renewWithin):
 		v.planHandOver(now, backup.LowestLayers)
 	case v.client.overlaps && (interim || m.cover.Worn()) && renewalDue(now.Sub(v.demand.came), interim):

@@ -33,6 +33,8 @@ type migration struct {
 	renewed        *signal.Holder  // nil until its token is renewed
 	renewal        uint32          // the serial number of that renewal
 	capacity       float64         // of its link, as an edge that handed it over had measured that
+	inherited      bool            // it has come from another edge
+	connectedAt    mono.Time       // its first tick
 	ownedAt        mono.Time       // when the edge last had the right to send
 	reachedAt      mono.Time       // when the viewer last owed no acknowledgement
 	unreached      bool            // that has been counted against the edge's reach
@@ -186,15 +188,17 @@ func (v *viewer) waitsInVain(now mono.Time, conn *transport.Conn) bool {
 // A viewer that gets nothing may still be heard, so only its acknowledgements count.
 func (v *viewer) failsViewer(now mono.Time) bool {
 	m, reach := &v.migration, &v.edge.reach
-	if v.liveness.feedbacks < regularFeedback || !v.link.Overdue(now) || v.owesOnlyAudio(now) {
+	// A migrated session begins without a word from its viewer, who may never have heard this edge.
+	neverHeard := m.inherited && v.receiver.conn.Heard() <= m.connectedAt
+	if !neverHeard && (v.liveness.feedbacks < regularFeedback || !v.link.Overdue(now) || v.owesOnlyAudio(now)) {
 		m.reachedAt, m.unreached = now, false
 	}
-	unreachedFor := now.Sub(max(m.reachedAt, v.liveness.acknowledged))
-	if unreachedFor > unansweredDoubt && !m.unreached {
+	unreachedFor := now.Sub(max(m.reachedAt, m.connectedAt, v.liveness.acknowledged))
+	if unreachedFor > unansweredDoubt && !m.unreached && (!neverHeard || unreachedFor > unansweredSilence) {
 		m.unreached = true
 		reach.lose(now)
 	}
-	return (!v.fedWithin(now, starvedAfter) || unreachedFor > unansweredSilence && reach.unconfirmedFor(now, unansweredDoubt)) && !m.cover.Waking(now)
+	return (!v.fedWithin(now, starvedAfter) || unreachedFor > unansweredSilence && (neverHeard || reach.unconfirmedFor(now, unansweredDoubt))) && !m.cover.Waking(now)
 }
 
 // endMigration tells the viewer's backups that its session is over, unless it may go on at one of them.

@@ -156,6 +156,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	v.session, v.choice, v.entry.serial = s.Session, m.Choice, e.serials.next()
 	v.visit.Visit = s.visit(v, m)
 	v.client.eager = true // its handshake is long over
+	v.migration.inherited = true
 	v.migration.cover.Inherit(m)
 	if m.HandedOver { // after a failure, all begin at once, and so on the lowest layers
 		v.migration.capacity, v.migration.continuing = m.Capacity, true

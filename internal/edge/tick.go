@@ -82,7 +82,7 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 
 // connect sets the viewer up on its shard, in its first tick. It reports false if the edge has no seat for it.
 func (v *viewer) connect(now mono.Time, conn *transport.Conn) bool {
-	v.shard = &v.edge.shards[conn.Shard()]
+	v.shard, v.migration.connectedAt = &v.edge.shards[conn.Shard()], now
 	if !v.arrive(now) {
 		return false
 	}

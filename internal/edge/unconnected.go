@@ -60,7 +60,9 @@ func (v *viewer) arrive(now mono.Time) bool {
 	v.demand.connected.Store(true)
 	v.entry.join.Store(nil)
 	e.serials.update(v.entry.serial, v.demand.connected.Load)
-	e.reach.confirm()
+	if !v.migration.inherited { // only a handshake shows that the viewer hears the edge
+		e.reach.confirm()
+	}
 	limit := e.arrivalLimit(v.seating.played.Load())
 	if v.seating.seated.Load() || v.takeSeat(limit-int(e.reservations.claims.Load())) {
 		e.roster.confirm(v)

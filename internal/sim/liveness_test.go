@@ -14,6 +14,7 @@ func init() {
 	schedules["outlive-a-cut"] = schedule{outliveACut, 8}
 	schedules["outlive-a-join-in-a-restart"] = schedule{outliveAJoinInARestart, 4}
 	schedules["outlive-a-backups-restart"] = schedule{backupRestartsDuringAJoin, 4}
+	schedules["outlive-an-unreached-backup"] = schedule{deathBesideAnUnreachedBackup, 6}
 	schedules["outlive-a-failed-heir"] = schedule{drainBesideAFailedBackup, 10}
 }
 
@@ -99,6 +100,20 @@ func drainBesideAFailedBackup(w *world) {
 	time.Sleep(4 * time.Second)
 	w.expectGaps(crowd, began, freeze, freeze)
 	mend()
+	restart()
+	w.expectLiveness(crowd)
+}
+
+// deathBesideAnUnreachedBackup kills an edge while one of its backups is cut from the viewers. That one must hand on what it wins.
+func deathBesideAnUnreachedBackup(w *world) {
+	w.startMigrating(3)
+	crowd := w.seatOn(w.edges[0], 10)
+	heal := w.cut(w.edges[1], viewers)
+	time.Sleep(between(w, 0, 14*time.Second))
+	began, restart := now(), w.kill(w.edges[0])
+	time.Sleep(resumeWithin + time.Second)
+	w.expectGaps(crowd, began, resumeWithin, resumeWithin)
+	heal()
 	restart()
 	w.expectLiveness(crowd)
 }
