@@ -7,11 +7,10 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup"
-	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
-// This file keeps a session's backups of use while it lasts: through changes of sender, ICE restarts and restarts of edges.
+// This file keeps a session's backups of use while it lasts: through changes of sender and restarts of edges.
 
 const (
 	// interimCheckInterval is the time between ICE checks to a viewer whose feedback goes to another address. Its answers show that it is there.
@@ -25,15 +24,6 @@ const (
 	// backupWait is how long a drain waits for an edge that has just restarted to stand by again.
 	backupWait = 3 * time.Second
 )
-
-// RelistBackups adds a session's backups to the reply to an ICE restart. It waits for a round trip to them.
-func (e *Edge) RelistBackups(session, fragment string) string {
-	v := e.roster.find(session)
-	if v == nil || e.backups == nil {
-		return fragment
-	}
-	return new(offer.Viewer).WithBackups(fragment, v.migration.cover.Reintroduce(v.session.Local().Credentials, v.session.Peer()))
-}
 
 // tellPublications tells the viewer's backup which publications it follows. A backup that went on in an earlier one
 // would order frames by their time alone, and could repeat what a sender with less lag has shown. So the viewer waits until it knows.

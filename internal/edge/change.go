@@ -2,10 +2,12 @@ package edge
 
 import (
 	"context"
+	"errors"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/rtc/offer"
 )
 
 // A request that changes a session is confirmed only once no backup can take the session over without that change.
@@ -13,6 +15,7 @@ import (
 
 var (
 	errNoViewer    = signal.Refuse(signal.NoSession, "no such viewer")
+	errElsewhere   = &signal.Refusal{Reason: signal.NoSession, Elsewhere: true, Detail: "another edge has the session"}
 	errUnconfirmed = signal.Refuse(signal.Unavailable, "the session may be moving to a backup edge; send the request again")
 )
 
@@ -61,9 +64,37 @@ func (e *Edge) EndSession(ctx context.Context, session string) error {
 	})
 }
 
-// AwaitMigration holds a request about a session back while that is between two edges.
+// ConfirmOwner returns once the edge is sure that a session is still its own. Nothing is needed of one that is not a viewer's.
+func (e *Edge) ConfirmOwner(ctx context.Context, session string) (isViewer bool, err error) {
+	v := e.roster.find(session)
+	if v == nil {
+		return false, nil
+	}
+	return true, v.change(ctx, func(mono.Time) {})
+}
+
+// RelistBackups adds a session's backups to the reply to an ICE restart. It returns once none can take over with the old credentials.
+func (e *Edge) RelistBackups(ctx context.Context, session, fragment string) (string, error) {
+	v := e.roster.find(session)
+	if v == nil {
+		return "", errUnconfirmed
+	}
+	if e.backups != nil {
+		candidates := v.migration.cover.Reintroduce(v.session.Local().Credentials, v.session.Peer(), v.session.RestartedFrom())
+		fragment = new(offer.Viewer).WithBackups(fragment, candidates)
+	}
+	return fragment, v.change(ctx, func(mono.Time) {})
+}
+
+// AwaitMigration holds a request about a session back while that is between two edges. It refuses one for a session that this edge backs up.
 func (e *Edge) AwaitMigration(ctx context.Context, session string) error {
-	if e.backups != nil && e.backups.AwaitMigration(ctx, session) != nil {
+	if e.backups == nil {
+		return nil
+	}
+	switch err := e.backups.AwaitMigration(ctx, session); {
+	case errors.Is(err, backup.ErrElsewhere):
+		return errElsewhere
+	case err != nil:
 		return errUnconfirmed
 	}
 	return nil

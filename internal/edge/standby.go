@@ -56,8 +56,10 @@ func (e *Edge) StandBy(d *backup.Description, watcher transport.StandbyWatcher) 
 	session, err := e.endpoint.StandBy(d.Session, d.Local, d.Remote, releasingWatcher{watcher, release})
 	if err != nil {
 		release()
+		return nil, err
 	}
-	return standby{Session: session, edge: e, release: release, fingerprint: d.Remote.Fingerprint}, err
+	session.SetRestartedFrom(d.RestartedFrom)
+	return standby{Session: session, edge: e, release: release, fingerprint: d.Remote.Fingerprint}, nil
 }
 
 // TakeOver seats the viewer like any that is failing over.

@@ -46,6 +46,7 @@ type watcher struct {
 	// bearsOut, if set, reports whether a reason of the client's own is true of that wire.
 	bearsOut func(reason string) bool
 
+	location    string        // of its latest session
 	connected   time.Duration // when its latest handshake ended
 	unused      []session     // that were granted to it while it was mute
 	onWire      picture       // the last whose first packet came
@@ -252,7 +253,7 @@ func (v *watcher) Failed(_ mono.Time, err error) {
 
 func (v *watcher) Admitted(_ mono.Time, _ int, grant *dial.Grant) {
 	forwarded := !strings.HasPrefix(grant.Location, v.world.door(v.world.edge(grant.Node))+"/")
-	v.sessions = append(v.sessions, session{now(), grant.Node, forwarded})
+	v.sessions, v.location = append(v.sessions, session{now(), grant.Node, forwarded}), grant.Location
 }
 
 func (v *watcher) Ended(_ mono.Time, err error) {

@@ -3,6 +3,7 @@ package frontdoor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -20,7 +21,12 @@ const (
 	askBackupsAfter = 200 * time.Millisecond
 	// findHolderWithin is how much of an offer's time the search for its earlier session may take.
 	findHolderWithin = 2 * askBackupsAfter
+	// A session that lives but was not found is looked for again after a pause, which doubles. Together they outlast a takeover.
+	firstSearchPause, lastSearchPause = 40 * time.Millisecond, 640 * time.Millisecond
 )
+
+// errBetweenEdges is the answer while no edge has a session, and one still backs it up.
+var errBetweenEdges = signal.Refuse(signal.Unavailable, "the session is moving to another edge; send the request again")
 
 // holderList returns the part of a session's URL that names the nodes which may hold it.
 func holderList(node string, backups []string) string {
@@ -29,8 +35,14 @@ func holderList(node string, backups []string) string {
 
 // callHolder calls the node that holds a session: the first that its URL names, or a backup edge to which it has migrated.
 func callHolder[Request, Reply any](d *Door, r *http.Request, method rpc.Method[Request, Reply], request Request) (Reply, error) {
-	_, reply, err := callAnyHolder(r.Context(), d, strings.SplitN(r.PathValue("node"), holderSeparator, 1+lease.MaxBackups), r.PathValue("session"), method, request)
-	return reply, err
+	nodes := strings.SplitN(r.PathValue("node"), holderSeparator, 1+lease.MaxBackups)
+	for pause := firstSearchPause; ; pause *= 2 {
+		_, reply, err := callAnyHolder(r.Context(), d, nodes, r.PathValue("session"), method, request)
+		if !errors.Is(err, errBetweenEdges) || pause > lastSearchPause {
+			return reply, err
+		}
+		time.Sleep(pause)
+	}
 }
 
 // holderOf returns the edge that holds a ticket's session now. That is the ticket's own edge unless a backup says otherwise.
@@ -72,6 +84,9 @@ func callAnyHolder[Request, Reply any](ctx context.Context, d *Door, nodes []str
 			answered++
 			switch refusal := signal.AsRefusal(got.err); {
 			case got.err != nil && refusal.Reason == signal.NoSession:
+				if refusal.Elsewhere && errors.Is(err, errNoSession) {
+					err = errBetweenEdges
+				}
 			case got.err != nil && refusal.Reason.RetryAfter() > 0:
 				err = got.err
 			default:

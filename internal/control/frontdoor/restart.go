@@ -2,62 +2,69 @@ package frontdoor
 
 import (
 	"cmp"
+	"context"
 	"strings"
-	"sync"
-	"time"
 
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
-// restartMemory outlasts a session that is not heard from.
-const restartMemory = time.Minute
-
-// restarts remembers the sessions whose ICE was lately restarted, so that a client
-// whose reply was lost can ask again and get the same credentials.
-type restarts struct {
-	mu     sync.Mutex
-	latest map[string]*restart // by session
-}
-
-type restart struct {
-	before string // the ETag until then
-	forget *time.Timer
-}
-
-// patch follows RFC 9725, section 4.3. Trickled candidates are accepted and
-// not used: an ICE-lite server learns addresses only from checks.
-func (r *restarts) patch(session Session, request iceRequest) (iceReply, error) {
+// patchICE confirms a viewer's restart only as the session's present owner.
+func (d SessionService) patchICE(ctx context.Context, request iceRequest) (reply iceReply, err error) {
+	session, ok := d.Session(request.Session)
+	if !ok {
+		return reply, errNoSession
+	}
 	fragment, malformed := offer.ParseFragment(request.Fragment)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	last := r.latest[request.Session]
-	if malformed == nil && last != nil && fragment.Credentials == session.Peer() && checkIfMatch(request.IfMatch, last.before) == nil {
-		return iceReply{Fragment: fragment.Reply(session.Local()), ETag: entityTag(session.Local())}, nil
+	if malformed != nil {
+		return reply, cmp.Or(checkIfMatch(request.IfMatch, entityTag(session.Local().Ufrag)), malformed)
 	}
-	if err := cmp.Or(checkIfMatch(request.IfMatch, entityTag(session.Local())), malformed); err != nil {
-		return iceReply{}, err
+	isViewer := false
+	if d.Edge != nil && (asksRestart(session, fragment.Credentials) || repeatsRestart(session, fragment.Credentials, request.IfMatch)) {
+		if isViewer, err = d.Edge.ConfirmOwner(ctx, request.Session); err != nil {
+			return reply, err
+		}
+		if _, ok := d.Session(request.Session); !ok {
+			return reply, errNoSession
+		}
 	}
-	if fragment.Ufrag == "" || fragment.Credentials == session.Peer() {
-		return iceReply{}, nil
+	local, err := d.restartICE(session, fragment.Credentials, request.IfMatch)
+	if local == nil {
+		return reply, err
 	}
-	if last == nil {
-		last = &restart{forget: time.AfterFunc(restartMemory, func() {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			delete(r.latest, request.Session)
-		})}
-		r.latest[request.Session] = last
+	if reply = (iceReply{Fragment: fragment.Reply(*local), ETag: entityTag(local.Ufrag)}); isViewer {
+		reply.Fragment, err = d.Edge.RelistBackups(ctx, request.Session, reply.Fragment)
 	}
-	last.before = entityTag(session.Local())
-	last.forget.Reset(restartMemory)
-	local := session.Restart(fragment.Credentials)
-	return iceReply{Fragment: fragment.Reply(local), ETag: entityTag(local)}, nil
+	return reply, err
 }
 
-// entityTag names an ICE session, and so changes with each restart.
-func entityTag(local transport.Local) string { return `"` + local.Ufrag + `"` }
+// restartICE follows RFC 9725, section 4.3, and returns nil unless the request is a restart. Trickled candidates are accepted and
+// not used: an ICE-lite server learns addresses only from checks.
+func (d SessionService) restartICE(session Session, peer transport.Credentials, ifMatch string) (*transport.Local, error) {
+	d.restarting.Lock()
+	defer d.restarting.Unlock()
+	if repeatsRestart(session, peer, ifMatch) {
+		return new(session.Local()), nil
+	}
+	if err := checkIfMatch(ifMatch, entityTag(session.Local().Ufrag)); err != nil || !asksRestart(session, peer) {
+		return nil, err
+	}
+	return new(session.Restart(peer)), nil
+}
+
+func asksRestart(session Session, peer transport.Credentials) bool {
+	return peer.Ufrag != "" && peer != session.Peer()
+}
+
+// repeatsRestart reports whether a client whose reply was lost asks again. It gets the same credentials.
+func repeatsRestart(session Session, peer transport.Credentials, ifMatch string) bool {
+	before := session.RestartedFrom()
+	return before != "" && peer == session.Peer() && checkIfMatch(ifMatch, entityTag(before)) == nil
+}
+
+// entityTag names an ICE session by our user name fragment, and so changes with each restart.
+func entityTag(ufrag string) string { return `"` + ufrag + `"` }
 
 func checkIfMatch(header, current string) error {
 	if header == "" {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"sync"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/admission"
@@ -60,7 +61,8 @@ type Edge interface {
 	EndSession(ctx context.Context, session string) error
 
 	AwaitMigration(ctx context.Context, session string) error
-	RelistBackups(session, fragment string) string
+	ConfirmOwner(ctx context.Context, session string) (isViewer bool, err error)
+	RelistBackups(ctx context.Context, session, fragment string) (string, error)
 	Load() signal.Load
 	NeverConnected(serial uint64) bool
 }
@@ -81,6 +83,7 @@ type Session interface {
 	Local() transport.Local
 	Peer() transport.Credentials
 	Restart(transport.Credentials) transport.Local
+	RestartedFrom() string
 	Close()
 	CloseForPeer()
 }
@@ -100,12 +103,12 @@ type SessionService struct {
 	MinBitrate func(media.StreamID) int
 
 	replacements *replacements
-	restarts     *restarts
+	restarting   *sync.Mutex // orders ICE restarts
 }
 
 // Open makes the session service answer calls at the endpoint.
 func (d SessionService) Open(calls *rpc.Endpoint) {
-	d.restarts = &restarts{latest: map[string]*restart{}}
+	d.restarting = new(sync.Mutex)
 	if d.Edge != nil {
 		d.replacements = &replacements{session: d.Session, partners: map[string]string{}}
 		watchCall.Handle(calls, d.watch)
@@ -206,7 +209,7 @@ func (d SessionService) admit(ctx context.Context, role fleet.Role, held holding
 		session.Close()
 		return reply, err
 	}
-	reply.ETag = entityTag(session.Local())
+	reply.ETag = entityTag(session.Local().Ufrag)
 	return reply, nil
 }
 
@@ -245,16 +248,4 @@ func (d SessionService) setLayers(ctx context.Context, request layersRequest) (s
 		return struct{}{}, signal.Refuse(signal.BadRequest, "only a viewer's session has layers to choose")
 	}
 	return struct{}{}, d.Edge.Choose(ctx, request.Session, request.Choice)
-}
-
-func (d SessionService) patchICE(_ context.Context, request iceRequest) (iceReply, error) {
-	session, ok := d.Session(request.Session)
-	if !ok {
-		return iceReply{}, errNoSession
-	}
-	reply, err := d.restarts.patch(session, request)
-	if reply.Fragment != "" && d.Edge != nil {
-		reply.Fragment = d.Edge.RelistBackups(request.Session, reply.Fragment)
-	}
-	return reply, err
 }

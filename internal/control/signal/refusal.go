@@ -57,16 +57,17 @@ const (
 
 // Refusal is an error that is meant for the client.
 type Refusal struct {
-	Reason   Reason
-	Limit    Limit // beside Full; or beside Queued if the edge admits below its declared rate, so that a front door tells the client Busy
-	Reserved bool  // only beside Full: it takes offers that have yet to connect to reach the limit, so a front door tells the client Busy
-	Expired  bool  // only beside Unauthorized: the token was good once
-	Early    bool  // only beside Unauthorized: the token will be good later
-	Partial  bool  // only beside Unavailable: the edge gets some of the streams, and would take a request that is Partial
-	Detail   string
-	Wait     time.Duration // before asking again, if that is longer than the reason's RetryAfter
-	Turn     time.Duration // beside Queued: how long those who are ahead will take to be admitted
-	Hold     Hold          `codec:",omitempty"` // only nodes see it
+	Reason    Reason
+	Limit     Limit // beside Full; or beside Queued if the edge admits below its declared rate, so that a front door tells the client Busy
+	Reserved  bool  // only beside Full: it takes offers that have yet to connect to reach the limit, so a front door tells the client Busy
+	Expired   bool  // only beside Unauthorized: the token was good once
+	Early     bool  // only beside Unauthorized: the token will be good later
+	Partial   bool  // only beside Unavailable: the edge gets some of the streams, and would take a request that is Partial
+	Elsewhere bool  `codec:",omitempty"` // only beside NoSession: the edge backs the session up, so it lives, and a front door asks again
+	Detail    string
+	Wait      time.Duration // before asking again, if that is longer than the reason's RetryAfter
+	Turn      time.Duration // beside Queued: how long those who are ahead will take to be admitted
+	Hold      Hold          `codec:",omitempty"` // only nodes see it
 }
 
 // RefuseFull returns the refusal of an edge that has reached a limit.

@@ -85,7 +85,7 @@ func (s *Service) awaitNewEdges() (waited bool) {
 // Reintroduce tells a session's other edges of the credentials of an ICE restart, and returns their candidates for the reply.
 // The client forgets which pair it had selected, so even edges that the session has left become its backups.
 // It waits like Introduce. For credentials with which the client has checked a backup, it only returns the candidates.
-func (c *Cover) Reintroduce(local, remote transport.Credentials) (candidates [][]transport.Candidate) {
+func (c *Cover) Reintroduce(local, remote transport.Credentials, restartedFrom string) (candidates [][]transport.Candidate) {
 	s := c.leases.service
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -101,7 +101,7 @@ func (c *Cover) Reintroduce(local, remote transport.Credentials) (candidates [][
 		}
 	}
 	if description.Local != local || !l.checksBackups() {
-		description.Local, description.Remote.Credentials = local, remote
+		description.Local, description.Remote.Credentials, description.RestartedFrom = local, remote, restartedFrom
 		s.dismiss(earlier)
 		_, candidates = c.introduce(&description, listed, Lineup{Stock: l.Stock, Follows: l.Follows, Failures: l.Failures})
 	}

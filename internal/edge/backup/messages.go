@@ -92,6 +92,8 @@ type Description struct {
 	Local   transport.Credentials
 	Remote  transport.Remote
 	Viewing Packed[Viewing]
+	// RestartedFrom is as in transport.Session, so that any owner can answer a restart that is repeated.
+	RestartedFrom string `codec:",omitempty"`
 	// Stagger is how much longer than others the client waits before it asks again. It is very long for one that may never.
 	Stagger time.Duration
 

@@ -13,6 +13,9 @@ import (
 // ErrMigrated says that a backup may have taken a session over without a change that its owner had made.
 var ErrMigrated = errors.New("the session has gone to a backup edge")
 
+// ErrElsewhere says that another edge has a session, as far as its backup knows.
+var ErrElsewhere = errors.New("another edge has the session")
+
 // Receipt tells when a change of a session has become safe: no backup can then take the session over without it.
 // The empty Receipt is that of a session which no backup could take over.
 type Receipt []awaitedGrant
@@ -57,28 +60,38 @@ func (c *Cover) Record(conn Conn, session Session) (receipt Receipt) {
 }
 
 // AwaitMigration returns once a session is neither on its way from this edge to another, nor waiting for its seat here.
-// Meanwhile no edge would find it, although it lives.
+// Meanwhile no edge would find it, although it lives. It returns ErrElsewhere if this edge could yet take the session over.
 func (s *Service) AwaitMigration(ctx context.Context, session string) error {
 	const lookInterval = 10 * time.Millisecond
-	for s.migrates(session) {
+	for {
+		if migrates, err := s.locate(session); !migrates {
+			return err
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(lookInterval):
 		}
 	}
-	return nil
 }
 
-func (s *Service) migrates(session string) bool {
+func (s *Service) locate(session string) (migrates bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.runTasks()
 	for _, p := range s.peers {
 		if slices.ContainsFunc(p.transfers, func(t transfer) bool { return t.Lease.Hold.Session == session }) {
-			return true
+			return true, nil
 		}
 	}
-	w := s.wards[session]
-	return s.arriving[session] != nil || w != nil && slices.ContainsFunc(s.contests, func(c *contest) bool { return c.won.Pact == w.hold.Pact() })
+	switch w := s.wards[session]; {
+	case s.arriving[session] != nil:
+		return true, nil
+	case w == nil:
+	case slices.ContainsFunc(s.contests, func(c *contest) bool { return c.won.Pact == w.hold.Pact() }):
+		return true, nil
+	case s.promises[w.id] != nil, w.owner.side.State() == lease.Open && w.owner.side.Pact() == w.hold.Pact():
+		return false, ErrElsewhere
+	}
+	return false, nil
 }

@@ -31,18 +31,19 @@ type RepeatHandler interface {
 
 // Session is a peer as the rest of the node sees it. Its methods may be called from any goroutine.
 type Session struct {
-	id          string
-	endpoint    *Endpoint
-	remote      Remote
-	peerLeft    atomic.Bool
-	local       atomic.Pointer[Credentials]
-	peer        atomic.Pointer[Credentials] // remote's, until ICE is restarted
-	owner       atomic.Pointer[shard]
-	unconnected *time.Timer  // closes it at the connectLimit
-	refusing    atomic.Bool  // it is an idle standby
-	holding     atomic.Bool  // see HoldHandshake
-	answeredAt  atomic.Int64 // see AnsweredAt
-	conn        Conn         // belongs to the owner
+	id            string
+	endpoint      *Endpoint
+	remote        Remote
+	peerLeft      atomic.Bool
+	local         atomic.Pointer[Credentials]
+	peer          atomic.Pointer[Credentials] // remote's, until ICE is restarted
+	restartedFrom atomic.Value                // a string
+	owner         atomic.Pointer[shard]
+	unconnected   *time.Timer  // closes it at the connectLimit
+	refusing      atomic.Bool  // it is an idle standby
+	holding       atomic.Bool  // see HoldHandshake
+	answeredAt    atomic.Int64 // see AnsweredAt
+	conn          Conn         // belongs to the owner
 }
 
 // ID returns the session's unguessable name.
@@ -63,9 +64,19 @@ func (s *Session) Peer() Credentials { return *s.peer.Load() }
 // path until a check with them nominates another.
 func (s *Session) Restart(peer Credentials) Local {
 	s.peer.Store(&peer)
+	s.SetRestartedFrom(s.local.Load().Ufrag)
 	s.endpoint.sessions.rename(s, NewCredentials())
 	return s.Local()
 }
+
+// RestartedFrom returns our user name fragment before the latest ICE restart. It is empty if there has been none.
+func (s *Session) RestartedFrom() string {
+	ufrag, _ := s.restartedFrom.Load().(string)
+	return ufrag
+}
+
+// SetRestartedFrom tells a standby of a restart at the session's owner.
+func (s *Session) SetRestartedFrom(ufrag string) { s.restartedFrom.Store(ufrag) }
 
 // Do runs a task on the owning shard, where it may touch the handler, unless the session has ended.
 func (s *Session) Do(task func(now mono.Time)) {
