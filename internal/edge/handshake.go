@@ -28,7 +28,7 @@ func (v *viewer) finishHandshake(now mono.Time, conn *transport.Conn, right back
 	held := now.Sub(m.ownedAt)
 	mayBeCutOff := right != backup.Send || !v.edge.fedWithin(now, keyingWait)
 	switch keying := m.cover.Keying(); {
-	case keying == backup.Keyed, keying == backup.OutOfReach && !mayBeCutOff && held >= keyingWait:
+	case keying == backup.Keyed, keying == backup.Alone && !mayBeCutOff, keying == backup.OutOfReach && !mayBeCutOff && held >= keyingWait:
 		m.holdsHandshake = false
 		conn.FinishHandshake()
 		return true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/lease"
 )
 
 // abortDelay is how long an owner that has lost a pact may take to come back and finish its handshakes.
@@ -22,6 +23,7 @@ const (
 	Keyed      Keying = iota // all have them
 	UnderWay                 // one is in a pact with the owner, and has yet to confirm them
 	OutOfReach               // only backups that are in no pact lack them
+	Alone                    // no edge stands by
 )
 
 // Keying returns the session's. The next Step looks again.
@@ -41,6 +43,9 @@ func (c *Cover) Keying() Keying {
 		if !lineup.Places[i].Unlisted && !slices.ContainsFunc(l.keyed[:], func(b *bond) bool { return b != nil && b.place == i }) {
 			return OutOfReach
 		}
+	}
+	if l.keyed[lease.First] == nil && l.keyed[lease.Second] == nil {
+		return Alone
 	}
 	return Keyed
 }
