@@ -38,3 +38,11 @@ All ids are of f187c207. None of these fixes has been tried. Those marked * have
 
 The check itself lacks ICE restarts, renewals, overlapping faults and a NAT, and only the `outlive-` schedules end with it.
 The change's cost under load has not been measured. Nor has the delay, for clients other than Pion, of an answer that lists an edge which is away.
+
+## Before this is released
+
+- `e2e/migration` failed two tests in its only run, on four cores that simulations were also using. In a drain, Chromium froze for 1.6 s and Firefox for 1.1 s, and a backup logged a takeover 0.55 s into that drain.
+  After a kill, GStreamer's audio stopped for 1.2 s. A stalled process would explain both, but neither has been traced.
+- Each of three full runs of the schedules failed one seed: `even-out` 59, `medley` 59, and then `twin-leaves` 12. The first two look like the known issues `a-hand-over-stalls` and `a-rush-during-a-fault-is-misled`. They passed after later changes that were not aimed at them, and their rates have not been compared.
+- The three new expected failures and the changed `twin-leaves` have not been run.
+- `outlive-an-unreached-backup`, `migrate-under-requests`, `migrate-before-an-ice-restart` and `TestALateCallIsIgnoredAndLostNewsIsRepeated` pass, but have not been seen to fail without their fixes.

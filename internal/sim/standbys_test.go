@@ -1,6 +1,9 @@
 package sim
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // startTwins starts an encoder that makes keyframes only on request, with a connection to each of two origins.
 func (w *world) startTwins(origins int, delay time.Duration) (primary, standby *sender) {
